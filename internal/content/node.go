@@ -1,0 +1,56 @@
+package content
+
+// Kind says how to read a blob. The numbers are part of stored formats.
+type Kind uint8
+
+// The kinds of Node.
+const (
+	KindFile      Kind = 1
+	KindDirectory Kind = 2
+	KindLink      Kind = 3
+	KindRecipe    Kind = 4
+)
+
+func (k Kind) String() string {
+	switch k {
+	case KindFile:
+		return "file"
+	case KindDirectory:
+		return "directory"
+	case KindLink:
+		return "link"
+	case KindRecipe:
+		return "recipe"
+	}
+	return "unknown"
+}
+
+// A Node is a value that steps pass to one another. Equal content gives == Nodes.
+type Node struct {
+	Ref
+	Kind       Kind
+	Executable bool   // files only
+	Target     string // links only: the blob's bytes, kept at hand so that trees merge without a fetch
+}
+
+// File returns the Node of a regular file.
+func File(ref Ref, executable bool) Node {
+	return Node{Ref: ref, Kind: KindFile, Executable: executable}
+}
+
+// Link returns the Node of a symbolic link.
+func Link(target string) Node {
+	return Node{Ref: RefOf([]byte(target)), Kind: KindLink, Target: target}
+}
+
+// An Entry is a Node with a name: a member of a directory, or an output.
+type Entry struct {
+	Name string
+	Node
+}
+
+// A Mount places a Node in a tree. Path is clean and relative; "." is the root.
+type Mount struct {
+	Path string
+	Node Node
+}

@@ -1,0 +1,64 @@
+package content
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+)
+
+// MaxBlobBytes bounds one file.
+const MaxBlobBytes = 64 << 30
+
+// A Store is the cluster's cache. Every byte that it returns is verified. It
+// rides out failing nodes itself, and gives up with ErrUnavailable.
+type Store interface {
+	// Fetch hands each blob to receive, once, possibly from several goroutines.
+	// receive may keep data. If some do not exist, the rest are still delivered
+	// and the error is a *MissingError that lists them all.
+	Fetch(ctx context.Context, refs []Ref, receive func(ref Ref, data []byte) error) error
+	// Copy streams one blob in bounded memory. After an error, discard what w got.
+	Copy(ctx context.Context, ref Ref, w io.Writer) error
+	// Sizes returns each blob's length, or -1 where it does not exist.
+	Sizes(ctx context.Context, digests []Digest) ([]int64, error)
+	// Upload makes roots, and all that is below them, durable. It takes a blob
+	// that is not in the bundle to be durable already, with all below it.
+	Upload(ctx context.Context, bundle *Bundle, roots []Ref) (*Upload, error)
+	// Settle records that an upload's trees are whole, so later uploads skip
+	// them. Call it only once the ledger has accepted the receipts. It is a
+	// hint: leaving it out costs only time.
+	Settle(ctx context.Context, upload *Upload)
+}
+
+// An Upload is the evidence that content is durable.
+type Upload struct {
+	Receipts []Receipt // one for each cache node that was relied on
+	Trees    []Digest  // the directories and recipes that were not yet known to be whole
+}
+
+// A Receipt counts only while its incarnation is the node's current one: a node
+// that has restarted since may have lost its disk.
+type Receipt struct {
+	Node        string
+	Incarnation uint64
+}
+
+// ErrUnavailable reports that too few cache nodes could be used for too long.
+var ErrUnavailable = errors.New("the cache is unavailable")
+
+// A MissingError lists blobs that are not there.
+type MissingError struct{ Refs []Ref }
+
+func (e *MissingError) Error() string {
+	if len(e.Refs) == 1 {
+		return fmt.Sprintf("%s is missing", e.Refs[0].Digest)
+	}
+	return fmt.Sprintf("%s and %d more blobs are missing", e.Refs[0].Digest, len(e.Refs)-1)
+}
+
+// A ChangedError reports a Blob whose bytes vanished, or no longer match its Ref.
+type ChangedError struct{ Origin string }
+
+func (e *ChangedError) Error() string {
+	return e.Origin + " changed or vanished while it was being read"
+}

@@ -1,0 +1,41 @@
+package step
+
+import "fmt"
+
+// A FailureName is one of the reasons for which a build can fail.
+type FailureName string
+
+// The failure names. They are part of the public surface.
+const (
+	StepFailed       FailureName = "step_failed"
+	MissingOutput    FailureName = "missing_output"
+	Timeout          FailureName = "timeout"
+	InvalidRecipe    FailureName = "invalid_recipe"
+	NotARecipe       FailureName = "not_a_recipe"
+	NoSuchOutput     FailureName = "no_such_output"
+	NoSuchPath       FailureName = "no_such_path"
+	InputConflict    FailureName = "input_conflict"
+	Cycle            FailureName = "cycle"
+	LimitExceeded    FailureName = "limit_exceeded"
+	NoBuilder        FailureName = "no_builder"
+	BuilderLost      FailureName = "builder_lost"
+	CacheUnavailable FailureName = "cache_unavailable"
+	Nondeterministic FailureName = "nondeterministic"
+	Cancelled        FailureName = "cancelled"
+)
+
+// A Failure says why a step or a build failed.
+type Failure struct {
+	Name    FailureName
+	Message string
+	Step    string   // the step's name in this build's recipe, if a step is to blame
+	ID      ID       // its identity, if it was resolved
+	Chain   []string // the steps that led to it, from the requested output down
+}
+
+// Fail returns a Failure with a formatted message.
+func Fail(name FailureName, format string, args ...any) *Failure {
+	return &Failure{Name: name, Message: fmt.Sprintf(format, args...)}
+}
+
+func (f *Failure) Error() string { return string(f.Name) + ": " + f.Message }

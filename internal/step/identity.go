@@ -1,0 +1,47 @@
+package step
+
+import (
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/content"
+)
+
+const identityDomain = "quarry step 1\n"
+
+// An ID is the identity of a resolved step. It is written as a digest.
+type ID = content.Digest
+
+// Identify returns the identity of running command on an input tree and a system image.
+func Identify(command EncodedCommand, tree, image content.Digest) ID {
+	var scratch [512]byte
+	text := append(scratch[:0], identityDomain...)
+	text = append(append(text, tree[:]...), image[:]...)
+	return content.Sum(append(text, command...))
+}
+
+// A Task is a resolved step: all that a builder needs in order to run it.
+type Task struct {
+	ID      ID
+	Name    string // in the first build that wanted it; for people only
+	Command EncodedCommand
+	Image   content.Digest
+	Inputs  []content.Mount // before merging, so that the merged directories need not be stored
+}
+
+// An Entry is the trace's record of one successful attempt. It is immutable.
+type Entry struct {
+	ID       ID
+	Outputs  []content.Entry // sorted by name
+	Log      content.Ref     // what the process printed; zero if nothing
+	Builder  string
+	Started  time.Time
+	Recorded time.Time
+	Index    uint64 // its place in the ledger, which orders it against builds
+}
+
+// A Conflict is a result that differed from the trace, and was rejected.
+type Conflict struct {
+	ID                 ID
+	Recorded, Rejected []content.Entry
+	Builder            string
+}

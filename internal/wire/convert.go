@@ -1,0 +1,135 @@
+// Package wire holds the protocol between nodes and the ledger's facts, version
+// quarry.v1, with conversions to and from the types of content and step.
+//
+// A digest of the wrong length converts to the zero digest, which names nothing.
+package wire
+
+//go:generate buf generate
+
+import (
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+func convertAll[From, To any](from []From, convert func(From) To) []To {
+	if len(from) == 0 {
+		return nil
+	}
+	to := make([]To, len(from))
+	for i := range from {
+		to[i] = convert(from[i])
+	}
+	return to
+}
+
+// ToDigest converts a digest.
+func ToDigest(raw []byte) content.Digest {
+	if len(raw) != len(content.Digest{}) {
+		return content.Digest{}
+	}
+	return content.Digest(raw)
+}
+
+// FromRef converts a Ref. The zero Ref is absent.
+func FromRef(ref content.Ref) *Ref {
+	if ref == (content.Ref{}) {
+		return nil
+	}
+	return &Ref{Digest: ref.Digest[:], Size: ref.Size}
+}
+
+// ToRef converts a Ref.
+func ToRef(ref *Ref) content.Ref {
+	return content.Ref{Digest: ToDigest(ref.GetDigest()), Size: ref.GetSize()}
+}
+
+// FromRefs converts Refs.
+func FromRefs(refs []content.Ref) []*Ref { return convertAll(refs, FromRef) }
+
+// ToRefs converts Refs.
+func ToRefs(refs []*Ref) []content.Ref { return convertAll(refs, ToRef) }
+
+func fromNode(name string, node content.Node) *NamedNode {
+	return &NamedNode{
+		Name: []byte(name), Digest: node.Digest[:], Size: node.Size,
+		Kind: uint32(node.Kind), Executable: node.Executable, Target: []byte(node.Target),
+	}
+}
+
+func toNode(node *NamedNode) content.Node {
+	return content.Node{
+		Ref:  content.Ref{Digest: ToDigest(node.GetDigest()), Size: node.GetSize()},
+		Kind: content.Kind(node.GetKind()), Executable: node.GetExecutable(), Target: string(node.GetTarget()),
+	}
+}
+
+// FromOutputs converts outputs.
+func FromOutputs(outputs []content.Entry) []*NamedNode {
+	return convertAll(outputs, func(e content.Entry) *NamedNode { return fromNode(e.Name, e.Node) })
+}
+
+// ToOutputs converts outputs.
+func ToOutputs(outputs []*NamedNode) []content.Entry {
+	return convertAll(outputs, func(n *NamedNode) content.Entry { return content.Entry{Name: string(n.GetName()), Node: toNode(n)} })
+}
+
+// FromMounts converts inputs.
+func FromMounts(mounts []content.Mount) []*NamedNode {
+	return convertAll(mounts, func(m content.Mount) *NamedNode { return fromNode(m.Path, m.Node) })
+}
+
+// ToMounts converts inputs.
+func ToMounts(mounts []*NamedNode) []content.Mount {
+	return convertAll(mounts, func(n *NamedNode) content.Mount { return content.Mount{Path: string(n.GetName()), Node: toNode(n)} })
+}
+
+// FromReceipts converts receipts.
+func FromReceipts(receipts []content.Receipt) []*Receipt {
+	return convertAll(receipts, func(r content.Receipt) *Receipt { return &Receipt{Node: r.Node, Incarnation: r.Incarnation} })
+}
+
+// FromFailure converts a failure, or nil.
+func FromFailure(f *step.Failure) *Failure {
+	if f == nil {
+		return nil
+	}
+	return &Failure{
+		Name: string(f.Name), Message: []byte(f.Message), Step: []byte(f.Step), Id: f.ID[:],
+		Chain: convertAll(f.Chain, func(name string) []byte { return []byte(name) }),
+	}
+}
+
+// ToFailure converts a failure, or nil.
+func ToFailure(f *Failure) *step.Failure {
+	if f == nil {
+		return nil
+	}
+	return &step.Failure{
+		Name: step.FailureName(f.GetName()), Message: string(f.GetMessage()), Step: string(f.GetStep()), ID: ToDigest(f.GetId()),
+		Chain: convertAll(f.GetChain(), func(name []byte) string { return string(name) }),
+	}
+}
+
+// FromEntry converts a trace entry, or nil. Its index stays in the ledger.
+func FromEntry(e *step.Entry) *TraceEntry {
+	if e == nil {
+		return nil
+	}
+	return &TraceEntry{
+		Id: e.ID[:], Outputs: FromOutputs(e.Outputs), Log: FromRef(e.Log),
+		Builder: e.Builder, Started: e.Started.UnixMicro(), Recorded: e.Recorded.UnixMicro(),
+	}
+}
+
+// ToEntry converts a trace entry, or nil.
+func ToEntry(e *TraceEntry) *step.Entry {
+	if e == nil {
+		return nil
+	}
+	return &step.Entry{
+		ID: ToDigest(e.GetId()), Outputs: ToOutputs(e.GetOutputs()), Log: ToRef(e.GetLog()),
+		Builder: e.GetBuilder(), Started: time.UnixMicro(e.GetStarted()), Recorded: time.UnixMicro(e.GetRecorded()),
+	}
+}
