@@ -1,0 +1,27 @@
+package cluster
+
+import (
+	"fmt"
+
+	"github.com/quarrylabs/quarry/internal/trust"
+)
+
+// A ClientConfig is the file that QUARRY_CONFIG names.
+type ClientConfig struct {
+	Version int `json:"version"`
+	Members
+	Credential trust.Credential `json:"credential"`
+}
+
+// LoadClientConfig reads and checks a client's file. The credential is checked
+// when it is used, so that a wrong one is a refusal and not bad input.
+func LoadClientConfig(path string) (*ClientConfig, error) {
+	config, err := ReadFile[ClientConfig](path)
+	if err != nil {
+		return nil, err
+	}
+	if err := config.validate(); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return config, nil
+}

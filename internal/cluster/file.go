@@ -1,0 +1,72 @@
+package cluster
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/google/renameio/v2"
+)
+
+// Version is the version of the configuration files that this program reads and writes.
+const Version = 1
+
+// WriteFile atomically and durably replaces path with value as JSON. Only the
+// owner can read it, since configurations hold keys.
+func WriteFile[T any](path string, value T) error {
+	data, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return err
+	}
+	return renameio.WriteFile(path, append(data, '\n'), 0o600, renameio.WithStaticPermissions(0o600))
+}
+
+// ReadFile reads a JSON object with a "version" of Version, and no field that T lacks.
+func ReadFile[T any](path string) (*T, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	value, err := decode[T](data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return value, nil
+}
+
+func decode[T any](data []byte) (*T, error) {
+	if bytes.HasPrefix(data, []byte("\xff\xfe")) || bytes.HasPrefix(data, []byte("\xfe\xff")) {
+		return nil, errors.New("the file is UTF-16: save it as UTF-8")
+	}
+	data = bytes.TrimPrefix(data, []byte("\ufeff"))
+	// The version comes first, since a later one would explain unknown fields.
+	var header struct {
+		Version int `json:"version"`
+	}
+	if err := json.Unmarshal(data, &header); err != nil {
+		return nil, explain(data, err)
+	}
+	if header.Version != Version {
+		return nil, badSetting("version", fmt.Errorf("it is %d, and this program reads only version %d", header.Version, Version))
+	}
+	value := new(T)
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(value); err != nil {
+		return nil, explain(data, err)
+	}
+	return value, nil
+}
+
+// explain adds the line or the setting to a decoding error.
+func explain(data []byte, err error) error {
+	if syntax, ok := errors.AsType[*json.SyntaxError](err); ok {
+		return fmt.Errorf("line %d: %w", 1+bytes.Count(data[:syntax.Offset], []byte("\n")), err)
+	}
+	if mismatch, ok := errors.AsType[*json.UnmarshalTypeError](err); ok && mismatch.Field != "" {
+		return badSetting(mismatch.Field, fmt.Errorf("expected %s, found %s", mismatch.Type, mismatch.Value))
+	}
+	return err
+}

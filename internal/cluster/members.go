@@ -1,0 +1,88 @@
+// Package cluster defines a cluster's configuration files: one for each node and
+// one for each client. A file is complete, with addresses and credential, so it is
+// all that has to be copied to a machine. Every file carries a version.
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"strconv"
+
+	"github.com/quarrylabs/quarry/internal/trust"
+)
+
+// A Member is a node that others connect to.
+type Member struct {
+	Name    string `json:"name"`
+	Address string `json:"address"`
+}
+
+// Members lists a cluster's schedulers and caches, in the same order in every
+// file. Builders are not listed: any holder of a builder's credential may join.
+type Members struct {
+	Schedulers []Member `json:"schedulers"`
+	Caches     []Member `json:"caches"`
+}
+
+// Of returns the members that have a role.
+func (m Members) Of(role trust.Role) []Member {
+	switch role {
+	case trust.RoleScheduler:
+		return m.Schedulers
+	case trust.RoleCache:
+		return m.Caches
+	default:
+		return nil
+	}
+}
+
+// NodeName returns the usual name of a role's node, counting from 0.
+func NodeName(role trust.Role, index int) string { return fmt.Sprintf("%s-%d", role, index+1) }
+
+// NewMembers gives the usual names to nodes at these addresses.
+func NewMembers(schedulers, caches []string) Members {
+	name := func(role trust.Role, addresses []string) (members []Member) {
+		for i, address := range addresses {
+			members = append(members, Member{Name: NodeName(role, i), Address: address})
+		}
+		return members
+	}
+	return Members{Schedulers: name(trust.RoleScheduler, schedulers), Caches: name(trust.RoleCache, caches)}
+}
+
+func (m Members) validate() error {
+	names, addresses := map[string]bool{}, map[string]bool{}
+	for _, role := range []trust.Role{trust.RoleScheduler, trust.RoleCache} {
+		setting := string(role) + "s"
+		if len(m.Of(role)) == 0 {
+			return badSetting(setting, errors.New("a cluster needs at least one"))
+		}
+		for _, member := range m.Of(role) {
+			if err := (trust.Identity{Name: member.Name, Role: role}).Validate(); err != nil {
+				return badSetting(setting, err)
+			}
+			if err := validateAddress(member.Address); err != nil {
+				return badSetting(setting, err)
+			}
+			if names[member.Name] || addresses[member.Address] {
+				return badSetting(setting, fmt.Errorf("%s at %s repeats another node's name or address", member.Name, member.Address))
+			}
+			names[member.Name], addresses[member.Address] = true, true
+		}
+	}
+	return nil
+}
+
+func validateAddress(address string) error {
+	if _, port, err := net.SplitHostPort(address); err == nil {
+		if number, err := strconv.ParseUint(port, 10, 16); err == nil && number != 0 {
+			return nil
+		}
+	}
+	return fmt.Errorf("%q is not HOST:PORT with a port from 1 to 65535", address)
+}
+
+func badSetting(name string, problem error) error {
+	return fmt.Errorf("setting %q: %w", name, problem)
+}

@@ -1,0 +1,127 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"path/filepath"
+	"runtime"
+	"slices"
+
+	"github.com/quarrylabs/quarry/internal/trust"
+)
+
+// Defaults and limits of a node's settings.
+const (
+	DefaultPlatform   = "default"
+	DefaultCacheBytes = 10 << 30
+	MaxSlots          = 4096
+	LeaseKeySize      = 32
+)
+
+// A NodeConfig is all that a node needs in order to start.
+type NodeConfig struct {
+	Version int        `json:"version"`
+	Name    string     `json:"name"`
+	Role    trust.Role `json:"role"`
+	// Listen is the address to bind. Builders have none.
+	Listen string `json:"listen,omitempty"`
+	// Dir holds the node's data. It may be empty or absent.
+	Dir string `json:"dir"`
+	// Pprof is a loopback address at which to serve Go's profiles, if set.
+	Pprof string `json:"pprof,omitempty"`
+
+	// MaxBuilds makes a scheduler refuse builds while so many are unfinished, unless it is 0.
+	MaxBuilds int `json:"max_builds,omitempty"`
+	// LeaseKey is the schedulers' shared secret, with which each can check another's leases.
+	LeaseKey []byte `json:"lease_key,omitempty"`
+
+	// Slots is how many steps of one CPU a builder runs at once.
+	Slots int `json:"slots,omitempty"`
+	// Platform is the builder's pool.
+	Platform string `json:"platform,omitempty"`
+	// CacheBytes bounds the content that a builder keeps between steps.
+	CacheBytes int64 `json:"cache_bytes,omitempty"`
+
+	Members
+	Credential trust.Credential `json:"credential"`
+}
+
+// LoadNodeConfig reads and checks a node's file, and fills in the defaults.
+// A relative dir is relative to the file.
+func LoadNodeConfig(path string) (*NodeConfig, error) {
+	config, err := ReadFile[NodeConfig](path)
+	if err != nil {
+		return nil, err
+	}
+	if config.Role == trust.RoleBuilder {
+		config.applyBuilderDefaults()
+	}
+	if err := config.Validate(); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if !filepath.IsAbs(config.Dir) {
+		if config.Dir, err = filepath.Abs(filepath.Join(filepath.Dir(path), config.Dir)); err != nil {
+			return nil, err
+		}
+	}
+	return config, nil
+}
+
+func (c *NodeConfig) applyBuilderDefaults() {
+	if c.Slots == 0 {
+		c.Slots = runtime.NumCPU()
+	}
+	if c.Platform == "" {
+		c.Platform = DefaultPlatform
+	}
+	if c.CacheBytes == 0 {
+		c.CacheBytes = DefaultCacheBytes
+	}
+}
+
+// Validate returns an error that names the first bad setting.
+func (c *NodeConfig) Validate() error {
+	if !c.Role.IsNode() {
+		return badSetting("role", fmt.Errorf("%q is not scheduler, cache or builder", c.Role))
+	}
+	if err := c.validate(); err != nil {
+		return err
+	}
+	if err := c.Credential.Validate(); err != nil {
+		return badSetting("credential", err)
+	}
+	if holder, node := c.Credential.Identity(), (trust.Identity{Name: c.Name, Role: c.Role}); holder != node {
+		return badSetting("credential", fmt.Errorf(`it was issued to %s, but "role" and "name" say %s`, holder, node))
+	}
+	if c.Role.Serves() {
+		if !slices.ContainsFunc(c.Of(c.Role), func(m Member) bool { return m.Name == c.Name }) {
+			return badSetting("name", fmt.Errorf("%q is not among the %ss", c.Name, c.Role))
+		}
+		if err := validateAddress(c.Listen); err != nil {
+			return badSetting("listen", err)
+		}
+	}
+	switch {
+	case !c.Role.Serves() && c.Listen != "":
+		return badSetting("listen", errors.New("a builder accepts no connections"))
+	case c.Dir == "":
+		return badSetting("dir", errors.New("it is missing"))
+	case c.Pprof != "" && !isLoopback(c.Pprof):
+		return badSetting("pprof", fmt.Errorf("%q is not a loopback address such as 127.0.0.1:6060, and profiles need no credential", c.Pprof))
+	case c.MaxBuilds < 0:
+		return badSetting("max_builds", errors.New("it is negative"))
+	case c.Role == trust.RoleScheduler && len(c.LeaseKey) != LeaseKeySize:
+		return badSetting("lease_key", fmt.Errorf("it must be %d bytes in base64, the same on every scheduler", LeaseKeySize))
+	case c.Slots < 0 || c.Slots > MaxSlots:
+		return badSetting("slots", fmt.Errorf("%d is not between 1 and %d", c.Slots, MaxSlots))
+	case c.CacheBytes < 0:
+		return badSetting("cache_bytes", errors.New("it is negative"))
+	}
+	return nil
+}
+
+func isLoopback(address string) bool {
+	parsed, err := netip.ParseAddrPort(address)
+	return err == nil && parsed.Addr().IsLoopback()
+}

@@ -1,0 +1,90 @@
+// Package rpc makes the gRPC connections and servers of a cluster.
+//
+// Every connection is TLS 1.3 with a credential at both ends. A server denies each
+// method that its policy does not grant to the caller's role. A client reconnects
+// within a fraction of a second of its peer's return.
+package rpc
+
+import (
+	"context"
+	"errors"
+	"net"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/keepalive"
+
+	"github.com/quarrylabs/quarry/internal/cluster"
+	"github.com/quarrylabs/quarry/internal/trust"
+)
+
+// MaxMessageSize is the largest message that a node or client accepts.
+const MaxMessageSize = 256 << 20
+
+const (
+	// The windows bound what a receiver buffers, and fill 1 Gbit/s at a round trip of 60 ms.
+	streamWindow     = 8 << 20
+	connectionWindow = 32 << 20
+
+	// A peer that leaves a packet or a ping unanswered for this long is dropped.
+	silenceLimit = 5 * time.Second
+	// gRPC lets a client ping no more often than this.
+	clientPingInterval = 10 * time.Second
+)
+
+// TCP's probes find a cut network sooner than gRPC's pings, which find a frozen process.
+var dialer = net.Dialer{KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 2 * time.Second, Interval: time.Second}}
+
+// Dial returns a connection that reaches only the node with that name and role.
+// It connects on first use, and again whenever the connection breaks.
+func Dial(credential trust.Credential, member cluster.Member, role trust.Role) (*grpc.ClientConn, error) {
+	config, err := credential.ClientTLS(trust.Identity{Name: member.Name, Role: role})
+	if err != nil {
+		return nil, err
+	}
+	return grpc.NewClient("passthrough:///"+member.Name,
+		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
+			return dialer.DialContext(ctx, "tcp", member.Address)
+		}),
+		grpc.WithTransportCredentials(credentials.NewTLS(config)),
+		grpc.WithAuthority(config.ServerName),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: 10 * time.Millisecond, Multiplier: 1.5, Jitter: 0.2, MaxDelay: 250 * time.Millisecond},
+			MinConnectTimeout: silenceLimit,
+		}),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: clientPingInterval, Timeout: silenceLimit}),
+		grpc.WithIdleTimeout(0),
+		grpc.WithStaticStreamWindowSize(streamWindow),
+		grpc.WithStaticConnWindowSize(connectionWindow),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(MaxMessageSize), grpc.MaxCallSendMsgSize(MaxMessageSize)),
+	)
+}
+
+// refusals are the TLS errors of two parties with different authorities, or an
+// expired certificate. gRPC passes on only their text.
+var refusals = []string{
+	"x509: certificate signed by unknown authority",
+	"x509: certificate has expired or is not yet valid",
+	"remote error: tls: bad certificate",
+	"remote error: tls: unknown certificate authority",
+	"remote error: tls: certificate required",
+	"remote error: tls: expired certificate",
+}
+
+// IsRefusedCredential reports whether an error of Dial or of a call means that the
+// credential is not this cluster's, so that trying again is of no use.
+func IsRefusedCredential(err error) bool {
+	if err == nil {
+		return false
+	}
+	text := err.Error()
+	for _, refusal := range refusals {
+		if strings.Contains(text, refusal) {
+			return true
+		}
+	}
+	return errors.Is(err, trust.ErrInvalidCredential)
+}

@@ -1,0 +1,90 @@
+package rpc
+
+import (
+	"context"
+	"path"
+	"slices"
+	"strings"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+
+	"github.com/quarrylabs/quarry/internal/trust"
+)
+
+// A Policy grants methods to roles. A key is a full method name,
+// "/quarry.v1.Scheduler/Submit", or a service, "/quarry.v1.Scheduler/", for those of its
+// methods that have no key of their own. The outer slashes are optional.
+// An admin has all that is granted to users.
+type Policy = map[string][]trust.Role
+
+// NewServer returns a server that denies whatever the policies do not grant.
+func NewServer(credential trust.Credential, policies ...Policy) (*grpc.Server, error) {
+	config, err := credential.ServerTLS()
+	if err != nil {
+		return nil, err
+	}
+	granted := grants{}
+	for _, policy := range policies {
+		for key, roles := range policy {
+			key = strings.Trim(key, "/")
+			granted[key] = append(granted[key], roles...)
+		}
+	}
+	return grpc.NewServer(
+		grpc.Creds(credentials.NewTLS(config)),
+		grpc.UnaryInterceptor(granted.unary),
+		grpc.StreamInterceptor(granted.stream),
+		grpc.ConnectionTimeout(2*silenceLimit),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: silenceLimit, Timeout: silenceLimit}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: clientPingInterval / 2, PermitWithoutStream: true}),
+		grpc.StaticStreamWindowSize(streamWindow),
+		grpc.StaticConnWindowSize(connectionWindow),
+		grpc.MaxRecvMsgSize(MaxMessageSize),
+		grpc.MaxSendMsgSize(MaxMessageSize),
+	), nil
+}
+
+// Caller returns who made the call that a handler is serving.
+func Caller(ctx context.Context) trust.Identity {
+	if caller, ok := peer.FromContext(ctx); ok {
+		if info, ok := caller.AuthInfo.(credentials.TLSInfo); ok && len(info.State.VerifiedChains) > 0 {
+			return trust.IdentityOf(info.State.VerifiedChains[0][0])
+		}
+	}
+	return trust.Identity{}
+}
+
+// grants is a Policy whose keys have no outer slashes.
+type grants map[string][]trust.Role
+
+func (g grants) authorize(ctx context.Context, method string) error {
+	method = strings.TrimPrefix(method, "/")
+	roles, ok := g[method]
+	if !ok {
+		roles = g[path.Dir(method)]
+	}
+	caller := Caller(ctx)
+	if slices.Contains(roles, caller.Role) || caller.Role == trust.RoleAdmin && slices.Contains(roles, trust.RoleUser) {
+		return nil
+	}
+	return status.Errorf(codes.PermissionDenied, "%s may not call %s", caller, method)
+}
+
+func (g grants) unary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+	if err := g.authorize(ctx, info.FullMethod); err != nil {
+		return nil, err
+	}
+	return handler(ctx, request)
+}
+
+func (g grants) stream(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+	if err := g.authorize(stream.Context(), info.FullMethod); err != nil {
+		return err
+	}
+	return handler(server, stream)
+}

@@ -1,0 +1,67 @@
+// Package trust issues and checks the credentials of a cluster.
+//
+// Each cluster has one authority. A credential binds a name and a role to a key,
+// and both ends of every connection show one. A client that asks for a node by
+// name and role reaches that node or fails. Only schedulers and caches can serve.
+package trust
+
+import (
+	"fmt"
+	"regexp"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+)
+
+// A Role says what the holder of a credential may do.
+type Role string
+
+// The roles.
+const (
+	RoleScheduler Role = "scheduler"
+	RoleCache     Role = "cache"
+	RoleBuilder   Role = "builder"
+	RoleUser      Role = "user"
+	// RoleAdmin is a user who may act for others.
+	RoleAdmin Role = "admin"
+)
+
+// IsNode reports whether the role is that of a cluster's process, not a person's.
+func (r Role) IsNode() bool { return r.Serves() || r == RoleBuilder }
+
+// Serves reports whether nodes of this role accept connections.
+func (r Role) Serves() bool { return r == RoleScheduler || r == RoleCache }
+
+// An Identity is who holds a credential.
+type Identity struct {
+	Name string
+	Role Role
+}
+
+// MaxUserName is the longest name of a user's credential, in bytes.
+const MaxUserName = 255
+
+// A node's name is one DNS label, so that TLS itself can check it.
+var nodeName = regexp.MustCompile(`^[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?$`)
+
+// Validate reports why no credential can be issued for the identity.
+func (i Identity) Validate() error {
+	switch {
+	case i.Role.IsNode():
+		if !nodeName.MatchString(i.Name) {
+			return fmt.Errorf("%q cannot name a node: use 1 to 63 lower-case letters, digits and inner hyphens", i.Name)
+		}
+	case i.Role == RoleUser || i.Role == RoleAdmin:
+		if i.Name == "" || len(i.Name) > MaxUserName || !utf8.ValidString(i.Name) || strings.ContainsFunc(i.Name, unicode.IsControl) {
+			return fmt.Errorf("%q cannot name a user: use 1 to %d bytes of printable text", i.Name, MaxUserName)
+		}
+	default:
+		return fmt.Errorf("unknown role %q", i.Role)
+	}
+	return nil
+}
+
+func (i Identity) String() string { return fmt.Sprintf("%s %q", i.Role, i.Name) }
+
+// hostName is the name that a serving node proves. It is never looked up.
+func (i Identity) hostName() string { return i.Name + "." + string(i.Role) + ".quarry.invalid" }
