@@ -1,0 +1,99 @@
+package fakerepo
+
+import (
+	"maps"
+	"math"
+	"math/rand/v2"
+)
+
+// Version numbers a file's code and its comments. Both are 0 in the first commit.
+type Version struct{ Code, Comment uint32 }
+
+// Commit holds the version of each file that differs from the first commit, by index in Repo.Files.
+// So nil is the first commit.
+type Commit map[int]Version
+
+// Edit changes one file. Edits of one file with different revisions give different bytes.
+type Edit struct {
+	File        int
+	Revision    uint32
+	CommentOnly bool
+}
+
+// With returns the commit that follows from c by some edits.
+func (c Commit) With(edits ...Edit) Commit {
+	next := make(Commit, len(c)+len(edits))
+	maps.Copy(next, c)
+	for _, edit := range edits {
+		version := next[edit.File]
+		if edit.CommentOnly {
+			version.Comment = edit.Revision
+		} else {
+			version.Code = edit.Revision
+		}
+		next[edit.File] = version
+	}
+	return next
+}
+
+// First returns the index of the first file of a kind.
+func (r *Repo) First(kind Kind) int { return r.byKind[kind][0] }
+
+// History returns distinct commits with the mix of a working day: most touch a few sources, some only
+// a comment, some a header, and one in 50 a core header. Each is its own change on top of the trunk,
+// and lands on the trunk lag commits later. So a lag of 1 is a straight line.
+func (r *Repo) History(count, lag int) []Commit {
+	random := rand.New(rand.NewPCG(r.Seed, 2))
+	commits, changes := make([]Commit, count), make([][]Edit, count)
+	var trunk Commit
+	for i := range commits {
+		if i >= lag {
+			trunk = trunk.With(changes[i-lag]...)
+		}
+		revision := uint32(i + 1)
+		changes[i] = r.editSources(random, revision)
+		also := func(kind Kind) {
+			changes[i] = append(changes[i], Edit{File: r.pick(random, kind), Revision: revision})
+		}
+		switch percent := random.IntN(100); {
+		case i%50 == 25:
+			also(CoreHeader)
+		case percent < 6:
+			also(AreaHeader)
+		case percent < 8:
+			also(SchemaFile)
+		case percent < 38:
+			also(ModuleHeader)
+		}
+		commits[i] = trunk.With(changes[i]...)
+	}
+	return commits
+}
+
+// Branches returns distinct commits that are each a few sources away from the first.
+func (r *Repo) Branches(count int) []Commit {
+	random := rand.New(rand.NewPCG(r.Seed, 3))
+	commits := make([]Commit, count)
+	for i := range commits {
+		commits[i] = Commit(nil).With(r.editSources(random, uint32(i+1))...)
+	}
+	return commits
+}
+
+// editSources edits one to five neighbouring sources; 15 times in 100, only their comments.
+func (r *Repo) editSources(random *rand.Rand, revision uint32) []Edit {
+	sources := r.byKind[Source]
+	first, commentOnly := skewed(random, len(sources)), random.IntN(100) < 15
+	edits := make([]Edit, 1+random.IntN(5))
+	for i := range edits {
+		edits[i] = Edit{sources[(first+random.IntN(sourcesPerModule))%len(sources)], revision, commentOnly}
+	}
+	return edits
+}
+
+func (r *Repo) pick(random *rand.Rand, kind Kind) int {
+	return r.byKind[kind][skewed(random, len(r.byKind[kind]))]
+}
+
+// skewed draws from [0, n), half of the time from the first 6%.
+func skewed(random *rand.Rand, n int) int { return int(math.Pow(random.Float64(), 4) * float64(n)) }

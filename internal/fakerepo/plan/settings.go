@@ -1,0 +1,84 @@
+package plan
+
+import (
+	"fmt"
+	"math"
+	"time"
+)
+
+// MinSize is the size of the smallest output: room for the header that the toolchain writes.
+const MinSize = 32
+
+// Settings fix how long each step takes and how much it writes. Scales of 1 are a real monorepo's.
+type Settings struct {
+	Seed        uint64
+	TimeScale   float64
+	OutputScale float64
+}
+
+const settingsFormat = "v1,%d,%g,%g"
+
+// String gives the one word that ParseSettings reads.
+func (s Settings) String() string {
+	return fmt.Sprintf(settingsFormat, s.Seed, s.TimeScale, s.OutputScale)
+}
+
+// ParseSettings reads what String wrote.
+func ParseSettings(text string) (Settings, error) {
+	var s Settings
+	if _, err := fmt.Sscanf(text, settingsFormat, &s.Seed, &s.TimeScale, &s.OutputScale); err != nil {
+		return s, fmt.Errorf("%q is not v1,SEED,TIME-SCALE,OUTPUT-SCALE: %w", text, err)
+	}
+	return s, nil
+}
+
+// duration follows a published Chromium build for compiles: log-normal, median 1.7 s, σ 1.0.
+func (s Settings) duration(verb Verb, name string) time.Duration {
+	const longest = 30.0
+	median, sigma := 0.2, 0.5
+	switch verb {
+	case Compile:
+		median, sigma = 1.7, 1.0
+	case Link:
+		median = 2.0
+	}
+	seconds := min(LogNormal(Hash(name)^s.Seed, median, sigma), longest) * s.TimeScale
+	return time.Duration(seconds*1e6) * time.Microsecond
+}
+
+// size makes outputs average about 125 KB. Archives and programs are the 4% that pass 2 MiB.
+func (s Settings) size(verb Verb, file string) int {
+	draw := ^(Hash(file) ^ s.Seed)
+	var size float64
+	switch verb {
+	case Archive, Link:
+		size = 2<<20 + LogNormal(draw, 150e3, 1.0)
+	case Compile:
+		size = LogNormal(draw, 20e3, 1.0)
+	default:
+		size = LogNormal(draw, 2e3, 0.5)
+	}
+	return max(int(size*s.OutputScale), MinSize)
+}
+
+// LogNormal turns any number into a draw from a log-normal distribution.
+func LogNormal(draw uint64, median, sigma float64) float64 {
+	uniform := (float64(Mix(draw)>>12) + 0.5) / (1 << 52)
+	return median * math.Exp(sigma*math.Sqrt2*math.Erfinv(2*uniform-1))
+}
+
+// Mix scrambles a number, one to one (SplitMix64's finalizer).
+func Mix(x uint64) uint64 {
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
+}
+
+// Hash is a hash of a name that is the same in every process.
+func Hash(name string) uint64 {
+	hash := uint64(len(name))
+	for i := range len(name) {
+		hash = (hash ^ uint64(name[i])) * 0x100000001b3
+	}
+	return Mix(hash)
+}

@@ -1,0 +1,123 @@
+// Package runner runs the quarry command as a user does, and reads its JSON.
+package runner
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"strings"
+	"time"
+)
+
+// Client is one user's quarry command.
+type Client struct {
+	Program string
+	Config  string // QUARRY_CONFIG
+	Home    string // where the command keeps what it remembers between runs
+}
+
+// Outputs are the outputs of a build or a step, by name.
+type Outputs map[string]struct{ Digest, Kind string }
+
+// FileDigests returns the digests of the outputs that are files.
+func (o Outputs) FileDigests() map[string]string {
+	digests := map[string]string{}
+	for name, output := range o {
+		if output.Kind == "file" {
+			digests[name] = output.Digest
+		}
+	}
+	return digests
+}
+
+// Build is what `quarry build` printed, and what the process cost.
+type Build struct {
+	ID, State  string
+	Outputs    Outputs
+	Failure    struct{ Name, Step, Message string }
+	Start, End time.Time     `json:"-"`
+	CPU        time.Duration `json:"-"`
+}
+
+// Step is a line of `quarry steps`.
+type Step struct {
+	Name, How string
+	Outputs   Outputs
+}
+
+// Status is what `quarry status` prints.
+type Status struct {
+	Leader     string
+	Executions int
+	Nodes      []struct {
+		Name, Role string
+		Up         bool
+		Slots      int
+	}
+}
+
+// Build builds a recipe. The error is nil only if the build succeeded; the times are set in any case.
+func (c Client) Build(ctx context.Context, recipe string, flags ...string) (Build, error) {
+	build := Build{Start: time.Now()}
+	out, cpu, err := c.run(ctx, append([]string{"build", recipe}, flags...)...)
+	build.End, build.CPU = time.Now(), cpu
+	unreadable := json.Unmarshal(out, &build)
+	switch {
+	case build.State == "failed":
+		return build, fmt.Errorf("build %s failed: %s in %q: %q", build.ID, build.Failure.Name, build.Failure.Step, build.Failure.Message)
+	case err != nil:
+		return build, err
+	case unreadable != nil || build.State != "succeeded":
+		return build, fmt.Errorf("quarry build exited with 0 and printed %q", out)
+	}
+	return build, nil
+}
+
+// Steps lists the steps of a finished build.
+func (c Client) Steps(ctx context.Context, id string) ([]Step, error) {
+	out, _, err := c.run(ctx, "steps", id)
+	if err != nil {
+		return nil, err
+	}
+	var steps []Step
+	for decoder := json.NewDecoder(bytes.NewReader(out)); ; {
+		var step Step
+		if err := decoder.Decode(&step); errors.Is(err, io.EOF) {
+			return steps, nil
+		} else if err != nil {
+			return nil, fmt.Errorf("quarry steps: %w", err)
+		}
+		steps = append(steps, step)
+	}
+}
+
+// Status asks for the state of the cluster, which may be a second old.
+func (c Client) Status(ctx context.Context) (Status, error) {
+	var status Status
+	out, _, err := c.run(ctx, "status")
+	if err != nil {
+		return status, err
+	}
+	return status, json.Unmarshal(out, &status)
+}
+
+func (c Client) run(ctx context.Context, args ...string) (out []byte, cpu time.Duration, err error) {
+	command := exec.CommandContext(ctx, c.Program, append(args, "--json")...)
+	command.Env = append(os.Environ(), "QUARRY_CONFIG="+c.Config, "HOME="+c.Home, "XDG_CACHE_HOME="+c.Home+"/.cache")
+	var stderr strings.Builder
+	command.Stderr = &stderr
+	out, err = command.Output()
+	if state := command.ProcessState; state != nil {
+		cpu = state.UserTime() + state.SystemTime()
+	}
+	if err != nil {
+		last := strings.TrimSpace(stderr.String()[max(0, stderr.Len()-400):])
+		err = fmt.Errorf("quarry %s: %w: %q", args[0], errors.Join(ctx.Err(), err), last)
+	}
+	return out, cpu, err
+}

@@ -1,0 +1,60 @@
+package toolchain
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+
+	"github.com/quarrylabs/quarry/internal/fakerepo/plan"
+)
+
+// An artifact is its magic, key and size, then noise that follows from the key.
+const (
+	magic      = "\x7fFAKEv1\x00"
+	headerSize = len(magic) + 16
+)
+
+// Term is what one input adds to the sum from which a step's outputs follow. A sum has no order, so
+// the terms of a set of headers can be added up once for all the steps that include it.
+func Term(pathHash, meaning uint64) uint64 { return plan.Mix(pathHash + plan.Mix(meaning)) }
+
+// Key is the meaning of the artifact that a step writes at a path, given the sum of its inputs' terms.
+func Key(pathHash, sum uint64) uint64 { return plan.Mix(pathHash ^ plan.Mix(sum)) }
+
+// Artifact returns the bytes of an output. They do not compress. size is at least plan.MinSize.
+func Artifact(key uint64, size int) []byte {
+	data := append(make([]byte, 0, size+8), magic...)
+	data = binary.LittleEndian.AppendUint64(data, key)
+	data = binary.LittleEndian.AppendUint64(data, uint64(size))
+	for len(data) < size {
+		data = binary.LittleEndian.AppendUint64(data, plan.Mix(key+uint64(len(data))))
+	}
+	return data[:size]
+}
+
+// SourceMeaning is a hash of the lines that are not comments.
+func SourceMeaning(source []byte) uint64 {
+	var sum uint32
+	var length uint64
+	for line := range bytes.Lines(source) {
+		if !bytes.HasPrefix(line, []byte("//")) {
+			sum = crc32.Update(sum, crc32.IEEETable, line)
+			length += uint64(len(line))
+		}
+	}
+	return length<<32 | uint64(sum)
+}
+
+// meaning returns all that a file contributes to a step's outputs. It checks every byte of an artifact.
+func meaning(data []byte) (uint64, error) {
+	if !bytes.HasPrefix(data, []byte(magic)) {
+		return SourceMeaning(data), nil
+	}
+	if len(data) >= headerSize {
+		if key := binary.LittleEndian.Uint64(data[len(magic):]); bytes.Equal(data, Artifact(key, len(data))) {
+			return key, nil
+		}
+	}
+	return 0, errors.New("the artifact is damaged")
+}
