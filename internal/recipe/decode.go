@@ -1,0 +1,219 @@
+package recipe
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// The fewest bytes that each member of a list takes. They bound what a forged count can allocate.
+const (
+	minReferenceBytes = 6
+	minStepBytes      = 4
+	minInputBytes     = 3
+	minPageRefBytes   = 36
+	minSelectionBytes = 3
+	minNameBytes      = 2
+)
+
+// ErrMalformed reports bytes that are not a sealed recipe, or not a page of one.
+var ErrMalformed = errors.New("malformed sealed recipe")
+
+// IsSealed reports whether data begins as a sealed recipe does, of any version.
+func IsSealed(data []byte) bool { return bytes.HasPrefix(data, []byte(rootMagic)) }
+
+// DecodeRoot reads what Root.Append writes. It keeps no reference to data.
+func DecodeRoot(data []byte) (*Root, error) {
+	d := newDecoder(data, rootMagic)
+	root := &Root{Outputs: make([]Output, d.count(minNameBytes+minReferenceBytes))}
+	for i := 0; i < len(root.Outputs) && d.err == nil; i++ {
+		output := &root.Outputs[i]
+		output.Name = d.outputName()
+		d.require(i == 0 || root.Outputs[i-1].Name < output.Name, "outputs are out of order")
+		d.reference(&output.Reference)
+	}
+	root.Pages = make([]PageRef, d.count(minPageRefBytes))
+	for i := range root.Pages {
+		root.Pages[i] = PageRef{FirstName: d.stepName(), Steps: int(d.number(MaxSteps)), Ref: d.ref(MaxPageBytes)}
+	}
+	root.First = d.body()
+	root.Steps = len(root.First.Steps)
+	if d.require(root.Steps > 0 || len(root.Pages) == 0, "the first page is empty"); d.err != nil {
+		return nil, d.err
+	}
+	for i, page := range root.Pages {
+		previous := root.First.Steps[len(root.First.Steps)-1].Name
+		if i > 0 {
+			previous = root.Pages[i-1].FirstName
+		}
+		root.Steps += page.Steps
+		d.require(previous < page.FirstName, "pages are out of order")
+		d.require(page.Steps > 0 && int64(page.Steps)*minStepBytes <= page.Size && root.Steps <= MaxSteps, "a page has a wrong number of steps")
+	}
+	if d.err != nil {
+		return nil, d.err
+	}
+	return root, nil
+}
+
+// DecodePage reads what Page.Append writes. It keeps no reference to data.
+func DecodePage(data []byte) (*Page, error) {
+	d := newDecoder(data, pageMagic)
+	page := d.body()
+	if d.require(len(page.Steps) > 0, "a page is empty"); d.err != nil {
+		return nil, d.err
+	}
+	return page, nil
+}
+
+// A decoder keeps its first error, and gives zero values from then on.
+type decoder struct {
+	rest       string
+	err        error
+	selections []Selection // the unused parts of shared allocations
+	names      []string
+}
+
+func newDecoder(data []byte, magic string) *decoder {
+	d := new(decoder)
+	if d.require(len(data) <= MaxPageBytes && bytes.HasPrefix(data, []byte(magic)), "it does not begin as one"); d.err != nil {
+		return d
+	}
+	d.rest = string(data[len(magic):])
+	if found := d.number(1 << 32); d.err == nil && found != version {
+		d.rest, d.err = "", fmt.Errorf("the recipe was sealed in format %d, and this version of Quarry reads only format %d", found, version)
+	}
+	return d
+}
+
+func (d *decoder) require(holds bool, otherwise string) {
+	if !holds {
+		d.fail(otherwise)
+	}
+}
+
+func (d *decoder) fail(reason string) {
+	if d.rest = ""; d.err == nil {
+		d.err = fmt.Errorf("%w: %s", ErrMalformed, reason)
+	}
+}
+
+// body reads the steps and references that end both kinds of blob.
+func (d *decoder) body() *Page {
+	page := &Page{References: make([]Reference, d.count(minReferenceBytes))}
+	for i := 0; i < len(page.References) && d.err == nil; i++ {
+		d.reference(&page.References[i])
+	}
+	inputs := make([]Input, d.count(minInputBytes))
+	page.Steps = make([]Step, d.count(minStepBytes))
+	for i := 0; i < len(page.Steps) && d.err == nil; i++ {
+		s := &page.Steps[i]
+		s.Name, s.Command = d.stepName(), step.EncodedCommand(d.text())
+		d.require(i == 0 || page.Steps[i-1].Name < s.Name, "steps are out of order")
+		n := d.number(int64(len(inputs)))
+		s.Inputs, inputs = inputs[:n:n], inputs[n:]
+		for j := range s.Inputs {
+			input := &s.Inputs[j]
+			input.Path, input.Reference = d.text(), int32(d.number(int64(len(page.References))-1))
+			d.require(d.err == nil && CheckPath(input.Path) == nil, "an input has a bad path")
+			d.require(j == 0 || s.Inputs[j-1].Path <= input.Path, "inputs are out of order")
+		}
+	}
+	d.require(len(inputs) == 0 && d.rest == "", "it is longer than its steps")
+	return page
+}
+
+func (d *decoder) reference(r *Reference) {
+	switch tag := d.number(tagRecipe); tag {
+	case tagStep:
+		r.Step, r.Output = d.stepName(), d.outputName()
+	case tagDirectory:
+		r.Content = content.Node{Ref: d.ref(content.MaxDirectoryBytes), Kind: content.KindDirectory}
+	case tagRecipe:
+		r.Content = content.Node{Ref: d.ref(MaxPageBytes), Kind: content.KindRecipe}
+	default:
+		r.Content = content.File(d.ref(content.MaxBlobBytes), tag == tagExecutable)
+	}
+	r.Selections = carve(&d.selections, d.count(minSelectionBytes))
+	for i := range r.Selections {
+		selection := &r.Selections[i]
+		selection.Path = carve(&d.names, d.count(minNameBytes))
+		for j := range selection.Path {
+			selection.Path[j] = d.text()
+			d.require(IsEntryName(selection.Path[j]), "a selection has a bad path")
+		}
+		if len(selection.Path) == 0 {
+			selection.Output = d.outputName()
+		}
+	}
+}
+
+// carve cuts n members off a pool, so that many short slices share one allocation.
+func carve[T any](pool *[]T, n int) []T {
+	const poolSize = 16
+	if n == 0 {
+		return nil
+	}
+	if n > len(*pool) {
+		*pool = make([]T, max(n, poolSize))
+	}
+	cut := (*pool)[:n:n]
+	*pool = (*pool)[n:]
+	return cut
+}
+
+func (d *decoder) stepName() string {
+	name := d.text()
+	d.require(CheckStepName(name) == nil, "a step has a bad name")
+	return name
+}
+
+func (d *decoder) outputName() string {
+	name := d.text()
+	d.require(CheckOutputName(name) == nil, "an output has a bad name")
+	return name
+}
+
+func (d *decoder) ref(maxSize int64) (ref content.Ref) {
+	d.rest = d.rest[copy(ref.Digest[:], d.rest):]
+	ref.Size = d.number(maxSize)
+	return ref
+}
+
+func (d *decoder) text() string {
+	n := d.count(1)
+	text := d.rest[:n]
+	d.rest = d.rest[n:]
+	return text
+}
+
+// count reads the length of a list whose members take at least memberBytes each.
+func (d *decoder) count(memberBytes int) int {
+	n := int(d.number(MaxPageBytes))
+	if n*memberBytes > len(d.rest) {
+		d.fail("it is cut short")
+		return 0
+	}
+	return n
+}
+
+func (d *decoder) number(most int64) int64 {
+	const longest = 8 // bytes: more than any limit takes, and too few to overflow
+	var value int64
+	for i := range min(len(d.rest), longest) {
+		b := d.rest[i]
+		if value |= int64(b&0x7f) << (7 * i); b >= 0x80 {
+			continue
+		}
+		if value > most || (b == 0 && i > 0) {
+			break
+		}
+		d.rest = d.rest[i+1:]
+		return value
+	}
+	d.fail("a number is missing or out of range")
+	return 0
+}
