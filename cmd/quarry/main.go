@@ -1,0 +1,15 @@
+// Quarry is a distributed build queue. This one program is its client and each
+// of its nodes.
+package main
+
+import (
+	"os"
+
+	"github.com/quarrylabs/quarry/internal/cli"
+	"github.com/quarrylabs/quarry/internal/sandbox"
+)
+
+func main() {
+	sandbox.Main()
+	os.Exit(cli.Main())
+}

@@ -1,0 +1,152 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quarrylabs/quarry/internal/client"
+	"github.com/quarrylabs/quarry/internal/filetree"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// ballastBytes puts off the first garbage collection until an ordinary build is
+// sealed. The ballast is never touched, so it takes no memory itself.
+const ballastBytes = 64 << 20
+
+type buildCommand struct {
+	watcher
+	options client.Options
+	detach  bool
+}
+
+func newBuildCommand() *cobra.Command {
+	var b buildCommand
+	command := &cobra.Command{
+		Use:   "build FILE[^NAME]",
+		Short: "Build a recipe's outputs",
+		Long: `Seal a recipe, upload its sources, submit it and wait for the result.
+
+All of the recipe's outputs are built, or only NAME. Write a ^ in FILE as ^^.
+Once accepted, a build goes on without this command, unless it is --local.`,
+		Example: `  quarry build build.json -o out
+  quarry build build.json^app --detach --key "$COMMIT" --json
+  quarry build --local build.json`,
+		Args: exactly("FILE"),
+		RunE: b.console.run(b.run),
+	}
+	b.addFlags(command)
+	flags := command.Flags()
+	flags.BoolVar(&b.detach, "detach", false, "return once the build is accepted")
+	flags.BoolVar(&b.local, "local", false, "start a cluster on this machine for this command; its data is kept")
+	flags.StringVar(&b.options.Key, "key", "", "repeating `KEY` gives the same build instead of a new one")
+	flags.StringVar(&b.options.User, "user", "", "build for `USER`, if the credential may act for others")
+	flags.BoolVar(&b.options.Check, "check", false, "run steps that are in the trace once more, and compare")
+	flags.BoolVar(&b.options.NoRetry, "no-retry", false, "exit with 75 instead of waiting if the cluster is overloaded")
+	return command
+}
+
+func (b *buildCommand) run(command *cobra.Command, args []string) error {
+	defer runtime.KeepAlive(make([]byte, ballastBytes))
+	ctx := command.Context()
+	switch {
+	case b.detach && b.local:
+		return usageErrorf("--detach cannot go with --local, whose cluster stops with the command")
+	case b.detach && b.outputDir != "":
+		return usageErrorf("--detach cannot go with -o; fetch the outputs with 'quarry wait ID -o DIR'")
+	}
+	source, err := client.ParseSource(args[0])
+	if err != nil {
+		return err
+	}
+	if err := b.begin(); err != nil {
+		return err
+	}
+	if b.local {
+		// Sealing comes first here, so that a broken recipe starts no cluster.
+		sealed, err := b.seal(ctx, source)
+		if err != nil {
+			return err
+		}
+		return withLocalCluster(ctx, &b.console, func(farm *client.Client) error { return b.build(ctx, farm, sealed) })
+	}
+	return withClient(func(farm *client.Client) error {
+		sealed, err := b.seal(ctx, source)
+		if err != nil {
+			return err
+		}
+		return b.build(ctx, farm, sealed)
+	})
+}
+
+func (b *buildCommand) seal(ctx context.Context, source client.Source) (*client.Sealed, error) {
+	b.draw("hashing sources")
+	sealed, err := client.Seal(ctx, source)
+	if err != nil {
+		return nil, b.notAccepted(ctx, err)
+	}
+	if b.outputDir != "" {
+		for _, name := range sealed.Outputs {
+			if err := filetree.CheckName(name); err != nil {
+				return nil, usageErrorf("-o cannot write every output: %w", err)
+			}
+		}
+	}
+	return sealed, nil
+}
+
+func (b *buildCommand) build(ctx context.Context, farm *client.Client, sealed *client.Sealed) error {
+	b.draw("uploading")
+	b.options.Refused = func(refusal *client.RefusedError) {
+		b.notef("%v; trying again in %v", refusal, refusal.RetryAfter)
+	}
+	id, err := farm.Submit(ctx, sealed, b.options)
+	if err != nil {
+		return b.notAccepted(ctx, err)
+	}
+	if b.detach {
+		if b.erase(); b.json {
+			b.printJSON(toBuildJSON(id, nil))
+		} else {
+			b.printRow(id)
+		}
+		return nil
+	}
+	result, err := b.await(ctx, farm, id)
+	if err != nil {
+		if b.json && !b.local {
+			b.printJSON(toBuildJSON(id, nil))
+		}
+		return err
+	}
+	if result.Failure != nil && result.Failure.Name == step.CacheUnavailable {
+		b.draw("restoring lost sources")
+		if err := farm.Restore(ctx, sealed); err != nil {
+			b.notef("The sources could not be uploaded again: %v", err)
+		} else {
+			b.notef("The sources are in the cache again, so another build may succeed.")
+		}
+	}
+	return b.conclude(ctx, farm, id, result)
+}
+
+// notAccepted says what became of a submission that got no id.
+func (b *buildCommand) notAccepted(ctx context.Context, err error) error {
+	if refusal, ok := errors.AsType[*client.RefusedError](err); ok {
+		if b.json {
+			b.printJSON(toRefusalJSON(refusal))
+		}
+		return fmt.Errorf("%w; try again in %v", err, refusal.RetryAfter)
+	}
+	if unknown, ok := errors.AsType[*client.UnknownFateError](err); ok {
+		return fmt.Errorf("%w\nThe build was sent, and may or may not have been accepted.\n"+
+			"To get that build and no second one, repeat the command with --key %q.", orInterrupted(ctx, err), unknown.Key)
+	}
+	if ctx.Err() != nil {
+		return fmt.Errorf("%w before the build was accepted; nothing will run", errInterrupted)
+	}
+	return err
+}

@@ -1,0 +1,39 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quarrylabs/quarry/internal/client"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+func newCancelCommand() *cobra.Command {
+	var c console
+	command := &cobra.Command{
+		Use:     "cancel ID",
+		Short:   "End a build",
+		Long:    "End a build, unless it has ended already. Steps that other builds need go on.",
+		Example: `  quarry cancel "$(quarry build build.json --detach)"`,
+		Args:    buildID,
+		RunE: c.runWithClient(func(ctx context.Context, farm *client.Client, args []string) error {
+			id := args[0]
+			switch result, err := farm.Cancel(ctx, id); {
+			case err != nil:
+				return err
+			case c.json:
+				c.printJSON(toBuildJSON(id, result))
+			case result.Failure == nil:
+				c.notef("Build %s had already succeeded.", id)
+			case result.Failure.Name == step.Cancelled:
+				c.notef("Build %s is cancelled.", id)
+			default:
+				c.notef("Build %s had already failed: %s.", id, result.Failure.Name)
+			}
+			return nil
+		}),
+	}
+	c.addFlag(command)
+	return command
+}

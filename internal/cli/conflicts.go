@@ -1,0 +1,41 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quarrylabs/quarry/internal/client"
+)
+
+func newConflictsCommand() *cobra.Command {
+	var c console
+	command := &cobra.Command{
+		Use:   "conflicts",
+		Short: "List the results that differed from the trace, and were rejected",
+		Example: `  quarry build build.json --check
+  quarry conflicts`,
+		Args: exactly(),
+		RunE: c.runWithClient(func(ctx context.Context, farm *client.Client, _ []string) error {
+			conflicts, err := farm.Conflicts(ctx)
+			if err != nil {
+				return err
+			}
+			for _, conflict := range conflicts {
+				if c.json {
+					c.printJSON(conflictJSON{conflict.ID.String(), toOutputsJSON(conflict.Recorded), toOutputsJSON(conflict.Rejected)})
+					continue
+				}
+				c.printRow(conflict.ID.String() + ", rejected from " + conflict.Builder)
+				c.printOutputs("  recorded ", conflict.Recorded)
+				c.printOutputs("  rejected ", conflict.Rejected)
+			}
+			if len(conflicts) == 0 && !c.json {
+				c.notef("No result has been rejected.")
+			}
+			return nil
+		}),
+	}
+	c.addFlag(command)
+	return command
+}

@@ -1,0 +1,129 @@
+package cli
+
+import (
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/client"
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/trust"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// These types are what --json prints. Other programs depend on their fields.
+
+type buildJSON struct {
+	ID          string       `json:"id,omitzero"`
+	State       string       `json:"state"`
+	Outputs     outputsJSON  `json:"outputs,omitzero"`
+	Failure     *failureJSON `json:"failure,omitzero"`
+	RetryAfterS int64        `json:"retry_after_s,omitzero"`
+}
+
+type failureJSON struct {
+	Name    step.FailureName `json:"name"`
+	Step    string           `json:"step"`
+	Message string           `json:"message"`
+	Chain   []string         `json:"chain,omitempty"`
+}
+
+type outputsJSON map[string]outputJSON
+
+type outputJSON struct {
+	Digest     string `json:"digest"`
+	Size       int64  `json:"size"`
+	Kind       string `json:"kind"`
+	Executable bool   `json:"executable"`
+}
+
+type stepJSON struct {
+	Name     string      `json:"name"`
+	ID       string      `json:"id"`
+	How      string      `json:"how"`
+	Outputs  outputsJSON `json:"outputs"`
+	Builder  string      `json:"builder,omitzero"`
+	Started  string      `json:"started,omitzero"`
+	Recorded string      `json:"recorded,omitzero"`
+	Log      string      `json:"log,omitzero"`
+}
+
+type entryJSON struct {
+	ID      string      `json:"id"`
+	Outputs outputsJSON `json:"outputs"`
+}
+
+type conflictJSON struct {
+	ID       string      `json:"id"`
+	Recorded outputsJSON `json:"recorded"`
+	Rejected outputsJSON `json:"rejected"`
+}
+
+type statusJSON struct {
+	Leader     string     `json:"leader"`
+	Nodes      []nodeJSON `json:"nodes"`
+	Executions int64      `json:"executions"`
+}
+
+type nodeJSON struct {
+	Name       string `json:"name"`
+	Role       string `json:"role"`
+	Up         bool   `json:"up"`
+	Synced     bool   `json:"synced"`
+	Slots      *int32 `json:"slots,omitzero"`
+	Executions *int64 `json:"executions,omitzero"`
+	Problem    string `json:"problem,omitzero"`
+}
+
+// toBuildJSON describes an accepted build. result is nil until it has ended.
+func toBuildJSON(id string, result *client.Result) buildJSON {
+	switch {
+	case result == nil:
+		return buildJSON{ID: id, State: "accepted"}
+	case result.Failure != nil:
+		f := result.Failure
+		return buildJSON{ID: id, State: "failed", Failure: &failureJSON{f.Name, f.Step, f.Message, f.Chain}}
+	}
+	return buildJSON{ID: id, State: "succeeded", Outputs: toOutputsJSON(result.Outputs)}
+}
+
+func toRefusalJSON(refusal *client.RefusedError) buildJSON {
+	return buildJSON{State: "refused", RetryAfterS: int64(refusal.RetryAfter / time.Second)}
+}
+
+func toOutputsJSON(outputs []content.Entry) outputsJSON {
+	byName := make(outputsJSON, len(outputs))
+	for _, o := range outputs {
+		byName[o.Name] = outputJSON{o.Digest.String(), o.Size, o.Kind.String(), o.Executable}
+	}
+	return byName
+}
+
+// timeLayout is RFC 3339 at a fixed width, so that times also sort as text.
+const timeLayout = "2006-01-02T15:04:05.000000Z07:00"
+
+func toStepJSON(s client.Step) stepJSON {
+	line := stepJSON{Name: s.Name, ID: s.ID.String(), How: s.How, Outputs: outputsJSON{}}
+	if entry := s.Entry; entry != nil {
+		line.Outputs, line.Builder = toOutputsJSON(entry.Outputs), entry.Builder
+		line.Started, line.Recorded = entry.Started.UTC().Format(timeLayout), entry.Recorded.UTC().Format(timeLayout)
+		if entry.Log.Size > 0 {
+			line.Log = entry.Log.Digest.String()
+		}
+	}
+	return line
+}
+
+func toStatusJSON(status *wire.ClusterStatus) statusJSON {
+	summary := statusJSON{Leader: status.GetLeader(), Nodes: []nodeJSON{}}
+	for _, n := range status.GetNodes() {
+		node := nodeJSON{Name: n.GetName(), Role: n.GetRole(), Up: n.GetUp(), Synced: n.GetSynced(), Problem: n.GetProblem()}
+		if node.Role == string(trust.RoleBuilder) {
+			node.Slots, node.Executions = new(n.GetSlots()), new(n.GetExecutions())
+			if node.Up {
+				summary.Executions += n.GetExecutions()
+			}
+		}
+		summary.Nodes = append(summary.Nodes, node)
+	}
+	return summary
+}

@@ -1,0 +1,83 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"syscall"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/client"
+	"github.com/quarrylabs/quarry/internal/localcluster"
+)
+
+const (
+	localLockPoll       = 50 * time.Millisecond
+	localCancelPatience = 3 * time.Second
+)
+
+// withLocalCluster runs work against a cluster that lasts as long as the call.
+// Its data stays in the user's cache directory, which commands take turns to use.
+func withLocalCluster(ctx context.Context, console *console, work func(*client.Client) error) error {
+	cacheDir, err := os.UserCacheDir()
+	if err != nil {
+		return usageErrorf("--local has nowhere to keep its data: %w", err)
+	}
+	dir := filepath.Join(cacheDir, "quarry", "local")
+	lock, err := awaitLock(ctx, dir+".lock", func() { console.notef("Waiting for another 'quarry build --local' to finish.") })
+	if err != nil {
+		return err
+	}
+	defer func() { _ = lock.Close() }()
+
+	console.draw("starting a local cluster")
+	farm, err := localcluster.Start(ctx, localcluster.Options{Dir: dir, Schedulers: 1, Caches: 1, Builders: 1, Slots: runtime.NumCPU()})
+	if err != nil {
+		return fmt.Errorf("start a local cluster in %s: %w", dir, orInterrupted(ctx, err))
+	}
+	defer farm.Stop()
+	return withClientAt(farm.ClientConfig(), work)
+}
+
+// awaitLock locks a file until it is closed. If it must wait, it calls waiting once.
+func awaitLock(ctx context.Context, path string, waiting func()) (*os.File, error) {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return nil, err
+	}
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	// Polling, because Ctrl-C cannot end a blocking flock.
+	for first := true; ; first = false {
+		err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+		if err == nil {
+			return file, nil
+		}
+		if !errors.Is(err, syscall.EWOULDBLOCK) {
+			return nil, errors.Join(fmt.Errorf("lock %s: %w", path, err), file.Close())
+		}
+		if first {
+			waiting()
+		}
+		select {
+		case <-time.After(localLockPoll):
+		case <-ctx.Done():
+			return nil, errors.Join(errInterrupted, file.Close())
+		}
+	}
+}
+
+// cancelLocal ends a build that nobody will wait for, which would otherwise
+// resume with the next local cluster.
+func cancelLocal(ctx context.Context, farm *client.Client, id string, cause error) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), localCancelPatience)
+	defer cancel()
+	if _, err := farm.Cancel(ctx, id); err != nil {
+		return fmt.Errorf("%w; the build stops with its cluster, and resumes with the next --local build", cause)
+	}
+	return fmt.Errorf("%w; the build is cancelled, and the steps that finished are kept", cause)
+}

@@ -1,0 +1,89 @@
+// Package cli is the quarry command: its arguments, its output and its exit codes.
+package cli
+
+import (
+	"context"
+	"io"
+	"os"
+	"os/signal"
+	"runtime/debug"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:   "quarry",
+		Short: "Run builds on a cluster, each distinct step once",
+		Long: `Quarry runs builds on a cluster, each distinct step once.
+
+Commands find the cluster, and their credential, in the file that QUARRY_CONFIG names.`,
+		Example: `  quarry build --local build.json -o out
+
+  quarry up --dir /tmp/farm &
+  export QUARRY_CONFIG=/tmp/farm/client.json
+  quarry build build.json^app -o out`,
+		Version:       version(),
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	root.AddCommand(
+		newBuildCommand(),
+		newWaitCommand(),
+		newCancelCommand(),
+		newStepsCommand(),
+		newTraceCommand(),
+		newConflictsCommand(),
+		newCatCommand(),
+		newStatusCommand(),
+	)
+	return root
+}
+
+// Main runs the command that the process was started with, and returns its exit
+// code. The first SIGINT or SIGTERM cancels the command's context, and the second
+// ends the process.
+func Main() int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop)
+	return run(ctx, os.Args[1:], os.Stdout, os.Stderr)
+}
+
+func run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
+	root := newRootCommand()
+	root.SetArgs(args)
+	root.SetOut(stdout)
+	root.SetErr(stderr)
+	started := false
+	noteStart(root, &started)
+	command, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return 0
+	}
+	if !started {
+		err = usageErrorf("%w\nSee '%s --help'.", err, command.CommandPath())
+	}
+	return report(stderr, err)
+}
+
+// noteStart tells cobra's own errors, which are all about usage, from a command's.
+func noteStart(command *cobra.Command, started *bool) {
+	if runE := command.RunE; runE != nil {
+		command.RunE = func(command *cobra.Command, args []string) error {
+			*started = true
+			return runE(command, args)
+		}
+	}
+	for _, child := range command.Commands() {
+		noteStart(child, started)
+	}
+}
+
+func version() string {
+	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
+		return info.Main.Version
+	}
+	return "(devel)"
+}

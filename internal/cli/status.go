@@ -1,0 +1,55 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quarrylabs/quarry/internal/client"
+)
+
+func newStatusCommand() *cobra.Command {
+	var c console
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Show the cluster's nodes and its leader",
+		Example: `  quarry status
+  quarry status --json | jq .executions`,
+		Args: exactly(),
+		RunE: c.runWithClient(func(ctx context.Context, farm *client.Client, _ []string) error {
+			status, err := farm.Status(ctx)
+			if err != nil {
+				return err
+			}
+			if c.json {
+				c.printJSON(toStatusJSON(status))
+			} else {
+				c.printStatus(toStatusJSON(status))
+			}
+			return nil
+		}),
+	}
+	c.addFlag(command)
+	return command
+}
+
+func (c *console) printStatus(status statusJSON) {
+	c.printRow(fmt.Sprintf("Leader: %s. The builders that are up have started %s.", cmp.Or(status.Leader, "none"), count(status.Executions, "step")))
+	c.printRow("NODE", "ROLE", "STATE")
+	for _, node := range status.Nodes {
+		state := "up"
+		switch {
+		case !node.Up:
+			state = "down"
+		case node.Problem != "":
+			state += ", takes no work: " + node.Problem
+		case !node.Synced:
+			state += ", catching up"
+		case node.Slots != nil:
+			state += ", " + count(int64(*node.Slots), "slot") + ", " + count(*node.Executions, "execution")
+		}
+		c.printRow(node.Name, node.Role, state)
+	}
+}

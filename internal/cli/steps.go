@@ -1,0 +1,44 @@
+package cli
+
+import (
+	"context"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quarrylabs/quarry/internal/client"
+)
+
+func newStepsCommand() *cobra.Command {
+	var c console
+	command := &cobra.Command{
+		Use:   "steps ID",
+		Short: "List the steps of a finished build, and which of them ran",
+		Example: `  quarry steps "$id"
+  quarry steps "$id" --json | jq -r 'select(.how == "ran").name'`,
+		Args: buildID,
+		RunE: c.runWithClient(func(ctx context.Context, farm *client.Client, args []string) error {
+			steps, err := farm.Steps(ctx, args[0])
+			if err != nil {
+				return err
+			}
+			if c.json {
+				for _, s := range steps {
+					c.printJSON(toStepJSON(s))
+				}
+				return nil
+			}
+			c.printRow("HOW", "TOOK", "BUILDER", "ID", "STEP")
+			for _, s := range steps {
+				took, builder := "-", "-"
+				if s.Entry != nil {
+					took, builder = s.Entry.Recorded.Sub(s.Entry.Started).Round(time.Millisecond).String(), s.Entry.Builder
+				}
+				c.printRow(s.How, took, builder, s.ID.String(), s.Name)
+			}
+			return nil
+		}),
+	}
+	c.addFlag(command)
+	return command
+}

@@ -1,0 +1,32 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/quarrylabs/quarry/internal/client"
+)
+
+func newWaitCommand() *cobra.Command {
+	var w watcher
+	command := &cobra.Command{
+		Use:   "wait ID",
+		Short: "Wait for a build to end, and print its result",
+		Example: `  id=$(quarry build build.json --detach)
+  quarry wait "$id" -o out`,
+		Args: buildID,
+		RunE: w.run(func(command *cobra.Command, args []string) error {
+			if err := w.begin(); err != nil {
+				return err
+			}
+			return withClient(func(farm *client.Client) error {
+				result, err := w.await(command.Context(), farm, args[0])
+				if err != nil {
+					return err
+				}
+				return w.conclude(command.Context(), farm, args[0], result)
+			})
+		}),
+	}
+	w.addFlags(command)
+	return command
+}

@@ -1,0 +1,115 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quarrylabs/quarry/internal/client"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// chainEnds is how many steps are shown from each end of a long chain.
+const chainEnds = 6
+
+// A watcher follows an accepted build to its end and reports on it.
+type watcher struct {
+	console
+	outputDir string
+	local     bool // the cluster stops with the command
+	start     time.Time
+}
+
+func (w *watcher) addFlags(command *cobra.Command) {
+	w.addFlag(command)
+	command.Flags().StringVarP(&w.outputDir, "output", "o", "", "write each output to `DIR`/NAME, replacing what is there")
+}
+
+// begin starts the clock, and refuses now a -o that would fail after the wait.
+func (w *watcher) begin() error {
+	w.start = time.Now()
+	if w.outputDir == "" {
+		return nil
+	}
+	switch info, err := os.Stat(w.outputDir); {
+	case errors.Is(err, fs.ErrNotExist):
+	case err != nil:
+		return usageErrorf("-o: %w", err)
+	case !info.IsDir():
+		return usageErrorf("-o: %s is not a directory", w.outputDir)
+	}
+	return nil
+}
+
+// await waits for the build. If it must stop early, its error says what became of the build.
+func (w *watcher) await(ctx context.Context, farm *client.Client, id string) (*client.Result, error) {
+	var progress func(client.Progress)
+	if w.terminal != nil {
+		w.draw("waiting")
+		progress = func(p client.Progress) {
+			w.draw(fmt.Sprintf("%d of %d done (%d cached), %d running, %d waiting", p.Done(), p.Total, p.Cached, p.Running, p.Waiting()))
+		}
+	}
+	result, err := farm.Wait(ctx, id, progress)
+	switch code := exitCode(err); {
+	case err == nil:
+		return result, nil
+	case w.local:
+		return nil, cancelLocal(ctx, farm, id, orInterrupted(ctx, err))
+	case code == exitUsage || code == exitNotAllowed:
+		return nil, err
+	}
+	return nil, fmt.Errorf("%w\nBuild %s is not cancelled, and goes on without this command.\n"+
+		"  to wait for it:  quarry wait %[2]s\n  to stop it:      quarry cancel %[2]s", orInterrupted(ctx, err), id)
+}
+
+// conclude writes the outputs, and then prints the result.
+func (w *watcher) conclude(ctx context.Context, farm *client.Client, id string, result *client.Result) error {
+	var saveErr error
+	if result.Failure == nil && w.outputDir != "" {
+		w.draw("writing outputs")
+		saveErr = orInterrupted(ctx, farm.Save(ctx, result.Outputs, w.outputDir))
+	}
+	if w.erase(); w.json {
+		w.printJSON(toBuildJSON(id, result))
+	} else {
+		w.printOutputs("", result.Outputs)
+	}
+	if err := w.flush(); err != nil {
+		return err
+	}
+	if result.Failure != nil {
+		return errors.New(describeFailure(id, result.Failure))
+	}
+	if saveErr != nil {
+		return fmt.Errorf("build %s succeeded, but writing its outputs to %s failed: %w", id, w.outputDir, saveErr)
+	}
+	if p := result.Progress; !w.json || w.terminal != nil {
+		w.notef("Build %s succeeded after %.2f s: %s, %d ran, %d cached.", id, time.Since(w.start).Seconds(), count(p.Total, "step"), p.Ran, p.Cached)
+	}
+	return nil
+}
+
+func describeFailure(id string, failure *step.Failure) string {
+	text := fmt.Sprintf("build %s failed: %s", id, failure.Name)
+	if failure.Step != "" {
+		text += "\n  step:  " + safeName(failure.Step)
+	}
+	if chain := failure.Chain; len(chain) > 1 || (len(chain) == 1 && chain[0] != failure.Step) {
+		shown := strings.Join(chain, " -> ")
+		if hidden := len(chain) - 2*chainEnds; hidden > 1 {
+			shown = fmt.Sprintf("%s -> (%d more) -> %s", strings.Join(chain[:chainEnds], " -> "), hidden, strings.Join(chain[chainEnds+hidden:], " -> "))
+		}
+		text += "\n  chain: " + safeName(shown)
+	}
+	if message := strings.TrimRight(failure.Message, "\r\n"); message != "" {
+		text += "\n\n" + message
+	}
+	return text
+}

@@ -1,0 +1,85 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io"
+	"unicode/utf8"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// A Result is how a build ended.
+type Result struct {
+	Outputs  []content.Entry
+	Failure  *step.Failure // nil on success
+	Progress Progress
+}
+
+// Progress counts the steps that have a command. Total grows as generators finish.
+type Progress struct{ Total, Ran, Cached, Running int64 }
+
+// Done counts the steps that have their outputs.
+func (p Progress) Done() int64 { return p.Ran + p.Cached }
+
+// Waiting counts the steps that lack an input or a slot.
+func (p Progress) Waiting() int64 { return max(p.Total-p.Done()-p.Running, 0) }
+
+func toProgress(p *wire.Progress) Progress {
+	return Progress{Total: p.GetTotal(), Ran: p.GetRan(), Cached: p.GetCached(), Running: p.GetRunning()}
+}
+
+func toResult(r *wire.BuildResult) *Result {
+	return &Result{Outputs: wire.ToOutputs(r.GetOutputs()), Failure: wire.ToFailure(r.GetFailure()), Progress: toProgress(r.GetProgress())}
+}
+
+// CheckID refuses text that cannot be a build's id.
+func CheckID(id string) error {
+	if id == "" || !utf8.ValidString(id) {
+		return inputErrorf("%q is not the id of a build", id)
+	}
+	return nil
+}
+
+// Wait returns once the build has ended. It gives up only after Patience without
+// a leader. If progress is nil, the scheduler is spared from sending any.
+func (c *Client) Wait(ctx context.Context, id string, progress func(Progress)) (result *Result, err error) {
+	err = c.atLeader(ctx, func(ctx context.Context, scheduler wire.SchedulerClient) error {
+		stream, err := scheduler.Watch(ctx, &wire.WatchRequest{Id: id, Progress: progress != nil})
+		if err != nil {
+			return err
+		}
+		for {
+			switch update, err := stream.Recv(); {
+			case errors.Is(err, io.EOF):
+				return status.Error(codes.Unavailable, "the scheduler stopped watching the build")
+			case err != nil:
+				return err
+			case update.GetResult() != nil:
+				result = toResult(update.GetResult())
+				return nil
+			case progress != nil:
+				progress(toProgress(update.GetProgress()))
+			}
+		}
+	})
+	return result, err
+}
+
+// Cancel ends a build, unless it has ended, and returns how it did.
+func (c *Client) Cancel(ctx context.Context, id string) (*Result, error) {
+	var response *wire.CancelResponse
+	err := c.ask(ctx, func(ctx context.Context, scheduler wire.SchedulerClient) (err error) {
+		response, err = scheduler.Cancel(ctx, &wire.BuildName{Id: id})
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return toResult(response.GetResult()), nil
+}

@@ -1,0 +1,133 @@
+// Package client does what users ask of a cluster: it seals and submits builds,
+// waits for them, and reads what they left.
+//
+// Every call rides out a change of leader. Calls give up with the errors of
+// package leader, content.ErrUnavailable, or one of this package's.
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/quarrylabs/quarry/internal/cache"
+	"github.com/quarrylabs/quarry/internal/cluster"
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/rpc/leader"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+const (
+	// AnswerPatience is how long a new request waits for any scheduler to answer.
+	AnswerPatience = 10 * time.Second
+	// Patience is how long any call waits for a leader, or for a usable cache.
+	Patience = 60 * time.Second
+)
+
+// An InputError is the fault of the request. Repeating it will not help.
+type InputError struct{ error }
+
+func (e *InputError) Unwrap() error { return e.error }
+
+func inputErrorf(format string, args ...any) error {
+	return &InputError{fmt.Errorf(format, args...)}
+}
+
+// ErrNotAllowed reports a request that the credential may not make.
+var ErrNotAllowed = errors.New("not allowed")
+
+// store is what a Client needs of the cache.
+type store interface {
+	content.Store
+	UploadThoroughly(context.Context, *content.Bundle, []content.Ref) (*content.Upload, error)
+	Close()
+}
+
+// A Client talks to one cluster.
+type Client struct {
+	schedulers []cluster.Member
+	link       *leader.Link
+	store      store
+	settling   sync.WaitGroup
+}
+
+// Connect starts to connect to the schedulers and caches and returns at once,
+// so that the handshakes overlap with what the caller does next.
+func Connect(config *cluster.ClientConfig) (*Client, error) {
+	link, err := leader.Follow(config.Credential, config.Schedulers)
+	if err != nil {
+		return nil, err
+	}
+	caches, err := cache.NewClient(config.Credential, config.Caches, Patience)
+	if err != nil {
+		link.Close()
+		return nil, err
+	}
+	return &Client{schedulers: config.Schedulers, link: link, store: caches}, nil
+}
+
+// Close lets what is on its way to the cache arrive, and drops the connections.
+func (c *Client) Close() {
+	c.settling.Wait()
+	c.link.Close()
+	c.store.Close()
+}
+
+// atLeader runs call, which must be safe to repeat, against the leader.
+func (c *Client) atLeader(ctx context.Context, call func(context.Context, wire.SchedulerClient) error) error {
+	return translate(c.link.Do(ctx, Patience, func(ctx context.Context, conn *grpc.ClientConn) error {
+		return call(ctx, wire.NewSchedulerClient(conn))
+	}))
+}
+
+// ask is atLeader for a new request, which gives up sooner on a silent cluster.
+func (c *Client) ask(ctx context.Context, call func(context.Context, wire.SchedulerClient) error) error {
+	if err := c.link.AwaitAnswer(ctx, AnswerPatience); err != nil {
+		return err
+	}
+	return c.atLeader(ctx, call)
+}
+
+// unlessSilent runs work, and cuts it short if no scheduler answers in time or
+// they refuse the credential.
+func (c *Client) unlessSilent(ctx context.Context, work func(context.Context) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		if err := c.link.AwaitAnswer(ctx, AnswerPatience); err != nil {
+			cancel(err)
+		}
+	}()
+	err := work(ctx)
+	if err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+func translate(err error) error {
+	message := status.Convert(err).Message()
+	switch status.Code(err) {
+	case codes.InvalidArgument, codes.NotFound, codes.FailedPrecondition:
+		return inputErrorf("%s", message)
+	case codes.PermissionDenied, codes.Unauthenticated:
+		return fmt.Errorf("%w: %s", ErrNotAllowed, message)
+	default:
+		return err
+	}
+}
+
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

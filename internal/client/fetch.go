@@ -1,0 +1,68 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/filetree"
+)
+
+// spoolAbove is the size, in bytes, past which Cat holds a blob on disk instead of in memory.
+const spoolAbove = 32 << 20
+
+// Save writes each output to dir/NAME.
+func (c *Client) Save(ctx context.Context, outputs []content.Entry, dir string) error {
+	return filetree.WriteAll(ctx, c.store, outputs, dir)
+}
+
+// Cat writes a blob to w, starting only once all of it is verified. If there is
+// no such blob, the error is a *content.MissingError.
+func (c *Client) Cat(ctx context.Context, digest content.Digest, w io.Writer) error {
+	ref := content.Ref{Digest: digest}
+	err := c.unlessSilent(ctx, func(ctx context.Context) error {
+		sizes, err := c.store.Sizes(ctx, []content.Digest{digest})
+		if err == nil {
+			ref.Size = sizes[0]
+		}
+		return err
+	})
+	switch {
+	case err != nil:
+		return err
+	case ref.Size < 0:
+		return &content.MissingError{Refs: []content.Ref{{Digest: digest}}}
+	case ref.Size > spoolAbove:
+		return c.spool(ctx, ref, w)
+	}
+	return c.store.Fetch(ctx, []content.Ref{ref}, func(_ content.Ref, data []byte) error {
+		_, err := w.Write(data)
+		return err
+	})
+}
+
+func (c *Client) spool(ctx context.Context, ref content.Ref, w io.Writer) error {
+	file, err := os.CreateTemp("", "quarry-cat-")
+	if err != nil {
+		return fmt.Errorf("a large blob is verified in TMPDIR before it is printed: %w", err)
+	}
+	defer func() { _ = file.Close() }()
+	// Without a name, the file goes away however the process ends.
+	if err := os.Remove(file.Name()); err != nil {
+		return err
+	}
+	if err := c.store.Copy(ctx, ref, file); err != nil {
+		return err
+	}
+	if _, err := file.Seek(0, io.SeekStart); err != nil {
+		return err
+	}
+	for left := ref.Size; left > 0 && err == nil; left -= spoolAbove {
+		if err = ctx.Err(); err == nil {
+			_, err = io.CopyN(w, file, min(left, spoolAbove))
+		}
+	}
+	return err
+}

@@ -1,0 +1,107 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// A Step is a distinct resolved step that a finished build needed.
+type Step struct {
+	Name  string
+	ID    step.ID
+	How   string      // ran, cached or failed
+	Entry *step.Entry // nil if the trace has none
+}
+
+// Steps lists the steps of a finished build. The whole list comes from one leader.
+func (c *Client) Steps(ctx context.Context, id string) (steps []Step, err error) {
+	err = c.ask(ctx, func(ctx context.Context, scheduler wire.SchedulerClient) error {
+		steps = nil
+		return drain(ctx, scheduler.Steps, &wire.BuildName{Id: id}, func(batch *wire.StepsBatch) error {
+			for _, line := range batch.GetSteps() {
+				steps = append(steps, Step{string(line.GetName()), wire.ToDigest(line.GetId()), line.GetHow(), wire.ToEntry(line.GetEntry())})
+			}
+			return nil
+		})
+	})
+	return steps, err
+}
+
+// Conflicts lists the rejected results. The whole list comes from one leader.
+func (c *Client) Conflicts(ctx context.Context) (conflicts []step.Conflict, err error) {
+	err = c.ask(ctx, func(ctx context.Context, scheduler wire.SchedulerClient) error {
+		conflicts = nil
+		return drain(ctx, scheduler.Conflicts, &wire.ConflictsRequest{}, func(conflict *wire.Conflict) error {
+			conflicts = append(conflicts, step.Conflict{
+				ID: wire.ToDigest(conflict.GetId()), Builder: conflict.GetBuilder(),
+				Recorded: wire.ToOutputs(conflict.GetRecorded()), Rejected: wire.ToOutputs(conflict.GetRejected()),
+			})
+			return nil
+		})
+	})
+	return conflicts, err
+}
+
+// Entry returns the trace's entry for a step, or nil.
+func (c *Client) Entry(ctx context.Context, id step.ID) (entry *step.Entry, err error) {
+	err = c.ask(ctx, func(ctx context.Context, scheduler wire.SchedulerClient) error {
+		err := drain(ctx, scheduler.Trace, &wire.TraceRequest{Id: id[:]}, func(batch *wire.TraceBatch) error {
+			for _, found := range batch.GetEntries() {
+				entry = wire.ToEntry(found)
+			}
+			return nil
+		})
+		if status.Code(err) == codes.NotFound {
+			return nil
+		}
+		return err
+	})
+	return entry, err
+}
+
+// EachEntry visits, once each and in order of id, at least all entries that the
+// trace held when it was called. The trace may be larger than memory, so after a
+// failover it skips what it has visited.
+func (c *Client) EachEntry(ctx context.Context, visit func(*step.Entry) error) error {
+	var last *step.Entry
+	return c.ask(ctx, func(ctx context.Context, scheduler wire.SchedulerClient) error {
+		return drain(ctx, scheduler.Trace, &wire.TraceRequest{}, func(batch *wire.TraceBatch) error {
+			for _, found := range batch.GetEntries() {
+				if entry := wire.ToEntry(found); last == nil || entry.ID.Compare(last.ID) > 0 {
+					if err := visit(entry); err != nil {
+						return err
+					}
+					last = entry
+				}
+			}
+			return nil
+		})
+	})
+}
+
+// drain opens a stream and visits its messages. It returns nil only at the stream's proper end.
+func drain[Request, Message any](
+	ctx context.Context,
+	open func(context.Context, *Request, ...grpc.CallOption) (grpc.ServerStreamingClient[Message], error),
+	request *Request,
+	visit func(*Message) error,
+) error {
+	stream, err := open(ctx, request)
+	for err == nil {
+		var message *Message
+		if message, err = stream.Recv(); errors.Is(err, io.EOF) {
+			return nil
+		} else if err == nil {
+			err = visit(message)
+		}
+	}
+	return err
+}

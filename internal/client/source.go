@@ -1,0 +1,123 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/filetree"
+	"github.com/quarrylabs/quarry/internal/recipe"
+	"github.com/quarrylabs/quarry/internal/recipe/seal"
+)
+
+// maxReseals is how often one submission starts over because a source changed under it.
+const maxReseals = 2
+
+// A Source says what to build: a recipe file, and all of its outputs or one.
+type Source struct {
+	File   string
+	Output *string // nil for all
+}
+
+// ParseSource reads FILE or FILE^NAME. In FILE, ^^ is a literal ^, read from the left.
+func ParseSource(text string) (Source, error) {
+	var source Source
+	for rest := text; ; rest = rest[1:] {
+		var part string
+		var found bool
+		part, rest, found = strings.Cut(rest, "^")
+		source.File += part
+		if !strings.HasPrefix(rest, "^") {
+			if found {
+				source.Output = &rest
+			}
+			break
+		}
+		source.File += "^"
+	}
+	if source.File == "" {
+		return Source{}, inputErrorf("%q names no recipe file", text)
+	}
+	if source.Output != nil && strings.ContainsAny(*source.Output, "^/") {
+		return Source{}, inputErrorf("%q is not FILE or FILE^NAME: a name has no ^ or /, and a ^ in a path is written ^^", text)
+	}
+	return source, nil
+}
+
+// A Sealed is a Source whose local paths have been hashed.
+type Sealed struct {
+	// Outputs names what the build will produce.
+	Outputs []string
+
+	source  Source
+	recipe  content.Ref
+	bundle  *content.Bundle
+	sealer  *seal.Sealer
+	reseals int
+}
+
+// Seal reads and checks a source. It needs no cluster.
+func Seal(ctx context.Context, source Source) (*Sealed, error) {
+	sealed := &Sealed{source: source}
+	return sealed, sealed.resealAfter(ctx, sealed.seal(ctx))
+}
+
+// resealAfter seals again if err says that a source changed. Otherwise it returns err.
+func (s *Sealed) resealAfter(ctx context.Context, err error) error {
+	for isChanged(err) {
+		if s.reseals++; s.reseals > maxReseals {
+			return inputErrorf("%w; build again once it is no longer being written", err)
+		}
+		err = s.seal(ctx)
+	}
+	return err
+}
+
+func isChanged(err error) bool {
+	_, changed := errors.AsType[*content.ChangedError](err)
+	return changed
+}
+
+func (s *Sealed) seal(ctx context.Context) error {
+	s.bundle = new(content.Bundle)
+	s.sealer = seal.NewSealer(filetree.NewScanner(s.bundle, filetree.Options{SkipGit: true}), s.bundle)
+	node, root, err := s.sealer.Seal(ctx, s.source.File)
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	if err != nil {
+		return &InputError{err}
+	}
+	s.recipe, s.Outputs = node.Ref, make([]string, len(root.Outputs))
+	for i, output := range root.Outputs {
+		s.Outputs[i] = output.Name
+	}
+	if name := s.source.Output; name != nil {
+		if !slices.Contains(s.Outputs, *name) {
+			return inputErrorf("%s has no output %q%s", s.source.File, *name, recipe.Suggest(*name, s.Outputs))
+		}
+		s.Outputs = []string{*name}
+	}
+	return nil
+}
+
+// upload makes the recipe and its sources durable.
+func (s *Sealed) upload(ctx context.Context, store content.Store) (*content.Upload, error) {
+	for {
+		if err := s.sealer.Verify(ctx, store); err != nil {
+			if _, unusable := errors.AsType[*seal.Error](err); unusable {
+				return nil, &InputError{err}
+			}
+			return nil, err
+		}
+		upload, err := store.Upload(ctx, s.bundle, []content.Ref{s.recipe})
+		if err == nil {
+			return upload, nil
+		}
+		if err := s.resealAfter(ctx, err); err != nil {
+			return nil, err
+		}
+	}
+}

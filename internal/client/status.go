@@ -1,0 +1,70 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/rpc/leader"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// leaderGrace is how long Status waits for the leader's word once it has another's.
+const leaderGrace = 400 * time.Millisecond
+
+type statusAnswer struct {
+	from   string
+	status *wire.ClusterStatus
+	err    error
+}
+
+// Status returns the leader's view of the cluster or, if that does not come in
+// a moment, another scheduler's. It asks all of them at once.
+func (c *Client) Status(ctx context.Context) (*wire.ClusterStatus, error) {
+	if err := c.link.AwaitAnswer(ctx, AnswerPatience); err != nil {
+		return nil, err
+	}
+	asking, cancel := context.WithTimeout(ctx, AnswerPatience)
+	defer cancel()
+	answers := make(chan statusAnswer, len(c.schedulers))
+	for i, conn := range c.link.Conns() {
+		go func() {
+			status, err := wire.NewSchedulerClient(conn).Status(asking, &wire.StatusRequest{})
+			answers <- statusAnswer{c.schedulers[i].Name, status, err}
+		}()
+	}
+
+	var best *wire.ClusterStatus
+	var failure error
+	votes := map[string]int{}
+	claims := map[string]*wire.ClusterStatus{}
+	for range c.schedulers {
+		answer := <-answers
+		if answer.err != nil {
+			failure = translate(answer.err)
+			continue
+		}
+		if best == nil {
+			best = answer.status
+			defer time.AfterFunc(leaderGrace, cancel).Stop()
+		}
+		named := answer.status.GetLeader()
+		if named == answer.from {
+			claims[named], best = answer.status, answer.status
+		}
+		// A leader that was just resumed may not know that it was deposed, so its claim needs seconding.
+		if votes[named]++; claims[named] != nil && 2*votes[named] > len(c.schedulers) {
+			return claims[named], nil
+		}
+	}
+	switch {
+	case best != nil:
+		return best, nil
+	case ctx.Err() != nil:
+		return nil, ctx.Err()
+	case errors.Is(failure, ErrNotAllowed):
+		return nil, failure
+	}
+	return nil, fmt.Errorf("%w: %w", leader.ErrNoAnswer, failure)
+}

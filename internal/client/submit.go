@@ -1,0 +1,157 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	mathrand "math/rand/v2"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+const (
+	// settlePatience bounds what a stuck cache node can add to a short build.
+	settlePatience = 500 * time.Millisecond
+	// stalePause grows by itself with each submission whose receipts were stale.
+	stalePause = 50 * time.Millisecond
+)
+
+// Options are the choices of one submission.
+type Options struct {
+	Key     string // a random one if empty
+	User    string // the credential's own if empty
+	Check   bool
+	NoRetry bool
+	// Refused, if set, is told of each refusal that will be retried.
+	Refused func(*RefusedError)
+}
+
+// A RefusedError reports an overloaded cluster. It recorded nothing.
+type RefusedError struct {
+	RetryAfter time.Duration
+	Reason     string
+}
+
+func (e *RefusedError) Error() string {
+	return "the cluster is overloaded: " + cmp.Or(e.Reason, "it gave no reason")
+}
+
+// An UnknownFateError reports a submission that was sent and not answered.
+// Submitting the same recipe with Key gives that build, if it was accepted.
+type UnknownFateError struct {
+	Key string
+	Err error
+}
+
+func (e *UnknownFateError) Error() string { return e.Err.Error() }
+func (e *UnknownFateError) Unwrap() error { return e.Err }
+
+// Submit uploads what the cache lacks, and returns the id of the accepted build.
+// If a source changes meanwhile, it seals again, in place.
+func (c *Client) Submit(ctx context.Context, sealed *Sealed, options Options) (string, error) {
+	options.Key = cmp.Or(options.Key, rand.Text())
+	s := submission{client: c, sealed: sealed, options: options}
+	err := c.unlessSilent(ctx, s.run)
+	if err != nil {
+		if s.unanswered {
+			err = &UnknownFateError{options.Key, err}
+		}
+		return "", err
+	}
+	c.settling.Go(func() {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), settlePatience)
+		defer cancel()
+		c.store.Settle(ctx, s.upload)
+	})
+	return s.id, nil
+}
+
+// Restore uploads whatever the cache has lost of a recipe and its sources, even
+// below trees that are marked as whole and that Submit therefore skips.
+func (c *Client) Restore(ctx context.Context, sealed *Sealed) error {
+	_, err := c.store.UploadThoroughly(ctx, sealed.bundle, []content.Ref{sealed.recipe})
+	return err
+}
+
+type submission struct {
+	client  *Client
+	sealed  *Sealed
+	options Options
+
+	upload     *content.Upload
+	unanswered bool // the last call may have been accepted
+	id         string
+}
+
+func (s *submission) run(ctx context.Context) error {
+	for {
+		response, err := s.offer(ctx)
+		if err != nil {
+			return err
+		}
+		if s.id = response.GetId(); s.id != "" {
+			return nil
+		}
+		refusal := &RefusedError{time.Duration(max(response.GetRetryAfterS(), 1)) * time.Second, response.GetReason()}
+		if s.options.NoRetry {
+			return refusal
+		}
+		if s.options.Refused != nil {
+			s.options.Refused(refusal)
+		}
+		// Never early, and spread out, so that a refused crowd does not return as one.
+		if err := sleep(ctx, refusal.RetryAfter+mathrand.N(refusal.RetryAfter/4)); err != nil {
+			return err
+		}
+	}
+}
+
+// offer gets the build accepted or refused, uploading again while its receipts are stale.
+func (s *submission) offer(ctx context.Context) (response *wire.SubmitResponse, err error) {
+	var waited time.Duration
+	for pause := time.Duration(0); ; pause += stalePause {
+		if s.upload == nil {
+			if s.upload, err = s.sealed.upload(ctx, s.client.store); err != nil {
+				return nil, err
+			}
+		}
+		if response, err = s.send(ctx); status.Code(err) != codes.Aborted {
+			return response, err
+		}
+		if waited += pause; waited > Patience {
+			return nil, fmt.Errorf("%w: %s", content.ErrUnavailable, status.Convert(err).Message())
+		}
+		s.upload = nil
+		if err := sleep(ctx, pause); err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (s *submission) send(ctx context.Context) (response *wire.SubmitResponse, err error) {
+	request := &wire.SubmitRequest{
+		Request:  &wire.BuildRequest{User: []byte(s.options.User), Recipe: wire.FromRef(s.sealed.recipe), Check: s.options.Check},
+		Key:      []byte(s.options.Key),
+		Receipts: wire.FromReceipts(s.upload.Receipts),
+	}
+	if name := s.sealed.source.Output; name != nil {
+		request.Request.Target = append([]byte{}, *name...)
+	}
+	err = s.client.atLeader(ctx, func(ctx context.Context, scheduler wire.SchedulerClient) (err error) {
+		response, err = scheduler.Submit(ctx, request)
+		switch status.Code(err) {
+		case codes.OK, codes.Aborted, codes.InvalidArgument, codes.PermissionDenied:
+			s.unanswered = false
+		default:
+			s.unanswered = true
+		}
+		return err
+	})
+	return response, err
+}

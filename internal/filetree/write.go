@@ -1,0 +1,90 @@
+package filetree
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/quarrylabs/quarry/internal/content"
+)
+
+// Write puts node at path, as WriteAll does.
+func Write(ctx context.Context, store content.Store, node content.Node, path string) error {
+	return WriteAll(ctx, store, []content.Entry{{Name: filepath.Base(path), Node: node}}, filepath.Dir(path))
+}
+
+// WriteAll puts each entry at dir/NAME, and makes dir if need be. A recipe
+// becomes a file of its bytes.
+//
+// Whatever was at a name is replaced whole, and only once every entry has been
+// fetched, verified and written beside it: a failure leaves no partial file or
+// tree. No link below dir is followed.
+func WriteAll(ctx context.Context, store content.Store, entries []content.Entry, dir string) (err error) {
+	for _, entry := range entries {
+		if err := CheckName(entry.Name); err != nil {
+			return err
+		}
+	}
+	if err := os.MkdirAll(dir, 0o777); err != nil {
+		return err
+	}
+	root, err := os.OpenRoot(dir)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = root.Close() }()
+
+	scratch := ".quarry-" + rand.Text()
+	fresh, old := scratch+"/new", scratch+"/old"
+	defer func() { err = errors.Join(err, root.RemoveAll(scratch)) }()
+	if err := root.Mkdir(scratch, 0o700); err != nil {
+		return err
+	}
+	if err := errors.Join(root.Mkdir(fresh, 0o700), root.Mkdir(old, 0o700)); err != nil {
+		return err
+	}
+	staging, err := root.OpenRoot(fresh)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = staging.Close() }()
+	if err := unpack(ctx, store, entries, staging); err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		if err := replace(root, entry.Name, fresh+"/"+entry.Name, old+"/"+entry.Name); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CheckName refuses a name that cannot be that of one entry in a directory.
+func CheckName(name string) error {
+	if name == "" || name == "." || name == ".." || strings.ContainsAny(name, "/\x00") {
+		return fmt.Errorf("%q cannot be the name of a file", name)
+	}
+	return nil
+}
+
+// replace moves fresh to name. One rename does so unless a directory is involved;
+// then what is there steps aside first, and comes back if the move fails.
+func replace(root *os.Root, name, fresh, aside string) error {
+	if root.Rename(fresh, name) == nil {
+		return nil
+	}
+	if err := root.Rename(name, aside); errors.Is(err, fs.ErrNotExist) {
+		return root.Rename(fresh, name)
+	} else if err != nil {
+		return err
+	}
+	if err := root.Rename(fresh, name); err != nil {
+		return errors.Join(err, root.Rename(aside, name))
+	}
+	return nil
+}

@@ -1,0 +1,113 @@
+package leader
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+// Bounds of the pause before asking a leader that has just answered UNAVAILABLE.
+const (
+	firstRepeatPause = 5 * time.Millisecond
+	maxRepeatPause   = 250 * time.Millisecond
+)
+
+// Do runs call against the leader, and cancels call's context the moment that
+// another leads. It repeats call after such a change and after UNAVAILABLE, so
+// call must be safe to repeat.
+//
+// It returns ErrNoLeader after patience without a leader that serves, and
+// ErrRefused for a wrong credential. With a patience of 0 it never gives up.
+func (l *Link) Do(ctx context.Context, patience time.Duration, call func(context.Context, *grpc.ClientConn) error) error {
+	start := time.Now()
+	for {
+		reign, err := l.awaitReign(ctx, start, patience)
+		if err != nil {
+			return err
+		}
+		if repeat, err := reign.serve(ctx, patience, call); !repeat {
+			return err
+		}
+	}
+}
+
+// AwaitAnswer returns once any scheduler has answered, whether or not it leads.
+// It gives up with ErrNoAnswer or ErrRefused.
+func (l *Link) AwaitAnswer(ctx context.Context, patience time.Duration) error {
+	expired := time.After(patience)
+	for {
+		view := l.look()
+		if view.answered || view.refusal != nil {
+			return view.refusal
+		}
+		select {
+		case <-view.outdated:
+		case <-expired:
+			return explain(ErrNoAnswer, view.lastErr)
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (l *Link) awaitReign(ctx context.Context, start time.Time, patience time.Duration) (*reign, error) {
+	for {
+		view := l.look()
+		if view.reign != nil {
+			return view.reign, nil
+		}
+		var expired <-chan time.Time
+		if patience > 0 {
+			if view.refusal != nil {
+				return nil, view.refusal
+			}
+			expired = time.After(patience - min(time.Since(start), time.Since(view.vacantSince)))
+		}
+		select {
+		case <-view.outdated:
+		case <-expired:
+			return nil, explain(ErrNoLeader, view.lastErr)
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// serve tries call until it has a verdict, or the reign is over and it must be
+// repeated elsewhere.
+func (r *reign) serve(ctx context.Context, patience time.Duration, call func(context.Context, *grpc.ClientConn) error) (repeat bool, err error) {
+	during, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		select {
+		case <-r.over:
+			cancel()
+		case <-during.Done():
+		}
+	}()
+
+	var failingSince time.Time
+	for pause := firstRepeatPause; ; pause = min(2*pause, maxRepeatPause) {
+		attempt, endAttempt := context.WithCancel(during)
+		err := call(attempt, r.conn)
+		endAttempt()
+		// Any error that follows a cancellation is taken to be its echo.
+		if err == nil || (status.Code(err) != codes.Unavailable && during.Err() == nil) {
+			return false, err
+		}
+		if failingSince.IsZero() {
+			failingSince = time.Now()
+		}
+		select {
+		case <-during.Done():
+			return ctx.Err() == nil, ctx.Err()
+		case <-time.After(pause):
+		}
+		if patience > 0 && time.Since(failingSince) > patience {
+			return false, explain(ErrNoLeader, err)
+		}
+	}
+}
