@@ -1,0 +1,171 @@
+// Package blobs is a builder's bounded cache of files, ready to be hard-linked
+// into layers. It never syncs, and never reads what an earlier process left.
+//
+// Invariants:
+//   - A file is visible only once it is whole, verified and closed.
+//   - Each entry has a file name of its own, so eviction cannot race with a refetch.
+//   - A held entry is never evicted, so the budget can be passed while steps need more.
+package blobs
+
+import (
+	"container/list"
+	"errors"
+	"os"
+	"strconv"
+	"sync"
+
+	"github.com/quarrylabs/quarry/internal/content"
+)
+
+// shards spreads files over directories, since creating one locks its directory.
+const shards = 32
+
+// blockBytes is the least that a file is taken to occupy. It makes the budget bound inodes too.
+const blockBytes = 16 << 10
+
+// ErrDamaged reports a cached file that something else has changed or removed.
+var ErrDamaged = errors.New("a cached file was changed or removed")
+
+// A Key names a cached file. Links share a mode, so the executable bit is part of it.
+type Key struct {
+	content.Ref
+	Executable bool
+}
+
+// KeyOf returns the Key of a file's Node.
+func KeyOf(node content.Node) Key { return Key{node.Ref, node.Executable} }
+
+type entry struct {
+	Key
+	serial  uint64
+	holds   int
+	idle    *list.Element // set while whole and not held
+	arrival chan struct{} // set while it is being written
+	whole   bool
+}
+
+// A Cache is safe for concurrent use.
+type Cache struct {
+	dir    string
+	store  content.Store
+	budget int64
+
+	mu      sync.Mutex
+	entries map[Key]*entry
+	idle    list.List // least recently used first
+	bytes   int64
+	serial  uint64
+}
+
+// New creates dir, and a Cache in it.
+func New(dir string, store content.Store, budget int64) (*Cache, error) {
+	for shard := range shards {
+		if err := os.MkdirAll(dir+"/"+strconv.Itoa(shard), 0o700); err != nil {
+			return nil, err
+		}
+	}
+	return &Cache{dir: dir, store: store, budget: budget, entries: map[Key]*entry{}}, nil
+}
+
+func (c *Cache) path(e *entry) string {
+	return c.dir + "/" + strconv.FormatUint(e.serial%shards, 10) + "/" + strconv.FormatUint(e.serial, 10)
+}
+
+// A Hold keeps files in the cache until it is released.
+type Hold struct {
+	cache   *Cache
+	entries map[Key]*entry
+}
+
+func (c *Cache) hold(keys []Key) *Hold {
+	h := &Hold{cache: c, entries: make(map[Key]*entry, len(keys))}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, key := range keys {
+		if h.entries[key] != nil {
+			continue
+		}
+		e := c.entries[key]
+		if e == nil {
+			c.serial++
+			e = &entry{Key: key, serial: c.serial}
+			c.entries[key] = e
+		} else if e.idle != nil {
+			c.idle.Remove(e.idle)
+			e.idle = nil
+		}
+		e.holds++
+		h.entries[key] = e
+	}
+	return h
+}
+
+// claim makes the caller the writer of the held files that are absent, until it
+// closes arrival and calls land. It also returns what other writers will close.
+func (h *Hold) claim(arrival chan struct{}) (mine []*entry, others map[chan struct{}]bool) {
+	h.cache.mu.Lock()
+	defer h.cache.mu.Unlock()
+	for _, e := range h.entries {
+		switch {
+		case e.whole:
+		case e.arrival == nil:
+			e.arrival = arrival
+			mine = append(mine, e)
+		case others == nil:
+			others = map[chan struct{}]bool{e.arrival: true}
+		default:
+			others[e.arrival] = true
+		}
+	}
+	return mine, others
+}
+
+// arrived marks a claimed file as whole.
+func (c *Cache) arrived(e *entry) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	e.whole = true
+	c.bytes += max(e.Size, blockBytes)
+}
+
+// land ends a claim, whether or not its files arrived.
+func (c *Cache) land(mine []*entry, arrival chan struct{}) {
+	c.mu.Lock()
+	for _, e := range mine {
+		e.arrival = nil
+	}
+	c.mu.Unlock()
+	close(arrival)
+}
+
+// Release ends the hold, and evicts what the budget no longer covers.
+func (h *Hold) Release() {
+	c := h.cache
+	c.mu.Lock()
+	for _, e := range h.entries {
+		if e.holds--; e.holds == 0 && e.whole {
+			e.idle = c.idle.PushBack(e)
+		} else if e.holds == 0 {
+			delete(c.entries, e.Key)
+		}
+	}
+	var evicted []*entry
+	for c.bytes > c.budget && c.idle.Len() > 0 {
+		e := c.idle.Remove(c.idle.Front()).(*entry)
+		delete(c.entries, e.Key)
+		c.bytes -= max(e.Size, blockBytes)
+		evicted = append(evicted, e)
+	}
+	c.mu.Unlock()
+	h.entries = nil
+	for _, e := range evicted {
+		_ = os.Remove(c.path(e)) // whatever stays goes with the directory, at the next start
+	}
+}
+
+// Overfull reports whether held files alone pass the budget.
+func (c *Cache) Overfull() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.bytes > c.budget && c.idle.Len() == 0
+}

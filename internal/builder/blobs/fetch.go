@@ -1,0 +1,148 @@
+package blobs
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quarrylabs/quarry/internal/content"
+)
+
+// One Acquire has at most parallelFetches × batchBytes in memory.
+const (
+	parallelFetches = 8
+	batchBytes      = 4 << 20 // a larger blob streams
+	batchFiles      = 512
+)
+
+// Acquire holds files, and fetches those that the cache lacks, unless another
+// call is fetching them. A *content.MissingError lists all that the store lacks.
+func (c *Cache) Acquire(ctx context.Context, keys []Key) (*Hold, error) {
+	h := c.hold(keys)
+	if err := h.fill(ctx); err != nil {
+		h.Release()
+		return nil, err
+	}
+	return h, nil
+}
+
+func (h *Hold) fill(ctx context.Context) error {
+	var missing Missing
+	for {
+		arrival := make(chan struct{})
+		mine, others := h.claim(arrival)
+		err := h.cache.fetch(ctx, mine, &missing)
+		h.cache.land(mine, arrival)
+		if err != nil {
+			return err
+		}
+		if len(others) == 0 {
+			return missing.Err()
+		}
+		// What the others fail to fetch is claimed on the next round.
+		for other := range others {
+			select {
+			case <-other:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+	}
+}
+
+func (c *Cache) fetch(ctx context.Context, entries []*entry, missing *Missing) error {
+	if len(entries) == 0 {
+		return nil
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelFetches)
+	var batch []*entry
+	var bytes int64
+	flush := func() {
+		full := batch
+		group.Go(func() error { return missing.Absorb(c.fetchBatch(ctx, full)) })
+		batch, bytes = nil, 0
+	}
+	for _, e := range entries {
+		if e.Size > batchBytes || e.Ref == content.Empty {
+			group.Go(func() error { return missing.Absorb(c.stream(ctx, e)) })
+			continue
+		}
+		if len(batch) == batchFiles || bytes+e.Size > batchBytes {
+			flush()
+		}
+		batch, bytes = append(batch, e), bytes+e.Size
+	}
+	if len(batch) > 0 {
+		flush()
+	}
+	return group.Wait()
+}
+
+func (c *Cache) stream(ctx context.Context, e *entry) error {
+	return c.write(e, func(w io.Writer) error {
+		if e.Ref == content.Empty {
+			return nil
+		}
+		return c.store.Copy(ctx, e.Ref, w)
+	})
+}
+
+func (c *Cache) fetchBatch(ctx context.Context, batch []*entry) error {
+	twins := make(map[content.Ref][]*entry, len(batch))
+	refs := make([]content.Ref, 0, len(batch))
+	for _, e := range batch {
+		if twins[e.Ref] == nil {
+			refs = append(refs, e.Ref)
+		}
+		twins[e.Ref] = append(twins[e.Ref], e)
+	}
+	return c.store.Fetch(ctx, refs, func(ref content.Ref, data []byte) error {
+		for _, e := range twins[ref] {
+			if err := c.write(e, func(w io.Writer) error { _, err := w.Write(data); return err }); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// Missing gathers the blobs of several *content.MissingErrors. Its zero value is
+// ready, and it is safe for concurrent use.
+type Missing struct {
+	mu   sync.Mutex
+	refs []content.Ref
+	seen map[content.Ref]bool
+}
+
+// Absorb takes a *content.MissingError, and returns any other error.
+func (m *Missing) Absorb(err error) error {
+	missing, ok := errors.AsType[*content.MissingError](err)
+	if !ok {
+		return err
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.seen == nil {
+		m.seen = map[content.Ref]bool{}
+	}
+	for _, ref := range missing.Refs {
+		if !m.seen[ref] {
+			m.seen[ref], m.refs = true, append(m.refs, ref)
+		}
+	}
+	return nil
+}
+
+// Err returns one error for all that was absorbed, or nil.
+func (m *Missing) Err() error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if len(m.refs) == 0 {
+		return nil
+	}
+	return &content.MissingError{Refs: m.refs}
+}

@@ -1,0 +1,140 @@
+// Package builder is the node that runs steps.
+//
+// The protocol's rules are in package leases, and running one step is in package
+// execute. This package joins them to the leader's stream, the system image and
+// the machine's health. A builder keeps nothing that matters on its disk: it
+// never syncs, and starts with an empty cache.
+package builder
+
+import (
+	"context"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/builder/execute"
+	"github.com/quarrylabs/quarry/internal/builder/leases"
+	"github.com/quarrylabs/quarry/internal/cache"
+	"github.com/quarrylabs/quarry/internal/cluster"
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/rpc/leader"
+	"github.com/quarrylabs/quarry/internal/sandbox"
+	"github.com/quarrylabs/quarry/internal/sandbox/image"
+)
+
+// cachePatience is how long a step waits for the cache before its lease is handed back.
+const cachePatience = 30 * time.Second
+
+type builder struct {
+	executor execute.Config // Dir is the parent of each workshop's directory
+	news     chan struct{}  // the table may have a message to send
+	accepted chan *content.Upload
+	tasks    sync.WaitGroup
+
+	mu    sync.Mutex
+	table *leases.Table
+	jobs  map[leases.Name]*job
+	shop  *workshop // nil only while the table has a problem
+}
+
+// Run serves as a builder until ctx ends. It sets the process's umask.
+func Run(ctx context.Context, config *cluster.NodeConfig) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	store, err := cache.NewClient(config.Credential, config.Caches, cachePatience)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	link, err := leader.Follow(config.Credential, config.Schedulers)
+	if err != nil {
+		return err
+	}
+	defer link.Close()
+	watcher, err := image.Watch(ctx, image.Options{})
+	if err != nil {
+		return err
+	}
+	b := newBuilder(config, store, func() (content.Digest, func() bool) {
+		mark := watcher.Mark()
+		return mark.Digest, mark.Unchanged
+	})
+	changed := b.noteImage(watcher)
+	go func() {
+		for ctx.Err() == nil {
+			select {
+			case <-changed:
+				changed = b.noteImage(watcher)
+			case <-ctx.Done():
+			}
+		}
+	}()
+	return b.run(ctx, func(ctx context.Context) error { return link.Do(ctx, 0, b.converse) })
+}
+
+func newBuilder(config *cluster.NodeConfig, store content.Store, mark func() (content.Digest, func() bool)) *builder {
+	b := &builder{
+		news: make(chan struct{}, 1), accepted: make(chan *content.Upload, settleBacklog),
+		table: leases.NewTable(config.Platform, config.Slots), jobs: map[leases.Name]*job{},
+	}
+	b.executor = execute.Config{Dir: config.Dir, CacheBytes: config.CacheBytes, Store: store, Mark: mark, Starting: func() {
+		b.update(b.table.CountExecution)
+	}}
+	return b
+}
+
+// run calls attend again whenever it returns, until ctx ends.
+func (b *builder) run(ctx context.Context, attend func(context.Context) error) error {
+	syscall.Umask(sandbox.Umask)
+	shop, err := b.openFirstWorkshop(ctx)
+	if err != nil {
+		return err
+	}
+	b.tasks.Go(func() { b.supervise(ctx, shop) })
+	b.tasks.Go(func() { b.settle(ctx) })
+	stayConnected(ctx, attend)
+	b.tasks.Wait()
+	return nil
+}
+
+func (b *builder) noteImage(watcher *image.Watcher) (changed <-chan struct{}) {
+	changed = watcher.Changed()
+	digest, settled := watcher.Current()
+	b.update(func() {
+		if settled {
+			b.table.SetImage(digest[:])
+		} else {
+			b.table.SetImage(nil)
+		}
+	})
+	return changed
+}
+
+// update runs change with the table locked, and wakes the stream if there is news.
+func (b *builder) update(change func()) {
+	b.mu.Lock()
+	change()
+	hasNews := b.table.HasNews()
+	b.mu.Unlock()
+	if hasNews {
+		signal(b.news, struct{}{})
+	}
+}
+
+// signal sends unless the channel is full.
+func signal[T any](channel chan<- T, value T) {
+	select {
+	case channel <- value:
+	default:
+	}
+}
+
+// pause reports whether ctx outlasted the delay.
+func pause(ctx context.Context, delay time.Duration) bool {
+	select {
+	case <-time.After(delay):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

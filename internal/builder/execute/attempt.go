@@ -1,0 +1,194 @@
+package execute
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/builder/outputs"
+	"github.com/quarrylabs/quarry/internal/builder/staging"
+	"github.com/quarrylabs/quarry/internal/builder/trees"
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/recipe"
+	"github.com/quarrylabs/quarry/internal/sandbox"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// An Attempt is one run of a step. Its fields count once Run has succeeded.
+type Attempt struct {
+	Outputs                []content.Entry
+	Log                    content.Ref // zero if the step printed nothing
+	Upload                 *content.Upload
+	Started                time.Time
+	Timing                 Timing
+	InputFiles, InputBytes int64
+
+	executor *Executor
+	stage    *staging.Stage
+	result   *outputs.Result
+	lapStart time.Time
+}
+
+// Timing says where an attempt's time went.
+type Timing struct{ Stage, Run, Seal, Store time.Duration }
+
+// Run runs a step and makes its outputs durable. Whatever the error, it returns
+// an Attempt, so that cleaning up can wait until the outcome has been reported.
+func (e *Executor) Run(ctx context.Context, task *step.Task) (*Attempt, error) {
+	a := &Attempt{executor: e, lapStart: time.Now()}
+	return a, a.run(ctx, task)
+}
+
+func (a *Attempt) lap() time.Duration {
+	start := a.lapStart
+	a.lapStart = time.Now()
+	return a.lapStart.Sub(start)
+}
+
+func (a *Attempt) run(ctx context.Context, task *step.Task) error {
+	e := a.executor
+	command, err := validate(task)
+	if err != nil {
+		return step.Fail(step.InvalidRecipe, "%v", err)
+	}
+	inputs, err := a.prepare(ctx, task, command)
+	if err != nil {
+		return err
+	}
+	a.Timing.Stage = a.lap()
+
+	var output log
+	if err := a.spawn(ctx, task.Image, command, &output); err != nil {
+		return err
+	}
+	a.Timing.Run = a.lap()
+
+	source := outputs.Source{Upper: a.stage.Upper, Inputs: inputs, Store: e.config.Store, Forest: e.forest, Blobs: e.blobs}
+	if a.result, err = outputs.Collect(ctx, source, command.Outputs); err != nil {
+		if failure, ok := errors.AsType[*step.Failure](err); ok && failure.Name == step.MissingOutput {
+			failure.Message = output.explain(failure.Message)
+		}
+		return err
+	}
+	a.Outputs = a.result.Outputs
+	if output.total > 0 {
+		blob := content.BytesBlob(output.bytes())
+		a.result.Bundle.Add(blob)
+		a.Log = blob.Ref
+	}
+	a.Timing.Seal = a.lap()
+
+	if err := a.Store(ctx); err != nil {
+		return err
+	}
+	for _, file := range a.result.Written {
+		e.blobs.Adopt(file.Key, file.Path)
+	}
+	a.Timing.Store = a.lap()
+	return nil
+}
+
+// validate trusts nothing, since a sealed recipe can be forged.
+func validate(task *step.Task) (*step.Command, error) {
+	command, err := task.Command.Decode()
+	if err != nil {
+		return nil, err
+	}
+	for _, mount := range task.Inputs {
+		if err := recipe.CheckPath(mount.Path); err != nil {
+			return nil, fmt.Errorf("bad input path %q: %w", mount.Path, err)
+		}
+		if mount.Node.Kind < content.KindFile || mount.Node.Kind > content.KindRecipe {
+			return nil, fmt.Errorf("the input %q is of no known kind", mount.Path)
+		}
+	}
+	return command, recipe.CheckCommand(command)
+}
+
+func (a *Attempt) prepare(ctx context.Context, task *step.Task, command *step.Command) (*trees.Inputs, error) {
+	inputs, err := a.executor.forest.Load(ctx, task.Inputs)
+	if err != nil {
+		return nil, err
+	}
+	if id := step.Identify(task.Command, inputs.Root.Digest, task.Image); id != task.ID {
+		return nil, fmt.Errorf("the lease is for %s, but describes %s", task.ID, id)
+	}
+	a.InputFiles, a.InputBytes = inputs.Root.Files, inputs.Root.Bytes
+	parents, err := outputs.Parents(inputs.Root, command.Outputs)
+	if err != nil {
+		return nil, err
+	}
+	a.stage, err = a.executor.stager.Stage(ctx, inputs, parents)
+	return inputs, err
+}
+
+func (a *Attempt) spawn(ctx context.Context, image content.Digest, command *step.Command, output *log) error {
+	e := a.executor
+	current, unchanged := e.config.Mark()
+	if current != image || !unchanged() {
+		return ErrImageChanged
+	}
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	a.Started = time.Now()
+	e.config.Starting()
+	exit, err := e.sandbox.Run(ctx, sandbox.Spec{
+		Layers: a.stage.Layers, Upper: a.stage.Upper, Work: a.stage.Work,
+		Argv: command.Run, Env: environment(command.Env), Timeout: command.Timeout, Output: output,
+	})
+	switch {
+	case err != nil:
+		return err
+	case !unchanged():
+		return ErrImageChanged
+	case exit.Ending == sandbox.LimitPassed:
+		return failure(step.LimitExceeded, exit, output)
+	}
+	switch err := CheckDisk(e.config.Dir); {
+	case err != nil || exit.Success():
+		return err
+	case exit.Ending == sandbox.TimedOut:
+		return failure(step.Timeout, exit, output)
+	}
+	return failure(step.StepFailed, exit, output)
+}
+
+func failure(name step.FailureName, exit sandbox.Exit, output *log) error {
+	return &step.Failure{Name: name, Message: output.explain("the step " + exit.String())}
+}
+
+func environment(own []step.Variable) []string {
+	env := make([]string, 0, len(step.DefaultEnv)+len(own))
+	for _, variable := range step.DefaultEnv {
+		if !slices.ContainsFunc(own, func(v step.Variable) bool { return v.Name == variable.Name }) {
+			env = append(env, variable.Name+"="+variable.Value)
+		}
+	}
+	for _, variable := range own {
+		env = append(env, variable.Name+"="+variable.Value)
+	}
+	return env
+}
+
+// Store makes the outputs and the log durable. Call it again for fresh receipts.
+func (a *Attempt) Store(ctx context.Context) (err error) {
+	roots := make([]content.Ref, 0, len(a.Outputs)+1)
+	for _, output := range a.Outputs {
+		roots = append(roots, output.Ref)
+	}
+	if a.Log != (content.Ref{}) {
+		roots = append(roots, a.Log)
+	}
+	a.Upload, err = a.executor.config.Store.Upload(ctx, &a.result.Bundle, roots)
+	return err
+}
+
+// Release removes what the step left on disk.
+func (a *Attempt) Release() {
+	if a.stage != nil {
+		a.stage.Release()
+	}
+}

@@ -1,0 +1,102 @@
+// Package execute takes a resolved step from its inputs to durable outputs.
+//
+// An error that is a *step.Failure is the step's own doing. Every other error is
+// the farm's. Whatever a run did while the disk was full or the system image was
+// changing is put down to the farm, a success too.
+package execute
+
+import (
+	"context"
+	"errors"
+	"os"
+
+	"github.com/quarrylabs/quarry/internal/builder/blobs"
+	"github.com/quarrylabs/quarry/internal/builder/staging"
+	"github.com/quarrylabs/quarry/internal/builder/trees"
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/sandbox"
+)
+
+// bytesPerLayerEntry turns the cache's budget into one for layers, whose
+// directories take a block each: 10 GiB allows 650,000 entries.
+const bytesPerLayerEntry = 16 << 10
+
+// ErrImageChanged reports a run that may have seen another image than its identity names.
+var ErrImageChanged = errors.New("the system image changed")
+
+// A Config describes an Executor.
+type Config struct {
+	Dir        string // exists, and is the Executor's alone
+	CacheBytes int64
+	Store      content.Store
+	// Mark returns the system image, and a test of whether it has stayed so since.
+	Mark func() (image content.Digest, unchanged func() bool)
+	// Starting is called just before each step's process starts.
+	Starting func()
+}
+
+// An Executor runs any number of steps at once. It needs the umask sandbox.Umask.
+type Executor struct {
+	config  Config
+	forest  *trees.Forest
+	blobs   *blobs.Cache
+	stager  *staging.Stager
+	sandbox *sandbox.Sandbox
+}
+
+// A SandboxError reports that this machine cannot start a sandbox.
+type SandboxError struct{ error }
+
+func (e SandboxError) Unwrap() error { return e.error }
+
+// Open returns an Executor with an empty cache.
+func Open(config Config) (*Executor, error) {
+	if err := CheckDisk(config.Dir); err != nil {
+		return nil, err
+	}
+	cache, err := blobs.New(config.Dir+"/blobs", config.Store, config.CacheBytes)
+	if err != nil {
+		return nil, err
+	}
+	box, err := sandbox.Start(sandbox.Config{Dir: config.Dir})
+	if err != nil {
+		return nil, SandboxError{err}
+	}
+	return &Executor{
+		config: config, forest: trees.NewForest(config.Store), blobs: cache, sandbox: box,
+		stager: staging.New(config.Dir, cache, config.CacheBytes/bytesPerLayerEntry),
+	}, nil
+}
+
+// Close follows the release of every Attempt. It leaves the directory to the caller.
+func (e *Executor) Close() error {
+	e.stager.Close()
+	return e.sandbox.Close()
+}
+
+// TestDisk checks that the disk has room, and takes a file.
+func (e *Executor) TestDisk() error {
+	if err := CheckDisk(e.config.Dir); err != nil {
+		return err
+	}
+	probe := e.config.Dir + "/probe"
+	if err := os.WriteFile(probe, []byte("probe\n"), 0o600); err != nil {
+		return err
+	}
+	return os.Remove(probe)
+}
+
+// TestSandbox checks that a step can be staged and run.
+func (e *Executor) TestSandbox(ctx context.Context) error {
+	inputs, err := e.forest.Load(ctx, nil)
+	if err != nil {
+		return err
+	}
+	stage, err := e.stager.Stage(ctx, inputs, nil)
+	if err != nil {
+		return err
+	}
+	defer stage.Release()
+	_, err = e.sandbox.Run(ctx, sandbox.Spec{Upper: stage.Upper, Work: stage.Work, Argv: []string{"true"}, Env: environment(nil)})
+	return err
+}

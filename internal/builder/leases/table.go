@@ -1,0 +1,212 @@
+// Package leases is the builder's side of the work protocol: a state machine
+// with no I/O, clock or goroutine.
+//
+// Invariants:
+//   - A lease is in the table from its arrival until its report is acknowledged.
+//   - It has at most one report. Only a stale acknowledgement withdraws that.
+//   - The first message after Connect names every lease in the table, as running
+//     or by its report. Losing a stream therefore loses nothing.
+//   - Each lease in Effects.Start later appears once in Settle or in Discard.
+package leases
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// A Name identifies a lease, across leaders.
+type Name struct{ Term, Serial uint64 }
+
+// NameOf converts a lease's name.
+func NameOf(name *wire.LeaseName) Name { return Name{name.GetTerm(), name.GetSerial()} }
+
+func (n Name) compare(other Name) int {
+	return cmp.Or(cmp.Compare(n.Term, other.Term), cmp.Compare(n.Serial, other.Serial))
+}
+
+// Effects is what the runtime must do after an event.
+type Effects struct {
+	Start    []*wire.Lease // run it, then call Finish
+	Stop     []Name        // interrupt it; it still calls Finish
+	Reupload []Name        // upload the same outputs again, then call Finish
+	Settle   []Name        // its success was accepted: settle the upload and clean up
+	Discard  []Name        // interrupt it if need be, and clean up
+}
+
+type phase uint8
+
+const (
+	running     phase = iota
+	stopping          // aborted, and not yet finished
+	reuploading       // finished, with stale receipts
+	reported
+)
+
+type entry struct {
+	stub    *wire.Lease // without step name, command or inputs
+	phase   phase
+	report  *wire.Report
+	working bool // the runtime holds something for it
+}
+
+// A Table holds one builder's leases and unacknowledged reports.
+type Table struct {
+	platform   string
+	slots      int32
+	image      []byte
+	problem    string
+	executions int64
+
+	entries      map[Name]*entry
+	unsent       []Name
+	restate      bool
+	stateChanged bool
+}
+
+// NewTable returns the table of a builder that has no image yet.
+func NewTable(platform string, slots int) *Table {
+	return &Table{platform: platform, slots: int32(slots), entries: map[Name]*entry{}}
+}
+
+// Fault returns the report of a lease that the farm, not the step, has failed.
+func Fault(cause wire.Fault_Cause, message string) *wire.Report {
+	return &wire.Report{Outcome: &wire.Report_Fault{Fault: &wire.Fault{Cause: cause, Message: []byte(message)}}}
+}
+
+// Connect notes that a new stream has opened.
+func (t *Table) Connect() { t.restate = true }
+
+// Receive takes a message from the leader.
+func (t *Table) Receive(message *wire.LeaderMessage) Effects {
+	var effects Effects
+	for _, acknowledgement := range message.GetAcknowledgements() {
+		t.acknowledge(NameOf(acknowledgement.GetName()), acknowledgement.GetStale(), &effects)
+	}
+	for _, lease := range message.GetLeases() {
+		t.take(lease, &effects)
+	}
+	for _, abort := range message.GetAborts() {
+		if e := t.entries[NameOf(abort)]; e != nil && e.phase == running {
+			e.phase = stopping
+			effects.Stop = append(effects.Stop, NameOf(abort))
+		}
+	}
+	return effects
+}
+
+func (t *Table) take(lease *wire.Lease, effects *Effects) {
+	name := NameOf(lease.GetName())
+	if t.entries[name] != nil {
+		return
+	}
+	e := &entry{stub: &wire.Lease{
+		Name: lease.GetName(), Id: lease.GetId(), Token: lease.GetToken(),
+		Slots: lease.GetSlots(), Rerun: lease.GetRerun(), Image: lease.GetImage(),
+	}}
+	t.entries[name] = e
+	switch {
+	case t.problem != "":
+		t.file(name, Fault(wire.Fault_CAUSE_BUILDER, t.problem))
+	case len(t.image) == 0 || !bytes.Equal(lease.GetImage(), t.image):
+		t.file(name, Fault(wire.Fault_CAUSE_IMAGE_CHANGED, "the builder has another system image"))
+	default:
+		e.working = true
+		effects.Start = append(effects.Start, lease)
+	}
+}
+
+func (t *Table) acknowledge(name Name, stale bool, effects *Effects) {
+	e := t.entries[name]
+	if e == nil || e.phase != reported {
+		return
+	}
+	succeeded := e.report.GetSuccess() != nil
+	if succeeded && stale {
+		e.phase, e.report = reuploading, nil
+		effects.Reupload = append(effects.Reupload, name)
+		return
+	}
+	delete(t.entries, name)
+	if succeeded {
+		effects.Settle = append(effects.Settle, name)
+	} else if e.working {
+		effects.Discard = append(effects.Discard, name)
+	}
+}
+
+// Finish takes the outcome of a lease, and keeps report. It ignores a lease that
+// has been handed back.
+func (t *Table) Finish(name Name, report *wire.Report) {
+	e := t.entries[name]
+	if e == nil || e.phase == reported {
+		return
+	}
+	if e.phase == stopping && report.GetSuccess() == nil {
+		report = Fault(wire.Fault_CAUSE_ABORTED, "")
+	}
+	t.file(name, report)
+}
+
+func (t *Table) file(name Name, report *wire.Report) {
+	e := t.entries[name]
+	report.Lease = e.stub
+	e.phase, e.report = reported, report
+	t.unsent = append(t.unsent, name)
+}
+
+// SetImage gives the current system image, or nothing while it is changing.
+func (t *Table) SetImage(image []byte) {
+	t.stateChanged = t.stateChanged || !bytes.Equal(image, t.image)
+	t.image = image
+}
+
+// SetProblem says why the builder is sick, or "" if it is well. A sick builder
+// hands back its unfinished leases at once, since they may be stuck for ever.
+func (t *Table) SetProblem(problem string) Effects {
+	var effects Effects
+	t.stateChanged = t.stateChanged || problem != t.problem
+	if t.problem = problem; problem == "" {
+		return effects
+	}
+	for _, name := range t.names() {
+		if e := t.entries[name]; e.phase != reported {
+			t.Finish(name, Fault(wire.Fault_CAUSE_BUILDER, problem))
+			e.working = false
+			effects.Discard = append(effects.Discard, name)
+		}
+	}
+	return effects
+}
+
+// CountExecution notes that a step's process is starting.
+func (t *Table) CountExecution() { t.executions++ }
+
+// HasNews reports whether a message should go now, ahead of the next heartbeat.
+func (t *Table) HasNews() bool { return t.restate || t.stateChanged || len(t.unsent) > 0 }
+
+// Next returns the next message for the current stream.
+func (t *Table) Next() *wire.BuilderMessage {
+	message := &wire.BuilderMessage{State: &wire.BuilderState{
+		Platform: t.platform, Image: t.image, Slots: t.slots, Executions: t.executions, Problem: t.problem,
+	}}
+	if t.restate {
+		t.unsent = t.names()
+	}
+	for _, name := range t.unsent {
+		switch e := t.entries[name]; {
+		case e == nil:
+		case e.phase == reported:
+			message.Reports = append(message.Reports, e.report)
+		case t.restate:
+			message.Running = append(message.Running, e.stub)
+		}
+	}
+	t.unsent, t.restate, t.stateChanged = t.unsent[:0], false, false
+	return message
+}
+
+func (t *Table) names() []Name { return slices.SortedFunc(maps.Keys(t.entries), Name.compare) }

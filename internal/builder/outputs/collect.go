@@ -1,0 +1,118 @@
+package outputs
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"sync/atomic"
+
+	"github.com/quarrylabs/quarry/internal/builder/blobs"
+	"github.com/quarrylabs/quarry/internal/builder/trees"
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/recipe/seal"
+	"github.com/quarrylabs/quarry/internal/sandbox"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// A Source is a finished run, none of whose processes is left.
+type Source struct {
+	Upper  string
+	Inputs *trees.Inputs
+	Store  content.Store
+	Forest *trees.Forest // learns the directories that the step made
+	Blobs  *blobs.Cache  // gives the inputs that are recipe files
+}
+
+// A Result is a step's outputs, ready to upload while the upper directory lasts.
+type Result struct {
+	Outputs []content.Entry
+	Bundle  content.Bundle // all below Outputs that may not be durable yet
+	Written []File         // the bundle's files
+}
+
+// A File is one that the step wrote.
+type File struct {
+	blobs.Key
+	Path string
+}
+
+type collector struct {
+	Source
+	*view
+	result             *Result
+	sealer             *seal.Sealer
+	writtenBytes       atomic.Int64
+	usesInputDirectory bool
+}
+
+// Collect hashes the declared outputs and seals the recipes among them. If the
+// step is to blame, the error is a *step.Failure.
+func Collect(ctx context.Context, source Source, declared []step.Output) (*Result, error) {
+	result, err := collect(ctx, source, declared)
+	if !errors.Is(err, fs.ErrPermission) {
+		return result, err
+	}
+	if err := sandbox.Unlock(source.Upper); err != nil {
+		return nil, err
+	}
+	return collect(ctx, source, declared)
+}
+
+func collect(ctx context.Context, source Source, declared []step.Output) (*Result, error) {
+	c := &collector{Source: source, view: newView(source.Upper, source.Inputs.Root), result: &Result{}}
+	places := make([]*place, len(declared))
+	var pending batch
+	for i, output := range declared {
+		p, err := c.resolve(output.Path, false, c.child)
+		if err == nil && !output.Recipe {
+			err = c.gather(p, &pending)
+		}
+		if isUnreachable(err) {
+			return nil, step.Fail(step.MissingOutput, "the step exited with 0, but its output %q is not at %q: %v", output.Name, output.Path, err)
+		} else if err != nil {
+			return nil, err
+		}
+		places[i] = p
+	}
+	if err := c.hash(ctx, &pending); err != nil {
+		return nil, err
+	}
+	for i, output := range declared {
+		node := places[i].node
+		if output.Recipe {
+			var err error
+			if node, err = c.seal(ctx, output.Path); err != nil {
+				return nil, asFailure(err)
+			}
+		} else if node.Kind == content.KindLink {
+			c.result.Bundle.Add(content.BytesBlob([]byte(node.Target)))
+		}
+		c.result.Outputs = append(c.result.Outputs, content.Entry{Name: output.Name, Node: node})
+	}
+	if c.sealer != nil {
+		if err := c.sealer.Verify(ctx, c.Store); err != nil {
+			return nil, asFailure(err)
+		}
+	}
+	if c.usesInputDirectory {
+		for _, directory := range c.Inputs.Merged {
+			c.result.Bundle.Add(directory.Blob())
+		}
+	}
+	return c.result, nil
+}
+
+func (c *collector) seal(ctx context.Context, path string) (content.Node, error) {
+	if c.sealer == nil {
+		c.sealer = seal.NewSealer(c, &c.result.Bundle)
+	}
+	node, _, err := c.sealer.Seal(ctx, path)
+	return node, err
+}
+
+func asFailure(err error) error {
+	if bad, ok := errors.AsType[*seal.Error](err); ok {
+		return step.Fail(bad.Failure, "%v", bad)
+	}
+	return err
+}

@@ -1,0 +1,100 @@
+package outputs
+
+import (
+	"context"
+	"io"
+	"os"
+
+	"github.com/quarrylabs/quarry/internal/builder/blobs"
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/recipe"
+	"github.com/quarrylabs/quarry/internal/recipe/seal"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+var _ seal.Files = (*collector)(nil)
+
+// blameRecipe marks the errors that are a fault of the recipe's path.
+func blameRecipe(index int, err error) error {
+	if isUnreachable(err) {
+		return &seal.PathError{Index: index, Err: err}
+	}
+	return err
+}
+
+func (c *collector) file(path string) (*place, error) {
+	p, err := c.resolve(path, true, c.child)
+	if err == nil && p.node.Kind != content.KindFile {
+		err = errNotFile
+	}
+	return p, blameRecipe(0, err)
+}
+
+// Locate implements seal.Files. Names are relative to the working directory.
+func (c *collector) Locate(_ context.Context, path string) (string, error) {
+	p, err := c.file(path)
+	if err != nil {
+		return "", err
+	}
+	return p.path, nil
+}
+
+// Read implements seal.Files.
+func (c *collector) Read(ctx context.Context, name string) ([]byte, error) {
+	p, err := c.file(name)
+	if err != nil {
+		return nil, err
+	}
+	if !p.written {
+		if err := checkRecipeSize(name, p.node.Size); err != nil {
+			return nil, err
+		}
+		return c.Blobs.Read(ctx, blobs.KeyOf(p.node))
+	}
+	file, err := blobs.Open(c.onDisk(p), os.O_RDONLY, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	if err := checkRecipeSize(name, info.Size()); err != nil {
+		return nil, err
+	}
+	data := make([]byte, info.Size())
+	_, err = io.ReadFull(file, data)
+	return data, err
+}
+
+func checkRecipeSize(name string, size int64) error {
+	if size > recipe.MaxBytes {
+		return step.Fail(step.LimitExceeded, "the recipe %q is larger than %d MiB", name, recipe.MaxBytes>>20)
+	}
+	return nil
+}
+
+// Resolve implements seal.Files.
+func (c *collector) Resolve(ctx context.Context, paths []string) ([]content.Node, error) {
+	places := make([]*place, len(paths))
+	var pending batch
+	for i, path := range paths {
+		p, err := c.resolve(path, true, c.child)
+		if err == nil {
+			err = c.gather(p, &pending)
+		}
+		if err != nil {
+			return nil, blameRecipe(i, err)
+		}
+		places[i] = p
+	}
+	if err := c.hash(ctx, &pending); err != nil {
+		return nil, err
+	}
+	nodes := make([]content.Node, len(paths))
+	for i, p := range places {
+		nodes[i] = p.node
+	}
+	return nodes, nil
+}

@@ -1,0 +1,155 @@
+package outputs
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quarrylabs/quarry/internal/builder/blobs"
+	"github.com/quarrylabs/quarry/internal/builder/trees"
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+const parallelHashes = 8
+
+var buffers = sync.Pool{New: func() any { return new([256 << 10]byte) }}
+
+// A batch is the written files and directories that still need a hash.
+type batch struct {
+	files       []*place
+	directories []*place // children first
+}
+
+// gather adds to b all at and below p that has no hash.
+func (c *collector) gather(p *place, b *batch) error {
+	if p.hashed {
+		if p.node.Kind == content.KindDirectory {
+			c.usesInputDirectory = true
+		}
+		return nil
+	}
+	switch p.node.Kind {
+	case content.KindFile:
+		b.files = append(b.files, p)
+	case content.KindDirectory:
+		if err := c.list(p); err != nil {
+			return err
+		}
+		c.usesInputDirectory = c.usesInputDirectory || p.lower != trees.Empty
+		for _, name := range slices.Sorted(maps.Keys(p.upper)) {
+			child, err := c.child(p, name)
+			if isUnreachable(err) { // a deleted input
+				continue
+			}
+			if err == nil {
+				err = c.gather(child, b)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		b.directories = append(b.directories, p)
+	default:
+		return unreachable(fmt.Sprintf("%q is not a file, a directory or a link", p.path))
+	}
+	p.hashed = true
+	return nil
+}
+
+// hash gives every place in b its Node, and puts its blob in the bundle.
+func (c *collector) hash(ctx context.Context, b *batch) error {
+	if len(b.files) == 1 {
+		if err := c.hashFile(ctx, b.files[0]); err != nil {
+			return err
+		}
+	} else {
+		group, ctx := errgroup.WithContext(ctx)
+		group.SetLimit(parallelHashes)
+		for _, p := range b.files {
+			group.Go(func() error { return c.hashFile(ctx, p) })
+		}
+		if err := group.Wait(); err != nil {
+			return err
+		}
+	}
+	for _, p := range b.files {
+		c.result.Written = append(c.result.Written, File{blobs.KeyOf(p.node), c.onDisk(p)})
+	}
+	for _, p := range b.directories {
+		if err := c.hashDirectory(p); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *collector) hashFile(ctx context.Context, p *place) error {
+	path := c.onDisk(p)
+	open := func() (io.ReadCloser, error) { return blobs.Open(path, os.O_RDONLY, 0) }
+	file, err := blobs.Open(path, os.O_RDONLY, 0)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	if info.Size() > content.MaxBlobBytes || c.writtenBytes.Add(info.Size()) > trees.MaxBytes {
+		return step.Fail(step.LimitExceeded, "with %q the outputs pass %d GiB in one file or %d GiB in all",
+			p.path, content.MaxBlobBytes>>30, trees.MaxBytes>>30)
+	}
+	buffer := buffers.Get().(*[256 << 10]byte)
+	defer buffers.Put(buffer)
+	sum := sha256.New()
+	for left := info.Size(); left > 0; {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		n, err := file.Read(buffer[:min(left, int64(len(buffer)))])
+		if err != nil {
+			return fmt.Errorf("hash %s: %w", path, err)
+		}
+		sum.Write(buffer[:n])
+		left -= int64(n)
+	}
+	p.node = content.File(content.Ref{Digest: content.Digest(sum.Sum(nil)), Size: info.Size()}, info.Mode()&0o100 != 0)
+	c.result.Bundle.Add(&content.Blob{Ref: p.node.Ref, Open: open, Origin: p.path})
+	return nil
+}
+
+func (c *collector) hashDirectory(p *place) error {
+	var entries []content.Entry
+	subtrees := map[content.Ref]*trees.Tree{}
+	add := func(name string, node content.Node, tree *trees.Tree) {
+		if entries = append(entries, content.Entry{Name: name, Node: node}); tree != nil {
+			subtrees[tree.Ref] = tree
+		}
+	}
+	for i, entry := range p.lower.Entries {
+		if _, written := p.upper[entry.Name]; !written {
+			add(entry.Name, entry.Node, p.lower.Children[i])
+		}
+	}
+	for name, child := range p.children {
+		if child.written {
+			add(name, child.node, child.tree)
+		}
+	}
+	directory := content.NewDirectory(entries)
+	if directory.Size > content.MaxDirectoryBytes {
+		return step.Fail(step.LimitExceeded, "listing the directory %q takes more than %d MiB", p.path, content.MaxDirectoryBytes>>20)
+	}
+	tree, err := c.Forest.Join(directory, func(ref content.Ref) (*trees.Tree, error) { return subtrees[ref], nil })
+	p.node, p.tree = directory.Node(), tree
+	c.result.Bundle.Add(directory.Blob())
+	return err
+}

@@ -1,0 +1,219 @@
+// Package staging puts a step's inputs on disk as the layers of an overlay.
+//
+// A stack is some cached layers under one private delta. The choice of cached
+// layers is a guess: a mounted directory, or anything that resembles it. The
+// delta is exact: the Merkle difference between what those layers show together
+// and the wanted tree, with whiteouts. So a bad guess costs time, and nothing else.
+//
+// Layers hold hard links to cached files, which the overlay never writes. A layer
+// in use is never evicted. Modes are fixed if the umask is sandbox.Umask.
+package staging
+
+import (
+	"container/list"
+	"context"
+	"errors"
+	"os"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+
+	"github.com/quarrylabs/quarry/internal/builder/blobs"
+	"github.com/quarrylabs/quarry/internal/builder/trees"
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/sandbox"
+)
+
+const (
+	// minLayerWeight is the number of entries below which linking them costs less than a layer.
+	minLayerWeight = 8
+	// maxLayers bounds the cached layers of one stack: each slows mounting and look-ups.
+	maxLayers = 24
+)
+
+// A Stager is safe for concurrent use.
+type Stager struct {
+	dir        string
+	blobs      *blobs.Cache
+	maxEntries int64
+	ctx        context.Context // of the layers being built
+	cancel     context.CancelFunc
+	background sync.WaitGroup
+	serial     atomic.Uint64
+
+	mu      sync.Mutex
+	exact   map[content.Ref]*layer
+	similar map[uint64][]*layer // by each value of their sketches, oldest first
+	idle    list.List           // least recently used first
+	entries int64
+	berths  []string // directories that steps have used and emptied
+}
+
+// New returns a Stager that works in dir, and keeps layers of maxEntries in all.
+func New(dir string, cache *blobs.Cache, maxEntries int64) *Stager {
+	s := &Stager{dir: dir, blobs: cache, maxEntries: maxEntries, exact: map[content.Ref]*layer{}, similar: map[uint64][]*layer{}}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	return s
+}
+
+// Close stops the building of layers. It leaves the directory to the caller.
+func (s *Stager) Close() {
+	s.cancel()
+	s.background.Wait()
+}
+
+func (s *Stager) newPath(prefix string) string {
+	return s.dir + "/" + prefix + strconv.FormatUint(s.serial.Add(1), 36)
+}
+
+// A Stage is the directories of one run.
+type Stage struct {
+	Layers      []string // top first
+	Upper, Work string
+
+	stager *Stager
+	berth  string
+	cached []*layer
+}
+
+// errBadGuess reports that a layer failed over files that the step may not need.
+var errBadGuess = errors.New("a similar layer could not be built")
+
+// Stage prepares inputs, and creates the directories that parents names, which
+// come after their own parents. A *content.MissingError lists all missing files.
+func (s *Stager) Stage(ctx context.Context, inputs *trees.Inputs, parents []string) (*Stage, error) {
+	parts, err := split(inputs)
+	if err != nil {
+		return nil, err
+	}
+	for exactly := false; ; exactly = true {
+		stage := &Stage{stager: s}
+		err := stage.fill(ctx, inputs.Root, parts, exactly)
+		if err == nil {
+			err = stage.makeUpper(parents)
+		}
+		if err == nil {
+			return stage, nil
+		}
+		if stage.Release(); !errors.Is(err, errBadGuess) {
+			return nil, err
+		}
+	}
+}
+
+func (st *Stage) fill(ctx context.Context, root *trees.Tree, parts []*trees.Tree, exactly bool) error {
+	s := st.stager
+	var stack []*trees.Tree
+	guessed := false
+	for _, part := range parts {
+		l := s.acquire(part, exactly)
+		guessed = guessed || l.tree.Ref != part.Ref
+		if slices.Contains(st.cached, l) { // an overlay takes a directory only once
+			s.release(l)
+			continue
+		}
+		st.cached, stack = append(st.cached, l), append(stack, l.tree)
+	}
+	if err := st.takeBerth(); err != nil {
+		return err
+	}
+	var missing blobs.Missing
+	if changes := patch(root, stack); len(changes) > 0 {
+		st.Layers = append(st.Layers, st.delta())
+		hold, err := writeLayer(ctx, s.blobs, st.delta(), changes)
+		if err == nil {
+			hold.Release()
+		} else if missing.Absorb(err) != nil {
+			return err
+		}
+	}
+	for _, l := range st.cached {
+		select {
+		case <-l.ready:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		err := l.err
+		if err == nil {
+			err = s.audit(l)
+		}
+		if missing.Absorb(err) != nil {
+			return err
+		}
+		st.Layers = append(st.Layers, l.dir)
+	}
+	if guessed && missing.Err() != nil {
+		return errBadGuess
+	}
+	return missing.Err()
+}
+
+func (st *Stage) delta() string { return st.berth + "/d" }
+
+// takeBerth reuses directories, since making and removing one is among the
+// dearest things that a trivial step does.
+func (st *Stage) takeBerth() error {
+	s := st.stager
+	s.mu.Lock()
+	if last := len(s.berths) - 1; last >= 0 {
+		st.berth, s.berths = s.berths[last], s.berths[:last]
+	}
+	s.mu.Unlock()
+	fresh := st.berth == ""
+	if fresh {
+		st.berth = s.newPath("b")
+	}
+	st.Upper, st.Work = st.berth+"/u", st.berth+"/w"
+	if !fresh {
+		return nil
+	}
+	return errors.Join(os.Mkdir(st.berth, directoryMode), os.Mkdir(st.delta(), directoryMode), os.Mkdir(st.Work, directoryMode))
+}
+
+// makeUpper puts the outputs' parents in the upper directory, where they spare
+// the overlay a copy of each.
+func (st *Stage) makeUpper(parents []string) error {
+	dirs := []string{st.Upper}
+	for _, parent := range parents {
+		dirs = append(dirs, st.Upper+"/"+parent)
+	}
+	for _, dir := range dirs {
+		if err := os.Mkdir(dir, directoryMode); err != nil {
+			return err
+		}
+	}
+	for _, dir := range dirs {
+		if err := blobs.Stamp(dir); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Release removes what the step wrote, and frees the layers.
+func (st *Stage) Release() {
+	s := st.stager
+	for _, l := range st.cached {
+		s.release(l)
+	}
+	if st.berth == "" {
+		return
+	}
+	err := errors.Join(sandbox.RemoveAll(st.Upper), empty(st.Work), empty(st.delta()))
+	if err != nil {
+		_ = sandbox.RemoveAll(st.berth) // whatever stays goes with the Stager's directory
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.berths = append(s.berths, st.berth)
+}
+
+func empty(dir string) error {
+	entries, err := os.ReadDir(dir)
+	for _, entry := range entries {
+		err = errors.Join(err, sandbox.RemoveAll(dir+"/"+entry.Name()))
+	}
+	return err
+}

@@ -1,0 +1,124 @@
+// Package trees keeps whole directory trees in memory. Trees share their equal
+// subtrees, so loading one that resembles a known one costs only the difference.
+package trees
+
+import (
+	"encoding/binary"
+	"hash/fnv"
+	"math"
+	"strings"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// Limits on a step's input tree, and on its outputs together.
+const (
+	MaxEntries   = 4_000_000
+	MaxBytes     = 256 << 30
+	MaxPathBytes = 3072
+	MaxNameBytes = 255
+	MaxLinkBytes = 4095
+)
+
+// A Sketch is a MinHash of a tree's files: two trees agree at each position about
+// as often as a file of either is in both.
+type Sketch [4]uint64
+
+// A Tree is a directory with all that is below it. It is immutable, and within the limits.
+type Tree struct {
+	*content.Directory
+	Children []*Tree // parallel to Entries; nil for files and links
+	Weight   int64   // entries at every level: the cost of putting it on a disk
+	Files    int64
+	Bytes    int64
+	Sketch   Sketch
+
+	longestPath int
+}
+
+// Empty is the tree of the empty directory.
+var Empty, _ = assemble(content.NewDirectory(nil), nil)
+
+// Child returns the entry of that name, and its tree if it is a directory.
+func (t *Tree) Child(name string) (node content.Node, child *Tree, found bool) {
+	low, high := 0, len(t.Entries)
+	for low < high {
+		middle := (low + high) / 2
+		switch order := strings.Compare(t.Entries[middle].Name, name); {
+		case order == 0:
+			return t.Entries[middle].Node, t.Children[middle], true
+		case order < 0:
+			low = middle + 1
+		default:
+			high = middle
+		}
+	}
+	return content.Node{}, nil, false
+}
+
+// assemble joins a directory to its subtrees. Its own errors are *step.Failure.
+func assemble(directory *content.Directory, subtree func(content.Ref) (*Tree, error)) (*Tree, error) {
+	t := &Tree{Directory: directory, Children: make([]*Tree, len(directory.Entries))}
+	for i := range t.Sketch {
+		t.Sketch[i] = math.MaxUint64
+	}
+	for i := range directory.Entries {
+		entry := &directory.Entries[i]
+		if err := checkEntry(entry); err != nil {
+			return nil, err
+		}
+		t.Weight++
+		if entry.Kind != content.KindDirectory {
+			t.Files, t.Bytes = t.Files+1, t.Bytes+entry.Size
+			t.include(sketchOf(entry), len(entry.Name))
+			continue
+		}
+		child, err := subtree(entry.Ref)
+		if err != nil {
+			return nil, err
+		}
+		t.Children[i] = child
+		t.Weight, t.Files, t.Bytes = t.Weight+child.Weight, t.Files+child.Files, t.Bytes+child.Bytes
+		t.include(child.Sketch, len(entry.Name)+1+child.longestPath)
+	}
+	if t.Weight > MaxEntries || t.Bytes > MaxBytes || t.longestPath > MaxPathBytes {
+		return nil, errTooLarge()
+	}
+	return t, nil
+}
+
+func errTooLarge() error {
+	return step.Fail(step.LimitExceeded, "a tree of inputs or outputs has more than %d entries or %d GiB, or a path of more than %d bytes",
+		MaxEntries, MaxBytes>>30, MaxPathBytes)
+}
+
+func (t *Tree) include(sketch Sketch, pathBytes int) {
+	for i := range sketch {
+		t.Sketch[i] = min(t.Sketch[i], sketch[i])
+	}
+	t.longestPath = max(t.longestPath, pathBytes)
+}
+
+func sketchOf(entry *content.Entry) (sketch Sketch) {
+	name := fnv.New64a()
+	_, _ = name.Write([]byte(entry.Name))
+	for i := range sketch {
+		const spread = 0x9e3779b97f4a7c15
+		sketch[i] = (binary.LittleEndian.Uint64(entry.Digest[8*i:]) ^ name.Sum64()) * spread
+	}
+	return sketch
+}
+
+// checkEntry refuses what no disk can hold, lest staging it look like the builder's fault.
+func checkEntry(entry *content.Entry) error {
+	switch {
+	case len(entry.Name) > MaxNameBytes:
+		return step.Fail(step.LimitExceeded, "the input name %.64q... is longer than %d bytes", entry.Name, MaxNameBytes)
+	case entry.Size < 0 || entry.Size > content.MaxBlobBytes:
+		return step.Fail(step.LimitExceeded, "the input %q is larger than %d GiB", entry.Name, content.MaxBlobBytes>>30)
+	case entry.Kind == content.KindLink && (entry.Target == "" || len(entry.Target) > MaxLinkBytes || strings.Contains(entry.Target, "\x00")):
+		return step.Fail(step.LimitExceeded, "the input link %q needs a target of 1 to %d bytes, none of them zero", entry.Name, MaxLinkBytes)
+	}
+	return nil
+}
