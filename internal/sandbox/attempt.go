@@ -1,0 +1,159 @@
+package sandbox
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"strconv"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// An attempt is one step as the supervisor sees it.
+type attempt struct {
+	*launch
+	program string
+	pid     int      // init's. It stays valid until reap.
+	pidfd   *os.File // readable when init has ended
+	done    *os.File // readable when init has an outcome, or has died
+	network int
+}
+
+// serve runs one step and answers the builder. It closes both descriptors.
+func (s *supervisor) serve(socket *os.File, output int) {
+	defer release(socket)
+	answer := func(r reply) { _ = json.NewEncoder(socket).Encode(r) } // the builder may be gone
+
+	var r request
+	var a *attempt
+	err := json.NewDecoder(socket).Decode(&r)
+	if err == nil {
+		a, err = s.start(&r, output)
+	}
+	closeDescriptors(output)
+	if err != nil {
+		answer(reply{Fault: newFault(err, true)})
+		return
+	}
+
+	verdict, decided := s.watch(a, socket, string(r.Upper))
+	if !decided && a.init.reaped {
+		answer(a.outcome(s.limits))
+		a.reap()
+	} else {
+		_ = unix.Kill(a.pid, unix.SIGKILL) // and so all of its namespace
+		a.reap()
+		if !decided {
+			verdict = a.outcome(s.limits)
+		}
+		answer(verdict)
+	}
+	s.networks.giveBack(a.network)
+}
+
+func (s *supervisor) start(r *request, output int) (*attempt, error) {
+	network, err := s.networks.take()
+	if err != nil {
+		return nil, err
+	}
+	done, doneEnd, err := pipe()
+	if err != nil {
+		s.networks.giveBack(network)
+		return nil, err
+	}
+	defer closeDescriptors(doneEnd)
+	a := &attempt{program: string(r.Argv[0]), done: done, network: network}
+	a.launch = s.plan(r, descriptors{network: network, output: output, done: doneEnd})
+	if a.pid = clone(&a.init.clone, a.init); a.pid < 0 {
+		a.pins.Unpin()
+		release(done)
+		s.networks.giveBack(network)
+		return nil, fmt.Errorf("create a PID namespace: %w", syscall.Errno(-a.pid))
+	}
+	_ = unix.SetNonblock(int(a.init.pidfd), true) // or else reap blocks a thread
+	a.pidfd = os.NewFile(uintptr(a.init.pidfd), "pidfd")
+	return a, nil
+}
+
+// watch waits for init's outcome. If the builder or a limit ends the step first, it returns that verdict.
+func (s *supervisor) watch(a *attempt, socket io.Reader, upper string) (verdict reply, decided bool) {
+	done, stopped := whenReadable(a.done), whenReadable(socket)
+	dog := newWatchdog(s.limits, a.pid, upper)
+	timer := time.NewTimer(watchInterval)
+	defer timer.Stop()
+	for {
+		select {
+		case <-done:
+			return reply{}, false
+		case <-stopped:
+			return reply{Stopped: true}, true
+		case <-timer.C:
+			if reason := dog.inspect(); reason != "" {
+				return reply{Exit: Exit{Ending: LimitPassed, Reason: reason}}, true
+			}
+			timer.Reset(watchInterval)
+		}
+	}
+}
+
+// whenReadable returns a channel that is closed at r's next byte, or its end.
+func whenReadable(r io.Reader) <-chan struct{} {
+	readable := make(chan struct{})
+	go func() {
+		// White space is the rest of a request.
+		for next := []byte{'\n'}; next[0] == '\n'; {
+			if _, err := r.Read(next); err != nil {
+				break
+			}
+		}
+		close(readable)
+	}()
+	return readable
+}
+
+// reap waits until init has ended, and frees what it used.
+func (a *attempt) reap() {
+	collect := func(options int) bool {
+		pid, err := unix.Wait4(a.pid, nil, options, nil)
+		return pid == a.pid || err == unix.ECHILD
+	}
+	raw, err := a.pidfd.SyscallConn()
+	if err == nil {
+		err = raw.Read(func(uintptr) bool { return collect(unix.WNOHANG) })
+	}
+	for err != nil && !collect(0) {
+		continue // init's memory may not be freed under it
+	}
+	a.pins.Unpin()
+	release(a.pidfd)
+	release(a.done)
+}
+
+// outcome reads what init and the main process left in memory.
+func (a *attempt) outcome(limits Limits) reply {
+	for _, p := range []*process{a.init, a.main} {
+		if p.errno != 0 && p.made < len(p.script) {
+			call := p.script[p.made]
+			return reply{Fault: newFault(fmt.Errorf("%s: %w", call.purpose, p.errno), p.errno != unix.ENOSPC || call.number != unix.SYS_MOUNT)}
+		}
+	}
+	switch status, errno := a.init.status, a.main.errno; {
+	case a.init.errno != 0:
+		return reply{Fault: newFault(fmt.Errorf("start a process: %w", a.init.errno), false)}
+	case !a.init.reaped:
+		return reply{Fault: &fault{Message: "the step's init was killed"}}
+	case errno == unix.ENOMEM || errno == unix.EAGAIN || errno == unix.ENFILE || errno == unix.EIO:
+		return reply{Fault: newFault(fmt.Errorf("load %q: %w", a.program, errno), false)}
+	case errno != 0:
+		return reply{Exit: Exit{Ending: NotStarted, Reason: strconv.Quote(a.program) + ": " + errno.Error()}}
+	case status.Signal() == unix.SIGXFSZ:
+		return reply{Exit: Exit{Ending: LimitPassed, Reason: limits.disk()}}
+	case status.Signaled():
+		return reply{Exit: Exit{Ending: Signalled, Signal: status.Signal()}}
+	default:
+		return reply{Exit: Exit{Ending: Exited, Code: status.ExitStatus()}}
+	}
+}

@@ -1,0 +1,158 @@
+package sandbox
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// patience is how long a supervisor may take to start, or to kill a step,
+// before it counts as stuck.
+const patience = time.Minute
+
+var errSupervisorGone = errors.New("the sandbox's supervisor has ended")
+
+// A connection is the builder's end of a supervisor's control socket.
+type connection struct{ control *net.UnixConn }
+
+// startSupervisor returns once the supervisor is ready. running counts it until it has ended.
+func startSupervisor(config Config, running *sync.WaitGroup) (*connection, error) {
+	pair, err := socketPair(unix.SOCK_SEQPACKET)
+	if err != nil {
+		return nil, err
+	}
+	ours, theirs := os.NewFile(uintptr(pair[0]), "control"), os.NewFile(uintptr(pair[1]), "control")
+	defer release(ours)
+	command := supervisorCommand(theirs)
+	err = command.Start()
+	release(theirs)
+	if err != nil {
+		return nil, newFault(fmt.Errorf("create namespaces: %w", err), true)
+	}
+	running.Go(func() { _ = command.Wait() }) // its calls report its death
+
+	control, err := unixConn(ours)
+	if err != nil {
+		return nil, err
+	}
+	err = control.SetReadDeadline(time.Now().Add(patience))
+	if err == nil {
+		err = json.NewEncoder(control).Encode(config)
+	}
+	if err == nil {
+		_, err = readReply(control)
+	}
+	if err != nil {
+		release(control)
+		_ = command.Process.Kill() // it may have ended already
+		return nil, err
+	}
+	return &connection{control}, nil
+}
+
+func supervisorCommand(control *os.File) *exec.Cmd {
+	// The supervisor is not root in its namespace, so that steps gain nothing
+	// by exec. Its capabilities cross its own exec as ambient ones.
+	var capabilities []uintptr
+	for capability := range uintptr(unix.CAP_SETFCAP + 1) {
+		capabilities = append(capabilities, capability)
+	}
+	return &exec.Cmd{
+		Path:       "/proc/self/exe",
+		Args:       []string{supervisorName},
+		Env:        []string{"GOMAXPROCS=2", "GORACE=atexit_sleep_ms=0"},
+		Stderr:     os.Stderr,
+		ExtraFiles: []*os.File{control},
+		SysProcAttr: &syscall.SysProcAttr{
+			Setsid: true,
+			Cloneflags: unix.CLONE_NEWUSER | unix.CLONE_NEWNS | unix.CLONE_NEWPID |
+				unix.CLONE_NEWNET | unix.CLONE_NEWUTS,
+			UidMappings: []syscall.SysProcIDMap{{ContainerID: UserID, HostID: os.Geteuid(), Size: 1}},
+			GidMappings: []syscall.SysProcIDMap{{ContainerID: GroupID, HostID: os.Getegid(), Size: 1}},
+			AmbientCaps: capabilities,
+		},
+	}
+}
+
+// retire lets the supervisor end after its last step.
+func (c *connection) retire() { release(c.control) }
+
+// A call is the builder's end of one step.
+type call struct{ socket, output *os.File }
+
+func (c *connection) open() (*call, error) {
+	output, writeEnd, err := pipe()
+	if err != nil {
+		return nil, err
+	}
+	defer closeDescriptors(writeEnd)
+	pair, err := socketPair(unix.SOCK_STREAM)
+	if err != nil {
+		release(output)
+		return nil, err
+	}
+	defer closeDescriptors(pair[1])
+	opened := &call{os.NewFile(uintptr(pair[0]), "step"), output}
+	if _, _, err := c.control.WriteMsgUnix([]byte{0}, unix.UnixRights(pair[1], writeEnd), nil); err != nil {
+		opened.close()
+		if errors.Is(err, unix.EPIPE) || errors.Is(err, unix.ECONNRESET) {
+			return nil, errSupervisorGone
+		}
+		return nil, err
+	}
+	return opened, nil
+}
+
+// exchange sends the request, copies the output and reads the reply. The end of ctx kills the step.
+func (c *call) exchange(ctx context.Context, r *request, output io.Writer) (reply, error) {
+	if err := json.NewEncoder(c.socket).Encode(r); err != nil {
+		return reply{}, err
+	}
+	defer context.AfterFunc(ctx, c.stop)()
+	if output == nil {
+		output = io.Discard
+	}
+	if _, err := io.Copy(output, c.output); err != nil {
+		c.stop()
+		_, _ = readReply(c.socket) // only to wait for the step's end
+		return reply{}, fmt.Errorf("copy the step's output: %w", err)
+	}
+	return readReply(c.socket)
+}
+
+// stop asks for the step to be killed. It fails only when the call is over.
+func (c *call) stop() {
+	if raw, err := c.socket.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { _ = unix.Shutdown(int(fd), unix.SHUT_WR) })
+	}
+	deadline := time.Now().Add(patience)
+	_, _ = c.socket.SetDeadline(deadline), c.output.SetDeadline(deadline)
+}
+
+func (c *call) close() {
+	release(c.socket)
+	release(c.output)
+}
+
+func readReply(socket io.Reader) (reply, error) {
+	var r reply
+	// A packet must be read whole, so reads are never smaller than a start-up reply.
+	if err := json.NewDecoder(bufio.NewReader(socket)).Decode(&r); err != nil {
+		return reply{}, fmt.Errorf("no answer from the sandbox's supervisor: %w", err)
+	}
+	if r.Fault != nil {
+		return reply{}, r.Fault
+	}
+	return r, nil
+}

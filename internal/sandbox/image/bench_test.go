@@ -1,0 +1,41 @@
+package image
+
+import (
+	"context"
+	"testing"
+)
+
+// BenchmarkSystem measures the three ways in which a builder learns this machine's image.
+func BenchmarkSystem(b *testing.B) {
+	remembered := Options{Paths: SystemPaths(), CacheDir: b.TempDir()}
+	scanOnce := func(b *testing.B, options Options) {
+		wire, err := newTripwire()
+		must(b, err)
+		_, err = scan(b.Context(), options, wire)
+		must(b, err)
+		b.StopTimer()
+		release(wire.file)
+		b.StartTimer()
+	}
+	scanOnce(b, remembered)
+	b.Run("hashed", func(b *testing.B) {
+		for b.Loop() {
+			scanOnce(b, Options{Paths: remembered.Paths, CacheDir: b.TempDir()})
+		}
+	})
+	b.Run("remembered", func(b *testing.B) {
+		for b.Loop() {
+			scanOnce(b, remembered)
+		}
+	})
+	b.Run("shared", func(b *testing.B) {
+		_, err := Watch(b.Context(), remembered)
+		must(b, err)
+		for b.Loop() {
+			ctx, cancel := context.WithCancel(b.Context())
+			_, err := Watch(ctx, remembered)
+			must(b, err)
+			cancel()
+		}
+	})
+}

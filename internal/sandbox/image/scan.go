@@ -1,0 +1,183 @@
+package image
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/quarrylabs/quarry/internal/content"
+)
+
+// format begins every image. It changes with the encoding below, and with
+// whatever else the sandbox shows to steps.
+const format = "quarry image 1\n"
+
+// Stand-ins for a mode, which is never zero or one.
+const (
+	absent     = 0
+	unreadable = 1 // by this user, and so by its steps
+)
+
+// An entry is one path's share of the image.
+type entry struct {
+	mode   uint32
+	digest content.Digest
+}
+
+type scanner struct {
+	wire    *tripwire
+	memo    *memo
+	helpers chan struct{} // one token for each goroutine at work
+}
+
+var buffers = sync.Pool{New: func() any { return new([256 << 10]byte) }}
+
+// scan sets wire on the paths and returns their digest, which is right as long as wire is intact.
+func scan(ctx context.Context, options Options, wire *tripwire) (content.Digest, error) {
+	s := &scanner{wire, loadMemo(options), make(chan struct{}, runtime.GOMAXPROCS(0))}
+	paths := slices.Sorted(slices.Values(options.Paths))
+	for _, path := range paths {
+		// The directories that hold the paths are busy, so one is watched only for a path that is missing.
+		err := wire.set(path)
+		for watched := path; isGone(err); {
+			watched = filepath.Dir(watched)
+			err = wire.set(watched)
+		}
+		if err != nil && !errors.Is(err, fs.ErrPermission) {
+			return content.Digest{}, fmt.Errorf("watch %s: %w", path, err)
+		}
+	}
+	digest, err := s.list(ctx, unix.AT_FDCWD, "", paths)
+	if err != nil {
+		return content.Digest{}, fmt.Errorf("read the system image: %w", err)
+	}
+	s.memo.save()
+	return content.Sum(append([]byte(format), digest[:]...)), nil
+}
+
+func isGone(err error) bool { return errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ENOTDIR) }
+
+// list hashes the sorted entries of the open directory dir, whose path with a final slash is prefix.
+func (s *scanner) list(ctx context.Context, dir int, prefix string, names []string) (content.Digest, error) {
+	entries := make([]entry, len(names))
+	var group errgroup.Group
+	err := ctx.Err()
+	for i := 0; i < len(names) && err == nil; i++ {
+		var stat unix.Stat_t
+		if err = unix.Fstatat(dir, names[i], &stat, unix.AT_SYMLINK_NOFOLLOW); err != nil {
+			entries[i], err = explain(prefix+names[i], err)
+			continue
+		}
+		if digest, known := s.memo.lookUp(&stat); known {
+			entries[i] = entry{stat.Mode, digest}
+			continue
+		}
+		err = s.delegate(&group, func() (err error) {
+			entries[i], err = s.read(ctx, prefix+names[i], stat)
+			return err
+		})
+	}
+	if err := errors.Join(err, group.Wait()); err != nil {
+		return content.Digest{}, err
+	}
+	var encoding []byte
+	for i, e := range entries {
+		encoding = append(append(encoding, names[i]...), 0)
+		encoding = append(binary.LittleEndian.AppendUint32(encoding, e.mode), e.digest[:]...)
+	}
+	return content.Sum(encoding), nil
+}
+
+// delegate does work in the group if a helper is free, and otherwise at once.
+func (s *scanner) delegate(group *errgroup.Group, work func() error) error {
+	select {
+	case s.helpers <- struct{}{}:
+		group.Go(func() error {
+			defer func() { <-s.helpers }()
+			return work()
+		})
+		return nil
+	default:
+		return work()
+	}
+}
+
+func (s *scanner) read(ctx context.Context, path string, stat unix.Stat_t) (entry, error) {
+	e := entry{mode: stat.Mode}
+	var err error
+	switch stat.Mode & unix.S_IFMT {
+	case unix.S_IFDIR:
+		e.digest, err = s.readDirectory(ctx, path)
+	case unix.S_IFREG:
+		if e.digest, err = hashFile(path); err == nil {
+			s.memo.add(&stat, e.digest)
+		}
+	case unix.S_IFLNK:
+		var target string
+		target, err = os.Readlink(path)
+		e.digest = content.Sum([]byte(target))
+	}
+	if err != nil {
+		return explain(path, err)
+	}
+	return e, nil
+}
+
+// explain turns the errors that are facts about the image into entries.
+func explain(path string, err error) (entry, error) {
+	switch {
+	case isGone(err): // a missing path, or a change that has tripped the wire
+		return entry{mode: absent}, nil
+	case errors.Is(err, fs.ErrPermission):
+		return entry{mode: unreadable}, nil
+	case errors.As(err, new(*fs.PathError)):
+		return entry{}, err
+	default:
+		return entry{}, &fs.PathError{Op: "read", Path: path, Err: err}
+	}
+}
+
+func (s *scanner) readDirectory(ctx context.Context, path string) (content.Digest, error) {
+	if err := s.wire.set(path); err != nil {
+		return content.Digest{}, err
+	}
+	fd, err := unix.Open(path, unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return content.Digest{}, err
+	}
+	dir := os.NewFile(uintptr(fd), path)
+	defer release(dir)
+	names, err := dir.Readdirnames(0)
+	if err != nil {
+		return content.Digest{}, err
+	}
+	slices.Sort(names)
+	return s.list(ctx, fd, path+"/", names)
+}
+
+func hashFile(path string) (content.Digest, error) {
+	// It may have become a pipe since it was examined.
+	file, err := os.OpenFile(path, os.O_RDONLY|unix.O_NONBLOCK, 0)
+	if err != nil {
+		return content.Digest{}, err
+	}
+	defer release(file)
+	buffer, _ := buffers.Get().(*[256 << 10]byte)
+	defer buffers.Put(buffer)
+	hash := sha256.New()
+	// Without the wrapper, File.WriteTo would bring a buffer of its own.
+	_, err = io.CopyBuffer(hash, struct{ io.Reader }{file}, buffer[:])
+	return content.Digest(hash.Sum(nil)), err
+}

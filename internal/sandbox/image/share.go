@@ -1,0 +1,177 @@
+package image
+
+// The builders of one user on one machine share a snapshot, so that one scan
+// and one set of watches serve them all. They meet at an abstract Unix socket.
+// Whoever binds it scans, while the others wait in its backlog. Each is then
+// handed the digest, the tripwire and the listening socket itself, and hands
+// them on in turn. So a holder that is paused or dead holds up nobody.
+//
+// When the tripwire trips, the socket is shut down for all. A paused holder
+// keeps its name bound, so there are several names, tried in order.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/quarrylabs/quarry/internal/content"
+)
+
+const (
+	meetingPlaces = 16
+	// scanPatience is how long to wait for a scan by another process, which may be paused.
+	scanPatience = 15 * time.Second
+)
+
+// A snapshot is the digest that the files have for as long as wire is intact.
+type snapshot struct {
+	digest   content.Digest
+	wire     *tripwire
+	listener *net.UnixListener // nil if the snapshot is not shared
+}
+
+// obtain gets a snapshot from another process, or else scans.
+func obtain(ctx context.Context, options Options) (*snapshot, error) {
+	// Equal paths mean the same files only within one mount namespace.
+	namespace, err := os.Readlink("/proc/self/ns/mnt")
+	if err != nil {
+		return nil, err
+	}
+	key := content.Sum(fmt.Appendf(nil, "%s %d %s %s", format, os.Geteuid(), namespace, strings.Join(options.Paths, "\x00")))
+
+	var listener *net.UnixListener
+	for place := 0; place < meetingPlaces && listener == nil && ctx.Err() == nil; place++ {
+		address := &net.UnixAddr{Net: "unix", Name: fmt.Sprintf("@quarry-image-%x-%d", key[:16], place)}
+		if listener, err = net.ListenUnix("unix", address); err == nil {
+			break
+		}
+		if s, err := receive(ctx, address); err == nil {
+			if s.wire.intact() {
+				return s, nil
+			}
+			s.close()
+		}
+	}
+	s := &snapshot{listener: listener}
+	if s.wire, err = newTripwire(); err == nil {
+		s.digest, err = scan(ctx, options, s.wire)
+	}
+	if err != nil {
+		s.close()
+		return nil, err
+	}
+	return s, nil
+}
+
+// hold hands the snapshot to all who ask, until it is out of date or ctx ends. Then it closes it.
+func (s *snapshot) hold(ctx context.Context) {
+	if s.listener != nil {
+		go s.serve()
+	}
+	defer context.AfterFunc(ctx, func() { release(s.wire.file) })()
+	s.wire.wait()
+	if s.listener != nil && ctx.Err() == nil {
+		_ = withDescriptor(s.listener, func(fd int) error { return unix.Shutdown(fd, unix.SHUT_RDWR) })
+	}
+	s.close()
+}
+
+func (s *snapshot) close() {
+	if s.listener != nil {
+		release(s.listener)
+	}
+	if s.wire != nil {
+		release(s.wire.file)
+	}
+}
+
+func (s *snapshot) serve() {
+	for {
+		conn, err := s.listener.AcceptUnix()
+		if err != nil {
+			return
+		}
+		if checkPeer(conn) == nil {
+			// If this fails, the other side scans for itself.
+			_ = withDescriptor(s.listener, func(listener int) error {
+				return withDescriptor(s.wire.file, func(wire int) error {
+					_, _, err := conn.WriteMsgUnix(s.digest[:], unix.UnixRights(wire, listener), nil)
+					return err
+				})
+			})
+		}
+		release(conn)
+	}
+}
+
+func receive(ctx context.Context, address *net.UnixAddr) (*snapshot, error) {
+	conn, err := net.DialUnix("unix", nil, address)
+	if err != nil {
+		return nil, err
+	}
+	defer release(conn)
+	ctx, cancel := context.WithTimeout(ctx, scanPatience)
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { release(conn) })()
+	if err := checkPeer(conn); err != nil {
+		return nil, err
+	}
+
+	s := new(snapshot)
+	rights := make([]byte, unix.CmsgSpace(2*4))
+	length, rightsLength, _, _, err := conn.ReadMsgUnix(s.digest[:], rights)
+	if err != nil {
+		return nil, err
+	}
+	var fds []int
+	if messages, _ := unix.ParseSocketControlMessage(rights[:rightsLength]); len(messages) == 1 {
+		fds, _ = unix.ParseUnixRights(&messages[0])
+	}
+	if length != len(s.digest) || len(fds) != 2 {
+		for _, fd := range fds {
+			_ = unix.Close(fd)
+		}
+		return nil, io.ErrUnexpectedEOF
+	}
+	socket := os.NewFile(uintptr(fds[1]), "listener")
+	defer release(socket)
+	if s.wire, err = adoptTripwire(fds[0]); err != nil {
+		return nil, err
+	}
+	if listener, err := net.FileListener(socket); err == nil {
+		s.listener, _ = listener.(*net.UnixListener)
+	}
+	return s, nil
+}
+
+// checkPeer refuses other users: anyone can bind or reach an abstract socket.
+func checkPeer(conn *net.UnixConn) error {
+	return withDescriptor(conn, func(fd int) error {
+		peer, err := unix.GetsockoptUcred(fd, unix.SOL_SOCKET, unix.SO_PEERCRED)
+		if err == nil && int(peer.Uid) != os.Geteuid() {
+			err = os.ErrPermission
+		}
+		return err
+	})
+}
+
+// withDescriptor keeps c open during use, and leaves it non-blocking.
+func withDescriptor(c syscall.Conn, use func(fd int) error) error {
+	raw, err := c.SyscallConn()
+	if err != nil {
+		return err
+	}
+	closed := raw.Control(func(fd uintptr) { err = use(int(fd)) })
+	return errors.Join(closed, err)
+}
+
+// release closes something whose failure to close loses nothing.
+func release(c io.Closer) { _ = c.Close() }

@@ -1,0 +1,121 @@
+// Package image computes the digest of the system directories that steps see,
+// and notices when they change.
+//
+// The digest covers names, kinds, permission bits, link targets and file
+// contents, and nothing that differs between equal machines, such as times or inodes.
+//
+// A snapshot is a digest and a tripwire: an inotify instance, set on each
+// directory before that is read, from which nobody ever reads. The first change
+// leaves it readable for ever. So "is this digest still right?" is one system
+// call with no delay, and any number of processes can share one tripwire
+// without depending on one another.
+package image
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/content"
+)
+
+// The pause before a new scan doubles while changes go on, as in an upgrade.
+const (
+	shortestPause = 20 * time.Millisecond
+	longestPause  = 2 * time.Second
+)
+
+// Options say what to watch. The zero value is right for a builder.
+type Options struct {
+	Paths    []string // absolute; nil means SystemPaths()
+	CacheDir string   // where the hashes of files are remembered; "" means the user's cache directory
+}
+
+// A Watcher follows the image. It is safe for concurrent use.
+type Watcher struct {
+	mutex   sync.Mutex
+	latest  *snapshot
+	changed chan struct{}
+}
+
+// A Mark is the image at one moment. Take one before a step starts.
+type Mark struct {
+	Digest content.Digest
+	wire   *tripwire
+}
+
+// Unchanged reports whether the files have been those of Digest ever since the
+// mark was taken. A change that was undone still counts. It costs one system call.
+func (m Mark) Unchanged() bool { return m.wire != nil && m.wire.intact() }
+
+// Watch returns once the files have been read, and follows them until ctx ends.
+// After that the image is never settled.
+func Watch(ctx context.Context, options Options) (*Watcher, error) {
+	if options.Paths == nil {
+		options.Paths = SystemPaths()
+	}
+	first, err := obtain(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	w := &Watcher{latest: first, changed: make(chan struct{})}
+	go w.follow(ctx, options, first)
+	return w, nil
+}
+
+// Current returns the latest digest, and whether it is settled: still that of the files.
+func (w *Watcher) Current() (content.Digest, bool) {
+	mark := w.Mark()
+	return mark.Digest, mark.Unchanged()
+}
+
+// Mark returns the latest image. If that is not settled, the mark's Unchanged is false already.
+func (w *Watcher) Mark() Mark {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return Mark{w.latest.digest, w.latest.wire}
+}
+
+// Changed returns a channel that is closed when Current's answer next changes. Call it before Current.
+func (w *Watcher) Changed() <-chan struct{} {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.changed
+}
+
+func (w *Watcher) follow(ctx context.Context, options Options, current *snapshot) {
+	for current != nil {
+		current.hold(ctx)
+		w.announce(current)
+		if current = settle(ctx, options); current != nil {
+			w.announce(current)
+		}
+	}
+}
+
+// settle returns the next snapshot that is right when it is finished, or nil when ctx ends.
+func settle(ctx context.Context, options Options) *snapshot {
+	for pause := shortestPause; ; pause = min(2*pause, longestPause) {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(pause):
+		}
+		switch next, err := obtain(ctx, options); {
+		case err == nil && next.wire.intact():
+			return next
+		case err == nil:
+			next.close()
+		case ctx.Err() == nil:
+			slog.Warn("cannot read the system image", "error", err)
+		}
+	}
+}
+
+func (w *Watcher) announce(latest *snapshot) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	close(w.changed)
+	w.latest, w.changed = latest, make(chan struct{})
+}

@@ -1,0 +1,194 @@
+// Package sandbox runs each step in Linux namespaces of its own, as root or as
+// an ordinary user.
+//
+// A step sees its inputs in /build, the system directories read-only, an empty
+// /tmp, and nothing else of the machine: no network, no other process, and no
+// other file. It has no capabilities and cannot gain any. It changes nothing
+// but its Spec's Upper, and no process of it outlives Run or the builder.
+//
+// Three kinds of process take part:
+//
+//	builder         Sandbox.Run              sandbox.go, connection.go
+//	└─ supervisor   one, long-lived          supervisor.go, root.go, attempt.go
+//	   └─ init      one a step, its PID 1    script.go, init.go
+//	      └─ step
+//
+// The supervisor is this program again, started once. It pays for all that is
+// slow: the user namespace, the root file system and the network namespaces.
+package sandbox
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+
+	"github.com/quarrylabs/quarry/internal/sandbox/image"
+)
+
+// ErrClosed is the error of Run after Close.
+var ErrClosed = errors.New("the sandbox is closed")
+
+var errTimeout = errors.New("the step timed out")
+
+// A Sandbox runs any number of steps at once.
+type Sandbox struct {
+	dir    string // Config.Dir, made absolute
+	config Config // as the supervisor gets it: defaults filled in, Dir without links
+
+	closed      context.Context
+	markClosed  context.CancelCauseFunc
+	supervisors sync.WaitGroup
+
+	mutex   sync.Mutex
+	current *connection // nil once closed
+	system  []fileID    // of config.System, from just before current started
+}
+
+// Start returns a Sandbox that has proved that it can run a step.
+func Start(config Config) (*Sandbox, error) {
+	dir, err := filepath.Abs(config.Dir)
+	if err != nil {
+		return nil, err
+	}
+	if config.Dir, err = filepath.EvalSymlinks(dir); err != nil {
+		return nil, err
+	}
+	if config.System == nil {
+		config.System = image.SystemPaths()
+	}
+	for _, path := range config.System {
+		if _, err := below(path, config.Dir); err == nil {
+			return nil, fmt.Errorf("the builder's directory %s lies in %s, which every step can read: move it", config.Dir, path)
+		}
+	}
+	if config.Limits, err = config.Limits.withDefaults(dir); err != nil {
+		return nil, err
+	}
+	s := &Sandbox{dir: dir, config: config}
+	s.closed, s.markClosed = context.WithCancelCause(context.Background())
+	if err := s.probe(); err != nil {
+		release(s)
+		return nil, fmt.Errorf("start the sandbox: %w", explainRefusal(err))
+	}
+	return s, nil
+}
+
+// probe goes through all of a run, up to a program that does not exist.
+func (s *Sandbox) probe() error {
+	dir, err := os.MkdirTemp(s.dir, "probe")
+	if err != nil {
+		return err
+	}
+	spec := Spec{Upper: filepath.Join(dir, "upper"), Work: filepath.Join(dir, "work"), Argv: []string{"./absent"}}
+	if err = errors.Join(os.Mkdir(spec.Upper, 0o755), os.Mkdir(spec.Work, 0o755)); err == nil {
+		_, err = s.Run(context.Background(), spec)
+	}
+	return errors.Join(err, RemoveAll(dir))
+}
+
+// Run runs one step, and returns when none of its processes is left. An error
+// is never the step's doing: it is a fault of this machine, or the end of ctx.
+func (s *Sandbox) Run(ctx context.Context, spec Spec) (Exit, error) {
+	if reason := spec.flaw(); reason != "" {
+		return Exit{Ending: NotStarted, Reason: reason}, nil
+	}
+	request, err := newRequest(s.dir, &spec)
+	if err != nil {
+		return Exit{}, err
+	}
+	if err := ctx.Err(); err != nil {
+		return Exit{}, err
+	}
+	running, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	defer context.AfterFunc(s.closed, func() { stop(ErrClosed) })()
+
+	call, err := s.open()
+	if err != nil {
+		return Exit{}, err
+	}
+	defer call.close()
+	if spec.Timeout > 0 {
+		var cancel context.CancelFunc
+		running, cancel = context.WithTimeoutCause(running, spec.Timeout, errTimeout)
+		defer cancel()
+	}
+	reply, err := call.exchange(running, request, spec.Output)
+	switch cause := context.Cause(running); {
+	case err == nil && !reply.Stopped:
+		return reply.Exit, nil
+	case err == nil && errors.Is(cause, errTimeout):
+		return Exit{Ending: TimedOut}, nil
+	case ctx.Err() != nil:
+		return Exit{}, ctx.Err()
+	case errors.Is(cause, ErrClosed):
+		return Exit{}, ErrClosed
+	default:
+		return Exit{}, fmt.Errorf("sandbox: %w", err)
+	}
+}
+
+// open begins a call. It first replaces a supervisor that has died, or whose
+// bind mounts hold system files that have been replaced, as an upgrade does
+// to /etc/ld.so.cache. The old one finishes its steps.
+func (s *Sandbox) open() (*call, error) {
+	system := identify(s.config.System)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.closed.Err() != nil {
+		return nil, ErrClosed
+	}
+	if s.current != nil && slices.Equal(system, s.system) {
+		if call, err := s.current.open(); !errors.Is(err, errSupervisorGone) {
+			return call, err
+		}
+	}
+	next, err := startSupervisor(s.config, &s.supervisors)
+	if err != nil {
+		return nil, err
+	}
+	if s.current != nil {
+		s.current.retire()
+	}
+	s.current, s.system = next, system
+	return next.open()
+}
+
+// Close kills the running steps and waits for the supervisor to end.
+func (s *Sandbox) Close() error {
+	s.markClosed(ErrClosed)
+	s.mutex.Lock()
+	if s.current != nil {
+		s.current.retire()
+		s.current = nil
+	}
+	s.mutex.Unlock()
+	s.supervisors.Wait()
+	return nil
+}
+
+// A fileID changes when a path comes to name another file. It is zero for none.
+type fileID struct {
+	device, inode uint64
+	changed       syscall.Timespec // only for links: nothing holds them open, so their inodes are reused
+}
+
+func identify(paths []string) []fileID {
+	ids := make([]fileID, len(paths))
+	for i, path := range paths {
+		var stat syscall.Stat_t
+		if syscall.Lstat(path, &stat) != nil {
+			continue
+		}
+		ids[i] = fileID{device: stat.Dev, inode: stat.Ino}
+		if stat.Mode&syscall.S_IFMT == syscall.S_IFLNK {
+			ids[i].changed = stat.Ctim
+		}
+	}
+	return ids
+}

@@ -1,0 +1,69 @@
+package sandbox
+
+import (
+	"fmt"
+	"runtime"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// unconfinedCalls reach what the namespaces do not divide. They fail as on a
+// kernel built without them.
+var unconfinedCalls = []uint32{
+	unix.SYS_ADD_KEY, unix.SYS_REQUEST_KEY, unix.SYS_KEYCTL, // all steps have one user, and so its keyrings
+	unix.SYS_SYSLOG,         // the kernel's log
+	unix.SYS_IO_URING_SETUP, // it makes sockets unseen by the filter
+}
+
+// restrictSystemCalls puts this process and all that it starts under
+// no_new_privs and a seccomp filter. Inheriting them costs a step nothing.
+func restrictSystemCalls() error {
+	const (
+		number, architecture, firstArgument = 0, 4, 16 // offsets in struct seccomp_data
+		x32Calls                            = 1 << 30
+	)
+	load := func(offset uint32) unix.SockFilter {
+		return unix.SockFilter{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: offset}
+	}
+	// These two guard the one instruction after them.
+	when := func(test uint16, value uint32) unix.SockFilter {
+		return unix.SockFilter{Code: unix.BPF_JMP | test | unix.BPF_K, K: value, Jf: 1}
+	}
+	unless := func(value uint32) unix.SockFilter {
+		return unix.SockFilter{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: value, Jt: 1}
+	}
+	answer := func(action uint32) unix.SockFilter {
+		return unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: action}
+	}
+	absent, allow := answer(unix.SECCOMP_RET_ERRNO|uint32(unix.ENOSYS)), answer(unix.SECCOMP_RET_ALLOW)
+
+	filter := []unix.SockFilter{
+		load(architecture), unless(nativeArchitecture), answer(unix.SECCOMP_RET_KILL_PROCESS),
+		load(number), when(unix.BPF_JGE, x32Calls), absent,
+	}
+	for _, call := range unconfinedCalls {
+		filter = append(filter, when(unix.BPF_JEQ, call), absent)
+	}
+	refuse := func(call, argument uint32, errno unix.Errno) {
+		filter = append(filter,
+			unix.SockFilter{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: call, Jf: 4},
+			load(firstArgument), when(unix.BPF_JEQ, argument), answer(unix.SECCOMP_RET_ERRNO|uint32(errno)), allow)
+	}
+	refuse(unix.SYS_SOCKET, unix.AF_VSOCK, unix.EAFNOSUPPORT) // a virtual machine's way to its host ignores namespaces
+	refuse(unix.SYS_PRLIMIT64, 1, unix.EPERM)                 // a limit on its CPU time would kill init
+	filter = append(filter, allow)
+
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	if err := unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0); err != nil {
+		return fmt.Errorf("set no_new_privs: %w", err)
+	}
+	// TSYNC gives every thread both. Without SPEC_ALLOW, older kernels slow all filtered programs.
+	const flags = unix.SECCOMP_FILTER_FLAG_TSYNC | unix.SECCOMP_FILTER_FLAG_TSYNC_ESRCH | unix.SECCOMP_FILTER_FLAG_SPEC_ALLOW
+	program := unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}
+	if _, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, flags, uintptr(unsafe.Pointer(&program))); errno != 0 {
+		return fmt.Errorf("install the seccomp filter: %w", errno)
+	}
+	return nil
+}

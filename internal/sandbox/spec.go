@@ -1,0 +1,117 @@
+package sandbox
+
+import (
+	"fmt"
+	"io"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// What every step sees, on every builder.
+const (
+	WorkingDirectory = "/build"
+	Hostname         = "quarry"
+	UserID           = 1000
+	GroupID          = 1000
+	Umask            = 0o022
+)
+
+// A Config describes a Sandbox.
+type Config struct {
+	// Dir exists, and holds every directory that a Spec names. Steps do not see it.
+	Dir string
+	// System lists the host's paths that steps see, read-only. Nil means image.SystemPaths().
+	System []string
+	// Limits bound each step.
+	Limits Limits
+}
+
+// Limits bound one step. A field that is zero takes its default.
+type Limits struct {
+	MemoryBytes int64 // with the files in /tmp; default: half of the machine's memory
+	DiskBytes   int64 // written under /build; default: half of the file system that holds Config.Dir
+	Processes   int   // threads count too; default: DefaultProcesses
+}
+
+// DefaultProcesses is the default of Limits.Processes.
+const DefaultProcesses = 4096
+
+func (l Limits) withDefaults(dir string) (Limits, error) {
+	var machine unix.Sysinfo_t
+	if err := unix.Sysinfo(&machine); err != nil {
+		return l, fmt.Errorf("measure the memory: %w", err)
+	}
+	var disk unix.Statfs_t
+	if err := unix.Statfs(dir, &disk); err != nil {
+		return l, fmt.Errorf("measure the disk of %s: %w", dir, err)
+	}
+	if l.MemoryBytes <= 0 {
+		l.MemoryBytes = int64(machine.Totalram) * int64(machine.Unit) / 2
+	}
+	if l.DiskBytes <= 0 {
+		l.DiskBytes = int64(disk.Blocks) * disk.Bsize / 2
+	}
+	if l.Processes <= 0 {
+		l.Processes = DefaultProcesses
+	}
+	return l, nil
+}
+
+// A Spec describes one run. The caller makes its directories, all below
+// Config.Dir, and afterwards removes Upper and Work with RemoveAll.
+type Spec struct {
+	// Layers are merged into /build, top first, and never written. They may
+	// hold whiteouts. There may be none. No layer lies inside another.
+	Layers []string
+	// Upper receives all that the step writes, and gives /build its own mode
+	// and times. Work is empty and on the same file system. Each serves one run.
+	Upper, Work string
+
+	Argv    []string
+	Env     []string      // NAME=value: the whole environment
+	Timeout time.Duration // zero: none
+	Output  io.Writer     // standard output and error, in the order written; nil discards them
+}
+
+// An Ending is one of the ways in which a step ends.
+type Ending uint8
+
+// The endings.
+const (
+	Exited      Ending = iota + 1 // with Exit.Code
+	Signalled                     // by Exit.Signal
+	NotStarted                    // Exit.Reason says why
+	TimedOut                      // after Spec.Timeout
+	LimitPassed                   // Exit.Reason says which
+)
+
+// An Exit is how a step ended. It is always the step's own doing.
+type Exit struct {
+	Ending Ending
+	Code   int
+	Signal syscall.Signal
+	Reason string
+}
+
+// Success reports whether the step exited with 0.
+func (e Exit) Success() bool { return e.Ending == Exited && e.Code == 0 }
+
+// String completes the sentence "The step ...".
+func (e Exit) String() string {
+	switch e.Ending {
+	case Exited:
+		return fmt.Sprintf("exited with code %d", e.Code)
+	case Signalled:
+		return fmt.Sprintf("was ended by signal %d (%v)", int(e.Signal), e.Signal)
+	case NotStarted:
+		return "could not start: " + e.Reason
+	case TimedOut:
+		return "ran past its timeout"
+	case LimitPassed:
+		return "passed its limit of " + e.Reason
+	default:
+		return "did not end"
+	}
+}

@@ -1,0 +1,131 @@
+package sandbox
+
+import (
+	"bufio"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"os/signal"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	supervisorName = "quarry-sandbox"
+	controlFD      = 3
+	maxConfigBytes = 64 << 10
+)
+
+// Main is the first call in main and in TestMain. If this process was started
+// as a supervisor, Main serves as one and exits. Otherwise it returns.
+func Main() {
+	if len(os.Args) != 1 || os.Args[0] != supervisorName || os.Getpid() != 1 {
+		return
+	}
+	if err := supervise(); err != nil {
+		slog.Error("the sandbox's supervisor failed", "error", err)
+		os.Exit(1)
+	}
+	os.Exit(0)
+}
+
+// A supervisor is PID 1 of a namespace that holds every step, so none outlives it.
+type supervisor struct {
+	limits   Limits
+	capPIDs  bool
+	networks networks
+}
+
+func supervise() error {
+	// The file stays open, so that no descriptor meant for an init is one of the four that it keeps.
+	socket := os.NewFile(controlFD, "control")
+	defer release(socket)
+	control, err := unixConn(socket)
+	if err != nil {
+		return err
+	}
+	var config Config
+	if err := json.NewDecoder(bufio.NewReaderSize(control, maxConfigBytes)).Decode(&config); err != nil {
+		return err
+	}
+	if err := isolate(config); err != nil {
+		return json.NewEncoder(control).Encode(reply{Fault: newFault(err, true)})
+	}
+	if err := json.NewEncoder(control).Encode(reply{}); err != nil {
+		return err
+	}
+
+	s := &supervisor{limits: config.Limits, capPIDs: hasPrivatePIDMax()}
+	var steps sync.WaitGroup
+	for {
+		fds, err := receiveDescriptors(control)
+		switch {
+		case errors.Is(err, io.EOF) || errors.Is(err, unix.ECONNRESET):
+			steps.Wait()
+			return nil
+		case err != nil:
+			return err
+		case len(fds) == 2:
+			steps.Go(func() { s.serve(os.NewFile(uintptr(fds[0]), "step"), fds[1]) })
+		default: // out of descriptors: this one call fails
+			closeDescriptors(fds...)
+		}
+	}
+}
+
+func receiveDescriptors(control *net.UnixConn) ([]int, error) {
+	rights := make([]byte, unix.CmsgSpace(2*4))
+	_, length, _, _, err := control.ReadMsgUnix(make([]byte, 1), rights)
+	if err != nil {
+		return nil, err
+	}
+	messages, err := unix.ParseSocketControlMessage(rights[:length])
+	if err != nil || len(messages) == 0 {
+		return nil, err
+	}
+	return unix.ParseUnixRights(&messages[0])
+}
+
+// isolate sets up, once, all that steps inherit.
+func isolate(config Config) error {
+	unix.Umask(Umask)
+	// An ignored signal stays ignored across exec, as under nohup. A handled one is reset.
+	signal.Notify(make(chan os.Signal, 1), unix.SIGHUP, unix.SIGINT, unix.SIGTSTP, unix.SIGTTIN, unix.SIGTTOU)
+	if err := enterRoot(config); err != nil {
+		return err
+	}
+	if err := errors.Join(unix.Sethostname([]byte(Hostname)), unix.Setdomainname([]byte("(none)"))); err != nil {
+		return fmt.Errorf("set the host name: %w", err)
+	}
+	for resource, most := range map[int]uint64{
+		unix.RLIMIT_CORE:  0,
+		unix.RLIMIT_FSIZE: uint64(config.Limits.DiskBytes), // one fallocate is faster than any watchdog
+	} {
+		var limit unix.Rlimit
+		if err := unix.Getrlimit(resource, &limit); err != nil {
+			return os.NewSyscallError("getrlimit", err)
+		}
+		most = min(most, limit.Max)
+		if err := unix.Setrlimit(resource, &unix.Rlimit{Cur: most, Max: most}); err != nil {
+			return os.NewSyscallError("setrlimit", err)
+		}
+	}
+	return restrictSystemCalls()
+}
+
+// hasPrivatePIDMax reports whether kernel.pid_max belongs to a PID namespace.
+// Before Linux 6.14, writing it would change the whole machine.
+func hasPrivatePIDMax() bool {
+	var name unix.Utsname
+	var major, minor int
+	if unix.Uname(&name) != nil {
+		return false
+	}
+	_, err := fmt.Sscanf(unix.ByteSliceToString(name.Release[:]), "%d.%d", &major, &minor)
+	return err == nil && (major > 6 || major == 6 && minor >= 14)
+}

@@ -1,0 +1,130 @@
+package sandbox
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"strconv"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// watchInterval is the time between looks at a step. A shorter step is never looked at.
+	watchInterval = 100 * time.Millisecond
+	// restFactor holds each kind of look to this fraction of one core, however large the step.
+	restFactor = 200
+	maxRest    = 2 * time.Second
+)
+
+// A watchdog measures one step from outside. It needs no cgroup.
+type watchdog struct {
+	limits             Limits
+	root, upper        string
+	nextTask, nextDisk time.Time
+}
+
+func newWatchdog(limits Limits, initPID int, upper string) *watchdog {
+	return &watchdog{limits: limits, root: "/proc/" + strconv.Itoa(initPID) + "/root", upper: upper}
+}
+
+func (l Limits) memory() string { return fmt.Sprintf("%d MiB of memory", l.MemoryBytes>>20) }
+func (l Limits) disk() string   { return fmt.Sprintf("%d MiB of disk", l.DiskBytes>>20) }
+
+// inspect names a limit that the step has passed, or returns "".
+// What cannot be read has just ended, and counts as nothing.
+func (w *watchdog) inspect() string {
+	if reason := paced(&w.nextTask, w.inspectTasks); reason != "" {
+		return reason
+	}
+	return paced(&w.nextDisk, func() string {
+		if diskUse(unix.AT_FDCWD, w.upper, map[uint64]bool{}) > w.limits.DiskBytes {
+			return w.limits.disk()
+		}
+		return ""
+	})
+}
+
+func paced(next *time.Time, look func() string) string {
+	start := time.Now()
+	if start.Before(*next) {
+		return ""
+	}
+	reason := look()
+	took := time.Since(start)
+	*next = time.Now().Add(max(min(took*restFactor, maxRest), 4*took))
+	return reason
+}
+
+func (w *watchdog) inspectTasks() string {
+	// Until init has entered the step's root, this path leads to the supervisor's, which has no /tmp.
+	var tmp unix.Statfs_t
+	if unix.Statfs(w.root+"/tmp", &tmp) != nil {
+		return ""
+	}
+	files := int64(tmp.Blocks-tmp.Bfree) * tmp.Bsize
+
+	var dirs []string
+	_ = eachEntry(unix.AT_FDCWD, w.root+"/proc", func(_ int, name string) error {
+		if pid, err := strconv.Atoi(name); err == nil && pid != 1 {
+			dirs = append(dirs, w.root+"/proc/"+name)
+		}
+		return nil
+	})
+	var threads, private, shared int64
+	for i := 0; i < len(dirs) && len(dirs) <= w.limits.Processes; i++ {
+		status, _ := os.ReadFile(dirs[i] + "/status")
+		threads += field(status, "Threads")
+		private += field(status, "RssAnon") << 10
+		shared += field(status, "RssShmem") << 10
+	}
+	if max(int64(len(dirs)), threads) > int64(w.limits.Processes) {
+		return fmt.Sprintf("%d processes and threads", w.limits.Processes)
+	}
+	// Shared memory may be those same files, mapped.
+	over := func() bool { return private+max(shared, files) >= w.limits.MemoryBytes }
+	if !over() {
+		return ""
+	}
+	// Resident sizes count a page once for each fork that shares it. The exact figure is slower.
+	private, shared = 0, 0
+	for _, dir := range dirs {
+		rollup, _ := os.ReadFile(dir + "/smaps_rollup")
+		private += field(rollup, "Pss_Anon") << 10
+		shared += field(rollup, "Pss_Shmem") << 10
+	}
+	if over() {
+		return w.limits.memory()
+	}
+	return ""
+}
+
+// field returns the number on a line such as "RssAnon:  12 kB", or 0.
+func field(text []byte, name string) int64 {
+	_, rest, _ := bytes.Cut(text, []byte("\n"+name+":"))
+	for word := range bytes.FieldsSeq(rest) {
+		number, _ := strconv.ParseInt(string(word), 10, 64)
+		return number
+	}
+	return 0
+}
+
+// diskUse returns the bytes that a tree takes. linked holds the inodes with several names that are counted already.
+func diskUse(parent int, name string, linked map[uint64]bool) int64 {
+	var stat unix.Stat_t
+	if unix.Fstatat(parent, name, &stat, unix.AT_SYMLINK_NOFOLLOW) != nil || linked[stat.Ino] {
+		return 0
+	}
+	const leastBytes = 4096 // so that empty files cannot use up the inodes
+	total := max(stat.Blocks*512, leastBytes)
+	if stat.Mode&unix.S_IFMT == unix.S_IFDIR {
+		_ = eachEntry(parent, name, func(dir int, name string) error {
+			total += diskUse(dir, name, linked)
+			return nil
+		})
+	} else if stat.Nlink > 1 {
+		linked[stat.Ino] = true
+	}
+	return total
+}
