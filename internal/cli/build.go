@@ -143,7 +143,7 @@ func (b *buildCommand) notAccepted(ctx context.Context, err error) error {
 	}
 	if unknown, ok := errors.AsType[*client.UnknownFateError](err); ok {
 		return fmt.Errorf("%w\nThe build was sent, and may or may not have been accepted.\n"+
-			"To get that build and no second one, repeat the command with --key %q.", orInterrupted(ctx, err), unknown.Key)
+			"To get that build and no second one, repeat the command with --key %q", orInterrupted(ctx, err), unknown.Key)
 	}
 	if ctx.Err() != nil {
 		return fmt.Errorf("%w before the build was accepted; nothing will run", errInterrupted)
