@@ -1,0 +1,56 @@
+package cache
+
+import (
+	"context"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quarrylabs/quarry/internal/cache/chunk"
+	"github.com/quarrylabs/quarry/internal/content"
+)
+
+const (
+	batchBytes = 4 << 20
+	batchBlobs = 512
+	// questionBlobs bounds a request that moves no bytes of blobs.
+	questionBlobs = 8192
+	// parallelBatches bounds one call's rounds at a time, and so its memory.
+	parallelBatches = 8
+)
+
+// cutBatches groups small blobs, keeping their order. Each large blob is a batch alone.
+func cutBatches(refs []content.Ref) [][]content.Ref {
+	var batches [][]content.Ref
+	var batch []content.Ref
+	var bytes int64
+	for i, ref := range refs {
+		if chunk.Large(ref.Size) {
+			batches = append(batches, refs[i:i+1])
+			continue
+		}
+		if len(batch) == batchBlobs || bytes+ref.Size > batchBytes {
+			batches, batch, bytes = append(batches, batch), nil, 0
+		}
+		batch, bytes = append(batch, ref), bytes+ref.Size
+	}
+	if batch != nil {
+		batches = append(batches, batch)
+	}
+	return batches
+}
+
+// inParallel calls do for each index below count, and stops at the first error.
+func inParallel(ctx context.Context, count int, do func(ctx context.Context, index int) error) error {
+	if count == 1 {
+		return do(ctx, 0)
+	}
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelBatches)
+	for index := 0; index < count && groupCtx.Err() == nil; index++ {
+		group.Go(func() error { return do(groupCtx, index) })
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return ctx.Err()
+}

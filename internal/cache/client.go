@@ -1,0 +1,79 @@
+// Package cache is the client of the cache nodes: the cluster's content.Store.
+//
+// A blob is offered to three nodes and is durable once two have synced it. No call
+// waits for a node that is dead, paused or slow while others can answer. Every
+// byte is checked against its digest, and nothing is remembered about blobs: only
+// which nodes have been slow.
+//
+// The decisions are in package quorum. This package carries them out.
+package cache
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/quarrylabs/quarry/internal/cache/placement"
+	"github.com/quarrylabs/quarry/internal/cache/quorum"
+	"github.com/quarrylabs/quarry/internal/cluster"
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/rpc"
+	"github.com/quarrylabs/quarry/internal/trust"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// A Client is safe for concurrent use.
+type Client struct {
+	nodes    []*node
+	table    placement.Table
+	patience time.Duration
+	spread   int // so that the readers of a popular blob start at different owners
+	latency  [quorum.Find + 1]latency
+	alive    context.Context // ends at Close
+	close    context.CancelFunc
+}
+
+var _ content.Store = (*Client)(nil)
+
+type node struct {
+	wire.CacheClient
+	name       string
+	connection *grpc.ClientConn
+	suspect    atomic.Bool  // its last request was late, or failed
+	abandoned  atomic.Int64 // the weight of its requests that nobody waits for any more
+}
+
+// NewClient starts to connect to the cache nodes. Its calls give up with
+// content.ErrUnavailable after patience without progress, or never if that is 0.
+func NewClient(credential trust.Credential, caches []cluster.Member, patience time.Duration) (*Client, error) {
+	if len(caches) == 0 {
+		return nil, errors.New("the cluster has no cache nodes")
+	}
+	c := &Client{patience: patience, spread: rand.Int()}
+	c.alive, c.close = context.WithCancel(context.Background())
+	names := make([]string, len(caches))
+	for i, member := range caches {
+		connection, err := rpc.Dial(credential, member, trust.RoleCache)
+		if err != nil {
+			c.Close()
+			return nil, err
+		}
+		connection.Connect() // the handshake overlaps the caller's hashing
+		names[i] = member.Name
+		c.nodes = append(c.nodes, &node{CacheClient: wire.NewCacheClient(connection), name: member.Name, connection: connection})
+	}
+	c.table = placement.New(names)
+	return c, nil
+}
+
+// Close ends every call. Third copies that are still on their way are left to repair.
+func (c *Client) Close() {
+	c.close()
+	for _, n := range c.nodes {
+		_ = n.connection.Close()
+	}
+}

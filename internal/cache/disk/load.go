@@ -1,0 +1,131 @@
+package disk
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"log/slog"
+	"math"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quarrylabs/quarry/internal/content"
+)
+
+// scanWindowBytes covers many tiny records in one read, and wastes little before a big one.
+const scanWindowBytes = 16 << 10
+
+// A packScan is what one pack holds.
+type packScan struct {
+	entries []entry
+	marks   []content.Digest
+}
+
+// load builds the index. What it cannot read is left out, for repair to bring back.
+func (s *Store) load() error {
+	if err := s.fs.RemoveAll(s.partialDir()); err != nil {
+		return err
+	}
+	if err := s.noteWrite(s.makeDirs()); err != nil && !errors.Is(err, ErrFull) {
+		return err
+	}
+	if err := s.loadLarge(); err != nil {
+		return err
+	}
+	names, err := s.list(s.packDir())
+	if err != nil {
+		return err
+	}
+	scans := make([]packScan, len(names))
+	var scanners errgroup.Group
+	scanners.SetLimit(runtime.GOMAXPROCS(0))
+	for i, name := range names {
+		if id, ok := parsePackName(name); ok {
+			s.commits.lastNumber = id.number
+			scanners.Go(func() (err error) {
+				if scans[i], err = s.scanPack(id); err != nil {
+					slog.Warn("skipped a pack that cannot be read", "path", s.packPath(id), "error", err)
+				}
+				return nil
+			})
+		}
+	}
+	_ = scanners.Wait()
+	for _, scan := range scans { // oldest first, so that a repaired copy replaces the rotten one
+		s.publish(scan.entries...)
+		s.Mark(scan.marks)
+	}
+	s.takeUnsavedMarks()
+	return nil
+}
+
+// list returns the sorted names in a directory, which a full disk may have kept from being made.
+func (s *Store) list(dir string) ([]string, error) {
+	names, err := s.fs.List(dir)
+	if isGone(err) {
+		return nil, nil
+	}
+	slices.Sort(names)
+	return names, err
+}
+
+func (s *Store) scanPack(id packID) (packScan, error) {
+	file, err := s.fs.Open(s.packPath(id))
+	if err != nil {
+		return packScan{}, err
+	}
+	defer func() { _ = file.Close() }()
+	info, err := file.Stat()
+	if err != nil {
+		return packScan{}, err
+	}
+	scan, synced := scanRecords(file, min(info.Size(), math.MaxUint32), id)
+	// Records past the last known sync may be torn by a loss of power, or, after a
+	// kill, be whole but only in the page cache.
+	unsynced := false
+	scan.entries = slices.DeleteFunc(scan.entries, func(e entry) bool {
+		if e.offset < synced {
+			return false
+		}
+		unsynced = true
+		return readPacked(file, e, make([]byte, headerBytes+e.Size)) != nil
+	})
+	if unsynced && file.SyncData() != nil {
+		scan.entries = slices.DeleteFunc(scan.entries, func(e entry) bool { return e.offset >= synced })
+	}
+	return scan, nil
+}
+
+// scanRecords reads every intact header, and returns how much of the pack they say was synced.
+func scanRecords(file io.ReaderAt, size int64, id packID) (scan packScan, synced uint32) {
+	buffer := make([]byte, scanWindowBytes)
+	var window []byte // the bytes from offset on
+	for offset := int64(0); offset+headerBytes <= size; {
+		if len(window) < headerBytes {
+			n, _ := file.ReadAt(buffer, offset)
+			if window = buffer[:n]; n < headerBytes { // an unreadable stretch
+				offset, window = offset+scanWindowBytes, nil
+				continue
+			}
+		}
+		h, ok := parseHeader(window, id, uint32(offset))
+		skip := headerBytes + int(h.size)
+		switch {
+		case !ok:
+			if skip = 1 + bytes.IndexByte(window[1:], recordMagic[0]); skip == 0 {
+				skip = len(window)
+			}
+		case h.kind == blobRecord && offset+int64(skip) <= size:
+			scan.entries = append(scan.entries, h.entry(id, uint32(offset)))
+		case h.kind == markRecord:
+			scan.marks = append(scan.marks, h.digest)
+		}
+		if ok {
+			synced = max(synced, h.synced)
+		}
+		offset, window = offset+int64(skip), window[min(skip, len(window)):]
+	}
+	return scan, synced
+}

@@ -1,0 +1,125 @@
+package disk
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/quarrylabs/quarry/internal/cache/chunk"
+	"github.com/quarrylabs/quarry/internal/content"
+)
+
+var errChecksum = errors.New("wrong checksum")
+
+// A Reader reads a batch of blobs from one goroutine. It keeps the last pack open.
+type Reader struct {
+	store   *Store
+	id      packID
+	pack    vfs.File
+	scratch []byte
+}
+
+// NewReader returns a Reader, to be closed after its batch.
+func (s *Store) NewReader() *Reader { return &Reader{store: s} }
+
+// Close releases the open pack.
+func (r *Reader) Close() {
+	if r.pack != nil {
+		_ = r.pack.Close()
+		r.pack = nil
+	}
+}
+
+// Chunk returns one verified chunk of a blob, or nil if there is no good copy.
+// An error says nothing about the blob.
+func (r *Reader) Chunk(ref content.Ref, index int64) ([]byte, error) {
+	e, ok := r.store.find(ref.Digest)
+	if !ok || e.Size != ref.Size || chunk.Length(e.Size, index) == 0 {
+		return nil, nil
+	}
+	var buffer []byte
+	return r.read(e, index, &buffer)
+}
+
+// Verify reads a blob back, and reports whether there is a good copy.
+func (r *Reader) Verify(digest content.Digest) (bool, error) {
+	e, ok := r.store.find(digest)
+	for index := range chunk.Count(e.Size) {
+		if good, err := r.VerifyChunk(digest, index); !good {
+			return false, err
+		}
+	}
+	return ok, nil
+}
+
+// VerifyChunk is Verify for one chunk, so that a large blob can be read back at a set pace.
+func (r *Reader) VerifyChunk(digest content.Digest, index int64) (bool, error) {
+	e, ok := r.store.find(digest)
+	if !ok || chunk.Length(e.Size, index) == 0 {
+		return false, nil
+	}
+	data, err := r.read(e, index, &r.scratch)
+	return data != nil, err
+}
+
+// read returns a chunk, inside buffer. It drops a bad copy, and returns nil.
+func (r *Reader) read(e entry, index int64, buffer *[]byte) ([]byte, error) {
+	sized := func(length int) []byte {
+		*buffer = slices.Grow((*buffer)[:0], length)[:length]
+		return *buffer
+	}
+	length := chunk.Length(e.Size, index)
+	var data []byte
+	var damage error
+	file, err := r.open(e)
+	switch {
+	case isGone(err):
+		damage = err
+	case err != nil:
+		return nil, err
+	case chunk.Large(e.Size):
+		raw := sized(length + crcBytes)
+		data, damage = raw[:length], readLargeChunk(file, e.Digest, index, raw)
+		_ = file.Close()
+	default:
+		raw := sized(headerBytes + length)
+		data, damage = raw[headerBytes:], readPacked(file, e, raw)
+	}
+	if damage != nil {
+		r.store.drop(e, damage)
+		return nil, nil
+	}
+	return data, nil
+}
+
+func (r *Reader) open(e entry) (vfs.File, error) {
+	if chunk.Large(e.Size) {
+		return r.store.fs.Open(r.store.largePath(e.Ref))
+	}
+	if r.pack == nil || r.id != e.pack {
+		r.Close()
+		pack, err := r.store.fs.Open(r.store.packPath(e.pack))
+		if err != nil {
+			return nil, err
+		}
+		r.id, r.pack = e.pack, pack
+	}
+	return r.pack, nil
+}
+
+// readPacked fills raw with e's record. It checks the header too, without which
+// the next start would not find the blob.
+func readPacked(pack io.ReaderAt, e entry, raw []byte) error {
+	if _, err := pack.ReadAt(raw, int64(e.offset)); err != nil {
+		return err
+	}
+	if _, ok := parseHeader(raw, e.pack, e.offset); !ok || checksum(0, raw[headerBytes:]) != e.checksum {
+		return errChecksum
+	}
+	return nil
+}
+
+func isGone(err error) bool { return errors.Is(err, fs.ErrNotExist) }

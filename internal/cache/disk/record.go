@@ -1,0 +1,77 @@
+package disk
+
+import (
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+
+	"github.com/quarrylabs/quarry/internal/cache/chunk"
+	"github.com/quarrylabs/quarry/internal/content"
+)
+
+// A pack is a run of records, each a header and then a blob's bytes, if it has any:
+//
+//	magic 3 | kind 1 | size 4 | synced 4 | checksum of the bytes 4 | digest 32 | checksum of the header 4
+//
+// The header's checksum starts from the pack's random salt and the record's
+// offset. So after a damaged header the next one can be found by searching, and a
+// blob that itself holds a pack is not mistaken for records.
+const (
+	recordMagic = "\xf1QR"
+	headerBytes = 52
+	crcBytes    = 4
+)
+
+type recordKind uint8
+
+const (
+	blobRecord       recordKind = 1
+	markRecord       recordKind = 2
+	checkpointRecord recordKind = 3 // carries only synced
+)
+
+type header struct {
+	kind     recordKind
+	size     uint32
+	synced   uint32 // this much of the pack was durable before the record was written
+	checksum uint32
+	digest   content.Digest
+}
+
+// A packID orders a pack among the others, and salts its headers.
+type packID struct{ number, salt uint32 }
+
+const packNameFormat = "%08x-%08x.pack"
+
+func (id packID) name() string { return fmt.Sprintf(packNameFormat, id.number, id.salt) }
+
+func parsePackName(name string) (id packID, ok bool) {
+	_, err := fmt.Sscanf(name, packNameFormat, &id.number, &id.salt)
+	return id, err == nil && id.name() == name
+}
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func checksum(seed uint32, data []byte) uint32 { return crc32.Update(seed, castagnoli, data) }
+
+func (h header) append(out []byte, pack packID, offset uint32) []byte {
+	start := len(out)
+	out = append(append(out, recordMagic...), byte(h.kind))
+	out = binary.LittleEndian.AppendUint32(out, h.size)
+	out = binary.LittleEndian.AppendUint32(out, h.synced)
+	out = binary.LittleEndian.AppendUint32(out, h.checksum)
+	out = append(out, h.digest[:]...)
+	return binary.LittleEndian.AppendUint32(out, checksum(pack.salt+offset, out[start:]))
+}
+
+func parseHeader(raw []byte, pack packID, offset uint32) (header, bool) {
+	const covered = headerBytes - crcBytes
+	if len(raw) < headerBytes || binary.LittleEndian.Uint32(raw[covered:]) != checksum(pack.salt+offset, raw[:covered]) {
+		return header{}, false
+	}
+	h := header{
+		kind: recordKind(raw[3]), size: binary.LittleEndian.Uint32(raw[4:]), synced: binary.LittleEndian.Uint32(raw[8:]),
+		checksum: binary.LittleEndian.Uint32(raw[12:]), digest: content.Digest(raw[16:]),
+	}
+	return h, string(raw[:3]) == recordMagic && h.size <= chunk.Bytes
+}

@@ -1,0 +1,130 @@
+// Package disk stores one cache node's blobs. Small blobs are appended to packs,
+// many to one sync; each large blob is a file. The index is memory only, and is
+// read back from those files, so it can never disagree with them for long.
+//
+// Invariants:
+//   - A blob is in the index only after its SHA-256 was checked and its bytes synced.
+//   - No byte is returned unless its checksum matches. A bad copy leaves the index,
+//     and is listed by Damaged until it is written again.
+//   - Bytes are never overwritten, and a pack is never appended to after an error
+//     or a restart, so a failed write cannot harm an earlier one.
+//   - Names carry the format's version and each pack's salt, so no content of any
+//     file can stop the store from opening.
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	formatPrefix = "blobs-v"
+	formatName   = formatPrefix + "1"
+
+	// Writes stop short of a full disk, because the ledger's witness shares it.
+	maxReserveBytes = 256 << 20
+	reserveShare    = 20
+)
+
+var (
+	// ErrFull reports that the disk has no room.
+	ErrFull = errors.New("the cache node's disk is full")
+	// ErrBusy reports that too many bytes are waiting for the disk.
+	ErrBusy = errors.New("the cache node's disk is too far behind")
+	// ErrMismatch reports bytes that are not what their Ref says.
+	ErrMismatch = errors.New("the bytes do not match their digest")
+)
+
+// A Store is safe for concurrent use.
+type Store struct {
+	index
+	fs        vfs.FS
+	dir       string
+	lock      io.Closer
+	commits   committer
+	outOfRoom atomic.Bool // a write met ENOSPC, and none has succeeded since
+}
+
+// Open reads the store under dir, or makes an empty one.
+func Open(fs vfs.FS, dir string) (*Store, error) {
+	s := &Store{fs: fs, dir: fs.PathJoin(dir, formatName), index: newIndex(), commits: newCommitter()}
+	if err := fs.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	names, err := fs.List(dir)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range names {
+		if strings.HasPrefix(name, formatPrefix) && name != formatName {
+			return nil, fmt.Errorf("%s is in a format that this version does not know: it reads %s", fs.PathJoin(dir, name), formatName)
+		}
+	}
+	if s.lock, err = fs.Lock(fs.PathJoin(dir, "blobs.lock")); err != nil {
+		return nil, fmt.Errorf("locking %s, which another cache node may be using: %w", dir, err)
+	}
+	if err := s.load(); err != nil {
+		return nil, errors.Join(err, s.lock.Close())
+	}
+	return s, nil
+}
+
+// Close releases the store. No other call may be running.
+func (s *Store) Close() error {
+	s.Tend()
+	s.endPack()
+	return s.lock.Close()
+}
+
+// Full reports whether writes are being refused for lack of room.
+func (s *Store) Full() bool { return s.outOfRoom.Load() || !s.hasRoom(0) }
+
+func (s *Store) hasRoom(size int64) bool {
+	usage, err := s.fs.GetDiskUsage(s.dir)
+	return err != nil || usage.AvailBytes >= uint64(size)+min(maxReserveBytes, usage.TotalBytes/reserveShare)
+}
+
+// noteWrite records how a write ended, and turns the system's errors for no room into ErrFull.
+func (s *Store) noteWrite(err error) error {
+	switch {
+	case err == nil:
+		s.outOfRoom.Store(false)
+	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT):
+		s.outOfRoom.Store(true)
+		return fmt.Errorf("%w: %w", ErrFull, err)
+	}
+	return err
+}
+
+// makeDirs creates the store's directories, and makes every name on the way to them durable.
+func (s *Store) makeDirs() error {
+	for _, dir := range []string{s.largeDir(), s.partialDir(), s.packDir()} {
+		if err := s.fs.MkdirAll(dir, 0o700); err != nil {
+			return err
+		}
+	}
+	for _, dir := range []string{s.largeDir(), s.packDir(), s.dir, s.fs.PathDir(s.dir), s.fs.PathDir(s.fs.PathDir(s.dir))} {
+		if err := s.syncDir(dir); err != nil && !errors.Is(err, syscall.EACCES) { // the parent may be another user's
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Store) syncDir(path string) error {
+	dir, err := s.fs.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+func (s *Store) packDir() string    { return s.fs.PathJoin(s.dir, "packs") }
+func (s *Store) largeDir() string   { return s.fs.PathJoin(s.dir, "large") }
+func (s *Store) partialDir() string { return s.fs.PathJoin(s.dir, "partial") }

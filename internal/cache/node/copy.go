@@ -1,0 +1,60 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quarrylabs/quarry/internal/cache/chunk"
+	"github.com/quarrylabs/quarry/internal/cache/disk"
+	"github.com/quarrylabs/quarry/internal/content"
+)
+
+const (
+	copyBatchBytes  = 8 << 20
+	parallelStreams = 4
+)
+
+// copyIn stores blobs from the peers. One that cannot be had does not hold up the others.
+func (r *repairer) copyIn(ctx context.Context, refs []content.Ref) error {
+	if r.store.Full() {
+		return disk.ErrFull
+	}
+	var small, large []content.Ref
+	for _, ref := range refs {
+		if chunk.Large(ref.Size) {
+			large = append(large, ref)
+		} else {
+			small = append(small, ref)
+		}
+	}
+	var copies errgroup.Group
+	copies.SetLimit(1 + parallelStreams)
+	copies.Go(func() error { return r.copySmall(ctx, small) })
+	for _, ref := range large {
+		copies.Go(func() error {
+			return r.store.PutLarge(ref, func(w io.Writer) error { return r.peers.Copy(ctx, ref, w) })
+		})
+	}
+	return copies.Wait()
+}
+
+func (r *repairer) copySmall(ctx context.Context, refs []content.Ref) error {
+	var mu sync.Mutex
+	var batch []disk.Blob
+	bytes := 0
+	err := r.peers.Fetch(ctx, refs, func(ref content.Ref, data []byte) error {
+		var full []disk.Blob
+		mu.Lock()
+		batch, bytes = append(batch, disk.Blob{Digest: ref.Digest, Data: data}), bytes+len(data)
+		if bytes >= copyBatchBytes {
+			full, batch, bytes = batch, nil, 0
+		}
+		mu.Unlock()
+		return r.store.Put(full)
+	})
+	return errors.Join(err, r.store.Put(batch))
+}

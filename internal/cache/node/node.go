@@ -1,0 +1,138 @@
+// Package node is a cache node: it serves a disk.Store, keeps it whole by
+// following its peers, and hosts the ledger's witness.
+//
+// Every start is a new incarnation, so an old disk is the same case as an empty
+// one. A node serves reads at once. It gives receipts, and begins to repair, only
+// after a scheduler's probe shows that the ledger has this incarnation.
+package node
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quarrylabs/quarry/internal/cache/disk"
+	"github.com/quarrylabs/quarry/internal/cache/repair"
+	"github.com/quarrylabs/quarry/internal/cluster"
+	"github.com/quarrylabs/quarry/internal/ledger/witness"
+	"github.com/quarrylabs/quarry/internal/rpc"
+	"github.com/quarrylabs/quarry/internal/trust"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+var policy = rpc.Policy{
+	wire.Cache_ServiceDesc.ServiceName:       {trust.RoleUser, trust.RoleAdmin, trust.RoleBuilder, trust.RoleScheduler, trust.RoleCache},
+	wire.CacheKeeper_ServiceDesc.ServiceName: {trust.RoleScheduler},
+	wire.CachePeer_ServiceDesc.ServiceName:   {trust.RoleCache},
+}
+
+type node struct {
+	wire.UnimplementedCacheServer
+	wire.UnimplementedCacheKeeperServer
+	wire.UnimplementedCachePeerServer
+
+	store       *disk.Store
+	incarnation uint64
+	recorded    chan struct{} // closed once the ledger has incarnation
+
+	mu    sync.Mutex
+	state repair.State
+}
+
+// Run serves until ctx ends.
+func Run(ctx context.Context, config *cluster.NodeConfig) error {
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", config.Listen)
+	if err != nil {
+		return err
+	}
+	return Serve(ctx, config, vfs.Default, listener)
+}
+
+// Serve is Run on a given file system and listener, which it closes.
+func Serve(ctx context.Context, config *cluster.NodeConfig, fs vfs.FS, listener net.Listener) error {
+	defer listener.Close()
+	self := slices.IndexFunc(config.Caches, func(m cluster.Member) bool { return m.Name == config.Name })
+	if self < 0 {
+		return fmt.Errorf("%s is not among the cluster's cache nodes", config.Name)
+	}
+	store, err := disk.Open(fs, config.Dir)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	witnessServer, err := witness.Open(fs, fs.PathJoin(config.Dir, "witness"))
+	if err != nil {
+		return err
+	}
+	defer witnessServer.Close()
+	server, err := rpc.NewServer(config.Credential, policy, witness.Policy)
+	if err != nil {
+		return err
+	}
+	n := &node{
+		store: store, incarnation: max(rand.Uint64(), 1), recorded: make(chan struct{}),
+		state: repair.State{Followers: make([]repair.Follower, len(config.Caches)-1)},
+	}
+	wire.RegisterCacheServer(server, n)
+	wire.RegisterCacheKeeperServer(server, n)
+	wire.RegisterCachePeerServer(server, n)
+	witnessServer.Register(server)
+
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return n.repair(ctx, config, self) })
+	tasks.Go(func() error { n.scrub(ctx); return nil })
+	tasks.Go(func() error {
+		for sleep(ctx, repair.Interval) {
+			store.Tend()
+		}
+		server.Stop()
+		server.GracefulStop() // waits for the handlers, which use the store
+		return nil
+	})
+	tasks.Go(func() error {
+		if err := server.Serve(listener); ctx.Err() == nil {
+			return err
+		}
+		return nil
+	})
+	return tasks.Wait()
+}
+
+// Probe implements wire.CacheKeeperServer.
+func (n *node) Probe(_ context.Context, request *wire.ProbeRequest) (*wire.ProbeResponse, error) {
+	n.update(func(state *repair.State) {
+		if request.GetRecordedIncarnation() == n.incarnation && !state.Recorded {
+			state.Recorded = true
+			close(n.recorded)
+		}
+	})
+	return &wire.ProbeResponse{Incarnation: n.incarnation, Synced: n.synced(), Full: n.store.Full()}, nil
+}
+
+func (n *node) update(change func(*repair.State)) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	change(&n.state)
+}
+
+func (n *node) synced() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.state.Synced(time.Now(), n.store.DamagedCount())
+}
+
+// sleep reports whether ctx is still alive after the wait.
+func sleep(ctx context.Context, wait time.Duration) bool {
+	select {
+	case <-time.After(wait):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}

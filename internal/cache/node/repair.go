@@ -1,0 +1,166 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/cache"
+	"github.com/quarrylabs/quarry/internal/cache/disk"
+	"github.com/quarrylabs/quarry/internal/cache/placement"
+	"github.com/quarrylabs/quarry/internal/cache/repair"
+	"github.com/quarrylabs/quarry/internal/cluster"
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/rpc"
+	"github.com/quarrylabs/quarry/internal/trust"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// peerPatience is well under repair.MaxLag, so a paused peer is found
+// unreachable before it makes this node look behind.
+const peerPatience = 2 * time.Second
+
+// A repairer carries out the decisions of package repair.
+type repairer struct {
+	*node
+	table placement.Table
+	self  int
+	peers *cache.Client // nil in a cluster of one
+	// pulling keeps two peers' logs from bringing in the same blob twice.
+	pulling sync.Mutex
+}
+
+// repair keeps the store whole until ctx ends.
+func (n *node) repair(ctx context.Context, config *cluster.NodeConfig, self int) (err error) {
+	var names []string
+	for _, member := range config.Caches {
+		names = append(names, member.Name)
+	}
+	r := &repairer{node: n, table: placement.New(names), self: self}
+	peers := slices.Delete(slices.Clone(config.Caches), self, self+1)
+	if len(peers) > 0 {
+		if r.peers, err = cache.NewClient(config.Credential, peers, peerPatience); err != nil {
+			return err
+		}
+		defer r.peers.Close()
+	}
+	logs := make([]wire.CachePeerClient, len(peers))
+	for i, peer := range peers {
+		connection, err := rpc.Dial(config.Credential, peer, trust.RoleCache)
+		if err != nil {
+			return err
+		}
+		defer connection.Close()
+		logs[i] = wire.NewCachePeerClient(connection)
+	}
+	select {
+	case <-n.recorded:
+	case <-ctx.Done():
+		return nil
+	}
+	var followers sync.WaitGroup
+	for i, log := range logs {
+		followers.Go(func() { r.follow(ctx, i, log) })
+	}
+	for sleep(ctx, repair.Interval) {
+		for damaged := range slices.Chunk(n.store.Damaged(), pageBlobs) {
+			r.mend(ctx, damaged)
+		}
+	}
+	followers.Wait()
+	return nil
+}
+
+func (r *repairer) follow(ctx context.Context, peer int, log wire.CachePeerClient) {
+	task := new(repair.Follower).Next()
+	report := func(event func(*repair.Follower, time.Time)) {
+		r.update(func(state *repair.State) {
+			event(&state.Followers[peer], time.Now())
+			task = state.Followers[peer].Next()
+		})
+	}
+	for failing := false; sleep(ctx, time.Until(task.At)); {
+		if task.Page == nil {
+			if page, ok := list(ctx, log, task.Cursor); ok {
+				report(func(f *repair.Follower, now time.Time) { f.Listed(now, page) })
+			} else {
+				report((*repair.Follower).ListFailed)
+			}
+			continue
+		}
+		err := r.pull(ctx, task)
+		if err == nil {
+			report((*repair.Follower).Pulled)
+		} else {
+			report((*repair.Follower).PullFailed)
+		}
+		if err != nil && !failing && ctx.Err() == nil {
+			slog.Warn("repair is held up", "error", err)
+		}
+		failing = err != nil
+	}
+}
+
+func list(ctx context.Context, log wire.CachePeerClient, cursor repair.Cursor) (*repair.Page, bool) {
+	ctx, cancel := context.WithTimeout(ctx, peerPatience)
+	defer cancel()
+	response, err := log.List(ctx, &wire.ListRequest{Incarnation: cursor.Incarnation, Position: cursor.Position})
+	refs, ok := wire.UnpackRefs(response.GetDigests(), response.GetSizes())
+	if err != nil || !ok || len(response.GetMarked()) != len(refs) {
+		return nil, false
+	}
+	page := &repair.Page{Refs: refs, Next: repair.Cursor{Incarnation: response.GetIncarnation(), Position: response.GetNext()}, More: response.GetMore()}
+	for i, marked := range response.GetMarked() {
+		if marked {
+			page.Marked = append(page.Marked, refs[i].Digest)
+		}
+	}
+	return page, true
+}
+
+// pull brings in all that the node should hold of a page. A mark is a fact about
+// the whole cluster, whoever holds it, so it is safe to copy.
+func (r *repairer) pull(ctx context.Context, task repair.Task) error {
+	defer r.store.Mark(task.Page.Marked)
+	wanted, doubtful := repair.Sort(r.table, r.self, task, r.lacking(task.Page.Refs))
+	if len(doubtful) > 0 {
+		holders, _ := r.peers.Census(ctx, doubtful)
+		wanted = append(wanted, repair.Endangered(doubtful, holders)...)
+	}
+	if len(wanted) == 0 {
+		return nil
+	}
+	r.pulling.Lock()
+	defer r.pulling.Unlock()
+	return r.copyIn(ctx, r.lacking(wanted))
+}
+
+func (r *repairer) lacking(refs []content.Ref) []content.Ref {
+	return slices.DeleteFunc(slices.Clone(refs), r.store.Has)
+}
+
+// mend replaces damaged blobs, and writes off those that no peer has.
+func (r *repairer) mend(ctx context.Context, damaged []content.Ref) {
+	holders, complete := make([]int, len(damaged)), true
+	if r.peers != nil {
+		holders, complete = r.peers.Census(ctx, damaged)
+	}
+	var available []content.Ref
+	for i, ref := range damaged {
+		if holders[i] > 0 {
+			available = append(available, ref)
+		} else if complete {
+			slog.Error("a blob is lost: no cache node has a good copy", "digest", ref.Digest)
+			r.store.WriteOff(ref.Digest)
+		}
+	}
+	if len(available) == 0 {
+		return
+	}
+	if err := r.copyIn(ctx, available); err != nil && ctx.Err() == nil && !errors.Is(err, disk.ErrFull) {
+		slog.Warn("could not yet replace damaged blobs", "error", err)
+	}
+}

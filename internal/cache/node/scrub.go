@@ -1,0 +1,56 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/cache/chunk"
+	"github.com/quarrylabs/quarry/internal/cache/repair"
+)
+
+const (
+	// inspectionBytes is how much a node reads back at full speed before it can be synced.
+	inspectionBytes = 1 << 30
+	// After that it reads about 32 MB a second.
+	scrubTimePerByte = 30 * time.Nanosecond
+	// A blob counts for this much more than its size, as the cost of a system call.
+	scrubOverheadBytes = 4 << 10
+	scrubRest          = 5 * time.Second
+	shortestSleep      = 20 * time.Millisecond
+)
+
+// scrub reads every blob back, over and over, to find rot before a reader does.
+// The store drops bad copies, and mend replaces them.
+func (n *node) scrub(ctx context.Context) {
+	inspected := func() { n.update(func(state *repair.State) { state.Inspected = true }) }
+	allowance := int64(inspectionBytes)
+	for {
+		n.scrubOnce(ctx, func(size int64) {
+			allowance -= size + scrubOverheadBytes
+			if debt := time.Duration(-allowance) * scrubTimePerByte; debt >= shortestSleep {
+				inspected()
+				sleep(ctx, debt)
+				allowance = 0
+			}
+		})
+		inspected()
+		if allowance = 0; !sleep(ctx, scrubRest) {
+			return
+		}
+	}
+}
+
+func (n *node) scrubOnce(ctx context.Context, pace func(size int64)) {
+	for position, end := uint64(0), n.store.List(0, 0).End; position < end && ctx.Err() == nil; {
+		listing := n.store.List(position, pageBlobs)
+		reader := n.store.NewReader()
+		for _, ref := range listing.Refs {
+			for index := int64(0); index < chunk.Count(ref.Size) && ctx.Err() == nil; index++ {
+				_, _ = reader.VerifyChunk(ref.Digest, index) // an error says nothing about the blob
+				pace(int64(chunk.Length(ref.Size, index)))
+			}
+		}
+		reader.Close()
+		position = listing.Next
+	}
+}

@@ -1,0 +1,176 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/quarrylabs/quarry/internal/cache/chunk"
+	"github.com/quarrylabs/quarry/internal/cache/disk"
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+const (
+	// MaxReadBytes bounds the answer to one Read.
+	MaxReadBytes = 32 << 20
+
+	pageBlobs = 16384
+	// recordingWait is how long a call that needs a receipt waits for the first good probe.
+	recordingWait = time.Second
+)
+
+var errMalformed = status.Error(codes.InvalidArgument, "the request's lists do not fit together")
+
+// awaitRecording returns nil once the node may give receipts.
+func (n *node) awaitRecording(ctx context.Context) error {
+	select {
+	case <-n.recorded:
+		return nil
+	case <-ctx.Done():
+	case <-time.After(recordingWait):
+	}
+	return status.Error(codes.Unavailable, "this cache node has just started, and no scheduler has recorded that yet")
+}
+
+// Has implements wire.CacheServer.
+func (n *node) Has(ctx context.Context, request *wire.HasRequest) (*wire.HasResponse, error) {
+	digests, ok := wire.UnpackDigests(request.GetDigests())
+	if !ok {
+		return nil, errMalformed
+	}
+	response := &wire.HasResponse{}
+	if request.GetReceipt() {
+		if err := n.awaitRecording(ctx); err != nil {
+			return nil, err
+		}
+		response.Incarnation = n.incarnation
+	}
+	if request.GetVerify() {
+		reader := n.store.NewReader()
+		defer reader.Close()
+		for _, digest := range digests {
+			if _, err := reader.Verify(digest); err != nil || ctx.Err() != nil {
+				return nil, toStatus(errors.Join(err, ctx.Err()))
+			}
+		}
+	}
+	wasSynced := n.synced()
+	response.Sizes = n.store.Sizes(digests, request.GetMarked())
+	response.Synced = wasSynced && n.synced()
+	return response, nil
+}
+
+// Read implements wire.CacheServer.
+func (n *node) Read(_ context.Context, request *wire.ReadRequest) (*wire.ReadResponse, error) {
+	refs, ok := wire.UnpackRefs(request.GetDigests(), request.GetSizes())
+	if !ok {
+		return nil, errMalformed
+	}
+	total := 0
+	for _, ref := range refs {
+		if total += chunk.Length(ref.Size, request.GetChunk()); total > MaxReadBytes {
+			return nil, status.Errorf(codes.InvalidArgument, "one read may ask for %d bytes at most", MaxReadBytes)
+		}
+	}
+	reader := n.store.NewReader()
+	defer reader.Close()
+	response := &wire.ReadResponse{Chunks: make([][]byte, len(refs)), Synced: n.synced()}
+	for i, ref := range refs {
+		data, err := reader.Chunk(ref, request.GetChunk())
+		if err != nil {
+			return nil, toStatus(err)
+		}
+		response.Chunks[i] = data
+		if data == nil && response.Synced {
+			response.Synced = n.synced() // this very read may have found damage
+		}
+	}
+	return response, nil
+}
+
+// Write implements wire.CacheServer.
+func (n *node) Write(ctx context.Context, request *wire.WriteRequest) (*wire.WriteResponse, error) {
+	digests, ok := wire.UnpackDigests(request.GetDigests())
+	if !ok || len(digests) != len(request.GetBlobs()) {
+		return nil, errMalformed
+	}
+	if err := n.awaitRecording(ctx); err != nil {
+		return nil, err
+	}
+	blobs := make([]disk.Blob, len(digests))
+	for i, data := range request.GetBlobs() {
+		blobs[i] = disk.Blob{Digest: digests[i], Data: data}
+	}
+	if err := n.store.Put(blobs); err != nil {
+		return nil, toStatus(err)
+	}
+	return &wire.WriteResponse{Incarnation: n.incarnation}, nil
+}
+
+// WriteLarge implements wire.CacheServer.
+func (n *node) WriteLarge(stream grpc.ClientStreamingServer[wire.WriteLargeRequest, wire.WriteResponse]) error {
+	if err := n.awaitRecording(stream.Context()); err != nil {
+		return err
+	}
+	message, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	err = n.store.PutLarge(content.Ref{Digest: wire.ToDigest(message.GetDigest()), Size: message.GetSize()}, func(w io.Writer) (err error) {
+		for err == nil {
+			if _, err := w.Write(message.GetData()); err != nil {
+				return err
+			}
+			message, err = stream.Recv()
+		}
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		return err
+	})
+	if err != nil {
+		return toStatus(err)
+	}
+	return stream.SendAndClose(&wire.WriteResponse{Incarnation: n.incarnation})
+}
+
+// Mark implements wire.CacheServer.
+func (n *node) Mark(_ context.Context, request *wire.MarkRequest) (*wire.MarkResponse, error) {
+	digests, ok := wire.UnpackDigests(request.GetDigests())
+	if !ok {
+		return nil, errMalformed
+	}
+	n.store.Mark(digests)
+	return &wire.MarkResponse{}, nil
+}
+
+// List implements wire.CachePeerServer.
+func (n *node) List(_ context.Context, request *wire.ListRequest) (*wire.ListResponse, error) {
+	position := uint64(0)
+	if request.GetIncarnation() == n.incarnation {
+		position = request.GetPosition()
+	}
+	listing := n.store.List(position, pageBlobs)
+	digests, sizes := wire.PackRefs(listing.Refs)
+	return &wire.ListResponse{
+		Incarnation: n.incarnation, Next: listing.Next, More: listing.Next < listing.End,
+		Digests: digests, Sizes: sizes, Marked: listing.Marked,
+	}, nil
+}
+
+func toStatus(err error) error {
+	code := codes.Unavailable
+	switch {
+	case errors.Is(err, disk.ErrMismatch):
+		code = codes.InvalidArgument
+	case errors.Is(err, disk.ErrFull):
+		code = codes.ResourceExhausted
+	}
+	return status.Error(code, err.Error())
+}

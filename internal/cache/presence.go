@@ -1,0 +1,104 @@
+package cache
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/cache/quorum"
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// censusTime is how long Census waits for a node.
+const censusTime = time.Second
+
+// Sizes implements content.Store.
+func (c *Client) Sizes(ctx context.Context, digests []content.Digest) ([]int64, error) {
+	sizes := make([]int64, len(digests))
+	var refs []content.Ref
+	var places []int
+	for i, digest := range digests {
+		if digest != content.Empty.Digest {
+			refs, places = append(refs, content.Ref{Digest: digest}), append(places, i)
+		}
+	}
+	outcomes, err := askInBatches(ctx, c, question[int64]{goal: quorum.Find, refs: refs}, scrutiny{})
+	if err != nil {
+		return nil, err
+	}
+	for i, o := range outcomes {
+		if sizes[places[i]] = o.value; !o.held {
+			sizes[places[i]] = -1
+		}
+	}
+	return sizes, nil
+}
+
+// A scrutiny says which copies count.
+type scrutiny struct{ marked, verify bool }
+
+// absent returns the blobs that a quorum does not vouch for, and collects receipts for the others.
+func (c *Client) absent(ctx context.Context, refs []content.Ref, how scrutiny, receipts *receipts) ([]content.Ref, error) {
+	outcomes, err := askInBatches(ctx, c, question[int64]{goal: quorum.Check, refs: refs, receipts: receipts}, how)
+	var absent []content.Ref
+	for i, o := range outcomes {
+		if !o.held || o.value != refs[i].Size {
+			absent = append(absent, refs[i])
+		}
+	}
+	return absent, err
+}
+
+// askInBatches pursues q with Has requests. The values are sizes.
+func askInBatches(ctx context.Context, c *Client, q question[int64], how scrutiny) ([]outcome[int64], error) {
+	outcomes := make([]outcome[int64], len(q.refs))
+	batches := slices.Collect(slices.Chunk(q.refs, questionBlobs))
+	return outcomes, inParallel(ctx, len(batches), func(ctx context.Context, index int) error {
+		part := q
+		part.refs = batches[index]
+		part.ask = func(ctx context.Context, f *flight) (answer[int64], error) {
+			digests, _ := wire.PackRefs(pick(batches[index], f.Blobs))
+			response, err := f.node.Has(ctx, &wire.HasRequest{Digests: digests, Receipt: q.receipts != nil, Marked: how.marked, Verify: how.verify})
+			a := answer[int64]{values: response.GetSizes(), incarnation: response.GetIncarnation()}
+			a.replies = make([]quorum.Reply, len(a.values))
+			for i, size := range a.values {
+				a.replies[i] = replyOf(size >= 0, response.GetSynced())
+			}
+			return a, err
+		}
+		found, err := part.pursue(ctx, c)
+		copy(outcomes[index*questionBlobs:], found)
+		return err
+	})
+}
+
+// Census asks every node once, and returns how many hold each blob, and whether all answered.
+func (c *Client) Census(ctx context.Context, refs []content.Ref) (holders []int, complete bool) {
+	ctx, cancel := context.WithTimeout(ctx, censusTime)
+	defer cancel()
+	digests, _ := wire.PackRefs(refs)
+	answers := make([][]int64, len(c.nodes))
+	var calls sync.WaitGroup
+	for i, n := range c.nodes {
+		calls.Go(func() {
+			response, _ := n.Has(ctx, &wire.HasRequest{Digests: digests})
+			answers[i] = response.GetSizes()
+		})
+	}
+	calls.Wait()
+	holders, complete = make([]int, len(refs)), true
+	for _, sizes := range answers {
+		if len(sizes) != len(refs) {
+			complete = false
+			continue
+		}
+		for i, size := range sizes {
+			if size == refs[i].Size {
+				holders[i]++
+			}
+		}
+	}
+	return holders, complete
+}

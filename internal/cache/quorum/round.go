@@ -1,0 +1,211 @@
+// Package quorum decides which cache nodes to ask about a batch of blobs, and
+// when their answers suffice. It has no I/O, clock or goroutine.
+//
+// Invariants of a Round:
+//   - A node answers at most once for a blob, so two yeses are two different nodes.
+//   - A slow or failed node never holds a place in line: the next one stands in.
+//   - A slow node is still asked, which is how it shows that it has recovered.
+//   - A blob is missing only if every node, or every node but one, said no.
+package quorum
+
+import (
+	"slices"
+
+	"github.com/quarrylabs/quarry/internal/cache/placement"
+	"github.com/quarrylabs/quarry/internal/content"
+)
+
+// A Goal is what a Round wants for each blob.
+type Goal uint8
+
+// The goals.
+const (
+	// Write offers a blob to its owners, and ends when a quorum has it.
+	Write Goal = iota
+	// Check asks a blob's owners whether a quorum has it. A wrong no costs only a write.
+	Check
+	// Find asks one node after another until one has the blob.
+	Find
+)
+
+// A Reply is what one node said of one blob.
+type Reply uint8
+
+// The replies.
+const (
+	unasked Reply = iota
+	asked
+	Yes
+	No
+	// Unsure is the no of a node that is not synced, and may have lost the blob.
+	Unsure
+)
+
+// A Status says whether a Round may end. Of two, the smaller holds for both.
+type Status uint8
+
+// The statuses.
+const (
+	// Open needs more answers.
+	Open Status = iota
+	// Doubtful means that only one node might still have some blob, and has not
+	// answered. It is worth a wait, after which the blob counts as missing.
+	Doubtful
+	// Decided needs no more answers.
+	Decided
+)
+
+type health uint8
+
+const (
+	prompt health = iota
+	slow
+	failed
+)
+
+// A Request asks one node about some of a Round's blobs, by index.
+type Request struct {
+	Node  int
+	Blobs []int
+}
+
+// A Round pursues one goal for one batch of blobs.
+type Round struct {
+	goal        Goal
+	width, need int
+	health      []health // by node
+	orders      []int    // for each blob, the nodes in line
+	replies     []Reply  // for each blob, by node
+}
+
+// NewRound starts a round. Readers with different values of spread begin at different owners.
+func NewRound(goal Goal, table placement.Table, refs []content.Ref, spread int) *Round {
+	nodes := table.Nodes()
+	r := &Round{
+		goal: goal, width: placement.Owners, need: min(placement.Quorum, nodes),
+		health: make([]health, nodes), orders: make([]int, 0, len(refs)*nodes), replies: make([]Reply, len(refs)*nodes),
+	}
+	if goal == Find {
+		r.width, r.need = 1, 1
+	}
+	first := spread % min(placement.Owners, nodes)
+	for blob := range refs {
+		r.orders = table.AppendOrder(r.orders, refs[blob].Digest)
+		order := r.orders[blob*nodes:]
+		order[0], order[first] = order[first], order[0]
+	}
+	return r
+}
+
+// Next returns the requests to send now. Each must end in Answer or Fail, if it ends.
+func (r *Round) Next() []Request {
+	requests := make([]Request, len(r.health))
+	for blob := range r.blobs() {
+		if r.Held(blob) {
+			continue
+		}
+		replies, placed := r.repliesOf(blob), 0
+		for _, node := range r.orders[blob*len(r.health):][:len(r.health)] {
+			if replies[node] == unasked && r.health[node] != failed {
+				replies[node] = asked
+				requests[node].Node, requests[node].Blobs = node, append(requests[node].Blobs, blob)
+			}
+			if r.holdsPlace(node, replies[node]) {
+				placed++
+			}
+			if placed == r.width {
+				break
+			}
+		}
+	}
+	return slices.DeleteFunc(requests, func(request Request) bool { return request.Blobs == nil })
+}
+
+func (r *Round) holdsPlace(node int, reply Reply) bool {
+	switch reply {
+	case Yes:
+		return true
+	case No, Unsure:
+		return r.goal == Check
+	case asked:
+		return r.health[node] == prompt
+	default:
+		return false
+	}
+}
+
+// Answer records a node's reply for one blob. It reports whether the round relies on that reply.
+func (r *Round) Answer(node, blob int, reply Reply) bool {
+	needed := reply == Yes && !r.Held(blob)
+	r.repliesOf(blob)[node] = reply
+	return needed
+}
+
+// Slow records that a node is overdue, or was lately.
+func (r *Round) Slow(node int) { r.health[node] = max(r.health[node], slow) }
+
+// Fail records that a request will get no answer. Its node is left alone until Retry.
+func (r *Round) Fail(request Request) {
+	r.health[request.Node] = failed
+	for _, blob := range request.Blobs {
+		r.repliesOf(blob)[request.Node] = unasked
+	}
+}
+
+// Retry lets failed nodes be asked again.
+func (r *Round) Retry() {
+	for node := range r.health {
+		r.health[node] = min(r.health[node], slow)
+	}
+}
+
+// Held reports whether enough nodes said yes.
+func (r *Round) Held(blob int) bool {
+	yes := 0
+	for _, reply := range r.repliesOf(blob) {
+		if reply == Yes {
+			yes++
+		}
+	}
+	return yes >= r.need
+}
+
+// Status tells whether the round may end. Call it after Next.
+func (r *Round) Status() Status {
+	status := Decided
+	for blob := 0; blob < r.blobs() && status != Open; blob++ {
+		status = min(status, r.statusOf(blob))
+	}
+	return status
+}
+
+func (r *Round) statusOf(blob int) Status {
+	var count [Unsure + 1]int
+	awaited := 0
+	for node, reply := range r.repliesOf(blob) {
+		count[reply]++
+		if reply == asked && r.health[node] == prompt {
+			awaited++
+		}
+	}
+	noes := count[No] + count[Unsure]
+	silent := len(r.health) - noes
+	switch {
+	case count[Yes] >= r.need:
+		return Decided
+	case r.goal == Check && count[Yes]+noes >= r.need && count[Yes]+awaited < r.need:
+		return Decided
+	case r.goal != Find || noes == 0 || silent > 1:
+		return Open
+	case silent == 0 || count[Unsure] == 0 && awaited == 0:
+		return Decided // a durable blob has two copies, so some synced node would have had it
+	default:
+		return Doubtful
+	}
+}
+
+func (r *Round) blobs() int { return len(r.replies) / len(r.health) }
+
+func (r *Round) repliesOf(blob int) []Reply {
+	return r.replies[blob*len(r.health):][:len(r.health)]
+}

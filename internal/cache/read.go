@@ -1,0 +1,135 @@
+package cache
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+
+	"github.com/quarrylabs/quarry/internal/cache/chunk"
+	"github.com/quarrylabs/quarry/internal/cache/quorum"
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// readAhead is how many chunks of one large blob are on their way at a time.
+const readAhead = 4
+
+// Fetch implements content.Store.
+func (c *Client) Fetch(ctx context.Context, refs []content.Ref, receive func(content.Ref, []byte) error) error {
+	wanted, seen := make([]content.Ref, 0, len(refs)), make(map[content.Ref]bool, len(refs))
+	for _, ref := range refs {
+		if !seen[ref] && ref != content.Empty {
+			wanted = append(wanted, ref)
+		}
+		seen[ref] = true
+	}
+	if seen[content.Empty] {
+		if err := receive(content.Empty, []byte{}); err != nil {
+			return err
+		}
+	}
+	var mu sync.Mutex
+	var missing []content.Ref
+	batches := cutBatches(wanted)
+	err := inParallel(ctx, len(batches), func(ctx context.Context, index int) error {
+		outcomes, err := c.readBatch(ctx, batches[index])
+		for i := 0; i < len(outcomes) && err == nil; i++ {
+			if ref := batches[index][i]; outcomes[i].held {
+				err = receive(ref, outcomes[i].value)
+			} else {
+				mu.Lock()
+				missing = append(missing, ref)
+				mu.Unlock()
+			}
+		}
+		return err
+	})
+	if err != nil || missing == nil {
+		return err
+	}
+	slices.SortFunc(missing, func(a, b content.Ref) int { return a.Digest.Compare(b.Digest) })
+	return &content.MissingError{Refs: missing}
+}
+
+func (c *Client) readBatch(ctx context.Context, batch []content.Ref) ([]outcome[[]byte], error) {
+	if !chunk.Large(batch[0].Size) {
+		return c.readChunks(ctx, batch, 0)
+	}
+	var whole bytes.Buffer // grows with what arrives: the size may be forged
+	held, err := c.copyLarge(ctx, batch[0], &whole)
+	return []outcome[[]byte]{{held, whole.Bytes()}}, err
+}
+
+// readChunks reads the same chunk of each blob. Small blobs are verified here.
+func (c *Client) readChunks(ctx context.Context, refs []content.Ref, index int64) ([]outcome[[]byte], error) {
+	return question[[]byte]{
+		goal: quorum.Find, refs: refs,
+		weight: func(ref content.Ref) int64 { return int64(chunk.Length(ref.Size, index)) },
+		ask: func(ctx context.Context, f *flight) (answer[[]byte], error) {
+			asked := pick(refs, f.Blobs)
+			digests, sizes := wire.PackRefs(asked)
+			response, err := f.node.Read(ctx, &wire.ReadRequest{Digests: digests, Sizes: sizes, Chunk: index})
+			a := answer[[]byte]{values: response.GetChunks()}
+			for i, data := range a.values[:min(len(a.values), len(asked))] {
+				ref := asked[i]
+				good := len(data) > 0 && len(data) == chunk.Length(ref.Size, index) && (chunk.Large(ref.Size) || content.Sum(data) == ref.Digest)
+				a.replies = append(a.replies, replyOf(good, response.GetSynced() && len(data) == 0))
+			}
+			return a, err
+		},
+	}.pursue(ctx, c)
+}
+
+// Copy implements content.Store.
+func (c *Client) Copy(ctx context.Context, ref content.Ref, w io.Writer) error {
+	if !chunk.Large(ref.Size) {
+		return c.Fetch(ctx, []content.Ref{ref}, func(_ content.Ref, data []byte) error {
+			_, err := w.Write(data)
+			return err
+		})
+	}
+	held, err := c.copyLarge(ctx, ref, w)
+	if err == nil && !held {
+		return &content.MissingError{Refs: []content.Ref{ref}}
+	}
+	return err
+}
+
+// copyLarge makes each chunk a round of its own, so a node that dies or finds rot
+// half way costs one request.
+func (c *Client) copyLarge(ctx context.Context, ref content.Ref, w io.Writer) (held bool, err error) {
+	type result struct {
+		outcome[[]byte]
+		err error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var window []chan result
+	hash := sha256.New()
+	for next, count := int64(0), chunk.Count(ref.Size); next < count || len(window) > 0; window = window[1:] {
+		for ; next < count && len(window) < readAhead; next++ {
+			done := make(chan result, 1)
+			window = append(window, done)
+			go func(index int64) {
+				outcomes, err := c.readChunks(ctx, []content.Ref{ref}, index)
+				done <- result{outcomes[0], err}
+			}(next)
+		}
+		r := <-window[0]
+		if r.err != nil || !r.held {
+			return false, r.err
+		}
+		hash.Write(r.value)
+		if _, err := w.Write(r.value); err != nil {
+			return false, err
+		}
+	}
+	if content.Digest(hash.Sum(nil)) != ref.Digest {
+		return false, fmt.Errorf("%w: a node sent wrong bytes for %s", content.ErrUnavailable, ref.Digest)
+	}
+	return true, nil
+}

@@ -1,0 +1,95 @@
+// Package repair decides what a cache node copies from its peers, and when it
+// is synced. It has no I/O, clock or goroutine.
+//
+// Each node lists what it holds as a log, and follows the log of every peer. A
+// cursor passes a page only when the node has all that it should of that page.
+//
+// Why a synced node has made good the loss of its disk: following begins only
+// once the ledger has the node's new incarnation, so every receipt of the old one
+// that will ever count was accepted earlier, and the blob's second copy was by
+// then in some peer's log. The first scan of that log finds it. The node copies
+// it if it is an owner, and also if fewer than two peers have it, since the node
+// may have been standing in.
+package repair
+
+import (
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/content"
+)
+
+const (
+	// Interval is the pause between polls. A fresh page waits as long, so that the
+	// writer's own third copy can arrive first.
+	Interval = 200 * time.Millisecond
+	// MaxLag is how far a synced node may be behind a peer that answers.
+	MaxLag = 5 * time.Second
+
+	retryDelay = 50 * time.Millisecond
+)
+
+// A Cursor is a position in the log of one incarnation of a peer.
+type Cursor struct{ Incarnation, Position uint64 }
+
+// A Page is a stretch of a peer's log.
+type Page struct {
+	Refs   []content.Ref
+	Marked []content.Digest // those of Refs that are whole trees
+	Next   Cursor
+	More   bool
+}
+
+// A Task is a Follower's next move: to pull Page if there is one, else to list from Cursor.
+type Task struct {
+	At     time.Time // not before
+	Cursor Cursor
+	Page   *Page
+	// FirstScan says that the peer's log has not yet been read to its end.
+	FirstScan bool
+}
+
+// A Follower tracks one peer's log. Its zero value starts at the beginning.
+type Follower struct {
+	due         time.Time
+	cursor      Cursor
+	page        *Page
+	listedAt    time.Time // when page arrived
+	scanned     bool
+	currentAt   time.Time // the node has all that the peer had at this time
+	unreachable bool
+}
+
+// Next returns the task to do. It ends in Listed, ListFailed, Pulled or PullFailed.
+func (f *Follower) Next() Task {
+	return Task{At: f.due, Cursor: f.cursor, Page: f.page, FirstScan: !f.scanned}
+}
+
+// Listed takes the page that the peer returned.
+func (f *Follower) Listed(now time.Time, page *Page) {
+	f.page, f.listedAt, f.unreachable, f.due = page, now, false, now
+	if f.scanned && !page.More && now.Sub(f.currentAt) < MaxLag {
+		f.due = now.Add(Interval)
+	}
+}
+
+// ListFailed records that the peer did not answer.
+func (f *Follower) ListFailed(now time.Time) {
+	f.unreachable, f.due = true, now.Add(retryDelay)
+}
+
+// Pulled records that the node durably holds all that it should of the page.
+func (f *Follower) Pulled(now time.Time) {
+	if !f.page.More {
+		f.scanned, f.currentAt = true, f.listedAt
+	}
+	f.cursor, f.page, f.due = f.page.Next, nil, now
+}
+
+// PullFailed drops the page. Listing it again leaves out what the peer has since found rotten.
+func (f *Follower) PullFailed(now time.Time) {
+	f.page, f.due = nil, now.Add(Interval)
+}
+
+func (f *Follower) caughtUp(now time.Time) bool {
+	return f.scanned && (f.unreachable || now.Sub(f.currentAt) < MaxLag)
+}

@@ -1,0 +1,53 @@
+package repair
+
+import (
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/cache/placement"
+	"github.com/quarrylabs/quarry/internal/content"
+)
+
+// State is what a node knows of its own completeness.
+type State struct {
+	// Recorded says that the ledger has this incarnation. No Follower may start before.
+	Recorded bool
+	// Inspected says that the node has read back what a start calls for.
+	Inspected bool
+	// Followers has one for each peer.
+	Followers []Follower
+}
+
+// Synced reports whether the node holds all that it should, given how many of
+// its blobs it knows to be damaged.
+func (s *State) Synced(now time.Time, damaged int) bool {
+	for i := range s.Followers {
+		if !s.Followers[i].caughtUp(now) {
+			return false
+		}
+	}
+	return s.Recorded && s.Inspected && damaged == 0
+}
+
+// Sort divides the blobs of a task that node self lacks. It must copy those that
+// it owns. Of the doubtful ones, it must copy those that Endangered returns.
+func Sort(table placement.Table, self int, task Task, lacking []content.Ref) (owned, doubtful []content.Ref) {
+	for _, ref := range lacking {
+		if table.Owns(self, ref.Digest) {
+			owned = append(owned, ref)
+		} else if task.FirstScan {
+			doubtful = append(doubtful, ref)
+		}
+	}
+	return owned, doubtful
+}
+
+// Endangered returns the blobs that the loss of one peer might destroy, given how many peers hold each.
+func Endangered(refs []content.Ref, holders []int) []content.Ref {
+	var endangered []content.Ref
+	for i, ref := range refs {
+		if holders[i] < placement.Quorum {
+			endangered = append(endangered, ref)
+		}
+	}
+	return endangered
+}

@@ -1,0 +1,258 @@
+package cache
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/quarrylabs/quarry/internal/cache/quorum"
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/rpc"
+)
+
+const (
+	// Waits are counted in ticks, so a process that was itself paused blames no node.
+	tick          = 10 * time.Millisecond
+	minRetryDelay = 20 * time.Millisecond
+	maxRetryDelay = 500 * time.Millisecond
+	// doubtTime is how long the last node that might have a blob is waited for.
+	doubtTime = 5 * time.Second
+)
+
+var errMalformedAnswer = errors.New("its answer does not fit the question")
+
+// A question is what a round asks of nodes. T is what comes with a yes.
+type question[T any] struct {
+	goal quorum.Goal
+	refs []content.Ref
+	// weight returns the bytes in memory that one blob adds to a request. It may be nil.
+	weight func(content.Ref) int64
+	// ask puts the question to f.node, for f.Blobs. It may outlive the round.
+	ask func(ctx context.Context, f *flight) (answer[T], error)
+	// receipts, if not nil, collects the nodes whose yes was relied on.
+	receipts *receipts
+}
+
+// An answer has a reply, and perhaps a value, for each blob of a flight.
+type answer[T any] struct {
+	replies     []quorum.Reply
+	values      []T
+	incarnation uint64
+}
+
+// An outcome is what a round found out about one blob.
+type outcome[T any] struct {
+	held  bool
+	value T
+}
+
+// A sourceError is the uploader's own trouble, which no other node would cure.
+type sourceError struct{ error }
+
+type landing[T any] struct {
+	flight *flight
+	answer answer[T]
+	err    error
+}
+
+// A round drives a quorum.Round with real requests and time.
+type round[T any] struct {
+	question[T]
+	client   *Client
+	state    *quorum.Round
+	outcomes []outcome[T]
+	flights  map[*flight]bool
+	landings chan landing[T]
+	over     chan struct{}
+
+	failures   []error // each node's latest
+	furthest   []int64 // the most that a stream to each node has sent: only more is progress
+	idle       time.Duration
+	retryDelay time.Duration
+	sinceRetry time.Duration
+}
+
+func (q question[T]) pursue(ctx context.Context, c *Client) ([]outcome[T], error) {
+	r := &round[T]{
+		question: q, client: c, state: quorum.NewRound(q.goal, c.table, q.refs, c.spread),
+		outcomes: make([]outcome[T], len(q.refs)), flights: map[*flight]bool{},
+		landings: make(chan landing[T]), over: make(chan struct{}),
+		failures: make([]error, len(c.nodes)), furthest: make([]int64, len(c.nodes)), retryDelay: minRetryDelay,
+	}
+	for i, n := range c.nodes {
+		if n.suspect.Load() {
+			r.state.Slow(i)
+		}
+	}
+	err := r.run(ctx)
+	close(r.over)
+	for f := range r.flights {
+		if err != nil {
+			f.cancel()
+		} else {
+			f.abandon()
+		}
+	}
+	return r.outcomes, err
+}
+
+func (r *round[T]) run(ctx context.Context) error {
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	for ctx.Err() == nil {
+		for _, request := range r.state.Next() {
+			r.launch(request)
+		}
+		exhausted := r.client.patience > 0 && r.idle >= r.client.patience
+		switch status := r.state.Status(); {
+		case status == quorum.Decided, status == quorum.Doubtful && (exhausted || r.idle >= doubtTime):
+			return nil
+		case exhausted:
+			return fmt.Errorf("%w: no progress for %v: %w", content.ErrUnavailable, r.client.patience, r.explain())
+		}
+		select {
+		case landing := <-r.landings:
+			if err := r.land(landing); err != nil {
+				return err
+			}
+		case <-ticker.C:
+			r.tick()
+		case <-ctx.Done():
+		case <-r.client.alive.Done():
+			return fmt.Errorf("%w: the client is closed", content.ErrUnavailable)
+		}
+	}
+	return ctx.Err()
+}
+
+func (r *round[T]) launch(request quorum.Request) {
+	f := &flight{Request: request, node: r.client.nodes[request.Node], weight: baseWeight, start: time.Now()}
+	if r.weight != nil {
+		for _, blob := range request.Blobs {
+			f.weight += r.weight(r.refs[blob])
+		}
+	}
+	latency := &r.client.latency[r.goal]
+	f.limit = latency.limit(f.weight)
+	f.ended, f.cancel = context.WithCancel(r.client.alive)
+	r.flights[f] = true
+	go func() {
+		defer f.cancel()
+		l := landing[T]{flight: f, err: errBackedUp}
+		if f.node.abandoned.Load() < maxAbandoned {
+			l.answer, l.err = r.ask(f.ended, f)
+		}
+		if l.err == nil && len(l.answer.replies) != len(f.Blobs) {
+			l.err = errMalformedAnswer
+		}
+		if f.ended.Err() == nil {
+			f.node.suspect.Store(l.err != nil || f.overdue())
+		}
+		if l.err == nil {
+			latency.observe(f.silence())
+		}
+		select {
+		case r.landings <- l:
+		case <-r.over:
+		}
+	}()
+}
+
+func (r *round[T]) land(l landing[T]) error {
+	f := l.flight
+	delete(r.flights, f)
+	r.failures[f.Node] = l.err
+	if l.err != nil {
+		r.state.Fail(f.Request)
+		return r.hopeless(l.err)
+	}
+	r.idle = 0
+	relied := false
+	for i, blob := range f.Blobs {
+		if r.state.Answer(f.Node, blob, l.answer.replies[i]) {
+			relied, r.outcomes[blob].held = true, r.state.Held(blob)
+			if l.answer.values != nil {
+				r.outcomes[blob].value = l.answer.values[i]
+			}
+		}
+	}
+	if relied && r.receipts != nil {
+		r.receipts.add(content.Receipt{Node: f.node.name, Incarnation: l.answer.incarnation})
+	}
+	return nil
+}
+
+// hopeless returns an error if, after err, trying again is of no use.
+func (r *round[T]) hopeless(err error) error {
+	if source, ok := errors.AsType[sourceError](err); ok {
+		return source.error
+	}
+	refusals := 0
+	for _, failure := range r.failures {
+		if rpc.IsRefusedCredential(failure) || status.Code(failure) == codes.PermissionDenied {
+			refusals, err = refusals+1, failure
+		}
+	}
+	if refusals > len(r.failures)/2 {
+		return fmt.Errorf("the cache nodes refuse this credential: %w", err)
+	}
+	return nil
+}
+
+func (r *round[T]) tick() {
+	r.idle += tick
+	for f := range r.flights {
+		if sent := f.sent.Load(); sent > r.furthest[f.Node] {
+			r.furthest[f.Node], r.idle = sent, 0
+		}
+		if f.overdue() {
+			f.node.suspect.Store(true)
+			r.state.Slow(f.Node)
+		}
+	}
+	if r.sinceRetry += tick; r.sinceRetry >= r.retryDelay {
+		r.sinceRetry, r.retryDelay = 0, min(2*r.retryDelay, maxRetryDelay)
+		r.state.Retry()
+	}
+}
+
+// explain says what is wrong with each node.
+func (r *round[T]) explain() error {
+	for f := range r.flights {
+		if r.failures[f.Node] == nil {
+			r.failures[f.Node] = errors.New("no answer")
+		}
+	}
+	var causes []error
+	for i, failure := range r.failures {
+		if failure != nil {
+			causes = append(causes, fmt.Errorf("%s: %w", r.client.nodes[i].name, failure))
+		}
+	}
+	return errors.Join(causes...)
+}
+
+// replyOf turns a node's word on one blob into a Reply.
+func replyOf(has, synced bool) quorum.Reply {
+	switch {
+	case has:
+		return quorum.Yes
+	case synced:
+		return quorum.No
+	default:
+		return quorum.Unsure
+	}
+}
+
+// pick returns the elements of all at the given indexes.
+func pick[T any](all []T, indexes []int) []T {
+	picked := make([]T, len(indexes))
+	for i, index := range indexes {
+		picked[i] = all[index]
+	}
+	return picked
+}

@@ -1,0 +1,188 @@
+package cache
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/cache/placement"
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+const (
+	// Up to this much, sending bytes is cheaper than a round trip to ask about them.
+	blindBytes = 256 << 10
+	blindBlobs = 64
+
+	settleWait = 250 * time.Millisecond
+	settleTime = 2 * time.Second
+)
+
+// Upload implements content.Store. It descends one level a round trip into the
+// trees that are not marked as whole, and then writes all that is missing at once.
+//
+// A third copy may still be reading a large blob after Upload has returned.
+func (c *Client) Upload(ctx context.Context, bundle *content.Bundle, roots []content.Ref) (*content.Upload, error) {
+	return c.upload(ctx, bundle, roots, false)
+}
+
+// UploadThoroughly is Upload that trusts no mark, and has nodes read their copies
+// back. It restores what was lost with more than one cache node.
+func (c *Client) UploadThoroughly(ctx context.Context, bundle *content.Bundle, roots []content.Ref) (*content.Upload, error) {
+	return c.upload(ctx, bundle, roots, true)
+}
+
+func (c *Client) upload(ctx context.Context, bundle *content.Bundle, roots []content.Ref, thorough bool) (*content.Upload, error) {
+	trustMarks := !thorough && !isTiny(bundle, roots)
+	for {
+		u := &upload{client: c, bundle: bundle, thorough: thorough, seen: map[content.Digest]bool{content.Empty.Digest: true}}
+		if err := u.descend(ctx, roots, trustMarks); err != nil {
+			return nil, err
+		}
+		if err := u.send(ctx); err != nil {
+			return nil, err
+		}
+		// If a node restarted meanwhile, the ledger would refuse its earlier receipt.
+		if receipts, consistent := u.receipts.list(); consistent {
+			return &content.Upload{Receipts: receipts, Trees: u.trees}, nil
+		}
+	}
+}
+
+type upload struct {
+	client   *Client
+	bundle   *content.Bundle
+	thorough bool
+	receipts receipts
+
+	seen    map[content.Digest]bool
+	trees   []content.Digest // not known to be whole
+	pending []content.Ref    // those trees, and the leaves below them
+	bytes   int64            // of pending
+}
+
+// isTiny reports whether roots, with all that is below them, are worth sending blind.
+func isTiny(bundle *content.Bundle, roots []content.Ref) bool {
+	queue, bytes := slices.Clone(roots), int64(0)
+	for i := 0; i < len(queue) && worthSendingBlind(len(queue), bytes); i++ {
+		if blob := bundle.Get(queue[i].Digest); blob != nil {
+			if bytes += blob.Size; blob.Below != nil && bytes <= blindBytes {
+				queue = append(queue, blob.Below()...)
+			}
+		}
+	}
+	return worthSendingBlind(len(queue), bytes)
+}
+
+// descend fills pending.
+func (u *upload) descend(ctx context.Context, level []content.Ref, trustMarks bool) error {
+	for len(level) > 0 {
+		var trees []content.Ref
+		for _, ref := range level {
+			blob := u.bundle.Get(ref.Digest)
+			if blob == nil || u.seen[ref.Digest] {
+				continue
+			}
+			u.seen[ref.Digest] = true
+			switch {
+			case blob.Size > content.MaxBlobBytes:
+				return fmt.Errorf("%s has %d bytes, and the limit is %d", originOf(blob), blob.Size, content.MaxBlobBytes)
+			case blob.Below != nil:
+				trees = append(trees, blob.Ref)
+			default:
+				u.add(blob.Ref)
+			}
+		}
+		if trustMarks {
+			var err error
+			if trees, err = u.client.absent(ctx, trees, scrutiny{marked: true}, &u.receipts); err != nil {
+				return err
+			}
+		}
+		level = nil
+		for _, tree := range trees {
+			u.add(tree)
+			u.trees = append(u.trees, tree.Digest)
+			level = append(level, u.bundle.Get(tree.Digest).Below()...)
+		}
+	}
+	return nil
+}
+
+func (u *upload) add(ref content.Ref) { u.pending, u.bytes = append(u.pending, ref), u.bytes+ref.Size }
+
+func worthSendingBlind(blobs int, bytes int64) bool {
+	return blobs <= blindBlobs && bytes <= blindBytes
+}
+
+// send writes what is missing of pending. Each batch is asked about just before
+// it is sent, and in random order, so that many clients with the same new files
+// share the work instead of repeating it.
+func (u *upload) send(ctx context.Context) error {
+	batches := cutBatches(u.pending)
+	rand.Shuffle(len(batches), func(i, j int) { batches[i], batches[j] = batches[j], batches[i] })
+	blind := worthSendingBlind(len(u.pending), u.bytes)
+	return inParallel(ctx, len(batches), func(ctx context.Context, index int) (err error) {
+		refs := batches[index]
+		if !blind {
+			if refs, err = u.client.absent(ctx, refs, scrutiny{verify: u.thorough}, &u.receipts); err != nil || len(refs) == 0 {
+				return err
+			}
+		}
+		return u.client.write(ctx, u.bundle, refs, &u.receipts)
+	})
+}
+
+// Settle implements content.Store. It waits briefly for all nodes but one; repair carries the marks on.
+func (c *Client) Settle(ctx context.Context, upload *content.Upload) {
+	if upload == nil || len(upload.Trees) == 0 {
+		return
+	}
+	request := &wire.MarkRequest{Digests: wire.PackDigests(upload.Trees)}
+	answered := make(chan struct{}, len(c.nodes))
+	for _, n := range c.nodes {
+		go func() {
+			ctx, cancel := context.WithTimeout(c.alive, settleTime)
+			defer cancel()
+			if _, err := n.Mark(ctx, request); err == nil {
+				answered <- struct{}{}
+			}
+		}()
+	}
+	ctx, cancel := context.WithTimeout(ctx, settleWait)
+	defer cancel()
+	for range max(len(c.nodes)-1, min(len(c.nodes), placement.Quorum)) {
+		select {
+		case <-answered:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// receipts is a set that is safe for concurrent use.
+type receipts struct {
+	mu  sync.Mutex
+	all []content.Receipt
+}
+
+func (r *receipts) add(receipt content.Receipt) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !slices.Contains(r.all, receipt) {
+		r.all = append(r.all, receipt)
+	}
+}
+
+// list returns one receipt a node, and whether no node gave two different ones.
+func (r *receipts) list() (list []content.Receipt, consistent bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	list = slices.SortedFunc(slices.Values(r.all), func(a, b content.Receipt) int { return cmp.Compare(a.Node, b.Node) })
+	list = slices.CompactFunc(list, func(a, b content.Receipt) bool { return a.Node == b.Node })
+	return list, len(list) == len(r.all)
+}

@@ -1,0 +1,127 @@
+package cache
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"syscall"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/quarrylabs/quarry/internal/cache/chunk"
+	"github.com/quarrylabs/quarry/internal/cache/quorum"
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// streamMessageBytes keeps a message of a stream within gRPC's pooled buffers of 1 MiB.
+const streamMessageBytes = 1<<20 - 1024
+
+// write makes one batch durable.
+func (c *Client) write(ctx context.Context, bundle *content.Bundle, refs []content.Ref, receipts *receipts) error {
+	q := question[struct{}]{
+		goal: quorum.Write, refs: refs, receipts: receipts,
+		weight: func(ref content.Ref) int64 { return min(ref.Size, batchBytes) },
+	}
+	if chunk.Large(refs[0].Size) {
+		blob := bundle.Get(refs[0].Digest)
+		q.ask = func(ctx context.Context, f *flight) (answer[struct{}], error) {
+			response, err := stream(ctx, f, blob)
+			return written(f, response), err
+		}
+	} else {
+		blobs, err := readSmall(bundle, refs)
+		if err != nil {
+			return err
+		}
+		q.ask = func(ctx context.Context, f *flight) (answer[struct{}], error) {
+			digests, _ := wire.PackRefs(pick(refs, f.Blobs))
+			response, err := f.node.Write(ctx, &wire.WriteRequest{Digests: digests, Blobs: pick(blobs, f.Blobs)})
+			return written(f, response), err
+		}
+	}
+	_, err := q.pursue(ctx, c)
+	return err
+}
+
+func written(f *flight, response *wire.WriteResponse) answer[struct{}] {
+	return answer[struct{}]{replies: slices.Repeat([]quorum.Reply{quorum.Yes}, len(f.Blobs)), incarnation: response.GetIncarnation()}
+}
+
+func readSmall(bundle *content.Bundle, refs []content.Ref) ([][]byte, error) {
+	blobs := make([][]byte, len(refs))
+	for i, ref := range refs {
+		blob := bundle.Get(ref.Digest)
+		reader, err := blob.Open()
+		if err != nil {
+			return nil, sourceTrouble(blob, err)
+		}
+		data := make([]byte, ref.Size+1) // the extra byte shows a file that has grown
+		n, err := fill(reader, data)
+		_ = reader.Close()
+		if err != nil {
+			return nil, sourceTrouble(blob, err)
+		}
+		if blobs[i] = data[:n]; content.RefOf(blobs[i]) != ref {
+			return nil, changed(blob)
+		}
+	}
+	return blobs, nil
+}
+
+// stream sends a large blob to one node. Each node has its own reader, so none
+// holds up another. The node checks the digest.
+func stream(ctx context.Context, f *flight, blob *content.Blob) (*wire.WriteResponse, error) {
+	call, err := f.node.WriteLarge(ctx)
+	if err != nil {
+		return nil, err
+	}
+	reader, err := blob.Open()
+	if err != nil {
+		return nil, sourceError{sourceTrouble(blob, err)}
+	}
+	defer reader.Close()
+	// Send fails once the node has answered, and CloseAndRecv then has that answer.
+	for message := (&wire.WriteLargeRequest{Digest: blob.Digest[:], Size: blob.Size}); call.Send(message) == nil; {
+		f.moved(len(message.Data))
+		data := make([]byte, streamMessageBytes)
+		n, err := fill(reader, data)
+		if err != nil {
+			return nil, sourceError{sourceTrouble(blob, err)}
+		}
+		if n == 0 {
+			break
+		}
+		message = &wire.WriteLargeRequest{Data: data[:n]}
+	}
+	response, err := call.CloseAndRecv()
+	if status.Code(err) == codes.InvalidArgument {
+		return nil, sourceError{changed(blob)}
+	}
+	return response, err
+}
+
+// fill reads until buffer is full or the bytes end.
+func fill(reader io.Reader, buffer []byte) (int, error) {
+	n, err := io.ReadFull(reader, buffer)
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return n, nil
+	}
+	return n, err
+}
+
+func sourceTrouble(blob *content.Blob, err error) error {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) || errors.Is(err, syscall.EISDIR) {
+		return changed(blob)
+	}
+	return fmt.Errorf("reading %s: %w", originOf(blob), err)
+}
+
+func changed(blob *content.Blob) error { return &content.ChangedError{Origin: originOf(blob)} }
+
+func originOf(blob *content.Blob) string { return cmp.Or(blob.Origin, blob.Digest.String()) }

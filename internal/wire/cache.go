@@ -1,0 +1,44 @@
+package wire
+
+import "github.com/quarrylabs/quarry/internal/content"
+
+const digestBytes = len(content.Digest{})
+
+// PackDigests lays digests end to end.
+func PackDigests(digests []content.Digest) []byte {
+	packed := make([]byte, 0, len(digests)*digestBytes)
+	for i := range digests {
+		packed = append(packed, digests[i][:]...)
+	}
+	return packed
+}
+
+// UnpackDigests undoes PackDigests. It reports false if bytes are left over.
+func UnpackDigests(packed []byte) ([]content.Digest, bool) {
+	digests := make([]content.Digest, len(packed)/digestBytes)
+	for i := range digests {
+		digests[i] = content.Digest(packed[i*digestBytes:])
+	}
+	return digests, len(packed)%digestBytes == 0
+}
+
+// PackRefs returns the packed digests of refs, and their sizes.
+func PackRefs(refs []content.Ref) (digests []byte, sizes []int64) {
+	digests, sizes = make([]byte, 0, len(refs)*digestBytes), make([]int64, len(refs))
+	for i := range refs {
+		digests, sizes[i] = append(digests, refs[i].Digest[:]...), refs[i].Size
+	}
+	return digests, sizes
+}
+
+// UnpackRefs undoes PackRefs. It reports false if the two lists differ in length.
+func UnpackRefs(digests []byte, sizes []int64) ([]content.Ref, bool) {
+	if len(digests) != len(sizes)*digestBytes {
+		return nil, false
+	}
+	refs := make([]content.Ref, len(sizes))
+	for i := range refs {
+		refs[i] = content.Ref{Digest: content.Digest(digests[i*digestBytes:]), Size: sizes[i]}
+	}
+	return refs, true
+}
