@@ -2,9 +2,11 @@ package seal
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/recipe"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
@@ -26,6 +28,9 @@ type Files interface {
 	// that may not be stored yet in the bundle. Paths may repeat.
 	Resolve(ctx context.Context, paths []string) ([]content.Node, error)
 }
+
+// ErrFileTooLarge, inside a PathError, is how Read refuses a file of more than recipe.MaxBytes.
+var ErrFileTooLarge = fmt.Errorf("a recipe file may hold at most %d MiB", recipe.MaxBytes>>20)
 
 // A PathError says why a recipe cannot use a local path.
 type PathError struct {
@@ -57,4 +62,14 @@ func printable(name string) string {
 		return quoted
 	}
 	return name
+}
+
+func (e *PathError) failure() step.FailureName {
+	switch {
+	case errors.Is(e.Err, errFileCycle):
+		return step.Cycle
+	case errors.Is(e.Err, ErrFileTooLarge) || errors.Is(e.Err, errFilesTooDeep):
+		return step.LimitExceeded
+	}
+	return step.InvalidRecipe
 }

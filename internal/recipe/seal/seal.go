@@ -1,13 +1,27 @@
-// Package seal turns a recipe's JSON into its sealed form.
+// Package seal turns a recipe's JSON into its sealed form, and refuses every
+// fault that the files themselves can show, with its place.
+//
+// One pass parses a file into a draft. Then three things happen at once: its
+// steps are checked against one another, they are sorted, and its local paths
+// are hashed. Last, its pages are encoded in parallel. Time is linear in the
+// file but for sorting, and the result does not depend on the number of cores.
 package seal
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"slices"
+	"sync"
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/recipe"
+	"github.com/quarrylabs/quarry/internal/step"
 )
+
+// MaxFileDepth bounds a chain of recipe files of which each uses the next.
+const MaxFileDepth = 10_000
 
 // Seal seals the recipe file at path, and adds the roots and pages of it and of
 // the recipe files that it uses to the bundle. A fault of the recipe is an *Error.
@@ -18,20 +32,148 @@ func Seal(ctx context.Context, files Files, path string, bundle *content.Bundle)
 	return NewSealer(files, bundle).Seal(ctx, path)
 }
 
-// A Sealer seals recipe files, each once.
-type Sealer struct{}
+// A Sealer seals recipe files, each once. It is not safe for concurrent use.
+type Sealer struct {
+	files   Files
+	bundle  *content.Bundle
+	sealed  map[string]*sealedFile // by name from Locate; nil while it is open
+	open    []string               // the files being sealed: each uses the next
+	adopted []*sealedFile
+}
+
+type sealedFile struct {
+	file string // for messages
+	node content.Node
+	root *recipe.Root
+}
 
 // NewSealer returns a Sealer that adds what it makes to bundle.
-func NewSealer(files Files, bundle *content.Bundle) *Sealer { return &Sealer{} }
+func NewSealer(files Files, bundle *content.Bundle) *Sealer {
+	return &Sealer{files: files, bundle: bundle, sealed: map[string]*sealedFile{}}
+}
 
 // Seal is as the function Seal.
 func (s *Sealer) Seal(ctx context.Context, path string) (content.Node, *recipe.Root, error) {
-	return content.Node{}, nil, errors.ErrUnsupported
+	sealed, err := s.sealFile(ctx, path, path)
+	if fault, ok := errors.AsType[*PathError](err); ok {
+		err = &Error{Failure: fault.failure(), File: path, Message: shorten(fault.Error())}
+	}
+	if err != nil {
+		return content.Node{}, nil, err
+	}
+	return sealed.node, sealed.root, nil
 }
 
-// Adopted lists the recipes that were found already sealed.
-func (s *Sealer) Adopted() []content.Ref { return nil }
+var (
+	errFileCycle    = errors.New("cycle among recipe files")
+	errFilesTooDeep = fmt.Errorf("recipe files may use one another at most %d deep", MaxFileDepth)
+)
 
-// Verify checks that all that is below the adopted recipes is well formed and in
-// the store. If not, the error is an *Error. With none adopted, it costs nothing.
-func (s *Sealer) Verify(ctx context.Context, store content.Store) error { return errors.ErrUnsupported }
+// sealFile seals the recipe at path, which messages call file. A fault that
+// belongs to whoever named the path is a *PathError.
+func (s *Sealer) sealFile(ctx context.Context, path, file string) (*sealedFile, error) {
+	name, err := s.files.Locate(ctx, path)
+	if err := cmp.Or(ctx.Err(), err); err != nil {
+		return nil, err
+	}
+	switch sealed, seen := s.sealed[name]; {
+	case sealed != nil:
+		return sealed, nil
+	case seen:
+		return nil, &PathError{Err: fmt.Errorf("%w: %s", errFileCycle, describeCycle(s.open[slices.Index(s.open, name):]))}
+	case len(s.open) == MaxFileDepth:
+		return nil, &PathError{Err: errFilesTooDeep}
+	}
+	s.sealed[name], s.open = nil, append(s.open, name)
+	sealed, err := s.sealBytes(ctx, name, file)
+	if s.sealed[name], s.open = sealed, s.open[:len(s.open)-1]; err != nil {
+		delete(s.sealed, name)
+	}
+	return sealed, err
+}
+
+func (s *Sealer) sealBytes(ctx context.Context, name, file string) (*sealedFile, error) {
+	data, err := s.files.Read(ctx, name)
+	switch {
+	case err != nil:
+		return nil, err
+	case len(data) > recipe.MaxBytes:
+		return nil, &PathError{Err: ErrFileTooLarge}
+	case recipe.IsSealed(data):
+		root, err := recipe.DecodeRoot(data)
+		if err != nil {
+			return nil, &Error{Failure: step.InvalidRecipe, File: file, Message: err.Error()}
+		}
+		return s.adopt(file, data, root), nil
+	}
+	d, fault := parse(newSource(file, data))
+	if fault != nil {
+		return nil, fault
+	}
+	return s.sealDraft(ctx, d, name)
+}
+
+func (s *Sealer) sealDraft(ctx context.Context, d *draft, name string) (*sealedFile, error) {
+	var (
+		fault *Error
+		runs  []run
+		group sync.WaitGroup
+	)
+	hashing, stopHashing := context.WithCancel(ctx)
+	defer stopHashing()
+	group.Go(func() {
+		if fault = d.link(); fault != nil {
+			stopHashing()
+		}
+	})
+	group.Go(func() { runs = d.cutRuns() })
+	locals, err := s.resolveLocals(hashing, d, name)
+	if group.Wait(); fault != nil {
+		return nil, fault
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := s.sealUsedRecipes(ctx, d, locals); err != nil {
+		return nil, err
+	}
+	outputs, err := s.sealOutputs(ctx, d, locals)
+	if err != nil {
+		return nil, err
+	}
+	pages, fault := d.writePages(runs, locals)
+	if fault != nil {
+		return nil, fault
+	}
+	return s.writeRoot(d.file, outputs, pages)
+}
+
+func (s *Sealer) writeRoot(file string, outputs []recipe.Output, pages []sealedPage) (*sealedFile, error) {
+	root := &recipe.Root{Outputs: outputs, First: new(recipe.Page)}
+	var err error
+	if pages[0].Steps > 0 {
+		if root.First, err = recipe.DecodePage(pages[0].data); err != nil {
+			return nil, fmt.Errorf("sealing %s: %w", file, err)
+		}
+	}
+	for _, page := range pages[1:] {
+		root.Pages = append(root.Pages, page.PageRef)
+		s.bundle.Add(page.blob)
+	}
+	data := root.Append(nil)
+	if len(data) > recipe.MaxPageBytes {
+		message := fmt.Sprintf("the outputs and the index of steps may take %d MiB when sealed", recipe.MaxPageBytes>>20)
+		return nil, &Error{Failure: step.LimitExceeded, File: file, Message: message}
+	}
+	// The strings of this root are parts of the source, which a decoded one does not keep alive.
+	if root, err = recipe.DecodeRoot(data); err != nil {
+		return nil, fmt.Errorf("sealing %s: %w", file, err)
+	}
+	return s.addRoot(file, data, root), nil
+}
+
+func (s *Sealer) addRoot(file string, data []byte, root *recipe.Root) *sealedFile {
+	blob := treeBlob(data, root.Below(), file)
+	s.bundle.Add(blob)
+	return &sealedFile{file, content.Node{Ref: blob.Ref, Kind: content.KindRecipe}, root}
+}

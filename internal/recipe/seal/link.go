@@ -1,0 +1,104 @@
+package seal
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/quarrylabs/quarry/internal/recipe"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+const noStep = -1
+
+// link checks the steps against one another: their names, what they refer to, and cycles.
+func (d *draft) link() *Error {
+	byName := make(map[string]int32, len(d.steps))
+	for i := range d.steps {
+		s := &d.steps[i]
+		if byName[s.text] = int32(i); len(byName) <= i {
+			first := slices.IndexFunc(d.steps, func(other draftStep) bool { return other.text == s.text })
+			return d.repeated(s.key, d.steps[first].at)
+		}
+	}
+	targets := make([]int32, len(d.references))
+	for i := range d.references {
+		r := &d.references[i]
+		if targets[i] = noStep; r.isLocal() {
+			continue
+		}
+		target, found := byName[r.start]
+		if !found {
+			return d.invalid(r.at, "unknown step %q%s", r.start, recipe.Suggest(r.start, slices.Collect(maps.Keys(byName))))
+		}
+		outputs := d.steps[target].outputs
+		if _, found := slices.BinarySearch(outputs, r.output); !found {
+			return d.invalid(r.at, "step %q has no output %q%s", r.start, r.output, hint(r.output, outputs))
+		}
+		targets[i] = target
+	}
+	return d.findCycle(targets)
+}
+
+// hint follows a message about an unknown name with the nearest known one, or else the first few.
+func hint(name string, known []string) string {
+	const listed = 8
+	if suggestion := recipe.Suggest(name, known); suggestion != "" || len(known) == 0 {
+		return suggestion
+	}
+	if len(known) > listed {
+		return fmt.Sprintf("; expected one of %q or %d others", known[:listed], len(known)-listed)
+	}
+	return fmt.Sprintf("; expected one of %q", known)
+}
+
+// findCycle searches depth first with a stack of its own, since a chain may hold every step.
+// targets gives the step of each reference.
+func (d *draft) findCycle(targets []int32) *Error {
+	const unseen, onPath, done = 0, 1, 2
+	type frame struct{ step, nextInput int32 }
+	states := make([]uint8, len(d.steps))
+	var path []frame
+	for start := range d.steps {
+		if states[start] == unseen {
+			states[start], path = onPath, append(path, frame{step: int32(start)})
+		}
+		for len(path) > 0 {
+			top := &path[len(path)-1]
+			inputs := d.steps[top.step].inputs
+			if int(top.nextInput) == len(inputs) {
+				states[top.step], path = done, path[:len(path)-1]
+				continue
+			}
+			input := inputs[top.nextInput]
+			top.nextInput++
+			switch target := targets[input.reference]; {
+			case target == noStep || states[target] == done:
+			case states[target] == unseen:
+				states[target], path = onPath, append(path, frame{step: target})
+			default:
+				var names []string
+				for _, member := range path[slices.IndexFunc(path, func(f frame) bool { return f.step == target }):] {
+					names = append(names, d.steps[member.step].text)
+				}
+				return d.fault(step.Cycle, input.at, "cycle among steps: %s", describeCycle(names))
+			}
+		}
+	}
+	return nil
+}
+
+// describeCycle takes names of which each needs the next, and the last the first.
+func describeCycle(names []string) string {
+	const listed = 10
+	var text strings.Builder
+	for _, name := range names[:min(len(names), listed)] {
+		fmt.Fprintf(&text, "%q -> ", name)
+	}
+	if len(names) > listed {
+		fmt.Fprintf(&text, "%d more -> ", len(names)-listed)
+	}
+	fmt.Fprintf(&text, "%q", names[0])
+	return text.String()
+}

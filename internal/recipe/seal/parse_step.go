@@ -1,0 +1,183 @@
+package seal
+
+import (
+	"math"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/recipe"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+var (
+	stepFields    = []string{"cpus", "env", "inputs", "outputs", "platform", "recipes", "run", "timeout"}
+	mergedOutputs = []string{recipe.MergedOutput}
+)
+
+// A stepScratch holds the step that is being read. Its memory serves every step in turn.
+type stepScratch struct {
+	step.Command
+	inputs       []use
+	outputPlaces []place // beside Outputs, until they are sorted
+	outputNames  []string
+	encoded      []byte
+}
+
+func (s *stepScratch) reset() {
+	s.Platform, s.CPUs, s.Timeout = step.DefaultPlatform, step.DefaultCPUs, step.DefaultTimeout
+	s.Run, s.Env, s.Outputs = s.Run[:0], s.Env[:0], s.Outputs[:0]
+	s.inputs, s.outputPlaces, s.outputNames = s.inputs[:0], s.outputPlaces[:0], s.outputNames[:0]
+}
+
+// needsRun reports whether s says something that only a process can obey. A default says nothing.
+func (s *stepScratch) needsRun() bool {
+	return len(s.Outputs) > 0 || len(s.Env) > 0 ||
+		s.Platform != step.DefaultPlatform || s.CPUs != step.DefaultCPUs || s.Timeout != step.DefaultTimeout
+}
+
+func (p *parser) parseStep(name key) draftStep {
+	s := &p.step
+	s.reset()
+	var needsRun key // the first field that does
+	for field := range p.members("a step: an object") {
+		if p.parseField(field); needsRun.text == "" && s.needsRun() {
+			needsRun = field
+		}
+	}
+	parsed := draftStep{key: name, inputs: p.inputs.copy(s.inputs), outputs: mergedOutputs}
+	if len(s.Run) == 0 {
+		if needsRun.text != "" {
+			p.fail(needsRun.at, `step %q has no "run", so it takes only "inputs", and not %q`, name.text, needsRun.text)
+		}
+		return parsed
+	}
+	p.settleOutputs()
+	s.encoded = s.Append(s.encoded[:0])
+	parsed.command, parsed.outputs = step.EncodedCommand(p.commands.copy(s.encoded)), p.names.copy(s.outputNames)
+	return parsed
+}
+
+func (p *parser) parseField(field key) {
+	// Many programs write null for a field that they have not set.
+	if p.peek() == 'n' && slices.Contains(stepFields, field.text) && p.acceptNull() {
+		return
+	}
+	switch field.text {
+	case "run":
+		p.parseRun()
+	case "inputs":
+		p.parseInputs()
+	case "outputs", "recipes":
+		p.parseStepOutputs(field.text == "recipes")
+	case "env":
+		p.parseEnv()
+	case "platform":
+		platform := p.value("the name of a platform")
+		p.check("platform", platform, recipe.CheckWord(platform.text))
+		p.step.Platform = platform.text
+	case "timeout":
+		p.parseTimeout()
+	case "cpus":
+		p.parseCPUs()
+	default:
+		p.unknownField(field, stepFields)
+	}
+}
+
+func (p *parser) parseRun() {
+	at := p.here()
+	for range p.elements(`a list of arguments, such as ["sh", "-c", "make"]`) {
+		word := p.value("an argument: a string")
+		p.check("argument", word, recipe.CheckArgument(word.text))
+		p.step.Run = append(p.step.Run, word.text)
+	}
+	if len(p.step.Run) == 0 || p.step.Run[0] == "" {
+		p.fail(at, `"run" must begin with a program`)
+	}
+}
+
+func (p *parser) parseInputs() {
+	for name := range p.members("an object of references by path") {
+		clean := p.cleanPath("input path", name)
+		if p.peek() != '[' {
+			p.step.inputs = append(p.step.inputs, p.parseUse(clean, "a reference, or a list of references"))
+			continue
+		}
+		for range p.elements("a list of references") {
+			p.step.inputs = append(p.step.inputs, p.parseUse(clean, "a reference"))
+		}
+	}
+}
+
+func (p *parser) cleanPath(what string, written key) string {
+	if recipe.CheckPath(written.text) == nil {
+		return written.text
+	}
+	p.check(what, written, recipe.CheckWord(written.text))
+	clean := path.Clean(written.text)
+	p.check(what, written, recipe.CheckPath(clean))
+	return clean
+}
+
+func (p *parser) parseStepOutputs(areRecipes bool) {
+	for name := range p.members("an object of paths by name") {
+		p.check("output name", name, recipe.CheckOutputName(name.text))
+		clean := p.cleanPath("output path", p.value("a path"))
+		p.step.Outputs = append(p.step.Outputs, step.Output{Name: name.text, Path: clean, Recipe: areRecipes})
+		p.step.outputPlaces = append(p.step.outputPlaces, name.at)
+	}
+}
+
+// settleOutputs checks a step's outputs and recipes against one another, and sorts them.
+func (p *parser) settleOutputs() {
+	s := &p.step
+	if inner, outer, found := recipe.FindNested(s.Outputs); found {
+		p.fail(s.outputPlaces[inner], "output %q at %q is inside output %q at %q",
+			s.Outputs[inner].Name, s.Outputs[inner].Path, s.Outputs[outer].Name, s.Outputs[outer].Path)
+	}
+	base := len(p.keys)
+	for i := range s.Outputs {
+		p.keys = append(p.keys, key{s.Outputs[i].Name, s.outputPlaces[i]})
+	}
+	if repeat, _, found := findRepeat(p.keys[base:]); found {
+		p.fail(repeat.at, `%q is in both "outputs" and "recipes", which share one namespace`, repeat.text)
+	}
+	p.keys = p.keys[:base]
+	slices.SortFunc(s.Outputs, func(a, b step.Output) int { return strings.Compare(a.Name, b.Name) })
+	for i := range s.Outputs {
+		s.outputNames = append(s.outputNames, s.Outputs[i].Name)
+	}
+}
+
+func (p *parser) parseEnv() {
+	for name := range p.members("an object of strings by name") {
+		p.check("variable name", name, recipe.CheckVariableName(name.text))
+		value := p.value("a variable's value: a string")
+		p.check("value", value, recipe.CheckArgument(value.text))
+		if variable := (step.Variable{Name: name.text, Value: value.text}); !slices.Contains(step.DefaultEnv, variable) {
+			p.step.Env = append(p.step.Env, variable)
+		}
+	}
+	slices.SortFunc(p.step.Env, func(a, b step.Variable) int { return strings.Compare(a.Name, b.Name) })
+}
+
+func (p *parser) parseTimeout() {
+	const want = `a duration above zero, such as "90s" or "1h30m"`
+	written := p.value(want)
+	timeout, err := time.ParseDuration(written.text)
+	if err != nil || timeout <= 0 {
+		p.fail(written.at, "bad timeout %q: want %s", written.text, want)
+	}
+	p.step.Timeout = timeout
+}
+
+func (p *parser) parseCPUs() {
+	at := p.here()
+	cpus := p.number("a whole number")
+	if cpus < 1 || cpus > recipe.MaxCPUs || cpus != math.Trunc(cpus) {
+		p.fail(at, `"cpus" must be a whole number from 1 to %d`, recipe.MaxCPUs)
+	}
+	p.step.CPUs = int(cpus)
+}
