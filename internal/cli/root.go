@@ -37,6 +37,8 @@ Commands find the cluster, and their credential, in the file that QUARRY_CONFIG 
 		newConflictsCommand(),
 		newCatCommand(),
 		newStatusCommand(),
+		newDemoCommand(),
+		newFakeToolchainCommand(),
 	)
 	return root
 }

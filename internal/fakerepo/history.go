@@ -57,12 +57,13 @@ func (r *Repo) History(count, lag int) []Commit {
 		}
 		switch percent := random.IntN(100); {
 		case i%50 == 25:
-			also(CoreHeader)
-		case percent < 6:
+			// Always the same header: two that landed together would rebuild everything once more.
+			changes[i] = append(changes[i], Edit{File: r.First(CoreHeader), Revision: revision})
+		case percent < 3:
 			also(AreaHeader)
-		case percent < 8:
+		case percent < 5:
 			also(SchemaFile)
-		case percent < 38:
+		case percent < 30:
 			also(ModuleHeader)
 		}
 		commits[i] = trunk.With(changes[i]...)

@@ -1,0 +1,156 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quarrylabs/quarry/internal/fakerepo/plan"
+	"github.com/quarrylabs/quarry/internal/fakerepo/runner"
+)
+
+// options are the flags of every workload.
+type options struct {
+	quarry, tool, parent string
+	keep                 bool
+	settings             plan.Settings
+	sourceScale          float64
+	builders, slots      int
+	timeout              time.Duration
+}
+
+// shape holds the flags that differ between workloads. One whose default is zero has no such flag.
+type shape struct {
+	steps, builds, lag int
+	rate               float64
+	users, checkouts   int
+	faults             []string
+	faultAfter         time.Duration
+	nodesFile          string
+}
+
+func (s shape) check(defaults shape) error {
+	if s.steps < 1 || defaults.builds > 0 && s.builds < 1 || defaults.lag > 0 && s.lag < 1 ||
+		defaults.rate > 0 && (s.rate <= 0 || s.checkouts < 1) {
+		return errors.New("--steps, --builds, --lag, --rate and --checkouts must be above 0")
+	}
+	for _, name := range s.faults {
+		if _, known := faults[name]; !known {
+			return fmt.Errorf("unknown fault %q: choose from %s", name, faultNames())
+		}
+	}
+	return nil
+}
+
+// bench is one run of a workload: its flags, its scratch directory and its cluster.
+type bench struct {
+	options
+	shape
+	out     io.Writer
+	dir     string
+	farm    *farm
+	counter atomic.Int64
+}
+
+func (b *bench) run(ctx context.Context, w workload) (err error) {
+	if b.settings.Seed == 0 {
+		b.settings.Seed = uint64(rand.Uint32())
+	}
+	if b.parent != "" {
+		if b.parent, err = filepath.Abs(b.parent); err != nil {
+			return err
+		}
+	}
+	if b.dir, err = os.MkdirTemp(b.parent, "quarry-load-"); err != nil {
+		return err
+	}
+	if b.keep {
+		b.printf("scratch directory: %s\n", b.dir)
+	} else {
+		defer func() { err = errors.Join(err, removeTree(b.dir)) }()
+	}
+	if b.quarry, err = b.program(ctx, b.quarry, "cmd/quarry"); err != nil {
+		return err
+	}
+	if b.farm, err = b.openFarm(ctx); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, b.farm.stop()) }()
+	b.printf("%s, seed %d, on %s; this machine has %d cores\n", w.name, b.settings.Seed, b.farm.description, runtime.NumCPU())
+	return w.run(ctx, b)
+}
+
+func (b *bench) printf(format string, args ...any) { _, _ = fmt.Fprintf(b.out, format, args...) }
+
+// newPath returns a path in the scratch directory that nothing has had before.
+func (b *bench) newPath(kind string) string {
+	return filepath.Join(b.dir, fmt.Sprint(kind, "-", b.counter.Add(1)))
+}
+
+// newClient returns a client that remembers nothing.
+func (b *bench) newClient() runner.Client {
+	return runner.Client{Program: b.quarry, Config: b.farm.config, Home: b.newPath("home")}
+}
+
+// build builds a recipe within the time limit.
+func (b *bench) build(ctx context.Context, client runner.Client, recipe string, flags ...string) (runner.Build, error) {
+	ctx, cancel := context.WithTimeout(ctx, b.timeout)
+	defer cancel()
+	return client.Build(ctx, recipe, flags...)
+}
+
+// program returns the absolute path of a program that was given, or else builds it from this module.
+func (b *bench) program(ctx context.Context, given, pkg string) (string, error) {
+	if given != "" {
+		return filepath.Abs(given)
+	}
+	path := filepath.Join(b.dir, filepath.Base(pkg))
+	command := exec.CommandContext(ctx, "go", "build", "-o", path, "github.com/quarrylabs/quarry/"+pkg)
+	command.Env = append(os.Environ(), "CGO_ENABLED=0")
+	if out, err := command.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("go build ./%s: %w\n%s", pkg, err, out)
+	}
+	return path, nil
+}
+
+// inParallel calls do for 0 to count-1, on all cores, until the first error.
+func inParallel(ctx context.Context, count int, do func(int) error) error {
+	group, groupCtx := errgroup.WithContext(ctx)
+	group.SetLimit(runtime.NumCPU())
+	for i := 0; i < count && groupCtx.Err() == nil; i++ {
+		group.Go(func() error { return do(i) })
+	}
+	return errors.Join(group.Wait(), ctx.Err())
+}
+
+// removeTree removes dir's entries in parallel: the checkouts of a storm are nine million links.
+func removeTree(dir string) error {
+	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(
+		inParallel(context.Background(), len(entries), func(i int) error {
+			return os.RemoveAll(filepath.Join(dir, entries[i].Name()))
+		}),
+		os.Remove(dir))
+}
+
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}

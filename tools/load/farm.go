@@ -1,0 +1,136 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/fakerepo/runner"
+)
+
+// farm is the cluster under load.
+type farm struct {
+	config      string
+	description string
+	slots       int
+	nodes       []localNode // empty unless it is on this machine
+	observer    runner.Client
+	stop        func() error
+}
+
+// localNode is an entry of nodes.json.
+type localNode struct {
+	Name, Role string
+	PID        int
+	Argv       []string
+}
+
+// openFarm finds the cluster that QUARRY_CONFIG names, or starts one.
+func (b *bench) openFarm(ctx context.Context) (f *farm, err error) {
+	f = &farm{config: os.Getenv("QUARRY_CONFIG"), stop: func() error { return nil }}
+	nodesFile := b.nodesFile
+	if f.config == "" {
+		dir := filepath.Join(b.dir, "farm")
+		f.config, nodesFile = filepath.Join(dir, "client.json"), filepath.Join(dir, "nodes.json")
+		if f.stop, err = b.up(ctx, dir); err != nil {
+			return nil, err
+		}
+	}
+	if nodesFile == "" && len(b.faults) > 0 {
+		return nil, errors.New("--fault needs --nodes for the cluster that QUARRY_CONFIG names")
+	}
+	f.observer = runner.Client{Program: b.quarry, Config: f.config, Home: b.newPath("home")}
+	if err := f.survey(ctx, nodesFile); err != nil {
+		return nil, errors.Join(err, f.stop())
+	}
+	return f, nil
+}
+
+// up runs `quarry up` until it is ready.
+func (b *bench) up(ctx context.Context, dir string) (stop func() error, err error) {
+	command := exec.Command(b.quarry, "up", "--dir", dir, "--builders", strconv.Itoa(b.builders), "--slots", strconv.Itoa(b.slots))
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
+	var stderr strings.Builder
+	command.Stderr = &stderr
+	command.WaitDelay = 10 * time.Second
+	stdout, err := command.StdoutPipe()
+	if err != nil {
+		return nil, err
+	}
+	if err := command.Start(); err != nil {
+		return nil, err
+	}
+	terminate := func() { _ = command.Process.Signal(syscall.SIGTERM) }
+	stop = func() error {
+		terminate()
+		defer time.AfterFunc(time.Minute, func() { _ = command.Process.Kill() }).Stop()
+		if err := command.Wait(); err != nil {
+			return fmt.Errorf("quarry up: %w\n%s", err, stderr.String())
+		}
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, b.timeout)
+	defer cancel()
+	defer context.AfterFunc(ctx, terminate)()
+	for lines := bufio.NewScanner(stdout); lines.Scan(); {
+		if strings.HasPrefix(lines.Text(), "ready") {
+			go func() { _, _ = io.Copy(io.Discard, stdout) }()
+			return stop, nil
+		}
+	}
+	return nil, errors.Join(errors.New("quarry up ended before it was ready"), stop())
+}
+
+func (f *farm) survey(ctx context.Context, nodesFile string) error {
+	status, err := f.observer.Status(ctx)
+	if err != nil {
+		return err
+	}
+	up := map[string]int{}
+	for _, node := range status.Nodes {
+		if node.Up {
+			up[node.Role]++
+			f.slots += node.Slots
+		}
+	}
+	f.description = fmt.Sprintf("%d schedulers, %d caches and %d builders with %d slots in all",
+		up["scheduler"], up["cache"], up["builder"], f.slots)
+	if f.slots == 0 {
+		return errors.New("no builder is up")
+	}
+	if nodesFile == "" {
+		return nil
+	}
+	data, err := os.ReadFile(nodesFile)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(data, &f.nodes)
+}
+
+// countExecutions returns how many step processes the builders start during do.
+func (f *farm) countExecutions(ctx context.Context, do func() error) (int, error) {
+	before, err := f.observer.Status(ctx)
+	if err != nil {
+		return 0, err
+	}
+	if err := do(); err != nil {
+		return 0, err
+	}
+	const statusAge = 1100 * time.Millisecond // Status may be a second old.
+	if err := sleep(ctx, statusAge); err != nil {
+		return 0, err
+	}
+	after, err := f.observer.Status(ctx)
+	return after.Executions - before.Executions, err
+}

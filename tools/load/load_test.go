@@ -1,0 +1,63 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/quarrylabs/quarry/internal/fakerepo/oracle"
+	"github.com/quarrylabs/quarry/internal/fakerepo/runner"
+)
+
+// TestOnARealCluster runs small workloads, which check their own results.
+func TestOnARealCluster(t *testing.T) {
+	t.Setenv("QUARRY_CONFIG", "")
+	b := &bench{dir: t.TempDir()}
+	quarry, err := b.program(t.Context(), "", "cmd/quarry")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, c := range []struct{ args, want string }{
+		{"main --steps 70", "comment edit: ran 2 of"},
+		{"day --steps 70 --builds 6 --rate 20 --checkouts 2 --lag 2", "6 builds in"},
+		{"chain --steps 5", "ran 5 of 5 steps"},
+	} {
+		t.Run(c.args, func(t *testing.T) {
+			scratch := t.TempDir()
+			var out strings.Builder
+			command := newRootCommand()
+			command.SetOut(&out)
+			command.SetArgs(append(strings.Fields(c.args),
+				"--quarry", quarry, "--dir", scratch, "--seed=1", "--builders=2", "--slots=4", "--time-scale=0"))
+			if err := command.ExecuteContext(t.Context()); err != nil || !strings.Contains(out.String(), c.want) {
+				t.Fatalf("want %q, got %v after:\n%s", c.want, err, &out)
+			}
+			if left, _ := os.ReadDir(scratch); len(left) > 0 {
+				t.Errorf("it left %v behind", left)
+			}
+		})
+	}
+}
+
+func TestGates(t *testing.T) {
+	build := func(digest string, err error) []*job {
+		return []*job{{err: err, build: runner.Build{Outputs: runner.Outputs{"app": {Digest: digest, Kind: "file"}}},
+			forecast: oracle.Forecast{Outputs: map[string]string{"app": "right"}}}}
+	}
+	for want, r := range map[string]round{
+		"1 wrong":      {jobs: build("wrong", nil), faults: []string{"kill-cache"}},
+		"1 failed":     {jobs: build("right", errors.New("exit status 1"))},
+		"1 unfinished": {jobs: build("right", context.DeadlineExceeded)},
+		"3 executions": {jobs: build("right", nil), executions: 3, needed: 2},
+	} {
+		if err := r.gates(); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("want a missed gate with %q, got %v", want, err)
+		}
+	}
+	rerun := round{jobs: build("right", nil), executions: 3, needed: 2, faults: []string{"kill-builder"}}
+	if err := rerun.gates(); err != nil {
+		t.Errorf("a rerun after a fault is allowed, but got %v", err)
+	}
+}

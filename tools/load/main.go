@@ -1,0 +1,107 @@
+// Load runs Quarry's benchmark workloads through the real quarry command, checks their results against
+// an oracle, and prints the wait that Quarry added. A run that misses a gate exits with 1 and no figure.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"runtime"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+)
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := newRootCommand().ExecuteContext(ctx)
+	stop()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "load:", err)
+		os.Exit(1)
+	}
+}
+
+// workload is one subcommand. Its function ends by printing the headline figure.
+type workload struct {
+	name, about string
+	defaults    shape
+	run         func(context.Context, *bench) error
+}
+
+var workloads = []workload{
+	{"main", "Build the monorepo cold, again, after a comment edit and after a real edit", shape{steps: 40000}, runMainJob},
+	{"day", "Submit a history of commits at a steady rate, open loop", shape{steps: 40000, builds: 1000, rate: 4, lag: 100}, runDay},
+	{"warm-storm", "Submit many commits at once, each a few files from a built base", shape{steps: 40000, builds: 200}, runWarmStorm},
+	{"cold-storm", "Submit many commits at once, with nothing built", shape{steps: 40000, builds: 200}, runColdStorm},
+	{"hog", "Submit small builds while one cold build fills the farm", shape{steps: 40000, builds: 40, rate: 2}, runHog},
+	{"trivial", "Run many independent trivial steps", shape{steps: 40000}, runTrivial},
+	{"chain", "Run a chain of trivial steps", shape{steps: 1000}, runChain},
+	{"listed", "Rebuild a recipe that lists its steps, with no change and with one", shape{steps: 40000}, runListed},
+}
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:   "load",
+		Short: "Run benchmark workloads on a Quarry cluster",
+		Long: `Run benchmark workloads on a Quarry cluster.
+
+It uses the cluster that QUARRY_CONFIG names, which should be otherwise idle. Without
+that, it starts one for the length of the run. The last line is the headline figure.`,
+		Example: `  go run ./tools/load main
+  go run ./tools/load day --builds 200 --fault kill-leader
+  QUARRY_CONFIG=client.json load day --quarry ./quarry --tool ./faketool --time-scale 1`,
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	var o options
+	flags := root.PersistentFlags()
+	flags.StringVar(&o.quarry, "quarry", "", "the quarry program (default: go build ./cmd/quarry)")
+	flags.StringVar(&o.tool, "tool", "", "the fake toolchain (default: go build ./tools/faketool)")
+	flags.StringVar(&o.parent, "dir", "", "where to make the scratch directory (default: TMPDIR)")
+	flags.BoolVar(&o.keep, "keep", false, "keep the scratch directory, with the cluster's logs")
+	flags.Uint64Var(&o.settings.Seed, "seed", 0, "seed of the repository and the arrivals (default: a new one)")
+	flags.Float64Var(&o.settings.TimeScale, "time-scale", 0.02, "multiplies the durations of steps; at 1 the median compile takes 1.7 s")
+	flags.Float64Var(&o.settings.OutputScale, "output-scale", 0.05, "multiplies the sizes of outputs; at 1 they average 125 KB")
+	flags.Float64Var(&o.sourceScale, "source-scale", 0.1, "multiplies the sizes of sources; at 1 the tree is 300 MB")
+	flags.IntVar(&o.builders, "builders", 8, "builders of a cluster that it starts")
+	flags.IntVar(&o.slots, "slots", runtime.NumCPU(), "slots of each of those builders")
+	flags.DurationVar(&o.timeout, "timeout", 10*time.Minute, "when a build counts as unfinished")
+	for _, w := range workloads {
+		root.AddCommand(newWorkloadCommand(w, &o))
+	}
+	return root
+}
+
+func newWorkloadCommand(w workload, o *options) *cobra.Command {
+	s := w.defaults
+	command := &cobra.Command{
+		Use: w.name, Short: w.about, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if err := s.check(w.defaults); err != nil {
+				return err
+			}
+			b := &bench{options: *o, shape: s, out: command.OutOrStdout()}
+			return b.run(command.Context(), w)
+		},
+	}
+	flags := command.Flags()
+	flags.IntVar(&s.steps, "steps", s.steps, "steps in a build")
+	if s.builds > 0 {
+		flags.IntVar(&s.builds, "builds", s.builds, "builds to submit")
+		flags.IntVar(&s.users, "users", 50, "users to share them unevenly; 0 for a credential that may not act for others")
+		flags.StringSliceVar(&s.faults, "fault", nil, "faults to cause, a second apart: "+faultNames())
+		flags.DurationVar(&s.faultAfter, "fault-after", 0, "when to cause the first (default: half way through the arrivals, at least 2s)")
+		flags.StringVar(&s.nodesFile, "nodes", "", "nodes.json of the QUARRY_CONFIG cluster, if it is on this machine: allows faults and usage figures")
+	}
+	if s.rate > 0 {
+		flags.Float64Var(&s.rate, "rate", s.rate, "builds a second")
+		flags.IntVar(&s.checkouts, "checkouts", 100, "checkouts on disk, and so the most builds in flight")
+	}
+	if s.lag > 0 {
+		flags.IntVar(&s.lag, "lag", s.lag, "a commit lands on the trunk this many commits after it is built; 1 is a straight line")
+	}
+	return command
+}

@@ -1,0 +1,87 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"slices"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/fakerepo"
+	"github.com/quarrylabs/quarry/internal/fakerepo/oracle"
+	"github.com/quarrylabs/quarry/internal/fakerepo/plan"
+)
+
+// monorepo is a fake repository, and the oracle of its builds on the bench's cluster.
+type monorepo struct {
+	*bench
+	repo   *fakerepo.Repo
+	base   *fakerepo.Checkout // only ever cloned
+	oracle *oracle.Oracle
+	epoch  time.Time // zero on the oracle's clock
+}
+
+func (b *bench) newMonorepo(ctx context.Context, seed uint64) (m *monorepo, err error) {
+	if b.tool, err = b.program(ctx, b.tool, "tools/faketool"); err != nil {
+		return nil, err
+	}
+	options := fakerepo.Options{Settings: b.settings, Steps: b.steps, SourceScale: b.sourceScale}
+	options.Seed = seed
+	m = &monorepo{bench: b, repo: fakerepo.New(options), epoch: time.Now()}
+	if m.base, err = m.repo.Checkout(b.newPath("base"), b.tool); err != nil {
+		return nil, err
+	}
+	configure, err := m.timeConfigure(ctx)
+	if err != nil {
+		return nil, err
+	}
+	m.oracle = oracle.New(m.repo, configure)
+	b.printf("%d files; durations × %g, outputs × %g, sources × %g; configure counts as %d ms, its time alone outside Quarry\n",
+		len(m.repo.Files), options.TimeScale, options.OutputScale, options.SourceScale, configure.Milliseconds())
+	return m, nil
+}
+
+// timeConfigure returns the least of several runs, so that noise never passes for critical path.
+func (m *monorepo) timeConfigure(ctx context.Context) (time.Duration, error) {
+	var times []time.Duration
+	for range 5 {
+		command := exec.CommandContext(ctx, m.tool, plan.ToolWord, string(plan.Configure))
+		command.Dir = m.base.Path(".")
+		start := time.Now()
+		if out, err := command.CombinedOutput(); err != nil {
+			return 0, fmt.Errorf("configure: %w: %s", err, out)
+		}
+		times = append(times, time.Since(start))
+		if err := os.Remove(m.base.Path(plan.RecipePath)); err != nil {
+			return 0, err
+		}
+	}
+	return slices.Min(times), nil
+}
+
+// buildOne builds one commit on an idle cluster, and prints a line about it.
+func (m *monorepo) buildOne(ctx context.Context, label string, commit fakerepo.Commit) (*job, error) {
+	j := &job{commit: commit}
+	r, err := m.play(ctx, []*job{j}, 1, nil)
+	if err == nil {
+		err = r.gates()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", label, err)
+	}
+	m.printf("%s: ran %d of %d steps in %.3f s; critical path %.3f s, work ÷ slots %.3f s, added %.3f s\n  %s\n",
+		label, r.executions, j.forecast.Steps, j.wait().Seconds(), j.forecast.CriticalPath.Seconds(),
+		j.forecast.Work.Seconds()/float64(m.farm.slots), j.added().Seconds(), r.usage)
+	return j, nil
+}
+
+// newBuiltMonorepo returns a repository whose first commit the cluster has built.
+func (b *bench) newBuiltMonorepo(ctx context.Context) (*monorepo, error) {
+	m, err := b.newMonorepo(ctx, b.settings.Seed)
+	if err != nil {
+		return nil, err
+	}
+	_, err = m.buildOne(ctx, "base", nil)
+	return m, err
+}

@@ -1,0 +1,68 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+)
+
+// measure plays the round that a workload is about, with its faults, and prints what all have in common.
+func (m *monorepo) measure(ctx context.Context, jobs []*job, checkouts int) (*round, error) {
+	r, err := m.play(ctx, jobs, checkouts, m.faults)
+	if err != nil {
+		return nil, err
+	}
+	if err := r.gates(); err != nil {
+		return nil, err
+	}
+	last := jobs[len(jobs)-1]
+	if err := m.gateSteps(ctx, last.build.ID, m.oracle.StepOutputs()); err != nil {
+		return nil, err
+	}
+	m.printf("%d builds in %.1f s: 0 wrong, 0 failed, 0 unfinished\n", len(jobs), r.elapsed.Seconds())
+	m.printf("  %d distinct new steps, %.1f%% of a build on average; ", r.needed, 100*float64(r.needed)/float64(len(jobs)*last.forecast.Steps))
+	if slices.Contains(r.faults, "kill-builder") {
+		m.printf("executions unknown, since a dead builder's count is lost\n")
+	} else {
+		m.printf("%d executions\n", r.executions)
+	}
+	m.printf("  %s\n", r.usage)
+	m.printf("  the latest start of a client was %.3f s after it was due, which counts as added wait\n", r.latest.Seconds())
+	m.printf("  added wait of all builds: %s s\n", addedWaits(jobs))
+	return r, nil
+}
+
+// sample is a sorted list of measurements.
+type sample []float64
+
+func sampleOf(jobs []*job, measure func(*job) float64) sample {
+	s := make(sample, len(jobs))
+	for i, j := range jobs {
+		s[i] = measure(j)
+	}
+	slices.Sort(s)
+	return s
+}
+
+func addedWaits(jobs []*job) sample {
+	return sampleOf(jobs, func(j *job) float64 { return j.added().Seconds() })
+}
+
+// percentile is by nearest rank, so it is always a value that was measured.
+func (s sample) percentile(percent int) float64 {
+	if len(s) == 0 {
+		return math.NaN()
+	}
+	return s[(len(s)*percent+99)/100-1]
+}
+
+func (s sample) String() string {
+	return fmt.Sprintf("p50 %.3f, p99 %.3f, max %.3f", s.percentile(50), s.percentile(99), s.percentile(100))
+}
+
+// floor is the least time that a build could take on a farm with so many slots.
+func (j *job) floor(slots int) time.Duration {
+	return max(j.forecast.CriticalPath, j.forecast.Work/time.Duration(slots))
+}

@@ -1,0 +1,196 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/quarrylabs/quarry/internal/fakerepo"
+	"github.com/quarrylabs/quarry/internal/fakerepo/oracle"
+	"github.com/quarrylabs/quarry/internal/fakerepo/runner"
+)
+
+// job is one build of the monorepo: what to submit and when, then what came of it.
+type job struct {
+	commit fakerepo.Commit
+	user   string
+	due    time.Duration // after the start of the round
+
+	start    time.Time // when it was due, so that a late start is added wait and hides nothing
+	build    runner.Build
+	err      error
+	forecast oracle.Forecast
+}
+
+func (j *job) wait() time.Duration  { return j.build.End.Sub(j.start) }
+func (j *job) added() time.Duration { return j.wait() - j.forecast.CriticalPath }
+
+// round is a set of builds that were measured together.
+type round struct {
+	jobs               []*job
+	faults             []string
+	executions, needed int
+	elapsed, latest    time.Duration // latest is the longest that the driver kept a build waiting
+	usage              string
+}
+
+// play submits jobs, which are in the order that they are due, and waits for them all. Each is built by
+// a new client, at a path that no client has seen. The oracle runs afterwards, off the clock.
+func (m *monorepo) play(ctx context.Context, jobs []*job, checkouts int, faults []string) (*round, error) {
+	pool, err := m.cloneFor(ctx, jobs, min(checkouts, len(jobs)))
+	if err != nil {
+		return nil, err
+	}
+	r := &round{jobs: jobs, faults: faults}
+	before := m.farm.usage()
+	r.executions, err = m.farm.countExecutions(ctx, func() error {
+		faultCtx, endFaults := context.WithCancel(ctx)
+		var faulting errgroup.Group
+		after := m.faultAfter
+		if after == 0 {
+			after = max(jobs[len(jobs)-1].due/2, 2*time.Second)
+		}
+		faulting.Go(func() error { return m.causeFaults(faultCtx, faults, after) })
+		err := m.submit(ctx, jobs, pool)
+		endFaults()
+		return errors.Join(err, faulting.Wait())
+	})
+	if err != nil {
+		return nil, err
+	}
+	after := m.farm.usage()
+	var clients time.Duration
+	for _, j := range jobs {
+		j.forecast = m.oracle.Build(j.commit, j.start.Sub(m.epoch), j.build.End.Sub(m.epoch))
+		r.needed += len(j.forecast.New)
+		r.elapsed = max(r.elapsed, j.build.End.Sub(jobs[0].start))
+		r.latest = max(r.latest, j.build.Start.Sub(j.start))
+		clients += j.build.CPU
+	}
+	r.usage = after.since(before, clients)
+	return r, nil
+}
+
+// cloneFor makes the checkouts of the first jobs. It flushes them, or the cluster's fsyncs would.
+func (m *monorepo) cloneFor(ctx context.Context, jobs []*job, count int) ([]*fakerepo.Checkout, error) {
+	commits := make([]fakerepo.Commit, len(jobs))
+	for i, j := range jobs {
+		commits[i] = j.commit
+	}
+	pool := make([]*fakerepo.Checkout, count)
+	err := inParallel(ctx, count, func(i int) (err error) {
+		future := commits
+		if count == len(jobs) {
+			future = commits[i : i+1]
+		}
+		if pool[i], err = m.base.Clone(m.newPath("checkout"), future); err != nil {
+			return err
+		}
+		return pool[i].Switch(commits[i])
+	})
+	if err != nil {
+		return nil, err
+	}
+	dir, err := unix.Open(m.dir, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, err
+	}
+	return pool, errors.Join(unix.Syncfs(dir), unix.Close(dir))
+}
+
+// submit starts each job when it is due. A checkout whose build has ended is renamed and switched to
+// the next job that has none, normally long before that is due.
+func (m *monorepo) submit(ctx context.Context, jobs []*job, pool []*fakerepo.Checkout) error {
+	rest := make(chan *job, len(jobs))
+	for _, j := range jobs[len(pool):] {
+		rest <- j
+	}
+	close(rest)
+	start := time.Now()
+	errs := make([]error, len(pool))
+	var running sync.WaitGroup
+	for i, checkout := range pool {
+		running.Go(func() {
+			for j := jobs[i]; j != nil && errs[i] == nil; {
+				j.start = start.Add(j.due)
+				if errs[i] = sleep(ctx, time.Until(j.start)); errs[i] != nil {
+					return
+				}
+				var flags []string
+				if j.user != "" {
+					flags = []string{"--user", j.user}
+				}
+				j.build, j.err = m.build(ctx, m.newClient(), checkout.Recipe(), flags...)
+				if j = <-rest; j != nil {
+					errs[i] = errors.Join(checkout.Move(m.newPath("checkout")), checkout.Switch(j.commit))
+				}
+			}
+		})
+	}
+	running.Wait()
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	return errors.Join(errs...)
+}
+
+// gates says what is wrong with a round. The final outputs follow from every step's, so a wrong step
+// shows in them.
+func (r *round) gates() error {
+	var unfinished, failed, wrong []error
+	for i, j := range r.jobs {
+		switch got := j.build.Outputs.FileDigests(); {
+		case errors.Is(j.err, context.DeadlineExceeded):
+			unfinished = append(unfinished, fmt.Errorf("build %d: %w", i, j.err))
+		case j.err != nil:
+			failed = append(failed, fmt.Errorf("build %d: %w", i, j.err))
+		case !maps.Equal(got, j.forecast.Outputs):
+			wrong = append(wrong, fmt.Errorf("build %d (%s): outputs are %v, not %v", i, j.build.ID, got, j.forecast.Outputs))
+		}
+	}
+	if all := slices.Concat(wrong, failed, unfinished); len(all) > 0 {
+		return fmt.Errorf("gate missed: of %d builds, %d wrong, %d failed and %d unfinished; the first:\n%w",
+			len(r.jobs), len(wrong), len(failed), len(unfinished), errors.Join(all[:min(len(all), 3)]...))
+	}
+	if len(r.faults) > 0 {
+		return nil
+	}
+	return gateExecutions(r.executions, r.needed)
+}
+
+func gateExecutions(executions, needed int) error {
+	if executions != needed {
+		return fmt.Errorf("gate missed: %d executions for %d distinct new steps", executions, needed)
+	}
+	return nil
+}
+
+// gateSteps checks the digest of every file of every step of a build, given by step and output name.
+func (b *bench) gateSteps(ctx context.Context, id string, want map[string]map[string]string) error {
+	steps, err := b.farm.observer.Steps(ctx, id)
+	if err != nil {
+		return err
+	}
+	unseen := maps.Clone(want)
+	for _, step := range steps {
+		expected, known := unseen[step.Name]
+		if !known {
+			return fmt.Errorf("gate missed: build %s lists step %q twice, or without need", id, step.Name)
+		}
+		if got := step.Outputs.FileDigests(); !maps.Equal(got, expected) {
+			return fmt.Errorf("gate missed: step %q of build %s has outputs %v, not %v", step.Name, id, got, expected)
+		}
+		delete(unseen, step.Name)
+	}
+	if len(unseen) > 0 {
+		return fmt.Errorf("gate missed: build %s lists %d steps, not %d", id, len(steps), len(want))
+	}
+	return nil
+}
