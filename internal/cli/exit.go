@@ -6,6 +6,9 @@ import (
 	"fmt"
 	"io"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/quarrylabs/quarry/internal/client"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/rpc"
@@ -55,7 +58,8 @@ func exitCode(err error) int {
 	switch {
 	case errors.Is(err, errInterrupted):
 		return exitInterrupted
-	case errors.Is(err, client.ErrNotAllowed), errors.Is(err, leader.ErrRefused), rpc.IsRefusedCredential(err):
+	case errors.Is(err, client.ErrNotAllowed), errors.Is(err, leader.ErrRefused),
+		rpc.IsRefusedCredential(err), status.Code(err) == codes.PermissionDenied:
 		return exitNotAllowed
 	case isA[*usageError](err), isA[*client.InputError](err):
 		return exitUsage

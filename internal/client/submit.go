@@ -15,12 +15,8 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-const (
-	// settlePatience bounds what a stuck cache node can add to a short build.
-	settlePatience = 500 * time.Millisecond
-	// stalePause grows by itself with each submission whose receipts were stale.
-	stalePause = 50 * time.Millisecond
-)
+// stalePause is added to the wait after each submission whose receipts were stale.
+const stalePause = 50 * time.Millisecond
 
 // Options are the choices of one submission.
 type Options struct {
@@ -64,11 +60,7 @@ func (c *Client) Submit(ctx context.Context, sealed *Sealed, options Options) (s
 		}
 		return "", err
 	}
-	c.settling.Go(func() {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), settlePatience)
-		defer cancel()
-		c.store.Settle(ctx, s.upload)
-	})
+	c.settling.Go(func() { c.store.Settle(ctx, s.upload) })
 	return s.id, nil
 }
 
