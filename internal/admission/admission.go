@@ -1,0 +1,123 @@
+// Package admission decides whether a new build is accepted now, or refused
+// with a time after which to try again. It has no I/O, clock or goroutine.
+//
+// Whoever has many builds unfinished is refused first: under a backlog, nobody
+// else is, since fair shares already let their steps go ahead.
+package admission
+
+import (
+	"fmt"
+	"time"
+)
+
+const (
+	// MaxUnfinished bounds the builds in flight, whatever else is true.
+	MaxUnfinished = 10_000
+	// HeavyBuilds is the number of builds from which a user counts as flooding.
+	HeavyBuilds = 8
+	// heavyShare is the part of a hard limit that flooding users may fill.
+	heavyShare = 0.75
+
+	// A line is a backlog once it has stood this long, and would take this long to drain.
+	standingBacklog = 15 * time.Second
+	drainingBacklog = 30 * time.Second
+
+	shortestWait = time.Second
+	longestWait  = time.Minute
+)
+
+// Pressure is what is measured at the moment of a submission.
+type Pressure struct {
+	Memory    float64 // the part of the evaluators' budget that is in use
+	CacheFull bool
+	// The user's builds that have steps waiting for a slot, and the line that they are in.
+	WaitingBuilds   int
+	Standing, Drain time.Duration
+}
+
+// A Refusal says why, and for how long.
+type Refusal struct {
+	Reason     string
+	RetryAfter time.Duration
+}
+
+// A Gate counts unfinished builds. It is not safe for concurrent use.
+type Gate struct {
+	limit      int
+	total      int
+	unfinished map[string]int
+	// turnedAway holds, for each user refused at the limit, until when a place is kept for them.
+	turnedAway map[string]time.Time
+	lastLeft   time.Time
+	gap        time.Duration // between two builds' ends, smoothed
+}
+
+// NewGate returns a Gate that also refuses at maxBuilds unfinished builds, unless that is 0.
+func NewGate(maxBuilds int) *Gate {
+	if maxBuilds <= 0 {
+		maxBuilds = MaxUnfinished
+	}
+	return &Gate{limit: min(maxBuilds, MaxUnfinished), unfinished: map[string]int{}, turnedAway: map[string]time.Time{}}
+}
+
+// Enter counts a build that is accepted, or is about to be.
+func (g *Gate) Enter(user string) {
+	g.total++
+	g.unfinished[user]++
+}
+
+// Leave undoes Enter.
+func (g *Gate) Leave(user string) {
+	g.total--
+	if g.unfinished[user]--; g.unfinished[user] == 0 {
+		delete(g.unfinished, user)
+	}
+}
+
+// Finished notes a build's end, from which the Gate learns how soon places come free.
+func (g *Gate) Finished(now time.Time) {
+	const smoothing = 8
+	if !g.lastLeft.IsZero() {
+		g.gap += (min(now.Sub(g.lastLeft), longestWait) - g.gap) / smoothing
+	}
+	g.lastLeft = now
+}
+
+// Check returns nil if the user's build may enter.
+func (g *Gate) Check(user string, pressure Pressure, now time.Time) *Refusal {
+	own := g.unfinished[user]
+	full := max(pressure.Memory, float64(g.total)/MaxUnfinished)
+	switch {
+	case pressure.CacheFull:
+		return refuse("the cache is full", longestWait/2)
+	case g.total+g.placesKept(own, now) >= g.limit:
+		refusal := refuse(fmt.Sprintf("%d builds are unfinished", g.total), g.gap*time.Duration(1+own/HeavyBuilds))
+		if len(g.turnedAway) < MaxUnfinished {
+			g.turnedAway[user] = now.Add(2*refusal.RetryAfter + shortestWait)
+		}
+		return refusal
+	case full >= 1, full >= heavyShare && own >= HeavyBuilds:
+		return refuse("the scheduler has no room for more builds", g.gap*time.Duration(1+own))
+	case pressure.WaitingBuilds >= HeavyBuilds && pressure.Standing >= standingBacklog && pressure.Drain >= drainingBacklog:
+		return refuse(fmt.Sprintf("%d of your builds are waiting for builders", pressure.WaitingBuilds), pressure.Drain-drainingBacklog)
+	}
+	delete(g.turnedAway, user)
+	return nil
+}
+
+// placesKept counts the users who were turned away, are expected back, and have
+// fewer builds than own. A flooding user would otherwise take every place that comes free.
+func (g *Gate) placesKept(own int, now time.Time) (kept int) {
+	for user, until := range g.turnedAway {
+		if now.After(until) {
+			delete(g.turnedAway, user)
+		} else if g.unfinished[user] < own {
+			kept++
+		}
+	}
+	return kept
+}
+
+func refuse(reason string, wait time.Duration) *Refusal {
+	return &Refusal{reason, min(max(wait, shortestWait), longestWait).Round(time.Second)}
+}

@@ -1,0 +1,135 @@
+package dispatcher
+
+import (
+	"cmp"
+	"crypto/hmac"
+	"crypto/sha256"
+	"slices"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+const (
+	// MaxLosses is how many builders may die under one step.
+	MaxLosses = 5
+	// stuckAfter is how long past its timeout a step may take, with its staging and storing.
+	stuckAfter = 10 * time.Minute
+)
+
+type leaseName struct{ term, serial uint64 }
+
+func toLeaseName(name *wire.LeaseName) leaseName { return leaseName{name.GetTerm(), name.GetSerial()} }
+
+func (n leaseName) wire() *wire.LeaseName { return &wire.LeaseName{Term: n.term, Serial: n.serial} }
+
+// An attempt lasts from a lease to the acknowledgement of its report.
+type attempt struct {
+	name    leaseName
+	key     taskKey
+	task    *task // nil once nobody waits for it
+	builder *builder
+	share   *buildShare // nil if it was adopted
+	slots   int         // 0 once it has reported
+	started time.Duration
+
+	proposed  bool // its result is on the way into the ledger
+	doubted   bool // a failure that it reports may be the farm's
+	onSuspect bool // its builder had faulted before it began
+}
+
+func compareAttempts(a, b *attempt) int {
+	return cmp.Or(cmp.Compare(a.name.term, b.name.term), cmp.Compare(a.name.serial, b.name.serial))
+}
+
+func (a *attempt) attach(t *task) { a.task, t.attempts = t, append(t.attempts, a) }
+
+// detach returns the task that was waiting for the attempt, if any.
+func (a *attempt) detach() *task {
+	t := a.task
+	if t != nil {
+		a.task, t.attempts = nil, slices.DeleteFunc(t.attempts, func(other *attempt) bool { return other == a })
+	}
+	return t
+}
+
+// occupy sets the number of slots that the attempt takes.
+func (a *attempt) occupy(slots int) {
+	change := slots - a.slots
+	a.slots = slots
+	a.builder.used += change
+	a.builder.rerank()
+	if a.share != nil {
+		a.share.hold(change)
+	}
+}
+
+func (d *Dispatcher) lease(t *task, share *buildShare, b *builder) {
+	a := &attempt{
+		name: leaseName{d.config.Term, d.nextSerial()}, key: t.taskKey,
+		builder: b, share: share, started: d.now, onSuspect: b.suspect(),
+	}
+	b.attempts[a.name], b.lastLeased = a, a.name.serial
+	a.attach(t)
+	a.occupy(t.slotsOn(b))
+	d.setState(t, running)
+	outbox := d.outbox(b)
+	outbox.Leases = append(outbox.Leases, &wire.Lease{
+		Name: a.name.wire(), Id: t.spec.ID[:], Token: d.token(b.name, t.id), Slots: int32(a.slots), Rerun: t.rerun,
+		StepName: []byte(t.spec.Name), Command: []byte(t.spec.Command), Image: t.spec.Image[:], Inputs: wire.FromMounts(t.spec.Inputs),
+	})
+}
+
+func (d *Dispatcher) token(builder string, id step.ID) []byte {
+	mac := hmac.New(sha256.New, d.config.LeaseKey)
+	mac.Write(id[:])
+	mac.Write([]byte(builder))
+	return mac.Sum(nil)
+}
+
+func (d *Dispatcher) validToken(builder string, id step.ID, token []byte) bool {
+	return hmac.Equal(token, d.token(builder, id))
+}
+
+// abort stops an attempt. It keeps its slots until the builder reports.
+func (d *Dispatcher) abort(a *attempt) {
+	a.detach()
+	if a.slots > 0 {
+		outbox := d.outbox(a.builder)
+		outbox.Aborts = append(outbox.Aborts, a.name.wire())
+	}
+}
+
+// lose gives up on an attempt whose builder has died or forgotten it.
+func (d *Dispatcher) lose(a *attempt) {
+	delete(a.builder.attempts, a.name)
+	a.occupy(0)
+	if a.proposed {
+		return // the ledger's verdict will settle it
+	}
+	if t := a.detach(); t != nil {
+		t.losses++
+		d.retryIfIdle(t)
+	}
+}
+
+// dropStuck takes steps away from a builder that is alive but will never report them.
+func (d *Dispatcher) dropStuck(b *builder) {
+	var stuck []*attempt
+	for _, a := range b.attempts {
+		if age := d.now - a.started; age > stuckAfter && !a.proposed && a.task != nil && a.task.spec != nil {
+			if command, err := a.task.spec.Command.Decode(); err != nil || age-stuckAfter > command.Timeout {
+				stuck = append(stuck, a)
+			}
+		}
+	}
+	slices.SortFunc(stuck, compareAttempts)
+	for _, a := range stuck {
+		t := a.task
+		d.blame(b)
+		d.abort(a)
+		t.losses++
+		d.retryIfIdle(t)
+	}
+}

@@ -1,0 +1,244 @@
+package dispatcher
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+const (
+	// A builder speaks three times a second. It shows as down after quietAfter,
+	// and its steps go to others after silentAfter.
+	quietAfter  = time.Second
+	silentAfter = 4 * time.Second
+	// reconnectWithin is how long its steps wait for a builder whose stream broke.
+	reconnectWithin = 500 * time.Millisecond
+
+	// A builder that faults gets no work for a time that doubles up to longestBench.
+	shortestBench = time.Second
+	longestBench  = 30 * time.Second
+)
+
+type builder struct {
+	name       string
+	seen       *wire.BuilderSeen // as last proposed
+	expected   bool              // was up under the last leader, and is not back yet
+	connection Connection
+	heard      time.Duration
+	outbox     *wire.LeaderMessage
+
+	platform   *platform // nil while it is not connected
+	image      content.Digest
+	slots      int
+	executions int64
+	problem    string
+
+	pool        *pool // nil unless it is fit for work
+	at          int
+	used        int
+	lastLeased  uint64
+	attempts    map[leaseName]*attempt
+	reservation reservation
+
+	bench        time.Duration // 0 unless it has faulted since its last good run
+	benched      bool
+	benchedUntil time.Duration
+}
+
+func (b *builder) free() int     { return b.slots - b.used }
+func (b *builder) place() *int   { return &b.at }
+func (b *builder) suspect() bool { return b.bench > 0 }
+
+func (b *builder) before(other *builder) bool {
+	switch {
+	case b.suspect() != other.suspect():
+		return other.suspect()
+	case b.free() != other.free():
+		return b.free() > other.free()
+	}
+	return b.lastLeased > other.lastLeased // its caches are the warmer
+}
+
+func (b *builder) rerank() {
+	if b.pool != nil {
+		b.pool.free.set(b, b.free() > 0 && b.reservation.task == nil && !b.benched)
+	}
+}
+
+func (d *Dispatcher) builder(name string) *builder {
+	b := d.builders[name]
+	if b == nil {
+		b = &builder{name: name, attempts: map[leaseName]*attempt{}}
+		d.builders[name], d.roster = b, append(d.roster, b)
+	}
+	return b
+}
+
+// Connect takes the first message of a builder's stream, which replaces all
+// that was known of the builder.
+func (d *Dispatcher) Connect(name string, connection Connection, hello *wire.BuilderMessage) {
+	b := d.builder(name)
+	d.hangUp(b)
+	b.connection, d.connections[connection] = connection, b
+	d.takeover.arrived(b, d.now)
+
+	restated := map[leaseName]bool{}
+	for _, lease := range hello.GetRunning() {
+		restated[toLeaseName(lease.GetName())] = true
+	}
+	for _, report := range hello.GetReports() {
+		restated[toLeaseName(report.GetLease().GetName())] = true
+	}
+	for _, a := range b.sortedAttempts() {
+		if !restated[a.name] {
+			d.lose(a)
+		}
+	}
+	for _, lease := range hello.GetRunning() {
+		d.restate(b, lease)
+	}
+	d.Receive(connection, hello)
+}
+
+// Receive takes a later message.
+func (d *Dispatcher) Receive(connection Connection, message *wire.BuilderMessage) {
+	b := d.connections[connection]
+	if b == nil {
+		return
+	}
+	b.heard = d.now
+	d.update(b, message.GetState())
+	for _, report := range message.GetReports() {
+		d.report(b, report)
+	}
+}
+
+// Disconnect tells of a stream's end.
+func (d *Dispatcher) Disconnect(connection Connection) {
+	if b := d.connections[connection]; b != nil {
+		d.hangUp(b)
+		b.heard = d.now
+	}
+}
+
+func (d *Dispatcher) hangUp(b *builder) {
+	if b.connection != 0 {
+		d.effects.HangUp = append(d.effects.HangUp, b.connection)
+		delete(d.connections, b.connection)
+		b.connection = 0
+	}
+	if b.outbox != nil {
+		b.outbox.Reset()
+	}
+	d.withdraw(b)
+}
+
+func (d *Dispatcher) withdraw(b *builder) {
+	if b.platform == nil {
+		return
+	}
+	d.leavePool(b)
+	if b.image == (content.Digest{}) {
+		b.platform.unsettledSlots -= b.slots
+	}
+	d.reconsiderImage(b.platform)
+	b.platform = nil
+}
+
+func (d *Dispatcher) update(b *builder, state *wire.BuilderState) {
+	b.executions = state.GetExecutions()
+	image, slots := wire.ToDigest(state.GetImage()), max(int(state.GetSlots()), 1)
+	if b.platform != nil && b.platform.name == state.GetPlatform() && b.image == image && b.slots == slots && b.problem == state.GetProblem() {
+		return
+	}
+	d.withdraw(b)
+	b.platform, b.image, b.slots, b.problem = d.platform(state.GetPlatform()), image, slots, state.GetProblem()
+	if image == (content.Digest{}) {
+		b.platform.unsettledSlots += slots
+	} else if b.problem == "" {
+		d.joinPool(b, d.pool(b.platform.name, image))
+	}
+	d.reconsiderImage(b.platform)
+	d.publishBuilder(b, true)
+}
+
+func (d *Dispatcher) publishBuilder(b *builder, up bool) {
+	if b.seen.GetUp() != up || int(b.seen.GetSlots()) != b.slots {
+		b.seen = &wire.BuilderSeen{Name: b.name, Up: up, Slots: int32(b.slots)}
+		d.propose(&wire.Fact{Kind: &wire.Fact_BuilderSeen{BuilderSeen: b.seen}})
+	}
+}
+
+func (d *Dispatcher) checkBuilder(b *builder, everySecond bool) {
+	if b.benched && d.now >= b.benchedUntil {
+		b.benched = false
+		b.rerank()
+	}
+	switch silence := d.now - b.heard; {
+	case b.expected || !b.seen.GetUp():
+	case silence >= silentAfter, b.connection == 0 && silence >= reconnectWithin:
+		d.hangUp(b)
+		for _, a := range b.sortedAttempts() {
+			d.lose(a)
+		}
+		d.publishBuilder(b, false)
+	case b.connection != 0 && everySecond:
+		d.outbox(b) // a heartbeat
+		d.dropStuck(b)
+	}
+}
+
+// blame benches a builder for a fault of its own.
+func (d *Dispatcher) blame(b *builder) {
+	if !b.benched {
+		b.bench = min(max(2*b.bench, shortestBench), longestBench)
+		b.benched, b.benchedUntil = true, d.now+b.bench
+		b.rerank()
+	}
+}
+
+func (b *builder) absolve() {
+	if b.suspect() && !b.benched {
+		b.bench = 0
+		b.rerank()
+	}
+}
+
+func (b *builder) sortedAttempts() []*attempt {
+	attempts := make([]*attempt, 0, len(b.attempts))
+	for _, a := range b.attempts {
+		attempts = append(attempts, a)
+	}
+	slices.SortFunc(attempts, compareAttempts)
+	return attempts
+}
+
+// Builders describes every builder that the cluster has known.
+func (d *Dispatcher) Builders() []*wire.NodeStatus {
+	statuses := make([]*wire.NodeStatus, len(d.roster))
+	for i, b := range d.roster {
+		status := &wire.NodeStatus{Name: b.name, Slots: int32(b.slots), Executions: b.executions}
+		if status.Up = b.connection != 0 && d.now-b.heard <= quietAfter; status.GetUp() {
+			status.Problem = b.whyIdle()
+			status.Synced = status.GetProblem() == ""
+		}
+		statuses[i] = status
+	}
+	return statuses
+}
+
+func (b *builder) whyIdle() string {
+	switch {
+	case b.problem != "":
+		return b.problem
+	case b.image == (content.Digest{}):
+		return "it is reading its system directories"
+	case b.image != b.platform.recorded:
+		return "its system image is not the one that new builds use"
+	case b.benched:
+		return "it rests after a fault"
+	}
+	return ""
+}

@@ -1,0 +1,200 @@
+package dispatcher
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// NoBuilderAfter is how long a step may wait for a builder that could run it.
+const NoBuilderAfter = 60 * time.Second
+
+// A pool is the working builders of one platform and image, and the steps that wait for them.
+type pool struct {
+	platform *platform
+	image    content.Digest
+
+	members []*builder
+	free    ranking[*builder] // members that can take a step now
+	sizes   map[int]int       // the number of members with so many slots
+	widest  int
+	slots   int
+
+	users       map[string]*userShare
+	waiting     ranking[*userShare]
+	queued      int
+	queuedSince time.Duration
+	parked      []*task // oldest first
+	reserving   []*builder
+}
+
+func (d *Dispatcher) joinPool(b *builder, p *pool) {
+	b.pool, p.members = p, append(p.members, b)
+	p.sizes[b.slots]++
+	p.slots += b.slots
+	b.rerank()
+	if b.slots <= p.widest {
+		return
+	}
+	p.widest = b.slots
+	waiting := p.parked
+	p.parked = nil
+	for _, t := range waiting {
+		switch {
+		case t.state != parked:
+		case t.cpus <= p.widest:
+			d.enqueue(t)
+		default:
+			p.parked = append(p.parked, t)
+		}
+	}
+}
+
+func (d *Dispatcher) leavePool(b *builder) {
+	p := b.pool
+	if p == nil {
+		return
+	}
+	p.free.set(b, false)
+	b.pool, p.members = nil, slices.DeleteFunc(p.members, func(other *builder) bool { return other == b })
+	p.slots -= b.slots
+	if p.sizes[b.slots]--; p.sizes[b.slots] == 0 {
+		delete(p.sizes, b.slots)
+		p.widest = 0
+		for size := range p.sizes {
+			p.widest = max(p.widest, size)
+		}
+	}
+	if t := b.reservation.task; t != nil {
+		p.release(b)
+		if t.state == reserved {
+			d.enqueue(t)
+		}
+	}
+}
+
+func (d *Dispatcher) park(t *task) {
+	d.setState(t, parked)
+	t.since = d.now
+	t.pool.parked = append(t.pool.parked, t)
+}
+
+func (d *Dispatcher) failParked(p *pool) {
+	for len(p.parked) > 0 && (p.parked[0].state != parked || d.now-p.parked[0].since >= NoBuilderAfter) {
+		t := p.parked[0]
+		p.parked = p.parked[1:]
+		if t.state == parked {
+			d.conclude(t, step.Answer{Failure: p.whyNoBuilder(t)})
+		}
+	}
+}
+
+func (p *pool) whyNoBuilder(t *task) *step.Failure {
+	switch name, others := p.platform.name, p.platform.slots(); {
+	case p.widest > 0:
+		return step.Fail(step.NoBuilder, "the step needs %d cpus, and the largest builder of platform %q has %d slots", t.cpus, name, p.widest)
+	case others > 0:
+		return step.Fail(step.NoBuilder, "no builder of platform %q still has the system image that this build began with; build again", name)
+	default:
+		return step.Fail(step.NoBuilder, "platform %q has had no working builder for %s", name, NoBuilderAfter)
+	}
+}
+
+// A reservation keeps a builder's slots for one wide step as they come free,
+// which narrow steps would otherwise take for ever.
+type reservation struct {
+	task  *task
+	share *buildShare
+	slots int
+}
+
+func (p *pool) release(b *builder) {
+	b.reservation.share.hold(-b.reservation.slots)
+	b.reservation = reservation{}
+	p.reserving = slices.DeleteFunc(p.reserving, func(other *builder) bool { return other == b })
+	b.rerank()
+}
+
+// assign hands out a pool's free slots.
+func (d *Dispatcher) assign(p *pool) {
+	for _, b := range slices.Clone(p.reserving) {
+		if r := b.reservation; r.task.state != reserved {
+			p.release(b)
+		} else if b.free() >= r.slots {
+			p.release(b)
+			d.lease(r.task, r.share, b)
+		}
+	}
+	for len(p.free) > 0 || p.widest == 0 {
+		t, share := p.next()
+		if t == nil {
+			return
+		}
+		if t.cpus > p.widest {
+			d.park(t)
+			continue
+		}
+		b := p.builderFor(t)
+		if b == nil {
+			return
+		}
+		share.served = d.nextSerial()
+		share.user.served = share.served
+		if slots := t.slotsOn(b); b.free() >= slots {
+			d.lease(t, share, b)
+		} else {
+			d.setState(t, reserved)
+			b.reservation, p.reserving = reservation{t, share, slots}, append(p.reserving, b)
+			share.hold(slots)
+			b.rerank()
+		}
+	}
+}
+
+// aloneAfterLosses is when a step begins to get whole builders, so that if it
+// is what kills them, its neighbours are not blamed.
+const aloneAfterLosses = 2
+
+func (t *task) slotsOn(b *builder) int {
+	if t.losses >= aloneAfterLosses {
+		return b.slots
+	}
+	return t.cpus
+}
+
+// builderFor returns the builder that can start t soonest, or nil if all that
+// are large enough are reserved.
+func (p *pool) builderFor(t *task) *builder {
+	best := p.free[0]
+	if best.free() >= t.slotsOn(best) && best.slots >= t.cpus {
+		return best
+	}
+	best = nil
+	for _, b := range p.members {
+		if b.slots >= t.cpus && b.reservation.task == nil && !b.benched &&
+			(best == nil || b.free()-t.slotsOn(b) > best.free()-t.slotsOn(best)) {
+			best = b
+		}
+	}
+	return best
+}
+
+// A Backlog describes the steps that wait for slots, in the pool where a user has most builds waiting.
+type Backlog struct {
+	Builds   int           // of that user, with steps in line
+	Standing time.Duration // since the line was last empty
+	Drain    time.Duration // an estimate of how long all of it will take
+}
+
+// Backlog returns the pressure that a user adds to.
+func (d *Dispatcher) Backlog(user string) Backlog {
+	var worst Backlog
+	for _, p := range d.pools {
+		if u := p.users[user]; u != nil && p.queued > 0 && len(u.waiting) > worst.Builds {
+			worst = Backlog{len(u.waiting), d.now - p.queuedSince, d.meanRun * time.Duration(p.queued) / time.Duration(max(p.slots, 1))}
+		}
+	}
+	return worst
+}

@@ -1,0 +1,157 @@
+package dispatcher
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+func (d *Dispatcher) report(b *builder, report *wire.Report) {
+	name := toLeaseName(report.GetLease().GetName())
+	a := b.attempts[name]
+	if a == nil {
+		a = d.adopt(b, report.GetLease())
+	}
+	if a == nil {
+		d.acknowledge(b, name, false)
+		return
+	}
+	if a.proposed {
+		return
+	}
+	a.occupy(0)
+	if success := report.GetSuccess(); success != nil {
+		b.absolve()
+		d.record(a, success)
+		return
+	}
+	delete(b.attempts, name)
+	d.acknowledge(b, name, false)
+	t := a.detach()
+	switch failure := wire.ToFailure(report.GetFailure()); {
+	case failure == nil:
+		d.fault(a, t, report.GetFault())
+	case t == nil:
+	case a.doubted:
+		d.retryIfIdle(t)
+	case t.spec == nil:
+		// Kept for the builds that were waiting under the last leader, until they ask again.
+		failure.ID, t.failure = t.id, failure
+		if len(t.attempts) == 0 {
+			d.setState(t, idle)
+		}
+	default:
+		d.conclude(t, step.Answer{Failure: failure})
+	}
+}
+
+func (d *Dispatcher) acknowledge(b *builder, name leaseName, stale bool) {
+	outbox := d.outbox(b)
+	outbox.Acknowledgements = append(outbox.Acknowledgements, &wire.Acknowledgement{Name: name.wire(), Stale: stale})
+}
+
+// record proposes a result. Its time of recording is for the proposer to stamp.
+func (d *Dispatcher) record(a *attempt, success *wire.Success) {
+	const smoothing = 64
+	d.meanRun += (time.Duration(success.GetTiming().GetRun())*time.Microsecond - d.meanRun) / smoothing
+
+	proposal := d.nextSerial()
+	a.proposed, d.proposals[proposal] = true, a
+	entry := &wire.TraceEntry{
+		Id: a.key.id[:], Outputs: success.GetOutputs(), Log: success.GetLog(),
+		Builder: a.builder.name, Started: success.GetStarted(),
+	}
+	d.propose(&wire.Fact{Proposal: proposal, Kind: &wire.Fact_StepSucceeded{
+		StepSucceeded: &wire.StepSucceeded{Entry: entry, Receipts: success.GetReceipts()},
+	}})
+}
+
+// Applied tells of the ledger's verdict on a StepSucceeded fact. entry is what
+// the trace now holds, or nil if the fact's receipts were stale.
+func (d *Dispatcher) Applied(fact *wire.Fact, entry *step.Entry) {
+	a := d.proposals[fact.GetProposal()]
+	if a == nil {
+		return
+	}
+	delete(d.proposals, fact.GetProposal())
+	a.proposed = false
+	known := a.builder.attempts[a.name] == a
+	if known {
+		d.acknowledge(a.builder, a.name, entry == nil)
+	}
+	if entry == nil && known {
+		return // the builder uploads and reports again
+	}
+	if known {
+		delete(a.builder.attempts, a.name)
+	}
+	t := a.detach()
+	if entry == nil {
+		if t != nil {
+			d.retryIfIdle(t)
+		}
+		return
+	}
+	if first := d.tasks[taskKey{id: entry.ID}]; first != nil {
+		d.conclude(first, step.Answer{Entry: entry})
+	}
+	if t != nil && t.rerun {
+		d.conclude(t, compare(entry, wire.ToOutputs(fact.GetStepSucceeded().GetEntry().GetOutputs())))
+	}
+}
+
+func compare(entry *step.Entry, outputs []content.Entry) step.Answer {
+	if slices.Equal(entry.Outputs, outputs) {
+		return step.Answer{Entry: entry}
+	}
+	var differences []string
+	for _, recorded := range entry.Outputs {
+		if got, _ := content.Find(outputs, recorded.Name); got != recorded.Node {
+			differences = append(differences, fmt.Sprintf("output %q is %s, and the trace has %s", recorded.Name, got.Digest, recorded.Digest))
+		}
+	}
+	const shown = 5
+	return step.Answer{Failure: step.Fail(step.Nondeterministic, "a rerun gave another result: %s", strings.Join(differences[:min(len(differences), shown)], "; "))}
+}
+
+// fault deals with an attempt that the farm spoiled. t is nil if nobody waits for it.
+func (d *Dispatcher) fault(a *attempt, t *task, fault *wire.Fault) {
+	cause := fault.GetCause()
+	outage := cause == wire.Fault_CAUSE_CACHE_UNAVAILABLE && d.cacheDown
+	buildersFault := cause == wire.Fault_CAUSE_BUILDER || (cause == wire.Fault_CAUSE_CACHE_UNAVAILABLE && !outage)
+	if buildersFault {
+		d.blame(a.builder)
+	}
+	switch {
+	case t == nil:
+	case outage:
+		d.conclude(t, step.Answer{Failure: step.Fail(step.CacheUnavailable, "%s", fault.GetMessage())})
+	case cause == wire.Fault_CAUSE_INPUTS_MISSING && len(fault.GetMissing()) > 0:
+		d.conclude(t, step.Answer{Missing: wire.ToRefs(fault.GetMissing())})
+	case !buildersFault || t.pool == nil:
+		d.retryIfIdle(t)
+	default:
+		// A builder that was known to be sick says nothing about the step, unless there are no others.
+		if !a.onSuspect || !slices.ContainsFunc(t.pool.members, func(b *builder) bool { return !b.suspect() }) {
+			t.losses++
+		}
+		if t.losses >= MaxLosses {
+			d.conclude(t, step.Answer{Failure: lostTo(fault)})
+		} else {
+			d.retryIfIdle(t)
+		}
+	}
+}
+
+func lostTo(fault *wire.Fault) *step.Failure {
+	name := step.BuilderLost
+	if fault.GetCause() == wire.Fault_CAUSE_CACHE_UNAVAILABLE {
+		name = step.CacheUnavailable
+	}
+	return step.Fail(name, "%d builders in turn could not see this step through; the last said: %s", MaxLosses, fault.GetMessage())
+}

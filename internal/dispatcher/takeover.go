@@ -1,0 +1,106 @@
+package dispatcher
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+const (
+	// stragglerWait is how long after the latest builder's return a new leader
+	// waits for the others.
+	stragglerWait = 2 * time.Second
+	// orphanWait is how long an adopted step runs before some build must want it.
+	orphanWait = 10 * time.Second
+)
+
+// Leases are not in the ledger. So that no running step starts again, a new
+// leader hands out nothing until the last leader's builders have said what they run.
+type takeover struct {
+	expected    int
+	anyArrived  bool
+	lastArrival time.Duration
+}
+
+func (t *takeover) holding() bool { return t.expected > 0 }
+
+func (t *takeover) arrived(b *builder, now time.Duration) {
+	if b.expected || !t.anyArrived {
+		t.anyArrived, t.lastArrival = true, now
+	}
+	if b.expected {
+		b.expected = false
+		t.expected--
+	}
+}
+
+func (d *Dispatcher) checkTakeover() {
+	t := &d.takeover
+	if t.holding() && t.anyArrived && d.now-t.lastArrival >= stragglerWait {
+		t.expected = 0
+		for _, b := range d.roster {
+			if b.expected {
+				b.expected = false
+				d.publishBuilder(b, false)
+			}
+		}
+	}
+}
+
+// restate takes a builder's word that it is still running a lease.
+func (d *Dispatcher) restate(b *builder, lease *wire.Lease) {
+	a := b.attempts[toLeaseName(lease.GetName())]
+	if a == nil {
+		if a = d.adopt(b, lease); a == nil {
+			d.outbox(b).Aborts = append(d.outbox(b).Aborts, lease.GetName())
+			return
+		}
+		a.occupy(max(int(lease.GetSlots()), 1))
+	}
+	if a.task == nil {
+		d.abort(a) // again, in case the last stream lost the message
+	}
+}
+
+// adopt returns an attempt for a lease that this dispatcher does not know, or
+// nil if no leader gave it to that builder.
+func (d *Dispatcher) adopt(b *builder, lease *wire.Lease) *attempt {
+	key := taskKey{wire.ToDigest(lease.GetId()), lease.GetRerun()}
+	if !d.validToken(b.name, key.id, lease.GetToken()) {
+		return nil
+	}
+	a := &attempt{name: toLeaseName(lease.GetName()), key: key, builder: b, started: d.now}
+	b.attempts[a.name] = a
+	// This leader had given it up, so the builder was paused or cut off, which may be why it fails.
+	a.doubted = a.name.term == d.config.Term
+
+	t := d.tasks[key]
+	if t == nil {
+		if a.doubted || (!key.rerun && d.config.Hot(key.id) != nil) {
+			return a
+		}
+		t = d.newTask(key)
+		t.since, d.orphans = d.now, append(d.orphans, t)
+	}
+	if a.doubted {
+		t.losses = max(t.losses-1, 0)
+	}
+	t.failure = nil
+	a.attach(t)
+	d.setState(t, running)
+	return a
+}
+
+func (d *Dispatcher) dropOrphans() {
+	due := slices.IndexFunc(d.orphans, func(t *task) bool { return t.spec == nil && t.state != ended && d.now-t.since < orphanWait })
+	if due < 0 {
+		due = len(d.orphans)
+	}
+	for _, t := range d.orphans[:due] {
+		if t.spec == nil && t.state != ended {
+			d.end(t)
+		}
+	}
+	d.orphans = d.orphans[due:]
+}

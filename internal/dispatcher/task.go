@@ -1,0 +1,224 @@
+package dispatcher
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// A rerun is other work than a first run, and answers only those who asked for it.
+type taskKey struct {
+	id    step.ID
+	rerun bool
+}
+
+type taskState uint8
+
+const (
+	idle     taskState = iota // between the others
+	queued                    // waits for a slot
+	parked                    // waits for a builder that could run it at all
+	reserved                  // waits for one builder to free enough slots
+	running                   // has an attempt that is not aborted
+	ended
+)
+
+type task struct {
+	taskKey
+	spec   *step.Task // nil until a build wants it
+	pool   *pool
+	cpus   int
+	serial uint64
+
+	state    taskState
+	since    time.Duration // when it was parked, or adopted
+	waiters  []waiter      // dropped builds stay in the list
+	needed   int           // waiters that are not dropped
+	attempts []*attempt
+	losses   int           // attempts that their builder did not see through
+	failure  *step.Failure // reported before any build had asked again
+}
+
+type waiter struct {
+	build     *build
+	remaining time.Duration
+}
+
+type build struct {
+	id, user  string
+	inherited bool // accepted under an earlier leader
+	dropped   bool
+	shares    []*buildShare
+	tasks     []*task
+	running   int
+	answers   []step.Answer
+}
+
+// AddBuild admits a build's wants. An inherited build was accepted under an
+// earlier leader, so what builders finished meanwhile was done for it.
+func (d *Dispatcher) AddBuild(id, user string, inherited bool) {
+	d.builds[id] = &build{id: id, user: user, inherited: inherited}
+}
+
+// DropBuild withdraws a build's wants, and stops the steps that no other needs.
+func (d *Dispatcher) DropBuild(id string) {
+	b := d.builds[id]
+	if b == nil {
+		return
+	}
+	delete(d.builds, id)
+	b.dropped = true
+	for _, s := range b.shares {
+		s.close()
+	}
+	for _, t := range b.tasks {
+		if t.needed--; t.needed == 0 && t.state != ended {
+			d.end(t)
+		}
+	}
+	b.tasks, b.shares = nil, nil
+}
+
+// Want asks for steps on behalf of a build, which must not be waiting for them already.
+func (d *Dispatcher) Want(buildID string, wants []step.Want) {
+	b := d.builds[buildID]
+	if b == nil {
+		return
+	}
+	for _, want := range wants {
+		key := taskKey{want.ID, want.Rerun}
+		t := d.tasks[key]
+		if t == nil && !want.Rerun {
+			// It may have been recorded since the evaluator looked.
+			if entry := d.config.Hot(want.ID); entry != nil {
+				d.answer(b, step.Answer{ID: want.ID, Entry: entry})
+				continue
+			}
+		}
+		if t == nil {
+			t = d.newTask(key)
+		}
+		if t.failure != nil && b.inherited {
+			d.answer(b, step.Answer{ID: want.ID, Failure: t.failure})
+			continue
+		}
+		d.join(t, b, want)
+	}
+}
+
+func (d *Dispatcher) newTask(key taskKey) *task {
+	t := &task{taskKey: key, serial: d.nextSerial()}
+	d.tasks[key] = t
+	return t
+}
+
+func (d *Dispatcher) join(t *task, b *build, want step.Want) {
+	if t.spec == nil {
+		platform, cpus := want.Command.Placement()
+		t.spec, t.pool, t.cpus = want.Task, d.pool(platform, want.Image), max(cpus, 1)
+	}
+	t.waiters = append(t.waiters, waiter{b, want.Remaining})
+	t.needed++
+	t.failure = nil
+	b.tasks = append(b.tasks, t)
+	switch t.state {
+	case idle:
+		d.enqueue(t)
+	case queued:
+		b.shareIn(t.pool).add(claim{t, want.Remaining})
+	case running:
+		b.running++
+	default:
+	}
+}
+
+// setState keeps the counts that depend on a task's state.
+func (d *Dispatcher) setState(t *task, state taskState) {
+	if change := count(state == queued) - count(t.state == queued); change != 0 {
+		if t.pool.queued == 0 {
+			t.pool.queuedSince = d.now
+		}
+		t.pool.queued += change
+	}
+	if change := count(state == running) - count(t.state == running); change != 0 {
+		for _, w := range t.waiters {
+			w.build.running += change
+		}
+	}
+	t.state = state
+}
+
+func count(condition bool) int {
+	if condition {
+		return 1
+	}
+	return 0
+}
+
+func (d *Dispatcher) enqueue(t *task) {
+	if t.cpus > t.pool.widest {
+		d.park(t)
+		return
+	}
+	d.setState(t, queued)
+	for _, w := range t.waiters {
+		if !w.build.dropped {
+			w.build.shareIn(t.pool).add(claim{t, w.remaining})
+		}
+	}
+}
+
+// retryIfIdle queues a task again if it has no attempt left that counts.
+func (d *Dispatcher) retryIfIdle(t *task) {
+	switch {
+	case t.state != running || len(t.attempts) > 0:
+	case t.needed == 0:
+		d.end(t)
+	case t.losses >= MaxLosses:
+		d.conclude(t, step.Answer{Failure: step.Fail(step.BuilderLost, "%d builders in turn were lost while they ran this step", t.losses)})
+	default:
+		d.enqueue(t)
+	}
+}
+
+// conclude gives every waiter the same answer.
+func (d *Dispatcher) conclude(t *task, answer step.Answer) {
+	answer.ID = t.id
+	if answer.Failure != nil {
+		answer.Failure.ID = t.id
+	}
+	for _, w := range t.waiters {
+		d.answer(w.build, answer)
+	}
+	d.end(t)
+}
+
+func (d *Dispatcher) answer(b *build, answer step.Answer) {
+	if b.dropped {
+		return
+	}
+	if b.answers == nil {
+		d.toAnswer = append(d.toAnswer, b)
+	}
+	b.answers = append(b.answers, answer)
+}
+
+// end forgets a task, and aborts what is left of its attempts. A build that
+// wants the step afterwards starts a new task.
+func (d *Dispatcher) end(t *task) {
+	d.setState(t, ended)
+	delete(d.tasks, t.taskKey)
+	for _, a := range slices.Clone(t.attempts) {
+		d.abort(a)
+	}
+	t.spec, t.waiters = nil, nil
+}
+
+// Running returns how many of the steps that a build waits for are on builders.
+func (d *Dispatcher) Running(buildID string) int {
+	if b := d.builds[buildID]; b != nil {
+		return b.running
+	}
+	return 0
+}

@@ -1,0 +1,275 @@
+// Package evaluator works out, for one build, which steps it needs and what
+// they resolve to. All that it holds is derived from the accepted build, the
+// trace and the cache, so any scheduler can work it out again.
+//
+// The package has no I/O, clock or goroutine of its own. A graph is a state
+// machine, and a Build drives one through a World.
+//
+// Invariants of a graph:
+//   - A step or an output of an opened recipe has one cell, which is untouched,
+//     pending (it has a node) or done (it has an entry), in that order.
+//   - A pending node is on the agenda, or stalled on a fetch, or waits on
+//     pending nodes, or waits on its resolved identity. If nodes are pending and
+//     only the third kind is left, they form a cycle.
+//   - Edges are never moved. A waiter holds its whole reference, and walks it
+//     again from the start when it is woken.
+//   - A hit and a fresh result both end in complete.
+package evaluator
+
+import (
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/recipe"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// Limits on one build, so that no recipe can exhaust a scheduler.
+const (
+	MaxNesting      = 100       // recipes reached through one another
+	MaxRecipes      = 100_000   // distinct recipes
+	MaxSteps        = 2_000_000 // in all of its recipes
+	MaxContentBytes = 1 << 30   // its sealed recipes, and the directories that are opened or merged for it
+)
+
+// An instance is a recipe as opened by one build.
+type instance struct {
+	*loadedRecipe
+	steps, outputs []cell
+	depth          int
+}
+
+type cell struct {
+	done    *step.Entry
+	pending *node
+}
+
+// A node is an unfinished step, an unfinished output of a recipe, or the build itself.
+type node struct {
+	in     *instance
+	cell   *cell
+	page   *recipe.Page   // of a step
+	step   *recipe.Step   // nil for an output, and for the build
+	output *recipe.Output // nil for a step, and for the build
+
+	unresolved int // references that it still waits for
+	waiters    []waiter
+	parent     *node // the first to need it, which cannot finish before it
+	twin       *node // the next node that resolved to the same identity
+	generator  bool
+	remaining  time.Duration // see pathToEnd; 0 until asked for
+}
+
+// A waiter is one reference of a node. Without a reference, it is the whole node.
+type waiter struct {
+	node      *node
+	reference *recipe.Reference
+}
+
+// needs is what a graph cannot go on without.
+type needs struct {
+	fetch map[content.Node]struct{}
+	store []*merge
+	wants []step.Want
+}
+
+type graph struct {
+	request *Request
+	library *Library
+	policy  tracePolicy
+
+	instances map[content.Digest]*instance
+	opened    []*instance // in order, since maps have none
+	agenda    []waiter
+	stalled   []waiter
+	resolved  map[step.ID]*node // the nodes that wait for each wanted identity
+	fetched   fetched
+	storing   map[*merge]struct{}
+	needs     needs
+
+	spare  []*node
+	mounts []content.Mount
+
+	steps, pending int
+	contentBytes   int64
+	progress       Progress
+	outputs        []content.Entry // not nil once the build has them all
+	failure        *step.Failure
+}
+
+// A tracePolicy says how far a graph may rely on the trace.
+type tracePolicy interface {
+	// hit returns the entry that stands for a step, if it is at hand and needs no run.
+	hit(id step.ID, name string) *step.Entry
+	// endsAtFailure is false if evaluation should go on beside a failure.
+	endsAtFailure() bool
+}
+
+func newGraph(request *Request, library *Library, policy tracePolicy) *graph {
+	g := &graph{request: request, library: library, policy: policy}
+	g.restart()
+	return g
+}
+
+// restart forgets all progress, but not which identities are already wanted.
+func (g *graph) restart() {
+	wanted := make(map[step.ID]*node, len(g.resolved))
+	for id := range g.resolved {
+		wanted[id] = nil
+	}
+	*g = graph{
+		request: g.request, library: g.library, policy: g.policy,
+		instances: map[content.Digest]*instance{},
+		resolved:  wanted,
+		storing:   map[*merge]struct{}{},
+		needs:     needs{wants: g.needs.wants},
+		agenda:    []waiter{{node: &node{in: &instance{}}}},
+	}
+}
+
+func (g *graph) ended() bool {
+	return g.outputs != nil || (g.failure != nil && g.policy.endsAtFailure())
+}
+
+func (g *graph) busy() bool { return len(g.agenda) > 0 && !g.ended() }
+
+// advance takes up to budget items off the agenda.
+func (g *graph) advance(budget int) {
+	for ; budget > 0 && g.busy(); budget-- {
+		last := len(g.agenda) - 1
+		w := g.agenda[last]
+		g.agenda = g.agenda[:last]
+		if w.reference == nil {
+			g.visit(w.node)
+		} else if _, ok := g.follow(w); ok {
+			if w.node.unresolved--; w.node.unresolved == 0 {
+				g.visit(w.node)
+			}
+		}
+	}
+}
+
+// visit follows all of a node's references, and finishes with it if none has to wait.
+func (g *graph) visit(n *node) {
+	switch {
+	case n.step != nil:
+		g.visitStep(n)
+	case n.output != nil:
+		if value, ok := g.followOrCount(n, &n.output.Reference); ok {
+			g.complete(n, &step.Entry{Outputs: []content.Entry{{Node: value}}})
+		}
+	default:
+		g.visitBuild(n)
+	}
+}
+
+func (g *graph) followOrCount(n *node, reference *recipe.Reference) (content.Node, bool) {
+	value, ok := g.follow(waiter{n, reference})
+	if !ok {
+		n.unresolved++
+	}
+	return value, ok
+}
+
+func (g *graph) visitStep(n *node) {
+	g.mounts = g.mounts[:0]
+	for _, input := range n.step.Inputs {
+		if value, ok := g.followOrCount(n, &n.page.References[input.Reference]); ok {
+			g.mounts = append(g.mounts, content.Mount{Path: input.Path, Node: value})
+		}
+	}
+	switch {
+	case n.unresolved > 0:
+	case n.step.Command == "":
+		g.resolveMerge(n, g.mounts)
+	default:
+		g.resolveCommand(n, g.mounts)
+	}
+}
+
+func (g *graph) visitBuild(n *node) {
+	root := content.Node{Ref: g.request.Recipe, Kind: content.KindRecipe}
+	in := g.open(waiter{node: n}, root, 0)
+	if in == nil {
+		return
+	}
+	var names []string
+	if g.request.Target != nil {
+		names = []string{*g.request.Target}
+	} else {
+		for i := range in.root.Outputs {
+			names = append(names, in.root.Outputs[i].Name)
+		}
+	}
+	outputs := make([]content.Entry, len(names))
+	for i, name := range names {
+		outputs[i].Name = name
+		outputs[i].Node, _ = g.followOrCount(n, &recipe.Reference{Content: root, Selections: []recipe.Selection{{Output: name}}})
+	}
+	if n.unresolved == 0 {
+		g.outputs = outputs
+	}
+}
+
+// await makes w wait for an unfinished cell, and starts on the cell if nobody has.
+// It returns the cell's node if that is new, for the caller to fill in.
+func (g *graph) await(w waiter, in *instance, c *cell) (created *node) {
+	if c.pending == nil {
+		if last := len(g.spare) - 1; last >= 0 {
+			created, g.spare = g.spare[last], g.spare[:last]
+		} else {
+			created = &node{}
+		}
+		*created = node{in: in, cell: c, parent: w.node, waiters: created.waiters[:0]}
+		c.pending = created
+		g.pending++
+		g.agenda = append(g.agenda, waiter{node: created})
+	}
+	c.pending.waiters = append(c.pending.waiters, w)
+	return created
+}
+
+const maxSpareNodes = 256
+
+func (g *graph) complete(n *node, entry *step.Entry) {
+	*n.cell = cell{done: entry}
+	g.agenda = append(g.agenda, n.waiters...)
+	g.pending--
+	if len(g.spare) < maxSpareNodes {
+		g.spare = append(g.spare, n)
+	}
+}
+
+// stall sets w aside until wanted has been fetched.
+func (g *graph) stall(w waiter, wanted ...content.Node) {
+	if g.needs.fetch == nil {
+		g.needs.fetch = map[content.Node]struct{}{}
+	}
+	for _, blob := range wanted {
+		g.needs.fetch[blob] = struct{}{}
+	}
+	g.stalled = append(g.stalled, w)
+}
+
+// resume retries all that was stalled.
+func (g *graph) resume() {
+	g.agenda = append(g.agenda, g.stalled...)
+	g.stalled, g.needs.fetch = nil, nil
+}
+
+// entries yields the trace entries that the build has used so far.
+func (g *graph) entries(yield func(*step.Entry) bool) {
+	for _, in := range g.opened {
+		for _, c := range in.steps {
+			if c.done != nil && c.done.ID != (step.ID{}) && !yield(c.done) {
+				return
+			}
+		}
+	}
+}
+
+// footprint estimates the memory that the graph holds and shares with no other.
+func (g *graph) footprint() int64 {
+	const cellBytes, nodeBytes, instanceBytes = 16, 300, 500
+	return int64(g.steps*cellBytes+g.pending*nodeBytes+len(g.opened)*instanceBytes) + g.fetched.totalBytes
+}

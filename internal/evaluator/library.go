@@ -1,0 +1,134 @@
+package evaluator
+
+import (
+	"slices"
+	"sort"
+	"strings"
+	"sync/atomic"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/memo"
+	"github.com/quarrylabs/quarry/internal/recipe"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// A Library is what a scheduler's builds share: parsed content, and the results
+// of merging it. Neighbouring commits share nearly all of both. It is safe for
+// concurrent use, and forgetting any of it costs only time.
+type Library struct {
+	directories *memo.Table[*content.Directory]
+	pages       *memo.Table[*loadedPage]
+	recipes     *memo.Table[*loadedRecipe]
+	identities  *memo.Table[step.ID] // by memoKey
+	merges      *memo.Table[*merge]  // by memoKey
+	epoch       atomic.Uint64
+}
+
+// parsedPerEncodedByte is about how much larger a page is in memory than in the cache.
+const parsedPerEncodedByte = 3
+
+// NewLibrary returns a Library that holds about limit bytes at most.
+func NewLibrary(limit int64) *Library {
+	const slotBytes = 100
+	share := limit / 5
+	l := &Library{
+		directories: memo.New(share, func(d *content.Directory) int64 { return slotBytes + d.Size }),
+		pages:       memo.New(share, func(p *loadedPage) int64 { return slotBytes + p.bytes*parsedPerEncodedByte }),
+		recipes:     memo.New(share, func(r *loadedRecipe) int64 { return slotBytes + r.bytes*parsedPerEncodedByte }),
+		identities:  memo.New(share, func(step.ID) int64 { return slotBytes }),
+		merges:      memo.New(share, func(m *merge) int64 { return 3*slotBytes + m.bytes }),
+	}
+	l.DoubtCache()
+	return l
+}
+
+// DoubtCache forgets which merged directories are known to be in the cache.
+func (l *Library) DoubtCache() { l.epoch.Add(1) }
+
+func (l *Library) isStored(m *merge) bool {
+	return len(m.made) == 0 || m.storedInEpoch.Load() == l.epoch.Load()
+}
+
+// A merge is the result of a step without a command. No builder makes its
+// directories, so the first build to need it stores them.
+type merge struct {
+	result        step.Entry
+	made          []*content.Directory
+	bytes         int64
+	storedInEpoch atomic.Uint64
+}
+
+func newMerge(tree content.Node, made []*content.Directory) *merge {
+	m := &merge{result: step.Entry{Outputs: []content.Entry{{Name: "out", Node: tree}}}, made: made}
+	for _, directory := range made {
+		m.bytes += directory.Size
+	}
+	return m
+}
+
+type loadedPage struct {
+	*recipe.Page
+	bytes int64
+}
+
+// A loadedRecipe is a root with all of its pages.
+type loadedRecipe struct {
+	root   *recipe.Root
+	pages  []*recipe.Page
+	starts []int // the number of steps before each page
+	bytes  int64
+}
+
+type position struct{ page, index int }
+
+func (r *loadedRecipe) findStep(name string) (position, bool) {
+	others := r.root.Pages
+	page := sort.Search(len(others), func(i int) bool { return others[i].FirstName > name })
+	index, found := slices.BinarySearchFunc(r.pages[page].Steps, name, func(s recipe.Step, name string) int {
+		return strings.Compare(s.Name, name)
+	})
+	return position{page, index}, found
+}
+
+// fetched holds what a graph has asked for until the graph has used it, however
+// soon the Library forgets.
+type fetched struct {
+	directories map[content.Digest]*content.Directory
+	recipes     map[content.Digest]*loadedRecipe
+	totalBytes  int64 // of all that the build ever brought into memory
+}
+
+func (f *fetched) addDirectory(directory *content.Directory) {
+	if f.directories == nil {
+		f.directories = map[content.Digest]*content.Directory{}
+	}
+	f.directories[directory.Digest] = directory
+}
+
+func (f *fetched) addRecipe(digest content.Digest, loaded *loadedRecipe) {
+	if f.recipes == nil {
+		f.recipes = map[content.Digest]*loadedRecipe{}
+	}
+	f.recipes[digest] = loaded
+}
+
+func (f *fetched) release() { f.directories, f.recipes = nil, nil }
+
+var emptyDirectory = content.NewDirectory(nil)
+
+func (g *graph) directory(ref content.Ref) *content.Directory {
+	if ref == content.Empty {
+		return emptyDirectory
+	}
+	if directory, ok := g.library.directories.Get(ref.Digest); ok {
+		return directory
+	}
+	return g.fetched.directories[ref.Digest]
+}
+
+func (g *graph) recipe(ref content.Ref) *loadedRecipe {
+	if loaded, ok := g.library.recipes.Get(ref.Digest); ok {
+		return loaded
+	}
+	return g.fetched.recipes[ref.Digest]
+}

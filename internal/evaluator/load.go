@@ -1,0 +1,137 @@
+package evaluator
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/recipe"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// load brings directories and whole recipes into memory, in two round trips at most.
+func (b *Build) load(ctx context.Context, nodes []content.Node) error {
+	g := b.graph
+	roots := map[content.Digest]*recipe.Root{}
+	kinds := map[content.Ref][]content.Kind{}
+	for _, node := range nodes {
+		kinds[node.Ref] = append(kinds[node.Ref], node.Kind)
+	}
+	var mu sync.Mutex
+	err := b.fetch(ctx, sortedRefs(kinds), func(ref content.Ref, data []byte) error {
+		if slices.Contains(kinds[ref], content.KindDirectory) {
+			directory, err := content.DecodeDirectory(data)
+			if err != nil {
+				return malformed(ref, err)
+			}
+			mu.Lock()
+			g.fetched.addDirectory(g.library.directories.Add(ref.Digest, directory))
+			mu.Unlock()
+		}
+		if slices.Contains(kinds[ref], content.KindRecipe) {
+			root, err := recipe.DecodeRoot(data)
+			if err != nil {
+				return malformed(ref, err)
+			}
+			mu.Lock()
+			roots[ref.Digest] = root
+			mu.Unlock()
+		}
+		return nil
+	})
+	if err != nil || len(roots) == 0 {
+		return err
+	}
+	pages, err := b.loadPages(ctx, roots)
+	if err != nil {
+		return err
+	}
+	for _, node := range nodes {
+		if node.Kind == content.KindRecipe {
+			loaded, err := assemble(node.Ref, roots[node.Digest], pages)
+			if err != nil {
+				return err
+			}
+			g.fetched.addRecipe(node.Digest, g.library.recipes.Add(node.Digest, loaded))
+		}
+	}
+	return nil
+}
+
+func (b *Build) loadPages(ctx context.Context, roots map[content.Digest]*recipe.Root) (map[content.Digest]*loadedPage, error) {
+	library := b.graph.library
+	pages := map[content.Digest]*loadedPage{}
+	absent := map[content.Ref]struct{}{}
+	for _, root := range roots {
+		for _, ref := range root.Pages {
+			if page, ok := library.pages.Get(ref.Digest); ok {
+				pages[ref.Digest] = page
+			} else {
+				absent[ref.Ref] = struct{}{}
+			}
+		}
+	}
+	var mu sync.Mutex
+	return pages, b.fetch(ctx, sortedRefs(absent), func(ref content.Ref, data []byte) error {
+		page, err := recipe.DecodePage(data)
+		if err != nil {
+			return malformed(ref, err)
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		pages[ref.Digest] = library.pages.Add(ref.Digest, &loadedPage{page, ref.Size})
+		return nil
+	})
+}
+
+func assemble(ref content.Ref, root *recipe.Root, pages map[content.Digest]*loadedPage) (*loadedRecipe, error) {
+	loaded := &loadedRecipe{root: root, pages: []*recipe.Page{root.First}, starts: []int{0}, bytes: ref.Size}
+	steps := len(root.First.Steps)
+	for _, pageRef := range root.Pages {
+		page := pages[pageRef.Digest]
+		loaded.pages, loaded.starts = append(loaded.pages, page.Page), append(loaded.starts, steps)
+		loaded.bytes += page.bytes
+		steps += len(page.Steps)
+	}
+	if steps != root.Steps {
+		return nil, step.Fail(step.InvalidRecipe, "%s: its pages hold %d steps, not %d", ref.Digest, steps, root.Steps)
+	}
+	return loaded, nil
+}
+
+// fetch checks the sizes against the build's limit and the scheduler's memory before it asks for a byte.
+func (b *Build) fetch(ctx context.Context, refs []content.Ref, receive func(content.Ref, []byte) error) error {
+	if len(refs) == 0 {
+		return nil
+	}
+	for _, ref := range refs {
+		b.graph.fetched.totalBytes += min(ref.Size, MaxContentBytes) * parsedPerEncodedByte
+		if b.graph.fetched.totalBytes >= MaxContentBytes*parsedPerEncodedByte {
+			return tooMuchContent()
+		}
+	}
+	if err := b.world.Occupy(ctx, b.graph.footprint()); err != nil {
+		return err
+	}
+	return b.world.Fetch(ctx, refs, receive)
+}
+
+func malformed(ref content.Ref, err error) error {
+	return step.Fail(step.InvalidRecipe, "%s: %v", ref.Digest, err)
+}
+
+// sortedRefs gives a map's keys in an order that a simulation can replay.
+func sortedRefs[V any](set map[content.Ref]V) []content.Ref {
+	refs := make([]content.Ref, 0, len(set))
+	for ref := range set {
+		refs = append(refs, ref)
+	}
+	slices.SortFunc(refs, compareRefs)
+	return refs
+}
+
+func compareRefs(a, b content.Ref) int {
+	return cmp.Or(a.Digest.Compare(b.Digest), cmp.Compare(a.Size, b.Size))
+}

@@ -1,0 +1,37 @@
+package evaluator
+
+import (
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// RequestOf returns what the ledger's record of a build asks for.
+func RequestOf(record *wire.Build) Request {
+	asked := record.GetRequest()
+	request := Request{
+		Recipe: wire.ToRef(asked.GetRecipe()), Check: asked.GetCheck(),
+		AcceptedIndex: record.GetAcceptedIndex(), Images: map[string]content.Digest{},
+	}
+	if target := asked.GetTarget(); target != nil {
+		request.Target = new(string(target))
+	}
+	for _, image := range record.GetImages() {
+		request.Images[image.GetPlatform()] = wire.ToDigest(image.GetImage())
+	}
+	return request
+}
+
+// EndingOf returns where the ledger's record says that a build stopped.
+func EndingOf(record *wire.Build) Ending {
+	return Ending{Index: record.GetFinishedIndex(), Failure: wire.ToFailure(record.GetResult().GetFailure())}
+}
+
+// Wire returns the result as the ledger records it.
+func (r Result) Wire() *wire.BuildResult {
+	return &wire.BuildResult{Outputs: wire.FromOutputs(r.Outputs), Failure: wire.FromFailure(r.Failure), Progress: r.Progress.Wire()}
+}
+
+// Wire returns the progress as clients get it.
+func (p Progress) Wire() *wire.Progress {
+	return &wire.Progress{Total: int64(p.Total), Ran: int64(p.Ran), Cached: int64(p.Cached)}
+}

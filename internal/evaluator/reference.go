@@ -1,0 +1,137 @@
+package evaluator
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/recipe"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// follow walks w's reference as far as it can. If it does not reach the end, it
+// has either left w waiting on what is in the way, or failed the build.
+func (g *graph) follow(w waiter) (content.Node, bool) {
+	value, ok := w.reference.Content, true
+	if w.reference.Step != "" {
+		value, ok = g.stepOutput(w)
+	}
+	depth := w.node.in.depth
+	for i := 0; ok && i < len(w.reference.Selections); i++ {
+		if selection := &w.reference.Selections[i]; len(selection.Path) > 0 {
+			value, ok = g.selectPath(w, value, selection.Path)
+		} else {
+			value, ok = g.selectOutput(w, value, selection.Output, depth)
+			depth++
+		}
+	}
+	return value, ok
+}
+
+func (g *graph) stepOutput(w waiter) (content.Node, bool) {
+	in, reference := w.node.in, w.reference
+	at, found := in.findStep(reference.Step)
+	if !found {
+		return g.failReference(w, step.InvalidRecipe, "the sealed recipe has no step %q", reference.Step)
+	}
+	c := &in.steps[in.starts[at.page]+at.index]
+	if c.done == nil {
+		if n := g.await(w, in, c); n != nil {
+			n.page = in.pages[at.page]
+			n.step = &n.page.Steps[at.index]
+			n.generator = len(reference.Selections) > 0 && len(reference.Selections[0].Path) == 0
+			if n.step.Command != "" {
+				g.progress.Total++
+			}
+		}
+		return content.Node{}, false
+	}
+	value, found := content.Find(c.done.Outputs, reference.Output)
+	if !found {
+		return g.failReference(w, step.NoSuchOutput, "step %q has no output %q", reference.Step, reference.Output)
+	}
+	return value, true
+}
+
+func (g *graph) selectOutput(w waiter, from content.Node, name string, depth int) (content.Node, bool) {
+	if from.Kind != content.KindRecipe {
+		return g.failReference(w, step.NotARecipe, "^%s is applied to a %s, not a recipe", name, from.Kind)
+	}
+	in := g.open(w, from, depth)
+	if in == nil {
+		return content.Node{}, false
+	}
+	outputs := in.root.Outputs
+	index, found := slices.BinarySearchFunc(outputs, name, func(o recipe.Output, name string) int { return strings.Compare(o.Name, name) })
+	if !found {
+		return g.failReference(w, step.NoSuchOutput, "the recipe has no output %q%s", name,
+			suggestion(name, outputs, func(o recipe.Output) string { return o.Name }))
+	}
+	c := &in.outputs[index]
+	if c.done == nil {
+		if n := g.await(w, in, c); n != nil {
+			n.output = &outputs[index]
+		}
+		return content.Node{}, false
+	}
+	return c.done.Outputs[0].Node, true
+}
+
+func (g *graph) selectPath(w waiter, value content.Node, path []string) (content.Node, bool) {
+	for _, name := range path {
+		if value.Kind != content.KindDirectory {
+			return g.failReference(w, step.NoSuchPath, "%q is looked for in a %s, not a directory", name, value.Kind)
+		}
+		directory := g.directory(value.Ref)
+		if directory == nil {
+			g.stall(w, value)
+			return content.Node{}, false
+		}
+		var found bool
+		if value, found = content.Find(directory.Entries, name); !found {
+			return g.failReference(w, step.NoSuchPath, "the directory has no %q%s", name,
+				suggestion(name, directory.Entries, func(e content.Entry) string { return e.Name }))
+		}
+	}
+	return value, true
+}
+
+// open returns the build's one instance of a recipe that is reached from depth.
+// If it returns nil, w is stalled or the build has failed.
+func (g *graph) open(w waiter, value content.Node, depth int) *instance {
+	if in := g.instances[value.Digest]; in != nil {
+		return in
+	}
+	loaded := g.recipe(value.Ref)
+	if loaded == nil {
+		g.stall(w, value)
+		return nil
+	}
+	g.steps += loaded.root.Steps + len(loaded.root.Outputs)
+	switch {
+	case depth > MaxNesting:
+		g.fail(w.node, step.Fail(step.LimitExceeded, "recipes and generators nest more than %d deep", MaxNesting))
+	case len(g.opened) >= MaxRecipes:
+		g.fail(w.node, step.Fail(step.LimitExceeded, "the build has more than %d recipes", MaxRecipes))
+	case g.steps > MaxSteps:
+		g.fail(w.node, step.Fail(step.LimitExceeded, "the build's recipes have more than %d steps and outputs", MaxSteps))
+	case g.spend(w.node, loaded.bytes):
+		in := &instance{
+			loadedRecipe: loaded, depth: depth + 1,
+			steps: make([]cell, loaded.root.Steps), outputs: make([]cell, len(loaded.root.Outputs)),
+		}
+		g.instances[value.Digest] = in
+		g.opened = append(g.opened, in)
+		return in
+	}
+	return nil
+}
+
+// spend counts bytes against MaxContentBytes, and fails the build past it.
+func (g *graph) spend(n *node, bytes int64) bool {
+	if g.contentBytes += bytes; g.contentBytes > MaxContentBytes {
+		g.fail(n, tooMuchContent())
+		return false
+	}
+	return true
+}

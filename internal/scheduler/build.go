@@ -1,0 +1,85 @@
+package scheduler
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"runtime/debug"
+	"sync/atomic"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/evaluator"
+	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// An activeBuild is an unfinished build, and the goroutine that evaluates it.
+type activeBuild struct {
+	record   *wire.Build
+	images   map[string]content.Digest // replaced, never changed
+	news     *mailbox[evaluator.News]
+	progress atomic.Pointer[evaluator.Progress]
+	stop     context.CancelFunc
+
+	ended  chan struct{}
+	result *wire.BuildResult // set before ended is closed
+}
+
+func (b *activeBuild) user() string { return string(b.record.GetRequest().GetUser()) }
+
+func (t *term) activate(record *wire.Build, inherited bool) {
+	request := evaluator.RequestOf(record)
+	ctx, stop := context.WithCancel(t.ctx)
+	b := &activeBuild{record: record, images: request.Images, news: newMailbox[evaluator.News](), stop: stop, ended: make(chan struct{})}
+	b.progress.Store(&evaluator.Progress{})
+	t.builds[record.GetId()] = b
+	t.gate.Enter(b.user())
+	t.dispatcher.AddBuild(record.GetId(), b.user(), inherited)
+
+	w := t.newWorld(b)
+	go func() {
+		defer w.lease.release()
+		if result, err := evaluate(ctx, evaluator.NewBuild(request, t.library, w)); err == nil {
+			t.finish(record.GetId(), result)
+		} else if ctx.Err() == nil {
+			slog.Error("evaluation failed", "build", record.GetId(), "error", err)
+			t.finish(record.GetId(), evaluator.Result{Failure: step.Fail(step.CacheUnavailable, "%v", err)})
+		}
+	}()
+}
+
+// evaluate keeps a fault in one build from taking down each leader in turn.
+func evaluate(ctx context.Context, build *evaluator.Build) (result evaluator.Result, err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			slog.Error("the evaluator panicked", "cause", cause, "stack", string(debug.Stack()))
+			result.Failure = step.Fail(step.InvalidRecipe, "the scheduler could not evaluate the recipe: %s", fmt.Sprint(cause))
+		}
+	}()
+	return build.Run(ctx)
+}
+
+func (t *term) finish(id string, result evaluator.Result) {
+	t.ledger.Propose(t.number, &wire.Fact{Kind: &wire.Fact_BuildFinished{BuildFinished: &wire.BuildFinished{
+		Id: id, Time: time.Now().UnixMicro(), Result: result.Wire(),
+	}}})
+}
+
+func (t *term) retire(record *wire.Build) {
+	b := t.builds[record.GetId()]
+	delete(t.builds, record.GetId())
+	t.dispatcher.DropBuild(record.GetId())
+	t.gate.Leave(b.user())
+	t.gate.Finished(time.Now())
+	b.stop()
+	b.result = record.GetResult()
+	close(b.ended)
+}
+
+func (b *activeBuild) pin(image *wire.PlatformImage) {
+	b.images = maps.Clone(b.images)
+	b.images[image.GetPlatform()] = wire.ToDigest(image.GetImage())
+	b.news.put(evaluator.News{Images: b.images})
+}

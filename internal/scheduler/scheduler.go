@@ -1,0 +1,172 @@
+// Package scheduler is the scheduler node. It gives the evaluator, the
+// dispatcher and the admission gate their goroutines, clock and network, and
+// joins them to the ledger.
+//
+// Only the leader evaluates and dispatches. All that it holds in memory belongs
+// to one term, and the next leader derives it afresh from the ledger.
+package scheduler
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/quarrylabs/quarry/internal/cache"
+	"github.com/quarrylabs/quarry/internal/cluster"
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/evaluator"
+	"github.com/quarrylabs/quarry/internal/ledger"
+	"github.com/quarrylabs/quarry/internal/rpc"
+	"github.com/quarrylabs/quarry/internal/trust"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+const (
+	// cachePatience is how long a build waits for a cache that does not answer.
+	cachePatience = 60 * time.Second
+	libraryBytes  = 2 << 30
+	buildsBytes   = 4 << 30
+)
+
+var policy = rpc.Policy{
+	wire.Scheduler_ServiceDesc.ServiceName:    {trust.RoleUser},
+	wire.Scheduler_WatchLeader_FullMethodName: {trust.RoleUser, trust.RoleBuilder},
+	wire.Dispatch_ServiceDesc.ServiceName:     {trust.RoleBuilder},
+}
+
+var errNotLeading = status.Error(codes.Unavailable, "this scheduler does not lead")
+
+type scheduler struct {
+	wire.UnimplementedSchedulerServer
+	wire.UnimplementedDispatchServer
+
+	config  *cluster.NodeConfig
+	ledger  *ledger.Ledger
+	store   content.Store
+	caches  *cacheWatch
+	library *evaluator.Library
+	// processors keeps evaluation from crowding out Raft and the builders' streams.
+	processors *semaphore.Weighted
+
+	mu      sync.Mutex
+	term    *term         // nil unless this node leads
+	changed chan struct{} // closed when term changes
+}
+
+// Run serves until ctx ends.
+func Run(ctx context.Context, config *cluster.NodeConfig) error {
+	store, err := cache.NewClient(config.Credential, config.Caches, cachePatience)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	server, err := rpc.NewServer(config.Credential, policy, ledger.Policy)
+	if err != nil {
+		return err
+	}
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", config.Listen)
+	if err != nil {
+		return err
+	}
+	s := &scheduler{
+		config: config, store: store, caches: newCacheWatch(config.Caches), changed: make(chan struct{}),
+		library:    evaluator.NewLibrary(libraryBytes),
+		processors: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)*3/4, 1))),
+	}
+	s.ledger, err = ledger.Open(ledger.Config{Name: config.Name, Dir: config.Dir, Members: config.Members, Credential: config.Credential}, s)
+	if err != nil {
+		return errors.Join(err, listener.Close())
+	}
+	s.ledger.Register(server)
+	wire.RegisterSchedulerServer(server, s)
+	wire.RegisterDispatchServer(server, s)
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return server.Serve(listener) })
+	group.Go(func() error { return s.ledger.Run(ctx) })
+	for i := range config.Caches {
+		group.Go(func() error { return s.watchCache(ctx, i) })
+	}
+	<-ctx.Done()
+	server.Stop()
+	defer s.Follow()
+	return group.Wait()
+}
+
+// Lead implements ledger.Observer.
+func (s *scheduler) Lead(number uint64) {
+	slog.Info("leading", "term", number)
+	s.library.DoubtCache()
+	s.setTerm(startTerm(s, number))
+}
+
+// Follow implements ledger.Observer.
+func (s *scheduler) Follow() { s.setTerm(nil) }
+
+// Applied implements ledger.Observer.
+func (s *scheduler) Applied(outcomes []ledger.Outcome) {
+	if t, _ := s.standing(); t != nil {
+		t.post(func() { t.applied(outcomes) })
+	}
+}
+
+func (s *scheduler) setTerm(next *term) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.term != nil {
+		slog.Info("no longer leading", "term", s.term.number)
+		s.term.end()
+	}
+	close(s.changed)
+	s.term, s.changed = next, make(chan struct{})
+}
+
+func (s *scheduler) standing() (*term, <-chan struct{}) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.term, s.changed
+}
+
+// lead runs a call within the current term. Its context ends with the term, and
+// the caller is then told to look for the new leader.
+func (s *scheduler) lead(ctx context.Context, call func(context.Context, *term) error) error {
+	t, _ := s.standing()
+	if t == nil {
+		return errNotLeading
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(t.ctx, cancel)()
+	err := call(ctx, t)
+	if err != nil && (t.ctx.Err() != nil || errors.Is(err, ledger.ErrNotLeader)) {
+		return errNotLeading
+	}
+	return err
+}
+
+// WatchLeader implements wire.SchedulerServer.
+func (s *scheduler) WatchLeader(_ *wire.WatchLeaderRequest, stream wire.Scheduler_WatchLeaderServer) error {
+	for standing := (&wire.Standing{}); ; {
+		t, changed := s.standing()
+		if standing = (&wire.Standing{Term: standing.GetTerm()}); t != nil {
+			standing = &wire.Standing{Term: t.number, Leading: true}
+		}
+		if err := stream.Send(standing); err != nil {
+			return err
+		}
+		select {
+		case <-changed:
+		case <-stream.Context().Done():
+			return stream.Context().Err()
+		}
+	}
+}

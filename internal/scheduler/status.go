@@ -1,0 +1,46 @@
+package scheduler
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/quarrylabs/quarry/internal/trust"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// Status implements wire.SchedulerServer. Builders talk only to the leader, so
+// any other scheduler shows them as down.
+func (s *scheduler) Status(ctx context.Context, _ *wire.StatusRequest) (*wire.ClusterStatus, error) {
+	cluster := &wire.ClusterStatus{}
+	for _, peer := range s.ledger.Peers() {
+		cluster.Nodes = append(cluster.Nodes, &wire.NodeStatus{Name: peer.Name, Role: string(trust.RoleScheduler), Up: peer.Up, Synced: peer.Synced})
+	}
+	for i, member := range s.config.Caches {
+		answer := s.caches.answers[i].Load()
+		node := &wire.NodeStatus{Name: member.Name, Role: string(trust.RoleCache), Up: answer != nil, Synced: answer.GetSynced()}
+		if answer.GetFull() {
+			node.Problem = "its disk is full"
+		}
+		cluster.Nodes = append(cluster.Nodes, node)
+	}
+
+	var builders []*wire.NodeStatus
+	err := s.lead(ctx, func(ctx context.Context, t *term) (err error) {
+		builders, err = ask(ctx, t, t.dispatcher.Builders)
+		return err
+	})
+	if err == nil {
+		cluster.Leader = s.config.Name
+	} else {
+		for _, seen := range s.ledger.State().Builders() {
+			builders = append(builders, &wire.NodeStatus{Name: seen.GetName(), Slots: seen.GetSlots()})
+		}
+	}
+	for _, builder := range builders {
+		builder.Role = string(trust.RoleBuilder)
+	}
+	slices.SortFunc(builders, func(a, b *wire.NodeStatus) int { return strings.Compare(a.GetName(), b.GetName()) })
+	cluster.Nodes = append(cluster.Nodes, builders...)
+	return cluster, nil
+}

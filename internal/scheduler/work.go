@@ -1,0 +1,69 @@
+package scheduler
+
+import (
+	"context"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/quarrylabs/quarry/internal/dispatcher"
+	"github.com/quarrylabs/quarry/internal/rpc"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+type builderStream struct {
+	outbox *mailbox[*wire.LeaderMessage]
+	hangUp context.CancelFunc
+}
+
+// Work implements wire.DispatchServer.
+func (s *scheduler) Work(stream wire.Dispatch_WorkServer) error {
+	return s.lead(stream.Context(), func(ctx context.Context, t *term) error {
+		hello, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		ctx, hangUp := context.WithCancel(ctx)
+		defer hangUp()
+		name, b := rpc.Caller(ctx).Name, &builderStream{outbox: newMailbox[*wire.LeaderMessage](), hangUp: hangUp}
+		var connection dispatcher.Connection // the loop's own
+		t.post(func() {
+			t.serial++
+			connection = dispatcher.Connection(t.serial)
+			t.streams[connection] = b
+			t.dispatcher.Connect(name, connection, hello)
+		})
+		defer t.post(func() { t.dispatcher.Disconnect(connection) })
+
+		// Neither Recv nor Send heeds ctx, but both end when this call returns.
+		go func() {
+			defer hangUp()
+			for {
+				message, err := stream.Recv()
+				if err != nil {
+					return
+				}
+				t.post(func() { t.dispatcher.Receive(connection, message) })
+			}
+		}()
+		go func() {
+			defer hangUp()
+			b.send(ctx, stream)
+		}()
+		<-ctx.Done()
+		return status.Error(codes.Unavailable, "the leader gave up on this stream")
+	})
+}
+
+func (b *builderStream) send(ctx context.Context, stream wire.Dispatch_WorkServer) {
+	for {
+		if _, err := receive(ctx, b.outbox.ready); err != nil {
+			return
+		}
+		for _, message := range b.outbox.take() {
+			if stream.Send(message) != nil {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,61 @@
+package scheduler
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/evaluator"
+	"github.com/quarrylabs/quarry/internal/ledger"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// A world is the evaluator.World of one evaluation.
+type world struct {
+	content.Store
+	*ledger.State
+	term  *term
+	build *activeBuild // nil for a listing, which wants nothing and so never waits
+	lease *memoryLease
+}
+
+func (t *term) newWorld(build *activeBuild) *world {
+	return &world{Store: t.store, State: t.ledger.State(), term: t, build: build, lease: t.memory.newLease()}
+}
+
+func (w *world) Current(receipts []content.Receipt) bool {
+	return !slices.ContainsFunc(receipts, func(r content.Receipt) bool { return w.Incarnation(r.Node) != r.Incarnation })
+}
+
+func (w *world) Want(wants []step.Want) {
+	w.term.post(func() { w.term.dispatcher.Want(w.build.record.GetId(), wants) })
+}
+
+func (w *world) Await(ctx context.Context, progress evaluator.Progress) (evaluator.News, error) {
+	w.build.progress.Store(&progress)
+	var all evaluator.News
+	if _, err := receive(ctx, w.build.news.ready); err != nil {
+		return all, err
+	}
+	for _, news := range w.build.news.take() {
+		all.Answers = append(all.Answers, news.Answers...)
+		if news.Images != nil {
+			all.Images = news.Images
+		}
+	}
+	return all, nil
+}
+
+func (w *world) Compute(ctx context.Context, work func()) error {
+	if err := w.term.processors.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer w.term.processors.Release(1)
+	work()
+	return nil
+}
+
+func (w *world) Occupy(ctx context.Context, bytes int64) error { return w.lease.resize(ctx, bytes) }
+
+func (*world) Sleep(ctx context.Context, duration time.Duration) error { return sleep(ctx, duration) }
