@@ -68,7 +68,9 @@ func (t *text) addStep(settings Settings, step *Step) {
 		t.add("}}")
 		return
 	}
-	t.add(`,"`+ToolPath+`":"./`+ToolPath+`"},"run":["./`+ToolPath+`","`+ToolWord+`","`, string(step.Verb), `","`)
+	// With one thread, a Go program starts sooner on a machine with many cores.
+	t.add(`,"`+ToolPath+`":"./`+ToolPath+`"},"env":{"GOMAXPROCS":"1"},`)
+	t.add(`"run":["./`+ToolPath+`","`+ToolWord+`","`, string(step.Verb), `","`)
 	if step.Generates != nil {
 		t.add(settings.String(), `","`, path.Dir(step.Name), `"],"recipes":{"out":"`+RecipePath+`"}}`)
 		return

@@ -1,0 +1,76 @@
+# The load model and its oracle
+
+Quarry's headline figure is the wait that it adds to a build, and every run must prove its outputs and its
+count of executions. That needs a workload whose answers are known without Quarry, for 1,000 commits of
+40,000 steps. The code is `internal/fakerepo` and `tools/load`. Figures are from a 32-core machine that
+other work shared, so times are rough.
+
+## The repository
+
+| at scale 1, seed 1 | aim | made |
+| --- | --- | --- |
+| steps with a process | 40,000 | 39,889 |
+| source tree | 300 MB | 306 MB |
+| compiles under 1.7 s | 50% | 50.1% |
+| mean output | 125 KB | 121 KB |
+| outputs over 2 MiB | 4% | 3.9% |
+| new steps a commit, over 1,000 commits | 3% | 2.8% |
+
+Durations are cut off at 30 s. Configure reads one build file a module and lists the directories, as GN
+does, and does not open the sources. Quarry must still stage the whole tree for it.
+
+## Digests without the bytes
+
+One cold build writes 5 GB, and a day's new steps about 130 GB. An oracle that made and hashed those
+would take longer than the run. So an output is a 64-bit key and noise that follows from it. The tool checks every
+byte of each input against its key, and derives its own keys from the sum of a term for each input file, which
+covers the path. A stale, missing, extra, misplaced or damaged file anywhere therefore changes the final
+`release` file or fails a step. The oracle works on keys alone, and makes bytes only for a digest that it is
+asked about: the two outputs of each build, and all outputs of one build in each run (of every build, in `main`).
+
+Because a sum has no order, a header group is added up once and not once for each compile. That made
+incremental evaluation unnecessary: the plain full pass takes 8.6 s for 1,000 commits, set-up included, and
+runs after the clock has stopped. A test runs the real toolchain under a naive recipe interpreter and
+compares every digest and the list of steps that ran.
+
+## The critical path
+
+"What is left of a step that another build started" needs start times. `quarry steps` has the real ones, but
+for a day that is 40 million lines. The oracle instead plays the real arrival times on a perfect farm, with endless
+slots and no overhead. A shared step starts no later there than it really did, so less of it is left, and the added
+wait errs high.
+
+The same side is taken elsewhere:
+
+- A step counts for its nominal duration. The tool's start and its reading come out of its sleep where
+  they can, and are added wait where they cannot.
+- Configure counts for the least of five runs alone, outside Quarry, on a warm page cache. The driver prints it.
+- A build's wait starts when it was due, so a driver that falls behind cannot hide a slow cluster.
+
+One choice is lenient. A build is "small" if at most 1,000 of its steps were open at its start, and a step
+stays open until some build that needed it has exited. That can move a small build among the larger ones, so
+the driver also prints the added wait of all builds together.
+
+## The history
+
+In a straight line of commits, at 4 a second with a core header in every 50th, nearly every build would
+wait on a rebuild of everything, and none would be small. So each commit is a change on top of the trunk, and lands
+100 commits later, as after a review. `--lag 1` gives the straight line.
+
+The first mix gave 4.6% new steps, and cutting the other header edits to less than half still gave 4.1%. The
+guess was wrong: the cause was core edits to different headers. Each was built once alone and once more
+when it landed beside another. With all core edits in one header it is 2.8%.
+
+## Checkouts
+
+A checkout of hard links takes 0.8 s on one core. Making or removing a link changes the shared inode's ctime, which
+a client that is sealing another checkout could take for an edit. So all links are made, and flushed, before
+the clock starts. Each checkout has private copies of the files that any of its commits edit. Day reuses 100
+checkouts: between builds one is renamed and those files are rewritten, and each client has a new `HOME`.
+Links share the page cache, so clients hash from memory, never from disk.
+
+## The tool's start
+
+The aim was a millisecond. On this machine `/bin/true` took 1.6 ms, an empty Go program 4.0 ms and the tool
+4.7 ms, or 3.1 ms with `GOMAXPROCS=1`, which the recipes therefore set. The `trivial`, `chain` and `listed`
+workloads run `cp`, not the tool. The demo uses the quarry binary as its tool, so that it needs nothing else.
