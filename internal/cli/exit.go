@@ -65,7 +65,8 @@ func exitCode(err error) int {
 		return exitUsage
 	case isA[*client.RefusedError](err):
 		return exitOverloaded
-	case errors.Is(err, leader.ErrNoAnswer), errors.Is(err, leader.ErrNoLeader), errors.Is(err, content.ErrUnavailable):
+	case errors.Is(err, leader.ErrNoAnswer), errors.Is(err, leader.ErrNoLeader),
+		errors.Is(err, client.ErrStalled), errors.Is(err, content.ErrUnavailable):
 		return exitUnreachable
 	}
 	return exitFailed

@@ -75,7 +75,7 @@ func (c *Client) Wait(ctx context.Context, id string, progress func(Progress)) (
 func (c *Client) Cancel(ctx context.Context, id string) (*Result, error) {
 	var response *wire.CancelResponse
 	err := c.ask(ctx, func(ctx context.Context, scheduler wire.SchedulerClient) (err error) {
-		response, err = scheduler.Cancel(ctx, &wire.BuildName{Id: id})
+		response, err = unary(ctx, scheduler.Cancel, &wire.BuildName{Id: id})
 		return err
 	})
 	if err != nil {

@@ -42,6 +42,10 @@ func inputErrorf(format string, args ...any) error {
 // ErrNotAllowed reports a request that the credential may not make.
 var ErrNotAllowed = errors.New("not allowed")
 
+// ErrStalled reports a leader that holds a request and does not answer it, as
+// one does while it cannot reach the cache nodes that witness its log.
+var ErrStalled = fmt.Errorf("the leader has not answered for %v; 'quarry status' shows which nodes are down", Patience)
+
 // store is what a Client needs of the cache.
 type store interface {
 	content.Store
@@ -109,6 +113,27 @@ func (c *Client) unlessSilent(ctx context.Context, work func(context.Context) er
 		return context.Cause(ctx)
 	}
 	return err
+}
+
+// unary makes a call that the leader must answer within Patience.
+func unary[Request, Response any](
+	ctx context.Context,
+	call func(context.Context, *Request, ...grpc.CallOption) (*Response, error),
+	request *Request,
+) (*Response, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	return unlessStalled(cancel, func() (*Response, error) { return call(ctx, request) })
+}
+
+// unlessStalled returns what receive does, and aborts it after Patience.
+func unlessStalled[Message any](abort context.CancelFunc, receive func() (*Message, error)) (*Message, error) {
+	watchdog := time.AfterFunc(Patience, abort)
+	message, err := receive()
+	if !watchdog.Stop() {
+		return nil, ErrStalled
+	}
+	return message, err
 }
 
 func translate(err error) error {

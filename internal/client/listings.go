@@ -94,10 +94,12 @@ func drain[Request, Message any](
 	request *Request,
 	visit func(*Message) error,
 ) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	stream, err := open(ctx, request)
 	for err == nil {
 		var message *Message
-		if message, err = stream.Recv(); errors.Is(err, io.EOF) {
+		if message, err = unlessStalled(cancel, stream.Recv); errors.Is(err, io.EOF) {
 			return nil
 		} else if err == nil {
 			err = visit(message)

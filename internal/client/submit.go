@@ -136,7 +136,7 @@ func (s *submission) send(ctx context.Context) (response *wire.SubmitResponse, e
 		request.Request.Target = append([]byte{}, *name...)
 	}
 	err = s.client.atLeader(ctx, func(ctx context.Context, scheduler wire.SchedulerClient) (err error) {
-		response, err = scheduler.Submit(ctx, request)
+		response, err = unary(ctx, scheduler.Submit, request)
 		switch status.Code(err) {
 		case codes.OK, codes.Aborted, codes.InvalidArgument, codes.PermissionDenied:
 			s.unanswered = false

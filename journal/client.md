@@ -1,0 +1,59 @@
+# The client: following the leader, writing outputs, start-up
+
+Figures are from one 32-core machine with ext4, under a load average of about 10 from other work.
+
+## Finding the leader
+
+A killed leader resets its connections. A paused one does not, and gRPC lets a client ping only every 10 s, with 5 s
+more for the answer. So a client that asks one scheduler and follows redirects notices a pause after up to 15 s, against
+a goal of 1 s. A deadline on each call does not help, since a watch rightly lasts as long as its build.
+
+The client instead keeps a stream open to every scheduler and believes the highest term that claims to lead. The new
+leader's claim cancels the call at the old one. That costs a TLS handshake for each scheduler, which overlaps sealing.
+Redirects were ruled out on this reasoning, and not measured.
+
+Cancelling a call in mid-flight means that every call must be safe to repeat:
+
+| call | how |
+| --- | --- |
+| submit | It always has a key, random if the user gave none. |
+| `steps`, `conflicts` | The list is collected, and thrown away if the stream breaks. |
+| `trace --all` | It may not fit in memory. Entries come in order of id, so the repeat skips up to the last one printed. |
+
+The first version gave up only for want of a leader. Reading the scheduler showed a hole: a leader answers only once the
+cache nodes have witnessed its log, so with those down a submission would have hung under a healthy leader. Requests
+other than a watch now get 60 s for each answer.
+
+`status` asks all schedulers at once. A leader that has just been resumed still says that it leads, so its answer is
+taken early only if a majority names it. Otherwise the command waits 400 ms from the first answer.
+
+## Writing outputs
+
+Outputs are unpacked into a hidden directory and renamed into place, so a failure leaves the old ones. Each path is
+created exclusively, through `os.Root`. That walks the path for each file, and in exchange no link is followed out of the
+directory and trees may be deeper than `PATH_MAX`.
+
+40,000 files of about 700 bytes in 400 directories, from a store in memory (`BenchmarkWrite40000Files`, mean of two):
+
+| writers | 1 | 4 | 16 | 64 |
+| --- | --- | --- | --- | --- |
+| seconds | 3.40 | 1.00 | 0.36 | 0.31 |
+
+There are 16: four times as many gain an eighth, and each may be streaming a large file.
+
+## The garbage collector
+
+The guess was that collection takes a good part of a short-lived client's time. Sealing 40,000 listed steps and their
+40,000 sources, with an untouched ballast that delays the first collection (ms, mean of 8):
+
+| ballast | none | 16 MiB | 64 MiB | 256 MiB |
+| --- | --- | --- | --- | --- |
+| 32 cores, wall | 380 | 385 | 363 | 366 |
+| 32 cores, user CPU | 483 | 501 | 446 | 340 |
+| 2 cores, wall | 539 | 524 | 545 | 519 |
+| 2 cores, user CPU | 426 | 380 | 335 | 297 |
+
+The guess was wrong for the wait: those differences are within the noise. It is right for CPU, which counts when 200
+clients share a machine, so the ballast is 64 MiB. A higher `GOGC` was not tried, because it multiplies the heap of the
+largest recipes too. In that profile a quarter of all CPU was the kernel's lock on the descriptor table, taken by `open`
+and `close` from 32 threads.
