@@ -2,6 +2,9 @@ package sandbox
 
 import (
 	"context"
+	"errors"
+	"os"
+	"os/exec"
 	"slices"
 	"testing"
 	"time"
@@ -10,10 +13,10 @@ import (
 // BenchmarkLatency gives the median time of Run for one step at a time.
 func BenchmarkLatency(b *testing.B) {
 	f := start(b, Config{})
-	layer := f.layer(map[string]string{"in": "x"})
+	slot := f.layer(map[string]string{"layer/in": "x"})
 	var times []time.Duration
 	for b.Loop() {
-		times = append(times, trivialStep(f, layer))
+		times = append(times, trivialStep(f, slot))
 	}
 	slices.Sort(times)
 	b.ReportMetric(float64(times[len(times)/2].Microseconds()), "µs/run")
@@ -33,17 +36,17 @@ func BenchmarkThroughput(b *testing.B) {
 	b.ResetTimer()
 	b.RunParallel(func(pb *testing.PB) {
 		f := <-slots
-		layer := f.layer(map[string]string{"in": "x"})
+		slot := f.layer(map[string]string{"layer/in": "x"})
 		for pb.Next() {
-			trivialStep(f, layer)
+			trivialStep(f, slot)
 		}
 	})
 	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "steps/s")
 }
 
-func trivialStep(f fixture, layer string) time.Duration {
-	spec := f.spec("true")
-	spec.Layers = []string{layer}
+func trivialStep(f fixture, slot string) time.Duration {
+	spec := Spec{Layers: []string{slot + "/layer"}, Upper: slot + "/upper", Work: slot + "/work", Argv: []string{"true"}, Env: testEnv}
+	must(f.t, errors.Join(os.Mkdir(spec.Upper, 0o755), os.Mkdir(spec.Work, 0o755)))
 	began := time.Now()
 	exit, err := f.Run(context.Background(), spec)
 	took := time.Since(began)
@@ -53,4 +56,11 @@ func trivialStep(f fixture, layer string) time.Duration {
 	must(f.t, RemoveAll(spec.Upper))
 	must(f.t, RemoveAll(spec.Work))
 	return took
+}
+
+// BenchmarkPlainProcess is the floor: the same program with no sandbox.
+func BenchmarkPlainProcess(b *testing.B) {
+	for b.Loop() {
+		must(b, exec.CommandContext(b.Context(), "/bin/true").Run())
+	}
 }

@@ -27,6 +27,8 @@ import (
 
 const (
 	meetingPlaces = 16
+	// A try can meet a scanner that does not listen yet, or a holder that is leaving.
+	triesPerPlace = 8
 	// scanPatience is how long to wait for a scan by another process, which may be paused.
 	scanPatience = 15 * time.Second
 )
@@ -48,16 +50,20 @@ func obtain(ctx context.Context, options Options) (*snapshot, error) {
 	key := content.Sum(fmt.Appendf(nil, "%s %d %s %s", format, os.Geteuid(), namespace, strings.Join(options.Paths, "\x00")))
 
 	var listener *net.UnixListener
-	for place := 0; place < meetingPlaces && listener == nil && ctx.Err() == nil; place++ {
-		address := &net.UnixAddr{Net: "unix", Name: fmt.Sprintf("@quarry-image-%x-%d", key[:16], place)}
+	for try := 0; try < meetingPlaces*triesPerPlace && ctx.Err() == nil; try++ {
+		address := &net.UnixAddr{Net: "unix", Name: fmt.Sprintf("@quarry-image-%x-%d", key[:16], try/triesPerPlace)}
 		if listener, err = net.ListenUnix("unix", address); err == nil {
 			break
 		}
-		if s, err := receive(ctx, address); err == nil {
-			if s.wire.intact() {
-				return s, nil
-			}
+		switch s, err := receive(ctx, address); {
+		case err == nil && s.wire.intact():
+			return s, nil
+		case err == nil:
 			s.close()
+		case errors.Is(err, os.ErrDeadlineExceeded):
+			try += triesPerPlace - 1 - try%triesPerPlace
+		default:
+			time.Sleep(time.Millisecond)
 		}
 	}
 	s := &snapshot{listener: listener}
@@ -118,10 +124,8 @@ func receive(ctx context.Context, address *net.UnixAddr) (*snapshot, error) {
 		return nil, err
 	}
 	defer release(conn)
-	ctx, cancel := context.WithTimeout(ctx, scanPatience)
-	defer cancel()
 	defer context.AfterFunc(ctx, func() { release(conn) })()
-	if err := checkPeer(conn); err != nil {
+	if err := errors.Join(checkPeer(conn), conn.SetDeadline(time.Now().Add(scanPatience))); err != nil {
 		return nil, err
 	}
 
