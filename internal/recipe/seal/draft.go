@@ -12,7 +12,7 @@ type draft struct {
 	source
 	steps      []draftStep
 	outputs    []use
-	references []draftReference // one for each distinct spelling
+	references []draftReference // one for each distinct spelling in each section
 }
 
 type draftStep struct {

@@ -13,11 +13,12 @@ import (
 
 // locals holds what the local paths of one draft stand for.
 type locals struct {
-	paths      []string       // as Files takes them
-	references []int32        // beside paths: the index into draft.references
-	nodes      []content.Node // beside paths
-	indexOf    []int32        // beside draft.references: the index into paths, if it is local
+	paths   []string       // distinct, as Files takes them
+	nodes   []content.Node // first one for each path, then the recipes sealed from some
+	indexOf []int32        // beside draft.references: the index into nodes, or notLocal
 }
+
+const notLocal = -1
 
 // sealed returns one of d's references in its sealed form.
 func (l *locals) sealed(d *draft, index int32) recipe.Reference {
@@ -30,16 +31,24 @@ func (l *locals) sealed(d *draft, index int32) recipe.Reference {
 
 // resolveLocals hashes the local paths of d, the file that Files calls name.
 func (s *Sealer) resolveLocals(ctx context.Context, d *draft, name string) (*locals, error) {
-	l := &locals{paths: make([]string, 0, len(d.references)), indexOf: make([]int32, len(d.references))}
+	guess := len(d.references) / 2
+	l := &locals{paths: make([]string, 0, guess), indexOf: make([]int32, len(d.references))}
+	seen := make(map[string]int32, guess)
 	directory := strings.TrimSuffix(path.Dir(name), "/") + "/"
 	var texts textArena
 	scratch := []byte(directory)
 	for i := range d.references {
-		if r := &d.references[i]; r.isLocal() {
-			scratch = append(scratch[:len(directory)], strings.TrimPrefix(r.start, "./")...)
-			l.indexOf[i] = int32(len(l.paths))
-			l.paths, l.references = append(l.paths, texts.copy(scratch)), append(l.references, int32(i))
+		r := &d.references[i]
+		if l.indexOf[i] = notLocal; !r.isLocal() {
+			continue
 		}
+		index, known := seen[r.start]
+		if !known {
+			scratch = append(scratch[:len(directory)], strings.TrimPrefix(r.start, "./")...)
+			index, l.paths = int32(len(l.paths)), append(l.paths, texts.copy(scratch))
+			seen[r.start] = index
+		}
+		l.indexOf[i] = index
 	}
 	if len(l.paths) == 0 {
 		return l, nil
@@ -47,34 +56,40 @@ func (s *Sealer) resolveLocals(ctx context.Context, d *draft, name string) (*loc
 	var err error
 	l.nodes, err = s.files.Resolve(ctx, l.paths)
 	if fault, ok := errors.AsType[*PathError](err); ok {
-		return nil, d.badPath(&d.references[l.references[fault.Index]], fault)
+		return nil, d.blame(&d.references[slices.Index(l.indexOf, int32(fault.Index))], err)
+	}
+	for i := range l.nodes {
+		// A step sees a recipe as a file, and what it generates may depend only on what it sees.
+		if l.nodes[i].Kind == content.KindRecipe {
+			l.nodes[i].Kind = content.KindFile
+		}
 	}
 	return l, err
 }
 
-func (d *draft) badPath(r *draftReference, fault *PathError) *Error {
-	return d.fault(fault.failure(), r.at, "local path %q: %v", r.start, fault.Err)
+// blame gives a *PathError the place of the reference that caused it, and leaves other errors as they are.
+func (d *draft) blame(r *draftReference, err error) error {
+	if fault, ok := errors.AsType[*PathError](err); ok {
+		return d.fault(fault.failure(), r.at, "local path %q: %v", r.start, fault.Err)
+	}
+	return err
 }
+
+// fileOf returns what messages call the local file at which r starts.
+func (d *draft) fileOf(r *draftReference) string { return path.Join(path.Dir(d.file), r.start) }
 
 // sealUsedRecipes replaces each local file that is followed by ^ with its sealed recipe.
 func (s *Sealer) sealUsedRecipes(ctx context.Context, d *draft, l *locals) error {
-	for i := range l.nodes {
-		node, r := &l.nodes[i], &d.references[l.references[i]]
-		if node.Kind == content.KindRecipe {
-			// A step sees a recipe as a file, and what it generates may depend only on what it sees.
-			node.Kind = content.KindFile
-		}
-		if node.Kind != content.KindFile || len(r.selections) == 0 || len(r.selections[0].Path) > 0 {
+	for i, index := range l.indexOf {
+		r := &d.references[i]
+		if index == notLocal || len(r.selections) == 0 || len(r.selections[0].Path) > 0 || l.nodes[index].Kind != content.KindFile {
 			continue
 		}
-		used, err := s.sealFile(ctx, l.paths[i], path.Join(path.Dir(d.file), r.start))
-		if fault, ok := errors.AsType[*PathError](err); ok {
-			return d.badPath(r, fault)
-		}
+		used, err := s.sealFile(ctx, l.paths[index], d.fileOf(r))
 		if err != nil {
-			return err
+			return d.blame(r, err)
 		}
-		*node = used.node
+		l.indexOf[i], l.nodes = int32(len(l.nodes)), append(l.nodes, used.node)
 	}
 	return nil
 }
@@ -89,14 +104,11 @@ func (s *Sealer) sealOutputs(ctx context.Context, d *draft, l *locals) ([]recipe
 			continue
 		}
 		data, err := s.read(ctx, l.paths[l.indexOf[output.reference]])
-		if fault, ok := errors.AsType[*PathError](err); ok {
-			return nil, d.badPath(r, fault)
-		}
 		if err != nil {
-			return nil, err
+			return nil, d.blame(r, err)
 		}
 		if root, err := recipe.DecodeRoot(data); err == nil {
-			*node = s.adopt(path.Join(path.Dir(d.file), r.start), data, root).node
+			*node = s.adopt(d.fileOf(r), data, root).node
 		}
 	}
 	slices.SortFunc(outputs, func(a, b recipe.Output) int { return strings.Compare(a.Name, b.Name) })

@@ -2,7 +2,6 @@ package seal
 
 import (
 	"bytes"
-	"cmp"
 	"runtime"
 	"slices"
 	"strings"
@@ -129,7 +128,10 @@ func (w *pageWriter) sortInputs(s *draftStep) (weight int) {
 		w.pending = append(w.pending, encodedInput{input.name, w.texts.copy(w.scratch), input.reference})
 	}
 	slices.SortFunc(w.pending, func(a, b encodedInput) int {
-		return cmp.Or(strings.Compare(a.path, b.path), strings.Compare(a.encoding, b.encoding))
+		if order := strings.Compare(a.path, b.path); order != 0 {
+			return order
+		}
+		return strings.Compare(a.encoding, b.encoding)
 	})
 	w.pending = slices.CompactFunc(w.pending, func(a, b encodedInput) bool { return a.path == b.path && a.encoding == b.encoding })
 	for _, input := range w.pending {
@@ -155,7 +157,7 @@ func (w *pageWriter) addStep(s *draftStep) {
 func (w *pageWriter) flush() {
 	w.scratch = w.page.Append(w.scratch[:0])
 	page := sealedPage{data: bytes.Clone(w.scratch), first: w.first}
-	page.blob = treeBlob(page.data, w.page.Below(), "a page of "+w.draft.file)
+	page.blob = treeBlob(page.data, w.page.Below(), w.draft.file)
 	if page.Ref, page.Steps = page.blob.Ref, len(w.page.Steps); page.Steps > 0 {
 		page.FirstName = w.page.Steps[0].Name
 	}

@@ -1,6 +1,8 @@
 package seal
 
 import (
+	"math"
+
 	"github.com/quarrylabs/quarry/internal/recipe"
 	"github.com/quarrylabs/quarry/internal/step"
 )
@@ -12,23 +14,30 @@ type parser struct {
 	lexer
 	draft       draft
 	referenceOf map[string]int32 // by spelling
+	sections    int
 	step        stepScratch
 	commands    textArena
 	inputs      sliceArena[use]
 	names       sliceArena[string]
 }
 
-func parse(src source) (*draft, *Error) {
+// newParser expects a draft of about that many bytes, read in that many sections.
+func newParser(src source, bytes, sections int) *parser {
+	// Growing these tables would cost as much as filling them, so guess their sizes.
+	steps, references := bytes/200, bytes/100
+	return &parser{
+		lexer:       lexer{source: src},
+		draft:       draft{source: src, steps: make([]draftStep, 0, steps), references: make([]draftReference, 0, references)},
+		referenceOf: make(map[string]int32, references/sections),
+		sections:    sections,
+	}
+}
+
+func parse(src source, sections int) (*draft, *Error) {
 	if err := src.checkEncoding(); err != nil {
 		return nil, err
 	}
-	// Growing these tables would cost as much as filling them, so guess their sizes.
-	steps, references := len(src.text)/200, len(src.text)/100
-	p := &parser{
-		lexer:       lexer{source: src},
-		draft:       draft{source: src, steps: make([]draftStep, 0, steps), references: make([]draftReference, 0, references)},
-		referenceOf: make(map[string]int32, references),
-	}
+	p := newParser(src, len(src.text), sections)
 	for field := range p.members(`a recipe: an object with "steps" and "outputs"`) {
 		switch {
 		case field.text != "steps" && field.text != "outputs":
@@ -36,6 +45,7 @@ func parse(src source) (*draft, *Error) {
 		case p.acceptNull():
 		case field.text == "steps":
 			p.parseSteps()
+			p.withinMaxSteps()
 		default:
 			p.parseOutputs()
 		}
@@ -63,16 +73,26 @@ func (p *parser) value(what string) key {
 	return key{p.string(what), at}
 }
 
-// parseSteps leaves repeated names to link, which indexes the names anyway.
-func (p *parser) parseSteps() {
-	for more := p.open('{', '}', "an object of steps by name"); more; more = p.more('}') {
+const endless place = math.MaxInt32
+
+// parseStepsBefore reads the steps that begin before end, and reports whether more follow.
+func (p *parser) parseStepsBefore(end place) (more bool) {
+	for p.here() < end {
 		name := p.key()
 		p.check("step name", name, recipe.CheckStepName(name.text))
-		if len(p.draft.steps) == recipe.MaxSteps {
-			p.abort(p.fault(step.LimitExceeded, name.at, "a recipe may hold at most %d steps", recipe.MaxSteps))
-		}
 		p.draft.steps = append(p.draft.steps, p.parseStep(name))
+		if !p.more('}') || !p.withinMaxSteps() {
+			return false
+		}
 	}
+	return true
+}
+
+func (p *parser) withinMaxSteps() bool {
+	if len(p.draft.steps) > recipe.MaxSteps {
+		p.abort(p.fault(step.LimitExceeded, p.draft.steps[recipe.MaxSteps].at, "a recipe may hold at most %d steps", recipe.MaxSteps))
+	}
+	return p.err == nil
 }
 
 func (p *parser) parseOutputs() {

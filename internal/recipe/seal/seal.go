@@ -1,7 +1,7 @@
 // Package seal turns a recipe's JSON into its sealed form, and refuses every
 // fault that the files themselves can show, with its place.
 //
-// One pass parses a file into a draft. Then three things happen at once: its
+// A file is parsed into a draft, in sections if it is large. Then three things happen at once: its
 // steps are checked against one another, they are sorted, and its local paths
 // are hashed. Last, its pages are encoded in parallel. Time is linear in the
 // file but for sorting, and the result does not depend on the number of cores.
@@ -106,7 +106,7 @@ func (s *Sealer) sealBytes(ctx context.Context, name, file string) (*sealedFile,
 		}
 		return s.adopt(file, data, root), nil
 	}
-	d, fault := parse(newSource(file, data))
+	d, fault := parse(newSource(file, data), sectionsFor(len(data)))
 	if fault != nil {
 		return nil, fault
 	}
