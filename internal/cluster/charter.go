@@ -15,6 +15,9 @@ const (
 	ClientFile  = "client.json"
 )
 
+// NodeFile returns the path of a node's configuration in a cluster's directory.
+func NodeFile(dir, name string) string { return filepath.Join(dir, "config", name+".json") }
+
 // A Charter is what founds a cluster: its members and its secrets. Every other
 // configuration is issued from it, and no running node needs it.
 type Charter struct {

@@ -1,0 +1,164 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/url"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quarrylabs/quarry/internal/cluster"
+	"github.com/quarrylabs/quarry/internal/localcluster"
+	"github.com/quarrylabs/quarry/internal/trust"
+)
+
+const clusterInitExample = `  quarry cluster init --dir farm --builders 20 \
+      --schedulers s1:7400,s2:7400,s3:7400 --caches c1:7401,c2:7401,c3:7401`
+
+func newClusterCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "cluster",
+		Short: "Write the configuration files of a cluster on many machines",
+		Long: `Write the configuration files of a cluster on many machines.
+
+Each node and each user gets one file, with the cluster's addresses and a credential.
+These commands work on the cluster's directory alone, and contact no node.`,
+		Example: clusterInitExample + `
+  quarry cluster add-user --dir farm ada`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	dir := command.PersistentFlags().String("dir", ".", "the cluster's `directory`, which holds "+cluster.CharterFile)
+	command.AddCommand(newClusterInitCommand(dir), newAddBuilderCommand(dir), newAddUserCommand(dir))
+	return command
+}
+
+func newClusterInitCommand(dir *string) *cobra.Command {
+	var schedulers, caches []string
+	var builders uint16
+	command := &cobra.Command{
+		Use:   "init --dir D --schedulers HOST:PORT,... --caches HOST:PORT,...",
+		Short: "Found a cluster",
+		Long: `Found a cluster: write its authority, D/config/NAME.json for each node, and
+D/client.json for an admin.
+
+Copy each node's file to its machine and run 'quarry node FILE' there. Keep
+D/authority.json secret: it issues credentials, and no node needs it.`,
+		Example: clusterInitExample,
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			charter, err := cluster.NewCharter(cluster.NewMembers(schedulers, caches))
+			if err != nil {
+				return usageErrorf("%w", err)
+			}
+			if err := writeNewConfig(command, filepath.Join(*dir, cluster.CharterFile), charter); err != nil {
+				return err
+			}
+			for _, node := range charter.Nodes(int(builders)) {
+				config, err := charter.Node(node)
+				if err != nil {
+					return err
+				}
+				if err := writeNewConfig(command, cluster.NodeFile(*dir, node.Name), config); err != nil {
+					return err
+				}
+			}
+			admin, err := charter.Client(localcluster.Operator())
+			if err != nil {
+				return err
+			}
+			return writeNewConfig(command, filepath.Join(*dir, cluster.ClientFile), admin)
+		},
+	}
+	flags := command.Flags()
+	flags.StringSliceVar(&schedulers, "schedulers", nil, "the schedulers' `addresses`: 3 or 5 survive a loss")
+	flags.StringSliceVar(&caches, "caches", nil, "the cache nodes' `addresses`: 3 or more survive a loss")
+	flags.Uint16Var(&builders, "builders", localcluster.DefaultBuilders, "the `number` of builders' files")
+	cobra.CheckErr(errors.Join(command.MarkFlagRequired("schedulers"), command.MarkFlagRequired("caches")))
+	return command
+}
+
+func newAddBuilderCommand(dir *string) *cobra.Command {
+	var slots uint16
+	var platform string
+	command := &cobra.Command{
+		Use:   "add-builder --dir D NAME",
+		Short: "Write the file of one more builder",
+		Long:  "Write D/config/NAME.json. The builder joins when it starts, and no other node has to change.",
+		Example: `  quarry cluster add-builder --dir farm arm-1 --platform arm64
+  quarry node farm/config/arm-1.json`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			config, err := issue(*dir, trust.Identity{Name: args[0], Role: trust.RoleBuilder}, (*cluster.Charter).Node)
+			if err != nil {
+				return err
+			}
+			config.Slots, config.Platform = int(slots), platform
+			if err := config.Validate(); err != nil {
+				return usageErrorf("%w", err)
+			}
+			return writeNewConfig(command, cluster.NodeFile(*dir, config.Name), config)
+		},
+	}
+	command.Flags().Uint16Var(&slots, "slots", 0, "the `number` of steps at once (default: its machine's cores)")
+	command.Flags().StringVar(&platform, "platform", cluster.DefaultPlatform, "the `pool` that it serves")
+	return command
+}
+
+func newAddUserCommand(dir *string) *cobra.Command {
+	var admin bool
+	command := &cobra.Command{
+		Use:   "add-user --dir D NAME",
+		Short: "Write a user's client configuration",
+		Long:  "Write D/users/NAME.json, for that user's QUARRY_CONFIG.",
+		Example: `  quarry cluster add-user --dir farm ada
+  QUARRY_CONFIG=farm/users/ada.json quarry status`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			identity := trust.Identity{Name: args[0], Role: trust.RoleUser}
+			if admin {
+				identity.Role = trust.RoleAdmin
+			}
+			config, err := issue(*dir, identity, (*cluster.Charter).Client)
+			if err != nil {
+				return err
+			}
+			return writeNewConfig(command, filepath.Join(*dir, "users", url.PathEscape(identity.Name)+".json"), config)
+		},
+	}
+	command.Flags().BoolVar(&admin, "admin", false, "allow --user, and cancelling the builds of others")
+	return command
+}
+
+// issue makes a configuration from the charter in dir.
+func issue[T any](dir string, identity trust.Identity, issuer func(*cluster.Charter, trust.Identity) (*T, error)) (*T, error) {
+	charter, err := cluster.LoadCharter(filepath.Join(dir, cluster.CharterFile))
+	if err != nil {
+		return nil, usageErrorf("--dir must be a cluster's directory: %w", err)
+	}
+	config, err := issuer(charter, identity)
+	if err != nil {
+		return nil, usageErrorf("%w", err)
+	}
+	return config, nil
+}
+
+// writeNewConfig writes a file that is not there yet, and prints its path.
+func writeNewConfig[T any](command *cobra.Command, path string, config *T) error {
+	if _, err := os.Lstat(path); err == nil {
+		return usageErrorf("%s already exists, and its key would be lost", path)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	if err := cluster.WriteFile(path, config); err != nil {
+		return err
+	}
+	_, err := fmt.Fprintln(command.OutOrStdout(), path)
+	return err
+}

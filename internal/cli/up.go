@@ -1,0 +1,88 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quarrylabs/quarry/internal/localcluster"
+)
+
+func newUpCommand() *cobra.Command {
+	var options localcluster.Options
+	command := &cobra.Command{
+		Use:   "up --dir D",
+		Short: "Run a cluster on this machine",
+		Long: `Run a cluster on loopback, one process a node, until SIGTERM or Ctrl-C.
+
+It prints a line that starts with "ready" once builds can run. D/client.json is then
+the file for QUARRY_CONFIG, and D/nodes.json lists the nodes. A node that dies stays
+dead: its "argv" starts it again.
+
+Run again on D, the cluster resumes with all its data, and a flag that is left out
+keeps its last value. The numbers of schedulers and caches cannot change.`,
+		Example: `  quarry up --dir /tmp/farm --builders 8 &
+  export QUARRY_CONFIG=/tmp/farm/client.json
+  quarry status`,
+		Args: cobra.NoArgs,
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.Dir, "dir", "", "the `directory` for the cluster's data, configuration and logs")
+	counts := []struct {
+		name      string
+		value     *int
+		initial   int
+		mayBeZero bool
+		usage     string
+	}{
+		{"schedulers", &options.Schedulers, localcluster.DefaultSchedulers, false, "how many schedulers"},
+		{"caches", &options.Caches, localcluster.DefaultCaches, false, "how many cache nodes"},
+		{"builders", &options.Builders, localcluster.DefaultBuilders, true, "how many builders"},
+		{"slots", &options.Slots, 0, false, "steps at once on each builder (default: its share of the cores, at least 2)"},
+		{"max-builds", &options.MaxBuilds, 0, true, "refuse builds while so many are unfinished (0: no limit)"},
+	}
+	for _, count := range counts {
+		flags.IntVar(count.value, count.name, count.initial, count.usage)
+	}
+	cobra.CheckErr(command.MarkFlagRequired("dir"))
+
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		for _, count := range counts {
+			switch {
+			case !flags.Changed(count.name):
+				*count.value = 0
+			case *count.value == 0 && count.mayBeZero:
+				*count.value = localcluster.None
+			case *count.value <= 0:
+				return usageErrorf("--%s cannot be %d", count.name, *count.value)
+			}
+		}
+		return runUp(command, options)
+	}
+	return command
+}
+
+func runUp(command *cobra.Command, options localcluster.Options) error {
+	ctx := command.Context()
+	options.Log = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
+	farm, err := localcluster.Start(ctx, options)
+	if _, ok := errors.AsType[localcluster.UsageError](err); ok {
+		return usageErrorf("%w", err)
+	} else if err != nil && ctx.Err() != nil {
+		return nil // It was asked to stop, and has.
+	} else if err != nil {
+		return err
+	}
+	defer farm.Stop()
+	// A reader may close our output once it has seen "ready", and a later warning must not kill us.
+	signal.Ignore(syscall.SIGPIPE)
+	if _, err := fmt.Fprintf(command.OutOrStdout(), "ready: %d nodes, QUARRY_CONFIG=%s\n", len(farm.Nodes()), farm.ClientConfig()); err != nil {
+		return err
+	}
+	<-ctx.Done()
+	return nil
+}

@@ -1,0 +1,178 @@
+// Package localcluster runs a whole cluster on loopback, one process a node.
+//
+// One directory holds it all:
+//
+//	client.json        an admin's configuration
+//	nodes.json         each node's process, directory, address and command line
+//	authority.json     the cluster's charter
+//	local.json         its size
+//	config/NAME.json   written anew at each start
+//	logs/NAME.log
+//	data/NAME/         a node's data, and nothing that it needs in order to start
+//
+// No node outlives the process that started it, and none is restarted.
+package localcluster
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/cluster"
+	"github.com/quarrylabs/quarry/internal/trust"
+)
+
+// stopPatience is the time between SIGTERM and SIGKILL.
+const stopPatience = 5 * time.Second
+
+// A Cluster is a running local cluster.
+type Cluster struct {
+	layout       layout
+	log          *slog.Logger
+	lock         *os.File
+	reservations []*cluster.Reservation
+	client       *cluster.ClientConfig
+	processes    []*process
+
+	serving atomic.Bool // between ready and Stop
+	stop    sync.Once
+}
+
+// Start starts the cluster in options.Dir, or resumes it with its data, and returns
+// once builds can run. The cluster runs until Stop: ctx bounds only the start.
+// If a cluster is running there already, the error is a cluster.ErrDirInUse.
+func Start(ctx context.Context, options Options) (*Cluster, error) {
+	if err := options.validate(); err != nil {
+		return nil, err
+	}
+	dir, err := filepath.Abs(options.Dir)
+	if err != nil {
+		return nil, err
+	}
+	lock, err := cluster.LockDir(dir)
+	if errors.Is(err, cluster.ErrDirInUse) {
+		return nil, usageErrorf("a cluster is already running there: %w", err)
+	} else if err != nil {
+		return nil, UsageError{err}
+	}
+	c := &Cluster{layout: layout(dir), log: cmp.Or(options.Log, slog.New(slog.DiscardHandler)), lock: lock}
+	if err := c.start(ctx, options); err != nil {
+		c.Stop()
+		return nil, err
+	}
+	return c, nil
+}
+
+func (c *Cluster) start(ctx context.Context, options Options) error {
+	if err := c.layout.checkNoNodeRuns(); err != nil {
+		return err
+	}
+	program, err := findProgram(options.Program)
+	if err != nil {
+		return err
+	}
+	shape, configs, err := c.configure(options)
+	if err != nil {
+		return err
+	}
+
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	onExit := func(p *process) {
+		if c.serving.Load() {
+			c.log.Warn("a node has ended", "node", p.Name, "how", p.command.ProcessState.String(), "log", p.Log)
+		} else if ctx.Err() == nil {
+			fail(p.obituary())
+		}
+	}
+	for _, config := range configs {
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		p, err := startProcess(c.describe(program, config), environment(config.Role, shape), onExit)
+		if err != nil {
+			return err
+		}
+		c.processes = append(c.processes, p)
+	}
+	if err := cluster.WriteFile(c.layout.nodes(), c.Nodes()); err != nil {
+		return err
+	}
+	if err := c.awaitReady(ctx); err != nil {
+		return err
+	}
+	c.serving.Store(true)
+	return context.Cause(ctx)
+}
+
+func findProgram(program string) (string, error) {
+	if program == "" {
+		return os.Executable()
+	}
+	return filepath.Abs(program)
+}
+
+func (c *Cluster) describe(program string, config *cluster.NodeConfig) Node {
+	node := Node{
+		Name:   config.Name,
+		Role:   config.Role,
+		Dir:    config.Dir,
+		Listen: []string{},
+		Argv:   []string{program, "node", c.layout.config(config.Name)},
+		Log:    c.layout.log(config.Name),
+	}
+	if config.Listen != "" {
+		node.Listen = append(node.Listen, config.Listen)
+	}
+	return node
+}
+
+func environment(role trust.Role, shape *shape) []string {
+	if role == trust.RoleBuilder {
+		return append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(shape.builderThreads()))
+	}
+	return os.Environ()
+}
+
+// ClientConfig returns the path of an admin's configuration, for QUARRY_CONFIG.
+func (c *Cluster) ClientConfig() string { return c.layout.client() }
+
+// Nodes returns the nodes as they were started.
+func (c *Cluster) Nodes() []Node {
+	nodes := make([]Node, len(c.processes))
+	for i, p := range c.processes {
+		nodes[i] = p.Node
+	}
+	return nodes
+}
+
+// Stop ends the nodes, paused ones too, and returns when they are gone. The data stays.
+func (c *Cluster) Stop() {
+	c.stop.Do(func() {
+		c.serving.Store(false)
+		c.signal(syscall.SIGTERM)
+		c.signal(syscall.SIGCONT)
+		defer time.AfterFunc(stopPatience, func() { c.signal(syscall.SIGKILL) }).Stop()
+		for _, p := range c.processes {
+			<-p.exited
+		}
+		for _, reservation := range c.reservations {
+			reservation.Release()
+		}
+		_ = c.lock.Close()
+	})
+}
+
+func (c *Cluster) signal(signal syscall.Signal) {
+	for _, p := range c.processes {
+		p.signal(signal)
+	}
+}

@@ -1,0 +1,154 @@
+package localcluster
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"os/user"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quarrylabs/quarry/internal/cluster"
+	"github.com/quarrylabs/quarry/internal/trust"
+)
+
+// A layout is a cluster's absolute directory.
+type layout string
+
+func (l layout) path(parts ...string) string {
+	return filepath.Join(string(l), filepath.Join(parts...))
+}
+
+func (l layout) shape() string             { return l.path("local.json") }
+func (l layout) charter() string           { return l.path(cluster.CharterFile) }
+func (l layout) client() string            { return l.path(cluster.ClientFile) }
+func (l layout) nodes() string             { return l.path("nodes.json") }
+func (l layout) config(name string) string { return cluster.NodeFile(string(l), name) }
+func (l layout) log(name string) string    { return l.path("logs", name+".log") }
+func (l layout) data(name string) string   { return l.path("data", name) }
+
+// checkNoNodeRuns finds nodes that were started by hand and have outlived their cluster.
+func (l layout) checkNoNodeRuns() error {
+	entries, err := os.ReadDir(l.data(""))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	for _, entry := range entries {
+		if !entry.IsDir() {
+			continue
+		}
+		lock, err := cluster.LockDir(l.data(entry.Name()))
+		if errors.Is(err, cluster.ErrDirInUse) {
+			return usageErrorf("%s is still running, as 'quarry node %s': stop that process first", entry.Name(), l.config(entry.Name()))
+		} else if err != nil {
+			return err
+		}
+		if err := lock.Close(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// configure founds the cluster or loads it, reserves its addresses, and writes
+// every file that its nodes and clients need.
+func (c *Cluster) configure(options Options) (*shape, []*cluster.NodeConfig, error) {
+	shape, resumed, err := loadShape(c.layout.shape(), options)
+	if err != nil {
+		return nil, nil, err
+	}
+	charter, err := cluster.LoadCharter(c.layout.charter())
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		charter, err = c.found(shape)
+	case err != nil:
+		err = UsageError{err}
+	case !resumed:
+		err = usageErrorf("%s holds the authority of a cluster that 'quarry up' did not make: use another directory", options.Dir)
+	default:
+		err = errors.Join(c.reserve(charter.Schedulers), c.reserve(charter.Caches))
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	// The shape goes first, so that no crash leaves a charter that looks foreign.
+	if err := cluster.WriteFile(c.layout.shape(), shape); err != nil {
+		return nil, nil, err
+	}
+	if err := cluster.WriteFile(c.layout.charter(), charter); err != nil {
+		return nil, nil, err
+	}
+	if c.client, err = charter.Client(Operator()); err != nil {
+		return nil, nil, err
+	}
+	if err := cluster.WriteFile(c.layout.client(), c.client); err != nil {
+		return nil, nil, err
+	}
+	configs, err := c.layout.writeNodeConfigs(charter, shape)
+	return shape, configs, err
+}
+
+func (c *Cluster) found(shape *shape) (*cluster.Charter, error) {
+	members := cluster.NewMembers(slices.Repeat([]string{""}, shape.Schedulers), slices.Repeat([]string{""}, shape.Caches))
+	if err := errors.Join(c.reserve(members.Schedulers), c.reserve(members.Caches)); err != nil {
+		return nil, err
+	}
+	return cluster.NewCharter(members)
+}
+
+// reserve keeps each member's address if it is free, and otherwise gives it another.
+func (c *Cluster) reserve(members []cluster.Member) error {
+	for i := range members {
+		reservation, err := cluster.Reserve(members[i].Address)
+		if err != nil {
+			return err
+		}
+		c.reservations = append(c.reservations, reservation)
+		members[i].Address = reservation.Address()
+	}
+	return nil
+}
+
+func (l layout) writeNodeConfigs(charter *cluster.Charter, shape *shape) ([]*cluster.NodeConfig, error) {
+	for _, dir := range []string{"config", "logs", "data"} {
+		if err := os.MkdirAll(l.path(dir), 0o700); err != nil {
+			return nil, err
+		}
+	}
+	nodes := charter.Nodes(shape.Builders)
+	configs := make([]*cluster.NodeConfig, len(nodes))
+	var group errgroup.Group
+	group.SetLimit(32)
+	for i, node := range nodes {
+		group.Go(func() error {
+			config, err := charter.Node(node)
+			if err != nil {
+				return err
+			}
+			config.Dir = l.data(node.Name)
+			if node.Role == trust.RoleScheduler {
+				config.MaxBuilds = shape.MaxBuilds
+			}
+			if node.Role == trust.RoleBuilder {
+				config.Slots, config.CacheBytes = shape.builderSlots(), shape.builderCacheBytes()
+			}
+			configs[i] = config
+			return cluster.WriteFile(l.config(node.Name), config)
+		})
+	}
+	return configs, group.Wait()
+}
+
+// Operator returns the admin who is named after the user of this process.
+func Operator() trust.Identity {
+	if current, err := user.Current(); err == nil {
+		if identity := (trust.Identity{Name: current.Username, Role: trust.RoleAdmin}); identity.Validate() == nil {
+			return identity
+		}
+	}
+	// Containers often run under a number that has no name.
+	return trust.Identity{Name: "uid-" + strconv.Itoa(os.Getuid()), Role: trust.RoleAdmin}
+}

@@ -1,0 +1,120 @@
+package localcluster
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"runtime"
+
+	"github.com/quarrylabs/quarry/internal/cluster"
+)
+
+// The size of a new cluster, and its limits.
+const (
+	DefaultSchedulers = 3
+	DefaultCaches     = 3
+	DefaultBuilders   = 4
+
+	MaxSchedulers = 9
+	MaxCaches     = 64
+	MaxBuilders   = 4096
+)
+
+// None, as Options.Builders or Options.MaxBuilds, asks for no builders or no limit.
+const None = -1
+
+// Options describe a cluster. A number that is 0 keeps the value with which the
+// directory last ran, or takes the default in a new one.
+type Options struct {
+	Dir string
+	// Schedulers and Caches cannot change once the cluster exists.
+	Schedulers, Caches int
+	Builders           int
+	// Slots is for each builder. By default they share the cores, with at least 2 each.
+	Slots     int
+	MaxBuilds int
+	// Program is the quarry executable, by default the running one.
+	Program string
+	// Log is told of nodes that are slow to start or have died. It may be nil.
+	Log *slog.Logger
+}
+
+// A UsageError is a request that does not suit the limits or the directory.
+type UsageError struct{ error }
+
+func usageErrorf(format string, args ...any) error { return UsageError{fmt.Errorf(format, args...)} }
+
+func (e UsageError) Unwrap() error { return e.error }
+
+// shape is what a directory remembers of its options.
+type shape struct {
+	Version    int `json:"version"`
+	Schedulers int `json:"schedulers"`
+	Caches     int `json:"caches"`
+	Builders   int `json:"builders"`
+	Slots      int `json:"slots,omitempty"`
+	MaxBuilds  int `json:"max_builds,omitempty"`
+}
+
+func (o Options) validate() error {
+	if o.Dir == "" {
+		return usageErrorf("a cluster needs a directory")
+	}
+	for _, count := range []struct {
+		what            string
+		value, low, top int
+	}{
+		{"schedulers", o.Schedulers, 0, MaxSchedulers},
+		{"caches", o.Caches, 0, MaxCaches},
+		{"builders", o.Builders, None, MaxBuilders},
+		{"slots", o.Slots, 0, cluster.MaxSlots},
+	} {
+		if count.value < count.low || count.value > count.top {
+			return usageErrorf("cannot have %d %s: the limit is %d", count.value, count.what, count.top)
+		}
+	}
+	return nil
+}
+
+// loadShape applies the options to the shape that is stored at path, if there is one.
+func loadShape(path string, options Options) (s *shape, resumed bool, err error) {
+	s, err = cluster.ReadFile[shape](path)
+	switch resumed = err == nil; {
+	case errors.Is(err, fs.ErrNotExist):
+		s = &shape{
+			Version:    cluster.Version,
+			Schedulers: cmp.Or(options.Schedulers, DefaultSchedulers),
+			Caches:     cmp.Or(options.Caches, DefaultCaches),
+			Builders:   DefaultBuilders,
+		}
+	case err != nil:
+		return nil, false, UsageError{err}
+	}
+	if cmp.Or(options.Schedulers, s.Schedulers) != s.Schedulers || cmp.Or(options.Caches, s.Caches) != s.Caches {
+		return nil, false, usageErrorf("%s holds a cluster of %d schedulers and %d caches, and these numbers cannot change: "+
+			"leave them out to resume it, or use another directory", options.Dir, s.Schedulers, s.Caches)
+	}
+	s.Builders = max(cmp.Or(options.Builders, s.Builders), 0)
+	s.MaxBuilds = max(cmp.Or(options.MaxBuilds, s.MaxBuilds), 0)
+	s.Slots = cmp.Or(options.Slots, s.Slots)
+	return s, resumed, nil
+}
+
+// share divides something of the machine's among the builders.
+func (s *shape) share(total, least int) int { return max(total/max(s.Builders, 1), least) }
+
+func (s *shape) builderSlots() int { return cmp.Or(s.Slots, s.share(runtime.GOMAXPROCS(0), 2)) }
+
+func (s *shape) builderCacheBytes() int64 {
+	const diskGiB = 32
+	return min(int64(s.share(diskGiB, 1))<<30, cluster.DefaultCacheBytes)
+}
+
+// builderThreads lets a busy builder use more than its share of the cores, while a
+// thousand builders do not each start a thread and a heap cache for every core.
+func (s *shape) builderThreads() int {
+	cores := runtime.GOMAXPROCS(0)
+	return min(s.share(8*cores, 2), cores)
+}

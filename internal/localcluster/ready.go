@@ -1,0 +1,75 @@
+package localcluster
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/quarrylabs/quarry/internal/rpc/leader"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// complaintInterval is how often a slow start says what it waits for.
+const complaintInterval = 10 * time.Second
+
+// awaitReady returns once a leader reports every node as up and synced.
+func (c *Cluster) awaitReady(ctx context.Context) error {
+	link, err := leader.Follow(c.client.Credential, c.client.Schedulers)
+	if err != nil {
+		return err
+	}
+	defer link.Close()
+	// An answer grows with the cluster, and the leader is busy admitting builders.
+	pause := 5*time.Millisecond + time.Duration(len(c.processes))*100*time.Microsecond
+	for {
+		var missing []string
+		attempt, cancel := context.WithTimeout(ctx, complaintInterval)
+		err := link.Do(attempt, 0, func(ctx context.Context, connection *grpc.ClientConn) error {
+			for ; ; time.Sleep(pause) {
+				status, err := wire.NewSchedulerClient(connection).Status(ctx, &wire.StatusRequest{})
+				if err != nil {
+					return err
+				}
+				if missing = c.missing(status); len(missing) == 0 {
+					return nil
+				}
+			}
+		})
+		deadline, _ := attempt.Deadline()
+		cancel()
+		switch {
+		case ctx.Err() != nil:
+			return context.Cause(ctx)
+		case err == nil || time.Now().Before(deadline):
+			return err
+		case len(missing) == 0:
+			c.log.Warn("still waiting for a leader", "logs", c.layout.path("logs"))
+		default:
+			c.log.Warn("still waiting", "count", len(missing), "first", missing[0], "logs", c.layout.path("logs"))
+		}
+	}
+}
+
+// missing lists what keeps the cluster from being ready.
+func (c *Cluster) missing(status *wire.ClusterStatus) []string {
+	var missing []string
+	if status.GetLeader() == "" {
+		missing = append(missing, "there is no leader")
+	}
+	reported := make(map[string]*wire.NodeStatus, len(status.GetNodes()))
+	for _, node := range status.GetNodes() {
+		reported[node.GetName()] = node
+	}
+	for _, p := range c.processes {
+		switch node := reported[p.Name]; {
+		case !node.GetUp():
+			missing = append(missing, p.Name+" is not up")
+		case node.GetProblem() != "":
+			missing = append(missing, p.Name+": "+node.GetProblem())
+		case !node.GetSynced():
+			missing = append(missing, p.Name+" is not synced")
+		}
+	}
+	return missing
+}
