@@ -1,0 +1,230 @@
+// Package disk is the one Pebble database that holds a scheduler's log and state.
+//
+// Whatever survives a crash is a prefix of the committed batches. Anything else
+// (a flipped bit, a short file, a batch missing from the middle) is reported as
+// ErrDamaged, by the read that meets it and from then on by Failure.
+package disk
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// The first byte of each key. They are part of the stored format.
+const (
+	PrefixUnfinished  = 'a' // build id
+	PrefixFinished    = 'b' // build id
+	PrefixConflict    = 'c' // step id, hash of the rejected outputs
+	PrefixImage       = 'i' // platform
+	PrefixLog         = 'l' // index
+	PrefixMeta        = 'm' // name
+	PrefixIncarnation = 'n' // cache node
+	PrefixTrace       = 't' // step id
+	PrefixBuilder     = 'w' // builder
+)
+
+const (
+	formatVersion = 1
+	liveDir       = "store"
+	damagedDir    = "damaged"
+)
+
+var (
+	// ErrDamaged means that the files are not what was written.
+	ErrDamaged = errors.New("the ledger's files are damaged")
+	// ErrClosed means that the database is closed, or was replaced during a scan.
+	ErrClosed = errors.New("the ledger's store is closed")
+
+	versionKey = MetaKey("version")
+)
+
+// MetaKey returns the key of a single named value.
+func MetaKey(name string) []byte { return Key(PrefixMeta, name) }
+
+// Key returns the key of name under a prefix.
+func Key(prefix byte, name string) []byte { return append([]byte{prefix}, name...) }
+
+// A Disk may be read from many goroutines. All else belongs to one.
+type Disk struct {
+	fs      vfs.FS
+	dir     string
+	lock    io.Closer
+	batches uint64 // committed since the database was created
+	wedged  bool   // a commit failed inside Pebble, which may still hold its locks
+	failure atomic.Pointer[error]
+
+	mu sync.RWMutex // held for writing only to change db
+	db *pebble.DB
+}
+
+// Lock takes the directory, which it creates if need be. Open comes next.
+func Lock(fs vfs.FS, dir string) (*Disk, error) {
+	if err := MakeDir(fs, dir); err != nil {
+		return nil, err
+	}
+	lock, err := fs.Lock(fs.PathJoin(dir, "LOCK"))
+	if err != nil {
+		return nil, fmt.Errorf("locking %s, which another scheduler may be using: %w", dir, err)
+	}
+	return &Disk{fs: fs, dir: dir, lock: lock}, nil
+}
+
+// FS returns the file system.
+func (d *Disk) FS() vfs.FS { return d.fs }
+
+// Path returns the path of a name beside the database.
+func (d *Disk) Path(name string) string { return d.fs.PathJoin(d.dir, name) }
+
+// Open opens the database, or creates an empty one.
+func (d *Disk) Open() error {
+	d.failure.Store(nil)
+	db, err := d.openPebble()
+	if err != nil {
+		var errno syscall.Errno
+		if errors.As(err, &errno) && errno != syscall.ENOENT {
+			return err // the machine's trouble, such as a full disk
+		}
+		return d.Damaged(err)
+	}
+	d.mu.Lock()
+	d.db = db
+	d.mu.Unlock()
+	if err := d.checkVersion(); err != nil {
+		return err
+	}
+	return d.checkTally()
+}
+
+func (d *Disk) openPebble() (db *pebble.DB, err error) {
+	defer recoverInto(&err)
+	return pebble.Open(d.Path(liveDir), d.options())
+}
+
+// recoverInto turns Pebble's panics, which is how it reports a failed write, into an error.
+func recoverInto(err *error) {
+	switch cause := recover().(type) {
+	case nil:
+	case error:
+		*err = cause
+	default:
+		*err = fmt.Errorf("%v", cause)
+	}
+}
+
+func (d *Disk) checkVersion() error {
+	version, err := d.Get(versionKey)
+	if err != nil || version == nil || bytes.Equal(version, []byte{formatVersion}) {
+		return err
+	}
+	return fmt.Errorf("%s has format version %v, and this quarry reads only version %d", d.dir, version, formatVersion)
+}
+
+// Damaged records that the files cannot be trusted, and returns an ErrDamaged.
+func (d *Disk) Damaged(cause error) error {
+	return d.Fail(fmt.Errorf("%w: %w", ErrDamaged, cause))
+}
+
+// Fail records an error for Failure, and returns it.
+func (d *Disk) Fail(err error) error {
+	d.failure.CompareAndSwap(nil, &err)
+	return err
+}
+
+// Failure returns the first reason, since Open, why the database must not be used.
+func (d *Disk) Failure() error {
+	if err := d.failure.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// A Batch is a set of writes that take effect together.
+type Batch struct{ writes *pebble.Batch }
+
+// NewBatch starts a batch.
+func (d *Disk) NewBatch() Batch { return Batch{d.db.NewBatch()} }
+
+// Set writes a key. Only an indexed Pebble batch can fail, and this is not one.
+func (b Batch) Set(key, value []byte) { _ = b.writes.Set(key, value, nil) }
+
+// Delete removes a key.
+func (b Batch) Delete(key []byte) { _ = b.writes.Delete(key, nil) }
+
+// DeleteRange removes the keys in [from, to).
+func (b Batch) DeleteRange(from, to []byte) { _ = b.writes.DeleteRange(from, to, nil) }
+
+// Commit applies a batch. With sync, it and all earlier ones are durable on return.
+func (d *Disk) Commit(batch Batch, sync bool) error {
+	if d.batches == 0 {
+		batch.Set(versionKey, []byte{formatVersion})
+	}
+	d.count(batch)
+	if err := commit(batch.writes, sync); err != nil {
+		d.wedged = true
+		return d.Fail(fmt.Errorf("writing to %s: %w", d.dir, err))
+	}
+	return batch.writes.Close()
+}
+
+func commit(writes *pebble.Batch, sync bool) (err error) {
+	defer recoverInto(&err)
+	return writes.Commit(&pebble.WriteOptions{Sync: sync})
+}
+
+// Checkpoint writes a copy of the database, mostly hard links, to a new directory.
+func (d *Disk) Checkpoint(path string) (err error) {
+	defer recoverInto(&err)
+	if err := d.db.Checkpoint(path, pebble.WithFlushedWAL()); err != nil {
+		return err
+	}
+	// Nothing else reads the write-ahead log, so rot in it would spoil every later checkpoint too.
+	_, err = d.db.AsyncFlush()
+	return err
+}
+
+// Replace closes the database and puts a checkpoint in its place. Open comes next.
+func (d *Disk) Replace(checkpoint string) error {
+	// A directory that is half removed might still open, so it is renamed first.
+	if err := d.SetAside(); err != nil {
+		return err
+	}
+	if err := d.fs.Rename(checkpoint, d.Path(liveDir)); err != nil {
+		return err
+	}
+	return errors.Join(SyncDir(d.fs, d.dir), d.fs.RemoveAll(d.Path(damagedDir)))
+}
+
+// SetAside closes the database and moves it out of the way, over the last that was. Open comes next.
+func (d *Disk) SetAside() error {
+	_ = d.closePebble() // these files are not used again
+	if err := d.fs.RemoveAll(d.Path(damagedDir)); err != nil {
+		return err
+	}
+	if err := d.fs.Rename(d.Path(liveDir), d.Path(damagedDir)); err != nil {
+		return err
+	}
+	return SyncDir(d.fs, d.dir)
+}
+
+// Close releases the directory.
+func (d *Disk) Close() error { return errors.Join(d.closePebble(), d.lock.Close()) }
+
+func (d *Disk) closePebble() (err error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	db := d.db
+	d.db = nil
+	if db == nil || d.wedged {
+		return nil
+	}
+	defer recoverInto(&err)
+	return db.Close()
+}

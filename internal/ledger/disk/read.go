@@ -1,0 +1,135 @@
+package disk
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// A scan lets go of the database after this many bytes, so that a slow reader holds nothing up.
+const scanPageBytes = 256 << 10
+
+// iterate lends use an iterator over one consistent view, and returns the database that it saw.
+func (d *Disk) iterate(options *pebble.IterOptions, use func(*pebble.Iterator) error) (*pebble.DB, error) {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	if d.db == nil {
+		return nil, ErrClosed
+	}
+	if err := d.Failure(); err != nil {
+		return nil, err
+	}
+	iterator, err := d.db.NewIter(options)
+	if err != nil {
+		return nil, err
+	}
+	err = errors.Join(use(iterator), iterator.Close())
+	if pebble.IsCorruptionError(err) {
+		err = d.Damaged(err)
+	}
+	return d.db, err
+}
+
+// Find calls found for each of count keys that is present. Ascending keys are quickest.
+// The value is valid only during the call.
+func (d *Disk) Find(count int, key func(i int) []byte, found func(i int, value []byte) error) error {
+	// Most keys that are looked for are absent, so the last level's filters pay too.
+	_, err := d.iterate(&pebble.IterOptions{UseL6Filters: true}, func(iterator *pebble.Iterator) error {
+		for i := range count {
+			if !iterator.SeekPrefixGE(key(i)) {
+				if err := iterator.Error(); err != nil {
+					return err
+				}
+				continue
+			}
+			value, err := iterator.ValueAndErr()
+			if err == nil {
+				err = found(i, value)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return err
+}
+
+// Get returns a key's value, or nil.
+func (d *Disk) Get(key []byte) (value []byte, err error) {
+	err = d.Find(1, func(int) []byte { return key }, func(_ int, stored []byte) error {
+		value = append([]byte{}, stored...)
+		return nil
+	})
+	return value, err
+}
+
+// SetNumbers writes a key whose value is a list of numbers.
+func (b Batch) SetNumbers(key []byte, numbers ...uint64) {
+	var value []byte
+	for _, number := range numbers {
+		value = binary.AppendUvarint(value, number)
+	}
+	b.Set(key, value)
+}
+
+// GetNumbers reads what SetNumbers wrote. An absent key gives zeros.
+func (d *Disk) GetNumbers(key []byte, numbers ...*uint64) error {
+	value, err := d.Get(key)
+	if err != nil {
+		return err
+	}
+	for _, number := range numbers {
+		var width int
+		if *number, width = binary.Uvarint(value); width <= 0 && value != nil {
+			return d.Damaged(fmt.Errorf("%q holds too few numbers", key))
+		}
+		value = value[width:]
+	}
+	return nil
+}
+
+// ScanPrefix scans all keys under a prefix.
+func (d *Disk) ScanPrefix(prefix byte, visit func(key, value []byte) error) error {
+	return d.Scan([]byte{prefix}, []byte{prefix + 1}, visit)
+}
+
+// Scan visits the keys in [from, to) in order, until visit returns an error. A nil bound is open.
+// It sees all that was committed before it began, and perhaps more. visit may keep its arguments.
+func (d *Disk) Scan(from, to []byte, visit func(key, value []byte) error) error {
+	var began *pebble.DB
+	for more := true; more; {
+		var page [][2][]byte
+		db, err := d.iterate(&pebble.IterOptions{LowerBound: from, UpperBound: to}, func(iterator *pebble.Iterator) error {
+			size := 0
+			for more = iterator.First(); more && size < scanPageBytes; more = iterator.Next() {
+				value, err := iterator.ValueAndErr()
+				if err != nil {
+					return err
+				}
+				page = append(page, [2][]byte{bytes.Clone(iterator.Key()), bytes.Clone(value)})
+				size += len(iterator.Key()) + len(value)
+			}
+			if more {
+				from = bytes.Clone(iterator.Key())
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		if began != nil && db != began {
+			return ErrClosed
+		}
+		began = db
+		for _, pair := range page {
+			if err := visit(pair[0], pair[1]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,216 @@
+// Package ledger is the schedulers' replicated record of facts: builds, the trace,
+// images, and the incarnations of cache nodes.
+//
+// Facts are applied in one order on every scheduler, and races between them are
+// settled then: the first wins. Whatever a client is told after Confirm survives the
+// loss of a minority of the schedulers and of one cache node, disks included. A
+// scheduler whose directory is empty, old or damaged rejoins unaided.
+//
+// This package adds goroutines, a clock and gRPC to package replica, which is the
+// protocol. Package state has the rules.
+package ledger
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/quarrylabs/quarry/internal/cluster"
+	"github.com/quarrylabs/quarry/internal/ledger/replica"
+	"github.com/quarrylabs/quarry/internal/ledger/state"
+	"github.com/quarrylabs/quarry/internal/trust"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// The types that a user of the ledger meets.
+type (
+	Observer = replica.Observer
+	State    = state.State
+	Outcome  = state.Outcome
+	Verdict  = state.Verdict
+)
+
+// The verdicts.
+const (
+	Recorded = state.Recorded
+	Repeated = state.Repeated
+	Differs  = state.Differs
+	Stale    = state.Stale
+	Unknown  = state.Unknown
+)
+
+// MaxFactBytes bounds one encoded fact. A larger one records nothing, and its verdict is Unknown.
+const MaxFactBytes = replica.MaxFactBytes
+
+const keptLogBytes = 32 << 20
+
+// ErrNotLeader means that this node does not lead, or has stopped leading.
+var ErrNotLeader = replica.ErrNotLeader
+
+// Config describes one scheduler.
+type Config struct {
+	Name, Dir  string
+	Members    cluster.Members
+	Credential trust.Credential
+}
+
+// A Ledger is one scheduler's copy. It is safe for concurrent use.
+type Ledger struct {
+	replica   *replica.Replica // belongs to Run's goroutine
+	transport *transport
+	inbox     *inbox
+	suspect   chan struct{}
+
+	leading atomic.Uint64
+	synced  atomic.Bool
+}
+
+// An environment joins a replica to its Ledger.
+type environment struct {
+	Observer
+	*transport
+	ledger *Ledger
+}
+
+func (e environment) Lead(term uint64) {
+	e.ledger.leading.Store(term)
+	e.Observer.Lead(term)
+}
+
+func (e environment) Follow() {
+	e.ledger.leading.Store(0)
+	e.Observer.Follow()
+}
+
+func (e environment) Suspect() { signal(e.ledger.suspect) }
+
+// Open reads the directory, which may be empty or absent. Run must follow, and releases it.
+func Open(config Config, observer Observer) (*Ledger, error) {
+	place := slices.IndexFunc(config.Members.Schedulers, func(m cluster.Member) bool { return m.Name == config.Name })
+	if place < 0 {
+		return nil, fmt.Errorf("%q is not one of the cluster's schedulers", config.Name)
+	}
+	l := &Ledger{inbox: newInbox(), suspect: make(chan struct{}, 1)}
+	var err error
+	if l.transport, err = newTransport(config, l.inbox); err != nil {
+		return nil, err
+	}
+	l.replica, err = replica.Open(replica.Config{
+		ID: uint64(place) + 1, Schedulers: len(config.Members.Schedulers), Witnesses: len(l.transport.witnesses),
+		FS: vfs.Default, Dir: config.Dir, Seed: rand.Uint64(), LogBytes: keptLogBytes,
+	}, environment{observer, l.transport, l})
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("opening the ledger: %w", err), l.transport.close())
+	}
+	return l, nil
+}
+
+// Run takes part in the group until ctx ends, and then returns nil. It returns an
+// error if the disk cannot be written; a later start finds all that was acknowledged.
+func (l *Ledger) Run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var background sync.WaitGroup
+	background.Go(func() { l.transport.run(ctx) })
+	background.Go(func() { l.scrub(ctx) })
+	err := l.loop(ctx)
+	l.synced.Store(false)
+	l.inbox.close()
+	cancel()
+	background.Wait()
+	return errors.Join(err, l.replica.Close(), l.transport.close())
+}
+
+// loop batches without a timer: whatever arrives during one flush shares the next.
+func (l *Ledger) loop(ctx context.Context) error {
+	// A ticker drops ticks, so a node that was starved or paused does not blame its leader for the silence.
+	ticker := time.NewTicker(replica.TickInterval)
+	defer ticker.Stop()
+	for {
+		if err := l.replica.Flush(); err != nil {
+			return fmt.Errorf("the ledger has stopped: %w", err)
+		}
+		l.synced.Store(l.replica.Synced())
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticker.C:
+			l.transport.alive()
+			l.inbox.deliver(l.replica)
+			l.replica.Tick()
+		case <-l.inbox.wake:
+			l.inbox.deliver(l.replica)
+		}
+	}
+}
+
+// Propose adds facts to the log, in order, and never blocks. They are applied, or else
+// the observer's Follow is called. They are dropped if this node does not lead term.
+func (l *Ledger) Propose(term uint64, facts ...*wire.Fact) {
+	proposals := make([]replica.Proposal, len(facts))
+	for i, fact := range facts {
+		proposals[i] = replica.Encode(fact)
+	}
+	l.inbox.post(func(r *replica.Replica) {
+		for _, proposal := range proposals {
+			r.Propose(term, proposal)
+		}
+	})
+}
+
+// Confirm is the barrier between reading the state and telling a client: read first.
+// When it returns nil, this node has led at some time since the call began, and all that
+// was applied before the call is safe from old disks. It needs either every scheduler,
+// or a majority of the schedulers and of the witnesses, and waits for them until ctx ends.
+func (l *Ledger) Confirm(ctx context.Context) error { return l.barrier(ctx, true) }
+
+// Leads is Confirm without the safety from old disks, and so needs no cache node.
+func (l *Ledger) Leads(ctx context.Context) error { return l.barrier(ctx, false) }
+
+func (l *Ledger) barrier(ctx context.Context, durable bool) error {
+	term := l.leading.Load()
+	result := make(chan error, 1)
+	for {
+		l.inbox.post(func(r *replica.Replica) { r.Confirm(term, durable, func(err error) { result <- err }) })
+		select {
+		case err := <-result:
+			if !errors.Is(err, replica.ErrUnconfirmed) {
+				return err
+			}
+		case <-l.inbox.closed:
+			return ErrNotLeader
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// Synced reports whether this node votes and has caught up with a leader.
+func (l *Ledger) Synced() bool { return l.synced.Load() }
+
+// A PeerStatus describes a scheduler.
+type PeerStatus struct {
+	Name       string
+	Up, Synced bool
+}
+
+// Peers describes every scheduler, this one included, in the order of the members.
+// It is at most a second old, and needs no leader.
+func (l *Ledger) Peers() []PeerStatus {
+	statuses := make([]PeerStatus, len(l.transport.links))
+	for i, link := range l.transport.links {
+		if statuses[i] = link.status(); link.isSelf() {
+			statuses[i].Up, statuses[i].Synced = true, l.Synced()
+		}
+	}
+	return statuses
+}
+
+// State returns what has been applied.
+func (l *Ledger) State() *State { return l.replica.State() }

@@ -1,0 +1,169 @@
+package replica
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/quarrylabs/quarry/internal/ledger/raftlog"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+var (
+	// ErrNotLeader means that this node does not lead, or has stopped leading.
+	ErrNotLeader = errors.New("this scheduler does not lead")
+	// ErrUnconfirmed means that a scheduler and most witnesses gave no answer for several seconds.
+	ErrUnconfirmed = errors.New("neither every scheduler nor most cache nodes can be reached")
+)
+
+// confirmTicks bounds the wait, and so the memory that abandoned calls hold.
+const confirmTicks tick = 100
+
+// A barrier holds the calls of Confirm. All that arrive between two flushes share
+// a read index, and each witness has one request in flight, for the newest position.
+type barrier struct {
+	waiters   []waiter
+	started   uint64 // read indexes
+	finished  uint64
+	witnesses []witnessState
+}
+
+type waiter struct {
+	read     uint64 // the read index that it needs
+	index    uint64 // the entry that must be safe; 0 for none
+	deadline tick
+	done     func(error)
+}
+
+type witnessState struct {
+	term     uint64
+	position raftlog.Position
+	busy     tick // no new request before this, unless it replies
+}
+
+// Confirm calls done with nil once this node is known to have led term at some time after
+// the call. If durable, all that is applied by now is then also safe from old disks: it is
+// on every scheduler, or a majority of the witnesses know of it.
+func (r *Replica) Confirm(term uint64, durable bool, done func(error)) {
+	if term == 0 || term != r.leading {
+		done(ErrNotLeader)
+		return
+	}
+	w := waiter{read: r.barrier.started + 1, deadline: r.now + confirmTicks, done: done}
+	if durable {
+		w.index = r.state.Applied()
+	}
+	r.barrier.waiters = append(r.barrier.waiters, w)
+}
+
+func (b *barrier) abandon() {
+	for _, w := range b.waiters {
+		w.done(ErrNotLeader)
+	}
+	b.waiters = nil
+}
+
+func (r *Replica) startReads() {
+	b := &r.barrier
+	if len(b.waiters) > 0 && b.waiters[len(b.waiters)-1].read > b.started {
+		b.started++
+		r.node.ReadIndex(binary.BigEndian.AppendUint64(nil, b.started))
+	}
+}
+
+func (r *Replica) noteReads(reads []raft.ReadState) {
+	for _, read := range reads {
+		r.barrier.finished = max(r.barrier.finished, binary.BigEndian.Uint64(read.RequestCtx))
+	}
+}
+
+func (r *Replica) settleBarrier() {
+	b := &r.barrier
+	if len(b.waiters) == 0 {
+		return
+	}
+	safe, wanted := r.safeIndex(), uint64(0)
+	b.waiters = slices.DeleteFunc(b.waiters, func(w waiter) bool {
+		switch {
+		case w.read <= b.finished && w.index <= safe:
+			w.done(nil)
+		case r.now >= w.deadline:
+			w.done(ErrUnconfirmed)
+		default:
+			wanted = max(wanted, w.index)
+			return false
+		}
+		return true
+	})
+	if wanted > safe {
+		r.tellWitnesses(wanted)
+	}
+}
+
+// safeIndex returns the last entry that is safe from old disks.
+func (r *Replica) safeIndex() uint64 {
+	everywhere := r.log.Last().Index
+	for _, p := range r.peers {
+		everywhere = min(everywhere, r.progress(p.id).Match)
+	}
+	return max(everywhere, r.barrier.quorum(func(w witnessState) uint64 { return w.indexIn(r.leading) }))
+}
+
+func (w witnessState) indexIn(term uint64) uint64 {
+	if w.term != term || w.position.Term != term {
+		return 0
+	}
+	return w.position.Index
+}
+
+// quorum returns the highest value that a majority of the witnesses reach.
+func (b *barrier) quorum(value func(witnessState) uint64) uint64 {
+	if len(b.witnesses) == 0 {
+		return 0
+	}
+	values := make([]uint64, len(b.witnesses))
+	for i, w := range b.witnesses {
+		values[i] = value(w)
+	}
+	slices.Sort(values)
+	return values[len(values)-majority(len(values))]
+}
+
+// tickBarrier keeps the witnesses current even when nobody waits, which also mends one that lost its disk.
+func (r *Replica) tickBarrier() {
+	if r.leading != 0 && len(r.peers) > 0 && r.now%retryTicks == 0 {
+		r.tellWitnesses(r.state.Applied() + 1)
+	}
+}
+
+// tellWitnesses sends what is applied to the idle witnesses that are below index.
+func (r *Replica) tellWitnesses(index uint64) {
+	told := &wire.Attestation{Term: r.leading, Position: r.log.At(r.state.Applied()).Wire(), Asker: r.incarnation}
+	for _, w := range r.barrier.witnesses {
+		if w.term > told.Term {
+			// A fence that only some have would block this leader without deposing it, so finish it.
+			told = &wire.Attestation{Term: w.term, Asker: r.incarnation}
+		}
+	}
+	for i := range r.barrier.witnesses {
+		if w := &r.barrier.witnesses[i]; r.now >= w.busy && w.indexIn(r.leading) < index && w.term <= r.leading {
+			w.busy = r.now + retryTicks
+			r.env.Attest(i, told)
+		}
+	}
+}
+
+// Attested takes a witness's reply.
+func (r *Replica) Attested(witness int, reply *wire.Attestation) {
+	if reply.GetAsker() != r.incarnation {
+		return
+	}
+	r.floor.noteReply(witness, reply)
+	r.learnFromWitnesses()
+	r.barrier.witnesses[witness] = witnessState{term: reply.GetTerm(), position: raftlog.PositionOf(reply.GetPosition())}
+	if r.leading != 0 {
+		r.raiseTerm(r.barrier.quorum(func(w witnessState) uint64 { return w.term }))
+	}
+}

@@ -1,0 +1,43 @@
+package replica
+
+// The replica keeps the election timer itself, and ticks Raft only while it leads.
+// Raft's own timer draws from an unseeded source, and cannot hear of a broken connection.
+type election struct {
+	due      tick // when to campaign, if there is no leader by then
+	attempts int  // terms and votes since there last was a leader
+}
+
+// staggerTicks separates the candidates, so that votes seldom split.
+const staggerTicks tick = 2
+
+func (r *Replica) tickElection() {
+	switch leader := r.node.BasicStatus().Lead; {
+	case leader == r.config.ID:
+		r.election.attempts = 0
+		r.node.Tick()
+	case leader != 0:
+		r.election.attempts = 0
+		if !r.hears(r.peer(leader)) {
+			r.loseLeader(leader)
+		}
+	case r.now >= r.election.due && r.mayLead():
+		r.election.due = r.now + staggerTicks + r.jitter(2*staggerTicks)
+		_ = r.node.Campaign() // fails only for a message from an unknown member
+	}
+}
+
+// loseLeader frees this node to vote, and sets it to campaign in turn after the lost one.
+func (r *Replica) loseLeader(lost uint64) {
+	_ = r.node.ForgetLeader() // as Campaign
+	members := uint64(r.config.Schedulers)
+	r.election.due = r.now + staggerTicks*tick((r.config.ID+members-lost-1)%members)
+}
+
+// awaitElection gives a vote the time to finish: longer each time, for the sake of slow disks.
+func (r *Replica) awaitElection() {
+	patience := silenceTicks / 2 << min(r.election.attempts, 4)
+	r.election.attempts++
+	r.election.due = r.now + patience + r.jitter(patience)
+}
+
+func (r *Replica) jitter(most tick) tick { return tick(r.random.Int64N(int64(most) + 1)) }

@@ -1,0 +1,114 @@
+package replica
+
+import (
+	"log/slog"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// advance does all that Raft asks for. Afterwards its log is on disk, and all that is committed is applied.
+func (r *Replica) advance() {
+	for r.disk.Failure() == nil && r.node.HasReady() {
+		ready := r.node.Ready()
+		if !r.fail(r.handle(ready)) {
+			r.node.Advance(ready)
+			r.noteReads(ready.ReadStates)
+			r.startUploads()
+		}
+	}
+}
+
+func (r *Replica) handle(ready raft.Ready) error {
+	status := r.node.BasicStatus()
+	leads := status.RaftState == raft.StateLeader
+	if !leads || status.GetTerm() != r.leading {
+		r.stopLeading()
+	}
+	if ready.SoftState != nil {
+		r.oweStandings()
+	}
+	if term, vote := r.log.Vote(); term != status.GetTerm() || vote != status.GetVote() {
+		r.awaitElection()
+	}
+	if r.leading != 0 && r.allSaved(ready.CommittedEntries) {
+		// An established leader's messages promise nothing about its own disk, and what it
+		// has committed does not depend on the new entries. So neither waits for the sync.
+		r.sendRaft(ready.Messages)
+		if err := r.apply(ready.CommittedEntries); err != nil {
+			return err
+		}
+		return r.log.Save(status.GetTerm(), status.GetVote(), ready.Entries)
+	}
+	if err := r.log.Save(status.GetTerm(), status.GetVote(), ready.Entries); err != nil {
+		return err
+	}
+	r.sendRaft(ready.Messages)
+	if err := r.apply(ready.CommittedEntries); err != nil {
+		return err
+	}
+	if leads && r.leading == 0 && r.log.At(r.state.Applied()).Term == status.GetTerm() {
+		r.leading = status.GetTerm()
+		slog.Info("leading the ledger", "term", r.leading)
+		r.env.Lead(r.leading)
+	}
+	return nil
+}
+
+func (r *Replica) allSaved(entries []*raftpb.Entry) bool {
+	return len(entries) == 0 || entries[len(entries)-1].GetIndex() <= r.log.Last().Index
+}
+
+func (r *Replica) stopLeading() {
+	if r.leading == 0 {
+		return
+	}
+	slog.Info("no longer leading the ledger", "term", r.leading)
+	r.leading, r.proposals = 0, nil
+	r.env.Follow()
+	r.barrier.abandon()
+}
+
+func (r *Replica) sendRaft(messages []*raftpb.Message) {
+	for _, message := range messages {
+		p := r.peer(message.GetTo())
+		if p == nil {
+			continue // the stand-in of resetProgress
+		}
+		if message.GetType() == raftpb.MsgSnap {
+			p.needsUpload = true
+			continue
+		}
+		if data, err := proto.Marshal(message); !r.fail(err) {
+			r.env.Send(p.id, &wire.LedgerMessage{Kind: &wire.LedgerMessage_Raft{Raft: data}})
+		}
+	}
+}
+
+func (r *Replica) apply(entries []*raftpb.Entry) error {
+	if len(entries) == 0 {
+		return nil
+	}
+	var batch wire.FactBatch
+	for _, entry := range entries {
+		if err := (proto.UnmarshalOptions{Merge: true}).Unmarshal(entry.GetData(), &batch); err != nil {
+			return r.disk.Damaged(err)
+		}
+	}
+	index := entries[len(entries)-1].GetIndex()
+	outcomes, err := r.state.Apply(index, batch.GetFacts())
+	if err != nil {
+		return err
+	}
+	if len(outcomes) > 0 {
+		r.env.Applied(outcomes)
+	}
+	r.log.Applied(index)
+	if r.log.Size() < r.config.LogBytes {
+		return nil
+	}
+	return r.log.Trim(r.config.LogBytes, r.neededByFollowers())
+}

@@ -1,0 +1,147 @@
+package replica
+
+import (
+	"fmt"
+	"log/slog"
+	"math"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrylabs/quarry/internal/ledger/raftlog"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// Receive takes a message from another scheduler.
+func (r *Replica) Receive(from uint64, message *wire.LedgerMessage) {
+	p := r.peer(from)
+	if p == nil || r.disk.Failure() != nil {
+		return
+	}
+	p.heard = r.now
+	switch kind := message.GetKind().(type) {
+	case *wire.LedgerMessage_Standing:
+		r.receiveStanding(p, kind.Standing)
+	case *wire.LedgerMessage_Raft:
+		r.receiveRaft(p, kind.Raft)
+	case *wire.LedgerMessage_Offer:
+		r.receiveOffer(p, kind.Offer)
+	case *wire.LedgerMessage_Want:
+		r.receiveWant(p, kind.Want)
+	case *wire.LedgerMessage_Chunk:
+		r.receiveChunk(kind.Chunk)
+	}
+}
+
+// receiveRaft shields Raft from what it assumes cannot happen: that a member forgets.
+func (r *Replica) receiveRaft(p *peer, data []byte) {
+	m := new(raftpb.Message)
+	if err := proto.Unmarshal(data, m); err != nil || m.GetFrom() != p.id || m.GetTo() != r.config.ID {
+		slog.Warn("ignoring a misaddressed or malformed ledger message", "from", p.id, "error", err)
+		return
+	}
+	if !r.floor.known {
+		return
+	}
+	switch m.GetType() {
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		if !r.floor.allowsVote(m) {
+			return
+		}
+	case raftpb.MsgHeartbeat:
+		// The leader may count on entries that this node no longer has, or has in an older version.
+		if last := r.log.Last(); last.Term == m.GetTerm() {
+			m.Commit = new(min(m.GetCommit(), last.Index))
+		} else {
+			m.Commit = nil
+		}
+	case raftpb.MsgApp:
+		if !r.checkHistory(m) {
+			return
+		}
+	case raftpb.MsgAppResp:
+		if m.GetReject() && m.GetTerm() == r.term() && m.GetRejectHint() < r.progress(p.id).Match {
+			r.resetProgress(p.id)
+		}
+	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp, raftpb.MsgHeartbeatResp:
+	default:
+		return
+	}
+	r.step(m)
+}
+
+// step ignores Raft's errors, which concern only proposals and unknown members.
+func (r *Replica) step(m *raftpb.Message) { _ = r.node.Step(m) }
+
+func (r *Replica) term() uint64 { return r.node.BasicStatus().GetTerm() }
+
+// raiseTerm moves to a later term, as a follower of nobody.
+func (r *Replica) raiseTerm(term uint64) {
+	if term > r.term() {
+		r.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(r.config.ID), Term: new(term)})
+	}
+}
+
+// checkHistory reports whether Raft may see an append.
+//
+// Entries that were committed but never confirmed can be lost with a disk, and a
+// node that applied them then holds a history that the group has left. Raft would
+// acknowledge it unseen. So until the log has an entry from this leader, which
+// proves all before it, what is applied is compared with the leader's log.
+func (r *Replica) checkHistory(m *raftpb.Message) bool {
+	if m.GetTerm() < r.term() || m.GetTerm() == r.log.Last().Term {
+		return true
+	}
+	if r.advance(); r.disk.Failure() != nil {
+		return false
+	}
+	applied := r.log.At(r.state.Applied())
+	if m.GetIndex() > applied.Index {
+		return true
+	}
+	// The last of the leader's entries, at or below the applied one, that the message shows.
+	shown := raftlog.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}
+	for _, entry := range m.GetEntries() {
+		if entry.GetIndex() <= applied.Index {
+			shown = raftlog.Position{Term: entry.GetTerm(), Index: entry.GetIndex()}
+		}
+	}
+	switch {
+	case shown == applied:
+		return true
+	case shown.Index == applied.Index || shown.Term > applied.Term:
+		_ = r.disk.Damaged(fmt.Errorf("entry %d of term %d was applied here, and the group lost it", applied.Index, applied.Term))
+	default:
+		r.acknowledge(m.GetFrom(), m.GetTerm(), shown.Index) // so that the leader shows more
+	}
+	return false
+}
+
+func (r *Replica) acknowledge(leader, term, index uint64) {
+	r.sendRaft([]*raftpb.Message{{Type: raftpb.MsgAppResp.Enum(), From: new(r.config.ID), To: &leader, Term: &term, Index: &index}})
+}
+
+// progress returns a leader's view of a follower, which is zero on other nodes.
+func (r *Replica) progress(id uint64) (progress tracker.Progress) {
+	r.node.WithProgress(func(member uint64, _ raft.ProgressType, its tracker.Progress) {
+		if member == id {
+			progress = its
+		}
+	})
+	return progress
+}
+
+// resetProgress makes the leader forget what a follower has acknowledged, by removing
+// and adding it in memory. A stand-in keeps the quorum from shrinking in between.
+func (r *Replica) resetProgress(id uint64) {
+	const standIn = math.MaxUint32
+	change := func(kind raftpb.ConfChangeType, id uint64) {
+		r.node.ApplyConfChange(&raftpb.ConfChange{Type: &kind, NodeId: &id})
+	}
+	change(raftpb.ConfChangeAddNode, standIn)
+	change(raftpb.ConfChangeRemoveNode, id)
+	change(raftpb.ConfChangeAddNode, id)
+	change(raftpb.ConfChangeRemoveNode, standIn)
+}

@@ -1,0 +1,236 @@
+// Package replica is one scheduler's part in the ledger's Raft group. It has no
+// clock and no network, belongs to one goroutine, and reaches its disk only
+// through a vfs.FS, so a simulator can drive it.
+//
+// A driver makes any number of input calls (Tick, Receive, Disconnected,
+// Attested, Propose, Confirm) and then calls Flush, which does their work in as
+// few syncs as it can. Messages may be lost, repeated, delayed or reordered.
+//
+// What Confirm has covered is never lost or contradicted, even if a minority of
+// the schedulers and one witness come back with empty or old disks. See floor.go.
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3"
+
+	"github.com/quarrylabs/quarry/internal/ledger/checkpoint"
+	"github.com/quarrylabs/quarry/internal/ledger/disk"
+	"github.com/quarrylabs/quarry/internal/ledger/raftlog"
+	"github.com/quarrylabs/quarry/internal/ledger/state"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// TickInterval is how often Tick expects to be called.
+const TickInterval = 50 * time.Millisecond
+
+// A tick counts calls of Tick.
+type tick int64
+
+const (
+	never tick = -1 << 40
+
+	heartbeatTicks tick = 2
+	silenceTicks   tick = 12 // after which a peer is taken for gone
+	quorumTicks    tick = 30 // after which a leader that hears no majority steps down
+	retryTicks     tick = 10 // after which a request is repeated
+)
+
+// An Observer is told of the ledger's progress, in log order. It must not block or call the replica.
+type Observer interface {
+	// Lead says that this node leads and has applied its whole log.
+	// Reads made during the call see exactly the state before the next Applied.
+	Lead(term uint64)
+	// Follow says that it no longer leads.
+	Follow()
+	// Applied is called on every node, after the facts are visible to reads.
+	Applied([]state.Outcome)
+}
+
+// An Environment carries out a replica's effects. It must not block or call the replica.
+type Environment interface {
+	Observer
+	// Send tries to have another scheduler Receive the message.
+	Send(to uint64, message *wire.LedgerMessage)
+	// Attest calls a witness, and passes any reply to Attested.
+	Attest(witness int, attestation *wire.Attestation)
+	// Suspect asks for a call of Scrub, in the background.
+	Suspect()
+}
+
+// Config describes a replica. Schedulers are numbered from 1, and witnesses from 0.
+type Config struct {
+	ID                    uint64
+	Schedulers, Witnesses int
+	FS                    vfs.FS
+	Dir                   string
+	Seed                  uint64 // must differ at each start
+	LogBytes              uint64 // of applied entries to keep for followers that are behind
+}
+
+// A Replica is one member of the group.
+type Replica struct {
+	config Config
+	env    Environment
+	random *rand.Rand
+	disk   *disk.Disk
+	state  *state.State
+	log    *raftlog.Log
+	node   *raft.RawNode
+	now    tick
+
+	life
+}
+
+// A life is what a replica forgets when it gives up its disk, as it would by restarting.
+type life struct {
+	incarnation uint64
+	peers       []*peer
+	leading     uint64 // the term that the observer was told of, or 0
+	caughtUp    tick   // when it last had all that the leader had applied
+	synced      bool
+	proposals   []byte // an encoded FactBatch
+	floor       floor
+	election    election
+	barrier     barrier
+	download    *download
+}
+
+// Open starts a replica from whatever its directory holds.
+func Open(config Config, env Environment) (*Replica, error) {
+	d, err := disk.Lock(config.FS, config.Dir)
+	if err != nil {
+		return nil, err
+	}
+	r := &Replica{config: config, env: env, random: rand.New(rand.NewPCG(config.Seed, config.ID)), disk: d, state: state.New(d)}
+	if err := r.recoverFrom(r.start()); err != nil {
+		return nil, errors.Join(err, d.Close())
+	}
+	return r, nil
+}
+
+func (r *Replica) start() error {
+	r.life = life{incarnation: r.random.Uint64(), caughtUp: never}
+	for id := uint64(1); id <= uint64(r.config.Schedulers); id++ {
+		if id != r.config.ID {
+			r.peers = append(r.peers, &peer{id: id, heard: never, owed: true})
+		}
+	}
+	r.floor.question = r.random.Uint64() | 1
+	r.barrier.witnesses = make([]witnessState, r.config.Witnesses)
+	if err := errors.Join(checkpoint.RemoveSources(r.disk), r.load()); err != nil {
+		return err
+	}
+	r.learnFromPeers()
+	return nil
+}
+
+// load opens the disk, and starts Raft as a follower.
+func (r *Replica) load() (err error) {
+	if err := r.disk.Open(); err != nil {
+		return err
+	}
+	if err := r.state.Load(); err != nil {
+		return err
+	}
+	if r.log, err = raftlog.Load(r.disk, r.config.Schedulers, r.state.Applied()); err != nil {
+		return err
+	}
+	r.env.Suspect()
+	r.node, err = raft.NewRawNode(&raft.Config{
+		ID: r.config.ID, Storage: r.log, Applied: r.state.Applied(), Logger: raftLogger{},
+		PreVote: true, CheckQuorum: true, DisableProposalForwarding: true,
+		ElectionTick: int(quorumTicks), HeartbeatTick: int(heartbeatTicks),
+		MaxSizePerMsg: entryBytes, MaxInflightMsgs: 1024, MaxInflightBytes: 32 * entryBytes,
+	})
+	return err
+}
+
+// recoverFrom gives up a damaged disk and starts again with an empty one. It returns any other error.
+func (r *Replica) recoverFrom(err error) error {
+	if !errors.Is(err, disk.ErrDamaged) {
+		return err
+	}
+	if r.config.Schedulers == 1 {
+		return fmt.Errorf("%w; no other scheduler has a copy, so restore %s, or empty it to start afresh", err, r.config.Dir)
+	}
+	slog.Error("setting the ledger aside, to fetch it from the other schedulers", "dir", r.config.Dir, "cause", err)
+	r.stop()
+	if err := r.disk.SetAside(); err != nil {
+		return err
+	}
+	return r.start()
+}
+
+func (r *Replica) stop() {
+	r.stopLeading()
+	r.dropDownload()
+	for _, p := range r.peers {
+		r.dropUpload(p)
+	}
+}
+
+// Close ends the replica.
+func (r *Replica) Close() error {
+	r.stop()
+	return r.disk.Close()
+}
+
+// State returns the applied state, which any goroutine may read.
+func (r *Replica) State() *state.State { return r.state }
+
+// Scrub reads the whole store, so that rot is found before a reader finds it,
+// and the next Flush acts on it. Any goroutine may call it. pace is called for
+// each key, and ends the scrub by returning an error.
+func (r *Replica) Scrub(pace func() error) error {
+	return r.disk.Scan(nil, nil, func(_, _ []byte) error { return pace() })
+}
+
+// Leading returns the term that this node leads, or 0.
+func (r *Replica) Leading() uint64 { return r.leading }
+
+// Synced reports whether this node votes and has caught up with a leader.
+func (r *Replica) Synced() bool { return r.synced }
+
+// Tick advances the replica's time.
+func (r *Replica) Tick() {
+	r.now++
+	if r.now%heartbeatTicks == 0 {
+		r.oweStandings()
+	}
+	r.tickElection()
+	r.tickFloor()
+	r.tickBarrier()
+	r.tickUploads()
+}
+
+// Flush does the work that inputs have left. After an error, only Close may be called.
+func (r *Replica) Flush() error {
+	r.submitProposals()
+	r.startReads()
+	r.advance()
+	r.installDownload()
+	if err := r.disk.Failure(); err != nil {
+		return r.recoverFrom(err)
+	}
+	r.settleBarrier()
+	r.updateSynced()
+	r.sendStandings()
+	return nil
+}
+
+// fail stops all work until the end of Flush, if err is not nil.
+func (r *Replica) fail(err error) bool {
+	if err != nil {
+		_ = r.disk.Fail(err)
+	}
+	return err != nil
+}
+
+func majority(of int) int { return of/2 + 1 }

@@ -1,0 +1,86 @@
+package state
+
+import (
+	"hash/maphash"
+	"sync"
+	"sync/atomic"
+
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// hotOutputs bounds one generation of the hot set. An entry with one output takes 256 bytes.
+const hotOutputs = 1 << 19
+
+// A hotSet holds the entries that were last added or found, in two generations.
+// When the young one is full it becomes the old, and a hit in the old is copied
+// to the young. Each is an open-addressed table that is at most half full and
+// whose slots are written once, so readers need no lock.
+type hotSet struct {
+	capacity int
+	seed     maphash.Seed
+	current  atomic.Pointer[generations]
+	epoch    atomic.Uint64 // counts calls of clear
+
+	mu     sync.Mutex
+	weight int // of the young generation
+}
+
+type generations struct{ young, old hotTable }
+
+type hotTable []atomic.Pointer[step.Entry]
+
+// newHotSet takes a power of two.
+func newHotSet(capacity int) *hotSet {
+	h := &hotSet{capacity: capacity, seed: maphash.MakeSeed()}
+	h.clear()
+	return h
+}
+
+func (h *hotSet) clear() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.weight = h.capacity // the first entry starts a generation
+	h.current.Store(&generations{make(hotTable, 1), make(hotTable, 1)})
+	h.epoch.Add(1)
+}
+
+// find returns the entry for id, or nil and the slot where it would go.
+func (t hotTable) find(hash uint64, id *step.ID) (*step.Entry, uint64) {
+	for mask := uint64(len(t) - 1); ; hash++ {
+		if entry := t[hash&mask].Load(); entry == nil || entry.ID == *id {
+			return entry, hash & mask
+		}
+	}
+}
+
+func (h *hotSet) get(id step.ID) *step.Entry {
+	epoch := h.epoch.Load()
+	hash, tables := maphash.Bytes(h.seed, id[:]), h.current.Load()
+	entry, _ := tables.young.find(hash, &id)
+	if entry == nil {
+		if entry, _ = tables.old.find(hash, &id); entry != nil {
+			h.add(epoch, entry)
+		}
+	}
+	return entry
+}
+
+// add takes the epoch from before the entries were read, and drops those of a store that has since been replaced.
+func (h *hotSet) add(epoch uint64, entries ...*step.Entry) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if epoch != h.epoch.Load() {
+		return
+	}
+	for _, entry := range entries {
+		if h.weight >= h.capacity {
+			h.weight = 0
+			h.current.Store(&generations{young: make(hotTable, 2*h.capacity), old: h.current.Load().young})
+		}
+		young := h.current.Load().young
+		if found, slot := young.find(maphash.Bytes(h.seed, entry.ID[:]), &entry.ID); found == nil {
+			young[slot].Store(entry)
+			h.weight += max(1, len(entry.Outputs))
+		}
+	}
+}

@@ -1,0 +1,221 @@
+package state
+
+import (
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/ledger/disk"
+	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// An application is one call of Apply. The disk does not yet show its writes.
+type application struct {
+	*State
+	batch      disk.Batch
+	trace      map[step.ID]*step.Entry // for every step that the facts name
+	recorded   []*step.Entry
+	conflicts  map[string]bool // by key
+	finished   []string
+	key, value []byte
+	err        error // the first
+}
+
+// Apply applies the facts of the log entries up to index, in order and atomically.
+// It does not sync: the log can replay them. After an error the state must be loaded again.
+func (s *State) Apply(index uint64, facts []*wire.Fact) ([]Outcome, error) {
+	trace, err := s.entriesFor(facts)
+	if err != nil {
+		return nil, err
+	}
+	a := application{State: s, batch: s.disk.NewBatch(), trace: trace, conflicts: map[string]bool{}}
+	outcomes := make([]Outcome, len(facts))
+	for i, fact := range facts {
+		s.facts++
+		outcomes[i] = a.apply(fact)
+		outcomes[i].Fact, outcomes[i].Index = fact, s.facts
+	}
+	if a.err != nil {
+		return nil, a.err
+	}
+	s.applied = index
+	a.batch.SetNumbers(appliedKey, s.applied, s.facts)
+	if err := s.disk.Commit(a.batch, false); err != nil {
+		return nil, err
+	}
+	s.hot.add(s.hot.epoch.Load(), a.recorded...)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, id := range a.finished {
+		delete(s.builds, id)
+	}
+	return outcomes, nil
+}
+
+func (s *State) entriesFor(facts []*wire.Fact) (map[step.ID]*step.Entry, error) {
+	ids := make([]step.ID, 0, len(facts))
+	for _, fact := range facts {
+		if result := fact.GetStepSucceeded(); result != nil {
+			ids = append(ids, wire.ToDigest(result.GetEntry().GetId()))
+		}
+	}
+	entries, err := s.Lookup(ids)
+	trace := make(map[step.ID]*step.Entry, len(ids))
+	for i, id := range ids {
+		trace[id] = entries[i]
+	}
+	return trace, err
+}
+
+func (a *application) apply(fact *wire.Fact) Outcome {
+	switch kind := fact.GetKind().(type) {
+	case *wire.Fact_BuildAccepted:
+		return a.accept(kind.BuildAccepted)
+	case *wire.Fact_BuildFinished:
+		return a.finish(kind.BuildFinished)
+	case *wire.Fact_StepSucceeded:
+		return a.succeed(kind.StepSucceeded)
+	case *wire.Fact_PlatformImage:
+		return a.setImage(kind.PlatformImage)
+	case *wire.Fact_CacheStarted:
+		return put(a, disk.PrefixIncarnation, a.incarnations, kind.CacheStarted.GetNode(), kind.CacheStarted)
+	case *wire.Fact_BuilderSeen:
+		return put(a, disk.PrefixBuilder, a.builders, kind.BuilderSeen.GetName(), kind.BuilderSeen)
+	}
+	return Outcome{Verdict: Unknown}
+}
+
+func (a *application) accept(fact *wire.BuildAccepted) Outcome {
+	switch build := a.build(fact.GetId()); {
+	case build != nil && proto.Equal(build.GetRequest(), fact.GetRequest()):
+		return Outcome{Verdict: Repeated, Build: build}
+	case build != nil:
+		return Outcome{Verdict: Differs, Build: build}
+	case a.stale(fact.GetReceipts()):
+		return Outcome{Verdict: Stale}
+	}
+	build := &wire.Build{
+		Id: fact.GetId(), Request: fact.GetRequest(), Images: sortedValues(a.images),
+		AcceptedIndex: a.facts, Accepted: fact.GetTime(),
+	}
+	put(a, disk.PrefixUnfinished, a.builds, build.GetId(), build)
+	return Outcome{Verdict: Recorded, Build: build}
+}
+
+func (a *application) finish(fact *wire.BuildFinished) Outcome {
+	build := a.build(fact.GetId())
+	switch {
+	case build == nil:
+		return Outcome{Verdict: Unknown}
+	case build.GetResult() != nil:
+		return Outcome{Verdict: Repeated, Build: build}
+	}
+	build = proto.CloneOf(build)
+	build.Result, build.FinishedIndex, build.Finished = fact.GetResult(), a.facts, fact.GetTime()
+	if build.Result == nil {
+		build.Result = &wire.BuildResult{}
+	}
+	a.batch.Delete(disk.Key(disk.PrefixUnfinished, build.GetId()))
+	put(a, disk.PrefixFinished, a.builds, build.GetId(), build)
+	a.finished = append(a.finished, build.GetId())
+	return Outcome{Verdict: Recorded, Build: build}
+}
+
+func (a *application) succeed(fact *wire.StepSucceeded) Outcome {
+	result := wire.ToEntry(fact.GetEntry())
+	if result == nil || result.ID == (step.ID{}) {
+		return Outcome{Verdict: Unknown}
+	}
+	slices.SortStableFunc(result.Outputs, func(a, b content.Entry) int { return strings.Compare(a.Name, b.Name) })
+	switch entry := a.trace[result.ID]; {
+	case entry != nil && !slices.Equal(entry.Outputs, result.Outputs):
+		a.flag(entry, result)
+		return Outcome{Verdict: Differs, Entry: entry}
+	case a.stale(fact.GetReceipts()):
+		// Even for an equal result: it may be a rerun whose purpose is to restore lost bytes.
+		return Outcome{Verdict: Stale, Entry: entry}
+	case entry != nil:
+		return Outcome{Verdict: Repeated, Entry: entry}
+	}
+	result.Index = a.facts
+	a.key, a.value = traceKey(a.key, &result.ID), appendEntry(a.value[:0], result)
+	a.batch.Set(a.key, a.value)
+	// Memory gets the compact form, and exactly what a later read of the disk gives.
+	entry, err := decodeEntry(result.ID, a.value)
+	a.check(err)
+	a.trace[result.ID] = entry
+	a.recorded = append(a.recorded, entry)
+	return Outcome{Verdict: Recorded, Entry: entry}
+}
+
+// flag stores a conflict, once for each distinct rejected result.
+func (a *application) flag(entry, rejected *step.Entry) {
+	outputs := content.Sum(appendOutputs(nil, rejected.Outputs))
+	key := slices.Concat([]byte{disk.PrefixConflict}, entry.ID[:], outputs[:])
+	stored, err := a.disk.Get(key)
+	a.check(err)
+	if stored != nil || a.conflicts[string(key)] {
+		return
+	}
+	a.conflicts[string(key)] = true
+	a.write(key, &wire.Conflict{
+		Id: entry.ID[:], Recorded: wire.FromOutputs(entry.Outputs), Rejected: wire.FromOutputs(rejected.Outputs), Builder: rejected.Builder,
+	})
+}
+
+func (a *application) setImage(image *wire.PlatformImage) Outcome {
+	outcome := put(a, disk.PrefixImage, a.images, image.GetPlatform(), image)
+	for _, build := range a.Unfinished() {
+		place, has := slices.BinarySearchFunc(build.GetImages(), image.GetPlatform(), func(held *wire.PlatformImage, platform string) int {
+			return strings.Compare(held.GetPlatform(), platform)
+		})
+		if has {
+			continue
+		}
+		build = proto.CloneOf(build)
+		build.Images = slices.Insert(build.Images, place, image)
+		put(a, disk.PrefixUnfinished, a.builds, build.GetId(), build)
+		outcome.Pinned = append(outcome.Pinned, build.GetId())
+	}
+	return outcome
+}
+
+func (a *application) stale(receipts []*wire.Receipt) bool {
+	return slices.ContainsFunc(receipts, func(receipt *wire.Receipt) bool {
+		current := a.incarnations[receipt.GetNode()]
+		return current == nil || current.GetIncarnation() != receipt.GetIncarnation()
+	})
+}
+
+func (a *application) build(id string) *wire.Build {
+	build, err := a.Build(id)
+	a.check(err)
+	return build
+}
+
+// put sets a row of a table, in memory and on disk.
+func put[R proto.Message](a *application, prefix byte, table map[string]R, name string, row R) Outcome {
+	if held, ok := table[name]; ok && proto.Equal(held, row) {
+		return Outcome{Verdict: Repeated}
+	}
+	a.write(disk.Key(prefix, name), row)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	table[name] = row
+	return Outcome{Verdict: Recorded}
+}
+
+func (a *application) write(key []byte, row proto.Message) {
+	value, err := proto.Marshal(row)
+	a.check(err)
+	a.batch.Set(key, value)
+}
+
+func (a *application) check(err error) {
+	if a.err == nil {
+		a.err = err
+	}
+}

@@ -1,0 +1,142 @@
+// Package state holds what the ledger's facts add up to, and the rules by which
+// each is applied. The same facts in the same order give the same state and the
+// same outcomes on every scheduler. A trace entry, once written, never changes.
+package state
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrylabs/quarry/internal/ledger/disk"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+var appliedKey = disk.MetaKey("applied")
+
+// A State may be read from many goroutines, while one calls Load and Apply.
+// What it returns must not be modified.
+type State struct {
+	disk *disk.Disk
+	hot  *hotSet
+
+	applied uint64 // the index of the last log entry
+	facts   uint64 // the index of the last fact
+
+	mu           sync.RWMutex
+	builds       map[string]*wire.Build // the unfinished, and those that the batch being applied has finished
+	images       map[string]*wire.PlatformImage
+	builders     map[string]*wire.BuilderSeen
+	incarnations map[string]*wire.Receipt
+}
+
+// New returns the state on a disk. Load comes next.
+func New(d *disk.Disk) *State { return &State{disk: d, hot: newHotSet(hotOutputs)} }
+
+// Load forgets what is in memory, and reads the disk, which has just been opened.
+func (s *State) Load() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.hot.clear()
+	return errors.Join(
+		s.disk.GetNumbers(appliedKey, &s.applied, &s.facts),
+		loadTable(s.disk, disk.PrefixUnfinished, &s.builds),
+		loadTable(s.disk, disk.PrefixImage, &s.images),
+		loadTable(s.disk, disk.PrefixBuilder, &s.builders),
+		loadTable(s.disk, disk.PrefixIncarnation, &s.incarnations),
+	)
+}
+
+// A record is a pointer to a protocol message.
+type record[M any] interface {
+	*M
+	proto.Message
+}
+
+func decodeRecord[M any, R record[M]](d *disk.Disk, value []byte) (R, error) {
+	decoded := R(new(M))
+	if err := proto.Unmarshal(value, decoded); err != nil {
+		return nil, d.Damaged(err)
+	}
+	return decoded, nil
+}
+
+func loadTable[M any, R record[M]](d *disk.Disk, prefix byte, table *map[string]R) error {
+	*table = map[string]R{}
+	return d.ScanPrefix(prefix, func(key, value []byte) (err error) {
+		(*table)[string(key[1:])], err = decodeRecord[M, R](d, value)
+		return err
+	})
+}
+
+func sortedValues[V any](table map[string]V) []V {
+	var values []V
+	for _, name := range slices.Sorted(maps.Keys(table)) {
+		values = append(values, table[name])
+	}
+	return values
+}
+
+// Applied returns the index of the last log entry applied. It is for Apply's goroutine.
+func (s *State) Applied() uint64 { return s.applied }
+
+// Build returns a build's record, or nil if there is none.
+func (s *State) Build(id string) (*wire.Build, error) {
+	s.mu.RLock()
+	build := s.builds[id]
+	s.mu.RUnlock()
+	if build != nil {
+		return build, nil
+	}
+	value, err := s.disk.Get(disk.Key(disk.PrefixFinished, id))
+	if value == nil {
+		return nil, err
+	}
+	return decodeRecord[wire.Build](s.disk, value)
+}
+
+// Unfinished returns the builds that have not ended, oldest first.
+func (s *State) Unfinished() []*wire.Build {
+	s.mu.RLock()
+	builds := slices.Collect(maps.Values(s.builds))
+	s.mu.RUnlock()
+	builds = slices.DeleteFunc(builds, func(build *wire.Build) bool { return build.GetResult() != nil })
+	slices.SortFunc(builds, func(a, b *wire.Build) int { return cmp.Compare(a.GetAcceptedIndex(), b.GetAcceptedIndex()) })
+	return builds
+}
+
+// EachConflict visits the rejected results, until visit returns an error.
+func (s *State) EachConflict(visit func(*wire.Conflict) error) error {
+	return s.disk.ScanPrefix(disk.PrefixConflict, func(_, value []byte) error {
+		conflict, err := decodeRecord[wire.Conflict](s.disk, value)
+		if err != nil {
+			return err
+		}
+		return visit(conflict)
+	})
+}
+
+// Images returns the image that new builds use for each platform, by platform.
+func (s *State) Images() []*wire.PlatformImage {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return sortedValues(s.images)
+}
+
+// Builders returns the last that was recorded of each builder, up or not, by name.
+func (s *State) Builders() []*wire.BuilderSeen {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return sortedValues(s.builders)
+}
+
+// Incarnation returns a cache node's current incarnation, or 0.
+func (s *State) Incarnation(cache string) uint64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.incarnations[cache].GetIncarnation()
+}

@@ -1,0 +1,80 @@
+package state
+
+import (
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quarrylabs/quarry/internal/ledger/disk"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// lookupShare is the fewest cold ids that are worth another goroutine.
+const lookupShare = 128
+
+func traceKey(buffer []byte, id *step.ID) []byte {
+	return append(append(buffer[:0], disk.PrefixTrace), id[:]...)
+}
+
+// Hot returns a step's entry if it is in memory, as those lately applied or looked up are.
+// It takes no lock and reads no disk. Nil means "not known".
+func (s *State) Hot(id step.ID) *step.Entry { return s.hot.get(id) }
+
+// Lookup returns the entry of each id, or nil where the trace has none, and makes them hot.
+func (s *State) Lookup(ids []step.ID) ([]*step.Entry, error) {
+	entries := make([]*step.Entry, len(ids))
+	var cold []int
+	for i, id := range ids {
+		if entries[i] = s.hot.get(id); entries[i] == nil {
+			cold = append(cold, i)
+		}
+	}
+	if len(cold) == 0 {
+		return entries, nil
+	}
+	slices.SortFunc(cold, func(a, b int) int { return ids[a].Compare(ids[b]) })
+	share := max(lookupShare, len(cold)/runtime.GOMAXPROCS(0)+1)
+	if len(cold) <= share {
+		return entries, s.readEntries(ids, cold, entries)
+	}
+	var group errgroup.Group
+	for part := range slices.Chunk(cold, share) {
+		group.Go(func() error { return s.readEntries(ids, part, entries) })
+	}
+	return entries, group.Wait()
+}
+
+// readEntries fills in entries at the given places.
+func (s *State) readEntries(ids []step.ID, places []int, entries []*step.Entry) error {
+	var key []byte
+	var found []*step.Entry
+	epoch := s.hot.epoch.Load()
+	err := s.disk.Find(len(places), func(i int) []byte {
+		key = traceKey(key, &ids[places[i]])
+		return key
+	}, func(i int, value []byte) error {
+		entry, err := decodeEntry(ids[places[i]], value)
+		if err != nil {
+			return s.disk.Damaged(err)
+		}
+		entries[places[i]] = entry
+		found = append(found, entry)
+		return nil
+	})
+	s.hot.add(epoch, found...)
+	return err
+}
+
+// EachEntry visits the trace in the order of ids, until visit returns an error.
+func (s *State) EachEntry(visit func(*step.Entry) error) error {
+	return s.disk.ScanPrefix(disk.PrefixTrace, func(key, value []byte) error {
+		var id step.ID
+		copy(id[:], key[1:])
+		entry, err := decodeEntry(id, value)
+		if err != nil {
+			return s.disk.Damaged(err)
+		}
+		return visit(entry)
+	})
+}
