@@ -69,7 +69,7 @@ func (t *text) addStep(settings Settings, step *Step) {
 		return
 	}
 	// With one thread, a Go program starts sooner on a machine with many cores.
-	t.add(`,"`+ToolPath+`":"./`+ToolPath+`"},"env":{"GOMAXPROCS":"1"},`)
+	t.add(`,"` + ToolPath + `":"./` + ToolPath + `"},"env":{"GOMAXPROCS":"1"},`)
 	t.add(`"run":["./`+ToolPath+`","`+ToolWord+`","`, string(step.Verb), `","`)
 	if step.Generates != nil {
 		t.add(settings.String(), `","`, path.Dir(step.Name), `"],"recipes":{"out":"`+RecipePath+`"}}`)
