@@ -19,7 +19,7 @@ type attempt struct {
 	pid     int      // init's. It stays valid until reap.
 	pidfd   *os.File // readable when init has ended
 	done    *os.File // readable when init has an outcome, or has died
-	network int
+	cell    cell
 }
 
 // serve runs one step and answers the builder. It closes both descriptors.
@@ -51,26 +51,26 @@ func (s *supervisor) serve(socket *os.File, output int) {
 		}
 		answer(verdict)
 	}
-	s.networks.giveBack(a.network)
+	s.cells.giveBack(a.cell, a.init.tidied)
 }
 
 func (s *supervisor) start(r *request, output int) (*attempt, error) {
-	network, err := s.networks.take()
+	cell, err := s.cells.take()
 	if err != nil {
 		return nil, err
 	}
 	done, doneEnd, err := pipe()
 	if err != nil {
-		s.networks.giveBack(network)
+		s.cells.giveBack(cell, true)
 		return nil, err
 	}
 	defer closeDescriptors(doneEnd)
-	a := &attempt{program: string(r.Argv[0]), done: done, network: network}
-	a.launch = s.plan(r, descriptors{network: network, output: output, done: doneEnd})
+	a := &attempt{program: string(r.Argv[0]), done: done, cell: cell}
+	a.launch = s.plan(r, descriptors{cell: cell, output: output, done: doneEnd})
 	if a.pid = clone(&a.init.clone, a.init); a.pid < 0 {
 		a.pins.Unpin()
 		release(done)
-		s.networks.giveBack(network)
+		s.cells.giveBack(cell, true)
 		return nil, fmt.Errorf("create a PID namespace: %w", syscall.Errno(-a.pid))
 	}
 	_ = unix.SetNonblock(int(a.init.pidfd), true) // or else reap blocks a thread

@@ -1,66 +1,75 @@
 package sandbox
 
 import (
-	"context"
 	"errors"
 	"os"
 	"os/exec"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 )
-
-// BenchmarkLatency gives the median time of Run for one step at a time.
-func BenchmarkLatency(b *testing.B) {
-	f := start(b, Config{})
-	slot := f.layer(map[string]string{"layer/in": "x"})
-	var times []time.Duration
-	for b.Loop() {
-		times = append(times, trivialStep(f, slot))
-	}
-	slices.Sort(times)
-	b.ReportMetric(float64(times[len(times)/2].Microseconds()), "µs/run")
-}
-
-// BenchmarkThroughput includes making and removing each step's directories.
-func BenchmarkThroughput(b *testing.B) {
-	const builders = 4
-	slots := make(chan fixture, 1024)
-	var fixtures []fixture
-	for range builders {
-		fixtures = append(fixtures, start(b, Config{}))
-	}
-	for i := range cap(slots) {
-		slots <- fixtures[i%builders]
-	}
-	b.ResetTimer()
-	b.RunParallel(func(pb *testing.PB) {
-		f := <-slots
-		slot := f.layer(map[string]string{"layer/in": "x"})
-		for pb.Next() {
-			trivialStep(f, slot)
-		}
-	})
-	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "steps/s")
-}
-
-func trivialStep(f fixture, slot string) time.Duration {
-	spec := Spec{Layers: []string{slot + "/layer"}, Upper: slot + "/upper", Work: slot + "/work", Argv: []string{"true"}, Env: testEnv}
-	must(f.t, errors.Join(os.Mkdir(spec.Upper, 0o755), os.Mkdir(spec.Work, 0o755)))
-	began := time.Now()
-	exit, err := f.Run(context.Background(), spec)
-	took := time.Since(began)
-	if err != nil || !exit.Success() {
-		f.t.Error(exit, err)
-	}
-	must(f.t, RemoveAll(spec.Upper))
-	must(f.t, RemoveAll(spec.Work))
-	return took
-}
 
 // BenchmarkPlainProcess is the floor: the same program with no sandbox.
 func BenchmarkPlainProcess(b *testing.B) {
 	for b.Loop() {
 		must(b, exec.CommandContext(b.Context(), "/bin/true").Run())
+	}
+}
+
+func withAndWithoutLayers(b *testing.B, measure func(b *testing.B, layered bool)) {
+	b.Run("layered", func(b *testing.B) { measure(b, true) })
+	b.Run("bare", func(b *testing.B) { measure(b, false) })
+}
+
+// BenchmarkLatency gives the median time of Run for one step at a time.
+func BenchmarkLatency(b *testing.B) {
+	withAndWithoutLayers(b, func(b *testing.B, layered bool) {
+		step := trivialStep(start(b, Config{}), layered)
+		var times []time.Duration
+		for b.Loop() {
+			times = append(times, step())
+		}
+		slices.Sort(times)
+		b.ReportMetric(float64(times[len(times)/2].Microseconds()), "µs/run")
+	})
+}
+
+// BenchmarkThroughput runs one step for each processor, on four sandboxes.
+func BenchmarkThroughput(b *testing.B) {
+	withAndWithoutLayers(b, func(b *testing.B, layered bool) {
+		var fixtures [4]fixture
+		for i := range fixtures {
+			fixtures[i] = start(b, Config{})
+		}
+		var slots atomic.Int64
+		b.ResetTimer()
+		b.RunParallel(func(pb *testing.PB) {
+			step := trivialStep(fixtures[int(slots.Add(1))%len(fixtures)], layered)
+			for pb.Next() {
+				step()
+			}
+		})
+		b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "steps/s")
+	})
+}
+
+// trivialStep returns a function that runs true, cleans up, and says how long Run took.
+func trivialStep(f fixture, layered bool) func() time.Duration {
+	spec := f.spec("true")
+	if layered {
+		spec.Layers = []string{f.layer(map[string]string{"in": "x"})}
+	}
+	return func() time.Duration {
+		began := time.Now()
+		exit, err := f.Run(f.t.Context(), spec)
+		took := time.Since(began)
+		if layered {
+			err = errors.Join(err, RemoveAll(spec.Work+"/work"), os.Remove(spec.Upper), os.Mkdir(spec.Upper, 0o755))
+		}
+		if err != nil || !exit.Success() {
+			f.t.Error(exit, err)
+		}
+		return took
 	}
 }

@@ -24,7 +24,10 @@ const patience = time.Minute
 var errSupervisorGone = errors.New("the sandbox's supervisor has ended")
 
 // A connection is the builder's end of a supervisor's control socket.
-type connection struct{ control *net.UnixConn }
+type connection struct {
+	control *net.UnixConn
+	process *os.Process
+}
 
 // startSupervisor returns once the supervisor is ready. running counts it until it has ended.
 func startSupervisor(config Config, running *sync.WaitGroup) (*connection, error) {
@@ -58,7 +61,7 @@ func startSupervisor(config Config, running *sync.WaitGroup) (*connection, error
 		_ = command.Process.Kill() // it may have ended already
 		return nil, err
 	}
-	return &connection{control}, nil
+	return &connection{control, command.Process}, nil
 }
 
 func supervisorCommand(control *os.File) *exec.Cmd {

@@ -33,6 +33,7 @@ type systemCall struct {
 type process struct {
 	script   []systemCall // made in order, up to the first failure
 	child    *process     // init: whom it starts after the script
+	tidying  []systemCall // init: what leaves its cell as it found it
 	programs []systemCall // step: an execve for each place where the program may be
 	clone    cloneArgs
 
@@ -41,6 +42,7 @@ type process struct {
 	errno  syscall.Errno // of the next one, or else of starting the child or the program
 	reaped bool          // init: status is the child's, and no other process is left
 	status syscall.WaitStatus
+	tidied bool
 
 	pidfd int32
 	stack [4096]byte // the linker holds a chain of nosplit functions to less than 1 KiB
@@ -48,7 +50,7 @@ type process struct {
 
 // cloneArgs is the kernel's struct clone_args, in its first version.
 type cloneArgs struct {
-	flags, pidfd, childTID, parentTID, exitSignal, stack, stackSize, tls uint64
+	flags, pidfd, _, _, exitSignal, stack, stackSize, _ uint64
 }
 
 // clone starts a process that calls runProcess(p). It returns its id, or a negated errno.
@@ -56,9 +58,11 @@ type cloneArgs struct {
 //go:noescape
 func clone(args *cloneArgs, p *process) int
 
+var _ = runProcess // only assembly calls it
+
 //go:nosplit
 //go:norace
-func runProcess(p *process) { //nolint:unused // called by clone
+func runProcess(p *process) {
 	for p.made < len(p.script) && p.errno == 0 {
 		if p.errno = p.script[p.made].make(); p.errno == 0 {
 			p.made++
@@ -99,10 +103,16 @@ func (p *process) runChild() {
 			}
 		}
 	}
-	// The result goes out before init exits, which waits for the kernel to take the mounts apart.
+	// The result goes out first, since each unmount waits for every processor.
 	p.reaped = true
 	_, _, _ = syscall.RawSyscall6(unix.SYS_WRITE, doneFD, uintptr(unsafe.Pointer(&p.reaped)), 1, 0, 0, 0)
 	_, _, _ = syscall.RawSyscall6(unix.SYS_CLOSE_RANGE, 0, doneFD, 0, 0, 0, 0)
+	for i := range p.tidying {
+		if p.tidying[i].make() != 0 {
+			return
+		}
+	}
+	p.tidied = true
 }
 
 // exec tries each program as execvp does, but implies no shell. It returns only if none starts.

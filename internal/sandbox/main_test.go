@@ -10,10 +10,14 @@ import (
 
 func TestMain(m *testing.M) {
 	Main()
+	if len(os.Args) == 3 && roles[os.Args[1]] != nil {
+		roles[os.Args[1]](os.Args[2])
+		return
+	}
 	os.Exit(m.Run())
 }
 
-var testEnv = []string{"HOME=/tmp", "PATH=/usr/local/bin:/usr/bin:/bin"}
+var testEnv = []string{"HOME=/tmp", "PATH=/usr/local/bin:/usr/bin:/bin", "GORACE=atexit_sleep_ms=0"}
 
 // A fixture is a Sandbox in a directory whose name is awkward for mount options.
 type fixture struct {

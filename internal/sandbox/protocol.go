@@ -20,7 +20,7 @@ import (
 
 // A request holds bytes, because JSON strings would mend invalid UTF-8.
 type request struct {
-	Overlay   []byte // mount options, with paths relative to Config.Dir
+	Overlay   []byte // mount options, with paths relative to Config.Dir; none without layers
 	Upper     []byte
 	Argv, Env [][]byte
 }
@@ -63,7 +63,7 @@ func newRequest(dir string, spec *Spec) (*request, error) {
 		paths = append(paths, overlayEscaper.Replace(relative))
 	}
 	if len(spec.Layers) == 0 {
-		paths = append(paths, emptyLayer)
+		return r, nil
 	}
 	// Without volatile, each unmount would sync the whole disk.
 	r.Overlay = fmt.Appendf(nil, "userxattr,volatile,uuid=off,upperdir=%s,workdir=%s,lowerdir=%s",

@@ -10,11 +10,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// The supervisor's root holds only these. Each step copies its mounts, so they are few.
+// The supervisor's root holds only these.
 const (
 	stepRoot   = "/step"    // what a step sees as /
 	builderDir = "/builder" // Config.Dir, and the supervisor's working directory
-	emptyLayer = "/empty"
 )
 
 var devices = []string{"/dev/null", "/dev/zero", "/dev/full", "/dev/random", "/dev/urandom"}
@@ -147,7 +146,7 @@ func (g graft) attach(root string) error {
 
 // furnish makes the parts of the root that are the same on every machine.
 func furnish(root string) error {
-	errs := []error{os.Mkdir(root+"/proc", 0o755), os.Mkdir(root+emptyLayer, 0o755)}
+	errs := []error{os.Mkdir(root+"/proc", 0o755)}
 	root += stepRoot
 	for _, dir := range []string{WorkingDirectory, "/dev", "/etc", "/proc", "/tmp"} {
 		errs = append(errs, os.MkdirAll(root+dir, 0o755))

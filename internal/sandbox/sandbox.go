@@ -14,7 +14,7 @@
 //	      └─ step
 //
 // The supervisor is this program again, started once. It pays for all that is
-// slow: the user namespace, the root file system and the network namespaces.
+// slow: the user namespace, the root file system and the cells (cells.go).
 package sandbox
 
 import (
@@ -84,8 +84,8 @@ func (s *Sandbox) probe() error {
 	if err != nil {
 		return err
 	}
-	spec := Spec{Upper: filepath.Join(dir, "upper"), Work: filepath.Join(dir, "work"), Argv: []string{"./absent"}}
-	if err = errors.Join(os.Mkdir(spec.Upper, 0o755), os.Mkdir(spec.Work, 0o755)); err == nil {
+	spec := Spec{Layers: []string{dir + "/layer"}, Upper: dir + "/upper", Work: dir + "/work", Argv: []string{"./absent"}}
+	if err = errors.Join(os.Mkdir(spec.Layers[0], 0o755), os.Mkdir(spec.Upper, 0o755), os.Mkdir(spec.Work, 0o755)); err == nil {
 		_, err = s.Run(context.Background(), spec)
 	}
 	return errors.Join(err, RemoveAll(dir))

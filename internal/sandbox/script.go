@@ -11,7 +11,10 @@ import (
 )
 
 // descriptors are those that an init takes from the supervisor.
-type descriptors struct{ network, output, done int }
+type descriptors struct {
+	cell
+	output, done int
+}
 
 // A launch is the plan of one step's init and main process.
 type launch struct {
@@ -29,11 +32,13 @@ func (s *supervisor) plan(r *request, fds descriptors) *launch {
 	const scratchFD = doneFD + 1 // the lowest free one, once the others are closed
 	init := l.init
 	init.add("enter a network namespace", unix.SYS_SETNS, uintptr(fds.network), unix.CLONE_NEWNET)
+	init.add("enter a mount namespace", unix.SYS_SETNS, uintptr(fds.mounts), unix.CLONE_NEWNS)
+	init.add("enter the builder's directory", unix.SYS_CHDIR, l.text(builderDir))
 	init.add("set standard output", unix.SYS_DUP3, uintptr(fds.output), 1)
 	init.add("set standard error", unix.SYS_DUP3, uintptr(fds.output), 2)
 	init.add("keep the supervisor's pipe", unix.SYS_DUP3, uintptr(fds.done), doneFD, unix.O_CLOEXEC)
 	init.add("close other descriptors", unix.SYS_CLOSE_RANGE, scratchFD, uintptr(^uint32(0)))
-	init.add("create namespaces", unix.SYS_UNSHARE, unix.CLONE_NEWNS|unix.CLONE_NEWIPC)
+	init.add("create an IPC namespace", unix.SYS_UNSHARE, unix.CLONE_NEWIPC)
 	if s.capPIDs {
 		// A fork bomb outruns the watchdog. Leave room for it to be seen above its limit, and no more.
 		const reservedPIDs = 300
@@ -41,7 +46,11 @@ func (s *supervisor) plan(r *request, fds descriptors) *launch {
 		l.open("/proc/sys/kernel/pid_max", unix.O_WRONLY|unix.O_CLOEXEC)
 		init.add("bound the processes", unix.SYS_WRITE, scratchFD, l.text(most), uintptr(len(most)))
 	}
-	l.mount("overlay", WorkingDirectory, 0, string(r.Overlay))
+	if len(r.Overlay) == 0 {
+		l.mount(string(r.Upper), WorkingDirectory, unix.MS_BIND, "")
+	} else {
+		l.mount("overlay", WorkingDirectory, 0, string(r.Overlay))
+	}
 	l.mount("tmpfs", "/tmp", 0, "size="+strconv.FormatInt(s.limits.MemoryBytes, 10))
 	// Read-only, because a root builder's steps own the kernel's settings.
 	l.mount("proc", "/proc", unix.MS_RDONLY|unix.MS_NOEXEC, "hidepid=ptraceable")
@@ -110,6 +119,7 @@ func (l *launch) mount(kind, path string, flags uintptr, options string) {
 	name := l.text(kind)
 	l.init.add("mount "+kind+" on "+path, unix.SYS_MOUNT,
 		name, l.text(stepRoot+path), name, flags|unix.MS_NOSUID|unix.MS_NODEV, l.text(options))
+	l.init.tidying = append(l.init.tidying, systemCall{number: unix.SYS_UMOUNT2, arguments: [6]uintptr{l.text(path), unix.MNT_DETACH}})
 }
 
 // text returns the address of a C string.

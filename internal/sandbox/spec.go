@@ -63,7 +63,10 @@ func (l Limits) withDefaults(dir string) (Limits, error) {
 // Config.Dir, and afterwards removes Upper and Work with RemoveAll.
 type Spec struct {
 	// Layers are merged into /build, top first, and never written. They may
-	// hold whiteouts. There may be none. No layer lies inside another.
+	// hold whiteouts. No layer lies inside another.
+	//
+	// With none, /build is Upper itself and Work is unused. That spares the
+	// kernel three directories, so a few small inputs are best copied into Upper.
 	Layers []string
 	// Upper receives all that the step writes, and gives /build its own mode
 	// and times. Work is empty and on the same file system. Each serves one run.

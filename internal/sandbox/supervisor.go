@@ -36,9 +36,9 @@ func Main() {
 
 // A supervisor is PID 1 of a namespace that holds every step, so none outlives it.
 type supervisor struct {
-	limits   Limits
-	capPIDs  bool
-	networks networks
+	limits  Limits
+	capPIDs bool
+	cells   cells
 }
 
 func supervise() error {
@@ -61,6 +61,9 @@ func supervise() error {
 	}
 
 	s := &supervisor{limits: config.Limits, capPIDs: hasPrivatePIDMax()}
+	if s.cells.home, err = openNamespace("mnt"); err != nil {
+		return err
+	}
 	var steps sync.WaitGroup
 	for {
 		fds, err := receiveDescriptors(control)
