@@ -31,7 +31,8 @@ type Client struct {
 	nodes    []*node
 	table    placement.Table
 	patience time.Duration
-	spread   int // so that the readers of a popular blob start at different owners
+	partial  bool // nodes leaves one out, so a synced node's no proves less
+	spread   int  // so that the readers of a popular blob start at different owners
 	latency  [quorum.Find + 1]latency
 	alive    context.Context // ends at Close
 	close    context.CancelFunc
@@ -68,6 +69,16 @@ func NewClient(credential trust.Credential, caches []cluster.Member, patience ti
 	}
 	c.table = placement.New(names)
 	return c, nil
+}
+
+// NewPeerClient is NewClient for a cache node that reads from all the others. It
+// waits for the last of them, which may hold the only copy that is left.
+func NewPeerClient(credential trust.Credential, peers []cluster.Member, patience time.Duration) (*Client, error) {
+	c, err := NewClient(credential, peers, patience)
+	if err == nil {
+		c.partial = true
+	}
+	return c, err
 }
 
 // Close ends every call. Third copies that are still on their way are left to repair.

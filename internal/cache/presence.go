@@ -64,7 +64,7 @@ func askInBatches(ctx context.Context, c *Client, q question[int64], how scrutin
 			a := answer[int64]{values: response.GetSizes(), incarnation: response.GetIncarnation()}
 			a.replies = make([]quorum.Reply, len(a.values))
 			for i, size := range a.values {
-				a.replies[i] = replyOf(size >= 0, response.GetSynced())
+				a.replies[i] = c.replyOf(size >= 0, response.GetSynced())
 			}
 			return a, err
 		}

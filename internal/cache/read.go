@@ -77,7 +77,7 @@ func (c *Client) readChunks(ctx context.Context, refs []content.Ref, index int64
 			for i, data := range a.values[:min(len(a.values), len(asked))] {
 				ref := asked[i]
 				good := len(data) > 0 && len(data) == chunk.Length(ref.Size, index) && (chunk.Large(ref.Size) || content.Sum(data) == ref.Digest)
-				a.replies = append(a.replies, replyOf(good, response.GetSynced() && len(data) == 0))
+				a.replies = append(a.replies, c.replyOf(good, response.GetSynced() && len(data) == 0))
 			}
 			return a, err
 		},

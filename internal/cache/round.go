@@ -237,11 +237,11 @@ func (r *round[T]) explain() error {
 }
 
 // replyOf turns a node's word on one blob into a Reply.
-func replyOf(has, synced bool) quorum.Reply {
+func (c *Client) replyOf(has, synced bool) quorum.Reply {
 	switch {
 	case has:
 		return quorum.Yes
-	case synced:
+	case synced && !c.partial:
 		return quorum.No
 	default:
 		return quorum.Unsure

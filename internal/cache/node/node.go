@@ -41,6 +41,7 @@ type node struct {
 	store       *disk.Store
 	incarnation uint64
 	recorded    chan struct{} // closed once the ledger has incarnation
+	streams     chan struct{} // a slot for each large blob being written
 
 	mu    sync.Mutex
 	state repair.State
@@ -77,7 +78,7 @@ func Serve(ctx context.Context, config *cluster.NodeConfig, fs vfs.FS, listener 
 		return err
 	}
 	n := &node{
-		store: store, incarnation: max(rand.Uint64(), 1), recorded: make(chan struct{}),
+		store: store, incarnation: max(rand.Uint64(), 1), recorded: make(chan struct{}), streams: make(chan struct{}, maxStreams),
 		state: repair.State{Followers: make([]repair.Follower, len(config.Caches)-1)},
 	}
 	wire.RegisterCacheServer(server, n)

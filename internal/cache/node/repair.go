@@ -19,9 +19,12 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// peerPatience is well under repair.MaxLag, so a paused peer is found
-// unreachable before it makes this node look behind.
-const peerPatience = 2 * time.Second
+const (
+	// listPatience is well under repair.MaxLag, so a paused peer is found
+	// unreachable before it makes this node look behind.
+	listPatience = 2 * time.Second
+	copyPatience = 5 * time.Second
+)
 
 // A repairer carries out the decisions of package repair.
 type repairer struct {
@@ -42,7 +45,7 @@ func (n *node) repair(ctx context.Context, config *cluster.NodeConfig, self int)
 	r := &repairer{node: n, table: placement.New(names), self: self}
 	peers := slices.Delete(slices.Clone(config.Caches), self, self+1)
 	if len(peers) > 0 {
-		if r.peers, err = cache.NewClient(config.Credential, peers, peerPatience); err != nil {
+		if r.peers, err = cache.NewPeerClient(config.Credential, peers, copyPatience); err != nil {
 			return err
 		}
 		defer r.peers.Close()
@@ -105,7 +108,7 @@ func (r *repairer) follow(ctx context.Context, peer int, log wire.CachePeerClien
 }
 
 func list(ctx context.Context, log wire.CachePeerClient, cursor repair.Cursor) (*repair.Page, bool) {
-	ctx, cancel := context.WithTimeout(ctx, peerPatience)
+	ctx, cancel := context.WithTimeout(ctx, listPatience)
 	defer cancel()
 	response, err := log.List(ctx, &wire.ListRequest{Incarnation: cursor.Incarnation, Position: cursor.Position})
 	refs, ok := wire.UnpackRefs(response.GetDigests(), response.GetSizes())

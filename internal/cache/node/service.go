@@ -21,6 +21,8 @@ const (
 	MaxReadBytes = 32 << 20
 
 	pageBlobs = 16384
+	// maxStreams bounds the memory that a stuck disk can hold on to. Further streams wait.
+	maxStreams = 256
 	// recordingWait is how long a call that needs a receipt waits for the first good probe.
 	recordingWait = time.Second
 )
@@ -117,6 +119,12 @@ func (n *node) Write(ctx context.Context, request *wire.WriteRequest) (*wire.Wri
 func (n *node) WriteLarge(stream grpc.ClientStreamingServer[wire.WriteLargeRequest, wire.WriteResponse]) error {
 	if err := n.awaitRecording(stream.Context()); err != nil {
 		return err
+	}
+	select {
+	case n.streams <- struct{}{}:
+		defer func() { <-n.streams }()
+	case <-stream.Context().Done():
+		return toStatus(stream.Context().Err())
 	}
 	message, err := stream.Recv()
 	if err != nil {

@@ -1,0 +1,95 @@
+package node_test
+
+import (
+	"io"
+	"sync"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/quarrylabs/quarry/internal/content"
+)
+
+func realFarm(b *testing.B) *farm { return newFarmOn(b, 3, func() vfs.FS { return vfs.Default }) }
+
+func BenchmarkUploadOneSmallBlob(b *testing.B) {
+	for _, fault := range []string{"healthy", "paused"} {
+		b.Run(fault, func(b *testing.B) {
+			f := realFarm(b)
+			client := f.client(patient)
+			f.nodes[0].paused.Store(fault == "paused")
+			for seed := 0; b.Loop(); seed++ {
+				newTree(noise(seed, 1000)).upload(b, client)
+			}
+		})
+	}
+}
+
+func BenchmarkUploadFiveEditsIn40000Files(b *testing.B) {
+	client, sources := realFarm(b).client(patient), files(1, 40_000, 2000)
+	client.Settle(b.Context(), newTree(sources...).upload(b, client))
+	for seed := 2; b.Loop(); seed++ {
+		b.StopTimer()
+		for i, data := range files(seed, 5, 2000) {
+			sources[i*7919] = data
+		}
+		edited := newTree(sources...)
+		b.StartTimer()
+		edited.upload(b, client)
+	}
+}
+
+func BenchmarkColdUploadOf40000Files(b *testing.B) {
+	for name, clients := range map[string]int{"1-client": 1, "200-clients": 200} {
+		b.Run(name, func(b *testing.B) {
+			f := realFarm(b)
+			for seed := 1; b.Loop(); seed++ {
+				b.StopTimer()
+				tr := newTree(files(seed, 40_000, 2000)...)
+				b.StartTimer()
+				var uploads sync.WaitGroup
+				for range clients {
+					client := f.client(patient)
+					uploads.Go(func() {
+						if _, err := client.Upload(b.Context(), tr.bundle, []content.Ref{tr.root}); err != nil {
+							b.Error(err)
+						}
+					})
+				}
+				uploads.Wait()
+			}
+			b.ReportMetric(float64(f.received())/float64(b.N)/1e6, "MB-received/op")
+		})
+	}
+}
+
+func BenchmarkFetch40000Files(b *testing.B) {
+	client, tr := realFarm(b).client(patient), newTree(files(1, 40_000, 2000)...)
+	tr.upload(b, client)
+	for b.Loop() {
+		check(b, client.Fetch(b.Context(), tr.refs, func(content.Ref, []byte) error { return nil }))
+	}
+}
+
+func BenchmarkLargeBlob(b *testing.B) {
+	const size = 256 << 20
+	client, seed := realFarm(b).client(patient), 0
+	var tr tree
+	b.Run("upload", func(b *testing.B) {
+		b.SetBytes(size)
+		for ; b.Loop(); seed++ {
+			b.StopTimer()
+			tr = newTree(noise(seed, size))
+			b.StartTimer()
+			tr.upload(b, client)
+		}
+	})
+	b.Run("copy", func(b *testing.B) {
+		tr = newTree(noise(0, size))
+		tr.upload(b, client)
+		b.SetBytes(size)
+		for b.Loop() {
+			check(b, client.Copy(b.Context(), tr.root, io.Discard))
+		}
+	})
+}

@@ -1,0 +1,294 @@
+package node_test
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/quarrylabs/quarry/internal/cache"
+	"github.com/quarrylabs/quarry/internal/cache/node"
+	"github.com/quarrylabs/quarry/internal/cluster"
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/rpc/rpctest"
+	"github.com/quarrylabs/quarry/internal/trust"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// A farm is cache nodes in this process, over real gRPC. The test plays the ledger.
+type farm struct {
+	*rpctest.Cluster
+	t     testing.TB
+	nodes []*machine
+}
+
+type machine struct {
+	t      testing.TB
+	config *cluster.NodeConfig
+	fs     vfs.FS
+	keeper wire.CacheKeeperClient
+	direct wire.CacheClient
+	stop   func()
+
+	paused   atomic.Bool // it reads nothing from its sockets
+	diskFull atomic.Bool
+	syncs    atomic.Int64
+	received atomic.Int64
+}
+
+// newFarm returns synced nodes with disks in memory.
+func newFarm(t testing.TB, count int) *farm {
+	return newFarmOn(t, count, func() vfs.FS { return vfs.NewCrashableMem() })
+}
+
+func newFarmOn(t testing.TB, count int, newDisk func() vfs.FS) *farm {
+	f := &farm{Cluster: rpctest.NewCluster(t, 1, count), t: t}
+	for i, member := range f.Caches {
+		connection := f.Dial(f.Credential("scheduler-1", trust.RoleScheduler), member, trust.RoleCache)
+		m := &machine{
+			t: t, config: f.NodeConfig(trust.RoleCache, i), fs: newDisk(),
+			keeper: wire.NewCacheKeeperClient(connection), direct: wire.NewCacheClient(connection),
+		}
+		if m.fs != vfs.Default {
+			m.config.Dir = "/data"
+		}
+		m.start()
+		t.Cleanup(func() { m.stop() })
+		f.nodes = append(f.nodes, m)
+	}
+	for _, m := range f.nodes {
+		m.awaitSynced()
+	}
+	return f
+}
+
+func (f *farm) client(patience time.Duration) *cache.Client {
+	client, err := cache.NewClient(f.Credential("ada", trust.RoleUser), f.Caches, patience)
+	check(f.t, err)
+	f.t.Cleanup(client.Close)
+	return client
+}
+
+func (f *farm) received() (bytes int64) {
+	for _, m := range f.nodes {
+		bytes += m.received.Load()
+	}
+	return bytes
+}
+
+func (m *machine) start() {
+	listener, err := net.Listen("tcp", m.config.Listen)
+	check(m.t, err)
+	fs := errorfs.Wrap(m.fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSyncData {
+			m.syncs.Add(1)
+		}
+		if m.diskFull.Load() && (op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt) {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() {
+		if err := node.Serve(ctx, m.config, fs, pausableListener{listener, m}); err != nil {
+			m.t.Errorf("%s: %v", m.config.Name, err)
+		}
+	})
+	m.stop = func() {
+		cancel()
+		m.paused.Store(false)
+		running.Wait()
+	}
+}
+
+// wipe restarts the node with an empty disk. Its new incarnation is not yet recorded.
+func (m *machine) wipe() {
+	m.stop()
+	m.fs = vfs.NewCrashableMem()
+	m.start()
+}
+
+func (m *machine) probe(recorded uint64) (response *wire.ProbeResponse) {
+	eventually(m.t, m.config.Name+" answers", func() bool {
+		response, _ = m.keeper.Probe(m.t.Context(), &wire.ProbeRequest{RecordedIncarnation: recorded})
+		return response != nil
+	})
+	return response
+}
+
+func (m *machine) record() *wire.ProbeResponse { return m.probe(m.probe(0).GetIncarnation()) }
+
+func (m *machine) awaitSynced() {
+	m.t.Helper()
+	eventually(m.t, m.config.Name+" is synced", func() bool { return m.record().GetSynced() })
+}
+
+// holds reports whether the node has good copies of all refs.
+func (m *machine) holds(marked bool, refs ...content.Ref) bool {
+	digests, _ := wire.PackRefs(refs)
+	response, err := m.direct.Has(m.t.Context(), &wire.HasRequest{Digests: digests, Marked: marked, Verify: true})
+	for i, size := range response.GetSizes() {
+		if size != refs[i].Size {
+			return false
+		}
+	}
+	return err == nil
+}
+
+func (m *machine) awaitHolds(refs ...content.Ref) {
+	m.t.Helper()
+	eventually(m.t, m.config.Name+" holds the blobs", func() bool { return m.holds(false, refs...) })
+}
+
+// put writes a small blob to this node alone.
+func (m *machine) put(data []byte) (incarnation uint64, err error) {
+	digest := content.Sum(data)
+	response, err := m.direct.Write(m.t.Context(), &wire.WriteRequest{Digests: digest[:], Blobs: [][]byte{data}})
+	return response.GetIncarnation(), err
+}
+
+// rot flips a bit at that share of the length of each file of blobs.
+func (m *machine) rot(share float64) {
+	for _, dir := range []string{"/data/blobs-v1/packs", "/data/blobs-v1/large"} {
+		names, err := m.fs.List(dir)
+		check(m.t, err)
+		for _, name := range names {
+			file, err := m.fs.OpenReadWrite(m.fs.PathJoin(dir, name), vfs.WriteCategoryUnspecified)
+			check(m.t, err)
+			info, err := file.Stat()
+			check(m.t, err)
+			one, at := []byte{0}, int64(share*float64(info.Size()))
+			_, _ = file.ReadAt(one, at)
+			_, err = file.WriteAt([]byte{one[0] ^ 4}, at)
+			check(m.t, err)
+			check(m.t, file.Close())
+		}
+	}
+}
+
+type pausableListener struct {
+	net.Listener
+	machine *machine
+}
+
+func (l pausableListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return pausableConn{conn, l.machine}, err
+}
+
+type pausableConn struct {
+	net.Conn
+	machine *machine
+}
+
+func (c pausableConn) Read(buffer []byte) (int, error) {
+	n, err := c.Conn.Read(buffer)
+	for c.machine.paused.Load() {
+		time.Sleep(time.Millisecond)
+	}
+	c.machine.received.Add(int64(n))
+	return n, err
+}
+
+// A tree is a bundle with a root.
+type tree struct {
+	bundle *content.Bundle
+	root   content.Ref
+	refs   []content.Ref // everything
+}
+
+func noise(seed, size int) []byte {
+	var key [32]byte
+	binary.LittleEndian.PutUint64(key[:], uint64(seed))
+	data := make([]byte, size)
+	_, _ = rand.NewChaCha8(key).Read(data)
+	return data
+}
+
+func files(seed, count, size int) (all [][]byte) {
+	for i := range count {
+		all = append(all, noise(seed<<32+i, size))
+	}
+	return all
+}
+
+// newTree arranges files in directories of 20 entries.
+func newTree(files ...[]byte) tree {
+	t := tree{bundle: &content.Bundle{}}
+	add := func(blob *content.Blob) { t.bundle.Add(blob); t.refs, t.root = append(t.refs, blob.Ref), blob.Ref }
+	var level []content.Node
+	for _, data := range files {
+		add(content.BytesBlob(data))
+		level = append(level, content.File(t.root, false))
+	}
+	for len(level) > 1 {
+		var above []content.Node
+		for start := 0; start < len(level); start += 20 {
+			var entries []content.Entry
+			for i, n := range level[start:min(start+20, len(level))] {
+				entries = append(entries, content.Entry{Name: fmt.Sprint(i), Node: n})
+			}
+			directory := content.NewDirectory(entries)
+			add(directory.Blob())
+			above = append(above, directory.Node())
+		}
+		level = above
+	}
+	return t
+}
+
+func (tr tree) upload(t testing.TB, client *cache.Client) *content.Upload {
+	t.Helper()
+	upload, err := client.Upload(t.Context(), tr.bundle, []content.Ref{tr.root})
+	check(t, err)
+	return upload
+}
+
+func (tr tree) verify(t testing.TB, client *cache.Client) {
+	t.Helper()
+	var count atomic.Int64
+	check(t, client.Fetch(t.Context(), tr.refs, func(ref content.Ref, data []byte) error {
+		if count.Add(1); content.RefOf(data) != ref {
+			return fmt.Errorf("wrong bytes for %s", ref.Digest)
+		}
+		return nil
+	}))
+	if int(count.Load()) != len(tr.refs) {
+		t.Fatalf("got %d blobs of %d", count.Load(), len(tr.refs))
+	}
+	var copied bytes.Buffer
+	check(t, client.Copy(t.Context(), tr.refs[0], &copied))
+	if content.RefOf(copied.Bytes()) != tr.refs[0] {
+		t.Fatal("Copy gave wrong bytes")
+	}
+}
+
+func check(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func mentions(err error, text string) bool { return err != nil && strings.Contains(err.Error(), text) }
+
+func eventually(t testing.TB, what string, holds func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("never true: ", what)
+		}
+	}
+}

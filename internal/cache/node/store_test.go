@@ -1,0 +1,173 @@
+package node_test
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"io/fs"
+	"slices"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/quarrylabs/quarry/internal/cache"
+	"github.com/quarrylabs/quarry/internal/cache/chunk"
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/rpc"
+	"github.com/quarrylabs/quarry/internal/rpc/rpctest"
+	"github.com/quarrylabs/quarry/internal/trust"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+const patient = time.Minute
+
+// mixed is a large blob and many small ones.
+func mixed(seed int) tree {
+	return newTree(append(files(seed, 1, 2*chunk.Bytes+5), files(seed+1000, 100, 3000)...)...)
+}
+
+func TestRoundTripAtEveryClusterSize(t *testing.T) {
+	t.Parallel()
+	for _, count := range []int{1, 2, 3, 5} {
+		f := newFarm(t, count)
+		client := f.client(patient)
+		tr := newTree(noise(1, chunk.Bytes+1), noise(2, chunk.Bytes), noise(3, 2*chunk.Bytes), []byte("x"), nil)
+		if got := tr.upload(t, client).Receipts; len(got) < min(2, count) {
+			t.Errorf("%d nodes gave the receipts %v", count, got)
+		}
+		tr.verify(t, f.client(patient))
+		sizes, err := client.Sizes(t.Context(), []content.Digest{tr.refs[0].Digest, content.Empty.Digest, {1}})
+		if check(t, err); !slices.Equal(sizes, []int64{chunk.Bytes + 1, 0, -1}) {
+			t.Errorf("sizes: %v", sizes)
+		}
+	}
+}
+
+func TestMissingBlobsAreListedAndNotRemembered(t *testing.T) {
+	t.Parallel()
+	f := newFarm(t, 3)
+	client := f.client(patient)
+	here, later := newTree([]byte("here")), newTree([]byte("later"))
+	here.upload(t, client)
+	absent := []content.Ref{later.root, {Digest: here.root.Digest, Size: 5}, {Digest: content.Digest{1}, Size: 1 << 62}, {Digest: content.Digest{2}, Size: -1}}
+	delivered := 0
+	err := client.Fetch(t.Context(), append(absent, here.root, here.root), func(content.Ref, []byte) error { delivered++; return nil })
+	if missing, ok := errors.AsType[*content.MissingError](err); !ok || len(missing.Refs) != len(absent) || delivered != 1 {
+		t.Fatalf("got %v, and %d blobs", err, delivered)
+	}
+	later.upload(t, client)
+	later.verify(t, client)
+}
+
+func TestSettledTreesAreSkipped(t *testing.T) {
+	t.Parallel()
+	f := newFarm(t, 3)
+	client := f.client(patient)
+	sources := files(1, 400, 2000)
+	base := newTree(sources...)
+	base.upload(t, client)
+	unsettled := base.upload(t, client)
+	if len(unsettled.Trees) != 21 {
+		t.Fatalf("before Settle, %d of 21 trees were in doubt", len(unsettled.Trees))
+	}
+	for _, m := range f.nodes {
+		m.awaitHolds(base.refs...)
+	}
+	client.Settle(t.Context(), unsettled)
+	for _, m := range f.nodes {
+		eventually(t, "the marks spread", func() bool { return m.holds(true, base.refs[400:]...) })
+	}
+	if again := base.upload(t, client); len(again.Trees) != 0 || len(again.Receipts) < 2 {
+		t.Errorf("a repeat gave %+v", again)
+	}
+
+	sources[7] = []byte("edited")
+	edited, before := newTree(sources...), f.nodes[0].syncs.Load()
+	if got := edited.upload(t, client).Trees; len(got) != 2 {
+		t.Errorf("one edit touched %d trees, want 2", len(got))
+	}
+	if syncs := f.nodes[0].syncs.Load() - before; syncs > 1 {
+		t.Errorf("one edit took %d syncs", syncs)
+	}
+	edited.verify(t, client)
+}
+
+func TestAFileWithADirectorysBytesProvesNothing(t *testing.T) {
+	t.Parallel()
+	client := newFarm(t, 3).client(patient)
+	tr := newTree(files(1, 20, 20_000)...)
+	reader, err := tr.bundle.Get(tr.root.Digest).Open()
+	check(t, err)
+	encoded, err := io.ReadAll(reader)
+	check(t, err)
+	client.Settle(t.Context(), newTree(encoded).upload(t, client))
+	tr.upload(t, client)
+	tr.verify(t, client)
+}
+
+func TestThoroughUploadRestoresWhatEveryNodeLost(t *testing.T) {
+	t.Parallel()
+	f := newFarm(t, 1)
+	client, tr := f.client(patient), mixed(1)
+	client.Settle(t.Context(), tr.upload(t, client))
+	f.nodes[0].rot(0.5)
+	_, err := client.UploadThoroughly(t.Context(), tr.bundle, []content.Ref{tr.root})
+	check(t, err)
+	tr.verify(t, client)
+}
+
+func TestChangedSourcesAreNamed(t *testing.T) {
+	t.Parallel()
+	client := newFarm(t, 3).client(patient)
+	for _, size := range []int{10, chunk.Bytes + 10} {
+		data := noise(size, size)
+		for name, now := range map[string][]byte{"shorter": data[1:], "longer": append(bytes.Clone(data), 0), "edited": noise(0, size), "gone": nil} {
+			blob := &content.Blob{Ref: content.RefOf(data), Origin: name, Open: content.BytesBlob(now).Open}
+			if now == nil {
+				blob.Open = func() (io.ReadCloser, error) { return nil, fs.ErrNotExist }
+			}
+			var bundle content.Bundle
+			bundle.Add(blob)
+			_, err := client.Upload(t.Context(), &bundle, []content.Ref{blob.Ref})
+			if changed, ok := errors.AsType[*content.ChangedError](err); !ok || changed.Origin != name {
+				t.Errorf("%d bytes, %s: %v", size, name, err)
+			}
+		}
+	}
+}
+
+func TestRoles(t *testing.T) {
+	t.Parallel()
+	f := newFarm(t, 1)
+	for _, role := range []trust.Role{trust.RoleUser, trust.RoleAdmin, trust.RoleBuilder, trust.RoleScheduler, trust.RoleCache} {
+		connection := f.Dial(f.Credential("someone", role), f.Caches[0], trust.RoleCache)
+		_, hasErr := wire.NewCacheClient(connection).Has(t.Context(), &wire.HasRequest{})
+		_, probeErr := wire.NewCacheKeeperClient(connection).Probe(t.Context(), &wire.ProbeRequest{})
+		_, listErr := wire.NewCachePeerClient(connection).List(t.Context(), &wire.ListRequest{})
+		if hasErr != nil || (probeErr == nil) != (role == trust.RoleScheduler) || (listErr == nil) != (role == trust.RoleCache) {
+			t.Errorf("%s: has: %v; probe: %v; list: %v", role, hasErr, probeErr, listErr)
+		}
+	}
+	stranger, err := cache.NewClient(rpctest.NewCluster(t, 1, 1).Credential("ada", trust.RoleUser), f.Caches, 0)
+	check(t, err)
+	defer stranger.Close()
+	if _, err := stranger.Sizes(t.Context(), []content.Digest{{1}}); !rpc.IsRefusedCredential(err) {
+		t.Errorf("another cluster's credential gave %v", err)
+	}
+}
+
+func TestBadRequestsAreRefused(t *testing.T) {
+	t.Parallel()
+	direct, ctx := newFarm(t, 1).nodes[0].direct, t.Context()
+	_, oddDigest := direct.Has(ctx, &wire.HasRequest{Digests: []byte{1}})
+	_, noBytes := direct.Write(ctx, &wire.WriteRequest{Digests: make([]byte, 32)})
+	_, wrongBytes := direct.Write(ctx, &wire.WriteRequest{Digests: make([]byte, 32), Blobs: [][]byte{{1}}})
+	_, tooMuch := direct.Read(ctx, &wire.ReadRequest{Digests: make([]byte, 32*100), Sizes: slices.Repeat([]int64{chunk.Bytes}, 100)})
+	for i, err := range []error{oddDigest, noBytes, wrongBytes, tooMuch} {
+		if status.Code(err) != codes.InvalidArgument {
+			t.Errorf("request %d: %v", i, err)
+		}
+	}
+}

@@ -1,0 +1,94 @@
+package quorum_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/quarrylabs/quarry/internal/cache/placement"
+	"github.com/quarrylabs/quarry/internal/cache/quorum"
+	"github.com/quarrylabs/quarry/internal/content"
+)
+
+func table(nodes int) placement.Table {
+	var names []string
+	for i := range nodes {
+		names = append(names, fmt.Sprint("cache-", i))
+	}
+	return placement.New(names)
+}
+
+// One node is wiped, silent or failing, and the others are late in any order.
+// Writes still reach a quorum, and a blob with two copies is never called missing.
+func TestOneBadNodeDecidesNothing(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		nodes := rapid.IntRange(3, 7).Draw(t, "nodes")
+		goal := rapid.SampledFrom([]quorum.Goal{quorum.Write, quorum.Check, quorum.Find}).Draw(t, "goal")
+		bad, fault := rapid.IntRange(0, nodes-1).Draw(t, "bad"), rapid.SampledFrom([]string{"wiped", "silent", "failing"}).Draw(t, "fault")
+		refs := []content.Ref{content.RefOf([]byte{1}), content.RefOf([]byte{2}), content.RefOf([]byte{3})}
+		var holders [3][]int
+		for blob := range holders {
+			holders[blob] = rapid.SliceOfNDistinct(rapid.IntRange(0, nodes-1), 2, 2, rapid.ID).Draw(t, "holders")
+		}
+		round := quorum.NewRound(goal, table(nodes), refs, rapid.IntRange(0, 2).Draw(t, "spread"))
+		var yeses [3][]int
+		flights := round.Next()
+		for ; round.Status() != quorum.Decided; flights = append(flights, round.Next()...) {
+			if len(flights) == 0 {
+				t.Fatal("the round is stuck")
+			}
+			i := rapid.IntRange(0, len(flights)-1).Draw(t, "flight")
+			request := flights[i]
+			flights = slices.Delete(flights, i, i+1)
+			switch {
+			case request.Node == bad && fault == "silent":
+				round.Slow(bad)
+				continue
+			case request.Node == bad && fault == "failing":
+				round.Fail(request)
+				continue
+			case rapid.Bool().Draw(t, "late"):
+				round.Slow(request.Node)
+				if flights = append(flights, round.Next()...); round.Status() == quorum.Decided {
+					continue
+				}
+			}
+			for _, blob := range request.Blobs {
+				reply := quorum.No
+				if goal == quorum.Write || request.Node != bad && slices.Contains(holders[blob], request.Node) {
+					reply = quorum.Yes
+				} else if request.Node == bad {
+					reply = quorum.Unsure
+				}
+				if round.Answer(request.Node, blob, reply) {
+					yeses[blob] = append(yeses[blob], request.Node)
+				}
+			}
+		}
+		for blob, relied := range yeses {
+			if goal != quorum.Check && !round.Held(blob) {
+				t.Fatalf("blob %d is not held", blob)
+			}
+			if goal != quorum.Find && round.Held(blob) && (len(relied) != 2 || relied[0] == relied[1]) {
+				t.Fatalf("blob %d rests on the nodes %v", blob, relied)
+			}
+		}
+	})
+}
+
+func TestTheLastNodeIsAwaitedOnlyWhenItMatters(t *testing.T) {
+	for reply, want := range map[quorum.Reply]quorum.Status{quorum.No: quorum.Decided, quorum.Unsure: quorum.Doubtful} {
+		round := quorum.NewRound(quorum.Find, table(3), []content.Ref{content.Empty}, 0)
+		round.Slow(round.Next()[0].Node)
+		round.Answer(round.Next()[0].Node, 0, quorum.No)
+		last := round.Next()[0].Node
+		if round.Status() != quorum.Open {
+			t.Fatal("one no ended the round")
+		}
+		if round.Answer(last, 0, reply); round.Status() != want {
+			t.Errorf("after reply %d: got %d, want %d", reply, round.Status(), want)
+		}
+	}
+}
