@@ -1,0 +1,58 @@
+package harness
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"syscall"
+	"testing"
+)
+
+// A Gate holds a step until the test lets it go on. A step shares no file or
+// socket with the test, so it waits in a sleep of a duration that is its alone,
+// and the test finds that process and ends it.
+type Gate struct {
+	t        testing.TB
+	duration string
+}
+
+// NewGate returns a gate at which no step waits yet.
+func NewGate(t testing.TB) *Gate {
+	return &Gate{t: t, duration: fmt.Sprintf("600.%019d", rand.Int64())}
+}
+
+// Command returns the shell command that waits at the gate. It always succeeds.
+func (g *Gate) Command() string { return "(sleep " + g.duration + " || true) 2>/dev/null" }
+
+// Then returns a script that waits at the gate and then runs the rest.
+func (g *Gate) Then(script string) string { return g.Command() + "; " + script }
+
+// Waiting returns the processes that are at the gate now.
+func (g *Gate) Waiting() []int { return processesRunning("sleep", g.duration) }
+
+// AwaitArrival returns the process of a step once one is at the gate.
+func (g *Gate) AwaitArrival() int {
+	g.t.Helper()
+	var pids []int
+	Await(g.t, "a step to reach its gate", func() bool { pids = g.Waiting(); return len(pids) > 0 })
+	return pids[0]
+}
+
+// AwaitEmpty returns once no step is at the gate.
+func (g *Gate) AwaitEmpty() {
+	g.t.Helper()
+	Await(g.t, "the step at a gate to be stopped", func() bool { return len(g.Waiting()) == 0 })
+}
+
+// Open waits for a step to arrive, and lets that one through.
+func (g *Gate) Open() {
+	g.t.Helper()
+	pid := g.AwaitArrival()
+	Check(g.t, syscall.Kill(pid, syscall.SIGKILL))
+	AwaitDeath(g.t, pid)
+}
+
+// AwaitDeath returns once a process has ended.
+func AwaitDeath(t testing.TB, pid int) {
+	t.Helper()
+	Await(t, fmt.Sprintf("process %d to end", pid), func() bool { return !Alive(pid) })
+}
