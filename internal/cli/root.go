@@ -37,6 +37,9 @@ Commands find the cluster, and their credential, in the file that QUARRY_CONFIG 
 		newConflictsCommand(),
 		newCatCommand(),
 		newStatusCommand(),
+		newUpCommand(),
+		newNodeCommand(),
+		newClusterCommand(),
 		newDemoCommand(),
 		newFakeToolchainCommand(),
 	)

@@ -1,0 +1,103 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	_ "net/http/pprof" // served only at a node's pprof address
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quarrylabs/quarry/internal/builder"
+	cachenode "github.com/quarrylabs/quarry/internal/cache/node"
+	"github.com/quarrylabs/quarry/internal/cluster"
+	"github.com/quarrylabs/quarry/internal/scheduler"
+	"github.com/quarrylabs/quarry/internal/trust"
+)
+
+// nodeStopPatience bounds an orderly stop. Every node is safe to crash.
+const nodeStopPatience = 3 * time.Second
+
+var nodeRunners = map[trust.Role]func(context.Context, *cluster.NodeConfig) error{
+	trust.RoleScheduler: scheduler.Run,
+	trust.RoleCache:     cachenode.Run,
+	trust.RoleBuilder:   builder.Run,
+}
+
+func newNodeCommand() *cobra.Command {
+	var listen, dir, pprof string
+	command := &cobra.Command{
+		Use:   "node CONFIG",
+		Short: "Run one scheduler, cache node or builder",
+		Long: `Run the node that CONFIG describes, in the foreground, until SIGTERM or Ctrl-C.
+
+'quarry cluster init' and 'quarry up' write such files. Logs go to standard error.`,
+		Example: `  quarry node scheduler-1.json --dir /var/lib/quarry`,
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, args []string) error {
+			config, err := cluster.LoadNodeConfig(args[0])
+			if err != nil {
+				return usageErrorf("%w", err)
+			}
+			config.Listen = cmp.Or(listen, config.Listen)
+			config.Pprof = cmp.Or(pprof, config.Pprof, os.Getenv("QUARRY_PPROF"))
+			if config.Dir, err = filepath.Abs(cmp.Or(dir, config.Dir)); err != nil {
+				return err
+			}
+			if err := config.Validate(); err != nil {
+				return usageErrorf("%w", err)
+			}
+			slog.SetDefault(slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)))
+			if err := runNode(command.Context(), config); err != nil {
+				return fmt.Errorf("%s: %w", config.Name, err)
+			}
+			return nil
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&listen, "listen", "", "the `address` to bind, in place of the file's")
+	flags.StringVar(&dir, "dir", "", "the data `directory`, in place of the file's")
+	flags.StringVar(&pprof, "pprof", "", "a loopback `address` for Go's profiles (default $QUARRY_PPROF)")
+	return command
+}
+
+func runNode(ctx context.Context, config *cluster.NodeConfig) error {
+	lock, err := cluster.LockDir(config.Dir)
+	if err != nil {
+		return usageErrorf(`setting "dir": %w`, err)
+	}
+	defer lock.Close()
+	if config.Pprof != "" {
+		listener, err := net.Listen("tcp", config.Pprof)
+		if err != nil {
+			return usageErrorf(`setting "pprof": %w`, err)
+		}
+		defer listener.Close()
+		slog.Info("serving profiles", "url", "http://"+listener.Addr().String()+"/debug/pprof/")
+		go func() { _ = http.Serve(listener, nil) }() // It ends with the listener.
+	}
+
+	// Exiting, not returning, keeps the directory locked for as long as the node may write.
+	defer context.AfterFunc(ctx, func() {
+		time.Sleep(nodeStopPatience)
+		slog.Warn("stopping without waiting any longer")
+		os.Exit(0)
+	})()
+	slog.Info("starting", "node", config.Name, "role", config.Role, "listen", config.Listen, "dir", config.Dir, "version", version())
+	err = nodeRunners[config.Role](ctx, config)
+	if failure, ok := errors.AsType[*net.OpError](err); ok && failure.Op == "listen" {
+		return usageErrorf(`setting "listen": %w`, err)
+	}
+	if ctx.Err() != nil {
+		slog.Info("stopped", "cause", cmp.Or(err, context.Cause(ctx)))
+		return nil
+	}
+	return err
+}
