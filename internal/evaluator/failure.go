@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"github.com/quarrylabs/quarry/internal/content"
-	"github.com/quarrylabs/quarry/internal/recipe"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
@@ -39,17 +38,6 @@ func (g *graph) failReference(w waiter, name step.FailureName, format string, ar
 	failure.Step = w.reference.Step // stands unless a step needed the reference
 	g.fail(w.node, failure)
 	return content.Node{}, false
-}
-
-func suggestion[T any](name string, candidates []T, nameOf func(T) string) string {
-	names := make([]string, len(candidates))
-	for i, candidate := range candidates {
-		names[i] = nameOf(candidate)
-	}
-	if nearest := recipe.Nearest(name, names); nearest != "" {
-		return fmt.Sprintf("; did you mean %q?", nearest)
-	}
-	return ""
 }
 
 func tooMuchContent() *step.Failure {

@@ -59,7 +59,7 @@ type merge struct {
 }
 
 func newMerge(tree content.Node, made []*content.Directory) *merge {
-	m := &merge{result: step.Entry{Outputs: []content.Entry{{Name: "out", Node: tree}}}, made: made}
+	m := &merge{result: step.Entry{Outputs: []content.Entry{{Name: recipe.MergedOutput, Node: tree}}}, made: made}
 	for _, directory := range made {
 		m.bytes += directory.Size
 	}

@@ -64,8 +64,7 @@ func (g *graph) selectOutput(w waiter, from content.Node, name string, depth int
 	outputs := in.root.Outputs
 	index, found := slices.BinarySearchFunc(outputs, name, func(o recipe.Output, name string) int { return strings.Compare(o.Name, name) })
 	if !found {
-		return g.failReference(w, step.NoSuchOutput, "the recipe has no output %q%s", name,
-			suggestion(name, outputs, func(o recipe.Output) string { return o.Name }))
+		return g.failReference(w, step.NoSuchOutput, "the recipe has no output %q%s", name, recipe.Suggest(name, in.root.OutputNames()))
 	}
 	c := &in.outputs[index]
 	if c.done == nil {
@@ -89,8 +88,11 @@ func (g *graph) selectPath(w waiter, value content.Node, path []string) (content
 		}
 		var found bool
 		if value, found = content.Find(directory.Entries, name); !found {
-			return g.failReference(w, step.NoSuchPath, "the directory has no %q%s", name,
-				suggestion(name, directory.Entries, func(e content.Entry) string { return e.Name }))
+			names := make([]string, len(directory.Entries))
+			for i := range names {
+				names[i] = directory.Entries[i].Name
+			}
+			return g.failReference(w, step.NoSuchPath, "the directory has no %q%s", name, recipe.Suggest(name, names))
 		}
 	}
 	return value, true

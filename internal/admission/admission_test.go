@@ -1,0 +1,67 @@
+package admission_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/admission"
+)
+
+var start = time.Unix(1000, 0)
+
+func flooded(limit, builds int) *admission.Gate {
+	gate := admission.NewGate(limit)
+	for range builds {
+		gate.Enter("flood")
+	}
+	return gate
+}
+
+func TestLimitKeepsAFreedPlaceForTheLighterUser(t *testing.T) {
+	gate, calm := flooded(3, 2), admission.Pressure{}
+	if refusal := gate.Check("flood", calm, start); refusal != nil {
+		t.Fatalf("refused below the limit: %v", refusal)
+	}
+	gate.Enter("flood")
+	if refusal := gate.Check("light", calm, start); refusal == nil || refusal.RetryAfter < time.Second {
+		t.Fatalf("at the limit: %v", refusal)
+	}
+	gate.Leave("flood")
+	if gate.Check("flood", calm, start) == nil {
+		t.Fatal("the flood took the place")
+	}
+	if refusal := gate.Check("light", calm, start.Add(time.Second)); refusal != nil {
+		t.Fatalf("the place was not kept: %v", refusal)
+	}
+}
+
+func TestKeptPlaceLapses(t *testing.T) {
+	gate := flooded(2, 2)
+	gate.Check("gone", admission.Pressure{}, start)
+	gate.Leave("flood")
+	if refusal := gate.Check("flood", admission.Pressure{}, start.Add(time.Minute)); refusal != nil {
+		t.Fatal(refusal)
+	}
+}
+
+func TestFloodIsRefusedFirst(t *testing.T) {
+	gate := flooded(0, 100)
+	for _, test := range []struct {
+		user     string
+		pressure admission.Pressure
+		refused  bool
+	}{
+		{"flood", admission.Pressure{Memory: 0.5}, false},
+		{"flood", admission.Pressure{Memory: 0.8}, true},
+		{"light", admission.Pressure{Memory: 0.8}, false},
+		{"light", admission.Pressure{Memory: 1}, true},
+		{"light", admission.Pressure{CacheFull: true}, true},
+		{"flood", admission.Pressure{WaitingBuilds: 100, Standing: time.Second, Drain: time.Hour}, false},
+		{"flood", admission.Pressure{WaitingBuilds: 100, Standing: time.Minute, Drain: time.Hour}, true},
+		{"light", admission.Pressure{WaitingBuilds: 1, Standing: time.Minute, Drain: time.Hour}, false},
+	} {
+		if refusal := gate.Check(test.user, test.pressure, start); (refusal != nil) != test.refused {
+			t.Errorf("%s under %+v: got %v", test.user, test.pressure, refusal)
+		}
+	}
+}

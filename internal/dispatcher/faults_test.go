@@ -1,0 +1,172 @@
+package dispatcher_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/dispatcher"
+	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+func TestStepThatKillsBuildersSparesItsNeighbours(t *testing.T) {
+	f := newFarm(t)
+	f.submit("killer", "u", wants("killer")...)
+	f.submit("neighbour", "v", wants("neighbour")...)
+	for i := 0; len(f.answers["killer"]) == 0; i++ {
+		b := f.addBuilder(fmt.Sprint(i), 2)
+		if string(b.running[0].GetStepName()) == "neighbour" && len(b.running) == 1 {
+			f.succeed(b)
+		}
+		if f.kill(b); i == dispatcher.MaxLosses {
+			t.Fatal("the step goes on killing")
+		}
+	}
+	f.wantAnswers("killer", step.BuilderLost)
+	f.wantAnswers("neighbour", "entry")
+}
+
+func TestPausedBuildersTimeoutIsNotTheSteps(t *testing.T) {
+	f := newFarm(t)
+	paused := f.addBuilder("paused", 1)
+	f.submit("build", "u", wants("s")...)
+	other := f.addBuilder("other", 1)
+	paused.silent = true
+	f.pass(5 * time.Second)
+	f.connect(paused, failure(f.take(paused)))
+	f.wantAnswers("build")
+	f.succeed(other)
+	f.wantAnswers("build", "entry")
+}
+
+func TestBrokenStreamKeepsTheLease(t *testing.T) {
+	f := newFarm(t)
+	b := f.addBuilder("b", 1)
+	f.submit("build", "u", wants("s")...)
+	f.addBuilder("other", 1)
+	f.Disconnect(b.connection)
+	f.pass(2 * tick)
+	f.connect(b)
+	f.pass(10 * time.Second)
+	f.succeed(b)
+	f.wantAnswers("build", "entry")
+	f.wantStarted("s")
+}
+
+func TestNewLeaderAdoptsWhatBuildersRan(t *testing.T) {
+	f := newFarm(t)
+	b := f.addBuilder("b", 3)
+	all := wants("finished", "failed", "running", "on the late one")
+	f.submit("build", "u", all...)
+	late := f.addBuilder("late", 1)
+
+	f.elect()
+	f.pass(10 * time.Second)
+	f.connect(b, success(f.take(b), "x"), failure(f.take(b)))
+	f.submit("build", "u", all...)
+	f.pass(time.Second)
+	f.connect(late)
+	f.commit()
+	f.succeed(b)
+	f.succeed(late)
+	f.wantAnswers("build", step.StepFailed, "entry", "entry", "entry")
+	f.wantStarted("finished", "failed", "running", "on the late one")
+}
+
+func TestNewLeaderGivesUpOnADeadBuilder(t *testing.T) {
+	f := newFarm(t)
+	f.addBuilder("dead", 1)
+	f.submit("build", "u", wants("s")...)
+	b := f.addBuilder("b", 1)
+	f.elect()
+	f.submit("build", "u", wants("s")...)
+	f.connect(b)
+	f.pass(3 * time.Second)
+	f.succeed(b)
+	f.wantAnswers("build", "entry")
+}
+
+func TestAdoptedStepThatNobodyWantsIsStopped(t *testing.T) {
+	f := newFarm(t)
+	b := f.addBuilder("b", 1)
+	f.submit("build", "u", wants("s")...)
+	f.elect()
+	f.connect(b)
+	if f.pass(11 * time.Second); len(b.aborted) != 1 {
+		t.Fatalf("aborted %v", b.aborted)
+	}
+}
+
+func TestBuilderCannotReportWhatItWasNotLeased(t *testing.T) {
+	f := newFarm(t)
+	honest := f.addBuilder("honest", 1)
+	f.submit("build", "u", wants("s")...)
+	f.send(f.addBuilder("liar", 1), success(honest.running[0], "lie"))
+	if len(f.results) != 0 {
+		t.Fatal("another builder's lease was accepted")
+	}
+	lease, other := f.take(honest), wide("other", 1)
+	f.send(honest, success(&wire.Lease{Name: &wire.LeaseName{}, Id: other.ID[:], Token: lease.GetToken()}, "lie"))
+	if len(f.results) != 0 {
+		t.Fatal("one step's token was accepted for another")
+	}
+}
+
+func TestStaleReceiptsAreReportedAgain(t *testing.T) {
+	f := newFarm(t)
+	b := f.addBuilder("b", 1)
+	f.submit("build", "u", wants("s")...)
+	report := success(f.take(b), "x")
+	f.send(b, report)
+	f.Applied(f.results[0], nil)
+	f.results = nil
+	if f.flush(); len(b.acks) != 1 || !b.acks[0].GetStale() {
+		t.Fatalf("acknowledged %v", b.acks)
+	}
+	f.send(b, report)
+	f.commit()
+	f.wantAnswers("build", "entry")
+	f.wantStarted("s")
+}
+
+func TestSickBuilderIsNeverBlamedOnAStep(t *testing.T) {
+	f := newFarm(t)
+	healthy := f.addBuilder("healthy", 1)
+	f.submit("long", "u", wants("long")...)
+	sick := f.addBuilder("sick", 1)
+	f.submit("build", "u", wants("s")...)
+	faults := 0
+	for range 300 {
+		if len(sick.running) > 0 {
+			f.send(sick, fault(f.take(sick), wire.Fault_CAUSE_BUILDER))
+			faults++
+		}
+		f.pass(time.Second)
+	}
+	if faults <= dispatcher.MaxLosses || faults > 20 {
+		t.Fatalf("the sick builder was tried %d times in five minutes", faults)
+	}
+	f.succeed(healthy)
+	f.succeed(healthy)
+	f.wantAnswers("build", "entry")
+}
+
+func TestStuckBuilderLosesItsStep(t *testing.T) {
+	f := newFarm(t)
+	f.addBuilder("stuck", 1)
+	f.submit("build", "u", wants("s")...)
+	other := f.addBuilder("other", 1)
+	f.pass(12 * time.Minute)
+	f.succeed(other)
+	f.wantAnswers("build", "entry")
+}
+
+func TestCacheOutageFailsByName(t *testing.T) {
+	f := newFarm(t)
+	b := f.addBuilder("b", 1)
+	f.submit("build", "u", wants("s")...)
+	f.SetCacheDown(true)
+	f.send(b, fault(f.take(b), wire.Fault_CAUSE_CACHE_UNAVAILABLE))
+	f.wantAnswers("build", step.CacheUnavailable)
+}

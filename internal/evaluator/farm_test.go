@@ -1,0 +1,239 @@
+package evaluator_test
+
+import (
+	"context"
+	"iter"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/content/contenttest"
+	"github.com/quarrylabs/quarry/internal/evaluator"
+	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/test/model"
+)
+
+var image = content.Sum([]byte("image"))
+
+// A farm stands in for all but the evaluator. Builds are coroutines, and a seed
+// picks the order in which they go on and in which steps finish.
+type farm struct {
+	tb       testing.TB
+	random   *rand.Rand
+	library  *evaluator.Library
+	store    contenttest.Store
+	programs func(step.EncodedCommand) *model.Program
+
+	trace   map[step.ID]*step.Entry
+	cold    bool // whether Hot knows nothing
+	index   uint64
+	running []*run
+	runs    map[step.ID]int
+	builds  []*build
+}
+
+type run struct {
+	step.Want
+	waiters []*build
+}
+
+type build struct {
+	content.Store
+	farm    *farm
+	request evaluator.Request
+	resume  func() (struct{}, bool)
+	yield   func(struct{}) bool
+	waiting bool
+	news    evaluator.News
+	result  *evaluator.Result
+	ending  evaluator.Ending
+}
+
+func newFarm(tb testing.TB, seed uint64, programs ...*model.Program) *farm {
+	tb.Helper()
+	return &farm{
+		tb: tb, random: rand.New(rand.NewPCG(seed, 0)), library: evaluator.NewLibrary(1 << 30),
+		trace: map[step.ID]*step.Entry{}, runs: map[step.ID]int{},
+		programs: func(command step.EncodedCommand) *model.Program {
+			return programs[slices.IndexFunc(programs, func(p *model.Program) bool { return p.Command() == command })]
+		},
+	}
+}
+
+func (f *farm) put(value *model.Value) {
+	for _, blob := range value.Closure() {
+		f.store.Put(blob.Data)
+	}
+}
+
+func (f *farm) submit(sealed *model.Value, adjust ...func(*evaluator.Request)) *build {
+	f.put(sealed)
+	f.index++
+	b := &build{Store: &f.store, farm: f, request: evaluator.Request{
+		Recipe: sealed.Ref, AcceptedIndex: f.index, Images: map[string]content.Digest{step.DefaultPlatform: image},
+	}}
+	for _, change := range adjust {
+		change(&b.request)
+	}
+	var stop func()
+	b.resume, stop = iter.Pull(func(yield func(struct{}) bool) {
+		b.yield = yield
+		if result, err := evaluator.NewBuild(b.request, f.library, b).Run(context.Background()); err == nil {
+			f.index++
+			b.result, b.ending = &result, evaluator.Ending{Index: f.index, Failure: result.Failure}
+		}
+	})
+	f.tb.Cleanup(stop)
+	f.builds = append(f.builds, b)
+	return b
+}
+
+// move makes one thing happen, and returns false if nothing can.
+func (f *farm) move() bool {
+	f.builds = slices.DeleteFunc(f.builds, func(b *build) bool { return b.result != nil })
+	ready := slices.DeleteFunc(slices.Clone(f.builds), func(b *build) bool {
+		return b.waiting && b.news.Answers == nil && b.news.Images == nil
+	})
+	if len(ready)+len(f.running) == 0 {
+		return false
+	}
+	if i := f.random.IntN(len(ready) + len(f.running)); i < len(ready) {
+		ready[i].resume()
+	} else {
+		i -= len(ready)
+		r := f.running[i]
+		f.running = slices.Delete(f.running, i, i+1)
+		answer := f.execute(r.Want)
+		for _, b := range r.waiters {
+			b.news.Answers = append(b.news.Answers, answer)
+		}
+	}
+	return true
+}
+
+func (f *farm) finish() {
+	f.tb.Helper()
+	for f.move() {
+	}
+	if len(f.builds) > 0 {
+		f.tb.Fatalf("%d builds wait for nothing", len(f.builds))
+	}
+}
+
+func (f *farm) build(sealed *model.Value, adjust ...func(*evaluator.Request)) evaluator.Result {
+	f.tb.Helper()
+	b := f.submit(sealed, adjust...)
+	f.finish()
+	return *b.result
+}
+
+func (f *farm) directory(ref content.Ref) *content.Directory {
+	data, _ := f.store.Get(ref.Digest)
+	directory, err := content.DecodeDirectory(data)
+	if err != nil {
+		f.tb.Fatal(err)
+	}
+	return directory
+}
+
+func (f *farm) missingBelow(node content.Node) (missing []content.Ref) {
+	if _, ok := f.store.Get(node.Digest); !ok && node.Kind != content.KindLink {
+		return []content.Ref{node.Ref}
+	}
+	if node.Kind == content.KindDirectory {
+		for _, entry := range f.directory(node.Ref).Entries {
+			missing = append(missing, f.missingBelow(entry.Node)...)
+		}
+	}
+	return missing
+}
+
+func (f *farm) execute(want step.Want) step.Answer {
+	answer := step.Answer{ID: want.ID}
+	for _, input := range want.Inputs {
+		answer.Missing = append(answer.Missing, f.missingBelow(input.Node)...)
+	}
+	if answer.Missing != nil {
+		return answer
+	}
+	tree, _, err := content.Merge(want.Inputs, f.directory)
+	if err != nil || step.Identify(want.Command, tree.Digest, want.Image) != want.ID {
+		f.tb.Fatalf("step %q is not what its identity says (%v)", want.Name, err)
+	}
+	f.runs[want.ID]++
+	outputs := f.programs(want.Command).Run(tree.Digest)
+	if outputs == nil {
+		answer.Failure = &step.Failure{Name: step.StepFailed, ID: want.ID}
+		return answer
+	}
+	for output := range maps.Values(outputs) {
+		f.put(output)
+	}
+	if f.index++; f.trace[want.ID] == nil {
+		f.trace[want.ID] = &step.Entry{ID: want.ID, Outputs: model.Entries(outputs), Index: f.index}
+	}
+	answer.Entry = f.trace[want.ID]
+	return answer
+}
+
+func (b *build) steps() []evaluator.Line {
+	b.farm.tb.Helper()
+	b.yield = func(struct{}) bool { return true }
+	lines, err := evaluator.List(context.Background(), b.request, b.ending, b.farm.library, b)
+	if err != nil {
+		b.farm.tb.Fatal(err)
+	}
+	return lines
+}
+
+func (b *build) pause() error {
+	if !b.yield(struct{}{}) {
+		return context.Canceled
+	}
+	return nil
+}
+
+func (*build) Current([]content.Receipt) bool                 { return true }
+func (*build) Occupy(context.Context, int64) error            { return nil }
+func (b *build) Sleep(context.Context, time.Duration) error   { return b.pause() }
+func (b *build) Compute(_ context.Context, work func()) error { work(); return b.pause() }
+
+func (b *build) Hot(id step.ID) *step.Entry {
+	if b.farm.cold {
+		return nil
+	}
+	return b.farm.trace[id]
+}
+
+func (b *build) Lookup(ids []step.ID) ([]*step.Entry, error) {
+	entries := make([]*step.Entry, len(ids))
+	for i, id := range ids {
+		entries[i] = b.farm.trace[id]
+	}
+	return entries, nil
+}
+
+func (b *build) Want(wants []step.Want) {
+	f := b.farm
+	others := f.running
+	for _, want := range wants {
+		if i := slices.IndexFunc(others, func(r *run) bool { return r.ID == want.ID && r.Rerun == want.Rerun }); i < 0 {
+			f.running = append(f.running, &run{want, []*build{b}})
+		} else if slices.Contains(others[i].waiters, b) {
+			f.tb.Errorf("step %q is wanted twice", want.Name)
+		} else {
+			others[i].waiters = append(others[i].waiters, b)
+		}
+	}
+}
+
+func (b *build) Await(context.Context, evaluator.Progress) (evaluator.News, error) {
+	b.waiting = true
+	err := b.pause()
+	news := b.news
+	b.waiting, b.news = false, evaluator.News{}
+	return news, err
+}
