@@ -67,7 +67,7 @@ func (s *supervisor) start(r *request, output int) (*attempt, error) {
 	defer closeDescriptors(doneEnd)
 	a := &attempt{program: string(r.Argv[0]), done: done, cell: cell}
 	a.launch = s.plan(r, descriptors{cell: cell, output: output, done: doneEnd})
-	if a.pid = clone(&a.init.clone, a.init); a.pid < 0 {
+	if a.pid = clone(&a.init.clone, a.init, runProcess); a.pid < 0 {
 		a.pins.Unpin()
 		release(done)
 		s.cells.giveBack(cell, true)

@@ -1,20 +1,20 @@
 #include "textflag.h"
 
-// func clone(args *cloneArgs, p *process) int
-TEXT ·clone(SB), NOSPLIT|NOFRAME, $0-24
+// func clone(args *cloneArgs, p *process, run func(*process)) int
+TEXT ·clone(SB), NOSPLIT|NOFRAME, $0-32
 	MOVQ args+0(FP), DI
 	MOVQ $64, SI            // the size of cloneArgs
 	MOVQ p+8(FP), R12
+	MOVQ run+16(FP), DX
 	MOVL $435, AX           // clone3
 	SYSCALL
 	TESTQ AX, AX
 	JEQ  child
-	MOVQ AX, ret+16(FP)
+	MOVQ AX, ret+24(FP)
 	RET
 
 child:
-	MOVQ SP, BX
-	MOVQ R12, (BX)
-	MOVQ $·runProcess(SB), AX // indirect, or the linker would count both stacks as one
-	CALL AX
+	MOVQ R12, AX            // Go passes the first argument here
+	MOVQ (DX), BX
+	CALL BX
 	INT  $3

@@ -53,12 +53,12 @@ type cloneArgs struct {
 	flags, pidfd, _, _, exitSignal, stack, stackSize, _ uint64
 }
 
-// clone starts a process that calls runProcess(p). It returns its id, or a negated errno.
+// clone starts a process that calls run(p). It returns its id, or a negated errno.
+// Calling a function by name from assembly would go through a wrapper, which
+// the race detector instruments.
 //
 //go:noescape
-func clone(args *cloneArgs, p *process) int
-
-var _ = runProcess // only assembly calls it
+func clone(args *cloneArgs, p *process, run func(*process)) int
 
 //go:nosplit
 //go:norace
@@ -83,7 +83,7 @@ func runProcess(p *process) {
 //go:nosplit
 //go:norace
 func (p *process) runChild() {
-	main := clone(&p.child.clone, p.child)
+	main := clone(&p.child.clone, p.child, runProcess)
 	if main < 0 {
 		p.errno = syscall.Errno(-main)
 		return

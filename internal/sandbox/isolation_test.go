@@ -94,8 +94,9 @@ func TestStepsAreApart(t *testing.T) {
 		f.expect(f.shell(look, tools), "test\n/proc/2\n<nil> <nil>")
 	}
 	f.expect(f.shell("./test refused "+host.Addr().String(), tools), "true true true true")
-	neighbour.cancel()
-	<-neighbour.ended
+	if neighbour.cancel(); !errors.Is(<-neighbour.ended, context.Canceled) {
+		t.Error("the neighbour did not survive")
+	}
 	f.expect(f.shell(look, tools), "test\n/proc/2\n<nil> <nil>")
 }
 
