@@ -48,8 +48,8 @@ The fuzz test requires that `encoding/json` accepts all that we accept, and that
 ## Parsing in sections
 
 I guessed that a hand-written parser would take 15 ms. It took 75 ms on one core, with checks and interning, and the profile
-was flat: the largest item was the map of references, at about a third. Sealing as a whole took 144 ms on 32 cores, hardly
-less than on one.
+was flat: the largest item was the map of references, at about a third. Sealing as a whole took 144 ms on 32 cores, against
+193 ms on one.
 
 So up to 16 parsers start at once, each at a place where a regular expression guesses that a step begins. A section is used only if
 the parser before it ends exactly there, so a wrong guess costs only time. The fuzz test compares 2, 3 and 7 sections with one.
