@@ -26,7 +26,7 @@ own. Init is now entered through a function value, which has no wrapper.
 ## Which namespaces are new for each step
 
 The first version made a mount namespace for each step. It reached 2,600 to 2,900 steps a second with its directories
-on tmpfs, and a profile showed most cores idle. Clock readings between init's calls, in µs:
+on tmpfs, and in a profile its processes used about a third of the cores. Clock readings between init's calls, in µs:
 
 | | alone | 32 at once |
 | --- | --- | --- |

@@ -38,3 +38,5 @@ Binding the name is the lock on scanning, which needs no writable directory and 
 My first version moved to the next name after any failure. The benchmark of a shared start then averaged 98 ms, far more
 than an exchange on a socket. A holder that is leaving can accept a connection and drop it, and the newcomer then scanned for
 itself. It now tries each name several times.
+
+With that, 300 processes started together on a heavily loaded machine all had the same settled image after 1.1 s, and 1.3 s in a second run.
