@@ -74,7 +74,7 @@ func (b *builder) work(ctx context.Context, shop *workshop, j *job, lease *wire.
 		Image: wire.ToDigest(lease.GetImage()), Inputs: wire.ToMounts(lease.GetInputs()),
 	})
 	defer attempt.Release()
-	for round := time.Duration(0); ; round++ {
+	for delay := time.Duration(0); ; delay = min(delay+stalePause, maxStalePause) {
 		report := reportOf(attempt, err, ctx.Err() != nil)
 		if fault := report.GetFault(); fault == nil {
 			shop.faults.Store(0)
@@ -87,6 +87,9 @@ func (b *builder) work(ctx context.Context, shop *workshop, j *job, lease *wire.
 				b.table.Finish(name, report)
 			}
 		})
+		if err != nil {
+			return // the report says all, and the disk may be needed before a leader answers
+		}
 		v := discard
 		select {
 		case v = <-j.verdicts:
@@ -100,7 +103,7 @@ func (b *builder) work(ctx context.Context, shop *workshop, j *job, lease *wire.
 		}
 		// An abort that came too late to stop the step does not stop this either.
 		ctx = shop.ctx
-		pause(ctx, min(round*stalePause, maxStalePause))
+		pause(ctx, delay)
 		err = attempt.Store(ctx)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"os"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/builder/blobs"
@@ -17,16 +18,19 @@ const (
 	// bucketLayers is how many layers are remembered for one value of a sketch.
 	bucketLayers = 4
 	// auditPerEntry spaces a layer's audits, at about 2 µs an entry, to 2% of a core.
-	auditPerEntry = 100 * time.Microsecond
+	auditPerEntry    = 100 * time.Microsecond
+	minAuditInterval = 100 * time.Millisecond
+	maxInlineAudit   = 1000 // entries
 )
 
 // A layer is a tree on disk. It has no whiteouts, and never changes once ready is closed.
 type layer struct {
-	tree  *trees.Tree
-	dir   string
-	ready chan struct{}
-	hold  *blobs.Hold // read after ready
-	err   error       // read after ready
+	tree   *trees.Tree
+	dir    string
+	ready  chan struct{}
+	hold   *blobs.Hold // read after ready
+	err    error       // read after ready
+	damage atomic.Pointer[error]
 
 	// Guarded by Stager.mu.
 	users   int
@@ -115,18 +119,31 @@ func (s *Stager) build(tree *trees.Tree) *layer {
 	return l
 }
 
-// audit checks, now and then, that nothing has touched the files of a built layer.
+// audit checks, now and then, that nothing has touched the files of a layer in
+// use. A large layer is checked in the background, for the steps that follow.
 func (s *Stager) audit(l *layer) error {
+	check := func() {
+		if err := l.hold.Check(); err != nil {
+			l.damage.Store(&err)
+		}
+		s.release(l)
+	}
 	s.mu.Lock()
-	due := time.Since(l.audited) > time.Duration(l.tree.Weight)*auditPerEntry
+	due := time.Since(l.audited) > minAuditInterval+time.Duration(l.tree.Weight)*auditPerEntry
 	if due {
 		l.audited = time.Now()
+		l.users++
 	}
 	s.mu.Unlock()
-	if !due {
-		return nil
+	if due && l.tree.Weight > maxInlineAudit {
+		s.background.Go(check)
+	} else if due {
+		check()
 	}
-	return l.hold.Check()
+	if damage := l.damage.Load(); damage != nil {
+		return *damage
+	}
+	return nil
 }
 
 // retire takes a layer out of the indexes. Its last user removes it.

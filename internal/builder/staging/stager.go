@@ -19,6 +19,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/quarrylabs/quarry/internal/builder/blobs"
 	"github.com/quarrylabs/quarry/internal/builder/trees"
 	"github.com/quarrylabs/quarry/internal/content"
@@ -30,6 +32,8 @@ const (
 	minLayerWeight = 8
 	// maxLayers bounds the cached layers of one stack: each slows mounting and look-ups.
 	maxLayers = 24
+	// idleBerths is how many berths take turns, so that each frees few inodes a second.
+	idleBerths = 48
 )
 
 // A Stager is safe for concurrent use.
@@ -54,7 +58,23 @@ type Stager struct {
 func New(dir string, cache *blobs.Cache, maxEntries int64) *Stager {
 	s := &Stager{dir: dir, blobs: cache, maxEntries: maxEntries, exact: map[content.Ref]*layer{}, similar: map[uint64][]*layer{}}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	spreadChildren(dir)
 	return s
+}
+
+// spreadChildren asks ext4 to put dir's subdirectories in different block groups.
+// Without a journal, it searches past every inode of the group that was freed in
+// the last seconds each time that it creates one. Other file systems refuse the hint.
+func spreadChildren(dir string) {
+	const topDirectory = 0x20000 // FS_TOPDIR_FL
+	fd, err := unix.Open(dir, unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return
+	}
+	if flags, err := unix.IoctlGetUint32(fd, unix.FS_IOC_GETFLAGS); err == nil {
+		_ = unix.IoctlSetPointerInt(fd, unix.FS_IOC_SETFLAGS, int(flags|topDirectory))
+	}
+	_ = unix.Close(fd)
 }
 
 // Close stops the building of layers. It leaves the directory to the caller.
@@ -156,8 +176,8 @@ func (st *Stage) delta() string { return st.berth + "/d" }
 func (st *Stage) takeBerth() error {
 	s := st.stager
 	s.mu.Lock()
-	if last := len(s.berths) - 1; last >= 0 {
-		st.berth, s.berths = s.berths[last], s.berths[:last]
+	if len(s.berths) >= idleBerths {
+		st.berth, s.berths = s.berths[0], s.berths[1:]
 	}
 	s.mu.Unlock()
 	fresh := st.berth == ""

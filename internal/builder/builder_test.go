@@ -1,0 +1,253 @@
+package builder
+
+import (
+	"context"
+	"errors"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/test/bufconn"
+
+	"github.com/quarrylabs/quarry/internal/cluster"
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/content/contenttest"
+	"github.com/quarrylabs/quarry/internal/sandbox"
+	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+func TestMain(m *testing.M) {
+	sandbox.Main()
+	os.Exit(m.Run())
+}
+
+var testImage = content.Sum([]byte("image"))
+
+type leaderStream struct {
+	grpc.BidiStreamingServer[wire.BuilderMessage, wire.LeaderMessage]
+	hangUp chan struct{}
+}
+
+// A farm is a real builder, whose leader and store are the test.
+type farm struct {
+	wire.UnimplementedDispatchServer
+	contenttest.Store
+	t       *testing.T
+	streams chan leaderStream
+	stream  leaderStream
+	uploads atomic.Int32
+	settled chan *content.Upload
+}
+
+func (f *farm) Work(stream grpc.BidiStreamingServer[wire.BuilderMessage, wire.LeaderMessage]) error {
+	held := leaderStream{stream, make(chan struct{})}
+	f.streams <- held
+	select {
+	case <-held.hangUp:
+	case <-stream.Context().Done():
+	}
+	return nil
+}
+
+func (f *farm) Upload(ctx context.Context, bundle *content.Bundle, roots []content.Ref) (*content.Upload, error) {
+	_, err := f.Store.Upload(ctx, bundle, roots)
+	receipt := content.Receipt{Node: "cache", Incarnation: uint64(f.uploads.Add(1))}
+	return &content.Upload{Receipts: []content.Receipt{receipt}, Trees: []content.Digest{roots[0].Digest}}, err
+}
+
+func (f *farm) Settle(_ context.Context, upload *content.Upload) { f.settled <- upload }
+
+func startFarm(t *testing.T, dir string) *farm {
+	f := &farm{t: t, streams: make(chan leaderStream, 16), settled: make(chan *content.Upload, 16)}
+	listener, server := bufconn.Listen(1<<20), grpc.NewServer()
+	wire.RegisterDispatchServer(server, f)
+	go func() { _ = server.Serve(listener) }()
+	conn, err := grpc.NewClient("passthrough:leader", grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) }))
+	f.check(err)
+	b := newBuilder(&cluster.NodeConfig{Dir: dir, Platform: "default", Slots: 2, CacheBytes: 1 << 30}, f,
+		func() (content.Digest, func() bool) { return testImage, func() bool { return true } })
+	b.table.SetImage(testImage[:])
+	ended := make(chan error)
+	go func() { ended <- b.run(t.Context(), func(ctx context.Context) error { return b.converse(ctx, conn) }) }()
+	t.Cleanup(func() {
+		f.check(errors.Join(<-ended, conn.Close()))
+		server.Stop()
+	})
+	f.accept()
+	return f
+}
+
+func (f *farm) check(err error) {
+	f.t.Helper()
+	if err != nil {
+		f.t.Fatal(err)
+	}
+}
+
+// accept takes the builder's next stream, and returns its first message.
+func (f *farm) accept() *wire.BuilderMessage {
+	select {
+	case f.stream = <-f.streams:
+	case <-time.After(time.Minute):
+		f.t.Fatal("the builder did not connect")
+	}
+	return f.await(func(*wire.BuilderMessage) bool { return true })
+}
+
+func (f *farm) await(wanted func(*wire.BuilderMessage) bool) *wire.BuilderMessage {
+	f.t.Helper()
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); {
+		message, err := f.stream.Recv()
+		f.check(err)
+		f.check(f.stream.Send(&wire.LeaderMessage{}))
+		if wanted(message) {
+			return message
+		}
+	}
+	f.t.Fatal("the builder never said so")
+	return nil
+}
+
+func (f *farm) report() *wire.Report {
+	f.t.Helper()
+	return f.await(func(m *wire.BuilderMessage) bool { return len(m.GetReports()) > 0 }).GetReports()[0]
+}
+
+func (f *farm) awaitHealth(well bool) {
+	f.t.Helper()
+	f.await(func(m *wire.BuilderMessage) bool { return (m.GetState().GetProblem() == "") == well })
+}
+
+func (f *farm) lease(serial uint64, script string, inputs ...content.Mount) *wire.LeaseName {
+	command := (&step.Command{
+		Platform: "default", CPUs: 1, Timeout: time.Hour, Run: []string{"sh", "-ec", script}, Outputs: []step.Output{{Name: "out", Path: "out"}},
+	}).Encode()
+	root, _, err := content.Merge(inputs, nil)
+	f.check(err)
+	id, name := step.Identify(command, root.Digest, testImage), &wire.LeaseName{Term: 1, Serial: serial}
+	f.check(f.stream.Send(&wire.LeaderMessage{Leases: []*wire.Lease{
+		{Name: name, Id: id[:], Command: []byte(command), Image: testImage[:], Inputs: wire.FromMounts(inputs)},
+	}}))
+	return name
+}
+
+func (f *farm) acknowledge(name *wire.LeaseName, stale bool) {
+	f.check(f.stream.Send(&wire.LeaderMessage{Acknowledgements: []*wire.Acknowledgement{{Name: name, Stale: stale}}}))
+}
+
+func (f *farm) requireFault(cause wire.Fault_Cause) *wire.Fault {
+	f.t.Helper()
+	report := f.report()
+	if report.GetFault() == nil || report.GetFault().GetCause() != cause {
+		f.t.Fatalf("got %v, want %v", report, cause)
+	}
+	return report.GetFault()
+}
+
+func (f *farm) requireWorking() {
+	f.t.Helper()
+	f.awaitHealth(true)
+	if f.lease(99, ": >out"); f.report().GetSuccess() == nil {
+		f.t.Fatal("the builder runs no step")
+	}
+}
+
+func TestWorkOutlivesAStream(t *testing.T) {
+	f := startFarm(t, t.TempDir())
+	slow := f.lease(1, "sleep 600")
+	f.lease(2, ": >out")
+	f.report()
+	close(f.stream.hangUp)
+	if first := f.accept(); len(first.GetRunning()) != 1 || len(first.GetReports()) != 1 || first.GetReports()[0].GetSuccess() == nil {
+		t.Fatalf("restated %v", first)
+	}
+	f.await(func(m *wire.BuilderMessage) bool { return m.GetState().GetExecutions() == 2 })
+	f.check(f.stream.Send(&wire.LeaderMessage{Aborts: []*wire.LeaseName{slow}}))
+	f.requireFault(wire.Fault_CAUSE_ABORTED)
+}
+
+func TestASilentLeaderIsLeft(t *testing.T) {
+	f := startFarm(t, t.TempDir())
+	f.accept()
+	f.requireWorking()
+}
+
+func TestStaleReceiptsAreReplacedWithoutARerun(t *testing.T) {
+	f := startFarm(t, t.TempDir())
+	name := f.lease(1, "head -c 32 /dev/urandom >out")
+	output := wire.ToOutputs(f.report().GetSuccess().GetOutputs())[0]
+	f.Delete(output.Digest)
+	f.acknowledge(name, true)
+	again := f.report().GetSuccess()
+	if _, stored := f.Get(output.Digest); !stored || wire.ToOutputs(again.GetOutputs())[0] != output || len(f.settled) > 0 {
+		t.Fatalf("stored: %v, reported %v", stored, again)
+	}
+	f.acknowledge(name, false)
+	if upload := <-f.settled; upload.Receipts[0].Incarnation != 2 {
+		t.Errorf("settled %v", upload)
+	}
+}
+
+func TestMissingInputsAreNamed(t *testing.T) {
+	f := startFarm(t, t.TempDir())
+	lost := content.RefOf([]byte("lost"))
+	f.lease(1, ": >out", content.Mount{Path: "in", Node: content.File(lost, false)})
+	if missing := f.requireFault(wire.Fault_CAUSE_INPUTS_MISSING).GetMissing(); len(missing) != 1 || wire.ToRef(missing[0]) != lost {
+		t.Errorf("missing: %v", missing)
+	}
+}
+
+func TestABuilderWhoseDiskVanishesHandsBackItsStepsAndRecovers(t *testing.T) {
+	parent := t.TempDir()
+	f := startFarm(t, parent+"/builder")
+	f.lease(1, "sleep 600")
+	f.await(func(m *wire.BuilderMessage) bool { return m.GetState().GetExecutions() == 1 })
+	f.check(os.Rename(parent+"/builder", parent+"/gone"))
+	t.Cleanup(func() { f.check(sandbox.Unlock(parent)) })
+	f.requireFault(wire.Fault_CAUSE_BUILDER)
+	f.requireWorking()
+}
+
+// The test runs again in namespaces of its own, where it can mount a small disk.
+func TestAFullDiskIsNotBlamedOnTheStep(t *testing.T) {
+	const inside = "QUARRY_TEST_SMALL_DISK"
+	dir := os.Getenv(inside)
+	if dir == "" {
+		child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$", "-test.timeout=2m")
+		child.Env = append(os.Environ(), inside+"="+t.TempDir())
+		child.SysProcAttr = &syscall.SysProcAttr{
+			Cloneflags:  syscall.CLONE_NEWUSER | syscall.CLONE_NEWNS,
+			UidMappings: []syscall.SysProcIDMap{{HostID: os.Geteuid(), Size: 1}},
+			GidMappings: []syscall.SysProcIDMap{{HostID: os.Getegid(), Size: 1}},
+		}
+		if output, err := child.CombinedOutput(); err != nil {
+			t.Fatalf("%v\n%s", err, output)
+		}
+		return
+	}
+	if err := syscall.Mount("small", dir, "tmpfs", 0, "size=16m"); err != nil {
+		t.Fatal(err)
+	}
+	f, filler := startFarm(t, dir), filepath.Join(dir, "filler")
+	f.check(os.WriteFile(filler, make([]byte, 15<<20), 0o600))
+	f.lease(1, "head -c 4000000 /dev/zero >out")
+	f.requireFault(wire.Fault_CAUSE_BUILDER)
+	f.lease(2, ": >out", content.Mount{Path: "in", Node: content.File(f.Put(make([]byte, 3<<20)), false)})
+	f.requireFault(wire.Fault_CAUSE_BUILDER)
+	f.check(os.Remove(filler))
+	for serial := uint64(3); ; serial++ { // until the last fault has run its course
+		f.awaitHealth(true)
+		if f.lease(serial, ": >out"); f.report().GetSuccess() != nil {
+			return
+		}
+	}
+}

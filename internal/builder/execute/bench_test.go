@@ -1,0 +1,93 @@
+package execute
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// measure runs b.N steps, as many at once as -cpu says, after one that warms the cache.
+func measure(b *testing.B, r *rig, inputs func(i int) []content.Mount) {
+	command := step.Command{Run: []string{"cp", "main.c", "out"}, Outputs: []step.Output{{Name: "out", Path: "out"}}}
+	tasks := make([]*step.Task, b.N+1)
+	for i := range tasks {
+		tasks[i] = r.taskOf(command, append(inputs(i), content.Mount{Path: "main.c", Node: r.node(fmt.Sprint("source ", i))}))
+	}
+	var next, staging, running, releasing atomic.Int64
+	runNext := func() {
+		attempt, err := r.Run(b.Context(), tasks[next.Add(1)-1])
+		if err != nil {
+			b.Error(err)
+		}
+		start := time.Now()
+		attempt.Release()
+		releasing.Add(int64(time.Since(start)))
+		staging.Add(int64(attempt.Timing.Stage))
+		running.Add(int64(attempt.Timing.Run))
+	}
+	runNext()
+	cold := staging.Swap(0)
+	running.Store(0)
+	releasing.Store(0)
+	b.ResetTimer()
+	b.RunParallel(func(pb *testing.PB) {
+		for pb.Next() {
+			runNext()
+		}
+	})
+	b.ReportMetric(float64(cold)/1e6, "cold-ms")
+	for unit, total := range map[string]*atomic.Int64{"stage-µs": &staging, "run-µs": &running, "release-µs": &releasing} {
+		b.ReportMetric(float64(total.Load())/1e3/float64(b.N), unit)
+	}
+}
+
+func BenchmarkTrivialStep(b *testing.B) {
+	measure(b, newRig(b, 10<<30), func(int) []content.Mount { return nil })
+}
+
+func BenchmarkCompileWithHeaderGroups(b *testing.B) {
+	r := newRig(b, 10<<30)
+	var groups []content.Mount
+	for i := range 5 {
+		groups = append(groups, r.mount("include", numbered(fmt.Sprint("group", i, "-"), 40, 20)))
+	}
+	measure(b, r, func(int) []content.Mount { return slices.Clone(groups) })
+}
+
+func BenchmarkCompileWithSeparateHeaders(b *testing.B) {
+	r := newRig(b, 10<<30)
+	headers := r.mounts(numbered("include/d", 200, 20))
+	measure(b, r, func(int) []content.Mount { return slices.Clone(headers) })
+}
+
+func BenchmarkLinkWith40000Inputs(b *testing.B) {
+	r := newRig(b, 10<<30)
+	objects := r.mounts(numbered("obj/d", 40_000, 100))
+	measure(b, r, func(int) []content.Mount { return slices.Clone(objects) })
+}
+
+// Each commit differs from the base in five of 40,000 files.
+func BenchmarkConfigure(b *testing.B) {
+	r := newRig(b, 10<<30)
+	leaves, base := make([]files, 400), make([]content.Mount, 400)
+	for i := range base {
+		leaves[i] = numbered(fmt.Sprint("p", i, "-"), 100, 100)
+		base[i] = r.mount(fmt.Sprint("d", i/20), leaves[i])
+	}
+	measure(b, r, func(commit int) []content.Mount {
+		mounts := slices.Clone(base)
+		for edit := range 5 {
+			i := (commit*7 + edit*83) % len(base)
+			leaf := maps.Clone(leaves[i])
+			leaf[fmt.Sprintf("p%d-0/f%d", i, commit%100)] = fmt.Sprint("edit ", commit, edit)
+			mounts[i] = r.mount(base[i].Path, leaf)
+		}
+		return []content.Mount{{Path: "src", Node: r.stored(mounts...)}}
+	})
+}

@@ -1,0 +1,233 @@
+package execute
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/quarrylabs/quarry/internal/builder/blobs"
+	"github.com/quarrylabs/quarry/internal/content"
+)
+
+// copyInputs writes, as its output, all that the step sees.
+var copyInputs = shell("cp -a /build /tmp/copy; mv /tmp/copy copy", "copy")
+
+func numbered(prefix string, count, perDirectory int) files {
+	tree := files{}
+	for i := range count {
+		tree[fmt.Sprintf("%s%d/f%d", prefix, i/perDirectory, i)] = fmt.Sprint(prefix, i)
+	}
+	return tree
+}
+
+func (r *rig) layers() []string {
+	layers, err := filepath.Glob(r.config.Dir + "/l*")
+	if err != nil {
+		r.Fatal(err)
+	}
+	return layers
+}
+
+// edit changes one random path, also from a directory to a file and back.
+func edit(random *rand.Rand, tree files) {
+	paths := slices.Sorted(maps.Keys(tree))
+	path := paths[random.IntN(len(paths))]
+	switch random.IntN(8) {
+	case 0:
+		path += "/below"
+	case 1:
+		if strings.Count(path, "/") > 1 {
+			path = filepath.Dir(path)
+		}
+	case 2:
+		delete(tree, path)
+		return
+	case 3:
+		path += "+"
+	}
+	maps.DeleteFunc(tree, func(other, _ string) bool {
+		return strings.HasPrefix(other, path+"/") || strings.HasPrefix(path, other+"/")
+	})
+	tree[path] = []string{"/", "->elsewhere", "*same", "same", "", fmt.Sprint(random.Int())}[random.IntN(6)]
+}
+
+func TestAStepSeesExactlyItsInputsAsTheyDrift(t *testing.T) {
+	for name, budget := range map[string]int64{"roomy": 1 << 30, "always evicting": 1} {
+		t.Run(name, func(t *testing.T) {
+			r, random := newRig(t, budget), rand.New(rand.NewPCG(1, 2))
+			groups := []files{{}, {}, {}}
+			for i := range 90 { // the groups share their directories
+				groups[i%3][fmt.Sprintf("d%d/g%d-%d/f%d", i/30, i%3, i/15, i)] = fmt.Sprint(i)
+			}
+			for round := range 60 {
+				edit(random, groups[random.IntN(3)])
+				inputs := append(r.mounts(groups[0]), r.mount(".", groups[1]), r.mount("d1", groups[2]))
+				if random.IntN(2) == 0 {
+					inputs = append(inputs, r.mount(".", groups[2]))
+				}
+				if want, _ := r.merge(inputs); r.output(copyInputs, inputs...) != want {
+					t.Fatalf("round %d: the step saw another tree than its inputs", round)
+				}
+			}
+			if kept := len(r.layers()); budget == 1 && kept > 4 {
+				t.Errorf("%d layers are kept beyond the budget", kept)
+			}
+		})
+	}
+}
+
+func TestSimilarTreesThatArriveTogetherShareOneBase(t *testing.T) {
+	r := newRig(t, 1<<30)
+	var group sync.WaitGroup
+	start := make(chan struct{})
+	for i := range 12 {
+		tree := numbered("d", 1000, 50)
+		tree["d3/f150"] = fmt.Sprint("edit ", i)
+		task := r.taskOf(shell("cat src/d3/f150 >out", "out"), []content.Mount{r.mount("src", tree)})
+		want := r.node(tree["d3/f150"])
+		group.Go(func() {
+			<-start
+			attempt, err := r.Run(t.Context(), task)
+			defer attempt.Release()
+			if err != nil || attempt.Outputs[0].Node != want {
+				t.Errorf("commit %d: %v, %v", i, attempt.Outputs, err)
+			}
+		})
+	}
+	close(start)
+	group.Wait()
+	if layers := r.layers(); len(layers) != 1 {
+		t.Errorf("layers: %v", layers)
+	}
+}
+
+func TestADeltaThatKeepsRecurringBecomesABase(t *testing.T) {
+	r, tree := newRig(t, 1<<30), numbered("d", 100, 50)
+	r.output(shell(": >out", "out"), r.mount("src", tree))
+	for i := range 20 {
+		tree[fmt.Sprint("d0/f", i)] = "edited"
+	}
+	for range 12 {
+		r.output(shell(": >out", "out"), r.mount("src", tree))
+	}
+	r.stager.Close()
+	if layers := r.layers(); len(layers) != 2 {
+		t.Errorf("layers: %v", layers)
+	}
+}
+
+func TestOddFilesSurviveTwoBuilders(t *testing.T) {
+	tree := files{
+		"empty": "", "hollow": "/", "dangling": "->/no/such", "plain": "same", "tool": "*same", "large": strings.Repeat("x", 5<<20),
+		"\xff\n ,:\\/-*": "odd", strings.Repeat("n", 255): "long", ".git/HEAD": "kept",
+	}
+	first, second := newRig(t, 1<<30), newRig(t, 1<<30)
+	want := first.expected(tree)
+	if got := first.output(copyInputs, first.mounts(tree)...); got != want {
+		t.Fatal("the first builder changed the tree")
+	}
+	if got := second.output(copyInputs, second.mount(".", tree)); got != want {
+		t.Fatal("the second builder changed the tree")
+	}
+}
+
+func TestTimesOwnersAndModesAreFixed(t *testing.T) {
+	r := newRig(t, 1<<30)
+	made := r.output(shell("echo made >out; chmod 500 out", "out"))
+	inputs := append(r.mounts(files{"a/link": "->b", "a/file": "x"}), r.mount("big", numbered("d", 20, 5)), content.Mount{Path: "made", Node: made})
+	got := r.output(shell(`find . -printf '%y %m %U:%G %Ts\n' | sort -u >/tmp/seen; mv /tmp/seen o/p/out`, "o/p/out"), inputs...)
+	want := ""
+	for _, kind := range []string{"d 755", "f 644", "f 755", "l 777"} {
+		want += fmt.Sprintf("%s 1000:1000 %d\n", kind, blobs.FixedTime)
+	}
+	if seen := string(r.bytes(got.Ref)); seen != want {
+		t.Errorf("saw\n%swant\n%s", seen, want)
+	}
+}
+
+func TestAStepCannotSpoilACachedInput(t *testing.T) {
+	r := newRig(t, 1<<30)
+	inputs := append(r.mounts(files{"loose": "x"}), r.mount("src", numbered("d", 20, 5)))
+	r.output(shell("for f in loose src/d0/f0; do echo bad >>$f; chmod 0 $f; done; rm -r src/d1; : >out", "out"), inputs...)
+	if want, _ := r.merge(inputs); r.output(copyInputs, inputs...) != want {
+		t.Error("the second step saw the first one's writes")
+	}
+}
+
+func TestOneBlobAtMorePathsThanAFileCanHaveLinks(t *testing.T) {
+	r, leaf, inputs := newRig(t, 4<<30), files{}, []content.Mount{}
+	for i := range 1000 {
+		leaf[fmt.Sprint(i)] = "x"
+	}
+	for i := range 70 {
+		inputs = append(inputs, r.mount(fmt.Sprint(i), leaf))
+	}
+	got := r.output(shell("find . -type f -size 1c | wc -l >/tmp/n; mv /tmp/n out", "out"), content.Mount{Path: ".", Node: r.stored(inputs...)})
+	if count := string(r.bytes(got.Ref)); count != "70000\n" {
+		t.Errorf("saw %q files", count)
+	}
+}
+
+func TestFreshToolsRunAtOnce(t *testing.T) {
+	r := newRig(t, 1<<30)
+	program, err := os.ReadFile("/bin/true")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var group sync.WaitGroup
+	for i := range 64 {
+		task := r.taskOf(shell("./true; : >out", "out"), r.mounts(files{"true": fmt.Sprint("*", string(program), i/2)}))
+		group.Go(func() {
+			attempt, err := r.Run(t.Context(), task)
+			if attempt.Release(); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	group.Wait()
+}
+
+func TestEveryMissingFileIsReported(t *testing.T) {
+	r := newRig(t, 1<<30)
+	inputs := []content.Mount{r.mount("a", numbered("a", 20, 5)), r.mount("b", numbered("b", 20, 5)), {Path: "c", Node: r.node("c")}}
+	for _, lost := range []string{"a3", "a19", "b7", "c"} {
+		r.store.Delete(content.Sum([]byte(lost)))
+	}
+	_, err := r.try(copyInputs, inputs...)
+	if missing, ok := errors.AsType[*content.MissingError](err); !ok || len(missing.Refs) != 4 {
+		t.Fatalf("got %v", err)
+	}
+	for _, lost := range []string{"a3", "a19", "b7", "c"} {
+		r.store.Put([]byte(lost))
+	}
+	r.output(copyInputs, inputs...)
+}
+
+func TestAnOutputServesTheNextStepWithoutAFetch(t *testing.T) {
+	r := newRig(t, 1<<30)
+	made := r.output(shell("echo first >out", "out"))
+	r.store.Delete(made.Digest)
+	r.output(shell("grep first in; : >out", "out"), content.Mount{Path: "in", Node: made})
+}
+
+func TestADamagedCacheIsNoticed(t *testing.T) {
+	r := newRig(t, 1<<30)
+	inputs := r.mounts(files{"in": "good"})
+	r.output(shell(": >out", "out"), inputs...)
+	cached, _ := filepath.Glob(r.config.Dir + "/blobs/*/*")
+	for _, path := range cached {
+		if err := os.WriteFile(path, []byte("evil"), 0); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if _, err := r.try(copyInputs, inputs...); !errors.Is(err, blobs.ErrDamaged) {
+		t.Errorf("got %v", err)
+	}
+}
