@@ -1,0 +1,356 @@
+package replica_test
+
+import (
+	"errors"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/quarrylabs/quarry/internal/ledger/ledgertest"
+	"github.com/quarrylabs/quarry/internal/ledger/replica"
+	"github.com/quarrylabs/quarry/internal/ledger/state"
+	"github.com/quarrylabs/quarry/internal/ledger/witness"
+	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+func TestMain(m *testing.M) {
+	slog.SetDefault(slog.New(slog.DiscardHandler))
+	m.Run()
+}
+
+// A minute of ticks, after which a connected majority must make progress.
+const patience = 1200
+
+// A group is replicas and witnesses on a simulated network, disk and clock.
+// At each confirmation it checks that nothing confirmed earlier is lost or changed.
+type group struct {
+	*testing.T
+	random    *rand.Rand
+	logBytes  uint64
+	nodes     []*node
+	witnesses []*witness.Server // nil while down
+	now       int
+	events    []event
+	unruly    bool // messages are lost, repeated and delayed
+	drop      func(from, to *node, message *wire.LedgerMessage) bool
+	results   int
+	confirmed map[int]uint64 // each step's index
+	leaders   map[uint64]*node
+}
+
+type event struct {
+	due int
+	do  func()
+}
+
+// A node is a replica's environment.
+type node struct {
+	*group
+	id          uint64
+	fs          *vfs.MemFS
+	replica     *replica.Replica // nil while down
+	side        int              // nodes on different sides cannot talk
+	paused      bool
+	suspects    bool
+	outstanding []int // results that were applied here and not yet confirmed
+}
+
+func newGroup(t *testing.T, size int, seed, logBytes uint64) *group {
+	g := &group{
+		T: t, random: rand.New(rand.NewPCG(seed, 0)), logBytes: logBytes,
+		witnesses: make([]*witness.Server, 3), confirmed: map[int]uint64{}, leaders: map[uint64]*node{},
+	}
+	for i := range g.witnesses {
+		g.openWitness(i, vfs.NewMem())
+	}
+	for id := range uint64(size) {
+		g.nodes = append(g.nodes, &node{group: g, id: id + 1, fs: vfs.NewCrashableMem()})
+	}
+	t.Cleanup(func() { g.each((*node).crash) })
+	g.each((*node).start)
+	return g
+}
+
+func (g *group) must(err error) {
+	if err != nil {
+		g.Helper()
+		g.Fatal(err)
+	}
+}
+
+func (g *group) openWitness(i int, fs vfs.FS) {
+	var err error
+	g.witnesses[i], err = witness.Open(fs, "/witness")
+	g.must(err)
+}
+
+func (g *group) each(do func(*node)) {
+	for _, n := range g.nodes {
+		do(n)
+	}
+}
+
+func (g *group) others(than *node) []*node {
+	return slices.DeleteFunc(slices.Clone(g.nodes), func(n *node) bool { return n == than })
+}
+
+func (n *node) start() {
+	if n.replica != nil {
+		return
+	}
+	var err error
+	n.replica, err = replica.Open(replica.Config{
+		ID: n.id, Schedulers: len(n.nodes), Witnesses: len(n.witnesses),
+		FS: n.fs, Dir: "/ledger", Seed: n.random.Uint64(), LogBytes: n.logBytes,
+	}, n)
+	n.must(err)
+}
+
+// image returns what the disk would hold after a power loss.
+func (n *node) image() *vfs.MemFS { return n.fs.CrashClone(vfs.CrashCloneCfg{}) }
+
+func (n *node) crash() { n.crashTo(n.image()) }
+
+func (n *node) crashTo(fs *vfs.MemFS) {
+	if n.replica != nil {
+		_ = n.replica.Close() // on the disk that is left behind
+	}
+	n.replica, n.fs, n.paused = nil, fs, false
+}
+
+func (n *node) restartOn(fs *vfs.MemFS) {
+	n.crashTo(fs)
+	n.start()
+}
+
+// rewrite changes a file of the store.
+func (n *node) rewrite(name string, change func([]byte) []byte) {
+	path := "/ledger/store/" + name
+	file, err := n.fs.Open(path)
+	n.must(err)
+	data, err := io.ReadAll(file)
+	n.must(errors.Join(err, file.Close()))
+	file, err = n.fs.Create(path, vfs.WriteCategoryUnspecified)
+	n.must(err)
+	_, err = file.Write(change(data))
+	n.must(errors.Join(err, file.Close()))
+}
+
+func (n *node) Lead(term uint64) {
+	if other := n.leaders[term]; other != nil {
+		n.Errorf("nodes %d and %d both led term %d", other.id, n.id, term)
+	}
+	n.leaders[term] = n
+}
+
+func (n *node) Follow()  { n.outstanding = nil }
+func (n *node) Suspect() { n.suspects = true }
+
+func (n *node) Applied(outcomes []state.Outcome) {
+	for _, outcome := range outcomes {
+		if n.replica.Leading() != 0 {
+			n.outstanding = append(n.outstanding, int(outcome.Fact.GetProposal()))
+		}
+	}
+}
+
+func (g *group) later(do func()) {
+	due := g.now
+	if g.unruly && g.random.IntN(4) == 0 {
+		due += g.random.IntN(1 << g.random.IntN(6))
+	}
+	g.events = append(g.events, event{due, do})
+}
+
+// input gives the node some input and flushes it, as soon as it is not paused.
+func (n *node) input(do func(*replica.Replica)) {
+	if n.paused {
+		n.events = append(n.events, event{n.now + 1, func() { n.input(do) }})
+	} else if n.replica != nil {
+		do(n.replica)
+		n.must(n.replica.Flush())
+	}
+}
+
+func (n *node) Send(id uint64, message *wire.LedgerMessage) {
+	to, copies := n.nodes[id-1], 1
+	if n.unruly && n.random.IntN(20) == 0 {
+		copies = 2 * n.random.IntN(2)
+	}
+	if to.side != n.side || n.drop != nil && n.drop(n, to, message) {
+		return
+	}
+	for range copies {
+		n.later(func() { to.input(func(r *replica.Replica) { r.Receive(n.id, message) }) })
+	}
+}
+
+func (n *node) Attest(i int, attestation *wire.Attestation) {
+	n.later(func() {
+		if n.witnesses[i] != nil {
+			reply, err := n.witnesses[i].Attest(n.Context(), attestation)
+			n.must(err)
+			n.later(func() { n.input(func(r *replica.Replica) { r.Attested(i, reply) }) })
+		}
+	})
+}
+
+// settle delivers all that is due, without letting time pass.
+func (g *group) settle() {
+	for busy := true; busy; {
+		events := g.events
+		g.events, busy = nil, false
+		for _, e := range events {
+			if e.due > g.now {
+				g.events = append(g.events, e)
+				continue
+			}
+			busy = true
+			e.do()
+		}
+	}
+}
+
+func (g *group) run(ticks int) {
+	for range ticks {
+		g.now++
+		for _, n := range g.nodes {
+			if n.replica != nil && n.suspects {
+				n.suspects = false
+				_ = n.replica.Scrub(func() error { return nil }) // the flush acts on it
+			}
+			if !n.paused {
+				n.input((*replica.Replica).Tick)
+			}
+		}
+		g.settle()
+	}
+}
+
+// await returns the ticks that it took.
+func (g *group) await(what string, condition func() bool) int {
+	g.Helper()
+	for ticks := range patience {
+		if condition() {
+			return ticks
+		}
+		g.run(1)
+	}
+	g.Fatalf("still waiting for %s", what)
+	return 0
+}
+
+func (n *node) leads() bool  { return n.replica != nil && !n.paused && n.replica.Leading() != 0 }
+func (n *node) synced() bool { return n.replica != nil && n.replica.Synced() }
+
+func (g *group) leaderAmong(nodes []*node) *node {
+	g.Helper()
+	g.await("a leader", func() bool { return slices.ContainsFunc(nodes, (*node).leads) })
+	return nodes[slices.IndexFunc(nodes, (*node).leads)]
+}
+
+func (g *group) expectNoLeaderAmong(nodes []*node) {
+	g.Helper()
+	for range 300 {
+		if g.run(1); slices.ContainsFunc(nodes, (*node).leads) {
+			g.Fatal("a leader was elected without the confirmed entries")
+		}
+	}
+}
+
+// propose offers a new result, and returns its step's number.
+func (n *node) propose() int {
+	n.results++
+	fact := ledgertest.Result(n.results, "x")
+	fact.Proposal = uint64(n.results)
+	n.input(func(r *replica.Replica) { r.Propose(r.Leading(), replica.Encode(fact)) })
+	return n.results
+}
+
+// indexOf returns the index of a step's entry, or 0.
+func (n *node) indexOf(number int) uint64 {
+	entries, err := n.replica.State().Lookup([]step.ID{ledgertest.Step(number)})
+	if n.must(err); entries[0] == nil {
+		return 0
+	}
+	return entries[0].Index
+}
+
+func (n *node) lacks() (numbers []int) {
+	for number, index := range n.confirmed {
+		if n.indexOf(number) != index {
+			numbers = append(numbers, number)
+		}
+	}
+	return numbers
+}
+
+var errPending = errors.New("no answer yet")
+
+// confirm acts for a client: it reads, and believes what it read once Confirm agrees.
+func (n *node) confirm() *error {
+	result, lacked, read := new(errPending), n.lacks(), map[int]uint64{}
+	for _, number := range n.outstanding {
+		read[number] = n.indexOf(number)
+	}
+	n.outstanding = nil
+	n.input(func(r *replica.Replica) {
+		r.Confirm(r.Leading(), true, func(err error) {
+			if *result = err; err != nil {
+				return
+			}
+			if len(lacked) > 0 {
+				n.Errorf("node %d confirmed a state without the confirmed results %v", n.id, lacked)
+			}
+			for number, index := range read {
+				n.confirmed[number] = index
+			}
+		})
+	})
+	return result
+}
+
+// record has the node commit and confirm some results.
+func (n *node) record(count int) {
+	n.Helper()
+	var last int
+	for range count {
+		last = n.propose()
+		n.settle()
+	}
+	result := n.confirm()
+	n.await("a confirmation", func() bool { return !errors.Is(*result, errPending) })
+	if n.confirmed[last] == 0 {
+		n.Fatalf("result %d is not confirmed: %v", last, *result)
+	}
+}
+
+// converge ends every fault, and demands that all nodes come to hold one trace, with all that was confirmed.
+func (g *group) converge() {
+	g.Helper()
+	g.unruly, g.drop = false, nil
+	g.each(func(n *node) {
+		n.side, n.paused = 0, false
+		n.start()
+	})
+	g.run(100) // for stale leaders and messages to die out
+	g.await("every node to be synced", func() bool { return !slices.ContainsFunc(g.nodes, func(n *node) bool { return !n.synced() }) })
+	leader := g.leaderAmong(g.nodes)
+	leader.record(1)
+	g.run(20)
+	for _, n := range g.nodes {
+		if lacked := n.lacks(); len(lacked) > 0 {
+			g.Errorf("node %d lacks the confirmed results %v", n.id, lacked)
+		}
+		for number := range g.results + 1 {
+			if n.indexOf(number) != leader.indexOf(number) {
+				g.Errorf("node %d and its leader disagree about result %d", n.id, number)
+			}
+		}
+	}
+}

@@ -1,0 +1,186 @@
+package state
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/ledger/ledgertest"
+	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+var traceSize = flag.Int("entries", 1_000_000, "the size of the trace in benchmarks")
+
+func richEntry() *step.Entry {
+	return &step.Entry{
+		ID: ledgertest.Step(2), Builder: "builder-7", Log: content.RefOf([]byte("log")), Index: 300,
+		Started: time.UnixMicro(1_800_000_000_000_000), Recorded: time.UnixMicro(1_799_999_999_000_000),
+		Outputs: []content.Entry{
+			{Name: "link", Node: content.Link("../x")},
+			{Name: "tool\xff", Node: content.File(content.RefOf([]byte("tool")), true)},
+		},
+	}
+}
+
+// A change to this file's contents needs a new format version.
+func TestStoredFormat(t *testing.T) {
+	s := open(t, vfs.NewMem(), "/ledger")
+	rich := &wire.Fact{Kind: &wire.Fact_StepSucceeded{StepSucceeded: &wire.StepSucceeded{Entry: wire.FromEntry(richEntry())}}}
+	apply(t, s, started(&wire.Receipt{Node: "cache-1", Incarnation: 5}), image("linux", "1"), seen("builder-1", true),
+		accepted("a", "ada"), accepted("b", "bob"), finished("b", step.Cancelled),
+		ledgertest.Result(1, "x"), ledgertest.Result(1, "y"), rich)
+	var got bytes.Buffer
+	must(t, s.disk.Scan(nil, nil, func(key, value []byte) error {
+		_, err := fmt.Fprintf(&got, "%c %x %x\n", key[0], key[1:], value)
+		return err
+	}))
+	if want, err := os.ReadFile("testdata/version1.txt"); err != nil || !bytes.Equal(got.Bytes(), want) {
+		t.Errorf("%v; the store holds:\n%s", err, &got)
+	}
+}
+
+func FuzzDecodeEntry(f *testing.F) {
+	rich := richEntry()
+	if decoded, err := decodeEntry(rich.ID, appendEntry(nil, rich)); err != nil || !reflect.DeepEqual(decoded, rich) {
+		f.Fatalf("got %+v, %v", decoded, err)
+	}
+	f.Add(appendEntry(nil, rich))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		entry, err := decodeEntry(rich.ID, data)
+		if err != nil {
+			return
+		}
+		if again, err := decodeEntry(rich.ID, appendEntry(nil, entry)); err != nil || !reflect.DeepEqual(again, entry) {
+			t.Errorf("%+v came back as %+v, %v", entry, again, err)
+		}
+	})
+}
+
+func fill(t testing.TB, s *State, count int) {
+	var facts []*wire.Fact
+	for number := range count {
+		if facts = append(facts, ledgertest.Result(number, "x")); len(facts) == 4000 || number == count-1 {
+			apply(t, s, facts...)
+			facts = facts[:0]
+		}
+	}
+}
+
+func TestColdEntriesAreFoundAndListed(t *testing.T) {
+	const count = 5000
+	s := open(t, vfs.NewMem(), "/ledger")
+	fill(t, s, count)
+	must(t, s.Load())
+	var ids []step.ID
+	for number := range 2 * count {
+		ids = append(ids, ledgertest.Step(number), ledgertest.Step(number))
+	}
+	entries, err := s.Lookup(ids)
+	must(t, err)
+	for i, entry := range entries {
+		if present := i/2 < count; present != (entry != nil) || present != (s.Hot(ids[i]) != nil) || present && entry.Index != uint64(i/2+1) {
+			t.Fatalf("step %d has the entry %+v", i/2, entry)
+		}
+	}
+	var listed []step.ID
+	must(t, s.EachEntry(func(entry *step.Entry) error {
+		if len(listed) > 0 && entry.ID.Compare(listed[len(listed)-1]) <= 0 {
+			t.Errorf("%v is out of order", entry.ID)
+		}
+		listed = append(listed, entry.ID)
+		return nil
+	}))
+	if len(listed) != count {
+		t.Errorf("%d entries were listed", len(listed))
+	}
+}
+
+func TestHotSetIsBoundedAndKeepsWhatIsUsed(t *testing.T) {
+	const capacity, count = 64, 2000
+	h := newHotSet(capacity)
+	var reader sync.WaitGroup
+	reader.Go(func() {
+		for number := range count {
+			if entry := h.get(ledgertest.Step(number)); entry != nil && entry.ID != ledgertest.Step(number) {
+				t.Errorf("step %d has another's entry", number)
+			}
+		}
+	})
+	for number := range count {
+		h.add(h.epoch.Load(), &step.Entry{ID: ledgertest.Step(number)})
+	}
+	reader.Wait()
+	used := &step.Entry{ID: ledgertest.Step(-1)}
+	h.add(h.epoch.Load(), used)
+	for number := range 4 * capacity {
+		if h.add(h.epoch.Load(), &step.Entry{ID: ledgertest.Step(count + number)}); h.get(used.ID) != used {
+			t.Fatal("an entry in use was dropped")
+		}
+	}
+	if h.get(ledgertest.Step(count)) != nil {
+		t.Error("an unused entry outlived two generations")
+	}
+}
+
+// BenchmarkTrace fills a trace on a real disk, and then reads it.
+func BenchmarkTrace(b *testing.B) {
+	dir := b.TempDir()
+	b.Run("Fill", func(b *testing.B) {
+		if _, err := os.Stat(filepath.Join(dir, "store")); err == nil {
+			b.Skip("use -benchtime 1x")
+		}
+		fill(b, open(b, vfs.Default, dir), *traceSize)
+		b.ReportMetric(float64(*traceSize)/b.Elapsed().Seconds(), "entries/s")
+	})
+	began := time.Now()
+	s := open(b, vfs.Default, dir)
+	b.Logf("reopened in %v", time.Since(began))
+	ids := make([]step.ID, 40_000)
+	for name, first := range map[string]int{"Absent": *traceSize, "Cold": 0} {
+		b.Run(name+"40000", func(b *testing.B) {
+			for b.Loop() {
+				b.StopTimer()
+				s.hot.clear()
+				for i := range ids {
+					ids[i] = ledgertest.Step(first + rand.IntN(*traceSize))
+				}
+				b.StartTimer()
+				_, err := s.Lookup(ids)
+				must(b, err)
+			}
+		})
+	}
+	b.Run("Hot40000", func(b *testing.B) {
+		for i := range ids {
+			ids[i] = ledgertest.Step(i)
+		}
+		_, err := s.Lookup(ids)
+		must(b, err)
+		for b.Loop() {
+			for _, id := range ids {
+				s.Hot(id)
+			}
+		}
+	})
+	files, err := os.ReadDir(filepath.Join(dir, "store"))
+	must(b, err)
+	var size int64
+	for _, file := range files {
+		if info, err := file.Info(); err == nil && strings.HasSuffix(file.Name(), ".sst") {
+			size += info.Size()
+		}
+	}
+	b.Logf("%d bytes an entry", size/int64(*traceSize))
+}
