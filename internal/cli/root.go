@@ -8,6 +8,7 @@ import (
 	"os/signal"
 	"runtime/debug"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 )
@@ -47,12 +48,13 @@ Commands find the cluster, and their credential, in the file that QUARRY_CONFIG 
 }
 
 // Main runs the command that the process was started with, and returns its exit
-// code. The first SIGINT or SIGTERM cancels the command's context, and the second
-// ends the process.
+// code. The first SIGINT or SIGTERM cancels the command's context, and another, a
+// second later, ends the process.
 func Main() int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	context.AfterFunc(ctx, stop)
+	// Not at once: timeout(1), for one, signals both a process and its group.
+	context.AfterFunc(ctx, func() { time.AfterFunc(time.Second, stop) })
 	return run(ctx, os.Args[1:], os.Stdout, os.Stderr)
 }
 
