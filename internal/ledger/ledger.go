@@ -65,6 +65,7 @@ type Config struct {
 type Ledger struct {
 	replica   *replica.Replica // belongs to Run's goroutine
 	transport *transport
+	fs        *patientFS
 	inbox     *inbox
 	suspect   chan struct{}
 
@@ -97,14 +98,14 @@ func Open(config Config, observer Observer) (*Ledger, error) {
 	if place < 0 {
 		return nil, fmt.Errorf("%q is not one of the cluster's schedulers", config.Name)
 	}
-	l := &Ledger{inbox: newInbox(), suspect: make(chan struct{}, 1)}
+	l := &Ledger{fs: &patientFS{FS: vfs.Default}, inbox: newInbox(), suspect: make(chan struct{}, 1)}
 	var err error
 	if l.transport, err = newTransport(config, l.inbox); err != nil {
 		return nil, err
 	}
 	l.replica, err = replica.Open(replica.Config{
 		ID: uint64(place) + 1, Schedulers: len(config.Members.Schedulers), Witnesses: len(l.transport.witnesses),
-		FS: vfs.Default, Dir: config.Dir, Seed: rand.Uint64(), LogBytes: keptLogBytes,
+		FS: l.fs, Dir: config.Dir, Seed: rand.Uint64(), LogBytes: keptLogBytes,
 	}, environment{observer, l.transport, l})
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("opening the ledger: %w", err), l.transport.close())
@@ -112,10 +113,13 @@ func Open(config Config, observer Observer) (*Ledger, error) {
 	return l, nil
 }
 
-// Run takes part in the group until ctx ends, and then returns nil. It returns an
-// error if the disk cannot be written; a later start finds all that was acknowledged.
+// Run takes part in the group until ctx ends, and then returns nil. On a full disk it
+// waits for space. If a write fails otherwise it returns the error, and a later start finds all
+// that was acknowledged.
 func (l *Ledger) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
+	l.fs.waits.Store(true)
+	context.AfterFunc(ctx, func() { l.fs.waits.Store(false) })
 	var background sync.WaitGroup
 	background.Go(func() { l.transport.run(ctx) })
 	background.Go(func() { l.scrub(ctx) })
@@ -192,7 +196,7 @@ func (l *Ledger) barrier(ctx context.Context, durable bool) error {
 }
 
 // Synced reports whether this node votes and has caught up with a leader.
-func (l *Ledger) Synced() bool { return l.synced.Load() }
+func (l *Ledger) Synced() bool { return l.synced.Load() && within(&l.transport.ticked, maxStall) }
 
 // A PeerStatus describes a scheduler.
 type PeerStatus struct {

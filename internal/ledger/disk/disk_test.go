@@ -2,6 +2,8 @@ package disk
 
 import (
 	"errors"
+	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -80,4 +82,39 @@ func TestFullDiskStopsWritesAndLosesNothing(t *testing.T) {
 		t.Errorf("got %q, %v", value, err)
 	}
 	must(t, errors.Join(write(d, "later"), d.Close()))
+}
+
+// A full disk can strike every scheduler of one machine at once, so it must never look like damage.
+func TestFullDiskDuringOpenIsNotDamage(t *testing.T) {
+	memory := vfs.NewCrashableMem()
+	d := open(t, memory)
+	must(t, write(d, "kept"))
+	image := memory.CrashClone(vfs.CrashCloneCfg{})
+	must(t, d.Close())
+
+	for failing := int64(1); ; failing++ {
+		var writes atomic.Int64
+		memory = image.CrashClone(vfs.CrashCloneCfg{})
+		d, err := Lock(memory, "/ledger")
+		must(t, err)
+		d.fs = errorfs.Wrap(memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			// Pebble ends the process if it cannot write its manifest, so only the other files fail here.
+			chosen := slices.Contains([]string{".log", ".sst", ".dbtmp"}, filepath.Ext(op.Path))
+			if chosen && op.Kind.ReadOrWrite() == errorfs.OpIsWrite && op.Kind != errorfs.OpFileClose && writes.Add(1) == failing {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))
+		if err := d.Open(); errors.Is(err, ErrDamaged) {
+			t.Errorf("when write %d fails: %v", failing, err)
+		}
+		after := open(t, memory.CrashClone(vfs.CrashCloneCfg{}))
+		if value, err := after.Get(MetaKey("kept")); err != nil || value == nil {
+			t.Errorf("after write %d failed: %q, %v", failing, value, err)
+		}
+		must(t, after.Close())
+		if _ = d.Close(); writes.Load() < failing {
+			return
+		}
+	}
 }

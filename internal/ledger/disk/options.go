@@ -18,7 +18,7 @@ func (d *Disk) options() *pebble.Options {
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) { _ = d.Damaged(info.Details) },
 			BackgroundError: func(err error) {
-				slog.Warn("the ledger's store will retry", "error", err)
+				slog.Warn("the ledger's store will retry", "error", err.Error())
 			},
 		},
 		// Room for the filters of 100 million trace entries. It is allocated as it is used.

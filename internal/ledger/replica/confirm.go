@@ -40,7 +40,7 @@ type waiter struct {
 type witnessState struct {
 	term     uint64
 	position raftlog.Position
-	busy     tick // no new request before this, unless it replies
+	busy     tick // no new request before this, unless it accepts the last
 }
 
 // Confirm calls done with nil once this node is known to have led term at some time after
@@ -148,7 +148,7 @@ func (r *Replica) tellWitnesses(index uint64) {
 		}
 	}
 	for i := range r.barrier.witnesses {
-		if w := &r.barrier.witnesses[i]; r.now >= w.busy && w.indexIn(r.leading) < index && w.term <= r.leading {
+		if w := &r.barrier.witnesses[i]; r.now >= w.busy && w.indexIn(r.leading) < index {
 			w.busy = r.now + retryTicks
 			r.env.Attest(i, told)
 		}
@@ -162,7 +162,11 @@ func (r *Replica) Attested(witness int, reply *wire.Attestation) {
 	}
 	r.floor.noteReply(witness, reply)
 	r.learnFromWitnesses()
-	r.barrier.witnesses[witness] = witnessState{term: reply.GetTerm(), position: raftlog.PositionOf(reply.GetPosition())}
+	w := &r.barrier.witnesses[witness]
+	w.term, w.position = reply.GetTerm(), raftlog.PositionOf(reply.GetPosition())
+	if w.term <= r.leading {
+		w.busy = r.now
+	}
 	if r.leading != 0 {
 		r.raiseTerm(r.barrier.quorum(func(w witnessState) uint64 { return w.term }))
 	}

@@ -75,10 +75,10 @@ func TestForgetfulNodeElectsNoOneWhileTheOtherHolderIsCutOff(t *testing.T) {
 					image = second.image()
 				}
 				third.side = 1
-				late := g.witnesses[2]
-				g.witnesses[2] = nil
+				late := g.witnesses[1]
+				g.witnesses[1] = nil
 				leader.record(3)
-				g.witnesses[2], leader.paused, third.side = late, true, 0
+				g.witnesses[1], leader.paused, third.side = late, true, 0
 				switch fault {
 				case "wiped":
 					g.openWitness(0, vfs.NewMem())
@@ -105,10 +105,7 @@ func TestTwoWipedNodesFoundNoSecondHistory(t *testing.T) {
 func TestUnconfirmedHistoryIsGivenUp(t *testing.T) {
 	g, leader, second, third := trio(t, longLog)
 	third.side = 1
-	var lost int
-	for range 5 {
-		lost = leader.propose()
-	}
+	lost := leader.propose()
 	if g.settle(); leader.indexOf(lost) == 0 {
 		t.Fatal("the result was not applied")
 	}
@@ -136,8 +133,9 @@ func TestFenceStopsALateConfirmation(t *testing.T) {
 	copy(g.witnesses, witnesses)
 	leader.paused, leader.side, third.side = true, 1, 0
 	second.restartOn(vfs.NewCrashableMem())
-	g.leaderAmong(g.others(leader))
+	g.leaderAmong(g.others(leader)).paused = true
 	leader.paused = false
+	g.run(20)
 	g.converge()
 	if !errors.Is(*late, replica.ErrNotLeader) {
 		t.Errorf("the old leader's Confirm gave %v", *late)
@@ -256,4 +254,18 @@ func TestDamagedFilesAreNeverServed(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestGroupThatLostEveryDiskOvertakesItsWitnesses(t *testing.T) {
+	g, leader, _, _ := trio(t, longLog)
+	leader.crash()
+	g.leaderAmong(g.nodes).record(1)
+	clear(g.confirmed)
+	clear(g.leaders)
+	g.each(func(n *node) { n.crashTo(vfs.NewCrashableMem()) })
+	g.events = nil
+	g.each((*node).start)
+	g.run(100)
+	g.others(g.leaderAmong(g.nodes))[0].crash()
+	g.leaderAmong(g.nodes).record(1)
 }

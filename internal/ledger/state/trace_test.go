@@ -137,15 +137,12 @@ func TestHotSetIsBoundedAndKeepsWhatIsUsed(t *testing.T) {
 // BenchmarkTrace fills a trace on a real disk, and then reads it.
 func BenchmarkTrace(b *testing.B) {
 	dir := b.TempDir()
-	b.Run("Fill", func(b *testing.B) {
-		if _, err := os.Stat(filepath.Join(dir, "store")); err == nil {
-			b.Skip("use -benchtime 1x")
-		}
-		fill(b, open(b, vfs.Default, dir), *traceSize)
-		b.ReportMetric(float64(*traceSize)/b.Elapsed().Seconds(), "entries/s")
-	})
-	began := time.Now()
-	s := open(b, vfs.Default, dir)
+	s, began := open(b, vfs.Default, dir), time.Now()
+	fill(b, s, *traceSize)
+	b.Logf("%.0f entries a second", float64(*traceSize)/time.Since(began).Seconds())
+	must(b, s.disk.Close())
+	began = time.Now()
+	s = open(b, vfs.Default, dir)
 	b.Logf("reopened in %v", time.Since(began))
 	ids := make([]step.ID, 40_000)
 	for name, first := range map[string]int{"Absent": *traceSize, "Cold": 0} {

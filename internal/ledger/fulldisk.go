@@ -1,0 +1,72 @@
+package ledger
+
+import (
+	"errors"
+	"log/slog"
+	"os"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const spaceInterval = 200 * time.Millisecond
+
+// A patientFS turns a full disk into a slow one: it waits for space. Pebble cannot go on after
+// a failed write, whereas the group goes on without a stalled member, which then catches up.
+// A failed sync is not repeated, since the kernel may have dropped the data.
+type patientFS struct {
+	vfs.FS
+	waits atomic.Bool // false while starting or stopping, which must not hang
+}
+
+func (fs *patientFS) retry(operation func() error) error {
+	for attempt := 0; ; attempt++ {
+		err := operation()
+		if full := errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT); !full || !fs.waits.Load() {
+			return err
+		}
+		if attempt == 0 {
+			slog.Error("the ledger is waiting for disk space", "error", err)
+		}
+		time.Sleep(spaceInterval)
+	}
+}
+
+func (fs *patientFS) open(open func() (vfs.File, error)) (file vfs.File, err error) {
+	if err := fs.retry(func() error { file, err = open(); return err }); err != nil {
+		return nil, err
+	}
+	return patientFile{file, fs}, nil
+}
+
+func (fs *patientFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return fs.open(func() (vfs.File, error) { return fs.FS.Create(name, category) })
+}
+
+func (fs *patientFS) ReuseForWrite(from, to string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return fs.open(func() (vfs.File, error) { return fs.FS.ReuseForWrite(from, to, category) })
+}
+
+func (fs *patientFS) Rename(from, to string) error {
+	return fs.retry(func() error { return fs.FS.Rename(from, to) })
+}
+
+func (fs *patientFS) MkdirAll(dir string, mode os.FileMode) error {
+	return fs.retry(func() error { return fs.FS.MkdirAll(dir, mode) })
+}
+
+type patientFile struct {
+	vfs.File
+	fs *patientFS
+}
+
+func (f patientFile) Write(data []byte) (written int, err error) {
+	err = f.fs.retry(func() error {
+		count, err := f.File.Write(data[written:])
+		written += count
+		return err
+	})
+	return written, err
+}

@@ -1,0 +1,43 @@
+# The ledger's storage and commit path
+
+One commit lies on the critical path of every step, and the trace outgrows memory.
+
+## One database
+
+The log and the state share one Pebble database. The alternative, a second database without a write-ahead log for the
+state, writes fewer bytes. It was not built: it must track which entries are flushed before it trims the log, and that
+depends on background timing, which a simulator cannot replay. With one database, a crash leaves a prefix of the batches,
+the state is never ahead of the log, applying needs no sync, and the commit index need not be stored.
+
+A snapshot is then a checkpoint of the whole store, log included. It travels in ordinary messages that the receiver asks
+for, so the simulated network covers it and a lost message costs one chunk.
+
+## The commit path
+
+Whatever arrives during one sync shares the next; there is no batching timer. An established leader sends, then applies
+what is committed, and only then syncs its new entries.
+
+Raft's election timer draws from an unseeded source and cannot hear of a broken connection, so the replica keeps its own.
+Followers campaign in a fixed order, 100 ms apart, after 600 ms of silence or at once on a broken connection. A separate
+goroutine sends pulses for up to 3 s while the replica waits for its disk, so that a slow sync causes no election.
+
+## Figures
+
+Three schedulers in one process, over TLS on loopback, on a real disk. The 32-core machine was shared and at times had a load
+average above 200, so these are pessimistic. Each is one run.
+
+| | |
+| --- | --- |
+| one commit, proposed to applied | 1.2 ms |
+| results a second, 5,000 in flight | 86,000 |
+| `Confirm` with nothing new to witness | 0.21 ms |
+| a stopped leader is replaced | 34 ms |
+| applying, while the trace grows to 10 million entries | 94,000 a second |
+| tables on disk at that size, one output and no log blob | 109 bytes an entry |
+| opening it again | 1.1 s |
+| looking up 40,000 absent ids in it | 63 ms |
+| looking up 40,000 present ids, just after opening | 428 ms |
+
+A step that printed something stores 33 to 36 bytes more, for its log's digest and size. A trace of 100 million entries has
+not been measured. Pebble skips the last level's Bloom filters unless asked, on the guess that keys are usually present;
+here each new result is a look-up of an absent key, so they are switched on.
