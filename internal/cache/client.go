@@ -85,6 +85,6 @@ func NewPeerClient(credential trust.Credential, peers []cluster.Member, patience
 func (c *Client) Close() {
 	c.close()
 	for _, n := range c.nodes {
-		_ = n.connection.Close()
+		go n.connection.Close() // gRPC waits seconds to take leave of a paused node
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/quarrylabs/quarry/internal/cache/chunk"
 	"github.com/quarrylabs/quarry/internal/cache/placement"
 	"github.com/quarrylabs/quarry/internal/content"
 )
@@ -165,7 +166,7 @@ func TestEveryNodeLosesPowerAtOnce(t *testing.T) {
 
 func TestRotFailsNoReaderAndIsRepaired(t *testing.T) {
 	t.Parallel()
-	f, tr := newFarm(t, 3), mixed(1)
+	f, tr := newFarm(t, 3), newTree(append(files(1, 1, 2*chunk.Bytes), files(2, 100, 3000)...)...)
 	tr.upload(t, f.client(patient))
 	for _, m := range f.nodes {
 		m.awaitHolds(tr.refs...)

@@ -118,6 +118,7 @@ func (m *machine) wipe() {
 	m.stop()
 	m.fs = vfs.NewCrashableMem()
 	m.start()
+	m.probe(0) // waits until the test's own connection has been made again
 }
 
 func (m *machine) probe(recorded uint64) (response *wire.ProbeResponse) {

@@ -25,7 +25,7 @@ const patient = time.Minute
 
 // mixed is a large blob and many small ones.
 func mixed(seed int) tree {
-	return newTree(append(files(seed, 1, 2*chunk.Bytes+5), files(seed+1000, 100, 3000)...)...)
+	return newTree(append(files(seed, 1, chunk.Bytes+5000), files(seed+1000, 100, 3000)...)...)
 }
 
 func TestRoundTripAtEveryClusterSize(t *testing.T) {

@@ -1,0 +1,53 @@
+package cache
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/rpc"
+	"github.com/quarrylabs/quarry/internal/rpc/rpctest"
+	"github.com/quarrylabs/quarry/internal/trust"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// A sink confirms every write, or none if it is stuck.
+type sink struct {
+	wire.UnimplementedCacheServer
+	stuck bool
+}
+
+func (s sink) Write(ctx context.Context, _ *wire.WriteRequest) (*wire.WriteResponse, error) {
+	if s.stuck {
+		<-ctx.Done()
+	}
+	return &wire.WriteResponse{Incarnation: 1}, ctx.Err()
+}
+
+func TestAStuckNodeHoldsBoundedMemory(t *testing.T) {
+	farm := rpctest.NewCluster(t, 1, 3)
+	for i, member := range farm.Caches {
+		farm.Serve(member, trust.RoleCache, rpc.Policy{wire.Cache_ServiceDesc.ServiceName: {trust.RoleUser}},
+			func(s *grpc.Server) { wire.RegisterCacheServer(s, sink{stuck: i == 0}) })
+	}
+	client, err := NewClient(farm.Credential("ada", trust.RoleUser), farm.Caches, time.Minute)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	for i := range maxAbandoned / baseWeight * 5 / 4 {
+		var bundle content.Bundle
+		blob := content.BytesBlob(fmt.Append(nil, i))
+		bundle.Add(blob)
+		if _, err := client.Upload(t.Context(), &bundle, []content.Ref{blob.Ref}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if held := client.nodes[0].abandoned.Load(); held == 0 || held > maxAbandoned+maxAbandoned/8 {
+		t.Errorf("the stuck node holds %d bytes, and the bound is %d", held, maxAbandoned)
+	}
+}
