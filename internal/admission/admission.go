@@ -91,7 +91,7 @@ func (g *Gate) Check(user string, pressure Pressure, now time.Time) *Refusal {
 	case pressure.CacheFull:
 		return refuse("the cache is full", longestWait/2)
 	case g.total+g.placesKept(own, now) >= g.limit:
-		refusal := refuse(fmt.Sprintf("%d builds are unfinished", g.total), g.gap*time.Duration(1+own/HeavyBuilds))
+		refusal := refuse(fmt.Sprintf("the limit on unfinished builds, %d, is reached", g.limit), g.gap*time.Duration(1+own/HeavyBuilds))
 		if len(g.turnedAway) < MaxUnfinished {
 			g.turnedAway[user] = now.Add(2*refusal.RetryAfter + shortestWait)
 		}
