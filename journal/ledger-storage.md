@@ -24,12 +24,13 @@ goroutine sends pulses for up to 3 s while the replica waits for its disk, so th
 ## Figures
 
 Three schedulers in one process, over TLS on loopback, on a real disk. The 32-core machine was shared and at times had a load
-average above 200, so these are pessimistic. Each is one run.
+average above 200, so these are pessimistic.
+A range covers four runs; the others are one run.
 
 | | |
 | --- | --- |
-| one commit, proposed to applied | 1.2 ms |
-| results a second, 5,000 in flight | 86,000 |
+| one commit, proposed to applied | 0.75 to 1.7 ms |
+| results a second, 5,000 in flight | 38,000 (load average 99) to 105,000 |
 | `Confirm` with nothing new to witness | 0.21 ms |
 | a stopped leader is replaced | 34 ms |
 | applying, while the trace grows to 10 million entries | 94,000 a second |
@@ -37,6 +38,8 @@ average above 200, so these are pessimistic. Each is one run.
 | opening it again | 1.1 s |
 | looking up 40,000 absent ids in it | 63 ms |
 | looking up 40,000 present ids, just after opening | 428 ms |
+| the same among 1 million entries, with a warm block cache | 59 ms |
+| `Hot`, over 40,000 ids in turn | 240 ns each |
 
 A step that printed something stores 33 to 36 bytes more, for its log's digest and size. A trace of 100 million entries has
 not been measured. Pebble skips the last level's Bloom filters unless asked, on the guess that keys are usually present;

@@ -214,8 +214,14 @@ func (d *Disk) SetAside() error {
 	return SyncDir(d.fs, d.dir)
 }
 
-// Close releases the directory.
-func (d *Disk) Close() error { return errors.Join(d.closePebble(), d.lock.Close()) }
+// Close releases the directory. A second call does nothing.
+func (d *Disk) Close() error {
+	lock := d.lock
+	if d.lock = nil; lock == nil {
+		return nil
+	}
+	return errors.Join(d.closePebble(), lock.Close())
+}
 
 func (d *Disk) closePebble() (err error) {
 	d.mu.Lock()

@@ -24,7 +24,7 @@ func open(t testing.TB, fs vfs.FS, dir string) *State {
 	d, err := disk.Lock(fs, dir)
 	must(t, err)
 	must(t, d.Open())
-	t.Cleanup(func() { _ = d.Close() })
+	t.Cleanup(func() { must(t, d.Close()) })
 	s := New(d)
 	must(t, s.Load())
 	return s
