@@ -51,7 +51,7 @@ func (s *scheduler) Steps(name *wire.BuildName, stream wire.Scheduler_StepsServe
 // can still be lost with an old disk.
 func (s *scheduler) Trace(request *wire.TraceRequest, stream wire.Scheduler_TraceServer) error {
 	return s.lead(stream.Context(), func(ctx context.Context, t *term) error {
-		if err := t.ledger.Leads(ctx); err != nil {
+		if err := t.ledger.Confirm(ctx); err != nil {
 			return err
 		}
 		batch := &wire.TraceBatch{}

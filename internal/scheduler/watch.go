@@ -16,8 +16,8 @@ import (
 
 const (
 	progressInterval = 100 * time.Millisecond
-	// witnessWait is how long the news of a failure waits for the cache nodes,
-	// whose absence may be that very failure.
+	// witnessWait is how long bad news waits for the cache nodes, whose absence
+	// may be that very news.
 	witnessWait = 10 * time.Second
 )
 
@@ -40,7 +40,7 @@ func (t *term) find(ctx context.Context, id string) (*wire.Build, *activeBuild, 
 		case confirmed:
 			err = status.Errorf(codes.NotFound, "there is no build %q", id)
 		default:
-			confirmed, err = true, t.ledger.Leads(ctx)
+			confirmed, err = true, t.confirmBadNews(ctx)
 		}
 		if err != nil {
 			return nil, nil, err
@@ -53,6 +53,11 @@ func (t *term) confirm(ctx context.Context, result *wire.BuildResult) error {
 	if result.GetFailure() == nil {
 		return t.ledger.Confirm(ctx)
 	}
+	return t.confirmBadNews(ctx)
+}
+
+// confirmBadNews returns once a client may be told of a failure or an absence.
+func (t *term) confirmBadNews(ctx context.Context) error {
 	brief, cancel := context.WithTimeout(ctx, witnessWait)
 	defer cancel()
 	if err := t.ledger.Confirm(brief); err == nil || !errors.Is(brief.Err(), context.DeadlineExceeded) {

@@ -90,12 +90,12 @@ func (a *application) apply(fact *wire.Fact) Outcome {
 
 func (a *application) accept(fact *wire.BuildAccepted) Outcome {
 	switch build := a.build(fact.GetId()); {
-	case build != nil && proto.Equal(build.GetRequest(), fact.GetRequest()):
-		return Outcome{Verdict: Repeated, Build: build}
-	case build != nil:
+	case build != nil && !proto.Equal(build.GetRequest(), fact.GetRequest()):
 		return Outcome{Verdict: Differs, Build: build}
-	case a.stale(fact.GetReceipts()):
+	case a.stale(fact.GetReceipts()): // also of a repeat, since the client goes on to vouch for its upload
 		return Outcome{Verdict: Stale}
+	case build != nil:
+		return Outcome{Verdict: Repeated, Build: build}
 	}
 	build := &wire.Build{
 		Id: fact.GetId(), Request: fact.GetRequest(), Images: sortedValues(a.images),
