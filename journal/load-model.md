@@ -74,3 +74,10 @@ Links share the page cache, so clients hash from memory, never from disk.
 The aim was a millisecond. On this machine `/bin/true` took 1.6 ms, an empty Go program 4.0 ms and the tool
 4.7 ms, or 3.1 ms with `GOMAXPROCS=1`, which the recipes therefore set. The `trivial`, `chain` and `listed`
 workloads run `cp`, not the tool. The demo uses the quarry binary as its tool, so that it needs nothing else.
+
+## A wrong output that was the model's
+
+The first storm on a real cluster gave 2 wrong builds in 100. Sources were filled with code up to a size that
+included the comment, so a comment whose number gained a digit could push out a line of code. The small tests
+had missed it, since that happens to few files. The size now leaves the comment out, and a test tries a long comment in
+every file of a 500-step repository.

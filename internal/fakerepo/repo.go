@@ -143,8 +143,9 @@ func (r *Repo) Content(index int, version Version) []byte {
 	}
 	draw := plan.Hash(file.Path) + r.Seed
 	size := int(plan.LogNormal(draw, median, 0.8) * r.SourceScale)
-	text := fmt.Appendf(make([]byte, 0, size+256), "// %s, comment %d\nlong revision_%x = %d;\n",
-		file.Path, version.Comment, draw, version.Code)
+	text := fmt.Appendf(make([]byte, 0, size+256), "// %s, comment %d\n", file.Path, version.Comment)
+	size += len(text) // The code must not depend on the length of the comment.
+	text = fmt.Appendf(text, "long revision_%x = %d;\n", draw, version.Code)
 	for len(text) < size {
 		draw = plan.Mix(draw + 1)
 		text = fmt.Appendf(text, "static inline unsigned long value_%x(unsigned long x) { return x * %dUL; }\n", uint32(draw), draw)

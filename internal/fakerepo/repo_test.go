@@ -6,6 +6,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/fakerepo"
 	"github.com/quarrylabs/quarry/internal/fakerepo/plan"
+	"github.com/quarrylabs/quarry/internal/fakerepo/toolchain"
 )
 
 func TestFullSizeHasTheShapeOfARealMonorepo(t *testing.T) {
@@ -58,6 +59,16 @@ func TestCommitsAreDistinct(t *testing.T) {
 				t.Fatalf("commit %d repeats an earlier one", i)
 			}
 			seen[fmt.Sprint(commit)] = true
+		}
+	}
+}
+
+func TestCommentsOfAnyLengthChangeNoCode(t *testing.T) {
+	repo := fakerepo.New(fakerepo.Options{Steps: 500, SourceScale: 0.1})
+	for index, file := range repo.Files {
+		before, after := repo.Content(index, fakerepo.Version{}), repo.Content(index, fakerepo.Version{Comment: 1e9})
+		if toolchain.SourceMeaning(before) != toolchain.SourceMeaning(after) {
+			t.Fatalf("a longer comment changed the code of %s", file.Path)
 		}
 	}
 }
