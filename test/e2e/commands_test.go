@@ -50,7 +50,7 @@ func TestAbsentThingsAndBadUsage(t *testing.T) {
 }
 
 func TestEveryCommandHasHelpWithAnExample(t *testing.T) {
-	t.Parallel()
+	takeTurn(t)
 	w := harness.NewWorkspace(t)
 	for _, command := range []string{
 		"up", "build", "wait", "cancel", "steps", "trace", "conflicts", "cat", "status", "node", "demo",
@@ -127,7 +127,7 @@ func TestAnotherClustersCredentialIsRefused(t *testing.T) {
 }
 
 func TestLocalBuildKeepsItsData(t *testing.T) {
-	t.Parallel()
+	takeTurn(t)
 	w := harness.NewWorkspace(t)
 	file := w.WriteRecipe("build.json", only(shell(random, nil)))
 	first := w.Build("--local", file, "-o", "result")

@@ -10,11 +10,15 @@ import (
 // documentedWait is how long a build waits for a builder, and a client for a leader.
 const documentedWait = 60 * time.Second
 
-func skipIfShort(t *testing.T) {
+// onOwnForAMinute is onOwn for a test that is idle for so long that it takes no turn.
+func onOwnForAMinute(t *testing.T, flags ...string) (*harness.Cluster, *harness.Workspace) {
 	t.Helper()
 	if testing.Short() {
 		t.Skip("takes a minute")
 	}
+	t.Parallel()
+	cluster := harness.Up(t, flags...)
+	return cluster, cluster.Workspace(t)
 }
 
 func notBefore(t *testing.T, start time.Time) {
@@ -25,8 +29,7 @@ func notBefore(t *testing.T, start time.Time) {
 }
 
 func TestNoBuilderButNotForABusyOne(t *testing.T) {
-	skipIfShort(t)
-	_, w := onOwn(t, small("--slots=1")...)
+	_, w := onOwnForAMinute(t, small("--slots=1")...)
 	gate := harness.NewGate(t)
 	hog := w.Detach(w.WriteRecipe("hog.json", only(shell(gate.Then("touch out"), nil))))
 	gate.AwaitArrival()
@@ -45,8 +48,7 @@ func TestNoBuilderButNotForABusyOne(t *testing.T) {
 }
 
 func TestWaitGivesUpAfterAMinuteWithoutALeader(t *testing.T) {
-	skipIfShort(t)
-	cluster, w := onOwn(t, "--caches=1", "--builders=1")
+	cluster, w := onOwnForAMinute(t, "--caches=1", "--builders=1")
 	gate := harness.NewGate(t)
 	file := w.WriteRecipe("build.json", only(shell(gate.Then("touch out"), nil)))
 	id := w.Detach(file)
@@ -67,8 +69,7 @@ func TestWaitGivesUpAfterAMinuteWithoutALeader(t *testing.T) {
 }
 
 func TestCacheUnavailable(t *testing.T) {
-	skipIfShort(t)
-	cluster, w := onOwn(t, small()...)
+	cluster, w := onOwnForAMinute(t, small()...)
 	gate := harness.NewGate(t)
 	id := w.Detach(w.WriteRecipe("build.json", only(shell(gate.Then(random), nil))))
 	gate.AwaitArrival()
@@ -78,8 +79,7 @@ func TestCacheUnavailable(t *testing.T) {
 }
 
 func TestUnreachableCluster(t *testing.T) {
-	skipIfShort(t)
-	cluster, w := onOwn(t, small()...)
+	cluster, w := onOwnForAMinute(t, small()...)
 	for _, node := range cluster.Nodes {
 		node.Kill(t)
 	}

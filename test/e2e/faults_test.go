@@ -222,3 +222,49 @@ func TestLostBytesAreRebuilt(t *testing.T) {
 	equal(t, "text", w.Cat(w.Build(file + "^use-steady").Outputs["use-steady"]), w.Salt+"\n"+w.Salt+"\n")
 	w.BuildFails("nondeterministic", file+"^use-flaky")
 }
+
+func TestSchedulerReturnsWithAnOldDisk(t *testing.T) {
+	cluster, w := onOwn(t, "--caches=1", "--builders=1")
+	schedulers := cluster.Role("scheduler")
+	forgetful, holder, behind := schedulers[0], schedulers[1], schedulers[2]
+	forgetful.Kill(t)
+	w.Shell(fmt.Sprintf("cp -a '%s' old", forgetful.Dir))
+	cluster.AwaitDown(t, forgetful)
+	forgetful.Restart(t)
+	cluster.AwaitSynced(t)
+
+	behind.Kill(t)
+	build := randomFiles(w)
+	holder.Kill(t)
+	forgetful.Kill(t)
+	forgetful.Wipe(t)
+	w.Shell(fmt.Sprintf("cp -a old/. '%s'", forgetful.Dir))
+	forgetful.Restart(t)
+	behind.Restart(t)
+
+	// These two are a majority, and neither knows the build. They must not say so.
+	wait := w.Start("wait", "--json", build.ID)
+	harness.Await(t, "the two to see each other", func() bool {
+		status := w.Status()
+		return status.Node(forgetful.Name).Up && status.Node(behind.Name).Up
+	})
+	holder.Restart(t)
+	sameOutputs(t, harness.Decode[harness.Build](t, wait.Wait().Expect(t, 0)).Outputs, build.Outputs)
+	cluster.AwaitSynced(t)
+}
+
+func TestFailoverInTheMiddleOfACheck(t *testing.T) {
+	cluster, w := onOwn(t, "--caches=1", "--builders=1")
+	gate := harness.NewGate(t)
+	file := w.WriteRecipe("build.json", only(shell(gate.Then(random), nil)))
+	first := w.Detach(file)
+	gate.Open()
+	w.Wait(first)
+	check := w.Detach(file, "--check")
+	gate.AwaitArrival()
+	cluster.Leader(t).Kill(t)
+	cluster.Leader(t)
+	gate.Open()
+	w.WaitFails("nondeterministic", check)
+	equal(t, "conflicts", len(harness.DecodeLines[harness.Conflict](t, w.JSON(0, "conflicts"))), 1)
+}

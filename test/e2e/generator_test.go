@@ -125,3 +125,18 @@ func TestGeneratedRecipeThatDoesNotSeal(t *testing.T) {
 		}
 	}
 }
+
+func TestGeneratorsThatBranchInTwoAndMeetAgain(t *testing.T) {
+	w := onShared(t)
+	// Each level has two different generators that write the same recipe: 2^30 routes, 60 steps.
+	w.Write("gen", "# "+w.Salt+`
+g() { echo "\"$1\": {\"run\": [\"sh\", \"gen\", \"$2\", \"$1\"], \"inputs\": {\"gen\": \"./gen\"}, \"recipes\": {\"out\": \"out\"}}"; }
+if [ $1 = 30 ]; then echo '{"outputs": {"out": "./gen"}}'; else
+  echo "{\"steps\": {$(g a $(($1+1))), $(g b $(($1+1))),"
+  echo '"both": {"inputs": {"f": ["a^out^out", "b^out^out"]}}}, "outputs": {"out": "both^out/f"}}'
+fi >out`)
+	w.Shell("sh gen 0; mv out build.json")
+	build := w.Build("build.json")
+	equal(t, "text", w.Cat(build.Outputs["out"]), w.Read("gen"))
+	equal(t, "steps", len(w.Steps(build.ID)), 60)
+}

@@ -12,8 +12,8 @@ import (
 )
 
 func TestMain(m *testing.M) {
-	// These tests mostly wait, some for a minute, so the number of cores is the wrong default.
-	if err := flag.Set("test.parallel", "12"); err != nil {
+	// Tests take turns by themselves, so that those which wait for a minute can all start at once.
+	if err := flag.Set("test.parallel", "1000"); err != nil {
 		panic(err)
 	}
 	harness.Main(m)
@@ -37,17 +37,26 @@ var (
 // random is a script whose output differs with every run.
 const random = "head -c 16 /dev/urandom | od -An -tx1 >out"
 
+// turns bounds how many tests are at work. They mostly wait, so it is above a small machine's cores.
+var turns = make(chan struct{}, 8)
+
+func takeTurn(t *testing.T) {
+	t.Parallel()
+	turns <- struct{}{}
+	t.Cleanup(func() { <-turns })
+}
+
 // onShared makes a test parallel, and gives it a workspace on the shared cluster.
 func onShared(t *testing.T) *harness.Workspace {
 	t.Helper()
-	t.Parallel()
+	takeTurn(t)
 	return harness.Shared(t).Workspace(t)
 }
 
 // onOwn makes a test parallel, and gives it a cluster of its own.
 func onOwn(t *testing.T, flags ...string) (*harness.Cluster, *harness.Workspace) {
 	t.Helper()
-	t.Parallel()
+	takeTurn(t)
 	cluster := harness.Up(t, flags...)
 	return cluster, cluster.Workspace(t)
 }

@@ -140,12 +140,16 @@ func TestInterruptSaysWhatBecameOfTheBuild(t *testing.T) {
 	w := onShared(t)
 	gate := harness.NewGate(t)
 	file := w.WriteRecipe("build.json", only(shell(gate.Then("touch out"), nil)))
-	build := w.Start("build", file)
+	build := w.Start("build", file, "--key", w.Salt)
 	gate.AwaitArrival()
+	id := w.Detach(file, "--key", w.Salt)
 	build.Signal(syscall.SIGINT)
-	if result := build.Wait(); result.Code == 0 || !strings.Contains(result.Stderr, "build") {
-		t.Errorf("after Ctrl-C: %+v", result)
+	// It gives the key if the step started before it was told the id.
+	if said := build.Wait().Expect(t, 130).Stderr; !strings.Contains(said, id) && !strings.Contains(said, w.Salt) {
+		t.Errorf("after Ctrl-C it said %q of the build %s", said, id)
 	}
+	gate.Open()
+	w.Wait(id)
 }
 
 func TestFreeSlotGoesToTheUserWhoHoldsFewest(t *testing.T) {

@@ -109,7 +109,7 @@ func TestDeadNodeStaysDeadAndOneStartedByHandBlocksResume(t *testing.T) {
 }
 
 func TestNodeThatCannotStartFailsUp(t *testing.T) {
-	t.Parallel()
+	takeTurn(t)
 	w := harness.NewWorkspace(t)
 	w.Write("farm/data/cache-1", "a file in the way")
 	result := w.Quarry(append([]string{"up", "--dir=farm"}, small()...)...).Expect(t, 1, "cache-1", "not a directory")
@@ -134,15 +134,23 @@ func TestClusterStartedByHand(t *testing.T) {
 
 	w.Quarry("node", w.Write("typo.json", strings.Replace(w.Read("farm/config/arm-1.json"), `"slots"`, `"slotz"`, 1))).Expect(t, 2, "slotz")
 	w.Quarry("node", "farm/config/cache-1.json", "--listen=nonsense").Expect(t, 2, `"listen"`)
-	var nodes []*harness.Process
-	for _, name := range []string{"arm-1", "cache-1", "scheduler-1"} {
-		nodes = append(nodes, w.Start("node", "farm/config/"+name+".json", "--dir", "disks/"+name))
-	}
-	onArm := shell("echo arm >out", nil)
+	onArm := shell(random, nil)
 	onArm.Platform = "arm"
-	equal(t, "text", textOf(w.With("farm/client.json"), only(onArm)), "arm\n")
-	w.Quarry("node", "farm/config/cache-1.json").Expect(t, 2, `"listen"`, "in use")
-	for _, node := range nodes {
-		node.Terminate().Expect(t, 0)
+	run := func(dir string) string {
+		var nodes []*harness.Process
+		for _, name := range []string{"arm-1", "cache-1", "scheduler-1"} {
+			nodes = append(nodes, w.Start("node", dir+"/config/"+name+".json", "--dir", "disks/"+name))
+		}
+		text := textOf(w.With(dir+"/client.json"), only(onArm))
+		w.Quarry("node", dir+"/config/cache-1.json").Expect(t, 2, `"listen"`, "in use")
+		for _, node := range nodes {
+			node.Terminate().Expect(t, 0)
+		}
+		return text
 	}
+	before := run("farm")
+
+	w.Quarry(append(found, "--dir=renewed")...).Expect(t, 0)
+	w.Quarry("cluster", "add-builder", "--dir=renewed", "arm-1", "--platform=arm").Expect(t, 0)
+	equal(t, "the output under a new authority", run("renewed"), before)
 }
