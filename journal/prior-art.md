@@ -82,3 +82,6 @@ bugs above is about. Each was reproduced with a throwaway test, on the packages 
 | An evaluation waits for memory, and another shrinks to nothing. | The first was not woken. |
 | One step has many bad selections into a recipe that is already loaded. | A suggestion was searched for each: 32 ms for 500, 105 ms for 1,000, 459 ms for 2,000. |
 | A dropped build had named 100,000 platforms. | Their pools stayed, and each later flush took 4.9 ms. |
+
+All six are fixed. A reserved step now takes the first builder with room, a build whose next step is too wide is passed
+over for that round, and a failure counts only from a builder that the new leader was still waiting for.

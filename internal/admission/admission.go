@@ -90,24 +90,32 @@ func (g *Gate) Check(user string, pressure Pressure, now time.Time) *Refusal {
 	switch {
 	case pressure.CacheFull:
 		return refuse("the cache is full", longestWait/2)
-	case g.total+g.placesKept(own, now) >= g.limit:
+	case g.total+g.placesKept(user, now) >= g.limit:
 		refusal := refuse(fmt.Sprintf("the limit on unfinished builds, %d, is reached", g.limit), g.gap*time.Duration(1+own/HeavyBuilds))
-		if len(g.turnedAway) < MaxUnfinished {
-			g.turnedAway[user] = now.Add(2*refusal.RetryAfter + shortestWait)
+		if len(g.turnedAway) >= MaxUnfinished {
+			clear(g.turnedAway)
 		}
+		g.turnedAway[user] = now.Add(2*refusal.RetryAfter + shortestWait)
 		return refusal
 	case full >= 1, full >= heavyShare && own >= HeavyBuilds:
 		return refuse("the scheduler has no room for more builds", g.gap*time.Duration(1+own))
 	case pressure.WaitingBuilds >= HeavyBuilds && pressure.Standing >= standingBacklog && pressure.Drain >= drainingBacklog:
 		return refuse(fmt.Sprintf("%d of your builds are waiting for builders", pressure.WaitingBuilds), pressure.Drain-drainingBacklog)
 	}
-	delete(g.turnedAway, user)
+	if own < 2 {
+		delete(g.turnedAway, user)
+	}
 	return nil
 }
 
 // placesKept counts the users who were turned away, are expected back, and have
-// fewer builds than own. A flooding user would otherwise take every place that comes free.
-func (g *Gate) placesKept(own int, now time.Time) (kept int) {
+// fewer builds than one who keeps running into the limit with several. That one
+// would otherwise take every place that comes free.
+func (g *Gate) placesKept(asker string, now time.Time) (kept int) {
+	own := g.unfinished[asker]
+	if own < 2 || now.After(g.turnedAway[asker]) {
+		return 0
+	}
 	for user, until := range g.turnedAway {
 		if now.After(until) {
 			delete(g.turnedAway, user)

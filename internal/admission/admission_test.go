@@ -26,6 +26,7 @@ func TestLimitKeepsAFreedPlaceForTheLighterUser(t *testing.T) {
 	if refusal := gate.Check("light", calm, start); refusal == nil || refusal.RetryAfter < time.Second {
 		t.Fatalf("at the limit: %v", refusal)
 	}
+	gate.Check("flood", calm, start)
 	gate.Leave("flood")
 	if gate.Check("flood", calm, start) == nil {
 		t.Fatal("the flood took the place")
@@ -36,8 +37,9 @@ func TestLimitKeepsAFreedPlaceForTheLighterUser(t *testing.T) {
 }
 
 func TestKeptPlaceLapses(t *testing.T) {
-	gate := flooded(2, 2)
+	gate := flooded(3, 3)
 	gate.Check("gone", admission.Pressure{}, start)
+	gate.Check("flood", admission.Pressure{}, start.Add(time.Minute))
 	gate.Leave("flood")
 	if refusal := gate.Check("flood", admission.Pressure{}, start.Add(time.Minute)); refusal != nil {
 		t.Fatal(refusal)

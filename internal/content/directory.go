@@ -64,6 +64,15 @@ func Find(entries []Entry, name string) (Node, bool) {
 	return Node{}, false
 }
 
+// Names returns the names of d's entries.
+func (d *Directory) Names() []string {
+	names := make([]string, len(d.Entries))
+	for i := range names {
+		names[i] = d.Entries[i].Name
+	}
+	return names
+}
+
 // Encode returns the bytes that d's digest covers.
 func (d *Directory) Encode() []byte { return appendEntries(make([]byte, 0, d.Size), d.Entries) }
 

@@ -30,9 +30,9 @@ type attempt struct {
 	key     taskKey
 	task    *task // nil once nobody waits for it
 	builder *builder
-	share   *buildShare // nil if it was adopted
-	slots   int         // 0 once it has reported
-	started time.Duration
+	share   *buildShare   // nil until a build wants it, if it was adopted
+	slots   int           // 0 once it has reported
+	started time.Duration // or when it was aborted
 
 	proposed  bool // its result is on the way into the ledger
 	doubted   bool // a failure that it reports may be the farm's
@@ -95,6 +95,7 @@ func (d *Dispatcher) validToken(builder string, id step.ID, token []byte) bool {
 // abort stops an attempt. It keeps its slots until the builder reports.
 func (d *Dispatcher) abort(a *attempt) {
 	a.detach()
+	a.started = d.now
 	if a.slots > 0 {
 		outbox := d.outbox(a.builder)
 		outbox.Aborts = append(outbox.Aborts, a.name.wire())
@@ -114,22 +115,30 @@ func (d *Dispatcher) lose(a *attempt) {
 	}
 }
 
-// dropStuck takes steps away from a builder that is alive but will never report them.
+// dropStuck gives up on steps that a living builder will never report.
 func (d *Dispatcher) dropStuck(b *builder) {
 	var stuck []*attempt
 	for _, a := range b.attempts {
-		if age := d.now - a.started; age > stuckAfter && !a.proposed && a.task != nil && a.task.spec != nil {
-			if command, err := a.task.spec.Command.Decode(); err != nil || age-stuckAfter > command.Timeout {
-				stuck = append(stuck, a)
-			}
+		if a.isStuck(d.now) {
+			stuck = append(stuck, a)
 		}
 	}
 	slices.SortFunc(stuck, compareAttempts)
 	for _, a := range stuck {
-		t := a.task
 		d.blame(b)
-		d.abort(a)
-		t.losses++
-		d.retryIfIdle(t)
+		d.outbox(b).Aborts = append(d.outbox(b).Aborts, a.name.wire())
+		d.lose(a)
 	}
+}
+
+func (a *attempt) isStuck(now time.Duration) bool {
+	overdue := now - a.started - stuckAfter
+	if overdue <= 0 || a.proposed {
+		return false
+	}
+	if a.task == nil || a.task.spec == nil {
+		return true
+	}
+	command, err := a.task.spec.Command.Decode()
+	return err != nil || overdue > command.Timeout
 }

@@ -25,12 +25,14 @@ type builder struct {
 	name       string
 	seen       *wire.BuilderSeen // as last proposed
 	expected   bool              // was up under the last leader, and is not back yet
+	awaited    bool              // was expected when its stream began
 	connection Connection
 	heard      time.Duration
 	outbox     *wire.LeaderMessage
 
 	platform   *platform // nil while it is not connected
 	image      content.Digest
+	changed    time.Duration // when its state last did
 	slots      int
 	executions int64
 	problem    string
@@ -140,9 +142,8 @@ func (d *Dispatcher) withdraw(b *builder) {
 		return
 	}
 	d.leavePool(b)
-	if b.image == (content.Digest{}) {
-		b.platform.unsettledSlots -= b.slots
-	}
+	b.platform.builders--
+	b.platform.unsettled = slices.DeleteFunc(b.platform.unsettled, func(other *builder) bool { return other == b })
 	d.reconsiderImage(b.platform)
 	b.platform = nil
 }
@@ -155,8 +156,10 @@ func (d *Dispatcher) update(b *builder, state *wire.BuilderState) {
 	}
 	d.withdraw(b)
 	b.platform, b.image, b.slots, b.problem = d.platform(state.GetPlatform()), image, slots, state.GetProblem()
+	b.changed = d.now
+	b.platform.builders++
 	if image == (content.Digest{}) {
-		b.platform.unsettledSlots += slots
+		b.platform.unsettled = append(b.platform.unsettled, b)
 	} else if b.problem == "" {
 		d.joinPool(b, d.pool(b.platform.name, image))
 	}

@@ -116,6 +116,7 @@ func (d *Dispatcher) Tick(elapsed time.Duration) {
 		d.failParked(p)
 	}
 	d.dropOrphans()
+	d.dropUnused()
 }
 
 // SetCacheDown says whether too few cache nodes take writes. While they do, a

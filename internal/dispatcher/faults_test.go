@@ -170,3 +170,25 @@ func TestCacheOutageFailsByName(t *testing.T) {
 	f.send(b, fault(f.take(b), wire.Fault_CAUSE_CACHE_UNAVAILABLE))
 	f.wantAnswers("build", step.CacheUnavailable)
 }
+
+func TestFailureFromBeforeAFailoverSparesALaterBuild(t *testing.T) {
+	f := newFarm(t)
+	paused := f.addBuilder("paused", 1)
+	f.submit("old", "u", wants("s")...)
+	other := f.addBuilder("other", 1)
+	f.elect()
+	f.connect(other)
+	f.pass(3 * time.Second)
+	f.submit("later", "u", wants("s")...)
+	f.connect(paused, failure(f.take(paused)))
+	f.succeed(other)
+	f.wantAnswers("later", "entry")
+}
+
+func TestLoneStuckBuilderEndsTheBuild(t *testing.T) {
+	f := newFarm(t)
+	f.addBuilder("stuck", 1)
+	f.submit("build", "u", wants("s")...)
+	f.pass(time.Hour)
+	f.wantAnswers("build", step.BuilderLost)
+}

@@ -2,6 +2,7 @@ package dispatcher
 
 import (
 	"slices"
+	"time"
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -12,7 +13,8 @@ type platform struct {
 	name               string
 	pools              []*pool
 	recorded, proposed content.Digest
-	unsettledSlots     int // of builders whose system directories are changing
+	builders           int        // connected
+	unsettled          []*builder // whose system directories are changing
 }
 
 func (d *Dispatcher) platform(name string) *platform {
@@ -61,11 +63,20 @@ func (d *Dispatcher) ImageRecorded(image *wire.PlatformImage) {
 	d.platform(image.GetPlatform()).recorded = wire.ToDigest(image.GetImage())
 }
 
+// settleWithin is how long a builder that is reading its system may hold up new builds.
+const settleWithin = 20 * time.Second
+
 // ImagesSettled is false while a build that was accepted now would be tied to
 // an image that is about to go.
 func (d *Dispatcher) ImagesSettled() bool {
 	for _, p := range d.platforms {
-		if p.recorded != p.proposed || p.unsettledSlots > p.slots() {
+		unsettled := 0
+		for _, b := range p.unsettled {
+			if d.now-b.changed < settleWithin {
+				unsettled += b.slots
+			}
+		}
+		if p.recorded != p.proposed || unsettled > p.slots() {
 			return false
 		}
 	}

@@ -22,6 +22,7 @@ type pool struct {
 	widest  int
 	slots   int
 
+	tasks       int // that have not ended
 	users       map[string]*userShare
 	waiting     ranking[*userShare]
 	queued      int
@@ -102,83 +103,18 @@ func (p *pool) whyNoBuilder(t *task) *step.Failure {
 	}
 }
 
-// A reservation keeps a builder's slots for one wide step as they come free,
-// which narrow steps would otherwise take for ever.
-type reservation struct {
-	task  *task
-	share *buildShare
-	slots int
-}
-
-func (p *pool) release(b *builder) {
-	b.reservation.share.hold(-b.reservation.slots)
-	b.reservation = reservation{}
-	p.reserving = slices.DeleteFunc(p.reserving, func(other *builder) bool { return other == b })
-	b.rerank()
-}
-
-// assign hands out a pool's free slots.
-func (d *Dispatcher) assign(p *pool) {
-	for _, b := range slices.Clone(p.reserving) {
-		if r := b.reservation; r.task.state != reserved {
-			p.release(b)
-		} else if b.free() >= r.slots {
-			p.release(b)
-			d.lease(r.task, r.share, b)
+// dropUnused forgets the pools and platforms that nothing refers to, since recipes can name any number.
+func (d *Dispatcher) dropUnused() {
+	unused := func(p *pool) bool { return p.tasks == 0 && len(p.members) == 0 && len(p.users) == 0 }
+	for _, p := range d.pools {
+		if platform := p.platform; unused(p) {
+			platform.pools = slices.DeleteFunc(platform.pools, unused)
+			if len(platform.pools) == 0 && platform.builders == 0 && platform.proposed == (content.Digest{}) {
+				delete(d.platforms, platform.name)
+			}
 		}
 	}
-	for len(p.free) > 0 || p.widest == 0 {
-		t, share := p.next()
-		if t == nil {
-			return
-		}
-		if t.cpus > p.widest {
-			d.park(t)
-			continue
-		}
-		b := p.builderFor(t)
-		if b == nil {
-			return
-		}
-		share.served = d.nextSerial()
-		share.user.served = share.served
-		if slots := t.slotsOn(b); b.free() >= slots {
-			d.lease(t, share, b)
-		} else {
-			d.setState(t, reserved)
-			b.reservation, p.reserving = reservation{t, share, slots}, append(p.reserving, b)
-			share.hold(slots)
-			b.rerank()
-		}
-	}
-}
-
-// aloneAfterLosses is when a step begins to get whole builders, so that if it
-// is what kills them, its neighbours are not blamed.
-const aloneAfterLosses = 2
-
-func (t *task) slotsOn(b *builder) int {
-	if t.losses >= aloneAfterLosses {
-		return b.slots
-	}
-	return t.cpus
-}
-
-// builderFor returns the builder that can start t soonest, or nil if all that
-// are large enough are reserved.
-func (p *pool) builderFor(t *task) *builder {
-	best := p.free[0]
-	if best.free() >= t.slotsOn(best) && best.slots >= t.cpus {
-		return best
-	}
-	best = nil
-	for _, b := range p.members {
-		if b.slots >= t.cpus && b.reservation.task == nil && !b.benched &&
-			(best == nil || b.free()-t.slotsOn(b) > best.free()-t.slotsOn(best)) {
-			best = b
-		}
-	}
-	return best
+	d.pools = slices.DeleteFunc(d.pools, unused)
 }
 
 // A Backlog describes the steps that wait for slots, in the pool where a user has most builds waiting.

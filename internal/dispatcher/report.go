@@ -6,6 +6,8 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -25,6 +27,9 @@ func (d *Dispatcher) report(b *builder, report *wire.Report) {
 		return
 	}
 	a.occupy(0)
+	if proto.Size(report) > wire.MaxResultBytes {
+		report = &wire.Report{Outcome: &wire.Report_Failure{Failure: wire.FromFailure(wire.ResultTooLarge())}}
+	}
 	if success := report.GetSuccess(); success != nil {
 		b.absolve()
 		d.record(a, success)

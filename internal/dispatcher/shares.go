@@ -36,6 +36,8 @@ type buildShare struct {
 	pool   *pool
 	user   *userShare
 	claims claims
+
+	passedOver bool
 }
 
 func (b *buildShare) before(other *buildShare) bool { return b.precedes(&other.share) }
@@ -85,8 +87,13 @@ func (b *buildShare) hold(slots int) {
 	b.rerank()
 }
 
+func (b *buildShare) setPassedOver(passedOver bool) {
+	b.passedOver = passedOver
+	b.rerank()
+}
+
 func (b *buildShare) rerank() {
-	b.user.waiting.set(b, len(b.claims) > 0)
+	b.user.waiting.set(b, len(b.claims) > 0 && !b.passedOver)
 	b.pool.waiting.set(b.user, len(b.user.waiting) > 0)
 }
 

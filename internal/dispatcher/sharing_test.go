@@ -137,3 +137,22 @@ func TestImageFollowsMostSlots(t *testing.T) {
 	f.succeed(first)
 	f.wantAnswers("began earlier", "entry")
 }
+
+func TestWideStepTakesTheFirstBuilderWithRoom(t *testing.T) {
+	f := newFarm(t)
+	builders := []*builder{f.addBuilder("a", 2), f.addBuilder("b", 2)}
+	f.submit("narrow", "u", wants("n1", "n2")...)
+	f.submit("wide", "v", wide("wide", 2))
+	f.succeed(builders[1]) // not the reserved one
+	f.wantStarted("n1", "n2", "wide")
+}
+
+func TestWideStepsLeaveSmallBuildersToOthers(t *testing.T) {
+	f := newFarm(t)
+	f.addBuilder("large", 8)
+	f.addBuilder("small", 2)
+	f.submit("first", "u", wide("w1", 8), wide("w2", 8))
+	f.submit("second", "v", wide("w3", 8))
+	f.submit("narrow", "w", wants("n1", "n2")...)
+	f.wantStarted("w1", "n1", "n2")
+}

@@ -29,7 +29,7 @@ func (t *takeover) arrived(b *builder, now time.Duration) {
 	if b.expected || !t.anyArrived {
 		t.anyArrived, t.lastArrival = true, now
 	}
-	if b.expected {
+	if b.awaited = b.expected; b.expected {
 		b.expected = false
 		t.expected--
 	}
@@ -72,23 +72,27 @@ func (d *Dispatcher) adopt(b *builder, lease *wire.Lease) *attempt {
 	}
 	a := &attempt{name: toLeaseName(lease.GetName()), key: key, builder: b, started: d.now}
 	b.attempts[a.name] = a
-	// This leader had given it up, so the builder was paused or cut off, which may be why it fails.
-	a.doubted = a.name.term == d.config.Term
+	// A builder that was given up was paused or cut off, which may be why its step fails.
+	lostHere := a.name.term == d.config.Term
+	a.doubted = lostHere || !b.awaited
 
 	t := d.tasks[key]
 	if t == nil {
-		if a.doubted || (!key.rerun && d.config.Hot(key.id) != nil) {
+		if lostHere || (!key.rerun && d.config.Hot(key.id) != nil) {
 			return a
 		}
 		t = d.newTask(key)
 		t.since, d.orphans = d.now, append(d.orphans, t)
 	}
-	if a.doubted {
+	if lostHere {
 		t.losses = max(t.losses-1, 0)
 	}
 	t.failure = nil
 	a.attach(t)
 	d.setState(t, running)
+	if i := slices.IndexFunc(t.waiters, func(w waiter) bool { return !w.build.dropped }); i >= 0 {
+		a.share = t.waiters[i].build.shareIn(t.pool)
+	}
 	return a
 }
 

@@ -117,6 +117,11 @@ func (d *Dispatcher) join(t *task, b *build, want step.Want) {
 	if t.spec == nil {
 		platform, cpus := want.Command.Placement()
 		t.spec, t.pool, t.cpus = want.Task, d.pool(platform, want.Image), max(cpus, 1)
+		t.pool.tasks++
+		for _, a := range t.attempts { // adopted, and so far nobody's
+			a.share = b.shareIn(t.pool)
+			a.share.hold(a.slots)
+		}
 	}
 	t.waiters = append(t.waiters, waiter{b, want.Remaining})
 	t.needed++
@@ -211,6 +216,9 @@ func (d *Dispatcher) end(t *task) {
 	delete(d.tasks, t.taskKey)
 	for _, a := range slices.Clone(t.attempts) {
 		d.abort(a)
+	}
+	if t.spec != nil {
+		t.pool.tasks--
 	}
 	t.spec, t.waiters = nil, nil
 }

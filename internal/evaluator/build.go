@@ -153,7 +153,7 @@ func (b *Build) evaluate(ctx context.Context) error {
 			}
 		}
 	}
-	g.fetched.release()
+	g.release()
 	return nil
 }
 

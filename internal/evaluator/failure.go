@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/recipe"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
@@ -38,6 +39,14 @@ func (g *graph) failReference(w waiter, name step.FailureName, format string, ar
 	failure.Step = w.reference.Step // stands unless a step needed the reference
 	g.fail(w.node, failure)
 	return content.Node{}, false
+}
+
+// suggest is costly, so it serves only the failure that will be reported.
+func (g *graph) suggest(name string, candidates func() []string) string {
+	if g.failure != nil {
+		return ""
+	}
+	return recipe.Suggest(name, candidates())
 }
 
 func tooMuchContent() *step.Failure {

@@ -92,6 +92,7 @@ type graph struct {
 
 	steps, pending int
 	contentBytes   int64
+	ownBytes       int64 // the part of contentBytes that no other build had fetched
 	progress       Progress
 	outputs        []content.Entry // not nil once the build has them all
 	failure        *step.Failure
@@ -271,5 +272,5 @@ func (g *graph) entries(yield func(*step.Entry) bool) {
 // footprint estimates the memory that the graph holds and shares with no other.
 func (g *graph) footprint() int64 {
 	const cellBytes, nodeBytes, instanceBytes = 16, 300, 500
-	return int64(g.steps*cellBytes+g.pending*nodeBytes+len(g.opened)*instanceBytes) + g.fetched.totalBytes
+	return int64(g.steps*cellBytes+g.pending*nodeBytes+len(g.opened)*instanceBytes) + (g.ownBytes+g.fetched.bytes)*parsedPerEncodedByte
 }

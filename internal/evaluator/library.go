@@ -95,7 +95,7 @@ func (r *loadedRecipe) findStep(name string) (position, bool) {
 type fetched struct {
 	directories map[content.Digest]*content.Directory
 	recipes     map[content.Digest]*loadedRecipe
-	totalBytes  int64 // of all that the build ever brought into memory
+	bytes       int64
 }
 
 func (f *fetched) addDirectory(directory *content.Directory) {
@@ -112,7 +112,11 @@ func (f *fetched) addRecipe(digest content.Digest, loaded *loadedRecipe) {
 	f.recipes[digest] = loaded
 }
 
-func (f *fetched) release() { f.directories, f.recipes = nil, nil }
+// release lets go of what was fetched. Recipes stay with their instances.
+func (g *graph) release() {
+	g.ownBytes = min(g.ownBytes+g.fetched.bytes, g.contentBytes)
+	g.fetched = fetched{}
+}
 
 var emptyDirectory = content.NewDirectory(nil)
 

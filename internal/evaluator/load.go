@@ -107,8 +107,7 @@ func (b *Build) fetch(ctx context.Context, refs []content.Ref, receive func(cont
 		return nil
 	}
 	for _, ref := range refs {
-		b.graph.fetched.totalBytes += min(ref.Size, MaxContentBytes) * parsedPerEncodedByte
-		if b.graph.fetched.totalBytes >= MaxContentBytes*parsedPerEncodedByte {
+		if b.graph.fetched.bytes += min(ref.Size, MaxContentBytes); b.graph.fetched.bytes >= MaxContentBytes {
 			return tooMuchContent()
 		}
 	}

@@ -1,6 +1,8 @@
 package evaluator
 
 import (
+	"google.golang.org/protobuf/proto"
+
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -28,7 +30,11 @@ func EndingOf(record *wire.Build) Ending {
 
 // Wire returns the result as the ledger records it.
 func (r Result) Wire() *wire.BuildResult {
-	return &wire.BuildResult{Outputs: wire.FromOutputs(r.Outputs), Failure: wire.FromFailure(r.Failure), Progress: r.Progress.Wire()}
+	result := &wire.BuildResult{Outputs: wire.FromOutputs(r.Outputs), Failure: wire.FromFailure(r.Failure), Progress: r.Progress.Wire()}
+	if proto.Size(result) > wire.MaxResultBytes {
+		result.Outputs, result.Failure = nil, wire.FromFailure(wire.ResultTooLarge())
+	}
+	return result
 }
 
 // Wire returns the progress as clients get it.

@@ -64,7 +64,7 @@ func (g *graph) selectOutput(w waiter, from content.Node, name string, depth int
 	outputs := in.root.Outputs
 	index, found := slices.BinarySearchFunc(outputs, name, func(o recipe.Output, name string) int { return strings.Compare(o.Name, name) })
 	if !found {
-		return g.failReference(w, step.NoSuchOutput, "the recipe has no output %q%s", name, recipe.Suggest(name, in.root.OutputNames()))
+		return g.failReference(w, step.NoSuchOutput, "the recipe has no output %q%s", name, g.suggest(name, in.root.OutputNames))
 	}
 	c := &in.outputs[index]
 	if c.done == nil {
@@ -88,11 +88,7 @@ func (g *graph) selectPath(w waiter, value content.Node, path []string) (content
 		}
 		var found bool
 		if value, found = content.Find(directory.Entries, name); !found {
-			names := make([]string, len(directory.Entries))
-			for i := range names {
-				names[i] = directory.Entries[i].Name
-			}
-			return g.failReference(w, step.NoSuchPath, "the directory has no %q%s", name, recipe.Suggest(name, names))
+			return g.failReference(w, step.NoSuchPath, "the directory has no %q%s", name, g.suggest(name, directory.Names))
 		}
 	}
 	return value, true

@@ -41,24 +41,27 @@ func (t *term) activate(record *wire.Build, inherited bool) {
 	w := t.newWorld(b)
 	go func() {
 		defer w.lease.release()
-		if result, err := evaluate(ctx, evaluator.NewBuild(request, t.library, w)); err == nil {
-			t.finish(record.GetId(), result)
-		} else if ctx.Err() == nil {
-			slog.Error("evaluation failed", "build", record.GetId(), "error", err)
-			t.finish(record.GetId(), evaluator.Result{Failure: step.Fail(step.CacheUnavailable, "%v", err)})
+		result, err := contain(func() (evaluator.Result, error) { return evaluator.NewBuild(request, t.library, w).Run(ctx) })
+		if ctx.Err() != nil {
+			return
 		}
+		if err != nil {
+			slog.Error("evaluation failed", "build", record.GetId(), "error", err)
+			result.Failure = step.Fail(step.CacheUnavailable, "the scheduler could not evaluate the build: %v", err)
+		}
+		t.finish(record.GetId(), result)
 	}()
 }
 
-// evaluate keeps a fault in one build from taking down each leader in turn.
-func evaluate(ctx context.Context, build *evaluator.Build) (result evaluator.Result, err error) {
+// contain keeps a panic over one build's recipe from taking down each leader in turn.
+func contain[T any](evaluate func() (T, error)) (result T, err error) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			slog.Error("the evaluator panicked", "cause", cause, "stack", string(debug.Stack()))
-			result.Failure = step.Fail(step.InvalidRecipe, "the scheduler could not evaluate the recipe: %s", fmt.Sprint(cause))
+			err = fmt.Errorf("internal error: %v", cause)
 		}
 	}()
-	return build.Run(ctx)
+	return evaluate()
 }
 
 func (t *term) finish(id string, result evaluator.Result) {

@@ -29,7 +29,9 @@ func (s *scheduler) Steps(name *wire.BuildName, stream wire.Scheduler_StepsServe
 		}
 		w := t.newWorld(nil)
 		defer w.lease.release()
-		lines, err := evaluator.List(ctx, evaluator.RequestOf(record), evaluator.EndingOf(record), t.library, w)
+		lines, err := contain(func() ([]evaluator.Line, error) {
+			return evaluator.List(ctx, evaluator.RequestOf(record), evaluator.EndingOf(record), t.library, w)
+		})
 		if err != nil {
 			return err
 		}

@@ -7,15 +7,15 @@ import (
 )
 
 // A memoryBudget holds evaluations back while those that are under way fill the
-// scheduler's memory. The oldest is never held, so all finish in the end, and
-// small ones are not, so that large ones cannot stop the farm.
+// scheduler's memory. The first to have grown large is never held, so all finish
+// in the end, and small ones are not, so that large ones cannot stop the farm.
 type memoryBudget struct {
 	limit int64
 
-	mu     sync.Mutex
-	used   int64
-	leases list.List     // oldest first
-	freed  chan struct{} // nil unless somebody waits
+	mu    sync.Mutex
+	used  int64
+	large list.List     // leases, in the order in which they became so
+	freed chan struct{} // nil unless somebody waits
 }
 
 const smallLease = 64 << 10
@@ -34,11 +34,7 @@ func (m *memoryBudget) share() float64 {
 	return float64(m.used) / float64(m.limit)
 }
 
-func (m *memoryBudget) newLease() *memoryLease {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	return &memoryLease{budget: m, place: m.leases.PushBack(nil)}
-}
+func (m *memoryBudget) newLease() *memoryLease { return &memoryLease{budget: m} }
 
 func (l *memoryLease) resize(ctx context.Context, bytes int64) error {
 	for {
@@ -57,25 +53,25 @@ func (l *memoryLease) tryResize(bytes int64) <-chan struct{} {
 	m := l.budget
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if bytes > smallLease && l.place == nil {
+		l.place = m.large.PushBack(nil)
+	} else if bytes == 0 && l.place != nil {
+		m.large.Remove(l.place)
+		l.place = nil
+	}
 	growth := bytes - l.bytes
-	if growth > 0 && bytes > smallLease && m.used+growth > m.limit && m.leases.Front() != l.place {
+	if growth > 0 && l.place != nil && m.used+growth > m.limit && m.large.Front() != l.place {
 		if m.freed == nil {
 			m.freed = make(chan struct{})
 		}
 		return m.freed
 	}
 	m.used, l.bytes = m.used+growth, bytes
-	return nil
-}
-
-func (l *memoryLease) release() {
-	m := l.budget
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.used -= l.bytes
-	m.leases.Remove(l.place)
-	if m.freed != nil {
+	if m.freed != nil && (bytes == 0 || growth < 0 && m.used < m.limit) {
 		close(m.freed)
 		m.freed = nil
 	}
+	return nil
 }
+
+func (l *memoryLease) release() { l.tryResize(0) }

@@ -19,7 +19,7 @@ import (
 const (
 	// maxNameBytes bounds a user's name, a key and the name of a requested output.
 	maxNameBytes = 64 << 10
-	// imageWait is how long a submission waits for builders that are reading a changed system.
+	// imageWait is how long a submission waits for builders whose system keeps changing.
 	imageWait = 20 * time.Second
 	imagePoll = 10 * time.Millisecond
 )
@@ -100,13 +100,15 @@ func (t *term) submit(ctx context.Context, accepted *wire.BuildAccepted) (*wire.
 
 // admit proposes the build, unless it is new and the gate refuses it.
 func (t *term) admit(pending *submission, accepted *wire.BuildAccepted, known bool) *admission.Refusal {
-	backlog := t.dispatcher.Backlog(pending.user)
-	refusal := t.gate.Check(pending.user, admission.Pressure{
-		Memory: t.memory.share(), CacheFull: t.caches.full(),
-		WaitingBuilds: backlog.Builds, Standing: backlog.Standing, Drain: backlog.Drain,
-	}, time.Now())
-	if refusal != nil && !known && !t.isUnderWay(pending.id) {
-		return refusal
+	if !known && !t.isUnderWay(pending.id) {
+		backlog := t.dispatcher.Backlog(pending.user)
+		pressure := admission.Pressure{
+			Memory: t.memory.share(), CacheFull: t.caches.full(),
+			WaitingBuilds: backlog.Builds, Standing: backlog.Standing, Drain: backlog.Drain,
+		}
+		if refusal := t.gate.Check(pending.user, pressure, time.Now()); refusal != nil {
+			return refusal
+		}
 	}
 	t.serial++
 	t.submissions[t.serial] = pending

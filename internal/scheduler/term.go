@@ -11,7 +11,10 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-const tickInterval = 100 * time.Millisecond
+const (
+	tickInterval   = 100 * time.Millisecond
+	maxWantBatches = 16
+)
 
 // A term is one spell of leadership. One goroutine, its loop, owns the fields
 // below events; others reach them through post and ask.
@@ -21,7 +24,9 @@ type term struct {
 	ctx    context.Context
 	end    context.CancelFunc
 	memory *memoryBudget
-	events *mailbox[func()]
+	// wantBatches bounds the wants that wait for the loop, so that a storm of them cannot hold up builders' messages.
+	wantBatches chan struct{}
+	events      *mailbox[func()]
 
 	dispatcher  *dispatcher.Dispatcher
 	gate        *admission.Gate
@@ -38,8 +43,9 @@ func startTerm(s *scheduler, number uint64) *term {
 		dispatcher: dispatcher.New(dispatcher.Config{
 			Term: number, LeaseKey: s.config.LeaseKey, Hot: state.Hot, Images: state.Images(), Roster: state.Builders(),
 		}),
-		gate:   admission.NewGate(s.config.MaxBuilds),
-		builds: map[string]*activeBuild{}, submissions: map[uint64]*submission{}, streams: map[dispatcher.Connection]*builderStream{},
+		wantBatches: make(chan struct{}, maxWantBatches),
+		gate:        admission.NewGate(s.config.MaxBuilds),
+		builds:      map[string]*activeBuild{}, submissions: map[uint64]*submission{}, streams: map[dispatcher.Connection]*builderStream{},
 	}
 	t.ctx, t.end = context.WithCancel(context.Background())
 	inherited := state.Unfinished()

@@ -29,7 +29,15 @@ func (w *world) Current(receipts []content.Receipt) bool {
 }
 
 func (w *world) Want(wants []step.Want) {
-	w.term.post(func() { w.term.dispatcher.Want(w.build.record.GetId(), wants) })
+	t := w.term
+	select {
+	case t.wantBatches <- struct{}{}:
+		t.post(func() {
+			t.dispatcher.Want(w.build.record.GetId(), wants)
+			<-t.wantBatches
+		})
+	case <-t.ctx.Done():
+	}
 }
 
 func (w *world) Await(ctx context.Context, progress evaluator.Progress) (evaluator.News, error) {

@@ -129,7 +129,8 @@ func TestStaleReceiptsRecordNothing(t *testing.T) {
 		{started(current), Repeated},
 		{ledgertest.Result(1, "x", old), Stale},
 		{ledgertest.Result(2, "x", current, old), Stale},
-		{accepted("kept", "ada", old), Repeated},
+		{accepted("kept", "ada", old), Stale},
+		{accepted("kept", "ada", current), Repeated},
 		{accepted("refused", "ada", old), Stale},
 	}, func(t *testing.T, s *State, _ []Outcome) {
 		entries, err := s.Lookup([]step.ID{ledgertest.Step(1), ledgertest.Step(2)})

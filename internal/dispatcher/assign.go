@@ -1,0 +1,113 @@
+package dispatcher
+
+import (
+	"math"
+	"slices"
+)
+
+// assign hands out a pool's free slots.
+func (d *Dispatcher) assign(p *pool) {
+	for _, b := range slices.Clone(p.reserving) {
+		d.honour(p, b)
+	}
+	// A build whose next step is too wide for every builder left is passed over until the next call.
+	var passedOver []*buildShare
+	tooWide := math.MaxInt
+	for len(p.free) > 0 || p.widest == 0 {
+		t, share := p.next()
+		if t == nil {
+			break
+		}
+		if t.cpus > p.widest {
+			d.park(t)
+			continue
+		}
+		var b *builder
+		if t.cpus < tooWide {
+			b = p.builderFor(t)
+		}
+		if b == nil {
+			tooWide, passedOver = min(tooWide, t.cpus), append(passedOver, share)
+			share.setPassedOver(true)
+			continue
+		}
+		share.served = d.nextSerial()
+		share.user.served = share.served
+		if t.fits(b) {
+			d.lease(t, share, b)
+		} else {
+			d.reserve(t, share, b)
+		}
+	}
+	for _, share := range passedOver {
+		share.setPassedOver(false)
+	}
+}
+
+// aloneAfterLosses is when a step begins to get whole builders, so that if it
+// is what kills them, its neighbours are not blamed.
+const aloneAfterLosses = 2
+
+func (t *task) slotsOn(b *builder) int {
+	if t.losses >= aloneAfterLosses {
+		return max(b.slots, t.cpus)
+	}
+	return t.cpus
+}
+
+func (t *task) fits(b *builder) bool { return b.free() >= t.slotsOn(b) }
+
+// builderFor returns the builder that can start t soonest, or nil if all that
+// are large enough are reserved or benched.
+func (p *pool) builderFor(t *task) *builder {
+	if t.fits(p.free[0]) {
+		return p.free[0]
+	}
+	var best *builder
+	for _, b := range p.members {
+		if b.slots >= t.cpus && b.reservation.task == nil && !b.benched &&
+			(best == nil || b.free()-t.slotsOn(b) > best.free()-t.slotsOn(best)) {
+			best = b
+		}
+	}
+	return best
+}
+
+// A reservation keeps a builder's slots for one wide step as they come free,
+// which narrow steps would otherwise take for ever.
+type reservation struct {
+	task  *task
+	share *buildShare
+	slots int
+}
+
+func (d *Dispatcher) reserve(t *task, share *buildShare, b *builder) {
+	d.setState(t, reserved)
+	b.reservation, b.pool.reserving = reservation{t, share, t.slotsOn(b)}, append(b.pool.reserving, b)
+	share.hold(b.reservation.slots)
+	b.rerank()
+}
+
+// honour starts b's reserved step if there is room for it now, there or elsewhere.
+func (d *Dispatcher) honour(p *pool, b *builder) {
+	r := b.reservation
+	if r.task.state != reserved {
+		p.release(b)
+		return
+	}
+	chosen := b
+	if (b.benched || !r.task.fits(b)) && len(p.free) > 0 {
+		chosen = p.builderFor(r.task)
+	}
+	if chosen != nil && !chosen.benched && r.task.fits(chosen) {
+		p.release(b)
+		d.lease(r.task, r.share, chosen)
+	}
+}
+
+func (p *pool) release(b *builder) {
+	b.reservation.share.hold(-b.reservation.slots)
+	b.reservation = reservation{}
+	p.reserving = slices.DeleteFunc(p.reserving, func(other *builder) bool { return other == b })
+	b.rerank()
+}
