@@ -1,0 +1,77 @@
+package audit
+
+import (
+	"context"
+	"errors"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quarrylabs/quarry/tools/chaos/record"
+)
+
+// errGaveUp ends a collection from a cluster that does not answer. The verdict lists what was left out.
+var errGaveUp = errors.New("the cluster does not answer")
+
+// Collect asks the cluster, once the faults are over, about everything in the client's record, and adds the answers
+// to it: each accepted build with its outputs and steps, each digest, the trace and the conflicts.
+func Collect(ctx context.Context, client record.Client, parallel int) error {
+	client.Final = true
+	type question struct {
+		op      record.Op
+		subject string
+	}
+	rounds := []func(*history) []question{
+		func(h *history) (all []question) { // a load that was cut short may have left these
+			for id, b := range h.builds {
+				if b.job.Endless && !b.result.Ended() {
+					all = append(all, question{record.OpCancel, id})
+				}
+			}
+			return all
+		},
+		func(h *history) (all []question) {
+			for id := range h.builds {
+				all = append(all, question{record.OpWait, id})
+			}
+			return all
+		},
+		func(h *history) (all []question) {
+			for id, b := range h.builds {
+				if b.result.Ended() {
+					all = append(all, question{record.OpSteps, id})
+				}
+			}
+			return all
+		},
+		func(h *history) []question {
+			all := []question{{record.OpTrace, record.AllEntries}, {record.OpConflicts, ""}}
+			for digest := range h.promised() {
+				all = append(all, question{record.OpCat, digest})
+			}
+			return all
+		},
+	}
+	for _, round := range rounds {
+		events, err := client.Log.Events()
+		if err != nil {
+			return err
+		}
+		group, ctx := errgroup.WithContext(ctx)
+		group.SetLimit(parallel)
+		for _, q := range round(replay(events)) {
+			group.Go(func() error {
+				e, err := client.Ask(ctx, q.op, q.subject)
+				if err == nil && (e.Exit == record.ExitUnreachable || e.Exit == record.Hung) {
+					return errGaveUp
+				}
+				return err
+			})
+		}
+		if err := group.Wait(); errors.Is(err, errGaveUp) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,90 @@
+package audit
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quarrylabs/quarry/tools/chaos/record"
+	"github.com/quarrylabs/quarry/tools/chaos/workload"
+)
+
+// history is a record, arranged by build.
+type history struct {
+	events []record.Event // by their ends
+	builds map[string]*build
+}
+
+// build is what clients learned of one accepted build.
+type build struct {
+	id        string
+	job       workload.Job
+	submitted time.Time
+	answers   []record.Event // of build, wait and cancel
+	listings  []record.Event // of steps, complete
+	result    record.Build   // the first answer with an end
+	ended     time.Time      // when that came
+	cancelled time.Time      // when the first cancel was sent
+}
+
+func replay(events []record.Event) *history {
+	h := &history{events: slices.Clone(events), builds: map[string]*build{}}
+	slices.SortStableFunc(h.events, func(a, b record.Event) int { return a.End.Compare(b.End) })
+	for _, e := range h.events {
+		id := e.Subject
+		if e.Op == record.OpBuild && e.Job != nil {
+			if id = record.Answer[record.Build](e).ID; id != "" && h.builds[id] == nil {
+				h.builds[id] = &build{id: id, job: *e.Job, submitted: e.Start}
+			}
+		}
+		if b := h.builds[id]; b != nil {
+			b.learn(e)
+		}
+	}
+	return h
+}
+
+func (b *build) learn(e record.Event) {
+	if e.Op == record.OpSteps {
+		if e.Exit == 0 {
+			b.listings = append(b.listings, e)
+		}
+		return
+	}
+	b.answers = append(b.answers, e)
+	if e.Op == record.OpCancel && b.cancelled.IsZero() {
+		b.cancelled = e.Start
+	}
+	if answer := record.Answer[record.Build](e); answer.Ended() && !b.result.Ended() {
+		b.result, b.ended = answer, e.End
+	}
+}
+
+// steps returns the lines of all the build's listings.
+func (b *build) steps() (all []record.Step) {
+	for _, e := range b.listings {
+		all = append(all, lines[record.Step](e)...)
+	}
+	return all
+}
+
+// promised returns, by digest, each output that a successful build reported or needed.
+func (h *history) promised() map[string]record.Output {
+	all := map[string]record.Output{}
+	for _, b := range h.builds {
+		if b.result.State != record.Succeeded {
+			continue
+		}
+		for _, step := range append(b.steps(), record.Step{Outputs: b.result.Outputs}) {
+			for _, output := range step.Outputs {
+				all[output.Digest] = output
+			}
+		}
+	}
+	return all
+}
+
+// lines is record.Lines without the error, which the rule on commands reports.
+func lines[T any](e record.Event) []T {
+	all, _ := record.Lines[T](e)
+	return all
+}

@@ -1,0 +1,105 @@
+// Package audit checks a record against Quarry's promises. Collect completes the record from the cluster,
+// and Judge then needs nothing but the record.
+package audit
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/quarrylabs/quarry/tools/chaos/record"
+)
+
+// Promise names what a violation broke.
+type Promise string
+
+// The five promises, and the rest of what the manual says.
+const (
+	Outputs     Promise = "1 outputs"
+	WriteOnce   Promise = "2 write once"
+	InputsFirst Promise = "3 inputs first"
+	BuildsEnd   Promise = "4 every build ends"
+	Kept        Promise = "5 accepted is kept"
+	Commands    Promise = "commands"
+	Recovery    Promise = "recovery"
+	Overload    Promise = "overload"
+)
+
+// Violation is a broken promise, with its evidence.
+type Violation struct {
+	Promise  Promise
+	Evidence string
+}
+
+// Verdict is what an audit found, and how much it looked at.
+type Verdict struct {
+	Violations []Violation
+
+	Builds, Succeeded, Failed, Cancelled int
+	Digests, Files, Entries, Snapshots   int
+	Conflicts, Orderings                 int
+	Commands, Unreachable, Faults        int
+	Slowest                              time.Duration // of all commands
+}
+
+// Judge checks a record that Collect has completed. Clocks in the cluster may differ by skew.
+func Judge(events []record.Event, skew time.Duration) *Verdict {
+	v, h := &Verdict{}, replay(events)
+	v.commands(h)
+	v.keys(h)
+	for _, b := range h.builds {
+		v.ending(h, b)
+		if b.result.State == record.Succeeded {
+			v.files(b)
+			v.inputsFirst(b, skew)
+		}
+	}
+	v.digests(h)
+	v.conflicts(h, v.trace(h))
+	if v.Succeeded == 0 {
+		v.Broke(BuildsEnd, "no build succeeded, so the record proves nothing")
+	}
+	return v
+}
+
+// Broke adds a violation.
+func (v *Verdict) Broke(promise Promise, format string, args ...any) {
+	v.Violations = append(v.Violations, Violation{promise, fmt.Sprintf(format, args...)})
+}
+
+// Print writes the first violations of each promise, and then a line of counts.
+func (v *Verdict) Print(w io.Writer) {
+	const most = 15
+	slices.SortStableFunc(v.Violations, func(a, b Violation) int { return cmp.Compare(a.Promise, b.Promise) })
+	seen := map[Promise]int{}
+	for _, violation := range v.Violations {
+		if seen[violation.Promise]++; seen[violation.Promise] <= most {
+			fmt.Fprintf(w, "VIOLATION [%s] %s\n", violation.Promise, violation.Evidence)
+		} else if seen[violation.Promise] == most+1 {
+			fmt.Fprintf(w, "VIOLATION [%s] and more\n", violation.Promise)
+		}
+	}
+	word := "PASS"
+	if len(v.Violations) > 0 {
+		word = "FAIL"
+	}
+	fmt.Fprintf(w, "%s violations=%d faults=%d builds=%d succeeded=%d failed=%d cancelled=%d digests=%d files=%d "+
+		"entries=%d snapshots=%d conflicts=%d orderings=%d commands=%d unreachable=%d slowest=%s\n",
+		word, len(v.Violations), v.Faults, v.Builds, v.Succeeded, v.Failed, v.Cancelled, v.Digests, v.Files,
+		v.Entries, v.Snapshots, v.Conflicts, v.Orderings, v.Commands, v.Unreachable, v.Slowest.Round(time.Millisecond))
+}
+
+// cite names a command so that it can be found in the record.
+func cite(e record.Event) string {
+	return fmt.Sprintf("`%s %s` (%s, %s, exit %d)", e.Op, strings.Join(e.Args, " "),
+		e.Start.UTC().Format("15:04:05.000"), e.Took().Round(time.Millisecond), e.Exit)
+}
+
+// quote is cite with the end of what the command printed.
+func quote(e record.Event) string {
+	tail := func(text string) string { return text[max(0, len(text)-500):] }
+	return fmt.Sprintf("%s stdout %q stderr %q", cite(e), tail(e.Stdout), tail(e.Stderr))
+}

@@ -1,0 +1,150 @@
+package main
+
+import (
+	"context"
+	cryptorand "crypto/rand"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quarrylabs/quarry/tools/chaos/record"
+	"github.com/quarrylabs/quarry/tools/chaos/workload"
+)
+
+var users = []string{"ada", "bob", "chen", "dee dee"}
+
+// load is a number of clients that each run one scenario after another.
+type load struct {
+	client  record.Client
+	seed    uint64
+	clients int
+	pause   time.Duration // the mean rest between one client's scenarios
+
+	run       string
+	scenarios atomic.Int64
+}
+
+// until starts scenarios until stop is closed, and returns when the last has ended.
+func (l *load) until(ctx context.Context, stop <-chan struct{}) error {
+	l.run = cryptorand.Text()[:8]
+	group, ctx := errgroup.WithContext(ctx)
+	repeat := func(rest func() time.Duration, act func() error) {
+		group.Go(func() error {
+			for {
+				if err := act(); err != nil {
+					return err
+				}
+				select {
+				case <-stop:
+					return nil
+				case <-time.After(rest()):
+				}
+			}
+		})
+	}
+	for i := range l.clients {
+		rng := rand.New(rand.NewPCG(l.seed, uint64(i)+1))
+		repeat(func() time.Duration { return time.Millisecond + time.Duration(2*rng.Float64()*float64(l.pause)) },
+			func() error { return l.scenario(ctx, rng) })
+	}
+	// Snapshots thin out as the trace grows, so that the record stays linear in it.
+	began := time.Now()
+	repeat(func() time.Duration { return max(time.Second, time.Since(began)/10) }, func() error {
+		_, err := l.client.Ask(ctx, record.OpTrace, record.AllEntries)
+		return err
+	})
+	return group.Wait()
+}
+
+// scenario submits one job and follows it to its end, as some user might.
+func (l *load) scenario(ctx context.Context, rng *rand.Rand) error {
+	s := session{ctx: ctx, client: l.client}
+	n := int(l.scenarios.Add(1))
+	oneIn := func(n int) bool { return rng.IntN(n) == 0 }
+	job := workload.Job{
+		Run: l.run, Shape: workload.Tree, Revision: n/4 + rng.IntN(3),
+		User: users[rng.IntN(len(users))], Key: fmt.Sprint(l.run, "-", n), Detach: oneIn(2),
+	}
+	cancel := oneIn(8)
+	switch {
+	case cancel:
+		job.Detach, job.Endless = true, oneIn(2)
+	case oneIn(7):
+		job.Flaw = workload.Flaws[rng.IntN(len(workload.Flaws))]
+	case oneIn(2):
+		job.Shape = workload.Witness
+	}
+	if !cancel && oneIn(6) {
+		job.Key = ""
+	}
+
+	build := s.submit(job)
+	if build.ID == "" {
+		return s.err
+	}
+	if cancel {
+		time.Sleep(time.Duration(rng.IntN(400)) * time.Millisecond)
+		if s.ask(record.OpCancel, build.ID).Exit != 0 {
+			return s.err
+		}
+	}
+	if job.Key != "" && oneIn(4) {
+		again := job
+		again.Detach = true
+		if again.Clash = oneIn(3); again.Clash {
+			again.Revision++
+		} else if !job.Endless && oneIn(3) {
+			again.User += " too" // the same key, and another build
+		}
+		s.submit(again)
+	}
+	if !build.Ended() {
+		build = record.Answer[record.Build](s.ask(record.OpWait, build.ID))
+	}
+	if !build.Ended() {
+		return s.err
+	}
+	steps, _ := record.Lines[record.Step](s.ask(record.OpSteps, build.ID))
+	if len(steps) > 0 {
+		step := steps[rng.IntN(len(steps))]
+		s.ask(record.OpTrace, step.ID)
+		for _, output := range step.Outputs {
+			if build.State == record.Succeeded {
+				s.ask(record.OpCat, output.Digest)
+			}
+			break
+		}
+	}
+	if build.State == record.Succeeded && oneIn(5) {
+		job.Check, job.Detach, job.Key = true, false, fmt.Sprint(l.run, "-check-", n)
+		if s.submit(job).State == record.Failed {
+			s.ask(record.OpConflicts, "")
+		}
+	}
+	return s.err
+}
+
+// session runs commands in turn, and does nothing more after an error of the harness.
+type session struct {
+	ctx    context.Context
+	client record.Client
+	err    error
+}
+
+func (s *session) submit(job workload.Job) record.Build {
+	var e record.Event
+	if s.err == nil {
+		e, s.err = s.client.Submit(s.ctx, job)
+	}
+	return record.Answer[record.Build](e)
+}
+
+func (s *session) ask(op record.Op, subject string) (e record.Event) {
+	if s.err == nil {
+		e, s.err = s.client.Ask(s.ctx, op, subject)
+	}
+	return e
+}

@@ -1,0 +1,118 @@
+// Chaos runs load through the quarry command while faults strike, records all that clients send and get back, and
+// checks the record against each promise. It knows Quarry only by its manual, and shares no code with it.
+//
+// It exits with 1 for a violation, and with 2 if it could not do its work. docs/proofs.md describes it.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/quarrylabs/quarry/tools/chaos/audit"
+	"github.com/quarrylabs/quarry/tools/chaos/faults"
+	"github.com/quarrylabs/quarry/tools/chaos/record"
+)
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	verdict, err := execute(ctx, os.Args[1:])
+	stop()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "chaos:", err)
+		os.Exit(2)
+	}
+	if verdict != nil {
+		verdict.Print(os.Stdout)
+		if len(verdict.Violations) > 0 {
+			os.Exit(1)
+		}
+	}
+}
+
+func execute(ctx context.Context, args []string) (verdict *audit.Verdict, err error) {
+	root := &cobra.Command{
+		Use: "chaos", Short: "Check Quarry's promises on real processes", SilenceErrors: true, SilenceUsage: true,
+	}
+	add := func(name, short string, act func(settings) (*audit.Verdict, error), groups ...flagGroup) {
+		var s settings
+		cmd := &cobra.Command{Use: name, Short: short, Args: cobra.NoArgs, RunE: func(*cobra.Command, []string) (err error) {
+			verdict, err = act(s)
+			return err
+		}}
+		for _, group := range groups {
+			group(cmd.Flags(), &s)
+		}
+		if cmd.Flags().Lookup("dir") != nil {
+			cobra.CheckErr(cmd.MarkFlagRequired("dir"))
+		}
+		root.AddCommand(cmd)
+	}
+	config := os.Getenv("QUARRY_CONFIG")
+	add("load", "Record load on the cluster that QUARRY_CONFIG names",
+		func(s settings) (*audit.Verdict, error) { return s.recorded(ctx, config, s.load) },
+		clientFlags, recordFlags, loadFlags)
+	add("check", "After the faults, complete a record from that cluster and judge it",
+		func(s settings) (*audit.Verdict, error) { return s.recorded(ctx, config, s.check) },
+		clientFlags, recordFlags, skewFlags)
+	add("judge", "Judge a completed record again, without the cluster",
+		func(s settings) (*audit.Verdict, error) {
+			events, err := record.Read(s.record)
+			return audit.Judge(events, s.skew), err
+		}, recordFlags, skewFlags)
+	add("run", "Start a cluster, strike it with faults under load, and check",
+		func(s settings) (*audit.Verdict, error) { return s.run(ctx) },
+		clientFlags, loadFlags, clusterFlags(3, 4), faultFlags)
+	add("overload", "Start a cluster, offer ten times what it can do, and check",
+		func(s settings) (*audit.Verdict, error) { return s.overload(ctx) },
+		clientFlags, clusterFlags(2, 2), func(f *pflag.FlagSet, s *settings) {
+			f.DurationVar(&s.duration, "duration", 3*time.Minute, "how long to flood; refusals begin after 15 s")
+		})
+	root.SetArgs(args)
+	err = root.Execute()
+	return verdict, err
+}
+
+type flagGroup func(*pflag.FlagSet, *settings)
+
+func clientFlags(f *pflag.FlagSet, s *settings) {
+	f.StringVar(&s.program, "quarry", "quarry", "the quarry program")
+	f.IntVar(&s.clients, "clients", 8, "commands at once")
+	f.DurationVar(&s.patience, "patience", 3*time.Minute, "after which a command has hung, or a node has not recovered")
+}
+
+func recordFlags(f *pflag.FlagSet, s *settings) {
+	f.StringVar(&s.record, "record", "record.jsonl", "the record, to which commands are added")
+}
+
+func skewFlags(f *pflag.FlagSet, s *settings) {
+	f.DurationVar(&s.skew, "skew", 0, "by how much the clocks of the cluster's machines may differ")
+}
+
+func loadFlags(f *pflag.FlagSet, s *settings) {
+	f.Uint64Var(&s.seed, "seed", 1, "for the choice of builds and faults")
+	f.DurationVar(&s.duration, "duration", time.Minute, "how long to start new work")
+	f.DurationVar(&s.pause, "pause", 100*time.Millisecond, "a client's mean rest between builds")
+}
+
+func clusterFlags(builders, slots int) flagGroup {
+	return func(f *pflag.FlagSet, s *settings) {
+		f.StringVar(&s.dir, "dir", "", "a new directory, for the record and the cluster's data and logs")
+		f.IntVar(&s.schedulers, "schedulers", 3, "how many schedulers")
+		f.IntVar(&s.caches, "caches", 3, "how many cache nodes")
+		f.IntVar(&s.builders, "builders", builders, "how many builders")
+		f.IntVar(&s.slots, "slots", slots, "steps at once on each builder")
+	}
+}
+
+func faultFlags(f *pflag.FlagSet, s *settings) {
+	unprivileged := slices.DeleteFunc(faults.Kinds(), func(kind string) bool { return kind == faults.FullDisk })
+	f.StringSliceVar(&s.faults, "faults", unprivileged, "the kinds of fault; there is also "+faults.FullDisk+", which needs root")
+}

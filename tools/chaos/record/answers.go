@@ -1,0 +1,83 @@
+package record
+
+import (
+	"strings"
+	"time"
+)
+
+// The states of a Build.
+const (
+	Accepted  = "accepted"
+	Succeeded = "succeeded"
+	Failed    = "failed"
+	Refused   = "refused"
+)
+
+// Output is one output of a build or a step.
+type Output struct {
+	Digest     string `json:"digest"`
+	Size       int64  `json:"size"`
+	Kind       string `json:"kind"`
+	Executable bool   `json:"executable"`
+}
+
+// Outputs are outputs by name.
+type Outputs map[string]Output
+
+// Failure says why a build failed.
+type Failure struct {
+	Name    string `json:"name"`
+	Step    string `json:"step"`
+	Message string `json:"message"`
+}
+
+// Build is the answer of build, wait and cancel.
+type Build struct {
+	ID         string  `json:"id"`
+	State      string  `json:"state"`
+	Outputs    Outputs `json:"outputs"`
+	Failure    Failure `json:"failure"`
+	RetryAfter float64 `json:"retry_after_s"`
+}
+
+// Ended reports whether the build has its result.
+func (b Build) Ended() bool { return b.State == Succeeded || b.State == Failed }
+
+// Step is a line of steps. A line of trace has only its ID and Outputs.
+type Step struct {
+	Name     string    `json:"name"`
+	ID       string    `json:"id"`
+	How      string    `json:"how"`
+	Outputs  Outputs   `json:"outputs"`
+	Builder  string    `json:"builder"`
+	Started  time.Time `json:"started"`
+	Recorded time.Time `json:"recorded"`
+}
+
+// Conflict is a line of conflicts.
+type Conflict struct {
+	ID       string  `json:"id"`
+	Recorded Outputs `json:"recorded"`
+	Rejected Outputs `json:"rejected"`
+}
+
+// Status is the answer of status.
+type Status struct {
+	Leader string `json:"leader"`
+	Nodes  []struct {
+		Name   string `json:"name"`
+		Up     bool   `json:"up"`
+		Synced bool   `json:"synced"`
+	} `json:"nodes"`
+}
+
+// Lines decodes what a command printed, up to the first line that is not a T.
+func Lines[T any](e Event) ([]T, error) { return decodeAll[T](strings.NewReader(e.Stdout)) }
+
+// Answer is the one object that a command printed, or the zero T.
+func Answer[T any](e Event) (answer T) {
+	if lines, _ := Lines[T](e); len(lines) == 1 {
+		return lines[0]
+	}
+	return answer
+}

@@ -1,0 +1,139 @@
+// Package record runs the quarry command and keeps what it was sent and what it answered, one JSON line an event.
+package record
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/quarrylabs/quarry/tools/chaos/workload"
+)
+
+// Version is the format of an Event.
+const Version = 1
+
+// Op says what an event is: a quarry command by its name, or something that the harness did or saw.
+type Op string
+
+// The kinds of event.
+const (
+	OpBuild     Op = "build"
+	OpWait      Op = "wait"
+	OpCancel    Op = "cancel"
+	OpSteps     Op = "steps"
+	OpTrace     Op = "trace"
+	OpConflicts Op = "conflicts"
+	OpCat       Op = "cat"
+	OpStatus    Op = "status"
+	OpFault     Op = "fault"   // Args names it, and Subject is the role of its victim
+	OpProblem   Op = "problem" // a node died unprovoked, or did not recover; Stderr says which
+)
+
+// Exit codes of quarry, and Hung for a command that was killed when patience ran out.
+const (
+	ExitFailed      = 1
+	ExitUsage       = 2
+	ExitUnreachable = 69
+	ExitOverloaded  = 75
+	Hung            = -2
+)
+
+// AllEntries is the subject of a trace command that lists the whole trace.
+const AllEntries = "--all"
+
+// Event is one line of a record.
+type Event struct {
+	Version int       `json:"version"`
+	Op      Op        `json:"op"`
+	Subject string    `json:"subject,omitempty"` // the build, step or digest that was asked about
+	Args    []string  `json:"args,omitempty"`
+	Start   time.Time `json:"start"`
+	End     time.Time `json:"end"`
+	Final   bool      `json:"final,omitempty"` // asked after the faults
+	Exit    int       `json:"exit"`
+	Stdout  string    `json:"stdout,omitempty"`
+	Stderr  string    `json:"stderr,omitempty"`
+
+	Job   *workload.Job            `json:"job,omitempty"`   // what build submitted
+	Files map[string]workload.File `json:"files,omitempty"` // what -o wrote, by path
+	Blob  *workload.File           `json:"blob,omitempty"`  // what cat printed
+}
+
+// Took is how long the event lasted.
+func (e Event) Took() time.Duration { return e.End.Sub(e.Start) }
+
+// Log appends events to a file. It is safe for concurrent use.
+type Log struct {
+	mu   sync.Mutex
+	file *os.File
+	err  error
+}
+
+// Append opens the record at path, and creates it if there is none.
+func Append(path string) (*Log, error) {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return nil, err
+	}
+	return &Log{file: file}, nil
+}
+
+// Add writes one event. Close reports a failure.
+func (l *Log) Add(e Event) {
+	e.Version = Version
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.err == nil {
+		l.err = json.NewEncoder(l.file).Encode(e)
+	}
+}
+
+// Events reads back the whole record.
+func (l *Log) Events() ([]Event, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.err != nil {
+		return nil, l.err
+	}
+	return Read(l.file.Name())
+}
+
+// Close closes the file, and reports any event that could not be written.
+func (l *Log) Close() error { return errors.Join(l.err, l.file.Close()) }
+
+// Read returns the events of the record at path.
+func Read(path string) ([]Event, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	events, err := decodeAll[Event](file)
+	if err != nil {
+		return nil, fmt.Errorf("%s: event %d: %w", path, len(events)+1, err)
+	}
+	for i, e := range events {
+		if e.Version != Version {
+			return nil, fmt.Errorf("%s: event %d has version %d, and this program reads %d", path, i+1, e.Version, Version)
+		}
+	}
+	return events, nil
+}
+
+// decodeAll returns the JSON values in r, up to the first bad one.
+func decodeAll[T any](r io.Reader) ([]T, error) {
+	var all []T
+	for decoder := json.NewDecoder(r); ; {
+		var value T
+		if err := decoder.Decode(&value); errors.Is(err, io.EOF) {
+			return all, nil
+		} else if err != nil {
+			return all, err
+		}
+		all = append(all, value)
+	}
+}

@@ -1,0 +1,168 @@
+// Package workload makes the recipes of the load, and knows without running them what each must give.
+// Their steps need only sh and coreutils.
+package workload
+
+import (
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"unicode/utf8"
+)
+
+// Shape is a family of recipes.
+type Shape string
+
+// The shapes.
+const (
+	Tree    Shape = "tree"    // deterministic: compiles and a link below three generators
+	Witness Shape = "witness" // random outputs, and a compiler that logs when it started and what it saw
+	Nap     Shape = "nap"     // one step that holds a slot for NapSeconds
+)
+
+// Job is one submission. Jobs of one Run and Shape with near Revisions share steps.
+type Job struct {
+	Run      string `json:"run"` // keeps loads on one cluster apart
+	Shape    Shape  `json:"shape"`
+	Revision int    `json:"revision"`
+	Flaw     string `json:"flaw,omitempty"` // the failure that an extra step brings about, one of Flaws
+	Endless  bool   `json:"endless,omitempty"`
+
+	User    string `json:"user"`
+	Key     string `json:"key,omitempty"`
+	Detach  bool   `json:"detach,omitempty"`
+	Check   bool   `json:"check,omitempty"` // only for a recipe that has been built
+	NoRetry bool   `json:"no_retry,omitempty"`
+	Clash   bool   `json:"clash,omitempty"` // Key already names a build of another recipe
+}
+
+// Flags are the job's arguments to quarry build.
+func (j Job) Flags() []string {
+	flags := []string{"--user", j.User}
+	if j.Key != "" {
+		flags = append(flags, "--key", j.Key)
+	}
+	if j.Detach {
+		flags = append(flags, "--detach")
+	}
+	if j.Check {
+		flags = append(flags, "--check")
+	}
+	if j.NoRetry {
+		flags = append(flags, "--no-retry")
+	}
+	return flags
+}
+
+// Name is the same for jobs whose recipes are the same but for a flaw.
+func (j Job) Name() string { return fmt.Sprintf("%s-%s-%d", j.Run, j.Shape, j.Revision) }
+
+type table = map[string]string
+
+type step struct {
+	Inputs  table    `json:"inputs,omitempty"`
+	Run     []string `json:"run"`
+	Outputs table    `json:"outputs,omitempty"`
+	Recipes table    `json:"recipes,omitempty"`
+	Timeout string   `json:"timeout,omitempty"`
+}
+
+type recipe struct {
+	Steps   map[string]step `json:"steps"`
+	Outputs table           `json:"outputs"`
+}
+
+func shell(script string, args ...string) []string {
+	return append([]string{"sh", "-ec", script, "sh"}, args...)
+}
+
+// plan returns the job's recipe, and its sources by path.
+func (j Job) plan() (r recipe, sources table) {
+	switch j.Shape {
+	case Tree:
+		r, sources = j.tree()
+	case Witness:
+		r, sources = j.witness()
+	default:
+		r, sources = j.nap()
+	}
+	j.spoil(r)
+	return r, sources
+}
+
+// Write puts the job's recipe and sources in dir, and returns the recipe's path.
+func (j Job) Write(dir string) (string, error) {
+	r, sources := j.plan()
+	text, err := json.Marshal(r)
+	if err != nil {
+		return "", err
+	}
+	sources["build.json"] = string(text)
+	for name, content := range sources {
+		path := filepath.Join(dir, name)
+		if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+			return "", err
+		}
+		if err := os.WriteFile(path, []byte(content), 0o644); err != nil {
+			return "", err
+		}
+	}
+	return filepath.Join(dir, "build.json"), nil
+}
+
+// Expected returns all that -o must write, by path, and how many distinct steps the build needs.
+// The bytes of a Witness follow from what its random steps chose, which is read from got.
+func (j Job) Expected(got map[string]File) (files map[string]File, steps int) {
+	switch j.Shape {
+	case Tree:
+		return j.treeFiles(), treeSteps
+	case Witness:
+		return j.witnessFiles(got), witnessSteps
+	default:
+		return map[string]File{"out": regular(j.Name())}, 1
+	}
+}
+
+// NapSeconds is how long the step of a Nap runs.
+const NapSeconds = 1
+
+func (j Job) nap() (recipe, table) {
+	return recipe{
+		Steps: map[string]step{"nap": {
+			Inputs:  table{"in": "./in"},
+			Run:     shell("sleep $1; cat in >out", fmt.Sprint(NapSeconds)),
+			Outputs: table{"out": "out"},
+		}},
+		Outputs: table{"out": "nap^out"},
+	}, table{"in": j.Name()}
+}
+
+// The kinds of File.
+const (
+	KindFile      = "file"
+	KindDirectory = "directory"
+	KindLink      = "link"
+)
+
+// File describes something on disk.
+type File struct {
+	Kind       string `json:"kind"`
+	Digest     string `json:"digest,omitempty"`
+	Size       int64  `json:"size,omitempty"`
+	Executable bool   `json:"executable,omitempty"`
+	Text       string `json:"text,omitempty"` // the content, if it is short text
+}
+
+// Describe hashes a file's content or a link's target.
+func Describe(kind, content string) File {
+	file := File{Kind: kind, Digest: "sha256:" + hash(content), Size: int64(len(content))}
+	if len(content) <= 320 && utf8.ValidString(content) {
+		file.Text = content
+	}
+	return file
+}
+
+func regular(content string) File { return Describe(KindFile, content) }
+
+func hash(content string) string { return fmt.Sprintf("%x", sha256.Sum256([]byte(content))) }
