@@ -1,0 +1,152 @@
+package main
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarrylabs/quarry/tools/chaos/audit"
+	"github.com/quarrylabs/quarry/tools/chaos/record"
+	"github.com/quarrylabs/quarry/tools/chaos/workload"
+)
+
+// TestPromisesHoldThroughFaults is a short run of the whole proof. Its record is then doctored in one way after
+// another, and the judge must notice each.
+func TestPromisesHoldThroughFaults(t *testing.T) {
+	if testing.Short() {
+		t.Skip("runs a cluster for half a minute")
+	}
+	program, dir := filepath.Join(t.TempDir(), "quarry"), t.TempDir()
+	if out, err := exec.Command("go", "build", "-o", program, "github.com/quarrylabs/quarry/cmd/quarry").CombinedOutput(); err != nil {
+		t.Fatalf("building quarry: %v\n%s", err, out)
+	}
+	verdict, err := execute(t.Context(), []string{"run", "--quarry", program, "--dir", dir, "--seed=1", "--duration=20s", "--clients=4"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	verdict.Print(t.Output())
+	if len(verdict.Violations) > 0 || verdict.Faults == 0 {
+		logs, _ := filepath.Glob(filepath.Join(dir, "cluster", "logs", "*"))
+		for _, path := range logs {
+			text, _ := os.ReadFile(path)
+			t.Logf("%s ends:\n%s", filepath.Base(path), text[max(0, len(text)-4000):])
+		}
+		t.FailNow()
+	}
+
+	for _, forgery := range forgeries {
+		t.Run(forgery.name, func(t *testing.T) {
+			events, err := record.Read(filepath.Join(dir, "record.jsonl"))
+			if err != nil {
+				t.Fatal(err)
+			}
+			for i := range events {
+				forgery.doctor(&events[i])
+			}
+			found := audit.Judge(events, 0).Violations
+			if !slices.ContainsFunc(found, func(v audit.Violation) bool {
+				return v.Promise == forgery.breaks && strings.Contains(v.Evidence, forgery.evidence)
+			}) {
+				t.Errorf("want a violation of %q that says %q; got %.2000v", forgery.breaks, forgery.evidence, found)
+			}
+		})
+	}
+}
+
+var wrong = workload.Describe(workload.KindFile, "wrong")
+
+var forgeries = []struct {
+	name     string
+	breaks   audit.Promise
+	evidence string
+	doctor   func(*record.Event)
+}{
+	{"lost blob", audit.Outputs, "want exit 0", final(record.OpCat, func(e *record.Event) { e.Exit = record.ExitFailed })},
+	{"wrong blob", audit.Outputs, "printed", final(record.OpCat, func(e *record.Event) { e.Blob = &wrong })},
+	{"unread blob", audit.Outputs, "not fetched", final(record.OpCat, func(e *record.Event) { e.Final = false })},
+	{"wrong object", audit.Outputs, "wrote dist/obj/3", replaceFile("dist/obj/3")},
+	{"mixed attempts", audit.Outputs, "wrote o5/tag", replaceFile("o5/tag")},
+	{"compiler saw other bytes", audit.Outputs, "wrote middle", replaceFile("middle")},
+	{"lost empty directory", audit.Outputs, "wrote dist/empty", func(e *record.Event) { delete(e.Files, "dist/empty") }},
+	{"overwritten entry", audit.WriteOnce, wrong.Digest, final(record.OpTrace, rewrite(func(s *record.Step) {
+		s.Outputs = record.Outputs{"out": {Digest: wrong.Digest}}
+	}))},
+	{"entry recorded again", audit.WriteOnce, "the run behind", final(record.OpSteps, rewrite(func(s *record.Step) {
+		s.Recorded = s.Recorded.Add(time.Nanosecond)
+	}))},
+	{"lost entry", audit.WriteOnce, "is missing from", final(record.OpTrace, func(e *record.Event) {
+		_, e.Stdout, _ = strings.Cut(e.Stdout, "\n")
+	})},
+	{"unflagged conflict", audit.WriteOnce, "lists none of its steps", func(e *record.Event) {
+		if e.Op == record.OpConflicts {
+			e.Stdout = ""
+		}
+		failBuilds("nondeterministic")(e)
+	}},
+	{"start before inputs", audit.InputsFirst, "by its own log", func(e *record.Event) {
+		if log, ok := e.Files["top"]; ok {
+			log.Text = "1000000000.0\n"
+			e.Files["top"] = log
+		}
+	}},
+	{"late entry", audit.InputsFirst, "by the trace", final(record.OpSteps, rewrite(func(s *record.Step) {
+		if s.Name == "five" {
+			s.Recorded = s.Recorded.Add(time.Hour)
+		}
+	}))},
+	{"hung build", audit.BuildsEnd, "hung", final(record.OpWait, func(e *record.Event) { e.Exit = record.Hung })},
+	{"farm's fault", audit.BuildsEnd, "cache_unavailable", failBuilds("cache_unavailable")},
+	{"forgotten build", audit.Kept, "want exit 0", final(record.OpWait, func(e *record.Event) {
+		e.Exit, e.Stdout = record.ExitUsage, ""
+	})},
+	{"changed result", audit.Kept, "and later", final(record.OpWait, failBuilds("timeout"))},
+	{"one key, two builds", audit.Kept, "now gives another", func(e *record.Event) {
+		if e.Job != nil {
+			e.Job.User, e.Job.Key = "ada", "key"
+		}
+	}},
+}
+
+// final doctors only the commands of one kind that came after the faults.
+func final(op record.Op, doctor func(*record.Event)) func(*record.Event) {
+	return func(e *record.Event) {
+		if e.Final && e.Op == op {
+			doctor(e)
+		}
+	}
+}
+
+// rewrite doctors each line that a command printed.
+func rewrite[T any](doctor func(*T)) func(*record.Event) {
+	return func(e *record.Event) {
+		lines, _ := record.Lines[T](*e)
+		var out strings.Builder
+		for i := range lines {
+			doctor(&lines[i])
+			_ = json.NewEncoder(&out).Encode(lines[i])
+		}
+		e.Stdout = out.String()
+	}
+}
+
+func replaceFile(path string) func(*record.Event) {
+	return func(e *record.Event) {
+		if _, ok := e.Files[path]; ok {
+			e.Files[path] = wrong
+		}
+	}
+}
+
+func failBuilds(name string) func(*record.Event) {
+	return func(e *record.Event) {
+		if record.Answer[record.Build](*e).State == record.Succeeded {
+			e.Exit = record.ExitFailed
+			rewrite(func(b *record.Build) { b.State, b.Failure.Name = record.Failed, name })(e)
+		}
+	}
+}
