@@ -80,6 +80,7 @@ func newBuilder(config *cluster.NodeConfig, store content.Store, mark func() (co
 	b.executor = execute.Config{Dir: config.Dir, CacheBytes: config.CacheBytes, Store: store, Mark: mark, Starting: func() {
 		b.update(b.table.CountExecution)
 	}}
+	b.executor.Limits = sandbox.Limits{MemoryBytes: config.StepMemoryBytes, DiskBytes: config.StepDiskBytes, Processes: config.StepProcesses}
 	return b
 }
 

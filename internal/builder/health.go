@@ -12,8 +12,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/quarrylabs/quarry/internal/builder/blobs"
 	"github.com/quarrylabs/quarry/internal/builder/execute"
+	"github.com/quarrylabs/quarry/internal/builder/guard"
 	"github.com/quarrylabs/quarry/internal/sandbox"
 )
 
@@ -141,7 +141,7 @@ func (w *workshop) close() {
 // suspect takes the builder's own fault in a step. One alone does not make it
 // sick, or one odd step could empty the cache of each builder in turn.
 func (w *workshop) suspect(err error) {
-	certain := errors.Is(err, blobs.ErrDamaged) || errors.Is(err, execute.ErrDiskFull) ||
+	certain := errors.Is(err, guard.ErrDamaged) || errors.Is(err, execute.ErrDiskFull) ||
 		errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EIO)
 	if w.faults.Add(1) >= maxFaults || certain {
 		signal(w.sick, err)

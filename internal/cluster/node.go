@@ -16,7 +16,9 @@ const (
 	DefaultPlatform   = "default"
 	DefaultCacheBytes = 10 << 30
 	MaxSlots          = 4096
+	MaxStepProcesses  = 1 << 20
 	LeaseKeySize      = 32
+	MinMemoryBytes    = 256 << 20
 )
 
 // A NodeConfig is all that a node needs in order to start.
@@ -33,6 +35,8 @@ type NodeConfig struct {
 
 	// MaxBuilds makes a scheduler refuse builds while so many are unfinished, unless it is 0.
 	MaxBuilds int `json:"max_builds,omitempty"`
+	// MemoryBytes bounds a scheduler's heap. With 0 it follows from the machine.
+	MemoryBytes int64 `json:"memory_bytes,omitempty"`
 	// LeaseKey is the schedulers' shared secret, with which each can check another's leases.
 	LeaseKey []byte `json:"lease_key,omitempty"`
 
@@ -42,6 +46,10 @@ type NodeConfig struct {
 	Platform string `json:"platform,omitempty"`
 	// CacheBytes bounds the content that a builder keeps between steps.
 	CacheBytes int64 `json:"cache_bytes,omitempty"`
+	// These bound each of a builder's steps. With 0, the sandbox chooses.
+	StepMemoryBytes int64 `json:"step_memory_bytes,omitempty"`
+	StepDiskBytes   int64 `json:"step_disk_bytes,omitempty"`
+	StepProcesses   int   `json:"step_processes,omitempty"`
 
 	Members
 	Credential trust.Credential `json:"credential"`
@@ -111,10 +119,18 @@ func (c *NodeConfig) Validate() error {
 		return badSetting("pprof", fmt.Errorf("%q is not a loopback address such as 127.0.0.1:6060, and profiles need no credential", c.Pprof))
 	case c.MaxBuilds < 0:
 		return badSetting("max_builds", errors.New("it is negative"))
+	case c.MemoryBytes != 0 && c.MemoryBytes < MinMemoryBytes:
+		return badSetting("memory_bytes", fmt.Errorf("a scheduler needs at least %d", MinMemoryBytes))
 	case c.Role == trust.RoleScheduler && len(c.LeaseKey) != LeaseKeySize:
 		return badSetting("lease_key", fmt.Errorf("it must be %d bytes in base64, the same on every scheduler", LeaseKeySize))
 	case c.Slots < 0 || c.Slots > MaxSlots:
 		return badSetting("slots", fmt.Errorf("%d is not between 1 and %d", c.Slots, MaxSlots))
+	case c.StepMemoryBytes < 0:
+		return badSetting("step_memory_bytes", errors.New("it is negative"))
+	case c.StepDiskBytes < 0:
+		return badSetting("step_disk_bytes", errors.New("it is negative"))
+	case c.StepProcesses < 0 || c.StepProcesses > MaxStepProcesses:
+		return badSetting("step_processes", fmt.Errorf("%d is not between 1 and %d", c.StepProcesses, MaxStepProcesses))
 	case c.CacheBytes < 0:
 		return badSetting("cache_bytes", errors.New("it is negative"))
 	}

@@ -25,7 +25,7 @@ const (
 	MaxSteps     = 4_000_000
 	MaxBytes     = 1 << 30   // of its JSON file
 	MaxPageBytes = 128 << 20 // of its root or one page, and so of one step
-	MaxPathBytes = 4000      // of the path of an input or an output
+	MaxPathBytes = 3072      // of the path of an input or an output
 	MaxNameBytes = 255       // of one part of such a path, or an output's name
 	MaxCPUs      = 1 << 20
 )

@@ -140,6 +140,7 @@ func (a *attempt) outcome(limits Limits) reply {
 			return reply{Fault: newFault(fmt.Errorf("%s: %w", call.purpose, p.errno), p.errno != unix.ENOSPC || call.number != unix.SYS_MOUNT)}
 		}
 	}
+	written := a.init.usage.Oublock * 512
 	switch status, errno := a.init.status, a.main.errno; {
 	case a.init.errno != 0:
 		return reply{Fault: newFault(fmt.Errorf("start a process: %w", a.init.errno), false)}
@@ -150,10 +151,14 @@ func (a *attempt) outcome(limits Limits) reply {
 	case errno != 0:
 		return reply{Exit: Exit{Ending: NotStarted, Reason: strconv.Quote(a.program) + ": " + errno.Error()}}
 	case status.Signal() == unix.SIGXFSZ:
-		return reply{Exit: Exit{Ending: LimitPassed, Reason: limits.disk()}}
+		return reply{Exit: limits.PassedDisk()}
+	case a.init.tmp.Blocks > 0 && a.init.tmp.Bfree == 0:
+		return reply{Exit: Exit{Ending: LimitPassed, Reason: limits.memory()}}
+	case a.init.leftovers >= limits.Processes:
+		return reply{Exit: Exit{Ending: LimitPassed, Reason: limits.processes()}}
 	case status.Signaled():
-		return reply{Exit: Exit{Ending: Signalled, Signal: status.Signal()}}
+		return reply{Exit: Exit{Ending: Signalled, Signal: status.Signal(), Written: written}}
 	default:
-		return reply{Exit: Exit{Ending: Exited, Code: status.ExitStatus()}}
+		return reply{Exit: Exit{Ending: Exited, Code: status.ExitStatus(), Written: written}}
 	}
 }

@@ -33,16 +33,20 @@ type systemCall struct {
 type process struct {
 	script   []systemCall // made in order, up to the first failure
 	child    *process     // init: whom it starts after the script
+	inquest  []systemCall // init: what fills in usage and tmp
 	tidying  []systemCall // init: what leaves its cell as it found it
 	programs []systemCall // step: an execve for each place where the program may be
 	clone    cloneArgs
 
 	// The outcome, written by the process itself.
-	made   int           // calls of the script that succeeded
-	errno  syscall.Errno // of the next one, or else of starting the child or the program
-	reaped bool          // init: status is the child's, and no other process is left
-	status syscall.WaitStatus
-	tidied bool
+	made      int           // calls of the script that succeeded
+	errno     syscall.Errno // of the next one, or else of starting the child or the program
+	reaped    bool          // init: status is the child's, and no other process is left
+	status    syscall.WaitStatus
+	tidied    bool
+	leftovers int           // init: processes that outlived the child
+	usage     unix.Rusage   // init: of all the step's processes, if it failed
+	tmp       unix.Statfs_t // init: as the step left it, if it failed
 
 	pidfd int32
 	stack [4096]byte // the linker holds a chain of nosplit functions to less than 1 KiB
@@ -95,13 +99,18 @@ func (p *process) runChild() {
 		if errno == unix.ECHILD {
 			break
 		}
-		if errno == 0 && int(pid) == main {
+		if errno == 0 && main == 0 {
+			p.leftovers++
+		} else if errno == 0 && int(pid) == main {
 			p.status, main = status, 0
 			// Killing everyone walks all of the machine's processes, so first see whether anyone is left.
 			if _, _, errno := syscall.RawSyscall6(unix.SYS_WAIT4, everyone, 0, unix.WALL|unix.WNOHANG, 0, 0, 0); errno != unix.ECHILD {
 				_, _, _ = syscall.RawSyscall6(unix.SYS_KILL, everyone, uintptr(unix.SIGKILL), 0, 0, 0, 0)
 			}
 		}
+	}
+	for i := 0; p.status != 0 && i < len(p.inquest); i++ {
+		_ = p.inquest[i].make()
 	}
 	// The result goes out first, since each unmount waits for every processor.
 	p.reaped = true

@@ -78,6 +78,9 @@ func Start(config Config) (*Sandbox, error) {
 	return s, nil
 }
 
+// Limits returns the bounds on each step, with the defaults filled in.
+func (s *Sandbox) Limits() Limits { return s.config.Limits }
+
 // probe goes through all of a run, up to a program that does not exist.
 func (s *Sandbox) probe() error {
 	dir, err := os.MkdirTemp(s.dir, "probe")
@@ -114,13 +117,15 @@ func (s *Sandbox) Run(ctx context.Context, spec Spec) (Exit, error) {
 	}
 	defer call.close()
 	if spec.Timeout > 0 {
-		var cancel context.CancelFunc
-		running, cancel = context.WithTimeoutCause(running, spec.Timeout, errTimeout)
-		defer cancel()
+		expire(running, spec.Timeout, func() { stop(errTimeout) })
 	}
 	reply, err := call.exchange(running, request, spec.Output)
 	switch cause := context.Cause(running); {
 	case err == nil && !reply.Stopped:
+		// The watchdog never sees a quick step.
+		if limits := s.config.Limits; limits.passesDisk(spec.Upper) {
+			return limits.PassedDisk(), nil
+		}
 		return reply.Exit, nil
 	case err == nil && errors.Is(cause, errTimeout):
 		return Exit{Ending: TimedOut}, nil

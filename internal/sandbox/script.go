@@ -60,6 +60,12 @@ func (s *supervisor) plan(r *request, fds descriptors) *launch {
 	init.add("close standard input", unix.SYS_CLOSE, 0)
 	l.open("/dev/null", unix.O_RDONLY)
 
+	const children = ^uintptr(0) // RUSAGE_CHILDREN
+	init.inquest = []systemCall{
+		{number: unix.SYS_GETRUSAGE, arguments: [6]uintptr{children, pin(l, &init.usage)}},
+		{number: unix.SYS_STATFS, arguments: [6]uintptr{l.text("/tmp"), pin(l, &init.tmp)}},
+	}
+
 	header := &unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}
 	l.main.add("leave the supervisor's process group", unix.SYS_SETPGID, 0, 0)
 	l.main.add("unblock signals", unix.SYS_RT_SIGPROCMASK, unix.SIG_SETMASK, pin(l, new(uint64)), 0, 8)

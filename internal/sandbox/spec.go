@@ -31,7 +31,7 @@ type Config struct {
 // Limits bound one step. A field that is zero takes its default.
 type Limits struct {
 	MemoryBytes int64 // with the files in /tmp; default: half of the machine's memory
-	DiskBytes   int64 // written under /build; default: half of the file system that holds Config.Dir
+	DiskBytes   int64 // written under /build; default: half of the room under Config.Dir
 	Processes   int   // threads count too; default: DefaultProcesses
 }
 
@@ -51,7 +51,9 @@ func (l Limits) withDefaults(dir string) (Limits, error) {
 		l.MemoryBytes = int64(machine.Totalram) * int64(machine.Unit) / 2
 	}
 	if l.DiskBytes <= 0 {
-		l.DiskBytes = int64(disk.Blocks) * disk.Bsize / 2
+		// Without the floor, a nearly full disk would be blamed on ordinary steps.
+		const floor = 8 << 30
+		l.DiskBytes = min(int64(disk.Blocks)*disk.Bsize/2, max(int64(disk.Bavail)*disk.Bsize/2, floor))
 	}
 	if l.Processes <= 0 {
 		l.Processes = DefaultProcesses
@@ -96,6 +98,8 @@ type Exit struct {
 	Code   int
 	Signal syscall.Signal
 	Reason string
+	// Written is what a step that did not succeed wrote to disks, even if it deleted that.
+	Written int64
 }
 
 // Success reports whether the step exited with 0.

@@ -29,8 +29,16 @@ func newWatchdog(limits Limits, initPID int, upper string) *watchdog {
 	return &watchdog{limits: limits, root: "/proc/" + strconv.Itoa(initPID) + "/root", upper: upper}
 }
 
-func (l Limits) memory() string { return fmt.Sprintf("%d MiB of memory", l.MemoryBytes>>20) }
-func (l Limits) disk() string   { return fmt.Sprintf("%d MiB of disk", l.DiskBytes>>20) }
+func (l Limits) memory() string    { return fmt.Sprintf("%d MiB of memory", l.MemoryBytes>>20) }
+func (l Limits) disk() string      { return fmt.Sprintf("%d MiB of disk", l.DiskBytes>>20) }
+func (l Limits) processes() string { return fmt.Sprintf("%d processes and threads", l.Processes) }
+
+// PassedDisk returns the Exit of a step that took too much disk.
+func (l Limits) PassedDisk() Exit { return Exit{Ending: LimitPassed, Reason: l.disk()} }
+
+func (l Limits) passesDisk(upper string) bool {
+	return diskUse(unix.AT_FDCWD, upper, map[uint64]bool{}) > l.DiskBytes
+}
 
 // inspect names a limit that the step has passed, or returns "".
 // What cannot be read has just ended, and counts as nothing.
@@ -39,7 +47,7 @@ func (w *watchdog) inspect() string {
 		return reason
 	}
 	return paced(&w.nextDisk, func() string {
-		if diskUse(unix.AT_FDCWD, w.upper, map[uint64]bool{}) > w.limits.DiskBytes {
+		if w.limits.passesDisk(w.upper) {
 			return w.limits.disk()
 		}
 		return ""
@@ -80,7 +88,7 @@ func (w *watchdog) inspectTasks() string {
 		shared += field(status, "RssShmem") << 10
 	}
 	if max(int64(len(dirs)), threads) > int64(w.limits.Processes) {
-		return fmt.Sprintf("%d processes and threads", w.limits.Processes)
+		return w.limits.processes()
 	}
 	// Shared memory may be those same files, mapped.
 	over := func() bool { return private+max(shared, files) >= w.limits.MemoryBytes }

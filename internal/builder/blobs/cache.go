@@ -2,18 +2,18 @@
 // into layers. It never syncs, and never reads what an earlier process left.
 //
 // Invariants:
-//   - A file is visible only once it is whole, verified and closed.
+//   - A file is visible only once it is whole, verified and closed, and has no name while it is written.
 //   - Each entry has a file name of its own, so eviction cannot race with a refetch.
 //   - A held entry is never evicted, so the budget can be passed while steps need more.
 package blobs
 
 import (
 	"container/list"
-	"errors"
 	"os"
 	"strconv"
 	"sync"
 
+	"github.com/quarrylabs/quarry/internal/builder/guard"
 	"github.com/quarrylabs/quarry/internal/content"
 )
 
@@ -22,9 +22,6 @@ const shards = 32
 
 // blockBytes is the least that a file is taken to occupy. It makes the budget bound inodes too.
 const blockBytes = 16 << 10
-
-// ErrDamaged reports a cached file that something else has changed or removed.
-var ErrDamaged = errors.New("a cached file was changed or removed")
 
 // A Key names a cached file. Links share a mode, so the executable bit is part of it.
 type Key struct {
@@ -49,6 +46,7 @@ type Cache struct {
 	dir    string
 	store  content.Store
 	budget int64
+	guard  *guard.Guard
 
 	mu      sync.Mutex
 	entries map[Key]*entry
@@ -58,13 +56,15 @@ type Cache struct {
 }
 
 // New creates dir, and a Cache in it.
-func New(dir string, store content.Store, budget int64) (*Cache, error) {
+func New(dir string, store content.Store, budget int64, g *guard.Guard) (*Cache, error) {
 	for shard := range shards {
-		if err := os.MkdirAll(dir+"/"+strconv.Itoa(shard), 0o700); err != nil {
+		path := dir + "/" + strconv.Itoa(shard)
+		if err := os.MkdirAll(path, 0o700); err != nil {
 			return nil, err
 		}
+		g.Watch(path, guard.Files)
 	}
-	return &Cache{dir: dir, store: store, budget: budget, entries: map[Key]*entry{}}, nil
+	return &Cache{dir: dir, store: store, budget: budget, guard: g, entries: map[Key]*entry{}}, nil
 }
 
 func (c *Cache) path(e *entry) string {

@@ -7,18 +7,25 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
+	"strconv"
+	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/quarrylabs/quarry/internal/builder/guard"
+	"github.com/quarrylabs/quarry/internal/content"
 )
 
 // FixedTime is the time of everything that a step is given, in Unix seconds:
 // the start of 2000, since some archive formats cannot hold 1970.
 const FixedTime = 946684800
 
+var fixedTimes = []unix.Timespec{{Sec: FixedTime}, {Sec: FixedTime}}
+
 // Stamp gives path the fixed times. It follows no link.
 func Stamp(path string) error {
-	times := []unix.Timespec{{Sec: FixedTime}, {Sec: FixedTime}}
-	return wrap("set the times of", path, unix.UtimesNanoAt(unix.AT_FDCWD, path, times, unix.AT_SYMLINK_NOFOLLOW))
+	return wrap("set the times of", path, unix.UtimesNanoAt(unix.AT_FDCWD, path, fixedTimes, unix.AT_SYMLINK_NOFOLLOW))
 }
 
 func wrap(op, path string, err error) error {
@@ -45,23 +52,25 @@ func (k Key) mode() uint32 {
 	return 0o644
 }
 
-// create leaves a whole file at path, or none.
-func create(path string, key Key, fill func(io.Writer) error) error {
-	file, err := Open(path, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL, key.mode())
+// create leaves a whole file at path, or none. Until then the file has no name, so
+// nothing else can write to it, and the guard does not hear of these writes.
+func (c *Cache) create(path string, key Key, fill func(io.Writer) error) error {
+	file, err := Open(c.dir, unix.O_WRONLY|unix.O_TMPFILE, key.mode())
 	if err != nil {
 		return err
 	}
-	if err = errors.Join(fill(file), file.Close()); err == nil {
-		err = Stamp(path)
+	self := "/proc/self/fd/" + strconv.Itoa(int(file.Fd()))
+	if err = fill(file); err == nil {
+		err = wrap("set the times of", path, unix.UtimesNano(self, fixedTimes))
 	}
-	if err != nil {
-		_ = os.Remove(path)
+	if err == nil {
+		err = wrap("link", path, unix.Linkat(unix.AT_FDCWD, self, unix.AT_FDCWD, path, unix.AT_SYMLINK_FOLLOW))
 	}
-	return err
+	return errors.Join(err, file.Close())
 }
 
 func (c *Cache) write(e *entry, fill func(io.Writer) error) error {
-	err := create(c.path(e), e.Key, fill)
+	err := c.create(c.path(e), e.Key, fill)
 	if err == nil {
 		c.arrived(e)
 	}
@@ -80,35 +89,24 @@ func copyOf(path string) func(io.Writer) error {
 	}
 }
 
-// check notices a write by anyone else, which moves the time or the size.
-func (c *Cache) check(e *entry) error {
-	var stat unix.Stat_t
-	err := unix.Lstat(c.path(e), &stat)
-	if err != nil || stat.Size != e.Size || stat.Mtim != (unix.Timespec{Sec: FixedTime}) || stat.Mode&0o7777 != e.mode() {
-		return fmt.Errorf("%w: %s", ErrDamaged, c.path(e))
-	}
-	return nil
+// Matches notices a write by anyone else, which moves the time or the size.
+func (k Key) Matches(stat *unix.Stat_t) bool {
+	return stat.Size == k.Size && stat.Mtim == unix.Timespec{Sec: FixedTime} && stat.Mode == unix.S_IFREG|k.mode()
 }
 
-// Check reports ErrDamaged if any held file has been touched.
-func (h *Hold) Check() error {
-	for _, e := range h.entries {
-		if err := h.cache.check(e); err != nil {
-			return err
-		}
-	}
-	return nil
-}
+func (c *Cache) damaged(e *entry) error { return fmt.Errorf("%w: %s", guard.ErrDamaged, c.path(e)) }
 
 // Link puts a held file at path. Nothing may write to it there.
 func (h *Hold) Link(key Key, path string) error {
 	e := h.entries[key]
-	if err := h.cache.check(e); err != nil {
-		return err
-	}
 	err := unix.Link(h.cache.path(e), path)
 	if errors.Is(err, unix.EMLINK) {
-		return create(path, key, copyOf(h.cache.path(e)))
+		err = h.cache.create(path, key, copyOf(h.cache.path(e)))
+	}
+	// The guard allows a file of the cache to be removed or replaced, so look at what was linked.
+	var stat unix.Stat_t
+	if unix.Lstat(h.cache.path(e), &stat) != nil || !key.Matches(&stat) {
+		return h.cache.damaged(e)
 	}
 	return wrap("link", path, err)
 }
@@ -120,28 +118,28 @@ func (c *Cache) Read(ctx context.Context, key Key) ([]byte, error) {
 		return nil, err
 	}
 	defer h.Release()
-	if err := h.Check(); err != nil {
-		return nil, err
+	data, err := os.ReadFile(c.path(h.entries[key]))
+	if errors.Is(err, fs.ErrNotExist) || (err == nil && content.RefOf(data) != key.Ref) {
+		return nil, c.damaged(h.entries[key])
 	}
-	file, err := Open(c.path(h.entries[key]), unix.O_RDONLY, 0)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	data := make([]byte, key.Size)
-	_, err = io.ReadFull(file, data)
 	return data, err
 }
 
-// Adopt links into the cache the file at path, which has key's bytes and which
-// nothing will write again. It resets that file's mode and times. It may decline.
-func (c *Cache) Adopt(key Key, path string) {
+// Adopt links into the cache the file at path, which had key's bytes when it looked
+// like hashed. It resets that file's mode and times. It may decline.
+func (c *Cache) Adopt(key Key, path string, hashed fs.FileInfo) {
 	h := c.hold([]Key{key})
 	defer h.Release()
 	arrival := make(chan struct{})
 	mine, _ := h.claim(arrival)
 	defer c.land(mine, arrival)
 	if len(mine) == 0 {
+		return
+	}
+	c.guard.Watch(filepath.Dir(path), guard.Bytes)
+	var now syscall.Stat_t
+	then, ok := hashed.Sys().(*syscall.Stat_t)
+	if !ok || syscall.Lstat(path, &now) != nil || now.Ctim != then.Ctim || now.Ino != then.Ino || now.Nlink > 1 {
 		return
 	}
 	// Extended attributes are not content, so later steps must not see them.

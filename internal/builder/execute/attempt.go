@@ -1,10 +1,12 @@
 package execute
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/builder/outputs"
@@ -60,16 +62,11 @@ func (a *Attempt) run(ctx context.Context, task *step.Task) error {
 	a.Timing.Stage = a.lap()
 
 	var output log
-	if err := a.spawn(ctx, task.Image, command, &output); err != nil {
-		return err
+	if err = a.spawn(ctx, task.Image, command, &output); err == nil {
+		a.Timing.Run = a.lap()
+		err = a.collect(ctx, inputs, command, &output)
 	}
-	a.Timing.Run = a.lap()
-
-	source := outputs.Source{Upper: a.stage.Upper, Inputs: inputs, Store: e.config.Store, Forest: e.forest, Blobs: e.blobs}
-	if a.result, err = outputs.Collect(ctx, source, command.Outputs); err != nil {
-		if failure, ok := errors.AsType[*step.Failure](err); ok && failure.Name == step.MissingOutput {
-			failure.Message = output.explain(failure.Message)
-		}
+	if err := cmp.Or(a.stage.Verify(), err); err != nil {
 		return err
 	}
 	a.Outputs = a.result.Outputs
@@ -84,10 +81,20 @@ func (a *Attempt) run(ctx context.Context, task *step.Task) error {
 		return err
 	}
 	for _, file := range a.result.Written {
-		e.blobs.Adopt(file.Key, file.Path)
+		e.blobs.Adopt(file.Key, file.Path, file.Hashed)
 	}
 	a.Timing.Store = a.lap()
 	return nil
+}
+
+func (a *Attempt) collect(ctx context.Context, inputs *trees.Inputs, command *step.Command, output *log) (err error) {
+	e := a.executor
+	source := outputs.Source{Upper: a.stage.Upper, Inputs: inputs, Store: e.config.Store, Forest: e.forest, Blobs: e.blobs}
+	a.result, err = outputs.Collect(ctx, source, command.Outputs)
+	if failure, ok := errors.AsType[*step.Failure](err); ok && failure.Name == step.MissingOutput {
+		failure.Message = output.explain(failure.Message)
+	}
+	return err
 }
 
 // validate trusts nothing, since a sealed recipe can be forged.
@@ -144,10 +151,12 @@ func (a *Attempt) spawn(ctx context.Context, image content.Digest, command *step
 		return err
 	case !unchanged():
 		return ErrImageChanged
+	case exit.Code == 128+int(syscall.SIGXFSZ) && output.mentions(syscall.SIGXFSZ.String()): // a shell passed it on
+		return failure(step.LimitExceeded, e.sandbox.Limits().PassedDisk(), output)
 	case exit.Ending == sandbox.LimitPassed:
 		return failure(step.LimitExceeded, exit, output)
 	}
-	switch err := CheckDisk(e.config.Dir); {
+	switch err := checkRoom(e.config.Dir, e.appetite(exit, output, time.Since(a.Started))); {
 	case err != nil || exit.Success():
 		return err
 	case exit.Ending == sandbox.TimedOut:

@@ -1,8 +1,8 @@
 // Package execute takes a resolved step from its inputs to durable outputs.
 //
 // An error that is a *step.Failure is the step's own doing. Every other error is
-// the farm's. Whatever a run did while the disk was full or the system image was
-// changing is put down to the farm, a success too.
+// the farm's. Whatever a run did while the disk was full, the system image was changing
+// or a cached file was damaged is put down to the farm, a success too.
 package execute
 
 import (
@@ -11,6 +11,7 @@ import (
 	"os"
 
 	"github.com/quarrylabs/quarry/internal/builder/blobs"
+	"github.com/quarrylabs/quarry/internal/builder/guard"
 	"github.com/quarrylabs/quarry/internal/builder/staging"
 	"github.com/quarrylabs/quarry/internal/builder/trees"
 	"github.com/quarrylabs/quarry/internal/content"
@@ -28,6 +29,7 @@ var ErrImageChanged = errors.New("the system image changed")
 type Config struct {
 	Dir        string // exists, and is the Executor's alone
 	CacheBytes int64
+	Limits     sandbox.Limits
 	Store      content.Store
 	// Mark returns the system image, and a test of whether it has stayed so since.
 	Mark func() (image content.Digest, unchanged func() bool)
@@ -42,6 +44,9 @@ type Executor struct {
 	blobs   *blobs.Cache
 	stager  *staging.Stager
 	sandbox *sandbox.Sandbox
+	guard   *guard.Guard
+
+	stopScrub context.CancelFunc
 }
 
 // A SandboxError reports that this machine cannot start a sandbox.
@@ -54,28 +59,38 @@ func Open(config Config) (*Executor, error) {
 	if err := CheckDisk(config.Dir); err != nil {
 		return nil, err
 	}
-	cache, err := blobs.New(config.Dir+"/blobs", config.Store, config.CacheBytes)
+	g := guard.New()
+	cache, err := blobs.New(config.Dir+"/blobs", config.Store, config.CacheBytes, g)
 	if err != nil {
+		g.Close()
 		return nil, err
 	}
-	box, err := sandbox.Start(sandbox.Config{Dir: config.Dir})
+	box, err := sandbox.Start(sandbox.Config{Dir: config.Dir, Limits: config.Limits})
 	if err != nil {
+		g.Close()
 		return nil, SandboxError{err}
 	}
+	ctx, stopScrub := context.WithCancel(context.Background())
+	go cache.Scrub(ctx)
 	return &Executor{
-		config: config, forest: trees.NewForest(config.Store), blobs: cache, sandbox: box,
-		stager: staging.New(config.Dir, cache, config.CacheBytes/bytesPerLayerEntry),
+		config: config, forest: trees.NewForest(config.Store), blobs: cache, sandbox: box, guard: g, stopScrub: stopScrub,
+		stager: staging.New(config.Dir, cache, g, config.CacheBytes/bytesPerLayerEntry),
 	}, nil
 }
 
 // Close follows the release of every Attempt. It leaves the directory to the caller.
 func (e *Executor) Close() error {
+	e.stopScrub()
 	e.stager.Close()
+	e.guard.Close()
 	return e.sandbox.Close()
 }
 
-// TestDisk checks that the disk has room, and takes a file.
+// TestDisk checks that the disk has room and takes a file, and that no damage is known.
 func (e *Executor) TestDisk() error {
+	if _, err := e.guard.Check(); err != nil {
+		return err
+	}
 	if err := CheckDisk(e.config.Dir); err != nil {
 		return err
 	}

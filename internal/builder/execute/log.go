@@ -1,6 +1,7 @@
 package execute
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 )
@@ -44,6 +45,11 @@ func (l *log) explain(reason string) string {
 		return reason
 	}
 	return reason + "\n" + string(last(l.bytes(), MaxMessageBytes))
+}
+
+// mentions looks for a phrase, given in lower case.
+func (l *log) mentions(phrase string) bool {
+	return bytes.Contains(bytes.ToLower(l.bytes()), []byte(phrase))
 }
 
 func last(data []byte, n int) []byte { return data[max(0, len(data)-n):] }

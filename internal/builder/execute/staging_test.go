@@ -216,18 +216,3 @@ func TestAnOutputServesTheNextStepWithoutAFetch(t *testing.T) {
 	r.store.Delete(made.Digest)
 	r.output(shell("grep first in; : >out", "out"), content.Mount{Path: "in", Node: made})
 }
-
-func TestADamagedCacheIsNoticed(t *testing.T) {
-	r := newRig(t, 1<<30)
-	inputs := r.mounts(files{"in": "good"})
-	r.output(shell(": >out", "out"), inputs...)
-	cached, _ := filepath.Glob(r.config.Dir + "/blobs/*/*")
-	for _, path := range cached {
-		if err := os.WriteFile(path, []byte("evil"), 0); err != nil {
-			t.Fatal(err)
-		}
-	}
-	if _, err := r.try(copyInputs, inputs...); !errors.Is(err, blobs.ErrDamaged) {
-		t.Errorf("got %v", err)
-	}
-}

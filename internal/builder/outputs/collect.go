@@ -33,7 +33,8 @@ type Result struct {
 // A File is one that the step wrote.
 type File struct {
 	blobs.Key
-	Path string
+	Path   string
+	Hashed fs.FileInfo // from just before it was read
 }
 
 type collector struct {
@@ -90,7 +91,7 @@ func collect(ctx context.Context, source Source, declared []step.Output) (*Resul
 		c.result.Outputs = append(c.result.Outputs, content.Entry{Name: output.Name, Node: node})
 	}
 	if c.sealer != nil {
-		if err := c.sealer.Verify(ctx, c.Store); err != nil {
+		if err := c.sealer.Verify(ctx, c.Store, c.inputRecipes()...); err != nil {
 			return nil, asFailure(err)
 		}
 	}
@@ -100,6 +101,16 @@ func collect(ctx context.Context, source Source, declared []step.Output) (*Resul
 		}
 	}
 	return c.result, nil
+}
+
+// inputRecipes lists the sealed recipes that are whole because they are inputs.
+func (c *collector) inputRecipes() (refs []content.Ref) {
+	for _, mount := range c.Inputs.Mounts {
+		if mount.Node.Kind == content.KindRecipe {
+			refs = append(refs, mount.Node.Ref)
+		}
+	}
+	return refs
 }
 
 func (c *collector) seal(ctx context.Context, path string) (content.Node, error) {

@@ -81,7 +81,7 @@ func (c *collector) hash(ctx context.Context, b *batch) error {
 		}
 	}
 	for _, p := range b.files {
-		c.result.Written = append(c.result.Written, File{blobs.KeyOf(p.node), c.onDisk(p)})
+		c.result.Written = append(c.result.Written, File{blobs.KeyOf(p.node), c.onDisk(p), p.info})
 	}
 	for _, p := range b.directories {
 		if err := c.hashDirectory(p); err != nil {
@@ -121,6 +121,7 @@ func (c *collector) hashFile(ctx context.Context, p *place) error {
 		sum.Write(buffer[:n])
 		left -= int64(n)
 	}
+	p.info = info
 	p.node = content.File(content.Ref{Digest: content.Digest(sum.Sum(nil)), Size: info.Size()}, info.Mode()&0o100 != 0)
 	c.result.Bundle.Add(&content.Blob{Ref: p.node.Ref, Open: open, Origin: p.path})
 	return nil

@@ -51,6 +51,7 @@ type place struct {
 	lower   *trees.Tree  // the inputs that show through a directory
 	written bool         // it is in the upper directory
 	hashed  bool
+	info    fs.FileInfo // of a written file, once it is hashed
 
 	upper    map[string]fs.FileMode // a written directory's entries, once it is listed
 	children map[string]*place

@@ -4,8 +4,6 @@ import (
 	"container/list"
 	"os"
 	"slices"
-	"sync/atomic"
-	"time"
 
 	"github.com/quarrylabs/quarry/internal/builder/blobs"
 	"github.com/quarrylabs/quarry/internal/builder/trees"
@@ -17,20 +15,16 @@ const (
 	maxDeltaShare = 3
 	// bucketLayers is how many layers are remembered for one value of a sketch.
 	bucketLayers = 4
-	// auditPerEntry spaces a layer's audits, at about 2 µs an entry, to 2% of a core.
-	auditPerEntry    = 100 * time.Microsecond
-	minAuditInterval = 100 * time.Millisecond
-	maxInlineAudit   = 1000 // entries
 )
 
 // A layer is a tree on disk. It has no whiteouts, and never changes once ready is closed.
 type layer struct {
-	tree   *trees.Tree
-	dir    string
-	ready  chan struct{}
-	hold   *blobs.Hold // read after ready
-	err    error       // read after ready
-	damage atomic.Pointer[error]
+	tree  *trees.Tree
+	dir   string
+	ready chan struct{}
+	hold  *blobs.Hold // read after ready
+	err   error       // read after ready
+	dirs  watched     // read after ready
 
 	// Guarded by Stager.mu.
 	users   int
@@ -38,7 +32,6 @@ type layer struct {
 	built   bool
 	retired bool
 	debt    int64 // delta entries written on top of it since it last had a successor
-	audited time.Time
 }
 
 // acquire returns a layer that shows tree, or nearly, and starts building one if
@@ -106,10 +99,10 @@ func (s *Stager) build(tree *trees.Tree) *layer {
 	s.entries += tree.Weight
 	s.background.Go(func() {
 		if l.err = os.Mkdir(l.dir, directoryMode); l.err == nil {
-			l.hold, l.err = writeLayer(s.ctx, s.blobs, l.dir, patch(tree, nil))
+			l.hold, l.dirs, l.err = s.writeLayer(s.ctx, l.dir, patch(tree, nil))
 		}
 		s.mu.Lock()
-		if l.built, l.audited = l.err == nil, time.Now(); !l.built {
+		if l.built = l.err == nil; !l.built {
 			s.retire(l)
 		}
 		s.mu.Unlock()
@@ -117,33 +110,6 @@ func (s *Stager) build(tree *trees.Tree) *layer {
 		s.release(l)
 	})
 	return l
-}
-
-// audit checks, now and then, that nothing has touched the files of a layer in
-// use. A large layer is checked in the background, for the steps that follow.
-func (s *Stager) audit(l *layer) error {
-	check := func() {
-		if err := l.hold.Check(); err != nil {
-			l.damage.Store(&err)
-		}
-		s.release(l)
-	}
-	s.mu.Lock()
-	due := time.Since(l.audited) > minAuditInterval+time.Duration(l.tree.Weight)*auditPerEntry
-	if due {
-		l.audited = time.Now()
-		l.users++
-	}
-	s.mu.Unlock()
-	if due && l.tree.Weight > maxInlineAudit {
-		s.background.Go(check)
-	} else if due {
-		check()
-	}
-	if damage := l.damage.Load(); damage != nil {
-		return *damage
-	}
-	return nil
 }
 
 // retire takes a layer out of the indexes. Its last user removes it.
@@ -167,10 +133,10 @@ func (s *Stager) release(l *layer) {
 	}
 	s.mu.Unlock()
 	if last && retired {
-		l.remove()
+		s.remove(l)
 	}
 	for victim := s.nextVictim(); victim != nil; victim = s.nextVictim() {
-		victim.remove()
+		s.remove(victim)
 	}
 }
 
@@ -186,7 +152,8 @@ func (s *Stager) nextVictim() *layer {
 	return victim
 }
 
-func (l *layer) remove() {
+func (s *Stager) remove(l *layer) {
+	l.dirs.thaw(s.guard)
 	if l.hold != nil {
 		l.hold.Release()
 	}

@@ -22,6 +22,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/quarrylabs/quarry/internal/builder/blobs"
+	"github.com/quarrylabs/quarry/internal/builder/guard"
 	"github.com/quarrylabs/quarry/internal/builder/trees"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/sandbox"
@@ -40,6 +41,7 @@ const (
 type Stager struct {
 	dir        string
 	blobs      *blobs.Cache
+	guard      *guard.Guard
 	maxEntries int64
 	ctx        context.Context // of the layers being built
 	cancel     context.CancelFunc
@@ -55,8 +57,8 @@ type Stager struct {
 }
 
 // New returns a Stager that works in dir, and keeps layers of maxEntries in all.
-func New(dir string, cache *blobs.Cache, maxEntries int64) *Stager {
-	s := &Stager{dir: dir, blobs: cache, maxEntries: maxEntries, exact: map[content.Ref]*layer{}, similar: map[uint64][]*layer{}}
+func New(dir string, cache *blobs.Cache, g *guard.Guard, maxEntries int64) *Stager {
+	s := &Stager{dir: dir, blobs: cache, guard: g, maxEntries: maxEntries, exact: map[content.Ref]*layer{}, similar: map[uint64][]*layer{}}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	spreadChildren(dir)
 	return s
@@ -92,9 +94,11 @@ type Stage struct {
 	Layers      []string // top first
 	Upper, Work string
 
-	stager *Stager
-	berth  string
-	cached []*layer
+	stager  *Stager
+	berth   string
+	cached  []*layer
+	changes []change // the delta
+	dirs    watched  // of the delta
 }
 
 // errBadGuess reports that a layer failed over files that the step may not need.
@@ -139,10 +143,10 @@ func (st *Stage) fill(ctx context.Context, root *trees.Tree, parts []*trees.Tree
 		return err
 	}
 	var missing blobs.Missing
-	if changes := patch(root, stack); len(changes) > 0 {
+	if st.changes = patch(root, stack); len(st.changes) > 0 {
 		st.Layers = append(st.Layers, st.delta())
-		hold, err := writeLayer(ctx, s.blobs, st.delta(), changes)
-		if err == nil {
+		hold, dirs, err := s.writeLayer(ctx, st.delta(), st.changes)
+		if st.dirs = dirs; err == nil {
 			hold.Release()
 		} else if missing.Absorb(err) != nil {
 			return err
@@ -154,11 +158,7 @@ func (st *Stage) fill(ctx context.Context, root *trees.Tree, parts []*trees.Tree
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		err := l.err
-		if err == nil {
-			err = s.audit(l)
-		}
-		if missing.Absorb(err) != nil {
+		if err := missing.Absorb(l.err); err != nil {
 			return err
 		}
 		st.Layers = append(st.Layers, l.dir)
@@ -220,6 +220,7 @@ func (st *Stage) Release() {
 	if st.berth == "" {
 		return
 	}
+	st.dirs.thaw(s.guard)
 	err := errors.Join(sandbox.RemoveAll(st.Upper), empty(st.Work), empty(st.delta()))
 	if err != nil {
 		_ = sandbox.RemoveAll(st.berth) // whatever stays goes with the Stager's directory

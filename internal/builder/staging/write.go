@@ -3,10 +3,12 @@ package staging
 import (
 	"context"
 	"os"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quarrylabs/quarry/internal/builder/blobs"
+	"github.com/quarrylabs/quarry/internal/builder/guard"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/sandbox"
 )
@@ -19,13 +21,23 @@ const (
 	parallelEntries = 8
 )
 
-// writeLayer fills the empty directory dir, and returns the hold on its files.
-func writeLayer(ctx context.Context, cache *blobs.Cache, dir string, changes []change) (*blobs.Hold, error) {
-	hold, err := cache.Acquire(ctx, appendFiles(nil, changes))
-	if err != nil {
-		return nil, err
+// A watched lists the directories of a layer that the guard knows.
+type watched []string
+
+// thaw lets the builder remove the layer.
+func (w watched) thaw(g *guard.Guard) {
+	for _, dir := range w {
+		g.Watch(dir, guard.Bytes)
 	}
-	w := writer{hold: hold}
+}
+
+// writeLayer fills the empty directory dir, and returns the hold on its files.
+// Even after an error, dirs must be thawed before anything in dir is removed.
+func (s *Stager) writeLayer(ctx context.Context, dir string, changes []change) (hold *blobs.Hold, dirs watched, err error) {
+	if hold, err = s.blobs.Acquire(ctx, appendFiles(nil, changes)); err != nil {
+		return nil, nil, err
+	}
+	w := writer{hold: hold, guard: s.guard}
 	w.group.SetLimit(parallelWriters)
 	err = w.fill(ctx, dir, changes)
 	if others := w.group.Wait(); err == nil {
@@ -33,17 +45,28 @@ func writeLayer(ctx context.Context, cache *blobs.Cache, dir string, changes []c
 	}
 	if err != nil {
 		hold.Release()
-		return nil, err
+		return nil, w.dirs, err
 	}
-	return hold, nil
+	for _, dir := range w.dirs {
+		s.guard.Watch(dir, guard.Frozen)
+	}
+	return hold, w.dirs, nil
 }
 
 type writer struct {
 	hold  *blobs.Hold
+	guard *guard.Guard
 	group errgroup.Group
+
+	mu   sync.Mutex
+	dirs watched
 }
 
 func (w *writer) fill(ctx context.Context, dir string, changes []change) error {
+	w.guard.Watch(dir, guard.Growing)
+	w.mu.Lock()
+	w.dirs = append(w.dirs, dir)
+	w.mu.Unlock()
 	for i := range changes {
 		if err := ctx.Err(); err != nil {
 			return err

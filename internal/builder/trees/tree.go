@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/recipe"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
@@ -16,7 +17,7 @@ import (
 const (
 	MaxEntries   = 4_000_000
 	MaxBytes     = 256 << 30
-	MaxPathBytes = 3072
+	MaxPathBytes = recipe.MaxPathBytes
 	MaxNameBytes = 255
 	MaxLinkBytes = 4095
 )

@@ -1,0 +1,55 @@
+package staging
+
+import (
+	"fmt"
+	"os"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/quarrylabs/quarry/internal/builder/blobs"
+	"github.com/quarrylabs/quarry/internal/builder/guard"
+	"github.com/quarrylabs/quarry/internal/content"
+)
+
+// Verify returns guard.ErrDamaged if a run on this stage may have seen anything
+// but its inputs, or has lost its directory. Its cost is fixed, unless the guard is blind.
+func (st *Stage) Verify() error {
+	blind, err := st.stager.guard.Check()
+	if err != nil {
+		return err
+	}
+	if _, err := os.Lstat(st.Upper); err != nil {
+		return fmt.Errorf("%w: %s", guard.ErrDamaged, st.Upper)
+	}
+	if !blind {
+		return nil
+	}
+	for _, l := range st.cached {
+		if err := inspect(l.dir, patch(l.tree, nil)); err != nil {
+			return err
+		}
+	}
+	return inspect(st.delta(), st.changes)
+}
+
+// inspect relies on the fixed times: a write moves a file's, by whichever link,
+// and a new or lost entry moves its directory's.
+func inspect(dir string, changes []change) error {
+	for i := range changes {
+		c, path := &changes[i], dir+"/"+changes[i].Name
+		var stat unix.Stat_t
+		intact := unix.Lstat(path, &stat) == nil
+		if c.Kind == content.KindFile {
+			intact = intact && blobs.KeyOf(c.Node).Matches(&stat)
+		} else if c.Kind != 0 {
+			intact = intact && stat.Mtim == unix.Timespec{Sec: blobs.FixedTime}
+		}
+		if !intact {
+			return fmt.Errorf("%w: %s", guard.ErrDamaged, path)
+		}
+		if err := inspect(path, c.below); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,27 @@
+package sandbox
+
+import (
+	"context"
+	"time"
+)
+
+const (
+	timeoutTick = 100 * time.Millisecond
+	// maxLateness is the most that a late tick adds. The rest was a pause.
+	maxLateness = 100 * time.Millisecond
+)
+
+// expire calls expired once this process has been awake for the timeout, unless
+// ctx ends first. A paused builder reads no output, which holds its steps up, and
+// a paused machine runs none, so such time is not the step's.
+func expire(ctx context.Context, timeout time.Duration, expired func()) {
+	tick := min(timeout, timeoutTick)
+	if ctx.Err() != nil {
+		return
+	} else if tick <= 0 {
+		expired()
+		return
+	}
+	start := time.Now()
+	time.AfterFunc(tick, func() { expire(ctx, timeout-min(time.Since(start), tick+maxLateness), expired) })
+}
