@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/cache/placement"
@@ -49,7 +50,7 @@ func (c *Client) upload(ctx context.Context, bundle *content.Bundle, roots []con
 		}
 		// If a node restarted meanwhile, the ledger would refuse its earlier receipt.
 		if receipts, consistent := u.receipts.list(); consistent {
-			return &content.Upload{Receipts: receipts, Trees: u.trees}, nil
+			return &content.Upload{Receipts: receipts, Trees: u.trees, Sent: int(u.sent.Load())}, nil
 		}
 	}
 }
@@ -59,6 +60,7 @@ type upload struct {
 	bundle   *content.Bundle
 	thorough bool
 	receipts receipts
+	sent     atomic.Int64 // blobs
 
 	seen    map[content.Digest]bool
 	trees   []content.Digest // not known to be whole
@@ -126,7 +128,7 @@ func worthSendingBlind(blobs int, bytes int64) bool {
 func (u *upload) send(ctx context.Context) error {
 	batches := cutBatches(u.pending)
 	rand.Shuffle(len(batches), func(i, j int) { batches[i], batches[j] = batches[j], batches[i] })
-	blind := worthSendingBlind(len(u.pending), u.bytes)
+	blind := !u.thorough && worthSendingBlind(len(u.pending), u.bytes)
 	return inParallel(ctx, len(batches), func(ctx context.Context, index int) (err error) {
 		refs := batches[index]
 		if !blind {
@@ -134,6 +136,7 @@ func (u *upload) send(ctx context.Context) error {
 				return err
 			}
 		}
+		u.sent.Add(int64(len(refs)))
 		return u.client.write(ctx, u.bundle, refs, &u.receipts)
 	})
 }

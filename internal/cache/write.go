@@ -40,8 +40,8 @@ func (c *Client) write(ctx context.Context, bundle *content.Bundle, refs []conte
 			return err
 		}
 		q.ask = func(ctx context.Context, f *flight) (answer[struct{}], error) {
-			digests, _ := wire.PackRefs(pick(refs, f.Blobs))
-			response, err := f.node.Write(ctx, &wire.WriteRequest{Digests: digests, Blobs: pick(blobs, f.Blobs)})
+			digests, sizes := wire.PackRefs(pick(refs, f.Blobs))
+			response, err := f.node.Write(chunk.Announce(ctx, sizes), &wire.WriteRequest{Digests: digests, Blobs: pick(blobs, f.Blobs)})
 			return written(f, response), err
 		}
 	}

@@ -21,6 +21,8 @@ type buildCommand struct {
 	watcher
 	options client.Options
 	detach  bool
+	// resubmitted keeps a cache that goes on losing sources from causing builds without end.
+	resubmitted bool
 }
 
 func newBuildCommand() *cobra.Command {
@@ -124,9 +126,14 @@ func (b *buildCommand) build(ctx context.Context, farm *client.Client, sealed *c
 	}
 	if result.Failure != nil && result.Failure.Name == step.CacheUnavailable {
 		b.draw("restoring lost sources")
-		if err := farm.Restore(ctx, sealed); err != nil {
+		switch restored, err := farm.Restore(ctx, sealed); {
+		case err != nil:
 			b.notef("The sources could not be uploaded again: %v", err)
-		} else {
+		case restored && b.options.Key == "" && !b.resubmitted:
+			b.notef("Build %s failed because the cache lacked sources. They are there now; building again.", id)
+			b.resubmitted = true
+			return b.build(ctx, farm, sealed)
+		case restored:
 			b.notef("The sources are in the cache again, so another build may succeed.")
 		}
 	}

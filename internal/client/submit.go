@@ -66,9 +66,10 @@ func (c *Client) Submit(ctx context.Context, sealed *Sealed, options Options) (s
 
 // Restore uploads whatever the cache has lost of a recipe and its sources, even
 // below trees that are marked as whole and that Submit therefore skips.
-func (c *Client) Restore(ctx context.Context, sealed *Sealed) error {
-	_, err := c.store.UploadThoroughly(ctx, sealed.bundle, []content.Ref{sealed.recipe})
-	return err
+// It reports whether anything was missing.
+func (c *Client) Restore(ctx context.Context, sealed *Sealed) (bool, error) {
+	upload, err := c.store.UploadThoroughly(ctx, sealed.bundle, []content.Ref{sealed.recipe})
+	return err == nil && upload.Sent > 0, err
 }
 
 type submission struct {

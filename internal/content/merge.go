@@ -14,6 +14,9 @@ const (
 	MaxMergeDepth   = 2048
 )
 
+// MergeBytesPerEntry estimates a merge's memory. Entries with long names or targets count as several.
+const MergeBytesPerEntry = 400
+
 // ErrMergeTooLarge reports a merge past MaxMergeEntries or MaxMergeDepth.
 var ErrMergeTooLarge = fmt.Errorf("merging the inputs takes more than %d entries or %d levels", MaxMergeEntries, MaxMergeDepth)
 
@@ -43,7 +46,13 @@ type Directories func(Ref) *Directory
 // are not at hand, the error is a *MissingError: fetch them and call again.
 // Other errors are *ConflictError and ErrMergeTooLarge.
 func Merge(mounts []Mount, directories Directories) (Node, []*Directory, error) {
-	m := merger{directories: directories, stack: make([]claim, 0, 4*len(mounts))}
+	return MergeWithin(MaxMergeEntries, mounts, directories)
+}
+
+// MergeWithin is Merge that gives up after so many entries, and so takes about
+// MergeBytesPerEntry of memory for each at most.
+func MergeWithin(entries int, mounts []Mount, directories Directories) (Node, []*Directory, error) {
+	m := merger{limit: entries, directories: directories, stack: make([]claim, 0, 4*len(mounts))}
 	for _, mount := range mounts {
 		c := claim{rest: mount.Path, node: mount.Node}
 		if c.node.Kind == KindRecipe {
@@ -88,7 +97,7 @@ type merger struct {
 	stack       []claim // the claims of every level being merged
 	made        []*Directory
 	missing     []Ref
-	work        int
+	work, limit int
 }
 
 // merge settles the claims on one path.
@@ -109,7 +118,7 @@ func (m *merger) merge(claims []claim, depth int) (Node, error) {
 	base := len(m.stack)
 	defer func() { m.stack = m.stack[:base] }()
 	for i := range claims {
-		if m.pushChildren(&claims[i]); m.work > MaxMergeEntries || depth > MaxMergeDepth {
+		if m.pushChildren(&claims[i]); m.work > m.limit || depth > MaxMergeDepth {
 			return Node{}, ErrMergeTooLarge
 		}
 	}
@@ -140,7 +149,10 @@ func (m *merger) pushChildren(c *claim) {
 		m.missing = append(m.missing, c.node.Ref)
 		return
 	}
-	m.work += len(directory.Entries)
+	const plainEntryBytes = 128
+	if m.work += max(len(directory.Entries), int(directory.Size/plainEntryBytes)); m.work > m.limit {
+		return
+	}
 	m.stack = slices.Grow(m.stack, len(directory.Entries))
 	for i := range directory.Entries {
 		m.stack = append(m.stack, claim{name: directory.Entries[i].Name, node: directory.Entries[i].Node})

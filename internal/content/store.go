@@ -32,6 +32,8 @@ type Store interface {
 
 // An Upload is the evidence that content is durable.
 type Upload struct {
+	// Sent counts the blobs whose bytes were sent.
+	Sent     int
 	Receipts []Receipt // one for each cache node that was relied on
 	Trees    []Digest  // the directories and recipes that were not yet known to be whole
 }

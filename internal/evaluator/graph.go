@@ -90,6 +90,9 @@ type graph struct {
 	spare  []*node
 	mounts []content.Mount
 
+	mergeRoom int   // the entries that the next merge may visit, if it is not a small one
+	merged    int64 // bytes, in this turn
+
 	steps, pending int
 	contentBytes   int64
 	ownBytes       int64 // the part of contentBytes that no other build had fetched
@@ -136,7 +139,7 @@ func (g *graph) busy() bool { return len(g.agenda) > 0 && !g.ended() }
 
 // advance takes up to budget items off the agenda.
 func (g *graph) advance(budget int) {
-	for ; budget > 0 && g.busy(); budget-- {
+	for g.merged = 0; budget > 0 && g.merged < mergedBytesPerTurn && g.busy(); budget-- {
 		last := len(g.agenda) - 1
 		w := g.agenda[last]
 		g.agenda = g.agenda[:last]
@@ -272,5 +275,6 @@ func (g *graph) entries(yield func(*step.Entry) bool) {
 // footprint estimates the memory that the graph holds and shares with no other.
 func (g *graph) footprint() int64 {
 	const cellBytes, nodeBytes, instanceBytes = 16, 300, 500
-	return int64(g.steps*cellBytes+g.pending*nodeBytes+len(g.opened)*instanceBytes) + (g.ownBytes+g.fetched.bytes)*parsedPerEncodedByte
+	return int64(g.steps*cellBytes+g.pending*nodeBytes+len(g.opened)*instanceBytes+g.mergeRoom*content.MergeBytesPerEntry) +
+		(g.ownBytes+g.fetched.bytes)*parsedPerEncodedByte
 }

@@ -115,7 +115,7 @@ func (f *fetched) addRecipe(digest content.Digest, loaded *loadedRecipe) {
 // release lets go of what was fetched. Recipes stay with their instances.
 func (g *graph) release() {
 	g.ownBytes = min(g.ownBytes+g.fetched.bytes, g.contentBytes)
-	g.fetched = fetched{}
+	g.fetched, g.mergeRoom = fetched{}, 0
 }
 
 var emptyDirectory = content.NewDirectory(nil)

@@ -72,6 +72,7 @@ func (g *graph) resolveMerge(n *node, mounts []content.Mount) {
 			return
 		}
 		m = g.library.merges.Add(key, newMerge(tree, made))
+		g.ownBytes += m.bytes
 	}
 	if !g.spend(n, m.bytes) {
 		return
@@ -86,10 +87,29 @@ func (g *graph) resolveMerge(n *node, mounts []content.Mount) {
 	g.complete(n, &m.result)
 }
 
-// merge returns false if n is stalled or the build has failed.
+// A few small directories can merge into huge ones, so a turn's merging is bounded.
+const (
+	smallMergeEntries  = 128 << 10
+	mergedBytesPerTurn = 4 << 20
+)
+
+// merge returns false if n is put off or the build has failed.
 func (g *graph) merge(n *node, mounts []content.Mount) (content.Node, []*content.Directory, bool) {
-	tree, made, err := content.Merge(mounts, g.directory)
+	room := max(g.mergeRoom, smallMergeEntries)
+	tree, made, err := content.MergeWithin(room, mounts, g.directory)
+	if errors.Is(err, content.ErrMergeTooLarge) && room < content.MaxMergeEntries {
+		// n comes first in the next turn, by when the scheduler has granted the memory.
+		g.mergeRoom, g.merged = min(4*room, content.MaxMergeEntries), mergedBytesPerTurn
+		g.agenda = append(g.agenda, waiter{node: n})
+		return content.Node{}, nil, false
+	}
+	if g.mergeRoom > 0 {
+		g.mergeRoom, g.merged = 0, mergedBytesPerTurn
+	}
 	if err == nil {
+		for _, directory := range made {
+			g.merged += directory.Size
+		}
 		return tree, made, true
 	}
 	if missing, ok := errors.AsType[*content.MissingError](err); ok {

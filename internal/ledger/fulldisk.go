@@ -2,9 +2,9 @@ package ledger
 
 import (
 	"errors"
+	"io"
 	"log/slog"
 	"os"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -16,15 +16,13 @@ const spaceInterval = 200 * time.Millisecond
 // A patientFS turns a full disk into a slow one: it waits for space. Pebble cannot go on after
 // a failed write, whereas the group goes on without a stalled member, which then catches up.
 // A failed sync is not repeated, since the kernel may have dropped the data.
-type patientFS struct {
-	vfs.FS
-	waits atomic.Bool // false while starting or stopping, which must not hang
-}
+// It also waits while the ledger stops, since Pebble would panic: the process must end by itself.
+type patientFS struct{ vfs.FS }
 
 func (fs *patientFS) retry(operation func() error) error {
 	for attempt := 0; ; attempt++ {
 		err := operation()
-		if full := errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT); !full || !fs.waits.Load() {
+		if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
 			return err
 		}
 		if attempt == 0 {
@@ -47,6 +45,11 @@ func (fs *patientFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 
 func (fs *patientFS) ReuseForWrite(from, to string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	return fs.open(func() (vfs.File, error) { return fs.FS.ReuseForWrite(from, to, category) })
+}
+
+func (fs *patientFS) Lock(name string) (lock io.Closer, err error) {
+	err = fs.retry(func() error { lock, err = fs.FS.Lock(name); return err })
+	return lock, err
 }
 
 func (fs *patientFS) Rename(from, to string) error {

@@ -24,7 +24,6 @@ func TestWritesWaitForSpace(t *testing.T) {
 			full.Store(true)
 			time.AfterFunc(time.Minute, func() { full.Store(false) })
 		}
-		fs.waits.Store(true)
 		fillForAMinute()
 		file, err := fs.Create("log", vfs.WriteCategoryUnspecified)
 		if err != nil {
@@ -33,11 +32,6 @@ func TestWritesWaitForSpace(t *testing.T) {
 		fillForAMinute()
 		if written, err := file.Write([]byte("entry")); written != len("entry") || err != nil {
 			t.Errorf("wrote %d bytes: %v", written, err)
-		}
-		fillForAMinute()
-		time.AfterFunc(time.Second, func() { fs.waits.Store(false) })
-		if _, err := file.Write([]byte("entry")); err == nil {
-			t.Error("a write outlasted the ledger's stop")
 		}
 	})
 }

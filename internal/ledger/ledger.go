@@ -65,7 +65,6 @@ type Config struct {
 type Ledger struct {
 	replica   *replica.Replica // belongs to Run's goroutine
 	transport *transport
-	fs        *patientFS
 	inbox     *inbox
 	suspect   chan struct{}
 
@@ -93,19 +92,20 @@ func (e environment) Follow() {
 func (e environment) Suspect() { signal(e.ledger.suspect) }
 
 // Open reads the directory, which may be empty or absent. Run must follow, and releases it.
+// On a full disk it waits for space.
 func Open(config Config, observer Observer) (*Ledger, error) {
 	place := slices.IndexFunc(config.Members.Schedulers, func(m cluster.Member) bool { return m.Name == config.Name })
 	if place < 0 {
 		return nil, fmt.Errorf("%q is not one of the cluster's schedulers", config.Name)
 	}
-	l := &Ledger{fs: &patientFS{FS: vfs.Default}, inbox: newInbox(), suspect: make(chan struct{}, 1)}
+	l := &Ledger{inbox: newInbox(), suspect: make(chan struct{}, 1)}
 	var err error
 	if l.transport, err = newTransport(config, l.inbox); err != nil {
 		return nil, err
 	}
 	l.replica, err = replica.Open(replica.Config{
 		ID: uint64(place) + 1, Schedulers: len(config.Members.Schedulers), Witnesses: len(l.transport.witnesses),
-		FS: l.fs, Dir: config.Dir, Seed: rand.Uint64(), LogBytes: keptLogBytes,
+		FS: &patientFS{vfs.Default}, Dir: config.Dir, Seed: rand.Uint64(), LogBytes: keptLogBytes,
 	}, environment{observer, l.transport, l})
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("opening the ledger: %w", err), l.transport.close())
@@ -114,12 +114,10 @@ func Open(config Config, observer Observer) (*Ledger, error) {
 }
 
 // Run takes part in the group until ctx ends, and then returns nil. On a full disk it
-// waits for space. If a write fails otherwise it returns the error, and a later start finds all
-// that was acknowledged.
+// waits for space, even after that. If a write fails otherwise it returns the error, and a later
+// start finds all that was acknowledged.
 func (l *Ledger) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
-	l.fs.waits.Store(true)
-	context.AfterFunc(ctx, func() { l.fs.waits.Store(false) })
 	var background sync.WaitGroup
 	background.Go(func() { l.transport.run(ctx) })
 	background.Go(func() { l.scrub(ctx) })

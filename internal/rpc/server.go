@@ -24,6 +24,11 @@ type Policy = map[string][]trust.Role
 
 // NewServer returns a server that denies whatever the policies do not grant.
 func NewServer(credential trust.Credential, policies ...Policy) (*grpc.Server, error) {
+	return NewServerWith(nil, credential, policies...)
+}
+
+// NewServerWith is NewServer with options that come after its own.
+func NewServerWith(options []grpc.ServerOption, credential trust.Credential, policies ...Policy) (*grpc.Server, error) {
 	config, err := credential.ServerTLS()
 	if err != nil {
 		return nil, err
@@ -35,7 +40,7 @@ func NewServer(credential trust.Credential, policies ...Policy) (*grpc.Server, e
 			granted[key] = append(granted[key], roles...)
 		}
 	}
-	return grpc.NewServer(
+	return grpc.NewServer(append([]grpc.ServerOption{
 		grpc.Creds(credentials.NewTLS(config)),
 		grpc.UnaryInterceptor(granted.unary),
 		grpc.StreamInterceptor(granted.stream),
@@ -46,7 +51,7 @@ func NewServer(credential trust.Credential, policies ...Policy) (*grpc.Server, e
 		grpc.StaticConnWindowSize(connectionWindow),
 		grpc.MaxRecvMsgSize(MaxMessageSize),
 		grpc.MaxSendMsgSize(MaxMessageSize),
-	), nil
+	}, options...)...), nil
 }
 
 // Caller returns who made the call that a handler is serving.

@@ -33,8 +33,6 @@ import (
 const (
 	// cachePatience is how long a build waits for a cache that does not answer.
 	cachePatience = 60 * time.Second
-	libraryBytes  = 2 << 30
-	buildsBytes   = 4 << 30
 )
 
 var policy = rpc.Policy{
@@ -54,6 +52,8 @@ type scheduler struct {
 	store   content.Store
 	caches  *cacheWatch
 	library *evaluator.Library
+	// buildsBytes is the memory of all evaluations together, and the most for one.
+	buildsBytes int64
 	// processors keeps evaluation from crowding out Raft and the builders' streams.
 	processors *semaphore.Weighted
 
@@ -77,9 +77,10 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 	if err != nil {
 		return err
 	}
+	heap := limitHeap(config.MemoryBytes)
 	s := &scheduler{
 		config: config, store: store, caches: newCacheWatch(config.Caches), changed: make(chan struct{}),
-		library:    evaluator.NewLibrary(libraryBytes),
+		library: evaluator.NewLibrary(heap / libraryShare), buildsBytes: heap / buildsShare,
 		processors: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)*3/4, 1))),
 	}
 	s.ledger, err = ledger.Open(ledger.Config{Name: config.Name, Dir: config.Dir, Members: config.Members, Credential: config.Credential}, s)

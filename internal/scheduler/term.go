@@ -39,7 +39,7 @@ type term struct {
 func startTerm(s *scheduler, number uint64) *term {
 	state := s.ledger.State()
 	t := &term{
-		scheduler: s, number: number, memory: newMemoryBudget(buildsBytes), events: newMailbox[func()](),
+		scheduler: s, number: number, memory: newMemoryBudget(s.buildsBytes), events: newMailbox[func()](),
 		dispatcher: dispatcher.New(dispatcher.Config{
 			Term: number, LeaseKey: s.config.LeaseKey, Hot: state.Hot, Images: state.Images(), Roster: state.Builders(),
 		}),

@@ -64,6 +64,11 @@ func (w *world) Compute(ctx context.Context, work func()) error {
 	return nil
 }
 
-func (w *world) Occupy(ctx context.Context, bytes int64) error { return w.lease.resize(ctx, bytes) }
+func (w *world) Occupy(ctx context.Context, bytes int64) error {
+	if limit := w.term.buildsBytes; bytes > limit {
+		return step.Fail(step.LimitExceeded, "evaluating the build takes more than the %d MiB that the scheduler's memory_bytes allow it", limit>>20)
+	}
+	return w.lease.resize(ctx, bytes)
+}
 
 func (*world) Sleep(ctx context.Context, duration time.Duration) error { return sleep(ctx, duration) }

@@ -73,7 +73,7 @@ func Serve(ctx context.Context, config *cluster.NodeConfig, fs vfs.FS, listener 
 		return err
 	}
 	defer witnessServer.Close()
-	server, err := rpc.NewServer(config.Credential, policy, witness.Policy)
+	server, err := rpc.NewServerWith(boundTransit(), config.Credential, policy, witness.Policy)
 	if err != nil {
 		return err
 	}

@@ -86,7 +86,7 @@ func (l *Link) Conns() []*grpc.ClientConn { return l.conns }
 func (l *Link) Close() {
 	l.stop()
 	for _, conn := range l.conns {
-		_ = conn.Close() // fails only if it is closed already
+		go conn.Close() // gRPC waits seconds to take leave of a paused node
 	}
 	l.watchers.Wait()
 }

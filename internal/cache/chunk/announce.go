@@ -1,0 +1,35 @@
+package chunk
+
+import (
+	"context"
+	"strconv"
+
+	"google.golang.org/grpc/metadata"
+)
+
+const (
+	sizeHeader = "quarry-bytes"
+	// unannouncedBytes is what a write counts for if it names no size.
+	unannouncedBytes = 128 << 10
+)
+
+// Announce puts a write's size in its header, so that a node can turn it away unread.
+func Announce(ctx context.Context, sizes []int64) context.Context {
+	var total int64
+	for _, size := range sizes {
+		total += size
+	}
+	if total <= unannouncedBytes {
+		return ctx
+	}
+	return metadata.AppendToOutgoingContext(ctx, sizeHeader, strconv.FormatInt(total, 10))
+}
+
+// Announced returns the size that a write with this header counts for.
+func Announced(header metadata.MD) int64 {
+	var size int64
+	for _, text := range header[sizeHeader] {
+		size, _ = strconv.ParseInt(text, 10, 64) // nonsense counts as no announcement
+	}
+	return max(size, unannouncedBytes)
+}

@@ -1,0 +1,34 @@
+package scheduler
+
+import (
+	"log/slog"
+	"runtime/debug"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+)
+
+const (
+	// maxDefaultHeap is enough for one build at every other limit.
+	maxDefaultHeap = 12 << 30
+	// The parts of the heap, as divisors. One evaluation may run past the builds'
+	// part by as much again, which leaves a sixth for the ledger and for garbage.
+	libraryShare = 6
+	buildsShare  = 3
+)
+
+// limitHeap sets Go's memory limit and returns it. A setting of 0 means three
+// quarters of the machine's or the cgroup's memory, up to maxDefaultHeap.
+func limitHeap(setting int64) int64 {
+	limit := uint64(setting)
+	if setting == 0 {
+		limit = maxDefaultHeap
+		for _, available := range []memlimit.Provider{memlimit.FromSystem, memlimit.FromCgroup} {
+			if bytes, err := available(); err == nil { // an error means that there is no such bound
+				limit = min(limit, bytes/4*3)
+			}
+		}
+	}
+	debug.SetMemoryLimit(int64(limit))
+	slog.Info("limiting memory", "memory_bytes", limit)
+	return int64(limit)
+}
