@@ -1,0 +1,132 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/builder/leases"
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/wire"
+	"github.com/quarrylabs/quarry/test/sim/kernel"
+)
+
+// This file and job.go mirror package builder, with a model.Program for each process.
+
+const (
+	heartbeat      = 250 * time.Millisecond
+	maxSilence     = 3 * time.Second
+	reconnectPause = 100 * time.Millisecond
+)
+
+type builder struct {
+	*node
+	life *builderLife
+}
+
+type builderLife struct {
+	*kernel.Process
+	self    *builder
+	cluster *cluster
+	link    link
+	table   *leases.Table
+	jobs    map[leases.Name]*job
+	blobs   map[content.Ref][]byte // its local cache
+
+	stream  *kernel.End // nil between streams
+	deliver func(*wire.BuilderMessage)
+	heard   time.Duration
+	sick    bool
+}
+
+func newBuilder(c *cluster, index int) *builder {
+	b := &builder{}
+	b.node = newNode(c, fmt.Sprint("builder-", index+1), b)
+	b.life = &builderLife{Process: b.Process, link: link{process: b.Process}}
+	return b
+}
+
+func (b *builder) synced() bool { return b.up() && b.life.stream != nil }
+func (b *builder) remount()     {}
+
+func (b *builder) boot(p *kernel.Process) {
+	l := &builderLife{
+		Process: p, self: b, cluster: b.cluster, table: leases.NewTable("default", b.cluster.shape.slots),
+		jobs: map[leases.Name]*job{}, blobs: map[content.Ref][]byte{},
+	}
+	b.life, l.link = l, link{process: p, onChange: l.connect}
+	p.After(p.Within(50*time.Millisecond), func() {
+		l.table.SetImage(image[:])
+		l.speak(false)
+	})
+	p.Every(heartbeat, func() bool {
+		if l.stream != nil && l.Now()-l.heard > maxSilence {
+			l.connect()
+		}
+		if l.sick && b.disk != full {
+			l.setProblem("")
+		}
+		l.speak(true)
+		return true
+	})
+}
+
+// connect opens a stream to the leader, in place of any other.
+func (l *builderLife) connect() {
+	if l.stream != nil {
+		l.stream.Close()
+	}
+	t := l.link.term
+	near, far := kernel.Connect(l.Process, t.Process)
+	leaders := &workStream{End: far, builder: l}
+	l.stream, l.heard = near, l.Now()
+	l.deliver = func(message *wire.BuilderMessage) { t.receive(leaders, message) }
+	near.OnClose = func() {
+		l.stream = nil
+		l.After(l.Within(reconnectPause), func() {
+			if l.stream == nil {
+				l.connect()
+			}
+		})
+	}
+	l.table.Connect()
+	l.speak(true)
+}
+
+func (l *builderLife) speak(due bool) {
+	if l.stream != nil && (due || l.table.HasNews()) {
+		message, deliver := l.table.Next(), l.deliver
+		l.stream.Send(func() { deliver(message) })
+	}
+}
+
+func (l *builderLife) receive(message *wire.LeaderMessage) {
+	l.heard = l.Now()
+	l.apply(l.table.Receive(message))
+}
+
+func (l *builderLife) setProblem(problem string) {
+	l.sick = problem != ""
+	l.apply(l.table.SetProblem(problem))
+}
+
+func (l *builderLife) apply(effects leases.Effects) {
+	for _, name := range effects.Reupload {
+		l.jobs[name].reupload()
+	}
+	for _, name := range effects.Settle {
+		l.jobs[name].settle()
+		delete(l.jobs, name)
+	}
+	for _, name := range effects.Discard {
+		l.jobs[name].task.Stop()
+		delete(l.jobs, name)
+	}
+	for _, lease := range effects.Start {
+		l.jobs[leases.NameOf(lease.GetName())] = startJob(l, lease)
+	}
+	for _, name := range effects.Stop {
+		l.jobs[name].task.Stop()
+		l.table.Finish(name, leases.Fault(wire.Fault_CAUSE_ABORTED, ""))
+	}
+	l.speak(false)
+}

@@ -1,0 +1,167 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/cache/disk"
+	"github.com/quarrylabs/quarry/internal/cache/repair"
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/ledger/witness"
+	"github.com/quarrylabs/quarry/internal/wire"
+	"github.com/quarrylabs/quarry/test/sim/kernel"
+)
+
+// This file mirrors the services of package cache/node. Every blob is small.
+
+const (
+	cacheDir = "/cache"
+	// callTimeout stands in for the keep-alive that drops a dead connection.
+	callTimeout = 3 * time.Second
+	pageBlobs   = 64
+)
+
+type cacheNode struct {
+	*node
+	index int
+	// store is open even while the node is down, so that the checker can see what the disk holds.
+	store *disk.Store
+	life  *cacheLife
+}
+
+type cacheLife struct {
+	*kernel.Process
+	self        *cacheNode
+	store       *disk.Store
+	witness     *witness.Server
+	incarnation uint64
+	state       repair.State
+}
+
+// A holding is a cache node's answer about some blobs.
+type holding struct {
+	refused     bool
+	sizes       []int64 // -1: not here
+	data        [][]byte
+	incarnation uint64
+	synced      bool
+}
+
+func newCacheNode(c *cluster, index int) *cacheNode {
+	n := &cacheNode{index: index}
+	n.node = newNode(c, fmt.Sprint("cache-", index+1), n)
+	n.life = &cacheLife{Process: n.Process}
+	n.remount()
+	return n
+}
+
+func (n *cacheNode) remount() {
+	var err error
+	n.store, err = disk.Open(unlockedFS{n.fs}, cacheDir)
+	n.cluster.must(err)
+	if n.lost {
+		n.inspect()
+	}
+	n.cluster.checker.diskChanged()
+}
+
+// inspect reads every blob back, as a start does. The store drops bad copies.
+func (n *cacheNode) inspect() {
+	reader := n.store.NewReader()
+	defer reader.Close()
+	for _, ref := range n.store.List(0, int(n.store.List(0, 0).End)).Refs {
+		_, err := reader.Verify(ref.Digest)
+		n.cluster.must(err)
+	}
+}
+
+func (n *cacheNode) synced() bool { return n.up() && n.life.synced() }
+
+func (n *cacheNode) boot(p *kernel.Process) {
+	server, err := witness.Open(n.fs, cacheDir+"/witness")
+	n.cluster.must(err)
+	l := &cacheLife{
+		Process: p, self: n, store: n.store, witness: server, incarnation: max(n.Random.Uint64(), 1),
+		state: repair.State{Inspected: true, Followers: make([]repair.Follower, n.cluster.shape.caches-1)},
+	}
+	n.life = l
+}
+
+func (l *cacheLife) synced() bool { return l.state.Synced(l.Monotonic(), l.store.DamagedCount()) }
+
+func (l *cacheLife) probe(recorded uint64) *wire.ProbeResponse {
+	if recorded == l.incarnation && !l.state.Recorded {
+		l.state.Recorded = true
+		l.startRepair()
+	}
+	if l.self.lost && l.synced() {
+		l.Notef("%s is synced", l.Name)
+		l.self.lost = false
+		l.self.cluster.checker.diskChanged()
+	}
+	return &wire.ProbeResponse{Incarnation: l.incarnation, Synced: l.synced(), Full: l.store.Full()}
+}
+
+// onDisk returns a service that answers after the disk's delay.
+func onDisk[R any](l *cacheLife, work func() R) func(reply func(R)) {
+	return func(reply func(R)) { l.After(l.self.diskTime(), func() { reply(work()) }) }
+}
+
+func (l *cacheLife) attest(told *wire.Attestation) func(func(*wire.Attestation)) {
+	return onDisk(l, func() *wire.Attestation {
+		reply, err := l.witness.Attest(context.Background(), told)
+		l.self.cluster.must(err)
+		return reply
+	})
+}
+
+func (l *cacheLife) has(refs []content.Ref, receipt, marked bool) holding {
+	return holding{
+		refused: receipt && !l.state.Recorded, sizes: l.store.Sizes(digestsOf(refs), marked),
+		incarnation: l.incarnation, synced: l.synced(),
+	}
+}
+
+func (l *cacheLife) read(refs []content.Ref) holding {
+	reader := l.store.NewReader()
+	defer reader.Close()
+	data := make([][]byte, len(refs))
+	for i, ref := range refs {
+		var err error
+		data[i], err = reader.Chunk(ref, 0)
+		l.self.cluster.must(err)
+	}
+	answer := l.has(refs, false, false)
+	answer.data = data
+	return answer
+}
+
+func (l *cacheLife) write(refs []content.Ref, blobs []disk.Blob) holding {
+	if !l.state.Recorded || l.store.Put(blobs) != nil {
+		return holding{refused: true}
+	}
+	return l.has(refs, true, false)
+}
+
+func (l *cacheLife) list(cursor repair.Cursor) *repair.Page {
+	if cursor.Incarnation != l.incarnation {
+		cursor.Position = 0
+	}
+	listing := l.store.List(cursor.Position, pageBlobs)
+	page := &repair.Page{Refs: listing.Refs, Next: repair.Cursor{Incarnation: l.incarnation, Position: listing.Next}, More: listing.Next < listing.End}
+	for i, marked := range listing.Marked {
+		if marked {
+			page.Marked = append(page.Marked, listing.Refs[i].Digest)
+		}
+	}
+	return page
+}
+
+func digestsOf(refs []content.Ref) []content.Digest {
+	digests := make([]content.Digest, len(refs))
+	for i, ref := range refs {
+		digests[i] = ref.Digest
+	}
+	return digests
+}

@@ -1,0 +1,117 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/dispatcher"
+	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/wire"
+	"github.com/quarrylabs/quarry/test/model"
+)
+
+func (k *checker) leased(leases []*wire.Lease) {
+	for _, lease := range leases {
+		k.leases[wire.ToDigest(lease.GetId())]++
+	}
+}
+
+func (k *checker) stepStarts(lease *wire.Lease, tree content.Digest) {
+	id := wire.ToDigest(lease.GetId())
+	if k.starts[id]++; step.Identify(step.EncodedCommand(lease.GetCommand()), tree, image) != id {
+		k.failf(ruleInputsFirst, "%s starts with inputs that are not those of its identity", lease.GetStepName())
+	}
+	for _, input := range wire.ToMounts(lease.GetInputs()) {
+		if input.Node.Kind != content.KindLink {
+			k.keep(ruleInputsFirst, input.Node.Ref)
+		}
+	}
+}
+
+func (k *checker) stepMade(id step.ID, outputs map[string]*model.Value) {
+	k.attempts[id] = append(k.attempts[id], outputs)
+}
+
+// judge compares how a build ended with what the interpreter makes of its recipe.
+func (k *checker) judge(record *wire.Build) {
+	want := model.Interpret(k.recipes[wire.ToRef(record.GetRequest().GetRecipe())], image)
+	if failure := wire.ToFailure(record.GetResult().GetFailure()); failure != nil {
+		if !k.excuses(record, want, failure) {
+			k.failf(ruleAnswer, "%s failed for no good reason: %v (the interpreter allows %v)", record.GetId(), failure, want.Failures)
+		}
+		return
+	}
+	outputs := wire.ToOutputs(record.GetResult().GetOutputs())
+	if len(want.Failures) > 0 || !slices.Equal(outputs, model.Entries(want.Outputs)) {
+		k.failf(ruleAnswer, "%s succeeded with the wrong outputs (the interpreter's failures: %v)", record.GetId(), want.Failures)
+	}
+	for _, output := range outputs {
+		k.keep(ruleOutputs, output.Ref)
+	}
+	for id, tree := range want.Steps {
+		entry := k.trace[id]
+		if entry == nil {
+			k.failf(ruleAnswer, "%s succeeded without an entry for one of its steps", record.GetId())
+		} else if record.GetRequest().GetCheck() && entry.Index < record.GetAcceptedIndex() && (len(k.attempts[id]) < 2 || k.rollsDice(id, tree)) {
+			k.failf(ruleAnswer, "%s passed a check that it did not make", record.GetId())
+		}
+	}
+}
+
+func (k *checker) rollsDice(id step.ID, tree *model.Value) bool {
+	return tree != nil && step.Identify(k.cluster.workload.dice.Command(), tree.Digest, image) == id
+}
+
+func (k *checker) excuses(record *wire.Build, want model.Expectation, failure *step.Failure) bool {
+	needed := want.Steps[failure.ID]
+	switch failure.Name {
+	case step.Cancelled:
+		return k.cancelled[record.GetId()]
+	case step.StepFailed:
+		return want.Failures[failure.Name] && needed != nil && !k.rollsDice(failure.ID, needed)
+	case step.Nondeterministic:
+		return k.rollsDice(failure.ID, needed) && (record.GetRequest().GetCheck() || k.mayMissBytes())
+	case step.BuilderLost:
+		return needed != nil && k.leases[failure.ID] >= dispatcher.MaxLosses
+	case step.NoBuilder:
+		return k.outage
+	case step.CacheUnavailable:
+		return k.outage || k.bytesLost
+	default:
+		return want.Failures[failure.Name]
+	}
+}
+
+func (k *checker) wants(e *evaluation, wants []step.Want) {
+	for _, want := range wants {
+		if e.wanted[want.ID] != nil {
+			k.failf(ruleAlive, "%s wants %s twice at once", e.record.GetId(), want.Name)
+		}
+		e.wanted[want.ID] = want.Task
+	}
+}
+
+// waitsAreAlive demands, after each turn of a leader's loop, that a build which can do
+// nothing but wait has a step on a builder or in line for one.
+func (k *checker) waitsAreAlive(t *term) {
+	for _, e := range t.activated {
+		id := e.record.GetId()
+		if !e.awaiting || e.posted > 0 || t.dispatcher.Running(id) > 0 || t.dispatcher.Backlog(e.user()).Builds > 0 {
+			continue
+		}
+		if len(e.wanted) == 0 || !k.mayBeSetAside(t, e) {
+			k.failf(ruleAlive, "%s waits for %d steps, and none is running or in line", id, len(e.wanted))
+		}
+	}
+}
+
+// mayBeSetAside covers the waits that the dispatcher does not show: for any builder
+// at all, and, after a step has lost two, for a whole one.
+func (k *checker) mayBeSetAside(t *term, e *evaluation) bool {
+	for id, task := range e.wanted {
+		if task.Image != image || k.leases[id] >= 2 {
+			return true
+		}
+	}
+	return !slices.ContainsFunc(t.dispatcher.Builders(), (*wire.NodeStatus).GetSynced)
+}

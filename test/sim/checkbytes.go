@@ -1,0 +1,79 @@
+package sim
+
+import (
+	"slices"
+
+	"github.com/quarrylabs/quarry/internal/content"
+)
+
+// durableCopies is stated here again, so that a change to the cache's quorum does not change the check.
+const durableCopies = 2
+
+// closure returns a blob and all that is below it.
+func (k *checker) closure(root content.Ref) []content.Ref {
+	refs := []content.Ref{root}
+	for i := 0; i < len(refs); i++ {
+		if below := k.below[refs[i]]; below != nil {
+			for _, ref := range below() {
+				if !slices.Contains(refs, ref) {
+					refs = append(refs, ref)
+				}
+			}
+		}
+	}
+	return refs
+}
+
+// keep demands that a blob, and all below it, is durable from now on.
+func (k *checker) keep(under rule, ref content.Ref) {
+	if k.promised[ref] != "" || ref == content.Empty {
+		return
+	}
+	k.promised[ref], k.kept = under, append(k.kept, ref)
+	k.checkDurable(ref)
+	if below := k.below[ref]; below != nil {
+		for _, child := range below() {
+			k.keep(under, child)
+		}
+	}
+}
+
+// checkDurable demands two copies, of which a node that counts as lost may owe one.
+func (k *checker) checkDurable(ref content.Ref) {
+	copies, owed := 0, 0
+	for _, n := range k.cluster.caches {
+		if n.store.Has(ref) {
+			copies++
+		} else if n.lost {
+			owed = 1
+		}
+	}
+	if copies+owed < durableCopies && !k.bytesLost {
+		k.failf(k.promised[ref], "%s is on %d disks", ref.Digest, copies)
+	}
+}
+
+// diskChanged is called whenever a cache node may hold less, or owe less, than before.
+func (k *checker) diskChanged() {
+	for _, ref := range k.kept {
+		k.checkDurable(ref)
+	}
+}
+
+func (k *checker) gaveUpOnBlob(repairing bool) {
+	k.bytesDoubted = k.bytesDoubted || k.cacheDiskLost && !repairing
+}
+
+func (k *checker) mayMissBytes() bool { return k.bytesLost || k.bytesDoubted }
+
+// readBack cuts the power of every cache node, and reads all that was promised from what is left.
+func (k *checker) readBack() {
+	if k.bytesLost {
+		return
+	}
+	for _, n := range k.cluster.caches {
+		n.losePower()
+		n.inspect()
+	}
+	k.diskChanged()
+}

@@ -1,0 +1,256 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/ledger/state"
+	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/wire"
+	"github.com/quarrylabs/quarry/test/model"
+)
+
+// A rule is something that a run must keep.
+type rule string
+
+const (
+	ruleOutputs     rule = "promise 1 (outputs)"
+	ruleWriteOnce   rule = "promise 2 (write once)"
+	ruleInputsFirst rule = "promise 3 (inputs first)"
+	ruleEnds        rule = "promise 4 (every build ends)"
+	ruleKept        rule = "promise 5 (accepted is kept)"
+	ruleAlive       rule = "the invariant (every wait is alive)"
+	ruleAnswer      rule = "the interpreter"
+	ruleScenario    rule = "the scenario"
+)
+
+// A checker sees all that happens, and applies each rule in every event that could break it.
+//
+// Its copy of the ledger follows the leader of the latest term. A new leader must have
+// all of it, with one exception that the ledger's design allows: once a scheduler has
+// lost its disk, facts that no barrier covered, and so no user was told of, may be gone.
+type checker struct {
+	cluster   *cluster
+	violation error
+
+	term      uint64
+	index     uint64 // of the latest fact
+	safe      uint64 // facts up to this one were covered by a barrier
+	trace     map[step.ID]*step.Entry
+	entries   []*step.Entry // in order, since maps have none
+	builds    map[string]*wire.Build
+	buildIDs  []string
+	recipes   map[content.Ref]*model.Value
+	cancelled map[string]bool
+	attempts  map[step.ID][]map[string]*model.Value // what each run made
+	leases    map[step.ID]int
+	starts    map[step.ID]int
+
+	below    map[content.Ref]func() []content.Ref
+	promised map[content.Ref]rule
+	kept     []content.Ref // the keys of promised, in order
+
+	schedulerDiskLost bool
+	cacheDiskLost     bool
+	bytesLost         bool // more than one cache node has lost its disk at a time
+	bytesDoubted      bool // one has, and another was silent for so long that a reader gave up
+	outage            bool // every builder or most cache nodes were away for over a minute
+}
+
+func newChecker(c *cluster) *checker {
+	return &checker{
+		cluster: c, trace: map[step.ID]*step.Entry{}, builds: map[string]*wire.Build{},
+		recipes: map[content.Ref]*model.Value{}, cancelled: map[string]bool{},
+		attempts: map[step.ID][]map[string]*model.Value{}, leases: map[step.ID]int{}, starts: map[step.ID]int{},
+		below: map[content.Ref]func() []content.Ref{}, promised: map[content.Ref]rule{},
+	}
+}
+
+func (k *checker) failf(broken rule, format string, args ...any) {
+	if k.violation == nil {
+		k.violation = fmt.Errorf("broke %s at %v: %s", broken, k.cluster.Now(), fmt.Sprintf(format, args...))
+		k.cluster.Notef("%v", k.violation)
+	}
+}
+
+func (k *checker) indexIn(term uint64) uint64 {
+	if term != k.term {
+		return 0
+	}
+	return k.index
+}
+
+func (k *checker) confirmed(index uint64) { k.safe = max(k.safe, index) }
+
+func (k *checker) mayForget(index uint64) bool { return k.schedulerDiskLost && index > k.safe }
+
+// leads compares a new leader's state with all that earlier leaders applied.
+func (k *checker) leads(term uint64, ledger *state.State) {
+	if term == k.term {
+		k.failf(ruleWriteOnce, "term %d has two leaders", term)
+	}
+	if term <= k.term {
+		return
+	}
+	k.term, k.index = term, 0
+	earlier := k.entries
+	k.trace, k.entries = map[step.ID]*step.Entry{}, nil
+	k.cluster.must(ledger.EachEntry(func(entry *step.Entry) error {
+		k.index = max(k.index, entry.Index)
+		k.noteEntry(entry)
+		return nil
+	}))
+	for _, id := range k.buildIDs {
+		record, err := ledger.Build(id)
+		k.cluster.must(err)
+		k.inherit(k.builds[id], record)
+		k.builds[id], k.index = record, max(k.index, record.GetAcceptedIndex(), record.GetFinishedIndex())
+	}
+	for _, entry := range earlier {
+		if !sameEntry(entry, k.trace[entry.ID]) && !k.mayForget(entry.Index) {
+			k.failf(ruleWriteOnce, "the leader of term %d has lost or changed the entry of %s", term, entry.ID)
+		}
+	}
+}
+
+func (k *checker) inherit(known, record *wire.Build) {
+	if known != nil && !k.mayForget(known.GetAcceptedIndex()) && !proto.Equal(known.GetRequest(), record.GetRequest()) {
+		k.failf(ruleKept, "the leader of term %d has lost or changed %s", k.term, known.GetId())
+	}
+	switch {
+	case record != nil && proto.Equal(known.GetResult(), record.GetResult()):
+	case known.GetResult() != nil && !k.mayForget(known.GetFinishedIndex()):
+		k.failf(ruleKept, "the leader of term %d has lost or changed the result of %s", k.term, known.GetId())
+	case record.GetResult() != nil:
+		k.judge(record)
+	}
+	if record != nil {
+		k.keep(ruleKept, wire.ToRef(record.GetRequest().GetRecipe()))
+	}
+}
+
+func sameEntry(a, b *step.Entry) bool {
+	return a != nil && b != nil && a.Index == b.Index && a.Builder == b.Builder && slices.Equal(a.Outputs, b.Outputs)
+}
+
+// ordered notes a build that is about to be submitted.
+func (k *checker) ordered(o *order) {
+	if k.recipes[o.recipe.Ref] = o.recipe; !slices.Contains(k.buildIDs, o.id()) {
+		k.buildIDs = append(k.buildIDs, o.id())
+	}
+}
+
+func (k *checker) applied(term uint64, ledger *state.State, outcomes []state.Outcome) {
+	if term != k.term {
+		return
+	}
+	for _, outcome := range outcomes {
+		k.index = outcome.Index
+		if outcome.Entry != nil {
+			k.cluster.Notef("fact %d: the result of %.8s is %s", outcome.Index, outcome.Entry.ID.Hex(), outcome.Verdict)
+			k.noteEntry(outcome.Entry)
+			k.checkRejection(ledger, outcome)
+		}
+		if record := outcome.Build; record != nil && outcome.Verdict == state.Recorded {
+			k.cluster.Notef("fact %d: %s, ended: %t %s", outcome.Index, record.GetId(), record.GetResult() != nil, record.GetResult().GetFailure().GetName())
+			k.noteBuild(record)
+		}
+	}
+}
+
+func (k *checker) noteEntry(entry *step.Entry) {
+	if known := k.trace[entry.ID]; known != nil {
+		if !sameEntry(known, entry) {
+			k.failf(ruleWriteOnce, "the entry of %s has changed", entry.ID)
+		}
+		return
+	}
+	k.trace[entry.ID], k.entries = entry, append(k.entries, entry)
+	if k.recordedAttempt(entry.ID) == nil {
+		k.failf(ruleWriteOnce, "the outputs in the entry of %s are not those of one attempt", entry.ID)
+	}
+	for _, output := range entry.Outputs {
+		k.keep(ruleOutputs, output.Ref)
+	}
+}
+
+// checkRejection demands that a result is flagged if, and only if, it differs from the trace.
+func (k *checker) checkRejection(ledger *state.State, outcome state.Outcome) {
+	reported := wire.ToOutputs(outcome.Fact.GetStepSucceeded().GetEntry().GetOutputs())
+	differs, flagged := !slices.Equal(reported, outcome.Entry.Outputs), false
+	if outcome.Verdict != state.Recorded {
+		k.cluster.must(ledger.EachConflict(func(conflict *wire.Conflict) error {
+			flagged = flagged || wire.ToDigest(conflict.GetId()) == outcome.Entry.ID && slices.Equal(wire.ToOutputs(conflict.GetRejected()), reported)
+			return nil
+		}))
+	}
+	if differs != flagged {
+		k.failf(ruleWriteOnce, "a result of %s differs: %t, and is flagged: %t", outcome.Entry.ID, differs, flagged)
+	}
+}
+
+func (k *checker) noteBuild(record *wire.Build) {
+	known := k.builds[record.GetId()]
+	if known.GetResult() != nil || (known == nil) != (record.GetResult() == nil) {
+		k.failf(ruleKept, "%s was accepted or finished twice", record.GetId())
+	}
+	if k.builds[record.GetId()] = record; record.GetResult() == nil {
+		k.keep(ruleKept, wire.ToRef(record.GetRequest().GetRecipe()))
+	} else {
+		k.judge(record)
+	}
+}
+
+// recordedAttempt returns the run that made a step's entry, or nil.
+func (k *checker) recordedAttempt(id step.ID) map[string]*model.Value {
+	for _, outputs := range k.attempts[id] {
+		if entry := k.trace[id]; entry != nil && slices.Equal(entry.Outputs, model.Entries(outputs)) {
+			return outputs
+		}
+	}
+	return nil
+}
+
+func (k *checker) toldVerdict(o *order, verdict state.Verdict) {
+	record := k.builds[o.id()]
+	if record == nil || proto.Equal(record.GetRequest(), o.request()) == (verdict == state.Differs) {
+		k.failf(ruleKept, "a user was told that %s is %s, and the ledger has %v", o.id(), verdict, record.GetRequest())
+	}
+	k.confirmed(record.GetAcceptedIndex())
+}
+
+func (k *checker) toldEnding(o *order, told ending) {
+	record := k.builds[o.id()]
+	switch {
+	case told.result == nil:
+		k.failf(ruleKept, "a user was told that there is no %s", o.id())
+	case !told.durable && k.schedulerDiskLost:
+	case !proto.Equal(told.result, record.GetResult()):
+		k.failf(ruleKept, "a user was told a result of %s that the ledger does not have", o.id())
+	case told.durable:
+		k.confirmed(record.GetFinishedIndex())
+	}
+}
+
+// schedulersAgree reports whether every scheduler holds just what the leaders applied.
+func (k *checker) schedulersAgree() bool {
+	for _, s := range k.cluster.schedulers {
+		ledger, count, same := s.life.replica.State(), 0, true
+		k.cluster.must(ledger.EachEntry(func(entry *step.Entry) error {
+			count, same = count+1, same && sameEntry(entry, k.trace[entry.ID])
+			return nil
+		}))
+		for _, id := range k.buildIDs {
+			record, err := ledger.Build(id)
+			k.cluster.must(err)
+			same = same && proto.Equal(record.GetResult(), k.builds[id].GetResult())
+		}
+		if !same || count != len(k.trace) {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,154 @@
+// Package sim runs a whole cluster on a simulated network, disk and clock, strikes
+// it with faults, and checks the five promises all the while. One seed replays a run.
+//
+// These are the production code: the evaluator, the dispatcher, the ledger (Raft,
+// Pebble, rules and witnesses), the cache's disk, placement, quorums and repair, and
+// the builder's lease table. What joins them to goroutines, gRPC and the sandbox is
+// mirrored here, and each such file names what it mirrors.
+package sim
+
+import (
+	"fmt"
+	"io"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/cache/placement"
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/test/sim/kernel"
+)
+
+// image is the system image of every builder.
+var image = content.Sum([]byte("image"))
+
+// A shape says how a cluster is made.
+type shape struct {
+	schedulers, caches, builders, slots int
+	logBytes                            uint64 // little makes followers catch up by checkpoint
+	libraryBytes                        int64  // 0 makes evaluators forget at once
+	batchBlobs                          int    // in one write to the cache
+}
+
+type cluster struct {
+	*kernel.Kernel
+	shape      shape
+	placement  placement.Table
+	schedulers []*scheduler
+	caches     []*cacheNode
+	builders   []*builder
+	users      *users
+	nodes      []*node // all but the users' machine
+	workload   *workload
+	checker    *checker
+}
+
+// simulate runs a script against a cluster that is yet to be founded, and returns the first violation.
+func simulate(seed uint64, transcript io.Writer, script func(*cluster)) (err error) {
+	c := &cluster{Kernel: kernel.New(seed)}
+	c.Transcript, c.checker, c.workload = transcript, newChecker(c), newWorkload(c)
+	defer c.Close()
+	defer func() {
+		if cause := recover(); c.checker.violation != nil {
+			err = c.checker.violation
+		} else if cause != nil {
+			err = fmt.Errorf("panic at %v: %v\n%s", c.Now(), cause, debug.Stack())
+		}
+	}()
+	script(c)
+	return nil
+}
+
+// found starts every node, and returns when all are ready.
+func (c *cluster) found(s shape) {
+	c.shape = s
+	c.Notef("%+v", s)
+	var names []string
+	for i := range s.caches {
+		c.caches = append(c.caches, newCacheNode(c, i))
+		names = append(names, c.caches[i].Name)
+	}
+	c.placement = placement.New(names)
+	for i := range s.schedulers {
+		c.schedulers = append(c.schedulers, newScheduler(c, i))
+	}
+	for i := range s.builders {
+		c.builders = append(c.builders, newBuilder(c, i))
+	}
+	c.users = newUsers(c)
+	c.restore()
+}
+
+// await runs the cluster until done. It is a violation if that takes longer than limit.
+func (c *cluster) await(what string, limit time.Duration, done func() bool) {
+	if !c.run(limit, done) {
+		c.checker.failf(ruleEnds, "waited %v for %s", limit, what)
+		panic(c.checker.violation)
+	}
+}
+
+func (c *cluster) wait(duration time.Duration) { c.run(duration, func() bool { return false }) }
+
+func (c *cluster) run(limit time.Duration, done func() bool) bool {
+	return c.RunUntil(limit, func() bool {
+		if c.checker.violation != nil {
+			panic(c.checker.violation)
+		}
+		return done()
+	})
+}
+
+// calm ends every fault that needs no restart.
+func (c *cluster) calm() {
+	c.Notef("the faults end")
+	c.Unruly = false
+	c.Heal()
+	for _, n := range c.nodes {
+		n.Process.Resume()
+		n.Pace = 1
+		n.setDisk(healthy)
+	}
+}
+
+// restore starts every node, and demands that all become synced unaided.
+func (c *cluster) restore() {
+	c.calm()
+	for _, n := range c.nodes {
+		n.start()
+	}
+	c.await("every node to be synced", time.Minute, func() bool {
+		return c.leader() != nil && !slices.ContainsFunc(c.nodes, func(n *node) bool { return !n.synced() })
+	})
+}
+
+// leader returns the scheduler that leads the latest term, or nil.
+func (c *cluster) leader() *scheduler {
+	for _, s := range c.schedulers {
+		if t := s.life.term; s.up() && t != nil && t.number == c.checker.term {
+			return s
+		}
+	}
+	return nil
+}
+
+// awaitBuilds demands that every submission gets its result.
+func (c *cluster) awaitBuilds(limit time.Duration) {
+	c.await("every build to end", limit, func() bool { return c.users.waiting == 0 })
+}
+
+// conclude brings every node back, and checks what each holds.
+func (c *cluster) conclude() {
+	c.restore()
+	for deadline := c.Now() + time.Minute; !c.checker.schedulersAgree(); c.wait(200 * time.Millisecond) {
+		if c.Now() > deadline {
+			c.checker.failf(ruleWriteOnce, "the schedulers hold different traces or results")
+		}
+	}
+	c.checker.readBack()
+}
+
+func (c *cluster) must(err error) {
+	if err != nil {
+		panic(err)
+	}
+}

@@ -1,0 +1,132 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/cache/disk"
+	"github.com/quarrylabs/quarry/internal/cache/placement"
+	"github.com/quarrylabs/quarry/internal/cache/repair"
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/test/sim/kernel"
+)
+
+// This file mirrors the repairer of package cache/node.
+
+const (
+	listPatience = 2 * time.Second
+	copyPatience = 5 * time.Second
+	censusTime   = time.Second
+)
+
+// A repairer is one task of a cache node, with a client of the other nodes.
+type repairer struct {
+	*cacheLife
+	peers *store
+}
+
+func (l *cacheLife) startRepair() {
+	c := l.self.cluster
+	peers := slices.Delete(slices.Clone(c.caches), l.self.index, l.self.index+1)
+	var names []string
+	for _, peer := range peers {
+		names = append(names, peer.Name)
+	}
+	start := func(body func(repairer)) {
+		l.Go(func(t *kernel.Task) {
+			body(repairer{l, &store{cluster: c, task: t, nodes: peers, table: placement.New(names), patience: copyPatience, partial: true}})
+		})
+	}
+	for i, peer := range peers {
+		start(func(r repairer) { r.follow(&l.state.Followers[i], peer) })
+	}
+	start(repairer.tend)
+}
+
+func (r repairer) follow(follower *repair.Follower, peer *cacheNode) {
+	for t := r.peers.task; ; {
+		task := follower.Next()
+		if task.At.After(r.Monotonic()) {
+			t.Sleep(task.At.Sub(r.Monotonic()))
+		}
+		if task.Page == nil {
+			target := peer.life
+			if page, ok := kernel.Ask(t, target.Process, listPatience, func(reply func(*repair.Page)) { reply(target.list(task.Cursor)) }); ok {
+				follower.Listed(r.Monotonic(), page)
+			} else {
+				follower.ListFailed(r.Monotonic())
+			}
+		} else if r.pull(task) == nil {
+			follower.Pulled(r.Monotonic())
+		} else {
+			follower.PullFailed(r.Monotonic())
+		}
+	}
+}
+
+func (r repairer) pull(task repair.Task) error {
+	lacking := slices.DeleteFunc(slices.Clone(task.Page.Refs), r.store.Has)
+	wanted, doubtful := repair.Sort(r.self.cluster.placement, r.self.index, task, lacking)
+	if len(doubtful) > 0 {
+		holders, _ := r.census(doubtful)
+		wanted = append(wanted, repair.Endangered(doubtful, holders)...)
+	}
+	err := r.copyIn(wanted)
+	r.store.Mark(task.Page.Marked)
+	return err
+}
+
+func (r repairer) copyIn(refs []content.Ref) error {
+	if len(refs) == 0 {
+		return nil
+	}
+	if r.store.Full() {
+		return disk.ErrFull
+	}
+	var blobs []disk.Blob
+	err := r.peers.Fetch(context.Background(), refs, func(ref content.Ref, data []byte) error {
+		blobs = append(blobs, disk.Blob{Digest: ref.Digest, Data: data})
+		return nil
+	})
+	r.peers.task.Sleep(r.self.diskTime())
+	return errors.Join(err, r.store.Put(blobs))
+}
+
+func (r repairer) census(refs []content.Ref) (holders []int, complete bool) {
+	holders, complete = make([]int, len(refs)), true
+	for _, peer := range r.peers.nodes {
+		target := peer.life
+		answer, ok := kernel.Ask(r.peers.task, target.Process, censusTime, func(reply func(holding)) { reply(target.has(refs, false, false)) })
+		complete = complete && ok
+		for i, size := range answer.sizes {
+			if size == refs[i].Size {
+				holders[i]++
+			}
+		}
+	}
+	return holders, complete
+}
+
+// tend saves marks, replaces damaged blobs, and writes off those that no peer has.
+func (r repairer) tend() {
+	for {
+		r.peers.task.Sleep(repair.Interval)
+		r.store.Tend()
+		damaged := r.store.Damaged()
+		if len(damaged) == 0 {
+			continue
+		}
+		holders, complete := r.census(damaged)
+		var available []content.Ref
+		for i, ref := range damaged {
+			if holders[i] > 0 {
+				available = append(available, ref)
+			} else if complete {
+				r.store.WriteOff(ref.Digest)
+			}
+		}
+		_ = r.copyIn(available) // what fails is still damaged at the next turn
+	}
+}

@@ -1,0 +1,99 @@
+package sim
+
+import (
+	"errors"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/evaluator"
+	"github.com/quarrylabs/quarry/internal/ledger/replica"
+	"github.com/quarrylabs/quarry/internal/ledger/state"
+	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// This file mirrors Submit, Watch and Cancel of package scheduler, without admission.
+// A term that has ended answers nothing, and the user tries again.
+
+const witnessWait = 10 * time.Second
+
+// An ending is what a user is told of a build. Without a result, there is no such build.
+type ending struct {
+	result  *wire.BuildResult
+	durable bool
+}
+
+// confirm calls done once the ledger's barrier has passed.
+func (t *term) confirm(durable bool, done func()) {
+	t.schedulerLife.post(func(r *replica.Replica) {
+		covered := t.cluster.checker.indexIn(t.number)
+		r.Confirm(t.number, durable, func(err error) {
+			if errors.Is(err, replica.ErrUnconfirmed) {
+				t.confirm(durable, done)
+			} else if err == nil && t.Alive() {
+				if durable {
+					t.cluster.checker.confirmed(covered)
+				}
+				t.After(0, done)
+			}
+		})
+	})
+}
+
+func (t *term) submit(accepted *wire.BuildAccepted, reply func(state.Verdict)) {
+	t.post(func() {
+		t.serial++
+		t.submissions[t.serial] = reply
+		t.propose(t.number, &wire.Fact{Proposal: t.serial, Kind: &wire.Fact_BuildAccepted{BuildAccepted: accepted}})
+	})
+}
+
+func (t *term) settleSubmission(outcome state.Outcome) {
+	if outcome.Verdict == state.Recorded {
+		t.activate(outcome.Build, false)
+	}
+	reply := t.submissions[outcome.Fact.GetProposal()]
+	delete(t.submissions, outcome.Fact.GetProposal())
+	if outcome.Verdict == state.Stale {
+		reply(outcome.Verdict)
+	} else {
+		t.confirm(true, func() { reply(outcome.Verdict) })
+	}
+}
+
+// watch replies when a build has ended, which with cancel it brings about.
+func (t *term) watch(id string, cancel bool, reply func(ending)) {
+	tell := func(result *wire.BuildResult) {
+		told := false
+		t.confirm(true, func() { told = true; reply(ending{result, true}) })
+		if result.GetFailure() != nil {
+			t.After(witnessWait, func() {
+				if !told {
+					t.confirm(false, func() { reply(ending{result, false}) })
+				}
+			})
+		}
+	}
+	var find func(confirmed bool)
+	find = func(confirmed bool) {
+		t.post(func() {
+			if active := t.builds[id]; active != nil {
+				if active.watchers = append(active.watchers, tell); cancel {
+					t.finish(id, evaluator.Result{Failure: step.Fail(step.Cancelled, "cancelled")})
+				}
+				return
+			}
+			record, err := t.replica.State().Build(id)
+			switch t.cluster.must(err); {
+			case record.GetResult() != nil:
+				tell(record.GetResult())
+			case record != nil:
+				find(confirmed)
+			case confirmed:
+				reply(ending{})
+			default:
+				t.confirm(false, func() { find(true) })
+			}
+		})
+	}
+	find(false)
+}

@@ -1,0 +1,198 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/evaluator"
+	"github.com/quarrylabs/quarry/internal/ledger/replica"
+	"github.com/quarrylabs/quarry/internal/ledger/state"
+	"github.com/quarrylabs/quarry/internal/wire"
+	"github.com/quarrylabs/quarry/test/sim/kernel"
+)
+
+// This file mirrors the loop and transport of package ledger, and the probes of package scheduler.
+
+const (
+	probeInterval      = 200 * time.Millisecond
+	eagerProbeInterval = 20 * time.Millisecond
+	probeTimeout       = 800 * time.Millisecond
+)
+
+type scheduler struct {
+	*node
+	id   uint64
+	life *schedulerLife
+}
+
+// A schedulerLife is one process of a scheduler, and its replica's environment.
+type schedulerLife struct {
+	*kernel.Process
+	self    *scheduler
+	cluster *cluster
+	replica *replica.Replica
+	library *evaluator.Library
+	term    *term // nil unless it leads
+	probes  []*wire.ProbeResponse
+
+	inbox         []func(*replica.Replica)
+	woken, ticked bool
+}
+
+func newScheduler(c *cluster, index int) *scheduler {
+	s := &scheduler{id: uint64(index) + 1}
+	s.node = newNode(c, fmt.Sprint("scheduler-", s.id), s)
+	s.life = &schedulerLife{Process: s.Process}
+	return s
+}
+
+func (s *scheduler) synced() bool { return s.up() && s.life.replica.Synced() }
+func (s *scheduler) remount()     {}
+
+func (s *scheduler) boot(p *kernel.Process) {
+	c := s.cluster
+	l := &schedulerLife{
+		Process: p, self: s, cluster: c,
+		library: evaluator.NewLibrary(c.shape.libraryBytes), probes: make([]*wire.ProbeResponse, len(c.caches)),
+	}
+	var err error
+	l.replica, err = replica.Open(replica.Config{
+		ID: s.id, Schedulers: c.shape.schedulers, Witnesses: len(c.caches),
+		FS: s.fs, Dir: "/ledger", Seed: c.Random.Uint64(), LogBytes: c.shape.logBytes,
+	}, ledgerEnvironment{l})
+	c.must(err)
+	s.life, p.OnExit = l, l.exit
+	p.Every(replica.TickInterval, func() bool {
+		l.ticked = true
+		l.wake()
+		return true
+	})
+	for i := range c.caches {
+		p.Go(func(t *kernel.Task) { l.watchCache(t, i) })
+	}
+}
+
+func (l *schedulerLife) exit() {
+	_ = l.replica.Close() // after a loss of power, on the disk that is left behind
+	for _, other := range l.cluster.schedulers {
+		if peer := other.life; l.Chance(2) {
+			peer.After(l.Within(5*time.Millisecond), func() { peer.post(func(r *replica.Replica) { r.Disconnected(l.self.id) }) })
+		}
+	}
+}
+
+func (l *schedulerLife) post(input func(*replica.Replica)) {
+	l.inbox = append(l.inbox, input)
+	l.wake()
+}
+
+func (l *schedulerLife) wake() {
+	if !l.woken {
+		l.woken = true
+		l.After(l.self.diskTime(), l.flush)
+	}
+}
+
+// flush is one turn of the ledger's loop. On a full disk it waits, and the term's loop goes on.
+func (l *schedulerLife) flush() {
+	if l.woken = false; l.self.disk == full {
+		return
+	}
+	inbox := l.inbox
+	l.inbox = nil
+	for _, input := range inbox {
+		input(l.replica)
+	}
+	if l.ticked {
+		l.ticked = false
+		l.replica.Tick()
+	}
+	l.cluster.must(l.replica.Flush())
+	if l.Alive() && l.replica.Synced() {
+		l.self.lost = false
+	}
+}
+
+func (l *schedulerLife) propose(term uint64, facts ...*wire.Fact) {
+	for _, fact := range facts {
+		proposal := replica.Encode(fact)
+		l.post(func(r *replica.Replica) { r.Propose(term, proposal) })
+	}
+}
+
+func (l *schedulerLife) watchCache(t *kernel.Task, index int) {
+	for cache := l.cluster.caches[index]; ; {
+		recorded, target := l.replica.State().Incarnation(cache.Name), cache.life
+		answer, ok := kernel.Ask(t, target.Process, probeTimeout, func(reply func(*wire.ProbeResponse)) { reply(target.probe(recorded)) })
+		l.probes[index] = answer
+		if !ok || answer.GetIncarnation() == recorded {
+			t.Sleep(probeInterval)
+			continue
+		}
+		if l.term != nil {
+			started := &wire.Receipt{Node: cache.Name, Incarnation: answer.GetIncarnation()}
+			l.propose(l.term.number, &wire.Fact{Kind: &wire.Fact_CacheStarted{CacheStarted: started}})
+		}
+		t.Sleep(eagerProbeInterval)
+	}
+}
+
+func (l *schedulerLife) cacheWritable() bool {
+	writable := 0
+	for _, answer := range l.probes {
+		if answer != nil && !answer.GetFull() {
+			writable++
+		}
+	}
+	return writable >= min(2, len(l.probes))
+}
+
+type ledgerEnvironment struct{ *schedulerLife }
+
+func (e ledgerEnvironment) Lead(number uint64) {
+	if e.Alive() {
+		e.Notef("%s leads term %d", e.Name, number)
+		e.library.DoubtCache()
+		e.cluster.checker.leads(number, e.replica.State())
+		e.term = startTerm(e.schedulerLife, number)
+	}
+}
+
+func (e ledgerEnvironment) Follow() {
+	if e.term != nil && e.Alive() {
+		e.Notef("%s no longer leads", e.Name)
+		e.term.end()
+	}
+	e.term = nil
+}
+
+func (e ledgerEnvironment) Applied(outcomes []state.Outcome) {
+	if t := e.term; t != nil && e.Alive() {
+		e.cluster.checker.applied(t.number, e.replica.State(), outcomes)
+		t.post(func() { t.applied(outcomes) })
+	}
+}
+
+func (ledgerEnvironment) Suspect() {}
+
+func (e ledgerEnvironment) Send(to uint64, message *wire.LedgerMessage) {
+	peer := e.cluster.schedulers[to-1].life
+	// How many files a checkpoint has depends on Pebble's background work, and so not on the seed.
+	if message.GetChunk() != nil || message.GetWant() != nil {
+		e.SendAtOnce(peer.Process, func() {
+			peer.replica.Receive(e.self.id, message)
+			e.cluster.must(peer.replica.Flush())
+		})
+		return
+	}
+	e.Process.Send(peer.Process, func() { peer.post(func(r *replica.Replica) { r.Receive(e.self.id, message) }) })
+}
+
+func (e ledgerEnvironment) Attest(witness int, told *wire.Attestation) {
+	target := e.cluster.caches[witness].life
+	kernel.Call(e.Process, target.Process, callTimeout, target.attest(told), func(reply *wire.Attestation, ok bool) {
+		if ok {
+			e.post(func(r *replica.Replica) { r.Attested(witness, reply) })
+		}
+	})
+}

@@ -1,0 +1,186 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/cache/placement"
+	"github.com/quarrylabs/quarry/internal/cache/quorum"
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/test/sim/kernel"
+)
+
+// This file and upload.go mirror the client of package cache.
+
+const (
+	// roundTick is both when a node is overdue and when a failed one is asked again.
+	roundTick = 100 * time.Millisecond
+	doubtTime = 5 * time.Second
+)
+
+// A store is the content.Store of one task.
+type store struct {
+	cluster  *cluster
+	task     *kernel.Task
+	nodes    []*cacheNode
+	table    placement.Table
+	patience time.Duration // 0: for ever
+	partial  bool          // nodes leaves one out
+	receipts []content.Receipt
+}
+
+func (c *cluster) newStore(patience time.Duration, task *kernel.Task) *store {
+	return &store{cluster: c, task: task, nodes: c.caches, table: c.placement, patience: patience}
+}
+
+// A finding is what a round found out about one blob.
+type finding struct {
+	held bool
+	size int64
+	data []byte
+}
+
+// A round drives a quorum.Round with simulated requests and time.
+type round struct {
+	*store
+	state    *quorum.Round
+	refs     []content.Ref
+	ask      func(*cacheLife, []content.Ref) holding
+	findings []finding
+	flights  []int // unanswered requests, by node
+	idle     time.Duration
+	moved    bool
+	over     bool
+}
+
+func (s *store) pursue(goal quorum.Goal, refs []content.Ref, ask func(*cacheLife, []content.Ref) holding) ([]finding, error) {
+	r := &round{
+		store: s, state: quorum.NewRound(goal, s.table, refs, s.task.Random.IntN(placement.Owners)),
+		refs: refs, ask: ask, findings: make([]finding, len(refs)), flights: make([]int, len(s.nodes)),
+	}
+	defer func() { r.over = true }()
+	s.task.Every(roundTick, r.tick)
+	for {
+		for _, request := range r.state.Next() {
+			r.launch(request)
+		}
+		exhausted := s.patience > 0 && r.idle >= s.patience
+		switch status := r.state.Status(); {
+		case status == quorum.Decided:
+			return r.findings, nil
+		case status == quorum.Doubtful && (exhausted || r.idle >= doubtTime):
+			s.cluster.checker.gaveUpOnBlob(s.partial)
+			return r.findings, nil
+		case exhausted:
+			return nil, content.ErrUnavailable
+		}
+		r.moved = false
+		s.task.WaitFor(func() bool { return r.moved })
+	}
+}
+
+func (r *round) tick() bool {
+	if r.over {
+		return false
+	}
+	for node, flights := range r.flights {
+		if flights > 0 {
+			r.state.Slow(node)
+		}
+	}
+	r.state.Retry()
+	r.idle, r.moved = r.idle+roundTick, true
+	r.task.Wake()
+	return true
+}
+
+func (r *round) launch(request quorum.Request) {
+	target, asked := r.nodes[request.Node].life, make([]content.Ref, len(request.Blobs))
+	for i, blob := range request.Blobs {
+		asked[i] = r.refs[blob]
+	}
+	r.flights[request.Node]++
+	serve := onDisk(target, func() holding { return r.ask(target, asked) })
+	kernel.Call(r.task.Process, target.Process, callTimeout, serve, func(answer holding, ok bool) {
+		if r.over {
+			return
+		}
+		r.flights[request.Node]--
+		if r.moved = true; ok && !answer.refused {
+			r.land(request, answer)
+		} else {
+			r.state.Fail(request)
+		}
+		r.task.Wake()
+	})
+}
+
+func (r *round) land(request quorum.Request, answer holding) {
+	r.idle = 0
+	for i, blob := range request.Blobs {
+		reply := quorum.Unsure
+		if answer.sizes[i] >= 0 {
+			reply = quorum.Yes
+		} else if answer.synced && !r.partial {
+			reply = quorum.No
+		}
+		if !r.state.Answer(request.Node, blob, reply) {
+			continue
+		}
+		if r.findings[blob] = (finding{held: r.state.Held(blob), size: answer.sizes[i]}); answer.data != nil {
+			r.findings[blob].data = answer.data[i]
+		}
+		if receipt := (content.Receipt{Node: r.nodes[request.Node].Name, Incarnation: answer.incarnation}); !slices.Contains(r.receipts, receipt) {
+			r.receipts = append(r.receipts, receipt)
+		}
+	}
+}
+
+func (s *store) Fetch(_ context.Context, refs []content.Ref, receive func(content.Ref, []byte) error) error {
+	var wanted, missing []content.Ref
+	for i, ref := range refs {
+		if ref != content.Empty && !slices.Contains(refs[:i], ref) {
+			wanted = append(wanted, ref)
+		}
+	}
+	findings, err := s.pursue(quorum.Find, wanted, (*cacheLife).read)
+	if err == nil && slices.Contains(refs, content.Empty) {
+		err = receive(content.Empty, []byte{})
+	}
+	for i := 0; i < len(findings) && err == nil; i++ {
+		if !findings[i].held {
+			missing = append(missing, wanted[i])
+		} else if content.RefOf(findings[i].data) != wanted[i] {
+			s.cluster.checker.failf(ruleOutputs, "a cache node sent wrong bytes for %s", wanted[i].Digest)
+		} else {
+			err = receive(wanted[i], findings[i].data)
+		}
+	}
+	if err == nil && missing != nil {
+		return &content.MissingError{Refs: missing}
+	}
+	return err
+}
+
+func (*store) Copy(context.Context, content.Ref, io.Writer) error { return errors.ErrUnsupported }
+
+func (s *store) Sizes(_ context.Context, digests []content.Digest) ([]int64, error) {
+	var refs []content.Ref
+	var places []int
+	for i, digest := range digests {
+		if digest != content.Empty.Digest {
+			refs, places = append(refs, content.Ref{Digest: digest}), append(places, i)
+		}
+	}
+	findings, err := s.pursue(quorum.Find, refs, func(l *cacheLife, asked []content.Ref) holding { return l.has(asked, false, false) })
+	sizes := make([]int64, len(digests))
+	for i, found := range findings {
+		if sizes[places[i]] = found.size; !found.held {
+			sizes[places[i]] = -1
+		}
+	}
+	return sizes, err
+}

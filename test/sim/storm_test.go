@@ -1,0 +1,64 @@
+package sim
+
+import (
+	"bytes"
+	"flag"
+	"io"
+	"log/slog"
+	"os"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+)
+
+var (
+	firstSeed = flag.Uint64("from", 0, "the first seed of the random runs")
+	seedCount = flag.Uint64("seeds", 60, "how many random runs to make")
+	narrate   = flag.Bool("transcript", false, "print all that happens")
+)
+
+func TestMain(m *testing.M) {
+	slog.SetDefault(slog.New(slog.DiscardHandler))
+	m.Run()
+}
+
+func transcript() io.Writer {
+	if *narrate {
+		return os.Stdout
+	}
+	return nil
+}
+
+// eachSeed shares seeds among the processors. With -failfast it stops at the first failure.
+func eachSeed(t *testing.T, first, count uint64, run func(seed uint64) error) {
+	t.Helper()
+	failFast := flag.Lookup("test.failfast").Value.String() == "true"
+	var next atomic.Uint64
+	var workers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for i := next.Add(1) - 1; i < count && (!failFast || !t.Failed()); i = next.Add(1) - 1 {
+				if err := run(first + i); err != nil {
+					t.Errorf("seed %d: %v", first+i, err)
+				}
+			}
+		})
+	}
+	workers.Wait()
+}
+
+func TestStorms(t *testing.T) {
+	eachSeed(t, *firstSeed, *seedCount, func(seed uint64) error { return simulate(seed, transcript(), storm) })
+}
+
+func TestSeedReplaysItsRun(t *testing.T) {
+	eachSeed(t, *firstSeed, *seedCount/6, func(seed uint64) error {
+		var first, second bytes.Buffer
+		_, _ = simulate(seed, &first, storm), simulate(seed, &second, storm)
+		if first.Len() == 0 || !bytes.Equal(first.Bytes(), second.Bytes()) {
+			t.Errorf("seed %d gave two different transcripts", seed)
+		}
+		return nil
+	})
+}

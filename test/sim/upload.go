@@ -1,0 +1,106 @@
+package sim
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"slices"
+
+	"github.com/quarrylabs/quarry/internal/cache/disk"
+	"github.com/quarrylabs/quarry/internal/cache/quorum"
+	"github.com/quarrylabs/quarry/internal/content"
+)
+
+// Upload tosses a coin where the real client goes by size: whether to trust marks, and whether to ask before it sends.
+func (s *store) Upload(_ context.Context, bundle *content.Bundle, roots []content.Ref) (*content.Upload, error) {
+	return s.upload(bundle, roots, s.task.Chance(2))
+}
+
+func (s *store) upload(bundle *content.Bundle, roots []content.Ref, trustMarks bool) (*content.Upload, error) {
+	for {
+		s.receipts = nil
+		pending, trees, err := s.descend(bundle, roots, trustMarks)
+		if err == nil && s.task.Chance(2) {
+			pending, err = s.absent(pending, false)
+		}
+		if err != nil {
+			return nil, err
+		}
+		for batch := range slices.Chunk(pending, s.cluster.shape.batchBlobs) {
+			if err := s.write(bundle, batch); err != nil {
+				return nil, err
+			}
+		}
+		receipts := slices.SortedFunc(slices.Values(s.receipts), func(a, b content.Receipt) int { return cmp.Compare(a.Node, b.Node) })
+		receipts = slices.CompactFunc(receipts, func(a, b content.Receipt) bool { return a.Node == b.Node })
+		if len(receipts) == len(s.receipts) {
+			return &content.Upload{Receipts: receipts, Trees: digestsOf(trees)}, nil
+		}
+	}
+}
+
+// descend returns all that may need sending, and the trees among that.
+func (s *store) descend(bundle *content.Bundle, level []content.Ref, trustMarks bool) (pending, allTrees []content.Ref, err error) {
+	seen := map[content.Ref]bool{content.Empty: true}
+	for len(level) > 0 {
+		var trees []content.Ref
+		for _, ref := range level {
+			switch blob := bundle.Get(ref.Digest); {
+			case blob == nil || seen[ref]:
+			case blob.Below != nil:
+				trees = append(trees, ref)
+				s.cluster.checker.below[ref] = blob.Below
+			default:
+				pending = append(pending, ref)
+			}
+			seen[ref] = true
+		}
+		if trustMarks {
+			if trees, err = s.absent(trees, true); err != nil {
+				return nil, nil, err
+			}
+		}
+		level, pending, allTrees = nil, append(pending, trees...), append(allTrees, trees...)
+		for _, tree := range trees {
+			level = append(level, bundle.Get(tree.Digest).Below()...)
+		}
+	}
+	return pending, allTrees, nil
+}
+
+// absent returns the blobs that a quorum does not vouch for.
+func (s *store) absent(refs []content.Ref, marked bool) (absent []content.Ref, err error) {
+	findings, err := s.pursue(quorum.Check, refs, func(l *cacheLife, asked []content.Ref) holding { return l.has(asked, true, marked) })
+	for i, found := range findings {
+		if !found.held {
+			absent = append(absent, refs[i])
+		}
+	}
+	return absent, err
+}
+
+func (s *store) write(bundle *content.Bundle, refs []content.Ref) error {
+	data := make(map[content.Ref][]byte, len(refs))
+	for _, ref := range refs {
+		reader, err := bundle.Get(ref.Digest).Open()
+		s.cluster.must(err)
+		data[ref] = make([]byte, ref.Size)
+		_, err = io.ReadFull(reader, data[ref])
+		s.cluster.must(err)
+	}
+	_, err := s.pursue(quorum.Write, refs, func(l *cacheLife, asked []content.Ref) holding {
+		blobs := make([]disk.Blob, len(asked))
+		for i, ref := range asked {
+			blobs[i] = disk.Blob{Digest: ref.Digest, Data: data[ref]}
+		}
+		return l.write(asked, blobs)
+	})
+	return err
+}
+
+func (s *store) Settle(_ context.Context, upload *content.Upload) {
+	for _, n := range s.nodes {
+		target := n.life
+		s.task.Send(target.Process, func() { target.store.Mark(upload.Trees) })
+	}
+}

@@ -1,0 +1,138 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/ledger/state"
+	"github.com/quarrylabs/quarry/internal/wire"
+	"github.com/quarrylabs/quarry/test/model"
+	"github.com/quarrylabs/quarry/test/sim/kernel"
+)
+
+// This file mirrors package client, for users who never give up.
+
+// users is the machine that all submissions come from.
+type users struct {
+	*kernel.Process
+	cluster *cluster
+	link    link
+	tasks   []*kernel.Task
+	waiting int // tasks that have not ended
+}
+
+// An order is one run of quarry build.
+type order struct {
+	user, key string
+	recipe    *model.Value
+	check     bool
+
+	accepted bool
+	result   *wire.BuildResult
+}
+
+func (o *order) id() string { return o.user + "/" + o.key }
+
+func (o *order) request() *wire.BuildRequest {
+	return &wire.BuildRequest{User: []byte(o.user), Recipe: wire.FromRef(o.recipe.Ref), Check: o.check}
+}
+
+func newUsers(c *cluster) *users {
+	u := &users{Process: c.NewMachine("users").Spawn(), cluster: c}
+	u.link = link{process: u.Process, onChange: func() {
+		for _, t := range u.tasks {
+			t.Wake()
+		}
+	}}
+	return u
+}
+
+func (u *users) start(body func(*store)) {
+	u.waiting++
+	u.tasks = append(u.tasks, u.Go(func(t *kernel.Task) {
+		body(u.cluster.newStore(0, t))
+		u.waiting--
+	}))
+}
+
+// atLeader repeats a request until some leader answers it.
+func atLeader[R any](u *users, task *kernel.Task, serve func(t *term, reply func(R))) R {
+	task.WaitFor(func() bool { return u.link.term != nil })
+	for timeout := time.Second; ; timeout = min(timeout*3/2, 2*witnessWait) {
+		var reply R
+		t, over, answered := u.link.term, false, false
+		kernel.Call(u.Process, t.Process, timeout, func(reply func(R)) { serve(t, reply) }, func(r R, ok bool) {
+			reply, over, answered = r, true, ok
+			task.Wake()
+		})
+		if task.WaitFor(func() bool { return over || u.link.term != t }); answered {
+			return reply
+		}
+		if task.Sleep(reconnectPause); !t.Alive() || t.ended {
+			timeout = time.Second
+		}
+	}
+}
+
+// build submits an order, waits for its result, and fetches the outputs.
+func (u *users) build(o *order) *order {
+	u.cluster.checker.ordered(o)
+	u.start(func(s *store) {
+		if !u.submit(s, o) {
+			return
+		}
+		u.watch(s, o, false)
+		var refs []content.Ref
+		for _, output := range wire.ToOutputs(o.result.GetOutputs()) {
+			refs = append(refs, u.cluster.checker.closure(output.Ref)...)
+		}
+		err := s.Fetch(context.Background(), refs, func(content.Ref, []byte) error { return nil })
+		if _, missing := errors.AsType[*content.MissingError](err); missing && !u.cluster.checker.mayMissBytes() {
+			u.cluster.checker.failf(ruleOutputs, "the outputs of %s cannot be fetched: %v", o.id(), err)
+		}
+	})
+	return o
+}
+
+// submit returns false if the key belongs to another request.
+func (u *users) submit(s *store, o *order) bool {
+	for bundle, roots := bundleOf(o.recipe); ; s.task.Sleep(reconnectPause) {
+		upload, err := s.Upload(context.Background(), bundle, roots)
+		u.cluster.must(err)
+		accepted := &wire.BuildAccepted{Id: o.id(), Request: o.request(), Receipts: wire.FromReceipts(upload.Receipts)}
+		verdict := atLeader(u, s.task, func(t *term, reply func(state.Verdict)) { t.submit(accepted, reply) })
+		if u.Notef("the submission of %s is %s", o.id(), verdict); verdict == state.Stale {
+			continue
+		}
+		u.cluster.checker.toldVerdict(o, verdict)
+		if o.accepted = verdict != state.Differs; o.accepted {
+			s.Settle(context.Background(), upload)
+		}
+		return o.accepted
+	}
+}
+
+func (u *users) watch(s *store, o *order, cancel bool) {
+	told := atLeader(u, s.task, func(t *term, reply func(ending)) { t.watch(o.id(), cancel, reply) })
+	u.Notef("a user hears that %s has ended", o.id())
+	u.cluster.checker.toldEnding(o, told)
+	o.result = told.result
+}
+
+// cancel ends an accepted order's build.
+func (u *users) cancel(o *order) {
+	u.Notef("%s is cancelled", o.id())
+	u.cluster.checker.cancelled[o.id()] = true
+	u.start(func(s *store) { u.watch(s, o, true) })
+}
+
+// restore uploads an order's sources again, trusting no mark.
+func (u *users) restore(o *order) {
+	u.start(func(s *store) {
+		bundle, roots := bundleOf(o.recipe)
+		_, err := s.upload(bundle, roots, false)
+		u.cluster.must(err)
+	})
+}
