@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 
@@ -64,9 +63,6 @@ func (s *Scanner) scanDirectory(ctx context.Context, at location) (content.Node,
 		return content.Node{}, fmt.Errorf("%w: a directory may hold about a million entries", ErrTooLarge)
 	}
 	s.bundle.Add(directory.Blob())
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.directories[directory.Ref] = directory
 	return directory.Node(), nil
 }
 
@@ -76,7 +72,7 @@ func (s *Scanner) list(at location) (leaves, subdirectories []content.Entry, err
 	if err != nil {
 		return nil, nil, err
 	}
-	file := os.NewFile(uintptr(fd), filepath.Join(at.root, at.path))
+	file := os.NewFile(uintptr(fd), at.path)
 	defer func() { _ = file.Close() }()
 	members, err := file.ReadDir(-1)
 	if err != nil {

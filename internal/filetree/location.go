@@ -16,29 +16,12 @@ import (
 // Without O_NONBLOCK, opening a named pipe would wait for a writer.
 const readFlags = unix.O_RDONLY | unix.O_CLOEXEC | unix.O_NONBLOCK | unix.O_NOCTTY
 
-// A location is a place on disk. With a root, the path lies below it and is
-// reached through no link. Without, it is an ordinary path.
-type location struct{ root, path string }
+// A location is a path on disk.
+type location struct{ path string }
 
-func (l location) child(name string) location {
-	if l.path == "." {
-		return location{l.root, name}
-	}
-	return location{l.root, l.path + "/" + name}
-}
+func (l location) child(name string) location { return location{l.path + "/" + name} }
 
-func (l location) open(flags int) (int, error) {
-	if l.root == "" {
-		return openAt(unix.AT_FDCWD, l.path, flags)
-	}
-	root, err := openAt(unix.AT_FDCWD, l.root, unix.O_PATH|unix.O_DIRECTORY)
-	if err != nil {
-		return -1, fmt.Errorf("opening %s: %s", l.root, err.Error()) // not wrapped: it says nothing about the path
-	}
-	defer closeRead(root)
-	how := unix.OpenHow{Flags: uint64(readFlags | flags), Resolve: unix.RESOLVE_BENEATH | unix.RESOLVE_NO_SYMLINKS}
-	return uninterrupted(func() (int, error) { return unix.Openat2(root, l.path, &how) })
-}
+func (l location) open(flags int) (int, error) { return openAt(unix.AT_FDCWD, l.path, flags) }
 
 // openFile opens the file of a blob for upload, which verifies the bytes.
 func (l location) openFile() (io.ReadCloser, error) {

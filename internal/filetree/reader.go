@@ -112,15 +112,6 @@ func checkUnchanged(fd int, before *unix.Stat_t, total int64) error {
 	return nil
 }
 
-func kindAt(directory int, name string) (content.Kind, error) {
-	var stat unix.Stat_t
-	_, err := uninterrupted(func() (int, error) { return 0, unix.Fstatat(directory, name, &stat, unix.AT_SYMLINK_NOFOLLOW) })
-	if err != nil {
-		return 0, err
-	}
-	return kindOf(&stat)
-}
-
 func kindOf(stat *unix.Stat_t) (content.Kind, error) {
 	switch stat.Mode & unix.S_IFMT {
 	case unix.S_IFREG:

@@ -7,16 +7,12 @@ package filetree
 import (
 	"cmp"
 	"context"
-	"fmt"
-	"io/fs"
-	"path"
 	"runtime"
 	"sync"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/quarrylabs/quarry/internal/content"
-	"github.com/quarrylabs/quarry/internal/recipe"
 )
 
 // Options say how a Scanner reads the disk.
@@ -27,7 +23,7 @@ type Options struct {
 
 // A Scanner hashes files and directories in parallel. It implements seal.Files,
 // and is safe for concurrent use. It reads each directory once and remembers
-// the outcome, errors too, so it serves one submission or one step.
+// the outcome, errors too, so it serves one submission.
 //
 // A file that changes or vanishes while it is read is a *content.ChangedError.
 type Scanner struct {
@@ -35,60 +31,22 @@ type Scanner struct {
 	options Options
 	turns   chan struct{} // bounds the threads, descriptors and buffers in use
 
-	mu          sync.Mutex
-	scans       map[location]func() (content.Node, error)
-	directories map[content.Ref]*content.Directory
+	mu    sync.Mutex
+	scans map[location]func() (content.Node, error)
 }
 
 // NewScanner returns a Scanner that adds what it finds to bundle.
 func NewScanner(bundle *content.Bundle, options Options) *Scanner {
 	return &Scanner{
-		bundle:      bundle,
-		options:     options,
-		turns:       make(chan struct{}, min(runtime.GOMAXPROCS(0), maxReaders)),
-		scans:       map[location]func() (content.Node, error){},
-		directories: map[content.Ref]*content.Directory{},
+		bundle:  bundle,
+		options: options,
+		turns:   make(chan struct{}, min(runtime.GOMAXPROCS(0), maxReaders)),
+		scans:   map[location]func() (content.Node, error){},
 	}
 }
 
 // maxReaders is where more threads stop helping: they all share one table of descriptors.
 const maxReaders = 16
-
-// Scan returns the file, directory or link at name, which is clean and relative to the
-// directory root. It follows no link below root, and nor do the blobs when they are opened.
-// If nothing is there, or a parent is not a directory, the error is fs.ErrNotExist.
-// What cannot be content (a socket, a device, an unreadable or huge file) is an *UnusableError.
-func (s *Scanner) Scan(ctx context.Context, root, name string) (content.Node, error) {
-	if root == "" || recipe.CheckPath(name) != nil {
-		return content.Node{}, fmt.Errorf("cannot scan %q: it is not a clean path below %q", name, root)
-	}
-	parent, member := location{root, path.Dir(name)}, []content.Entry{{Name: path.Base(name)}}
-	err := s.inDirectory(ctx, parent, func(fd int, r *reader) (err error) {
-		if member[0].Kind, err = kindAt(fd, member[0].Name); err != nil {
-			return err
-		}
-		return r.readMembers(fd, parent, member)
-	})
-	switch {
-	case isAbsent(err):
-		return content.Node{}, &fs.PathError{Op: "scan", Path: name, Err: fs.ErrNotExist}
-	case err != nil:
-		return content.Node{}, explain(location{root, name}, err)
-	case member[0].Kind == content.KindDirectory:
-		return s.directory(ctx, location{root, name})
-	case member[0].Kind == content.KindLink:
-		// Inside a directory a link needs no blob, but alone it is fetched like a file.
-		s.bundle.Add(content.BytesBlob([]byte(member[0].Target)))
-	}
-	return member[0].Node, nil
-}
-
-// Directory returns a directory that s has scanned, or nil. It is a content.Directories.
-func (s *Scanner) Directory(ref content.Ref) *content.Directory {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.directories[ref]
-}
 
 // takeTurn runs work once few enough others are running. work must not wait for another turn.
 func (s *Scanner) takeTurn(ctx context.Context, work func(*reader) error) error {

@@ -3,7 +3,6 @@ package filetree_test
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -66,6 +65,14 @@ func treeOf(t *testing.T, files map[string]string) content.Node {
 	return tree
 }
 
+func scan(t *testing.T, bundle *content.Bundle, dir string) (content.Node, error) {
+	nodes, err := filetree.NewScanner(bundle, filetree.Options{}).Resolve(t.Context(), []string{dir})
+	if err != nil {
+		return content.Node{}, err
+	}
+	return nodes[0], nil
+}
+
 func TestScanKeepsContent(t *testing.T) {
 	files := map[string]string{
 		"empty": "", "hollow": "dir", "tool": "#!/bin/sh", "dangling": "->/no/where", "up": "->..", "\xff\n^ *": "odd",
@@ -75,7 +82,7 @@ func TestScanKeepsContent(t *testing.T) {
 		files[fmt.Sprint("many/", i)] = fmt.Sprint(i)
 	}
 	root, bundle := lay(t, files), new(content.Bundle)
-	got, err := filetree.NewScanner(bundle, filetree.Options{}).Scan(t.Context(), root, ".")
+	got, err := scan(t, bundle, root)
 	if err != nil || got != treeOf(t, files) {
 		t.Fatalf("got %v, %v", got, err)
 	}
@@ -89,26 +96,6 @@ func TestScanKeepsContent(t *testing.T) {
 	nodes, err := filetree.NewScanner(bundle, filetree.Options{SkipGit: true}).Resolve(t.Context(), []string{root})
 	if err != nil || nodes[0] != treeOf(t, files) {
 		t.Errorf("without .git: got %v, %v", nodes, err)
-	}
-}
-
-func TestScanFollowsNoLink(t *testing.T) {
-	outside := lay(t, map[string]string{"f": "same"})
-	root, bundle := lay(t, map[string]string{"link": "->" + outside, "d/f": "same"}), new(content.Bundle)
-	scanner := filetree.NewScanner(bundle, filetree.Options{})
-	if got, err := scanner.Scan(t.Context(), root, "link"); err != nil || got != content.Link(outside) || bundle.Get(got.Digest) == nil {
-		t.Errorf("got %v, %v", got, err)
-	}
-	for _, name := range []string{"link/f", "gone", "d/f/below"} {
-		if _, err := scanner.Scan(t.Context(), root, name); !errors.Is(err, fs.ErrNotExist) {
-			t.Errorf("%s: got %v", name, err)
-		}
-	}
-	file, err := scanner.Scan(t.Context(), root, "d/f")
-	succeed(t, err, os.RemoveAll(root+"/d"), os.Symlink(outside, root+"/d"))
-	_, err = bundle.Get(file.Digest).Open()
-	if _, changed := errors.AsType[*content.ChangedError](err); !changed {
-		t.Errorf("opening through a new link gave %v", err)
 	}
 }
 

@@ -34,7 +34,7 @@ func (s *treeStore) dir(nodes map[string]content.Node) content.Node {
 // wantOnly checks that dir holds node, under the name "out", and nothing else.
 func (s *treeStore) wantOnly(t *testing.T, dir string, node content.Node) {
 	t.Helper()
-	got, err := filetree.NewScanner(new(content.Bundle), filetree.Options{}).Scan(t.Context(), filepath.Dir(dir), filepath.Base(dir))
+	got, err := scan(t, new(content.Bundle), dir)
 	if want := s.dir(map[string]content.Node{"out": node}); err != nil || got != want {
 		listing, _ := os.ReadDir(dir)
 		t.Errorf("%s holds %v, which scans to %v, %v; want %v", dir, listing, got, err, want)
