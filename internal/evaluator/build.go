@@ -147,7 +147,7 @@ func (b *Build) evaluate(ctx context.Context) error {
 		if err := b.world.Occupy(ctx, g.footprint()); err != nil {
 			return err
 		}
-		if !g.busy() || len(g.needs.wants) >= wantsPerBatch {
+		if g.fetchIsDue() || len(g.needs.wants) >= wantsPerBatch {
 			if err := b.meetNeeds(ctx); err != nil {
 				return err
 			}
@@ -169,7 +169,7 @@ func (b *Build) meetNeeds(ctx context.Context) error {
 			return err
 		}
 	}
-	if g.busy() || len(g.stalled) == 0 {
+	if !g.fetchIsDue() || len(g.stalled) == 0 {
 		return nil
 	}
 	nodes := slices.SortedFunc(maps.Keys(g.needs.fetch), func(a, b content.Node) int {

@@ -90,6 +90,7 @@ type graph struct {
 	spare  []*node
 	mounts []content.Mount
 
+	misses    int   // of directories by merges, since the last fetch
 	mergeRoom int   // the entries that the next merge may visit, if it is not a small one
 	merged    int64 // bytes, in this turn
 
@@ -136,6 +137,9 @@ func (g *graph) ended() bool {
 }
 
 func (g *graph) busy() bool { return len(g.agenda) > 0 && !g.ended() }
+
+// fetchIsDue is false while more needs may gather for the same round trip.
+func (g *graph) fetchIsDue() bool { return !g.busy() || g.misses >= missesPerFetch }
 
 // advance takes up to budget items off the agenda.
 func (g *graph) advance(budget int) {
@@ -258,7 +262,7 @@ func (g *graph) stall(w waiter, wanted ...content.Node) {
 // resume retries all that was stalled.
 func (g *graph) resume() {
 	g.agenda = append(g.agenda, g.stalled...)
-	g.stalled, g.needs.fetch = nil, nil
+	g.stalled, g.needs.fetch, g.misses = nil, nil, 0
 }
 
 // entries yields the trace entries that the build has used so far.

@@ -91,6 +91,8 @@ func (g *graph) resolveMerge(n *node, mounts []content.Mount) {
 const (
 	smallMergeEntries  = 128 << 10
 	mergedBytesPerTurn = 4 << 20
+	// A merge that misses a directory is done again, so little of such work may pile up.
+	missesPerFetch = 128 << 10
 )
 
 // merge returns false if n is put off or the build has failed.
@@ -118,6 +120,9 @@ func (g *graph) merge(n *node, mounts []content.Mount) (content.Node, []*content
 			wanted[i] = content.Node{Ref: ref, Kind: content.KindDirectory}
 		}
 		g.stall(waiter{node: n}, wanted...)
+		if g.misses += len(wanted); g.misses >= missesPerFetch {
+			g.merged = mergedBytesPerTurn
+		}
 	} else if errors.Is(err, content.ErrMergeTooLarge) {
 		g.fail(n, step.Fail(step.LimitExceeded, "%v", err))
 	} else {

@@ -44,7 +44,7 @@ func NewServerWith(options []grpc.ServerOption, credential trust.Credential, pol
 		grpc.Creds(credentials.NewTLS(config)),
 		grpc.UnaryInterceptor(granted.unary),
 		grpc.StreamInterceptor(granted.stream),
-		grpc.ConnectionTimeout(2*silenceLimit),
+		grpc.ConnectionTimeout(2 * silenceLimit),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: silenceLimit, Timeout: silenceLimit}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: clientPingInterval / 2, PermitWithoutStream: true}),
 		grpc.StaticStreamWindowSize(streamWindow),
