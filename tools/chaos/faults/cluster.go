@@ -32,16 +32,16 @@ type Node struct {
 	Argv []string `json:"argv"`
 	Log  string   `json:"log"`
 
-	pidfd int // signals go through it, so that none can reach a later owner of PID
+	pidfd int        // signals go through it, so that none can reach a later owner of PID
+	fate  chan error // how the process ended; nil while it is a child of quarry up
 }
 
 // Up starts a cluster in dir, with further flags for quarry up, and returns once it is ready.
 func Up(program, dir string, flags ...string) (*Cluster, error) {
 	c := &Cluster{Config: filepath.Join(dir, "client.json")}
 	c.up = exec.Command(program, append([]string{"up", "--dir", dir}, flags...)...)
-	c.up.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	var stderr strings.Builder
-	c.up.Stderr = &stderr
+	c.up.SysProcAttr = detached(nil)
+	c.up.Stderr = os.Stderr
 	stdout, err := c.up.StdoutPipe()
 	if err != nil {
 		return nil, err
@@ -52,7 +52,7 @@ func Up(program, dir string, flags ...string) (*Cluster, error) {
 	for lines := bufio.NewScanner(stdout); !strings.HasPrefix(lines.Text(), "ready"); {
 		if !lines.Scan() {
 			c.Stop()
-			return nil, fmt.Errorf("quarry up ended before it was ready: %s", &stderr)
+			return nil, errors.New("quarry up ended before it was ready")
 		}
 	}
 	if err := c.adopt(filepath.Join(dir, "nodes.json")); err != nil {
@@ -60,6 +60,12 @@ func Up(program, dir string, flags ...string) (*Cluster, error) {
 		return nil, err
 	}
 	return c, nil
+}
+
+// detached ties a child's life to this process alone. In the session of a shell, a paused node is sent SIGHUP
+// when that shell exits.
+func detached(pidfd *int) *syscall.SysProcAttr {
+	return &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL, PidFD: pidfd}
 }
 
 func (c *Cluster) adopt(path string) error {
@@ -117,6 +123,17 @@ func (n *Node) kill() {
 	n.exits(-1)
 }
 
+// causeOfDeath may be asked once of a dead node.
+func (n *Node) causeOfDeath() string {
+	if n.fate == nil {
+		return "quarry up has its exit code"
+	}
+	if err := <-n.fate; err != nil {
+		return err.Error()
+	}
+	return "exit status 0"
+}
+
 // start runs a dead node again.
 func (n *Node) start() error {
 	log, err := os.OpenFile(n.Log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
@@ -127,13 +144,14 @@ func (n *Node) start() error {
 	pidfd := -1
 	cmd := exec.Command(n.Argv[0], n.Argv[1:]...)
 	cmd.Dir, cmd.Stdout, cmd.Stderr = "/", log, log
-	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, PidFD: &pidfd}
+	cmd.SysProcAttr = detached(&pidfd)
 	if err := cmd.Start(); err != nil {
 		return err
 	}
-	go func() { _ = cmd.Wait() }()
+	fate := make(chan error, 1)
+	go func() { fate <- cmd.Wait() }()
 	_ = unix.Close(n.pidfd)
-	n.PID, n.pidfd = cmd.Process.Pid, pidfd
+	n.PID, n.pidfd, n.fate = cmd.Process.Pid, pidfd, fate
 	return nil
 }
 

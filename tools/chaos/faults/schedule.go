@@ -118,7 +118,7 @@ func (s Schedule) settle(ctx context.Context) (*Node, error) {
 	for began := time.Now(); ; time.Sleep(200 * time.Millisecond) {
 		for _, n := range s.Cluster.Nodes {
 			if n.exits(0) {
-				s.problem("%s died by itself: see %s", n.Name, n.Log)
+				s.problem("%s died by itself (%s): see %s", n.Name, n.causeOfDeath(), n.Log)
 				return nil, errors.Join(errUnsettled, n.start())
 			}
 		}
