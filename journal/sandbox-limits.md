@@ -14,7 +14,24 @@ the size of `/tmp`, and the PID namespace's own `pid_max` (40 µs a step). Befor
 whole machine, and a root builder could write it, so the kernel's version is checked first.
 
 In a trial with a limit of 100, eight shells that each started 200 sleeps all had a fork refused. The step ended before the
-first look, so the kernel's bound held but the failure had no name.
+first look, so the kernel's bound held but the failure had no name. Now init counts the processes that outlive the main
+one, and looks at `/tmp` after a failure, and the upper directory is measured once more at the end. A quick peak of memory
+is still not seen: `ru_maxrss` counts mapped inputs too, so it would blame a linker.
+
+The disk limit was first half of the file system. On a 252 GiB disk with 73 GiB free, a greedy step would have filled the disk
+before it met that limit, and every builder on it would have dropped its steps. It is now half of the free space. It has a
+floor, or else a nearly full disk would make the limit so small that ordinary steps were blamed. The lower limit exposed
+another gap: `sh` turns its child's `SIGXFSZ` into exit code 153, which was an ordinary `step_failed`.
+
+## Faults that looked like the step's
+
+**A pause.** The timeout was a deadline. A stopped builder reads no output, so a talkative step blocks, and the deadline has
+passed when the builder wakes. The timeout now adds up ticks of 100 ms, and a late tick counts for 200 ms at most.
+
+**A full disk that is no longer full.** A compiler that meets `ENOSPC` deletes its output, so the disk has room when the builder
+looks. Sampling misses a quick step. The message alone is not evidence, since writing to `/dev/full` gives it too. So a
+failure is the farm's if the free space is less than the step wrote (`ru_oublock`), or, when it printed that message, less than
+it could have written in its time. The second rule is for tmpfs, which counts no blocks.
 
 Resident sizes count a page once for each fork that shares it. So they only raise suspicion, and the slower
 proportional sizes decide.

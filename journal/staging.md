@@ -55,10 +55,11 @@ of 3,000 steps, that search fell from 5.6% and 10.5% of all CPU, the steps' incl
 wall time was within the noise.
 
 **Checking layers often.** A cached file that something else has overwritten would give a wrong output. So each file's
-size, time and mode are checked when it is linked, and a layer's files now and then. At first the interval was only
-proportional to the layer's size: 4 ms for a header group, which took 6% of the builder's CPU. It now has a floor of
-100 ms, and layers of more than 1,000 entries are checked in the background. Damage to a layer can therefore reach the steps
-that start before the next check has ended (the interval is 4 s for 40,000 files). Rot that leaves the time alone is not noticed.
+size, time and mode were checked when it is linked, and a layer's files now and then. At first the interval was only
+proportional to the layer's size: 4 ms for a header group, which took 6% of the builder's CPU. It then got a floor of
+100 ms, and layers of more than 1,000 entries were checked in the background. Damage to a layer could therefore reach the steps
+that started before the next check had ended (4 s for 40,000 files), and their wrong results entered the trace. No interval
+is short enough for a write-once record, so [a guard](builder-damage.md) has replaced these checks.
 
 **Cleaning up only after the acknowledgement.** The full-disk test hung: the step that had filled the disk kept its
 files until a leader answered, so the builder stayed sick. Only a success needs its files after the report.

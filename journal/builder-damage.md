@@ -1,0 +1,41 @@
+# Damage to a builder's cache
+
+## The problem
+
+Layers are hard links to cached files. If one is flipped, cut short or deleted, a step computes a wrong result, and the
+trace keeps it for ever. The first version audited each layer every 100 ms to 4 s, so steps in between saw the damage.
+The check must come after the run and before the report, and its cost may not grow with the inputs.
+
+## Options
+
+These were weighed by reasoning, and only the last was built.
+
+| option | why not |
+| --- | --- |
+| `lstat` each input after each run | Right, but at 2 µs an entry it adds 80 ms to a configure step. It remains for a builder without inotify. |
+| fs-verity, or the immutable flag | One needs the file system's support, the other root. Neither guards directories. |
+| fanotify on the whole file system | Needs root, and hears all other builders. |
+| An inotify watch on each file | Covers every link, but 26 builders with one 40,000-file tree would use a million watches. It misses deletions from layers. |
+| An inotify watch on each directory that holds a link | Chosen. The check is one `read`. |
+
+## Making every event mean damage
+
+Sorting the builder's own events from others by name would be racy, and 40,000 of them overflow the queue. So the builder
+causes none:
+
+- A file is written with `O_TMPFILE` and linked when it is whole. That also closed a second hole: a file that was flipped
+  during its download got the fixed time afterwards, and passed every audit.
+- A directory's mask changes with its life: growing, frozen, and only writes while it is removed.
+- A delta and an adopted output are links to the same files as layers, so their directories are watched too. An output is
+  adopted only if its change time is the one from before it was hashed.
+
+## A thousand builders on one machine
+
+A user has 128 inotify instances by default, and the image watcher needs a new one after each change. Builders that took them
+all would stop for good at the next upgrade. So each takes a permit, an abstract socket name, of which there are half as
+many as instances. The rest examine their inputs after each run. One test does the same harms to both kinds.
+
+## Rot
+
+Nothing reports it, so only reading finds it. The pace is 4 MiB a second with 30 s between passes, so that a thousand idle
+builders on one machine stay cheap. That leaves a window, which [the manual](../docs/sandbox.md#faults-of-the-builder) states.

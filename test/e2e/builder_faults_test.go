@@ -1,0 +1,155 @@
+package e2e_test
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/quarrylabs/quarry/test/harness"
+)
+
+// alone gives a test a cluster with one builder, which must therefore heal itself.
+func alone(t *testing.T) (*harness.Node, *harness.Workspace) {
+	t.Helper()
+	cluster, w := onOwn(t, small("--slots=4")...)
+	return cluster.Role("builder")[0], w
+}
+
+// finish lets every run of a build through the gate, and returns the build.
+func finish(t *testing.T, w *harness.Workspace, gate *harness.Gate, id string) harness.Build {
+	t.Helper()
+	client := w.Start("wait", "--json", id)
+	harness.Await(t, "the build to end", func() bool {
+		for _, pid := range gate.Waiting() {
+			_ = syscall.Kill(pid, syscall.SIGTERM) // it may have gone with its builder's sandbox
+		}
+		return client.Exited()
+	})
+	return harness.Decode[harness.Build](t, client.Wait().Expect(t, 0))
+}
+
+func TestDamageUnderARunningStepGivesNoWrongAnswer(t *testing.T) {
+	const flip = `-exec sh -c 'printf X | dd of="$0" conv=notrunc' {} \;`
+	for name, harm := range map[string]string{
+		"flipped in the cache":   "-path '*/blobs/*' -type f " + flip,
+		"flipped in a layer":     "-name f7 " + flip,
+		"truncated in a layer":   "-name f7 -exec truncate -s0 {} +",
+		"deleted from a layer":   "-name f7 -delete",
+		"the directory, emptied": "-mindepth 1 -delete",
+	} {
+		t.Run(name, func(t *testing.T) {
+			builder, w := alone(t)
+			var want strings.Builder
+			for i := range 10 {
+				w.Write(fmt.Sprint("src/f", i), fmt.Sprintln(i))
+				fmt.Fprintln(&want, i)
+			}
+			gate := harness.NewGate(t)
+			id := w.Detach(w.WriteRecipe("build.json", only(shell(gate.Then("cat src/* >out"), inputs{"src": "./src"}))))
+			gate.AwaitArrival()
+			// The builder may drop the directory while find is in it.
+			w.Shell(fmt.Sprintf("find '%s' %s || true", builder.Dir, harm))
+			equal(t, "text", w.Cat(finish(t, w, gate, id).Outputs["out"]), want.String())
+			harness.Await(t, "a second run", func() bool { return w.Status().Executions > 1 })
+		})
+	}
+}
+
+func TestAPausedBuildersTimeIsNotTheSteps(t *testing.T) {
+	builder, w := alone(t)
+	gate := harness.NewGate(t)
+	const timeout = 8 * time.Second
+	// The step cannot end while nobody reads its output.
+	talker := shell(gate.Then("head -c 50000000 /dev/zero; touch out"), nil)
+	talker.Timeout = timeout.String()
+	id := w.Detach(w.WriteRecipe("build.json", only(talker)))
+	gate.AwaitArrival()
+	builder.Signal(t, syscall.SIGSTOP)
+	gate.Open()
+	time.Sleep(timeout)
+	builder.Signal(t, syscall.SIGCONT)
+	finish(t, w, gate, id)
+}
+
+func TestAKilledSupervisorIsNotTheStepsFault(t *testing.T) {
+	builder, w := alone(t)
+	gate := harness.NewGate(t)
+	id := w.Detach(w.WriteRecipe("build.json", only(shell(gate.Then("touch out"), nil))))
+	pid := gate.AwaitArrival()
+	w.Shell(fmt.Sprintf("kill -9 $(cat /proc/%d/task/*/children)", builder.PID))
+	harness.AwaitDeath(t, pid)
+	finish(t, w, gate, id)
+}
+
+func TestAFullDiskIsNotTheStepsFault(t *testing.T) {
+	cluster, w := onOwn(t, small()...)
+	builder := cluster.Role("builder")[0]
+	builder.Kill(t)
+	cluster.AwaitDown(t, builder)
+	builder.Argv = append([]string{"unshare", "-Urm", "sh", "-ec", `mount -t tmpfs -o size=32m small "$0"; exec "$@"`, builder.Dir}, builder.Argv...)
+	builder.Restart(t)
+	cluster.AwaitSynced(t)
+	filler := fmt.Sprintf("/proc/%d/root%s/filler", builder.PID, builder.Dir)
+
+	t.Log("the step meets a full disk, and deletes its output")
+	gate := harness.NewGate(t)
+	harness.Check(t, os.WriteFile(filler, make([]byte, 28<<20), 0o600))
+	id := w.Detach(w.WriteRecipe("build.json", only(shell(gate.Then("head -c 8000000 /dev/zero >out || { rm out; exit 1; }"), nil))))
+	gate.Open()
+	harness.Await(t, "a second run", func() bool { return w.Status().Executions > 1 })
+	harness.Check(t, os.Remove(filler))
+	equal(t, "size", finish(t, w, gate, id).Outputs["out"].Size, 8000000)
+
+	t.Log("the disk is full for a while")
+	w.Shell(fmt.Sprintf("cat /dev/zero >'%s' || true", filler))
+	id = w.Detach(w.WriteRecipe("later.json", only(shell("head -c 9000000 /dev/zero >out", nil))))
+	harness.Await(t, "the builder to fall sick", func() bool { return !w.Status().Node(builder.Name).Synced })
+	harness.Check(t, os.Remove(filler))
+	w.Wait(id)
+}
+
+func TestAGreedyStepFailsAloneAndByName(t *testing.T) {
+	cluster, w := onOwn(t, small("--slots=4")...)
+	builder := cluster.Role("builder")[0]
+	builder.Kill(t)
+	cluster.AwaitDown(t, builder)
+	w.Shell(fmt.Sprintf(`sed -i '1s/{/{"step_memory_bytes": %d, "step_disk_bytes": %d, "step_processes": 50,/' '%s/config/%s.json'`,
+		64<<20, 16<<20, cluster.Dir, builder.Name))
+	builder.Restart(t)
+
+	gate := harness.NewGate(t)
+	neighbour := w.Detach(w.WriteRecipe("neighbour.json", only(shell(gate.Then("touch out"), nil))))
+	waiting := gate.AwaitArrival()
+	for script, limit := range map[string]string{
+		"{ head -c 100000000 /dev/zero; sleep 600; } | tail":             "64 MiB of memory",
+		"for f in $(seq 9); do head -c 8000000 /dev/zero >/tmp/$f; done": "64 MiB of memory",
+		"head -c 20000000 /dev/zero >f; touch out":                       "16 MiB of disk",
+		"fallocate -l 1G f; touch out":                                   "16 MiB of disk",
+		"for f in a b c; do fallocate -l 8M $f; done; touch out":         "16 MiB of disk",
+		"for i in $(seq 60); do sleep 600 & done; wait":                  "50 processes",
+		"for i in $(seq 500); do sleep 600 & done":                       "50 processes",
+	} {
+		build := w.BuildFails("limit_exceeded", w.WriteRecipe("greedy.json", only(shell(script, nil))))
+		contains(t, script, build.Failure.Message, limit)
+	}
+	w.BuildFails("step_failed", w.WriteRecipe("full.json", only(shell("head -c 1 /dev/zero >/dev/full", nil))))
+	equal(t, "the neighbour's process", gate.AwaitArrival(), waiting)
+	gate.Open()
+	w.Wait(neighbour)
+}
+
+func TestAStepSeesNothingOfItsBuilderOrNeighbour(t *testing.T) {
+	cluster, w := onOwn(t, small()...)
+	builder := cluster.Role("builder")[0]
+	gate := harness.NewGate(t)
+	neighbour := w.Detach(w.WriteRecipe("neighbour.json", only(shell("touch out /tmp/litter; "+gate.Command(), nil))))
+	gate.AwaitArrival()
+	script := fmt.Sprintf("seen=$(set +e; ls -d '%s/config' '%s' /builder /tmp/* /build/* 2>/dev/null; grep -lx sleep /proc/*/comm; true); echo $seen >out",
+		cluster.Dir, builder.Dir)
+	equal(t, "seen", textOf(w, only(shell(script, nil))), "\n")
+	gate.Open()
+	w.Wait(neighbour)
+}
