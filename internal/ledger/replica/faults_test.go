@@ -164,6 +164,17 @@ func TestPowerLossNeedsNoHelp(t *testing.T) {
 	}
 }
 
+func TestBareMajoritiesStartBeforeEveryWitnessWasReached(t *testing.T) {
+	g := newGroup(t, 3, 1, longLog)
+	g.leaderAmong(g.nodes).record(3)
+	g.each((*node).crash)
+	g.witnesses[0] = nil
+	g.openWitness(1, vfs.NewMem())
+	g.nodes[0].start()
+	g.nodes[1].start()
+	g.leaderAmong(g.nodes).record(1)
+}
+
 func TestFloorThatDiedWithItsLeaderIsLowered(t *testing.T) {
 	g, leader, second, _ := trio(t, longLog)
 	g.drop = func(_, _ *node, message *wire.LedgerMessage) bool { return message.GetRaft() != nil }

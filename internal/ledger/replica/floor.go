@@ -49,6 +49,9 @@ const (
 	// witnessPatience is how long to wait for the last of the witnesses. One that answers
 	// may have an old disk, or one may be down. It takes both to mislead a majority.
 	witnessPatience tick = 40
+	// blankPatience is how long to wait before a blank witness counts towards that majority.
+	// It may have been wiped, but it may also be so new that no leader has reached it.
+	blankPatience tick = 600
 )
 
 func (f *floor) allowsVote(m *raftpb.Message) bool {
@@ -147,6 +150,9 @@ func (r *Replica) learnFromWitnesses() {
 		term, position = max(term, reply.GetTerm()), position.Max(raftlog.PositionOf(reply.GetPosition()))
 	}
 	all := replied > 0 && replied == len(f.replies)
+	if f.stuck >= blankPatience {
+		informed = replied
+	}
 	enough := f.stuck >= peerPatience+witnessPatience && informed >= majority(len(f.replies))
 	switch {
 	case !all && !enough:
