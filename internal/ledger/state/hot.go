@@ -11,6 +11,9 @@ import (
 // hotOutputs bounds one generation of the hot set. An entry with one output takes 256 bytes.
 const hotOutputs = 1 << 19
 
+// firstSlots spares a small trace a full-sized table, which every garbage collection would scan.
+const firstSlots = 1 << 12
+
 // A hotSet holds the entries that were last added or found, in two generations.
 // When the young one is full it becomes the old, and a hit in the old is copied
 // to the young. Each is an open-addressed table that is at most half full and
@@ -39,8 +42,8 @@ func newHotSet(capacity int) *hotSet {
 func (h *hotSet) clear() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.weight = h.capacity // the first entry starts a generation
-	h.current.Store(&generations{make(hotTable, 1), make(hotTable, 1)})
+	h.weight = 0
+	h.current.Store(&generations{young: make(hotTable, min(firstSlots, 2*h.capacity)), old: make(hotTable, 1)})
 	h.epoch.Add(1)
 }
 
@@ -76,6 +79,8 @@ func (h *hotSet) add(epoch uint64, entries ...*step.Entry) {
 		if h.weight >= h.capacity {
 			h.weight = 0
 			h.current.Store(&generations{young: make(hotTable, 2*h.capacity), old: h.current.Load().young})
+		} else if tables := h.current.Load(); 2*h.weight >= len(tables.young) {
+			h.current.Store(&generations{young: h.enlarge(tables.young), old: tables.old})
 		}
 		young := h.current.Load().young
 		if found, slot := young.find(maphash.Bytes(h.seed, entry.ID[:]), &entry.ID); found == nil {
@@ -83,4 +88,16 @@ func (h *hotSet) add(epoch uint64, entries ...*step.Entry) {
 			h.weight += max(1, len(entry.Outputs))
 		}
 	}
+}
+
+// enlarge copies the first table into one of full size.
+func (h *hotSet) enlarge(small hotTable) hotTable {
+	large := make(hotTable, 2*h.capacity)
+	for i := range small {
+		if entry := small[i].Load(); entry != nil {
+			_, slot := large.find(maphash.Bytes(h.seed, entry.ID[:]), &entry.ID)
+			large[slot].Store(entry)
+		}
+	}
+	return large
 }

@@ -134,6 +134,18 @@ func TestHotSetIsBoundedAndKeepsWhatIsUsed(t *testing.T) {
 	}
 }
 
+func TestHotSetKeepsEntriesAsItGrows(t *testing.T) {
+	h := newHotSet(4 * firstSlots)
+	for number := range 2 * firstSlots {
+		h.add(h.epoch.Load(), &step.Entry{ID: ledgertest.Step(number)})
+	}
+	for number := range 2 * firstSlots {
+		if h.get(ledgertest.Step(number)) == nil {
+			t.Fatalf("entry %d was dropped", number)
+		}
+	}
+}
+
 // BenchmarkTrace fills a trace on a real disk, and then reads it.
 func BenchmarkTrace(b *testing.B) {
 	dir := b.TempDir()
