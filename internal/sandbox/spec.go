@@ -6,6 +6,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
 	"golang.org/x/sys/unix"
 )
 
@@ -30,7 +31,7 @@ type Config struct {
 
 // Limits bound one step. A field that is zero takes its default.
 type Limits struct {
-	MemoryBytes int64 // with the files in /tmp; default: half of the machine's memory
+	MemoryBytes int64 // with the files in /tmp; default: half of the machine's or the cgroup's memory
 	DiskBytes   int64 // written under /build; default: half of the room under Config.Dir
 	Processes   int   // threads count too; default: DefaultProcesses
 }
@@ -49,6 +50,9 @@ func (l Limits) withDefaults(dir string) (Limits, error) {
 	}
 	if l.MemoryBytes <= 0 {
 		l.MemoryBytes = int64(machine.Totalram) * int64(machine.Unit) / 2
+		if bound, err := memlimit.FromCgroup(); err == nil { // an error means that there is none
+			l.MemoryBytes = min(l.MemoryBytes, int64(bound/2))
+		}
 	}
 	if l.DiskBytes <= 0 {
 		// Without the floor, a nearly full disk would be blamed on ordinary steps.
