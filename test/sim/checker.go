@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -35,6 +36,7 @@ const (
 type checker struct {
 	cluster   *cluster
 	violation error
+	tally     map[string]int // of what happened, to show what the runs reach
 
 	term      uint64
 	index     uint64 // of the latest fact
@@ -62,7 +64,7 @@ type checker struct {
 
 func newChecker(c *cluster) *checker {
 	return &checker{
-		cluster: c, trace: map[step.ID]*step.Entry{}, builds: map[string]*wire.Build{},
+		cluster: c, tally: map[string]int{}, trace: map[step.ID]*step.Entry{}, builds: map[string]*wire.Build{},
 		recipes: map[content.Ref]*model.Value{}, cancelled: map[string]bool{},
 		attempts: map[step.ID][]map[string]*model.Value{}, leases: map[step.ID]int{}, starts: map[step.ID]int{},
 		below: map[content.Ref]func() []content.Ref{}, promised: map[content.Ref]rule{},
@@ -96,6 +98,7 @@ func (k *checker) leads(term uint64, ledger *state.State) {
 		return
 	}
 	k.term, k.index = term, 0
+	k.tally["leaders"]++
 	earlier := k.entries
 	k.trace, k.entries = map[step.ID]*step.Entry{}, nil
 	k.cluster.must(ledger.EachEntry(func(entry *step.Entry) error {
@@ -149,8 +152,11 @@ func (k *checker) applied(term uint64, ledger *state.State, outcomes []state.Out
 	}
 	for _, outcome := range outcomes {
 		k.index = outcome.Index
+		if result := outcome.Fact.GetStepSucceeded(); result != nil {
+			k.cluster.Notef("fact %d: the result of %.4x is %s", outcome.Index, result.GetEntry().GetId(), outcome.Verdict)
+			k.tally["results "+outcome.Verdict.String()]++
+		}
 		if outcome.Entry != nil {
-			k.cluster.Notef("fact %d: the result of %.8s is %s", outcome.Index, outcome.Entry.ID.Hex(), outcome.Verdict)
 			k.noteEntry(outcome.Entry)
 			k.checkRejection(ledger, outcome)
 		}
@@ -200,6 +206,7 @@ func (k *checker) noteBuild(record *wire.Build) {
 	if k.builds[record.GetId()] = record; record.GetResult() == nil {
 		k.keep(ruleKept, wire.ToRef(record.GetRequest().GetRecipe()))
 	} else {
+		k.tally["builds "+cmp.Or(record.GetResult().GetFailure().GetName(), "succeeded")]++
 		k.judge(record)
 	}
 }

@@ -28,6 +28,7 @@ type shape struct {
 	logBytes                            uint64 // little makes followers catch up by checkpoint
 	libraryBytes                        int64  // 0 makes evaluators forget at once
 	batchBlobs                          int    // in one write to the cache
+	trustMarks                          bool   // as uploads do that are too large to send blind
 }
 
 type cluster struct {

@@ -23,7 +23,7 @@ type fault func(*nemesis)
 var faults = []fault{
 	(*nemesis).kill, (*nemesis).powerLoss, (*nemesis).powerLossMidway, (*nemesis).blackout, (*nemesis).pause,
 	(*nemesis).badDisk, (*nemesis).loseSchedulerDisk, (*nemesis).loseCacheDisk, (*nemesis).rot, (*nemesis).forgetfulMajority,
-	(*nemesis).isolate, (*nemesis).partition, (*nemesis).unruly, (*nemesis).jumpClock,
+	(*nemesis).isolate, (*nemesis).partition, (*nemesis).unruly, (*nemesis).jumpClock, (*nemesis).outdateReceipts,
 }
 
 // later is Schedule for what must not happen once the faults have ended.
@@ -137,6 +137,27 @@ func (n *nemesis) loseCacheDisk() {
 	n.checker.cacheDiskLost = true
 	victim.loseDisk(n.Chance(2))
 	n.soon(victim.start)
+}
+
+// outdateReceipts holds up the builders' reports, and their blobs' third copies, while a cache node loses its disk.
+func (n *nemesis) outdateReceipts() {
+	third := kernel.Pick(n.Kernel, n.caches)
+	n.Notef("builders reach neither the schedulers nor %s", third.Name)
+	for _, b := range n.builders {
+		b.Cut(third.Machine)
+		for _, s := range n.schedulers {
+			b.Cut(s.Machine)
+		}
+	}
+	for _, other := range n.caches {
+		if n.Chance(2) {
+			other.Cut(third.Machine)
+		}
+	}
+	n.later(n.Within(500*time.Millisecond), func() {
+		n.loseCacheDisk()
+		n.soon(n.Heal)
+	})
 }
 
 // rot flips a bit in one of a stopped cache node's packs, or cuts the pack short.

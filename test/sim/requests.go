@@ -60,17 +60,24 @@ func (t *term) settleSubmission(outcome state.Outcome) {
 	}
 }
 
+// confirmBadNews waits only so long for the cache nodes, whose absence may be that very news.
+func (t *term) confirmBadNews(done func(durable bool)) {
+	passed := false
+	t.confirm(true, func() { passed = true; done(true) })
+	t.After(witnessWait, func() {
+		if !passed {
+			t.confirm(false, func() { done(false) })
+		}
+	})
+}
+
 // watch replies when a build has ended, which with cancel it brings about.
 func (t *term) watch(id string, cancel bool, reply func(ending)) {
 	tell := func(result *wire.BuildResult) {
-		told := false
-		t.confirm(true, func() { told = true; reply(ending{result, true}) })
-		if result.GetFailure() != nil {
-			t.After(witnessWait, func() {
-				if !told {
-					t.confirm(false, func() { reply(ending{result, false}) })
-				}
-			})
+		if result.GetFailure() == nil {
+			t.confirm(true, func() { reply(ending{result, true}) })
+		} else {
+			t.confirmBadNews(func(durable bool) { reply(ending{result, durable}) })
 		}
 	}
 	var find func(confirmed bool)
@@ -91,7 +98,7 @@ func (t *term) watch(id string, cancel bool, reply func(ending)) {
 			case confirmed:
 				reply(ending{})
 			default:
-				t.confirm(false, func() { find(true) })
+				t.confirmBadNews(func(bool) { find(true) })
 			}
 		})
 	}

@@ -15,7 +15,7 @@ func storm(c *cluster) {
 		schedulers: kernel.Pick(c.Kernel, []int{3, 3, 3, 3, 3, 5}), caches: kernel.Pick(c.Kernel, []int{3, 3, 3, 4, 5}),
 		builders: 1 + c.Random.IntN(4), slots: 1 + c.Random.IntN(3),
 		logBytes: kernel.Pick(c.Kernel, []uint64{4 << 10, 1 << 30, 1 << 30}), libraryBytes: kernel.Pick(c.Kernel, []int64{0, 1 << 30, 1 << 30}),
-		batchBlobs: kernel.Pick(c.Kernel, []int{2, 64, 64}),
+		batchBlobs: kernel.Pick(c.Kernel, []int{2, 64, 64}), trustMarks: c.Chance(2),
 	})
 	c.workload.spread = 50 * time.Millisecond << c.Random.IntN(5)
 	length := 2*time.Second + c.Within(5*time.Second)
@@ -67,7 +67,10 @@ func (n *nemesis) planFaults(length time.Duration, orders []*order) {
 	kinds = append(kinds, kernel.Pick(n.Kernel, faults))
 	for range 1 + n.Random.IntN(12) {
 		strike := kernel.Pick(n.Kernel, kinds)
-		n.later(n.Within(length), func() { strike(n) })
+		n.later(n.Within(length), func() {
+			n.checker.tally["faults"]++
+			strike(n)
+		})
 	}
 	for _, each := range n.nodes {
 		n.later(n.Within(length), each.backUp)

@@ -5,8 +5,10 @@ import (
 	"flag"
 	"io"
 	"log/slog"
+	"maps"
 	"os"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -49,7 +51,22 @@ func eachSeed(t *testing.T, first, count uint64, run func(seed uint64) error) {
 }
 
 func TestStorms(t *testing.T) {
-	eachSeed(t, *firstSeed, *seedCount, func(seed uint64) error { return simulate(seed, transcript(), storm) })
+	var mu sync.Mutex
+	tally := map[string]int{}
+	eachSeed(t, *firstSeed, *seedCount, func(seed uint64) error {
+		return simulate(seed, transcript(), func(c *cluster) {
+			storm(c)
+			mu.Lock()
+			defer mu.Unlock()
+			tally["runs"]++
+			for what, count := range c.checker.tally {
+				tally[what] += count
+			}
+		})
+	})
+	for _, what := range slices.Sorted(maps.Keys(tally)) {
+		t.Logf("%9d %s", tally[what], what)
+	}
 }
 
 func TestSeedReplaysItsRun(t *testing.T) {

@@ -11,9 +11,10 @@ import (
 	"github.com/quarrylabs/quarry/internal/content"
 )
 
-// Upload tosses a coin where the real client goes by size: whether to trust marks, and whether to ask before it sends.
+// Upload goes by the cluster's shape and by chance where the real client goes by size:
+// whether to trust marks, and whether to ask before it sends.
 func (s *store) Upload(_ context.Context, bundle *content.Bundle, roots []content.Ref) (*content.Upload, error) {
-	return s.upload(bundle, roots, s.task.Chance(2))
+	return s.upload(bundle, roots, s.cluster.shape.trustMarks)
 }
 
 func (s *store) upload(bundle *content.Bundle, roots []content.Ref, trustMarks bool) (*content.Upload, error) {

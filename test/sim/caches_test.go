@@ -1,0 +1,82 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// The checker demands two copies of each output from the moment that the wiped node is synced.
+func TestNodeConfirmsIsWipedAndRepairsBeforeItsTwinHasTheBlob(t *testing.T) {
+	t.Parallel()
+	play(t, 1, usual, func(c *cluster) {
+		first, twin := c.caches[0], c.caches[1]
+		o, b := c.rollDice()
+		for _, other := range c.caches[1:] {
+			other.setDisk(full)
+		}
+		c.await("one copy", time.Minute, func() bool { return c.storedOutputs() == len(fiveOutputs) })
+		c.wait(10 * time.Millisecond)
+		b.Cut(first.Machine)
+		first.loseDisk(true)
+		first.start()
+		c.await("the repair", time.Minute, func() bool { return !first.lost })
+		first.setDisk(full)
+		twin.setDisk(healthy)
+		c.Heal()
+		c.await("the old receipt to be refused", time.Minute, func() bool { return c.checker.tally["results stale"] > 0 })
+		c.calm()
+		c.expect(o, succeeded)
+		twin.loseDisk(true)
+	})
+}
+
+func TestBytesLostBeyondThePromise(t *testing.T) {
+	five := usual
+	five.caches = 5
+	for name, want := range map[string]step.FailureName{
+		"are rebuilt": succeeded, "cannot be rolled again": step.Nondeterministic, "were sources": step.CacheUnavailable,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for seed := range uint64(12) {
+				play(t, seed, five, func(c *cluster) { loseBytesAndBuildAgain(c, want) })
+			}
+		})
+	}
+}
+
+func loseBytesAndBuildAgain(c *cluster, want step.FailureName) {
+	recipe, wiped := c.workload.around(c.workload.steady, source), c.Random.Perm(len(c.caches))
+	switch want {
+	case succeeded:
+		wiped = wiped[:3+c.Random.IntN(3)] // so that some trees outlive what is below them
+	case step.Nondeterministic:
+		recipe = c.workload.around(c.workload.dice, source)
+	default:
+	}
+	c.expect(c.order(recipe, false), succeeded)
+	c.wait(time.Second)
+	c.checker.bytesLost = true
+	for _, b := range c.builders {
+		b.kill()
+	}
+	wipe := func() {
+		for _, i := range wiped {
+			c.caches[i].loseDisk(true)
+		}
+	}
+	o := &order{}
+	if want == step.CacheUnavailable {
+		o = c.order(c.workload.around(c.workload.dice, source), false)
+		c.await("the acceptance", time.Minute, func() bool { return o.accepted })
+	}
+	wipe()
+	c.restore()
+	if want != step.CacheUnavailable {
+		o = c.order(recipe, false)
+		c.users.restore(o)
+	}
+	c.expect(o, want)
+}
