@@ -41,6 +41,7 @@ func TestPromisesHoldThroughFaults(t *testing.T) {
 
 	for _, forgery := range forgeries {
 		t.Run(forgery.name, func(t *testing.T) {
+			t.Parallel()
 			events, err := record.Read(filepath.Join(dir, "record.jsonl"))
 			if err != nil {
 				t.Fatal(err)
