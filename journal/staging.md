@@ -68,3 +68,9 @@ files until a leader answered, so the builder stayed sick. Only a success needs 
 
 Upper and work directories on tmpfs with the cache on disk. The tmpfs row suggests that this would save about 2 ms a step, but
 large outputs would then take memory, and would have to be copied into the cache.
+
+## Large files
+
+On a cluster of one node of each kind, with a load average above 150, a step with a 5 GB output took 29 s. After the builder's
+directory was emptied, a step that hashed that file took 31 s. The builder's memory peaked at 104 MiB, and the cache node's at 81 MiB.
+An earlier try, beside a cold build and with a load average of 220, had not stored the output after 140 s. The cause was not found.
