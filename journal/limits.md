@@ -35,7 +35,8 @@ now counts first, with a multiplicity for each distinct directory. That costs a 
 A first upload of that source, beside all the other trials, was stopped unfinished after 100 s.
 
 The client's memory for the largest recipes is not bounded by any setting. Generators that branch into distinct recipes
-are stopped only by the limit of 100,000 recipes, so about as many steps run first.
+are stopped only by the limit of 100,000 recipes, so about as many steps run first: two branches 32 deep
+failed by name after 126 s and 100,054 steps, with 704 MiB in the leader.
 
 ## A full disk at a scheduler's start and stop
 
