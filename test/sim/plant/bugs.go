@@ -5,18 +5,23 @@ type bug struct {
 	name       string
 	file       string
 	sound, bad string
+	test       string // that must catch it
 }
+
+const storms = "TestStorms"
 
 // Files under test/sim stand in for code that the simulator does not run.
 var bugs = []bug{
 	{
 		"a dropped waiter (its builder was lost)", "internal/dispatcher/task.go",
 		"default:\n\t\td.enqueue(t)", "default:\nd.setState(t, idle)",
+		storms,
 	},
 	{
 		"a dropped waiter (it joined a running step)", "internal/dispatcher/task.go",
 		"t.waiters = append(t.waiters, waiter{b, want.Remaining})",
 		"if t.state != running { t.waiters = append(t.waiters, waiter{b, want.Remaining}) }",
+		storms,
 	},
 	{
 		"a chain cut short in migration", "internal/evaluator/graph.go",
@@ -25,39 +30,48 @@ var bugs = []bug{
 			if r := w.reference; r != nil && len(r.Selections) > 2 { r.Selections = r.Selections[:2] }
 			g.agenda = append(g.agenda, w)
 		}`,
+		storms,
 	},
 	{
 		"an entry before its bytes (reported while they are stored)", "test/sim/job.go",
 		"j.upload, err = j.Upload(context.Background(), bundle, roots)",
 		`j.upload = &content.Upload{}
 		j.builder.Go(func(t *kernel.Task) { _, _ = j.cluster.newStore(0, t).Upload(context.Background(), bundle, roots) })`,
+		storms,
 	},
 	{
 		"an entry before its bytes (one copy is enough)", "internal/cache/placement/placement.go",
 		"Quorum = 2", "Quorum = 1",
+		storms,
 	},
 	{
 		"an entry before its bytes (a receipt outlives its disk)", "internal/ledger/state/rules.go",
 		"return current == nil || current.GetIncarnation() != receipt.GetIncarnation()", "return current == nil",
+		"TestNodeConfirmsIsWipedAndRepairsBeforeItsTwinHasTheBlob", // too narrow a window for random runs
 	},
 	{
 		"an overwritten entry", "internal/ledger/state/rules.go",
 		"switch entry := a.trace[result.ID]; {", "switch entry := (*step.Entry)(nil); {",
+		storms,
 	},
 	{
 		"a skipped fsync (the ledger's log)", "internal/ledger/raftlog/log.go",
 		"return l.disk.Commit(batch, true)", "return l.disk.Commit(batch, false)",
+		storms,
 	},
 	{
 		"a skipped fsync (a cache node's pack)", "internal/cache/disk/commit.go",
 		"return nil\n\t\t}\n\t\treturn s.syncPack(pack)", "return nil\n}\nreturn pack.flush()",
+		storms,
 	},
 	{
 		"a vote from a wiped disk", "internal/ledger/replica/floor.go",
 		"func (f *floor) allowsVote(m *raftpb.Message) bool {", "func (f *floor) allowsVote(m *raftpb.Message) bool {\nif true { return true }",
+		storms,
 	},
 	{
 		"an acceptance before its commit", "test/sim/requests.go",
 		"t.submissions[t.serial] = reply", "t.submissions[t.serial] = reply\nreply(state.Recorded)",
+		storms,
 	},
 }

@@ -1,5 +1,5 @@
 // Command plant shows that the simulator can fail. It plants one bug at a time, by
-// an overlay that leaves the files as they are, and demands that random runs catch it.
+// an overlay that leaves the files as they are, and demands that a run catches it.
 //
 // Run it in the repository's root: go run ./test/sim/plant
 package main
@@ -67,7 +67,7 @@ func (b bug) hunt() (string, error) {
 		return "", err
 	}
 	output, err := exec.CommandContext(context.Background(), "go", "test", "-overlay", overlay, "-vet=off", "-count=1", "-failfast",
-		"-run=TestStorms", "./test/sim", "-seeds", *seeds).CombinedOutput()
+		"-run", b.test, "./test/sim", "-seeds", *seeds).CombinedOutput()
 	if complaint := catch.Find(output); complaint != nil {
 		return string(complaint), nil
 	}
