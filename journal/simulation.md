@@ -1,0 +1,64 @@
+# Simulating the cluster
+
+## The problem
+
+The evaluator, the dispatcher, the ledger and the cache each had tests against stand-ins for the others. The promises rest
+on how they meet: a receipt, an incarnation and a log entry, in some order, with a crash in between. Real processes reach
+few such orders, and repeat none.
+
+## Choices
+
+**Cores, with mirrored glue.** The other way was to run the real nodes under `testing/synctest`. That fakes time, but not the
+order of goroutines, so a seed would not replay. It was not tried. The price of the mirror is that it can drift, and that
+bugs in the real glue are left to the other proofs.
+
+**Coroutines for blocking code.** `evaluator.Build` blocks on its `World`, so it runs in `iter.Pull`, and so do uploads,
+jobs and repair. The mirrors therefore read like the originals. A cancelled context is a panic that unwinds the coroutine.
+
+**Real Pebble and real packs, on a crashable memory file system.** A model of the disk would not show a skipped fsync. Three
+things in them do not follow from a seed, and were designed around from reading the source:
+
+- `CrashClone` with a share of unsynced blocks draws in map order. So power loss drops all that is unsynced, and a kill none.
+  Torn writes are left to the stores' own tests.
+- The number of files in a checkpoint depends on Pebble's background flush. So chunks travel with no delay and no draw.
+- Raft's election timer is unseeded, but the replica already keeps its own.
+
+One risk remains: a memtable's size depends on random skiplist heights, so a run that filled one could sync at another point.
+4,000 seeds, each run twice, showed no difference.
+
+**A fuse, for crashes inside an event.** Events are atomic, which hides "sent, then crashed before the sync". A fuse takes the
+disk's image at a machine's nth message, and mutes the rest of the event. Counting n upwards also gives "at each point".
+
+**Check where the state changes.** Counting the copies of every promised blob after each of thousands of events would cost
+more than the run. Copies fall only when a disk changes or a lost node becomes synced, so those events and new promises are
+the ones checked. To see a dead node's disk, its store is opened at the crash and kept for the restart.
+
+**The invariant, from outside.** The dispatcher shows running and queued steps, but not parked or reserved ones. Rather than add
+a hook, the check excuses a wait that could be one of those. A waiter that is dropped while the count of running steps stays
+wrong passes it, and is caught two simulated minutes later by promise 4.
+
+## Speed
+
+The first version took 64 ms of processor time a seed. 79% of its allocation was the ledger's hot table: 8 MiB of pointers
+at each start of a scheduler, which every collection then scanned. The table now starts at 4,096 slots. With that (and one
+more kind of fault) a seed takes 51 ms, and 34 ms with `GOGC=400`.
+
+## Bugs that it found
+
+| bug | cause | found by | outcome |
+| --- | --- | --- | --- |
+| A bare majority of schedulers, with one cache node down, never elected a leader. | A restarted scheduler needed a majority of witnesses that were not blank. Leaders reach them only every 500 ms, so after a blackout in a new cluster they were all blank, and only a leader could change that. | Promise 4, in 4 of the first 3,600 seeds. | After 30 s a blank witness counts. To be misled by that takes a wiped cache node and another that is down, which is beyond the bounds. |
+| Bytes lost with several cache nodes were not rebuilt, and the build failed with `cache_unavailable`. | A directory survived with its mark as a whole tree, and a file below it did not. The rerun's upload trusted the mark and skipped the file, eight times. It needs outputs too large to be sent blind (over 64 blobs or 256 KiB). | `TestBytesLostBeyondThePromise` with `trustMarks` set, at seed 0. | Open. A rerun must upload with `UploadThoroughly`. With that in the mirrored builder, the scenario passes. Until then it runs without `trustMarks`. |
+
+The storms could not find the second: beyond the bounds they accept `cache_unavailable` from any build. Only the scenario
+demands the rebuilding.
+
+## What it did not find
+
+- An eleventh planted bug, a ledger that accepts receipts from an old incarnation, survived 5,000 storms, although one fault
+  was added to provoke it and the 102,000 runs had 3,642 stale results. A wiped node repairs from its twin too quickly: the
+  twin must get the blob only after that repair. The directed scenario catches it.
+- I expected two failures from reading the code. A cache node hears that its incarnation is recorded before any barrier has
+  covered that fact. And a deposed leader judges receipts by its old state. Neither showed, in 102,000 seeds or in 30,000
+  harsher ones (10 to 49 faults and 5 to 12 submissions in 4 to 14 s; 884,491 faults and 216,950 builds in all). Both need
+  that same narrow window, so this is weak evidence.
