@@ -59,10 +59,22 @@ func (t *Table[V]) Add(key content.Digest, value V) V {
 	if present, ok := s.old[key]; ok {
 		value = present
 	}
+	t.store(s, key, value)
+	return value
+}
+
+// Replace stores value whether or not key has one.
+func (t *Table[V]) Replace(key content.Digest, value V) {
+	s := &t.shards[key[0]%shardCount]
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	t.store(s, key, value)
+}
+
+func (t *Table[V]) store(s *shard[V], key content.Digest, value V) {
 	if s.young == nil || s.weight >= t.generationLimit {
 		s.young, s.old, s.weight = map[content.Digest]V{}, s.young, 0
 	}
 	s.young[key] = value
 	s.weight += t.weigh(value)
-	return value
 }

@@ -142,7 +142,7 @@ func (r *Root) Below() []content.Ref {
 
 // Below returns the blobs that p refers to directly.
 func (p *Page) Below() []content.Ref {
-	var refs []content.Ref
+	refs := make([]content.Ref, 0, len(p.References))
 	for i := range p.References {
 		if p.References[i].Step == "" {
 			refs = append(refs, p.References[i].Content.Ref)

@@ -35,7 +35,7 @@ func BenchmarkParse(b *testing.B) {
 	data := monorepo(40_000)
 	b.SetBytes(int64(len(data)))
 	for b.Loop() {
-		if _, err := parse(newSource("build.json", data), sectionsFor(len(data))); err != nil {
+		if _, err := parse(newSource("build.json", data), sharesFor(len(data)), nil); err != nil {
 			b.Fatal(err)
 		}
 	}
@@ -50,6 +50,28 @@ func BenchmarkSeal(b *testing.B) {
 				if _, _, err := Seal(b.Context(), anyFiles{data}, "build.json", new(content.Bundle)); err != nil {
 					b.Fatal(err)
 				}
+			}
+		})
+	}
+}
+
+// Each commit changes the commands of five steps.
+func BenchmarkSealNextCommit(b *testing.B) {
+	for _, steps := range []int{40_000, 400_000} {
+		b.Run(fmt.Sprint(steps), func(b *testing.B) {
+			data, memory, commit := monorepo(steps), NewMemory(), 0
+			next := func() {
+				for edit := range 5 {
+					from := (commit*7919 + edit) * 1_000_003 % (len(data) * 9 / 10)
+					data[from+bytes.Index(data[from:], []byte(`"-O`))+3] = byte('a' + commit%26)
+				}
+				commit++
+				if _, err := sealWith(b, memory, anyFiles{data}); err != nil {
+					b.Fatal(err)
+				}
+			}
+			for next(); b.Loop(); {
+				next()
 			}
 		})
 	}

@@ -10,33 +10,88 @@ import (
 // A draft is a recipe file that has been parsed. It is all in the order of the file.
 type draft struct {
 	source
+	sections   []placedSection
+	steps      []placedStep
+	references []placedReference // one for each distinct spelling in each section
+	outputs    []use             // with indexes into references
+}
+
+// A section is some steps that follow one another, or else the references of a
+// file's outputs. It is immutable and does not know where it is, so files may share it.
+type section struct {
+	text       string // if it is remembered
 	steps      []draftStep
-	outputs    []use
-	references []draftReference // one for each distinct spelling in each section
+	byName     []int32 // indexes into steps
+	references []draftReference
 }
 
 type draftStep struct {
-	key
-	command step.EncodedCommand
-	outputs []string // their names, sorted
-	inputs  []use
+	name      string
+	hash      uint64 // of name, for an index
+	serial    uint64 // if it is remembered: no other step has had it
+	command   step.EncodedCommand
+	outputs   []string // their names, sorted
+	inputs    []use    // sorted by name
+	offset    place    // from the start of its section, as are all offsets
+	startsRun bool
 }
 
 // A use gives a reference a name: the path of an input, or the name of a recipe's output.
 type use struct {
 	name      string
-	reference int32 // index into draft.references
-	at        place
+	reference int32 // index into its section's references
+	offset    place
 }
 
 type draftReference struct {
 	start      string // a step's name, or a local path
+	hash       uint64 // of start, for an index
 	output     string // of the step; "" after a local path
 	selections []recipe.Selection
-	at         place // of its first use
+	offset     place // of its first use
 }
 
 func (r *draftReference) isLocal() bool { return r.output == "" }
+
+type placedSection struct {
+	*section
+	origin place
+}
+
+type placedStep struct {
+	*draftStep
+	origin         place
+	firstReference int32 // of its section, in the draft
+}
+
+func (s placedStep) at() place { return s.origin + s.offset }
+
+// referenceOf returns an index into draft.references.
+func (s placedStep) referenceOf(input use) int32 { return s.firstReference + input.reference }
+
+type placedReference struct {
+	*draftReference
+	origin place
+}
+
+func (r placedReference) at() place { return r.origin + r.offset }
+
+// spread numbers the steps and references of all sections.
+func (d *draft) spread() {
+	steps, references := 0, 0
+	for _, s := range d.sections {
+		steps, references = steps+len(s.steps), references+len(s.references)
+	}
+	d.steps, d.references = make([]placedStep, 0, steps), make([]placedReference, 0, references)
+	for _, s := range d.sections {
+		for i := range s.steps {
+			d.steps = append(d.steps, placedStep{&s.steps[i], s.origin, int32(len(d.references))})
+		}
+		for i := range s.references {
+			d.references = append(d.references, placedReference{&s.references[i], s.origin})
+		}
+	}
+}
 
 // arenaBytes is about how much an arena allocates at once, when it has grown.
 const arenaBytes = 64 << 10
@@ -45,14 +100,24 @@ const arenaBytes = 64 << 10
 type textArena struct{ chunk strings.Builder }
 
 func (a *textArena) copy(text []byte) string {
-	if a.chunk.Cap()-a.chunk.Len() < len(text) {
-		size := max(len(text), min(4*a.chunk.Cap(), arenaBytes))
+	start := a.reserve(len(text))
+	a.chunk.Write(text)
+	return a.chunk.String()[start:]
+}
+
+func (a *textArena) copyString(text string) string {
+	start := a.reserve(len(text))
+	a.chunk.WriteString(text)
+	return a.chunk.String()[start:]
+}
+
+func (a *textArena) reserve(bytes int) (start int) {
+	if a.chunk.Cap()-a.chunk.Len() < bytes {
+		size := max(bytes, min(4*a.chunk.Cap(), arenaBytes))
 		a.chunk.Reset()
 		a.chunk.Grow(size)
 	}
-	start := a.chunk.Len()
-	a.chunk.Write(text)
-	return a.chunk.String()[start:]
+	return a.chunk.Len()
 }
 
 // A sliceArena makes many short slices with few allocations.

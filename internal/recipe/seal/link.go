@@ -2,7 +2,6 @@ package seal
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
@@ -14,31 +13,36 @@ const noStep = -1
 
 // link checks the steps against one another: their names, what they refer to, and cycles.
 func (d *draft) link() *Error {
-	byName := make(map[string]int32, len(d.steps))
-	for i := range d.steps {
-		s := &d.steps[i]
-		if byName[s.text] = int32(i); len(byName) <= i {
-			first := slices.IndexFunc(d.steps, func(other draftStep) bool { return other.text == s.text })
-			return d.repeated(s.key, d.steps[first].at)
+	byName := newIndex(len(d.steps))
+	for _, s := range d.steps {
+		if first, known := byName.insert(s.hash, func(i int32) bool { return d.steps[i].name == s.name }); known {
+			return d.repeated(key{s.name, s.at()}, d.steps[first].at())
 		}
 	}
 	targets := make([]int32, len(d.references))
-	for i := range d.references {
-		r := &d.references[i]
+	for i, r := range d.references {
 		if targets[i] = noStep; r.isLocal() {
 			continue
 		}
-		target, found := byName[r.start]
+		target, found := byName.find(r.hash, func(i int32) bool { return d.steps[i].name == r.start })
 		if !found {
-			return d.invalid(r.at, "unknown step %q%s", r.start, recipe.Suggest(r.start, slices.Collect(maps.Keys(byName))))
+			return d.invalid(r.at(), "unknown step %q%s", r.start, recipe.Suggest(r.start, d.stepNames()))
 		}
 		outputs := d.steps[target].outputs
 		if _, found := slices.BinarySearch(outputs, r.output); !found {
-			return d.invalid(r.at, "step %q has no output %q%s", r.start, r.output, hint(r.output, outputs))
+			return d.invalid(r.at(), "step %q has no output %q%s", r.start, r.output, hint(r.output, outputs))
 		}
 		targets[i] = target
 	}
 	return d.findCycle(targets)
+}
+
+func (d *draft) stepNames() []string {
+	names := make([]string, len(d.steps))
+	for i, s := range d.steps {
+		names[i] = s.name
+	}
+	return names
 }
 
 // hint follows a message about an unknown name with the nearest known one, or else the first few.
@@ -66,23 +70,23 @@ func (d *draft) findCycle(targets []int32) *Error {
 		}
 		for len(path) > 0 {
 			top := &path[len(path)-1]
-			inputs := d.steps[top.step].inputs
-			if int(top.nextInput) == len(inputs) {
+			s := d.steps[top.step]
+			if int(top.nextInput) == len(s.inputs) {
 				states[top.step], path = done, path[:len(path)-1]
 				continue
 			}
-			input := inputs[top.nextInput]
+			input := s.inputs[top.nextInput]
 			top.nextInput++
-			switch target := targets[input.reference]; {
+			switch target := targets[s.referenceOf(input)]; {
 			case target == noStep || states[target] == done:
 			case states[target] == unseen:
 				states[target], path = onPath, append(path, frame{step: target})
 			default:
 				var names []string
 				for _, member := range path[slices.IndexFunc(path, func(f frame) bool { return f.step == target }):] {
-					names = append(names, d.steps[member.step].text)
+					names = append(names, d.steps[member.step].name)
 				}
-				return d.fault(step.Cycle, input.at, "cycle among steps: %s", describeCycle(names))
+				return d.fault(step.Cycle, s.origin+input.offset, "cycle among steps: %s", describeCycle(names))
 			}
 		}
 	}

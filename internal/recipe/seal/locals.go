@@ -22,7 +22,7 @@ const notLocal = -1
 
 // sealed returns one of d's references in its sealed form.
 func (l *locals) sealed(d *draft, index int32) recipe.Reference {
-	r := &d.references[index]
+	r := d.references[index]
 	if r.isLocal() {
 		return recipe.Reference{Content: l.nodes[l.indexOf[index]], Selections: r.selections}
 	}
@@ -31,22 +31,20 @@ func (l *locals) sealed(d *draft, index int32) recipe.Reference {
 
 // resolveLocals hashes the local paths of d, the file that Files calls name.
 func (s *Sealer) resolveLocals(ctx context.Context, d *draft, name string) (*locals, error) {
-	guess := len(d.references) / 2
+	guess := len(d.references) * 2 / 3
 	l := &locals{paths: make([]string, 0, guess), indexOf: make([]int32, len(d.references))}
-	seen := make(map[string]int32, guess)
+	seen, starts := newIndex(guess), make([]string, 0, guess)
 	directory := strings.TrimSuffix(path.Dir(name), "/") + "/"
 	var texts textArena
 	scratch := []byte(directory)
-	for i := range d.references {
-		r := &d.references[i]
+	for i, r := range d.references {
 		if l.indexOf[i] = notLocal; !r.isLocal() {
 			continue
 		}
-		index, known := seen[r.start]
+		index, known := seen.insert(r.hash, func(i int32) bool { return starts[i] == r.start })
 		if !known {
 			scratch = append(scratch[:len(directory)], strings.TrimPrefix(r.start, "./")...)
-			index, l.paths = int32(len(l.paths)), append(l.paths, texts.copy(scratch))
-			seen[r.start] = index
+			l.paths, starts = append(l.paths, texts.copy(scratch)), append(starts, r.start)
 		}
 		l.indexOf[i] = index
 	}
@@ -56,7 +54,7 @@ func (s *Sealer) resolveLocals(ctx context.Context, d *draft, name string) (*loc
 	var err error
 	l.nodes, err = s.files.Resolve(ctx, l.paths)
 	if fault, ok := errors.AsType[*PathError](err); ok {
-		return nil, d.blame(&d.references[slices.Index(l.indexOf, int32(fault.Index))], err)
+		return nil, d.blame(d.references[slices.Index(l.indexOf, int32(fault.Index))], err)
 	}
 	for i := range l.nodes {
 		// A step sees a recipe as a file, and what it generates may depend only on what it sees.
@@ -68,20 +66,20 @@ func (s *Sealer) resolveLocals(ctx context.Context, d *draft, name string) (*loc
 }
 
 // blame gives a *PathError the place of the reference that caused it, and leaves other errors as they are.
-func (d *draft) blame(r *draftReference, err error) error {
+func (d *draft) blame(r placedReference, err error) error {
 	if fault, ok := errors.AsType[*PathError](err); ok {
-		return d.fault(fault.failure(), r.at, "local path %q: %v", r.start, fault.Err)
+		return d.fault(fault.failure(), r.at(), "local path %q: %v", r.start, fault.Err)
 	}
 	return err
 }
 
 // fileOf returns what messages call the local file at which r starts.
-func (d *draft) fileOf(r *draftReference) string { return path.Join(path.Dir(d.file), r.start) }
+func (d *draft) fileOf(r placedReference) string { return path.Join(path.Dir(d.file), r.start) }
 
 // sealUsedRecipes replaces each local file that is followed by ^ with its sealed recipe.
 func (s *Sealer) sealUsedRecipes(ctx context.Context, d *draft, l *locals) error {
 	for i, index := range l.indexOf {
-		r := &d.references[i]
+		r := d.references[i]
 		if index == notLocal || len(r.selections) == 0 || len(r.selections[0].Path) > 0 || l.nodes[index].Kind != content.KindFile {
 			continue
 		}
@@ -99,7 +97,7 @@ func (s *Sealer) sealOutputs(ctx context.Context, d *draft, l *locals) ([]recipe
 	outputs := make([]recipe.Output, len(d.outputs))
 	for i, output := range d.outputs {
 		outputs[i] = recipe.Output{Name: output.name, Reference: l.sealed(d, output.reference)}
-		node, r := &outputs[i].Reference.Content, &d.references[output.reference]
+		node, r := &outputs[i].Reference.Content, d.references[output.reference]
 		if node.Kind != content.KindFile || node.Executable || node.Size > recipe.MaxPageBytes || len(r.selections) > 0 {
 			continue
 		}

@@ -6,77 +6,42 @@ import (
 	"slices"
 	"strings"
 	"sync"
-
-	"github.com/cespare/xxhash/v2"
+	"sync/atomic"
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/recipe"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
-// Where pages are cut. Changing any of these changes the digests of recipes.
-//
-// The sorted steps are first cut into runs, before each name whose hash is a
-// multiple of meanRunSteps. A run is one page unless it outweighs pageWeight. So
-// a change to a step, or a new one, alters pages of its own run and no others.
-const (
-	meanRunSteps = 64
-	pageWeight   = 256 << 10
-	uncutSteps   = 256 // so few steps are one run, which saves their readers a round trip
-)
-
 // stepsPerWorker is about the least work that is worth a goroutine.
-const stepsPerWorker = 2048
+const stepsPerWorker = 4096
 
-// A run lists steps by their index in the draft, sorted by name.
-type run []int32
-
-func (d *draft) cutRuns() []run {
-	sorted := make(run, len(d.steps))
-	for i := range sorted {
-		sorted[i] = int32(i)
-	}
-	slices.SortFunc(sorted, func(a, b int32) int { return strings.Compare(d.steps[a].text, d.steps[b].text) })
-	var runs []run
-	start := 0
-	for i := 1; i < len(sorted) && len(sorted) > uncutSteps; i++ {
-		if xxhash.Sum64String(d.steps[sorted[i]].text)%meanRunSteps == 0 {
-			runs, start = append(runs, sorted[start:i]), i
-		}
-	}
-	return append(runs, sorted[start:])
-}
-
-// A sealedPage is a page that has been encoded.
+// A sealedPage is a page that has been encoded. It is immutable.
 type sealedPage struct {
 	recipe.PageRef
-	data  []byte
-	blob  *content.Blob
-	first place // of its first step
+	data []byte
+	blob *content.Blob
 }
 
 // writePages encodes and hashes runs in parallel. There is always a first page, perhaps of no steps.
-func (d *draft) writePages(runs []run, locals *locals) ([]sealedPage, *Error) {
-	workers := min(1+len(d.steps)/stepsPerWorker, runtime.GOMAXPROCS(0), len(runs))
-	writers := make([]pageWriter, workers)
+func (d *draft) writePages(runs []run, locals *locals, memory *Memory) ([]sealedPage, *Error) {
+	pagesOf := make([][]sealedPage, len(runs))
+	var taken atomic.Int64
 	var group sync.WaitGroup
-	for i := range writers {
-		w := &writers[i]
-		*w = pageWriter{draft: d, locals: locals, indexOf: map[string]int32{}}
+	for range min(1+len(d.steps)/stepsPerWorker, runtime.GOMAXPROCS(0), len(runs)) {
 		group.Go(func() {
-			for _, r := range runs[i*len(runs)/workers : (i+1)*len(runs)/workers] {
-				w.writeRun(r)
+			w := &pageWriter{draft: d, locals: locals}
+			for i := taken.Add(1) - 1; i < int64(len(runs)); i = taken.Add(1) - 1 {
+				pagesOf[i] = memory.pagesOf(runs[i], w)
 			}
 		})
 	}
 	group.Wait()
-	var pages []sealedPage
-	for i := range writers {
-		pages = append(pages, writers[i].sealed...)
-	}
+	pages := slices.Concat(pagesOf...)
 	for i := range pages {
 		if page := &pages[i]; page.Size > recipe.MaxPageBytes {
-			return nil, d.fault(step.LimitExceeded, page.first, "step %q is too large: it may take %d MiB when sealed", page.FirstName, recipe.MaxPageBytes>>20)
+			first := d.steps[slices.Index(d.stepNames(), page.FirstName)]
+			return nil, d.fault(step.LimitExceeded, first.at(), "step %q is too large: it may take %d MiB when sealed", page.FirstName, recipe.MaxPageBytes>>20)
 		}
 	}
 	return pages, nil
@@ -86,89 +51,87 @@ func (d *draft) writePages(runs []run, locals *locals) ([]sealedPage, *Error) {
 type pageWriter struct {
 	draft  *draft
 	locals *locals
-	sealed []sealedPage
 
-	page    recipe.Page
-	first   place
-	weight  int
-	inputs  []recipe.Input   // of all the page's steps
-	indexOf map[string]int32 // into page.References, by encoding
-	pending []encodedInput
-	texts   textArena
-	scratch []byte
+	page        recipe.Page
+	weight      int
+	inputs      []recipe.Input // of all the page's steps
+	encodings   [][]byte       // beside page.References
+	referenceOf index          // by encoding
+	pending     []encodedInput
+	encoded     []byte // holds the encodings of one run
+	scratch     []byte
 }
 
 type encodedInput struct {
-	path, encoding string
-	reference      int32 // index into draft.references
+	path      string
+	encoding  []byte
+	reference int32 // index into draft.references
 }
 
-func (w *pageWriter) writeRun(r run) {
+func (w *pageWriter) writeRun(r run) (pages []sealedPage) {
+	w.encoded = w.encoded[:0]
 	for _, index := range r {
-		s := &w.draft.steps[index]
-		weight := len(s.text) + len(s.command) + w.sortInputs(s)
+		s := w.draft.steps[index]
+		weight := len(s.name) + len(s.command) + w.sortInputs(s)
 		if w.weight > 0 && w.weight+weight > pageWeight {
-			w.flush()
-		}
-		if w.weight == 0 {
-			w.first = s.at
+			pages = append(pages, w.flush())
 		}
 		w.weight += weight
 		w.addStep(s)
 	}
-	w.flush()
+	return append(pages, w.flush())
 }
 
 // sortInputs puts a step's distinct inputs in pending, in canonical order, and returns their weight.
-func (w *pageWriter) sortInputs(s *draftStep) (weight int) {
+func (w *pageWriter) sortInputs(s placedStep) (weight int) {
 	w.pending = w.pending[:0]
-	for _, input := range s.inputs {
-		reference := w.locals.sealed(w.draft, input.reference)
-		w.scratch = reference.Append(w.scratch[:0])
-		w.pending = append(w.pending, encodedInput{input.name, w.texts.copy(w.scratch), input.reference})
+	sharePath := false
+	for i, input := range s.inputs {
+		start, reference := len(w.encoded), w.locals.sealed(w.draft, s.referenceOf(input))
+		w.encoded = reference.Append(w.encoded)
+		w.pending = append(w.pending, encodedInput{input.name, w.encoded[start:], s.referenceOf(input)})
+		sharePath = sharePath || (i > 0 && input.name == s.inputs[i-1].name)
 	}
-	slices.SortFunc(w.pending, func(a, b encodedInput) int {
-		if order := strings.Compare(a.path, b.path); order != 0 {
-			return order
-		}
-		return strings.Compare(a.encoding, b.encoding)
-	})
-	w.pending = slices.CompactFunc(w.pending, func(a, b encodedInput) bool { return a.path == b.path && a.encoding == b.encoding })
-	for _, input := range w.pending {
-		weight += len(input.path) + len(input.encoding)
+	if sharePath {
+		slices.SortFunc(w.pending, compareInputs)
+		w.pending = slices.CompactFunc(w.pending, func(a, b encodedInput) bool { return compareInputs(a, b) == 0 })
+	}
+	for i := range w.pending {
+		weight += len(w.pending[i].path) + len(w.pending[i].encoding)
 	}
 	return weight
 }
 
-func (w *pageWriter) addStep(s *draftStep) {
+func compareInputs(a, b encodedInput) int {
+	if order := strings.Compare(a.path, b.path); order != 0 {
+		return order
+	}
+	return bytes.Compare(a.encoding, b.encoding)
+}
+
+func (w *pageWriter) addStep(s placedStep) {
 	start := len(w.inputs)
 	for _, input := range w.pending {
-		index, known := w.indexOf[input.encoding]
+		index, known := w.referenceOf.insert(hashOfBytes(input.encoding), func(i int32) bool { return bytes.Equal(w.encodings[i], input.encoding) })
 		if !known {
-			index = int32(len(w.page.References))
-			w.indexOf[input.encoding] = index
+			w.encodings = append(w.encodings, input.encoding)
 			w.page.References = append(w.page.References, w.locals.sealed(w.draft, input.reference))
 		}
 		w.inputs = append(w.inputs, recipe.Input{Path: input.path, Reference: index})
 	}
-	w.page.Steps = append(w.page.Steps, recipe.Step{Name: s.text, Command: s.command, Inputs: w.inputs[start:]})
+	w.page.Steps = append(w.page.Steps, recipe.Step{Name: s.name, Command: s.command, Inputs: w.inputs[start:]})
 }
 
-func (w *pageWriter) flush() {
+func (w *pageWriter) flush() sealedPage {
 	w.scratch = w.page.Append(w.scratch[:0])
-	page := sealedPage{data: bytes.Clone(w.scratch), first: w.first}
-	page.blob = treeBlob(page.data, w.page.Below(), w.draft.file)
+	page := sealedPage{data: bytes.Clone(w.scratch)}
+	page.blob = treeBlob(page.data, w.page.Below(), "a page of a recipe")
 	if page.Ref, page.Steps = page.blob.Ref, len(w.page.Steps); page.Steps > 0 {
-		page.FirstName = w.page.Steps[0].Name
+		page.FirstName = strings.Clone(w.page.Steps[0].Name)
 	}
-	w.sealed = append(w.sealed, page)
-
-	// Clearing costs as much as the map's room, which one huge step must not pass on to every later page.
-	if w.weight > pageWeight {
-		w.indexOf = map[string]int32{}
-	}
-	clear(w.indexOf)
-	w.page.Steps, w.page.References, w.inputs, w.weight = w.page.Steps[:0], w.page.References[:0], w.inputs[:0], 0
+	w.referenceOf.reset()
+	w.page.Steps, w.page.References, w.inputs, w.encodings, w.weight = w.page.Steps[:0], w.page.References[:0], w.inputs[:0], w.encodings[:0], 0
+	return page
 }
 
 func treeBlob(data []byte, below []content.Ref, origin string) *content.Blob {

@@ -1,7 +1,8 @@
 package seal
 
 import (
-	"math"
+	"slices"
+	"strings"
 
 	"github.com/quarrylabs/quarry/internal/recipe"
 	"github.com/quarrylabs/quarry/internal/step"
@@ -12,32 +13,30 @@ var recipeFields = []string{"outputs", "steps"}
 // A parser makes a draft, and checks all that each step shows by itself.
 type parser struct {
 	lexer
-	draft       draft
-	referenceOf map[string]int32 // by spelling
-	sections    int
-	step        stepScratch
-	commands    textArena
-	inputs      sliceArena[use]
-	names       sliceArena[string]
+	memory                    *Memory // may be nil
+	draft                     draft
+	stepCount, referenceCount int // in draft
+	parsedBytes               int // of sections that memory lacked
+	shares                    int
+
+	// The section that is being read.
+	origin      place
+	steps       []draftStep
+	references  []draftReference
+	spellings   []string // beside references
+	referenceOf index    // by spelling
+
+	step   stepScratch
+	texts  textArena
+	inputs sliceArena[use]
+	names  sliceArena[string]
 }
 
-// newParser expects a draft of about that many bytes, read in that many sections.
-func newParser(src source, bytes, sections int) *parser {
-	// Growing these tables would cost as much as filling them, so guess their sizes.
-	steps, references := bytes/200, bytes/100
-	return &parser{
-		lexer:       lexer{source: src},
-		draft:       draft{source: src, steps: make([]draftStep, 0, steps), references: make([]draftReference, 0, references)},
-		referenceOf: make(map[string]int32, references/sections),
-		sections:    sections,
-	}
-}
-
-func parse(src source, sections int) (*draft, *Error) {
+func parse(src source, shares int, memory *Memory) (*draft, *Error) {
 	if err := src.checkEncoding(); err != nil {
 		return nil, err
 	}
-	p := newParser(src, len(src.text), sections)
+	p := &parser{lexer: lexer{source: src}, memory: memory, draft: draft{source: src}, shares: shares}
 	for field := range p.members(`a recipe: an object with "steps" and "outputs"`) {
 		switch {
 		case field.text != "steps" && field.text != "outputs":
@@ -45,7 +44,6 @@ func parse(src source, sections int) (*draft, *Error) {
 		case p.acceptNull():
 		case field.text == "steps":
 			p.parseSteps()
-			p.withinMaxSteps()
 		default:
 			p.parseOutputs()
 		}
@@ -53,6 +51,7 @@ func parse(src source, sections int) (*draft, *Error) {
 	if int(p.here()) < len(p.text) {
 		p.expected("the end of the file")
 	}
+	p.draft.spread()
 	return &p.draft, p.err
 }
 
@@ -73,44 +72,87 @@ func (p *parser) value(what string) key {
 	return key{p.string(what), at}
 }
 
-const endless place = math.MaxInt32
-
-// parseStepsBefore reads the steps that begin before end, and reports whether more follow.
-func (p *parser) parseStepsBefore(end place) (more bool) {
-	for p.here() < end {
-		name := p.key()
-		p.check("step name", name, recipe.CheckStepName(name.text))
-		p.draft.steps = append(p.draft.steps, p.parseStep(name))
-		if !p.more('}') || !p.withinMaxSteps() {
-			return false
-		}
+// keep returns text in a form that a section may hold. One that is remembered must not keep the file alive.
+func (p *parser) keep(text string) string {
+	if p.memory == nil {
+		return text
 	}
-	return true
+	return p.texts.copyString(text)
 }
 
-func (p *parser) withinMaxSteps() bool {
-	if len(p.draft.steps) > recipe.MaxSteps {
-		p.abort(p.fault(step.LimitExceeded, p.draft.steps[recipe.MaxSteps].at, "a recipe may hold at most %d steps", recipe.MaxSteps))
+// Sections end after a step that starts a run, so that an edit does not move the later ones, or else past this size.
+const sectionBytes = 64 << 10
+
+// nextSection reads steps that begin before end, at least one, and reports whether more follow.
+func (p *parser) nextSection(end place) (more bool) {
+	p.openSection()
+	s := p.memory.recall(p.text[p.origin:])
+	if s != nil {
+		p.at += len(s.text)
+		more = p.more('}')
+	} else {
+		s, more = p.parseSection(end)
 	}
-	return p.err == nil
+	p.add(placedSection{s, p.origin})
+	return more && p.err == nil
+}
+
+func (p *parser) parseSection(end place) (s *section, more bool) {
+	var text string
+	for open := true; open; {
+		parsed := p.parseStep()
+		p.steps, text = append(p.steps, parsed), p.text[p.origin:p.at]
+		more = p.more('}')
+		open = more && !parsed.startsRun && len(text) < sectionBytes && p.here() < end
+	}
+	p.parsedBytes += len(text)
+	if s = p.closeSection(); p.err == nil {
+		s = p.memory.remember(s, p.text[p.origin:], len(text))
+	}
+	return s, more
+}
+
+func (p *parser) openSection() {
+	p.origin, p.steps, p.references, p.spellings = p.here(), p.steps[:0], p.references[:0], p.spellings[:0]
+	p.referenceOf.reset()
+}
+
+func (p *parser) closeSection() *section {
+	s := &section{steps: slices.Clone(p.steps), references: slices.Clone(p.references), byName: make([]int32, len(p.steps))}
+	for i := range s.byName {
+		s.byName[i] = int32(i)
+	}
+	slices.SortFunc(s.byName, func(a, b int32) int { return strings.Compare(s.steps[a].name, s.steps[b].name) })
+	return s
+}
+
+func (p *parser) add(s placedSection) {
+	if room := recipe.MaxSteps - p.stepCount; len(s.steps) > room && p.err == nil {
+		p.abort(p.fault(step.LimitExceeded, s.origin+s.steps[room].offset, "a recipe may hold at most %d steps", recipe.MaxSteps))
+	}
+	p.draft.sections = append(p.draft.sections, s)
+	p.stepCount, p.referenceCount = p.stepCount+len(s.steps), p.referenceCount+len(s.references)
 }
 
 func (p *parser) parseOutputs() {
+	p.openSection()
 	for name := range p.members("an object of references by name") {
 		p.check("output name", name, recipe.CheckOutputName(name.text))
-		p.draft.outputs = append(p.draft.outputs, p.parseUse(name.text, "a reference"))
+		output := p.parseUse(name.text, "a reference")
+		output.reference += int32(p.referenceCount)
+		p.draft.outputs = append(p.draft.outputs, output)
 	}
+	p.add(placedSection{p.closeSection(), p.origin})
 }
 
 func (p *parser) parseUse(name, what string) use {
 	text := p.value(what)
-	index, known := p.referenceOf[text.text]
+	number, known := p.referenceOf.insert(hashOf(text.text), func(i int32) bool { return p.spellings[i] == text.text })
 	if !known {
-		reference, err := parseReference(text.text)
+		reference, err := parseReference(p.keep(text.text))
 		p.check("reference", text, err)
-		reference.at, index = text.at, int32(len(p.draft.references))
-		p.draft.references = append(p.draft.references, reference)
-		p.referenceOf[text.text] = index
+		reference.offset, reference.hash = text.at-p.origin, hashOf(reference.start)
+		p.references, p.spellings = append(p.references, reference), append(p.spellings, text.text)
 	}
-	return use{name, index, text.at}
+	return use{name, number, text.at - p.origin}
 }

@@ -37,7 +37,9 @@ func (s *stepScratch) needsRun() bool {
 		s.Platform != step.DefaultPlatform || s.CPUs != step.DefaultCPUs || s.Timeout != step.DefaultTimeout
 }
 
-func (p *parser) parseStep(name key) draftStep {
+func (p *parser) parseStep() draftStep {
+	name := p.key()
+	p.check("step name", name, recipe.CheckStepName(name.text))
 	s := &p.step
 	s.reset()
 	var needsRun key // the first field that does
@@ -46,7 +48,11 @@ func (p *parser) parseStep(name key) draftStep {
 			needsRun = field
 		}
 	}
-	parsed := draftStep{key: name, inputs: p.inputs.copy(s.inputs), outputs: mergedOutputs}
+	slices.SortFunc(s.inputs, func(a, b use) int { return strings.Compare(a.name, b.name) })
+	parsed := draftStep{
+		name: p.keep(name.text), hash: hashOf(name.text), offset: name.at - p.origin, startsRun: startsRun(name.text),
+		inputs: p.inputs.copy(s.inputs), outputs: mergedOutputs,
+	}
 	if len(s.Run) == 0 {
 		if needsRun.text != "" {
 			p.fail(needsRun.at, `step %q has no "run", so it takes only "inputs", and not %q`, name.text, needsRun.text)
@@ -55,7 +61,13 @@ func (p *parser) parseStep(name key) draftStep {
 	}
 	p.settleOutputs()
 	s.encoded = s.Append(s.encoded[:0])
-	parsed.command, parsed.outputs = step.EncodedCommand(p.commands.copy(s.encoded)), p.names.copy(s.outputNames)
+	parsed.command = step.EncodedCommand(p.texts.copy(s.encoded))
+	if !slices.Equal(s.outputNames, parsed.outputs) {
+		for i, name := range s.outputNames {
+			s.outputNames[i] = p.keep(name)
+		}
+		parsed.outputs = p.names.copy(s.outputNames)
+	}
 	return parsed
 }
 
@@ -100,7 +112,7 @@ func (p *parser) parseRun() {
 
 func (p *parser) parseInputs() {
 	for name := range p.members("an object of references by path") {
-		clean := p.cleanPath("input path", name)
+		clean := p.keep(p.cleanPath("input path", name))
 		if p.peek() != '[' {
 			p.step.inputs = append(p.step.inputs, p.parseUse(clean, "a reference, or a list of references"))
 			continue

@@ -1,10 +1,10 @@
 // Package seal turns a recipe's JSON into its sealed form, and refuses every
 // fault that the files themselves can show, with its place.
 //
-// A file is parsed into a draft, in sections if it is large. Then three things happen at once: its
+// A file is parsed into a draft, in parallel if it is large. Then three things happen at once: its
 // steps are checked against one another, they are sorted, and its local paths
 // are hashed. Last, its pages are encoded in parallel. Time is linear in the
-// file but for sorting, and the result does not depend on the number of cores.
+// file but for sorting. The result depends neither on the number of cores nor on a Memory.
 package seal
 
 import (
@@ -34,6 +34,9 @@ func Seal(ctx context.Context, files Files, path string, bundle *content.Bundle)
 
 // A Sealer seals recipe files, each once. It is not safe for concurrent use.
 type Sealer struct {
+	// Memory, if set, spares the work that earlier Sealers have done.
+	Memory *Memory
+
 	files   Files
 	bundle  *content.Bundle
 	sealed  map[string]*sealedFile // by name from Locate; nil while it is open
@@ -106,7 +109,7 @@ func (s *Sealer) sealBytes(ctx context.Context, name, file string) (*sealedFile,
 		}
 		return s.adopt(file, data, root), nil
 	}
-	d, fault := parse(newSource(file, data), sectionsFor(len(data)))
+	d, fault := parse(newSource(file, data), sharesFor(len(data)), s.Memory)
 	if fault != nil {
 		return nil, fault
 	}
@@ -141,7 +144,7 @@ func (s *Sealer) sealDraft(ctx context.Context, d *draft, name string) (*sealedF
 	if err != nil {
 		return nil, err
 	}
-	pages, fault := d.writePages(runs, locals)
+	pages, fault := d.writePages(runs, locals, s.Memory)
 	if fault != nil {
 		return nil, fault
 	}

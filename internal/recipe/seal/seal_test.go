@@ -188,18 +188,18 @@ func TestSealedBytesAreAdoptedAndVerified(t *testing.T) {
 	}
 }
 
-// outcome describes all that parsing in that many sections gives.
-func outcome(text string, sections int) string {
-	d, err := parse(newSource("f", []byte(text)), sections)
+// outcome describes all that parsing in that many shares gives.
+func outcome(text string, shares int, memory *Memory) string {
+	d, err := parse(newSource("f", []byte(text)), shares, memory)
 	if err != nil {
 		return err.Error()
 	}
 	var all strings.Builder
-	for _, s := range append(d.steps, draftStep{inputs: d.outputs}) {
-		fmt.Fprintln(&all, s.key, s.command, s.outputs)
+	for _, s := range append(d.steps, placedStep{draftStep: &draftStep{inputs: d.outputs}}) {
+		fmt.Fprintln(&all, s.name, s.at(), s.command, s.outputs)
 		for _, input := range s.inputs {
-			r := d.references[input.reference]
-			fmt.Fprintln(&all, input.name, input.at, r.start, r.output, r.selections)
+			r := d.references[s.referenceOf(input)]
+			fmt.Fprintln(&all, input.name, s.origin+input.offset, r.start, r.output, r.selections)
 		}
 	}
 	return all.String()
@@ -213,10 +213,14 @@ func FuzzSeal(f *testing.F) {
 	for marked := range invalidRecipes {
 		f.Add(strings.Replace(marked, "§", "", 1))
 	}
+	memory := NewMemory()
 	f.Fuzz(func(t *testing.T, text string) {
-		for _, sections := range []int{2, 3, 7} {
-			if got, want := outcome(text, sections), outcome(text, 1); got != want {
-				t.Fatalf("in %d sections:\n%s\nin one:\n%s", sections, got, want)
+		want := outcome(text, 1, nil)
+		for _, shares := range []int{2, 3, 7} {
+			for _, m := range []*Memory{nil, memory} {
+				if got := outcome(text, shares, m); got != want {
+					t.Fatalf("in %d shares:\n%s\nin one:\n%s", shares, got, want)
+				}
 			}
 		}
 		node, root, err := Seal(t.Context(), beside(text), "build.json", new(content.Bundle))

@@ -1,0 +1,118 @@
+package seal
+
+import (
+	"encoding/binary"
+	"strings"
+	"sync/atomic"
+	"unsafe"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/memo"
+)
+
+// About the most that a Memory holds. A recipe of 40,000 steps takes 35 MB of the one and 10 MB of the other.
+const (
+	sectionMemoryBytes = 384 << 20
+	pageMemoryBytes    = 128 << 20
+)
+
+// A Memory keeps parts of the files that were sealed with it, so that the next
+// commit's recipe is parsed and encoded only where it differs. It is safe for
+// concurrent use, and a nil one keeps nothing.
+//
+// It never changes a result. A section is used only where the file has its very
+// bytes, and pages only for the very steps and content that they were made from.
+// Every check that spans sections is made anew.
+type Memory struct {
+	sections *memo.Table[*section]     // by how their text begins
+	pages    *memo.Table[[]sealedPage] // by runKey
+	serials  atomic.Uint64
+}
+
+// NewMemory returns an empty Memory.
+func NewMemory() *Memory {
+	return &Memory{sections: memo.New(sectionMemoryBytes, (*section).weigh), pages: memo.New(pageMemoryBytes, weighPages)}
+}
+
+const overheadBytes = 512 // of one member of a table
+
+func (s *section) weigh() int64 {
+	bytes := overheadBytes + 2*len(s.text) + len(s.references)*int(unsafe.Sizeof(draftReference{}))
+	for i := range s.steps {
+		bytes += int(unsafe.Sizeof(draftStep{})) + len(s.steps[i].inputs)*int(unsafe.Sizeof(use{}))
+	}
+	return int64(bytes)
+}
+
+func weighPages(pages []sealedPage) (bytes int64) {
+	for i := range pages {
+		bytes += overheadBytes + 2*pages[i].Size
+	}
+	return bytes
+}
+
+// headOf tells apart the first steps of sections, as a rule.
+func headOf(rest string) content.Digest {
+	var head [512]byte
+	return content.Sum(head[:copy(head[:], rest)])
+}
+
+// recall returns a section with whose text rest begins, or nil.
+func (m *Memory) recall(rest string) *section {
+	if m == nil {
+		return nil
+	}
+	if s, found := m.sections.Get(headOf(rest)); found && strings.HasPrefix(rest, s.text) {
+		return s
+	}
+	return nil
+}
+
+// remember takes a new section, of the first length bytes of rest. It returns an equal one that may be shared.
+func (m *Memory) remember(s *section, rest string, length int) *section {
+	if m == nil {
+		return s
+	}
+	if raced := m.recall(rest); raced != nil && len(raced.text) == length {
+		return raced
+	}
+	s.text = strings.Clone(rest[:length])
+	last := m.serials.Add(uint64(len(s.steps)))
+	for i := range s.steps {
+		s.steps[i].serial = last - uint64(i)
+	}
+	m.sections.Replace(headOf(rest), s)
+	return s
+}
+
+// pagesOf returns a run's pages, and has w write them if they are not known.
+func (m *Memory) pagesOf(r run, w *pageWriter) []sealedPage {
+	if m == nil {
+		return w.writeRun(r)
+	}
+	key := w.runKey(r)
+	if pages, found := m.pages.Get(key); found {
+		return pages
+	}
+	return m.pages.Add(key, w.writeRun(r))
+}
+
+// runKey covers all that a run's pages depend on: which steps, and what their local paths hold.
+func (w *pageWriter) runKey(r run) content.Digest {
+	key := w.scratch[:0]
+	for _, index := range r {
+		s := w.draft.steps[index]
+		key = binary.AppendUvarint(key, s.serial)
+		for _, input := range s.inputs {
+			if local := w.locals.indexOf[s.referenceOf(input)]; local != notLocal {
+				node := &w.locals.nodes[local]
+				key = binary.AppendVarint(append(key, node.Digest[:]...), node.Size)
+				if key = append(key, byte(node.Kind)); node.Executable {
+					key[len(key)-1] |= 0x80
+				}
+			}
+		}
+	}
+	w.scratch = key
+	return content.Sum(key)
+}
