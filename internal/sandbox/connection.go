@@ -143,6 +143,19 @@ func (c *call) stop() {
 	_, _ = c.socket.SetDeadline(deadline), c.output.SetDeadline(deadline)
 }
 
+// finish closes the call. mounts, if any, counts it until the supervisor has closed its end.
+func (c *call) finish(mounts *sync.WaitGroup) {
+	if mounts == nil {
+		c.close()
+		return
+	}
+	mounts.Go(func() {
+		c.stop()
+		_, _ = io.Copy(io.Discard, c.socket)
+		c.close()
+	})
+}
+
 func (c *call) close() {
 	release(c.socket)
 	release(c.output)

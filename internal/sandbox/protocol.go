@@ -16,7 +16,8 @@ import (
 // On the control socket the builder sends a Config, gets a reply, and then
 // sends one packet a step, with two descriptors: a new socket, and the pipe
 // for the step's output. That socket carries one request and one reply, as
-// JSON. If the builder shuts it, or dies, the step is killed.
+// JSON. If the builder shuts it, or dies, the step is killed. The supervisor
+// closes it once the step's mounts are gone.
 
 // A request holds bytes, because JSON strings would mend invalid UTF-8.
 type request struct {

@@ -115,7 +115,7 @@ func (s *Sandbox) Run(ctx context.Context, spec Spec) (Exit, error) {
 	if err != nil {
 		return Exit{}, err
 	}
-	defer call.close()
+	defer call.finish(spec.Mounts)
 	if spec.Timeout > 0 {
 		expire(running, spec.Timeout, func() { stop(errTimeout) })
 	}

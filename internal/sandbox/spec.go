@@ -3,6 +3,7 @@ package sandbox
 import (
 	"fmt"
 	"io"
+	"sync"
 	"syscall"
 	"time"
 
@@ -75,8 +76,11 @@ type Spec struct {
 	// kernel three directories, so a few small inputs are best copied into Upper.
 	Layers []string
 	// Upper receives all that the step writes, and gives /build its own mode
-	// and times. Work is empty and on the same file system. Each serves one run.
+	// and times. Work is empty and on the same file system. Each serves one run at a time.
 	Upper, Work string
+	// Mounts, if set, counts the run until its directories are unmounted, which is a
+	// little after Run returns. Only then may they serve another.
+	Mounts *sync.WaitGroup
 
 	Argv    []string
 	Env     []string      // NAME=value: the whole environment

@@ -1,6 +1,7 @@
 package blobs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -103,12 +104,27 @@ func (h *Hold) Link(key Key, path string) error {
 	if errors.Is(err, unix.EMLINK) {
 		err = h.cache.create(path, key, copyOf(h.cache.path(e)))
 	}
-	// The guard allows a file of the cache to be removed or replaced, so look at what was linked.
-	var stat unix.Stat_t
-	if unix.Lstat(h.cache.path(e), &stat) != nil || !key.Matches(&stat) {
-		return h.cache.damaged(e)
+	return cmp.Or(h.cache.check(e), wrap("link", path, err))
+}
+
+// Copy writes a held file's bytes to a new file at path.
+func (h *Hold) Copy(key Key, path string) error {
+	e := h.entries[key]
+	file, err := Open(path, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL, key.mode())
+	if err != nil {
+		return err
 	}
-	return wrap("link", path, err)
+	err = errors.Join(copyOf(h.cache.path(e))(file), file.Close(), Stamp(path))
+	return cmp.Or(h.cache.check(e), err)
+}
+
+// check follows each use of a file, since the guard allows one to be removed or replaced.
+func (c *Cache) check(e *entry) error {
+	var stat unix.Stat_t
+	if unix.Lstat(c.path(e), &stat) != nil || !e.Matches(&stat) {
+		return c.damaged(e)
+	}
+	return nil
 }
 
 // Read returns a file's bytes.

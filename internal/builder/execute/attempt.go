@@ -89,7 +89,7 @@ func (a *Attempt) run(ctx context.Context, task *step.Task) error {
 
 func (a *Attempt) collect(ctx context.Context, inputs *trees.Inputs, command *step.Command, output *log) (err error) {
 	e := a.executor
-	source := outputs.Source{Upper: a.stage.Upper, Inputs: inputs, Store: e.config.Store, Forest: e.forest, Blobs: e.blobs}
+	source := outputs.Source{Upper: a.stage.Upper, Lower: a.stage.Lower, Inputs: inputs, Store: e.config.Store, Forest: e.forest, Blobs: e.blobs, Sealed: e.sealed}
 	a.result, err = outputs.Collect(ctx, source, command.Outputs)
 	if failure, ok := errors.AsType[*step.Failure](err); ok && failure.Name == step.MissingOutput {
 		failure.Message = output.explain(failure.Message)
@@ -143,7 +143,7 @@ func (a *Attempt) spawn(ctx context.Context, image content.Digest, command *step
 	a.Started = time.Now()
 	e.config.Starting()
 	exit, err := e.sandbox.Run(ctx, sandbox.Spec{
-		Layers: a.stage.Layers, Upper: a.stage.Upper, Work: a.stage.Work,
+		Layers: a.stage.Layers, Upper: a.stage.Upper, Work: a.stage.Work, Mounts: &a.stage.Mounts,
 		Argv: command.Run, Env: environment(command.Env), Timeout: command.Timeout, Output: output,
 	})
 	switch {

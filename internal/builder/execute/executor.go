@@ -15,6 +15,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/builder/staging"
 	"github.com/quarrylabs/quarry/internal/builder/trees"
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/recipe/seal"
 	"github.com/quarrylabs/quarry/internal/sandbox"
 )
 
@@ -40,6 +41,7 @@ type Config struct {
 // An Executor runs any number of steps at once. It needs the umask sandbox.Umask.
 type Executor struct {
 	config  Config
+	sealed  *seal.Memory
 	forest  *trees.Forest
 	blobs   *blobs.Cache
 	stager  *staging.Stager
@@ -74,6 +76,7 @@ func Open(config Config) (*Executor, error) {
 	go cache.Scrub(ctx)
 	return &Executor{
 		config: config, forest: trees.NewForest(config.Store), blobs: cache, sandbox: box, guard: g, stopScrub: stopScrub,
+		sealed: seal.NewMemory(),
 		stager: staging.New(config.Dir, cache, g, config.CacheBytes/bytesPerLayerEntry),
 	}, nil
 }
@@ -112,6 +115,6 @@ func (e *Executor) TestSandbox(ctx context.Context) error {
 		return err
 	}
 	defer stage.Release()
-	_, err = e.sandbox.Run(ctx, sandbox.Spec{Upper: stage.Upper, Work: stage.Work, Argv: []string{"true"}, Env: environment(nil)})
+	_, err = e.sandbox.Run(ctx, sandbox.Spec{Upper: stage.Upper, Mounts: &stage.Mounts, Argv: []string{"true"}, Env: environment(nil)})
 	return err
 }

@@ -2,7 +2,7 @@
 //
 // A cached file has many hard links, and inotify reports a write only to the
 // directory of the link that was used. So each directory is watched from before
-// it gets such a link until it is gone. The builder itself never writes to a file
+// it gets such a link until it has none. The builder itself never writes to a file
 // that has a name there, and lowers a directory's Level before it changes entries.
 // Hence every event is damage, and one read tells whether there was any.
 package guard
@@ -26,6 +26,8 @@ type Level uint32
 
 // The levels. A write through a mapping shows only as IN_CLOSE_WRITE.
 const (
+	// Unused is for a directory that holds no link to a cached file.
+	Unused Level = unix.IN_UNMOUNT
 	// Bytes lets the builder do anything but write to a file.
 	Bytes Level = unix.IN_MODIFY
 	// Files lets it add and remove links.

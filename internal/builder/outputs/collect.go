@@ -17,10 +17,12 @@ import (
 // A Source is a finished run, none of whose processes is left.
 type Source struct {
 	Upper  string
+	Lower  *trees.Tree // what showed through Upper: the inputs, unless they were copied into it
 	Inputs *trees.Inputs
 	Store  content.Store
 	Forest *trees.Forest // learns the directories that the step made
 	Blobs  *blobs.Cache  // gives the inputs that are recipe files
+	Sealed *seal.Memory  // of earlier steps' recipes
 }
 
 // A Result is a step's outputs, ready to upload while the upper directory lasts.
@@ -60,7 +62,7 @@ func Collect(ctx context.Context, source Source, declared []step.Output) (*Resul
 }
 
 func collect(ctx context.Context, source Source, declared []step.Output) (*Result, error) {
-	c := &collector{Source: source, view: newView(source.Upper, source.Inputs.Root), result: &Result{}}
+	c := &collector{Source: source, view: newView(source.Upper, source.Lower), result: &Result{}}
 	places := make([]*place, len(declared))
 	var pending batch
 	for i, output := range declared {
@@ -116,6 +118,7 @@ func (c *collector) inputRecipes() (refs []content.Ref) {
 func (c *collector) seal(ctx context.Context, path string) (content.Node, error) {
 	if c.sealer == nil {
 		c.sealer = seal.NewSealer(c, &c.result.Bundle)
+		c.sealer.Memory = c.Sealed
 	}
 	node, _, err := c.sealer.Seal(ctx, path)
 	return node, err

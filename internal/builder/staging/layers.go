@@ -98,8 +98,8 @@ func (s *Stager) build(tree *trees.Tree) *layer {
 	}
 	s.entries += tree.Weight
 	s.background.Go(func() {
-		if l.err = os.Mkdir(l.dir, directoryMode); l.err == nil {
-			l.hold, l.dirs, l.err = s.writeLayer(s.ctx, l.dir, patch(tree, nil))
+		if l.err = makeDirectory(l.dir); l.err == nil {
+			l.hold, l.dirs, l.err = s.writeLayer(s.ctx, l.dir, patch(tree, nil), makeDirectory)
 		}
 		s.mu.Lock()
 		if l.built = l.err == nil; !l.built {

@@ -5,6 +5,8 @@
 // delta is exact: the Merkle difference between what those layers show together
 // and the wanted tree, with whiteouts. So a bad guess costs time, and nothing else.
 //
+// A few small inputs are copied instead, and the step gets no overlay.
+//
 // Layers hold hard links to cached files, which the overlay never writes. A layer
 // in use is never evicted. Modes are fixed if the umask is sandbox.Umask.
 package staging
@@ -13,13 +15,11 @@ import (
 	"container/list"
 	"context"
 	"errors"
-	"os"
+	"io/fs"
 	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/quarrylabs/quarry/internal/builder/blobs"
 	"github.com/quarrylabs/quarry/internal/builder/guard"
@@ -33,8 +33,8 @@ const (
 	minLayerWeight = 8
 	// maxLayers bounds the cached layers of one stack: each slows mounting and look-ups.
 	maxLayers = 24
-	// idleBerths is how many berths take turns, so that each frees few inodes a second.
-	idleBerths = 48
+	// maxCopiedBytes is the size of inputs up to which copying them costs less than an overlay.
+	maxCopiedBytes = 4 << 20
 )
 
 // A Stager is safe for concurrent use.
@@ -53,7 +53,7 @@ type Stager struct {
 	similar map[uint64][]*layer // by each value of their sketches, oldest first
 	idle    list.List           // least recently used first
 	entries int64
-	berths  []string // directories that steps have used and emptied
+	berths  []*berth // free, longest unused first
 }
 
 // New returns a Stager that works in dir, and keeps layers of maxEntries in all.
@@ -62,21 +62,6 @@ func New(dir string, cache *blobs.Cache, g *guard.Guard, maxEntries int64) *Stag
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	spreadChildren(dir)
 	return s
-}
-
-// spreadChildren asks ext4 to put dir's subdirectories in different block groups.
-// Without a journal, it searches past every inode of the group that was freed in
-// the last seconds each time that it creates one. Other file systems refuse the hint.
-func spreadChildren(dir string) {
-	const topDirectory = 0x20000 // FS_TOPDIR_FL
-	fd, err := unix.Open(dir, unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return
-	}
-	if flags, err := unix.IoctlGetUint32(fd, unix.FS_IOC_GETFLAGS); err == nil {
-		_ = unix.IoctlSetPointerInt(fd, unix.FS_IOC_SETFLAGS, int(flags|topDirectory))
-	}
-	_ = unix.Close(fd)
 }
 
 // Close stops the building of layers. It leaves the directory to the caller.
@@ -93,9 +78,11 @@ func (s *Stager) newPath(prefix string) string {
 type Stage struct {
 	Layers      []string // top first
 	Upper, Work string
+	Lower       *trees.Tree    // what Layers show; without any, the inputs are in Upper
+	Mounts      sync.WaitGroup // of the directories: Release waits for them
 
 	stager  *Stager
-	berth   string
+	berth   *berth
 	cached  []*layer
 	changes []change // the delta
 	dirs    watched  // of the delta
@@ -112,10 +99,19 @@ func (s *Stager) Stage(ctx context.Context, inputs *trees.Inputs, parents []stri
 		return nil, err
 	}
 	for exactly := false; ; exactly = true {
-		stage := &Stage{stager: s}
-		err := stage.fill(ctx, inputs.Root, parts, exactly)
+		b, err := s.takeBerth()
+		if err != nil {
+			return nil, err
+		}
+		stage := &Stage{Upper: b.upper(), Work: b.work(), Lower: trees.Empty, stager: s, berth: b}
+		if root := inputs.Root; root.Weight < minLayerWeight && root.Bytes <= maxCopiedBytes {
+			err = stage.copy(ctx, patch(root, nil))
+		} else {
+			stage.Lower = root
+			err = stage.stack(ctx, parts, exactly)
+		}
 		if err == nil {
-			err = stage.makeUpper(parents)
+			err = stage.makeParents(parents)
 		}
 		if err == nil {
 			return stage, nil
@@ -126,7 +122,8 @@ func (s *Stager) Stage(ctx context.Context, inputs *trees.Inputs, parents []stri
 	}
 }
 
-func (st *Stage) fill(ctx context.Context, root *trees.Tree, parts []*trees.Tree, exactly bool) error {
+// stack makes the layers that show st.Lower.
+func (st *Stage) stack(ctx context.Context, parts []*trees.Tree, exactly bool) error {
 	s := st.stager
 	var stack []*trees.Tree
 	guessed := false
@@ -139,13 +136,13 @@ func (st *Stage) fill(ctx context.Context, root *trees.Tree, parts []*trees.Tree
 		}
 		st.cached, stack = append(st.cached, l), append(stack, l.tree)
 	}
-	if err := st.takeBerth(); err != nil {
+	if err := st.berth.prepareForLayers(); err != nil {
 		return err
 	}
 	var missing blobs.Missing
-	if st.changes = patch(root, stack); len(st.changes) > 0 {
-		st.Layers = append(st.Layers, st.delta())
-		hold, dirs, err := s.writeLayer(ctx, st.delta(), st.changes)
+	if st.changes = patch(st.Lower, stack); len(st.changes) > 0 {
+		st.Layers = append(st.Layers, st.berth.delta())
+		hold, dirs, err := s.writeLayer(ctx, st.berth.delta(), st.changes, st.berth.makeDirectory)
 		if st.dirs = dirs; err == nil {
 			hold.Release()
 		} else if missing.Absorb(err) != nil {
@@ -169,39 +166,16 @@ func (st *Stage) fill(ctx context.Context, root *trees.Tree, parts []*trees.Tree
 	return missing.Err()
 }
 
-func (st *Stage) delta() string { return st.berth + "/d" }
-
-// takeBerth reuses directories, since making and removing one is among the
-// dearest things that a trivial step does.
-func (st *Stage) takeBerth() error {
-	s := st.stager
-	s.mu.Lock()
-	if len(s.berths) >= idleBerths {
-		st.berth, s.berths = s.berths[0], s.berths[1:]
-	}
-	s.mu.Unlock()
-	fresh := st.berth == ""
-	if fresh {
-		st.berth = s.newPath("b")
-	}
-	st.Upper, st.Work = st.berth+"/u", st.berth+"/w"
-	if !fresh {
-		return nil
-	}
-	return errors.Join(os.Mkdir(st.berth, directoryMode), os.Mkdir(st.delta(), directoryMode), os.Mkdir(st.Work, directoryMode))
-}
-
-// makeUpper puts the outputs' parents in the upper directory, where they spare
+// makeParents puts the outputs' parents in the upper directory, where they spare
 // the overlay a copy of each.
-func (st *Stage) makeUpper(parents []string) error {
+func (st *Stage) makeParents(parents []string) error {
 	dirs := []string{st.Upper}
 	for _, parent := range parents {
-		dirs = append(dirs, st.Upper+"/"+parent)
-	}
-	for _, dir := range dirs {
-		if err := os.Mkdir(dir, directoryMode); err != nil {
+		dir := st.Upper + "/" + parent
+		if err := st.berth.makeDirectory(dir); err != nil && !errors.Is(err, fs.ErrExist) {
 			return err
 		}
+		dirs = append(dirs, dir)
 	}
 	for _, dir := range dirs {
 		if err := blobs.Stamp(dir); err != nil {
@@ -214,27 +188,14 @@ func (st *Stage) makeUpper(parents []string) error {
 // Release removes what the step wrote, and frees the layers.
 func (st *Stage) Release() {
 	s := st.stager
+	st.Mounts.Wait()
 	for _, l := range st.cached {
 		s.release(l)
 	}
-	if st.berth == "" {
-		return
-	}
 	st.dirs.thaw(s.guard)
-	err := errors.Join(sandbox.RemoveAll(st.Upper), empty(st.Work), empty(st.delta()))
-	if err != nil {
-		_ = sandbox.RemoveAll(st.berth) // whatever stays goes with the Stager's directory
-		return
+	if st.berth.clear(st.Lower != trees.Empty) == nil {
+		s.returnBerth(st.berth)
+	} else {
+		_ = sandbox.RemoveAll(st.berth.dir) // whatever stays goes with the Stager's directory
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.berths = append(s.berths, st.berth)
-}
-
-func empty(dir string) error {
-	entries, err := os.ReadDir(dir)
-	for _, entry := range entries {
-		err = errors.Join(err, sandbox.RemoveAll(dir+"/"+entry.Name()))
-	}
-	return err
 }

@@ -29,7 +29,7 @@ func (st *Stage) Verify() error {
 			return err
 		}
 	}
-	return inspect(st.delta(), st.changes)
+	return inspect(st.berth.delta(), st.changes)
 }
 
 // inspect relies on the fixed times: a write moves a file's, by whichever link,

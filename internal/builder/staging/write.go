@@ -2,6 +2,7 @@ package staging
 
 import (
 	"context"
+	"errors"
 	"os"
 	"sync"
 
@@ -33,11 +34,11 @@ func (w watched) thaw(g *guard.Guard) {
 
 // writeLayer fills the empty directory dir, and returns the hold on its files.
 // Even after an error, dirs must be thawed before anything in dir is removed.
-func (s *Stager) writeLayer(ctx context.Context, dir string, changes []change) (hold *blobs.Hold, dirs watched, err error) {
+func (s *Stager) writeLayer(ctx context.Context, dir string, changes []change, mkdir func(string) error) (hold *blobs.Hold, dirs watched, err error) {
 	if hold, err = s.blobs.Acquire(ctx, appendFiles(nil, changes)); err != nil {
 		return nil, nil, err
 	}
-	w := writer{hold: hold, guard: s.guard}
+	w := writer{hold: hold, guard: s.guard, mkdir: mkdir}
 	w.group.SetLimit(parallelWriters)
 	err = w.fill(ctx, dir, changes)
 	if others := w.group.Wait(); err == nil {
@@ -56,6 +57,7 @@ func (s *Stager) writeLayer(ctx context.Context, dir string, changes []change) (
 type writer struct {
 	hold  *blobs.Hold
 	guard *guard.Guard
+	mkdir func(string) error
 	group errgroup.Group
 
 	mu   sync.Mutex
@@ -63,6 +65,14 @@ type writer struct {
 }
 
 func (w *writer) fill(ctx context.Context, dir string, changes []change) error {
+	// Directories come before the watch, which would take their renaming for damage.
+	for i := range changes {
+		if changes[i].Kind == content.KindDirectory {
+			if err := w.mkdir(dir + "/" + changes[i].Name); err != nil {
+				return err
+			}
+		}
+	}
 	w.guard.Watch(dir, guard.Growing)
 	w.mu.Lock()
 	w.dirs = append(w.dirs, dir)
@@ -83,14 +93,8 @@ func (w *writer) write(ctx context.Context, path string, c *change) error {
 	case content.KindFile:
 		return w.hold.Link(blobs.KeyOf(c.Node), path)
 	case content.KindLink:
-		if err := os.Symlink(c.Target, path); err != nil {
-			return err
-		}
-		return blobs.Stamp(path)
+		return writeLink(c.Target, path)
 	case content.KindDirectory:
-		if err := os.Mkdir(path, directoryMode); err != nil {
-			return err
-		}
 		finish := func() error {
 			if err := w.fill(ctx, path, c.below); err != nil {
 				return err
@@ -103,4 +107,37 @@ func (w *writer) write(ctx context.Context, path string, c *change) error {
 		return finish()
 	}
 	return sandbox.Whiteout(path)
+}
+
+func writeLink(target, path string) error {
+	if err := os.Symlink(target, path); err != nil {
+		return err
+	}
+	return blobs.Stamp(path)
+}
+
+// copy gives the step its own copy of the inputs, in the upper directory.
+func (st *Stage) copy(ctx context.Context, inputs []change) error {
+	hold, err := st.stager.blobs.Acquire(ctx, appendFiles(nil, inputs))
+	if err != nil {
+		return err
+	}
+	defer hold.Release()
+	return st.copyInto(st.Upper, inputs, hold)
+}
+
+func (st *Stage) copyInto(dir string, inputs []change, hold *blobs.Hold) (err error) {
+	for i := 0; i < len(inputs) && err == nil; i++ {
+		switch c, path := &inputs[i], dir+"/"+inputs[i].Name; c.Kind {
+		case content.KindFile:
+			err = hold.Copy(blobs.KeyOf(c.Node), path)
+		case content.KindLink:
+			err = writeLink(c.Target, path)
+		default:
+			if err = st.berth.makeDirectory(path); err == nil {
+				err = errors.Join(st.copyInto(path, c.below, hold), blobs.Stamp(path))
+			}
+		}
+	}
+	return err
 }

@@ -1,0 +1,183 @@
+package staging
+
+import (
+	"bytes"
+	"errors"
+	"io/fs"
+	"os"
+	"strconv"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/quarrylabs/quarry/internal/builder/guard"
+	"github.com/quarrylabs/quarry/internal/sandbox"
+)
+
+const (
+	// idleBerths is how many berths take turns, so that each frees few inodes a second.
+	idleBerths = 48
+	// maxSpares bounds the empty directories that one berth keeps.
+	maxSpares = 32
+	// maxSpareBytes is the size of a directory that has never grown.
+	maxSpareBytes = 4096
+)
+
+// A berth holds the directories of one run at a time. It keeps those that a run
+// has used, and renames them into place for the next, because freeing a
+// directory's block can mean waiting for the disk to discard it.
+type berth struct {
+	dir     string
+	flags   uint32 // of a new directory
+	guard   *guard.Guard
+	layered bool // delta and work exist
+
+	mu     sync.Mutex
+	spares int // named by the numbers below this one
+}
+
+func (b *berth) upper() string      { return b.dir + "/u" }
+func (b *berth) delta() string      { return b.dir + "/d" }
+func (b *berth) work() string       { return b.dir + "/w" }
+func (b *berth) spare(i int) string { return b.dir + "/" + strconv.Itoa(i) }
+
+func (s *Stager) newBerth() (*berth, error) {
+	b := &berth{dir: s.newPath("b"), guard: s.guard}
+	if err := errors.Join(makeDirectory(b.dir), makeDirectory(b.upper())); err != nil {
+		return nil, err
+	}
+	b.flags = directoryFlags(b.upper())
+	return b, nil
+}
+
+func (s *Stager) takeBerth() (*berth, error) {
+	s.mu.Lock()
+	if len(s.berths) == 0 {
+		s.mu.Unlock()
+		return s.newBerth()
+	}
+	defer s.mu.Unlock()
+	b := s.berths[0]
+	s.berths = s.berths[1:]
+	return b, nil
+}
+
+// returnBerth also adds a new one while there are few, since no step waits for it now.
+func (s *Stager) returnBerth(b *berth) {
+	add := func(b *berth) int {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.berths = append(s.berths, b)
+		return len(s.berths)
+	}
+	if add(b) < idleBerths {
+		if fresh, err := s.newBerth(); err == nil {
+			add(fresh)
+		}
+	}
+}
+
+func (b *berth) prepareForLayers() error {
+	if b.layered {
+		return nil
+	}
+	b.layered = true
+	return errors.Join(b.makeDirectory(b.delta()), b.makeDirectory(b.work()))
+}
+
+func makeDirectory(path string) error { return os.Mkdir(path, directoryMode) }
+
+// makeDirectory uses a spare if there is one.
+func (b *berth) makeDirectory(path string) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.spares == 0 {
+		return makeDirectory(path)
+	}
+	if err := unix.Renameat2(unix.AT_FDCWD, b.spare(b.spares-1), unix.AT_FDCWD, path, unix.RENAME_NOREPLACE); err != nil {
+		return &fs.PathError{Op: "rename a directory to", Path: path, Err: err}
+	}
+	b.spares--
+	return nil
+}
+
+// renew makes dir like a new directory, but for its times. Nothing else may be using the berth.
+func (b *berth) renew(dir string) error {
+	var stat unix.Stat_t
+	if err := unix.Lstat(dir, &stat); err != nil {
+		return err
+	}
+	if stat.Mode != unix.S_IFDIR|directoryMode || stat.Size > maxSpareBytes || directoryFlags(dir) != b.flags {
+		return errors.New("the directory was changed")
+	}
+	if err := removeAttributes(dir); err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		if path := dir + "/" + entry.Name(); !entry.IsDir() || !b.keep(path) {
+			err = errors.Join(err, sandbox.RemoveAll(path))
+		}
+	}
+	b.guard.Watch(dir, guard.Unused)
+	return err
+}
+
+// keep tries to make a spare of dir.
+func (b *berth) keep(dir string) bool {
+	if b.spares >= maxSpares || b.renew(dir) != nil || b.spares >= maxSpares || unix.Rename(dir, b.spare(b.spares)) != nil {
+		return false
+	}
+	b.spares++
+	return true
+}
+
+// clear readies the berth for another run.
+func (b *berth) clear(layered bool) error {
+	var err error
+	if b.renew(b.upper()) != nil {
+		err = errors.Join(sandbox.RemoveAll(b.upper()), b.makeDirectory(b.upper()))
+	}
+	if layered {
+		// The kernel insists on making the directories under work anew.
+		err = errors.Join(err, b.renew(b.delta()), sandbox.RemoveAll(b.work()+"/work"))
+	}
+	return err
+}
+
+func removeAttributes(path string) error {
+	var names [512]byte
+	length, err := unix.Llistxattr(path, names[:])
+	if err != nil || length == 0 {
+		return err
+	}
+	for name := range bytes.SplitSeq(names[:length-1], []byte{0}) {
+		err = errors.Join(err, unix.Lremovexattr(path, string(name)))
+	}
+	return err
+}
+
+// directoryFlags returns what chattr sets, or zero on a file system without such flags.
+func directoryFlags(dir string) (flags uint32) {
+	withDirectory(dir, func(fd int) { flags, _ = unix.IoctlGetUint32(fd, unix.FS_IOC_GETFLAGS) })
+	return flags
+}
+
+// spreadChildren asks ext4 to put dir's subdirectories in different block groups.
+// Without a journal, it searches past every inode of the group that was freed in
+// the last seconds each time that it creates one. Other file systems refuse the hint.
+func spreadChildren(dir string) {
+	const topDirectory = 0x20000 // FS_TOPDIR_FL
+	flags := directoryFlags(dir) | topDirectory
+	withDirectory(dir, func(fd int) { _ = unix.IoctlSetPointerInt(fd, unix.FS_IOC_SETFLAGS, int(flags)) })
+}
+
+func withDirectory(dir string, use func(fd int)) {
+	if fd, err := unix.Open(dir, unix.O_DIRECTORY|unix.O_CLOEXEC, 0); err == nil {
+		use(fd)
+		_ = unix.Close(fd)
+	}
+}
