@@ -22,6 +22,7 @@ type Blob struct {
 type Bundle struct {
 	mu    sync.Mutex
 	blobs map[Digest]*Blob
+	finds []func(Digest) *Blob
 }
 
 // Add puts blobs in the bundle. Of two with the same bytes, one with Below
@@ -39,11 +40,23 @@ func (b *Bundle) Add(blobs ...*Blob) {
 	}
 }
 
+// Offer puts in files that are too many to add one by one. Get asks find, which
+// returns nil if it has none, for what was not added.
+func (b *Bundle) Offer(find func(Digest) *Blob) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.finds = append(b.finds, find)
+}
+
 // Get returns the blob with that digest, or nil.
 func (b *Bundle) Get(digest Digest) *Blob {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.blobs[digest]
+	blob := b.blobs[digest]
+	for i := 0; blob == nil && i < len(b.finds); i++ {
+		blob = b.finds[i](digest)
+	}
+	return blob
 }
 
 // BytesBlob returns a Blob that holds data in memory.

@@ -1,101 +1,110 @@
 package filetree
 
 import (
-	"context"
 	"fmt"
-	"io/fs"
-	"os"
-	"slices"
-	"sync"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/quarrylabs/quarry/internal/content"
 )
 
-// filesPerTurn is small enough to spread one large directory over all readers.
-const filesPerTurn = 64
+// filesPerJob is small enough to spread one large directory over all readers.
+const filesPerJob = 64
 
-// directory scans a directory, or waits for the scan that another has begun.
-// No descriptor stays open while it waits, so depth costs none.
-func (s *Scanner) directory(ctx context.Context, at location) (content.Node, error) {
-	s.mu.Lock()
-	scan := s.scans[at]
-	if scan == nil {
-		scan = sync.OnceValues(func() (content.Node, error) {
-			node, err := s.scanDirectory(ctx, at)
-			return node, explain(at, err)
-		})
-		s.scans[at] = scan
-	}
-	s.mu.Unlock()
-	return scan()
+// A scan is the hashing of one directory. Whichever job ends last completes it,
+// so depth costs no descriptors and no goroutines.
+type scan struct {
+	at      location
+	entries []content.Entry
+	parts   join
+
+	// Under the Scanner's mutex.
+	done    bool
+	node    content.Node
+	err     error
+	waiters []func(content.Node, error)
 }
 
-func (s *Scanner) scanDirectory(ctx context.Context, at location) (content.Node, error) {
-	var leaves, subdirectories []content.Entry
-	err := s.takeTurn(ctx, func(*reader) (err error) {
-		leaves, subdirectories, err = s.list(at)
+// directory scans a directory, unless that has begun, and gives the outcome to then.
+func (s *Scanner) directory(c *crew, at location, then func(content.Node, error)) {
+	s.mu.Lock()
+	d, begun := s.scans[at]
+	if !begun {
+		d = &scan{at: at}
+		s.scans[at] = d
+	}
+	done := d.done
+	if !done {
+		d.waiters = append(d.waiters, then)
+	}
+	s.mu.Unlock()
+	if done {
+		then(d.node, d.err)
+	} else if !begun {
+		d.parts = join{left: 1, then: func(err error) { s.complete(d, err) }}
+		c.add(func(r *reader) { d.parts.report(0, r.inDirectory(at, func(fd int) error { return s.begin(r, d, fd) })) })
+	}
+}
+
+// begin lists a directory, reads its first members, and leaves the rest to other jobs.
+func (s *Scanner) begin(r *reader, d *scan, fd int) (err error) {
+	if d.entries, err = r.list(fd, d.at, s.options.SkipGit); err != nil {
 		return err
-	})
-	if err != nil {
-		return content.Node{}, err
 	}
-
-	var tasks []func() error
-	for batch := range slices.Chunk(leaves, filesPerTurn) {
-		tasks = append(tasks, func() error {
-			return s.inDirectory(ctx, at, func(fd int, r *reader) error { return r.readMembers(fd, at, batch) })
+	for i := range d.entries {
+		if entry := &d.entries[i]; entry.Kind == content.KindDirectory {
+			d.parts.expect(1)
+			// Readers of the other members look at this one's kind meanwhile.
+			s.directory(r.crew, d.at.child(entry.Name), func(node content.Node, err error) {
+				entry.Ref = node.Ref
+				d.parts.report(i, err)
+			})
+		}
+	}
+	for first := filesPerJob; first < len(d.entries); first += filesPerJob {
+		d.parts.expect(1)
+		r.crew.add(func(r *reader) {
+			d.parts.report(first, r.inDirectory(d.at, func(fd int) error { return r.readMembers(fd, d.at, batchAt(d.entries, first)) }))
 		})
 	}
-	for i := range subdirectories {
-		tasks = append(tasks, func() (err error) {
-			subdirectories[i].Node, err = s.directory(ctx, at.child(subdirectories[i].Name))
-			return err
-		})
-	}
-	if err := together(tasks); err != nil {
-		return content.Node{}, err
-	}
+	return r.readMembers(fd, d.at, batchAt(d.entries, 0))
+}
 
-	directory := content.NewDirectory(append(leaves, subdirectories...))
+func batchAt(entries []content.Entry, first int) []content.Entry {
+	return entries[first:min(first+filesPerJob, len(entries))]
+}
+
+func (s *Scanner) complete(d *scan, err error) {
+	var node content.Node
+	if err == nil {
+		node, err = s.encode(d)
+	}
+	s.mu.Lock()
+	d.done, d.node, d.err = true, node, explain(d.at, err)
+	s.mu.Unlock()
+	for _, then := range d.waiters {
+		then(d.node, d.err)
+	}
+}
+
+func (s *Scanner) encode(d *scan) (content.Node, error) {
+	directory := content.NewDirectory(d.entries)
 	if directory.Size > content.MaxDirectoryBytes {
 		return content.Node{}, fmt.Errorf("%w: a directory may hold about a million entries", ErrTooLarge)
 	}
 	s.bundle.Add(directory.Blob())
+	s.files.add(d.at.path+"/", directory.Entries)
 	return directory.Node(), nil
 }
 
-// list returns the names and kinds of a directory's members. leaves has room for all of them.
-func (s *Scanner) list(at location) (leaves, subdirectories []content.Entry, err error) {
-	fd, err := at.open(unix.O_DIRECTORY)
+func (r *reader) inDirectory(at location, work func(fd int) error) error {
+	if err := r.crew.ctx.Err(); err != nil {
+		return err
+	}
+	fd, err := r.open(unix.AT_FDCWD, at.path, unix.O_DIRECTORY)
 	if err != nil {
-		return nil, nil, err
+		return err
 	}
-	file := os.NewFile(uintptr(fd), at.path)
-	defer func() { _ = file.Close() }()
-	members, err := file.ReadDir(-1)
-	if err != nil {
-		return nil, nil, err
-	}
-	leaves = make([]content.Entry, 0, len(members))
-	for _, member := range members {
-		entry := content.Entry{Name: member.Name()}
-		if s.options.SkipGit && entry.Name == ".git" {
-			continue
-		}
-		switch member.Type() {
-		case 0:
-			entry.Kind = content.KindFile
-			leaves = append(leaves, entry)
-		case fs.ModeSymlink:
-			entry.Kind = content.KindLink
-			leaves = append(leaves, entry)
-		case fs.ModeDir:
-			subdirectories = append(subdirectories, entry)
-		default:
-			return nil, nil, explain(at.child(entry.Name), errSpecial)
-		}
-	}
-	return leaves, subdirectories, nil
+	defer closeRead(fd)
+	return work(fd)
 }

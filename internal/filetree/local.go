@@ -1,7 +1,6 @@
 package filetree
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -74,66 +73,77 @@ func readRecipe(at location) ([]byte, error) {
 }
 
 // Resolve returns the file or directory at each path.
-func (s *Scanner) Resolve(ctx context.Context, paths []string) ([]content.Node, error) {
-	nodes := make([]content.Node, len(paths))
-	var tasks []func() error
-	for first := 0; first < len(paths); first += filesPerTurn {
-		tasks = append(tasks, func() error {
-			return s.resolveBatch(ctx, paths[:min(first+filesPerTurn, len(paths))], nodes, first)
-		})
+func (s *Scanner) Resolve(ctx context.Context, paths []string) (_ []content.Node, err error) {
+	res := &resolution{Scanner: s, paths: paths, nodes: make([]content.Node, len(paths))}
+	var jobs []job
+	for first := 0; first < len(paths); first += filesPerJob {
+		jobs = append(jobs, func(r *reader) { res.parts.report(res.batch(r, first)) })
 	}
-	err := together(tasks)
+	res.parts = join{left: len(jobs), then: func(first error) { err = first }}
+	runJobs(ctx, jobs)
 	if fault, ok := errors.AsType[*seal.PathError](err); ok && isAbsent(fault.Err) {
 		fault.Err = suggest(paths[fault.Index], fault.Err)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return nodes, nil
+	return res.nodes, nil
 }
 
-// resolveBatch fills in the nodes of paths[first:].
-func (s *Scanner) resolveBatch(ctx context.Context, paths []string, nodes []content.Node, first int) error {
-	var directories []func() error
-	fileErr := s.takeTurn(ctx, func(r *reader) error {
-		for i := first; i < len(paths); i++ {
-			at := location{path: paths[i]}
-			fd, err := at.open(0)
-			if isAbsent(err) {
-				return &seal.PathError{Index: i, Err: err}
-			}
-			if err == nil {
-				nodes[i], err = r.consume(fd, at)
-			}
-			if err != nil {
-				return blame(i, explain(at, err))
-			}
-			if nodes[i].Kind == content.KindDirectory {
-				directories = append(directories, func() (err error) {
-					nodes[i], err = s.resolveDirectory(ctx, paths[i])
-					return blame(i, err)
-				})
+// A resolution is one call of Resolve.
+type resolution struct {
+	*Scanner
+	paths []string
+	nodes []content.Node
+	parts join // ranked by index into paths
+}
+
+// batch resolves one job's paths. With an error it returns the index of that path.
+func (res *resolution) batch(r *reader, first int) (int, error) {
+	if err := r.crew.ctx.Err(); err != nil {
+		return first, err
+	}
+	end := min(first+filesPerJob, len(res.paths))
+	files := make([]content.Entry, 0, end-first)
+	for i := first; i < end; i++ {
+		path := res.paths[i]
+		fd, err := r.open(unix.AT_FDCWD, path, 0)
+		if isAbsent(err) {
+			return i, &seal.PathError{Index: i, Err: err}
+		}
+		if err == nil {
+			res.nodes[i], err = r.consume(fd)
+		}
+		switch {
+		case err != nil:
+			return i, blame(i, explain(location{path}, err))
+		case res.nodes[i].Kind == content.KindFile:
+			files = append(files, content.Entry{Name: path, Node: res.nodes[i]})
+		default:
+			if err := res.beginDirectory(r.crew, i); err != nil {
+				return i, err
 			}
 		}
-		return nil
-	})
-	return cmp.Or(together(directories), fileErr)
+	}
+	res.files.add("", files)
+	return 0, nil
 }
 
-// resolveDirectory scans a directory under its one true name, so that all routes to it share the scan.
-func (s *Scanner) resolveDirectory(ctx context.Context, path string) (content.Node, error) {
-	var name string
-	err := s.takeTurn(ctx, func(*reader) (err error) {
-		name, err = s.Locate(ctx, path)
-		return err
-	})
+// beginDirectory scans a directory under its one true name, so that all routes to it share the scan.
+func (res *resolution) beginDirectory(c *crew, i int) error {
+	name, err := res.Locate(c.ctx, res.paths[i])
 	if _, vanished := errors.AsType[*seal.PathError](err); vanished {
-		err = &content.ChangedError{Origin: path}
+		err = &content.ChangedError{Origin: res.paths[i]}
 	}
 	if err != nil {
-		return content.Node{}, err
+		return err
 	}
-	return s.directory(ctx, location{path: name})
+	res.parts.expect(1)
+	res.directory(c, location{name}, func(node content.Node, err error) {
+		res.nodes[i] = node
+		res.parts.report(i, blame(i, err))
+	})
+	return nil
 }
 
 // blame makes unusable content the fault of the recipe that names it.

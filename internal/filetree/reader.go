@@ -2,8 +2,8 @@ package filetree
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
-	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -12,54 +12,66 @@ import (
 
 const bufferBytes = 128 << 10
 
-var buffers = sync.Pool{New: func() any { return new([bufferBytes]byte) }}
-
-// A reader hashes files during one turn. A small file costs four system calls:
+// A reader is one member of a crew. A small file costs it four system calls:
 // open, fstat, read and close.
 type reader struct {
-	cancelled func() error
-	buffer    *[bufferBytes]byte
-	blobs     []*content.Blob
+	crew   *crew
+	buffer []byte
+	listed []content.Entry
+	// noAccessTime spares the disk a write for each file of a fresh checkout. It is
+	// 0 once the reader has met another user's file, for which it is not allowed.
+	noAccessTime int
+}
+
+func newReader(c *crew) *reader {
+	return &reader{crew: c, buffer: make([]byte, bufferBytes), noAccessTime: unix.O_NOATIME}
+}
+
+func (r *reader) open(directory int, path string, flags int) (int, error) {
+	fd, err := openAt(directory, path, flags|r.noAccessTime)
+	if err != nil && r.noAccessTime != 0 && errors.Is(err, unix.EPERM) {
+		r.noAccessTime = 0
+		return openAt(directory, path, flags)
+	}
+	return fd, err
 }
 
 // readMembers fills in the files and links among entries, which hold a name and a kind.
 func (r *reader) readMembers(directory int, parent location, entries []content.Entry) error {
 	for i := range entries {
 		entry := &entries[i]
-		at := parent.child(entry.Name)
-		node, err := r.readMember(directory, entry, at)
+		if entry.Kind == content.KindDirectory {
+			continue
+		}
+		node, err := r.readMember(directory, entry)
 		if err == nil && node.Kind != entry.Kind {
 			err = errChanged
 		}
 		if err != nil {
-			return explain(at, err)
+			return explain(parent.child(entry.Name), err)
 		}
 		entry.Node = node
 	}
 	return nil
 }
 
-func (r *reader) readMember(directory int, entry *content.Entry, at location) (content.Node, error) {
-	switch entry.Kind {
-	case content.KindFile:
-		fd, err := openAt(directory, entry.Name, unix.O_NOFOLLOW)
-		if err != nil {
-			return content.Node{}, err
-		}
-		return r.consume(fd, at)
-	case content.KindLink:
-		n, err := uninterrupted(func() (int, error) { return unix.Readlinkat(directory, entry.Name, r.buffer[:]) })
+func (r *reader) readMember(directory int, entry *content.Entry) (content.Node, error) {
+	if entry.Kind == content.KindLink {
+		n, err := uninterrupted(func() (int, error) { return unix.Readlinkat(directory, entry.Name, r.buffer) })
 		if err != nil {
 			return content.Node{}, err
 		}
 		return content.Link(string(r.buffer[:n])), nil
-	default:
-		return entry.Node, nil
 	}
+	fd, err := r.open(directory, entry.Name, unix.O_NOFOLLOW)
+	if err != nil {
+		return content.Node{}, err
+	}
+	return r.consume(fd)
 }
 
 // consume hashes an open file and closes it. Of a directory it gives only the kind.
-func (r *reader) consume(fd int, at location) (content.Node, error) {
+func (r *reader) consume(fd int) (content.Node, error) {
 	defer closeRead(fd)
 	var stat unix.Stat_t
 	if err := unix.Fstat(fd, &stat); err != nil {
@@ -75,20 +87,18 @@ func (r *reader) consume(fd int, at location) (content.Node, error) {
 	if err != nil {
 		return content.Node{}, err
 	}
-	ref := content.Ref{Digest: digest, Size: stat.Size}
-	r.blobs = append(r.blobs, &content.Blob{Ref: ref, Open: at.openFile, Origin: at.path})
-	return content.File(ref, stat.Mode&unix.S_IXUSR != 0), nil
+	return content.File(content.Ref{Digest: digest, Size: stat.Size}, stat.Mode&unix.S_IXUSR != 0), nil
 }
 
 func (r *reader) hash(fd int, before *unix.Stat_t) (content.Digest, error) {
-	read := func() (int, error) { return unix.Read(fd, r.buffer[:]) }
+	read := func() (int, error) { return unix.Read(fd, r.buffer) }
 	n, err := uninterrupted(read)
 	if err == nil && int64(n) == before.Size && n < bufferBytes {
 		return content.Sum(r.buffer[:n]), nil // a short read has met the end
 	}
 	hash, total := sha256.New(), int64(0)
 	for ; err == nil && n > 0 && total <= before.Size; n, err = uninterrupted(read) {
-		if err := r.cancelled(); err != nil {
+		if err := r.crew.ctx.Err(); err != nil {
 			return content.Digest{}, err
 		}
 		hash.Write(r.buffer[:n])

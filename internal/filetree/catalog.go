@@ -1,0 +1,72 @@
+package filetree
+
+import (
+	"encoding/binary"
+	"sync"
+
+	"github.com/quarrylabs/quarry/internal/content"
+)
+
+// A catalog says where a file with a given digest was seen. An upload asks about
+// few of a checkout's files, so nothing is spent on one until then.
+type catalog struct {
+	mu      sync.Mutex
+	shelves []shelf
+	entries int
+	// table is open-addressed, and nil until it is needed. A map takes ten times as long to fill.
+	table []slot
+}
+
+// A shelf holds entries whose paths are prefix and their names.
+type shelf struct {
+	prefix  string
+	entries []content.Entry
+}
+
+// A slot counts shelves from 1, so that the zero slot is free.
+type slot struct{ shelf, entry int32 }
+
+// add takes entries that no longer change.
+func (c *catalog) add(prefix string, entries []content.Entry) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.shelves, c.entries, c.table = append(c.shelves, shelf{prefix, entries}), c.entries+len(entries), nil
+}
+
+// find returns the blob of a file, or nil.
+func (c *catalog) find(digest content.Digest) *content.Blob {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.table == nil {
+		c.index()
+	}
+	found := c.slotOf(&digest)
+	if found.shelf == 0 {
+		return nil
+	}
+	shelf := &c.shelves[found.shelf-1]
+	entry := &shelf.entries[found.entry]
+	at := location{shelf.prefix + entry.Name}
+	return &content.Blob{Ref: entry.Ref, Open: at.openFile, Origin: at.path}
+}
+
+func (c *catalog) index() {
+	c.table = make([]slot, 2*c.entries+1)
+	for i, shelf := range c.shelves {
+		for j := range shelf.entries {
+			if entry := &shelf.entries[j]; entry.Kind == content.KindFile {
+				*c.slotOf(&entry.Digest) = slot{int32(i + 1), int32(j)}
+			}
+		}
+	}
+}
+
+// slotOf returns the slot that holds digest, or the free one where it belongs.
+func (c *catalog) slotOf(digest *content.Digest) *slot {
+	for at := binary.LittleEndian.Uint64(digest[:]); ; at++ {
+		s := &c.table[at%uint64(len(c.table))]
+		if s.shelf == 0 || c.shelves[s.shelf-1].entries[s.entry].Digest == *digest {
+			return s
+		}
+	}
+}

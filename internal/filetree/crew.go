@@ -1,0 +1,118 @@
+package filetree
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// maxReaders leaves a large machine some cores for the work that goes on beside a scan.
+const maxReaders = 24
+
+// A job never waits for another. It closes what it opens, and hands no descriptor
+// on: one means nothing to another reader.
+type job func(*reader)
+
+// A crew runs jobs, which may add more, and takes on readers as a backlog forms.
+type crew struct {
+	ctx context.Context //nolint:containedctx // A crew lasts for one call.
+
+	mu            sync.Mutex
+	changed       sync.Cond
+	jobs          []job
+	readers, busy int
+}
+
+// runJobs returns once jobs, and all that they add, have run. The caller is the first reader.
+func runJobs(ctx context.Context, jobs []job) {
+	c := &crew{ctx: ctx, readers: 1}
+	c.changed.L = &c.mu
+	c.add(jobs...)
+	c.work()
+}
+
+func (c *crew) add(jobs ...job) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.jobs = append(c.jobs, jobs...)
+	for range jobs {
+		c.changed.Signal()
+	}
+	for ; c.readers < c.busy+len(c.jobs) && c.readers < maxReaders && c.readers < runtime.GOMAXPROCS(0); c.readers++ {
+		go func() {
+			ownDescriptorTable()
+			c.work()
+		}()
+	}
+}
+
+func (c *crew) work() {
+	r := newReader(c)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for c.busy+len(c.jobs) > 0 {
+		if len(c.jobs) == 0 {
+			c.changed.Wait()
+			continue
+		}
+		next := c.jobs[0]
+		c.jobs = c.jobs[1:]
+		c.busy++
+		c.mu.Unlock()
+		next(r)
+		c.mu.Lock()
+		c.busy--
+	}
+	c.changed.Broadcast()
+}
+
+// ownDescriptorTable gives the calling goroutine a thread with a copy of the
+// process's descriptors, which ends with it. Threads that share a table spend more
+// time on its lock than on small files. If the kernel refuses, that is the only cost.
+func ownDescriptorTable() {
+	startPoller()
+	runtime.LockOSThread()
+	// The main thread never ends, so its copy would keep connections open. The range to close is empty.
+	const beyondAll = 1<<32 - 1
+	if unix.Gettid() == unix.Getpid() || unix.CloseRange(beyondAll, beyondAll, unix.CLOSE_RANGE_UNSHARE) != nil {
+		runtime.UnlockOSThread()
+	}
+}
+
+// startPoller has the runtime open the descriptors that it uses from any thread,
+// as it does for its first timer, so that they are in every copy.
+var startPoller = sync.OnceFunc(func() { time.AfterFunc(time.Hour, func() {}).Stop() })
+
+// A join collects the outcomes of jobs. Of several errors it keeps the one of the
+// least rank, so that the same tree always gives the same message.
+type join struct {
+	then func(error)
+
+	mu   sync.Mutex
+	left int
+	err  error
+	rank int
+}
+
+func (j *join) expect(outcomes int) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.left += outcomes
+}
+
+// report calls then after the last outcome that is expected.
+func (j *join) report(rank int, err error) {
+	j.mu.Lock()
+	if err != nil && (j.err == nil || rank < j.rank) {
+		j.err, j.rank = err, rank
+	}
+	j.left--
+	last := j.left == 0
+	j.mu.Unlock()
+	if last {
+		j.then(j.err)
+	}
+}
