@@ -73,7 +73,10 @@ func (b *buildCommand) run(command *cobra.Command, args []string) error {
 		if err != nil {
 			return err
 		}
-		return withLocalCluster(ctx, &b.console, func(farm *client.Client) error { return b.build(ctx, farm, sealed) })
+		return withLocalCluster(ctx, &b.console, func(farm *client.Client) error {
+			b.clock.lap("start")
+			return b.build(ctx, farm, sealed)
+		})
 	}
 	return withClient(func(farm *client.Client) error {
 		sealed, err := b.seal(ctx, source)
@@ -90,6 +93,7 @@ func (b *buildCommand) seal(ctx context.Context, source client.Source) (*client.
 	if err != nil {
 		return nil, b.notAccepted(ctx, err)
 	}
+	b.clock.lap("seal")
 	if b.outputDir != "" {
 		for _, name := range sealed.Outputs {
 			if err := filetree.CheckName(name); err != nil {
@@ -105,11 +109,14 @@ func (b *buildCommand) build(ctx context.Context, farm *client.Client, sealed *c
 	b.options.Refused = func(refusal *client.RefusedError) {
 		b.notef("%v; trying again in %v", refusal, refusal.RetryAfter)
 	}
+	b.options.Uploaded = func() { b.clock.lap("upload") }
 	id, err := farm.Submit(ctx, sealed, b.options)
 	if err != nil {
 		return b.notAccepted(ctx, err)
 	}
+	b.clock.lap("accept")
 	if b.detach {
+		b.noteTimings()
 		if b.erase(); b.json {
 			b.printJSON(toBuildJSON(id, nil))
 		} else {

@@ -23,17 +23,19 @@ type watcher struct {
 	console
 	outputDir string
 	local     bool // the cluster stops with the command
-	start     time.Time
+	timings   bool
+	clock     stopwatch
 }
 
 func (w *watcher) addFlags(command *cobra.Command) {
 	w.addFlag(command)
 	command.Flags().StringVarP(&w.outputDir, "output", "o", "", "write each output to `DIR`/NAME, replacing what is there")
+	command.Flags().BoolVar(&w.timings, "timings", false, "say on standard error where the time went")
 }
 
 // begin starts the clock, and refuses now a -o that would fail after the wait.
 func (w *watcher) begin() error {
-	w.start = time.Now()
+	w.clock = startStopwatch()
 	if w.outputDir == "" {
 		return nil
 	}
@@ -57,6 +59,7 @@ func (w *watcher) await(ctx context.Context, farm *client.Client, id string) (*c
 		}
 	}
 	result, err := farm.Wait(ctx, id, progress)
+	w.clock.lap("wait")
 	switch code := exitCode(err); {
 	case err == nil:
 		return result, nil
@@ -75,7 +78,9 @@ func (w *watcher) conclude(ctx context.Context, farm *client.Client, id string, 
 	if result.Failure == nil && w.outputDir != "" {
 		w.draw("writing outputs")
 		saveErr = orInterrupted(ctx, farm.Save(ctx, result.Outputs, w.outputDir))
+		w.clock.lap("download")
 	}
+	w.noteTimings()
 	if w.erase(); w.json {
 		w.printJSON(toBuildJSON(id, result))
 	} else {
@@ -91,9 +96,15 @@ func (w *watcher) conclude(ctx context.Context, farm *client.Client, id string, 
 		return fmt.Errorf("build %s succeeded, but writing its outputs to %s failed: %w", id, w.outputDir, saveErr)
 	}
 	if p := result.Progress; !w.json || w.terminal != nil {
-		w.notef("Build %s succeeded after %.2f s: %s, %d ran, %d cached.", id, time.Since(w.start).Seconds(), count(p.Total, "step"), p.Ran, p.Cached)
+		w.notef("Build %s succeeded after %.2f s: %s, %d ran, %d cached.", id, time.Since(w.clock.start).Seconds(), count(p.Total, "step"), p.Ran, p.Cached)
 	}
 	return nil
+}
+
+func (w *watcher) noteTimings() {
+	if w.timings {
+		w.notef("Timings: %s.", strings.Join(w.clock.laps, ", "))
+	}
 }
 
 func describeFailure(id string, failure *step.Failure) string {

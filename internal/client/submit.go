@@ -26,6 +26,8 @@ type Options struct {
 	NoRetry bool
 	// Refused, if set, is told of each refusal that will be retried.
 	Refused func(*RefusedError)
+	// Uploaded, if set, is told each time that the sources have become durable.
+	Uploaded func()
 }
 
 // A RefusedError reports an overloaded cluster. It recorded nothing.
@@ -112,6 +114,9 @@ func (s *submission) offer(ctx context.Context) (response *wire.SubmitResponse, 
 		if s.upload == nil {
 			if s.upload, err = s.sealed.upload(ctx, s.client.store); err != nil {
 				return nil, err
+			}
+			if s.options.Uploaded != nil {
+				s.options.Uploaded()
 			}
 		}
 		if response, err = s.send(ctx); status.Code(err) != codes.Aborted {
