@@ -1,10 +1,12 @@
 package sandbox
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strconv"
 	"syscall"
 	"time"
@@ -18,7 +20,7 @@ type attempt struct {
 	program string
 	pid     int      // init's. It stays valid until reap.
 	pidfd   *os.File // readable when init has ended
-	done    *os.File // readable when init has an outcome, or has died
+	done    *os.File // takes init's cue; readable when init has an outcome, or has died
 	cell    cell
 }
 
@@ -27,25 +29,27 @@ func (s *supervisor) serve(socket *os.File, output int) {
 	defer release(socket)
 	answer := func(r reply) { _ = json.NewEncoder(socket).Encode(r) } // the builder may be gone
 
-	var r request
-	var a *attempt
-	err := json.NewDecoder(socket).Decode(&r)
-	if err == nil {
-		a, err = s.start(&r, output)
-	}
+	a, startErr := s.start(output)
 	closeDescriptors(output)
-	if err != nil {
+	var r request
+	if err := cmp.Or(json.NewDecoder(socket).Decode(&r), startErr); err != nil {
+		if startErr == nil {
+			a.kill()
+			s.cells.giveBack(a.cell, false)
+		}
 		answer(reply{Fault: newFault(err, true)})
 		return
 	}
+	a.program = string(r.Argv[0])
+	a.complete(&r)
+	_, _ = a.done.Write([]byte{0}) // an init that has ended leaves its reason in memory
 
 	verdict, decided := s.watch(a, socket, string(r.Upper))
 	if !decided && a.init.reaped {
 		answer(a.outcome(s.limits))
 		a.reap()
 	} else {
-		_ = unix.Kill(a.pid, unix.SIGKILL) // and so all of its namespace
-		a.reap()
+		a.kill()
 		if !decided {
 			verdict = a.outcome(s.limits)
 		}
@@ -54,19 +58,20 @@ func (s *supervisor) serve(socket *os.File, output int) {
 	s.cells.giveBack(a.cell, a.init.tidied)
 }
 
-func (s *supervisor) start(r *request, output int) (*attempt, error) {
+// start makes an init, which readies all that it can and then waits for its cue.
+func (s *supervisor) start(output int) (*attempt, error) {
 	cell, err := s.cells.take()
 	if err != nil {
 		return nil, err
 	}
-	done, doneEnd, err := pipe()
+	done, doneEnd, err := channel()
 	if err != nil {
 		s.cells.giveBack(cell, true)
 		return nil, err
 	}
 	defer closeDescriptors(doneEnd)
-	a := &attempt{program: string(r.Argv[0]), done: done, cell: cell}
-	a.launch = s.plan(r, descriptors{cell: cell, output: output, done: doneEnd})
+	a := &attempt{done: done, cell: cell}
+	a.launch = s.plan(descriptors{cell: cell, output: output, done: doneEnd})
 	if a.pid = clone(&a.init.clone, a.init, runProcess); a.pid < 0 {
 		a.pins.Unpin()
 		release(done)
@@ -114,6 +119,11 @@ func whenReadable(r io.Reader) <-chan struct{} {
 	return readable
 }
 
+func (a *attempt) kill() {
+	_ = unix.Kill(a.pid, unix.SIGKILL) // and so all of its namespace
+	a.reap()
+}
+
 // reap waits until init has ended, and frees what it used.
 func (a *attempt) reap() {
 	collect := func(options int) bool {
@@ -135,8 +145,8 @@ func (a *attempt) reap() {
 // outcome reads what init and the main process left in memory.
 func (a *attempt) outcome(limits Limits) reply {
 	for _, p := range []*process{a.init, a.main} {
-		if p.errno != 0 && p.made < len(p.script) {
-			call := p.script[p.made]
+		if p.errno != 0 && p.made < len(p.script)+len(p.sequel) {
+			call := slices.Concat(p.script, p.sequel)[p.made]
 			return reply{Fault: newFault(fmt.Errorf("%s: %w", call.purpose, p.errno), p.errno != unix.ENOSPC || call.number != unix.SYS_MOUNT)}
 		}
 	}

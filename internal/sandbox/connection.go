@@ -27,6 +27,7 @@ var errSupervisorGone = errors.New("the sandbox's supervisor has ended")
 type connection struct {
 	control *net.UnixConn
 	process *os.Process
+	spare   *call // opened ahead, so that its init is ready for the next step
 }
 
 // startSupervisor returns once the supervisor is ready. running counts it until it has ended.
@@ -61,7 +62,7 @@ func startSupervisor(config Config, running *sync.WaitGroup) (*connection, error
 		_ = command.Process.Kill() // it may have ended already
 		return nil, err
 	}
-	return &connection{control, command.Process}, nil
+	return &connection{control: control, process: command.Process}, nil
 }
 
 func supervisorCommand(control *os.File) *exec.Cmd {
@@ -89,12 +90,23 @@ func supervisorCommand(control *os.File) *exec.Cmd {
 }
 
 // retire lets the supervisor end after its last step.
-func (c *connection) retire() { release(c.control) }
+func (c *connection) retire() {
+	release(c.control)
+	if c.spare != nil {
+		c.spare.close()
+	}
+}
 
 // A call is the builder's end of one step.
 type call struct{ socket, output *os.File }
 
 func (c *connection) open() (*call, error) {
+	if spare := c.spare; spare != nil {
+		if c.spare = nil; spare.waiting() {
+			return spare, nil
+		}
+		spare.close()
+	}
 	output, writeEnd, err := pipe()
 	if err != nil {
 		return nil, err
@@ -115,6 +127,17 @@ func (c *connection) open() (*call, error) {
 		return nil, err
 	}
 	return opened, nil
+}
+
+// waiting reports whether the init of a call without a request is still alive.
+func (c *call) waiting() (alive bool) {
+	if raw, err := c.output.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) {
+			_, err := unix.Read(int(fd), make([]byte, 1))
+			alive = errors.Is(err, unix.EAGAIN)
+		})
+	}
+	return alive
 }
 
 // exchange sends the request, copies the output and reads the reply. The end of ctx kills the step.

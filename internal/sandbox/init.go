@@ -7,7 +7,8 @@ package sandbox
 //   - These functions are nosplit and norace, and call only their like. They
 //     never allocate, panic or store a pointer.
 //   - All that they touch hangs from one process value on the heap, which the
-//     supervisor keeps alive, and leaves alone, until init has ended.
+//     supervisor keeps alive, and leaves alone, until init has ended. The
+//     one exception is the sequel, which init reads only after its cue.
 //   - Init has no signal handlers. As PID 1 it is then deaf to its step.
 //   - Init keeps its capabilities and the step has none, so the step can neither
 //     trace it nor see it in /proc.
@@ -19,7 +20,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// doneFD is the pipe to which init writes once its outcome is complete.
+// doneFD is init's socket to the supervisor. It reads its cue there, and writes
+// once its outcome is complete.
 const doneFD = 3
 
 // A systemCall is one line of a script.
@@ -32,14 +34,15 @@ type systemCall struct {
 // A process is an init, or the step's main process up to its exec.
 type process struct {
 	script   []systemCall // made in order, up to the first failure
-	child    *process     // init: whom it starts after the script
+	sequel   []systemCall // init: the part of the script that depends on the request
+	child    *process     // init: whom it starts after the sequel
 	inquest  []systemCall // init: what fills in usage and tmp
 	tidying  []systemCall // init: what leaves its cell as it found it
 	programs []systemCall // step: an execve for each place where the program may be
 	clone    cloneArgs
 
 	// The outcome, written by the process itself.
-	made      int           // calls of the script that succeeded
+	made      int           // calls of the script and the sequel that succeeded
 	errno     syscall.Errno // of the next one, or else of starting the child or the program
 	reaped    bool          // init: status is the child's, and no other process is left
 	status    syscall.WaitStatus
@@ -67,19 +70,34 @@ func clone(args *cloneArgs, p *process, run func(*process)) int
 //go:nosplit
 //go:norace
 func runProcess(p *process) {
-	for p.made < len(p.script) && p.errno == 0 {
-		if p.errno = p.script[p.made].make(); p.errno == 0 {
-			p.made++
-		}
-	}
 	switch {
-	case p.errno != 0:
-	case p.child != nil:
-		p.runChild()
-	default:
+	case !p.follow(p.script):
+	case p.child == nil:
 		p.exec()
+	case p.awaitCue() && p.follow(p.sequel):
+		p.runChild()
 	}
 	_, _, _ = syscall.RawSyscall6(unix.SYS_EXIT_GROUP, 0, 0, 0, 0, 0, 0)
+}
+
+//go:nosplit
+//go:norace
+func (p *process) follow(script []systemCall) bool {
+	for i := range script {
+		if p.errno = script[i].make(); p.errno != 0 {
+			return false
+		}
+		p.made++
+	}
+	return true
+}
+
+//go:nosplit
+//go:norace
+func (p *process) awaitCue() bool {
+	var cue byte
+	n, _, errno := syscall.RawSyscall6(unix.SYS_READ, doneFD, uintptr(unsafe.Pointer(&cue)), 1, 0, 0, 0)
+	return errno == 0 && n == 1
 }
 
 // runChild runs the step to its end, and kills what it leaves behind.
@@ -112,7 +130,7 @@ func (p *process) runChild() {
 	for i := 0; p.status != 0 && i < len(p.inquest); i++ {
 		_ = p.inquest[i].make()
 	}
-	// The result goes out first, since each unmount waits for every processor.
+	// The result goes out first, since an unmount waits for every processor.
 	p.reaped = true
 	_, _, _ = syscall.RawSyscall6(unix.SYS_WRITE, doneFD, uintptr(unsafe.Pointer(&p.reaped)), 1, 0, 0, 0)
 	_, _, _ = syscall.RawSyscall6(unix.SYS_CLOSE_RANGE, 0, doneFD, 0, 0, 0, 0)

@@ -15,9 +15,10 @@ import (
 //
 // On the control socket the builder sends a Config, gets a reply, and then
 // sends one packet a step, with two descriptors: a new socket, and the pipe
-// for the step's output. That socket carries one request and one reply, as
-// JSON. If the builder shuts it, or dies, the step is killed. The supervisor
-// closes it once the step's mounts are gone.
+// for the step's output. The supervisor starts an init at once, so the builder sends
+// the packet ahead of need. That socket carries one request and one reply, as JSON.
+// If the builder shuts it, or dies, the step is killed. The supervisor closes it
+// once the step's mounts are gone.
 
 // A request holds bytes, because JSON strings would mend invalid UTF-8.
 type request struct {
@@ -108,6 +109,19 @@ func pipe() (*os.File, int, error) {
 	if err := unix.Pipe2(ends[:], unix.O_CLOEXEC); err != nil {
 		return nil, 0, os.NewSyscallError("pipe", err)
 	}
+	return pollFirst(ends)
+}
+
+// channel is like pipe, but works both ways.
+func channel() (*os.File, int, error) {
+	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return nil, 0, os.NewSyscallError("socketpair", err)
+	}
+	return pollFirst(ends)
+}
+
+func pollFirst(ends [2]int) (*os.File, int, error) {
 	if err := unix.SetNonblock(ends[0], true); err != nil {
 		closeDescriptors(ends[:]...)
 		return nil, 0, os.NewSyscallError("fcntl", err)

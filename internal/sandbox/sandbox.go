@@ -89,7 +89,7 @@ func (s *Sandbox) probe() error {
 	}
 	spec := Spec{Layers: []string{dir + "/layer"}, Upper: dir + "/upper", Work: dir + "/work", Argv: []string{"./absent"}}
 	if err = errors.Join(os.Mkdir(spec.Layers[0], 0o755), os.Mkdir(spec.Upper, 0o755), os.Mkdir(spec.Work, 0o755)); err == nil {
-		_, err = s.Run(context.Background(), spec)
+		_, err = s.run(context.Background(), spec)
 	}
 	return errors.Join(err, RemoveAll(dir))
 }
@@ -97,6 +97,20 @@ func (s *Sandbox) probe() error {
 // Run runs one step, and returns when none of its processes is left. An error
 // is never the step's doing: it is a fault of this machine, or the end of ctx.
 func (s *Sandbox) Run(ctx context.Context, spec Spec) (Exit, error) {
+	defer func() { go s.prepare() }()
+	return s.run(ctx, spec)
+}
+
+// prepare has an init started for the next step.
+func (s *Sandbox) prepare() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if c := s.current; c != nil && c.spare == nil {
+		c.spare, _ = c.open() // the next step will meet the error itself
+	}
+}
+
+func (s *Sandbox) run(ctx context.Context, spec Spec) (Exit, error) {
 	if reason := spec.flaw(); reason != "" {
 		return Exit{Ending: NotStarted, Reason: reason}, nil
 	}

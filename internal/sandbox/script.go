@@ -22,8 +22,8 @@ type launch struct {
 	pins       runtime.Pinner // holds all whose address is in a script
 }
 
-// plan writes the scripts. The caller unpins them when init has ended.
-func (s *supervisor) plan(r *request, fds descriptors) *launch {
+// plan writes the part of the scripts that needs no request. The caller unpins them when init has ended.
+func (s *supervisor) plan(fds descriptors) *launch {
 	l := new(launch)
 	l.init = l.newProcess(unix.CLONE_NEWPID | unix.CLONE_PIDFD | unix.CLONE_CLEAR_SIGHAND)
 	l.main = l.newProcess(unix.CLONE_VFORK)
@@ -31,50 +31,65 @@ func (s *supervisor) plan(r *request, fds descriptors) *launch {
 
 	const scratchFD = doneFD + 1 // the lowest free one, once the others are closed
 	init := l.init
-	init.add("enter a network namespace", unix.SYS_SETNS, uintptr(fds.network), unix.CLONE_NEWNET)
-	init.add("enter a mount namespace", unix.SYS_SETNS, uintptr(fds.mounts), unix.CLONE_NEWNS)
-	init.add("enter the builder's directory", unix.SYS_CHDIR, l.text(builderDir))
-	init.add("set standard output", unix.SYS_DUP3, uintptr(fds.output), 1)
-	init.add("set standard error", unix.SYS_DUP3, uintptr(fds.output), 2)
-	init.add("keep the supervisor's pipe", unix.SYS_DUP3, uintptr(fds.done), doneFD, unix.O_CLOEXEC)
-	init.add("close other descriptors", unix.SYS_CLOSE_RANGE, scratchFD, uintptr(^uint32(0)))
-	init.add("create an IPC namespace", unix.SYS_UNSHARE, unix.CLONE_NEWIPC)
+	init.add(newCall("enter a network namespace", unix.SYS_SETNS, uintptr(fds.network), unix.CLONE_NEWNET))
+	init.add(newCall("enter a mount namespace", unix.SYS_SETNS, uintptr(fds.mounts), unix.CLONE_NEWNS))
+	init.add(newCall("enter the builder's directory", unix.SYS_CHDIR, l.text(builderDir)))
+	init.add(newCall("set standard output", unix.SYS_DUP3, uintptr(fds.output), 1))
+	init.add(newCall("set standard error", unix.SYS_DUP3, uintptr(fds.output), 2))
+	init.add(newCall("keep the supervisor's socket", unix.SYS_DUP3, uintptr(fds.done), doneFD, unix.O_CLOEXEC))
+	init.add(newCall("close other descriptors", unix.SYS_CLOSE_RANGE, scratchFD, uintptr(^uint32(0))))
+	init.add(newCall("create an IPC namespace", unix.SYS_UNSHARE, unix.CLONE_NEWIPC))
 	if s.capPIDs {
 		// A fork bomb outruns the watchdog. Leave room for it to be seen above its limit, and no more.
 		const reservedPIDs = 300
 		most := strconv.Itoa(2*s.limits.Processes + reservedPIDs)
-		l.open("/proc/sys/kernel/pid_max", unix.O_WRONLY|unix.O_CLOEXEC)
-		init.add("bound the processes", unix.SYS_WRITE, scratchFD, l.text(most), uintptr(len(most)))
+		init.add(l.open("/proc/sys/kernel/pid_max", unix.O_WRONLY|unix.O_CLOEXEC))
+		init.add(newCall("bound the processes", unix.SYS_WRITE, scratchFD, l.text(most), uintptr(len(most))))
 	}
-	if len(r.Overlay) == 0 {
-		l.mount(string(r.Upper), WorkingDirectory, unix.MS_BIND, "")
-	} else {
-		l.mount("overlay", WorkingDirectory, 0, string(r.Overlay))
-	}
-	l.mount("tmpfs", "/tmp", 0, "size="+strconv.FormatInt(s.limits.MemoryBytes, 10))
+	init.add(l.mount("tmpfs", "/tmp", 0, "size="+strconv.FormatInt(s.limits.MemoryBytes, 10)))
 	// Read-only, because a root builder's steps own the kernel's settings.
-	l.mount("proc", "/proc", unix.MS_RDONLY|unix.MS_NOEXEC, "hidepid=ptraceable")
-	// Leaving a chroot takes a capability, and the kernel gives no user namespace to a process in one.
-	init.add("enter the root", unix.SYS_CHROOT, l.text(stepRoot))
-	init.add("enter "+WorkingDirectory, unix.SYS_CHDIR, l.text(WorkingDirectory))
-	init.add("close standard input", unix.SYS_CLOSE, 0)
-	l.open("/dev/null", unix.O_RDONLY)
+	init.add(l.mount("proc", "/proc", unix.MS_RDONLY|unix.MS_NOEXEC, "hidepid=ptraceable"))
+	init.add(newCall("close standard input", unix.SYS_CLOSE, 0))
+	init.add(l.open(stepRoot+"/dev/null", unix.O_RDONLY))
+
+	// An unmount waits for every processor and a move does not, so the three mounts go as one tree.
+	init.tidying = []systemCall{
+		newCall("", unix.SYS_MOUNT, l.text("/tmp"), l.text("/proc/fs"), 0, unix.MS_MOVE),
+		newCall("", unix.SYS_MOUNT, l.text(WorkingDirectory), l.text("/proc/driver"), 0, unix.MS_MOVE),
+		newCall("", unix.SYS_UMOUNT2, l.text("/proc"), unix.MNT_DETACH),
+	}
 
 	const children = ^uintptr(0) // RUSAGE_CHILDREN
 	init.inquest = []systemCall{
-		{number: unix.SYS_GETRUSAGE, arguments: [6]uintptr{children, pin(l, &init.usage)}},
-		{number: unix.SYS_STATFS, arguments: [6]uintptr{l.text("/tmp"), pin(l, &init.tmp)}},
+		newCall("", unix.SYS_GETRUSAGE, children, pin(l, &init.usage)),
+		newCall("", unix.SYS_STATFS, l.text("/tmp"), pin(l, &init.tmp)),
 	}
 
 	header := &unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}
-	l.main.add("leave the supervisor's process group", unix.SYS_SETPGID, 0, 0)
-	l.main.add("unblock signals", unix.SYS_RT_SIGPROCMASK, unix.SIG_SETMASK, pin(l, new(uint64)), 0, 8)
-	l.main.add("drop capabilities", unix.SYS_CAPSET, pin(l, header), pin(l, new([2]unix.CapUserData)))
+	l.main.add(newCall("leave the supervisor's process group", unix.SYS_SETPGID, 0, 0))
+	l.main.add(newCall("unblock signals", unix.SYS_RT_SIGPROCMASK, unix.SIG_SETMASK, pin(l, new(uint64)), 0, 8))
+	l.main.add(newCall("drop capabilities", unix.SYS_CAPSET, pin(l, header), pin(l, new([2]unix.CapUserData))))
+	return l
+}
+
+// complete writes the rest, while init may be running.
+func (l *launch) complete(r *request) {
+	var build systemCall
+	if len(r.Overlay) == 0 {
+		build = l.mount(string(r.Upper), WorkingDirectory, unix.MS_BIND, "")
+	} else {
+		build = l.mount("overlay", WorkingDirectory, 0, string(r.Overlay))
+	}
+	l.init.sequel = []systemCall{
+		build,
+		// Leaving a chroot takes a capability, and the kernel gives no user namespace to a process in one.
+		newCall("enter the root", unix.SYS_CHROOT, l.text(stepRoot)),
+		newCall("enter "+WorkingDirectory, unix.SYS_CHDIR, l.text(WorkingDirectory)),
+	}
 	argv, env := l.list(r.Argv), l.list(r.Env)
 	for _, path := range searchPath(r.Argv[0], r.Env) {
-		l.main.programs = append(l.main.programs, systemCall{number: unix.SYS_EXECVE, arguments: [6]uintptr{l.text(path), argv, env}})
+		l.main.programs = append(l.main.programs, newCall("", unix.SYS_EXECVE, l.text(path), argv, env))
 	}
-	return l
 }
 
 // searchPath lists the places where a program may be, in order.
@@ -111,21 +126,22 @@ func (l *launch) newProcess(flags uint64) *process {
 	return p
 }
 
-func (p *process) add(purpose string, number uintptr, arguments ...uintptr) {
+func newCall(purpose string, number uintptr, arguments ...uintptr) systemCall {
 	call := systemCall{purpose: purpose, number: number}
 	copy(call.arguments[:], arguments)
-	p.script = append(p.script, call)
+	return call
 }
 
-func (l *launch) open(path string, flags uintptr) {
-	l.init.add("open "+path, unix.SYS_OPENAT, 0 /* unused: the path is absolute */, l.text(path), flags)
+func (p *process) add(call systemCall) { p.script = append(p.script, call) }
+
+func (l *launch) open(path string, flags uintptr) systemCall {
+	return newCall("open "+path, unix.SYS_OPENAT, 0 /* unused: the path is absolute */, l.text(path), flags)
 }
 
-func (l *launch) mount(kind, path string, flags uintptr, options string) {
+func (l *launch) mount(kind, path string, flags uintptr, options string) systemCall {
 	name := l.text(kind)
-	l.init.add("mount "+kind+" on "+path, unix.SYS_MOUNT,
+	return newCall("mount "+kind+" on "+path, unix.SYS_MOUNT,
 		name, l.text(stepRoot+path), name, flags|unix.MS_NOSUID|unix.MS_NODEV, l.text(options))
-	l.init.tidying = append(l.init.tidying, systemCall{number: unix.SYS_UMOUNT2, arguments: [6]uintptr{l.text(path), unix.MNT_DETACH}})
 }
 
 // text returns the address of a C string.
