@@ -16,6 +16,9 @@ import (
 	"github.com/quarrylabs/quarry/internal/trust"
 )
 
+// streamWorkers spare calls a new goroutine and the growth of its stack. When all are busy, a call gets its own.
+const streamWorkers = 32
+
 // A Policy grants methods to roles. A key is a full method name,
 // "/quarry.v1.Scheduler/Submit", or a service, "/quarry.v1.Scheduler/", for those of its
 // methods that have no key of their own. The outer slashes are optional.
@@ -44,6 +47,7 @@ func NewServerWith(options []grpc.ServerOption, credential trust.Credential, pol
 		grpc.Creds(credentials.NewTLS(config)),
 		grpc.UnaryInterceptor(granted.unary),
 		grpc.StreamInterceptor(granted.stream),
+		grpc.NumStreamWorkers(streamWorkers),
 		grpc.ConnectionTimeout(2 * silenceLimit),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: silenceLimit, Timeout: silenceLimit}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: clientPingInterval / 2, PermitWithoutStream: true}),
