@@ -13,12 +13,13 @@ const lagTicks tick = 40
 
 // A peer is another scheduler.
 type peer struct {
-	id          uint64
-	heard       tick
-	standing    *wire.PeerStanding // the latest, or nil
-	owed        bool               // it is to be sent this node's standing
-	needsUpload bool
-	upload      *checkpoint.Source
+	id           uint64
+	heard        tick
+	standing     *wire.PeerStanding // the latest, or nil
+	owed         bool               // it is to be sent this node's standing
+	answeredBeat bool               // since Raft last ran
+	needsUpload  bool
+	upload       *checkpoint.Source
 }
 
 func (r *Replica) peer(id uint64) *peer {

@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -19,6 +20,9 @@ func (r *Replica) advance() {
 			r.noteReads(ready.ReadStates)
 			r.startUploads()
 		}
+	}
+	for _, p := range r.peers {
+		p.answeredBeat = false
 	}
 }
 
@@ -82,10 +86,21 @@ func (r *Replica) sendRaft(messages []*raftpb.Message) {
 			p.needsUpload = true
 			continue
 		}
+		if r.canWait(p, message) {
+			continue
+		}
 		if data, err := proto.Marshal(message); !r.fail(err) {
 			r.env.Send(p.id, &wire.LedgerMessage{Kind: &wire.LedgerMessage_Raft{Raft: data}})
 		}
 	}
+}
+
+// canWait reports whether a message only tells a follower what is committed. The next append
+// or heartbeat does that too, and sending it now would double the messages of a commit.
+// After a heartbeat, such a message is also how Raft finds out that an append was lost.
+func (r *Replica) canWait(p *peer, message *raftpb.Message) bool {
+	return message.GetType() == raftpb.MsgApp && len(message.GetEntries()) == 0 &&
+		!p.answeredBeat && r.progress(p.id).State == tracker.StateReplicate
 }
 
 func (r *Replica) apply(entries []*raftpb.Entry) error {

@@ -65,7 +65,9 @@ func (r *Replica) receiveRaft(p *peer, data []byte) {
 		if m.GetReject() && m.GetTerm() == r.term() && m.GetRejectHint() < r.progress(p.id).Match {
 			r.resetProgress(p.id)
 		}
-	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp, raftpb.MsgHeartbeatResp:
+	case raftpb.MsgHeartbeatResp:
+		p.answeredBeat = true
+	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
 	default:
 		return
 	}
