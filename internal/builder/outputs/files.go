@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"os"
+	"path"
 
 	"github.com/quarrylabs/quarry/internal/builder/blobs"
 	"github.com/quarrylabs/quarry/internal/content"
@@ -77,9 +78,15 @@ func checkRecipeSize(name string, size int64) error {
 
 // Resolve implements seal.Files.
 func (c *collector) Resolve(ctx context.Context, paths []string) ([]content.Node, error) {
-	places := make([]*place, len(paths))
+	nodes := make([]content.Node, len(paths))
+	places := map[int]*place{}
+	parents := map[string]*place{}
 	var pending batch
 	for i, path := range paths {
+		var found bool
+		if nodes[i], found = c.inputFile(path, parents); found {
+			continue
+		}
 		p, err := c.resolve(path, true, c.child)
 		if err == nil {
 			err = c.gather(p, &pending)
@@ -92,9 +99,25 @@ func (c *collector) Resolve(ctx context.Context, paths []string) ([]content.Node
 	if err := c.hash(ctx, &pending); err != nil {
 		return nil, err
 	}
-	nodes := make([]content.Node, len(paths))
 	for i, p := range places {
 		nodes[i] = p.node
 	}
 	return nodes, nil
+}
+
+// inputFile finds a file that is an untouched input, as most of a recipe's are,
+// without making a place for it. parents holds the directories that it has walked to.
+func (v *view) inputFile(file string, parents map[string]*place) (content.Node, bool) {
+	directory, name := path.Split(file)
+	parent := parents[directory]
+	if parent == nil {
+		var err error
+		if parent, err = v.resolve(directory, true, v.child); err != nil || v.list(parent) != nil {
+			return content.Node{}, false
+		}
+		parents[directory] = parent
+	}
+	node, _, _ := parent.lower.Child(name)
+	_, written := parent.upper[name]
+	return node, node.Kind == content.KindFile && !written
 }

@@ -3,6 +3,7 @@ package seal
 import (
 	"strings"
 
+	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/recipe"
 	"github.com/quarrylabs/quarry/internal/step"
 )
@@ -19,20 +20,20 @@ type draft struct {
 // A section is some steps that follow one another, or else the references of a
 // file's outputs. It is immutable and does not know where it is, so files may share it.
 type section struct {
-	text       string // if it is remembered
 	steps      []draftStep
 	byName     []int32 // indexes into steps
 	references []draftReference
+	text       string // if it is remembered
 }
 
 type draftStep struct {
 	name      string
 	hash      uint64 // of name, for an index
-	serial    uint64 // if it is remembered: no other step has had it
 	command   step.EncodedCommand
-	outputs   []string // their names, sorted
-	inputs    []use    // sorted by name
-	offset    place    // from the start of its section, as are all offsets
+	outputs   []string       // their names, sorted
+	inputs    []use          // sorted by name
+	spelling  content.Digest // of its text, if it is remembered
+	offset    place          // from the start of its section, as are all offsets
 	startsRun bool
 }
 

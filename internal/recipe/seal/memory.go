@@ -3,7 +3,6 @@ package seal
 import (
 	"encoding/binary"
 	"strings"
-	"sync/atomic"
 	"unsafe"
 
 	"github.com/quarrylabs/quarry/internal/content"
@@ -26,7 +25,6 @@ const (
 type Memory struct {
 	sections *memo.Table[*section]     // by how their text begins
 	pages    *memo.Table[[]sealedPage] // by runKey
-	serials  atomic.Uint64
 }
 
 // NewMemory returns an empty Memory.
@@ -68,21 +66,18 @@ func (m *Memory) recall(rest string) *section {
 	return nil
 }
 
-// remember takes a new section, of the first length bytes of rest. It returns an equal one that may be shared.
-func (m *Memory) remember(s *section, rest string, length int) *section {
+// remember takes a new section, of the first length bytes of rest.
+func (m *Memory) remember(s *section, rest string, length int) {
 	if m == nil {
-		return s
-	}
-	if raced := m.recall(rest); raced != nil && len(raced.text) == length {
-		return raced
+		return
 	}
 	s.text = strings.Clone(rest[:length])
-	last := m.serials.Add(uint64(len(s.steps)))
-	for i := range s.steps {
-		s.steps[i].serial = last - uint64(i)
+	var scratch []byte
+	for i, end := len(s.steps)-1, place(length); i >= 0; i-- {
+		scratch = append(scratch[:0], s.text[s.steps[i].offset:end]...)
+		s.steps[i].spelling, end = content.Sum(scratch), s.steps[i].offset
 	}
 	m.sections.Replace(headOf(rest), s)
-	return s
 }
 
 // pagesOf returns a run's pages, and has w write them if they are not known.
@@ -97,12 +92,12 @@ func (m *Memory) pagesOf(r run, w *pageWriter) []sealedPage {
 	return m.pages.Add(key, w.writeRun(r))
 }
 
-// runKey covers all that a run's pages depend on: which steps, and what their local paths hold.
+// runKey covers all that a run's pages depend on: the text of its steps, and what their local paths hold.
 func (w *pageWriter) runKey(r run) content.Digest {
 	key := w.scratch[:0]
 	for _, index := range r {
 		s := w.draft.steps[index]
-		key = binary.AppendUvarint(key, s.serial)
+		key = append(key, s.spelling[:]...)
 		for _, input := range s.inputs {
 			if local := w.locals.indexOf[s.referenceOf(input)]; local != notLocal {
 				node := &w.locals.nodes[local]

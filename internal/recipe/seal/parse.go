@@ -107,7 +107,7 @@ func (p *parser) parseSection(end place) (s *section, more bool) {
 	}
 	p.parsedBytes += len(text)
 	if s = p.closeSection(); p.err == nil {
-		s = p.memory.remember(s, p.text[p.origin:], len(text))
+		p.memory.remember(s, p.text[p.origin:], len(text))
 	}
 	return s, more
 }
