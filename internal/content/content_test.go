@@ -87,6 +87,9 @@ func TestMergeDoesNotDependOnTheRoute(t *testing.T) {
 		if got, _, err := content.Merge(mounts, s.get); err != nil || got != want {
 			t.Errorf("%v: got %v, %v", mounts, got, err)
 		}
+		if got, _, err := content.MergeRoot(100, mounts, s.get); err != nil || got != want {
+			t.Errorf("%v: got %v, %v for the root alone", mounts, got, err)
+		}
 	}
 }
 

@@ -40,28 +40,32 @@ func NewDirectory(entries []Entry) *Directory {
 	return &Directory{Ref: RefOf(appendEntries(make([]byte, 0, typicalEntryBytes*len(entries)), entries)), Entries: entries}
 }
 
-const typicalEntryBytes = 112
+// The sizes of an encoded entry.
+const (
+	typicalEntryBytes = 112
+	leastFileBytes    = 73
+)
 
 func compareNames(a, b Entry) int { return strings.Compare(a.Name, b.Name) }
 
 // Node returns the Node that stands for d.
 func (d *Directory) Node() Node { return Node{Ref: d.Ref, Kind: KindDirectory} }
 
-// Find returns the entry of that name in entries, which are sorted by name.
-func Find(entries []Entry, name string) (Node, bool) {
+// Find points to the Node of that name in entries, which are sorted by name, or returns nil.
+func Find(entries []Entry, name string) *Node {
 	low, high := 0, len(entries)
 	for low < high {
 		middle := int(uint(low+high) / 2)
 		switch order := strings.Compare(entries[middle].Name, name); {
 		case order == 0:
-			return entries[middle].Node, true
+			return &entries[middle].Node
 		case order < 0:
 			low = middle + 1
 		default:
 			high = middle
 		}
 	}
-	return Node{}, false
+	return nil
 }
 
 // Names returns the names of d's entries.
@@ -116,7 +120,7 @@ var errMalformedDirectory = errors.New("malformed directory")
 // DecodeDirectory accepts exactly what Encode writes, so no name in the result
 // can lead out of the directory or stand for two things.
 func DecodeDirectory(data []byte) (*Directory, error) {
-	var entries []Entry
+	entries := make([]Entry, 0, len(data)/leastFileBytes)
 	for rest := data; len(rest) > 0; {
 		field, body, tail := cutBytesField(rest)
 		if field < fieldFiles || field > fieldLinks {

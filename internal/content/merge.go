@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sort"
 	"strings"
+	"sync"
 )
 
 // Limits on one merge. Trees share subtrees, so without them a few small blobs
@@ -52,37 +54,78 @@ func Merge(mounts []Mount, directories Directories) (Node, []*Directory, error) 
 // MergeWithin is Merge that gives up after so many entries, and so takes about
 // MergeBytesPerEntry of memory for each at most.
 func MergeWithin(entries int, mounts []Mount, directories Directories) (Node, []*Directory, error) {
-	m := merger{limit: entries, directories: directories, stack: make([]claim, 0, 4*len(mounts))}
-	for _, mount := range mounts {
-		c := claim{rest: mount.Path, node: mount.Node}
-		if c.node.Kind == KindRecipe {
-			c.node.Kind = KindFile
-		}
-		if c.rest == "." {
-			if c.rest = ""; c.node.Kind != KindDirectory {
-				return Node{}, nil, &ConflictError{".", KindDirectory, mount.Node.Kind}
-			}
-		}
-		m.stack = append(m.stack, c)
-	}
-	if len(mounts) == 0 {
-		return Node{Ref: Empty, Kind: KindDirectory}, nil, nil
-	}
-	root, err := m.merge(m.stack, 0)
-	if len(m.missing) > 0 && !errors.Is(err, ErrMergeTooLarge) {
-		// Even beside a conflict, so that which one is reported depends on the mounts alone.
-		err = &MissingError{m.missing}
-	}
+	m := merger{limit: entries, directories: directories, keeps: true}
+	root, err := m.mergeMounts(mounts)
 	if err != nil {
 		return Node{}, nil, err
 	}
 	return root, m.made, nil
 }
 
+// MergeRoot is MergeWithin for those who need only the root. In place of the
+// directories it returns their size in all, and as a rule it allocates nothing.
+func MergeRoot(entries int, mounts []Mount, directories Directories) (root Node, madeBytes int64, err error) {
+	m := merger{limit: entries, directories: directories}
+	root, err = m.mergeMounts(mounts)
+	return root, m.madeBytes, err
+}
+
+type merger struct {
+	*workspace
+	directories Directories
+	keeps       bool // what it makes
+	made        []*Directory
+	madeBytes   int64
+	missing     []Ref
+	work, limit int
+}
+
+// A workspace is memory that serves one merge after another.
+type workspace struct {
+	stack   []claim // the claims of every level being merged
+	entries []Entry // those that are settled, of every level
+	encoded []byte
+}
+
+var workspaces = sync.Pool{New: func() any { return new(workspace) }}
+
+func (m *merger) mergeMounts(mounts []Mount) (Node, error) {
+	if len(mounts) == 0 {
+		return Node{Ref: Empty, Kind: KindDirectory}, nil
+	}
+	m.workspace = workspaces.Get().(*workspace)
+	defer func() {
+		const pooledClaims = 16 << 10 // a larger workspace is not worth keeping alive
+		if m.stack, m.entries = m.stack[:0], m.entries[:0]; cap(m.stack) <= pooledClaims {
+			workspaces.Put(m.workspace)
+		}
+	}()
+	m.stack = slices.Grow(m.stack, 4*len(mounts))
+	for i := range mounts {
+		c := claim{rest: mounts[i].Path, node: &mounts[i].Node}
+		if c.rest == "." {
+			if c.rest = ""; c.node.Kind != KindDirectory {
+				return Node{}, &ConflictError{".", KindDirectory, c.node.Kind}
+			}
+		}
+		if c.node.Kind == KindRecipe {
+			c.node = new(*c.node)
+			c.node.Kind = KindFile
+		}
+		m.stack = append(m.stack, c)
+	}
+	root, err := m.merge(m.stack, 0)
+	if len(m.missing) > 0 && !errors.Is(err, ErrMergeTooLarge) {
+		// Even beside a conflict, so that which one is reported depends on the mounts alone.
+		return Node{}, &MissingError{m.missing}
+	}
+	return root, err
+}
+
 // A claim puts node at the path rest below the entry called name.
 type claim struct {
 	name, rest string
-	node       Node
+	node       *Node
 }
 
 func (c *claim) kind() Kind {
@@ -92,46 +135,40 @@ func (c *claim) kind() Kind {
 	return c.node.Kind
 }
 
-type merger struct {
-	directories Directories
-	stack       []claim // the claims of every level being merged
-	made        []*Directory
-	missing     []Ref
-	work, limit int
-}
-
 // merge settles the claims on one path.
 func (m *merger) merge(claims []claim, depth int) (Node, error) {
 	first, agreed := &claims[0], true
 	for i := range claims {
 		c := &claims[i]
-		same := c.rest == "" && c.node == first.node
+		same := c.rest == "" && *c.node == *first.node
 		if c.kind() != first.kind() || (!same && c.kind() != KindDirectory) {
 			return Node{}, &ConflictError{First: first.kind(), Second: c.kind()}
 		}
 		agreed = agreed && same
 	}
 	if agreed {
-		return first.node, nil
+		return *first.node, nil
 	}
 
-	base := len(m.stack)
-	defer func() { m.stack = m.stack[:base] }()
+	claimsBefore, entriesBefore := len(m.stack), len(m.entries)
+	defer func() { m.stack, m.entries = m.stack[:claimsBefore], m.entries[:entriesBefore] }()
 	for i := range claims {
 		if m.pushChildren(&claims[i]); m.work > m.limit || depth > MaxMergeDepth {
 			return Node{}, ErrMergeTooLarge
 		}
 	}
-	entries, err := m.mergeChildren(m.stack[base:], depth+1)
-	if err != nil || len(m.missing) > 0 {
+	if err := m.mergeChildren(m.stack[claimsBefore:], depth+1); err != nil || len(m.missing) > 0 {
 		return Node{}, err
 	}
-	directory := NewDirectory(entries)
-	if directory.Size > MaxDirectoryBytes {
+	entries := m.entries[entriesBefore:]
+	if m.encoded = appendEntries(m.encoded[:0], entries); len(m.encoded) > MaxDirectoryBytes {
 		return Node{}, ErrMergeTooLarge
 	}
-	m.made = append(m.made, directory)
-	return directory.Node(), nil
+	ref := RefOf(m.encoded)
+	if m.madeBytes += ref.Size; m.keeps {
+		m.made = append(m.made, &Directory{ref, slices.Clone(entries)})
+	}
+	return Node{Ref: ref, Kind: KindDirectory}, nil
 }
 
 func (m *merger) pushChildren(c *claim) {
@@ -155,26 +192,49 @@ func (m *merger) pushChildren(c *claim) {
 	}
 	m.stack = slices.Grow(m.stack, len(directory.Entries))
 	for i := range directory.Entries {
-		m.stack = append(m.stack, claim{name: directory.Entries[i].Name, node: directory.Entries[i].Node})
+		m.stack = append(m.stack, claim{name: directory.Entries[i].Name, node: &directory.Entries[i].Node})
 	}
 }
 
-func (m *merger) mergeChildren(children []claim, depth int) ([]Entry, error) {
-	slices.SortFunc(children, func(a, b claim) int { return strings.Compare(a.name, b.name) })
-	entries := make([]Entry, 0, len(children))
+// mergeChildren adds an entry for each name among children.
+func (m *merger) mergeChildren(children []claim, depth int) error {
+	sortClaims(children)
 	for len(children) > 0 {
-		name, n := children[0].name, 1
-		for n < len(children) && children[n].name == name {
+		first, n := &children[0], 1
+		for n < len(children) && children[n].name == first.name {
 			n++
 		}
-		node, err := m.merge(children[:n], depth)
-		if err != nil {
-			if conflict, ok := errors.AsType[*ConflictError](err); ok {
-				conflict.Path = strings.TrimSuffix(name+"/"+conflict.Path, "/")
+		node := *first.node
+		if n > 1 || first.rest != "" {
+			var err error
+			if node, err = m.merge(children[:n], depth); err != nil {
+				if conflict, ok := errors.AsType[*ConflictError](err); ok {
+					conflict.Path = strings.TrimSuffix(first.name+"/"+conflict.Path, "/")
+				}
+				return err
 			}
-			return nil, err
 		}
-		entries, children = append(entries, Entry{name, node}), children[n:]
+		m.entries, children = append(m.entries, Entry{first.name, node}), children[n:]
 	}
-	return entries, nil
+	return nil
+}
+
+// sortClaims is quickest with what is usual: sorted claims, and after them a few others.
+func sortClaims(claims []claim) {
+	const few = 8
+	compare := func(a, b claim) int { return strings.Compare(a.name, b.name) }
+	sorted := 1
+	for sorted < len(claims) && claims[sorted-1].name <= claims[sorted].name {
+		sorted++
+	}
+	if len(claims)-sorted > few {
+		slices.SortFunc(claims, compare)
+		return
+	}
+	for ; sorted < len(claims); sorted++ {
+		c := claims[sorted]
+		at := sort.Search(sorted, func(i int) bool { return claims[i].name > c.name })
+		copy(claims[at+1:], claims[at:sorted])
+		claims[at] = c
+	}
 }
