@@ -4,10 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"maps"
 	"os"
-	"slices"
-	"sync"
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/filetree"
@@ -18,45 +15,7 @@ const spoolAbove = 32 << 20
 
 // Save writes each output to dir/NAME.
 func (c *Client) Save(ctx context.Context, outputs []content.Entry, dir string) error {
-	if err := c.checkCount(ctx, outputs); err != nil {
-		return err
-	}
 	return filetree.WriteAll(ctx, c.store, outputs, dir)
-}
-
-// checkCount refuses too many files before any is written. It reads a directory
-// once a level, however many paths lead to it.
-func (c *Client) checkCount(ctx context.Context, outputs []content.Entry) error {
-	var mu sync.Mutex
-	var total int64
-	below := map[content.Ref]int64{}
-	count := func(entries []content.Entry, copies int64) {
-		mu.Lock()
-		defer mu.Unlock()
-		total += copies * int64(len(entries))
-		for _, entry := range entries {
-			if entry.Kind == content.KindDirectory && entry.Ref != content.Empty {
-				below[entry.Ref] += copies
-			}
-		}
-	}
-	for count(outputs, 1); total <= filetree.MaxWriteEntries; {
-		level := below
-		if below = map[content.Ref]int64{}; len(level) == 0 {
-			return nil
-		}
-		err := c.store.Fetch(ctx, slices.Collect(maps.Keys(level)), func(ref content.Ref, data []byte) error {
-			directory, err := content.DecodeDirectory(data)
-			if err == nil {
-				count(directory.Entries, level[ref])
-			}
-			return err
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return fmt.Errorf("the outputs hold more than %d files and directories", filetree.MaxWriteEntries)
 }
 
 // Cat writes a blob to w, starting only once all of it is verified. If there is

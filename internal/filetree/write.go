@@ -30,6 +30,10 @@ func WriteAll(ctx context.Context, store content.Store, entries []content.Entry,
 			return err
 		}
 	}
+	listings, err := fetchListings(ctx, store, entries)
+	if err != nil {
+		return err
+	}
 	if err := os.MkdirAll(dir, 0o777); err != nil {
 		return err
 	}
@@ -53,7 +57,7 @@ func WriteAll(ctx context.Context, store content.Store, entries []content.Entry,
 		return err
 	}
 	defer func() { _ = staging.Close() }()
-	if err := unpack(ctx, store, entries, staging); err != nil {
+	if err := unpack(ctx, store, entries, listings, staging); err != nil {
 		return err
 	}
 	for _, entry := range entries {

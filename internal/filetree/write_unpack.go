@@ -1,24 +1,17 @@
 package filetree
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
-	"maps"
 	"os"
 	"path"
-	"slices"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quarrylabs/quarry/internal/content"
 )
-
-// MaxWriteEntries bounds one WriteAll. Trees share subtrees, so a few small
-// blobs can stand for more files than any disk holds.
-const MaxWriteEntries = 10_000_000
 
 const (
 	unpackWriters      = 16
@@ -28,9 +21,10 @@ const (
 // An unpacker fills an empty directory. It creates every path exclusively, so
 // it writes through no link, even where the file system folds two names into one.
 type unpacker struct {
-	store content.Store
-	root  *os.Root
-	files map[content.Ref][]destination
+	store    content.Store
+	root     *os.Root
+	listings listings
+	files    map[content.Ref][]destination
 }
 
 type destination struct {
@@ -44,33 +38,19 @@ type listing struct {
 	entries []content.Entry
 }
 
-// unpack makes the directories and links with one fetch for each level, and then
-// fetches each distinct file once.
-func unpack(ctx context.Context, store content.Store, entries []content.Entry, root *os.Root) error {
-	u := unpacker{store: store, root: root, files: map[content.Ref][]destination{}}
-	total := 0
+// unpack makes the directories and links, a level at a time, and then fetches each distinct file once.
+func unpack(ctx context.Context, store content.Store, entries []content.Entry, known listings, root *os.Root) (err error) {
+	u := unpacker{store: store, root: root, listings: known, files: map[content.Ref][]destination{}}
 	for level := []listing{{".", entries}}; len(level) > 0; {
-		for _, l := range level {
-			total += len(l.entries)
-		}
-		if total > MaxWriteEntries {
-			return fmt.Errorf("the outputs hold more than %d files and directories", MaxWriteEntries)
-		}
-		directories, err := u.layOut(level)
-		if err != nil {
-			return err
-		}
-		if level, err = u.list(ctx, directories); err != nil {
-			return err
+		if level, err = u.layOut(level); err != nil || ctx.Err() != nil {
+			return cmp.Or(err, ctx.Err())
 		}
 	}
 	return u.writeFiles(ctx)
 }
 
-// layOut makes a level's links and directories, notes its files for later, and
-// returns the paths of the directories.
-func (u *unpacker) layOut(level []listing) (map[content.Ref][]string, error) {
-	directories := map[content.Ref][]string{}
+// layOut makes a level's links and directories, notes its files for later, and returns the next level.
+func (u *unpacker) layOut(level []listing) (next []listing, _ error) {
 	var writers errgroup.Group
 	writers.SetLimit(unpackWriters)
 	for _, l := range level {
@@ -80,7 +60,7 @@ func (u *unpacker) layOut(level []listing) (map[content.Ref][]string, error) {
 			case entry.Kind == content.KindLink:
 				writers.Go(func() error { return u.root.Symlink(entry.Target, at) })
 			case entry.Kind == content.KindDirectory:
-				directories[entry.Ref] = append(directories[entry.Ref], at)
+				next = append(next, listing{at, u.listings[entry.Ref]})
 				writers.Go(func() error { return u.root.Mkdir(at, 0o777) })
 			case entry.Executable:
 				u.files[entry.Ref] = append(u.files[entry.Ref], destination{at, 0o777})
@@ -89,28 +69,7 @@ func (u *unpacker) layOut(level []listing) (map[content.Ref][]string, error) {
 			}
 		}
 	}
-	return directories, writers.Wait()
-}
-
-func (u *unpacker) list(ctx context.Context, directories map[content.Ref][]string) ([]listing, error) {
-	if len(directories) == 0 {
-		return nil, nil
-	}
-	var mu sync.Mutex
-	var level []listing
-	err := u.store.Fetch(ctx, slices.Collect(maps.Keys(directories)), func(ref content.Ref, data []byte) error {
-		directory, err := content.DecodeDirectory(data)
-		if err != nil {
-			return fmt.Errorf("%s: %w", directories[ref][0], err)
-		}
-		mu.Lock()
-		defer mu.Unlock()
-		for _, at := range directories[ref] {
-			level = append(level, listing{at, directory.Entries})
-		}
-		return nil
-	})
-	return level, err
+	return next, writers.Wait()
 }
 
 func (u *unpacker) writeFiles(ctx context.Context) error {
