@@ -23,7 +23,8 @@ type farm struct {
 	config      string
 	description string
 	slots       int
-	nodes       []localNode // empty unless it is on this machine
+	startedIn   time.Duration // 0 unless this run started it
+	nodes       []localNode   // empty unless it is on this machine
 	observer    runner.Client
 	stop        func() error
 }
@@ -42,9 +43,11 @@ func (b *bench) openFarm(ctx context.Context) (f *farm, err error) {
 	if f.config == "" {
 		dir := filepath.Join(b.dir, "farm")
 		f.config, nodesFile = filepath.Join(dir, "client.json"), filepath.Join(dir, "nodes.json")
+		start := time.Now()
 		if f.stop, err = b.up(ctx, dir); err != nil {
 			return nil, err
 		}
+		f.startedIn = time.Since(start)
 	}
 	if nodesFile == "" && len(b.faults) > 0 {
 		return nil, errors.New("--fault needs --nodes for the cluster that QUARRY_CONFIG names")

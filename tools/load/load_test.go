@@ -23,6 +23,7 @@ func TestOnARealCluster(t *testing.T) {
 		{"main --steps 70", "comment edit: ran 2 of"},
 		{"day --steps 70 --builds 6 --rate 20 --checkouts 2 --lag 2", "6 builds in"},
 		{"chain --steps 5", "ran 5 of 5 steps"},
+		{"interfaces --steps 5", "a recipe of 50 steps"},
 	} {
 		t.Run(c.args, func(t *testing.T) {
 			scratch := t.TempDir()

@@ -40,6 +40,7 @@ var workloads = []workload{
 	{"trivial", "Run many independent trivial steps", shape{steps: 40000}, runTrivial},
 	{"chain", "Run a chain of trivial steps", shape{steps: 1000}, runChain},
 	{"listed", "Rebuild a recipe that lists its steps, with no change and with one", shape{steps: 40000}, runListed},
+	{"interfaces", "Time the other commands: up, status, steps, trace, -o, --local and a recipe of ten times the steps", shape{steps: 40000}, runInterfaces},
 }
 
 func newRootCommand() *cobra.Command {

@@ -31,6 +31,8 @@ type listedStep struct {
 
 func copyName(i int) string { return fmt.Sprintf("d%d/copy%d", i/100, i) }
 
+func sourceName(i int) string { return "./" + copyName(i) + ".txt" }
+
 func copyStep(i int, from string) listedStep {
 	in := fmt.Sprint("in", i)
 	return listedStep{map[string]string{in: from}, []string{"cp", in, "out"}, map[string]string{"out": "out"}}
@@ -40,12 +42,14 @@ func (b *bench) newListing() *listing {
 	return &listing{bench: b, checkout: b.newPath("checkout"), want: map[string]map[string]string{}}
 }
 
+func (l *listing) recipe() string { return filepath.Join(l.checkout, "build.json") }
+
 // writeSource gives step i's source new bytes, and returns the reference to it.
 func (l *listing) writeSource(i int) (string, error) {
 	l.edits++
 	data := fmt.Appendf(nil, "seed %d, file %d, edit %d\n", l.settings.Seed, i, l.edits)
 	l.want[copyName(i)] = map[string]string{"out": oracle.Digest(data)}
-	source := "./" + copyName(i) + ".txt"
+	source := sourceName(i)
 	path := filepath.Join(l.checkout, source)
 	return source, errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), os.WriteFile(path, data, 0o644))
 }
@@ -58,7 +62,7 @@ func (l *listing) writeRecipe(steps map[string]listedStep, output string) error 
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(l.checkout, "build.json"), data, 0o644)
+	return os.WriteFile(l.recipe(), data, 0o644)
 }
 
 // newWideListing lists independent steps, and one without a process that gathers their outputs.
@@ -82,7 +86,7 @@ func (l *listing) time(ctx context.Context, label string, client runner.Client, 
 	var build runner.Build
 	before := l.farm.usage()
 	executions, err := l.farm.countExecutions(ctx, func() (err error) {
-		build, err = l.build(ctx, client, filepath.Join(l.checkout, "build.json"))
+		build, err = l.build(ctx, client, l.recipe())
 		return err
 	})
 	used := l.farm.usage().since(before, build.CPU)

@@ -64,7 +64,7 @@ type Status struct {
 // Build builds a recipe. The error is nil only if the build succeeded; the times are set in any case.
 func (c Client) Build(ctx context.Context, recipe string, flags ...string) (Build, error) {
 	build := Build{Start: time.Now()}
-	out, cpu, err := c.run(ctx, append([]string{"build", recipe}, flags...)...)
+	out, cpu, err := c.Run(ctx, append([]string{"build", recipe}, flags...)...)
 	build.End, build.CPU = time.Now(), cpu
 	unreadable := json.Unmarshal(out, &build)
 	switch {
@@ -80,7 +80,7 @@ func (c Client) Build(ctx context.Context, recipe string, flags ...string) (Buil
 
 // Steps lists the steps of a finished build.
 func (c Client) Steps(ctx context.Context, id string) ([]Step, error) {
-	out, _, err := c.run(ctx, "steps", id)
+	out, _, err := c.Run(ctx, "steps", id)
 	if err != nil {
 		return nil, err
 	}
@@ -99,14 +99,15 @@ func (c Client) Steps(ctx context.Context, id string) ([]Step, error) {
 // Status asks for the state of the cluster, which may be a second old.
 func (c Client) Status(ctx context.Context) (Status, error) {
 	var status Status
-	out, _, err := c.run(ctx, "status")
+	out, _, err := c.Run(ctx, "status")
 	if err != nil {
 		return status, err
 	}
 	return status, json.Unmarshal(out, &status)
 }
 
-func (c Client) run(ctx context.Context, args ...string) (out []byte, cpu time.Duration, err error) {
+// Run runs any command with --json, and returns its standard output and its CPU time.
+func (c Client) Run(ctx context.Context, args ...string) (out []byte, cpu time.Duration, err error) {
 	command := exec.CommandContext(ctx, c.Program, append(args, "--json")...)
 	command.Env = append(os.Environ(), "QUARRY_CONFIG="+c.Config, "HOME="+c.Home, "XDG_CACHE_HOME="+c.Home+"/.cache")
 	var stderr strings.Builder
