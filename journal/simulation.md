@@ -48,7 +48,7 @@ more kind of fault) a seed takes 51 ms, and 34 ms with `GOGC=400`.
 | bug | cause | found by | outcome |
 | --- | --- | --- | --- |
 | A bare majority of schedulers, with one cache node down, never elected a leader. | A restarted scheduler needed a majority of witnesses that were not blank. Leaders reach them only every 500 ms, so after a blackout in a new cluster they were all blank, and only a leader could change that. | Promise 4, in 4 of the first 3,600 seeds. | After 30 s a blank witness counts. To be misled by that takes a wiped cache node and another that is down, which is beyond the bounds. |
-| Bytes lost with several cache nodes were not rebuilt, and the build failed with `cache_unavailable`. | A directory survived with its mark as a whole tree, and a file below it did not. The rerun's upload trusted the mark and skipped the file, eight times. It needs outputs too large to be sent blind (over 64 blobs or 256 KiB). | `TestBytesLostBeyondThePromise` with `trustMarks` set, at seed 0. | Open. A rerun must upload with `UploadThoroughly`. With that in the mirrored builder, the scenario passes. Until then it runs without `trustMarks`. |
+| Bytes lost with several cache nodes were not rebuilt, and the build failed with `cache_unavailable`. | A directory survived with its mark as a whole tree, and a file below it did not. The rerun's upload trusted the mark and skipped the file, eight times. It needs outputs too large to be sent blind (over 64 blobs or 256 KiB). | `TestBytesLostBeyondThePromise` with `trustMarks` set, at seed 0. | A rerun uploads with `UploadThoroughly`. |
 
 The storms could not find the second: beyond the bounds they accept `cache_unavailable` from any build. Only the scenario
 demands the rebuilding.

@@ -49,7 +49,6 @@ var ErrStalled = fmt.Errorf("the leader has not answered for %v; 'quarry status'
 // store is what a Client needs of the cache.
 type store interface {
 	content.Store
-	UploadThoroughly(context.Context, *content.Bundle, []content.Ref) (*content.Upload, error)
 	Close()
 }
 

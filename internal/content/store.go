@@ -24,6 +24,8 @@ type Store interface {
 	// Upload makes roots, and all that is below them, durable. It takes a blob
 	// that is not in the bundle to be durable already, with all below it.
 	Upload(ctx context.Context, bundle *Bundle, roots []Ref) (*Upload, error)
+	// UploadThoroughly is Upload that looks below settled trees too, which restores lost content.
+	UploadThoroughly(ctx context.Context, bundle *Bundle, roots []Ref) (*Upload, error)
 	// Settle records that an upload's trees are whole, so later uploads skip
 	// them. Call it only once the ledger has accepted the receipts. It is a
 	// hint: leaving it out costs only time.

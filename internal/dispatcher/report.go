@@ -116,7 +116,7 @@ func compare(entry *step.Entry, outputs []content.Entry) step.Answer {
 	}
 	var differences []string
 	for _, recorded := range entry.Outputs {
-		if got, _ := content.Find(outputs, recorded.Name); got != recorded.Node {
+		if got := content.Find(outputs, recorded.Name); got != nil && *got != recorded.Node {
 			differences = append(differences, fmt.Sprintf("output %q is %s, and the trace has %s", recorded.Name, got.Digest, recorded.Digest))
 		}
 	}

@@ -22,7 +22,10 @@ type Request struct {
 }
 
 // Progress counts the steps that have a command.
-type Progress struct{ Total, Ran, Cached int }
+type Progress struct {
+	Total, Ran, Cached int
+	Wanted             int // waiting for a builder, or running
+}
 
 // A Result is how a build ended.
 type Result struct {
@@ -57,20 +60,18 @@ type World interface {
 	Sleep(ctx context.Context, duration time.Duration) error
 }
 
-const (
-	// workPerTurn keeps one large build from holding a processor for long.
-	workPerTurn = 4096
-	// wantsPerBatch lets builders start on a cold build before it is all evaluated.
-	wantsPerBatch = 2048
-)
+// wantsPerBatch lets builders start on a cold build before it is all evaluated.
+const wantsPerBatch = 2048
 
 // A Build evaluates one Request. It is not safe for concurrent use.
 type Build struct {
 	request Request
 	world   World
 	graph   *graph
-	// place sends the wants that the trace cannot answer on their way.
-	place func([]step.Want) error
+	// place sends wants on their way, unless the trace answers them.
+	place   func([]step.Want) error
+	listing bool
+	counted int64 // its part of Library.wanted
 
 	checked    map[step.ID]bool       // entries that a rerun has confirmed
 	lost       map[step.ID]bool       // entries whose outputs must be made again
@@ -90,6 +91,7 @@ func NewBuild(request Request, library *Library, world World) *Build {
 // Run evaluates the build to its end. An error, such as ctx's, says nothing
 // about the build: another Run may still finish it.
 func (b *Build) Run(ctx context.Context) (Result, error) {
+	defer b.uncount()
 	for {
 		done, err := b.turn(ctx)
 		if missing, ok := errors.AsType[*content.MissingError](err); ok {
@@ -111,6 +113,8 @@ func (b *Build) Run(ctx context.Context) (Result, error) {
 	}
 }
 
+func (b *Build) uncount() { b.graph.library.wanted.Add(-b.counted) }
+
 // turn goes as far as it can without a builder, and then waits for one.
 func (b *Build) turn(ctx context.Context) (done bool, err error) {
 	g := b.graph
@@ -127,7 +131,9 @@ func (b *Build) turn(ctx context.Context) (done bool, err error) {
 	if g.failure != nil {
 		return false, g.failure
 	}
-	news, err := b.world.Await(ctx, g.progress)
+	progress := g.progress
+	progress.Wanted = len(g.resolved)
+	news, err := b.world.Await(ctx, progress)
 	if err != nil {
 		return false, err
 	}
@@ -137,8 +143,8 @@ func (b *Build) turn(ctx context.Context) (done bool, err error) {
 // evaluate runs the graph, and meets its needs, until only answers can move it.
 func (b *Build) evaluate(ctx context.Context) error {
 	g := b.graph
-	for g.busy() {
-		if err := b.world.Compute(ctx, func() { g.advance(workPerTurn) }); err != nil {
+	for g.busy() && !b.heldBack() {
+		if err := b.world.Compute(ctx, g.advance); err != nil {
 			return err
 		}
 		if g.failure != nil && g.ended() {
@@ -147,14 +153,28 @@ func (b *Build) evaluate(ctx context.Context) error {
 		if err := b.world.Occupy(ctx, g.footprint()); err != nil {
 			return err
 		}
-		if g.fetchIsDue() || len(g.needs.wants) >= wantsPerBatch {
+		if g.fetchIsDue() || len(g.needs.wants) >= wantsPerBatch || b.heldBack() {
 			if err := b.meetNeeds(ctx); err != nil {
 				return err
 			}
 		}
 	}
-	g.release()
+	if !g.busy() {
+		g.release()
+	}
 	return nil
+}
+
+// heldBack says whether the build has enough wants out for now. When hundreds
+// of builds need the same cold steps, the later ones then find most of them done,
+// instead of each keeping a waiter on every one.
+func (b *Build) heldBack() bool {
+	const partOfCrowd = 512
+	g := b.graph
+	wanted := int64(len(g.resolved))
+	all := g.library.wanted.Add(wanted - b.counted)
+	b.counted = wanted
+	return !b.listing && all > g.library.crowd && wanted > g.library.crowd/partOfCrowd && g.awaitsAnswer()
 }
 
 func (b *Build) meetNeeds(ctx context.Context) error {
@@ -242,14 +262,11 @@ func (b *Build) hear(ctx context.Context, news News) error {
 
 func (b *Build) trusts(entry *step.Entry) bool {
 	unchecked := b.request.Check && entry.Index <= b.request.AcceptedIndex && !b.checked[entry.ID]
-	return !unchecked && !b.lost[entry.ID]
+	return !unchecked && (len(b.lost) == 0 || !b.lost[entry.ID])
 }
 
-func (b *Build) hit(id step.ID, _ string) *step.Entry {
-	if entry := b.world.Hot(id); entry != nil && b.trusts(entry) {
-		return entry
-	}
-	return nil
-}
+func (b *Build) hot(id step.ID) *step.Entry { return b.world.Hot(id) }
+
+func (b *Build) accepts(entry *step.Entry, _ string) bool { return b.trusts(entry) }
 
 func (*Build) endsAtFailure() bool { return true }

@@ -8,8 +8,11 @@ import (
 	"github.com/quarrylabs/quarry/internal/content"
 )
 
-// A closure maps each blob of some trees to those that refer to it directly.
-type closure map[content.Ref][]content.Ref
+// A closure is the blobs of some trees.
+type closure struct {
+	reached map[content.Node]struct{}
+	parents map[content.Ref][]content.Ref // those that refer to each directly
+}
 
 // above returns refs and every blob that they are below.
 func (c closure) above(refs []content.Ref) map[content.Ref]bool {
@@ -17,23 +20,24 @@ func (c closure) above(refs []content.Ref) map[content.Ref]bool {
 	for queue := slices.Clone(refs); len(queue) > 0; queue = queue[1:] {
 		if ref := queue[0]; !found[ref] {
 			found[ref] = true
-			queue = append(queue, c[ref]...)
+			queue = append(queue, c.parents[ref]...)
 		}
 	}
 	return found
 }
 
-// explore returns all that is at or below roots. It goes no further below a
-// directory or a recipe that the cache has lost.
-func (b *Build) explore(ctx context.Context, roots []content.Node) (closure, error) {
-	found := closure{}
-	opened := map[content.Node]bool{}
+// explore returns roots and all below them, except for what is known and below
+// that. It goes no further below a directory or a recipe that the cache has lost.
+func (b *Build) explore(ctx context.Context, roots []content.Node, known func(*content.Node) bool) (closure, error) {
+	found := closure{map[content.Node]struct{}{}, map[content.Ref][]content.Ref{}}
 	var level []content.Node
 	reach := func(node content.Node, from ...content.Ref) {
-		found[node.Ref] = append(found[node.Ref], from...)
-		if (node.Kind == content.KindDirectory || node.Kind == content.KindRecipe) && !opened[node] {
-			opened[node] = true
-			level = append(level, node)
+		found.parents[node.Ref] = append(found.parents[node.Ref], from...)
+		if _, again := found.reached[node]; !again {
+			found.reached[node] = struct{}{}
+			if (node.Kind == content.KindDirectory || node.Kind == content.KindRecipe) && !known(&node) {
+				level = append(level, node)
+			}
 		}
 	}
 	for _, root := range roots {
@@ -44,12 +48,14 @@ func (b *Build) explore(ctx context.Context, roots []content.Node) (closure, err
 		level = nil
 		lostPages, err := b.loadSurvivors(ctx, nodes)
 		if err != nil {
-			return nil, err
+			return closure{}, err
 		}
 		for _, node := range nodes {
-			for _, child := range b.graph.children(node, lostPages) {
-				reach(child, node.Ref)
-			}
+			b.graph.eachChild(node, lostPages[node], func(child *content.Node) {
+				if child.Kind != content.KindLink && child.Kind != 0 && !known(child) {
+					reach(*child, node.Ref)
+				}
+			})
 		}
 	}
 	return found, nil
@@ -96,35 +102,28 @@ func (g *graph) isLoaded(node content.Node) bool {
 	return directory != nil
 }
 
-// children returns the blobs directly below a directory or a recipe. Pages count as files.
-func (g *graph) children(node content.Node, lostPages map[content.Node][]content.Ref) []content.Node {
-	var children []content.Node
-	add := func(child content.Node) {
-		if child.Kind != content.KindLink && child.Kind != 0 {
-			children = append(children, child)
-		}
-	}
-	for _, ref := range lostPages[node] {
-		add(content.File(ref, false))
+// eachChild visits the blobs directly below a directory or a recipe. Pages count as files.
+func (g *graph) eachChild(node content.Node, lostPages []content.Ref, visit func(*content.Node)) {
+	for _, ref := range lostPages {
+		visit(new(content.File(ref, false)))
 	}
 	if node.Kind == content.KindDirectory {
 		if directory := g.directory(node.Ref); directory != nil {
 			for i := range directory.Entries {
-				add(directory.Entries[i].Node)
+				visit(&directory.Entries[i].Node)
 			}
 		}
 	} else if loaded := g.recipe(node.Ref); loaded != nil {
 		for _, page := range loaded.root.Pages {
-			add(content.File(page.Ref, false))
+			visit(new(content.File(page.Ref, false)))
 		}
 		for i := range loaded.root.Outputs {
-			add(loaded.root.Outputs[i].Reference.Content)
+			visit(&loaded.root.Outputs[i].Reference.Content)
 		}
 		for _, page := range loaded.pages {
 			for i := range page.References {
-				add(page.References[i].Content)
+				visit(&page.References[i].Content)
 			}
 		}
 	}
-	return children
 }

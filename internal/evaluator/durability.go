@@ -3,6 +3,7 @@ package evaluator
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/content"
@@ -57,6 +58,10 @@ func (b *Build) store(ctx context.Context, blobs []*content.Blob) error {
 	}
 }
 
+// alwaysVerified is about as many blobs as one question to the cache covers at no
+// extra cost. Past that, what has been seen there in this epoch is not asked about again.
+const alwaysVerified = 256
+
 // secureOutputs makes sure that all that the build is about to report can be fetched.
 func (b *Build) secureOutputs(ctx context.Context) error {
 	var links []*content.Blob
@@ -74,15 +79,39 @@ func (b *Build) secureOutputs(ctx context.Context) error {
 			return err
 		}
 	}
-	tree, err := b.explore(ctx, nodes)
+	library := b.graph.library
+	epoch := library.epoch.Load()
+	asked := 0
+	tree, err := b.explore(ctx, nodes, func(node *content.Node) bool {
+		asked++
+		return asked > alwaysVerified && library.isVerified(node, epoch)
+	})
 	if err != nil {
 		return err
 	}
-	absent, err := b.absent(ctx, sortedRefs(tree))
-	if err == nil && len(absent) > 0 {
+	absent, err := b.absent(ctx, sortedRefs(tree.parents))
+	if err != nil {
+		return err
+	}
+	if len(absent) > 0 {
 		return &content.MissingError{Refs: absent}
 	}
-	return err
+	for node := range tree.reached {
+		library.verified.Add(verifiedKey(&node), new(atomic.Uint64)).Store(epoch)
+	}
+	return nil
+}
+
+func (l *Library) isVerified(node *content.Node, epoch uint64) bool {
+	seen, ok := l.verified.Get(verifiedKey(node))
+	return ok && seen.Load() == epoch
+}
+
+// A file may have the bytes of a directory, and says nothing of what is below that.
+func verifiedKey(node *content.Node) content.Digest {
+	key := node.Digest
+	key[len(key)-1] ^= byte(node.Kind)
+	return key
 }
 
 func (b *Build) absent(ctx context.Context, refs []content.Ref) ([]content.Ref, error) {
@@ -125,7 +154,7 @@ func (b *Build) recover(ctx context.Context, heldUp content.Digest, missing []co
 			outputs = append(outputs, output.Node)
 		}
 	}
-	tree, err := b.explore(ctx, outputs)
+	tree, err := b.explore(ctx, outputs, func(*content.Node) bool { return false })
 	if err != nil {
 		return err
 	}

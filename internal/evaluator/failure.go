@@ -22,8 +22,8 @@ func (g *graph) fail(n *node, shared *step.Failure) {
 	failure := *shared
 	failure.Chain = nil
 	for ; n != nil && len(failure.Chain) < maxChain; n = n.parent {
-		if n.step != nil {
-			failure.Chain = append(failure.Chain, n.step.Name)
+		if n.page != nil {
+			failure.Chain = append(failure.Chain, n.step().Name)
 		}
 	}
 	if len(failure.Chain) > 0 {
@@ -34,11 +34,11 @@ func (g *graph) fail(n *node, shared *step.Failure) {
 }
 
 // failReference returns what follow does for a reference that leads nowhere.
-func (g *graph) failReference(w waiter, name step.FailureName, format string, args ...any) (content.Node, bool) {
+func (g *graph) failReference(w waiter, name step.FailureName, format string, args ...any) *content.Node {
 	failure := step.Fail(name, "in %s: %s", w.reference, fmt.Sprintf(format, args...))
 	failure.Step = w.reference.Step // stands unless a step needed the reference
 	g.fail(w.node, failure)
-	return content.Node{}, false
+	return nil
 }
 
 // suggest is costly, so it serves only the failure that will be reported.
@@ -83,8 +83,8 @@ func (g *graph) failCycle() {
 }
 
 func (n *node) describe() string {
-	if n.step != nil {
-		return fmt.Sprintf("step %q", n.step.Name)
+	if n.page != nil {
+		return fmt.Sprintf("step %q", n.step().Name)
 	}
 	return fmt.Sprintf("output %q", n.output.Name)
 }

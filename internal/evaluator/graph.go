@@ -17,6 +17,7 @@
 package evaluator
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/content"
@@ -48,22 +49,29 @@ type cell struct {
 type node struct {
 	in     *instance
 	cell   *cell
-	page   *recipe.Page   // of a step
-	step   *recipe.Step   // nil for an output, and for the build
+	page   *loadedPage    // of a step; nil for an output, and for the build
 	output *recipe.Output // nil for a step, and for the build
 
-	unresolved int // references that it still waits for
-	waiters    []waiter
-	parent     *node // the first to need it, which cannot finish before it
-	twin       *node // the next node that resolved to the same identity
-	generator  bool
+	waiters []waiter
+	parent  *node       // the first to need it, which cannot finish before it
+	twin    *node       // the next node that resolved to the same identity
+	awaited *resolution // while it waits on its identity
+
 	remaining  time.Duration // see pathToEnd; 0 until asked for
+	unresolved int32         // references that it still waits for
+	index      uint32        // of its step in page
+	generator  bool
 }
+
+const nodeBytes = 300 // with its edges, and its part of the dispatcher
+
+func (n *node) step() *recipe.Step { return &n.page.Steps[n.index] }
 
 // A waiter is one reference of a node. Without a reference, it is the whole node.
 type waiter struct {
 	node      *node
 	reference *recipe.Reference
+	target    *atomic.Uint64 // see loadedPage.targets; may be nil
 }
 
 // needs is what a graph cannot go on without.
@@ -87,8 +95,15 @@ type graph struct {
 	storing   map[*merge]struct{}
 	needs     needs
 
+	epoch  uint64 // the Library's, when the graph began
+	budget int    // of work, in this turn
+	depth  int    // of visits within visits
 	spare  []*node
+	values []*content.Node // a stack: the inputs of the steps being visited
 	mounts []content.Mount
+
+	platform string // the last whose image was looked up
+	image    content.Digest
 
 	misses    int   // of directories by merges, since the last fetch
 	mergeRoom int   // the entries that the next merge may visit, if it is not a small one
@@ -104,8 +119,10 @@ type graph struct {
 
 // A tracePolicy says how far a graph may rely on the trace.
 type tracePolicy interface {
-	// hit returns the entry that stands for a step, if it is at hand and needs no run.
-	hit(id step.ID, name string) *step.Entry
+	// hot returns a step's entry, if it is at hand.
+	hot(id step.ID) *step.Entry
+	// accepts says whether the entry stands for the step of that name, without a run.
+	accepts(entry *step.Entry, name string) bool
 	// endsAtFailure is false if evaluation should go on beside a failure.
 	endsAtFailure() bool
 }
@@ -128,6 +145,7 @@ func (g *graph) restart() {
 		resolved:  wanted,
 		storing:   map[*merge]struct{}{},
 		needs:     needs{wants: g.needs.wants},
+		epoch:     g.library.epoch.Load(),
 		agenda:    []waiter{{node: &node{in: &instance{}}}},
 	}
 }
@@ -141,15 +159,26 @@ func (g *graph) busy() bool { return len(g.agenda) > 0 && !g.ended() }
 // fetchIsDue is false while more needs may gather for the same round trip.
 func (g *graph) fetchIsDue() bool { return !g.busy() || g.misses >= missesPerFetch }
 
-// advance takes up to budget items off the agenda.
-func (g *graph) advance(budget int) {
-	for g.merged = 0; budget > 0 && g.merged < mergedBytesPerTurn && g.busy(); budget-- {
+// The work of one turn, which keeps a large build from holding a processor for long.
+const (
+	workPerTurn = 1 << 17
+	visitWork   = 1
+	resolveWork = 64 // for a step that the last build saw with other inputs
+	// maxVisitDepth bounds the stack. Deeper steps go on the agenda.
+	maxVisitDepth = 64
+)
+
+func (g *graph) hasBudget() bool { return g.budget > 0 && g.merged < mergedBytesPerTurn }
+
+// advance does one turn's work on the agenda.
+func (g *graph) advance() {
+	for g.budget, g.merged = workPerTurn, 0; g.hasBudget() && g.busy(); g.budget-- {
 		last := len(g.agenda) - 1
 		w := g.agenda[last]
 		g.agenda = g.agenda[:last]
 		if w.reference == nil {
 			g.visit(w.node)
-		} else if _, ok := g.follow(w); ok {
+		} else if g.follow(w) != nil {
 			if w.node.unresolved--; w.node.unresolved == 0 {
 				g.visit(w.node)
 			}
@@ -159,40 +188,43 @@ func (g *graph) advance(budget int) {
 
 // visit follows all of a node's references, and finishes with it if none has to wait.
 func (g *graph) visit(n *node) {
+	g.budget -= visitWork
+	g.depth++
 	switch {
-	case n.step != nil:
+	case n.page != nil:
 		g.visitStep(n)
 	case n.output != nil:
-		if value, ok := g.followOrCount(n, &n.output.Reference); ok {
-			g.complete(n, &step.Entry{Outputs: []content.Entry{{Node: value}}})
+		if value := g.followOrCount(waiter{node: n, reference: &n.output.Reference}); value != nil {
+			g.complete(n, &step.Entry{Outputs: []content.Entry{{Node: *value}}})
 		}
 	default:
 		g.visitBuild(n)
 	}
+	g.depth--
 }
 
-func (g *graph) followOrCount(n *node, reference *recipe.Reference) (content.Node, bool) {
-	value, ok := g.follow(waiter{n, reference})
-	if !ok {
-		n.unresolved++
+func (g *graph) followOrCount(w waiter) *content.Node {
+	value := g.follow(w)
+	if value == nil {
+		w.node.unresolved++
 	}
-	return value, ok
+	return value
 }
 
 func (g *graph) visitStep(n *node) {
-	g.mounts = g.mounts[:0]
-	for _, input := range n.step.Inputs {
-		if value, ok := g.followOrCount(n, &n.page.References[input.Reference]); ok {
-			g.mounts = append(g.mounts, content.Mount{Path: input.Path, Node: value})
-		}
+	s, base := n.step(), len(g.values)
+	for _, input := range s.Inputs {
+		value := g.followOrCount(waiter{n, &n.page.References[input.Reference], &n.page.targets[input.Reference]})
+		g.values = append(g.values, value)
 	}
-	switch {
+	switch inputs := g.values[base:]; {
 	case n.unresolved > 0:
-	case n.step.Command == "":
-		g.resolveMerge(n, g.mounts)
+	case s.Command == "":
+		g.resolveMerge(n, inputs)
 	default:
-		g.resolveCommand(n, g.mounts)
+		g.resolveCommand(n, inputs)
 	}
+	g.values = g.values[:base]
 }
 
 func (g *graph) visitBuild(n *node) {
@@ -211,30 +243,41 @@ func (g *graph) visitBuild(n *node) {
 	}
 	outputs := make([]content.Entry, len(names))
 	for i, name := range names {
-		outputs[i].Name = name
-		outputs[i].Node, _ = g.followOrCount(n, &recipe.Reference{Content: root, Selections: []recipe.Selection{{Output: name}}})
+		reference := &recipe.Reference{Content: root, Selections: []recipe.Selection{{Output: name}}}
+		if value := g.followOrCount(waiter{node: n, reference: reference}); value != nil {
+			outputs[i] = content.Entry{Name: name, Node: *value}
+		}
 	}
 	if n.unresolved == 0 {
 		g.outputs = outputs
 	}
 }
 
-// await makes w wait for an unfinished cell, and starts on the cell if nobody has.
-// It returns the cell's node if that is new, for the caller to fill in.
-func (g *graph) await(w waiter, in *instance, c *cell) (created *node) {
-	if c.pending == nil {
-		if last := len(g.spare) - 1; last >= 0 {
-			created, g.spare = g.spare[last], g.spare[:last]
-		} else {
-			created = &node{}
-		}
-		*created = node{in: in, cell: c, parent: w.node, waiters: created.waiters[:0]}
-		c.pending = created
-		g.pending++
-		g.agenda = append(g.agenda, waiter{node: created})
+// begin starts on an untouched cell, whose node is as given. The cell may be done at once.
+func (g *graph) begin(template node) {
+	var n *node
+	if last := len(g.spare) - 1; last >= 0 {
+		n, g.spare = g.spare[last], g.spare[:last]
+	} else {
+		n = &node{}
 	}
-	c.pending.waiters = append(c.pending.waiters, w)
-	return created
+	template.waiters = n.waiters[:0]
+	*n = template
+	n.cell.pending = n
+	g.pending++
+	if g.depth < maxVisitDepth && g.hasBudget() {
+		g.visit(n)
+	} else {
+		g.agenda = append(g.agenda, waiter{node: n})
+	}
+}
+
+// await returns a cell's entry, or else leaves w waiting for it.
+func (c *cell) await(w waiter) *step.Entry {
+	if c.done == nil {
+		c.pending.waiters = append(c.pending.waiters, w)
+	}
+	return c.done
 }
 
 const maxSpareNodes = 256
@@ -278,7 +321,7 @@ func (g *graph) entries(yield func(*step.Entry) bool) {
 
 // footprint estimates the memory that the graph holds and shares with no other.
 func (g *graph) footprint() int64 {
-	const cellBytes, nodeBytes, instanceBytes = 16, 300, 500
+	const cellBytes, instanceBytes = 16, 500
 	return int64(g.steps*cellBytes+g.pending*nodeBytes+len(g.opened)*instanceBytes+g.mergeRoom*content.MergeBytesPerEntry) +
 		(g.ownBytes+g.fetched.bytes)*parsedPerEncodedByte
 }

@@ -1,9 +1,6 @@
 package evaluator
 
 import (
-	"slices"
-	"sort"
-	"strings"
 	"sync/atomic"
 
 	"github.com/quarrylabs/quarry/internal/content"
@@ -19,30 +16,41 @@ type Library struct {
 	directories *memo.Table[*content.Directory]
 	pages       *memo.Table[*loadedPage]
 	recipes     *memo.Table[*loadedRecipe]
-	identities  *memo.Table[step.ID] // by memoKey
-	merges      *memo.Table[*merge]  // by memoKey
+	identities  *memo.Table[step.ID]        // by memoKey
+	merges      *memo.Table[*merge]         // by memoKey
+	verified    *memo.Table[*atomic.Uint64] // the last epoch in which a blob, and all below it, was seen in the cache
 	epoch       atomic.Uint64
+
+	wanted atomic.Int64 // by all builds
+	crowd  int64        // how many wants are too many
 }
 
 // parsedPerEncodedByte is about how much larger a page is in memory than in the cache.
-const parsedPerEncodedByte = 3
+const parsedPerEncodedByte = 5
+
+// Builds are a crowd when their wants take an eighth as much memory as the Library.
+const bytesPerWant = 8 * nodeBytes
 
 // NewLibrary returns a Library that holds about limit bytes at most.
 func NewLibrary(limit int64) *Library {
 	const slotBytes = 100
-	share := limit / 5
+	share := limit / 6
 	l := &Library{
 		directories: memo.New(share, func(d *content.Directory) int64 { return slotBytes + d.Size }),
 		pages:       memo.New(share, func(p *loadedPage) int64 { return slotBytes + p.bytes*parsedPerEncodedByte }),
 		recipes:     memo.New(share, func(r *loadedRecipe) int64 { return slotBytes + r.bytes*parsedPerEncodedByte }),
 		identities:  memo.New(share, func(step.ID) int64 { return slotBytes }),
 		merges:      memo.New(share, func(m *merge) int64 { return 3*slotBytes + m.bytes }),
+		verified:    memo.New(share, func(*atomic.Uint64) int64 { return slotBytes }),
 	}
+	l.crowd = limit / bytesPerWant
 	l.DoubtCache()
 	return l
 }
 
-// DoubtCache forgets which merged directories are known to be in the cache.
+// DoubtCache begins an epoch, in which nothing that was learnt about the cache
+// or the trace counts until it is seen again. Call it at the start of each term,
+// and whenever the cache may have lost something.
 func (l *Library) DoubtCache() { l.epoch.Add(1) }
 
 func (l *Library) isStored(m *merge) bool {
@@ -64,30 +72,6 @@ func newMerge(tree content.Node, made []*content.Directory) *merge {
 		m.bytes += directory.Size
 	}
 	return m
-}
-
-type loadedPage struct {
-	*recipe.Page
-	bytes int64
-}
-
-// A loadedRecipe is a root with all of its pages.
-type loadedRecipe struct {
-	root   *recipe.Root
-	pages  []*recipe.Page
-	starts []int // the number of steps before each page
-	bytes  int64
-}
-
-type position struct{ page, index int }
-
-func (r *loadedRecipe) findStep(name string) (position, bool) {
-	others := r.root.Pages
-	page := sort.Search(len(others), func(i int) bool { return others[i].FirstName > name })
-	index, found := slices.BinarySearchFunc(r.pages[page].Steps, name, func(s recipe.Step, name string) int {
-		return strings.Compare(s.Name, name)
-	})
-	return position{page, index}, found
 }
 
 // fetched holds what a graph has asked for until the graph has used it, however

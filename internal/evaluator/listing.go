@@ -34,7 +34,8 @@ type Ending struct {
 func List(ctx context.Context, request Request, ending Ending, library *Library, world World) ([]Line, error) {
 	b := NewBuild(request, library, world)
 	l := &listing{build: b, ending: ending, listed: map[step.ID]bool{}}
-	b.graph.policy, b.place = l, l.lookUp
+	b.graph.policy, b.place, b.listing = l, l.lookUp, true
+	defer b.uncount()
 	err := b.evaluate(ctx)
 	if _, failed := errors.AsType[*step.Failure](err); failed {
 		err = nil // it stopped the build at the same place
@@ -49,11 +50,10 @@ type listing struct {
 	lines  []Line
 }
 
-func (l *listing) hit(id step.ID, name string) *step.Entry {
-	if entry := l.build.world.Hot(id); entry != nil {
-		return l.note(id, name, entry)
-	}
-	return nil
+func (l *listing) hot(id step.ID) *step.Entry { return l.build.hot(id) }
+
+func (l *listing) accepts(entry *step.Entry, name string) bool {
+	return l.note(entry.ID, name, entry) != nil
 }
 
 func (*listing) endsAtFailure() bool { return false }

@@ -81,17 +81,17 @@ func (b *Build) loadPages(ctx context.Context, roots map[content.Digest]*recipe.
 		}
 		mu.Lock()
 		defer mu.Unlock()
-		pages[ref.Digest] = library.pages.Add(ref.Digest, &loadedPage{page, ref.Size})
+		pages[ref.Digest] = library.pages.Add(ref.Digest, newLoadedPage(page, ref.Size))
 		return nil
 	})
 }
 
 func assemble(ref content.Ref, root *recipe.Root, pages map[content.Digest]*loadedPage) (*loadedRecipe, error) {
-	loaded := &loadedRecipe{root: root, pages: []*recipe.Page{root.First}, starts: []int{0}, bytes: ref.Size}
+	loaded := &loadedRecipe{root: root, pages: []*loadedPage{newLoadedPage(root.First, 0)}, starts: []int{0}, bytes: ref.Size}
 	steps := len(root.First.Steps)
 	for _, pageRef := range root.Pages {
 		page := pages[pageRef.Digest]
-		loaded.pages, loaded.starts = append(loaded.pages, page.Page), append(loaded.starts, steps)
+		loaded.pages, loaded.starts = append(loaded.pages, page), append(loaded.starts, steps)
 		loaded.bytes += page.bytes
 		steps += len(page.Steps)
 	}

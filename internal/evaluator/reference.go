@@ -1,97 +1,95 @@
 package evaluator
 
 import (
-	"slices"
+	"sort"
 	"strings"
 
 	"github.com/quarrylabs/quarry/internal/content"
-	"github.com/quarrylabs/quarry/internal/recipe"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
-// follow walks w's reference as far as it can. If it does not reach the end, it
-// has either left w waiting on what is in the way, or failed the build.
-func (g *graph) follow(w waiter) (content.Node, bool) {
-	value, ok := w.reference.Content, true
+// follow walks w's reference as far as it can. If it returns nil, it has either
+// left w waiting on what is in the way, or failed the build.
+func (g *graph) follow(w waiter) *content.Node {
+	value := &w.reference.Content
 	if w.reference.Step != "" {
-		value, ok = g.stepOutput(w)
+		value = g.stepOutput(w)
 	}
 	depth := w.node.in.depth
-	for i := 0; ok && i < len(w.reference.Selections); i++ {
+	for i := 0; value != nil && i < len(w.reference.Selections); i++ {
 		if selection := &w.reference.Selections[i]; len(selection.Path) > 0 {
-			value, ok = g.selectPath(w, value, selection.Path)
+			value = g.selectPath(w, value, selection.Path)
 		} else {
-			value, ok = g.selectOutput(w, value, selection.Output, depth)
+			value = g.selectOutput(w, value, selection.Output, depth)
 			depth++
 		}
 	}
-	return value, ok
+	return value
 }
 
-func (g *graph) stepOutput(w waiter) (content.Node, bool) {
+func (g *graph) stepOutput(w waiter) *content.Node {
 	in, reference := w.node.in, w.reference
-	at, found := in.findStep(reference.Step)
+	at, found := in.findStep(reference.Step, w.target)
 	if !found {
 		return g.failReference(w, step.InvalidRecipe, "the sealed recipe has no step %q", reference.Step)
 	}
-	c := &in.steps[in.starts[at.page]+at.index]
-	if c.done == nil {
-		if n := g.await(w, in, c); n != nil {
-			n.page = in.pages[at.page]
-			n.step = &n.page.Steps[at.index]
-			n.generator = len(reference.Selections) > 0 && len(reference.Selections[0].Path) == 0
-			if n.step.Command != "" {
-				g.progress.Total++
-			}
+	c := &in.steps[in.starts[at.page]+int(at.index)]
+	if *c == (cell{}) {
+		page := in.pages[at.page]
+		if page.Steps[at.index].Command != "" {
+			g.progress.Total++
 		}
-		return content.Node{}, false
+		generator := len(reference.Selections) > 0 && len(reference.Selections[0].Path) == 0
+		g.begin(node{in: in, cell: c, page: page, index: at.index, parent: w.node, generator: generator})
 	}
-	value, found := content.Find(c.done.Outputs, reference.Output)
-	if !found {
-		return g.failReference(w, step.NoSuchOutput, "step %q has no output %q", reference.Step, reference.Output)
+	entry := c.await(w)
+	if entry == nil {
+		return nil
 	}
-	return value, true
+	if value := content.Find(entry.Outputs, reference.Output); value != nil {
+		return value
+	}
+	return g.failReference(w, step.NoSuchOutput, "step %q has no output %q", reference.Step, reference.Output)
 }
 
-func (g *graph) selectOutput(w waiter, from content.Node, name string, depth int) (content.Node, bool) {
+func (g *graph) selectOutput(w waiter, from *content.Node, name string, depth int) *content.Node {
 	if from.Kind != content.KindRecipe {
 		return g.failReference(w, step.NotARecipe, "^%s is applied to a %s, not a recipe", name, from.Kind)
 	}
-	in := g.open(w, from, depth)
+	in := g.open(w, *from, depth)
 	if in == nil {
-		return content.Node{}, false
+		return nil
 	}
 	outputs := in.root.Outputs
-	index, found := slices.BinarySearchFunc(outputs, name, func(o recipe.Output, name string) int { return strings.Compare(o.Name, name) })
+	index, found := sort.Find(len(outputs), func(i int) int { return strings.Compare(name, outputs[i].Name) })
 	if !found {
 		return g.failReference(w, step.NoSuchOutput, "the recipe has no output %q%s", name, g.suggest(name, in.root.OutputNames))
 	}
 	c := &in.outputs[index]
-	if c.done == nil {
-		if n := g.await(w, in, c); n != nil {
-			n.output = &outputs[index]
-		}
-		return content.Node{}, false
+	if *c == (cell{}) {
+		g.begin(node{in: in, cell: c, output: &outputs[index], parent: w.node})
 	}
-	return c.done.Outputs[0].Node, true
+	if entry := c.await(w); entry != nil {
+		return &entry.Outputs[0].Node
+	}
+	return nil
 }
 
-func (g *graph) selectPath(w waiter, value content.Node, path []string) (content.Node, bool) {
+func (g *graph) selectPath(w waiter, value *content.Node, path []string) *content.Node {
 	for _, name := range path {
 		if value.Kind != content.KindDirectory {
 			return g.failReference(w, step.NoSuchPath, "%q is looked for in a %s, not a directory", name, value.Kind)
 		}
 		directory := g.directory(value.Ref)
 		if directory == nil {
-			g.stall(w, value)
-			return content.Node{}, false
+			g.stall(w, *value)
+			return nil
 		}
-		var found bool
-		if value, found = content.Find(directory.Entries, name); !found {
+		if value = content.Find(directory.Entries, name); value == nil {
 			return g.failReference(w, step.NoSuchPath, "the directory has no %q%s", name, g.suggest(name, directory.Names))
 		}
 	}
-	return value, true
+	return value
 }
 
 // open returns the build's one instance of a recipe that is reached from depth.

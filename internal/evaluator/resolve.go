@@ -2,7 +2,6 @@ package evaluator
 
 import (
 	"encoding/binary"
-	"errors"
 	"slices"
 	"time"
 
@@ -12,27 +11,67 @@ import (
 
 // resolveCommand finds the identity of a step whose inputs are all known, and
 // then either its entry or the way to one.
-func (g *graph) resolveCommand(n *node, mounts []content.Mount) {
-	command := n.step.Command
-	platform, _ := command.Placement()
-	image := g.request.Images[platform] // zero, which no builder has, until the platform has one
-	key := g.memoKey(command, image, mounts)
+func (g *graph) resolveCommand(n *node, inputs []*content.Node) {
+	s, slot := n.step(), &n.page.resolutions[n.index]
+	if platform, _ := s.Command.Placement(); platform != g.platform {
+		g.platform, g.image = platform, g.request.Images[platform] // zero, which no builder has, until the platform has one
+	}
+	r := slot.Load()
+	if !r.matches(inputs, &g.image) {
+		if r = g.identify(n, inputs, r); r == nil {
+			return
+		}
+	}
+	if r.entry == nil || r.epoch < g.epoch {
+		if entry := g.policy.hot(r.id); entry != nil {
+			r = r.withEntry(entry, g.epoch)
+			slot.Store(r)
+		}
+	}
+	if r.entry != nil && r.epoch >= g.epoch && g.policy.accepts(r.entry, s.Name) {
+		g.completeCommand(n, r.entry)
+		return
+	}
+	g.awaitIdentity(n, r)
+}
+
+// identify returns nil if n is put off or the build has failed.
+func (g *graph) identify(n *node, inputs []*content.Node, last *resolution) *resolution {
+	command, mounts := n.step().Command, g.mount(n, inputs)
+	key := memoKey(command, g.image, mounts)
 	id, known := g.library.identities.Get(key)
 	if !known {
 		tree, _, ok := g.merge(n, mounts)
 		if !ok {
-			return
+			return nil
 		}
-		id = g.library.identities.Add(key, step.Identify(command, tree.Digest, image))
+		id = g.library.identities.Add(key, step.Identify(command, tree.Digest, g.image))
 	}
-	if entry := g.policy.hit(id, n.step.Name); entry != nil {
-		g.completeCommand(n, entry)
-		return
+	r := &resolution{inputs: slices.Clone(inputs), image: g.image, id: id}
+	if last != nil {
+		r.duration = last.duration
 	}
-	first, wanted := g.resolved[id]
-	g.resolved[id], n.twin = n, first
+	return r
+}
+
+// mount pairs a step's inputs with their paths. The result lasts until the next call.
+func (g *graph) mount(n *node, inputs []*content.Node) []content.Mount {
+	g.budget -= resolveWork + len(inputs)
+	g.mounts = slices.Grow(g.mounts[:0], len(inputs))
+	for i, input := range n.step().Inputs {
+		g.mounts = append(g.mounts, content.Mount{Path: input.Path, Node: *inputs[i]})
+	}
+	return g.mounts
+}
+
+// awaitIdentity makes n wait for a run, which it asks for unless a twin has.
+func (g *graph) awaitIdentity(n *node, r *resolution) {
+	first, wanted := g.resolved[r.id]
+	g.resolved[r.id], n.twin, n.awaited = n, first, r
+	n.page.resolutions[n.index].Store(r)
 	if !wanted {
-		task := &step.Task{ID: id, Name: n.step.Name, Command: command, Image: image, Inputs: slices.Clone(mounts)}
+		s := n.step()
+		task := &step.Task{ID: r.id, Name: s.Name, Command: s.Command, Image: r.image, Inputs: slices.Clone(g.mount(n, r.inputs))}
 		g.needs.wants = append(g.needs.wants, step.Want{Task: task, Remaining: g.pathToEnd(n)})
 	}
 }
@@ -54,6 +93,10 @@ func (g *graph) answer(answer step.Answer) {
 	for n != nil {
 		next := n.twin
 		if answer.Entry != nil {
+			slot := &n.page.resolutions[n.index]
+			if last := slot.Load(); last == nil || last.id != answer.ID || last.entry == nil || last.epoch < g.epoch {
+				slot.Store(n.awaited.withEntry(answer.Entry, g.epoch))
+			}
 			g.completeCommand(n, answer.Entry)
 		} else if answer.Failure != nil && next == nil {
 			g.fail(n, answer.Failure)
@@ -62,79 +105,11 @@ func (g *graph) answer(answer step.Answer) {
 	}
 }
 
-// resolveMerge finishes a step that has no command.
-func (g *graph) resolveMerge(n *node, mounts []content.Mount) {
-	key := g.memoKey("", content.Digest{}, mounts)
-	m, known := g.library.merges.Get(key)
-	if !known {
-		tree, made, ok := g.merge(n, mounts)
-		if !ok {
-			return
-		}
-		m = g.library.merges.Add(key, newMerge(tree, made))
-		g.ownBytes += m.bytes
-	}
-	if !g.spend(n, m.bytes) {
-		return
-	}
-	if _, queued := g.storing[m]; !queued && !g.library.isStored(m) {
-		g.storing[m] = struct{}{}
-		g.needs.store = append(g.needs.store, m)
-		for _, directory := range m.made {
-			g.fetched.addDirectory(g.library.directories.Add(directory.Digest, directory))
-		}
-	}
-	g.complete(n, &m.result)
-}
-
-// A few small directories can merge into huge ones, so a turn's merging is bounded.
-const (
-	smallMergeEntries  = 128 << 10
-	mergedBytesPerTurn = 4 << 20
-	// A merge that misses a directory is done again, so little of such work may pile up.
-	missesPerFetch = 128 << 10
-)
-
-// merge returns false if n is put off or the build has failed.
-func (g *graph) merge(n *node, mounts []content.Mount) (content.Node, []*content.Directory, bool) {
-	room := max(g.mergeRoom, smallMergeEntries)
-	tree, made, err := content.MergeWithin(room, mounts, g.directory)
-	if errors.Is(err, content.ErrMergeTooLarge) && room < content.MaxMergeEntries {
-		// n comes first in the next turn, by when the scheduler has granted the memory.
-		g.mergeRoom, g.merged = min(4*room, content.MaxMergeEntries), mergedBytesPerTurn
-		g.agenda = append(g.agenda, waiter{node: n})
-		return content.Node{}, nil, false
-	}
-	if g.mergeRoom > 0 {
-		g.mergeRoom, g.merged = 0, mergedBytesPerTurn
-	}
-	if err == nil {
-		for _, directory := range made {
-			g.merged += directory.Size
-		}
-		return tree, made, true
-	}
-	if missing, ok := errors.AsType[*content.MissingError](err); ok {
-		wanted := make([]content.Node, len(missing.Refs))
-		for i, ref := range missing.Refs {
-			wanted[i] = content.Node{Ref: ref, Kind: content.KindDirectory}
-		}
-		g.stall(waiter{node: n}, wanted...)
-		if g.misses += len(wanted); g.misses >= missesPerFetch {
-			g.merged = mergedBytesPerTurn
-		}
-	} else if errors.Is(err, content.ErrMergeTooLarge) {
-		g.fail(n, step.Fail(step.LimitExceeded, "%v", err))
-	} else {
-		g.fail(n, step.Fail(step.InputConflict, "%v", err))
-	}
-	return content.Node{}, nil, false
-}
-
 // memoKey covers all that an identity depends on, without the cost of merging.
-func (g *graph) memoKey(command step.EncodedCommand, image content.Digest, mounts []content.Mount) content.Digest {
-	var scratch [1024]byte
-	text := append(scratch[:0], image[:]...)
+func memoKey(command step.EncodedCommand, image content.Digest, mounts []content.Mount) content.Digest {
+	const typicalMountBytes = 64
+	var scratch [2048]byte
+	text := append(slices.Grow(scratch[:0], typicalMountBytes*len(mounts)), image[:]...)
 	text = append(binary.AppendUvarint(text, uint64(len(command))), command...)
 	for i := range mounts {
 		path, node := mounts[i].Path, &mounts[i].Node
@@ -166,8 +141,8 @@ func (g *graph) pathToEnd(n *node) time.Duration {
 		remaining = n.remaining
 	}
 	for _, n := range slices.Backward(path) {
-		if n.step != nil && n.step.Command != "" {
-			remaining += assumedDuration
+		if n.page != nil && n.step().Command != "" {
+			remaining += n.expectedDuration()
 		}
 		if n.generator {
 			remaining += assumedGeneratedPath
@@ -175,6 +150,13 @@ func (g *graph) pathToEnd(n *node) time.Duration {
 		n.remaining = remaining
 	}
 	return remaining
+}
+
+func (n *node) expectedDuration() time.Duration {
+	if r := n.page.resolutions[n.index].Load(); r != nil && r.duration > 0 {
+		return r.duration
+	}
+	return assumedDuration
 }
 
 // awaitsAnswer says whether any node waits for a wanted identity. After a

@@ -60,7 +60,10 @@ func (s *scheduler) watchCache(ctx context.Context, index int) error {
 		brief, cancel := context.WithTimeout(ctx, probeTimeout)
 		answer, err := keeper.Probe(brief, &wire.ProbeRequest{RecordedIncarnation: recorded})
 		cancel()
-		s.caches.answers[index].Store(answer)
+		last := s.caches.answers[index].Swap(answer)
+		if last.GetSynced() != answer.GetSynced() || last.GetIncarnation() != answer.GetIncarnation() {
+			s.library.DoubtCache()
+		}
 
 		if t, _ := s.standing(); t != nil && err == nil && answer.GetIncarnation() != recorded {
 			started := &wire.Receipt{Node: member.Name, Incarnation: answer.GetIncarnation()}

@@ -40,11 +40,23 @@ func (w *world) Want(wants []step.Want) {
 	}
 }
 
+// A build with so many steps out loses nothing by hearing of them in batches,
+// and hundreds of such builds would otherwise all wake for every commit.
+const (
+	busyWants = 512
+	busyPause = 10 * time.Millisecond
+)
+
 func (w *world) Await(ctx context.Context, progress evaluator.Progress) (evaluator.News, error) {
 	w.build.progress.Store(&progress)
 	var all evaluator.News
 	if _, err := receive(ctx, w.build.news.ready); err != nil {
 		return all, err
+	}
+	if progress.Wanted > busyWants {
+		if err := sleep(ctx, busyPause); err != nil {
+			return all, err
+		}
 	}
 	for _, news := range w.build.news.take() {
 		all.Answers = append(all.Answers, news.Answers...)

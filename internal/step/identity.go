@@ -26,6 +26,8 @@ type Task struct {
 	Command EncodedCommand
 	Image   content.Digest
 	Inputs  []content.Mount // before merging, so that the merged directories need not be stored
+	// Rerun asks for a run although the trace has an entry, and for a comparison with it.
+	Rerun bool
 }
 
 // An Entry is the trace's record of one successful attempt. It is immutable.

@@ -9,8 +9,6 @@ import (
 // A Want is an evaluator's request that the dispatcher run a task.
 type Want struct {
 	*Task
-	// Rerun asks for a run although the trace has an entry, and for a comparison with it.
-	Rerun bool
 	// Remaining estimates the longest path from the task's start to the build's end.
 	Remaining time.Duration
 }

@@ -35,7 +35,7 @@ func TestNodeConfirmsIsWipedAndRepairsBeforeItsTwinHasTheBlob(t *testing.T) {
 
 func TestBytesLostBeyondThePromise(t *testing.T) {
 	five := usual
-	five.caches = 5
+	five.caches, five.trustMarks = 5, true
 	for name, want := range map[string]step.FailureName{
 		"are rebuilt": succeeded, "cannot be rolled again": step.Nondeterministic, "were sources": step.CacheUnavailable,
 	} {

@@ -130,7 +130,11 @@ func (j *job) storeOutputs() (err error) {
 		values = append(values, j.outputs[output.Name])
 	}
 	bundle, roots := bundleOf(values...)
-	j.upload, err = j.Upload(context.Background(), bundle, roots)
+	upload := j.Upload
+	if j.lease.GetRerun() {
+		upload = j.UploadThoroughly
+	}
+	j.upload, err = upload(context.Background(), bundle, roots)
 	return err
 }
 

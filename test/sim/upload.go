@@ -17,6 +17,10 @@ func (s *store) Upload(_ context.Context, bundle *content.Bundle, roots []conten
 	return s.upload(bundle, roots, s.cluster.shape.trustMarks)
 }
 
+func (s *store) UploadThoroughly(_ context.Context, bundle *content.Bundle, roots []content.Ref) (*content.Upload, error) {
+	return s.upload(bundle, roots, false)
+}
+
 func (s *store) upload(bundle *content.Bundle, roots []content.Ref, trustMarks bool) (*content.Upload, error) {
 	for {
 		s.receipts = nil

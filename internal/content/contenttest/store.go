@@ -120,3 +120,8 @@ func readAll(blob *content.Blob) ([]byte, error) {
 	defer func() { _ = reader.Close() }()
 	return io.ReadAll(reader)
 }
+
+// UploadThoroughly implements content.Store.
+func (s *Store) UploadThoroughly(ctx context.Context, bundle *content.Bundle, roots []content.Ref) (*content.Upload, error) {
+	return s.Upload(ctx, bundle, roots)
+}

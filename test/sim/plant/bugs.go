@@ -34,8 +34,8 @@ var bugs = []bug{
 	},
 	{
 		"an entry before its bytes (reported while they are stored)", "test/sim/job.go",
-		"j.upload, err = j.Upload(context.Background(), bundle, roots)",
-		`j.upload = &content.Upload{}
+		"j.upload, err = upload(context.Background(), bundle, roots)",
+		`_, j.upload = upload, &content.Upload{}
 		j.builder.Go(func(t *kernel.Task) { _, _ = j.cluster.newStore(0, t).Upload(context.Background(), bundle, roots) })`,
 		storms,
 	},
