@@ -24,7 +24,7 @@ func (d *Dispatcher) assign(p *pool) {
 		}
 		var b *builder
 		if t.cpus < tooWide {
-			b = p.builderFor(t)
+			b = d.place(t, share)
 		}
 		if b == nil {
 			tooWide, passedOver = min(tooWide, t.cpus), append(passedOver, share)
@@ -42,6 +42,17 @@ func (d *Dispatcher) assign(p *pool) {
 	for _, share := range passedOver {
 		share.setPassedOver(false)
 	}
+}
+
+// place returns the builder on which t should run, or wait for room.
+func (d *Dispatcher) place(t *task, share *buildShare) *builder {
+	if b := d.warmBuilderFor(t); b != nil {
+		return b
+	}
+	if b := t.neighbour(share); b != nil {
+		return b
+	}
+	return t.pool.builderFor(t)
 }
 
 // aloneAfterLosses is when a step begins to get whole builders, so that if it
@@ -73,8 +84,8 @@ func (p *pool) builderFor(t *task) *builder {
 	return best
 }
 
-// A reservation keeps a builder's slots for one wide step as they come free,
-// which narrow steps would otherwise take for ever.
+// A reservation keeps a builder's slots, as they come free, for one step that is
+// wide or has its inputs there. Other steps would otherwise take them for ever.
 type reservation struct {
 	task  *task
 	share *buildShare
@@ -83,6 +94,7 @@ type reservation struct {
 
 func (d *Dispatcher) reserve(t *task, share *buildShare, b *builder) {
 	d.setState(t, reserved)
+	t.since = d.now
 	b.reservation, b.pool.reserving = reservation{t, share, t.slotsOn(b)}, append(b.pool.reserving, b)
 	share.hold(b.reservation.slots)
 	b.rerank()
@@ -97,7 +109,11 @@ func (d *Dispatcher) honour(p *pool, b *builder) {
 	}
 	chosen := b
 	if (b.benched || !r.task.fits(b)) && len(p.free) > 0 {
-		chosen = p.builderFor(r.task)
+		chosen = d.warmBuilderFor(r.task)
+		isWarm := slices.Contains(b.warmFor, r.task.spec.Name)
+		if (chosen == nil || !r.task.fits(chosen)) && (!isWarm || d.now-r.task.since >= warmWait) {
+			chosen = p.builderFor(r.task)
+		}
 	}
 	if chosen != nil && !chosen.benched && r.task.fits(chosen) {
 		p.release(b)

@@ -74,6 +74,9 @@ func (d *Dispatcher) lease(t *task, share *buildShare, b *builder) {
 	a.attach(t)
 	a.occupy(t.slotsOn(b))
 	d.setState(t, running)
+	if len(d.warmBuilders[t.spec.Name]) > 0 {
+		d.warm(b, t.spec.Name) // so that those which spill over with it gather here
+	}
 	outbox := d.outbox(b)
 	outbox.Leases = append(outbox.Leases, &wire.Lease{
 		Name: a.name.wire(), Id: t.spec.ID[:], Token: d.token(b.name, t.id), Slots: int32(a.slots), Rerun: t.rerun,

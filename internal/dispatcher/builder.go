@@ -44,6 +44,9 @@ type builder struct {
 	attempts    map[leaseName]*attempt
 	reservation reservation
 
+	warmFor       []string // see warm; the latest last
+	warmthChanged bool     // since it was published
+
 	bench        time.Duration // 0 unless it has faulted since its last good run
 	benched      bool
 	benchedUntil time.Duration
@@ -149,6 +152,9 @@ func (d *Dispatcher) withdraw(b *builder) {
 }
 
 func (d *Dispatcher) update(b *builder, state *wire.BuilderState) {
+	if state.GetExecutions() < b.executions || state.GetProblem() != "" {
+		d.cool(b, len(b.warmFor)) // it has restarted, or dropped its cache
+	}
 	b.executions = state.GetExecutions()
 	image, slots := wire.ToDigest(state.GetImage()), max(int(state.GetSlots()), 1)
 	if b.platform != nil && b.platform.name == state.GetPlatform() && b.image == image && b.slots == slots && b.problem == state.GetProblem() {
@@ -168,8 +174,11 @@ func (d *Dispatcher) update(b *builder, state *wire.BuilderState) {
 }
 
 func (d *Dispatcher) publishBuilder(b *builder, up bool) {
-	if b.seen.GetUp() != up || int(b.seen.GetSlots()) != b.slots {
-		b.seen = &wire.BuilderSeen{Name: b.name, Up: up, Slots: int32(b.slots)}
+	if b.seen.GetUp() != up || int(b.seen.GetSlots()) != b.slots || b.warmthChanged {
+		b.seen, b.warmthChanged = &wire.BuilderSeen{Name: b.name, Up: up, Slots: int32(b.slots)}, false
+		for _, name := range b.warmFor {
+			b.seen.WarmFor = append(b.seen.WarmFor, []byte(name))
+		}
 		d.propose(&wire.Fact{Kind: &wire.Fact_BuilderSeen{BuilderSeen: b.seen}})
 	}
 }
@@ -190,6 +199,7 @@ func (d *Dispatcher) checkBuilder(b *builder, everySecond bool) {
 	case b.connection != 0 && everySecond:
 		d.outbox(b) // a heartbeat
 		d.dropStuck(b)
+		d.publishBuilder(b, true)
 	}
 }
 

@@ -32,6 +32,7 @@ func (d *Dispatcher) report(b *builder, report *wire.Report) {
 	}
 	if success := report.GetSuccess(); success != nil {
 		b.absolve()
+		d.learn(a, success)
 		d.record(a, success)
 		return
 	}
@@ -60,11 +61,22 @@ func (d *Dispatcher) acknowledge(b *builder, name leaseName, stale bool) {
 	outbox.Acknowledgements = append(outbox.Acknowledgements, &wire.Acknowledgement{Name: name.wire(), Stale: stale})
 }
 
+// learn keeps what a run says about where later steps should go, and how long they take.
+func (d *Dispatcher) learn(a *attempt, success *wire.Success) {
+	const smoothing = 64
+	timing := success.GetTiming()
+	d.meanRun += (time.Duration(timing.GetRun())*time.Microsecond - d.meanRun) / smoothing
+	if a.share != nil {
+		a.share.lastBuilder = a.builder
+		a.share.build.timing.Add(timing)
+	}
+	if t := a.task; t != nil && t.spec != nil && isHeavy(success) {
+		d.warm(a.builder, t.spec.Name)
+	}
+}
+
 // record proposes a result. Its time of recording is for the proposer to stamp.
 func (d *Dispatcher) record(a *attempt, success *wire.Success) {
-	const smoothing = 64
-	d.meanRun += (time.Duration(success.GetTiming().GetRun())*time.Microsecond - d.meanRun) / smoothing
-
 	proposal := d.nextSerial()
 	a.proposed, d.proposals[proposal] = true, a
 	entry := &wire.TraceEntry{

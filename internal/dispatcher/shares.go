@@ -33,11 +33,13 @@ func (u *userShare) before(other *userShare) bool { return u.precedes(&other.sha
 
 type buildShare struct {
 	share
+	build  *build
 	pool   *pool
 	user   *userShare
 	claims claims
 
-	passedOver bool
+	passedOver  bool
+	lastBuilder *builder // that finished a step for it
 }
 
 func (b *buildShare) before(other *buildShare) bool { return b.precedes(&other.share) }
@@ -125,7 +127,7 @@ func (b *build) shareIn(p *pool) *buildShare {
 		p.users[b.user] = user
 	}
 	user.builds++
-	s := &buildShare{pool: p, user: user}
+	s := &buildShare{build: b, pool: p, user: user}
 	b.shares = append(b.shares, s)
 	return s
 }

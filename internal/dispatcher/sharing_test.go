@@ -156,3 +156,42 @@ func TestWideStepsLeaveSmallBuildersToOthers(t *testing.T) {
 	f.submit("narrow", "w", wants("n1", "n2")...)
 	f.wantStarted("w1", "n1", "n2")
 }
+
+func TestHeavyStepsKeepToWarmBuilders(t *testing.T) {
+	configure := func(commit string) step.Want {
+		want := wide(commit, 1)
+		want.Name = "configure"
+		return want
+	}
+	f := newFarm(t)
+	warm := f.addBuilder("warm", 1)
+	f.submit("first", "u", configure("first"))
+	report := success(f.take(warm), "x")
+	report.GetSuccess().InputFiles = 40_000
+	f.send(warm, report)
+	f.commit()
+	f.pass(time.Second)
+
+	f.elect() // the ledger remembers
+	f.connect(warm)
+	cold := f.addBuilder("cold", 4)
+	f.submit("second", "u", configure("second"))
+	f.submit("third", "u", configure("third"))
+	if len(warm.running) != 1 || len(cold.running) != 0 {
+		t.Fatalf("the warm builder runs %d, and the cold one %d", len(warm.running), len(cold.running))
+	}
+	if f.pass(time.Second); len(cold.running) != 1 {
+		t.Fatal("a step waits for a warm builder without end")
+	}
+}
+
+func TestLoneStepFollowsItsBuildsLast(t *testing.T) {
+	f := newFarm(t)
+	last := f.addBuilder("last", 1)
+	f.submit("build", "u", wants("first")...)
+	f.addBuilder("emptier", 4)
+	f.succeed(last)
+	f.Want("build", wants("second"))
+	f.flush()
+	f.succeed(last)
+}

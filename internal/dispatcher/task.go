@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 // A rerun is other work than a first run, and answers only those who asked for it.
@@ -32,7 +33,7 @@ type task struct {
 	serial uint64
 
 	state    taskState
-	since    time.Duration // when it was parked, or adopted
+	since    time.Duration // when it was parked, reserved or adopted
 	waiters  []waiter      // dropped builds stay in the list
 	needed   int           // waiters that are not dropped
 	attempts []*attempt
@@ -53,12 +54,13 @@ type build struct {
 	tasks     []*task
 	running   int
 	answers   []step.Answer
+	timing    *wire.Timing // of the steps that were run at its turn
 }
 
 // AddBuild admits a build's wants. An inherited build was accepted under an
 // earlier leader, so what builders finished meanwhile was done for it.
 func (d *Dispatcher) AddBuild(id, user string, inherited bool) {
-	d.builds[id] = &build{id: id, user: user, inherited: inherited}
+	d.builds[id] = &build{id: id, user: user, inherited: inherited, timing: &wire.Timing{}}
 }
 
 // DropBuild withdraws a build's wants, and stops the steps that no other needs.
@@ -222,6 +224,9 @@ func (d *Dispatcher) end(t *task) {
 	}
 	t.spec, t.waiters = nil, nil
 }
+
+// Timing returns where builders spent their time on a build's steps. It changes until the build is dropped.
+func (d *Dispatcher) Timing(buildID string) *wire.Timing { return d.builds[buildID].timing }
 
 // Running returns how many of the steps that a build waits for are on builders.
 func (d *Dispatcher) Running(buildID string) int {

@@ -23,6 +23,9 @@ type activeBuild struct {
 	progress atomic.Pointer[evaluator.Progress]
 	stop     context.CancelFunc
 
+	began      time.Time
+	evaluating atomic.Int64 // nanoseconds in which it waited for no builder
+
 	ended  chan struct{}
 	result *wire.BuildResult // set before ended is closed
 }
@@ -32,7 +35,7 @@ func (b *activeBuild) user() string { return string(b.record.GetRequest().GetUse
 func (t *term) activate(record *wire.Build, inherited bool) {
 	request := evaluator.RequestOf(record)
 	ctx, stop := context.WithCancel(t.ctx)
-	b := &activeBuild{record: record, images: request.Images, news: newMailbox[evaluator.News](), stop: stop, ended: make(chan struct{})}
+	b := &activeBuild{record: record, images: request.Images, news: newMailbox[evaluator.News](), stop: stop, began: time.Now(), ended: make(chan struct{})}
 	b.progress.Store(&evaluator.Progress{})
 	t.builds[record.GetId()] = b
 	t.gate.Enter(b.user())
@@ -42,7 +45,7 @@ func (t *term) activate(record *wire.Build, inherited bool) {
 	go func() {
 		defer w.lease.release()
 		result, err := contain(func() (evaluator.Result, error) { return evaluator.NewBuild(request, t.library, w).Run(ctx) })
-		if ctx.Err() != nil {
+		if w.noteEvaluating(); ctx.Err() != nil {
 			return
 		}
 		if err != nil {
@@ -73,12 +76,24 @@ func (t *term) finish(id string, result evaluator.Result) {
 func (t *term) retire(record *wire.Build) {
 	b := t.builds[record.GetId()]
 	delete(t.builds, record.GetId())
+	b.log(record, t.dispatcher.Timing(record.GetId()))
 	t.dispatcher.DropBuild(record.GetId())
 	t.gate.Leave(b.user())
 	t.gate.Finished(time.Now())
 	b.stop()
 	b.result = record.GetResult()
 	close(b.ended)
+}
+
+// log says where a build's time went. The builders' times are sums over its steps.
+func (b *activeBuild) log(record *wire.Build, builders *wire.Timing) {
+	sum := func(microseconds int64) time.Duration { return time.Duration(microseconds) * time.Microsecond }
+	result := record.GetResult()
+	slog.Info("build ended", "build", record.GetId(), "user", b.user(), "failure", result.GetFailure().GetName(),
+		"ran", result.GetProgress().GetRan(), "cached", result.GetProgress().GetCached(),
+		"took", time.Since(b.began), "evaluate", time.Duration(b.evaluating.Load()),
+		"stage", sum(builders.GetStage()), "run", sum(builders.GetRun()), "seal", sum(builders.GetSeal()), "store", sum(builders.GetStore()),
+		"commit", time.Since(time.UnixMicro(record.GetFinished())))
 }
 
 func (b *activeBuild) pin(image *wire.PlatformImage) {

@@ -18,10 +18,11 @@ type world struct {
 	term  *term
 	build *activeBuild // nil for a listing, which wants nothing and so never waits
 	lease *memoryLease
+	woken time.Time
 }
 
 func (t *term) newWorld(build *activeBuild) *world {
-	return &world{Store: t.store, State: t.ledger.State(), term: t, build: build, lease: t.memory.newLease()}
+	return &world{Store: t.store, State: t.ledger.State(), term: t, build: build, lease: t.memory.newLease(), woken: time.Now()}
 }
 
 func (w *world) Current(receipts []content.Receipt) bool {
@@ -49,6 +50,8 @@ const (
 
 func (w *world) Await(ctx context.Context, progress evaluator.Progress) (evaluator.News, error) {
 	w.build.progress.Store(&progress)
+	w.noteEvaluating()
+	defer func() { w.woken = time.Now() }()
 	var all evaluator.News
 	if _, err := receive(ctx, w.build.news.ready); err != nil {
 		return all, err
@@ -66,6 +69,8 @@ func (w *world) Await(ctx context.Context, progress evaluator.Progress) (evaluat
 	}
 	return all, nil
 }
+
+func (w *world) noteEvaluating() { w.build.evaluating.Add(int64(time.Since(w.woken))) }
 
 func (w *world) Compute(ctx context.Context, work func()) error {
 	if err := w.term.processors.Acquire(ctx, 1); err != nil {

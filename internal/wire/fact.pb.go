@@ -362,10 +362,12 @@ func (x *StepSucceeded) GetReceipts() []*Receipt {
 
 // Tells a new leader which builders may be running steps.
 type BuilderSeen struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Up            bool                   `protobuf:"varint,2,opt,name=up,proto3" json:"up,omitempty"`
-	Slots         int32                  `protobuf:"varint,3,opt,name=slots,proto3" json:"slots,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Up    bool                   `protobuf:"varint,2,opt,name=up,proto3" json:"up,omitempty"`
+	Slots int32                  `protobuf:"varint,3,opt,name=slots,proto3" json:"slots,omitempty"`
+	// The names of steps whose large input trees it holds.
+	WarmFor       [][]byte `protobuf:"bytes,4,rep,name=warm_for,json=warmFor,proto3" json:"warm_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -421,6 +423,13 @@ func (x *BuilderSeen) GetSlots() int32 {
 	return 0
 }
 
+func (x *BuilderSeen) GetWarmFor() [][]byte {
+	if x != nil {
+		return x.WarmFor
+	}
+	return nil
+}
+
 var File_fact_proto protoreflect.FileDescriptor
 
 const file_fact_proto_rawDesc = "" +
@@ -447,11 +456,12 @@ const file_fact_proto_rawDesc = "" +
 	"\x04time\x18\x03 \x01(\x03R\x04time\"l\n" +
 	"\rStepSucceeded\x12+\n" +
 	"\x05entry\x18\x01 \x01(\v2\x15.quarry.v1.TraceEntryR\x05entry\x12.\n" +
-	"\breceipts\x18\x02 \x03(\v2\x12.quarry.v1.ReceiptR\breceipts\"G\n" +
+	"\breceipts\x18\x02 \x03(\v2\x12.quarry.v1.ReceiptR\breceipts\"b\n" +
 	"\vBuilderSeen\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02up\x18\x02 \x01(\bR\x02up\x12\x14\n" +
-	"\x05slots\x18\x03 \x01(\x05R\x05slotsB,Z*github.com/quarrylabs/quarry/internal/wireb\x06proto3"
+	"\x05slots\x18\x03 \x01(\x05R\x05slots\x12\x19\n" +
+	"\bwarm_for\x18\x04 \x03(\fR\awarmForB,Z*github.com/quarrylabs/quarry/internal/wireb\x06proto3"
 
 var (
 	file_fact_proto_rawDescOnce sync.Once
