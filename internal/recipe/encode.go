@@ -2,6 +2,7 @@ package recipe
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/quarrylabs/quarry/internal/content"
 )
@@ -45,32 +46,68 @@ func (r *Root) Append(out []byte) []byte {
 		page := &r.Pages[i]
 		out = appendRef(appendNumber(appendText(out, page.FirstName), page.Steps), &page.Ref)
 	}
-	return r.First.appendBody(out)
+	return r.First.encoder().appendBody(out)
 }
 
 // Append appends p's encoding.
-func (p *Page) Append(out []byte) []byte {
-	return p.appendBody(appendNumber(append(out, pageMagic...), version))
+func (p *Page) Append(out []byte) []byte { return p.encoder().Append(out) }
+
+func (p *Page) encoder() *PageEncoder {
+	e := new(PageEncoder)
+	for i := range p.References {
+		e.AddReference(p.References[i].Append(nil))
+	}
+	for i := range p.Steps {
+		e.AddStep(&p.Steps[i])
+	}
+	return e
 }
 
-func (p *Page) appendBody(out []byte) []byte {
-	out = appendNumber(out, len(p.References))
-	for i := range p.References {
-		out = p.References[i].Append(out)
+// A PageEncoder writes a page piece by piece. Its zero value is an empty page.
+type PageEncoder struct {
+	references, steps     []byte
+	ends                  []int // of each reference
+	stepCount, inputCount int
+}
+
+// Reset starts an empty page, with room for about that many bytes.
+func (e *PageEncoder) Reset(bytes int) {
+	*e = PageEncoder{references: slices.Grow(e.references[:0], bytes), steps: slices.Grow(e.steps[:0], bytes), ends: e.ends[:0]}
+}
+
+// AddReference takes what Reference.Append wrote, and gives it the next index.
+func (e *PageEncoder) AddReference(encoding []byte) {
+	e.references = append(e.references, encoding...)
+	e.ends = append(e.ends, len(e.references))
+}
+
+// Reference returns the encoding that has that index.
+func (e *PageEncoder) Reference(index int32) []byte {
+	if index == 0 {
+		return e.references[:e.ends[0]]
 	}
-	inputs := 0
-	for i := range p.Steps {
-		inputs += len(p.Steps[i].Inputs)
+	return e.references[e.ends[index-1]:e.ends[index]]
+}
+
+// AddStep adds the step that comes next by name.
+func (e *PageEncoder) AddStep(s *Step) {
+	out := appendNumber(appendText(appendText(e.steps, s.Name), string(s.Command)), len(s.Inputs))
+	for _, input := range s.Inputs {
+		out = appendNumber(appendText(out, input.Path), int(input.Reference))
 	}
-	out = appendNumber(appendNumber(out, inputs), len(p.Steps))
-	for i := range p.Steps {
-		s := &p.Steps[i]
-		out = appendNumber(appendText(appendText(out, s.Name), string(s.Command)), len(s.Inputs))
-		for _, input := range s.Inputs {
-			out = appendNumber(appendText(out, input.Path), int(input.Reference))
-		}
-	}
-	return out
+	e.steps, e.stepCount, e.inputCount = out, e.stepCount+1, e.inputCount+len(s.Inputs)
+}
+
+// Append appends the page's encoding.
+func (e *PageEncoder) Append(out []byte) []byte {
+	const numberBytes = 4 * binary.MaxVarintLen32
+	out = slices.Grow(out, len(pageMagic)+numberBytes+len(e.references)+len(e.steps))
+	return e.appendBody(appendNumber(append(out, pageMagic...), version))
+}
+
+func (e *PageEncoder) appendBody(out []byte) []byte {
+	out = append(appendNumber(out, len(e.ends)), e.references...)
+	return append(appendNumber(appendNumber(out, e.inputCount), e.stepCount), e.steps...)
 }
 
 // Append appends r's encoding. Two references are equal if their encodings

@@ -47,6 +47,7 @@ type use struct {
 type draftReference struct {
 	start      string // a step's name, or a local path
 	hash       uint64 // of start, for an index
+	path       string // a local path as Files takes it
 	output     string // of the step; "" after a local path
 	selections []recipe.Selection
 	offset     place // of its first use
@@ -106,9 +107,10 @@ func (a *textArena) copy(text []byte) string {
 	return a.chunk.String()[start:]
 }
 
-func (a *textArena) copyString(text string) string {
-	start := a.reserve(len(text))
-	a.chunk.WriteString(text)
+func (a *textArena) join(first, second string) string {
+	start := a.reserve(len(first) + len(second))
+	a.chunk.WriteString(first)
+	a.chunk.WriteString(second)
 	return a.chunk.String()[start:]
 }
 

@@ -25,7 +25,7 @@ type Files interface {
 	// refuses one of more than recipe.MaxBytes. The caller keeps the bytes.
 	Read(ctx context.Context, name string) ([]byte, error)
 	// Resolve returns the file or directory at each path, and puts the blobs
-	// that may not be stored yet in the bundle. Paths may repeat.
+	// that may not be stored yet in the bundle. No path repeats, but several may lead to one file.
 	Resolve(ctx context.Context, paths []string) ([]content.Node, error)
 }
 

@@ -20,6 +20,14 @@ type locals struct {
 
 const notLocal = -1
 
+// node returns what one of the draft's references starts at, or nil if that is a step.
+func (l *locals) node(reference int32) *content.Node {
+	if index := l.indexOf[reference]; index != notLocal {
+		return &l.nodes[index]
+	}
+	return nil
+}
+
 // sealed returns one of d's references in its sealed form.
 func (l *locals) sealed(d *draft, index int32) recipe.Reference {
 	r := d.references[index]
@@ -29,24 +37,19 @@ func (l *locals) sealed(d *draft, index int32) recipe.Reference {
 	return recipe.Reference{Step: r.start, Output: r.output, Selections: r.selections}
 }
 
-// resolveLocals hashes the local paths of d, the file that Files calls name.
-func (s *Sealer) resolveLocals(ctx context.Context, d *draft, name string) (*locals, error) {
+// resolveLocals hashes the local paths of d.
+func (s *Sealer) resolveLocals(ctx context.Context, d *draft) (*locals, error) {
 	guess := len(d.references) * 2 / 3
 	l := &locals{paths: make([]string, 0, guess), indexOf: make([]int32, len(d.references))}
-	seen, starts := newIndex(guess), make([]string, 0, guess)
-	directory := strings.TrimSuffix(path.Dir(name), "/") + "/"
-	var texts textArena
-	scratch := []byte(directory)
+	seen := newIndex(guess)
 	for i, r := range d.references {
 		if l.indexOf[i] = notLocal; !r.isLocal() {
 			continue
 		}
-		index, known := seen.insert(r.hash, func(i int32) bool { return starts[i] == r.start })
-		if !known {
-			scratch = append(scratch[:len(directory)], strings.TrimPrefix(r.start, "./")...)
-			l.paths, starts = append(l.paths, texts.copy(scratch)), append(starts, r.start)
+		var known bool
+		if l.indexOf[i], known = seen.insert(r.hash, func(j int32) bool { return l.paths[j] == r.path }); !known {
+			l.paths = append(l.paths, r.path)
 		}
-		l.indexOf[i] = index
 	}
 	if len(l.paths) == 0 {
 		return l, nil

@@ -49,35 +49,37 @@ func weighPages(pages []sealedPage) (bytes int64) {
 	return bytes
 }
 
-// headOf tells apart the first steps of sections, as a rule.
-func headOf(rest string) content.Digest {
-	var head [512]byte
-	return content.Sum(head[:copy(head[:], rest)])
+// headOf tells apart the first steps of sections, as a rule, and their directories always.
+func headOf(src source, at place) content.Digest {
+	const headBytes = 512
+	var scratch [2 * headBytes]byte
+	rest := src.text[at:]
+	return content.Sum(append(append(append(scratch[:0], src.directory...), 0), rest[:min(len(rest), headBytes)]...))
 }
 
-// recall returns a section with whose text rest begins, or nil.
-func (m *Memory) recall(rest string) *section {
+// recall returns a section whose text is at that place, or nil.
+func (m *Memory) recall(src source, at place) *section {
 	if m == nil {
 		return nil
 	}
-	if s, found := m.sections.Get(headOf(rest)); found && strings.HasPrefix(rest, s.text) {
+	if s, found := m.sections.Get(headOf(src, at)); found && strings.HasPrefix(src.text[at:], s.text) {
 		return s
 	}
 	return nil
 }
 
-// remember takes a new section, of the first length bytes of rest.
-func (m *Memory) remember(s *section, rest string, length int) {
+// remember takes a new section, made from length bytes at that place.
+func (m *Memory) remember(s *section, src source, at place, length int) {
 	if m == nil {
 		return
 	}
-	s.text = strings.Clone(rest[:length])
+	s.text = strings.Clone(src.text[at:][:length])
 	var scratch []byte
 	for i, end := len(s.steps)-1, place(length); i >= 0; i-- {
 		scratch = append(scratch[:0], s.text[s.steps[i].offset:end]...)
 		s.steps[i].spelling, end = content.Sum(scratch), s.steps[i].offset
 	}
-	m.sections.Replace(headOf(rest), s)
+	m.sections.Replace(headOf(src, at), s)
 }
 
 // pagesOf returns a run's pages, and has w write them if they are not known.
@@ -99,8 +101,7 @@ func (w *pageWriter) runKey(r run) content.Digest {
 		s := w.draft.steps[index]
 		key = append(key, s.spelling[:]...)
 		for _, input := range s.inputs {
-			if local := w.locals.indexOf[s.referenceOf(input)]; local != notLocal {
-				node := &w.locals.nodes[local]
+			if node := w.locals.node(s.referenceOf(input)); node != nil {
 				key = binary.AppendVarint(append(key, node.Digest[:]...), node.Size)
 				if key = append(key, byte(node.Kind)); node.Executable {
 					key[len(key)-1] |= 0x80

@@ -22,12 +22,13 @@ func sealWith(t testing.TB, memory *Memory, files Files) (content.Node, error) {
 // editedFiles changes one of the files that a recipe names.
 type editedFiles struct {
 	anyFiles
-	edit func([]content.Node)
+	path string
+	edit func(*content.Node)
 }
 
 func (f editedFiles) Resolve(ctx context.Context, paths []string) ([]content.Node, error) {
 	nodes, err := f.anyFiles.Resolve(ctx, paths)
-	f.edit(nodes)
+	f.edit(&nodes[slices.Index(paths, f.path)])
 	return nodes, err
 }
 
@@ -47,9 +48,9 @@ func TestMemoryChangesNoResultAndNoFault(t *testing.T) {
 		group.Go(func() {
 			random := rand.New(rand.NewPCG(1, uint64(worker)))
 			for _, edit := range textEdits {
-				at, file := random.IntN(len(base)*9/10), random.IntN(2000)
+				at, file := random.IntN(len(base)*9/10), fmt.Sprintf("./src/m07919/f%02d.c", random.IntN(49))
 				text := base[:at] + strings.Replace(base[at:], edit[0], edit[1], 1)
-				files := editedFiles{anyFiles{[]byte(text)}, func(nodes []content.Node) { editNode(&nodes[file]) }}
+				files := editedFiles{anyFiles{[]byte(text)}, file, editNode}
 				want := fmt.Sprint(sealWith(t, nil, files))
 				if got := fmt.Sprint(sealWith(t, memory, files)); got != want {
 					t.Errorf("after %q at %d: got %s, want %s", edit, at, got, want)
@@ -62,13 +63,23 @@ func TestMemoryChangesNoResultAndNoFault(t *testing.T) {
 
 func TestAnEditIsParsedAlone(t *testing.T) {
 	text, memory := string(monorepo(5000)), NewMemory()
-	before, _ := parse(newSource("f", []byte(text)), 4, memory)
+	before, _ := parse(newSource("f", "f", []byte(text)), 4, memory)
 	text = strings.Replace(text, `"-c","src/m07919/f07.c"`, `"-g"`, 1)
-	after, _ := parse(newSource("f", []byte(text)), 4, memory)
+	after, _ := parse(newSource("f", "f", []byte(text)), 4, memory)
 	fresh := slices.DeleteFunc(after.sections, func(s placedSection) bool {
 		return len(s.steps) == 0 || slices.ContainsFunc(before.sections, func(old placedSection) bool { return old.section == s.section })
 	})
 	if len(before.sections) < 50 || len(fresh) < 1 || len(fresh) > 2 {
 		t.Errorf("%d of %d sections were parsed again", len(fresh), len(before.sections))
+	}
+}
+
+func TestOneTextInTwoDirectories(t *testing.T) {
+	text := oneStep(`"inputs":{"a":"./a"}`) + strings.Repeat(" ", 1000)
+	files := beside(`{"outputs":{"1":"./r.json^o","2":"./lib/r.json^o"}}`)
+	files["r.json"], files["lib/r.json"] = text, text
+	want, _, _ := mustSeal(t, files)
+	if got, err := sealWith(t, NewMemory(), files); got != want {
+		t.Errorf("got %v and %v, want %v", got, err, want)
 	}
 }

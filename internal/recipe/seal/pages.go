@@ -31,6 +31,9 @@ func (d *draft) writePages(runs []run, locals *locals, memory *Memory) ([]sealed
 	for range min(1+len(d.steps)/stepsPerWorker, runtime.GOMAXPROCS(0), len(runs)) {
 		group.Go(func() {
 			w := &pageWriter{draft: d, locals: locals}
+			if len(runs) > 1 {
+				w.encoder.Reset(pageWeight) // growing would cost several times as much
+			}
 			for i := taken.Add(1) - 1; i < int64(len(runs)); i = taken.Add(1) - 1 {
 				pagesOf[i] = memory.pagesOf(runs[i], w)
 			}
@@ -52,24 +55,26 @@ type pageWriter struct {
 	draft  *draft
 	locals *locals
 
-	page        recipe.Page
+	// The page that is being filled.
+	encoder     recipe.PageEncoder
+	page        recipe.PageRef
 	weight      int
-	inputs      []recipe.Input // of all the page's steps
-	encodings   [][]byte       // beside page.References
-	referenceOf index          // by encoding
-	pending     []encodedInput
-	encoded     []byte // holds the encodings of one run
-	scratch     []byte
+	below       []content.Ref
+	referenceOf index // by encoding
+
+	// The step that is being added.
+	pending []encodedInput
+	inputs  []recipe.Input
+	scratch []byte
 }
 
 type encodedInput struct {
-	path      string
-	encoding  []byte
-	reference int32 // index into draft.references
+	path     string
+	encoding []byte
+	content  *content.Node // nil unless it is local
 }
 
 func (w *pageWriter) writeRun(r run) (pages []sealedPage) {
-	w.encoded = w.encoded[:0]
 	for _, index := range r {
 		s := w.draft.steps[index]
 		weight := len(s.name) + len(s.command) + w.sortInputs(s)
@@ -84,12 +89,12 @@ func (w *pageWriter) writeRun(r run) (pages []sealedPage) {
 
 // sortInputs puts a step's distinct inputs in pending, in canonical order, and returns their weight.
 func (w *pageWriter) sortInputs(s placedStep) (weight int) {
-	w.pending = w.pending[:0]
+	w.pending, w.scratch = slices.Grow(w.pending[:0], len(s.inputs)), w.scratch[:0]
 	sharePath := false
 	for i, input := range s.inputs {
-		start, reference := len(w.encoded), w.locals.sealed(w.draft, s.referenceOf(input))
-		w.encoded = reference.Append(w.encoded)
-		w.pending = append(w.pending, encodedInput{input.name, w.encoded[start:], s.referenceOf(input)})
+		start, reference := len(w.scratch), w.locals.sealed(w.draft, s.referenceOf(input))
+		w.scratch = reference.Append(w.scratch)
+		w.pending = append(w.pending, encodedInput{input.name, w.scratch[start:], w.locals.node(s.referenceOf(input))})
 		sharePath = sharePath || (i > 0 && input.name == s.inputs[i-1].name)
 	}
 	if sharePath {
@@ -110,27 +115,30 @@ func compareInputs(a, b encodedInput) int {
 }
 
 func (w *pageWriter) addStep(s placedStep) {
-	start := len(w.inputs)
+	w.inputs = w.inputs[:0]
 	for _, input := range w.pending {
-		index, known := w.referenceOf.insert(hashOfBytes(input.encoding), func(i int32) bool { return bytes.Equal(w.encodings[i], input.encoding) })
+		same := func(i int32) bool { return bytes.Equal(w.encoder.Reference(i), input.encoding) }
+		index, known := w.referenceOf.insert(hashOfBytes(input.encoding), same)
 		if !known {
-			w.encodings = append(w.encodings, input.encoding)
-			w.page.References = append(w.page.References, w.locals.sealed(w.draft, input.reference))
+			if w.encoder.AddReference(input.encoding); input.content != nil {
+				w.below = append(w.below, input.content.Ref)
+			}
 		}
 		w.inputs = append(w.inputs, recipe.Input{Path: input.path, Reference: index})
 	}
-	w.page.Steps = append(w.page.Steps, recipe.Step{Name: s.name, Command: s.command, Inputs: w.inputs[start:]})
+	w.encoder.AddStep(&recipe.Step{Name: s.name, Command: s.command, Inputs: w.inputs})
+	if w.page.Steps++; w.page.Steps == 1 {
+		w.page.FirstName = strings.Clone(s.name)
+	}
 }
 
 func (w *pageWriter) flush() sealedPage {
-	w.scratch = w.page.Append(w.scratch[:0])
-	page := sealedPage{data: bytes.Clone(w.scratch)}
-	page.blob = treeBlob(page.data, w.page.Below(), "a page of a recipe")
-	if page.Ref, page.Steps = page.blob.Ref, len(w.page.Steps); page.Steps > 0 {
-		page.FirstName = strings.Clone(w.page.Steps[0].Name)
-	}
+	page := sealedPage{PageRef: w.page, data: w.encoder.Append(nil)}
+	page.blob = treeBlob(page.data, slices.Clone(w.below), "a page of a recipe")
+	page.Ref = page.blob.Ref
+	w.encoder.Reset(0)
 	w.referenceOf.reset()
-	w.page.Steps, w.page.References, w.inputs, w.encodings, w.weight = w.page.Steps[:0], w.page.References[:0], w.inputs[:0], w.encodings[:0], 0
+	w.page, w.weight, w.below = recipe.PageRef{}, 0, w.below[:0]
 	return page
 }
 

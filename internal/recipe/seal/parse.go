@@ -77,7 +77,7 @@ func (p *parser) keep(text string) string {
 	if p.memory == nil {
 		return text
 	}
-	return p.texts.copyString(text)
+	return p.texts.join(text, "")
 }
 
 // Sections end after a step that starts a run, so that an edit does not move the later ones, or else past this size.
@@ -86,7 +86,7 @@ const sectionBytes = 64 << 10
 // nextSection reads steps that begin before end, at least one, and reports whether more follow.
 func (p *parser) nextSection(end place) (more bool) {
 	p.openSection()
-	s := p.memory.recall(p.text[p.origin:])
+	s := p.memory.recall(p.source, p.origin)
 	if s != nil {
 		p.at += len(s.text)
 		more = p.more('}')
@@ -107,7 +107,7 @@ func (p *parser) parseSection(end place) (s *section, more bool) {
 	}
 	p.parsedBytes += len(text)
 	if s = p.closeSection(); p.err == nil {
-		p.memory.remember(s, p.text[p.origin:], len(text))
+		p.memory.remember(s, p.source, p.origin, len(text))
 	}
 	return s, more
 }
@@ -151,7 +151,9 @@ func (p *parser) parseUse(name, what string) use {
 	if !known {
 		reference, err := parseReference(p.keep(text.text))
 		p.check("reference", text, err)
-		reference.offset, reference.hash = text.at-p.origin, hashOf(reference.start)
+		if reference.offset, reference.hash = text.at-p.origin, hashOf(reference.start); reference.isLocal() {
+			reference.path = p.texts.join(p.directory, strings.TrimPrefix(reference.start, "./"))
+		}
 		p.references, p.spellings = append(p.references, reference), append(p.spellings, text.text)
 	}
 	return use{name, number, text.at - p.origin}

@@ -109,14 +109,14 @@ func (s *Sealer) sealBytes(ctx context.Context, name, file string) (*sealedFile,
 		}
 		return s.adopt(file, data, root), nil
 	}
-	d, fault := parse(newSource(file, data), sharesFor(len(data)), s.Memory)
+	d, fault := parse(newSource(file, name, data), sharesFor(len(data)), s.Memory)
 	if fault != nil {
 		return nil, fault
 	}
-	return s.sealDraft(ctx, d, name)
+	return s.sealDraft(ctx, d)
 }
 
-func (s *Sealer) sealDraft(ctx context.Context, d *draft, name string) (*sealedFile, error) {
+func (s *Sealer) sealDraft(ctx context.Context, d *draft) (*sealedFile, error) {
 	var (
 		fault *Error
 		runs  []run
@@ -130,7 +130,7 @@ func (s *Sealer) sealDraft(ctx context.Context, d *draft, name string) (*sealedF
 		}
 	})
 	group.Go(func() { runs = d.cutRuns() })
-	locals, err := s.resolveLocals(hashing, d, name)
+	locals, err := s.resolveLocals(hashing, d)
 	if group.Wait(); fault != nil {
 		return nil, fault
 	}

@@ -2,6 +2,7 @@ package seal
 
 import (
 	"fmt"
+	"path"
 	"strings"
 	"unicode/utf8"
 	"unsafe"
@@ -13,13 +14,17 @@ import (
 type place int32
 
 // A source is the text of a recipe file.
-type source struct{ file, text string }
+type source struct {
+	file      string // for messages
+	directory string // as Files calls it, with a last slash
+	text      string
+}
 
-// newSource takes data, which must not change afterwards. Nearly every string
-// in a draft is a part of it, so parsing copies next to nothing.
-func newSource(file string, data []byte) source {
+// newSource takes the file that Files calls name, and its data, which must not change afterwards.
+// Nearly every string in a draft is a part of it, so parsing copies next to nothing.
+func newSource(file, name string, data []byte) source {
 	text := unsafe.String(unsafe.SliceData(data), len(data)) //nolint:gosec // Files.Read hands the bytes over.
-	return source{file, strings.TrimPrefix(text, "\ufeff")}
+	return source{file, strings.TrimSuffix(path.Dir(name), "/") + "/", strings.TrimPrefix(text, "\ufeff")}
 }
 
 func (s source) checkEncoding() *Error {
