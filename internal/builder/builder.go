@@ -8,6 +8,7 @@ package builder
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"syscall"
 	"time"
@@ -41,6 +42,7 @@ type builder struct {
 func Run(ctx context.Context, config *cluster.NodeConfig) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	defer runtime.KeepAlive(newBallast())
 	store, err := cache.NewClient(config.Credential, config.Caches, cachePatience)
 	if err != nil {
 		return err

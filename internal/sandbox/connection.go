@@ -118,7 +118,7 @@ func (c *connection) open() (*call, error) {
 		return nil, err
 	}
 	defer closeDescriptors(pair[1])
-	opened := &call{os.NewFile(uintptr(pair[0]), "step"), output}
+	opened := &call{socket: os.NewFile(uintptr(pair[0]), "step"), output: output}
 	if _, _, err := c.control.WriteMsgUnix([]byte{0}, unix.UnixRights(pair[1], writeEnd), nil); err != nil {
 		opened.close()
 		if errors.Is(err, unix.EPIPE) || errors.Is(err, unix.ECONNRESET) {
@@ -140,6 +140,10 @@ func (c *call) waiting() (alive bool) {
 	return alive
 }
 
+type outputBuffer [32 << 10]byte
+
+var outputBuffers = sync.Pool{New: func() any { return new(outputBuffer) }}
+
 // exchange sends the request, copies the output and reads the reply. The end of ctx kills the step.
 func (c *call) exchange(ctx context.Context, r *request, output io.Writer) (reply, error) {
 	if err := json.NewEncoder(c.socket).Encode(r); err != nil {
@@ -149,7 +153,9 @@ func (c *call) exchange(ctx context.Context, r *request, output io.Writer) (repl
 	if output == nil {
 		output = io.Discard
 	}
-	if _, err := io.Copy(output, c.output); err != nil {
+	buffer := outputBuffers.Get().(*outputBuffer)
+	defer outputBuffers.Put(buffer)
+	if _, err := io.CopyBuffer(output, struct{ io.Reader }{c.output}, buffer[:]); err != nil { // File.WriteTo would allocate its own
 		c.stop()
 		_, _ = readReply(c.socket) // only to wait for the step's end
 		return reply{}, fmt.Errorf("copy the step's output: %w", err)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/builder/guard"
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/memo"
 )
 
 // shards spreads files over directories, since creating one locks its directory.
@@ -47,6 +48,7 @@ type Cache struct {
 	store  content.Store
 	budget int64
 	guard  *guard.Guard
+	small  *memo.Table[[]byte]
 
 	mu      sync.Mutex
 	entries map[Key]*entry
@@ -64,7 +66,8 @@ func New(dir string, store content.Store, budget int64, g *guard.Guard) (*Cache,
 		}
 		g.Watch(path, guard.Files)
 	}
-	return &Cache{dir: dir, store: store, budget: budget, guard: g, entries: map[Key]*entry{}}, nil
+	small := memo.New(smallBudget, func(data []byte) int64 { return int64(len(data)) + smallOverhead })
+	return &Cache{dir: dir, store: store, budget: budget, guard: g, small: small, entries: map[Key]*entry{}}, nil
 }
 
 func (c *Cache) path(e *entry) string {

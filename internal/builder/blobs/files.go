@@ -107,17 +107,6 @@ func (h *Hold) Link(key Key, path string) error {
 	return cmp.Or(h.cache.check(e), wrap("link", path, err))
 }
 
-// Copy writes a held file's bytes to a new file at path.
-func (h *Hold) Copy(key Key, path string) error {
-	e := h.entries[key]
-	file, err := Open(path, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL, key.mode())
-	if err != nil {
-		return err
-	}
-	err = errors.Join(copyOf(h.cache.path(e))(file), file.Close(), Stamp(path))
-	return cmp.Or(h.cache.check(e), err)
-}
-
 // check follows each use of a file, since the guard allows one to be removed or replaced.
 func (c *Cache) check(e *entry) error {
 	var stat unix.Stat_t

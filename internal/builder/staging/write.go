@@ -118,24 +118,24 @@ func writeLink(target, path string) error {
 
 // copy gives the step its own copy of the inputs, in the upper directory.
 func (st *Stage) copy(ctx context.Context, inputs []change) error {
-	hold, err := st.stager.blobs.Acquire(ctx, appendFiles(nil, inputs))
+	originals, err := st.stager.blobs.AcquireOriginals(ctx, appendFiles(nil, inputs))
 	if err != nil {
 		return err
 	}
-	defer hold.Release()
-	return st.copyInto(st.Upper, inputs, hold)
+	defer originals.Release()
+	return st.copyInto(st.Upper, inputs, originals)
 }
 
-func (st *Stage) copyInto(dir string, inputs []change, hold *blobs.Hold) (err error) {
+func (st *Stage) copyInto(dir string, inputs []change, originals *blobs.Originals) (err error) {
 	for i := 0; i < len(inputs) && err == nil; i++ {
 		switch c, path := &inputs[i], dir+"/"+inputs[i].Name; c.Kind {
 		case content.KindFile:
-			err = hold.Copy(blobs.KeyOf(c.Node), path)
+			err = originals.Copy(blobs.KeyOf(c.Node), path)
 		case content.KindLink:
 			err = writeLink(c.Target, path)
 		default:
 			if err = st.berth.makeDirectory(path); err == nil {
-				err = errors.Join(st.copyInto(path, c.below, hold), blobs.Stamp(path))
+				err = errors.Join(st.copyInto(path, c.below, originals), blobs.Stamp(path))
 			}
 		}
 	}

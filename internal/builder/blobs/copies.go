@@ -1,0 +1,93 @@
+package blobs
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/quarrylabs/quarry/internal/content"
+)
+
+// A small file that is only ever copied stays in memory, where it costs no inode.
+const (
+	maxSmallBytes = 16 << 10
+	smallBudget   = 8 << 20
+	smallOverhead = 128 // of an entry in the table
+)
+
+// Originals are files that are ready to be copied.
+type Originals struct {
+	hold  *Hold
+	small map[content.Ref][]byte
+}
+
+// AcquireOriginals is like Acquire, for files that will not be linked.
+func (c *Cache) AcquireOriginals(ctx context.Context, keys []Key) (*Originals, error) {
+	o := &Originals{small: map[content.Ref][]byte{content.Empty: nil}}
+	var onDisk []Key
+	var absent []content.Ref
+	for _, key := range keys {
+		if key.Ref == content.Empty || slices.Contains(absent, key.Ref) {
+			continue
+		}
+		if data, ok := c.small.Get(key.Digest); ok && int64(len(data)) == key.Size {
+			o.small[key.Ref] = data
+		} else if key.Size > maxSmallBytes || c.has(key) {
+			onDisk = append(onDisk, key)
+		} else {
+			absent = append(absent, key.Ref)
+		}
+	}
+	o.hold = c.hold(onDisk)
+	var missing Missing
+	err := missing.Absorb(o.hold.fill(ctx))
+	if err == nil && len(absent) > 0 {
+		var mu sync.Mutex
+		err = missing.Absorb(c.store.Fetch(ctx, absent, func(ref content.Ref, data []byte) error {
+			mu.Lock()
+			defer mu.Unlock()
+			o.small[ref] = bytes.Clone(data) // data may be part of a large message
+			c.small.Add(ref.Digest, o.small[ref])
+			return nil
+		}))
+	}
+	if err = cmp.Or(err, missing.Err()); err != nil {
+		o.Release()
+		return nil, err
+	}
+	return o, nil
+}
+
+func (c *Cache) has(key Key) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.entries[key] != nil
+}
+
+// Copy writes a file's bytes to a new file at path.
+func (o *Originals) Copy(key Key, path string) error {
+	file, err := Open(path, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL, key.mode())
+	if err != nil {
+		return err
+	}
+	return errors.Join(o.write(key, file), file.Close(), Stamp(path))
+}
+
+func (o *Originals) write(key Key, w io.Writer) error {
+	if data, ok := o.small[key.Ref]; ok {
+		_, err := w.Write(data)
+		return err
+	}
+	c, e := o.hold.cache, o.hold.entries[key]
+	err := copyOf(c.path(e))(w)
+	return cmp.Or(c.check(e), err)
+}
+
+// Release lets the files be evicted.
+func (o *Originals) Release() { o.hold.Release() }
