@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
 
 	"github.com/spf13/cobra"
 
@@ -12,10 +11,6 @@ import (
 	"github.com/quarrylabs/quarry/internal/filetree"
 	"github.com/quarrylabs/quarry/internal/step"
 )
-
-// ballastBytes puts off the first garbage collection until an ordinary build is
-// sealed. The ballast is never touched, so it takes no memory itself.
-const ballastBytes = 64 << 20
 
 type buildCommand struct {
 	watcher
@@ -52,7 +47,6 @@ Once accepted, a build goes on without this command, unless it is --local.`,
 }
 
 func (b *buildCommand) run(command *cobra.Command, args []string) error {
-	defer runtime.KeepAlive(make([]byte, ballastBytes))
 	ctx := command.Context()
 	switch {
 	case b.detach && b.local:

@@ -35,6 +35,7 @@ func (c *console) addFlag(command *cobra.Command) {
 // run makes work a command's RunE, with the console open while it runs.
 func (c *console) run(work func(*cobra.Command, []string) error) func(*cobra.Command, []string) error {
 	return func(command *cobra.Command, args []string) error {
+		postponeCollection()
 		c.out, c.stderr = bufio.NewWriterSize(command.OutOrStdout(), 64<<10), command.ErrOrStderr()
 		c.table = tabwriter.NewWriter(c.out, 0, 0, 2, ' ', 0)
 		if file, ok := c.stderr.(*os.File); ok && term.IsTerminal(int(file.Fd())) && os.Getenv("TERM") != "dumb" {

@@ -6,6 +6,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"sync/atomic"
 )
 
 // ErrInvalidCredential marks a credential that no node would accept: it is
@@ -69,7 +70,28 @@ func (c Credential) ServerTLS() (*tls.Config, error) {
 	return config, nil
 }
 
+// lastParsed spares a process, which has one credential, from checking it for each of its connections.
+var lastParsed atomic.Pointer[parsed]
+
+type parsed struct {
+	credential Credential
+	config     *tls.Config
+}
+
 func (c Credential) tlsConfig() (*tls.Config, error) {
+	last := lastParsed.Load()
+	if last == nil || last.credential != c {
+		config, err := c.parse()
+		if err != nil {
+			return nil, err
+		}
+		last = &parsed{c, config}
+		lastParsed.Store(last)
+	}
+	return last.config.Clone(), nil
+}
+
+func (c Credential) parse() (*tls.Config, error) {
 	roots := x509.NewCertPool()
 	if !roots.AppendCertsFromPEM([]byte(c.Authority)) {
 		return nil, fmt.Errorf("%w: its authority is not a PEM certificate", ErrInvalidCredential)
