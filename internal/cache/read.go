@@ -16,7 +16,7 @@ import (
 )
 
 // readAhead is how many chunks of one large blob are on their way at a time.
-const readAhead = 4
+const readAhead = 6
 
 // Fetch implements content.Store.
 func (c *Client) Fetch(ctx context.Context, refs []content.Ref, receive func(content.Ref, []byte) error) error {
@@ -123,8 +123,10 @@ func (c *Client) copyLarge(ctx context.Context, ref content.Ref, w io.Writer) (h
 		if r.err != nil || !r.held {
 			return false, r.err
 		}
-		hash.Write(r.value)
-		if _, err := w.Write(r.value); err != nil {
+		var hashing sync.WaitGroup
+		hashing.Go(func() { hash.Write(r.value) })
+		_, err := w.Write(r.value)
+		if hashing.Wait(); err != nil {
 			return false, err
 		}
 	}

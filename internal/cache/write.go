@@ -19,7 +19,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// streamMessageBytes keeps a message of a stream within gRPC's pooled buffers of 1 MiB.
+// streamMessageBytes keeps a message of a stream within a pooled buffer of 1 MiB.
 const streamMessageBytes = 1<<20 - 1024
 
 // write makes one batch durable.
@@ -86,10 +86,10 @@ func stream(ctx context.Context, f *flight, blob *content.Blob) (*wire.WriteResp
 		return nil, sourceError{sourceTrouble(blob, err)}
 	}
 	defer reader.Close()
+	data := make([]byte, streamMessageBytes) // Send has copied it when it returns
 	// Send fails once the node has answered, and CloseAndRecv then has that answer.
 	for message := (&wire.WriteLargeRequest{Digest: blob.Digest[:], Size: blob.Size}); call.Send(message) == nil; {
 		f.moved(len(message.Data))
-		data := make([]byte, streamMessageBytes)
 		n, err := fill(reader, data)
 		if err != nil {
 			return nil, sourceError{sourceTrouble(blob, err)}

@@ -36,6 +36,11 @@ func newIndex() index {
 	return index{positions: map[content.Digest]int{}, damaged: map[content.Digest]entry{}}
 }
 
+// reserve makes room in an empty index, so that filling it copies nothing.
+func (x *index) reserve(blobs int) {
+	x.log, x.positions = make([]entry, 0, blobs+blobs/8), make(map[content.Digest]int, blobs)
+}
+
 // Sizes returns the size of each blob, or -1 if it is not held, or is not marked though onlyMarked is set.
 func (x *index) Sizes(digests []content.Digest, onlyMarked bool) []int64 {
 	sizes := make([]int64, len(digests))

@@ -1,11 +1,10 @@
 package disk
 
 import (
-	"crypto/sha256"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash"
 	"io"
 	"math/rand/v2"
 	"strconv"
@@ -19,9 +18,6 @@ import (
 
 // A large blob's file holds each chunk followed by its checksum, so rot is found
 // before a reader is given any of it, and the reader can go on at another node.
-
-// syncEveryChunks bounds the dirty pages of one stream, and so the wait at its end.
-const syncEveryChunks = 32
 
 // PutLarge returns once the store durably holds the blob that fill writes. It
 // calls fill only if it needs the bytes.
@@ -58,49 +54,11 @@ func (s *Store) writeLarge(path string, ref content.Ref, fill func(io.Writer) er
 	if err != nil {
 		return err
 	}
-	w := &largeWriter{file: file, ref: ref, hash: sha256.New(), buffer: make([]byte, 0, chunk.Bytes+crcBytes)}
-	if err = fill(w); err == nil {
-		err = ErrMismatch
-		if w.index == chunk.Count(ref.Size) && content.Digest(w.hash.Sum(nil)) == ref.Digest {
-			err = file.SyncData()
-		}
+	w := newLargeWriter(file, ref)
+	if err = cmp.Or(fill(w), w.finish()); err == nil {
+		err = file.SyncData()
 	}
 	return errors.Join(err, file.Close())
-}
-
-type largeWriter struct {
-	file   vfs.File
-	ref    content.Ref
-	hash   hash.Hash
-	index  int64
-	buffer []byte // the start of chunk index
-}
-
-func (w *largeWriter) Write(data []byte) (int, error) {
-	for rest := data; len(rest) > 0; {
-		length := chunk.Length(w.ref.Size, w.index)
-		if length == 0 {
-			return 0, ErrMismatch
-		}
-		take := min(len(rest), length-len(w.buffer))
-		w.buffer, rest = append(w.buffer, rest[:take]...), rest[take:]
-		if len(w.buffer) == length {
-			if err := w.endChunk(); err != nil {
-				return 0, err
-			}
-		}
-	}
-	return len(data), nil
-}
-
-func (w *largeWriter) endChunk() error {
-	w.hash.Write(w.buffer)
-	_, err := w.file.Write(binary.LittleEndian.AppendUint32(w.buffer, chunkChecksum(w.ref.Digest, w.index, w.buffer)))
-	w.index, w.buffer = w.index+1, w.buffer[:0]
-	if err == nil && w.index%syncEveryChunks == 0 {
-		return w.file.SyncData()
-	}
-	return err
 }
 
 // chunkChecksum also fails for a good chunk in the wrong place.

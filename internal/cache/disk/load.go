@@ -21,6 +21,21 @@ const scanWindowBytes = 16 << 10
 type packScan struct {
 	entries []entry
 	marks   []content.Digest
+	synced  uint32 // how much of the pack its headers say was synced
+}
+
+// add notes the record at offset, and reports whether it ends within a pack of that size.
+func (scan *packScan) add(h header, id packID, offset, size int64) bool {
+	scan.synced = max(scan.synced, h.synced)
+	switch {
+	case offset+headerBytes+int64(h.size) > size:
+		return false
+	case h.kind == blobRecord:
+		scan.entries = append(scan.entries, h.entry(id, uint32(offset)))
+	case h.kind == markRecord:
+		scan.marks = append(scan.marks, h.digest)
+	}
+	return true
 }
 
 // load builds the index. What it cannot read is left out, for repair to bring back.
@@ -29,9 +44,6 @@ func (s *Store) load() error {
 		return err
 	}
 	if err := s.noteWrite(s.makeDirs()); err != nil && !errors.Is(err, ErrFull) {
-		return err
-	}
-	if err := s.loadLarge(); err != nil {
 		return err
 	}
 	names, err := s.list(s.packDir())
@@ -53,6 +65,14 @@ func (s *Store) load() error {
 		}
 	}
 	_ = scanners.Wait()
+	blobs := 0
+	for _, scan := range scans {
+		blobs += len(scan.entries) + len(scan.marks)
+	}
+	s.reserve(blobs)
+	if err := s.loadLarge(); err != nil {
+		return err
+	}
 	for _, scan := range scans { // oldest first, so that a repaired copy replaces the rotten one
 		s.publish(scan.entries...)
 		s.Mark(scan.marks)
@@ -81,25 +101,29 @@ func (s *Store) scanPack(id packID) (packScan, error) {
 	if err != nil {
 		return packScan{}, err
 	}
-	scan, synced := scanRecords(file, min(info.Size(), math.MaxUint32), id)
+	size := min(info.Size(), math.MaxUint32)
+	scan, summarized := s.readSummary(id, size)
+	if !summarized {
+		scan = scanRecords(file, size, id)
+	}
 	// Records past the last known sync may be torn by a loss of power, or, after a
 	// kill, be whole but only in the page cache.
 	unsynced := false
 	scan.entries = slices.DeleteFunc(scan.entries, func(e entry) bool {
-		if e.offset < synced {
+		if e.offset < scan.synced {
 			return false
 		}
 		unsynced = true
 		return readPacked(file, e, make([]byte, headerBytes+e.Size)) != nil
 	})
 	if unsynced && file.SyncData() != nil {
-		scan.entries = slices.DeleteFunc(scan.entries, func(e entry) bool { return e.offset >= synced })
+		scan.entries = slices.DeleteFunc(scan.entries, func(e entry) bool { return e.offset >= scan.synced })
 	}
 	return scan, nil
 }
 
-// scanRecords reads every intact header, and returns how much of the pack they say was synced.
-func scanRecords(file io.ReaderAt, size int64, id packID) (scan packScan, synced uint32) {
+// scanRecords reads every intact header.
+func scanRecords(file io.ReaderAt, size int64, id packID) (scan packScan) {
 	buffer := make([]byte, scanWindowBytes)
 	var window []byte // the bytes from offset on
 	for offset := int64(0); offset+headerBytes <= size; {
@@ -112,20 +136,12 @@ func scanRecords(file io.ReaderAt, size int64, id packID) (scan packScan, synced
 		}
 		h, ok := parseHeader(window, id, uint32(offset))
 		skip := headerBytes + int(h.size)
-		switch {
-		case !ok:
-			if skip = 1 + bytes.IndexByte(window[1:], recordMagic[0]); skip == 0 {
-				skip = len(window)
-			}
-		case h.kind == blobRecord && offset+int64(skip) <= size:
-			scan.entries = append(scan.entries, h.entry(id, uint32(offset)))
-		case h.kind == markRecord:
-			scan.marks = append(scan.marks, h.digest)
-		}
 		if ok {
-			synced = max(synced, h.synced)
+			scan.add(h, id, offset, size)
+		} else if skip = 1 + bytes.IndexByte(window[1:], recordMagic[0]); skip == 0 {
+			skip = len(window)
 		}
 		offset, window = offset+int64(skip), window[min(skip, len(window)):]
 	}
-	return scan, synced
+	return scan
 }

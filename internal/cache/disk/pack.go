@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/zeroahead"
 )
 
 const (
@@ -19,6 +20,7 @@ type packWriter struct {
 	id      packID
 	file    vfs.File
 	buffer  []byte
+	headers []byte // for the summary
 	written uint32
 	synced  uint32
 	err     error
@@ -39,7 +41,8 @@ func (h header) entry(pack packID, offset uint32) entry {
 
 func (p *packWriter) add(h header, data []byte) (offset uint32) {
 	offset, h.synced = p.written+uint32(len(p.buffer)), p.synced
-	p.buffer = append(h.append(p.buffer, p.id, offset), data...)
+	p.headers = h.append(p.headers, p.id, offset)
+	p.buffer = append(append(p.buffer, p.headers[len(p.headers)-headerBytes:]...), data...)
 	if len(p.buffer) >= packBufferBytes {
 		p.err = p.flush()
 	}
@@ -72,7 +75,7 @@ func (s *Store) syncPack(p *packWriter) error {
 // appendToPack runs write on the newest pack. The caller holds the turn.
 func (s *Store) appendToPack(write func(*packWriter) error) error {
 	c := &s.commits
-	if c.pack != nil && c.pack.written >= packBytes {
+	if c.pack != nil && (c.pack.written >= packBytes || len(c.pack.headers) >= maxSummaryBytes) {
 		s.endPack()
 	}
 	var err error
@@ -104,7 +107,7 @@ func (s *Store) beginPack() error {
 	if err != nil {
 		return err
 	}
-	c.pack = &packWriter{id: id, file: file}
+	c.pack = &packWriter{id: id, file: zeroahead.Wrap(file, 0)}
 	return s.syncDir(s.packDir())
 }
 
@@ -115,7 +118,9 @@ func (s *Store) endPack() {
 	}
 	s.commits.pack = nil
 	p.add(header{kind: checkpointRecord}, nil) // spares the next start from reading the last group back
-	if err := errors.Join(p.flush(), p.file.Close()); err != nil && p.synced == 0 {
+	if err := errors.Join(p.flush(), p.file.Close()); err == nil {
+		s.writeSummary(p)
+	} else if p.synced == 0 {
 		_ = s.fs.Remove(s.packPath(p.id)) // nothing refers to it
 	}
 }

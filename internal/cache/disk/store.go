@@ -6,7 +6,7 @@
 //   - A blob is in the index only after its SHA-256 was checked and its bytes synced.
 //   - No byte is returned unless its checksum matches. A bad copy leaves the index,
 //     and is listed by Damaged until it is written again.
-//   - Bytes are never overwritten, and a pack is never appended to after an error
+//   - Records are never overwritten, and a pack is never appended to after an error
 //     or a restart, so a failed write cannot harm an earlier one.
 //   - Names carry the format's version and each pack's salt, so no content of any
 //     file can stop the store from opening.
@@ -104,7 +104,7 @@ func (s *Store) noteWrite(err error) error {
 
 // makeDirs creates the store's directories, and makes every name on the way to them durable.
 func (s *Store) makeDirs() error {
-	for _, dir := range []string{s.largeDir(), s.partialDir(), s.packDir()} {
+	for _, dir := range []string{s.largeDir(), s.partialDir(), s.packDir(), s.summaryDir()} {
 		if err := s.fs.MkdirAll(dir, 0o700); err != nil {
 			return err
 		}

@@ -189,6 +189,31 @@ func TestAnyFlipOrCutCostsOnlyTheRecordsThatItTouches(t *testing.T) {
 	}
 }
 
+func TestASummaryIsUsedOnlyIfItIsWhole(t *testing.T) {
+	memory, data := vfs.NewMem(), noise(1, 100)
+	s := open(t, memory)
+	check(t, put(s, data))
+	s.Mark([]content.Digest{content.Sum(data)})
+	id := s.commits.pack.id
+	check(t, s.Close())
+	if scan, ok := s.readSummary(id, 1000); !ok || len(scan.entries) != 1 || len(scan.marks) != 1 {
+		t.Fatalf("got %+v, %v", scan, ok)
+	}
+	summary := rewrite(t, memory, s.summaryDir(), bytes.Clone)
+	for at := range summary {
+		flipped := bytes.Clone(summary)
+		flipped[at] ^= 1
+		for _, damaged := range [][]byte{flipped, summary[:at]} {
+			rewrite(t, memory, s.summaryDir(), func([]byte) []byte { return bytes.Clone(damaged) })
+			s = open(t, memory)
+			if !readable(t, s, data) || s.Sizes([]content.Digest{content.Sum(data)}, true)[0] < 0 {
+				t.Fatalf("damage at %d cost the blob or its mark", at)
+			}
+			check(t, s.Close())
+		}
+	}
+}
+
 func TestDamageIsDroppedAndReplaced(t *testing.T) {
 	for _, size := range []int{1000, chunk.Bytes + 1000} {
 		for name, edit := range map[string]func([]byte) []byte{
@@ -256,7 +281,7 @@ func FuzzScanRecords(f *testing.F) {
 	f.Add(append(header{kind: blobRecord, size: 3}.append(nil, id, 0), "abc"...))
 	f.Add(header{kind: markRecord}.append([]byte(recordMagic), id, 3))
 	f.Fuzz(func(t *testing.T, pack []byte) {
-		scan, _ := scanRecords(bytes.NewReader(pack), int64(len(pack)), id)
+		scan := scanRecords(bytes.NewReader(pack), int64(len(pack)), id)
 		for _, e := range scan.entries {
 			if int64(e.offset)+headerBytes+e.Size > int64(len(pack)) {
 				t.Fatalf("%+v is outside the pack", e)

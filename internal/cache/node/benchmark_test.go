@@ -2,11 +2,16 @@ package node_test
 
 import (
 	"io"
+	"math"
+	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
+	"github.com/quarrylabs/quarry/internal/cache"
 	"github.com/quarrylabs/quarry/internal/content"
 )
 
@@ -60,6 +65,56 @@ func BenchmarkColdUploadOf40000Files(b *testing.B) {
 			}
 			b.ReportMetric(float64(f.received())/float64(b.N)/1e6, "MB-received/op")
 		})
+	}
+}
+
+// Each of 64 builders has several steps that end at once. Past 8,192 tiny writes, a node turns some away.
+func BenchmarkConcurrentOutputs(b *testing.B) {
+	for name, load := range map[string]struct {
+		writers int
+		median  float64
+	}{"256x125KB": {256, 75_000}, "256x1KB": {256, 600}, "16384x1KB": {16384, 600}} {
+		b.Run(name, func(b *testing.B) {
+			f, source := realFarm(b), noise(0, 8<<20)
+			var clients []*cache.Client
+			for range 64 {
+				clients = append(clients, f.client(patient))
+			}
+			var next atomic.Int64
+			var writers sync.WaitGroup
+			b.ResetTimer()
+			for i := range load.writers {
+				writers.Go(func() {
+					for n := next.Add(1); n <= int64(b.N); n = next.Add(1) {
+						size := min(16+int(load.median*math.Exp(rand.NormFloat64())), len(source)/2)
+						tr := newTree(source[n%int64(len(source)/2):][:size])
+						if _, err := clients[i%len(clients)].Upload(b.Context(), tr.bundle, tr.refs); err != nil {
+							b.Error(err)
+						}
+					}
+				})
+			}
+			writers.Wait()
+			b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "blobs/s")
+		})
+	}
+}
+
+func BenchmarkOneBlobFor1000Builders(b *testing.B) {
+	const builders, size = 1000, 5 << 20
+	f, tr := realFarm(b), newTree(noise(1, size))
+	tr.upload(b, f.client(patient))
+	var clients []*cache.Client
+	for range builders {
+		clients = append(clients, f.client(patient))
+	}
+	b.SetBytes(builders * size)
+	for b.Loop() {
+		var copies errgroup.Group
+		for _, client := range clients {
+			copies.Go(func() error { return client.Copy(b.Context(), tr.root, io.Discard) })
+		}
+		check(b, copies.Wait())
 	}
 }
 

@@ -1,0 +1,95 @@
+package disk
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"hash"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/quarrylabs/quarry/internal/cache/chunk"
+	"github.com/quarrylabs/quarry/internal/content"
+)
+
+// cachedBlobBytes is the largest blob that stays in the page cache when it is written. A larger
+// one would push out many others, and taking new pages is slower than using the same ones again.
+const cachedBlobBytes = 32 << 20
+
+type chunkBuffer [chunk.Bytes + crcBytes]byte
+
+var chunkBuffers = sync.Pool{New: func() any { return new(chunkBuffer) }}
+
+// A largeWriter gathers one chunk while the one before is hashed and written. It must be finished.
+type largeWriter struct {
+	file vfs.File
+	ref  content.Ref
+	hash hash.Hash
+
+	index     int64
+	gathering *chunkBuffer
+	gathered  int
+	previous  *chunkBuffer // in use until work has ended
+	work      errgroup.Group
+}
+
+func newLargeWriter(file vfs.File, ref content.Ref) *largeWriter {
+	return &largeWriter{
+		file: file, ref: ref, hash: sha256.New(),
+		gathering: chunkBuffers.Get().(*chunkBuffer), previous: chunkBuffers.Get().(*chunkBuffer),
+	}
+}
+
+func (w *largeWriter) Write(data []byte) (int, error) {
+	for rest := data; len(rest) > 0; {
+		length := chunk.Length(w.ref.Size, w.index)
+		if length == 0 {
+			return 0, ErrMismatch
+		}
+		taken := copy(w.gathering[w.gathered:length], rest)
+		if w.gathered, rest = w.gathered+taken, rest[taken:]; w.gathered == length {
+			if err := w.endChunk(); err != nil {
+				return 0, err
+			}
+		}
+	}
+	return len(data), nil
+}
+
+func (w *largeWriter) endChunk() error {
+	if err := w.work.Wait(); err != nil {
+		return err
+	}
+	index, data := w.index, w.gathering[:w.gathered]
+	w.work.Go(func() error { _, err := w.hash.Write(data); return err })
+	w.work.Go(func() error { return w.store(index, data) })
+	w.index, w.gathered, w.gathering, w.previous = index+1, 0, w.previous, w.gathering
+	return nil
+}
+
+// store sends a chunk on its way to the disk, once those before it are there. That bounds
+// the dirty pages of one stream, and so the wait at its end.
+func (w *largeWriter) store(index int64, data []byte) error {
+	start := index * int64(len(chunkBuffer{}))
+	written, err := w.file.Write(binary.LittleEndian.AppendUint32(data, chunkChecksum(w.ref.Digest, index, data)))
+	if err == nil {
+		_, err = w.file.SyncTo(start + int64(written))
+	}
+	if w.ref.Size > cachedBlobBytes && start > 0 {
+		_ = unix.Fadvise(int(w.file.Fd()), 0, start, unix.FADV_DONTNEED) // only advice
+	}
+	return err
+}
+
+// finish returns nil if exactly the blob was written.
+func (w *largeWriter) finish() error {
+	err := w.work.Wait()
+	chunkBuffers.Put(w.gathering)
+	chunkBuffers.Put(w.previous)
+	if err == nil && (w.index != chunk.Count(w.ref.Size) || content.Digest(w.hash.Sum(nil)) != w.ref.Digest) {
+		return ErrMismatch
+	}
+	return err
+}
