@@ -73,3 +73,6 @@ func (f patientFile) Write(data []byte) (written int, err error) {
 	})
 	return written, err
 }
+
+// Preallocate does nothing. Pebble would reserve 35 MB for each write-ahead log that it keeps, and sync no faster.
+func (patientFile) Preallocate(_, _ int64) error { return nil }

@@ -7,7 +7,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/quarrylabs/quarry/internal/content"
-	"github.com/quarrylabs/quarry/internal/zeroahead"
 )
 
 const (
@@ -107,7 +106,7 @@ func (s *Store) beginPack() error {
 	if err != nil {
 		return err
 	}
-	c.pack = &packWriter{id: id, file: zeroahead.Wrap(file, 0)}
+	c.pack = &packWriter{id: id, file: file}
 	return s.syncDir(s.packDir())
 }
 

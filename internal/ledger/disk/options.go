@@ -11,7 +11,7 @@ import (
 
 func (d *Disk) options() *pebble.Options {
 	options := &pebble.Options{
-		FS:                 walFS{d.fs},
+		FS:                 d.fs,
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		Merger:             tallyMerger,
 		Logger:             pebbleLogger{},
