@@ -14,7 +14,7 @@ import (
 )
 
 // stepsPerWorker is about the least work that is worth a goroutine.
-const stepsPerWorker = 4096
+const stepsPerWorker = 2048
 
 // A sealedPage is a page that has been encoded. It is immutable.
 type sealedPage struct {

@@ -57,7 +57,7 @@ func (d *draft) mergeBetween(bounds []int, steps, scratch run) {
 	half := len(bounds) / 2
 	low, middle, high := bounds[0], bounds[half], bounds[len(bounds)-1]
 	var left sync.WaitGroup
-	if sortLeft := func() { d.mergeBetween(bounds[:half+1], steps, scratch) }; middle-low > 2*stepsPerWorker {
+	if sortLeft := func() { d.mergeBetween(bounds[:half+1], steps, scratch) }; middle-low > 4*stepsPerWorker {
 		left.Go(sortLeft)
 	} else {
 		sortLeft()

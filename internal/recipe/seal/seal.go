@@ -1,9 +1,9 @@
 // Package seal turns a recipe's JSON into its sealed form, and refuses every
 // fault that the files themselves can show, with its place.
 //
-// A file is parsed into a draft, in parallel if it is large. Then three things happen at once: its
-// steps are checked against one another, they are sorted, and its local paths
-// are hashed. Last, its pages are encoded in parallel. Time is linear in the
+// A file is parsed into a draft, in parallel if it is large. Then its steps are
+// sorted while its local paths are hashed, and its pages are encoded in parallel.
+// Meanwhile the steps are checked against one another. Time is linear in the
 // file but for sorting. The result depends neither on the number of cores nor on a Memory.
 package seal
 
@@ -116,25 +116,31 @@ func (s *Sealer) sealBytes(ctx context.Context, name, file string) (*sealedFile,
 	return s.sealDraft(ctx, d)
 }
 
+// sealDraft links d beside all else. A fault of that comes before any other.
 func (s *Sealer) sealDraft(ctx context.Context, d *draft) (*sealedFile, error) {
-	var (
-		fault *Error
-		runs  []run
-		group sync.WaitGroup
-	)
-	hashing, stopHashing := context.WithCancel(ctx)
-	defer stopHashing()
-	group.Go(func() {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	var fault *Error
+	var linking sync.WaitGroup
+	linking.Go(func() {
 		if fault = d.link(); fault != nil {
-			stopHashing()
+			stop()
 		}
 	})
-	group.Go(func() { runs = d.cutRuns() })
-	locals, err := s.resolveLocals(hashing, d)
-	if group.Wait(); fault != nil {
+	sealed, err := s.encode(ctx, d)
+	if linking.Wait(); fault != nil {
 		return nil, fault
 	}
-	if err != nil {
+	return sealed, err
+}
+
+// encode must be safe, though not right, for a draft that link refuses.
+func (s *Sealer) encode(ctx context.Context, d *draft) (*sealedFile, error) {
+	var runs []run
+	var sorting sync.WaitGroup
+	sorting.Go(func() { runs = d.cutRuns() })
+	locals, err := s.resolveLocals(ctx, d)
+	if sorting.Wait(); err != nil {
 		return nil, err
 	}
 	if err := s.sealUsedRecipes(ctx, d, locals); err != nil {
