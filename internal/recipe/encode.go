@@ -35,7 +35,10 @@ const (
 )
 
 // Append appends r's encoding.
-func (r *Root) Append(out []byte) []byte {
+func (r *Root) Append(out []byte) []byte { return r.AppendWithFirst(out, r.First.Append(nil)) }
+
+// AppendWithFirst is Append with a page's encoding in place of r.First.
+func (r *Root) AppendWithFirst(out, first []byte) []byte {
 	out = appendNumber(append(out, rootMagic...), version)
 	out = appendNumber(out, len(r.Outputs))
 	for i := range r.Outputs {
@@ -46,7 +49,7 @@ func (r *Root) Append(out []byte) []byte {
 		page := &r.Pages[i]
 		out = appendRef(appendNumber(appendText(out, page.FirstName), page.Steps), &page.Ref)
 	}
-	return r.First.encoder().appendBody(out)
+	return append(out, first[len(appendNumber([]byte(pageMagic), version)):]...)
 }
 
 // Append appends p's encoding.
@@ -102,10 +105,7 @@ func (e *PageEncoder) AddStep(s *Step) {
 func (e *PageEncoder) Append(out []byte) []byte {
 	const numberBytes = 4 * binary.MaxVarintLen32
 	out = slices.Grow(out, len(pageMagic)+numberBytes+len(e.references)+len(e.steps))
-	return e.appendBody(appendNumber(append(out, pageMagic...), version))
-}
-
-func (e *PageEncoder) appendBody(out []byte) []byte {
+	out = appendNumber(append(out, pageMagic...), version)
 	out = append(appendNumber(out, len(e.ends)), e.references...)
 	return append(appendNumber(appendNumber(out, e.inputCount), e.stepCount), e.steps...)
 }

@@ -158,24 +158,19 @@ func (s *Sealer) encode(ctx context.Context, d *draft) (*sealedFile, error) {
 }
 
 func (s *Sealer) writeRoot(file string, outputs []recipe.Output, pages []sealedPage) (*sealedFile, error) {
-	root := &recipe.Root{Outputs: outputs, First: new(recipe.Page)}
-	var err error
-	if pages[0].Steps > 0 {
-		if root.First, err = recipe.DecodePage(pages[0].data); err != nil {
-			return nil, fmt.Errorf("sealing %s: %w", file, err)
-		}
-	}
+	root := &recipe.Root{Outputs: outputs}
 	for _, page := range pages[1:] {
 		root.Pages = append(root.Pages, page.PageRef)
 		s.bundle.Add(page.blob)
 	}
-	data := root.Append(nil)
+	data := root.AppendWithFirst(nil, pages[0].data)
 	if len(data) > recipe.MaxPageBytes {
 		message := fmt.Sprintf("the outputs and the index of steps may take %d MiB when sealed", recipe.MaxPageBytes>>20)
 		return nil, &Error{Failure: step.LimitExceeded, File: file, Message: message}
 	}
 	// The strings of this root are parts of the source, which a decoded one does not keep alive.
-	if root, err = recipe.DecodeRoot(data); err != nil {
+	root, err := recipe.DecodeRoot(data)
+	if err != nil {
 		return nil, fmt.Errorf("sealing %s: %w", file, err)
 	}
 	return s.addRoot(file, data, root), nil
