@@ -1,0 +1,17 @@
+# Bugs that could lose data, hang a build or give a wrong answer
+
+Each was in code that passed its own tests. The recorded check found none, on one machine or on 31: reading found most
+of them before it ran, and the simulator two more.
+
+| bug | cause | found by |
+| --- | --- | --- |
+| A wide step waited for ever, or blocked its pool. | Its reservation could not move, and a stuck attempt never freed its slot. | Review; see [prior-art](prior-art.md). |
+| A later build failed for a builder's pause. | A timeout from before a failover was believed. | Review. |
+| An evaluation waited for memory that was free. | Only a release woke waiters, not a shrinking. | Review. |
+| A build with a huge list of outputs hung. | The ledger dropped the oversized fact, and nobody noticed. | Review. |
+| An upload could be marked whole on old receipts. | A repeated key was answered before its receipts were checked. | Writing the client against the ledger's rules. |
+| A damaged input could give a wrong trace entry. | A builder's cached files were audited only now and then. | Its author; see [builder-damage](builder-damage.md). |
+| Eight merge bombs held a scheduler for over 45 s. | Merging was bounded for each step, not for each turn or in memory. | Trying the limits; see [limits](limits.md). |
+| A bare majority never elected a leader. | Blank witnesses never counted. | The simulator; see [simulation](simulation.md). |
+| Lost bytes below a settled tree were not rebuilt. | The rerun trusted the mark. | The simulator. |
+| Remembering which outputs had been seen in the cache let a build succeed with lost files. | Nothing told the scheduler of the loss. | The evaluator's property test, before it was committed. Now the first 256 blobs are always asked about, and a cache node's change of state forgets the rest. |
