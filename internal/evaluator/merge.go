@@ -19,11 +19,11 @@ func (g *graph) resolveMerge(n *node, inputs []*content.Node) {
 		key := memoKey("", content.Digest{}, mounts)
 		m, known := g.library.merges.Get(key)
 		if !known {
-			tree, made, ok := g.merge(n, mounts)
-			if !ok {
+			tree, made, err := content.MergeWithin(g.room(), mounts, g.directory)
+			if m = newMerge(tree, made); !g.acceptMerge(n, m.bytes, err) {
 				return
 			}
-			m = g.library.merges.Add(key, newMerge(tree, made))
+			m = g.library.merges.Add(key, m)
 			g.ownBytes += m.bytes
 		}
 		r = &resolution{inputs: slices.Clone(inputs), merge: m}
@@ -59,24 +59,24 @@ const (
 	missesPerFetch = 128 << 10
 )
 
-// merge returns false if n is put off or the build has failed.
-func (g *graph) merge(n *node, mounts []content.Mount) (content.Node, []*content.Directory, bool) {
-	room := max(g.mergeRoom, smallMergeEntries)
-	tree, made, err := content.MergeWithin(room, mounts, g.directory)
+func (g *graph) room() int { return max(g.mergeRoom, smallMergeEntries) }
+
+// acceptMerge takes the outcome of a merge within g.room(). It returns false if n is
+// put off or the build has failed.
+func (g *graph) acceptMerge(n *node, madeBytes int64, err error) bool {
+	room := g.room()
 	if errors.Is(err, content.ErrMergeTooLarge) && room < content.MaxMergeEntries {
 		// n comes first in the next turn, by when the scheduler has granted the memory.
 		g.mergeRoom, g.merged = min(4*room, content.MaxMergeEntries), mergedBytesPerTurn
 		g.agenda = append(g.agenda, waiter{node: n})
-		return content.Node{}, nil, false
+		return false
 	}
 	if g.mergeRoom > 0 {
 		g.mergeRoom, g.merged = 0, mergedBytesPerTurn
 	}
 	if err == nil {
-		for _, directory := range made {
-			g.merged += directory.Size
-		}
-		return tree, made, true
+		g.merged += madeBytes
+		return true
 	}
 	if missing, ok := errors.AsType[*content.MissingError](err); ok {
 		wanted := make([]content.Node, len(missing.Refs))
@@ -92,5 +92,5 @@ func (g *graph) merge(n *node, mounts []content.Mount) (content.Node, []*content
 	} else {
 		g.fail(n, step.Fail(step.InputConflict, "%v", err))
 	}
-	return content.Node{}, nil, false
+	return false
 }

@@ -41,8 +41,8 @@ func (g *graph) identify(n *node, inputs []*content.Node, last *resolution) *res
 	key := memoKey(command, g.image, mounts)
 	id, known := g.library.identities.Get(key)
 	if !known {
-		tree, _, ok := g.merge(n, mounts)
-		if !ok {
+		tree, madeBytes, err := content.MergeRoot(g.room(), mounts, g.directory)
+		if !g.acceptMerge(n, madeBytes, err) {
 			return nil
 		}
 		id = g.library.identities.Add(key, step.Identify(command, tree.Digest, g.image))

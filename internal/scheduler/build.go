@@ -41,7 +41,8 @@ func (t *term) activate(record *wire.Build, inherited bool) {
 	t.gate.Enter(b.user())
 	t.dispatcher.AddBuild(record.GetId(), b.user(), inherited)
 
-	w := t.newWorld(b)
+	w := t.newWorld(t.memory)
+	w.term, w.build = t, b
 	go func() {
 		defer w.lease.release()
 		result, err := contain(func() (evaluator.Result, error) { return evaluator.NewBuild(request, t.library, w).Run(ctx) })

@@ -7,7 +7,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/quarrylabs/quarry/internal/evaluator"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -27,11 +26,7 @@ func (s *scheduler) Steps(name *wire.BuildName, stream wire.Scheduler_StepsServe
 		if err := t.confirm(ctx, record.GetResult()); err != nil {
 			return err
 		}
-		w := t.newWorld(nil)
-		defer w.lease.release()
-		lines, err := contain(func() ([]evaluator.Line, error) {
-			return evaluator.List(ctx, evaluator.RequestOf(record), evaluator.EndingOf(record), t.library, w)
-		})
+		lines, err := t.list(ctx, record, t.memory)
 		if err != nil {
 			return err
 		}

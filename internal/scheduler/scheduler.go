@@ -2,8 +2,8 @@
 // dispatcher and the admission gate their goroutines, clock and network, and
 // joins them to the ledger.
 //
-// Only the leader evaluates and dispatches. All that it holds in memory belongs
-// to one term, and the next leader derives it afresh from the ledger.
+// Only the leader evaluates and dispatches. Its graphs and queues belong to one
+// term, and the next leader derives them afresh from the ledger.
 package scheduler
 
 import (
@@ -56,6 +56,7 @@ type scheduler struct {
 	buildsBytes int64
 	// processors keeps evaluation from crowding out Raft and the builders' streams.
 	processors *semaphore.Weighted
+	finished   *mailbox[*wire.Build] // see rehearse
 
 	mu      sync.Mutex
 	term    *term         // nil unless this node leads
@@ -79,7 +80,7 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 	}
 	heap := limitHeap(config.MemoryBytes)
 	s := &scheduler{
-		config: config, store: store, caches: newCacheWatch(config.Caches), changed: make(chan struct{}),
+		config: config, store: store, caches: newCacheWatch(config.Caches), changed: make(chan struct{}), finished: newMailbox[*wire.Build](),
 		library: evaluator.NewLibrary(heap / libraryShare), buildsBytes: heap / buildsShare,
 		processors: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)*3/4, 1))),
 	}
@@ -94,6 +95,7 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return server.Serve(listener) })
 	group.Go(func() error { return s.ledger.Run(ctx) })
+	group.Go(func() error { s.rehearse(ctx); return nil })
 	for i := range config.Caches {
 		group.Go(func() error { return s.watchCache(ctx, i) })
 	}
@@ -117,6 +119,8 @@ func (s *scheduler) Follow() { s.setTerm(nil) }
 func (s *scheduler) Applied(outcomes []ledger.Outcome) {
 	if t, _ := s.standing(); t != nil {
 		t.post(func() { t.applied(outcomes) })
+	} else {
+		s.noteFinished(outcomes)
 	}
 }
 

@@ -15,14 +15,17 @@ import (
 type world struct {
 	content.Store
 	*ledger.State
+	scheduler *scheduler
+	lease     *memoryLease
+	woken     time.Time
+
+	// Nil for a listing, which wants nothing and so never waits.
 	term  *term
-	build *activeBuild // nil for a listing, which wants nothing and so never waits
-	lease *memoryLease
-	woken time.Time
+	build *activeBuild
 }
 
-func (t *term) newWorld(build *activeBuild) *world {
-	return &world{Store: t.store, State: t.ledger.State(), term: t, build: build, lease: t.memory.newLease(), woken: time.Now()}
+func (s *scheduler) newWorld(memory *memoryBudget) *world {
+	return &world{Store: s.store, State: s.ledger.State(), scheduler: s, lease: memory.newLease(), woken: time.Now()}
 }
 
 func (w *world) Current(receipts []content.Receipt) bool {
@@ -73,16 +76,16 @@ func (w *world) Await(ctx context.Context, progress evaluator.Progress) (evaluat
 func (w *world) noteEvaluating() { w.build.evaluating.Add(int64(time.Since(w.woken))) }
 
 func (w *world) Compute(ctx context.Context, work func()) error {
-	if err := w.term.processors.Acquire(ctx, 1); err != nil {
+	if err := w.scheduler.processors.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer w.term.processors.Release(1)
+	defer w.scheduler.processors.Release(1)
 	work()
 	return nil
 }
 
 func (w *world) Occupy(ctx context.Context, bytes int64) error {
-	if limit := w.term.buildsBytes; bytes > limit {
+	if limit := w.scheduler.buildsBytes; bytes > limit {
 		return step.Fail(step.LimitExceeded, "evaluating the build takes more than the %d MiB that the scheduler's memory_bytes allow it", limit>>20)
 	}
 	return w.lease.resize(ctx, bytes)

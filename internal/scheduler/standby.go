@@ -1,0 +1,61 @@
+package scheduler
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/evaluator"
+	"github.com/quarrylabs/quarry/internal/ledger"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+const (
+	// A follower rests this many times as long as it has rehearsed, within these bounds.
+	restPerRehearsal = 9
+	shortestRest     = time.Second
+	longestRest      = 10 * time.Second
+)
+
+// noteFinished offers a follower's rehearsals the latest build to succeed.
+func (s *scheduler) noteFinished(outcomes []ledger.Outcome) {
+	for _, outcome := range outcomes {
+		if result := outcome.Fact.GetBuildFinished().GetResult(); result.GetFailure() == nil && result.GetProgress().GetTotal() >= rehearsedSteps {
+			s.finished.put(outcome.Build)
+		}
+	}
+}
+
+// rehearsedSteps is the size from which a build takes noticeably longer on a cold scheduler.
+const rehearsedSteps = 1000
+
+// rehearse has a follower evaluate a recent build now and then. That fills its
+// library and its hot trace, so that as leader it has only the differences to fetch and merge.
+func (s *scheduler) rehearse(ctx context.Context) {
+	memory := newMemoryBudget(s.buildsBytes)
+	for {
+		if _, err := receive(ctx, s.finished.ready); err != nil {
+			return
+		}
+		records := s.finished.take()
+		if t, _ := s.standing(); t != nil || len(records) == 0 {
+			continue
+		}
+		began := time.Now()
+		if _, err := s.list(ctx, records[len(records)-1], memory); err != nil && ctx.Err() == nil {
+			slog.Warn("could not rehearse a build", "error", err)
+		}
+		if sleep(ctx, min(max(restPerRehearsal*time.Since(began), shortestRest), longestRest)) != nil {
+			return
+		}
+	}
+}
+
+// list evaluates a finished build again.
+func (s *scheduler) list(ctx context.Context, record *wire.Build, memory *memoryBudget) ([]evaluator.Line, error) {
+	w := s.newWorld(memory)
+	defer w.lease.release()
+	return contain(func() ([]evaluator.Line, error) {
+		return evaluator.List(ctx, evaluator.RequestOf(record), evaluator.EndingOf(record), s.library, w)
+	})
+}
