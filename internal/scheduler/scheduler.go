@@ -119,8 +119,6 @@ func (s *scheduler) Follow() { s.setTerm(nil) }
 func (s *scheduler) Applied(outcomes []ledger.Outcome) {
 	if t, _ := s.standing(); t != nil {
 		t.post(func() { t.applied(outcomes) })
-	} else {
-		s.noteFinished(outcomes)
 	}
 }
 
