@@ -119,6 +119,8 @@ func (s *scheduler) Follow() { s.setTerm(nil) }
 func (s *scheduler) Applied(outcomes []ledger.Outcome) {
 	if t, _ := s.standing(); t != nil {
 		t.post(func() { t.applied(outcomes) })
+	} else {
+		s.noteFinished(outcomes)
 	}
 }
 
