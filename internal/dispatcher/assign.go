@@ -46,6 +46,12 @@ func (d *Dispatcher) assign(p *pool) {
 
 // place returns the builder on which t should run, or wait for room.
 func (d *Dispatcher) place(t *task, share *buildShare) *builder {
+	if b := d.warmBuilderFor(t); b != nil {
+		return b
+	}
+	if b := t.neighbour(share); b != nil {
+		return b
+	}
 	return t.pool.builderFor(t)
 }
 
