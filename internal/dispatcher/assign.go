@@ -49,9 +49,6 @@ func (d *Dispatcher) place(t *task, share *buildShare) *builder {
 	if b := d.warmBuilderFor(t); b != nil {
 		return b
 	}
-	if b := t.neighbour(share); b != nil {
-		return b
-	}
 	return t.pool.builderFor(t)
 }
 
