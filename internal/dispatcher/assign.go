@@ -49,6 +49,9 @@ func (d *Dispatcher) place(t *task, share *buildShare) *builder {
 	if b := d.warmBuilderFor(t); b != nil {
 		return b
 	}
+	if b := t.neighbour(share); b != nil {
+		return b
+	}
 	return t.pool.builderFor(t)
 }
 
