@@ -59,6 +59,9 @@ func (c *claims) Swap(i, j int) { (*c)[i], (*c)[j] = (*c)[j], (*c)[i] }
 
 func (c *claims) Less(i, j int) bool {
 	a, b := (*c)[i], (*c)[j]
+	if a.remaining != b.remaining {
+		return a.remaining > b.remaining
+	}
 	return a.task.serial < b.task.serial
 }
 
