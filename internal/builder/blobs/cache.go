@@ -10,16 +10,12 @@ package blobs
 import (
 	"container/list"
 	"os"
-	"strconv"
 	"sync"
 
 	"github.com/quarrylabs/quarry/internal/builder/guard"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/memo"
 )
-
-// shards spreads files over directories, since creating one locks its directory.
-const shards = 32
 
 // blockBytes is the least that a file is taken to occupy. It makes the budget bound inodes too.
 const blockBytes = 16 << 10
@@ -45,10 +41,14 @@ type entry struct {
 // A Cache is safe for concurrent use.
 type Cache struct {
 	dir    string
+	cradle string // where files are written; the guard does not watch it
 	store  content.Store
 	budget int64
 	guard  *guard.Guard
 	small  *memo.Table[[]byte]
+	shards [shardCount]shard
+	// descriptors is /proc/self/fd, through which a file gets its first name.
+	descriptors *os.File
 
 	mu      sync.Mutex
 	entries map[Key]*entry
@@ -59,19 +59,21 @@ type Cache struct {
 
 // New creates dir, and a Cache in it.
 func New(dir string, store content.Store, budget int64, g *guard.Guard) (*Cache, error) {
-	for shard := range shards {
-		path := dir + "/" + strconv.Itoa(shard)
-		if err := os.MkdirAll(path, 0o700); err != nil {
-			return nil, err
-		}
-		g.Watch(path, guard.Files)
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	descriptors, err := os.Open("/proc/self/fd")
+	if err != nil {
+		return nil, err
+	}
+	// The name chooses the block group, which should not be the one that the last cache has just left.
+	SpreadChildren(dir)
+	cradle, err := os.MkdirTemp(dir, "cradle")
+	if err != nil {
+		return nil, err
 	}
 	small := memo.New(smallBudget, func(data []byte) int64 { return int64(len(data)) + smallOverhead })
-	return &Cache{dir: dir, store: store, budget: budget, guard: g, small: small, entries: map[Key]*entry{}}, nil
-}
-
-func (c *Cache) path(e *entry) string {
-	return c.dir + "/" + strconv.FormatUint(e.serial%shards, 10) + "/" + strconv.FormatUint(e.serial, 10)
+	return &Cache{dir: dir, cradle: cradle, store: store, budget: budget, guard: g, small: small, descriptors: descriptors, entries: map[Key]*entry{}}, nil
 }
 
 // A Hold keeps files in the cache until it is released.

@@ -1,9 +1,11 @@
 package blobs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -13,7 +15,7 @@ import (
 
 // One Acquire has at most parallelFetches × batchBytes in memory.
 const (
-	parallelFetches = 8
+	parallelFetches = 16
 	batchBytes      = 4 << 20 // a larger blob streams
 	batchFiles      = 512
 )
@@ -57,6 +59,7 @@ func (c *Cache) fetch(ctx context.Context, entries []*entry, missing *Missing) e
 	if len(entries) == 0 {
 		return nil
 	}
+	slices.SortFunc(entries, func(a, b *entry) int { return cmp.Compare(a.serial, b.serial) }) // so that batches share no shard
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelFetches)
 	var batch []*entry

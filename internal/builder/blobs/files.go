@@ -8,9 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"strconv"
-	"syscall"
 
 	"golang.org/x/sys/unix"
 
@@ -56,22 +54,25 @@ func (k Key) mode() uint32 {
 // create leaves a whole file at path, or none. Until then the file has no name, so
 // nothing else can write to it, and the guard does not hear of these writes.
 func (c *Cache) create(path string, key Key, fill func(io.Writer) error) error {
-	file, err := Open(c.dir, unix.O_WRONLY|unix.O_TMPFILE, key.mode())
+	file, err := Open(c.cradle, unix.O_WRONLY|unix.O_TMPFILE, key.mode())
 	if err != nil {
 		return err
 	}
-	self := "/proc/self/fd/" + strconv.Itoa(int(file.Fd()))
+	fd := int(file.Fd())
 	if err = fill(file); err == nil {
-		err = wrap("set the times of", path, unix.UtimesNano(self, fixedTimes))
+		err = wrap("set the times of", path, unix.UtimesNanoAt(fd, "", fixedTimes, unix.AT_EMPTY_PATH))
 	}
 	if err == nil {
-		err = wrap("link", path, unix.Linkat(unix.AT_FDCWD, self, unix.AT_FDCWD, path, unix.AT_SYMLINK_FOLLOW))
+		err = wrap("link", path, unix.Linkat(int(c.descriptors.Fd()), strconv.Itoa(fd), unix.AT_FDCWD, path, unix.AT_SYMLINK_FOLLOW))
 	}
 	return errors.Join(err, file.Close())
 }
 
 func (c *Cache) write(e *entry, fill func(io.Writer) error) error {
-	err := c.create(c.path(e), e.Key, fill)
+	err := c.makeShard(e)
+	if err == nil {
+		err = c.create(c.path(e), e.Key, fill)
+	}
 	if err == nil {
 		c.arrived(e)
 	}
@@ -128,30 +129,4 @@ func (c *Cache) Read(ctx context.Context, key Key) ([]byte, error) {
 		return nil, c.damaged(h.entries[key])
 	}
 	return data, err
-}
-
-// Adopt links into the cache the file at path, which had key's bytes when it looked
-// like hashed. It resets that file's mode and times. It may decline.
-func (c *Cache) Adopt(key Key, path string, hashed fs.FileInfo) {
-	h := c.hold([]Key{key})
-	defer h.Release()
-	arrival := make(chan struct{})
-	mine, _ := h.claim(arrival)
-	defer c.land(mine, arrival)
-	if len(mine) == 0 {
-		return
-	}
-	c.guard.Watch(filepath.Dir(path), guard.Bytes)
-	var now syscall.Stat_t
-	then, ok := hashed.Sys().(*syscall.Stat_t)
-	if !ok || syscall.Lstat(path, &now) != nil || now.Ctim != then.Ctim || now.Ino != then.Ino || now.Nlink > 1 {
-		return
-	}
-	// Extended attributes are not content, so later steps must not see them.
-	if length, err := unix.Llistxattr(path, nil); length > 0 || err != nil {
-		return
-	}
-	if unix.Chmod(path, key.mode()) == nil && Stamp(path) == nil && unix.Link(path, c.path(mine[0])) == nil {
-		c.arrived(mine[0])
-	}
 }

@@ -31,6 +31,7 @@ type Attempt struct {
 	stage    *staging.Stage
 	result   *outputs.Result
 	lapStart time.Time
+	rerun    bool
 }
 
 // Timing says where an attempt's time went.
@@ -39,7 +40,7 @@ type Timing struct{ Stage, Run, Seal, Store time.Duration }
 // Run runs a step and makes its outputs durable. Whatever the error, it returns
 // an Attempt, so that cleaning up can wait until the outcome has been reported.
 func (e *Executor) Run(ctx context.Context, task *step.Task) (*Attempt, error) {
-	a := &Attempt{executor: e, lapStart: time.Now()}
+	a := &Attempt{executor: e, lapStart: time.Now(), rerun: task.Rerun}
 	return a, a.run(ctx, task)
 }
 
@@ -80,9 +81,7 @@ func (a *Attempt) run(ctx context.Context, task *step.Task) error {
 	if err := a.Store(ctx); err != nil {
 		return err
 	}
-	for _, file := range a.result.Written {
-		e.blobs.Adopt(file.Key, file.Path, file.Hashed)
-	}
+	e.blobs.Adopt(a.result.Written)
 	a.Timing.Store = a.lap()
 	return nil
 }
@@ -191,7 +190,11 @@ func (a *Attempt) Store(ctx context.Context) (err error) {
 	if a.Log != (content.Ref{}) {
 		roots = append(roots, a.Log)
 	}
-	a.Upload, err = a.executor.config.Store.Upload(ctx, &a.result.Bundle, roots)
+	upload := a.executor.config.Store.Upload
+	if a.rerun { // perhaps for bytes that were lost below a tree that the cache takes to be whole
+		upload = a.executor.config.Store.UploadThoroughly
+	}
+	a.Upload, err = upload(ctx, &a.result.Bundle, roots)
 	return err
 }
 

@@ -28,15 +28,8 @@ type Source struct {
 // A Result is a step's outputs, ready to upload while the upper directory lasts.
 type Result struct {
 	Outputs []content.Entry
-	Bundle  content.Bundle // all below Outputs that may not be durable yet
-	Written []File         // the bundle's files
-}
-
-// A File is one that the step wrote.
-type File struct {
-	blobs.Key
-	Path   string
-	Hashed fs.FileInfo // from just before it was read
+	Bundle  content.Bundle  // all below Outputs that may not be durable yet
+	Written []blobs.Written // the bundle's files
 }
 
 type collector struct {

@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,7 +19,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
-const parallelHashes = 8
+const parallelHashes = 16
 
 var buffers = sync.Pool{New: func() any { return new([256 << 10]byte) }}
 
@@ -72,16 +73,21 @@ func (c *collector) hash(ctx context.Context, b *batch) error {
 		}
 	} else {
 		group, ctx := errgroup.WithContext(ctx)
-		group.SetLimit(parallelHashes)
-		for _, p := range b.files {
-			group.Go(func() error { return c.hashFile(ctx, p) })
+		var taken atomic.Int64
+		for range min(len(b.files), parallelHashes) {
+			group.Go(func() (err error) {
+				for i := taken.Add(1) - 1; i < int64(len(b.files)) && err == nil; i = taken.Add(1) - 1 {
+					err = c.hashFile(ctx, b.files[i])
+				}
+				return err
+			})
 		}
 		if err := group.Wait(); err != nil {
 			return err
 		}
 	}
 	for _, p := range b.files {
-		c.result.Written = append(c.result.Written, File{blobs.KeyOf(p.node), c.onDisk(p), p.info})
+		c.result.Written = append(c.result.Written, blobs.Written{Key: blobs.KeyOf(p.node), Path: c.onDisk(p), Hashed: p.info})
 	}
 	for _, p := range b.directories {
 		if err := c.hashDirectory(p); err != nil {

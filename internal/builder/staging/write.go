@@ -17,7 +17,7 @@ import (
 const (
 	directoryMode = 0o755
 	// parallelWriters is how many directories of one layer are filled at once.
-	parallelWriters = 8
+	parallelWriters = 16
 	// parallelEntries is the size from which a directory is worth a goroutine.
 	parallelEntries = 8
 )
