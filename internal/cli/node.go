@@ -11,6 +11,7 @@ import (
 	_ "net/http/pprof" // served only at a node's pprof address
 	"os"
 	"path/filepath"
+	"runtime"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -24,6 +25,10 @@ import (
 
 // nodeStopPatience bounds an orderly stop. Every node is safe to crash.
 const nodeStopPatience = 3 * time.Second
+
+// serverBallastBytes are never touched, so they take no memory. They keep a server with a small
+// heap from collecting its garbage after every few messages.
+const serverBallastBytes = 32 << 20
 
 var nodeRunners = map[trust.Role]func(context.Context, *cluster.NodeConfig) error{
 	trust.RoleScheduler: scheduler.Run,
@@ -82,6 +87,10 @@ func runNode(ctx context.Context, config *cluster.NodeConfig) error {
 		defer listener.Close()
 		slog.Info("serving profiles", "url", "http://"+listener.Addr().String()+"/debug/pprof/")
 		go func() { _ = http.Serve(listener, nil) }() // It ends with the listener.
+	}
+
+	if config.Role.Serves() {
+		defer runtime.KeepAlive(make([]byte, serverBallastBytes))
 	}
 
 	// Exiting, not returning, keeps the directory locked for as long as the node may write.
