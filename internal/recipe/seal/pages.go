@@ -81,15 +81,21 @@ func (w *pageWriter) writeRun(r run) (pages []sealedPage) {
 		if w.weight > 0 && w.weight+weight > pageWeight {
 			pages = append(pages, w.flush())
 		}
+		if w.weight == 0 && weight > pageWeight {
+			w.encoder.Reset(weight)
+			w.referenceOf = newIndex(len(w.pending))
+		}
 		w.weight += weight
 		w.addStep(s)
 	}
 	return append(pages, w.flush())
 }
 
+const typicalReferenceBytes = 64
+
 // sortInputs puts a step's distinct inputs in pending, in canonical order, and returns their weight.
 func (w *pageWriter) sortInputs(s placedStep) (weight int) {
-	w.pending, w.scratch = slices.Grow(w.pending[:0], len(s.inputs)), w.scratch[:0]
+	w.pending, w.scratch = slices.Grow(w.pending[:0], len(s.inputs)), slices.Grow(w.scratch[:0], typicalReferenceBytes*len(s.inputs))
 	sharePath := false
 	for i, input := range s.inputs {
 		start, reference := len(w.scratch), w.locals.sealed(w.draft, s.referenceOf(input))
@@ -115,7 +121,7 @@ func compareInputs(a, b encodedInput) int {
 }
 
 func (w *pageWriter) addStep(s placedStep) {
-	w.inputs = w.inputs[:0]
+	w.inputs = slices.Grow(w.inputs[:0], len(w.pending))
 	for _, input := range w.pending {
 		same := func(i int32) bool { return bytes.Equal(w.encoder.Reference(i), input.encoding) }
 		index, known := w.referenceOf.insert(hashOfBytes(input.encoding), same)

@@ -114,13 +114,27 @@ func (p *parser) parseInputs() {
 	for name := range p.members("an object of references by path") {
 		clean := p.keep(p.cleanPath("input path", name))
 		if p.peek() != '[' {
-			p.step.inputs = append(p.step.inputs, p.parseUse(clean, "a reference, or a list of references"))
+			p.parseInput(clean, "a reference, or a list of references")
 			continue
 		}
 		for range p.elements("a list of references") {
-			p.step.inputs = append(p.step.inputs, p.parseUse(clean, "a reference"))
+			p.parseInput(clean, "a reference")
 		}
 	}
+}
+
+// wideInputs is where a step gets room for all its inputs at once. One step may
+// gather all others, and growing by quarters would touch five times the memory.
+const wideInputs = 1024
+
+func (p *parser) parseInput(path, what string) {
+	if len(p.step.inputs) == wideInputs {
+		rest, _, _ := strings.Cut(p.text[p.at:], "}")
+		guess := 1 + min(strings.Count(rest, ","), len(rest)/len(`"a^b",`), recipe.MaxSteps)
+		p.step.inputs, p.keys = slices.Grow(p.step.inputs, guess), slices.Grow(p.keys, guess)
+		p.references, p.spellings = slices.Grow(p.references, guess), slices.Grow(p.spellings, guess)
+	}
+	p.step.inputs = append(p.step.inputs, p.parseUse(path, what))
 }
 
 func (p *parser) cleanPath(what string, written key) string {
