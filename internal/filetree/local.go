@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -76,10 +75,9 @@ func readRecipe(at location) ([]byte, error) {
 // Resolve returns the file or directory at each path.
 func (s *Scanner) Resolve(ctx context.Context, paths []string) (_ []content.Node, err error) {
 	res := &resolution{Scanner: s, paths: paths, nodes: make([]content.Node, len(paths))}
-	distinct, firstOf := findRepeats(paths)
 	var jobs []job
-	for batch := range slices.Chunk(distinct, filesPerJob) {
-		jobs = append(jobs, func(r *reader) { res.parts.report(res.batch(r, batch)) })
+	for first := 0; first < len(paths); first += filesPerJob {
+		jobs = append(jobs, func(r *reader) { res.parts.report(res.batch(r, first)) })
 	}
 	res.parts = join{left: len(jobs), then: func(first error) { err = first }}
 	runJobs(ctx, jobs)
@@ -89,24 +87,7 @@ func (s *Scanner) Resolve(ctx context.Context, paths []string) (_ []content.Node
 	if err != nil {
 		return nil, err
 	}
-	for i, first := range firstOf {
-		res.nodes[i] = res.nodes[first]
-	}
 	return res.nodes, nil
-}
-
-// findRepeats returns the index of each distinct path, and for every path that of its first mention.
-func findRepeats(paths []string) (distinct, firstOf []int) {
-	distinct, firstOf = make([]int, 0, len(paths)), make([]int, len(paths))
-	seen := make(map[string]int, len(paths))
-	for i, path := range paths {
-		first, repeated := seen[path]
-		if !repeated {
-			first, seen[path], distinct = i, i, append(distinct, i)
-		}
-		firstOf[i] = first
-	}
-	return distinct, firstOf
 }
 
 // A resolution is one call of Resolve.
@@ -118,12 +99,13 @@ type resolution struct {
 }
 
 // batch resolves one job's paths. With an error it returns the index of that path.
-func (res *resolution) batch(r *reader, indexes []int) (int, error) {
+func (res *resolution) batch(r *reader, first int) (int, error) {
 	if err := r.crew.ctx.Err(); err != nil {
-		return indexes[0], err
+		return first, err
 	}
-	files := make([]content.Entry, 0, len(indexes))
-	for _, i := range indexes {
+	end := min(first+filesPerJob, len(res.paths))
+	files := make([]content.Entry, 0, end-first)
+	for i := first; i < end; i++ {
 		path := res.paths[i]
 		fd, err := r.open(unix.AT_FDCWD, path, 0)
 		if isAbsent(err) {
