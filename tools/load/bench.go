@@ -37,6 +37,8 @@ type shape struct {
 	faults             []string
 	faultAfter         time.Duration
 	nodesFile          string
+	disturbed          bool
+	timeline           string
 }
 
 func (s shape) check(defaults shape) error {

@@ -96,6 +96,8 @@ func newWorkloadCommand(w workload, o *options) *cobra.Command {
 		flags.StringSliceVar(&s.faults, "fault", nil, "faults to cause, a second apart: "+faultNames())
 		flags.DurationVar(&s.faultAfter, "fault-after", 0, "when to cause the first (default: half way through the arrivals, at least 2s)")
 		flags.StringVar(&s.nodesFile, "nodes", "", "nodes.json of the QUARRY_CONFIG cluster, if it is on this machine: allows faults and usage figures")
+		flags.BoolVar(&s.disturbed, "disturbed", false, "other work or faults reach the cluster meanwhile: print the executions, but do not gate on them")
+		flags.StringVar(&s.timeline, "timeline", "", "write each build's times to this CSV file")
 	}
 	if s.rate > 0 {
 		flags.Float64Var(&s.rate, "rate", s.rate, "builds a second")

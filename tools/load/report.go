@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"os"
 	"slices"
 	"time"
 )
@@ -13,6 +14,11 @@ func (m *monorepo) measure(ctx context.Context, jobs []*job, checkouts int) (*ro
 	r, err := m.play(ctx, jobs, checkouts, m.faults)
 	if err != nil {
 		return nil, err
+	}
+	if m.timeline != "" {
+		if err := os.WriteFile(m.timeline, r.timeline(), 0o644); err != nil {
+			return nil, err
+		}
 	}
 	if err := r.gates(); err != nil {
 		return nil, err
@@ -32,6 +38,17 @@ func (m *monorepo) measure(ctx context.Context, jobs []*job, checkouts int) (*ro
 	m.printf("  the latest start of a client was %.3f s after it was due, which counts as added wait\n", r.latest.Seconds())
 	m.printf("  added wait of all builds: %s s\n", addedWaits(jobs))
 	return r, nil
+}
+
+// timeline is a CSV table of the builds, with times in seconds. Ids and Unix times match the nodes' logs.
+func (r *round) timeline() []byte {
+	table := []byte("build,due,started_late,wait,critical_path,added,open_steps,client_cpu\n")
+	for _, j := range r.jobs {
+		table = fmt.Appendf(table, "%s,%.3f,%.3f,%.3f,%.3f,%.3f,%d,%.3f\n", j.build.ID, float64(j.start.UnixMilli())/1000,
+			j.build.Start.Sub(j.start).Seconds(), j.wait().Seconds(), j.forecast.CriticalPath.Seconds(), j.added().Seconds(),
+			j.forecast.Open, j.build.CPU.Seconds())
+	}
+	return table
 }
 
 // sample is a sorted list of measurements.

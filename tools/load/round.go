@@ -36,6 +36,7 @@ func (j *job) added() time.Duration { return j.wait() - j.forecast.CriticalPath 
 type round struct {
 	jobs               []*job
 	faults             []string
+	disturbed          bool
 	executions, needed int
 	elapsed, latest    time.Duration // latest is the longest that the driver kept a build waiting
 	usage              string
@@ -48,7 +49,7 @@ func (m *monorepo) play(ctx context.Context, jobs []*job, checkouts int, faults 
 	if err != nil {
 		return nil, err
 	}
-	r := &round{jobs: jobs, faults: faults}
+	r := &round{jobs: jobs, faults: faults, disturbed: m.disturbed}
 	before := m.farm.usage()
 	r.executions, err = m.farm.countExecutions(ctx, func() error {
 		faultCtx, endFaults := context.WithCancel(ctx)
@@ -159,7 +160,7 @@ func (r *round) gates() error {
 		return fmt.Errorf("gate missed: of %d builds, %d wrong, %d failed and %d unfinished; the first:\n%w",
 			len(r.jobs), len(wrong), len(failed), len(unfinished), errors.Join(all[:min(len(all), 3)]...))
 	}
-	if len(r.faults) > 0 {
+	if len(r.faults) > 0 || r.disturbed {
 		return nil
 	}
 	return gateExecutions(r.executions, r.needed)
