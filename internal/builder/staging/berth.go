@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/quarrylabs/quarry/internal/builder/blobs"
 	"github.com/quarrylabs/quarry/internal/builder/guard"
 	"github.com/quarrylabs/quarry/internal/sandbox"
 )
@@ -46,7 +47,7 @@ func (s *Stager) newBerth() (*berth, error) {
 	if err := errors.Join(makeDirectory(b.dir), makeDirectory(b.upper())); err != nil {
 		return nil, err
 	}
-	b.flags = directoryFlags(b.upper())
+	b.flags = blobs.Flags(b.upper())
 	return b, nil
 }
 
@@ -107,7 +108,7 @@ func (b *berth) renew(dir string) error {
 	if err := unix.Lstat(dir, &stat); err != nil {
 		return err
 	}
-	if stat.Mode != unix.S_IFDIR|directoryMode || stat.Size > maxSpareBytes || directoryFlags(dir) != b.flags {
+	if stat.Mode != unix.S_IFDIR|directoryMode || stat.Size > maxSpareBytes || blobs.Flags(dir) != b.flags {
 		return errors.New("the directory was changed")
 	}
 	if err := removeAttributes(dir); err != nil {
@@ -158,26 +159,4 @@ func removeAttributes(path string) error {
 		err = errors.Join(err, unix.Lremovexattr(path, string(name)))
 	}
 	return err
-}
-
-// directoryFlags returns what chattr sets, or zero on a file system without such flags.
-func directoryFlags(dir string) (flags uint32) {
-	withDirectory(dir, func(fd int) { flags, _ = unix.IoctlGetUint32(fd, unix.FS_IOC_GETFLAGS) })
-	return flags
-}
-
-// spreadChildren asks ext4 to put dir's subdirectories in different block groups.
-// Without a journal, it searches past every inode of the group that was freed in
-// the last seconds each time that it creates one. Other file systems refuse the hint.
-func spreadChildren(dir string) {
-	const topDirectory = 0x20000 // FS_TOPDIR_FL
-	flags := directoryFlags(dir) | topDirectory
-	withDirectory(dir, func(fd int) { _ = unix.IoctlSetPointerInt(fd, unix.FS_IOC_SETFLAGS, int(flags)) })
-}
-
-func withDirectory(dir string, use func(fd int)) {
-	if fd, err := unix.Open(dir, unix.O_DIRECTORY|unix.O_CLOEXEC, 0); err == nil {
-		use(fd)
-		_ = unix.Close(fd)
-	}
 }

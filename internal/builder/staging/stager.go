@@ -60,7 +60,7 @@ type Stager struct {
 func New(dir string, cache *blobs.Cache, g *guard.Guard, maxEntries int64) *Stager {
 	s := &Stager{dir: dir, blobs: cache, guard: g, maxEntries: maxEntries, exact: map[content.Ref]*layer{}, similar: map[uint64][]*layer{}}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	spreadChildren(dir)
+	blobs.SpreadChildren(dir)
 	return s
 }
 
