@@ -62,6 +62,8 @@ func (b *Build) store(ctx context.Context, blobs []*content.Blob) error {
 // extra cost. Past that, what has been seen there in this epoch is not asked about again.
 const alwaysVerified = 256
 
+const bytesPerListedBlob = 128
+
 // secureOutputs makes sure that all that the build is about to report can be fetched.
 func (b *Build) secureOutputs(ctx context.Context) error {
 	var links []*content.Blob
@@ -81,9 +83,11 @@ func (b *Build) secureOutputs(ctx context.Context) error {
 	}
 	library := b.graph.library
 	epoch := library.epoch.Load()
-	asked := 0
+	asked := int64(0)
 	tree, err := b.explore(ctx, nodes, func(node *content.Node) bool {
-		asked++
+		if asked++; node.Kind == content.KindDirectory {
+			asked += node.Size / bytesPerListedBlob
+		}
 		return asked > alwaysVerified && library.isVerified(node, epoch)
 	})
 	if err != nil {

@@ -26,7 +26,7 @@ type Library struct {
 }
 
 // parsedPerEncodedByte is about how much larger a page is in memory than in the cache.
-const parsedPerEncodedByte = 5
+const parsedPerEncodedByte = 6
 
 // Builds are a crowd when their wants take an eighth as much memory as the Library.
 const bytesPerWant = 8 * nodeBytes

@@ -2,7 +2,6 @@ package evaluator
 
 import (
 	"errors"
-	"slices"
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/step"
@@ -26,7 +25,8 @@ func (g *graph) resolveMerge(n *node, inputs []*content.Node) {
 			m = g.library.merges.Add(key, m)
 			g.ownBytes += m.bytes
 		}
-		r = &resolution{inputs: slices.Clone(inputs), merge: m}
+		r = newResolution(inputs, content.Digest{})
+		r.merge = m
 		// A page may keep a merge alive only if that is about the page's own weight.
 		if m.bytes <= pinnedBytesPerInput*int64(len(inputs)) {
 			slot.Store(r)

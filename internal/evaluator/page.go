@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+	"unique"
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/recipe"
@@ -26,29 +27,46 @@ func newLoadedPage(page *recipe.Page, bytes int64) *loadedPage {
 	return &loadedPage{page, bytes, make([]atomic.Pointer[resolution], len(page.Steps)), make([]atomic.Uint64, len(page.References))}
 }
 
-// A resolution is what a step comes to with certain inputs. It is immutable.
+// A resolution is what a step comes to with certain inputs. Only its epoch changes.
+//
+// A hit is bound by cache misses, so what it reads is in this one allocation: a
+// copy of the entry, with room for the usual numbers of inputs and outputs.
 type resolution struct {
-	inputs []*content.Node // into pages, directories and entries
+	inputs []*content.Node // into pages, directories and other resolutions
+	few    [4]*content.Node
 	image  content.Digest
+	merge  *merge // of a step without a command
 
-	merge *merge  // of a step without a command
-	id    step.ID // of any other
-
-	entry *step.Entry // nil until it is known
-	epoch uint64      // in which the entry was seen
+	epoch  atomic.Uint64 // the last in which the trace was seen to have the entry; 0 if only its ID is known
+	output [1]content.Entry
+	entry  step.Entry
 
 	duration time.Duration // of the step's last known run, with whatever inputs
+}
+
+func newResolution(inputs []*content.Node, image content.Digest) *resolution {
+	r := &resolution{image: image}
+	r.inputs = append(r.few[:0], inputs...)
+	return r
 }
 
 func (r *resolution) matches(inputs []*content.Node, image *content.Digest) bool {
 	return r != nil && r.image == *image && slices.EqualFunc(r.inputs, inputs, func(a, b *content.Node) bool { return a == b || *a == *b })
 }
 
+// withEntry returns r itself if it has that entry already, since others point into it.
 func (r *resolution) withEntry(entry *step.Entry, epoch uint64) *resolution {
-	return &resolution{
-		inputs: r.inputs, image: r.image, id: r.id, epoch: epoch, entry: entry,
-		duration: max(entry.Recorded.Sub(entry.Started), time.Microsecond),
+	if seen := r.epoch.Load(); seen > 0 && r.entry.Index == entry.Index && r.entry.Recorded.Equal(entry.Recorded) && slices.Equal(r.entry.Outputs, entry.Outputs) {
+		r.epoch.Store(max(seen, epoch))
+		return r
 	}
+	next := newResolution(r.inputs, r.image)
+	next.epoch.Store(epoch)
+	next.entry, next.duration = *entry, max(entry.Recorded.Sub(entry.Started), time.Microsecond)
+	if len(entry.Outputs) == 1 {
+		next.entry.Outputs = append(next.output[:0], content.Entry{Name: unique.Make(entry.Outputs[0].Name).Value(), Node: entry.Outputs[0].Node})
+	}
+	return next
 }
 
 // A loadedRecipe is a root with all of its pages.

@@ -22,14 +22,15 @@ func (g *graph) resolveCommand(n *node, inputs []*content.Node) {
 			return
 		}
 	}
-	if r.entry == nil || r.epoch < g.epoch {
-		if entry := g.policy.hot(r.id); entry != nil {
-			r = r.withEntry(entry, g.epoch)
+	known := r.epoch.Load() >= g.epoch
+	if !known {
+		if entry := g.policy.hot(r.entry.ID); entry != nil {
+			r, known = r.withEntry(entry, g.epoch), true
 			slot.Store(r)
 		}
 	}
-	if r.entry != nil && r.epoch >= g.epoch && g.policy.accepts(r.entry, s.Name) {
-		g.completeCommand(n, r.entry)
+	if known && g.policy.accepts(&r.entry, s.Name) {
+		g.completeCommand(n, &r.entry)
 		return
 	}
 	g.awaitIdentity(n, r)
@@ -47,8 +48,8 @@ func (g *graph) identify(n *node, inputs []*content.Node, last *resolution) *res
 		}
 		id = g.library.identities.Add(key, step.Identify(command, tree.Digest, g.image))
 	}
-	r := &resolution{inputs: slices.Clone(inputs), image: g.image, id: id}
-	if last != nil {
+	r := newResolution(inputs, g.image)
+	if r.entry.ID = id; last != nil {
 		r.duration = last.duration
 	}
 	return r
@@ -66,12 +67,13 @@ func (g *graph) mount(n *node, inputs []*content.Node) []content.Mount {
 
 // awaitIdentity makes n wait for a run, which it asks for unless a twin has.
 func (g *graph) awaitIdentity(n *node, r *resolution) {
-	first, wanted := g.resolved[r.id]
-	g.resolved[r.id], n.twin, n.awaited = n, first, r
+	id := r.entry.ID
+	first, wanted := g.resolved[id]
+	g.resolved[id], n.twin, n.awaited = n, first, r
 	n.page.resolutions[n.index].Store(r)
 	if !wanted {
 		s := n.step()
-		task := &step.Task{ID: r.id, Name: s.Name, Command: s.Command, Image: r.image, Inputs: slices.Clone(g.mount(n, r.inputs))}
+		task := &step.Task{ID: id, Name: s.Name, Command: s.Command, Image: r.image, Inputs: slices.Clone(g.mount(n, r.inputs))}
 		g.needs.wants = append(g.needs.wants, step.Want{Task: task, Remaining: g.pathToEnd(n)})
 	}
 }
@@ -94,10 +96,13 @@ func (g *graph) answer(answer step.Answer) {
 		next := n.twin
 		if answer.Entry != nil {
 			slot := &n.page.resolutions[n.index]
-			if last := slot.Load(); last == nil || last.id != answer.ID || last.entry == nil || last.epoch < g.epoch {
-				slot.Store(n.awaited.withEntry(answer.Entry, g.epoch))
+			r := slot.Load()
+			if r.entry.ID != answer.ID {
+				r = n.awaited
 			}
-			g.completeCommand(n, answer.Entry)
+			r = r.withEntry(answer.Entry, g.epoch)
+			slot.Store(r)
+			g.completeCommand(n, &r.entry)
 		} else if answer.Failure != nil && next == nil {
 			g.fail(n, answer.Failure)
 		}

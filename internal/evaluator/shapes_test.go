@@ -90,6 +90,23 @@ func BenchmarkAllHits(b *testing.B) {
 	}
 }
 
+// The outputs of all steps are gathered in one directory, and each commit changes one of them.
+func BenchmarkOneEdit(b *testing.B) {
+	f := newFarm(b, 1, hasher)
+	for i := 0; b.Loop(); i++ {
+		b.StopTimer()
+		commit := wide(40_000, fmt.Sprint(i))
+		commit.Recipe.Steps["link"].Program = nil
+		commit = commit.Recipe.Seal(pageSteps)
+		f.submit(commit)
+		if i > 0 {
+			b.StartTimer()
+		}
+		f.finish()
+		b.StartTimer()
+	}
+}
+
 // idle is a build that never gives way to others.
 type idle struct{ *build }
 
