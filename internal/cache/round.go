@@ -16,7 +16,9 @@ import (
 
 const (
 	// Waits are counted in ticks, so a process that was itself paused blames no node.
-	tick          = 10 * time.Millisecond
+	// Ticks lengthen with a round's age, so that many waiting rounds add little to an overload.
+	minTick       = 10 * time.Millisecond
+	maxTick       = 200 * time.Millisecond
 	minRetryDelay = 20 * time.Millisecond
 	maxRetryDelay = 500 * time.Millisecond
 	// doubtTime is how long the last node that might have a blob is waited for.
@@ -101,8 +103,9 @@ func (q question[T]) pursue(ctx context.Context, c *Client) ([]outcome[T], error
 }
 
 func (r *round[T]) run(ctx context.Context) error {
-	ticker := time.NewTicker(tick)
-	defer ticker.Stop()
+	tick, age := minTick, time.Duration(0)
+	timer := time.NewTimer(tick)
+	defer timer.Stop()
 	for ctx.Err() == nil {
 		for _, request := range r.state.Next() {
 			r.launch(request)
@@ -119,8 +122,11 @@ func (r *round[T]) run(ctx context.Context) error {
 			if err := r.land(landing); err != nil {
 				return err
 			}
-		case <-ticker.C:
-			r.tick()
+		case <-timer.C:
+			r.advance(tick)
+			age += tick
+			tick = min(max(age/4, minTick), maxTick)
+			timer.Reset(tick)
 		case <-ctx.Done():
 		case <-r.client.alive.Done():
 			return fmt.Errorf("%w: the client is closed", content.ErrUnavailable)
@@ -203,7 +209,7 @@ func (r *round[T]) hopeless(err error) error {
 	return nil
 }
 
-func (r *round[T]) tick() {
+func (r *round[T]) advance(tick time.Duration) {
 	r.idle += tick
 	for f := range r.flights {
 		if sent := f.sent.Load(); sent > r.furthest[f.Node] {

@@ -20,7 +20,7 @@ type Goal uint8
 
 // The goals.
 const (
-	// Write offers a blob to its owners, and ends when a quorum has it.
+	// Write sends a blob to a quorum: its first owners. Repair brings it to the last, in bulk.
 	Write Goal = iota
 	// Check asks a blob's owners whether a quorum has it. A wrong no costs only a write.
 	Check
@@ -85,10 +85,13 @@ func NewRound(goal Goal, table placement.Table, refs []content.Ref, spread int) 
 		goal: goal, width: placement.Owners, need: min(placement.Quorum, nodes),
 		health: make([]health, nodes), orders: make([]int, 0, len(refs)*nodes), replies: make([]Reply, len(refs)*nodes),
 	}
-	if goal == Find {
+	first := spread % r.need // the last owner may not have a new blob yet
+	switch goal {
+	case Write:
+		r.width = r.need
+	case Find:
 		r.width, r.need = 1, 1
 	}
-	first := spread % min(placement.Owners, nodes)
 	for blob := range refs {
 		r.orders = table.AppendOrder(r.orders, refs[blob].Digest)
 		order := r.orders[blob*nodes:]
