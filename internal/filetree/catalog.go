@@ -52,6 +52,7 @@ func (c *catalog) find(digest content.Digest) *content.Blob {
 
 func (c *catalog) index() {
 	c.table = make([]slot, 2*c.entries+1)
+	clear(c.table) // a fresh page that is read first faults twice
 	for i, shelf := range c.shelves {
 		for j := range shelf.entries {
 			if entry := &shelf.entries[j]; entry.Kind == content.KindFile {

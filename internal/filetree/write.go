@@ -45,7 +45,7 @@ func WriteAll(ctx context.Context, store content.Store, entries []content.Entry,
 
 	scratch := ".quarry-" + rand.Text()
 	fresh, old := scratch+"/new", scratch+"/old"
-	defer func() { err = errors.Join(err, root.RemoveAll(scratch)) }()
+	defer func() { err = errors.Join(err, removeAll(root, scratch)) }()
 	if err := root.Mkdir(scratch, 0o700); err != nil {
 		return err
 	}

@@ -81,29 +81,13 @@ func (u *unpacker) writeFiles(ctx context.Context) error {
 			small = append(small, ref)
 		}
 	}
-	// A full pool blocks the fetch, which bounds the bytes in memory.
-	writers, ctx := errgroup.WithContext(ctx)
-	writers.SetLimit(unpackWriters + 1)
-	writers.Go(func() error {
-		return u.store.Fetch(ctx, small, func(ref content.Ref, data []byte) error {
-			for _, to := range u.files[ref] {
-				if ctx.Err() != nil {
-					break
-				}
-				writers.Go(func() error {
-					return u.create(to, func(file *os.File) error {
-						_, err := file.Write(data)
-						return err
-					})
-				})
-			}
-			return ctx.Err()
-		})
-	})
+	streams, ctx := errgroup.WithContext(ctx)
+	streams.SetLimit(unpackWriters + 1)
+	streams.Go(func() error { return u.writeSmall(ctx, small) })
 	for _, ref := range large {
-		writers.Go(func() error { return u.stream(ctx, ref) })
+		streams.Go(func() error { return u.stream(ctx, ref) })
 	}
-	return writers.Wait()
+	return streams.Wait()
 }
 
 // stream fetches a large file to its first destination, and copies it from there.
