@@ -23,7 +23,15 @@ type slot struct {
 	number int32 // plus one; 0 if the slot is free
 }
 
-func newIndex(keys int) index { return index{slots: make([]slot, 1<<bits.Len(uint(2*keys)))} }
+func newIndex(keys int) index { return index{slots: newSlots(1 << bits.Len(uint(2*keys)))} }
+
+// newSlots writes to its memory at once. A fresh page that is read first faults
+// twice, and the second fault interrupts every core that runs the process.
+func newSlots(count int) []slot {
+	slots := make([]slot, count)
+	clear(slots)
+	return slots
+}
 
 // probe returns the slot of the key that is(number) recognises, or else a free one.
 func (x *index) probe(hash uint32, is func(number int32) bool) *slot {
@@ -54,7 +62,7 @@ func (x *index) insert(hash uint64, is func(number int32) bool) (number int32, k
 
 func (x *index) grow() {
 	old := x.slots
-	x.slots = make([]slot, max(2*len(old), 32))
+	x.slots = newSlots(max(2*len(old), 32))
 	for _, s := range old {
 		if s.number != 0 {
 			*x.probe(s.hash, func(int32) bool { return false }) = s
