@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"os"
 	"slices"
 	"strings"
 
@@ -56,6 +57,7 @@ type Sealed struct {
 	bundle  *content.Bundle
 	sealer  *seal.Sealer
 	reseals int
+	stamps  *filetree.Stamps // nil unless QUARRY_STAMPS names their file
 }
 
 // Seal reads and checks a source. It needs no cluster.
@@ -82,7 +84,10 @@ func isChanged(err error) bool {
 
 func (s *Sealed) seal(ctx context.Context) error {
 	s.bundle = new(content.Bundle)
-	s.sealer = seal.NewSealer(filetree.NewScanner(s.bundle, filetree.Options{SkipGit: true}), s.bundle)
+	if path := os.Getenv("QUARRY_STAMPS"); path != "" {
+		s.stamps = filetree.LoadStamps(path)
+	}
+	s.sealer = seal.NewSealer(filetree.NewScanner(s.bundle, filetree.Options{SkipGit: true, Stamps: s.stamps}), s.bundle)
 	node, root, err := s.sealer.Seal(ctx, s.source.File)
 	if ctx.Err() != nil {
 		return ctx.Err()
