@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"os"
 	"slices"
 	"strings"
 
@@ -57,7 +56,6 @@ type Sealed struct {
 	bundle  *content.Bundle
 	sealer  *seal.Sealer
 	reseals int
-	stamps  *filetree.Stamps // nil unless QUARRY_STAMPS names their file
 }
 
 // Seal reads and checks a source. It needs no cluster.
@@ -84,10 +82,7 @@ func isChanged(err error) bool {
 
 func (s *Sealed) seal(ctx context.Context) error {
 	s.bundle = new(content.Bundle)
-	if path := os.Getenv("QUARRY_STAMPS"); path != "" {
-		s.stamps = filetree.LoadStamps(path)
-	}
-	s.sealer = seal.NewSealer(filetree.NewScanner(s.bundle, filetree.Options{SkipGit: true, Stamps: s.stamps}), s.bundle)
+	s.sealer = seal.NewSealer(filetree.NewScanner(s.bundle, filetree.Options{SkipGit: true}), s.bundle)
 	node, root, err := s.sealer.Seal(ctx, s.source.File)
 	if ctx.Err() != nil {
 		return ctx.Err()

@@ -54,9 +54,6 @@ func (e *UnknownFateError) Unwrap() error { return e.Err }
 // If a source changes meanwhile, it seals again, in place.
 func (c *Client) Submit(ctx context.Context, sealed *Sealed, options Options) (string, error) {
 	options.Key = cmp.Or(options.Key, rand.Text())
-	if stamps := sealed.stamps; stamps != nil {
-		c.settling.Go(func() { _ = stamps.Save() }) // a failure costs only time
-	}
 	s := submission{client: c, sealed: sealed, options: options}
 	err := c.unlessSilent(ctx, s.run)
 	if err != nil {

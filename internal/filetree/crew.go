@@ -18,8 +18,7 @@ type job func(*reader)
 
 // A crew runs jobs, which may add more, and takes on readers as a backlog forms.
 type crew struct {
-	ctx    context.Context //nolint:containedctx // A crew lasts for one call.
-	stamps *Stamps
+	ctx context.Context //nolint:containedctx // A crew lasts for one call.
 
 	mu            sync.Mutex
 	changed       sync.Cond
@@ -28,8 +27,8 @@ type crew struct {
 }
 
 // runJobs returns once jobs, and all that they add, have run. The caller is the first reader.
-func runJobs(ctx context.Context, stamps *Stamps, jobs []job) {
-	c := &crew{ctx: ctx, stamps: stamps, readers: 1}
+func runJobs(ctx context.Context, jobs []job) {
+	c := &crew{ctx: ctx, readers: 1}
 	c.changed.L = &c.mu
 	c.add(jobs...)
 	c.work()
@@ -64,7 +63,6 @@ func (c *crew) work() {
 		c.busy++
 		c.mu.Unlock()
 		next(r)
-		r.handIn()
 		c.mu.Lock()
 		c.busy--
 	}

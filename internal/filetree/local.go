@@ -80,7 +80,7 @@ func (s *Scanner) Resolve(ctx context.Context, paths []string) (_ []content.Node
 		jobs = append(jobs, func(r *reader) { res.parts.report(res.batch(r, first)) })
 	}
 	res.parts = join{left: len(jobs), then: func(first error) { err = first }}
-	runJobs(ctx, s.options.Stamps, jobs)
+	runJobs(ctx, jobs)
 	if fault, ok := errors.AsType[*seal.PathError](err); ok && isAbsent(fault.Err) {
 		fault.Err = suggest(paths[fault.Index], fault.Err)
 	}
@@ -107,10 +107,6 @@ func (res *resolution) batch(r *reader, first int) (int, error) {
 	files := make([]content.Entry, 0, end-first)
 	for i := first; i < end; i++ {
 		path := res.paths[i]
-		if node, known := r.recall(unix.AT_FDCWD, path, 0); known {
-			res.nodes[i], files = node, append(files, content.Entry{Name: path, Node: node})
-			continue
-		}
 		fd, err := r.open(unix.AT_FDCWD, path, 0)
 		if isAbsent(err) {
 			return i, &seal.PathError{Index: i, Err: err}

@@ -18,8 +18,6 @@ type reader struct {
 	crew   *crew
 	buffer []byte
 	listed []content.Entry
-	seen   []record
-	hits   int
 	// noAccessTime spares the disk a write for each file of a fresh checkout. It is
 	// 0 once the reader has met another user's file, for which it is not allowed.
 	noAccessTime int
@@ -65,9 +63,6 @@ func (r *reader) readMember(directory int, entry *content.Entry) (content.Node, 
 		}
 		return content.Link(string(r.buffer[:n])), nil
 	}
-	if node, known := r.recall(directory, entry.Name, unix.AT_SYMLINK_NOFOLLOW); known {
-		return node, nil
-	}
 	fd, err := r.open(directory, entry.Name, unix.O_NOFOLLOW)
 	if err != nil {
 		return content.Node{}, err
@@ -92,7 +87,6 @@ func (r *reader) consume(fd int) (content.Node, error) {
 	if err != nil {
 		return content.Node{}, err
 	}
-	r.remember(&stat, digest)
 	return content.File(content.Ref{Digest: digest, Size: stat.Size}, stat.Mode&unix.S_IXUSR != 0), nil
 }
 

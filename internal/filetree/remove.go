@@ -13,7 +13,7 @@ import (
 // RemoveAll then takes the directories and the rest, and reports any failure.
 func removeAll(root *os.Root, name string) error {
 	if top, err := root.Open("."); err == nil {
-		runJobs(context.Background(), nil, []job{unlinkFiles(int(top.Fd()), location{name})})
+		runJobs(context.Background(), []job{unlinkFiles(int(top.Fd()), location{name})})
 		_ = top.Close()
 	}
 	return root.RemoveAll(name)

@@ -14,8 +14,6 @@ import (
 type Options struct {
 	// SkipGit leaves every entry called .git out of directories, as the client does.
 	SkipGit bool
-	// Stamps, if set, spares files that have not changed from being read.
-	Stamps *Stamps
 }
 
 // A Scanner hashes files and directories in parallel. It implements seal.Files,
