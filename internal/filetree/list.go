@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"slices"
+	"strings"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -24,8 +25,11 @@ func (r *reader) list(fd int, at location, skipGit bool) ([]content.Entry, error
 	r.listed = r.listed[:0]
 	for {
 		n, err := uninterrupted(func() (int, error) { return unix.Getdents(fd, r.buffer) })
-		if err != nil || n == 0 {
-			return slices.Clone(r.listed), err
+		if err != nil {
+			return nil, err
+		}
+		if n == 0 {
+			return sortedEntries(r.listed), nil
 		}
 		for rest := r.buffer[:n]; len(rest) > 0; rest = rest[binary.NativeEndian.Uint16(rest[direntLength:]):] {
 			text, _, _ := bytes.Cut(rest[direntName:], []byte{0})
@@ -37,9 +41,25 @@ func (r *reader) list(fd int, at location, skipGit bool) ([]content.Entry, error
 			if err != nil {
 				return nil, explain(at.child(name), err)
 			}
-			r.listed = append(r.listed, content.Entry{Name: name, Node: content.Node{Kind: kind}})
+			r.listed = append(r.listed, member{name, kind})
 		}
 	}
+}
+
+type member struct {
+	name string
+	kind content.Kind
+}
+
+// sortedEntries gives the order in which a checkout is written as a rule, so the
+// kernel finds neighbours side by side in memory and on disk.
+func sortedEntries(members []member) []content.Entry {
+	slices.SortFunc(members, func(a, b member) int { return strings.Compare(a.name, b.name) })
+	entries := make([]content.Entry, len(members))
+	for i, m := range members {
+		entries[i].Name, entries[i].Kind = m.name, m.kind
+	}
+	return entries
 }
 
 func kindOfMember(directory int, name string, listedAs byte) (content.Kind, error) {

@@ -17,7 +17,7 @@ const bufferBytes = 128 << 10
 type reader struct {
 	crew   *crew
 	buffer []byte
-	listed []content.Entry
+	listed []member
 	// noAccessTime spares the disk a write for each file of a fresh checkout. It is
 	// 0 once the reader has met another user's file, for which it is not allowed.
 	noAccessTime int
