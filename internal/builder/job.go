@@ -71,7 +71,7 @@ func (b *builder) work(ctx context.Context, shop *workshop, j *job, lease *wire.
 	name := leases.NameOf(lease.GetName())
 	attempt, err := shop.Run(ctx, &step.Task{
 		ID: wire.ToDigest(lease.GetId()), Name: string(lease.GetStepName()), Command: step.EncodedCommand(lease.GetCommand()),
-		Image: wire.ToDigest(lease.GetImage()), Inputs: wire.ToMounts(lease.GetInputs()), Rerun: lease.GetRerun(),
+		Image: wire.ToDigest(lease.GetImage()), Inputs: wire.ToMounts(lease.GetInputs()), Rerun: lease.GetRerun(), Nice: int(lease.GetNice()),
 	})
 	defer attempt.Release()
 	for delay := time.Duration(0); ; delay = min(delay+stalePause, maxStalePause) {

@@ -79,7 +79,7 @@ func (d *Dispatcher) lease(t *task, share *buildShare, b *builder) {
 	}
 	outbox := d.outbox(b)
 	outbox.Leases = append(outbox.Leases, &wire.Lease{
-		Name: a.name.wire(), Id: t.spec.ID[:], Token: d.token(b.name, t.id), Slots: int32(a.slots), Rerun: t.rerun,
+		Name: a.name.wire(), Id: t.spec.ID[:], Token: d.token(b.name, t.id), Slots: int32(a.slots), Rerun: t.rerun, Nice: share.nice(),
 		StepName: []byte(t.spec.Name), Command: []byte(t.spec.Command), Image: t.spec.Image[:], Inputs: wire.FromMounts(t.spec.Inputs),
 	})
 }

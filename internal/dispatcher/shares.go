@@ -2,6 +2,7 @@ package dispatcher
 
 import (
 	"container/heap"
+	"math/bits"
 	"time"
 )
 
@@ -87,6 +88,13 @@ func (b *buildShare) hold(slots int) {
 	b.held += slots
 	b.user.held += slots
 	b.rerank()
+}
+
+// nice carries fair shares on to the processors of builders that have more slots
+// than cores: the more steps a build has going, the less each of them weighs.
+func (b *buildShare) nice() int32 {
+	const fewSteps, nicePerDoubling, mostNice = 8, 2, 15
+	return int32(min(nicePerDoubling*bits.Len(uint(b.held+len(b.claims))/fewSteps), mostNice))
 }
 
 func (b *buildShare) setPassedOver(passedOver bool) {

@@ -79,7 +79,8 @@ func supervisorCommand(control *os.File) *exec.Cmd {
 		Stderr:     os.Stderr,
 		ExtraFiles: []*os.File{control},
 		SysProcAttr: &syscall.SysProcAttr{
-			Setsid: true,
+			// Not a session of its own: the kernel may share processors among sessions before it heeds Spec.Nice.
+			Setpgid: true,
 			Cloneflags: unix.CLONE_NEWUSER | unix.CLONE_NEWNS | unix.CLONE_NEWPID |
 				unix.CLONE_NEWNET | unix.CLONE_NEWUTS,
 			UidMappings: []syscall.SysProcIDMap{{ContainerID: UserID, HostID: os.Geteuid(), Size: 1}},

@@ -25,6 +25,7 @@ type request struct {
 	Overlay   []byte // mount options, with paths relative to Config.Dir; none without layers
 	Upper     []byte
 	Argv, Env [][]byte
+	Nice      int
 }
 
 type reply struct {
@@ -52,7 +53,7 @@ func (s *Spec) flaw() string {
 }
 
 func newRequest(dir string, spec *Spec) (*request, error) {
-	r := &request{Argv: toBytes(spec.Argv), Env: toBytes(spec.Env)}
+	r := &request{Argv: toBytes(spec.Argv), Env: toBytes(spec.Env), Nice: spec.Nice}
 	var paths []string
 	for i, path := range append([]string{spec.Upper, spec.Work}, spec.Layers...) {
 		relative, err := below(dir, path)

@@ -86,6 +86,10 @@ func (l *launch) complete(r *request) {
 		newCall("enter the root", unix.SYS_CHROOT, l.text(stepRoot)),
 		newCall("enter "+WorkingDirectory, unix.SYS_CHDIR, l.text(WorkingDirectory)),
 	}
+	if r.Nice > 0 {
+		priority, _ := unix.Getpriority(unix.PRIO_PROCESS, 0) // 20 less the niceness; it cannot fail for the caller itself
+		l.main.add(newCall("lower the priority", unix.SYS_SETPRIORITY, unix.PRIO_PROCESS, 0, uintptr(20-priority+r.Nice)))
+	}
 	argv, env := l.list(r.Argv), l.list(r.Env)
 	for _, path := range searchPath(r.Argv[0], r.Env) {
 		l.main.programs = append(l.main.programs, newCall("", unix.SYS_EXECVE, l.text(path), argv, env))

@@ -85,6 +85,7 @@ type Spec struct {
 	Argv    []string
 	Env     []string      // NAME=value: the whole environment
 	Timeout time.Duration // zero: none
+	Nice    int           // added to the builder's own
 	Output  io.Writer     // standard output and error, in the order written; nil discards them
 }
 

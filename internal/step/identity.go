@@ -28,6 +28,8 @@ type Task struct {
 	Inputs  []content.Mount // before merging, so that the merged directories need not be stored
 	// Rerun asks for a run although the trace has an entry, and for a comparison with it.
 	Rerun bool
+	// Nice is how far the process gives way to others. The lease sets it.
+	Nice int
 }
 
 // An Entry is the trace's record of one successful attempt. It is immutable.

@@ -337,11 +337,13 @@ type Lease struct {
 	Token []byte `protobuf:"bytes,3,opt,name=token,proto3" json:"token,omitempty"`
 	Slots int32  `protobuf:"varint,4,opt,name=slots,proto3" json:"slots,omitempty"`
 	// The step has an entry already, and the result is to be compared with it.
-	Rerun         bool         `protobuf:"varint,5,opt,name=rerun,proto3" json:"rerun,omitempty"`
-	StepName      []byte       `protobuf:"bytes,6,opt,name=step_name,json=stepName,proto3" json:"step_name,omitempty"`
-	Command       []byte       `protobuf:"bytes,7,opt,name=command,proto3" json:"command,omitempty"`
-	Image         []byte       `protobuf:"bytes,8,opt,name=image,proto3" json:"image,omitempty"`
-	Inputs        []*NamedNode `protobuf:"bytes,9,rep,name=inputs,proto3" json:"inputs,omitempty"`
+	Rerun    bool         `protobuf:"varint,5,opt,name=rerun,proto3" json:"rerun,omitempty"`
+	StepName []byte       `protobuf:"bytes,6,opt,name=step_name,json=stepName,proto3" json:"step_name,omitempty"`
+	Command  []byte       `protobuf:"bytes,7,opt,name=command,proto3" json:"command,omitempty"`
+	Image    []byte       `protobuf:"bytes,8,opt,name=image,proto3" json:"image,omitempty"`
+	Inputs   []*NamedNode `protobuf:"bytes,9,rep,name=inputs,proto3" json:"inputs,omitempty"`
+	// How far the process gives way when processors are short, as for nice(1).
+	Nice          int32 `protobuf:"varint,10,opt,name=nice,proto3" json:"nice,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -437,6 +439,13 @@ func (x *Lease) GetInputs() []*NamedNode {
 		return x.Inputs
 	}
 	return nil
+}
+
+func (x *Lease) GetNice() int32 {
+	if x != nil {
+		return x.Nice
+	}
+	return 0
 }
 
 // Every lease ends with one report, which frees its slots.
@@ -846,7 +855,7 @@ const file_work_proto_rawDesc = "" +
 	"\x10acknowledgements\x18\x03 \x03(\v2\x1a.quarry.v1.AcknowledgementR\x10acknowledgements\"7\n" +
 	"\tLeaseName\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06serial\x18\x02 \x01(\x04R\x06serial\"\xfe\x01\n" +
+	"\x06serial\x18\x02 \x01(\x04R\x06serial\"\x92\x02\n" +
 	"\x05Lease\x12(\n" +
 	"\x04name\x18\x01 \x01(\v2\x14.quarry.v1.LeaseNameR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +
@@ -856,7 +865,9 @@ const file_work_proto_rawDesc = "" +
 	"\tstep_name\x18\x06 \x01(\fR\bstepName\x12\x18\n" +
 	"\acommand\x18\a \x01(\fR\acommand\x12\x14\n" +
 	"\x05image\x18\b \x01(\fR\x05image\x12,\n" +
-	"\x06inputs\x18\t \x03(\v2\x14.quarry.v1.NamedNodeR\x06inputs\"\xc5\x01\n" +
+	"\x06inputs\x18\t \x03(\v2\x14.quarry.v1.NamedNodeR\x06inputs\x12\x12\n" +
+	"\x04nice\x18\n" +
+	" \x01(\x05R\x04nice\"\xc5\x01\n" +
 	"\x06Report\x12&\n" +
 	"\x05lease\x18\x01 \x01(\v2\x10.quarry.v1.LeaseR\x05lease\x12.\n" +
 	"\asuccess\x18\x02 \x01(\v2\x12.quarry.v1.SuccessH\x00R\asuccess\x12.\n" +

@@ -63,7 +63,7 @@ func (a *Attempt) run(ctx context.Context, task *step.Task) error {
 	a.Timing.Stage = a.lap()
 
 	var output log
-	if err = a.spawn(ctx, task.Image, command, &output); err == nil {
+	if err = a.spawn(ctx, task, command, &output); err == nil {
 		a.Timing.Run = a.lap()
 		err = a.collect(ctx, inputs, command, &output)
 	}
@@ -130,10 +130,10 @@ func (a *Attempt) prepare(ctx context.Context, task *step.Task, command *step.Co
 	return inputs, err
 }
 
-func (a *Attempt) spawn(ctx context.Context, image content.Digest, command *step.Command, output *log) error {
+func (a *Attempt) spawn(ctx context.Context, task *step.Task, command *step.Command, output *log) error {
 	e := a.executor
 	current, unchanged := e.config.Mark()
-	if current != image || !unchanged() {
+	if current != task.Image || !unchanged() {
 		return ErrImageChanged
 	}
 	if err := ctx.Err(); err != nil {
@@ -143,7 +143,7 @@ func (a *Attempt) spawn(ctx context.Context, image content.Digest, command *step
 	e.config.Starting()
 	exit, err := e.sandbox.Run(ctx, sandbox.Spec{
 		Layers: a.stage.Layers, Upper: a.stage.Upper, Work: a.stage.Work, Mounts: &a.stage.Mounts,
-		Argv: command.Run, Env: environment(command.Env), Timeout: command.Timeout, Output: output,
+		Argv: command.Run, Env: environment(command.Env), Timeout: command.Timeout, Nice: task.Nice, Output: output,
 	})
 	switch {
 	case err != nil:
