@@ -9,10 +9,10 @@ import (
 	"github.com/quarrylabs/quarry/internal/memo"
 )
 
-// About the most that a Memory holds. A recipe of 40,000 steps takes 35 MB of the one and 10 MB of the other.
+// The most that a Memory holds. A recipe of 40,000 steps takes about 35 MB of the one and 15 MB of the other.
 const (
-	sectionMemoryBytes = 384 << 20
-	pageMemoryBytes    = 128 << 20
+	sectionMemoryBytes = 256 << 20
+	pageMemoryBytes    = 64 << 20
 )
 
 // A Memory keeps parts of the files that were sealed with it, so that the next
