@@ -54,7 +54,7 @@ func NewClient(credential trust.Credential, caches []cluster.Member, patience ti
 	if len(caches) == 0 {
 		return nil, errors.New("the cluster has no cache nodes")
 	}
-	c := &Client{patience: patience, spread: rand.Int()}
+	c := &Client{patience: patience, spread: int(rand.Int32())}
 	c.alive, c.close = context.WithCancel(context.Background())
 	names := make([]string, len(caches))
 	for i, member := range caches {

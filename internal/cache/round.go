@@ -31,6 +31,8 @@ var errMalformedAnswer = errors.New("its answer does not fit the question")
 type question[T any] struct {
 	goal quorum.Goal
 	refs []content.Ref
+	// turn varies the node that is asked first, so that a blob's chunks come over several connections.
+	turn int
 	// weight returns the bytes in memory that one blob adds to a request. It may be nil.
 	weight func(content.Ref) int64
 	// ask puts the question to f.node, for f.Blobs. It may outlive the round.
@@ -80,7 +82,7 @@ type round[T any] struct {
 
 func (q question[T]) pursue(ctx context.Context, c *Client) ([]outcome[T], error) {
 	r := &round[T]{
-		question: q, client: c, state: quorum.NewRound(q.goal, c.table, q.refs, c.spread),
+		question: q, client: c, state: quorum.NewRound(q.goal, c.table, q.refs, c.spread+q.turn),
 		outcomes: make([]outcome[T], len(q.refs)), flights: map[*flight]bool{},
 		landings: make(chan landing[T]), over: make(chan struct{}),
 		failures: make([]error, len(c.nodes)), furthest: make([]int64, len(c.nodes)), retryDelay: minRetryDelay,

@@ -10,7 +10,9 @@ import (
 // largestPooled is the exponent of the largest buffer that is used again.
 const largestPooled = 23
 
-func init() { experimental.SetDefaultBufferPool(new(bufferPool)) }
+var buffers bufferPool
+
+func init() { experimental.SetDefaultBufferPool(&buffers) }
 
 // A bufferPool has a size for each power of two, and does not clear: gRPC fills what it
 // takes. Its own pool clears a whole MiB for every message of over 32 KiB.

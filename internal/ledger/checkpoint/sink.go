@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 
 	"github.com/quarrylabs/quarry/internal/ledger/disk"
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -79,7 +80,9 @@ func (s *Sink) Write(data []byte) (err error) {
 	if s.offset += int64(len(data)); s.offset < offered.GetSize() {
 		return nil
 	}
-	if err := errors.Join(s.partial.Sync(), s.Close()); err != nil {
+	err = s.partial.Sync()
+	_ = unix.Fadvise(int(s.partial.Fd()), 0, 0, unix.FADV_DONTNEED) // so that the next file reuses these pages
+	if err := errors.Join(err, s.Close()); err != nil {
 		return err
 	}
 	if err := s.fs.Rename(partialPath, s.fs.PathJoin(s.Dir, offered.GetName())); err != nil {
