@@ -10,9 +10,7 @@ import (
 // largestPooled is the exponent of the largest buffer that is used again.
 const largestPooled = 23
 
-var buffers bufferPool
-
-func init() { experimental.SetDefaultBufferPool(&buffers) }
+func init() { experimental.SetDefaultBufferPool(new(bufferPool)) }
 
 // A bufferPool has a size for each power of two, and does not clear: gRPC fills what it
 // takes. Its own pool clears a whole MiB for every message of over 32 KiB.

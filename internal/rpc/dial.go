@@ -14,6 +14,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/quarrylabs/quarry/internal/cluster"
@@ -48,9 +49,7 @@ func Dial(credential trust.Credential, member cluster.Member, role trust.Role) (
 		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
 			return dialer.DialContext(ctx, "tcp", member.Address)
 		}),
-		grpc.WithTransportCredentials(newBulkTLS(config)),
-		grpc.WithWriteBufferSize(writeBufferBytes),
-		grpc.WithReadBufferSize(0), // the socket has one
+		grpc.WithTransportCredentials(credentials.NewTLS(config)),
 		grpc.WithAuthority(config.ServerName),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: 10 * time.Millisecond, Multiplier: 1.5, Jitter: 0.2, MaxDelay: 250 * time.Millisecond},

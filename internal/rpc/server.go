@@ -44,9 +44,7 @@ func NewServerWith(options []grpc.ServerOption, credential trust.Credential, pol
 		}
 	}
 	return grpc.NewServer(append([]grpc.ServerOption{
-		grpc.Creds(newBulkTLS(config)),
-		grpc.WriteBufferSize(writeBufferBytes),
-		grpc.ReadBufferSize(0), // the socket has one
+		grpc.Creds(credentials.NewTLS(config)),
 		grpc.UnaryInterceptor(granted.unary),
 		grpc.StreamInterceptor(granted.stream),
 		grpc.NumStreamWorkers(streamWorkers),
