@@ -31,9 +31,6 @@ func (d *draft) writePages(runs []run, locals *locals, memory *Memory) ([]sealed
 	for range min(1+len(d.steps)/stepsPerWorker, runtime.GOMAXPROCS(0), len(runs)) {
 		group.Go(func() {
 			w := &pageWriter{draft: d, locals: locals}
-			if len(runs) > 1 {
-				w.encoder.Reset(pageWeight) // growing would cost several times as much
-			}
 			for i := taken.Add(1) - 1; i < int64(len(runs)); i = taken.Add(1) - 1 {
 				pagesOf[i] = memory.pagesOf(runs[i], w)
 			}
@@ -75,6 +72,7 @@ type encodedInput struct {
 }
 
 func (w *pageWriter) writeRun(r run) (pages []sealedPage) {
+	w.encoder.Reset(min(w.draft.guessWeight(r), pageWeight)) // growing would cost several times as much
 	for _, index := range r {
 		s := w.draft.steps[index]
 		weight := len(s.name) + len(s.command) + w.sortInputs(s)
@@ -92,6 +90,15 @@ func (w *pageWriter) writeRun(r run) (pages []sealedPage) {
 }
 
 const typicalReferenceBytes = 64
+
+func (d *draft) guessWeight(r run) (weight int) {
+	const typicalInputBytes = 40
+	for _, index := range r {
+		s := d.steps[index]
+		weight += len(s.name) + len(s.command) + typicalInputBytes*len(s.inputs)
+	}
+	return weight
+}
 
 // sortInputs puts a step's distinct inputs in pending, in canonical order, and returns their weight.
 func (w *pageWriter) sortInputs(s placedStep) (weight int) {
