@@ -9,11 +9,13 @@ import (
 
 // Where pages are cut. Changing any of these changes the digests of recipes.
 //
-// A recipe is stored whole, inside its root, unless it outweighs what one blob may hold.
+// The sorted steps are first cut into runs, before each name whose hash is a
+// multiple of meanRunSteps. A run is one page unless it outweighs pageWeight. So
+// a change to a step, or a new one, alters pages of its own run and no others.
 const (
 	meanRunSteps = 64
-	pageWeight   = 128 << 20
-	uncutSteps   = 4_000_000
+	pageWeight   = 256 << 10
+	uncutSteps   = 256 // so few steps are one run, which saves their readers a round trip
 )
 
 func startsRun(name string) bool { return xxhash.Sum64String(name)%meanRunSteps == 0 }

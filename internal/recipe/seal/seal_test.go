@@ -31,7 +31,7 @@ const everyFeature = `{
 func TestEncodingIsPinned(t *testing.T) {
 	for want, files := range map[string]Files{
 		"bd73a26b9082b0ab771cd9ef511f9cf09145031f61a4bcfa44c78174090df94e": beside(everyFeature),
-		"a9cb206a84c657e1d00d115a590a132f34c769adef2d154092dbe944fa74f865": anyFiles{monorepo(5000)},
+		"e3c29c6ffa6f1efc17f30513fc8ad7a56a11bf94a29dadf8c909376a8682fd2d": anyFiles{monorepo(5000)},
 	} {
 		if node, _, _ := mustSeal(t, files); node.Digest.Hex() != want {
 			t.Errorf("got %s, want %s", node.Digest.Hex(), want)
@@ -117,6 +117,18 @@ func TestOneFileAsFileAndAsRecipe(t *testing.T) {
 	}
 }
 
+func TestAnEditChangesFewPages(t *testing.T) {
+	text := string(monorepo(5000))
+	_, before, _ := mustSeal(t, anyFiles{[]byte(text)})
+	text = strings.Replace(text, `"-c","src/m07919/f07.c"`, `"-g"`, 1)
+	text = strings.Replace(text, `"steps":{`, `"steps":{"obj/m5":{},`, 1)
+	_, after, _ := mustSeal(t, anyFiles{[]byte(text)})
+	changed := slices.DeleteFunc(after.Pages, func(p recipe.PageRef) bool { return slices.Contains(before.Pages, p) })
+	if len(before.Pages) < 50 || len(changed) < 2 || len(changed) > 3 {
+		t.Errorf("%d of %d pages changed", len(changed), len(before.Pages))
+	}
+}
+
 func TestLongChainAndWideStep(t *testing.T) {
 	const steps, width = 500_000, 40_000
 	var text strings.Builder
@@ -130,8 +142,10 @@ func TestLongChainAndWideStep(t *testing.T) {
 	chain := func(last string) string {
 		return fmt.Sprintf(`{"steps":{%s"a":"./a"}},"%d":{"inputs":{"x":"%s"}}}}`, &text, steps, last)
 	}
-	if _, root, _ := mustSeal(t, beside(chain("./a"))); root.Steps != steps+1 || len(root.Pages) != 0 {
-		t.Errorf("got %d steps and %d pages", root.Steps, len(root.Pages))
+	_, root, bundle := mustSeal(t, beside(chain("./a")))
+	page, err := recipe.DecodePage(blobBytes(t, bundle, root.Pages[len(root.Pages)-1].Ref))
+	if err != nil || root.Steps != steps+1 || len(page.Steps) != 1 || len(page.Steps[0].Inputs) != width+1 {
+		t.Errorf("got %d steps and %v; want the wide step whole, on a page of its own", root.Steps, err)
 	}
 	if got := refusal(t, chain("1^out")); got.Failure != step.Cycle || !strings.Contains(got.Message, "499990 more") {
 		t.Errorf("got %v", got)
@@ -143,13 +157,13 @@ func TestSealedBytesAreAdoptedAndVerified(t *testing.T) {
 	for i := range 1000 {
 		steps = append(steps, fmt.Sprintf(`"s%d":{"inputs":{"a":"./a","d":"./src","l":"./lib/build.json^up"}}`, i))
 	}
-	node, _, bundle := mustSeal(t, beside(`{"steps":{`+strings.Join(steps, ",")+`}}`))
+	node, root, bundle := mustSeal(t, beside(`{"steps":{`+strings.Join(steps, ",")+`}}`))
 	for _, text := range []string{"A", "B", "lib's A"} {
 		bundle.Add(content.BytesBlob([]byte(text)))
 	}
 	sealed := string(blobBytes(t, bundle, node.Ref))
 	for _, text := range []string{sealed, `{"outputs":{"o":"./in^x"}}`, `{"outputs":{"o":"./in"}}`} {
-		for _, lost := range []content.Digest{{}, content.Sum([]byte("lib's A"))} {
+		for _, lost := range []content.Digest{{}, root.Pages[0].Digest, content.Sum([]byte("lib's A"))} {
 			store := new(contenttest.Store)
 			if _, err := store.Upload(t.Context(), bundle, []content.Ref{node.Ref}); err != nil {
 				t.Fatal(err)
