@@ -30,8 +30,7 @@ taken early only if a majority names it. Otherwise the command waits 400 ms from
 ## Writing outputs
 
 Outputs are unpacked into a hidden directory and renamed into place, so a failure leaves the old ones. Each path is
-created exclusively, through `os.Root`. That walks the path for each file, and in exchange no link is followed out of the
-directory and trees may be deeper than `PATH_MAX`.
+created exclusively, and all directories before any file, so no file is written through a link.
 
 40,000 files of about 700 bytes in 400 directories, from a store in memory (`BenchmarkWrite40000Files`, mean of two):
 
@@ -40,6 +39,17 @@ directory and trees may be deeper than `PATH_MAX`.
 | seconds | 3.40 | 1.00 | 0.36 | 0.31 |
 
 There are 16: four times as many gain an eighth, and each may be streaming a large file.
+
+That version created each file through `os.Root`, which opens every directory on the way, and one thread removed the old
+tree. Now writers have [their own descriptor tables](scanning.md) and make one `openat` a file, and the old files are
+unlinked in parallel. Seconds for a whole `build -o` of 45,883 files from a local cluster, two runs each:
+
+| | into a new directory | over the old outputs |
+| --- | --- | --- |
+| `os.Root` | 0.70, 0.54 | 1.91, 1.65 |
+| now | 0.47, 0.84 | 0.72, 0.92 |
+
+Only the second column is a clear gain. About 5 s of CPU are in the kernel either way, much of it on directories' locks.
 
 ## The garbage collector
 
@@ -54,6 +64,25 @@ The guess was that collection takes a good part of a short-lived client's time. 
 | 2 cores, user CPU | 426 | 380 | 335 | 297 |
 
 The guess was wrong for the wait: those differences are within the noise. It is right for CPU, which counts when 200
-clients share a machine, so the ballast is 64 MiB. A higher `GOGC` was not tried, because it multiplies the heap of the
-largest recipes too. In that profile a quarter of all CPU was the kernel's lock on the descriptor table, taken by `open`
-and `close` from 32 threads.
+clients share a machine. A higher `GOGC` was not tried, because it multiplies the heap of the largest recipes too.
+
+Allocating a ballast itself starts a collection, with a worker for each core. So the collector is now off until the process
+holds 256 MiB. Together with checking the credential once instead of for each of six connections, that took a cached
+one-step build from 33 to 29 ms, and from 66 to 52 ms of CPU.
+
+## Page faults
+
+With the scan fixed, a build of 40,000 listed steps still took 270 ms, though little of it was hashing. Probes showed 160 ms
+in stretches that one thread does, and a profile put 190 ms of CPU in page faults, mostly there. One step that gathers all
+the others is parsed and encoded by one thread.
+
+| option | result |
+| --- | --- |
+| Huge pages: allocate a block, `MADV_HUGEPAGE`, collect it | Sealing took 106, 159 and 344 ms against 184 to 193, and a one-step build 11 ms more. The likely cause is that this virtual machine gives free huge pages back to its host. Dropped. |
+| The same block, faulted in by eight threads with `MADV_POPULATE_WRITE` | The whole command took 155 ms against 167. Not worth a trick that depends on the allocator. Dropped. |
+| Touch less: make room for a wide step at once, and copy the first page into the root instead of decoding and encoding it | Sealing fell from 185 to 127 ms. Kept. |
+
+## What is left of a small build
+
+A cached one-step build spends 13 ms before `main` and after it, as `quarry --version` does. Half of that is the
+initialisation of 254 packages, of which the largest takes 1.1 ms. Only a second program for clients would avoid it.

@@ -40,6 +40,10 @@ One run each, on 32 cores that other work kept at a load average above 100, so t
 | 100 | 2.2 s | 0.43 s | |
 | 1,000 | 18 s | 3.8 s | about 10 GiB |
 
+On a quieter machine, 400 builders were ready in 4.0 s and 1,000 in 12 s, and `status` took 27 ms with either. The guess was
+that starting the processes one by one is the cost, but all 1,000 had started after 3.5 s. In the rest, hundreds of builders
+wait for the kernel's one lock on mounts, each making and probing its sandbox. Builders on separate machines do not share it.
+
 ## Holding a step in a test
 
 A step shares no file or socket with a test, and a step that sleeps for a fixed time makes a race. So a step waits

@@ -1,0 +1,70 @@
+# Hashing a checkout
+
+Every build hashes its whole checkout, and in a storm 200 clients do so at once. The first scanner took 1.1 s of CPU for
+45,883 files, and 16 threads were its best. A profile showed the lock of the descriptor table (13 to 25%), the bundle's one
+map and mutex (5%), and the stacks of a goroutine for each directory (6%).
+
+Figures are from a virtual machine with 32 cores and ext4, with the files in the page cache. The small tree is the fake
+monorepo at a tenth of its bytes, and the large one has about 300 MB.
+
+## The floor
+
+A bare loop of `openat`, `fstat`, `read`, SHA-256 and `close` over the small tree. Wall / CPU in ms, median of three:
+
+| threads | 1 | 4 | 8 | 16 | 32 |
+| --- | --- | --- | --- | --- | --- |
+| one descriptor table | 334 / 355 | 97 / 398 | 63 / 508 | 65 / 1048 | 72 / 1573 |
+| a table for each thread | 329 / 354 | 84 / 352 | 43 / 347 | 30 / 373 | 22 / 402 |
+| and its own credentials | 316 / 338 | 83 / 341 | 42 / 341 | 29 / 352 | 20 / 354 |
+| and no word to Go's scheduler | 325 / 330 | 83 / 335 | 41 / 330 | 26 / 357 | 20 / 369 |
+| `fstatat` alone | 110 / 120 | 30 / 124 | 15 / 123 | 9 / 125 | 9 / 136 |
+
+Fewer threads would cure the CPU and keep the wait. Private tables cure both. The guess that Go's hand-offs around system
+calls matter was wrong, and neither of those two further tricks is used.
+
+A private table in a Go program needs care:
+
+- The thread stays locked to its goroutine and ends with it. The runtime starts new threads from a clean one.
+- The table is a copy, not an empty one, because any thread may write to the poller's descriptor. So the poller must exist first.
+- The main thread never ends and would hold connections open, so it takes no copy.
+- Such a thread makes no `os.File`, whose finalizer would run elsewhere.
+- `close_range` makes the copy. It needs no privilege, and a refusal costs only time.
+
+## The scanner
+
+A few long-lived readers take jobs from a queue, and the last job of a directory encodes it. Files are not put in the bundle
+one by one: an upload asks about few of them, so a flat index is built at its first question. Files are opened with
+`O_NOATIME`, since the first read of a fresh checkout would otherwise write every inode. That gain was not measured.
+Reading members in order of name instead of the file system's took 524 ms of CPU against 561 on two cores.
+
+The whole `quarry build` of one cached step whose input is the tree, wall / CPU in ms, with the gains of [the client](client.md) too:
+
+| | before | after |
+| --- | --- | --- |
+| small tree | 138 / 1106 | 61 / 555 |
+| large tree | 141 / 1200 | 73 / 800 |
+| 100 clients at once on the small tree: all done / each one's CPU | 2476 / 665 | 1849 / 484 |
+
+With 64 clients at once, limits of 24 readers, 8 readers and `GOMAXPROCS=2` took 1.27, 1.23 and 1.22 s, so the number of
+threads no longer matters to a storm. Nearly three quarters of the CPU is now in the kernel.
+
+## Remembering digests between commands
+
+Commit f2e1caf keeps a table of device, inode, size, mtime and ctime to digest. It is mapped into memory, has a checksum for each
+record, leaves out files younger than 2 s, and is written while the build is submitted. Wall / CPU in ms for the whole command:
+
+| | cores | no table | a warm table | the build that writes it |
+| --- | --- | --- | --- | --- |
+| 40,000 listed files | 32 | 163 / 639 | 168 / 492 | 193 / 699 |
+| small tree | 32 | 61 / 576 | 72 / 393 | 109 / 660 |
+| large tree | 32 | 68 / 817 | 61 / 380 | 116 / 911 |
+| 40,000 listed files | 4 | 295 / 694 | 230 / 483 | 274 / 644 |
+| small tree | 4 | 191 / 576 | 113 / 300 | 204 / 578 |
+| large tree | 4 | 268 / 846 | 120 / 314 | 314 / 971 |
+
+The 32-core rows are medians of nine alternating runs, and the others means of five.
+
+It was removed. On 32 cores it gains no time. A cached build ends before the table is written, so a fresh checkout, which is
+the main job, waits 30 to 48 ms longer. It is also the one way for a build to get a stale digest: a write through a shared
+mapping need not change a ctime. The price is 65 to 150 ms a build on four cores, and more for inputs of gigabytes or a cold
+page cache, which were not measured.
