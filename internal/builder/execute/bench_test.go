@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -49,6 +50,16 @@ func measure(b *testing.B, r *rig, inputs func(i int) []content.Mount) {
 
 func BenchmarkTrivialStep(b *testing.B) {
 	measure(b, newRig(b, 10<<30), func(int) []content.Mount { return nil })
+}
+
+func BenchmarkTrivialStepWithATool(b *testing.B) {
+	for _, kib := range []int{256, 1024, 3072, 8192} {
+		b.Run(fmt.Sprint(kib, "KiB"), func(b *testing.B) {
+			r := newRig(b, 10<<30)
+			tool := r.mounts(files{"tool": "*" + strings.Repeat("x", kib<<10)})
+			measure(b, r, func(int) []content.Mount { return slices.Clone(tool) })
+		})
+	}
 }
 
 func BenchmarkCompileWithHeaderGroups(b *testing.B) {

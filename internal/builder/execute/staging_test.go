@@ -72,8 +72,10 @@ func TestAStepSeesExactlyItsInputsAsTheyDrift(t *testing.T) {
 				if random.IntN(2) == 0 {
 					inputs = append(inputs, r.mount(".", groups[2]))
 				}
-				if want, _ := r.merge(inputs); r.output(copyInputs, inputs...) != want {
-					t.Fatalf("round %d: the step saw another tree than its inputs", round)
+				for range 1 + round%2 { // a delta that is wanted twice becomes a layer
+					if want, _ := r.merge(inputs); r.output(copyInputs, inputs...) != want {
+						t.Fatalf("round %d: the step saw another tree than its inputs", round)
+					}
 				}
 			}
 			if kept := len(r.layers()); budget == 1 && kept > 4 {
@@ -120,6 +122,47 @@ func TestADeltaThatKeepsRecurringBecomesABase(t *testing.T) {
 	r.stager.Close()
 	if layers := r.layers(); len(layers) != 2 {
 		t.Errorf("layers: %v", layers)
+	}
+}
+
+func TestAKeptDeltaHidesOnlyItsOwnBase(t *testing.T) {
+	r, tree := newRig(t, 1<<30), numbered("d", 100, 50)
+	r.output(copyInputs, r.mount("src", tree))
+	delete(tree, "d0/f1")
+	tree["d1/f51"] = "edited"
+	other := numbered("d", 10, 50) // has d0/f1
+	for _, inputs := range [][]content.Mount{
+		{r.mount("src", tree)}, {r.mount("src", tree)}, {r.mount("src", tree), r.mount("src", other)},
+		{r.mount("src", tree), r.mount("src", numbered("e", 200, 50))},
+	} {
+		if want, _ := r.merge(inputs); r.output(copyInputs, inputs...) != want {
+			t.Fatal("the step saw another tree than its inputs")
+		}
+	}
+}
+
+func TestNothingOfAStepStaysInReusedDirectories(t *testing.T) {
+	r := newRig(t, 1<<30)
+	const look = `find . -printf '%p %y %m %Ts\n' | sort >/tmp/seen; lsattr -d . a a/b >>/tmp/seen 2>&1 || true; mv /tmp/seen a/b/out`
+	for _, inputs := range [][]content.Mount{r.mounts(files{"in/x": "x"}), {r.mount("a", numbered("d", 20, 5))}} {
+		want := r.output(shell(look, "a/b/out"), inputs...)
+		for i := range 60 { // more than the berths that take turns
+			mess := []string{"chmod 700 . a/b", "chattr +d . a a/b || true", "mkdir -p x/y; ln -s /tmp x/y/z", "touch . a a/left"}[i%4]
+			r.output(shell(mess+"; : >a/b/out", "a/b/out"), inputs...)
+		}
+		for range 50 {
+			if got := r.output(shell(look, "a/b/out"), inputs...); got != want {
+				t.Fatalf("saw\n%swant\n%s", r.bytes(got.Ref), r.bytes(want.Ref))
+			}
+		}
+	}
+}
+
+func TestADeletedCopyOfAnInputIsGone(t *testing.T) {
+	r := newRig(t, 1<<30)
+	got := r.output(shell("rm d/gone; echo new >>d/edited", "d"), r.mounts(files{"d/gone": "x", "d/kept": "*y", "d/edited": "z"})...)
+	if got != r.expected(files{"kept": "*y", "edited": "znew\n"}) {
+		t.Error("the output is not what the step left")
 	}
 }
 

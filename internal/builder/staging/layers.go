@@ -1,6 +1,7 @@
 package staging
 
 import (
+	"cmp"
 	"container/list"
 	"os"
 	"slices"
@@ -17,48 +18,86 @@ const (
 	bucketLayers = 4
 )
 
-// A layer is a tree on disk. It has no whiteouts, and never changes once ready is closed.
+// A layer is a tree on disk, and never changes once ready is closed. One with a base
+// holds only its difference from that. Its whiteouts would hide the files of other
+// layers, so it serves only at the bottom of a stack.
 type layer struct {
-	tree  *trees.Tree
-	dir   string
-	ready chan struct{}
-	hold  *blobs.Hold // read after ready
-	err   error       // read after ready
-	dirs  watched     // read after ready
+	tree   *trees.Tree
+	base   *layer // is built, has no base itself, and counts this layer as a user
+	weight int64
+	dir    string
+	ready  chan struct{}
+	hold   *blobs.Hold // read after ready
+	err    error       // read after ready
+	dirs   watched     // read after ready
 
 	// Guarded by Stager.mu.
 	users   int
 	idle    *list.Element
 	built   bool
 	retired bool
-	debt    int64 // delta entries written on top of it since it last had a successor
+	debt    int64                // delta entries written on top of it since it last had a successor
+	debtors map[content.Ref]bool // the trees that those deltas were for
 }
+
+func (l *layer) contents() []change {
+	if l.base == nil {
+		return patch(l.tree, nil)
+	}
+	return patch(l.tree, []*trees.Tree{l.base.tree})
+}
+
+func (l *layer) isPartOf(other *layer) bool { return l == other || l == other.base }
 
 // acquire returns a layer that shows tree, or nearly, and starts building one if
 // there is none. The diffs are made under the lock so that steps that arrive
 // together agree on one base.
-func (s *Stager) acquire(tree *trees.Tree, exactly bool) *layer {
+func (s *Stager) acquire(tree *trees.Tree, exactly, bottom bool) *layer {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	chosen := s.exact[tree.Ref]
 	if !exactly && (chosen == nil || !chosen.built) {
-		if base, changes := s.nearest(tree); base != nil {
-			// Once deltas have cost as much as a new base would, pay for that instead.
-			if base.debt += changes; chosen == nil && base.built && base.debt > tree.Weight {
-				base.debt = 0
-				s.build(tree)
-			}
-			chosen = base
-		}
+		chosen = cmp.Or(s.approximate(tree, bottom), chosen)
 	}
 	if chosen == nil {
-		chosen = s.build(tree)
+		chosen = s.build(tree, nil, tree.Weight)
 	}
-	if chosen.users++; chosen.idle != nil {
-		s.idle.Remove(chosen.idle)
-		chosen.idle = nil
-	}
+	s.use(chosen)
 	return chosen
+}
+
+func (s *Stager) use(l *layer) {
+	if l.users++; l.idle != nil {
+		s.idle.Remove(l.idle)
+		l.idle = nil
+	}
+}
+
+// approximate returns a layer that spares building all of tree, or nil.
+func (s *Stager) approximate(tree *trees.Tree, bottom bool) *layer {
+	if l := s.patched[tree.Ref]; l != nil && bottom {
+		return l
+	}
+	base, changes := s.nearest(tree)
+	if base == nil {
+		return nil
+	}
+	if base.built && s.exact[tree.Ref] == nil {
+		if bottom && base.debtors[tree.Ref] { // a delta that is wanted twice is kept
+			return s.build(tree, base, changes)
+		}
+		// Once deltas have cost as much as a new base would, pay for that instead.
+		if base.debt+changes > tree.Weight {
+			base.debt, base.debtors = 0, nil
+			s.build(tree, nil, tree.Weight)
+			return base
+		}
+	}
+	if base.debt += changes; base.debtors == nil {
+		base.debtors = map[content.Ref]bool{}
+	}
+	base.debtors[tree.Ref] = true
+	return base
 }
 
 // nearest prefers a layer that is built to one that is being built.
@@ -89,17 +128,22 @@ func (s *Stager) nearest(tree *trees.Tree) (best *layer, changes int64) {
 }
 
 // build outlives the step that asked, since others may come to wait for the layer.
-func (s *Stager) build(tree *trees.Tree) *layer {
-	l := &layer{tree: tree, dir: s.newPath("l"), ready: make(chan struct{}), users: 1}
-	s.exact[tree.Ref] = l
-	for _, value := range tree.Sketch {
-		bucket := s.similar[value]
-		s.similar[value] = append(bucket[max(0, len(bucket)+1-bucketLayers):], l)
+func (s *Stager) build(tree *trees.Tree, base *layer, weight int64) *layer {
+	l := &layer{tree: tree, base: base, weight: weight, dir: s.newPath("l"), ready: make(chan struct{}), users: 1}
+	s.entries += weight
+	if base != nil {
+		s.patched[tree.Ref] = l
+		s.use(base)
+	} else {
+		s.exact[tree.Ref] = l
+		for _, value := range tree.Sketch {
+			bucket := s.similar[value]
+			s.similar[value] = append(bucket[max(0, len(bucket)+1-bucketLayers):], l)
+		}
 	}
-	s.entries += tree.Weight
 	s.background.Go(func() {
 		if l.err = makeDirectory(l.dir); l.err == nil {
-			l.hold, l.dirs, l.err = s.writeLayer(s.ctx, l.dir, patch(tree, nil), makeDirectory)
+			l.hold, l.dirs, l.err = s.writeLayer(s.ctx, l.dir, l.contents(), makeDirectory)
 		}
 		s.mu.Lock()
 		if l.built = l.err == nil; !l.built {
@@ -115,7 +159,11 @@ func (s *Stager) build(tree *trees.Tree) *layer {
 // retire takes a layer out of the indexes. Its last user removes it.
 func (s *Stager) retire(l *layer) {
 	l.retired = true
-	s.entries -= l.tree.Weight
+	s.entries -= l.weight
+	if l.base != nil {
+		delete(s.patched, l.tree.Ref)
+		return
+	}
 	delete(s.exact, l.tree.Ref)
 	for _, value := range l.tree.Sketch {
 		if s.similar[value] = slices.DeleteFunc(s.similar[value], func(other *layer) bool { return other == l }); len(s.similar[value]) == 0 {
@@ -158,6 +206,9 @@ func (s *Stager) remove(l *layer) {
 		l.hold.Release()
 	}
 	_ = os.RemoveAll(l.dir) // whatever stays goes with the Stager's directory
+	if l.base != nil {
+		s.release(l.base)
+	}
 }
 
 // split chooses the parts of the inputs that deserve a layer, each as a tree
@@ -172,17 +223,12 @@ func split(inputs *trees.Inputs) ([]*trees.Tree, error) {
 		}
 		return 0
 	}
-	var heavy, rest []content.Mount
-	for _, mount := range inputs.Mounts {
-		if weight(mount) >= minLayerWeight {
-			heavy = append(heavy, mount)
-		} else {
-			rest = append(rest, mount)
-		}
-	}
-	if len(heavy) == 0 {
+	isHeavy := func(mount content.Mount) bool { return weight(mount) >= minLayerWeight }
+	if !slices.ContainsFunc(inputs.Mounts, isHeavy) {
 		return []*trees.Tree{inputs.Root}, nil
 	}
+	heavy := slices.DeleteFunc(slices.Clone(inputs.Mounts), func(mount content.Mount) bool { return !isHeavy(mount) })
+	rest := slices.DeleteFunc(slices.Clone(inputs.Mounts), isHeavy)
 	slices.SortStableFunc(heavy, func(a, b content.Mount) int { return int(weight(b) - weight(a)) })
 	own := min(len(heavy), maxLayers-1)
 	groups := append(slices.Collect(slices.Chunk(heavy[:own], 1)), append(rest, heavy[own:]...))

@@ -34,7 +34,7 @@ const (
 	// maxLayers bounds the cached layers of one stack: each slows mounting and look-ups.
 	maxLayers = 24
 	// maxCopiedBytes is the size of inputs up to which copying them costs less than an overlay.
-	maxCopiedBytes = 4 << 20
+	maxCopiedBytes = 3 << 20
 )
 
 // A Stager is safe for concurrent use.
@@ -50,15 +50,19 @@ type Stager struct {
 
 	mu      sync.Mutex
 	exact   map[content.Ref]*layer
-	similar map[uint64][]*layer // by each value of their sketches, oldest first
-	idle    list.List           // least recently used first
+	patched map[content.Ref]*layer // those with a base
+	similar map[uint64][]*layer    // by each value of their sketches, oldest first
+	idle    list.List              // least recently used first
 	entries int64
 	berths  []*berth // free, longest unused first
 }
 
 // New returns a Stager that works in dir, and keeps layers of maxEntries in all.
 func New(dir string, cache *blobs.Cache, g *guard.Guard, maxEntries int64) *Stager {
-	s := &Stager{dir: dir, blobs: cache, guard: g, maxEntries: maxEntries, exact: map[content.Ref]*layer{}, similar: map[uint64][]*layer{}}
+	s := &Stager{
+		dir: dir, blobs: cache, guard: g, maxEntries: maxEntries,
+		exact: map[content.Ref]*layer{}, patched: map[content.Ref]*layer{}, similar: map[uint64][]*layer{},
+	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	blobs.SpreadChildren(dir)
 	return s
@@ -83,7 +87,7 @@ type Stage struct {
 
 	stager  *Stager
 	berth   *berth
-	cached  []*layer
+	cached  []*layer // top first
 	changes []change // the delta
 	dirs    watched  // of the delta
 }
@@ -127,14 +131,14 @@ func (st *Stage) stack(ctx context.Context, parts []*trees.Tree, exactly bool) e
 	s := st.stager
 	var stack []*trees.Tree
 	guessed := false
-	for _, part := range parts {
-		l := s.acquire(part, exactly)
+	for i, part := range parts { // from the bottom up
+		l := s.acquire(part, exactly, i == 0)
 		guessed = guessed || l.tree.Ref != part.Ref
-		if slices.Contains(st.cached, l) { // an overlay takes a directory only once
+		if slices.ContainsFunc(st.cached, l.isPartOf) { // an overlay takes a directory only once
 			s.release(l)
 			continue
 		}
-		st.cached, stack = append(st.cached, l), append(stack, l.tree)
+		st.cached, stack = slices.Insert(st.cached, 0, l), slices.Insert(stack, 0, l.tree)
 	}
 	if err := st.berth.prepareForLayers(); err != nil {
 		return err
@@ -158,7 +162,9 @@ func (st *Stage) stack(ctx context.Context, parts []*trees.Tree, exactly bool) e
 		if err := missing.Absorb(l.err); err != nil {
 			return err
 		}
-		st.Layers = append(st.Layers, l.dir)
+		for ; l != nil; l = l.base {
+			st.Layers = append(st.Layers, l.dir)
+		}
 	}
 	if guessed && missing.Err() != nil {
 		return errBadGuess

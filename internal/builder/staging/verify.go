@@ -25,8 +25,10 @@ func (st *Stage) Verify() error {
 		return nil
 	}
 	for _, l := range st.cached {
-		if err := inspect(l.dir, patch(l.tree, nil)); err != nil {
-			return err
+		for ; l != nil; l = l.base {
+			if err := inspect(l.dir, l.contents()); err != nil {
+				return err
+			}
 		}
 	}
 	return inspect(st.berth.delta(), st.changes)
