@@ -40,13 +40,13 @@ type entry struct {
 
 // A Cache is safe for concurrent use.
 type Cache struct {
-	dir    string
-	cradle string // where files are written; the guard does not watch it
-	store  content.Store
-	budget int64
-	guard  *guard.Guard
-	small  *memo.Table[[]byte]
-	shards [shardCount]shard
+	dir     string
+	store   content.Store
+	budget  int64
+	guard   *guard.Guard
+	small   *memo.Table[[]byte]
+	shards  [shardCount]lazyDirectory
+	cradles [parallelFetches]lazyDirectory
 	// descriptors is /proc/self/fd, through which a file gets its first name.
 	descriptors *os.File
 
@@ -66,14 +66,9 @@ func New(dir string, store content.Store, budget int64, g *guard.Guard) (*Cache,
 	if err != nil {
 		return nil, err
 	}
-	// The name chooses the block group, which should not be the one that the last cache has just left.
 	SpreadChildren(dir)
-	cradle, err := os.MkdirTemp(dir, "cradle")
-	if err != nil {
-		return nil, err
-	}
 	small := memo.New(smallBudget, func(data []byte) int64 { return int64(len(data)) + smallOverhead })
-	return &Cache{dir: dir, cradle: cradle, store: store, budget: budget, guard: g, small: small, descriptors: descriptors, entries: map[Key]*entry{}}, nil
+	return &Cache{dir: dir, store: store, budget: budget, guard: g, small: small, descriptors: descriptors, entries: map[Key]*entry{}}, nil
 }
 
 // A Hold keeps files in the cache until it is released.

@@ -53,8 +53,12 @@ func (k Key) mode() uint32 {
 
 // create leaves a whole file at path, or none. Until then the file has no name, so
 // nothing else can write to it, and the guard does not hear of these writes.
-func (c *Cache) create(path string, key Key, fill func(io.Writer) error) error {
-	file, err := Open(c.cradle, unix.O_WRONLY|unix.O_TMPFILE, key.mode())
+func (c *Cache) create(path string, e *entry, fill func(io.Writer) error) error {
+	cradle, err := c.cradle(e)
+	if err != nil {
+		return err
+	}
+	file, err := Open(cradle, unix.O_WRONLY|unix.O_TMPFILE, e.mode())
 	if err != nil {
 		return err
 	}
@@ -71,7 +75,7 @@ func (c *Cache) create(path string, key Key, fill func(io.Writer) error) error {
 func (c *Cache) write(e *entry, fill func(io.Writer) error) error {
 	err := c.makeShard(e)
 	if err == nil {
-		err = c.create(c.path(e), e.Key, fill)
+		err = c.create(c.path(e), e, fill)
 	}
 	if err == nil {
 		c.arrived(e)
@@ -103,7 +107,7 @@ func (h *Hold) Link(key Key, path string) error {
 	e := h.entries[key]
 	err := unix.Link(h.cache.path(e), path)
 	if errors.Is(err, unix.EMLINK) {
-		err = h.cache.create(path, key, copyOf(h.cache.path(e)))
+		err = h.cache.create(path, e, copyOf(h.cache.path(e)))
 	}
 	return cmp.Or(h.cache.check(e), wrap("link", path, err))
 }

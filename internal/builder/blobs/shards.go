@@ -15,10 +15,23 @@ const (
 	shardSerials = 64 // in a row
 )
 
-// A shard is a directory that is made when it is first needed.
-type shard struct {
+// A lazyDirectory is made when it is first needed.
+type lazyDirectory struct {
 	mu   sync.Mutex
-	made bool
+	path string
+}
+
+func (d *lazyDirectory) ensure(mkdir func() (string, error)) (string, error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.path == "" {
+		path, err := mkdir()
+		if err != nil {
+			return "", err
+		}
+		d.path = path
+	}
+	return d.path, nil
 }
 
 func (e *entry) shard() uint64 { return e.serial / shardSerials % shardCount }
@@ -28,16 +41,20 @@ func (c *Cache) shardPath(e *entry) string { return c.dir + "/" + strconv.Format
 func (c *Cache) path(e *entry) string { return c.shardPath(e) + "/" + strconv.FormatUint(e.serial, 10) }
 
 func (c *Cache) makeShard(e *entry) error {
-	s := &c.shards[e.shard()]
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.made {
-		return nil
-	}
-	if err := os.Mkdir(c.shardPath(e), 0o700); err != nil {
-		return err
-	}
-	c.guard.Watch(c.shardPath(e), guard.Files)
-	s.made = true
-	return nil
+	_, err := c.shards[e.shard()].ensure(func() (string, error) {
+		path := c.shardPath(e)
+		err := os.Mkdir(path, 0o700)
+		if err == nil {
+			c.guard.Watch(path, guard.Files)
+		}
+		return path, err
+	})
+	return err
+}
+
+// cradle returns where e's file is written, which the guard does not watch. Batches
+// have one each, so that they take inodes from different block groups.
+func (c *Cache) cradle(e *entry) (string, error) {
+	// The name chooses the block group, which should not be one that the last cache has just left.
+	return c.cradles[e.serial/batchFiles%parallelFetches].ensure(func() (string, error) { return os.MkdirTemp(c.dir, "cradle") })
 }
