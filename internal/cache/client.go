@@ -1,7 +1,7 @@
 // Package cache is the client of the cache nodes: the cluster's content.Store.
 //
-// A blob is offered to three nodes and is durable once two have synced it. No call
-// waits for a node that is dead, paused or slow while others can answer. Every
+// A blob is sent to two nodes and is durable once both have synced it; repair adds
+// a third copy. Another node stands in for one that is dead, paused or slow. Every
 // byte is checked against its digest, and nothing is remembered about blobs: only
 // which nodes have been slow.
 //
@@ -81,7 +81,7 @@ func NewPeerClient(credential trust.Credential, peers []cluster.Member, patience
 	return c, err
 }
 
-// Close ends every call. Third copies that are still on their way are left to repair.
+// Close ends every call.
 func (c *Client) Close() {
 	c.close()
 	for _, n := range c.nodes {

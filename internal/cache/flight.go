@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// A request that its round no longer needs goes on for a while: it may be a
-	// third copy, or a suspect's chance to clear itself.
+	// A request that its round no longer needs goes on for a while: it may add
+	// a copy, and is a suspect's chance to clear itself.
 	lingerTime = 30 * time.Second
 	// maxAbandoned bounds the weight of such requests at one node. Past it, the
 	// node counts as failed, so a stuck node cannot pile up memory.

@@ -27,7 +27,7 @@ const (
 // Upload implements content.Store. It descends one level a round trip into the
 // trees that are not marked as whole, and then writes all that is missing at once.
 //
-// A third copy may still be reading a large blob after Upload has returned.
+// The request to a slow node may still be reading a large blob after Upload has returned.
 func (c *Client) Upload(ctx context.Context, bundle *content.Bundle, roots []content.Ref) (*content.Upload, error) {
 	return c.upload(ctx, bundle, roots, false)
 }

@@ -22,7 +22,7 @@ type chunkBuffer [chunk.Bytes + crcBytes]byte
 
 var chunkBuffers = sync.Pool{New: func() any { return new(chunkBuffer) }}
 
-// A largeWriter gathers one chunk while the one before is hashed and written. It must be finished.
+// A largeWriter gathers and hashes one chunk while the one before is written. It must be finished.
 type largeWriter struct {
 	file vfs.File
 	ref  content.Ref
@@ -59,11 +59,11 @@ func (w *largeWriter) Write(data []byte) (int, error) {
 }
 
 func (w *largeWriter) endChunk() error {
+	index, data := w.index, w.gathering[:w.gathered]
+	w.hash.Write(data) // first, since a vfs.File may change what it is given
 	if err := w.work.Wait(); err != nil {
 		return err
 	}
-	index, data := w.index, w.gathering[:w.gathered]
-	w.work.Go(func() error { _, err := w.hash.Write(data); return err })
 	w.work.Go(func() error { return w.store(index, data) })
 	w.index, w.gathered, w.gathering, w.previous = index+1, 0, w.previous, w.gathering
 	return nil

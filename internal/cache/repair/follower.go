@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	// Interval is the pause between polls. A fresh page waits as long, so that the
-	// writer's own third copy can arrive first.
+	// Interval is the pause between polls. A fresh page waits as long, so that
+	// a copy which its writer has begun can arrive first.
 	Interval = 200 * time.Millisecond
 	// MaxLag is how far a synced node may be behind a peer that answers.
 	MaxLag = 5 * time.Second
