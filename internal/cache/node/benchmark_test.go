@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -116,6 +117,9 @@ func BenchmarkOneBlobFor1000Builders(b *testing.B) {
 		}
 		check(b, copies.Wait())
 	}
+	var usage syscall.Rusage
+	check(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	b.ReportMetric(float64(usage.Maxrss>>10), "peak-MiB")
 }
 
 func BenchmarkFetch40000Files(b *testing.B) {

@@ -17,6 +17,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/encoding/proto"
 
 	"github.com/quarrylabs/quarry/internal/cache/disk"
 	"github.com/quarrylabs/quarry/internal/cache/repair"
@@ -42,6 +45,7 @@ type node struct {
 	incarnation uint64
 	recorded    chan struct{} // closed once the ledger has incarnation
 	streams     chan struct{} // a slot for each large blob being written
+	recent      recentChunks
 
 	mu    sync.Mutex
 	state repair.State
@@ -73,7 +77,8 @@ func Serve(ctx context.Context, config *cluster.NodeConfig, fs vfs.FS, listener 
 		return err
 	}
 	defer witnessServer.Close()
-	server, err := rpc.NewServerWith(boundTransit(), config.Credential, policy, witness.Policy)
+	options := append(boundTransit(), grpc.ForceServerCodecV2(sharingCodec{encoding.GetCodecV2(proto.Name)}))
+	server, err := rpc.NewServerWith(options, config.Credential, policy, witness.Policy)
 	if err != nil {
 		return err
 	}
@@ -91,6 +96,7 @@ func Serve(ctx context.Context, config *cluster.NodeConfig, fs vfs.FS, listener 
 	tasks.Go(func() error { n.scrub(ctx); return nil })
 	tasks.Go(func() error {
 		for sleep(ctx, repair.Interval) {
+			n.recent.forget()
 			store.Tend()
 		}
 		server.Stop()

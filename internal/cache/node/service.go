@@ -84,7 +84,7 @@ func (n *node) Read(_ context.Context, request *wire.ReadRequest) (*wire.ReadRes
 	defer reader.Close()
 	response := &wire.ReadResponse{Chunks: make([][]byte, len(refs)), Synced: n.synced()}
 	for i, ref := range refs {
-		data, err := reader.Chunk(ref, request.GetChunk())
+		data, err := n.recent.read(reader, ref, request.GetChunk())
 		if err != nil {
 			return nil, toStatus(err)
 		}
