@@ -72,6 +72,12 @@ func (b *builder) work(ctx context.Context, shop *workshop, j *job, lease *wire.
 	attempt, err := shop.Run(ctx, &step.Task{
 		ID: wire.ToDigest(lease.GetId()), Name: string(lease.GetStepName()), Command: step.EncodedCommand(lease.GetCommand()),
 		Image: wire.ToDigest(lease.GetImage()), Inputs: wire.ToMounts(lease.GetInputs()), Rerun: lease.GetRerun(), Nice: int(lease.GetNice()),
+	}, func() {
+		b.update(func() {
+			if b.jobs[name] == j {
+				b.table.Vacate(name)
+			}
+		})
 	})
 	defer attempt.Release()
 	for delay := time.Duration(0); ; delay = min(delay+stalePause, maxStalePause) {

@@ -31,7 +31,7 @@ type attempt struct {
 	task    *task // nil once nobody waits for it
 	builder *builder
 	share   *buildShare   // nil until a build wants it, if it was adopted
-	slots   int           // 0 once it has reported
+	slots   int           // 0 once it is storing or has reported
 	started time.Duration // or when it was aborted
 
 	proposed  bool // its result is on the way into the ledger
@@ -99,7 +99,7 @@ func (d *Dispatcher) validToken(builder string, id step.ID, token []byte) bool {
 func (d *Dispatcher) abort(a *attempt) {
 	a.detach()
 	a.started = d.now
-	if a.slots > 0 {
+	if !a.proposed {
 		outbox := d.outbox(a.builder)
 		outbox.Aborts = append(outbox.Aborts, a.name.wire())
 	}

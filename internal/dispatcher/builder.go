@@ -115,6 +115,11 @@ func (d *Dispatcher) Receive(connection Connection, message *wire.BuilderMessage
 	}
 	b.heard = d.now
 	d.update(b, message.GetState())
+	for _, name := range message.GetStoring() {
+		if a := b.attempts[toLeaseName(name)]; a != nil {
+			a.occupy(0)
+		}
+	}
 	for _, report := range message.GetReports() {
 		d.report(b, report)
 	}

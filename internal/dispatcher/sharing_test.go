@@ -24,6 +24,20 @@ func TestWaitersAttachAtEveryPoint(t *testing.T) {
 	f.wantStarted("s")
 }
 
+func TestAStepThatIsStoringHoldsNoSlot(t *testing.T) {
+	f := newFarm(t)
+	b := f.addBuilder("b", 1)
+	f.submit("build", "u", wants("first", "second", "third")...)
+	first := f.take(b)
+	f.Receive(b.connection, &wire.BuilderMessage{State: b.state, Storing: []*wire.LeaseName{first.GetName()}})
+	f.flush()
+	f.wantStarted("first", "second")
+	f.send(b, success(first, "x"))
+	f.commit()
+	f.wantAnswers("build", "entry")
+	f.wantStarted("first", "second")
+}
+
 func TestFailureIsSharedAndNotRemembered(t *testing.T) {
 	f := newFarm(t)
 	b := f.addBuilder("b", 1)

@@ -78,10 +78,12 @@ func (Fault_Cause) EnumDescriptor() ([]byte, []int) {
 
 // Sent whenever there is news, and at least every 300 ms.
 type BuilderMessage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	State         *BuilderState          `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`     // in every message
-	Running       []*Lease               `protobuf:"bytes,2,rep,name=running,proto3" json:"running,omitempty"` // in the first only, without name, command or inputs
-	Reports       []*Report              `protobuf:"bytes,3,rep,name=reports,proto3" json:"reports,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	State   *BuilderState          `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`     // in every message
+	Running []*Lease               `protobuf:"bytes,2,rep,name=running,proto3" json:"running,omitempty"` // in the first only, without name, command or inputs
+	Reports []*Report              `protobuf:"bytes,3,rep,name=reports,proto3" json:"reports,omitempty"`
+	// These have only their outputs left to store, so their slots are free.
+	Storing       []*LeaseName `protobuf:"bytes,4,rep,name=storing,proto3" json:"storing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -133,6 +135,13 @@ func (x *BuilderMessage) GetRunning() []*Lease {
 func (x *BuilderMessage) GetReports() []*Report {
 	if x != nil {
 		return x.Reports
+	}
+	return nil
+}
+
+func (x *BuilderMessage) GetStoring() []*LeaseName {
+	if x != nil {
+		return x.Storing
 	}
 	return nil
 }
@@ -448,7 +457,7 @@ func (x *Lease) GetNice() int32 {
 	return 0
 }
 
-// Every lease ends with one report, which frees its slots.
+// Every lease ends with one report, which frees any slots that it still holds.
 type Report struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Lease *Lease                 `protobuf:"bytes,1,opt,name=lease,proto3" json:"lease,omitempty"` // without step_name, command or inputs
@@ -836,11 +845,12 @@ var File_work_proto protoreflect.FileDescriptor
 const file_work_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"work.proto\x12\tquarry.v1\x1a\fcommon.proto\"\x98\x01\n" +
+	"work.proto\x12\tquarry.v1\x1a\fcommon.proto\"\xc8\x01\n" +
 	"\x0eBuilderMessage\x12-\n" +
 	"\x05state\x18\x01 \x01(\v2\x17.quarry.v1.BuilderStateR\x05state\x12*\n" +
 	"\arunning\x18\x02 \x03(\v2\x10.quarry.v1.LeaseR\arunning\x12+\n" +
-	"\areports\x18\x03 \x03(\v2\x11.quarry.v1.ReportR\areports\"\x90\x01\n" +
+	"\areports\x18\x03 \x03(\v2\x11.quarry.v1.ReportR\areports\x12.\n" +
+	"\astoring\x18\x04 \x03(\v2\x14.quarry.v1.LeaseNameR\astoring\"\x90\x01\n" +
 	"\fBuilderState\x12\x1a\n" +
 	"\bplatform\x18\x01 \x01(\tR\bplatform\x12\x14\n" +
 	"\x05image\x18\x02 \x01(\fR\x05image\x12\x14\n" +
@@ -940,29 +950,30 @@ var file_work_proto_depIdxs = []int32{
 	2,  // 0: quarry.v1.BuilderMessage.state:type_name -> quarry.v1.BuilderState
 	5,  // 1: quarry.v1.BuilderMessage.running:type_name -> quarry.v1.Lease
 	6,  // 2: quarry.v1.BuilderMessage.reports:type_name -> quarry.v1.Report
-	5,  // 3: quarry.v1.LeaderMessage.leases:type_name -> quarry.v1.Lease
-	4,  // 4: quarry.v1.LeaderMessage.aborts:type_name -> quarry.v1.LeaseName
-	10, // 5: quarry.v1.LeaderMessage.acknowledgements:type_name -> quarry.v1.Acknowledgement
-	4,  // 6: quarry.v1.Lease.name:type_name -> quarry.v1.LeaseName
-	11, // 7: quarry.v1.Lease.inputs:type_name -> quarry.v1.NamedNode
-	5,  // 8: quarry.v1.Report.lease:type_name -> quarry.v1.Lease
-	7,  // 9: quarry.v1.Report.success:type_name -> quarry.v1.Success
-	12, // 10: quarry.v1.Report.failure:type_name -> quarry.v1.Failure
-	9,  // 11: quarry.v1.Report.fault:type_name -> quarry.v1.Fault
-	11, // 12: quarry.v1.Success.outputs:type_name -> quarry.v1.NamedNode
-	13, // 13: quarry.v1.Success.log:type_name -> quarry.v1.Ref
-	14, // 14: quarry.v1.Success.receipts:type_name -> quarry.v1.Receipt
-	8,  // 15: quarry.v1.Success.timing:type_name -> quarry.v1.Timing
-	0,  // 16: quarry.v1.Fault.cause:type_name -> quarry.v1.Fault.Cause
-	13, // 17: quarry.v1.Fault.missing:type_name -> quarry.v1.Ref
-	4,  // 18: quarry.v1.Acknowledgement.name:type_name -> quarry.v1.LeaseName
-	1,  // 19: quarry.v1.Dispatch.Work:input_type -> quarry.v1.BuilderMessage
-	3,  // 20: quarry.v1.Dispatch.Work:output_type -> quarry.v1.LeaderMessage
-	20, // [20:21] is the sub-list for method output_type
-	19, // [19:20] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	4,  // 3: quarry.v1.BuilderMessage.storing:type_name -> quarry.v1.LeaseName
+	5,  // 4: quarry.v1.LeaderMessage.leases:type_name -> quarry.v1.Lease
+	4,  // 5: quarry.v1.LeaderMessage.aborts:type_name -> quarry.v1.LeaseName
+	10, // 6: quarry.v1.LeaderMessage.acknowledgements:type_name -> quarry.v1.Acknowledgement
+	4,  // 7: quarry.v1.Lease.name:type_name -> quarry.v1.LeaseName
+	11, // 8: quarry.v1.Lease.inputs:type_name -> quarry.v1.NamedNode
+	5,  // 9: quarry.v1.Report.lease:type_name -> quarry.v1.Lease
+	7,  // 10: quarry.v1.Report.success:type_name -> quarry.v1.Success
+	12, // 11: quarry.v1.Report.failure:type_name -> quarry.v1.Failure
+	9,  // 12: quarry.v1.Report.fault:type_name -> quarry.v1.Fault
+	11, // 13: quarry.v1.Success.outputs:type_name -> quarry.v1.NamedNode
+	13, // 14: quarry.v1.Success.log:type_name -> quarry.v1.Ref
+	14, // 15: quarry.v1.Success.receipts:type_name -> quarry.v1.Receipt
+	8,  // 16: quarry.v1.Success.timing:type_name -> quarry.v1.Timing
+	0,  // 17: quarry.v1.Fault.cause:type_name -> quarry.v1.Fault.Cause
+	13, // 18: quarry.v1.Fault.missing:type_name -> quarry.v1.Ref
+	4,  // 19: quarry.v1.Acknowledgement.name:type_name -> quarry.v1.LeaseName
+	1,  // 20: quarry.v1.Dispatch.Work:input_type -> quarry.v1.BuilderMessage
+	3,  // 21: quarry.v1.Dispatch.Work:output_type -> quarry.v1.LeaderMessage
+	21, // [21:22] is the sub-list for method output_type
+	20, // [20:21] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_work_proto_init() }

@@ -39,6 +39,8 @@ func startJob(l *builderLife, lease *wire.Lease) *job {
 		if err := j.execute(tree); err != nil {
 			return err
 		}
+		l.table.Vacate(leases.NameOf(lease.GetName()))
+		l.speak(false)
 		return j.storeOutputs()
 	})
 	return j

@@ -39,9 +39,10 @@ type Timing struct{ Stage, Run, Seal, Store time.Duration }
 
 // Run runs a step and makes its outputs durable. Whatever the error, it returns
 // an Attempt, so that cleaning up can wait until the outcome has been reported.
-func (e *Executor) Run(ctx context.Context, task *step.Task) (*Attempt, error) {
+// It calls storing when only the upload is left.
+func (e *Executor) Run(ctx context.Context, task *step.Task, storing func()) (*Attempt, error) {
 	a := &Attempt{executor: e, lapStart: time.Now(), rerun: task.Rerun}
-	return a, a.run(ctx, task)
+	return a, a.run(ctx, task, storing)
 }
 
 func (a *Attempt) lap() time.Duration {
@@ -50,7 +51,7 @@ func (a *Attempt) lap() time.Duration {
 	return a.lapStart.Sub(start)
 }
 
-func (a *Attempt) run(ctx context.Context, task *step.Task) error {
+func (a *Attempt) run(ctx context.Context, task *step.Task, storing func()) error {
 	e := a.executor
 	command, err := validate(task)
 	if err != nil {
@@ -78,6 +79,7 @@ func (a *Attempt) run(ctx context.Context, task *step.Task) error {
 	}
 	a.Timing.Seal = a.lap()
 
+	storing()
 	if err := a.Store(ctx); err != nil {
 		return err
 	}

@@ -66,7 +66,7 @@ func TestNoOutcomeComesFromADamagedInput(t *testing.T) {
 
 func TestDamageThroughAnotherStepsOutputIsNoticed(t *testing.T) {
 	r := newRig(t, 1<<30)
-	first, err := r.Run(t.Context(), r.taskOf(shell("echo made >out", "out"), nil))
+	first, err := r.Run(t.Context(), r.taskOf(shell("echo made >out", "out"), nil), func() {})
 	defer first.Release()
 	if err != nil {
 		t.Fatal(err)

@@ -114,7 +114,7 @@ func shell(script, output string) step.Command {
 }
 
 func (r *rig) try(command step.Command, inputs ...content.Mount) (*Attempt, error) {
-	attempt, err := r.Run(r.Context(), r.taskOf(command, inputs))
+	attempt, err := r.Run(r.Context(), r.taskOf(command, inputs), func() {})
 	attempt.Release()
 	return attempt, err
 }

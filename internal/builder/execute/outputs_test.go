@@ -147,7 +147,7 @@ func TestTheFarmsFaultsAreNotTheSteps(t *testing.T) {
 	r := newRig(t, 1<<30)
 	forged := r.taskOf(shell(": >out", "out"), nil)
 	forged.ID[0]++
-	attempt, err := r.Run(t.Context(), forged)
+	attempt, err := r.Run(t.Context(), forged, func() {})
 	attempt.Release()
 	if _, blamed := errors.AsType[*step.Failure](err); err == nil || blamed {
 		t.Errorf("a lease with another step's identity: %v", err)

@@ -96,7 +96,7 @@ func TestSimilarTreesThatArriveTogetherShareOneBase(t *testing.T) {
 		want := r.node(tree["d3/f150"])
 		group.Go(func() {
 			<-start
-			attempt, err := r.Run(t.Context(), task)
+			attempt, err := r.Run(t.Context(), task, func() {})
 			defer attempt.Release()
 			if err != nil || attempt.Outputs[0].Node != want {
 				t.Errorf("commit %d: %v, %v", i, attempt.Outputs, err)
@@ -228,7 +228,7 @@ func TestFreshToolsRunAtOnce(t *testing.T) {
 	for i := range 64 {
 		task := r.taskOf(shell("./true; : >out", "out"), r.mounts(files{"true": fmt.Sprint("*", string(program), i/2)}))
 		group.Go(func() {
-			attempt, err := r.Run(t.Context(), task)
+			attempt, err := r.Run(t.Context(), task, func() {})
 			if attempt.Release(); err != nil {
 				t.Error(err)
 			}

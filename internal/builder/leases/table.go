@@ -51,6 +51,7 @@ type entry struct {
 	phase   phase
 	report  *wire.Report
 	working bool // the runtime holds something for it
+	storing bool // it has given up its slots, and has no report yet
 }
 
 // A Table holds one builder's leases and unacknowledged reports.
@@ -63,6 +64,8 @@ type Table struct {
 
 	entries      map[Name]*entry
 	unsent       []Name
+	storing      int    // entries that are
+	vacated      []Name // those of them that the leader has not heard of
 	restate      bool
 	stateChanged bool
 }
@@ -138,6 +141,15 @@ func (t *Table) acknowledge(name Name, stale bool, effects *Effects) {
 	}
 }
 
+// Vacate frees the slots of a lease that has only its outputs left to store. It
+// declines when as many are storing as there are slots, so a slow cache holds work back.
+func (t *Table) Vacate(name Name) {
+	if e := t.entries[name]; e != nil && e.phase == running && !e.storing && t.storing < int(t.slots) {
+		e.storing, t.vacated = true, append(t.vacated, name)
+		t.storing++
+	}
+}
+
 // Finish takes the outcome of a lease, and keeps report. It ignores a lease that
 // has been handed back.
 func (t *Table) Finish(name Name, report *wire.Report) {
@@ -153,6 +165,10 @@ func (t *Table) Finish(name Name, report *wire.Report) {
 
 func (t *Table) file(name Name, report *wire.Report) {
 	e := t.entries[name]
+	if e.storing {
+		e.storing = false
+		t.storing--
+	}
 	report.Lease = e.stub
 	e.phase, e.report = reported, report
 	t.unsent = append(t.unsent, name)
@@ -186,7 +202,10 @@ func (t *Table) SetProblem(problem string) Effects {
 func (t *Table) CountExecution() { t.executions++ }
 
 // HasNews reports whether a message should go now, ahead of the next heartbeat.
-func (t *Table) HasNews() bool { return t.restate || t.stateChanged || len(t.unsent) > 0 }
+// A free slot is not worth one while most are free.
+func (t *Table) HasNews() bool {
+	return t.restate || t.stateChanged || len(t.unsent) > 0 || (len(t.vacated) > 0 && 2*len(t.entries) > int(t.slots))
+}
 
 // Next returns the next message for the current stream.
 func (t *Table) Next() *wire.BuilderMessage {
@@ -194,7 +213,12 @@ func (t *Table) Next() *wire.BuilderMessage {
 		Platform: t.platform, Image: t.image, Slots: t.slots, Executions: t.executions, Problem: t.problem,
 	}}
 	if t.restate {
-		t.unsent = t.names()
+		t.unsent, t.vacated = t.names(), t.names()
+	}
+	for _, name := range t.vacated {
+		if e := t.entries[name]; e != nil && e.storing {
+			message.Storing = append(message.Storing, e.stub.GetName())
+		}
 	}
 	for _, name := range t.unsent {
 		switch e := t.entries[name]; {
@@ -205,7 +229,7 @@ func (t *Table) Next() *wire.BuilderMessage {
 			message.Running = append(message.Running, e.stub)
 		}
 	}
-	t.unsent, t.restate, t.stateChanged = t.unsent[:0], false, false
+	t.unsent, t.vacated, t.restate, t.stateChanged = t.unsent[:0], t.vacated[:0], false, false
 	return message
 }
 

@@ -34,6 +34,32 @@ func failure() *wire.Report {
 	return &wire.Report{Outcome: &wire.Report_Failure{Failure: &wire.Failure{}}}
 }
 
+func TestNoMoreLeasesVacateThanThereAreSlots(t *testing.T) {
+	table := NewTable("default", 1)
+	table.SetImage(image)
+	want := func(serials ...uint64) {
+		t.Helper()
+		var got []uint64
+		for _, name := range table.Next().GetStoring() {
+			got = append(got, name.GetSerial())
+		}
+		if !slices.Equal(got, serials) {
+			t.Errorf("storing %v, want %v", got, serials)
+		}
+	}
+	for serial := range uint64(2) {
+		table.Receive(grant(serial))
+		table.Vacate(Name{1, serial})
+	}
+	want(0)
+	want()
+	table.Connect()
+	want(0)
+	table.Finish(Name{1, 0}, success())
+	table.Vacate(Name{1, 1})
+	want(1)
+}
+
 func TestWhatALeaseEndsWith(t *testing.T) {
 	name := Name{1, 1}
 	for title, c := range map[string]struct {
