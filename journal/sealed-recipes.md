@@ -21,7 +21,7 @@ The first plan was one flat table. Its bytes are new in every build, so each bui
 | A blob for each step | one blob and a root of 40,000 digests | 40,000 blobs to fetch when cold |
 | Pages cut by the hash of the name, references by name | one or two pages and the root | chosen |
 
-Only the last was built; the others were ruled out by counting. A test edits one step and adds another in 5,000, and
+The first and the last were built, and [compared on a cluster](recipe-storage.md); the others were ruled out by counting. A test edits one step and adds another in 5,000, and
 requires that at most three pages change. The price is that a reader has to find steps by name.
 
 The cut depends on names alone, so an edit never moves it. A run of more than 256 KiB is split further by weight, which can
@@ -45,14 +45,14 @@ Our lexer is no faster at scanning. It wins because a string is a slice of the f
 of an object. `jsontext.ReadValue` with our own unquoting and key check might match it on one core; that was not measured.
 The fuzz test requires that `encoding/json` accepts all that we accept, and that its respelling seals to the same digest.
 
-## Parsing in sections
+## Parsing in shares
 
 I guessed that a hand-written parser would take 15 ms. It took 75 ms on one core, with checks and interning, and the profile
 was flat: the largest item was the map of references, at about a third. Sealing as a whole took 144 ms on 32 cores, against
 193 ms on one.
 
-So up to 16 parsers start at once, each at a place where a regular expression guesses that a step begins. A section is used only if
-the parser before it ends exactly there, so a wrong guess costs only time. The fuzz test compares 2, 3 and 7 sections with one.
+So up to 16 parsers start at once, each at a place where a regular expression guesses that a step begins. A share is used only if
+the parser before it ends exactly there, so a wrong guess costs only time. The fuzz test compares 2, 3 and 7 shares with one.
 
 | Without reading sources | One core | 32 cores |
 | --- | --- | --- |
@@ -62,7 +62,7 @@ the parser before it ends exactly there, so a wrong guess costs only time. The f
 
 Parallelism is not free. A profile on 32 cores showed 380 ms of CPU for each seal, twice that on one. A seal allocates 75 MB,
 and `GOGC=400` took one pair of runs from 107 to 73 ms. What is left in series is sorting the names (22 ms) beside linking
-(20 ms), and both run while the sources are hashed.
+(20 ms), and both run while the sources are hashed. [The next round](sealing-again.md) cut these figures.
 
 ## Hashing sources
 
