@@ -31,3 +31,30 @@ or when the process that held the waiters dies.
 `test/model` makes random families of recipes, with generators three deep, bad selections, conflicts and cycles, and has
 a naive recursive interpreter with its own merge. Eight overlapping builds for each of 400 seeds must match it in
 outputs, failure names, runs and listings, also with a library that forgets at once and with a trace that is never hot.
+
+## Making a hit cheap
+
+The first version hashed each step's inputs, looked the hash up for an identity, and looked that up in the trace. With a
+node, an agenda item and two name searches besides, 40,000 hits took 200 ms (`BenchmarkAllHits`; a busy machine, one run each).
+
+| change | ms | why |
+| --- | --- | --- |
+| Pages remember each step's last inputs and entry, and each reference's target. Steps are visited by bounded recursion. | 38 | Commits share pages, so a hit is a comparison of pointers. |
+| That memory holds a copy of the entry, in one allocation. | 20 | The profile was three cache misses in a row: entry, outputs, name. |
+
+This is safe because it compares the resolved inputs themselves. It remembers nothing by a hash from before resolution, so
+`--check` and listings still see every step. An entry counts for one epoch, and a new term looks it up again.
+
+A wrong guess: letting builds share "this step is not in the trace", to skip the look-up on disk. The property test ran steps
+twice at once, because an entry can be recorded and leave the hot set while that note stands. It was removed before it was committed.
+
+## A crowd of cold builds
+
+In the baseline's cold storm, 200 builds each kept a waiter on each of 40,000 steps: 4.9 GiB, and 182 s of scheduler CPU
+where one build takes 30.
+
+- **Admitting fewer builds at once** would bound that, but a small build would then wait behind large ones. Not built.
+- **Holding back** was chosen. While all builds together have over about 240,000 wants out, a build with over 1,900 stops
+  expanding until some are answered. Later builds then find most steps done. The price is that their own new steps may be found
+  late, and that a held build cannot order what it has not seen.
+- A build with over 512 wants out hears answers every 10 ms, not at each commit.

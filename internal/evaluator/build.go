@@ -169,7 +169,7 @@ func (b *Build) evaluate(ctx context.Context) error {
 // of builds need the same cold steps, the later ones then find most of them done,
 // instead of each keeping a waiter on every one.
 func (b *Build) heldBack() bool {
-	const partOfCrowd = 512
+	const partOfCrowd = 128
 	g := b.graph
 	wanted := int64(len(g.resolved))
 	all := g.library.wanted.Add(wanted - b.counted)

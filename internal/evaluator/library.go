@@ -28,8 +28,8 @@ type Library struct {
 // parsedPerEncodedByte is about how much larger a page is in memory than in the cache.
 const parsedPerEncodedByte = 6
 
-// Builds are a crowd when their wants take an eighth as much memory as the Library.
-const bytesPerWant = 8 * nodeBytes
+// Builds are a crowd when their wants take a thirtieth as much memory as the Library.
+const bytesPerWant = 30 * nodeBytes
 
 // NewLibrary returns a Library that holds about limit bytes at most.
 func NewLibrary(limit int64) *Library {
