@@ -12,10 +12,16 @@ node must start unaided whatever has happened to its files.
 | Packs, with an index in Pebble | A second thing that can rot, fill up or disagree with the packs. |
 | **Packs, with an index in memory** | Chosen. The packs are the only truth. |
 
-The price is memory for every blob and a scan of every header at each start: 146 ms for 100,000 blobs of 2 KB in the
-page cache, on a busy machine. That will not do for a hundred million blobs. The way on is a checksummed table of
-headers for each finished pack, with the scan as its fallback. Collection fits too: copy what is live out of a pack,
-and delete it.
+The price is memory for every blob, and reading every header at each start. A scan of the packs takes one read for each blob:
+146 ms for 100,000 blobs of 2 KB in the page cache, but a hundred million reads of the disk for as many real blobs. So a finished
+pack gets a summary, which is its headers end to end with a checksum. It is a hint that needs no sync, with the scan as its fallback.
+
+That bounds the reading at 52 bytes a blob, but the index is still built in memory. With 3 million tiny blobs in the page cache,
+where a summary saves nothing, a start takes 1.3 s and the index 139 bytes a blob. So a hundred million blobs on one node mean
+14 GB of heap, up to twice that between collections, and at least 43 s before it serves. It is synced only after it has listed
+every peer's blobs too. A start from a cold disk, where summaries matter, has not been timed.
+
+Collection fits too: copy what is live out of a pack, and delete it.
 
 **Details that came from thinking through the faults.**
 

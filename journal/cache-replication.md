@@ -35,6 +35,8 @@ and takes what has fewer than two.
 
 ## Figures
 
+These are from when a write went to all three owners. [transport-speed.md](transport-speed.md) has the later ones.
+
 Three nodes and their clients in one process, over TLS, on one real disk. The machine's 32 cores had a load average
 between 20 and 94, so these are upper bounds. Files are 2 KB, 20 to a directory.
 
