@@ -2,7 +2,6 @@ package sandbox
 
 import (
 	"cmp"
-	"encoding/json"
 	"fmt"
 	"io"
 	"os"
@@ -27,12 +26,12 @@ type attempt struct {
 // serve runs one step and answers the builder. It closes both descriptors.
 func (s *supervisor) serve(socket *os.File, output int) {
 	defer release(socket)
-	answer := func(r reply) { _ = json.NewEncoder(socket).Encode(r) } // the builder may be gone
+	answer := func(r reply) { _ = r.send(socket) } // the builder may be gone
 
 	a, startErr := s.start(output)
 	closeDescriptors(output)
-	var r request
-	if err := cmp.Or(json.NewDecoder(socket).Decode(&r), startErr); err != nil {
+	r, err := readRequest(socket)
+	if err := cmp.Or(err, startErr); err != nil {
 		if startErr == nil {
 			a.kill()
 			s.cells.giveBack(a.cell, false)
@@ -40,11 +39,11 @@ func (s *supervisor) serve(socket *os.File, output int) {
 		answer(reply{Fault: newFault(err, true)})
 		return
 	}
-	a.program = string(r.Argv[0])
-	a.complete(&r)
+	a.program = r.argv[0]
+	a.complete(r)
 	_, _ = a.done.Write([]byte{0}) // an init that has ended leaves its reason in memory
 
-	verdict, decided := s.watch(a, socket, string(r.Upper))
+	verdict, decided := s.watch(a, socket, r.upper)
 	if !decided && a.init.reaped {
 		answer(a.outcome(s.limits))
 		a.reap()
@@ -108,12 +107,7 @@ func (s *supervisor) watch(a *attempt, socket io.Reader, upper string) (verdict 
 func whenReadable(r io.Reader) <-chan struct{} {
 	readable := make(chan struct{})
 	go func() {
-		// White space is the rest of a request.
-		for next := []byte{'\n'}; next[0] == '\n'; {
-			if _, err := r.Read(next); err != nil {
-				break
-			}
-		}
+		_, _ = r.Read(make([]byte, 1))
 		close(readable)
 	}()
 	return readable

@@ -1,7 +1,6 @@
 package sandbox
 
 import (
-	"bufio"
 	"context"
 	"encoding/json"
 	"errors"
@@ -145,11 +144,8 @@ type outputBuffer [32 << 10]byte
 
 var outputBuffers = sync.Pool{New: func() any { return new(outputBuffer) }}
 
-// exchange sends the request, copies the output and reads the reply. The end of ctx kills the step.
-func (c *call) exchange(ctx context.Context, r *request, output io.Writer) (reply, error) {
-	if err := json.NewEncoder(c.socket).Encode(r); err != nil {
-		return reply{}, err
-	}
+// await copies the output and reads the reply. The end of ctx kills the step.
+func (c *call) await(ctx context.Context, output io.Writer) (reply, error) {
 	defer context.AfterFunc(ctx, c.stop)()
 	if output == nil {
 		output = io.Discard
@@ -173,32 +169,20 @@ func (c *call) stop() {
 	_, _ = c.socket.SetDeadline(deadline), c.output.SetDeadline(deadline)
 }
 
-// finish closes the call. mounts, if any, counts it until the supervisor has closed its end.
-func (c *call) finish(mounts *sync.WaitGroup) {
-	if mounts == nil {
-		c.close()
-		return
-	}
-	mounts.Go(func() {
+// Mounts stands for a run's mounts, which last a little longer than Run. The zero value stands for none.
+type Mounts struct{ call *call }
+
+// Wait returns when they are gone.
+func (m *Mounts) Wait() {
+	if c := m.call; c != nil {
+		m.call = nil
 		c.stop()
 		_, _ = io.Copy(io.Discard, c.socket)
 		c.close()
-	})
+	}
 }
 
 func (c *call) close() {
 	release(c.socket)
 	release(c.output)
-}
-
-func readReply(socket io.Reader) (reply, error) {
-	var r reply
-	// A packet must be read whole, so reads are never smaller than a start-up reply.
-	if err := json.NewDecoder(bufio.NewReader(socket)).Decode(&r); err != nil {
-		return reply{}, fmt.Errorf("no answer from the sandbox's supervisor: %w", err)
-	}
-	if r.Fault != nil {
-		return reply{}, r.Fault
-	}
-	return r, nil
 }

@@ -1,11 +1,17 @@
 package sandbox
 
 import (
+	"bufio"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -16,22 +22,73 @@ import (
 // On the control socket the builder sends a Config, gets a reply, and then
 // sends one packet a step, with two descriptors: a new socket, and the pipe
 // for the step's output. The supervisor starts an init at once, so the builder sends
-// the packet ahead of need. That socket carries one request and one reply, as JSON.
+// the packet ahead of need. That socket carries one request and one reply.
 // If the builder shuts it, or dies, the step is killed. The supervisor closes it
 // once the step's mounts are gone.
 
-// A request holds bytes, because JSON strings would mend invalid UTF-8.
+// A request travels as its length, and then its fields with a NUL between them.
 type request struct {
-	Overlay   []byte // mount options, with paths relative to Config.Dir; none without layers
-	Upper     []byte
-	Argv, Env [][]byte
-	Nice      int
+	overlay   string // mount options, with paths relative to Config.Dir; none without layers
+	upper     string
+	nice      int
+	argv, env []string
 }
 
+func (r *request) send(socket io.Writer) error {
+	head := []string{r.overlay, r.upper, strconv.Itoa(r.nice), strconv.Itoa(len(r.argv))}
+	fields := strings.Join(slices.Concat(head, r.argv, r.env), "\x00")
+	_, err := socket.Write(append(binary.NativeEndian.AppendUint64(nil, uint64(len(fields))), fields...))
+	return err
+}
+
+func readRequest(socket io.Reader) (*request, error) {
+	var length [8]byte
+	if _, err := io.ReadFull(socket, length[:]); err != nil {
+		return nil, err
+	}
+	data := make([]byte, binary.NativeEndian.Uint64(length[:]))
+	if _, err := io.ReadFull(socket, data); err != nil {
+		return nil, err
+	}
+	fields := strings.Split(string(data), "\x00")
+	nice, niceErr := strconv.Atoi(fields[2])
+	count, countErr := strconv.Atoi(fields[3])
+	return &request{fields[0], fields[1], nice, fields[4:][:count], fields[4:][count:]}, errors.Join(niceErr, countErr)
+}
+
+// A reply travels as JSON, but that of a success, for which others wait, as one byte.
 type reply struct {
 	Exit    Exit
 	Stopped bool // killed at the builder's wish
 	Fault   *fault
+}
+
+const successMark = '+'
+
+func (r reply) send(socket io.Writer) error {
+	if r.Exit.Success() {
+		_, err := socket.Write([]byte{successMark})
+		return err
+	}
+	return json.NewEncoder(socket).Encode(r)
+}
+
+func readReply(socket io.Reader) (r reply, err error) {
+	// A packet must be read whole, so reads are never smaller than a start-up reply.
+	buffered := bufio.NewReader(socket)
+	first, err := buffered.Peek(1)
+	if err == nil && first[0] == successMark {
+		return reply{Exit: Exit{Ending: Exited}}, nil
+	} else if err == nil {
+		err = json.NewDecoder(buffered).Decode(&r)
+	}
+	if err != nil {
+		return reply{}, fmt.Errorf("no answer from the sandbox's supervisor: %w", err)
+	}
+	if r.Fault != nil {
+		return reply{}, r.Fault
+	}
+	return r, nil
 }
 
 // maxMountOptions is the smallest page. The kernel silently cuts what is longer.
@@ -53,7 +110,7 @@ func (s *Spec) flaw() string {
 }
 
 func newRequest(dir string, spec *Spec) (*request, error) {
-	r := &request{Argv: toBytes(spec.Argv), Env: toBytes(spec.Env), Nice: spec.Nice}
+	r := &request{argv: spec.Argv, env: spec.Env, nice: spec.Nice}
 	var paths []string
 	for i, path := range append([]string{spec.Upper, spec.Work}, spec.Layers...) {
 		relative, err := below(dir, path)
@@ -61,7 +118,7 @@ func newRequest(dir string, spec *Spec) (*request, error) {
 			return nil, err
 		}
 		if i == 0 {
-			r.Upper = []byte(relative)
+			r.upper = relative
 		}
 		paths = append(paths, overlayEscaper.Replace(relative))
 	}
@@ -69,9 +126,9 @@ func newRequest(dir string, spec *Spec) (*request, error) {
 		return r, nil
 	}
 	// Without volatile, each unmount would sync the whole disk.
-	r.Overlay = fmt.Appendf(nil, "userxattr,volatile,uuid=off,upperdir=%s,workdir=%s,lowerdir=%s",
+	r.overlay = fmt.Sprintf("userxattr,volatile,uuid=off,upperdir=%s,workdir=%s,lowerdir=%s",
 		paths[0], paths[1], strings.Join(paths[2:], ":"))
-	if len(r.Overlay) > maxMountOptions {
+	if len(r.overlay) > maxMountOptions {
 		return nil, fmt.Errorf("the paths of %d layers take more than %d bytes", len(spec.Layers), maxMountOptions)
 	}
 	return r, nil
@@ -88,14 +145,6 @@ func below(dir, path string) (string, error) {
 		return "", fmt.Errorf("%q is outside %q", path, dir)
 	}
 	return relative, nil
-}
-
-func toBytes(texts []string) [][]byte {
-	list := make([][]byte, len(texts))
-	for i, text := range texts {
-		list[i] = []byte(text)
-	}
-	return list
 }
 
 // socketPair returns two connected sockets that Go's poller can wait for.

@@ -89,7 +89,7 @@ func (s *Sandbox) probe() error {
 	}
 	spec := Spec{Layers: []string{dir + "/layer"}, Upper: dir + "/upper", Work: dir + "/work", Argv: []string{"./absent"}}
 	if err = errors.Join(os.Mkdir(spec.Layers[0], 0o755), os.Mkdir(spec.Upper, 0o755), os.Mkdir(spec.Work, 0o755)); err == nil {
-		_, err = s.run(context.Background(), spec)
+		_, err = s.run(context.Background(), spec, func() {})
 	}
 	return errors.Join(err, RemoveAll(dir))
 }
@@ -97,8 +97,7 @@ func (s *Sandbox) probe() error {
 // Run runs one step, and returns when none of its processes is left. An error
 // is never the step's doing: it is a fault of this machine, or the end of ctx.
 func (s *Sandbox) Run(ctx context.Context, spec Spec) (Exit, error) {
-	defer func() { go s.prepare() }()
-	return s.run(ctx, spec)
+	return s.run(ctx, spec, s.prepare)
 }
 
 // prepare has an init started for the next step.
@@ -110,7 +109,8 @@ func (s *Sandbox) prepare() {
 	}
 }
 
-func (s *Sandbox) run(ctx context.Context, spec Spec) (Exit, error) {
+// run calls meanwhile once the step is under way.
+func (s *Sandbox) run(ctx context.Context, spec Spec, meanwhile func()) (Exit, error) {
 	if reason := spec.flaw(); reason != "" {
 		return Exit{Ending: NotStarted, Reason: reason}, nil
 	}
@@ -129,11 +129,19 @@ func (s *Sandbox) run(ctx context.Context, spec Spec) (Exit, error) {
 	if err != nil {
 		return Exit{}, err
 	}
-	defer call.finish(spec.Mounts)
+	if spec.Mounts != nil {
+		spec.Mounts.call = call
+	} else {
+		defer call.close()
+	}
 	if spec.Timeout > 0 {
 		expire(running, spec.Timeout, func() { stop(errTimeout) })
 	}
-	reply, err := call.exchange(running, request, spec.Output)
+	var reply reply
+	if err = request.send(call.socket); err == nil {
+		meanwhile()
+		reply, err = call.await(running, spec.Output)
+	}
 	switch cause := context.Cause(running); {
 	case err == nil && !reply.Stopped:
 		// The watchdog never sees a quick step.

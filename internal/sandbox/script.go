@@ -1,10 +1,9 @@
 package sandbox
 
 import (
-	"bytes"
-	"fmt"
 	"runtime"
 	"strconv"
+	"strings"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -75,10 +74,10 @@ func (s *supervisor) plan(fds descriptors) *launch {
 // complete writes the rest, while init may be running.
 func (l *launch) complete(r *request) {
 	var build systemCall
-	if len(r.Overlay) == 0 {
-		build = l.mount(string(r.Upper), WorkingDirectory, unix.MS_BIND, "")
+	if r.overlay == "" {
+		build = l.mount(r.upper, WorkingDirectory, unix.MS_BIND, "")
 	} else {
-		build = l.mount("overlay", WorkingDirectory, 0, string(r.Overlay))
+		build = l.mount("overlay", WorkingDirectory, 0, r.overlay)
 	}
 	l.init.sequel = []systemCall{
 		build,
@@ -86,29 +85,29 @@ func (l *launch) complete(r *request) {
 		newCall("enter the root", unix.SYS_CHROOT, l.text(stepRoot)),
 		newCall("enter "+WorkingDirectory, unix.SYS_CHDIR, l.text(WorkingDirectory)),
 	}
-	if r.Nice > 0 {
+	if r.nice > 0 {
 		priority, _ := unix.Getpriority(unix.PRIO_PROCESS, 0) // 20 less the niceness; it cannot fail for the caller itself
-		l.main.add(newCall("lower the priority", unix.SYS_SETPRIORITY, unix.PRIO_PROCESS, 0, uintptr(20-priority+r.Nice)))
+		l.main.add(newCall("lower the priority", unix.SYS_SETPRIORITY, unix.PRIO_PROCESS, 0, uintptr(20-priority+r.nice)))
 	}
-	argv, env := l.list(r.Argv), l.list(r.Env)
-	for _, path := range searchPath(r.Argv[0], r.Env) {
+	argv, env := l.list(r.argv), l.list(r.env)
+	for _, path := range searchPath(r.argv[0], r.env) {
 		l.main.programs = append(l.main.programs, newCall("", unix.SYS_EXECVE, l.text(path), argv, env))
 	}
 }
 
 // searchPath lists the places where a program may be, in order.
-func searchPath(program []byte, env [][]byte) []string {
-	if bytes.ContainsRune(program, '/') {
-		return []string{string(program)}
+func searchPath(program string, env []string) []string {
+	if strings.ContainsRune(program, '/') {
+		return []string{program}
 	}
 	var paths []string
 	for _, variable := range env {
-		if dirs, ok := bytes.CutPrefix(variable, []byte("PATH=")); ok {
-			for dir := range bytes.SplitSeq(dirs, []byte(":")) {
-				if len(dir) == 0 {
-					dir = []byte(".")
+		if dirs, ok := strings.CutPrefix(variable, "PATH="); ok {
+			for dir := range strings.SplitSeq(dirs, ":") {
+				if dir == "" {
+					dir = "."
 				}
-				paths = append(paths, fmt.Sprintf("%s/%s", dir, program))
+				paths = append(paths, dir+"/"+program)
 			}
 			break
 		}
@@ -154,10 +153,10 @@ func (l *launch) text(text string) uintptr {
 }
 
 // list returns the address of an array of C strings that ends with a null pointer.
-func (l *launch) list(texts [][]byte) uintptr {
+func (l *launch) list(texts []string) uintptr {
 	addresses := make([]uintptr, len(texts)+1)
 	for i, text := range texts {
-		addresses[i] = l.text(string(text))
+		addresses[i] = l.text(text)
 	}
 	return pin(l, &addresses[0])
 }

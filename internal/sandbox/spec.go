@@ -3,7 +3,6 @@ package sandbox
 import (
 	"fmt"
 	"io"
-	"sync"
 	"syscall"
 	"time"
 
@@ -78,9 +77,9 @@ type Spec struct {
 	// Upper receives all that the step writes, and gives /build its own mode
 	// and times. Work is empty and on the same file system. Each serves one run at a time.
 	Upper, Work string
-	// Mounts, if set, counts the run until its directories are unmounted, which is a
-	// little after Run returns. Only then may they serve another.
-	Mounts *sync.WaitGroup
+	// Mounts, if set, is filled in by Run, and must be waited for. Only then may
+	// the directories serve another run.
+	Mounts *Mounts
 
 	Argv    []string
 	Env     []string      // NAME=value: the whole environment

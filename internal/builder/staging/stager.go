@@ -83,7 +83,7 @@ type Stage struct {
 	Layers      []string // top first
 	Upper, Work string
 	Lower       *trees.Tree    // what Layers show; without any, the inputs are in Upper
-	Mounts      sync.WaitGroup // of the directories: Release waits for them
+	Mounts      sandbox.Mounts // of the directories: Release waits for them
 
 	stager  *Stager
 	berth   *berth
