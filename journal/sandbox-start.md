@@ -54,6 +54,6 @@ overlay, for steps whose inputs are small enough to copy.
 
 I expected about 1 ms. A step without layers takes 3.1 ms, of which, in µs: reading the request and starting init 410,
 the IPC namespace 120, the mounts 135, clone and exec 430, `true` itself 1,230, and waking the supervisor 160. Unmounting
-(870) comes after the result. An init started ahead of its request would hide about 700 µs. It is not built.
+(870) comes after the result. An init started ahead of its request would hide about 700 µs. It was [built later](step-cost.md).
 
 Loopback stays down. With it up, a lent network namespace would keep sockets in TIME_WAIT for the next step to find.

@@ -64,10 +64,10 @@ is short enough for a write-once record, so [a guard](builder-damage.md) has rep
 **Cleaning up only after the acknowledgement.** The full-disk test hung: the step that had filled the disk kept its
 files until a leader answered, so the builder stayed sick. Only a success needs its files after the report.
 
-## Not yet tried
+## Later
 
-Upper and work directories on tmpfs with the cache on disk. The tmpfs row suggests that this would save about 2 ms a step, but
-large outputs would then take memory, and would have to be copied into the cache.
+[The cost of a step](step-cost.md) records what changed once whole builds could be profiled: copies in place of an overlay,
+reused directories, and deltas that are kept.
 
 ## Large files
 
