@@ -20,6 +20,7 @@ type Library struct {
 	merges      *memo.Table[*merge]         // by memoKey
 	verified    *memo.Table[*atomic.Uint64] // the last epoch in which a blob, and all below it, was seen in the cache
 	epoch       atomic.Uint64
+	durations   durations
 
 	wanted atomic.Int64 // by all builds
 	crowd  int64        // how many wants are too many
@@ -30,6 +31,9 @@ const parsedPerEncodedByte = 6
 
 // Builds are a crowd when their wants take a thirtieth as much memory as the Library.
 const bytesPerWant = 30 * nodeBytes
+
+// A Library of 1 GiB has places for the durations of a million names.
+const bytesPerDuration = 1 << 10
 
 // NewLibrary returns a Library that holds about limit bytes at most.
 func NewLibrary(limit int64) *Library {
@@ -42,6 +46,7 @@ func NewLibrary(limit int64) *Library {
 		identities:  memo.New(share, func(step.ID) int64 { return slotBytes }),
 		merges:      memo.New(share, func(m *merge) int64 { return 3*slotBytes + m.bytes }),
 		verified:    memo.New(share, func(*atomic.Uint64) int64 { return slotBytes }),
+		durations:   make(durations, 1+limit/bytesPerDuration),
 	}
 	l.crowd = limit / bytesPerWant
 	l.DoubtCache()

@@ -5,7 +5,6 @@ import (
 	"sort"
 	"strings"
 	"sync/atomic"
-	"time"
 	"unique"
 
 	"github.com/quarrylabs/quarry/internal/content"
@@ -40,8 +39,6 @@ type resolution struct {
 	epoch  atomic.Uint64 // the last in which the trace was seen to have the entry; 0 if only its ID is known
 	output [1]content.Entry
 	entry  step.Entry
-
-	duration time.Duration // of the step's last known run, with whatever inputs
 }
 
 func newResolution(inputs []*content.Node, image content.Digest) *resolution {
@@ -62,7 +59,7 @@ func (r *resolution) withEntry(entry *step.Entry, epoch uint64) *resolution {
 	}
 	next := newResolution(r.inputs, r.image)
 	next.epoch.Store(epoch)
-	next.entry, next.duration = *entry, max(entry.Recorded.Sub(entry.Started), time.Microsecond)
+	next.entry = *entry
 	if len(entry.Outputs) == 1 {
 		next.entry.Outputs = append(next.output[:0], content.Entry{Name: unique.Make(entry.Outputs[0].Name).Value(), Node: entry.Outputs[0].Node})
 	}

@@ -18,15 +18,14 @@ func (g *graph) resolveCommand(n *node, inputs []*content.Node) {
 	}
 	r := slot.Load()
 	if !r.matches(inputs, &g.image) {
-		if r = g.identify(n, inputs, r); r == nil {
+		if r = g.identify(n, inputs); r == nil {
 			return
 		}
 	}
 	known := r.epoch.Load() >= g.epoch
 	if !known {
 		if entry := g.policy.hot(r.entry.ID); entry != nil {
-			r, known = r.withEntry(entry, g.epoch), true
-			slot.Store(r)
+			r, known = g.remember(n, r, entry), true
 		}
 	}
 	if known && g.policy.accepts(&r.entry, s.Name) {
@@ -36,8 +35,16 @@ func (g *graph) resolveCommand(n *node, inputs []*content.Node) {
 	g.awaitIdentity(n, r)
 }
 
+// remember leaves r's entry for the next build to come through n's step.
+func (g *graph) remember(n *node, r *resolution, entry *step.Entry) *resolution {
+	r = r.withEntry(entry, g.epoch)
+	n.page.resolutions[n.index].Store(r)
+	g.library.durations.record(n.step().Name, entry)
+	return r
+}
+
 // identify returns nil if n is put off or the build has failed.
-func (g *graph) identify(n *node, inputs []*content.Node, last *resolution) *resolution {
+func (g *graph) identify(n *node, inputs []*content.Node) *resolution {
 	command, mounts := n.step().Command, g.mount(n, inputs)
 	key := memoKey(command, g.image, mounts)
 	id, known := g.library.identities.Get(key)
@@ -49,9 +56,7 @@ func (g *graph) identify(n *node, inputs []*content.Node, last *resolution) *res
 		id = g.library.identities.Add(key, step.Identify(command, tree.Digest, g.image))
 	}
 	r := newResolution(inputs, g.image)
-	if r.entry.ID = id; last != nil {
-		r.duration = last.duration
-	}
+	r.entry.ID = id
 	return r
 }
 
@@ -95,14 +100,11 @@ func (g *graph) answer(answer step.Answer) {
 	for n != nil {
 		next := n.twin
 		if answer.Entry != nil {
-			slot := &n.page.resolutions[n.index]
-			r := slot.Load()
+			r := n.page.resolutions[n.index].Load()
 			if r.entry.ID != answer.ID {
 				r = n.awaited
 			}
-			r = r.withEntry(answer.Entry, g.epoch)
-			slot.Store(r)
-			g.completeCommand(n, &r.entry)
+			g.completeCommand(n, &g.remember(n, r, answer.Entry).entry)
 		} else if answer.Failure != nil && next == nil {
 			g.fail(n, answer.Failure)
 		}
@@ -128,11 +130,8 @@ func memoKey(command step.EncodedCommand, image content.Digest, mounts []content
 	return content.Sum(text)
 }
 
-const (
-	assumedDuration = time.Second
-	// What a generator will add is unknown, and nothing of it can start before the generator ends.
-	assumedGeneratedPath = time.Minute
-)
+// What a generator will add is unknown, and nothing of it can start before the generator ends.
+const assumedGeneratedPath = time.Minute
 
 // pathToEnd estimates the time from n's start to the build's end, along the
 // nodes that first needed it.
@@ -147,7 +146,7 @@ func (g *graph) pathToEnd(n *node) time.Duration {
 	}
 	for _, n := range slices.Backward(path) {
 		if n.page != nil && n.step().Command != "" {
-			remaining += n.expectedDuration()
+			remaining += g.library.durations.expect(n.step().Name)
 		}
 		if n.generator {
 			remaining += assumedGeneratedPath
@@ -155,13 +154,6 @@ func (g *graph) pathToEnd(n *node) time.Duration {
 		n.remaining = remaining
 	}
 	return remaining
-}
-
-func (n *node) expectedDuration() time.Duration {
-	if r := n.page.resolutions[n.index].Load(); r != nil && r.duration > 0 {
-		return r.duration
-	}
-	return assumedDuration
 }
 
 // awaitsAnswer says whether any node waits for a wanted identity. After a
