@@ -23,6 +23,8 @@ const (
 	maxRetryDelay = 500 * time.Millisecond
 	// doubtTime is how long the last node that might have a blob is waited for.
 	doubtTime = 5 * time.Second
+	// widenTime is how long a round goes without progress before it supposes one more node to be out.
+	widenTime = 4 * time.Second
 )
 
 var errMalformedAnswer = errors.New("its answer does not fit the question")
@@ -37,6 +39,8 @@ type question[T any] struct {
 	weight func(content.Ref) int64
 	// ask puts the question to f.node, for f.Blobs. It may outlive the round.
 	ask func(ctx context.Context, f *flight) (answer[T], error)
+	// revocable says that a request's bytes move only once the node gets to it.
+	revocable bool
 	// receipts, if not nil, collects the nodes whose yes was relied on.
 	receipts *receipts
 }
@@ -87,15 +91,13 @@ func (q question[T]) pursue(ctx context.Context, c *Client) ([]outcome[T], error
 		landings: make(chan landing[T]), over: make(chan struct{}),
 		failures: make([]error, len(c.nodes)), furthest: make([]int64, len(c.nodes)), retryDelay: minRetryDelay,
 	}
-	for i, n := range c.nodes {
-		if n.suspect.Load() {
-			r.state.Slow(i)
-		}
+	for _, suspect := range c.suspects() {
+		r.state.Slow(suspect)
 	}
 	err := r.run(ctx)
 	close(r.over)
 	for f := range r.flights {
-		if err != nil {
+		if err != nil || q.revocable && f.weight > bulkyWeight {
 			f.cancel()
 		} else {
 			f.abandon()
@@ -144,8 +146,13 @@ func (r *round[T]) launch(request quorum.Request) {
 			f.weight += r.weight(r.refs[blob])
 		}
 	}
-	latency := &r.client.latency[r.goal]
-	f.limit = latency.limit(f.weight)
+	f.pace = &f.node.paces[r.goal]
+	f.pace.begin(f.start)
+	for _, owner := range r.state.Owners(request.Blobs[0]) {
+		if owner != request.Node {
+			f.rivals = append(f.rivals, &r.client.nodes[owner].paces[r.goal])
+		}
+	}
 	f.ended, f.cancel = context.WithCancel(r.client.alive)
 	r.flights[f] = true
 	go func() {
@@ -157,12 +164,7 @@ func (r *round[T]) launch(request quorum.Request) {
 		if l.err == nil && len(l.answer.replies) != len(f.Blobs) {
 			l.err = errMalformedAnswer
 		}
-		if f.ended.Err() == nil {
-			f.node.suspect.Store(l.err != nil || f.overdue())
-		}
-		if l.err == nil {
-			latency.observe(f.silence())
-		}
+		f.finish(l.err)
 		select {
 		case r.landings <- l:
 		case <-r.over:
@@ -212,14 +214,19 @@ func (r *round[T]) hopeless(err error) error {
 }
 
 func (r *round[T]) advance(tick time.Duration) {
+	if r.idle%widenTime+tick >= widenTime {
+		r.state.Widen()
+	}
 	r.idle += tick
+	now, standIns := time.Now(), r.state.Overdue()
 	for f := range r.flights {
 		if sent := f.sent.Load(); sent > r.furthest[f.Node] {
 			r.furthest[f.Node], r.idle = sent, 0
 		}
-		if f.overdue() {
+		if f.overdue(now, standIns) {
 			f.node.suspect.Store(true)
 			r.state.Slow(f.Node)
+			standIns = r.state.Overdue()
 		}
 	}
 	if r.sinceRetry += tick; r.sinceRetry >= r.retryDelay {

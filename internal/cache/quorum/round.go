@@ -3,7 +3,9 @@
 //
 // Invariants of a Round:
 //   - A node answers at most once for a blob, so two yeses are two different nodes.
-//   - A slow or failed node never holds a place in line: the next one stands in.
+//   - A failed node never holds a place in line, nor does a blob's first slow one: the next stands in.
+//     Other slow nodes keep their places until Widen, or a cluster that is busy all over would get
+//     every blob on every node.
 //   - A slow node is still asked, which is how it shows that it has recovered.
 //   - A blob is missing only if every node, or every node but one, said no.
 package quorum
@@ -73,6 +75,7 @@ type Request struct {
 type Round struct {
 	goal        Goal
 	width, need int
+	spares      int      // how many slow nodes may give way, for each blob
 	health      []health // by node
 	orders      []int    // for each blob, the nodes in line
 	replies     []Reply  // for each blob, by node
@@ -82,7 +85,7 @@ type Round struct {
 func NewRound(goal Goal, table placement.Table, refs []content.Ref, spread int) *Round {
 	nodes := table.Nodes()
 	r := &Round{
-		goal: goal, width: placement.Owners, need: min(placement.Quorum, nodes),
+		goal: goal, width: placement.Owners, need: min(placement.Quorum, nodes), spares: 1,
 		health: make([]health, nodes), orders: make([]int, 0, len(refs)*nodes), replies: make([]Reply, len(refs)*nodes),
 	}
 	first := spread % r.need // the last owner may not have a new blob yet
@@ -107,13 +110,15 @@ func (r *Round) Next() []Request {
 		if r.Held(blob) {
 			continue
 		}
-		replies, placed := r.repliesOf(blob), 0
+		replies, placed, spares := r.repliesOf(blob), 0, r.spares
 		for _, node := range r.orders[blob*len(r.health):][:len(r.health)] {
 			if replies[node] == unasked && r.health[node] != failed {
 				replies[node] = asked
 				requests[node].Node, requests[node].Blobs = node, append(requests[node].Blobs, blob)
 			}
-			if r.holdsPlace(node, replies[node]) {
+			if replies[node] == asked && r.health[node] == slow && spares > 0 {
+				spares--
+			} else if r.holdsPlace(node, replies[node]) {
 				placed++
 			}
 			if placed == r.width {
@@ -131,7 +136,7 @@ func (r *Round) holdsPlace(node int, reply Reply) bool {
 	case No, Unsure:
 		return r.goal == Check
 	case asked:
-		return r.health[node] == prompt
+		return r.health[node] != failed
 	default:
 		return false
 	}
@@ -146,6 +151,27 @@ func (r *Round) Answer(node, blob int, reply Reply) bool {
 
 // Slow records that a node is overdue, or was lately.
 func (r *Round) Slow(node int) { r.health[node] = max(r.health[node], slow) }
+
+// Widen lets one more slow node give way.
+func (r *Round) Widen() { r.spares++ }
+
+// Overdue counts the slow nodes that owe an answer about a blob which is not yet held.
+func (r *Round) Overdue() (count int) {
+	for node, health := range r.health {
+		for blob := 0; health == slow && blob < r.blobs(); blob++ {
+			if r.repliesOf(blob)[node] == asked && !r.Held(blob) {
+				count++
+				break
+			}
+		}
+	}
+	return count
+}
+
+// Owners returns the nodes that are first in a blob's line.
+func (r *Round) Owners(blob int) []int {
+	return r.orders[blob*len(r.health):][:min(placement.Owners, len(r.health))]
+}
 
 // Fail records that a request will get no answer. Its node is left alone until Retry.
 func (r *Round) Fail(request Request) {

@@ -92,3 +92,18 @@ func TestTheLastNodeIsAwaitedOnlyWhenItMatters(t *testing.T) {
 		}
 	}
 }
+
+func TestBusyClusterGetsOneSpareCopy(t *testing.T) {
+	const nodes = 12
+	round := quorum.NewRound(quorum.Write, table(nodes), []content.Ref{content.RefOf([]byte{1})}, 0)
+	for node := range nodes {
+		round.Slow(node)
+	}
+	if asked := len(round.Next()) + len(round.Next()); asked != placement.Quorum+1 {
+		t.Errorf("%d nodes were asked, want a quorum and one more", asked)
+	}
+	round.Widen()
+	if asked := len(round.Next()); asked != 1 {
+		t.Errorf("%d more nodes were asked after Widen, want 1", asked)
+	}
+}
