@@ -38,16 +38,19 @@ func (s *supervisor) plan(fds descriptors) *launch {
 	init.add(newCall("keep the supervisor's socket", unix.SYS_DUP3, uintptr(fds.done), doneFD, unix.O_CLOEXEC))
 	init.add(newCall("close other descriptors", unix.SYS_CLOSE_RANGE, scratchFD, uintptr(^uint32(0))))
 	init.add(newCall("create an IPC namespace", unix.SYS_UNSHARE, unix.CLONE_NEWIPC))
+	init.add(l.mount("proc", "/proc", unix.MS_NOEXEC, "hidepid=ptraceable"))
 	if s.capPIDs {
 		// A fork bomb outruns the watchdog. Leave room for it to be seen above its limit, and no more.
 		const reservedPIDs = 300
 		most := strconv.Itoa(2*s.limits.Processes + reservedPIDs)
-		init.add(l.open("/proc/sys/kernel/pid_max", unix.O_WRONLY|unix.O_CLOEXEC))
+		// In a shared /proc, each look-up would pass the entries of all other steps.
+		init.add(l.open(stepRoot+"/proc/sys/kernel/pid_max", unix.O_WRONLY|unix.O_CLOEXEC))
 		init.add(newCall("bound the processes", unix.SYS_WRITE, scratchFD, l.text(most), uintptr(len(most))))
+		init.add(newCall("close the setting", unix.SYS_CLOSE, scratchFD))
 	}
 	init.add(l.mount("tmpfs", "/tmp", 0, "size="+strconv.FormatInt(s.limits.MemoryBytes, 10)))
 	// Read-only, because a root builder's steps own the kernel's settings.
-	init.add(l.mount("proc", "/proc", unix.MS_RDONLY|unix.MS_NOEXEC, "hidepid=ptraceable"))
+	init.add(l.mount("proc", "/proc", unix.MS_REMOUNT|unix.MS_BIND|unix.MS_RDONLY|unix.MS_NOEXEC, ""))
 	init.add(newCall("close standard input", unix.SYS_CLOSE, 0))
 	init.add(l.open(stepRoot+"/dev/null", unix.O_RDONLY))
 
