@@ -83,3 +83,12 @@ took the sandbox's median from 3.6 and 3.7 ms to 3.6 and 3.2 ms.
 
 I had taken `cp` to cost 1.5 ms. It does in a loop on one core. After 5 ms of idleness, as in a chain, it takes 2.4 ms with no
 sandbox, pinned to a core or not, so placing steps on cores was not pursued. The ballast makes no difference to a hop.
+
+## Sharing the processors
+
+Writing `pid_max` through the supervisor's `/proc` took up to 0.3 ms a step, because each PID namespace adds an entry of that name
+to one hash chain. Through the step's own `/proc`, which is then made read-only, 3,050 steps a second became 3,229 and 3,169.
+
+With a session for each sandbox, 256 slots ran 3,752 and 3,762 trivial steps a second, and 2,971 without (that run also held slots
+until the report). Without sessions the schedulers and caches take 1.5 to 1.8 times the CPU, probably for smaller batches. Sessions
+were given up so that small builds get processors beside a large one.
