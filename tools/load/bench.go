@@ -21,6 +21,7 @@ import (
 
 // options are the flags of every workload.
 type options struct {
+	ninja                string
 	quarry, tool, parent string
 	keep                 bool
 	settings             plan.Settings

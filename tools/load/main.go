@@ -62,6 +62,7 @@ that, it starts one for the length of the run. The last line is the headline fig
 	flags.StringVar(&o.quarry, "quarry", "", "the quarry program (default: go build ./cmd/quarry)")
 	flags.StringVar(&o.tool, "tool", "", "the fake toolchain (default: go build ./tools/faketool)")
 	flags.StringVar(&o.parent, "dir", "", "where to make the scratch directory (default: TMPDIR)")
+	flags.StringVar(&o.ninja, "ninja", "", "a ninja program, to time beside each build of trivial, chain and listed")
 	flags.BoolVar(&o.keep, "keep", false, "keep the scratch directory, with the cluster's logs")
 	flags.Uint64Var(&o.settings.Seed, "seed", 0, "seed of the repository and the arrivals (default: a new one)")
 	flags.Float64Var(&o.settings.TimeScale, "time-scale", 0.02, "multiplies the durations of steps; at 1 the median compile takes 1.7 s")

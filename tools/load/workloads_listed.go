@@ -59,6 +59,9 @@ func (l *listing) writeRecipe(steps map[string]listedStep, output string) error 
 		Steps   map[string]listedStep `json:"steps"`
 		Outputs map[string]string     `json:"outputs"`
 	}{steps, map[string]string{"out": output}})
+	if err == nil && l.ninja != "" {
+		err = l.writeManifest(steps)
+	}
 	if err != nil {
 		return err
 	}
@@ -98,7 +101,10 @@ func (l *listing) time(ctx context.Context, label string, client runner.Client, 
 	}
 	elapsed := build.End.Sub(build.Start)
 	l.printf("%s: ran %d of %d steps in %.3f s\n  %s\n", label, executions, l.steps, elapsed.Seconds(), used)
-	return elapsed, nil
+	if l.ninja != "" {
+		err = l.timeNinja(ctx, label)
+	}
+	return elapsed, err
 }
 
 func runTrivial(ctx context.Context, b *bench) error {
