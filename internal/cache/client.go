@@ -1,9 +1,10 @@
 // Package cache is the client of the cache nodes: the cluster's content.Store.
 //
 // A blob is sent to two nodes and is durable once both have synced it; repair adds
-// a third copy. Another node stands in for one that is dead, paused or slow. Every
-// byte is checked against its digest, and nothing is remembered about blobs: only
-// which nodes have been slow.
+// a third copy. Another node stands in for one that is dead, paused or much slower
+// than the blob's other owners; when all are busy, the client waits. Every byte is
+// checked against its digest, and nothing is remembered about blobs: only how fast
+// the nodes have been.
 //
 // The decisions are in package quorum. This package carries them out.
 package cache
@@ -31,9 +32,8 @@ type Client struct {
 	nodes    []*node
 	table    placement.Table
 	patience time.Duration
-	partial  bool // nodes leaves one out, so a synced node's no proves less
-	spread   int  // so that the readers of a popular blob start at different owners
-	latency  [quorum.Find + 1]latency
+	partial  bool            // nodes leaves one out, so a synced node's no proves less
+	spread   int             // so that the readers of a popular blob start at different owners
 	alive    context.Context // ends at Close
 	close    context.CancelFunc
 }
@@ -46,6 +46,8 @@ type node struct {
 	connection *grpc.ClientConn
 	suspect    atomic.Bool  // its last request was late, or failed
 	abandoned  atomic.Int64 // the weight of its requests that nobody waits for any more
+	paces      [quorum.Find + 1]pace
+	streams    chan struct{} // a slot for each large blob being sent
 }
 
 // NewClient starts to connect to the cache nodes. Its calls give up with
@@ -65,7 +67,10 @@ func NewClient(credential trust.Credential, caches []cluster.Member, patience ti
 		}
 		connection.Connect() // the handshake overlaps the caller's hashing
 		names[i] = member.Name
-		c.nodes = append(c.nodes, &node{CacheClient: wire.NewCacheClient(connection), name: member.Name, connection: connection})
+		c.nodes = append(c.nodes, &node{
+			CacheClient: wire.NewCacheClient(connection), name: member.Name, connection: connection,
+			streams: make(chan struct{}, streamsPerNode),
+		})
 	}
 	c.table = placement.New(names)
 	return c, nil
@@ -79,6 +84,20 @@ func NewPeerClient(credential trust.Credential, peers []cluster.Member, patience
 		c.partial = true
 	}
 	return c, err
+}
+
+// suspects returns the nodes that a new round should not count on. If most
+// nodes look bad, going round them would only add to their load.
+func (c *Client) suspects() (indexes []int) {
+	for i, n := range c.nodes {
+		if n.suspect.Load() {
+			indexes = append(indexes, i)
+		}
+	}
+	if len(indexes) > max(len(c.nodes)/2, placement.Owners-1) {
+		return nil
+	}
+	return indexes
 }
 
 // Close ends every call.

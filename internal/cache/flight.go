@@ -10,6 +10,12 @@ import (
 )
 
 const (
+	// A request is overdue once it has been silent slowFactor times as long as
+	// another owner would take, but never before minHedgeDelay.
+	slowFactor    = 4
+	minHedgeDelay = 30 * time.Millisecond
+	timePerByte   = 10 * time.Nanosecond // 100 MB/s
+
 	// A request that its round no longer needs goes on for a while: it may add
 	// a copy, and is a suspect's chance to clear itself.
 	lingerTime = 30 * time.Second
@@ -18,6 +24,8 @@ const (
 	maxAbandoned = 64 << 20
 	// A request weighs its bytes in memory, and this much for its goroutine and stream.
 	baseWeight = 64 << 10
+	// A request above bulkyWeight is called off instead, if that saves moving its bytes.
+	bulkyWeight = 512 << 10
 )
 
 var errBackedUp = errors.New("it has left too many requests unanswered")
@@ -30,23 +38,59 @@ type flight struct {
 	cancel context.CancelFunc
 	ended  context.Context
 
-	limit   time.Duration // of silence
+	pace    *pace   // of node
+	rivals  []*pace // of the other owners of its first blob
 	start   time.Time
-	movedAt atomic.Int64 // since start
-	sent    atomic.Int64 // bytes of a stream
+	movedAt atomic.Int64  // since start
+	sent    atomic.Int64  // bytes of a stream
+	longest time.Duration // of a stream's past silences
 }
 
 // moved notes that a stream has sent more bytes.
 func (f *flight) moved(bytes int) {
+	now := time.Now()
+	f.longest = max(f.longest, f.silence(now))
 	f.sent.Add(int64(bytes))
-	f.movedAt.Store(int64(time.Since(f.start)))
+	f.movedAt.Store(int64(now.Sub(f.start)))
+	f.pace.moved(now)
 }
 
-func (f *flight) silence() time.Duration {
-	return time.Since(f.start) - time.Duration(f.movedAt.Load())
+func (f *flight) silence(now time.Time) time.Duration {
+	return now.Sub(f.start) - time.Duration(f.movedAt.Load())
 }
 
-func (f *flight) overdue() bool { return f.silence() > f.limit }
+// overdue reports whether another node should stand in. Each stand-in that the
+// round already has makes it slower to take one more.
+func (f *flight) overdue(now time.Time, standIns int) bool {
+	silence := f.silence(now) - time.Duration(f.weight)*timePerByte
+	for ; standIns > 0 && silence > minHedgeDelay; standIns-- {
+		silence /= slowFactor
+	}
+	return silence > minHedgeDelay && f.silence(now) > slowFactor*f.alternative(now)
+}
+
+// alternative returns how long the fastest rival would take.
+func (f *flight) alternative(now time.Time) time.Duration {
+	best, found := maxSilence, false
+	for _, rival := range f.rivals {
+		if wait, up := rival.expected(now); up && (!found || wait < best) {
+			best, found = wait, true
+		}
+	}
+	return best
+}
+
+// finish records what the request's end says of its node.
+func (f *flight) finish(err error) {
+	now := time.Now()
+	waited := max(f.longest, f.silence(now))
+	if f.ended.Err() != nil {
+		f.pace.withdraw(waited)
+		return
+	}
+	f.node.suspect.Store(err != nil || f.overdue(now, 0))
+	f.pace.end(now, waited, err != nil)
+}
 
 // abandon lets f finish by itself.
 func (f *flight) abandon() {

@@ -67,7 +67,7 @@ func (c *Client) readBatch(ctx context.Context, batch []content.Ref) ([]outcome[
 // readChunks reads the same chunk of each blob. Small blobs are verified here.
 func (c *Client) readChunks(ctx context.Context, refs []content.Ref, index int64) ([]outcome[[]byte], error) {
 	return question[[]byte]{
-		goal: quorum.Find, refs: refs, turn: int(index),
+		goal: quorum.Find, refs: refs, turn: int(index), revocable: true,
 		weight: func(ref content.Ref) int64 { return int64(chunk.Length(ref.Size, index)) },
 		ask: func(ctx context.Context, f *flight) (answer[[]byte], error) {
 			asked := pick(refs, f.Blobs)

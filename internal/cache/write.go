@@ -19,8 +19,12 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// streamMessageBytes keeps a message of a stream within a pooled buffer of 1 MiB.
-const streamMessageBytes = 1<<20 - 1024
+const (
+	// streamMessageBytes keeps a message of a stream within a pooled buffer of 1 MiB.
+	streamMessageBytes = 1<<20 - 1024
+	// streamsPerNode keeps a client that stalls from holding more than a few of a node's slots.
+	streamsPerNode = 8
+)
 
 // write makes one batch durable.
 func (c *Client) write(ctx context.Context, bundle *content.Bundle, refs []content.Ref, receipts *receipts) error {
@@ -30,6 +34,7 @@ func (c *Client) write(ctx context.Context, bundle *content.Bundle, refs []conte
 	}
 	if chunk.Large(refs[0].Size) {
 		blob := bundle.Get(refs[0].Digest)
+		q.revocable = true
 		q.ask = func(ctx context.Context, f *flight) (answer[struct{}], error) {
 			response, err := stream(ctx, f, blob)
 			return written(f, response), err
@@ -74,36 +79,49 @@ func readSmall(bundle *content.Bundle, refs []content.Ref) ([][]byte, error) {
 	return blobs, nil
 }
 
-// stream sends a large blob to one node. Each node has its own reader, so none
-// holds up another. The node checks the digest.
+// stream sends a large blob to one node, once that gives the go-ahead. Each node
+// has its own reader, so none holds up another. The node checks the digest.
 func stream(ctx context.Context, f *flight, blob *content.Blob) (*wire.WriteResponse, error) {
+	select {
+	case f.node.streams <- struct{}{}:
+		defer func() { <-f.node.streams }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 	call, err := f.node.WriteLarge(ctx)
 	if err != nil {
 		return nil, err
 	}
-	reader, err := blob.Open()
-	if err != nil {
-		return nil, sourceError{sourceTrouble(blob, err)}
-	}
-	defer reader.Close()
-	data := make([]byte, streamMessageBytes) // Send has copied it when it returns
-	// Send fails once the node has answered, and CloseAndRecv then has that answer.
-	for message := (&wire.WriteLargeRequest{Digest: blob.Digest[:], Size: blob.Size}); call.Send(message) == nil; {
-		f.moved(len(message.Data))
-		n, err := fill(reader, data)
-		if err != nil {
+	// Send and Header fail once the node has answered, and CloseAndRecv then has that answer.
+	_ = call.Send(&wire.WriteLargeRequest{Digest: blob.Digest[:], Size: blob.Size})
+	if header, _ := call.Header(); chunk.IsGoAhead(header) {
+		if err := sendBytes(call, f, blob); err != nil {
 			return nil, sourceError{sourceTrouble(blob, err)}
 		}
-		if n == 0 {
-			break
-		}
-		message = &wire.WriteLargeRequest{Data: data[:n]}
 	}
 	response, err := call.CloseAndRecv()
 	if status.Code(err) == codes.InvalidArgument {
 		return nil, sourceError{changed(blob)}
 	}
 	return response, err
+}
+
+// sendBytes returns only the errors of reading blob.
+func sendBytes(call wire.Cache_WriteLargeClient, f *flight, blob *content.Blob) error {
+	f.moved(0)
+	reader, err := blob.Open()
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	data := make([]byte, streamMessageBytes) // Send has copied it when it returns
+	for {
+		n, err := fill(reader, data)
+		if err != nil || n == 0 || call.Send(&wire.WriteLargeRequest{Data: data[:n]}) != nil {
+			return err
+		}
+		f.moved(n)
+	}
 }
 
 // fill reads until buffer is full or the bytes end.

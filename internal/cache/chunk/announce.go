@@ -8,7 +8,8 @@ import (
 )
 
 const (
-	sizeHeader = "quarry-bytes"
+	sizeHeader    = "quarry-bytes"
+	goAheadHeader = "quarry-go-ahead"
 	// unannouncedBytes is what a write counts for if it names no size.
 	unannouncedBytes = 128 << 10
 )
@@ -24,6 +25,12 @@ func Announce(ctx context.Context, sizes []int64) context.Context {
 	}
 	return metadata.AppendToOutgoingContext(ctx, sizeHeader, strconv.FormatInt(total, 10))
 }
+
+// GoAhead returns the response header with which a node asks for a large blob's bytes.
+func GoAhead() metadata.MD { return metadata.Pairs(goAheadHeader, "1") }
+
+// IsGoAhead reports whether a response header asks for the bytes.
+func IsGoAhead(header metadata.MD) bool { return len(header[goAheadHeader]) > 0 }
 
 // Announced returns the size that a write with this header counts for.
 func Announced(header metadata.MD) int64 {

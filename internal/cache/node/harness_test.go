@@ -41,10 +41,12 @@ type machine struct {
 	direct wire.CacheClient
 	stop   func()
 
-	paused   atomic.Bool // it reads nothing from its sockets
-	diskFull atomic.Bool
-	syncs    atomic.Int64
-	received atomic.Int64
+	paused     atomic.Bool // it reads nothing from its sockets
+	diskFull   atomic.Bool
+	diskStuck  atomic.Bool // no large blob's file can be created
+	largeBegun atomic.Int64
+	syncs      atomic.Int64
+	received   atomic.Int64
 }
 
 // newFarm returns synced nodes with disks in memory.
@@ -94,6 +96,11 @@ func (m *machine) start() {
 		if op.Kind == errorfs.OpFileSyncData {
 			m.syncs.Add(1)
 		}
+		if op.Kind == errorfs.OpCreate && strings.Contains(op.Path, "partial") {
+			for m.largeBegun.Add(1); m.diskStuck.Load(); {
+				time.Sleep(time.Millisecond)
+			}
+		}
 		if m.diskFull.Load() && (op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt) {
 			return syscall.ENOSPC
 		}
@@ -109,6 +116,7 @@ func (m *machine) start() {
 	m.stop = func() {
 		cancel()
 		m.paused.Store(false)
+		m.diskStuck.Store(false)
 		running.Wait()
 	}
 }

@@ -83,7 +83,7 @@ func Serve(ctx context.Context, config *cluster.NodeConfig, fs vfs.FS, listener 
 		return err
 	}
 	n := &node{
-		store: store, incarnation: max(rand.Uint64(), 1), recorded: make(chan struct{}), streams: make(chan struct{}, maxStreams),
+		store: store, incarnation: max(rand.Uint64(), 1), recorded: make(chan struct{}), streams: make(chan struct{}, MaxStreams),
 		state: repair.State{Followers: make([]repair.Follower, len(config.Caches)-1)},
 	}
 	wire.RegisterCacheServer(server, n)

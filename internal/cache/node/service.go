@@ -20,9 +20,11 @@ const (
 	// MaxReadBytes bounds the answer to one Read.
 	MaxReadBytes = 32 << 20
 
+	// MaxStreams bounds the large blobs that a node receives at a time, each of which
+	// may fill a stream's window and two chunks. Further writers wait, and send nothing.
+	MaxStreams = 64
+
 	pageBlobs = 16384
-	// maxStreams bounds the memory that a stuck disk can hold on to. Further streams wait.
-	maxStreams = 256
 	// recordingWait is how long a call that needs a receipt waits for the first good probe.
 	recordingWait = time.Second
 )
@@ -131,7 +133,7 @@ func (n *node) WriteLarge(stream grpc.ClientStreamingServer[wire.WriteLargeReque
 		return err
 	}
 	err = n.store.PutLarge(content.Ref{Digest: wire.ToDigest(message.GetDigest()), Size: message.GetSize()}, func(w io.Writer) (err error) {
-		for err == nil {
+		for err = stream.SendHeader(chunk.GoAhead()); err == nil; {
 			if _, err := w.Write(message.GetData()); err != nil {
 				return err
 			}

@@ -3,7 +3,7 @@
 //
 // Invariants of a Round:
 //   - A node answers at most once for a blob, so two yeses are two different nodes.
-//   - A failed node never holds a place in line, nor does a blob's first slow one: the next stands in.
+//   - A failed node never holds a place in line, nor do a blob's first two slow ones: the next stands in.
 //     Other slow nodes keep their places until Widen, or a cluster that is busy all over would get
 //     every blob on every node.
 //   - A slow node is still asked, which is how it shows that it has recovered.
@@ -16,6 +16,9 @@ import (
 	"github.com/quarrylabs/quarry/internal/cache/placement"
 	"github.com/quarrylabs/quarry/internal/content"
 )
+
+// firstSpares lets a round get past two bad nodes without a wait.
+const firstSpares = 2
 
 // A Goal is what a Round wants for each blob.
 type Goal uint8
@@ -85,7 +88,7 @@ type Round struct {
 func NewRound(goal Goal, table placement.Table, refs []content.Ref, spread int) *Round {
 	nodes := table.Nodes()
 	r := &Round{
-		goal: goal, width: placement.Owners, need: min(placement.Quorum, nodes), spares: 1,
+		goal: goal, width: placement.Owners, need: min(placement.Quorum, nodes), spares: firstSpares,
 		health: make([]health, nodes), orders: make([]int, 0, len(refs)*nodes), replies: make([]Reply, len(refs)*nodes),
 	}
 	first := spread % r.need // the last owner may not have a new blob yet

@@ -93,14 +93,14 @@ func TestTheLastNodeIsAwaitedOnlyWhenItMatters(t *testing.T) {
 	}
 }
 
-func TestBusyClusterGetsOneSpareCopy(t *testing.T) {
+func TestBusyClusterGetsTwoSpareCopies(t *testing.T) {
 	const nodes = 12
 	round := quorum.NewRound(quorum.Write, table(nodes), []content.Ref{content.RefOf([]byte{1})}, 0)
 	for node := range nodes {
 		round.Slow(node)
 	}
-	if asked := len(round.Next()) + len(round.Next()); asked != placement.Quorum+1 {
-		t.Errorf("%d nodes were asked, want a quorum and one more", asked)
+	if asked := len(round.Next()) + len(round.Next()); asked != placement.Quorum+2 {
+		t.Errorf("%d nodes were asked, want a quorum and two more", asked)
 	}
 	round.Widen()
 	if asked := len(round.Next()); asked != 1 {

@@ -1,0 +1,80 @@
+package cache
+
+import (
+	"sync"
+	"time"
+)
+
+const (
+	// maxSilence is how long a node that gives no answer at all passes for merely busy.
+	maxSilence = time.Second
+	// maxIdleWait is the most that is expected of a node whose queue has had time to drain.
+	maxIdleWait = 250 * time.Millisecond
+	// maxObserved keeps the answer that ends a long pause from skewing the mean.
+	maxObserved = 10 * time.Second
+)
+
+// A pace is how long one node has lately kept this client waiting, for one goal.
+// It is the measure by which other nodes are called slow.
+type pace struct {
+	mu      sync.Mutex
+	mean    time.Duration
+	pending int
+	since   time.Time // its last sign of life, or the first request after a lull
+	failing bool
+}
+
+func (p *pace) begin(now time.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.pending == 0 {
+		p.mean, p.since = p.idleMean(now), now
+	}
+	p.pending++
+}
+
+// moved notes that a stream has made progress.
+func (p *pace) moved(now time.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.since = now
+}
+
+// end notes an answer or a failure.
+func (p *pace) end(now time.Time, waited time.Duration, failed bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.pending--
+	if p.failing = failed; !failed {
+		p.since = now
+		p.observe(waited)
+	}
+}
+
+// withdraw notes a request that was called off. Its answer would have taken longer than waited.
+func (p *pace) withdraw(waited time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.pending--
+	p.observe(max(waited, p.mean))
+}
+
+// expected returns how long a request would wait now, or false if the node seems to be down.
+func (p *pace) expected(now time.Time) (wait time.Duration, up bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.pending == 0 {
+		return p.idleMean(now), !p.failing
+	}
+	silence := now.Sub(p.since)
+	return max(p.mean, silence), !p.failing && silence <= maxSilence+slowFactor*p.mean
+}
+
+func (p *pace) observe(waited time.Duration) { p.mean += (min(waited, maxObserved) - p.mean) / 4 }
+
+func (p *pace) idleMean(now time.Time) time.Duration {
+	if now.Sub(p.since) > slowFactor*p.mean {
+		return min(p.mean, maxIdleWait)
+	}
+	return p.mean
+}
