@@ -62,11 +62,16 @@ func (f *flight) silence(now time.Time) time.Duration {
 // overdue reports whether another node should stand in. Each stand-in that the
 // round already has makes it slower to take one more.
 func (f *flight) overdue(now time.Time, standIns int) bool {
-	silence := f.silence(now) - time.Duration(f.weight)*timePerByte
-	for ; standIns > 0 && silence > minHedgeDelay; standIns-- {
-		silence /= slowFactor
+	wait := f.silence(now)
+	// A node that answers other requests is judged by those: this one is far back in its queue.
+	if usual, _ := f.pace.expected(now); usual < wait {
+		wait = max(usual, wait/(slowFactor*slowFactor))
 	}
-	return silence > minHedgeDelay && f.silence(now) > slowFactor*f.alternative(now)
+	excess := wait - time.Duration(f.weight)*timePerByte
+	for ; standIns > 0 && excess > minHedgeDelay; standIns-- {
+		excess /= slowFactor
+	}
+	return excess > minHedgeDelay && wait > slowFactor*f.alternative(now)
 }
 
 // alternative returns how long the fastest rival would take.

@@ -70,7 +70,13 @@ func (p *pace) expected(now time.Time) (wait time.Duration, up bool) {
 	return max(p.mean, silence), !p.failing && silence <= maxSilence+slowFactor*p.mean
 }
 
-func (p *pace) observe(waited time.Duration) { p.mean += (min(waited, maxObserved) - p.mean) / 4 }
+func (p *pace) observe(waited time.Duration) {
+	waited = min(waited, maxObserved)
+	if p.mean == 0 {
+		p.mean = waited
+	}
+	p.mean += (waited - p.mean) / 4
+}
 
 func (p *pace) idleMean(now time.Time) time.Duration {
 	if now.Sub(p.since) > slowFactor*p.mean {
