@@ -25,3 +25,15 @@ the steps that its build has going, from 8, up to 15. A cgroup for each build wo
 I expected small builds to become nearly free of the hog. They did not: the tail shrank a little, and the median grew. The clear
 gain was one that I had not aimed at, 14% on the cold build itself, probably because builders now stage the next steps while
 the last ones run.
+
+## What it costs
+
+On a busy machine, sessions seemed to be worth 20% of the rate of trivial steps. There they also won processors from the other work.
+On an idle one (089ccf5, 16,000 steps, alternately):
+
+| trivial steps a second | sessions | no sessions | no sessions, no niceness |
+| --- | --- | --- | --- |
+| 256 slots | 4,483, 5,199, 4,843 | 4,639, 4,266, 4,478 | 4,662, 4,558, 4,394 |
+| 32 slots | 4,068, 4,167, 4,097 | 4,238, 4,116, 4,115 | 4,251, 4,142, 4,088 |
+
+So it costs about 8% with eight times as many slots as cores, and nothing with one slot a core. It stays, for the 14% on real steps.
