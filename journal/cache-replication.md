@@ -7,7 +7,7 @@
 All three walk a blob's line of nodes, and differ only in how many places they fill and how many yeses they need
 (`internal/cache/quorum`). A slow node is still asked but holds no place, so hedging, standing in and clearing a suspect
 are one rule. A large blob is read as one round for each chunk, not as a stream: failing over in the middle then needs no
-code of its own.
+code of its own. [cache-congestion.md](cache-congestion.md) says when a node counts as slow.
 
 A miss needs care. "All but one said no" is wrong within the promise: one node is wiped, the third copy never
 arrived, and the holder is slow. So a no from an unsynced node counts for less, and the last node then gets 5 s.
