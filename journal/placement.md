@@ -1,0 +1,41 @@
+# Where a step runs
+
+## The problem
+
+Every build starts with configure, whose input is the whole source tree. A builder that has staged a similar tree needs
+milliseconds for the next, and any other must fetch it. The leader's "build ended" lines showed that cost as `stage`.
+
+## Options
+
+| option | commit |
+| --- | --- |
+| Any slot: the builder with the most free slots. | 21a3c03 |
+| Warmth: a step with 2,000 files or 64 MiB of input keeps to the builders that ran a step of its name, and waits up to 0.5 s for one. | ef068b2 |
+| Warmth and neighbour: also, a build's only ready step runs where its last one did. | 4a21544 |
+
+Measured at 26fcea2 on separate virtual machines, 2 ms apart: 3 schedulers of 8 cores, 6 cache nodes of 2, 32 builders of 4 cores and
+32 slots, and one client of 8. Each run had a fresh cluster, and all passed their gates. Day is
+`load day --builds 80 --checkouts 25 --lag 20`, with 40,000 steps and durations × 0.02. With about 65 small builds, p99 is the maximum.
+
+| | any slot | warmth | warmth and neighbour |
+| --- | --- | --- | --- |
+| Day, added p50, seeds 2 and 3 | 0.93, 1.01 s | 0.39, 0.40 s | 0.36, 0.33 s |
+| Day, added p99 | 2.63, 3.26 s | 1.67, 1.89 s | 2.36, 1.64 s |
+| warm storm, 50 × 20,000 steps, one run | 3.07 s | 3.49 s | 3.43 s |
+| a hop of a chain, three runs on an idle cluster | 6.3, 6.2, 6.7 ms | 6.4, 6.8, 7.2 ms | 6.9, 7.3, 7.1 ms |
+| the same, once, just after the storm | 7.2 ms | 15.9 ms | 8.0 ms |
+
+## The choice
+
+Warmth takes 0.6 s off the median build, which is more than half of its added wait. It costs about 0.4 s in the storm, where any slot spreads the
+configures over all builders at once. The client machine bounds that storm, so the figure is rough.
+
+The neighbour rule was meant to shorten a chain, and on an idle cluster it does not. The builder with the most free slots tends to be the same
+one each time, and the output of `cp` is tiny. On Day the rule's median is 30 to 70 ms lower in both runs, and its tail is no better. Two runs are weak evidence.
+
+Day's tails, in every column, come from builds that start while a core header's rebuild has all the builders' cores.
+
+## Where warmth loses
+
+The rule counts slots, not cores. On 400 builders of one core and 64 slots each, every configure went to one builder. It took 0.7 s there alone, and
+2.4 to 4.3 s when builds came faster than that. Warmth spreads only when a builder is full, so it assumes that a slot is about a core, as it is by default.
