@@ -5,87 +5,71 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"slices"
 	"strconv"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
-
-// An attempt is one step as the supervisor sees it.
-type attempt struct {
-	*launch
-	program string
-	pid     int      // init's. It stays valid until reap.
-	pidfd   *os.File // readable when init has ended
-	done    *os.File // takes init's cue; readable when init has an outcome, or has died
-	cell    cell
-}
 
 // serve runs one step and answers the builder. It closes both descriptors.
 func (s *supervisor) serve(socket *os.File, output int) {
 	defer release(socket)
 	answer := func(r reply) { _ = r.send(socket) } // the builder may be gone
 
-	a, startErr := s.start(output)
-	closeDescriptors(output)
 	r, err := readRequest(socket)
-	if err := cmp.Or(err, startErr); err != nil {
-		if startErr == nil {
-			a.kill()
-			s.cells.giveBack(a.cell, false)
-		}
+	var c *cell
+	if err == nil {
+		step, mount := planStep(r)
+		defer step.pins.Unpin()
+		c, err = s.start(step, mount, output)
+	}
+	closeDescriptors(output)
+	if err != nil {
 		answer(reply{Fault: newFault(err, true)})
 		return
 	}
-	a.program = r.argv[0]
-	a.complete(r)
-	_, _ = a.done.Write([]byte{0}) // an init that has ended leaves its reason in memory
 
-	verdict, decided := s.watch(a, socket, r.upper)
-	if !decided && a.init.reaped {
-		answer(a.outcome(s.limits))
-		a.reap()
-	} else {
-		a.kill()
+	verdict, decided := s.watch(c, socket, r.upper)
+	if decided || !c.turn.reaped {
+		c.destroy()
 		if !decided {
-			verdict = a.outcome(s.limits)
+			verdict = c.outcome(r.argv[0], s.limits)
 		}
 		answer(verdict)
+		return
 	}
-	s.cells.giveBack(a.cell, a.init.tidied)
+	verdict = c.outcome(r.argv[0], s.limits)
+	answer(verdict)
+	if c.awaitTidy() && verdict.Exit.Ending == Exited && c.turn.leftovers == 0 {
+		s.idle.add(c)
+	} else {
+		c.destroy()
+	}
 }
 
-// start makes an init, which readies all that it can and then waits for its cue.
-func (s *supervisor) start(output int) (*attempt, error) {
-	cell, err := s.cells.take()
+// start hands a step to an idle cell, or else to a new one.
+func (s *supervisor) start(step *plan, mount systemCall, output int) (*cell, error) {
+	for c := s.idle.take(); c != nil; c = s.idle.take() {
+		if c.cue(step, mount, output) == nil {
+			return c, nil
+		}
+		c.destroy()
+	}
+	c, err := newCell(s.limits)
 	if err != nil {
 		return nil, err
 	}
-	done, doneEnd, err := channel()
-	if err != nil {
-		s.cells.giveBack(cell, true)
-		return nil, err
+	if err := c.cue(step, mount, output); err != nil {
+		c.destroy()
+		return nil, cmp.Or(c.failure(), err)
 	}
-	defer closeDescriptors(doneEnd)
-	a := &attempt{done: done, cell: cell}
-	a.launch = s.plan(descriptors{cell: cell, output: output, done: doneEnd})
-	if a.pid = clone(&a.init.clone, a.init, runProcess); a.pid < 0 {
-		a.pins.Unpin()
-		release(done)
-		s.cells.giveBack(cell, true)
-		return nil, fmt.Errorf("create a PID namespace: %w", syscall.Errno(-a.pid))
-	}
-	_ = unix.SetNonblock(int(a.init.pidfd), true) // or else reap blocks a thread
-	a.pidfd = os.NewFile(uintptr(a.init.pidfd), "pidfd")
-	return a, nil
+	return c, nil
 }
 
 // watch waits for init's outcome. If the builder or a limit ends the step first, it returns that verdict.
-func (s *supervisor) watch(a *attempt, socket io.Reader, upper string) (verdict reply, decided bool) {
-	done, stopped := whenReadable(a.done), whenReadable(socket)
-	dog := newWatchdog(s.limits, a.pid, upper)
+func (s *supervisor) watch(c *cell, socket io.Reader, upper string) (verdict reply, decided bool) {
+	done, stopped := whenReadable(c.socket), whenReadable(socket)
+	dog := newWatchdog(s.limits, c.pid, upper)
 	timer := time.NewTimer(watchInterval)
 	defer timer.Stop()
 	for {
@@ -113,52 +97,37 @@ func whenReadable(r io.Reader) <-chan struct{} {
 	return readable
 }
 
-func (a *attempt) kill() {
-	_ = unix.Kill(a.pid, unix.SIGKILL) // and so all of its namespace
-	a.reap()
-}
-
-// reap waits until init has ended, and frees what it used.
-func (a *attempt) reap() {
-	collect := func(options int) bool {
-		pid, err := unix.Wait4(a.pid, nil, options, nil)
-		return pid == a.pid || err == unix.ECHILD
+// failure returns the error of the call at which p's script stopped, if any.
+func (p *process) failure() error {
+	if p.errno == 0 || p.made == len(p.script) {
+		return nil
 	}
-	raw, err := a.pidfd.SyscallConn()
-	if err == nil {
-		err = raw.Read(func(uintptr) bool { return collect(unix.WNOHANG) })
-	}
-	for err != nil && !collect(0) {
-		continue // init's memory may not be freed under it
-	}
-	a.pins.Unpin()
-	release(a.pidfd)
-	release(a.done)
+	return fmt.Errorf("%s: %w", p.script[p.made].purpose, p.errno)
 }
 
 // outcome reads what init and the main process left in memory.
-func (a *attempt) outcome(limits Limits) reply {
-	for _, p := range []*process{a.init, a.main} {
-		if p.errno != 0 && p.made < len(p.script)+len(p.sequel) {
-			call := slices.Concat(p.script, p.sequel)[p.made]
-			return reply{Fault: newFault(fmt.Errorf("%s: %w", call.purpose, p.errno), p.errno != unix.ENOSPC || call.number != unix.SYS_MOUNT)}
-		}
+func (c *cell) outcome(program string, limits Limits) reply {
+	t := &c.turn
+	if err := cmp.Or(c.failure(), t.main.failure()); err != nil {
+		return reply{Fault: newFault(err, true)}
 	}
-	written := a.init.usage.Oublock * 512
-	switch status, errno := a.init.status, a.main.errno; {
-	case a.init.errno != 0:
-		return reply{Fault: newFault(fmt.Errorf("start a process: %w", a.init.errno), false)}
-	case !a.init.reaped:
+	written := t.blocks * 512
+	switch status, errno := t.status, t.main.errno; {
+	case t.mountErrno != 0:
+		return reply{Fault: newFault(fmt.Errorf("%s: %w", t.mount.purpose, t.mountErrno), t.mountErrno != unix.ENOSPC)}
+	case t.cloneErrno != 0:
+		return reply{Fault: newFault(fmt.Errorf("start a process: %w", t.cloneErrno), false)}
+	case !t.reaped:
 		return reply{Fault: &fault{Message: "the step's init was killed"}}
 	case errno == unix.ENOMEM || errno == unix.EAGAIN || errno == unix.ENFILE || errno == unix.EIO:
-		return reply{Fault: newFault(fmt.Errorf("load %q: %w", a.program, errno), false)}
+		return reply{Fault: newFault(fmt.Errorf("load %q: %w", program, errno), false)}
 	case errno != 0:
-		return reply{Exit: Exit{Ending: NotStarted, Reason: strconv.Quote(a.program) + ": " + errno.Error()}}
+		return reply{Exit: Exit{Ending: NotStarted, Reason: strconv.Quote(program) + ": " + errno.Error()}}
 	case status.Signal() == unix.SIGXFSZ:
 		return reply{Exit: limits.PassedDisk()}
-	case a.init.tmp.Blocks > 0 && a.init.tmp.Bfree == 0:
+	case status != 0 && c.tmp.space.Blocks > 0 && c.tmp.space.Bfree == 0:
 		return reply{Exit: Exit{Ending: LimitPassed, Reason: limits.memory()}}
-	case a.init.leftovers >= limits.Processes:
+	case t.leftovers >= limits.Processes:
 		return reply{Exit: Exit{Ending: LimitPassed, Reason: limits.processes()}}
 	case status.Signaled():
 		return reply{Exit: Exit{Ending: Signalled, Signal: status.Signal(), Written: written}}

@@ -1,68 +1,122 @@
 package sandbox
 
 import (
-	"errors"
 	"fmt"
 	"os"
-	"runtime"
+	"slices"
 	"sync"
+	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// A cell is a network and a mount namespace, lent to one step at a time, because
-// making and destroying them holds locks of the whole machine. It keeps nothing
-// of a step: no network device is up, and init takes away the mounts that it adds.
-type cell struct{ network, mounts int }
+// cellLife is how long an unused cell is kept, unless it is the last.
+const cellLife = 30 * time.Second
 
-type cells struct {
-	home  int // the supervisor's mount namespace
+// A cell is an init with its PID, network and mount namespaces. It serves one
+// step after another, because making them, and each mount, takes a lock of the
+// whole machine. It keeps nothing of a step: no network device is up, and init
+// undoes the rest (planInit) or ends.
+type cell struct {
+	*plan
+	pid    int      // init's. It stays valid until destroy.
+	pidfd  *os.File // readable when init has ended
+	socket *os.File // to init
+	expiry *time.Timer
+}
+
+func newCell(limits Limits) (*cell, error) {
+	socket, initEnd, err := channel()
+	if err != nil {
+		return nil, err
+	}
+	defer closeDescriptors(initEnd)
+	c := &cell{plan: planInit(limits, initEnd), socket: socket}
+	if c.pid = clone(&c.clone, c.process, runInit); c.pid < 0 {
+		c.pins.Unpin()
+		release(socket)
+		return nil, fmt.Errorf("create a PID namespace: %w", syscall.Errno(-c.pid))
+	}
+	_ = unix.SetNonblock(int(c.process.pidfd), true) // or else destroy blocks a thread
+	c.pidfd = os.NewFile(uintptr(c.process.pidfd), "pidfd")
+	return c, nil
+}
+
+// cue has init run a step. It fails if init has ended.
+func (c *cell) cue(step *plan, mount systemCall, output int) error {
+	c.turn = turn{mount: mount, main: step.process}
+	raw, err := c.socket.SyscallConn()
+	if err == nil {
+		_ = raw.Control(func(fd uintptr) { // only destroy closes it
+			err = unix.Sendmsg(int(fd), []byte{0}, unix.UnixRights(output, output), nil, unix.MSG_NOSIGNAL)
+		})
+	}
+	return os.NewSyscallError("cue the step's init", err)
+}
+
+// awaitTidy follows init's report, and tells whether the cell is as new again.
+func (c *cell) awaitTidy() bool {
+	_, err := c.socket.Read(make([]byte, 1))
+	return err == nil
+}
+
+// destroy returns when init has ended, and so all of its namespace.
+func (c *cell) destroy() {
+	_ = unix.Kill(c.pid, unix.SIGKILL)
+	collect := func(options int) bool {
+		pid, err := unix.Wait4(c.pid, nil, options, nil)
+		return pid == c.pid || err == unix.ECHILD
+	}
+	raw, err := c.pidfd.SyscallConn()
+	if err == nil {
+		err = raw.Read(func(uintptr) bool { return collect(unix.WNOHANG) })
+	}
+	for err != nil && !collect(0) {
+		continue // init's memory may not be freed under it
+	}
+	c.pins.Unpin()
+	release(c.pidfd)
+	release(c.socket)
+}
+
+// idleCells holds the cells that no step uses.
+type idleCells struct {
 	mutex sync.Mutex
-	free  []cell
+	cells []*cell
 }
 
-func openNamespace(kind string) (int, error) {
-	fd, err := unix.Open("/proc/thread-self/ns/"+kind, unix.O_CLOEXEC, 0)
-	return fd, os.NewSyscallError("open a namespace", err)
+// take returns the cell that was used last, so that a surplus expires, or nil.
+func (i *idleCells) take() *cell {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if len(i.cells) == 0 {
+		return nil
+	}
+	c := i.cells[len(i.cells)-1]
+	i.cells = i.cells[:len(i.cells)-1]
+	c.expiry.Stop()
+	return c
 }
 
-// take returns a cell that no step uses. Cells are made as they are first needed.
-func (c *cells) take() (cell, error) {
-	c.mutex.Lock()
-	if last := len(c.free) - 1; last >= 0 {
-		taken := c.free[last]
-		c.free = c.free[:last]
-		c.mutex.Unlock()
-		return taken, nil
-	}
-	c.mutex.Unlock()
-
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	if err := unix.Unshare(unix.CLONE_NEWNET | unix.CLONE_NEWNS); err != nil {
-		return cell{}, fmt.Errorf("create namespaces: %w", err)
-	}
-	network, networkErr := openNamespace("net")
-	mounts, mountsErr := openNamespace("mnt")
-	// The thread may stay in the new network, since the supervisor makes no sockets.
-	// But a cell copied from this one's mounts would hold a step's files.
-	if err := errors.Join(unix.Setns(c.home, unix.CLONE_NEWNS), unix.Chdir(builderDir)); err != nil {
-		panic(fmt.Errorf("leave a mount namespace: %w", err))
-	}
-	if err := errors.Join(networkErr, mountsErr); err != nil {
-		closeDescriptors(network, mounts)
-		return cell{}, err
-	}
-	return cell{network, mounts}, nil
+func (i *idleCells) add(c *cell) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	i.cells = append(i.cells, c)
+	c.expiry = time.AfterFunc(cellLife, func() {
+		if i.removeSurplus(c) {
+			c.destroy()
+		}
+	})
 }
 
-// giveBack keeps a clean cell for the next step, and destroys any other.
-func (c *cells) giveBack(used cell, clean bool) {
-	if !clean {
-		closeDescriptors(used.network, used.mounts)
-		return
+func (i *idleCells) removeSurplus(c *cell) bool {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	at := slices.Index(i.cells, c)
+	if at < 0 || len(i.cells) == 1 {
+		return false
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.free = append(c.free, used)
+	i.cells = slices.Delete(i.cells, at, at+1)
+	return true
 }

@@ -26,7 +26,7 @@ var errSupervisorGone = errors.New("the sandbox's supervisor has ended")
 type connection struct {
 	control *net.UnixConn
 	process *os.Process
-	spare   *call // opened ahead, so that its init is ready for the next step
+	spare   *call // opened ahead, so that the supervisor is ready for the next step
 }
 
 // startSupervisor returns once the supervisor is ready. running counts it until it has ended.
@@ -129,7 +129,7 @@ func (c *connection) open() (*call, error) {
 	return opened, nil
 }
 
-// waiting reports whether the init of a call without a request is still alive.
+// waiting reports whether the supervisor still holds a call that has no request.
 func (c *call) waiting() (alive bool) {
 	if raw, err := c.output.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) {

@@ -1,6 +1,6 @@
 package sandbox
 
-// A step's init is a process that shares the supervisor's memory and runs the
+// A cell's init is a process that shares the supervisor's memory and runs the
 // functions of this file on a stack of its own. So starting one copies no page
 // table and loads no program. The Go runtime does not know of it, hence:
 //
@@ -8,7 +8,7 @@ package sandbox
 //     never allocate, panic or store a pointer.
 //   - All that they touch hangs from one process value on the heap, which the
 //     supervisor keeps alive, and leaves alone, until init has ended. The
-//     one exception is the sequel, which init reads only after its cue.
+//     one exception is the turn, which is init's only from a cue to its report.
 //   - Init has no signal handlers. As PID 1 it is then deaf to its step.
 //   - Init keeps its capabilities and the step has none, so the step can neither
 //     trace it nor see it in /proc.
@@ -20,9 +20,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// doneFD is init's socket to the supervisor. It reads its cue there, and writes
-// once its outcome is complete.
-const doneFD = 3
+// socketFD is init's socket to the supervisor, and its only descriptor between steps.
+// A cue comes with the step's output twice, which therefore arrives as 1 and 2. Init
+// writes one byte when the turn's outcome is complete, and one when it has tidied.
+const socketFD = 0
 
 // A systemCall is one line of a script.
 type systemCall struct {
@@ -33,26 +34,44 @@ type systemCall struct {
 
 // A process is an init, or the step's main process up to its exec.
 type process struct {
-	script   []systemCall // made in order, up to the first failure
-	sequel   []systemCall // init: the part of the script that depends on the request
-	child    *process     // init: whom it starts after the sequel
-	inquest  []systemCall // init: what fills in usage and tmp
-	tidying  []systemCall // init: what leaves its cell as it found it
-	programs []systemCall // step: an execve for each place where the program may be
-	clone    cloneArgs
+	script []systemCall  // made first, in order, up to the first failure
+	made   int           // how many of them succeeded
+	errno  syscall.Errno // of the next one, or else of starting the program
+	clone  cloneArgs
 
-	// The outcome, written by the process itself.
-	made      int           // calls of the script and the sequel that succeeded
-	errno     syscall.Errno // of the next one, or else of starting the child or the program
-	reaped    bool          // init: status is the child's, and no other process is left
-	status    syscall.WaitStatus
-	tidied    bool
-	leftovers int           // init: processes that outlived the child
-	usage     unix.Rusage   // init: of all the step's processes, if it failed
-	tmp       unix.Statfs_t // init: as the step left it, if it failed
+	programs []systemCall // main: an execve for each place where the program may be
+
+	// For an init:
+	receive systemCall   // waits for a cue
+	message unix.Msghdr  // of receive
+	tidying []systemCall // leaves the cell as new, but for /tmp
+	tmp     tmpMount
+	turn    turn
 
 	pidfd int32
 	stack [4096]byte // the linker holds a chain of nosplit functions to less than 1 KiB
+}
+
+// A turn is one step in a cell.
+type turn struct {
+	mount systemCall // of /build
+	main  *process
+
+	// The outcome, written by init.
+	mountErrno, cloneErrno syscall.Errno
+	reaped                 bool // status is main's, and no other process is left
+	status                 syscall.WaitStatus
+	leftovers              int   // processes that outlived main
+	blocks                 int64 // written by all of them
+}
+
+// A tmpMount is a cell's /tmp. It serves the next step only if the last one left no mark on it.
+type tmpMount struct {
+	inspect    []systemCall // fills in now and space
+	replace    []systemCall // mounts a new one, and fills in fresh
+	exactTimes bool         // every change to a directory after a stat gives it another ctime
+	fresh, now unix.Stat_t
+	space      unix.Statfs_t
 }
 
 // cloneArgs is the kernel's struct clone_args, in its first version.
@@ -69,77 +88,113 @@ func clone(args *cloneArgs, p *process, run func(*process)) int
 
 //go:nosplit
 //go:norace
-func runProcess(p *process) {
-	switch {
-	case !p.follow(p.script):
-	case p.child == nil:
-		p.exec()
-	case p.awaitCue() && p.follow(p.sequel):
-		p.runChild()
+func runInit(p *process) {
+	for ready := p.followScript(); ready; {
+		ready = p.awaitCue() && p.turn.run() && p.finishTurn()
 	}
 	_, _, _ = syscall.RawSyscall6(unix.SYS_EXIT_GROUP, 0, 0, 0, 0, 0, 0)
 }
 
 //go:nosplit
 //go:norace
-func (p *process) follow(script []systemCall) bool {
-	for i := range script {
-		if p.errno = script[i].make(); p.errno != 0 {
-			return false
-		}
-		p.made++
+func runMain(p *process) {
+	if p.followScript() {
+		p.exec()
 	}
-	return true
+	_, _, _ = syscall.RawSyscall6(unix.SYS_EXIT_GROUP, 0, 0, 0, 0, 0, 0)
+}
+
+//go:nosplit
+//go:norace
+func (p *process) followScript() bool {
+	p.made, p.errno = follow(p.script)
+	return p.errno == 0
+}
+
+//go:nosplit
+//go:norace
+func follow(script []systemCall) (made int, errno syscall.Errno) {
+	for i := range script {
+		if errno := script[i].make(); errno != 0 {
+			return i, errno
+		}
+	}
+	return len(script), 0
+}
+
+//go:nosplit
+//go:norace
+func succeeds(script []systemCall) bool {
+	_, errno := follow(script)
+	return errno == 0
 }
 
 //go:nosplit
 //go:norace
 func (p *process) awaitCue() bool {
-	var cue byte
-	n, _, errno := syscall.RawSyscall6(unix.SYS_READ, doneFD, uintptr(unsafe.Pointer(&cue)), 1, 0, 0, 0)
-	return errno == 0 && n == 1
+	// The kernel sets the length to what it has filled in, which is the same for every cue.
+	room := p.message.Controllen
+	return p.receive.make() == 0 && p.message.Controllen == room && p.message.Flags&unix.MSG_CTRUNC == 0
 }
 
-// runChild runs the step to its end, and kills what it leaves behind.
+// run runs the step to its end, and kills what it leaves behind.
 //
 //go:nosplit
 //go:norace
-func (p *process) runChild() {
-	main := clone(&p.child.clone, p.child, runProcess)
+func (t *turn) run() bool {
+	if t.mountErrno = t.mount.make(); t.mountErrno != 0 {
+		return false
+	}
+	main := clone(&t.main.clone, t.main, runMain)
 	if main < 0 {
-		p.errno = syscall.Errno(-main)
-		return
+		t.cloneErrno = syscall.Errno(-main)
+		return false
 	}
 	const everyone = ^uintptr(0)
 	for {
 		var status syscall.WaitStatus
-		pid, _, errno := syscall.RawSyscall6(unix.SYS_WAIT4, everyone, uintptr(unsafe.Pointer(&status)), unix.WALL, 0, 0, 0)
+		var usage unix.Rusage
+		pid, _, errno := syscall.RawSyscall6(unix.SYS_WAIT4, everyone, uintptr(unsafe.Pointer(&status)), unix.WALL, uintptr(unsafe.Pointer(&usage)), 0, 0)
 		if errno == unix.ECHILD {
-			break
+			return true
 		}
+		t.blocks += usage.Oublock
 		if errno == 0 && main == 0 {
-			p.leftovers++
+			t.leftovers++
 		} else if errno == 0 && int(pid) == main {
-			p.status, main = status, 0
+			t.status, main = status, 0
 			// Killing everyone walks all of the machine's processes, so first see whether anyone is left.
 			if _, _, errno := syscall.RawSyscall6(unix.SYS_WAIT4, everyone, 0, unix.WALL|unix.WNOHANG, 0, 0, 0); errno != unix.ECHILD {
 				_, _, _ = syscall.RawSyscall6(unix.SYS_KILL, everyone, uintptr(unix.SIGKILL), 0, 0, 0, 0)
 			}
 		}
 	}
-	for i := 0; p.status != 0 && i < len(p.inquest); i++ {
-		_ = p.inquest[i].make()
-	}
-	// The result goes out first, since an unmount waits for every processor.
-	p.reaped = true
-	_, _, _ = syscall.RawSyscall6(unix.SYS_WRITE, doneFD, uintptr(unsafe.Pointer(&p.reaped)), 1, 0, 0, 0)
-	_, _, _ = syscall.RawSyscall6(unix.SYS_CLOSE_RANGE, 0, doneFD, 0, 0, 0, 0)
-	for i := range p.tidying {
-		if p.tidying[i].make() != 0 {
-			return
-		}
-	}
-	p.tidied = true
+}
+
+// finishTurn reports first and tidies then, since an unmount waits for every processor.
+//
+//go:nosplit
+//go:norace
+func (p *process) finishTurn() bool {
+	untouched := succeeds(p.tmp.inspect) && p.tmp.untouched()
+	p.turn.reaped = true
+	return report() && succeeds(p.tidying) && (untouched || succeeds(p.tmp.replace)) && report()
+}
+
+//go:nosplit
+//go:norace
+func report() bool {
+	var mark byte
+	_, _, errno := syscall.RawSyscall6(unix.SYS_WRITE, socketFD, uintptr(unsafe.Pointer(&mark)), 1, 0, 0, 0)
+	return errno == 0
+}
+
+// untouched relies on the ctime for entries, mode, attributes and set times. A file without a name shows only as an inode.
+//
+//go:nosplit
+//go:norace
+func (t *tmpMount) untouched() bool {
+	return t.exactTimes && t.now.Ctim == t.fresh.Ctim && t.now.Atim == t.fresh.Atim && t.space.Files-t.space.Ffree == 1
 }
 
 // exec tries each program as execvp does, but implies no shell. It returns only if none starts.

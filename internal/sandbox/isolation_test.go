@@ -20,6 +20,8 @@ import (
 
 // roles are what the test binary does as a step or as a builder, given one argument.
 var roles = map[string]func(string){
+	"mark":     func(name string) { marks[name]() },
+	"describe": describe,
 	"listen": func(string) {
 		_, err := net.Listen("unix", "@step")
 		_, ipcErr := unix.SysvShmGet(42, 4096, unix.IPC_CREAT|unix.IPC_EXCL|0o600)

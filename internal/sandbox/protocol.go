@@ -21,7 +21,7 @@ import (
 //
 // On the control socket the builder sends a Config, gets a reply, and then
 // sends one packet a step, with two descriptors: a new socket, and the pipe
-// for the step's output. The supervisor starts an init at once, so the builder sends
+// for the step's output. The builder sends
 // the packet ahead of need. That socket carries one request and one reply.
 // If the builder shuts it, or dies, the step is killed. The supervisor closes it
 // once the step's mounts are gone.

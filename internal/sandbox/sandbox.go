@@ -1,5 +1,5 @@
-// Package sandbox runs each step in Linux namespaces of its own, as root or as
-// an ordinary user.
+// Package sandbox runs each step alone in Linux namespaces, as root or as an
+// ordinary user.
 //
 // A step sees its inputs in /build, the system directories read-only, an empty
 // /tmp, and nothing else of the machine: no network, no other process, and no
@@ -10,11 +10,12 @@
 //
 //	builder         Sandbox.Run              sandbox.go, connection.go
 //	└─ supervisor   one, long-lived          supervisor.go, root.go, attempt.go
-//	   └─ init      one a step, its PID 1    script.go, init.go
+//	   └─ init      one a cell, its PID 1    cells.go, script.go, init.go
 //	      └─ step
 //
 // The supervisor is this program again, started once. It pays for all that is
-// slow: the user namespace, the root file system and the cells (cells.go).
+// slow: the user namespace, the root file system and the cells, each of which
+// serves one step after another.
 package sandbox
 
 import (
@@ -100,7 +101,7 @@ func (s *Sandbox) Run(ctx context.Context, spec Spec) (Exit, error) {
 	return s.run(ctx, spec, s.prepare)
 }
 
-// prepare has an init started for the next step.
+// prepare opens the next step's call.
 func (s *Sandbox) prepare() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

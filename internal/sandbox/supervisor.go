@@ -36,13 +36,11 @@ func Main() {
 
 // A supervisor is PID 1 of a namespace that holds every step, so none outlives it.
 type supervisor struct {
-	limits  Limits
-	capPIDs bool
-	cells   cells
+	limits Limits
+	idle   idleCells
 }
 
 func supervise() error {
-	// The file stays open, so that no descriptor meant for an init is one of the four that it keeps.
 	socket := os.NewFile(controlFD, "control")
 	defer release(socket)
 	control, err := unixConn(socket)
@@ -60,10 +58,7 @@ func supervise() error {
 		return err
 	}
 
-	s := &supervisor{limits: config.Limits, capPIDs: hasPrivatePIDMax()}
-	if s.cells.home, err = openNamespace("mnt"); err != nil {
-		return err
-	}
+	s := &supervisor{limits: config.Limits}
 	var steps sync.WaitGroup
 	for {
 		fds, err := receiveDescriptors(control)
@@ -121,14 +116,12 @@ func isolate(config Config) error {
 	return restrictSystemCalls()
 }
 
-// hasPrivatePIDMax reports whether kernel.pid_max belongs to a PID namespace.
-// Before Linux 6.14, writing it would change the whole machine.
-func hasPrivatePIDMax() bool {
+func kernelIsAtLeast(wantMajor, wantMinor int) bool {
 	var name unix.Utsname
 	var major, minor int
 	if unix.Uname(&name) != nil {
 		return false
 	}
 	_, err := fmt.Sscanf(unix.ByteSliceToString(name.Release[:]), "%d.%d", &major, &minor)
-	return err == nil && (major > 6 || major == 6 && minor >= 14)
+	return err == nil && (major > wantMajor || major == wantMajor && minor >= wantMinor)
 }

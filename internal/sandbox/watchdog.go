@@ -26,7 +26,7 @@ type watchdog struct {
 }
 
 func newWatchdog(limits Limits, initPID int, upper string) *watchdog {
-	return &watchdog{limits: limits, root: "/proc/" + strconv.Itoa(initPID) + "/root", upper: upper}
+	return &watchdog{limits: limits, root: "/proc/" + strconv.Itoa(initPID) + "/root" + stepRoot, upper: upper}
 }
 
 func (l Limits) memory() string    { return fmt.Sprintf("%d MiB of memory", l.MemoryBytes>>20) }
@@ -66,7 +66,6 @@ func paced(next *time.Time, look func() string) string {
 }
 
 func (w *watchdog) inspectTasks() string {
-	// Until init has entered the step's root, this path leads to the supervisor's, which has no /tmp.
 	var tmp unix.Statfs_t
 	if unix.Statfs(w.root+"/tmp", &tmp) != nil {
 		return ""

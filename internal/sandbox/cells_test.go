@@ -1,0 +1,99 @@
+package sandbox
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+// marks are ways in which a step can try to leave something to the next. Some are refused.
+var marks = map[string]func(){
+	"nothing":     func() {},
+	"file":        func() { _ = os.WriteFile("/tmp/left", []byte("x"), 0o644) },
+	"gone again":  func() { _, _ = os.Mkdir("/tmp/left", 0o755), os.Remove("/tmp/left") },
+	"mode":        func() { _ = os.Chmod("/tmp", 0o500) },
+	"times":       func() { _ = unix.Utimes("/tmp", make([]unix.Timeval, 2)) },
+	"attribute":   func() { _ = unix.Setxattr("/tmp", "user.left", []byte("x"), 0) },
+	"ipc":         func() { _, _ = unix.SysvShmGet(42, 4096, unix.IPC_CREAT|0o600) },
+	"input flags": func() { _ = unix.SetNonblock(0, true) },
+	"locks": func() {
+		for _, path := range []string{"/tmp", "/proc"} {
+			fd, _ := unix.Open(path, unix.O_RDONLY, 0)
+			_ = unix.Flock(fd, unix.LOCK_EX)
+		}
+	},
+	"file without a name": func() {
+		fd, _ := unix.Open("/tmp", unix.O_TMPFILE|unix.O_WRONLY, 0o600)
+		_, _ = unix.Write(fd, []byte("x"))
+		// In flight between two sockets, it outlives its process.
+		pair, _ := unix.Socketpair(unix.AF_UNIX, unix.SOCK_DGRAM, 0)
+		_ = unix.Sendmsg(pair[0], []byte{0}, unix.UnixRights(fd, pair[0], pair[1]), nil, 0)
+	},
+	"process": func() {
+		_, _ = os.StartProcess("/bin/sleep", []string{"sleep", "1000"}, &os.ProcAttr{Sys: &unix.SysProcAttr{Setsid: true}})
+	},
+	"init's settings": func() {
+		var one unix.CPUSet
+		one.Set(0)
+		_, _ = unix.Setpriority(unix.PRIO_PROCESS, 1, 19), unix.SchedSetaffinity(1, &one)
+		_ = os.WriteFile("/proc/1/oom_score_adj", []byte("500"), 0)
+	},
+}
+
+// describe prints what a mark could change.
+func describe(string) {
+	var tmp unix.Stat_t
+	var space unix.Statfs_t
+	var processors unix.CPUSet
+	fmt.Println(unix.Stat("/tmp", &tmp), unix.Statfs("/tmp", &space), unix.SchedGetaffinity(0, &processors))
+	fmt.Println(os.Getpid(), tmp.Mode, tmp.Mtim == tmp.Ctim, space.Blocks-space.Bfree, space.Files-space.Ffree, processors.Count())
+	fmt.Println(unix.Listxattr("/tmp", nil))
+	fmt.Println(unix.SysvShmGet(42, 0, 0))
+	fmt.Println(unix.FcntlInt(0, unix.F_GETFL, 0))
+	fmt.Println(unix.Getpriority(unix.PRIO_PROCESS, 0))
+	for _, path := range []string{"/tmp", "/proc"} {
+		fd, err := unix.Open(path, unix.O_RDONLY, 0)
+		fmt.Println(err, unix.Flock(fd, unix.LOCK_EX|unix.LOCK_NB))
+	}
+}
+
+// inTurn runs a step, and returns its output once its cell is free for the next.
+func (f fixture) inTurn(spec Spec) (Exit, string) {
+	spec.Mounts = new(Mounts)
+	defer spec.Mounts.Wait()
+	return f.run(spec)
+}
+
+func TestACellKeepsNothingOfAStep(t *testing.T) {
+	f := start(t, Config{})
+	binary, err := os.ReadFile(self(t))
+	must(t, err)
+	tools := f.layer(map[string]string{"test": string(binary)})
+	const look = `echo /proc/[0-9]*; sh -c 'echo $$'; cat /proc/self/oom_score_adj; wc -l </proc/self/mountinfo; exec ./test describe -`
+	_, want := f.inTurn(f.shell(look, tools))
+	for name := range marks {
+		if exit, output := f.inTurn(f.shell(`exec ./test mark "`+name+`"`, tools)); !exit.Success() {
+			t.Fatal(name, exit, output)
+		}
+		if exit, got := f.inTurn(f.shell(look, tools)); !exit.Success() || got != want {
+			t.Errorf("after %s, a step %v and saw\n%s\nwant\n%s", name, exit, got, want)
+		}
+	}
+}
+
+func TestACellServesAgainAndCountsEachStepAlone(t *testing.T) {
+	f := start(t, Config{})
+	// An entry of a proc gets its times when it is first looked up.
+	const cell = `stat -c %z /proc/sys; `
+	_, first := f.inTurn(f.shell(cell + "head -c 4000000 /dev/zero >big; exit 1"))
+	exit, second := f.inTurn(f.shell(cell + "exit 1"))
+	if exit.Written >= 4000000 {
+		t.Errorf("a step that wrote nothing is charged %d bytes", exit.Written)
+	}
+	if _, err := os.Stat("/proc/sys/kernel/ns_last_pid"); err == nil && (first != second || strings.Contains(first, "stat")) {
+		t.Errorf("the steps ran in different cells: %s and %s", first, second)
+	}
+}
