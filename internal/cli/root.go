@@ -31,6 +31,7 @@ Commands find the cluster, and their credential, in the file that QUARRY_CONFIG 
 	}
 	root.AddCommand(
 		newBuildCommand(),
+		newNinjaCommand(),
 		newWaitCommand(),
 		newCancelCommand(),
 		newStepsCommand(),
