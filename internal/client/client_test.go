@@ -29,6 +29,7 @@ type fakeScheduler struct {
 	submit func(context.Context, *wire.SubmitRequest) (*wire.SubmitResponse, error)
 	trace  func(grpc.ServerStreamingServer[wire.TraceBatch]) error
 	leader string // if "paused", Status never answers
+	nodes  []*wire.NodeStatus
 }
 
 func (f fakeScheduler) Submit(ctx context.Context, request *wire.SubmitRequest) (*wire.SubmitResponse, error) {
@@ -44,7 +45,7 @@ func (f fakeScheduler) Status(ctx context.Context, _ *wire.StatusRequest) (*wire
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}
-	return &wire.ClusterStatus{Leader: f.leader}, nil
+	return &wire.ClusterStatus{Leader: f.leader, Nodes: f.nodes}, nil
 }
 
 type fakeStore struct {
@@ -249,6 +250,17 @@ func TestStatusNeedsNoLeaderAndOutlastsAPausedNode(t *testing.T) {
 		f.start(t, fakeScheduler{leader: "paused"}, fakeScheduler{leader: named}, fakeScheduler{leader: named})
 		if got, err := f.Status(t.Context()); err != nil || got.GetLeader() != named {
 			t.Errorf("got %v, %v; want leader %q", got, err, named)
+		}
+	}
+}
+
+func TestStatusNamesNoLeaderThatLacksAMajority(t *testing.T) {
+	up, down := &wire.NodeStatus{Role: "scheduler", Up: true}, &wire.NodeStatus{Role: "scheduler"}
+	for want, nodes := range map[string][]*wire.NodeStatus{"": {up, down, down}, "scheduler-1": {up, up, down, {Role: "cache"}}} {
+		var f fixture
+		f.start(t, fakeScheduler{leader: "scheduler-1", nodes: nodes}, fakeScheduler{leader: "paused"}, fakeScheduler{leader: "paused"})
+		if got, err := f.Status(t.Context()); err != nil || got.GetLeader() != want {
+			t.Errorf("got %v, %v; want leader %q", got, err, want)
 		}
 	}
 }

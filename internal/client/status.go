@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/rpc/leader"
+	"github.com/quarrylabs/quarry/internal/trust"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -60,6 +61,9 @@ func (c *Client) Status(ctx context.Context) (*wire.ClusterStatus, error) {
 	}
 	switch {
 	case best != nil:
+		if !c.majorityUp(best) {
+			best.Leader = "" // a leader takes a few seconds to step down, and decides nothing meanwhile
+		}
 		return best, nil
 	case ctx.Err() != nil:
 		return nil, ctx.Err()
@@ -67,4 +71,15 @@ func (c *Client) Status(ctx context.Context) (*wire.ClusterStatus, error) {
 		return nil, failure
 	}
 	return nil, fmt.Errorf("%w: %w", leader.ErrNoAnswer, failure)
+}
+
+// majorityUp says whether status shows enough schedulers up for one to lead.
+func (c *Client) majorityUp(status *wire.ClusterStatus) bool {
+	up := len(c.schedulers)
+	for _, node := range status.GetNodes() {
+		if node.GetRole() == string(trust.RoleScheduler) && !node.GetUp() {
+			up--
+		}
+	}
+	return 2*up > len(c.schedulers)
 }
