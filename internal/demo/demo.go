@@ -54,6 +54,7 @@ func Run(ctx context.Context, out io.Writer, program string, steps int) (err err
 	d := &demo{out: out, repo: fakerepo.New(fakerepo.Options{
 		Settings: plan.Settings{Seed: 1, TimeScale: 0.02, OutputScale: 0.1}, Steps: steps, SourceScale: 0.2})}
 	d.printf("Starting a cluster on this machine: 3 schedulers, 3 caches and 2 builders, a process each.\n")
+	d.printf("The first start reads the system directories, which can take half a minute.\n")
 	farm, err := localcluster.Start(ctx, localcluster.Options{
 		Dir: filepath.Join(dir, "farm"), Program: program, Schedulers: 3, Caches: 3, Builders: 2, Slots: 8})
 	if err != nil {
