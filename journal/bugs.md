@@ -15,3 +15,7 @@ of them before it ran, and the simulator two more.
 | A bare majority never elected a leader. | Blank witnesses never counted. | The simulator; see [simulation](simulation.md). |
 | Lost bytes below a settled tree were not rebuilt. | The rerun trusted the mark. | The simulator. |
 | Remembering which outputs had been seen in the cache let a build succeed with lost files. | Nothing told the scheduler of the loss. | The evaluator's property test, before it was committed. Now the first 256 blobs are always asked about, and a cache node's change of state forgets the rest. |
+| A build in a crowd could wait for ever. | Whether it was held back was asked twice, and other builds could change the answer between. It then waited for steps that it had not asked for. | Review; a test with a changing crowd hung 6 runs of 10. |
+| Every bounded table kept up to 128 values of any weight, such as whole recipes. | Each generation of each shard holds at least one. Heavy values now share one shard. | Review. |
+| A library of 8 MiB kept 25 MiB after 80 builds, and grew with each. | A remembered resolution pointed into the directory from which a file was selected. | Review. |
+| A build failed with `cache_unavailable` though a rerun would have made the bytes. | A remembered merge named a lost file, and the directory that tied it to its step was lost too. | The evaluator's property test, once a library of no size really forgot. |

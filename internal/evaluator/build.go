@@ -143,7 +143,8 @@ func (b *Build) turn(ctx context.Context) (done bool, err error) {
 // evaluate runs the graph, and meets its needs, until only answers can move it.
 func (b *Build) evaluate(ctx context.Context) error {
 	g := b.graph
-	for g.busy() && !b.heldBack() {
+	// Other builds can change heldBack at any moment, so it may end the loop only while no want is unplaced.
+	for held := g.busy() && b.heldBack(); g.busy() && !held; {
 		if err := b.world.Compute(ctx, g.advance); err != nil {
 			return err
 		}
@@ -157,6 +158,7 @@ func (b *Build) evaluate(ctx context.Context) error {
 			if err := b.meetNeeds(ctx); err != nil {
 				return err
 			}
+			held = g.busy() && b.heldBack()
 		}
 	}
 	if !g.busy() {

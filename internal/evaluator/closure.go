@@ -10,8 +10,9 @@ import (
 
 // A closure is the blobs of some trees.
 type closure struct {
-	reached map[content.Node]struct{}
-	parents map[content.Ref][]content.Ref // those that refer to each directly
+	reached  map[content.Node]struct{}
+	parents  map[content.Ref][]content.Ref // those that refer to each directly
+	unopened []content.Ref                 // directories and recipes that the cache has lost
 }
 
 // above returns refs and every blob that they are below.
@@ -29,7 +30,7 @@ func (c closure) above(refs []content.Ref) map[content.Ref]bool {
 // explore returns roots and all below them, except for what is known and below
 // that. It goes no further below a directory or a recipe that the cache has lost.
 func (b *Build) explore(ctx context.Context, roots []content.Node, known func(*content.Node) bool) (closure, error) {
-	found := closure{map[content.Node]struct{}{}, map[content.Ref][]content.Ref{}}
+	found := closure{reached: map[content.Node]struct{}{}, parents: map[content.Ref][]content.Ref{}}
 	var level []content.Node
 	reach := func(node content.Node, from ...content.Ref) {
 		found.parents[node.Ref] = append(found.parents[node.Ref], from...)
@@ -51,6 +52,9 @@ func (b *Build) explore(ctx context.Context, roots []content.Node, known func(*c
 			return closure{}, err
 		}
 		for _, node := range nodes {
+			if !b.graph.isLoaded(node) {
+				found.unopened = append(found.unopened, node.Ref)
+			}
 			b.graph.eachChild(node, lostPages[node], func(child *content.Node) {
 				if child.Kind != content.KindLink && child.Kind != 0 && !known(child) {
 					reach(*child, node.Ref)

@@ -162,13 +162,21 @@ func (b *Build) recover(ctx context.Context, heldUp content.Digest, missing []co
 	if err != nil {
 		return err
 	}
-	damaged := tree.above(missing)
-	for _, entry := range entries {
-		if slices.ContainsFunc(entry.Outputs, func(output content.Entry) bool { return damaged[output.Ref] }) {
-			b.lost[entry.ID] = true
-		}
+	if len(missing) > 0 && !b.markLost(entries, tree.above(missing)) {
+		// A remembered merge can name a blob whose own directory is lost too.
+		b.markLost(entries, tree.above(tree.unopened))
 	}
 	b.graph.library.DoubtCache()
 	b.graph.restart()
 	return nil
+}
+
+// markLost marks the entries that have a damaged output, and says whether there are any.
+func (b *Build) markLost(entries []*step.Entry, damaged map[content.Ref]bool) (found bool) {
+	for _, entry := range entries {
+		if slices.ContainsFunc(entry.Outputs, func(output content.Entry) bool { return damaged[output.Ref] }) {
+			b.lost[entry.ID], found = true, true
+		}
+	}
+	return found
 }

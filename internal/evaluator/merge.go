@@ -25,7 +25,7 @@ func (g *graph) resolveMerge(n *node, inputs []*content.Node) {
 			m = g.library.merges.Add(key, m)
 			g.ownBytes += m.bytes
 		}
-		r = newResolution(inputs, content.Digest{})
+		r = newResolution(n.copySelected(inputs), content.Digest{})
 		r.merge = m
 		// A page may keep a merge alive only if that is about the page's own weight.
 		if m.bytes <= pinnedBytesPerInput*int64(len(inputs)) {

@@ -31,7 +31,7 @@ func newLoadedPage(page *recipe.Page, bytes int64) *loadedPage {
 // A hit is bound by cache misses, so what it reads is in this one allocation: a
 // copy of the entry, with room for the usual numbers of inputs and outputs.
 type resolution struct {
-	inputs []*content.Node // into pages, directories and other resolutions
+	inputs []*content.Node // into pages and other resolutions
 	few    [4]*content.Node
 	image  content.Digest
 	merge  *merge // of a step without a command
@@ -45,6 +45,17 @@ func newResolution(inputs []*content.Node, image content.Digest) *resolution {
 	r := &resolution{image: image}
 	r.inputs = append(r.few[:0], inputs...)
 	return r
+}
+
+// copySelected replaces the inputs that point into directories, which a page must not keep alive.
+func (n *node) copySelected(inputs []*content.Node) []*content.Node {
+	for i, input := range n.step().Inputs {
+		if selections := n.page.References[input.Reference].Selections; len(selections) > 0 && len(selections[len(selections)-1].Path) > 0 {
+			inputs[i] = new(*inputs[i])
+			inputs[i].Target = strings.Clone(inputs[i].Target)
+		}
+	}
+	return inputs
 }
 
 func (r *resolution) matches(inputs []*content.Node, image *content.Digest) bool {

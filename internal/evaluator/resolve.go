@@ -55,7 +55,7 @@ func (g *graph) identify(n *node, inputs []*content.Node) *resolution {
 		}
 		id = g.library.identities.Add(key, step.Identify(command, tree.Digest, g.image))
 	}
-	r := newResolution(inputs, g.image)
+	r := newResolution(n.copySelected(inputs), g.image)
 	r.entry.ID = id
 	return r
 }

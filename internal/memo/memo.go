@@ -5,6 +5,7 @@ package memo
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/quarrylabs/quarry/internal/content"
 )
@@ -13,44 +14,51 @@ const shardCount = 64
 
 // A Table keeps two generations. A value that is not used while one generation
 // fills is forgotten when the next does.
+//
+// A generation holds at least one value, so those that outweigh a shard's share
+// are kept together: spread out, 128 of them would stay whatever they weigh.
 type Table[V any] struct {
-	weigh           func(V) int64
-	generationLimit int64 // for each shard
-	shards          [shardCount]shard[V]
+	weigh    func(V) int64
+	shards   [shardCount]shard[V]
+	heavy    shard[V]
+	hasHeavy atomic.Bool // spares most tables' misses a lock that all would share
 }
 
 type shard[V any] struct {
 	mu         sync.RWMutex
 	young, old map[content.Digest]V
-	weight     int64    // of young
-	_          [16]byte // one cache line for each shard
+	weight     int64   // of young
+	limit      int64   // of a generation
+	_          [8]byte // one cache line for each shard
 }
 
-// New returns a Table whose values weigh about limit at most.
+// New returns a Table whose light values weigh about limit at most, and so do its
+// heavy ones, though it keeps the last two of any weight.
 func New[V any](limit int64, weigh func(V) int64) *Table[V] {
-	return &Table[V]{weigh: weigh, generationLimit: limit / shardCount / 2}
+	t := &Table[V]{weigh: weigh}
+	for i := range t.shards {
+		t.shards[i].limit = limit / shardCount / 2
+	}
+	t.heavy.limit = limit / 2
+	return t
 }
 
 // Get returns the value under key.
 func (t *Table[V]) Get(key content.Digest) (V, bool) {
-	s := &t.shards[key[0]%shardCount]
-	s.mu.RLock()
-	value, young := s.young[key]
-	old := false
-	if !young {
-		value, old = s.old[key]
+	value, young, found := t.shards[key[0]%shardCount].get(key)
+	if !found && t.hasHeavy.Load() {
+		value, young, found = t.heavy.get(key)
 	}
-	s.mu.RUnlock()
-	if old {
+	if found && !young {
 		value = t.Add(key, value)
 	}
-	return value, young || old
+	return value, found
 }
 
-// Add stores value unless key has one, and returns the one that stays, so that
-// racing callers come to share it.
+// Add stores value unless key has one of its kind, light or heavy, and returns the
+// one that stays, so that racing callers come to share it.
 func (t *Table[V]) Add(key content.Digest, value V) V {
-	s := &t.shards[key[0]%shardCount]
+	s, weight := t.place(key, value)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if present, ok := s.young[key]; ok {
@@ -59,22 +67,49 @@ func (t *Table[V]) Add(key content.Digest, value V) V {
 	if present, ok := s.old[key]; ok {
 		value = present
 	}
-	t.store(s, key, value)
+	s.store(key, value, weight)
 	return value
 }
 
 // Replace stores value whether or not key has one.
 func (t *Table[V]) Replace(key content.Digest, value V) {
-	s := &t.shards[key[0]%shardCount]
+	s, weight := t.place(key, value)
+	if s == &t.heavy {
+		t.shards[key[0]%shardCount].forget(key) // Get looks there first
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	t.store(s, key, value)
+	s.store(key, value, weight)
 }
 
-func (t *Table[V]) store(s *shard[V], key content.Digest, value V) {
-	if s.young == nil || s.weight >= t.generationLimit {
+func (t *Table[V]) place(key content.Digest, value V) (s *shard[V], weight int64) {
+	if s, weight = &t.shards[key[0]%shardCount], t.weigh(value); weight > s.limit {
+		s = &t.heavy
+		t.hasHeavy.Store(true)
+	}
+	return s, weight
+}
+
+func (s *shard[V]) get(key content.Digest) (value V, young, found bool) {
+	s.mu.RLock()
+	if value, young = s.young[key]; !young {
+		value, found = s.old[key]
+	}
+	s.mu.RUnlock()
+	return value, young, young || found
+}
+
+func (s *shard[V]) forget(key content.Digest) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.young, key)
+	delete(s.old, key)
+}
+
+func (s *shard[V]) store(key content.Digest, value V, weight int64) {
+	if s.young == nil || s.weight >= s.limit {
 		s.young, s.old, s.weight = map[content.Digest]V{}, s.young, 0
 	}
 	s.young[key] = value
-	s.weight += t.weigh(value)
+	s.weight += weight
 }

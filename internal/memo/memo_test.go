@@ -8,9 +8,10 @@ import (
 	"github.com/quarrylabs/quarry/internal/memo"
 )
 
+func key(i int) content.Digest { return content.Sum(fmt.Append(nil, i)) }
+
 func TestTableKeepsWhatIsUsedWithinItsLimit(t *testing.T) {
 	const limit, added = 1024, 20_000
-	key := func(i int) content.Digest { return content.Sum(fmt.Append(nil, i)) }
 	table := memo.New(limit, func(int) int64 { return 1 })
 	for i := range added {
 		table.Add(key(i), i)
@@ -29,5 +30,35 @@ func TestTableKeepsWhatIsUsedWithinItsLimit(t *testing.T) {
 	}
 	if kept > limit {
 		t.Fatalf("%d values are kept", kept)
+	}
+}
+
+func TestHeavyValuesStayWithinTheLimit(t *testing.T) {
+	const limit, weight, added = 1024, 128, 1000
+	table := memo.New(limit, func(int) int64 { return weight })
+	for i := range added {
+		table.Add(key(i), i)
+		if got := table.Add(key(0), -i); got != 0 {
+			t.Fatalf("the value in use was forgotten after %d others", i)
+		}
+	}
+	kept := 0
+	for i := range added {
+		if _, ok := table.Get(key(i)); ok {
+			kept++
+		}
+	}
+	if kept*weight > limit {
+		t.Fatalf("%d values are kept", kept)
+	}
+}
+
+func TestReplaceWithAnyWeight(t *testing.T) {
+	table := memo.New(1024, func(weight int64) int64 { return weight })
+	for _, weight := range []int64{1, 5000, 2, 6000, 7000, 3} {
+		table.Replace(key(0), weight)
+		if got, _ := table.Get(key(0)); got != weight {
+			t.Fatalf("got %d after %d", got, weight)
+		}
 	}
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/memo"
 )
 
-// The most that a Memory holds. A recipe of 40,000 steps takes about 35 MB of the one and 15 MB of the other.
+// The limits of a Memory's two tables. A recipe of 40,000 steps takes about 35 MB of the one and 15 MB of the other.
 const (
 	sectionMemoryBytes = 256 << 20
 	pageMemoryBytes    = 64 << 20
