@@ -82,8 +82,9 @@ func (d *Dispatcher) park(t *task) {
 	t.pool.parked = append(t.pool.parked, t)
 }
 
+// failParked waits one tick more than NoBuilderAfter, since a step is parked at the time of the tick before.
 func (d *Dispatcher) failParked(p *pool) {
-	for len(p.parked) > 0 && (p.parked[0].state != parked || d.now-p.parked[0].since >= NoBuilderAfter) {
+	for len(p.parked) > 0 && (p.parked[0].state != parked || d.now-p.parked[0].since > NoBuilderAfter) {
 		t := p.parked[0]
 		p.parked = p.parked[1:]
 		if t.state == parked {

@@ -109,9 +109,9 @@ func TestNoBuilderIsNotABusyBuilder(t *testing.T) {
 	f.addBuilder("b", 1)
 	f.submit("busy", "u", wants("first", "second")...)
 	f.submit("too wide", "u", wide("wide", 2))
-	f.pass(59 * time.Second)
-	f.wantAnswers("too wide")
-	f.pass(2 * time.Second)
+	f.pass(60 * time.Second)
+	f.wantAnswers("too wide") // it may have come just before the first tick
+	f.pass(time.Second)
 	f.wantAnswers("too wide", step.NoBuilder)
 	f.wantAnswers("busy")
 }
