@@ -77,7 +77,7 @@ I expected a third more with 32 slots, but there the processors are already busy
 
 ## One hop of a chain
 
-An init is started ahead of its request, with its namespaces, `/tmp` and `/proc`, and the three mounts are removed as one tree.
+An init was started ahead of its request ([it now stays](mount-lock.md)), with its namespaces, `/tmp` and `/proc`, and the three mounts were removed as one tree.
 That took a hop from 8.6 to 7.9 ms. A plain encoding for the request and for success, in place of JSON, and two goroutines fewer,
 took the sandbox's median from 3.6 and 3.7 ms to 3.6 and 3.2 ms.
 
