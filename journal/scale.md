@@ -58,3 +58,16 @@ Choosing the warm builder with the fewest such steps running is the obvious cure
 
 The cold storm has no figure. Its outputs were right, but the status counted 33,643 executions for 41,740 new steps. Both storms ran while 583 machines were joining
 the network, and the status counts only builders that are up. The shortfall is about two builders' totals, but that was not confirmed.
+
+## 1,000 machines
+
+The same schedulers and cache nodes, with 981 builders and 31,488 slots, at 98074b6. The network had a fault of its own throughout: about 500 builders could not reach one cache node.
+
+| workload, at the sizes above | |
+| --- | --- |
+| one cold build | 51.5 s, for a critical path of 39.6 s |
+| Day, only 100 builds at 4 a second: the 96 small builds | added p50 2.14 s, p99 and max 4.37 s, which misses |
+| Day: the 4 larger builds | at most 1.09 × their floor + 2 s |
+
+All 88,382 steps ran once. The leader used 1.3 cores and 1.1 GiB. The miss was not traced. Staging is the suspect: it took 1.7 s for the average step of the cold build,
+and a larger farm has colder builders. The load was not raised further, so what saturates first is not known.
