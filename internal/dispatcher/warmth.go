@@ -51,20 +51,17 @@ func (d *Dispatcher) cool(b *builder, names int) {
 	b.warmFor = b.warmFor[names:]
 }
 
-// warmBuilderFor returns the longest-serving warm builder with room for t, or
-// else one at which t may wait, or nil.
+// warmBuilderFor returns the warm builder with the most room, at which t may
+// have to wait, or nil.
 func (d *Dispatcher) warmBuilderFor(t *task) *builder {
-	var busy *builder
+	var best *builder
 	for _, b := range d.warmBuilders[t.spec.Name] {
-		switch {
-		case b.pool != t.pool || b.suspect() || b.reservation.task != nil || b.slots < t.cpus:
-		case t.fits(b):
-			return b
-		case busy == nil:
-			busy = b
+		usable := b.pool == t.pool && !b.suspect() && b.reservation.task == nil && b.slots >= t.cpus
+		if usable && (best == nil || b.free()-t.slotsOn(b) > best.free()-t.slotsOn(best)) {
+			best = b
 		}
 	}
-	return busy
+	return best
 }
 
 // neighbour returns the builder that ran the build's last step, if t is all that
