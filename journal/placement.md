@@ -39,3 +39,8 @@ Day's tails, in every column, come from builds that start while a core header's 
 
 The rule counts slots, not cores. On 400 builders of one core and 64 slots each, every configure went to one builder. It took 0.7 s there alone, and
 2.4 to 4.3 s when builds came faster than that. Warmth spreads only when a builder is full, so it assumes that a slot is about a core, as it is by default.
+
+## After the runs on 400 machines
+
+A heavy step now goes to the warm builder with the most free slots, not the first with any (5c412a6). That has run on one
+machine only. The warm set still grows only when its builders are full, so a builder with far more slots than cores can still be overloaded.
