@@ -26,6 +26,8 @@ I expected small builds to become nearly free of the hog. They did not: the tail
 gain was one that I had not aimed at, 14% on the cold build itself, probably because builders now stage the next steps while
 the last ones run.
 
+At full size the hog's small builds still add 2.8 s at the 99th percentile (5c412a6, one run).
+
 ## What it costs
 
 On a busy machine, sessions seemed to be worth 20% of the rate of trivial steps. There they also won processors from the other work.
