@@ -13,8 +13,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quarrylabs/quarry/internal/client"
+	"github.com/quarrylabs/quarry/internal/insight/replay"
 	shellline "github.com/quarrylabs/quarry/internal/ninja/command"
-	"github.com/quarrylabs/quarry/internal/replay"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )

@@ -9,7 +9,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/client"
 	"github.com/quarrylabs/quarry/internal/evaluator"
-	"github.com/quarrylabs/quarry/internal/explain"
+	"github.com/quarrylabs/quarry/internal/insight/explain"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 

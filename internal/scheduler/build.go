@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/evaluator"
+	"github.com/quarrylabs/quarry/internal/insight/timeline"
 	"github.com/quarrylabs/quarry/internal/step"
-	"github.com/quarrylabs/quarry/internal/timeline"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/insight/timeline"
 	"github.com/quarrylabs/quarry/internal/step"
-	"github.com/quarrylabs/quarry/internal/timeline"
 )
 
 func TestOnlyALargeRecordingGivesUpInACrowd(t *testing.T) {
