@@ -73,7 +73,7 @@ func (x Fault_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Fault_Cause.Descriptor instead.
 func (Fault_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{9, 0}
+	return file_work_proto_rawDescGZIP(), []int{10, 0}
 }
 
 // Sent whenever there is news, and at least every 300 ms.
@@ -83,8 +83,10 @@ type BuilderMessage struct {
 	Running []*Lease               `protobuf:"bytes,2,rep,name=running,proto3" json:"running,omitempty"` // in the first only, without name, command or inputs
 	Reports []*Report              `protobuf:"bytes,3,rep,name=reports,proto3" json:"reports,omitempty"`
 	// These have only their outputs left to store, so their slots are free.
-	Storing       []*LeaseName  `protobuf:"bytes,4,rep,name=storing,proto3" json:"storing,omitempty"`
-	Logs          []*LogExcerpt `protobuf:"bytes,70,rep,name=logs,proto3" json:"logs,omitempty"` // one for each that was asked for
+	Storing []*LeaseName  `protobuf:"bytes,4,rep,name=storing,proto3" json:"storing,omitempty"`
+	Logs    []*LogExcerpt `protobuf:"bytes,70,rep,name=logs,proto3" json:"logs,omitempty"` // one for each that was asked for
+	// The serials of prefetches that have ended, whether done, failed or dropped. Sent at once.
+	Prefetched    []uint64 `protobuf:"varint,80,rep,packed,name=prefetched,proto3" json:"prefetched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -150,6 +152,13 @@ func (x *BuilderMessage) GetStoring() []*LeaseName {
 func (x *BuilderMessage) GetLogs() []*LogExcerpt {
 	if x != nil {
 		return x.Logs
+	}
+	return nil
+}
+
+func (x *BuilderMessage) GetPrefetched() []uint64 {
+	if x != nil {
+		return x.Prefetched
 	}
 	return nil
 }
@@ -258,6 +267,7 @@ type LeaderMessage struct {
 	Dismissed bool `protobuf:"varint,40,opt,name=dismissed,proto3" json:"dismissed,omitempty"`
 	// Send what these have printed, from the offset on.
 	Logs          []*LogExcerpt `protobuf:"bytes,70,rep,name=logs,proto3" json:"logs,omitempty"`
+	Prefetches    []*Prefetch   `protobuf:"bytes,80,rep,name=prefetches,proto3" json:"prefetches,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -327,6 +337,67 @@ func (x *LeaderMessage) GetLogs() []*LogExcerpt {
 	return nil
 }
 
+func (x *LeaderMessage) GetPrefetches() []*Prefetch {
+	if x != nil {
+		return x.Prefetches
+	}
+	return nil
+}
+
+// Inputs that a coming lease will probably have, or nearly. The builder fetches and
+// prepares them in the background. It is only advice, and ends with its stream.
+type Prefetch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Serial        uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
+	Inputs        []*NamedNode           `protobuf:"bytes,2,rep,name=inputs,proto3" json:"inputs,omitempty"` // perhaps only some of the step's
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Prefetch) Reset() {
+	*x = Prefetch{}
+	mi := &file_work_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Prefetch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Prefetch) ProtoMessage() {}
+
+func (x *Prefetch) ProtoReflect() protoreflect.Message {
+	mi := &file_work_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Prefetch.ProtoReflect.Descriptor instead.
+func (*Prefetch) Descriptor() ([]byte, []int) {
+	return file_work_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Prefetch) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *Prefetch) GetInputs() []*NamedNode {
+	if x != nil {
+		return x.Inputs
+	}
+	return nil
+}
+
 type LogExcerpt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Question      uint64                 `protobuf:"varint,1,opt,name=question,proto3" json:"question,omitempty"` // chosen by the leader, to recognise the answer
@@ -339,7 +410,7 @@ type LogExcerpt struct {
 
 func (x *LogExcerpt) Reset() {
 	*x = LogExcerpt{}
-	mi := &file_work_proto_msgTypes[3]
+	mi := &file_work_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -351,7 +422,7 @@ func (x *LogExcerpt) String() string {
 func (*LogExcerpt) ProtoMessage() {}
 
 func (x *LogExcerpt) ProtoReflect() protoreflect.Message {
-	mi := &file_work_proto_msgTypes[3]
+	mi := &file_work_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -364,7 +435,7 @@ func (x *LogExcerpt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogExcerpt.ProtoReflect.Descriptor instead.
 func (*LogExcerpt) Descriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{3}
+	return file_work_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LogExcerpt) GetQuestion() uint64 {
@@ -406,7 +477,7 @@ type LeaseName struct {
 
 func (x *LeaseName) Reset() {
 	*x = LeaseName{}
-	mi := &file_work_proto_msgTypes[4]
+	mi := &file_work_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -418,7 +489,7 @@ func (x *LeaseName) String() string {
 func (*LeaseName) ProtoMessage() {}
 
 func (x *LeaseName) ProtoReflect() protoreflect.Message {
-	mi := &file_work_proto_msgTypes[4]
+	mi := &file_work_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -431,7 +502,7 @@ func (x *LeaseName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseName.ProtoReflect.Descriptor instead.
 func (*LeaseName) Descriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{4}
+	return file_work_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LeaseName) GetTerm() uint64 {
@@ -477,7 +548,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_work_proto_msgTypes[5]
+	mi := &file_work_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -489,7 +560,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_work_proto_msgTypes[5]
+	mi := &file_work_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -502,7 +573,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{5}
+	return file_work_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Lease) GetName() *LeaseName {
@@ -622,7 +693,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_work_proto_msgTypes[6]
+	mi := &file_work_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -634,7 +705,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_work_proto_msgTypes[6]
+	mi := &file_work_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -647,7 +718,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{6}
+	return file_work_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Report) GetLease() *Lease {
@@ -749,7 +820,7 @@ type Success struct {
 
 func (x *Success) Reset() {
 	*x = Success{}
-	mi := &file_work_proto_msgTypes[7]
+	mi := &file_work_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -761,7 +832,7 @@ func (x *Success) String() string {
 func (*Success) ProtoMessage() {}
 
 func (x *Success) ProtoReflect() protoreflect.Message {
-	mi := &file_work_proto_msgTypes[7]
+	mi := &file_work_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -774,7 +845,7 @@ func (x *Success) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Success.ProtoReflect.Descriptor instead.
 func (*Success) Descriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{7}
+	return file_work_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Success) GetOutputs() []*NamedNode {
@@ -860,7 +931,7 @@ type Timing struct {
 
 func (x *Timing) Reset() {
 	*x = Timing{}
-	mi := &file_work_proto_msgTypes[8]
+	mi := &file_work_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +943,7 @@ func (x *Timing) String() string {
 func (*Timing) ProtoMessage() {}
 
 func (x *Timing) ProtoReflect() protoreflect.Message {
-	mi := &file_work_proto_msgTypes[8]
+	mi := &file_work_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +956,7 @@ func (x *Timing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timing.ProtoReflect.Descriptor instead.
 func (*Timing) Descriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{8}
+	return file_work_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Timing) GetStage() int64 {
@@ -927,7 +998,7 @@ type Fault struct {
 
 func (x *Fault) Reset() {
 	*x = Fault{}
-	mi := &file_work_proto_msgTypes[9]
+	mi := &file_work_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -939,7 +1010,7 @@ func (x *Fault) String() string {
 func (*Fault) ProtoMessage() {}
 
 func (x *Fault) ProtoReflect() protoreflect.Message {
-	mi := &file_work_proto_msgTypes[9]
+	mi := &file_work_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -952,7 +1023,7 @@ func (x *Fault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fault.ProtoReflect.Descriptor instead.
 func (*Fault) Descriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{9}
+	return file_work_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Fault) GetCause() Fault_Cause {
@@ -987,7 +1058,7 @@ type Acknowledgement struct {
 
 func (x *Acknowledgement) Reset() {
 	*x = Acknowledgement{}
-	mi := &file_work_proto_msgTypes[10]
+	mi := &file_work_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +1070,7 @@ func (x *Acknowledgement) String() string {
 func (*Acknowledgement) ProtoMessage() {}
 
 func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_work_proto_msgTypes[10]
+	mi := &file_work_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1012,7 +1083,7 @@ func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acknowledgement.ProtoReflect.Descriptor instead.
 func (*Acknowledgement) Descriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{10}
+	return file_work_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Acknowledgement) GetName() *LeaseName {
@@ -1034,13 +1105,16 @@ var File_work_proto protoreflect.FileDescriptor
 const file_work_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"work.proto\x12\tquarry.v1\x1a\fcommon.proto\"\xf3\x01\n" +
+	"work.proto\x12\tquarry.v1\x1a\fcommon.proto\"\x93\x02\n" +
 	"\x0eBuilderMessage\x12-\n" +
 	"\x05state\x18\x01 \x01(\v2\x17.quarry.v1.BuilderStateR\x05state\x12*\n" +
 	"\arunning\x18\x02 \x03(\v2\x10.quarry.v1.LeaseR\arunning\x12+\n" +
 	"\areports\x18\x03 \x03(\v2\x11.quarry.v1.ReportR\areports\x12.\n" +
 	"\astoring\x18\x04 \x03(\v2\x14.quarry.v1.LeaseNameR\astoring\x12)\n" +
-	"\x04logs\x18F \x03(\v2\x15.quarry.v1.LogExcerptR\x04logs\"\xc0\x01\n" +
+	"\x04logs\x18F \x03(\v2\x15.quarry.v1.LogExcerptR\x04logs\x12\x1e\n" +
+	"\n" +
+	"prefetched\x18P \x03(\x04R\n" +
+	"prefetched\"\xc0\x01\n" +
 	"\fBuilderState\x12\x1a\n" +
 	"\bplatform\x18\x01 \x01(\tR\bplatform\x12\x14\n" +
 	"\x05image\x18\x02 \x01(\fR\x05image\x12\x14\n" +
@@ -1050,13 +1124,19 @@ const file_work_proto_rawDesc = "" +
 	"executions\x12\x18\n" +
 	"\aproblem\x18\x05 \x01(\tR\aproblem\x12\x14\n" +
 	"\x05cores\x18\x06 \x01(\x05R\x05cores\x12\x18\n" +
-	"\aleaving\x18( \x01(\bR\aleaving\"\xf8\x01\n" +
+	"\aleaving\x18( \x01(\bR\aleaving\"\xad\x02\n" +
 	"\rLeaderMessage\x12(\n" +
 	"\x06leases\x18\x01 \x03(\v2\x10.quarry.v1.LeaseR\x06leases\x12,\n" +
 	"\x06aborts\x18\x02 \x03(\v2\x14.quarry.v1.LeaseNameR\x06aborts\x12F\n" +
 	"\x10acknowledgements\x18\x03 \x03(\v2\x1a.quarry.v1.AcknowledgementR\x10acknowledgements\x12\x1c\n" +
 	"\tdismissed\x18( \x01(\bR\tdismissed\x12)\n" +
-	"\x04logs\x18F \x03(\v2\x15.quarry.v1.LogExcerptR\x04logs\"\x80\x01\n" +
+	"\x04logs\x18F \x03(\v2\x15.quarry.v1.LogExcerptR\x04logs\x123\n" +
+	"\n" +
+	"prefetches\x18P \x03(\v2\x13.quarry.v1.PrefetchR\n" +
+	"prefetches\"P\n" +
+	"\bPrefetch\x12\x16\n" +
+	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12,\n" +
+	"\x06inputs\x18\x02 \x03(\v2\x14.quarry.v1.NamedNodeR\x06inputs\"\x80\x01\n" +
 	"\n" +
 	"LogExcerpt\x12\x1a\n" +
 	"\bquestion\x18\x01 \x01(\x04R\bquestion\x12*\n" +
@@ -1140,58 +1220,61 @@ func file_work_proto_rawDescGZIP() []byte {
 }
 
 var file_work_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_work_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_work_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_work_proto_goTypes = []any{
 	(Fault_Cause)(0),        // 0: quarry.v1.Fault.Cause
 	(*BuilderMessage)(nil),  // 1: quarry.v1.BuilderMessage
 	(*BuilderState)(nil),    // 2: quarry.v1.BuilderState
 	(*LeaderMessage)(nil),   // 3: quarry.v1.LeaderMessage
-	(*LogExcerpt)(nil),      // 4: quarry.v1.LogExcerpt
-	(*LeaseName)(nil),       // 5: quarry.v1.LeaseName
-	(*Lease)(nil),           // 6: quarry.v1.Lease
-	(*Report)(nil),          // 7: quarry.v1.Report
-	(*Success)(nil),         // 8: quarry.v1.Success
-	(*Timing)(nil),          // 9: quarry.v1.Timing
-	(*Fault)(nil),           // 10: quarry.v1.Fault
-	(*Acknowledgement)(nil), // 11: quarry.v1.Acknowledgement
-	(*NamedNode)(nil),       // 12: quarry.v1.NamedNode
-	(*Failure)(nil),         // 13: quarry.v1.Failure
-	(*Ref)(nil),             // 14: quarry.v1.Ref
-	(*Receipt)(nil),         // 15: quarry.v1.Receipt
+	(*Prefetch)(nil),        // 4: quarry.v1.Prefetch
+	(*LogExcerpt)(nil),      // 5: quarry.v1.LogExcerpt
+	(*LeaseName)(nil),       // 6: quarry.v1.LeaseName
+	(*Lease)(nil),           // 7: quarry.v1.Lease
+	(*Report)(nil),          // 8: quarry.v1.Report
+	(*Success)(nil),         // 9: quarry.v1.Success
+	(*Timing)(nil),          // 10: quarry.v1.Timing
+	(*Fault)(nil),           // 11: quarry.v1.Fault
+	(*Acknowledgement)(nil), // 12: quarry.v1.Acknowledgement
+	(*NamedNode)(nil),       // 13: quarry.v1.NamedNode
+	(*Failure)(nil),         // 14: quarry.v1.Failure
+	(*Ref)(nil),             // 15: quarry.v1.Ref
+	(*Receipt)(nil),         // 16: quarry.v1.Receipt
 }
 var file_work_proto_depIdxs = []int32{
 	2,  // 0: quarry.v1.BuilderMessage.state:type_name -> quarry.v1.BuilderState
-	6,  // 1: quarry.v1.BuilderMessage.running:type_name -> quarry.v1.Lease
-	7,  // 2: quarry.v1.BuilderMessage.reports:type_name -> quarry.v1.Report
-	5,  // 3: quarry.v1.BuilderMessage.storing:type_name -> quarry.v1.LeaseName
-	4,  // 4: quarry.v1.BuilderMessage.logs:type_name -> quarry.v1.LogExcerpt
-	6,  // 5: quarry.v1.LeaderMessage.leases:type_name -> quarry.v1.Lease
-	5,  // 6: quarry.v1.LeaderMessage.aborts:type_name -> quarry.v1.LeaseName
-	11, // 7: quarry.v1.LeaderMessage.acknowledgements:type_name -> quarry.v1.Acknowledgement
-	4,  // 8: quarry.v1.LeaderMessage.logs:type_name -> quarry.v1.LogExcerpt
-	5,  // 9: quarry.v1.LogExcerpt.lease:type_name -> quarry.v1.LeaseName
-	5,  // 10: quarry.v1.Lease.name:type_name -> quarry.v1.LeaseName
-	12, // 11: quarry.v1.Lease.inputs:type_name -> quarry.v1.NamedNode
-	6,  // 12: quarry.v1.Report.lease:type_name -> quarry.v1.Lease
-	8,  // 13: quarry.v1.Report.success:type_name -> quarry.v1.Success
-	13, // 14: quarry.v1.Report.failure:type_name -> quarry.v1.Failure
-	10, // 15: quarry.v1.Report.fault:type_name -> quarry.v1.Fault
-	9,  // 16: quarry.v1.Report.timing:type_name -> quarry.v1.Timing
-	12, // 17: quarry.v1.Success.outputs:type_name -> quarry.v1.NamedNode
-	14, // 18: quarry.v1.Success.log:type_name -> quarry.v1.Ref
-	15, // 19: quarry.v1.Success.receipts:type_name -> quarry.v1.Receipt
-	9,  // 20: quarry.v1.Success.timing:type_name -> quarry.v1.Timing
-	14, // 21: quarry.v1.Success.observed:type_name -> quarry.v1.Ref
-	0,  // 22: quarry.v1.Fault.cause:type_name -> quarry.v1.Fault.Cause
-	14, // 23: quarry.v1.Fault.missing:type_name -> quarry.v1.Ref
-	5,  // 24: quarry.v1.Acknowledgement.name:type_name -> quarry.v1.LeaseName
-	1,  // 25: quarry.v1.Dispatch.Work:input_type -> quarry.v1.BuilderMessage
-	3,  // 26: quarry.v1.Dispatch.Work:output_type -> quarry.v1.LeaderMessage
-	26, // [26:27] is the sub-list for method output_type
-	25, // [25:26] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	7,  // 1: quarry.v1.BuilderMessage.running:type_name -> quarry.v1.Lease
+	8,  // 2: quarry.v1.BuilderMessage.reports:type_name -> quarry.v1.Report
+	6,  // 3: quarry.v1.BuilderMessage.storing:type_name -> quarry.v1.LeaseName
+	5,  // 4: quarry.v1.BuilderMessage.logs:type_name -> quarry.v1.LogExcerpt
+	7,  // 5: quarry.v1.LeaderMessage.leases:type_name -> quarry.v1.Lease
+	6,  // 6: quarry.v1.LeaderMessage.aborts:type_name -> quarry.v1.LeaseName
+	12, // 7: quarry.v1.LeaderMessage.acknowledgements:type_name -> quarry.v1.Acknowledgement
+	5,  // 8: quarry.v1.LeaderMessage.logs:type_name -> quarry.v1.LogExcerpt
+	4,  // 9: quarry.v1.LeaderMessage.prefetches:type_name -> quarry.v1.Prefetch
+	13, // 10: quarry.v1.Prefetch.inputs:type_name -> quarry.v1.NamedNode
+	6,  // 11: quarry.v1.LogExcerpt.lease:type_name -> quarry.v1.LeaseName
+	6,  // 12: quarry.v1.Lease.name:type_name -> quarry.v1.LeaseName
+	13, // 13: quarry.v1.Lease.inputs:type_name -> quarry.v1.NamedNode
+	7,  // 14: quarry.v1.Report.lease:type_name -> quarry.v1.Lease
+	9,  // 15: quarry.v1.Report.success:type_name -> quarry.v1.Success
+	14, // 16: quarry.v1.Report.failure:type_name -> quarry.v1.Failure
+	11, // 17: quarry.v1.Report.fault:type_name -> quarry.v1.Fault
+	10, // 18: quarry.v1.Report.timing:type_name -> quarry.v1.Timing
+	13, // 19: quarry.v1.Success.outputs:type_name -> quarry.v1.NamedNode
+	15, // 20: quarry.v1.Success.log:type_name -> quarry.v1.Ref
+	16, // 21: quarry.v1.Success.receipts:type_name -> quarry.v1.Receipt
+	10, // 22: quarry.v1.Success.timing:type_name -> quarry.v1.Timing
+	15, // 23: quarry.v1.Success.observed:type_name -> quarry.v1.Ref
+	0,  // 24: quarry.v1.Fault.cause:type_name -> quarry.v1.Fault.Cause
+	15, // 25: quarry.v1.Fault.missing:type_name -> quarry.v1.Ref
+	6,  // 26: quarry.v1.Acknowledgement.name:type_name -> quarry.v1.LeaseName
+	1,  // 27: quarry.v1.Dispatch.Work:input_type -> quarry.v1.BuilderMessage
+	3,  // 28: quarry.v1.Dispatch.Work:output_type -> quarry.v1.LeaderMessage
+	28, // [28:29] is the sub-list for method output_type
+	27, // [27:28] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_work_proto_init() }
@@ -1200,7 +1283,7 @@ func file_work_proto_init() {
 		return
 	}
 	file_common_proto_init()
-	file_work_proto_msgTypes[6].OneofWrappers = []any{
+	file_work_proto_msgTypes[7].OneofWrappers = []any{
 		(*Report_Success)(nil),
 		(*Report_Failure)(nil),
 		(*Report_Fault)(nil),
@@ -1211,7 +1294,7 @@ func file_work_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_work_proto_rawDesc), len(file_work_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
