@@ -124,6 +124,7 @@ func (d *Dispatcher) Tick(elapsed time.Duration) {
 		d.checkBuilder(b, before/time.Second != d.now/time.Second)
 	}
 	for _, p := range d.pools {
+		d.restartStranded(p)
 		d.failParked(p)
 		d.startAudits(p)
 	}

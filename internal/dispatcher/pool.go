@@ -98,11 +98,9 @@ func (d *Dispatcher) failParked(p *pool) {
 }
 
 func (p *pool) whyNoBuilder(t *task) *step.Failure {
-	switch name, others := p.platform.name, p.platform.slots(); {
+	switch name := p.platform.name; {
 	case p.widest > 0:
 		return step.Fail(step.NoBuilder, "the step needs %d cpus, and the largest builder of platform %q has %d slots", t.cpus, name, p.widest)
-	case others > 0:
-		return step.Fail(step.NoBuilder, "no builder of platform %q still has the system image that this build began with; build again", name)
 	default:
 		return step.Fail(step.NoBuilder, "platform %q has had no working builder for %s", name, NoBuilderAfter)
 	}

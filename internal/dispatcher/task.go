@@ -54,19 +54,20 @@ type waiter struct {
 }
 
 type build struct {
-	id, user  string
-	inherited bool // accepted under an earlier leader
-	dropped   bool
-	shares    []*buildShare
-	tasks     []*task
-	running   int
-	started   []*task // all that are running, and some that were
-	parked    []*task // see noteParked
-	added     time.Duration
-	backlog   backlog
-	chain     time.Duration // see Chain
-	answers   []step.Answer
-	timing    *wire.Timing // of the steps that were run at its turn
+	id, user   string
+	inherited  bool // accepted under an earlier leader
+	dropped    bool
+	restarting bool // a BuildRestarted is on its way into the ledger
+	shares     []*buildShare
+	tasks      []*task
+	running    int
+	started    []*task // all that are running, and some that were
+	parked     []*task // see noteParked
+	added      time.Duration
+	backlog    backlog
+	chain      time.Duration // see Chain
+	answers    []step.Answer
+	timing     *wire.Timing // of the steps that were run at its turn
 }
 
 // AddBuild admits a build's wants. An inherited build was accepted under an

@@ -42,6 +42,7 @@ type Fact struct {
 	//	*Fact_BuildTimed
 	//	*Fact_MembersChanged
 	//	*Fact_BuilderRemoved
+	//	*Fact_BuildRestarted
 	Kind          isFact_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -217,6 +218,15 @@ func (x *Fact) GetBuilderRemoved() string {
 	return ""
 }
 
+func (x *Fact) GetBuildRestarted() *BuildRestarted {
+	if x != nil {
+		if x, ok := x.Kind.(*Fact_BuildRestarted); ok {
+			return x.BuildRestarted
+		}
+	}
+	return nil
+}
+
 type isFact_Kind interface {
 	isFact_Kind()
 }
@@ -281,6 +291,10 @@ type Fact_BuilderRemoved struct {
 	BuilderRemoved string `protobuf:"bytes,40,opt,name=builder_removed,json=builderRemoved,proto3,oneof"`
 }
 
+type Fact_BuildRestarted struct {
+	BuildRestarted *BuildRestarted `protobuf:"bytes,80,opt,name=build_restarted,json=buildRestarted,proto3,oneof"`
+}
+
 func (*Fact_BuildAccepted) isFact_Kind() {}
 
 func (*Fact_BuildFinished) isFact_Kind() {}
@@ -308,6 +322,8 @@ func (*Fact_BuildTimed) isFact_Kind() {}
 func (*Fact_MembersChanged) isFact_Kind() {}
 
 func (*Fact_BuilderRemoved) isFact_Kind() {}
+
+func (*Fact_BuildRestarted) isFact_Kind() {}
 
 type BuildAccepted struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -437,6 +453,60 @@ func (x *BuildFinished) GetTime() int64 {
 	return 0
 }
 
+// No builder can go on with the image that an unfinished build has for the platform,
+// so the build starts again on the one that new builds use.
+type BuildRestarted struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Platform      string                 `protobuf:"bytes,2,opt,name=platform,proto3" json:"platform,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BuildRestarted) Reset() {
+	*x = BuildRestarted{}
+	mi := &file_fact_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BuildRestarted) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BuildRestarted) ProtoMessage() {}
+
+func (x *BuildRestarted) ProtoReflect() protoreflect.Message {
+	mi := &file_fact_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BuildRestarted.ProtoReflect.Descriptor instead.
+func (*BuildRestarted) Descriptor() ([]byte, []int) {
+	return file_fact_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *BuildRestarted) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *BuildRestarted) GetPlatform() string {
+	if x != nil {
+		return x.Platform
+	}
+	return ""
+}
+
 // Where the timings of a finished build are. They are a convenience, so no receipts vouch for them.
 type BuildTimed struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -448,7 +518,7 @@ type BuildTimed struct {
 
 func (x *BuildTimed) Reset() {
 	*x = BuildTimed{}
-	mi := &file_fact_proto_msgTypes[3]
+	mi := &file_fact_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +530,7 @@ func (x *BuildTimed) String() string {
 func (*BuildTimed) ProtoMessage() {}
 
 func (x *BuildTimed) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[3]
+	mi := &file_fact_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +543,7 @@ func (x *BuildTimed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildTimed.ProtoReflect.Descriptor instead.
 func (*BuildTimed) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{3}
+	return file_fact_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BuildTimed) GetId() string {
@@ -504,7 +574,7 @@ type StepSucceeded struct {
 
 func (x *StepSucceeded) Reset() {
 	*x = StepSucceeded{}
-	mi := &file_fact_proto_msgTypes[4]
+	mi := &file_fact_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -516,7 +586,7 @@ func (x *StepSucceeded) String() string {
 func (*StepSucceeded) ProtoMessage() {}
 
 func (x *StepSucceeded) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[4]
+	mi := &file_fact_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -529,7 +599,7 @@ func (x *StepSucceeded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepSucceeded.ProtoReflect.Descriptor instead.
 func (*StepSucceeded) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{4}
+	return file_fact_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StepSucceeded) GetEntry() *TraceEntry {
@@ -576,7 +646,7 @@ type BuilderSeen struct {
 
 func (x *BuilderSeen) Reset() {
 	*x = BuilderSeen{}
-	mi := &file_fact_proto_msgTypes[5]
+	mi := &file_fact_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -588,7 +658,7 @@ func (x *BuilderSeen) String() string {
 func (*BuilderSeen) ProtoMessage() {}
 
 func (x *BuilderSeen) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[5]
+	mi := &file_fact_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -601,7 +671,7 @@ func (x *BuilderSeen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuilderSeen.ProtoReflect.Descriptor instead.
 func (*BuilderSeen) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{5}
+	return file_fact_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BuilderSeen) GetName() string {
@@ -644,7 +714,7 @@ var File_fact_proto protoreflect.FileDescriptor
 const file_fact_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"fact.proto\x12\tquarry.v1\x1a\fcommon.proto\x1a\x11credentials.proto\x1a\rmembers.proto\x1a\x0eremedies.proto\x1a\x0fretention.proto\"\x81\a\n" +
+	"fact.proto\x12\tquarry.v1\x1a\fcommon.proto\x1a\x11credentials.proto\x1a\rmembers.proto\x1a\x0eremedies.proto\x1a\x0fretention.proto\"\xc7\a\n" +
 	"\x04Fact\x12\x1a\n" +
 	"\bproposal\x18\x01 \x01(\x04R\bproposal\x12A\n" +
 	"\x0ebuild_accepted\x18\x02 \x01(\v2\x18.quarry.v1.BuildAcceptedH\x00R\rbuildAccepted\x12A\n" +
@@ -663,7 +733,8 @@ const file_fact_proto_rawDesc = "" +
 	"\vbuild_timed\x18F \x01(\v2\x15.quarry.v1.BuildTimedH\x00R\n" +
 	"buildTimed\x12@\n" +
 	"\x0fmembers_changed\x18\x1e \x01(\v2\x15.quarry.v1.MemberListH\x00R\x0emembersChanged\x12)\n" +
-	"\x0fbuilder_removed\x18( \x01(\tH\x00R\x0ebuilderRemovedB\x06\n" +
+	"\x0fbuilder_removed\x18( \x01(\tH\x00R\x0ebuilderRemoved\x12D\n" +
+	"\x0fbuild_restarted\x18P \x01(\v2\x19.quarry.v1.BuildRestartedH\x00R\x0ebuildRestartedB\x06\n" +
 	"\x04kind\"\x96\x01\n" +
 	"\rBuildAccepted\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x121\n" +
@@ -673,7 +744,10 @@ const file_fact_proto_rawDesc = "" +
 	"\rBuildFinished\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
 	"\x06result\x18\x02 \x01(\v2\x16.quarry.v1.BuildResultR\x06result\x12\x12\n" +
-	"\x04time\x18\x03 \x01(\x03R\x04time\"H\n" +
+	"\x04time\x18\x03 \x01(\x03R\x04time\"<\n" +
+	"\x0eBuildRestarted\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
+	"\bplatform\x18\x02 \x01(\tR\bplatform\"H\n" +
 	"\n" +
 	"BuildTimed\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12*\n" +
@@ -702,52 +776,54 @@ func file_fact_proto_rawDescGZIP() []byte {
 	return file_fact_proto_rawDescData
 }
 
-var file_fact_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_fact_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_fact_proto_goTypes = []any{
 	(*Fact)(nil),            // 0: quarry.v1.Fact
 	(*BuildAccepted)(nil),   // 1: quarry.v1.BuildAccepted
 	(*BuildFinished)(nil),   // 2: quarry.v1.BuildFinished
-	(*BuildTimed)(nil),      // 3: quarry.v1.BuildTimed
-	(*StepSucceeded)(nil),   // 4: quarry.v1.StepSucceeded
-	(*BuilderSeen)(nil),     // 5: quarry.v1.BuilderSeen
-	(*PlatformImage)(nil),   // 6: quarry.v1.PlatformImage
-	(*Receipt)(nil),         // 7: quarry.v1.Receipt
-	(*QuarantineRule)(nil),  // 8: quarry.v1.QuarantineRule
-	(*TimePassed)(nil),      // 9: quarry.v1.TimePassed
-	(*BuildsForgotten)(nil), // 10: quarry.v1.BuildsForgotten
-	(*Revocation)(nil),      // 11: quarry.v1.Revocation
-	(*TokenUsed)(nil),       // 12: quarry.v1.TokenUsed
-	(*MemberList)(nil),      // 13: quarry.v1.MemberList
-	(*BuildRequest)(nil),    // 14: quarry.v1.BuildRequest
-	(*BuildResult)(nil),     // 15: quarry.v1.BuildResult
-	(*Ref)(nil),             // 16: quarry.v1.Ref
-	(*TraceEntry)(nil),      // 17: quarry.v1.TraceEntry
+	(*BuildRestarted)(nil),  // 3: quarry.v1.BuildRestarted
+	(*BuildTimed)(nil),      // 4: quarry.v1.BuildTimed
+	(*StepSucceeded)(nil),   // 5: quarry.v1.StepSucceeded
+	(*BuilderSeen)(nil),     // 6: quarry.v1.BuilderSeen
+	(*PlatformImage)(nil),   // 7: quarry.v1.PlatformImage
+	(*Receipt)(nil),         // 8: quarry.v1.Receipt
+	(*QuarantineRule)(nil),  // 9: quarry.v1.QuarantineRule
+	(*TimePassed)(nil),      // 10: quarry.v1.TimePassed
+	(*BuildsForgotten)(nil), // 11: quarry.v1.BuildsForgotten
+	(*Revocation)(nil),      // 12: quarry.v1.Revocation
+	(*TokenUsed)(nil),       // 13: quarry.v1.TokenUsed
+	(*MemberList)(nil),      // 14: quarry.v1.MemberList
+	(*BuildRequest)(nil),    // 15: quarry.v1.BuildRequest
+	(*BuildResult)(nil),     // 16: quarry.v1.BuildResult
+	(*Ref)(nil),             // 17: quarry.v1.Ref
+	(*TraceEntry)(nil),      // 18: quarry.v1.TraceEntry
 }
 var file_fact_proto_depIdxs = []int32{
 	1,  // 0: quarry.v1.Fact.build_accepted:type_name -> quarry.v1.BuildAccepted
 	2,  // 1: quarry.v1.Fact.build_finished:type_name -> quarry.v1.BuildFinished
-	4,  // 2: quarry.v1.Fact.step_succeeded:type_name -> quarry.v1.StepSucceeded
-	6,  // 3: quarry.v1.Fact.platform_image:type_name -> quarry.v1.PlatformImage
-	7,  // 4: quarry.v1.Fact.cache_started:type_name -> quarry.v1.Receipt
-	5,  // 5: quarry.v1.Fact.builder_seen:type_name -> quarry.v1.BuilderSeen
-	8,  // 6: quarry.v1.Fact.quarantined:type_name -> quarry.v1.QuarantineRule
-	9,  // 7: quarry.v1.Fact.time_passed:type_name -> quarry.v1.TimePassed
-	10, // 8: quarry.v1.Fact.builds_forgotten:type_name -> quarry.v1.BuildsForgotten
-	11, // 9: quarry.v1.Fact.revoked:type_name -> quarry.v1.Revocation
-	12, // 10: quarry.v1.Fact.token_used:type_name -> quarry.v1.TokenUsed
-	3,  // 11: quarry.v1.Fact.build_timed:type_name -> quarry.v1.BuildTimed
-	13, // 12: quarry.v1.Fact.members_changed:type_name -> quarry.v1.MemberList
-	14, // 13: quarry.v1.BuildAccepted.request:type_name -> quarry.v1.BuildRequest
-	7,  // 14: quarry.v1.BuildAccepted.receipts:type_name -> quarry.v1.Receipt
-	15, // 15: quarry.v1.BuildFinished.result:type_name -> quarry.v1.BuildResult
-	16, // 16: quarry.v1.BuildTimed.timeline:type_name -> quarry.v1.Ref
-	17, // 17: quarry.v1.StepSucceeded.entry:type_name -> quarry.v1.TraceEntry
-	7,  // 18: quarry.v1.StepSucceeded.receipts:type_name -> quarry.v1.Receipt
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	5,  // 2: quarry.v1.Fact.step_succeeded:type_name -> quarry.v1.StepSucceeded
+	7,  // 3: quarry.v1.Fact.platform_image:type_name -> quarry.v1.PlatformImage
+	8,  // 4: quarry.v1.Fact.cache_started:type_name -> quarry.v1.Receipt
+	6,  // 5: quarry.v1.Fact.builder_seen:type_name -> quarry.v1.BuilderSeen
+	9,  // 6: quarry.v1.Fact.quarantined:type_name -> quarry.v1.QuarantineRule
+	10, // 7: quarry.v1.Fact.time_passed:type_name -> quarry.v1.TimePassed
+	11, // 8: quarry.v1.Fact.builds_forgotten:type_name -> quarry.v1.BuildsForgotten
+	12, // 9: quarry.v1.Fact.revoked:type_name -> quarry.v1.Revocation
+	13, // 10: quarry.v1.Fact.token_used:type_name -> quarry.v1.TokenUsed
+	4,  // 11: quarry.v1.Fact.build_timed:type_name -> quarry.v1.BuildTimed
+	14, // 12: quarry.v1.Fact.members_changed:type_name -> quarry.v1.MemberList
+	3,  // 13: quarry.v1.Fact.build_restarted:type_name -> quarry.v1.BuildRestarted
+	15, // 14: quarry.v1.BuildAccepted.request:type_name -> quarry.v1.BuildRequest
+	8,  // 15: quarry.v1.BuildAccepted.receipts:type_name -> quarry.v1.Receipt
+	16, // 16: quarry.v1.BuildFinished.result:type_name -> quarry.v1.BuildResult
+	17, // 17: quarry.v1.BuildTimed.timeline:type_name -> quarry.v1.Ref
+	18, // 18: quarry.v1.StepSucceeded.entry:type_name -> quarry.v1.TraceEntry
+	8,  // 19: quarry.v1.StepSucceeded.receipts:type_name -> quarry.v1.Receipt
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_fact_proto_init() }
@@ -775,6 +851,7 @@ func file_fact_proto_init() {
 		(*Fact_BuildTimed)(nil),
 		(*Fact_MembersChanged)(nil),
 		(*Fact_BuilderRemoved)(nil),
+		(*Fact_BuildRestarted)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -782,7 +859,7 @@ func file_fact_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fact_proto_rawDesc), len(file_fact_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -32,8 +32,9 @@ type Outcome struct {
 	Fact    *wire.Fact
 	Index   uint64 // rises by one with each fact
 	Verdict Verdict
-	Build   *wire.Build    // the ledger's record after the fact, if it concerns a build that exists
-	Entry   *step.Entry    // the trace's entry after the fact, if it concerns a step that has one
-	Pinned  []string       // the builds that took a PlatformImage
-	Horizon content.Period // after a TimePassed
+	Build   *wire.Build         // the ledger's record after the fact, if it concerns a build that exists
+	Entry   *step.Entry         // the trace's entry after the fact, if it concerns a step that has one
+	Pinned  []string            // the builds that took a PlatformImage
+	Image   *wire.PlatformImage // that an unfinished build has after a BuildRestarted
+	Horizon content.Period      // after a TimePassed
 }

@@ -88,6 +88,8 @@ func (a *application) apply(fact *wire.Fact) Outcome {
 		return a.addRule(kind.Quarantined)
 	case *wire.Fact_PlatformImage:
 		return a.setImage(kind.PlatformImage)
+	case *wire.Fact_BuildRestarted:
+		return a.restart(kind.BuildRestarted)
 	case *wire.Fact_CacheStarted:
 		return a.startCache(kind.CacheStarted)
 	case *wire.Fact_MembersChanged:
@@ -187,23 +189,6 @@ func (a *application) flag(entry, rejected *step.Entry) {
 	a.write(key, &wire.Conflict{
 		Id: entry.ID[:], Recorded: wire.FromOutputs(entry.Outputs), Rejected: wire.FromOutputs(rejected.Outputs), Builder: rejected.Builder,
 	})
-}
-
-func (a *application) setImage(image *wire.PlatformImage) Outcome {
-	outcome := put(a, disk.PrefixImage, a.images, image.GetPlatform(), image)
-	for _, build := range a.Unfinished() {
-		place, has := slices.BinarySearchFunc(build.GetImages(), image.GetPlatform(), func(held *wire.PlatformImage, platform string) int {
-			return strings.Compare(held.GetPlatform(), platform)
-		})
-		if has {
-			continue
-		}
-		build = proto.CloneOf(build)
-		build.Images = slices.Insert(build.Images, place, image)
-		put(a, disk.PrefixUnfinished, a.builds, build.GetId(), build)
-		outcome.Pinned = append(outcome.Pinned, build.GetId())
-	}
-	return outcome
 }
 
 func (a *application) forgetBuilder(name string) Outcome {

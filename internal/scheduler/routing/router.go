@@ -190,6 +190,11 @@ func (r *Router[E]) Applied(outcomes []state.Outcome) {
 			for _, id := range outcome.Pinned {
 				r.builds[id].pin(fact.PlatformImage)
 			}
+		case *wire.Fact_BuildRestarted:
+			if outcome.Verdict == state.Recorded {
+				r.builds[outcome.Build.GetId()].pin(outcome.Image)
+			}
+			r.Dispatcher.Restarted(fact.BuildRestarted.GetId(), outcome.Image)
 		case *wire.Fact_TimePassed:
 			r.Timekeeper.applied(outcome.Horizon)
 		case *wire.Fact_CacheStarted:

@@ -1,0 +1,63 @@
+package dispatcher
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// strandedAfter lets a builder that has the old image reconnect, since a restart repeats a whole build.
+const strandedAfter = time.Second
+
+// restartStranded proposes to move the builds that wait in vain for an old image to the current one.
+// A build that has all it needs of the old image is left to finish on it.
+func (d *Dispatcher) restartStranded(p *pool) {
+	if len(p.parked) == 0 || p.image == p.platform.recorded || d.takeover.holding() {
+		return
+	}
+	current := d.pool(p.platform.name, p.platform.recorded)
+	if current.widest == 0 {
+		return
+	}
+	for _, t := range p.parked {
+		if t.state != parked || d.now-t.since < strandedAfter || (p.widest > 0 && t.cpus > current.widest) {
+			continue
+		}
+		for _, w := range t.waiters {
+			if b := w.build; !b.dropped && !b.restarting {
+				b.restarting = true
+				d.propose(&wire.Fact{Kind: &wire.Fact_BuildRestarted{BuildRestarted: &wire.BuildRestarted{Id: b.id, Platform: p.platform.name}}})
+			}
+		}
+	}
+}
+
+// Restarted tells of an applied BuildRestarted fact, of which the build's evaluator has been told. The build's
+// wants that are parked for another image get an empty answer. image is nil if the fact took no effect.
+func (d *Dispatcher) Restarted(buildID string, image *wire.PlatformImage) {
+	b := d.builds[buildID]
+	if b == nil {
+		return
+	}
+	if b.restarting = false; image == nil {
+		return
+	}
+	stranded := func(t *task) bool {
+		return t.state == parked && t.pool.platform.name == image.GetPlatform() && t.pool.image != wire.ToDigest(image.GetImage())
+	}
+	b.parked, b.backlog.first = slices.DeleteFunc(b.parked, stranded), 0
+	b.tasks = slices.DeleteFunc(b.tasks, func(t *task) bool {
+		if !stranded(t) {
+			return false
+		}
+		d.answer(b, step.Answer{ID: t.id})
+		b.backlog.waiting--
+		t.waiters = slices.DeleteFunc(t.waiters, func(w waiter) bool { return w.build == b })
+		if t.needed--; t.needed == 0 {
+			d.end(t)
+		}
+		return true
+	})
+}

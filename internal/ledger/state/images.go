@@ -1,0 +1,47 @@
+package state
+
+import (
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrylabs/quarry/internal/ledger/disk"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// findImage returns where a build's image for a platform is, or belongs.
+func findImage(build *wire.Build, platform string) (place int, has bool) {
+	return slices.BinarySearchFunc(build.GetImages(), platform, func(held *wire.PlatformImage, platform string) int {
+		return strings.Compare(held.GetPlatform(), platform)
+	})
+}
+
+func (a *application) setImage(image *wire.PlatformImage) Outcome {
+	outcome := put(a, disk.PrefixImage, a.images, image.GetPlatform(), image)
+	for _, build := range a.Unfinished() {
+		place, has := findImage(build, image.GetPlatform())
+		if has {
+			continue
+		}
+		build = proto.CloneOf(build)
+		build.Images = slices.Insert(build.Images, place, image)
+		put(a, disk.PrefixUnfinished, a.builds, build.GetId(), build)
+		outcome.Pinned = append(outcome.Pinned, build.GetId())
+	}
+	return outcome
+}
+
+// restart gives an unfinished build the platform's current image in place of its own.
+func (a *application) restart(fact *wire.BuildRestarted) Outcome {
+	build, image := a.build(fact.GetId()), a.images[fact.GetPlatform()]
+	place, has := findImage(build, fact.GetPlatform())
+	if !has || image == nil || build.GetResult() != nil {
+		return Outcome{Verdict: Unknown}
+	}
+	build = proto.CloneOf(build)
+	build.Images[place] = image
+	outcome := put(a, disk.PrefixUnfinished, a.builds, build.GetId(), build)
+	outcome.Build, outcome.Image = build, image
+	return outcome
+}

@@ -1,0 +1,35 @@
+package e2e_test
+
+import (
+	"fmt"
+	"os"
+	"testing"
+
+	"github.com/quarrylabs/quarry/test/harness"
+)
+
+func TestUpgradingTheBuildersRestartsABuildOnTheNewImage(t *testing.T) {
+	cluster, w := onOwn(t, small()...)
+	builder, system := cluster.Role("builder")[0], harness.TempDir(t)
+	install := func(version string) { harness.Check(t, os.WriteFile(system+"/version", []byte(version), 0o644)) }
+	install("old\n")
+	builder.Kill(t)
+	cluster.AwaitDown(t, builder)
+	builder.Argv = append([]string{"unshare", "-Urm", "sh", "-ec", `mount --bind "$0" /usr/local/share; exec "$@"`, system}, builder.Argv...)
+	builder.Restart(t)
+	cluster.AwaitSynced(t)
+
+	gate := harness.NewGate(t)
+	const copyVersion = "cat %s /usr/local/share/version >out"
+	id := w.Detach(w.WriteRecipe("build.json", recipe{
+		Steps: steps{
+			"first":  shell(fmt.Sprintf(copyVersion, ""), nil),
+			"second": shell(gate.Then(fmt.Sprintf(copyVersion, "in")), inputs{"in": "first^out"}),
+		},
+		Outputs: names{"out": "second^out"},
+	}))
+	gate.AwaitArrival()
+	install("new\n")
+	equal(t, "the versions that the steps saw", w.Cat(finish(t, w, gate, id).Outputs["out"]), "new\nnew\n")
+	equal(t, "steps", history(w, id), "first:ran second:ran")
+}
