@@ -10,8 +10,8 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/cluster"
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/leader"
 	"github.com/quarrylabs/quarry/internal/rpc"
-	"github.com/quarrylabs/quarry/internal/scheduler/routing"
 	"github.com/quarrylabs/quarry/internal/trust"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -27,14 +27,14 @@ type cacheWatch struct {
 	roster *cluster.Roster
 
 	mu      sync.Mutex
-	reports map[string]routing.CacheReport
+	reports map[string]leader.CacheReport
 }
 
 func newCacheWatch(roster *cluster.Roster) *cacheWatch {
-	return &cacheWatch{roster: roster, reports: map[string]routing.CacheReport{}}
+	return &cacheWatch{roster: roster, reports: map[string]leader.CacheReport{}}
 }
 
-func (c *cacheWatch) report(name string) routing.CacheReport {
+func (c *cacheWatch) report(name string) leader.CacheReport {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.reports[name]

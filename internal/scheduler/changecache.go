@@ -8,14 +8,14 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrylabs/quarry/internal/cluster"
+	"github.com/quarrylabs/quarry/internal/leader"
 	"github.com/quarrylabs/quarry/internal/rpc"
-	"github.com/quarrylabs/quarry/internal/scheduler/routing"
 	"github.com/quarrylabs/quarry/internal/trust"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-func (s *scheduler) handover(members cluster.Members) routing.Handover {
-	return routing.Handover{Members: members, Report: s.caches.report, Starts: s.ledger.State().Starts}
+func (s *scheduler) handover(members cluster.Members) leader.Handover {
+	return leader.Handover{Members: members, Report: s.caches.report, Starts: s.ledger.State().Starts}
 }
 
 // addCache lists a node once it answers, so that a wrong address never enters the ledger.

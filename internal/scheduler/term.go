@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"github.com/quarrylabs/quarry/internal/admission"
+	"github.com/quarrylabs/quarry/internal/leader"
+	"github.com/quarrylabs/quarry/internal/leader/admission"
 	"github.com/quarrylabs/quarry/internal/scheduler/catalog"
-	"github.com/quarrylabs/quarry/internal/scheduler/routing"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -26,7 +26,7 @@ type term struct {
 	snapshots   *snapshotCache
 	events      *mailbox[func()]
 
-	router       *routing.Router[*activeBuild]
+	router       *leader.Router[*activeBuild]
 	gate         *admission.Gate
 	unstored     map[string]*endedRecording // by build
 	logQuestions map[uint64]logQuestion
@@ -42,7 +42,7 @@ func startTerm(s *scheduler, number uint64) *term {
 	t.snapshots = newSnapshotCache()
 	t.ctx, t.end = context.WithCancel(context.Background())
 	retention, _ := s.config.Retention.Duration() // it has been validated
-	t.router = routing.New(t, number, s.config.LeaseKey, retention, s.ledger.State())
+	t.router = leader.New(t, number, s.config.LeaseKey, retention, s.ledger.State())
 	t.router.Dispatcher.Departed(s.builders.departed())
 	t.post(t.router.Resume)
 	go t.loop()
@@ -87,7 +87,7 @@ func sleep(ctx context.Context, duration time.Duration) error {
 }
 
 func (t *term) loop() {
-	ticker := time.NewTicker(routing.TickInterval)
+	ticker := time.NewTicker(leader.TickInterval)
 	defer ticker.Stop()
 	for {
 		ticked := false

@@ -6,8 +6,8 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/evaluator"
+	"github.com/quarrylabs/quarry/internal/leader"
 	"github.com/quarrylabs/quarry/internal/ledger"
-	"github.com/quarrylabs/quarry/internal/scheduler/routing"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
@@ -29,7 +29,7 @@ func (s *scheduler) newWorld(memory *memoryBudget) *world {
 }
 
 func (w *world) Current(receipts []content.Receipt) bool {
-	return routing.Current(w.State, receipts)
+	return leader.Current(w.State, receipts)
 }
 
 func (w *world) Lookup(ids []step.ID) ([]*step.Entry, error) { return w.LookupWanted(ids) }

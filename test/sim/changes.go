@@ -7,9 +7,9 @@ import (
 	"github.com/quarrylabs/quarry/internal/cache/placement"
 	"github.com/quarrylabs/quarry/internal/cache/repair"
 	config "github.com/quarrylabs/quarry/internal/cluster"
+	"github.com/quarrylabs/quarry/internal/leader"
 	"github.com/quarrylabs/quarry/internal/ledger/ledgertest"
 	"github.com/quarrylabs/quarry/internal/ledger/replica"
-	"github.com/quarrylabs/quarry/internal/scheduler/routing"
 	"github.com/quarrylabs/quarry/internal/trust"
 	"github.com/quarrylabs/quarry/test/sim/kernel"
 )
@@ -80,10 +80,10 @@ func (r repairer) vacate() {
 }
 
 // A change makes its next move on the leader's list, and reports whether it is complete.
-type change func(h routing.Handover, next *config.Members) (done bool)
+type change func(h leader.Handover, next *config.Members) (done bool)
 
 func addCache(index int) change {
-	return func(h routing.Handover, next *config.Members) bool {
+	return func(h leader.Handover, next *config.Members) bool {
 		newcomer := ledgertest.Member(trust.RoleCache, index)
 		if next.Find(trust.RoleCache, newcomer.Name) != nil {
 			return true
@@ -96,7 +96,7 @@ func addCache(index int) change {
 }
 
 func setCacheState(name string, state config.MemberState) change {
-	return func(h routing.Handover, next *config.Members) bool {
+	return func(h leader.Handover, next *config.Members) bool {
 		member := next.Find(trust.RoleCache, name)
 		if member.State == state {
 			return true
@@ -109,7 +109,7 @@ func setCacheState(name string, state config.MemberState) change {
 }
 
 func removeCache(name string) change {
-	return func(h routing.Handover, next *config.Members) bool {
+	return func(h leader.Handover, next *config.Members) bool {
 		if next.Find(trust.RoleCache, name) == nil {
 			return true
 		}
@@ -144,9 +144,9 @@ func (c *cluster) operate(changes ...change) (finished func() bool) {
 }
 
 func (l *schedulerLife) move(r *replica.Replica, next change) (done bool) {
-	handover := routing.Handover{
+	handover := leader.Handover{
 		Members: r.Members(), Starts: r.State().Starts,
-		Report: func(name string) routing.CacheReport { return l.probes[l.cluster.cacheIndex(name)] },
+		Report: func(name string) leader.CacheReport { return l.probes[l.cluster.cacheIndex(name)] },
 	}
 	list, err := handover.Members.Next(func(m *config.Members) error { done = next(handover, m); return nil })
 	if l.cluster.must(err); list.Revision > handover.Members.Revision {

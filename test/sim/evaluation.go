@@ -7,8 +7,8 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/evaluator"
+	"github.com/quarrylabs/quarry/internal/leader"
 	"github.com/quarrylabs/quarry/internal/ledger/state"
-	"github.com/quarrylabs/quarry/internal/scheduler/routing"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 	"github.com/quarrylabs/quarry/test/sim/kernel"
@@ -73,7 +73,7 @@ func (e *evaluation) Hear(news evaluator.News) {
 func (e *evaluation) Lookup(ids []step.ID) ([]*step.Entry, error) { return e.LookupWanted(ids) }
 
 func (e *evaluation) Current(receipts []content.Receipt) bool {
-	return routing.Current(e.State, receipts)
+	return leader.Current(e.State, receipts)
 }
 
 func (e *evaluation) Want(wants []step.Want) {

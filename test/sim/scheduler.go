@@ -7,9 +7,9 @@ import (
 	config "github.com/quarrylabs/quarry/internal/cluster"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/evaluator"
+	"github.com/quarrylabs/quarry/internal/leader"
 	"github.com/quarrylabs/quarry/internal/ledger/replica"
 	"github.com/quarrylabs/quarry/internal/ledger/state"
-	"github.com/quarrylabs/quarry/internal/scheduler/routing"
 	"github.com/quarrylabs/quarry/internal/trust"
 	"github.com/quarrylabs/quarry/internal/wire"
 	"github.com/quarrylabs/quarry/test/sim/kernel"
@@ -39,7 +39,7 @@ type schedulerLife struct {
 	library *evaluator.Library
 	term    *term // nil unless it leads
 	members config.Members
-	probes  []routing.CacheReport
+	probes  []leader.CacheReport
 	probers []*kernel.Task
 
 	inbox         []func(*replica.Replica)
@@ -61,7 +61,7 @@ func (s *scheduler) boot(p *kernel.Process) {
 	c := s.cluster
 	l := &schedulerLife{
 		Process: p, self: s, cluster: c,
-		library: evaluator.NewLibrary(c.shape.libraryBytes), probes: make([]routing.CacheReport, len(c.caches)),
+		library: evaluator.NewLibrary(c.shape.libraryBytes), probes: make([]leader.CacheReport, len(c.caches)),
 	}
 	var err error
 	l.replica, err = replica.Open(replica.Config{

@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	config "github.com/quarrylabs/quarry/internal/cluster"
+	"github.com/quarrylabs/quarry/internal/leader"
 	"github.com/quarrylabs/quarry/internal/ledger/ledgertest"
-	"github.com/quarrylabs/quarry/internal/scheduler/routing"
 	"github.com/quarrylabs/quarry/internal/trust"
 )
 
@@ -34,14 +34,14 @@ func (c *cluster) scheduler(id uint64) *scheduler {
 
 // addScheduler is complete once the newcomer votes.
 func addScheduler(index int) change {
-	return func(_ routing.Handover, next *config.Members) bool {
+	return func(_ leader.Handover, next *config.Members) bool {
 		_ = ledgertest.AddScheduler(index)(next) // it cannot fail
 		return next.Find(trust.RoleScheduler, config.NodeName(trust.RoleScheduler, index)).State == config.Serving
 	}
 }
 
 func removeScheduler(index int) change {
-	return func(_ routing.Handover, next *config.Members) bool {
+	return func(_ leader.Handover, next *config.Members) bool {
 		name := config.NodeName(trust.RoleScheduler, index)
 		next.Remove(name)
 		return slices.Contains(next.Retired, name)

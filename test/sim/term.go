@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/dispatcher"
+	"github.com/quarrylabs/quarry/internal/leader"
 	"github.com/quarrylabs/quarry/internal/ledger/replica"
-	"github.com/quarrylabs/quarry/internal/scheduler/routing"
 	"github.com/quarrylabs/quarry/internal/wire"
 	"github.com/quarrylabs/quarry/test/sim/kernel"
 )
@@ -22,7 +22,7 @@ type term struct {
 	ended  bool
 	events []func()
 
-	router    *routing.Router[*evaluation]
+	router    *leader.Router[*evaluation]
 	activated []*evaluation // in order, since maps have none
 	streams   []*workStream
 }
@@ -44,13 +44,13 @@ func (s *workStream) HangUp() { s.end.Close() }
 
 func startTerm(l *schedulerLife, number uint64) *term {
 	t := &term{schedulerLife: l, number: number}
-	t.router = routing.New(t, number, []byte("key"), l.cluster.shape.retention, l.replica.State())
+	t.router = leader.New(t, number, []byte("key"), l.cluster.shape.retention, l.replica.State())
 	t.post(func() {
 		t.router.Resume()
 		t.announce()
 	})
 	l.Every(announceInterval, t.announce)
-	l.Every(routing.TickInterval, func() bool {
+	l.Every(leader.TickInterval, func() bool {
 		t.post(func() { t.router.Tick(t.cacheWritable()) })
 		return !t.ended
 	})

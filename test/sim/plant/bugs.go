@@ -78,7 +78,7 @@ var bugs = []bug{
 		storms,
 	},
 	{
-		"a repair before its incarnation is confirmed", "internal/scheduler/routing/registrar.go",
+		"a repair before its incarnation is confirmed", "internal/leader/registrar.go",
 		"r.ledger.AfterConfirm(func() { r.confirm(started.GetNode(), started.GetIncarnation()) })",
 		"r.confirm(started.GetNode(), started.GetIncarnation())",
 		"TestLedgerForgetsThatAWipedNodeHasStarted",
@@ -94,7 +94,7 @@ var bugs = []bug{
 		"TestADeadNodeIsRemovedOnlyOnceItsBlobsHaveTwoCopies",
 	},
 	{
-		"a removal of a wiped node's silent twin", "internal/scheduler/routing/handover.go",
+		"a removal of a wiped node's silent twin", "internal/leader/handover.go",
 		"h.Starts(name) > 1", "false",
 		"TestASilentNodeIsNotRemovedWhileAWipedOneMayNeedIt",
 	},

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quarrylabs/quarry/internal/admission"
+	"github.com/quarrylabs/quarry/internal/leader/admission"
 )
 
 var start = time.Unix(1000, 0)

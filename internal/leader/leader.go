@@ -1,7 +1,7 @@
-// Package routing joins a leader's ledger, dispatcher and evaluations for one term. It
+// Package leader joins a leader's ledger, dispatcher and evaluations for one term. It
 // decides who hears of what, and has no I/O, clock or goroutine: package scheduler
 // gives it real ones, and the simulator its own.
-package routing
+package leader
 
 import (
 	"maps"
