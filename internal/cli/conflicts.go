@@ -2,10 +2,13 @@ package cli
 
 import (
 	"context"
+	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/quarrylabs/quarry/internal/client"
+	"github.com/quarrylabs/quarry/internal/step"
 )
 
 func newConflictsCommand() *cobra.Command {
@@ -25,10 +28,14 @@ func newConflictsCommand() *cobra.Command {
 				if c.json {
 					c.printJSON(conflictJSON{
 						conflict.ID.String(), toOutputsJSON(conflict.Recorded), toOutputsJSON(conflict.Rejected), conflict.RecordedBuilder, conflict.Builder,
+						conflict.Step, conflict.Build, conflict.RejectedAt.UTC(),
 					})
 					continue
 				}
 				c.printRow(conflict.ID.String() + ", recorded from " + conflict.RecordedBuilder + ", rejected from " + conflict.Builder)
+				if origin := describeOrigin(conflict); origin != "" {
+					c.printRow("  " + origin)
+				}
 				c.printOutputs("  recorded ", conflict.Recorded)
 				c.printOutputs("  rejected ", conflict.Rejected)
 			}
@@ -40,4 +47,19 @@ func newConflictsCommand() *cobra.Command {
 	}
 	c.addFlag(command)
 	return command
+}
+
+// describeOrigin gives what is known of the run whose result was rejected.
+func describeOrigin(conflict step.Conflict) string {
+	var known []string
+	if conflict.Step != "" {
+		known = append(known, "step "+conflict.Step)
+	}
+	if conflict.Build != "" {
+		known = append(known, "in build "+conflict.Build)
+	}
+	if !conflict.RejectedAt.IsZero() {
+		known = append(known, "at "+conflict.RejectedAt.Format(time.DateTime))
+	}
+	return strings.Join(known, " ")
 }

@@ -57,8 +57,11 @@ type conflictJSON struct {
 	Recorded outputsJSON `json:"recorded"`
 	Rejected outputsJSON `json:"rejected"`
 
-	RecordedBuilder string `json:"recorded_builder"`
-	RejectedBuilder string `json:"rejected_builder"`
+	RecordedBuilder string    `json:"recorded_builder"`
+	RejectedBuilder string    `json:"rejected_builder"`
+	Step            string    `json:"step,omitzero"`
+	Build           string    `json:"build,omitzero"`
+	Time            time.Time `json:"time,omitzero"`
 }
 
 type statusJSON struct {

@@ -54,6 +54,11 @@ func (c *Client) Resolve(ctx context.Context, build, step string) (*wire.Resolve
 	return question(ctx, c, wire.InsightClient.Resolve, &wire.StepRequest{Build: build, Step: []byte(step)})
 }
 
+// Search returns the first steps of a build whose names hold the text, in upper or lower case.
+func (c *Client) Search(ctx context.Context, build, text string) (*wire.SearchResult, error) {
+	return question(ctx, c, wire.InsightClient.Search, &wire.SearchRequest{Build: build, Text: []byte(text)})
+}
+
 // Compare returns a step and the one most like it in the build against, or else in recent earlier builds.
 func (c *Client) Compare(ctx context.Context, build, step, against string) (*wire.Comparison, error) {
 	request := &wire.CompareRequest{Step: &wire.StepRequest{Build: build, Step: []byte(step)}, Against: against}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -44,9 +45,15 @@ func (c *Client) Conflicts(ctx context.Context) (conflicts []step.Conflict, err 
 	err = c.ask(ctx, func(ctx context.Context, scheduler wire.SchedulerClient) error {
 		conflicts = nil
 		return drain(ctx, scheduler.Conflicts, &wire.ConflictsRequest{}, func(conflict *wire.Conflict) error {
+			var rejectedAt time.Time
+			if origin := conflict.GetOrigin(); origin != nil {
+				rejectedAt = time.UnixMicro(origin.GetStarted())
+			}
 			conflicts = append(conflicts, step.Conflict{
 				ID: wire.ToDigest(conflict.GetId()), Builder: conflict.GetBuilder(), RecordedBuilder: conflict.GetRecordedBuilder(),
 				Recorded: wire.ToOutputs(conflict.GetRecorded()), Rejected: wire.ToOutputs(conflict.GetRejected()),
+				RecordedAt: time.UnixMicro(conflict.GetRecordedStarted()), RejectedAt: rejectedAt,
+				Step: string(conflict.GetOrigin().GetStep()), Build: conflict.GetOrigin().GetBuild(),
 			})
 			return nil
 		})

@@ -58,7 +58,7 @@ func (d *Dispatcher) report(b *builder, report *wire.Report) {
 		d.retryIfIdle(t)
 	case t.spec == nil:
 		// Kept for the builds that were waiting under the last leader, until they ask again.
-		failure.ID, t.failure = t.id, failure
+		failure.ID, failure.Builder, t.failure = t.id, b.name, failure
 		if len(t.attempts) == 0 {
 			d.setState(t, idle)
 		}
@@ -100,6 +100,9 @@ func (d *Dispatcher) record(a *attempt, success *wire.Success) {
 		Builder: a.builder.name, Started: success.GetStarted(),
 	}
 	result := &wire.StepSucceeded{Entry: entry, Receipts: success.GetReceipts()}
+	if a.key.rerun || d.config.Hot(id) != nil {
+		result.Origin = a.task.origin(success.GetStarted())
+	}
 	if slices.Contains(a.families, wire.ToDigest(success.GetFamily())) {
 		result.Family, result.Fingerprint = success.GetFamily(), success.GetFingerprint()
 	}

@@ -218,6 +218,9 @@ func (d *Dispatcher) conclude(t *task, answer step.Answer) {
 	answer.ID, answer.Run = t.id, t.run
 	if answer.Failure != nil {
 		answer.Failure.ID = t.id
+		if t.run != nil {
+			answer.Failure.Builder = t.run.Builder
+		}
 	}
 	for _, w := range t.waiters {
 		d.answer(w.build, answer)

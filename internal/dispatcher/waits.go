@@ -1,10 +1,12 @@
 package dispatcher
 
 import (
+	"cmp"
 	"container/heap"
 	"fmt"
 	"iter"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/step"
@@ -171,11 +173,58 @@ func (d *Dispatcher) whyQueued(t *task, share *buildShare) *wire.Wait {
 		return wait
 	}
 	users, builds := p.waiting.ahead(user), user.waiting.ahead(share)
-	wait := t.wait(wire.WaitSlot, "place %d in line for platform %q (ahead: other users %d, the user's other builds %d); the user holds %d of %d slots",
-		1+users+builds, p.platform.name, users, builds, user.held, p.slots)
+	wait := t.wait(wire.WaitSlot, "%s. This build is number %d in line for platform %q", p.occupancy(), 1+users+builds, p.platform.name)
 	wait.Place = int64(1 + users + builds)
 	return wait
 }
+
+// occupancy says how many of the pool's slots are busy, and who holds the most.
+func (p *pool) occupancy() string {
+	const named, nameBytes = 3, 100
+	var holders []*userShare
+	for _, user := range p.users {
+		if user.held > 0 {
+			holders = append(holders, user)
+		}
+	}
+	slices.SortFunc(holders, func(a, b *userShare) int { return cmp.Or(cmp.Compare(b.held, a.held), cmp.Compare(a.name, b.name)) })
+	var held int
+	var shares []string
+	for i, user := range holders {
+		if held += user.held; i < named {
+			shares = append(shares, fmt.Sprintf("%.*s holds %d", nameBytes, user.name, user.held))
+		}
+	}
+	if others := len(holders) - named; others > 0 {
+		shares = append(shares, fmt.Sprintf("and %d more users hold the rest", others))
+	}
+	busy := fmt.Sprintf("all %d slots are busy", p.slots)
+	if held < p.slots {
+		busy = fmt.Sprintf("%d of %d slots are busy, and no other can take this step yet", held, p.slots)
+	} else if p.slots == 1 {
+		busy = "the only slot is busy"
+	}
+	if len(shares) == 0 {
+		return busy
+	}
+	return busy + "; " + strings.Join(shares, ", ")
+}
+
+// origin says whom a repeated run was for, in case its result becomes a conflict. t may be nil.
+func (t *task) origin(started int64) *wire.Origin {
+	const nameBytes = 1024 // facts must stay small
+	if t == nil || t.spec == nil {
+		return &wire.Origin{Started: started}
+	}
+	origin := &wire.Origin{Started: started, Step: []byte(t.spec.Name[:min(len(t.spec.Name), nameBytes)])}
+	if i := slices.IndexFunc(t.waiters, func(w waiter) bool { return !w.build.dropped }); i >= 0 {
+		origin.Build = t.waiters[i].build.id
+	}
+	return origin
+}
+
+// Inherited says whether an earlier leader accepted the build.
+func (d *Dispatcher) Inherited(buildID string) bool { return d.builds[buildID].inherited }
 
 // ahead counts the members that come before one.
 func (r *ranking[T]) ahead(member T) (members int) {

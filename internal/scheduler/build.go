@@ -84,7 +84,7 @@ func (b *activeBuild) End(record *wire.Build) {
 	t := b.term
 	b.log(record, t.router.Dispatcher.Timing(record.GetId()))
 	t.catalog.Note(record)
-	t.keepTimings(record.GetId(), b.recording)
+	t.keepTimings(record, b.recording)
 	t.gate.Leave(b.user())
 	t.tallies.ended(record.GetResult(), time.Since(b.began)-t.router.Dispatcher.Chain(record.GetId()))
 	t.gate.Finished(time.Now())

@@ -96,8 +96,11 @@ func (s *scheduler) cacheStatuses() (nodes []*wire.NodeStatus) {
 			node.State = wire.DrainState(true, handover.Awaited(member.Name, false) == "")
 		}
 		node.DiskSize, node.DiskAvailable = answer.GetDiskSize(), answer.GetDiskAvailable()
+		node.Bucket = answer.GetBucket()
 		if answer.GetFull() {
 			node.Problem = "its disk is full"
+		} else if answer.GetCutOff() {
+			node.Problem = "it cannot use its bucket"
 		}
 		nodes = append(nodes, node)
 	}

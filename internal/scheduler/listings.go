@@ -96,7 +96,7 @@ func (s *scheduler) Conflicts(_ *wire.ConflictsRequest, stream wire.Scheduler_Co
 		}
 		return t.ledger.State().EachConflict(func(conflict *wire.Conflict) error {
 			return t.eachEntry(conflict.GetId(), func(recorded *step.Entry) error {
-				conflict.RecordedBuilder = recorded.Builder
+				conflict.RecordedBuilder, conflict.RecordedStarted = recorded.Builder, recorded.Started.UnixMicro()
 				return stream.Send(conflict)
 			})
 		})

@@ -116,10 +116,16 @@ func (r *logReader) send(data []byte) error {
 // begin starts over if the attempt is another than the reader has seen.
 func (r *logReader) begin(attempt, builder string) error {
 	last := r.attempt
-	if r.attempt = attempt; last == attempt || last == "" {
+	if r.attempt = attempt; last == attempt {
 		return nil
 	}
-	r.offset, r.noted = 0, ""
+	if last != "" {
+		r.offset = 0
+	}
+	if err := r.stream.Send(&wire.LogPiece{Builder: builder, Attempt: attempt, Offset: r.offset}); err != nil || last == "" {
+		return err
+	}
+	r.noted = ""
 	return r.note("the step started again, on " + builder)
 }
 

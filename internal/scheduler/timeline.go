@@ -26,7 +26,12 @@ const (
 // An endedRecording is on its way into the cache.
 type endedRecording struct {
 	*timeline.Recording
-	running []dispatcher.Running // at the end
+	running   []dispatcher.Running // at the end
+	inherited bool                 // so an earlier leader saw its start
+}
+
+func (e *endedRecording) timings() *wire.StoredSpans {
+	return &wire.StoredSpans{Spans: spansOf(e.Recording, e.running), Whole: !e.inherited && !e.Abandoned()}
 }
 
 func spansOf(recording *timeline.Recording, running []dispatcher.Running) []*wire.Span {
@@ -38,26 +43,30 @@ func spansOf(recording *timeline.Recording, running []dispatcher.Running) []*wir
 }
 
 // keepTimings is for the loop, at a build's end.
-func (t *term) keepTimings(id string, recording *timeline.Recording) {
-	ended := &endedRecording{recording, t.router.Dispatcher.OnBuilders(id)}
+func (t *term) keepTimings(record *wire.Build, recording *timeline.Recording) {
+	id := record.GetId()
+	ended := &endedRecording{recording, t.router.Dispatcher.OnBuilders(id), t.router.Dispatcher.Inherited(id)}
 	t.unstored[id] = ended
 	time.AfterFunc(timingsDelay, func() {
 		defer t.post(func() { delete(t.unstored, id) })
 		ctx, cancel := context.WithTimeout(t.ctx, timingsPatience)
 		defer cancel()
-		if err := t.storeTimings(ctx, id, ended); err != nil && t.ctx.Err() == nil {
+		if err := t.storeTimings(ctx, record, ended); err != nil && t.ctx.Err() == nil {
 			slog.Warn("could not store a build's timings", "build", id, "error", err)
 		}
 	})
 }
 
-func (t *term) storeTimings(ctx context.Context, id string, ended *endedRecording) error {
+func (t *term) storeTimings(ctx context.Context, record *wire.Build, ended *endedRecording) error {
+	id := record.GetId()
 	if err := t.processors.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	spans := spansOf(ended.Recording, ended.running)
-	data, err := timeline.Encode(spans)
-	if t.processors.Release(1); err != nil || len(spans) == 0 {
+	timings := ended.timings()
+	data, err := timeline.Encode(timings)
+	// An empty list is worth storing only if steps ran meanwhile: it shows that the build did not wait for them.
+	useful := len(timings.GetSpans()) > 0 || timings.GetWhole() && record.GetResult().GetProgress().GetRan() > 0
+	if t.processors.Release(1); err != nil || !useful {
 		return err
 	}
 	blob, bundle := content.BytesBlob(data), new(content.Bundle)
@@ -104,23 +113,23 @@ func (t *term) finishedTimeline(ctx context.Context, record *wire.Build, answer 
 	clock := timeline.NewRecording(time.UnixMicro(record.GetAccepted()))
 	answer.Now = max(clock.Offset(time.UnixMicro(record.GetFinished())), 0)
 	answer.Stored = record.GetTimeline() != nil
-	spans, err := t.recordedSpans(ctx, record.GetId())
+	timings, err := t.recordedSpans(ctx, record.GetId())
 	if err != nil {
 		return err
 	}
-	timeline.Stop(spans, answer.GetNow())
+	timeline.Stop(timings.GetSpans(), answer.GetNow())
 	return t.survey(ctx, record, "", func(survey *evaluator.Survey) error {
-		answer.Spans = complete(spans, survey, clock, record)
+		answer.Spans = complete(timings, survey, clock, record)
 		answer.CriticalPath = criticalPath(answer.GetSpans(), survey)
 		return nil
 	})
 }
 
 // recordedSpans returns none if they were lost.
-func (t *term) recordedSpans(ctx context.Context, id string) (spans []*wire.Span, err error) {
+func (t *term) recordedSpans(ctx context.Context, id string) (*wire.StoredSpans, error) {
 	ended, err := ask(ctx, t, func() *endedRecording { return t.unstored[id] })
 	if ended != nil {
-		return spansOf(ended.Recording, ended.running), nil
+		return ended.timings(), nil
 	} else if err != nil {
 		return nil, err
 	}
@@ -146,7 +155,8 @@ func (t *term) fetch(ctx context.Context, ref content.Ref) (data []byte, err err
 }
 
 // complete names the spans that were stored, and adds the steps that ran unrecorded, as under another leader.
-func complete(spans []*wire.Span, survey *evaluator.Survey, clock *timeline.Recording, record *wire.Build) []*wire.Span {
+func complete(timings *wire.StoredSpans, survey *evaluator.Survey, clock *timeline.Recording, record *wire.Build) []*wire.Span {
+	spans := timings.GetSpans()
 	byKey := make(map[timeline.Key]*wire.Span, len(spans))
 	for _, span := range spans {
 		byKey[timeline.KeyOf(span.GetId())] = span
@@ -156,7 +166,7 @@ func complete(spans []*wire.Span, survey *evaluator.Survey, clock *timeline.Reco
 		switch span := byKey[key]; {
 		case span != nil && span.Name == nil:
 			span.Name, span.Id = []byte(line.Name), slices.Clone(line.ID[:])
-		case span != nil:
+		case span != nil, timings.GetWhole():
 		case line.Entry != nil && line.Entry.Index > record.GetAcceptedIndex():
 			byKey[key] = clock.FromEntry(line.Name, line.Entry)
 			spans = append(spans, byKey[key])

@@ -41,6 +41,7 @@ type Failure struct {
 	// Observed is the encoded observe.Record of a workspace step that ran and failed. It is nil past MaxObservedBytes.
 	Observed []byte
 	Log      content.Ref // what the step printed; zero if nothing, or if the cache did not take it
+	Builder  string      // of the step's last attempt, if it had one
 }
 
 // Fail returns a Failure with a formatted message.

@@ -56,4 +56,7 @@ type Conflict struct {
 	Recorded, Rejected []content.Entry
 	Builder            string // of the rejected result
 	RecordedBuilder    string
+	RecordedAt         time.Time // when its run started
+	RejectedAt         time.Time // likewise; zero if unknown
+	Step, Build        string    // whom a rerun was for; each may be empty
 }

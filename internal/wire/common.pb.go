@@ -235,6 +235,7 @@ type Failure struct {
 	Chain         [][]byte               `protobuf:"bytes,5,rep,name=chain,proto3" json:"chain,omitempty"`
 	Observed      []byte                 `protobuf:"bytes,6,opt,name=observed,proto3" json:"observed,omitempty"` // what a workspace step looked at
 	Log           *Ref                   `protobuf:"bytes,70,opt,name=log,proto3" json:"log,omitempty"`          // what the step printed
+	Builder       string                 `protobuf:"bytes,71,opt,name=builder,proto3" json:"builder,omitempty"`  // of its last attempt, if it had one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -316,6 +317,13 @@ func (x *Failure) GetLog() *Ref {
 		return x.Log
 	}
 	return nil
+}
+
+func (x *Failure) GetBuilder() string {
+	if x != nil {
+		return x.Builder
+	}
+	return ""
 }
 
 type TraceEntry struct {
@@ -416,7 +424,9 @@ type Conflict struct {
 	Recorded        []*NamedNode           `protobuf:"bytes,2,rep,name=recorded,proto3" json:"recorded,omitempty"`
 	Rejected        []*NamedNode           `protobuf:"bytes,3,rep,name=rejected,proto3" json:"rejected,omitempty"`
 	Builder         string                 `protobuf:"bytes,4,opt,name=builder,proto3" json:"builder,omitempty"`
-	RecordedBuilder string                 `protobuf:"bytes,60,opt,name=recorded_builder,json=recordedBuilder,proto3" json:"recorded_builder,omitempty"` // not stored: the entry has it
+	RecordedBuilder string                 `protobuf:"bytes,60,opt,name=recorded_builder,json=recordedBuilder,proto3" json:"recorded_builder,omitempty"`  // not stored: the entry has it
+	RecordedStarted int64                  `protobuf:"varint,70,opt,name=recorded_started,json=recordedStarted,proto3" json:"recorded_started,omitempty"` // not stored either
+	Origin          *Origin                `protobuf:"bytes,72,opt,name=origin,proto3" json:"origin,omitempty"`                                           // absent from those that earlier versions stored
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -486,6 +496,81 @@ func (x *Conflict) GetRecordedBuilder() string {
 	return ""
 }
 
+func (x *Conflict) GetRecordedStarted() int64 {
+	if x != nil {
+		return x.RecordedStarted
+	}
+	return 0
+}
+
+func (x *Conflict) GetOrigin() *Origin {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
+// When a repeated run was made, and for whom. It is for people: nothing is decided by it.
+type Origin struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Step          []byte                 `protobuf:"bytes,1,opt,name=step,proto3" json:"step,omitempty"`   // its name, cut short if very long
+	Build         string                 `protobuf:"bytes,2,opt,name=build,proto3" json:"build,omitempty"` // the first that waited for it; empty for an audit
+	Started       int64                  `protobuf:"varint,3,opt,name=started,proto3" json:"started,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Origin) Reset() {
+	*x = Origin{}
+	mi := &file_common_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Origin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Origin) ProtoMessage() {}
+
+func (x *Origin) ProtoReflect() protoreflect.Message {
+	mi := &file_common_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Origin.ProtoReflect.Descriptor instead.
+func (*Origin) Descriptor() ([]byte, []int) {
+	return file_common_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Origin) GetStep() []byte {
+	if x != nil {
+		return x.Step
+	}
+	return nil
+}
+
+func (x *Origin) GetBuild() string {
+	if x != nil {
+		return x.Build
+	}
+	return ""
+}
+
+func (x *Origin) GetStarted() int64 {
+	if x != nil {
+		return x.Started
+	}
+	return 0
+}
+
 // What a user asks for.
 type BuildRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -499,7 +584,7 @@ type BuildRequest struct {
 
 func (x *BuildRequest) Reset() {
 	*x = BuildRequest{}
-	mi := &file_common_proto_msgTypes[6]
+	mi := &file_common_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -511,7 +596,7 @@ func (x *BuildRequest) String() string {
 func (*BuildRequest) ProtoMessage() {}
 
 func (x *BuildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[6]
+	mi := &file_common_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -524,7 +609,7 @@ func (x *BuildRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildRequest.ProtoReflect.Descriptor instead.
 func (*BuildRequest) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{6}
+	return file_common_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BuildRequest) GetUser() []byte {
@@ -568,7 +653,7 @@ type BuildResult struct {
 
 func (x *BuildResult) Reset() {
 	*x = BuildResult{}
-	mi := &file_common_proto_msgTypes[7]
+	mi := &file_common_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -580,7 +665,7 @@ func (x *BuildResult) String() string {
 func (*BuildResult) ProtoMessage() {}
 
 func (x *BuildResult) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[7]
+	mi := &file_common_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -593,7 +678,7 @@ func (x *BuildResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildResult.ProtoReflect.Descriptor instead.
 func (*BuildResult) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{7}
+	return file_common_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *BuildResult) GetOutputs() []*NamedNode {
@@ -637,7 +722,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_common_proto_msgTypes[8]
+	mi := &file_common_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -649,7 +734,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[8]
+	mi := &file_common_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -662,7 +747,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{8}
+	return file_common_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Progress) GetTotal() int64 {
@@ -703,7 +788,7 @@ type PlatformImage struct {
 
 func (x *PlatformImage) Reset() {
 	*x = PlatformImage{}
-	mi := &file_common_proto_msgTypes[9]
+	mi := &file_common_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -715,7 +800,7 @@ func (x *PlatformImage) String() string {
 func (*PlatformImage) ProtoMessage() {}
 
 func (x *PlatformImage) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[9]
+	mi := &file_common_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -728,7 +813,7 @@ func (x *PlatformImage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlatformImage.ProtoReflect.Descriptor instead.
 func (*PlatformImage) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{9}
+	return file_common_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PlatformImage) GetPlatform() string {
@@ -765,7 +850,7 @@ type Build struct {
 
 func (x *Build) Reset() {
 	*x = Build{}
-	mi := &file_common_proto_msgTypes[10]
+	mi := &file_common_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -777,7 +862,7 @@ func (x *Build) String() string {
 func (*Build) ProtoMessage() {}
 
 func (x *Build) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[10]
+	mi := &file_common_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -790,7 +875,7 @@ func (x *Build) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Build.ProtoReflect.Descriptor instead.
 func (*Build) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{10}
+	return file_common_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Build) GetId() string {
@@ -892,7 +977,7 @@ const file_common_proto_rawDesc = "" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\brestarts\x18( \x01(\rR\brestarts\x12\x1b\n" +
 	"\x06period\x18\x14 \x01(\rH\x00R\x06period\x88\x01\x01B\t\n" +
-	"\a_period\"\xaf\x01\n" +
+	"\a_period\"\xc9\x01\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\fR\amessage\x12\x12\n" +
@@ -900,7 +985,8 @@ const file_common_proto_rawDesc = "" +
 	"\x02id\x18\x04 \x01(\fR\x02id\x12\x14\n" +
 	"\x05chain\x18\x05 \x03(\fR\x05chain\x12\x1a\n" +
 	"\bobserved\x18\x06 \x01(\fR\bobserved\x12 \n" +
-	"\x03log\x18F \x01(\v2\x0e.quarry.v1.RefR\x03log\"\xea\x01\n" +
+	"\x03log\x18F \x01(\v2\x0e.quarry.v1.RefR\x03log\x12\x18\n" +
+	"\abuilder\x18G \x01(\tR\abuilder\"\xea\x01\n" +
 	"\n" +
 	"TraceEntry\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12.\n" +
@@ -909,13 +995,19 @@ const file_common_proto_rawDesc = "" +
 	"\abuilder\x18\x04 \x01(\tR\abuilder\x12\x18\n" +
 	"\astarted\x18\x05 \x01(\x03R\astarted\x12\x1a\n" +
 	"\brecorded\x18\x06 \x01(\x03R\brecorded\x12*\n" +
-	"\bobserved\x18\a \x01(\v2\x0e.quarry.v1.RefR\bobserved\"\xc3\x01\n" +
+	"\bobserved\x18\a \x01(\v2\x0e.quarry.v1.RefR\bobserved\"\x99\x02\n" +
 	"\bConflict\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x120\n" +
 	"\brecorded\x18\x02 \x03(\v2\x14.quarry.v1.NamedNodeR\brecorded\x120\n" +
 	"\brejected\x18\x03 \x03(\v2\x14.quarry.v1.NamedNodeR\brejected\x12\x18\n" +
 	"\abuilder\x18\x04 \x01(\tR\abuilder\x12)\n" +
-	"\x10recorded_builder\x18< \x01(\tR\x0frecordedBuilder\"\x88\x01\n" +
+	"\x10recorded_builder\x18< \x01(\tR\x0frecordedBuilder\x12)\n" +
+	"\x10recorded_started\x18F \x01(\x03R\x0frecordedStarted\x12)\n" +
+	"\x06origin\x18H \x01(\v2\x11.quarry.v1.OriginR\x06origin\"L\n" +
+	"\x06Origin\x12\x12\n" +
+	"\x04step\x18\x01 \x01(\fR\x04step\x12\x14\n" +
+	"\x05build\x18\x02 \x01(\tR\x05build\x12\x18\n" +
+	"\astarted\x18\x03 \x01(\x03R\astarted\"\x88\x01\n" +
 	"\fBuildRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\fR\x04user\x12&\n" +
 	"\x06recipe\x18\x02 \x01(\v2\x0e.quarry.v1.RefR\x06recipe\x12\x1b\n" +
@@ -960,7 +1052,7 @@ func file_common_proto_rawDescGZIP() []byte {
 	return file_common_proto_rawDescData
 }
 
-var file_common_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_common_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_common_proto_goTypes = []any{
 	(*Ref)(nil),           // 0: quarry.v1.Ref
 	(*NamedNode)(nil),     // 1: quarry.v1.NamedNode
@@ -968,11 +1060,12 @@ var file_common_proto_goTypes = []any{
 	(*Failure)(nil),       // 3: quarry.v1.Failure
 	(*TraceEntry)(nil),    // 4: quarry.v1.TraceEntry
 	(*Conflict)(nil),      // 5: quarry.v1.Conflict
-	(*BuildRequest)(nil),  // 6: quarry.v1.BuildRequest
-	(*BuildResult)(nil),   // 7: quarry.v1.BuildResult
-	(*Progress)(nil),      // 8: quarry.v1.Progress
-	(*PlatformImage)(nil), // 9: quarry.v1.PlatformImage
-	(*Build)(nil),         // 10: quarry.v1.Build
+	(*Origin)(nil),        // 6: quarry.v1.Origin
+	(*BuildRequest)(nil),  // 7: quarry.v1.BuildRequest
+	(*BuildResult)(nil),   // 8: quarry.v1.BuildResult
+	(*Progress)(nil),      // 9: quarry.v1.Progress
+	(*PlatformImage)(nil), // 10: quarry.v1.PlatformImage
+	(*Build)(nil),         // 11: quarry.v1.Build
 }
 var file_common_proto_depIdxs = []int32{
 	0,  // 0: quarry.v1.Failure.log:type_name -> quarry.v1.Ref
@@ -981,20 +1074,21 @@ var file_common_proto_depIdxs = []int32{
 	0,  // 3: quarry.v1.TraceEntry.observed:type_name -> quarry.v1.Ref
 	1,  // 4: quarry.v1.Conflict.recorded:type_name -> quarry.v1.NamedNode
 	1,  // 5: quarry.v1.Conflict.rejected:type_name -> quarry.v1.NamedNode
-	0,  // 6: quarry.v1.BuildRequest.recipe:type_name -> quarry.v1.Ref
-	1,  // 7: quarry.v1.BuildResult.outputs:type_name -> quarry.v1.NamedNode
-	3,  // 8: quarry.v1.BuildResult.failure:type_name -> quarry.v1.Failure
-	8,  // 9: quarry.v1.BuildResult.progress:type_name -> quarry.v1.Progress
-	0,  // 10: quarry.v1.BuildResult.matches:type_name -> quarry.v1.Ref
-	6,  // 11: quarry.v1.Build.request:type_name -> quarry.v1.BuildRequest
-	9,  // 12: quarry.v1.Build.images:type_name -> quarry.v1.PlatformImage
-	7,  // 13: quarry.v1.Build.result:type_name -> quarry.v1.BuildResult
-	0,  // 14: quarry.v1.Build.timeline:type_name -> quarry.v1.Ref
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	6,  // 6: quarry.v1.Conflict.origin:type_name -> quarry.v1.Origin
+	0,  // 7: quarry.v1.BuildRequest.recipe:type_name -> quarry.v1.Ref
+	1,  // 8: quarry.v1.BuildResult.outputs:type_name -> quarry.v1.NamedNode
+	3,  // 9: quarry.v1.BuildResult.failure:type_name -> quarry.v1.Failure
+	9,  // 10: quarry.v1.BuildResult.progress:type_name -> quarry.v1.Progress
+	0,  // 11: quarry.v1.BuildResult.matches:type_name -> quarry.v1.Ref
+	7,  // 12: quarry.v1.Build.request:type_name -> quarry.v1.BuildRequest
+	10, // 13: quarry.v1.Build.images:type_name -> quarry.v1.PlatformImage
+	8,  // 14: quarry.v1.Build.result:type_name -> quarry.v1.BuildResult
+	0,  // 15: quarry.v1.Build.timeline:type_name -> quarry.v1.Ref
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_common_proto_init() }
@@ -1003,14 +1097,14 @@ func file_common_proto_init() {
 		return
 	}
 	file_common_proto_msgTypes[2].OneofWrappers = []any{}
-	file_common_proto_msgTypes[6].OneofWrappers = []any{}
+	file_common_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_common_proto_rawDesc), len(file_common_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -117,7 +117,7 @@ func FromFailure(f *step.Failure) *Failure {
 	}
 	return &Failure{
 		Name: string(f.Name), Message: []byte(f.Message), Step: []byte(f.Step), Id: f.ID[:], Observed: f.Observed,
-		Chain: FromNames(f.Chain), Log: FromRef(f.Log),
+		Chain: FromNames(f.Chain), Log: FromRef(f.Log), Builder: f.Builder,
 	}
 }
 
@@ -128,7 +128,7 @@ func ToFailure(f *Failure) *step.Failure {
 	}
 	return &step.Failure{
 		Name: step.FailureName(f.GetName()), Message: string(f.GetMessage()), Step: string(f.GetStep()), ID: ToDigest(f.GetId()),
-		Chain: ToNames(f.GetChain()), Observed: f.GetObserved(), Log: ToRef(f.GetLog()),
+		Chain: ToNames(f.GetChain()), Observed: f.GetObserved(), Log: ToRef(f.GetLog()), Builder: f.GetBuilder(),
 	}
 }
 

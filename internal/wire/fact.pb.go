@@ -566,8 +566,9 @@ type StepSucceeded struct {
 	Entry    *TraceEntry            `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
 	Receipts []*Receipt             `protobuf:"bytes,2,rep,name=receipts,proto3" json:"receipts,omitempty"`
 	// Of a workspace step: where a new entry is filed, and what its observations saw.
-	Family        []byte `protobuf:"bytes,3,opt,name=family,proto3" json:"family,omitempty"`
-	Fingerprint   []byte `protobuf:"bytes,4,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	Family        []byte  `protobuf:"bytes,3,opt,name=family,proto3" json:"family,omitempty"`
+	Fingerprint   []byte  `protobuf:"bytes,4,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	Origin        *Origin `protobuf:"bytes,70,opt,name=origin,proto3" json:"origin,omitempty"` // only if the step is known to have an entry
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -626,6 +627,13 @@ func (x *StepSucceeded) GetFamily() []byte {
 func (x *StepSucceeded) GetFingerprint() []byte {
 	if x != nil {
 		return x.Fingerprint
+	}
+	return nil
+}
+
+func (x *StepSucceeded) GetOrigin() *Origin {
+	if x != nil {
+		return x.Origin
 	}
 	return nil
 }
@@ -751,12 +759,13 @@ const file_fact_proto_rawDesc = "" +
 	"\n" +
 	"BuildTimed\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12*\n" +
-	"\btimeline\x18\x02 \x01(\v2\x0e.quarry.v1.RefR\btimeline\"\xa6\x01\n" +
+	"\btimeline\x18\x02 \x01(\v2\x0e.quarry.v1.RefR\btimeline\"\xd1\x01\n" +
 	"\rStepSucceeded\x12+\n" +
 	"\x05entry\x18\x01 \x01(\v2\x15.quarry.v1.TraceEntryR\x05entry\x12.\n" +
 	"\breceipts\x18\x02 \x03(\v2\x12.quarry.v1.ReceiptR\breceipts\x12\x16\n" +
 	"\x06family\x18\x03 \x01(\fR\x06family\x12 \n" +
-	"\vfingerprint\x18\x04 \x01(\fR\vfingerprint\"~\n" +
+	"\vfingerprint\x18\x04 \x01(\fR\vfingerprint\x12)\n" +
+	"\x06origin\x18F \x01(\v2\x11.quarry.v1.OriginR\x06origin\"~\n" +
 	"\vBuilderSeen\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02up\x18\x02 \x01(\bR\x02up\x12\x14\n" +
@@ -797,6 +806,7 @@ var file_fact_proto_goTypes = []any{
 	(*BuildResult)(nil),     // 16: quarry.v1.BuildResult
 	(*Ref)(nil),             // 17: quarry.v1.Ref
 	(*TraceEntry)(nil),      // 18: quarry.v1.TraceEntry
+	(*Origin)(nil),          // 19: quarry.v1.Origin
 }
 var file_fact_proto_depIdxs = []int32{
 	1,  // 0: quarry.v1.Fact.build_accepted:type_name -> quarry.v1.BuildAccepted
@@ -819,11 +829,12 @@ var file_fact_proto_depIdxs = []int32{
 	17, // 17: quarry.v1.BuildTimed.timeline:type_name -> quarry.v1.Ref
 	18, // 18: quarry.v1.StepSucceeded.entry:type_name -> quarry.v1.TraceEntry
 	8,  // 19: quarry.v1.StepSucceeded.receipts:type_name -> quarry.v1.Receipt
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	19, // 20: quarry.v1.StepSucceeded.origin:type_name -> quarry.v1.Origin
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_fact_proto_init() }

@@ -703,8 +703,10 @@ func (x *Span) GetCoarse() bool {
 
 // The blob that Build.timeline names, after a header that gives the version.
 type StoredSpans struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Spans         []*Span                `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"` // those that ran have no name, and only the start of their id
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Spans []*Span                `protobuf:"bytes,1,rep,name=spans,proto3" json:"spans,omitempty"` // those that ran have no name, and only the start of their id
+	// They are all that the build waited for. Other steps that ran meanwhile were hits when it came to them.
+	Whole         bool `protobuf:"varint,2,opt,name=whole,proto3" json:"whole,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -744,6 +746,13 @@ func (x *StoredSpans) GetSpans() []*Span {
 		return x.Spans
 	}
 	return nil
+}
+
+func (x *StoredSpans) GetWhole() bool {
+	if x != nil {
+		return x.Whole
+	}
+	return false
 }
 
 type StepRequest struct {
@@ -914,6 +923,110 @@ func (x *ResolvedStep) GetFailure() *Failure {
 	return nil
 }
 
+type SearchRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Build         string                 `protobuf:"bytes,1,opt,name=build,proto3" json:"build,omitempty"`
+	Text          []byte                 `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"` // upper and lower case are alike
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SearchRequest) Reset() {
+	*x = SearchRequest{}
+	mi := &file_insight_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SearchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SearchRequest) ProtoMessage() {}
+
+func (x *SearchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_insight_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
+func (*SearchRequest) Descriptor() ([]byte, []int) {
+	return file_insight_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *SearchRequest) GetBuild() string {
+	if x != nil {
+		return x.Build
+	}
+	return ""
+}
+
+func (x *SearchRequest) GetText() []byte {
+	if x != nil {
+		return x.Text
+	}
+	return nil
+}
+
+type SearchResult struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Steps         []*StepLine            `protobuf:"bytes,1,rep,name=steps,proto3" json:"steps,omitempty"` // the first few; how may be unfinished
+	Total         int64                  `protobuf:"varint,2,opt,name=total,proto3" json:"total,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SearchResult) Reset() {
+	*x = SearchResult{}
+	mi := &file_insight_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SearchResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SearchResult) ProtoMessage() {}
+
+func (x *SearchResult) ProtoReflect() protoreflect.Message {
+	mi := &file_insight_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SearchResult.ProtoReflect.Descriptor instead.
+func (*SearchResult) Descriptor() ([]byte, []int) {
+	return file_insight_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *SearchResult) GetSteps() []*StepLine {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
+}
+
+func (x *SearchResult) GetTotal() int64 {
+	if x != nil {
+		return x.Total
+	}
+	return 0
+}
+
 type CompareRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Step          *StepRequest           `protobuf:"bytes,1,opt,name=step,proto3" json:"step,omitempty"`
@@ -924,7 +1037,7 @@ type CompareRequest struct {
 
 func (x *CompareRequest) Reset() {
 	*x = CompareRequest{}
-	mi := &file_insight_proto_msgTypes[12]
+	mi := &file_insight_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -936,7 +1049,7 @@ func (x *CompareRequest) String() string {
 func (*CompareRequest) ProtoMessage() {}
 
 func (x *CompareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_insight_proto_msgTypes[12]
+	mi := &file_insight_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -949,7 +1062,7 @@ func (x *CompareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareRequest.ProtoReflect.Descriptor instead.
 func (*CompareRequest) Descriptor() ([]byte, []int) {
-	return file_insight_proto_rawDescGZIP(), []int{12}
+	return file_insight_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CompareRequest) GetStep() *StepRequest {
@@ -977,7 +1090,7 @@ type Comparison struct {
 
 func (x *Comparison) Reset() {
 	*x = Comparison{}
-	mi := &file_insight_proto_msgTypes[13]
+	mi := &file_insight_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -989,7 +1102,7 @@ func (x *Comparison) String() string {
 func (*Comparison) ProtoMessage() {}
 
 func (x *Comparison) ProtoReflect() protoreflect.Message {
-	mi := &file_insight_proto_msgTypes[13]
+	mi := &file_insight_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1002,7 +1115,7 @@ func (x *Comparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
 func (*Comparison) Descriptor() ([]byte, []int) {
-	return file_insight_proto_rawDescGZIP(), []int{13}
+	return file_insight_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Comparison) GetStep() *ResolvedStep {
@@ -1039,7 +1152,7 @@ type LogRequest struct {
 
 func (x *LogRequest) Reset() {
 	*x = LogRequest{}
-	mi := &file_insight_proto_msgTypes[14]
+	mi := &file_insight_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1051,7 +1164,7 @@ func (x *LogRequest) String() string {
 func (*LogRequest) ProtoMessage() {}
 
 func (x *LogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_insight_proto_msgTypes[14]
+	mi := &file_insight_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1064,7 +1177,7 @@ func (x *LogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRequest.ProtoReflect.Descriptor instead.
 func (*LogRequest) Descriptor() ([]byte, []int) {
-	return file_insight_proto_rawDescGZIP(), []int{14}
+	return file_insight_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LogRequest) GetStep() *StepRequest {
@@ -1101,13 +1214,14 @@ type LogPiece struct {
 	Offset        int64                  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`  // of the end of data, in all that the attempt printed
 	Note          []byte                 `protobuf:"bytes,3,opt,name=note,proto3" json:"note,omitempty"`       // for people, about the log
 	Attempt       string                 `protobuf:"bytes,4,opt,name=attempt,proto3" json:"attempt,omitempty"` // changes when the step starts again
+	Builder       string                 `protobuf:"bytes,5,opt,name=builder,proto3" json:"builder,omitempty"` // only in a piece that says where an attempt runs
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LogPiece) Reset() {
 	*x = LogPiece{}
-	mi := &file_insight_proto_msgTypes[15]
+	mi := &file_insight_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1119,7 +1233,7 @@ func (x *LogPiece) String() string {
 func (*LogPiece) ProtoMessage() {}
 
 func (x *LogPiece) ProtoReflect() protoreflect.Message {
-	mi := &file_insight_proto_msgTypes[15]
+	mi := &file_insight_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1132,7 +1246,7 @@ func (x *LogPiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPiece.ProtoReflect.Descriptor instead.
 func (*LogPiece) Descriptor() ([]byte, []int) {
-	return file_insight_proto_rawDescGZIP(), []int{15}
+	return file_insight_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LogPiece) GetData() []byte {
@@ -1163,11 +1277,18 @@ func (x *LogPiece) GetAttempt() string {
 	return ""
 }
 
+func (x *LogPiece) GetBuilder() string {
+	if x != nil {
+		return x.Builder
+	}
+	return ""
+}
+
 var File_insight_proto protoreflect.FileDescriptor
 
 const file_insight_proto_rawDesc = "" +
 	"\n" +
-	"\rinsight.proto\x12\tquarry.v1\x1a\fcommon.proto\x1a\n" +
+	"\rinsight.proto\x12\tquarry.v1\x1a\fcommon.proto\x1a\x0fscheduler.proto\x1a\n" +
 	"work.proto\"\x85\x01\n" +
 	"\rBuildsRequest\x12\x17\n" +
 	"\x04user\x18\x01 \x01(\fH\x00R\x04user\x88\x01\x01\x12\x14\n" +
@@ -1227,9 +1348,10 @@ const file_insight_proto_rawDesc = "" +
 	"\x06timing\x18\b \x01(\v2\x11.quarry.v1.TimingR\x06timing\x12\x1a\n" +
 	"\battempts\x18\t \x01(\x05R\battempts\x12\x16\n" +
 	"\x06coarse\x18\n" +
-	" \x01(\bR\x06coarse\"4\n" +
+	" \x01(\bR\x06coarse\"J\n" +
 	"\vStoredSpans\x12%\n" +
-	"\x05spans\x18\x01 \x03(\v2\x0f.quarry.v1.SpanR\x05spans\"7\n" +
+	"\x05spans\x18\x01 \x03(\v2\x0f.quarry.v1.SpanR\x05spans\x12\x14\n" +
+	"\x05whole\x18\x02 \x01(\bR\x05whole\"7\n" +
 	"\vStepRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\fR\x04step\"\xc6\x02\n" +
@@ -1244,7 +1366,13 @@ const file_insight_proto_rawDesc = "" +
 	"\asources\x18\b \x03(\fR\asources\x12+\n" +
 	"\x05entry\x18\t \x01(\v2\x15.quarry.v1.TraceEntryR\x05entry\x12,\n" +
 	"\afailure\x18\n" +
-	" \x01(\v2\x12.quarry.v1.FailureR\afailure\"V\n" +
+	" \x01(\v2\x12.quarry.v1.FailureR\afailure\"9\n" +
+	"\rSearchRequest\x12\x14\n" +
+	"\x05build\x18\x01 \x01(\tR\x05build\x12\x12\n" +
+	"\x04text\x18\x02 \x01(\fR\x04text\"O\n" +
+	"\fSearchResult\x12)\n" +
+	"\x05steps\x18\x01 \x03(\v2\x13.quarry.v1.StepLineR\x05steps\x12\x14\n" +
+	"\x05total\x18\x02 \x01(\x03R\x05total\"V\n" +
 	"\x0eCompareRequest\x12*\n" +
 	"\x04step\x18\x01 \x01(\v2\x16.quarry.v1.StepRequestR\x04step\x12\x18\n" +
 	"\aagainst\x18\x02 \x01(\tR\aagainst\"\x88\x01\n" +
@@ -1258,17 +1386,19 @@ const file_insight_proto_rawDesc = "" +
 	"\x04step\x18\x01 \x01(\v2\x16.quarry.v1.StepRequestR\x04step\x12\x16\n" +
 	"\x06follow\x18\x02 \x01(\bR\x06follow\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x03R\x06offset\x12\x18\n" +
-	"\aattempt\x18\x04 \x01(\tR\aattempt\"d\n" +
+	"\aattempt\x18\x04 \x01(\tR\aattempt\"~\n" +
 	"\bLogPiece\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x12\n" +
 	"\x04note\x18\x03 \x01(\fR\x04note\x12\x18\n" +
-	"\aattempt\x18\x04 \x01(\tR\aattempt2\xed\x02\n" +
+	"\aattempt\x18\x04 \x01(\tR\aattempt\x12\x18\n" +
+	"\abuilder\x18\x05 \x01(\tR\abuilder2\xaa\x03\n" +
 	"\aInsight\x129\n" +
 	"\x06Builds\x12\x18.quarry.v1.BuildsRequest\x1a\x15.quarry.v1.BuildsPage\x127\n" +
 	"\x05Waits\x12\x17.quarry.v1.WaitsRequest\x1a\x15.quarry.v1.BuildWaits\x12@\n" +
 	"\bTimeline\x12\x1a.quarry.v1.TimelineRequest\x1a\x18.quarry.v1.BuildTimeline\x12:\n" +
 	"\aResolve\x12\x16.quarry.v1.StepRequest\x1a\x17.quarry.v1.ResolvedStep\x12;\n" +
+	"\x06Search\x12\x18.quarry.v1.SearchRequest\x1a\x17.quarry.v1.SearchResult\x12;\n" +
 	"\aCompare\x12\x19.quarry.v1.CompareRequest\x1a\x15.quarry.v1.Comparison\x123\n" +
 	"\x03Log\x12\x15.quarry.v1.LogRequest\x1a\x13.quarry.v1.LogPiece0\x01B,Z*github.com/quarrylabs/quarry/internal/wireb\x06proto3"
 
@@ -1284,7 +1414,7 @@ func file_insight_proto_rawDescGZIP() []byte {
 	return file_insight_proto_rawDescData
 }
 
-var file_insight_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_insight_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_insight_proto_goTypes = []any{
 	(*BuildsRequest)(nil),   // 0: quarry.v1.BuildsRequest
 	(*BuildsPage)(nil),      // 1: quarry.v1.BuildsPage
@@ -1298,52 +1428,58 @@ var file_insight_proto_goTypes = []any{
 	(*StoredSpans)(nil),     // 9: quarry.v1.StoredSpans
 	(*StepRequest)(nil),     // 10: quarry.v1.StepRequest
 	(*ResolvedStep)(nil),    // 11: quarry.v1.ResolvedStep
-	(*CompareRequest)(nil),  // 12: quarry.v1.CompareRequest
-	(*Comparison)(nil),      // 13: quarry.v1.Comparison
-	(*LogRequest)(nil),      // 14: quarry.v1.LogRequest
-	(*LogPiece)(nil),        // 15: quarry.v1.LogPiece
-	(*BuildRequest)(nil),    // 16: quarry.v1.BuildRequest
-	(*Progress)(nil),        // 17: quarry.v1.Progress
-	(*Timing)(nil),          // 18: quarry.v1.Timing
-	(*NamedNode)(nil),       // 19: quarry.v1.NamedNode
-	(*TraceEntry)(nil),      // 20: quarry.v1.TraceEntry
-	(*Failure)(nil),         // 21: quarry.v1.Failure
+	(*SearchRequest)(nil),   // 12: quarry.v1.SearchRequest
+	(*SearchResult)(nil),    // 13: quarry.v1.SearchResult
+	(*CompareRequest)(nil),  // 14: quarry.v1.CompareRequest
+	(*Comparison)(nil),      // 15: quarry.v1.Comparison
+	(*LogRequest)(nil),      // 16: quarry.v1.LogRequest
+	(*LogPiece)(nil),        // 17: quarry.v1.LogPiece
+	(*BuildRequest)(nil),    // 18: quarry.v1.BuildRequest
+	(*Progress)(nil),        // 19: quarry.v1.Progress
+	(*Timing)(nil),          // 20: quarry.v1.Timing
+	(*NamedNode)(nil),       // 21: quarry.v1.NamedNode
+	(*TraceEntry)(nil),      // 22: quarry.v1.TraceEntry
+	(*Failure)(nil),         // 23: quarry.v1.Failure
+	(*StepLine)(nil),        // 24: quarry.v1.StepLine
 }
 var file_insight_proto_depIdxs = []int32{
 	2,  // 0: quarry.v1.BuildsPage.builds:type_name -> quarry.v1.BuildSummary
-	16, // 1: quarry.v1.BuildSummary.request:type_name -> quarry.v1.BuildRequest
-	17, // 2: quarry.v1.BuildSummary.progress:type_name -> quarry.v1.Progress
+	18, // 1: quarry.v1.BuildSummary.request:type_name -> quarry.v1.BuildRequest
+	19, // 2: quarry.v1.BuildSummary.progress:type_name -> quarry.v1.Progress
 	2,  // 3: quarry.v1.BuildWaits.build:type_name -> quarry.v1.BuildSummary
 	5,  // 4: quarry.v1.BuildWaits.waits:type_name -> quarry.v1.Wait
 	2,  // 5: quarry.v1.BuildTimeline.build:type_name -> quarry.v1.BuildSummary
 	8,  // 6: quarry.v1.BuildTimeline.spans:type_name -> quarry.v1.Span
-	18, // 7: quarry.v1.Span.timing:type_name -> quarry.v1.Timing
+	20, // 7: quarry.v1.Span.timing:type_name -> quarry.v1.Timing
 	8,  // 8: quarry.v1.StoredSpans.spans:type_name -> quarry.v1.Span
 	2,  // 9: quarry.v1.ResolvedStep.build:type_name -> quarry.v1.BuildSummary
-	19, // 10: quarry.v1.ResolvedStep.inputs:type_name -> quarry.v1.NamedNode
-	20, // 11: quarry.v1.ResolvedStep.entry:type_name -> quarry.v1.TraceEntry
-	21, // 12: quarry.v1.ResolvedStep.failure:type_name -> quarry.v1.Failure
-	10, // 13: quarry.v1.CompareRequest.step:type_name -> quarry.v1.StepRequest
-	11, // 14: quarry.v1.Comparison.step:type_name -> quarry.v1.ResolvedStep
-	11, // 15: quarry.v1.Comparison.earlier:type_name -> quarry.v1.ResolvedStep
-	10, // 16: quarry.v1.LogRequest.step:type_name -> quarry.v1.StepRequest
-	0,  // 17: quarry.v1.Insight.Builds:input_type -> quarry.v1.BuildsRequest
-	3,  // 18: quarry.v1.Insight.Waits:input_type -> quarry.v1.WaitsRequest
-	6,  // 19: quarry.v1.Insight.Timeline:input_type -> quarry.v1.TimelineRequest
-	10, // 20: quarry.v1.Insight.Resolve:input_type -> quarry.v1.StepRequest
-	12, // 21: quarry.v1.Insight.Compare:input_type -> quarry.v1.CompareRequest
-	14, // 22: quarry.v1.Insight.Log:input_type -> quarry.v1.LogRequest
-	1,  // 23: quarry.v1.Insight.Builds:output_type -> quarry.v1.BuildsPage
-	4,  // 24: quarry.v1.Insight.Waits:output_type -> quarry.v1.BuildWaits
-	7,  // 25: quarry.v1.Insight.Timeline:output_type -> quarry.v1.BuildTimeline
-	11, // 26: quarry.v1.Insight.Resolve:output_type -> quarry.v1.ResolvedStep
-	13, // 27: quarry.v1.Insight.Compare:output_type -> quarry.v1.Comparison
-	15, // 28: quarry.v1.Insight.Log:output_type -> quarry.v1.LogPiece
-	23, // [23:29] is the sub-list for method output_type
-	17, // [17:23] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	21, // 10: quarry.v1.ResolvedStep.inputs:type_name -> quarry.v1.NamedNode
+	22, // 11: quarry.v1.ResolvedStep.entry:type_name -> quarry.v1.TraceEntry
+	23, // 12: quarry.v1.ResolvedStep.failure:type_name -> quarry.v1.Failure
+	24, // 13: quarry.v1.SearchResult.steps:type_name -> quarry.v1.StepLine
+	10, // 14: quarry.v1.CompareRequest.step:type_name -> quarry.v1.StepRequest
+	11, // 15: quarry.v1.Comparison.step:type_name -> quarry.v1.ResolvedStep
+	11, // 16: quarry.v1.Comparison.earlier:type_name -> quarry.v1.ResolvedStep
+	10, // 17: quarry.v1.LogRequest.step:type_name -> quarry.v1.StepRequest
+	0,  // 18: quarry.v1.Insight.Builds:input_type -> quarry.v1.BuildsRequest
+	3,  // 19: quarry.v1.Insight.Waits:input_type -> quarry.v1.WaitsRequest
+	6,  // 20: quarry.v1.Insight.Timeline:input_type -> quarry.v1.TimelineRequest
+	10, // 21: quarry.v1.Insight.Resolve:input_type -> quarry.v1.StepRequest
+	12, // 22: quarry.v1.Insight.Search:input_type -> quarry.v1.SearchRequest
+	14, // 23: quarry.v1.Insight.Compare:input_type -> quarry.v1.CompareRequest
+	16, // 24: quarry.v1.Insight.Log:input_type -> quarry.v1.LogRequest
+	1,  // 25: quarry.v1.Insight.Builds:output_type -> quarry.v1.BuildsPage
+	4,  // 26: quarry.v1.Insight.Waits:output_type -> quarry.v1.BuildWaits
+	7,  // 27: quarry.v1.Insight.Timeline:output_type -> quarry.v1.BuildTimeline
+	11, // 28: quarry.v1.Insight.Resolve:output_type -> quarry.v1.ResolvedStep
+	13, // 29: quarry.v1.Insight.Search:output_type -> quarry.v1.SearchResult
+	15, // 30: quarry.v1.Insight.Compare:output_type -> quarry.v1.Comparison
+	17, // 31: quarry.v1.Insight.Log:output_type -> quarry.v1.LogPiece
+	25, // [25:32] is the sub-list for method output_type
+	18, // [18:25] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_insight_proto_init() }
@@ -1352,6 +1488,7 @@ func file_insight_proto_init() {
 		return
 	}
 	file_common_proto_init()
+	file_scheduler_proto_init()
 	file_work_proto_init()
 	file_insight_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
@@ -1360,7 +1497,7 @@ func file_insight_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_insight_proto_rawDesc), len(file_insight_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

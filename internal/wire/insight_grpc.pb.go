@@ -23,6 +23,7 @@ const (
 	Insight_Waits_FullMethodName    = "/quarry.v1.Insight/Waits"
 	Insight_Timeline_FullMethodName = "/quarry.v1.Insight/Timeline"
 	Insight_Resolve_FullMethodName  = "/quarry.v1.Insight/Resolve"
+	Insight_Search_FullMethodName   = "/quarry.v1.Insight/Search"
 	Insight_Compare_FullMethodName  = "/quarry.v1.Insight/Compare"
 	Insight_Log_FullMethodName      = "/quarry.v1.Insight/Log"
 )
@@ -42,6 +43,8 @@ type InsightClient interface {
 	Timeline(ctx context.Context, in *TimelineRequest, opts ...grpc.CallOption) (*BuildTimeline, error)
 	// A step as the build resolved it.
 	Resolve(ctx context.Context, in *StepRequest, opts ...grpc.CallOption) (*ResolvedStep, error)
+	// The steps, cached ones too, whose names hold a text.
+	Search(ctx context.Context, in *SearchRequest, opts ...grpc.CallOption) (*SearchResult, error)
 	// The earlier run that is most like a step.
 	Compare(ctx context.Context, in *CompareRequest, opts ...grpc.CallOption) (*Comparison, error)
 	// What a step has printed, with a workspace's own paths.
@@ -96,6 +99,16 @@ func (c *insightClient) Resolve(ctx context.Context, in *StepRequest, opts ...gr
 	return out, nil
 }
 
+func (c *insightClient) Search(ctx context.Context, in *SearchRequest, opts ...grpc.CallOption) (*SearchResult, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SearchResult)
+	err := c.cc.Invoke(ctx, Insight_Search_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *insightClient) Compare(ctx context.Context, in *CompareRequest, opts ...grpc.CallOption) (*Comparison, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Comparison)
@@ -140,6 +153,8 @@ type InsightServer interface {
 	Timeline(context.Context, *TimelineRequest) (*BuildTimeline, error)
 	// A step as the build resolved it.
 	Resolve(context.Context, *StepRequest) (*ResolvedStep, error)
+	// The steps, cached ones too, whose names hold a text.
+	Search(context.Context, *SearchRequest) (*SearchResult, error)
 	// The earlier run that is most like a step.
 	Compare(context.Context, *CompareRequest) (*Comparison, error)
 	// What a step has printed, with a workspace's own paths.
@@ -165,6 +180,9 @@ func (UnimplementedInsightServer) Timeline(context.Context, *TimelineRequest) (*
 }
 func (UnimplementedInsightServer) Resolve(context.Context, *StepRequest) (*ResolvedStep, error) {
 	return nil, status.Error(codes.Unimplemented, "method Resolve not implemented")
+}
+func (UnimplementedInsightServer) Search(context.Context, *SearchRequest) (*SearchResult, error) {
+	return nil, status.Error(codes.Unimplemented, "method Search not implemented")
 }
 func (UnimplementedInsightServer) Compare(context.Context, *CompareRequest) (*Comparison, error) {
 	return nil, status.Error(codes.Unimplemented, "method Compare not implemented")
@@ -265,6 +283,24 @@ func _Insight_Resolve_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Insight_Search_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SearchRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(InsightServer).Search(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Insight_Search_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(InsightServer).Search(ctx, req.(*SearchRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Insight_Compare_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(CompareRequest)
 	if err := dec(in); err != nil {
@@ -316,6 +352,10 @@ var Insight_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Resolve",
 			Handler:    _Insight_Resolve_Handler,
+		},
+		{
+			MethodName: "Search",
+			Handler:    _Insight_Search_Handler,
 		},
 		{
 			MethodName: "Compare",

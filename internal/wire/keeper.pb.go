@@ -104,6 +104,7 @@ type ProbeResponse struct {
 	Settled       bool   `protobuf:"varint,41,opt,name=settled,proto3" json:"settled,omitempty"`
 	DiskSize      int64  `protobuf:"varint,80,opt,name=disk_size,json=diskSize,proto3" json:"disk_size,omitempty"`
 	DiskAvailable int64  `protobuf:"varint,81,opt,name=disk_available,json=diskAvailable,proto3" json:"disk_available,omitempty"`
+	Bucket        bool   `protobuf:"varint,82,opt,name=bucket,proto3" json:"bucket,omitempty"`               // it keeps blobs in a bucket, and not on its disk
 	CutOff        bool   `protobuf:"varint,90,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"` // its bucket cannot be used
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -188,6 +189,13 @@ func (x *ProbeResponse) GetDiskAvailable() int64 {
 	return 0
 }
 
+func (x *ProbeResponse) GetBucket() bool {
+	if x != nil {
+		return x.Bucket
+	}
+	return false
+}
+
 func (x *ProbeResponse) GetCutOff() bool {
 	if x != nil {
 		return x.CutOff
@@ -204,7 +212,7 @@ const file_keeper_proto_rawDesc = "" +
 	"\x14recorded_incarnation\x18\x01 \x01(\x06R\x13recordedIncarnation\x12\x16\n" +
 	"\x06period\x18\x14 \x01(\rR\x06period\x12\x18\n" +
 	"\ahorizon\x18\x15 \x01(\rR\ahorizon\x12\x1a\n" +
-	"\brevision\x18( \x01(\x04R\brevision\"\xf0\x01\n" +
+	"\brevision\x18( \x01(\x04R\brevision\"\x88\x02\n" +
 	"\rProbeResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06synced\x18\x02 \x01(\bR\x06synced\x12\x12\n" +
@@ -212,7 +220,8 @@ const file_keeper_proto_rawDesc = "" +
 	"\brevision\x18( \x01(\x04R\brevision\x12\x18\n" +
 	"\asettled\x18) \x01(\bR\asettled\x12\x1b\n" +
 	"\tdisk_size\x18P \x01(\x03R\bdiskSize\x12%\n" +
-	"\x0edisk_available\x18Q \x01(\x03R\rdiskAvailable\x12\x17\n" +
+	"\x0edisk_available\x18Q \x01(\x03R\rdiskAvailable\x12\x16\n" +
+	"\x06bucket\x18R \x01(\bR\x06bucket\x12\x17\n" +
 	"\acut_off\x18Z \x01(\bR\x06cutOff2I\n" +
 	"\vCacheKeeper\x12:\n" +
 	"\x05Probe\x12\x17.quarry.v1.ProbeRequest\x1a\x18.quarry.v1.ProbeResponseB,Z*github.com/quarrylabs/quarry/internal/wireb\x06proto3"

@@ -786,6 +786,7 @@ type NodeStatus struct {
 	Busy          int32                  `protobuf:"varint,81,opt,name=busy,proto3" json:"busy,omitempty"`                         // of its slots
 	DiskSize      int64                  `protobuf:"varint,82,opt,name=disk_size,json=diskSize,proto3" json:"disk_size,omitempty"` // of a cache node that is up
 	DiskAvailable int64                  `protobuf:"varint,83,opt,name=disk_available,json=diskAvailable,proto3" json:"disk_available,omitempty"`
+	Bucket        bool                   `protobuf:"varint,84,opt,name=bucket,proto3" json:"bucket,omitempty"` // a cache node that is up keeps blobs in a bucket
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -904,6 +905,13 @@ func (x *NodeStatus) GetDiskAvailable() int64 {
 	return 0
 }
 
+func (x *NodeStatus) GetBucket() bool {
+	if x != nil {
+		return x.Bucket
+	}
+	return false
+}
+
 var File_scheduler_proto protoreflect.FileDescriptor
 
 const file_scheduler_proto_rawDesc = "" +
@@ -951,7 +959,7 @@ const file_scheduler_proto_rawDesc = "" +
 	"\rStatusRequest\"T\n" +
 	"\rClusterStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12+\n" +
-	"\x05nodes\x18\x02 \x03(\v2\x15.quarry.v1.NodeStatusR\x05nodes\"\xb6\x02\n" +
+	"\x05nodes\x18\x02 \x03(\v2\x15.quarry.v1.NodeStatusR\x05nodes\"\xce\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -967,7 +975,8 @@ const file_scheduler_proto_rawDesc = "" +
 	"\bplatform\x18P \x01(\fR\bplatform\x12\x12\n" +
 	"\x04busy\x18Q \x01(\x05R\x04busy\x12\x1b\n" +
 	"\tdisk_size\x18R \x01(\x03R\bdiskSize\x12%\n" +
-	"\x0edisk_available\x18S \x01(\x03R\rdiskAvailable2\xf8\x03\n" +
+	"\x0edisk_available\x18S \x01(\x03R\rdiskAvailable\x12\x16\n" +
+	"\x06bucket\x18T \x01(\bR\x06bucket2\xf8\x03\n" +
 	"\tScheduler\x12C\n" +
 	"\vWatchLeader\x12\x1d.quarry.v1.WatchLeaderRequest\x1a\x13.quarry.v1.Standing0\x01\x12=\n" +
 	"\x06Submit\x12\x18.quarry.v1.SubmitRequest\x1a\x19.quarry.v1.SubmitResponse\x12:\n" +

@@ -72,6 +72,13 @@ func (r *Recording) Wanted(wants []step.Want, now time.Time, crowded bool) {
 	r.wanted = append(r.wanted, batch)
 }
 
+// Abandoned says whether the Recording has given up.
+func (r *Recording) Abandoned() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.abandoned
+}
+
 // Answered notes that it has stopped waiting for some.
 func (r *Recording) Answered(answers []step.Answer, now time.Time) {
 	r.mu.Lock()
@@ -166,21 +173,21 @@ func KeyOf(id []byte) (key Key) {
 	return key
 }
 
-// Encode returns the stored form of spans, which it changes.
-func Encode(spans []*wire.Span) ([]byte, error) {
-	for _, span := range spans {
+// Encode returns the stored form of timings, whose spans it changes.
+func Encode(timings *wire.StoredSpans) ([]byte, error) {
+	for _, span := range timings.GetSpans() {
 		if span.GetState() == wire.SpanRan {
 			span.Name, span.Id = nil, span.GetId()[:min(len(span.GetId()), len(Key{}))]
 		}
 	}
-	return proto.MarshalOptions{}.MarshalAppend([]byte(header), &wire.StoredSpans{Spans: spans})
+	return proto.MarshalOptions{}.MarshalAppend([]byte(header), timings)
 }
 
 // Decode reads what Encode wrote.
-func Decode(data []byte) ([]*wire.Span, error) {
+func Decode(data []byte) (*wire.StoredSpans, error) {
 	var stored wire.StoredSpans
 	if body, known := bytes.CutPrefix(data, []byte(header)); !known || proto.Unmarshal(body, &stored) != nil {
 		return nil, errors.New("the build's timings are not in a format that this version of Quarry can read")
 	}
-	return stored.GetSpans(), nil
+	return &stored, nil
 }

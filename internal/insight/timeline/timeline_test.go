@@ -63,7 +63,7 @@ func TestSlicesNest(t *testing.T) {
 }
 
 func FuzzDecode(f *testing.F) {
-	seed, err := Encode([]*wire.Span{{Name: []byte("a"), Id: make([]byte, 32), State: wire.SpanRan, Wanted: 1, Ended: 2}})
+	seed, err := Encode(&wire.StoredSpans{Whole: true, Spans: []*wire.Span{{Name: []byte("a"), Id: make([]byte, 32), State: wire.SpanRan, Wanted: 1, Ended: 2}}})
 	if err != nil {
 		f.Fatal(err)
 	}
@@ -78,7 +78,7 @@ func FuzzDecode(f *testing.F) {
 			t.Fatal("another version was accepted")
 		}
 		encoded, _ := Encode(spans)
-		if again, err := Decode(encoded); err != nil || !slices.EqualFunc(again, spans, func(a, b *wire.Span) bool { return proto.Equal(a, b) }) {
+		if again, err := Decode(encoded); err != nil || !proto.Equal(again, spans) {
 			t.Fatalf("the spans changed: %v", err)
 		}
 	})

@@ -155,7 +155,7 @@ func (a *application) succeed(fact *wire.StepSucceeded) Outcome {
 	slices.SortStableFunc(result.Outputs, func(a, b content.Entry) int { return strings.Compare(a.Name, b.Name) })
 	switch entry := a.trace[result.ID]; {
 	case entry != nil && !slices.Equal(entry.Outputs, result.Outputs):
-		a.flag(entry, result)
+		a.flag(entry, result, fact.GetOrigin())
 		return Outcome{Verdict: Differs, Entry: entry}
 	case a.stale(fact.GetReceipts()):
 		// Even for an equal result: it may be a rerun whose purpose is to restore lost bytes.
@@ -177,7 +177,7 @@ func (a *application) succeed(fact *wire.StepSucceeded) Outcome {
 }
 
 // flag stores a conflict, once for each distinct rejected result.
-func (a *application) flag(entry, rejected *step.Entry) {
+func (a *application) flag(entry, rejected *step.Entry, origin *wire.Origin) {
 	outputs := sumOutputs(rejected.Outputs)
 	key := slices.Concat([]byte{disk.PrefixConflict}, entry.ID[:], outputs[:])
 	stored, err := a.disk.Get(key)
@@ -188,6 +188,7 @@ func (a *application) flag(entry, rejected *step.Entry) {
 	a.conflicts[string(key)] = true
 	a.write(key, &wire.Conflict{
 		Id: entry.ID[:], Recorded: wire.FromOutputs(entry.Outputs), Rejected: wire.FromOutputs(rejected.Outputs), Builder: rejected.Builder,
+		Origin: origin,
 	})
 }
 

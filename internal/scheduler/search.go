@@ -1,0 +1,37 @@
+package scheduler
+
+import (
+	"context"
+	"strings"
+
+	"github.com/quarrylabs/quarry/internal/evaluator"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// stepsPerSearch bounds the steps that Search names.
+const stepsPerSearch = 100
+
+// Search implements wire.InsightServer.
+func (s *scheduler) Search(ctx context.Context, request *wire.SearchRequest) (*wire.SearchResult, error) {
+	result, sought := &wire.SearchResult{}, strings.ToLower(string(request.GetText()))
+	return result, s.lead(ctx, func(ctx context.Context, t *term) error {
+		record, active, err := t.find(ctx, request.GetBuild())
+		if active != nil {
+			record, err = t.ledger.State().Build(record.GetId()) // it may have gained a platform's image
+		}
+		if err != nil {
+			return err
+		}
+		return t.survey(ctx, record, "", func(survey *evaluator.Survey) error {
+			for line := range survey.Steps() {
+				if !strings.Contains(strings.ToLower(line.Name), sought) {
+					continue
+				}
+				if result.Total++; result.GetTotal() <= stepsPerSearch {
+					result.Steps = append(result.Steps, &wire.StepLine{Name: []byte(line.Name), Id: line.ID[:], How: line.How, Entry: wire.FromEntry(line.Entry)})
+				}
+			}
+			return nil
+		})
+	})
+}
