@@ -12,7 +12,7 @@ const (
 	// stragglerWait is how long after the latest builder's return a new leader
 	// waits for the others.
 	stragglerWait = 2 * time.Second
-	// orphanWait is how long an adopted step runs before some build must want it.
+	// orphanWait is how long an adopted step runs, at least, before some build must want it.
 	orphanWait = 10 * time.Second
 )
 
@@ -22,6 +22,7 @@ type takeover struct {
 	expected    int
 	anyArrived  bool
 	lastArrival time.Duration
+	unheard     bool // see SetUnheard
 }
 
 func (t *takeover) holding() bool { return t.expected > 0 }
@@ -111,15 +112,28 @@ func (d *Dispatcher) adopt(b *builder, lease *wire.Lease) *attempt {
 	return a
 }
 
-func (d *Dispatcher) dropOrphans() {
-	due := slices.IndexFunc(d.orphans, func(t *task) bool { return t.spec == nil && t.state != ended && d.now-t.since < orphanWait })
-	if due < 0 {
-		due = len(d.orphans)
+// SetUnheard says whether some inherited build has yet to state all its wants. Meanwhile, no adopted step is stopped.
+func (d *Dispatcher) SetUnheard(unheard bool) { d.takeover.unheard = unheard }
+
+// Restate lets a build repeat wants from now on, as it does when its evaluator has changed or reconnected.
+func (d *Dispatcher) Restate(buildID string) { d.builds[buildID].restating = true }
+
+// keepForUnheard makes an orphan of an adopted step that has lost its last waiter, if another may yet come.
+func (d *Dispatcher) keepForUnheard(t *task) bool {
+	if !d.takeover.unheard || !slices.ContainsFunc(t.attempts, func(a *attempt) bool { return a.name.term != d.config.Term }) {
+		return false
 	}
-	for _, t := range d.orphans[:due] {
-		if t.spec == nil && t.state != ended {
+	d.orphans = append(d.orphans, t)
+	return true
+}
+
+func (d *Dispatcher) dropOrphans() {
+	for ; len(d.orphans) > 0 && !d.takeover.unheard; d.orphans = d.orphans[1:] {
+		if t := d.orphans[0]; t.needed == 0 && t.state != ended {
+			if t.spec == nil && d.now-t.since < orphanWait {
+				return
+			}
 			d.end(t)
 		}
 	}
-	d.orphans = d.orphans[due:]
 }

@@ -57,6 +57,7 @@ type build struct {
 	id, user   string
 	inherited  bool // accepted under an earlier leader
 	dropped    bool
+	restating  bool // see Restate
 	restarting bool // a BuildRestarted is on its way into the ledger
 	shares     []*buildShare
 	tasks      []*task
@@ -92,14 +93,14 @@ func (d *Dispatcher) DropBuild(id string) {
 		s.close()
 	}
 	for _, t := range b.tasks {
-		if t.needed--; t.needed == 0 && t.state != ended {
+		if t.needed--; t.needed == 0 && t.state != ended && !d.keepForUnheard(t) {
 			d.end(t)
 		}
 	}
 	b.tasks, b.shares, b.started, b.parked = nil, nil, nil, nil
 }
 
-// Want asks for steps on behalf of a build, which must not be waiting for them already.
+// Want asks for steps on behalf of a build, which must not be waiting for them already, but see Restate.
 func (d *Dispatcher) Want(buildID string, wants []step.Want) {
 	b := d.builds[buildID]
 	if b == nil {
@@ -117,6 +118,9 @@ func (d *Dispatcher) Want(buildID string, wants []step.Want) {
 		}
 		if t == nil {
 			t = d.newTask(key)
+		}
+		if b.restating && slices.ContainsFunc(t.waiters, func(w waiter) bool { return w.build == b }) {
+			continue
 		}
 		if t.failure != nil && b.inherited {
 			d.answer(b, step.Answer{ID: want.ID, Failure: t.failure})

@@ -119,6 +119,7 @@ func (r *Replica) apply(entries []*raftpb.Entry) error {
 	if err != nil {
 		return err
 	}
+	r.state.Reached(entries[len(entries)-1].GetTerm())
 	if len(outcomes) > 0 {
 		r.env.Applied(outcomes)
 	}

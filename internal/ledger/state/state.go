@@ -27,6 +27,7 @@ type State struct {
 	hot      *hotSet
 	codec    atomic.Pointer[codec]
 	calendar atomic.Pointer[wire.Calendar]
+	position atomic.Pointer[Position]
 
 	quarantine atomic.Pointer[step.Quarantine] // the rules, as they are tried
 
@@ -56,6 +57,7 @@ func New(d *disk.Disk) *State {
 func (s *State) Load() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.position.Store(&Position{Loads: s.Position().Loads + 1})
 	s.hot.clear()
 	codec, err := loadCodec(s.disk)
 	if err != nil {
