@@ -40,8 +40,9 @@ func (c Commit) With(edits ...Edit) Commit {
 func (r *Repo) First(kind Kind) int { return r.byKind[kind][0] }
 
 // History returns distinct commits with the mix of a working day: most touch a few sources, some only
-// a comment, some a header, and one in 50 a core header. Each is its own change on top of the trunk,
-// and lands on the trunk lag commits later. So a lag of 1 is a straight line.
+// a comment, some a header, one in 50 a core header, and one in 20 a hundred sources all over the tree.
+// Each is its own change on top of the trunk, and lands on the trunk lag commits later. So a lag of 1
+// is a straight line.
 func (r *Repo) History(count, lag int) []Commit {
 	random := rand.New(rand.NewPCG(r.Seed, 2))
 	commits, changes := make([]Commit, count), make([][]Edit, count)
@@ -51,7 +52,7 @@ func (r *Repo) History(count, lag int) []Commit {
 			trunk = trunk.With(changes[i-lag]...)
 		}
 		revision := uint32(i + 1)
-		changes[i] = r.editSources(random, revision)
+		changes[i] = append(r.editSources(random, revision), Edit{File: r.First(RevisionFile), Revision: revision})
 		also := func(kind Kind) {
 			changes[i] = append(changes[i], Edit{File: r.pick(random, kind), Revision: revision})
 		}
@@ -59,6 +60,10 @@ func (r *Repo) History(count, lag int) []Commit {
 		case i%50 == 25:
 			// Always the same header: two that landed together would rebuild everything once more.
 			changes[i] = append(changes[i], Edit{File: r.First(CoreHeader), Revision: revision})
+		case i%20 == 10:
+			for range 100 {
+				changes[i] = append(changes[i], Edit{File: r.byKind[Source][random.IntN(len(r.byKind[Source]))], Revision: revision})
+			}
 		case percent < 3:
 			also(AreaHeader)
 		case percent < 5:

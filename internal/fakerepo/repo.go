@@ -46,6 +46,7 @@ const (
 	CoreHeader
 	SchemaFile
 	BuildFile
+	RevisionFile // only configure reads it
 	kinds
 )
 
@@ -78,6 +79,7 @@ func New(options Options) *Repo {
 		}
 		r.addArea(random, name, modules*(i+1)/areas-modules*i/areas)
 	}
+	r.add(File{Path: plan.RevisionPath, Kind: RevisionFile})
 	workspace := []string{options.String()}
 	for _, module := range r.Modules {
 		workspace = append(workspace, module.Dir)

@@ -37,7 +37,7 @@ type localNode struct {
 }
 
 // openFarm finds the cluster that QUARRY_CONFIG names, or starts one.
-func (b *bench) openFarm(ctx context.Context) (f *farm, err error) {
+func (b *benchmark) openFarm(ctx context.Context) (f *farm, err error) {
 	f = &farm{config: os.Getenv("QUARRY_CONFIG"), stop: func() error { return nil }}
 	nodesFile := b.nodesFile
 	if f.config == "" {
@@ -53,14 +53,14 @@ func (b *bench) openFarm(ctx context.Context) (f *farm, err error) {
 		return nil, errors.New("--fault needs --nodes for the cluster that QUARRY_CONFIG names")
 	}
 	f.observer = runner.Client{Program: b.quarry, Config: f.config, Home: b.newPath("home")}
-	if err := f.survey(ctx, nodesFile); err != nil {
+	if err := f.inspect(ctx, nodesFile); err != nil {
 		return nil, errors.Join(err, f.stop())
 	}
 	return f, nil
 }
 
 // up runs `quarry up` until it is ready.
-func (b *bench) up(ctx context.Context, dir string) (stop func() error, err error) {
+func (b *benchmark) up(ctx context.Context, dir string) (stop func() error, err error) {
 	command := exec.Command(b.quarry, "up", "--dir", dir, "--builders", strconv.Itoa(b.builders), "--slots", strconv.Itoa(b.slots))
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
 	var stderr strings.Builder
@@ -94,7 +94,7 @@ func (b *bench) up(ctx context.Context, dir string) (stop func() error, err erro
 	return nil, errors.Join(errors.New("quarry up ended before it was ready"), stop())
 }
 
-func (f *farm) survey(ctx context.Context, nodesFile string) error {
+func (f *farm) inspect(ctx context.Context, nodesFile string) error {
 	status, err := f.observer.Status(ctx)
 	if err != nil {
 		return err

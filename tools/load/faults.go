@@ -2,8 +2,10 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
+	"os/exec"
 	"slices"
 	"strings"
 	"syscall"
@@ -12,46 +14,90 @@ import (
 	"github.com/prometheus/procfs"
 )
 
-// faults are the signals that --fault can send, each to one node with a role. The scheduler is the leader.
-var faults = map[string]struct {
-	role   string
-	signal syscall.Signal
-}{
-	"kill-leader":  {"scheduler", syscall.SIGKILL},
-	"pause-leader": {"scheduler", syscall.SIGSTOP},
-	"kill-builder": {"builder", syscall.SIGKILL},
-	"kill-cache":   {"cache", syscall.SIGKILL},
+// A fault is a signal to one node with a role, or to all of them. The one scheduler is the leader.
+type fault struct {
+	role    string
+	signal  syscall.Signal
+	restart bool // all of them, at once
+}
+
+var faults = map[string]fault{
+	"kill-leader":        {role: "scheduler", signal: syscall.SIGKILL},
+	"pause-leader":       {role: "scheduler", signal: syscall.SIGSTOP},
+	"restart-schedulers": {role: "scheduler", signal: syscall.SIGKILL, restart: true},
+	"kill-builder":       {role: "builder", signal: syscall.SIGKILL},
+	"pause-builder":      {role: "builder", signal: syscall.SIGSTOP},
+	"kill-cache":         {role: "cache", signal: syscall.SIGKILL},
+	"pause-cache":        {role: "cache", signal: syscall.SIGSTOP},
 }
 
 func faultNames() string { return strings.Join(slices.Sorted(maps.Keys(faults)), ", ") }
 
 // causeFaults causes the named faults, and wakes what it paused when ctx ends. It fails if ctx ends
 // before the last of them, since the builds then did not meet it.
-func (b *bench) causeFaults(ctx context.Context, names []string, after time.Duration) error {
+func (b *benchmark) causeFaults(ctx context.Context, names []string, after time.Duration) error {
 	start := time.Now()
 	for i, name := range names {
 		if sleep(ctx, after+time.Duration(i)*time.Second-time.Since(start)) != nil {
 			return fmt.Errorf("the builds ended before %s: lower --fault-after", name)
 		}
-		fault := faults[name]
-		node, err := b.farm.victim(ctx, fault.role)
-		if err == nil {
-			err = syscall.Kill(node.PID, fault.signal)
-		}
+		wake, err := b.cause(ctx, name)
 		if err != nil {
 			return fmt.Errorf("%s: %w", name, err)
 		}
-		if fault.signal == syscall.SIGSTOP {
-			defer func() { _ = syscall.Kill(node.PID, syscall.SIGCONT) }()
-		}
-		b.printf("  %s: %s, at %.1f s\n", name, node.Name, time.Since(start).Seconds())
+		defer wake()
+		b.printf("  %s at %.1f s\n", name, time.Since(start).Seconds())
 	}
 	<-ctx.Done()
 	return nil
 }
 
-// victim finds a live node with a role. It checks the command line, since a pid in nodes.json may
-// have passed to another process.
+// cause causes one fault, and returns a function that wakes what it paused.
+func (b *benchmark) cause(ctx context.Context, name string) (wake func(), err error) {
+	f := faults[name]
+	if f.restart {
+		return func() {}, b.farm.restart(ctx, f.role)
+	}
+	node, err := b.farm.victim(ctx, f.role)
+	if err != nil {
+		return nil, err
+	}
+	return func() { node.signal(syscall.SIGCONT) }, syscall.Kill(node.PID, f.signal)
+}
+
+// restart kills the nodes of a role and starts them again, also those that were dead.
+func (f *farm) restart(ctx context.Context, role string) error {
+	for _, node := range f.nodes {
+		if node.Role == role {
+			node.signal(syscall.SIGKILL)
+		}
+	}
+	for i, node := range f.nodes {
+		if node.Role != role {
+			continue
+		}
+		for node.exists() { // it may hold its port until then
+			if err := sleep(ctx, 5*time.Millisecond); err != nil {
+				return err
+			}
+		}
+		command := exec.Command(node.Argv[0], node.Argv[1:]...)
+		if err := command.Start(); err != nil {
+			return err
+		}
+		f.nodes[i].PID = command.Process.Pid
+		go func() { _ = command.Wait() }()
+		if stop := f.stop; f.startedIn > 0 {
+			f.stop = func() error {
+				_ = command.Process.Kill()
+				return stop()
+			}
+		}
+	}
+	return nil
+}
+
+// victim finds a live node with a role.
 func (f *farm) victim(ctx context.Context, role string) (localNode, error) {
 	var leader string
 	if role == "scheduler" {
@@ -62,14 +108,27 @@ func (f *farm) victim(ctx context.Context, role string) (localNode, error) {
 		leader = status.Leader
 	}
 	for _, node := range f.nodes {
-		if node.Role != role || role == "scheduler" && node.Name != leader {
-			continue
-		}
-		if process, err := procfs.NewProc(node.PID); err == nil {
-			if argv, err := process.CmdLine(); err == nil && len(argv) > 0 && slices.Equal(argv, node.Argv) {
-				return node, nil
-			}
+		if node.Role == role && (role != "scheduler" || node.Name == leader) && node.runs() {
+			return node, nil
 		}
 	}
-	return localNode{}, fmt.Errorf("no such %s is running on this machine", role)
+	return localNode{}, errors.New("no such " + role + " is running on this machine")
+}
+
+func (n localNode) exists() bool { return syscall.Kill(n.PID, 0) == nil }
+
+// runs checks the command line, since a pid in nodes.json may have passed to another process.
+func (n localNode) runs() bool {
+	process, err := procfs.NewProc(n.PID)
+	if err != nil {
+		return false
+	}
+	argv, err := process.CmdLine()
+	return err == nil && len(argv) > 0 && slices.Equal(argv, n.Argv)
+}
+
+func (n localNode) signal(signal syscall.Signal) {
+	if n.runs() {
+		_ = syscall.Kill(n.PID, signal)
+	}
 }

@@ -19,7 +19,7 @@ import (
 // TestOnARealCluster runs small workloads, which check their own results.
 func TestOnARealCluster(t *testing.T) {
 	t.Setenv("QUARRY_CONFIG", "")
-	b := &bench{dir: t.TempDir()}
+	b := &benchmark{dir: t.TempDir()}
 	quarry, err := b.program(t.Context(), "", "cmd/quarry")
 	if err != nil {
 		t.Fatal(err)
@@ -28,6 +28,9 @@ func TestOnARealCluster(t *testing.T) {
 		{"main --steps 70", "comment edit: ran 2 of"},
 		{"day --steps 70 --builds 6 --rate 20 --checkouts 2 --lag 2", "6 builds in"},
 		{"warm-storm --steps 70 --builds 2", "s: configure on builder-"},
+		{"in-flight --steps 70 --builds 8 --fault restart-schedulers", "sampled builds were evaluated again"},
+		{"headers --steps 5", "ran 0 of 5 steps"},
+		{"flat --steps 5", "ran 0 of 5 steps"},
 		{"chain --steps 5", "ran 5 of 5 steps"},
 		{"interfaces --steps 5", "a recipe of 50 steps"},
 	} {
@@ -48,9 +51,9 @@ func TestOnARealCluster(t *testing.T) {
 	}
 }
 
-// TestACrew has two drivers share a workload. Each checks all the builds, and the count of executions.
-func TestACrew(t *testing.T) {
-	b := &bench{dir: t.TempDir(), options: options{builders: 2, slots: 4, timeout: time.Minute}}
+// TestSeveralDrivers has two drivers share a workload. Each checks all the builds, and the count of executions.
+func TestSeveralDrivers(t *testing.T) {
+	b := &benchmark{dir: t.TempDir(), options: options{builders: 2, slots: 4, timeout: time.Minute}}
 	t.Setenv("QUARRY_CONFIG", "")
 	var err error
 	if b.quarry, err = b.program(t.Context(), "", "cmd/quarry"); err != nil {
@@ -68,7 +71,7 @@ func TestACrew(t *testing.T) {
 	}
 	_ = listener.Close()
 
-	for want, seeds := range map[string][]string{"5 builds in": {"1", "1"}, "joining the crew": {"1", "2"}} {
+	for want, seeds := range map[string][]string{"5 builds in": {"1", "1"}, "joining the drivers": {"1", "2"}} {
 		var members sync.WaitGroup
 		for member, seed := range seeds {
 			members.Go(func() {
@@ -76,7 +79,7 @@ func TestACrew(t *testing.T) {
 				command := newRootCommand()
 				command.SetOut(&out)
 				command.SetArgs([]string{"warm-storm", "--steps=70", "--builds=5", "--time-scale=0", "--quarry", b.quarry, "--dir", b.dir,
-					"--seed", seed, "--crew", listener.Addr().String(), "--members=2", "--member", strconv.Itoa(member)})
+					"--seed", seed, "--drivers", listener.Addr().String(), "--members=2", "--member", strconv.Itoa(member)})
 				if err := command.ExecuteContext(t.Context()); !strings.Contains(fmt.Sprint(&out, err), want) {
 					t.Errorf("member %d: want %q, got %v after:\n%s", member, want, err, &out)
 				}

@@ -28,7 +28,7 @@ func main() {
 type workload struct {
 	name, about string
 	defaults    shape
-	run         func(context.Context, *bench) error
+	run         func(context.Context, *benchmark) error
 }
 
 var workloads = []workload{
@@ -37,6 +37,9 @@ var workloads = []workload{
 	{"warm-storm", "Submit many commits at once, each a few files from a built base", shape{steps: 40000, builds: 200}, runWarmStorm},
 	{"cold-storm", "Submit many commits at once, with nothing built", shape{steps: 40000, builds: 200}, runColdStorm},
 	{"hog", "Submit small builds while one cold build fills the farm", shape{steps: 40000, builds: 40, rate: 2}, runHog},
+	{"in-flight", "Keep many builds unfinished, each with scattered new steps, and time a cached one", shape{steps: 40000, builds: 2000}, runInFlight},
+	{"headers", "Rebuild a recipe whose steps list 210 headers each", shape{steps: 40000}, runHeaders},
+	{"flat", "Rebuild a recipe whose steps each add a file to one large directory", shape{steps: 4000}, runFlat},
 	{"trivial", "Run many independent trivial steps", shape{steps: 40000}, runTrivial},
 	{"chain", "Run a chain of trivial steps", shape{steps: 1000}, runChain},
 	{"listed", "Rebuild a recipe that lists its steps, with no change and with one", shape{steps: 40000}, runListed},
@@ -86,7 +89,7 @@ func newWorkloadCommand(w workload, o *options) *cobra.Command {
 			if err := s.check(w.defaults); err != nil {
 				return err
 			}
-			b := &bench{options: *o, shape: s, out: command.OutOrStdout()}
+			b := &benchmark{options: *o, shape: s, out: command.OutOrStdout()}
 			return b.run(command.Context(), w)
 		},
 	}
@@ -99,8 +102,8 @@ func newWorkloadCommand(w workload, o *options) *cobra.Command {
 		flags.DurationVar(&s.faultAfter, "fault-after", 0, "when to cause the first (default: half way through the arrivals, at least 2s)")
 		flags.StringVar(&s.nodesFile, "nodes", "", "nodes.json of the QUARRY_CONFIG cluster, if it is on this machine: allows faults and usage figures")
 		flags.BoolVar(&s.disturbed, "disturbed", false, "other work or faults reach the cluster meanwhile: print the executions, but do not gate on them")
-		flags.StringVar(&s.crewAddress, "crew", "", "to share the builds among several machines, run the same command on each, with this HOST:PORT of member 0")
-		flags.IntVar(&s.members, "members", 1, "machines in the crew")
+		flags.StringVar(&s.firstDriver, "drivers", "", "to share the builds among several machines, run the same command on each, with this HOST:PORT of member 0")
+		flags.IntVar(&s.members, "members", 1, "machines that share the builds")
 		flags.IntVar(&s.member, "member", 0, "which of them this is, from 0")
 		flags.StringVar(&s.timeline, "timeline", "", "write each build's times to this CSV file")
 	}
@@ -110,6 +113,7 @@ func newWorkloadCommand(w workload, o *options) *cobra.Command {
 	}
 	if s.lag > 0 {
 		flags.IntVar(&s.lag, "lag", s.lag, "a commit lands on the trunk this many commits after it is built; 1 is a straight line")
+		flags.Float64Var(&s.packageScale, "package-scale", 1, "multiplies the inputs of the last step; at 1 they are 1 MiB for each 120 steps")
 	}
 	return command
 }

@@ -12,45 +12,50 @@ import (
 	"github.com/quarrylabs/quarry/internal/fakerepo"
 	"github.com/quarrylabs/quarry/internal/fakerepo/oracle"
 	"github.com/quarrylabs/quarry/internal/fakerepo/plan"
+	"github.com/quarrylabs/quarry/internal/fakerepo/toolchain"
 )
 
-// monorepo is a fake repository, and the oracle of its builds on the bench's cluster.
+// monorepo is a fake repository, and the oracle of its builds on the benchmark's cluster.
 type monorepo struct {
-	*bench
+	*benchmark
 	repo   *fakerepo.Repo
 	base   *fakerepo.Checkout // only ever cloned
 	oracle *oracle.Oracle
 	epoch  time.Time // zero on the oracle's clock
 }
 
-func (b *bench) newMonorepo(ctx context.Context, seed uint64) (m *monorepo, err error) {
+func (b *benchmark) newMonorepo(ctx context.Context, seed uint64) (m *monorepo, err error) {
 	if b.tool, err = b.program(ctx, b.tool, "tools/faketool"); err != nil {
 		return nil, err
 	}
 	options := fakerepo.Options{Settings: b.settings, Steps: b.steps, SourceScale: b.sourceScale}
 	options.Seed = seed
-	m = &monorepo{bench: b, repo: fakerepo.New(options), epoch: time.Now()}
+	m = &monorepo{benchmark: b, repo: fakerepo.New(options), epoch: time.Now()}
 	if m.base, err = m.repo.Checkout(b.newPath("base"), b.tool); err != nil {
 		return nil, err
 	}
-	configure, err := m.timeConfigure(ctx)
-	if err != nil {
-		return nil, err
+	var configure time.Duration
+	if options.ConfigureTime(0) < time.Second { // or its work fits well within the time that it sleeps
+		if configure, err = m.timeConfigure(ctx); err != nil {
+			return nil, err
+		}
 	}
-	times, err := exchange(ctx, b.crew, map[int]time.Duration{b.member: configure})
+	times, err := exchange(ctx, b.drivers, map[int]time.Duration{b.member: configure})
 	if err != nil {
 		return nil, err
 	}
 	configure = slices.Min(slices.Collect(maps.Values(times)))
 	m.oracle = oracle.New(m.repo, configure)
-	b.printf("%d files; durations × %g, outputs × %g, sources × %g; configure counts as %d ms, its time alone outside Quarry\n",
-		len(m.repo.Files), options.TimeScale, options.OutputScale, options.SourceScale, configure.Milliseconds())
+	b.printf("%d files; durations × %g, outputs × %g, sources × %g, packaged inputs × %g; configure counts as at least %d ms\n",
+		len(m.repo.Files), options.TimeScale, options.OutputScale, options.SourceScale, options.PackageScale, configure.Milliseconds())
 	return m, nil
 }
 
 // timeConfigure returns the least of several runs, so that noise never passes for critical path.
 func (m *monorepo) timeConfigure(ctx context.Context) (time.Duration, error) {
 	var times []time.Duration
+	revision := m.repo.Content(m.repo.First(fakerepo.RevisionFile), fakerepo.Version{})
+	asleep := m.repo.ConfigureTime(toolchain.SourceMeaning(revision))
 	for range 5 {
 		command := exec.CommandContext(ctx, m.tool, plan.ToolWord, string(plan.Configure))
 		command.Dir = m.base.Path(".")
@@ -63,7 +68,10 @@ func (m *monorepo) timeConfigure(ctx context.Context) (time.Duration, error) {
 			return 0, err
 		}
 	}
-	return slices.Min(times), nil
+	if least := slices.Min(times); least > asleep+asleep/20 {
+		return least, nil
+	}
+	return 0, nil // it slept, so its work is not what counts
 }
 
 // buildOne builds one commit on an idle cluster, and prints a line about it.
@@ -83,7 +91,7 @@ func (m *monorepo) buildOne(ctx context.Context, label string, commit fakerepo.C
 }
 
 // newBuiltMonorepo returns a repository whose first commit the cluster has built.
-func (b *bench) newBuiltMonorepo(ctx context.Context) (*monorepo, error) {
+func (b *benchmark) newBuiltMonorepo(ctx context.Context) (*monorepo, error) {
 	m, err := b.newMonorepo(ctx, b.settings.Seed)
 	if err != nil {
 		return nil, err

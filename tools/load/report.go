@@ -42,7 +42,7 @@ func (m *monorepo) measure(ctx context.Context, jobs []*job, checkouts int) (*ro
 // explain prints where the time went in the median build of jobs, and in the slowest. It compares the
 // clocks of different machines.
 func (m *monorepo) explain(ctx context.Context, jobs []*job) error {
-	const slowest = 3
+	const slowest = 6
 	jobs = slices.SortedFunc(slices.Values(jobs), func(a, b *job) int { return cmp.Compare(a.added(), b.added()) })
 	for rank, j := range jobs {
 		if m.member > 0 || rank != len(jobs)/2 && rank < len(jobs)-slowest {
@@ -60,7 +60,7 @@ func (m *monorepo) explain(ctx context.Context, jobs []*job) error {
 		}
 		m.printf("  build %s, number %d of %d by added wait, added %.3f s:\n", j.build.ID, rank+1, len(jobs), j.added().Seconds())
 		ready := j.start
-		for _, planned := range m.oracle.Chain(ended) {
+		for _, planned := range m.oracle.Chain(j.forecast, ended) {
 			step := ran[planned.Name]
 			m.printf("    %+.3f s before it started, %+.3f s beyond its own %.3f s: %s on %s\n", step.Started.Sub(ready).Seconds(),
 				(step.Recorded.Sub(step.Started) - planned.Duration).Seconds(), planned.Duration.Seconds(), step.Name, step.Builder)
@@ -110,7 +110,7 @@ func (s sample) String() string {
 	return fmt.Sprintf("p50 %.3f, p99 %.3f, max %.3f", s.percentile(50), s.percentile(99), s.percentile(100))
 }
 
-// floor is the least time that a build could take on a farm with so many slots.
-func (j *job) floor(slots int) time.Duration {
+// lowerBound is the least time that a build could take on a farm with so many slots.
+func (j *job) lowerBound(slots int) time.Duration {
 	return max(j.forecast.CriticalPath, j.forecast.Work/time.Duration(slots))
 }

@@ -45,7 +45,7 @@ type round struct {
 // play submits jobs, which are in the order that they are due, and waits for them all. Each is built by
 // a new client, at a path that no client has seen. The oracle runs afterwards, off the clock.
 func (m *monorepo) play(ctx context.Context, jobs []*job, checkouts int, faults []string) (*round, error) {
-	own := m.crew.share(jobs)
+	own := m.drivers.share(jobs)
 	pool, err := m.cloneFor(ctx, own, min(checkouts, len(own)))
 	if err != nil {
 		return nil, err
@@ -53,7 +53,7 @@ func (m *monorepo) play(ctx context.Context, jobs []*job, checkouts int, faults 
 	r := &round{jobs: jobs, faults: faults, disturbed: m.disturbed}
 	before := m.farm.usage()
 	r.executions, err = m.farm.countExecutions(ctx, func() error {
-		if err := m.crew.meet(ctx); err != nil {
+		if err := m.drivers.meet(ctx); err != nil {
 			return err
 		}
 		start := time.Now()
@@ -69,7 +69,7 @@ func (m *monorepo) play(ctx context.Context, jobs []*job, checkouts int, faults 
 		faulting.Go(func() error { return m.causeFaults(faultCtx, faults, after) })
 		err := m.submit(ctx, own, pool)
 		if err == nil {
-			err = m.crew.pool(ctx, jobs)
+			err = m.drivers.pool(ctx, jobs)
 		}
 		endFaults()
 		return errors.Join(err, faulting.Wait())
@@ -183,7 +183,7 @@ func gateExecutions(executions, needed int) error {
 }
 
 // gateSteps checks the digest of every file of every step of a build, given by step and output name.
-func (b *bench) gateSteps(ctx context.Context, id string, want map[string]map[string]string) error {
+func (b *benchmark) gateSteps(ctx context.Context, id string, want map[string]map[string]string) error {
 	steps, err := b.farm.observer.Steps(ctx, id)
 	if err != nil {
 		return err

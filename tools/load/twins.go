@@ -25,7 +25,7 @@ import (
 // twins are two copies of one configured checkout: ninja builds one, and Quarry the other. Each is moved to
 // the same path for its turn, so outputs that hold the path can be compared too.
 type twins struct {
-	*bench
+	*benchmark
 	project             *project
 	path                string
 	forNinja, forQuarry string
@@ -38,9 +38,9 @@ const buildDir = "build-load"
 // bookkeeping matches what the tools keep in a build directory for themselves.
 var bookkeeping = []string{".ninja_log", ".ninja_deps", ".quarry*"}
 
-func (p *project) checkOut(ctx context.Context, b *bench) (*twins, error) {
+func (p *project) checkOut(ctx context.Context, b *benchmark) (*twins, error) {
 	path := b.newPath("checkout")
-	t := &twins{bench: b, project: p, path: path, forNinja: path + "-ninja", forQuarry: path + "-quarry", client: b.newClient()}
+	t := &twins{benchmark: b, project: p, path: path, forNinja: path + "-ninja", forQuarry: path + "-quarry", client: b.newClient()}
 	configure := []string{"cmake", "-G", "Ninja", "-S", path, "-B", filepath.Join(path, buildDir)}
 	if _, err := os.Stat(filepath.Join(p.source, "meson.build")); err == nil {
 		configure = []string{"meson", "setup", filepath.Join(path, buildDir), path}

@@ -21,7 +21,7 @@ type trial struct {
 }
 
 // runInterfaces times what the other workloads do not. Run it at several --steps and --builders to see how costs grow.
-func runInterfaces(ctx context.Context, b *bench) error {
+func runInterfaces(ctx context.Context, b *benchmark) error {
 	if b.farm.startedIn > 0 {
 		b.printf("up: ready in %.3f s\n", b.farm.startedIn.Seconds())
 	}
@@ -65,15 +65,15 @@ func runInterfaces(ctx context.Context, b *bench) error {
 }
 
 // try runs a command several times, and prints the first time and the median of the others.
-func (b *bench) try(ctx context.Context, client runner.Client, t trial) error {
+func (b *benchmark) try(ctx context.Context, client runner.Client, t trial) error {
 	ctx, cancel := context.WithTimeout(ctx, b.timeout)
 	defer cancel()
 	const repeats = 3
 	var waits, cpus []float64
 	for range 1 + repeats {
 		start := time.Now()
-		out, cpu, err := client.Run(ctx, t.args...)
-		waits, cpus = append(waits, time.Since(start).Seconds()), append(cpus, cpu.Seconds())
+		out, cost, err := client.Run(ctx, t.args...)
+		waits, cpus = append(waits, time.Since(start).Seconds()), append(cpus, cost.CPU.Seconds())
 		if err != nil {
 			return fmt.Errorf("%s: %w", t.label, err)
 		}

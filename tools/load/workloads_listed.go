@@ -17,7 +17,7 @@ import (
 // listing is a checkout whose recipe lists its steps. Each copies one small file with cp, so its output
 // is known without an oracle.
 type listing struct {
-	*bench
+	*benchmark
 	checkout string
 	want     map[string]map[string]string // digests by step and output
 	edits    int
@@ -38,8 +38,8 @@ func copyStep(i int, from string) listedStep {
 	return listedStep{map[string]string{in: from}, []string{"cp", in, "out"}, map[string]string{"out": "out"}}
 }
 
-func (b *bench) newListing() *listing {
-	return &listing{bench: b, checkout: b.newPath("checkout"), want: map[string]map[string]string{}}
+func (b *benchmark) newListing() *listing {
+	return &listing{benchmark: b, checkout: b.newPath("checkout"), want: map[string]map[string]string{}}
 }
 
 func (l *listing) recipe() string { return filepath.Join(l.checkout, "build.json") }
@@ -69,7 +69,7 @@ func (l *listing) writeRecipe(steps map[string]listedStep, output string) error 
 }
 
 // newWideListing lists independent steps, and one without a process that gathers their outputs.
-func (b *bench) newWideListing() (*listing, error) {
+func (b *benchmark) newWideListing() (*listing, error) {
 	l := b.newListing()
 	all := listedStep{Inputs: map[string]string{}}
 	steps := map[string]listedStep{"all": all}
@@ -100,14 +100,14 @@ func (l *listing) time(ctx context.Context, label string, client runner.Client, 
 		return 0, fmt.Errorf("%s: %w", label, err)
 	}
 	elapsed := build.End.Sub(build.Start)
-	l.printf("%s: ran %d of %d steps in %.3f s\n  %s\n", label, executions, l.steps, elapsed.Seconds(), used)
+	l.printf("%s: ran %d of %d steps in %.3f s\n  %s; peak client memory %d MiB\n", label, executions, l.steps, elapsed.Seconds(), used, build.Memory>>20)
 	if l.ninja != "" {
 		err = l.timeNinja(ctx, label)
 	}
 	return elapsed, err
 }
 
-func runTrivial(ctx context.Context, b *bench) error {
+func runTrivial(ctx context.Context, b *benchmark) error {
 	l, err := b.newWideListing()
 	if err != nil {
 		return err
@@ -120,7 +120,7 @@ func runTrivial(ctx context.Context, b *bench) error {
 	return nil
 }
 
-func runChain(ctx context.Context, b *bench) error {
+func runChain(ctx context.Context, b *benchmark) error {
 	l := b.newListing()
 	previous, err := l.writeSource(0)
 	if err != nil {
@@ -143,7 +143,7 @@ func runChain(ctx context.Context, b *bench) error {
 	return nil
 }
 
-func runListed(ctx context.Context, b *bench) error {
+func runListed(ctx context.Context, b *benchmark) error {
 	l, err := b.newWideListing()
 	if err != nil {
 		return err

@@ -14,7 +14,7 @@ import (
 // smallBuild is the most steps that may be open for a build to be held to the targets for added wait.
 const smallBuild = 1000
 
-func runMainJob(ctx context.Context, b *bench) error {
+func runMainJob(ctx context.Context, b *benchmark) error {
 	m, err := b.newMonorepo(ctx, b.settings.Seed)
 	if err != nil {
 		return err
@@ -42,7 +42,7 @@ func runMainJob(ctx context.Context, b *bench) error {
 
 // arrivals makes a job of each commit. They arrive as a Poisson process, or all at once if the rate is
 // 0, and a few users send most of them.
-func (b *bench) arrivals(commits []fakerepo.Commit) []*job {
+func (b *benchmark) arrivals(commits []fakerepo.Commit) []*job {
 	random := rand.New(rand.NewPCG(b.settings.Seed, 4))
 	jobs := make([]*job, len(commits))
 	var due time.Duration
@@ -58,7 +58,8 @@ func (b *bench) arrivals(commits []fakerepo.Commit) []*job {
 	return jobs
 }
 
-func runDay(ctx context.Context, b *bench) error {
+func runDay(ctx context.Context, b *benchmark) error {
+	b.settings.ConfigureScale, b.settings.PackageScale = b.settings.TimeScale, b.packageScale
 	m, err := b.newBuiltMonorepo(ctx)
 	if err != nil {
 		return err
@@ -76,8 +77,8 @@ func runDay(ctx context.Context, b *bench) error {
 		}
 	}
 	if len(large) > 0 {
-		b.printf("  %d larger builds, (wait − 2 s) ÷ max(critical path, work ÷ slots): %s\n", len(large),
-			sampleOf(large, func(j *job) float64 { return max(0, j.wait().Seconds()-2) / j.floor(b.farm.slots).Seconds() }))
+		b.printf("  %d larger builds, wait − 1.1 × max(critical path, work ÷ slots): %s s\n", len(large),
+			sampleOf(large, func(j *job) float64 { return j.wait().Seconds() - 1.1*j.lowerBound(b.farm.slots).Seconds() }))
 	}
 	if err := m.explain(ctx, small); err != nil {
 		return err
@@ -88,7 +89,7 @@ func runDay(ctx context.Context, b *bench) error {
 	return nil
 }
 
-func runWarmStorm(ctx context.Context, b *bench) error {
+func runWarmStorm(ctx context.Context, b *benchmark) error {
 	m, err := b.newBuiltMonorepo(ctx)
 	if err != nil {
 		return err
@@ -104,7 +105,7 @@ func runWarmStorm(ctx context.Context, b *bench) error {
 	return nil
 }
 
-func runColdStorm(ctx context.Context, b *bench) error {
+func runColdStorm(ctx context.Context, b *benchmark) error {
 	other, err := b.newMonorepo(ctx, ^b.settings.Seed)
 	if err != nil {
 		return err
@@ -129,7 +130,7 @@ func runColdStorm(ctx context.Context, b *bench) error {
 	return nil
 }
 
-func runHog(ctx context.Context, b *bench) error {
+func runHog(ctx context.Context, b *benchmark) error {
 	m, err := b.newBuiltMonorepo(ctx)
 	if err != nil {
 		return err

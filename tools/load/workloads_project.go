@@ -34,7 +34,7 @@ func newProjectCommand(o *options) *cobra.Command {
 			if _, err := os.Stat(filepath.Join(p.source, p.edited)); err != nil || p.edited == "" {
 				return errors.Join(errors.New("--edit must name a C, C++ or Fortran file, relative to the source directory"), err)
 			}
-			b := &bench{options: *o, out: command.OutOrStdout()}
+			b := &benchmark{options: *o, out: command.OutOrStdout()}
 			return b.run(command.Context(), workload{name: "project " + p.source, run: p.run})
 		},
 	}
@@ -63,7 +63,7 @@ func (p *project) changes() []change {
 	}
 }
 
-func (p *project) run(ctx context.Context, b *bench) error {
+func (p *project) run(ctx context.Context, b *benchmark) error {
 	first, cold, err := p.buildAnew(ctx, b, "cold")
 	if err != nil {
 		return err
@@ -93,7 +93,7 @@ func (p *project) run(ctx context.Context, b *bench) error {
 }
 
 // buildAnew builds a new checkout with both tools, and returns Quarry's time over ninja's.
-func (p *project) buildAnew(ctx context.Context, b *bench, label string) (*twins, float64, error) {
+func (p *project) buildAnew(ctx context.Context, b *benchmark, label string) (*twins, float64, error) {
 	t, err := p.checkOut(ctx, b)
 	if err != nil {
 		return nil, 0, err

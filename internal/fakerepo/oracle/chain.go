@@ -9,7 +9,7 @@ import (
 
 // Chain returns the steps that held up a real build, from the first to the last: each is the input of the
 // next that ended last. ended gives the ends of the steps that the build waited for, by name.
-func (o *Oracle) Chain(ended map[string]time.Time) (chain []*plan.Step) {
+func (o *Oracle) Chain(forecast Forecast, ended map[string]time.Time) (chain []*plan.Step) {
 	type hop struct {
 		step   *plan.Step
 		ended  time.Time
@@ -27,7 +27,7 @@ func (o *Oracle) Chain(ended map[string]time.Time) (chain []*plan.Step) {
 		}
 		return before
 	}
-	configured := after(nil, &plan.Step{Name: string(plan.Configure), Duration: o.configure})
+	configured := after(nil, &plan.Step{Name: string(plan.Configure), Duration: forecast.Configure})
 	last, bySlot := configured, make([]*hop, len(o.values))
 	for _, n := range o.graph.nodes {
 		h := configured

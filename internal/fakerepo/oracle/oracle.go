@@ -64,9 +64,11 @@ type Forecast struct {
 	Work time.Duration
 	// CriticalPath is how long the build takes on the perfect farm.
 	CriticalPath time.Duration
+	// Configure is the duration of the first step.
+	Configure time.Duration
 }
 
-// New returns the oracle of a cluster that has built nothing of repo. configure is that step's duration.
+// New returns the oracle of a cluster that has built nothing of repo. configure is the least time that that step's work takes.
 func New(repo *fakerepo.Repo, configure time.Duration) *Oracle {
 	paths := make([]string, len(repo.Files))
 	for i, file := range repo.Files {
@@ -133,8 +135,9 @@ func (o *Oracle) Build(commit fakerepo.Commit, start, end time.Duration) Forecas
 		forecast.CriticalPath = max(forecast.CriticalPath, ends-start)
 		return ends
 	}
-	configure := &plan.Step{Name: string(plan.Configure), Duration: o.configure}
-	configured := need(len(o.graph.nodes), configure, o.switchTo(commit), start)
+	tree, revision := o.switchTo(commit), o.repo.First(fakerepo.RevisionFile)
+	forecast.Configure = max(o.configure, o.repo.ConfigureTime(o.meanings[fileVersion{revision, commit[revision].Code}]))
+	configured := need(len(o.graph.nodes), &plan.Step{Name: string(plan.Configure), Duration: forecast.Configure}, tree, start)
 	for index := range o.graph.nodes {
 		n := &o.graph.nodes[index]
 		sum := value{ready: configured}

@@ -15,6 +15,7 @@ import (
 const (
 	ToolPath      = "tool"
 	WorkspacePath = "WORKSPACE"
+	RevisionPath  = "REVISION"
 	ModuleFile    = "BUILD"
 	CoreHeaders   = "core/include"
 	RecipePath    = "generated.json"
@@ -106,7 +107,11 @@ func (s Settings) Root(modules []Module) *Recipe {
 			app.From, app.Path = link.Name+"^out", link.Name
 		}
 	}
-	steps = append(steps, s.step(Release, "release", stamps))
+	release := s.step(Release, "release", stamps)
+	if s.PackageScale > 0 {
+		release.Duration = s.packageTime()
+	}
+	steps = append(steps, release)
 	return &Recipe{Steps: steps, Outputs: []Offer{app, {"release", "release^out", "release"}}}
 }
 
@@ -146,7 +151,11 @@ func (s Settings) link(module Module) Step {
 	link := s.step(Link, module.Dir+"/program", inputs)
 	for _, name := range []string{"debug", "map", "symbols", "stamp"} {
 		file := link.Name + "." + name
-		link.Outputs = append(link.Outputs, Output{name, file, s.size(Release, file)})
+		size := s.size(Release, file)
+		if name == "stamp" {
+			size += int(s.PackageScale * (1 << 20))
+		}
+		link.Outputs = append(link.Outputs, Output{name, file, size})
 	}
 	return link
 }

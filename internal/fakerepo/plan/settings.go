@@ -14,22 +14,37 @@ type Settings struct {
 	Seed        uint64
 	TimeScale   float64
 	OutputScale float64
+	// ConfigureScale multiplies the 5 to 12 s that configure takes. At 0 it only does its work.
+	ConfigureScale float64
+	// PackageScale multiplies the megabyte of each program that the last step packs. At 0 it takes only stamps.
+	PackageScale float64
 }
 
-const settingsFormat = "v1,%d,%g,%g"
+const settingsFormat = "v2,%d,%g,%g,%g,%g"
 
 // String gives the one word that ParseSettings reads.
 func (s Settings) String() string {
-	return fmt.Sprintf(settingsFormat, s.Seed, s.TimeScale, s.OutputScale)
+	return fmt.Sprintf(settingsFormat, s.Seed, s.TimeScale, s.OutputScale, s.ConfigureScale, s.PackageScale)
 }
 
 // ParseSettings reads what String wrote.
 func ParseSettings(text string) (Settings, error) {
 	var s Settings
-	if _, err := fmt.Sscanf(text, settingsFormat, &s.Seed, &s.TimeScale, &s.OutputScale); err != nil {
-		return s, fmt.Errorf("%q is not v1,SEED,TIME-SCALE,OUTPUT-SCALE: %w", text, err)
+	if _, err := fmt.Sscanf(text, settingsFormat, &s.Seed, &s.TimeScale, &s.OutputScale, &s.ConfigureScale, &s.PackageScale); err != nil {
+		return s, fmt.Errorf("%q is not v2,SEED and four scales: %w", text, err)
 	}
 	return s, nil
+}
+
+// ConfigureTime returns how long configure takes in a commit, given the meaning of its revision file.
+func (s Settings) ConfigureTime(revision uint64) time.Duration {
+	const shortest, longest = 5.0, 12.0
+	return time.Duration((shortest + (longest-shortest)*uniform(revision)) * s.ConfigureScale * float64(time.Second))
+}
+
+// packageTime leaves the last step the time to read its inputs, however far durations are shrunk.
+func (s Settings) packageTime() time.Duration {
+	return time.Duration(max(2*s.TimeScale, 0.4*s.PackageScale) * float64(time.Second))
 }
 
 // duration follows a published Chromium build for compiles: log-normal, median 1.7 s, σ 1.0.
@@ -63,9 +78,10 @@ func (s Settings) size(verb Verb, file string) int {
 
 // LogNormal turns any number into a draw from a log-normal distribution.
 func LogNormal(draw uint64, median, sigma float64) float64 {
-	uniform := (float64(Mix(draw)>>12) + 0.5) / (1 << 52)
-	return median * math.Exp(sigma*math.Sqrt2*math.Erfinv(2*uniform-1))
+	return median * math.Exp(sigma*math.Sqrt2*math.Erfinv(2*uniform(draw)-1))
 }
+
+func uniform(draw uint64) float64 { return (float64(Mix(draw)>>12) + 0.5) / (1 << 52) }
 
 // Mix scrambles a number, one to one (SplitMix64's finalizer).
 func Mix(x uint64) uint64 {

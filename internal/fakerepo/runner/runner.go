@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"strings"
+	"syscall"
 	"time"
 )
 
@@ -40,8 +41,14 @@ type Build struct {
 	ID, State  string
 	Outputs    Outputs
 	Failure    struct{ Name, Step, Message string }
-	Start, End time.Time     `json:"-"`
-	CPU        time.Duration `json:"-"`
+	Start, End time.Time `json:"-"`
+	Cost       `json:"-"`
+}
+
+// Cost is what a process used.
+type Cost struct {
+	CPU    time.Duration
+	Memory int64 // its peak resident bytes
 }
 
 // Step is a line of `quarry steps`.
@@ -64,8 +71,8 @@ type Status struct {
 // Build builds a recipe. The error is nil only if the build succeeded; the times are set in any case.
 func (c Client) Build(ctx context.Context, recipe string, flags ...string) (Build, error) {
 	build := Build{Start: time.Now()}
-	out, cpu, err := c.Run(ctx, append([]string{"build", recipe}, flags...)...)
-	build.End, build.CPU = time.Now(), cpu
+	out, cost, err := c.Run(ctx, append([]string{"build", recipe}, flags...)...)
+	build.End, build.Cost = time.Now(), cost
 	unreadable := json.Unmarshal(out, &build)
 	switch {
 	case build.State == "failed":
@@ -106,19 +113,22 @@ func (c Client) Status(ctx context.Context) (Status, error) {
 	return status, json.Unmarshal(out, &status)
 }
 
-// Run runs any command with --json, and returns its standard output and its CPU time.
-func (c Client) Run(ctx context.Context, args ...string) (out []byte, cpu time.Duration, err error) {
+// Run runs any command with --json, and returns its standard output and what it used.
+func (c Client) Run(ctx context.Context, args ...string) (out []byte, cost Cost, err error) {
 	command := exec.CommandContext(ctx, c.Program, append(args, "--json")...)
 	command.Env = append(os.Environ(), "QUARRY_CONFIG="+c.Config, "HOME="+c.Home, "XDG_CACHE_HOME="+c.Home+"/.cache")
 	var stderr strings.Builder
 	command.Stderr = &stderr
 	out, err = command.Output()
 	if state := command.ProcessState; state != nil {
-		cpu = state.UserTime() + state.SystemTime()
+		cost.CPU = state.UserTime() + state.SystemTime()
+		if usage, ok := state.SysUsage().(*syscall.Rusage); ok {
+			cost.Memory = usage.Maxrss << 10
+		}
 	}
 	if err != nil {
 		last := strings.TrimSpace(stderr.String()[max(0, stderr.Len()-400):])
 		err = fmt.Errorf("quarry %s: %w: %q", args[0], errors.Join(ctx.Err(), err), last)
 	}
-	return out, cpu, err
+	return out, cost, err
 }

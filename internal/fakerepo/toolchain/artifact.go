@@ -15,6 +15,8 @@ const (
 	headerSize = len(magic) + 16
 )
 
+var errDamaged = errors.New("the artifact is damaged")
+
 // Term is what one input adds to the sum from which a step's outputs follow. A sum has no order, so
 // the terms of a set of headers can be added up once for all the steps that include it.
 func Term(pathHash, meaning uint64) uint64 { return plan.Mix(pathHash + plan.Mix(meaning)) }
@@ -28,10 +30,12 @@ func Artifact(key uint64, size int) []byte {
 	data = binary.LittleEndian.AppendUint64(data, key)
 	data = binary.LittleEndian.AppendUint64(data, uint64(size))
 	for len(data) < size {
-		data = binary.LittleEndian.AppendUint64(data, plan.Mix(key+uint64(len(data))))
+		data = binary.LittleEndian.AppendUint64(data, noise(key, len(data)))
 	}
 	return data[:size]
 }
+
+func noise(key uint64, offset int) uint64 { return plan.Mix(key + uint64(offset)) }
 
 // SourceMeaning is a hash of the lines that are not comments.
 func SourceMeaning(source []byte) uint64 {
@@ -51,10 +55,14 @@ func meaning(data []byte) (uint64, error) {
 	if !bytes.HasPrefix(data, []byte(magic)) {
 		return SourceMeaning(data), nil
 	}
-	if len(data) >= headerSize {
-		if key := binary.LittleEndian.Uint64(data[len(magic):]); bytes.Equal(data, Artifact(key, len(data))) {
-			return key, nil
-		}
+	if len(data) < headerSize || binary.LittleEndian.Uint64(data[headerSize-8:]) != uint64(len(data)) {
+		return 0, errDamaged
 	}
-	return 0, errors.New("the artifact is damaged")
+	key, at := binary.LittleEndian.Uint64(data[len(magic):]), headerSize
+	for ; at+8 <= len(data) && binary.LittleEndian.Uint64(data[at:]) == noise(key, at); at += 8 {
+	}
+	if !bytes.HasPrefix(binary.LittleEndian.AppendUint64(nil, noise(key, at)), data[at:]) {
+		return 0, errDamaged
+	}
+	return key, nil
 }

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path"
 	"strings"
+	"time"
 
 	"github.com/quarrylabs/quarry/internal/fakerepo/plan"
 )
@@ -12,6 +13,7 @@ import (
 // configure reads the workspace file (the settings, then one module a line) and each module's build
 // file, and lists each module's sources. Like GN or CMake, it does not open the sources.
 func configure(dir string) error {
+	start := time.Now()
 	workspace, err := os.ReadFile(path.Join(dir, plan.WorkspacePath))
 	if err != nil {
 		return err
@@ -30,7 +32,15 @@ func configure(dir string) error {
 			return err
 		}
 	}
-	return writeRecipe(dir, settings, settings.Root(modules))
+	revision, err := os.ReadFile(path.Join(dir, plan.RevisionPath))
+	if err != nil {
+		return err
+	}
+	if err := writeRecipe(dir, settings, settings.Root(modules)); err != nil {
+		return err
+	}
+	time.Sleep(settings.ConfigureTime(SourceMeaning(revision)) - time.Since(start))
+	return nil
 }
 
 func readModule(root, dir string) (plan.Module, error) {

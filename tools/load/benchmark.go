@@ -33,14 +33,14 @@ type options struct {
 // shape holds the flags that differ between workloads. One whose default is zero has no such flag.
 type shape struct {
 	steps, builds, lag int
-	rate               float64
+	rate, packageScale float64
 	users, checkouts   int
 	faults             []string
 	faultAfter         time.Duration
 	nodesFile          string
 	disturbed          bool
 	timeline           string
-	crewAddress        string
+	firstDriver        string
 	members, member    int
 }
 
@@ -49,8 +49,8 @@ func (s shape) check(defaults shape) error {
 		defaults.rate > 0 && (s.rate <= 0 || s.checkouts < 1) {
 		return errors.New("--steps, --builds, --lag, --rate and --checkouts must be above 0")
 	}
-	if defaults.builds > 0 && (s.member < 0 || s.member >= s.members || (s.members > 1) != (s.crewAddress != "")) {
-		return errors.New("--crew goes with --members above 1, and --member must be from 0 to one less than that")
+	if defaults.builds > 0 && (s.member < 0 || s.member >= s.members || (s.members > 1) != (s.firstDriver != "")) {
+		return errors.New("--drivers goes with --members above 1, and --member must be from 0 to one less than that")
 	}
 	for _, name := range s.faults {
 		if _, known := faults[name]; !known {
@@ -60,31 +60,31 @@ func (s shape) check(defaults shape) error {
 	return nil
 }
 
-// bench is one run of a workload: its flags, its scratch directory and its cluster.
-type bench struct {
+// benchmark is one run of a workload: its flags, its scratch directory and its cluster.
+type benchmark struct {
 	options
 	shape
 	out     io.Writer
 	dir     string
 	farm    *farm
-	crew    *crew
+	drivers *drivers
 	counter atomic.Int64
 }
 
-func (b *bench) run(ctx context.Context, w workload) (err error) {
+func (b *benchmark) run(ctx context.Context, w workload) (err error) {
 	if b.settings.Seed == 0 {
 		b.settings.Seed = uint64(rand.Uint32())
 	}
 	if b.members > 1 && os.Getenv("QUARRY_CONFIG") == "" {
-		return errors.New("a crew needs QUARRY_CONFIG, to name the cluster that all its members use")
+		return errors.New("several drivers need QUARRY_CONFIG, to name the cluster that they all use")
 	}
 	joining, cancel := context.WithTimeout(ctx, b.timeout)
 	defer cancel()
-	workload := fmt.Sprint(w.name, " ", b.settings, b.sourceScale, b.steps, b.builds, b.lag, b.rate, b.users, b.members)
-	if b.crew, err = joinCrew(joining, b.crewAddress, max(b.members, 1), b.member, workload); err != nil {
+	workload := fmt.Sprint(w.name, " ", b.settings, b.sourceScale, b.steps, b.builds, b.lag, b.rate, b.packageScale, b.users, b.members)
+	if b.drivers, err = joinDrivers(joining, b.firstDriver, max(b.members, 1), b.member, workload); err != nil {
 		return err
 	}
-	defer b.crew.close()
+	defer b.drivers.close()
 	if b.parent != "" {
 		if b.parent, err = filepath.Abs(b.parent); err != nil {
 			return err
@@ -109,27 +109,27 @@ func (b *bench) run(ctx context.Context, w workload) (err error) {
 	return w.run(ctx, b)
 }
 
-func (b *bench) printf(format string, args ...any) { _, _ = fmt.Fprintf(b.out, format, args...) }
+func (b *benchmark) printf(format string, args ...any) { _, _ = fmt.Fprintf(b.out, format, args...) }
 
 // newPath returns a path in the scratch directory that nothing has had before.
-func (b *bench) newPath(kind string) string {
+func (b *benchmark) newPath(kind string) string {
 	return filepath.Join(b.dir, fmt.Sprint(kind, "-", b.counter.Add(1)))
 }
 
 // newClient returns a client that remembers nothing.
-func (b *bench) newClient() runner.Client {
+func (b *benchmark) newClient() runner.Client {
 	return runner.Client{Program: b.quarry, Config: b.farm.config, Home: b.newPath("home")}
 }
 
 // build builds a recipe within the time limit.
-func (b *bench) build(ctx context.Context, client runner.Client, recipe string, flags ...string) (runner.Build, error) {
+func (b *benchmark) build(ctx context.Context, client runner.Client, recipe string, flags ...string) (runner.Build, error) {
 	ctx, cancel := context.WithTimeout(ctx, b.timeout)
 	defer cancel()
 	return client.Build(ctx, recipe, flags...)
 }
 
 // program returns the absolute path of a program that was given, or else builds it from this module.
-func (b *bench) program(ctx context.Context, given, pkg string) (string, error) {
+func (b *benchmark) program(ctx context.Context, given, pkg string) (string, error) {
 	if given != "" {
 		return filepath.Abs(given)
 	}

@@ -11,10 +11,10 @@ import (
 	"github.com/quarrylabs/quarry/internal/fakerepo/runner"
 )
 
-// A crew is the drivers that share one workload, each on a machine of its own, so that the clients
+// drivers share one workload, each on a machine of its own, so that the clients
 // do not queue for one machine's cores. All derive the same builds from the seed, submit their share,
 // and exchange the results, so each judges the whole run.
-type crew struct {
+type drivers struct {
 	size, place int
 	links       []link // the first member has one to each other; they have one to it
 }
@@ -24,10 +24,10 @@ type link struct {
 	*json.Decoder
 }
 
-// joinCrew waits for the other drivers. The first to be counted, at place 0, listens on address.
+// joinDrivers waits for the other drivers. The first to be counted, at place 0, listens on address.
 // They must agree on workload.
-func joinCrew(ctx context.Context, address string, size, place int, workload string) (*crew, error) {
-	c := &crew{size: size, place: place}
+func joinDrivers(ctx context.Context, address string, size, place int, workload string) (*drivers, error) {
+	c := &drivers{size: size, place: place}
 	var err error
 	if place > 0 {
 		err = c.dial(ctx, address)
@@ -45,12 +45,12 @@ func joinCrew(ctx context.Context, address string, size, place int, workload str
 	}
 	if err != nil {
 		c.close()
-		return nil, fmt.Errorf("joining the crew at %s: %w", address, err)
+		return nil, fmt.Errorf("joining the drivers at %s: %w", address, err)
 	}
 	return c, nil
 }
 
-func (c *crew) dial(ctx context.Context, address string) error {
+func (c *drivers) dial(ctx context.Context, address string) error {
 	for {
 		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 		if err == nil {
@@ -63,7 +63,7 @@ func (c *crew) dial(ctx context.Context, address string) error {
 	}
 }
 
-func (c *crew) accept(ctx context.Context, address string) error {
+func (c *drivers) accept(ctx context.Context, address string) error {
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
 	if err != nil {
 		return err
@@ -81,14 +81,14 @@ func (c *crew) accept(ctx context.Context, address string) error {
 	return nil
 }
 
-func (c *crew) close() {
+func (c *drivers) close() {
 	for _, l := range c.links {
 		_ = l.Close()
 	}
 }
 
 // exchange adds to each member's map what the others have in theirs. It returns when all have called it.
-func exchange[T any](ctx context.Context, c *crew, known map[int]T) (map[int]T, error) {
+func exchange[T any](ctx context.Context, c *drivers, known map[int]T) (map[int]T, error) {
 	defer context.AfterFunc(ctx, c.close)()
 	send := func(l link) error { return json.NewEncoder(l).Encode(known) }
 	receive := func(l link) error { return l.Decode(&known) }
@@ -99,7 +99,7 @@ func exchange[T any](ctx context.Context, c *crew, known map[int]T) (map[int]T, 
 	for _, turn := range turns {
 		for _, l := range c.links {
 			if err := turn(l); err != nil {
-				return nil, fmt.Errorf("lost a member of the crew: %w", err)
+				return nil, fmt.Errorf("lost a driver: %w", err)
 			}
 		}
 	}
@@ -107,13 +107,13 @@ func exchange[T any](ctx context.Context, c *crew, known map[int]T) (map[int]T, 
 }
 
 // meet returns when all members have called it.
-func (c *crew) meet(ctx context.Context) error {
+func (c *drivers) meet(ctx context.Context) error {
 	_, err := exchange(ctx, c, map[int]bool{})
 	return err
 }
 
 // share returns the jobs that this member submits.
-func (c *crew) share(jobs []*job) (own []*job) {
+func (c *drivers) share(jobs []*job) (own []*job) {
 	for i := c.place; i < len(jobs); i += c.size {
 		own = append(own, jobs[i])
 	}
@@ -130,7 +130,7 @@ type outcome struct {
 }
 
 // pool fills in the jobs that the other members submitted.
-func (c *crew) pool(ctx context.Context, jobs []*job) error {
+func (c *drivers) pool(ctx context.Context, jobs []*job) error {
 	outcomes := map[int]outcome{}
 	for i := c.place; i < len(jobs); i += c.size {
 		j := jobs[i]
