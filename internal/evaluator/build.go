@@ -28,7 +28,8 @@ type Request struct {
 // Progress counts the steps that have a command.
 type Progress struct {
 	Total, Ran, Cached int
-	Wanted             int // waiting for a builder, or running
+	Wanted             int  // waiting for a builder, or running
+	HeldBack           bool // it has more steps to want, which need no answer first
 }
 
 // A Result is how a build ended.
@@ -180,7 +181,7 @@ func (b *Build) turn(ctx context.Context) (done bool, err error) {
 	}
 	b.study(ctx)
 	progress := g.progress
-	progress.Wanted = len(g.resolved)
+	progress.Wanted, progress.HeldBack = len(g.resolved), g.busy()
 	news, err := b.world.Await(ctx, progress)
 	if err != nil {
 		return false, err
