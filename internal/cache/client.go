@@ -36,7 +36,7 @@ type Client struct {
 	roster     *cluster.Roster
 	refresh    func(context.Context) error
 	patience   time.Duration
-	partial    bool            // the roster leaves one out, so a synced node's no proves less
+	partial    bool            // the roster leaves one out, so an intact node's no proves less
 	spread     int             // so that the readers of a popular blob start at different owners
 	alive      context.Context // ends at Close
 	close      context.CancelFunc
@@ -55,7 +55,6 @@ type node struct {
 	connection *grpc.ClientConn
 	suspect    atomic.Bool  // its last request was late, or failed
 	abandoned  atomic.Int64 // the weight of its requests that nobody waits for any more
-	silence    quorum.Silence
 	paces      [quorum.Find + 1]pace
 	streams    chan struct{} // a slot for each large blob being sent
 }

@@ -45,7 +45,7 @@ func (p *plodder) Write(ctx context.Context, _ *wire.WriteRequest) (*wire.WriteR
 }
 
 func (p *plodder) Read(ctx context.Context, request *wire.ReadRequest) (*wire.ReadResponse, error) {
-	response := &wire.ReadResponse{Synced: true}
+	response := &wire.ReadResponse{Intact: true}
 	for i := range 256 {
 		if data := []byte{byte(i)}; content.Sum(data) == wire.ToDigest(request.GetDigests()) {
 			response.Chunks = [][]byte{data}

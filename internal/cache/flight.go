@@ -90,9 +90,6 @@ func (f *flight) alternative(now time.Time) time.Duration {
 
 // finish records what the request's end says of its node.
 func (f *flight) finish(err error) {
-	if err == nil {
-		f.node.silence.End()
-	}
 	now := time.Now()
 	waited := max(f.longest, f.silence(now))
 	if f.ended.Err() != nil || errors.Is(err, errGateways) {

@@ -2,9 +2,12 @@ package cache
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
+
+	"google.golang.org/grpc"
 
 	"github.com/quarrylabs/quarry/internal/cache/quorum"
 	"github.com/quarrylabs/quarry/internal/content"
@@ -67,7 +70,7 @@ func askInBatches(ctx context.Context, c *Client, q question[int64], how scrutin
 			a := answer[int64]{values: response.GetSizes(), incarnation: response.GetIncarnation(), period: content.Period(response.GetPeriod())}
 			a.replies = make([]quorum.Reply, len(a.values))
 			for i, size := range a.values {
-				a.replies[i] = c.replyOf(size >= 0, response.GetSynced())
+				a.replies[i] = c.replyOf(size >= 0, response.GetIntact())
 			}
 			return a, err
 		}
@@ -75,6 +78,32 @@ func askInBatches(ctx context.Context, c *Client, q question[int64], how scrutin
 		copy(outcomes[index*questionBlobs:], found)
 		return err
 	})
+}
+
+// Reachable returns nil as soon as enough nodes to confirm a write have answered. ctx bounds the wait.
+func (c *Client) Reachable(ctx context.Context) error {
+	v, err := c.view()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answers := make(chan error, len(v.serving.nodes))
+	for _, n := range v.serving.nodes {
+		go func() {
+			_, err := n.Has(ctx, &wire.HasRequest{}, grpc.WaitForReady(true))
+			answers <- err
+		}()
+	}
+	answered := 0
+	for range v.serving.nodes {
+		if failure := <-answers; failure != nil {
+			err = failure
+		} else if answered++; answered == v.copies() {
+			return nil
+		}
+	}
+	return fmt.Errorf("%w: %d of %d cache nodes answer: %w", content.ErrUnavailable, answered, len(v.serving.nodes), err)
 }
 
 // Census asks every node once, and returns how many hold each blob with its stamp

@@ -36,17 +36,17 @@ func (c *Client) Fetch(ctx context.Context, refs []content.Ref, receive func(con
 	var missing []content.Ref
 	batches := cutBatches(wanted)
 	err := inParallel(ctx, len(batches), func(ctx context.Context, index int) error {
-		outcomes, err := c.readBatch(ctx, batches[index])
-		for i := 0; i < len(outcomes) && err == nil; i++ {
-			if ref := batches[index][i]; outcomes[i].held {
-				err = receive(ref, outcomes[i].value)
-			} else {
+		outcomes, unfinished := c.readBatch(ctx, batches[index])
+		for i, o := range outcomes {
+			if ref := batches[index][i]; !o.held {
 				mu.Lock()
 				missing = append(missing, ref)
 				mu.Unlock()
+			} else if err := receive(ref, o.value); err != nil {
+				return err
 			}
 		}
-		return err
+		return unfinished // last, so that a blob on a silent node holds back no other for ever
 	})
 	if err != nil || missing == nil {
 		return err
@@ -77,7 +77,7 @@ func (c *Client) readChunks(ctx context.Context, refs []content.Ref, index int64
 			for i, data := range a.values[:min(len(a.values), len(asked))] {
 				ref := asked[i]
 				good := len(data) > 0 && len(data) == chunk.Length(ref.Size, index) && (chunk.Large(ref.Size) || content.Sum(data) == ref.Digest)
-				a.replies = append(a.replies, c.replyOf(good, response.GetSynced() && len(data) == 0))
+				a.replies = append(a.replies, c.replyOf(good, response.GetIntact() && len(data) == 0))
 			}
 			return a, err
 		},

@@ -22,7 +22,7 @@ const (
 	maxTick       = 200 * time.Millisecond
 	minRetryDelay = 20 * time.Millisecond
 	maxRetryDelay = 500 * time.Millisecond
-	// widenTime is how long a round goes without progress before it supposes one more node to be out.
+	// widenTime is how long a round goes without an answer before it supposes one more node to be out.
 	widenTime = 4 * time.Second
 )
 
@@ -79,9 +79,10 @@ type round[T any] struct {
 	landings chan landing[T]
 	over     chan struct{}
 
-	failures   []error // each node's latest
-	furthest   []int64 // the most that a stream to each node has sent: only more is progress
-	idle       time.Duration
+	failures   []error       // each node's latest
+	furthest   []int64       // the most that a stream to each node has sent: only more is progress
+	idle       time.Duration // since the last progress
+	quiet      time.Duration // since the last progress, answer or widening
 	retryDelay time.Duration
 	sinceRetry time.Duration
 }
@@ -117,11 +118,10 @@ func (r *round[T]) run(ctx context.Context) error {
 		for _, request := range r.state.Next() {
 			r.launch(request)
 		}
-		exhausted := r.client.patience > 0 && r.idle >= r.client.patience
-		switch status := r.state.Status(); {
-		case status == quorum.Decided, status == quorum.Doubtful && (exhausted || r.idle >= r.state.Doubt(time.Now(), r.silenceOf)):
+		if r.state.Decided() {
 			return nil
-		case exhausted:
+		}
+		if r.client.patience > 0 && r.idle >= r.client.patience {
 			return fmt.Errorf("%w: no progress for %v: %w", content.ErrUnavailable, r.client.patience, r.explain())
 		}
 		select {
@@ -144,8 +144,6 @@ func (r *round[T]) run(ctx context.Context) error {
 	}
 	return ctx.Err()
 }
-
-func (r *round[T]) silenceOf(node int) *quorum.Silence { return &r.nodes[node].silence }
 
 func (r *round[T]) launch(request quorum.Request) {
 	f := &flight{Request: request, node: r.nodes[request.Node], weight: baseWeight, start: time.Now()}
@@ -191,11 +189,11 @@ func (r *round[T]) land(l landing[T]) error {
 		r.state.Fail(f.Request)
 		return r.hopeless(l.err)
 	}
-	r.idle = 0
+	r.quiet = 0
 	relied := false
 	for i, blob := range f.Blobs {
 		if r.state.Answer(f.Node, blob, l.answer.replies[i]) {
-			relied, r.outcomes[blob].held = true, r.state.Held(blob)
+			relied, r.idle, r.outcomes[blob].held = true, 0, r.state.Held(blob)
 			if l.answer.values != nil {
 				r.outcomes[blob].value = l.answer.values[i]
 			}
@@ -230,14 +228,15 @@ func (r *round[T]) hopeless(err error) error {
 }
 
 func (r *round[T]) advance(tick time.Duration) {
-	if r.idle%widenTime+tick >= widenTime {
+	if r.quiet += tick; r.quiet >= widenTime {
+		r.quiet = 0
 		r.state.Widen()
 	}
 	r.idle += tick
 	now, standIns := time.Now(), r.state.Overdue()
 	for f := range r.flights {
 		if sent := f.sent.Load(); sent > r.furthest[f.Node] {
-			r.furthest[f.Node], r.idle = sent, 0
+			r.furthest[f.Node], r.idle, r.quiet = sent, 0, 0
 		}
 		if f.overdue(now, standIns) {
 			f.node.suspect.Store(true)
@@ -268,11 +267,11 @@ func (r *round[T]) explain() error {
 }
 
 // replyOf turns a node's word on one blob into a Reply.
-func (c *Client) replyOf(has, synced bool) quorum.Reply {
+func (c *Client) replyOf(has, intact bool) quorum.Reply {
 	switch {
 	case has:
 		return quorum.Yes
-	case synced && !c.partial:
+	case intact && !c.partial:
 		return quorum.No
 	default:
 		return quorum.Unsure

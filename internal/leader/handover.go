@@ -89,10 +89,10 @@ func (h Handover) Awaited(name string, acceptLoss bool) string {
 	return ""
 }
 
-// mayHaveLostBlobs is false of a newcomer, which cannot be synced while a peer is dead, but had nothing to lose.
+// mayHaveLostBlobs is false of a newcomer, which had nothing to lose.
 func (h Handover) mayHaveLostBlobs(name string) bool {
 	report := h.Report(name)
-	return report.Dead() && h.Starts(name) > 0 || !report.Answer.GetSynced() && h.Starts(name) > 1
+	return report.Dead() && h.Starts(name) > 0 || !report.Answer.GetIntact() && h.Starts(name) > 1
 }
 
 // settled reports whether a node has done its part under this revision.

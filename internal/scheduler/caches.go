@@ -121,10 +121,10 @@ func (s *scheduler) watchCache(ctx context.Context, member cluster.Member) error
 		began := time.Now()
 		answer, err := probe(ctx, connection, &wire.ProbeRequest{
 			RecordedIncarnation: recorded, Revision: s.ledger.State().Members().GetRevision(),
-			Period: uint32(s.ledger.State().Period()), Horizon: uint32(horizon),
+			Period: uint32(s.ledger.State().Period()), Horizon: uint32(horizon), FirstStart: s.ledger.State().Starts(member.Name) == 1,
 		})
 		last := s.caches.note(member.Name, answer, time.Since(began))
-		if last.GetSynced() != answer.GetSynced() || last.GetIncarnation() != answer.GetIncarnation() {
+		if last.GetIntact() != answer.GetIntact() || last.GetIncarnation() != answer.GetIncarnation() {
 			s.library.DoubtCache()
 		}
 

@@ -182,8 +182,8 @@ type HasResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Sizes         []int64                `protobuf:"zigzag64,1,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`     // -1: not here
 	Incarnation   uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"` // only with `receipt`
-	Synced        bool                   `protobuf:"varint,3,opt,name=synced,proto3" json:"synced,omitempty"`
-	Period        uint32                 `protobuf:"varint,20,opt,name=period,proto3" json:"period,omitempty"` // only with `receipt`: the blobs that are here have been stamped with it
+	Intact        bool                   `protobuf:"varint,3,opt,name=intact,proto3" json:"intact,omitempty"`            // the node has made good whatever its disk may have lost, so its no can be relied on
+	Period        uint32                 `protobuf:"varint,20,opt,name=period,proto3" json:"period,omitempty"`           // only with `receipt`: the blobs that are here have been stamped with it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -232,9 +232,9 @@ func (x *HasResponse) GetIncarnation() uint64 {
 	return 0
 }
 
-func (x *HasResponse) GetSynced() bool {
+func (x *HasResponse) GetIntact() bool {
 	if x != nil {
-		return x.Synced
+		return x.Intact
 	}
 	return false
 }
@@ -308,8 +308,8 @@ func (x *ReadRequest) GetChunk() int64 {
 
 type ReadResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Chunks        [][]byte               `protobuf:"bytes,1,rep,name=chunks,proto3" json:"chunks,omitempty"` // empty: not here
-	Synced        bool                   `protobuf:"varint,2,opt,name=synced,proto3" json:"synced,omitempty"`
+	Chunks        [][]byte               `protobuf:"bytes,1,rep,name=chunks,proto3" json:"chunks,omitempty"`  // empty: not here
+	Intact        bool                   `protobuf:"varint,2,opt,name=intact,proto3" json:"intact,omitempty"` // as in HasResponse
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -351,9 +351,9 @@ func (x *ReadResponse) GetChunks() [][]byte {
 	return nil
 }
 
-func (x *ReadResponse) GetSynced() bool {
+func (x *ReadResponse) GetIntact() bool {
 	if x != nil {
-		return x.Synced
+		return x.Intact
 	}
 	return false
 }
@@ -690,6 +690,7 @@ type ListResponse struct {
 	Marked        []bool                 `protobuf:"varint,6,rep,packed,name=marked,proto3" json:"marked,omitempty"`
 	Stamps        []uint32               `protobuf:"varint,20,rep,packed,name=stamps,proto3" json:"stamps,omitempty"` // empty from a version that has no retention
 	Period        uint32                 `protobuf:"varint,21,opt,name=period,proto3" json:"period,omitempty"`        // the latest that the node has heard of
+	Intact        bool                   `protobuf:"varint,22,opt,name=intact,proto3" json:"intact,omitempty"`        // as in HasResponse
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -780,6 +781,13 @@ func (x *ListResponse) GetPeriod() uint32 {
 	return 0
 }
 
+func (x *ListResponse) GetIntact() bool {
+	if x != nil {
+		return x.Intact
+	}
+	return false
+}
+
 var File_cache_proto protoreflect.FileDescriptor
 
 const file_cache_proto_rawDesc = "" +
@@ -798,7 +806,7 @@ const file_cache_proto_rawDesc = "" +
 	"\vHasResponse\x12\x14\n" +
 	"\x05sizes\x18\x01 \x03(\x12R\x05sizes\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x16\n" +
-	"\x06synced\x18\x03 \x01(\bR\x06synced\x12\x16\n" +
+	"\x06intact\x18\x03 \x01(\bR\x06intact\x12\x16\n" +
 	"\x06period\x18\x14 \x01(\rR\x06period\"S\n" +
 	"\vReadRequest\x12\x18\n" +
 	"\adigests\x18\x01 \x01(\fR\adigests\x12\x14\n" +
@@ -806,7 +814,7 @@ const file_cache_proto_rawDesc = "" +
 	"\x05chunk\x18\x03 \x01(\x03R\x05chunk\">\n" +
 	"\fReadResponse\x12\x16\n" +
 	"\x06chunks\x18\x01 \x03(\fR\x06chunks\x12\x16\n" +
-	"\x06synced\x18\x02 \x01(\bR\x06synced\"R\n" +
+	"\x06intact\x18\x02 \x01(\bR\x06intact\"R\n" +
 	"\fWriteRequest\x12\x18\n" +
 	"\adigests\x18\x01 \x01(\fR\adigests\x12\x14\n" +
 	"\x05blobs\x18\x02 \x03(\fR\x05blobs\x12\x12\n" +
@@ -825,7 +833,7 @@ const file_cache_proto_rawDesc = "" +
 	"\fMarkResponse\"K\n" +
 	"\vListRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\"\xd0\x01\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"\xe8\x01\n" +
 	"\fListResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x12\n" +
@@ -834,7 +842,8 @@ const file_cache_proto_rawDesc = "" +
 	"\x05sizes\x18\x05 \x03(\x03R\x05sizes\x12\x16\n" +
 	"\x06marked\x18\x06 \x03(\bR\x06marked\x12\x16\n" +
 	"\x06stamps\x18\x14 \x03(\rR\x06stamps\x12\x16\n" +
-	"\x06period\x18\x15 \x01(\rR\x06period2\xb3\x02\n" +
+	"\x06period\x18\x15 \x01(\rR\x06period\x12\x16\n" +
+	"\x06intact\x18\x16 \x01(\bR\x06intact2\xb3\x02\n" +
 	"\x05Cache\x124\n" +
 	"\x03Has\x12\x15.quarry.v1.HasRequest\x1a\x16.quarry.v1.HasResponse\x127\n" +
 	"\x04Read\x12\x16.quarry.v1.ReadRequest\x1a\x17.quarry.v1.ReadResponse\x12:\n" +

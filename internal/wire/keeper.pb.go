@@ -31,7 +31,9 @@ type ProbeRequest struct {
 	// What is stamped before this period may be deleted. Only a leader tells it, once it is confirmed.
 	Horizon uint32 `protobuf:"varint,21,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	// Of the ledger's list of members. The node needs that list too, or a later one.
-	Revision      uint64 `protobuf:"varint,40,opt,name=revision,proto3" json:"revision,omitempty"`
+	Revision uint64 `protobuf:"varint,40,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The recorded incarnation is the node's first, so it has had nothing to lose.
+	FirstStart    bool `protobuf:"varint,50,opt,name=first_start,json=firstStart,proto3" json:"first_start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -94,11 +96,19 @@ func (x *ProbeRequest) GetRevision() uint64 {
 	return 0
 }
 
+func (x *ProbeRequest) GetFirstStart() bool {
+	if x != nil {
+		return x.FirstStart
+	}
+	return false
+}
+
 type ProbeResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"` // random, new at each start
 	Synced      bool                   `protobuf:"varint,2,opt,name=synced,proto3" json:"synced,omitempty"`
 	Full        bool                   `protobuf:"varint,3,opt,name=full,proto3" json:"full,omitempty"`
+	Intact      bool                   `protobuf:"varint,50,opt,name=intact,proto3" json:"intact,omitempty"` // it has made good whatever its disk may have lost, though it may lag
 	// The list of members that it works under, and whether it has moved all that this asks of it.
 	Revision      uint64 `protobuf:"varint,40,opt,name=revision,proto3" json:"revision,omitempty"`
 	Settled       bool   `protobuf:"varint,41,opt,name=settled,proto3" json:"settled,omitempty"`
@@ -161,6 +171,13 @@ func (x *ProbeResponse) GetFull() bool {
 	return false
 }
 
+func (x *ProbeResponse) GetIntact() bool {
+	if x != nil {
+		return x.Intact
+	}
+	return false
+}
+
 func (x *ProbeResponse) GetRevision() uint64 {
 	if x != nil {
 		return x.Revision
@@ -207,16 +224,19 @@ var File_keeper_proto protoreflect.FileDescriptor
 
 const file_keeper_proto_rawDesc = "" +
 	"\n" +
-	"\fkeeper.proto\x12\tquarry.v1\"\x8f\x01\n" +
+	"\fkeeper.proto\x12\tquarry.v1\"\xb0\x01\n" +
 	"\fProbeRequest\x121\n" +
 	"\x14recorded_incarnation\x18\x01 \x01(\x06R\x13recordedIncarnation\x12\x16\n" +
 	"\x06period\x18\x14 \x01(\rR\x06period\x12\x18\n" +
 	"\ahorizon\x18\x15 \x01(\rR\ahorizon\x12\x1a\n" +
-	"\brevision\x18( \x01(\x04R\brevision\"\x88\x02\n" +
+	"\brevision\x18( \x01(\x04R\brevision\x12\x1f\n" +
+	"\vfirst_start\x182 \x01(\bR\n" +
+	"firstStart\"\xa0\x02\n" +
 	"\rProbeResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06synced\x18\x02 \x01(\bR\x06synced\x12\x12\n" +
-	"\x04full\x18\x03 \x01(\bR\x04full\x12\x1a\n" +
+	"\x04full\x18\x03 \x01(\bR\x04full\x12\x16\n" +
+	"\x06intact\x182 \x01(\bR\x06intact\x12\x1a\n" +
 	"\brevision\x18( \x01(\x04R\brevision\x12\x18\n" +
 	"\asettled\x18) \x01(\bR\asettled\x12\x1b\n" +
 	"\tdisk_size\x18P \x01(\x03R\bdiskSize\x12%\n" +

@@ -50,7 +50,7 @@ type holding struct {
 	data        [][]byte
 	incarnation uint64
 	period      content.Period
-	synced      bool
+	intact      bool
 }
 
 func newCacheNode(c *cluster, index int) *cacheNode {
@@ -97,10 +97,12 @@ func (n *cacheNode) boot(p *kernel.Process) {
 
 func (l *cacheLife) synced() bool { return l.state.Synced(l.Monotonic(), l.store.DamagedCount()) }
 
-func (l *cacheLife) probe(recorded uint64, period, horizon content.Period) *wire.ProbeResponse {
+func (l *cacheLife) intact() bool { return l.state.Intact(l.store.DamagedCount()) }
+
+func (l *cacheLife) probe(recorded uint64, firstStart bool, period, horizon content.Period) *wire.ProbeResponse {
 	l.state.Hear(period, horizon)
 	if recorded == l.incarnation && !l.state.Recorded {
-		l.state.Recorded = true
+		l.state.Recorded, l.state.FirstStart = true, firstStart
 		l.startRepair()
 	}
 	if l.self.lost && l.synced() {
@@ -108,7 +110,7 @@ func (l *cacheLife) probe(recorded uint64, period, horizon content.Period) *wire
 		l.self.lost = false
 		l.self.cluster.checker.diskChanged()
 	}
-	return &wire.ProbeResponse{Incarnation: l.incarnation, Synced: l.synced(), Full: l.store.Full(), Revision: l.members.Revision, Settled: l.state.Settled()}
+	return &wire.ProbeResponse{Incarnation: l.incarnation, Synced: l.synced(), Intact: l.intact(), Full: l.store.Full(), Revision: l.members.Revision, Settled: l.state.Settled()}
 }
 
 func (l *cacheLife) givesReceipts() bool { return l.state.Recorded && l.state.Plan.Serving }
@@ -127,7 +129,7 @@ func (l *cacheLife) attest(told *wire.Attestation) func(func(*wire.Attestation))
 }
 
 func (l *cacheLife) has(refs []content.Ref, receipt, marked bool) holding {
-	answer := holding{refused: receipt && !l.givesReceipts(), incarnation: l.incarnation, synced: l.synced()}
+	answer := holding{refused: receipt && !l.givesReceipts(), incarnation: l.incarnation, intact: l.intact()}
 	if receipt {
 		answer.period = l.state.Period
 	}
@@ -167,6 +169,7 @@ func (l *cacheLife) list(cursor repair.Cursor, horizon content.Period) *repair.P
 	listing := l.store.List(cursor.Position, pageBlobs)
 	page := repair.NewPage(listing.Refs, listing.Stamps, listing.Marked, horizon)
 	page.Next, page.More = repair.Cursor{Incarnation: l.incarnation, Position: listing.Next}, listing.Next < listing.End
+	page.Intact = l.intact()
 	return page
 }
 

@@ -152,3 +152,28 @@ func TestLedgerForgetsThatAWipedNodeHasStarted(t *testing.T) {
 		twin.loseDisk(true)
 	})
 }
+
+// The outputs are random, so a build that took them for lost would fail as nondeterministic.
+func TestSilentHolderIsWaitedFor(t *testing.T) {
+	for silence, want := range map[time.Duration]step.FailureName{45 * time.Second: succeeded, 5 * time.Minute: step.CacheUnavailable} {
+		t.Run(silence.String(), func(t *testing.T) {
+			t.Parallel()
+			play(t, 1, usual, func(c *cluster) {
+				holder, wiped, third := c.caches[0], c.caches[1], c.caches[2]
+				recipe := c.workload.around(c.workload.dice, source)
+				third.setDisk(full)
+				c.expect(c.order(recipe, false), succeeded)
+				holder.Process.Pause()
+				wiped.loseDisk(true)
+				wiped.start()
+				third.setDisk(healthy)
+				c.checker.outage = want == step.CacheUnavailable
+				o := c.order(recipe, false)
+				c.run(silence, func() bool { return o.result != nil })
+				c.demand(!third.synced() && !wiped.synced(), "a node that lacks the outputs is synced")
+				holder.Process.Resume()
+				c.expect(o, want)
+			})
+		})
+	}
+}

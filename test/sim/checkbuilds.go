@@ -77,13 +77,13 @@ func (k *checker) excuses(record *wire.Build, want model.Expectation, failure *s
 	case step.StepFailed:
 		return want.Failures[failure.Name] && needed != nil && !k.rollsDice(failure.ID, needed)
 	case step.Nondeterministic:
-		return k.rollsDice(failure.ID, needed) && (record.GetRequest().GetCheck() || k.mayMissBytes() || k.tally[tallyCollected] > 0)
+		return k.rollsDice(failure.ID, needed) && (record.GetRequest().GetCheck() || k.bytesLost || k.tally[tallyCollected] > 0)
 	case step.BuilderLost:
 		return needed != nil && k.leases[failure.ID] >= dispatcher.MaxLosses
 	case step.NoBuilder:
 		return k.outage
 	case step.CacheUnavailable:
-		return k.outage || k.bytesLost
+		return k.outage || k.bytesLost || k.gaveUpInDoubt
 	default:
 		return want.Failures[failure.Name]
 	}

@@ -72,12 +72,6 @@ func (k *checker) diskChanged() {
 	k.checkClaims()
 }
 
-func (k *checker) gaveUpOnBlob(repairing bool) {
-	k.bytesDoubted = k.bytesDoubted || k.cacheDiskLost && !repairing
-}
-
-func (k *checker) mayMissBytes() bool { return k.bytesLost || k.bytesDoubted }
-
 // readBack cuts the power of every cache node, and reads all that was promised from what is left.
 func (k *checker) readBack() {
 	if k.bytesLost {

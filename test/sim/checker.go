@@ -60,9 +60,8 @@ type checker struct {
 	inheriting  bool              // a new leader's state is being read, and its entries may be old
 
 	schedulerDiskLost bool
-	cacheDiskLost     bool
 	bytesLost         bool // more than one cache node has lost its disk at a time
-	bytesDoubted      bool // one has, and another was silent for so long that a reader gave up
+	gaveUpInDoubt     bool // a reader ran out of patience while two cache nodes counted as lost
 	outage            bool // every builder or most cache nodes were away for over a minute
 }
 

@@ -24,6 +24,7 @@ var faults = []fault{
 	(*nemesis).kill, (*nemesis).powerLoss, (*nemesis).powerLossMidway, (*nemesis).blackout, (*nemesis).pause,
 	(*nemesis).badDisk, (*nemesis).loseSchedulerDisk, (*nemesis).loseCacheDisk, (*nemesis).rot, (*nemesis).forgetfulMajority,
 	(*nemesis).isolate, (*nemesis).partition, (*nemesis).unruly, (*nemesis).jumpClock, (*nemesis).outdateReceipts,
+	(*nemesis).silenceHolder,
 }
 
 // later is Schedule for what must not happen once the faults have ended.
@@ -135,7 +136,6 @@ func (n *nemesis) expendableCache() *cacheNode {
 
 func (n *nemesis) loseCacheDisk() {
 	victim := n.expendableCache()
-	n.checker.cacheDiskLost = true
 	victim.loseDisk(n.Chance(2))
 	n.soon(victim.start)
 }
@@ -165,7 +165,6 @@ func (n *nemesis) outdateReceipts() {
 func (n *nemesis) rot() {
 	const packDir = cacheDir + "/blobs-v2/packs/"
 	victim := n.expendableCache()
-	n.checker.cacheDiskLost = true
 	fs := syncedPart(victim.fs)
 	names, err := fs.List(packDir)
 	if n.must(err); len(names) == 0 {

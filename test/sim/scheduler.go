@@ -148,10 +148,10 @@ func (l *schedulerLife) watchCache(t *kernel.Task, index int) {
 		if leading != nil {
 			recorded, horizon = leading.router.Registrar.Confirmed(cache.Name), leading.router.Timekeeper.Horizon()
 		}
-		period := l.replica.State().Period()
+		period, firstStart := l.replica.State().Period(), l.replica.State().Starts(cache.Name) == 1
 		answer, ok := kernel.Ask(t, target.Process, probeTimeout, func(reply func(*wire.ProbeResponse)) {
 			target.learn(members)
-			reply(target.probe(recorded, period, horizon))
+			reply(target.probe(recorded, firstStart, period, horizon))
 		})
 		l.probes[index] = l.probes[index].After(answer, l.Monotonic().Sub(began)+probeInterval)
 		interval := probeInterval

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -33,21 +34,10 @@ type store struct {
 	patience time.Duration // 0: for ever
 	partial  bool          // nodes leaves one out
 	receipts []content.Receipt
-	silences map[*cacheNode]*quorum.Silence
 }
 
 func (c *cluster) newStore(patience time.Duration, task *kernel.Task) *store {
 	return &store{cluster: c, task: task, members: c.someList(), patience: patience}
-}
-
-func (s *store) silenceOf(node int) *quorum.Silence {
-	if s.silences == nil {
-		s.silences = map[*cacheNode]*quorum.Silence{}
-	}
-	if s.silences[s.nodes[node]] == nil {
-		s.silences[s.nodes[node]] = new(quorum.Silence)
-	}
-	return s.silences[s.nodes[node]]
 }
 
 // A finding is what a round found out about one blob.
@@ -64,8 +54,9 @@ type round struct {
 	refs     []content.Ref
 	ask      func(*cacheLife, []content.Ref) holding
 	findings []finding
-	flights  []int // unanswered requests, by node
-	idle     time.Duration
+	flights  []int         // unanswered requests, by node
+	idle     time.Duration // since the last yes
+	quiet    time.Duration // since the last answer or widening
 	moved    bool
 	over     bool
 }
@@ -109,17 +100,14 @@ func (s *store) pursueIn(goal quorum.Goal, refs []content.Ref, ask func(*cacheLi
 		for _, request := range r.state.Next() {
 			r.launch(request)
 		}
-		exhausted := s.patience > 0 && r.idle >= s.patience
-		switch status := r.state.Status(); {
-		case status == quorum.Decided:
+		switch {
+		case r.state.Decided():
 			return r.findings, nil
 		case r.idle >= widenTime && s.outdated():
 			return nil, errOutdated
-		case status == quorum.Doubtful && (exhausted || r.idle >= r.state.Doubt(time.Unix(0, int64(s.cluster.Now())), s.silenceOf)):
-			s.cluster.checker.gaveUpOnBlob(s.partial)
-			return r.findings, nil
-		case exhausted:
-			return nil, content.ErrUnavailable
+		case s.patience > 0 && r.idle >= s.patience:
+			s.cluster.checker.gaveUpInDoubt = s.cluster.checker.gaveUpInDoubt || !s.partial && goal == quorum.Find && s.cluster.cacheInDoubt()
+			return r.findings, content.ErrUnavailable
 		}
 		r.moved = false
 		s.task.WaitFor(func() bool { return r.moved })
@@ -135,7 +123,8 @@ func (r *round) tick() bool {
 			r.state.Slow(node)
 		}
 	}
-	if r.idle%widenTime+roundTick >= widenTime {
+	if r.quiet += roundTick; r.quiet >= widenTime {
+		r.quiet = 0
 		r.cluster.checker.tally["rounds widened"]++
 		r.state.Widen()
 	}
@@ -167,18 +156,18 @@ func (r *round) launch(request quorum.Request) {
 }
 
 func (r *round) land(request quorum.Request, answer holding) {
-	r.idle = 0
-	r.silenceOf(request.Node).End()
+	r.quiet = 0
 	for i, blob := range request.Blobs {
 		reply := quorum.Unsure
 		if answer.sizes[i] >= 0 {
 			reply = quorum.Yes
-		} else if answer.synced && !r.partial {
+		} else if answer.intact && !r.partial {
 			reply = quorum.No
 		}
 		if !r.state.Answer(request.Node, blob, reply) {
 			continue
 		}
+		r.idle = 0
 		if r.findings[blob] = (finding{held: r.state.Held(blob), size: answer.sizes[i]}); answer.data != nil {
 			r.findings[blob].data = answer.data[i]
 		}
@@ -195,8 +184,9 @@ func (s *store) Fetch(_ context.Context, refs []content.Ref, receive func(conten
 			wanted = append(wanted, ref)
 		}
 	}
-	findings, err := s.pursue(quorum.Find, wanted, (*cacheLife).read)
-	if err == nil && slices.Contains(refs, content.Empty) {
+	findings, unfinished := s.pursue(quorum.Find, wanted, (*cacheLife).read)
+	var err error
+	if slices.Contains(refs, content.Empty) {
 		err = receive(content.Empty, []byte{})
 	}
 	for i := 0; i < len(findings) && err == nil; i++ {
@@ -208,7 +198,7 @@ func (s *store) Fetch(_ context.Context, refs []content.Ref, receive func(conten
 			err = receive(wanted[i], findings[i].data)
 		}
 	}
-	if err == nil && missing != nil {
+	if err = cmp.Or(err, unfinished); err == nil && missing != nil {
 		return &content.MissingError{Refs: missing}
 	}
 	return err

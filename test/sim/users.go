@@ -89,7 +89,7 @@ func (u *users) build(o *order) *order {
 			refs = append(refs, u.cluster.checker.closure(output.Ref)...)
 		}
 		err := s.Fetch(context.Background(), refs, func(content.Ref, []byte) error { return nil })
-		if _, missing := errors.AsType[*content.MissingError](err); missing && !u.cluster.checker.mayMissBytes() && !u.cluster.checker.lapsed(o.id()) {
+		if _, missing := errors.AsType[*content.MissingError](err); missing && !u.cluster.checker.bytesLost && !u.cluster.checker.lapsed(o.id()) {
 			u.cluster.checker.failf(ruleOutputs, "the outputs of %s cannot be fetched: %v", o.id(), err)
 		}
 	})

@@ -11,7 +11,7 @@ import (
 // The fields of a ReadResponse.
 const (
 	chunksField = 1
-	syncedField = 2
+	intactField = 2
 )
 
 // pooledBytes is a capacity at which gRPC hands a buffer back to its pool. It never does with a tiny one.
@@ -23,10 +23,10 @@ type sharingCodec struct{ encoding.CodecV2 }
 func (c sharingCodec) Marshal(message any) (mem.BufferSlice, error) {
 	switch answer := message.(type) {
 	case *wire.ReadResponse:
-		return append(encodeChunks(answer), mem.SliceBuffer(appendSynced(nil, answer))), nil
+		return append(encodeChunks(answer), mem.SliceBuffer(appendIntact(nil, answer))), nil
 	case heldAnswer:
 		// gRPC frees the last buffer when it has sent the others, or has dropped them.
-		last := appendSynced(make([]byte, 0, pooledBytes), answer.ReadResponse)
+		last := appendIntact(make([]byte, 0, pooledBytes), answer.ReadResponse)
 		return append(encodeChunks(answer.ReadResponse), mem.NewBuffer(&last, onFree{do: answer.release})), nil
 	default:
 		return c.CodecV2.Marshal(message)
@@ -42,8 +42,8 @@ func encodeChunks(answer *wire.ReadResponse) mem.BufferSlice {
 	return parts
 }
 
-func appendSynced(out []byte, answer *wire.ReadResponse) []byte {
-	return protowire.AppendVarint(protowire.AppendTag(out, syncedField, protowire.VarintType), protowire.EncodeBool(answer.GetSynced()))
+func appendIntact(out []byte, answer *wire.ReadResponse) []byte {
+	return protowire.AppendVarint(protowire.AppendTag(out, intactField, protowire.VarintType), protowire.EncodeBool(answer.GetIntact()))
 }
 
 // onFree is the pool of one buffer.

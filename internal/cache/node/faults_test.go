@@ -54,6 +54,41 @@ func TestOneCopyIsNeitherConfirmedNorCalledMissing(t *testing.T) {
 	}
 }
 
+func TestASilentHolderIsNeverTakenForAbsent(t *testing.T) {
+	t.Parallel()
+	f, tr := newFarm(t, 3), mixed(1)
+	holder, wiped, third := f.nodes[0], f.nodes[1], f.nodes[2]
+	third.diskFull.Store(true)
+	writer := f.client(patient)
+	tr.upload(t, writer)
+	writer.Close()
+	holder.paused.Store(true)
+	wiped.wipe()
+	wiped.record()
+	if _, err := f.client(300*time.Millisecond).Sizes(t.Context(), []content.Digest{tr.root.Digest}); !errors.Is(err, content.ErrUnavailable) || !mentions(err, "cache-1") {
+		t.Errorf("a reader that ran out of patience got %v", err)
+	}
+	time.AfterFunc(time.Second, func() { holder.paused.Store(false) })
+	tr.verify(t, f.client(patient))
+}
+
+func TestANodeOutOfReachOfBothPeersIsNotSynced(t *testing.T) {
+	t.Parallel()
+	f := newFarm(t, 3)
+	f.nodes[0].stop()
+	f.nodes[1].stop()
+	eventually(t, "it admits that it may lag", func() bool { return !f.nodes[2].record().GetSynced() })
+	if !f.nodes[2].record().GetIntact() {
+		t.Error("it has lost nothing, and is not intact")
+	}
+	f.nodes[0].start()
+	f.nodes[1].start()
+	for _, m := range f.nodes {
+		m.record()
+	}
+	f.nodes[2].awaitSynced()
+}
+
 func TestAFullNodeSaysSoAndServesReads(t *testing.T) {
 	t.Parallel()
 	f := newFarm(t, 1)

@@ -160,7 +160,7 @@ func (n *node) Probe(_ context.Context, request *wire.ProbeRequest) (*wire.Probe
 		// Under an older list, the node would miss the peers that have its blobs' other copies.
 		planned := state.Followers != nil && n.revision >= request.GetRevision()
 		if request.GetRecordedIncarnation() == n.incarnation && planned && !state.Recorded {
-			state.Recorded = true
+			state.Recorded, state.FirstStart = true, request.GetFirstStart()
 			close(n.recorded)
 		}
 		response.Revision, response.Settled = n.revision, state.Settled()
@@ -168,7 +168,7 @@ func (n *node) Probe(_ context.Context, request *wire.ProbeRequest) (*wire.Probe
 	if usage, err := n.diskUsage(); err == nil {
 		response.DiskSize, response.DiskAvailable = int64(usage.TotalBytes), int64(usage.AvailBytes)
 	}
-	response.Synced = n.synced()
+	response.Synced, response.Intact = n.synced(), n.intact()
 	return response, nil
 }
 
@@ -185,6 +185,13 @@ func (n *node) synced() bool {
 		return n.state.Recorded && !n.cutOff()
 	}
 	return n.state.Synced(time.Now(), n.store.DamagedCount())
+}
+
+// intact reports whether a reader may rely on the node's no. A gateway has nothing to lose.
+func (n *node) intact() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.bucket != nil || n.state.Intact(n.store.DamagedCount())
 }
 
 // sleep reports whether ctx is still alive after the wait.

@@ -113,6 +113,7 @@ func (n *node) list(ctx context.Context, log wire.CachePeerClient, cursor repair
 	_, horizon := n.calendar()
 	page := repair.NewPage(refs, stamps, response.GetMarked(), horizon)
 	page.Next, page.More = repair.Cursor{Incarnation: response.GetIncarnation(), Position: response.GetNext()}, response.GetMore()
+	page.Intact = response.GetIntact()
 	return page, true
 }
 

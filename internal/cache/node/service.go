@@ -75,12 +75,12 @@ func (n *node) Has(ctx context.Context, request *wire.HasRequest) (*wire.HasResp
 		// A mark of this period comes with its stamp, and an earlier one counts for nothing.
 		question.Keep = !question.Marked
 	}
-	wasSynced := n.synced()
+	wasIntact := n.intact()
 	sizes, err := n.blobs.Ask(ctx, question)
 	if err != nil {
 		return nil, toStatus(err)
 	}
-	response.Sizes, response.Synced = sizes, wasSynced && n.synced()
+	response.Sizes, response.Intact = sizes, wasIntact && n.intact()
 	return response, nil
 }
 
@@ -90,13 +90,13 @@ func (n *node) Read(ctx context.Context, request *wire.ReadRequest) (*wire.ReadR
 	if !ok {
 		return nil, errMalformed
 	}
-	wasSynced := n.synced()
+	wasIntact := n.intact()
 	chunks, err := n.blobs.Read(ctx, refs, request.GetChunk())
 	if err != nil {
 		return nil, toStatus(err)
 	}
 	// This very read may have found damage.
-	return &wire.ReadResponse{Chunks: chunks, Synced: wasSynced && n.synced()}, nil
+	return &wire.ReadResponse{Chunks: chunks, Intact: wasIntact && n.intact()}, nil
 }
 
 // Write implements wire.CacheServer.
@@ -179,13 +179,14 @@ func (n *node) List(_ context.Context, request *wire.ListRequest) (*wire.ListRes
 	if request.GetIncarnation() == n.incarnation {
 		position = request.GetPosition()
 	}
+	intact := n.intact() // first, so that the log has all that made it so
 	listing := n.store.List(position, pageBlobs)
 	digests, sizes := wire.PackRefs(listing.Refs)
 	_, stamps := wire.PackStamps(listing.Stamps)
 	period, _ := n.calendar()
 	return &wire.ListResponse{
 		Incarnation: n.incarnation, Next: listing.Next, More: listing.Next < listing.End,
-		Digests: digests, Sizes: sizes, Marked: listing.Marked, Stamps: stamps, Period: uint32(period),
+		Digests: digests, Sizes: sizes, Marked: listing.Marked, Stamps: stamps, Period: uint32(period), Intact: intact,
 	}, nil
 }
 

@@ -42,7 +42,7 @@ func newReadServer(t *testing.T) *readServer {
 
 func (s *readServer) Read(context.Context, *wire.ReadRequest) (*wire.ReadResponse, error) {
 	s.served.Add(1)
-	return &wire.ReadResponse{Chunks: [][]byte{s.chunk}, Synced: true}, nil
+	return &wire.ReadResponse{Chunks: [][]byte{s.chunk}, Intact: true}, nil
 }
 
 func (s *readServer) connect() *grpc.ClientConn {
@@ -83,7 +83,7 @@ func TestStalledReaderHoldsUpNoOther(t *testing.T) {
 		for range 2 * testRoomBytes / testReadBytes {
 			reads.Go(func() {
 				answer, err := client.Read(t.Context(), &wire.ReadRequest{Sizes: []int64{testReadBytes}})
-				if err != nil || !answer.GetSynced() || len(answer.GetChunks()[0]) != testReadBytes {
+				if err != nil || !answer.GetIntact() || len(answer.GetChunks()[0]) != testReadBytes {
 					t.Errorf("a wrong answer, or an error: %v", err)
 				}
 			})

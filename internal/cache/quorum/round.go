@@ -7,7 +7,8 @@
 //     Other slow nodes keep their places until Widen, or a cluster that is busy all over would get
 //     every blob on every node.
 //   - A slow node is still asked, which is how it shows that it has recovered.
-//   - A blob is missing only if every node, or every node but one, said no.
+//   - Silence is never taken for a no. A blob is missing only if every node said no, or if all but
+//     one did and are intact: a durable blob has two holders, so one of those would have said yes.
 package quorum
 
 import (
@@ -44,22 +45,8 @@ const (
 	asked
 	Yes
 	No
-	// Unsure is the no of a node that is not synced, and may have lost the blob.
+	// Unsure is the no of a node that is not intact: it may have lost the blob with its disk.
 	Unsure
-)
-
-// A Status says whether a Round may end. Of two, the smaller holds for both.
-type Status uint8
-
-// The statuses.
-const (
-	// Open needs more answers.
-	Open Status = iota
-	// Doubtful means that only one node might still have some blob, and has not
-	// answered. It is worth a wait, after which the blob counts as missing.
-	Doubtful
-	// Decided needs no more answers.
-	Decided
 )
 
 type health uint8
@@ -84,6 +71,7 @@ type Round struct {
 	health      []health // by node
 	orders      []int    // for each blob, the nodes in line
 	replies     []Reply  // for each blob, by node
+	rechecked   []bool   // for each blob: its noes are those of a second pass
 }
 
 // NewRound starts a round. Readers with different values of spread begin at different owners.
@@ -92,6 +80,7 @@ func NewRound(goal Goal, table placement.Table, refs []content.Ref, spread int) 
 	r := &Round{
 		goal: goal, width: placement.Owners, need: min(placement.Quorum, nodes), spares: firstSpares,
 		health: make([]health, nodes), orders: make([]int, 0, len(refs)*nodes), replies: make([]Reply, len(refs)*nodes),
+		rechecked: make([]bool, len(refs)),
 	}
 	first := spread % r.need // the last owner may not have a new blob yet
 	switch goal {
@@ -116,6 +105,12 @@ func (r *Round) Next() []Request {
 	for blob := range r.blobs() {
 		if r.Held(blob) {
 			continue
+		}
+		// Between two noes, repair may have copied the blob to the node that gave the first, and so
+		// let the other become intact without it. After a pass in which all were intact, it cannot.
+		if r.goal == Find && !r.rechecked[blob] && r.ruledOut(blob) {
+			r.forgetNoes(blob)
+			r.rechecked[blob] = true
 		}
 		replies, placed, spares := r.repliesOf(blob), 0, r.spares
 		for _, node := range r.orders[blob*len(r.health):][:len(r.health)] {
@@ -161,8 +156,26 @@ func (r *Round) Answer(node, blob int, reply Reply) bool {
 // Slow records that a node is overdue, or was lately.
 func (r *Round) Slow(node int) { r.health[node] = max(r.health[node], slow) }
 
-// Widen lets one more slow node give way.
-func (r *Round) Widen() { r.spares++ }
+// Widen is for a round that has long had no answer. One more slow node may give way, and those that
+// lacked a blob are asked again, since repair may have brought it from a node that is silent only to the asker.
+func (r *Round) Widen() {
+	r.spares++
+	for blob := 0; r.goal == Find && blob < r.blobs(); blob++ {
+		if !r.decided(blob) {
+			r.forgetNoes(blob)
+			r.rechecked[blob] = false
+		}
+	}
+}
+
+func (r *Round) forgetNoes(blob int) {
+	replies := r.repliesOf(blob)
+	for node, reply := range replies {
+		if reply == No || reply == Unsure {
+			replies[node] = unasked
+		}
+	}
+}
 
 // Overdue counts the slow nodes that owe an answer about a blob which is not yet held.
 func (r *Round) Overdue() (count int) {
@@ -208,38 +221,51 @@ func (r *Round) Held(blob int) bool {
 	return yes >= r.need
 }
 
-// Status tells whether the round may end. Call it after Next.
-func (r *Round) Status() Status {
-	status := Decided
-	for blob := 0; blob < r.blobs() && status != Open; blob++ {
-		status = min(status, r.statusOf(blob))
+// Decided reports whether the round may end. Call it after Next.
+func (r *Round) Decided() bool {
+	for blob := range r.blobs() {
+		if !r.decided(blob) {
+			return false
+		}
 	}
-	return status
+	return true
 }
 
-func (r *Round) statusOf(blob int) Status {
-	var count [Unsure + 1]int
-	awaited := 0
+func (r *Round) decided(blob int) bool {
+	count, awaited := r.tally(blob)
+	noes := count[No] + count[Unsure]
+	switch {
+	case count[Yes] >= r.need:
+		return true
+	case r.goal == Check:
+		return count[Yes]+noes >= r.need && count[Yes]+awaited < r.need
+	case r.goal == Find:
+		return noes == len(r.health) || r.rechecked[blob] && r.ruledOut(blob)
+	default:
+		return false
+	}
+}
+
+// ruledOut reports whether one node is slow or failed, and all others are intact and lack the blob.
+func (r *Round) ruledOut(blob int) bool {
+	replies := r.repliesOf(blob)
+	last := slices.IndexFunc(replies, func(reply Reply) bool { return reply != No })
+	if last < 0 || replies[last] > asked || r.health[last] == prompt {
+		return false
+	}
+	count, _ := r.tally(blob)
+	return count[No] > 0 && count[No] == len(replies)-1
+}
+
+// tally counts a blob's replies by kind, and the prompt nodes that owe one.
+func (r *Round) tally(blob int) (count [Unsure + 1]int, awaited int) {
 	for node, reply := range r.repliesOf(blob) {
 		count[reply]++
 		if reply == asked && r.health[node] == prompt {
 			awaited++
 		}
 	}
-	noes := count[No] + count[Unsure]
-	silent := len(r.health) - noes
-	switch {
-	case count[Yes] >= r.need:
-		return Decided
-	case r.goal == Check && count[Yes]+noes >= r.need && count[Yes]+awaited < r.need:
-		return Decided
-	case r.goal != Find || noes == 0 || silent > 1:
-		return Open
-	case silent == 0 || count[Unsure] == 0 && awaited == 0:
-		return Decided // a durable blob has two copies, so some synced node would have had it
-	default:
-		return Doubtful
-	}
+	return count, awaited
 }
 
 func (r *Round) blobs() int { return len(r.replies) / len(r.health) }

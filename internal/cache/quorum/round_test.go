@@ -35,7 +35,7 @@ func TestOneBadNodeDecidesNothing(t *testing.T) {
 		round := quorum.NewRound(goal, table(nodes), refs, rapid.IntRange(0, 2).Draw(t, "spread"))
 		var yeses [3][]int
 		flights := round.Next()
-		for ; round.Status() != quorum.Decided; flights = append(flights, round.Next()...) {
+		for ; !round.Decided(); flights = append(flights, round.Next()...) {
 			if len(flights) == 0 {
 				t.Fatal("the round is stuck")
 			}
@@ -51,7 +51,7 @@ func TestOneBadNodeDecidesNothing(t *testing.T) {
 				continue
 			case rapid.Bool().Draw(t, "late"):
 				round.Slow(request.Node)
-				if flights = append(flights, round.Next()...); round.Status() == quorum.Decided {
+				if flights = append(flights, round.Next()...); round.Decided() {
 					continue
 				}
 			}
@@ -78,18 +78,42 @@ func TestOneBadNodeDecidesNothing(t *testing.T) {
 	})
 }
 
-func TestTheLastNodeIsAwaitedOnlyWhenItMatters(t *testing.T) {
-	for reply, want := range map[quorum.Reply]quorum.Status{quorum.No: quorum.Decided, quorum.Unsure: quorum.Doubtful} {
-		round := quorum.NewRound(quorum.Find, table(3), []content.Ref{content.Empty}, 0)
-		round.Slow(round.Next()[0].Node)
-		round.Answer(round.Next()[0].Node, 0, quorum.No)
-		last := round.Next()[0].Node
-		if round.Status() != quorum.Open {
-			t.Fatal("one no ended the round")
+// answerAll gives one reply from every node but the silent one, until nobody is left to ask. It returns how many there were.
+func answerAll(round *quorum.Round, silent int, reply quorum.Reply) (answers int) {
+	round.Slow(silent)
+	for requests := round.Next(); len(requests) > 0; requests = round.Next() {
+		for _, request := range requests {
+			if request.Node != silent {
+				round.Answer(request.Node, 0, reply)
+				answers++
+			}
 		}
-		if round.Answer(last, 0, reply); round.Status() != want {
-			t.Errorf("after reply %d: got %d, want %d", reply, round.Status(), want)
+	}
+	return answers
+}
+
+func TestASilentNodeIsAwaitedUntilAllOthersAreIntact(t *testing.T) {
+	for silent := range 4 {
+		round := quorum.NewRound(quorum.Find, table(4), []content.Ref{content.Empty}, 0)
+		for range 100 {
+			if answers := answerAll(round, silent, quorum.Unsure); answers != 3 || round.Decided() {
+				t.Fatalf("after %d answers, decided is %v", answers, round.Decided())
+			}
+			round.Retry()
+			round.Widen()
 		}
+		if answers := answerAll(round, silent, quorum.No); answers != 6 || !round.Decided() || round.Held(0) {
+			t.Fatalf("after %d noes of intact nodes, decided is %v; want it after two passes of 3", answers, round.Decided())
+		}
+	}
+}
+
+func TestABlobThatRepairBringsIsFoundWithoutItsSilentHolder(t *testing.T) {
+	round := quorum.NewRound(quorum.Find, table(3), []content.Ref{content.Empty}, 0)
+	answerAll(round, 0, quorum.Unsure)
+	round.Widen()
+	if answerAll(round, 0, quorum.Yes); !round.Decided() || !round.Held(0) {
+		t.Fatal("the others were not asked again")
 	}
 }
 
@@ -117,7 +141,7 @@ func TestWriteOnceGoesToTheSameNodeForAllUntilItFails(t *testing.T) {
 		round.Fail(first[0])
 		second := round.Next()
 		round.Answer(second[0].Node, 0, quorum.Yes)
-		if len(first) != 1 || len(second) != 1 || first[0].Node != line[0] || second[0].Node != line[1] || round.Status() != quorum.Decided {
+		if len(first) != 1 || len(second) != 1 || first[0].Node != line[0] || second[0].Node != line[1] || !round.Decided() {
 			t.Errorf("spread %d: asked %v and then %v, with the line %v", spread, first, second, line)
 		}
 	}

@@ -1,10 +1,10 @@
 // Package repair decides what a cache node copies from its peers, and when it
-// is synced. It has no I/O, clock or goroutine.
+// is intact and synced. It has no I/O, clock or goroutine.
 //
 // Each node lists what it holds as a log, and follows the log of every peer. A
 // cursor passes a page only when the node has all that it should of that page.
 //
-// Why a synced node has made good the loss of its disk: following begins only
+// Why an intact node has made good the loss of its disk: following begins only
 // once the ledger has the node's new incarnation, so every receipt of the old one
 // that will ever count was accepted earlier, and the blob's second copy was by
 // then in some peer's log. The first scan of that log finds it. The node copies
@@ -41,6 +41,7 @@ type Page struct {
 	Marked []content.Stamp // those of Refs that are whole trees
 	Next   Cursor
 	More   bool
+	Intact bool // the peer was, before it listed the page
 }
 
 // NewPage returns a page without the blobs that are stamped before horizon, since repair must not bring back the dead.
@@ -79,6 +80,7 @@ type Follower struct {
 	swept       bool      // and under the present plan
 	currentAt   time.Time // the node has all that the peer had at this time
 	unreachable bool
+	peerIntact  bool // at currentAt
 }
 
 // Next returns the task to do. It ends in Listed, ListFailed, Pulled or PullFailed.
@@ -102,7 +104,7 @@ func (f *Follower) ListFailed(now time.Time) {
 // Pulled records that the node durably holds all that it should of the page.
 func (f *Follower) Pulled(now time.Time) {
 	if !f.page.More {
-		f.scanned, f.swept, f.currentAt = true, true, f.listedAt
+		f.scanned, f.swept, f.currentAt, f.peerIntact = true, true, f.listedAt, f.page.Intact
 	}
 	f.cursor, f.page, f.due = f.page.Next, nil, now
 }
@@ -110,8 +112,4 @@ func (f *Follower) Pulled(now time.Time) {
 // PullFailed drops the page. Listing it again leaves out what the peer has since found rotten.
 func (f *Follower) PullFailed(now time.Time) {
 	f.page, f.due = nil, now.Add(Interval)
-}
-
-func (f *Follower) caughtUp(now time.Time) bool {
-	return f.scanned && (f.unreachable || now.Sub(f.currentAt) < MaxLag)
 }

@@ -11,6 +11,8 @@ import (
 type State struct {
 	// Recorded says that the ledger has this incarnation. No Follower may start before.
 	Recorded bool
+	// FirstStart says that the ledger has had no other.
+	FirstStart bool
 	// Inspected says that the node has read back what a start calls for.
 	Inspected bool
 	// Period and Horizon are the latest that the node has heard of.
@@ -22,15 +24,42 @@ type State struct {
 	Vacated bool
 }
 
-// Synced reports whether the node holds all that it should, given how many of
-// its blobs it knows to be damaged.
+// Intact reports whether the node has made good all that it may have lost, given how many of its blobs
+// it knows to be damaged. Then a blob that it ever confirmed is here, or on a quorum of others. It may still lag.
+func (s *State) Intact(damaged int) bool {
+	scanned := func(f *Follower) bool { return f.scanned }
+	// A newcomer has lost nothing. But a lone peer has had no second copies, so that one must be scanned.
+	return s.Recorded && s.Inspected && damaged == 0 &&
+		(s.all(scanned) || s.FirstStart && len(s.Followers) >= placement.Quorum && s.covered(scanned))
+}
+
+// Synced reports whether the node holds all that it should.
 func (s *State) Synced(now time.Time, damaged int) bool {
+	current := func(f *Follower) bool { return !f.unreachable && f.scanned && now.Sub(f.currentAt) < MaxLag }
+	return s.Intact(damaged) && s.covered(current) && s.all(func(f *Follower) bool { return f.unreachable || current(f) })
+}
+
+func (s *State) all(holds func(*Follower) bool) bool {
 	for i := range s.Followers {
-		if !s.Followers[i].caughtUp(now) {
+		if !holds(&s.Followers[i]) {
 			return false
 		}
 	}
-	return s.Recorded && s.Inspected && damaged == 0
+	return true
+}
+
+// covered reports whether the logs that have been read name every durable blob. Each has two holders,
+// so one log may be left out, unless another peer may have lost its copy.
+func (s *State) covered(read func(*Follower) bool) bool {
+	unread, intact := 0, true
+	for i := range s.Followers {
+		if f := &s.Followers[i]; read(f) {
+			intact = intact && f.peerIntact
+		} else {
+			unread++
+		}
+	}
+	return unread == 0 || unread < placement.Quorum && intact
 }
 
 // Hear takes word of the ledger's period and horizon, which may be out of date.

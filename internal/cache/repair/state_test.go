@@ -44,3 +44,33 @@ func TestSyncedFollowsThePeersLog(t *testing.T) {
 	f.ListFailed(now)
 	expect("the peer is down", true, 9)
 }
+
+func TestWhatPeersOutOfReachMean(t *testing.T) {
+	now := time.Unix(1000, 0)
+	read := func(intact bool) (f repair.Follower) {
+		f.Listed(now, &repair.Page{Intact: intact})
+		f.Pulled(now)
+		return f
+	}
+	sound, wiped, cut, unseen := read(true), read(false), read(true), repair.Follower{}
+	cut.ListFailed(now)
+	unseen.ListFailed(now)
+	for name, c := range map[string]struct {
+		peers                 []repair.Follower
+		first, intact, synced bool
+	}{
+		"one is cut off":                     {peers: []repair.Follower{sound, cut}, intact: true, synced: true},
+		"one is wiped":                       {peers: []repair.Follower{sound, wiped}, intact: true, synced: true},
+		"two are cut off":                    {peers: []repair.Follower{sound, cut, cut}, intact: true},
+		"one is cut off and one wiped":       {peers: []repair.Follower{wiped, cut}, intact: true},
+		"a restart beside a dead one":        {peers: []repair.Follower{sound, unseen}},
+		"a newcomer beside a dead one":       {peers: []repair.Follower{sound, sound, unseen}, first: true, intact: true, synced: true},
+		"a newcomer beside a dead and wiped": {peers: []repair.Follower{sound, wiped, unseen}, first: true},
+		"a newcomer beside a lone silent":    {peers: []repair.Follower{unseen}, first: true},
+	} {
+		state := repair.State{Recorded: true, Inspected: true, FirstStart: c.first, Followers: c.peers}
+		if intact, synced := state.Intact(0), state.Synced(now, 0); intact != c.intact || synced != c.synced {
+			t.Errorf("%s: intact %v, synced %v", name, intact, synced)
+		}
+	}
+}

@@ -99,8 +99,13 @@ var bugs = []bug{
 		"TestASilentNodeIsNotRemovedWhileAWipedOneMayNeedIt",
 	},
 	{
+		"silence that is taken for absence", "internal/cache/quorum/round.go",
+		"r.repliesOf(blob)[node] = reply", "r.repliesOf(blob)[node] = min(reply, No)",
+		storms,
+	},
+	{
 		"a round that never widens", "internal/cache/quorum/round.go",
-		"{ r.spares++ }", "{}",
+		"\tr.spares++\n", "",
 		"TestWriteGetsPastThreeSilentNodes",
 	},
 	{
