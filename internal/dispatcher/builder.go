@@ -35,6 +35,7 @@ type builder struct {
 	cores      int
 	executions int64
 	problem    string
+	health     health
 	leaving    bool // by its own wish, for as long as its process lives
 	draining   bool // by an admin's, until that is undone
 
@@ -60,7 +61,7 @@ func (b *builder) free() int     { return b.slots - b.used }
 func (b *builder) place() *int   { return &b.at }
 func (b *builder) suspect() bool { return b.bench > 0 }
 
-func (b *builder) shunned() bool { return b.suspect() || b.late }
+func (b *builder) shunned() bool { return b.suspect() || b.late || b.health.impairment != "" }
 
 func (b *builder) before(other *builder) bool {
 	switch {
@@ -130,6 +131,7 @@ func (d *Dispatcher) Receive(connection Connection, message *wire.BuilderMessage
 	for _, report := range message.GetReports() {
 		d.report(b, report)
 	}
+	d.hearHealth(b, message)
 	if b.leaving {
 		d.dismissIfIdle(b)
 	}
@@ -189,7 +191,7 @@ func (d *Dispatcher) update(b *builder, state *wire.BuilderState) {
 
 // reconsiderPool puts a connected builder in its pool if it is fit for work, and else takes it out.
 func (d *Dispatcher) reconsiderPool(b *builder) {
-	if b.image == (content.Digest{}) || b.problem != "" || b.draining || b.leaving {
+	if b.image == (content.Digest{}) || b.problem != "" || b.health.ejected || b.draining || b.leaving {
 		d.leavePool(b)
 	} else if b.pool == nil {
 		d.joinPool(b, d.pool(b.platform.name, b.image))
@@ -274,6 +276,8 @@ func (b *builder) whyIdle() string {
 	switch {
 	case b.problem != "":
 		return b.problem
+	case b.health.ejected || b.health.cutOff:
+		return b.health.impairment
 	case b.image == (content.Digest{}):
 		return "it is reading its system directories"
 	case b.image != b.platform.recorded:

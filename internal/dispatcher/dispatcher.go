@@ -73,6 +73,7 @@ type Dispatcher struct {
 	platforms   map[string]*platform
 	takeover    takeover
 	cacheDown   bool
+	outageEnds  time.Duration // until when builders may still feel the last outage of the cache
 
 	meanRun    time.Duration
 	effects    Effects
@@ -120,6 +121,7 @@ func (d *Dispatcher) Tick(elapsed time.Duration) {
 	d.now += elapsed
 	d.checkTakeover()
 	d.findLate()
+	d.ejectOutliers()
 	for _, b := range d.roster {
 		d.checkBuilder(b, before/time.Second != d.now/time.Second)
 	}

@@ -36,6 +36,7 @@ type builder struct {
 	silent     bool
 	running    []*wire.Lease
 	aborted    []*wire.LeaseName
+	recalled   []*wire.LeaseName
 	acks       []*wire.Acknowledgement
 }
 
@@ -65,6 +66,7 @@ func (f *farm) flush() {
 		for _, lease := range message.Body.GetLeases() {
 			b.running, f.started = append(b.running, lease), append(f.started, string(lease.GetStepName()))
 		}
+		b.recalled = append(b.recalled, message.Body.GetRecalls()...)
 		b.aborted, b.acks = append(b.aborted, message.Body.GetAborts()...), append(b.acks, message.Body.GetAcknowledgements()...)
 	}
 	for _, fact := range effects.Facts {

@@ -172,6 +172,7 @@ func (d *Dispatcher) fault(a *attempt, t *task, fault *wire.Fault) {
 	case cause == wire.Fault_CAUSE_INPUTS_MISSING && len(fault.GetMissing()) > 0:
 		d.conclude(t, step.Answer{Missing: wire.ToRefs(fault.GetMissing())})
 	case !buildersFault || t.pool == nil:
+		t.recalls += count(cause == wire.Fault_CAUSE_ABORTED)
 		d.retryIfIdle(t)
 	default:
 		// A builder that was known to be sick says nothing about the step, unless there are no others.

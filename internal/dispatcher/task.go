@@ -42,6 +42,7 @@ type task struct {
 	needed   int           // waiters that are not dropped
 	attempts []*attempt
 	losses   int           // attempts that their builder did not see through
+	recalls  int           // attempts that their builder gave back
 	killedOn []*builder    // where SIGKILL has ended it
 	failure  *step.Failure // reported before any build had asked again
 	run      *step.Run     // of its latest attempt

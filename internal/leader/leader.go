@@ -148,6 +148,8 @@ func (r *Router[E]) Flush() {
 		for _, fact := range effects.Facts {
 			if entry := fact.GetStepSucceeded().GetEntry(); entry != nil {
 				entry.Recorded = now
+			} else if rule := fact.GetQuarantined(); rule != nil {
+				rule.Time, rule.Since = now, new(now+rule.GetSince())
 			}
 		}
 		r.host.Propose(effects.Facts...)

@@ -73,7 +73,7 @@ func (x Fault_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Fault_Cause.Descriptor instead.
 func (Fault_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{10, 0}
+	return file_work_proto_rawDescGZIP(), []int{11, 0}
 }
 
 // Sent whenever there is news, and at least every 300 ms.
@@ -87,6 +87,7 @@ type BuilderMessage struct {
 	Logs    []*LogExcerpt `protobuf:"bytes,70,rep,name=logs,proto3" json:"logs,omitempty"` // one for each that was asked for
 	// The serials of prefetches that have ended, whether done, failed or dropped. Sent at once.
 	Prefetched    []uint64 `protobuf:"varint,80,rep,packed,name=prefetched,proto3" json:"prefetched,omitempty"`
+	Rot           *Rot     `protobuf:"bytes,90,opt,name=rot,proto3" json:"rot,omitempty"` // the latest that this process has found, in every message from then on
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -163,22 +164,93 @@ func (x *BuilderMessage) GetPrefetched() []uint64 {
 	return nil
 }
 
-type BuilderState struct {
+func (x *BuilderMessage) GetRot() *Rot {
+	if x != nil {
+		return x.Rot
+	}
+	return nil
+}
+
+// A file in the builder's store had other bytes, and the kernel had told of no write.
+type Rot struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Platform      string                 `protobuf:"bytes,1,opt,name=platform,proto3" json:"platform,omitempty"`
-	Image         []byte                 `protobuf:"bytes,2,opt,name=image,proto3" json:"image,omitempty"` // empty while the system directories are changing
-	Slots         int32                  `protobuf:"varint,3,opt,name=slots,proto3" json:"slots,omitempty"`
-	Executions    int64                  `protobuf:"varint,4,opt,name=executions,proto3" json:"executions,omitempty"`
-	Problem       string                 `protobuf:"bytes,5,opt,name=problem,proto3" json:"problem,omitempty"` // not empty: give it no work
-	Cores         int32                  `protobuf:"varint,6,opt,name=cores,proto3" json:"cores,omitempty"`
-	Leaving       bool                   `protobuf:"varint,40,opt,name=leaving,proto3" json:"leaving,omitempty"` // give it no more work, and dismiss it when it has none
+	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`  // made up, to recognise the same finding
+	Age           int64                  `protobuf:"varint,2,opt,name=age,proto3" json:"age,omitempty"` // microseconds since the file was last known to be right
+	Message       []byte                 `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rot) Reset() {
+	*x = Rot{}
+	mi := &file_work_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rot) ProtoMessage() {}
+
+func (x *Rot) ProtoReflect() protoreflect.Message {
+	mi := &file_work_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rot.ProtoReflect.Descriptor instead.
+func (*Rot) Descriptor() ([]byte, []int) {
+	return file_work_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Rot) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *Rot) GetAge() int64 {
+	if x != nil {
+		return x.Age
+	}
+	return 0
+}
+
+func (x *Rot) GetMessage() []byte {
+	if x != nil {
+		return x.Message
+	}
+	return nil
+}
+
+type BuilderState struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Platform   string                 `protobuf:"bytes,1,opt,name=platform,proto3" json:"platform,omitempty"`
+	Image      []byte                 `protobuf:"bytes,2,opt,name=image,proto3" json:"image,omitempty"` // empty while the system directories are changing
+	Slots      int32                  `protobuf:"varint,3,opt,name=slots,proto3" json:"slots,omitempty"`
+	Executions int64                  `protobuf:"varint,4,opt,name=executions,proto3" json:"executions,omitempty"`
+	Problem    string                 `protobuf:"bytes,5,opt,name=problem,proto3" json:"problem,omitempty"` // not empty: give it no work
+	Cores      int32                  `protobuf:"varint,6,opt,name=cores,proto3" json:"cores,omitempty"`
+	Leaving    bool                   `protobuf:"varint,40,opt,name=leaving,proto3" json:"leaving,omitempty"` // give it no more work, and dismiss it when it has none
+	// Not empty: why it works badly. That may be so for all, so the leader decides whether it gets work.
+	Impairment    string `protobuf:"bytes,90,opt,name=impairment,proto3" json:"impairment,omitempty"`
+	CutOff        bool   `protobuf:"varint,91,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"` // the impairment is that it cannot reach the cache
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BuilderState) Reset() {
 	*x = BuilderState{}
-	mi := &file_work_proto_msgTypes[1]
+	mi := &file_work_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -190,7 +262,7 @@ func (x *BuilderState) String() string {
 func (*BuilderState) ProtoMessage() {}
 
 func (x *BuilderState) ProtoReflect() protoreflect.Message {
-	mi := &file_work_proto_msgTypes[1]
+	mi := &file_work_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -203,7 +275,7 @@ func (x *BuilderState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuilderState.ProtoReflect.Descriptor instead.
 func (*BuilderState) Descriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{1}
+	return file_work_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *BuilderState) GetPlatform() string {
@@ -255,6 +327,20 @@ func (x *BuilderState) GetLeaving() bool {
 	return false
 }
 
+func (x *BuilderState) GetImpairment() string {
+	if x != nil {
+		return x.Impairment
+	}
+	return ""
+}
+
+func (x *BuilderState) GetCutOff() bool {
+	if x != nil {
+		return x.CutOff
+	}
+	return false
+}
+
 // An empty one is a heartbeat, sent every second.
 type LeaderMessage struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -266,15 +352,17 @@ type LeaderMessage struct {
 	// The builder has no work and will get none, so it should exit.
 	Dismissed bool `protobuf:"varint,40,opt,name=dismissed,proto3" json:"dismissed,omitempty"`
 	// Send what these have printed, from the offset on.
-	Logs          []*LogExcerpt `protobuf:"bytes,70,rep,name=logs,proto3" json:"logs,omitempty"`
-	Prefetches    []*Prefetch   `protobuf:"bytes,80,rep,name=prefetches,proto3" json:"prefetches,omitempty"`
+	Logs       []*LogExcerpt `protobuf:"bytes,70,rep,name=logs,proto3" json:"logs,omitempty"`
+	Prefetches []*Prefetch   `protobuf:"bytes,80,rep,name=prefetches,proto3" json:"prefetches,omitempty"`
+	// Others can do these. Abort those that the impairment holds up.
+	Recalls       []*LeaseName `protobuf:"bytes,90,rep,name=recalls,proto3" json:"recalls,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LeaderMessage) Reset() {
 	*x = LeaderMessage{}
-	mi := &file_work_proto_msgTypes[2]
+	mi := &file_work_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -286,7 +374,7 @@ func (x *LeaderMessage) String() string {
 func (*LeaderMessage) ProtoMessage() {}
 
 func (x *LeaderMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_work_proto_msgTypes[2]
+	mi := &file_work_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -299,7 +387,7 @@ func (x *LeaderMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderMessage.ProtoReflect.Descriptor instead.
 func (*LeaderMessage) Descriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{2}
+	return file_work_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LeaderMessage) GetLeases() []*Lease {
@@ -344,6 +432,13 @@ func (x *LeaderMessage) GetPrefetches() []*Prefetch {
 	return nil
 }
 
+func (x *LeaderMessage) GetRecalls() []*LeaseName {
+	if x != nil {
+		return x.Recalls
+	}
+	return nil
+}
+
 // Inputs that a coming lease will probably have, or nearly. The builder fetches and
 // prepares them in the background. It is only advice, and ends with its stream.
 type Prefetch struct {
@@ -356,7 +451,7 @@ type Prefetch struct {
 
 func (x *Prefetch) Reset() {
 	*x = Prefetch{}
-	mi := &file_work_proto_msgTypes[3]
+	mi := &file_work_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -368,7 +463,7 @@ func (x *Prefetch) String() string {
 func (*Prefetch) ProtoMessage() {}
 
 func (x *Prefetch) ProtoReflect() protoreflect.Message {
-	mi := &file_work_proto_msgTypes[3]
+	mi := &file_work_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -381,7 +476,7 @@ func (x *Prefetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prefetch.ProtoReflect.Descriptor instead.
 func (*Prefetch) Descriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{3}
+	return file_work_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Prefetch) GetSerial() uint64 {
@@ -410,7 +505,7 @@ type LogExcerpt struct {
 
 func (x *LogExcerpt) Reset() {
 	*x = LogExcerpt{}
-	mi := &file_work_proto_msgTypes[4]
+	mi := &file_work_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -422,7 +517,7 @@ func (x *LogExcerpt) String() string {
 func (*LogExcerpt) ProtoMessage() {}
 
 func (x *LogExcerpt) ProtoReflect() protoreflect.Message {
-	mi := &file_work_proto_msgTypes[4]
+	mi := &file_work_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -435,7 +530,7 @@ func (x *LogExcerpt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogExcerpt.ProtoReflect.Descriptor instead.
 func (*LogExcerpt) Descriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{4}
+	return file_work_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LogExcerpt) GetQuestion() uint64 {
@@ -477,7 +572,7 @@ type LeaseName struct {
 
 func (x *LeaseName) Reset() {
 	*x = LeaseName{}
-	mi := &file_work_proto_msgTypes[5]
+	mi := &file_work_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -489,7 +584,7 @@ func (x *LeaseName) String() string {
 func (*LeaseName) ProtoMessage() {}
 
 func (x *LeaseName) ProtoReflect() protoreflect.Message {
-	mi := &file_work_proto_msgTypes[5]
+	mi := &file_work_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -502,7 +597,7 @@ func (x *LeaseName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseName.ProtoReflect.Descriptor instead.
 func (*LeaseName) Descriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{5}
+	return file_work_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LeaseName) GetTerm() uint64 {
@@ -548,7 +643,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_work_proto_msgTypes[6]
+	mi := &file_work_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -560,7 +655,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_work_proto_msgTypes[6]
+	mi := &file_work_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -573,7 +668,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{6}
+	return file_work_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Lease) GetName() *LeaseName {
@@ -693,7 +788,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_work_proto_msgTypes[7]
+	mi := &file_work_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -705,7 +800,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_work_proto_msgTypes[7]
+	mi := &file_work_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -718,7 +813,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{7}
+	return file_work_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Report) GetLease() *Lease {
@@ -820,7 +915,7 @@ type Success struct {
 
 func (x *Success) Reset() {
 	*x = Success{}
-	mi := &file_work_proto_msgTypes[8]
+	mi := &file_work_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -832,7 +927,7 @@ func (x *Success) String() string {
 func (*Success) ProtoMessage() {}
 
 func (x *Success) ProtoReflect() protoreflect.Message {
-	mi := &file_work_proto_msgTypes[8]
+	mi := &file_work_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -845,7 +940,7 @@ func (x *Success) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Success.ProtoReflect.Descriptor instead.
 func (*Success) Descriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{8}
+	return file_work_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Success) GetOutputs() []*NamedNode {
@@ -931,7 +1026,7 @@ type Timing struct {
 
 func (x *Timing) Reset() {
 	*x = Timing{}
-	mi := &file_work_proto_msgTypes[9]
+	mi := &file_work_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -943,7 +1038,7 @@ func (x *Timing) String() string {
 func (*Timing) ProtoMessage() {}
 
 func (x *Timing) ProtoReflect() protoreflect.Message {
-	mi := &file_work_proto_msgTypes[9]
+	mi := &file_work_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -956,7 +1051,7 @@ func (x *Timing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timing.ProtoReflect.Descriptor instead.
 func (*Timing) Descriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{9}
+	return file_work_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Timing) GetStage() int64 {
@@ -998,7 +1093,7 @@ type Fault struct {
 
 func (x *Fault) Reset() {
 	*x = Fault{}
-	mi := &file_work_proto_msgTypes[10]
+	mi := &file_work_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1010,7 +1105,7 @@ func (x *Fault) String() string {
 func (*Fault) ProtoMessage() {}
 
 func (x *Fault) ProtoReflect() protoreflect.Message {
-	mi := &file_work_proto_msgTypes[10]
+	mi := &file_work_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1023,7 +1118,7 @@ func (x *Fault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fault.ProtoReflect.Descriptor instead.
 func (*Fault) Descriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{10}
+	return file_work_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Fault) GetCause() Fault_Cause {
@@ -1058,7 +1153,7 @@ type Acknowledgement struct {
 
 func (x *Acknowledgement) Reset() {
 	*x = Acknowledgement{}
-	mi := &file_work_proto_msgTypes[11]
+	mi := &file_work_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1070,7 +1165,7 @@ func (x *Acknowledgement) String() string {
 func (*Acknowledgement) ProtoMessage() {}
 
 func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_work_proto_msgTypes[11]
+	mi := &file_work_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1083,7 +1178,7 @@ func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acknowledgement.ProtoReflect.Descriptor instead.
 func (*Acknowledgement) Descriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{11}
+	return file_work_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Acknowledgement) GetName() *LeaseName {
@@ -1105,7 +1200,7 @@ var File_work_proto protoreflect.FileDescriptor
 const file_work_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"work.proto\x12\tquarry.v1\x1a\fcommon.proto\"\x93\x02\n" +
+	"work.proto\x12\tquarry.v1\x1a\fcommon.proto\"\xb5\x02\n" +
 	"\x0eBuilderMessage\x12-\n" +
 	"\x05state\x18\x01 \x01(\v2\x17.quarry.v1.BuilderStateR\x05state\x12*\n" +
 	"\arunning\x18\x02 \x03(\v2\x10.quarry.v1.LeaseR\arunning\x12+\n" +
@@ -1114,7 +1209,12 @@ const file_work_proto_rawDesc = "" +
 	"\x04logs\x18F \x03(\v2\x15.quarry.v1.LogExcerptR\x04logs\x12\x1e\n" +
 	"\n" +
 	"prefetched\x18P \x03(\x04R\n" +
-	"prefetched\"\xc0\x01\n" +
+	"prefetched\x12 \n" +
+	"\x03rot\x18Z \x01(\v2\x0e.quarry.v1.RotR\x03rot\"C\n" +
+	"\x03Rot\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x10\n" +
+	"\x03age\x18\x02 \x01(\x03R\x03age\x12\x18\n" +
+	"\amessage\x18\x03 \x01(\fR\amessage\"\xf9\x01\n" +
 	"\fBuilderState\x12\x1a\n" +
 	"\bplatform\x18\x01 \x01(\tR\bplatform\x12\x14\n" +
 	"\x05image\x18\x02 \x01(\fR\x05image\x12\x14\n" +
@@ -1124,7 +1224,11 @@ const file_work_proto_rawDesc = "" +
 	"executions\x12\x18\n" +
 	"\aproblem\x18\x05 \x01(\tR\aproblem\x12\x14\n" +
 	"\x05cores\x18\x06 \x01(\x05R\x05cores\x12\x18\n" +
-	"\aleaving\x18( \x01(\bR\aleaving\"\xad\x02\n" +
+	"\aleaving\x18( \x01(\bR\aleaving\x12\x1e\n" +
+	"\n" +
+	"impairment\x18Z \x01(\tR\n" +
+	"impairment\x12\x17\n" +
+	"\acut_off\x18[ \x01(\bR\x06cutOff\"\xdd\x02\n" +
 	"\rLeaderMessage\x12(\n" +
 	"\x06leases\x18\x01 \x03(\v2\x10.quarry.v1.LeaseR\x06leases\x12,\n" +
 	"\x06aborts\x18\x02 \x03(\v2\x14.quarry.v1.LeaseNameR\x06aborts\x12F\n" +
@@ -1133,7 +1237,8 @@ const file_work_proto_rawDesc = "" +
 	"\x04logs\x18F \x03(\v2\x15.quarry.v1.LogExcerptR\x04logs\x123\n" +
 	"\n" +
 	"prefetches\x18P \x03(\v2\x13.quarry.v1.PrefetchR\n" +
-	"prefetches\"P\n" +
+	"prefetches\x12.\n" +
+	"\arecalls\x18Z \x03(\v2\x14.quarry.v1.LeaseNameR\arecalls\"P\n" +
 	"\bPrefetch\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12,\n" +
 	"\x06inputs\x18\x02 \x03(\v2\x14.quarry.v1.NamedNodeR\x06inputs\"\x80\x01\n" +
@@ -1220,61 +1325,64 @@ func file_work_proto_rawDescGZIP() []byte {
 }
 
 var file_work_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_work_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_work_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_work_proto_goTypes = []any{
 	(Fault_Cause)(0),        // 0: quarry.v1.Fault.Cause
 	(*BuilderMessage)(nil),  // 1: quarry.v1.BuilderMessage
-	(*BuilderState)(nil),    // 2: quarry.v1.BuilderState
-	(*LeaderMessage)(nil),   // 3: quarry.v1.LeaderMessage
-	(*Prefetch)(nil),        // 4: quarry.v1.Prefetch
-	(*LogExcerpt)(nil),      // 5: quarry.v1.LogExcerpt
-	(*LeaseName)(nil),       // 6: quarry.v1.LeaseName
-	(*Lease)(nil),           // 7: quarry.v1.Lease
-	(*Report)(nil),          // 8: quarry.v1.Report
-	(*Success)(nil),         // 9: quarry.v1.Success
-	(*Timing)(nil),          // 10: quarry.v1.Timing
-	(*Fault)(nil),           // 11: quarry.v1.Fault
-	(*Acknowledgement)(nil), // 12: quarry.v1.Acknowledgement
-	(*NamedNode)(nil),       // 13: quarry.v1.NamedNode
-	(*Failure)(nil),         // 14: quarry.v1.Failure
-	(*Ref)(nil),             // 15: quarry.v1.Ref
-	(*Receipt)(nil),         // 16: quarry.v1.Receipt
+	(*Rot)(nil),             // 2: quarry.v1.Rot
+	(*BuilderState)(nil),    // 3: quarry.v1.BuilderState
+	(*LeaderMessage)(nil),   // 4: quarry.v1.LeaderMessage
+	(*Prefetch)(nil),        // 5: quarry.v1.Prefetch
+	(*LogExcerpt)(nil),      // 6: quarry.v1.LogExcerpt
+	(*LeaseName)(nil),       // 7: quarry.v1.LeaseName
+	(*Lease)(nil),           // 8: quarry.v1.Lease
+	(*Report)(nil),          // 9: quarry.v1.Report
+	(*Success)(nil),         // 10: quarry.v1.Success
+	(*Timing)(nil),          // 11: quarry.v1.Timing
+	(*Fault)(nil),           // 12: quarry.v1.Fault
+	(*Acknowledgement)(nil), // 13: quarry.v1.Acknowledgement
+	(*NamedNode)(nil),       // 14: quarry.v1.NamedNode
+	(*Failure)(nil),         // 15: quarry.v1.Failure
+	(*Ref)(nil),             // 16: quarry.v1.Ref
+	(*Receipt)(nil),         // 17: quarry.v1.Receipt
 }
 var file_work_proto_depIdxs = []int32{
-	2,  // 0: quarry.v1.BuilderMessage.state:type_name -> quarry.v1.BuilderState
-	7,  // 1: quarry.v1.BuilderMessage.running:type_name -> quarry.v1.Lease
-	8,  // 2: quarry.v1.BuilderMessage.reports:type_name -> quarry.v1.Report
-	6,  // 3: quarry.v1.BuilderMessage.storing:type_name -> quarry.v1.LeaseName
-	5,  // 4: quarry.v1.BuilderMessage.logs:type_name -> quarry.v1.LogExcerpt
-	7,  // 5: quarry.v1.LeaderMessage.leases:type_name -> quarry.v1.Lease
-	6,  // 6: quarry.v1.LeaderMessage.aborts:type_name -> quarry.v1.LeaseName
-	12, // 7: quarry.v1.LeaderMessage.acknowledgements:type_name -> quarry.v1.Acknowledgement
-	5,  // 8: quarry.v1.LeaderMessage.logs:type_name -> quarry.v1.LogExcerpt
-	4,  // 9: quarry.v1.LeaderMessage.prefetches:type_name -> quarry.v1.Prefetch
-	13, // 10: quarry.v1.Prefetch.inputs:type_name -> quarry.v1.NamedNode
-	6,  // 11: quarry.v1.LogExcerpt.lease:type_name -> quarry.v1.LeaseName
-	6,  // 12: quarry.v1.Lease.name:type_name -> quarry.v1.LeaseName
-	13, // 13: quarry.v1.Lease.inputs:type_name -> quarry.v1.NamedNode
-	7,  // 14: quarry.v1.Report.lease:type_name -> quarry.v1.Lease
-	9,  // 15: quarry.v1.Report.success:type_name -> quarry.v1.Success
-	14, // 16: quarry.v1.Report.failure:type_name -> quarry.v1.Failure
-	11, // 17: quarry.v1.Report.fault:type_name -> quarry.v1.Fault
-	10, // 18: quarry.v1.Report.timing:type_name -> quarry.v1.Timing
-	13, // 19: quarry.v1.Success.outputs:type_name -> quarry.v1.NamedNode
-	15, // 20: quarry.v1.Success.log:type_name -> quarry.v1.Ref
-	16, // 21: quarry.v1.Success.receipts:type_name -> quarry.v1.Receipt
-	10, // 22: quarry.v1.Success.timing:type_name -> quarry.v1.Timing
-	15, // 23: quarry.v1.Success.observed:type_name -> quarry.v1.Ref
-	0,  // 24: quarry.v1.Fault.cause:type_name -> quarry.v1.Fault.Cause
-	15, // 25: quarry.v1.Fault.missing:type_name -> quarry.v1.Ref
-	6,  // 26: quarry.v1.Acknowledgement.name:type_name -> quarry.v1.LeaseName
-	1,  // 27: quarry.v1.Dispatch.Work:input_type -> quarry.v1.BuilderMessage
-	3,  // 28: quarry.v1.Dispatch.Work:output_type -> quarry.v1.LeaderMessage
-	28, // [28:29] is the sub-list for method output_type
-	27, // [27:28] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	3,  // 0: quarry.v1.BuilderMessage.state:type_name -> quarry.v1.BuilderState
+	8,  // 1: quarry.v1.BuilderMessage.running:type_name -> quarry.v1.Lease
+	9,  // 2: quarry.v1.BuilderMessage.reports:type_name -> quarry.v1.Report
+	7,  // 3: quarry.v1.BuilderMessage.storing:type_name -> quarry.v1.LeaseName
+	6,  // 4: quarry.v1.BuilderMessage.logs:type_name -> quarry.v1.LogExcerpt
+	2,  // 5: quarry.v1.BuilderMessage.rot:type_name -> quarry.v1.Rot
+	8,  // 6: quarry.v1.LeaderMessage.leases:type_name -> quarry.v1.Lease
+	7,  // 7: quarry.v1.LeaderMessage.aborts:type_name -> quarry.v1.LeaseName
+	13, // 8: quarry.v1.LeaderMessage.acknowledgements:type_name -> quarry.v1.Acknowledgement
+	6,  // 9: quarry.v1.LeaderMessage.logs:type_name -> quarry.v1.LogExcerpt
+	5,  // 10: quarry.v1.LeaderMessage.prefetches:type_name -> quarry.v1.Prefetch
+	7,  // 11: quarry.v1.LeaderMessage.recalls:type_name -> quarry.v1.LeaseName
+	14, // 12: quarry.v1.Prefetch.inputs:type_name -> quarry.v1.NamedNode
+	7,  // 13: quarry.v1.LogExcerpt.lease:type_name -> quarry.v1.LeaseName
+	7,  // 14: quarry.v1.Lease.name:type_name -> quarry.v1.LeaseName
+	14, // 15: quarry.v1.Lease.inputs:type_name -> quarry.v1.NamedNode
+	8,  // 16: quarry.v1.Report.lease:type_name -> quarry.v1.Lease
+	10, // 17: quarry.v1.Report.success:type_name -> quarry.v1.Success
+	15, // 18: quarry.v1.Report.failure:type_name -> quarry.v1.Failure
+	12, // 19: quarry.v1.Report.fault:type_name -> quarry.v1.Fault
+	11, // 20: quarry.v1.Report.timing:type_name -> quarry.v1.Timing
+	14, // 21: quarry.v1.Success.outputs:type_name -> quarry.v1.NamedNode
+	16, // 22: quarry.v1.Success.log:type_name -> quarry.v1.Ref
+	17, // 23: quarry.v1.Success.receipts:type_name -> quarry.v1.Receipt
+	11, // 24: quarry.v1.Success.timing:type_name -> quarry.v1.Timing
+	16, // 25: quarry.v1.Success.observed:type_name -> quarry.v1.Ref
+	0,  // 26: quarry.v1.Fault.cause:type_name -> quarry.v1.Fault.Cause
+	16, // 27: quarry.v1.Fault.missing:type_name -> quarry.v1.Ref
+	7,  // 28: quarry.v1.Acknowledgement.name:type_name -> quarry.v1.LeaseName
+	1,  // 29: quarry.v1.Dispatch.Work:input_type -> quarry.v1.BuilderMessage
+	4,  // 30: quarry.v1.Dispatch.Work:output_type -> quarry.v1.LeaderMessage
+	30, // [30:31] is the sub-list for method output_type
+	29, // [29:30] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_work_proto_init() }
@@ -1283,7 +1391,7 @@ func file_work_proto_init() {
 		return
 	}
 	file_common_proto_init()
-	file_work_proto_msgTypes[7].OneofWrappers = []any{
+	file_work_proto_msgTypes[8].OneofWrappers = []any{
 		(*Report_Success)(nil),
 		(*Report_Failure)(nil),
 		(*Report_Fault)(nil),
@@ -1294,7 +1402,7 @@ func file_work_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_work_proto_rawDesc), len(file_work_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
