@@ -42,6 +42,7 @@ type Fact struct {
 	//	*Fact_BuildTimed
 	//	*Fact_MembersChanged
 	//	*Fact_BuilderRemoved
+	//	*Fact_Part
 	//	*Fact_BuildRestarted
 	Kind          isFact_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
@@ -218,6 +219,15 @@ func (x *Fact) GetBuilderRemoved() string {
 	return ""
 }
 
+func (x *Fact) GetPart() *FactPart {
+	if x != nil {
+		if x, ok := x.Kind.(*Fact_Part); ok {
+			return x.Part
+		}
+	}
+	return nil
+}
+
 func (x *Fact) GetBuildRestarted() *BuildRestarted {
 	if x != nil {
 		if x, ok := x.Kind.(*Fact_BuildRestarted); ok {
@@ -291,6 +301,10 @@ type Fact_BuilderRemoved struct {
 	BuilderRemoved string `protobuf:"bytes,40,opt,name=builder_removed,json=builderRemoved,proto3,oneof"`
 }
 
+type Fact_Part struct {
+	Part *FactPart `protobuf:"bytes,120,opt,name=part,proto3,oneof"`
+}
+
 type Fact_BuildRestarted struct {
 	BuildRestarted *BuildRestarted `protobuf:"bytes,80,opt,name=build_restarted,json=buildRestarted,proto3,oneof"`
 }
@@ -323,7 +337,70 @@ func (*Fact_MembersChanged) isFact_Kind() {}
 
 func (*Fact_BuilderRemoved) isFact_Kind() {}
 
+func (*Fact_Part) isFact_Kind() {}
+
 func (*Fact_BuildRestarted) isFact_Kind() {}
+
+// A piece of a large encoded Fact, which is applied with its last piece. Other facts may come between the pieces.
+type FactPart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Offset        uint64                 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"` // 0 discards what an earlier leader left unfinished
+	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
+	Last          bool                   `protobuf:"varint,3,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FactPart) Reset() {
+	*x = FactPart{}
+	mi := &file_fact_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FactPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FactPart) ProtoMessage() {}
+
+func (x *FactPart) ProtoReflect() protoreflect.Message {
+	mi := &file_fact_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FactPart.ProtoReflect.Descriptor instead.
+func (*FactPart) Descriptor() ([]byte, []int) {
+	return file_fact_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *FactPart) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *FactPart) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *FactPart) GetLast() bool {
+	if x != nil {
+		return x.Last
+	}
+	return false
+}
 
 type BuildAccepted struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -337,7 +414,7 @@ type BuildAccepted struct {
 
 func (x *BuildAccepted) Reset() {
 	*x = BuildAccepted{}
-	mi := &file_fact_proto_msgTypes[1]
+	mi := &file_fact_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -349,7 +426,7 @@ func (x *BuildAccepted) String() string {
 func (*BuildAccepted) ProtoMessage() {}
 
 func (x *BuildAccepted) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[1]
+	mi := &file_fact_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -362,7 +439,7 @@ func (x *BuildAccepted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildAccepted.ProtoReflect.Descriptor instead.
 func (*BuildAccepted) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{1}
+	return file_fact_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *BuildAccepted) GetId() string {
@@ -404,7 +481,7 @@ type BuildFinished struct {
 
 func (x *BuildFinished) Reset() {
 	*x = BuildFinished{}
-	mi := &file_fact_proto_msgTypes[2]
+	mi := &file_fact_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -416,7 +493,7 @@ func (x *BuildFinished) String() string {
 func (*BuildFinished) ProtoMessage() {}
 
 func (x *BuildFinished) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[2]
+	mi := &file_fact_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -429,7 +506,7 @@ func (x *BuildFinished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildFinished.ProtoReflect.Descriptor instead.
 func (*BuildFinished) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{2}
+	return file_fact_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *BuildFinished) GetId() string {
@@ -465,7 +542,7 @@ type BuildRestarted struct {
 
 func (x *BuildRestarted) Reset() {
 	*x = BuildRestarted{}
-	mi := &file_fact_proto_msgTypes[3]
+	mi := &file_fact_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -477,7 +554,7 @@ func (x *BuildRestarted) String() string {
 func (*BuildRestarted) ProtoMessage() {}
 
 func (x *BuildRestarted) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[3]
+	mi := &file_fact_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -490,7 +567,7 @@ func (x *BuildRestarted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildRestarted.ProtoReflect.Descriptor instead.
 func (*BuildRestarted) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{3}
+	return file_fact_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BuildRestarted) GetId() string {
@@ -518,7 +595,7 @@ type BuildTimed struct {
 
 func (x *BuildTimed) Reset() {
 	*x = BuildTimed{}
-	mi := &file_fact_proto_msgTypes[4]
+	mi := &file_fact_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -530,7 +607,7 @@ func (x *BuildTimed) String() string {
 func (*BuildTimed) ProtoMessage() {}
 
 func (x *BuildTimed) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[4]
+	mi := &file_fact_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -543,7 +620,7 @@ func (x *BuildTimed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildTimed.ProtoReflect.Descriptor instead.
 func (*BuildTimed) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{4}
+	return file_fact_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *BuildTimed) GetId() string {
@@ -575,7 +652,7 @@ type StepSucceeded struct {
 
 func (x *StepSucceeded) Reset() {
 	*x = StepSucceeded{}
-	mi := &file_fact_proto_msgTypes[5]
+	mi := &file_fact_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -587,7 +664,7 @@ func (x *StepSucceeded) String() string {
 func (*StepSucceeded) ProtoMessage() {}
 
 func (x *StepSucceeded) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[5]
+	mi := &file_fact_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -600,7 +677,7 @@ func (x *StepSucceeded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepSucceeded.ProtoReflect.Descriptor instead.
 func (*StepSucceeded) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{5}
+	return file_fact_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StepSucceeded) GetEntry() *TraceEntry {
@@ -654,7 +731,7 @@ type BuilderSeen struct {
 
 func (x *BuilderSeen) Reset() {
 	*x = BuilderSeen{}
-	mi := &file_fact_proto_msgTypes[6]
+	mi := &file_fact_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -666,7 +743,7 @@ func (x *BuilderSeen) String() string {
 func (*BuilderSeen) ProtoMessage() {}
 
 func (x *BuilderSeen) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[6]
+	mi := &file_fact_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -679,7 +756,7 @@ func (x *BuilderSeen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuilderSeen.ProtoReflect.Descriptor instead.
 func (*BuilderSeen) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{6}
+	return file_fact_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BuilderSeen) GetName() string {
@@ -722,7 +799,7 @@ var File_fact_proto protoreflect.FileDescriptor
 const file_fact_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"fact.proto\x12\tquarry.v1\x1a\fcommon.proto\x1a\x11credentials.proto\x1a\rmembers.proto\x1a\x0eremedies.proto\x1a\x0fretention.proto\"\xc7\a\n" +
+	"fact.proto\x12\tquarry.v1\x1a\fcommon.proto\x1a\x11credentials.proto\x1a\rmembers.proto\x1a\x0eremedies.proto\x1a\x0fretention.proto\"\xf2\a\n" +
 	"\x04Fact\x12\x1a\n" +
 	"\bproposal\x18\x01 \x01(\x04R\bproposal\x12A\n" +
 	"\x0ebuild_accepted\x18\x02 \x01(\v2\x18.quarry.v1.BuildAcceptedH\x00R\rbuildAccepted\x12A\n" +
@@ -741,9 +818,14 @@ const file_fact_proto_rawDesc = "" +
 	"\vbuild_timed\x18F \x01(\v2\x15.quarry.v1.BuildTimedH\x00R\n" +
 	"buildTimed\x12@\n" +
 	"\x0fmembers_changed\x18\x1e \x01(\v2\x15.quarry.v1.MemberListH\x00R\x0emembersChanged\x12)\n" +
-	"\x0fbuilder_removed\x18( \x01(\tH\x00R\x0ebuilderRemoved\x12D\n" +
+	"\x0fbuilder_removed\x18( \x01(\tH\x00R\x0ebuilderRemoved\x12)\n" +
+	"\x04part\x18x \x01(\v2\x13.quarry.v1.FactPartH\x00R\x04part\x12D\n" +
 	"\x0fbuild_restarted\x18P \x01(\v2\x19.quarry.v1.BuildRestartedH\x00R\x0ebuildRestartedB\x06\n" +
-	"\x04kind\"\x96\x01\n" +
+	"\x04kind\"J\n" +
+	"\bFactPart\x12\x16\n" +
+	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x12\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\x12\x12\n" +
+	"\x04last\x18\x03 \x01(\bR\x04last\"\x96\x01\n" +
 	"\rBuildAccepted\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x121\n" +
 	"\arequest\x18\x02 \x01(\v2\x17.quarry.v1.BuildRequestR\arequest\x12.\n" +
@@ -785,56 +867,58 @@ func file_fact_proto_rawDescGZIP() []byte {
 	return file_fact_proto_rawDescData
 }
 
-var file_fact_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_fact_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_fact_proto_goTypes = []any{
 	(*Fact)(nil),            // 0: quarry.v1.Fact
-	(*BuildAccepted)(nil),   // 1: quarry.v1.BuildAccepted
-	(*BuildFinished)(nil),   // 2: quarry.v1.BuildFinished
-	(*BuildRestarted)(nil),  // 3: quarry.v1.BuildRestarted
-	(*BuildTimed)(nil),      // 4: quarry.v1.BuildTimed
-	(*StepSucceeded)(nil),   // 5: quarry.v1.StepSucceeded
-	(*BuilderSeen)(nil),     // 6: quarry.v1.BuilderSeen
-	(*PlatformImage)(nil),   // 7: quarry.v1.PlatformImage
-	(*Receipt)(nil),         // 8: quarry.v1.Receipt
-	(*QuarantineRule)(nil),  // 9: quarry.v1.QuarantineRule
-	(*TimePassed)(nil),      // 10: quarry.v1.TimePassed
-	(*BuildsForgotten)(nil), // 11: quarry.v1.BuildsForgotten
-	(*Revocation)(nil),      // 12: quarry.v1.Revocation
-	(*TokenUsed)(nil),       // 13: quarry.v1.TokenUsed
-	(*MemberList)(nil),      // 14: quarry.v1.MemberList
-	(*BuildRequest)(nil),    // 15: quarry.v1.BuildRequest
-	(*BuildResult)(nil),     // 16: quarry.v1.BuildResult
-	(*Ref)(nil),             // 17: quarry.v1.Ref
-	(*TraceEntry)(nil),      // 18: quarry.v1.TraceEntry
-	(*Origin)(nil),          // 19: quarry.v1.Origin
+	(*FactPart)(nil),        // 1: quarry.v1.FactPart
+	(*BuildAccepted)(nil),   // 2: quarry.v1.BuildAccepted
+	(*BuildFinished)(nil),   // 3: quarry.v1.BuildFinished
+	(*BuildRestarted)(nil),  // 4: quarry.v1.BuildRestarted
+	(*BuildTimed)(nil),      // 5: quarry.v1.BuildTimed
+	(*StepSucceeded)(nil),   // 6: quarry.v1.StepSucceeded
+	(*BuilderSeen)(nil),     // 7: quarry.v1.BuilderSeen
+	(*PlatformImage)(nil),   // 8: quarry.v1.PlatformImage
+	(*Receipt)(nil),         // 9: quarry.v1.Receipt
+	(*QuarantineRule)(nil),  // 10: quarry.v1.QuarantineRule
+	(*TimePassed)(nil),      // 11: quarry.v1.TimePassed
+	(*BuildsForgotten)(nil), // 12: quarry.v1.BuildsForgotten
+	(*Revocation)(nil),      // 13: quarry.v1.Revocation
+	(*TokenUsed)(nil),       // 14: quarry.v1.TokenUsed
+	(*MemberList)(nil),      // 15: quarry.v1.MemberList
+	(*BuildRequest)(nil),    // 16: quarry.v1.BuildRequest
+	(*BuildResult)(nil),     // 17: quarry.v1.BuildResult
+	(*Ref)(nil),             // 18: quarry.v1.Ref
+	(*TraceEntry)(nil),      // 19: quarry.v1.TraceEntry
+	(*Origin)(nil),          // 20: quarry.v1.Origin
 }
 var file_fact_proto_depIdxs = []int32{
-	1,  // 0: quarry.v1.Fact.build_accepted:type_name -> quarry.v1.BuildAccepted
-	2,  // 1: quarry.v1.Fact.build_finished:type_name -> quarry.v1.BuildFinished
-	5,  // 2: quarry.v1.Fact.step_succeeded:type_name -> quarry.v1.StepSucceeded
-	7,  // 3: quarry.v1.Fact.platform_image:type_name -> quarry.v1.PlatformImage
-	8,  // 4: quarry.v1.Fact.cache_started:type_name -> quarry.v1.Receipt
-	6,  // 5: quarry.v1.Fact.builder_seen:type_name -> quarry.v1.BuilderSeen
-	9,  // 6: quarry.v1.Fact.quarantined:type_name -> quarry.v1.QuarantineRule
-	10, // 7: quarry.v1.Fact.time_passed:type_name -> quarry.v1.TimePassed
-	11, // 8: quarry.v1.Fact.builds_forgotten:type_name -> quarry.v1.BuildsForgotten
-	12, // 9: quarry.v1.Fact.revoked:type_name -> quarry.v1.Revocation
-	13, // 10: quarry.v1.Fact.token_used:type_name -> quarry.v1.TokenUsed
-	4,  // 11: quarry.v1.Fact.build_timed:type_name -> quarry.v1.BuildTimed
-	14, // 12: quarry.v1.Fact.members_changed:type_name -> quarry.v1.MemberList
-	3,  // 13: quarry.v1.Fact.build_restarted:type_name -> quarry.v1.BuildRestarted
-	15, // 14: quarry.v1.BuildAccepted.request:type_name -> quarry.v1.BuildRequest
-	8,  // 15: quarry.v1.BuildAccepted.receipts:type_name -> quarry.v1.Receipt
-	16, // 16: quarry.v1.BuildFinished.result:type_name -> quarry.v1.BuildResult
-	17, // 17: quarry.v1.BuildTimed.timeline:type_name -> quarry.v1.Ref
-	18, // 18: quarry.v1.StepSucceeded.entry:type_name -> quarry.v1.TraceEntry
-	8,  // 19: quarry.v1.StepSucceeded.receipts:type_name -> quarry.v1.Receipt
-	19, // 20: quarry.v1.StepSucceeded.origin:type_name -> quarry.v1.Origin
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	2,  // 0: quarry.v1.Fact.build_accepted:type_name -> quarry.v1.BuildAccepted
+	3,  // 1: quarry.v1.Fact.build_finished:type_name -> quarry.v1.BuildFinished
+	6,  // 2: quarry.v1.Fact.step_succeeded:type_name -> quarry.v1.StepSucceeded
+	8,  // 3: quarry.v1.Fact.platform_image:type_name -> quarry.v1.PlatformImage
+	9,  // 4: quarry.v1.Fact.cache_started:type_name -> quarry.v1.Receipt
+	7,  // 5: quarry.v1.Fact.builder_seen:type_name -> quarry.v1.BuilderSeen
+	10, // 6: quarry.v1.Fact.quarantined:type_name -> quarry.v1.QuarantineRule
+	11, // 7: quarry.v1.Fact.time_passed:type_name -> quarry.v1.TimePassed
+	12, // 8: quarry.v1.Fact.builds_forgotten:type_name -> quarry.v1.BuildsForgotten
+	13, // 9: quarry.v1.Fact.revoked:type_name -> quarry.v1.Revocation
+	14, // 10: quarry.v1.Fact.token_used:type_name -> quarry.v1.TokenUsed
+	5,  // 11: quarry.v1.Fact.build_timed:type_name -> quarry.v1.BuildTimed
+	15, // 12: quarry.v1.Fact.members_changed:type_name -> quarry.v1.MemberList
+	1,  // 13: quarry.v1.Fact.part:type_name -> quarry.v1.FactPart
+	4,  // 14: quarry.v1.Fact.build_restarted:type_name -> quarry.v1.BuildRestarted
+	16, // 15: quarry.v1.BuildAccepted.request:type_name -> quarry.v1.BuildRequest
+	9,  // 16: quarry.v1.BuildAccepted.receipts:type_name -> quarry.v1.Receipt
+	17, // 17: quarry.v1.BuildFinished.result:type_name -> quarry.v1.BuildResult
+	18, // 18: quarry.v1.BuildTimed.timeline:type_name -> quarry.v1.Ref
+	19, // 19: quarry.v1.StepSucceeded.entry:type_name -> quarry.v1.TraceEntry
+	9,  // 20: quarry.v1.StepSucceeded.receipts:type_name -> quarry.v1.Receipt
+	20, // 21: quarry.v1.StepSucceeded.origin:type_name -> quarry.v1.Origin
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_fact_proto_init() }
@@ -862,6 +946,7 @@ func file_fact_proto_init() {
 		(*Fact_BuildTimed)(nil),
 		(*Fact_MembersChanged)(nil),
 		(*Fact_BuilderRemoved)(nil),
+		(*Fact_Part)(nil),
 		(*Fact_BuildRestarted)(nil),
 	}
 	type x struct{}
@@ -870,7 +955,7 @@ func file_fact_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fact_proto_rawDesc), len(file_fact_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

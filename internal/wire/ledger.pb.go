@@ -208,6 +208,8 @@ type LedgerMessage struct {
 	//	*LedgerMessage_Chunk
 	Kind          isLedgerMessage_Kind `protobuf_oneof:"kind"`
 	Revision      uint64               `protobuf:"varint,30,opt,name=revision,proto3" json:"revision,omitempty"` // of the sender's list of members
+	Bulk          bool                 `protobuf:"varint,20,opt,name=bulk,proto3" json:"bulk,omitempty"`         // it belongs with the entries, on the connection that heartbeats and votes do not use
+	Fitness       *Fitness             `protobuf:"bytes,21,opt,name=fitness,proto3" json:"fitness,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -301,6 +303,20 @@ func (x *LedgerMessage) GetRevision() uint64 {
 	return 0
 }
 
+func (x *LedgerMessage) GetBulk() bool {
+	if x != nil {
+		return x.Bulk
+	}
+	return false
+}
+
+func (x *LedgerMessage) GetFitness() *Fitness {
+	if x != nil {
+		return x.Fitness
+	}
+	return nil
+}
+
 type isLedgerMessage_Kind interface {
 	isLedgerMessage_Kind()
 }
@@ -335,6 +351,83 @@ func (*LedgerMessage_Want) isLedgerMessage_Kind() {}
 
 func (*LedgerMessage_Chunk) isLedgerMessage_Kind() {}
 
+// How well a scheduler is placed to lead.
+type Fitness struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Leads         bool                   `protobuf:"varint,1,opt,name=leads,proto3" json:"leads,omitempty"`
+	Quorum        bool                   `protobuf:"varint,2,opt,name=quorum,proto3" json:"quorum,omitempty"`     // it hears most voters
+	Caches        uint32                 `protobuf:"varint,3,opt,name=caches,proto3" json:"caches,omitempty"`     // the cache nodes that answer it
+	Builders      uint32                 `protobuf:"varint,4,opt,name=builders,proto3" json:"builders,omitempty"` // those that reach it with no relay
+	Delay         int64                  `protobuf:"varint,5,opt,name=delay,proto3" json:"delay,omitempty"`       // microseconds: a round trip to most voters, plus one to two cache nodes
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fitness) Reset() {
+	*x = Fitness{}
+	mi := &file_ledger_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fitness) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fitness) ProtoMessage() {}
+
+func (x *Fitness) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fitness.ProtoReflect.Descriptor instead.
+func (*Fitness) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Fitness) GetLeads() bool {
+	if x != nil {
+		return x.Leads
+	}
+	return false
+}
+
+func (x *Fitness) GetQuorum() bool {
+	if x != nil {
+		return x.Quorum
+	}
+	return false
+}
+
+func (x *Fitness) GetCaches() uint32 {
+	if x != nil {
+		return x.Caches
+	}
+	return 0
+}
+
+func (x *Fitness) GetBuilders() uint32 {
+	if x != nil {
+		return x.Builders
+	}
+	return 0
+}
+
+func (x *Fitness) GetDelay() int64 {
+	if x != nil {
+		return x.Delay
+	}
+	return 0
+}
+
 // Ends the stream of a scheduler that has been removed.
 type DeliverResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -345,7 +438,7 @@ type DeliverResponse struct {
 
 func (x *DeliverResponse) Reset() {
 	*x = DeliverResponse{}
-	mi := &file_ledger_proto_msgTypes[4]
+	mi := &file_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -357,7 +450,7 @@ func (x *DeliverResponse) String() string {
 func (*DeliverResponse) ProtoMessage() {}
 
 func (x *DeliverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[4]
+	mi := &file_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -370,7 +463,7 @@ func (x *DeliverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliverResponse.ProtoReflect.Descriptor instead.
 func (*DeliverResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{4}
+	return file_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DeliverResponse) GetMembers() *MemberList {
@@ -398,7 +491,7 @@ type PeerStanding struct {
 
 func (x *PeerStanding) Reset() {
 	*x = PeerStanding{}
-	mi := &file_ledger_proto_msgTypes[5]
+	mi := &file_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -410,7 +503,7 @@ func (x *PeerStanding) String() string {
 func (*PeerStanding) ProtoMessage() {}
 
 func (x *PeerStanding) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[5]
+	mi := &file_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -423,7 +516,7 @@ func (x *PeerStanding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerStanding.ProtoReflect.Descriptor instead.
 func (*PeerStanding) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{5}
+	return file_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PeerStanding) GetIncarnation() uint64 {
@@ -501,7 +594,7 @@ type CheckpointOffer struct {
 
 func (x *CheckpointOffer) Reset() {
 	*x = CheckpointOffer{}
-	mi := &file_ledger_proto_msgTypes[6]
+	mi := &file_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -513,7 +606,7 @@ func (x *CheckpointOffer) String() string {
 func (*CheckpointOffer) ProtoMessage() {}
 
 func (x *CheckpointOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[6]
+	mi := &file_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -526,7 +619,7 @@ func (x *CheckpointOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointOffer.ProtoReflect.Descriptor instead.
 func (*CheckpointOffer) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{6}
+	return file_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CheckpointOffer) GetId() uint64 {
@@ -560,7 +653,7 @@ type CheckpointFile struct {
 
 func (x *CheckpointFile) Reset() {
 	*x = CheckpointFile{}
-	mi := &file_ledger_proto_msgTypes[7]
+	mi := &file_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -572,7 +665,7 @@ func (x *CheckpointFile) String() string {
 func (*CheckpointFile) ProtoMessage() {}
 
 func (x *CheckpointFile) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[7]
+	mi := &file_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -585,7 +678,7 @@ func (x *CheckpointFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointFile.ProtoReflect.Descriptor instead.
 func (*CheckpointFile) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{7}
+	return file_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CheckpointFile) GetName() string {
@@ -614,7 +707,7 @@ type CheckpointChunk struct {
 
 func (x *CheckpointChunk) Reset() {
 	*x = CheckpointChunk{}
-	mi := &file_ledger_proto_msgTypes[8]
+	mi := &file_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -626,7 +719,7 @@ func (x *CheckpointChunk) String() string {
 func (*CheckpointChunk) ProtoMessage() {}
 
 func (x *CheckpointChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[8]
+	mi := &file_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -639,7 +732,7 @@ func (x *CheckpointChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointChunk.ProtoReflect.Descriptor instead.
 func (*CheckpointChunk) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{8}
+	return file_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CheckpointChunk) GetId() uint64 {
@@ -686,15 +779,23 @@ const file_ledger_proto_rawDesc = "" +
 	"\bposition\x18\x02 \x01(\v2\x16.quarry.v1.LogPositionR\bposition\x12\x14\n" +
 	"\x05asker\x18\x03 \x01(\x06R\x05asker\x12\x1a\n" +
 	"\brevision\x18\x1e \x01(\x04R\brevision\x12\x16\n" +
-	"\x06spread\x18\x1f \x01(\bR\x06spread\"\x9a\x02\n" +
+	"\x06spread\x18\x1f \x01(\bR\x06spread\"\xdc\x02\n" +
 	"\rLedgerMessage\x12\x14\n" +
 	"\x04raft\x18\x01 \x01(\fH\x00R\x04raft\x125\n" +
 	"\bstanding\x18\x02 \x01(\v2\x17.quarry.v1.PeerStandingH\x00R\bstanding\x122\n" +
 	"\x05offer\x18\x03 \x01(\v2\x1a.quarry.v1.CheckpointOfferH\x00R\x05offer\x120\n" +
 	"\x04want\x18\x04 \x01(\v2\x1a.quarry.v1.CheckpointChunkH\x00R\x04want\x122\n" +
 	"\x05chunk\x18\x05 \x01(\v2\x1a.quarry.v1.CheckpointChunkH\x00R\x05chunk\x12\x1a\n" +
-	"\brevision\x18\x1e \x01(\x04R\brevisionB\x06\n" +
-	"\x04kind\"B\n" +
+	"\brevision\x18\x1e \x01(\x04R\brevision\x12\x12\n" +
+	"\x04bulk\x18\x14 \x01(\bR\x04bulk\x12,\n" +
+	"\afitness\x18\x15 \x01(\v2\x12.quarry.v1.FitnessR\afitnessB\x06\n" +
+	"\x04kind\"\x81\x01\n" +
+	"\aFitness\x12\x14\n" +
+	"\x05leads\x18\x01 \x01(\bR\x05leads\x12\x16\n" +
+	"\x06quorum\x18\x02 \x01(\bR\x06quorum\x12\x16\n" +
+	"\x06caches\x18\x03 \x01(\rR\x06caches\x12\x1a\n" +
+	"\bbuilders\x18\x04 \x01(\rR\bbuilders\x12\x14\n" +
+	"\x05delay\x18\x05 \x01(\x03R\x05delay\"B\n" +
 	"\x0fDeliverResponse\x12/\n" +
 	"\amembers\x18\x1e \x01(\v2\x15.quarry.v1.MemberListR\amembers\"\x9d\x02\n" +
 	"\fPeerStanding\x12 \n" +
@@ -736,41 +837,43 @@ func file_ledger_proto_rawDescGZIP() []byte {
 	return file_ledger_proto_rawDescData
 }
 
-var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_ledger_proto_goTypes = []any{
 	(*FactBatch)(nil),       // 0: quarry.v1.FactBatch
 	(*LogPosition)(nil),     // 1: quarry.v1.LogPosition
 	(*Attestation)(nil),     // 2: quarry.v1.Attestation
 	(*LedgerMessage)(nil),   // 3: quarry.v1.LedgerMessage
-	(*DeliverResponse)(nil), // 4: quarry.v1.DeliverResponse
-	(*PeerStanding)(nil),    // 5: quarry.v1.PeerStanding
-	(*CheckpointOffer)(nil), // 6: quarry.v1.CheckpointOffer
-	(*CheckpointFile)(nil),  // 7: quarry.v1.CheckpointFile
-	(*CheckpointChunk)(nil), // 8: quarry.v1.CheckpointChunk
-	(*Fact)(nil),            // 9: quarry.v1.Fact
-	(*MemberList)(nil),      // 10: quarry.v1.MemberList
+	(*Fitness)(nil),         // 4: quarry.v1.Fitness
+	(*DeliverResponse)(nil), // 5: quarry.v1.DeliverResponse
+	(*PeerStanding)(nil),    // 6: quarry.v1.PeerStanding
+	(*CheckpointOffer)(nil), // 7: quarry.v1.CheckpointOffer
+	(*CheckpointFile)(nil),  // 8: quarry.v1.CheckpointFile
+	(*CheckpointChunk)(nil), // 9: quarry.v1.CheckpointChunk
+	(*Fact)(nil),            // 10: quarry.v1.Fact
+	(*MemberList)(nil),      // 11: quarry.v1.MemberList
 }
 var file_ledger_proto_depIdxs = []int32{
-	9,  // 0: quarry.v1.FactBatch.facts:type_name -> quarry.v1.Fact
+	10, // 0: quarry.v1.FactBatch.facts:type_name -> quarry.v1.Fact
 	1,  // 1: quarry.v1.Attestation.position:type_name -> quarry.v1.LogPosition
-	5,  // 2: quarry.v1.LedgerMessage.standing:type_name -> quarry.v1.PeerStanding
-	6,  // 3: quarry.v1.LedgerMessage.offer:type_name -> quarry.v1.CheckpointOffer
-	8,  // 4: quarry.v1.LedgerMessage.want:type_name -> quarry.v1.CheckpointChunk
-	8,  // 5: quarry.v1.LedgerMessage.chunk:type_name -> quarry.v1.CheckpointChunk
-	10, // 6: quarry.v1.DeliverResponse.members:type_name -> quarry.v1.MemberList
-	1,  // 7: quarry.v1.PeerStanding.last:type_name -> quarry.v1.LogPosition
-	10, // 8: quarry.v1.PeerStanding.members:type_name -> quarry.v1.MemberList
-	1,  // 9: quarry.v1.CheckpointOffer.last:type_name -> quarry.v1.LogPosition
-	7,  // 10: quarry.v1.CheckpointOffer.files:type_name -> quarry.v1.CheckpointFile
-	3,  // 11: quarry.v1.Ledger.Deliver:input_type -> quarry.v1.LedgerMessage
-	2,  // 12: quarry.v1.Witness.Attest:input_type -> quarry.v1.Attestation
-	4,  // 13: quarry.v1.Ledger.Deliver:output_type -> quarry.v1.DeliverResponse
-	2,  // 14: quarry.v1.Witness.Attest:output_type -> quarry.v1.Attestation
-	13, // [13:15] is the sub-list for method output_type
-	11, // [11:13] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	6,  // 2: quarry.v1.LedgerMessage.standing:type_name -> quarry.v1.PeerStanding
+	7,  // 3: quarry.v1.LedgerMessage.offer:type_name -> quarry.v1.CheckpointOffer
+	9,  // 4: quarry.v1.LedgerMessage.want:type_name -> quarry.v1.CheckpointChunk
+	9,  // 5: quarry.v1.LedgerMessage.chunk:type_name -> quarry.v1.CheckpointChunk
+	4,  // 6: quarry.v1.LedgerMessage.fitness:type_name -> quarry.v1.Fitness
+	11, // 7: quarry.v1.DeliverResponse.members:type_name -> quarry.v1.MemberList
+	1,  // 8: quarry.v1.PeerStanding.last:type_name -> quarry.v1.LogPosition
+	11, // 9: quarry.v1.PeerStanding.members:type_name -> quarry.v1.MemberList
+	1,  // 10: quarry.v1.CheckpointOffer.last:type_name -> quarry.v1.LogPosition
+	8,  // 11: quarry.v1.CheckpointOffer.files:type_name -> quarry.v1.CheckpointFile
+	3,  // 12: quarry.v1.Ledger.Deliver:input_type -> quarry.v1.LedgerMessage
+	2,  // 13: quarry.v1.Witness.Attest:input_type -> quarry.v1.Attestation
+	5,  // 14: quarry.v1.Ledger.Deliver:output_type -> quarry.v1.DeliverResponse
+	2,  // 15: quarry.v1.Witness.Attest:output_type -> quarry.v1.Attestation
+	14, // [14:16] is the sub-list for method output_type
+	12, // [12:14] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -793,7 +896,7 @@ func file_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_proto_rawDesc), len(file_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -11,19 +11,48 @@ import (
 type election struct {
 	due      tick // when to campaign, if there is no leader by then
 	attempts int  // terms and votes since there last was a leader
+	handOver tick // when the last hand-over began
+	pauses   pauses
 }
 
-// staggerTicks separates the candidates, so that votes seldom split.
-const staggerTicks tick = 2
+const (
+	// staggerTicks separates the candidates, so that votes seldom split.
+	staggerTicks tick = 2
+	// A follower bears a silence of pauseFactor times the leader's longest pause
+	// in the last pauseMemory, and from silenceTicks to maxSilenceTicks.
+	pauseFactor          = 3
+	pauseMemory     tick = 200
+	maxSilenceTicks tick = 30
+)
+
+// pauses tells a leader that is loaded, and so often late, from one that has stopped.
+type pauses struct {
+	term           uint64
+	heard          tick
+	longest, noted tick
+}
+
+// limit takes the time at which a term's leader was last heard, and returns the silence to bear.
+func (p *pauses) limit(term uint64, heard tick) tick {
+	if term != p.term {
+		*p = pauses{term: term, heard: heard}
+	}
+	if pause := heard - p.heard; pause >= p.longest || heard-p.noted > pauseMemory {
+		p.longest, p.noted = pause, heard
+	}
+	p.heard = heard
+	return min(max(pauseFactor*p.longest, silenceTicks), maxSilenceTicks)
+}
 
 func (r *Replica) tickElection() {
 	switch leader := r.node.BasicStatus().Lead; {
 	case leader == r.id:
 		r.election.attempts = 0
 		r.node.Tick()
+		r.tickHandOver()
 	case leader != 0:
 		r.election.attempts = 0
-		if !r.hears(r.peer(leader)) {
+		if heard := r.peer(leader).heard; r.now-heard > r.election.pauses.limit(r.term(), heard) {
 			r.loseLeader(leader)
 		}
 	case r.now >= r.election.due && r.mayLead() && r.votes():
@@ -50,3 +79,6 @@ func (r *Replica) awaitElection() {
 }
 
 func (r *Replica) jitter(most tick) tick { return tick(r.random.Int64N(int64(most) + 1)) }
+
+// Leader returns the scheduler that this node follows or is, or 0.
+func (r *Replica) Leader() uint64 { return r.node.BasicStatus().Lead }

@@ -2,6 +2,9 @@ package replica
 
 import "log/slog"
 
+// handOverTicks bounds the time for which a hand-over holds up proposals.
+const handOverTicks tick = 30
+
 // HandOver asks the voter that is furthest along to take the lead at once, if this node has it.
 // It reports whether there is no more to wait for: another leads, or no other can.
 func (r *Replica) HandOver() (done bool) {
@@ -19,9 +22,27 @@ func (r *Replica) HandOver() (done bool) {
 		return status.Lead != 0 // until then the heir may need this node's vote
 	}
 	if p := r.peer(status.LeadTransferee); p == nil || !r.fit(p) {
-		slog.Info("handing over the lead", "to", heir.id)
-		r.submitProposals()
-		r.node.TransferLeader(heir.id)
+		r.transfer(heir.id)
 	}
 	return false
+}
+
+// GiveWay asks a voter to take the lead, if this node has it and is not handing it over already.
+func (r *Replica) GiveWay(heir uint64) {
+	if p, status := r.peer(heir), r.node.BasicStatus(); p != nil && p.votes && status.Lead == r.id && status.LeadTransferee == 0 {
+		r.transfer(heir)
+	}
+}
+
+func (r *Replica) transfer(heir uint64) {
+	slog.Info("handing over the lead", "to", heir)
+	r.submitProposals()
+	r.node.TransferLeader(heir)
+	r.election.handOver = r.now
+}
+
+func (r *Replica) tickHandOver() {
+	if r.node.BasicStatus().LeadTransferee != 0 && r.now-r.election.handOver > handOverTicks {
+		r.node.TransferLeader(r.id) // which calls the other off
+	}
 }

@@ -3,19 +3,20 @@ package replica
 import (
 	"log/slog"
 
-	"google.golang.org/protobuf/encoding/protowire"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quarrylabs/quarry/internal/ledger/commit"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 const (
 	// MaxFactBytes bounds one encoded fact.
 	MaxFactBytes = 128 << 20
-	// entryBytes is the size at which a batch of facts is closed.
-	entryBytes = 1 << 20
-	// factsField is the number of FactBatch.facts. Encoded batches concatenate.
-	factsField = 1
+	// probeBytes is the most that Raft may send to find out where a follower's log ends.
+	probeBytes = 16 << 10
 )
 
 // A Proposal is one encoded fact.
@@ -32,21 +33,45 @@ func Encode(fact *wire.Fact) Proposal {
 	return data
 }
 
-// Propose adds a fact to the log, if this node leads term. It is applied, in order, or else Follow is called.
+// Propose adds a fact to the log, if this node leads term. It is applied, or else Follow is called.
+// Facts keep their order, except that one of over commit.PartBytes may be overtaken.
 func (r *Replica) Propose(term uint64, proposal Proposal) {
-	if term == 0 || term != r.leading {
-		return
-	}
-	r.proposals = protowire.AppendBytes(protowire.AppendTag(r.proposals, factsField, protowire.BytesType), proposal)
-	if len(r.proposals) >= entryBytes {
-		r.submitProposals()
+	if term != 0 && term == r.leading {
+		r.proposals.Add(proposal)
 	}
 }
 
 // submitProposals holds them back during a hand-over, in which Raft would drop them, since that may fail.
 func (r *Replica) submitProposals() {
-	if len(r.proposals) > 0 && r.node.BasicStatus().LeadTransferee == 0 {
-		_ = r.node.Propose(r.proposals) // dropped only if the lead was just lost, which Follow will tell
-		r.proposals = nil
+	if r.leading == 0 {
+		return
 	}
+	if status := r.node.BasicStatus(); status.RaftState != raft.StateLeader || status.GetTerm() != r.leading || status.LeadTransferee != 0 {
+		return
+	}
+	for entry := r.proposals.Next(); entry != nil; entry = r.proposals.Next() {
+		_ = r.node.Propose(entry) // a leader that is not handing over drops nothing
+	}
+}
+
+// lightenProbe takes large entries out of a probe. Raft repeats it after every heartbeat, and
+// heartbeats overtake it, so on a slow link the copies would pile up.
+func (r *Replica) lightenProbe(message *raftpb.Message) {
+	size := 0
+	for _, entry := range message.GetEntries() {
+		size += len(entry.GetData())
+	}
+	if size > probeBytes && r.progress(message.GetTo()).State == tracker.StateProbe {
+		message.Entries = nil
+	}
+}
+
+// Flow returns how far the proposals have come. On a node that does not lead, it is zero.
+func (r *Replica) Flow() commit.Flow {
+	if r.leading == 0 {
+		return commit.Flow{}
+	}
+	flow := r.proposals.Flow()
+	flow.Term, flow.Logged, flow.Acknowledged = r.leading, r.log.Last().Index, r.state.Applied()
+	return flow
 }

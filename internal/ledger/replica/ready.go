@@ -13,7 +13,7 @@ import (
 
 // advance does all that Raft asks for. Afterwards its log is on disk, and all that is committed is applied.
 func (r *Replica) advance() {
-	for r.disk.Failure() == nil && r.node.HasReady() {
+	for r.submitProposals(); r.disk.Failure() == nil && r.node.HasReady(); r.submitProposals() {
 		ready := r.node.Ready()
 		if !r.fail(r.handle(ready)) {
 			r.node.Advance(ready)
@@ -71,7 +71,8 @@ func (r *Replica) stopLeading() {
 		return
 	}
 	slog.Info("no longer leading the ledger", "term", r.leading)
-	r.leading, r.proposals = 0, nil
+	r.leading = 0
+	r.proposals.Reset()
 	r.env.Follow()
 	r.barrier.abandon()
 	r.change = change{}
@@ -90,8 +91,9 @@ func (r *Replica) sendRaft(messages []*raftpb.Message) {
 		if r.canWait(p, message) {
 			continue
 		}
+		r.lightenProbe(message)
 		if data, err := proto.Marshal(message); !r.fail(err) {
-			r.send(p.id, &wire.LedgerMessage{Kind: &wire.LedgerMessage_Raft{Raft: data}})
+			r.send(p.id, &wire.LedgerMessage{Kind: &wire.LedgerMessage_Raft{Raft: data}, Bulk: message.GetType() == raftpb.MsgApp})
 		}
 	}
 }
@@ -114,6 +116,7 @@ func (r *Replica) apply(entries []*raftpb.Entry) error {
 			return r.disk.Damaged(err)
 		}
 	}
+	r.proposals.Applied(len(entries))
 	index := entries[len(entries)-1].GetIndex()
 	outcomes, err := r.state.Apply(index, batch.GetFacts())
 	if err != nil {

@@ -23,6 +23,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/cluster"
 	"github.com/quarrylabs/quarry/internal/ledger/checkpoint"
+	"github.com/quarrylabs/quarry/internal/ledger/commit"
 	"github.com/quarrylabs/quarry/internal/ledger/disk"
 	"github.com/quarrylabs/quarry/internal/ledger/raftlog"
 	"github.com/quarrylabs/quarry/internal/ledger/state"
@@ -40,9 +41,9 @@ const (
 	never tick = -1 << 40
 
 	heartbeatTicks tick = 2
-	silenceTicks   tick = 12 // after which a peer is taken for gone
-	quorumTicks    tick = 30 // after which a leader that hears no majority steps down
-	retryTicks     tick = 10 // after which a request is repeated
+	silenceTicks   tick = 12  // after which a peer is taken for gone
+	quorumTicks    tick = 100 // after which a leader that hears no majority steps down
+	retryTicks     tick = 10  // after which a request is repeated
 )
 
 // An Observer is told of the ledger's progress, in log order. It must not block or call the replica.
@@ -104,7 +105,7 @@ type life struct {
 	leading     uint64 // the term that the observer was told of, or 0
 	caughtUp    tick   // when it last had all that the leader had applied
 	synced      bool
-	proposals   []byte // an encoded FactBatch
+	proposals   commit.Queue
 	floor       floor
 	election    election
 	barrier     barrier
@@ -168,7 +169,7 @@ func (r *Replica) startRaft() (err error) {
 		ID: r.id, Storage: r.log, Applied: r.state.Applied(), Logger: raftLogger{},
 		PreVote: true, CheckQuorum: true, DisableProposalForwarding: true,
 		ElectionTick: int(quorumTicks), HeartbeatTick: int(heartbeatTicks),
-		MaxSizePerMsg: entryBytes, MaxInflightMsgs: 1024, MaxInflightBytes: 32 * entryBytes,
+		MaxSizePerMsg: commit.EntryBytes, MaxInflightMsgs: 1024, MaxInflightBytes: 2 * commit.WindowBytes,
 	})
 	return err
 }
@@ -234,7 +235,6 @@ func (r *Replica) Tick() {
 
 // Flush does the work that inputs have left. After an error, only Close may be called.
 func (r *Replica) Flush() error {
-	r.submitProposals()
 	r.startReads()
 	r.advance()
 	r.installDownload()

@@ -29,11 +29,13 @@ type application struct {
 // Apply applies the facts of the log entries up to index, in order and atomically.
 // It does not sync: the log can replay them. After an error the state must be loaded again.
 func (s *State) Apply(index uint64, facts []*wire.Fact) ([]Outcome, error) {
+	batch := s.disk.NewBatch()
+	facts = s.joinParts(facts, batch)
 	trace, err := s.entriesFor(facts)
 	if err != nil {
 		return nil, err
 	}
-	a := application{State: s, batch: s.disk.NewBatch(), trace: trace, conflicts: map[string]bool{}}
+	a := application{State: s, batch: batch, trace: trace, conflicts: map[string]bool{}}
 	outcomes := make([]Outcome, len(facts))
 	for i, fact := range facts {
 		s.facts++

@@ -33,6 +33,7 @@ type State struct {
 
 	applied uint64 // the index of the last log entry
 	facts   uint64 // the index of the last fact
+	parts   []byte // the start of a large fact
 
 	mu           sync.RWMutex
 	builds       map[string]*wire.Build // the unfinished, and those that the batch being applied has finished
@@ -67,6 +68,7 @@ func (s *State) Load() error {
 	return errors.Join(
 		s.disk.GetNumbers(appliedKey, &s.applied, &s.facts),
 		s.loadCalendar(),
+		s.loadParts(),
 		loadTable(s.disk, disk.PrefixUnfinished, &s.builds),
 		loadTable(s.disk, disk.PrefixRevocation, &s.revocations),
 		loadTable(s.disk, disk.PrefixUsedToken, &s.usedTokens),
