@@ -7,7 +7,7 @@ import (
 )
 
 // An inbox queues calls for the replica's goroutine. Posting never blocks. Raft's flow
-// control bounds what peers post, and admission bounds what the scheduler does.
+// control bounds what peers post, and admission, which sees the Backlog, what the scheduler does.
 type inbox struct {
 	wake   chan struct{}
 	closed chan struct{}

@@ -20,10 +20,15 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/grpc"
 
 	"github.com/quarrylabs/quarry/internal/cluster"
+	"github.com/quarrylabs/quarry/internal/ledger/commit"
 	"github.com/quarrylabs/quarry/internal/ledger/replica"
 	"github.com/quarrylabs/quarry/internal/ledger/state"
+	"github.com/quarrylabs/quarry/internal/ledger/transport"
+	"github.com/quarrylabs/quarry/internal/rpc"
 	"github.com/quarrylabs/quarry/internal/trust"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -34,6 +39,7 @@ type (
 	State    = state.State
 	Outcome  = state.Outcome
 	Verdict  = state.Verdict
+	Backlog  = commit.Backlog
 )
 
 // The verdicts.
@@ -53,30 +59,39 @@ const keptLogBytes = 32 << 20
 // ErrNotLeader means that this node does not lead, or has stopped leading.
 var ErrNotLeader = replica.ErrNotLeader
 
+// Policy lets schedulers call one another.
+var Policy = rpc.Policy{wire.Ledger_Deliver_FullMethodName: {trust.RoleScheduler}}
+
 // Config describes one scheduler.
 type Config struct {
 	Name, Dir string
 	// Roster gives the list of members to start from, and is told of each that comes into force.
 	Roster     *cluster.Roster
 	Credential trust.Credential
+	// Reach, if set, is asked several times a second. A leader gives way to a scheduler that is clearly better placed.
+	Reach func() Reach
 }
 
 // A Ledger is one scheduler's copy. It is safe for concurrent use.
 type Ledger struct {
 	replica   *replica.Replica // belongs to Run's goroutine
-	transport *transport
+	name      string
+	reach     func() Reach
+	transport *transport.Transport
+	meter     *commit.Meter
 	roster    *cluster.Roster
 	inbox     *inbox
 	suspect   chan struct{}
 
 	leading atomic.Uint64
+	leader  atomic.Uint64 // the scheduler that this one follows or is
 	synced  atomic.Bool
 }
 
 // An environment joins a replica to its Ledger.
 type environment struct {
 	Observer
-	*transport
+	*transport.Transport
 	ledger *Ledger
 }
 
@@ -95,15 +110,15 @@ func (e environment) Suspect() { signal(e.ledger.suspect) }
 // Open reads the directory, which may be empty or absent. Run must follow, and releases it.
 // On a full disk it waits for space.
 func Open(config Config, observer Observer) (*Ledger, error) {
-	l := &Ledger{roster: config.Roster, inbox: newInbox(), suspect: make(chan struct{}, 1)}
-	l.transport = newTransport(config, l.inbox)
+	l := &Ledger{name: config.Name, reach: config.Reach, meter: commit.NewMeter(), roster: config.Roster, inbox: newInbox(), suspect: make(chan struct{}, 1)}
+	l.transport = transport.New(transport.Config{Name: config.Name, Roster: config.Roster, Credential: config.Credential, Post: l.inbox.post})
 	var err error
 	l.replica, err = replica.Open(replica.Config{
 		Name: config.Name, Members: config.Roster.Members(),
-		FS: &patientFS{vfs.Default}, Dir: config.Dir, Seed: rand.Uint64(), LogBytes: keptLogBytes,
+		FS: &patientFS{timedFS{vfs.Default, l.meter}}, Dir: config.Dir, Seed: rand.Uint64(), LogBytes: keptLogBytes,
 	}, environment{observer, l.transport, l})
 	if err != nil {
-		l.transport.close()
+		l.transport.Close()
 		return nil, fmt.Errorf("opening the ledger: %w", err)
 	}
 	return l, nil
@@ -116,12 +131,13 @@ func (l *Ledger) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var background sync.WaitGroup
 	background.Go(func() { l.scrub(ctx) })
+	background.Go(func() { l.judgeFitness(ctx) })
 	err := l.loop(ctx)
 	l.synced.Store(false)
 	l.inbox.close()
 	cancel()
 	background.Wait()
-	defer l.transport.close()
+	defer l.transport.Close()
 	return errors.Join(err, l.replica.Close())
 }
 
@@ -131,15 +147,18 @@ func (l *Ledger) loop(ctx context.Context) error {
 	ticker := time.NewTicker(replica.TickInterval)
 	defer ticker.Stop()
 	for {
+		began := time.Now()
 		if err := l.replica.Flush(); err != nil {
 			return fmt.Errorf("the ledger has stopped: %w", err)
 		}
 		l.synced.Store(l.replica.Synced())
+		l.leader.Store(l.replica.Leader())
+		l.meter.Note(l.replica.Flow(), began, time.Now())
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-ticker.C:
-			l.transport.alive()
+			l.transport.Ticked()
 			l.inbox.deliver(l.replica)
 			l.replica.Tick()
 		case <-l.inbox.wake:
@@ -148,8 +167,17 @@ func (l *Ledger) loop(ctx context.Context) error {
 	}
 }
 
-// Propose adds facts to the log, in order, and never blocks. They are applied, or else
-// the observer's Follow is called. They are dropped if this node does not lead term.
+// Register serves the ledger to the other schedulers.
+func (l *Ledger) Register(server *grpc.Server) { wire.RegisterLedgerServer(server, l.transport) }
+
+// Collectors returns the metrics of the commit path.
+func (l *Ledger) Collectors() []prometheus.Collector { return l.meter.Collectors() }
+
+// Backlog returns what this leader has proposed and not yet applied. It never blocks.
+func (l *Ledger) Backlog() Backlog { return l.meter.Backlog(time.Now()) }
+
+// Propose adds facts to the log, and never blocks. They are applied, or else the observer's Follow is called.
+// They keep their order, except that a large one may be overtaken. They are dropped if this node does not lead term.
 func (l *Ledger) Propose(term uint64, facts ...*wire.Fact) {
 	proposals := make([]replica.Proposal, len(facts))
 	for i, fact := range facts {
@@ -196,7 +224,7 @@ func (l *Ledger) barrier(ctx context.Context, assurance replica.Assurance) error
 }
 
 // Synced reports whether this node votes and has caught up with a leader.
-func (l *Ledger) Synced() bool { return l.synced.Load() && within(&l.transport.ticked, maxStall) }
+func (l *Ledger) Synced() bool { return l.synced.Load() && !l.transport.Stalled() }
 
 // A PeerStatus describes a scheduler.
 type PeerStatus struct {
@@ -208,18 +236,25 @@ type PeerStatus struct {
 // Peers describes every scheduler, this one included, in the order of the members.
 // It is at most a second old, and needs no leader.
 func (l *Ledger) Peers() []PeerStatus {
-	routes := l.transport.routes.Load()
 	var statuses []PeerStatus
-	for _, member := range routes.members.Schedulers {
-		status := PeerStatus{Name: member.Name, State: member.State}
-		if member.Name == l.transport.config.Name {
-			status.Up, status.Synced = true, l.Synced()
-		} else if k := routes.byID[member.ID]; k != nil && within(&k.heard, upInterval) {
-			status.Up, status.Synced = true, k.synced.Load()
+	for _, peer := range l.transport.Peers() {
+		if peer.Name == l.name {
+			peer.Up, peer.Synced = true, l.Synced()
 		}
-		statuses = append(statuses, status)
+		statuses = append(statuses, PeerStatus{Name: peer.Name, State: peer.State, Up: peer.Up, Synced: peer.Synced})
 	}
 	return statuses
+}
+
+// Leader returns the name of the scheduler that this one follows or is, or "".
+func (l *Ledger) Leader() string {
+	leader := l.leader.Load()
+	for _, member := range l.roster.Members().Explicit().Schedulers {
+		if member.ID == leader {
+			return member.Name
+		}
+	}
+	return ""
 }
 
 // State returns what has been applied.

@@ -35,21 +35,22 @@ const (
 	clientPingInterval = 10 * time.Second
 )
 
-// TCP's probes find a cut network sooner than gRPC's pings, which find a frozen process.
-var dialer = net.Dialer{KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 2 * time.Second, Interval: time.Second}}
-
 // Dial returns a connection that reaches only the node with that name and role.
 // It connects on first use, and again whenever the connection breaks.
 func Dial(credential trust.Credential, member cluster.Member, role trust.Role) (*grpc.ClientConn, error) {
-	config, err := credential.ClientTLS(trust.Identity{Name: member.Name, Role: role})
+	return dial(credential, trust.Identity{Name: member.Name, Role: role}, func(ctx context.Context) (net.Conn, error) {
+		return DialContext(ctx, "tcp", member.Address)
+	})
+}
+
+func dial(credential trust.Credential, peer trust.Identity, open func(context.Context) (net.Conn, error)) (*grpc.ClientConn, error) {
+	config, err := credential.ClientTLS(peer)
 	if err != nil {
 		return nil, err
 	}
-	demandVersionCheck(config, trust.Identity{Name: member.Name, Role: role})
-	return grpc.NewClient("passthrough:///"+member.Name,
-		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
-			return dialer.DialContext(ctx, "tcp", member.Address)
-		}),
+	demandVersionCheck(config, peer)
+	return grpc.NewClient("passthrough:///"+peer.Name,
+		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return open(ctx) }),
 		grpc.WithTransportCredentials(credentials.NewTLS(config)),
 		grpc.WithUserAgent(userAgent(credential)),
 		grpc.WithAuthority(config.ServerName),

@@ -120,7 +120,7 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 	wire.RegisterInsightServer(server, s)
 	wire.RegisterChangesServer(server, changes{scheduler: s})
 	wire.RegisterOverviewServer(server, s)
-	watched.Watch(s, s.tallies.collectors()...)
+	watched.Watch(s, append(s.tallies.collectors(), s.ledger.Collectors()...)...)
 
 	// The ledger outlives ctx by a hand-over.
 	leading, stopLedger := context.WithCancel(context.WithoutCancel(ctx))

@@ -1,4 +1,4 @@
-package ledger
+package transport
 
 import (
 	"context"
@@ -6,8 +6,6 @@ import (
 	"maps"
 	"sync/atomic"
 	"time"
-
-	"google.golang.org/grpc"
 
 	"github.com/quarrylabs/quarry/internal/cluster"
 	"github.com/quarrylabs/quarry/internal/rpc"
@@ -24,22 +22,34 @@ type routes struct {
 
 // A link is the way to one member, and the news from it if it is a scheduler.
 type link struct {
-	id         uint64
-	connection *grpc.ClientConn
-	stop       context.CancelFunc
-	queue      chan *wire.LedgerMessage
-	heard      atomic.Pointer[time.Time] // nil after a disconnection
-	synced     atomic.Bool
+	id           uint64
+	prompt, bulk *lane // a cache node has only the first
+	stop         context.CancelFunc
+
+	streams atomic.Uint64             // counts its prompt streams
+	heard   atomic.Pointer[time.Time] // nil after a disconnection
+	synced  atomic.Bool
+	fitness atomic.Pointer[wire.Fitness]
+}
+
+func (k *link) hear(message *wire.LedgerMessage) {
+	k.heard.Store(new(time.Now()))
+	if standing := message.GetStanding(); standing != nil {
+		k.synced.Store(standing.GetSynced())
+	}
+	if fitness := message.GetFitness(); fitness != nil {
+		k.fitness.Store(fitness)
+	}
 }
 
 // Enforce implements replica.Environment.
-func (t *transport) Enforce(members cluster.Members) {
+func (t *Transport) Enforce(members cluster.Members) {
 	t.config.Roster.Learn(members)
 	t.route(t.config.Roster.Members().Explicit()) // with the addresses of this node's file
 }
 
 // route keeps the links to those who stay, and closes the others.
-func (t *transport) route(members cluster.Members) {
+func (t *Transport) route(members cluster.Members) {
 	unused := maps.Clone(t.routes.Load().byName)
 	next := &routes{members: members, byName: map[string]*link{}, byID: map[uint64]*link{}}
 	for _, role := range []trust.Role{trust.RoleScheduler, trust.RoleCache} {
@@ -59,21 +69,29 @@ func (t *transport) route(members cluster.Members) {
 	t.routes.Store(next)
 	for _, k := range unused {
 		k.stop()
-		go k.connection.Close() // gRPC waits seconds to take leave of a paused node
 	}
 }
 
-func (t *transport) connect(member cluster.Member, role trust.Role) *link {
-	connection, err := rpc.Dial(t.config.Credential, member, role)
-	if err != nil {
-		slog.Error("cannot connect to a member", "member", member.Name, "error", err)
-		return nil
-	}
+func (t *Transport) connect(member cluster.Member, role trust.Role) *link {
 	ctx, stop := context.WithCancel(context.Background())
-	k := &link{id: member.ID, connection: connection, stop: stop}
+	k := &link{id: member.ID, stop: stop, prompt: &lane{pulses: time.Tick(pulseInterval)}}
+	lanes := []*lane{k.prompt}
 	if role == trust.RoleScheduler {
-		k.queue = make(chan *wire.LedgerMessage, queuedMessages)
-		t.calls.Go(func() { t.carry(ctx, k) })
+		k.bulk = &lane{}
+		lanes = append(lanes, k.bulk)
+	}
+	for _, l := range lanes {
+		var err error
+		if l.path, err = rpc.DialPath(t.config.Credential, member, role); err != nil {
+			slog.Error("cannot connect to a member", "member", member.Name, "error", err)
+			stop()
+			return nil
+		}
+		context.AfterFunc(ctx, func() { _ = l.path.Close() }) // apart, since gRPC waits seconds to take leave of a paused node
+		if role == trust.RoleScheduler {
+			l.queue = make(chan *wire.LedgerMessage, queuedMessages)
+			t.calls.Go(func() { t.carry(ctx, l) })
+		}
 	}
 	return k
 }

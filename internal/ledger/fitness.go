@@ -1,0 +1,82 @@
+package ledger
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/cluster"
+	"github.com/quarrylabs/quarry/internal/ledger/replica"
+	"github.com/quarrylabs/quarry/internal/ledger/succession"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// Reach is what a scheduler can do besides talking to the other schedulers.
+type Reach struct {
+	Caches []time.Duration // the round trip to each cache node that answers
+	// Builders come to it directly, and Relayed only through another scheduler.
+	Builders, Relayed int
+}
+
+// judgeFitness tells the others how well this node is placed, and has it give way when it should, until ctx ends.
+func (l *Ledger) judgeFitness(ctx context.Context) {
+	var judge succession.Judge
+	for ticks := time.Tick(succession.TickInterval); ; {
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+			return
+		}
+		view := l.view()
+		l.transport.Announce(fromFitness(view.Own))
+		if heir, reason := judge.Tick(view); heir != 0 {
+			slog.Warn("this leader gives way to a scheduler that is better placed", "reason", reason, "to", heir)
+			l.inbox.post(func(r *replica.Replica) { r.GiveWay(heir) })
+		}
+	}
+}
+
+func (l *Ledger) view() succession.View {
+	var reach Reach
+	if l.reach != nil {
+		reach = l.reach()
+	}
+	view := succession.View{Relayed: reach.Relayed, Caches: len(l.roster.Members().Caches)}
+	voters, roundTrips := 0, []time.Duration(nil)
+	for _, peer := range l.transport.Peers() {
+		if peer.State == cluster.Joining {
+			continue
+		}
+		if voters++; peer.Up || peer.Name == l.name {
+			roundTrips = append(roundTrips, peer.RoundTrip)
+		}
+		if peer.Synced && peer.Fitness != nil {
+			view.Peers = append(view.Peers, succession.Peer{ID: peer.ID, Fitness: toFitness(peer.Fitness)})
+		}
+	}
+	view.Own = succession.Fitness{
+		Leads: l.leading.Load() != 0, Quorum: 2*len(roundTrips) > voters, Caches: len(reach.Caches), Builders: reach.Builders,
+		Delay: timeToReach(voters/2+1, roundTrips) + timeToReach(2, reach.Caches),
+	}
+	return view
+}
+
+// timeToReach returns the round trip in which so many answer, or all that do.
+func timeToReach(count int, roundTrips []time.Duration) time.Duration {
+	if len(roundTrips) == 0 {
+		return 0
+	}
+	return slices.Sorted(slices.Values(roundTrips))[min(count, len(roundTrips))-1]
+}
+
+func fromFitness(f succession.Fitness) *wire.Fitness {
+	return &wire.Fitness{Leads: f.Leads, Quorum: f.Quorum, Caches: uint32(f.Caches), Builders: uint32(f.Builders), Delay: f.Delay.Microseconds()}
+}
+
+func toFitness(f *wire.Fitness) succession.Fitness {
+	return succession.Fitness{
+		Leads: f.GetLeads(), Quorum: f.GetQuorum(), Caches: int(f.GetCaches()), Builders: int(f.GetBuilders()),
+		Delay: time.Duration(f.GetDelay()) * time.Microsecond,
+	}
+}

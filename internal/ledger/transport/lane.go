@@ -1,0 +1,66 @@
+package transport
+
+import (
+	"context"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/ledger/replica"
+	"github.com/quarrylabs/quarry/internal/rpc"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+const (
+	queuedMessages = 4096
+	redialInterval = 20 * time.Millisecond
+)
+
+// A lane is one connection to a member, and the messages that wait for it.
+type lane struct {
+	path   *rpc.Path
+	queue  chan *wire.LedgerMessage
+	pulses <-chan time.Time // nil on a bulk lane
+}
+
+// send drops the message if the queue is full.
+func (l *lane) send(message *wire.LedgerMessage) {
+	select {
+	case l.queue <- message:
+	default:
+	}
+}
+
+// carry sends a lane's messages until ctx ends.
+func (t *Transport) carry(ctx context.Context, l *lane) {
+	for ctx.Err() == nil {
+		t.stream(ctx, l)
+		time.Sleep(redialInterval)
+		for range len(l.queue) {
+			<-l.queue // stale by now
+		}
+	}
+}
+
+// stream sends a lane's messages until its connection breaks.
+func (t *Transport) stream(ctx context.Context, l *lane) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stream, err := wire.NewLedgerClient(l.path).Deliver(ctx)
+	if err != nil {
+		return
+	}
+	for err == nil {
+		select {
+		case message := <-l.queue:
+			err = stream.Send(message)
+		case <-l.pulses:
+			if pulse := t.pulse(); pulse != nil {
+				err = stream.Send(pulse)
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+	if farewell, err := stream.CloseAndRecv(); err == nil {
+		t.config.Post(func(r *replica.Replica) { r.Learn(farewell.GetMembers()) })
+	}
+}

@@ -1,0 +1,171 @@
+// Package transport carries a replica's messages to the other schedulers and the witnesses.
+//
+// Each scheduler is reached by two connections. Entries and checkpoints take the bulk one. Heartbeats,
+// votes, acknowledgements and standings take the prompt one, in order, and never wait behind entries.
+package transport
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/quarrylabs/quarry/internal/cluster"
+	"github.com/quarrylabs/quarry/internal/ledger/replica"
+	"github.com/quarrylabs/quarry/internal/rpc"
+	"github.com/quarrylabs/quarry/internal/trust"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+const (
+	witnessTimeout = 10 * time.Second
+
+	// While the replica waits for its disk, pulses tell the others that the process is alive,
+	// so that one slow sync causes no election. They stop after maxStall, so that a stuck disk does.
+	pulseInterval = 100 * time.Millisecond
+	maxStall      = 3 * time.Second
+	upInterval    = 900 * time.Millisecond
+)
+
+// Config describes a transport.
+type Config struct {
+	Name       string
+	Roster     *cluster.Roster
+	Credential trust.Credential
+	// Post queues a call for the replica's goroutine, and reports whether that still runs.
+	Post func(func(*replica.Replica)) bool
+}
+
+// A Transport is one scheduler's end. It is safe for concurrent use.
+type Transport struct {
+	wire.UnimplementedLedgerServer
+
+	config  Config
+	routes  atomic.Pointer[routes]
+	calls   sync.WaitGroup
+	ticked  atomic.Pointer[time.Time] // when the replica last ran
+	fitness atomic.Pointer[wire.Fitness]
+}
+
+func within(moment *atomic.Pointer[time.Time], interval time.Duration) bool {
+	then := moment.Load()
+	return then != nil && time.Since(*then) < interval
+}
+
+// New returns a transport that reaches nobody until Enforce.
+func New(config Config) *Transport {
+	t := &Transport{config: config}
+	t.routes.Store(&routes{})
+	return t
+}
+
+// Close drops the connections.
+func (t *Transport) Close() {
+	t.route(cluster.Members{})
+	t.calls.Wait()
+}
+
+// Ticked says that the replica has just run.
+func (t *Transport) Ticked() { t.ticked.Store(new(time.Now())) }
+
+// Stalled reports whether the replica has not run for seconds.
+func (t *Transport) Stalled() bool { return !within(&t.ticked, maxStall) }
+
+// Announce sets what the pulses tell the other schedulers.
+func (t *Transport) Announce(fitness *wire.Fitness) { t.fitness.Store(fitness) }
+
+// pulse returns a sign of life, or nil.
+func (t *Transport) pulse() *wire.LedgerMessage {
+	if t.Stalled() {
+		return nil
+	}
+	return &wire.LedgerMessage{Fitness: t.fitness.Load()}
+}
+
+// Send implements replica.Environment.
+func (t *Transport) Send(to uint64, message *wire.LedgerMessage) {
+	switch k := t.routes.Load().byID[to]; {
+	case k == nil:
+	case isBulk(message):
+		k.bulk.send(message)
+	default:
+		k.prompt.send(message)
+	}
+}
+
+func isBulk(message *wire.LedgerMessage) bool { return message.GetBulk() || message.GetChunk() != nil }
+
+// Attest implements replica.Environment. The replica asks again if no reply comes.
+func (t *Transport) Attest(witness string, attestation *wire.Attestation) {
+	k := t.routes.Load().byName[witness]
+	if k == nil {
+		return
+	}
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), witnessTimeout)
+		defer cancel()
+		if reply, err := wire.NewWitnessClient(k.prompt.path).Attest(ctx, attestation); err == nil {
+			t.config.Post(func(r *replica.Replica) { r.Attested(witness, reply) })
+		}
+	}()
+}
+
+// Deliver implements wire.LedgerServer. A scheduler that is not listed here may have a newer list.
+func (t *Transport) Deliver(stream wire.Ledger_DeliverServer) error {
+	name := rpc.Caller(stream.Context()).Name
+	var self uint64 // this stream's number among the sender's prompt ones
+	for {
+		message, err := stream.Recv()
+		routes := t.routes.Load()
+		k := routes.byName[name]
+		if k == nil {
+			k = &link{}
+		}
+		from := k.id
+		if err != nil {
+			// The end of a stream that has been replaced, or of a bulk one, says nothing about the sender.
+			if self != 0 && self == k.streams.Load() {
+				k.heard.Store(nil)
+				t.config.Post(func(r *replica.Replica) { r.Disconnected(from) })
+			}
+			return err
+		}
+		if slices.Contains(routes.members.Retired, name) {
+			return stream.SendAndClose(&wire.DeliverResponse{Members: wire.FromMembers(routes.members)})
+		}
+		if !isBulk(message) {
+			if self == 0 && k.id != 0 {
+				self = k.streams.Add(1)
+			}
+			k.hear(message)
+		}
+		if !t.config.Post(func(r *replica.Replica) { r.Receive(from, message) }) {
+			return status.Error(codes.Unavailable, "the ledger has stopped")
+		}
+	}
+}
+
+// A Peer is the news of one scheduler.
+type Peer struct {
+	cluster.Member
+	Up, Synced bool
+	Fitness    *wire.Fitness
+	RoundTrip  time.Duration // the network's part
+}
+
+// Peers describes every scheduler, in the order of the members. Of this one it gives only the Member.
+func (t *Transport) Peers() []Peer {
+	routes := t.routes.Load()
+	peers := make([]Peer, len(routes.members.Schedulers))
+	for i, member := range routes.members.Schedulers {
+		peers[i].Member = member
+		if k := routes.byID[member.ID]; k != nil && within(&k.heard, upInterval) {
+			peers[i] = Peer{Member: member, Up: true, Synced: k.synced.Load(), Fitness: k.fitness.Load(), RoundTrip: k.prompt.path.RoundTrip()}
+		}
+	}
+	return peers
+}
