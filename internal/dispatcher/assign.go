@@ -1,7 +1,6 @@
 package dispatcher
 
 import (
-	"container/heap"
 	"math"
 	"slices"
 )
@@ -12,16 +11,16 @@ func (d *Dispatcher) assign(p *pool) {
 		d.honour(p, b)
 	}
 	// A build whose next step is too wide for every builder left is passed over until the next call.
-	var passedOver []*buildShare
-	// So is a step that waits for a warm builder, but not the rest of its build.
+	var passedOver []*share
+	// So is a step that waits for a builder that has its inputs, but not the rest of its build.
 	type placedClaim struct {
 		claim
-		share *buildShare
+		share *share
 	}
 	var setAside []placedClaim
 	tooWide := math.MaxInt
 	for len(p.free) > 0 || p.widest == 0 {
-		t, share := p.next()
+		s, t := p.queue.Next()
 		if t == nil {
 			break
 		}
@@ -32,67 +31,39 @@ func (d *Dispatcher) assign(p *pool) {
 		var b *builder
 		wait := false
 		if t.cpus < tooWide {
-			b, wait = d.place(t, share)
+			b, wait = d.place(t, s, len(setAside))
 		}
-		if wait {
-			if !t.setAside {
-				t.setAside, t.since = true, d.now
+		switch {
+		case wait:
+			if t.awaited == nil {
+				t.since = d.now
 			}
-			d.warmths[t.spec.Name].line.length++
-			setAside = append(setAside, placedClaim{share.claims[0], share})
-			heap.Pop(&share.claims)
-			continue
-		}
-		if b == nil {
-			tooWide, passedOver = min(tooWide, t.cpus), append(passedOver, share)
-			share.setPassedOver(true)
-			continue
-		}
-		share.served = d.nextSerial()
-		share.user.served = share.served
-		if !t.fits(b) {
-			d.reserve(t, share, b)
-		} else if short := d.briefStep(share, b); short != nil && d.warmths[t.spec.Name] == nil {
-			d.lease(short, share, b, true)
-		} else {
-			d.lease(t, share, b, false)
+			t.awaited, setAside = b, append(setAside, placedClaim{s.TakeFront(), s})
+		case b == nil:
+			tooWide, passedOver = min(tooWide, t.cpus), append(passedOver, s)
+			s.PassOver(true)
+		default:
+			d.serve(t, s, b)
 		}
 	}
-	for _, share := range passedOver {
-		share.setPassedOver(false)
+	for _, s := range passedOver {
+		s.PassOver(false)
 	}
 	for _, c := range setAside {
-		c.share.add(c.claim)
-		if w := d.warmths[c.task.spec.Name]; w != nil {
-			w.line = line{}
-		}
+		c.share.Add(c.claim)
 	}
 }
 
-// place returns the builder on which t should run, or which it should reserve.
-func (d *Dispatcher) place(t *task, share *buildShare) (b *builder, wait bool) {
-	switch w := d.warmths[t.spec.Name]; {
-	case len(t.killedOn) > 0:
-		b = t.elsewhere()
-	case w != nil:
-		b, wait = d.placeHeavy(t, w)
-	default:
-		b = d.affinity.builderFor(t, share)
+// serve gives a build its turn on b.
+func (d *Dispatcher) serve(t *task, s *share, b *builder) {
+	s.Serve()
+	if !t.fits(b) {
+		d.reserve(t, s, b)
+	} else if short := d.shortStep(s, b); short != nil && !d.describe(t).Heavy() {
+		d.lease(short, s, b, true)
+	} else {
+		d.lease(t, s, b, false)
 	}
-	if b == nil && !wait {
-		b = t.pool.builderFor(t)
-	}
-	return b, wait
-}
-
-// elsewhere returns, for a step that was killed, the best builder with room on which it was not.
-func (t *task) elsewhere() (best *builder) {
-	for _, b := range t.pool.free {
-		if t.fits(b) && !slices.Contains(t.killedOn, b) && (best == nil || b.before(best)) {
-			best = b
-		}
-	}
-	return best
 }
 
 // aloneAfterLosses is when a step begins to get whole builders, so that if it
@@ -101,7 +72,7 @@ const aloneAfterLosses = 2
 
 func (t *task) slotsOn(b *builder) int {
 	if t.losses >= aloneAfterLosses {
-		return max(b.slots, t.cpus)
+		return max(b.Slots, t.cpus)
 	}
 	return t.cpus
 }
@@ -109,19 +80,19 @@ func (t *task) slotsOn(b *builder) int {
 func (t *task) fits(b *builder) bool { return b.free() >= t.slotsOn(b) }
 
 // suits reports whether b is a builder to prefer for t, when it has room.
-func (t *task) suits(b *builder) bool { return b.pool == t.pool && !b.shunned() && b.slots >= t.cpus }
+func (t *task) suits(b *builder) bool { return b.pool == t.pool && !b.shunned() && b.Slots >= t.cpus }
 
 func (t *task) startsOn(b *builder) bool { return t.suits(b) && b.reservation.task == nil && t.fits(b) }
 
 // builderFor returns the builder that can start t soonest, or nil if all that
-// are large enough are reserved or benched.
+// are large enough are reserved or resting.
 func (p *pool) builderFor(t *task) *builder {
 	if t.fits(p.free[0]) {
 		return p.free[0]
 	}
 	var best *builder
 	for _, b := range p.members {
-		if b.slots >= t.cpus && b.reservation.task == nil && !b.benched &&
+		if b.Slots >= t.cpus && b.reservation.task == nil && !b.resting &&
 			(best == nil || b.free()-t.slotsOn(b) > best.free()-t.slotsOn(best)) {
 			best = b
 		}
@@ -133,14 +104,14 @@ func (p *pool) builderFor(t *task) *builder {
 // wide. Other steps would otherwise take them for ever.
 type reservation struct {
 	task  *task
-	share *buildShare
+	share *share
 	slots int
 }
 
-func (d *Dispatcher) reserve(t *task, share *buildShare, b *builder) {
+func (d *Dispatcher) reserve(t *task, share *share, b *builder) {
 	d.setState(t, reserved)
 	b.reservation, b.pool.reserving = reservation{t, share, t.slotsOn(b)}, append(b.pool.reserving, b)
-	share.hold(b.reservation.slots)
+	share.Hold(b.reservation.slots)
 	b.rerank()
 }
 
@@ -152,17 +123,17 @@ func (d *Dispatcher) honour(p *pool, b *builder) {
 		return
 	}
 	chosen := b
-	if (b.benched || !r.task.fits(b)) && len(p.free) > 0 {
+	if (b.resting || !r.task.fits(b)) && len(p.free) > 0 {
 		chosen = p.builderFor(r.task)
 	}
-	if chosen != nil && !chosen.benched && r.task.fits(chosen) {
+	if chosen != nil && !chosen.resting && r.task.fits(chosen) {
 		p.release(b)
 		d.lease(r.task, r.share, chosen, false)
 	}
 }
 
 func (p *pool) release(b *builder) {
-	b.reservation.share.hold(-b.reservation.slots)
+	b.reservation.share.Hold(-b.reservation.slots)
 	b.reservation = reservation{}
 	p.reserving = slices.DeleteFunc(p.reserving, func(other *builder) bool { return other == b })
 	b.rerank()

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/dispatcher/placement"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -36,12 +37,12 @@ type attempt struct {
 	families []content.Digest // in which its result may be filed
 	task     *task            // nil once nobody waits for it
 	builder  *builder
-	share    *buildShare   // nil until a build wants it, if it was adopted
+	share    *share        // nil until a build wants it, if it was adopted
 	slots    int           // 0 once it is storing or has reported
 	started  time.Duration // or when it was aborted
 
-	heavy     bool // counts among its builder's heavy steps while it has slots
-	brief     bool // likewise, among those that briefStep chose
+	placed    placement.Run
+	short     bool // chosen by shortStep
 	proposed  bool // its result is on the way into the ledger
 	doubted   bool // a failure that it reports may be the farm's
 	onSuspect bool // its builder had faulted before it began
@@ -64,35 +65,33 @@ func (a *attempt) detach() *task {
 
 // occupy sets the number of slots that the attempt takes.
 func (a *attempt) occupy(slots int) {
-	began := count(slots > 0) - count(a.slots > 0)
-	a.builder.heavy += count(a.heavy) * began
-	a.builder.brief += count(a.brief) * began
+	a.builder.short += count(a.short) * (count(slots > 0) - count(a.slots > 0))
+	if slots == 0 {
+		a.placed.Release()
+	}
 	change := slots - a.slots
 	a.slots = slots
-	a.builder.used += change
+	a.builder.Used += change
 	a.builder.rerank()
 	if a.share != nil {
-		a.share.hold(change)
+		a.share.Hold(change)
 	}
 }
 
-func (d *Dispatcher) lease(t *task, share *buildShare, b *builder, brief bool) {
+func (d *Dispatcher) lease(t *task, share *share, b *builder, short bool) {
 	a := &attempt{
 		name: leaseName{d.config.Term, d.nextSerial()}, key: t.taskKey, families: t.spec.Families,
-		builder: b, share: share, started: d.now, onSuspect: b.suspect(), heavy: d.warmths[t.spec.Name] != nil, brief: brief,
+		builder: b, share: share, started: d.now, onSuspect: b.suspect(), short: short,
 	}
 	b.attempts[a.name], b.lastLeased = a, a.name.serial
 	a.attach(t)
 	a.occupy(t.slotsOn(b))
 	d.effects.Leased = append(d.effects.Leased, t.beginRun(b))
 	d.setState(t, running)
-	if a.heavy {
-		d.startWarming(b, t.spec.Name) // so that those which spill over with it gather here
-	} else {
-		d.affinity.note(t, b)
-	}
+	a.placed, t.awaited = d.placer.Start(d.describe(t), &b.Builder), nil
+	d.keepWarm(t)
 	lease := &wire.Lease{
-		Name: a.name.wire(), Id: t.spec.ID[:], Token: d.token(b.name, a.key, a.families), Slots: int32(a.slots), Rerun: t.rerun, Nice: share.nice(),
+		Name: a.name.wire(), Id: t.spec.ID[:], Token: d.token(b.Name, a.key, a.families), Slots: int32(a.slots), Rerun: t.rerun, Nice: nice(share),
 		StepName: []byte(t.spec.Name), Command: []byte(t.spec.Command), Image: t.spec.Image[:], Inputs: wire.FromMounts(t.spec.Inputs),
 		Families: wire.FromDigests(a.families), Generation: t.spec.Generation,
 	}

@@ -93,9 +93,9 @@ func (d *Dispatcher) startAudits(p *pool) {
 // auditor returns a builder with room for t. A broken builder would agree with
 // itself, so the one that made the entry serves only if no other is large enough.
 func (t *task) auditor(maker string) *builder {
-	alone := !slices.ContainsFunc(t.pool.members, func(b *builder) bool { return b.name != maker && b.slots >= t.cpus })
+	alone := !slices.ContainsFunc(t.pool.members, func(b *builder) bool { return b.Name != maker && b.Slots >= t.cpus })
 	for _, b := range t.pool.free {
-		if t.startsOn(b) && (alone || b.name != maker) {
+		if t.startsOn(b) && (alone || b.Name != maker) {
 			return b
 		}
 	}
@@ -105,7 +105,7 @@ func (t *task) auditor(maker string) *builder {
 // leaseAudit charges the slots to a share that is nobody's.
 func (d *Dispatcher) leaseAudit(t *task, b *builder) {
 	t.pool.tasks++
-	d.lease(t, &buildShare{build: d.newBuild("", "", false), pool: t.pool, user: &userShare{}}, b, false)
+	d.lease(t, d.newBuild("", "", false).shareIn(&pool{}), b, false)
 	lease := b.outbox.GetLeases()[len(b.outbox.GetLeases())-1]
 	lease.Audit, lease.Nice = true, auditNice
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/dispatcher/placement"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -12,13 +13,14 @@ const (
 	// forgetAfter is how long one leader lists a builder that is away.
 	forgetAfter = 15 * time.Minute
 
-	// A builder that faults gets no work for a time that doubles up to longestBench.
-	shortestBench = time.Second
-	longestBench  = 30 * time.Second
+	// A builder that faults gets no work for a time that doubles up to longestBackoff.
+	shortestBackoff = time.Second
+	longestBackoff  = 30 * time.Second
 )
 
 type builder struct {
-	name       string
+	placement.Builder
+
 	seen       *wire.BuilderSeen // as last proposed
 	expected   bool              // was up under the last leader, and is not back yet
 	departed   bool              // while expected: its connection to this scheduler had closed
@@ -31,8 +33,6 @@ type builder struct {
 	platform   *platform // nil while it is not connected
 	image      content.Digest
 	changed    time.Duration // when its state last did
-	slots      int
-	cores      int
 	executions int64
 	problem    string
 	health     health
@@ -41,49 +41,46 @@ type builder struct {
 
 	pool        *pool // nil unless it is fit for work
 	at          int
-	used        int
-	heavy       int // of the steps that use its slots
-	brief       int // of those steps too
-	kept        int // see slotsToKeep
+	short       int // of the steps that use its slots, those that shortStep chose
 	lastLeased  uint64
 	attempts    map[leaseName]*attempt
 	reservation reservation
 
-	warmFor       []string // see warm; the latest last
-	warmthChanged bool     // since it was published
-
-	bench        time.Duration // 0 unless it has faulted since its last good run
-	benched      bool
-	benchedUntil time.Duration
+	backoff    time.Duration // 0 unless it has faulted since its last good run
+	resting    bool
+	restsUntil time.Duration
 }
 
-func (b *builder) free() int     { return b.slots - b.used }
-func (b *builder) place() *int   { return &b.at }
-func (b *builder) suspect() bool { return b.bench > 0 }
+func (b *builder) free() int     { return b.Slots - b.Used }
+func (b *builder) suspect() bool { return b.backoff > 0 }
 
 func (b *builder) shunned() bool { return b.suspect() || b.late || b.health.impairment != "" }
 
-func (b *builder) before(other *builder) bool {
+// Rank implements queue.Ranked.
+func (b *builder) Rank() *int { return &b.at }
+
+// Before implements queue.Ranked.
+func (b *builder) Before(other *builder) bool {
 	switch {
 	case b.shunned() != other.shunned():
 		return other.shunned()
-	case b.room() != other.room():
-		return b.room() > other.room()
+	case b.free() != other.free():
+		return b.free() > other.free()
 	}
 	return b.lastLeased > other.lastLeased // its caches are the warmer
 }
 
 func (b *builder) rerank() {
 	if b.pool != nil {
-		b.kept = b.slotsToKeep()
-		b.pool.free.set(b, b.free() > 0 && b.reservation.task == nil && !b.benched)
+		b.pool.free.Set(b, b.free() > 0 && b.reservation.task == nil && !b.resting)
 	}
 }
 
 func (d *Dispatcher) builder(name string) *builder {
 	b := d.builders[name]
 	if b == nil {
-		b = &builder{name: name, attempts: map[leaseName]*attempt{}}
+		b = &builder{Builder: placement.Builder{Name: name}, attempts: map[leaseName]*attempt{}}
+		d.placer.Register(&b.Builder)
 		d.builders[name], d.roster = b, append(d.roster, b)
 	}
 	return b
@@ -128,6 +125,9 @@ func (d *Dispatcher) Receive(connection Connection, message *wire.BuilderMessage
 			a.occupy(0)
 		}
 	}
+	for _, serial := range message.GetPrefetched() {
+		d.placer.Prefetched(&b.Builder, serial)
+	}
 	for _, report := range message.GetReports() {
 		d.report(b, report)
 	}
@@ -150,6 +150,7 @@ func (d *Dispatcher) hangUp(b *builder) {
 		d.effects.HangUp = append(d.effects.HangUp, b.connection)
 		delete(d.connections, b.connection)
 		b.connection = 0
+		b.Disconnected()
 	}
 	if b.outbox != nil {
 		b.outbox.Reset()
@@ -169,17 +170,17 @@ func (d *Dispatcher) withdraw(b *builder) {
 }
 
 func (d *Dispatcher) update(b *builder, state *wire.BuilderState) {
-	if state.GetExecutions() < b.executions || state.GetProblem() != "" {
-		d.cool(b, len(b.warmFor)) // it has restarted, or dropped its cache
+	if state.GetExecutions() < b.executions {
+		b.Cool() // it has restarted
 	}
-	b.executions, b.cores = state.GetExecutions(), max(int(state.GetCores()), 1)
+	b.executions, b.Cores = state.GetExecutions(), max(int(state.GetCores()), 1)
 	image, slots := wire.ToDigest(state.GetImage()), max(int(state.GetSlots()), 1)
-	if b.platform != nil && b.platform.name == state.GetPlatform() && b.image == image && b.slots == slots &&
+	if b.platform != nil && b.platform.name == state.GetPlatform() && b.image == image && b.Slots == slots &&
 		b.problem == state.GetProblem() && b.leaving == state.GetLeaving() {
 		return
 	}
 	d.withdraw(b)
-	b.platform, b.image, b.slots, b.problem = d.platform(state.GetPlatform()), image, slots, state.GetProblem()
+	b.platform, b.image, b.Slots, b.problem = d.platform(state.GetPlatform()), image, slots, state.GetProblem()
 	b.changed, b.leaving = d.now, state.GetLeaving()
 	b.platform.builders++
 	if image == (content.Digest{}) {
@@ -200,18 +201,15 @@ func (d *Dispatcher) reconsiderPool(b *builder) {
 }
 
 func (d *Dispatcher) publishBuilder(b *builder, up bool) {
-	if b.seen.GetUp() != up || int(b.seen.GetSlots()) != b.slots || b.seen.GetDraining() != b.draining || b.warmthChanged {
-		b.seen, b.warmthChanged = &wire.BuilderSeen{Name: b.name, Up: up, Slots: int32(b.slots), Draining: b.draining}, false
-		for _, name := range b.warmFor {
-			b.seen.WarmFor = append(b.seen.WarmFor, []byte(name))
-		}
+	if b.seen.GetUp() != up || int(b.seen.GetSlots()) != b.Slots || b.seen.GetDraining() != b.draining || b.WarmthChanged() {
+		b.seen = &wire.BuilderSeen{Name: b.Name, Up: up, Slots: int32(b.Slots), Draining: b.draining, Warm: fromLineages(b.Warmth())}
 		d.propose(&wire.Fact{Kind: &wire.Fact_BuilderSeen{BuilderSeen: b.seen}})
 	}
 }
 
 func (d *Dispatcher) checkBuilder(b *builder, everySecond bool) {
-	if b.benched && d.now >= b.benchedUntil {
-		b.benched = false
+	if b.resting && d.now >= b.restsUntil {
+		b.resting = false
 		b.rerank()
 	}
 	switch {
@@ -229,18 +227,18 @@ func (d *Dispatcher) checkBuilder(b *builder, everySecond bool) {
 	}
 }
 
-// blame benches a builder for a fault of its own.
+// blame rests a builder for a fault of its own.
 func (d *Dispatcher) blame(b *builder) {
-	if !b.benched {
-		b.bench = min(max(2*b.bench, shortestBench), longestBench)
-		b.benched, b.benchedUntil = true, d.now+b.bench
+	if !b.resting {
+		b.backoff = min(max(2*b.backoff, shortestBackoff), longestBackoff)
+		b.resting, b.restsUntil = true, d.now+b.backoff
 		b.rerank()
 	}
 }
 
 func (b *builder) absolve() {
-	if b.suspect() && !b.benched {
-		b.bench = 0
+	if b.suspect() && !b.resting {
+		b.backoff = 0
 		b.rerank()
 	}
 }
@@ -261,10 +259,10 @@ func (d *Dispatcher) Builders() []*wire.NodeStatus {
 		if b.connection == 0 && d.now-b.heard >= forgetAfter {
 			continue
 		}
-		status := &wire.NodeStatus{Name: b.name, Slots: int32(b.slots), Executions: b.executions, State: b.drainState()}
+		status := &wire.NodeStatus{Name: b.Name, Slots: int32(b.Slots), Executions: b.executions, State: b.drainState()}
 		if status.Up = b.connection != 0 && d.now-b.heard <= quietAfter; status.GetUp() {
 			status.Problem = b.whyIdle()
-			status.Platform, status.Busy = []byte(b.platform.name), int32(b.used)
+			status.Platform, status.Busy = []byte(b.platform.name), int32(b.Used)
 			status.Synced = status.GetProblem() == ""
 		}
 		statuses = append(statuses, status)
@@ -282,7 +280,7 @@ func (b *builder) whyIdle() string {
 		return "it is reading its system directories"
 	case b.image != b.platform.recorded:
 		return "its system image is not the one that new builds use"
-	case b.benched:
+	case b.resting:
 		return "it rests after a fault"
 	}
 	return ""

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/dispatcher/placement"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -67,8 +68,7 @@ type Dispatcher struct {
 	builders    map[string]*builder
 	roster      []*builder // in order, since maps have none
 	connections map[Connection]*builder
-	warmths     map[string]*warmth // by step name
-	affinity    affinity
+	placer      *placement.Placer
 	pools       []*pool
 	platforms   map[string]*platform
 	takeover    takeover
@@ -88,7 +88,7 @@ func New(config Config) *Dispatcher {
 		config: config, meanRun: time.Second,
 		tasks: map[taskKey]*task{}, builds: map[string]*build{}, proposals: map[uint64]*attempt{},
 		builders: map[string]*builder{}, connections: map[Connection]*builder{}, platforms: map[string]*platform{},
-		warmths: map[string]*warmth{}, affinity: newAffinity(),
+		placer: placement.New(),
 	}
 	for _, image := range config.Images {
 		p := d.platform(image.GetPlatform())
@@ -97,11 +97,8 @@ func New(config Config) *Dispatcher {
 	}
 	for _, seen := range config.Roster {
 		b := d.builder(seen.GetName())
-		b.slots, b.draining, b.seen = int(seen.GetSlots()), seen.GetDraining(), seen
-		for _, name := range seen.GetWarmFor() {
-			d.warm(b, string(name), nil)
-		}
-		b.warmthChanged = false
+		b.Slots, b.draining, b.seen = int(seen.GetSlots()), seen.GetDraining(), seen
+		d.placer.Restore(&b.Builder, toLineages(seen.GetWarm()))
 		if b.expected = seen.GetUp(); b.expected {
 			d.takeover.expected++
 		}
@@ -119,6 +116,7 @@ func (d *Dispatcher) nextSerial() uint64 {
 func (d *Dispatcher) Tick(elapsed time.Duration) {
 	before := d.now
 	d.now += elapsed
+	d.placer.Tick(elapsed)
 	d.checkTakeover()
 	d.findLate()
 	d.ejectOutliers()
@@ -181,7 +179,7 @@ func (d *Dispatcher) pool(platformName string, image content.Digest) *pool {
 			return p
 		}
 	}
-	p := &pool{platform: platform, image: image, users: map[string]*userShare{}, sizes: map[int]int{}}
+	p := &pool{platform: platform, image: image, sizes: map[int]int{}}
 	platform.pools, d.pools = append(platform.pools, p), append(d.pools, p)
 	return p
 }

@@ -13,7 +13,7 @@ func (d *Dispatcher) Knows(name string) bool { return d.builders[name] != nil }
 // IsLast reports whether a known builder is the only working one of its platform.
 func (d *Dispatcher) IsLast(name string) bool {
 	b := d.builders[name]
-	return b.pool != nil && b.platform.slots() == b.slots
+	return b.pool != nil && b.platform.slots() == b.Slots
 }
 
 // Drain gives a known builder no new work, under later leaders too. It returns what
@@ -38,7 +38,7 @@ func (d *Dispatcher) Remove(name string) (waitingFor string) {
 		d.dismissIfIdle(b)
 		return name + " to exit"
 	}
-	d.cool(b, len(b.warmFor))
+	b.Cool()
 	delete(d.builders, name)
 	d.roster = slices.DeleteFunc(d.roster, func(other *builder) bool { return other == b })
 	d.propose(&wire.Fact{Kind: &wire.Fact_BuilderRemoved{BuilderRemoved: name}})
@@ -62,9 +62,9 @@ func (d *Dispatcher) dismissIfIdle(b *builder) {
 func (b *builder) unfinished() string {
 	switch {
 	case b.expected:
-		return b.name + " to tell the new leader what it runs"
+		return b.Name + " to tell the new leader what it runs"
 	case len(b.attempts) > 0:
-		return fmt.Sprintf("%s to end its steps: %d to go", b.name, len(b.attempts))
+		return fmt.Sprintf("%s to end its steps: %d to go", b.Name, len(b.attempts))
 	}
 	return ""
 }

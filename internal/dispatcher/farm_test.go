@@ -37,6 +37,7 @@ type builder struct {
 	running    []*wire.Lease
 	aborted    []*wire.LeaseName
 	recalled   []*wire.LeaseName
+	prefetches []*wire.Prefetch
 	acks       []*wire.Acknowledgement
 }
 
@@ -67,6 +68,7 @@ func (f *farm) flush() {
 			b.running, f.started = append(b.running, lease), append(f.started, string(lease.GetStepName()))
 		}
 		b.recalled = append(b.recalled, message.Body.GetRecalls()...)
+		b.prefetches = append(b.prefetches, message.Body.GetPrefetches()...)
 		b.aborted, b.acks = append(b.aborted, message.Body.GetAborts()...), append(b.acks, message.Body.GetAcknowledgements()...)
 	}
 	for _, fact := range effects.Facts {

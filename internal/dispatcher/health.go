@@ -39,7 +39,7 @@ func (d *Dispatcher) hearHealth(b *builder, message *wire.BuilderMessage) {
 		// What a step writes for itself cannot be verified, so nothing from a disk that was rotting is trusted.
 		// Since is relative to now, for the proposer to complete. The ledger ignores a key that it has.
 		d.propose(&wire.Fact{Kind: &wire.Fact_Quarantined{Quarantined: &wire.QuarantineRule{
-			Key: b.name + " " + rot.GetKey(), Builder: b.name, Admin: b.name, Since: new(-max(rot.GetAge(), 0)),
+			Key: b.Name + " " + rot.GetKey(), Builder: b.Name, Admin: b.Name, Since: new(-max(rot.GetAge(), 0)),
 			Reason: rot.GetMessage()[:min(len(rot.GetMessage()), maxRotText)],
 		}}})
 	}
@@ -69,7 +69,7 @@ func (d *Dispatcher) ejectOutliers() {
 		h, counted := pools[p]
 		for i := 0; !counted && i < len(p.members); i++ {
 			if member := p.members[i]; member.health.impairment == "" {
-				h.sound, h.widestSound = h.sound+1, max(h.widestSound, member.slots)
+				h.sound, h.widestSound = h.sound+1, max(h.widestSound, member.Slots)
 			}
 		}
 		h.impaired++
@@ -77,7 +77,7 @@ func (d *Dispatcher) ejectOutliers() {
 	}
 	for _, b := range impaired {
 		h := pools[d.pool(b.platform.name, b.image)]
-		slowOutlier := h.impaired <= max(1, (h.sound+h.impaired)/slowShare) && h.widestSound >= b.slots
+		slowOutlier := h.impaired <= max(1, (h.sound+h.impaired)/slowShare) && h.widestSound >= b.Slots
 		if d.setEjected(b, d.now >= d.outageEnds && h.sound > 0 && (b.health.cutOff || slowOutlier)); b.health.ejected {
 			d.recall(b)
 		}

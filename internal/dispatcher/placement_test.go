@@ -1,6 +1,7 @@
 package dispatcher_test
 
 import (
+	"fmt"
 	"strconv"
 	"testing"
 	"time"
@@ -10,21 +11,43 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
+func directory(listing string) content.Node {
+	return content.Node{Ref: content.RefOf([]byte(listing)), Kind: content.KindDirectory}
+}
+
 // version returns a step of that name in some commit.
 func version(name, commit string) step.Want {
-	want := wide(name+commit, 1)
-	want.Name = name
+	want := wide(name, 1)
+	want.ID = content.Sum([]byte(name + commit))
+	want.Inputs = []content.Mount{{Path: ".", Node: directory(fmt.Sprintf("%20s", commit))}}
 	return want
 }
 
-// warmUp has b, the only builder so far, finish a configure step that was slow to stage.
-func (f *farm) warmUp(b *builder, staging time.Duration) {
+// warmUp has b finish a generator with a large tree. It is the only builder so far, or the first.
+func (f *farm) warmUp(b *builder) {
 	f.submit("first", "u", version("configure", "first"))
 	report := success(f.take(b), "x")
-	report.GetSuccess().InputFiles, report.GetSuccess().Timing = 40_000, &wire.Timing{Stage: staging.Microseconds(), Run: time.Second.Microseconds()}
+	result := report.GetSuccess()
+	result.InputFiles, result.InputBytes, result.Timing = 40_000, 300e6, &wire.Timing{Run: (8 * time.Second).Microseconds()}
+	result.Outputs = wire.FromOutputs([]content.Entry{{Name: "out", Node: content.Node{Ref: content.RefOf([]byte("x")), Kind: content.KindRecipe}}})
 	f.send(b, report)
 	f.commit()
 	f.pass(time.Second)
+}
+
+// finishPrefetches has all builders do as they were told, and returns those that were told anything.
+func (f *farm) finishPrefetches() (told []*builder) {
+	f.pass(4 * time.Second)
+	for _, b := range f.builders {
+		if len(b.prefetches) > 0 {
+			told = append(told, b)
+		}
+		for _, prefetch := range b.prefetches {
+			f.Receive(b.connection, &wire.BuilderMessage{State: b.state, Prefetched: []uint64{prefetch.GetSerial()}})
+		}
+		b.prefetches = nil
+	}
+	return told
 }
 
 func (f *farm) wantRunning(want map[*builder]int) {
@@ -36,26 +59,26 @@ func (f *farm) wantRunning(want map[*builder]int) {
 	}
 }
 
-func TestHeavyStepsKeepToWarmBuilders(t *testing.T) {
+func TestHeavyStepsKeepToWarmBuildersForAWhile(t *testing.T) {
 	f := newFarm(t)
 	warm := f.addBuilder("warm", 1)
-	f.warmUp(warm, 0)
+	f.warmUp(warm)
 	f.elect() // the ledger remembers
 	f.connect(warm)
 	cold := f.addBuilder("cold", 4)
 	f.submit("second", "u", version("configure", "second"))
 	f.submit("third", "u", version("configure", "third"))
 	f.wantRunning(map[*builder]int{warm: 1, cold: 0})
-	f.pass(time.Second)
+	f.pass(7 * time.Second) // what fetching on the cold one is thought to cost
 	f.wantRunning(map[*builder]int{warm: 1, cold: 1})
 }
 
 func TestStepThatAwaitsWarmthHoldsUpNoOther(t *testing.T) {
 	f := newFarm(t)
 	warm := f.addBuilder("warm", 1)
-	f.warmUp(warm, 0)
-	cold := f.addBuilder("cold", 4)
+	f.warmUp(warm)
 	f.submit("second", "u", version("configure", "second"))
+	cold := f.addBuilder("cold", 4)
 	f.submit("third", "u", version("configure", "third"), wide("light", 1))
 	f.wantRunning(map[*builder]int{warm: 1, cold: 1})
 	f.succeed(warm)
@@ -63,75 +86,102 @@ func TestStepThatAwaitsWarmthHoldsUpNoOther(t *testing.T) {
 	f.wantRunning(map[*builder]int{warm: 1, cold: 1})
 }
 
-func TestStormWarmsBuildersByDegrees(t *testing.T) {
-	f := newFarm(t)
-	f.warmUp(f.addBuilder("warm", 1), 5*time.Second)
-	for i := range 40 {
-		f.addBuilder(strconv.Itoa(i), 1)
-	}
-	for i := range 50 {
-		f.submit(strconv.Itoa(i), "u", version("configure", strconv.Itoa(i)))
-	}
-	for _, want := range []int{4, 16, 41} {
-		if f.pass(time.Second); len(f.started)-1 != want {
-			t.Fatalf("%d steps run, want %d", len(f.started)-1, want)
-		}
-		f.pass(4 * time.Second)
-	}
-}
-
-func TestShortLineWaitsRatherThanStageAgain(t *testing.T) {
+func TestAnotherProjectsStepOfTheSameNameDoesNotWait(t *testing.T) {
 	f := newFarm(t)
 	warm := f.addBuilder("warm", 1)
-	f.warmUp(warm, 5*time.Second)
-	cold := f.addBuilder("cold", 1)
-	for i := range 3 {
-		f.submit(strconv.Itoa(i), "u", version("configure", strconv.Itoa(i)))
-	}
-	f.pass(3 * time.Second)
-	f.wantRunning(map[*builder]int{warm: 1, cold: 0})
-	f.pass(2 * time.Second) // the warm builder is slower than it was
+	f.warmUp(warm)
+	f.submit("second", "u", version("configure", "second"))
+	cold := f.addBuilder("cold", 4)
+	light := version("configure", "other")
+	light.Inputs[0].Node = directory("few")
+	f.submit("other", "v", light)
 	f.wantRunning(map[*builder]int{warm: 1, cold: 1})
 }
 
-func TestHeavyStepsFollowCoresButLeaveNoSlotIdle(t *testing.T) {
+func TestTreeIsKeptWarmOnAsManyBuildersAsItsDemandNeeds(t *testing.T) {
 	f := newFarm(t)
-	narrow := f.addBuilder("one core", 8)
-	f.warmUp(narrow, 0)
-	broad := f.addBuilder("four cores", 8)
-	broad.state.Cores = 4
-	for i := range 10 {
-		f.submit(strconv.Itoa(i), "u", version("configure", strconv.Itoa(i)))
+	first := f.addBuilder("first", 33)
+	for i := range 255 {
+		f.addBuilder(strconv.Itoa(i), 32).state.Cores = 1
 	}
-	f.pass(time.Second)
-	f.wantRunning(map[*builder]int{narrow: 2, broad: 8})
-	f.submit("last", "u", version("configure", "last"))
-	f.pass(time.Second)
-	f.wantRunning(map[*builder]int{narrow: 3, broad: 8})
+	f.warmUp(first)
+	warm := map[*builder]bool{first: true}
+	finish := func() {
+		for _, b := range f.finishPrefetches() {
+			warm[b] = true
+		}
+	}
+	if finish(); len(warm) != 6 {
+		t.Fatalf("%d builders are warm after one run, want 6", len(warm))
+	}
+	for i := range 200 { // two a second, of 8 s each, with pauses
+		f.submit(strconv.Itoa(i), "u", version("configure", strconv.Itoa(i)))
+		for _, b := range f.builders {
+			if len(b.running) > 0 {
+				if !warm[b] {
+					t.Fatalf("run %d went to %s, which is cold", i, b.name)
+				}
+				f.send(b, failure(f.take(b)))
+			}
+		}
+		if f.pass(500 * time.Millisecond); i%20 == 0 {
+			finish()
+		}
+	}
+	if len(warm) < 16 || len(warm) > 34 {
+		t.Fatalf("%d builders of one core are warm for 16 runs at once", len(warm))
+	}
 }
 
-func TestWarmBuilderIsFilledLast(t *testing.T) {
+func TestStormGathersOnFewBuilders(t *testing.T) {
 	f := newFarm(t)
-	warm := f.addBuilder("warm", 32)
-	f.warmUp(warm, 5*time.Second)
-	for i := range 19 {
-		f.addBuilder(strconv.Itoa(i), 32)
+	f.warmUp(f.addBuilder("warm", 32))
+	for i := range 100 {
+		f.addBuilder(strconv.Itoa(i), 32).state.Cores = 32
 	}
-	steps := numbered(2000)
-	f.submit("hog", "hog", steps[:638]...)
-	f.wantRunning(map[*builder]int{warm: 30})
-	f.Want("hog", steps[638:])
+	for i := range 200 {
+		f.submit(strconv.Itoa(i), "u", version("configure", strconv.Itoa(i)))
+	}
+	f.pass(5 * time.Second)
+	used := 0
+	for _, b := range f.builders {
+		used += min(len(b.running), 1)
+	}
+	if len(f.started) != 201 || used > 25 {
+		t.Fatalf("%d steps run on %d builders, want 200 on at most a quarter", len(f.started)-1, used)
+	}
+}
+
+func TestWideStepGoesWhereItsKnownInputsWereFetched(t *testing.T) {
+	f := newFarm(t)
+	for i := range 8 {
+		f.addBuilder(strconv.Itoa(i), 4)
+	}
+	link := wide("link", 1)
+	for i := range 300 {
+		name := strconv.Itoa(i)
+		link.Inputs = append(link.Inputs, content.Mount{Path: name, Node: content.File(content.Ref{Digest: content.Sum([]byte(name)), Size: 1 << 20}, false)})
+	}
+	f.submit("build", "u")
+	hint := []step.Upcoming{{Name: link.Name, Command: link.Command, Image: image, Inputs: link.Inputs[1:]}}
+	f.Expect("build", hint)
 	f.flush()
-	if running := len(f.started) - 1; running != 640 {
-		t.Fatalf("the hog has %d of 640 slots, and nobody else waits", running)
+	told := f.finishPrefetches()
+	f.Expect("build", hint)
+	if f.flush(); len(told) != 1 || len(f.finishPrefetches()) != 0 {
+		t.Fatalf("%d builders were told to fetch, want one, once", len(told))
+	}
+	f.submit("others", "v", numbered(8)...)
+	f.Want("build", []step.Want{link})
+	f.flush()
+	if last := told[0].running[len(told[0].running)-1]; string(last.GetStepName()) != "link" {
+		t.Fatalf("the builder that fetched the inputs runs %s", last.GetStepName())
 	}
 }
 
 func TestLargeBuildRunsShortStepsInTheLastSlots(t *testing.T) {
 	f := newFarm(t)
-	warm := f.addBuilder("warm", 32)
-	f.warmUp(warm, 5*time.Second)
-	for i := range 19 {
+	for i := range 20 {
 		f.addBuilder(strconv.Itoa(i), 32)
 	}
 	steps := numbered(4000)
@@ -146,8 +196,8 @@ func TestLargeBuildRunsShortStepsInTheLastSlots(t *testing.T) {
 				short++
 			}
 		}
-		if want := map[bool]int{false: 1, true: 3}[b == warm]; short != want || len(b.running) != 32 {
-			t.Errorf("%s runs %d steps, %d of them short; want 32 and %d", b.name, len(b.running), short, want)
+		if short != 2 || len(b.running) != 32 {
+			t.Errorf("%s runs %d steps, %d of them short; want 32 and 2", b.name, len(b.running), short)
 		}
 	}
 }
@@ -167,8 +217,10 @@ func TestStepReturnsToItsLastBuilder(t *testing.T) {
 	emptier := f.addBuilder("emptier", 8)
 	f.submit("second", "u", version("link", "second"))
 	f.wantRunning(map[*builder]int{home: 1, emptier: 0})
-	f.submit("third", "u", version("link", "third")) // home is crowded now
-	f.wantRunning(map[*builder]int{home: 1, emptier: 1})
+	f.submit("third", "u", version("link", "third"), version("link", "fourth")) // home has no room for both
+	if len(emptier.running) == 0 {
+		t.Fatal("a light step waits for its last builder")
+	}
 }
 
 func TestStepsWithTheSameHeadersGather(t *testing.T) {
@@ -198,28 +250,4 @@ func TestLoneStepFollowsItsBuildsLast(t *testing.T) {
 	f.Want("build", wants("second"))
 	f.flush()
 	f.succeed(last)
-}
-
-func TestIdleBuilderThatWasWarmingTakesStepsAtOnce(t *testing.T) {
-	for name, c := range map[string]struct {
-		end   func(*farm, *builder)
-		steps int
-	}{
-		"the step was light": {(*farm).succeed, 2},
-		"it was cancelled":   {func(f *farm, b *builder) { f.DropBuild("spilled"); f.send(b, failure(f.take(b))) }, 1},
-		"it failed":          {func(f *farm, b *builder) { f.send(b, failure(f.take(b))) }, 2},
-	} {
-		t.Run(name, func(t *testing.T) {
-			f := newFarm(t)
-			warm := f.addBuilder("warm", 1)
-			f.warmUp(warm, 5*time.Second)
-			f.submit("long", "u", version("configure", "long"))
-			other := f.addBuilder("other", 2)
-			f.submit("spilled", "u", version("configure", "spilled"))
-			f.pass(6 * time.Second)
-			c.end(f, other)
-			f.submit("next", "u", version("configure", "next"), version("configure", "beside"))
-			f.wantRunning(map[*builder]int{warm: 1, other: c.steps})
-		})
-	}
 }

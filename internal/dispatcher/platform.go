@@ -73,7 +73,7 @@ func (d *Dispatcher) ImagesSettled() bool {
 		unsettled := 0
 		for _, b := range p.unsettled {
 			if d.now-b.changed < settleWithin {
-				unsettled += b.slots
+				unsettled += b.Slots
 			}
 		}
 		if p.recorded != p.proposed || unsettled > p.slots() {

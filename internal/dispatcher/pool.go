@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/dispatcher/queue"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
@@ -17,14 +18,13 @@ type pool struct {
 	image    content.Digest
 
 	members []*builder
-	free    ranking[*builder] // members that can take a step now
-	sizes   map[int]int       // the number of members with so many slots
+	free    queue.Ranking[*builder] // members that can take a step now
+	sizes   map[int]int             // the number of members with so many slots
 	widest  int
 	slots   int
 
 	tasks       int // that have not ended
-	users       map[string]*userShare
-	waiting     ranking[*userShare]
+	queue       queue.Queue[*task, *buildInPool]
 	queued      int
 	queuedSince time.Duration
 	parked      []*task // oldest first
@@ -34,13 +34,13 @@ type pool struct {
 
 func (d *Dispatcher) joinPool(b *builder, p *pool) {
 	b.pool, p.members = p, append(p.members, b)
-	p.sizes[b.slots]++
-	p.slots += b.slots
+	p.sizes[b.Slots]++
+	p.slots += b.Slots
 	b.rerank()
-	if b.slots <= p.widest {
+	if b.Slots <= p.widest {
 		return
 	}
-	p.widest = b.slots
+	p.widest = b.Slots
 	waiting := p.parked
 	p.parked = nil
 	for _, t := range waiting {
@@ -59,11 +59,11 @@ func (d *Dispatcher) leavePool(b *builder) {
 	if p == nil {
 		return
 	}
-	p.free.set(b, false)
+	p.free.Set(b, false)
 	b.pool, p.members = nil, slices.DeleteFunc(p.members, func(other *builder) bool { return other == b })
-	p.slots -= b.slots
-	if p.sizes[b.slots]--; p.sizes[b.slots] == 0 {
-		delete(p.sizes, b.slots)
+	p.slots -= b.Slots
+	if p.sizes[b.Slots]--; p.sizes[b.Slots] == 0 {
+		delete(p.sizes, b.Slots)
 		p.widest = 0
 		for size := range p.sizes {
 			p.widest = max(p.widest, size)
@@ -108,7 +108,7 @@ func (p *pool) whyNoBuilder(t *task) *step.Failure {
 
 // dropUnused forgets the pools and platforms that nothing refers to, since recipes can name any number.
 func (d *Dispatcher) dropUnused() {
-	unused := func(p *pool) bool { return p.tasks == 0 && len(p.members) == 0 && len(p.users) == 0 }
+	unused := func(p *pool) bool { return p.tasks == 0 && len(p.members) == 0 && p.queue.Empty() }
 	for _, p := range d.pools {
 		if platform := p.platform; unused(p) {
 			platform.pools = slices.DeleteFunc(platform.pools, unused)
@@ -131,8 +131,8 @@ type Backlog struct {
 func (d *Dispatcher) Backlog(user string) Backlog {
 	var worst Backlog
 	for _, p := range d.pools {
-		if u := p.users[user]; u != nil && p.queued > 0 && len(u.waiting) > worst.Builds {
-			worst = Backlog{len(u.waiting), d.now - p.queuedSince, d.meanRun * time.Duration(p.queued) / time.Duration(max(p.slots, 1))}
+		if builds := p.queue.BuildsWaiting(user); p.queued > 0 && builds > worst.Builds {
+			worst = Backlog{builds, d.now - p.queuedSince, d.meanRun * time.Duration(p.queued) / time.Duration(max(p.slots, 1))}
 		}
 	}
 	return worst

@@ -59,7 +59,7 @@ func (d *Dispatcher) Queues() *wire.ClusterSnapshot {
 		queue.Waiting += int64(b.backlog.waiting)
 		queue.LongestWait = max(queue.GetLongestWait(), d.longestWait(b).Microseconds())
 		for _, share := range b.shares {
-			queue.Slots += int64(share.held)
+			queue.Slots += int64(share.Held())
 		}
 	}
 	return &wire.ClusterSnapshot{

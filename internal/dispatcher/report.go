@@ -37,15 +37,11 @@ func (d *Dispatcher) report(b *builder, report *wire.Report) {
 	if success := report.GetSuccess(); success != nil {
 		b.absolve()
 		d.learn(a, success)
-		d.endWarming(a)
 		d.record(a, success)
 		return
 	}
 	delete(b.attempts, name)
 	d.acknowledge(b, name, false)
-	if report.GetFailure() != nil {
-		d.endWarming(a)
-	}
 	t := a.detach()
 	switch failure := wire.ToFailure(report.GetFailure()); {
 	case failure == nil:
@@ -58,7 +54,7 @@ func (d *Dispatcher) report(b *builder, report *wire.Report) {
 		d.retryIfIdle(t)
 	case t.spec == nil:
 		// Kept for the builds that were waiting under the last leader, until they ask again.
-		failure.ID, failure.Builder, t.failure = t.id, b.name, failure
+		failure.ID, failure.Builder, t.failure = t.id, b.Name, failure
 		if len(t.attempts) == 0 {
 			d.setState(t, idle)
 		}
@@ -81,13 +77,10 @@ func (d *Dispatcher) learn(a *attempt, success *wire.Success) {
 		a.task.lengthenChains(time.Duration(timing.GetRun()) * time.Microsecond)
 	}
 	if a.share != nil {
-		a.share.lastBuilder = a.builder
-		a.share.build.timing.Add(timing)
+		a.share.Build.lastBuilder = a.builder
+		a.share.Build.timing.Add(timing)
 	}
-	// A workspace step's tree is large, but all steps of its build share most of it, whatever their names.
-	if t := a.task; t != nil && t.spec != nil && len(a.families) == 0 && isHeavy(success) {
-		d.warm(a.builder, t.spec.Name, timing)
-	}
+	d.learnPlacement(a, success)
 }
 
 // record proposes a result. Its time of recording is for the proposer to stamp.
@@ -97,7 +90,7 @@ func (d *Dispatcher) record(a *attempt, success *wire.Success) {
 	id := cmp.Or(a.key.against, a.key.id) // so the ledger compares a rerun, and makes no second entry of it
 	entry := &wire.TraceEntry{
 		Id: id[:], Outputs: success.GetOutputs(), Log: success.GetLog(), Observed: success.GetObserved(),
-		Builder: a.builder.name, Started: success.GetStarted(),
+		Builder: a.builder.Name, Started: success.GetStarted(),
 	}
 	result := &wire.StepSucceeded{Entry: entry, Receipts: success.GetReceipts()}
 	if a.key.rerun || d.config.Hot(id) != nil {

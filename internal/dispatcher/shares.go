@@ -1,149 +1,74 @@
 package dispatcher
 
 import (
-	"container/heap"
 	"math/bits"
 	"time"
+
+	"github.com/quarrylabs/quarry/internal/dispatcher/queue"
 )
 
-// A share counts the slots that a user or a build holds in one pool. The next
-// slot goes to the one that holds the fewest, and then to the one served longest ago.
-type share struct {
-	held   int
-	served uint64
-	at     int
-}
+type (
+	share      = queue.Share[*task, *buildInPool]
+	userInPool = queue.User[*task, *buildInPool]
+	claim      = queue.Claim[*task]
+)
 
-func (s *share) place() *int { return &s.at }
-
-func (s *share) precedes(other *share) bool {
-	if s.held != other.held {
-		return s.held < other.held
-	}
-	return s.served < other.served
-}
-
-type userShare struct {
-	share
-	name    string
-	builds  int // that have a share in the pool
-	waiting ranking[*buildShare]
-}
-
-func (u *userShare) before(other *userShare) bool { return u.precedes(&other.share) }
-
-type buildShare struct {
-	share
-	build  *build
-	pool   *pool
-	user   *userShare
-	claims claims
-
-	passedOver  bool
+type buildInPool struct {
+	*build
+	pool        *pool
 	lastBuilder *builder // that finished a step for it
 }
 
-func (b *buildShare) before(other *buildShare) bool { return b.precedes(&other.share) }
+// Queued implements queue.Step.
+func (t *task) Queued() bool { return t.state == queued }
 
-// A claim is one build's place in line for a task. A task that several builds
-// need has a claim from each, and runs at the best.
-type claim struct {
-	task      *task
-	remaining time.Duration
-}
-
-// claims is a heap: longest remaining path first, then the oldest task.
-type claims []claim
-
-func (c *claims) Len() int      { return len(*c) }
-func (c *claims) Swap(i, j int) { (*c)[i], (*c)[j] = (*c)[j], (*c)[i] }
-
-func (c *claims) Less(i, j int) bool {
-	a, b := (*c)[i], (*c)[j]
-	if a.remaining != b.remaining {
-		return a.remaining > b.remaining
-	}
-	return a.task.serial < b.task.serial
-}
-
-// Push and Pop only move the end: passing claims through `any` would allocate for each.
-func (c *claims) Push(any) { *c = (*c)[:len(*c)+1] }
-
-func (c *claims) Pop() any {
-	clear((*c)[len(*c)-1:])
-	*c = (*c)[:len(*c)-1]
-	return nil
-}
-
-func (b *buildShare) add(c claim) {
-	b.claims = append(b.claims, c)[:len(b.claims)]
-	heap.Push(&b.claims, nil)
-	if len(b.claims) == 1 {
-		b.rerank()
-	}
-}
-
-// hold changes the number of slots that the build and its user hold.
-func (b *buildShare) hold(slots int) {
-	b.held += slots
-	b.user.held += slots
-	b.rerank()
-}
-
-// nice carries fair shares on to the processors of builders that have more slots
-// than cores: the more steps a build has going, the less each of them weighs.
-func (b *buildShare) nice() int32 {
-	const fewSteps, nicePerDoubling, mostNice = 8, 2, 15
-	return int32(min(nicePerDoubling*bits.Len(uint(b.held+len(b.claims))/fewSteps), mostNice))
-}
-
-func (b *buildShare) setPassedOver(passedOver bool) {
-	b.passedOver = passedOver
-	b.rerank()
-}
-
-func (b *buildShare) rerank() {
-	b.user.waiting.set(b, len(b.claims) > 0 && !b.passedOver)
-	b.pool.waiting.set(b.user, len(b.user.waiting) > 0)
-}
-
-// next returns the queued task whose turn it is, and whose claim that is.
-func (p *pool) next() (*task, *buildShare) {
-	for len(p.waiting) > 0 {
-		b := p.waiting[0].waiting[0]
-		for len(b.claims) > 0 {
-			if t := b.claims[0].task; t.state == queued {
-				return t, b
-			}
-			heap.Pop(&b.claims)
-		}
-		b.claims = nil
-		b.rerank()
-	}
-	return nil, nil
-}
-
-func (b *build) shareIn(p *pool) *buildShare {
+func (b *build) shareIn(p *pool) *share {
 	for _, s := range b.shares {
-		if s.pool == p {
+		if s.Build.pool == p {
 			return s
 		}
 	}
-	user := p.users[b.user]
-	if user == nil {
-		user = &userShare{name: b.user}
-		p.users[b.user] = user
-	}
-	user.builds++
-	s := &buildShare{build: b, pool: p, user: user}
+	s := p.queue.Open(b.user, &buildInPool{build: b, pool: p})
 	b.shares = append(b.shares, s)
 	return s
 }
 
-func (b *buildShare) close() {
-	b.claims = nil
-	b.rerank()
-	if b.user.builds--; b.user.builds == 0 {
-		delete(b.pool.users, b.user.name)
+func (b *build) claim(t *task, remaining time.Duration) {
+	b.shareIn(t.pool).Add(claim{Step: t, Remaining: remaining, Serial: t.serial})
+}
+
+// nice carries fair shares on to the processors of builders that have more slots
+// than cores: the more steps a build has going, the less each of them weighs.
+func nice(s *share) int32 {
+	const fewSteps, nicePerDoubling, mostNice = 8, 2, 15
+	return int32(min(nicePerDoubling*bits.Len(uint(s.Held()+s.Len())/fewSteps), mostNice))
+}
+
+// A large build starts its longest steps first, so if they filled the pool, no slot would come free for
+// seconds. In a large pool it therefore runs short steps in each builder's last slots. No slot is held
+// idle for this, and none goes to another build: a free one belongs to whoever's turn it is.
+const (
+	minSlotsForShort = 512
+	// slotsPerShort gives the part of a builder's slots that turn over quickly.
+	slotsPerShort = 16
+	// A short step is the shortest of shortSample, from a build with at least minClaimsForShort in line.
+	shortSample       = 16
+	minClaimsForShort = 256
+)
+
+// shortStep returns a short step of the build if b's next slot should have one, or else nil.
+func (d *Dispatcher) shortStep(s *share, b *builder) *task {
+	if b.pool.slots < minSlotsForShort || s.Len() < minClaimsForShort || b.free()+b.short > b.Slots/slotsPerShort {
+		return nil
 	}
+	var best claim
+	for c := range s.Short(shortSample, d.serial) {
+		if t := c.Step; t.fits(b) && len(t.killedOn) == 0 && (best.Step == nil || c.Remaining < best.Remaining) {
+			best = c
+		}
+	}
+	if best.Step == nil || d.describe(best.Step).Heavy() {
+		return nil
+	}
+	return best.Step
 }

@@ -82,7 +82,7 @@ func (d *Dispatcher) restate(b *builder, lease *wire.Lease) {
 func (d *Dispatcher) adopt(b *builder, lease *wire.Lease) *attempt {
 	key := taskKey{wire.ToDigest(lease.GetId()), lease.GetRerun(), wire.ToDigest(lease.GetAgainst()), lease.GetAudit()}
 	families := wire.ToDigests(lease.GetFamilies())
-	if !hmac.Equal(lease.GetToken(), d.token(b.name, key, families)) {
+	if !hmac.Equal(lease.GetToken(), d.token(b.Name, key, families)) {
 		return nil
 	}
 	a := &attempt{name: toLeaseName(lease.GetName()), key: key, families: families, builder: b, started: d.now}

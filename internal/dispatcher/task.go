@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/dispatcher/placement"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -36,10 +37,11 @@ type task struct {
 	created time.Duration
 
 	state    taskState
-	since    time.Duration // when it was parked, set aside or adopted
-	setAside bool          // it has waited for a warm builder
-	waiters  []waiter      // dropped builds stay in the list
-	needed   int           // waiters that are not dropped
+	since    time.Duration   // when it was parked, set aside or adopted
+	inputs   *placement.Step // see describe
+	awaited  *builder        // for whose slot it was set aside, since that one has its inputs
+	waiters  []waiter        // dropped builds stay in the list
+	needed   int             // waiters that are not dropped
 	attempts []*attempt
 	losses   int           // attempts that their builder did not see through
 	recalls  int           // attempts that their builder gave back
@@ -60,7 +62,7 @@ type build struct {
 	dropped    bool
 	restating  bool // see Restate
 	restarting bool // a BuildRestarted is on its way into the ledger
-	shares     []*buildShare
+	shares     []*share
 	tasks      []*task
 	running    int
 	started    []*task // all that are running, and some that were
@@ -91,7 +93,7 @@ func (d *Dispatcher) DropBuild(id string) {
 	delete(d.builds, id)
 	b.dropped = true
 	for _, s := range b.shares {
-		s.close()
+		s.Close()
 	}
 	for _, t := range b.tasks {
 		if t.needed--; t.needed == 0 && t.state != ended && !d.keepForUnheard(t) {
@@ -144,7 +146,7 @@ func (d *Dispatcher) join(t *task, b *build, want step.Want) {
 		t.pool.tasks++
 		for _, a := range t.attempts { // adopted, and so far nobody's
 			a.share = b.shareIn(t.pool)
-			a.share.hold(a.slots)
+			a.share.Hold(a.slots)
 		}
 	}
 	t.waiters = append(t.waiters, waiter{build: b, remaining: want.Remaining, after: b.chain})
@@ -156,7 +158,7 @@ func (d *Dispatcher) join(t *task, b *build, want step.Want) {
 	case idle:
 		d.enqueue(t)
 	case queued:
-		b.shareIn(t.pool).add(claim{t, want.Remaining})
+		b.claim(t, want.Remaining)
 	case running:
 		b.running++
 		b.noteStarted(t)
@@ -200,7 +202,7 @@ func (d *Dispatcher) enqueue(t *task) {
 	d.setState(t, queued)
 	for _, w := range t.waiters {
 		if !w.build.dropped {
-			w.build.shareIn(t.pool).add(claim{t, w.remaining})
+			w.build.claim(t, w.remaining)
 		}
 	}
 }
@@ -254,7 +256,7 @@ func (d *Dispatcher) end(t *task) {
 	if t.spec != nil {
 		t.pool.tasks--
 	}
-	t.spec, t.waiters = nil, nil
+	t.spec, t.inputs, t.waiters = nil, nil, nil
 }
 
 // Timing returns where builders spent their time on a build's steps. It changes until the build is dropped.

@@ -2,7 +2,6 @@ package dispatcher
 
 import (
 	"cmp"
-	"container/heap"
 	"fmt"
 	"iter"
 	"slices"
@@ -39,7 +38,7 @@ func (b *build) noteParked(t *task) {
 
 // beginRun notes that t has a new attempt.
 func (t *task) beginRun(b *builder) *step.Run {
-	run := &step.Run{Builder: b.name, Attempts: 1}
+	run := &step.Run{Builder: b.Name, Attempts: 1}
 	if t.run != nil {
 		run.Attempts += t.run.Attempts
 	}
@@ -50,7 +49,7 @@ func (t *task) beginRun(b *builder) *step.Run {
 // endRun takes the times from a report. It makes a new Run, since answers share them.
 func (t *task) endRun(b *builder, timing *wire.Timing) {
 	run := *t.run
-	run.Builder = b.name
+	run.Builder = b.Name
 	run.Stage, run.Run = time.Duration(timing.GetStage())*time.Microsecond, time.Duration(timing.GetRun())*time.Microsecond
 	run.Seal, run.Store = time.Duration(timing.GetSeal())*time.Microsecond, time.Duration(timing.GetStore())*time.Microsecond
 	t.run = &run
@@ -89,7 +88,7 @@ func (d *Dispatcher) Locate(buildID string, id step.ID) (string, *wire.LeaseName
 	for t := range d.runningFor(buildID) {
 		if t.id == id || t.against == id {
 			a := t.attempts[len(t.attempts)-1]
-			return a.builder.name, a.name.wire()
+			return a.builder.Name, a.name.wire()
 		}
 	}
 	return "", nil
@@ -117,14 +116,14 @@ func (d *Dispatcher) Obstacles(buildID string) (waits []*wire.Wait) {
 		}
 	}
 	for _, share := range b.shares {
-		for _, holder := range share.pool.reserving {
+		for _, holder := range share.Build.pool.reserving {
 			if r := holder.reservation; r.share == share && r.task.state == reserved {
-				wait := r.task.wait(wire.WaitWideStep, "it needs %d slots at once; %s is kept for it, and has %d free", r.slots, holder.name, holder.free())
-				wait.Builder = holder.name
+				wait := r.task.wait(wire.WaitWideStep, "it needs %d slots at once; %s is kept for it, and has %d free", r.slots, holder.Name, holder.free())
+				wait.Builder = holder.Name
 				waits = append(waits, wait)
 			}
 		}
-		if t := share.front(); t != nil {
+		if t, found := share.Front(); found {
 			waits = append(waits, d.whyQueued(t, share))
 		}
 	}
@@ -149,50 +148,39 @@ func (p *pool) lack(t *task) string {
 	}
 }
 
-// front returns the build's next step in a pool, or nil. Like next, it drops the claims that are spent.
-func (b *buildShare) front() *task {
-	for len(b.claims) > 0 {
-		if t := b.claims[0].task; t.state == queued {
-			return t
-		}
-		heap.Pop(&b.claims)
-	}
-	b.rerank()
-	return nil
-}
-
-func (d *Dispatcher) whyQueued(t *task, share *buildShare) *wire.Wait {
-	p, user := share.pool, share.user
+func (d *Dispatcher) whyQueued(t *task, share *share) *wire.Wait {
+	p := t.pool
 	if d.takeover.holding() {
 		return t.wait(wire.WaitTakeover, "a new leader waits for %d builders to say what they run", d.takeover.expected)
 	}
-	if w := d.warmths[t.spec.Name]; w != nil && t.setAside && len(p.free) > 0 {
-		wait := t.wait(wire.WaitWarmBuilder, "its input is large, so it waits for a builder that has staged one like it; another took %s to do that",
-			w.coldStaging.Round(time.Millisecond))
-		wait.Builder, wait.Waited = w.builders[len(w.builders)-1].name, (d.now - t.since).Microseconds()
+	if t.awaited != nil && len(p.free) > 0 {
+		wait := t.wait(wire.WaitWarmBuilder, "its input is large, so it waits for a slot on a builder that has most of it")
+		wait.Builder, wait.Waited = t.awaited.Name, (d.now - t.since).Microseconds()
 		return wait
 	}
-	users, builds := p.waiting.ahead(user), user.waiting.ahead(share)
-	wait := t.wait(wire.WaitSlot, "%s. This build is number %d in line for platform %q", p.occupancy(), 1+users+builds, p.platform.name)
-	wait.Place = int64(1 + users + builds)
+	place := share.Place()
+	wait := t.wait(wire.WaitSlot, "%s. This build is number %d in line for platform %q", p.occupancy(), place, p.platform.name)
+	wait.Place = int64(place)
 	return wait
 }
 
 // occupancy says how many of the pool's slots are busy, and who holds the most.
 func (p *pool) occupancy() string {
 	const named, nameBytes = 3, 100
-	var holders []*userShare
-	for _, user := range p.users {
-		if user.held > 0 {
+	var holders []*userInPool
+	for user := range p.queue.Users() {
+		if user.Held() > 0 {
 			holders = append(holders, user)
 		}
 	}
-	slices.SortFunc(holders, func(a, b *userShare) int { return cmp.Or(cmp.Compare(b.held, a.held), cmp.Compare(a.name, b.name)) })
+	slices.SortFunc(holders, func(a, b *userInPool) int {
+		return cmp.Or(cmp.Compare(b.Held(), a.Held()), cmp.Compare(a.Name, b.Name))
+	})
 	var held int
 	var shares []string
 	for i, user := range holders {
-		if held += user.held; i < named {
-			shares = append(shares, fmt.Sprintf("%.*s holds %d", nameBytes, user.name, user.held))
+		if held += user.Held(); i < named {
+			shares = append(shares, fmt.Sprintf("%.*s holds %d", nameBytes, user.Name, user.Held()))
 		}
 	}
 	if others := len(holders) - named; others > 0 {
@@ -225,11 +213,3 @@ func (t *task) origin(started int64) *wire.Origin {
 
 // Inherited says whether an earlier leader accepted the build.
 func (d *Dispatcher) Inherited(buildID string) bool { return d.builds[buildID].inherited }
-
-// ahead counts the members that come before one.
-func (r *ranking[T]) ahead(member T) (members int) {
-	for _, other := range *r {
-		members += count(other.before(member))
-	}
-	return members
-}

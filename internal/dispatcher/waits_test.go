@@ -21,7 +21,7 @@ func (f *farm) wantObstacles(build string, want ...string) {
 
 func TestObstacleIsAWarmBuilder(t *testing.T) {
 	f := newFarm(t)
-	f.warmUp(f.addBuilder("warm", 1), 5*time.Second)
+	f.warmUp(f.addBuilder("warm", 1))
 	f.addBuilder("cold", 1)
 	f.submit("second", "u", version("configure", "second"))
 	f.submit("third", "u", version("configure", "third"))

@@ -721,8 +721,7 @@ type BuilderSeen struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Up    bool                   `protobuf:"varint,2,opt,name=up,proto3" json:"up,omitempty"`
 	Slots int32                  `protobuf:"varint,3,opt,name=slots,proto3" json:"slots,omitempty"`
-	// The names of steps whose large input trees it holds.
-	WarmFor [][]byte `protobuf:"bytes,4,rep,name=warm_for,json=warmFor,proto3" json:"warm_for,omitempty"`
+	Warm  []*WarmLineage         `protobuf:"bytes,5,rep,name=warm,proto3" json:"warm,omitempty"`
 	// An admin has said to give it no work.
 	Draining      bool `protobuf:"varint,40,opt,name=draining,proto3" json:"draining,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -780,9 +779,9 @@ func (x *BuilderSeen) GetSlots() int32 {
 	return 0
 }
 
-func (x *BuilderSeen) GetWarmFor() [][]byte {
+func (x *BuilderSeen) GetWarm() []*WarmLineage {
 	if x != nil {
-		return x.WarmFor
+		return x.Warm
 	}
 	return nil
 }
@@ -792,6 +791,59 @@ func (x *BuilderSeen) GetDraining() bool {
 		return x.Draining
 	}
 	return false
+}
+
+// A step, in any commit, whose large inputs a builder holds.
+type WarmLineage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Weight        int64                  `protobuf:"varint,2,opt,name=weight,proto3" json:"weight,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WarmLineage) Reset() {
+	*x = WarmLineage{}
+	mi := &file_fact_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WarmLineage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WarmLineage) ProtoMessage() {}
+
+func (x *WarmLineage) ProtoReflect() protoreflect.Message {
+	mi := &file_fact_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WarmLineage.ProtoReflect.Descriptor instead.
+func (*WarmLineage) Descriptor() ([]byte, []int) {
+	return file_fact_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *WarmLineage) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *WarmLineage) GetWeight() int64 {
+	if x != nil {
+		return x.Weight
+	}
+	return 0
 }
 
 var File_fact_proto protoreflect.FileDescriptor
@@ -847,13 +899,16 @@ const file_fact_proto_rawDesc = "" +
 	"\breceipts\x18\x02 \x03(\v2\x12.quarry.v1.ReceiptR\breceipts\x12\x16\n" +
 	"\x06family\x18\x03 \x01(\fR\x06family\x12 \n" +
 	"\vfingerprint\x18\x04 \x01(\fR\vfingerprint\x12)\n" +
-	"\x06origin\x18F \x01(\v2\x11.quarry.v1.OriginR\x06origin\"~\n" +
+	"\x06origin\x18F \x01(\v2\x11.quarry.v1.OriginR\x06origin\"\x95\x01\n" +
 	"\vBuilderSeen\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02up\x18\x02 \x01(\bR\x02up\x12\x14\n" +
-	"\x05slots\x18\x03 \x01(\x05R\x05slots\x12\x19\n" +
-	"\bwarm_for\x18\x04 \x03(\fR\awarmFor\x12\x1a\n" +
-	"\bdraining\x18( \x01(\bR\bdrainingB,Z*github.com/quarrylabs/quarry/internal/wireb\x06proto3"
+	"\x05slots\x18\x03 \x01(\x05R\x05slots\x12*\n" +
+	"\x04warm\x18\x05 \x03(\v2\x16.quarry.v1.WarmLineageR\x04warm\x12\x1a\n" +
+	"\bdraining\x18( \x01(\bR\bdrainingJ\x04\b\x04\x10\x05\"7\n" +
+	"\vWarmLineage\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
+	"\x06weight\x18\x02 \x01(\x03R\x06weightB,Z*github.com/quarrylabs/quarry/internal/wireb\x06proto3"
 
 var (
 	file_fact_proto_rawDescOnce sync.Once
@@ -867,7 +922,7 @@ func file_fact_proto_rawDescGZIP() []byte {
 	return file_fact_proto_rawDescData
 }
 
-var file_fact_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_fact_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_fact_proto_goTypes = []any{
 	(*Fact)(nil),            // 0: quarry.v1.Fact
 	(*FactPart)(nil),        // 1: quarry.v1.FactPart
@@ -877,48 +932,50 @@ var file_fact_proto_goTypes = []any{
 	(*BuildTimed)(nil),      // 5: quarry.v1.BuildTimed
 	(*StepSucceeded)(nil),   // 6: quarry.v1.StepSucceeded
 	(*BuilderSeen)(nil),     // 7: quarry.v1.BuilderSeen
-	(*PlatformImage)(nil),   // 8: quarry.v1.PlatformImage
-	(*Receipt)(nil),         // 9: quarry.v1.Receipt
-	(*QuarantineRule)(nil),  // 10: quarry.v1.QuarantineRule
-	(*TimePassed)(nil),      // 11: quarry.v1.TimePassed
-	(*BuildsForgotten)(nil), // 12: quarry.v1.BuildsForgotten
-	(*Revocation)(nil),      // 13: quarry.v1.Revocation
-	(*TokenUsed)(nil),       // 14: quarry.v1.TokenUsed
-	(*MemberList)(nil),      // 15: quarry.v1.MemberList
-	(*BuildRequest)(nil),    // 16: quarry.v1.BuildRequest
-	(*BuildResult)(nil),     // 17: quarry.v1.BuildResult
-	(*Ref)(nil),             // 18: quarry.v1.Ref
-	(*TraceEntry)(nil),      // 19: quarry.v1.TraceEntry
-	(*Origin)(nil),          // 20: quarry.v1.Origin
+	(*WarmLineage)(nil),     // 8: quarry.v1.WarmLineage
+	(*PlatformImage)(nil),   // 9: quarry.v1.PlatformImage
+	(*Receipt)(nil),         // 10: quarry.v1.Receipt
+	(*QuarantineRule)(nil),  // 11: quarry.v1.QuarantineRule
+	(*TimePassed)(nil),      // 12: quarry.v1.TimePassed
+	(*BuildsForgotten)(nil), // 13: quarry.v1.BuildsForgotten
+	(*Revocation)(nil),      // 14: quarry.v1.Revocation
+	(*TokenUsed)(nil),       // 15: quarry.v1.TokenUsed
+	(*MemberList)(nil),      // 16: quarry.v1.MemberList
+	(*BuildRequest)(nil),    // 17: quarry.v1.BuildRequest
+	(*BuildResult)(nil),     // 18: quarry.v1.BuildResult
+	(*Ref)(nil),             // 19: quarry.v1.Ref
+	(*TraceEntry)(nil),      // 20: quarry.v1.TraceEntry
+	(*Origin)(nil),          // 21: quarry.v1.Origin
 }
 var file_fact_proto_depIdxs = []int32{
 	2,  // 0: quarry.v1.Fact.build_accepted:type_name -> quarry.v1.BuildAccepted
 	3,  // 1: quarry.v1.Fact.build_finished:type_name -> quarry.v1.BuildFinished
 	6,  // 2: quarry.v1.Fact.step_succeeded:type_name -> quarry.v1.StepSucceeded
-	8,  // 3: quarry.v1.Fact.platform_image:type_name -> quarry.v1.PlatformImage
-	9,  // 4: quarry.v1.Fact.cache_started:type_name -> quarry.v1.Receipt
+	9,  // 3: quarry.v1.Fact.platform_image:type_name -> quarry.v1.PlatformImage
+	10, // 4: quarry.v1.Fact.cache_started:type_name -> quarry.v1.Receipt
 	7,  // 5: quarry.v1.Fact.builder_seen:type_name -> quarry.v1.BuilderSeen
-	10, // 6: quarry.v1.Fact.quarantined:type_name -> quarry.v1.QuarantineRule
-	11, // 7: quarry.v1.Fact.time_passed:type_name -> quarry.v1.TimePassed
-	12, // 8: quarry.v1.Fact.builds_forgotten:type_name -> quarry.v1.BuildsForgotten
-	13, // 9: quarry.v1.Fact.revoked:type_name -> quarry.v1.Revocation
-	14, // 10: quarry.v1.Fact.token_used:type_name -> quarry.v1.TokenUsed
+	11, // 6: quarry.v1.Fact.quarantined:type_name -> quarry.v1.QuarantineRule
+	12, // 7: quarry.v1.Fact.time_passed:type_name -> quarry.v1.TimePassed
+	13, // 8: quarry.v1.Fact.builds_forgotten:type_name -> quarry.v1.BuildsForgotten
+	14, // 9: quarry.v1.Fact.revoked:type_name -> quarry.v1.Revocation
+	15, // 10: quarry.v1.Fact.token_used:type_name -> quarry.v1.TokenUsed
 	5,  // 11: quarry.v1.Fact.build_timed:type_name -> quarry.v1.BuildTimed
-	15, // 12: quarry.v1.Fact.members_changed:type_name -> quarry.v1.MemberList
+	16, // 12: quarry.v1.Fact.members_changed:type_name -> quarry.v1.MemberList
 	1,  // 13: quarry.v1.Fact.part:type_name -> quarry.v1.FactPart
 	4,  // 14: quarry.v1.Fact.build_restarted:type_name -> quarry.v1.BuildRestarted
-	16, // 15: quarry.v1.BuildAccepted.request:type_name -> quarry.v1.BuildRequest
-	9,  // 16: quarry.v1.BuildAccepted.receipts:type_name -> quarry.v1.Receipt
-	17, // 17: quarry.v1.BuildFinished.result:type_name -> quarry.v1.BuildResult
-	18, // 18: quarry.v1.BuildTimed.timeline:type_name -> quarry.v1.Ref
-	19, // 19: quarry.v1.StepSucceeded.entry:type_name -> quarry.v1.TraceEntry
-	9,  // 20: quarry.v1.StepSucceeded.receipts:type_name -> quarry.v1.Receipt
-	20, // 21: quarry.v1.StepSucceeded.origin:type_name -> quarry.v1.Origin
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	17, // 15: quarry.v1.BuildAccepted.request:type_name -> quarry.v1.BuildRequest
+	10, // 16: quarry.v1.BuildAccepted.receipts:type_name -> quarry.v1.Receipt
+	18, // 17: quarry.v1.BuildFinished.result:type_name -> quarry.v1.BuildResult
+	19, // 18: quarry.v1.BuildTimed.timeline:type_name -> quarry.v1.Ref
+	20, // 19: quarry.v1.StepSucceeded.entry:type_name -> quarry.v1.TraceEntry
+	10, // 20: quarry.v1.StepSucceeded.receipts:type_name -> quarry.v1.Receipt
+	21, // 21: quarry.v1.StepSucceeded.origin:type_name -> quarry.v1.Origin
+	8,  // 22: quarry.v1.BuilderSeen.warm:type_name -> quarry.v1.WarmLineage
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_fact_proto_init() }
@@ -955,7 +1012,7 @@ func file_fact_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fact_proto_rawDesc), len(file_fact_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

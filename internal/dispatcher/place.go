@@ -1,0 +1,136 @@
+package dispatcher
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/dispatcher/placement"
+	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// This file puts the dispatcher's questions to package placement, and carries out its answers.
+
+func (d *Dispatcher) describe(t *task) *placement.Step {
+	if t.inputs == nil {
+		t.inputs = d.placer.Describe(t.spec.Name, string(t.spec.Command), t.spec.Inputs)
+	}
+	return t.inputs
+}
+
+// place returns the builder on which t should run, or which it should reserve, or for
+// which it should wait, as ahead others already do.
+func (d *Dispatcher) place(t *task, s *share, ahead int) (b *builder, wait bool) {
+	if len(t.killedOn) > 0 {
+		b = t.elsewhere()
+	} else {
+		options := d.options(t)
+		if options.Ahead = ahead; t.awaited != nil {
+			options.Waited = d.now - t.since
+		}
+		if previous := s.Build.lastBuilder; previous != nil && s.Held() == 0 {
+			options.Previous = &previous.Builder
+		}
+		var chosen *placement.Builder
+		if chosen, wait = d.placer.Choose(d.describe(t), options); chosen != nil {
+			b = d.builders[chosen.Name]
+		}
+	}
+	if b == nil {
+		b = t.pool.builderFor(t)
+	}
+	return b, wait
+}
+
+func (d *Dispatcher) options(t *task) placement.Options {
+	options := placement.Options{
+		Suits: func(candidate *placement.Builder) bool {
+			b := d.builders[candidate.Name]
+			return b != nil && t.suits(b)
+		},
+		Fits:    func(candidate *placement.Builder) bool { return t.startsOn(d.builders[candidate.Name]) },
+		MeanRun: d.meanRun,
+	}
+	if len(t.pool.free) > 0 {
+		options.Emptiest = &t.pool.free[0].Builder
+	}
+	return options
+}
+
+// elsewhere returns, for a step that was killed, the best builder with room on which it was not.
+func (t *task) elsewhere() (best *builder) {
+	for _, b := range t.pool.free {
+		if t.fits(b) && !slices.Contains(t.killedOn, b) && (best == nil || b.Before(best)) {
+			best = b
+		}
+	}
+	return best
+}
+
+// Expect takes hints of steps that a build will want, and has their inputs fetched meanwhile.
+func (d *Dispatcher) Expect(buildID string, upcoming []step.Upcoming) {
+	if d.builds[buildID] == nil {
+		return
+	}
+	for _, hint := range upcoming {
+		platform, cpus := hint.Command.Placement()
+		options := d.options(&task{pool: d.pool(platform, hint.Image), cpus: max(cpus, 1)})
+		if prefetch, worthwhile := d.placer.Anticipate(d.placer.Describe(hint.Name, string(hint.Command), hint.Inputs), options); worthwhile {
+			d.prefetch(prefetch, hint.Inputs)
+		}
+	}
+}
+
+// keepWarm has more builders fetch t's inputs, if they are a large tree that is in demand.
+func (d *Dispatcher) keepWarm(t *task) {
+	if !d.describe(t).Heavy() {
+		return
+	}
+	members := func(yield func(*placement.Builder) bool) {
+		_ = slices.ContainsFunc(t.pool.members, func(b *builder) bool { return !yield(&b.Builder) })
+	}
+	for _, prefetch := range d.placer.KeepWarm(t.inputs, members, len(t.pool.members), d.options(t).Suits) {
+		d.prefetch(prefetch, t.spec.Inputs)
+	}
+}
+
+func (d *Dispatcher) prefetch(prefetch placement.Prefetch, inputs []content.Mount) {
+	outbox := d.outbox(d.builders[prefetch.Builder.Name])
+	outbox.Prefetches = append(outbox.Prefetches, &wire.Prefetch{Serial: prefetch.Serial, Inputs: wire.FromMounts(inputs)})
+}
+
+// learnPlacement keeps what a run says about where later steps should go.
+func (d *Dispatcher) learnPlacement(a *attempt, success *wire.Success) {
+	t := a.task
+	// A workspace step's tree is large, but all steps of its build share most of it, whatever their names.
+	if t == nil || t.spec == nil || len(a.families) > 0 {
+		return
+	}
+	outcome := placement.Outcome{
+		Files: success.GetInputFiles(), Bytes: success.GetInputBytes(),
+		Staging: time.Duration(success.GetTiming().GetStage()) * time.Microsecond,
+		Running: time.Duration(success.GetTiming().GetRun()+success.GetTiming().GetSeal()) * time.Microsecond,
+	}
+	for _, output := range wire.ToOutputs(success.GetOutputs()) {
+		outcome.Outputs, outcome.Generator = append(outcome.Outputs, output.Ref), outcome.Generator || output.Kind == content.KindRecipe
+	}
+	d.placer.Finish(d.describe(t), &a.builder.Builder, a.placed, outcome)
+	if outcome.Generator {
+		d.keepWarm(t)
+	}
+}
+
+func fromLineages(lineages []placement.Lineage) (held []*wire.WarmLineage) {
+	for _, lineage := range lineages {
+		held = append(held, &wire.WarmLineage{Key: lineage.Key[:], Weight: lineage.Weight})
+	}
+	return held
+}
+
+func toLineages(held []*wire.WarmLineage) (lineages []placement.Lineage) {
+	for _, lineage := range held {
+		lineages = append(lineages, placement.Lineage{Key: wire.ToDigest(lineage.GetKey()), Weight: lineage.GetWeight()})
+	}
+	return lineages
+}

@@ -1,0 +1,81 @@
+package placement
+
+import (
+	"time"
+)
+
+// Rates are in weight a second.
+const (
+	firstRate = 200 << 20
+	minRate   = 20 << 20
+	maxRate   = 4 << 30
+	// maxBits bounds the size of a set of holders. In a larger fleet, builders share bits.
+	maxBits = 2048
+)
+
+// A Builder is what placement knows of one. The caller keeps the exported fields current.
+type Builder struct {
+	Name               string
+	Slots, Used, Cores int
+
+	bit     int
+	offered uint64
+	load    int64   // the weight of its running steps
+	rate    float64 // 0 until it has been measured
+
+	fetchedAt  time.Duration // when it should have all that it was told of
+	prefetches []prefetch
+
+	warmFor     []*warmSet // the latest last
+	warmChanged bool
+}
+
+type prefetch struct {
+	serial      uint64
+	missing     int64 // 0 unless the builder was fetching nothing else
+	sent, dueAt time.Duration
+}
+
+// Register makes a builder known.
+func (p *Placer) Register(b *Builder) {
+	b.bit = p.builders % maxBits
+	p.builders++
+}
+
+// backlog returns how long b will go on fetching. A prefetch that is late is thought to be as late again.
+func (b *Builder) backlog(now time.Duration) time.Duration {
+	left := max(b.fetchedAt-now, 0)
+	if len(b.prefetches) > 0 {
+		left = max(left, now-b.prefetches[0].dueAt)
+	}
+	return left
+}
+
+func (p *Placer) timeToFetch(b *Builder, weight int64) time.Duration {
+	rate := b.rate
+	if rate == 0 {
+		rate = p.rate
+	}
+	return time.Duration(float64(weight) / rate * float64(time.Second))
+}
+
+func (p *Placer) expect(b *Builder, missing int64) {
+	b.fetchedAt = max(b.fetchedAt, p.now) + p.timeToFetch(b, missing)
+}
+
+// measure learns from a transfer that was large enough for its size to have decided its time.
+func (p *Placer) measure(b *Builder, weight int64, took time.Duration) {
+	if weight < heavyWeight || took <= 0 {
+		return
+	}
+	rate := min(max(float64(weight)/took.Seconds(), minRate), maxRate)
+	// Times are averaged, not rates: a builder that turns out to have had the inputs must not pass for a fast one.
+	blend := func(old, share float64) float64 { return 1 / ((1-share)/old + share/rate) }
+	if b.rate == 0 {
+		b.rate = p.rate
+	}
+	b.rate, p.rate = blend(b.rate, 0.5), blend(p.rate, 0.25)
+}
+
+// Disconnected notes that b's prefetches have ended with its stream.
+func (b *Builder) Disconnected() { b.prefetches, b.fetchedAt = nil, 0 }

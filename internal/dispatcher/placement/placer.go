@@ -1,0 +1,183 @@
+// Package placement chooses a step's builder, and has inputs fetched before they are needed. One
+// estimate decides both: how long the step would be held up on a builder, by the wait for a slot,
+// by the bytes that the builder lacks, and by the other steps there.
+//
+// All that it knows is a guess. A wrong one costs time, and never a result.
+package placement
+
+import (
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/memo"
+)
+
+const (
+	// maxParts is how many files, sets of directories and lineages are remembered.
+	maxParts = 1 << 18
+	// maxCandidates bounds the builders that are considered for holding single files.
+	maxCandidates = 32
+	// maxLine bounds the steps that wait for one builder or another while slots are free elsewhere.
+	maxLine = 256
+	// fullCost is what a step is thought to lose on a builder whose other slots are all busy.
+	fullCost = 40 * time.Millisecond
+	// warmShare says how much cheaper a step's own staging and sealing are than fetching its inputs.
+	warmShare = 16
+)
+
+// A Placer is not safe for concurrent use.
+type Placer struct {
+	now      time.Duration
+	parts    *memo.Table[*part]
+	builders int
+	rate     float64 // of a builder that has not been measured
+	serial   uint64  // numbers choices and prefetches
+}
+
+// New returns a Placer that knows of no builder.
+func New() *Placer {
+	return &Placer{parts: memo.New(maxParts, func(*part) int64 { return 1 }), rate: firstRate}
+}
+
+// Tick lets time pass.
+func (p *Placer) Tick(elapsed time.Duration) { p.now += elapsed }
+
+// Options are what the dispatcher knows of a step's situation.
+type Options struct {
+	// Suits reports whether the step should run on a builder at all, and Fits whether it can start there now.
+	Suits, Fits func(*Builder) bool
+	// Emptiest is the builder with the most free slots, and Previous ran the step's predecessor. Each may be nil.
+	Emptiest, Previous *Builder
+	// Waited is how long the step has waited for a better builder, and Ahead how many others do so before it.
+	Waited time.Duration
+	Ahead  int
+	// MeanRun is how long a step holds a slot.
+	MeanRun time.Duration
+}
+
+// Choose returns the builder on which s would be held up least, or nil if none of those that it
+// knows fits. If that builder has no room yet, wait is true.
+func (p *Placer) Choose(s *Step, o Options) (best *Builder, wait bool) {
+	var full *Builder
+	var bestCost, fullBestCost time.Duration
+	fullSlots := 0
+	p.candidates(s, o, func(b *Builder) {
+		switch fits := o.Fits(b); {
+		case fits:
+			if cost := p.estimate(s, b); best == nil || cost < bestCost {
+				best, bestCost = b, cost
+			}
+		case s.Heavy():
+			fullSlots += b.Slots
+			if cost := p.estimate(s, b); full == nil || cost < fullBestCost {
+				full, fullBestCost = b, cost
+			}
+		}
+	})
+	if full == nil || best == nil || o.Ahead >= maxLine {
+		return best, false
+	}
+	// Time already spent counts, so that a wrong guess at the slots at most doubles the loss.
+	forSlot := o.Waited + o.MeanRun*time.Duration(o.Ahead+1)/time.Duration(fullSlots)
+	if fullBestCost+forSlot < bestCost {
+		return full, true
+	}
+	return best, false
+}
+
+// candidates visits, once each, the builders that suit s and may be its best. Ties go to the first.
+func (p *Placer) candidates(s *Step, o Options, visit func(*Builder)) {
+	p.serial++
+	offered := 0
+	offer := func(b *Builder) {
+		if b != nil && b.offered != p.serial {
+			if b.offered, offered = p.serial, offered+1; o.Suits(b) {
+				visit(b)
+			}
+		}
+	}
+	offer(s.lineage.last)
+	if set := s.lineage.warm; set != nil {
+		for _, member := range set.members {
+			offer(member.builder)
+		}
+	}
+	if s.directories != nil {
+		for _, b := range s.directories.recent {
+			offer(b)
+		}
+		offer(s.directories.last)
+	}
+	offer(o.Previous)
+	offered = 0
+	for i := 0; i < len(s.files) && offered < maxCandidates; i++ {
+		offer(s.files[i].last)
+	}
+	offer(o.Emptiest)
+}
+
+// estimate returns how long s would be held up on b once it had a slot there.
+func (p *Placer) estimate(s *Step, b *Builder) time.Duration {
+	// Fetching also slows others, so joining a builder that is at it already beats starting on another.
+	missing := s.missing(b) * 3 / 2
+	contention := b.load / warmShare / int64(max(b.Cores, 1))
+	return b.backlog(p.now) + p.timeToFetch(b, missing+contention) + fullCost*time.Duration(b.Used)/time.Duration(max(b.Slots, 1))
+}
+
+// A Run is a step on a builder.
+type Run struct {
+	builder *Builder
+	load    int64 // 0 once its slots are free
+	missing int64 // 0 unless the builder was fetching nothing else
+}
+
+// Start notes that b was given s.
+func (p *Placer) Start(s *Step, b *Builder) Run {
+	run := Run{builder: b, load: s.weight()}
+	b.load += run.load
+	if s.Heavy() {
+		missing := s.missing(b)
+		if b.backlog(p.now) == 0 {
+			run.missing = missing
+		}
+		p.expect(b, missing)
+	}
+	if set := s.lineage.warm; set != nil {
+		set.begin(p.now)
+	}
+	s.heldBy(b)
+	return run
+}
+
+// Release notes that the run needs its builder's processors no longer.
+func (r *Run) Release() {
+	if r.load > 0 {
+		r.builder.load -= r.load
+		r.load = 0
+	}
+}
+
+// An Outcome is what a builder says of a run that succeeded.
+type Outcome struct {
+	Files, Bytes int64 // of the inputs
+	Staging      time.Duration
+	Running      time.Duration
+	Outputs      []File
+	Generator    bool
+}
+
+// Finish learns from a run of s on b. r is zero if an earlier leader started it.
+func (p *Placer) Finish(s *Step, b *Builder, r Run, outcome Outcome) {
+	if r.builder == nil {
+		s.heldBy(b)
+	}
+	p.measure(b, r.missing, outcome.Staging)
+	for _, output := range outcome.Outputs {
+		if output.Size >= largeFile {
+			p.part(output.Digest).heldBy(b)
+		}
+	}
+	s.learn(b, outcome.Files, outcome.Bytes)
+	if s.Heavy() {
+		s.lineage.keepWarm(s.key, b).finish(outcome)
+	}
+}

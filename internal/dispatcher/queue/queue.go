@@ -1,0 +1,93 @@
+// Package queue says whose turn it is: fair shares between users, then between a user's builds, then
+// the longest remaining path first. It is only an index: a claim on a step that no longer waits is skipped.
+package queue
+
+import (
+	"iter"
+	"maps"
+)
+
+// A Step is what waits in line.
+type Step interface {
+	comparable
+	Queued() bool
+}
+
+// A Queue is the line for one pool of slots. B is what the caller keeps for each build.
+type Queue[S Step, B any] struct {
+	users   map[string]*User[S, B]
+	waiting Ranking[*User[S, B]]
+	turns   uint64
+}
+
+// A tally counts the slots that a user or a build holds. The next slot goes to
+// the one that holds the fewest, and then to the one served longest ago.
+type tally struct {
+	held   int
+	served uint64
+	rank   int
+}
+
+// Rank implements Ranked.
+func (t *tally) Rank() *int { return &t.rank }
+
+// Held returns the number of slots.
+func (t *tally) Held() int { return t.held }
+
+func (t *tally) precedes(other *tally) bool {
+	if t.held != other.held {
+		return t.held < other.held
+	}
+	return t.served < other.served
+}
+
+// A User has at least one open Share.
+type User[S Step, B any] struct {
+	tally
+	Name    string
+	builds  int
+	waiting Ranking[*Share[S, B]]
+}
+
+// Before implements Ranked.
+func (u *User[S, B]) Before(other *User[S, B]) bool { return u.precedes(&other.tally) }
+
+// Open returns a share for one more build of a user.
+func (q *Queue[S, B]) Open(user string, build B) *Share[S, B] {
+	u := q.users[user]
+	if u == nil {
+		if q.users == nil {
+			q.users = map[string]*User[S, B]{}
+		}
+		u = &User[S, B]{Name: user}
+		q.users[user] = u
+	}
+	u.builds++
+	return &Share[S, B]{Build: build, queue: q, user: u}
+}
+
+// Next returns the share whose turn it is and its first step, or nil.
+func (q *Queue[S, B]) Next() (*Share[S, B], S) {
+	for len(q.waiting) > 0 {
+		share := q.waiting[0].waiting[0]
+		if step, found := share.Front(); found {
+			return share, step
+		}
+	}
+	var none S
+	return nil, none
+}
+
+// Empty reports whether no share is open.
+func (q *Queue[S, B]) Empty() bool { return len(q.users) == 0 }
+
+// Users returns those with an open share, in no order.
+func (q *Queue[S, B]) Users() iter.Seq[*User[S, B]] { return maps.Values(q.users) }
+
+// BuildsWaiting returns how many of a user's builds have steps in line.
+func (q *Queue[S, B]) BuildsWaiting(user string) int {
+	if u := q.users[user]; u != nil {
+		return len(u.waiting)
+	}
+	return 0
+}
