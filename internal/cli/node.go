@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -92,9 +93,11 @@ func newLogger(config *cluster.NodeConfig, to io.Writer) *slog.Logger {
 }
 
 func runNode(ctx context.Context, config *cluster.NodeConfig, path string) error {
+	// A panic would exit with 2, which tells a supervisor that starting again is of no use. This ends it by SIGABRT.
+	debug.SetTraceback("crash")
 	lock, err := cluster.LockDir(config.Dir)
 	if err != nil {
-		return usageErrorf(`setting "dir": %w`, err)
+		return fmt.Errorf(`setting "dir": %w`, err)
 	}
 	defer lock.Close()
 	rpc.LogRefusals()
@@ -104,7 +107,7 @@ func runNode(ctx context.Context, config *cluster.NodeConfig, path string) error
 	if config.Pprof != "" {
 		listener, err := net.Listen("tcp", config.Pprof)
 		if err != nil {
-			return usageErrorf(`setting "pprof": %w`, err)
+			return listenError(fmt.Errorf(`setting "pprof": %w`, err))
 		}
 		defer listener.Close()
 		slog.Info("serving profiles", "url", "http://"+listener.Addr().String()+"/debug/pprof/")
@@ -124,14 +127,22 @@ func runNode(ctx context.Context, config *cluster.NodeConfig, path string) error
 	slog.Info("starting", "node", config.Name, "role", config.Role, "listen", config.Listen, "dir", config.Dir, "version", version.Own().String())
 	err = nodeRunners[config.Role](ctx, config)
 	if errors.Is(err, monitor.ErrAddress) {
-		return usageErrorf("%w", err)
+		return listenError(err)
 	}
 	if failure, ok := errors.AsType[*net.OpError](err); ok && failure.Op == "listen" {
-		return usageErrorf(`setting "listen": %w`, err)
+		return listenError(fmt.Errorf(`setting "listen": %w`, err))
 	}
 	if ctx.Err() != nil || errors.Is(err, ledger.ErrRemoved) {
 		slog.Info("stopped", "cause", cmp.Or(err, context.Cause(ctx)))
 		return nil
+	}
+	return err
+}
+
+// listenError blames the setting only if the address is malformed. A port may come free, and an interface up.
+func listenError(err error) error {
+	if isA[*net.AddrError](err) {
+		return usageErrorf("%w", err)
 	}
 	return err
 }

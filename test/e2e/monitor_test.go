@@ -122,7 +122,7 @@ func TestMonitoringSettings(t *testing.T) {
 	builder.Kill(t)
 	config := builder.Argv[2]
 	w.Quarry("node", config, "--monitor=nowhere").Expect(t, 2, `setting "monitor"`)
-	w.Quarry("node", config, "--monitor="+c.Leader(t).Monitor).Expect(t, 2, `setting "monitor"`, "in use")
+	w.Quarry("node", config, "--monitor="+c.Leader(t).Monitor).Expect(t, 1, `setting "monitor"`, "in use")
 	w.Quarry("node", config, "--log-format=xml").Expect(t, 2, `setting "log_format"`)
 
 	builder.Argv = append(builder.Argv, "--log-format=json")

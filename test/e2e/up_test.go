@@ -32,7 +32,7 @@ func TestReadyMeansEveryNodeIsUp(t *testing.T) {
 	}
 	equal(t, "secrets that others can read", w.Shell(fmt.Sprintf("cd '%s'; find *.json config -type f -perm /077", cluster.Dir)), "")
 	w.Quarry("up", "--dir", cluster.Dir).Expect(t, 2, "already running")
-	w.Quarry(cluster.Nodes[0].Argv[1:]...).Expect(t, 2, "in use")
+	w.Quarry(cluster.Nodes[0].Argv[1:]...).Expect(t, 1, "in use")
 }
 
 func TestNodesEndWithUp(t *testing.T) {
@@ -142,7 +142,7 @@ func TestClusterStartedByHand(t *testing.T) {
 			nodes = append(nodes, w.Start("node", dir+"/config/"+name+".json", "--dir", "disks/"+name))
 		}
 		text := textOf(w.With(dir+"/client.json"), only(onArm))
-		w.Quarry("node", dir+"/config/cache-1.json").Expect(t, 2, `"listen"`, "in use")
+		w.Quarry("node", dir+"/config/cache-1.json").Expect(t, 1, `"listen"`, "in use")
 		for _, node := range nodes {
 			node.Terminate().Expect(t, 0)
 		}
