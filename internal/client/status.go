@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,8 +13,12 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// leaderGrace is how long Status waits for the leader's word once it has another's.
-const leaderGrace = 400 * time.Millisecond
+const (
+	// leaderGrace is how long Status waits for the leader's word once it has another's.
+	leaderGrace = 400 * time.Millisecond
+	// detourGrace is how much longer it waits if the others follow a leader that it has not heard.
+	detourGrace = time.Second
+)
 
 type statusAnswer struct {
 	from   string
@@ -63,6 +68,9 @@ func (c *Client) Status(ctx context.Context) (*wire.ClusterStatus, error) {
 	}
 	switch {
 	case best != nil:
+		if best.GetLeader() == "" && c.link.Named() {
+			best = cmp.Or(c.statusByDetour(ctx), best)
+		}
 		if !majorityUp(best, c.link.Roster().Members()) {
 			best.Leader = "" // a leader takes a few seconds to step down, and decides nothing meanwhile
 		}
@@ -73,6 +81,17 @@ func (c *Client) Status(ctx context.Context) (*wire.ClusterStatus, error) {
 		return nil, failure
 	}
 	return nil, fmt.Errorf("%w: %w", leader.ErrNoAnswer, failure)
+}
+
+// statusByDetour returns the leader's view, by whatever way the link finds, or nil.
+func (c *Client) statusByDetour(ctx context.Context) (status *wire.ClusterStatus) {
+	ctx, cancel := context.WithTimeout(ctx, detourGrace)
+	defer cancel()
+	_ = c.atLeader(ctx, func(ctx context.Context, scheduler wire.SchedulerClient) (err error) { // a follower's view will do otherwise
+		status, err = scheduler.Status(ctx, &wire.StatusRequest{})
+		return err
+	})
+	return status
 }
 
 // majorityUp says whether status shows enough schedulers up for one to lead.

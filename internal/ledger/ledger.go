@@ -84,7 +84,7 @@ type Ledger struct {
 	suspect   chan struct{}
 
 	leading atomic.Uint64
-	leader  atomic.Uint64 // the scheduler that this one follows or is
+	leader  atomic.Pointer[knownLeader]
 	synced  atomic.Bool
 }
 
@@ -111,6 +111,7 @@ func (e environment) Suspect() { signal(e.ledger.suspect) }
 // On a full disk it waits for space.
 func Open(config Config, observer Observer) (*Ledger, error) {
 	l := &Ledger{name: config.Name, reach: config.Reach, meter: commit.NewMeter(), roster: config.Roster, inbox: newInbox(), suspect: make(chan struct{}, 1)}
+	l.leader.Store(&knownLeader{replaced: make(chan struct{})})
 	l.transport = transport.New(transport.Config{Name: config.Name, Roster: config.Roster, Credential: config.Credential, Post: l.inbox.post})
 	var err error
 	l.replica, err = replica.Open(replica.Config{
@@ -152,7 +153,7 @@ func (l *Ledger) loop(ctx context.Context) error {
 			return fmt.Errorf("the ledger has stopped: %w", err)
 		}
 		l.synced.Store(l.replica.Synced())
-		l.leader.Store(l.replica.Leader())
+		l.noteLeader()
 		l.meter.Note(l.replica.Flow(), began, time.Now())
 		select {
 		case <-ctx.Done():
@@ -246,15 +247,31 @@ func (l *Ledger) Peers() []PeerStatus {
 	return statuses
 }
 
-// Leader returns the name of the scheduler that this one follows or is, or "".
-func (l *Ledger) Leader() string {
+// A knownLeader is the scheduler that this one follows or is.
+type knownLeader struct {
+	id       uint64
+	name     string
+	replaced chan struct{}
+}
+
+// Leader returns the name of the scheduler that this one follows or is, or "", and a channel that closes when that changes.
+func (l *Ledger) Leader() (name string, replaced <-chan struct{}) {
 	leader := l.leader.Load()
-	for _, member := range l.roster.Members().Explicit().Schedulers {
-		if member.ID == leader {
-			return member.Name
+	return leader.name, leader.replaced
+}
+
+func (l *Ledger) noteLeader() {
+	id := l.replica.Leader()
+	if id == l.leader.Load().id {
+		return
+	}
+	next := &knownLeader{id: id, replaced: make(chan struct{})}
+	for _, member := range l.replica.Members().Schedulers {
+		if member.ID == id {
+			next.name = member.Name
 		}
 	}
-	return ""
+	close(l.leader.Swap(next).replaced)
 }
 
 // State returns what has been applied.

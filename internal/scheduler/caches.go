@@ -28,10 +28,23 @@ type cacheWatch struct {
 
 	mu      sync.Mutex
 	reports map[string]leader.CacheReport
+	paths   map[string]*rpc.Path
 }
 
 func newCacheWatch(roster *cluster.Roster) *cacheWatch {
-	return &cacheWatch{roster: roster, reports: map[string]leader.CacheReport{}}
+	return &cacheWatch{roster: roster, reports: map[string]leader.CacheReport{}, paths: map[string]*rpc.Path{}}
+}
+
+// roundTrips returns the network's round trip to each listed node that answers.
+func (c *cacheWatch) roundTrips() (roundTrips []time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, member := range c.roster.Members().Caches {
+		if c.reports[member.Name].Answer != nil {
+			roundTrips = append(roundTrips, c.paths[member.Name].RoundTrip())
+		}
+	}
+	return roundTrips
 }
 
 func (c *cacheWatch) report(name string) leader.CacheReport {
@@ -97,7 +110,7 @@ func (s *scheduler) watchCaches(ctx context.Context) error {
 	}
 }
 
-func probe(ctx context.Context, connection *grpc.ClientConn, request *wire.ProbeRequest) (*wire.ProbeResponse, error) {
+func probe(ctx context.Context, connection grpc.ClientConnInterface, request *wire.ProbeRequest) (*wire.ProbeResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	return wire.NewCacheKeeperClient(connection).Probe(ctx, request)
@@ -106,11 +119,14 @@ func probe(ctx context.Context, connection *grpc.ClientConn, request *wire.Probe
 // watchCache probes one cache node. A leader registers each new
 // incarnation that it finds, and a later probe tells the node so.
 func (s *scheduler) watchCache(ctx context.Context, member cluster.Member) error {
-	connection, err := rpc.Dial(s.config.Credential, member, trust.RoleCache)
+	connection, err := rpc.DialPath(s.config.Credential, member, trust.RoleCache)
 	if err != nil {
 		return err
 	}
 	defer connection.Close()
+	s.caches.mu.Lock()
+	s.caches.paths[member.Name] = connection
+	s.caches.mu.Unlock()
 	for s.roster.Members().Find(trust.RoleCache, member.Name) != nil {
 		t, changed := s.standing() // before the probe, as the registrar demands
 		var recorded uint64

@@ -90,7 +90,7 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 	}
 	defer store.Close()
 	door := rpc.OpenGate(config, roster)
-	server, err := door.NewServer(nil, policy, credentialsPolicy, ledger.Policy)
+	server, err := door.NewServer(nil, policy, credentialsPolicy, ledger.Policy, rpc.RelayPolicy)
 	if err != nil {
 		return err
 	}
@@ -102,17 +102,18 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 	s = &scheduler{
 		config: config, roster: roster, store: store, caches: newCacheWatch(roster), changed: make(chan struct{}), finished: newMailbox[*wire.Build](),
 		library: evaluator.NewLibrary(heap / libraryShare), buildsBytes: heap / buildsShare,
-		builders:   builderCalls{open: map[string]int{}},
+		builders:   builderCalls{open: map[string]calls{}},
 		tallies:    newTallies(),
 		processors: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)*3/4, 1))),
 	}
-	s.ledger, err = ledger.Open(ledger.Config{Name: config.Name, Dir: config.Dir, Roster: roster, Credential: config.Credential}, s)
+	s.ledger, err = ledger.Open(ledger.Config{Name: config.Name, Dir: config.Dir, Roster: roster, Credential: config.Credential, Reach: s.reach}, s)
 	if err != nil {
 		return errors.Join(err, listener.Close())
 	}
 	s.door = door
 	s.revocations()
 	s.ledger.Register(server)
+	rpc.RegisterRelay(server, roster)
 	wire.RegisterCredentialsServer(server, credentials{s: s})
 	wire.RegisterSchedulerServer(server, s)
 	wire.RegisterDispatchServer(server, s)
@@ -193,31 +194,4 @@ func (s *scheduler) lead(ctx context.Context, call func(context.Context, *term) 
 		return status.Errorf(codes.DataLoss, "the cache no longer has this build's files (%v): build the same sources again to bring them back", missing)
 	}
 	return err
-}
-
-// WatchLeader implements wire.SchedulerServer.
-func (s *scheduler) WatchLeader(request *wire.WatchLeaderRequest, stream wire.Scheduler_WatchLeaderServer) error {
-	if caller := rpc.Caller(stream.Context()); caller.Role == trust.RoleBuilder {
-		s.builders.add(caller.Name, 1)
-		defer s.builders.add(caller.Name, -1)
-	}
-	for standing := (&wire.Standing{}); ; {
-		t, changed := s.standing()
-		if standing = (&wire.Standing{Term: standing.GetTerm()}); t != nil {
-			standing = &wire.Standing{Term: t.number, Leading: true}
-		}
-		members, outdated := s.roster.Current()
-		if members.Revision > request.GetRevision() {
-			standing.Members = wire.FromMembers(members)
-		}
-		if err := stream.Send(standing); err != nil {
-			return err
-		}
-		select {
-		case <-changed:
-		case <-outdated:
-		case <-stream.Context().Done():
-			return stream.Context().Err()
-		}
-	}
 }

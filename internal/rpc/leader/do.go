@@ -96,7 +96,7 @@ func (r *reign) serve(ctx context.Context, patience time.Duration, call func(con
 	var failingSince time.Time
 	for pause := firstRepeatPause; ; pause = min(2*pause, maxRepeatPause) {
 		attempt, endAttempt := context.WithCancel(during)
-		err := call(attempt, r.conn)
+		err := call(attempt, r.way.conn)
 		endAttempt()
 		// Any error that follows a cancellation is taken to be its echo.
 		if err == nil || (status.Code(err) != codes.Unavailable && during.Err() == nil) {

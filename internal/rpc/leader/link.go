@@ -2,7 +2,8 @@
 //
 // A Link hears from every scheduler at once. So it learns of a new leader as
 // soon as that one is elected, even while the old one is paused and its
-// connection still looks healthy.
+// connection still looks healthy. If it cannot hear the leader that the others
+// follow, it takes a detour through one of them.
 package leader
 
 import (
@@ -19,6 +20,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrylabs/quarry/internal/cluster"
 	"github.com/quarrylabs/quarry/internal/rpc"
@@ -34,10 +36,12 @@ type Link struct {
 	credential trust.Credential
 	roster     *cluster.Roster
 	watchers   sync.WaitGroup
+	stop       context.CancelFunc // ends the reviews
 
 	mu       sync.Mutex
 	closed   bool
 	contacts []*contact // one for each of the roster's schedulers
+	detours  []*contact
 	view     view
 }
 
@@ -47,6 +51,10 @@ type contact struct {
 	conn *grpc.ClientConn
 	stop context.CancelFunc
 	report
+
+	direct, relay *contact // of a detour: what it stands in for, and whom it goes through
+	// Reviews since its last standing; for which it has answered; for which others have named it in vain.
+	silent, steady, sought int
 }
 
 // A report is the latest news of one scheduler: its standing, or why there is none.
@@ -67,7 +75,7 @@ type view struct {
 
 // A reign is an unbroken time in which one scheduler is taken to lead.
 type reign struct {
-	conn *grpc.ClientConn
+	way  *contact
 	term uint64
 	over <-chan struct{}
 	end  context.CancelFunc
@@ -81,7 +89,9 @@ func Follow(credential trust.Credential, schedulers []cluster.Member) (*Link, er
 // FollowRoster starts to connect to the roster's schedulers, and returns at once. It passes
 // every newer list that they tell of to the roster, and then follows that list's schedulers.
 func FollowRoster(credential trust.Credential, roster *cluster.Roster) (*Link, error) {
-	l := &Link{credential: credential, roster: roster, view: view{outdated: make(chan struct{})}}
+	ctx, stop := context.WithCancel(context.Background())
+	l := &Link{credential: credential, roster: roster, stop: stop, view: view{outdated: make(chan struct{})}}
+	l.watchers.Go(func() { l.keepReviewing(ctx) })
 	l.mu.Lock()
 	err := l.connect()
 	l.mu.Unlock()
@@ -110,12 +120,17 @@ func (l *Link) connect() error {
 		if err != nil {
 			return fmt.Errorf("connect to %s: %w", member.Name, err)
 		}
-		ctx, stop := context.WithCancel(context.Background())
-		c := &contact{name: member.Name, conn: conn, stop: stop}
-		l.contacts = append(l.contacts, c)
-		l.watchers.Go(func() { l.watch(ctx, c) })
+		l.contacts = append(l.contacts, l.open(&contact{name: member.Name, conn: conn}))
 	}
 	return nil
+}
+
+// open starts to watch a scheduler.
+func (l *Link) open(c *contact) *contact {
+	ctx, stop := context.WithCancel(context.Background())
+	c.stop = stop
+	l.watchers.Go(func() { l.watch(ctx, c) })
+	return c
 }
 
 func (c *contact) drop() {
@@ -141,7 +156,8 @@ func (l *Link) Conns() map[string]*grpc.ClientConn {
 func (l *Link) Close() {
 	l.mu.Lock()
 	l.closed = true
-	for _, c := range l.contacts {
+	l.stop()
+	for _, c := range l.ways() {
 		c.drop()
 	}
 	l.mu.Unlock()
@@ -151,7 +167,7 @@ func (l *Link) Close() {
 func (l *Link) watch(ctx context.Context, c *contact) {
 	conn := c.conn
 	for ctx.Err() == nil {
-		stream, err := wire.NewSchedulerClient(conn).WatchLeader(ctx, &wire.WatchLeaderRequest{Revision: l.roster.Members().Revision})
+		stream, err := wire.NewSchedulerClient(conn).WatchLeader(ctx, &wire.WatchLeaderRequest{Revision: l.roster.Members().Revision, Relayed: c.relay != nil})
 		for err == nil {
 			var standing *wire.Standing
 			if standing, err = stream.Recv(); err == nil {
@@ -172,7 +188,10 @@ func (l *Link) watch(ctx context.Context, c *contact) {
 func (l *Link) record(c *contact, news report) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	c.report = news
+	repeated := news.standing != nil && proto.Equal(news.standing, c.standing) && c.answers()
+	if c.report, c.silent = news, 0; repeated {
+		return
+	}
 	if news.standing.GetMembers() != nil && !l.closed {
 		if err := l.connect(); err != nil {
 			l.view.lastErr = err
@@ -185,30 +204,45 @@ func (l *Link) record(c *contact, news report) {
 	}
 	l.view.refusal = l.refusal()
 	l.crown()
+	l.publish()
+}
+
+func (l *Link) publish() {
 	close(l.view.outdated)
 	l.view.outdated = make(chan struct{})
 }
 
-// crown gives the reign to the claimant with the highest term.
-func (l *Link) crown() {
-	var conn *grpc.ClientConn
-	var term uint64
-	for _, r := range l.contacts {
-		if r.standing.GetLeading() && (conn == nil || r.standing.GetTerm() > term) {
-			conn, term = r.conn, r.standing.GetTerm()
+// crown gives the reign to the claimant with the highest term, and reports whether that is a change.
+// Of the ways to it, it prefers one that answers, then the one in use, then the direct one.
+func (l *Link) crown() bool {
+	current := l.view.reign
+	inUse := func(c *contact) bool { return current != nil && current.way == c }
+	var way *contact
+	for _, c := range l.ways() {
+		switch {
+		case !c.standing.GetLeading():
+		case way == nil:
+			way = c
+		case c.standing.GetTerm() != way.standing.GetTerm():
+			if c.standing.GetTerm() > way.standing.GetTerm() {
+				way = c
+			}
+		case c.answers() && !way.answers(), c.answers() == way.answers() && inUse(c):
+			way = c
 		}
 	}
-	if current := l.view.reign; current != nil {
-		if current.conn == conn && current.term == term {
-			return
-		}
+	if current == nil && way == nil || inUse(way) && current.term == way.standing.GetTerm() {
+		return false
+	}
+	if current != nil {
 		current.end()
 		l.view.reign, l.view.vacantSince = nil, time.Now()
 	}
-	if conn != nil {
+	if way != nil {
 		ctx, end := context.WithCancel(context.Background())
-		l.view.reign = &reign{conn: conn, term: term, over: ctx.Done(), end: end}
+		l.view.reign = &reign{way: way, term: way.standing.GetTerm(), over: ctx.Done(), end: end}
 	}
+	return true
 }
 
 // refusal blames the credential only when a majority refuses it, or when

@@ -1,0 +1,99 @@
+package scheduler
+
+import (
+	"sync"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/ledger"
+	"github.com/quarrylabs/quarry/internal/rpc"
+	"github.com/quarrylabs/quarry/internal/trust"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// standingInterval is how often a leader repeats its standing, so that callers notice a silent cut.
+const standingInterval = 500 * time.Millisecond
+
+// WatchLeader implements wire.SchedulerServer.
+func (s *scheduler) WatchLeader(request *wire.WatchLeaderRequest, stream wire.Scheduler_WatchLeaderServer) error {
+	if caller := rpc.Caller(stream.Context()); caller.Role == trust.RoleBuilder {
+		s.builders.add(caller.Name, request.GetRelayed(), 1)
+		defer s.builders.add(caller.Name, request.GetRelayed(), -1)
+	}
+	for revision := request.GetRevision(); ; {
+		t, changed := s.standing()
+		leader, replaced := s.ledger.Leader()
+		standing := &wire.Standing{}
+		var repeat <-chan time.Time
+		if t != nil {
+			standing.Term, standing.Leading, repeat = t.number, true, time.After(standingInterval)
+		} else if leader != s.config.Name {
+			standing.Leader = leader
+		}
+		members, outdated := s.roster.Current()
+		if members.Revision > revision {
+			standing.Members, revision = wire.FromMembers(members), members.Revision
+		}
+		if err := stream.Send(standing); err != nil {
+			return err
+		}
+		select {
+		case <-changed:
+		case <-replaced:
+		case <-outdated:
+		case <-repeat:
+		case <-stream.Context().Done():
+			return stream.Context().Err()
+		}
+	}
+}
+
+// reach tells the ledger how well this scheduler is placed to lead.
+func (s *scheduler) reach() ledger.Reach {
+	direct, relayed := s.builders.count()
+	return ledger.Reach{Caches: s.caches.roundTrips(), Builders: direct, Relayed: relayed}
+}
+
+// Every builder keeps a WatchLeader call open at every scheduler. So a follower knows
+// which builders reach it, and need not wait long for a dead one on becoming the leader.
+type builderCalls struct {
+	mu   sync.Mutex
+	open map[string]calls // by builder
+}
+
+type calls struct{ all, relayed int }
+
+func (c *builderCalls) add(builder string, relayed bool, change int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	open := c.open[builder]
+	if open.all += change; relayed {
+		open.relayed += change
+	}
+	c.open[builder] = open
+}
+
+// count takes a builder with both kinds of call for a relayed one: its direct call has yet to time out.
+func (c *builderCalls) count() (direct, relayed int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, open := range c.open {
+		if open.relayed > 0 {
+			relayed++
+		} else if open.all > 0 {
+			direct++
+		}
+	}
+	return direct, relayed
+}
+
+// departed returns the builders whose calls have all ended.
+func (c *builderCalls) departed() (builders []string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for builder, open := range c.open {
+		if open.all == 0 {
+			builders = append(builders, builder)
+		}
+	}
+	return builders
+}
