@@ -57,6 +57,9 @@ type resolution struct {
 // If directories that it needs are not at hand, the error is a *content.MissingError.
 func (r *Resolver) Resolve(report *tracer.Report) (*Record, error) {
 	s := r.start()
+	if name := r.Workspace.Root; name != "" {
+		s.root.inTree, s.root.node = name, scaffold(s.entry(r.Root, name))
+	}
 	s.workLeft = baseWork + workPerAccess*len(report.Accesses)
 	at := s.root
 	for name := range strings.SplitSeq(r.Workspace.Dir[1:], "/") {
@@ -192,7 +195,7 @@ func (r *resolution) appendLooks(record *Record, s *spot) {
 		r.appendLooks(record, child)
 	}
 	switch {
-	case s.inTree == "" || s.sight == 0:
+	case s.inTree == "" || s.sight == 0 || s.sight == Node && s.zone == zoneScaffold:
 	case s.sight == Node && len(record.Looks) > before:
 	case s.temporary && s.node.Kind == 0 && len(s.links) == 0 && r.Gone != nil && r.Gone(s.inTree):
 	default:

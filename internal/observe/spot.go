@@ -14,6 +14,7 @@ type zone uint8
 const (
 	zoneScaffold zone = iota // a directory that is there only to hold others: /, /tmp, the parents of mounts
 	zoneTree                 // in a mount
+	zoneRoot                 // in the part of the input tree that takes the system image's place
 	zoneSystem               // in the system image
 	zoneKernel               // in /proc or /dev, where links depend on who asks
 	zoneOutside              // nothing is there, unless the step made it
@@ -78,7 +79,7 @@ func (r *resolution) child(dir *spot, name string) *spot {
 		return known
 	}
 	s := &spot{path: path.Join(dir.path, name), parent: dir, zone: dir.zone}
-	if dir.zone != zoneTree {
+	if dir.zone != zoneTree && dir.zone != zoneRoot {
 		r.locate(s)
 	} else if dir.isDirectory() {
 		s.inTree, s.node = path.Join(dir.inTree, name), r.entry(dir.node.Ref, name)
@@ -102,6 +103,8 @@ func (r *resolution) locate(s *spot) {
 			s.node = r.entry(r.Root, s.inTree)
 		}
 		s.made = !s.isDirectory()
+	case r.Workspace.Root != "" && s.zone == zoneScaffold && (holdsMount || IsRootEntry(s.path)):
+		r.locateInRoot(s, holdsMount || s.path == temporaryDirectory)
 	case s.zone == zoneSystem || slices.Contains(r.System, s.path):
 		// Taking a file or an absence for a directory only makes a walk go further than the kernel's did.
 		if s.zone, s.node = zoneSystem, directory; !holdsMount {
@@ -116,6 +119,32 @@ func (r *resolution) locate(s *spot) {
 	default:
 		s.zone = zoneOutside
 	}
+}
+
+// IsRootEntry reports whether a step's own root decides what is at a path whose parent is none of its directories alone.
+func IsRootEntry(absolute string) bool {
+	return absolute != "/proc" && absolute != "/dev" && path.Dir(absolute) != "/dev"
+}
+
+// locateInRoot settles a spot in a scaffold, which holds what the step's own root has there.
+func (r *resolution) locateInRoot(s *spot, isScaffold bool) {
+	s.inTree, s.node = r.Workspace.Root+s.path, r.entry(s.parent.node.Ref, path.Base(s.path))
+	switch {
+	case isScaffold:
+		s.node = scaffold(s.node)
+	case s.node.Kind == 0:
+		s.zone = zoneOutside
+	default:
+		s.zone = zoneRoot
+	}
+}
+
+// scaffold returns node if that is a directory, and otherwise an empty one.
+func scaffold(node content.Node) content.Node {
+	if node.Kind == content.KindDirectory {
+		return node
+	}
+	return content.Node{Ref: content.Empty, Kind: content.KindDirectory}
 }
 
 func (r *resolution) entry(directory content.Ref, name string) content.Node {

@@ -76,7 +76,7 @@ func (r *resolution) pass(w walk, s *spot, last bool) {
 	if s.zone == zoneKernel && !slices.Contains(plainDevices, s.path) {
 		r.unsure = true
 	}
-	if w.pinned && (s.zone == zoneTree || (s.zone == zoneScaffold && s.path != settingsDirectory)) {
+	if w.pinned && (s.zone == zoneTree || (s.zone == zoneScaffold && s.path != settingsDirectory && r.Workspace.Root == "")) {
 		r.holdsPath = true
 	}
 }

@@ -78,6 +78,14 @@ func CheckWorkspace(w *step.Workspace) error {
 			}
 		}
 	}
+	if w.Root != "" {
+		if err := CheckMountName(w.Root); err != nil {
+			return fmt.Errorf("bad root %q: %w", w.Root, err)
+		}
+		if len(w.Mounts) == 0 || slices.ContainsFunc(w.Mounts, func(mount step.Place) bool { return mount.Name == w.Root }) {
+			return fmt.Errorf(`the root %q needs "mounts", and cannot be one of them`, w.Root)
+		}
+	}
 	if _, inside := w.InTree(w.Dir); !inside {
 		return fmt.Errorf(`the working directory %q must lie in a mount, or without "mounts" in %s`, w.Dir, step.DefaultDir)
 	}

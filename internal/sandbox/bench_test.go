@@ -94,7 +94,7 @@ func BenchmarkObserving(b *testing.B) {
 					for way := range ways {
 						spec := f.shell(script, layer)
 						if spec.Dir = "/build/0"; way > 0 {
-							spec.Places, spec.Dir = []Place{{"0", "/home/ada/p"}}, "/home/ada/p"
+							spec.Places, spec.Dir = []Place{{Name: "0", Path: "/home/ada/p"}}, "/home/ada/p"
 						}
 						if way > 1 {
 							spec.Observe = new(tracer.Report)

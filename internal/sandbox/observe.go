@@ -36,7 +36,7 @@ func (p *plan) submitToTracer() {
 
 // view describes the root that a step gets.
 func (r *request) view() tracer.View {
-	view := tracer.View{Root: r.root(), System: stepRoot, Own: []string{"/tmp", WorkingDirectory}}
+	view := tracer.View{Root: r.root(), System: stepRoot, Own: []string{"/tmp", WorkingDirectory}, Bare: r.bare}
 	for _, place := range r.places {
 		view.Own = append(view.Own, place.Path)
 	}

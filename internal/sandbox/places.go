@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -26,13 +27,13 @@ const (
 )
 
 // placesFlaw says what is wrong with the places whatever the machine, or is "".
-func placesFlaw(places []Place) string {
+func placesFlaw(places []Place, bare bool) string {
 	if len(places) > MaxPlaces {
 		return fmt.Sprintf("it has more than %d places", MaxPlaces)
 	}
 	for i, p := range places {
 		switch {
-		case p.Name == "" || p.Name == "." || p.Name == ".." || strings.ContainsAny(p.Name, "/\x00"):
+		case !filepath.IsLocal(p.Name) || p.Name == "." || p.Name != path.Clean(p.Name) || strings.Contains(p.Name+p.Link, "\x00") || !bare && strings.Contains(p.Name, "/"):
 			return fmt.Sprintf("%q cannot name a directory", p.Name)
 		case !path.IsAbs(p.Path) || p.Path != path.Clean(p.Path) || strings.Contains(p.Path, "\x00"):
 			return fmt.Sprintf("the place %q is no clean absolute path", p.Path)
@@ -58,11 +59,15 @@ type unplaceable struct{ error }
 type scene struct {
 	*plan
 	places []Place // outer ones first
+	bare   bool
 	limits Limits
 }
 
-func (p *plan) buildScene(places []Place, limits Limits) error {
-	s := scene{p, slices.SortedFunc(slices.Values(places), func(a, b Place) int { return cmp.Compare(a.Path, b.Path) }), limits}
+// bareRoot is all that a bare step has of stepRoot.
+var bareRoot = []string{"/dev", "/proc", "/tmp"}
+
+func (p *plan) buildScene(places []Place, bare bool, limits Limits) error {
+	s := scene{p, slices.SortedFunc(slices.Values(places), func(a, b Place) int { return cmp.Compare(a.Path, b.Path) }), bare, limits}
 	s.mountTmpfs("", "mode=755")
 	if err := s.unfold(""); err != nil {
 		return err
@@ -87,6 +92,7 @@ func (s scene) unfold(dir string) error {
 		name := dir + "/" + entry.Name()
 		first := slices.IndexFunc(s.places, func(p Place) bool { return holds(name, p.Path) })
 		switch {
+		case s.bare && dir == "" && !slices.Contains(bareRoot, name):
 		case name == WorkingDirectory || first >= 0 && s.places[first].Path == name:
 		case first < 0 || name == "/tmp":
 			err = s.copy(name, entry.Type())
@@ -110,12 +116,12 @@ func (s scene) copy(name string, kind fs.FileMode) error {
 	switch {
 	case kind == fs.ModeSymlink:
 		target, err := os.Readlink(stepRoot + name)
-		s.add(newCall("link "+name, unix.SYS_SYMLINKAT, s.text(target), 0 /* unused: the path is absolute */, s.text(sceneRoot+name)))
+		s.add(s.symlink(target, name))
 		return err
 	case kind.IsDir():
 		s.add(s.mkdir(sceneRoot + name))
 	default:
-		s.add(newCall("make "+name, unix.SYS_MKNODAT, 0, s.text(sceneRoot+name), unix.S_IFREG|0o644))
+		s.add(s.mknod(name))
 	}
 	s.bind(stepRoot+name, name)
 	return nil
@@ -124,22 +130,47 @@ func (s scene) copy(name string, kind fs.FileMode) error {
 // place must follow no link of the tree: the process still has its capabilities, and sees builderDir.
 func (s scene) place(p Place) {
 	source := stepRoot + WorkingDirectory + "/" + p.Name
-	s.ensureDirectory(source, fmt.Sprintf("the input %q must be a directory", p.Name))
+	isDir := p.Link == "" && !p.File
+	if isDir {
+		s.ensureDirectory(source, fmt.Sprintf("the input %q must be a directory", p.Name))
+	}
 	for end := 2; end <= len(p.Path); end++ {
-		if end == len(p.Path) || p.Path[end] == '/' {
+		if end == len(p.Path) && isDir || end < len(p.Path) && p.Path[end] == '/' {
 			s.ensureDirectory(sceneRoot+p.Path[:end], fmt.Sprintf("%q must be a directory for the place %q", p.Path[:end], p.Path))
 		}
+	}
+	if p.Link != "" {
+		s.add(s.symlink(p.Link, p.Path))
+		return
+	}
+	if p.File {
+		s.requireNoLink(source, 0, fmt.Sprintf("the input %q must be a file", p.Name))
+		s.add(s.mknod(p.Path))
 	}
 	s.bind(source, p.Path)
 }
 
 func (s scene) ensureDirectory(dir, need string) {
+	create := s.mkdir(dir)
+	create.purpose, create.harmless, create.ownFault = need, unix.EEXIST, true
+	s.add(create)
+	s.requireNoLink(dir, unix.O_DIRECTORY, need)
+}
+
+func (s scene) requireNoLink(name string, flags uint64, need string) {
 	const fd = 3 // after the socket and the output
-	how := &unix.OpenHow{Flags: unix.O_PATH | unix.O_DIRECTORY, Resolve: unix.RESOLVE_NO_SYMLINKS}
-	create, check := s.mkdir(dir), newCall(need, unix.SYS_OPENAT2, 0, s.text(dir), pin(s.plan, how), unsafe.Sizeof(*how))
-	create.purpose, create.harmless = need, unix.EEXIST
-	create.ownFault, check.ownFault = true, true
-	s.add(create, check, newCall("close "+dir, unix.SYS_CLOSE, fd))
+	how := &unix.OpenHow{Flags: unix.O_PATH | flags, Resolve: unix.RESOLVE_NO_SYMLINKS}
+	check := newCall(need, unix.SYS_OPENAT2, 0, s.text(name), pin(s.plan, how), unsafe.Sizeof(*how))
+	check.ownFault = true
+	s.add(check, newCall("close "+name, unix.SYS_CLOSE, fd))
+}
+
+func (s scene) symlink(target, name string) systemCall {
+	return newCall("link "+name, unix.SYS_SYMLINKAT, s.text(target), 0 /* unused: the path is absolute */, s.text(sceneRoot+name))
+}
+
+func (s scene) mknod(name string) systemCall {
+	return newCall("make "+name, unix.SYS_MKNODAT, 0, s.text(sceneRoot+name), unix.S_IFREG|0o644)
 }
 
 func (s scene) mkdir(dir string) systemCall {

@@ -37,6 +37,7 @@ type request struct {
 	console   bool
 	dir       string
 	places    []Place
+	bare      bool
 	argv, env []string
 }
 
@@ -50,9 +51,9 @@ func (r *request) root() string {
 
 func (r *request) send(socket io.Writer) error {
 	head := []string{r.overlay, r.upper, strconv.FormatBool(r.lasting), strconv.Itoa(r.nice), strconv.FormatBool(r.observed), r.dir,
-		strconv.Itoa(len(r.places)), strconv.Itoa(len(r.argv)), strconv.FormatBool(r.console)}
+		strconv.Itoa(len(r.places)), strconv.Itoa(len(r.argv)), strconv.FormatBool(r.console), strconv.FormatBool(r.bare)}
 	for _, place := range r.places {
-		head = append(head, place.Name, place.Path)
+		head = append(head, place.Name, place.Path, place.Link, strconv.FormatBool(place.File))
 	}
 	fields := strings.Join(slices.Concat(head, r.argv, r.env), "\x00")
 	_, err := socket.Write(framed(fields))
@@ -84,9 +85,9 @@ func readRequest(socket io.Reader) (*request, error) {
 	places, placesErr := strconv.Atoi(fields[6])
 	arguments, argumentsErr := strconv.Atoi(fields[7])
 	r := &request{overlay: fields[0], upper: fields[1], lasting: fields[2] == "true", nice: nice, observed: fields[4] == "true", dir: fields[5]}
-	r.console = fields[8] == "true"
-	for fields = fields[9:]; len(r.places) < places; fields = fields[2:] {
-		r.places = append(r.places, Place{Name: fields[0], Path: fields[1]})
+	r.console, r.bare = fields[8] == "true", fields[9] == "true"
+	for fields = fields[10:]; len(r.places) < places; fields = fields[4:] {
+		r.places = append(r.places, Place{Name: fields[0], Path: fields[1], Link: fields[2], File: fields[3] == "true"})
 	}
 	r.argv, r.env = fields[:arguments], fields[arguments:]
 	return r, errors.Join(niceErr, placesErr, argumentsErr)
@@ -156,13 +157,13 @@ func (s *Spec) flaw() string {
 	case s.Dir != "" && !filepath.IsAbs(s.Dir) || hasNUL(s.Dir):
 		return fmt.Sprintf("the working directory %q is no absolute path", s.Dir)
 	default:
-		return placesFlaw(s.Places)
+		return placesFlaw(s.Places, s.Bare)
 	}
 }
 
 func newRequest(dir string, spec *Spec) (*request, error) {
 	r := &request{argv: spec.Argv, env: spec.Env, nice: spec.Nice, lasting: spec.Lasting && len(spec.Layers) == 0, console: spec.Console != nil}
-	r.observed, r.dir, r.places = spec.Observe != nil, cmp.Or(spec.Dir, WorkingDirectory), spec.Places
+	r.observed, r.dir, r.places, r.bare = spec.Observe != nil, cmp.Or(spec.Dir, WorkingDirectory), spec.Places, spec.Bare
 	var paths []string
 	for i, path := range append([]string{spec.Upper, spec.Work}, spec.Layers...) {
 		relative, err := below(dir, path)

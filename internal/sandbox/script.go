@@ -61,7 +61,7 @@ func planStep(r *request, limits Limits) (p *plan, mount systemCall, err error) 
 		mount = p.mount("overlay", WorkingDirectory, 0, r.overlay)
 	}
 	if len(r.places) > 0 {
-		if err := p.buildScene(r.places, limits); err != nil {
+		if err := p.buildScene(r.places, r.bare, limits); err != nil {
 			return p, mount, err
 		}
 		p.undo = []systemCall{newCall("", unix.SYS_UMOUNT2, p.text(sceneRoot), unix.MNT_DETACH)}

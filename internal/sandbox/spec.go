@@ -92,6 +92,8 @@ type Spec struct {
 
 	// Places, if there are any, show top-level directories of the tree at other paths, and /build not at all.
 	Places []Place
+	// Bare leaves the system out. Beside its Places the step has only /dev, /proc and /tmp.
+	Bare bool
 	// Dir is the working directory, which must exist. Empty means WorkingDirectory.
 	Dir string
 	// Observe, if set, is filled in by Run with what the step looked at, however it ended.
@@ -115,8 +117,10 @@ type Spec struct {
 // Places may lie inside each other. A directory that one needs and the tree lacks, its
 // own or that which it covers in another, is made in Upper.
 type Place struct {
-	Name string // of the directory
+	Name string // of the directory; in a Bare step, any clean path of the tree
 	Path string // absolute and clean
+	Link string // if set, a link with this target stands at Path instead
+	File bool   // Name is a file's
 }
 
 // An Ending is one of the ways in which a step ends.

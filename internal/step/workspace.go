@@ -32,6 +32,8 @@ type Workspace struct {
 	Mounts   []Place // sorted by name; none lies in another
 	Dir      string  // the working directory: absolute, clean, and in one of Places
 	Portable bool    // the result may serve at other mount paths, unless it is seen to hold them
+	// Root, if set, names the top-level directory of the input tree that appears at /, in place of the system image.
+	Root string
 }
 
 // A Place says where a top-level directory of the input tree appears.
@@ -55,6 +57,11 @@ func (w *Workspace) InTree(absolute string) (string, bool) {
 	return "", false
 }
 
+// Above reports whether a clean absolute path is one of the directories on the way to a mount.
+func (w *Workspace) Above(absolute string) bool {
+	return slices.ContainsFunc(w.Places(), func(place Place) bool { return place.Path != absolute && Within(place.Path, absolute) })
+}
+
 // Within reports whether a clean absolute path is dir or lies below it.
 func Within(absolute, dir string) bool {
 	rest, found := strings.CutPrefix(absolute, dir)
@@ -66,7 +73,10 @@ func (w *Workspace) append(out []byte) []byte {
 	for _, place := range w.Mounts {
 		out = appendText(appendText(out, place.Name), place.Path)
 	}
-	return appendFlag(appendText(out, w.Dir), w.Portable)
+	if out = appendFlag(appendText(out, w.Dir), w.Portable); w.Root != "" {
+		out = appendText(out, w.Root)
+	}
+	return out
 }
 
 func (r *reader) workspace() *Workspace {
@@ -74,7 +84,7 @@ func (r *reader) workspace() *Workspace {
 	for range r.count() {
 		w.Mounts = append(w.Mounts, Place{r.text(), r.text()})
 	}
-	w.Dir, w.Portable = r.text(), r.number() == 1
+	w.Dir, w.Portable, w.Root = r.text(), r.number() == 1, r.text()
 	return w
 }
 
@@ -88,6 +98,9 @@ func Families(command EncodedCommand, image content.Digest) (exact, portable con
 	c, err := command.Decode()
 	if err != nil {
 		return exact, portable
+	}
+	if c.Workspace.Root != "" { // it never sees the image
+		image = content.Digest{}
 	}
 	exact = content.Sum(append(append([]byte(exactDomain), image[:]...), command...))
 	if c.Workspace.Portable && len(command)*c.Workspace.Spellings().bytes() <= maxGeneralisingWork {

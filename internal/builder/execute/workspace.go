@@ -49,7 +49,25 @@ func (w *workspace) directories() (paths []string, err error) {
 func (w *workspace) furnish(spec *sandbox.Spec) {
 	spec.Dir, spec.Observe = w.Dir, &w.report
 	for _, mount := range w.Mounts {
-		spec.Places = append(spec.Places, sandbox.Place(mount))
+		spec.Places = append(spec.Places, sandbox.Place{Name: mount.Name, Path: mount.Path})
+	}
+	if spec.Bare = w.Root != ""; spec.Bare {
+		_, root, _ := w.inputs.Root.Child(w.Root)
+		w.placeRoot(spec, root, "")
+	}
+}
+
+// placeRoot shows the entries that the step's own root has in dir. It opens the directories that hold other things too.
+func (w *workspace) placeRoot(spec *sandbox.Spec, tree *trees.Tree, dir string) {
+	for i := 0; tree != nil && i < len(tree.Entries); i++ {
+		entry := &tree.Entries[i]
+		at := dir + "/" + entry.Name
+		switch _, mounted := w.InTree(at); {
+		case w.Above(at) || at == "/tmp":
+			w.placeRoot(spec, tree.Children[i], at)
+		case !mounted && observe.IsRootEntry(at):
+			spec.Places = append(spec.Places, sandbox.Place{Name: w.Root + at, Path: at, Link: entry.Target, File: entry.Kind == content.KindFile})
+		}
 	}
 }
 

@@ -3,6 +3,8 @@ package execute
 import (
 	"errors"
 	"os"
+	"os/exec"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -135,4 +137,40 @@ func TestWorkspaceFailures(t *testing.T) {
 	forged := inWorkspace("true")
 	forged.Workspace.Mounts[1].Path = "/proc"
 	_ = failure(forged, nil, step.InvalidRecipe)
+}
+
+func TestWorkspaceWithItsOwnRootSeesNothingOfTheBuilder(t *testing.T) {
+	self, err := os.ReadFile("/bin/sh")
+	if err != nil {
+		t.Fatal(err)
+	}
+	tree := files{"r/opt/bin/sh": "*" + string(self), "r/tools": "->opt/bin", "r/home/ada/note": "note", "r/tmp/kept/f": "f", "s": "/", "b": "/"}
+	listing, err := exec.Command("ldd", "/bin/sh").Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, library := range regexp.MustCompile(`/\S+`).FindAllString(string(listing), -1) {
+		data, err := os.ReadFile(library)
+		if err != nil {
+			t.Fatal(err)
+		}
+		tree["r"+library] = "*" + string(data)
+	}
+	command := inWorkspace(`test ! -e /usr/bin/env; test -f /home/ada/note; test ! -e /home/ada/absent; test -f /tmp/kept/f; : >/dev/null; echo /opt/* >o`)
+	command.Run[0], command.Workspace.Root = "/tools/sh", "r"
+	r := newRig(t, 1<<30)
+	attempt, record := r.observed(command, tree)
+	if attempt.Outputs[0].Node != r.expected(files{"b/o": "/opt/bin\n"}) || record.HoldsPath {
+		t.Errorf("the output is wrong, or holds its path: %+v", record)
+	}
+	for _, path := range []string{"r/tools", "r/opt/bin/sh", "r/home/ada/note", "r/home/ada/absent", "r/tmp/kept/f"} {
+		if !slices.Contains(record.Looks, observe.Look{Path: path, Sight: observe.Node}) {
+			t.Errorf("no look at %s among %v", path, record.Looks)
+		}
+	}
+	encoded := r.taskOf(command, nil).Command
+	one, _ := step.Families(encoded, content.Sum([]byte("one")))
+	if other, _ := step.Families(encoded, content.Sum([]byte("other"))); one != other {
+		t.Error("its family depends on the image")
+	}
 }

@@ -61,7 +61,9 @@ func Compare(ctx context.Context, store content.Store, before, after *wire.Resol
 	if !serves(record, before, after, now) {
 		e.compareFields(fields(was), fields(now))
 	}
-	e.note(Image, "system image", wire.ToDigest(before.GetImage()).String(), wire.ToDigest(after.GetImage()).String())
+	if now.Workspace == nil || now.Workspace.Root == "" {
+		e.note(Image, "system image", wire.ToDigest(before.GetImage()).String(), wire.ToDigest(after.GetImage()).String())
+	}
 	if now.Workspace == nil {
 		record = nil
 	}
@@ -78,6 +80,9 @@ func asSeen(workspace *step.Workspace, inTree string) string {
 	top, rest, _ := strings.Cut(inTree, "/")
 	if at := slices.IndexFunc(workspace.Mounts, func(mount step.Place) bool { return mount.Name == top }); at >= 0 {
 		return path.Join(workspace.Mounts[at].Path, rest)
+	}
+	if top == workspace.Root {
+		return "/" + rest
 	}
 	return inTree
 }
@@ -121,6 +126,9 @@ func fields(c *step.Command) map[string]string {
 	}
 	if w := c.Workspace; w != nil {
 		all["workspace.dir"], all["workspace.portable"] = strconv.Quote(w.Dir), strconv.FormatBool(w.Portable)
+		if w.Root != "" {
+			all["workspace.root"] = strconv.Quote(w.Root)
+		}
 		for _, mount := range w.Mounts {
 			all["workspace.mounts."+mount.Name] = strconv.Quote(mount.Path)
 		}

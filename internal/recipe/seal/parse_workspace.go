@@ -9,7 +9,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
-var workspaceFields = []string{"dir", "mounts", "portable"}
+var workspaceFields = []string{"dir", "mounts", "portable", "root"}
 
 func (p *parser) parseLayers() {
 	for range p.elements("a list of references") {
@@ -28,6 +28,8 @@ func (p *parser) parseWorkspace() {
 			w.Dir = p.value("an absolute path").text
 		case field.text == "portable":
 			w.Portable = p.boolean()
+		case field.text == "root":
+			w.Root = p.value("the name of a directory").text
 		default:
 			w.Mounts = p.parseMounts()
 		}

@@ -5,6 +5,9 @@ import "golang.org/x/sys/unix"
 // newestCall is the last of the kernel's table that has been sorted into calls, or left out of it.
 const newestCall = unix.SYS_RSEQ_SLICE_YIELD
 
+// unknownCall is the number of none.
+const unknownCall = newestCall + 1
+
 // An argument is the position of one of a system call's, from 1. Zero is none.
 type argument uint8
 
@@ -26,6 +29,8 @@ type call struct {
 	pass argument
 	// moves says that it changes the working directory.
 	moves bool
+	// alters says that it changes a file's bytes, mode or times.
+	alters bool
 }
 
 // A form is a way to read a call.
@@ -45,6 +50,7 @@ const (
 	messaging                     // path is a struct msghdr
 	messagingMany                 // path is an array of struct mmsghdr, and the next argument its length
 	handling                      // rt_sigaction: see shield
+	debugging                     // ptrace: see shield
 	obscure                       // takes a path, but has no use in a build, or needs a capability
 )
 
@@ -52,12 +58,19 @@ var (
 	following    = call{form: plain, kind: Look, path: 1, follow: true}
 	notFollowing = call{form: plain, kind: Look, path: 1}
 	followingAt  = call{form: plain, kind: Look, dir: 1, path: 2, follow: true}
+	altering     = call{form: plain, kind: Look, path: 1, follow: true, alters: true}
+	alteringAt   = call{form: plain, kind: Look, dir: 1, path: 2, follow: true, alters: true}
 	creatingAt   = call{form: plain, kind: Create, dir: 1, path: 2}
 )
 
 // flaggedAt is a call whose flags may hold AT_SYMLINK_NOFOLLOW.
 func flaggedAt(flags argument) call {
 	return call{form: plain, kind: Look, dir: 1, path: 2, follow: true, flags: flags, flip: unix.AT_SYMLINK_NOFOLLOW}
+}
+
+func (c call) altering() call {
+	c.alters = true
+	return c
 }
 
 // calls holds, by number, each system call that takes a path or lists a directory. Those
@@ -70,7 +83,7 @@ var calls = withOldCalls([newestCall + 1]call{
 	unix.SYS_FCHDIR: {form: plain, kind: Look, moves: true},
 
 	unix.SYS_STATFS:       following,
-	unix.SYS_TRUNCATE:     following,
+	unix.SYS_TRUNCATE:     altering,
 	unix.SYS_GETXATTR:     following,
 	unix.SYS_SETXATTR:     following,
 	unix.SYS_LISTXATTR:    following,
@@ -81,13 +94,13 @@ var calls = withOldCalls([newestCall + 1]call{
 	unix.SYS_LREMOVEXATTR: notFollowing,
 
 	unix.SYS_FACCESSAT:     followingAt,
-	unix.SYS_FCHMODAT:      followingAt,
+	unix.SYS_FCHMODAT:      alteringAt,
 	unix.SYS_NEWFSTATAT:    flaggedAt(4),
 	unix.SYS_STATX:         flaggedAt(3),
 	unix.SYS_FACCESSAT2:    flaggedAt(4),
-	unix.SYS_FCHMODAT2:     flaggedAt(4),
+	unix.SYS_FCHMODAT2:     flaggedAt(4).altering(),
 	unix.SYS_FCHOWNAT:      flaggedAt(5),
-	unix.SYS_UTIMENSAT:     flaggedAt(4),
+	unix.SYS_UTIMENSAT:     flaggedAt(4).altering(),
 	unix.SYS_GETXATTRAT:    flaggedAt(3),
 	unix.SYS_SETXATTRAT:    flaggedAt(3),
 	unix.SYS_LISTXATTRAT:   flaggedAt(3),
@@ -118,6 +131,7 @@ var calls = withOldCalls([newestCall + 1]call{
 	unix.SYS_SENDMMSG: {form: messagingMany, path: 2},
 
 	unix.SYS_RT_SIGACTION: {form: handling, needs: 2},
+	unix.SYS_PTRACE:       {form: debugging},
 
 	unix.SYS_ACCT:              {form: obscure},
 	unix.SYS_BPF:               {form: obscure},

@@ -12,14 +12,12 @@ import (
 
 // examine records what the held call is about to look at.
 func (t *trace) examine() {
-	c := &calls[t.now.number]
-	t.follow(c)
-	if c.form == handling {
-		t.examineHandler()
+	c := t.heldCall()
+	if t.follow(c); t.report.Unsure != "" && t.watcher == nil && c.form != handling {
 		return
 	}
-	if t.report.Unsure != "" {
-		return
+	if t.use = Examine; c.alters {
+		t.use = Write
 	}
 	flags := t.argument(c.flags)
 	follow := c.follow != (flags&c.flip != 0)
@@ -51,9 +49,26 @@ func (t *trace) examine() {
 		t.messages(t.argument(c.path), 1)
 	case messagingMany:
 		t.messages(t.argument(c.path), uint32(t.argument(c.path+1)))
+	case handling:
+		t.examineHandler()
+	case debugging:
+		t.examineDebugger()
 	case obscure:
 		t.doubt(fmt.Sprintf("it made system call %d", t.now.number))
 	}
+}
+
+func (t *trace) heldCall() *call {
+	number := t.now.number
+	if t.now.architecture == narrowArchitecture {
+		number = narrowCalls[number]
+	} else if t.now.architecture != nativeArchitecture {
+		number = unknownCall
+	}
+	if number > newestCall {
+		return &call{form: obscure}
+	}
+	return &calls[number]
 }
 
 func (t *trace) argument(a argument) uint64 {
@@ -94,7 +109,7 @@ func (t *trace) lookFrom(dir int32, name []byte, kind Kind, follow bool) {
 	switch {
 	case kind == Execute: // the program may have changed since the last time
 		t.execute(key[head:], end)
-	case !end.throughProc && len(t.settled) < MaxAccesses:
+	case !end.throughProc && t.watcher == nil && len(t.settled) < MaxAccesses:
 		if t.settled[key] = true; end.where == beyond {
 			t.add(access)
 		}
@@ -104,6 +119,9 @@ func (t *trace) lookFrom(dir int32, name []byte, kind Kind, follow bool) {
 }
 
 func (t *trace) open(c *call, flags uint64) {
+	if t.use = Read; flags&(unix.O_ACCMODE|unix.O_CREAT|unix.O_TRUNC) != 0 && flags&unix.O_TMPFILE != unix.O_TMPFILE {
+		t.use = Write
+	}
 	if flags&(unix.O_CREAT|unix.O_EXCL|unix.O_PATH) == unix.O_CREAT|unix.O_EXCL {
 		t.look(c, Create, false)
 	} else {
@@ -174,14 +192,17 @@ func (t *trace) move(from, to string) {
 // address looks at a socket address, which may hold a path.
 func (t *trace) address(at uint64, length uint32, kind Kind) {
 	const familyBytes = 2
-	if length <= familyBytes || length > unix.SizeofSockaddrUnix {
+	address := t.text[:min(length, unix.SizeofSockaddrUnix)]
+	if length <= familyBytes || !t.read(at, address) {
 		return
 	}
-	address := t.text[:length]
-	if t.read(at, address) && binary.NativeEndian.Uint16(address) == unix.AF_UNIX {
-		if name, _, _ := bytes.Cut(address[familyBytes:], []byte{0}); len(name) > 0 {
-			t.lookFrom(unix.AT_FDCWD, name, kind, kind != Create)
-		}
+	name, _, _ := bytes.Cut(address[familyBytes:], []byte{0})
+	switch family := binary.NativeEndian.Uint16(address); {
+	case family == unix.AF_UNIX && len(name) > 0:
+		t.use = Connect
+		t.lookFrom(unix.AT_FDCWD, name, kind, kind != Create)
+	case t.watcher != nil && kind != Create && family != unix.AF_NETLINK && family != unix.AF_UNSPEC:
+		t.doubt("it uses the network")
 	}
 }
 

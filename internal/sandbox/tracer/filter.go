@@ -12,16 +12,36 @@ const Pass = 0x71756172
 
 // Filter returns the seccomp program for Trace. Another filter must keep out foreign architectures.
 // Calls that are newer than this package fail with ENOSYS, since they may take paths.
-var Filter = sync.OnceValue(func() []unix.SockFilter {
+var Filter = sync.OnceValue(func() []unix.SockFilter { return nativeFilter(absent) })
+
+var (
+	allow, hold = answer(unix.SECCOMP_RET_ALLOW), answer(unix.SECCOMP_RET_USER_NOTIF)
+	absent      = answer(unix.SECCOMP_RET_ERRNO | uint32(unix.ENOSYS))
+)
+
+const equal = unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K
+
+// WatchFilter returns the seccomp program for Watch. It lets every program run, and holds the calls that it does not know.
+func WatchFilter() []unix.SockFilter {
+	const architecture = 4 // its offset in struct seccomp_data
+	foreign := []unix.SockFilter{{Code: equal, K: narrowArchitecture, Jt: 1}, hold, load(0)}
+	for number := range narrowCalls {
+		foreign = append(foreign, unix.SockFilter{Code: equal, K: number, Jf: 1}, hold)
+	}
+	foreign = append(foreign, allow)
+	return slices.Concat([]unix.SockFilter{load(architecture), {Code: equal, K: nativeArchitecture, Jt: uint8(len(foreign))}}, foreign, nativeFilter(hold))
+}
+
+func nativeFilter(unknown unix.SockFilter) []unix.SockFilter {
 	var spans []span
 	for number := range uint32(newestCall + 1) {
 		if code := verdict(number); number == 0 || !slices.Equal(code, spans[len(spans)-1].code) {
 			spans = append(spans, span{number, code})
 		}
 	}
-	spans = append(spans, span{newestCall + 1, []unix.SockFilter{answer(unix.SECCOMP_RET_ERRNO | uint32(unix.ENOSYS))}})
+	spans = append(spans, span{newestCall + 1, []unix.SockFilter{unknown}})
 	return append([]unix.SockFilter{load(0)}, search(spans)...)
-})
+}
 
 // A span is a run of call numbers that share a verdict.
 type span struct {
@@ -44,10 +64,10 @@ func search(spans []span) []unix.SockFilter {
 }
 
 func verdict(number uint32) []unix.SockFilter {
-	allow, hold := answer(unix.SECCOMP_RET_ALLOW), answer(unix.SECCOMP_RET_USER_NOTIF)
 	low := func(a argument) uint32 { return 16 + 8*uint32(a-1) } // in struct seccomp_data, on a little-endian machine
-	const equal = unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K
 	switch c := calls[number]; {
+	case number == unix.SYS_IO_URING_SETUP: // a ring opens files unseen, and programs do without one
+		return []unix.SockFilter{absent}
 	case c.form == 0:
 		return []unix.SockFilter{allow}
 	case c.pass != 0:

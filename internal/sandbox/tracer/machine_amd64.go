@@ -5,14 +5,14 @@ import "golang.org/x/sys/unix"
 // oldCalls are those that newer architectures do without.
 var oldCalls = map[int]call{
 	unix.SYS_OPEN:      {form: opening, path: 1, flags: 2},
-	unix.SYS_CREAT:     following,
+	unix.SYS_CREAT:     altering,
 	unix.SYS_STAT:      following,
 	unix.SYS_ACCESS:    following,
-	unix.SYS_CHMOD:     following,
+	unix.SYS_CHMOD:     altering,
 	unix.SYS_CHOWN:     following,
-	unix.SYS_UTIME:     following,
-	unix.SYS_UTIMES:    following,
-	unix.SYS_FUTIMESAT: followingAt,
+	unix.SYS_UTIME:     altering,
+	unix.SYS_UTIMES:    altering,
+	unix.SYS_FUTIMESAT: alteringAt,
 	unix.SYS_LSTAT:     notFollowing,
 	unix.SYS_LCHOWN:    notFollowing,
 	unix.SYS_READLINK:  {form: plain, kind: Look, path: 1},
@@ -27,6 +27,24 @@ var oldCalls = map[int]call{
 	unix.SYS_USELIB:    {form: obscure},
 }
 
+const nativeArchitecture, narrowArchitecture = unix.AUDIT_ARCH_X86_64, unix.AUDIT_ARCH_I386
+
+// narrowCalls gives, for each call of a 32-bit program that must be held, a native one with the same paths and flags.
+// Those of sockets, mounts and the rest have none, and so make a report unsure.
+var narrowCalls = map[uint32]uint32{
+	5: unix.SYS_OPEN, 8: unix.SYS_CREAT, 9: unix.SYS_LINK, 10: unix.SYS_UNLINK, 11: unix.SYS_EXECVE, 12: unix.SYS_CHDIR, 14: unix.SYS_MKNOD,
+	15: unix.SYS_CHMOD, 16: unix.SYS_LCHOWN, 18: unix.SYS_STAT, 26: unix.SYS_PTRACE, 30: unix.SYS_UTIME, 33: unix.SYS_ACCESS, 38: unix.SYS_RENAME,
+	39: unix.SYS_MKDIR, 40: unix.SYS_RMDIR, 83: unix.SYS_SYMLINK, 84: unix.SYS_LSTAT, 85: unix.SYS_READLINK, 89: unix.SYS_GETDENTS,
+	92: unix.SYS_TRUNCATE, 99: unix.SYS_STATFS, 106: unix.SYS_STAT, 107: unix.SYS_LSTAT, 133: unix.SYS_FCHDIR, 141: unix.SYS_GETDENTS,
+	174: unix.SYS_RT_SIGACTION, 182: unix.SYS_CHOWN, 193: unix.SYS_TRUNCATE, 195: unix.SYS_STAT, 196: unix.SYS_LSTAT, 198: unix.SYS_LCHOWN,
+	212: unix.SYS_CHOWN, 220: unix.SYS_GETDENTS64, 229: unix.SYS_GETXATTR, 230: unix.SYS_LGETXATTR, 268: unix.SYS_STATFS, 271: unix.SYS_UTIMES,
+	295: unix.SYS_OPENAT, 296: unix.SYS_MKDIRAT, 297: unix.SYS_MKNODAT, 298: unix.SYS_FCHOWNAT, 299: unix.SYS_FUTIMESAT, 300: unix.SYS_NEWFSTATAT,
+	301: unix.SYS_UNLINKAT, 302: unix.SYS_RENAMEAT, 303: unix.SYS_LINKAT, 304: unix.SYS_SYMLINKAT, 305: unix.SYS_READLINKAT, 306: unix.SYS_FCHMODAT,
+	307: unix.SYS_FACCESSAT, 320: unix.SYS_UTIMENSAT, 353: unix.SYS_RENAMEAT2, 358: unix.SYS_EXECVEAT, 383: unix.SYS_STATX, 412: unix.SYS_UTIMENSAT,
+	437: unix.SYS_OPENAT2, 439: unix.SYS_FACCESSAT2, 452: unix.SYS_FCHMODAT2,
+	21: unknownCall, 61: unknownCall, 102: unknownCall, 217: unknownCall, 342: unknownCall, 359: unknownCall, 425: unknownCall,
+}
+
 // restartHeldCall has a thread that is about to take a signal repeat the call that this interrupted,
 // if it is one that only the filter made wait. It fails only if the thread has been killed.
 func restartHeldCall(thread int) {
@@ -35,7 +53,12 @@ func restartHeldCall(thread int) {
 	if unix.PtraceGetRegs(thread, &registers) != nil || int64(registers.Rax) != restartIfAsked {
 		return
 	}
-	if number := registers.Orig_rax; number <= newestCall && calls[number].uninterruptible() {
+	const narrowSegment = 0x23
+	number, held := uint32(registers.Orig_rax), true
+	if registers.Cs == narrowSegment {
+		number, held = narrowCalls[number]
+	}
+	if held && number <= newestCall && calls[number].uninterruptible() {
 		registers.Rax = 1<<64 + restartAlways
 		_ = unix.PtraceSetRegs(thread, &registers)
 	}

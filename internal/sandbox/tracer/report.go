@@ -33,6 +33,17 @@ type Access struct {
 	Other string
 }
 
+// A Use tells apart the accesses of the kind Look.
+type Use uint8
+
+// The uses.
+const (
+	Examine Use = iota // asked about it, and did not open it
+	Read
+	Write // may change its bytes, mode or times
+	Connect
+)
+
 // A Kind says what a step did with a path. Every kind looks Path up.
 type Kind uint8
 

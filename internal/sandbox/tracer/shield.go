@@ -3,9 +3,11 @@ package tracer
 import (
 	"encoding/binary"
 	"os"
+	"os/signal"
 	"runtime"
 	"slices"
 	"strconv"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -30,24 +32,85 @@ func (c *call) uninterruptible() bool {
 // examineHandler looks at a held rt_sigaction.
 func (t *trace) examineHandler() {
 	const ignore, restart = 1, 0x10000000 // SIG_IGN and SA_RESTART
-	if slices.Contains(unshielded, unix.Signal(t.argument(1))) {
+	if t.unshielded || slices.Contains(unshielded, unix.Signal(t.argument(1))) {
 		return
 	}
 	var action [16]byte
 	if !t.read(t.argument(2), action[:]) {
 		return
 	}
-	if handler, flags := binary.NativeEndian.Uint64(action[:]), binary.NativeEndian.Uint64(action[8:]); handler > ignore && flags&restart == 0 {
+	handler, flags := binary.NativeEndian.Uint64(action[:]), binary.NativeEndian.Uint64(action[8:])
+	if t.now.architecture == narrowArchitecture {
+		handler, flags = uint64(uint32(handler)), handler>>32
+	}
+	if handler > ignore && flags&restart == 0 {
 		thread, seized := int(t.now.thread), make(chan struct{})
-		t.shields.Go(func() { shield(thread, seized) })
+		t.shields.Go(func() { t.shield(thread, seized) })
 		<-seized
 	}
 }
 
+// examineDebugger makes way for a watched process that would trace another, as LeakSanitizer does.
+func (t *trace) examineDebugger() {
+	if t.watcher != nil {
+		t.dropShields()
+	}
+}
+
+// dropShields returns once no process is under a shield, and sets none from then on.
+func (t *trace) dropShields() {
+	if !t.unshielded {
+		t.unshielded = true
+		close(t.drop)
+		t.shields.Wait()
+	}
+}
+
 // shield serves the process of a thread, and returns when nothing is left to shield.
-func shield(thread int, seized chan<- struct{}) {
-	runtime.LockOSThread() // a tracer is a thread
-	defer runtime.UnlockOSThread()
+func (t *trace) shield(thread int, seized chan<- struct{}) {
+	if t.watcher == nil {
+		runtime.LockOSThread() // a tracer is a thread
+		defer runtime.UnlockOSThread()
+		serveShield(thread, seized, 0, nil)
+		return
+	}
+	// Only the end of a thread frees all that it traces at once, so this one must be able to hear of t.drop.
+	stops := make(chan os.Signal, 1)
+	signal.Notify(stops, unix.SIGCHLD)
+	defer signal.Stop(stops)
+	onDoomedThread(func() {
+		serveShield(thread, seized, unix.WNOHANG, func() bool {
+			select {
+			case <-stops:
+				return true
+			case <-t.drop:
+				return false
+			}
+		})
+	})
+}
+
+// onDoomedThread calls do on a thread of its own, and returns once the kernel is done with that.
+func onDoomedThread(do func()) {
+	ended := make(chan int)
+	go func() {
+		runtime.LockOSThread()
+		if unix.Gettid() == unix.Getpid() { // Go never ends the first thread
+			defer runtime.UnlockOSThread()
+			onDoomedThread(do)
+			close(ended)
+			return
+		}
+		do()
+		ended <- unix.Gettid()
+	}()
+	for thread := <-ended; thread != 0 && unix.Tgkill(unix.Getpid(), thread, 0) == nil; { // no event tells of a thread's end
+		time.Sleep(50 * time.Microsecond)
+	}
+}
+
+// serveShield calls await whenever it would block with WNOHANG among its options, and ends if that says false.
+func serveShield(thread int, seized chan<- struct{}, options int, await func() bool) {
 	if seize(thread) { // or else it has a shield already
 		others, _ := os.ReadDir("/proc/" + strconv.Itoa(thread) + "/task") // fails if it has been killed
 		for _, other := range others {
@@ -60,11 +123,11 @@ func shield(thread int, seized chan<- struct{}) {
 	for {
 		// These options match all that this thread traces, and no child of the caller that ends with SIGCHLD.
 		var status unix.WaitStatus
-		stopped, err := unix.Wait4(-1, &status, unix.WCLONE|unix.WNOTHREAD, nil)
-		if err == nil && status.Stopped() {
-			resume(stopped, status)
-		} else if err != nil && err != unix.EINTR {
+		stopped, err := unix.Wait4(-1, &status, unix.WCLONE|unix.WNOTHREAD|options, nil)
+		if err != nil && err != unix.EINTR || err == nil && stopped == 0 && !await() {
 			return
+		} else if err == nil && stopped != 0 && status.Stopped() {
+			resume(stopped, status)
 		}
 	}
 }

@@ -24,17 +24,19 @@ type View struct {
 	System string
 	// Own lists the step's directories that cover System, or are missing from it.
 	Own []string
+	// Bare says that the step has nothing of System but /dev and /proc.
+	Bare bool
 }
 
 // A notification is the kernel's struct seccomp_notif.
 type notification struct {
-	id        uint64
-	thread    uint32
-	_         uint32
-	number    uint32
-	_         uint32
-	after     uint64 // the address of the next instruction
-	arguments [6]uint64
+	id           uint64
+	thread       uint32
+	_            uint32
+	number       uint32
+	architecture uint32
+	after        uint64 // the address of the next instruction
+	arguments    [6]uint64
 }
 
 // A response is the kernel's struct seccomp_notif_resp.
@@ -60,7 +62,14 @@ type trace struct {
 	key      []byte
 	text     [unix.PathMax]byte // from the step's memory
 	target   [unix.PathMax]byte // of a link
-	shields  sync.WaitGroup
+
+	shields    sync.WaitGroup
+	drop       chan struct{} // closed to end them
+	unshielded bool
+
+	watcher func(Access, Use) // nil but for Watch
+	use     Use               // of the held call
+	stop    int               // a descriptor, or -1
 }
 
 // Trace serves the listener of a Filter until no process is under it, and closes it.
@@ -68,11 +77,39 @@ type trace struct {
 //
 // It keeps a thread and one of GOMAXPROCS busy. The caller must be allowed to ptrace the step.
 func Trace(listener int, view View, mustPoll bool) (Report, error) {
-	t := &trace{
-		View: view, listener: listener, streak: streak{moving: map[uint32]bool{}},
+	t := newTrace(listener, view, -1)
+	defer t.shields.Wait()
+	return t.serve(mustPoll)
+}
+
+// Watch is Trace for processes that run on this machine as they are, under a WatchFilter. It tells
+// watcher of each access before that happens, and returns once the descriptor stop can be read.
+// What it reports is why it may have missed something, or "". Talking to another machine counts as that.
+func Watch(listener, stop int, watcher func(Access, Use)) (unsure string, _ error) {
+	t := newTrace(listener, View{Bare: true, Own: []string{"/dev/shm"}}, stop)
+	t.watcher = watcher
+	defer t.dropShields()
+	report, err := t.serve(true)
+	return report.Unsure, err
+}
+
+// Release lets every call that comes to a listener go on unexamined, for as long as it has processes.
+func Release(listener int) error {
+	t := newTrace(listener, View{}, -1)
+	t.unshielded, t.report.Unsure = true, "nobody is watching"
+	_, err := t.serve(true)
+	return err
+}
+
+func newTrace(listener int, view View, stop int) *trace {
+	return &trace{
+		View: view, listener: listener, stop: stop, streak: streak{moving: map[uint32]bool{}}, drop: make(chan struct{}),
 		recorded: map[Access]bool{}, settled: map[string]bool{}, entries: map[string]entry{},
 	}
-	defer t.shields.Wait()
+}
+
+func (t *trace) serve(mustPoll bool) (Report, error) {
+	listener := t.listener
 	defer t.streak.end()
 	defer unix.Close(listener)
 	// Step and tracer take turns on one processor, which spares waking another. Kernels before 6.6 refuse.
@@ -99,11 +136,11 @@ func Trace(listener int, view View, mustPoll bool) (Report, error) {
 
 // deserted waits for a call, and reports whether instead the last process has ended.
 func (t *trace) deserted(milliseconds int) bool {
-	fds := []unix.PollFd{{Fd: int32(t.listener), Events: unix.POLLIN}}
+	fds := []unix.PollFd{{Fd: int32(t.listener), Events: unix.POLLIN}, {Fd: int32(t.stop), Events: unix.POLLIN}}
 	for {
 		// POLLERR alone means that a signal met the wait for the listener's lock.
 		if _, err := unix.Poll(fds, milliseconds); err != unix.EINTR && fds[0].Revents != unix.POLLERR {
-			return fds[0].Revents&unix.POLLHUP != 0
+			return fds[0].Revents&unix.POLLHUP != 0 || fds[1].Revents != 0
 		}
 	}
 }
@@ -131,7 +168,9 @@ func (t *trace) doubt(reason string) {
 }
 
 func (t *trace) record(access Access) {
-	if !t.recorded[access] {
+	if t.watcher != nil {
+		t.watcher(access, t.use)
+	} else if !t.recorded[access] {
 		t.recorded[access] = true
 		t.add(access)
 	}

@@ -59,7 +59,7 @@ func (t *trace) walk(rest string, follow bool) ending {
 		next := at + "/" + name
 		var target string
 		switch last := rest == "" && !end.follow; {
-		case slices.Contains(t.Own, next):
+		case slices.Contains(t.Own, next) || t.Bare && at == "" && name != "dev" && name != "proc":
 			end.where, end.path = beyond, next+rest
 			return end
 		case t.leadsToOwn(next) || at == "/proc":
