@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quarrylabs/quarry/internal/client"
+	"github.com/quarrylabs/quarry/internal/safe"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -27,7 +28,7 @@ STEP is a name, or an id from 'quarry steps'.`,
   quarry logs "$id" test/unit --raw > unit.log`,
 		Args: buildAndStep,
 		RunE: c.runWithClient(func(ctx context.Context, farm *client.Client, args []string) error {
-			printed := &textStream{emit: func(text string) error {
+			printed := &safe.Stream{Emit: func(text string) error {
 				switch {
 				case c.json:
 					c.printJSON(logJSON{text})

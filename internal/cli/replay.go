@@ -15,6 +15,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/client"
 	"github.com/quarrylabs/quarry/internal/insight/replay"
 	shellline "github.com/quarrylabs/quarry/internal/ninja/command"
+	"github.com/quarrylabs/quarry/internal/safe"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -76,7 +77,7 @@ func (c *console) replayShell(ctx context.Context, r *replay.Replay, resolved *w
 }
 
 func (c *console) replayCommand(ctx context.Context, r *replay.Replay, resolved *wire.ResolvedStep) error {
-	printed := &textStream{emit: func(text string) error {
+	printed := &safe.Stream{Emit: func(text string) error {
 		_, err := io.WriteString(c.stderr, safeText(text))
 		return err
 	}}

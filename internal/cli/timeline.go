@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"os"
-	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -85,7 +84,7 @@ func writePerfetto(path string, build *wire.BuildTimeline) error {
 
 func (c *console) printCriticalPath(build *wire.BuildTimeline) {
 	legs, total := timeline.CriticalPath(build)
-	coarse := slices.ContainsFunc(build.GetSpans(), (*wire.Span).GetCoarse)
+	coarse := timeline.Lost(build)
 	if c.json {
 		answer := timelineJSON{toSummaryJSON(build.GetBuild()), seconds(build.GetNow()), coarse, toPhasesJSON(total), []legJSON{}}
 		for _, leg := range legs {
@@ -99,26 +98,11 @@ func (c *console) printCriticalPath(build *wire.BuildTimeline) {
 	c.printLine("Build %s took %s and waited for %s, %d of them on its critical path.",
 		build.GetBuild().GetId(), took(build.GetNow()), count(int64(len(build.GetSpans())), "step"), len(legs))
 	if coarse {
-		c.printLine("Some timings were lost, as in a change of leader. For the steps marked ~, RUN includes storing, and EVALUATE queueing and staging.")
+		c.printLine("%s", timeline.LostWarning)
 	}
-	c.printRow("EVALUATE", "QUEUE", "STAGE", "RUN", "STORE", "RECORD", "BUILDER", "STEP")
+	c.printRow(append(timeline.Headings(), "BUILDER", "STEP")...)
 	for _, leg := range legs {
-		name := string(leg.GetName())
-		if leg.GetCoarse() {
-			name = "~ " + name
-		}
-		if leg.GetState() != wire.SpanRan {
-			name += " (" + leg.GetState() + ")"
-		}
-		c.printPhases(leg.Phases, leg.GetBuilder(), name)
+		c.printRow(append(leg.Phases.Cells(), leg.GetBuilder(), timeline.Label(leg.Span))...)
 	}
-	c.printPhases(total, "", "(in all)")
-}
-
-func (c *console) printPhases(phases timeline.Phases, more ...string) {
-	var cells []string
-	for _, duration := range phases {
-		cells = append(cells, took(duration))
-	}
-	c.printRow(append(cells, more...)...)
+	c.printRow(append(total.Cells(), "", "(in all)")...)
 }

@@ -11,72 +11,62 @@ import (
 
 const buildsPerPage = 50
 
+type buildsFilter struct {
+	User, State string
+	before      uint64
+}
+
+func (f buildsFilter) request() *wire.BuildsRequest {
+	request := &wire.BuildsRequest{Limit: buildsPerPage, Before: f.before}
+	switch f.State {
+	case wire.StateAccepted, wire.StateSucceeded, wire.StateFailed:
+		request.State = f.State
+	}
+	if f.User != "" {
+		request.User = []byte(f.User)
+	}
+	return request
+}
+
 type buildsView struct {
 	*wire.BuildsPage
-	Totals      totals
-	User, State string
+	Filter buildsFilter
+	Totals totals
 }
 
-func (d *Dashboard) builds(r *http.Request) (view buildsView, err error) {
-	query := r.URL.Query()
-	view.User, view.State = query.Get("user"), query.Get("state")
-	request := &wire.BuildsRequest{Limit: buildsPerPage}
-	switch view.State {
-	case "accepted", "succeeded", "failed":
-		request.State = view.State
-	}
-	request.Before, _ = strconv.ParseUint(query.Get("before"), 10, 64) // or else from the newest
-	if view.User != "" {
-		request.User = []byte(view.User)
-	}
-	snapshot, err := promptly(r, d.farm.Snapshot)
-	if err != nil {
-		return view, err
-	}
-	view.Totals = total(snapshot)
-	view.BuildsPage, err = promptly(r, func(ctx context.Context) (*wire.BuildsPage, error) { return d.farm.Builds(ctx, request) })
-	return view, err
+func (d *Dashboard) builds(r *http.Request, now *health) (buildsView, error) {
+	filter := buildsFilter{User: r.FormValue("user"), State: r.FormValue("state")}
+	filter.before, _ = strconv.ParseUint(r.FormValue("before"), 10, 64) // or else from the newest
+	builds, err := d.ask.builds(filter)
+	return buildsView{builds, filter, total(now.snapshot)}, err
 }
 
-type buildView struct {
+type buildState struct {
 	*wire.BuildWaits
 	Result *client.Result // nil until it has ended
 }
 
-func (d *Dashboard) build(r *http.Request) (view buildView, err error) {
-	id := r.PathValue("id")
-	view.BuildWaits, err = promptly(r, func(ctx context.Context) (*wire.BuildWaits, error) { return d.farm.Waits(ctx, id) })
-	if err == nil && view.GetBuild().GetState() != "accepted" {
-		view.Result, err = d.farm.Wait(r.Context(), id, nil)
+func loadBuild(ctx context.Context, farm *client.Client, id string) (build buildState, err error) {
+	if build.BuildWaits, err = farm.Waits(ctx, id); err == nil && build.GetBuild().GetState() != wire.StateAccepted {
+		build.Result, err = farm.Wait(ctx, id, nil)
+	}
+	return build, err
+}
+
+// stage says whether the build that a request names has ended.
+func (d *Dashboard) stage(r *http.Request) (buildStage, error) {
+	build, err := d.ask.build(r.PathValue("id"))
+	return buildStage{r.PathValue("id"), build.Result != nil}, err
+}
+
+type buildView struct {
+	buildState
+	Failure *failureView
+}
+
+func (d *Dashboard) build(r *http.Request, _ *health) (view buildView, err error) {
+	if view.buildState, err = d.ask.build(r.PathValue("id")); err == nil && view.Result != nil {
+		view.Failure = d.failure(r.PathValue("id"), view.Result.Failure)
 	}
 	return view, err
-}
-
-// A stepView names a step to the leader by Step, which may be an id, and to the reader by Name.
-type stepView struct{ Build, Step, Name string }
-
-func (d *Dashboard) step(r *http.Request) (stepView, error) {
-	view := stepView{r.PathValue("id"), r.FormValue("step"), r.FormValue("name")}
-	if view.Name == "" {
-		view.Name = view.Step
-	}
-	return view, nil
-}
-
-// log streams a step's output as plain text, until the step ends.
-func (d *Dashboard) log(w http.ResponseWriter, r *http.Request) {
-	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
-	note := func(text string) { _, _ = w.Write([]byte("[" + text + "]\n")) }
-	err := d.farm.Log(r.Context(), r.PathValue("id"), r.FormValue("step"), true, func(piece *wire.LogPiece) error {
-		if len(piece.GetNote()) > 0 {
-			note(name(string(piece.GetNote())))
-		}
-		if _, err := w.Write(piece.GetData()); err != nil {
-			return err
-		}
-		return http.NewResponseController(w).Flush()
-	})
-	if err != nil {
-		note(explain(err))
-	}
 }

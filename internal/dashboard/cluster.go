@@ -2,11 +2,9 @@ package dashboard
 
 import (
 	"cmp"
-	"errors"
 	"net/http"
 	"slices"
 
-	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/trust"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -23,16 +21,6 @@ const (
 type totals struct {
 	Builds, Running, Waiting int64
 	Builders, Slots, Busy    int64 // of those that take work
-	Ailing, Cramped          int64 // schedulers and cache nodes
-}
-
-func healthy(node *wire.NodeStatus) bool {
-	return node.GetUp() && node.GetSynced() && node.GetProblem() == ""
-}
-
-// cramped has the threshold of the alert QuarryDiskLow.
-func cramped(node *wire.NodeStatus) bool {
-	return float64(node.GetDiskAvailable()) < 0.15*float64(node.GetDiskSize())
 }
 
 func total(snapshot *wire.ClusterSnapshot) totals {
@@ -41,13 +29,8 @@ func total(snapshot *wire.ClusterSnapshot) totals {
 		t.Builds += queue.GetBuilds()
 	}
 	for _, node := range snapshot.GetStatus().GetNodes() {
-		switch builder := node.GetRole() == string(trust.RoleBuilder); {
-		case builder && healthy(node):
+		if node.GetRole() == string(trust.RoleBuilder) && healthy(node) {
 			t.Builders, t.Slots, t.Busy = t.Builders+1, t.Slots+int64(node.GetSlots()), t.Busy+int64(node.GetBusy())
-		case !builder && !healthy(node):
-			t.Ailing++
-		case cramped(node):
-			t.Cramped++
 		}
 	}
 	return t
@@ -76,10 +59,9 @@ type queueView struct {
 	Totals totals
 }
 
-func (d *Dashboard) queue(r *http.Request) (queueView, error) {
-	snapshot, err := promptly(r, d.farm.Snapshot)
-	slices.SortStableFunc(snapshot.GetQueues(), func(a, b *wire.UserQueue) int { return cmp.Compare(b.GetWaiting(), a.GetWaiting()) })
-	return queueView{first(maxQueueRows, snapshot.GetQueues()), total(snapshot)}, err
+func queue(_ *http.Request, now *health) (queueView, error) {
+	queues := slices.SortedStableFunc(slices.Values(now.snapshot.GetQueues()), func(a, b *wire.UserQueue) int { return cmp.Compare(b.GetWaiting(), a.GetWaiting()) })
+	return queueView{first(maxQueueRows, queues), total(now.snapshot)}, nil
 }
 
 type builderView struct {
@@ -95,11 +77,10 @@ type buildersView struct {
 	Name                 string
 }
 
-func (d *Dashboard) builders(r *http.Request) (buildersView, error) {
-	snapshot, err := promptly(r, d.farm.Snapshot)
-	view := buildersView{Totals: total(snapshot), Name: r.FormValue("name")}
+func builders(r *http.Request, now *health) (buildersView, error) {
+	view := buildersView{Totals: total(now.snapshot), Name: r.FormValue("name")}
 	var well, unwell []builderView
-	for _, node := range ofRole(snapshot.GetStatus(), trust.RoleBuilder) {
+	for _, node := range ofRole(now.status, trust.RoleBuilder) {
 		slots, busy := max(int64(node.GetSlots()), 1), int64(node.GetBusy())
 		builder := builderView{node, slots, busy, min((4*busy+slots-1)/slots, 4)}
 		view.All = append(view.All, builder)
@@ -112,28 +93,23 @@ func (d *Dashboard) builders(r *http.Request) (buildersView, error) {
 		}
 	}
 	view.excerpt = first(maxBuilderRows, append(unwell, well...))
-	return view, err
+	return view, nil
 }
 
 type cachesView struct {
 	Leader             string
 	Caches, Schedulers []*wire.NodeStatus
 	Whole              bool // every cache node holds all that it should
+	Bucket             bool // the nodes are gateways to one
 }
 
 // caches needs no leader, since it shows why there is none.
-func (d *Dashboard) caches(r *http.Request) (cachesView, error) {
-	snapshot, err := promptly(r, d.farm.Snapshot)
-	status := snapshot.GetStatus()
-	if errors.Is(err, errNoLeader) {
-		status, err = d.farm.Status(r.Context())
+func caches(_ *http.Request, now *health) (cachesView, error) {
+	if now.status == nil {
+		return cachesView{}, now.err
 	}
-	view := cachesView{Leader: status.GetLeader(), Caches: ofRole(status, trust.RoleCache), Schedulers: ofRole(status, trust.RoleScheduler)}
+	view := cachesView{Leader: now.status.GetLeader(), Caches: ofRole(now.status, trust.RoleCache), Schedulers: ofRole(now.status, trust.RoleScheduler)}
 	view.Whole = !slices.ContainsFunc(view.Caches, func(node *wire.NodeStatus) bool { return !node.GetSynced() })
-	return view, err
-}
-
-func (d *Dashboard) conflicts(r *http.Request) (excerpt[step.Conflict], error) {
-	conflicts, err := d.farm.Conflicts(r.Context())
-	return first(maxConflictRows, conflicts), err
+	view.Bucket = slices.ContainsFunc(view.Caches, (*wire.NodeStatus).GetBucket)
+	return view, nil
 }

@@ -8,24 +8,29 @@
 //   - No request changes anything.
 //   - Users' text is escaped by html/template or set as textContent, and the content
 //     security policy allows no script or style but the embedded files.
+//
+// A browser opens only six connections to one host, so no request waits for news: pages poll.
+// All tabs share each answer (questions.go) and each live log (follower.go), so more tabs cost the cluster nothing.
 package dashboard
 
 import (
 	"bytes"
-	"context"
 	"crypto/rand"
 	"crypto/subtle"
 	"embed"
+	"encoding/json"
 	"errors"
 	"html/template"
 	"net/http"
 	"net/netip"
 	"net/url"
 	"strings"
-	"time"
+
+	"github.com/maypok86/otter/v2"
 
 	"github.com/quarrylabs/quarry/internal/client"
 	"github.com/quarrylabs/quarry/internal/rpc/leader"
+	"github.com/quarrylabs/quarry/internal/safe"
 )
 
 //go:embed assets pages
@@ -34,12 +39,11 @@ var files embed.FS
 const securityPolicy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
 	"form-action 'self'; base-uri 'none'; frame-ancestors 'none'"
 
-// leaderPatience rides out an election, and then lets a page say that there is no leader.
-const leaderPatience = 4 * time.Second
-
 // A Dashboard is an http.Handler for a loopback address.
 type Dashboard struct {
 	farm      *client.Client
+	ask       questions
+	followers *otter.Cache[stepName, *follower]
 	secret    string
 	templates *template.Template
 	routes    http.Handler
@@ -47,17 +51,20 @@ type Dashboard struct {
 
 // New returns a dashboard with a fresh secret.
 func New(farm *client.Client) *Dashboard {
-	d := &Dashboard{farm: farm, secret: rand.Text()}
+	d := &Dashboard{farm: farm, ask: newQuestions(farm), followers: newFollowers(), secret: rand.Text()}
 	d.templates = template.Must(template.New("").Funcs(formats()).Funcs(template.FuncMap{"root": d.Root}).ParseFS(files, "pages/*.html"))
 	mux := http.NewServeMux()
-	mux.Handle("GET /{$}", page(d, "builds", d.builds))
-	mux.Handle("GET /builds/{id}", ofBuild(page(d, "build", d.build)))
-	mux.Handle("GET /builds/{id}/step", ofBuild(page(d, "step", d.step)))
-	mux.Handle("GET /queue", page(d, "queue", d.queue))
-	mux.Handle("GET /builders", page(d, "builders", d.builders))
-	mux.Handle("GET /caches", page(d, "caches", d.caches))
-	mux.Handle("GET /conflicts", page(d, "conflicts", d.conflicts))
-	mux.Handle("GET /builds/{id}/timeline", ofBuild(d.timeline))
+	mux.Handle("GET /{$}", page(d, "Builds", "builds", led(d.builds)))
+	mux.Handle("GET /builds/{id}", ofBuild(page(d, "Builds", "build", led(d.build))))
+	mux.Handle("GET /builds/{id}/listing", ofBuild(page(d, "Builds", "listing", led(d.listing))))
+	mux.Handle("GET /builds/{id}/step", ofBuild(page(d, "Builds", "step", led(d.step))))
+	mux.Handle("GET /queue", page(d, "Queue", "queue", led(queue)))
+	mux.Handle("GET /builders", page(d, "Builders", "builders", led(builders)))
+	mux.Handle("GET /caches", page(d, "Caches", "caches", caches))
+	mux.Handle("GET /conflicts", page(d, "Conflicts", "conflicts", led(d.conflicts)))
+	mux.Handle("GET /health", page(d, "Health", "health", func(*http.Request, *health) (struct{}, error) { return struct{}{}, nil }))
+	mux.Handle("GET /builds/{id}/timeline", ofBuild(data(d, d.timeline)))
+	mux.Handle("GET /builds/{id}/tail", ofBuild(data(d, d.tail)))
 	mux.Handle("GET /builds/{id}/log", ofBuild(d.log))
 	mux.Handle("GET /assets/{file}", http.FileServerFS(files))
 	d.routes = http.StripPrefix("/"+d.secret, mux)
@@ -102,23 +109,54 @@ func ofBuild(serve http.HandlerFunc) http.HandlerFunc {
 	}
 }
 
+// A frame is what a page's template gets: its own view, and the warnings that head every page.
+type frame[View any] struct {
+	Section string
+	Alerts  []alert
+	View    View
+}
+
 // page fills the template of that name with what load returns.
-func page[View any](d *Dashboard, name string, load func(*http.Request) (View, error)) http.HandlerFunc {
+func page[View any](d *Dashboard, section, name string, load func(*http.Request, *health) (View, error)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		var html bytes.Buffer
-		code := http.StatusOK
-		view, err := load(r)
+		code, now := http.StatusOK, d.health()
+		view, err := load(r, now)
 		if err == nil {
-			err = d.templates.ExecuteTemplate(&html, name+".html", view)
+			err = d.templates.ExecuteTemplate(&html, name+".html", frame[View]{section, now.alerts(), view})
 		}
 		if err != nil {
 			html.Reset()
 			code = statusOf(err)
-			_ = d.templates.ExecuteTemplate(&html, "error.html", errorView{explain(err), code == http.StatusServiceUnavailable}) // it cannot fail
+			failure := errorView{explain(err), code == http.StatusServiceUnavailable}
+			_ = d.templates.ExecuteTemplate(&html, "error.html", frame[errorView]{section, now.alerts(), failure}) // it cannot fail
 		}
 		w.Header().Set("Content-Type", "text/html; charset=utf-8")
 		w.WriteHeader(code)
 		_, _ = html.WriteTo(w)
+	}
+}
+
+// led is for a page that needs the leader. Without one it fails at once, and holds none of the browser's few connections.
+func led[View any](load func(*http.Request, *health) (View, error)) func(*http.Request, *health) (View, error) {
+	return func(r *http.Request, now *health) (view View, err error) {
+		if now.err != nil {
+			return view, now.err
+		}
+		return load(r, now)
+	}
+}
+
+// data serves what load returns as JSON, for a page's scripts.
+func data[Value any](d *Dashboard, load func(*http.Request, *health) (Value, error)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		value, err := led(load)(r, d.health())
+		if err != nil {
+			http.Error(w, explain(err), statusOf(err))
+			return
+		}
+		w.Header().Set("Content-Type", "application/json")
+		_ = json.NewEncoder(w).Encode(value) // the browser has gone
 	}
 }
 
@@ -127,26 +165,22 @@ type errorView struct {
 	Passing bool // so the page asks again
 }
 
-var errNoLeader = errors.New("no scheduler answers as the leader")
+func isBadInput(err error) bool {
+	_, bad := errors.AsType[*client.InputError](err)
+	return bad
+}
 
-// promptly is for questions that the leader answers at once.
-func promptly[Answer any](r *http.Request, ask func(context.Context) (Answer, error)) (Answer, error) {
-	ctx, cancel := context.WithTimeout(r.Context(), leaderPatience)
-	defer cancel()
-	answer, err := ask(ctx)
-	if err != nil && ctx.Err() != nil {
-		err = errNoLeader
-	}
-	return answer, err
+func isRefusal(err error) bool {
+	return errors.Is(err, client.ErrNotAllowed) || errors.Is(err, leader.ErrRefused)
 }
 
 func statusOf(err error) int {
-	if _, ok := errors.AsType[*client.InputError](err); ok {
+	if isBadInput(err) {
 		return http.StatusNotFound
-	} else if errors.Is(err, client.ErrNotAllowed) || errors.Is(err, leader.ErrRefused) {
+	} else if isRefusal(err) {
 		return http.StatusForbidden
 	}
 	return http.StatusServiceUnavailable
 }
 
-func explain(err error) string { return name(err.Error()) }
+func explain(err error) string { return safe.Text(shorten(err.Error())) }

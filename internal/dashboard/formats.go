@@ -3,46 +3,49 @@ package dashboard
 import (
 	"fmt"
 	"html/template"
-	"regexp"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/insight/timeline"
 	"github.com/quarrylabs/quarry/internal/safe"
 )
 
 // maxNameBytes keeps a page small whatever its names are.
-const maxNameBytes = 400
+const maxNameBytes = 1024
 
 func formats() template.FuncMap {
 	return template.FuncMap{
-		"name":    name,
-		"bytes":   func(text []byte) string { return string(text) },
-		"text":    printed,
-		"number":  number,
-		"size":    size,
-		"span":    span,
-		"percent": percent,
-		"few":     func(outputs []content.Entry) []content.Entry { return first(maxOutputRows, outputs).Rows },
-		"cramped": cramped,
-		"minus":   func(a, b int64) int64 { return a - b },
-		"plus":    func(a, b int64) int64 { return a + b },
-		"since":   func(microseconds int64) int64 { return time.Now().UnixMicro() - microseconds },
-		"clock":   func(microseconds int64) string { return time.UnixMicro(microseconds).Format("Jan 2, 15:04:05") },
+		"name":     name,
+		"bytes":    func(text []byte) string { return string(text) },
+		"text":     safe.Plain,
+		"number":   number,
+		"size":     size,
+		"span":     span,
+		"percent":  percent,
+		"few":      func(outputs []content.Entry) []content.Entry { return first(maxOutputRows, outputs).Rows },
+		"cramped":  cramped,
+		"minus":    func(a, b int64) int64 { return a - b },
+		"plus":     func(a, b int64) int64 { return a + b },
+		"since":    func(microseconds int64) int64 { return time.Now().UnixMicro() - microseconds },
+		"clock":    func(microseconds int64) string { return clock(time.UnixMicro(microseconds)) },
+		"when":     clock,
+		"headings": timeline.Headings,
 	}
 }
 
-func name(text string) string {
-	if len(text) > maxNameBytes {
-		text = text[:maxNameBytes] + "…"
+func name(text string) string { return safe.Name(shorten(text)) }
+
+// shorten keeps both ends, since paths differ at either.
+func shorten(text string) string {
+	if len(text) <= maxNameBytes {
+		return text
 	}
-	return safe.Name(text)
+	return strings.ToValidUTF8(text[:maxNameBytes/2], "") + "…" + strings.ToValidUTF8(text[len(text)-maxNameBytes/2:], "")
 }
 
-// printed is for a step's output, whose colours would only be noise.
-func printed(text string) string {
-	return safe.Text(regexp.MustCompile(`\x1b\[[0-9;]*[mK]`).ReplaceAllString(text, ""))
-}
+func clock(moment time.Time) string { return moment.Format("Jan 2, 15:04:05") }
 
 func number(n int64) string {
 	if n < 1000 {

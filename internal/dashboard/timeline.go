@@ -1,13 +1,18 @@
 package dashboard
 
 import (
-	"encoding/hex"
-	"encoding/json"
+	"cmp"
 	"net/http"
+	"slices"
+
+	"github.com/quarrylabs/quarry/internal/insight/timeline"
+	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// idPrefixBytes tell a step from the others of its build.
-const idPrefixBytes = 8
+const (
+	maxLongestRows = 20
+	maxPathRows    = 200
+)
 
 // A timelineJSON is what timeline.js draws. Times are microseconds since the build was accepted.
 type timelineJSON struct {
@@ -18,34 +23,114 @@ type timelineJSON struct {
 }
 
 type spanJSON struct {
-	Name    string `json:"name"`
-	ID      string `json:"id"`
-	State   string `json:"state"`
-	Builder string `json:"builder,omitempty"`
-	Wanted  int64  `json:"wanted"`
-	Leased  int64  `json:"leased,omitempty"`
-	Ended   int64  `json:"ended,omitempty"`
-	Stage   int64  `json:"stage,omitempty"`
-	Run     int64  `json:"run,omitempty"`
+	Name    string  `json:"name"`
+	ID      string  `json:"id"`
+	State   string  `json:"state"`
+	Builder string  `json:"builder,omitempty"`
+	Lost    bool    `json:"lost,omitempty"`
+	Wanted  int64   `json:"wanted"`
+	Phases  []int64 `json:"phases"` // from timeline.Queue on
 }
 
-func (d *Dashboard) timeline(w http.ResponseWriter, r *http.Request) {
-	timeline, err := d.farm.Timeline(r.Context(), r.PathValue("id"))
+func (d *Dashboard) loadTimeline(r *http.Request) (buildStage, *wire.BuildTimeline, error) {
+	stage, err := d.stage(r)
 	if err != nil {
-		http.Error(w, explain(err), statusOf(err))
-		return
+		return stage, nil, err
 	}
-	view := timelineJSON{
-		Ended: timeline.GetBuild().GetState() != "accepted", Now: timeline.GetNow(),
-		Spans: make([]spanJSON, len(timeline.GetSpans())), Path: timeline.GetCriticalPath(),
+	build, err := d.ask.timeline(stage)
+	return stage, build, err
+}
+
+func (d *Dashboard) timeline(r *http.Request, _ *health) (timelineJSON, error) {
+	stage, build, err := d.loadTimeline(r)
+	view := timelineJSON{Ended: stage.ended, Now: build.GetNow(), Spans: make([]spanJSON, len(build.GetSpans())), Path: build.GetCriticalPath()}
+	for i, s := range build.GetSpans() {
+		phases := phasesOf(s, build)
+		view.Spans[i] = spanJSON{name(string(s.GetName())), shortID(s.GetId()), s.GetState(), name(s.GetBuilder()), s.GetCoarse(), s.GetWanted(), phases[timeline.Queue:]}
 	}
-	for i, s := range timeline.GetSpans() {
-		view.Spans[i] = spanJSON{
-			Name: name(string(s.GetName())), ID: hex.EncodeToString(s.GetId()[:min(len(s.GetId()), idPrefixBytes)]),
-			State: s.GetState(), Builder: name(s.GetBuilder()),
-			Wanted: s.GetWanted(), Leased: s.GetLeased(), Ended: s.GetEnded(), Stage: s.GetTiming().GetStage(), Run: s.GetTiming().GetRun(),
+	return view, err
+}
+
+func phasesOf(span *wire.Span, build *wire.BuildTimeline) timeline.Phases {
+	return timeline.Divide(span, span.GetWanted(), build.GetNow())
+}
+
+// A listingView is the table of steps below the chart.
+type listingView struct {
+	excerpt[stepRow]
+	Build, Title, Warning string
+	Total                 []string // of the critical path
+}
+
+type stepRow struct {
+	Name, Label, ID, Builder string
+	Cells                    []string // nil if the build did not wait for it
+}
+
+func rowOf(span *wire.Span, phases timeline.Phases) stepRow {
+	return stepRow{string(span.GetName()), timeline.Label(span), shortID(span.GetId()), span.GetBuilder(), phases.Cells()}
+}
+
+func (d *Dashboard) listing(r *http.Request, _ *health) (listingView, error) {
+	stage, build, err := d.loadTimeline(r)
+	view, sought := listingView{Build: stage.id}, r.FormValue("find")
+	if timeline.Lost(build) {
+		view.Warning = timeline.LostWarning
+	}
+	onBuilder := slices.DeleteFunc(slices.Clone(build.GetSpans()), func(span *wire.Span) bool {
+		return span.GetLeased() == 0 || sought != "" && span.GetBuilder() != sought
+	})
+	switch {
+	case err != nil:
+	case sought != "" && len(onBuilder) > 0:
+		view.Title, view.excerpt = "Longest steps on "+name(sought), longest(onBuilder, build)
+	case sought != "":
+		var found *wire.SearchResult
+		found, err = d.ask.search(search{stage, sought})
+		view.Title, view.excerpt = "Steps that match", matches(found, build)
+	case len(build.GetCriticalPath()) > 0:
+		legs, total := timeline.CriticalPath(build)
+		if view.Title, view.Total = "Critical path", total.Cells(); len(legs) > maxPathRows {
+			view.Title, legs = "The end of the critical path", legs[len(legs)-maxPathRows:]
 		}
+		for _, leg := range legs {
+			view.Rows = append(view.Rows, rowOf(leg.Span, leg.Phases))
+		}
+	case len(onBuilder) > 0:
+		view.Title, view.excerpt = "Longest steps", longest(onBuilder, build)
 	}
-	w.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(w).Encode(view) // the browser has gone
+	return view, err
+}
+
+func longest(spans []*wire.Span, build *wire.BuildTimeline) (rows excerpt[stepRow]) {
+	busy := func(span *wire.Span) int64 {
+		return cmp.Or(span.GetEnded(), build.GetNow()) - max(span.GetLeased(), span.GetWanted())
+	}
+	slices.SortStableFunc(spans, func(a, b *wire.Span) int { return cmp.Compare(busy(b), busy(a)) })
+	shown := first(maxLongestRows, spans)
+	for _, span := range shown.Rows {
+		rows.Rows = append(rows.Rows, rowOf(span, phasesOf(span, build)))
+	}
+	rows.More = shown.More
+	return rows
+}
+
+func matches(found *wire.SearchResult, build *wire.BuildTimeline) (rows excerpt[stepRow]) {
+	spans := make(map[timeline.Key]*wire.Span, len(build.GetSpans()))
+	for _, span := range build.GetSpans() {
+		spans[timeline.KeyOf(span.GetId())] = span
+	}
+	for _, line := range found.GetSteps() {
+		row := stepRow{ID: shortID(line.GetId()), Builder: line.GetEntry().GetBuilder()}
+		how := line.GetHow()
+		if span := spans[timeline.KeyOf(line.GetId())]; span != nil {
+			row, how = rowOf(span, phasesOf(span, build)), span.GetState()
+		}
+		// The span may carry the name of another step of the same identity.
+		row.Name = string(line.GetName())
+		row.Label = timeline.Label(&wire.Span{Name: line.GetName(), State: how, Coarse: spans[timeline.KeyOf(line.GetId())].GetCoarse()})
+		rows.Rows = append(rows.Rows, row)
+	}
+	rows.More = found.GetTotal() - int64(len(rows.Rows))
+	return rows
 }

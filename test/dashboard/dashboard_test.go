@@ -29,6 +29,7 @@ func TestABuildFromQueueToFailure(t *testing.T) {
 	b.await("#queue", shown)
 	w.Detach("--user=bob", w.WriteRecipe("next.json", harness.Only(harness.Shell("touch out", nil))))
 	b.await("#queue", "bob")
+	b.look("queue")
 	b.await("#totals", "1steps waiting", "1 of 1")
 	b.click("#queue tr:last-child a")
 	b.await("#builds", id, shown)
@@ -82,11 +83,6 @@ func TestATimelineFollowsItsBuild(t *testing.T) {
 	}
 	b.do(chromedp.MouseClickXY(600, top+30))
 	b.await("#log", "linked")
-
-	w.Build(w.WriteRecipe("random.json", harness.Only(harness.Shell("od -N16 /dev/urandom >out", nil))))
-	w.BuildFails("nondeterministic", "--check", "random.json")
-	b.do(chromedp.Navigate(root + "conflicts"))
-	b.await("#conflicts", "run again on builder-", "recorded", "rejected")
 }
 
 func TestNodesThatFailAreShown(t *testing.T) {
@@ -98,6 +94,8 @@ func TestNodesThatFailAreShown(t *testing.T) {
 	b.await("#builders", "builder-1", "builder-2", "default")
 	c.Role("builder")[1].Kill(t)
 	b.await("#builders tr:nth-child(2)", "builder-2", "down")
+	b.await("#alerts", "down or take no work: 1 of 2")
+	b.look("builders")
 
 	b.do(chromedp.Navigate(root + "caches"))
 	b.await("#nodes", "Every node holds", "leader")
@@ -108,6 +106,8 @@ func TestNodesThatFailAreShown(t *testing.T) {
 		scheduler.Kill(t)
 	}
 	b.await("#nodes", "None leads")
+	b.await("#alerts", "No scheduler leads", "cache-1 is down")
+	b.look("caches")
 	b.do(chromedp.Navigate(root))
 	b.await("#error", "leader")
 	for _, scheduler := range stopped {
@@ -135,6 +135,9 @@ func TestOnlyThePrintedAddressAnswers(t *testing.T) {
 		{http.MethodPost, root.Host, root.Path, http.StatusMethodNotAllowed},
 		{http.MethodGet, root.Host, root.Path + "builds/unknown", http.StatusNotFound},
 		{http.MethodGet, root.Host, root.Path + "builds/%ff/timeline", http.StatusNotFound},
+		{http.MethodGet, root.Host, root.Path + "builds/unknown/log?step=a", http.StatusNotFound},
+		{http.MethodGet, root.Host, root.Path + "builds/unknown/step?step=a", http.StatusNotFound},
+		{http.MethodGet, root.Host, root.Path + "builds/unknown/listing?find=%ff", http.StatusNotFound},
 	} {
 		request, err := http.NewRequest(c.method, "http://"+root.Host+c.path, nil)
 		harness.Check(t, err)

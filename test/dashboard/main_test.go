@@ -5,7 +5,9 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -46,8 +48,15 @@ func startBrowser(t *testing.T) browser {
 		chromedp.ExecPath(program), chromedp.WindowSize(1280, 900), chromedp.WSURLReadTimeout(harness.Patience))
 	ctx, stop := chromedp.NewExecAllocator(context.Background(), options...)
 	t.Cleanup(stop)
-	ctx, closeTab := chromedp.NewContext(ctx)
-	b := browser{t, ctx}
+	return browser{t, ctx}.newTab()
+}
+
+// newTab opens a window, so that all tabs count as visible. They share the browser's connections.
+func (b browser) newTab() browser {
+	t := b.t
+	t.Helper()
+	ctx, closeTab := chromedp.NewContext(b.ctx, chromedp.WithNewWindow(true))
+	b.ctx = ctx
 	b.do(chromedp.Navigate("about:blank"))
 	messages, heard := chromedp.Console(ctx), make(chan struct{})
 	go func() {
@@ -97,4 +106,52 @@ func (b browser) await(selector string, texts ...string) {
 func (b browser) click(selector string) {
 	b.t.Helper()
 	evaluate[bool](b, fmt.Sprintf("document.querySelector(%q).click(), true", selector))
+}
+
+func (b browser) open(url string) { b.t.Helper(); b.do(chromedp.Navigate(url)) }
+
+func (b browser) resize(width int64) { b.t.Helper(); b.do(chromedp.EmulateViewport(width, 900)) }
+
+func (b browser) text(selector string) string {
+	b.t.Helper()
+	return evaluate[string](b, fmt.Sprintf("document.querySelector(%q).textContent", selector))
+}
+
+// expect takes a condition in JavaScript.
+func (b browser) expect(condition string) {
+	b.t.Helper()
+	if !evaluate[bool](b, condition) {
+		b.t.Errorf("it is not true that %s", condition)
+	}
+}
+
+func (b browser) awaitTrue(condition string) {
+	b.t.Helper()
+	harness.Await(b.t, condition, func() bool {
+		holds, _ := chromedp.Run(b.ctx, chromedp.Evaluate[bool](condition))
+		return holds
+	})
+}
+
+// awaitChange returns once a refresh has changed the element's text.
+func (b browser) awaitChange(selector string) {
+	b.t.Helper()
+	before := b.text(selector)
+	harness.Await(b.t, selector+" to change", func() bool { return b.text(selector) != before })
+}
+
+// look checks that the page fits a phone, a split screen and a laptop. If QUARRY_SCREENSHOTS
+// names a directory, it leaves a picture of each there.
+func (b browser) look(name string) {
+	b.t.Helper()
+	for _, width := range []int64{400, 640, 1280} {
+		b.resize(width)
+		b.awaitTrue(fmt.Sprint("innerWidth == ", width))
+		b.expect("document.documentElement.scrollWidth <= innerWidth")
+		if dir := os.Getenv("QUARRY_SCREENSHOTS"); dir != "" {
+			picture, err := chromedp.Run(b.ctx, chromedp.CaptureScreenshot())
+			harness.Check(b.t, err)
+			harness.Check(b.t, os.WriteFile(filepath.Join(dir, fmt.Sprintf("%s-%d.png", name, width)), picture, 0o644))
+		}
+	}
 }

@@ -82,6 +82,32 @@ func TestCriticalPathLeadsThroughGeneratorsAndMerges(t *testing.T) {
 	equal(t, "the path of a failure", path, "only:failed")
 }
 
+func TestABuildThatOnlySharedStepsHasLostNoTimings(t *testing.T) {
+	c, w := onOwn(t, "--caches=1", "--builders=1", "--slots=4")
+	early, late := harness.NewGate(t), harness.NewGate(t)
+	shared := shell(early.Then("touch out"), nil)
+	first := w.Detach(w.WriteRecipe("first.json", only(shared)))
+	// The second build comes to the shared step only after that has ended, so it never waits for it.
+	second := w.Detach(w.WriteRecipe("second.json", recipe{
+		Steps:   steps{"configure": w.Generator(late.Command(), nil, only(shared))},
+		Outputs: names{"out": "configure^out^out"},
+	}))
+	early.Open()
+	w.Wait(first)
+	late.Open()
+	w.Wait(second)
+
+	check := func() {
+		answer, path := timelineOf(t, w, second)
+		equal(t, "the path", path, "configure:ran")
+		equal(t, "coarse", answer.Coarse, false)
+	}
+	check()
+	awaitStoredTimings(t, c, second)
+	c.Leader(t).Kill(t)
+	check()
+}
+
 func TestTimelineAndLiveLogOutlastAFailover(t *testing.T) {
 	c, w := onOwn(t, "--caches=1", "--builders=1")
 	before := w.Build(w.WriteRecipe("before.json", only(shell("touch out", nil)))).ID

@@ -5,6 +5,7 @@ const axisHeight = 20;
 const maxHeight = 440;
 const maxRowHeight = 22;
 const minLabelHeight = 13;
+const maxLabelLength = 60;
 const minDrag = 5;
 
 export function duration(microseconds) {
@@ -18,7 +19,22 @@ export function duration(microseconds) {
 const clamp = (value, low, high) => Math.min(Math.max(value, low), high);
 const notability = step => step.state === 'failed' ? 2 : step.critical ? 1 : 0;
 
-// A Chart takes steps whose five edges bound their time in line, staging, running and storing.
+// abridge keeps the end of a long name, or else the part that tells it from the others.
+function abridge(name, steps, length) {
+  if (name.length <= length) return name;
+  let differs = 0;
+  for (const {name: other} of steps) {
+    let shared = 0;
+    while (other !== name && shared < name.length && name[shared] === other[shared]) shared++;
+    differs = Math.max(differs, shared);
+  }
+  const tail = name.slice(-length);
+  if (!steps.some(step => step.name !== name && step.name.endsWith(tail))) return `…${tail}`;
+  const start = clamp(differs - Math.floor(length / 2), 0, name.length - length);
+  return `${start > 0 ? '…' : ''}${name.slice(start, start + length)}…`;
+}
+
+// A Chart takes steps whose six edges bound their phases: queue, stage, run, store and record.
 export class Chart {
   #canvas;
   #steps = [];
@@ -122,17 +138,17 @@ export class Chart {
     this.#lines.forEach((step, line) => {
       const y = axisHeight + line * row;
       const edges = step.edges.map(x);
-      ['queued', 'staging', ['running', 'critical', 'failed'][notability(step)], 'storing'].forEach((phase, i) => {
+      ['queued', 'staging', ['running', 'critical', 'failed'][notability(step)], 'storing', 'recording'].forEach((phase, i) => {
         ink(phase);
-        pen.fillRect(edges[i], y, Math.max(edges[i + 1] - edges[i], i === 2 && step.leased ? 1 : 0), row - gap);
+        pen.fillRect(edges[i], y, Math.max(edges[i + 1] - edges[i], i === 2 && step.builder ? 1 : 0), row - gap);
       });
       if (row < minLabelHeight) return;
-      const label = step.name.length > 60 ? `…${step.name.slice(-60)}` : step.name;
+      const label = (step.lost ? '~ ' : '') + abridge(step.name, this.#lines, Math.min(Math.floor(width / 12), maxLabelLength));
       const room = pen.measureText(label).width + 12;
-      const after = edges[4] + room < width;
+      const after = edges[5] + room < width;
       const before = edges[1] > room;
       ink(after || before ? 'text' : 'card');
-      pen.fillText(label, after ? edges[4] + 6 : before ? edges[1] - room + 6 : Math.max(edges[2], 0) + 6, y + (row - gap) / 2 + 1);
+      pen.fillText(label, after ? edges[5] + 6 : before ? edges[1] - room + 6 : Math.max(edges[2], 0) + 6, y + (row - gap) / 2 + 1);
     });
 
     if (this.#drag) {

@@ -1,4 +1,11 @@
-// Keeps a page's data-live elements current, by fetching the page again.
+// Keeps a page and the warnings above it current, and says so when it cannot.
+
+import {morph} from './morph.js';
+
+const healthInterval = 2000;
+// The dashboard answers every question about health within 8 s, so a longer silence is its own.
+const healthPatience = 12000;
+const patience = 70000;
 
 // rest waits, and goes on waiting while nobody can see the page.
 export async function rest(milliseconds) {
@@ -8,41 +15,66 @@ export async function rest(milliseconds) {
   }
 }
 
-// inUse keeps text from vanishing while it is being copied.
-const inUse = element => !getSelection().isCollapsed && getSelection().containsNode(element, true);
+const parse = html => new DOMParser().parseFromString(html, 'text/html');
 
-// refresh returns the time until the next, or 0 if the page will not change again.
-async function refresh() {
-  const response = await fetch(location.href);
-  const fresh = new DOMParser().parseFromString(await response.text(), 'text/html');
-  if (!response.ok) throw new Error(fresh.querySelector('#error')?.textContent ?? fresh.body.textContent);
-  if (document.querySelector('main[data-failed]')) location.reload();
-  let behind = false;
-  for (const element of document.querySelectorAll('[data-live]')) {
-    const next = fresh.getElementById(element.id);
-    if (next.isEqualNode(element)) continue;
-    if (inUse(element)) {
-      behind = true;
-      continue;
-    }
-    const focused = [...element.querySelectorAll('a')].indexOf(document.activeElement);
-    element.replaceWith(next);
-    next.querySelectorAll('a')[focused]?.focus({preventScroll: true});
+// get throws an error that is fit to show, with the response's status if there was one.
+export async function get(url, milliseconds = patience) {
+  let response, text;
+  try {
+    response = await fetch(url, {signal: AbortSignal.timeout(milliseconds)});
+    text = await response.text();
+  } catch {
+    throw new Error("'quarry dashboard' does not answer");
   }
-  return Number(fresh.querySelector('main').dataset.refresh ?? (behind ? 1000 : 0));
+  if (response.ok) return text;
+  const isPage = response.headers.get('Content-Type')?.startsWith('text/html');
+  throw Object.assign(new Error(isPage ? parse(text).getElementById('error').textContent : text.trim()), {status: response.status});
 }
 
-async function keepFresh() {
+export const getPage = async (url, milliseconds) => parse(await get(url, milliseconds));
+
+const failures = new Map(); // the latest of each poll
+
+// poll calls update after each pause that it returns, until that is 0.
+export async function poll(update, pause = 0) {
   const stale = document.getElementById('stale');
-  for (let interval = Number(document.querySelector('main').dataset.refresh ?? 0); interval > 0;) {
-    await rest(interval);
+  do {
+    if (pause) await rest(pause);
     try {
-      interval = await refresh();
-      stale.textContent = '';
+      pause = await update();
+      failures.delete(update);
     } catch (error) {
-      stale.textContent = `Out of date: ${error instanceof TypeError ? "'quarry dashboard' does not answer" : error.message}`;
+      pause = healthInterval;
+      failures.set(update, error.message);
     }
-  }
+    const [failure] = failures.values();
+    stale.hidden = !failure;
+    stale.textContent = failure ? `This page is out of date: ${failure}` : '';
+  } while (pause);
 }
 
-keepFresh();
+const main = document.querySelector('main');
+const interval = () => Number(main.dataset.refresh ?? 0);
+
+async function updateHealth() {
+  const fresh = await getPage(new URL('../health', import.meta.url), healthPatience);
+  for (const id of ['health', 'alerts']) morph(document.getElementById(id), fresh.getElementById(id));
+  return healthInterval;
+}
+
+// A page that turns from an error or into one is loaded afresh, since its scripts differ.
+async function updatePage() {
+  const failed = main.hasAttribute('data-failed');
+  try {
+    const fresh = await getPage(location.href);
+    if (failed) location.reload();
+    else morph(main, fresh.querySelector('main'));
+  } catch (error) {
+    if (error.status === 404) location.reload();
+    else if (!failed) throw error;
+  }
+  return interval();
+}
+
+poll(updateHealth, healthInterval);
+if (interval()) poll(updatePage, interval());

@@ -1,91 +1,67 @@
 // Loads a build's timeline, and joins the chart, the search box and the table of steps.
 
 import {Chart, duration} from './chart.js';
-import {rest} from './refresh.js';
+import {morph} from './morph.js';
+import {get, getPage, poll} from './refresh.js';
 
-const listedSteps = 20;
-const listedPath = 200;
-// A large timeline costs the leader more, so it is asked for less often.
+// A large timeline is much to send and to draw, so it is asked for less often.
 const shortestRest = 1000;
 const stepsPerMillisecondOfRest = 8;
+// A search evaluates the build, so it waits for a pause in typing.
+const typingPause = 250;
+const phaseNames = ['queue', 'stage', 'run', 'store', 'record'];
 
 const element = id => document.getElementById(id);
 const build = element('timeline').dataset.build;
-const phases = step => step.edges.slice(1).map((edge, i) => edge - step.edges[i]);
-const logOf = step => `${build}/step?${new URLSearchParams({step: `sha256:${step.id}`, name: step.name})}`;
-let timeline = {spans: [], path: [], now: 0};
+let timeline = {spans: [], now: 0};
 
 const chart = new Chart(element('timeline'), {
-  onChoose: step => location.assign(logOf(step)),
+  onChoose: step => location.assign(`${build}/step?${new URLSearchParams({step: step.id, name: step.name})}`),
   onZoom: zoomed => { element('unzoom').disabled = !zoomed; },
   onHover(step, event) {
     const tip = element('tip');
     tip.hidden = !step;
     if (!step) return;
-    const [queued, staging, running, storing] = phases(step).map(duration);
-    tip.textContent = `${step.name}\n${step.state}${step.builder ? ` on ${step.builder}` : ''}\n` +
-      `in line ${queued} · staging ${staging} · running ${running} · storing ${storing}`;
+    tip.textContent = `${step.name}\n${step.state}${step.builder ? ` on ${step.builder}` : ''}${step.lost ? '; its timings were lost' : ''}\n` +
+      step.phases.map((phase, i) => `${phaseNames[i]} ${duration(phase)}`).join(' · ');
     tip.style.left = `${Math.max(Math.min(event.clientX + 14, innerWidth - 440), 0)}px`;
     tip.style.top = `${event.clientY + 14}px`;
   },
 });
 
-// prepare gives each span its edges. Until a step has reported, all its time on a builder counts as running.
+// prepare gives each span the edges of its phases.
 function prepare({spans, path = [], now, ended}) {
-  for (const span of spans) {
-    const end = Math.max(span.ended ?? now, span.wanted);
-    const within = time => Math.min(Math.max(time, span.wanted), end);
-    const leased = span.leased ?? end;
-    const staged = leased + (span.stage ?? 0);
-    span.edges = [span.wanted, within(leased), within(staged), span.run ? within(staged + span.run) : end, end];
-  }
-  const critical = path.map(i => Object.assign(spans[i], {critical: true}));
-  return {spans: spans.sort((a, b) => a.edges[1] - b.edges[1]), path: critical, now, ended};
+  for (const span of spans) span.edges = span.phases.reduce((edges, phase) => [...edges, edges.at(-1) + phase], [span.wanted]);
+  for (const i of path) spans[i].critical = true;
+  return {spans: spans.sort((a, b) => a.edges[1] - b.edges[1]), now, ended};
 }
 
-function list(title, steps) {
-  element('listing').hidden = steps.length === 0;
-  element('listed').textContent = title;
-  element('steps').replaceChildren(...steps.map(step => {
-    const row = document.createElement('tr');
-    const cell = (className, content) => Object.assign(row.insertCell(), {className}).append(content);
-    cell('clip', Object.assign(document.createElement('a'), {href: logOf(step), textContent: step.name, title: step.name}));
-    cell('dim', step.builder ?? '');
-    phases(step).forEach(phase => cell('n', duration(phase)));
-    return row;
-  }));
-}
-
-function show() {
+function draw() {
   const sought = element('find').value;
-  const steps = timeline.spans.filter(step => step.name.includes(sought) || step.builder === sought);
+  const steps = timeline.spans.filter(step => step.name.toLowerCase().includes(sought.toLowerCase()) || step.builder === sought);
   chart.show(steps, timeline.now);
   const count = `${steps.length.toLocaleString('en')} step${steps.length === 1 ? '' : 's'}`;
-  element('caption').textContent = steps.length ? `${count}. Drag to zoom, and click for a log.` : sought ? 'No step matches.' : 'It has waited for no step.';
-  if (timeline.path.length > 0 && !sought) {
-    list(timeline.path.length > listedPath ? 'The end of the critical path' : 'Critical path', timeline.path.slice(-listedPath));
-  } else {
-    const busy = step => step.edges[4] - step.edges[1];
-    list('Longest steps', steps.filter(step => step.leased).sort((a, b) => busy(b) - busy(a)).slice(0, listedSteps));
-  }
+  element('caption').textContent = steps.length ? `${count}. Drag to zoom, and click for a log.` : `It has waited for no ${sought && 'such '}step.`;
 }
 
+async function list() {
+  const find = element('find').value;
+  const fresh = await getPage(`${build}/listing?${new URLSearchParams({find})}`);
+  if (find === element('find').value) morph(element('listing'), fresh.getElementById('listing'));
+}
+
+let typing = 0;
 element('unzoom').onclick = () => chart.setZoom(null);
 element('find').oninput = () => {
   chart.setZoom(null);
-  show();
+  draw();
+  clearTimeout(typing);
+  typing = setTimeout(() => poll(async () => { await list(); return 0; }), typingPause);
 };
 
-for (let failures = 0; !timeline.ended;) {
-  try {
-    const response = await fetch(`${build}/timeline`);
-    if (!response.ok) throw new Error(await response.text());
-    timeline = prepare(await response.json());
-    failures = 0;
-    show();
-  } catch (error) {
-    element('caption').textContent = error.message;
-    failures++;
-  }
-  await rest(shortestRest * 2 ** Math.min(failures, 6) + timeline.spans.length / stepsPerMillisecondOfRest);
-}
+poll(async () => {
+  timeline = prepare(JSON.parse(await get(`${build}/timeline`)));
+  draw();
+  await list();
+  return timeline.ended ? 0 : shortestRest + timeline.spans.length / stepsPerMillisecondOfRest;
+});

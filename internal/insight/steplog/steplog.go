@@ -3,6 +3,7 @@
 package steplog
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"regexp"
@@ -25,13 +26,18 @@ var gapPattern = regexp.MustCompile(`^\n\[(\d{1,18}) bytes left out\]\n`)
 type Buffer struct {
 	// Echo, if set, gets every byte as it is written.
 	Echo io.Writer
+	// Limit, if set, takes the place of MaxBytes.
+	Limit int
 
 	mu         sync.Mutex
 	head, tail []byte
 	total      int64
 }
 
+func (b *Buffer) half() int { return cmp.Or(b.Limit, MaxBytes) / 2 }
+
 func (b *Buffer) Write(data []byte) (int, error) {
+	half := b.half()
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.total += int64(len(data))
@@ -57,7 +63,7 @@ func (b *Buffer) Reset() {
 func (b *Buffer) Bytes() []byte {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	tail := Last(b.tail, half)
+	tail := Last(b.tail, b.half())
 	if dropped := b.total - int64(len(b.head)+len(tail)); dropped > 0 {
 		return slices.Concat(b.head, Gap(dropped), tail)
 	}
@@ -70,7 +76,7 @@ func (b *Buffer) From(offset int64, limit int) (data []byte, start int64) {
 	defer b.mu.Unlock()
 	data, start = b.head, 0
 	if offset >= int64(len(b.head)) {
-		data = Last(b.tail, half)
+		data = Last(b.tail, b.half())
 		start = b.total - int64(len(data))
 	}
 	data = skip(data, offset-start)

@@ -1,0 +1,132 @@
+package dashboard
+
+import (
+	"context"
+	"crypto/rand"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/maypok86/otter/v2"
+
+	"github.com/quarrylabs/quarry/internal/client"
+	"github.com/quarrylabs/quarry/internal/insight/steplog"
+	"github.com/quarrylabs/quarry/internal/safe"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+const (
+	// followerIdle is how long a log is followed after the last tab asked for it.
+	followerIdle = 15 * time.Second
+	// followerBytes leaves room for a stored log to grow as its control characters are spelled out.
+	followerBytes = 2 * steplog.MaxBytes
+)
+
+// A stepName gives a step by its name, or by the start of its id.
+type stepName struct{ build, step string }
+
+// A follower reads one step's log from the leader, and keeps it as plain text for any number of tabs.
+type follower struct {
+	stop context.CancelFunc
+
+	mu    sync.Mutex
+	text  steplog.Buffer
+	state logState
+}
+
+// A logState is what a follower knows beside the text. It changes only when the step does.
+type logState struct {
+	Stream  string `json:"stream"` // names the follower, within whose text offsets count
+	Builder string `json:"-"`
+	Note    string `json:"note"` // why no text comes
+	Long    bool   `json:"long"` // the cluster does not keep all of it
+	Ended   bool   `json:"ended"`
+}
+
+func newFollowers() *otter.Cache[stepName, *follower] {
+	return otter.Must(&otter.Options[stepName, *follower]{
+		ExpiryCalculator: otter.ExpiryAccessing[stepName, *follower](followerIdle),
+		OnDeletion:       func(event otter.DeletionEvent[stepName, *follower]) { event.Value.stop() },
+	})
+}
+
+// follow returns a step's follower, which it starts if there is none.
+func (d *Dashboard) follow(step stepName) *follower {
+	f, _ := d.followers.ComputeIfAbsent(step, func() (*follower, bool) {
+		ctx, stop := context.WithCancel(context.Background())
+		f := &follower{stop: stop, text: steplog.Buffer{Limit: followerBytes}, state: logState{Stream: rand.Text()}}
+		go func() {
+			if err := f.run(ctx, d.farm, step); err != nil && ctx.Err() == nil {
+				d.followers.Invalidate(step) // the next poll tries again
+			}
+		}()
+		return f, false
+	})
+	return f
+}
+
+// run returns an error only if another try may do better.
+func (f *follower) run(ctx context.Context, farm *client.Client, step stepName) error {
+	printed := safe.Stream{Emit: func(text string) error {
+		_, err := f.text.Write([]byte(safe.Plain(text)))
+		return err
+	}}
+	received := 0
+	err := farm.Log(ctx, step.build, step.step, true, func(piece *wire.LogPiece) error {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		if builder := name(piece.GetBuilder()); builder != "" {
+			if f.state.Builder != "" {
+				_, _ = printed.Write([]byte("\n[The step started again, on " + builder + ".]\n")) // a Buffer takes everything
+			}
+			f.state.Builder = builder
+		}
+		received += len(piece.GetData())
+		f.state.Note, f.state.Long = name(string(piece.GetNote())), received > steplog.MaxBytes
+		_, err := printed.Write(piece.GetData())
+		return err
+	})
+	if err != nil && !isBadInput(err) {
+		return err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.state.Ended = true; err != nil {
+		f.state.Note = explain(err)
+	}
+	return printed.Close()
+}
+
+func (f *follower) now() logState {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.state
+}
+
+// A logTail is the text after an offset.
+type logTail struct {
+	logState
+	Text string `json:"text"`
+	Next int64  `json:"next"`
+}
+
+// after starts at the beginning if the offset is another follower's.
+func (f *follower) after(stream string, offset int64) logTail {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if stream != f.state.Stream || offset < 0 {
+		offset = 0
+	}
+	var text strings.Builder
+	for {
+		data, start := f.text.From(offset, followerBytes)
+		if len(data) == 0 {
+			return logTail{f.state, text.String(), offset}
+		}
+		if start > offset {
+			text.WriteString("\n[The middle is left out.]\n")
+		}
+		text.Write(data)
+		offset = start + int64(len(data))
+	}
+}

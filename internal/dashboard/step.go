@@ -1,0 +1,123 @@
+package dashboard
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"github.com/quarrylabs/quarry/internal/safe"
+	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// idPrefixBytes tell a step from the others of its build.
+const idPrefixBytes = 8
+
+// shortID is a step's id as links and commands give it.
+func shortID(id []byte) string { return fmt.Sprintf("sha256:%x", id[:min(len(id), idPrefixBytes)]) }
+
+func stepOf(r *http.Request) stepName { return stepName{r.PathValue("id"), r.FormValue("step")} }
+
+// A stepStage changes whenever the step's result may have. Resolving a step evaluates its build, so polls must not repeat it.
+type stepStage struct {
+	stepName
+	log        logState
+	buildEnded bool
+}
+
+type stepView struct {
+	Build   string
+	Step    string // as it was asked for
+	Name    string
+	State   string
+	Detail  string
+	ID      string
+	Builder string
+	Entry   *step.Entry
+	Failure *failureView
+	Command string // that prints its log
+	Final   bool   // the page will not change
+}
+
+func (d *Dashboard) step(r *http.Request, _ *health) (stepView, error) {
+	asked := stepOf(r)
+	build, err := d.stage(r)
+	if err != nil {
+		return stepView{}, err
+	}
+	log := d.follow(asked).now()
+	// Steps of one identity have one id and many names, so a link gives the name beside the id.
+	view := stepView{Build: asked.build, Step: asked.step, Name: cmp.Or(r.FormValue("name"), asked.step), Final: build.ended}
+	found, err := d.ask.step(stepStage{asked, log, build.ended})
+	if isBadInput(err) && !build.ended && !log.Ended {
+		view.State, view.Detail = "not reached", "So far, "+explain(err)
+		return view, nil
+	} else if err != nil {
+		return view, err
+	}
+	view.Name = cmp.Or(r.FormValue("name"), string(found.GetName()))
+	view.ID, view.Entry = wire.ToDigest(found.GetId()).String(), wire.ToEntry(found.GetEntry())
+	view.Command = "quarry logs " + found.GetBuild().GetId() + " " + cmp.Or(shellWord(asked.step), shortID(found.GetId()))
+	checking := found.GetBuild().GetRequest().GetCheck() && !build.ended
+	switch view.Failure = d.failure(asked.build, wire.ToFailure(found.GetFailure())); {
+	case view.Failure != nil:
+		view.State, view.Builder = "failed", view.Failure.Builder
+	case log.Builder != "" && !log.Ended && !build.ended && (view.Entry == nil || checking):
+		view.State, view.Builder = "running", log.Builder
+	case view.Entry != nil && checking:
+		view.State, view.Detail, view.Builder = "recorded", "An earlier run exited with code 0. This build is a check, and compares a new run with it.", view.Entry.Builder
+	case view.Entry != nil && found.GetHow() == "cached":
+		view.State, view.Detail, view.Builder = "cached", "An earlier run exited with code 0, and this is its log.", view.Entry.Builder
+	case view.Entry != nil:
+		view.State, view.Detail, view.Builder = "succeeded", "It exited with code 0.", view.Entry.Builder
+	case build.ended:
+		view.State, view.Detail = "stopped", "The build ended before this step did."
+	default:
+		view.State, view.Detail = "waiting", "It is not on a builder. The build's page says why."
+	}
+	return view, nil
+}
+
+// shellWord returns text if any shell would pass it on as it is, and no command take it for a flag. Otherwise it returns "".
+func shellWord(text string) string {
+	const harmless = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789_./:+-"
+	if strings.Trim(text, harmless) != "" || strings.HasPrefix(text, "-") || len(text) > maxNameBytes {
+		return ""
+	}
+	return text
+}
+
+// tail serves log.js.
+func (d *Dashboard) tail(r *http.Request, _ *health) (logTail, error) {
+	offset, _ := strconv.ParseInt(r.FormValue("from"), 10, 64) // or else from the start
+	return d.follow(stepOf(r)).after(r.FormValue("stream"), offset), nil
+}
+
+// log serves what the cluster has of a step's output now, as plain text.
+func (d *Dashboard) log(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
+	began := false
+	printed := safe.Stream{Emit: func(text string) error {
+		began = true
+		_, err := io.WriteString(w, safe.Plain(text))
+		return err
+	}}
+	asked, err := stepOf(r), d.health().err
+	if err == nil {
+		err = d.farm.Log(r.Context(), asked.build, asked.step, false, func(piece *wire.LogPiece) error {
+			if note := piece.GetNote(); len(note) > 0 {
+				_, _ = fmt.Fprintf(&printed, "[%s]\n", note) // the next write fails too
+			}
+			_, err := printed.Write(piece.GetData())
+			return err
+		})
+	}
+	if err = cmp.Or(err, printed.Close()); err != nil && !began {
+		http.Error(w, explain(err), statusOf(err))
+	} else if err != nil {
+		_, _ = fmt.Fprintf(w, "\n[Cut short: %s]\n", explain(err)) // the browser may have gone
+	}
+}

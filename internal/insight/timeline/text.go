@@ -1,0 +1,55 @@
+package timeline
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// The command and the dashboard both take their words from this file, so that they agree.
+
+// LostWarning goes with a timeline for which Lost is true.
+const LostWarning = "Some timings were lost, as in a change of leader. For the steps marked ~, RUN includes storing, and EVALUATE queueing and staging."
+
+// Lost says whether some steps have only the two times of their trace entries.
+func Lost(build *wire.BuildTimeline) bool {
+	return slices.ContainsFunc(build.GetSpans(), (*wire.Span).GetCoarse)
+}
+
+// Label is a step's name, marked if its timings were lost or it did not succeed.
+func Label(span *wire.Span) string {
+	label := string(span.GetName())
+	if span.GetCoarse() {
+		label = "~ " + label
+	}
+	if span.GetState() != wire.SpanRan {
+		label += " (" + span.GetState() + ")"
+	}
+	return label
+}
+
+// Headings names the columns of Cells.
+func Headings() []string { return []string{"EVALUATE", "QUEUE", "STAGE", "RUN", "STORE", "RECORD"} }
+
+// Cells writes each phase's duration.
+func (p *Phases) Cells() (cells []string) {
+	for _, duration := range p {
+		cells = append(cells, Took(duration))
+	}
+	return cells
+}
+
+// Took writes microseconds to the precision that people care for.
+func Took(microseconds int64) string {
+	switch duration := time.Duration(microseconds) * time.Microsecond; {
+	case duration >= time.Minute:
+		return duration.Round(time.Second).String()
+	case duration >= 10*time.Millisecond:
+		return duration.Round(time.Millisecond).String()
+	case duration >= time.Millisecond:
+		return duration.Round(100 * time.Microsecond).String()
+	default:
+		return duration.String()
+	}
+}
