@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quarrylabs/quarry/internal/content"
@@ -127,7 +128,7 @@ func (s *Store) scanPack(id packID) (packScan, error) {
 		scan = scanRecords(file, size, id)
 	}
 	// Records past the last known sync may be torn by a loss of power, or, after a
-	// kill, be whole but only in the page cache.
+	// kill or a failed sync, be whole but only in the page cache.
 	unsynced := len(scan.stamps) > 0 && scan.lastStampAt >= scan.synced
 	scan.entries = slices.DeleteFunc(scan.entries, func(e entry) bool {
 		if e.offset < scan.synced {
@@ -136,7 +137,7 @@ func (s *Store) scanPack(id packID) (packScan, error) {
 		unsynced = true
 		return readPacked(file, e, make([]byte, headerBytes+e.Size)) != nil
 	})
-	if unsynced && file.SyncData() != nil {
+	if unsynced && s.rewriteTail(id, int64(scan.synced), size) != nil {
 		scan.entries = slices.DeleteFunc(scan.entries, func(e entry) bool { return e.offset >= scan.synced })
 		if scan.lastStampAt >= scan.synced {
 			scan.stamps = nil // the peers have them
@@ -145,6 +146,20 @@ func (s *Store) scanPack(id packID) (packScan, error) {
 	}
 	scan.readable = true
 	return scan, nil
+}
+
+// rewriteTail makes the end of a pack durable. A sync alone would not do: after one has failed, Linux takes the
+// pages for clean and goes on showing them. The bytes stay the same, so a crash meanwhile harms no confirmed record.
+func (s *Store) rewriteTail(id packID, from, size int64) error {
+	file, err := s.fs.OpenReadWrite(s.packPath(id), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = io.CopyBuffer(io.NewOffsetWriter(file, from), io.NewSectionReader(file, from, size-from), make([]byte, packBufferBytes))
+	if err == nil {
+		err = file.SyncData()
+	}
+	return errors.Join(err, file.Close())
 }
 
 // scanRecords reads every intact header.
