@@ -11,7 +11,7 @@ const rampBatches = 4 * parallelBatches
 
 // A ramp holds the turns to write an upload's batches. It starts with one, and gains
 // more as it finds that nobody else is sending the same blobs. At full width from the
-// start, a crowd of clients would send every batch many times before the first copy landed.
+// start, many clients would send every batch many times before the first copy landed.
 type ramp chan struct{}
 
 func newRamp() ramp {

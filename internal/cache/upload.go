@@ -7,21 +7,15 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/quarrylabs/quarry/internal/cache/chunk"
-	"github.com/quarrylabs/quarry/internal/cache/placement"
 	"github.com/quarrylabs/quarry/internal/content"
-	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 const (
 	// Up to this much, sending bytes is cheaper than a round trip to ask about them.
 	blindBytes = 256 << 10
 	blindBlobs = 64
-
-	settleWait = 250 * time.Millisecond
-	settleTime = 2 * time.Second
 )
 
 // Upload implements content.Store. It descends one level a round trip into the
@@ -171,33 +165,6 @@ func (u *upload) missing(ctx context.Context, refs []content.Ref) ([]content.Ref
 func (u *upload) write(ctx context.Context, refs []content.Ref) error {
 	u.sent.Add(int64(len(refs)))
 	return u.client.write(ctx, u.bundle, refs, &u.receipts)
-}
-
-// Settle implements content.Store. It waits briefly for all nodes but one; repair carries the marks on.
-func (c *Client) Settle(ctx context.Context, upload *content.Upload) {
-	if upload == nil || len(upload.Trees) == 0 {
-		return
-	}
-	request := &wire.MarkRequest{Digests: wire.PackDigests(upload.Trees), Period: uint32(upload.Period())}
-	nodes := c.latest.Load().serving.nodes
-	answered := make(chan struct{}, len(nodes))
-	for _, n := range nodes {
-		go func() {
-			ctx, cancel := context.WithTimeout(c.alive, settleTime)
-			defer cancel()
-			if _, err := n.Mark(ctx, request); err == nil {
-				answered <- struct{}{}
-			}
-		}()
-	}
-	ctx, cancel := context.WithTimeout(ctx, settleWait)
-	defer cancel()
-	for range max(len(nodes)-1, min(len(nodes), placement.Quorum)) {
-		select {
-		case <-answered:
-		case <-ctx.Done():
-		}
-	}
 }
 
 // receipts is a set that is safe for concurrent use.

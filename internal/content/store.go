@@ -29,9 +29,8 @@ type Store interface {
 	// Retain makes blobs that exist as durable as an upload would, but not what is below
 	// them. It returns those that do not exist.
 	Retain(ctx context.Context, refs []Ref) (receipts []Receipt, missing []Ref, err error)
-	// Settle records that an upload's trees are whole, so later uploads of the same
-	// period skip them. Call it only once the ledger has accepted the receipts. It is a
-	// hint: leaving it out costs only time.
+	// Settle suggests that an upload's trees are whole. Once the cache has proved that, later
+	// uploads of the same period skip them. It is a hint: leaving it out costs only time.
 	Settle(ctx context.Context, upload *Upload)
 }
 

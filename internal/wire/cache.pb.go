@@ -541,7 +541,6 @@ func (x *WriteResponse) GetPeriod() uint32 {
 type MarkRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Digests       []byte                 `protobuf:"bytes,1,opt,name=digests,proto3" json:"digests,omitempty"`
-	Period        uint32                 `protobuf:"varint,20,opt,name=period,proto3" json:"period,omitempty"` // the earliest of the upload's receipts
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -583,13 +582,6 @@ func (x *MarkRequest) GetDigests() []byte {
 	return nil
 }
 
-func (x *MarkRequest) GetPeriod() uint32 {
-	if x != nil {
-		return x.Period
-	}
-	return 0
-}
-
 type MarkResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -626,6 +618,94 @@ func (*MarkResponse) Descriptor() ([]byte, []int) {
 	return file_cache_proto_rawDescGZIP(), []int{10}
 }
 
+type VouchRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Digests       []byte                 `protobuf:"bytes,1,opt,name=digests,proto3" json:"digests,omitempty"`
+	Period        uint32                 `protobuf:"varint,2,opt,name=period,proto3" json:"period,omitempty"` // the earliest of the proof's receipts
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VouchRequest) Reset() {
+	*x = VouchRequest{}
+	mi := &file_cache_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VouchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VouchRequest) ProtoMessage() {}
+
+func (x *VouchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cache_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
+func (*VouchRequest) Descriptor() ([]byte, []int) {
+	return file_cache_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *VouchRequest) GetDigests() []byte {
+	if x != nil {
+		return x.Digests
+	}
+	return nil
+}
+
+func (x *VouchRequest) GetPeriod() uint32 {
+	if x != nil {
+		return x.Period
+	}
+	return 0
+}
+
+type VouchResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VouchResponse) Reset() {
+	*x = VouchResponse{}
+	mi := &file_cache_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VouchResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VouchResponse) ProtoMessage() {}
+
+func (x *VouchResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cache_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
+func (*VouchResponse) Descriptor() ([]byte, []int) {
+	return file_cache_proto_rawDescGZIP(), []int{12}
+}
+
 type ListRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A position means something only within one incarnation. With another, the
@@ -638,7 +718,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_cache_proto_msgTypes[11]
+	mi := &file_cache_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -650,7 +730,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[11]
+	mi := &file_cache_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -663,7 +743,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_cache_proto_rawDescGZIP(), []int{11}
+	return file_cache_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListRequest) GetIncarnation() uint64 {
@@ -697,7 +777,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_cache_proto_msgTypes[12]
+	mi := &file_cache_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -709,7 +789,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[12]
+	mi := &file_cache_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -722,7 +802,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_cache_proto_rawDescGZIP(), []int{12}
+	return file_cache_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListResponse) GetIncarnation() uint64 {
@@ -826,11 +906,14 @@ const file_cache_proto_rawDesc = "" +
 	"\x04once\x18Z \x01(\bR\x04once\"I\n" +
 	"\rWriteResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x16\n" +
-	"\x06period\x18\x14 \x01(\rR\x06period\"?\n" +
+	"\x06period\x18\x14 \x01(\rR\x06period\"-\n" +
 	"\vMarkRequest\x12\x18\n" +
+	"\adigests\x18\x01 \x01(\fR\adigestsJ\x04\b\x14\x10\x15\"\x0e\n" +
+	"\fMarkResponse\"@\n" +
+	"\fVouchRequest\x12\x18\n" +
 	"\adigests\x18\x01 \x01(\fR\adigests\x12\x16\n" +
-	"\x06period\x18\x14 \x01(\rR\x06period\"\x0e\n" +
-	"\fMarkResponse\"K\n" +
+	"\x06period\x18\x02 \x01(\rR\x06period\"\x0f\n" +
+	"\rVouchResponse\"K\n" +
 	"\vListRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\"\xe8\x01\n" +
@@ -850,10 +933,11 @@ const file_cache_proto_rawDesc = "" +
 	"\x05Write\x12\x17.quarry.v1.WriteRequest\x1a\x18.quarry.v1.WriteResponse\x12F\n" +
 	"\n" +
 	"WriteLarge\x12\x1c.quarry.v1.WriteLargeRequest\x1a\x18.quarry.v1.WriteResponse(\x01\x127\n" +
-	"\x04Mark\x12\x16.quarry.v1.MarkRequest\x1a\x17.quarry.v1.MarkResponse2\x83\x01\n" +
+	"\x04Mark\x12\x16.quarry.v1.MarkRequest\x1a\x17.quarry.v1.MarkResponse2\xbf\x01\n" +
 	"\tCachePeer\x127\n" +
 	"\x04List\x12\x16.quarry.v1.ListRequest\x1a\x17.quarry.v1.ListResponse\x12=\n" +
-	"\x06Locate\x12\x18.quarry.v1.LocateRequest\x1a\x19.quarry.v1.LocateResponseB,Z*github.com/quarrylabs/quarry/internal/wireb\x06proto3"
+	"\x06Locate\x12\x18.quarry.v1.LocateRequest\x1a\x19.quarry.v1.LocateResponse\x12:\n" +
+	"\x05Vouch\x12\x17.quarry.v1.VouchRequest\x1a\x18.quarry.v1.VouchResponseB,Z*github.com/quarrylabs/quarry/internal/wireb\x06proto3"
 
 var (
 	file_cache_proto_rawDescOnce sync.Once
@@ -867,7 +951,7 @@ func file_cache_proto_rawDescGZIP() []byte {
 	return file_cache_proto_rawDescData
 }
 
-var file_cache_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_cache_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_cache_proto_goTypes = []any{
 	(*LocateRequest)(nil),     // 0: quarry.v1.LocateRequest
 	(*LocateResponse)(nil),    // 1: quarry.v1.LocateResponse
@@ -880,8 +964,10 @@ var file_cache_proto_goTypes = []any{
 	(*WriteResponse)(nil),     // 8: quarry.v1.WriteResponse
 	(*MarkRequest)(nil),       // 9: quarry.v1.MarkRequest
 	(*MarkResponse)(nil),      // 10: quarry.v1.MarkResponse
-	(*ListRequest)(nil),       // 11: quarry.v1.ListRequest
-	(*ListResponse)(nil),      // 12: quarry.v1.ListResponse
+	(*VouchRequest)(nil),      // 11: quarry.v1.VouchRequest
+	(*VouchResponse)(nil),     // 12: quarry.v1.VouchResponse
+	(*ListRequest)(nil),       // 13: quarry.v1.ListRequest
+	(*ListResponse)(nil),      // 14: quarry.v1.ListResponse
 }
 var file_cache_proto_depIdxs = []int32{
 	2,  // 0: quarry.v1.Cache.Has:input_type -> quarry.v1.HasRequest
@@ -889,17 +975,19 @@ var file_cache_proto_depIdxs = []int32{
 	6,  // 2: quarry.v1.Cache.Write:input_type -> quarry.v1.WriteRequest
 	7,  // 3: quarry.v1.Cache.WriteLarge:input_type -> quarry.v1.WriteLargeRequest
 	9,  // 4: quarry.v1.Cache.Mark:input_type -> quarry.v1.MarkRequest
-	11, // 5: quarry.v1.CachePeer.List:input_type -> quarry.v1.ListRequest
+	13, // 5: quarry.v1.CachePeer.List:input_type -> quarry.v1.ListRequest
 	0,  // 6: quarry.v1.CachePeer.Locate:input_type -> quarry.v1.LocateRequest
-	3,  // 7: quarry.v1.Cache.Has:output_type -> quarry.v1.HasResponse
-	5,  // 8: quarry.v1.Cache.Read:output_type -> quarry.v1.ReadResponse
-	8,  // 9: quarry.v1.Cache.Write:output_type -> quarry.v1.WriteResponse
-	8,  // 10: quarry.v1.Cache.WriteLarge:output_type -> quarry.v1.WriteResponse
-	10, // 11: quarry.v1.Cache.Mark:output_type -> quarry.v1.MarkResponse
-	12, // 12: quarry.v1.CachePeer.List:output_type -> quarry.v1.ListResponse
-	1,  // 13: quarry.v1.CachePeer.Locate:output_type -> quarry.v1.LocateResponse
-	7,  // [7:14] is the sub-list for method output_type
-	0,  // [0:7] is the sub-list for method input_type
+	11, // 7: quarry.v1.CachePeer.Vouch:input_type -> quarry.v1.VouchRequest
+	3,  // 8: quarry.v1.Cache.Has:output_type -> quarry.v1.HasResponse
+	5,  // 9: quarry.v1.Cache.Read:output_type -> quarry.v1.ReadResponse
+	8,  // 10: quarry.v1.Cache.Write:output_type -> quarry.v1.WriteResponse
+	8,  // 11: quarry.v1.Cache.WriteLarge:output_type -> quarry.v1.WriteResponse
+	10, // 12: quarry.v1.Cache.Mark:output_type -> quarry.v1.MarkResponse
+	14, // 13: quarry.v1.CachePeer.List:output_type -> quarry.v1.ListResponse
+	1,  // 14: quarry.v1.CachePeer.Locate:output_type -> quarry.v1.LocateResponse
+	12, // 15: quarry.v1.CachePeer.Vouch:output_type -> quarry.v1.VouchResponse
+	8,  // [8:16] is the sub-list for method output_type
+	0,  // [0:8] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
@@ -916,7 +1004,7 @@ func file_cache_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cache_proto_rawDesc), len(file_cache_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

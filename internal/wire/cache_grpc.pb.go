@@ -42,7 +42,7 @@ type CacheClient interface {
 	// Both writes return once the bytes are synced.
 	Write(ctx context.Context, in *WriteRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	WriteLarge(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[WriteLargeRequest, WriteResponse], error)
-	// Notes that trees are whole. Those that the node does not hold are ignored.
+	// Suggests that trees are whole. The node marks them later, if it can prove that.
 	Mark(ctx context.Context, in *MarkRequest, opts ...grpc.CallOption) (*MarkResponse, error)
 }
 
@@ -123,7 +123,7 @@ type CacheServer interface {
 	// Both writes return once the bytes are synced.
 	Write(context.Context, *WriteRequest) (*WriteResponse, error)
 	WriteLarge(grpc.ClientStreamingServer[WriteLargeRequest, WriteResponse]) error
-	// Notes that trees are whole. Those that the node does not hold are ignored.
+	// Suggests that trees are whole. The node marks them later, if it can prove that.
 	Mark(context.Context, *MarkRequest) (*MarkResponse, error)
 	mustEmbedUnimplementedCacheServer()
 }
@@ -287,6 +287,7 @@ var Cache_ServiceDesc = grpc.ServiceDesc{
 const (
 	CachePeer_List_FullMethodName   = "/quarry.v1.CachePeer/List"
 	CachePeer_Locate_FullMethodName = "/quarry.v1.CachePeer/Locate"
+	CachePeer_Vouch_FullMethodName  = "/quarry.v1.CachePeer/Vouch"
 )
 
 // CachePeerClient is the client API for CachePeer service.
@@ -298,6 +299,8 @@ type CachePeerClient interface {
 	// Reads on in the node's log of all that it holds.
 	List(ctx context.Context, in *ListRequest, opts ...grpc.CallOption) (*ListResponse, error)
 	Locate(ctx context.Context, in *LocateRequest, opts ...grpc.CallOption) (*LocateResponse, error)
+	// Marks trees that the caller has proved to be whole. Those that the node does not hold are ignored.
+	Vouch(ctx context.Context, in *VouchRequest, opts ...grpc.CallOption) (*VouchResponse, error)
 }
 
 type cachePeerClient struct {
@@ -328,6 +331,16 @@ func (c *cachePeerClient) Locate(ctx context.Context, in *LocateRequest, opts ..
 	return out, nil
 }
 
+func (c *cachePeerClient) Vouch(ctx context.Context, in *VouchRequest, opts ...grpc.CallOption) (*VouchResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(VouchResponse)
+	err := c.cc.Invoke(ctx, CachePeer_Vouch_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // CachePeerServer is the server API for CachePeer service.
 // All implementations must embed UnimplementedCachePeerServer
 // for forward compatibility.
@@ -337,6 +350,8 @@ type CachePeerServer interface {
 	// Reads on in the node's log of all that it holds.
 	List(context.Context, *ListRequest) (*ListResponse, error)
 	Locate(context.Context, *LocateRequest) (*LocateResponse, error)
+	// Marks trees that the caller has proved to be whole. Those that the node does not hold are ignored.
+	Vouch(context.Context, *VouchRequest) (*VouchResponse, error)
 	mustEmbedUnimplementedCachePeerServer()
 }
 
@@ -352,6 +367,9 @@ func (UnimplementedCachePeerServer) List(context.Context, *ListRequest) (*ListRe
 }
 func (UnimplementedCachePeerServer) Locate(context.Context, *LocateRequest) (*LocateResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Locate not implemented")
+}
+func (UnimplementedCachePeerServer) Vouch(context.Context, *VouchRequest) (*VouchResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Vouch not implemented")
 }
 func (UnimplementedCachePeerServer) mustEmbedUnimplementedCachePeerServer() {}
 func (UnimplementedCachePeerServer) testEmbeddedByValue()                   {}
@@ -410,6 +428,24 @@ func _CachePeer_Locate_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _CachePeer_Vouch_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(VouchRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CachePeerServer).Vouch(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: CachePeer_Vouch_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CachePeerServer).Vouch(ctx, req.(*VouchRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // CachePeer_ServiceDesc is the grpc.ServiceDesc for CachePeer service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -424,6 +460,10 @@ var CachePeer_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Locate",
 			Handler:    _CachePeer_Locate_Handler,
+		},
+		{
+			MethodName: "Vouch",
+			Handler:    _CachePeer_Vouch_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -164,8 +164,8 @@ func TestBuilderCannotReportAStepThatItWasNotLeased(t *testing.T) {
 	equal(t, "the trace", w.JSON(0, "trace", "--all").Stdout, "")
 }
 
-func TestFalseMarkCostsOnlyTime(t *testing.T) {
-	c, w := onOwnForAMinute(t, small()...)
+func TestFalseMarkFailsNoBuild(t *testing.T) {
+	c, w := onOwn(t, small()...)
 	text := strings.Repeat(w.Salt, 20_000) // too large to be sent without asking
 	w.Write("tree/file", text)
 	tree := content.NewDirectory([]content.Entry{{Name: "file", Node: content.Node{Ref: content.RefOf([]byte(text)), Kind: content.KindFile}}})
@@ -180,7 +180,7 @@ func TestFalseMarkCostsOnlyTime(t *testing.T) {
 	harness.Check(t, err)
 
 	file := w.WriteRecipe("build.json", only(shell("cp tree/file out", inputs{"tree": "./tree"})))
-	build := harness.Decode[harness.Build](t, w.JSON(0, "build", file).Expect(t, 0, "building again"))
+	build := harness.Decode[harness.Build](t, w.JSON(0, "wait", w.Detach(file))) // nobody is there to upload again
 	equal(t, "output", build.Outputs["out"].Digest, harness.Digest(text))
 }
 

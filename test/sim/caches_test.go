@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"context"
 	"slices"
 	"strconv"
 	"testing"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/test/model"
 )
@@ -176,4 +178,21 @@ func TestSilentHolderIsWaitedFor(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestFalseClaimThatTreesAreWholeFailsNoBuild(t *testing.T) {
+	t.Parallel()
+	trusting := usual
+	trusting.trustMarks = true
+	play(t, 1, trusting, func(c *cluster) {
+		recipe := c.workload.around(c.workload.steady, source)
+		c.users.start(func(s *store) {
+			bundle, _ := bundleOf(recipe)
+			c.must(s.write(bundle, []content.Ref{recipe.Ref}))
+			s.Settle(context.Background(), &content.Upload{Trees: []content.Digest{recipe.Digest}})
+		})
+		c.wait(3 * time.Second)
+		c.expect(c.order(recipe, false), succeeded)
+		c.await("the marks of the true claim", time.Minute, func() bool { return c.checker.tally["trees marked"] > 0 })
+	})
 }

@@ -35,7 +35,7 @@ func (l *cacheLife) startRepair() {
 	c, plan, followers := l.self.cluster, l.plans, l.state.Followers
 	startWith := func(peers []config.Member, body func(repairer)) {
 		l.Go(func(t *kernel.Task) {
-			s := &store{cluster: c, task: t, patience: copyPatience, partial: true}
+			s := &store{cluster: c, task: t, patience: copyPatience, partial: true, background: true}
 			s.nodes, s.table = c.group(peers)
 			body(repairer{l, s, plan})
 		})

@@ -26,14 +26,15 @@ const (
 
 // A store is the content.Store of one task.
 type store struct {
-	cluster  *cluster
-	task     *kernel.Task
-	members  config.Members // unless partial
-	nodes    []*cacheNode
-	table    placement.Table
-	patience time.Duration // 0: for ever
-	partial  bool          // nodes leaves one out
-	receipts []content.Receipt
+	cluster    *cluster
+	task       *kernel.Task
+	members    config.Members // unless partial
+	nodes      []*cacheNode
+	table      placement.Table
+	patience   time.Duration // 0: for ever
+	partial    bool          // nodes leaves one out
+	background bool          // no build waits for it
+	receipts   []content.Receipt
 }
 
 func (c *cluster) newStore(patience time.Duration, task *kernel.Task) *store {
@@ -106,7 +107,7 @@ func (s *store) pursueIn(goal quorum.Goal, refs []content.Ref, ask func(*cacheLi
 		case r.idle >= widenTime && s.outdated():
 			return nil, errOutdated
 		case s.patience > 0 && r.idle >= s.patience:
-			s.cluster.checker.gaveUpInDoubt = s.cluster.checker.gaveUpInDoubt || !s.partial && goal == quorum.Find && s.cluster.cacheInDoubt()
+			s.cluster.checker.gaveUpInDoubt = s.cluster.checker.gaveUpInDoubt || !s.background && goal == quorum.Find && s.cluster.cacheInDoubt()
 			return r.findings, content.ErrUnavailable
 		}
 		r.moved = false

@@ -6,9 +6,11 @@ import (
 	"io"
 	"slices"
 
+	"github.com/quarrylabs/quarry/internal/cache/marks"
 	"github.com/quarrylabs/quarry/internal/cache/quorum"
 	"github.com/quarrylabs/quarry/internal/cache/storage"
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/test/sim/kernel"
 )
 
 // Upload goes by the cluster's shape and by chance where the real client goes by size:
@@ -130,10 +132,38 @@ func (s *store) Retain(ctx context.Context, refs []content.Ref) (receipts []cont
 	return receipts, missing, nil
 }
 
+func (s *store) Unmarked(_ context.Context, trees []content.Ref) ([]content.Receipt, []content.Ref, error) {
+	s.receipts = nil
+	unmarked, err := s.absent(trees, true)
+	return s.receipts, unmarked, err
+}
+
 func (s *store) Settle(_ context.Context, upload *content.Upload) {
+	nodes, _ := s.cluster.group(s.members.ServingCaches())
+	target := kernel.Pick(s.cluster.Kernel, nodes).life
+	s.task.Send(target.Process, func() {
+		target.Go(func(t *kernel.Task) { s.cluster.newStore(copyPatience, t).mark(upload.Trees) })
+	})
+}
+
+// mark is a cache node's part of Settle.
+func (s *store) mark(trees []content.Digest) {
+	s.background = true
+	proof, err := marks.Prove(context.Background(), s, trees)
+	if err != nil || len(proof.Trees) == 0 {
+		return
+	}
+	for _, receipt := range proof.Receipts {
+		target := s.cluster.caches[s.cluster.cacheIndex(receipt.Node)].life
+		answer, ok := kernel.Ask(s.task, target.Process, censusTime, func(reply func(holding)) { reply(target.has(nil, true, false)) })
+		if !ok || answer.refused || answer.incarnation != receipt.Incarnation {
+			return
+		}
+	}
+	s.cluster.checker.tally["trees marked"] += len(proof.Trees)
 	nodes, _ := s.cluster.group(s.members.ServingCaches())
 	for _, n := range nodes {
 		target := n.life
-		s.task.Send(target.Process, func() { target.store.Mark(content.Stamps(upload.Trees, upload.Period())) })
+		s.task.Send(target.Process, func() { target.store.Mark(content.Stamps(proof.Trees, proof.Period())) })
 	}
 }

@@ -32,8 +32,9 @@ func BenchmarkUploadOneSmallBlob(b *testing.B) {
 }
 
 func BenchmarkUploadFiveEditsIn40000Files(b *testing.B) {
-	client, sources := realFarm(b).client(patient), files(1, 40_000, 2000)
-	client.Settle(b.Context(), newTree(sources...).upload(b, client))
+	f, sources := realFarm(b), files(1, 40_000, 2000)
+	client := f.client(patient)
+	f.settle(client, newTree(sources...))
 	for seed := 2; b.Loop(); seed++ {
 		b.StopTimer()
 		for i, data := range files(seed, 5, 2000) {

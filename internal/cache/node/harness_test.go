@@ -82,6 +82,14 @@ func (f *farm) client(patience time.Duration) *cache.Client {
 	return client
 }
 
+// settle uploads a tree, and waits until it is marked.
+func (f *farm) settle(client *cache.Client, tr tree) {
+	client.Settle(f.t.Context(), tr.upload(f.t, client))
+	for _, m := range f.nodes {
+		eventually(f.t, "the tree is marked", func() bool { return m.holds(true, tr.root) })
+	}
+}
+
 func (f *farm) received() (bytes int64) {
 	for _, m := range f.nodes {
 		bytes += m.received.Load()

@@ -59,8 +59,9 @@ type node struct {
 	bucket      *bucket.Store
 	diskUsage   func() (vfs.DiskUsage, error)
 	incarnation uint64
-	recorded    chan struct{} // closed once the ledger has incarnation
-	streams     chan struct{} // a slot for each large blob being written
+	recorded    chan struct{}         // closed once the ledger has incarnation
+	streams     chan struct{}         // a slot for each large blob being written
+	suggestions chan []content.Digest // of trees to mark
 
 	mu       sync.Mutex
 	state    repair.State
@@ -95,7 +96,8 @@ func Serve(ctx context.Context, config *cluster.NodeConfig, fs vfs.FS, listener 
 	defer link.Close()
 	n := &node{
 		incarnation: max(rand.Uint64(), 1), recorded: make(chan struct{}), streams: make(chan struct{}, MaxStreams), roster: roster,
-		diskUsage: func() (vfs.DiskUsage, error) { return fs.GetDiskUsage(config.Dir) },
+		suggestions: make(chan []content.Digest, suggestionBacklog),
+		diskUsage:   func() (vfs.DiskUsage, error) { return fs.GetDiskUsage(config.Dir) },
 	}
 	var upkeep func(context.Context)
 	if config.Bucket != (cluster.Bucket{}) {
@@ -132,6 +134,7 @@ func Serve(ctx context.Context, config *cluster.NodeConfig, fs vfs.FS, listener 
 	tasks.Go(func() error { return n.followMembers(ctx, config) })
 	tasks.Go(func() error { enrol.FollowRevocations(ctx, link, gate); return nil })
 	tasks.Go(func() error { return n.compareStores(ctx, config) })
+	tasks.Go(func() error { return n.proveSuggestions(ctx, config.Credential) })
 	tasks.Go(func() error { upkeep(ctx); return nil })
 	tasks.Go(func() error {
 		<-ctx.Done()

@@ -160,16 +160,6 @@ func (n *node) WriteLarge(stream grpc.ClientStreamingServer[wire.WriteLargeReque
 	return stream.SendAndClose(&wire.WriteResponse{Incarnation: n.incarnation, Period: uint32(period)})
 }
 
-// Mark implements wire.CacheServer.
-func (n *node) Mark(_ context.Context, request *wire.MarkRequest) (*wire.MarkResponse, error) {
-	digests, ok := wire.UnpackDigests(request.GetDigests())
-	if !ok {
-		return nil, errMalformed
-	}
-	n.blobs.Mark(content.Stamps(digests, content.Period(request.GetPeriod())))
-	return &wire.MarkResponse{}, nil
-}
-
 // List implements wire.CachePeerServer.
 func (n *node) List(_ context.Context, request *wire.ListRequest) (*wire.ListResponse, error) {
 	if n.bucket != nil {

@@ -94,6 +94,29 @@ func TestSettledTreesAreSkipped(t *testing.T) {
 	edited.verify(t, client)
 }
 
+func TestAFalseClaimMarksOnlyWhatIsWhole(t *testing.T) {
+	t.Parallel()
+	f, tr := newFarm(t, 3), newTree(files(1, 100, 5000)...)
+	liar, directories := f.client(patient), tr.refs[100:]
+	var partial content.Bundle
+	for _, ref := range tr.refs[1:] { // all but the first directory's first file
+		partial.Add(tr.bundle.Get(ref.Digest))
+	}
+	claim, err := liar.Upload(t.Context(), &partial, []content.Ref{tr.root})
+	check(t, err)
+	claim.Trees = append(claim.Trees, tr.refs[1].Digest, content.Digest{1}) // a file, and nothing
+	liar.Settle(t.Context(), claim)
+	for _, m := range f.nodes {
+		eventually(t, "the whole directories are marked", func() bool { return m.holds(true, directories[1:5]...) })
+		if m.holds(true, directories[0]) || m.holds(true, tr.root) || m.holds(true, tr.refs[1]) {
+			t.Fatal("the claim was believed")
+		}
+	}
+	honest := f.client(patient)
+	tr.upload(t, honest)
+	tr.verify(t, honest)
+}
+
 func TestAFileWithADirectorysBytesProvesNothing(t *testing.T) {
 	t.Parallel()
 	client := newFarm(t, 3).client(patient)
@@ -111,7 +134,7 @@ func TestThoroughUploadRestoresWhatEveryNodeLost(t *testing.T) {
 	t.Parallel()
 	f := newFarm(t, 1)
 	client, tr := f.client(patient), mixed(1)
-	client.Settle(t.Context(), tr.upload(t, client))
+	f.settle(client, tr)
 	f.nodes[0].rot(0.5)
 	_, err := client.UploadThoroughly(t.Context(), tr.bundle, []content.Ref{tr.root})
 	check(t, err)
@@ -146,8 +169,9 @@ func TestRoles(t *testing.T) {
 		_, hasErr := wire.NewCacheClient(connection).Has(t.Context(), &wire.HasRequest{})
 		_, probeErr := wire.NewCacheKeeperClient(connection).Probe(t.Context(), &wire.ProbeRequest{})
 		_, listErr := wire.NewCachePeerClient(connection).List(t.Context(), &wire.ListRequest{})
-		if hasErr != nil || (probeErr == nil) != (role == trust.RoleScheduler) || (listErr == nil) != (role == trust.RoleCache) {
-			t.Errorf("%s: has: %v; probe: %v; list: %v", role, hasErr, probeErr, listErr)
+		_, vouchErr := wire.NewCachePeerClient(connection).Vouch(t.Context(), &wire.VouchRequest{})
+		if hasErr != nil || (vouchErr == nil) != (role == trust.RoleCache) || (probeErr == nil) != (role == trust.RoleScheduler) || (listErr == nil) != (role == trust.RoleCache) {
+			t.Errorf("%s: has: %v; probe: %v; list: %v; vouch: %v", role, hasErr, probeErr, listErr, vouchErr)
 		}
 	}
 	stranger, err := cache.NewClient(rpctest.NewCluster(t, 1, 1).Credential("ada", trust.RoleUser), f.Caches, 0)

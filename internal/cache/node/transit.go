@@ -20,7 +20,7 @@ const (
 	MaxTransitBytes = 1 << 30
 )
 
-var errCrowded = status.Error(codes.Unavailable, "this cache node has too many writes in transit")
+var errTransitFull = status.Error(codes.Unavailable, "this cache node has too many writes in transit")
 
 // boundTransit turns writes away at their header: by the time of a handler or
 // an interceptor, gRPC has the whole message in memory. Clients try again.
@@ -32,7 +32,7 @@ func boundTransit() []grpc.ServerOption {
 		}
 		size := min(chunk.Announced(call.Header), MaxRequestBytes)
 		if !room.TryAcquire(size) {
-			return ctx, errCrowded
+			return ctx, errTransitFull
 		}
 		context.AfterFunc(ctx, func() { room.Release(size) })
 		return ctx, nil

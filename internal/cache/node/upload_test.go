@@ -22,7 +22,7 @@ func TestLongUploadSendsEachBlobOnce(t *testing.T) {
 	tr.verify(t, client)
 }
 
-func TestEachOfACrowdEndsWithTheWholeTreeDurable(t *testing.T) {
+func TestEachOfManyUploadersEndsWithTheWholeTreeDurable(t *testing.T) {
 	f, tr := newFarm(t, 3), newTree(files(1, 17_000, 16)...)
 	var uploads sync.WaitGroup
 	for range 3 {

@@ -104,6 +104,11 @@ var bugs = []bug{
 		storms,
 	},
 	{
+		"a mark on the uploader's word", "internal/cache/marks/prove.go",
+		"isTree && !broken[tree]", "isTree || broken[tree]",
+		"TestFalseClaimThatTreesAreWholeFailsNoBuild",
+	},
+	{
 		"a round that never widens", "internal/cache/quorum/round.go",
 		"\tr.spares++\n", "",
 		"TestWriteGetsPastThreeSilentNodes",

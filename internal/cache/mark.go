@@ -1,0 +1,92 @@
+package cache
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/cache/marks"
+	"github.com/quarrylabs/quarry/internal/cache/quorum"
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+const (
+	// settleWait is how long an uploader tries to hand in its suggestion.
+	settleWait = 250 * time.Millisecond
+	// markWait is how long a proof's last questions and its marks wait for a node.
+	markWait = time.Second
+)
+
+var errRestarted = errors.New("a cache node has restarted since it gave a receipt")
+
+// Settle implements content.Store. It suggests the trees to one node, which proves them in the background.
+func (c *Client) Settle(ctx context.Context, upload *content.Upload) {
+	if upload == nil || len(upload.Trees) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, settleWait)
+	defer cancel()
+	request := &wire.MarkRequest{Digests: wire.PackDigests(upload.Trees)}
+	_, _ = question[struct{}]{
+		goal: quorum.Find, refs: []content.Ref{{Digest: upload.Trees[0]}},
+		ask: func(ctx context.Context, f *flight) (answer[struct{}], error) {
+			_, err := f.node.Mark(ctx, request)
+			return answer[struct{}]{replies: []quorum.Reply{quorum.Yes}}, err
+		},
+	}.pursue(ctx, c)
+}
+
+// Unmarked implements marks.Store.
+func (c *Client) Unmarked(ctx context.Context, trees []content.Ref) ([]content.Receipt, []content.Ref, error) {
+	var receipts receipts
+	unmarked, err := c.absent(ctx, trees, scrutiny{marked: true}, &receipts)
+	return receipts.all, unmarked, err
+}
+
+// Mark marks those of the trees that it can prove to be whole. Only a cache node may call it.
+func (c *Client) Mark(ctx context.Context, trees []content.Digest) error {
+	proof, err := marks.Prove(ctx, c, trees)
+	if err != nil || len(proof.Trees) == 0 {
+		return err
+	}
+	nodes := c.latest.Load().serving.nodes
+	if err := confirm(ctx, nodes, proof.Receipts); err != nil {
+		return err
+	}
+	request := &wire.VouchRequest{Digests: wire.PackDigests(proof.Trees), Period: uint32(proof.Period())}
+	ctx, cancel := context.WithTimeout(ctx, markWait)
+	defer cancel()
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for _, n := range nodes {
+		if !n.suspect.Load() { // repair carries marks to those that miss them
+			calls.Go(func() { _, _ = wire.NewCachePeerClient(n.connection).Vouch(ctx, request) })
+		}
+	}
+	return nil
+}
+
+// confirm does for a proof what the ledger does for a build: it shows that no node has lost a copy before the second was made.
+func confirm(ctx context.Context, nodes []*node, receipts []content.Receipt) error {
+	ctx, cancel := context.WithTimeout(ctx, markWait)
+	defer cancel()
+	receipts, consistent := content.MergeReceipts(receipts)
+	for _, receipt := range receipts {
+		i := slices.IndexFunc(nodes, func(n *node) bool { return n.name == receipt.Node })
+		if i < 0 {
+			return errOutdated
+		}
+		response, err := nodes[i].Has(ctx, &wire.HasRequest{Receipt: true})
+		if err != nil {
+			return err
+		}
+		consistent = consistent && response.GetIncarnation() == receipt.Incarnation
+	}
+	if !consistent {
+		return errRestarted
+	}
+	return nil
+}
