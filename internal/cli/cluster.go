@@ -44,7 +44,7 @@ Newcomers get theirs with a token, or from the cluster's directory.`,
 func newClusterInitCommand(dir *string) *cobra.Command {
 	var schedulers, caches []string
 	var builders uint16
-	lifetime := trust.MaxLifetime
+	lifetime := trust.DefaultLifetime
 	var offline bool
 	command := &cobra.Command{
 		Use:   "init --dir D --schedulers HOST:PORT,... --caches HOST:PORT,...",

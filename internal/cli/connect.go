@@ -43,6 +43,6 @@ func withClientAt(configPath string, work func(*client.Client) error) error {
 		return usageErrorf("%s: %w\n%s", configPath, err, configAdvice)
 	}
 	defer farm.Close()
-	defer renewIfDue(farm, configPath)()
+	defer keepRenewed(farm, configPath)()
 	return work(farm)
 }

@@ -146,7 +146,7 @@ func newRenewCommand() *cobra.Command {
 		Short: "Renew your credential now",
 		Long: `Put a new key and certificate in the file that QUARRY_CONFIG names.
 
-Every command does this by itself once a third of the credential's life has passed.`,
+Every command does this by itself once a third of the credential's life has passed, also while it runs.`,
 		Example: "  quarry renew",
 		Args:    exactly(),
 		RunE: c.runWithClient(func(ctx context.Context, farm *client.Client, _ []string) error {
@@ -167,27 +167,21 @@ Every command does this by itself once a third of the credential's life has pass
 	return command
 }
 
-// renewIfDue renews a credential beside a command's own work. The command calls finish when that is done.
-// A failure is no error of the command's, and is mentioned only in the last third of the credential's life.
-func renewIfDue(farm *client.Client, path string) (finish func()) {
-	validity := farm.Credential().Validity()
-	if time.Now().Before(validity.Due()) {
-		return func() {}
-	}
-	ctx, cancel := context.WithCancel(context.Background())
-	done := make(chan error, 1)
-	go func() {
-		_, err := farm.Renew(ctx, path)
-		done <- err
-	}()
+// keepRenewed renews a credential beside a command's own work. The command calls finish when that is done.
+// A failure is no error of the command's, and is mentioned only in the last third of the life of the file's credential.
+func keepRenewed(farm *client.Client, path string) (finish func()) {
+	stop := farm.KeepRenewed(path)
 	return func() {
-		defer cancel()
-		defer time.AfterFunc(renewalGrace, cancel).Stop()
-		if err, left := <-done, time.Until(validity.Expires); err != nil && left > 0 && left < validity.Lifetime()/3 {
+		err := stop()
+		if err == nil {
+			return
+		}
+		config, unread := cluster.LoadClientConfig(path)
+		if unread != nil {
+			return
+		}
+		if validity := config.Credential.Validity(); time.Now().Before(validity.Expires) && time.Until(validity.Expires) < validity.Lifetime()/3 {
 			_, _ = fmt.Fprintln(os.Stderr, safeText(fmt.Sprintf("quarry: your credential expires at %s, and was not renewed: %v", validity.Expires.Format(time.RFC3339), err)))
 		}
 	}
 }
-
-// renewalGrace is the longest that a renewal delays the end of a command.
-const renewalGrace = time.Second

@@ -65,17 +65,21 @@ type Client struct {
 // Connect starts to connect to the schedulers and caches and returns at once,
 // so that the handshakes overlap with what the caller does next.
 func Connect(config *cluster.ClientConfig) (*Client, error) {
-	roster := cluster.NewRoster(config.Members)
-	link, err := leader.FollowRoster(config.Credential, roster)
+	credential, err := config.Credential.Renewable()
 	if err != nil {
 		return nil, err
 	}
-	caches, err := cache.Follow(config.Credential, roster, func(ctx context.Context) error { return refresh(ctx, link) }, Patience)
+	roster := cluster.NewRoster(config.Members)
+	link, err := leader.FollowRoster(credential, roster)
+	if err != nil {
+		return nil, err
+	}
+	caches, err := cache.Follow(credential, roster, func(ctx context.Context) error { return refresh(ctx, link) }, Patience)
 	if err != nil {
 		link.Close()
 		return nil, err
 	}
-	return &Client{credential: config.Credential, link: link, store: caches}, nil
+	return &Client{credential: credential, link: link, store: caches}, nil
 }
 
 // Close lets what is on its way to the cache arrive, and drops the connections.

@@ -80,3 +80,8 @@ func (c *Client) Renew(ctx context.Context, path string) (trust.Validity, error)
 	}
 	return successor.Validity(), enrol.StoreClient(path, successor)
 }
+
+// KeepRenewed renews the client's credential, and its file at path, whenever that is due until finish is called.
+func (c *Client) KeepRenewed(path string) (finish func() error) {
+	return enrol.KeepClientRenewed(c.credential, c.link.Roster(), path)
+}

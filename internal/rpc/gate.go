@@ -88,9 +88,9 @@ func (g *Gate) Learn(news trust.Revocations) {
 	}
 }
 
-// Admit returns an error if a verified certificate is revoked or has expired. It is for servers other than gRPC's.
+// Admit returns an error if a verified certificate is revoked or is proved to have expired by now.
 func (g *Gate) Admit(certificate *x509.Certificate) error {
-	return cmp.Or(g.Revocations().Check(trust.GrantOf(certificate)), g.credential.CheckPeerExpiry(certificate))
+	return cmp.Or(g.Revocations().Check(trust.GrantOf(certificate)), g.credential.CheckPeerExpiry(certificate, true))
 }
 
 // A visitor is the far end of one connection.
@@ -99,7 +99,7 @@ type visitor struct {
 	gate    *Gate
 	socket  net.Conn
 	grant   trust.Grant
-	expired bool // when the connection opened
+	expired bool // when the connection opened, unless it disputes that
 
 	firstCall sync.Once
 	version   version.Version
@@ -116,18 +116,13 @@ func visitorOf(ctx context.Context) (v *visitor) {
 func (v *visitor) check(ctx context.Context, method string) error {
 	v.firstCall.Do(func() { v.version = statedVersion(ctx) })
 	var expiry error
-	if v.expired { // perhaps by a clock that has been put right since
-		expiry = v.gate.credential.CheckPeerExpiry(v.State.PeerCertificates[0])
+	if v.expired {
+		expiry = v.gate.credential.CheckPeerExpiry(v.State.PeerCertificates[0], strings.Contains(statedAgent(ctx), unexpired))
 	}
-	final := cmp.Or(v.gate.Revocations().Check(v.grant), v.checkVersion(method))
-	switch {
-	case final == nil && expiry == nil:
-		return nil
-	case final == nil && strings.Contains(statedAgent(ctx), unexpired):
-		// One of the two clocks is wrong. In case it is this node's, the caller should try others, or later.
-		return status.Errorf(codes.Unavailable, "by the clock of %s, %v", v.gate.self.Name, noteRefusal(v.grant.Identity, expiry))
+	if err := cmp.Or(v.gate.Revocations().Check(v.grant), v.checkVersion(method), expiry); err != nil {
+		return status.Error(codes.PermissionDenied, noteRefusal(v.grant.Identity, err).Error())
 	}
-	return status.Error(codes.PermissionDenied, noteRefusal(v.grant.Identity, cmp.Or(final, expiry)).Error())
+	return nil
 }
 
 // A gatedTransport is TLS that tells a gate of its connections.
@@ -144,7 +139,7 @@ func (t gatedTransport) ServerHandshake(socket net.Conn) (net.Conn, credentials.
 	v := &visitor{gate: t.gate, socket: socket}
 	v.TLSInfo, _ = info.(credentials.TLSInfo)
 	certificate := v.State.PeerCertificates[0]
-	v.grant, v.expired = trust.GrantOf(certificate), t.gate.credential.CheckPeerExpiry(certificate) != nil
+	v.grant, v.expired = trust.GrantOf(certificate), t.gate.credential.CheckPeerExpiry(certificate, false) != nil
 	t.gate.visitors.Store(v, nil)
 	return visitorConn{conn, v}, v, nil
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/trust"
 )
 
-func TestDisputedExpiryIsARefusalWorthRetrying(t *testing.T) {
+func TestDisputedExpiryNeedsProof(t *testing.T) {
 	check := func(err error) {
 		t.Helper()
 		if err != nil {
@@ -22,18 +22,30 @@ func TestDisputedExpiryIsARefusalWorthRetrying(t *testing.T) {
 	authority, err := trust.NewAuthority()
 	check(err)
 	authority.Lifetime = "1h"
-	node, err := authority.Issue(trust.Identity{Name: "c", Role: trust.RoleCache})
-	check(err)
-	grant := trust.Grant{Identity: trust.Identity{Name: "ada", Role: trust.RoleUser}}
-	der, err := authority.Sign(grant, trust.NewKey().Public(), time.Now().Add(-2*time.Hour))
-	check(err)
-	certificate, err := x509.ParseCertificate(der)
-	check(err)
-	for agent, want := range map[string]codes.Code{ownVersion.UserAgent(): codes.PermissionDenied, userAgent(node): codes.Unavailable} {
-		v := &visitor{gate: newGate(node), grant: grant, expired: true}
+	issue := func(role trust.Role, age time.Duration) (trust.Credential, *x509.Certificate) {
+		key := trust.NewKey()
+		der, err := authority.Sign(trust.Grant{Identity: trust.Identity{Name: "n", Role: role}}, key.Public(), trust.DatedAt(time.Now().Add(-age)))
+		check(err)
+		certificate, err := x509.ParseCertificate(der)
+		check(err)
+		return key.Credential(authority.Certificate, der), certificate
+	}
+	node, _ := issue(trust.RoleCache, 15*time.Minute) // so the last 15 minutes are not proven
+	concedes, disputes := ownVersion.UserAgent(), userAgent(node)
+	for _, test := range []struct {
+		expiredFor time.Duration
+		agent      string
+		want       codes.Code
+	}{
+		{time.Minute, concedes, codes.PermissionDenied},
+		{time.Minute, disputes, codes.OK},
+		{20 * time.Minute, disputes, codes.PermissionDenied},
+	} {
+		_, certificate := issue(trust.RoleUser, time.Hour+test.expiredFor)
+		v := &visitor{gate: newGate(node), grant: trust.GrantOf(certificate), expired: true}
 		v.State.PeerCertificates = []*x509.Certificate{certificate}
-		if err := v.check(metadata.NewIncomingContext(t.Context(), metadata.Pairs("user-agent", agent)), "/any"); status.Code(err) != want {
-			t.Errorf("%s: got %v, want %v", agent, err, want)
+		if err := v.check(metadata.NewIncomingContext(t.Context(), metadata.Pairs("user-agent", test.agent)), "/any"); status.Code(err) != test.want {
+			t.Errorf("%+v: got %v", test, err)
 		}
 	}
 }

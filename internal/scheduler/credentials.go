@@ -96,7 +96,7 @@ func (c credentials) Join(ctx context.Context, request *wire.JoinRequest) (*wire
 	}
 	grant := trust.GrantOf(token)
 	grant.Role, grant.InvitedAs = grant.InvitedAs, ""
-	certificate, err := authority.Sign(grant, request.GetKey(), time.Now())
+	certificate, err := authority.Sign(grant, request.GetKey(), c.s.config.Credential.JoinDates())
 	if err != nil {
 		return nil, invalid(err)
 	}
@@ -169,8 +169,9 @@ func (c credentials) Renew(ctx context.Context, request *wire.RenewRequest) (*wi
 	if err := c.s.door.Admit(current); err != nil { // the connection may be older than the expiry
 		return nil, status.Error(codes.PermissionDenied, err.Error())
 	}
-	issued := time.Unix(min(request.GetTime(), time.Now().Unix()), 0)
-	certificate, err := c.s.config.Authority.Sign(trust.GrantOf(current), request.GetKey(), issued)
+	grant := trust.GrantOf(current)
+	dates := c.s.config.Credential.RenewalDates(grant.Role, time.Unix(request.GetTime(), 0))
+	certificate, err := c.s.config.Authority.Sign(grant, request.GetKey(), dates)
 	if err != nil {
 		return nil, invalid(err)
 	}

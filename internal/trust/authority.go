@@ -13,10 +13,11 @@ import (
 	"time"
 )
 
-// The bounds of a credential's lifetime. The longest is the default, and an authority's own.
+// The bounds and the usual value of a credential's lifetime. An authority lasts for the longest.
 const (
-	MinLifetime = 3 * time.Second
-	MaxLifetime = 30 * 365 * 24 * time.Hour
+	MinLifetime     = 3 * time.Second
+	DefaultLifetime = 365 * 24 * time.Hour
+	MaxLifetime     = 30 * DefaultLifetime
 )
 
 // MaxTokenLifetime bounds the time in which a token can be used.
@@ -96,15 +97,15 @@ func (a *Authority) Issue(identity Identity) (Credential, error) {
 // IssueGrant makes a credential with a new key.
 func (a *Authority) IssueGrant(grant Grant) (Credential, error) {
 	key := NewKey()
-	certificate, err := a.Sign(grant, key.Public(), time.Now())
+	certificate, err := a.Sign(grant, key.Public(), DatedAt(time.Now()))
 	if err != nil {
 		return Credential{}, err
 	}
 	return key.Credential(a.Certificate, certificate), nil
 }
 
-// Sign returns a certificate, in DER, for someone else's key. Its lifetime starts at issued.
-func (a *Authority) Sign(grant Grant, key ed25519.PublicKey, issued time.Time) ([]byte, error) {
+// Sign returns a certificate, in DER, for someone else's key.
+func (a *Authority) Sign(grant Grant, key ed25519.PublicKey, dates Dates) ([]byte, error) {
 	if err := grant.Validate(); err != nil {
 		return nil, err
 	}
@@ -112,7 +113,7 @@ func (a *Authority) Sign(grant Grant, key ed25519.PublicKey, issued time.Time) (
 	if err != nil {
 		return nil, err
 	}
-	return sign(issuer, grant, key, issued, lifetime)
+	return sign(issuer, grant, key, dates, lifetime)
 }
 
 // Invite returns a certificate that is good only for asking for the credential that grant describes.
@@ -125,22 +126,25 @@ func (a *Authority) Invite(grant Grant, key ed25519.PublicKey, lifetime time.Dur
 		return nil, err
 	}
 	grant.Role, grant.InvitedAs = RoleInvited, grant.Role
-	return sign(issuer, grant, key, time.Now(), lifetime)
+	return sign(issuer, grant, key, DatedAt(time.Now()), lifetime)
 }
 
-func sign(issuer tls.Certificate, grant Grant, key ed25519.PublicKey, issued time.Time, lifetime time.Duration) ([]byte, error) {
+func sign(issuer tls.Certificate, grant Grant, key ed25519.PublicKey, dates Dates, lifetime time.Duration) ([]byte, error) {
 	if len(key) != ed25519.PublicKeySize {
 		return nil, errors.New("the public key is not an Ed25519 key")
 	}
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: grant.Name, OrganizationalUnit: []string{string(grant.Role)}},
-		NotBefore:   issued.Add(-backdating),
-		NotAfter:    issued.Add(lifetime),
+		NotBefore:   dates.Issued.Add(-backdating),
+		NotAfter:    dates.Issued.Add(lifetime),
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
 	if grant.Generation > 0 {
 		template.Subject.SerialNumber = strconv.FormatUint(uint64(grant.Generation), 10)
+	}
+	if !dates.Passed.Equal(dates.Issued) {
+		template.Subject.Locality = []string{strconv.FormatInt(dates.Passed.Unix(), 10)}
 	}
 	if grant.InvitedAs != "" {
 		template.Subject.Organization = []string{string(grant.InvitedAs)}

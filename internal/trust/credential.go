@@ -61,19 +61,24 @@ func (c Credential) Validity() Validity {
 	return ValidityOf(h.own.Load().Leaf)
 }
 
-// Renewable returns the credential, and a function by which all copies of it show a
-// successor from their next handshake on. Their fields stay as they are.
-func (c Credential) Renewable() (renewable Credential, replace func(Credential) error, err error) {
-	if c.renewable, err = c.parse(); err != nil {
-		return c, nil, err
+// Renewable returns the credential in a form on which Replace works.
+func (c Credential) Renewable() (Credential, error) {
+	h, err := c.holder()
+	if err == nil {
+		c.renewable = &holder{source: h.source, roots: h.roots, founded: h.founded}
+		c.renewable.use(h.own.Load())
 	}
-	return c, func(successor Credential) error {
-		next, err := successor.parse()
-		if err == nil {
-			c.renewable.own.Store(next.own.Load())
-		}
-		return err
-	}, nil
+	return c, err
+}
+
+// Replace has all copies of a renewable credential show a successor from their next handshake on.
+// Their fields stay as they are.
+func (c Credential) Replace(successor Credential) error {
+	next, err := successor.parse()
+	if err == nil {
+		c.renewable.use(next.own.Load())
+	}
+	return err
 }
 
 // ClientTLS returns the settings for a connection to exactly that peer.
@@ -90,7 +95,8 @@ func (c Credential) ClientTLS(peer Identity) (*tls.Config, error) {
 		if err := h.verify(leaf, peer.hostName(), x509.ExtKeyUsageServerAuth); err != nil {
 			return err
 		}
-		return c.CheckPeerExpiry(leaf)
+		h.clock.learn(passedBy(leaf))
+		return c.CheckPeerExpiry(leaf, false)
 	}
 	return config, nil
 }
@@ -105,19 +111,33 @@ func (c Credential) ServerTLS() (*tls.Config, error) {
 	config := h.tlsConfig()
 	config.ClientAuth = tls.RequireAnyClientCert
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		return h.verify(state.PeerCertificates[0], "", x509.ExtKeyUsageClientAuth)
+		leaf := state.PeerCertificates[0]
+		err := h.verify(leaf, "", x509.ExtKeyUsageClientAuth)
+		if err == nil {
+			h.clock.learn(passedBy(leaf))
+		}
+		return err
 	}
 	return config, nil
 }
 
-// CheckPeerExpiry is CheckExpiry by a cautious clock. Between nodes nothing expires, since two wrong
-// clocks can misdate a renewal, and a cluster must outlast any clock. Revocation shuts a node out.
-func (c Credential) CheckPeerExpiry(certificate *x509.Certificate) error {
+// CheckPeerExpiry is CheckExpiry by the proven clock, or the wall clock if that is earlier. The proven clock
+// lags by up to a third of a lifetime after a start, so that much is added unless the peer's own clock disputes it.
+// Between nodes nothing expires, since a cluster must outlast any clock. Revocation shuts a node out.
+func (c Credential) CheckPeerExpiry(certificate *x509.Certificate, disputed bool) error {
 	h, err := c.holder()
-	if err != nil || GrantOf(certificate).Role.IsNode() && c.Identity().Role.IsNode() {
+	if err != nil {
 		return err
 	}
-	return CheckExpiry(certificate, h.clock.now())
+	own := h.own.Load().Leaf
+	if IdentityOf(certificate).Role.IsNode() && IdentityOf(own).Role.IsNode() {
+		return nil
+	}
+	now := h.clock.now()
+	if !disputed {
+		now = now.Add(ValidityOf(own).Lifetime() / 3)
+	}
+	return CheckExpiry(certificate, earlier(now, wallClock()))
 }
 
 // A holder is a credential in use.
@@ -126,7 +146,12 @@ type holder struct {
 	roots   *x509.CertPool
 	founded time.Time // when the authority's certificate starts
 	own     atomic.Pointer[tls.Certificate]
-	clock   cautiousClock
+	clock   provenClock
+}
+
+func (h *holder) use(own *tls.Certificate) {
+	h.own.Store(own)
+	h.clock.learn(passedBy(own.Leaf))
 }
 
 // lastParsed spares a process, which has one credential, from checking it for each of its connections.
@@ -162,8 +187,7 @@ func (c Credential) parse() (*holder, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidCredential, err)
 	}
-	h.own.Store(&own)
-	h.clock = startClock(ValidityOf(own.Leaf), time.Now())
+	h.use(&own)
 	return h, nil
 }
 

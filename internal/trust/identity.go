@@ -3,7 +3,7 @@
 // Each cluster has one authority. A credential binds a name and a role to a key,
 // and both ends of every connection show one. A client that asks for a node by
 // name and role reaches that node or fails. Only schedulers and caches can serve.
-// Credentials expire, and are renewed and revoked. No wrong clock can make members refuse each other.
+// Credentials expire, and are renewed and revoked. No node's clock, however wrong, can make it refuse a valid one.
 package trust
 
 import (

@@ -3,6 +3,7 @@ package trust
 import (
 	"crypto/x509"
 	"fmt"
+	"strconv"
 	"time"
 )
 
@@ -15,6 +16,18 @@ type Validity struct{ Issued, Expires time.Time }
 // ValidityOf returns a certificate's time of life.
 func ValidityOf(certificate *x509.Certificate) Validity {
 	return Validity{Issued: certificate.NotBefore.Add(backdating), Expires: certificate.NotAfter}
+}
+
+// passedBy returns the time that a certificate proves to have passed. A token proves none.
+func passedBy(certificate *x509.Certificate) time.Time {
+	if IdentityOf(certificate).Role == RoleInvited {
+		return time.Time{}
+	}
+	if stated := certificate.Subject.Locality; len(stated) == 1 {
+		seconds, _ := strconv.ParseInt(stated[0], 10, 64) // 0 proves nothing
+		return time.Unix(seconds, 0)
+	}
+	return ValidityOf(certificate).Issued
 }
 
 // Lifetime returns the time from issue to expiry.
@@ -40,31 +53,3 @@ func (g Grant) describe() string {
 }
 
 const remedy = "an admin can issue a new one with 'quarry cluster token'"
-
-// A cautiousClock is the time by which a process judges the certificates of others. It starts no
-// later than the process's own renewal is due, and then runs no faster than real time. However far
-// the wall clock jumps, it is thus at most a third of a lifetime ahead, and peers that renew when due
-// have two thirds left. It may lag, which only lets an expired credential work for longer.
-type cautiousClock struct {
-	started time.Time // for its monotonic reading
-	origin  time.Time
-}
-
-func startClock(own Validity, now time.Time) cautiousClock {
-	origin := earlier(now.Round(0), own.Due())
-	if origin.Before(own.Issued) {
-		origin = own.Issued
-	}
-	return cautiousClock{started: now, origin: origin}
-}
-
-func (c cautiousClock) now() time.Time {
-	return earlier(time.Now().Round(0), c.origin.Add(time.Since(c.started)))
-}
-
-func earlier(a, b time.Time) time.Time {
-	if a.Before(b) {
-		return a
-	}
-	return b
-}

@@ -144,7 +144,7 @@ func (x *JoinRequest) GetAddress() string {
 type RenewRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	// The caller's clock, in Unix seconds. The certificate is dated by the earlier of the two.
+	// The caller's clock, in Unix seconds. It has a say in the date.
 	Time          int64 `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
