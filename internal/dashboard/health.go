@@ -54,7 +54,7 @@ type alert struct {
 	Grave bool   // no build can go on
 }
 
-// alerts puts the gravest first.
+// alerts puts what stops builds before the nodes that are to blame.
 func (h *health) alerts() (alerts []alert) {
 	switch {
 	case errors.Is(h.err, errNoScheduler):
@@ -65,6 +65,9 @@ func (h *health) alerts() (alerts []alert) {
 		alerts = append(alerts, alert{"The cluster cannot be asked: " + explain(h.err) + ".", "", true})
 	default: // only a leader hears from the builders
 		alerts = builderAlerts(ofRole(h.status, trust.RoleBuilder))
+	}
+	if nodes := ofRole(h.status, trust.RoleCache); h.status != nil && tooFewCaches(nodes) {
+		alerts = append(alerts, alert{"Too few cache nodes take writes, so no result can be stored.", "caches", true})
 	}
 	var ailments []string
 	for _, node := range append(ofRole(h.status, trust.RoleScheduler), ofRole(h.status, trust.RoleCache)...) {
@@ -102,6 +105,19 @@ func builderAlerts(builders []*wire.NodeStatus) []alert {
 		return []alert{{fmt.Sprintf("Builders that are down or take no work: %d of %d.", unwell, len(builders)), "builders", false}}
 	}
 	return nil
+}
+
+// tooFewCaches says whether a write cannot get its two copies, or the one that a single node can give.
+func tooFewCaches(nodes []*wire.NodeStatus) bool {
+	var serving, usable int
+	for _, node := range nodes {
+		if node.GetState() == "" {
+			if serving++; node.GetUp() && node.GetProblem() == "" {
+				usable++
+			}
+		}
+	}
+	return usable < min(2, serving)
 }
 
 // ailmentOf completes a sentence that begins with the node's name, or is empty.

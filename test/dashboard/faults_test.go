@@ -119,7 +119,7 @@ func TestCachesWithABucket(t *testing.T) {
 	// The gateways' disks say nothing of the bucket, and no copy is lost with a gateway.
 	b.expect("!/Disk|Free|fewer copies/.test(document.querySelector('#nodes').textContent)")
 	server.Kill()
-	b.await("#alerts", "cache-2: it cannot use its bucket")
+	b.await("#alerts", "Too few cache nodes", "cache-2: it cannot use its bucket")
 	b.await("#nodes", "cannot use its bucket")
 	b.look("bucket")
 }

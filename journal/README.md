@@ -1,0 +1,100 @@
+# Journal
+
+Each file records one design decision: the problem, the options with their figures, the choice, and the wrong guesses.
+A file tells how things stood when it was written. The [manual](../README.md#manual) describes the product as it is now.
+
+## Recipes and the client
+
+| decision | outcome |
+| --- | --- |
+| [The form of a sealed recipe](sealed-recipes.md) | Pages, cut by the hash of step names, so that one edit changes a page or two. |
+| [A recipe whole, or in pages](recipe-storage.md) | Both were built. Pages halve a small build's time, and the leader needs 208 MiB in place of about 3 GiB. |
+| [Sealing the next commit's recipe](sealing-again.md) | A builder remembers sections of the last one. 40,000 steps take 29 ms, down from 118. |
+| [Hashing a checkout](scanning.md) | Each thread has its own table of file descriptors, so more threads cost little more CPU. |
+| [Following the leader](client.md) | A client listens to every scheduler and believes the highest term. Every call is safe to repeat. |
+| [Starting a cluster on one machine](local-cluster.md) | LOCAL |
+
+## Evaluating and dispatching
+
+| decision | outcome |
+| --- | --- |
+| [Evaluating a build](evaluator.md) | Each build is evaluated alone, and builds meet only at identities. No graph is stored. |
+| [Who evaluates](who-evaluates.md) | The leader, while followers keep their memory warm. That takes 0.2 to 1 s off a failover. |
+| [Monorepos of other shapes](other-shapes.md) | A reference that many steps share is followed once. Eight million selections take 0.25 s, down from 1.97. |
+| [Many cold builds at once](cold-storm.md) | The leader remembers which steps are absent, and large builds give up their timings. Its memory halved. |
+| [Which step runs first](step-order.md) | The longest remaining path, with durations kept by step name. A rebuild took 5 s in place of 7. |
+| [Where a step runs](placement.md) | A step with a large input prefers a builder that has staged one like it. That took 0.6 s off the median build. |
+| [Fair shares of the processors](processor-shares.md) | A large build's steps run at a lower priority. Small builds gained little, and the large one 14%. |
+| [Limiting mounts beside a large build](hog-turnstile.md) | Built and dropped. It gained nothing once most steps needed no mount. |
+| [Telling a frozen builder from a busy one](silence.md) | A late builder gets work last, and loses its steps after 4 s. A limit of 1.5 s ran steps twice. |
+| [Limits and full disks](limits.md) | Memory is asked for before it is used, and generators that branch without end meet stated limits. |
+
+## The ledger
+
+| decision | outcome |
+| --- | --- |
+| [Storage and the commit path](ledger-storage.md) | The Raft log and the state share one Pebble database. A trace entry fits in 128 bytes. |
+| [Rejoining with an empty, old or damaged disk](ledger-rejoin.md) | Every start distrusts the disk, and checks it against the peers or the witnesses. |
+| [Changing the schedulers and witnesses](membership.md) | The list of members is a fact that spreads by gossip. Raft's own configuration entries are not used. |
+| [Leaving a bad entry behind](quarantine.md) | A rule gives the step a new identity in later builds. No entry changes. |
+| [Joining, revoking and renewing](credentials.md) | Schedulers sign credentials, a token is itself a credential, and revocation goes by a count for each name. |
+
+## The cache
+
+| decision | outcome |
+| --- | --- |
+| [How a node stores blobs](cache-disk.md) | In pack files, with an index in memory. |
+| [Replication and repair](cache-replication.md) | One state machine serves writes, reads and checks for presence. Two synced copies confirm a write. |
+| [Busy cache nodes](cache-congestion.md) | A node is slow only beside the blob's other owners. A write under load makes 2 requests, down from 6. |
+| [Adding and removing nodes](changing-caches.md) | Draining a node works as losing its disk does, but is announced. |
+| [Retention and collection](retention.md) | Time counts in periods in the ledger, and blobs are stamped before use. No wall clock deletes anything. |
+| [An S3 bucket as the cache](s3.md) | Cache nodes become gateways, with an object for each blob. A cold build takes 1.7 times as long. |
+| [The cost of a write, a commit and a byte](transport-speed.md) | A write waits for two copies, and the third comes later. Writing zeros ahead of the files gained nothing, and was removed. |
+
+## Builders and the sandbox
+
+| decision | outcome |
+| --- | --- |
+| [Starting a step](sandbox-start.md) | A cloned process runs a prepared list of system calls. No helper program is started. |
+| [Bounding a step](sandbox-limits.md) | A watchdog, backed by the kernel's cheap limits. It needs no cgroup. |
+| [The machine's one mount lock](mount-lock.md) | A sandbox's init process stays for the next step. Trivial steps rose from about 4,000 to 5,800 a second. |
+| [The system image](system-image.md) | Contents are hashed, and a machine's builders share one inotify instance to hear of changes. |
+| [Staging inputs](staging.md) | Cached layers, under a private layer that holds the exact difference. |
+| [A builder's first sight of a large tree](cold-staging.md) | More directories and threads made it twice as quick, for nearly the same CPU. |
+| [The cost of a step](step-cost.md) | Small inputs are copied, and emptied directories are used again. Trivial steps rose from 1,889 to 2,896 a second. |
+| [Keeping a step's copies](kept-copies.md) | Private copies stay, and are reshaped for the next step. A cold build took 21 s in place of 36. |
+| [Damage to the local cache](builder-damage.md) | An inotify watch on each directory, checked after the run and before the report. |
+| [Builders that are alive but stuck](stuck-builders.md) | A builder tests its disk and its sandbox, and a stall does not count towards a step's timeout. |
+
+## Ninja builds
+
+| decision | outcome |
+| --- | --- |
+| [Inputs that a manifest does not list](ninja-inputs.md) | Both asking the compiler and observing the step were built. Asking gave wrong answers, so observing stays. |
+| [Observing what a step looks up](observing.md) | Seccomp user notification, which needs no privilege and sees failed look-ups. |
+| [From accesses to a record](observations.md) | Each path is walked through every link that the step may have made, so their order does not matter. |
+| [Reuse by observation](reuse-by-observation.md) | A run is an ordinary trace entry, and an index points to it. A command's newest 32 records are tried. |
+| [Driving a ninja build](ninja.md) | Check afterwards what a step looked at, and fall back to the user's machine. |
+| [Reading ninja's files](ninja-parser.md) | Our own parser, compared with four versions of ninja on 10,000 random manifests. |
+| [Testing against a clean build](testing-ninja.md) | Every file is compared with that of a clean ninja build at the same path. |
+| [Real projects beside ninja](ninja-projects.md) | Seven projects gave ninja's files. The aims for a cold build and a second checkout were missed. |
+
+## Looking into builds
+
+| decision | outcome |
+| --- | --- |
+| [Explaining builds](insight.md) | Answers come from evaluating the build again. Only its timings are stored, after its end. |
+| [The dashboard and the metrics](watching.md) | The dashboard is a client on loopback. All viewers share one snapshot a second. |
+| [A dashboard for many tabs](dashboard-tabs.md) | Tabs poll, and share each answer and log. Thirty tabs add a fifth of the load that they did. |
+
+## Tests, measurements and other systems
+
+| subject | outcome |
+| --- | --- |
+| [What others do](prior-art.md) | What Quarry takes from other build systems, and what it leaves. |
+| [Simulating the cluster](simulation.md) | The real decision code runs on a simulated network, disk and clock, and one seed replays a failure. |
+| [Serious bugs](bugs.md) | Each bug that could lose data, hang a build or give a wrong answer. Reading found most of them. |
+| [The load model](load-model.md) | A fake monorepo whose right outputs are known without Quarry, so that every measured run is checked. |
+| [The baseline](baseline.md) | The figures of the first whole version, before any tuning. |
+| [On 400 and 1,000 machines](scale.md) | The aims for added wait were met on 400 builders, and missed on 1,000. |
+| [Beside Bazel with Buildbarn, and ninja](peers.md) | Quarry was 3.3 times as fast as Bazel on a cold build. Local ninja won on a chain of steps. |
