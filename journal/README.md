@@ -12,7 +12,7 @@ A file tells how things stood when it was written. The [manual](../README.md#man
 | [Sealing the next commit's recipe](sealing-again.md) | A builder remembers sections of the last one. 40,000 steps take 29 ms, down from 118. |
 | [Hashing a checkout](scanning.md) | Each thread has its own table of file descriptors, so more threads cost little more CPU. |
 | [Following the leader](client.md) | A client listens to every scheduler and believes the highest term. Every call is safe to repeat. |
-| [Starting a cluster on one machine](local-cluster.md) | LOCAL |
+| [Starting a cluster on one machine](local-cluster.md) | A dead node's port stays reserved by a UDP socket, and a node locks its directory itself. |
 
 ## Evaluating and dispatching
 

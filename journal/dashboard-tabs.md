@@ -2,7 +2,7 @@
 
 ## The problem
 
-Trying the dashboard by hand found what its tests had passed. With six live logs open, every tab froze: each log held a connection, and a
+Trying the dashboard in a browser found what its tests had passed. With six live logs open, every tab froze: each log held a connection, and a
 browser opens six to one host. Each refresh replaced whole sections, and with them the scroll position and the selection. A stopped leader left "Healthy" on the page.
 
 ## Live logs
@@ -41,8 +41,8 @@ Saving and restoring the scroll position would not have kept a selection. So a r
 
 ## "Timings were lost"
 
-A finished build's timeline is its recording, plus any step whose entry is newer than the build and which the recording lacks. I expected the false warning
-to come from joining a step that already ran. It came from never waiting at all: another build recorded the step after this one was accepted, and this one then hit it.
+A finished build's timeline is its recording, plus any step whose entry is newer than the build and which the recording lacks. The false warning
+came from a step that the build never waited for: another build recorded the step after this one was accepted, and this one then hit it.
 The stored timings now say whether one leader saw the whole build, and then nothing is added. Timings that earlier versions stored cannot say, and still give the warning.
 
 ## A conflict's name and build
