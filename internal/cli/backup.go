@@ -16,6 +16,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/cluster"
 	"github.com/quarrylabs/quarry/internal/ledger/backup"
 	"github.com/quarrylabs/quarry/internal/ledger/disk"
+	"github.com/quarrylabs/quarry/internal/ledger/provenance"
 	"github.com/quarrylabs/quarry/internal/restore"
 )
 
@@ -73,7 +74,8 @@ func newRestoreCommand() *cobra.Command {
 		Long: `Prepare the nodes of a new cluster, before any of them first starts, to go on from a backup.
 
 Run it with the same FILE for every scheduler's CONFIG, on that scheduler's machine. Its directory
-must hold no ledger. Run it too for each cache node that takes over an old one's directory: the
+must hold no ledger, and the cluster must not be the one that made FILE.
+Run it too for each cache node that takes over an old one's directory: the
 content stays, and what the node knew of the old cluster is set aside.
 
 With no CONFIG it only checks the file. 'quarry up --restore FILE' restores into a local cluster.`,
@@ -97,7 +99,7 @@ With no CONFIG it only checks the file. 'quarry up --restore FILE' restores into
 				if err != nil {
 					return usageErrorf("%w", err)
 				}
-				nodes = append(nodes, restore.Node{Role: config.Role, Dir: cmp.Or(data, config.Dir)})
+				nodes = append(nodes, restore.Node{Role: config.Role, Dir: cmp.Or(data, config.Dir), Cluster: provenance.ClusterOf(config.Credential)})
 			}
 			file, err := restore.Open(command.Context(), args[0])
 			if err == nil {
@@ -123,7 +125,7 @@ type backupJSON struct {
 
 func (c *console) printBackup(path string, s backup.Summary) {
 	if c.json {
-		c.printJSON(backupJSON(s))
+		c.printJSON(backupJSON{s.Builds, s.Entries, s.Conflicts, s.Quarantines})
 	} else {
 		c.printRow(path, count(s.Builds, "build"), countEntries(s.Entries), count(s.Conflicts, "conflict"), count(s.Quarantines, "quarantine"))
 	}

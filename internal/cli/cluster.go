@@ -36,7 +36,7 @@ Newcomers get theirs with a token, or from the cluster's directory.`,
 	command.AddCommand(newChangeCommands(dir)...)
 	command.AddCommand(newAddCacheCommand(dir))
 	command.AddCommand(newTokenCommand(), newRevokeCommand(dir), newRevokedCommand(dir))
-	command.AddCommand(newQuarantineCommand(), newQuarantinesCommand(), newBackupCommand(), newRestoreCommand())
+	command.AddCommand(newQuarantineCommand(), newQuarantinesCommand(), newBackupCommand(), newRestoreCommand(), newOverruleCommand())
 	command.AddCommand(newAddSchedulerCommand(dir), newRemoveSchedulerCommand(dir), newMembersCommand(), newUpdateFilesCommand(dir))
 	return command
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quarrylabs/quarry/internal/client"
+	"github.com/quarrylabs/quarry/internal/trust"
 )
 
 func newStatusCommand() *cobra.Command {
@@ -45,6 +46,8 @@ func (c *console) printStatus(status statusJSON) {
 			state = "down: " + node.Problem
 		case !node.Up:
 			state = "down"
+		case node.Problem != "" && node.Role == string(trust.RoleScheduler):
+			state += ": " + node.Problem
 		case node.Problem != "":
 			state += ", takes no work: " + node.Problem
 		case !node.Synced:

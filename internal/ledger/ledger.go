@@ -25,6 +25,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/cluster"
 	"github.com/quarrylabs/quarry/internal/ledger/commit"
+	"github.com/quarrylabs/quarry/internal/ledger/provenance"
 	"github.com/quarrylabs/quarry/internal/ledger/replica"
 	"github.com/quarrylabs/quarry/internal/ledger/state"
 	"github.com/quarrylabs/quarry/internal/ledger/transport"
@@ -59,8 +60,8 @@ const keptLogBytes = 32 << 20
 // ErrNotLeader means that this node does not lead, or has stopped leading.
 var ErrNotLeader = replica.ErrNotLeader
 
-// Policy lets schedulers call one another.
-var Policy = rpc.Policy{wire.Ledger_Deliver_FullMethodName: {trust.RoleScheduler}}
+// Policy lets schedulers call one another, and admins overrule them.
+var Policy = rpc.Policy{wire.Ledger_Deliver_FullMethodName: {trust.RoleScheduler}, wire.Rejoin_Overrule_FullMethodName: {trust.RoleAdmin}}
 
 // Config describes one scheduler.
 type Config struct {
@@ -81,11 +82,14 @@ type Ledger struct {
 	meter     *commit.Meter
 	roster    *cluster.Roster
 	inbox     *inbox
+	host      *provenance.Host
 	suspect   chan struct{}
 
-	leading atomic.Uint64
-	leader  atomic.Pointer[knownLeader]
-	synced  atomic.Bool
+	leading  atomic.Uint64
+	leader   atomic.Pointer[knownLeader]
+	synced   atomic.Bool
+	problems atomic.Pointer[map[string]string] // by scheduler
+	forks    atomic.Int64
 }
 
 // An environment joins a replica to its Ledger.
@@ -113,13 +117,16 @@ func Open(config Config, observer Observer) (*Ledger, error) {
 	l := &Ledger{name: config.Name, reach: config.Reach, meter: commit.NewMeter(), roster: config.Roster, inbox: newInbox(), suspect: make(chan struct{}, 1)}
 	l.leader.Store(&knownLeader{replaced: make(chan struct{})})
 	l.transport = transport.New(transport.Config{Name: config.Name, Roster: config.Roster, Credential: config.Credential, Post: l.inbox.post})
+	l.host = provenance.OpenHost(config.Credential)
+	l.problems.Store(new(map[string]string))
 	var err error
 	l.replica, err = replica.Open(replica.Config{
-		Name: config.Name, Members: config.Roster.Members(),
+		Name: config.Name, Members: config.Roster.Members(), Machine: l.host,
 		FS: &patientFS{timedFS{vfs.Default, l.meter}}, Dir: config.Dir, Seed: rand.Uint64(), LogBytes: keptLogBytes,
 	}, environment{observer, l.transport, l})
 	if err != nil {
 		l.transport.Close()
+		l.host.Close()
 		return nil, fmt.Errorf("opening the ledger: %w", err)
 	}
 	return l, nil
@@ -139,6 +146,7 @@ func (l *Ledger) Run(ctx context.Context) error {
 	cancel()
 	background.Wait()
 	defer l.transport.Close()
+	defer l.host.Close()
 	return errors.Join(err, l.replica.Close())
 }
 
@@ -162,6 +170,8 @@ func (l *Ledger) loop(ctx context.Context) error {
 			l.transport.Ticked()
 			l.inbox.deliver(l.replica)
 			l.replica.Tick()
+			l.problems.Store(new(l.replica.Problems()))
+			l.forks.Store(int64(l.replica.Forks()))
 		case <-l.inbox.wake:
 			l.inbox.deliver(l.replica)
 		}
@@ -169,10 +179,17 @@ func (l *Ledger) loop(ctx context.Context) error {
 }
 
 // Register serves the ledger to the other schedulers.
-func (l *Ledger) Register(server *grpc.Server) { wire.RegisterLedgerServer(server, l.transport) }
+func (l *Ledger) Register(server *grpc.Server) {
+	wire.RegisterLedgerServer(server, l.transport)
+	wire.RegisterRejoinServer(server, rejoinServer{ledger: l})
+}
 
-// Collectors returns the metrics of the commit path.
-func (l *Ledger) Collectors() []prometheus.Collector { return l.meter.Collectors() }
+// Collectors returns the metrics of the commit path, and the alarm for forks.
+func (l *Ledger) Collectors() []prometheus.Collector {
+	return append(l.meter.Collectors(), prometheus.NewGaugeFunc(
+		prometheus.GaugeOpts{Name: "quarry_ledger_forks", Help: "Other histories of the ledger that this scheduler has met and keeps."},
+		func() float64 { return float64(l.forks.Load()) }))
+}
 
 // Backlog returns what this leader has proposed and not yet applied. It never blocks.
 func (l *Ledger) Backlog() Backlog { return l.meter.Backlog(time.Now()) }
@@ -193,12 +210,12 @@ func (l *Ledger) Propose(term uint64, facts ...*wire.Fact) {
 
 // Confirm is the barrier between reading the state and telling a client: read first.
 // When it returns nil, this node has led at some time since the call began, and all that
-// was applied before the call is safe from old disks. It needs either every scheduler,
-// or a majority of the schedulers and of the witnesses, and waits for them until ctx ends.
+// was applied before the call outlasts a minority of lost disks. It waits for every scheduler or
+// most witnesses to know of it, but once those have been silent for 10 s a majority of the schedulers is enough.
 func (l *Ledger) Confirm(ctx context.Context) error { return l.barrier(ctx, replica.Durable) }
 
-// ConfirmWitnessed is Confirm that also needs most witnesses to have answered this leader once. Schedulers
-// that have all forgotten a change of members can pass Confirm among themselves, but never this.
+// ConfirmWitnessed is Confirm that never does without the witnesses, and needs most of them to have heard from this
+// leader. Schedulers that have all forgotten a change of members can pass Confirm among themselves, but never this.
 func (l *Ledger) ConfirmWitnessed(ctx context.Context) error {
 	return l.barrier(ctx, replica.Witnessed)
 }
@@ -232,6 +249,8 @@ type PeerStatus struct {
 	Name       string
 	State      cluster.MemberState
 	Up, Synced bool
+	// Problem says whom it waits for, or what alarm it has raised.
+	Problem string
 }
 
 // Peers describes every scheduler, this one included, in the order of the members.
@@ -242,7 +261,7 @@ func (l *Ledger) Peers() []PeerStatus {
 		if peer.Name == l.name {
 			peer.Up, peer.Synced = true, l.Synced()
 		}
-		statuses = append(statuses, PeerStatus{Name: peer.Name, State: peer.State, Up: peer.Up, Synced: peer.Synced})
+		statuses = append(statuses, PeerStatus{Name: peer.Name, State: peer.State, Up: peer.Up, Synced: peer.Synced, Problem: (*l.problems.Load())[peer.Name]})
 	}
 	return statuses
 }
@@ -253,6 +272,9 @@ type knownLeader struct {
 	name     string
 	replaced chan struct{}
 }
+
+// Problem is that of this scheduler's PeerStatus.
+func (l *Ledger) Problem() string { return (*l.problems.Load())[l.name] }
 
 // Leader returns the name of the scheduler that this one follows or is, or "", and a channel that closes when that changes.
 func (l *Ledger) Leader() (name string, replaced <-chan struct{}) {

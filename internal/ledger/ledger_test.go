@@ -60,7 +60,7 @@ type group struct {
 func startGroup(t testing.TB, size int) *group {
 	g := &group{TB: t, cluster: rpctest.NewCluster(t, size, 3), schedulers: make([]*scheduler, size)}
 	for _, member := range g.cluster.Caches {
-		w, err := witness.Open(vfs.Default, t.TempDir())
+		w, err := witness.Open(vfs.Default, t.TempDir(), new(ledgertest.Machine), 1)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -170,6 +170,7 @@ func TestGroupsOfEachSizeConfirmWithoutCaches(t *testing.T) {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			t.Parallel()
 			g := startGroup(t, size)
+			g.awaitSynced()
 			for _, server := range g.witnesses {
 				server.Stop()
 			}

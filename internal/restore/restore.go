@@ -16,6 +16,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/cluster"
 	"github.com/quarrylabs/quarry/internal/ledger/backup"
 	"github.com/quarrylabs/quarry/internal/ledger/disk"
+	"github.com/quarrylabs/quarry/internal/ledger/provenance"
 	"github.com/quarrylabs/quarry/internal/ledger/witness"
 	"github.com/quarrylabs/quarry/internal/rpc"
 	"github.com/quarrylabs/quarry/internal/trust"
@@ -62,6 +63,8 @@ func (b *Backup) read(ctx context.Context, use func(io.Reader) error) error {
 type Node struct {
 	Role trust.Role
 	Dir  string
+	// Cluster names the new cluster, if that exists yet.
+	Cluster string
 }
 
 // Into gives each scheduler the backup's ledger. A cache node may have the directory of one
@@ -70,6 +73,10 @@ func (b *Backup) Into(ctx context.Context, nodes []Node) error {
 	for _, node := range nodes {
 		if !node.Role.Serves() {
 			return Refusal{fmt.Errorf("a %s has nothing to restore", node.Role)}
+		}
+		if b.Cluster != "" && node.Cluster == b.Cluster {
+			return Refusal{errors.New("this node is of the cluster that made the backup, and a restore makes a new cluster: " +
+				"use the files of a new 'quarry cluster init', or start a node that has lost its disk on an empty directory")}
 		}
 		lock, err := cluster.LockDir(node.Dir)
 		if err != nil {
@@ -96,7 +103,7 @@ func (b *Backup) Into(ctx context.Context, nodes []Node) error {
 
 // ofCluster are the names in a node's directory that hold for one cluster only. A witness of the
 // old log would vouch for entries that the new one lacks, and the old members and revoked names mean nothing now.
-var ofCluster = []string{witness.Dir, cluster.RosterFile, rpc.RevocationsFile}
+var ofCluster = []string{witness.Dir, provenance.File, cluster.RosterFile, rpc.RevocationsFile}
 
 func setAsideCluster(dir string) (err error) {
 	aside := ""

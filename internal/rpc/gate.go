@@ -119,7 +119,7 @@ func (v *visitor) check(ctx context.Context, method string) error {
 	if v.expired {
 		expiry = v.gate.credential.CheckPeerExpiry(v.State.PeerCertificates[0], strings.Contains(statedAgent(ctx), unexpired))
 	}
-	if err := cmp.Or(v.gate.Revocations().Check(v.grant), v.checkVersion(method), expiry); err != nil {
+	if err := cmp.Or(v.gate.Revocations().Check(v.grant), v.checkVersion(), expiry); err != nil {
 		return status.Error(codes.PermissionDenied, noteRefusal(v.grant.Identity, err).Error())
 	}
 	return nil

@@ -11,11 +11,10 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/trust"
 	"github.com/quarrylabs/quarry/internal/version"
-	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// Servers compare versions: a client states its own as its user agent. A server of protocol 1
-// would not, so every later one says in the handshake that it does. Neither costs a round trip.
+// Servers compare versions: a client states its own as its user agent. A server
+// says in the handshake that it compares, or it is refused. Neither costs a round trip.
 const checksVersions = "quarry"
 
 const versionsDiffer = "incompatible versions"
@@ -52,15 +51,9 @@ func userAgent(credential trust.Credential) string {
 	return ownVersion.UserAgent() + unexpired
 }
 
-// checkVersion returns an error if the visitor's protocol keeps it from making a call.
-func (v *visitor) checkVersion(method string) error {
-	switch role := v.grant.Role; {
-	case v.version.Protocol == ownVersion.Protocol:
-	case v.version == version.Unstated && !role.IsNode() && v.gate.roster.Members().Revision == 0:
-		// All that a client of protocol 1 lacks is a way to learn a new list of members.
-	case role == trust.RoleBuilder && method == wire.Scheduler_WatchLeader_FullMethodName:
-		// A builder of protocol 1 logs only what the leader tells it, so it may find the leader.
-	default:
+// checkVersion refuses a visitor of another protocol.
+func (v *visitor) checkVersion() error {
+	if v.version.Protocol != ownVersion.Protocol {
 		return mismatch(v.grant.Identity, v.version, v.gate.self.Name)
 	}
 	return nil

@@ -13,6 +13,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/ledger/backup"
+	"github.com/quarrylabs/quarry/internal/ledger/provenance"
 	"github.com/quarrylabs/quarry/internal/rpc"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -166,7 +167,7 @@ func (r *remedies) Backup(_ *wire.BackupRequest, stream wire.Remedies_BackupServ
 		if err := t.ledger.Confirm(ctx); err != nil {
 			return err
 		}
-		return backup.Write(pieceWriter{ctx, stream}, snapshot)
+		return backup.Write(pieceWriter{ctx, stream}, snapshot, provenance.ClusterOf(r.scheduler.config.Credential))
 	})
 }
 

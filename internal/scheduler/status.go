@@ -14,7 +14,7 @@ import (
 func (s *scheduler) Status(ctx context.Context, _ *wire.StatusRequest) (*wire.ClusterStatus, error) {
 	cluster := &wire.ClusterStatus{}
 	for _, peer := range s.ledger.Peers() {
-		cluster.Nodes = append(cluster.Nodes, &wire.NodeStatus{Name: peer.Name, Role: string(trust.RoleScheduler), Up: peer.Up, Synced: peer.Synced, State: string(peer.State)})
+		cluster.Nodes = append(cluster.Nodes, &wire.NodeStatus{Name: peer.Name, Role: string(trust.RoleScheduler), Up: peer.Up, Synced: peer.Synced, State: string(peer.State), Problem: peer.Problem})
 	}
 	cluster.Nodes = append(cluster.Nodes, s.cacheStatuses()...)
 

@@ -9,8 +9,8 @@ import (
 
 // Protocol numbers the meaning of the messages between nodes and clients. Nodes work
 // together only if theirs are equal. Raise it when an earlier program would misread or drop
-// something that matters, such as a new kind of fact. Protocol 1 had no way to state itself.
-const Protocol = 2
+// something that matters, such as a new kind of fact.
+const Protocol = 3
 
 // A Version identifies a program.
 type Version struct {
@@ -18,7 +18,7 @@ type Version struct {
 	Protocol int
 }
 
-// Unstated is the version of a peer that states none.
+// Unstated stands for a peer that states no version, in the message that refuses it.
 var Unstated = Version{Program: "from before version checks", Protocol: 1}
 
 // Own returns this program's version. Go takes it from the module's tag or commit.

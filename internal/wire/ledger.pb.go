@@ -21,6 +21,126 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type OverruleRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Force         bool                   `protobuf:"varint,1,opt,name=force,proto3" json:"force,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OverruleRequest) Reset() {
+	*x = OverruleRequest{}
+	mi := &file_ledger_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OverruleRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OverruleRequest) ProtoMessage() {}
+
+func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OverruleRequest.ProtoReflect.Descriptor instead.
+func (*OverruleRequest) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *OverruleRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
+type RejoinReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Led           bool                   `protobuf:"varint,1,opt,name=led,proto3" json:"led,omitempty"`                             // it follows a leader, or is one
+	Waiting       string                 `protobuf:"bytes,2,opt,name=waiting,proto3" json:"waiting,omitempty"`                      // why it holds back, and for whom; empty if it does not
+	Last          *LogPosition           `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`                            // of its log
+	HighWater     *LogPosition           `protobuf:"bytes,4,opt,name=high_water,json=highWater,proto3" json:"high_water,omitempty"` // the latest entry that it knows to have been committed
+	Silent        []string               `protobuf:"bytes,5,rep,name=silent,proto3" json:"silent,omitempty"`                        // the schedulers and witnesses that do not answer it
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RejoinReport) Reset() {
+	*x = RejoinReport{}
+	mi := &file_ledger_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RejoinReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RejoinReport) ProtoMessage() {}
+
+func (x *RejoinReport) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RejoinReport.ProtoReflect.Descriptor instead.
+func (*RejoinReport) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RejoinReport) GetLed() bool {
+	if x != nil {
+		return x.Led
+	}
+	return false
+}
+
+func (x *RejoinReport) GetWaiting() string {
+	if x != nil {
+		return x.Waiting
+	}
+	return ""
+}
+
+func (x *RejoinReport) GetLast() *LogPosition {
+	if x != nil {
+		return x.Last
+	}
+	return nil
+}
+
+func (x *RejoinReport) GetHighWater() *LogPosition {
+	if x != nil {
+		return x.HighWater
+	}
+	return nil
+}
+
+func (x *RejoinReport) GetSilent() []string {
+	if x != nil {
+		return x.Silent
+	}
+	return nil
+}
+
 // The payload of one log entry.
 type FactBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -31,7 +151,7 @@ type FactBatch struct {
 
 func (x *FactBatch) Reset() {
 	*x = FactBatch{}
-	mi := &file_ledger_proto_msgTypes[0]
+	mi := &file_ledger_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -43,7 +163,7 @@ func (x *FactBatch) String() string {
 func (*FactBatch) ProtoMessage() {}
 
 func (x *FactBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[0]
+	mi := &file_ledger_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -56,7 +176,7 @@ func (x *FactBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FactBatch.ProtoReflect.Descriptor instead.
 func (*FactBatch) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{0}
+	return file_ledger_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *FactBatch) GetFacts() []*Fact {
@@ -77,7 +197,7 @@ type LogPosition struct {
 
 func (x *LogPosition) Reset() {
 	*x = LogPosition{}
-	mi := &file_ledger_proto_msgTypes[1]
+	mi := &file_ledger_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -89,7 +209,7 @@ func (x *LogPosition) String() string {
 func (*LogPosition) ProtoMessage() {}
 
 func (x *LogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[1]
+	mi := &file_ledger_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -102,7 +222,7 @@ func (x *LogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
 func (*LogPosition) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{1}
+	return file_ledger_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LogPosition) GetTerm() uint64 {
@@ -124,6 +244,13 @@ type Attestation struct {
 	Term     uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	Position *LogPosition           `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
 	Asker    uint64                 `protobuf:"fixed64,3,opt,name=asker,proto3" json:"asker,omitempty"` // the caller's incarnation, echoed
+	// In a request, the incarnation of the witness that a majority has committed an entry for.
+	Refills uint64 `protobuf:"fixed64,4,opt,name=refills,proto3" json:"refills,omitempty"`
+	// The next four are in replies.
+	Incarnation uint64       `protobuf:"fixed64,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"` // random, new at each start
+	Doubted     bool         `protobuf:"varint,6,opt,name=doubted,proto3" json:"doubted,omitempty"`          // its disk shows signs of having forgotten, so it vouches for nothing
+	Refilled    bool         `protobuf:"varint,7,opt,name=refilled,proto3" json:"refilled,omitempty"`        // since it started, so its disk cannot be an old one
+	Previous    *LogPosition `protobuf:"bytes,8,opt,name=previous,proto3" json:"previous,omitempty"`         // the position that it held before the request
 	// Of the caller's list of members. In a reply, the highest that the witness has recorded.
 	Revision      uint64 `protobuf:"varint,30,opt,name=revision,proto3" json:"revision,omitempty"`
 	Spread        bool   `protobuf:"varint,31,opt,name=spread,proto3" json:"spread,omitempty"` // most schedulers have that list, so the witness is to record its revision
@@ -133,7 +260,7 @@ type Attestation struct {
 
 func (x *Attestation) Reset() {
 	*x = Attestation{}
-	mi := &file_ledger_proto_msgTypes[2]
+	mi := &file_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -145,7 +272,7 @@ func (x *Attestation) String() string {
 func (*Attestation) ProtoMessage() {}
 
 func (x *Attestation) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[2]
+	mi := &file_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -158,7 +285,7 @@ func (x *Attestation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attestation.ProtoReflect.Descriptor instead.
 func (*Attestation) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{2}
+	return file_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Attestation) GetTerm() uint64 {
@@ -180,6 +307,41 @@ func (x *Attestation) GetAsker() uint64 {
 		return x.Asker
 	}
 	return 0
+}
+
+func (x *Attestation) GetRefills() uint64 {
+	if x != nil {
+		return x.Refills
+	}
+	return 0
+}
+
+func (x *Attestation) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Attestation) GetDoubted() bool {
+	if x != nil {
+		return x.Doubted
+	}
+	return false
+}
+
+func (x *Attestation) GetRefilled() bool {
+	if x != nil {
+		return x.Refilled
+	}
+	return false
+}
+
+func (x *Attestation) GetPrevious() *LogPosition {
+	if x != nil {
+		return x.Previous
+	}
+	return nil
 }
 
 func (x *Attestation) GetRevision() uint64 {
@@ -216,7 +378,7 @@ type LedgerMessage struct {
 
 func (x *LedgerMessage) Reset() {
 	*x = LedgerMessage{}
-	mi := &file_ledger_proto_msgTypes[3]
+	mi := &file_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -228,7 +390,7 @@ func (x *LedgerMessage) String() string {
 func (*LedgerMessage) ProtoMessage() {}
 
 func (x *LedgerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[3]
+	mi := &file_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -241,7 +403,7 @@ func (x *LedgerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerMessage.ProtoReflect.Descriptor instead.
 func (*LedgerMessage) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{3}
+	return file_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LedgerMessage) GetKind() isLedgerMessage_Kind {
@@ -365,7 +527,7 @@ type Fitness struct {
 
 func (x *Fitness) Reset() {
 	*x = Fitness{}
-	mi := &file_ledger_proto_msgTypes[4]
+	mi := &file_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -377,7 +539,7 @@ func (x *Fitness) String() string {
 func (*Fitness) ProtoMessage() {}
 
 func (x *Fitness) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[4]
+	mi := &file_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -390,7 +552,7 @@ func (x *Fitness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fitness.ProtoReflect.Descriptor instead.
 func (*Fitness) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{4}
+	return file_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Fitness) GetLeads() bool {
@@ -438,7 +600,7 @@ type DeliverResponse struct {
 
 func (x *DeliverResponse) Reset() {
 	*x = DeliverResponse{}
-	mi := &file_ledger_proto_msgTypes[5]
+	mi := &file_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -450,7 +612,7 @@ func (x *DeliverResponse) String() string {
 func (*DeliverResponse) ProtoMessage() {}
 
 func (x *DeliverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[5]
+	mi := &file_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -463,7 +625,7 @@ func (x *DeliverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliverResponse.ProtoReflect.Descriptor instead.
 func (*DeliverResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{5}
+	return file_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DeliverResponse) GetMembers() *MemberList {
@@ -484,14 +646,21 @@ type PeerStanding struct {
 	Applied       uint64                 `protobuf:"varint,6,opt,name=applied,proto3" json:"applied,omitempty"`
 	Leads         bool                   `protobuf:"varint,7,opt,name=leads,proto3" json:"leads,omitempty"`
 	Synced        bool                   `protobuf:"varint,8,opt,name=synced,proto3" json:"synced,omitempty"`
-	Members       *MemberList            `protobuf:"bytes,30,opt,name=members,proto3" json:"members,omitempty"` // in force
+	Joined        bool                   `protobuf:"varint,9,opt,name=joined,proto3" json:"joined,omitempty"`            // it takes part in Raft
+	Doubted       bool                   `protobuf:"varint,10,opt,name=doubted,proto3" json:"doubted,omitempty"`         // its disk shows signs of having forgotten, and it has not caught up
+	Led           bool                   `protobuf:"varint,11,opt,name=led,proto3" json:"led,omitempty"`                 // it follows a leader, or leads a majority that has joined
+	Established   bool                   `protobuf:"varint,12,opt,name=established,proto3" json:"established,omitempty"` // it is not doubted, and has applied an entry of its log's last term
+	Admits        uint64                 `protobuf:"fixed64,13,opt,name=admits,proto3" json:"admits,omitempty"`          // from a leader: the receiver's incarnation, once the others have committed an entry without it
+	Seen          *LogPosition           `protobuf:"bytes,14,opt,name=seen,proto3" json:"seen,omitempty"`                // the progress that the receiver reported before it last restarted
+	Problem       string                 `protobuf:"bytes,15,opt,name=problem,proto3" json:"problem,omitempty"`          // for status
+	Members       *MemberList            `protobuf:"bytes,30,opt,name=members,proto3" json:"members,omitempty"`          // in force
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PeerStanding) Reset() {
 	*x = PeerStanding{}
-	mi := &file_ledger_proto_msgTypes[6]
+	mi := &file_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -503,7 +672,7 @@ func (x *PeerStanding) String() string {
 func (*PeerStanding) ProtoMessage() {}
 
 func (x *PeerStanding) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[6]
+	mi := &file_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -516,7 +685,7 @@ func (x *PeerStanding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerStanding.ProtoReflect.Descriptor instead.
 func (*PeerStanding) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{6}
+	return file_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PeerStanding) GetIncarnation() uint64 {
@@ -575,6 +744,55 @@ func (x *PeerStanding) GetSynced() bool {
 	return false
 }
 
+func (x *PeerStanding) GetJoined() bool {
+	if x != nil {
+		return x.Joined
+	}
+	return false
+}
+
+func (x *PeerStanding) GetDoubted() bool {
+	if x != nil {
+		return x.Doubted
+	}
+	return false
+}
+
+func (x *PeerStanding) GetLed() bool {
+	if x != nil {
+		return x.Led
+	}
+	return false
+}
+
+func (x *PeerStanding) GetEstablished() bool {
+	if x != nil {
+		return x.Established
+	}
+	return false
+}
+
+func (x *PeerStanding) GetAdmits() uint64 {
+	if x != nil {
+		return x.Admits
+	}
+	return 0
+}
+
+func (x *PeerStanding) GetSeen() *LogPosition {
+	if x != nil {
+		return x.Seen
+	}
+	return nil
+}
+
+func (x *PeerStanding) GetProblem() string {
+	if x != nil {
+		return x.Problem
+	}
+	return ""
+}
+
 func (x *PeerStanding) GetMembers() *MemberList {
 	if x != nil {
 		return x.Members
@@ -594,7 +812,7 @@ type CheckpointOffer struct {
 
 func (x *CheckpointOffer) Reset() {
 	*x = CheckpointOffer{}
-	mi := &file_ledger_proto_msgTypes[7]
+	mi := &file_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -606,7 +824,7 @@ func (x *CheckpointOffer) String() string {
 func (*CheckpointOffer) ProtoMessage() {}
 
 func (x *CheckpointOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[7]
+	mi := &file_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -619,7 +837,7 @@ func (x *CheckpointOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointOffer.ProtoReflect.Descriptor instead.
 func (*CheckpointOffer) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{7}
+	return file_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CheckpointOffer) GetId() uint64 {
@@ -653,7 +871,7 @@ type CheckpointFile struct {
 
 func (x *CheckpointFile) Reset() {
 	*x = CheckpointFile{}
-	mi := &file_ledger_proto_msgTypes[8]
+	mi := &file_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -665,7 +883,7 @@ func (x *CheckpointFile) String() string {
 func (*CheckpointFile) ProtoMessage() {}
 
 func (x *CheckpointFile) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[8]
+	mi := &file_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -678,7 +896,7 @@ func (x *CheckpointFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointFile.ProtoReflect.Descriptor instead.
 func (*CheckpointFile) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{8}
+	return file_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CheckpointFile) GetName() string {
@@ -707,7 +925,7 @@ type CheckpointChunk struct {
 
 func (x *CheckpointChunk) Reset() {
 	*x = CheckpointChunk{}
-	mi := &file_ledger_proto_msgTypes[9]
+	mi := &file_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -719,7 +937,7 @@ func (x *CheckpointChunk) String() string {
 func (*CheckpointChunk) ProtoMessage() {}
 
 func (x *CheckpointChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[9]
+	mi := &file_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -732,7 +950,7 @@ func (x *CheckpointChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointChunk.ProtoReflect.Descriptor instead.
 func (*CheckpointChunk) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{9}
+	return file_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CheckpointChunk) GetId() uint64 {
@@ -768,16 +986,30 @@ var File_ledger_proto protoreflect.FileDescriptor
 const file_ledger_proto_rawDesc = "" +
 	"\n" +
 	"\fledger.proto\x12\tquarry.v1\x1a\n" +
-	"fact.proto\x1a\rmembers.proto\"2\n" +
+	"fact.proto\x1a\rmembers.proto\"'\n" +
+	"\x0fOverruleRequest\x12\x14\n" +
+	"\x05force\x18\x01 \x01(\bR\x05force\"\xb5\x01\n" +
+	"\fRejoinReport\x12\x10\n" +
+	"\x03led\x18\x01 \x01(\bR\x03led\x12\x18\n" +
+	"\awaiting\x18\x02 \x01(\tR\awaiting\x12*\n" +
+	"\x04last\x18\x03 \x01(\v2\x16.quarry.v1.LogPositionR\x04last\x125\n" +
+	"\n" +
+	"high_water\x18\x04 \x01(\v2\x16.quarry.v1.LogPositionR\thighWater\x12\x16\n" +
+	"\x06silent\x18\x05 \x03(\tR\x06silent\"2\n" +
 	"\tFactBatch\x12%\n" +
 	"\x05facts\x18\x01 \x03(\v2\x0f.quarry.v1.FactR\x05facts\"7\n" +
 	"\vLogPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\x9f\x01\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xc5\x02\n" +
 	"\vAttestation\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x122\n" +
 	"\bposition\x18\x02 \x01(\v2\x16.quarry.v1.LogPositionR\bposition\x12\x14\n" +
-	"\x05asker\x18\x03 \x01(\x06R\x05asker\x12\x1a\n" +
+	"\x05asker\x18\x03 \x01(\x06R\x05asker\x12\x18\n" +
+	"\arefills\x18\x04 \x01(\x06R\arefills\x12 \n" +
+	"\vincarnation\x18\x05 \x01(\x06R\vincarnation\x12\x18\n" +
+	"\adoubted\x18\x06 \x01(\bR\adoubted\x12\x1a\n" +
+	"\brefilled\x18\a \x01(\bR\brefilled\x122\n" +
+	"\bprevious\x18\b \x01(\v2\x16.quarry.v1.LogPositionR\bprevious\x12\x1a\n" +
 	"\brevision\x18\x1e \x01(\x04R\brevision\x12\x16\n" +
 	"\x06spread\x18\x1f \x01(\bR\x06spread\"\xdc\x02\n" +
 	"\rLedgerMessage\x12\x14\n" +
@@ -797,7 +1029,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\bbuilders\x18\x04 \x01(\rR\bbuilders\x12\x14\n" +
 	"\x05delay\x18\x05 \x01(\x03R\x05delay\"B\n" +
 	"\x0fDeliverResponse\x12/\n" +
-	"\amembers\x18\x1e \x01(\v2\x15.quarry.v1.MemberListR\amembers\"\x9d\x02\n" +
+	"\amembers\x18\x1e \x01(\v2\x15.quarry.v1.MemberListR\amembers\"\xe1\x03\n" +
 	"\fPeerStanding\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bquestion\x18\x02 \x01(\x06R\bquestion\x12\x16\n" +
@@ -806,7 +1038,15 @@ const file_ledger_proto_rawDesc = "" +
 	"\x04last\x18\x05 \x01(\v2\x16.quarry.v1.LogPositionR\x04last\x12\x18\n" +
 	"\aapplied\x18\x06 \x01(\x04R\aapplied\x12\x14\n" +
 	"\x05leads\x18\a \x01(\bR\x05leads\x12\x16\n" +
-	"\x06synced\x18\b \x01(\bR\x06synced\x12/\n" +
+	"\x06synced\x18\b \x01(\bR\x06synced\x12\x16\n" +
+	"\x06joined\x18\t \x01(\bR\x06joined\x12\x18\n" +
+	"\adoubted\x18\n" +
+	" \x01(\bR\adoubted\x12\x10\n" +
+	"\x03led\x18\v \x01(\bR\x03led\x12 \n" +
+	"\vestablished\x18\f \x01(\bR\vestablished\x12\x16\n" +
+	"\x06admits\x18\r \x01(\x06R\x06admits\x12*\n" +
+	"\x04seen\x18\x0e \x01(\v2\x16.quarry.v1.LogPositionR\x04seen\x12\x18\n" +
+	"\aproblem\x18\x0f \x01(\tR\aproblem\x12/\n" +
 	"\amembers\x18\x1e \x01(\v2\x15.quarry.v1.MemberListR\amembers\"~\n" +
 	"\x0fCheckpointOffer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12*\n" +
@@ -823,7 +1063,9 @@ const file_ledger_proto_rawDesc = "" +
 	"\x06Ledger\x12A\n" +
 	"\aDeliver\x12\x18.quarry.v1.LedgerMessage\x1a\x1a.quarry.v1.DeliverResponse(\x012C\n" +
 	"\aWitness\x128\n" +
-	"\x06Attest\x12\x16.quarry.v1.Attestation\x1a\x16.quarry.v1.AttestationB,Z*github.com/quarrylabs/quarry/internal/wireb\x06proto3"
+	"\x06Attest\x12\x16.quarry.v1.Attestation\x1a\x16.quarry.v1.Attestation2I\n" +
+	"\x06Rejoin\x12?\n" +
+	"\bOverrule\x12\x1a.quarry.v1.OverruleRequest\x1a\x17.quarry.v1.RejoinReportB,Z*github.com/quarrylabs/quarry/internal/wireb\x06proto3"
 
 var (
 	file_ledger_proto_rawDescOnce sync.Once
@@ -837,43 +1079,51 @@ func file_ledger_proto_rawDescGZIP() []byte {
 	return file_ledger_proto_rawDescData
 }
 
-var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_ledger_proto_goTypes = []any{
-	(*FactBatch)(nil),       // 0: quarry.v1.FactBatch
-	(*LogPosition)(nil),     // 1: quarry.v1.LogPosition
-	(*Attestation)(nil),     // 2: quarry.v1.Attestation
-	(*LedgerMessage)(nil),   // 3: quarry.v1.LedgerMessage
-	(*Fitness)(nil),         // 4: quarry.v1.Fitness
-	(*DeliverResponse)(nil), // 5: quarry.v1.DeliverResponse
-	(*PeerStanding)(nil),    // 6: quarry.v1.PeerStanding
-	(*CheckpointOffer)(nil), // 7: quarry.v1.CheckpointOffer
-	(*CheckpointFile)(nil),  // 8: quarry.v1.CheckpointFile
-	(*CheckpointChunk)(nil), // 9: quarry.v1.CheckpointChunk
-	(*Fact)(nil),            // 10: quarry.v1.Fact
-	(*MemberList)(nil),      // 11: quarry.v1.MemberList
+	(*OverruleRequest)(nil), // 0: quarry.v1.OverruleRequest
+	(*RejoinReport)(nil),    // 1: quarry.v1.RejoinReport
+	(*FactBatch)(nil),       // 2: quarry.v1.FactBatch
+	(*LogPosition)(nil),     // 3: quarry.v1.LogPosition
+	(*Attestation)(nil),     // 4: quarry.v1.Attestation
+	(*LedgerMessage)(nil),   // 5: quarry.v1.LedgerMessage
+	(*Fitness)(nil),         // 6: quarry.v1.Fitness
+	(*DeliverResponse)(nil), // 7: quarry.v1.DeliverResponse
+	(*PeerStanding)(nil),    // 8: quarry.v1.PeerStanding
+	(*CheckpointOffer)(nil), // 9: quarry.v1.CheckpointOffer
+	(*CheckpointFile)(nil),  // 10: quarry.v1.CheckpointFile
+	(*CheckpointChunk)(nil), // 11: quarry.v1.CheckpointChunk
+	(*Fact)(nil),            // 12: quarry.v1.Fact
+	(*MemberList)(nil),      // 13: quarry.v1.MemberList
 }
 var file_ledger_proto_depIdxs = []int32{
-	10, // 0: quarry.v1.FactBatch.facts:type_name -> quarry.v1.Fact
-	1,  // 1: quarry.v1.Attestation.position:type_name -> quarry.v1.LogPosition
-	6,  // 2: quarry.v1.LedgerMessage.standing:type_name -> quarry.v1.PeerStanding
-	7,  // 3: quarry.v1.LedgerMessage.offer:type_name -> quarry.v1.CheckpointOffer
-	9,  // 4: quarry.v1.LedgerMessage.want:type_name -> quarry.v1.CheckpointChunk
-	9,  // 5: quarry.v1.LedgerMessage.chunk:type_name -> quarry.v1.CheckpointChunk
-	4,  // 6: quarry.v1.LedgerMessage.fitness:type_name -> quarry.v1.Fitness
-	11, // 7: quarry.v1.DeliverResponse.members:type_name -> quarry.v1.MemberList
-	1,  // 8: quarry.v1.PeerStanding.last:type_name -> quarry.v1.LogPosition
-	11, // 9: quarry.v1.PeerStanding.members:type_name -> quarry.v1.MemberList
-	1,  // 10: quarry.v1.CheckpointOffer.last:type_name -> quarry.v1.LogPosition
-	8,  // 11: quarry.v1.CheckpointOffer.files:type_name -> quarry.v1.CheckpointFile
-	3,  // 12: quarry.v1.Ledger.Deliver:input_type -> quarry.v1.LedgerMessage
-	2,  // 13: quarry.v1.Witness.Attest:input_type -> quarry.v1.Attestation
-	5,  // 14: quarry.v1.Ledger.Deliver:output_type -> quarry.v1.DeliverResponse
-	2,  // 15: quarry.v1.Witness.Attest:output_type -> quarry.v1.Attestation
-	14, // [14:16] is the sub-list for method output_type
-	12, // [12:14] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	3,  // 0: quarry.v1.RejoinReport.last:type_name -> quarry.v1.LogPosition
+	3,  // 1: quarry.v1.RejoinReport.high_water:type_name -> quarry.v1.LogPosition
+	12, // 2: quarry.v1.FactBatch.facts:type_name -> quarry.v1.Fact
+	3,  // 3: quarry.v1.Attestation.position:type_name -> quarry.v1.LogPosition
+	3,  // 4: quarry.v1.Attestation.previous:type_name -> quarry.v1.LogPosition
+	8,  // 5: quarry.v1.LedgerMessage.standing:type_name -> quarry.v1.PeerStanding
+	9,  // 6: quarry.v1.LedgerMessage.offer:type_name -> quarry.v1.CheckpointOffer
+	11, // 7: quarry.v1.LedgerMessage.want:type_name -> quarry.v1.CheckpointChunk
+	11, // 8: quarry.v1.LedgerMessage.chunk:type_name -> quarry.v1.CheckpointChunk
+	6,  // 9: quarry.v1.LedgerMessage.fitness:type_name -> quarry.v1.Fitness
+	13, // 10: quarry.v1.DeliverResponse.members:type_name -> quarry.v1.MemberList
+	3,  // 11: quarry.v1.PeerStanding.last:type_name -> quarry.v1.LogPosition
+	3,  // 12: quarry.v1.PeerStanding.seen:type_name -> quarry.v1.LogPosition
+	13, // 13: quarry.v1.PeerStanding.members:type_name -> quarry.v1.MemberList
+	3,  // 14: quarry.v1.CheckpointOffer.last:type_name -> quarry.v1.LogPosition
+	10, // 15: quarry.v1.CheckpointOffer.files:type_name -> quarry.v1.CheckpointFile
+	5,  // 16: quarry.v1.Ledger.Deliver:input_type -> quarry.v1.LedgerMessage
+	4,  // 17: quarry.v1.Witness.Attest:input_type -> quarry.v1.Attestation
+	0,  // 18: quarry.v1.Rejoin.Overrule:input_type -> quarry.v1.OverruleRequest
+	7,  // 19: quarry.v1.Ledger.Deliver:output_type -> quarry.v1.DeliverResponse
+	4,  // 20: quarry.v1.Witness.Attest:output_type -> quarry.v1.Attestation
+	1,  // 21: quarry.v1.Rejoin.Overrule:output_type -> quarry.v1.RejoinReport
+	19, // [19:22] is the sub-list for method output_type
+	16, // [16:19] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -883,7 +1133,7 @@ func file_ledger_proto_init() {
 	}
 	file_fact_proto_init()
 	file_members_proto_init()
-	file_ledger_proto_msgTypes[3].OneofWrappers = []any{
+	file_ledger_proto_msgTypes[5].OneofWrappers = []any{
 		(*LedgerMessage_Raft)(nil),
 		(*LedgerMessage_Standing)(nil),
 		(*LedgerMessage_Offer)(nil),
@@ -896,9 +1146,9 @@ func file_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_proto_rawDesc), len(file_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
-			NumServices:   2,
+			NumServices:   3,
 		},
 		GoTypes:           file_ledger_proto_goTypes,
 		DependencyIndexes: file_ledger_proto_depIdxs,

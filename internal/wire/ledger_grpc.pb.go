@@ -226,3 +226,111 @@ var Witness_ServiceDesc = grpc.ServiceDesc{
 	Streams:  []grpc.StreamDesc{},
 	Metadata: "ledger.proto",
 }
+
+const (
+	Rejoin_Overrule_FullMethodName = "/quarry.v1.Rejoin/Overrule"
+)
+
+// RejoinClient is the client API for Rejoin service.
+//
+// For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
+//
+// What admins call, on every scheduler, when none may lead.
+type RejoinClient interface {
+	// Says what the scheduler waits for, and with `force` ends that wait. FAILED_PRECONDITION if it cannot.
+	Overrule(ctx context.Context, in *OverruleRequest, opts ...grpc.CallOption) (*RejoinReport, error)
+}
+
+type rejoinClient struct {
+	cc grpc.ClientConnInterface
+}
+
+func NewRejoinClient(cc grpc.ClientConnInterface) RejoinClient {
+	return &rejoinClient{cc}
+}
+
+func (c *rejoinClient) Overrule(ctx context.Context, in *OverruleRequest, opts ...grpc.CallOption) (*RejoinReport, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RejoinReport)
+	err := c.cc.Invoke(ctx, Rejoin_Overrule_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// RejoinServer is the server API for Rejoin service.
+// All implementations must embed UnimplementedRejoinServer
+// for forward compatibility.
+//
+// What admins call, on every scheduler, when none may lead.
+type RejoinServer interface {
+	// Says what the scheduler waits for, and with `force` ends that wait. FAILED_PRECONDITION if it cannot.
+	Overrule(context.Context, *OverruleRequest) (*RejoinReport, error)
+	mustEmbedUnimplementedRejoinServer()
+}
+
+// UnimplementedRejoinServer must be embedded to have
+// forward compatible implementations.
+//
+// NOTE: this should be embedded by value instead of pointer to avoid a nil
+// pointer dereference when methods are called.
+type UnimplementedRejoinServer struct{}
+
+func (UnimplementedRejoinServer) Overrule(context.Context, *OverruleRequest) (*RejoinReport, error) {
+	return nil, status.Error(codes.Unimplemented, "method Overrule not implemented")
+}
+func (UnimplementedRejoinServer) mustEmbedUnimplementedRejoinServer() {}
+func (UnimplementedRejoinServer) testEmbeddedByValue()                {}
+
+// UnsafeRejoinServer may be embedded to opt out of forward compatibility for this service.
+// Use of this interface is not recommended, as added methods to RejoinServer will
+// result in compilation errors.
+type UnsafeRejoinServer interface {
+	mustEmbedUnimplementedRejoinServer()
+}
+
+func RegisterRejoinServer(s grpc.ServiceRegistrar, srv RejoinServer) {
+	// If the following call panics, it indicates UnimplementedRejoinServer was
+	// embedded by pointer and is nil.  This will cause panics if an
+	// unimplemented method is ever invoked, so we test this at initialization
+	// time to prevent it from happening at runtime later due to I/O.
+	if t, ok := srv.(interface{ testEmbeddedByValue() }); ok {
+		t.testEmbeddedByValue()
+	}
+	s.RegisterService(&Rejoin_ServiceDesc, srv)
+}
+
+func _Rejoin_Overrule_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(OverruleRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RejoinServer).Overrule(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Rejoin_Overrule_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RejoinServer).Overrule(ctx, req.(*OverruleRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+// Rejoin_ServiceDesc is the grpc.ServiceDesc for Rejoin service.
+// It's only intended for direct use with grpc.RegisterService,
+// and not to be introspected or modified (even as a copy)
+var Rejoin_ServiceDesc = grpc.ServiceDesc{
+	ServiceName: "quarry.v1.Rejoin",
+	HandlerType: (*RejoinServer)(nil),
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "Overrule",
+			Handler:    _Rejoin_Overrule_Handler,
+		},
+	},
+	Streams:  []grpc.StreamDesc{},
+	Metadata: "ledger.proto",
+}

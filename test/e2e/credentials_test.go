@@ -240,7 +240,7 @@ func TestAnotherProtocolIsRefusedByName(t *testing.T) {
 	}
 	contains(t, "the scheduler's log", w.Shell("cat '"+c.Role("scheduler")[0].Log+"'"), "incompatible versions")
 
-	// A server of protocol 1 is plain gRPC, and checks nothing.
+	// A server that checks nothing is refused too.
 	cache := c.Role("cache")[0]
 	cache.Kill(t)
 	config, err = credentialIn(t, cache.Argv[len(cache.Argv)-1]).ServerTLS()
@@ -253,19 +253,4 @@ func TestAnotherProtocolIsRefusedByName(t *testing.T) {
 	harness.Await(t, "status to show the cache's version", func() bool {
 		return strings.Contains(w.Status().Node(cache.Name).Problem, version.Unstated.String())
 	})
-}
-
-func TestClientOfProtocol1IsServedUntilTheMembersChange(t *testing.T) {
-	c, admin := onOwn(t, "--builders=1")
-	charter := charterOf(t, c)
-	config, err := credentialOf(t, charter, trust.RoleUser).ClientTLS(trust.Identity{Name: charter.Caches[0].Name, Role: trust.RoleCache})
-	harness.Check(t, err)
-	conn, err := grpc.NewClient("passthrough:///"+charter.Caches[0].Address, grpc.WithTransportCredentials(credentials.NewTLS(config)), grpc.WithNoProxy())
-	harness.Check(t, err)
-	defer conn.Close()
-	harness.Check(t, callEmpty(t.Context(), conn, wire.Cache_Write_FullMethodName))
-
-	joinAs(t, admin, "scheduler-4", "scheduler", "--address", unusedAddress(t))
-	harness.Await(t, "a refusal", func() bool { err = callEmpty(t.Context(), conn, wire.Cache_Write_FullMethodName); return err != nil })
-	contains(t, "the refusal", err.Error(), "incompatible versions")
 }

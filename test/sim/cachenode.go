@@ -84,7 +84,7 @@ func (n *cacheNode) inspect() {
 func (n *cacheNode) synced() bool { return !n.listed() || n.up() && n.life.synced() }
 
 func (n *cacheNode) boot(p *kernel.Process) {
-	server, err := witness.Open(n.fs, cacheDir+"/witness")
+	server, err := witness.Open(n.fs, cacheDir+"/witness", n.machine, n.Random.Uint64()|1)
 	n.cluster.must(err)
 	l := &cacheLife{
 		Process: p, self: n, store: n.store, witness: server, incarnation: max(n.Random.Uint64(), 1),

@@ -126,6 +126,9 @@ func TestLedgerForgetsThatAWipedNodeHasStarted(t *testing.T) {
 		leader := c.leader()
 		followers := slices.DeleteFunc(slices.Clone(c.schedulers), func(s *scheduler) bool { return s == leader })
 		forgetful, absent := followers[0], followers[1]
+		forgetful.backUp()
+		forgetful.Cut(absent.Machine)
+		absent.Cut(first.Machine)
 		leader.Cut(absent.Machine)
 		for _, other := range c.caches[1:] {
 			leader.Cut(other.Machine)
@@ -140,11 +143,10 @@ func TestLedgerForgetsThatAWipedNodeHasStarted(t *testing.T) {
 		c.wait(2 * time.Second)
 
 		leader.kill()
-		forgetful.loseDisk(true)
+		forgetful.loseDisk(false)
+		forgetful.Rejoin()
+		forgetful.Cut(first.Machine)
 		forgetful.start()
-		for _, s := range followers {
-			s.Cut(first.Machine)
-		}
 		first.setDisk(full)
 		twin.setDisk(healthy)
 		c.await("the result", time.Minute, func() bool { return len(c.checker.trace) > 0 })

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/quarrylabs/quarry/internal/ledger/ledgertest"
 	"github.com/quarrylabs/quarry/test/sim/kernel"
 )
 
@@ -32,12 +33,13 @@ type node struct {
 	cluster *cluster
 	fs      *vfs.MemFS
 	backup  *vfs.MemFS // an earlier image of fs
+	machine *ledgertest.Machine
 	disk    diskState
 	lost    bool // it has lost data, and has not been synced since
 }
 
 func newNode(c *cluster, name string, r role) *node {
-	n := &node{Machine: c.NewMachine(name), role: r, cluster: c, fs: vfs.NewCrashableMem(), backup: vfs.NewCrashableMem()}
+	n := &node{Machine: c.NewMachine(name), role: r, cluster: c, machine: new(ledgertest.Machine), fs: vfs.NewCrashableMem(), backup: vfs.NewCrashableMem()}
 	c.nodes = append(c.nodes, n)
 	return n
 }
@@ -77,6 +79,8 @@ func (n *node) loseDisk(empty bool) {
 
 func (n *node) swapDisk(fs *vfs.MemFS) {
 	n.Process.Kill(true)
+	n.machine = new(*n.machine) // a process that died in mid-event still writes to the last
+	n.machine.Reboot()
 	n.fs = fs
 	n.setDisk(n.disk)
 	n.remount()

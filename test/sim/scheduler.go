@@ -66,7 +66,7 @@ func (s *scheduler) boot(p *kernel.Process) {
 	var err error
 	l.replica, err = replica.Open(replica.Config{
 		Name: s.Name, Members: s.file,
-		FS: s.fs, Dir: "/ledger", Seed: c.Random.Uint64(), LogBytes: c.shape.logBytes,
+		FS: s.fs, Machine: s.machine, Dir: "/ledger", Seed: c.Random.Uint64(), LogBytes: c.shape.logBytes,
 	}, ledgerEnvironment{l})
 	c.must(err)
 	s.life, p.OnExit = l, l.exit

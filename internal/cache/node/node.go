@@ -32,6 +32,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/cluster"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/enrol"
+	"github.com/quarrylabs/quarry/internal/ledger/provenance"
 	"github.com/quarrylabs/quarry/internal/ledger/witness"
 	"github.com/quarrylabs/quarry/internal/monitor"
 	"github.com/quarrylabs/quarry/internal/rpc"
@@ -113,7 +114,9 @@ func Serve(ctx context.Context, config *cluster.NodeConfig, fs vfs.FS, listener 
 		local := &diskStore{Store: n.store}
 		n.blobs, upkeep, n.state.Period = local, func(ctx context.Context) { n.tendDisk(ctx, local) }, n.store.Period()
 	}
-	witnessServer, err := witness.Open(fs, fs.PathJoin(config.Dir, witness.Dir))
+	host := provenance.OpenHost(config.Credential)
+	defer host.Close()
+	witnessServer, err := witness.Open(fs, fs.PathJoin(config.Dir, witness.Dir), host, n.incarnation)
 	if err != nil {
 		return err
 	}

@@ -7,7 +7,8 @@
 //	file = "quarry backup 1\n" version row* 0 sum
 //	row  = length key length value
 //
-// Numbers are varints. version is that of package disk, and sum is the SHA-256 of all before it.
+// The first row names the cluster that made it, unless the version is below 3. Numbers are varints.
+// version is that of package disk, and sum is the SHA-256 of all before it.
 package backup
 
 import (
@@ -42,16 +43,20 @@ var kept = [][]byte{
 	{disk.PrefixQuarantine}, {disk.PrefixTrace},
 }
 
+var clusterKey = disk.MetaKey("cluster")
+
 // ErrBad reports a file that is no whole backup, or not one that this version can read.
 var ErrBad = errors.New("not a usable backup")
 
 // A Summary counts what a backup holds.
 type Summary struct {
 	Builds, Entries, Conflicts, Quarantines int64
+	// Cluster is the one that made it, if that is known.
+	Cluster string
 }
 
-// Write writes a backup.
-func Write(to io.Writer, snapshot *disk.Snapshot) error {
+// Write writes a backup of a cluster.
+func Write(to io.Writer, snapshot *disk.Snapshot, cluster string) error {
 	sum := sha256.New()
 	out := bufio.NewWriterSize(io.MultiWriter(to, sum), bufferBytes)
 	// out keeps its first error, and returns it from every later call.
@@ -61,6 +66,7 @@ func Write(to io.Writer, snapshot *disk.Snapshot) error {
 		_, err := out.Write(data)
 		return err
 	}
+	_, _ = field(clusterKey), field([]byte(cluster))
 	for _, from := range kept {
 		end := slices.Clone(from)
 		end[len(end)-1]++
@@ -104,11 +110,16 @@ func read(from io.Reader, visit func(key, value []byte) error) (Summary, error) 
 		if key.Len() == 0 {
 			return summary, r.end()
 		}
-		if !slices.ContainsFunc(kept, func(from []byte) bool { return bytes.HasPrefix(key.Bytes(), from) }) {
+		named := bytes.Equal(key.Bytes(), clusterKey)
+		if !named && !slices.ContainsFunc(kept, func(from []byte) bool { return bytes.HasPrefix(key.Bytes(), from) }) {
 			return summary, bad("it is damaged, or a later version of quarry made it")
 		}
 		if err := r.field(&value); err != nil {
 			return summary, err
+		}
+		if named {
+			summary.Cluster = value.String()
+			continue
 		}
 		if err := visit(key.Bytes(), value.Bytes()); err != nil {
 			return summary, err

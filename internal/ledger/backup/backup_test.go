@@ -77,7 +77,7 @@ func write(s *state.State, meddle func()) ([]byte, error) {
 	}
 	defer snapshot.Close()
 	var file bytes.Buffer
-	err = backup.Write(meddler{&file, meddle}, snapshot)
+	err = backup.Write(meddler{&file, meddle}, snapshot, "old")
 	return file.Bytes(), err
 }
 
@@ -91,7 +91,7 @@ func TestBackupIsOfOneMomentAndOfNoCluster(t *testing.T) {
 	})
 	must(t, err)
 	summary, err := backup.Verify(bytes.NewReader(file))
-	if must(t, err); summary != (backup.Summary{Builds: 1, Entries: entries, Conflicts: 1, Quarantines: 1}) {
+	if must(t, err); summary != (backup.Summary{Builds: 1, Entries: entries, Conflicts: 1, Quarantines: 1, Cluster: "old"}) {
 		t.Errorf("the backup holds %+v", summary)
 	}
 

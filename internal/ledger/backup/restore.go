@@ -10,11 +10,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/ledger/state"
 )
 
-const (
-	batchBytes = 4 << 20
-	// restoredTerm is above any that a group reaches from an empty log, so Raft takes no such log for this one.
-	restoredTerm = 1 << 48
-)
+const batchBytes = 4 << 20
 
 // Restore makes a backup the ledger of a scheduler's directory, which must have none. It leaves
 // nothing there if it fails. The result looks like a ledger whose log has been trimmed, and
@@ -41,6 +37,6 @@ func Restore(files vfs.FS, dir string, from io.Reader) error {
 		if err := restored.Load(); err != nil {
 			return err
 		}
-		return raftlog.Begin(d, raftlog.Position{Term: restoredTerm, Index: restored.Applied()})
+		return raftlog.BeginRestored(d, restored.Applied())
 	})
 }

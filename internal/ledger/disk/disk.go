@@ -1,8 +1,8 @@
 // Package disk is the one Pebble database that holds a scheduler's log and state.
 //
 // Whatever survives a crash is a prefix of the committed batches. Anything else
-// (a flipped bit, a short file, a batch missing from the middle) is reported as
-// ErrDamaged, by the read that meets it and from then on by Failure.
+// (a flipped bit, a short or unreadable file, a batch missing from the middle) is
+// reported as ErrDamaged, by the read that meets it and from then on by Failure.
 package disk
 
 import (
@@ -41,8 +41,9 @@ const (
 
 const (
 	// Version 2 added an encoding of trace entries, and the index of observations.
-	// A store of version 1 becomes one with its next commit.
-	formatVersion = 2
+	// Version 3 added facts in parts, restarted builds, the ends of discarded terms, and the provenance beside it.
+	// Each only adds to the last, so an earlier store takes the present version with its next commit.
+	formatVersion = 3
 	oldestVersion = 1
 	liveDir       = "store"
 	damagedDir    = "damaged"
@@ -102,7 +103,7 @@ func (d *Disk) Open() error {
 	db, err := d.openPebble()
 	if err != nil {
 		var errno syscall.Errno
-		if errors.As(err, &errno) && errno != syscall.ENOENT {
+		if errors.As(err, &errno) && errno != syscall.ENOENT && !IsMediaError(err) {
 			return err // the machine's trouble, such as a full disk
 		}
 		return d.Damaged(err)
@@ -139,7 +140,7 @@ func recoverInto(err *error) {
 func (d *Disk) checkVersion() error {
 	version, err := d.Get(versionKey)
 	d.stamped = bytes.Equal(version, []byte{formatVersion})
-	if err != nil || version == nil || d.stamped || bytes.Equal(version, []byte{oldestVersion}) {
+	if err != nil || version == nil || len(version) == 1 && CheckVersion(uint64(version[0])) == nil {
 		return err
 	}
 	return fmt.Errorf("%s has format version %v, and this quarry reads only versions %d to %d", d.dir, version, oldestVersion, formatVersion)
@@ -209,16 +210,26 @@ func (d *Disk) Checkpoint(path string) (err error) {
 	return err
 }
 
-// Replace closes the database and puts a checkpoint in its place. Open comes next.
+// Replace closes the database, sets it aside, and puts a checkpoint in its place. Open comes next.
 func (d *Disk) Replace(checkpoint string) error {
-	// A directory that is half removed might still open, so it is renamed first.
 	if err := d.SetAside(); err != nil {
 		return err
 	}
 	if err := d.fs.Rename(checkpoint, d.Path(liveDir)); err != nil {
 		return err
 	}
-	return errors.Join(SyncDir(d.fs, d.dir), d.fs.RemoveAll(d.Path(damagedDir)))
+	return SyncDir(d.fs, d.dir)
+}
+
+// DropAside deletes the database that was last set aside.
+func (d *Disk) DropAside() error { return d.fs.RemoveAll(d.Path(damagedDir)) }
+
+// KeepAside moves the database that was last set aside into a directory, where it stays.
+func (d *Disk) KeepAside(dir string) error {
+	if err := d.fs.Rename(d.Path(damagedDir), d.fs.PathJoin(dir, liveDir)); err != nil {
+		return err
+	}
+	return errors.Join(SyncDir(d.fs, dir), SyncDir(d.fs, d.dir))
 }
 
 // SetAside closes the database and moves it out of the way, over the last that was. Open comes next.

@@ -18,6 +18,9 @@ func (d *Disk) options() *pebble.Options {
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) { _ = d.Damaged(info.Details) },
 			BackgroundError: func(err error) {
+				if IsMediaError(err) {
+					_ = d.Damaged(err)
+				}
 				slog.Warn("the ledger's store will retry", "error", err.Error())
 			},
 		},

@@ -32,7 +32,7 @@ func (d *Disk) iterate(snapshot *Snapshot, options *pebble.IterOptions, use func
 		return nil, err
 	}
 	err = errors.Join(use(iterator), iterator.Close())
-	if pebble.IsCorruptionError(err) {
+	if pebble.IsCorruptionError(err) || IsMediaError(err) {
 		err = d.Damaged(err)
 	}
 	return d.db, err

@@ -46,12 +46,13 @@ type Log struct {
 	base       uint64          // the last index that was discarded
 	marks      []mark          // marks[i] is for index base+i
 	recent     []*raftpb.Entry // a suffix of the log
+	ends       []Position      // the last entry of each term before that of base
 }
 
 // Load reads the log.
 func Load(d *disk.Disk, applied uint64) (*Log, error) {
 	l := &Log{disk: d, applied: applied, marks: make([]mark, 1)}
-	if err := errors.Join(d.GetNumbers(voteKey, &l.term, &l.vote), d.GetNumbers(baseKey, &l.marks[0].term, &l.base)); err != nil {
+	if err := errors.Join(d.GetNumbers(voteKey, &l.term, &l.vote), d.GetNumbers(baseKey, &l.marks[0].term, &l.base), l.loadEnds()); err != nil {
 		return nil, err
 	}
 	err := l.scan(l.base+1, math.MaxUint64, func(entry *raftpb.Entry) error {
@@ -163,6 +164,7 @@ func (l *Log) Trim(keep, needed uint64) error {
 	}
 	batch := l.disk.NewBatch()
 	batch.DeleteRange(entryKey(l.base+1), entryKey(through+1))
+	l.noteEnds(through, batch)
 	l.marks = slices.Clone(l.marks[through-l.base:])
 	l.base = through
 	l.recent = l.recent[max(0, len(l.recent)-len(l.marks)+1):]

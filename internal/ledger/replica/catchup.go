@@ -112,7 +112,7 @@ func (r *Replica) receiveWant(p *peer, want *wire.CheckpointChunk) {
 func (r *Replica) receiveOffer(p *peer, offer *wire.CheckpointOffer) {
 	last := raftlog.PositionOf(offer.GetLast())
 	switch {
-	case !r.floor.known || last.Term != r.term():
+	case !r.gate.Joined() || last.Term != r.term():
 	case !r.log.Last().Before(last):
 		r.dropDownload()
 		r.acknowledge(p.id, last.Term, last.Index)
@@ -167,7 +167,7 @@ func (r *Replica) installDownload() {
 	}
 	r.download = nil
 	last := raftlog.PositionOf(done.Offer.GetLast())
-	term := r.term()
+	term, applied := r.term(), r.log.At(r.state.Applied())
 	if last.Term != term || !r.log.Last().Before(last) {
 		return
 	}
@@ -178,8 +178,13 @@ func (r *Replica) installDownload() {
 		_ = r.disk.Damaged(fmt.Errorf("a checkpoint ends at entry %d, not %d", r.log.Last().Index, last.Index))
 		return
 	}
-	// The store holds the leader's vote, in place of any that this node cast.
-	r.floor.term = max(r.floor.term, term)
+	if r.log.Lacks(applied) {
+		r.fail(r.forks.keep(&forkError{applied, leftBehind}))
+	}
+	if r.disk.Failure() != nil || r.fail(r.disk.DropAside()) {
+		return
+	}
+	r.gate.ForgetVote(term) // the store holds the leader's vote, in place of any that this node cast
 	r.awaitElection()
 	r.acknowledge(done.from, term, last.Index)
 }

@@ -23,6 +23,13 @@ type change struct {
 	confirming bool
 	confirmed  *wire.MemberList // to be put in force at the end of the flush
 	spare      string           // a cache node that answers, and could be a witness
+	announce   bool             // the witnesses are to be told of the revision at once
+}
+
+func (c *change) noteSpare(members cluster.Members, cache string) {
+	if !slices.Contains(members.Witnesses, cache) {
+		c.spare = cache
+	}
 }
 
 var (
@@ -32,21 +39,16 @@ var (
 	ErrUnsafe = errors.New("the cluster would be left without a majority")
 )
 
-// witnessSilenceTicks is how long a witness may leave a leader's regular calls unanswered and count as up.
-const witnessSilenceTicks = 4 * retryTicks
-
 // Settled reports whether this node leads, and the last change of members is complete.
 func (r *Replica) Settled() bool {
 	if r.leading == 0 || max(r.change.proposed, r.state.Members().GetRevision()) > r.members.Revision {
 		return false
 	}
-	return r.members.Revision == 0 || r.spread() && r.barrier.mostWitnesses(r.members.Witnesses, func(w witnessState) bool {
-		return w.revision == r.members.Revision && w.indexIn(r.leading) > 0
-	})
+	return r.members.Revision == 0 || r.spread() && r.witnesses.MostHold(r.members.Revision, r.state.Applied())
 }
 
 func (r *Replica) spread() bool {
-	return r.mostVoters(r.members, func(p *peer) bool { return p.revision() == r.members.Revision })
+	return r.mostVoters(r.members, func(p *peer) bool { return p.revision() == r.members.Revision && p.standing.GetJoined() })
 }
 
 // Change proposes the list that Members().Next has made. It comes into force unless the lead is lost.
@@ -58,9 +60,8 @@ func (r *Replica) Change(next cluster.Members) error {
 	case !r.Settled() || next.Revision != r.members.Revision+1:
 		return ErrChanging
 	case !r.mostVoters(next, r.fit):
-		return fmt.Errorf("%w: most of its %d schedulers must be up, synced and of this version", ErrUnsafe, len(next.Voters()))
-	case len(next.Witnesses) < len(r.members.Witnesses) &&
-		!r.barrier.mostWitnesses(next.Witnesses, func(w witnessState) bool { return r.now-w.heard <= witnessSilenceTicks }):
+		return fmt.Errorf("%w: most of its %d schedulers must be up and synced", ErrUnsafe, len(next.Voters()))
+	case len(next.Witnesses) < len(r.members.Witnesses) && !r.witnesses.MostUp(next.Witnesses, r.clock()):
 		return fmt.Errorf("%w: most of the cache nodes %q must be up", ErrUnsafe, next.Witnesses)
 	case next.Find(trust.RoleScheduler, r.config.Name) == nil:
 		r.HandOver()
@@ -71,9 +72,9 @@ func (r *Replica) Change(next cluster.Members) error {
 	return nil
 }
 
-// fit reports whether a peer could carry the group. A version that cannot change members sends no list.
+// fit reports whether a peer could carry the group.
 func (r *Replica) fit(p *peer) bool {
-	return r.hears(p) && !p.disconnected && p.standing.GetSynced() && p.standing.GetMembers() != nil
+	return r.hears(p) && !p.disconnected && p.standing.GetSynced()
 }
 
 func (r *Replica) tickChange() {
@@ -84,7 +85,7 @@ func (r *Replica) tickChange() {
 	case r.Settled():
 		r.promote()
 	case r.spread():
-		r.tellWitnesses(r.state.Applied() + 1)
+		r.change.announce = true
 	}
 }
 
@@ -93,7 +94,7 @@ func (r *Replica) confirmList(decided *wire.MemberList) {
 		r.HandOver()
 	} else if !r.change.confirming {
 		r.change.confirming = true
-		r.Confirm(r.leading, Durable, func(err error) {
+		r.Confirm(r.leading, Witnessed, func(err error) {
 			if r.change.confirming = false; err == nil {
 				r.change.confirmed = decided
 			}
@@ -123,7 +124,7 @@ func (r *Replica) enforceConfirmed() {
 	for _, p := range r.peers {
 		r.reconfigure(p.addition(), p.id) // of no effect on one that has that place
 	}
-	r.barrier.repeatReads()
+	r.barrier.RepeatReads()
 }
 
 // promote gives the vote to a scheduler that has caught up, or makes a witness of a cache node that answers.

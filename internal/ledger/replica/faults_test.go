@@ -104,13 +104,14 @@ func TestTwoWipedNodesFoundNoSecondHistory(t *testing.T) {
 
 func TestUnconfirmedHistoryIsGivenUp(t *testing.T) {
 	g, leader, second, third := trio(t, longLog)
+	image := second.image()
 	third.side = 1
 	lost := leader.propose()
 	if g.settle(); leader.indexOf(lost) == 0 {
 		t.Fatal("the result was not applied")
 	}
 	leader.paused, leader.side, third.side = true, 1, 0
-	second.restartOn(vfs.NewCrashableMem())
+	second.restartOn(image)
 	g.leaderAmong(g.others(leader)).record(1)
 	leader.paused = false
 	stale := leader.confirm()
@@ -120,9 +121,10 @@ func TestUnconfirmedHistoryIsGivenUp(t *testing.T) {
 	}
 }
 
-// The old leader has its read index, but its word reaches the witnesses only after a wiped node has consulted them.
+// The old leader has its read index, but its word reaches the witnesses only after a rolled-back node has consulted them.
 func TestFenceStopsALateConfirmation(t *testing.T) {
 	g, leader, second, third := trio(t, longLog)
+	image := second.image()
 	third.side = 1
 	leader.propose()
 	g.settle()
@@ -132,7 +134,7 @@ func TestFenceStopsALateConfirmation(t *testing.T) {
 	g.settle()
 	copy(g.witnesses, witnesses)
 	leader.paused, leader.side, third.side = true, 1, 0
-	second.restartOn(vfs.NewCrashableMem())
+	second.restartOn(image)
 	g.leaderAmong(g.others(leader)).paused = true
 	leader.paused = false
 	g.run(20)
@@ -175,7 +177,7 @@ func TestBareMajoritiesStartBeforeEveryWitnessWasReached(t *testing.T) {
 	g.leaderAmong(g.nodes).record(1)
 }
 
-func TestFloorThatDiedWithItsLeaderIsLowered(t *testing.T) {
+func TestPositionThatDiedWithItsLeaderIsLowered(t *testing.T) {
 	g, leader, second, _ := trio(t, longLog)
 	g.drop = func(_, _ *node, message *wire.LedgerMessage) bool { return message.GetRaft() != nil }
 	leader.propose()
@@ -267,7 +269,7 @@ func TestDamagedFilesAreNeverServed(t *testing.T) {
 	}
 }
 
-func TestGroupThatLostEveryDiskOvertakesItsWitnesses(t *testing.T) {
+func TestGroupThatLostEveryDiskWaitsForAnOperator(t *testing.T) {
 	g, leader, _, _ := trio(t, longLog)
 	leader.crash()
 	g.leaderAmong(g.nodes).record(1)
@@ -276,6 +278,9 @@ func TestGroupThatLostEveryDiskOvertakesItsWitnesses(t *testing.T) {
 	g.each(func(n *node) { n.crashTo(vfs.NewCrashableMem()) })
 	g.events = nil
 	g.each((*node).start)
+	g.expectNoLeaderAmong(g.nodes)
+	g.nodes[0].expectProblem("which no scheduler in reach has", "quarry cluster overrule")
+	g.each((*node).overrule)
 	g.run(100)
 	g.others(g.leaderAmong(g.nodes))[0].crash()
 	g.leaderAmong(g.nodes).record(1)

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/quarrylabs/quarry/internal/cluster"
 	"github.com/quarrylabs/quarry/internal/ledger/ledgertest"
@@ -42,6 +43,7 @@ type group struct {
 	events    []event
 	unruly    bool // messages are lost, repeated and delayed
 	drop      func(from, to *node, message *wire.LedgerMessage) bool
+	deaf      func(n *node, witness int) bool // its calls to that witness are lost
 	results   int
 	confirmed map[int]uint64 // each step's index
 	leaders   map[uint64]*node
@@ -59,8 +61,10 @@ type node struct {
 	name        string
 	file        cluster.Members // never updated
 	fs          *vfs.MemFS
-	replica     *replica.Replica // nil while down
-	side        int              // nodes on different sides cannot talk
+	machine     ledgertest.Machine
+	fault       errorfs.InjectorFunc // of its disk, or nil
+	replica     *replica.Replica     // nil while down
+	side        int                  // nodes on different sides cannot talk
 	paused      bool
 	suspects    bool
 	outstanding []int // results that were applied here and not yet confirmed
@@ -101,7 +105,7 @@ func (g *group) must(err error) {
 
 func (g *group) openWitness(i int, fs vfs.FS) {
 	var err error
-	g.witnesses[i], err = witness.Open(fs, "/witness")
+	g.witnesses[i], err = witness.Open(fs, "/witness", new(ledgertest.Machine), g.random.Uint64()|1)
 	g.must(err)
 }
 
@@ -119,10 +123,14 @@ func (n *node) start() {
 	if n.replica != nil {
 		return
 	}
+	var fs vfs.FS = n.fs
+	if n.fault != nil {
+		fs = errorfs.Wrap(fs, n.fault)
+	}
 	var err error
 	n.replica, err = replica.Open(replica.Config{
 		Name: n.name, Members: n.file,
-		FS: n.fs, Dir: "/ledger", Seed: n.random.Uint64(), LogBytes: n.logBytes,
+		Machine: &n.machine, FS: fs, Dir: "/ledger", Seed: n.random.Uint64(), LogBytes: n.logBytes,
 	}, n)
 	n.must(err)
 }
@@ -136,6 +144,7 @@ func (n *node) crashTo(fs *vfs.MemFS) {
 	if n.replica != nil {
 		_ = n.replica.Close() // on the disk that is left behind
 	}
+	n.machine.Reboot()
 	n.replica, n.fs, n.paused = nil, fs, false
 }
 
@@ -146,7 +155,7 @@ func (n *node) restartOn(fs *vfs.MemFS) {
 
 // rewrite changes a file of the store.
 func (n *node) rewrite(name string, change func([]byte) []byte) {
-	path := "/ledger/store/" + name
+	path := n.fs.PathJoin("/ledger/store", name)
 	file, err := n.fs.Open(path)
 	n.must(err)
 	data, err := io.ReadAll(file)
@@ -222,7 +231,7 @@ func (n *node) deliver(r *replica.Replica, from *node, message *wire.LedgerMessa
 func (n *node) Attest(name string, attestation *wire.Attestation) {
 	i := witnessIndex(name)
 	n.later(func() {
-		if n.witnesses[i] != nil {
+		if n.witnesses[i] != nil && (n.deaf == nil || !n.deaf(n, i)) {
 			reply, err := n.witnesses[i].Attest(n.Context(), attestation)
 			n.must(err)
 			n.later(func() { n.input(func(r *replica.Replica) { r.Attested(name, reply) }) })
@@ -286,7 +295,12 @@ func (g *group) leaderAmong(nodes []*node) *node {
 
 func (g *group) expectNoLeaderAmong(nodes []*node) {
 	g.Helper()
-	for range 300 {
+	g.expectNoLeaderFor(2*patience, nodes)
+}
+
+func (g *group) expectNoLeaderFor(ticks int, nodes []*node) {
+	g.Helper()
+	for range ticks {
 		if g.run(1); slices.ContainsFunc(nodes, (*node).leads) {
 			g.Fatal("a leader was elected without the confirmed entries")
 		}
@@ -363,7 +377,7 @@ func (n *node) record(count int) {
 // converge ends every fault, and demands that all nodes come to hold one trace, with all that was confirmed.
 func (g *group) converge() {
 	g.Helper()
-	g.unruly, g.drop = false, nil
+	g.unruly, g.drop, g.deaf = false, nil, nil
 	g.each(func(n *node) {
 		n.side, n.paused = 0, false
 		n.start()

@@ -21,7 +21,7 @@ import (
 //   - Nodes of different revisions exchange nothing but standings, which carry the list.
 //   - A list differs from the last by one vote or witness, so their majorities overlap.
 //   - A list is followed by another only once most of its voters and witnesses have it. So no
-//     majority is ever two behind, and a node that starts two behind is told so. See floor.go.
+//     majority is ever two behind, and a node that starts two behind is told so. See package rejoin.
 //
 // change.go is the leader's part.
 
@@ -46,15 +46,10 @@ func (r *Replica) Learn(list *wire.MemberList) {
 	}
 	// Raft starts again as a follower: what a leader or candidate has counted belongs to the old list.
 	r.stop()
-	astray := r.floor.known && !r.vouched() && list.GetRevision() > r.members.Revision+1
 	if r.fail(r.enforce(wire.ToMembers(list))) || r.fail(r.startRaft()) {
 		return
 	}
 	r.election.due = r.now + silenceTicks
-	if astray && r.self() != nil {
-		// Its entries may have the terms and indexes of the group's, so no comparison would show it.
-		_ = r.disk.Damaged(errors.New("this node has run under an outdated list of members, with no cache node to tell it so"))
-	}
 }
 
 // loadMembers keeps the newer of the list in memory and the one on the disk, which has just been opened.
@@ -92,9 +87,10 @@ func (r *Replica) enforce(members cluster.Members) error {
 	}
 	r.env.Enforce(members)
 	r.arrangePeers()
-	r.barrier.arrange(members.Witnesses)
-	r.floor.restartInquiries(r.now)
-	r.checkList()
+	if r.leading != 0 {
+		r.witnesses.Arrange(members.Witnesses)
+	}
+	r.gate.Arrange(members.Revision, members.Witnesses, r.clock())
 	return nil
 }
 
@@ -106,7 +102,7 @@ func (r *Replica) arrangePeers() {
 		}
 		p := r.peer(member.ID)
 		if p == nil {
-			p = &peer{id: member.ID, heard: never}
+			p = &peer{id: member.ID, name: member.Name, heard: never}
 		}
 		p.votes, p.owed = member.State != cluster.Joining, true
 		peers = append(peers, p)

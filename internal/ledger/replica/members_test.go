@@ -143,11 +143,12 @@ func (n *node) assure(assurance replica.Assurance) error {
 	return result
 }
 
-// The founders reach no witness either. The third has never stopped, and remembers their answers of long ago.
+// Two founders are rolled back unseen, and reach no witness either. The third has never stopped, and remembers their answers of long ago.
 func TestSecondGroupIsNeverWitnessed(t *testing.T) {
 	g, leader, second, third := trio(t, longLog)
 	founders := slices.Clone(g.nodes)
 	g.must(leader.assure(replica.Witnessed))
+	images := []*vfs.MemFS{leader.image(), second.image()}
 	third.side = 1
 	g.join()
 	g.join()
@@ -155,8 +156,9 @@ func TestSecondGroupIsNeverWitnessed(t *testing.T) {
 	clear(g.witnesses)
 	clear(g.leaders)
 	leader.side, second.side = 1, 1
-	leader.restartOn(vfs.NewCrashableMem())
-	second.restartOn(vfs.NewCrashableMem())
+	leader.restartOn(images[0])
+	second.restartOn(images[1])
+	g.expectNoLeaderFor(mostOfAMinute, founders)
 	astray := g.leaderAmong(founders)
 	g.must(astray.assure(replica.Durable))
 	if err := astray.assure(replica.Witnessed); !errors.Is(err, replica.ErrUnconfirmed) {
@@ -167,18 +169,19 @@ func TestSecondGroupIsNeverWitnessed(t *testing.T) {
 func TestLeaderNeedsMostWitnessesOnlyOnce(t *testing.T) {
 	for _, size := range []int{1, 3} {
 		g := newGroup(t, size, 1, longLog)
-		clear(g.witnesses[:1])
 		leader := g.leaderAmong(g.nodes)
+		clear(g.witnesses[:1])
 		g.must(leader.assure(replica.Witnessed))
 		clear(g.witnesses)
 		g.must(leader.assure(replica.Witnessed))
 	}
 }
 
-// The founder has lost its disk, and reaches nobody: it cannot tell this from its first start.
+// The founder is rolled back unseen, and reaches nobody: it cannot tell this from a restart.
 func TestFounderThatRanAstrayGivesUpItsHistory(t *testing.T) {
 	g := newGroup(t, 1, 1, longLog)
 	founder := g.leaderAmong(g.nodes)
+	image := founder.image()
 	g.join()
 	g.join()
 	founder.record(3)
@@ -187,9 +190,9 @@ func TestFounderThatRanAstrayGivesUpItsHistory(t *testing.T) {
 	clear(g.witnesses)
 	clear(g.leaders)
 	founder.side = 1
-	founder.restartOn(vfs.NewCrashableMem())
+	founder.restartOn(image)
 	g.await("the founder to lead", founder.leads)
-	founder.propose() // at a term and an index that the group has too
+	founder.propose() // at an index that the group has too
 	if err := founder.assure(replica.Witnessed); !errors.Is(err, replica.ErrUnconfirmed) {
 		t.Errorf("the founder got %v", err)
 	}
@@ -229,7 +232,7 @@ func TestNewcomersFoundNoGroup(t *testing.T) {
 
 func TestUnconfirmedListNeverCirculates(t *testing.T) {
 	g, leader, second, third := trio(t, longLog)
-	witnesses := slices.Clone(g.witnesses)
+	witnesses, image := slices.Clone(g.witnesses), second.image()
 	clear(g.witnesses)
 	third.side = 1
 	g.must(leader.offer(ledgertest.AddScheduler(3)))
@@ -238,7 +241,7 @@ func TestUnconfirmedListNeverCirculates(t *testing.T) {
 	}
 	copy(g.witnesses, witnesses)
 	leader.paused, leader.side, third.side = true, 1, 0
-	second.restartOn(vfs.NewCrashableMem())
+	second.restartOn(image)
 	g.change(ledgertest.AddCache(3))
 	g.converge()
 	if len(g.nodes) != 3 {

@@ -2,8 +2,11 @@ package replica
 
 import (
 	"log/slog"
+	"maps"
 
 	"github.com/quarrylabs/quarry/internal/ledger/checkpoint"
+	"github.com/quarrylabs/quarry/internal/ledger/commit"
+	"github.com/quarrylabs/quarry/internal/ledger/provenance"
 	"github.com/quarrylabs/quarry/internal/ledger/raftlog"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -14,10 +17,14 @@ const lagTicks tick = 40
 // A peer is another scheduler.
 type peer struct {
 	id           uint64
+	name         string
 	votes        bool
 	heard        tick
 	disconnected bool               // since it was last heard
 	standing     *wire.PeerStanding // the latest, or nil
+	seen         raftlog.Position   // the progress in the last standing of its previous start
+	ticket       commit.Ticket      // for its admission, while this node leads
+	admitted     uint64             // the last that it was told of that
 	owed         bool               // it is to be sent this node's standing
 	answeredBeat bool               // since Raft last ran
 	needsUpload  bool
@@ -62,27 +69,71 @@ func (r *Replica) oweStandings() {
 // sendStandings runs when all is on disk, so a standing covers every acknowledgement sent before it.
 func (r *Replica) sendStandings() {
 	for _, p := range r.peers {
-		if !p.owed {
+		admits := p.ticket.Proven(r.state.Applied())
+		if !p.owed && admits == p.admitted {
 			continue
 		}
-		p.owed = false
-		status := r.node.BasicStatus()
-		r.send(p.id, &wire.LedgerMessage{Kind: &wire.LedgerMessage_Standing{Standing: &wire.PeerStanding{
-			Incarnation: r.incarnation, Question: r.floor.question, Answer: p.standing.GetQuestion(),
-			Term: status.GetTerm(), Last: r.log.Last().Wire(), Applied: r.state.Applied(),
-			Leads: status.Lead == r.id, Synced: r.synced, Members: r.listed,
-		}}})
+		p.owed, p.admitted = false, admits
+		standing := r.standing()
+		standing.Answer, standing.Admits, standing.Seen = p.standing.GetQuestion(), admits, p.seen.Wire()
+		r.send(p.id, &wire.LedgerMessage{Kind: &wire.LedgerMessage_Standing{Standing: standing}})
 	}
 }
 
+func (r *Replica) standing() *wire.PeerStanding {
+	status, last, doubted := r.node.BasicStatus(), r.log.Last(), r.origin.Doubt() != provenance.None
+	leads := status.Lead == r.id
+	return &wire.PeerStanding{
+		Incarnation: r.incarnation, Question: r.question, Members: r.listed, Problem: r.problem,
+		Term: status.GetTerm(), Last: last.Wire(), Applied: r.state.Applied(),
+		Leads: leads, Synced: r.synced, Joined: r.gate.Joined(), Doubted: doubted,
+		Established: !doubted && r.log.At(r.state.Applied()).Term == last.Term,
+		Led:         status.Lead != 0 && (!leads || r.mostVoters(r.members, func(p *peer) bool { return r.hears(p) && p.standing.GetJoined() })),
+	}
+}
+
+// tickProblem works out what status is to say of this node.
+func (r *Replica) tickProblem() {
+	if len(r.forks.dirs) > 0 && r.now%retryTicks == 0 {
+		r.forks.list()
+	}
+	if r.problem = r.gate.Waiting(r.view()); r.problem == "" {
+		r.problem = r.forks.alarm()
+	}
+}
+
+// Problems says, of each scheduler that has one, whom it waits for or what alarm it has raised.
+func (r *Replica) Problems() map[string]string {
+	problems := map[string]string{r.config.Name: r.problem}
+	for _, p := range r.peers {
+		if r.hears(p) {
+			problems[p.name] = p.standing.GetProblem()
+		}
+	}
+	maps.DeleteFunc(problems, func(_, problem string) bool { return problem == "" })
+	return problems
+}
+
+// Forks counts the other histories of the ledger that this node keeps.
+func (r *Replica) Forks() int { return len(r.forks.dirs) }
+
 func (r *Replica) receiveStanding(p *peer, standing *wire.PeerStanding) {
-	if standing.GetIncarnation() != p.standing.GetIncarnation() {
-		r.floor.question++
+	if last := p.standing; standing.GetIncarnation() != last.GetIncarnation() {
+		r.question++
 		r.oweStandings()
+		if last.GetJoined() && !last.GetDoubted() {
+			p.seen = progressOf(last.GetTerm(), raftlog.PositionOf(last.GetLast()), last.GetApplied())
+		}
 	}
 	p.owed = p.owed || standing.GetQuestion() != p.standing.GetQuestion()
 	p.standing = standing
-	r.learnFromPeers()
+	if r.leading != 0 && !standing.GetJoined() {
+		p.ticket.Issue(standing.GetIncarnation(), r.log.Last().Index)
+	}
+	if !r.gate.Joined() {
+		r.receiveAdmission(p, standing)
+	}
+	r.decide()
 
 	switch r.node.BasicStatus().Lead {
 	case p.id:
@@ -102,7 +153,7 @@ func (r *Replica) updateSynced() {
 	if leader := r.peer(status.Lead); r.leading != 0 || leader != nil && r.matches(leader.standing) {
 		r.caughtUp = r.now
 	}
-	synced := r.mayLead() && r.now-r.caughtUp <= lagTicks
+	synced := r.mayLead() && r.origin.Doubt() == provenance.None && r.now-r.caughtUp <= lagTicks
 	if synced == r.synced {
 		return
 	}

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quarrylabs/quarry/internal/ledger/commit"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -45,9 +46,9 @@ func (r *Replica) handle(ready raft.Ready) error {
 		if err := r.apply(ready.CommittedEntries); err != nil {
 			return err
 		}
-		return r.log.Save(status.GetTerm(), status.GetVote(), ready.Entries)
+		return r.save(status, ready.Entries)
 	}
-	if err := r.log.Save(status.GetTerm(), status.GetVote(), ready.Entries); err != nil {
+	if err := r.save(status, ready.Entries); err != nil {
 		return err
 	}
 	r.sendRaft(ready.Messages)
@@ -56,10 +57,18 @@ func (r *Replica) handle(ready raft.Ready) error {
 	}
 	if leads && r.leading == 0 && r.log.At(r.state.Applied()).Term == status.GetTerm() {
 		r.leading = status.GetTerm()
+		r.witnesses = commit.NewWitnesses(r.leading, r.members.Witnesses, r.clock(), r.attest)
 		slog.Info("leading the ledger", "term", r.leading)
 		r.env.Lead(r.leading)
 	}
 	return nil
+}
+
+func (r *Replica) save(status raft.BasicStatus, entries []*raftpb.Entry) error {
+	if err := r.log.Save(status.GetTerm(), status.GetVote(), entries); err != nil {
+		return err
+	}
+	return r.noteSaved()
 }
 
 func (r *Replica) allSaved(entries []*raftpb.Entry) bool {
@@ -74,8 +83,11 @@ func (r *Replica) stopLeading() {
 	r.leading = 0
 	r.proposals.Reset()
 	r.env.Follow()
-	r.barrier.abandon()
-	r.change = change{}
+	r.barrier.Abandon()
+	r.change, r.witnesses = change{}, nil
+	for _, p := range r.peers {
+		p.ticket = commit.Ticket{}
+	}
 }
 
 func (r *Replica) sendRaft(messages []*raftpb.Message) {

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"fmt"
 	"log/slog"
 	"math"
 
@@ -46,12 +45,13 @@ func (r *Replica) receiveRaft(p *peer, data []byte) {
 		slog.Warn("ignoring a misaddressed or malformed ledger message", "from", p.id, "error", err)
 		return
 	}
-	if !r.floor.known {
+	if !r.gate.Joined() {
 		return
 	}
 	switch m.GetType() {
 	case raftpb.MsgPreVote, raftpb.MsgVote:
-		if !r.floor.allowsVote(m) {
+		candidate := raftlog.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}
+		if !r.gate.Supports(candidate, r.origin.Doubt()) || m.GetType() == raftpb.MsgVote && r.gate.MayHaveVoted(m.GetTerm()) {
 			return
 		}
 	case raftpb.MsgHeartbeat:
@@ -96,7 +96,7 @@ func (r *Replica) raiseTerm(term uint64) {
 
 // checkHistory reports whether Raft may see an append.
 //
-// Entries that were committed but never confirmed can be lost with a disk, and a
+// Committed entries can be lost with a disk that is rolled back unseen, and a
 // node that applied them then holds a history that the group has left. Raft would
 // acknowledge it unseen. So until the log has an entry from this leader, which
 // proves all before it, what is applied is compared with the leader's log.
@@ -122,7 +122,7 @@ func (r *Replica) checkHistory(m *raftpb.Message) bool {
 	case shown == applied:
 		return true
 	case shown.Index == applied.Index || shown.Term > applied.Term:
-		_ = r.disk.Damaged(fmt.Errorf("entry %d of term %d was applied here, and the group lost it", applied.Index, applied.Term))
+		r.giveUp(applied, leftBehind)
 	default:
 		r.acknowledge(m.GetFrom(), m.GetTerm(), shown.Index) // so that the leader shows more
 	}

@@ -7,8 +7,8 @@
 // few syncs as it can. Messages may be lost, repeated, delayed or reordered.
 //
 // What Confirm has covered is never lost or contradicted, even if a minority of
-// the schedulers and one witness come back with empty or old disks. See floor.go,
-// and members.go for how that holds while the members change.
+// the schedulers and one witness come back with empty or old disks. Packages rejoin and
+// commit see to that, and members.go says how it holds while the members change.
 package replica
 
 import (
@@ -25,7 +25,9 @@ import (
 	"github.com/quarrylabs/quarry/internal/ledger/checkpoint"
 	"github.com/quarrylabs/quarry/internal/ledger/commit"
 	"github.com/quarrylabs/quarry/internal/ledger/disk"
+	"github.com/quarrylabs/quarry/internal/ledger/provenance"
 	"github.com/quarrylabs/quarry/internal/ledger/raftlog"
+	"github.com/quarrylabs/quarry/internal/ledger/rejoin"
 	"github.com/quarrylabs/quarry/internal/ledger/state"
 	"github.com/quarrylabs/quarry/internal/trust"
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -76,6 +78,7 @@ type Config struct {
 	Members  cluster.Members // the list to start from, unless the disk has a newer one
 	FS       vfs.FS
 	Dir      string
+	Machine  provenance.Machine
 	Seed     uint64 // must differ at each start
 	LogBytes uint64 // of applied entries to keep for followers that are behind
 }
@@ -87,6 +90,8 @@ type Replica struct {
 	random *rand.Rand
 	disk   *disk.Disk
 	state  *state.State
+	origin *provenance.Record
+	forks  forks
 	log    *raftlog.Log
 	node   *raft.RawNode
 	now    tick
@@ -106,11 +111,16 @@ type life struct {
 	caughtUp    tick   // when it last had all that the leader had applied
 	synced      bool
 	proposals   commit.Queue
-	floor       floor
-	election    election
-	barrier     barrier
-	change      change
-	download    *download
+	problem     string // for status
+	// question changes whenever a peer is seen to have restarted. The answers to one question
+	// are thus all newer than any loss of memory among those who give them.
+	question  uint64
+	gate      *rejoin.Gate
+	election  election
+	barrier   commit.Barrier
+	witnesses *commit.Witnesses // nil unless it leads
+	change    change
+	download  *download
 }
 
 // Open starts a replica from whatever its directory holds.
@@ -126,22 +136,25 @@ func Open(config Config, env Environment) (*Replica, error) {
 	}
 	r := &Replica{
 		config: config, env: env, id: self.ID, members: members,
-		random: rand.New(rand.NewPCG(config.Seed, self.ID)), disk: d, state: state.New(d),
+		random: rand.New(rand.NewPCG(config.Seed, self.ID)), disk: d, state: state.New(d), forks: forks{disk: d},
 	}
-	if err := r.recoverFrom(r.start()); err != nil {
+	r.forks.list()
+	if r.origin, err = provenance.Open(config.FS, config.Dir, config.Machine); err == nil {
+		err = r.recoverFrom(r.start())
+	}
+	if err != nil {
 		return nil, errors.Join(err, d.Close())
 	}
 	return r, nil
 }
 
 func (r *Replica) start() error {
-	r.life = life{incarnation: r.random.Uint64(), caughtUp: never}
-	r.floor.question = r.random.Uint64() | 1
+	r.life = life{incarnation: r.random.Uint64() | 1, question: r.random.Uint64() | 1, caughtUp: never}
+	r.gate = rejoin.New(r.origin.HighWater(), r.random, r.clock(), r.attest)
 	if err := errors.Join(checkpoint.RemoveSources(r.disk), r.load()); err != nil {
 		return err
 	}
-	r.learnFromPeers()
-	return nil
+	return r.checkOrigin()
 }
 
 // load opens the disk, and starts Raft as a follower.
@@ -174,18 +187,24 @@ func (r *Replica) startRaft() (err error) {
 	return err
 }
 
-// recoverFrom gives up a damaged disk and starts again with an empty one. It returns any other error.
+// recoverFrom gives up a damaged or forked store and starts again with an empty one. It returns any other error.
 func (r *Replica) recoverFrom(err error) error {
-	if !errors.Is(err, disk.ErrDamaged) {
+	fork := asFork(err)
+	if fork == nil && !errors.Is(err, disk.ErrDamaged) {
 		return err
 	}
 	if len(r.members.Voters()) == 1 && r.votes() {
-		return fmt.Errorf("%w; no other scheduler has a copy, so restore %s, or empty it to start afresh", err, r.config.Dir)
+		return fmt.Errorf("%w; no other scheduler has a copy, so restore a backup, or empty %s and run 'quarry cluster overrule'", err, r.config.Dir)
 	}
 	slog.Error("setting the ledger aside, to fetch it from the other schedulers", "dir", r.config.Dir, "cause", err)
 	r.stop()
-	if err := r.disk.SetAside(); err != nil {
+	if err := errors.Join(r.origin.Distrust(provenance.Damaged), r.disk.SetAside()); err != nil {
 		return err
+	}
+	if fork != nil {
+		if err := r.forks.keep(fork); err != nil {
+			return err
+		}
 	}
 	return r.start()
 }
@@ -226,16 +245,18 @@ func (r *Replica) Tick() {
 	if r.now%heartbeatTicks == 0 {
 		r.oweStandings()
 	}
+	r.gate.Tick(r.view())
+	r.decide()
+	r.keepHighWater()
+	r.tickProblem()
 	r.tickElection()
-	r.tickFloor()
-	r.tickBarrier()
 	r.tickChange()
 	r.tickUploads()
 }
 
 // Flush does the work that inputs have left. After an error, only Close may be called.
 func (r *Replica) Flush() error {
-	r.startReads()
+	r.startBarriers()
 	r.advance()
 	r.installDownload()
 	if err := r.disk.Failure(); err != nil {
@@ -244,7 +265,7 @@ func (r *Replica) Flush() error {
 	if r.self() == nil {
 		return ErrRemoved
 	}
-	r.settleBarrier()
+	r.settleBarriers()
 	if r.change.confirmed != nil {
 		r.enforceConfirmed()
 		return r.Flush()
@@ -261,5 +282,7 @@ func (r *Replica) fail(err error) bool {
 	}
 	return err != nil
 }
+
+func (r *Replica) clock() time.Duration { return time.Duration(r.now) * TickInterval }
 
 func majority(of int) int { return of/2 + 1 }

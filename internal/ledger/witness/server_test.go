@@ -1,28 +1,35 @@
 package witness
 
 import (
-	"encoding/binary"
-	"errors"
 	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/quarrylabs/quarry/internal/ledger/ledgertest"
+	"github.com/quarrylabs/quarry/internal/ledger/provenance"
 	"github.com/quarrylabs/quarry/internal/ledger/raftlog"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
+const (
+	dir         = "/cache/witness"
+	incarnation = 7
+)
+
 func at(term, entryTerm, index uint64) record {
-	return record{head: head{Term: term, Position: raftlog.Position{Term: entryTerm, Index: index}}}
+	return record{term: term, position: raftlog.Position{Term: entryTerm, Index: index}}
 }
 
 func (r record) under(revision uint64) record {
-	r.Revision = revision
+	r.revision = revision
 	return r
 }
 
-func open(t *testing.T, fs vfs.FS) *Server {
-	s, err := Open(fs, "/cache/witness")
+func open(t *testing.T, fs vfs.FS) *Server { return openOn(t, fs, new(ledgertest.Machine)) }
+
+func openOn(t *testing.T, fs vfs.FS, machine provenance.Machine) *Server {
+	s, err := Open(fs, dir, machine, incarnation)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -30,12 +37,22 @@ func open(t *testing.T, fs vfs.FS) *Server {
 	return s
 }
 
-func tell(t *testing.T, s *Server, told record) record {
-	reply, err := s.Attest(t.Context(), &wire.Attestation{Term: told.Term, Position: told.Position.Wire(), Revision: told.Revision, Spread: true})
+func tell(t *testing.T, s *Server, told record) record { return refill(t, s, told, 0) }
+
+func refill(t *testing.T, s *Server, told record, refills uint64) record {
+	reply, err := s.Attest(t.Context(), &wire.Attestation{
+		Term: told.term, Position: told.position.Wire(), Revision: told.revision, Spread: true, Refills: refills,
+	})
 	if err != nil {
 		t.Fatal(err)
 	}
-	return record{head{Term: reply.GetTerm(), Position: raftlog.PositionOf(reply.GetPosition())}, reply.GetRevision()}
+	return record{reply.GetTerm(), raftlog.PositionOf(reply.GetPosition()), reply.GetRevision()}
+}
+
+func overwrite(t *testing.T, s *Server, offset int64, data []byte) {
+	if _, err := s.file.WriteAt(data, offset); err != nil {
+		t.Fatal(err)
+	}
 }
 
 func TestNothingGoesBackThroughPowerLosses(t *testing.T) {
@@ -62,34 +79,85 @@ func TestNothingGoesBackThroughPowerLosses(t *testing.T) {
 	}
 }
 
-func TestTornWriteLeavesThePreviousRecord(t *testing.T) {
-	fs := vfs.NewMem()
-	tell(t, open(t, fs), at(1, 1, 1))
-	s := open(t, fs)
-	tell(t, s, at(1, 1, 2))
-	if _, err := s.file.WriteAt([]byte{0xff}, (1-s.next)*slotSpacing+20); err != nil {
-		t.Fatal(err)
-	}
-	if got := tell(t, open(t, fs), record{}); got != at(1, 1, 1) {
-		t.Errorf("it holds %v", got)
+func TestOnlyARefillOfThisStartEndsTheDoubt(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	for _, turn := range []struct {
+		told    record
+		refills uint64
+		vouches bool
+	}{
+		{at(2, 2, 10), 0, false},
+		{at(2, 2, 11), incarnation + 1, false},
+		{at(1, 1, 12), incarnation, false},
+		{at(2, 2, 11), incarnation, true},
+		{at(0, 0, 0), 0, true},
+	} {
+		refill(t, open(t, fs), turn.told, turn.refills)
+		if fs = fs.CrashClone(vfs.CrashCloneCfg{}); open(t, fs).Vouches() != turn.vouches {
+			t.Errorf("after %+v it is the other way round", turn)
+		}
 	}
 }
 
-func TestFileOfVersion1Opens(t *testing.T) {
-	fs := vfs.NewMem()
-	data, err := binary.Append(nil, binary.BigEndian, []uint64{1, 7, 6, 5})
-	if _, failed := open(t, fs).file.WriteAt(appendChecksum(data), 0); err != nil || failed != nil {
-		t.Fatal(err, failed)
+func TestSignsOfForgettingAreRemembered(t *testing.T) {
+	for name, spoil := range map[string]func(*Server, *ledgertest.Machine){
+		"a torn slot": func(s *Server, _ *ledgertest.Machine) { overwrite(t, s, (1-s.file.next)*slotSpacing+20, []byte{0xff}) },
+		"a zeroed slot": func(s *Server, _ *ledgertest.Machine) {
+			overwrite(t, s, (1-s.file.next)*slotSpacing, make([]byte, slotBytes))
+		},
+		"a copy":         func(_ *Server, machine *ledgertest.Machine) { machine.CopyFiles() },
+		"a later record": func(_ *Server, machine *ledgertest.Machine) { machine.Remember(raftlog.Position{Term: 1, Index: 3}) },
+	} {
+		fs, machine := vfs.NewMem(), new(ledgertest.Machine)
+		s := openOn(t, fs, machine)
+		refill(t, s, at(1, 1, 1), incarnation)
+		tell(t, s, at(1, 1, 2))
+		spoil(s, machine)
+		if got := tell(t, openOn(t, fs, machine), record{}); got.position.Index == 0 {
+			t.Errorf("after %s it holds nothing", name)
+		}
+		tell(t, openOn(t, fs, machine), at(1, 1, 4))
+		if machine.Reboot(); openOn(t, fs, machine).Vouches() {
+			t.Errorf("it vouches after %s", name)
+		}
 	}
-	if got := tell(t, open(t, fs), record{}); got != at(7, 6, 5) {
-		t.Errorf("it holds %v", got)
+}
+
+type elsewhere struct{ ledgertest.Machine }
+
+func (*elsewhere) Cluster() string { return "another" }
+
+func TestRecordOfAnotherClusterIsDropped(t *testing.T) {
+	fs := vfs.NewMem()
+	refill(t, open(t, fs), at(9, 9, 9).under(9), incarnation)
+	if s := openOn(t, fs, new(elsewhere)); s.Vouches() || tell(t, s, record{}) != (record{}) {
+		t.Error("it speaks for the other cluster")
+	}
+}
+
+func TestFilesOfEarlierVersionsVouch(t *testing.T) {
+	for want, data := range map[record][]byte{
+		at(7, 6, 5):          at(7, 6, 5).encode(1)[:headBytes+4],
+		at(7, 6, 5).under(4): at(7, 6, 5).under(4).encode(2),
+	} {
+		fs := vfs.NewMem()
+		overwrite(t, open(t, fs), 0, data)
+		if err := fs.Remove(dir + "/" + provenance.File); err != nil {
+			t.Fatal(err)
+		}
+		if got := tell(t, open(t, fs), record{}); got != want || !open(t, fs).Vouches() {
+			t.Errorf("it holds %v, not %v, or does not vouch", got, want)
+		}
+		if tell(t, open(t, fs), at(8, 8, 8).under(4)); !open(t, fs).Vouches() {
+			t.Error("it does not vouch after a write")
+		}
 	}
 }
 
 func TestUnknownVersionIsRefused(t *testing.T) {
 	fs := vfs.NewMem()
-	stored := open(t, fs).store(record{head: head{Version: formatVersion + 1}})
-	if _, err := Open(fs, "/cache/witness"); stored != nil || err == nil || !strings.Contains(err.Error(), "format version 3") {
-		t.Errorf("got %v", errors.Join(stored, err))
+	overwrite(t, open(t, fs), 0, record{}.encode(formatVersion+1))
+	if _, err := Open(fs, dir, new(ledgertest.Machine), incarnation); err == nil || !strings.Contains(err.Error(), "format version 4") {
+		t.Errorf("got %v", err)
 	}
 }

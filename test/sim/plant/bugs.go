@@ -68,8 +68,8 @@ var bugs = []bug{
 		storms,
 	},
 	{
-		"a vote from a wiped disk", "internal/ledger/replica/floor.go",
-		"func (f *floor) allowsVote(m *raftpb.Message) bool {", "func (f *floor) allowsVote(m *raftpb.Message) bool {\nif true { return true }",
+		"a vote from a wiped disk", "internal/ledger/rejoin/rejoin.go",
+		"return &Gate{highWater: highWater,", "return &Gate{joined: true, trusting: true, overruled: 1 << 62,",
 		storms,
 	},
 	{

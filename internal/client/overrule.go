@@ -1,0 +1,52 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/rpc/leader"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// rejoinPatience is how long a scheduler has to say what it waits for.
+const rejoinPatience = 3 * time.Second
+
+// A RejoinReport is one scheduler's answer to Overrule, or why there is none.
+type RejoinReport struct {
+	*wire.RejoinReport
+	Name string
+	Err  error
+}
+
+// Overrule asks every scheduler what it waits for, and with force has it stop waiting. It needs no leader.
+func (c *Client) Overrule(ctx context.Context, force bool) ([]RejoinReport, error) {
+	if err := c.link.AwaitAnswer(ctx, AnswerPatience); err != nil {
+		return nil, err
+	}
+	asking, cancel := context.WithTimeout(ctx, rejoinPatience)
+	defer cancel()
+	conns := c.link.Conns()
+	reports := make([]RejoinReport, len(conns))
+	var calls sync.WaitGroup
+	for i, name := range slices.Sorted(maps.Keys(conns)) {
+		calls.Go(func() {
+			report, err := wire.NewRejoinClient(conns[name]).Overrule(asking, &wire.OverruleRequest{Force: force})
+			reports[i] = RejoinReport{report, name, translate(err)}
+		})
+	}
+	calls.Wait()
+	for _, report := range reports {
+		if _, refused := errors.AsType[*InputError](report.Err); refused || errors.Is(report.Err, ErrNotAllowed) {
+			return nil, fmt.Errorf("%s: %w", report.Name, report.Err)
+		}
+	}
+	if !slices.ContainsFunc(reports, func(report RejoinReport) bool { return report.Err == nil }) {
+		return nil, fmt.Errorf("%w: %w", leader.ErrNoAnswer, reports[0].Err)
+	}
+	return reports, nil
+}

@@ -1,0 +1,31 @@
+package ledgertest
+
+import (
+	"strconv"
+
+	"github.com/quarrylabs/quarry/internal/ledger/raftlog"
+)
+
+// A Machine is a provenance.Machine for a disk in memory.
+type Machine struct {
+	copies int
+	mark   raftlog.Position
+}
+
+// Reboot forgets the mark, so that an image of the disk goes unnoticed.
+func (m *Machine) Reboot() { m.mark = raftlog.Position{} }
+
+// CopyFiles makes every file look like a copy of itself.
+func (m *Machine) CopyFiles() { m.copies++ }
+
+// Cluster implements provenance.Machine.
+func (*Machine) Cluster() string { return "simulated" }
+
+// Identify implements provenance.Machine.
+func (m *Machine) Identify(string) string { return strconv.Itoa(m.copies) }
+
+// Remember implements provenance.Machine.
+func (m *Machine) Remember(progress raftlog.Position) { m.mark = progress }
+
+// Recall implements provenance.Machine.
+func (m *Machine) Recall() raftlog.Position { return m.mark }

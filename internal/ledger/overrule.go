@@ -1,0 +1,32 @@
+package ledger
+
+import (
+	"context"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/quarrylabs/quarry/internal/ledger/replica"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+type rejoinServer struct {
+	wire.UnimplementedRejoinServer
+
+	ledger *Ledger
+}
+
+// Overrule implements wire.RejoinServer.
+func (s rejoinServer) Overrule(ctx context.Context, request *wire.OverruleRequest) (*wire.RejoinReport, error) {
+	var report *wire.RejoinReport
+	err := s.ledger.poll(ctx, func(r *replica.Replica) (done bool, err error) {
+		if report, err = r.Overrule(request.GetForce()); err != nil {
+			err = status.Error(codes.FailedPrecondition, err.Error())
+		}
+		return true, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return report, nil
+}

@@ -1,0 +1,178 @@
+// Package provenance tells whether a data directory is the one that its node last wrote.
+//
+// It keeps one small file beside the data. A doubt that is written there outlasts restarts, and ends
+// only with Trust. A directory without signs may still be old: package rejoin deals with that.
+package provenance
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/quarrylabs/quarry/internal/ledger/disk"
+	"github.com/quarrylabs/quarry/internal/ledger/raftlog"
+)
+
+// File is the record's name in its directory. It holds JSON, a new line, and a checksum in hex.
+const File = "provenance"
+
+const formatVersion = 1
+
+// A Doubt is a sign that a node has forgotten something. It completes "its disk ...".
+type Doubt string
+
+// The doubts. They are part of the stored format.
+const (
+	None         Doubt = ""
+	Empty        Doubt = "was empty"
+	Damaged      Doubt = "was damaged"
+	Copied       Doubt = "is a copy"
+	RolledBack   Doubt = "is older than what this machine last wrote"
+	Contradicted Doubt = "is older than what another scheduler saw of it"
+	Restored     Doubt = "was restored from a backup"
+)
+
+// ErrOtherCluster reports a directory that a node of another cluster wrote.
+var ErrOtherCluster = errors.New("it belongs to another cluster")
+
+// A Machine knows things about a node's directory that a copy of it does not carry along.
+type Machine interface {
+	// Cluster names the cluster that the node belongs to.
+	Cluster() string
+	// Identify returns what differs between a file and any copy of it, or "" if it cannot tell.
+	Identify(path string) string
+	// Remember keeps the node's progress for as long as the machine is up.
+	Remember(progress raftlog.Position)
+	Recall() raftlog.Position
+}
+
+type stored struct {
+	Version   int              `json:"version"`
+	Cluster   string           `json:"cluster"`
+	Identity  string           `json:"identity"` // of this very file
+	Doubt     Doubt            `json:"doubt"`
+	HighWater raftlog.Position `json:"high_water"`
+}
+
+// A Record is the provenance of one directory. It belongs to one goroutine.
+//
+// Progress, in its methods, is any pair of numbers that is on the disk and never falls.
+type Record struct {
+	fs         vfs.FS
+	dir        string
+	machine    Machine
+	held       stored
+	saved      bool // held is what the file says
+	remembered raftlog.Position
+}
+
+// Open reads the record in dir. Check comes next. With ErrOtherCluster it also returns a record, of an empty disk.
+func Open(files vfs.FS, dir string, machine Machine) (*Record, error) {
+	r := &Record{fs: files, dir: dir, machine: machine, remembered: machine.Recall()}
+	path := files.PathJoin(dir, File)
+	data, err := readFile(files, path)
+	text, _, _ := bytes.Cut(data, []byte{'\n'})
+	switch {
+	case errors.Is(err, fs.ErrNotExist): // the directory is new, or earlier than these records
+	case err != nil && !disk.IsMediaError(err):
+		return nil, err
+	case err != nil, !bytes.Equal(data, withChecksum(text)), json.Unmarshal(text, &r.held) != nil:
+		r.held = stored{Doubt: Damaged}
+	case r.held.Version != formatVersion:
+		return nil, fmt.Errorf("%s has format version %d, and this quarry reads only version %d", path, r.held.Version, formatVersion)
+	case r.held.Cluster != machine.Cluster():
+		r.held = stored{Doubt: Empty}
+		return r, fmt.Errorf("%s: %w", dir, ErrOtherCluster)
+	case r.held.Doubt == None && differ(r.held.Identity, machine.Identify(path)):
+		r.held.Doubt = Copied
+	default:
+		r.saved = true
+	}
+	return r, nil
+}
+
+func differ(recorded, found string) bool { return recorded != "" && found != "" && recorded != found }
+
+func readFile(files vfs.FS, path string) ([]byte, error) {
+	file, err := files.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(file)
+}
+
+func withChecksum(text []byte) []byte {
+	return fmt.Appendf(nil, "%s\n%x\n", text, binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(text)))
+}
+
+// Check takes what the data itself shows. The node must not write to its data until this or Save has succeeded.
+func (r *Record) Check(found Doubt, progress raftlog.Position) error {
+	if found == None && progress.Before(r.remembered) {
+		found = RolledBack
+	}
+	if r.held.Doubt == None && found != None {
+		r.held.Doubt, r.saved = found, false
+	}
+	if r.held.Doubt != None {
+		slog.Info("this disk has no say in the ledger until it has caught up", "dir", r.dir, "because", "it "+r.held.Doubt)
+	}
+	return r.Save()
+}
+
+// Doubt returns the first sign since the disk was last trusted.
+func (r *Record) Doubt() Doubt { return r.held.Doubt }
+
+// Distrust records a sign that was found while the node ran.
+func (r *Record) Distrust(doubt Doubt) error { return r.Check(doubt, raftlog.Position{}) }
+
+// Trust ends any doubt. The node has caught up.
+func (r *Record) Trust() error {
+	last := r.held
+	r.held.Doubt, r.saved = None, r.saved && last.Doubt == None
+	err := r.Save()
+	if err != nil {
+		r.held = last
+	}
+	return err
+}
+
+// Advance notes progress that has been synced. A doubted disk leaves the mark of the one before it.
+func (r *Record) Advance(progress raftlog.Position) {
+	if r.held.Doubt == None && progress != r.remembered {
+		r.remembered = progress
+		r.machine.Remember(progress)
+	}
+}
+
+// HighWater returns what SetHighWater was last given.
+func (r *Record) HighWater() raftlog.Position { return r.held.HighWater }
+
+// SetHighWater records an entry that is known to be committed, and that this disk lacks.
+func (r *Record) SetHighWater(position raftlog.Position) error {
+	r.held.HighWater, r.saved = position, r.saved && position == r.held.HighWater
+	return r.Save()
+}
+
+// Save writes the record, if it has changed.
+func (r *Record) Save() error {
+	if r.saved {
+		return nil
+	}
+	path := r.fs.PathJoin(r.dir, File)
+	err := disk.WriteFile(r.fs, path, func(temporary string) ([]byte, error) {
+		r.held.Version, r.held.Cluster, r.held.Identity = formatVersion, r.machine.Cluster(), r.machine.Identify(temporary)
+		text, err := json.Marshal(r.held)
+		return withChecksum(text), err
+	})
+	r.saved = err == nil
+	return err
+}

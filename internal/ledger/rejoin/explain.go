@@ -1,0 +1,56 @@
+package rejoin
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/ledger/provenance"
+)
+
+// Silent names the schedulers that are out of touch, and the witnesses that have not answered.
+func (g *Gate) Silent(v View) (names []string) {
+	for _, p := range v.Peers {
+		if !p.inTouch() {
+			names = append(names, p.Name)
+		}
+	}
+	for _, name := range g.poll.names {
+		if g.poll.replies[name] == nil {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// Waiting says why the node holds back, and whom it waits for. It is empty if the node may vote or has a leader.
+func (g *Gate) Waiting(v View) string {
+	if v.HasLeader || g.Supports(v.Last, v.Doubt) {
+		return ""
+	}
+	_, last, _ := g.gather(v)
+	whom := strings.Join(g.Silent(v), ", ")
+	var why string
+	switch {
+	case g.Outdated():
+		why = "the cache nodes know of a newer list of members"
+		whom = "a scheduler that has that list"
+	case last.Max(v.Last).Before(g.highWater):
+		why = fmt.Sprintf("a cache node has witnessed entry %d of the ledger, which no scheduler in reach has", g.highWater.Index)
+	case v.Doubt != provenance.None:
+		why = "its disk " + string(v.Doubt) + ", so it has no vote"
+	case g.joined:
+		return "" // it is only behind, and votes for a peer that is not
+	case whom == "" || !v.mayElect():
+		why = "it has restarted"
+	default:
+		return fmt.Sprintf("it has restarted, and waits up to %v more for %s, in case its disk is an old one", max(patience-g.stuck, 0).Round(10*time.Second), whom)
+	}
+	if whom == "" {
+		whom = "a leader"
+		if !v.most(v.Doubt == provenance.None, func(p Peer) bool { return !p.Answer.GetDoubted() }) || last.Max(v.Last).Before(g.highWater) {
+			whom = "a scheduler's own disk to come back, or for 'quarry cluster overrule'"
+		}
+	}
+	return why + "; it waits for " + whom
+}

@@ -1,0 +1,277 @@
+// Package rejoin decides when a scheduler that has started may take part in Raft, and whom it may vote for.
+// It has no I/O and no clock. docs/ledger.md has the protocol, and test/spin its model.
+//
+// Raft assumes that no member forgets, and an old disk looks like an ordinary restart. So a
+// scheduler stays out until it has a term, at least as high as any in which a forgotten vote of its own
+// could count, and a position, such that a log which reaches it holds what it may have acknowledged.
+// It votes neither in that term nor for a shorter log. It can get the two in these ways:
+//
+//   - A leader admits it, having committed an entry without it.
+//   - Every peer answers, and most witnesses know of no newer list of members.
+//   - It fences enough witnesses.
+//   - It has looked for most of a minute, and goes on unchecked.
+//   - An operator overrules the wait.
+//
+// A disk in doubt has only the first way, and the last, for as long as the others are a majority.
+package rejoin
+
+import (
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/ledger/provenance"
+	"github.com/quarrylabs/quarry/internal/ledger/raftlog"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+const (
+	// grace is the wait for the last peer or witness, after which a way without it is tried.
+	grace = 500 * time.Millisecond
+	// patience is how long a majority looks for a node that knows better. Promise 4 allows 60 s.
+	patience = 50 * time.Second
+
+	epochBits = 32 // a term is its epoch, then this many bits
+)
+
+// A View is what a scheduler knows at one moment.
+type View struct {
+	Now   time.Duration
+	Doubt provenance.Doubt
+	Votes bool
+	Term  uint64
+	Last  raftlog.Position
+	// HasLeader says that Raft knows of one here.
+	HasLeader bool
+	Peers     []Peer
+}
+
+// A Peer is another scheduler.
+type Peer struct {
+	Name  string
+	Votes bool
+	Heard bool // lately
+	// Answer is its latest standing, if that is of this node's list and newer than any restart seen here.
+	Answer *wire.PeerStanding
+}
+
+// A Gate stands between one start of a scheduler and Raft.
+type Gate struct {
+	random *rand.Rand
+
+	joined   bool
+	term     uint64
+	position raftlog.Position
+	// trusting says that a disk in doubt may vote, since no leader could come about without it.
+	trusting bool
+
+	highWater raftlog.Position // the latest entry that a witness has told of
+	overruled uint64           // entries before this term are given up
+	revision  uint64           // of this node's list
+	newest    uint64           // the highest revision that a witness has told of
+
+	poll       poll
+	ticked     time.Duration
+	leaderless time.Duration // for how long
+	stuck      time.Duration // for how long a majority was in touch, and this node could neither follow nor lead
+}
+
+// New returns a closed gate. highWater is from the last start. call asks a witness, and must not block.
+func New(highWater raftlog.Position, random *rand.Rand, now time.Duration, call func(string, *wire.Attestation)) *Gate {
+	return &Gate{highWater: highWater, random: random, ticked: now, poll: poll{call: call}}
+}
+
+// Arrange takes a list of members, and forgets what was asked under another.
+func (g *Gate) Arrange(revision uint64, witnesses []string, now time.Duration) {
+	g.revision, g.stuck = revision, 0
+	g.poll = poll{call: g.poll.call, names: witnesses, began: now}
+	if !g.joined {
+		g.poll.ask(now)
+	}
+}
+
+// Joined reports whether the node may exchange Raft's messages.
+func (g *Gate) Joined() bool { return g.joined }
+
+// Term returns the term that the node must move to.
+func (g *Gate) Term() uint64 { return g.term }
+
+// HighWater returns the latest entry that is known to have been committed. It must outlast a restart while the log lacks it.
+func (g *Gate) HighWater() raftlog.Position { return g.highWater }
+
+// Outdated reports whether a witness knows of a newer list of members. Only a scheduler can give it.
+func (g *Gate) Outdated() bool { return g.newest > g.revision }
+
+// Reached reports whether the node has joined, and a log is long enough for its vote.
+func (g *Gate) Reached(last raftlog.Position) bool {
+	return g.joined && !g.Outdated() && !last.Before(g.position.Max(g.highWater))
+}
+
+// Supports reports whether the node may want a candidate with that log to lead, itself included.
+func (g *Gate) Supports(last raftlog.Position, doubt provenance.Doubt) bool {
+	return g.Reached(last) && (doubt == provenance.None || g.trusting)
+}
+
+// MayHaveVoted reports whether the node may have voted in a term, and forgotten.
+func (g *Gate) MayHaveVoted(term uint64) bool { return term <= g.term }
+
+// ForgetVote says that the node no longer knows how it voted in a term.
+func (g *Gate) ForgetVote(term uint64) { g.term = max(g.term, term) }
+
+// Admit takes a leader's word that it has applied an entry which the others committed after this start.
+func (g *Gate) Admit(applied raftlog.Position) {
+	if !g.joined {
+		g.join(applied.Term, applied)
+	}
+}
+
+// join keeps the lowest position. Each is safe, and a high one may be an entry that died with its leader.
+func (g *Gate) join(term uint64, position raftlog.Position) {
+	if !g.joined || position.Before(g.position) {
+		g.position = position
+	}
+	g.joined, g.term = true, max(g.term, term)
+}
+
+// Note takes a witness's reply. Even one in doubt tells only of what has happened.
+func (g *Gate) Note(witness string, reply *wire.Attestation) {
+	if reply.GetRevision() > max(g.newest, g.revision) {
+		slog.Warn("a cache node knows of a newer list of members; waiting for a scheduler that has it", "revision", reply.GetRevision(), "own", g.revision)
+		g.newest = reply.GetRevision()
+	}
+	if position := raftlog.PositionOf(reply.GetPosition()); position.Term >= g.overruled {
+		g.highWater = g.highWater.Max(position)
+	}
+	g.poll.note(witness, reply)
+}
+
+// Tick advances the time. Decide comes next.
+func (g *Gate) Tick(v View) {
+	elapsed := v.Now - g.ticked
+	g.ticked, g.leaderless = v.Now, g.leaderless+elapsed
+	switch {
+	case v.HasLeader:
+		g.leaderless, g.stuck = 0, 0
+		g.poll.endFence()
+	case !g.Supports(v.Last, v.Doubt) && v.Doubt == provenance.None && v.mayElect():
+		g.stuck += elapsed
+	}
+	// A node that never stopped asks too: it may be the only one that reaches a witness which knows better.
+	if !g.joined || g.leaderless >= grace {
+		g.poll.repeat(v.Now)
+	}
+}
+
+// Decide opens the gate, or lowers its position, if it can.
+func (g *Gate) Decide(v View) {
+	if v.HasLeader || g.Outdated() || g.joined && !v.Last.Before(g.position) {
+		return
+	}
+	term, last, sound := g.gather(v)
+	switch {
+	case !sound:
+	case v.allAnswered() && g.peersSuffice(v):
+		if g.joined {
+			term = 0 // every vote since it joined is remembered
+		}
+		g.trusting = g.trusting || v.Doubt != provenance.None
+		g.join(term, last)
+	case v.Doubt != provenance.None || g.stuck < grace || !v.mayElect():
+	case g.poll.fenced():
+		slog.Info("not every scheduler answers, so the cache nodes have vouched for the ledger", "term", g.poll.fence, "index", g.highWater.Index)
+		g.join(g.poll.term(), raftlog.Position{})
+	case g.stuck >= patience:
+		slog.Warn("going on with a disk that could not be checked", "silent", g.Silent(v))
+		g.join(g.nextEpoch(term), raftlog.Position{})
+	case g.poll.readyToFence():
+		g.poll.startFence(g.nextEpoch(term), v.Now)
+	}
+}
+
+// peersSuffice reports whether the answers of all the peers may be taken for all that there is to know.
+func (g *Gate) peersSuffice(v View) bool {
+	if v.Doubt == provenance.None {
+		return g.joined || g.poll.allReplied() || g.poll.mostVouch() && v.Now-g.poll.began >= grace
+	}
+	if v.most(false, func(p Peer) bool { return !p.Answer.GetDoubted() }) {
+		return false // they can elect a leader, who will admit this node
+	}
+	// Otherwise this is a first start, or every disk was moved. Or else the list is an old one, and the cluster is elsewhere.
+	return g.poll.conclusive() || g.poll.allDoubted() && !slices.ContainsFunc(v.Peers, func(p Peer) bool { return p.Answer.GetEstablished() })
+}
+
+// gather returns the highest term and the longest log among this node and the peers that have answered.
+// A backup never overrules a ledger, so beside one it does not count, and is not sound if it is this node's.
+func (g *Gate) gather(v View) (term uint64, last raftlog.Position, sound bool) {
+	live := g.highWater.Unrestored() || v.Last.Unrestored() ||
+		slices.ContainsFunc(v.Peers, func(p Peer) bool { return p.last().Unrestored() })
+	for _, p := range v.Peers {
+		if !live || !p.last().Restored() {
+			term, last = max(term, p.Answer.GetTerm()), last.Max(p.last())
+		}
+	}
+	return max(term, v.Term), last, !live || !v.Last.Restored()
+}
+
+// nextEpoch returns a term above all that are known, and above any that elections reach from those.
+// It is random, so that two histories never share a term, and show themselves when they meet.
+func (g *Gate) nextEpoch(term uint64) uint64 {
+	return (max(term, g.poll.term())>>epochBits+1)<<epochBits | g.random.Uint64N(1<<(epochBits-1))
+}
+
+// Overrule goes on with the longest log in reach, and gives up whatever is known beyond it.
+func (g *Gate) Overrule(v View) error {
+	heard := g.highWater
+	g.highWater = raftlog.Position{}
+	term, last, sound := g.gather(v)
+	g.highWater = heard
+	switch {
+	case v.HasLeader:
+		return nil
+	case g.Outdated():
+		return errors.New("its list of members is outdated: start it with a file that has the present one")
+	case !sound:
+		return errors.New("it holds a backup, and another scheduler holds the ledger: empty its directory")
+	case !v.most(true, Peer.inTouch):
+		return errors.New("it reaches no majority of the schedulers: start more of them, if need be with empty directories")
+	}
+	g.overruled = g.nextEpoch(max(term, heard.Term))
+	slog.Warn("an operator has overruled the wait", "longest_log", last.Max(v.Last).Index, "witnessed", heard.Index, "silent", g.Silent(v))
+	g.highWater, g.trusting = raftlog.Position{}, true
+	g.join(g.overruled, last)
+	return nil
+}
+
+func (p Peer) last() raftlog.Position { return raftlog.PositionOf(p.Answer.GetLast()) }
+
+func (p Peer) inTouch() bool { return p.Heard && p.Answer != nil }
+
+func (v View) allAnswered() bool {
+	return !slices.ContainsFunc(v.Peers, func(p Peer) bool { return !p.inTouch() })
+}
+
+// mayElect reports whether a majority that is above doubt is in touch, and has no leader to admit this node.
+func (v View) mayElect() bool {
+	return v.most(true, func(p Peer) bool { return p.inTouch() && !p.Answer.GetDoubted() }) &&
+		!slices.ContainsFunc(v.Peers, func(p Peer) bool { return p.inTouch() && p.Answer.GetLed() })
+}
+
+// most reports whether the peers that pass a test, with or without this node, are a majority of the voters.
+func (v View) most(self bool, test func(Peer) bool) bool {
+	voters, passed := 0, 0
+	count := func(votes, passes bool) {
+		if votes {
+			voters++
+		}
+		if votes && passes {
+			passed++
+		}
+	}
+	count(v.Votes, self)
+	for _, p := range v.Peers {
+		count(p.Votes, test(p))
+	}
+	return 2*passed > voters
+}

@@ -1,0 +1,119 @@
+package replica
+
+import (
+	"github.com/quarrylabs/quarry/internal/ledger/provenance"
+	"github.com/quarrylabs/quarry/internal/ledger/raftlog"
+	"github.com/quarrylabs/quarry/internal/ledger/rejoin"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// This file joins package rejoin to Raft and the disk.
+
+func (r *Replica) view() rejoin.View {
+	status := r.node.BasicStatus()
+	v := rejoin.View{
+		Now: r.clock(), Doubt: r.origin.Doubt(), Votes: r.votes(),
+		Term: status.GetTerm(), Last: r.log.Last(), HasLeader: status.Lead != 0,
+	}
+	for _, p := range r.peers {
+		peer := rejoin.Peer{Name: p.name, Votes: p.votes, Heard: r.hears(p)}
+		if p.standing.GetAnswer() == r.question && p.revision() == r.members.Revision {
+			peer.Answer = p.standing
+		}
+		v.Peers = append(v.Peers, peer)
+	}
+	return v
+}
+
+func (r *Replica) mayLead() bool { return r.gate.Supports(r.log.Last(), r.origin.Doubt()) }
+
+func (r *Replica) decide() {
+	if r.disk.Failure() == nil && r.node.BasicStatus().Lead == 0 {
+		r.moveGate(func() { r.gate.Decide(r.view()) })
+	}
+}
+
+// moveGate has Raft follow a change of the gate.
+func (r *Replica) moveGate(change func()) {
+	joined := r.gate.Joined()
+	if change(); r.gate.Joined() && !joined {
+		r.loseLeader(0)
+		r.oweStandings()
+	}
+	r.raiseTerm(r.gate.Term())
+}
+
+// progressOf returns a pair that never falls on one disk. Entries of an earlier term may yet be replaced.
+func progressOf(term uint64, last raftlog.Position, applied uint64) raftlog.Position {
+	if last.Term == term {
+		return last
+	}
+	return raftlog.Position{Term: term, Index: applied}
+}
+
+// reach returns the most that progressOf can have given for this disk.
+func (r *Replica) reach() raftlog.Position {
+	term, _ := r.log.Vote()
+	return raftlog.Position{Term: term, Index: r.log.Last().Index}
+}
+
+// checkOrigin looks for signs of forgetting on a disk that has just been opened.
+func (r *Replica) checkOrigin() error {
+	found := provenance.None
+	if last := r.log.Last(); last.Restored() {
+		found = provenance.Restored
+	} else if last.Index == 0 {
+		found = provenance.Empty
+	}
+	return r.origin.Check(found, r.reach())
+}
+
+// receiveAdmission takes what a peer says of this node, which has yet to join.
+func (r *Replica) receiveAdmission(p *peer, standing *wire.PeerStanding) {
+	if r.origin.Doubt() == provenance.None && r.reach().Before(raftlog.PositionOf(standing.GetSeen())) {
+		r.fail(r.origin.Distrust(provenance.Contradicted))
+	}
+	if standing.GetAdmits() != r.incarnation || p.revision() != r.members.Revision {
+		return
+	}
+	applied := raftlog.Position{Term: standing.GetTerm(), Index: standing.GetApplied()}
+	if r.log.Last().Restored() && applied.Unrestored() {
+		r.giveUp(r.log.Last(), "a backup was restored into a cluster that has a ledger")
+		return
+	}
+	r.moveGate(func() { r.gate.Admit(applied) })
+}
+
+// noteSaved runs after each write of the log, and before anyone is told of it.
+func (r *Replica) noteSaved() error {
+	status, last := r.node.BasicStatus(), r.log.Last()
+	if r.origin.Doubt() != provenance.None && status.Lead != 0 && last.Term == status.GetTerm() && r.gate.Reached(last) {
+		r.oweStandings()
+		if err := r.origin.Trust(); err != nil {
+			return err
+		}
+	}
+	term, _ := r.log.Vote()
+	r.origin.Advance(progressOf(term, last, r.state.Applied()))
+	return nil
+}
+
+// keepHighWater stores a witness's word while it is all that holds this node back, so that a restart does not end the wait.
+func (r *Replica) keepHighWater() {
+	mark := r.gate.HighWater()
+	if mark.Before(r.origin.HighWater()) || r.node.BasicStatus().Lead == 0 && r.log.Last().Before(mark) {
+		r.fail(r.origin.SetHighWater(mark))
+	}
+}
+
+// Overrule says what this node waits for. With force, it stops waiting.
+func (r *Replica) Overrule(force bool) (report *wire.RejoinReport, err error) {
+	v := r.view()
+	report = &wire.RejoinReport{
+		Led: v.HasLeader, Waiting: r.gate.Waiting(v), Silent: r.gate.Silent(v), Last: v.Last.Wire(), HighWater: r.gate.HighWater().Wire(),
+	}
+	if force {
+		r.moveGate(func() { err = r.gate.Overrule(v) })
+	}
+	return report, err
+}
