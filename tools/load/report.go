@@ -58,7 +58,8 @@ func (m *monorepo) explain(ctx context.Context, jobs []*job) error {
 				ran[step.Name], ended[step.Name] = step, step.Recorded
 			}
 		}
-		m.printf("  build %s, number %d of %d by added wait, added %.3f s:\n", j.build.ID, rank+1, len(jobs), j.added().Seconds())
+		m.printf("  build %s, number %d of %d by added wait, began at %.0f s, waited for %d steps, added %.3f s:\n",
+			j.build.ID, rank+1, len(jobs), j.due.Seconds(), j.forecast.Open, j.added().Seconds())
 		ready := j.start
 		for _, planned := range m.oracle.Chain(j.forecast, ended) {
 			step := ran[planned.Name]
@@ -73,11 +74,11 @@ func (m *monorepo) explain(ctx context.Context, jobs []*job) error {
 
 // timeline is a CSV table of the builds, with times in seconds. Ids and Unix times match the nodes' logs.
 func (r *round) timeline() []byte {
-	table := []byte("build,due,started_late,wait,critical_path,added,open_steps,client_cpu\n")
+	table := []byte("build,due,started_late,wait,critical_path,added,open_steps,new_steps,client_cpu\n")
 	for _, j := range r.jobs {
-		table = fmt.Appendf(table, "%s,%.3f,%.3f,%.3f,%.3f,%.3f,%d,%.3f\n", j.build.ID, float64(j.start.UnixMilli())/1000,
+		table = fmt.Appendf(table, "%s,%.3f,%.3f,%.3f,%.3f,%.3f,%d,%d,%.3f\n", j.build.ID, float64(j.start.UnixMilli())/1000,
 			j.build.Start.Sub(j.start).Seconds(), j.wait().Seconds(), j.forecast.CriticalPath.Seconds(), j.added().Seconds(),
-			j.forecast.Open, j.build.CPU.Seconds())
+			j.forecast.Open, len(j.forecast.New), j.build.CPU.Seconds())
 	}
 	return table
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/fakerepo"
 )
 
-// smallBuild is the most steps that may be open for a build to be held to the targets for added wait.
+// smallBuild is the most new steps that a build may have, and be held to the targets for added wait.
 const smallBuild = 1000
 
 func runMainJob(ctx context.Context, b *benchmark) error {
@@ -68,22 +68,26 @@ func runDay(ctx context.Context, b *benchmark) error {
 	if err != nil {
 		return err
 	}
-	var small, large []*job
+	var small, alone, large []*job
 	for _, j := range r.jobs {
-		if j.forecast.Open <= smallBuild {
+		if len(j.forecast.New) <= smallBuild {
 			small = append(small, j)
+		}
+		if j.forecast.Open <= smallBuild {
+			alone = append(alone, j)
 		} else {
 			large = append(large, j)
 		}
 	}
 	if len(large) > 0 {
-		b.printf("  %d larger builds, wait − 1.1 × max(critical path, work ÷ slots): %s s\n", len(large),
+		b.printf("  %d builds that waited for more steps, wait − 1.1 × max(critical path, work ÷ slots): %s s\n", len(large),
 			sampleOf(large, func(j *job) float64 { return j.wait().Seconds() - 1.1*j.lowerBound(b.farm.slots).Seconds() }))
 	}
 	if err := m.explain(ctx, small); err != nil {
 		return err
 	}
 	added := addedWaits(small)
+	b.printf("  %d builds that waited for at most %d steps, their own or others', added wait: %s s\n", len(alone), smallBuild, addedWaits(alone))
 	b.printf("  %d builds with at most %d new steps, added wait: %s s\n", len(small), smallBuild, added)
 	b.printf("day at %g builds/s: added p99 %.3f s\n", b.rate, added.percentile(99))
 	return nil
