@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/builder/execute"
+	"github.com/quarrylabs/quarry/internal/builder/health"
 	"github.com/quarrylabs/quarry/internal/builder/leases"
 	"github.com/quarrylabs/quarry/internal/cache"
 	"github.com/quarrylabs/quarry/internal/cluster"
@@ -34,15 +35,18 @@ type builder struct {
 	executor  execute.Config // Dir is the parent of each workshop's directory
 	news      chan struct{}  // the table may have a message to send
 	dismissed chan struct{}  // the leader has no further use for this process
-	accepted  chan *content.Upload
+	monitor   health.Monitor
 	tasks     sync.WaitGroup
 	attending atomic.Bool // a leader has spoken on the present stream
 
-	mu       sync.Mutex
-	table    *leases.Table
-	jobs     map[leases.Name]*job
-	shop     *workshop          // nil only while the table has a problem
-	excerpts []*wire.LogExcerpt // that the leader has asked for, and not been sent
+	mu          sync.Mutex
+	table       *leases.Table
+	jobs        map[leases.Name]*job
+	shop        *workshop          // nil only while the table has a problem
+	excerpts    []*wire.LogExcerpt // that the leader has asked for, and not been sent
+	verdict     health.Verdict
+	rot         *rot // the latest that it has found
+	prefetching int
 }
 
 // Run serves as a builder until ctx ends, it is removed, or it has left on LeaveSignal. It sets the process's umask.
@@ -91,30 +95,32 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 			}
 		}
 	}()
-	return b.run(ctx, func(ctx context.Context) error { return link.Do(ctx, 0, b.converse) })
+	return b.run(ctx, store.Reachable, func(ctx context.Context) error { return link.Do(ctx, 0, b.converse) })
 }
 
 func newBuilder(config *cluster.NodeConfig, store content.Store, mark func() (content.Digest, func() bool)) *builder {
 	b := &builder{
-		news: make(chan struct{}, 1), dismissed: make(chan struct{}, 1), accepted: make(chan *content.Upload, settleBacklog),
+		news: make(chan struct{}, 1), dismissed: make(chan struct{}, 1),
 		table: leases.NewTable(config.Platform, config.Slots, runtime.NumCPU()), jobs: map[leases.Name]*job{},
 	}
-	b.executor = execute.Config{Dir: config.Dir, CacheBytes: config.CacheBytes, Store: store, Mark: mark, Starting: func() {
-		b.update(b.table.CountExecution)
-	}}
+	b.executor = execute.Config{
+		Dir: config.Dir, CacheBytes: config.CacheBytes, Mark: mark,
+		Store: health.Store{Store: store, Monitor: &b.monitor}, Sending: b.monitor.Moved,
+	}
 	b.executor.Limits = sandbox.Limits{MemoryBytes: config.StepMemoryBytes, DiskBytes: config.StepDiskBytes, Processes: config.StepProcesses}
 	return b
 }
 
 // run calls attend again whenever it returns, until ctx ends.
-func (b *builder) run(ctx context.Context, attend func(context.Context) error) error {
+func (b *builder) run(ctx context.Context, reachCache, attend func(context.Context) error) error {
 	syscall.Umask(sandbox.Umask)
 	shop, err := b.openFirstWorkshop(ctx)
 	if err != nil {
 		return err
 	}
 	b.tasks.Go(func() { b.supervise(ctx, shop) })
-	b.tasks.Go(func() { b.settle(ctx) })
+	b.tasks.Go(func() { b.probe(ctx, reachCache) })
+	b.tasks.Go(func() { b.judge(ctx) })
 	stayConnected(ctx, attend)
 	b.tasks.Wait()
 	return nil

@@ -44,7 +44,7 @@ type farm struct {
 	streams chan leaderStream
 	stream  leaderStream
 	uploads atomic.Int32
-	settled chan *content.Upload
+	cut     atomic.Bool // from the cache
 }
 
 func (f *farm) Work(stream grpc.BidiStreamingServer[wire.BuilderMessage, wire.LeaderMessage]) error {
@@ -60,13 +60,26 @@ func (f *farm) Work(stream grpc.BidiStreamingServer[wire.BuilderMessage, wire.Le
 func (f *farm) Upload(ctx context.Context, bundle *content.Bundle, roots []content.Ref) (*content.Upload, error) {
 	_, err := f.Store.Upload(ctx, bundle, roots)
 	receipt := content.Receipt{Node: "cache", Incarnation: uint64(f.uploads.Add(1))}
-	return &content.Upload{Receipts: []content.Receipt{receipt}, Trees: []content.Digest{roots[0].Digest}}, err
+	return &content.Upload{Receipts: []content.Receipt{receipt}}, err
 }
 
-func (f *farm) Settle(_ context.Context, upload *content.Upload) { f.settled <- upload }
+func (f *farm) reach(context.Context) error {
+	if f.cut.Load() {
+		return content.ErrUnavailable
+	}
+	return nil
+}
+
+func (f *farm) Fetch(ctx context.Context, refs []content.Ref, receive func(content.Ref, []byte) error) error {
+	if f.cut.Load() {
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	return f.Store.Fetch(ctx, refs, receive)
+}
 
 func startFarm(t *testing.T, dir string) *farm {
-	f := &farm{t: t, streams: make(chan leaderStream, 16), settled: make(chan *content.Upload, 16)}
+	f := &farm{t: t, streams: make(chan leaderStream, 16)}
 	listener, server := bufconn.Listen(1<<20), grpc.NewServer()
 	wire.RegisterDispatchServer(server, f)
 	go func() { _ = server.Serve(listener) }()
@@ -77,7 +90,9 @@ func startFarm(t *testing.T, dir string) *farm {
 		func() (content.Digest, func() bool) { return testImage, func() bool { return true } })
 	b.table.SetImage(testImage[:])
 	ended := make(chan error)
-	go func() { ended <- b.run(t.Context(), func(ctx context.Context) error { return b.converse(ctx, conn) }) }()
+	go func() {
+		ended <- b.run(t.Context(), f.reach, func(ctx context.Context) error { return b.converse(ctx, conn) })
+	}()
 	t.Cleanup(func() {
 		f.check(errors.Join(<-ended, conn.Close()))
 		server.Stop()
@@ -188,12 +203,50 @@ func TestStaleReceiptsAreReplacedWithoutARerun(t *testing.T) {
 	f.Delete(output.Digest)
 	f.acknowledge(name, true)
 	again := f.report().GetSuccess()
-	if _, stored := f.Get(output.Digest); !stored || wire.ToOutputs(again.GetOutputs())[0] != output || len(f.settled) > 0 {
+	if _, stored := f.Get(output.Digest); !stored || wire.ToOutputs(again.GetOutputs())[0] != output || again.GetReceipts()[0].GetIncarnation() != 2 {
 		t.Fatalf("stored: %v, reported %v", stored, again)
 	}
-	f.acknowledge(name, false)
-	if upload := <-f.settled; upload.Receipts[0].Incarnation != 2 {
-		t.Errorf("settled %v", upload)
+}
+
+func TestABuilderThatIsCutOffSaysSoAndGivesBackWhatIsRecalled(t *testing.T) {
+	f := startFarm(t, t.TempDir())
+	running := f.lease(1, "sleep 600")
+	f.await(func(m *wire.BuilderMessage) bool { return m.GetState().GetExecutions() == 1 })
+	f.cut.Store(true)
+	staging := f.lease(2, ": >out", content.Mount{Path: "in", Node: content.File(f.Put([]byte("source")), false)})
+	f.await(func(m *wire.BuilderMessage) bool {
+		if len(m.GetReports()) > 0 {
+			t.Fatalf("unasked, it reported %v", m.GetReports())
+		}
+		return m.GetState().GetCutOff()
+	})
+	aborted := 0
+	f.await(func(m *wire.BuilderMessage) bool {
+		f.check(f.stream.Send(&wire.LeaderMessage{Recalls: []*wire.LeaseName{running, staging}}))
+		for _, report := range m.GetReports() {
+			if aborted++; report.GetFault().GetCause() != wire.Fault_CAUSE_ABORTED {
+				t.Errorf("got %v", report)
+			}
+		}
+		return aborted == 2
+	})
+	f.cut.Store(false)
+	f.await(func(m *wire.BuilderMessage) bool { return !m.GetState().GetCutOff() })
+	f.requireWorking()
+}
+
+func TestAPrefetchedInputNeedsNoCacheLater(t *testing.T) {
+	f := startFarm(t, t.TempDir())
+	input := content.Mount{Path: "in", Node: content.File(f.Put([]byte("source")), false)}
+	absent := content.Mount{Path: "in", Node: content.File(content.RefOf([]byte("absent")), false)}
+	f.check(f.stream.Send(&wire.LeaderMessage{Prefetches: []*wire.Prefetch{
+		{Serial: 1, Inputs: wire.FromMounts([]content.Mount{input})}, {Serial: 2, Inputs: wire.FromMounts([]content.Mount{absent})},
+	}}))
+	ended := 0
+	f.await(func(m *wire.BuilderMessage) bool { ended += len(m.GetPrefetched()); return ended == 2 })
+	f.Delete(input.Node.Digest)
+	if f.lease(1, "grep source in >out", input); f.report().GetSuccess() == nil {
+		t.Error("the step did not run")
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/builder/execute"
 	"github.com/quarrylabs/quarry/internal/builder/guard"
+	"github.com/quarrylabs/quarry/internal/builder/health"
 	"github.com/quarrylabs/quarry/internal/sandbox"
 )
 
@@ -104,7 +105,8 @@ func (b *builder) supervise(ctx context.Context, shop *workshop) {
 	for rest := firstRest; ; rest = min(2*rest, maxRest) {
 		if shop != nil {
 			opened := time.Now()
-			sickness := shop.watch()
+			sickness := shop.watch(&b.monitor)
+			b.noteRot(sickness)
 			b.setHealth(nil, sickness)
 			shop.Kill()
 			if ctx.Err() != nil {
@@ -152,7 +154,7 @@ func (w *workshop) suspect(err error) {
 }
 
 // watch returns why the workshop can serve no longer.
-func (w *workshop) watch() error {
+func (w *workshop) watch(monitor *health.Monitor) error {
 	ticker := time.NewTicker(checkInterval)
 	defer ticker.Stop()
 	results := make(chan error, 1)
@@ -172,7 +174,10 @@ func (w *workshop) watch() error {
 			w.jobs.Go(func() { results <- w.TestSandbox(w.ctx) })
 		case <-ticker.C:
 			if waited++; waited == 0 {
-				w.jobs.Go(func() { results <- w.TestPulse() })
+				w.jobs.Go(func() {
+					defer monitor.Begin(health.DiskTest)()
+					results <- w.TestPulse()
+				})
 			} else if waited > stuckChecks {
 				return errStuck
 			}

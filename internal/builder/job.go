@@ -16,44 +16,36 @@ import (
 )
 
 const (
-	// settleBacklog bounds the uploads that wait to be settled. Dropping one costs only time.
-	settleBacklog = 4096
 	// Each further stale acknowledgement waits longer, for the ledger to catch up with a cache node.
 	stalePause    = 20 * time.Millisecond
 	maxStalePause = time.Second
 )
 
-type verdict uint8
-
-const (
-	reupload verdict = iota
-	settle
-	discard
-)
-
 // A job is the goroutine of one lease.
 type job struct {
 	interrupt context.CancelFunc
-	verdicts  chan verdict // at most a reupload, and the verdict that overtakes it
+	reupload  chan bool // at most a true, and the false that overtakes it
 	log       steplog.Buffer
+
+	started, storing time.Time // zero until then; guarded by builder.mu
 }
 
 // apply carries out the table's effects, with b.mu held.
 func (b *builder) apply(effects leases.Effects) {
 	// One message can end a lease and grant it again, so endings come first.
 	for _, name := range effects.Reupload {
-		b.jobs[name].verdicts <- reupload
+		b.jobs[name].reupload <- true
 	}
-	for _, name := range effects.Settle {
-		b.end(name, settle)
-	}
-	for _, name := range effects.Discard {
-		b.end(name, discard)
+	for _, name := range slices.Concat(effects.Settle, effects.Discard) {
+		j := b.jobs[name]
+		delete(b.jobs, name)
+		j.interrupt()
+		j.reupload <- false
 	}
 	for _, lease := range effects.Start {
 		shop := b.shop
 		ctx, interrupt := context.WithCancel(shop.ctx)
-		j := &job{interrupt: interrupt, verdicts: make(chan verdict, 2)}
+		j := &job{interrupt: interrupt, reupload: make(chan bool, 2)}
 		b.jobs[leases.NameOf(lease.GetName())] = j
 		shop.jobs.Go(func() { b.work(ctx, shop, j, lease) })
 	}
@@ -62,28 +54,35 @@ func (b *builder) apply(effects leases.Effects) {
 	}
 }
 
-func (b *builder) end(name leases.Name, v verdict) {
-	j := b.jobs[name]
-	delete(b.jobs, name)
-	j.interrupt()
-	j.verdicts <- v
-}
-
 func (b *builder) work(ctx context.Context, shop *workshop, j *job, lease *wire.Lease) {
 	name := leases.NameOf(lease.GetName())
-	attempt, err := shop.RunWatched(ctx, &step.Task{
+	whileLeased := func(change func()) func() {
+		return func() {
+			b.update(func() {
+				if b.jobs[name] == j {
+					change()
+				}
+			})
+		}
+	}
+	attempt, err := shop.Run(ctx, &step.Task{
 		ID: wire.ToDigest(lease.GetId()), Name: string(lease.GetStepName()), Command: step.EncodedCommand(lease.GetCommand()),
 		Image: wire.ToDigest(lease.GetImage()), Inputs: wire.ToMounts(lease.GetInputs()), Rerun: lease.GetRerun(), Nice: int(lease.GetNice()),
 		Generation: lease.GetGeneration(),
-	}, &j.log, func() {
-		b.update(func() {
-			if b.jobs[name] == j {
-				b.table.Vacate(name)
-			}
-		})
+	}, execute.Hooks{
+		Printed: &j.log,
+		Starting: whileLeased(func() {
+			j.started = time.Now()
+			b.table.CountExecution()
+		}),
+		Storing: whileLeased(func() {
+			j.storing = time.Now()
+			b.table.Vacate(name)
+		}),
 	})
 	defer attempt.Release()
 	for delay := time.Duration(0); ; delay = min(delay+stalePause, maxStalePause) {
+		b.noteRot(err)
 		report := reportOf(attempt, err, ctx.Err() != nil)
 		if fault := report.GetFault(); fault == nil {
 			shop.faults.Store(0)
@@ -91,23 +90,16 @@ func (b *builder) work(ctx context.Context, shop *workshop, j *job, lease *wire.
 			slog.Warn("handing back a step", "step", string(lease.GetStepName()), "error", err)
 			shop.suspect(err)
 		}
-		b.update(func() {
-			if b.jobs[name] == j {
-				b.table.Finish(name, report)
-			}
-		})
+		whileLeased(func() { b.table.Finish(name, report) })()
 		if err != nil {
 			return // the report says all, and the disk may be needed before a leader answers
 		}
-		v := discard
 		select {
-		case v = <-j.verdicts:
+		case again := <-j.reupload:
+			if !again {
+				return
+			}
 		case <-shop.ctx.Done():
-		}
-		if v == settle && len(attempt.Upload.Trees) > 0 {
-			signal(b.accepted, attempt.Upload)
-		}
-		if v != reupload {
 			return
 		}
 		// An abort that came too late to stop the step does not stop this either.
@@ -147,30 +139,4 @@ func reportOf(attempt *execute.Attempt, err error, interrupted bool) *wire.Repor
 		fault.Cause = wire.Fault_CAUSE_IMAGE_CHANGED
 	}
 	return report
-}
-
-// settle tells the store of accepted uploads, joining those that queue up meanwhile.
-func (b *builder) settle(ctx context.Context) {
-	for {
-		var batch content.Upload
-		select {
-		case upload := <-b.accepted:
-			join(&batch, upload)
-		case <-ctx.Done():
-			return
-		}
-		for range len(b.accepted) {
-			join(&batch, <-b.accepted)
-		}
-		b.executor.Store.Settle(ctx, &batch)
-	}
-}
-
-func join(batch, upload *content.Upload) {
-	batch.Trees = append(batch.Trees, upload.Trees...)
-	for _, receipt := range upload.Receipts {
-		if !slices.Contains(batch.Receipts, receipt) {
-			batch.Receipts = append(batch.Receipts, receipt)
-		}
-	}
 }

@@ -18,6 +18,8 @@ func (b *builder) Unready() string {
 	switch state := b.state(); {
 	case state.GetProblem() != "":
 		return state.GetProblem()
+	case state.GetCutOff():
+		return state.GetImpairment()
 	case len(state.GetImage()) == 0:
 		return "it is reading its system directories"
 	case state.GetLeaving():

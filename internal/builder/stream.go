@@ -65,6 +65,8 @@ func (b *builder) converse(ctx context.Context, conn *grpc.ClientConn) error {
 			b.attending.Store(true)
 			b.update(func() {
 				b.apply(b.table.Receive(message))
+				b.recall(message.GetRecalls())
+				b.prefetch(ctx, message.GetPrefetches())
 				b.answerLogs(message.GetLogs())
 			})
 			if message.GetDismissed() {
@@ -88,6 +90,7 @@ func (b *builder) speak(ctx context.Context, stream grpc.BidiStreamingClient[wir
 		b.mu.Lock()
 		if due || b.table.HasNews() || len(b.excerpts) > 0 {
 			message = b.table.Next()
+			message.Rot = b.rot.message()
 			message.Logs, b.excerpts = b.excerpts, nil
 		}
 		b.mu.Unlock()

@@ -11,8 +11,8 @@ import (
 const (
 	// Slow builders are outliers while at most one in slowShare is impaired. More are a sign of overload.
 	slowShare = 3
-	// maxRecalls bounds how often slow builders give one step back, since the step may be what makes them slow.
-	maxRecalls = 2
+	// maxRecalls bounds how often one step is given back, since its own transfers may be what impairs each builder.
+	maxRecalls = 3
 	// outageEcho is how long builders get to notice that the cache is back.
 	outageEcho = 3 * time.Second
 	// maxRotText bounds what a builder can put in the ledger with a finding of rot.
@@ -87,7 +87,7 @@ func (d *Dispatcher) ejectOutliers() {
 // recall leaves the choice to the builder, which alone knows whether a step has started.
 func (d *Dispatcher) recall(b *builder) {
 	for _, a := range b.sortedAttempts() {
-		if a.task != nil && !a.proposed && (b.health.cutOff || a.task.recalls < maxRecalls) {
+		if a.task != nil && !a.proposed && a.task.recalls < maxRecalls {
 			d.outbox(b).Recalls = append(d.outbox(b).Recalls, a.name.wire())
 		}
 	}

@@ -61,7 +61,7 @@ func TestAStepThatSlowsEachBuilderIsLeftToFinish(t *testing.T) {
 			slow, other = other, slow
 		}
 	}
-	f.wantStarted("s", "s", "s")
+	f.wantStarted("s", "s", "s", "s")
 }
 
 func TestRotQuarantinesTheBuildersEntriesOnce(t *testing.T) {

@@ -58,6 +58,27 @@ func TestDamageUnderARunningStepGivesNoWrongAnswer(t *testing.T) {
 	}
 }
 
+func TestRotGivesNoWrongAnswerAndQuarantinesWhatCameSince(t *testing.T) {
+	builder, w := alone(t)
+	earlier := w.WriteRecipe("earlier.json", only(shell("echo earlier >out", nil)))
+	w.Build(earlier)
+	data := strings.Repeat("good\n", 100_000)
+	w.Write("data", data)
+	// The rule's start is worked out from an age, so it can be later than it should by a message's delay.
+	meanwhile := w.WriteRecipe("meanwhile.json", only(shell("sleep 2; echo meanwhile >out", nil)))
+	textOf(w, only(shell("wc -c <data >out", inputs{"data": "./data"})))
+	w.Build(meanwhile)
+
+	// A link outside the builder's directory is one that the kernel tells it nothing about.
+	w.Shell(fmt.Sprintf(`ln "$(find '%s' -path '*/blobs/*' -type f -size %dc)" link
+		touch -r link times; printf X | dd of=link conv=notrunc; touch -r times link`, builder.Dir, len(data)))
+	if textOf(w, only(shell("cat data >out", inputs{"data": "./data"}))) != data {
+		t.Error("the output was made from rotten bytes")
+	}
+	equal(t, "a step from before the file was last right", history(w, w.Build(earlier).ID), "only:cached")
+	equal(t, "a step from since then", history(w, w.Build(meanwhile).ID), "only:ran")
+}
+
 func TestAPausedBuildersTimeIsNotTheSteps(t *testing.T) {
 	builder, w := alone(t)
 	gate := harness.NewGate(t)

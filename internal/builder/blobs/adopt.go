@@ -2,19 +2,17 @@ package blobs
 
 import (
 	"io/fs"
-	"path/filepath"
 	"slices"
 	"syscall"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
-
-	"github.com/quarrylabs/quarry/internal/builder/guard"
 )
 
 // A Written is a file that a step wrote. It had Key's bytes when it looked like Hashed.
 type Written struct {
 	Key
+	Sum    Checksum
 	Path   string
 	Hashed fs.FileInfo
 }
@@ -47,18 +45,13 @@ func (c *Cache) adoptBatch(files []Written) {
 	for _, e := range mine {
 		wanted[e.Key] = e
 	}
-	var watched string
 	for _, file := range files {
 		e := wanted[file.Key]
 		if e == nil {
 			continue
 		}
-		if dir := filepath.Dir(file.Path); dir != watched {
-			watched = dir
-			c.guard.Watch(dir, guard.Bytes)
-		}
 		if file.standardise() && c.makeShard(e) == nil && unix.Link(file.Path, c.path(e)) == nil {
-			c.arrived(e)
+			c.arrived(e, file.Sum)
 			delete(wanted, file.Key)
 		}
 	}

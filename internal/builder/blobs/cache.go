@@ -3,6 +3,7 @@
 //
 // Invariants:
 //   - A file is visible only once it is whole, verified and closed, and has no name while it is written.
+//   - Each file has a checksum that was taken in memory, together with its digest.
 //   - Each entry has a file name of its own, so eviction cannot race with a refetch.
 //   - A held entry is never evicted, so the budget can be passed while steps need more.
 package blobs
@@ -11,6 +12,9 @@ import (
 	"container/list"
 	"os"
 	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/quarrylabs/quarry/internal/builder/guard"
 	"github.com/quarrylabs/quarry/internal/content"
@@ -36,7 +40,11 @@ type entry struct {
 	idle    *list.Element // set while whole and not held
 	arrival chan struct{} // set while it is being written
 	whole   bool
-	hashed  int64 // its change time when IsIntact last read it
+	sum     Checksum // set before whole
+
+	mu       sync.Mutex // held while it is verified
+	verified time.Time  // when the last read that found it right began
+	clones   int        // further files with its bytes, since a file can have only so many links
 }
 
 // A Cache is safe for concurrent use.
@@ -50,6 +58,8 @@ type Cache struct {
 	cradles [parallelFetches]lazyDirectory
 	// descriptors is /proc/self/fd, through which a file gets its first name.
 	descriptors *os.File
+	demand      demand
+	rounds      *semaphore.Weighted // of prefetches
 
 	mu      sync.Mutex
 	entries map[Key]*entry
@@ -69,11 +79,11 @@ func New(dir string, store content.Store, budget int64, g *guard.Guard) (*Cache,
 	}
 	SpreadChildren(dir)
 	small := memo.New(smallBudget, func(data []byte) int64 { return int64(len(data)) + smallOverhead })
-	return &Cache{dir: dir, store: store, budget: budget, guard: g, small: small, descriptors: descriptors, entries: map[Key]*entry{}}, nil
+	return &Cache{
+		dir: dir, store: store, budget: budget, guard: g, small: small, descriptors: descriptors,
+		entries: map[Key]*entry{}, rounds: semaphore.NewWeighted(parallelRounds),
+	}, nil
 }
-
-// Dir returns the Cache's directory, which it never lists.
-func (c *Cache) Dir() string { return c.dir }
 
 // A Hold keeps files in the cache until it is released.
 type Hold struct {
@@ -125,10 +135,10 @@ func (h *Hold) claim(arrival chan struct{}) (mine []*entry, others map[chan stru
 }
 
 // arrived marks a claimed file as whole.
-func (c *Cache) arrived(e *entry) {
+func (c *Cache) arrived(e *entry, sum Checksum) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	e.whole = true
+	e.whole, e.sum, e.verified = true, sum, time.Now()
 	c.bytes += max(e.Size, blockBytes)
 }
 
@@ -163,7 +173,9 @@ func (h *Hold) Release() {
 	c.mu.Unlock()
 	h.entries = nil
 	for _, e := range evicted {
-		_ = os.Remove(c.path(e)) // whatever stays goes with the directory, at the next start
+		for clone := range e.clones + 1 {
+			_ = os.Remove(c.clonePath(e, clone)) // whatever stays goes with the directory, at the next start
+		}
 	}
 }
 

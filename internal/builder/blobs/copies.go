@@ -46,7 +46,7 @@ func (c *Cache) AcquireOriginals(ctx context.Context, keys []Key) (*Originals, e
 	}
 	o.hold = c.hold(onDisk)
 	var missing Missing
-	err := missing.Absorb(o.hold.fill(ctx))
+	err := missing.Absorb(o.hold.fillOnDemand(ctx))
 	if err == nil && len(absent) > 0 {
 		var mu sync.Mutex
 		err = missing.Absorb(c.store.Fetch(ctx, absent, func(ref content.Ref, data []byte) error {
@@ -70,33 +70,34 @@ func (c *Cache) has(key Key) bool {
 	return c.entries[key] != nil
 }
 
-// Copy writes a file's bytes to a new file at path.
-func (o *Originals) Copy(key Key, path string) error {
+// Copy writes a file's bytes to a new file at path, and returns their checksum.
+func (o *Originals) Copy(key Key, path string) (Checksum, error) {
 	file, err := Open(path, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL, key.mode())
 	if err != nil {
-		return err
+		return 0, err
 	}
-	return errors.Join(o.write(key, file), file.Close())
+	sum, err := o.write(key, file)
+	return sum, errors.Join(err, file.Close())
 }
 
 // Overwrite is like Copy, for a path that holds a file of the same mode.
-func (o *Originals) Overwrite(key Key, path string) error {
+func (o *Originals) Overwrite(key Key, path string) (Checksum, error) {
 	file, err := Open(path, unix.O_WRONLY, 0)
 	if err != nil {
-		return err
+		return 0, err
 	}
+	sum, err := o.write(key, file)
 	// After O_TRUNC, ext4 would send the bytes to the disk at once.
-	return errors.Join(o.write(key, file), file.Truncate(key.Size), file.Close())
+	return sum, errors.Join(err, file.Truncate(key.Size), file.Close())
 }
 
-func (o *Originals) write(key Key, w io.Writer) error {
+func (o *Originals) write(key Key, w io.Writer) (sum Checksum, err error) {
 	if data, ok := o.small[key.Ref]; ok {
-		_, err := w.Write(data)
-		return err
+		_, err = io.MultiWriter(&sum, w).Write(data)
+		return sum, err
 	}
-	c, e := o.hold.cache, o.hold.entries[key]
-	err := copyOf(c.path(e))(w)
-	return cmp.Or(c.check(e), err)
+	e := o.hold.entries[key]
+	return e.sum, o.hold.cache.copyTo(e, w)
 }
 
 // Release lets the files be evicted.

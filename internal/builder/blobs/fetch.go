@@ -24,7 +24,7 @@ const (
 // call is fetching them. A *content.MissingError lists all that the store lacks.
 func (c *Cache) Acquire(ctx context.Context, keys []Key) (*Hold, error) {
 	h := c.hold(keys)
-	if err := h.fill(ctx); err != nil {
+	if err := h.fillOnDemand(ctx); err != nil {
 		h.Release()
 		return nil, err
 	}

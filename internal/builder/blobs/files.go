@@ -1,19 +1,15 @@
 package blobs
 
 import (
-	"cmp"
+	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"strconv"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/quarrylabs/quarry/internal/builder/guard"
-	"github.com/quarrylabs/quarry/internal/content"
 )
 
 // FixedTime is the time of everything that a step is given, in Unix seconds:
@@ -73,26 +69,15 @@ func (c *Cache) create(path string, e *entry, fill func(io.Writer) error) error 
 }
 
 func (c *Cache) write(e *entry, fill func(io.Writer) error) error {
+	var sum Checksum
 	err := c.makeShard(e)
 	if err == nil {
-		err = c.create(c.path(e), e, fill)
+		err = c.create(c.path(e), e, func(file io.Writer) error { return fill(io.MultiWriter(&sum, file)) })
 	}
 	if err == nil {
-		c.arrived(e)
+		c.arrived(e, sum)
 	}
 	return err
-}
-
-func copyOf(path string) func(io.Writer) error {
-	return func(w io.Writer) error {
-		source, err := Open(path, unix.O_RDONLY, 0)
-		if err != nil {
-			return err
-		}
-		defer source.Close()
-		_, err = io.Copy(w, source)
-		return err
-	}
 }
 
 // Matches notices a write by anyone else, which moves the time or the size.
@@ -100,25 +85,35 @@ func (k Key) Matches(stat *unix.Stat_t) bool {
 	return stat.Size == k.Size && stat.Mtim == unix.Timespec{Sec: FixedTime} && stat.Mode == unix.S_IFREG|k.mode()
 }
 
-func (c *Cache) damaged(e *entry) error { return fmt.Errorf("%w: %s", guard.ErrDamaged, c.path(e)) }
-
 // Link puts a held file at path. Nothing may write to it there.
 func (h *Hold) Link(key Key, path string) error {
-	e := h.entries[key]
-	err := unix.Link(h.cache.path(e), path)
+	c, e := h.cache, h.entries[key]
+	source := c.path(e)
+	err := unix.Link(source, path)
 	if errors.Is(err, unix.EMLINK) {
-		err = h.cache.create(path, e, copyOf(h.cache.path(e)))
+		source, err = c.linkClone(e, path)
 	}
-	return cmp.Or(h.cache.check(e), wrap("link", path, err))
+	// The guard allows a cached file to be removed or replaced.
+	var stat unix.Stat_t
+	if unix.Lstat(source, &stat) != nil || !e.Matches(&stat) {
+		return damaged(source)
+	}
+	return wrap("link", path, err)
 }
 
-// check follows each use of a file, since the guard allows one to be removed or replaced.
-func (c *Cache) check(e *entry) error {
-	var stat unix.Stat_t
-	if unix.Lstat(c.path(e), &stat) != nil || !e.Matches(&stat) {
-		return c.damaged(e)
+func (c *Cache) linkClone(e *entry, path string) (source string, err error) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for {
+		source = c.clonePath(e, e.clones)
+		if err = unix.Link(source, path); !errors.Is(err, unix.EMLINK) {
+			return source, err
+		}
+		if err = c.create(c.clonePath(e, e.clones+1), e, func(w io.Writer) error { return c.read(e, 0, e.verified, w) }); err != nil {
+			return source, err
+		}
+		e.clones++
 	}
-	return nil
 }
 
 // Read returns a file's bytes.
@@ -128,9 +123,9 @@ func (c *Cache) Read(ctx context.Context, key Key) ([]byte, error) {
 		return nil, err
 	}
 	defer h.Release()
-	data, err := os.ReadFile(c.path(h.entries[key]))
-	if errors.Is(err, fs.ErrNotExist) || (err == nil && content.RefOf(data) != key.Ref) {
-		return nil, c.damaged(h.entries[key])
+	data := bytes.NewBuffer(make([]byte, 0, key.Size))
+	if err := c.copyTo(h.entries[key], data); err != nil {
+		return nil, err
 	}
-	return data, err
+	return data.Bytes(), nil
 }

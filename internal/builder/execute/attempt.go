@@ -30,6 +30,7 @@ type Attempt struct {
 	InputFiles, InputBytes int64
 
 	executor  *Executor
+	hooks     Hooks
 	stage     *staging.Stage
 	result    *outputs.Result
 	workspace *workspace // nil for an ordinary step
@@ -41,22 +42,34 @@ type Attempt struct {
 // Timing says where an attempt's time went.
 type Timing struct{ Stage, Run, Seal, Store time.Duration }
 
-// Run runs a step and makes its outputs durable. Whatever the error, it returns
-// an Attempt, so that cleaning up can wait until the outcome has been reported.
-// It calls storing when only the upload is left.
-func (e *Executor) Run(ctx context.Context, task *step.Task, storing func()) (*Attempt, error) {
-	return e.RunWatched(ctx, task, new(steplog.Buffer), storing)
+// Hooks let a caller follow a step. Each may be nil.
+type Hooks struct {
+	Printed *steplog.Buffer // takes what the step prints
+	// Starting is called just before its process starts, which it does not if the context has ended by then.
+	Starting func()
+	// Storing is called when only the upload is left.
+	Storing func()
 }
 
-// RunWatched is Run for a caller that reads what the step prints meanwhile.
-func (e *Executor) RunWatched(ctx context.Context, task *step.Task, printed *steplog.Buffer, storing func()) (*Attempt, error) {
+func call(hook func()) {
+	if hook != nil {
+		hook()
+	}
+}
+
+// Run runs a step and makes its outputs durable. Whatever the error, it returns
+// an Attempt, so that cleaning up can wait until the outcome has been reported.
+func (e *Executor) Run(ctx context.Context, task *step.Task, hooks Hooks) (*Attempt, error) {
+	if hooks.Printed == nil {
+		hooks.Printed = new(steplog.Buffer)
+	}
 	for noCopies := false; ; noCopies = true {
-		a := &Attempt{executor: e, lapStart: time.Now(), rerun: task.Rerun, noCopies: noCopies}
-		if err := a.run(ctx, task, &log{printed}, storing); !errors.Is(err, staging.ErrCopyChanged) {
+		a := &Attempt{executor: e, hooks: hooks, lapStart: time.Now(), rerun: task.Rerun, noCopies: noCopies}
+		if err := a.run(ctx, task, &log{hooks.Printed}); !errors.Is(err, staging.ErrCopyChanged) {
 			return a, err
 		}
 		a.Release()
-		printed.Reset()
+		hooks.Printed.Reset()
 	}
 }
 
@@ -66,7 +79,7 @@ func (a *Attempt) lap() time.Duration {
 	return a.lapStart.Sub(start)
 }
 
-func (a *Attempt) run(ctx context.Context, task *step.Task, output *log, storing func()) error {
+func (a *Attempt) run(ctx context.Context, task *step.Task, output *log) error {
 	e := a.executor
 	command, err := validate(task)
 	if err != nil {
@@ -79,28 +92,27 @@ func (a *Attempt) run(ctx context.Context, task *step.Task, output *log, storing
 	a.Timing.Stage = a.lap()
 
 	err = a.spawn(ctx, task, command, output)
-	if a.Timing.Run = a.lap(); err == nil {
+	a.Timing.Run = a.lap()
+	var verified func() error
+	if a.workspace == nil { // or else it needs the record, which collect makes
+		verified = a.stage.Verify(a.readable)
+	}
+	if err == nil {
 		err = a.collect(ctx, task, inputs, command, output)
 	} else {
 		a.attachRecord(err)
 	}
-	if err := cmp.Or(a.stage.Verify(), err); err != nil {
+	if verified == nil {
+		verified = a.stage.Verify(a.readable)
+	}
+	if err == nil {
+		a.addLog(output)
+		a.Outputs, a.Timing.Seal = a.result.Outputs, a.lap()
+		call(a.hooks.Storing)
+		err = a.Store(ctx)
+	}
+	if err := cmp.Or(verified(), err); err != nil {
 		a.attachLog(ctx, err, output)
-		return err
-	}
-	a.Outputs = a.result.Outputs
-	if text := output.Bytes(); len(text) > 0 {
-		if a.workspace != nil {
-			text = []byte(a.workspace.Spellings().Generalise(string(text)))
-		}
-		blob := content.BytesBlob(text)
-		a.result.Bundle.Add(blob)
-		a.Log = blob.Ref
-	}
-	a.Timing.Seal = a.lap()
-
-	storing()
-	if err := a.Store(ctx); err != nil {
 		return err
 	}
 	e.blobs.Adopt(slices.DeleteFunc(a.result.Written, a.stage.IsCopy))
@@ -110,7 +122,10 @@ func (a *Attempt) run(ctx context.Context, task *step.Task, output *log, storing
 
 func (a *Attempt) collect(ctx context.Context, task *step.Task, inputs *trees.Inputs, command *step.Command, output *log) (err error) {
 	e := a.executor
-	source := outputs.Source{Upper: a.stage.Upper, Lower: a.stage.Lower, Inputs: inputs, Store: e.config.Store, Forest: e.forest, Blobs: e.blobs, Sealed: e.sealed}
+	source := outputs.Source{
+		Upper: a.stage.Upper, Lower: a.stage.Lower, Inputs: inputs,
+		Store: e.config.Store, Forest: e.forest, Blobs: e.blobs, Sealed: e.sealed, Sending: e.config.Sending,
+	}
 	if a.workspace != nil {
 		if a.result, err = outputs.CollectChanges(ctx, source); err != nil {
 			return err
@@ -130,15 +145,19 @@ func validate(task *step.Task) (*step.Command, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, mount := range task.Inputs {
+	return command, cmp.Or(validateInputs(task.Inputs), recipe.CheckCommand(command))
+}
+
+func validateInputs(mounts []content.Mount) error {
+	for _, mount := range mounts {
 		if err := recipe.CheckPath(mount.Path); err != nil && mount.Path != content.LayerPath {
-			return nil, fmt.Errorf("bad input path %q: %w", mount.Path, err)
+			return fmt.Errorf("bad input path %q: %w", mount.Path, err)
 		}
 		if mount.Node.Kind < content.KindFile || mount.Node.Kind > content.KindRecipe {
-			return nil, fmt.Errorf("the input %q is of no known kind", mount.Path)
+			return fmt.Errorf("the input %q is of no known kind", mount.Path)
 		}
 	}
-	return command, recipe.CheckCommand(command)
+	return nil
 }
 
 func (a *Attempt) prepare(ctx context.Context, task *step.Task, command *step.Command) (*trees.Inputs, error) {
@@ -180,7 +199,7 @@ func (a *Attempt) spawn(ctx context.Context, task *step.Task, command *step.Comm
 	spec := a.spec(command)
 	spec.Nice, spec.Output = task.Nice, output
 	a.Started = time.Now()
-	e.config.Starting()
+	call(a.hooks.Starting)
 	e.running.Add(1)
 	exit, err := e.sandbox.Run(ctx, spec)
 	e.running.Add(-1)

@@ -22,7 +22,7 @@ func measure(b *testing.B, r *rig, inputs func(i int) []content.Mount) {
 	}
 	var next, staging, running, releasing atomic.Int64
 	runNext := func() {
-		attempt, err := r.Run(b.Context(), tasks[next.Add(1)-1], func() {})
+		attempt, err := r.Run(b.Context(), tasks[next.Add(1)-1], Hooks{Starting: r.starting})
 		if err != nil {
 			b.Error(err)
 		}

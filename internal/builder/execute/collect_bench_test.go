@@ -14,7 +14,7 @@ import (
 func measureCollecting(b *testing.B, r *rig, task func(i int) *step.Task) {
 	var sealing, storing time.Duration
 	for i := range b.N + 1 {
-		attempt, err := r.Run(b.Context(), task(i), func() {})
+		attempt, err := r.Run(b.Context(), task(i), Hooks{Starting: r.starting})
 		if attempt.Release(); err != nil {
 			b.Fatal(err)
 		}

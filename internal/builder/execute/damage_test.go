@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -53,7 +55,7 @@ func TestNoOutcomeComesFromADamagedInput(t *testing.T) {
 						r.guard.Close()
 					}
 					inputs := append(r.mounts(files{"loose": "x"}), r.mount("src", numbered("d", 20, 5)))
-					r.config.Starting = func() {
+					r.starting = func() {
 						for _, path := range r.find(pattern) {
 							if err := harm(path); err != nil {
 								t.Error(err)
@@ -71,25 +73,25 @@ func TestNoOutcomeComesFromADamagedInput(t *testing.T) {
 
 func TestDamageThroughAnotherStepsOutputIsNoticed(t *testing.T) {
 	r := newRig(t, 1<<30)
-	first, err := r.Run(t.Context(), r.taskOf(shell("echo made >out", "out"), nil), func() {})
+	first, err := r.Run(t.Context(), r.taskOf(shell("echo made >out", "out"), nil), Hooks{Starting: r.starting})
 	defer first.Release()
 	if err != nil {
 		t.Fatal(err)
 	}
-	r.config.Starting = func() { err = flip(r.find("b*/u/out")[0]) }
-	if _, got := r.try(copyInputs, content.Mount{Path: "in", Node: first.Outputs[0].Node}); !errors.Is(got, guard.ErrDamaged) {
+	r.starting = func() { err = flip(r.find("b*/u/out")[0]) }
+	// Beside a tree it is linked. A copy would have been made before the damage.
+	if _, got := r.try(copyInputs, content.Mount{Path: "in", Node: first.Outputs[0].Node}, r.mount("src", numbered("d", 20, 5))); !errors.Is(got, guard.ErrDamaged) {
 		t.Errorf("got %v after %v", got, err)
 	}
 }
 
 func TestAStepWhoseCopyWasDamagedRunsAgain(t *testing.T) {
 	r := newRig(t, 1<<30)
-	r.config.Starting = func() {
-		r.config.Starting = func() {}
+	r.starting = sync.OnceFunc(func() {
 		if err := flipAndHide(r.find("b*/u/src/in")[0]); err != nil {
 			t.Error(err)
 		}
-	}
+	})
 	if got := r.bytes(r.output(shell("cat src/in >out", "out"), r.mounts(files{"src/in": "good"})...).Ref); string(got) != "good" {
 		t.Errorf("got %q", got)
 	}
@@ -102,7 +104,7 @@ func TestWritingToACopyCostsOneRunAndOnlyDuringAVisit(t *testing.T) {
 		t.Skip("this file system does not tell of visits")
 	}
 	runs := 0
-	r.config.Starting = func() { runs++ }
+	r.starting = func() { runs++ }
 	try := func(script string, want int) {
 		t.Helper()
 		runs = 0
@@ -115,7 +117,7 @@ func TestWritingToACopyCostsOneRunAndOnlyDuringAVisit(t *testing.T) {
 	try(writer, 1)
 	r.find("*")
 	try(writer, 1)
-	r.config.Starting = func() { runs++; r.find("*") }
+	r.starting = func() { runs++; r.find("*") }
 	try("cp in out", 1)
 	try(writer, 2)
 	try(writer, 2)
@@ -123,10 +125,10 @@ func TestWritingToACopyCostsOneRunAndOnlyDuringAVisit(t *testing.T) {
 
 func TestHarmToEveryFileIsNoticedWithAnEmptyCache(t *testing.T) {
 	r := newRig(t, 1<<30)
-	if blind, _ := r.guard.Check(); blind {
+	if r.guard.Coverage().Blind {
 		t.Skip("no inotify instance is free")
 	}
-	r.config.Starting = func() {
+	r.starting = func() {
 		for _, path := range r.find("*/*") {
 			_ = flip(path) // most are directories
 		}
@@ -136,18 +138,102 @@ func TestHarmToEveryFileIsNoticedWithAnEmptyCache(t *testing.T) {
 	}
 }
 
-func TestRotIsFound(t *testing.T) {
+// rot changes a byte of a cached file through a link that nothing watches, and leaves its times as they were.
+func (r *rig) rot(text string) {
+	for _, path := range r.find("blobs/*/*") {
+		if data, _ := os.ReadFile(path); string(data) == text {
+			link := r.TempDir() + "/link"
+			if err := errors.Join(os.Link(path, link), flipAndHide(link)); err != nil {
+				r.Fatal(err)
+			}
+			return
+		}
+	}
+	r.Fatalf("no cached file holds %q", text)
+}
+
+func TestNoOutcomeComesFromRot(t *testing.T) {
+	layered := func(r *rig) []content.Mount {
+		return append(r.mounts(files{"in": "good"}), r.mount("src", numbered("d", 20, 5)))
+	}
+	for name, c := range map[string]struct {
+		inputs         func(*rig) []content.Mount
+		rotten, script string
+	}{
+		"in a layer":       {layered, "d7", "cat src/d1/f7 >out"},
+		"in a delta":       {layered, "good", "cat in >out"},
+		"moved":            {layered, "d7", "mv src/d1/f7 out"},
+		"appended to":      {layered, "d7", "echo >>src/d1/f7; : >out"},
+		"failing the step": {layered, "d7", "grep d7 src/d1/f7 >out"},
+		"copied":           {func(r *rig) []content.Mount { return r.mounts(files{"in": "good"}) }, "good", "mv in out"},
+	} {
+		for _, blind := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s blind=%v", name, blind), func(t *testing.T) {
+				r := newRig(t, 1<<30)
+				if blind {
+					r.guard.Close()
+				}
+				before := time.Now()
+				r.output(shell("printf good >out", "out"), r.mount("src", numbered("d", 20, 5)))
+				r.rot(c.rotten)
+				_, err := r.try(shell(c.script, "out"), c.inputs(r)...)
+				if rot, found := errors.AsType[*guard.RotError](err); !found || rot.Since.Before(before) {
+					t.Errorf("got %v", err)
+				}
+			})
+		}
+	}
+}
+
+func TestOnlyWhatAStepOpenedIsVerified(t *testing.T) {
 	r := newRig(t, 1<<30)
-	r.output(copyInputs, r.mounts(files{"in": "good"})...)
-	r.guard.Close() // rot raises no event
-	hurry := func(int64) bool { return true }
-	if r.blobs.Rehash(hurry); r.TestDisk() != nil {
-		t.Fatal(r.TestDisk())
+	if !r.stager.HearsOpens() {
+		t.Skip("the kernel does not tell of opens")
 	}
-	if err := flipAndHide(r.find("blobs/*/*")[0]); err != nil {
-		t.Fatal(err)
-	}
-	if r.blobs.Rehash(hurry); !errors.Is(r.TestDisk(), guard.ErrDamaged) {
-		t.Errorf("got %v", r.TestDisk())
+	inputs := r.mount("src", numbered("d", 20, 5))
+	r.output(copyInputs, inputs)
+	r.rot("d7")
+	r.output(shell("ls -lR src >/dev/null; cat src/d1/f6 >out", "out"), inputs)
+}
+
+func TestAnOverflowIsNoDamageAndHidesNone(t *testing.T) {
+	for name, harm := range map[string]func(*rig){
+		"none":    nil,
+		"rot":     func(r *rig) { r.rot("d7") },
+		"removal": func(r *rig) { _ = os.Remove(r.find("l*/src/d1/f7")[0]) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 1<<30)
+			if r.guard.Coverage().Blind {
+				t.Skip("no inotify instance is free")
+			}
+			// A listener that does not return keeps the guard from reading.
+			dir, entered, proceed := t.TempDir(), make(chan struct{}), make(chan struct{})
+			if err := errors.Join(os.WriteFile(dir+"/0", nil, 0o600), os.WriteFile(dir+"/1", nil, 0o600)); err != nil {
+				t.Fatal(err)
+			}
+			block := sync.OnceFunc(func() { close(entered); <-proceed })
+			r.guard.Watch(dir, guard.Unused, func([]byte, time.Time) { block() })
+			var queue int
+			setting, _ := os.ReadFile("/proc/sys/fs/inotify/max_queued_events")
+			if _, err := fmt.Sscan(string(setting), &queue); err != nil {
+				t.Fatal(err)
+			}
+			r.starting = func() {
+				_, _ = os.ReadFile(dir + "/0")
+				<-entered
+				for i := range queue + 1 {
+					_, _ = os.ReadFile(fmt.Sprint(dir, "/", i%2))
+				}
+				if harm != nil {
+					harm(r)
+				}
+				close(proceed)
+			}
+			_, err := r.try(shell("cat src/d1/* >out", "out"), r.mount("src", numbered("d", 20, 5)))
+			if errors.Is(err, guard.ErrDamaged) != (harm != nil) || r.guard.Coverage().Overflows == 0 {
+				t.Errorf("got %v, with %+v", err, r.guard.Coverage())
+			}
+		})
 	}
 }

@@ -45,8 +45,8 @@ type Config struct {
 	Store      content.Store
 	// Mark returns the system image, and a test of whether it has stayed so since.
 	Mark func() (image content.Digest, unchanged func() bool)
-	// Starting is called just before each step's process starts.
-	Starting func()
+	// Sending, if set, hears of the bytes of outputs as uploads read them.
+	Sending func(bytes int)
 }
 
 // An Executor runs any number of steps at once. It needs the umask sandbox.Umask.
@@ -61,9 +61,8 @@ type Executor struct {
 	sandbox  *sandbox.Sandbox
 	guard    *guard.Guard
 
-	stopScrub context.CancelFunc
-	running   atomic.Int32 // steps in the sandbox
-	stalled   atomic.Bool
+	running atomic.Int32 // steps in the sandbox
+	stalled atomic.Bool
 }
 
 // A SandboxError reports that this machine cannot start a sandbox.
@@ -91,21 +90,34 @@ func Open(config Config) (*Executor, error) {
 		g.Close()
 		return nil, SandboxError{err}
 	}
-	ctx, stopScrub := context.WithCancel(context.Background())
-	go cache.Scrub(ctx)
-	return &Executor{
-		config: config, forest: trees.NewForest(config.Store), blobs: cache, sandbox: box, guard: g, stopScrub: stopScrub,
+	e := &Executor{
+		config: config, forest: trees.NewForest(config.Store), blobs: cache, sandbox: box, guard: g,
 		sealed: seal.NewMemory(), system: system, verdicts: memo.New(verdictMemoryBytes, func(bool) int64 { return verdictBytes }),
 		stager: staging.New(config.Dir, cache, g, config.CacheBytes/bytesPerLayerEntry, min(config.CacheBytes, box.Limits().DiskBytes)/stockShare),
-	}, nil
+	}
+	if err := e.probeOpens(); err != nil {
+		return nil, errors.Join(err, e.Close())
+	}
+	return e, nil
 }
 
 // Close follows the release of every Attempt. It leaves the directory to the caller.
 func (e *Executor) Close() error {
-	e.stopScrub()
 	e.stager.Close()
 	e.guard.Close()
 	return e.sandbox.Close()
+}
+
+// Prefetch prepares for steps with these inputs, or similar ones, giving way to steps that are being staged.
+func (e *Executor) Prefetch(ctx context.Context, mounts []content.Mount) error {
+	if err := validateInputs(mounts); err != nil {
+		return err
+	}
+	inputs, err := e.forest.Load(ctx, mounts)
+	if err != nil || inputs.Root.Bytes > e.config.CacheBytes/2 { // it would push out more than it saves
+		return err
+	}
+	return e.stager.Prefetch(ctx, inputs)
 }
 
 // Kill ends the running steps, even if the sandbox is stuck. None can start afterwards.

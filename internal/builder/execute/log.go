@@ -33,6 +33,20 @@ func (l *log) mentions(phrase string) bool {
 	return bytes.Contains(bytes.ToLower(l.Bytes()), []byte(phrase))
 }
 
+// addLog puts the log of a step that succeeded beside its outputs.
+func (a *Attempt) addLog(output *log) {
+	text := output.Bytes()
+	if len(text) == 0 {
+		return
+	}
+	if a.workspace != nil {
+		text = []byte(a.workspace.Spellings().Generalise(string(text)))
+	}
+	blob := content.BytesBlob(text)
+	a.result.Bundle.Add(blob)
+	a.Log = blob.Ref
+}
+
 // attachLog stores the log of a step that failed, if it can.
 func (a *Attempt) attachLog(ctx context.Context, err error, output *log) {
 	failure, failed := errors.AsType[*step.Failure](err)

@@ -27,13 +27,14 @@ type rig struct {
 	store       *contenttest.Store
 	directories map[content.Ref]*content.Directory
 	imageMoved  atomic.Bool
+	starting    func()
 }
 
 func newRig(tb testing.TB, cacheBytes int64) *rig {
 	r := &rig{TB: tb, store: &contenttest.Store{}, directories: map[content.Ref]*content.Directory{}}
 	var err error
 	r.Executor, err = Open(Config{
-		Dir: tb.TempDir(), CacheBytes: cacheBytes, Store: r.store, Starting: func() {},
+		Dir: tb.TempDir(), CacheBytes: cacheBytes, Store: r.store,
 		Mark: func() (content.Digest, func() bool) {
 			return content.Digest{}, func() bool { return !r.imageMoved.Load() }
 		},
@@ -114,7 +115,7 @@ func shell(script, output string) step.Command {
 }
 
 func (r *rig) try(command step.Command, inputs ...content.Mount) (*Attempt, error) {
-	attempt, err := r.Run(r.Context(), r.taskOf(command, inputs), func() {})
+	attempt, err := r.Run(r.Context(), r.taskOf(command, inputs), Hooks{Starting: r.starting})
 	attempt.Release()
 	return attempt, err
 }

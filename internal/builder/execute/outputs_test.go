@@ -148,12 +148,12 @@ func TestTheFarmsFaultsAreNotTheSteps(t *testing.T) {
 	r := newRig(t, 1<<30)
 	forged := r.taskOf(shell(": >out", "out"), nil)
 	forged.ID[0]++
-	attempt, err := r.Run(t.Context(), forged, func() {})
+	attempt, err := r.Run(t.Context(), forged, Hooks{Starting: r.starting})
 	attempt.Release()
 	if _, blamed := errors.AsType[*step.Failure](err); err == nil || blamed {
 		t.Errorf("a lease with another step's identity: %v", err)
 	}
-	r.config.Starting = func() { r.imageMoved.Store(true) }
+	r.starting = func() { r.imageMoved.Store(true) }
 	if _, err := r.try(shell("exit 1", "out")); !errors.Is(err, ErrImageChanged) {
 		t.Errorf("a run during a change of image: %v", err)
 	}

@@ -96,7 +96,7 @@ func TestSimilarTreesThatArriveTogetherShareOneBase(t *testing.T) {
 		want := r.node(tree["d3/f150"])
 		group.Go(func() {
 			<-start
-			attempt, err := r.Run(t.Context(), task, func() {})
+			attempt, err := r.Run(t.Context(), task, Hooks{Starting: r.starting})
 			defer attempt.Release()
 			if err != nil || attempt.Outputs[0].Node != want {
 				t.Errorf("commit %d: %v, %v", i, attempt.Outputs, err)
@@ -228,7 +228,7 @@ func TestFreshToolsRunAtOnce(t *testing.T) {
 	for i := range 64 {
 		task := r.taskOf(shell("./true; : >out", "out"), r.mounts(files{"true": fmt.Sprint("*", string(program), i/2)}))
 		group.Go(func() {
-			attempt, err := r.Run(t.Context(), task, func() {})
+			attempt, err := r.Run(t.Context(), task, Hooks{Starting: r.starting})
 			if attempt.Release(); err != nil {
 				t.Error(err)
 			}
@@ -258,4 +258,19 @@ func TestAnOutputServesTheNextStepWithoutAFetch(t *testing.T) {
 	made := r.output(shell("echo first >out", "out"))
 	r.store.Delete(made.Digest)
 	r.output(shell("grep first in; : >out", "out"), content.Mount{Path: "in", Node: made})
+}
+
+func TestAPrefetchedTreeStagesANearbyOneWithoutItsFiles(t *testing.T) {
+	r, tree := newRig(t, 1<<30), numbered("d", 1000, 50)
+	if err := r.Prefetch(t.Context(), []content.Mount{r.mount("src", tree)}); err != nil || len(r.layers()) != 1 {
+		t.Fatalf("layers %v, after %v", r.layers(), err)
+	}
+	tree["d3/f150"] = "edited"
+	inputs := r.mount("src", tree)
+	for i := range 1000 {
+		r.store.Delete(content.Sum(fmt.Append(nil, "d", i)))
+	}
+	if got := r.bytes(r.output(shell("cat src/d3/f15[01] >out", "out"), inputs).Ref); string(got) != "editedd151" || len(r.layers()) != 1 {
+		t.Errorf("got %q, with the layers %v", got, r.layers())
+	}
 }

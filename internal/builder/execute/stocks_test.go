@@ -81,7 +81,7 @@ func TestCopiesAreReshapedExactly(t *testing.T) {
 		}
 		group.Go(func() {
 			for i, task := range tasks {
-				attempt, err := r.Run(t.Context(), task, func() {})
+				attempt, err := r.Run(t.Context(), task, Hooks{Starting: r.starting})
 				if attempt.Release(); err != nil || attempt.Outputs[0].Node != wanted[i] {
 					t.Errorf("seed %d, round %d: the step saw another tree than its inputs: %v", seed, i, err)
 				}
@@ -114,15 +114,14 @@ func TestNoOutcomeComesFromADamagedStock(t *testing.T) {
 				r := newRig(t, 1<<30)
 				inputs := r.mounts(headers())
 				dir := r.stock(inputs...)
-				r.config.Starting = func() {
-					r.config.Starting = func() {}
+				r.starting = sync.OnceFunc(func() {
 					r.find("*") // as whoever does the harm must
 					if err := harm(dir + "/d1/f7"); err != nil {
 						t.Error(err)
 					}
-				}
+				})
 				if idle {
-					r.config.Starting()
+					r.starting()
 				}
 				if r.output(copyInputs, inputs...) != r.expected(headers()) {
 					t.Error("the step saw the damage")

@@ -1,13 +1,14 @@
-// Package guard notices when something else changes the files that a builder gives to steps.
+// Package guard learns from the kernel which cached files steps open, so that only those need
+// be verified, and whether something else changes the directories that steps are given.
 //
-// A cached file has many hard links, and inotify reports a write only to the
-// directory of the link that was used. So each directory is watched from before
-// it gets such a link until it has none. The builder itself never writes to a file
-// that has a name there, and lowers a directory's Level before it changes entries.
-// Hence every event is damage, and one read tells whether there was any.
+// inotify reports an event only to the directory of the link that was used. So each directory
+// is watched from before it gets a link to a cached file until its last step has ended. The builder
+// itself never writes to a file that has a name there, and lowers a directory's Level before it
+// changes entries. Hence every event but an open is damage, and one read tells whether there was any.
 package guard
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"log/slog"
 	"os"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -22,36 +24,61 @@ import (
 // ErrDamaged reports a cached file that something else has changed or removed.
 var ErrDamaged = errors.New("a cached file was changed or removed")
 
+// A RotError is the ErrDamaged of a file whose bytes changed with no other sign, so the disk or the memory is at fault.
+type RotError struct {
+	Path  string
+	Since time.Time // when the file was last known to be right
+}
+
+func (e *RotError) Error() string { return "the bytes of " + e.Path + " changed on the builder's disk" }
+func (e *RotError) Unwrap() error { return ErrDamaged }
+
 // A Level is what counts as damage in a directory.
 type Level uint32
 
 // The levels. A write through a mapping shows only as IN_CLOSE_WRITE.
 const (
-	// Unused is for a directory that holds no link to a cached file.
+	// Unused is for a directory that no step sees.
 	Unused Level = unix.IN_UNMOUNT
-	// Bytes lets the builder do anything but write to a file.
-	Bytes Level = unix.IN_MODIFY
-	// Files lets it add and remove links.
-	Files = Bytes | unix.IN_CLOSE_WRITE | unix.IN_ATTRIB | unix.IN_DELETE_SELF | unix.IN_MOVE_SELF
+	// Files lets the builder add and remove links.
+	Files Level = unix.IN_MODIFY | unix.IN_CLOSE_WRITE | unix.IN_ATTRIB | unix.IN_DELETE_SELF | unix.IN_MOVE_SELF
 	// Growing lets it add entries and set their times.
 	Growing = Files&^unix.IN_ATTRIB | unix.IN_DELETE | unix.IN_MOVE
 	// Frozen allows nothing.
 	Frozen = Growing | unix.IN_ATTRIB | unix.IN_CREATE
 )
 
-// A Guard is safe for concurrent use. Once the kernel has refused it an instance
-// or a watch it is blind for good, and its users must look at the files themselves.
+// drainPause lets events gather. The kernel's queue of 16,384 holds what 1.6 million opens a second add meanwhile.
+const drainPause = 10 * time.Millisecond
+
+// A Coverage says what the Guard may have missed.
+type Coverage struct {
+	Blind     bool // the kernel has refused it an instance or a watch, so it misses all from then on
+	Overflows int  // how often the kernel has dropped events
+}
+
+// Unbroken reports whether no event was missed since the Guard had the earlier Coverage.
+func (c Coverage) Unbroken(earlier Coverage) bool { return !c.Blind && c == earlier }
+
+// A Listener hears that a file of its directory was opened, at or before a time. It must not call the Guard, or keep name.
+type Listener func(name []byte, by time.Time)
+
+// A Guard is safe for concurrent use. What it has missed, its users must find by looking at the files themselves.
 type Guard struct {
-	mu     sync.RWMutex
-	fd     int // negative when blind
-	permit io.Closer
-	damage error
-	events [4096]byte
+	closing sync.RWMutex // held to add a watch; taken before mu
+
+	mu        sync.Mutex
+	fd        int // negative when blind; changed under both locks
+	permit    io.Closer
+	overflows int
+	listeners map[int32]Listener // by watch
+	damage    error
+	events    [32 << 10]byte
 }
 
 // New returns a Guard that watches nothing yet.
 func New() *Guard {
-	g := &Guard{fd: -1}
+	g := &Guard{fd: -1, listeners: map[int32]Listener{}}
 	var err error
 	if g.permit, err = takePermit(); err == nil {
 		if g.fd, err = unix.InotifyInit1(unix.IN_CLOEXEC | unix.IN_NONBLOCK); err != nil {
@@ -60,27 +87,53 @@ func New() *Guard {
 	}
 	if err != nil {
 		warnBlind("fs.inotify.max_user_instances", err)
+	} else {
+		go g.keepDrained(int32(g.fd))
 	}
 	return g
 }
 
 func warnBlind(setting string, err error) {
-	slog.Warn("each step's inputs will be checked one by one, which is slower", "raise", setting, "error", err)
+	slog.Warn("all of each step's inputs will be checked, which is slower", "raise", setting, "error", err)
 }
 
-// Watch sets the level of a directory, until it is removed.
-func (g *Guard) Watch(dir string, level Level) {
-	var err error
-	g.mu.RLock()
-	if g.fd >= 0 {
-		_, err = unix.InotifyAddWatch(g.fd, dir, uint32(level)|unix.IN_ONLYDIR|unix.IN_DONT_FOLLOW)
+// keepDrained stays clear of Go's poller, which would wake for every event.
+func (g *Guard) keepDrained(fd int32) {
+	const noticeClosingMillis = 2000
+	for {
+		_, _ = unix.Poll([]unix.PollFd{{Fd: fd, Events: unix.POLLIN}}, noticeClosingMillis) // Check meets any error itself
+		time.Sleep(drainPause)
+		if coverage, err := g.Check(); coverage.Blind || err != nil {
+			return
+		}
 	}
-	g.mu.RUnlock()
+}
+
+// Watch sets the level of a directory, until it is removed. opened may be nil.
+func (g *Guard) Watch(dir string, level Level, opened Listener) {
+	if opened != nil {
+		level |= unix.IN_OPEN
+	}
+	watch, err := -1, error(nil)
+	g.closing.RLock()
+	if g.fd >= 0 {
+		watch, err = unix.InotifyAddWatch(g.fd, dir, uint32(level)|unix.IN_ONLYDIR|unix.IN_DONT_FOLLOW)
+	}
+	g.closing.RUnlock()
 	if errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.ENOMEM) {
 		warnBlind("fs.inotify.max_user_watches", err)
 		g.Close()
-	} else if err != nil {
-		g.Report(fmt.Sprintf("%s: %v", dir, err))
+		return
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	switch {
+	case err != nil:
+		g.report(fmt.Sprintf("%s: %v", dir, err))
+	case opened != nil && watch >= 0:
+		g.listeners[int32(watch)] = opened
+	default:
+		delete(g.listeners, int32(watch))
 	}
 }
 
@@ -91,15 +144,18 @@ func (g *Guard) PlantAlarm(dir string) error {
 		return err
 	}
 	err := os.WriteFile(dir+"/alarm", []byte("The builder drops its cache if this file changes.\n"), 0o600)
-	g.Watch(dir, Frozen)
+	g.Watch(dir, Frozen, nil)
 	return err
 }
 
-// Report records damage that was found in another way.
-func (g *Guard) Report(what string) {
+// ReportRot records a file with wrong bytes, and returns what Check will. That is no RotError if an event explains it.
+func (g *Guard) ReportRot(path string, since time.Time) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.report(what)
+	if g.drain(); g.damage == nil {
+		g.damage = &RotError{path, since}
+	}
+	return g.damage
 }
 
 func (g *Guard) report(what string) {
@@ -108,13 +164,19 @@ func (g *Guard) report(what string) {
 	}
 }
 
-// Check returns ErrDamaged from the first damage on. Unless the Guard is blind,
-// that covers every change that was made before the call.
-func (g *Guard) Check() (blind bool, err error) {
+// Coverage returns the coverage as of the last Check.
+func (g *Guard) Coverage() Coverage {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return Coverage{g.fd < 0, g.overflows}
+}
+
+// Check takes in all events from before the call, and returns ErrDamaged from the first damage on.
+func (g *Guard) Check() (Coverage, error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.drain()
-	return g.fd < 0, g.damage
+	return Coverage{g.fd < 0, g.overflows}, g.damage
 }
 
 func (g *Guard) drain() {
@@ -126,23 +188,37 @@ func (g *Guard) drain() {
 			g.report(err.Error())
 			return
 		}
-		for rest := g.events[:n]; len(rest) > 0; {
-			mask := binary.NativeEndian.Uint32(rest[4:])
+		for rest, now := g.events[:n], time.Now(); len(rest) > 0; {
+			watch, mask := int32(binary.NativeEndian.Uint32(rest)), binary.NativeEndian.Uint32(rest[4:])
 			end := unix.SizeofInotifyEvent + binary.NativeEndian.Uint32(rest[12:])
-			if mask != unix.IN_IGNORED { // a watch has gone with its directory
-				g.report(fmt.Sprintf("inotify event %#x on %q", mask, unix.ByteSliceToString(rest[unix.SizeofInotifyEvent:end])))
-			}
+			g.hear(watch, mask, bytes.TrimRight(rest[unix.SizeofInotifyEvent:end], "\x00"), now)
 			rest = rest[end:]
 		}
 	}
 }
 
+func (g *Guard) hear(watch int32, mask uint32, name []byte, now time.Time) {
+	switch mask {
+	case unix.IN_OPEN:
+		if opened := g.listeners[watch]; opened != nil {
+			opened(name, now)
+		}
+	case unix.IN_Q_OVERFLOW:
+		g.overflows++
+	case unix.IN_OPEN | unix.IN_ISDIR, unix.IN_IGNORED: // a listing, or a watch that has gone with its directory
+	default:
+		g.report(fmt.Sprintf("inotify event %#x on %q", mask, name))
+	}
+}
+
 // Close makes the Guard blind.
 func (g *Guard) Close() {
+	g.closing.Lock()
+	defer g.closing.Unlock()
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.drain(); g.fd >= 0 {
 		_, _ = unix.Close(g.fd), g.permit.Close()
-		g.fd = -1
+		g.fd, g.listeners = -1, map[int32]Listener{}
 	}
 }

@@ -63,6 +63,9 @@ type Table struct {
 	problem    string
 	executions int64
 	leaving    bool
+	impairment string
+	cutOff     bool
+	prefetched []uint64 // that the leader has not heard of
 
 	entries      map[Name]*entry
 	unsent       []Name
@@ -83,7 +86,7 @@ func Fault(cause wire.Fault_Cause, message string) *wire.Report {
 }
 
 // Connect notes that a new stream has opened.
-func (t *Table) Connect() { t.restate = true }
+func (t *Table) Connect() { t.restate, t.prefetched = true, nil }
 
 // Receive takes a message from the leader.
 func (t *Table) Receive(message *wire.LeaderMessage) Effects {
@@ -192,14 +195,33 @@ func (t *Table) SetProblem(problem string) Effects {
 		return effects
 	}
 	for _, name := range t.names() {
-		if e := t.entries[name]; e.phase != reported {
-			t.Finish(name, Fault(wire.Fault_CAUSE_BUILDER, problem))
-			e.working = false
-			effects.Discard = append(effects.Discard, name)
-		}
+		t.handBack(name, Fault(wire.Fault_CAUSE_BUILDER, problem), &effects)
 	}
 	return effects
 }
+
+// HandBack gives up a lease that has no report yet, without waiting for it to stop.
+func (t *Table) HandBack(name Name) (effects Effects) {
+	t.handBack(name, Fault(wire.Fault_CAUSE_ABORTED, ""), &effects)
+	return effects
+}
+
+func (t *Table) handBack(name Name, report *wire.Report, effects *Effects) {
+	if e := t.entries[name]; e != nil && e.phase != reported {
+		t.Finish(name, report)
+		e.working = false
+		effects.Discard = append(effects.Discard, name)
+	}
+}
+
+// SetImpairment says why the builder works badly, or "" if it does not.
+func (t *Table) SetImpairment(impairment string, cutOff bool) {
+	t.stateChanged = t.stateChanged || impairment != t.impairment
+	t.impairment, t.cutOff = impairment, cutOff
+}
+
+// Prefetched notes the end of a prefetch that came on the current stream.
+func (t *Table) Prefetched(serial uint64) { t.prefetched = append(t.prefetched, serial) }
 
 // Leave asks the leader for no more leases. Those that are on their way are still run.
 func (t *Table) Leave() { t.leaving, t.stateChanged = true, true }
@@ -213,19 +235,21 @@ func (t *Table) CountExecution() { t.executions++ }
 // HasNews reports whether a message should go now, ahead of the next heartbeat.
 // A free slot is not worth one while most are free.
 func (t *Table) HasNews() bool {
-	return t.restate || t.stateChanged || len(t.unsent) > 0 || (len(t.vacated) > 0 && 2*len(t.entries) > int(t.slots))
+	return t.restate || t.stateChanged || len(t.unsent) > 0 || len(t.prefetched) > 0 || (len(t.vacated) > 0 && 2*len(t.entries) > int(t.slots))
 }
 
 // State describes the builder.
 func (t *Table) State() *wire.BuilderState {
 	return &wire.BuilderState{
 		Platform: t.platform, Image: t.image, Slots: t.slots, Cores: t.cores, Executions: t.executions, Problem: t.problem, Leaving: t.leaving,
+		Impairment: t.impairment, CutOff: t.cutOff,
 	}
 }
 
 // Next returns the next message for the current stream.
 func (t *Table) Next() *wire.BuilderMessage {
-	message := &wire.BuilderMessage{State: t.State()}
+	message := &wire.BuilderMessage{State: t.State(), Prefetched: t.prefetched}
+	t.prefetched = nil
 	if t.restate {
 		t.unsent, t.vacated = t.names(), t.names()
 	}

@@ -16,13 +16,14 @@ import (
 
 // A Source is a finished run, none of whose processes is left.
 type Source struct {
-	Upper  string
-	Lower  *trees.Tree // what showed through Upper: the inputs, unless they were copied into it
-	Inputs *trees.Inputs
-	Store  content.Store
-	Forest *trees.Forest // learns the directories that the step made
-	Blobs  *blobs.Cache  // gives the inputs that are recipe files
-	Sealed *seal.Memory  // of earlier steps' recipes
+	Upper   string
+	Lower   *trees.Tree // what showed through Upper: the inputs, unless they were copied into it
+	Inputs  *trees.Inputs
+	Store   content.Store
+	Forest  *trees.Forest   // learns the directories that the step made
+	Blobs   *blobs.Cache    // gives the inputs that are recipe files
+	Sealed  *seal.Memory    // of earlier steps' recipes
+	Sending func(bytes int) // if set, hears of what an upload reads from the step's files
 }
 
 // A Result is a step's outputs, ready to upload while the upper directory lasts.

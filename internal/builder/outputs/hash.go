@@ -98,12 +98,18 @@ func (c *collector) hash(ctx context.Context, b *batch) error {
 }
 
 func (c *collector) written(p *place) blobs.Written {
-	return blobs.Written{Key: blobs.KeyOf(p.node), Path: c.onDisk(p), Hashed: p.info}
+	return blobs.Written{Key: blobs.KeyOf(p.node), Sum: p.sum, Path: c.onDisk(p), Hashed: p.info}
 }
 
 func (c *collector) hashFile(ctx context.Context, p *place) error {
 	path := c.onDisk(p)
-	open := func() (io.ReadCloser, error) { return blobs.Open(path, os.O_RDONLY, 0) }
+	open := func() (io.ReadCloser, error) {
+		file, err := blobs.Open(path, os.O_RDONLY, 0)
+		if err != nil {
+			return nil, err
+		}
+		return countedFile{file, c.Sending}, nil
+	}
 	file, err := blobs.Open(path, os.O_RDONLY, 0)
 	if err != nil {
 		return err
@@ -129,12 +135,26 @@ func (c *collector) hashFile(ctx context.Context, p *place) error {
 			return fmt.Errorf("hash %s: %w", path, err)
 		}
 		sum.Write(buffer[:n])
+		_, _ = p.sum.Write(buffer[:n])
 		left -= int64(n)
 	}
 	p.info = info
 	p.node = content.File(content.Ref{Digest: content.Digest(sum.Sum(nil)), Size: info.Size()}, info.Mode()&0o100 != 0)
 	c.result.Bundle.Add(&content.Blob{Ref: p.node.Ref, Open: open, Origin: p.path})
 	return nil
+}
+
+type countedFile struct {
+	io.ReadCloser
+	count func(bytes int)
+}
+
+func (f countedFile) Read(buffer []byte) (int, error) {
+	n, err := f.ReadCloser.Read(buffer)
+	if n > 0 && f.count != nil {
+		f.count(n)
+	}
+	return n, err
 }
 
 func (c *collector) hashDirectory(p *place) error {

@@ -12,6 +12,7 @@ import (
 	"os"
 	"strings"
 
+	"github.com/quarrylabs/quarry/internal/builder/blobs"
 	"github.com/quarrylabs/quarry/internal/builder/trees"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/sandbox"
@@ -51,7 +52,8 @@ type place struct {
 	lower   *trees.Tree  // the inputs that show through a directory
 	written bool         // it is in the upper directory
 	hashed  bool
-	info    fs.FileInfo // of a written file, once it is hashed
+	info    fs.FileInfo    // of a written file, once it is hashed
+	sum     blobs.Checksum // likewise
 
 	upper    map[string]fs.FileMode // a written directory's entries, once it is listed
 	children map[string]*place

@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/quarrylabs/quarry/internal/builder/blobs"
-	"github.com/quarrylabs/quarry/internal/builder/guard"
 	"github.com/quarrylabs/quarry/internal/builder/trees"
 	"github.com/quarrylabs/quarry/internal/sandbox"
 )
@@ -32,13 +31,12 @@ const (
 type berth struct {
 	dir     string
 	flags   uint32 // of a new directory
-	guard   *guard.Guard
 	visits  uint64 // that had been counted when it got its name
 	layered bool   // delta and work exist
 
-	stock   *trees.Tree // what upper holds copies of
-	replica replica     // of upper
-	stocked time.Time   // when it was last empty
+	stock    *trees.Tree // what upper holds copies of
+	replica  replica     // of upper
+	verified time.Time   // when the copies were last known to be right
 
 	mu     sync.Mutex
 	spares int // named by the numbers below this one
@@ -50,7 +48,7 @@ func (b *berth) work() string       { return b.dir + "/w" }
 func (b *berth) spare(i int) string { return b.dir + "/" + strconv.Itoa(i) }
 
 func (s *Stager) newBerth() (*berth, error) {
-	b := &berth{dir: s.newPath("b"), visits: s.visits.count(), guard: s.guard, stock: trees.Empty}
+	b := &berth{dir: s.newPath("b"), visits: s.visits.count(), stock: trees.Empty}
 	if err := makeDirectory(b.dir); err != nil {
 		return nil, err
 	}
@@ -153,7 +151,6 @@ func (b *berth) renew(dir string) error {
 	for _, entry := range entries {
 		err = errors.Join(err, b.remove(dir+"/"+entry.Name(), entry.IsDir()))
 	}
-	b.guard.Watch(dir, guard.Unused)
 	return err
 }
 

@@ -15,14 +15,14 @@ import (
 // A replica is how one copy of an input looked when the builder last touched it.
 type replica struct {
 	mark  mark
-	below []replica // parallel to the entries of a directory
+	sum   blobs.Checksum // of a file
+	below []replica      // parallel to the entries of a directory
 }
 
 // copy turns the berth's upper directory into the step's own copy of the inputs.
 func (st *Stage) copy(ctx context.Context, inputs *trees.Tree) error {
 	b := st.berth
-	st.changes = patch(inputs, []*trees.Tree{b.stock})
-	originals, err := st.stager.blobs.AcquireOriginals(ctx, appendFiles(nil, st.changes))
+	originals, err := st.stager.blobs.AcquireOriginals(ctx, appendFiles(nil, patch(inputs, []*trees.Tree{b.stock})))
 	if err != nil {
 		return err
 	}
@@ -66,7 +66,7 @@ func (c copier) reshape(dir string, have *trees.Tree, replicas []replica, want *
 			if err == nil && entry.Kind == content.KindDirectory {
 				below[i], err = c.reshape(path, have.Children[from], replicas[from].below, want.Children[i])
 			} else if err == nil {
-				below[i], err = finish(path, nil, c.originals.Overwrite(blobs.KeyOf(entry.Node), path))
+				below[i], err = writeCopy(c.originals.Overwrite, entry.Node, path)
 			}
 		}
 		if err != nil {
@@ -79,7 +79,7 @@ func (c copier) reshape(dir string, have *trees.Tree, replicas []replica, want *
 func (c copier) create(path string, node content.Node, tree *trees.Tree) (replica, error) {
 	switch node.Kind {
 	case content.KindFile:
-		return finish(path, nil, c.originals.Copy(blobs.KeyOf(node), path))
+		return writeCopy(c.originals.Copy, node, path)
 	case content.KindLink:
 		return finish(path, nil, os.Symlink(node.Target, path))
 	}
@@ -89,6 +89,13 @@ func (c copier) create(path string, node content.Node, tree *trees.Tree) (replic
 	return c.reshape(path, trees.Empty, nil, tree)
 }
 
+func writeCopy(write func(blobs.Key, string) (blobs.Checksum, error), node content.Node, path string) (replica, error) {
+	sum, err := write(blobs.KeyOf(node), path)
+	r, err := finish(path, nil, err)
+	r.sum = sum
+	return r, err
+}
+
 // finish gives a copy the fixed times and notes how it looks, unless making it has failed.
 func finish(path string, below []replica, failure error) (replica, error) {
 	if failure != nil {
@@ -96,7 +103,7 @@ func finish(path string, below []replica, failure error) (replica, error) {
 	}
 	stamping := blobs.Stamp(path)
 	m, err := markOf(path)
-	return replica{m, below}, errors.Join(stamping, err)
+	return replica{mark: m, below: below}, errors.Join(stamping, err)
 }
 
 // pair chooses, for each wanted entry, the present one to make it from: that of its

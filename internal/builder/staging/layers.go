@@ -3,10 +3,10 @@ package staging
 import (
 	"cmp"
 	"container/list"
+	"context"
 	"os"
 	"slices"
 
-	"github.com/quarrylabs/quarry/internal/builder/blobs"
 	"github.com/quarrylabs/quarry/internal/builder/trees"
 	"github.com/quarrylabs/quarry/internal/content"
 )
@@ -27,9 +27,8 @@ type layer struct {
 	weight int64
 	dir    string
 	ready  chan struct{}
-	hold   *blobs.Hold // read after ready
-	err    error       // read after ready
-	dirs   watched     // read after ready
+	links  *linkTree // read after ready
+	err    error     // read after ready
 
 	// Guarded by Stager.mu.
 	users   int
@@ -45,6 +44,15 @@ func (l *layer) contents() []change {
 		return patch(l.tree, nil)
 	}
 	return patch(l.tree, []*trees.Tree{l.base.tree})
+}
+
+func (l *layer) await(ctx context.Context) error {
+	select {
+	case <-l.ready:
+		return l.err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 func (l *layer) isPartOf(other *layer) bool { return l == other || l == other.base }
@@ -143,7 +151,7 @@ func (s *Stager) build(tree *trees.Tree, base *layer, weight int64) *layer {
 	}
 	s.background.Go(func() {
 		if l.err = makeDirectory(l.dir); l.err == nil {
-			l.hold, l.dirs, l.err = s.writeLayer(s.ctx, l.dir, l.contents(), makeDirectory)
+			l.links, l.err = s.writeLinks(s.ctx, l.dir, l.contents(), makeDirectory)
 		}
 		s.mu.Lock()
 		if l.built = l.err == nil; !l.built {
@@ -201,10 +209,7 @@ func (s *Stager) nextVictim() *layer {
 }
 
 func (s *Stager) remove(l *layer) {
-	l.dirs.thaw(s.guard)
-	if l.hold != nil {
-		l.hold.Release()
-	}
+	l.links.release()
 	_ = os.RemoveAll(l.dir) // whatever stays goes with the Stager's directory
 	if l.base != nil {
 		s.release(l.base)

@@ -10,6 +10,8 @@
 // stock, and the next such step pays only for the difference (stocks.go, copies.go).
 // A stock serves again only if the step left every copy untouched (survey.go).
 //
+// After a run, what it may have read is compared with checksums (verify.go).
+//
 // Layers hold hard links to cached files, which the overlay never writes. A layer
 // in use is never evicted. Modes are fixed if the umask is sandbox.Umask.
 package staging
@@ -43,17 +45,18 @@ const (
 
 // A Stager is safe for concurrent use.
 type Stager struct {
-	dir         string
-	blobs       *blobs.Cache
-	guard       *guard.Guard
-	maxEntries  int64
-	visits      *visits // to dir; where they are invisible, nothing is copied
-	cacheVisits *visits
-	ctx         context.Context // of the layers being built
-	cancel      context.CancelFunc
-	background  sync.WaitGroup
-	serial      atomic.Uint64
-	stocks      stocks
+	dir        string
+	blobs      *blobs.Cache
+	guard      *guard.Guard
+	maxEntries int64
+	visits     *visits         // to dir; where they are invisible, nothing is copied
+	exactTimes bool            // every change to a copy moves its change time
+	hearsOpens bool            // see LearnFromProbe
+	ctx        context.Context // of the layers being built
+	cancel     context.CancelFunc
+	background sync.WaitGroup
+	serial     atomic.Uint64
+	stocks     stocks
 
 	mu      sync.Mutex
 	exact   map[content.Ref]*layer
@@ -72,8 +75,8 @@ func New(dir string, cache *blobs.Cache, g *guard.Guard, maxEntries, stockBytes 
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	blobs.SpreadChildren(dir)
-	canKeep := canKeepCopies(s.newPath("p"))
-	if s.visits, s.cacheVisits = expectVisits(dir), expectVisits(cache.Dir()); canKeep && s.visits.visible {
+	s.exactTimes = canKeepCopies(s.newPath("p"))
+	if s.visits = expectVisits(dir); s.exactTimes && s.visits.visible {
 		s.stocks.budget = stockBytes
 	}
 	return s
@@ -97,12 +100,13 @@ type Stage struct {
 	Lasting     bool           // the copies in Upper are meant to serve later steps
 	Mounts      sandbox.Mounts // of the directories: Release waits for them
 
-	stager  *Stager
-	berth   *berth
-	cached  []*layer  // top first
-	changes []change  // the delta, or the copies that were made for this run
-	dirs    watched   // of the delta
-	found   *findings // set once the run's processes have ended
+	stager   *Stager
+	berth    *berth
+	cached   []*layer  // top first
+	delta    *linkTree // nil if the cached layers show the inputs exactly
+	began    time.Time
+	coverage guard.Coverage // when it began
+	found    *findings      // set once the run's processes have ended
 }
 
 // errBadGuess reports that a layer failed over files that the step may not need.
@@ -115,6 +119,9 @@ func (s *Stager) Stage(ctx context.Context, inputs *trees.Inputs, parents []stri
 	if stocked != nil {
 		exposed, err := s.conceal(stocked)
 		stage := s.newStage(stocked, lasting)
+		if err == nil && time.Since(stocked.verified) > trustedIdle {
+			err = s.verifyCopies(stocked)
+		}
 		if err == nil && (!exposed || stocked.survey().isEmpty()) && stage.copy(ctx, inputs.Root) == nil && stage.makeParents(parents) == nil {
 			return stage, nil
 		}
@@ -139,7 +146,7 @@ func (s *Stager) stageAnew(ctx context.Context, inputs *trees.Inputs, parents []
 		}
 		stage := s.newStage(b, lasting)
 		if copies {
-			b.stocked = time.Now()
+			b.verified = time.Now()
 			err = stage.copy(ctx, inputs.Root)
 		} else {
 			err = stage.stack(ctx, inputs, exactly)
@@ -157,7 +164,10 @@ func (s *Stager) stageAnew(ctx context.Context, inputs *trees.Inputs, parents []
 }
 
 func (s *Stager) newStage(b *berth, lasting bool) *Stage {
-	return &Stage{Upper: b.upper(), Work: b.work(), Lower: trees.Empty, stager: s, berth: b, Lasting: lasting}
+	return &Stage{
+		Upper: b.upper(), Work: b.work(), Lower: trees.Empty, Lasting: lasting,
+		stager: s, berth: b, began: time.Now(), coverage: s.guard.Coverage(),
+	}
 }
 
 func (s *Stager) shouldCopy(root *trees.Tree) bool {
@@ -187,22 +197,14 @@ func (st *Stage) stack(ctx context.Context, inputs *trees.Inputs, exactly bool) 
 		return err
 	}
 	var missing blobs.Missing
-	if st.changes = patch(st.Lower, stack); len(st.changes) > 0 {
+	if changes := patch(st.Lower, stack); len(changes) > 0 {
 		st.Layers = append(st.Layers, st.berth.delta())
-		hold, dirs, err := s.writeLayer(ctx, st.berth.delta(), st.changes, st.berth.makeDirectory)
-		if st.dirs = dirs; err == nil {
-			hold.Release()
-		} else if missing.Absorb(err) != nil {
+		if st.delta, err = s.writeLinks(ctx, st.berth.delta(), changes, st.berth.makeDirectory); missing.Absorb(err) != nil {
 			return err
 		}
 	}
 	for _, l := range st.cached {
-		select {
-		case <-l.ready:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-		if err := missing.Absorb(l.err); err != nil {
+		if err := missing.Absorb(l.await(ctx)); err != nil {
 			return err
 		}
 		for ; l != nil; l = l.base {
@@ -241,7 +243,7 @@ func (st *Stage) Release() {
 	for _, l := range st.cached {
 		s.release(l)
 	}
-	st.dirs.thaw(s.guard)
+	st.delta.release()
 	if st.found == nil || st.berth.restore(st.found) != nil {
 		if st.Lasting {
 			s.stocks.regret(st.berth.stock)

@@ -14,8 +14,8 @@ const (
 	// maxStocks bounds the stocks that no step uses, and stockShare the part of their budget that one may take.
 	maxStocks  = 128
 	stockShare = 32
-	// stockLife bounds how long a copy can rot, since nothing hashes it again.
-	stockLife = 10 * time.Minute
+	// Copies that have been idle for longer are verified before a run too, since its step may edit or move them.
+	trustedIdle = time.Second
 	// candidates is how many of the latest stocks are compared with a step's inputs.
 	candidates = 32
 	// Inputs deserve a stock once they resemble recurrences of the last remembered ones.
@@ -54,7 +54,7 @@ func (s *stocks) take(inputs *trees.Tree) (start *berth, worthwhile bool) {
 
 	best, least := -1, whole/2+slightEffort+1
 	for i := len(s.berths) - 1; i >= max(0, len(s.berths)-candidates) && least > slightEffort; i-- {
-		if n := effort(s.berths[i].stock, inputs); n < least && !s.berths[i].expired() {
+		if n := effort(s.berths[i].stock, inputs); n < least {
 			best, least = i, n
 		}
 	}
@@ -88,7 +88,7 @@ func (s *stocks) add(b *berth) (evicted []*berth) {
 	defer s.mu.Unlock()
 	s.berths = append(s.berths, b)
 	s.bytes += room(b.stock)
-	for len(s.berths) > 0 && (len(s.berths) > maxStocks || s.bytes > s.budget || s.berths[0].expired()) {
+	for len(s.berths) > 0 && (len(s.berths) > maxStocks || s.bytes > s.budget) {
 		evicted = append(evicted, s.withdraw(0))
 	}
 	return evicted
@@ -100,8 +100,6 @@ func (s *stocks) withdraw(i int) *berth {
 	s.bytes -= room(b.stock)
 	return b
 }
-
-func (b *berth) expired() bool { return time.Since(b.stocked) > stockLife }
 
 func room(tree *trees.Tree) int64 { return tree.Bytes + tree.Weight*blockBytes }
 

@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/quarrylabs/quarry/internal/builder/blobs"
-	"github.com/quarrylabs/quarry/internal/builder/guard"
 	"github.com/quarrylabs/quarry/internal/builder/trees"
 )
 
@@ -150,7 +149,6 @@ func (b *berth) restore(f *findings) error {
 		if *t.replica, err = finish(t.dir, t.replica.below, err); err != nil {
 			return err
 		}
-		b.guard.Watch(t.dir, guard.Unused) // the cache may have adopted an output from here
 	}
 	return nil
 }

@@ -1,61 +1,199 @@
 package staging
 
+// Rot stays, so a file that is right after a run was right during it. Nothing that a run
+// reports counts until each input that it may have read has been read again.
+
 import (
+	"cmp"
+	"errors"
 	"fmt"
+	"io"
 	"os"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/quarrylabs/quarry/internal/builder/blobs"
 	"github.com/quarrylabs/quarry/internal/builder/guard"
+	"github.com/quarrylabs/quarry/internal/builder/trees"
 	"github.com/quarrylabs/quarry/internal/content"
 )
 
-// Verify returns guard.ErrDamaged or ErrCopyChanged if a run on this stage may have seen
-// anything but its inputs, or has lost its directory. Its cost is fixed, unless the guard is blind.
-func (st *Stage) Verify() error {
-	blind, err := st.stager.guard.Check()
-	if err != nil {
-		return err
+// inlineBytes is the size of copies up to which reading them costs less than waking a thread.
+const inlineBytes = 128 << 10
+
+// Verify starts to check a run whose processes have all ended. readable lists the files that it may have
+// read, and is called only if the kernel has not told which it opened. The function that Verify returns
+// must be called. It gives guard.ErrDamaged or ErrCopyChanged if the run may have seen anything but its inputs.
+func (st *Stage) Verify(readable func() []blobs.Key) (wait func() error) {
+	ended, done := time.Now(), make(chan error, 1)
+	switch copies := st.berth.stock; {
+	case len(st.Layers) > 0:
+		go func() { done <- st.verifyLayers(ended, readable) }()
+	case room(copies) > inlineBytes:
+		go func() { done <- st.stager.verifyCopies(st.berth) }()
+	default:
+		done <- st.stager.verifyCopies(st.berth)
 	}
-	if _, err := os.Lstat(st.Upper); err != nil {
-		return fmt.Errorf("%w: %s", guard.ErrDamaged, st.Upper)
+	return func() error {
+		found := <-done
+		_, damage := st.stager.guard.Check()
+		if _, err := os.Lstat(st.Upper); err != nil {
+			found = fmt.Errorf("%w: %s", guard.ErrDamaged, st.Upper)
+		}
+		if found == nil && st.changedDuringVisit() {
+			found = ErrCopyChanged
+		}
+		if found != nil {
+			st.found = nil
+		}
+		return cmp.Or(damage, found)
 	}
-	if err := st.verifyCopies(); err != nil || !blind || len(st.Layers) == 0 {
-		return err
-	}
-	isIntact := func(key blobs.Key, _ string, stat *unix.Stat_t) bool { return key.Matches(stat) }
-	if s := st.stager; s.visits.count() > 0 || s.cacheVisits.count() > 0 { // a visitor can set the time back
-		isIntact = s.blobs.IsIntact
+}
+
+func (st *Stage) linkTrees() (all []*linkTree) {
+	if st.delta != nil {
+		all = append(all, st.delta)
 	}
 	for _, l := range st.cached {
 		for ; l != nil; l = l.base {
-			if err := inspect(l.dir, l.contents(), isIntact); err != nil {
-				return err
-			}
+			all = append(all, l.links)
 		}
 	}
-	return inspect(st.berth.delta(), st.changes, isIntact)
+	return all
+}
+
+func (st *Stage) verifyLayers(ended time.Time, readable func() []blobs.Key) error {
+	s := st.stager
+	coverage, err := s.guard.Check()
+	if err != nil {
+		return err
+	}
+	heardOpens := s.hearsOpens && coverage.Unbroken(st.coverage)
+	var keys []blobs.Key
+	for _, t := range st.linkTrees() {
+		if err := t.audit(coverage); err != nil {
+			return err
+		}
+		if heardOpens {
+			keys = t.appendOpened(keys, st.began)
+		}
+	}
+	if !heardOpens {
+		keys = readable()
+	}
+	return s.blobs.Verify(keys, ended)
+}
+
+// LearnFromProbe finds out whether the kernel tells of opens through an overlay, as Linux does from 6.10.
+// The stage's run has opened an input, and no other run has begun.
+func (st *Stage) LearnFromProbe() {
+	_, err := st.stager.guard.Check()
+	st.stager.hearsOpens = err == nil && len(st.delta.appendOpened(nil, st.began)) > 0
+}
+
+// HearsOpens reports whether only the inputs that a step opened need be verified.
+func (s *Stager) HearsOpens() bool { return s.hearsOpens }
+
+// audit looks at every entry if the guard has missed events since the last look.
+func (t *linkTree) audit(now guard.Coverage) error {
+	t.mu.Lock()
+	trusted := now.Unbroken(t.audited)
+	t.mu.Unlock()
+	if trusted {
+		return nil
+	}
+	if err := inspect(t.root, t.changes); err != nil {
+		return err
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.audited = now
+	return nil
 }
 
 // inspect relies on the fixed times: a write moves a file's, by whichever link,
 // and a new or lost entry moves its directory's.
-func inspect(dir string, changes []change, isIntact func(blobs.Key, string, *unix.Stat_t) bool) error {
+func inspect(dir string, changes []change) error {
 	for i := range changes {
 		c, path := &changes[i], dir+"/"+changes[i].Name
 		var stat unix.Stat_t
 		intact := unix.Lstat(path, &stat) == nil
 		if c.Kind == content.KindFile {
-			intact = intact && isIntact(blobs.KeyOf(c.Node), path, &stat)
+			intact = intact && blobs.KeyOf(c.Node).Matches(&stat)
 		} else if c.Kind != 0 {
 			intact = intact && stat.Mtim == unix.Timespec{Sec: blobs.FixedTime}
 		}
 		if !intact {
 			return fmt.Errorf("%w: %s", guard.ErrDamaged, path)
 		}
-		if err := inspect(path, c.below, isIntact); err != nil {
+		if err := inspect(path, c.below); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// verifyCopies reads the copies that no step has touched. The others are the step's own files.
+func (s *Stager) verifyCopies(b *berth) error {
+	began := time.Now()
+	wrong, err := findWrongCopy(unix.AT_FDCWD, b.upper(), b.stock, &b.replica)
+	switch {
+	case err != nil:
+		return err
+	case wrong == "":
+		b.verified = began
+		return nil
+	case s.exactTimes && b.visits == s.visits.count():
+		return s.guard.ReportRot(wrong, b.verified)
+	}
+	return ErrCopyChanged // or else the step wrote through a mapping, which not every file system times
+}
+
+// findWrongCopy returns the path of a copy that has other bytes and its old mark. It follows no link.
+func findWrongCopy(parent int, name string, tree *trees.Tree, r *replica) (string, error) {
+	if tree.Files == 0 {
+		return "", nil
+	}
+	dir, err := unix.Openat(parent, name, unix.O_PATH|unix.O_DIRECTORY|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return "", unlessTouched(parent, name, r, err)
+	}
+	defer func() { _ = unix.Close(dir) }()
+	for i := range tree.Entries {
+		var wrong string
+		switch entry := &tree.Entries[i]; entry.Kind {
+		case content.KindDirectory:
+			wrong, err = findWrongCopy(dir, entry.Name, tree.Children[i], &r.below[i])
+		case content.KindFile:
+			if err = unlessTouched(dir, entry.Name, &r.below[i], compareCopy(dir, entry, r.below[i].sum)); errors.Is(err, blobs.ErrMismatch) {
+				wrong, err = entry.Name, nil
+			}
+		default:
+		}
+		if wrong != "" || err != nil {
+			return name + "/" + wrong, err
+		}
+	}
+	return "", nil
+}
+
+func compareCopy(dir int, entry *content.Entry, sum blobs.Checksum) error {
+	fd, err := unix.Openat(dir, entry.Name, unix.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK|unix.O_NOATIME|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = unix.Close(fd) }()
+	return sum.Compare(fd, entry.Size, io.Discard)
+}
+
+// unlessTouched drops an error that the step may have caused.
+func unlessTouched(dir int, name string, r *replica, err error) error {
+	if err == nil || errors.Is(err, unix.EACCES) {
+		return nil
+	}
+	if now, gone := markAt(dir, name); gone != nil || now != r.mark {
+		return nil
+	}
+	return err
 }

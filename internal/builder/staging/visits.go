@@ -1,9 +1,8 @@
 package staging
 
-// Some damage is costly to find, or looks like a step's own doing. It takes a
-// program that goes through the Stager's directory or the cache's, which the builder
-// itself never lists. So those checks wait until an access time has moved, and a
-// berth that a visitor may have seen gets a new name before its next step.
+// Another program's change to a copy looks like the step's own doing. It takes going through
+// the Stager's directory, which the builder itself never lists. So such a change counts only if
+// that access time has moved, and a berth that a visitor may have seen gets a new name before its next step.
 
 import (
 	"errors"
@@ -12,11 +11,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/quarrylabs/quarry/internal/builder/blobs"
-	"github.com/quarrylabs/quarry/internal/content"
 )
 
-// ErrCopyChanged reports that a copy of an input was changed during a visit. The step
-// must run again without copies, where its own doing and a visitor's can be told apart.
+// ErrCopyChanged reports that a copy of an input was changed, perhaps not by the step. It
+// must run again without copies, where its own doing can be told apart.
 var ErrCopyChanged = errors.New("a copy of an input was changed")
 
 // visits counts the times that a directory was found to have been listed.
@@ -60,22 +58,7 @@ func (s *Stager) conceal(b *berth) (exposed bool, err error) {
 	return true, err
 }
 
-func (st *Stage) verifyCopies() error {
+func (st *Stage) changedDuringVisit() bool {
 	b := st.berth
-	if len(b.stock.Entries) == 0 || b.visits == st.stager.visits.count() || (!b.survey().spoiled && haveTheirBytes(st.Upper, st.changes)) {
-		return nil
-	}
-	st.found = nil
-	return ErrCopyChanged
-}
-
-// haveTheirBytes finds harm that was done while the copies were made, and so before they got their marks.
-func haveTheirBytes(dir string, copies []change) bool {
-	for i := range copies {
-		c, path := &copies[i], dir+"/"+copies[i].Name
-		if !haveTheirBytes(path, c.below) || (c.Kind == content.KindFile && !blobs.KeyOf(c.Node).IsAt(path)) {
-			return false
-		}
-	}
-	return true
+	return len(b.stock.Entries) > 0 && b.visits != st.stager.visits.count() && b.survey().spoiled
 }

@@ -3,7 +3,9 @@ package staging
 import (
 	"context"
 	"os"
+	"sort"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -21,46 +23,86 @@ const (
 	parallelEntries = 8
 )
 
-// A watched lists the directories of a layer that the guard knows.
-type watched []string
+// A linkTree is a layer or a delta as it lies on disk: directories of links to cached files, all watched by the guard.
+type linkTree struct {
+	root    string
+	changes []change
+	hold    *blobs.Hold
+	guard   *guard.Guard
 
-// thaw lets the builder remove the layer.
-func (w watched) thaw(g *guard.Guard) {
-	for _, dir := range w {
-		g.Watch(dir, guard.Bytes)
-	}
+	mu      sync.Mutex
+	dirs    []linkedDirectory
+	opened  map[blobs.Key]time.Time // by when each file was last opened
+	audited guard.Coverage          // when the tree was last known to be whole
 }
 
-// writeLayer fills the empty directory dir, and returns the hold on its files.
-// Even after an error, dirs must be thawed before anything in dir is removed.
-func (s *Stager) writeLayer(ctx context.Context, dir string, changes []change, mkdir func(string) error) (hold *blobs.Hold, dirs watched, err error) {
-	if hold, err = s.blobs.Acquire(ctx, appendFiles(nil, changes)); err != nil {
-		return nil, nil, err
+type linkedDirectory struct {
+	path    string
+	changes []change
+}
+
+// writeLinks fills the empty directory dir. After an error, dir may hold some of it.
+func (s *Stager) writeLinks(ctx context.Context, dir string, changes []change, mkdir func(string) error) (*linkTree, error) {
+	hold, err := s.blobs.Acquire(ctx, appendFiles(nil, changes))
+	if err != nil {
+		return nil, err
 	}
-	w := writer{hold: hold, guard: s.guard, mkdir: mkdir}
+	t := &linkTree{root: dir, changes: changes, hold: hold, guard: s.guard, opened: map[blobs.Key]time.Time{}, audited: s.guard.Coverage()}
+	w := writer{linkTree: t, mkdir: mkdir}
 	w.group.SetLimit(parallelWriters)
 	err = w.fill(ctx, dir, changes)
 	if others := w.group.Wait(); err == nil {
 		err = others
 	}
 	if err != nil {
-		hold.Release()
-		return nil, w.dirs, err
+		t.release()
+		return nil, err
 	}
-	for _, dir := range w.dirs {
-		s.guard.Watch(dir, guard.Frozen)
+	for _, dir := range t.dirs {
+		s.guard.Watch(dir.path, guard.Frozen, t.listener(dir.changes))
 	}
-	return hold, w.dirs, nil
+	return t, nil
+}
+
+func (t *linkTree) listener(changes []change) guard.Listener {
+	return func(name []byte, by time.Time) {
+		// Changes are sorted by name, but for the whiteouts, which come last.
+		at := sort.Search(len(changes), func(i int) bool { return changes[i].Kind == 0 || changes[i].Name >= string(name) })
+		if at < len(changes) && changes[at].Kind == content.KindFile {
+			t.mu.Lock()
+			defer t.mu.Unlock()
+			t.opened[blobs.KeyOf(changes[at].Node)] = by
+		}
+	}
+}
+
+// appendOpened adds the files that any step may have opened since a time.
+func (t *linkTree) appendOpened(keys []blobs.Key, since time.Time) []blobs.Key {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for key, by := range t.opened {
+		if !by.Before(since) {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+// release lets the builder remove the directories, and the cache evict the files. t may be nil.
+func (t *linkTree) release() {
+	if t == nil {
+		return
+	}
+	for _, dir := range t.dirs {
+		t.guard.Watch(dir.path, guard.Unused, nil)
+	}
+	t.hold.Release()
 }
 
 type writer struct {
-	hold  *blobs.Hold
-	guard *guard.Guard
+	*linkTree
 	mkdir func(string) error
 	group errgroup.Group
-
-	mu   sync.Mutex
-	dirs watched
 }
 
 func (w *writer) fill(ctx context.Context, dir string, changes []change) error {
@@ -72,9 +114,9 @@ func (w *writer) fill(ctx context.Context, dir string, changes []change) error {
 			}
 		}
 	}
-	w.guard.Watch(dir, guard.Growing)
+	w.guard.Watch(dir, guard.Growing, nil)
 	w.mu.Lock()
-	w.dirs = append(w.dirs, dir)
+	w.dirs = append(w.dirs, linkedDirectory{dir, changes})
 	w.mu.Unlock()
 	for i := range changes {
 		if err := ctx.Err(); err != nil {

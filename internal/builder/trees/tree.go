@@ -59,14 +59,20 @@ func (t *Tree) Child(name string) (node content.Node, child *Tree, found bool) {
 }
 
 // Find returns what is at a clean path, or a Node with no Kind. It follows no link.
-func (t *Tree) Find(path string) (node content.Node) {
+func (t *Tree) Find(path string) content.Node {
+	node, _ := t.Locate(path)
+	return node
+}
+
+// Locate is Find that also returns a directory's tree.
+func (t *Tree) Locate(path string) (node content.Node, tree *Tree) {
 	for name := range strings.SplitSeq(path, "/") {
 		if t == nil {
-			return content.Node{}
+			return content.Node{}, nil
 		}
 		node, t, _ = t.Child(name)
 	}
-	return node
+	return node, t
 }
 
 // assemble joins a directory to its subtrees. Its own errors are *step.Failure.

@@ -47,7 +47,7 @@ func Open(ctx context.Context, store content.Store, resolved *wire.ResolvedStep)
 		Image: wire.ToDigest(resolved.GetImage()), Inputs: wire.ToMounts(resolved.GetInputs()),
 	}
 	executor, err := execute.Open(execute.Config{
-		Dir: dir, CacheBytes: cacheBytes, Store: readOnly{store}, Starting: func() {},
+		Dir: dir, CacheBytes: cacheBytes, Store: readOnly{store},
 		// This machine's system stands in for the builders'. See SameSystem.
 		Mark: func() (content.Digest, func() bool) { return task.Image, func() bool { return true } },
 	})
@@ -78,7 +78,7 @@ func (r *Replay) Close() error { return errors.Join(r.executor.Close(), sandbox.
 
 // Run runs the step's command, and copies what it prints. The error is a *step.Failure if the step failed.
 func (r *Replay) Run(ctx context.Context, printed io.Writer) ([]content.Entry, error) {
-	attempt, err := r.executor.RunWatched(ctx, r.task, &steplog.Buffer{Echo: printed}, func() {})
+	attempt, err := r.executor.Run(ctx, r.task, execute.Hooks{Printed: &steplog.Buffer{Echo: printed}})
 	defer attempt.Release()
 	return attempt.Outputs, err
 }

@@ -1,0 +1,73 @@
+package execute
+
+import (
+	"context"
+	"log/slog"
+
+	"github.com/quarrylabs/quarry/internal/builder/blobs"
+	"github.com/quarrylabs/quarry/internal/builder/trees"
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/observe"
+	"github.com/quarrylabs/quarry/internal/sandbox"
+)
+
+// probeOpens has the kernel open an input, by running one that is no program.
+func (e *Executor) probeOpens() error {
+	ctx := context.Background()
+	inputs, err := e.forest.Load(ctx, []content.Mount{{Path: "probe", Node: content.File(content.Empty, true)}})
+	if err != nil {
+		return err
+	}
+	stage, err := e.stager.StageBelow(ctx, inputs, nil)
+	if err != nil {
+		return err
+	}
+	defer stage.Release()
+	_, err = e.sandbox.Run(ctx, sandbox.Spec{Layers: stage.Layers, Upper: stage.Upper, Work: stage.Work, Mounts: &stage.Mounts, Argv: []string{"./probe"}})
+	if stage.LearnFromProbe(); !e.stager.HearsOpens() {
+		slog.Info("the kernel does not tell which inputs a step opens, so all are verified after each run")
+	}
+	return err
+}
+
+// readable lists the input files that a run may have read: all, unless it was observed.
+func (a *Attempt) readable() []blobs.Key {
+	root := a.stage.Lower
+	record := a.record()
+	if record == nil {
+		return appendFiles(nil, root)
+	}
+	var keys []blobs.Key
+	for _, look := range record.Looks {
+		node, tree := content.Node{}, root
+		if look.Path != "." {
+			node, tree = root.Locate(look.Path)
+		}
+		if node.Kind == content.KindFile {
+			keys = append(keys, blobs.KeyOf(node))
+		} else if tree != nil && look.Sight == observe.Whole {
+			keys = appendFiles(keys, tree)
+		}
+	}
+	return keys
+}
+
+// record returns what a workspace step that succeeded looked at, or else nil.
+func (a *Attempt) record() *observe.Record {
+	if a.workspace == nil || a.Observed.Record == (content.Ref{}) {
+		return nil
+	}
+	record, _ := a.resolve(nil) // without it, all is verified
+	return record
+}
+
+func appendFiles(keys []blobs.Key, tree *trees.Tree) []blobs.Key {
+	for i, child := range tree.Children {
+		if child != nil {
+			keys = appendFiles(keys, child)
+		} else if node := tree.Entries[i].Node; node.Kind == content.KindFile {
+			keys = append(keys, blobs.KeyOf(node))
+		}
+	}
+	return keys
+}

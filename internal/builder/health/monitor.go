@@ -1,0 +1,150 @@
+// Package health judges whether a builder can do its job, by its probes of the cache and by how its
+// transfers and its disk are getting on. It has no I/O, clock or goroutine: time passes by Tick, so a
+// process that was paused blames nothing for it.
+//
+// A verdict is only the builder's own view. The leader acts on it if other builders fare better.
+package health
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// TickInterval is the time that one Tick stands for.
+const TickInterval = 250 * time.Millisecond
+
+const (
+	// What has lasted overdueTicks impairs the builder. Steps that have started are given up only after
+	// severeTicks, by when every builder has noticed trouble that all share.
+	overdueTicks, severeTicks = 8, 14
+
+	// So many probes in a row must be slow. One that takes queuedProbe has waited behind the
+	// builder's own traffic, which tells a slow link from a busy cache.
+	slowProbes                = 3
+	queuedProbe, distantProbe = 75 * time.Millisecond, 200 * time.Millisecond
+
+	// Bytes a second. At ampleRate the link is good, however full.
+	ampleRate, trickleRate = 32 << 20, 4 << 20
+	// minFileBytes is what a small file counts as, since it takes as long.
+	minFileBytes = 16 << 10
+
+	// A builder that has given steps back has nothing left to be slow at. So it stays
+	// impaired for a time, which doubles while that recurs.
+	firstProbationTicks, maxProbationTicks = 40, 1200
+)
+
+// An Operation is something that a builder waits for.
+type Operation uint8
+
+// The operations.
+const (
+	Fetch Operation = iota
+	Upload
+	Probe
+	DiskTest
+	operations
+)
+
+// A Verdict says what holds steps up.
+type Verdict struct {
+	Impairment string // empty if nothing does
+	CutOff     bool   // from the cache
+	Severe     bool   // steps that have started cannot finish either
+	Uploads    bool   // outputs take long to leave
+}
+
+// A Monitor is safe for concurrent use. Its zero value is ready.
+type Monitor struct {
+	moved atomic.Int64
+
+	mu        sync.Mutex
+	tick      int
+	pending   [operations]map[int]int // how many of them began at each tick
+	movedBy   [overdueTicks]int64     // at each of the last ticks
+	probes    [slowProbes]time.Duration
+	probation struct{ length, end int }
+}
+
+// Begin notes an operation, until end is called.
+func (m *Monitor) Begin(operation Operation) (end func()) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.pending[operation] == nil {
+		m.pending[operation] = map[int]int{}
+	}
+	pending, began := m.pending[operation], m.tick
+	pending[began]++
+	return func() {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		if pending[began]--; pending[began] == 0 {
+			delete(pending, began)
+		}
+	}
+}
+
+// Moved notes a file, or a piece of one, that came from the cache or goes there.
+func (m *Monitor) Moved(bytes int) { m.moved.Add(int64(max(bytes, minFileBytes))) }
+
+// Probed notes how long the cache took to answer, and reports whether that was slow.
+func (m *Monitor) Probed(took time.Duration) (slow bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.probes = [slowProbes]time.Duration(append(m.probes[1:], took))
+	return took >= queuedProbe
+}
+
+// GaveBack notes that steps were given up for a slow link.
+func (m *Monitor) GaveBack() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	switch p := &m.probation; {
+	case m.tick < p.end:
+	case p.length == 0 || m.tick > p.end+maxProbationTicks:
+		p.length, p.end = firstProbationTicks, m.tick+firstProbationTicks
+	default:
+		p.length = min(2*p.length, maxProbationTicks)
+		p.end = m.tick + p.length
+	}
+}
+
+// Tick lets time pass.
+func (m *Monitor) Tick() Verdict {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.tick++
+	moved, earlier := m.moved.Load(), &m.movedBy[m.tick%overdueTicks]
+	rate := (moved - *earlier) * int64(time.Second/TickInterval) / overdueTicks
+	*earlier = moved
+
+	quickest := slices.Min(m.probes[:])
+	probe, disk, fetch, upload := m.age(Probe), m.age(DiskTest), m.age(Fetch), m.age(Upload)
+	if probe >= overdueTicks {
+		quickest = time.Duration(probe) * TickInterval
+	}
+	switch queued := quickest >= queuedProbe; {
+	case probe >= overdueTicks && rate == 0:
+		return Verdict{Impairment: "it cannot reach the cache", CutOff: true, Severe: probe >= severeTicks}
+	case disk >= overdueTicks:
+		return Verdict{Impairment: "its disk or sandbox is slow to answer", Severe: disk >= severeTicks}
+	case upload >= overdueTicks && queued && rate < trickleRate:
+		return Verdict{Impairment: "its link to the cache is slow", Uploads: upload >= severeTicks}
+	case rate < ampleRate && (quickest >= distantProbe || fetch >= overdueTicks && queued):
+		return Verdict{Impairment: "its link to the cache is slow"}
+	case fetch >= overdueTicks && rate < trickleRate:
+		return Verdict{Impairment: "its inputs arrive slowly"}
+	case m.tick < m.probation.end:
+		return Verdict{Impairment: "it was slow a moment ago"}
+	}
+	return Verdict{}
+}
+
+// age returns the ticks for which the oldest such operation has lasted.
+func (m *Monitor) age(operation Operation) (ticks int) {
+	for began := range m.pending[operation] {
+		ticks = max(ticks, m.tick-began)
+	}
+	return ticks
+}

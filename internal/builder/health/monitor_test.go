@@ -1,0 +1,67 @@
+package health
+
+import (
+	"testing"
+	"time"
+)
+
+func TestVerdicts(t *testing.T) {
+	const quick, mib = time.Millisecond, 1 << 20
+	for name, c := range map[string]struct {
+		waiting []Operation
+		probes  time.Duration
+		rate    int
+		want    Verdict // with any impairment as "x"
+	}{
+		"idle":                       {probes: quick},
+		"cut off":                    {waiting: []Operation{Probe}, want: Verdict{Impairment: "x", CutOff: true, Severe: true}},
+		"a probe behind its outputs": {waiting: []Operation{Probe, Upload}, rate: mib, want: Verdict{Impairment: "x", Uploads: true}},
+		"far away":                   {probes: time.Second, want: Verdict{Impairment: "x"}},
+		"a frozen disk":              {waiting: []Operation{DiskTest}, want: Verdict{Impairment: "x", Severe: true}},
+		"a full fast link":           {waiting: []Operation{Fetch, Upload}, probes: time.Second, rate: 100 * mib},
+		"a full slow link":           {waiting: []Operation{Fetch}, probes: queuedProbe, rate: 10 * mib, want: Verdict{Impairment: "x"}},
+		"a busy cache":               {waiting: []Operation{Fetch}, probes: quick, rate: 10 * mib},
+		"a fetch that stands still":  {waiting: []Operation{Fetch}, probes: quick, want: Verdict{Impairment: "x"}},
+		"the cache syncs for long":   {waiting: []Operation{Upload}, probes: quick},
+		"outputs fill a narrow link": {waiting: []Operation{Upload}, probes: queuedProbe, rate: mib, want: Verdict{Impairment: "x", Uploads: true}},
+		"outputs fill a decent link": {waiting: []Operation{Upload}, probes: queuedProbe, rate: 10 * mib},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var m Monitor
+			var got Verdict
+			for _, operation := range c.waiting {
+				m.Begin(operation)
+			}
+			for range severeTicks {
+				if got.Severe || got.Uploads {
+					t.Fatalf("gave up early: %+v", got)
+				}
+				m.Probed(c.probes)
+				if c.rate > 0 {
+					m.Moved(c.rate / int(time.Second/TickInterval))
+				}
+				got = m.Tick()
+			}
+			if got.Impairment != "" {
+				got.Impairment = "x"
+			}
+			if got != c.want {
+				t.Errorf("got %+v, want %+v", got, c.want)
+			}
+		})
+	}
+}
+
+func TestProbationDoublesAndEnds(t *testing.T) {
+	var m Monitor
+	for _, want := range []int{firstProbationTicks, 2 * firstProbationTicks} {
+		m.GaveBack()
+		ticks := 1
+		for m.Tick().Impairment != "" {
+			ticks++
+		}
+		if ticks != want {
+			t.Errorf("impaired for %d ticks, want %d", ticks, want)
+		}
+	}
+}

@@ -1,0 +1,76 @@
+package builder
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/builder/health"
+	"github.com/quarrylabs/quarry/internal/builder/leases"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+const (
+	// A slow probe is soon repeated, to see whether it was chance.
+	probeInterval, eagerProbeInterval = time.Second, 100 * time.Millisecond
+	// probeTimeout lets a probe start afresh, on the cache nodes of the newest list.
+	probeTimeout = 5 * time.Second
+)
+
+// probe keeps asking whether enough cache nodes answer, until ctx ends.
+func (b *builder) probe(ctx context.Context, reach func(context.Context) error) {
+	once := func() error {
+		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+		defer cancel()
+		return reach(ctx)
+	}
+	for interval := time.Duration(0); pause(ctx, interval); {
+		began, end := time.Now(), b.monitor.Begin(health.Probe)
+		for once() != nil && pause(ctx, eagerProbeInterval) {
+		}
+		end()
+		if interval = probeInterval; b.monitor.Probed(time.Since(began)) {
+			interval = eagerProbeInterval
+		}
+	}
+}
+
+// judge keeps the builder's state in step with its monitor, until ctx ends.
+func (b *builder) judge(ctx context.Context) {
+	for pause(ctx, health.TickInterval) {
+		verdict := b.monitor.Tick()
+		b.update(func() {
+			if verdict.Impairment != b.verdict.Impairment {
+				slog.Info("the builder's health has changed", "impairment", verdict.Impairment)
+			}
+			b.verdict = verdict
+			b.table.SetImpairment(verdict.Impairment, verdict.CutOff)
+		})
+	}
+}
+
+// recall gives back those of the leases that the impairment holds up, with b.mu held.
+func (b *builder) recall(names []*wire.LeaseName) {
+	for _, name := range names {
+		j := b.jobs[leases.NameOf(name)]
+		if j == nil || !j.heldUp(b.verdict) {
+			continue
+		}
+		effects := b.table.HandBack(leases.NameOf(name))
+		if b.apply(effects); len(effects.Discard) > 0 && !b.verdict.CutOff {
+			b.monitor.GaveBack()
+		}
+	}
+}
+
+// heldUp reports whether another builder would finish the job sooner.
+func (j *job) heldUp(verdict health.Verdict) bool {
+	switch {
+	case verdict.Impairment == "":
+		return false
+	case j.started.IsZero() || verdict.Severe:
+		return true
+	}
+	// Running it again is the cheaper once storing has taken longer than running did.
+	return verdict.Uploads && !j.storing.IsZero() && time.Since(j.storing) > j.storing.Sub(j.started)
+}

@@ -1,0 +1,37 @@
+package builder
+
+import (
+	"crypto/rand"
+	"errors"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/builder/guard"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// A rot is a finding that the leader must hear of, to quarantine what the builder made meanwhile.
+// Every later message repeats it, so no failover loses it.
+type rot struct {
+	*guard.RotError
+	key string
+}
+
+// noteRot keeps err if it tells of new rot.
+func (b *builder) noteRot(err error) {
+	found, rotten := errors.AsType[*guard.RotError](err)
+	if !rotten {
+		return
+	}
+	b.update(func() {
+		if b.rot == nil || b.rot.RotError != found {
+			b.rot = &rot{found, rand.Text()}
+		}
+	})
+}
+
+func (r *rot) message() *wire.Rot {
+	if r == nil {
+		return nil
+	}
+	return &wire.Rot{Key: r.key, Age: time.Since(r.Since).Microseconds(), Message: []byte(r.Error())}
+}
