@@ -72,6 +72,7 @@ type Dispatcher struct {
 	pools       []*pool
 	platforms   map[string]*platform
 	takeover    takeover
+	commits     commitRate
 	cacheDown   bool
 	outageEnds  time.Duration // until when builders may still feel the last outage of the cache
 
@@ -117,6 +118,7 @@ func (d *Dispatcher) Tick(elapsed time.Duration) {
 	before := d.now
 	d.now += elapsed
 	d.placer.Tick(elapsed)
+	d.commits.tick(d.now)
 	d.checkTakeover()
 	d.findLate()
 	d.ejectOutliers()
@@ -139,7 +141,7 @@ func (d *Dispatcher) SetCacheDown(down bool) { d.cacheDown = down }
 // Flush hands out free slots, and returns all effects since the last call.
 func (d *Dispatcher) Flush() Effects {
 	d.publishImages()
-	if !d.takeover.holding() {
+	if !d.takeover.holding() && !d.ledgerIsBehind() {
 		for _, p := range d.pools {
 			d.assign(p)
 			d.yieldAudits(p)

@@ -110,6 +110,7 @@ func (d *Dispatcher) Applied(fact *wire.Fact, entry *step.Entry) {
 		return
 	}
 	delete(d.proposals, fact.GetProposal())
+	d.commits.current++
 	a.proposed = false
 	known := a.builder.attempts[a.name] == a
 	if known {

@@ -14,9 +14,9 @@ import (
 
 // Reach is what a scheduler can do besides talking to the other schedulers.
 type Reach struct {
-	Caches []time.Duration // the round trip to each cache node that answers
-	// Builders come to it directly, and Relayed only through another scheduler.
-	Builders, Relayed int
+	Caches   []time.Duration // the round trip to each cache node that answers
+	Builders int             // those that reach it with no relay
+	Relayed  int             // those that reach the leader through it
 }
 
 // judgeFitness tells the others how well this node is placed, and has it give way when it should, until ctx ends.
@@ -42,7 +42,7 @@ func (l *Ledger) view() succession.View {
 	if l.reach != nil {
 		reach = l.reach()
 	}
-	view := succession.View{Relayed: reach.Relayed, Caches: len(l.roster.Members().Caches)}
+	view := succession.View{Caches: len(l.roster.Members().Caches)}
 	voters, roundTrips := 0, []time.Duration(nil)
 	for _, peer := range l.transport.Peers() {
 		if peer.State == cluster.Joining {
@@ -56,7 +56,8 @@ func (l *Ledger) view() succession.View {
 		}
 	}
 	view.Own = succession.Fitness{
-		Leads: l.leading.Load() != 0, Quorum: 2*len(roundTrips) > voters, Caches: len(reach.Caches), Builders: reach.Builders,
+		Leads: l.leading.Load() != 0, Quorum: 2*len(roundTrips) > voters, Caches: len(reach.Caches),
+		Builders: reach.Builders, Relayed: reach.Relayed,
 		Delay: timeToReach(voters/2+1, roundTrips) + timeToReach(2, reach.Caches),
 	}
 	return view
@@ -71,12 +72,15 @@ func timeToReach(count int, roundTrips []time.Duration) time.Duration {
 }
 
 func fromFitness(f succession.Fitness) *wire.Fitness {
-	return &wire.Fitness{Leads: f.Leads, Quorum: f.Quorum, Caches: uint32(f.Caches), Builders: uint32(f.Builders), Delay: f.Delay.Microseconds()}
+	return &wire.Fitness{
+		Leads: f.Leads, Quorum: f.Quorum, Caches: uint32(f.Caches), Builders: uint32(f.Builders),
+		Relayed: uint32(f.Relayed), Delay: f.Delay.Microseconds(),
+	}
 }
 
 func toFitness(f *wire.Fitness) succession.Fitness {
 	return succession.Fitness{
 		Leads: f.GetLeads(), Quorum: f.GetQuorum(), Caches: int(f.GetCaches()), Builders: int(f.GetBuilders()),
-		Delay: time.Duration(f.GetDelay()) * time.Microsecond,
+		Relayed: int(f.GetRelayed()), Delay: time.Duration(f.GetDelay()) * time.Microsecond,
 	}
 }

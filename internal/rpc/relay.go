@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"sync/atomic"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -43,18 +44,21 @@ func DialThrough(credential trust.Credential, scheduler string, relay grpc.Clien
 	})
 }
 
-// RegisterRelay has a server carry connections to the roster's schedulers, and to no other address.
-func RegisterRelay(server *grpc.Server, roster *cluster.Roster) {
-	wire.RegisterRelayServer(server, relay{roster: roster})
+// A Relay carries connections to a roster's schedulers, and to no other address.
+type Relay struct {
+	wire.UnimplementedRelayServer
+	roster   *cluster.Roster
+	builders atomic.Int64
 }
 
-type relay struct {
-	wire.UnimplementedRelayServer
-	roster *cluster.Roster
-}
+// NewRelay returns a relay, for a server with RelayPolicy.
+func NewRelay(roster *cluster.Roster) *Relay { return &Relay{roster: roster} }
+
+// Builders returns how many builders' connections it carries.
+func (r *Relay) Builders() int { return int(r.builders.Load()) }
 
 // Tunnel implements wire.RelayServer.
-func (r relay) Tunnel(tunnel wire.Relay_TunnelServer) error {
+func (r *Relay) Tunnel(tunnel wire.Relay_TunnelServer) error {
 	first, err := tunnel.Recv()
 	if err != nil {
 		return err
@@ -65,6 +69,10 @@ func (r relay) Tunnel(tunnel wire.Relay_TunnelServer) error {
 	}
 	conn, err := DialContext(tunnel.Context(), "tcp", member.Address)
 	if err == nil {
+		if Caller(tunnel.Context()).Role == trust.RoleBuilder {
+			r.builders.Add(1)
+			defer r.builders.Add(-1)
+		}
 		defer context.AfterFunc(tunnel.Context(), func() { _ = conn.Close() })() // even in the middle of a write
 		err = splice(conn, tunnel)
 	}

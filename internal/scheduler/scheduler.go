@@ -58,6 +58,7 @@ type scheduler struct {
 	config  *cluster.NodeConfig
 	roster  *cluster.Roster
 	door    *rpc.Gate
+	relay   *rpc.Relay
 	ledger  *ledger.Ledger
 	store   content.Store
 	caches  *cacheWatch
@@ -110,10 +111,10 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 	if err != nil {
 		return errors.Join(err, listener.Close())
 	}
-	s.door = door
+	s.door, s.relay = door, rpc.NewRelay(roster)
 	s.revocations()
 	s.ledger.Register(server)
-	rpc.RegisterRelay(server, roster)
+	wire.RegisterRelayServer(server, s.relay)
 	wire.RegisterCredentialsServer(server, credentials{s: s})
 	wire.RegisterSchedulerServer(server, s)
 	wire.RegisterDispatchServer(server, s)

@@ -49,8 +49,7 @@ func (s *scheduler) WatchLeader(request *wire.WatchLeaderRequest, stream wire.Sc
 
 // reach tells the ledger how well this scheduler is placed to lead.
 func (s *scheduler) reach() ledger.Reach {
-	direct, relayed := s.builders.count()
-	return ledger.Reach{Caches: s.caches.roundTrips(), Builders: direct, Relayed: relayed}
+	return ledger.Reach{Caches: s.caches.roundTrips(), Builders: s.builders.direct(), Relayed: s.relay.Builders()}
 }
 
 // Every builder keeps a WatchLeader call open at every scheduler. So a follower knows
@@ -72,18 +71,16 @@ func (c *builderCalls) add(builder string, relayed bool, change int) {
 	c.open[builder] = open
 }
 
-// count takes a builder with both kinds of call for a relayed one: its direct call has yet to time out.
-func (c *builderCalls) count() (direct, relayed int) {
+// direct counts the builders that use no relay. One that does may have a direct call that has yet to time out.
+func (c *builderCalls) direct() (count int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, open := range c.open {
-		if open.relayed > 0 {
-			relayed++
-		} else if open.all > 0 {
-			direct++
+		if open.all > 0 && open.relayed == 0 {
+			count++
 		}
 	}
-	return direct, relayed
+	return count
 }
 
 // departed returns the builders whose calls have all ended.

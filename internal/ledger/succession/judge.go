@@ -35,6 +35,7 @@ type Fitness struct {
 	Quorum   bool // it hears most voters
 	Caches   int  // the cache nodes that answer it
 	Builders int  // those that reach it with no relay
+	Relayed  int  // the builders that reach the leader through it
 	// Delay is the network's part of a round trip to most voters, plus that of one to two cache nodes.
 	Delay time.Duration
 }
@@ -47,10 +48,9 @@ type Peer struct {
 
 // A View is what one scheduler knows at a tick.
 type View struct {
-	Own     Fitness
-	Relayed int // the builders that reach it only through another scheduler
-	Caches  int // in the cluster
-	Peers   []Peer
+	Own    Fitness
+	Caches int // in the cluster
+	Peers  []Peer
 }
 
 // A Reason says what a leader lacks.
@@ -118,8 +118,8 @@ func (j *Judge) compare(view View, peer Fitness) Reason {
 		return NoCaches
 	case lacksCaches(peer, own, view.Caches), 2*peer.Builders < own.Builders:
 		return ""
-	case view.Relayed > own.Builders && 2*own.Builders < peer.Builders:
-		// Only a relay proves that a builder is alive. Schedulers notice one that has vanished at different times.
+	case peer.Relayed > own.Builders:
+		// Only relaying proves that a builder reaches the peer: an idle call outlives a cut by seconds.
 		return NoBuilders
 	case j.load == 0 && slower(own, peer):
 		return SlowLink
@@ -135,5 +135,5 @@ func lacksCaches(a, b Fitness, all int) bool {
 func slower(a, b Fitness) bool { return a.Delay >= slowDelay && a.Delay >= slowFactor*b.Delay }
 
 func bestFirst(a, b Peer) int {
-	return cmp.Or(cmp.Compare(b.Caches, a.Caches), cmp.Compare(b.Builders, a.Builders), cmp.Compare(a.Delay, b.Delay))
+	return cmp.Or(cmp.Compare(b.Caches, a.Caches), cmp.Compare(b.Relayed, a.Relayed), cmp.Compare(a.Delay, b.Delay))
 }

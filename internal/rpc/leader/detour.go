@@ -15,8 +15,10 @@ const (
 	silentReviews = 12
 	// connectReviews is how long a new connection to it has before another way is tried.
 	connectReviews = 4
-	// steadyReviews is how long the direct way must have worked again before the detours are closed.
+	// A detour closes as soon as the direct way answers again. If that last happened
+	// within flapReviews, it stays until the direct way has answered for steadyReviews.
 	steadyReviews = 50
+	flapReviews   = 600
 )
 
 // answers reports whether the scheduler has lately claimed the lead by this way.
@@ -53,18 +55,22 @@ func (l *Link) review() {
 		return
 	}
 	for _, c := range l.ways() {
-		if c.silent++; c.answers() {
+		c.silent, c.doubted = c.silent+1, max(c.doubted-1, 0)
+		if c.answers() {
 			c.steady++
 		} else {
 			c.steady = 0
 		}
 	}
 	l.detours = slices.DeleteFunc(l.detours, func(d *contact) bool {
-		needless := d.direct.steady >= steadyReviews || !d.answers() && !d.relay.names(d.direct)
-		if needless {
-			d.drop()
+		recovered := d.direct.steady >= steadyReviews || d.direct.answers() && !d.wary
+		if recovered {
+			d.direct.doubted = flapReviews
+		} else if d.answers() || d.relay.names(d.direct) {
+			return false
 		}
-		return needless
+		d.drop()
+		return true
 	})
 	for _, c := range l.contacts {
 		l.seek(c)
@@ -99,7 +105,7 @@ func (l *Link) seek(c *contact) {
 		l.view.lastErr = err
 		return
 	}
-	l.detours = append(l.detours, l.open(&contact{name: c.name, conn: conn, direct: c, relay: l.contacts[relay]}))
+	l.detours = append(l.detours, l.open(&contact{name: c.name, conn: conn, direct: c, relay: l.contacts[relay], wary: c.doubted > 0}))
 }
 
 // ways returns the direct contacts, and then the detours.

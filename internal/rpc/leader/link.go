@@ -53,8 +53,13 @@ type contact struct {
 	report
 
 	direct, relay *contact // of a detour: what it stands in for, and whom it goes through
-	// Reviews since its last standing; for which it has answered; for which others have named it in vain.
-	silent, steady, sought int
+	wary          bool     // of a detour: the direct way had failed before
+
+	// These count reviews.
+	silent  int // since its last standing
+	steady  int // for which it has answered
+	sought  int // for which others have named it in vain
+	doubted int // until its last failure is forgotten
 }
 
 // A report is the latest news of one scheduler: its standing, or why there is none.
