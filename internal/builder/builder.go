@@ -32,7 +32,7 @@ import (
 const cachePatience = 30 * time.Second
 
 type builder struct {
-	executor  execute.Config // Dir is the parent of each workshop's directory
+	executor  execute.Config // Dir is the parent of each runner's directory
 	news      chan struct{}  // the table may have a message to send
 	dismissed chan struct{}  // the leader has no further use for this process
 	monitor   health.Monitor
@@ -42,7 +42,7 @@ type builder struct {
 	mu          sync.Mutex
 	table       *leases.Table
 	jobs        map[leases.Name]*job
-	shop        *workshop          // nil only while the table has a problem
+	runner      *runner            // nil only while the table has a problem
 	excerpts    []*wire.LogExcerpt // that the leader has asked for, and not been sent
 	verdict     health.Verdict
 	rot         *rot // the latest that it has found
@@ -114,11 +114,11 @@ func newBuilder(config *cluster.NodeConfig, store content.Store, mark func() (co
 // run calls attend again whenever it returns, until ctx ends.
 func (b *builder) run(ctx context.Context, reachCache, attend func(context.Context) error) error {
 	syscall.Umask(sandbox.Umask)
-	shop, err := b.openFirstWorkshop(ctx)
+	r, err := b.openFirstRunner(ctx)
 	if err != nil {
 		return err
 	}
-	b.tasks.Go(func() { b.supervise(ctx, shop) })
+	b.tasks.Go(func() { b.supervise(ctx, r) })
 	b.tasks.Go(func() { b.probe(ctx, reachCache) })
 	b.tasks.Go(func() { b.judge(ctx) })
 	stayConnected(ctx, attend)

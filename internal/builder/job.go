@@ -43,18 +43,18 @@ func (b *builder) apply(effects leases.Effects) {
 		j.reupload <- false
 	}
 	for _, lease := range effects.Start {
-		shop := b.shop
-		ctx, interrupt := context.WithCancel(shop.ctx)
+		r := b.runner
+		ctx, interrupt := context.WithCancel(r.ctx)
 		j := &job{interrupt: interrupt, reupload: make(chan bool, 2)}
 		b.jobs[leases.NameOf(lease.GetName())] = j
-		shop.jobs.Go(func() { b.work(ctx, shop, j, lease) })
+		r.jobs.Go(func() { b.work(ctx, r, j, lease) })
 	}
 	for _, name := range effects.Stop {
 		b.jobs[name].interrupt()
 	}
 }
 
-func (b *builder) work(ctx context.Context, shop *workshop, j *job, lease *wire.Lease) {
+func (b *builder) work(ctx context.Context, r *runner, j *job, lease *wire.Lease) {
 	name := leases.NameOf(lease.GetName())
 	whileLeased := func(change func()) func() {
 		return func() {
@@ -65,7 +65,7 @@ func (b *builder) work(ctx context.Context, shop *workshop, j *job, lease *wire.
 			})
 		}
 	}
-	attempt, err := shop.Run(ctx, &step.Task{
+	attempt, err := r.Run(ctx, &step.Task{
 		ID: wire.ToDigest(lease.GetId()), Name: string(lease.GetStepName()), Command: step.EncodedCommand(lease.GetCommand()),
 		Image: wire.ToDigest(lease.GetImage()), Inputs: wire.ToMounts(lease.GetInputs()), Rerun: lease.GetRerun(), Nice: int(lease.GetNice()),
 		Generation: lease.GetGeneration(),
@@ -85,10 +85,10 @@ func (b *builder) work(ctx context.Context, shop *workshop, j *job, lease *wire.
 		b.noteRot(err)
 		report := reportOf(attempt, err, ctx.Err() != nil)
 		if fault := report.GetFault(); fault == nil {
-			shop.faults.Store(0)
+			r.faults.Store(0)
 		} else if fault.GetCause() == wire.Fault_CAUSE_BUILDER {
 			slog.Warn("handing back a step", "step", string(lease.GetStepName()), "error", err)
-			shop.suspect(err)
+			r.suspect(err)
 		}
 		whileLeased(func() { b.table.Finish(name, report) })()
 		if err != nil {
@@ -99,11 +99,11 @@ func (b *builder) work(ctx context.Context, shop *workshop, j *job, lease *wire.
 			if !again {
 				return
 			}
-		case <-shop.ctx.Done():
+		case <-r.ctx.Done():
 			return
 		}
 		// An abort that came too late to stop the step does not stop this either.
-		ctx = shop.ctx
+		ctx = r.ctx
 		pause(ctx, delay)
 		err = attempt.Store(ctx)
 	}

@@ -13,14 +13,14 @@ const maxPrefetches = 64
 // prefetch starts on the leader's advice, with b.mu held. ctx ends with the stream that brought it.
 func (b *builder) prefetch(ctx context.Context, prefetches []*wire.Prefetch) {
 	for _, prefetch := range prefetches {
-		shop := b.shop
-		if shop == nil || b.prefetching >= maxPrefetches {
+		r := b.runner
+		if r == nil || b.prefetching >= maxPrefetches {
 			b.table.Prefetched(prefetch.GetSerial())
 			continue
 		}
 		b.prefetching++
-		shop.jobs.Go(func() {
-			if err := shop.Prefetch(ctx, wire.ToMounts(prefetch.GetInputs())); err != nil {
+		r.jobs.Go(func() {
+			if err := r.Prefetch(ctx, wire.ToMounts(prefetch.GetInputs())); err != nil {
 				slog.Debug("a prefetch failed", "error", err) // a lease will meet the error itself
 			}
 			b.update(func() {

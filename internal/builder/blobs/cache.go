@@ -49,13 +49,13 @@ type entry struct {
 
 // A Cache is safe for concurrent use.
 type Cache struct {
-	dir     string
-	store   content.Store
-	budget  int64
-	guard   *guard.Guard
-	small   *memo.Table[[]byte]
-	shards  [shardCount]lazyDirectory
-	cradles [parallelFetches]lazyDirectory
+	dir      string
+	store    content.Store
+	budget   int64
+	guard    *guard.Guard
+	small    *memo.Table[[]byte]
+	shards   [shardCount]lazyDirectory
+	tempDirs [parallelFetches]lazyDirectory
 	// descriptors is /proc/self/fd, through which a file gets its first name.
 	descriptors *os.File
 	demand      demand

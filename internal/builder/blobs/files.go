@@ -50,11 +50,11 @@ func (k Key) mode() uint32 {
 // create leaves a whole file at path, or none. Until then the file has no name, so
 // nothing else can write to it, and the guard does not hear of these writes.
 func (c *Cache) create(path string, e *entry, fill func(io.Writer) error) error {
-	cradle, err := c.cradle(e)
+	tempDir, err := c.tempDir(e)
 	if err != nil {
 		return err
 	}
-	file, err := Open(cradle, unix.O_WRONLY|unix.O_TMPFILE, e.mode())
+	file, err := Open(tempDir, unix.O_WRONLY|unix.O_TMPFILE, e.mode())
 	if err != nil {
 		return err
 	}

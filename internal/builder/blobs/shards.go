@@ -60,9 +60,9 @@ func (c *Cache) makeShard(e *entry) error {
 	return err
 }
 
-// cradle returns where e's file is written, which the guard does not watch. Batches
+// tempDir returns where e's file is written, which the guard does not watch. Batches
 // have one each, so that they take inodes from different block groups.
-func (c *Cache) cradle(e *entry) (string, error) {
+func (c *Cache) tempDir(e *entry) (string, error) {
 	// The name chooses the block group, which should not be one that the last cache has just left.
-	return c.cradles[e.serial/batchFiles%parallelFetches].ensure(func() (string, error) { return os.MkdirTemp(c.dir, "cradle") })
+	return c.tempDirs[e.serial/batchFiles%parallelFetches].ensure(func() (string, error) { return os.MkdirTemp(c.dir, "tmp") })
 }

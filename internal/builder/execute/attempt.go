@@ -124,7 +124,7 @@ func (a *Attempt) collect(ctx context.Context, task *step.Task, inputs *trees.In
 	e := a.executor
 	source := outputs.Source{
 		Upper: a.stage.Upper, Lower: a.stage.Lower, Inputs: inputs,
-		Store: e.config.Store, Forest: e.forest, Blobs: e.blobs, Sealed: e.sealed, Sending: e.config.Sending,
+		Store: e.config.Store, Trees: e.trees, Blobs: e.blobs, Sealed: e.sealed, Sending: e.config.Sending,
 	}
 	if a.workspace != nil {
 		if a.result, err = outputs.CollectChanges(ctx, source); err != nil {
@@ -161,7 +161,7 @@ func validateInputs(mounts []content.Mount) error {
 }
 
 func (a *Attempt) prepare(ctx context.Context, task *step.Task, command *step.Command) (*trees.Inputs, error) {
-	inputs, err := a.executor.forest.Load(ctx, task.Inputs)
+	inputs, err := a.executor.trees.Load(ctx, task.Inputs)
 	if err != nil {
 		return nil, err
 	}
@@ -213,7 +213,7 @@ func (a *Attempt) spawn(ctx context.Context, task *step.Task, command *step.Comm
 	case exit.Ending == sandbox.LimitPassed:
 		return failure(step.LimitExceeded, exit, output)
 	}
-	switch err := checkRoom(e.config.Dir, e.appetite(exit, output, time.Since(a.Started))); {
+	switch err := checkRoom(e.config.Dir, e.mostWritten(exit, output, time.Since(a.Started))); {
 	case err != nil || exit.Success():
 		return err
 	case exit.Ending == sandbox.TimedOut:

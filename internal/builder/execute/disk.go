@@ -27,9 +27,9 @@ func CheckDisk(dir string) error { return checkRoom(dir, 0) }
 // maxBytesPerMicrosecond is more than a step can write.
 const maxBytesPerMicrosecond = 4 << 10
 
-// appetite is the most that a run may have needed and then deleted. With less room
+// mostWritten is the most that a run may have needed and then deleted. With less room
 // than that, the run may have met a full disk, and left no other sign of it.
-func (e *Executor) appetite(exit sandbox.Exit, output *log, ran time.Duration) int64 {
+func (e *Executor) mostWritten(exit sandbox.Exit, output *log, ran time.Duration) int64 {
 	if exit.Success() {
 		return 0
 	}

@@ -26,9 +26,9 @@ import (
 // directories take a block each: 10 GiB allows 650,000 entries.
 const bytesPerLayerEntry = 16 << 10
 
-// stockShare bounds the copies that wait for later steps to a part of the cache's budget.
+// copiesShare bounds the copies that wait for later steps to a part of the cache's budget.
 // A step's copies count towards its limit on disk, so they must be small beside that too.
-const stockShare = 8
+const copiesShare = 8
 
 // ErrImageChanged reports a run that may have seen another image than its identity names.
 var ErrImageChanged = errors.New("the system image changed")
@@ -55,7 +55,7 @@ type Executor struct {
 	sealed   *seal.Memory
 	verdicts *memo.Table[bool] // whether an input holds the path of a mount
 	system   []string
-	forest   *trees.Forest
+	trees    *trees.Cache
 	blobs    *blobs.Cache
 	stager   *staging.Stager
 	sandbox  *sandbox.Sandbox
@@ -91,9 +91,9 @@ func Open(config Config) (*Executor, error) {
 		return nil, SandboxError{err}
 	}
 	e := &Executor{
-		config: config, forest: trees.NewForest(config.Store), blobs: cache, sandbox: box, guard: g,
+		config: config, trees: trees.NewCache(config.Store), blobs: cache, sandbox: box, guard: g,
 		sealed: seal.NewMemory(), system: system, verdicts: memo.New(verdictMemoryBytes, func(bool) int64 { return verdictBytes }),
-		stager: staging.New(config.Dir, cache, g, config.CacheBytes/bytesPerLayerEntry, min(config.CacheBytes, box.Limits().DiskBytes)/stockShare),
+		stager: staging.New(config.Dir, cache, g, config.CacheBytes/bytesPerLayerEntry, min(config.CacheBytes, box.Limits().DiskBytes)/copiesShare),
 	}
 	if err := e.probeOpens(); err != nil {
 		return nil, errors.Join(err, e.Close())
@@ -113,7 +113,7 @@ func (e *Executor) Prefetch(ctx context.Context, mounts []content.Mount) error {
 	if err := validateInputs(mounts); err != nil {
 		return err
 	}
-	inputs, err := e.forest.Load(ctx, mounts)
+	inputs, err := e.trees.Load(ctx, mounts)
 	if err != nil || inputs.Root.Bytes > e.config.CacheBytes/2 { // it would push out more than it saves
 		return err
 	}
@@ -151,7 +151,7 @@ func (e *Executor) TestDisk() error {
 
 // TestSandbox checks that a step can be staged and run.
 func (e *Executor) TestSandbox(ctx context.Context) error {
-	inputs, err := e.forest.Load(ctx, nil)
+	inputs, err := e.trees.Load(ctx, nil)
 	if err != nil {
 		return err
 	}

@@ -10,7 +10,7 @@ import (
 
 // Identify returns the identity that a task's command, inputs and image come to.
 func (e *Executor) Identify(ctx context.Context, task *step.Task) (step.ID, error) {
-	inputs, err := e.forest.Load(ctx, task.Inputs)
+	inputs, err := e.trees.Load(ctx, task.Inputs)
 	if err != nil {
 		return step.ID{}, err
 	}

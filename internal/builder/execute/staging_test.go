@@ -146,7 +146,7 @@ func TestNothingOfAStepStaysInReusedDirectories(t *testing.T) {
 	const look = `find . -printf '%p %y %m %Ts\n' | sort >/tmp/seen; lsattr -d . a a/b >>/tmp/seen 2>&1 || true; mv /tmp/seen a/b/out`
 	for _, inputs := range [][]content.Mount{r.mounts(files{"in/x": "x"}), {r.mount("a", numbered("d", 20, 5))}} {
 		want := r.output(shell(look, "a/b/out"), inputs...)
-		for i := range 60 { // more than the berths that take turns
+		for i := range 60 { // more than the work directories that take turns
 			mess := []string{"chmod 700 . a/b", "chattr +d . a a/b || true", "mkdir -p x/y; ln -s /tmp x/y/z", "touch . a a/left"}[i%4]
 			r.output(shell(mess+"; : >a/b/out", "a/b/out"), inputs...)
 		}

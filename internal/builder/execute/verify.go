@@ -14,7 +14,7 @@ import (
 // probeOpens has the kernel open an input, by running one that is no program.
 func (e *Executor) probeOpens() error {
 	ctx := context.Background()
-	inputs, err := e.forest.Load(ctx, []content.Mount{{Path: "probe", Node: content.File(content.Empty, true)}})
+	inputs, err := e.trees.Load(ctx, []content.Mount{{Path: "probe", Node: content.File(content.Empty, true)}})
 	if err != nil {
 		return err
 	}

@@ -20,7 +20,7 @@ type Source struct {
 	Lower   *trees.Tree // what showed through Upper: the inputs, unless they were copied into it
 	Inputs  *trees.Inputs
 	Store   content.Store
-	Forest  *trees.Forest   // learns the directories that the step made
+	Trees   *trees.Cache    // learns the directories that the step made
 	Blobs   *blobs.Cache    // gives the inputs that are recipe files
 	Sealed  *seal.Memory    // of earlier steps' recipes
 	Sending func(bytes int) // if set, hears of what an upload reads from the step's files

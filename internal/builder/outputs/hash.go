@@ -189,5 +189,5 @@ func (c *collector) join(p *place, entries []content.Entry, subtrees map[content
 		return nil, step.Fail(step.LimitExceeded, "listing the directory %q takes more than %d MiB", p.path, content.MaxDirectoryBytes>>20)
 	}
 	c.result.Bundle.Add(directory.Blob())
-	return c.Forest.Join(directory, func(ref content.Ref) (*trees.Tree, error) { return subtrees[ref], nil })
+	return c.Trees.Join(directory, func(ref content.Ref) (*trees.Tree, error) { return subtrees[ref], nil })
 }

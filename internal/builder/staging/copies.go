@@ -12,23 +12,23 @@ import (
 	"github.com/quarrylabs/quarry/internal/content"
 )
 
-// A replica is how one copy of an input looked when the builder last touched it.
-type replica struct {
+// A snapshot is how one copy of an input looked when the builder last touched it.
+type snapshot struct {
 	mark  mark
 	sum   blobs.Checksum // of a file
-	below []replica      // parallel to the entries of a directory
+	below []snapshot     // parallel to the entries of a directory
 }
 
-// copy turns the berth's upper directory into the step's own copy of the inputs.
+// copy turns the work directory's upper directory into the step's own copy of the inputs.
 func (st *Stage) copy(ctx context.Context, inputs *trees.Tree) error {
-	b := st.berth
-	originals, err := st.stager.blobs.AcquireOriginals(ctx, appendFiles(nil, patch(inputs, []*trees.Tree{b.stock})))
+	b := st.workDir
+	originals, err := st.stager.blobs.AcquireOriginals(ctx, appendFiles(nil, patch(inputs, []*trees.Tree{b.copies})))
 	if err != nil {
 		return err
 	}
 	defer originals.Release()
-	if b.replica, err = (copier{b, originals}).reshape(b.upper(), b.stock, b.replica.below, inputs); err == nil {
-		b.stock = inputs
+	if b.snapshot, err = (copier{b, originals}).reshape(b.upper(), b.copies, b.snapshot.below, inputs); err == nil {
+		b.copies = inputs
 	}
 	return err
 }
@@ -37,59 +37,59 @@ func (st *Stage) copy(ctx context.Context, inputs *trees.Tree) error {
 // what is no longer wanted, since freeing and taking inodes costs several times as much.
 // It renames only within a directory, which takes no lock of the whole file system.
 type copier struct {
-	berth     *berth
+	workDir   *workDir
 	originals *blobs.Originals
 }
 
 const unpaired = -1
 
-func (c copier) reshape(dir string, have *trees.Tree, replicas []replica, want *trees.Tree) (replica, error) {
+func (c copier) reshape(dir string, have *trees.Tree, snapshots []snapshot, want *trees.Tree) (snapshot, error) {
 	sources, surplus := pair(have, want)
 	for _, i := range surplus {
-		if err := c.berth.remove(dir+"/"+have.Entries[i].Name, have.Children[i] != nil); err != nil {
-			return replica{}, err
+		if err := c.workDir.remove(dir+"/"+have.Entries[i].Name, have.Children[i] != nil); err != nil {
+			return snapshot{}, err
 		}
 	}
-	below := make([]replica, len(want.Entries))
+	below := make([]snapshot, len(want.Entries))
 	for i, from := range sources {
 		var err error
 		switch entry := &want.Entries[i]; {
 		case from == unpaired:
 			below[i], err = c.create(dir+"/"+entry.Name, entry.Node, want.Children[i])
 		case have.Entries[from] == *entry:
-			below[i] = replicas[from]
+			below[i] = snapshots[from]
 		default:
 			path := dir + "/" + entry.Name
 			if old := have.Entries[from].Name; old != entry.Name {
 				err = rename(dir+"/"+old, path)
 			}
 			if err == nil && entry.Kind == content.KindDirectory {
-				below[i], err = c.reshape(path, have.Children[from], replicas[from].below, want.Children[i])
+				below[i], err = c.reshape(path, have.Children[from], snapshots[from].below, want.Children[i])
 			} else if err == nil {
 				below[i], err = writeCopy(c.originals.Overwrite, entry.Node, path)
 			}
 		}
 		if err != nil {
-			return replica{}, err
+			return snapshot{}, err
 		}
 	}
 	return finish(dir, below, nil)
 }
 
-func (c copier) create(path string, node content.Node, tree *trees.Tree) (replica, error) {
+func (c copier) create(path string, node content.Node, tree *trees.Tree) (snapshot, error) {
 	switch node.Kind {
 	case content.KindFile:
 		return writeCopy(c.originals.Copy, node, path)
 	case content.KindLink:
 		return finish(path, nil, os.Symlink(node.Target, path))
 	}
-	if err := c.berth.makeDirectory(path); err != nil {
-		return replica{}, err
+	if err := c.workDir.makeDirectory(path); err != nil {
+		return snapshot{}, err
 	}
 	return c.reshape(path, trees.Empty, nil, tree)
 }
 
-func writeCopy(write func(blobs.Key, string) (blobs.Checksum, error), node content.Node, path string) (replica, error) {
+func writeCopy(write func(blobs.Key, string) (blobs.Checksum, error), node content.Node, path string) (snapshot, error) {
 	sum, err := write(blobs.KeyOf(node), path)
 	r, err := finish(path, nil, err)
 	r.sum = sum
@@ -97,13 +97,13 @@ func writeCopy(write func(blobs.Key, string) (blobs.Checksum, error), node conte
 }
 
 // finish gives a copy the fixed times and notes how it looks, unless making it has failed.
-func finish(path string, below []replica, failure error) (replica, error) {
+func finish(path string, below []snapshot, failure error) (snapshot, error) {
 	if failure != nil {
-		return replica{}, failure
+		return snapshot{}, failure
 	}
 	stamping := blobs.Stamp(path)
 	m, err := markOf(path)
-	return replica{mark: m, below: below}, errors.Join(stamping, err)
+	return snapshot{mark: m, below: below}, errors.Join(stamping, err)
 }
 
 // pair chooses, for each wanted entry, the present one to make it from: that of its

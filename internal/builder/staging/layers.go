@@ -31,12 +31,12 @@ type layer struct {
 	err    error     // read after ready
 
 	// Guarded by Stager.mu.
-	users   int
-	idle    *list.Element
-	built   bool
-	retired bool
-	debt    int64                // delta entries written on top of it since it last had a successor
-	debtors map[content.Ref]bool // the trees that those deltas were for
+	users      int
+	idle       *list.Element
+	built      bool
+	retired    bool
+	deltaCost  int64                // delta entries written on top of it since it last had a successor
+	deltaTrees map[content.Ref]bool // the trees that those deltas were for
 }
 
 func (l *layer) contents() []change {
@@ -91,20 +91,20 @@ func (s *Stager) approximate(tree *trees.Tree, bottom bool) *layer {
 		return nil
 	}
 	if base.built && s.exact[tree.Ref] == nil {
-		if bottom && base.debtors[tree.Ref] { // a delta that is wanted twice is kept
+		if bottom && base.deltaTrees[tree.Ref] { // a delta that is wanted twice is kept
 			return s.build(tree, base, changes)
 		}
 		// Once deltas have cost as much as a new base would, pay for that instead.
-		if base.debt+changes > tree.Weight {
-			base.debt, base.debtors = 0, nil
+		if base.deltaCost+changes > tree.Weight {
+			base.deltaCost, base.deltaTrees = 0, nil
 			s.build(tree, nil, tree.Weight)
 			return base
 		}
 	}
-	if base.debt += changes; base.debtors == nil {
-		base.debtors = map[content.Ref]bool{}
+	if base.deltaCost += changes; base.deltaTrees == nil {
+		base.deltaTrees = map[content.Ref]bool{}
 	}
-	base.debtors[tree.Ref] = true
+	base.deltaTrees[tree.Ref] = true
 	return base
 }
 

@@ -6,9 +6,9 @@
 // and the wanted tree, with whiteouts. So a bad guess costs time, and nothing else.
 //
 // A few small inputs are copied instead, and the step gets no overlay. So are inputs
-// of middling size that resemble those of earlier steps: their copies stay, as a
-// stock, and the next such step pays only for the difference (stocks.go, copies.go).
-// A stock serves again only if the step left every copy untouched (survey.go).
+// of middling size that resemble those of earlier steps: their copies stay in
+// a pool, and the next such step pays only for the difference (copypool.go, copies.go).
+// They serve again only if the step left every one untouched (scan.go).
 //
 // After a run, what it may have read is compared with checksums (verify.go).
 //
@@ -56,19 +56,19 @@ type Stager struct {
 	cancel     context.CancelFunc
 	background sync.WaitGroup
 	serial     atomic.Uint64
-	stocks     stocks
+	pool       copyPool
 
-	mu      sync.Mutex
-	exact   map[content.Ref]*layer
-	patched map[content.Ref]*layer // those with a base
-	similar map[uint64][]*layer    // by each value of their sketches, oldest first
-	idle    list.List              // least recently used first
-	entries int64
-	berths  []*berth // free, longest unused first
+	mu       sync.Mutex
+	exact    map[content.Ref]*layer
+	patched  map[content.Ref]*layer // those with a base
+	similar  map[uint64][]*layer    // by each value of their sketches, oldest first
+	idle     list.List              // least recently used first
+	entries  int64
+	workDirs []*workDir // free, longest unused first
 }
 
-// New returns a Stager that works in dir, and keeps layers of maxEntries and stocks of stockBytes in all.
-func New(dir string, cache *blobs.Cache, g *guard.Guard, maxEntries, stockBytes int64) *Stager {
+// New returns a Stager that works in dir, and keeps layers of maxEntries and copies of copyBytes in all.
+func New(dir string, cache *blobs.Cache, g *guard.Guard, maxEntries, copyBytes int64) *Stager {
 	s := &Stager{
 		dir: dir, blobs: cache, guard: g, maxEntries: maxEntries,
 		exact: map[content.Ref]*layer{}, patched: map[content.Ref]*layer{}, similar: map[uint64][]*layer{},
@@ -77,7 +77,7 @@ func New(dir string, cache *blobs.Cache, g *guard.Guard, maxEntries, stockBytes 
 	blobs.SpreadChildren(dir)
 	s.exactTimes = canKeepCopies(s.newPath("p"))
 	if s.visits = expectVisits(dir); s.exactTimes && s.visits.visible {
-		s.stocks.budget = stockBytes
+		s.pool.budget = copyBytes
 	}
 	return s
 }
@@ -101,12 +101,12 @@ type Stage struct {
 	Mounts      sandbox.Mounts // of the directories: Release waits for them
 
 	stager   *Stager
-	berth    *berth
+	workDir  *workDir
 	cached   []*layer  // top first
 	delta    *linkTree // nil if the cached layers show the inputs exactly
 	began    time.Time
 	coverage guard.Coverage // when it began
-	found    *findings      // set once the run's processes have ended
+	found    *scanResult    // set once the run's processes have ended
 }
 
 // errBadGuess reports that a layer failed over files that the step may not need.
@@ -115,17 +115,17 @@ var errBadGuess = errors.New("a similar layer could not be built")
 // Stage prepares inputs, and creates the directories that parents names, which
 // come after their own parents. A *content.MissingError lists all missing files.
 func (s *Stager) Stage(ctx context.Context, inputs *trees.Inputs, parents []string) (*Stage, error) {
-	stocked, lasting := s.stocks.take(inputs.Root)
-	if stocked != nil {
-		exposed, err := s.conceal(stocked)
-		stage := s.newStage(stocked, lasting)
-		if err == nil && time.Since(stocked.verified) > trustedIdle {
-			err = s.verifyCopies(stocked)
+	kept, lasting := s.pool.take(inputs.Root)
+	if kept != nil {
+		exposed, err := s.conceal(kept)
+		stage := s.newStage(kept, lasting)
+		if err == nil && time.Since(kept.verified) > trustedIdle {
+			err = s.verifyCopies(kept)
 		}
-		if err == nil && (!exposed || stocked.survey().isEmpty()) && stage.copy(ctx, inputs.Root) == nil && stage.makeParents(parents) == nil {
+		if err == nil && (!exposed || kept.scan().isEmpty()) && stage.copy(ctx, inputs.Root) == nil && stage.makeParents(parents) == nil {
 			return stage, nil
 		}
-		stage.Release() // a fault that is not the stock's will recur below
+		stage.Release() // a fault that is not the kept copies' will recur below
 	}
 	return s.stageAnew(ctx, inputs, parents, lasting, lasting || s.shouldCopy(inputs.Root))
 }
@@ -137,7 +137,7 @@ func (s *Stager) StageBelow(ctx context.Context, inputs *trees.Inputs, parents [
 
 func (s *Stager) stageAnew(ctx context.Context, inputs *trees.Inputs, parents []string, lasting, copies bool) (*Stage, error) {
 	for exactly := false; ; exactly = true {
-		b, err := s.takeBerth()
+		b, err := s.takeWorkDir()
 		if err == nil && copies {
 			_, err = s.conceal(b)
 		}
@@ -163,10 +163,10 @@ func (s *Stager) stageAnew(ctx context.Context, inputs *trees.Inputs, parents []
 	}
 }
 
-func (s *Stager) newStage(b *berth, lasting bool) *Stage {
+func (s *Stager) newStage(b *workDir, lasting bool) *Stage {
 	return &Stage{
 		Upper: b.upper(), Work: b.work(), Lower: trees.Empty, Lasting: lasting,
-		stager: s, berth: b, began: time.Now(), coverage: s.guard.Coverage(),
+		stager: s, workDir: b, began: time.Now(), coverage: s.guard.Coverage(),
 	}
 }
 
@@ -193,13 +193,13 @@ func (st *Stage) stack(ctx context.Context, inputs *trees.Inputs, exactly bool) 
 		}
 		st.cached, stack = slices.Insert(st.cached, 0, l), slices.Insert(stack, 0, l.tree)
 	}
-	if err := st.berth.prepareForLayers(); err != nil {
+	if err := st.workDir.prepareForLayers(); err != nil {
 		return err
 	}
 	var missing blobs.Missing
 	if changes := patch(st.Lower, stack); len(changes) > 0 {
-		st.Layers = append(st.Layers, st.berth.delta())
-		if st.delta, err = s.writeLinks(ctx, st.berth.delta(), changes, st.berth.makeDirectory); missing.Absorb(err) != nil {
+		st.Layers = append(st.Layers, st.workDir.delta())
+		if st.delta, err = s.writeLinks(ctx, st.workDir.delta(), changes, st.workDir.makeDirectory); missing.Absorb(err) != nil {
 			return err
 		}
 	}
@@ -223,7 +223,7 @@ func (st *Stage) makeParents(parents []string) error {
 	dirs := []string{st.Upper}
 	for _, parent := range parents {
 		dir := st.Upper + "/" + parent
-		if err := st.berth.makeDirectory(dir); err != nil && !errors.Is(err, fs.ErrExist) {
+		if err := st.workDir.makeDirectory(dir); err != nil && !errors.Is(err, fs.ErrExist) {
 			return err
 		}
 		dirs = append(dirs, dir)
@@ -244,14 +244,14 @@ func (st *Stage) Release() {
 		s.release(l)
 	}
 	st.delta.release()
-	if st.found == nil || st.berth.restore(st.found) != nil {
+	if st.found == nil || st.workDir.restore(st.found) != nil {
 		if st.Lasting {
-			s.stocks.regret(st.berth.stock)
+			s.pool.noteWaste(st.workDir.copies)
 		}
-		s.returnBerth(st.berth, st.Lower != trees.Empty)
+		s.returnWorkDir(st.workDir, st.Lower != trees.Empty)
 		return
 	}
-	for _, evicted := range s.stocks.add(st.berth) {
-		s.returnBerth(evicted, false)
+	for _, evicted := range s.pool.add(st.workDir) {
+		s.returnWorkDir(evicted, false)
 	}
 }

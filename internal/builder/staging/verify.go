@@ -27,13 +27,13 @@ const inlineBytes = 128 << 10
 // must be called. It gives guard.ErrDamaged or ErrCopyChanged if the run may have seen anything but its inputs.
 func (st *Stage) Verify(readable func() []blobs.Key) (wait func() error) {
 	ended, done := time.Now(), make(chan error, 1)
-	switch copies := st.berth.stock; {
+	switch copies := st.workDir.copies; {
 	case len(st.Layers) > 0:
 		go func() { done <- st.verifyLayers(ended, readable) }()
 	case room(copies) > inlineBytes:
-		go func() { done <- st.stager.verifyCopies(st.berth) }()
+		go func() { done <- st.stager.verifyCopies(st.workDir) }()
 	default:
-		done <- st.stager.verifyCopies(st.berth)
+		done <- st.stager.verifyCopies(st.workDir)
 	}
 	return func() error {
 		found := <-done
@@ -135,9 +135,9 @@ func inspect(dir string, changes []change) error {
 }
 
 // verifyCopies reads the copies that no step has touched. The others are the step's own files.
-func (s *Stager) verifyCopies(b *berth) error {
+func (s *Stager) verifyCopies(b *workDir) error {
 	began := time.Now()
-	wrong, err := findWrongCopy(unix.AT_FDCWD, b.upper(), b.stock, &b.replica)
+	wrong, err := findWrongCopy(unix.AT_FDCWD, b.upper(), b.copies, &b.snapshot)
 	switch {
 	case err != nil:
 		return err
@@ -151,7 +151,7 @@ func (s *Stager) verifyCopies(b *berth) error {
 }
 
 // findWrongCopy returns the path of a copy that has other bytes and its old mark. It follows no link.
-func findWrongCopy(parent int, name string, tree *trees.Tree, r *replica) (string, error) {
+func findWrongCopy(parent int, name string, tree *trees.Tree, r *snapshot) (string, error) {
 	if tree.Files == 0 {
 		return "", nil
 	}
@@ -188,7 +188,7 @@ func compareCopy(dir int, entry *content.Entry, sum blobs.Checksum) error {
 }
 
 // unlessTouched drops an error that the step may have caused.
-func unlessTouched(dir int, name string, r *replica, err error) error {
+func unlessTouched(dir int, name string, r *snapshot, err error) error {
 	if err == nil || errors.Is(err, unix.EACCES) {
 		return nil
 	}

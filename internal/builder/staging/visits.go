@@ -2,7 +2,7 @@ package staging
 
 // Another program's change to a copy looks like the step's own doing. It takes going through
 // the Stager's directory, which the builder itself never lists. So such a change counts only if
-// that access time has moved, and a berth that a visitor may have seen gets a new name before its next step.
+// that access time has moved, and a work directory that a visitor may have seen gets a new name before its next step.
 
 import (
 	"errors"
@@ -46,7 +46,7 @@ func (v *visits) count() uint64 {
 }
 
 // conceal renames b if a visitor may know its name, and reports whether one may have been inside.
-func (s *Stager) conceal(b *berth) (exposed bool, err error) {
+func (s *Stager) conceal(b *workDir) (exposed bool, err error) {
 	seen := s.visits.count()
 	if b.visits == seen {
 		return false, nil
@@ -59,6 +59,6 @@ func (s *Stager) conceal(b *berth) (exposed bool, err error) {
 }
 
 func (st *Stage) changedDuringVisit() bool {
-	b := st.berth
-	return len(b.stock.Entries) > 0 && b.visits != st.stager.visits.count() && b.survey().spoiled
+	b := st.workDir
+	return len(b.copies.Entries) > 0 && b.visits != st.stager.visits.count() && b.scan().spoiled
 }

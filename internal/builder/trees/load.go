@@ -11,10 +11,10 @@ import (
 
 // A load gathers directories from the top down, then joins them from the bottom up.
 type load struct {
-	forest  *Forest
+	cache   *Cache
 	trees   map[content.Ref]*Tree
 	loose   map[content.Ref]*content.Directory // asked for, and not yet joined; nil if missing
-	owned   []content.Ref                      // its keys in forest.fetching
+	owned   []content.Ref                      // its keys in cache.fetching
 	bytes   int64
 	missing []content.Ref
 }
@@ -22,20 +22,20 @@ type load struct {
 // maxLoadBytes bounds the encoded directories that one load holds.
 const maxLoadBytes = 512 << 20
 
-func (f *Forest) newLoad() *load {
-	return &load{forest: f, trees: map[content.Ref]*Tree{content.Empty: Empty}, loose: map[content.Ref]*content.Directory{}}
+func (c *Cache) newLoad() *load {
+	return &load{cache: c, trees: map[content.Ref]*Tree{content.Empty: Empty}, loose: map[content.Ref]*content.Directory{}}
 }
 
 // end withdraws the load's fetches. Until then other loads share them, since a
-// directory enters the forest only once all below it has arrived.
+// directory enters the cache only once all below it has arrived.
 func (l *load) end() {
 	if len(l.owned) == 0 {
 		return
 	}
-	l.forest.mu.Lock()
-	defer l.forest.mu.Unlock()
+	l.cache.mu.Lock()
+	defer l.cache.mu.Unlock()
 	for _, ref := range l.owned {
-		delete(l.forest.fetching, ref)
+		delete(l.cache.fetching, ref)
 	}
 }
 
@@ -64,7 +64,7 @@ func (l *load) gather(ctx context.Context, level []content.Ref) error {
 	return nil
 }
 
-// fetchLevel returns those directories of level that are new to the load and the forest.
+// fetchLevel returns those directories of level that are new to the load and the cache.
 func (l *load) fetchLevel(ctx context.Context, level []content.Ref) ([]*content.Directory, error) {
 	own := &fetch{done: make(chan struct{}), directories: map[content.Ref]*content.Directory{}}
 	mine, shared := l.claim(level, own)
@@ -100,23 +100,23 @@ func (l *load) fetchLevel(ctx context.Context, level []content.Ref) ([]*content.
 }
 
 func (l *load) claim(level []content.Ref, own *fetch) (mine []content.Ref, shared map[content.Ref]*fetch) {
-	f := l.forest
+	c := l.cache
 	shared = map[content.Ref]*fetch{}
-	f.mu.Lock()
-	defer f.mu.Unlock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	for _, ref := range level {
 		if _, asked := l.loose[ref]; asked || l.trees[ref] != nil {
 			continue
 		}
-		if tree := f.find(ref); tree != nil {
+		if tree := c.find(ref); tree != nil {
 			l.trees[ref] = tree
 			continue
 		}
 		l.loose[ref] = nil
-		if other := f.fetching[ref]; other != nil {
+		if other := c.fetching[ref]; other != nil {
 			shared[ref] = other
 		} else {
-			f.fetching[ref] = own
+			c.fetching[ref] = own
 			mine = append(mine, ref)
 		}
 	}
@@ -134,7 +134,7 @@ func (l *load) fetch(ctx context.Context, refs []content.Ref, into map[content.R
 		}
 	}
 	var mu sync.Mutex
-	err := l.forest.store.Fetch(ctx, refs, func(ref content.Ref, data []byte) error {
+	err := l.cache.store.Fetch(ctx, refs, func(ref content.Ref, data []byte) error {
 		directory, err := content.DecodeDirectory(data)
 		if err != nil {
 			return step.Fail(step.InvalidRecipe, "the input directory %s: %v", ref.Digest, err)
@@ -161,7 +161,7 @@ func (l *load) tree(ref content.Ref, depth int) (*Tree, error) {
 	if depth > MaxPathBytes/2 {
 		return nil, errTooLarge()
 	}
-	tree, err := l.forest.Join(l.loose[ref], func(child content.Ref) (*Tree, error) { return l.tree(child, depth+1) })
+	tree, err := l.cache.Join(l.loose[ref], func(child content.Ref) (*Tree, error) { return l.tree(child, depth+1) })
 	l.trees[ref] = tree
 	return tree, err
 }

@@ -46,7 +46,7 @@ func canKeepCopies(dir string) bool {
 		return false
 	}
 	const tries = 32
-	var last replica
+	var last snapshot
 	for range tries {
 		next, err := finish(dir, nil, nil)
 		if err != nil || next.mark == last.mark {
@@ -57,29 +57,29 @@ func canKeepCopies(dir string) bool {
 	return true
 }
 
-// findings is how a berth's upper directory differs from its stock.
-type findings struct {
+// A scanResult is how a work directory's upper directory differs from its copies.
+type scanResult struct {
 	spoiled bool      // a copy has changed or gone, and the rest is incomplete
 	worn    bool      // a directory has another mode or size
 	touched []touched // directories
 }
 
 type touched struct {
-	dir     string
-	replica *replica
-	added   []fs.DirEntry
+	dir      string
+	snapshot *snapshot
+	added    []fs.DirEntry
 }
 
-func (f *findings) isEmpty() bool { return !f.spoiled && len(f.touched) == 0 }
+func (f *scanResult) isEmpty() bool { return !f.spoiled && len(f.touched) == 0 }
 
-// survey follows no link, provided that no process of a step is left.
-func (b *berth) survey() *findings {
-	f := new(findings)
-	f.spoiled = !f.examine(b.upper(), b.stock, &b.replica)
+// scan follows no link, provided that no process of a step is left.
+func (b *workDir) scan() *scanResult {
+	f := new(scanResult)
+	f.spoiled = !f.examine(b.upper(), b.copies, &b.snapshot)
 	return f
 }
 
-func (f *findings) examine(dir string, tree *trees.Tree, r *replica) (intact bool) {
+func (f *scanResult) examine(dir string, tree *trees.Tree, r *snapshot) (intact bool) {
 	fd, err := unix.Open(dir, unix.O_PATH|unix.O_DIRECTORY|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return false
@@ -94,7 +94,7 @@ func (f *findings) examine(dir string, tree *trees.Tree, r *replica) (intact boo
 		if err != nil {
 			return false
 		}
-		t := touched{dir: dir, replica: r}
+		t := touched{dir: dir, snapshot: r}
 		for _, entry := range entries {
 			if _, _, isInput := tree.Child(entry.Name()); !isInput {
 				t.added = append(t.added, entry)
@@ -120,7 +120,7 @@ func (f *findings) examine(dir string, tree *trees.Tree, r *replica) (intact boo
 // Written serves as sandbox.Spec.Written. Without a call of it, no copy is kept.
 func (st *Stage) Written() (paths []string) {
 	if st.Lasting {
-		st.found = st.berth.survey()
+		st.found = st.workDir.scan()
 	}
 	if st.found == nil || st.found.spoiled || st.found.worn {
 		st.found = nil
@@ -136,17 +136,17 @@ func (st *Stage) Written() (paths []string) {
 
 // IsCopy reports whether an output is a copy that a later step may get, and that must therefore gain no other link.
 func (st *Stage) IsCopy(file blobs.Written) bool {
-	return st.found != nil && st.berth.stock.Find(strings.TrimPrefix(file.Path, st.Upper+"/")).Kind != 0
+	return st.found != nil && st.workDir.copies.Find(strings.TrimPrefix(file.Path, st.Upper+"/")).Kind != 0
 }
 
-// restore leaves the upper directory with its stock and nothing else.
-func (b *berth) restore(f *findings) error {
+// restore leaves the upper directory with its copies and nothing else.
+func (b *workDir) restore(f *scanResult) error {
 	for _, t := range f.touched {
 		err := b.resetSettings(t.dir)
 		for _, entry := range t.added {
 			err = errors.Join(err, b.remove(t.dir+"/"+entry.Name(), entry.IsDir()))
 		}
-		if *t.replica, err = finish(t.dir, t.replica.below, err); err != nil {
+		if *t.snapshot, err = finish(t.dir, t.snapshot.below, err); err != nil {
 			return err
 		}
 	}

@@ -13,8 +13,8 @@ import (
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
-// stock runs steps on inputs until one is given the last one's copies, and returns the directory of those.
-func (r *rig) stock(inputs ...content.Mount) string {
+// keepCopies runs steps on inputs until one is given the last one's copies, and returns the directory of those.
+func (r *rig) keepCopies(inputs ...content.Mount) string {
 	r.Helper()
 	last := ""
 	for range 20 {
@@ -41,7 +41,7 @@ func TestNothingOfAStepStaysInItsCopies(t *testing.T) {
 	r := newRig(t, 1<<30)
 	inputs := r.mounts(headers())
 	look := shell(`exec >/tmp/seen; find . -printf '%p %y %m %s %n %Ts %As %l\n'; cat d*/*; lsattr -aR . 2>&1 || true; mv /tmp/seen o/out`, "o/out")
-	r.stock(inputs...)
+	r.keepCopies(inputs...)
 	want := r.output(look, inputs...)
 	for _, mess := range []string{
 		"cat d*/* link/* >/dev/null; ls -R",
@@ -58,7 +58,7 @@ func TestNothingOfAStepStaysInItsCopies(t *testing.T) {
 		"cd hollow; seq -f %0200g 40 | xargs touch; rm 0*; cd ..",
 	} {
 		r.output(shell(mess+"; : >out", "out"), inputs...)
-		r.stock(inputs...) // overlays may come between
+		r.keepCopies(inputs...) // overlays may come between
 		if got := r.output(look, inputs...); got != want {
 			t.Fatalf("after %q a step saw\n%swant\n%s", mess, r.bytes(got.Ref), r.bytes(want.Ref))
 		}
@@ -67,9 +67,9 @@ func TestNothingOfAStepStaysInItsCopies(t *testing.T) {
 
 func TestCopiesAreReshapedExactly(t *testing.T) {
 	r := newRig(t, 1<<30)
-	r.stock(r.mounts(headers())...)
+	r.keepCopies(r.mounts(headers())...)
 	var group sync.WaitGroup
-	for seed := range uint64(3) { // they take each other's stocks
+	for seed := range uint64(3) { // they take each other's copies
 		random, tree := rand.New(rand.NewPCG(seed, 0)), headers()
 		var tasks []*step.Task
 		var wanted []content.Node
@@ -94,7 +94,7 @@ func TestCopiesAreReshapedExactly(t *testing.T) {
 func TestAKeptCopyNeverEntersTheCache(t *testing.T) {
 	r := newRig(t, 1<<30)
 	inputs := r.mounts(files{"d/in": "good"})
-	r.stock(inputs...)
+	r.keepCopies(inputs...)
 	made := r.output(shell(":", "d"), inputs...)
 	r.output(shell("echo bad >d/in; : >out", "out"), inputs...)
 	inputs = []content.Mount{{Path: "d", Node: made}, r.mount("src", numbered("d", 20, 5))}
@@ -103,7 +103,7 @@ func TestAKeptCopyNeverEntersTheCache(t *testing.T) {
 	}
 }
 
-func TestNoOutcomeComesFromADamagedStock(t *testing.T) {
+func TestNoOutcomeComesFromADamagedKeptCopy(t *testing.T) {
 	harms := map[string]func(string) error{"flip and hide": flipAndHide, "remove": os.Remove}
 	idleHarms := maps.Clone(harms)
 	idleHarms["add"] = func(path string) error { return os.WriteFile(path+"+", nil, 0o644) }
@@ -113,7 +113,7 @@ func TestNoOutcomeComesFromADamagedStock(t *testing.T) {
 			t.Run(fmt.Sprintf("%s idle=%v", name, idle), func(t *testing.T) {
 				r := newRig(t, 1<<30)
 				inputs := r.mounts(headers())
-				dir := r.stock(inputs...)
+				dir := r.keepCopies(inputs...)
 				r.starting = sync.OnceFunc(func() {
 					r.find("*") // as whoever does the harm must
 					if err := harm(dir + "/d1/f7"); err != nil {
@@ -131,14 +131,14 @@ func TestNoOutcomeComesFromADamagedStock(t *testing.T) {
 	}
 }
 
-func TestStocksStayWithinTheirBudget(t *testing.T) {
+func TestKeptCopiesStayWithinTheirBudget(t *testing.T) {
 	const cacheBytes, entries = 64 << 20, 50
 	r := newRig(t, cacheBytes)
 	for shape := range 50 {
-		r.stock(r.mounts(numbered(fmt.Sprint("shape", shape, "-"), entries, entries))...)
+		r.keepCopies(r.mounts(numbered(fmt.Sprint("shape", shape, "-"), entries, entries))...)
 	}
-	if kept := len(r.find("b*/u/*")); kept*entries*4096 > cacheBytes/stockShare {
-		t.Errorf("%d stocks are kept", kept)
+	if kept := len(r.find("b*/u/*")); kept*entries*4096 > cacheBytes/copiesShare {
+		t.Errorf("%d sets of copies are kept", kept)
 	}
 }
 

@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	workshopPrefix = "scratch-"
+	runnerPrefix = "scratch-"
 
 	checkInterval = 250 * time.Millisecond
 	// stuckChecks counts intervals, not time, so that a paused process does not seem stuck.
@@ -27,16 +27,16 @@ const (
 	// maxFaults in a row make a builder sick even if it passes its tests.
 	maxFaults = 8
 
-	// The rest before a new workshop doubles while they keep failing.
+	// The rest before a new runner doubles while they keep failing.
 	firstRest = 100 * time.Millisecond
 	maxRest   = 2 * time.Second
 )
 
 var errStuck = errors.New("the builder's disk or sandbox does not answer")
 
-// A workshop is an executor in a directory of its own. A builder has one cure for
-// every sickness: it drops the workshop, with its cache and sandbox, and opens another.
-type workshop struct {
+// A runner is an executor in a directory of its own. A builder has one cure for
+// every sickness: it drops the runner, with its cache and sandbox, and opens another.
+type runner struct {
 	*execute.Executor
 	dir    string
 	ctx    context.Context // ends with the builder
@@ -46,32 +46,32 @@ type workshop struct {
 	sick   chan error
 }
 
-// openFirstWorkshop fails only if this machine cannot run steps at all. With a
-// bad disk it returns no workshop, and the builder starts sick.
-func (b *builder) openFirstWorkshop(ctx context.Context) (*workshop, error) {
-	leftovers, _ := os.ReadDir(b.executor.Dir) // openWorkshop reports a bad directory
+// openFirstRunner fails only if this machine cannot run steps at all. With a
+// bad disk it returns no runner, and the builder starts sick.
+func (b *builder) openFirstRunner(ctx context.Context) (*runner, error) {
+	leftovers, _ := os.ReadDir(b.executor.Dir) // openRunner reports a bad directory
 	go func() {
 		for _, entry := range leftovers {
-			if strings.HasPrefix(entry.Name(), workshopPrefix) {
+			if strings.HasPrefix(entry.Name(), runnerPrefix) {
 				remove(b.executor.Dir + "/" + entry.Name())
 			}
 		}
 	}()
-	shop, err := b.openWorkshop(ctx)
+	r, err := b.openRunner(ctx)
 	if _, hopeless := errors.AsType[execute.SandboxError](err); hopeless {
 		return nil, err
 	}
-	b.setHealth(shop, err)
-	return shop, nil
+	b.setHealth(r, err)
+	return r, nil
 }
 
-func (b *builder) openWorkshop(ctx context.Context) (*workshop, error) {
+func (b *builder) openRunner(ctx context.Context) (*runner, error) {
 	config := b.executor
 	err := os.MkdirAll(config.Dir, 0o700)
 	if err != nil {
 		return nil, err
 	}
-	if config.Dir, err = os.MkdirTemp(config.Dir, workshopPrefix); err != nil {
+	if config.Dir, err = os.MkdirTemp(config.Dir, runnerPrefix); err != nil {
 		return nil, err
 	}
 	executor, err := execute.Open(config)
@@ -79,7 +79,7 @@ func (b *builder) openWorkshop(ctx context.Context) (*workshop, error) {
 		remove(config.Dir)
 		return nil, err
 	}
-	return &workshop{Executor: executor, dir: config.Dir, ctx: ctx, doubts: make(chan struct{}, 1), sick: make(chan error, 1)}, nil
+	return &runner{Executor: executor, dir: config.Dir, ctx: ctx, doubts: make(chan struct{}, 1), sick: make(chan error, 1)}, nil
 }
 
 func remove(dir string) {
@@ -88,33 +88,33 @@ func remove(dir string) {
 	}
 }
 
-// setHealth takes either a workshop or the reason why there is none.
-func (b *builder) setHealth(shop *workshop, sickness error) {
+// setHealth takes either a runner or the reason why there is none.
+func (b *builder) setHealth(r *runner, sickness error) {
 	problem := ""
 	if sickness != nil {
 		problem = sickness.Error()
 	}
 	b.update(func() {
-		b.shop = shop
+		b.runner = r
 		b.apply(b.table.SetProblem(problem))
 	})
 }
 
-// supervise replaces each workshop that falls sick, until ctx ends.
-func (b *builder) supervise(ctx context.Context, shop *workshop) {
+// supervise replaces each runner that falls sick, until ctx ends.
+func (b *builder) supervise(ctx context.Context, r *runner) {
 	for rest := firstRest; ; rest = min(2*rest, maxRest) {
-		if shop != nil {
+		if r != nil {
 			opened := time.Now()
-			sickness := shop.watch(&b.monitor)
+			sickness := r.watch(&b.monitor)
 			b.noteRot(sickness)
 			b.setHealth(nil, sickness)
-			shop.Kill()
+			r.Kill()
 			if ctx.Err() != nil {
-				shop.close() // the next start removes its directory, which may be huge
+				r.close() // the next start removes its directory, which may be huge
 				return
 			}
 			slog.Error("the builder is sick, and hands back its steps", "problem", sickness)
-			old := shop
+			old := r
 			b.tasks.Go(func() {
 				old.close()
 				remove(old.dir)
@@ -127,63 +127,63 @@ func (b *builder) supervise(ctx context.Context, shop *workshop) {
 			return
 		}
 		var err error
-		if shop, err = b.openWorkshop(ctx); err == nil {
+		if r, err = b.openRunner(ctx); err == nil {
 			slog.Info("the builder is well again")
 		}
-		b.setHealth(shop, err)
+		b.setHealth(r, err)
 	}
 }
 
-func (w *workshop) close() {
-	w.jobs.Wait()
-	if err := w.Close(); err != nil {
+func (r *runner) close() {
+	r.jobs.Wait()
+	if err := r.Close(); err != nil {
 		slog.Warn("could not close a sandbox", "error", err)
 	}
 }
 
 // suspect takes the builder's own fault in a step. One alone does not make it
 // sick, or one odd step could empty the cache of each builder in turn.
-func (w *workshop) suspect(err error) {
+func (r *runner) suspect(err error) {
 	certain := errors.Is(err, guard.ErrDamaged) || errors.Is(err, execute.ErrDiskFull) ||
 		errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EIO)
-	if w.faults.Add(1) >= maxFaults || certain {
-		signal(w.sick, err)
+	if r.faults.Add(1) >= maxFaults || certain {
+		signal(r.sick, err)
 	} else {
-		signal(w.doubts, struct{}{})
+		signal(r.doubts, struct{}{})
 	}
 }
 
-// watch returns why the workshop can serve no longer.
-func (w *workshop) watch(monitor *health.Monitor) error {
+// watch returns why the runner can serve no longer.
+func (r *runner) watch(monitor *health.Monitor) error {
 	ticker := time.NewTicker(checkInterval)
 	defer ticker.Stop()
 	results := make(chan error, 1)
 	waited := -1 // intervals since the test that is under way began
 	for {
-		doubts := w.doubts
+		doubts := r.doubts
 		if waited >= 0 {
 			doubts = nil
 		}
 		select {
-		case <-w.ctx.Done():
+		case <-r.ctx.Done():
 			return errors.New("the builder is stopping")
-		case err := <-w.sick:
+		case err := <-r.sick:
 			return err
 		case <-doubts:
 			waited = 0
-			w.jobs.Go(func() { results <- w.TestSandbox(w.ctx) })
+			r.jobs.Go(func() { results <- r.TestSandbox(r.ctx) })
 		case <-ticker.C:
 			if waited++; waited == 0 {
-				w.jobs.Go(func() {
+				r.jobs.Go(func() {
 					defer monitor.Begin(health.DiskTest)()
-					results <- w.TestPulse()
+					results <- r.TestPulse()
 				})
 			} else if waited > stuckChecks {
 				return errStuck
 			}
-			w.SetStalled(waited > 0)
+			r.SetStalled(waited > 0)
 		case err := <-results:
-			w.SetStalled(false)
+			r.SetStalled(false)
 			if waited = -1; err != nil {
 				return fmt.Errorf("the builder failed its own test: %w", err)
 			}

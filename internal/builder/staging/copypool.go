@@ -9,16 +9,16 @@ import (
 )
 
 const (
-	// maxStockEntries bounds one stock, since each run ends with a look at every entry.
-	maxStockEntries = 1024
-	// maxStocks bounds the stocks that no step uses, and stockShare the part of their budget that one may take.
-	maxStocks  = 128
-	stockShare = 32
+	// maxKeptEntries bounds one set of kept copies, since each run ends with a look at every entry.
+	maxKeptEntries = 1024
+	// maxKeptSets bounds the sets that no step uses, and copiesShare the part of their budget that one may take.
+	maxKeptSets = 128
+	copiesShare = 32
 	// Copies that have been idle for longer are verified before a run too, since its step may edit or move them.
 	trustedIdle = time.Second
-	// candidates is how many of the latest stocks are compared with a step's inputs.
+	// candidates is how many of the latest sets are compared with a step's inputs.
 	candidates = 32
-	// Inputs deserve a stock once they resemble recurrences of the last remembered ones.
+	// Inputs deserve kept copies once they resemble recurrences of the last remembered ones.
 	recurrences, remembered = 4, 16
 
 	// Effort is counted in entries written. So many bytes take as long as one.
@@ -27,20 +27,20 @@ const (
 	blockBytes     = 4096
 )
 
-// stocks holds the free berths that still have their last step's copies.
-type stocks struct {
+// A copyPool holds the free work directories that still have their last step's copies.
+type copyPool struct {
 	budget int64 // bytes; zero if no copy may serve twice
 
-	mu     sync.Mutex
-	berths []*berth // longest unused first
-	bytes  int64
-	recent []*trees.Tree // inputs, oldest first
-	wasted int64         // effort on stocks that were lost, which steps work off before another is made
+	mu       sync.Mutex
+	workDirs []*workDir // longest unused first
+	bytes    int64
+	recent   []*trees.Tree // inputs, oldest first
+	wasted   int64         // effort on copies that were lost, which steps work off before more are made
 }
 
-// take reports whether inputs should be copied and the copies kept, and returns the berth to start from, if any.
-func (s *stocks) take(inputs *trees.Tree) (start *berth, worthwhile bool) {
-	if inputs.Weight > maxStockEntries || room(inputs) >= s.budget/stockShare {
+// take reports whether inputs should be copied and the copies kept, and returns the work directory to start from, if any.
+func (s *copyPool) take(inputs *trees.Tree) (start *workDir, worthwhile bool) {
+	if inputs.Weight > maxKeptEntries || room(inputs) >= s.budget/copiesShare {
 		return nil, false
 	}
 	whole := treeEffort(inputs)
@@ -53,8 +53,8 @@ func (s *stocks) take(inputs *trees.Tree) (start *berth, worthwhile bool) {
 	s.wasted = max(0, s.wasted-slightEffort)
 
 	best, least := -1, whole/2+slightEffort+1
-	for i := len(s.berths) - 1; i >= max(0, len(s.berths)-candidates) && least > slightEffort; i-- {
-		if n := effort(s.berths[i].stock, inputs); n < least {
+	for i := len(s.workDirs) - 1; i >= max(0, len(s.workDirs)-candidates) && least > slightEffort; i-- {
+		if n := effort(s.workDirs[i].copies, inputs); n < least {
 			best, least = i, n
 		}
 	}
@@ -75,35 +75,35 @@ func (s *stocks) take(inputs *trees.Tree) (start *berth, worthwhile bool) {
 	return s.withdraw(best), true
 }
 
-// regret notes a stock that served no further. So steps that change their inputs soon get overlays.
-func (s *stocks) regret(stock *trees.Tree) {
+// noteWaste notes copies that served no further. So steps that change their inputs soon get overlays.
+func (s *copyPool) noteWaste(copies *trees.Tree) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.wasted = min(s.wasted+treeEffort(stock), maxStockEntries)
+	s.wasted = min(s.wasted+treeEffort(copies), maxKeptEntries)
 }
 
-// add returns the berths that no longer fit.
-func (s *stocks) add(b *berth) (evicted []*berth) {
+// add returns the work directories that no longer fit.
+func (s *copyPool) add(b *workDir) (evicted []*workDir) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.berths = append(s.berths, b)
-	s.bytes += room(b.stock)
-	for len(s.berths) > 0 && (len(s.berths) > maxStocks || s.bytes > s.budget) {
+	s.workDirs = append(s.workDirs, b)
+	s.bytes += room(b.copies)
+	for len(s.workDirs) > 0 && (len(s.workDirs) > maxKeptSets || s.bytes > s.budget) {
 		evicted = append(evicted, s.withdraw(0))
 	}
 	return evicted
 }
 
-func (s *stocks) withdraw(i int) *berth {
-	b := s.berths[i]
-	s.berths = slices.Delete(s.berths, i, i+1)
-	s.bytes -= room(b.stock)
+func (s *copyPool) withdraw(i int) *workDir {
+	b := s.workDirs[i]
+	s.workDirs = slices.Delete(s.workDirs, i, i+1)
+	s.bytes -= room(b.copies)
 	return b
 }
 
 func room(tree *trees.Tree) int64 { return tree.Bytes + tree.Weight*blockBytes }
 
-// effort estimates the work of reshaping copies. What is lost counts too, so that a small step spoils no large stock.
+// effort estimates the work of reshaping copies. What is lost counts too, so that a small step spoils no large set of copies.
 func effort(have, want *trees.Tree) int64 {
 	lost, written := difference(have, want)
 	return max(lost, written)

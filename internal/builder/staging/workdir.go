@@ -17,38 +17,38 @@ import (
 )
 
 const (
-	// idleBerths is how many berths take turns, so that each frees few inodes a second.
-	idleBerths = 48
-	// maxSpares bounds the empty directories that one berth keeps.
+	// idleWorkDirs is how many work directories take turns, so that each frees few inodes a second.
+	idleWorkDirs = 48
+	// maxSpares bounds the empty directories that one work directory keeps.
 	maxSpares = 32
 	// maxSpareBytes is the size of a directory that has never grown.
 	maxSpareBytes = 4096
 )
 
-// A berth holds the directories of one run at a time. It keeps those that a run
+// A workDir holds the directories of one run at a time. It keeps those that a run
 // has used, and renames them into place for the next, because freeing a
 // directory's block can mean waiting for the disk to discard it.
-type berth struct {
+type workDir struct {
 	dir     string
 	flags   uint32 // of a new directory
 	visits  uint64 // that had been counted when it got its name
 	layered bool   // delta and work exist
 
-	stock    *trees.Tree // what upper holds copies of
-	replica  replica     // of upper
+	copies   *trees.Tree // what upper holds copies of
+	snapshot snapshot    // of upper
 	verified time.Time   // when the copies were last known to be right
 
 	mu     sync.Mutex
 	spares int // named by the numbers below this one
 }
 
-func (b *berth) upper() string      { return b.dir + "/u" }
-func (b *berth) delta() string      { return b.dir + "/d" }
-func (b *berth) work() string       { return b.dir + "/w" }
-func (b *berth) spare(i int) string { return b.dir + "/" + strconv.Itoa(i) }
+func (b *workDir) upper() string      { return b.dir + "/u" }
+func (b *workDir) delta() string      { return b.dir + "/d" }
+func (b *workDir) work() string       { return b.dir + "/w" }
+func (b *workDir) spare(i int) string { return b.dir + "/" + strconv.Itoa(i) }
 
-func (s *Stager) newBerth() (*berth, error) {
-	b := &berth{dir: s.newPath("b"), visits: s.visits.count(), stock: trees.Empty}
+func (s *Stager) newWorkDir() (*workDir, error) {
+	b := &workDir{dir: s.newPath("b"), visits: s.visits.count(), copies: trees.Empty}
 	if err := makeDirectory(b.dir); err != nil {
 		return nil, err
 	}
@@ -60,38 +60,38 @@ func (s *Stager) newBerth() (*berth, error) {
 	return b, nil
 }
 
-func (s *Stager) takeBerth() (*berth, error) {
+func (s *Stager) takeWorkDir() (*workDir, error) {
 	s.mu.Lock()
-	if len(s.berths) == 0 {
+	if len(s.workDirs) == 0 {
 		s.mu.Unlock()
-		return s.newBerth()
+		return s.newWorkDir()
 	}
 	defer s.mu.Unlock()
-	b := s.berths[0]
-	s.berths = s.berths[1:]
+	b := s.workDirs[0]
+	s.workDirs = s.workDirs[1:]
 	return b, nil
 }
 
-// returnBerth empties b. It also adds a new one while there are few, since no step waits for it now.
-func (s *Stager) returnBerth(b *berth, layered bool) {
+// returnWorkDir empties b. It also adds a new one while there are few, since no step waits for it now.
+func (s *Stager) returnWorkDir(b *workDir, layered bool) {
 	if b.clear(layered) != nil {
 		_ = sandbox.RemoveAll(b.dir) // whatever stays goes with the Stager's directory
 		return
 	}
-	add := func(b *berth) int {
+	add := func(b *workDir) int {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.berths = append(s.berths, b)
-		return len(s.berths)
+		s.workDirs = append(s.workDirs, b)
+		return len(s.workDirs)
 	}
-	if add(b) < idleBerths {
-		if fresh, err := s.newBerth(); err == nil {
+	if add(b) < idleWorkDirs {
+		if fresh, err := s.newWorkDir(); err == nil {
 			add(fresh)
 		}
 	}
 }
 
-func (b *berth) prepareForLayers() error {
+func (b *workDir) prepareForLayers() error {
 	if b.layered {
 		return nil
 	}
@@ -102,7 +102,7 @@ func (b *berth) prepareForLayers() error {
 func makeDirectory(path string) error { return os.Mkdir(path, directoryMode) }
 
 // makeDirectory uses a spare if there is one.
-func (b *berth) makeDirectory(path string) error {
+func (b *workDir) makeDirectory(path string) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.spares == 0 {
@@ -125,15 +125,15 @@ func rename(from, to string) error {
 var errDirectoryChanged = errors.New("the directory was changed")
 
 // resetSettings removes a directory's attributes, and fails if its flags have changed.
-func (b *berth) resetSettings(dir string) error {
+func (b *workDir) resetSettings(dir string) error {
 	if blobs.Flags(dir) != b.flags {
 		return errDirectoryChanged
 	}
 	return removeAttributes(dir)
 }
 
-// renew makes dir like a new directory, but for its times. Nothing else may be using the berth.
-func (b *berth) renew(dir string) error {
+// renew makes dir like a new directory, but for its times. Nothing else may be using the work directory.
+func (b *workDir) renew(dir string) error {
 	var stat unix.Stat_t
 	if err := unix.Lstat(dir, &stat); err != nil {
 		return err
@@ -154,7 +154,7 @@ func (b *berth) renew(dir string) error {
 	return err
 }
 
-func (b *berth) remove(path string, isDirectory bool) error {
+func (b *workDir) remove(path string, isDirectory bool) error {
 	if isDirectory && b.keep(path) {
 		return nil
 	}
@@ -162,7 +162,7 @@ func (b *berth) remove(path string, isDirectory bool) error {
 }
 
 // keep tries to make a spare of dir.
-func (b *berth) keep(dir string) bool {
+func (b *workDir) keep(dir string) bool {
 	if b.spares >= maxSpares || b.renew(dir) != nil || b.spares >= maxSpares || unix.Rename(dir, b.spare(b.spares)) != nil {
 		return false
 	}
@@ -170,9 +170,9 @@ func (b *berth) keep(dir string) bool {
 	return true
 }
 
-// clear readies the berth for another run.
-func (b *berth) clear(layered bool) error {
-	b.stock, b.replica = trees.Empty, replica{}
+// clear readies the work directory for another run.
+func (b *workDir) clear(layered bool) error {
+	b.copies, b.snapshot = trees.Empty, snapshot{}
 	var err error
 	if b.renew(b.upper()) != nil {
 		err = errors.Join(sandbox.RemoveAll(b.upper()), b.makeDirectory(b.upper()))

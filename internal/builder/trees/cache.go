@@ -9,11 +9,11 @@ import (
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
-// generationEntries bounds a Forest: it holds two generations of about 130 MB each.
+// generationEntries bounds a Cache: it holds two generations of about 130 MB each.
 const generationEntries = 1 << 20
 
-// A Forest is a bounded cache of trees in front of a store. It is safe for concurrent use.
-type Forest struct {
+// A Cache is a bounded cache of trees in front of a store. It is safe for concurrent use.
+type Cache struct {
 	store content.Store
 
 	mu           sync.Mutex
@@ -28,9 +28,9 @@ type fetch struct {
 	directories map[content.Ref]*content.Directory // read only after done
 }
 
-// NewForest returns an empty Forest.
-func NewForest(store content.Store) *Forest {
-	return &Forest{store: store, young: map[content.Ref]*Tree{}, fetching: map[content.Ref]*fetch{}}
+// NewCache returns an empty Cache.
+func NewCache(store content.Store) *Cache {
+	return &Cache{store: store, young: map[content.Ref]*Tree{}, fetching: map[content.Ref]*fetch{}}
 }
 
 // Inputs are a step's mounts, with every directory among them loaded.
@@ -44,8 +44,8 @@ type Inputs struct {
 
 // Load fetches what mounts refer to, one batch a level, and merges them. If the
 // mounts are to blame, the error is a *step.Failure.
-func (f *Forest) Load(ctx context.Context, mounts []content.Mount) (*Inputs, error) {
-	l := f.newLoad()
+func (c *Cache) Load(ctx context.Context, mounts []content.Mount) (*Inputs, error) {
+	l := c.newLoad()
 	defer l.end()
 	var level []content.Ref
 	for i := range mounts {
@@ -111,34 +111,34 @@ func (in *Inputs) merge(mounts []content.Mount) (*Tree, []*content.Directory, er
 }
 
 // Join returns the tree of a directory whose subtrees are at hand, and remembers it.
-func (f *Forest) Join(directory *content.Directory, subtree func(content.Ref) (*Tree, error)) (*Tree, error) {
+func (c *Cache) Join(directory *content.Directory, subtree func(content.Ref) (*Tree, error)) (*Tree, error) {
 	tree, err := assemble(directory, subtree)
 	if err != nil {
 		return nil, err
 	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if known := f.find(tree.Ref); known != nil {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if known := c.find(tree.Ref); known != nil {
 		return known, nil
 	}
-	f.remember(tree)
+	c.remember(tree)
 	return tree, nil
 }
 
-func (f *Forest) find(ref content.Ref) *Tree {
-	tree := f.young[ref]
+func (c *Cache) find(ref content.Ref) *Tree {
+	tree := c.young[ref]
 	if tree == nil {
-		if tree = f.old[ref]; tree != nil {
-			f.remember(tree)
+		if tree = c.old[ref]; tree != nil {
+			c.remember(tree)
 		}
 	}
 	return tree
 }
 
-func (f *Forest) remember(tree *Tree) {
-	if f.youngEntries > generationEntries {
-		f.old, f.young, f.youngEntries = f.young, map[content.Ref]*Tree{}, 0
+func (c *Cache) remember(tree *Tree) {
+	if c.youngEntries > generationEntries {
+		c.old, c.young, c.youngEntries = c.young, map[content.Ref]*Tree{}, 0
 	}
-	f.young[tree.Ref] = tree
-	f.youngEntries += len(tree.Entries) + 2
+	c.young[tree.Ref] = tree
+	c.youngEntries += len(tree.Entries) + 2
 }
