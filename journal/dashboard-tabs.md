@@ -53,3 +53,4 @@ So the result of a repeated run carries the name, the build and the time, and a 
 ## What the screenshots showed
 
 At 400 px, the list of builds had its state column out of sight. With the bucket gone, no cache node could store anything, and the warning was only yellow.
+A running step's page said "waiting" for its first second, because it was drawn before its follower had heard from the leader.

@@ -27,7 +27,8 @@ type stepName struct{ build, step string }
 
 // A follower reads one step's log from the leader, and keeps it as plain text for any number of tabs.
 type follower struct {
-	stop context.CancelFunc
+	stop  context.CancelFunc
+	heard chan struct{} // closed at the leader's first word
 
 	mu    sync.Mutex
 	text  steplog.Buffer
@@ -54,7 +55,7 @@ func newFollowers() *otter.Cache[stepName, *follower] {
 func (d *Dashboard) follow(step stepName) *follower {
 	f, _ := d.followers.ComputeIfAbsent(step, func() (*follower, bool) {
 		ctx, stop := context.WithCancel(context.Background())
-		f := &follower{stop: stop, text: steplog.Buffer{Limit: followerBytes}, state: logState{Stream: rand.Text()}}
+		f := &follower{stop: stop, heard: make(chan struct{}), text: steplog.Buffer{Limit: followerBytes}, state: logState{Stream: rand.Text()}}
 		go func() {
 			if err := f.run(ctx, d.farm, step); err != nil && ctx.Err() == nil {
 				d.followers.Invalidate(step) // the next poll tries again
@@ -71,8 +72,10 @@ func (f *follower) run(ctx context.Context, farm *client.Client, step stepName) 
 		_, err := f.text.Write([]byte(safe.Plain(text)))
 		return err
 	}}
-	received := 0
+	received, hear := 0, sync.OnceFunc(func() { close(f.heard) })
+	defer hear()
 	err := farm.Log(ctx, step.build, step.step, true, func(piece *wire.LogPiece) error {
+		defer hear()
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		if builder := name(piece.GetBuilder()); builder != "" {
@@ -97,7 +100,12 @@ func (f *follower) run(ctx context.Context, farm *client.Client, step stepName) 
 	return printed.Close()
 }
 
+// now waits for the leader's first word, before which a running step looks like one that waits.
 func (f *follower) now() logState {
+	select {
+	case <-f.heard:
+	case <-time.After(lookPatience):
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.state

@@ -50,7 +50,9 @@ func TestAStepShowsItsResult(t *testing.T) {
 	missing.await("#state", "not reached")
 
 	b.open(stepPage(root, id, awkward))
-	b.await("#state", "running")
+	if state := b.text("#state"); state != "running" {
+		t.Errorf("a running step's page opens as %q", state)
+	}
 	b.await("#builder", "builder-")
 	builder := b.text("#builder")
 	gate.Open()
