@@ -23,13 +23,13 @@ var dialer = net.Dialer{KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle:
 // DialContext is net.Dialer's, except that a silent name server costs a moment. The
 // system's resolver would wait 5 s for it, which is as long as a whole attempt may take.
 func DialContext(ctx context.Context, network, address string) (net.Conn, error) {
-	return dialHedged(ctx, network, address, new(net.Dialer).DialContext)
+	return dialHedged(ctx, network, address, func(skipped int) dialFunc { return skipping(skipped, new(net.Dialer).DialContext) })
 }
 
 type dialFunc func(ctx context.Context, network, address string) (net.Conn, error)
 
 // dialHedged dials once more for each further name server, until one attempt connects or the first fails.
-func dialHedged(ctx context.Context, network, address string, dialNameServer dialFunc) (net.Conn, error) {
+func dialHedged(ctx context.Context, network, address string, nameServers func(skipped int) dialFunc) (net.Conn, error) {
 	if _, err := netip.ParseAddrPort(address); err == nil {
 		return dialer.DialContext(ctx, network, address)
 	}
@@ -38,7 +38,7 @@ func dialHedged(ctx context.Context, network, address string, dialNameServer dia
 	connected, failed := make(chan net.Conn), make(chan error, 1)
 	attempt := func(skipped int) {
 		d := dialer
-		d.Resolver = &net.Resolver{PreferGo: true, Dial: skipping(skipped, dialNameServer)}
+		d.Resolver = &net.Resolver{PreferGo: true, Dial: nameServers(skipped)}
 		conn, err := d.DialContext(ctx, network, address)
 		if err != nil {
 			if skipped == 0 { // only this one has asked every server

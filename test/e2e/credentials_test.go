@@ -182,7 +182,8 @@ func TestCredentialsAreRenewedWhileBuildsRun(t *testing.T) {
 	w := harness.NewWorkspace(t)
 	addresses := func() string { return unusedAddress(t) + "," + unusedAddress(t) + "," + unusedAddress(t) }
 	harness.Program(t) // before the credentials start to age
-	w.Quarry("cluster", "init", "--dir=farm", "--builders=1", "--lifetime=30s", "--schedulers", addresses(), "--caches", addresses()).Expect(t, 0)
+	w.Quarry("cluster", "init", "--dir=farm", "--builders=0", "--lifetime=30s", "--schedulers", addresses(), "--caches", addresses()).Expect(t, 0)
+	w.Quarry("cluster", "add-builder", "--dir=farm", "builder-1", "--slots=2").Expect(t, 0)
 	w.Quarry("cluster", "add-user", "--dir=farm", "absent").Expect(t, 0)
 	nodes := map[string]*harness.Process{}
 	startAll := func() {
@@ -194,12 +195,17 @@ func TestCredentialsAreRenewedWhileBuildsRun(t *testing.T) {
 	admin, absent := w.With(w.Path("farm/client.json")), w.With(w.Path("farm/users/absent.json"))
 	firstExpiry := credentialIn(t, absent.Config).Validity().Expires // the last to be issued
 	harness.Await(t, "the builder", func() bool { return admin.Status().Node("builder-1").Synced })
+	// This command has a file to itself, and outlives the credential that it starts with.
+	gate, patient := harness.NewGate(t), w.With(joinAs(t, admin, "patient", "user"))
+	patientExpiry := credentialIn(t, patient.Config).Validity().Expires
+	waiting := patient.Start("build", "-o", "result", patient.WriteRecipe("slow.json", only(shell(gate.Then("echo done >out"), nil))))
+	gate.AwaitArrival()
 	builds := 0
 	build := func() {
 		builds++
 		admin.Build(admin.WriteRecipe("build.json", only(shell(fmt.Sprintf("echo %d >out", builds), nil))))
 	}
-	harness.Await(t, "the first credentials to expire", func() bool { build(); return time.Since(firstExpiry) > time.Second })
+	harness.Await(t, "the first credentials to expire", func() bool { build(); return time.Since(patientExpiry) > time.Second })
 	absent.Quarry("status").Expect(t, 77, `user "absent" expired at`, "quarry cluster token")
 	absent.Quarry("join", tokenFor(t, admin, "absent", "user"), "--replace", "-o", absent.Config).Expect(t, 0)
 	before := credentialIn(t, absent.Config)
@@ -212,6 +218,14 @@ func TestCredentialsAreRenewedWhileBuildsRun(t *testing.T) {
 	}
 	startAll()
 	build()
+	harness.Await(t, "the first build to end", func() bool {
+		for _, pid := range gate.Waiting() {
+			_ = syscall.Kill(pid, syscall.SIGKILL) // it may just have ended
+		}
+		return waiting.Exited()
+	})
+	waiting.Wait().Expect(t, 0)
+	equal(t, "its output", w.Read("result/out"), "done\n")
 }
 
 func TestAnotherProtocolIsRefusedByName(t *testing.T) {

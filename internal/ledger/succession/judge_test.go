@@ -1,0 +1,102 @@
+package succession
+
+import (
+	"testing"
+	"time"
+)
+
+var sound = Fitness{Quorum: true, Caches: 3, Builders: 10, Delay: time.Millisecond}
+
+func but(edit func(*Fitness)) Fitness {
+	f := sound
+	edit(&f)
+	return f
+}
+
+func caches(count int) Fitness { return but(func(f *Fitness) { f.Caches = count }) }
+
+func delayed(ms time.Duration) Fitness {
+	return but(func(f *Fitness) { f.Delay = ms * time.Millisecond })
+}
+
+func leading(own Fitness, peers ...Fitness) View {
+	own.Leads = true
+	view := View{Own: own, Caches: 3}
+	for i, peer := range peers {
+		view.Peers = append(view.Peers, Peer{uint64(i + 1), peer})
+	}
+	return view
+}
+
+// run returns the first decision within so many ticks.
+func (j *Judge) run(view View, ticks int) (heir uint64, reason Reason) {
+	for ; ticks > 0 && heir == 0; ticks-- {
+		heir, reason = j.Tick(view)
+	}
+	return heir, reason
+}
+
+func TestGivesWayOnlyToOneThatIsBetterPlaced(t *testing.T) {
+	alone := but(func(f *Fitness) { f.Quorum = false })
+	reached := func(count int) Fitness { return but(func(f *Fitness) { f.Builders = count }) }
+	relays := func(count int) Fitness { return but(func(f *Fitness) { f.Relayed = count }) }
+	for name, test := range map[string]struct {
+		view   View
+		heir   uint64
+		reason Reason
+	}{
+		"all is well":                 {leading(sound, sound, sound), 0, ""},
+		"cut from the caches":         {leading(caches(0), caches(2), sound), 2, NoCaches},
+		"cut from one cache":          {leading(caches(2), sound), 0, ""},
+		"the caches are down":         {leading(caches(1), caches(1), caches(1)), 0, ""},
+		"cut from most builders":      {leading(reached(4), sound, relays(6)), 2, NoBuilders},
+		"cut from a few builders":     {leading(reached(6), relays(4)), 0, ""},
+		"the builders have vanished":  {leading(reached(0), sound), 0, ""},
+		"the relay lacks the caches":  {leading(reached(0), but(func(f *Fitness) { f.Relayed, f.Caches = 10, 0 })), 0, ""},
+		"hears one of five":           {leading(alone, sound), 1, NoQuorum},
+		"nobody has a quorum":         {leading(alone, alone), 0, ""},
+		"a slow link":                 {leading(delayed(200), delayed(40), sound), 2, SlowLink},
+		"slow followers":              {leading(delayed(200), delayed(400), delayed(400)), 0, ""},
+		"late acknowledgements":       {leading(delayed(80), sound), 0, ""},
+		"the fast one has no builder": {leading(delayed(200), reached(0)), 0, ""},
+	} {
+		if heir, reason := new(Judge).run(test.view, 1000); heir != test.heir || reason != test.reason {
+			t.Errorf("%s: gave way to %d (%s), want %d (%s)", name, heir, reason, test.heir, test.reason)
+		}
+	}
+}
+
+func TestBriefTroubleChangesNothing(t *testing.T) {
+	var j Judge
+	for range 100 {
+		if heir, _ := j.run(leading(caches(0), sound), patience-1); heir != 0 {
+			t.Fatal("gave way")
+		}
+		j.Tick(leading(sound, sound))
+	}
+}
+
+func TestAnotherIsTriedIfTheHeirDoesNotTakeOver(t *testing.T) {
+	var j Judge
+	view := leading(caches(0), sound, sound)
+	first, _ := j.run(view, patience)
+	if second, _ := j.run(view, patience); first == 0 || second == 0 || first == second {
+		t.Errorf("asked %d, then %d", first, second)
+	}
+}
+
+func TestSlownessThatComesWithTheLeadIsNotPassedOn(t *testing.T) {
+	slowLeader := delayed(200)
+	slowLeader.Leads = true
+	for calm, want := range map[int]uint64{1: 0, 2 * reliefTicks: 1} {
+		var j Judge
+		j.Tick(View{Own: sound, Caches: 3, Peers: []Peer{{1, slowLeader}}})
+		j.run(leading(sound, sound), calm)
+		if heir, _ := j.run(leading(delayed(200), sound), 1000); heir != want {
+			t.Errorf("slow after %d ticks as the leader: gave way to %d, want %d", calm, heir, want)
+		}
+		if heir, _ := j.run(leading(caches(0), sound), patience); heir == 0 {
+			t.Error("kept the lead without the caches")
+		}
+	}
+}
