@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -43,6 +44,7 @@ func withClientAt(configPath string, work func(*client.Client) error) error {
 		return usageErrorf("%s: %w\n%s", configPath, err, configAdvice)
 	}
 	defer farm.Close()
+	farm.OnProblem(func(problem string) { _, _ = fmt.Fprintln(os.Stderr, "waiting for a leader.", safeText(problem)) })
 	defer keepRenewed(farm, configPath)()
 	return work(farm)
 }

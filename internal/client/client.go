@@ -82,6 +82,9 @@ func Connect(config *cluster.ClientConfig) (*Client, error) {
 	return &Client{credential: credential, link: link, store: caches}, nil
 }
 
+// OnProblem has tell called with each reason that a scheduler gives for there being no leader, once that has lasted.
+func (c *Client) OnProblem(tell func(problem string)) { c.link.OnProblem(tell) }
+
 // Close lets what is on its way to the cache arrive, and drops the connections.
 func (c *Client) Close() {
 	c.settling.Wait()

@@ -29,6 +29,9 @@ func (s *scheduler) WatchLeader(request *wire.WatchLeaderRequest, stream wire.Sc
 		} else if leader != s.config.Name {
 			standing.Leader = leader
 		}
+		if leader == "" {
+			standing.Problem, repeat = s.ledger.Problem(), time.After(standingInterval)
+		}
 		members, outdated := s.roster.Current()
 		if members.Revision > revision {
 			standing.Members, revision = wire.FromMembers(members), members.Revision

@@ -79,6 +79,7 @@ type Standing struct {
 	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	Leading       bool                   `protobuf:"varint,2,opt,name=leading,proto3" json:"leading,omitempty"` // if so, the standing is repeated twice a second
 	Leader        string                 `protobuf:"bytes,3,opt,name=leader,proto3" json:"leader,omitempty"`    // whom this scheduler follows, if anyone
+	Problem       string                 `protobuf:"bytes,4,opt,name=problem,proto3" json:"problem,omitempty"`  // why it holds back, if it does
 	Members       *MemberList            `protobuf:"bytes,30,opt,name=members,proto3" json:"members,omitempty"` // if it is newer than the caller's
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -131,6 +132,13 @@ func (x *Standing) GetLeading() bool {
 func (x *Standing) GetLeader() string {
 	if x != nil {
 		return x.Leader
+	}
+	return ""
+}
+
+func (x *Standing) GetProblem() string {
+	if x != nil {
+		return x.Problem
 	}
 	return ""
 }
@@ -935,11 +943,12 @@ const file_scheduler_proto_rawDesc = "" +
 	"\x0fscheduler.proto\x12\tquarry.v1\x1a\fcommon.proto\x1a\rmembers.proto\"J\n" +
 	"\x12WatchLeaderRequest\x12\x1a\n" +
 	"\brevision\x18\x1e \x01(\x04R\brevision\x12\x18\n" +
-	"\arelayed\x18\x01 \x01(\bR\arelayed\"\x81\x01\n" +
+	"\arelayed\x18\x01 \x01(\bR\arelayed\"\x9b\x01\n" +
 	"\bStanding\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x16\n" +
-	"\x06leader\x18\x03 \x01(\tR\x06leader\x12/\n" +
+	"\x06leader\x18\x03 \x01(\tR\x06leader\x12\x18\n" +
+	"\aproblem\x18\x04 \x01(\tR\aproblem\x12/\n" +
 	"\amembers\x18\x1e \x01(\v2\x15.quarry.v1.MemberListR\amembers\"\x84\x01\n" +
 	"\rSubmitRequest\x121\n" +
 	"\arequest\x18\x01 \x01(\v2\x17.quarry.v1.BuildRequestR\arequest\x12\x10\n" +

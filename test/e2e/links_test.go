@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"regexp"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -91,4 +92,21 @@ func TestCrashedNodeDoesNotExitLikeABadSetting(t *testing.T) {
 	awaitAnswer(t, node, "/live", http.StatusOK)
 	node.Signal(t, syscall.SIGSEGV) // Go ends as it does after a panic
 	process.Wait().Expect(t, -1, "goroutine")
+}
+
+func TestWaitingClientSaysWhomASchedulerWaitsFor(t *testing.T) {
+	c, w := onOwn(t, "--builders=1")
+	id := w.Build(w.WriteRecipe("build.json", only(shell(random, nil)))).ID
+	schedulers := c.Role("scheduler")
+	schedulers[0].Kill(t)
+	schedulers[1].Kill(t)
+	schedulers[1].Wipe(t)
+	schedulers[1].Restart(t)
+	waiting := w.Start("wait", id)
+	harness.Await(t, "the client to say why it waits", func() bool {
+		_, reason, _ := strings.Cut(waiting.Stderr(), "waiting for a leader. "+schedulers[1].Name+": ")
+		return strings.Contains(reason, schedulers[0].Name)
+	})
+	schedulers[0].Restart(t)
+	waiting.Wait().Expect(t, 0)
 }

@@ -15,8 +15,8 @@ func but(edit func(*Fitness)) Fitness {
 
 func caches(count int) Fitness { return but(func(f *Fitness) { f.Caches = count }) }
 
-func delayed(ms time.Duration) Fitness {
-	return but(func(f *Fitness) { f.Delay = ms * time.Millisecond })
+func delayed(ms int) Fitness {
+	return but(func(f *Fitness) { f.Delay = time.Duration(ms) * time.Millisecond })
 }
 
 func leading(own Fitness, peers ...Fitness) View {

@@ -2,7 +2,9 @@ package leader
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc"
@@ -15,6 +17,31 @@ const (
 	firstRepeatPause = 5 * time.Millisecond
 	maxRepeatPause   = 250 * time.Millisecond
 )
+
+// quietWait is how long a caller waits for a leader before it is told why there is none.
+const quietWait = 2 * time.Second
+
+// OnProblem has tell called, once for each, with the reasons that schedulers give while a call waits for a leader.
+func (l *Link) OnProblem(tell func(problem string)) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.tell, l.told = tell, map[string]bool{}
+}
+
+func (l *Link) tellProblems() {
+	l.mu.Lock()
+	tell := l.tell
+	var news []string
+	for _, problem := range l.view.problems {
+		if tell != nil && !l.told[problem] {
+			l.told[problem], news = true, append(news, problem)
+		}
+	}
+	l.mu.Unlock()
+	for _, problem := range news {
+		tell(problem)
+	}
+}
 
 // Do runs call against the leader, and cancels call's context the moment that
 // another leads. It repeats call after such a change and after UNAVAILABLE, so
@@ -60,6 +87,10 @@ func (l *Link) awaitReign(ctx context.Context, start time.Time, patience time.Du
 		if view.reign != nil {
 			return view.reign, nil
 		}
+		// A scheduler with no leader repeats its standing, so this loop needs no timer for it.
+		if min(time.Since(start), time.Since(view.vacantSince)) >= quietWait {
+			l.tellProblems()
+		}
 		var expired <-chan time.Time
 		if patience > 0 {
 			if view.refusal != nil {
@@ -73,6 +104,9 @@ func (l *Link) awaitReign(ctx context.Context, start time.Time, patience time.Du
 		select {
 		case <-view.outdated:
 		case <-expired:
+			if len(view.problems) > 0 {
+				return nil, fmt.Errorf("%w (%s)", ErrNoLeader, strings.Join(view.problems, "; "))
+			}
 			return nil, explain(ErrNoLeader, view.lastErr)
 		case <-ctx.Done():
 			return nil, ctx.Err()

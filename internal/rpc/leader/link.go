@@ -43,6 +43,8 @@ type Link struct {
 	contacts []*contact // one for each of the roster's schedulers
 	detours  []*contact
 	view     view
+	tell     func(problem string)
+	told     map[string]bool
 }
 
 // A contact is the way to one scheduler.
@@ -75,6 +77,7 @@ type view struct {
 	answered    bool          // some scheduler has answered, at some time
 	refusal     error         // set if the credential or the version is to blame
 	lastErr     error         // the latest failure to reach one
+	problems    []string      // why schedulers hold back, each after its name
 	outdated    chan struct{} // closed when there is a newer view
 }
 
@@ -207,7 +210,12 @@ func (l *Link) record(c *contact, news report) {
 	} else {
 		l.view.answered = true
 	}
-	l.view.refusal = l.refusal()
+	l.view.refusal, l.view.problems = l.refusal(), nil
+	for _, c := range l.contacts {
+		if problem := c.standing.GetProblem(); problem != "" {
+			l.view.problems = append(l.view.problems, c.name+": "+problem)
+		}
+	}
 	l.crown()
 	l.publish()
 }
