@@ -36,6 +36,8 @@ var errBackedUp = errors.New("it has left too many requests unanswered")
 type flight struct {
 	quorum.Request
 	node   *node
+	goal   quorum.Goal
+	retry  bool // the round's last request to node failed
 	weight int64
 	cancel context.CancelFunc
 	ended  context.Context
@@ -77,11 +79,13 @@ func (f *flight) overdue(now time.Time, standIns int) bool {
 	return excess > minHedgeDelay && wait > slowFactor*f.alternative(now)
 }
 
-// alternative returns how long the fastest rival would take.
+// alternative returns how long the fastest rival would take. If all are silent, a write to disks may still find
+// a quicker node further down the line. Any other request would only add to the load on the same owners, or the same bucket.
 func (f *flight) alternative(now time.Time) time.Duration {
 	best, found := maxSilence, false
 	for _, rival := range f.rivals {
-		if wait, up := rival.expected(now); up && (!found || wait < best) {
+		wait, health := rival.expected(now)
+		if usable := health == answering || health == silent && f.goal != quorum.Write; usable && (!found || wait < best) {
 			best, found = wait, true
 		}
 	}

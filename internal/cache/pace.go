@@ -59,15 +59,29 @@ func (p *pace) withdraw(waited time.Duration) {
 	p.observe(max(waited, p.mean))
 }
 
-// expected returns how long a request would wait now, or false if the node seems to be down.
-func (p *pace) expected(now time.Time) (wait time.Duration, up bool) {
+type health uint8
+
+const (
+	answering health = iota
+	silent
+	failing
+)
+
+// expected returns how long a request would wait now.
+func (p *pace) expected(now time.Time) (wait time.Duration, h health) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.pending == 0 {
-		return p.idleMean(now), !p.failing
-	}
 	silence := now.Sub(p.since)
-	return max(p.mean, silence), !p.failing && silence <= maxSilence+slowFactor*p.mean
+	if wait = max(p.mean, silence); p.pending == 0 {
+		wait, silence = p.idleMean(now), 0
+	}
+	switch {
+	case p.failing:
+		return wait, failing
+	case silence > maxSilence+slowFactor*p.mean:
+		return wait, silent
+	}
+	return wait, answering
 }
 
 func (p *pace) observe(waited time.Duration) {

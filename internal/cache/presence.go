@@ -40,7 +40,7 @@ func (c *Client) Sizes(ctx context.Context, digests []content.Digest) ([]int64, 
 }
 
 // A scrutiny says which copies count.
-type scrutiny struct{ marked, verify bool }
+type scrutiny struct{ marked, verify, uploading bool }
 
 // absent returns the blobs that a quorum does not vouch for, and collects receipts for the others.
 func (c *Client) absent(ctx context.Context, refs []content.Ref, how scrutiny, receipts *receipts) ([]content.Ref, error) {
@@ -66,7 +66,7 @@ func askInBatches(ctx context.Context, c *Client, q question[int64], how scrutin
 			for _, blob := range f.Blobs {
 				digests = append(digests, batches[index][blob].Digest[:]...)
 			}
-			response, err := f.node.Has(ctx, &wire.HasRequest{Digests: digests, Receipt: q.receipts != nil, Marked: how.marked, Verify: how.verify})
+			response, err := f.node.Has(ctx, &wire.HasRequest{Digests: digests, Receipt: q.receipts != nil, Marked: how.marked, Verify: how.verify, Uploading: how.uploading})
 			a := answer[int64]{values: response.GetSizes(), incarnation: response.GetIncarnation(), period: content.Period(response.GetPeriod())}
 			a.replies = make([]quorum.Reply, len(a.values))
 			for i, size := range a.values {

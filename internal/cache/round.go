@@ -146,13 +146,13 @@ func (r *round[T]) run(ctx context.Context) error {
 }
 
 func (r *round[T]) launch(request quorum.Request) {
-	f := &flight{Request: request, node: r.nodes[request.Node], weight: baseWeight, start: time.Now()}
+	f := &flight{Request: request, node: r.nodes[request.Node], weight: baseWeight, start: time.Now(), retry: r.failures[request.Node] != nil}
 	if r.weight != nil {
 		for _, blob := range request.Blobs {
 			f.weight += r.weight(r.refs[blob])
 		}
 	}
-	if r.goal == quorum.WriteOnce {
+	if f.goal = r.goal; r.goal == quorum.WriteOnce {
 		f.grace = bucketGrace
 	}
 	f.pace = &f.node.paces[r.goal]

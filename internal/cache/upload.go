@@ -97,7 +97,7 @@ func (u *upload) descend(ctx context.Context, roots []content.Ref, trustMarks bo
 		}
 		if trustMarks {
 			var err error
-			if trees, err = u.client.absent(ctx, trees, scrutiny{marked: true}, &u.receipts); err != nil {
+			if trees, err = u.client.absent(ctx, trees, scrutiny{marked: true, uploading: true}, &u.receipts); err != nil {
 				return err
 			}
 		}
@@ -159,7 +159,7 @@ func (u *upload) send(ctx context.Context) error {
 }
 
 func (u *upload) missing(ctx context.Context, refs []content.Ref) ([]content.Ref, error) {
-	return u.client.absent(ctx, refs, scrutiny{verify: u.thorough}, &u.receipts)
+	return u.client.absent(ctx, refs, scrutiny{verify: u.thorough, uploading: true}, &u.receipts)
 }
 
 func (u *upload) write(ctx context.Context, refs []content.Ref) error {

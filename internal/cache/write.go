@@ -68,7 +68,13 @@ func (c *Client) deliver(ctx context.Context, goal quorum.Goal, bundle *content.
 		}
 		q.ask = func(ctx context.Context, f *flight) (answer[struct{}], error) {
 			digests, sizes := wire.PackRefs(pick(refs, f.Blobs))
-			response, err := f.node.Write(chunk.Announce(ctx, sizes), &wire.WriteRequest{Digests: digests, Blobs: pick(blobs, f.Blobs), Once: once})
+			ctx = chunk.Announce(ctx, sizes)
+			if f.retry { // the bytes go again only once the node would take them
+				if response, err := f.node.Write(ctx, &wire.WriteRequest{Once: once}); err != nil {
+					return written(f, response, err)
+				}
+			}
+			response, err := f.node.Write(ctx, &wire.WriteRequest{Digests: digests, Blobs: pick(blobs, f.Blobs), Once: once})
 			return written(f, response, err)
 		}
 	}

@@ -65,7 +65,7 @@ func (c *Cluster) configure(ctx context.Context, options Options) (*shape, []*cl
 	}
 	// Before the directory remembers it, since a mistyped name could not be changed then.
 	if shape.Bucket != (cluster.Bucket{}) {
-		if _, err := bucket.Open(ctx, shape.Bucket); err != nil {
+		if err := bucket.Check(ctx, shape.Bucket); err != nil {
 			return nil, nil, usageErrorf("bucket: %w", err)
 		}
 	}

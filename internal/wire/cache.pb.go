@@ -102,11 +102,12 @@ func (x *LocateResponse) GetBucket() string {
 }
 
 type HasRequest struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Digests []byte                 `protobuf:"bytes,1,opt,name=digests,proto3" json:"digests,omitempty"`
-	Receipt bool                   `protobuf:"varint,2,opt,name=receipt,proto3" json:"receipt,omitempty"` // the answer will be relied on, so it needs an incarnation
-	Marked  bool                   `protobuf:"varint,3,opt,name=marked,proto3" json:"marked,omitempty"`   // count only trees that are marked as whole
-	Verify  bool                   `protobuf:"varint,4,opt,name=verify,proto3" json:"verify,omitempty"`   // read the bytes back first
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Digests   []byte                 `protobuf:"bytes,1,opt,name=digests,proto3" json:"digests,omitempty"`
+	Receipt   bool                   `protobuf:"varint,2,opt,name=receipt,proto3" json:"receipt,omitempty"`     // the answer will be relied on, so it needs an incarnation
+	Marked    bool                   `protobuf:"varint,3,opt,name=marked,proto3" json:"marked,omitempty"`       // count only trees that are marked as whole
+	Verify    bool                   `protobuf:"varint,4,opt,name=verify,proto3" json:"verify,omitempty"`       // read the bytes back first
+	Uploading bool                   `protobuf:"varint,5,opt,name=uploading,proto3" json:"uploading,omitempty"` // the asker has the bytes, so a wrong no costs only a write
 	// Without `receipt`: for each blob, the earliest stamp that counts. Empty: any.
 	Stamps        []uint32 `protobuf:"varint,20,rep,packed,name=stamps,proto3" json:"stamps,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -167,6 +168,13 @@ func (x *HasRequest) GetMarked() bool {
 func (x *HasRequest) GetVerify() bool {
 	if x != nil {
 		return x.Verify
+	}
+	return false
+}
+
+func (x *HasRequest) GetUploading() bool {
+	if x != nil {
+		return x.Uploading
 	}
 	return false
 }
@@ -875,13 +883,14 @@ const file_cache_proto_rawDesc = "" +
 	"\vcache.proto\x12\tquarry.v1\"\x0f\n" +
 	"\rLocateRequest\"(\n" +
 	"\x0eLocateResponse\x12\x16\n" +
-	"\x06bucket\x18\x01 \x01(\tR\x06bucket\"\x88\x01\n" +
+	"\x06bucket\x18\x01 \x01(\tR\x06bucket\"\xa6\x01\n" +
 	"\n" +
 	"HasRequest\x12\x18\n" +
 	"\adigests\x18\x01 \x01(\fR\adigests\x12\x18\n" +
 	"\areceipt\x18\x02 \x01(\bR\areceipt\x12\x16\n" +
 	"\x06marked\x18\x03 \x01(\bR\x06marked\x12\x16\n" +
-	"\x06verify\x18\x04 \x01(\bR\x06verify\x12\x16\n" +
+	"\x06verify\x18\x04 \x01(\bR\x06verify\x12\x1c\n" +
+	"\tuploading\x18\x05 \x01(\bR\tuploading\x12\x16\n" +
 	"\x06stamps\x18\x14 \x03(\rR\x06stamps\"u\n" +
 	"\vHasResponse\x12\x14\n" +
 	"\x05sizes\x18\x01 \x03(\x12R\x05sizes\x12 \n" +

@@ -39,7 +39,7 @@ const (
 type CacheClient interface {
 	Has(ctx context.Context, in *HasRequest, opts ...grpc.CallOption) (*HasResponse, error)
 	Read(ctx context.Context, in *ReadRequest, opts ...grpc.CallOption) (*ReadResponse, error)
-	// Both writes return once the bytes are synced.
+	// Both writes return once the bytes are synced. A Write of no blobs asks whether one of the announced size would be taken.
 	Write(ctx context.Context, in *WriteRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	WriteLarge(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[WriteLargeRequest, WriteResponse], error)
 	// Suggests that trees are whole. The node marks them later, if it can prove that.
@@ -120,7 +120,7 @@ func (c *cacheClient) Mark(ctx context.Context, in *MarkRequest, opts ...grpc.Ca
 type CacheServer interface {
 	Has(context.Context, *HasRequest) (*HasResponse, error)
 	Read(context.Context, *ReadRequest) (*ReadResponse, error)
-	// Both writes return once the bytes are synced.
+	// Both writes return once the bytes are synced. A Write of no blobs asks whether one of the announced size would be taken.
 	Write(context.Context, *WriteRequest) (*WriteResponse, error)
 	WriteLarge(grpc.ClientStreamingServer[WriteLargeRequest, WriteResponse]) error
 	// Suggests that trees are whole. The node marks them later, if it can prove that.

@@ -3,6 +3,7 @@ package e2e_test
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -12,6 +13,28 @@ import (
 
 func bucketFlags(server *buckettest.Server, prefix string, flags ...string) []string {
 	return append(flags, "--bucket", server.Settings(prefix).URL, "--bucket-credentials", server.CredentialsFile)
+}
+
+func objectsOf(server *buckettest.Server, digest string) []string {
+	return slices.DeleteFunc(server.Keys("farm/"), func(key string) bool {
+		return !strings.HasSuffix(key, "/blobs/"+strings.TrimPrefix(digest, "sha256:"))
+	})
+}
+
+func TestBucketIsCollectedByRetention(t *testing.T) {
+	t.Parallel()
+	server := buckettest.Start(t)
+	w := harness.Up(t, bucketFlags(server, "farm", small("--retention=5s")...)...).Workspace(t)
+	used := w.WriteRecipe("used.json", only(shell("head -c 3000000 /dev/urandom >out", nil)))
+	kept := w.Build(used).Outputs["out"]
+	first := objectsOf(server, kept.Digest)[0]
+	unused := w.Build(w.WriteRecipe("unused.json", only(shell(random, nil)))).Outputs["out"]
+	harness.Await(t, "the unused output and the first generation to go", func() bool {
+		equal(t, "the output in use", w.Build(used).Outputs["out"].Digest, kept.Digest)
+		return len(objectsOf(server, unused.Digest)) == 0 && !slices.Contains(objectsOf(server, kept.Digest), first)
+	})
+	equal(t, "its bytes", harness.Digest(w.Cat(kept)), kept.Digest)
+	w.Quarry("cat", unused.Digest).Expect(t, 1)
 }
 
 func TestBucketAsTheCache(t *testing.T) {
@@ -42,7 +65,7 @@ func TestBucketAsTheCache(t *testing.T) {
 			Steps:   steps{"make": shell("echo "+loss+" >out", nil), "use": shell("cat in in >out", inputs{"in": "make^out"})},
 			Outputs: names{"make": "make^out", "use": "use^out"},
 		})
-		key := "farm/blobs/" + strings.TrimPrefix(w.Build(file + "^make").Outputs["make"].Digest, "sha256:")
+		key := objectsOf(server, w.Build(file + "^make").Outputs["make"].Digest)[0]
 		spoil(key)
 		builder.Kill(t)
 		cluster.AwaitDown(t, builder)

@@ -12,70 +12,88 @@ import (
 const (
 	// memoryTime bounds how long an object that someone deleted may still be vouched for.
 	memoryTime = time.Minute
-	// maxRemembered bounds each of memory's sets.
+	// maxRemembered bounds each of memory's maps.
 	maxRemembered = 1 << 20
 )
 
 // memory spares the bucket the same question from every client of a storm. All of it may be lost.
 type memory struct {
 	mu    sync.Mutex
-	sizes map[content.Digest]int64 // of the blobs lately seen
-	marks digestSet                // lately seen in the bucket
+	seen  map[content.Digest]sighting
+	marks map[content.Stamp]bool // lately seen in the bucket
 	// unsaved marks are not yet in the bucket.
-	unsaved digestSet
-	// suspects failed a read. Their objects count only once they are read back whole, or written again.
-	suspects digestSet
+	unsaved map[content.Stamp]bool
+	// suspects failed a read. They count only once they are read back whole, or written again.
+	suspects map[object]bool
 }
 
-type digestSet map[content.Digest]bool
+// A sighting is the latest generation in which a blob was lately seen.
+type sighting struct {
+	generation generation
+	size       int64
+}
 
-func (s *digestSet) add(digest content.Digest) {
-	if *s == nil || len(*s) >= maxRemembered {
-		*s = digestSet{}
+// remember starts afresh when the map is full.
+func remember[K comparable, V any](in *map[K]V, key K, value V) {
+	if *in == nil || len(*in) >= maxRemembered {
+		*in = map[K]V{}
 	}
-	(*s)[digest] = true
+	(*in)[key] = value
 }
 
-type recollection struct {
-	size                  int64
-	seen, marked, suspect bool
-}
-
-func (m *memory) recall(digest content.Digest) recollection {
+func (m *memory) recall(digest content.Digest) (sighting, bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	size, seen := m.sizes[digest]
-	return recollection{size, seen, m.marks[digest] || m.unsaved[digest], m.suspects[digest]}
+	seen, ok := m.seen[digest]
+	return seen, ok
 }
 
-// saw notes a blob's size, or with -1 that it has no object. whole says that every byte is known to be good.
-func (m *memory) saw(digest content.Digest, size int64, whole bool) {
+// saw notes a blob's size, or with -1 that the object is not there. whole says that every byte is known to be good.
+func (m *memory) saw(o object, size int64, whole bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if whole || size < 0 {
-		delete(m.suspects, digest)
+		delete(m.suspects, o)
 	}
-	if m.sizes == nil || len(m.sizes) >= maxRemembered {
-		m.sizes = map[content.Digest]int64{}
+	if size < 0 {
+		m.lose(o)
+	} else if last, ok := m.seen[o.digest]; !ok || last.generation.cluster != o.cluster || last.generation.period <= o.period {
+		remember(&m.seen, o.digest, sighting{o.generation, size})
 	}
-	if m.sizes[digest] = size; size < 0 {
-		delete(m.sizes, digest)
+}
+
+func (m *memory) lose(o object) {
+	if m.seen[o.digest].generation == o.generation {
+		delete(m.seen, o.digest)
 	}
 }
 
 // suspect reports whether the suspicion is new.
-func (m *memory) suspect(digest content.Digest) bool {
+func (m *memory) suspect(o object) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	defer m.suspects.add(digest)
-	return !m.suspects[digest]
+	m.lose(o)
+	defer remember(&m.suspects, o, true)
+	return !m.suspects[o]
 }
 
-func (m *memory) sawMark(digest content.Digest) {
+func (m *memory) isSuspect(o object) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.marks.add(digest)
-	delete(m.unsaved, digest)
+	return m.suspects[o]
+}
+
+func (m *memory) recallMark(tree content.Stamp) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.marks[tree] || m.unsaved[tree]
+}
+
+func (m *memory) sawMark(tree content.Stamp) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	remember(&m.marks, tree, true)
+	delete(m.unsaved, tree)
 }
 
 // Mark implements storage.Store. Run saves the marks a moment later.
@@ -83,13 +101,13 @@ func (m *memory) Mark(trees []content.Stamp) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, tree := range trees {
-		if !m.marks[tree.Digest] {
-			m.unsaved.add(tree.Digest)
+		if !m.marks[tree] {
+			remember(&m.unsaved, tree, true)
 		}
 	}
 }
 
-func (m *memory) unsavedMarks() []content.Digest {
+func (m *memory) unsavedMarks() []content.Stamp {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return slices.Collect(maps.Keys(m.unsaved))
@@ -105,5 +123,12 @@ func (m *memory) DamagedCount() int {
 func (m *memory) forget() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.sizes, m.marks = nil, nil
+	m.seen, m.marks = nil, nil
+}
+
+// dismiss drops the suspects of a generation that has been collected.
+func (m *memory) dismiss(g generation) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	maps.DeleteFunc(m.suspects, func(o object, _ bool) bool { return o.generation == g })
 }

@@ -1,12 +1,13 @@
 // Package bucket keeps blobs in an S3 bucket, which all of a cluster's cache nodes share.
 //
-// Under the prefix, "format" carries the layout's version, "blobs/DIGEST" is a blob (see
-// layout.go), and an empty "marks/DIGEST" says that a tree is whole.
+// Under the prefix, "format" carries the layout's version, and each folder "periods/CLUSTER-PERIOD" is a
+// generation. In one, "blobs/DIGEST" is a blob (see layout.go), and an empty "marks/DIGEST" says that a tree is whole.
 //
 // Invariants:
 //   - No object becomes visible before its SHA-256 was checked, so writers of one key never
 //     differ, and need no lock. A write returns only once the bucket has confirmed it.
-//   - Nothing is ever deleted. So every blob counts as stamped for ever, and a mark never ends.
+//   - To stamp a blob is to have a copy in that period's generation, and collection deletes only generations
+//     before the horizon. So the two never touch the same key, however long a request is delayed.
 //   - No byte is returned unless its checksum matches. A bad object is a missing blob until it is overwritten.
 //   - A reader hears "missing" only from a bucket that has just shown its "format" object.
 package bucket
@@ -20,6 +21,7 @@ import (
 	"log/slog"
 	"os"
 	"path"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -34,15 +36,15 @@ import (
 )
 
 const (
-	formatVersion = "1"
-	formatField   = "Quarry-Format"
-	defaultRegion = "us-east-1"
+	formatVersion = "2"
+	// Version 1 is version 2 with only unstamped objects.
+	unstampedVersion = "1"
+	formatField      = "Quarry-Format"
+	defaultRegion    = "us-east-1"
+	clusterDigits    = 12
 
-	maxConnections = 256
 	// batchRequests is how many requests one batch has on their way at a time.
 	batchRequests = 32
-	// attempts is low because clients try again themselves, and through other nodes.
-	attempts = 2
 
 	checkPatience = 10 * time.Second
 	checkInterval = 2 * time.Second
@@ -51,18 +53,22 @@ const (
 // A Store is safe for concurrent use.
 type Store struct {
 	memory
-	s3        *minio.Core
-	place     cluster.BucketPlace
-	writes    singleflight.Group // of small blobs, by key
-	unhealthy atomic.Bool
+	s3               *minio.Core
+	reading, writing *throttle // a bucket limits each by itself
+	place            cluster.BucketPlace
+	cluster          string
+	period           atomic.Uint32      // the latest that it has heard of, as a guess of where blobs are
+	writes           singleflight.Group // of small blobs, by key
+	unhealthy        atomic.Bool
 	// writeFailed makes the next check write too: a bucket past its quota still answers reads.
 	writeFailed atomic.Bool
 }
 
 var _ storage.Store = (*Store)(nil)
 
-// Open checks that the bucket can be read and written. Run must follow.
-func Open(ctx context.Context, settings cluster.Bucket) (*Store, error) {
+// Open checks that the bucket can be read and written. Run must follow. Periods mean
+// something only within one cluster, which authority tells from any other on the same prefix.
+func Open(ctx context.Context, settings cluster.Bucket, authority string) (*Store, error) {
 	place, err := settings.Place()
 	if err != nil {
 		return nil, err
@@ -75,10 +81,10 @@ func Open(ctx context.Context, settings cluster.Bucket) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	transport.MaxConnsPerHost, transport.MaxIdleConnsPerHost = maxConnections, maxConnections
-	s := &Store{place: place}
+	transport.MaxConnsPerHost, transport.MaxIdleConnsPerHost = 2*maxWindow, 2*maxWindow
+	s := &Store{place: place, reading: newThrottle(), writing: newThrottle(), cluster: content.Sum([]byte(strings.TrimSpace(authority))).Hex()[:clusterDigits]}
 	s.s3, err = minio.NewCore(place.Host, &minio.Options{
-		Creds: keys, Secure: place.Secure, Transport: transport, MaxRetries: attempts,
+		Creds: keys, Secure: place.Secure, Transport: transport, MaxRetries: 1, // the throttle repeats requests
 		Region: cmp.Or(settings.Region, os.Getenv("AWS_REGION"), defaultRegion),
 	})
 	if err == nil {
@@ -88,6 +94,12 @@ func Open(ctx context.Context, settings cluster.Bucket) (*Store, error) {
 		return nil, fmt.Errorf("cannot use %s: %w", settings.URL, err)
 	}
 	return s, nil
+}
+
+// Check returns the error that Open would.
+func Check(ctx context.Context, settings cluster.Bucket) error {
+	_, err := Open(ctx, settings, "")
+	return err
 }
 
 // findKeys reads the keys once. It never asks a machine's metadata service.
@@ -116,16 +128,20 @@ func (s *Store) checkFormat(ctx context.Context, tryWriting bool) error {
 	ctx, cancel := context.WithTimeout(ctx, checkPatience)
 	defer cancel()
 	key := path.Join(s.place.Prefix, "format")
-	info, err := s.s3.StatObject(ctx, s.place.Name, key, minio.StatObjectOptions{})
+	var info minio.ObjectInfo
+	err := s.reading.doFirst(ctx, func() (err error) {
+		info, err = s.s3.StatObject(ctx, s.place.Name, key, minio.StatObjectOptions{})
+		return err
+	})
 	switch version := info.UserMetadata[formatField]; {
 	case err != nil && !isAbsent(err):
 		return err
-	case err == nil && version != formatVersion:
+	case err == nil && version != formatVersion && version != unstampedVersion:
 		return fmt.Errorf("its object %q gives the format %q, and this version reads %q", key, version, formatVersion)
-	case err == nil && !tryWriting:
+	case version == formatVersion && !tryWriting:
 		return nil
 	}
-	return s.put(ctx, key, nil, content.Empty.Digest, map[string]string{formatField: formatVersion})
+	return s.writing.doFirst(ctx, s.putter(ctx, key, nil, content.Empty.Digest, map[string]string{formatField: formatVersion}))
 }
 
 // Run watches the bucket's health and saves marks, until ctx ends.
@@ -142,7 +158,7 @@ func (s *Store) Run(ctx context.Context) {
 		case <-checks.C:
 			err := s.checkFormat(ctx, s.writeFailed.Swap(false))
 			if err == nil {
-				err = s.saveMarks(ctx)
+				_ = s.saveMarks(ctx) // they stay unsaved, and the next check tries a write
 			}
 			if was := s.unhealthy.Swap(err != nil); err != nil && !was && ctx.Err() == nil {
 				slog.Error("the bucket cannot be used", "error", err)
@@ -156,37 +172,48 @@ func (s *Store) Run(ctx context.Context) {
 // Healthy reports whether the bucket passed its latest check.
 func (s *Store) Healthy() bool { return !s.unhealthy.Load() }
 
+// Hear takes word of the present period.
+func (s *Store) Hear(period content.Period) { s.period.Store(uint32(period)) }
+
 // Path returns the bucket's name and prefix.
 func (s *Store) Path() string { return s.place.Path() }
+
+// Ready implements storage.Store.
+func (*Store) Ready() error { return nil }
 
 // Full implements storage.Store. A bucket does not tell.
 func (*Store) Full() bool { return false }
 
-func (s *Store) blobKey(digest content.Digest) string {
-	return path.Join(s.place.Prefix, "blobs", digest.Hex())
+func (s *Store) put(ctx context.Context, key string, data []byte, sum content.Digest) error {
+	return s.writing.do(ctx, s.putter(ctx, key, data, sum, nil))
 }
 
-func (s *Store) markKey(digest content.Digest) string {
-	return path.Join(s.place.Prefix, "marks", digest.Hex())
-}
-
-// put sends the SHA-256 of data too, for the bucket to check.
-func (s *Store) put(ctx context.Context, key string, data []byte, sum content.Digest, fields map[string]string) error {
+// putter returns a request that sends the SHA-256 of data too, for the bucket to check.
+func (s *Store) putter(ctx context.Context, key string, data []byte, sum content.Digest, fields map[string]string) func() error {
 	options := minio.PutObjectOptions{UserMetadata: fields, DisableContentSha256: true} // the sum is not streamed, but given
-	_, err := s.s3.PutObject(ctx, s.place.Name, key, bytes.NewReader(data), int64(len(data)), "", sum.Hex(), options)
-	if err != nil {
-		s.writeFailed.Store(true)
+	return func() error {
+		_, err := s.s3.PutObject(ctx, s.place.Name, key, bytes.NewReader(data), int64(len(data)), "", sum.Hex(), options)
+		if err != nil {
+			s.writeFailed.Store(true)
+		}
+		return err
 	}
-	return err
 }
 
 // length returns an object's length, or -1.
 func (s *Store) length(ctx context.Context, key string) (int64, error) {
-	info, err := s.s3.StatObject(ctx, s.place.Name, key, minio.StatObjectOptions{})
-	if isAbsent(err) {
+	var info minio.ObjectInfo
+	err := s.reading.do(ctx, func() (err error) {
+		info, err = s.s3.StatObject(ctx, s.place.Name, key, minio.StatObjectOptions{})
+		return err
+	})
+	switch {
+	case isAbsent(err):
 		return -1, nil
+	case err != nil:
+		return -1, err
 	}
-	return info.Size, err
+	return info.Size, nil
 }
 
 func isAbsent(err error) bool { return minio.ToErrorResponse(err).Code == minio.NoSuchKey }

@@ -2,6 +2,7 @@ package bucket
 
 import (
 	"bytes"
+	"context"
 	"crypto/rand"
 	"errors"
 	"io"
@@ -13,6 +14,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/quarrylabs/quarry/internal/cache/bucket/buckettest"
 	"github.com/quarrylabs/quarry/internal/cache/chunk"
@@ -20,6 +22,13 @@ import (
 	"github.com/quarrylabs/quarry/internal/cluster"
 	"github.com/quarrylabs/quarry/internal/content"
 )
+
+// now is the period of the tests that need only one.
+const now = 9
+
+func (s *Store) keyNow(ref content.Ref) string {
+	return s.blobKey(object{s.generationOf(now), ref.Digest})
+}
 
 func check(t *testing.T, err error) {
 	t.Helper()
@@ -30,8 +39,9 @@ func check(t *testing.T, err error) {
 
 func open(t *testing.T, settings cluster.Bucket) *Store {
 	t.Helper()
-	s, err := Open(t.Context(), settings)
+	s, err := Open(t.Context(), settings, "authority")
 	check(t, err)
+	s.Hear(now)
 	return s
 }
 
@@ -42,10 +52,14 @@ func randomBlob(size int) (content.Ref, []byte) {
 }
 
 func write(t *testing.T, s *Store, ref content.Ref, data []byte) error {
+	return writeIn(t.Context(), s, now, ref, data)
+}
+
+func writeIn(ctx context.Context, s *Store, period content.Period, ref content.Ref, data []byte) error {
 	if !chunk.Large(ref.Size) {
-		return s.Write(t.Context(), []storage.Blob{{Digest: ref.Digest, Data: data}})
+		return s.Write(ctx, []storage.Blob{{Digest: ref.Digest, Data: data, Stamp: period}})
 	}
-	return s.WriteLarge(t.Context(), ref, 0, func(w io.Writer) error {
+	return s.WriteLarge(ctx, ref, period, func(w io.Writer) error {
 		for piece := range slices.Chunk(data, 1_000_003) {
 			if _, err := w.Write(piece); err != nil {
 				return err
@@ -70,7 +84,7 @@ func read(t *testing.T, s *Store, ref content.Ref) (whole []byte) {
 
 func holds(t *testing.T, s *Store, ref content.Ref, question storage.Question) bool {
 	t.Helper()
-	question.Blobs = []content.Stamp{{Digest: ref.Digest, Period: 9}}
+	question.Blobs = []content.Stamp{{Digest: ref.Digest, Period: now}}
 	sizes, err := s.Ask(t.Context(), question)
 	check(t, err)
 	return sizes[0] == ref.Size
@@ -94,14 +108,14 @@ func TestOnSeaweedFS(t *testing.T) {
 	t.Run("a large blob is not sent again", func(t *testing.T) {
 		ref, data := randomBlob(onePart)
 		check(t, write(t, writer, ref, data))
-		check(t, open(t, settings).WriteLarge(t.Context(), ref, 0, func(io.Writer) error { return errors.New("it asked for the bytes") }))
+		check(t, open(t, settings).WriteLarge(t.Context(), ref, now, func(io.Writer) error { return errors.New("it asked for the bytes") }))
 	})
 	t.Run("wrong bytes leave no object", func(t *testing.T) {
 		for _, size := range []int{small, onePart, twoParts} {
 			ref, data := randomBlob(size)
 			_, other := randomBlob(size)
 			for _, wrong := range [][]byte{other, data[1:], append(data, 0)} {
-				if err := write(t, writer, ref, wrong); !errors.Is(err, storage.ErrMismatch) || server.Get(writer.blobKey(ref.Digest)) != nil {
+				if err := write(t, writer, ref, wrong); !errors.Is(err, storage.ErrMismatch) || server.Get(writer.keyNow(ref)) != nil {
 					t.Errorf("%d bytes for %d: got %v, or an object", len(wrong), size, err)
 				}
 			}
@@ -117,7 +131,7 @@ func TestOnSeaweedFS(t *testing.T) {
 			for _, size := range []int{small, onePart} {
 				ref, data := randomBlob(size)
 				check(t, write(t, writer, ref, data))
-				spoil(writer.blobKey(ref.Digest), server.Get(writer.blobKey(ref.Digest)))
+				spoil(writer.keyNow(ref), server.Get(writer.keyNow(ref)))
 				other := open(t, settings)
 				check(t, other.Verify(t.Context(), []content.Stamp{{Digest: ref.Digest}}))
 				if read(t, writer, ref) != nil || holds(t, writer, ref, storage.Question{Keep: true}) || holds(t, other, ref, storage.Question{Keep: true}) {
@@ -143,7 +157,7 @@ func TestOnSeaweedFS(t *testing.T) {
 		ref, data := randomBlob(small)
 		check(t, write(t, writer, ref, data))
 		before := holds(t, writer, ref, storage.Question{Marked: true})
-		writer.Mark([]content.Stamp{{Digest: ref.Digest}})
+		writer.Mark([]content.Stamp{{Digest: ref.Digest, Period: now}})
 		check(t, writer.saveMarks(t.Context()))
 		if after := holds(t, open(t, settings), ref, storage.Question{Marked: true}); before || !after {
 			t.Errorf("marked before: %v; after: %v", before, after)
@@ -165,7 +179,7 @@ func TestOnSeaweedFS(t *testing.T) {
 			"no bucket's name": {URL: "http://" + server.Address},
 			"URL must be":      {},
 		} {
-			if _, err := Open(t.Context(), bad); err == nil || !strings.Contains(err.Error(), cause) || strings.Contains(err.Error(), "hunter2") {
+			if _, err := Open(t.Context(), bad, "authority"); err == nil || !strings.Contains(err.Error(), cause) || strings.Contains(err.Error(), "hunter2") {
 				t.Errorf("got %v, want %q and no secret", err, cause)
 			}
 		}
@@ -188,9 +202,14 @@ func TestABucketInTroubleGivesNoMiss(t *testing.T) {
 	ref, data := randomBlob(10)
 	for _, trouble := range []int64{http.StatusNotFound, http.StatusForbidden, http.StatusServiceUnavailable} {
 		code.Store(trouble)
-		_, asking := s.Ask(t.Context(), storage.Question{Blobs: []content.Stamp{{Digest: ref.Digest}}})
-		_, reading := s.Read(t.Context(), []content.Ref{ref}, 0)
-		if writing := write(t, s, ref, data); asking == nil || reading == nil || writing == nil {
+		briefly := func() context.Context { // a refused request is repeated for as long as its caller waits
+			ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+			t.Cleanup(cancel)
+			return ctx
+		}
+		_, asking := s.Ask(briefly(), storage.Question{Blobs: []content.Stamp{{Digest: ref.Digest}}})
+		_, reading := s.Read(briefly(), []content.Ref{ref}, 0)
+		if writing := writeIn(briefly(), s, now, ref, data); asking == nil || reading == nil || writing == nil {
 			t.Errorf("status %d: asking: %v; reading: %v; writing: %v", trouble, asking, reading, writing)
 		}
 	}

@@ -25,22 +25,28 @@ func (s *Store) Write(ctx context.Context, blobs []storage.Blob) error {
 		if chunk.Large(int64(len(blob.Data))) || content.Sum(blob.Data) != blob.Digest {
 			return storage.ErrMismatch
 		}
-		key := s.blobKey(blob.Digest)
-		_, err, _ := s.writes.Do(key, func() (any, error) { return nil, s.put(ctx, key, blob.Data, blob.Digest, nil) })
-		if err == nil {
-			s.saw(blob.Digest, int64(len(blob.Data)), true)
-		}
-		return err
+		return s.writeSmall(ctx, blob)
 	})
+}
+
+func (s *Store) writeSmall(ctx context.Context, blob storage.Blob) error {
+	o := object{s.generationOf(blob.Stamp), blob.Digest}
+	_, err, _ := s.writes.Do(s.blobKey(o), func() (any, error) { return nil, s.put(ctx, s.blobKey(o), blob.Data, blob.Digest) })
+	if err == nil {
+		s.saw(o, int64(len(blob.Data)), true)
+	}
+	return err
 }
 
 // saveMarks looks before it writes: every node has the same marks, each in an order of its own.
 func (s *Store) saveMarks(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, checkPatience)
+	defer cancel()
 	trees := s.unsavedMarks()
 	return each(ctx, len(trees), func(ctx context.Context, i int) error {
 		length, err := s.length(ctx, s.markKey(trees[i]))
-		if length < 0 {
-			err = s.put(ctx, s.markKey(trees[i]), nil, content.Empty.Digest, nil)
+		if length < 0 && err == nil {
+			err = s.put(ctx, s.markKey(trees[i]), nil, content.Empty.Digest)
 		}
 		if err == nil {
 			s.sawMark(trees[i])
@@ -50,15 +56,16 @@ func (s *Store) saveMarks(ctx context.Context) error {
 }
 
 // WriteLarge implements storage.Store. It holds one part in memory.
-func (s *Store) WriteLarge(ctx context.Context, ref content.Ref, _ content.Period, fill func(io.Writer) error) error {
+func (s *Store) WriteLarge(ctx context.Context, ref content.Ref, stamp content.Period, fill func(io.Writer) error) error {
 	if !chunk.Large(ref.Size) || ref.Size > content.MaxBlobBytes {
 		return storage.ErrMismatch
 	}
-	if size, err := s.size(ctx, ref.Digest, false); size == ref.Size || err != nil {
+	o := object{s.generationOf(stamp), ref.Digest}
+	if size, err := s.size(ctx, o, false); size == ref.Size || err != nil {
 		return err
 	}
 	u := &upload{
-		store: s, ctx: ctx, ref: ref, key: s.blobKey(ref.Digest), hash: sha256.New(),
+		store: s, ctx: ctx, ref: ref, key: s.blobKey(o), hash: sha256.New(),
 		part: make([]byte, 0, min(partBytes, objectLength(ref.Size))),
 	}
 	err := fill(u)
@@ -70,7 +77,7 @@ func (s *Store) WriteLarge(ctx context.Context, ref content.Ref, _ content.Perio
 		u.abort()
 		return err
 	}
-	s.saw(ref.Digest, ref.Size, true)
+	s.saw(o, ref.Size, true)
 	return nil
 }
 
@@ -110,19 +117,21 @@ func (u *upload) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-func (u *upload) sendPart() (err error) {
+func (u *upload) sendPart() error {
 	s3, bucket := u.store.s3, u.store.place.Name
-	if u.id == "" {
-		if u.id, err = s3.NewMultipartUpload(u.ctx, bucket, u.key, minio.PutObjectOptions{}); err != nil {
-			return err
-		}
-	}
 	number, options := len(u.sent)+1, minio.PutObjectPartOptions{Sha256Hex: content.Sum(u.part).Hex(), DisableContentSha256: true}
-	part, err := s3.PutObjectPart(u.ctx, bucket, u.key, u.id, number, bytes.NewReader(u.part), int64(len(u.part)), options)
-	if err == nil {
-		u.sent, u.part = append(u.sent, minio.CompletePart{PartNumber: number, ETag: part.ETag}), u.part[:0]
-	}
-	return err
+	return u.store.writing.do(u.ctx, func() (err error) {
+		if u.id == "" {
+			if u.id, err = s3.NewMultipartUpload(u.ctx, bucket, u.key, minio.PutObjectOptions{}); err != nil {
+				return err
+			}
+		}
+		part, err := s3.PutObjectPart(u.ctx, bucket, u.key, u.id, number, bytes.NewReader(u.part), int64(len(u.part)), options)
+		if err == nil {
+			u.sent, u.part = append(u.sent, minio.CompletePart{PartNumber: number, ETag: part.ETag}), u.part[:0]
+		}
+		return err
+	})
 }
 
 func (u *upload) finish() error {
@@ -130,13 +139,15 @@ func (u *upload) finish() error {
 		return storage.ErrMismatch
 	}
 	if u.id == "" {
-		return u.store.put(u.ctx, u.key, u.part, content.Sum(u.part), nil)
+		return u.store.put(u.ctx, u.key, u.part, content.Sum(u.part))
 	}
 	if err := u.sendPart(); err != nil {
 		return err
 	}
-	_, err := u.store.s3.CompleteMultipartUpload(u.ctx, u.store.place.Name, u.key, u.id, u.sent, minio.PutObjectOptions{})
-	return err
+	return u.store.writing.do(u.ctx, func() error {
+		_, err := u.store.s3.CompleteMultipartUpload(u.ctx, u.store.place.Name, u.key, u.id, u.sent, minio.PutObjectOptions{})
+		return err
+	})
 }
 
 // abort frees the parts. If it fails they cost only room.

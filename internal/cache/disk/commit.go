@@ -46,6 +46,19 @@ func (s *Store) Put(blobs []storage.Blob) error {
 	return s.join(fresh, nil, size)
 }
 
+// Ready returns the error with which Put would refuse a batch of new blobs, or soon would.
+func (s *Store) Ready() error {
+	if s.Full() {
+		return ErrFull
+	}
+	s.commits.mu.Lock()
+	defer s.commits.mu.Unlock()
+	if s.commits.gathering.size > MaxWaitingBytes/2 {
+		return ErrBusy
+	}
+	return nil
+}
+
 // Keep durably raises the stamps of those blobs that are held. Sizes then tells which they are.
 // It works on a full store too.
 func (s *Store) Keep(stamps []content.Stamp) error {

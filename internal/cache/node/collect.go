@@ -35,12 +35,12 @@ func (n *node) collect(ctx context.Context) {
 	for sleep(ctx, repair.Interval) {
 		_, horizon := n.calendar()
 		due := horizon > collected || n.revived.Load() || !again.IsZero() && time.Now().After(again)
-		if !due || !n.synced() && !n.store.Full() {
+		if !due || !n.synced() && !n.blobs.Full() {
 			continue
 		}
 		n.revived.Store(false)
-		err := n.store.Collect(ctx, horizon)
-		if collected, again = horizon, (time.Time{}); err != nil || n.store.Full() {
+		err := n.blobs.Collect(ctx, horizon)
+		if collected, again = horizon, (time.Time{}); err != nil || n.blobs.Full() {
 			again = time.Now().Add(collectionRest)
 		}
 		if err != nil && ctx.Err() == nil {

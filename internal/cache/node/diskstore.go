@@ -61,7 +61,6 @@ func (n *node) tendDisk(ctx context.Context, s *diskStore) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { n.scrub(ctx) })
-	tasks.Go(func() { n.collect(ctx) })
 	for sleep(ctx, repair.Interval) {
 		s.recent.forget()
 		s.Tend()

@@ -89,6 +89,20 @@ func TestANodeOutOfReachOfBothPeersIsNotSynced(t *testing.T) {
 	f.nodes[2].awaitSynced()
 }
 
+func TestNodesThatRefuseAreNotSentTheBytesAgain(t *testing.T) {
+	t.Parallel()
+	f, tr := newFarm(t, 2), newTree(noise(1, 1<<20))
+	for _, m := range f.nodes {
+		m.diskFull.Store(true)
+	}
+	if _, err := f.client(2*time.Second).Upload(t.Context(), tr.bundle, tr.refs); !errors.Is(err, content.ErrUnavailable) {
+		t.Fatalf("got %v", err)
+	}
+	if received := f.received(); received > 3<<20 {
+		t.Errorf("two nodes received %d bytes for one blob of 1 MiB", received)
+	}
+}
+
 func TestAFullNodeSaysSoAndServesReads(t *testing.T) {
 	t.Parallel()
 	f := newFarm(t, 1)

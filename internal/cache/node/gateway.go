@@ -21,7 +21,7 @@ func openBucket(ctx context.Context, config *cluster.NodeConfig, fs vfs.FS) (*bu
 	if disk.Exists(fs, config.Dir) {
 		return nil, fmt.Errorf("%s was made without one, and its blobs cannot move to a bucket: if this node has never been a member, delete that directory", config.Dir)
 	}
-	return bucket.Open(ctx, config.Bucket)
+	return bucket.Open(ctx, config.Bucket, config.Credential.Authority)
 }
 
 func (n *node) cutOff() bool { return n.bucket != nil && !n.bucket.Healthy() }

@@ -139,6 +139,7 @@ func Serve(ctx context.Context, config *cluster.NodeConfig, fs vfs.FS, listener 
 	tasks.Go(func() error { return n.compareStores(ctx, config) })
 	tasks.Go(func() error { return n.proveSuggestions(ctx, config.Credential) })
 	tasks.Go(func() error { upkeep(ctx); return nil })
+	tasks.Go(func() error { n.collect(ctx); return nil })
 	tasks.Go(func() error {
 		<-ctx.Done()
 		server.Stop()
@@ -163,6 +164,9 @@ func (n *node) Probe(_ context.Context, request *wire.ProbeRequest) (*wire.Probe
 	response := &wire.ProbeResponse{Incarnation: n.incarnation, Full: n.blobs.Full(), Bucket: n.bucket != nil, CutOff: n.cutOff()}
 	n.update(func(state *repair.State) {
 		state.Hear(content.Period(request.GetPeriod()), content.Period(request.GetHorizon()))
+		if n.bucket != nil {
+			n.bucket.Hear(state.Period)
+		}
 		// Under an older list, the node would miss the peers that have its blobs' other copies.
 		planned := state.Followers != nil && n.revision >= request.GetRevision()
 		if request.GetRecordedIncarnation() == n.incarnation && planned && !state.Recorded {

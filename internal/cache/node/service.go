@@ -62,7 +62,7 @@ func (n *node) Has(ctx context.Context, request *wire.HasRequest) (*wire.HasResp
 		}
 	}
 	response := &wire.HasResponse{}
-	question := storage.Question{Blobs: asked, Marked: request.GetMarked()}
+	question := storage.Question{Blobs: asked, Marked: request.GetMarked(), Uploading: request.GetUploading()}
 	if request.GetReceipt() {
 		if err := n.awaitRecording(ctx); err != nil {
 			return nil, err
@@ -110,6 +110,11 @@ func (n *node) Write(ctx context.Context, request *wire.WriteRequest) (*wire.Wri
 	}
 	if err := n.awaitRecording(ctx); err != nil {
 		return nil, err
+	}
+	if len(digests) == 0 {
+		if err := n.blobs.Ready(); err != nil {
+			return nil, toStatus(err)
+		}
 	}
 	period, _ := n.calendar()
 	blobs := make([]storage.Blob, len(digests))

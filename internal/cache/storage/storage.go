@@ -27,6 +27,8 @@ type Question struct {
 	Keep bool
 	// Marked counts only trees that are marked as whole.
 	Marked bool
+	// Uploading says that the asker has the bytes, so a wrong no costs only a write.
+	Uploading bool
 }
 
 // A Store is safe for concurrent use. None of its errors says that a blob is missing.
@@ -44,6 +46,10 @@ type Store interface {
 	WriteLarge(ctx context.Context, ref content.Ref, stamp content.Period, fill func(io.Writer) error) error
 	// Mark notes that trees are whole. A crash may forget it.
 	Mark(trees []content.Stamp)
+	// Collect deletes the blobs that are stamped before horizon. One call may run at a time.
+	Collect(ctx context.Context, horizon content.Period) error
+	// Ready returns the error with which a Write of new blobs would now be refused.
+	Ready() error
 	// Full reports whether writes are being refused for lack of room.
 	Full() bool
 	// DamagedCount returns how many blobs were found bad, and await a good copy.

@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -128,6 +129,24 @@ func (s *Server) Get(key string) []byte {
 	}
 	s.check(err)
 	return data
+}
+
+// Keys returns the keys of all objects under a prefix.
+func (s *Server) Keys(prefix string) (keys []string) {
+	s.t.Helper()
+	for item := range s.s3.ListObjectsIter(s.t.Context(), Name, minio.ListObjectsOptions{Prefix: prefix, Recursive: true}) {
+		if s.check(item.Err); !strings.HasSuffix(item.Key, "/") {
+			keys = append(keys, item.Key)
+		}
+	}
+	return keys
+}
+
+// PutEmpty makes an empty object with one field of metadata.
+func (s *Server) PutEmpty(key, field, value string) {
+	s.t.Helper()
+	_, err := s.s3.PutObject(s.t.Context(), Name, key, bytes.NewReader(nil), 0, minio.PutObjectOptions{DisableContentSha256: true, UserMetadata: map[string]string{field: value}})
+	s.check(err)
 }
 
 // Put replaces an object.

@@ -1,0 +1,137 @@
+package bucket
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/minio/minio-go/v7"
+
+	"github.com/quarrylabs/quarry/internal/cache/chunk"
+	"github.com/quarrylabs/quarry/internal/cache/storage"
+	"github.com/quarrylabs/quarry/internal/content"
+)
+
+// maxCopyBytes is the most that Amazon S3 copies in one request.
+const maxCopyBytes = 5 << 30
+
+// Ask implements storage.Store.
+func (s *Store) Ask(ctx context.Context, question storage.Question) ([]int64, error) {
+	sizes := slices.Repeat([]int64{-1}, len(question.Blobs))
+	asked, err := s.sift(ctx, question, sizes)
+	if err != nil {
+		return nil, err
+	}
+	// Several gateways get the same question. Each in an order of its own, they share the copying.
+	rand.Shuffle(len(asked), func(i, j int) { asked[i], asked[j] = asked[j], asked[i] })
+	digests := make([]content.Digest, len(asked))
+	for i, place := range asked {
+		digests[i] = question.Blobs[place].Digest
+	}
+	return sizes, s.search(ctx, digests, !question.Uploading, func(ctx context.Context, i int, o object) (bool, error) {
+		size, err := s.size(ctx, o, false)
+		if period := question.Blobs[asked[i]].Period; size >= 0 && question.Keep && !s.keeps(o.generation, period) {
+			size, err = s.renew(ctx, o, size, period)
+		}
+		sizes[asked[i]] = size
+		return size >= 0, err
+	})
+}
+
+// sift fills in the sizes that memory has, and returns the places of the blobs to look for. Readers get nothing from memory.
+func (s *Store) sift(ctx context.Context, question storage.Question, sizes []int64) (asked []int, err error) {
+	unmarked := make([]bool, len(sizes))
+	if question.Marked {
+		err = each(ctx, len(sizes), func(ctx context.Context, i int) error {
+			marked, err := s.hasMark(ctx, question.Blobs[i])
+			unmarked[i] = !marked
+			return err
+		})
+	}
+	for i, blob := range question.Blobs {
+		switch seen, ok := s.recall(blob.Digest); {
+		case unmarked[i]:
+		case ok && (question.Keep || question.Marked) && s.keeps(seen.generation, blob.Period):
+			sizes[i] = seen.size
+		default:
+			asked = append(asked, i)
+		}
+	}
+	return asked, err
+}
+
+func (s *Store) hasMark(ctx context.Context, tree content.Stamp) (bool, error) {
+	if s.recallMark(tree) {
+		return true, nil
+	}
+	length, err := s.length(ctx, s.markKey(tree))
+	if length >= 0 {
+		s.sawMark(tree)
+	}
+	return length >= 0, err
+}
+
+// Verify implements storage.Store.
+func (s *Store) Verify(ctx context.Context, blobs []content.Stamp) error {
+	digests := make([]content.Digest, len(blobs))
+	for i, blob := range blobs {
+		digests[i] = blob.Digest
+	}
+	return s.search(ctx, digests, false, func(ctx context.Context, _ int, o object) (bool, error) {
+		_, err := s.size(ctx, o, true)
+		return false, err // so that each copy that an uploader may be told of is read
+	})
+}
+
+// size asks the bucket for a blob's size, which is -1 if the object is missing or known to be bad.
+func (s *Store) size(ctx context.Context, o object, verify bool) (int64, error) {
+	length, err := s.length(ctx, s.blobKey(o))
+	if err != nil {
+		return -1, err
+	}
+	ref := content.Ref{Digest: o.digest, Size: blobSize(length)}
+	if ref.Size == 0 && ref != content.Empty {
+		ref.Size = -1
+	}
+	if verify = verify || s.isSuspect(o); verify {
+		for index := range chunk.Count(ref.Size) {
+			if data, err := s.chunk(ctx, o, ref.Size, index); data == nil {
+				return -1, err
+			}
+		}
+	}
+	s.saw(o, ref.Size, verify)
+	return ref.Size, nil
+}
+
+// renew stamps a blob, by copying it to that period's generation. It returns -1 if the source has gone meanwhile.
+func (s *Store) renew(ctx context.Context, from object, size int64, period content.Period) (int64, error) {
+	if !chunk.Large(size) { // read and written, so that damage is not handed on
+		data, err := s.chunk(ctx, from, size, 0)
+		if data == nil {
+			return -1, err
+		}
+		return size, s.writeSmall(ctx, storage.Blob{Digest: from.digest, Data: data, Stamp: period})
+	}
+	to := object{s.generationOf(period), from.digest}
+	source := minio.CopySrcOptions{Bucket: s.place.Name, Object: s.blobKey(from)}
+	target := minio.CopyDestOptions{Bucket: s.place.Name, Object: s.blobKey(to)}
+	copying := s.writing.do(ctx, func() (err error) {
+		if objectLength(size) > maxCopyBytes {
+			_, err = s.s3.ComposeObject(ctx, target, source)
+		} else {
+			_, err = s.s3.Client.CopyObject(ctx, target, source)
+		}
+		return err
+	})
+	// A copy can fail after the status of its answer was sent, and servers differ in how they report a missing source.
+	if copied, err := s.size(ctx, to, false); copied == size || err != nil {
+		return copied, err
+	}
+	if left, err := s.size(ctx, from, false); left < 0 {
+		return -1, err
+	}
+	return -1, cmp.Or(copying, fmt.Errorf("the bucket does not show %s, which it has just copied", target.Object))
+}

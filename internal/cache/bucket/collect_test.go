@@ -1,0 +1,114 @@
+package bucket
+
+import (
+	"bytes"
+	mathrand "math/rand/v2"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/quarrylabs/quarry/internal/cache/bucket/buckettest"
+	"github.com/quarrylabs/quarry/internal/cache/chunk"
+	"github.com/quarrylabs/quarry/internal/cache/storage"
+	"github.com/quarrylabs/quarry/internal/content"
+)
+
+func keep(t *testing.T, s *Store, ref content.Ref, period content.Period) bool {
+	sizes, err := s.Ask(t.Context(), storage.Question{Blobs: []content.Stamp{{Digest: ref.Digest, Period: period}}, Keep: true})
+	if err != nil {
+		t.Error(err)
+	}
+	return err == nil && sizes[0] == ref.Size
+}
+
+func TestCollectionOnSeaweedFS(t *testing.T) {
+	server := buckettest.Start(t)
+
+	// The disks' race, with the collector and each racer on any of three gateways. Those never hear of a period.
+	t.Run("what is vouched for outlives a racing collection", func(t *testing.T) {
+		settings := server.Settings("race")
+		gateways := []*Store{open(t, settings), open(t, settings), open(t, settings)}
+		anyGateway := func() *Store { return gateways[mathrand.IntN(len(gateways))] }
+		refs, blobs := make([]content.Ref, 60), make([][]byte, 60)
+		for i := range blobs {
+			refs[i], blobs[i] = randomBlob(100 + i/58*chunk.Bytes)
+		}
+		vouched, renewed := make([]bool, len(blobs)), make([]int, len(blobs))
+		for period := content.Period(1); period < 30; period++ {
+			var racers sync.WaitGroup
+			for i, ref := range refs {
+				racers.Go(func() {
+					switch mathrand.IntN(4) {
+					case 0:
+						vouched[i] = writeIn(t.Context(), anyGateway(), period, ref, blobs[i]) == nil
+					case 1:
+						vouched[i] = false
+					default:
+						if vouched[i] = keep(t, anyGateway(), ref, period); vouched[i] {
+							renewed[i]++
+						}
+					}
+				})
+				if i == len(blobs)/2 {
+					racers.Go(func() {
+						if err := anyGateway().Collect(t.Context(), period); err != nil {
+							t.Error(err)
+						}
+					})
+				}
+			}
+			racers.Wait()
+			for i, ref := range refs {
+				if has := bytes.Equal(read(t, anyGateway(), ref), blobs[i]); has != vouched[i] {
+					t.Fatalf("in period %d, blob %d is there: %t", period, i, has)
+				}
+			}
+		}
+		t.Logf("renewals of each blob: %v", renewed)
+	})
+	t.Run("a mark counts only in its period, and goes with it", func(t *testing.T) {
+		s := open(t, server.Settings("marks"))
+		ref, data := randomBlob(10)
+		check(t, writeIn(t.Context(), s, now-1, ref, data))
+		s.Mark([]content.Stamp{{Digest: ref.Digest, Period: now - 1}})
+		check(t, s.saveMarks(t.Context()))
+		if !keep(t, s, ref, now) || holds(t, s, ref, storage.Question{Marked: true}) {
+			t.Error("the blob was not kept, or its mark was")
+		}
+		check(t, s.Collect(t.Context(), now+1))
+		if keys := server.Keys("marks/"); len(keys) != 1 || !strings.HasSuffix(keys[0], "format") {
+			t.Errorf("left: %v", keys)
+		}
+	})
+	t.Run("objects of format 1 last as long as the first generation", func(t *testing.T) {
+		used, usedData := randomBlob(10)
+		unused, unusedData := randomBlob(10)
+		server.PutEmpty("old/format", formatField, unstampedVersion)
+		server.Put("old/blobs/"+used.Digest.Hex(), usedData)
+		server.Put("old/blobs/"+unused.Digest.Hex(), unusedData)
+		server.Put("old/blobs/notes.txt", []byte("not ours"))
+		s := open(t, server.Settings("old"))
+		check(t, s.Collect(t.Context(), now-1))
+		keep(t, s, used, now)
+		if check(t, s.Collect(t.Context(), now)); read(t, s, unused) == nil {
+			t.Fatal("an object that a build may have needed just before the upgrade is gone")
+		}
+		keep(t, s, used, now+1)
+		if check(t, s.Collect(t.Context(), now+1)); read(t, s, unused) != nil || read(t, s, used) == nil || server.Get("old/blobs/notes.txt") == nil {
+			t.Errorf("left: %v", server.Keys("old/"))
+		}
+	})
+	t.Run("another cluster's objects are used and left alone", func(t *testing.T) {
+		ours := open(t, server.Settings("shared"))
+		theirs, err := Open(t.Context(), server.Settings("shared"), "another authority")
+		check(t, err)
+		ref, data := randomBlob(chunk.Bytes + 1)
+		check(t, writeIn(t.Context(), theirs, 2, ref, data))
+		if check(t, ours.Collect(t.Context(), now)); !keep(t, ours, ref, now) {
+			t.Fatal("their blob was collected by our horizon")
+		}
+		if check(t, theirs.Collect(t.Context(), 100)); !bytes.Equal(read(t, ours, ref), data) {
+			t.Fatal("our copy was collected by their horizon")
+		}
+	})
+}

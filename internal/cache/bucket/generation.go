@@ -1,0 +1,155 @@
+package bucket
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/minio/minio-go/v7"
+
+	"github.com/quarrylabs/quarry/internal/content"
+)
+
+const generationsFolder = "periods"
+
+// A generation is the folder of the objects that one cluster has stamped in one period.
+type generation struct {
+	cluster string
+	period  content.Period
+}
+
+// unstamped stands for the objects of format 1, which are directly under the prefix.
+var unstamped generation
+
+// An object is one copy of a blob.
+type object struct {
+	generation
+	digest content.Digest
+}
+
+func (s *Store) generationOf(period content.Period) generation { return generation{s.cluster, period} }
+
+// keeps reports whether a generation outlasts that period. Another cluster's may go at any time.
+func (s *Store) keeps(g generation, period content.Period) bool {
+	return g.cluster == s.cluster && g.period >= period
+}
+
+func (s *Store) folder(g generation) string {
+	if g == unstamped {
+		return s.place.Prefix
+	}
+	return path.Join(s.place.Prefix, generationsFolder, fmt.Sprintf("%s-%d", g.cluster, g.period))
+}
+
+func (s *Store) blobKey(o object) string {
+	return path.Join(s.folder(o.generation), "blobs", o.digest.Hex())
+}
+
+func (s *Store) markKey(tree content.Stamp) string {
+	return path.Join(s.folder(s.generationOf(tree.Period)), "marks", tree.Digest.Hex())
+}
+
+// likely returns where a blob that is in use should be: where it was last seen, or in the last two generations.
+func (s *Store) likely(digest content.Digest) []generation {
+	period := content.Period(s.period.Load())
+	generations := slices.Compact([]generation{s.generationOf(period), s.generationOf(period.Oldest())})
+	if seen, ok := s.recall(digest); ok {
+		generations = slices.Insert(slices.DeleteFunc(generations, func(g generation) bool { return g == seen.generation }), 0, seen.generation)
+	}
+	return generations
+}
+
+// generations asks the bucket which there are. The latest come first.
+func (s *Store) generations(ctx context.Context) (all []generation, err error) {
+	err = s.reading.do(ctx, func() error {
+		all = nil
+		for item := range s.s3.ListObjectsIter(ctx, s.place.Name, minio.ListObjectsOptions{Prefix: path.Join(s.place.Prefix, generationsFolder) + "/"}) {
+			if item.Err != nil && !isAbsent(item.Err) {
+				return item.Err
+			}
+			cluster, number, _ := strings.Cut(path.Base(item.Key), "-")
+			if period, err := strconv.ParseUint(number, 10, 32); err == nil {
+				all = append(all, generation{cluster, content.Period(period)})
+			}
+		}
+		return ctx.Err() // a listing that is called off just ends
+	})
+	slices.SortFunc(all, func(a, b generation) int { return cmp.Compare(b.period, a.period) })
+	return append(all, unstamped), err
+}
+
+// search calls look with one generation after another for each blob, until it is found.
+// Unless it is to look everywhere, it tries only the likely ones.
+func (s *Store) search(ctx context.Context, digests []content.Digest, everywhere bool, look func(context.Context, int, object) (bool, error)) error {
+	found, tried := make([]bool, len(digests)), make([][]generation, len(digests))
+	pass := func(among func(content.Digest) []generation) error {
+		return each(ctx, len(digests), func(ctx context.Context, i int) (err error) {
+			for _, g := range among(digests[i]) {
+				if err == nil && !found[i] && !slices.Contains(tried[i], g) {
+					tried[i] = append(tried[i], g)
+					found[i], err = look(ctx, i, object{g, digests[i]})
+				}
+			}
+			return err
+		})
+	}
+	if err := pass(s.likely); err != nil || !everywhere || !slices.Contains(found, false) {
+		return err
+	}
+	all, err := s.generations(ctx)
+	if err == nil {
+		err = pass(func(content.Digest) []generation { return all })
+	}
+	if err == nil && slices.Contains(found, false) {
+		err = s.checkFormat(ctx, false)
+	}
+	return err
+}
+
+// Collect implements storage.Store. Every gateway may run it, at any time.
+func (s *Store) Collect(ctx context.Context, horizon content.Period) error {
+	dead, err := s.generations(ctx)
+	dead = slices.DeleteFunc(dead, func(g generation) bool { return g.cluster != s.cluster || g.period >= horizon })
+	if err != nil || len(dead) == 0 {
+		return err
+	}
+	// What format 1 left was last needed no later than the first generation began. It goes
+	// before that does, since nothing else would show when that was.
+	for _, g := range slices.Insert(dead, 0, unstamped) {
+		for _, kind := range []string{"marks", "blobs"} {
+			if err := s.writing.do(ctx, func() error { return s.removeAll(ctx, path.Join(s.folder(g), kind)+"/") }); err != nil {
+				return err
+			}
+		}
+		s.dismiss(g)
+	}
+	return nil
+}
+
+// removeAll deletes the objects under a prefix that are named by a digest.
+func (s *Store) removeAll(ctx context.Context, prefix string) error {
+	var failure error
+	results, err := s.s3.RemoveObjectsWithIter(ctx, s.place.Name, func(yield func(minio.ObjectInfo) bool) {
+		for item := range s.s3.ListObjectsIter(ctx, s.place.Name, minio.ListObjectsOptions{Prefix: prefix, Recursive: true}) {
+			if failure = cmp.Or(failure, item.Err); failure != nil {
+				return
+			}
+			if _, err := content.ParseDigest("sha256:" + strings.TrimPrefix(item.Key, prefix)); err == nil && !yield(item) {
+				return
+			}
+		}
+	}, minio.RemoveObjectsOptions{})
+	if err != nil {
+		return err
+	}
+	for result := range results {
+		if !isAbsent(result.Err) {
+			failure = cmp.Or(failure, result.Err)
+		}
+	}
+	return cmp.Or(failure, ctx.Err())
+}
