@@ -3,6 +3,7 @@ package sim
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/cache/disk"
@@ -95,7 +96,11 @@ func (n *cacheNode) boot(p *kernel.Process) {
 	n.life = l
 }
 
-func (l *cacheLife) synced() bool { return l.state.Synced(l.Monotonic(), l.store.DamagedCount()) }
+func (l *cacheLife) synced() bool {
+	return l.hasAllBlobs() && (l.witness.Vouches() || !slices.Contains(l.members.Explicit().Witnesses, l.Name))
+}
+
+func (l *cacheLife) hasAllBlobs() bool { return l.state.Synced(l.Monotonic(), l.store.DamagedCount()) }
 
 func (l *cacheLife) intact() bool { return l.state.Intact(l.store.DamagedCount()) }
 
@@ -156,7 +161,7 @@ func (l *cacheLife) read(refs []content.Ref) holding {
 }
 
 func (l *cacheLife) write(refs []content.Ref, blobs []storage.Blob) holding {
-	if !l.givesReceipts() || l.store.Put(blobs) != nil {
+	if !l.givesReceipts() || l.store.Put(blobs, disk.Foreground) != nil {
 		return holding{refused: true}
 	}
 	return l.has(refs, true, false)

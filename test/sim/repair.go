@@ -104,7 +104,7 @@ func (r repairer) copyIn(refs []content.Ref, stamps content.StampSet) error {
 		return nil
 	})
 	r.peers.task.Sleep(r.self.diskTime())
-	return errors.Join(err, r.store.Put(blobs))
+	return errors.Join(err, r.store.Put(blobs, disk.Background))
 }
 
 func (r repairer) census(refs []content.Ref, stamps content.StampSet) (holders []int, complete bool) {
@@ -151,7 +151,7 @@ func (r repairer) collect() {
 	checker := r.self.cluster.checker
 	held := func() int { return len(r.store.List(0, math.MaxInt).Refs) }
 	for collected := content.Period(0); r.current(); r.peers.task.Sleep(repair.Interval) {
-		if horizon := r.state.Horizon; horizon > collected && (r.synced() || r.store.Full()) {
+		if horizon := r.state.Horizon; horizon > collected && (r.hasAllBlobs() || r.store.Full()) {
 			before := held()
 			if r.store.Collect(context.Background(), horizon) == nil {
 				collected = horizon

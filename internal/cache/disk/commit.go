@@ -2,6 +2,7 @@ package disk
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/quarrylabs/quarry/internal/cache/chunk"
 	"github.com/quarrylabs/quarry/internal/cache/storage"
@@ -15,8 +16,8 @@ const MaxWaitingBytes = 256 << 20
 type group struct {
 	blobs  []storage.Blob
 	stamps []content.Stamp // for other blobs, if they are held
-	size   int64
-	full   bool // only stamps were written
+	size   int64           // of blobs
+	full   bool            // only stamps were written
 	done   chan struct{}
 	err    error
 }
@@ -26,6 +27,7 @@ type group struct {
 type committer struct {
 	mu        sync.Mutex
 	gathering *group
+	waiting   atomic.Int64 // bytes, in a group or on their way to one
 
 	turn       chan struct{} // its holder owns the fields below
 	pack       *packWriter   // nil until needed
@@ -38,12 +40,40 @@ func newCommitter() committer {
 }
 
 // Put returns once the store durably holds a good copy of every blob, with its stamp or a later one.
-func (s *Store) Put(blobs []storage.Blob) error {
-	fresh, size, err := s.sift(blobs)
+func (s *Store) Put(blobs []storage.Blob, priority Priority) error {
+	fresh, left, err := s.sift(blobs)
 	if err != nil || len(fresh) == 0 {
 		return err
 	}
-	return s.join(fresh, nil, size)
+	release, err := s.admit(left)
+	if err != nil {
+		return err
+	}
+	defer release()
+	if left < bulkBytes {
+		return s.join(fresh, nil)
+	}
+	for len(fresh) > 0 && err == nil {
+		count, bytes := 0, int64(0)
+		for ; count < len(fresh) && (count == 0 || bytes+recordBytes(fresh[count]) <= pieceBytes); count++ {
+			bytes += recordBytes(fresh[count])
+		}
+		err = s.bulk.do(priority, bytes, left, func() error { return s.join(fresh[:count], nil) })
+		fresh, left = fresh[count:], left-bytes
+	}
+	return err
+}
+
+func recordBytes(blob storage.Blob) int64 { return headerBytes + int64(len(blob.Data)) }
+
+// admit counts bytes as waiting for the disk, until release is called.
+func (s *Store) admit(size int64) (release func(), err error) {
+	release = func() { s.commits.waiting.Add(-size) }
+	if s.commits.waiting.Add(size) > MaxWaitingBytes {
+		release()
+		return nil, ErrBusy
+	}
+	return release, nil
 }
 
 // Ready returns the error with which Put would refuse a batch of new blobs, or soon would.
@@ -51,9 +81,7 @@ func (s *Store) Ready() error {
 	if s.Full() {
 		return ErrFull
 	}
-	s.commits.mu.Lock()
-	defer s.commits.mu.Unlock()
-	if s.commits.gathering.size > MaxWaitingBytes/2 {
+	if s.commits.waiting.Load() > MaxWaitingBytes/2 {
 		return ErrBusy
 	}
 	return nil
@@ -74,19 +102,23 @@ func (s *Store) Keep(stamps []content.Stamp) error {
 	if len(later) == 0 {
 		return nil
 	}
-	return s.join(nil, later, int64(len(later))*headerBytes)
+	release, err := s.admit(int64(len(later)) * headerBytes)
+	if err != nil {
+		return err
+	}
+	defer release()
+	return s.join(nil, later)
 }
 
 // join adds to the group that is gathering, and waits for its commit.
-func (s *Store) join(blobs []storage.Blob, stamps []content.Stamp, size int64) error {
+func (s *Store) join(blobs []storage.Blob, stamps []content.Stamp) error {
 	c := &s.commits
 	c.mu.Lock()
 	g := c.gathering
-	if g.size+size > MaxWaitingBytes {
-		c.mu.Unlock()
-		return ErrBusy
+	g.blobs, g.stamps = append(g.blobs, blobs...), append(g.stamps, stamps...)
+	for _, blob := range blobs {
+		g.size += recordBytes(blob)
 	}
-	g.blobs, g.stamps, g.size = append(g.blobs, blobs...), append(g.stamps, stamps...), g.size+size
 	c.mu.Unlock()
 
 	select {
@@ -119,7 +151,7 @@ func (s *Store) sift(blobs []storage.Blob) (fresh []storage.Blob, size int64, er
 			return nil, 0, storage.ErrMismatch
 		}
 		if good, _ := reader.Verify(blob.Digest); !good || s.stampOf(blob.Digest) < blob.Stamp { // when in doubt, write it again
-			fresh, size = append(fresh, blob), size+headerBytes+int64(len(blob.Data))
+			fresh, size = append(fresh, blob), size+recordBytes(blob)
 		}
 	}
 	return fresh, size, nil

@@ -22,7 +22,7 @@ import (
 
 // PutLarge returns once the store durably holds the blob that fill writes, with that
 // stamp or a later one. It calls fill only if it needs the bytes.
-func (s *Store) PutLarge(ref content.Ref, stamp content.Period, fill func(io.Writer) error) error {
+func (s *Store) PutLarge(ref content.Ref, stamp content.Period, priority Priority, fill func(io.Writer) error) error {
 	if !chunk.Large(ref.Size) || ref.Size > content.MaxBlobBytes {
 		return fmt.Errorf("%w: a large blob cannot have %d bytes", storage.ErrMismatch, ref.Size)
 	}
@@ -34,7 +34,7 @@ func (s *Store) PutLarge(ref content.Ref, stamp content.Period, fill func(io.Wri
 		return ErrFull
 	}
 	partial := s.fs.PathJoin(s.partialDir(), strconv.FormatUint(rand.Uint64(), 16))
-	err := s.writeLarge(partial, ref, fill)
+	err := s.writeLarge(partial, ref, priority, fill)
 	if err == nil {
 		err = s.admitLarge(partial, ref, stamp)
 	}
@@ -69,7 +69,7 @@ func (s *Store) admitLarge(partial string, ref content.Ref, stamp content.Period
 	return nil
 }
 
-func (s *Store) writeLarge(path string, ref content.Ref, fill func(io.Writer) error) error {
+func (s *Store) writeLarge(path string, ref content.Ref, priority Priority, fill func(io.Writer) error) error {
 	file, err := s.fs.Create(path, vfs.WriteCategoryUnspecified)
 	if isGone(err) {
 		err = errors.Join(err, s.makeDirs()) // for the writer's next attempt
@@ -77,7 +77,7 @@ func (s *Store) writeLarge(path string, ref content.Ref, fill func(io.Writer) er
 	if err != nil {
 		return err
 	}
-	w := newLargeWriter(file, ref)
+	w := newLargeWriter(file, ref, &s.bulk, priority)
 	if err = cmp.Or(fill(w), w.finish()); err == nil {
 		err = file.SyncData()
 	}

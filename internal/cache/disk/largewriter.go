@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"hash"
@@ -15,9 +16,9 @@ import (
 	"github.com/quarrylabs/quarry/internal/content"
 )
 
-// cachedBlobBytes is the largest blob that stays in the page cache when it is written. A larger
-// one would push out many others, and taking new pages is slower than using the same ones again.
-const cachedBlobBytes = 32 << 20
+// cachedBlobBytes is the largest blob that stays in the page cache when it is written. Repair and the
+// next step read it at once, which a cloud disk would make slow. A larger one would push out too many others.
+const cachedBlobBytes = 1 << 30
 
 type chunkBuffer [chunk.Bytes + crcBytes]byte
 
@@ -25,9 +26,11 @@ var chunkBuffers = sync.Pool{New: func() any { return new(chunkBuffer) }}
 
 // A largeWriter gathers and hashes one chunk while the one before is written. It must be finished.
 type largeWriter struct {
-	file vfs.File
-	ref  content.Ref
-	hash hash.Hash
+	file     vfs.File
+	ref      content.Ref
+	hash     hash.Hash
+	queue    *bulkQueue
+	priority Priority
 
 	index     int64
 	gathering *chunkBuffer
@@ -36,9 +39,9 @@ type largeWriter struct {
 	work      errgroup.Group
 }
 
-func newLargeWriter(file vfs.File, ref content.Ref) *largeWriter {
+func newLargeWriter(file vfs.File, ref content.Ref, queue *bulkQueue, priority Priority) *largeWriter {
 	return &largeWriter{
-		file: file, ref: ref, hash: sha256.New(),
+		file: file, ref: ref, hash: sha256.New(), queue: queue, priority: priority,
 		gathering: chunkBuffers.Get().(*chunkBuffer), previous: chunkBuffers.Get().(*chunkBuffer),
 	}
 }
@@ -70,13 +73,16 @@ func (w *largeWriter) endChunk() error {
 	return nil
 }
 
-// store sends a chunk on its way to the disk, once those before it are there. That bounds
-// the dirty pages of one stream, and so the wait at its end.
+// store returns once a chunk is on the disk.
 func (w *largeWriter) store(index int64, data []byte) error {
 	start := index * int64(len(chunkBuffer{}))
 	written, err := w.file.Write(binary.LittleEndian.AppendUint32(data, chunkChecksum(w.ref.Digest, index, data)))
 	if err == nil {
-		_, err = w.file.SyncTo(start + int64(written))
+		err = w.queue.do(w.priority, int64(written), w.ref.Size-index*chunk.Bytes, func() error {
+			_, begun := w.file.SyncTo(start + int64(written))
+			_, ended := w.file.SyncTo(start + int64(written)) // each call waits for what the last began
+			return cmp.Or(begun, ended)
+		})
 	}
 	if w.ref.Size > cachedBlobBytes && start > 0 {
 		_ = unix.Fadvise(int(w.file.Fd()), 0, start, unix.FADV_DONTNEED) // only advice

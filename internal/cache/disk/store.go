@@ -52,6 +52,7 @@ type Store struct {
 	dir       string
 	lock      io.Closer
 	commits   committer
+	bulk      bulkQueue
 	outOfRoom atomic.Bool // a write met ENOSPC, and none has succeeded since
 	// naming is held to read from a large blob's rename until it is in the index, and to write for its removal.
 	naming sync.RWMutex

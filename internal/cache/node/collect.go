@@ -35,7 +35,7 @@ func (n *node) collect(ctx context.Context) {
 	for sleep(ctx, repair.Interval) {
 		_, horizon := n.calendar()
 		due := horizon > collected || n.revived.Load() || !again.IsZero() && time.Now().After(again)
-		if !due || !n.synced() && !n.blobs.Full() {
+		if !due || !n.hasAllBlobs() && !n.blobs.Full() {
 			continue
 		}
 		n.revived.Store(false)

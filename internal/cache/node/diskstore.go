@@ -50,10 +50,12 @@ func (s *diskStore) Read(_ context.Context, refs []content.Ref, index int64) (ch
 	return chunks, nil
 }
 
-func (s *diskStore) Write(_ context.Context, blobs []storage.Blob) error { return s.Put(blobs) }
+func (s *diskStore) Write(_ context.Context, blobs []storage.Blob) error {
+	return s.Put(blobs, disk.Foreground)
+}
 
 func (s *diskStore) WriteLarge(_ context.Context, ref content.Ref, stamp content.Period, fill func(io.Writer) error) error {
-	return s.PutLarge(ref, stamp, fill)
+	return s.PutLarge(ref, stamp, disk.Foreground, fill)
 }
 
 // tendDisk does a disk's background work, until ctx ends.

@@ -103,6 +103,18 @@ func TestNodesThatRefuseAreNotSentTheBytesAgain(t *testing.T) {
 	}
 }
 
+func TestAWipedWitnessIsNotSyncedUntilItIsRefilled(t *testing.T) {
+	t.Parallel()
+	m := newFarm(t, 1).nodes[0]
+	m.wipe()
+	incarnation := m.probe(0).GetIncarnation()
+	eventually(t, "it is intact", func() bool { return m.probe(incarnation).GetIntact() })
+	if m.probe(incarnation).GetSynced() {
+		t.Fatal("synced with a blank witness")
+	}
+	m.awaitSynced()
+}
+
 func TestAFullNodeSaysSoAndServesReads(t *testing.T) {
 	t.Parallel()
 	f := newFarm(t, 1)

@@ -34,12 +34,13 @@ type farm struct {
 }
 
 type machine struct {
-	t      testing.TB
-	config *cluster.NodeConfig
-	fs     vfs.FS
-	keeper wire.CacheKeeperClient
-	direct wire.CacheClient
-	stop   func()
+	t       testing.TB
+	config  *cluster.NodeConfig
+	fs      vfs.FS
+	keeper  wire.CacheKeeperClient
+	direct  wire.CacheClient
+	witness wire.WitnessClient
+	stop    func()
 
 	paused     atomic.Bool // it reads nothing from its sockets
 	diskFull   atomic.Bool
@@ -60,7 +61,7 @@ func newFarmOn(t testing.TB, count int, newDisk func() vfs.FS) *farm {
 		connection := f.Dial(f.Credential("scheduler-1", trust.RoleScheduler), member, trust.RoleCache)
 		m := &machine{
 			t: t, config: f.NodeConfig(trust.RoleCache, i), fs: newDisk(),
-			keeper: wire.NewCacheKeeperClient(connection), direct: wire.NewCacheClient(connection),
+			keeper: wire.NewCacheKeeperClient(connection), direct: wire.NewCacheClient(connection), witness: wire.NewWitnessClient(connection),
 		}
 		if m.fs != vfs.Default {
 			m.config.Dir = "/data"
@@ -145,7 +146,12 @@ func (m *machine) probe(recorded uint64) (response *wire.ProbeResponse) {
 	return response
 }
 
-func (m *machine) record() *wire.ProbeResponse { return m.probe(m.probe(0).GetIncarnation()) }
+// record tells the node that its incarnation is recorded, and refills its witness if the disk has room.
+func (m *machine) record() *wire.ProbeResponse {
+	incarnation := m.probe(0).GetIncarnation()
+	_, _ = m.witness.Attest(m.t.Context(), &wire.Attestation{Refills: incarnation})
+	return m.probe(incarnation)
+}
 
 func (m *machine) awaitSynced() {
 	m.t.Helper()

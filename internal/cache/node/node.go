@@ -58,6 +58,9 @@ type node struct {
 	blobs       storage.Store // one of the next two
 	store       *disk.Store
 	bucket      *bucket.Store
+	name        string
+	witness     *witness.Server
+	vouches     atomic.Bool // the witness has said so, and need not be asked again while it syncs
 	diskUsage   func() (vfs.DiskUsage, error)
 	incarnation uint64
 	recorded    chan struct{}         // closed once the ledger has incarnation
@@ -96,7 +99,7 @@ func Serve(ctx context.Context, config *cluster.NodeConfig, fs vfs.FS, listener 
 	}
 	defer link.Close()
 	n := &node{
-		incarnation: max(rand.Uint64(), 1), recorded: make(chan struct{}), streams: make(chan struct{}, MaxStreams), roster: roster,
+		incarnation: max(rand.Uint64(), 1), recorded: make(chan struct{}), streams: make(chan struct{}, MaxStreams), roster: roster, name: config.Name,
 		suggestions: make(chan []content.Digest, suggestionBacklog),
 		diskUsage:   func() (vfs.DiskUsage, error) { return fs.GetDiskUsage(config.Dir) },
 	}
@@ -116,11 +119,11 @@ func Serve(ctx context.Context, config *cluster.NodeConfig, fs vfs.FS, listener 
 	}
 	host := provenance.OpenHost(config.Credential)
 	defer host.Close()
-	witnessServer, err := witness.Open(fs, fs.PathJoin(config.Dir, witness.Dir), host, n.incarnation)
+	n.witness, err = witness.Open(fs, fs.PathJoin(config.Dir, witness.Dir), host, n.incarnation)
 	if err != nil {
 		return err
 	}
-	defer witnessServer.Close()
+	defer n.witness.Close()
 	options := append(slices.Concat(boundTransit(), boundUnsent(MaxUnsentBytes)), grpc.ForceServerCodecV2(sharingCodec{encoding.GetCodecV2(proto.Name)}))
 	gate := rpc.OpenGate(config, roster)
 	server, err := gate.NewServer(options, policy, witness.Policy)
@@ -130,7 +133,7 @@ func Serve(ctx context.Context, config *cluster.NodeConfig, fs vfs.FS, listener 
 	wire.RegisterCacheServer(server, n)
 	wire.RegisterCacheKeeperServer(server, n)
 	wire.RegisterCachePeerServer(server, n)
-	witnessServer.Register(server)
+	n.witness.Register(server)
 	watched.Watch(n)
 
 	tasks, ctx := errgroup.WithContext(ctx)
@@ -188,7 +191,17 @@ func (n *node) update(change func(*repair.State)) {
 	change(&n.state)
 }
 
-func (n *node) synced() bool {
+// witnessLacks reports whether the node is one of the ledger's witnesses, and has yet to be refilled.
+func (n *node) witnessLacks() bool {
+	if !n.vouches.Load() && n.witness.Vouches() {
+		n.vouches.Store(true)
+	}
+	return !n.vouches.Load() && slices.Contains(n.roster.Members().Explicit().Witnesses, n.name)
+}
+
+func (n *node) synced() bool { return n.hasAllBlobs() && !n.witnessLacks() }
+
+func (n *node) hasAllBlobs() bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.bucket != nil {

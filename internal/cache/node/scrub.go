@@ -11,8 +11,8 @@ import (
 const (
 	// inspectionBytes is how much a node reads back at full speed before it can be synced.
 	inspectionBytes = 1 << 30
-	// After that it reads about 32 MB a second.
-	scrubTimePerByte = 30 * time.Nanosecond
+	// After that it reads about 10 MB a second, which is under a tenth of what a cloud disk gives.
+	scrubTimePerByte = 100 * time.Nanosecond
 	// A blob counts for this much more than its size, as the cost of a system call.
 	scrubOverheadBytes = 4 << 10
 	scrubRest          = 5 * time.Second

@@ -1,0 +1,73 @@
+package disk
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/quarrylabs/quarry/internal/cache/chunk"
+)
+
+// A disk serves requests in the order of their arrival, so a small write waits for all the bytes that were sent to it
+// before. Bulk therefore waits here, where the order is ours, and goes to the disk a few pieces at a time.
+const (
+	// bulkBytes is the size from which a write has to queue.
+	bulkBytes  = 256 << 10
+	pieceBytes = chunk.Bytes
+	// A piece starts while less than this is on its way, so one is ready when another has been written.
+	bulkWindow = pieceBytes * 3 / 2
+	// One turn in so many goes to the piece that has waited longest, so that none starves.
+	oldestShare = 4
+)
+
+// A Priority says who waits for a write.
+type Priority uint8
+
+// The priorities.
+const (
+	// Foreground is for a write that a build waits for.
+	Foreground Priority = iota
+	// Background is for a further copy of what is durable already.
+	Background
+)
+
+// A bulkQueue lets the write with the fewest bytes left go first.
+type bulkQueue struct {
+	mu      sync.Mutex
+	busy    int64    // bytes
+	turns   int      // given so far
+	waiting []*piece // oldest first
+}
+
+type piece struct {
+	bytes, left int64
+	granted     chan struct{}
+}
+
+// do runs write in its turn, which must return only once its bytes are on the disk. left includes those.
+func (q *bulkQueue) do(priority Priority, bytes, left int64, write func() error) error {
+	p := &piece{bytes, left, make(chan struct{})}
+	if priority == Background {
+		p.left = math.MaxInt64
+	}
+	q.change(func() { q.waiting = append(q.waiting, p) })
+	<-p.granted
+	defer q.change(func() { q.busy -= bytes })
+	return write()
+}
+
+// change edits the queue, and then starts the pieces that fit.
+func (q *bulkQueue) change(edit func()) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for edit(); q.busy < bulkWindow && len(q.waiting) > 0; q.turns++ {
+		next := q.waiting[0]
+		if q.turns%oldestShare != 0 {
+			next = slices.MinFunc(q.waiting, func(a, b *piece) int { return cmp.Compare(a.left, b.left) })
+		}
+		q.waiting = slices.DeleteFunc(q.waiting, func(p *piece) bool { return p == next })
+		q.busy += next.bytes
+		close(next.granted)
+	}
+}
