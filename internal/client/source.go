@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"errors"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -88,8 +90,16 @@ func isChanged(err error) bool {
 }
 
 func (s *Sealed) seal(ctx context.Context) error {
-	bundle := new(content.Bundle)
-	return s.sealFrom(ctx, filetree.NewScanner(bundle, filetree.Options{SkipGit: true}), bundle)
+	bundle, options := new(content.Bundle), filetree.Options{SkipGit: true}
+	cache, noCache := os.UserCacheDir()
+	if file, err := filepath.Abs(s.source.File); err == nil && noCache == nil {
+		options.Stats = filetree.OpenStatCache(filepath.Join(cache, "quarry", "stat"), file)
+	}
+	err := s.sealFrom(ctx, filetree.NewScanner(bundle, options), bundle)
+	if err == nil && options.Stats != nil {
+		_ = options.Stats.Save() // without it, the next build only hashes more
+	}
+	return err
 }
 
 func (s *Sealed) sealFrom(ctx context.Context, files seal.Files, bundle *content.Bundle) error {

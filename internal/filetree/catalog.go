@@ -11,26 +11,26 @@ import (
 // few of a checkout's files, so nothing is spent on one until then.
 type catalog struct {
 	mu      sync.Mutex
-	shelves []shelf
+	batches []batch
 	entries int
 	// table is open-addressed, and nil until it is needed. A map takes ten times as long to fill.
 	table []slot
 }
 
-// A shelf holds entries whose paths are prefix and their names.
-type shelf struct {
+// A batch holds entries whose paths are prefix and their names.
+type batch struct {
 	prefix  string
 	entries []content.Entry
 }
 
-// A slot counts shelves from 1, so that the zero slot is free.
-type slot struct{ shelf, entry int32 }
+// A slot counts batches from 1, so that the zero slot is free.
+type slot struct{ batch, entry int32 }
 
 // add takes entries that no longer change.
 func (c *catalog) add(prefix string, entries []content.Entry) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.shelves, c.entries, c.table = append(c.shelves, shelf{prefix, entries}), c.entries+len(entries), nil
+	c.batches, c.entries, c.table = append(c.batches, batch{prefix, entries}), c.entries+len(entries), nil
 }
 
 // Size implements content.Catalog.
@@ -59,19 +59,19 @@ func (c *catalog) find(digest content.Digest) (prefix string, entry *content.Ent
 		c.index()
 	}
 	found := c.slotOf(&digest)
-	if found.shelf == 0 {
+	if found.batch == 0 {
 		return "", nil
 	}
-	shelf := &c.shelves[found.shelf-1]
-	return shelf.prefix, &shelf.entries[found.entry]
+	batch := &c.batches[found.batch-1]
+	return batch.prefix, &batch.entries[found.entry]
 }
 
 func (c *catalog) index() {
 	c.table = make([]slot, 2*c.entries+1)
 	clear(c.table) // a fresh page that is read first faults twice
-	for i, shelf := range c.shelves {
-		for j := range shelf.entries {
-			if entry := &shelf.entries[j]; entry.Kind == content.KindFile {
+	for i, batch := range c.batches {
+		for j := range batch.entries {
+			if entry := &batch.entries[j]; entry.Kind == content.KindFile {
 				*c.slotOf(&entry.Digest) = slot{int32(i + 1), int32(j)}
 			}
 		}
@@ -82,7 +82,7 @@ func (c *catalog) index() {
 func (c *catalog) slotOf(digest *content.Digest) *slot {
 	for at := binary.LittleEndian.Uint64(digest[:]); ; at++ {
 		s := &c.table[at%uint64(len(c.table))]
-		if s.shelf == 0 || c.shelves[s.shelf-1].entries[s.entry].Digest == *digest {
+		if s.batch == 0 || c.batches[s.batch-1].entries[s.entry].Digest == *digest {
 			return s
 		}
 	}

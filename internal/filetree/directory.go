@@ -26,7 +26,7 @@ type scan struct {
 }
 
 // directory scans a directory, unless that has begun, and gives the outcome to then.
-func (s *Scanner) directory(c *crew, at location, then func(content.Node, error)) {
+func (s *Scanner) directory(c *pool, at location, then func(content.Node, error)) {
 	s.mu.Lock()
 	d, begun := s.scans[at]
 	if !begun {
@@ -58,7 +58,7 @@ func (s *Scanner) begin(r *reader, d *scan, fd int) (err error) {
 		if entry := &d.entries[i]; entry.Kind == content.KindDirectory {
 			d.parts.expect(1)
 			// Readers of the other members look at this one's kind meanwhile.
-			s.directory(r.crew, d.at.child(entry.Name), func(node content.Node, err error) {
+			s.directory(r.pool, d.at.child(entry.Name), func(node content.Node, err error) {
 				entry.Ref = node.Ref
 				d.parts.report(i, err)
 			})
@@ -66,7 +66,7 @@ func (s *Scanner) begin(r *reader, d *scan, fd int) (err error) {
 	}
 	for first := filesPerJob; first < len(d.entries); first += filesPerJob {
 		d.parts.expect(1)
-		r.crew.add(func(r *reader) {
+		r.pool.add(func(r *reader) {
 			d.parts.report(first, r.inDirectory(d.at, func(fd int) error { return r.readMembers(fd, d.at, batchAt(d.entries, first)) }))
 		})
 	}
@@ -104,7 +104,7 @@ func (s *Scanner) encode(d *scan) (content.Node, error) {
 }
 
 func (r *reader) inDirectory(at location, work func(fd int) error) error {
-	if err := r.crew.ctx.Err(); err != nil {
+	if err := r.pool.ctx.Err(); err != nil {
 		return err
 	}
 	fd, err := r.open(unix.AT_FDCWD, at.path, unix.O_DIRECTORY)

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/quarrylabs/quarry/internal/content"
@@ -64,12 +65,23 @@ func readRecipe(at location) ([]byte, error) {
 	case stat.Size > recipe.MaxBytes:
 		return nil, &seal.PathError{Err: seal.ErrFileTooLarge}
 	}
+	// Most of the time goes to faulting in fresh memory, which several threads can do at once.
+	const pieceBytes = 2 << 20
 	data := make([]byte, stat.Size)
-	n, err := io.ReadFull(file, data)
-	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
+	var pieces errgroup.Group
+	pieces.SetLimit(maxReaders)
+	for offset := 0; offset < len(data); offset += pieceBytes {
+		pieces.Go(func() error {
+			_, err := file.ReadAt(data[offset:min(offset+pieceBytes, len(data))], int64(offset))
+			return err
+		})
+	}
+	if err := pieces.Wait(); errors.Is(err, io.EOF) {
+		return nil, errChanged
+	} else if err != nil {
 		return nil, err
 	}
-	return data, checkUnchanged(fd, &stat, int64(n))
+	return data, checkUnchanged(fd, &stat, stat.Size)
 }
 
 // Resolve returns the file or directory at each path.
@@ -80,7 +92,7 @@ func (s *Scanner) Resolve(ctx context.Context, paths []string) (_ []content.Node
 		jobs = append(jobs, func(r *reader) { res.parts.report(res.batch(r, first)) })
 	}
 	res.parts = join{left: len(jobs), then: func(first error) { err = first }}
-	runJobs(ctx, jobs)
+	runJobs(ctx, s.options.Stats, jobs)
 	if fault, ok := errors.AsType[*seal.PathError](err); ok && isAbsent(fault.Err) {
 		fault.Err = suggest(paths[fault.Index], fault.Err)
 	}
@@ -100,19 +112,22 @@ type resolution struct {
 
 // batch resolves one job's paths. With an error it returns the index of that path.
 func (res *resolution) batch(r *reader, first int) (int, error) {
-	if err := r.crew.ctx.Err(); err != nil {
+	if err := r.pool.ctx.Err(); err != nil {
 		return first, err
 	}
 	end := min(first+filesPerJob, len(res.paths))
 	files := make([]content.Entry, 0, end-first)
 	for i := first; i < end; i++ {
 		path := res.paths[i]
-		fd, err := r.open(unix.AT_FDCWD, path, 0)
-		if isAbsent(err) {
-			return i, &seal.PathError{Index: i, Err: err}
-		}
-		if err == nil {
-			res.nodes[i], err = r.consume(fd)
+		var err error
+		var known bool
+		if res.nodes[i], known = r.pool.stats.recall(unix.AT_FDCWD, path, 0); !known {
+			var fd int
+			if fd, err = r.open(unix.AT_FDCWD, path, 0); isAbsent(err) {
+				return i, &seal.PathError{Index: i, Err: err}
+			} else if err == nil {
+				res.nodes[i], err = r.consume(fd)
+			}
 		}
 		switch {
 		case err != nil:
@@ -120,7 +135,7 @@ func (res *resolution) batch(r *reader, first int) (int, error) {
 		case res.nodes[i].Kind == content.KindFile:
 			files = append(files, content.Entry{Name: path, Node: res.nodes[i]})
 		default:
-			if err := res.beginDirectory(r.crew, i); err != nil {
+			if err := res.beginDirectory(r.pool, i); err != nil {
 				return i, err
 			}
 		}
@@ -130,7 +145,7 @@ func (res *resolution) batch(r *reader, first int) (int, error) {
 }
 
 // beginDirectory scans a directory under its one true name, so that all routes to it share the scan.
-func (res *resolution) beginDirectory(c *crew, i int) error {
+func (res *resolution) beginDirectory(c *pool, i int) error {
 	name, err := res.Locate(c.ctx, res.paths[i])
 	if _, vanished := errors.AsType[*seal.PathError](err); vanished {
 		err = &content.ChangedError{Origin: res.paths[i]}

@@ -12,19 +12,22 @@ import (
 
 const bufferBytes = 128 << 10
 
-// A reader is one member of a crew. A small file costs it four system calls:
+// A reader is one member of a pool. A small file costs it four system calls:
 // open, fstat, read and close.
 type reader struct {
-	crew   *crew
+	pool   *pool
 	buffer []byte
 	listed []member
 	// noAccessTime spares the disk a write for each file of a fresh checkout. It is
 	// 0 once the reader has met another user's file, for which it is not allowed.
 	noAccessTime int
+
+	device        uint64 // of the last file that might be remembered
+	deviceIsLocal bool
 }
 
-func newReader(c *crew) *reader {
-	return &reader{crew: c, buffer: make([]byte, bufferBytes), noAccessTime: unix.O_NOATIME}
+func newReader(c *pool) *reader {
+	return &reader{pool: c, buffer: make([]byte, bufferBytes), noAccessTime: unix.O_NOATIME}
 }
 
 func (r *reader) open(directory int, path string, flags int) (int, error) {
@@ -63,6 +66,9 @@ func (r *reader) readMember(directory int, entry *content.Entry) (content.Node, 
 		}
 		return content.Link(string(r.buffer[:n])), nil
 	}
+	if node, found := r.pool.stats.recall(directory, entry.Name, unix.AT_SYMLINK_NOFOLLOW); found {
+		return node, nil
+	}
 	fd, err := r.open(directory, entry.Name, unix.O_NOFOLLOW)
 	if err != nil {
 		return content.Node{}, err
@@ -83,11 +89,19 @@ func (r *reader) consume(fd int) (content.Node, error) {
 	if stat.Size > content.MaxBlobBytes {
 		return content.Node{}, fmt.Errorf("%w: a file may hold %d GiB", ErrTooLarge, content.MaxBlobBytes>>30)
 	}
+	remember := r.mayRemember(fd, &stat)
 	digest, err := r.hash(fd, &stat)
 	if err != nil {
 		return content.Node{}, err
 	}
-	return content.File(content.Ref{Digest: digest, Size: stat.Size}, stat.Mode&unix.S_IXUSR != 0), nil
+	if remember {
+		r.pool.stats.remember(&stat, digest)
+	}
+	return fileNode(digest, &stat), nil
+}
+
+func fileNode(digest content.Digest, stat *unix.Stat_t) content.Node {
+	return content.File(content.Ref{Digest: digest, Size: stat.Size}, stat.Mode&unix.S_IXUSR != 0)
 }
 
 func (r *reader) hash(fd int, before *unix.Stat_t) (content.Digest, error) {
@@ -98,7 +112,7 @@ func (r *reader) hash(fd int, before *unix.Stat_t) (content.Digest, error) {
 	}
 	hash, total := sha256.New(), int64(0)
 	for ; err == nil && n > 0 && total <= before.Size; n, err = uninterrupted(read) {
-		if err := r.crew.ctx.Err(); err != nil {
+		if err := r.pool.ctx.Err(); err != nil {
 			return content.Digest{}, err
 		}
 		hash.Write(r.buffer[:n])

@@ -9,11 +9,11 @@ import (
 	"github.com/quarrylabs/quarry/internal/content"
 )
 
-// removeAll removes a tree. A crew first unlinks what it can, in parallel.
+// removeAll removes a tree. A pool first unlinks what it can, in parallel.
 // RemoveAll then takes the directories and the rest, and reports any failure.
 func removeAll(root *os.Root, name string) error {
 	if top, err := root.Open("."); err == nil {
-		runJobs(context.Background(), []job{unlinkFiles(int(top.Fd()), location{name})})
+		runJobs(context.Background(), nil, []job{unlinkFiles(int(top.Fd()), location{name})})
 		_ = top.Close()
 	}
 	return root.RemoveAll(name)
@@ -32,7 +32,7 @@ func unlinkFiles(top int, at location) job {
 		entries, _ := r.list(fd, at, &Options{})
 		for _, entry := range entries {
 			if entry.Kind == content.KindDirectory {
-				r.crew.add(unlinkFiles(top, at.child(entry.Name)))
+				r.pool.add(unlinkFiles(top, at.child(entry.Name)))
 			} else {
 				_ = unix.Unlinkat(fd, entry.Name, 0)
 			}

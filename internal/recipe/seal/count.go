@@ -1,8 +1,6 @@
 package seal
 
 import (
-	"strings"
-
 	"github.com/quarrylabs/quarry/internal/recipe"
 	"github.com/quarrylabs/quarry/internal/step"
 )
@@ -10,16 +8,23 @@ import (
 // MaxStepStrings bounds the keys and strings in one step: twice the entries that its inputs may have.
 const MaxStepStrings = 8_000_000
 
-// checkCounts refuses a file with too many steps, or too many strings in one, before
-// a draft takes many times the file's size in memory. It allocates nothing. Its counts
-// are exact as far as the text is JSON, and the parser goes no further than that.
-func (s source) checkCounts() *Error {
-	// Most files cannot reach either count, which the first test or the second shows at little cost.
-	const leastMemberBytes = len(`"":{},`)
-	if len(s.text) <= leastMemberBytes*recipe.MaxSteps ||
-		(strings.Count(s.text, ":") <= recipe.MaxSteps && strings.Count(s.text, `"`) <= 2*MaxStepStrings) {
-		return nil
+// beginMember counts a step or an output. A file with too many has more than this many in some share.
+func (l *lexer) beginMember() {
+	if l.memberCount, l.stringCount = l.memberCount+1, 0; l.memberCount == recipe.MaxSteps/maxShares+1 {
+		l.checkLimits()
 	}
+}
+
+func (l *lexer) checkLimits() {
+	if fault := l.counts(); fault != nil {
+		l.abort(fault)
+	}
+}
+
+// checkCounts refuses a file with too many steps, or too many strings in one, before a draft takes
+// more memory than that of a file at the limits. It reads the whole file, so only a parser that has met many
+// asks. Its counts are exact as far as the text is JSON, and the parser goes no further than that.
+func (s source) checkCounts() *Error {
 	const memberDepth = 2 // inside "steps" or "outputs"
 	var depth, members, stepStrings int
 	var name place

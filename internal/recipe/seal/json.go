@@ -22,6 +22,9 @@ type lexer struct {
 	at   int
 	err  *Error
 	keys []key // of all objects that are open
+
+	counts                   func() *Error // the source's checkCounts, run once for all its lexers
+	memberCount, stringCount int           // the second, in this member
 }
 
 type key struct {
@@ -196,6 +199,9 @@ var plain = func() (table [256]bool) {
 }()
 
 func (l *lexer) string(what string) string {
+	if l.stringCount++; l.stringCount == MaxStepStrings+1 {
+		l.checkLimits()
+	}
 	if !l.accept('"') {
 		l.expected(what)
 		return ""

@@ -2,6 +2,8 @@ package seal
 
 import (
 	"bytes"
+	"errors"
+	"io"
 	"runtime"
 	"slices"
 	"strings"
@@ -19,9 +21,11 @@ const stepsPerWorker = 2048
 // A sealedPage is a page that has been encoded. It is immutable.
 type sealedPage struct {
 	recipe.PageRef
-	data []byte
 	blob *content.Blob
 }
+
+// The pages of a file that is larger than this are not kept, but written again if the cache lacks them.
+const keptSourceBytes = 64 << 20
 
 // writePages encodes and hashes runs in parallel. There is always a first page, perhaps of no steps.
 func (d *draft) writePages(runs []run, locals *locals, memory *Memory) ([]sealedPage, *Error) {
@@ -30,7 +34,7 @@ func (d *draft) writePages(runs []run, locals *locals, memory *Memory) ([]sealed
 	var group sync.WaitGroup
 	for range min(1+len(d.steps)/stepsPerWorker, runtime.GOMAXPROCS(0), len(runs)) {
 		group.Go(func() {
-			w := &pageWriter{draft: d, locals: locals}
+			w := &pageWriter{draft: d, locals: locals, discard: memory == nil && len(d.text) > keptSourceBytes}
 			for i := taken.Add(1) - 1; i < int64(len(runs)); i = taken.Add(1) - 1 {
 				pagesOf[i] = memory.pagesOf(runs[i], w)
 			}
@@ -49,8 +53,10 @@ func (d *draft) writePages(runs []run, locals *locals, memory *Memory) ([]sealed
 
 // A pageWriter fills one page after another, in the same memory.
 type pageWriter struct {
-	draft  *draft
-	locals *locals
+	draft   *draft
+	locals  *locals
+	discard bool
+	data    []byte // if it discards
 
 	// The page that is being filled.
 	encoder     recipe.PageEncoder
@@ -73,11 +79,12 @@ type encodedInput struct {
 
 func (w *pageWriter) writeRun(r run) (pages []sealedPage) {
 	w.encoder.Reset(min(w.draft.guessWeight(r), pageWeight)) // growing would cost several times as much
-	for _, index := range r {
+	first := 0
+	for i, index := range r {
 		s := w.draft.steps[index]
 		weight := len(s.name) + len(s.command) + w.sortInputs(s)
 		if w.weight > 0 && w.weight+weight > pageWeight {
-			pages = append(pages, w.flush())
+			pages, first = append(pages, w.flush(r[first:i])), i
 		}
 		if w.weight == 0 && weight > pageWeight {
 			w.encoder.Reset(weight)
@@ -86,7 +93,7 @@ func (w *pageWriter) writeRun(r run) (pages []sealedPage) {
 		w.weight += weight
 		w.addStep(s)
 	}
-	return append(pages, w.flush())
+	return append(pages, w.flush(r[first:]))
 }
 
 const typicalReferenceBytes = 64
@@ -151,14 +158,36 @@ func (w *pageWriter) addStep(s placedStep) {
 	}
 }
 
-func (w *pageWriter) flush() sealedPage {
-	page := sealedPage{PageRef: w.page, data: w.encoder.Append(nil)}
-	page.blob = treeBlob(page.data, slices.Clone(w.below), "a page of a recipe")
+// flush ends the page that holds steps.
+func (w *pageWriter) flush(steps run) sealedPage {
+	const origin = "a page of a recipe"
+	page := sealedPage{PageRef: w.page}
+	if w.discard {
+		w.data = w.encoder.Append(w.data[:0])
+		d, locals := w.draft, w.locals
+		again := func() *content.Blob { return (&pageWriter{draft: d, locals: locals}).writeRun(steps)[0].blob }
+		page.blob = &content.Blob{
+			Ref: content.RefOf(w.data), Origin: origin,
+			Open: func() (io.ReadCloser, error) { return again().Open() }, Below: func() []content.Ref { return again().Below() },
+		}
+	} else {
+		page.blob = treeBlob(w.encoder.Append(nil), slices.Clone(w.below), origin)
+	}
 	page.Ref = page.blob.Ref
 	w.encoder.Reset(0)
 	w.referenceOf.reset()
 	w.page, w.weight, w.below = recipe.PageRef{}, 0, w.below[:0]
 	return page
+}
+
+func (p *sealedPage) bytes() ([]byte, error) {
+	reader, err := p.blob.Open()
+	if err != nil {
+		return nil, err
+	}
+	data := make([]byte, p.Size)
+	_, err = io.ReadFull(reader, data)
+	return data, errors.Join(err, reader.Close())
 }
 
 func treeBlob(data []byte, below []content.Ref, origin string) *content.Blob {

@@ -3,6 +3,7 @@ package seal
 import (
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/quarrylabs/quarry/internal/recipe"
 )
@@ -35,10 +36,7 @@ func parse(src source, shares int, memory *Memory) (*draft, *Error) {
 	if err := src.checkEncoding(); err != nil {
 		return nil, err
 	}
-	if err := src.checkCounts(); err != nil {
-		return nil, err
-	}
-	p := &parser{lexer: lexer{source: src}, memory: memory, draft: draft{source: src, memory: memory}, shares: shares}
+	p := &parser{lexer: lexer{source: src, counts: sync.OnceValue(src.checkCounts)}, memory: memory, draft: draft{source: src, memory: memory}, shares: shares}
 	for field := range p.members(`a recipe: an object with "steps" and "outputs"`) {
 		switch {
 		case field.text != "steps" && field.text != "outputs":
@@ -82,7 +80,8 @@ func (p *parser) keep(text string) string {
 	return p.texts.join(text, "")
 }
 
-// Sections end after a step that starts a run, so that an edit does not move the later ones, or else past this size.
+// Sections that are remembered end after a step that starts a run, so that an edit does not move the later ones,
+// or else past this size. Others fill a whole share, so that a reference which many steps repeat is kept once.
 const sectionBytes = 64 << 10
 
 // nextSection reads steps that begin before end, at least one, and reports whether more follow.
@@ -105,7 +104,7 @@ func (p *parser) parseSection(end place) (s *section, more bool) {
 		parsed := p.parseStep()
 		p.steps, text = append(p.steps, parsed), p.text[p.origin:p.at]
 		more = p.more('}')
-		open = more && !parsed.startsRun && len(text) < sectionBytes && p.here() < end
+		open = more && p.here() < end && (p.memory == nil || !parsed.startsRun && len(text) < sectionBytes)
 	}
 	p.parsedBytes += len(text)
 	if s = p.closeSection(); p.err == nil {
@@ -136,6 +135,7 @@ func (p *parser) add(s placedSection) {
 func (p *parser) parseOutputs() {
 	p.openSection()
 	for name := range p.members("an object of references by name") {
+		p.beginMember()
 		p.check("output name", name, recipe.CheckOutputName(name.text))
 		output := p.parseUse(name.text, "a reference")
 		output.reference += int32(p.referenceCount)

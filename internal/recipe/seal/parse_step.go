@@ -40,6 +40,7 @@ func (s *stepScratch) needsRun() bool {
 
 func (p *parser) parseStep() draftStep {
 	name := p.key()
+	p.beginMember()
 	p.check("step name", name, recipe.CheckStepName(name.text))
 	s := &p.step
 	s.reset()

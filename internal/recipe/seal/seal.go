@@ -163,13 +163,17 @@ func (s *Sealer) writeRoot(file string, outputs []recipe.Output, pages []sealedP
 		root.Pages = append(root.Pages, page.PageRef)
 		s.bundle.Add(page.blob)
 	}
-	data := root.AppendWithFirst(nil, pages[0].data)
+	first, err := pages[0].bytes()
+	if err != nil {
+		return nil, err
+	}
+	data := root.AppendWithFirst(nil, first)
 	if len(data) > recipe.MaxPageBytes {
 		message := fmt.Sprintf("the outputs and the index of steps may take %d MiB when sealed", recipe.MaxPageBytes>>20)
 		return nil, &Error{Failure: step.LimitExceeded, File: file, Message: message}
 	}
 	// The strings of this root are parts of the source, which a decoded one does not keep alive.
-	root, err := recipe.DecodeRoot(data)
+	root, err = recipe.DecodeRoot(data)
 	if err != nil {
 		return nil, fmt.Errorf("sealing %s: %w", file, err)
 	}

@@ -244,3 +244,23 @@ func FuzzSeal(f *testing.F) {
 		}
 	})
 }
+
+func TestPagesOfALargeFileAreWrittenAgainAlike(t *testing.T) {
+	small := monorepo(3000)
+	large := append(slices.Clone(small), strings.Repeat(" ", keptSourceBytes)...)
+	var kept, discarded content.Bundle
+	want, _, err := Seal(t.Context(), anyFiles{small}, "build.json", &kept)
+	if err != nil {
+		t.Fatal(err)
+	}
+	got, root, err := Seal(t.Context(), anyFiles{large}, "build.json", &discarded)
+	if err != nil || got != want || len(root.Pages) < 10 {
+		t.Fatalf("got %v, %v; want %v", got, err, want)
+	}
+	for _, ref := range root.Pages {
+		page := sealedPage{ref, discarded.Get(ref.Digest)}
+		if data, err := page.bytes(); err != nil || content.RefOf(data) != ref.Ref || !slices.Equal(page.blob.Below(), kept.Get(ref.Digest).Below()) {
+			t.Fatalf("the page from %q differs the second time: %v", ref.FirstName, err)
+		}
+	}
+}

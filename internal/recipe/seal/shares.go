@@ -6,6 +6,8 @@ import (
 	"runtime"
 	"strings"
 	"sync"
+
+	"github.com/quarrylabs/quarry/internal/step"
 )
 
 // A large file's steps are parsed in shares, all at once. Where a step begins
@@ -50,7 +52,11 @@ func (p *parser) parseSteps() {
 	}
 	for _, s := range p.startShares() {
 		more = more && p.parseStepsBefore(s.start)
-		if s.done.Wait(); more && p.here() == s.start && s.parser.err == nil {
+		if s.done.Wait(); s.parser.err != nil && s.parser.err.Failure == step.LimitExceeded && p.err == nil {
+			p.abort(s.parser.err) // it is about the whole file
+			more = false
+		}
+		if more && p.here() == s.start && s.parser.err == nil {
 			p.at = s.parser.at
 			for _, section := range s.parser.draft.sections {
 				p.add(section)
@@ -91,7 +97,7 @@ func (p *parser) startShares() []*share {
 		if i+1 < len(shares) {
 			end = shares[i+1].start
 		}
-		s.parser = &parser{lexer: lexer{source: p.source, at: int(s.start)}, memory: p.memory}
+		s.parser = &parser{lexer: lexer{source: p.source, at: int(s.start), counts: p.counts}, memory: p.memory}
 		s.done.Go(func() { s.more = s.parser.parseStepsBefore(end) })
 	}
 	return shares

@@ -16,9 +16,10 @@ const maxReaders = 24
 // on: one means nothing to another reader.
 type job func(*reader)
 
-// A crew runs jobs, which may add more, and takes on readers as a backlog forms.
-type crew struct {
-	ctx context.Context //nolint:containedctx // A crew lasts for one call.
+// A pool runs jobs, which may add more, and takes on readers as a backlog forms.
+type pool struct {
+	ctx   context.Context //nolint:containedctx // A pool lasts for one call.
+	stats *StatCache      // may be nil
 
 	mu            sync.Mutex
 	changed       sync.Cond
@@ -27,14 +28,14 @@ type crew struct {
 }
 
 // runJobs returns once jobs, and all that they add, have run. The caller is the first reader.
-func runJobs(ctx context.Context, jobs []job) {
-	c := &crew{ctx: ctx, readers: 1}
+func runJobs(ctx context.Context, stats *StatCache, jobs []job) {
+	c := &pool{ctx: ctx, stats: stats, readers: 1}
 	c.changed.L = &c.mu
 	c.add(jobs...)
 	c.work()
 }
 
-func (c *crew) add(jobs ...job) {
+func (c *pool) add(jobs ...job) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.jobs = append(c.jobs, jobs...)
@@ -49,7 +50,7 @@ func (c *crew) add(jobs ...job) {
 	}
 }
 
-func (c *crew) work() {
+func (c *pool) work() {
 	r := newReader(c)
 	c.mu.Lock()
 	defer c.mu.Unlock()

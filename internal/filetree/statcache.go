@@ -1,0 +1,179 @@
+package filetree
+
+import (
+	"bytes"
+	"encoding/binary"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sys/unix"
+
+	"github.com/quarrylabs/quarry/internal/content"
+)
+
+// A stat cache's file is statMagic, records, and an XXH64 of all that.
+const (
+	statMagic   = "quarry stat cache 1\n"
+	stampBytes  = 5 * 8 // device, inode, size, mtime and ctime
+	recordBytes = stampBytes + len(content.Digest{})
+
+	// Most checkouts are built once, and remembering a small file costs a tenth of hashing it. So the
+	// first scan of one remembers only large files, and small ones beyond the first smallCheckout.
+	largeFileBytes = 64 << 10
+	smallCheckout  = 50_000
+	// maxStatCaches bounds the checkouts that one user's cache directory remembers.
+	maxStatCaches = 64
+)
+
+type stamp [stampBytes]byte
+
+func stampOf(stat *unix.Stat_t) (s stamp) {
+	for i, field := range [...]uint64{stat.Dev, stat.Ino, uint64(stat.Size), uint64(stat.Mtim.Nano()), uint64(stat.Ctim.Nano())} {
+		binary.LittleEndian.PutUint64(s[8*i:], field)
+	}
+	return s
+}
+
+// A StatCache remembers the digests of one checkout's files, for as long as their inodes do not change.
+//
+// Invariant: a file is remembered only if any later write must change its ctime. So its file system is a
+// local one that is known to see to that, its ctime lies in an earlier tick of the clock, and no process has
+// it open for writing, since one that has it mapped can write with no trace.
+type StatCache struct {
+	file    string
+	seen    bool // an earlier scan has left the file
+	records []byte
+	table   []int32 // open-addressed: a record's number from 1, or 0
+	began   time.Time
+
+	hashed atomic.Int64
+	mu     sync.Mutex
+	fresh  []byte // records that the file lacked
+	used   []atomic.Bool
+}
+
+// OpenStatCache reads what is known of the checkout that key names. A damaged file counts as an empty one.
+func OpenStatCache(dir, key string) *StatCache {
+	c := &StatCache{file: filepath.Join(dir, content.Sum([]byte(key)).String()[len("sha256:"):]), began: time.Now()}
+	data, err := os.ReadFile(c.file)
+	c.seen = err == nil
+	end := len(data) - 8
+	if end < len(statMagic) || !bytes.HasPrefix(data, []byte(statMagic)) || xxhash.Sum64(data[:end]) != binary.LittleEndian.Uint64(data[end:]) {
+		return c
+	}
+	c.records = data[len(statMagic):end]
+	count := len(c.records) / recordBytes
+	c.table, c.used = make([]int32, 2*count+1), make([]atomic.Bool, count)
+	for i := range count {
+		*c.slot(stamp(c.records[i*recordBytes:])) = int32(i + 1)
+	}
+	return c
+}
+
+// slot returns where s is in the table, or else the free slot where it belongs.
+func (c *StatCache) slot(s stamp) *int32 {
+	for at := xxhash.Sum64(s[:]); ; at++ {
+		slot := &c.table[at%uint64(len(c.table))]
+		if *slot == 0 || stamp(c.records[int(*slot-1)*recordBytes:]) == s {
+			return slot
+		}
+	}
+}
+
+// recall returns the file at path if it is as it was remembered.
+func (c *StatCache) recall(directory int, path string, flags int) (node content.Node, found bool) {
+	var stat unix.Stat_t
+	if c == nil || len(c.records) == 0 || unix.Fstatat(directory, path, &stat, flags) != nil || stat.Mode&unix.S_IFMT != unix.S_IFREG {
+		return node, false
+	}
+	number := int(*c.slot(stampOf(&stat)))
+	if number == 0 {
+		return node, false
+	}
+	c.used[number-1].Store(true)
+	return fileNode(content.Digest(c.records[(number-1)*recordBytes+stampBytes:]), &stat), true
+}
+
+// mayRemember is called before an open file is read. Until that is closed, whoever opens it for writing waits.
+func (r *reader) mayRemember(fd int, stat *unix.Stat_t) bool {
+	c := r.pool.stats
+	if c == nil || !c.seen && stat.Size < largeFileBytes && c.hashed.Add(1) <= smallCheckout {
+		return false
+	}
+	tick := 20 * time.Millisecond // the kernel's clock for files moves at least 100 times a second
+	if stat.Ctim.Nsec == 0 {
+		tick += time.Second // it may keep whole seconds only
+	}
+	if !time.Unix(stat.Ctim.Unix()).Add(tick).Before(c.began) {
+		return false
+	}
+	if r.device != stat.Dev {
+		var system unix.Statfs_t
+		r.device, r.deviceIsLocal = stat.Dev, unix.Fstatfs(fd, &system) == nil &&
+			slices.Contains([]int64{unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC}, system.Type)
+	}
+	if !r.deviceIsLocal {
+		return false
+	}
+	_, err := unix.FcntlInt(uintptr(fd), unix.F_SETLEASE, unix.F_RDLCK) // refused while any process has it open for writing
+	return err == nil
+}
+
+func (c *StatCache) remember(stat *unix.Stat_t, digest content.Digest) {
+	s := stampOf(stat)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.fresh = append(append(c.fresh, s[:]...), digest[:]...)
+}
+
+// Save keeps what the scan used or learnt, unless the file has nearly all of that. No scan may be running.
+func (c *StatCache) Save() error {
+	// Writing a record takes about as long as hashing this many bytes.
+	const bytesPerRecord = 256
+	worth := 0
+	for record := range slices.Chunk(c.fresh, recordBytes) {
+		worth += largeFileBytes/8 + int(binary.LittleEndian.Uint64(record[16:]))
+	}
+	if c.seen && worth <= bytesPerRecord*len(c.used) {
+		return nil
+	}
+	data := append(make([]byte, 0, len(statMagic)+len(c.records)+len(c.fresh)+8), statMagic...)
+	for i := range c.used {
+		if c.used[i].Load() {
+			data = append(data, c.records[i*recordBytes:][:recordBytes]...)
+		}
+	}
+	data = append(data, c.fresh...)
+	dir := filepath.Dir(c.file)
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	if !c.seen {
+		removeOldest(dir)
+	}
+	// Two commands that write at once leave a wrong checksum at worst.
+	return os.WriteFile(c.file, binary.LittleEndian.AppendUint64(data, xxhash.Sum64(data)), 0o600)
+}
+
+func removeOldest(dir string) {
+	entries, _ := os.ReadDir(dir)
+	if len(entries) < maxStatCaches {
+		return
+	}
+	var files []fs.FileInfo
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil {
+			files = append(files, info)
+		}
+	}
+	slices.SortFunc(files, func(a, b fs.FileInfo) int { return b.ModTime().Compare(a.ModTime()) })
+	for _, file := range files[min(maxStatCaches*3/4, len(files)):] {
+		_ = os.Remove(filepath.Join(dir, file.Name())) // another command may be at it too
+	}
+}
