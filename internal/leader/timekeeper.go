@@ -18,12 +18,12 @@ const (
 	longestStep    = time.Minute
 )
 
-// A Timekeeper records the passing of time during one term, and learns what may be deleted.
+// A timekeeper records the passing of time during one term, and learns what may be deleted.
 //
 // The ledger's age never runs ahead of real time: it counts ticks and reads no clock, and
 // counts none while its last fact is on the way. Nodes hear of a horizon only after a
 // barrier, since a fact that is merely applied can be lost with a scheduler's disk.
-type Timekeeper struct {
+type timekeeper struct {
 	ledger    Ledger
 	state     *state.State
 	retention time.Duration // 0: the ledger's, so that a scheduler which joins without the setting does not shorten it
@@ -34,9 +34,9 @@ type Timekeeper struct {
 }
 
 // Horizon returns the horizon that cache nodes may be told. It is safe for concurrent use.
-func (k *Timekeeper) Horizon() content.Period { return content.Period(k.horizon.Load()) }
+func (k *timekeeper) Horizon() content.Period { return content.Period(k.horizon.Load()) }
 
-func (k *Timekeeper) tick() {
+func (k *timekeeper) tick() {
 	calendar := k.state.Calendar()
 	retention := cmp.Or(k.retention, time.Duration(calendar.GetRetention())*time.Microsecond, cluster.DefaultRetention)
 	period := retention / periodsPerRetention
@@ -59,9 +59,9 @@ func (k *Timekeeper) tick() {
 	k.ledger.Propose(&wire.Fact{Kind: &wire.Fact_TimePassed{TimePassed: fact}})
 }
 
-func (k *Timekeeper) applied(horizon content.Period) {
+func (k *timekeeper) applied(horizon content.Period) {
 	if k.proposed = false; horizon > k.Horizon() {
 		// Barriers may end out of order, but an earlier horizon is safe too.
-		k.ledger.AfterConfirm(func() { k.horizon.Store(uint32(horizon)) })
+		k.ledger.Confirm(Durable, func() { k.horizon.Store(uint32(horizon)) })
 	}
 }

@@ -60,17 +60,8 @@ func (t *term) summarise(ctx context.Context, records ...*wire.Build) ([]*wire.B
 	}
 	return ask(ctx, t, func() []*wire.BuildSummary {
 		for _, summary := range unfinished {
-			if b := t.router.Active(summary.GetId()); b != nil {
-				summary.Progress = b.progressNow()
-			}
+			summary.Progress = t.progress(summary.GetId())
 		}
 		return summaries
 	})
-}
-
-// progressNow is for the loop.
-func (b *activeBuild) progressNow() *wire.Progress {
-	progress, running := b.progress.Load().Wire(), b.term.router.Dispatcher.Running(b.record.GetId())
-	progress.Running = max(min(int64(running), progress.GetTotal()-progress.GetRan()-progress.GetCached()), 0)
-	return progress
 }

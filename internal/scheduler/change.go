@@ -89,7 +89,7 @@ func (t *term) changeBuilder(ctx context.Context, request *wire.ChangeRequest) (
 	name, action := request.GetName(), request.GetAction()
 	response := &wire.ChangeResponse{}
 	refusal, err := ask(ctx, t, func() error {
-		d := t.router.Dispatcher
+		d := t.leader.Dispatcher
 		if !d.Knows(name) {
 			return nil
 		}

@@ -15,7 +15,7 @@ import (
 )
 
 func (s *scheduler) handover(members cluster.Members) leader.Handover {
-	return leader.Handover{Members: members, Report: s.caches.report, Starts: s.ledger.State().Starts}
+	return leader.Handover{Members: members, Report: s.caches.Report, Starts: s.ledger.State().Starts}
 }
 
 // addCache lists a node once it answers, so that a wrong address never enters the ledger.
@@ -25,8 +25,8 @@ func (t *term) addCache(ctx context.Context, members cluster.Members, newcomer c
 			return "", refusef("%s is in the cluster already, at %s; 'undrain' puts a drained node back to use", known.Name, known.Address)
 		}
 		// While a node is down, nobody can read all logs. That must not keep its replacement out.
-		anyDead := slices.ContainsFunc(members.Caches, func(m cluster.Member) bool { return t.caches.report(m.Name).Dead() })
-		if answer := t.caches.report(known.Name).Answer; answer.GetSynced() || answer != nil && anyDead {
+		anyDead := slices.ContainsFunc(members.Caches, func(m cluster.Member) bool { return t.caches.Report(m.Name).Dead() })
+		if answer := t.caches.Report(known.Name).Answer; answer.GetSynced() || answer != nil && anyDead {
 			return "", nil
 		}
 		return known.Name + " to copy its share", nil
@@ -65,7 +65,7 @@ func (t *term) changeCache(ctx context.Context, members cluster.Members, request
 	case action == wire.ChangeRequest_ACTION_UNDRAIN:
 		edit = func(m *cluster.Members) { m.Find(trust.RoleCache, name).State = cluster.Serving }
 	case !draining:
-		if undecided := t.caches.undecided(); undecided != "" {
+		if undecided := t.caches.Undecided(); undecided != "" {
 			return undecided + " to answer", nil
 		}
 		if err := handover.MayDrain(name); err != nil {
@@ -90,7 +90,7 @@ func (t *term) changeCache(ctx context.Context, members cluster.Members, request
 func (s *scheduler) cacheStatuses() (nodes []*wire.NodeStatus) {
 	handover := s.handover(s.roster.Members())
 	for _, member := range handover.Members.Caches {
-		answer := s.caches.report(member.Name).Answer
+		answer := s.caches.Report(member.Name).Answer
 		node := &wire.NodeStatus{Name: member.Name, Role: string(trust.RoleCache), Up: answer != nil, Synced: answer.GetSynced()}
 		if member.State == cluster.Leaving {
 			node.State = wire.DrainState(true, handover.Awaited(member.Name, false) == "")

@@ -23,12 +23,12 @@ func (s *scheduler) Steps(name *wire.BuildName, stream wire.Scheduler_StepsServe
 		}
 		if active != nil {
 			// It may have ended under a successor.
-			return cmp.Or(t.confirmBadNews(ctx), status.Errorf(codes.FailedPrecondition, "build %s has not ended", record.GetId()))
+			return cmp.Or(t.confirm(ctx, nil), status.Errorf(codes.FailedPrecondition, "build %s has not ended", record.GetId()))
 		}
 		if err := t.confirm(ctx, record.GetResult()); err != nil {
 			return err
 		}
-		lines, err := t.list(ctx, record, t.memory)
+		lines, err := t.list(ctx, record)
 		if err != nil {
 			return err
 		}

@@ -137,7 +137,7 @@ func (r *logReader) relay(ctx context.Context, build string, id step.ID) (runnin
 	}
 	for sent := 0; sent < steplog.MaxBytes; {
 		at, err := ask(ctx, r.term, func() (at place) {
-			at.builder, at.lease = r.router.Dispatcher.Locate(build, id)
+			at.builder, at.lease = r.leader.Dispatcher.Locate(build, id)
 			return at
 		})
 		if at.lease == nil {
@@ -172,7 +172,7 @@ func (r *logReader) askBuilder(ctx context.Context, builder string, lease *wire.
 	question := logQuestion{builder, make(chan *wire.LogExcerpt, 1)}
 	r.post(func() {
 		r.logQuestions[asked.GetQuestion()] = question
-		r.router.Dispatcher.AskForLog(builder, asked)
+		r.leader.Dispatcher.AskForLog(builder, asked)
 	})
 	defer r.post(func() { delete(r.logQuestions, asked.GetQuestion()) })
 	ctx, cancel := context.WithTimeout(ctx, excerptWait)

@@ -38,7 +38,7 @@ func (t *term) snapshot(ctx context.Context) (*wire.ClusterSnapshot, error) {
 	if time.Since(cache.taken) < snapshotLife {
 		return cache.latest, nil
 	}
-	snapshot, err := ask(ctx, t, t.router.Dispatcher.Queues)
+	snapshot, err := ask(ctx, t, t.leader.Dispatcher.Queues)
 	if err != nil {
 		return nil, err
 	}

@@ -15,14 +15,12 @@ import (
 
 // survey evaluates a build again, as far as it has come, and lends the outcome to use.
 func (t *term) survey(ctx context.Context, record *wire.Build, name string, use func(*evaluator.Survey) error) error {
-	w := t.newWorld(t.memory)
-	defer w.lease.release()
 	ending := evaluator.SoFar
 	if record.GetResult() != nil {
 		ending = evaluator.EndingOf(record)
 	}
-	_, err := contain(func() (struct{}, error) {
-		survey, err := evaluator.NewSurvey(ctx, evaluator.RequestOf(record), ending, name, t.library, w)
+	_, err := query(ctx, t.scheduler, func(world evaluator.World, library *evaluator.Library) (struct{}, error) {
+		survey, err := evaluator.NewSurvey(ctx, evaluator.RequestOf(record), ending, name, library, world)
 		if err == nil {
 			err = use(survey)
 		}
@@ -43,10 +41,7 @@ func (s *scheduler) Resolve(ctx context.Context, request *wire.StepRequest) (ans
 
 // resolve returns the build even if it has no such step, which is codes.NotFound.
 func (t *term) resolve(ctx context.Context, request *wire.StepRequest) (*wire.Build, *evaluator.Resolved, error) {
-	record, active, err := t.find(ctx, request.GetBuild())
-	if active != nil {
-		record, err = t.ledger.State().Build(record.GetId()) // it may have gained a platform's image
-	}
+	record, _, err := t.find(ctx, request.GetBuild())
 	if err != nil {
 		return nil, nil, err
 	}

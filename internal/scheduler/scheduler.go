@@ -1,9 +1,5 @@
-// Package scheduler is the scheduler node. It gives the evaluator, the
-// dispatcher and the admission gate their goroutines, clock and network, and
-// joins them to the ledger through package routing.
-//
-// Only the leader evaluates and dispatches. Its graphs and queues belong to one
-// term, and the next leader derives them afresh from the ledger.
+// Package scheduler is the scheduler node. It gives package leader, and this node's
+// share of the evaluation, their goroutines, clock and network, and joins them to the ledger.
 package scheduler
 
 import (
@@ -23,7 +19,8 @@ import (
 	"github.com/quarrylabs/quarry/internal/cache"
 	"github.com/quarrylabs/quarry/internal/cluster"
 	"github.com/quarrylabs/quarry/internal/content"
-	"github.com/quarrylabs/quarry/internal/evaluator"
+	"github.com/quarrylabs/quarry/internal/leader"
+	"github.com/quarrylabs/quarry/internal/leader/share"
 	"github.com/quarrylabs/quarry/internal/ledger"
 	"github.com/quarrylabs/quarry/internal/monitor"
 	"github.com/quarrylabs/quarry/internal/rpc"
@@ -34,6 +31,8 @@ import (
 const (
 	// cachePatience is how long a build waits for a cache that does not answer.
 	cachePatience = 60 * time.Second
+	// maxQueries is how many builds may be evaluated again at once, to answer questions about them.
+	maxQueries = 4
 )
 
 var policy = rpc.Policy{
@@ -43,6 +42,7 @@ var policy = rpc.Policy{
 	wire.Overview_ServiceDesc.ServiceName:     {trust.RoleUser},
 	wire.Remedies_ServiceDesc.ServiceName:     {trust.RoleAdmin},
 	wire.Dispatch_ServiceDesc.ServiceName:     {trust.RoleBuilder},
+	wire.Evaluation_ServiceDesc.ServiceName:   {trust.RoleScheduler},
 	wire.Changes_ServiceDesc.ServiceName:      {trust.RoleAdmin},
 	wire.Changes_Members_FullMethodName:       {trust.RoleUser, trust.RoleBuilder},
 }
@@ -52,6 +52,7 @@ var errNotLeading = status.Error(codes.Unavailable, "this scheduler does not lea
 type scheduler struct {
 	wire.UnimplementedSchedulerServer
 	wire.UnimplementedDispatchServer
+	wire.UnimplementedEvaluationServer
 	wire.UnimplementedInsightServer
 	wire.UnimplementedOverviewServer
 
@@ -61,19 +62,20 @@ type scheduler struct {
 	relay   *rpc.Relay
 	ledger  *ledger.Ledger
 	store   content.Store
-	caches  *cacheWatch
-	library *evaluator.Library
-	// buildsBytes is the memory of all evaluations together, and the most for one.
-	buildsBytes int64
+	caches  *leader.CacheWatch
+	share   *share.Share
+	applied signal // the ledger has applied facts
+	queries *semaphore.Weighted
 	// processors keeps evaluation from crowding out Raft and the builders' streams.
 	processors *semaphore.Weighted
 	finished   *mailbox[*wire.Build] // see rehearse
 	builders   builderCalls
 	tallies    *tallies
 
-	mu      sync.Mutex
-	term    *term         // nil unless this node leads
-	changed chan struct{} // closed when term changes
+	mu         sync.Mutex
+	term       *term         // nil unless this node leads
+	changed    chan struct{} // closed when term changes
+	cachePaths map[string]*rpc.Path
 }
 
 // Run serves until ctx ends.
@@ -99,25 +101,31 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 	if err != nil {
 		return err
 	}
-	heap := limitHeap(config.MemoryBytes)
+	heap, processors := limitHeap(config.MemoryBytes), max(runtime.GOMAXPROCS(0)*3/4, 1)
 	s = &scheduler{
-		config: config, roster: roster, store: store, caches: newCacheWatch(roster), changed: make(chan struct{}), finished: newMailbox[*wire.Build](),
-		library: evaluator.NewLibrary(heap / libraryShare), buildsBytes: heap / buildsShare,
+		config: config, roster: roster, store: store, applied: newSignal(), cachePaths: map[string]*rpc.Path{},
+		changed: make(chan struct{}), finished: newMailbox[*wire.Build](),
+		caches:     leader.NewCacheWatch(roster.Members, func() { s.share.Library().DoubtCache() }),
 		builders:   builderCalls{open: map[string]calls{}},
 		tallies:    newTallies(),
-		processors: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)*3/4, 1))),
+		processors: semaphore.NewWeighted(int64(processors)), queries: semaphore.NewWeighted(maxQueries),
 	}
 	s.ledger, err = ledger.Open(ledger.Config{Name: config.Name, Dir: config.Dir, Roster: roster, Credential: config.Credential, Reach: s.reach}, s)
 	if err != nil {
 		return errors.Join(err, listener.Close())
 	}
 	s.door, s.relay = door, rpc.NewRelay(roster)
+	s.share = share.New(share.Config{
+		Ledger: s.ledger.State(), Processors: processors, LibraryBytes: heap / libraryShare,
+		BuildsBytes: heap / buildsShare, MaxBuildBytes: heap / buildsShare, AuditShare: config.AuditShare,
+	}, shareHost{ctx, s})
 	s.revocations()
 	s.ledger.Register(server)
 	wire.RegisterRelayServer(server, s.relay)
 	wire.RegisterCredentialsServer(server, credentials{s: s})
 	wire.RegisterSchedulerServer(server, s)
 	wire.RegisterDispatchServer(server, s)
+	wire.RegisterEvaluationServer(server, s)
 	wire.RegisterRemediesServer(server, &remedies{scheduler: s, covered: map[string]int64{}})
 	wire.RegisterInsightServer(server, s)
 	wire.RegisterChangesServer(server, changes{scheduler: s})
@@ -130,6 +138,7 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 	group.Go(func() error { return server.Serve(listener) })
 	group.Go(func() error { return s.ledger.Run(leading) })
 	group.Go(func() error { s.enforceRevocations(ctx); return nil })
+	group.Go(func() error { s.driveShare(ctx); return nil })
 	group.Go(func() error { s.rehearse(ctx); return nil })
 	group.Go(func() error { return s.watchCaches(ctx) })
 	<-ctx.Done()
@@ -143,7 +152,6 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 // Lead implements ledger.Observer.
 func (s *scheduler) Lead(number uint64) {
 	slog.Info("leading", "term", number)
-	s.library.BeginTerm()
 	s.setTerm(startTerm(s, number))
 }
 
@@ -152,8 +160,9 @@ func (s *scheduler) Follow() { s.setTerm(nil) }
 
 // Applied implements ledger.Observer.
 func (s *scheduler) Applied(outcomes []ledger.Outcome) {
+	s.applied.raise()
 	if t, _ := s.standing(); t != nil {
-		t.post(func() { t.router.Applied(outcomes) })
+		t.post(func() { t.leader.Applied(outcomes) })
 		s.tallies.applied(outcomes)
 	} else {
 		s.noteFinished(outcomes)

@@ -29,20 +29,19 @@ func (s *scheduler) noteFinished(outcomes []ledger.Outcome) {
 // rehearsedSteps is the size from which a build takes noticeably longer on a cold scheduler.
 const rehearsedSteps = 1000
 
-// rehearse has a follower evaluate a recent build now and then. That fills its
-// library and its hot trace, so that as leader it has only the differences to fetch and merge.
+// rehearse has an idle follower evaluate a recent build now and then. That fills its
+// library and its hot trace, so that it has only the differences to fetch and merge when builds come.
 func (s *scheduler) rehearse(ctx context.Context) {
-	memory := newMemoryBudget(s.buildsBytes)
 	for {
 		if _, err := receive(ctx, s.finished.ready); err != nil {
 			return
 		}
 		records := s.finished.take()
-		if t, _ := s.standing(); t != nil || len(records) == 0 {
+		if t, _ := s.standing(); t != nil || len(records) == 0 || !s.share.Idle() {
 			continue
 		}
 		began := time.Now()
-		if _, err := s.list(ctx, records[len(records)-1], memory); err != nil && ctx.Err() == nil {
+		if _, err := s.list(ctx, records[len(records)-1]); err != nil && ctx.Err() == nil {
 			slog.Warn("could not rehearse a build", "error", err)
 		}
 		if sleep(ctx, min(max(restPerRehearsal*time.Since(began), shortestRest), longestRest)) != nil {
@@ -52,10 +51,8 @@ func (s *scheduler) rehearse(ctx context.Context) {
 }
 
 // list evaluates a finished build again.
-func (s *scheduler) list(ctx context.Context, record *wire.Build, memory *memoryBudget) ([]evaluator.Line, error) {
-	w := s.newWorld(memory)
-	defer w.lease.release()
-	return contain(func() ([]evaluator.Line, error) {
-		return evaluator.List(ctx, evaluator.RequestOf(record), evaluator.EndingOf(record), s.library, w)
+func (s *scheduler) list(ctx context.Context, record *wire.Build) ([]evaluator.Line, error) {
+	return query(ctx, s, func(world evaluator.World, library *evaluator.Library) ([]evaluator.Line, error) {
+		return evaluator.List(ctx, evaluator.RequestOf(record), evaluator.EndingOf(record), library, world)
 	})
 }

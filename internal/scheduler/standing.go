@@ -52,7 +52,7 @@ func (s *scheduler) WatchLeader(request *wire.WatchLeaderRequest, stream wire.Sc
 
 // reach tells the ledger how well this scheduler is placed to lead.
 func (s *scheduler) reach() ledger.Reach {
-	return ledger.Reach{Caches: s.caches.roundTrips(), Builders: s.builders.direct(), Relayed: s.relay.Builders()}
+	return ledger.Reach{Caches: s.cacheRoundTrips(), Builders: s.builders.direct(), Relayed: s.relay.Builders()}
 }
 
 // Every builder keeps a WatchLeader call open at every scheduler. So a follower knows

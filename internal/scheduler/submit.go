@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -9,26 +10,15 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrylabs/quarry/internal/content"
-	"github.com/quarrylabs/quarry/internal/leader/admission"
+	"github.com/quarrylabs/quarry/internal/leader"
 	"github.com/quarrylabs/quarry/internal/ledger"
 	"github.com/quarrylabs/quarry/internal/rpc"
 	"github.com/quarrylabs/quarry/internal/trust"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-const (
-	// maxNameBytes bounds a user's name, a key and the name of a requested output.
-	maxNameBytes = 64 << 10
-	// imageWait is how long a submission waits for builders whose system keeps changing.
-	imageWait = 20 * time.Second
-	imagePoll = 10 * time.Millisecond
-)
-
-// A submission is a build on its way into the ledger. It holds a place at the gate meanwhile.
-type submission struct {
-	id, user string
-	verdict  chan ledger.Verdict
-}
+// maxNameBytes bounds a user's name, a key and the name of a requested output.
+const maxNameBytes = 64 << 10
 
 // Submit implements wire.SchedulerServer.
 func (s *scheduler) Submit(ctx context.Context, request *wire.SubmitRequest) (response *wire.SubmitResponse, err error) {
@@ -65,73 +55,18 @@ func mayActFor(caller trust.Identity, user []byte) bool {
 	return caller.Role == trust.RoleAdmin || caller.Name == string(user)
 }
 
-type decision struct {
-	unsettled bool
-	refusal   *admission.Refusal
-}
-
 func (t *term) submit(ctx context.Context, accepted *wire.BuildAccepted) (*wire.SubmitResponse, error) {
-	known, err := t.ledger.State().Build(accepted.GetId())
-	if err != nil {
-		return nil, err
-	}
-	pending := &submission{id: accepted.GetId(), user: string(accepted.GetRequest().GetUser()), verdict: make(chan ledger.Verdict, 1)}
-	for deadline := time.Now().Add(imageWait); ; {
-		decided, err := ask(ctx, t, func() decision {
-			if !t.router.Dispatcher.ImagesSettled() && time.Now().Before(deadline) {
-				return decision{unsettled: true}
-			}
-			return decision{refusal: t.admit(pending, accepted, known != nil)}
-		})
-		if err != nil {
-			return nil, err
-		}
-		if refusal := decided.refusal; refusal != nil {
-			t.tallies.refusals.Inc()
-			return &wire.SubmitResponse{RetryAfterS: int32(refusal.RetryAfter / time.Second), Reason: refusal.Reason}, nil
-		}
-		if !decided.unsettled {
-			return t.awaitVerdict(ctx, pending)
-		}
-		if err := sleep(ctx, imagePoll); err != nil {
-			return nil, err
-		}
-	}
-}
-
-// admit proposes the build, unless it is new and the gate refuses it.
-func (t *term) admit(pending *submission, accepted *wire.BuildAccepted, known bool) *admission.Refusal {
-	if !known && !t.router.IsUnderWay(pending.id) {
-		backlog := t.router.Dispatcher.Backlog(pending.user)
-		pressure := admission.Pressure{
-			Memory: t.memory.share(), CacheFull: t.caches.full(),
-			WaitingBuilds: backlog.Builds, Standing: backlog.Standing, Drain: backlog.Drain,
-		}
-		if refusal := t.gate.Check(pending.user, pressure, time.Now()); refusal != nil {
-			return refusal
-		}
-	}
-	t.gate.Enter(pending.user)
-	t.router.Submit(accepted, func(verdict ledger.Verdict) {
-		t.gate.Leave(pending.user)
-		pending.verdict <- verdict
-	})
-	return nil
-}
-
-func (t *term) awaitVerdict(ctx context.Context, pending *submission) (*wire.SubmitResponse, error) {
-	verdict, err := receive(ctx, pending.verdict)
-	if err != nil {
-		return nil, err
-	}
-	if verdict == ledger.Stale {
+	submitted, err := await(ctx, t, func(reply func(leader.Submitted)) { t.leader.Submit(accepted, reply) })
+	switch refusal := submitted.Refusal; {
+	case err != nil || submitted.Err != nil:
+		return nil, cmp.Or(err, submitted.Err)
+	case refusal != nil:
+		t.tallies.refusals.Inc()
+		return &wire.SubmitResponse{RetryAfterS: int32(refusal.RetryAfter / time.Second), Reason: refusal.Reason}, nil
+	case submitted.Verdict == ledger.Stale:
 		return nil, status.Error(codes.Aborted, "a cache node restarted during the upload, or the upload is too old")
+	case submitted.Verdict == ledger.Differs:
+		return nil, status.Errorf(codes.InvalidArgument, "that key belongs to build %s, which asked for something else", accepted.GetId())
 	}
-	if err := t.ledger.ConfirmWitnessed(ctx); err != nil {
-		return nil, err
-	}
-	if verdict == ledger.Differs {
-		return nil, status.Errorf(codes.InvalidArgument, "that key belongs to build %s, which asked for something else", pending.id)
-	}
-	return &wire.SubmitResponse{Id: pending.id}, nil
+	return &wire.SubmitResponse{Id: accepted.GetId()}, nil
 }

@@ -5,60 +5,59 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/leader"
-	"github.com/quarrylabs/quarry/internal/leader/admission"
 	"github.com/quarrylabs/quarry/internal/scheduler/catalog"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-const maxWantBatches = 16
-
-// A term is one spell of leadership, and its router's host. One goroutine, its loop,
-// owns the fields below events; others reach them through post and ask.
+// A term is one spell of leadership, and its Leader's host. One goroutine, its loop,
+// owns the fields below events; others reach them through post, ask and await.
 type term struct {
 	*scheduler
-	number uint64
-	ctx    context.Context
-	end    context.CancelFunc
-	memory *memoryBudget
-	// wantBatches bounds the wants that wait for the loop, so that a storm of them cannot hold up builders' messages.
-	wantBatches chan struct{}
-	catalog     *catalog.Catalog
-	snapshots   *snapshotCache
-	events      *mailbox[func()]
+	number    uint64
+	ctx       context.Context
+	end       context.CancelFunc
+	catalog   *catalog.Catalog
+	snapshots *snapshotCache
+	events    *mailbox[func()]
 
-	router       *leader.Router[*activeBuild]
-	gate         *admission.Gate
+	leader       *leader.Leader
 	unstored     map[string]*endedRecording // by build
 	logQuestions map[uint64]logQuestion
 }
 
 func startTerm(s *scheduler, number uint64) *term {
 	t := &term{
-		scheduler: s, number: number, memory: newMemoryBudget(s.buildsBytes), events: newMailbox[func()](),
-		wantBatches: make(chan struct{}, maxWantBatches), gate: admission.NewGate(s.config.MaxBuilds),
+		scheduler: s, number: number, catalog: catalog.New(s.ledger.State()), snapshots: newSnapshotCache(), events: newMailbox[func()](),
+		unstored: map[string]*endedRecording{}, logQuestions: map[uint64]logQuestion{},
 	}
-	t.unstored, t.logQuestions = map[string]*endedRecording{}, map[uint64]logQuestion{}
-	t.catalog = catalog.New(s.ledger.State())
-	t.snapshots = newSnapshotCache()
 	t.ctx, t.end = context.WithCancel(context.Background())
 	retention, _ := s.config.Retention.Duration() // it has been validated
-	t.router = leader.New(t, number, s.config.LeaseKey, retention, s.ledger.State())
-	t.router.Dispatcher.Departed(s.builders.departed())
-	t.post(t.router.Resume)
+	t.leader = leader.New(leader.Config{
+		Name: s.config.Name, Term: number, Ledger: s.ledger.State(), Caches: s.caches,
+		LeaseKey: s.config.LeaseKey, Retention: retention, MaxBuilds: s.config.MaxBuilds,
+	}, t)
+	t.leader.Dispatcher.Departed(s.builders.departed())
+	t.post(t.leader.Resume)
 	go t.loop()
 	go t.deleteForgotten()
+	go t.employEvaluators()
 	return t
 }
 
 func (*term) Now() time.Time { return time.Now() }
 
+func (t *term) Backlog() time.Duration { return t.ledger.Backlog().Wait }
+
 func (t *term) Propose(facts ...*wire.Fact) { t.ledger.Propose(t.number, facts...) }
 
-func (t *term) AfterConfirm(done func()) {
+func (t *term) Confirm(assurance leader.Assurance, done func()) {
+	barrier := [...]func(context.Context) error{
+		leader.Led: t.ledger.Leads, leader.Durable: t.ledger.Confirm, leader.Witnessed: t.ledger.ConfirmWitnessed,
+	}[assurance]
 	go func() {
 		// Once this term has ended, the barrier may have been a later one's.
-		if t.ledger.Confirm(t.ctx) == nil && t.ctx.Err() == nil {
-			done()
+		if barrier(t.ctx) == nil && t.ctx.Err() == nil {
+			t.post(done)
 		}
 	}()
 }
@@ -67,8 +66,13 @@ func (t *term) post(event func()) { t.events.put(event) }
 
 // ask runs a question on the loop, and waits for its answer.
 func ask[T any](ctx context.Context, t *term, question func() T) (T, error) {
+	return await(ctx, t, func(reply func(T)) { reply(question()) })
+}
+
+// await makes a request on the loop, and waits for its one reply.
+func await[T any](ctx context.Context, t *term, request func(reply func(T))) (T, error) {
 	answer := make(chan T, 1)
-	t.post(func() { answer <- question() })
+	t.post(func() { request(func(value T) { answer <- value }) })
 	return receive(ctx, answer)
 }
 
@@ -102,8 +106,8 @@ func (t *term) loop() {
 			event()
 		}
 		if ticked {
-			t.router.Tick(t.caches.writable())
+			t.leader.Tick()
 		}
-		t.router.Flush()
+		t.leader.Flush()
 	}
 }

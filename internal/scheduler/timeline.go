@@ -45,7 +45,7 @@ func spansOf(recording *timeline.Recording, running []dispatcher.Running) []*wir
 // keepTimings is for the loop, at a build's end.
 func (t *term) keepTimings(record *wire.Build, recording *timeline.Recording) {
 	id := record.GetId()
-	ended := &endedRecording{recording, t.router.Dispatcher.OnBuilders(id), t.router.Dispatcher.Inherited(id)}
+	ended := &endedRecording{recording, t.leader.Dispatcher.OnBuilders(id), t.leader.Dispatcher.Inherited(id)}
 	t.unstored[id] = ended
 	time.AfterFunc(timingsDelay, func() {
 		defer t.post(func() { delete(t.unstored, id) })
@@ -99,11 +99,11 @@ func (s *scheduler) Timeline(ctx context.Context, request *wire.TimelineRequest)
 		}
 		var progress *wire.Progress
 		running, err := ask(ctx, t, func() []dispatcher.Running {
-			progress = active.progressNow()
-			return t.router.Dispatcher.OnBuilders(record.GetId())
+			progress = t.leader.Progress(active)
+			return t.leader.Dispatcher.OnBuilders(record.GetId())
 		})
 		if err == nil {
-			answer.Build.Progress, answer.Spans, answer.Now = progress, spansOf(active.recording, running), active.recording.Offset(time.Now())
+			answer.Build.Progress, answer.Spans, answer.Now = progress, spansOf(active.Recording, running), active.Recording.Offset(time.Now())
 		}
 		return err
 	})

@@ -1,96 +1,76 @@
 package scheduler
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/quarrylabs/quarry/internal/evaluator"
+	"github.com/quarrylabs/quarry/internal/leader"
 	"github.com/quarrylabs/quarry/internal/rpc"
-	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-const (
-	progressInterval = 100 * time.Millisecond
-	// witnessWait is how long bad news waits for the cache nodes, whose absence
-	// may be that very news.
-	witnessWait = 10 * time.Second
-)
+const progressInterval = 100 * time.Millisecond
+
+func errNoBuild(id string) error {
+	return status.Errorf(codes.NotFound, "there is no build %q, or it is past the retention time: 'quarry builds' lists them", id)
+}
 
 // find returns a build's record, and the build itself unless it has ended.
-func (t *term) find(ctx context.Context, id string) (*wire.Build, *activeBuild, error) {
-	for confirmed := false; ; {
-		active, err := ask(ctx, t, func() *activeBuild { return t.router.Active(id) })
-		if err != nil {
-			return nil, nil, err
-		}
-		if active != nil {
-			return active.record, active, nil
-		}
-		record, err := t.ledger.State().Build(id)
-		switch {
-		case err != nil || record.GetResult() != nil:
-			return record, nil, err
-		case record != nil:
-			err = sleep(ctx, time.Millisecond) // applied a moment ago, and about to be activated
-		case confirmed:
-			err = status.Errorf(codes.NotFound, "there is no build %q, or it is past the retention time: 'quarry builds' lists them", id)
-		default:
-			confirmed, err = true, t.confirmBadNews(ctx)
-		}
-		if err != nil {
-			return nil, nil, err
-		}
+func (t *term) find(ctx context.Context, id string) (*wire.Build, *leader.Build, error) {
+	found, err := await(ctx, t, func(reply func(leader.Found)) { t.leader.Find(id, reply) })
+	if found.Record == nil {
+		return nil, nil, cmp.Or(err, found.Err, errNoBuild(id))
 	}
+	return found.Record, found.Active, nil
 }
 
-// confirm returns once a client may be told the result.
+// confirm returns once a client may be told the result. Without one, that is that the build has not ended.
 func (t *term) confirm(ctx context.Context, result *wire.BuildResult) error {
-	if result.GetFailure() == nil {
-		return t.ledger.Confirm(ctx)
-	}
-	return t.confirmBadNews(ctx)
+	_, err := await(ctx, t, func(reply func(bool)) { t.leader.ConfirmResult(result, reply) })
+	return err
 }
 
-// confirmBadNews returns once a client may be told of a failure or an absence.
-func (t *term) confirmBadNews(ctx context.Context) error {
-	brief, cancel := context.WithTimeout(ctx, witnessWait)
-	defer cancel()
-	if err := t.ledger.Confirm(brief); err == nil || !errors.Is(brief.Err(), context.DeadlineExceeded) {
-		return err
+// watch returns a build's result once a client may be told. Until then it calls tick at each of ticks.
+func (t *term) watch(ctx context.Context, id string, ticks <-chan time.Time, tick func() error) (*wire.BuildResult, error) {
+	ended := make(chan leader.Ending, 1)
+	var stop func() // the loop's own
+	t.post(func() { stop = t.leader.Watch(id, func(ending leader.Ending) { ended <- ending }) })
+	defer t.post(func() { stop() })
+	for {
+		select {
+		case ending := <-ended:
+			if ending.Result == nil {
+				return nil, cmp.Or(ending.Err, errNoBuild(id))
+			}
+			return ending.Result, nil
+		case <-ticks:
+			if err := tick(); err != nil {
+				return nil, err
+			}
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
 	}
-	return t.ledger.Leads(ctx)
 }
 
 // Watch implements wire.SchedulerServer.
 func (s *scheduler) Watch(request *wire.WatchRequest, stream wire.Scheduler_WatchServer) error {
 	return s.lead(stream.Context(), func(ctx context.Context, t *term) error {
-		record, active, err := t.find(ctx, request.GetId())
-		if err != nil {
-			return err
-		}
-		result := record.GetResult()
 		var ticks <-chan time.Time
 		if request.GetProgress() {
 			ticks = time.Tick(progressInterval)
 		}
-		for result == nil && err == nil {
-			select {
-			case <-active.ended:
-				result = active.result
-			case <-ticks:
-				err = t.sendProgress(ctx, active, stream)
-			case <-ctx.Done():
-				err = ctx.Err()
+		result, err := t.watch(ctx, request.GetId(), ticks, func() error {
+			progress, err := ask(ctx, t, func() *wire.Progress { return t.progress(request.GetId()) })
+			if progress == nil {
+				return err
 			}
-		}
-		if err == nil {
-			err = t.confirm(ctx, result)
-		}
+			return stream.Send(&wire.BuildUpdate{Progress: progress})
+		})
 		if err != nil {
 			return err
 		}
@@ -98,19 +78,19 @@ func (s *scheduler) Watch(request *wire.WatchRequest, stream wire.Scheduler_Watc
 	})
 }
 
-func (t *term) sendProgress(ctx context.Context, b *activeBuild, stream wire.Scheduler_WatchServer) error {
-	progress, err := ask(ctx, t, b.progressNow)
-	if err != nil {
-		return err
+// progress is for the loop. It returns nil unless the build is unfinished.
+func (t *term) progress(id string) *wire.Progress {
+	if b := t.leader.Active(id); b != nil {
+		return t.leader.Progress(b)
 	}
-	return stream.Send(&wire.BuildUpdate{Progress: progress})
+	return nil
 }
 
 // Cancel implements wire.SchedulerServer.
 func (s *scheduler) Cancel(ctx context.Context, name *wire.BuildName) (*wire.CancelResponse, error) {
 	response := &wire.CancelResponse{}
 	return response, s.lead(ctx, func(ctx context.Context, t *term) error {
-		record, active, err := t.find(ctx, name.GetId())
+		record, _, err := t.find(ctx, name.GetId())
 		if err != nil {
 			return err
 		}
@@ -118,13 +98,8 @@ func (s *scheduler) Cancel(ctx context.Context, name *wire.BuildName) (*wire.Can
 		if !mayActFor(caller, record.GetRequest().GetUser()) {
 			return status.Errorf(codes.PermissionDenied, "build %s belongs to %q", record.GetId(), record.GetRequest().GetUser())
 		}
-		if response.Result = record.GetResult(); active != nil {
-			t.router.Finish(record.GetId(), evaluator.Result{Failure: step.Fail(step.Cancelled, "cancelled by %s", caller.Name), Progress: *active.progress.Load()})
-			if _, err := receive(ctx, active.ended); err != nil {
-				return err
-			}
-			response.Result = active.result
-		}
-		return t.confirm(ctx, response.GetResult())
+		t.post(func() { t.leader.Cancel(record.GetId(), caller.Name) })
+		response.Result, err = t.watch(ctx, record.GetId(), nil, nil)
+		return err
 	})
 }

@@ -30,8 +30,8 @@ func (s *scheduler) Work(stream wire.Dispatch_WorkServer) error {
 		defer hangUp()
 		name, b := rpc.Caller(ctx).Name, &builderStream{outbox: newMailbox[*wire.LeaderMessage](), hangUp: hangUp}
 		var connection dispatcher.Connection // the loop's own
-		t.post(func() { connection = t.router.Connect(name, b, hello) })
-		defer t.post(func() { t.router.Dispatcher.Disconnect(connection) })
+		t.post(func() { connection = t.leader.ConnectBuilder(name, b, hello) })
+		defer t.post(func() { t.leader.Dispatcher.Disconnect(connection) })
 
 		// Neither Recv nor Send heeds ctx, but both end when this call returns.
 		go func() {
@@ -42,29 +42,16 @@ func (s *scheduler) Work(stream wire.Dispatch_WorkServer) error {
 					return
 				}
 				t.post(func() {
-					t.router.Dispatcher.Receive(connection, message)
+					t.leader.Dispatcher.Receive(connection, message)
 					t.hearLogs(name, message.GetLogs())
 				})
 			}
 		}()
 		go func() {
 			defer hangUp()
-			b.drain(ctx, stream)
+			b.outbox.drain(ctx, stream.Send)
 		}()
 		<-ctx.Done()
 		return status.Error(codes.Unavailable, "the leader gave up on this stream")
 	})
-}
-
-func (b *builderStream) drain(ctx context.Context, stream wire.Dispatch_WorkServer) {
-	for {
-		if _, err := receive(ctx, b.outbox.ready); err != nil {
-			return
-		}
-		for _, message := range b.outbox.take() {
-			if stream.Send(message) != nil {
-				return
-			}
-		}
-	}
 }

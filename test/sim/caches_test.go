@@ -138,7 +138,7 @@ func TestLedgerForgetsThatAWipedNodeHasStarted(t *testing.T) {
 		c.await("the fact", time.Minute, func() bool {
 			return leader.life.replica.State().Incarnation(first.Name) == first.life.incarnation
 		})
-		c.wait(2 * eagerProbeInterval) // in which the leader could pass it on
+		c.wait(40 * time.Millisecond) // two eager probes, in which the leader could pass it on
 		leader.Cut(first.Machine)
 		c.wait(2 * time.Second)
 

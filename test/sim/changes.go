@@ -146,7 +146,7 @@ func (c *cluster) operate(changes ...change) (finished func() bool) {
 func (l *schedulerLife) move(r *replica.Replica, next change) (done bool) {
 	handover := leader.Handover{
 		Members: r.Members(), Starts: r.State().Starts,
-		Report: func(name string) leader.CacheReport { return l.probes[l.cluster.cacheIndex(name)] },
+		Report: l.caches.Report,
 	}
 	list, err := handover.Members.Next(func(m *config.Members) error { done = next(handover, m); return nil })
 	if l.cluster.must(err); list.Revision > handover.Members.Revision {

@@ -2,9 +2,11 @@ package sim
 
 import (
 	"slices"
+	"time"
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/dispatcher"
+	"github.com/quarrylabs/quarry/internal/leader/share"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 	"github.com/quarrylabs/quarry/test/model"
@@ -13,6 +15,9 @@ import (
 func (k *checker) leased(leases []*wire.Lease) {
 	for _, lease := range leases {
 		k.leases[wire.ToDigest(lease.GetId())]++
+		if lease.GetAudit() {
+			k.tally["audits"]++
+		}
 	}
 }
 
@@ -20,6 +25,9 @@ func (k *checker) stepStarts(lease *wire.Lease, tree content.Digest) {
 	id := wire.ToDigest(lease.GetId())
 	if k.starts[id]++; step.Identify(step.EncodedCommand(lease.GetCommand()), tree, image) != id {
 		k.failf(ruleInputsFirst, "%s starts with inputs that are not those of its identity", lease.GetStepName())
+	}
+	if lease.GetAudit() && k.collects() {
+		return // it may have waited past the retention time, and then runs on its builder's copies or not at all
 	}
 	for _, input := range wire.ToMounts(lease.GetInputs()) {
 		if input.Node.Kind != content.KindLink {
@@ -89,36 +97,24 @@ func (k *checker) excuses(record *wire.Build, want model.Expectation, failure *s
 	}
 }
 
-func (k *checker) wants(e *evaluation, wants []step.Want) {
-	for _, want := range wants {
-		if e.wanted[want.ID] != nil {
-			k.failf(ruleAlive, "%s wants %s twice at once", e.record.GetId(), want.Name)
-		}
-		e.wanted[want.ID] = want.Task
-	}
-}
+// idleLimit outlasts a stream's end being noticed, and the reports that follow.
+const idleLimit = 3 * time.Second
 
-// waitsAreAlive demands, after each turn of a leader's loop, that a build which can do
-// nothing but wait has a step on a builder or in line for one.
+// waitsAreAlive demands, after each turn of a leader's loop, that no build rests for long
+// while the dispatcher has nothing of it on a builder, in line, or parked.
 func (k *checker) waitsAreAlive(t *term) {
-	for _, e := range t.activated {
-		id := e.record.GetId()
-		if !e.awaiting || e.posted > 0 || t.router.Dispatcher.Running(id) > 0 || t.router.Dispatcher.Backlog(e.user()).Builds > 0 {
-			continue
-		}
-		if len(e.wanted) == 0 || !k.mayBeSetAside(t, e) {
-			k.failf(ruleAlive, "%s waits for %d steps, and none is running or in line", id, len(e.wanted))
-		}
-	}
-}
-
-// mayBeSetAside covers the waits that the dispatcher does not show: for any builder
-// at all, and, after a step has lost two, for a whole one.
-func (k *checker) mayBeSetAside(t *term, e *evaluation) bool {
-	for id, task := range e.wanted {
-		if task.Image != image || k.leases[id] >= 2 {
-			return true
+	for _, b := range t.builds {
+		id := b.Record.GetId()
+		idle := b.Evaluator() != "" && b.Status.Activity == share.Resting && !b.Status.Progress.HeldBack &&
+			t.leader.Dispatcher.Running(id) == 0 && len(t.leader.Dispatcher.Obstacles(id)) == 0
+		since, known := k.idleSince[b]
+		switch {
+		case !idle:
+			delete(k.idleSince, b)
+		case !known:
+			k.idleSince[b] = t.age
+		case t.age-since > idleLimit:
+			k.failf(ruleAlive, "%s waits for %d steps, and none is running or in line", id, b.Status.Progress.Wanted)
 		}
 	}
-	return !slices.ContainsFunc(t.router.Dispatcher.Builders(), (*wire.NodeStatus).GetSynced)
 }

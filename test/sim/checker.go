@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/leader"
 	"github.com/quarrylabs/quarry/internal/ledger/state"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -50,6 +52,7 @@ type checker struct {
 	attempts  map[step.ID][]map[string]*model.Value // what each run made
 	leases    map[step.ID]int
 	starts    map[step.ID]int
+	idleSince map[*leader.Build]time.Duration
 
 	below    map[content.Ref]func() []content.Ref
 	promised map[content.Ref]rule
@@ -69,7 +72,7 @@ func newChecker(c *cluster) *checker {
 	return &checker{
 		cluster: c, tally: map[string]int{}, trace: map[step.ID]*step.Entry{}, builds: map[string]*wire.Build{},
 		recipes: map[content.Ref]*model.Value{}, cancelled: map[string]bool{},
-		attempts: map[step.ID][]map[string]*model.Value{}, leases: map[step.ID]int{}, starts: map[step.ID]int{},
+		attempts: map[step.ID][]map[string]*model.Value{}, leases: map[step.ID]int{}, starts: map[step.ID]int{}, idleSince: map[*leader.Build]time.Duration{},
 		below: map[content.Ref]func() []content.Ref{}, promised: map[content.Ref]rule{}, claims: map[string]*claim{}, fastestPace: 1,
 	}
 }
@@ -255,16 +258,16 @@ func (k *checker) toldVerdict(o *order, verdict state.Verdict) {
 	k.confirmed(record.GetAcceptedIndex())
 }
 
-func (k *checker) toldEnding(o *order, told ending) {
+func (k *checker) toldEnding(o *order, told leader.Ending) {
 	record := k.builds[o.id()]
 	switch {
 	case k.lapsed(o.id()):
-	case told.result == nil:
+	case told.Result == nil:
 		k.failf(ruleKept, "a user was told that there is no %s", o.id())
-	case !told.durable && k.schedulerDiskLost:
-	case !proto.Equal(told.result, record.GetResult()):
+	case !told.Durable && k.schedulerDiskLost:
+	case !proto.Equal(told.Result, record.GetResult()):
 		k.failf(ruleKept, "a user was told a result of %s that the ledger does not have", o.id())
-	case told.durable:
+	case told.Durable:
 		k.confirmed(record.GetFinishedIndex())
 	}
 }

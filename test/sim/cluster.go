@@ -26,8 +26,11 @@ var image = content.Sum([]byte("image"))
 // A shape says how a cluster is made.
 type shape struct {
 	schedulers, caches, builders, slots int
-	logBytes                            uint64        // little makes followers catch up by checkpoint
-	libraryBytes                        int64         // 0 makes evaluators forget at once
+	logBytes                            uint64 // little makes followers catch up by checkpoint
+	libraryBytes                        int64  // 0 makes evaluators forget at once
+	buildsBytes                         int64  // little makes evaluations evict each other; 0 is plenty
+	auditShare                          float64
+	maxBuilds                           int
 	batchBlobs                          int           // in one write to the cache
 	trustMarks                          bool          // as uploads do that are too large to send blind
 	retention                           time.Duration // 0: longer than any run

@@ -6,8 +6,8 @@ import (
 
 	config "github.com/quarrylabs/quarry/internal/cluster"
 	"github.com/quarrylabs/quarry/internal/content"
-	"github.com/quarrylabs/quarry/internal/evaluator"
 	"github.com/quarrylabs/quarry/internal/leader"
+	"github.com/quarrylabs/quarry/internal/leader/share"
 	"github.com/quarrylabs/quarry/internal/ledger/replica"
 	"github.com/quarrylabs/quarry/internal/ledger/state"
 	"github.com/quarrylabs/quarry/internal/trust"
@@ -15,13 +15,7 @@ import (
 	"github.com/quarrylabs/quarry/test/sim/kernel"
 )
 
-// This file mirrors the loop and transport of package ledger, and the probes of package scheduler.
-
-const (
-	probeInterval      = 200 * time.Millisecond
-	eagerProbeInterval = 20 * time.Millisecond
-	probeTimeout       = 800 * time.Millisecond
-)
+// This file mirrors the loop and transport of package ledger.
 
 type scheduler struct {
 	*node
@@ -36,10 +30,10 @@ type schedulerLife struct {
 	self    *scheduler
 	cluster *cluster
 	replica *replica.Replica
-	library *evaluator.Library
+	share   *share.Share
 	term    *term // nil unless it leads
 	members config.Members
-	probes  []leader.CacheReport
+	caches  *leader.CacheWatch
 	probers []*kernel.Task
 
 	inbox         []func(*replica.Replica)
@@ -59,10 +53,7 @@ func (s *scheduler) remount()     {}
 
 func (s *scheduler) boot(p *kernel.Process) {
 	c := s.cluster
-	l := &schedulerLife{
-		Process: p, self: s, cluster: c,
-		library: evaluator.NewLibrary(c.shape.libraryBytes), probes: make([]leader.CacheReport, len(c.caches)),
-	}
+	l := &schedulerLife{Process: p, self: s, cluster: c}
 	var err error
 	l.replica, err = replica.Open(replica.Config{
 		Name: s.Name, Members: s.file,
@@ -70,6 +61,7 @@ func (s *scheduler) boot(p *kernel.Process) {
 	}, ledgerEnvironment{l})
 	c.must(err)
 	s.life, p.OnExit = l, l.exit
+	l.startShare()
 	p.Every(replica.TickInterval, func() bool {
 		l.ticked = true
 		l.wake()
@@ -139,41 +131,23 @@ func (l *schedulerLife) propose(term uint64, facts ...*wire.Fact) {
 func (l *schedulerLife) watchCache(t *kernel.Task, index int) {
 	for cache := l.cluster.caches[index]; ; {
 		term := l.term
-		leading, target, members, began := term, cache.life, l.members, l.Monotonic()
-		if members.Find(trust.RoleCache, cache.Name) == nil || members.Revision < l.replica.State().Members().GetRevision() {
-			leading = nil // the node needs the ledger's list before it may count as recorded
+		target, members, began := cache.life, l.members, l.Monotonic()
+		var leading *leader.Leader
+		// The node needs the ledger's list before it may count as recorded.
+		if term != nil && members.Find(trust.RoleCache, cache.Name) != nil && members.Revision >= l.replica.State().Members().GetRevision() {
+			leading = term.leader
 		}
-		var recorded uint64
-		var horizon content.Period
-		if leading != nil {
-			recorded, horizon = leading.router.Registrar.Confirmed(cache.Name), leading.router.Timekeeper.Horizon()
-		}
-		period, firstStart := l.replica.State().Period(), l.replica.State().Starts(cache.Name) == 1
-		answer, ok := kernel.Ask(t, target.Process, probeTimeout, func(reply func(*wire.ProbeResponse)) {
+		probe := l.caches.Probe(cache.Name, l.replica.State(), leading)
+		answer, _ := kernel.Ask(t, target.Process, leader.ProbeTimeout, func(reply func(*wire.ProbeResponse)) {
 			target.learn(members)
-			reply(target.probe(recorded, firstStart, period, horizon))
+			asked := probe.Request
+			reply(target.probe(asked.GetRecordedIncarnation(), asked.GetFirstStart(), content.Period(asked.GetPeriod()), content.Period(asked.GetHorizon())))
 		})
-		l.probes[index] = l.probes[index].After(answer, l.Monotonic().Sub(began)+probeInterval)
-		interval := probeInterval
-		if leading != nil && ok && answer.GetIncarnation() != recorded {
-			leading.router.Registrar.Heard(cache.Name, answer.GetIncarnation())
-			interval = eagerProbeInterval
-		}
+		interval := probe.Answered(answer, l.Monotonic().Sub(began))
 		due := false
 		t.After(interval, func() { due = true; t.Wake() })
 		t.WaitFor(func() bool { return due || l.term != term })
 	}
-}
-
-func (l *schedulerLife) cacheWritable() bool {
-	writable := 0
-	serving := l.members.ServingCaches()
-	for _, member := range serving {
-		if answer := l.probes[l.cluster.cacheIndex(member.Name)].Answer; answer != nil && !answer.GetFull() {
-			writable++
-		}
-	}
-	return writable >= min(2, len(serving))
 }
 
 type ledgerEnvironment struct{ *schedulerLife }
@@ -181,7 +155,6 @@ type ledgerEnvironment struct{ *schedulerLife }
 func (e ledgerEnvironment) Lead(number uint64) {
 	if e.Alive() {
 		e.Notef("%s leads term %d", e.Name, number)
-		e.library.BeginTerm()
 		e.cluster.checker.leads(number, e.replica.State())
 		e.term = startTerm(e.schedulerLife, number)
 		for _, prober := range e.probers {
@@ -199,9 +172,10 @@ func (e ledgerEnvironment) Follow() {
 }
 
 func (e ledgerEnvironment) Applied(outcomes []state.Outcome) {
+	e.After(0, func() { e.share.Applied() })
 	if t := e.term; t != nil && e.Alive() {
 		e.cluster.checker.applied(t.number, e.replica.State(), outcomes)
-		t.post(func() { t.router.Applied(outcomes) })
+		t.post(func() { t.leader.Applied(outcomes) })
 	}
 }
 

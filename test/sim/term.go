@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"errors"
+	"slices"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/dispatcher"
@@ -10,7 +12,7 @@ import (
 	"github.com/quarrylabs/quarry/test/sim/kernel"
 )
 
-// This file hosts the production router, with a simulated loop and streams.
+// This file hosts the production Leader, with a simulated loop and streams.
 
 // announceInterval stands in for the streams on which builders and users watch for the leader.
 const announceInterval = 400 * time.Millisecond
@@ -20,11 +22,13 @@ type term struct {
 	*schedulerLife
 	number uint64
 	ended  bool
+	age    time.Duration // in ticks, so without pauses
 	events []func()
 
-	router    *leader.Router[*evaluation]
-	activated []*evaluation // in order, since maps have none
-	streams   []*workStream
+	leader   *leader.Leader
+	builds   []*leader.Build // in order, since maps have none
+	streams  []*kernel.End
+	employed map[string]bool // the schedulers to whose shares it keeps a stream open
 }
 
 // A workStream is the leader's end of a builder's stream.
@@ -43,23 +47,54 @@ func (s *workStream) Send(message *wire.LeaderMessage) {
 func (s *workStream) HangUp() { s.end.Close() }
 
 func startTerm(l *schedulerLife, number uint64) *term {
-	t := &term{schedulerLife: l, number: number}
-	t.router = leader.New(t, number, []byte("key"), l.cluster.shape.retention, l.replica.State())
+	t := &term{schedulerLife: l, number: number, employed: map[string]bool{}}
+	t.leader = leader.New(leader.Config{
+		Name: l.Name, Term: number, Ledger: l.replica.State(), Caches: l.caches,
+		LeaseKey: []byte("key"), Retention: l.cluster.shape.retention, MaxBuilds: l.cluster.shape.maxBuilds,
+	}, t)
 	t.post(func() {
-		t.router.Resume()
+		t.leader.Resume()
+		t.employEvaluators()
 		t.announce()
 	})
 	l.Every(announceInterval, t.announce)
 	l.Every(leader.TickInterval, func() bool {
-		t.post(func() { t.router.Tick(t.cacheWritable()) })
+		t.age += leader.TickInterval
+		t.post(t.leader.Tick)
+		t.post(t.employEvaluators)
 		return !t.ended
 	})
 	return t
 }
 
 func (t *term) Now() time.Time              { return t.Wall() }
+func (*term) Backlog() time.Duration        { return 0 }
 func (t *term) Propose(facts ...*wire.Fact) { t.propose(t.number, facts...) }
-func (t *term) AfterConfirm(done func())    { t.confirm(replica.Durable, done) }
+func (t *term) Began(b *leader.Build)       { t.builds = append(t.builds, b) }
+
+func (t *term) Ended(b *leader.Build) {
+	t.builds = slices.DeleteFunc(t.builds, func(other *leader.Build) bool { return other == b })
+	if name := b.Evaluator(); name != t.Name && name != "" {
+		t.cluster.checker.tally["builds that a follower evaluated"]++
+	}
+}
+
+func (t *term) Confirm(assurance leader.Assurance, done func()) {
+	barrier := [...]replica.Assurance{leader.Led: replica.Led, leader.Durable: replica.Durable, leader.Witnessed: replica.Witnessed}[assurance]
+	t.schedulerLife.post(func(r *replica.Replica) {
+		covered := t.cluster.checker.indexIn(t.number)
+		r.Confirm(t.number, barrier, func(err error) {
+			if errors.Is(err, replica.ErrUnconfirmed) {
+				t.Confirm(assurance, done)
+			} else if err == nil && t.Alive() {
+				if assurance >= leader.Durable {
+					t.cluster.checker.confirmed(covered)
+				}
+				t.post(done)
+			}
+		})
+	})
+}
 
 func (t *term) announce() bool {
 	if t.ended {
@@ -76,11 +111,8 @@ func (t *term) tell(l *link) { t.Send(l.process, func() { l.hear(t) }) }
 
 func (t *term) end() {
 	t.ended = true
-	for _, e := range t.activated {
-		e.task.Stop()
-	}
 	for _, stream := range t.streams {
-		stream.HangUp()
+		stream.Close()
 	}
 }
 
@@ -99,7 +131,7 @@ func (t *term) turn() {
 	for _, event := range events {
 		event()
 	}
-	t.router.Flush()
+	t.leader.Flush()
 	t.cluster.checker.waitsAreAlive(t)
 }
 
@@ -109,13 +141,13 @@ func (t *term) receive(stream *workStream, message *wire.BuilderMessage) {
 	case t.ended:
 		stream.HangUp()
 	case stream.greeted:
-		t.post(func() { t.router.Dispatcher.Receive(stream.connection, message) })
+		t.post(func() { t.leader.Dispatcher.Receive(stream.connection, message) })
 	default:
 		stream.greeted = true
-		stream.end.OnClose = func() { t.post(func() { t.router.Dispatcher.Disconnect(stream.connection) }) }
+		stream.end.OnClose = func() { t.post(func() { t.leader.Dispatcher.Disconnect(stream.connection) }) }
 		t.post(func() {
-			t.streams = append(t.streams, stream)
-			stream.connection = t.router.Connect(stream.builder.Name, stream, message)
+			t.streams = append(t.streams, stream.end)
+			stream.connection = t.leader.ConnectBuilder(stream.builder.Name, stream, message)
 		})
 	}
 }

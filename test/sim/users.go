@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/leader"
 	"github.com/quarrylabs/quarry/internal/ledger/state"
 	"github.com/quarrylabs/quarry/internal/wire"
 	"github.com/quarrylabs/quarry/test/model"
@@ -57,13 +58,16 @@ func (u *users) start(body func(*store)) {
 	}))
 }
 
-// atLeader repeats a request until some leader answers it.
+// longestTimeout outlasts a leader's wait for witnesses.
+const longestTimeout = 20 * time.Second
+
+// atLeader repeats a request until some leader answers it. A term that has ended answers nothing.
 func atLeader[R any](u *users, task *kernel.Task, serve func(t *term, reply func(R))) R {
 	task.WaitFor(func() bool { return u.link.term != nil })
-	for timeout := time.Second; ; timeout = min(timeout*3/2, 2*witnessWait) {
+	for timeout := time.Second; ; timeout = min(timeout*3/2, longestTimeout) {
 		var reply R
 		t, over, answered := u.link.term, false, false
-		kernel.Call(u.Process, t.Process, timeout, func(reply func(R)) { serve(t, reply) }, func(r R, ok bool) {
+		kernel.Call(u.Process, t.Process, timeout, func(reply func(R)) { t.post(func() { serve(t, reply) }) }, func(r R, ok bool) {
 			reply, over, answered = r, true, ok
 			task.Wake()
 		})
@@ -102,7 +106,14 @@ func (u *users) submit(s *store, o *order) bool {
 		upload, err := s.Upload(context.Background(), bundle, roots)
 		u.cluster.must(err)
 		accepted := &wire.BuildAccepted{Id: o.id(), Request: o.request(), Receipts: wire.FromReceipts(upload.Receipts)}
-		verdict := atLeader(u, s.task, func(t *term, reply func(state.Verdict)) { t.submit(accepted, reply) })
+		submitted := atLeader(u, s.task, func(t *term, reply func(leader.Submitted)) { t.leader.Submit(accepted, reply) })
+		u.cluster.must(submitted.Err)
+		if submitted.Refusal != nil {
+			u.cluster.checker.tally["refusals"]++
+			s.task.Sleep(min(submitted.Refusal.RetryAfter, time.Second))
+			continue
+		}
+		verdict := submitted.Verdict
 		if u.Notef("the submission of %s is %s", o.id(), verdict); verdict == state.Stale {
 			continue
 		}
@@ -115,10 +126,18 @@ func (u *users) submit(s *store, o *order) bool {
 }
 
 func (u *users) watch(s *store, o *order, cancel bool) {
-	told := atLeader(u, s.task, func(t *term, reply func(ending)) { t.watch(o.id(), cancel, reply) })
+	told := atLeader(u, s.task, func(t *term, reply func(leader.Ending)) {
+		t.leader.Find(o.id(), func(leader.Found) {
+			if cancel {
+				t.leader.Cancel(o.id(), o.user)
+			}
+			t.leader.Watch(o.id(), reply)
+		})
+	})
+	u.cluster.must(told.Err)
 	u.Notef("a user hears that %s has ended", o.id())
 	u.cluster.checker.toldEnding(o, told)
-	o.result = told.result
+	o.result = told.Result
 }
 
 // cancel ends an accepted order's build.

@@ -28,8 +28,10 @@ const (
 
 // Pressure is what is measured at the moment of a submission.
 type Pressure struct {
-	Memory    float64 // the part of the evaluators' budget that is in use
-	CacheFull bool
+	Memory     float64 // the part of the evaluators' budget that is in use
+	CacheFull  bool
+	Ledger     time.Duration // for which its oldest proposal has waited
+	Evaluation time.Duration // for which every evaluator has had a line of builds
 	// The user's builds that have steps waiting for a slot, and the line that they are in.
 	WaitingBuilds   int
 	Standing, Drain time.Duration

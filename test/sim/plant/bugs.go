@@ -73,13 +73,13 @@ var bugs = []bug{
 		storms,
 	},
 	{
-		"an acceptance before its commit", "test/sim/requests.go",
-		"t.router.Submit(accepted,", "reply(state.Recorded)\nt.router.Submit(accepted,",
+		"an acceptance before its commit", "internal/leader/submit.go",
+		"l.submissions[l.serial] = s", "s.reply(Submitted{Verdict: state.Recorded})",
 		storms,
 	},
 	{
 		"a repair before its incarnation is confirmed", "internal/leader/registrar.go",
-		"r.ledger.AfterConfirm(func() { r.confirm(started.GetNode(), started.GetIncarnation()) })",
+		"r.ledger.Confirm(Durable, func() { r.confirm(started.GetNode(), started.GetIncarnation()) })",
 		"r.confirm(started.GetNode(), started.GetIncarnation())",
 		"TestLedgerForgetsThatAWipedNodeHasStarted",
 	},

@@ -1,0 +1,117 @@
+package leader
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/quarrylabs/quarry/internal/leader/share"
+)
+
+const (
+	// ownBuilds is how many builds the leader evaluates by choice. On a quiet cluster that saves a hop for each
+	// step, and keeps one library warm. On a busy one the others take the rest, so a failover repeats next to nothing.
+	ownBuilds = 2
+	// startsPerProcessor paces builds that have lost their evaluator, so that new builds need not wait behind them.
+	startsPerProcessor = 2
+)
+
+func (b *Build) needsEvaluator() bool { return b.evaluator == nil && !b.finishing }
+
+// strain is 0 while an evaluator has a processor and memory to spare.
+func (e *Evaluator) strain() int {
+	return max(max(e.load.Busy, e.starting)/max(e.load.Processors, 1), int(2*e.load.Memory)) + min(e.load.Stalled, 1)
+}
+
+func (e *Evaluator) preference() int {
+	switch {
+	case !e.own:
+		return 1
+	case len(e.builds) < ownBuilds:
+		return 0
+	}
+	return 2
+}
+
+// choose returns the best of the evaluators that may have a build, or nil.
+func (l *Leader) choose(b *Build, may func(*Evaluator) bool) (best *Evaluator) {
+	for _, e := range l.evaluators {
+		if !e.serves() || b.homeOnly && !e.own || !may(e) {
+			continue
+		}
+		if best == nil || cmp.Or(
+			cmp.Compare(e.trouble, best.trouble), cmp.Compare(e.strain(), best.strain()), cmp.Compare(e.preference(), best.preference()),
+			cmp.Compare(len(e.builds)*best.load.Processors, len(best.builds)*e.load.Processors),
+		) < 0 {
+			best = e
+		}
+	}
+	return best
+}
+
+// place gives a build an evaluator at once, if there is any.
+func (l *Leader) place(b *Build) {
+	if e := l.choose(b, func(*Evaluator) bool { return true }); e != nil {
+		l.assign(b, e)
+	} else {
+		l.unassigned = append(l.unassigned, b)
+	}
+}
+
+// assignWaiting hands out the builds that are in line, as fast as evaluators get through them.
+func (l *Leader) assignWaiting() {
+	for ; len(l.unassigned) > 0; l.unassigned = l.unassigned[1:] {
+		b := l.unassigned[0]
+		if !b.needsEvaluator() {
+			continue
+		}
+		anyFit := !b.homeOnly && slices.ContainsFunc(l.evaluators, func(e *Evaluator) bool { return e.serves() && e.trouble == 0 })
+		e := l.choose(b, func(e *Evaluator) bool {
+			return (e.trouble == 0 || !anyFit) && e.starting < startsPerProcessor*e.load.Processors
+		})
+		if e == nil {
+			return
+		}
+		l.assign(b, e)
+	}
+}
+
+// relieve moves a stalled build to an evaluator that has time for it. It does so only once, since the cause
+// may be the build's own, and never in the midst of a check, whose reruns would be repeated.
+func (l *Leader) relieve(b *Build) {
+	if b.Status.Activity != share.AwaitingLedger && (b.moved || b.Record.GetRequest().GetCheck()) {
+		return
+	}
+	if e := l.choose(b, func(e *Evaluator) bool { return e != b.evaluator && e.trouble == 0 && e.strain() == 0 }); e != nil {
+		b.release()
+		b.moved = true
+		l.assign(b, e)
+	}
+}
+
+func (l *Leader) assign(b *Build, e *Evaluator) {
+	if b.assigned {
+		l.Dispatcher.Restate(b.Record.GetId())
+	}
+	b.evaluator, b.assigned, b.starting, e.builds[b.handle()] = e, true, true, b
+	b.Status = share.Status{Progress: b.Status.Progress}
+	e.starting++
+	if e.assign(b); len(b.failures) > 0 {
+		e.deliver(b, slices.Clone(b.failures))
+	}
+}
+
+func (b *Build) started() {
+	if b.starting {
+		b.starting = false
+		b.evaluator.starting--
+	}
+}
+
+// release takes a build from its evaluator. Its wants stay.
+func (b *Build) release() {
+	if b.evaluator != nil {
+		b.started()
+		b.evaluator.drop(b)
+		b.evaluator = nil
+	}
+}

@@ -1,0 +1,156 @@
+package leader
+
+import (
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrylabs/quarry/internal/evaluator"
+	"github.com/quarrylabs/quarry/internal/insight/timeline"
+	"github.com/quarrylabs/quarry/internal/leader/share"
+	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// manyRecorded is the number of wants, in all unfinished builds, from which large builds give up their timings.
+const manyRecorded = 1 << 20
+
+// A Build is an unfinished build. Only its Recording may be used off the loop.
+type Build struct {
+	Record    *wire.Build // replaced, never changed
+	Recording *timeline.Recording
+	Began     time.Time    // under this leader
+	Status    share.Status // as its evaluator last told
+
+	evaluator *Evaluator // nil while it has none
+	starting  bool       // it counts among its evaluator's
+	assigned  bool       // at some time
+	moved     bool       // away from an evaluator that had stalled
+	homeOnly  bool       // another scheduler could not evaluate it
+	unheard   bool
+	finishing bool // its result is on the way into the ledger
+	recorded  int
+	failures  []step.Answer // for each new evaluator, or the step would run again
+	watchers  []*watcher
+}
+
+// User returns whose build it is.
+func (b *Build) User() string { return string(b.Record.GetRequest().GetUser()) }
+
+// Evaluator returns the name of the scheduler that evaluates the build, or "".
+func (b *Build) Evaluator() string {
+	if b.evaluator == nil {
+		return ""
+	}
+	return b.evaluator.name
+}
+
+func (b *Build) handle() share.Handle { return b.Record.GetAcceptedIndex() }
+
+// Active returns an unfinished build, or nil.
+func (l *Leader) Active(id string) *Build { return l.builds[id] }
+
+func (l *Leader) activate(record *wire.Build, inherited bool) *Build {
+	b := &Build{Record: record, Recording: timeline.NewRecording(time.UnixMicro(record.GetAccepted())), Began: l.host.Now(), unheard: inherited}
+	l.builds[record.GetId()], l.handles[b.handle()] = b, b
+	if inherited {
+		l.unheard++
+		l.Dispatcher.SetUnheard(true)
+	}
+	l.Dispatcher.AddBuild(record.GetId(), b.User(), inherited)
+	l.gate.Enter(b.User())
+	l.host.Began(b)
+	return b
+}
+
+func (l *Leader) retire(record *wire.Build) {
+	b := l.builds[record.GetId()]
+	b.Record, b.finishing = record, true
+	l.host.Ended(b)
+	l.gate.Leave(b.User())
+	l.gate.Finished(l.host.Now())
+	b.release()
+	l.heard(b)
+	l.recorded -= b.recorded
+	delete(l.builds, record.GetId())
+	delete(l.handles, b.handle())
+	l.Dispatcher.DropBuild(record.GetId())
+	if watchers := b.watchers; len(watchers) > 0 {
+		l.ConfirmResult(record.GetResult(), func(durable bool) {
+			for _, w := range watchers {
+				w.reply(Ending{Result: record.GetResult(), Durable: durable})
+			}
+		})
+	}
+}
+
+func (l *Leader) heard(b *Build) {
+	if b.unheard {
+		b.unheard = false
+		l.unheard--
+	}
+}
+
+// update takes news from the build's evaluator.
+func (l *Leader) update(b *Build, update *share.Update) {
+	id, status := b.Record.GetId(), update.Status
+	if b.Status = status; status.Rested || status.Stalled || status.Activity == share.PausedForCache {
+		b.started()
+	}
+	if len(update.Wants) > 0 {
+		b.recorded, l.recorded = b.recorded+len(update.Wants), l.recorded+len(update.Wants)
+		b.Recording.Wanted(update.Wants, l.host.Now(), l.recorded > manyRecorded)
+		l.Dispatcher.Want(id, update.Wants)
+	}
+	l.Dispatcher.Expect(id, update.Upcoming)
+	if status.Stated {
+		l.heard(b)
+	}
+	switch {
+	case update.Result != nil:
+		l.finish(b, update.Result)
+		l.Dispatcher.Audit(update.Audits)
+	case update.Error != "" && b.evaluator.own:
+		l.fail(b, step.Fail(step.CacheUnavailable, "the scheduler could not evaluate the build: %s", update.Error))
+	case update.Error != "": // perhaps of that scheduler's disk
+		b.release()
+		b.homeOnly = true
+		l.place(b)
+	case status.Stalled:
+		l.relieve(b)
+	}
+}
+
+// finish proposes a build's result. The first to be applied wins.
+func (l *Leader) finish(b *Build, result *wire.BuildResult) {
+	b.finishing = true
+	l.host.Propose(&wire.Fact{Kind: &wire.Fact_BuildFinished{BuildFinished: &wire.BuildFinished{
+		Id: b.Record.GetId(), Time: l.host.Now().UnixMicro(), Result: result,
+	}}})
+}
+
+func (l *Leader) fail(b *Build, failure *step.Failure) {
+	l.finish(b, evaluator.Result{Failure: failure, Progress: b.Status.Progress}.Wire())
+}
+
+func (b *Build) deliver(answers []step.Answer, now time.Time) {
+	b.Recording.Answered(answers, now)
+	for _, answer := range answers {
+		if answer.Failure != nil {
+			b.failures = append(b.failures, answer)
+		}
+	}
+	if b.evaluator != nil {
+		b.evaluator.deliver(b, answers)
+	}
+}
+
+// pin sets the image of one of the build's platforms, as the ledger has.
+func (b *Build) pin(image *wire.PlatformImage) {
+	record := proto.CloneOf(b.Record)
+	record.Images = append(slices.DeleteFunc(record.GetImages(), func(old *wire.PlatformImage) bool { return old.GetPlatform() == image.GetPlatform() }), image)
+	if b.Record = record; b.evaluator != nil {
+		b.evaluator.assign(b)
+	}
+}

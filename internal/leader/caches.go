@@ -1,0 +1,118 @@
+package leader
+
+import (
+	"sync"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/cluster"
+	"github.com/quarrylabs/quarry/internal/ledger/state"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// Every scheduler probes each cache node.
+const (
+	ProbeTimeout  = 800 * time.Millisecond
+	probeInterval = 200 * time.Millisecond
+	// eagerProbeInterval applies while a node waits to hear that its incarnation is recorded.
+	eagerProbeInterval = 20 * time.Millisecond
+)
+
+// A CacheWatch holds what one scheduler's probes have shown of each cache node. It is safe for concurrent use.
+type CacheWatch struct {
+	members func() cluster.Members
+	doubt   func()
+
+	mu      sync.Mutex
+	reports map[string]CacheReport
+}
+
+// NewCacheWatch returns a CacheWatch that calls doubt whenever the cache may have lost something.
+func NewCacheWatch(members func() cluster.Members, doubt func()) *CacheWatch {
+	return &CacheWatch{members: members, doubt: doubt, reports: map[string]CacheReport{}}
+}
+
+// A Probe is one question to a cache node. A leader registers each new incarnation that it finds, and a later probe tells the node so.
+type Probe struct {
+	Request *wire.ProbeRequest
+
+	watch  *CacheWatch
+	leader *Leader
+	node   string
+}
+
+// Probe returns the next probe of a node. l is nil unless this scheduler leads as the probe begins.
+func (c *CacheWatch) Probe(node string, ledger *state.State, l *Leader) Probe {
+	request := &wire.ProbeRequest{}
+	if l != nil {
+		request.RecordedIncarnation, request.Horizon = l.registrar.Confirmed(node), uint32(l.timekeeper.Horizon())
+	}
+	request.Revision, request.Period, request.FirstStart = ledger.Members().GetRevision(), uint32(ledger.Period()), ledger.Starts(node) == 1
+	return Probe{request, c, l, node}
+}
+
+// Answered takes the node's answer or nil, and returns how long to wait before the next probe.
+func (p Probe) Answered(answer *wire.ProbeResponse, waited time.Duration) time.Duration {
+	c := p.watch
+	c.mu.Lock()
+	last := c.reports[p.node]
+	c.reports[p.node] = last.After(answer, min(waited, ProbeTimeout)+probeInterval) // a pause of this process does not count
+	c.mu.Unlock()
+	if last.Answer.GetIntact() != answer.GetIntact() || last.Answer.GetIncarnation() != answer.GetIncarnation() {
+		c.doubt()
+	}
+	if p.leader == nil || answer == nil || answer.GetIncarnation() == p.Request.GetRecordedIncarnation() {
+		return probeInterval
+	}
+	p.leader.registrar.Heard(p.node, answer.GetIncarnation())
+	return eagerProbeInterval
+}
+
+// Report returns what is known of a node.
+func (c *CacheWatch) Report(name string) CacheReport {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.reports[name]
+}
+
+// Undecided returns a node that is neither up nor known to be dead, or "".
+func (c *CacheWatch) Undecided() string {
+	for _, member := range c.members().Caches {
+		if report := c.Report(member.Name); report.Answer == nil && !report.Dead() {
+			return member.Name
+		}
+	}
+	return ""
+}
+
+// Dead counts the nodes that have not answered for seconds.
+func (c *CacheWatch) Dead() (dead int) {
+	for _, member := range c.members().Caches {
+		if c.Report(member.Name).Dead() {
+			dead++
+		}
+	}
+	return dead
+}
+
+// enough says whether the serving nodes that qualify can confirm a write.
+func (c *CacheWatch) enough(qualifies func(*wire.ProbeResponse) bool) bool {
+	serving, count := c.members().ServingCaches(), 0
+	for _, member := range serving {
+		if qualifies(c.Report(member.Name).Answer) {
+			count++
+		}
+	}
+	return count >= min(2, len(serving))
+}
+
+// Writable reports whether this scheduler could have a write confirmed.
+func (c *CacheWatch) Writable() bool {
+	return c.enough(func(answer *wire.ProbeResponse) bool {
+		return answer != nil && !answer.GetFull() && !answer.GetCutOff()
+	})
+}
+
+// Full reports whether too few nodes have room.
+func (c *CacheWatch) Full() bool {
+	return !c.enough(func(answer *wire.ProbeResponse) bool { return !answer.GetFull() })
+}

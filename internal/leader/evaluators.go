@@ -1,0 +1,201 @@
+package leader
+
+import (
+	"cmp"
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/leader/share"
+	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// Any scheduler's evaluation of a build is right, so all in this file and in assign.go only saves time.
+const (
+	// troubleAfter is the silence, or the lag of its ledger, from which an evaluator is in trouble.
+	troubleAfter = 300 * time.Millisecond
+	// maxTrouble is how much trouble costs it its builds. Until all is forgiven, it gets no new ones.
+	maxTrouble = 700 * time.Millisecond
+	// forgiveness is how many times longer it takes to forgive trouble than to get into it.
+	forgiveness = 4
+)
+
+// An EvaluatorStream is the leader's end of its stream to a scheduler's share.Share.
+type EvaluatorStream interface {
+	Send(orders *share.Orders)
+	// HangUp ends the stream. Its host opens another.
+	HangUp()
+}
+
+// An Evaluator is a scheduler, as one that evaluates builds.
+type Evaluator struct {
+	name        string
+	own         bool
+	trouble     time.Duration
+	*connection // nil between streams
+}
+
+type connection struct {
+	stream    EvaluatorStream
+	orders    *share.Orders // to send at the next Flush
+	greeted   bool
+	resetting bool // it is to start afresh, and hang up
+	load      share.Load
+	heard     time.Duration
+	// It had all that the leader had applied at caughtUp. target is what the leader had a tick later.
+	caughtUp time.Duration
+	target   uint64
+
+	builds   map[share.Handle]*Build
+	starting int // builds that have not yet come to rest
+
+	checked   uint64 // the last Report whose receipts were current, and that no barrier has followed
+	verifying bool
+}
+
+// ConnectEvaluator takes a new stream to a scheduler, in place of any other. It returns what
+// that scheduler's Share needs for Connect, besides the term.
+func (l *Leader) ConnectEvaluator(name string, stream EvaluatorStream) (e *Evaluator, index uint64) {
+	at := slices.IndexFunc(l.evaluators, func(e *Evaluator) bool { return e.name == name })
+	if at < 0 {
+		at, l.evaluators = len(l.evaluators), append(l.evaluators, &Evaluator{name: name, own: name == l.config.Name})
+	}
+	e = l.evaluators[at]
+	l.dismiss(e)
+	e.connection = &connection{stream: stream, builds: map[share.Handle]*Build{}}
+	return e, l.config.Ledger.Position().Facts
+}
+
+// DisconnectEvaluator says that a stream has ended.
+func (l *Leader) DisconnectEvaluator(e *Evaluator, stream EvaluatorStream) {
+	if e.connection != nil && e.stream == stream {
+		l.dismiss(e)
+	}
+}
+
+// dismiss ends an evaluator's stream, and puts its builds in line for others.
+// If it is back soon, it keeps those that are still in line.
+func (l *Leader) dismiss(e *Evaluator) {
+	if e.connection != nil {
+		l.takeBuilds(e)
+		e.stream.HangUp()
+		e.connection = nil
+	}
+}
+
+func (l *Leader) takeBuilds(e *Evaluator) {
+	if len(e.builds) > 0 {
+		slog.Info("moving builds to other schedulers", "from", e.name, "builds", len(e.builds))
+	}
+	for _, b := range slices.SortedFunc(maps.Values(e.builds), func(a, b *Build) int { return cmp.Compare(a.handle(), b.handle()) }) {
+		b.release()
+		l.unassigned = append(l.unassigned, b)
+	}
+}
+
+// Report takes a Report from a stream.
+func (l *Leader) Report(e *Evaluator, stream EvaluatorStream, report *share.Report) {
+	if e.connection == nil || e.stream != stream || e.resetting {
+		return
+	}
+	if !share.Current(l.config.Ledger, report.Receipts) {
+		slog.Info("a cache node restarted while a scheduler relied on it, which evaluates its builds again", "scheduler", e.name)
+		l.takeBuilds(e)
+		e.greeted, e.resetting, e.orders = false, true, &share.Orders{Reset: true}
+		return
+	}
+	if len(report.Receipts) > 0 {
+		e.checked = report.Serial
+	}
+	if e.load, e.heard = report.Load, l.now; !e.greeted {
+		e.greeted, e.caughtUp = true, l.now
+		l.adopt(e, report.Holding)
+	}
+	for i := range report.Updates {
+		if b := e.builds[report.Updates[i].Build]; b != nil && !b.finishing {
+			l.update(b, &report.Updates[i])
+		}
+	}
+}
+
+// adopt leaves an evaluator the builds that it has from earlier streams, unless they have gone to others.
+func (l *Leader) adopt(e *Evaluator, holding []share.Handle) {
+	blind := l.isBlind(e)
+	for _, handle := range holding {
+		if b := l.handles[handle]; b != nil && b.needsEvaluator() && !blind && (e.own || !b.homeOnly) {
+			l.assign(b, e)
+			b.started()
+		} else {
+			e.outbox().Dropped = append(e.outbox().Dropped, handle)
+		}
+	}
+}
+
+func (e *Evaluator) serves() bool { return e.connection != nil && e.greeted }
+
+// isBlind reports whether another evaluator reaches more cache nodes.
+func (l *Leader) isBlind(e *Evaluator) bool {
+	return e.load.DeadCaches > 0 && slices.ContainsFunc(l.evaluators, func(other *Evaluator) bool {
+		return other.serves() && l.now-other.heard < troubleAfter && other.load.DeadCaches < e.load.DeadCaches
+	})
+}
+
+func (l *Leader) checkEvaluators() {
+	applied := l.config.Ledger.Position().Facts
+	for _, e := range l.evaluators {
+		if !e.serves() {
+			continue
+		}
+		if e.load.Applied >= e.target {
+			e.caughtUp, e.target = l.now, applied
+		}
+		// The leader's own share is starved only when the leader is, and then nothing is gained by moving it.
+		behind := !e.own && (l.now-e.heard >= troubleAfter || l.now-e.caughtUp > troubleAfter)
+		if !behind && !l.isBlind(e) {
+			e.trouble = max(e.trouble-TickInterval/forgiveness, 0)
+		} else if e.trouble = min(e.trouble+TickInterval, maxTrouble); e.trouble == maxTrouble && len(e.builds) > 0 {
+			l.dismiss(e)
+			continue
+		}
+		l.verify(e.connection)
+	}
+}
+
+// verify tells an evaluator that its receipts were sound. Only a barrier shows that no later leader knew better.
+func (l *Leader) verify(c *connection) {
+	serial := c.checked
+	if serial == 0 || c.verifying {
+		return
+	}
+	c.checked, c.verifying = 0, true
+	l.host.Confirm(Led, func() { c.verifying, c.outbox().Verified = false, serial })
+}
+
+func (c *connection) outbox() *share.Orders {
+	if c.orders == nil {
+		c.orders = &share.Orders{}
+	}
+	return c.orders
+}
+
+func (c *connection) assign(b *Build) { c.outbox().Assigned = append(c.outbox().Assigned, b.Record) }
+
+func (c *connection) drop(b *Build) {
+	orders := c.outbox()
+	orders.Dropped = append(orders.Dropped, b.handle())
+	orders.Assigned = slices.DeleteFunc(orders.Assigned, func(record *wire.Build) bool { return record.GetAcceptedIndex() == b.handle() })
+	delete(c.builds, b.handle())
+}
+
+func (c *connection) deliver(b *Build, answers []step.Answer) {
+	c.outbox().Deliveries = append(c.outbox().Deliveries, share.Delivery{Build: b.handle(), Answers: answers})
+}
+
+func (c *connection) flush() {
+	if c != nil && c.orders != nil {
+		c.stream.Send(c.orders)
+		c.orders = nil
+	}
+}

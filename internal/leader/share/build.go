@@ -1,0 +1,169 @@
+package share
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/quarrylabs/quarry/internal/evaluator"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// stallTicks is how many ticks in a row must find a build waiting for resources.
+const stallTicks = 10
+
+// A build is what outlasts both its evaluations and the streams.
+type build struct {
+	handle  Handle
+	term    uint64 // of the leader that first assigned it
+	request evaluator.Request
+	dropped bool
+
+	evaluation *Evaluation // nil before the start, after the end, and while it is evicted
+	ending     *Update     // its result or error
+	latest     Status
+	waited     int // ticks
+
+	wants map[step.ID]want // not yet answered
+	// early has failures that came before the present evaluation asked, since an earlier one had.
+	early map[step.ID]step.Answer
+
+	eviction
+	outbox
+}
+
+type want struct {
+	step.Want
+	by *Evaluation // the last to ask
+}
+
+func (b *build) activity() Activity {
+	switch {
+	case b.evaluation != nil:
+		return Activity(b.evaluation.activity.Load())
+	case b.ending != nil:
+		return Finished
+	case b.evicted && !b.answered:
+		return Resting
+	case b.evicted || b.revived:
+		return AwaitingMemory
+	}
+	return AwaitingLedger
+}
+
+// sample takes a look for one tick, and reports whether the build is stalled.
+func (b *build) sample() bool {
+	if b.waited++; b.activity() < AwaitingLedger || b.evicted {
+		b.waited = 0
+	}
+	return b.waited >= stallTicks
+}
+
+func (b *build) status() Status {
+	status := b.latest
+	status.Activity, status.Stalled = b.activity(), b.waited >= stallTicks
+	status.Stated = status.Stated && len(b.unsent) == 0
+	return status
+}
+
+func (s *Share) start(b *build) {
+	e := &Evaluation{share: s, build: b, request: b.request, library: s.library, woken: s.host.Now()}
+	b.evaluation = e
+	s.load.Busy++
+	e.task = s.host.Start(e)
+}
+
+// detach parts a build from its evaluation, and frees all that was charged to that.
+func (s *Share) detach(b *build) {
+	e := b.evaluation
+	s.memory.charge(e, 0)
+	s.load.Busy -= count(!e.resting)
+	for _, answer := range e.news.Answers {
+		b.keepEarly(answer)
+	}
+	b.evaluation, e.news = nil, evaluator.News{}
+}
+
+func (s *Share) drop(b *build) {
+	if e := b.evaluation; e != nil {
+		s.detach(b)
+		e.task.Stop()
+	}
+	for _, w := range b.wants {
+		s.memory.wants -= weigh(w.Task)
+	}
+	b.dropped, b.wants, b.outbox = true, nil, outbox{}
+	delete(s.builds, b.handle)
+}
+
+// want passes on what is not under way already.
+func (s *Share) want(e *Evaluation, wants []step.Want) {
+	b := e.build
+	for _, w := range wants {
+		if answer, ok := b.early[w.ID]; ok {
+			delete(b.early, w.ID)
+			e.news.Answers = append(e.news.Answers, answer)
+		} else if known, ok := b.wants[w.ID]; ok {
+			b.wants[w.ID] = want{known.Want, e}
+		} else {
+			b.wants[w.ID], b.unsent = want{w, e}, append(b.unsent, w)
+			s.memory.wants += weigh(w.Task)
+		}
+	}
+	s.noteChanged(b)
+}
+
+func (s *Share) answer(b *build, answers []step.Answer) {
+	e := b.evaluation
+	for _, answer := range answers {
+		if entry := answer.Entry; entry != nil && (s.told == nil || entry.Index > s.told.Index) {
+			s.told = entry
+		}
+		w, wanted := b.wants[answer.ID]
+		if wanted {
+			delete(b.wants, answer.ID)
+			s.memory.wants -= weigh(w.Task)
+		}
+		if wanted && w.by == e {
+			e.news.Answers = append(e.news.Answers, answer)
+			e.reran = e.reran || w.Rerun
+		} else {
+			b.keepEarly(answer)
+		}
+	}
+	if e != nil && len(e.news.Answers) > 0 {
+		s.wake(e)
+	} else if b.answered = b.evicted; b.evicted && (len(b.wants) == 0 || len(b.early) > 0) {
+		s.revive(b)
+	}
+}
+
+// keepEarly keeps only failures: any other answer can be had again for nothing.
+func (b *build) keepEarly(answer step.Answer) {
+	if answer.Failure == nil {
+		return
+	}
+	if b.early == nil {
+		b.early = map[step.ID]step.Answer{}
+	}
+	b.early[answer.ID] = answer
+}
+
+// restate has all that the build waits for sent on the present stream, the most urgent first.
+func (s *Share) restate(b *build) {
+	b.outbox = outbox{session: s.session, unsent: make([]step.Want, 0, len(b.wants))}
+	for _, w := range b.wants {
+		b.unsent = append(b.unsent, w.Want)
+	}
+	slices.SortFunc(b.unsent, func(a, b step.Want) int {
+		if a.Remaining != b.Remaining {
+			return cmp.Compare(b.Remaining, a.Remaining)
+		}
+		return slices.Compare(a.ID[:], b.ID[:])
+	})
+	if len(b.unsent) > 0 {
+		b.queued, s.session.backlog = true, append(s.session.backlog, b)
+		s.session.stream.Notify()
+	} else if b.ending != nil || b.latest.Rested {
+		s.noteChanged(b)
+	}
+}

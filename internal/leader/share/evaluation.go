@@ -1,0 +1,236 @@
+package share
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/evaluator"
+	"github.com/quarrylabs/quarry/internal/ledger/state"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// A Runtime is all that blocks an evaluation's task.
+type Runtime interface {
+	content.Store
+	// Wake ends the present or the next Wait.
+	Wake()
+	Wait(ctx context.Context) error
+	// Compute runs work when a processor is free.
+	Compute(ctx context.Context, work func()) error
+	Sleep(ctx context.Context, duration time.Duration) error
+}
+
+// An Evaluation is one try at a build.
+type Evaluation struct {
+	share    *Share
+	build    *build // nil for a query
+	request  evaluator.Request
+	library  *evaluator.Library
+	activity atomic.Uint32
+	// Another evaluation has woken it, for Await and for Pause.
+	nudged, unpaused atomic.Bool
+
+	// The Share's lock guards these.
+	task     Task
+	news     evaluator.News
+	resting  bool
+	woken    time.Time
+	bytes    int64 // that it is charged
+	asked    int64
+	reserved int64 // the least that it is charged, until it rests
+	reran    bool  // it knows the outcomes of reruns, which cannot be derived again
+}
+
+// Run evaluates the build.
+func (e *Evaluation) Run(ctx context.Context, runtime Runtime) (evaluator.Result, error) {
+	return evaluator.NewBuild(e.request, e.library, &world{runtime, e.share.config.Ledger, e}).Run(ctx)
+}
+
+// Finish takes what Run returned.
+func (e *Evaluation) Finish(result evaluator.Result, err error) {
+	ending := &Update{Result: result.Wire(), Audits: result.Audits}
+	if err != nil {
+		ending = &Update{Error: err.Error()}
+	}
+	s, b := e.share, e.build
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if b.evaluation != e {
+		return
+	}
+	s.noteEvaluating(e)
+	if s.detach(b); errors.Is(err, errNoRoom) {
+		s.revive(b)
+	} else {
+		b.ending, b.latest.Progress, b.latest.Rested, b.latest.Stated = ending, result.Progress, true, err == nil
+		s.noteChanged(b)
+	}
+	s.startRevived()
+}
+
+func (s *Share) noteEvaluating(e *Evaluation) { e.build.latest.Evaluating += s.host.Now().Sub(e.woken) }
+
+func (s *Share) wake(e *Evaluation) {
+	if e.resting {
+		e.resting, e.woken = false, s.host.Now()
+		e.doing(Evaluating)
+		s.load.Busy++
+		e.task.Wake()
+	}
+}
+
+// takeNews returns the evaluation's news. If there is none, it rests.
+func (s *Share) takeNews(e *Evaluation, progress evaluator.Progress) (news evaluator.News, ok bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	b := e.build
+	if b.evaluation != e {
+		return news, false
+	}
+	b.latest.Progress = progress
+	if !b.latest.Stated && (!b.latest.Rested || !progress.HeldBack) {
+		b.latest.Rested, b.latest.Stated = true, !progress.HeldBack
+		s.noteChanged(b)
+	}
+	if news, e.news = e.news, news; e.nudged.Swap(false) || len(news.Answers) > 0 || news.Images != nil {
+		s.wake(e)
+		return news, true
+	}
+	if !e.resting {
+		s.noteEvaluating(e)
+		e.resting = true
+		e.doing(Resting)
+		s.load.Busy--
+		if e.reserved > 0 {
+			e.reserved = 0
+			s.memory.charge(e, e.asked)
+		}
+		s.startRevived()
+	}
+	return news, false
+}
+
+func (e *Evaluation) doing(activity Activity) { e.activity.Store(uint32(activity)) }
+
+// A world is the evaluator.World of one evaluation.
+type world struct {
+	Runtime
+	*state.State
+	e *Evaluation
+}
+
+// Query returns a world in which to evaluate a build that wants nothing, and the library to do it with.
+// Its memory is the caller's to bound.
+func (s *Share) Query(runtime Runtime) (evaluator.World, *evaluator.Library) {
+	return &world{runtime, s.config.Ledger, &Evaluation{share: s}}, s.Library()
+}
+
+func (w *world) Current(receipts []content.Receipt) bool { return w.e.share.current(receipts) }
+
+func (w *world) Lookup(ids []step.ID) ([]*step.Entry, error) { return w.LookupWanted(ids) }
+
+func (w *world) Want(wants []step.Want) {
+	s := w.e.share
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if w.e.build.evaluation == w.e {
+		s.want(w.e, wants)
+	}
+}
+
+func (w *world) Expect(upcoming []step.Upcoming) {
+	s, b := w.e.share, w.e.build
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if b.evaluation == w.e && b.session == s.session {
+		b.upcoming = append(b.upcoming, upcoming...)
+		s.noteChanged(b)
+	}
+}
+
+// Wake takes no lock, since a task that is being stopped may call it.
+func (w *world) Wake() {
+	w.e.nudged.Store(true)
+	w.e.unpaused.Store(true)
+	w.Runtime.Wake()
+}
+
+func (w *world) Pause(ctx context.Context) (err error) {
+	w.e.doing(ReadingCache)
+	defer w.e.doing(Evaluating)
+	for err == nil && !w.e.unpaused.Swap(false) {
+		err = w.Wait(ctx)
+	}
+	return err
+}
+
+// A build with so many steps out loses nothing by hearing of them in batches,
+// and hundreds of such builds would otherwise all wake for every commit.
+const (
+	manyWants  = 512
+	batchPause = 10 * time.Millisecond
+)
+
+func (w *world) Await(ctx context.Context, progress evaluator.Progress) (evaluator.News, error) {
+	if progress.Wanted > manyWants {
+		if err := w.Runtime.Sleep(ctx, batchPause); err != nil {
+			return evaluator.News{}, err
+		}
+	}
+	for {
+		if news, ok := w.e.share.takeNews(w.e, progress); ok {
+			return news, nil
+		}
+		if err := w.Wait(ctx); err != nil {
+			return evaluator.News{}, err
+		}
+	}
+}
+
+func (w *world) Occupy(_ context.Context, bytes int64) error {
+	e, s := w.e, w.e.share
+	if limit := s.config.MaxBuildBytes; bytes > limit {
+		return step.Fail(step.LimitExceeded, "evaluating the build takes more than the %d MiB that the scheduler's memory_bytes allow it", limit>>20)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if e.build == nil || e.build.evaluation != e {
+		return nil
+	}
+	return s.occupy(e, bytes)
+}
+
+func (w *world) Compute(ctx context.Context, work func()) error {
+	w.e.doing(AwaitingProcessor)
+	return w.Runtime.Compute(ctx, func() {
+		w.e.doing(Evaluating)
+		work()
+	})
+}
+
+func (w *world) Sleep(ctx context.Context, duration time.Duration) error {
+	w.e.doing(PausedForCache)
+	defer w.e.doing(Evaluating)
+	return w.Runtime.Sleep(ctx, duration)
+}
+
+func (w *world) Fetch(ctx context.Context, refs []content.Ref, receive func(content.Ref, []byte) error) error {
+	w.e.doing(ReadingCache)
+	defer w.e.doing(Evaluating)
+	return w.Runtime.Fetch(ctx, refs, receive)
+}
+
+func (w *world) Upload(ctx context.Context, bundle *content.Bundle, roots []content.Ref) (*content.Upload, error) {
+	w.e.doing(WritingCache)
+	defer w.e.doing(Evaluating)
+	return w.Runtime.Upload(ctx, bundle, roots)
+}
+
+func (w *world) Sizes(ctx context.Context, digests []content.Digest) ([]int64, error) {
+	w.e.doing(CheckingCache)
+	defer w.e.doing(Evaluating)
+	return w.Runtime.Sizes(ctx, digests)
+}

@@ -1,0 +1,106 @@
+package share
+
+import (
+	"errors"
+	"slices"
+	"unsafe"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// Nobody waits for memory while holding any. An evaluation can be derived again, so when the budget is
+// full one is evicted: first those that rest, the youngest first, and then the one that asks. Its wants stay
+// with the leader, and it starts again once they are answered, or sooner if there is room.
+//
+// Evaluations that hold little are never evicted, so large builds cannot stop small ones. Nor is the
+// oldest of those that are awake, so all end.
+func (s *Share) isSmall(bytes int64) bool { return bytes <= s.config.BuildsBytes>>16 }
+
+var errNoRoom = errors.New("other builds fill the scheduler's memory")
+
+type memory struct {
+	used    int64    // by evaluations
+	wants   int64    // by unanswered wants
+	revived []*build // they wait for room, in order
+}
+
+type eviction struct {
+	evicted  bool  // it has no reason yet to start again
+	answered bool  // some of its wants have been since
+	revived  bool  // it is in memory.revived
+	peak     int64 // the most that it has asked for
+}
+
+// weigh returns about how much memory a want holds.
+func weigh(task *step.Task) int64 {
+	const indexBytes = 100
+	return indexBytes + int64(unsafe.Sizeof(*task)) + int64(len(task.Inputs))*int64(unsafe.Sizeof(content.Mount{}))
+}
+
+func (m *memory) charge(e *Evaluation, bytes int64) { m.used, e.bytes = m.used+bytes-e.bytes, bytes }
+
+// pressure counts what eviction cannot free.
+func (m *memory) pressure(limit int64) float64 {
+	bytes := m.wants
+	for _, b := range m.revived {
+		bytes += b.peak
+	}
+	return float64(bytes) / float64(limit)
+}
+
+// occupy lets an evaluation hold that much, or returns errNoRoom.
+func (s *Share) occupy(e *Evaluation, bytes int64) error {
+	b := e.build
+	e.asked, b.peak, bytes = bytes, max(b.peak, bytes), max(bytes, e.reserved)
+	if growth := bytes - e.bytes; growth > 0 && !s.isSmall(bytes) && !s.makeRoom(growth, b.handle) && !e.reran {
+		return errNoRoom
+	}
+	s.memory.charge(e, bytes)
+	return nil
+}
+
+// makeRoom evicts resting builds. It reports whether there is room then, or no large build before asker is awake.
+func (s *Share) makeRoom(bytes int64, asker Handle) bool {
+	limit := s.config.BuildsBytes
+	if s.memory.used+bytes <= limit {
+		return true
+	}
+	first := true
+	for _, b := range slices.Backward(s.sorted()) {
+		switch e := b.evaluation; {
+		case e == nil || s.isSmall(e.bytes):
+		case !e.resting:
+			first = first && b.handle >= asker
+		// It goes on for a tenth more, so that the next growth need not look at every build again.
+		case !e.reran && s.memory.used+bytes > limit-limit/10:
+			s.detach(b)
+			e.task.Stop()
+			b.evicted, b.answered = true, len(b.wants) == 0 // it may have waited for another build
+		}
+	}
+	return first || s.memory.used+bytes <= limit
+}
+
+// revive puts a build without an evaluation in line for one.
+func (s *Share) revive(b *build) {
+	b.evicted, b.revived, s.memory.revived = false, true, append(s.memory.revived, b)
+}
+
+// startRevived gives builds all that they needed last time, so that they do not evict each other in turn.
+func (s *Share) startRevived() {
+	const last = ^Handle(0)
+	for m := &s.memory; len(m.revived) > 0; m.revived = m.revived[1:] {
+		b := m.revived[0]
+		if b.dropped {
+			continue
+		}
+		if !s.makeRoom(b.peak, last) {
+			return
+		}
+		b.revived = false
+		s.start(b)
+		b.evaluation.reserved = b.peak
+		m.charge(b.evaluation, b.peak)
+	}
+}

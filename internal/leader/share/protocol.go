@@ -1,0 +1,92 @@
+package share
+
+import (
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/evaluator"
+	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// A Handle names a build on a stream. It is the ledger index of the build's acceptance.
+type Handle = uint64
+
+// Orders go from the leader to a Share. Their parts take effect in the order of the fields.
+type Orders struct {
+	// Reset says that the Share has relied on a receipt that no longer counted.
+	Reset bool
+	// Verified is the serial of a Report whose receipts were sound.
+	Verified uint64
+	Dropped  []Handle
+	// Assigned holds builds to evaluate. One that the Share has already may have other images now.
+	Assigned   []*wire.Build
+	Deliveries []Delivery
+}
+
+// A Delivery answers some wants of one build.
+type Delivery struct {
+	Build   Handle
+	Answers []step.Answer
+}
+
+// A Report goes from a Share to the leader, whenever there is news and at every tick.
+type Report struct {
+	Serial  uint64
+	Holding []Handle // in a stream's first: the builds that it has from earlier streams
+	Load    Load
+	// Receipts are all that evaluations have relied on since the last that were verified. They come with every result.
+	Receipts []content.Receipt
+	Updates  []Update
+}
+
+// Load is what the leader needs in order to choose among evaluators.
+type Load struct {
+	Applied    uint64 // the last fact in its copy of the ledger
+	Processors int
+	Busy       int     // builds that wait for no builder
+	Stalled    int     // see Status
+	Memory     float64 // the part of its budget that it could not free
+	DeadCaches int     // cache nodes that do not answer it
+}
+
+// An Update is the news of one build.
+type Update struct {
+	Build    Handle
+	Status   Status
+	Wants    []step.Want
+	Upcoming []step.Upcoming // never restated
+	Result   *wire.BuildResult
+	Audits   []step.Audit
+	Error    string // why this scheduler could come to no result
+}
+
+// Status is where an evaluation stands.
+type Status struct {
+	Progress   evaluator.Progress
+	Activity   Activity
+	Evaluating time.Duration // for which it has waited for no builder
+	// Rested: it has gone as far as it would without a builder, at least once.
+	Rested bool
+	// Stated: it has also held nothing back, and the leader has all its wants.
+	Stated bool
+	// Stalled: for a second, it has done little but wait for this scheduler's resources.
+	Stalled bool
+}
+
+// An Activity is what an evaluation is doing.
+type Activity uint32
+
+// The activities. Those from AwaitingLedger on can stall a build.
+const (
+	Evaluating Activity = iota
+	Resting             // it waits for builders
+	Finished
+	PausedForCache
+	AwaitingLedger
+	AwaitingMemory
+	AwaitingProcessor
+	ReadingCache
+	WritingCache
+	CheckingCache
+)

@@ -1,0 +1,128 @@
+package share
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// A Report is small, so that it holds up the leader's loop for a few milliseconds at most.
+const (
+	wantsPerReport = 2048
+	wantsPerTurn   = 256
+)
+
+// A session is the time of one stream.
+type session struct {
+	stream      Stream
+	term, index uint64
+	open        bool // the copy has caught up with the leader
+	greeted     bool
+	due         bool // a Report is, even without news
+	// Builds take turns. Those with fresh news go first, so that a small build never waits for a storm of wants.
+	fresh, backlog []*build
+}
+
+// An outbox is what one session has yet to hear of a build.
+type outbox struct {
+	session  *session // on which the build was assigned
+	queued   bool
+	unsent   []step.Want
+	upcoming []step.Upcoming
+	reported Status
+	ended    bool
+}
+
+// Connect takes a stream from the leader of a term, whose ledger has reached index. It replaces any
+// other, unless that is from a later term.
+func (s *Share) Connect(stream Stream, term, index uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.catchUp(); s.session != nil && s.session.term > term {
+		stream.HangUp()
+		return
+	}
+	if s.session != nil {
+		s.session.stream.HangUp()
+	}
+	s.session = &session{stream: stream, term: term, index: index}
+	s.catchUp()
+}
+
+// Disconnect says that a stream has ended. Evaluations go on.
+func (s *Share) Disconnect(stream Stream) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.session != nil && s.session.stream == stream {
+		s.session = nil
+	}
+}
+
+func (s *Share) noteChanged(b *build) {
+	if c := s.session; c != nil && b.session == c && !b.queued {
+		b.queued, c.fresh = true, append(c.fresh, b)
+		c.stream.Notify()
+	}
+}
+
+// Next returns the next Report for a stream, or nil if there is none for now.
+func (s *Share) Next(to Stream) *Report {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.catchUp()
+	c := s.session
+	if c == nil || c.stream != to || !c.open || !c.due && len(c.fresh)+len(c.backlog) == 0 {
+		return nil
+	}
+	s.serial++
+	report := &Report{Serial: s.serial, Load: s.load}
+	report.Load.Applied, report.Load.Memory = s.config.Ledger.Position().Facts, s.memory.pressure(s.config.BuildsBytes)
+	if !c.greeted {
+		c.greeted, report.Holding = true, slices.Sorted(maps.Keys(s.builds))
+	}
+	// A quarter is kept for the backlog, which fresh news could otherwise starve.
+	room := c.serve(&c.fresh, report, wantsPerReport*3/4)
+	c.serve(&c.backlog, report, room+wantsPerReport/4)
+	if c.due || slices.ContainsFunc(report.Updates, func(u Update) bool { return u.Result != nil }) {
+		report.Receipts = slices.SortedFunc(maps.Keys(s.relied), func(a, b content.Receipt) int {
+			return cmp.Or(cmp.Compare(a.Node, b.Node), cmp.Compare(a.Incarnation, b.Incarnation))
+		})
+	}
+	c.due = false
+	return report
+}
+
+// serve gives the builds of a queue their turns, and returns how much room is left.
+func (c *session) serve(queue *[]*build, report *Report, room int) int {
+	for len(*queue) > 0 && room > 0 {
+		b := (*queue)[0]
+		if (*queue)[0], *queue = nil, (*queue)[1:]; b.dropped {
+			continue
+		}
+		update := b.nextUpdate()
+		report.Updates, room = append(report.Updates, update), room-1-len(update.Wants)-len(update.Audits)-len(update.Upcoming)
+		if b.queued = len(b.unsent) > 0; b.queued {
+			c.backlog = append(c.backlog, b)
+		}
+	}
+	return room
+}
+
+func (b *build) nextUpdate() (update Update) {
+	if b.ending != nil {
+		if b.unsent = nil; !b.ended {
+			update, b.ended = *b.ending, true
+		}
+	}
+	turn := min(len(b.unsent), wantsPerTurn)
+	update.Wants = slices.DeleteFunc(b.unsent[:turn:turn], func(w step.Want) bool { return b.wants[w.ID].Task != w.Task })
+	if b.unsent = b.unsent[turn:]; len(b.unsent) == 0 {
+		b.unsent = nil
+	}
+	update.Upcoming, b.upcoming, b.reported = b.upcoming, nil, b.status()
+	update.Build, update.Status = b.handle, b.reported
+	return update
+}

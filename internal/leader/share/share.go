@@ -1,0 +1,264 @@
+// Package share evaluates the builds that the leader assigns to one scheduler, against that scheduler's
+// own copy of the ledger. It has no I/O, clock or goroutine: its Host lends it those.
+//
+// Evaluations outlast leaders. On each new stream the Share says what it holds, and restates the
+// unanswered wants and the result of each build that it may keep. Invariants:
+//   - A build starts only once the copy has its acceptance. After that, lag only turns hits into wants.
+//   - It speaks only to a leader of whose term the copy has applied an entry, so all that it has read is in
+//     that leader's log. If the copy is replaced, or lacks what an earlier leader answered, it starts afresh.
+//   - The copy may not know that a cache node has restarted. So each result comes with the receipts that
+//     were relied on lately, and if the leader finds one out of date, the Share starts afresh too.
+package share
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/evaluator"
+	"github.com/quarrylabs/quarry/internal/ledger/state"
+	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// TickInterval is the time that one Tick stands for.
+const TickInterval = 100 * time.Millisecond
+
+// Config describes a scheduler's means.
+type Config struct {
+	Ledger        *state.State
+	Processors    int
+	LibraryBytes  int64
+	BuildsBytes   int64 // for all evaluations together
+	MaxBuildBytes int64 // past which one fails
+	AuditShare    float64
+}
+
+// A Host runs evaluations. None of its methods, nor those of a Task or a Stream, may block or call the Share.
+type Host interface {
+	Now() time.Time
+	// Start calls the evaluation's Run on a task of its own, and then its Finish.
+	Start(e *Evaluation) Task
+}
+
+// A Task runs one evaluation.
+type Task interface {
+	// Wake is its Runtime's.
+	Wake()
+	Stop()
+}
+
+// A Stream is the Share's end of a leader's stream.
+type Stream interface {
+	// Notify says that Next may have a Report.
+	Notify()
+	HangUp()
+}
+
+// A Share is safe for concurrent use.
+type Share struct {
+	config Config
+	host   Host
+
+	mu      sync.Mutex
+	library *evaluator.Library
+	loads   uint64 // of the ledger's copy, when the library was new
+	builds  map[Handle]*build
+	pending []*build // they wait for the copy to have their acceptance
+	session *session // nil between streams
+	memory  memory
+	load    Load
+
+	serial uint64 // of the last Report
+	// relied has the first Report that follows the last use of each receipt.
+	relied map[content.Receipt]uint64
+	told   *step.Entry // the latest that a leader has answered with
+}
+
+// New returns a Share that has no build.
+func New(config Config, host Host) *Share {
+	s := &Share{config: config, host: host, load: Load{Processors: config.Processors}}
+	s.reset()
+	return s
+}
+
+// reset forgets all. The library goes too, since a task that was stopped may still write to it.
+func (s *Share) reset() {
+	for _, b := range s.sorted() {
+		s.drop(b)
+	}
+	if s.session != nil {
+		s.session.stream.HangUp()
+	}
+	s.library, s.loads = evaluator.NewLibrary(s.config.LibraryBytes), s.config.Ledger.Position().Loads
+	s.builds, s.relied, s.session, s.told = map[Handle]*build{}, map[content.Receipt]uint64{}, nil, nil
+}
+
+func (s *Share) sorted() []*build {
+	return slices.SortedFunc(maps.Values(s.builds), func(a, b *build) int { return cmp.Compare(a.handle, b.handle) })
+}
+
+// Library returns what this scheduler's evaluations have in common.
+func (s *Share) Library() *evaluator.Library {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.library
+}
+
+// Idle reports whether it has no build.
+func (s *Share) Idle() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.builds) == 0
+}
+
+// Applied says that the ledger's copy has moved.
+func (s *Share) Applied() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.catchUp()
+}
+
+// catchUp does all that has waited for the copy.
+func (s *Share) catchUp() {
+	position := s.config.Ledger.Position()
+	if position.Loads != s.loads {
+		s.reset()
+	}
+	if c := s.session; c != nil && !c.open && position.Term == c.term && position.Facts >= c.index {
+		if !s.hasTold() {
+			s.reset()
+			return
+		}
+		c.open, c.due, s.told = true, true, nil
+		c.stream.Notify()
+	}
+	s.pending = slices.DeleteFunc(s.pending, func(b *build) bool {
+		switch {
+		case b.dropped:
+		case position.Term != b.term: // the next leader may have lost its acceptance
+			s.drop(b)
+		case position.Facts >= b.handle:
+			s.start(b)
+		default:
+			return false
+		}
+		return true
+	})
+}
+
+// hasTold reports whether the copy has the entries that leaders have answered with. It may
+// not, if no barrier covered them before a scheduler lost its disk.
+func (s *Share) hasTold() bool {
+	if s.told == nil {
+		return true
+	}
+	entries, err := s.config.Ledger.Lookup([]step.ID{s.told.ID})
+	return err == nil && entries[0] != nil && entries[0].Index == s.told.Index && entries[0].Recorded.Equal(s.told.Recorded)
+}
+
+// Tick lets time pass, and makes a Report due.
+func (s *Share) Tick(deadCaches int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.catchUp()
+	s.load.DeadCaches, s.load.Stalled = deadCaches, 0
+	for _, b := range s.sorted() {
+		s.load.Stalled += count(b.sample())
+		if b.evicted && b.answered && s.memory.used < s.config.BuildsBytes/2 {
+			s.revive(b)
+		}
+		if b.status() != b.reported {
+			s.noteChanged(b)
+		}
+	}
+	s.startRevived()
+	if c := s.session; c != nil && c.open {
+		c.due = true
+		c.stream.Notify()
+	}
+}
+
+func count(condition bool) int {
+	if condition {
+		return 1
+	}
+	return 0
+}
+
+// Receive takes orders from a stream.
+func (s *Share) Receive(from Stream, orders *Orders) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.session == nil || s.session.stream != from {
+		return
+	}
+	if orders.Reset {
+		s.reset()
+		return
+	}
+	if orders.Verified != 0 {
+		maps.DeleteFunc(s.relied, func(_ content.Receipt, serial uint64) bool { return serial <= orders.Verified })
+	}
+	for _, handle := range orders.Dropped {
+		if b := s.builds[handle]; b != nil {
+			s.drop(b)
+		}
+	}
+	for _, record := range orders.Assigned {
+		s.assign(record)
+	}
+	for _, delivery := range orders.Deliveries {
+		if b := s.builds[delivery.Build]; b != nil {
+			s.answer(b, delivery.Answers)
+		}
+	}
+	s.startRevived()
+	s.catchUp()
+}
+
+func (s *Share) assign(record *wire.Build) {
+	request := evaluator.RequestOf(record)
+	request.AuditShare = s.config.AuditShare
+	b := s.builds[request.AcceptedIndex]
+	if b == nil {
+		b = &build{handle: request.AcceptedIndex, term: s.session.term, request: request, wants: map[step.ID]want{}}
+		s.builds[b.handle], s.pending = b, append(s.pending, b)
+	}
+	if !maps.Equal(request.Images, b.request.Images) {
+		if b.request = request; b.evaluation != nil {
+			b.evaluation.news.Images = request.Images
+			s.wake(b.evaluation)
+		} else if b.evicted {
+			s.revive(b)
+		}
+	}
+	if b.session != s.session {
+		s.restate(b)
+	}
+}
+
+// current reports whether receipts count as far as the copy knows, and has the leader check that.
+func (s *Share) current(receipts []content.Receipt) bool {
+	if !Current(s.config.Ledger, receipts) {
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, receipt := range receipts {
+		s.relied[content.Receipt{Node: receipt.Node, Incarnation: receipt.Incarnation}] = s.serial + 1
+	}
+	return true
+}
+
+// Current reports whether no cache node has restarted since it gave its receipt, as far as a ledger knows.
+//
+// On a leader it needs no barrier. It errs only if a node has begun a repair that the ledger does not know
+// of, and so only once a later leader has passed a barrier, after which nothing that this one proposes is kept.
+// A step that is leased on the word of a bad receipt may find a merged directory missing, and is handed back.
+func Current(ledger *state.State, receipts []content.Receipt) bool {
+	return !slices.ContainsFunc(receipts, func(r content.Receipt) bool { return ledger.Incarnation(r.Node) != r.Incarnation })
+}

@@ -1,0 +1,183 @@
+package share
+
+import (
+	"errors"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/evaluator"
+	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// Wire returns the orders as they are sent. An entry that answers many builds is sent once.
+func (o *Orders) Wire() *wire.EvaluatorOrders {
+	message := &wire.EvaluatorOrders{Reset_: o.Reset, Verified: o.Verified, Dropped: o.Dropped, Assigned: o.Assigned}
+	type key struct {
+		id    step.ID
+		entry *step.Entry
+	}
+	sent := map[key]*wire.SharedAnswer{}
+	for _, delivery := range o.Deliveries {
+		for _, answer := range delivery.Answers {
+			shared := sent[key{answer.ID, answer.Entry}]
+			if shared == nil {
+				shared = &wire.SharedAnswer{Id: answer.ID[:], Entry: wire.FromEntry(answer.Entry), Failure: wire.FromFailure(answer.Failure), Missing: wire.FromRefs(answer.Missing)}
+				if message.Answers = append(message.Answers, shared); answer.Entry != nil {
+					shared.EntryIndex, sent[key{answer.ID, answer.Entry}] = answer.Entry.Index, shared
+				}
+			}
+			shared.Builds = append(shared.Builds, delivery.Build)
+		}
+	}
+	return message
+}
+
+// ToOrders undoes Wire.
+func ToOrders(message *wire.EvaluatorOrders) *Orders {
+	orders := &Orders{Reset: message.GetReset_(), Verified: message.GetVerified(), Dropped: message.GetDropped(), Assigned: message.GetAssigned()}
+	places := map[Handle]int{}
+	for _, shared := range message.GetAnswers() {
+		answer := step.Answer{
+			ID: wire.ToDigest(shared.GetId()), Entry: wire.ToEntry(shared.GetEntry()), Failure: wire.ToFailure(shared.GetFailure()), Missing: wire.ToRefs(shared.GetMissing()),
+		}
+		if answer.Entry != nil {
+			answer.Entry.Index = shared.GetEntryIndex()
+		}
+		for _, build := range shared.GetBuilds() {
+			at, ok := places[build]
+			if !ok {
+				at, places[build], orders.Deliveries = len(places), len(places), append(orders.Deliveries, Delivery{Build: build})
+			}
+			orders.Deliveries[at].Answers = append(orders.Deliveries[at].Answers, answer)
+		}
+	}
+	return orders
+}
+
+// listBytes bounds the tasks that each end of a stream remembers.
+const listBytes = 32 << 20
+
+// An Encoder writes the Reports of one stream. Its zero value is ready.
+type Encoder struct {
+	places map[taskKey]uint32
+	bytes  int64
+}
+
+// Tasks with equal keys are the same work under the same name.
+type taskKey struct {
+	id, against step.ID
+	name        string
+	rerun       bool
+}
+
+// Encode returns the stream's next message.
+func (e *Encoder) Encode(report *Report) *wire.EvaluatorReport {
+	load := report.Load
+	message := &wire.EvaluatorReport{
+		Serial: report.Serial, Holding: report.Holding, Receipts: wire.FromReceipts(report.Receipts),
+		Load: &wire.EvaluatorLoad{
+			Applied: load.Applied, Processors: int32(load.Processors), Busy: int32(load.Busy), Stalled: int32(load.Stalled),
+			Memory: load.Memory, DeadCaches: int32(load.DeadCaches),
+		},
+	}
+	if message.ForgetTasks = e.places == nil || e.bytes > listBytes; message.GetForgetTasks() {
+		e.places, e.bytes = map[taskKey]uint32{}, 0
+	}
+	for _, update := range report.Updates {
+		encoded := &wire.EvaluationUpdate{Build: update.Build, Status: update.Status.wire(), Result: update.Result, Error: []byte(update.Error)}
+		for _, want := range update.Wants {
+			key := taskKey{want.ID, want.Against, want.Name, want.Rerun}
+			at, listed := e.places[key]
+			if !listed {
+				at = uint32(len(e.places))
+				e.places[key], e.bytes, message.Tasks = at, e.bytes+weigh(want.Task), append(message.Tasks, fromTask(want.Task))
+			}
+			encoded.Wants, encoded.Remaining = append(encoded.Wants, at), append(encoded.Remaining, want.Remaining.Microseconds())
+		}
+		for _, audit := range update.Audits {
+			encoded.Audits = append(encoded.Audits, &wire.OfferedAudit{Task: fromTask(audit.Task), Builder: audit.Builder})
+		}
+		for _, next := range update.Upcoming {
+			encoded.Upcoming = append(encoded.Upcoming, fromTask(&step.Task{Name: next.Name, Command: next.Command, Image: next.Image, Inputs: next.Inputs}))
+		}
+		message.Updates = append(message.Updates, encoded)
+	}
+	return message
+}
+
+// A Decoder reads what one Encoder wrote. Its zero value is ready.
+type Decoder struct{ tasks []*step.Task }
+
+var errBadWant = errors.New("a scheduler's report wants a task that it has not sent")
+
+// Decode takes the stream's next message.
+func (d *Decoder) Decode(message *wire.EvaluatorReport) (*Report, error) {
+	load := message.GetLoad()
+	report := &Report{Serial: message.GetSerial(), Holding: message.GetHolding(), Load: Load{
+		Applied: load.GetApplied(), Processors: int(load.GetProcessors()), Busy: int(load.GetBusy()), Stalled: int(load.GetStalled()),
+		Memory: load.GetMemory(), DeadCaches: int(load.GetDeadCaches()),
+	}}
+	for _, receipt := range message.GetReceipts() {
+		report.Receipts = append(report.Receipts, content.Receipt{Node: receipt.GetNode(), Incarnation: receipt.GetIncarnation()})
+	}
+	if message.GetForgetTasks() {
+		d.tasks = nil
+	}
+	for _, task := range message.GetTasks() {
+		d.tasks = append(d.tasks, toTask(task))
+	}
+	for _, encoded := range message.GetUpdates() {
+		update := Update{Build: encoded.GetBuild(), Status: toStatus(encoded.GetStatus()), Result: encoded.GetResult(), Error: string(encoded.GetError())}
+		for i, at := range encoded.GetWants() {
+			if int(at) >= len(d.tasks) || i >= len(encoded.GetRemaining()) {
+				return nil, errBadWant
+			}
+			update.Wants = append(update.Wants, step.Want{Task: d.tasks[at], Remaining: time.Duration(encoded.GetRemaining()[i]) * time.Microsecond})
+		}
+		for _, audit := range encoded.GetAudits() {
+			update.Audits = append(update.Audits, step.Audit{Task: toTask(audit.GetTask()), Builder: audit.GetBuilder()})
+		}
+		for _, next := range encoded.GetUpcoming() {
+			task := toTask(next)
+			update.Upcoming = append(update.Upcoming, step.Upcoming{Name: task.Name, Command: task.Command, Image: task.Image, Inputs: task.Inputs})
+		}
+		report.Updates = append(report.Updates, update)
+	}
+	return report, nil
+}
+
+func fromTask(task *step.Task) *wire.Task {
+	encoded := &wire.Task{
+		Id: task.ID[:], Name: []byte(task.Name), Command: []byte(task.Command), Image: task.Image[:], Inputs: wire.FromMounts(task.Inputs),
+		Generation: task.Generation, Rerun: task.Rerun, Families: wire.FromDigests(task.Families),
+	}
+	if task.Against != (step.ID{}) {
+		encoded.Against = task.Against[:]
+	}
+	return encoded
+}
+
+func toTask(task *wire.Task) *step.Task {
+	return &step.Task{
+		ID: wire.ToDigest(task.GetId()), Name: string(task.GetName()), Command: step.EncodedCommand(task.GetCommand()), Image: wire.ToDigest(task.GetImage()),
+		Inputs: wire.ToMounts(task.GetInputs()), Generation: task.GetGeneration(), Rerun: task.GetRerun(),
+		Against: wire.ToDigest(task.GetAgainst()), Families: wire.ToDigests(task.GetFamilies()),
+	}
+}
+
+func (s Status) wire() *wire.EvaluationStatus {
+	return &wire.EvaluationStatus{
+		Progress: s.Progress.Wire(), Wanted: int64(s.Progress.Wanted), Activity: uint32(s.Activity), Evaluating: s.Evaluating.Microseconds(),
+		Rested: s.Rested, Stated: s.Stated, Stalled: s.Stalled,
+	}
+}
+
+func toStatus(s *wire.EvaluationStatus) Status {
+	progress := s.GetProgress()
+	return Status{
+		Progress: evaluator.Progress{Total: int(progress.GetTotal()), Ran: int(progress.GetRan()), Cached: int(progress.GetCached()), Wanted: int(s.GetWanted())},
+		Activity: Activity(s.GetActivity()), Evaluating: time.Duration(s.GetEvaluating()) * time.Microsecond,
+		Rested: s.GetRested(), Stated: s.GetStated(), Stalled: s.GetStalled(),
+	}
+}

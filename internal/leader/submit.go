@@ -1,0 +1,117 @@
+package leader
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/leader/admission"
+	"github.com/quarrylabs/quarry/internal/ledger/state"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// imageWait is how long a submission waits for builders whose system keeps changing.
+const imageWait = 20 * time.Second
+
+// Submitted is what became of a submission: a refusal, an error, or the ledger's verdict.
+type Submitted struct {
+	Refusal *admission.Refusal
+	Err     error
+	Verdict state.Verdict
+}
+
+// A submission is a build on its way into the ledger. Once proposed, it holds a place at the gate.
+type submission struct {
+	accepted *wire.BuildAccepted
+	arrived  time.Duration
+	reply    func(Submitted)
+}
+
+func (s *submission) user() string { return string(s.accepted.GetRequest().GetUser()) }
+
+// Submit proposes a build, unless it is new and there is no room for it. It replies once a client may be told.
+func (l *Leader) Submit(accepted *wire.BuildAccepted, reply func(Submitted)) {
+	l.unsettled = append(l.unsettled, &submission{accepted, l.now, reply})
+}
+
+// admitSettled holds submissions back while they would be tied to an image that is about to go.
+func (l *Leader) admitSettled() {
+	if len(l.unsettled) == 0 {
+		return
+	}
+	settled := l.Dispatcher.ImagesSettled()
+	for ; len(l.unsettled) > 0 && (settled || l.now-l.unsettled[0].arrived >= imageWait); l.unsettled = l.unsettled[1:] {
+		l.admit(l.unsettled[0])
+	}
+}
+
+func (l *Leader) admit(s *submission) {
+	known, err := l.knows(s.accepted.GetId())
+	if err != nil {
+		s.reply(Submitted{Err: err})
+		return
+	}
+	if !known {
+		if refusal := l.gate.Check(s.user(), l.pressure(s.user()), l.host.Now()); refusal != nil {
+			s.reply(Submitted{Refusal: refusal})
+			return
+		}
+	}
+	l.gate.Enter(s.user())
+	l.serial++
+	l.submissions[l.serial] = s
+	l.host.Propose(&wire.Fact{Proposal: l.serial, Kind: &wire.Fact_BuildAccepted{BuildAccepted: s.accepted}})
+}
+
+// knows reports whether a build is in the ledger, or on its way there.
+func (l *Leader) knows(id string) (bool, error) {
+	for _, s := range l.submissions {
+		if s.accepted.GetId() == id {
+			return true, nil
+		}
+	}
+	record, err := l.config.Ledger.Build(id)
+	return record != nil, err
+}
+
+func (l *Leader) settle(outcome state.Outcome) {
+	s := l.submissions[outcome.Fact.GetProposal()]
+	if s == nil {
+		return
+	}
+	delete(l.submissions, outcome.Fact.GetProposal())
+	l.gate.Leave(s.user())
+	if verdict := (Submitted{Verdict: outcome.Verdict}); outcome.Verdict == state.Stale {
+		s.reply(verdict)
+	} else {
+		l.host.Confirm(Witnessed, func() { s.reply(verdict) })
+	}
+}
+
+func (l *Leader) pressure(user string) admission.Pressure {
+	backlog := l.Dispatcher.Backlog(user)
+	pressure := admission.Pressure{
+		CacheFull: l.config.Caches.Full(), Ledger: l.host.Backlog(), Evaluation: l.overload.standing,
+		WaitingBuilds: backlog.Builds, Standing: backlog.Standing, Drain: backlog.Drain,
+	}
+	first := true
+	for _, e := range l.evaluators {
+		if e.serves() && e.trouble == 0 && (first || e.load.Memory < pressure.Memory) {
+			pressure.Memory, first = e.load.Memory, false
+		}
+	}
+	return pressure
+}
+
+// overload measures for how long builds have stood in line at every evaluator.
+type overload struct{ standing time.Duration }
+
+func (o *overload) tick(evaluators []*Evaluator) {
+	const longLine = 4 // builds for each processor
+	if slices.ContainsFunc(evaluators, func(e *Evaluator) bool {
+		return e.serves() && e.trouble == 0 && e.load.Busy < longLine*e.load.Processors
+	}) {
+		o.standing = 0
+	} else {
+		o.standing += TickInterval
+	}
+}

@@ -1,0 +1,78 @@
+package leader
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/dispatcher"
+	"github.com/quarrylabs/quarry/internal/leader/share"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// runningShown bounds the running steps that Waits names.
+const runningShown = 10
+
+// activities has a reason and a message for each. The message takes the evaluator's name.
+var activities = map[share.Activity][2]string{
+	share.Evaluating:        {wire.WaitScheduler, "%s is working out which steps are needed"},
+	share.Finished:          {wire.WaitScheduler, "%s has the result, and the schedulers are recording it"},
+	share.AwaitingLedger:    {wire.WaitScheduler, "%s has yet to hear that the build was accepted"},
+	share.AwaitingMemory:    {wire.WaitMemory, "other builds fill the memory that %s has for evaluation (memory_bytes)"},
+	share.AwaitingProcessor: {wire.WaitProcessor, "other builds keep the processors of %s busy"},
+	share.ReadingCache:      {wire.WaitCache, "%s is reading recipes or directories from the cache"},
+	share.WritingCache:      {wire.WaitCache, "%s is storing merged directories in the cache"},
+	share.CheckingCache:     {wire.WaitCache, "%s is checking that the cache has the outputs"},
+	share.PausedForCache:    {wire.WaitCache, "a cache node has restarted or lost content, and %s pauses before it tries again"},
+}
+
+// Progress returns how far a build has come.
+func (l *Leader) Progress(b *Build) *wire.Progress {
+	progress, running := b.Status.Progress.Wire(), l.Dispatcher.Running(b.Record.GetId())
+	progress.Running = max(min(int64(running), progress.GetTotal()-progress.GetRan()-progress.GetCached()), 0)
+	return progress
+}
+
+// Waits says what a build waits for.
+func (l *Leader) Waits(b *Build) *wire.BuildWaits {
+	id := b.Record.GetId()
+	running := l.Dispatcher.OnBuilders(id)
+	answer := &wire.BuildWaits{Build: b.Record.Summary(), OnBuilders: int64(len(running)), InLine: int64(max(b.Status.Progress.Wanted-len(running), 0))}
+	answer.Build.Progress = l.Progress(b)
+	if !l.config.Caches.Writable() {
+		answer.Waits = append(answer.Waits, &wire.Wait{Reason: wire.WaitCache, Message: []byte("too few cache nodes take writes; 'quarry status' shows which")})
+	}
+	if b.Status.Activity != share.Resting || b.evaluator == nil {
+		answer.Waits = append(answer.Waits, b.wait(b.Status.Activity))
+	}
+	answer.Waits = append(answer.Waits, l.Dispatcher.Obstacles(id)...)
+	for _, step := range running[:min(len(running), runningShown)] {
+		answer.Waits = append(answer.Waits, stepWait(step, l.host.Now()))
+	}
+	if len(answer.GetWaits()) == 0 { // its answers are on their way
+		answer.Waits = append(answer.Waits, b.wait(share.Evaluating))
+	}
+	return answer
+}
+
+func (b *Build) wait(activity share.Activity) *wire.Wait {
+	if b.evaluator == nil {
+		return &wire.Wait{Reason: wire.WaitScheduler, Message: []byte("the scheduler that evaluated the build is gone, and it is in line for another")}
+	}
+	text := activities[activity]
+	return &wire.Wait{Reason: text[0], Message: fmt.Appendf(nil, text[1], b.evaluator.name)}
+}
+
+func stepWait(step dispatcher.Running, now time.Time) *wire.Wait {
+	message := "staging or running on " + step.Run.Builder
+	if step.Storing {
+		message = "storing its outputs from " + step.Run.Builder
+	}
+	if step.Run.Attempts > 1 {
+		message += ", after an attempt that was lost or killed"
+	}
+	wait := &wire.Wait{Reason: wire.WaitStep, Message: []byte(message), Step: []byte(step.Name), Id: step.ID[:], Builder: step.Run.Builder}
+	if !step.Run.Leased.IsZero() {
+		wait.Waited = now.Sub(step.Run.Leased).Microseconds()
+	}
+	return wait
+}

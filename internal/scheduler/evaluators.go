@@ -1,0 +1,68 @@
+package scheduler
+
+import (
+	"context"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/leader"
+	"github.com/quarrylabs/quarry/internal/leader/share"
+)
+
+// This file keeps the leader's stream to each scheduler's share open.
+
+const reopenPause = 20 * time.Millisecond
+
+// An evaluatorStream is the leader's end.
+type evaluatorStream struct {
+	term      *term
+	outbox    *mailbox[*share.Orders]
+	hangUp    context.CancelFunc
+	evaluator *leader.Evaluator // the loop's own
+}
+
+func (e *evaluatorStream) Send(orders *share.Orders) { e.outbox.put(orders) }
+func (e *evaluatorStream) HangUp()                   { e.hangUp() }
+
+// hear waits for the loop to take a report, so that a storm of wants cannot hold up builders' messages.
+func (e *evaluatorStream) hear(ctx context.Context, report *share.Report) error {
+	_, err := ask(ctx, e.term, func() bool {
+		e.term.leader.Report(e.evaluator, e, report)
+		return true
+	})
+	return err
+}
+
+// A carrier joins the two ends of a stream until it fails, or ctx ends. index is for share.Connect.
+type carrier func(ctx context.Context, stream *evaluatorStream, index uint64)
+
+func (t *term) employEvaluators() {
+	go t.employ(t.ctx, t.config.Name, t.carryLocally)
+}
+
+func (t *term) employ(ctx context.Context, name string, carry carrier) {
+	for ; ctx.Err() == nil; _ = sleep(ctx, reopenPause) {
+		ctx, hangUp := context.WithCancel(ctx)
+		stream := &evaluatorStream{term: t, outbox: newMailbox[*share.Orders](), hangUp: hangUp}
+		index, err := ask(ctx, t, func() (index uint64) {
+			stream.evaluator, index = t.leader.ConnectEvaluator(name, stream)
+			return index
+		})
+		if err == nil {
+			carry(ctx, stream, index)
+		}
+		hangUp()
+		t.post(func() { t.leader.DisconnectEvaluator(stream.evaluator, stream) })
+	}
+}
+
+// carryLocally encodes nothing.
+func (t *term) carryLocally(ctx context.Context, leaders *evaluatorStream, index uint64) {
+	own := &shareStream{newSignal(), leaders.hangUp}
+	t.share.Connect(own, t.number, index)
+	defer t.share.Disconnect(own)
+	go leaders.outbox.drain(ctx, func(orders *share.Orders) error {
+		t.share.Receive(own, orders)
+		return nil
+	})
+	_ = t.report(ctx, own, func(report *share.Report) error { return leaders.hear(ctx, report) }) // only ctx ends it
+}
