@@ -2,10 +2,17 @@ package scheduler
 
 import (
 	"context"
+	"log/slog"
 	"time"
 
+	"google.golang.org/grpc"
+
+	"github.com/quarrylabs/quarry/internal/cluster"
 	"github.com/quarrylabs/quarry/internal/leader"
 	"github.com/quarrylabs/quarry/internal/leader/share"
+	"github.com/quarrylabs/quarry/internal/rpc"
+	"github.com/quarrylabs/quarry/internal/trust"
+	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 // This file keeps the leader's stream to each scheduler's share open.
@@ -37,6 +44,25 @@ type carrier func(ctx context.Context, stream *evaluatorStream, index uint64)
 
 func (t *term) employEvaluators() {
 	go t.employ(t.ctx, t.config.Name, t.carryLocally)
+	dismiss := map[string]context.CancelFunc{}
+	for {
+		members, outdated := t.roster.Current()
+		for _, member := range members.Schedulers {
+			if dismiss[member.Name] == nil && member.Name != t.config.Name { // names are never used twice
+				var ctx context.Context
+				ctx, dismiss[member.Name] = context.WithCancel(t.ctx)
+				go t.employPeer(ctx, member)
+			}
+		}
+		for name, stop := range dismiss {
+			if members.Find(trust.RoleScheduler, name) == nil {
+				stop()
+			}
+		}
+		if _, err := receive(t.ctx, outdated); err != nil {
+			return
+		}
+	}
 }
 
 func (t *term) employ(ctx context.Context, name string, carry carrier) {
@@ -65,4 +91,27 @@ func (t *term) carryLocally(ctx context.Context, leaders *evaluatorStream, index
 		return nil
 	})
 	_ = t.report(ctx, own, func(report *share.Report) error { return leaders.hear(ctx, report) }) // only ctx ends it
+}
+
+func (t *term) employPeer(ctx context.Context, member cluster.Member) {
+	connection, err := rpc.Dial(t.config.Credential, member, trust.RoleScheduler)
+	if err != nil {
+		slog.Error("cannot give builds to a scheduler", "scheduler", member.Name, "error", err)
+		return
+	}
+	defer connection.Close()
+	t.employ(ctx, member.Name, func(ctx context.Context, stream *evaluatorStream, index uint64) {
+		call, err := wire.NewEvaluationClient(connection).Evaluate(ctx, grpc.WaitForReady(true))
+		if err != nil || call.Send(&wire.EvaluatorOrders{Term: t.number, Index: index}) != nil {
+			return
+		}
+		// If a Send fails, so does the next Recv.
+		go stream.outbox.drain(ctx, func(orders *share.Orders) error { return call.Send(orders.Wire()) })
+		var decoder share.Decoder
+		for message, err := call.Recv(); err == nil; message, err = call.Recv() {
+			if report, err := decoder.Decode(message); err != nil || stream.hear(ctx, report) != nil {
+				return
+			}
+		}
+	})
 }
