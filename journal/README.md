@@ -10,7 +10,8 @@ A file tells how things stood when it was written. The [manual](../README.md#man
 | [The form of a sealed recipe](sealed-recipes.md) | Pages, cut by the hash of step names, so that one edit changes a page or two. |
 | [A recipe whole, or in pages](recipe-storage.md) | Both were built. Pages halve a small build's time, and the leader needs 208 MiB in place of about 3 GiB. |
 | [Sealing the next commit's recipe](sealing-again.md) | A builder remembers sections of the last one. 40,000 steps take 29 ms, down from 118. |
-| [Hashing a checkout](scanning.md) | Each thread has its own table of file descriptors, so more threads cost little more CPU. |
+| [Hashing a checkout](scanning.md) | Each thread has its own table of file descriptors, so more threads cost little more CPU. A digest is remembered only if no write can go unseen. |
+| [A recipe that lists every header](repeated-references.md) | Repeated references are kept once, and pages are written again on demand: a quarter of the CPU, and under 1 GiB. |
 | [Following the leader](client.md) | A client listens to every scheduler and believes the highest term. Every call is safe to repeat. |
 | [Starting a cluster on one machine](local-cluster.md) | A dead node's port stays reserved by a UDP socket, and a node locks its directory itself. |
 

@@ -51,6 +51,9 @@ One choice is lenient. A build is "small" if at most 1,000 of its steps were ope
 stays open until some build that needed it has exited. That can move a small build among the larger ones, so
 the driver also prints the added wait of all builds together.
 
+Since Day was made stricter, the headline counts every build with at most 1,000 *new* steps, also one that waits for another's rebuild. Configure sleeps for 5 to 12 s,
+by a revision file that each commit changes. One commit in 20 edits a hundred scattered sources, and the last step reads 1 MiB of each of 330 programs.
+
 ## The history
 
 In a straight line of commits, at 4 a second with a core header in every 50th, nearly every build would

@@ -68,3 +68,25 @@ It was removed. On 32 cores it gains no time. A cached build ends before the tab
 the main job, waits 30 to 48 ms longer. It is also the one way for a build to get a stale digest: a write through a shared
 mapping need not change a ctime. The price is 65 to 150 ms a build on four cores, and more for inputs of gigabytes or a cold
 page cache, which were not measured.
+
+## Remembering digests, a second time
+
+A checkout of 300,000 files cost 2.3 CPU seconds in every build, also when nothing had changed. So the table came back, with both objections met.
+
+**A stale digest.** A write through a shared mapping changes the ctime only at its first fault. But the kernel refuses a read lease (`F_SETLEASE`) on a file that any
+process has open for writing, and a mapping keeps its file open. So a file is remembered only if a lease was granted while it was hashed, its ctime lies in an earlier
+tick, and its file system is ext4, XFS, Btrfs or F2FS. On tmpfs a mapping that is read first can be written with no fault at all. The test writes twice through one mapping.
+An age rule ("older than the writeback delay") was the other option, and is a guess.
+
+**The fresh checkout.** Its first scan takes no lease on its first 50,000 small files, and writes only a marker. Records are appended unsorted, and the index is made by the reader.
+
+`quarry build` of 300,000 files of about 2 KB, on a machine with a load of over 100, so only the CPU seconds mean much:
+
+| | CPU seconds |
+| --- | --- |
+| no table, three runs | 2.20; 2.16; 2.04 |
+| the first build, which writes one | 2.85 |
+| the second, which learns the first 50,000 | 1.44 |
+| later ones | 0.98; 1.02; 1.03 |
+
+What is left is one `fstatat` a file. Only a watcher that outlives the command could remove that.
