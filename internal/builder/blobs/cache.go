@@ -12,11 +12,13 @@ import (
 	"container/list"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/quarrylabs/quarry/internal/builder/guard"
+	"github.com/quarrylabs/quarry/internal/builder/priority"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/memo"
 )
@@ -53,12 +55,13 @@ type Cache struct {
 	store    content.Store
 	budget   int64
 	guard    *guard.Guard
+	gate     *priority.Gate
 	small    *memo.Table[[]byte]
 	shards   [shardCount]lazyDirectory
 	tempDirs [parallelFetches]lazyDirectory
 	// descriptors is /proc/self/fd, through which a file gets its first name.
 	descriptors *os.File
-	demand      demand
+	needsProc   atomic.Bool         // the kernel refuses to link a descriptor itself, as it does before 6.10 unless for root
 	rounds      *semaphore.Weighted // of prefetches
 
 	mu      sync.Mutex
@@ -69,7 +72,7 @@ type Cache struct {
 }
 
 // New creates dir, and a Cache in it.
-func New(dir string, store content.Store, budget int64, g *guard.Guard) (*Cache, error) {
+func New(dir string, store content.Store, budget int64, g *guard.Guard, gate *priority.Gate) (*Cache, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
@@ -80,7 +83,7 @@ func New(dir string, store content.Store, budget int64, g *guard.Guard) (*Cache,
 	SpreadChildren(dir)
 	small := memo.New(smallBudget, func(data []byte) int64 { return int64(len(data)) + smallOverhead })
 	return &Cache{
-		dir: dir, store: store, budget: budget, guard: g, small: small, descriptors: descriptors,
+		dir: dir, store: store, budget: budget, guard: g, gate: gate, small: small, descriptors: descriptors,
 		entries: map[Key]*entry{}, rounds: semaphore.NewWeighted(parallelRounds),
 	}, nil
 }

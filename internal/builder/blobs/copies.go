@@ -46,7 +46,7 @@ func (c *Cache) AcquireOriginals(ctx context.Context, keys []Key) (*Originals, e
 	}
 	o.hold = c.hold(onDisk)
 	var missing Missing
-	err := missing.Absorb(o.hold.fillOnDemand(ctx))
+	err := missing.Absorb(o.hold.fill(ctx))
 	if err == nil && len(absent) > 0 {
 		var mu sync.Mutex
 		err = missing.Absorb(c.store.Fetch(ctx, absent, func(ref content.Ref, data []byte) error {

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/quarrylabs/quarry/internal/builder/priority"
 	"github.com/quarrylabs/quarry/internal/content"
 )
 
@@ -24,7 +25,7 @@ const (
 // call is fetching them. A *content.MissingError lists all that the store lacks.
 func (c *Cache) Acquire(ctx context.Context, keys []Key) (*Hold, error) {
 	h := c.hold(keys)
-	if err := h.fillOnDemand(ctx); err != nil {
+	if err := h.fill(ctx); err != nil {
 		h.Release()
 		return nil, err
 	}
@@ -45,14 +46,22 @@ func (h *Hold) fill(ctx context.Context) error {
 			return missing.Err()
 		}
 		// What the others fail to fetch is claimed on the next round.
-		for other := range others {
-			select {
-			case <-other:
-			case <-ctx.Done():
-				return ctx.Err()
-			}
+		if err := h.cache.await(ctx, others); err != nil {
+			return err
 		}
 	}
+}
+
+func (c *Cache) await(ctx context.Context, arrivals map[chan struct{}]bool) error {
+	defer c.gate.Hurry(ctx)()
+	for arrival := range arrivals {
+		select {
+		case <-arrival:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
 }
 
 func (c *Cache) fetch(ctx context.Context, entries []*entry, missing *Missing) error {
@@ -61,7 +70,7 @@ func (c *Cache) fetch(ctx context.Context, entries []*entry, missing *Missing) e
 	}
 	slices.SortFunc(entries, func(a, b *entry) int { return cmp.Compare(a.serial, b.serial) }) // so that batches share no shard
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(parallelFetches)
+	group.SetLimit(priority.Workers(ctx, parallelFetches))
 	var batch []*entry
 	var bytes int64
 	flush := func() {
@@ -90,8 +99,21 @@ func (c *Cache) stream(ctx context.Context, e *entry) error {
 		if e.Ref == content.Empty {
 			return nil
 		}
-		return c.store.Copy(ctx, e.Ref, w)
+		return c.store.Copy(ctx, e.Ref, yieldingWriter{ctx, c.gate, w})
 	})
+}
+
+type yieldingWriter struct {
+	ctx  context.Context
+	gate *priority.Gate
+	w    io.Writer
+}
+
+func (y yieldingWriter) Write(data []byte) (int, error) {
+	if err := y.gate.Yield(y.ctx); err != nil {
+		return 0, err
+	}
+	return y.w.Write(data)
 }
 
 func (c *Cache) fetchBatch(ctx context.Context, batch []*entry) error {
@@ -104,6 +126,9 @@ func (c *Cache) fetchBatch(ctx context.Context, batch []*entry) error {
 		twins[e.Ref] = append(twins[e.Ref], e)
 	}
 	return c.store.Fetch(ctx, refs, func(ref content.Ref, data []byte) error {
+		if err := c.gate.Yield(ctx); err != nil {
+			return err
+		}
 		for _, e := range twins[ref] {
 			if err := c.write(e, func(w io.Writer) error { _, err := w.Write(data); return err }); err != nil {
 				return err

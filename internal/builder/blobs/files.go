@@ -63,9 +63,20 @@ func (c *Cache) create(path string, e *entry, fill func(io.Writer) error) error 
 		err = wrap("set the times of", path, unix.UtimesNanoAt(fd, "", fixedTimes, unix.AT_EMPTY_PATH))
 	}
 	if err == nil {
-		err = wrap("link", path, unix.Linkat(int(c.descriptors.Fd()), strconv.Itoa(fd), unix.AT_FDCWD, path, unix.AT_SYMLINK_FOLLOW))
+		err = wrap("link", path, c.name(fd, path))
 	}
 	return errors.Join(err, file.Close())
+}
+
+// name links an open file at path.
+func (c *Cache) name(fd int, path string) error {
+	if !c.needsProc.Load() {
+		if err := unix.Linkat(fd, "", unix.AT_FDCWD, path, unix.AT_EMPTY_PATH); !errors.Is(err, unix.ENOENT) {
+			return err
+		}
+		c.needsProc.Store(true)
+	}
+	return unix.Linkat(int(c.descriptors.Fd()), strconv.Itoa(fd), unix.AT_FDCWD, path, unix.AT_SYMLINK_FOLLOW)
 }
 
 func (c *Cache) write(e *entry, fill func(io.Writer) error) error {
@@ -93,9 +104,7 @@ func (h *Hold) Link(key Key, path string) error {
 	if errors.Is(err, unix.EMLINK) {
 		source, err = c.linkClone(e, path)
 	}
-	// The guard allows a cached file to be removed or replaced.
-	var stat unix.Stat_t
-	if unix.Lstat(source, &stat) != nil || !e.Matches(&stat) {
+	if errors.Is(err, unix.ENOENT) { // the guard allows a cached file to be removed
 		return damaged(source)
 	}
 	return wrap("link", path, err)

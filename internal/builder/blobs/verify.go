@@ -1,6 +1,7 @@
 package blobs
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -63,23 +64,31 @@ func (c Checksum) Compare(fd int, size int64, w io.Writer) error {
 // costPerWorker is how many bytes are worth another goroutine. A file counts as at least blockBytes.
 const costPerWorker = 2 << 20
 
-// Verify returns nil only if each of these held files was read after a moment, and was right. So steps that end together share the reading.
-func (c *Cache) Verify(keys []Key, after time.Time) error {
-	entries, cost := make([]*entry, len(keys)), int64(0)
+// A Use is a held file, and a time after which it was not read.
+type Use struct {
+	Key
+	Until time.Time
+}
+
+// Verify returns nil only if each file was read after its use, and was right. So steps that end together share the reading.
+func (c *Cache) Verify(ctx context.Context, uses []Use) error {
+	entries, cost := make([]*entry, len(uses)), int64(0)
 	c.mu.Lock()
-	for i, key := range keys {
-		entries[i], cost = c.entries[key], cost+max(key.Size, blockBytes)
+	for i, use := range uses {
+		entries[i], cost = c.entries[use.Key], cost+max(use.Size, blockBytes)
 	}
 	c.mu.Unlock()
 	var taken atomic.Int64
 	work := func() (err error) {
 		for i := taken.Add(1) - 1; i < int64(len(entries)) && err == nil; i = taken.Add(1) - 1 {
-			err = c.verify(entries[i], after)
+			if err = c.gate.Yield(ctx); err == nil {
+				err = c.verify(entries[i], uses[i].Until)
+			}
 		}
 		return err
 	}
 	var group errgroup.Group
-	for range min(int(cost/costPerWorker), len(keys)-1, runtime.GOMAXPROCS(0)-1) {
+	for range min(int(cost/costPerWorker), len(uses)-1, runtime.GOMAXPROCS(0)-1) {
 		group.Go(work)
 	}
 	return errors.Join(work(), group.Wait())

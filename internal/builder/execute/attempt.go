@@ -93,6 +93,7 @@ func (a *Attempt) run(ctx context.Context, task *step.Task, output *log) error {
 
 	err = a.spawn(ctx, task, command, output)
 	a.Timing.Run = a.lap()
+	defer e.gate.Urgent()()
 	var verified func() error
 	if a.workspace == nil { // or else it needs the record, which collect makes
 		verified = a.stage.Verify(a.readable)
@@ -161,6 +162,7 @@ func validateInputs(mounts []content.Mount) error {
 }
 
 func (a *Attempt) prepare(ctx context.Context, task *step.Task, command *step.Command) (*trees.Inputs, error) {
+	defer a.executor.gate.Urgent()()
 	inputs, err := a.executor.trees.Load(ctx, task.Inputs)
 	if err != nil {
 		return nil, err

@@ -185,6 +185,20 @@ func TestNoOutcomeComesFromRot(t *testing.T) {
 	}
 }
 
+func TestRotAfterAnEarlyVerificationIsFound(t *testing.T) {
+	for _, script := range []string{
+		"cat src/d1/f7; sleep 1; cat src/d1/f7 >out",
+		"exec 3<src/d1/f7; cat src/d1/f7; sleep 1; cat <&3 >out",
+	} {
+		r, rotten := newRig(t, 1<<30), make(chan struct{})
+		r.starting = func() { time.AfterFunc(time.Second/2, func() { defer close(rotten); r.rot("d7") }) }
+		attempt, err := r.try(shell(script, "out"), r.mount("src", numbered("d", 20, 5)))
+		if <-rotten; !errors.Is(err, guard.ErrDamaged) && (err != nil || attempt.Outputs[0].Node != r.node("d7")) {
+			t.Errorf("%s: got %v, %v", script, attempt.Outputs, err)
+		}
+	}
+}
+
 func TestOnlyWhatAStepOpenedIsVerified(t *testing.T) {
 	r := newRig(t, 1<<30)
 	if !r.stager.HearsOpens() {
@@ -213,7 +227,7 @@ func TestAnOverflowIsNoDamageAndHidesNone(t *testing.T) {
 				t.Fatal(err)
 			}
 			block := sync.OnceFunc(func() { close(entered); <-proceed })
-			r.guard.Watch(dir, guard.Unused, func([]byte, time.Time) { block() })
+			r.guard.Watch(dir, guard.Unused, func([]byte, bool, time.Time) { block() })
 			var queue int
 			setting, _ := os.ReadFile("/proc/sys/fs/inotify/max_queued_events")
 			if _, err := fmt.Sscan(string(setting), &queue); err != nil {

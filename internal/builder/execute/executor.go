@@ -13,6 +13,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/builder/blobs"
 	"github.com/quarrylabs/quarry/internal/builder/guard"
+	"github.com/quarrylabs/quarry/internal/builder/priority"
 	"github.com/quarrylabs/quarry/internal/builder/staging"
 	"github.com/quarrylabs/quarry/internal/builder/trees"
 	"github.com/quarrylabs/quarry/internal/content"
@@ -59,6 +60,7 @@ type Executor struct {
 	blobs    *blobs.Cache
 	stager   *staging.Stager
 	sandbox  *sandbox.Sandbox
+	gate     *priority.Gate
 	guard    *guard.Guard
 
 	running atomic.Int32 // steps in the sandbox
@@ -75,8 +77,8 @@ func Open(config Config) (*Executor, error) {
 	if err := CheckDisk(config.Dir); err != nil {
 		return nil, err
 	}
-	g := guard.New()
-	cache, err := blobs.New(config.Dir+"/blobs", config.Store, config.CacheBytes, g)
+	g, gate := guard.New(), new(priority.Gate)
+	cache, err := blobs.New(config.Dir+"/blobs", config.Store, config.CacheBytes, g, gate)
 	if err == nil {
 		err = g.PlantAlarm(config.Dir + "/alarm")
 	}
@@ -91,9 +93,9 @@ func Open(config Config) (*Executor, error) {
 		return nil, SandboxError{err}
 	}
 	e := &Executor{
-		config: config, trees: trees.NewCache(config.Store), blobs: cache, sandbox: box, guard: g,
+		config: config, trees: trees.NewCache(config.Store), blobs: cache, sandbox: box, guard: g, gate: gate,
 		sealed: seal.NewMemory(), system: system, verdicts: memo.New(verdictMemoryBytes, func(bool) int64 { return verdictBytes }),
-		stager: staging.New(config.Dir, cache, g, config.CacheBytes/bytesPerLayerEntry, min(config.CacheBytes, box.Limits().DiskBytes)/copiesShare),
+		stager: staging.New(config.Dir, cache, g, gate, config.CacheBytes/bytesPerLayerEntry, min(config.CacheBytes, box.Limits().DiskBytes)/copiesShare),
 	}
 	if err := e.probeOpens(); err != nil {
 		return nil, errors.Join(err, e.Close())
@@ -113,6 +115,7 @@ func (e *Executor) Prefetch(ctx context.Context, mounts []content.Mount) error {
 	if err := validateInputs(mounts); err != nil {
 		return err
 	}
+	ctx = priority.Background(ctx)
 	inputs, err := e.trees.Load(ctx, mounts)
 	if err != nil || inputs.Root.Bytes > e.config.CacheBytes/2 { // it would push out more than it saves
 		return err

@@ -14,6 +14,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/builder/blobs"
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/step"
 )
 
 // copyInputs writes, as its output, all that the step sees.
@@ -273,4 +274,41 @@ func TestAPrefetchedTreeStagesANearbyOneWithoutItsFiles(t *testing.T) {
 	if got := r.bytes(r.output(shell("cat src/d3/f15[01] >out", "out"), inputs).Ref); string(got) != "editedd151" || len(r.layers()) != 1 {
 		t.Errorf("got %q, with the layers %v", got, r.layers())
 	}
+}
+
+func TestAStepSeesExactlyALargeTreeThatDriftsFromItsBase(t *testing.T) {
+	r, random := newRig(t, 1<<30), rand.New(rand.NewPCG(3, 4))
+	tree := numbered("d", 4500, 50)
+	const look = "cd src; find . -printf '%p %y %s %l\\n' | sort | cksum >../out"
+	var drifted bool
+	for round := range 12 {
+		for range 40 {
+			edit(random, tree)
+		}
+		inputs := r.mount("src", tree)
+		attempt, err := r.try(shell(look, "out"), inputs)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if round%4 == 3 && attempt.Outputs[0].Node != r.freshOutput(shell(look, "out"), inputs) {
+			t.Fatalf("round %d: the step saw another tree than on a new builder", round)
+		}
+		drifted = drifted || len(attempt.stage.Layers) > 2
+	}
+	const mostLayers = 6 // a base, the drift that is kept, and what is being built or removed
+	if !drifted || len(r.layers()) > mostLayers {
+		t.Errorf("drifted: %v; layers: %v", drifted, r.layers())
+	}
+}
+
+// freshOutput runs a step on a new builder with the same store.
+func (r *rig) freshOutput(command step.Command, inputs ...content.Mount) content.Node {
+	config := r.config
+	config.Dir = r.TempDir()
+	executor, err := Open(config)
+	if err != nil {
+		r.Fatal(err)
+	}
+	defer executor.Close()
+	return (&rig{TB: r.TB, Executor: executor, store: r.store, directories: r.directories}).output(command, inputs...)
 }

@@ -4,7 +4,7 @@
 // inotify reports an event only to the directory of the link that was used. So each directory
 // is watched from before it gets a link to a cached file until its last step has ended. The builder
 // itself never writes to a file that has a name there, and lowers a directory's Level before it
-// changes entries. Hence every event but an open is damage, and one read tells whether there was any.
+// changes entries. Hence every event but a reader's is damage, and one read tells whether there was any.
 package guard
 
 import (
@@ -41,14 +41,14 @@ const (
 	// Unused is for a directory that no step sees.
 	Unused Level = unix.IN_UNMOUNT
 	// Files lets the builder add and remove links.
-	Files Level = unix.IN_MODIFY | unix.IN_CLOSE_WRITE | unix.IN_ATTRIB | unix.IN_DELETE_SELF | unix.IN_MOVE_SELF
+	Files Level = unix.IN_MODIFY | unix.IN_CLOSE_WRITE | unix.IN_ATTRIB | unix.IN_MOVE | unix.IN_DELETE_SELF | unix.IN_MOVE_SELF
 	// Growing lets it add entries and set their times.
-	Growing = Files&^unix.IN_ATTRIB | unix.IN_DELETE | unix.IN_MOVE
+	Growing = Files&^unix.IN_ATTRIB | unix.IN_DELETE
 	// Frozen allows nothing.
 	Frozen = Growing | unix.IN_ATTRIB | unix.IN_CREATE
 )
 
-// drainPause lets events gather. The kernel's queue of 16,384 holds what 1.6 million opens a second add meanwhile.
+// drainPause lets events gather. The kernel's queue of 16,384 holds what 800,000 opens a second add meanwhile.
 const drainPause = 10 * time.Millisecond
 
 // A Coverage says what the Guard may have missed.
@@ -60,8 +60,9 @@ type Coverage struct {
 // Unbroken reports whether no event was missed since the Guard had the earlier Coverage.
 func (c Coverage) Unbroken(earlier Coverage) bool { return !c.Blind && c == earlier }
 
-// A Listener hears that a file of its directory was opened, at or before a time. It must not call the Guard, or keep name.
-type Listener func(name []byte, by time.Time)
+// A Listener hears that a file of its directory was opened or closed, at or before a time. A file that is
+// mapped is closed when it is unmapped. It must not call the Guard, or keep name.
+type Listener func(name []byte, closed bool, by time.Time)
 
 // A Guard is safe for concurrent use. What it has missed, its users must find by looking at the files themselves.
 type Guard struct {
@@ -112,7 +113,7 @@ func (g *Guard) keepDrained(fd int32) {
 // Watch sets the level of a directory, until it is removed. opened may be nil.
 func (g *Guard) Watch(dir string, level Level, opened Listener) {
 	if opened != nil {
-		level |= unix.IN_OPEN
+		level |= unix.IN_OPEN | unix.IN_CLOSE_NOWRITE
 	}
 	watch, err := -1, error(nil)
 	g.closing.RLock()
@@ -199,13 +200,13 @@ func (g *Guard) drain() {
 
 func (g *Guard) hear(watch int32, mask uint32, name []byte, now time.Time) {
 	switch mask {
-	case unix.IN_OPEN:
+	case unix.IN_OPEN, unix.IN_CLOSE_NOWRITE:
 		if opened := g.listeners[watch]; opened != nil {
-			opened(name, now)
+			opened(name, mask == unix.IN_CLOSE_NOWRITE, now)
 		}
 	case unix.IN_Q_OVERFLOW:
 		g.overflows++
-	case unix.IN_OPEN | unix.IN_ISDIR, unix.IN_IGNORED: // a listing, or a watch that has gone with its directory
+	case unix.IN_OPEN | unix.IN_ISDIR, unix.IN_CLOSE_NOWRITE | unix.IN_ISDIR, unix.IN_IGNORED: // a listing, or a watch that has gone with its directory
 	default:
 		g.report(fmt.Sprintf("inotify event %#x on %q", mask, name))
 	}

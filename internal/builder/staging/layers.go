@@ -34,6 +34,8 @@ type layer struct {
 	users      int
 	idle       *list.Element
 	built      bool
+	drifts     []*layer // the latest that were built to follow its tree, oldest first
+	successor  *layer   // a new base that is being built for those trees
 	retired    bool
 	deltaCost  int64                // delta entries written on top of it since it last had a successor
 	deltaTrees map[content.Ref]bool // the trees that those deltas were for
@@ -46,7 +48,13 @@ func (l *layer) contents() []change {
 	return patch(l.tree, []*trees.Tree{l.base.tree})
 }
 
-func (l *layer) await(ctx context.Context) error {
+func (s *Stager) await(ctx context.Context, l *layer) error {
+	select {
+	case <-l.ready:
+		return l.err
+	default:
+	}
+	defer s.gate.Hurry(ctx)()
 	select {
 	case <-l.ready:
 		return l.err
@@ -83,12 +91,16 @@ func (s *Stager) use(l *layer) {
 
 // approximate returns a layer that spares building all of tree, or nil.
 func (s *Stager) approximate(tree *trees.Tree, bottom bool) *layer {
-	if l := s.patched[tree.Ref]; l != nil && bottom {
+	drifting := bottom && tree.Weight >= minDriftingWeight
+	if l := s.patched[tree.Ref]; l != nil && bottom && (l.built || !drifting) {
 		return l
 	}
 	base, changes := s.nearest(tree)
 	if base == nil {
 		return nil
+	}
+	if base.built && drifting {
+		return s.followDrift(tree, base, changes)
 	}
 	if base.built && s.exact[tree.Ref] == nil {
 		if bottom && base.deltaTrees[tree.Ref] { // a delta that is wanted twice is kept
@@ -159,6 +171,7 @@ func (s *Stager) build(tree *trees.Tree, base *layer, weight int64) *layer {
 		}
 		s.mu.Unlock()
 		close(l.ready)
+		s.dropOldDrift(base)
 		s.release(l)
 	})
 	return l
@@ -170,6 +183,7 @@ func (s *Stager) retire(l *layer) {
 	s.entries -= l.weight
 	if l.base != nil {
 		delete(s.patched, l.tree.Ref)
+		l.base.drifts = slices.DeleteFunc(l.base.drifts, func(other *layer) bool { return other == l })
 		return
 	}
 	delete(s.exact, l.tree.Ref)

@@ -16,7 +16,7 @@ func (s *Stager) Prefetch(ctx context.Context, inputs *trees.Inputs) error {
 	if err != nil {
 		return err
 	}
-	// The files come first: a layer that is being built would fetch them at a step's priority.
+	// The files come first: a layer that is being built claims all of its own at once, and outlives ctx.
 	if err := s.blobs.Prefetch(ctx, appendFiles(nil, patch(inputs.Root, s.bases(parts)))); err != nil {
 		return err
 	}
@@ -25,7 +25,7 @@ func (s *Stager) Prefetch(ctx context.Context, inputs *trees.Inputs) error {
 			continue
 		}
 		l := s.acquire(part, false, i == 0)
-		err := l.await(ctx)
+		err := s.await(ctx, l)
 		if s.release(l); err != nil {
 			return err
 		}

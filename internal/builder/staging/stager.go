@@ -29,6 +29,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/builder/blobs"
 	"github.com/quarrylabs/quarry/internal/builder/guard"
+	"github.com/quarrylabs/quarry/internal/builder/priority"
 	"github.com/quarrylabs/quarry/internal/builder/trees"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/sandbox"
@@ -48,6 +49,7 @@ type Stager struct {
 	dir        string
 	blobs      *blobs.Cache
 	guard      *guard.Guard
+	gate       *priority.Gate
 	maxEntries int64
 	visits     *visits         // to dir; where they are invisible, nothing is copied
 	exactTimes bool            // every change to a copy moves its change time
@@ -68,12 +70,12 @@ type Stager struct {
 }
 
 // New returns a Stager that works in dir, and keeps layers of maxEntries and copies of copyBytes in all.
-func New(dir string, cache *blobs.Cache, g *guard.Guard, maxEntries, copyBytes int64) *Stager {
+func New(dir string, cache *blobs.Cache, g *guard.Guard, gate *priority.Gate, maxEntries, copyBytes int64) *Stager {
 	s := &Stager{
-		dir: dir, blobs: cache, guard: g, maxEntries: maxEntries,
+		dir: dir, blobs: cache, guard: g, gate: gate, maxEntries: maxEntries,
 		exact: map[content.Ref]*layer{}, patched: map[content.Ref]*layer{}, similar: map[uint64][]*layer{},
 	}
-	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.ctx, s.cancel = context.WithCancel(priority.Background(context.Background()))
 	blobs.SpreadChildren(dir)
 	s.exactTimes = canKeepCopies(s.newPath("p"))
 	if s.visits = expectVisits(dir); s.exactTimes && s.visits.visible {
@@ -100,13 +102,13 @@ type Stage struct {
 	Lasting     bool           // the copies in Upper are meant to serve later steps
 	Mounts      sandbox.Mounts // of the directories: Release waits for them
 
-	stager   *Stager
-	workDir  *workDir
-	cached   []*layer  // top first
-	delta    *linkTree // nil if the cached layers show the inputs exactly
-	began    time.Time
-	coverage guard.Coverage // when it began
-	found    *scanResult    // set once the run's processes have ended
+	stager        *Stager
+	workDir       *workDir
+	cached        []*layer  // top first
+	delta         *linkTree // nil if the cached layers show the inputs exactly
+	stopVerifying func()
+	coverage      guard.Coverage // when it began
+	found         *scanResult    // set once the run's processes have ended
 }
 
 // errBadGuess reports that a layer failed over files that the step may not need.
@@ -155,6 +157,9 @@ func (s *Stager) stageAnew(ctx context.Context, inputs *trees.Inputs, parents []
 			err = stage.makeParents(parents)
 		}
 		if err == nil {
+			if len(stage.Layers) > 0 && s.hearsOpens {
+				stage.verifyMeanwhile()
+			}
 			return stage, nil
 		}
 		if stage.Release(); !errors.Is(err, errBadGuess) {
@@ -166,7 +171,7 @@ func (s *Stager) stageAnew(ctx context.Context, inputs *trees.Inputs, parents []
 func (s *Stager) newStage(b *workDir, lasting bool) *Stage {
 	return &Stage{
 		Upper: b.upper(), Work: b.work(), Lower: trees.Empty, Lasting: lasting,
-		stager: s, workDir: b, began: time.Now(), coverage: s.guard.Coverage(),
+		stager: s, workDir: b, stopVerifying: func() {}, coverage: s.guard.Coverage(),
 	}
 }
 
@@ -204,7 +209,7 @@ func (st *Stage) stack(ctx context.Context, inputs *trees.Inputs, exactly bool) 
 		}
 	}
 	for _, l := range st.cached {
-		if err := missing.Absorb(l.await(ctx)); err != nil {
+		if err := missing.Absorb(s.await(ctx, l)); err != nil {
 			return err
 		}
 		for ; l != nil; l = l.base {
@@ -239,6 +244,7 @@ func (st *Stage) makeParents(parents []string) error {
 // Release removes what the step wrote, and frees the layers.
 func (st *Stage) Release() {
 	s := st.stager
+	st.stopVerifying()
 	st.Mounts.Wait()
 	for _, l := range st.cached {
 		s.release(l)

@@ -1,23 +1,32 @@
 package staging
 
 // Rot stays, so a file that is right after a run was right during it. Nothing that a run
-// reports counts until each input that it may have read has been read again.
+// reports counts until each input that it may have read has been read again. Layers' files are read
+// once the kernel says that they were closed, so for a long step most of that is done before it ends.
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
+	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/quarrylabs/quarry/internal/builder/blobs"
 	"github.com/quarrylabs/quarry/internal/builder/guard"
+	"github.com/quarrylabs/quarry/internal/builder/priority"
 	"github.com/quarrylabs/quarry/internal/builder/trees"
 	"github.com/quarrylabs/quarry/internal/content"
 )
+
+// verifyInterval is how often a running step's closed files are verified.
+const verifyInterval = 100 * time.Millisecond
 
 // inlineBytes is the size of copies up to which reading them costs less than waking a thread.
 const inlineBytes = 128 << 10
@@ -26,6 +35,7 @@ const inlineBytes = 128 << 10
 // read, and is called only if the kernel has not told which it opened. The function that Verify returns
 // must be called. It gives guard.ErrDamaged or ErrCopyChanged if the run may have seen anything but its inputs.
 func (st *Stage) Verify(readable func() []blobs.Key) (wait func() error) {
+	st.stopVerifying()
 	ended, done := time.Now(), make(chan error, 1)
 	switch copies := st.workDir.copies; {
 	case len(st.Layers) > 0:
@@ -69,27 +79,87 @@ func (st *Stage) verifyLayers(ended time.Time, readable func() []blobs.Key) erro
 	if err != nil {
 		return err
 	}
-	heardOpens := s.hearsOpens && coverage.Unbroken(st.coverage)
-	var keys []blobs.Key
+	heard := s.hearsOpens && coverage.Unbroken(st.coverage)
 	for _, t := range st.linkTrees() {
 		if err := t.audit(coverage); err != nil {
 			return err
 		}
-		if heardOpens {
-			keys = t.appendOpened(keys, st.began)
+		if heard {
+			if err := t.verifyAccessed(context.Background(), s.blobs, ended); err != nil {
+				return err
+			}
 		}
 	}
-	if !heardOpens {
-		keys = readable()
+	if heard {
+		return nil
 	}
-	return s.blobs.Verify(keys, ended)
+	var uses []blobs.Use
+	for _, key := range readable() {
+		uses = append(uses, blobs.Use{Key: key, Until: ended})
+	}
+	return s.blobs.Verify(context.Background(), uses)
+}
+
+// verifyAccessed reads the files that steps have closed and, if one has ended, those that are still open too.
+func (t *linkTree) verifyAccessed(ctx context.Context, cache *blobs.Cache, ended time.Time) error {
+	t.mu.Lock()
+	uses := make([]blobs.Use, 0, len(t.unverified))
+	for key, last := range t.unverified {
+		if last.closed {
+			uses = append(uses, blobs.Use{Key: key, Until: last.by})
+		} else if !ended.IsZero() {
+			uses = append(uses, blobs.Use{Key: key, Until: ended})
+		}
+	}
+	t.mu.Unlock()
+	if err := cache.Verify(ctx, uses); err != nil {
+		return err
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, use := range uses {
+		if t.unverified[use.Key] == (access{closed: true, by: use.Until}) {
+			delete(t.unverified, use.Key)
+		}
+	}
+	return nil
+}
+
+// verifyMeanwhile follows a run until stopVerifying is called. What it finds or leaves, Verify meets again.
+func (st *Stage) verifyMeanwhile() {
+	ctx, cancel := context.WithCancel(priority.Background(context.Background()))
+	stopped := make(chan struct{})
+	timer := time.AfterFunc(verifyInterval, func() {
+		defer close(stopped)
+		for ctx.Err() == nil {
+			began := time.Now()
+			for _, t := range st.linkTrees() {
+				_ = t.verifyAccessed(ctx, st.stager.blobs, time.Time{})
+			}
+			select { // a step that keeps opening a large file gets no more than half of a processor for this
+			case <-time.After(max(verifyInterval, time.Since(began))):
+			case <-ctx.Done():
+			}
+		}
+	})
+	st.stopVerifying = sync.OnceFunc(func() {
+		if cancel(); !timer.Stop() {
+			<-stopped
+		}
+	})
 }
 
 // LearnFromProbe finds out whether the kernel tells of opens through an overlay, as Linux does from 6.10.
-// The stage's run has opened an input, and no other run has begun.
+// The stage's run has opened and closed an input, and no other run has begun.
 func (st *Stage) LearnFromProbe() {
 	_, err := st.stager.guard.Check()
-	st.stager.hearsOpens = err == nil && len(st.delta.appendOpened(nil, st.began)) > 0
+	st.stager.hearsOpens = err == nil && st.delta.wasClosed()
+}
+
+func (t *linkTree) wasClosed() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return slices.ContainsFunc(slices.Collect(maps.Values(t.unverified)), func(last access) bool { return last.closed })
 }
 
 // HearsOpens reports whether only the inputs that a step opened need be verified.

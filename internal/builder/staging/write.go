@@ -11,6 +11,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/builder/blobs"
 	"github.com/quarrylabs/quarry/internal/builder/guard"
+	"github.com/quarrylabs/quarry/internal/builder/priority"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/sandbox"
 )
@@ -30,10 +31,16 @@ type linkTree struct {
 	hold    *blobs.Hold
 	guard   *guard.Guard
 
-	mu      sync.Mutex
-	dirs    []linkedDirectory
-	opened  map[blobs.Key]time.Time // by when each file was last opened
-	audited guard.Coverage          // when the tree was last known to be whole
+	mu         sync.Mutex
+	dirs       []linkedDirectory
+	unverified map[blobs.Key]access // the files that steps have opened or closed since they were last verified
+	audited    guard.Coverage       // when the tree was last known to be whole
+}
+
+// An access is the latest that the guard has heard of a file.
+type access struct {
+	closed bool
+	by     time.Time
 }
 
 type linkedDirectory struct {
@@ -47,9 +54,9 @@ func (s *Stager) writeLinks(ctx context.Context, dir string, changes []change, m
 	if err != nil {
 		return nil, err
 	}
-	t := &linkTree{root: dir, changes: changes, hold: hold, guard: s.guard, opened: map[blobs.Key]time.Time{}, audited: s.guard.Coverage()}
-	w := writer{linkTree: t, mkdir: mkdir}
-	w.group.SetLimit(parallelWriters)
+	t := &linkTree{root: dir, changes: changes, hold: hold, guard: s.guard, unverified: map[blobs.Key]access{}, audited: s.guard.Coverage()}
+	w := writer{linkTree: t, gate: s.gate, mkdir: mkdir}
+	w.group.SetLimit(priority.Workers(ctx, parallelWriters))
 	err = w.fill(ctx, dir, changes)
 	if others := w.group.Wait(); err == nil {
 		err = others
@@ -65,27 +72,15 @@ func (s *Stager) writeLinks(ctx context.Context, dir string, changes []change, m
 }
 
 func (t *linkTree) listener(changes []change) guard.Listener {
-	return func(name []byte, by time.Time) {
+	return func(name []byte, closed bool, by time.Time) {
 		// Changes are sorted by name, but for the whiteouts, which come last.
 		at := sort.Search(len(changes), func(i int) bool { return changes[i].Kind == 0 || changes[i].Name >= string(name) })
 		if at < len(changes) && changes[at].Kind == content.KindFile {
 			t.mu.Lock()
 			defer t.mu.Unlock()
-			t.opened[blobs.KeyOf(changes[at].Node)] = by
+			t.unverified[blobs.KeyOf(changes[at].Node)] = access{closed, by}
 		}
 	}
-}
-
-// appendOpened adds the files that any step may have opened since a time.
-func (t *linkTree) appendOpened(keys []blobs.Key, since time.Time) []blobs.Key {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for key, by := range t.opened {
-		if !by.Before(since) {
-			keys = append(keys, key)
-		}
-	}
-	return keys
 }
 
 // release lets the builder remove the directories, and the cache evict the files. t may be nil.
@@ -101,6 +96,7 @@ func (t *linkTree) release() {
 
 type writer struct {
 	*linkTree
+	gate  *priority.Gate
 	mkdir func(string) error
 	group errgroup.Group
 }
@@ -119,7 +115,7 @@ func (w *writer) fill(ctx context.Context, dir string, changes []change) error {
 	w.dirs = append(w.dirs, linkedDirectory{dir, changes})
 	w.mu.Unlock()
 	for i := range changes {
-		if err := ctx.Err(); err != nil {
+		if err := w.gate.Yield(ctx); err != nil {
 			return err
 		}
 		if err := w.write(ctx, dir+"/"+changes[i].Name, &changes[i]); err != nil {

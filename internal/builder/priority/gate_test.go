@@ -1,0 +1,34 @@
+package priority
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestBackgroundWorkGivesWayButIsNotStarved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var g Gate
+		step, background := t.Context(), Background(t.Context())
+		expect := func(what string, want time.Duration, yield func() error) {
+			t.Helper()
+			if start := time.Now(); yield() != nil || time.Since(start) != want {
+				t.Errorf("%s: waited %v, want %v", what, time.Since(start), want)
+			}
+		}
+		yield := func() error { return g.Yield(background) }
+		expect("on an idle builder", 0, yield)
+		for range processors {
+			time.AfterFunc(time.Second, g.Urgent())
+		}
+		expect("a step", 0, func() error { return g.Yield(step) })
+		expect("on a busy one", maxPause, yield)
+		expect("in its turn", 0, yield)
+		time.Sleep(turn)
+		done := g.Hurry(step)
+		expect("while a step waits for it", 0, yield)
+		done()
+		time.Sleep(3 * turn)
+		expect("afterwards", maxPause-3*turn, yield)
+	})
+}
