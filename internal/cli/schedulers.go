@@ -20,18 +20,22 @@ import (
 
 func newAddSchedulerCommand(dir *string) *cobra.Command {
 	var c console
+	var noVote bool
 	command := &cobra.Command{
-		Use:   "add-scheduler --dir D NAME [HOST:PORT]",
+		Use:   "add-scheduler --dir D [--no-vote] NAME [HOST:PORT]",
 		Short: "Add a scheduler to a running cluster",
 		Long: `List a new scheduler, write D/config/NAME.json, and wait until a node that is started with
 that file has caught up and votes. Then bring the other files in D up to date.
+
+Every scheduler evaluates a share of the builds. One with --no-vote does only that, so it adds
+capacity without slowing a commit, and its loss does not count against the majority.
 
 In a directory of 'quarry up' the address may be left out. After an interruption, repeat the command.`,
 		Example: `  quarry cluster add-scheduler --dir farm scheduler-4 s4:7400
   quarry node scheduler-4.json --dir /var/lib/quarry    # meanwhile, on s4`,
 		Args: cobra.RangeArgs(1, 2),
 		RunE: c.runWithClient(func(ctx context.Context, farm *client.Client, args []string) error {
-			request := &wire.ChangeRequest{Action: wire.ChangeRequest_ACTION_ADD_SCHEDULER, Name: args[0]}
+			request := &wire.ChangeRequest{Action: wire.ChangeRequest_ACTION_ADD_SCHEDULER, Name: args[0], NoVote: noVote}
 			if len(args) > 1 {
 				request.Address = args[1]
 			}
@@ -39,9 +43,13 @@ In a directory of 'quarry up' the address may be left out. After an interruption
 				return err
 			}
 			request.Action = wire.ChangeRequest_ACTION_AWAIT_VOTE
+			if noVote {
+				return c.changeSchedulers(ctx, farm, *dir, request, string(cluster.NonVoting))
+			}
 			return c.changeSchedulers(ctx, farm, *dir, request, "active")
 		}),
 	}
+	command.Flags().BoolVar(&noVote, "no-vote", false, "only evaluate builds: never vote or lead")
 	c.addFlag(command)
 	return command
 }
@@ -87,7 +95,7 @@ func (c *console) listScheduler(ctx context.Context, farm *client.Client, dir st
 			return err
 		}
 	}
-	if member := members.Find(trust.RoleScheduler, request.GetName()); member != nil && member.State == cluster.Joining {
+	if member := members.Find(trust.RoleScheduler, request.GetName()); member != nil && !member.State.Votes() {
 		c.notef("Start the node, on %s: quarry node %s", member.Address, path)
 	}
 	return nil

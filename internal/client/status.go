@@ -99,8 +99,8 @@ func majorityUp(status *wire.ClusterStatus, members cluster.Members) bool {
 	voters, down := len(members.Voters()), 0
 	for _, node := range status.GetNodes() {
 		member := members.Find(trust.RoleScheduler, node.GetName())
-		joining := member != nil && member.State == cluster.Joining
-		if node.GetRole() == string(trust.RoleScheduler) && !node.GetUp() && !joining {
+		voteless := member != nil && !member.State.Votes()
+		if node.GetRole() == string(trust.RoleScheduler) && !node.GetUp() && !voteless {
 			down++
 		}
 	}

@@ -24,12 +24,16 @@ type Member struct {
 // A MemberState says how far a member has come in joining or leaving.
 type MemberState string
 
-// The states of a member. A scheduler has no vote while it is Joining.
+// The states of a member. A scheduler has no vote while it is Joining. A NonVoting one never gets one, and only evaluates builds.
 const (
-	Serving MemberState = ""
-	Joining MemberState = "joining"
-	Leaving MemberState = "leaving"
+	Serving   MemberState = ""
+	Joining   MemberState = "joining"
+	Leaving   MemberState = "leaving"
+	NonVoting MemberState = "non-voting"
 )
+
+// Votes reports whether a scheduler in this state votes.
+func (s MemberState) Votes() bool { return s != Joining && s != NonVoting }
 
 // Members lists a cluster's schedulers and caches, and is the same wherever its revision is.
 // Builders are not listed: any holder of a builder's credential may join.

@@ -43,7 +43,7 @@ func (m Members) Explicit() Members {
 
 // Voters returns the schedulers that vote.
 func (m Members) Voters() []Member {
-	return slices.DeleteFunc(slices.Clone(m.Schedulers), func(member Member) bool { return member.State == Joining })
+	return slices.DeleteFunc(slices.Clone(m.Schedulers), func(member Member) bool { return !member.State.Votes() })
 }
 
 // SpareWitnesses returns the cache nodes that could be the next witness, if there is room for one.
@@ -60,7 +60,7 @@ func (m Members) SpareWitnesses() (spares []string) {
 // nothing changes. It gives a new scheduler its id, retires the names that are gone, and drops them as witnesses.
 //
 // The ledger's safety rests on what it refuses: a revision adds or removes one member, gives one vote,
-// or changes one witness, and no more. A scheduler starts as Joining.
+// or changes one witness, and no more. A scheduler starts without a vote.
 func (m Members) Next(edit func(*Members) error) (Members, error) {
 	last, next := m.Explicit(), m.Explicit()
 	if err := edit(&next); err != nil {

@@ -23,13 +23,13 @@ type pool struct {
 	widest  int
 	slots   int
 
-	tasks       int // that have not ended
-	queue       queue.Queue[*task, *buildInPool]
-	queued      int
-	queuedSince time.Duration
-	parked      []*task // oldest first
-	reserving   []*builder
-	audits      audits
+	tasks     int // that have not ended
+	queue     queue.Queue[*task, *buildInPool]
+	queued    int
+	line      line
+	parked    []*task // oldest first
+	reserving []*builder
+	audits    audits
 }
 
 func (d *Dispatcher) joinPool(b *builder, p *pool) {
@@ -118,22 +118,4 @@ func (d *Dispatcher) dropUnused() {
 		}
 	}
 	d.pools = slices.DeleteFunc(d.pools, unused)
-}
-
-// A Backlog describes the steps that wait for slots, in the pool where a user has most builds waiting.
-type Backlog struct {
-	Builds   int           // of that user, with steps in line
-	Standing time.Duration // since the line was last empty
-	Drain    time.Duration // an estimate of how long all of it will take
-}
-
-// Backlog returns the pressure that a user adds to.
-func (d *Dispatcher) Backlog(user string) Backlog {
-	var worst Backlog
-	for _, p := range d.pools {
-		if builds := p.queue.BuildsWaiting(user); p.queued > 0 && builds > worst.Builds {
-			worst = Backlog{builds, d.now - p.queuedSince, d.meanRun * time.Duration(p.queued) / time.Duration(max(p.slots, 1))}
-		}
-	}
-	return worst
 }

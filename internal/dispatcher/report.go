@@ -28,6 +28,9 @@ func (d *Dispatcher) report(b *builder, report *wire.Report) {
 		return
 	}
 	a.occupy(0)
+	if b.pool != nil {
+		b.pool.line.noteEnded(d.now)
+	}
 	if a.task != nil {
 		a.task.endRun(b, cmp.Or(report.GetSuccess().GetTiming(), report.GetTiming()))
 	}

@@ -173,7 +173,7 @@ func (d *Dispatcher) setState(t *task, state taskState) {
 	d.countWaiting(t, state)
 	if change := count(state == queued) - count(t.state == queued); change != 0 {
 		if t.pool.queued == 0 {
-			t.pool.queuedSince = d.now
+			t.pool.line = line{since: d.now}
 		}
 		t.pool.queued += change
 	}

@@ -133,6 +133,11 @@ func (l *Leader) adopt(e *Evaluator, holding []share.Handle) {
 	}
 }
 
+// Evaluates reports whether a scheduler is ready for builds.
+func (l *Leader) Evaluates(name string) bool {
+	return slices.ContainsFunc(l.evaluators, func(e *Evaluator) bool { return e.name == name && e.serves() })
+}
+
 func (e *Evaluator) serves() bool { return e.connection != nil && e.greeted }
 
 // isBlind reports whether another evaluator reaches more cache nodes.

@@ -49,13 +49,14 @@ type Host interface {
 
 // Config describes a term.
 type Config struct {
-	Name      string // of this scheduler
-	Term      uint64
-	Ledger    *state.State
-	Caches    *CacheWatch
-	LeaseKey  []byte
-	Retention time.Duration
-	MaxBuilds int
+	Name       string // of this scheduler
+	Term       uint64
+	Ledger     *state.State
+	Caches     *CacheWatch
+	LeaseKey   []byte
+	Retention  time.Duration
+	MaxBuilds  int
+	StepsBytes int64 // the memory for steps that wait
 }
 
 // A Leader belongs to one loop, which calls Flush after each batch of other calls.
@@ -80,7 +81,7 @@ type Leader struct {
 	builders   map[dispatcher.Connection]BuilderStream
 
 	gate        *admission.Gate
-	overload    overload
+	lines       []float64              // see noteLine
 	unsettled   []*submission          // they wait for the builders' images
 	submissions map[uint64]*submission // by proposal
 	badNews     []*badNews
@@ -117,7 +118,7 @@ func (l *Leader) Tick() {
 	l.Dispatcher.Tick(TickInterval)
 	l.timekeeper.tick()
 	l.checkEvaluators()
-	l.overload.tick(l.evaluators)
+	l.noteLine()
 	l.hurryBadNews()
 }
 

@@ -1,7 +1,6 @@
 package leader
 
 import (
-	"slices"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/leader/admission"
@@ -84,34 +83,5 @@ func (l *Leader) settle(outcome state.Outcome) {
 		s.reply(verdict)
 	} else {
 		l.host.Confirm(Witnessed, func() { s.reply(verdict) })
-	}
-}
-
-func (l *Leader) pressure(user string) admission.Pressure {
-	backlog := l.Dispatcher.Backlog(user)
-	pressure := admission.Pressure{
-		CacheFull: l.config.Caches.Full(), Ledger: l.host.Backlog(), Evaluation: l.overload.standing,
-		WaitingBuilds: backlog.Builds, Standing: backlog.Standing, Drain: backlog.Drain,
-	}
-	first := true
-	for _, e := range l.evaluators {
-		if e.serves() && e.trouble == 0 && (first || e.load.Memory < pressure.Memory) {
-			pressure.Memory, first = e.load.Memory, false
-		}
-	}
-	return pressure
-}
-
-// overload measures for how long builds have stood in line at every evaluator.
-type overload struct{ standing time.Duration }
-
-func (o *overload) tick(evaluators []*Evaluator) {
-	const longLine = 4 // builds for each processor
-	if slices.ContainsFunc(evaluators, func(e *Evaluator) bool {
-		return e.serves() && e.trouble == 0 && e.load.Busy < longLine*e.load.Processors
-	}) {
-		o.standing = 0
-	} else {
-		o.standing += TickInterval
 	}
 }

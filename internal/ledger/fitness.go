@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quarrylabs/quarry/internal/cluster"
 	"github.com/quarrylabs/quarry/internal/ledger/replica"
 	"github.com/quarrylabs/quarry/internal/ledger/succession"
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -45,7 +44,7 @@ func (l *Ledger) view() succession.View {
 	view := succession.View{Caches: len(l.roster.Members().Caches)}
 	voters, roundTrips := 0, []time.Duration(nil)
 	for _, peer := range l.transport.Peers() {
-		if peer.State == cluster.Joining {
+		if !peer.State.Votes() {
 			continue
 		}
 		if voters++; peer.Up || peer.Name == l.name {

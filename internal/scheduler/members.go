@@ -26,6 +26,10 @@ func (t *term) changeScheduler(ctx context.Context, members cluster.Members, req
 	name := request.GetName()
 	known := members.Find(trust.RoleScheduler, name)
 	response := &wire.ChangeResponse{Role: string(trust.RoleScheduler)}
+	state := cluster.Joining
+	if request.GetNoVote() {
+		state = cluster.NonVoting
+	}
 	switch action := request.GetAction(); {
 	case members.Find(trust.RoleCache, name) != nil || t.ledger.State().Builder(name) != nil:
 		return nil, refusef("%s is a cache node or a builder", name)
@@ -35,15 +39,17 @@ func (t *term) changeScheduler(ctx context.Context, members cluster.Members, req
 		return response, t.editMembers(ctx, func(m *cluster.Members) { m.Remove(name) })
 	case action == wire.ChangeRequest_ACTION_ADD_SCHEDULER && known != nil && known.Address != request.GetAddress():
 		return nil, refusef("%s is in the cluster already, at %s", name, known.Address)
+	case action == wire.ChangeRequest_ACTION_ADD_SCHEDULER && known != nil && (known.State == cluster.NonVoting) != request.GetNoVote():
+		return nil, refusef("%s is in the cluster already, and whether it votes cannot change: add another, and remove this one", name)
 	case action == wire.ChangeRequest_ACTION_ADD_SCHEDULER:
 		return response, t.editMembers(ctx, func(m *cluster.Members) {
 			if m.Find(trust.RoleScheduler, name) == nil {
-				m.Schedulers = append(m.Schedulers, cluster.Member{Name: name, Address: request.GetAddress(), State: cluster.Joining})
+				m.Schedulers = append(m.Schedulers, cluster.Member{Name: name, Address: request.GetAddress(), State: state})
 			}
 		})
 	case known == nil:
 		return nil, refusef("%s is not among the schedulers", name)
-	case known.State != cluster.Joining:
+	case known.State.Votes() || known.State == cluster.NonVoting && t.evaluates(ctx, name):
 		return response, t.editMembers(ctx, func(*cluster.Members) {}) // waits for the promotion to settle
 	case slices.ContainsFunc(t.ledger.Peers(), func(p ledger.PeerStatus) bool { return p.Name == name && p.Up }):
 		response.WaitingFor = name + " to catch up"
@@ -51,6 +57,11 @@ func (t *term) changeScheduler(ctx context.Context, members cluster.Members, req
 		response.WaitingFor = name + " to be started at " + known.Address
 	}
 	return response, nil
+}
+
+func (t *term) evaluates(ctx context.Context, name string) bool {
+	evaluates, _ := ask(ctx, t, func() bool { return t.leader.Evaluates(name) }) // the caller asks again
+	return evaluates
 }
 
 func (t *term) editMembers(ctx context.Context, edit func(*cluster.Members)) error {

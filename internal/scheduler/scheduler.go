@@ -65,6 +65,7 @@ type scheduler struct {
 	caches  *leader.CacheWatch
 	share   *share.Share
 	applied signal // the ledger has applied facts
+	heap    int64
 	queries *semaphore.Weighted
 	// processors keeps evaluation from crowding out Raft and the builders' streams.
 	processors *semaphore.Weighted
@@ -103,7 +104,7 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 	}
 	heap, processors := limitHeap(config.MemoryBytes), max(runtime.GOMAXPROCS(0)*3/4, 1)
 	s = &scheduler{
-		config: config, roster: roster, store: store, applied: newSignal(), cachePaths: map[string]*rpc.Path{},
+		config: config, roster: roster, store: store, applied: newSignal(), heap: heap, cachePaths: map[string]*rpc.Path{},
 		changed: make(chan struct{}), finished: newMailbox[*wire.Build](),
 		caches:     leader.NewCacheWatch(roster.Members, func() { s.share.Library().DoubtCache() }),
 		builders:   builderCalls{open: map[string]calls{}},

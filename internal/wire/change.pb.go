@@ -127,7 +127,9 @@ type ChangeRequest struct {
 	Name    string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	Address string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"` // of a new cache node or scheduler
 	// Go on though builds may fail: see `quarry cluster drain --help`.
-	Force         bool `protobuf:"varint,4,opt,name=force,proto3" json:"force,omitempty"`
+	Force bool `protobuf:"varint,4,opt,name=force,proto3" json:"force,omitempty"`
+	// The new scheduler is only to evaluate builds.
+	NoVote        bool `protobuf:"varint,5,opt,name=no_vote,json=noVote,proto3" json:"no_vote,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -190,6 +192,13 @@ func (x *ChangeRequest) GetForce() bool {
 	return false
 }
 
+func (x *ChangeRequest) GetNoVote() bool {
+	if x != nil {
+		return x.NoVote
+	}
+	return false
+}
+
 type ChangeResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	WaitingFor    string                 `protobuf:"bytes,1,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"` // empty: the change is complete and durable
@@ -247,12 +256,13 @@ var File_change_proto protoreflect.FileDescriptor
 const file_change_proto_rawDesc = "" +
 	"\n" +
 	"\fchange.proto\x12\tquarry.v1\x1a\rmembers.proto\"\x10\n" +
-	"\x0eMembersRequest\"\xcc\x02\n" +
+	"\x0eMembersRequest\"\xe5\x02\n" +
 	"\rChangeRequest\x127\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x1f.quarry.v1.ChangeRequest.ActionR\x06action\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x14\n" +
-	"\x05force\x18\x04 \x01(\bR\x05force\"\xbd\x01\n" +
+	"\x05force\x18\x04 \x01(\bR\x05force\x12\x17\n" +
+	"\ano_vote\x18\x05 \x01(\bR\x06noVote\"\xbd\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fACTION_DRAIN\x10\x01\x12\x12\n" +

@@ -301,6 +301,7 @@ type EvaluatorLoad struct {
 	Stalled       int32                  `protobuf:"varint,4,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	Memory        float64                `protobuf:"fixed64,5,opt,name=memory,proto3" json:"memory,omitempty"`
 	DeadCaches    int32                  `protobuf:"varint,6,opt,name=dead_caches,json=deadCaches,proto3" json:"dead_caches,omitempty"`
+	Queued        int32                  `protobuf:"varint,7,opt,name=queued,proto3" json:"queued,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -373,6 +374,13 @@ func (x *EvaluatorLoad) GetMemory() float64 {
 func (x *EvaluatorLoad) GetDeadCaches() int32 {
 	if x != nil {
 		return x.DeadCaches
+	}
+	return 0
+}
+
+func (x *EvaluatorLoad) GetQueued() int32 {
+	if x != nil {
+		return x.Queued
 	}
 	return 0
 }
@@ -758,7 +766,7 @@ const file_evaluation_proto_rawDesc = "" +
 	"\breceipts\x18\x04 \x03(\v2\x12.quarry.v1.ReceiptR\breceipts\x12!\n" +
 	"\fforget_tasks\x18\x05 \x01(\bR\vforgetTasks\x12%\n" +
 	"\x05tasks\x18\x06 \x03(\v2\x0f.quarry.v1.TaskR\x05tasks\x125\n" +
-	"\aupdates\x18\a \x03(\v2\x1b.quarry.v1.EvaluationUpdateR\aupdates\"\xb0\x01\n" +
+	"\aupdates\x18\a \x03(\v2\x1b.quarry.v1.EvaluationUpdateR\aupdates\"\xc8\x01\n" +
 	"\rEvaluatorLoad\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\x04R\aapplied\x12\x1e\n" +
 	"\n" +
@@ -768,7 +776,8 @@ const file_evaluation_proto_rawDesc = "" +
 	"\astalled\x18\x04 \x01(\x05R\astalled\x12\x16\n" +
 	"\x06memory\x18\x05 \x01(\x01R\x06memory\x12\x1f\n" +
 	"\vdead_caches\x18\x06 \x01(\x05R\n" +
-	"deadCaches\"\xf4\x01\n" +
+	"deadCaches\x12\x16\n" +
+	"\x06queued\x18\a \x01(\x05R\x06queued\"\xf4\x01\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x18\n" +

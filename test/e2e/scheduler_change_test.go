@@ -1,6 +1,7 @@
 package e2e_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -196,4 +197,35 @@ func TestUpResumesInTheMiddleOfARemoval(t *testing.T) {
 	equal(t, "schedulers in nodes.json", len(cluster.Role("scheduler")), 2)
 	equal(t, "members", schedulersOf(t, w), "1:active 2:active")
 	w.Build(w.WriteRecipe("build.json", only(shell(random, nil))))
+}
+
+func TestSchedulerWithoutAVoteEvaluatesBuilds(t *testing.T) {
+	cluster, w := onOwn(t, "--schedulers=1", "--builders=1", "--slots=8")
+	adding := w.Start("cluster", "add-scheduler", "--dir", cluster.Dir, "--no-vote", "scheduler-2")
+	helper := newScheduler(t, cluster, adding, "scheduler-2")
+	helper.Restart(t)
+	adding.Wait().Expect(t, 0, "1 voting scheduler")
+	equal(t, "members", schedulersOf(t, w), "1:active 2:non-voting")
+	w.Quarry("cluster", "add-scheduler", "--dir", cluster.Dir, helper.Name).Expect(t, 2, "whether it votes cannot change")
+	cluster.AwaitSynced(t)
+
+	// The leader keeps only the first builds for itself. The others move when their evaluator is paused.
+	var builds []*harness.Process
+	var gates []*harness.Gate
+	for i := range 6 {
+		gate := harness.NewGate(t)
+		builds = append(builds, w.Start("build", w.WriteRecipe(fmt.Sprint(i, ".json"), only(shell(gate.Then("touch out"), nil)))))
+		gate.AwaitArrival()
+		gates = append(gates, gate)
+	}
+	helper.Signal(t, syscall.SIGSTOP)
+	for i, gate := range gates {
+		gate.Open()
+		builds[i].Wait().Expect(t, 0)
+	}
+	helper.Signal(t, syscall.SIGCONT)
+	equal(t, "executions", w.Status().Executions, 6)
+	if log, _ := os.ReadFile(cluster.Role("scheduler")[0].Log); !strings.Contains(string(log), "moving builds to other schedulers") {
+		t.Errorf("the second scheduler had no builds:\n%s", log)
+	}
 }

@@ -50,7 +50,7 @@ func startTerm(l *schedulerLife, number uint64) *term {
 	t := &term{schedulerLife: l, number: number, employed: map[string]bool{}}
 	t.leader = leader.New(leader.Config{
 		Name: l.Name, Term: number, Ledger: l.replica.State(), Caches: l.caches,
-		LeaseKey: []byte("key"), Retention: l.cluster.shape.retention, MaxBuilds: l.cluster.shape.maxBuilds,
+		LeaseKey: []byte("key"), Retention: l.cluster.shape.retention, MaxBuilds: l.cluster.shape.maxBuilds, StepsBytes: 1 << 30,
 	}, t)
 	t.post(func() {
 		t.leader.Resume()

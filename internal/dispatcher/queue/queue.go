@@ -84,6 +84,16 @@ func (q *Queue[S, B]) Empty() bool { return len(q.users) == 0 }
 // Users returns those with an open share, in no order.
 func (q *Queue[S, B]) Users() iter.Seq[*User[S, B]] { return maps.Values(q.users) }
 
+// Unserved returns how many users have steps in line and hold no slot. A newcomer waits for all of them.
+func (q *Queue[S, B]) Unserved() (users int) {
+	for _, u := range q.waiting {
+		if u.held == 0 {
+			users++
+		}
+	}
+	return users
+}
+
 // BuildsWaiting returns how many of a user's builds have steps in line.
 func (q *Queue[S, B]) BuildsWaiting(user string) int {
 	if u := q.users[user]; u != nil {

@@ -1,8 +1,8 @@
 // Package admission decides whether a new build is accepted now, or refused
 // with a time after which to try again. It has no I/O, clock or goroutine.
 //
-// Whoever has many builds unfinished is refused first: under a backlog, nobody
-// else is, since fair shares already let their steps go ahead.
+// It goes by what is measured, and a user who floods is refused first. Many builds that
+// only wait are no overload: they cost little, and fair shares let a newcomer's steps go ahead.
 package admission
 
 import (
@@ -12,11 +12,18 @@ import (
 
 const (
 	// MaxUnfinished bounds the builds in flight, whatever else is true.
-	MaxUnfinished = 10_000
-	// HeavyBuilds is the number of builds from which a user counts as flooding.
+	MaxUnfinished = 20_000
+	// A user floods who has at least HeavyBuilds builds, and a tenth of all.
 	HeavyBuilds = 8
-	// heavyShare is the part of a hard limit that flooding users may fill.
+	heavyPart   = 10
+	// heavyShare is the part of any limit that a flooding user may fill.
 	heavyShare = 0.75
+
+	// maxEvaluationLine is in builds for each processor.
+	maxEvaluationLine = 16
+	maxLedgerWait     = time.Second
+	// maxTurn is the longest wait for a first slot. From half of it, only users with nothing in line get in.
+	maxTurn = 8 * time.Second
 
 	// A line is a backlog once it has stood this long, and would take this long to drain.
 	standingBacklog = 15 * time.Second
@@ -28,13 +35,14 @@ const (
 
 // Pressure is what is measured at the moment of a submission.
 type Pressure struct {
-	Memory     float64 // the part of the evaluators' budget that is in use
-	CacheFull  bool
-	Ledger     time.Duration // for which its oldest proposal has waited
-	Evaluation time.Duration // for which every evaluator has had a line of builds
+	CacheFull      bool
+	Memory         float64       // the part of the schedulers' budget that cannot be freed
+	EvaluationLine float64       // builds that have lately waited for each processor, where they were fewest
+	LedgerWait     time.Duration // of its oldest proposal
 	// The user's builds that have steps waiting for a slot, and the line that they are in.
 	WaitingBuilds   int
 	Standing, Drain time.Duration
+	Turn            time.Duration // until a newcomer gets a slot
 }
 
 // A Refusal says why, and for how long.
@@ -88,7 +96,10 @@ func (g *Gate) Finished(now time.Time) {
 // Check returns nil if the user's build may enter.
 func (g *Gate) Check(user string, pressure Pressure, now time.Time) *Refusal {
 	own := g.unfinished[user]
-	full := max(pressure.Memory, float64(g.total)/MaxUnfinished)
+	floods, limit := own >= HeavyBuilds && own*heavyPart >= g.total, 1.0
+	if floods {
+		limit = heavyShare
+	}
 	switch {
 	case pressure.CacheFull:
 		return refuse("the cache is full", longestWait/2)
@@ -99,9 +110,15 @@ func (g *Gate) Check(user string, pressure Pressure, now time.Time) *Refusal {
 		}
 		g.turnedAway[user] = now.Add(2*refusal.RetryAfter + shortestWait)
 		return refusal
-	case full >= 1, full >= heavyShare && own >= HeavyBuilds:
-		return refuse("the scheduler has no room for more builds", g.gap*time.Duration(1+own))
-	case pressure.WaitingBuilds >= HeavyBuilds && pressure.Standing >= standingBacklog && pressure.Drain >= drainingBacklog:
+	case max(pressure.Memory, float64(g.total)/MaxUnfinished) >= limit:
+		return refuse("the schedulers have no room for more builds", g.gap*time.Duration(1+own))
+	case pressure.EvaluationLine/maxEvaluationLine >= limit:
+		return refuse("the schedulers get builds faster than they can evaluate them", g.gap*time.Duration(1+own))
+	case float64(pressure.LedgerWait)/float64(maxLedgerWait) >= limit:
+		return refuse("the schedulers are behind in recording results", pressure.LedgerWait)
+	case pressure.Turn >= maxTurn, pressure.Turn >= maxTurn/2 && pressure.WaitingBuilds > 0:
+		return refuse("too many users are waiting for builders", pressure.Turn/2)
+	case floods && pressure.WaitingBuilds >= HeavyBuilds && pressure.Standing >= standingBacklog && pressure.Drain >= drainingBacklog:
 		return refuse(fmt.Sprintf("%d of your builds are waiting for builders", pressure.WaitingBuilds), pressure.Drain-drainingBacklog)
 	}
 	if own < 2 {

@@ -1,6 +1,7 @@
 package admission_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -57,6 +58,13 @@ func TestFloodIsRefusedFirst(t *testing.T) {
 		{"flood", admission.Pressure{Memory: 0.8}, true},
 		{"light", admission.Pressure{Memory: 0.8}, false},
 		{"light", admission.Pressure{Memory: 1}, true},
+		{"flood", admission.Pressure{EvaluationLine: 13}, true},
+		{"light", admission.Pressure{EvaluationLine: 13}, false},
+		{"light", admission.Pressure{EvaluationLine: 16}, true},
+		{"light", admission.Pressure{LedgerWait: 2 * time.Second}, true},
+		{"light", admission.Pressure{Turn: 5 * time.Second}, false},
+		{"light", admission.Pressure{Turn: 5 * time.Second, WaitingBuilds: 1}, true},
+		{"light", admission.Pressure{Turn: 24 * time.Second}, true},
 		{"light", admission.Pressure{CacheFull: true}, true},
 		{"flood", admission.Pressure{WaitingBuilds: 100, Standing: time.Second, Drain: time.Hour}, false},
 		{"flood", admission.Pressure{WaitingBuilds: 100, Standing: time.Minute, Drain: time.Hour}, true},
@@ -65,5 +73,15 @@ func TestFloodIsRefusedFirst(t *testing.T) {
 		if refusal := gate.Check(test.user, test.pressure, start); (refusal != nil) != test.refused {
 			t.Errorf("%s under %+v: got %v", test.user, test.pressure, refusal)
 		}
+	}
+}
+
+func TestManyWaitingBuildsAreNoOverload(t *testing.T) {
+	gate := admission.NewGate(0)
+	for i := range 10_000 {
+		gate.Enter(fmt.Sprint("user", i%50))
+	}
+	if refusal := gate.Check("user0", admission.Pressure{Memory: 0.8, WaitingBuilds: 200, Standing: time.Hour, Drain: time.Hour}, start); refusal != nil {
+		t.Fatal(refusal)
 	}
 }

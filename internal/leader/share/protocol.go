@@ -45,6 +45,7 @@ type Load struct {
 	Applied    uint64 // the last fact in its copy of the ledger
 	Processors int
 	Busy       int     // builds that wait for no builder
+	Queued     int     // those of them that wait for a processor
 	Stalled    int     // see Status
 	Memory     float64 // the part of its budget that it could not free
 	DeadCaches int     // cache nodes that do not answer it

@@ -165,9 +165,10 @@ func (s *Share) Tick(deadCaches int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.catchUp()
-	s.load.DeadCaches, s.load.Stalled = deadCaches, 0
+	s.load.DeadCaches, s.load.Stalled, s.load.Queued = deadCaches, 0, 0
 	for _, b := range s.sorted() {
 		s.load.Stalled += count(b.sample())
+		s.load.Queued += count(b.activity() == AwaitingProcessor)
 		if b.evicted && b.answered && s.memory.used < s.config.BuildsBytes/2 {
 			s.revive(b)
 		}

@@ -78,7 +78,7 @@ func (e *Encoder) Encode(report *Report) *wire.EvaluatorReport {
 		Serial: report.Serial, Holding: report.Holding, Receipts: wire.FromReceipts(report.Receipts),
 		Load: &wire.EvaluatorLoad{
 			Applied: load.Applied, Processors: int32(load.Processors), Busy: int32(load.Busy), Stalled: int32(load.Stalled),
-			Memory: load.Memory, DeadCaches: int32(load.DeadCaches),
+			Queued: int32(load.Queued), Memory: load.Memory, DeadCaches: int32(load.DeadCaches),
 		},
 	}
 	if message.ForgetTasks = e.places == nil || e.bytes > listBytes; message.GetForgetTasks() {
@@ -116,7 +116,7 @@ func (d *Decoder) Decode(message *wire.EvaluatorReport) (*Report, error) {
 	load := message.GetLoad()
 	report := &Report{Serial: message.GetSerial(), Holding: message.GetHolding(), Load: Load{
 		Applied: load.GetApplied(), Processors: int(load.GetProcessors()), Busy: int(load.GetBusy()), Stalled: int(load.GetStalled()),
-		Memory: load.GetMemory(), DeadCaches: int(load.GetDeadCaches()),
+		Queued: int(load.GetQueued()), Memory: load.GetMemory(), DeadCaches: int(load.GetDeadCaches()),
 	}}
 	for _, receipt := range message.GetReceipts() {
 		report.Receipts = append(report.Receipts, content.Receipt{Node: receipt.GetNode(), Incarnation: receipt.GetIncarnation()})

@@ -104,7 +104,7 @@ func (r *Replica) arrangePeers() {
 		if p == nil {
 			p = &peer{id: member.ID, name: member.Name, heard: never}
 		}
-		p.votes, p.owed = member.State != cluster.Joining, true
+		p.votes, p.owed = member.State.Votes(), true
 		peers = append(peers, p)
 	}
 	for _, p := range r.peers {
@@ -116,7 +116,7 @@ func (r *Replica) arrangePeers() {
 }
 
 // votes reports whether this node is a voter.
-func (r *Replica) votes() bool { return r.self() != nil && r.self().State != cluster.Joining }
+func (r *Replica) votes() bool { return r.self() != nil && r.self().State.Votes() }
 
 // mostVoters reports whether this node and the peers that pass a test are a majority of a list's voters.
 func (r *Replica) mostVoters(members cluster.Members, test func(*peer) bool) bool {
@@ -132,7 +132,7 @@ func (r *Replica) mostVoters(members cluster.Members, test func(*peer) bool) boo
 func confState(members cluster.Members) *raftpb.ConfState {
 	state := new(raftpb.ConfState)
 	for _, member := range members.Schedulers {
-		if member.State == cluster.Joining {
+		if !member.State.Votes() {
 			state.Learners = append(state.Learners, member.ID)
 		} else {
 			state.Voters = append(state.Voters, member.ID)

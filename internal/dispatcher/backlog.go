@@ -1,0 +1,68 @@
+package dispatcher
+
+import "time"
+
+// paceSeconds is how far back a line's pace is measured.
+const paceSeconds = 10
+
+// A line is a time in which a pool always has steps waiting.
+type line struct {
+	since  time.Duration
+	second int // the latest of ended, counted from since
+	ended  [paceSeconds]int
+}
+
+func (l *line) advance(now time.Duration) {
+	second := int((now - l.since) / time.Second)
+	for l.second = max(l.second, second-paceSeconds); l.second < second; {
+		l.second++
+		l.ended[l.second%paceSeconds] = 0
+	}
+}
+
+func (l *line) noteEnded(now time.Duration) {
+	l.advance(now)
+	l.ended[l.second%paceSeconds]++
+}
+
+// timeFor returns how long so many slots take to come free, or 0 if too few have lately to tell.
+func (p *pool) timeFor(slots int, now time.Duration) time.Duration {
+	p.line.advance(now)
+	ended := 0
+	for _, count := range p.line.ended {
+		ended += count
+	}
+	if ended <= p.slots/4 {
+		return 0
+	}
+	return min(now-p.line.since, paceSeconds*time.Second) * time.Duration(slots) / time.Duration(ended)
+}
+
+// A Backlog describes the steps that wait for slots. Its estimates are 0 while next to no step ends.
+type Backlog struct {
+	Steps int           // in all pools
+	Turn  time.Duration // until a newcomer gets a slot, in the largest pool
+
+	// Of the pool in which a user has most builds waiting:
+	Builds   int           // of that user, with steps in line
+	Standing time.Duration // since the line was last empty
+	Drain    time.Duration // how long all of it will take
+}
+
+// Backlog returns the pressure that a user adds to.
+func (d *Dispatcher) Backlog(user string) Backlog {
+	backlog := Backlog{Steps: d.waiting}
+	var largest *pool
+	for _, p := range d.pools {
+		if largest == nil || p.slots > largest.slots {
+			largest = p
+		}
+		if builds := p.queue.BuildsWaiting(user); p.queued > 0 && builds > backlog.Builds {
+			backlog.Builds, backlog.Standing, backlog.Drain = builds, d.now-p.line.since, p.timeFor(p.queued, d.now)
+		}
+	}
+	if largest != nil && largest.queued > 0 {
+		backlog.Turn = largest.timeFor(largest.queue.Unserved(), d.now)
+	}
+	return backlog
+}

@@ -1,0 +1,45 @@
+package leader
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/leader/admission"
+)
+
+const (
+	// bytesPerStep is about what the leader holds for each step that waits.
+	bytesPerStep = 1 << 10
+	// lineTicks is for how long a line must stand, so that a burst is not taken for overload.
+	lineTicks = int(2 * time.Second / TickInterval)
+)
+
+func (l *Leader) pressure(user string) admission.Pressure {
+	backlog := l.Dispatcher.Backlog(user)
+	pressure := admission.Pressure{
+		CacheFull: l.config.Caches.Full(), LedgerWait: l.host.Backlog(),
+		Memory:        max(l.least(func(e *Evaluator) float64 { return e.load.Memory }), float64(backlog.Steps)*bytesPerStep/float64(l.config.StepsBytes)),
+		WaitingBuilds: backlog.Builds, Standing: backlog.Standing, Drain: backlog.Drain, Turn: backlog.Turn,
+	}
+	if len(l.lines) == lineTicks {
+		pressure.EvaluationLine = slices.Min(l.lines)
+	}
+	return pressure
+}
+
+// noteLine keeps, for each of the last ticks, the shortest line for any evaluator's processors.
+func (l *Leader) noteLine() {
+	l.lines = append(l.lines, l.least(func(e *Evaluator) float64 { return float64(e.load.Queued) / float64(max(e.load.Processors, 1)) }))
+	l.lines = l.lines[max(len(l.lines)-lineTicks, 0):]
+}
+
+// least measures the evaluator that is best off, since that one would get the next build.
+func (l *Leader) least(measure func(*Evaluator) float64) (least float64) {
+	first := true
+	for _, e := range l.evaluators {
+		if e.serves() && e.trouble == 0 && (first || measure(e) < least) {
+			least, first = measure(e), false
+		}
+	}
+	return least
+}
