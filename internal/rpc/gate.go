@@ -113,7 +113,7 @@ func visitorOf(ctx context.Context) (v *visitor) {
 }
 
 // check returns, as a status, why the visitor may not call, whatever its role.
-func (v *visitor) check(ctx context.Context, method string) error {
+func (v *visitor) check(ctx context.Context) error {
 	v.firstCall.Do(func() { v.version = statedVersion(ctx) })
 	var expiry error
 	if v.expired {

@@ -44,7 +44,7 @@ func TestDisputedExpiryNeedsProof(t *testing.T) {
 		_, certificate := issue(trust.RoleUser, time.Hour+test.expiredFor)
 		v := &visitor{gate: newGate(node), grant: trust.GrantOf(certificate), expired: true}
 		v.State.PeerCertificates = []*x509.Certificate{certificate}
-		if err := v.check(metadata.NewIncomingContext(t.Context(), metadata.Pairs("user-agent", test.agent)), "/any"); status.Code(err) != test.want {
+		if err := v.check(metadata.NewIncomingContext(t.Context(), metadata.Pairs("user-agent", test.agent))); status.Code(err) != test.want {
 			t.Errorf("%+v: got %v", test, err)
 		}
 	}

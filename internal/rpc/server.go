@@ -76,7 +76,7 @@ func CallerCertificate(ctx context.Context) *x509.Certificate {
 type grants map[string][]trust.Role
 
 func (g grants) authorize(ctx context.Context, method string) error {
-	if err := visitorOf(ctx).check(ctx, method); err != nil {
+	if err := visitorOf(ctx).check(ctx); err != nil {
 		return err
 	}
 	method = strings.TrimPrefix(method, "/")
