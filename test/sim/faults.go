@@ -101,8 +101,9 @@ func (c *cluster) minority() int { return (c.shape.schedulers - 1) / 2 }
 func (n *nemesis) takeSchedulerDisk(victim *scheduler) {
 	// Beyond the bounds the witnesses are wiped, and it is they that make up for a scheduler's disk.
 	if !n.beyond && (victim.lost || len(n.lostSchedulers()) < n.minority()) {
-		n.checker.schedulerDiskLost = true
-		victim.loseDisk(n.Chance(2))
+		empty := n.Chance(2)
+		n.checker.schedulerDiskLost = n.checker.schedulerDiskLost || !empty // an empty one costs not even what no user was told
+		victim.loseDisk(empty)
 		n.soon(victim.start)
 	}
 }

@@ -67,13 +67,38 @@ func (n *node) losePower() {
 
 func (n *node) backUp() { n.backup = syncedPart(n.fs) }
 
+// A loss is what becomes of a disk.
+type loss string
+
+const (
+	emptied          loss = "emptied"
+	copied           loss = "replaced by a copy of its backup"
+	overwritten      loss = "overwritten with its backup while the machine stays up"
+	rolledBackUnseen loss = "rolled back unseen"
+)
+
 // loseDisk stops the node, and gives it an empty disk or its backup.
 func (n *node) loseDisk(empty bool) {
-	n.Notef("%s loses its disk (empty: %t)", n.Name, empty)
-	if n.lost = true; empty {
-		n.swapDisk(vfs.NewCrashableMem())
+	if empty {
+		n.lose(emptied)
 	} else {
-		n.swapDisk(syncedPart(n.backup))
+		n.lose(rolledBackUnseen)
+	}
+}
+
+func (n *node) lose(how loss) {
+	n.Notef("the disk of %s is %s", n.Name, how)
+	machine, fs := *n.machine, syncedPart(n.backup)
+	if n.lost = true; how == emptied {
+		fs = vfs.NewCrashableMem()
+	}
+	n.swapDisk(fs)
+	switch how {
+	case copied:
+		n.machine.CopyFiles()
+	case overwritten:
+		*n.machine = machine
+	default:
 	}
 }
 

@@ -489,6 +489,22 @@ inline sort() {
 	}
 }
 
+/* For the replay of a trail. Names may change from one line to the next. */
+inline describe() {
+#ifdef SHOW
+	for (k : 0 .. N - 1) {
+		printf("%c t%d e%d r%d %c%c%c | ", (s[k].role == LEADER -> 'L' : (s[k].role == CANDIDATE -> 'C' : 'F')), s[k].term, s[k].last,
+			s[k].revision, (s[k].joined -> ' ' : '-'), (s[k].doubted -> '?' : ' '), (s[k].old -> 'o' : ' '))
+	}
+	for (k : 0 .. W - 1) {
+		printf("W t%d e%d r%d %c%c%c | ", w[k].term, w[k].last, w[k].revision,
+			(w[k].refilled -> ' ' : '-'), (w[k].doubted -> '?' : ' '), (w[k].old -> 'o' : ' '))
+	}
+	printf("confirmed e%d\n", confirmed);
+#endif
+	skip
+}
+
 init {
 	d_step {
 		entries = 2; entryTerm[1] = 1; ancestors[0] = 1; ancestors[1] = 3; confirmed = 1; top = 1;
@@ -534,7 +550,7 @@ end:	do
 		:: fault()
 		:: i == 0 && cacheLosses < CACHE_LOSSES -> pick(j, W); witnessFault()
 		fi;
-		d_step { sort(); i = 0; j = 0; k = 0; t = 0; e = 0; mask = 0; set = 0 }
+		d_step { sort(); describe(); i = 0; j = 0; k = 0; t = 0; e = 0; mask = 0; set = 0 }
 	}
 	od
 }

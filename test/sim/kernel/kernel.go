@@ -18,6 +18,8 @@ type Kernel struct {
 	Transcript io.Writer
 	// Unruly makes the network lose, repeat and delay messages, and break streams.
 	Unruly bool
+	// OnMachine, if not nil, is told of each new machine.
+	OnMachine func(*Machine)
 
 	now      time.Duration
 	serial   uint64

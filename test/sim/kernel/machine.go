@@ -36,6 +36,9 @@ func (k *Kernel) NewMachine(name string) *Machine {
 	m := &Machine{Kernel: k, Name: name, Pace: 1, unreachable: map[*Machine]bool{}}
 	m.Process = &Process{Machine: m, dead: true}
 	k.machines = append(k.machines, m)
+	if k.OnMachine != nil {
+		k.OnMachine(m)
+	}
 	return m
 }
 

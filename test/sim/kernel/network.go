@@ -13,6 +13,17 @@ func (m *Machine) Isolate() {
 	}
 }
 
+// CutWhere cuts every link that passes a test.
+func (k *Kernel) CutWhere(severed func(from, to *Machine) bool) {
+	for _, from := range k.machines {
+		for _, to := range k.machines {
+			if severed(from, to) {
+				from.Cut(to)
+			}
+		}
+	}
+}
+
 // Rejoin mends every link of one machine.
 func (m *Machine) Rejoin() {
 	clear(m.unreachable)

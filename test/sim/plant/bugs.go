@@ -11,6 +11,7 @@ type bug struct {
 const (
 	storms           = "TestStorms"
 	collectingStorms = "TestCollectingStorms"
+	movingPartitions = "TestStormsOfMovingPartitions"
 )
 
 // Files under test/sim stand in for code that the simulator does not run.
@@ -71,6 +72,36 @@ var bugs = []bug{
 		"a vote from a wiped disk", "internal/ledger/rejoin/rejoin.go",
 		"return &Gate{highWater: highWater,", "return &Gate{joined: true, trusting: true, overruled: 1 << 62,",
 		storms,
+	},
+	{
+		"an old disk: a timeout ends the wait of an empty scheduler", "internal/ledger/rejoin/rejoin.go",
+		"func (g *Gate) Decide(v View) {",
+		`func (g *Gate) Decide(v View) {
+			if !g.joined && v.Now-g.poll.began > 30*time.Second && v.most(true, Peer.inTouch) {
+				g.trusting = true
+				g.join(g.nextEpoch(v.Term), raftlog.Position{})
+			}`,
+		movingPartitions,
+	},
+	{
+		"an old disk: a copy goes unnoticed", "internal/ledger/provenance/provenance.go",
+		"r.held.Doubt = Copied", "r.saved = false",
+		movingPartitions,
+	},
+	{
+		"an old disk: a rollback in place goes unnoticed", "internal/ledger/provenance/provenance.go",
+		"found = RolledBack", "found = None",
+		movingPartitions,
+	},
+	{
+		"an old disk: a leader that is cut off refills and admits", "internal/ledger/commit/ticket.go",
+		"if applied < t.Index {", "if false {",
+		movingPartitions,
+	},
+	{
+		"an old disk: any majority of the witnesses is believed", "internal/ledger/rejoin/poll.go",
+		"return refilled >= needed || vouching > needed ||", "return refilled >= needed || p.count(has) >= needed ||",
+		movingPartitions,
 	},
 	{
 		"an acceptance before its commit", "internal/leader/submit.go",
