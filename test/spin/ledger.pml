@@ -246,7 +246,7 @@ inline restart() {
 
 /* Sets j if the witnesses in the set include one of every majority that a leader wrote to. */
 inline conclusive() {
-#define NEEDED (COUNT(WITNESSES(s[i].revision)) - COUNT(WITNESSES(s[i].revision)) / 2)
+#define NEEDED (COUNT(WITNESSES(s[i].revision)) / 2 + 1)
 #if defined(RELEASED) || defined(ANY_MAJORITY)
 	WHICH(!w[k].doubted);
 	j = MOST(mask, WITNESSES(s[i].revision))

@@ -59,7 +59,7 @@ func (p *poll) conclusive() bool { return p.covers(0) }
 // covers reports whether the witnesses that have a term include one of every majority that a leader wrote to.
 // One of them may have an old disk, so it takes one more, unless leaders have refilled them since they started.
 func (p *poll) covers(term uint64) bool {
-	needed := len(p.names) - len(p.names)/2
+	needed := len(p.names)/2 + 1 // half of an even number would do for this list, but not for the next
 	has := func(reply *wire.Attestation) bool { return reply.GetTerm() >= term }
 	vouching := p.count(func(reply *wire.Attestation) bool { return has(reply) && !reply.GetDoubted() })
 	refilled := p.count(func(reply *wire.Attestation) bool { return has(reply) && reply.GetRefilled() })

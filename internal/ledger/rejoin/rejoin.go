@@ -170,14 +170,21 @@ func (g *Gate) Decide(v View) {
 		return
 	}
 	term, last, sound := g.gather(v)
-	switch {
-	case !sound:
-	case v.allAnswered() && g.peersSuffice(v):
-		if g.joined {
-			term = 0 // every vote since it joined is remembered
-		}
+	if !sound {
+		return
+	}
+	if v.allAnswered() && g.peersSuffice(v) {
 		g.trusting = g.trusting || v.Doubt != provenance.None
-		g.join(term, last)
+		if !g.joined {
+			g.join(term, last)
+			return
+		}
+		if g.join(0, last); !v.Last.Before(g.position) { // every vote since it joined is remembered
+			return
+		}
+	}
+	// The witnesses also help a node whose position only a peer has that cannot lead.
+	switch {
 	case v.Doubt != provenance.None || g.stuck < grace || !v.mayElect():
 	case g.poll.fenced():
 		slog.Info("not every scheduler answers, so the cache nodes have vouched for the ledger", "term", g.poll.fence, "index", g.highWater.Index)

@@ -328,3 +328,33 @@ func TestTableThatCannotBeReadIsDamage(t *testing.T) {
 		}
 	}
 }
+
+// The model checker found this. Two of four witnesses meet every majority of the four, but not of the three that follow.
+func TestHalfOfAnOldListsWitnessesVouchForNothing(t *testing.T) {
+	g, leader, second, third := trio(t, longLog)
+	g.change(ledgertest.AddCache(3))
+	g.await("a fourth witness", func() bool { return len(g.newest().Witnesses) == 4 && leader.replica.Settled() })
+	g.run(20)
+	g.must(leader.offer(ledgertest.Remove("cache-3")))
+	g.settle()
+	image := second.image() // with the fact, but the list before it
+	third.side = 1
+	g.deaf = func(n *node, witness int) bool {
+		return len(g.newest().Retired) > 0 && (n.side == 1) != (witness == 1 || witness == 2)
+	}
+	g.change(ledgertest.Remove("cache-3"))
+	leader.record(3)
+	second.side = 1
+	second.restartOn(image)
+	g.expectNoLeaderFor(mostOfAMinute, g.others(leader))
+	g.converge()
+}
+
+func TestEntryThatOnlyADiskInDoubtHasHoldsNobodyBack(t *testing.T) {
+	g, leader, _, _ := trio(t, longLog)
+	leader.side = 1
+	leader.propose()
+	g.each((*node).crash)
+	leader.machine.CopyFiles()
+	g.converge()
+}
