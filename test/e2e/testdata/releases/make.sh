@@ -61,7 +61,7 @@ build cancelled 1 src/endless.json
 down
 
 for file in cluster/{authority,client}.json cluster/config/*.json; do
-	jq 'if .authority then .authority = {} else .credential = {} end | if .dir then .dir = "../data/" + .name else . end' "$file" >edited
+	jq 'if .credential then .credential = {} | del(.authority) else .authority = {} end | if .dir then .dir = "../data/" + .name else . end' "$file" >edited
 	cat edited >"$file"
 done
 tar -czf "$archive" --owner=0 --group=0 --numeric-owner --sort=name src builds outputs trace.jsonl conflicts.jsonl \
