@@ -77,9 +77,9 @@ func (l *Leader) retire(record *wire.Build) {
 	delete(l.handles, b.handle())
 	l.Dispatcher.DropBuild(record.GetId())
 	if watchers := b.watchers; len(watchers) > 0 {
-		l.ConfirmResult(record.GetResult(), func(durable bool) {
+		l.host.Confirm(Durable, func() {
 			for _, w := range watchers {
-				w.reply(Ending{Result: record.GetResult(), Durable: durable})
+				w.reply(Ending{Result: record.GetResult()})
 			}
 		})
 	}

@@ -84,7 +84,6 @@ type Leader struct {
 	lines       []float64              // see noteLine
 	unsettled   []*submission          // they wait for the builders' images
 	submissions map[uint64]*submission // by proposal
-	badNews     []*badNews
 }
 
 // New takes over from the ledger's state at the start of a term. The loop's first call must be Resume.
@@ -119,7 +118,6 @@ func (l *Leader) Tick() {
 	l.timekeeper.tick()
 	l.checkEvaluators()
 	l.noteLine()
-	l.hurryBadNews()
 }
 
 // Flush carries out all that has been decided.

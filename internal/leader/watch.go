@@ -2,14 +2,10 @@ package leader
 
 import (
 	"slices"
-	"time"
 
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
-
-// witnessWait is how long bad news waits for the cache nodes, whose absence may be that very news.
-const witnessWait = 10 * time.Second
 
 // Found is the ledger's record of a build. Without a record or an error, there is no such build.
 type Found struct {
@@ -20,9 +16,8 @@ type Found struct {
 
 // An Ending is what a client may be told of a build. Without a result or an error, there is no such build.
 type Ending struct {
-	Result  *wire.BuildResult
-	Durable bool // false only of a failure, when the witnesses are out of reach
-	Err     error
+	Result *wire.BuildResult
+	Err    error
 }
 
 type watcher struct{ reply func(Ending) }
@@ -43,7 +38,7 @@ func (l *Leader) find(id string, confirmed bool, reply func(Found)) {
 	case confirmed:
 		reply(Found{})
 	default:
-		l.confirmBadNews(func(bool) { l.find(id, true, reply) })
+		l.host.Confirm(Durable, func() { l.find(id, true, reply) })
 	}
 }
 
@@ -55,7 +50,7 @@ func (l *Leader) Watch(id string, reply func(Ending)) (stop func()) {
 		if watched = found.Active; watched != nil {
 			watched.watchers = append(watched.watchers, w)
 		} else if result := found.Record.GetResult(); result != nil {
-			l.ConfirmResult(result, func(durable bool) { reply(Ending{Result: result, Durable: durable}) })
+			l.host.Confirm(Durable, func() { reply(Ending{Result: result}) })
 		} else {
 			reply(Ending{Err: found.Err})
 		}
@@ -71,41 +66,5 @@ func (l *Leader) Watch(id string, reply func(Ending)) (stop func()) {
 func (l *Leader) Cancel(id, by string) {
 	if b := l.builds[id]; b != nil {
 		l.fail(b, step.Fail(step.Cancelled, "cancelled by %s", by))
-	}
-}
-
-// ConfirmResult calls done once a client may be told a result, or that there is none yet.
-func (l *Leader) ConfirmResult(result *wire.BuildResult, done func(durable bool)) {
-	if result != nil && result.GetFailure() == nil {
-		l.host.Confirm(Durable, func() { done(true) })
-	} else {
-		l.confirmBadNews(done)
-	}
-}
-
-type badNews struct {
-	since time.Duration
-	done  func(durable bool) // nil once it is called
-}
-
-func (n *badNews) tell(durable bool) {
-	if done := n.done; done != nil {
-		n.done = nil
-		done(durable)
-	}
-}
-
-// confirmBadNews calls done once a client may be told of a failure or an absence.
-func (l *Leader) confirmBadNews(done func(durable bool)) {
-	news := &badNews{l.now, done}
-	l.badNews = append(l.badNews, news)
-	l.host.Confirm(Durable, func() { news.tell(true) })
-}
-
-func (l *Leader) hurryBadNews() {
-	for ; len(l.badNews) > 0 && l.now-l.badNews[0].since >= witnessWait; l.badNews = l.badNews[1:] {
-		if news := l.badNews[0]; news.done != nil {
-			l.host.Confirm(Led, func() { news.tell(false) })
-		}
 	}
 }

@@ -23,9 +23,9 @@ func (s *scheduler) Steps(name *wire.BuildName, stream wire.Scheduler_StepsServe
 		}
 		if active != nil {
 			// It may have ended under a successor.
-			return cmp.Or(t.confirm(ctx, nil), status.Errorf(codes.FailedPrecondition, "build %s has not ended", record.GetId()))
+			return cmp.Or(t.ledger.Confirm(ctx), status.Errorf(codes.FailedPrecondition, "build %s has not ended", record.GetId()))
 		}
-		if err := t.confirm(ctx, record.GetResult()); err != nil {
+		if err := t.ledger.Confirm(ctx); err != nil {
 			return err
 		}
 		lines, err := t.list(ctx, record)

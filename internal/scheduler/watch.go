@@ -28,12 +28,6 @@ func (t *term) find(ctx context.Context, id string) (*wire.Build, *leader.Build,
 	return found.Record, found.Active, nil
 }
 
-// confirm returns once a client may be told the result. Without one, that is that the build has not ended.
-func (t *term) confirm(ctx context.Context, result *wire.BuildResult) error {
-	_, err := await(ctx, t, func(reply func(bool)) { t.leader.ConfirmResult(result, reply) })
-	return err
-}
-
 // watch returns a build's result once a client may be told. Until then it calls tick at each of ticks.
 func (t *term) watch(ctx context.Context, id string, ticks <-chan time.Time, tick func() error) (*wire.BuildResult, error) {
 	ended := make(chan leader.Ending, 1)

@@ -20,7 +20,8 @@ const (
 
 type builder struct {
 	*node
-	life *builderLife
+	life     *builderLife
+	draining bool // as an admin wants it
 }
 
 type builderLife struct {
@@ -101,6 +102,15 @@ func (l *builderLife) speak(due bool) {
 
 func (l *builderLife) receive(message *wire.LeaderMessage) {
 	l.heard = l.Now()
+	for _, prefetch := range message.GetPrefetches() {
+		l.cluster.checker.tally["prefetches"]++
+		stream := l.stream
+		l.After(l.Within(time.Second), func() {
+			if l.stream == stream {
+				l.table.Prefetched(prefetch.GetSerial())
+			}
+		})
+	}
 	l.apply(l.table.Receive(message))
 }
 

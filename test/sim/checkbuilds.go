@@ -105,8 +105,12 @@ const idleLimit = 3 * time.Second
 func (k *checker) waitsAreAlive(t *term) {
 	for _, b := range t.builds {
 		id := b.Record.GetId()
+		waits := t.leader.Dispatcher.Obstacles(id)
+		if len(waits) > 0 && waits[0].GetReason() == wire.WaitWarmBuilder {
+			k.tally["turns with a wait for a warm builder"]++
+		}
 		idle := b.Evaluator() != "" && b.Status.Activity == share.Resting && !b.Status.Progress.HeldBack &&
-			t.leader.Dispatcher.Running(id) == 0 && len(t.leader.Dispatcher.Obstacles(id)) == 0
+			t.leader.Dispatcher.Running(id) == 0 && len(waits) == 0
 		since, known := k.idleSince[b]
 		switch {
 		case !idle:

@@ -264,10 +264,9 @@ func (k *checker) toldEnding(o *order, told leader.Ending) {
 	case k.lapsed(o.id()):
 	case told.Result == nil:
 		k.failf(ruleKept, "a user was told that there is no %s", o.id())
-	case !told.Durable && k.schedulerDiskLost:
 	case !proto.Equal(told.Result, record.GetResult()):
 		k.failf(ruleKept, "a user was told a result of %s that the ledger does not have", o.id())
-	case told.Durable:
+	default:
 		k.confirmed(record.GetFinishedIndex())
 	}
 }

@@ -1,9 +1,9 @@
 // Package sim runs a whole cluster on a simulated network, disk and clock, strikes
 // it with faults, and checks the five promises all the while. One seed replays a run.
 //
-// These are the production code: the evaluator, the dispatcher, the routing between them, the
-// ledger (Raft, Pebble, rules and witnesses), the cache's disk, placement,
-// quorums and repair, and the builder's lease table. What joins them to goroutines, gRPC and
+// These are the production code: all that a leader decides, each scheduler's share of the evaluation, the
+// evaluator, the dispatcher, the ledger (Raft, Pebble, rules and witnesses), the cache's disk, placement,
+// quorums and repair, and the builder's lease table. What joins the last three to goroutines, gRPC and
 // the sandbox is mirrored here, and each such file names what it mirrors.
 package sim
 
@@ -30,6 +30,7 @@ type shape struct {
 	libraryBytes                        int64  // 0 makes evaluators forget at once
 	buildsBytes                         int64  // little makes evaluations evict each other; 0 is plenty
 	auditShare                          float64
+	heavy                               bool // builders report that inputs were large, so placement waits for warm ones
 	maxBuilds                           int
 	batchBlobs                          int           // in one write to the cache
 	trustMarks                          bool          // as uploads do that are too large to send blind
@@ -113,6 +114,9 @@ func (c *cluster) calm() {
 	c.Notef("the faults end")
 	c.Unruly = false
 	c.Heal()
+	for _, b := range c.builders {
+		b.draining = false
+	}
 	for _, n := range c.nodes {
 		n.Process.Resume()
 		n.Pace = 1

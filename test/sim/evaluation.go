@@ -17,6 +17,9 @@ import (
 // This file hosts the production Share, with simulated tasks, and carries its streams to the leader.
 
 const (
+	tallyEvaluations = "evaluations"
+	tallyResets      = "shares reset for a stale receipt"
+
 	schedulerPatience = 60 * time.Second
 	// keepAlive is when gRPC would give up on a stream that has been silent.
 	keepAlive = 5 * time.Second
@@ -40,6 +43,7 @@ type shareHost struct{ *schedulerLife }
 func (h shareHost) Now() time.Time { return h.Monotonic() }
 
 func (h shareHost) Start(e *share.Evaluation) share.Task {
+	h.cluster.checker.tally[tallyEvaluations]++
 	t := &task{}
 	t.store = h.cluster.newStore(schedulerPatience, h.Go(func(*kernel.Task) { e.Finish(e.Run(context.Background(), t)) }))
 	return t
@@ -123,6 +127,9 @@ func (t *term) employ(peer *scheduler) {
 }
 
 func (s *evaluatorStream) Send(orders *share.Orders) {
+	if orders.Reset {
+		s.term.cluster.checker.tally[tallyResets]++
+	}
 	message := proto.CloneOf(orders.Wire())
 	s.end.Send(func() { s.far.share.Receive(s.far, share.ToOrders(message)) })
 }

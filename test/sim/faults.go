@@ -24,7 +24,7 @@ var faults = []fault{
 	(*nemesis).kill, (*nemesis).powerLoss, (*nemesis).powerLossMidway, (*nemesis).blackout, (*nemesis).pause,
 	(*nemesis).badDisk, (*nemesis).loseSchedulerDisk, (*nemesis).loseCacheDisk, (*nemesis).rot, (*nemesis).forgetfulMajority,
 	(*nemesis).isolate, (*nemesis).partition, (*nemesis).unruly, (*nemesis).jumpClock, (*nemesis).outdateReceipts,
-	(*nemesis).silenceHolder,
+	(*nemesis).silenceHolder, (*nemesis).drainBuilder,
 }
 
 // later is Schedule for what must not happen once the faults have ended.
@@ -77,6 +77,13 @@ func (n *nemesis) pause() {
 	n.Notef("%s is paused", process.Name)
 	process.Pause()
 	n.soon(process.Resume)
+}
+
+func (n *nemesis) drainBuilder() {
+	victim := kernel.Pick(n.Kernel, n.builders)
+	n.Notef("%s is drained", victim.Name)
+	victim.draining = true
+	n.soon(func() { victim.draining = false })
 }
 
 func (n *nemesis) badDisk() {

@@ -161,6 +161,10 @@ func (j *job) report(err error) *wire.Report {
 		success := &wire.Success{
 			Outputs: wire.FromOutputs(model.Entries(j.outputs)), Receipts: wire.FromReceipts(j.upload.Receipts), Started: j.builder.Wall().UnixMicro(),
 		}
+		if j.cluster.shape.heavy {
+			success.InputFiles, success.InputBytes = 1000, 300<<20
+			success.Timing = &wire.Timing{Stage: j.task.Within(time.Second).Microseconds(), Run: j.cluster.workload.spread.Microseconds()}
+		}
 		if seen := &j.seen; seen.Record != nil {
 			success.Observed, success.Family, success.Fingerprint = wire.FromRef(seen.Record.Ref), seen.Family[:], seen.Fingerprint[:]
 		}

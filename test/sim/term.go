@@ -62,6 +62,7 @@ func startTerm(l *schedulerLife, number uint64) *term {
 		t.age += leader.TickInterval
 		t.post(t.leader.Tick)
 		t.post(t.employEvaluators)
+		t.post(t.drainBuilders)
 		return !t.ended
 	})
 	return t
@@ -94,6 +95,20 @@ func (t *term) Confirm(assurance leader.Assurance, done func()) {
 			}
 		})
 	})
+}
+
+// drainBuilders repeats what admins have asked for, as their commands do.
+func (t *term) drainBuilders() {
+	d := t.leader.Dispatcher
+	for _, b := range t.cluster.builders {
+		switch {
+		case !d.Knows(b.Name):
+		case b.draining && d.Drain(b.Name) == "":
+			t.cluster.checker.tally["ticks with a builder drained"]++
+		case !b.draining && t.replica.State().Builder(b.Name).GetDraining():
+			d.Undrain(b.Name)
+		}
+	}
 }
 
 func (t *term) announce() bool {

@@ -8,8 +8,10 @@ func (m *Machine) Cut(to *Machine) { m.unreachable[to] = true }
 // Isolate cuts a machine off from all the others, both ways.
 func (m *Machine) Isolate() {
 	for _, other := range m.machines {
-		m.Cut(other)
-		other.Cut(m)
+		if other != m {
+			m.Cut(other)
+			other.Cut(m)
+		}
 	}
 }
 

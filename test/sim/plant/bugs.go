@@ -109,6 +109,21 @@ var bugs = []bug{
 		storms,
 	},
 	{
+		"a follower's receipt that nobody checks", "internal/leader/evaluators.go",
+		"!share.Current(l.config.Ledger, report.Receipts)", "false",
+		"TestFollowerReliesOnAReceiptThatItCannotKnowIsStale",
+	},
+	{
+		"a want that is not restated", "internal/leader/share/build.go",
+		"b.unsent = append(b.unsent, w.Want)", "_ = w",
+		storms,
+	},
+	{
+		"an evicted build that sleeps for ever", "internal/leader/share/build.go",
+		"b.answered = b.evicted; b.evicted &&", "false &&",
+		storms,
+	},
+	{
 		"a repair before its incarnation is confirmed", "internal/leader/registrar.go",
 		"r.ledger.Confirm(Durable, func() { r.confirm(started.GetNode(), started.GetIncarnation()) })",
 		"r.confirm(started.GetNode(), started.GetIncarnation())",

@@ -1,0 +1,27 @@
+package dispatcher_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+func TestBacklogGoesByTheStepsThatEnd(t *testing.T) {
+	f := newFarm(t)
+	b := f.addBuilder("b", 1)
+	for i := range 100 {
+		name := fmt.Sprint(i)
+		f.submit(name, name, wants(name)...)
+	}
+	f.pass(time.Minute)
+	if backlog := f.Backlog("1"); backlog.Steps != 99 || backlog.Turn != 0 || backlog.Drain != 0 {
+		t.Fatalf("while no step ends: %+v", backlog)
+	}
+	for range 19 {
+		f.pass(time.Second)
+		f.succeed(b)
+	}
+	if turn := f.Backlog("newcomer").Turn; turn != 80*time.Second {
+		t.Fatalf("behind 80 users, at a step a second: %v", turn)
+	}
+}
