@@ -33,6 +33,9 @@ func (l *Ledger) judgeFitness(ctx context.Context) {
 			slog.Warn("this leader gives way to a scheduler that is better placed", "reason", reason, "to", heir)
 			l.inbox.post(func(r *replica.Replica) { r.GiveWay(heir) })
 		}
+		if delay := judge.LeaderDelay(); delay > 0 {
+			l.inbox.post(func(r *replica.Replica) { r.ExpectDelay(delay) })
+		}
 	}
 }
 
@@ -50,8 +53,8 @@ func (l *Ledger) view() succession.View {
 		if voters++; peer.Up || peer.Name == l.name {
 			roundTrips = append(roundTrips, peer.RoundTrip)
 		}
-		if peer.Synced && peer.Fitness != nil {
-			view.Peers = append(view.Peers, succession.Peer{ID: peer.ID, Fitness: toFitness(peer.Fitness)})
+		if peer.Fitness != nil {
+			view.Peers = append(view.Peers, succession.Peer{ID: peer.ID, Synced: peer.Synced, Fitness: toFitness(peer.Fitness)})
 		}
 	}
 	view.Own = succession.Fitness{

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"github.com/quarrylabs/quarry/internal/cluster"
 )
@@ -13,6 +14,8 @@ type election struct {
 	attempts int  // terms and votes since there last was a leader
 	handOver tick // when the last hand-over began
 	pauses   pauses
+	// slowLink is the silence that a slow link may cause, and counts until slowUntil.
+	slowLink, slowUntil tick
 }
 
 const (
@@ -23,6 +26,9 @@ const (
 	pauseFactor          = 3
 	pauseMemory     tick = 200
 	maxSilenceTicks tick = 30
+	// Over a slow link it bears delayFactor times the delay, up to maxSlowTicks.
+	delayFactor       = 4
+	maxSlowTicks tick = 80
 )
 
 // pauses tells a leader that is loaded, and so often late, from one that has stopped.
@@ -44,6 +50,18 @@ func (p *pauses) limit(term uint64, heard tick) tick {
 	return min(max(pauseFactor*p.longest, silenceTicks), maxSilenceTicks)
 }
 
+// ExpectDelay says that leaders' links have lately been this slow. It counts for a second.
+func (r *Replica) ExpectDelay(delay time.Duration) {
+	r.election.slowLink, r.election.slowUntil = min(tick(delayFactor*delay/TickInterval), maxSlowTicks), r.now+tick(time.Second/TickInterval)
+}
+
+func (r *Replica) slowLinkTicks() tick {
+	if r.now > r.election.slowUntil {
+		return 0
+	}
+	return r.election.slowLink
+}
+
 func (r *Replica) tickElection() {
 	switch leader := r.node.BasicStatus().Lead; {
 	case leader == r.id:
@@ -52,7 +70,7 @@ func (r *Replica) tickElection() {
 		r.tickHandOver()
 	case leader != 0:
 		r.election.attempts = 0
-		if heard := r.peer(leader).heard; r.now-heard > r.election.pauses.limit(r.term(), heard) {
+		if heard := r.peer(leader).heard; r.now-heard > max(r.election.pauses.limit(r.term(), heard), r.slowLinkTicks()) {
 			r.loseLeader(leader)
 		}
 	case r.now >= r.election.due && r.mayLead() && r.votes():

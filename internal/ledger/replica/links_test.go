@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/quarrylabs/quarry/internal/ledger/commit"
 	"github.com/quarrylabs/quarry/internal/ledger/ledgertest"
@@ -130,6 +131,18 @@ func TestALeaderThatIsOftenLateKeepsItsPlace(t *testing.T) {
 	if ticks := g.await("a leader", func() bool { return slices.ContainsFunc(g.nodes, (*node).leads) }); ticks > 16 {
 		t.Errorf("once it had been prompt again, replacing it took %d ticks", ticks)
 	}
+}
+
+func TestFollowersBearTheSilenceOfASlowLink(t *testing.T) {
+	g, leader, _, _ := trio(t, longLog)
+	leader.paused = true
+	for range 60 {
+		g.each(func(n *node) { n.input(func(r *replica.Replica) { r.ExpectDelay(time.Second) }) })
+		if g.run(1); slices.ContainsFunc(g.nodes, (*node).leads) {
+			t.Fatal("the leader was replaced")
+		}
+	}
+	g.leaderAmong(g.others(leader))
 }
 
 func TestSlowFollowersDoNotDeposeTheLeader(t *testing.T) {

@@ -21,10 +21,12 @@ const (
 	// Two acknowledgements that busy machines put off add 80 ms at most.
 	slowDelay  = 90 * time.Millisecond
 	slowFactor = 3
-	// If a leader turns slow within reliefTicks of its predecessor's being so, the work came with the
-	// lead, and would fill any link. It then keeps the lead for loadTicks, however slow it is.
-	reliefTicks = 50
+	// If a leader turns slow soon after its predecessor was, the work came with the lead, and would
+	// fill any link. For loadTicks, it then gives way for no reason while its link is, or just was, slow.
+	recentTicks = 50
 	loadTicks   = 6000
+	// memoryTicks is how long a leader's slowness makes followers more patient.
+	memoryTicks = 300
 	// copies is how many cache nodes confirm a write, and so how many may be the only ones that have a blob.
 	copies = 2
 )
@@ -40,9 +42,10 @@ type Fitness struct {
 	Delay time.Duration
 }
 
-// A Peer is another voter that is synced, and has just told its fitness.
+// A Peer is another voter that has just told its fitness.
 type Peer struct {
-	ID uint64
+	ID     uint64
+	Synced bool
 	Fitness
 }
 
@@ -66,8 +69,13 @@ const (
 
 // A Judge belongs to one scheduler, and gets a Tick whether or not that leads. Its zero value is ready.
 type Judge struct {
-	better       map[uint64]int // the ticks for which each peer has been better placed
-	relief, load int            // ticks left
+	better map[uint64]int // the ticks for which each peer has been better placed
+	leader uint64         // the last peer that led
+	delay  time.Duration  // the most that a leading peer has lately had
+
+	// Ticks for which each still counts: that peer's lead; its slowness; delay; this
+	// scheduler's own slowness; and the finding that slowness comes with the lead.
+	led, relief, memory, slow, load int
 }
 
 // Tick returns the scheduler to give way to, or 0.
@@ -75,12 +83,12 @@ func (j *Judge) Tick(view View) (heir uint64, reason Reason) {
 	j.noteLoad(view)
 	last := j.better
 	j.better = map[uint64]int{}
-	if !view.Own.Leads {
+	if !view.Own.Leads || j.load > 0 && j.slow > 0 {
 		return 0, ""
 	}
 	for _, peer := range slices.SortedFunc(slices.Values(view.Peers), bestFirst) {
-		why := j.compare(view, peer.Fitness)
-		if why == "" {
+		why := compare(view, peer.Fitness)
+		if why == "" || !peer.Synced {
 			continue
 		}
 		if j.better[peer.ID] = last[peer.ID] + 1; heir == 0 && j.better[peer.ID] >= patience {
@@ -94,20 +102,38 @@ func (j *Judge) Tick(view View) (heir uint64, reason Reason) {
 }
 
 func (j *Judge) noteLoad(view View) {
-	j.relief, j.load = max(j.relief-1, 0), max(j.load-1, 0)
-	switch {
-	case !view.Own.Leads:
-		j.load = 0
-		if slices.ContainsFunc(view.Peers, func(p Peer) bool { return p.Leads && slower(p.Fitness, view.Own) }) {
-			j.relief = reliefTicks
+	for _, left := range []*int{&j.led, &j.relief, &j.memory, &j.slow, &j.load} {
+		*left = max(*left-1, 0)
+	}
+	for _, peer := range view.Peers {
+		if peer.Leads {
+			j.leader, j.led = peer.ID, recentTicks
 		}
-	case j.relief > 0 && view.Own.Delay >= slowDelay:
-		j.load = loadTicks
+		// One that was replaced for its silence may learn only afterwards how slow it was.
+		if peer.ID == j.leader && j.led > 0 && peer.Delay >= slowDelay {
+			if j.relief = recentTicks; peer.Delay >= j.LeaderDelay() {
+				j.delay, j.memory = peer.Delay, memoryTicks
+			}
+		}
+	}
+	if view.Own.Leads && view.Own.Delay >= slowDelay {
+		if j.slow = recentTicks; j.relief > 0 {
+			j.load = loadTicks
+		}
 	}
 }
 
+// LeaderDelay returns the longest delay that a slow leader has lately had, or 0. A full link also holds
+// up what the leader sends, so a follower should bear several times that much silence.
+func (j *Judge) LeaderDelay() time.Duration {
+	if j.memory == 0 {
+		return 0
+	}
+	return j.delay
+}
+
 // compare returns why a peer is better placed, or "". The gravest difference decides, whomever it favours.
-func (j *Judge) compare(view View, peer Fitness) Reason {
+func compare(view View, peer Fitness) Reason {
 	own := view.Own
 	switch {
 	case !peer.Quorum:
@@ -121,7 +147,7 @@ func (j *Judge) compare(view View, peer Fitness) Reason {
 	case peer.Relayed > own.Builders:
 		// Only relaying proves that a builder reaches the peer: an idle call outlives a cut by seconds.
 		return NoBuilders
-	case j.load == 0 && slower(own, peer):
+	case slower(own, peer):
 		return SlowLink
 	}
 	return ""

@@ -23,7 +23,7 @@ func leading(own Fitness, peers ...Fitness) View {
 	own.Leads = true
 	view := View{Own: own, Caches: 3}
 	for i, peer := range peers {
-		view.Peers = append(view.Peers, Peer{uint64(i + 1), peer})
+		view.Peers = append(view.Peers, Peer{uint64(i + 1), true, peer})
 	}
 	return view
 }
@@ -88,15 +88,41 @@ func TestAnotherIsTriedIfTheHeirDoesNotTakeOver(t *testing.T) {
 func TestSlownessThatComesWithTheLeadIsNotPassedOn(t *testing.T) {
 	slowLeader := delayed(200)
 	slowLeader.Leads = true
-	for calm, want := range map[int]uint64{1: 0, 2 * reliefTicks: 1} {
+	for calm, want := range map[int]uint64{1: 0, 2 * recentTicks: 1} {
 		var j Judge
-		j.Tick(View{Own: sound, Caches: 3, Peers: []Peer{{1, slowLeader}}})
+		j.Tick(View{Own: sound, Caches: 3, Peers: []Peer{{1, true, slowLeader}}})
 		j.run(leading(sound, sound), calm)
 		if heir, _ := j.run(leading(delayed(200), sound), 1000); heir != want {
 			t.Errorf("slow after %d ticks as the leader: gave way to %d, want %d", calm, heir, want)
 		}
-		if heir, _ := j.run(leading(caches(0), sound), patience); heir == 0 {
-			t.Error("kept the lead without the caches")
+		congested := delayed(2000)
+		congested.Caches = 0 // their answers come too late
+		if heir, _ := j.run(leading(congested, sound), 1000); heir != want {
+			t.Errorf("congested after %d ticks as the leader: gave way to %d, want %d", calm, heir, want)
+		}
+		if heir, _ := j.run(leading(caches(0), sound), recentTicks+patience); heir == 0 {
+			t.Error("kept the lead when cut from the caches")
+		}
+	}
+}
+
+func TestOnlyALeadersSlownessMakesFollowersPatient(t *testing.T) {
+	var j Judge
+	leader := sound
+	leader.Leads = true
+	for i, step := range []struct {
+		first, second Fitness
+		ticks         int
+		want          time.Duration
+	}{
+		{leader, delayed(500), 10, 0},
+		{delayed(300), sound, 1, 300 * time.Millisecond}, // it has just lost the lead
+		{sound, leader, memoryTicks / 2, 300 * time.Millisecond},
+		{sound, leader, memoryTicks, 0},
+	} {
+		j.run(View{Own: sound, Caches: 3, Peers: []Peer{{1, true, step.first}, {2, true, step.second}}}, step.ticks)
+		if got := j.LeaderDelay(); got != step.want {
+			t.Errorf("after step %d: got %v, want %v", i, got, step.want)
 		}
 	}
 }
