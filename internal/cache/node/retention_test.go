@@ -4,8 +4,10 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/quarrylabs/quarry/internal/cache"
 	"github.com/quarrylabs/quarry/internal/cache/chunk"
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/trust"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -43,9 +45,13 @@ func TestRetainedBlobsOutliveCollectionAndAWipedNode(t *testing.T) {
 	}
 }
 
+// A blob that two intact nodes have collected is past the promise, and an ordinary client need not
+// wait for the third if that is slow. This client waits for every node, so the outcome is certain.
 func TestRetainCopiesWhatOnlyOneNodeHas(t *testing.T) {
-	f := newFarm(t, 3)
-	client, tree := f.client(patient), newTree(noise(1, 100), noise(2, chunk.Bytes+1))
+	f, tree := newFarm(t, 3), newTree(noise(1, 100), noise(2, chunk.Bytes+1))
+	client, err := cache.NewPeerClient(f.Credential("ada", trust.RoleUser), f.Caches, patient)
+	check(t, err)
+	defer client.Close()
 	tree.upload(t, client)
 	for _, m := range f.nodes {
 		m.awaitHolds(tree.refs...)
@@ -62,7 +68,7 @@ func TestRetainCopiesWhatOnlyOneNodeHas(t *testing.T) {
 		t.Fatalf("%v are missing", missing)
 	}
 	f.nodes[0].wipe()
-	tree.verify(t, client)
+	tree.verify(t, f.client(patient))
 }
 
 // The node that is down had one of the only two copies, and the third has yet to repair.
