@@ -47,9 +47,12 @@ A file tells how things stood when it was written. The [manual](../README.md#man
 | [How a node stores blobs](cache-disk.md) | In pack files, with an index in memory. |
 | [Replication and repair](cache-replication.md) | One state machine serves writes, reads and checks for presence. Two synced copies confirm a write. |
 | [Busy cache nodes](cache-congestion.md) | A node is slow only beside the blob's other owners. A write under load makes 2 requests, down from 6. |
+| [Silent cache nodes](cache-silence.md) | Only noes from intact nodes prove that a blob is missing. No timeout does. |
+| [Marks on whole trees](cache-marks.md) | An uploader suggests a mark, and a cache node proves it. Uploads are as fast as before. |
+| [Small writes behind bulk](cache-bulk.md) | Bulk goes to the disk a few pieces at a time. In a model, a small write waits 56 ms at most, down from 1.3 s. |
 | [Adding and removing nodes](changing-caches.md) | Draining a node works as losing its disk does, but is announced. |
 | [Retention and collection](retention.md) | Time counts in periods in the ledger, and blobs are stamped before use. No wall clock deletes anything. |
-| [An S3 bucket as the cache](s3.md) | Cache nodes become gateways, with an object for each blob. A cold build takes 1.7 times as long. |
+| [An S3 bucket as the cache](s3.md) | Cache nodes become gateways, with a folder of objects for each period. A cold build takes 1.7 times as long. |
 | [The cost of a write, a commit and a byte](transport-speed.md) | A write waits for two copies, and the third comes later. Writing zeros ahead of the files gained nothing, and was removed. |
 
 ## Builders and the sandbox

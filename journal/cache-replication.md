@@ -10,18 +10,13 @@ are one rule. A large blob is read as one round for each chunk, not as a stream:
 code of its own. [cache-congestion.md](cache-congestion.md) says when a node counts as slow.
 
 A miss needs care. "All but one said no" is wrong within the promise: one node is wiped, the third copy never
-arrived, and the holder is slow. So a no from an unsynced node counts for less, and the last node then gets 5 s.
-
-With collection, misses are ordinary, and a node that restarts beside a dead one never becomes synced. One of 3,000 simulated storms then spent over two
-minutes on 5 s after 5 s, as a deep build found its hits gone. Waiting only once was rejected: an outage of a few seconds would turn every later doubt into a
-miss, and a rerun can fail a build. So the wait falls to 0.5 s only after a reader has waited on that node for 30 s without a break. That storm's builds now end in 44 s.
-On real nodes, nine misses in a row took 5.1 s five times, then 4.3, 0.6, 0.6 and 0.6.
+arrived, and the holder is slow. The first answer gave the last node 5 s, and later 0.5 s after a long silence, since one simulated storm spent
+over two minutes on 5 s after 5 s. Both were wrong: [cache-silence.md](cache-silence.md) has the rule that replaced them.
 
 ## Marks
 
-A mark says that the ledger once accepted receipts for a tree and all below it. For the period in which it was set ([retention.md](retention.md)), that is a
-fact about the cluster, so repair may copy it and a crash may forget it. Any user may set one, so a lying user
-can make another's upload skip bytes; the thorough upload is the cure.
+A mark says that a tree and all below it are durable. For the period in which it was set ([retention.md](retention.md)), that is a
+fact about the cluster, so repair may copy it and a crash may forget it. [cache-marks.md](cache-marks.md) says who may set one.
 
 ## A wiped stand-in
 

@@ -57,8 +57,6 @@ with `--retention 5s` for a moment, and resume it with `7d`.
 ## Known limits
 
 - A new leader walks everything again. Followers could learn what is retained from the builds that they rehearse.
-- A step that is reported after its build was forgotten can mark a tree whose inputs were collected. For the rest of that period, an upload
-  that trusts the mark skips them, until a rerun or the client's thorough upload restores them.
 - A builder's receipts must be of the last two periods, so with a retention of seconds, an upload that is always slower than that never counts.
 
 ## A soak of 30 minutes

@@ -46,13 +46,45 @@ Forwarding from one gateway to the other would have needed its own timeouts for 
 that is meant for two nodes. The client remembers that, writes to the blob's first owner, and gets its two receipts by asking who has the blob. The ledger's rule
 is unchanged, and a cluster with disks pays nothing. The runs above met a blob's lock 27 times.
 
-## Nothing is collected
+## Collection
 
 On a disk, one lock orders "stamp this blob and give a receipt" against "delete what is stamped before the horizon". Gateways share no lock. One could read an old stamp,
-another renew it and give a receipt, and the first then delete, which breaks promise 1. A safe design needs deletion in two phases through the ledger, and a write
-for each blob in each period. It was not built. Since nothing is deleted, no stamp is stored, and a mark holds for ever.
+another renew it and give a receipt, and the first then delete, which breaks promise 1. So at first nothing was collected. Only the last option was built.
 
-For the same race, a gateway does not delete a damaged object, which another may just have replaced. It remembers the digest, and reads the object back before it vouches for it again.
+| option | why not |
+| --- | --- |
+| Stamps as small objects, and a tombstone before each deletion | A collector that is paused after its last check can delete a blob that was written again since. |
+| Conditional deletes | Equal bytes have equal ETags, and many servers ignore the condition. |
+| **A folder for each period. A stamp is a copy into the present one, and collection deletes whole folders** | Chosen. A receipt and a deletion never share a key, so no delay matters, and every gateway may collect. |
+
+The price is room and requests. A blob that is needed in every period has up to nine or ten copies, and a miss costs a listing and a request for each
+folder. Uploaders look only in the last two, since a wrong no costs them only a write. Deleting the older copy after a stamp would save the room, but
+races with the other gateways' copies of it.
+
+A folder's name has the cluster in it. Two clusters on one prefix, as after a restore, count periods differently, and one would delete the other's blobs.
+Objects of the first layout have no stamp, and go with the first folder.
+
+A gateway does not delete a damaged object, which another may just have replaced. It reads the object back before it vouches for it again.
+
+## A bucket that asks for less
+
+One refused `PUT` failed its whole batch, and the client sent that again to every gateway: 200,000 requests for 3,000 objects when a tenth were refused.
+Now the gateway repeats that request alone, within a window that narrows with each refusal. Each cell is the `PUT`s and the time for a build with 3,000 new files,
+through three gateways to a mock bucket, in one run.
+
+| the window, and the pause after a refusal | 15% refused | 50% refused | 200 a second allowed | all refused for 10 s |
+| --- | --- | --- | --- | --- |
+| −2 and +1; doubling with each refusal in a row | 3,550, 5 s | failed at 62 s | 6,448, 40 s | 3,975, 15 s |
+| the same; half the time since the last success; reads apart from writes | 3,960, 6 s | 6,029, 24 s | 8,578, 24 s | 4,324, 15 s |
+| by factors, not steps | 4,119, 5 s | failed at 62 s | 6,671, 23 s | 3,827, 15 s |
+| **and without the library's own sleep** | 3,943, 5 s | 6,029, 23 s | 5,662, 19 s | 4,017, 15 s |
+
+With steps, each success at the narrowest window opened a slot whose request was refused. The failures looked like the controller's fault, and the second was not:
+minio-go sleeps up to 200 ms after its last attempt too, even when it is told to make one. What remains above the ideal at 15% (3,530) is probably
+the client's stand-ins for a gateway that lags.
+
+Clients had the same fault towards full or busy cache nodes: they sent each batch again twice a second. After a failure they now ask with an empty write first.
+And when all of a blob's owners are silent, a read or a write to a gateway no longer takes that as a reason to ask more nodes.
 
 ## Mistakes
 

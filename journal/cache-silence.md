@@ -1,0 +1,59 @@
+# A silent cache node is not an empty one
+
+**Problem.** A blob was on two nodes. One lost its disk and the other was paused. A reader gave the paused one 5 s and then called the blob
+missing, so the build reran a step with a random result and failed as `nondeterministic`. Also, a node that was cut from both its peers
+showed as `synced`, because a peer that did not answer was excused.
+
+## Options
+
+| option | outcome |
+| --- | --- |
+| A longer wait | Rejected. Any timeout that ends in "missing" gives a wrong answer to a longer pause. |
+| Every node must say no | Rejected. Misses are ordinary once blobs are collected, so one dead node would fail builds. |
+| After a wait, rerun the step, and count a difference as `cache_unavailable` | Not built. It would help reproducible steps in the limit below, but the ledger would need a rerun that cannot conflict. |
+| **Only noes prove absence: from every node, or from all but one if those are intact** | Chosen. The two timeouts and their memory of silences went. |
+
+*Intact* is the half of `synced` that the proof needs: the node has made good whatever its disk may have lost. A node that merely lags is still
+intact. Without the split, making `synced` honest would have made misses wait whenever a node lagged.
+
+A node is `synced` if it is intact, and has read the logs of all its peers, or of all but one while the rest are intact. So the survivors of one
+dead node stay `synced`, and a node that is cut from two does not.
+
+Three details came from reading the rule again, not from a failure:
+
+- A waiting reader asks again every 4 s. The holder may be silent only to the reader, and repair then brings the blob to a node that it can reach.
+- "All but one" takes two passes. Between two noes, repair can copy the blob to the first node, and so let a wiped stand-in become intact without it.
+- A node on its first start has lost nothing, and is intact without its dead peer's log. Otherwise every miss would wait between adding a
+  replacement and removing the dead node.
+
+## Results
+
+On a real cluster in network namespaces, one run each, with `cat` and a build both waiting for the blob:
+
+| the holder | `cat` | the build |
+| --- | --- | --- |
+| paused for 50 s | succeeds at 50 s | succeeds at 51 s |
+| its packets dropped one way for 40 s | 41 s | 41 s |
+| cut from the readers, not from its peers | 4 s | 4 s |
+| paused for 100 s | exit 69, "no progress for 1m0s" | succeeds at 100 s, since each attempt of the step waits 30 s |
+
+With one bad node of three and nothing wiped, three kinds of build were timed before and during the fault, three times each on a busy machine:
+two tiny steps, an output of 100 MB, and 1,000 new sources. A pause, a one-way cut, links of 10 and 100 Mbit/s in, and one of 50 Mbit/s out
+added 0.6 s at most.
+
+## Why the simulator missed it
+
+It saw the wrong misses, and its checker excused them: a flag said that a disk had been lost and a reader had given up. The flag is gone. A new
+fault keeps blobs to two nodes, wipes one and silences the other. Planting "an unsure no counts as a no" is caught by seed 108.
+
+## Known limit
+
+A node that restarts while another is dead cannot tell its disk from an old one, so it is not intact until the dead one returns or is removed.
+Until then a build that hits collected outputs fails with `cache_unavailable`. Both nodes count as lost, so this is outside the promise. The
+simulator excuses that one case. The cure would be for the ledger to void a dead node's receipts, as a drain does.
+
+## A test that was wrong
+
+`TestRetainCopiesWhatOnlyOneNodeHas` failed in 24 of 36 runs under the race detector on two overloaded cores. It has two nodes collect a blob, and
+expected the client to find the third node's copy. Two intact noes and a slow third node are a sound miss, since such a blob is past its retention.
+The test now uses the client that waits for every node, and passed 36 of 36.
