@@ -25,7 +25,7 @@ func TestPromisesHoldThroughFaults(t *testing.T) {
 	if out, err := exec.Command("go", "build", "-o", program, "github.com/quarrylabs/quarry/cmd/quarry").CombinedOutput(); err != nil {
 		t.Fatalf("building quarry: %v\n%s", err, out)
 	}
-	verdict, err := execute(t.Context(), []string{"run", "--quarry", program, "--dir", dir, "--seed=1", "--duration=20s", "--clients=4"})
+	verdict, err := execute(t.Context(), []string{"run", "--loopback", "--quarry", program, "--dir", dir, "--seed=1", "--duration=20s", "--clients=4"})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -64,50 +64,50 @@ var wrong = workload.Describe(workload.KindFile, "wrong")
 
 var forgeries = []struct {
 	name     string
-	breaks   audit.Promise
+	breaks   record.Promise
 	evidence string
 	doctor   func(*record.Event)
 }{
-	{"lost blob", audit.Outputs, "want exit 0", final(record.OpCat, func(e *record.Event) { e.Exit = record.ExitFailed })},
-	{"wrong blob", audit.Outputs, "printed", final(record.OpCat, func(e *record.Event) { e.Blob = &wrong })},
-	{"unread blob", audit.Outputs, "not fetched", final(record.OpCat, func(e *record.Event) { e.Final = false })},
-	{"wrong object", audit.Outputs, "wrote dist/obj/3", replaceFile("dist/obj/3")},
-	{"mixed attempts", audit.Outputs, "wrote o5/tag", replaceFile("o5/tag")},
-	{"compiler saw other bytes", audit.Outputs, "wrote middle", replaceFile("middle")},
-	{"lost empty directory", audit.Outputs, "wrote dist/empty", func(e *record.Event) { delete(e.Files, "dist/empty") }},
-	{"overwritten entry", audit.WriteOnce, wrong.Digest, final(record.OpTrace, rewrite(func(s *record.Step) {
+	{"lost blob", record.OutputsKept, "want exit 0", final(record.OpCat, func(e *record.Event) { e.Exit = record.ExitFailed })},
+	{"wrong blob", record.OutputsKept, "printed", final(record.OpCat, func(e *record.Event) { e.Blob = &wrong })},
+	{"unread blob", record.OutputsKept, "not fetched", final(record.OpCat, func(e *record.Event) { e.Final = false })},
+	{"wrong object", record.OutputsKept, "wrote dist/obj/3", replaceFile("dist/obj/3")},
+	{"mixed attempts", record.OutputsKept, "wrote o5/tag", replaceFile("o5/tag")},
+	{"compiler saw other bytes", record.OutputsKept, "wrote middle", replaceFile("middle")},
+	{"lost empty directory", record.OutputsKept, "wrote dist/empty", func(e *record.Event) { delete(e.Files, "dist/empty") }},
+	{"overwritten entry", record.WriteOnce, wrong.Digest, final(record.OpTrace, rewrite(func(s *record.Step) {
 		s.Outputs = record.Outputs{"out": {Digest: wrong.Digest}}
 	}))},
-	{"entry recorded again", audit.WriteOnce, "the run behind", final(record.OpSteps, rewrite(func(s *record.Step) {
+	{"entry recorded again", record.WriteOnce, "the run behind", final(record.OpSteps, rewrite(func(s *record.Step) {
 		s.Recorded = s.Recorded.Add(time.Nanosecond)
 	}))},
-	{"lost entry", audit.WriteOnce, "is missing from", final(record.OpTrace, func(e *record.Event) {
+	{"lost entry", record.WriteOnce, "is missing from", final(record.OpTrace, func(e *record.Event) {
 		_, e.Stdout, _ = strings.Cut(e.Stdout, "\n")
 	})},
-	{"unflagged conflict", audit.WriteOnce, "lists none of its steps", func(e *record.Event) {
+	{"unflagged conflict", record.WriteOnce, "lists none of its steps", func(e *record.Event) {
 		if e.Op == record.OpConflicts {
 			e.Stdout = ""
 		}
 		failBuilds("nondeterministic")(e)
 	}},
-	{"start before inputs", audit.InputsFirst, "by its own log", func(e *record.Event) {
+	{"start before inputs", record.InputsFirst, "by its own log", func(e *record.Event) {
 		if log, ok := e.Files["top"]; ok {
 			log.Text = "1000000000.0\n"
 			e.Files["top"] = log
 		}
 	}},
-	{"late entry", audit.InputsFirst, "by the trace", final(record.OpSteps, rewrite(func(s *record.Step) {
+	{"late entry", record.InputsFirst, "by the trace", final(record.OpSteps, rewrite(func(s *record.Step) {
 		if s.Name == "five" {
 			s.Recorded = s.Recorded.Add(time.Hour)
 		}
 	}))},
-	{"hung build", audit.BuildsEnd, "hung", final(record.OpWait, func(e *record.Event) { e.Exit = record.Hung })},
-	{"farm's fault", audit.BuildsEnd, "cache_unavailable", failBuilds("cache_unavailable")},
-	{"forgotten build", audit.Kept, "want exit 0", final(record.OpWait, func(e *record.Event) {
+	{"hung build", record.BuildsEnd, "hung", final(record.OpWait, func(e *record.Event) { e.Exit = record.Hung })},
+	{"farm's fault", record.BuildsEnd, "cache_unavailable", failBuilds("cache_unavailable")},
+	{"forgotten build", record.Kept, "want exit 0", final(record.OpWait, func(e *record.Event) {
 		e.Exit, e.Stdout = record.ExitUsage, ""
 	})},
-	{"changed result", audit.Kept, "and later", final(record.OpWait, failBuilds("timeout"))},
-	{"one key, two builds", audit.Kept, "now gives another", func(e *record.Event) {
+	{"changed result", record.Kept, "and later", final(record.OpWait, failBuilds("timeout"))},
+	{"one key, two builds", record.Kept, "now gives another", func(e *record.Event) {
 		if e.Job != nil {
 			e.Job.User, e.Job.Key = "ada", "key"
 		}

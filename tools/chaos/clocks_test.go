@@ -24,7 +24,7 @@ func testClockJumps(t *testing.T, path string) {
 			doctor(events)
 		}
 		for _, v := range audit.Judge(events, clocks).Violations {
-			if v.Promise == audit.InputsFirst {
+			if v.Promise == record.InputsFirst {
 				found = append(found, v.Evidence)
 			}
 		}

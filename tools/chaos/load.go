@@ -19,6 +19,7 @@ var users = []string{"ada", "bob", "chen", "dee dee"}
 // load is a number of clients that each run one scenario after another.
 type load struct {
 	client    record.Client
+	sites     []record.Site // among which the clients are spread
 	seed      uint64
 	clients   int
 	pause     time.Duration // the mean rest between one client's scenarios
@@ -58,9 +59,10 @@ func (l *load) until(ctx context.Context, stop <-chan struct{}) error {
 		})
 	}
 	for i := range l.clients {
-		rng := rand.New(rand.NewPCG(l.seed, uint64(i)+1))
+		rng, client := rand.New(rand.NewPCG(l.seed, uint64(i)+1)), l.client
+		client.Site = l.sites[i%len(l.sites)]
 		repeat(func() time.Duration { return time.Millisecond + time.Duration(2*rng.Float64()*float64(l.pause)) },
-			func() error { return l.scenario(ctx, rng) })
+			func() error { return l.scenario(session{ctx: ctx, client: client}, rng) })
 	}
 	// Snapshots thin out as the trace grows, so that the record stays linear in it.
 	began := time.Now()
@@ -72,8 +74,7 @@ func (l *load) until(ctx context.Context, stop <-chan struct{}) error {
 }
 
 // scenario submits one job and follows it to its end, as some user might.
-func (l *load) scenario(ctx context.Context, rng *rand.Rand) error {
-	s := session{ctx: ctx, client: l.client}
+func (l *load) scenario(s session, rng *rand.Rand) error {
 	n := int(l.scenarios.Add(1))
 	oneIn := func(n int) bool { return rng.IntN(n) == 0 }
 	job := workload.Job{
@@ -127,7 +128,7 @@ func (l *load) scenario(ctx context.Context, rng *rand.Rand) error {
 		return s.err
 	}
 	if l.retention > 0 && oneIn(2) {
-		l.revisit(ctx, build.ID, submitted, rng)
+		l.revisit(s.ctx, build.ID, submitted, rng)
 	}
 	steps, _ := record.Lines[record.Step](s.ask(record.OpSteps, build.ID))
 	if len(steps) > 0 {

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"slices"
 	"syscall"
 	"time"
 
@@ -55,12 +54,13 @@ func execute(ctx context.Context, args []string) (verdict *audit.Verdict, err er
 		}
 		root.AddCommand(cmd)
 	}
-	config := os.Getenv("QUARRY_CONFIG")
+	machine, _ := os.Hostname() // only a label
+	here := record.Site{Name: machine, Config: os.Getenv("QUARRY_CONFIG")}
 	add("load", "Record load on the cluster that QUARRY_CONFIG names",
-		func(s settings) (*audit.Verdict, error) { return s.recorded(ctx, config, s.load) },
+		func(s settings) (*audit.Verdict, error) { return s.recorded(ctx, here, s.load) },
 		clientFlags, recordFlags, loadFlags, retentionFlag(0))
 	add("check", "After the faults, complete a record from that cluster and judge it",
-		func(s settings) (*audit.Verdict, error) { return s.recorded(ctx, config, s.check) },
+		func(s settings) (*audit.Verdict, error) { return s.recorded(ctx, here, s.check) },
 		clientFlags, recordFlags, clockFlags, retentionFlag(0))
 	add("judge", "Judge a completed record again, without the cluster",
 		func(s settings) (*audit.Verdict, error) {
@@ -118,14 +118,15 @@ func loadFlags(f *pflag.FlagSet, s *settings) {
 func clusterFlags(builders, slots int) flagGroup {
 	return func(f *pflag.FlagSet, s *settings) {
 		f.StringVar(&s.dir, "dir", "", "a new directory, for the record and the cluster's data and logs")
-		f.IntVar(&s.schedulers, "schedulers", 3, "how many schedulers")
-		f.IntVar(&s.caches, "caches", 3, "how many cache nodes")
-		f.IntVar(&s.builders, "builders", builders, "how many builders")
-		f.IntVar(&s.slots, "slots", slots, "steps at once on each builder")
+		f.IntVar(&s.shape.Schedulers, "schedulers", 3, "how many schedulers")
+		f.IntVar(&s.shape.Caches, "caches", 3, "how many cache nodes")
+		f.IntVar(&s.shape.Builders, "builders", builders, "how many builders")
+		f.IntVar(&s.shape.Slots, "slots", slots, "steps at once on each builder")
 	}
 }
 
 func faultFlags(f *pflag.FlagSet, s *settings) {
-	unprivileged := slices.DeleteFunc(faults.Kinds(), func(kind string) bool { return kind == faults.FullDisk })
-	f.StringSliceVar(&s.faults, "faults", unprivileged, "the kinds of fault; there is also "+faults.FullDisk+", which needs root")
+	f.StringSliceVar(&s.faults, "faults", nil, fmt.Sprintf("the kinds of fault, of %v (default: all but %s)", faults.Kinds(false), faults.FullDisk))
+	f.BoolVar(&s.loopback, "loopback", false, "run without a private network, and so without root or faults of links")
+	f.DurationVar(&s.shape.Lifetime, "lifetime", 0, "the lifetime of the cluster's credentials")
 }

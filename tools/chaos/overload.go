@@ -31,6 +31,7 @@ const (
 
 // overload floods a new cluster as one user, while another submits a little.
 func (s settings) overload(ctx context.Context) (*audit.Verdict, error) {
+	s.loopback = true
 	return s.local(ctx, func(cluster *faults.Cluster) proof {
 		return func(ctx context.Context, client record.Client) (*audit.Verdict, error) {
 			memory, err := s.flood(ctx, client, cluster)
@@ -50,7 +51,7 @@ func (s settings) overload(ctx context.Context) (*audit.Verdict, error) {
 				return nil, err
 			}
 			if !admitted {
-				verdict.Broke(audit.Overload, "after the flood, a client obeyed %d retry-afters and was not let in", obedientTries)
+				verdict.Broke(record.Overload, "after the flood, a client obeyed %d retry-afters and was not let in", obedientTries)
 			}
 			judgeRefusals(verdict, events)
 			judgeMemory(verdict, memory)
@@ -73,7 +74,7 @@ func (s settings) flood(ctx context.Context, client record.Client, cluster *faul
 			return err
 		})
 	}
-	capacity := float64(s.builders*s.slots) / workload.NapSeconds
+	capacity := float64(s.shape.Builders*s.shape.Slots) / workload.NapSeconds
 	for user, factor := range map[string]float64{floodUser: floodFactor, lightUser: lightFactor} {
 		run := cryptorand.Text()[:8]
 		every(time.Duration(float64(time.Second)/(capacity*factor)), func(n int) error {
@@ -130,10 +131,10 @@ func judgeRefusals(v *audit.Verdict, events []record.Event) {
 		}
 	}
 	if refused[lightUser] > 0 {
-		v.Broke(audit.Overload, "the light user was refused %d times in %d", refused[lightUser], offered[lightUser])
+		v.Broke(record.Overload, "the light user was refused %d times in %d", refused[lightUser], offered[lightUser])
 	}
 	if refused[floodUser] == 0 {
-		v.Broke(audit.Overload, "none of the flood's %d builds was refused", offered[floodUser])
+		v.Broke(record.Overload, "none of the flood's %d builds was refused", offered[floodUser])
 		return
 	}
 	slices.Sort(took)
@@ -141,10 +142,10 @@ func judgeRefusals(v *audit.Verdict, events []record.Event) {
 	slog.Info("refusals", "offered", offered, "refused", refused, "median", took[len(took)/2], "p99", p99,
 		"least_retry_after_s", least, "most_retry_after_s", most)
 	if p99 > slowRefusal {
-		v.Broke(audit.Overload, "one refusal in a hundred took %s or more", p99)
+		v.Broke(record.Overload, "one refusal in a hundred took %s or more", p99)
 	}
 	if least <= 0 || most > longRetryAfter {
-		v.Broke(audit.Overload, "retry-afters went from %g s to %g s", least, most)
+		v.Broke(record.Overload, "retry-afters went from %g s to %g s", least, most)
 	}
 }
 
@@ -157,7 +158,7 @@ func judgeMemory(v *audit.Verdict, memory map[string][]int64) {
 		early, late := slices.Max(samples[:cut]), slices.Max(samples[cut:])
 		slog.Info("memory", "node", node, "early_peak_mib", early>>20, "late_peak_mib", late>>20)
 		if max(early, late) > memoryCeiling || late > early+early/4+memorySlack {
-			v.Broke(audit.Overload, "%s peaked at %d MiB, and at %d MiB in the last third", node, early>>20, late>>20)
+			v.Broke(record.Overload, "%s peaked at %d MiB, and at %d MiB in the last third", node, early>>20, late>>20)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"time"
@@ -30,24 +31,25 @@ type settings struct {
 	pause    time.Duration
 	clocks   audit.Clocks
 
-	schedulers, caches, builders, slots int
-	faults                              []string
-	builderCache, schedulerMemory       int64
+	shape                         faults.Shape
+	loopback                      bool
+	faults                        []string
+	builderCache, schedulerMemory int64
 }
 
 // proof is the work of a subcommand. It gives no verdict if it only records.
 type proof func(context.Context, record.Client) (*audit.Verdict, error)
 
-// recorded runs a proof against the cluster that config names.
-func (s settings) recorded(ctx context.Context, config string, prove proof) (*audit.Verdict, error) {
-	if config == "" {
+// recorded runs a proof from a site.
+func (s settings) recorded(ctx context.Context, site record.Site, prove proof) (*audit.Verdict, error) {
+	if site.Config == "" {
 		return nil, errors.New("QUARRY_CONFIG is not set")
 	}
 	log, err := record.Append(s.record)
 	if err != nil {
 		return nil, err
 	}
-	verdict, err := prove(ctx, record.Client{Program: s.program, Config: config, Patience: s.patience, Log: log})
+	verdict, err := prove(ctx, record.Client{Program: s.program, Site: site, Patience: s.patience, Log: log})
 	return verdict, errors.Join(err, log.Close())
 }
 
@@ -56,30 +58,38 @@ func (s settings) local(ctx context.Context, prove func(*faults.Cluster) proof) 
 	if entries, _ := os.ReadDir(s.dir); len(entries) > 0 {
 		return nil, fmt.Errorf("%s is not empty", s.dir)
 	}
-	flags := []string{
-		fmt.Sprint("--schedulers=", s.schedulers), fmt.Sprint("--caches=", s.caches),
-		fmt.Sprint("--builders=", s.builders), fmt.Sprint("--slots=", s.slots),
+	program, err := exec.LookPath(s.program)
+	if err != nil {
+		return nil, err
 	}
-	if s.clocks.Retention > 0 {
-		flags = append(flags, fmt.Sprint("--retention=", s.clocks.Retention))
+	if s.program, err = filepath.Abs(program); err != nil {
+		return nil, err
 	}
-	cluster, err := faults.Up(s.program, filepath.Join(s.dir, "cluster"), flags...)
+	if s.dir, err = filepath.Abs(s.dir); err != nil {
+		return nil, err
+	}
+	start := faults.Found
+	if s.loopback {
+		start = faults.Up
+	}
+	s.shape.Retention = s.clocks.Retention
+	cluster, err := start(s.program, filepath.Join(s.dir, "cluster"), s.shape)
 	if err != nil {
 		return nil, err
 	}
 	defer cluster.Stop()
 	s.record = filepath.Join(s.dir, "record.jsonl")
-	return s.recorded(ctx, cluster.Config, prove(cluster))
+	return s.recorded(ctx, cluster.Operator, prove(cluster))
 }
 
-func (s settings) newLoad(client record.Client) *load {
-	return &load{client: client, seed: s.seed, clients: s.clients, pause: s.pause, retention: s.clocks.Retention}
+func (s settings) newLoad(client record.Client, sites ...record.Site) *load {
+	return &load{client: client, sites: sites, seed: s.seed, clients: s.clients, pause: s.pause, retention: s.clocks.Retention}
 }
 
 func (s settings) load(ctx context.Context, client record.Client) (*audit.Verdict, error) {
 	timer, cancel := context.WithTimeout(ctx, s.duration)
 	defer cancel()
-	l := s.newLoad(client)
+	l := s.newLoad(client, client.Site)
 	err := l.until(ctx, timer.Done())
 	slog.Info("load ended", "scenarios", l.scenarios.Load(), "record", s.record)
 	return nil, err
@@ -96,26 +106,42 @@ func (s settings) check(ctx context.Context, client record.Client) (*audit.Verdi
 	return audit.Judge(events, s.clocks), nil
 }
 
-// run is load, faults and check on a new cluster.
+// run is load, faults and check on a new cluster. The check is made without as many nodes as may be lost.
 func (s settings) run(ctx context.Context) (*audit.Verdict, error) {
+	kinds := faults.Kinds(s.loopback)
 	for _, kind := range s.faults {
-		if !slices.Contains(faults.Kinds(), kind) {
-			return nil, fmt.Errorf("unknown fault %q: the faults are %v", kind, faults.Kinds())
+		if !slices.Contains(kinds, kind) {
+			return nil, fmt.Errorf("unknown fault %q: the faults are %v", kind, kinds)
 		}
 	}
-	if s.schedulers < 3 || s.caches < 3 || s.builders < 2 {
+	if s.faults == nil {
+		s.faults = slices.DeleteFunc(kinds, func(kind string) bool { return kind == faults.FullDisk })
+	}
+	if s.shape.Schedulers < 3 || s.shape.Caches < 3 || s.shape.Builders < 2 {
 		return nil, errors.New("to survive a fault, a cluster needs 3 schedulers, 3 caches and 2 builders")
+	}
+	if s.loopback && s.shape.Lifetime > 0 {
+		return nil, errors.New("a cluster on loopback takes no --lifetime")
 	}
 	return s.local(ctx, func(cluster *faults.Cluster) proof {
 		return func(ctx context.Context, client record.Client) (*audit.Verdict, error) {
+			schedule := faults.Schedule{Cluster: cluster, Client: client, Seed: s.seed, Kinds: s.faults}
+			if err := schedule.Ready(ctx); err != nil {
+				return nil, err
+			}
 			group, running := errgroup.WithContext(ctx)
-			calm := make(chan struct{})
-			group.Go(func() error { return s.newLoad(client).until(running, calm) })
-			group.Go(func() error {
+			calm, recovered := make(chan struct{}), false
+			group.Go(func() error { return s.newLoad(client, cluster.Users...).until(running, calm) })
+			group.Go(func() (err error) {
 				defer close(calm)
-				return faults.Schedule{Cluster: cluster, Client: client, Seed: s.seed, Kinds: s.faults}.Run(running, s.duration)
+				recovered, err = schedule.Run(running, s.duration)
+				return err
 			})
-			if err := group.Wait(); err != nil {
+			err := group.Wait()
+			if err == nil && recovered {
+				err = schedule.Maim(ctx)
+			}
+			if err != nil {
 				return nil, err
 			}
 			return s.check(ctx, client)

@@ -17,6 +17,7 @@ const soakSamples = 30
 
 // soak is load without faults on a new cluster, and a table of what its nodes hold meanwhile.
 func (s settings) soak(ctx context.Context) (*audit.Verdict, error) {
+	s.loopback = true
 	return s.local(ctx, func(cluster *faults.Cluster) proof {
 		return func(ctx context.Context, client record.Client) (*audit.Verdict, error) {
 			// What is bounded by size must reach its bound early, or it would seem to grow.
@@ -26,7 +27,7 @@ func (s settings) soak(ctx context.Context) (*audit.Verdict, error) {
 				return nil, err
 			}
 			group, running := errgroup.WithContext(ctx)
-			over, l := make(chan struct{}), s.newLoad(client)
+			over, l := make(chan struct{}), s.newLoad(client, client.Site)
 			group.Go(func() error { return l.until(running, over) })
 			group.Go(func() error {
 				defer close(over)

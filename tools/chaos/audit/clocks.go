@@ -3,6 +3,8 @@ package audit
 import (
 	"fmt"
 	"time"
+
+	"github.com/quarrylabs/quarry/tools/chaos/record"
 )
 
 // Clocks says how far the times that the cluster reports can be trusted. The zero value trusts them wholly.
@@ -14,6 +16,14 @@ type Clocks struct {
 	Jumps time.Duration
 	// Retention, if set, is the cluster's. Nothing is demanded of a build for longer than that after its submission.
 	Retention time.Duration
+}
+
+// before reports whether one command surely ended before another began, also if they ran on different machines.
+func (c Clocks) before(first, second record.Event) bool {
+	if first.Site != second.Site {
+		return first.End.Add(c.Skew).Before(second.Start)
+	}
+	return first.End.Before(second.Start)
 }
 
 // A span is a time by the client's clock.

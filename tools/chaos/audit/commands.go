@@ -14,8 +14,10 @@ func (v *Verdict) commands(h *history) {
 		case record.OpFault:
 			v.Faults++
 			continue
+		case record.OpOutage:
+			continue
 		case record.OpProblem:
-			v.Broke(Recovery, "at %s: %s", e.End.UTC().Format(time.TimeOnly), e.Stderr)
+			v.Broke(record.Promise(e.Subject), "at %s: %s", e.End.UTC().Format(time.TimeOnly), e.Stderr)
 			continue
 		}
 		v.Commands++
@@ -23,46 +25,69 @@ func (v *Verdict) commands(h *history) {
 		_, notJSON := record.Lines[json.RawMessage](e)
 		switch {
 		case e.Exit == record.Hung:
-			v.Broke(BuildsEnd, "hung: %s", quote(e))
+			v.Broke(record.BuildsEnd, "hung: %s", quote(e))
 		case notJSON != nil:
-			v.Broke(Commands, "not JSON: %s", quote(e))
+			v.Broke(record.Commands, "not JSON: %s", quote(e))
 		case e.Exit == record.ExitUnreachable:
 			v.Unreachable++
-			if e.Op == record.OpWait && e.Took() < time.Minute {
-				v.Broke(Commands, "wait gave up within 60 s: %s", quote(e))
-			}
+			v.gaveUp(h, e)
 		default:
 			v.exitCode(e)
 		}
 	}
 }
 
+// gaveUp checks that a command which found the cluster unreachable had tried for as long as the manual says, and
+// that its site was not being served meanwhile.
+func (v *Verdict) gaveUp(h *history, e record.Event) {
+	const recoveryTime = 8 * time.Second // for a command to notice that the cluster is back
+	least := 10 * time.Second
+	if e.Op == record.OpWait {
+		least = time.Minute
+	}
+	if e.Op != record.OpStatus && e.Took() < least {
+		v.Broke(record.Commands, "gave up within %s: %s", least, quote(e))
+	}
+	for _, other := range h.events {
+		if other.Op == record.OpBuild && other.Site == e.Site && other.Exit == 0 && other.Files != nil &&
+			other.Start.After(e.Start) && e.End.Sub(other.Start) < 45*time.Second && e.End.Sub(other.End) > recoveryTime &&
+			!h.longOutage(e.Start, e.End) {
+			v.Broke(record.Commands, "gave up, although %s worked from the same site: %s", cite(other), quote(e))
+			return
+		}
+	}
+}
+
 func (v *Verdict) exitCode(e record.Event) {
-	want, promise := 0, Commands
+	want, promise := 0, record.Commands
 	switch e.Op {
 	case record.OpBuild, record.OpWait:
 		answer := record.Answer[record.Build](e)
 		detached := e.Job != nil && e.Job.Detach
 		switch {
 		case e.Job != nil && e.Job.Clash:
-			want, promise = record.ExitUsage, Kept
+			want, promise = record.ExitUsage, record.Kept
 		case answer.State == record.Refused && e.Job != nil && e.Job.NoRetry:
 			want = record.ExitOverloaded
 		case answer.State == record.Failed && detached && e.Exit == 0: // a repeated key, and only acceptance was asked
 		case answer.State == record.Failed:
 			want = record.ExitFailed
 		case answer.State == record.Succeeded:
-			promise = Outputs
+			promise = record.OutputsKept
 		case e.Op == record.OpWait && e.Exit == record.ExitUsage:
-			promise = Kept
+			promise = record.Kept
 		case !detached || answer.State != record.Accepted || answer.ID == "":
-			v.Broke(Commands, "no result: %s", quote(e))
+			v.Broke(record.Commands, "no result: %s", quote(e))
 			return
 		}
+	case record.OpCluster:
+		if e.Exit == record.ExitUsage {
+			return // refused, and repeated until it works
+		}
 	case record.OpCat:
-		promise = Outputs
+		promise = record.OutputsKept
 	case record.OpSteps, record.OpCancel:
-		promise = Kept
+		promise = record.Kept
 	case record.OpTrace:
 		if e.Exit == record.ExitFailed && e.Subject != record.AllEntries {
 			return // the rule on the trace knows whether there is an entry
@@ -86,12 +111,12 @@ func (v *Verdict) keys(h *history) {
 			continue
 		}
 		if earlier := ids[k]; k.key != "" && earlier != "" && earlier != id {
-			v.Broke(Kept, "the key of build %s now gives another: %s", earlier, quote(e))
+			v.Broke(record.Kept, "the key of build %s now gives another: %s", earlier, quote(e))
 		}
 		if first, ok := firsts[id]; !ok {
 			firsts[id] = e
 		} else if k.key == "" || k != (key{first.Job.User, first.Job.Key}) {
-			v.Broke(Kept, "build %s was given to both %s and %s", id, cite(first), cite(e))
+			v.Broke(record.Kept, "build %s was given to both %s and %s", id, cite(first), cite(e))
 		}
 		ids[k] = id
 	}

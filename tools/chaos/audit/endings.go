@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/quarrylabs/quarry/tools/chaos/record"
 	"github.com/quarrylabs/quarry/tools/chaos/workload"
@@ -16,7 +17,7 @@ func (v *Verdict) ending(h *history, b *build) {
 	for _, e := range b.answers {
 		answer := record.Answer[record.Build](e)
 		if e.Op == record.OpCancel && e.Exit == 0 && !answer.Ended() {
-			v.Broke(Commands, "cancel returned before the end: %s", quote(e))
+			v.Broke(record.Commands, "cancel returned before the end: %s", quote(e))
 		}
 		if !answer.Ended() {
 			continue
@@ -24,15 +25,15 @@ func (v *Verdict) ending(h *history, b *build) {
 		remembered = remembered || e.Final && e.Op == record.OpWait
 		if answer.ID != b.id || answer.State != b.result.State || answer.Failure != b.result.Failure ||
 			!maps.Equal(answer.Outputs, b.result.Outputs) {
-			v.Broke(Kept, "build %s ended as %+v, and later: %s", b.id, b.result, quote(e))
+			v.Broke(record.Kept, "build %s ended as %+v, and later: %s", b.id, b.result, quote(e))
 		}
 	}
 	if !b.result.Ended() {
-		v.Broke(BuildsEnd, "build %s never ended: %s", b.id, quote(b.answers[len(b.answers)-1]))
+		v.Broke(record.BuildsEnd, "build %s never ended: %s", b.id, quote(b.answers[len(b.answers)-1]))
 		return
 	}
 	if !remembered && !b.lapsed {
-		v.Broke(Kept, "build %s gave no result after the faults", b.id)
+		v.Broke(record.Kept, "build %s gave no result after the faults", b.id)
 	}
 
 	want, failure := b.job.Flaw, b.result.Failure
@@ -46,20 +47,22 @@ func (v *Verdict) ending(h *history, b *build) {
 	case b.result.State == record.Succeeded:
 		v.Succeeded++
 		if want != "" {
-			v.Broke(Outputs, "build %s of %+v succeeded, and must fail with %s", b.id, b.job, want)
+			v.Broke(record.OutputsKept, "build %s of %+v succeeded, and must fail with %s", b.id, b.job, want)
 		}
 	case failure.Name == "cancelled":
 		v.Cancelled++
-		if b.cancelled.IsZero() || b.cancelled.After(b.ended) {
-			v.Broke(BuildsEnd, "build %s of %+v was cancelled by nobody", b.id, b.job)
+		if b.cancelled.IsZero() || b.cancelled.After(b.end.End) {
+			v.Broke(record.BuildsEnd, "build %s of %+v was cancelled by nobody", b.id, b.job)
 		}
-	case failure.Name == "builder_lost" && h.builderDeaths(b) >= 5:
+	case failure.Name == "builder_lost" && h.builderDeaths(b) >= 5,
+		(failure.Name == "no_builder" || failure.Name == "cache_unavailable") && h.longOutage(b.submitted, b.end.End):
 		v.Failed++
+		v.Excused++
 	default:
 		v.Failed++
 		if want == "" || failure.Name != want || !blamesRightly(failure) {
-			v.Broke(BuildsEnd, "build %s of %+v, %s to %s, failed with %+v; want %q", b.id, b.job,
-				b.submitted.UTC().Format("15:04:05.000"), b.ended.UTC().Format("15:04:05.000"), failure, want)
+			v.Broke(record.BuildsEnd, "build %s of %+v, %s to %s, failed with %+v; want %q", b.id, b.job,
+				b.submitted.UTC().Format("15:04:05.000"), b.end.End.UTC().Format("15:04:05.000"), failure, want)
 		}
 	}
 }
@@ -72,11 +75,19 @@ func blamesRightly(f record.Failure) bool {
 	return f.Step == workload.FlawedStep || !slices.Contains([]string{"step_failed", "missing_output", "timeout"}, f.Name)
 }
 
+// longOutage reports whether a span reaches past the first minute of an outage, after which the manual lets the farm
+// give up. The minute may include some seconds of recovery.
+func (h *history) longOutage(from, to time.Time) bool {
+	return slices.ContainsFunc(h.outages, func(e record.Event) bool {
+		return e.Took() > 50*time.Second && from.Before(e.End) && to.Sub(e.Start) > time.Minute
+	})
+}
+
 // builderDeaths counts the recorded faults that struck builders while b was unfinished.
 func (h *history) builderDeaths(b *build) (n int) {
 	for _, e := range h.events {
 		if e.Op == record.OpFault && (e.Subject == "builder" || e.Subject == "all") &&
-			e.End.After(b.submitted) && e.Start.Before(b.ended) {
+			e.End.After(b.submitted) && e.Start.Before(b.end.End) {
 			n++
 		}
 	}

@@ -11,8 +11,9 @@ import (
 
 // history is a record, arranged by build.
 type history struct {
-	events []record.Event // by their ends
-	builds map[string]*build
+	events  []record.Event // by their ends
+	builds  map[string]*build
+	outages []record.Event
 	// underWay is, for each recipe, from its first submission to its first success. All its entries were made then.
 	underWay map[string]span
 	gone     int // questions that came after the retention time, and found nothing
@@ -26,7 +27,7 @@ type build struct {
 	answers   []record.Event // of build, wait and cancel
 	listings  []record.Event // of steps, complete
 	result    record.Build   // the first answer with an end
-	ended     time.Time      // when that came
+	end       record.Event   // the command that gave it
 	cancelled time.Time      // when the first cancel was sent
 	lapsed    bool           // its retention time may have ended before the record did
 }
@@ -35,6 +36,9 @@ func replay(events []record.Event) *history {
 	h := &history{events: slices.Clone(events), builds: map[string]*build{}, underWay: map[string]span{}}
 	slices.SortStableFunc(h.events, func(a, b record.Event) int { return a.End.Compare(b.End) })
 	for _, e := range h.events {
+		if e.Op == record.OpOutage {
+			h.outages = append(h.outages, e)
+		}
 		id := e.Subject
 		if e.Op == record.OpBuild && e.Job != nil {
 			if id = record.Answer[record.Build](e).ID; id != "" && h.builds[id] == nil {
@@ -59,8 +63,8 @@ func (h *history) findSpans() {
 		}
 	}
 	for _, b := range h.builds {
-		if s := h.underWay[b.job.Name()]; b.result.State == record.Succeeded && (s.to.IsZero() || b.ended.Before(s.to)) {
-			h.underWay[b.job.Name()] = span{s.from, b.ended}
+		if s := h.underWay[b.job.Name()]; b.result.State == record.Succeeded && (s.to.IsZero() || b.end.End.Before(s.to)) {
+			h.underWay[b.job.Name()] = span{s.from, b.end.End}
 		}
 	}
 }
@@ -77,7 +81,7 @@ func (b *build) learn(e record.Event) {
 		b.cancelled = e.Start
 	}
 	if answer := record.Answer[record.Build](e); answer.Ended() && !b.result.Ended() {
-		b.result, b.ended = answer, e.End
+		b.result, b.end = answer, e
 	}
 }
 

@@ -25,35 +25,35 @@ func (v *Verdict) files(b *build) {
 		for path := range paths {
 			got := e.Files[path]
 			if got != want[path] {
-				v.Broke(Outputs, "build %s: %s wrote %s as %+v; want %+v", b.id, cite(e), path, got, want[path])
+				v.Broke(record.OutputsKept, "build %s: %s wrote %s as %+v; want %+v", b.id, cite(e), path, got, want[path])
 			}
 			if reported := b.result.Outputs[path]; !strings.Contains(path, "/") && !matches(reported, got) {
-				v.Broke(Outputs, "build %s reported %s as %+v, and %s wrote %+v", b.id, path, reported, cite(e), got)
+				v.Broke(record.OutputsKept, "build %s reported %s as %+v, and %s wrote %+v", b.id, path, reported, cite(e), got)
 			}
 		}
 		for name := range b.result.Outputs {
 			if _, ok := paths[name]; !ok {
-				v.Broke(Outputs, "build %s reported an output %q that its recipe lacks", b.id, name)
+				v.Broke(record.OutputsKept, "build %s reported an output %q that its recipe lacks", b.id, name)
 			}
 		}
 	}
 	if !fetched && !b.lapsed {
-		v.Broke(Outputs, "the outputs of build %s were not fetched after the faults", b.id)
+		v.Broke(record.OutputsKept, "the outputs of build %s were not fetched after the faults", b.id)
 		return
 	}
 	if len(b.listings) == 0 && !b.lapsed {
-		v.Broke(Kept, "the steps of build %s were never listed", b.id)
+		v.Broke(record.Kept, "the steps of build %s were never listed", b.id)
 	}
 	for _, e := range b.listings {
 		listed, ids := lines[record.Step](e), map[string]bool{}
 		for _, step := range listed {
 			ids[step.ID] = step.How == "ran" || step.How == "cached"
 			if !ids[step.ID] {
-				v.Broke(Commands, "%s: a successful build lists %+v", cite(e), step)
+				v.Broke(record.Commands, "%s: a successful build lists %+v", cite(e), step)
 			}
 		}
 		if len(listed) != steps || len(ids) != steps {
-			v.Broke(Commands, "%s has %d lines for %d identities; want %d", cite(e), len(listed), len(ids), steps)
+			v.Broke(record.Commands, "%s has %d lines for %d identities; want %d", cite(e), len(listed), len(ids), steps)
 		}
 	}
 }
@@ -78,13 +78,13 @@ func (v *Verdict) digests(h *history) {
 			continue
 		}
 		if e.Blob == nil || e.Blob.Digest != e.Subject {
-			v.Broke(Outputs, "%s printed %+v", cite(e), e.Blob)
+			v.Broke(record.OutputsKept, "%s printed %+v", cite(e), e.Blob)
 		} else if e.Final {
 			delete(unfetched, e.Subject)
 		}
 	}
 	for _, output := range unfetched {
-		v.Broke(Outputs, "%+v was not fetched after the faults", output)
+		v.Broke(record.OutputsKept, "%+v was not fetched after the faults", output)
 	}
 }
 
@@ -107,7 +107,7 @@ func (v *Verdict) inputsFirst(b *build, underWay span, clocks Clocks) {
 	steady := func(reading time.Time) time.Time {
 		corrected, err := clocks.correct(reading, underWay)
 		if err != nil {
-			v.Broke(InputsFirst, "build %s: %v", b.id, err)
+			v.Broke(record.InputsFirst, "build %s: %v", b.id, err)
 		}
 		return corrected
 	}
@@ -116,7 +116,7 @@ func (v *Verdict) inputsFirst(b *build, underWay span, clocks Clocks) {
 		if log, ok := logs[name]; ok {
 			started, err := workload.StartOf(log)
 			if err != nil {
-				v.Broke(InputsFirst, "build %s: the log of %s has no time: %+v", b.id, name, log)
+				v.Broke(record.InputsFirst, "build %s: the log of %s has no time: %+v", b.id, name, log)
 			}
 			starts["its own log"] = started
 		}
@@ -125,7 +125,7 @@ func (v *Verdict) inputsFirst(b *build, underWay span, clocks Clocks) {
 			for _, need := range needs {
 				v.Orderings++
 				if recorded := steady(steps[need].Recorded); recorded.IsZero() || started.Add(clocks.Skew).Before(recorded) {
-					v.Broke(InputsFirst, "build %s: by %s, %s started at %s, and its input %s was recorded at %s",
+					v.Broke(record.InputsFirst, "build %s: by %s, %s started at %s, and its input %s was recorded at %s",
 						b.id, source, name, started.Format(time.RFC3339Nano), need, recorded.Format(time.RFC3339Nano))
 				}
 			}

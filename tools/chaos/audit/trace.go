@@ -16,7 +16,7 @@ type sighting struct {
 }
 
 // trace checks that an entry, once seen, is seen the same by every later command. It returns the entries.
-func (v *Verdict) trace(h *history) map[string]sighting {
+func (v *Verdict) trace(h *history, clocks Clocks) map[string]sighting {
 	entries, runs, failed := map[string]sighting{}, map[string]record.Step{}, map[string]bool{}
 	audited := false
 	for i := range h.events {
@@ -27,7 +27,7 @@ func (v *Verdict) trace(h *history) map[string]sighting {
 		listed := map[string]bool{}
 		for _, step := range lines[record.Step](*e) {
 			if listed[step.ID] {
-				v.Broke(Commands, "%s repeats %s", cite(*e), step.ID)
+				v.Broke(record.Commands, "%s repeats %s", cite(*e), step.ID)
 			}
 			listed[step.ID] = true
 			if step.How == "failed" {
@@ -39,7 +39,7 @@ func (v *Verdict) trace(h *history) map[string]sighting {
 			if first, ok := entries[step.ID]; !ok {
 				entries[step.ID] = sighting{step, e}
 			} else if !maps.Equal(first.step.Outputs, step.Outputs) {
-				v.Broke(WriteOnce, "%s was %v in %s, and %v in %s", step.ID, first.step.Outputs, cite(*first.in), step.Outputs, cite(*e))
+				v.Broke(record.WriteOnce, "%s was %v in %s, and %v in %s", step.ID, first.step.Outputs, cite(*first.in), step.Outputs, cite(*e))
 			}
 			if e.Op != record.OpSteps {
 				continue
@@ -47,15 +47,15 @@ func (v *Verdict) trace(h *history) map[string]sighting {
 			if run, ok := runs[step.ID]; !ok {
 				runs[step.ID] = step
 			} else if run.Builder != step.Builder || !run.Started.Equal(step.Started) || !run.Recorded.Equal(step.Recorded) {
-				v.Broke(WriteOnce, "the run behind an entry was %+v, and is %+v in %s", run, step, cite(*e))
+				v.Broke(record.WriteOnce, "the run behind an entry was %+v, and is %+v in %s", run, step, cite(*e))
 			}
 		}
 		if e.Op != record.OpTrace || e.Exit != 0 && e.Exit != record.ExitFailed {
 			continue
 		}
 		expect := func(id string) {
-			if first, ok := entries[id]; ok && !listed[id] && first.in.End.Before(e.Start) {
-				v.Broke(WriteOnce, "%s was in %s, and is missing from %s", id, cite(*first.in), cite(*e))
+			if first, ok := entries[id]; ok && !listed[id] && clocks.before(*first.in, *e) {
+				v.Broke(record.WriteOnce, "%s was in %s, and is missing from %s", id, cite(*first.in), cite(*e))
 			}
 		}
 		if e.Subject != record.AllEntries {
@@ -69,11 +69,11 @@ func (v *Verdict) trace(h *history) map[string]sighting {
 		}
 	}
 	if !audited {
-		v.Broke(WriteOnce, "the trace was not listed after the faults")
+		v.Broke(record.WriteOnce, "the trace was not listed after the faults")
 	}
 	for id := range failed {
 		if entry, ok := entries[id]; ok {
-			v.Broke(WriteOnce, "%s always fails, and has an entry in %s", id, cite(*entry.in))
+			v.Broke(record.WriteOnce, "%s always fails, and has an entry in %s", id, cite(*entry.in))
 		}
 	}
 	v.Entries = len(entries)
@@ -91,14 +91,14 @@ func (v *Verdict) sameRecipeSameOutputs(h *history) {
 		if first := firsts[b.job.Name()]; first == nil {
 			firsts[b.job.Name()] = b
 		} else if !maps.Equal(first.result.Outputs, b.result.Outputs) {
-			v.Broke(WriteOnce, "one recipe gave %v in build %s, and %v in build %s", first.result.Outputs, first.id, b.result.Outputs, b.id)
+			v.Broke(record.WriteOnce, "one recipe gave %v in build %s, and %v in build %s", first.result.Outputs, first.id, b.result.Outputs, b.id)
 		}
 	}
 }
 
 // conflicts checks that each conflict is a random step's and agrees with the trace, that none disappears, and that
 // each build which found one had it listed from its end on.
-func (v *Verdict) conflicts(h *history, entries map[string]sighting) {
+func (v *Verdict) conflicts(h *history, entries map[string]sighting, clocks Clocks) {
 	deterministic, stepsOf := map[string]bool{}, map[string][]string{}
 	var finders []*build
 	for _, b := range h.builds {
@@ -125,25 +125,25 @@ func (v *Verdict) conflicts(h *history, entries map[string]sighting) {
 			}
 			seen[text] = e
 			if entry := entries[c.ID].step.Outputs; !maps.Equal(c.Recorded, entry) || maps.Equal(c.Rejected, entry) {
-				v.Broke(WriteOnce, "%s lists %s, and the trace has %v", cite(e), text, entry)
+				v.Broke(record.WriteOnce, "%s lists %s, and the trace has %v", cite(e), text, entry)
 			}
 			if deterministic[c.ID] {
-				v.Broke(Outputs, "%s: a deterministic step gave two results: %s", cite(e), text)
+				v.Broke(record.OutputsKept, "%s: a deterministic step gave two results: %s", cite(e), text)
 			}
 		}
 		for text, first := range seen {
-			if !listed[text] && first.End.Before(e.Start) {
-				v.Broke(WriteOnce, "a conflict in %s is missing from %s: %s", cite(first), cite(e), text)
+			if !listed[text] && clocks.before(first, e) {
+				v.Broke(record.WriteOnce, "a conflict in %s is missing from %s: %s", cite(first), cite(e), text)
 			}
 		}
 		for _, b := range finders {
-			if b.ended.Before(e.Start) && !slices.ContainsFunc(stepsOf[b.job.Name()], func(id string) bool { return ids[id] }) {
-				v.Broke(WriteOnce, "build %s failed as nondeterministic, and %s lists none of its steps", b.id, cite(e))
+			if clocks.before(b.end, e) && !slices.ContainsFunc(stepsOf[b.job.Name()], func(id string) bool { return ids[id] }) {
+				v.Broke(record.WriteOnce, "build %s failed as nondeterministic, and %s lists none of its steps", b.id, cite(e))
 			}
 		}
 	}
 	if !audited {
-		v.Broke(WriteOnce, "the conflicts were not listed after the faults")
+		v.Broke(record.WriteOnce, "the conflicts were not listed after the faults")
 	}
 	v.Conflicts = len(seen)
 }

@@ -13,24 +13,9 @@ import (
 	"github.com/quarrylabs/quarry/tools/chaos/record"
 )
 
-// Promise names what a violation broke.
-type Promise string
-
-// The five promises, and the rest of what the manual says.
-const (
-	Outputs     Promise = "1 outputs"
-	WriteOnce   Promise = "2 write once"
-	InputsFirst Promise = "3 inputs first"
-	BuildsEnd   Promise = "4 every build ends"
-	Kept        Promise = "5 accepted is kept"
-	Commands    Promise = "commands"
-	Recovery    Promise = "recovery"
-	Overload    Promise = "overload"
-)
-
 // Violation is a broken promise, with its evidence.
 type Violation struct {
-	Promise  Promise
+	Promise  record.Promise
 	Evidence string
 }
 
@@ -42,6 +27,7 @@ type Verdict struct {
 	Digests, Files, Entries, Snapshots   int
 	Conflicts, Orderings                 int
 	Commands, Unreachable, Faults        int
+	Excused                              int           // builds that failed by faults beyond the bounds
 	Gone                                 int           // when asked for after the retention time
 	Slowest                              time.Duration // of all commands
 }
@@ -60,15 +46,15 @@ func Judge(events []record.Event, clocks Clocks) *Verdict {
 		}
 	}
 	v.digests(h)
-	v.conflicts(h, v.trace(h))
+	v.conflicts(h, v.trace(h, clocks), clocks)
 	if v.Succeeded == 0 {
-		v.Broke(BuildsEnd, "no build succeeded, so the record proves nothing")
+		v.Broke(record.BuildsEnd, "no build succeeded, so the record proves nothing")
 	}
 	return v
 }
 
 // Broke adds a violation.
-func (v *Verdict) Broke(promise Promise, format string, args ...any) {
+func (v *Verdict) Broke(promise record.Promise, format string, args ...any) {
 	v.Violations = append(v.Violations, Violation{promise, fmt.Sprintf(format, args...)})
 }
 
@@ -76,7 +62,7 @@ func (v *Verdict) Broke(promise Promise, format string, args ...any) {
 func (v *Verdict) Print(w io.Writer) {
 	const most = 15
 	slices.SortStableFunc(v.Violations, func(a, b Violation) int { return cmp.Compare(a.Promise, b.Promise) })
-	seen := map[Promise]int{}
+	seen := map[record.Promise]int{}
 	for _, violation := range v.Violations {
 		if seen[violation.Promise]++; seen[violation.Promise] <= most {
 			fmt.Fprintf(w, "VIOLATION [%s] %s\n", violation.Promise, violation.Evidence)
@@ -88,15 +74,15 @@ func (v *Verdict) Print(w io.Writer) {
 	if len(v.Violations) > 0 {
 		word = "FAIL"
 	}
-	fmt.Fprintf(w, "%s violations=%d faults=%d builds=%d succeeded=%d failed=%d cancelled=%d digests=%d files=%d "+
+	fmt.Fprintf(w, "%s violations=%d faults=%d builds=%d succeeded=%d failed=%d cancelled=%d excused=%d digests=%d files=%d "+
 		"entries=%d snapshots=%d conflicts=%d orderings=%d commands=%d unreachable=%d gone=%d slowest=%s\n",
-		word, len(v.Violations), v.Faults, v.Builds, v.Succeeded, v.Failed, v.Cancelled, v.Digests, v.Files,
+		word, len(v.Violations), v.Faults, v.Builds, v.Succeeded, v.Failed, v.Cancelled, v.Excused, v.Digests, v.Files,
 		v.Entries, v.Snapshots, v.Conflicts, v.Orderings, v.Commands, v.Unreachable, v.Gone, v.Slowest.Round(time.Millisecond))
 }
 
 // cite names a command so that it can be found in the record.
 func cite(e record.Event) string {
-	return fmt.Sprintf("`%s %s` (%s, %s, exit %d)", e.Op, strings.Join(e.Args, " "),
+	return fmt.Sprintf("`%s %s` (%s %s, %s, exit %d)", e.Op, strings.Join(e.Args, " "), e.Site,
 		e.Start.UTC().Format("15:04:05.000"), e.Took().Round(time.Millisecond), e.Exit)
 }
 

@@ -1,5 +1,5 @@
-// Package faults starts a cluster with quarry up and harms it, within the bounds of the promises.
-// It touches only that cluster's processes and directories.
+// Package faults starts a cluster and harms it, within the bounds of the promises.
+// It touches only that cluster's processes, directories and private network.
 package faults
 
 import (
@@ -10,35 +10,43 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/quarrylabs/quarry/tools/chaos/network"
+	"github.com/quarrylabs/quarry/tools/chaos/record"
 )
 
-// Cluster is a running quarry up.
+// Cluster is a running cluster, on loopback or in a private network.
 type Cluster struct {
-	Config string // for QUARRY_CONFIG
-	Nodes  []*Node
-	up     *exec.Cmd
+	Nodes    []*Node       // the present members, and the builders
+	Operator record.Site   // no fault strikes its links
+	Users    []record.Site // where the load comes from
+
+	up *exec.Cmd // on loopback
+
+	program, dir string
+	network      *network.Network
+	userHosts    []*network.Host
+	removed      []*Node        // former members, which may still run
+	named        map[string]int // how many nodes of each role there have been
+	settings     map[string]any // for each scheduler's file
 }
 
-// Node is one entry of nodes.json, and the process that now runs it.
-type Node struct {
-	Name string   `json:"name"`
-	Role string   `json:"role"`
-	PID  int      `json:"pid"`
-	Dir  string   `json:"dir"`
-	Argv []string `json:"argv"`
-	Log  string   `json:"log"`
-
-	pidfd int        // signals go through it, so that none can reach a later owner of PID
-	fate  chan error // how the process ended; nil while it is a child of quarry up
-}
-
-// Up starts a cluster in dir, with further flags for quarry up, and returns once it is ready.
-func Up(program, dir string, flags ...string) (*Cluster, error) {
-	c := &Cluster{Config: filepath.Join(dir, "client.json")}
+// Up starts a cluster on loopback in dir, with quarry up.
+func Up(program, dir string, shape Shape) (*Cluster, error) {
+	flags := []string{
+		fmt.Sprint("--schedulers=", shape.Schedulers), fmt.Sprint("--caches=", shape.Caches),
+		fmt.Sprint("--builders=", shape.Builders), fmt.Sprint("--slots=", shape.Slots),
+	}
+	if shape.Retention > 0 {
+		flags = append(flags, fmt.Sprint("--retention=", shape.Retention))
+	}
+	site := record.Site{Config: filepath.Join(dir, "client.json")}
+	c := &Cluster{Operator: site, Users: []record.Site{site}}
 	c.up = exec.Command(program, append([]string{"up", "--dir", dir}, flags...)...)
 	c.up.SysProcAttr = detached(nil)
 	c.up.Stderr = os.Stderr
@@ -62,12 +70,6 @@ func Up(program, dir string, flags ...string) (*Cluster, error) {
 	return c, nil
 }
 
-// detached ties a child's life to this process alone. In the session of a shell, a paused node is sent SIGHUP
-// when that shell exits.
-func detached(pidfd *int) *syscall.SysProcAttr {
-	return &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL, PidFD: pidfd}
-}
-
 func (c *Cluster) adopt(path string) error {
 	text, err := os.ReadFile(path)
 	if err != nil {
@@ -86,11 +88,15 @@ func (c *Cluster) adopt(path string) error {
 	return nil
 }
 
-// Stop ends every node, and quarry up.
+// Stop ends every node, and quarry up or the network.
 func (c *Cluster) Stop() {
-	for _, n := range c.Nodes {
+	for _, n := range slices.Concat(c.Nodes, c.removed) {
 		n.kill()
 		_ = unix.Close(n.pidfd)
+	}
+	if c.network != nil {
+		c.network.Close()
+		return
 	}
 	_ = c.up.Process.Signal(syscall.SIGTERM)
 	_ = c.up.Wait() // its nodes were killed, so its exit code says nothing
@@ -103,65 +109,4 @@ func (c *Cluster) withRole(role string) (nodes []*Node) {
 		}
 	}
 	return nodes
-}
-
-// signal does nothing to a node that is dead.
-func (n *Node) signal(s syscall.Signal) { _ = unix.PidfdSendSignal(n.pidfd, s, nil, 0) }
-
-// exits reports whether the process is gone within so many milliseconds, or ever if they are negative.
-func (n *Node) exits(milliseconds int) bool {
-	for {
-		ready, err := unix.Poll([]unix.PollFd{{Fd: int32(n.pidfd), Events: unix.POLLIN}}, milliseconds)
-		if !errors.Is(err, unix.EINTR) {
-			return ready > 0
-		}
-	}
-}
-
-func (n *Node) kill() {
-	n.signal(syscall.SIGKILL)
-	n.exits(-1)
-}
-
-// causeOfDeath may be asked once of a dead node.
-func (n *Node) causeOfDeath() string {
-	if n.fate == nil {
-		return "quarry up has its exit code"
-	}
-	if err := <-n.fate; err != nil {
-		return err.Error()
-	}
-	return "exit status 0"
-}
-
-// start runs a dead node again.
-func (n *Node) start() error {
-	log, err := os.OpenFile(n.Log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-	if err != nil {
-		return err
-	}
-	defer log.Close()
-	pidfd := -1
-	cmd := exec.Command(n.Argv[0], n.Argv[1:]...)
-	cmd.Dir, cmd.Stdout, cmd.Stderr = "/", log, log
-	cmd.SysProcAttr = detached(&pidfd)
-	if err := cmd.Start(); err != nil {
-		return err
-	}
-	fate := make(chan error, 1)
-	go func() { fate <- cmd.Wait() }()
-	_ = unix.Close(n.pidfd)
-	n.PID, n.pidfd, n.fate = cmd.Process.Pid, pidfd, fate
-	return nil
-}
-
-// Resident is the node's memory in bytes. It fails if the node is dead.
-func (n *Node) Resident() (int64, error) {
-	text, err := os.ReadFile(fmt.Sprintf("/proc/%d/statm", n.PID))
-	if err != nil || n.exits(0) {
-		return 0, fmt.Errorf("%s is dead: see %s", n.Name, n.Log)
-	}
-	var size, pages int64
-	_, err = fmt.Sscan(string(text), &size, &pages)
-	return pages * int64(os.Getpagesize()), err
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"time"
 
@@ -42,6 +43,23 @@ func (n *Node) mirror(from, to string) error {
 		return fmt.Errorf("copying %s: %w: %s", from, err, out)
 	}
 	return nil
+}
+
+// overwrite makes the directory to equal from, and keeps the inodes that both have, as the return of a disk image does.
+func overwrite(from, to string) error {
+	err := filepath.WalkDir(to, func(path string, entry fs.DirEntry, err error) error {
+		if _, absent := os.Lstat(from + strings.TrimPrefix(path, to)); err != nil || absent == nil {
+			return err
+		}
+		if err = os.RemoveAll(path); err == nil && entry.IsDir() {
+			return fs.SkipDir
+		}
+		return err
+	})
+	if out, cpErr := exec.Command("cp", "-a", from+"/.", to).CombinedOutput(); cpErr != nil {
+		return fmt.Errorf("copying %s: %w: %s", from, cpErr, out)
+	}
+	return err
 }
 
 // oldDisk is where the node's earlier disk is kept.

@@ -6,43 +6,33 @@ import (
 	"os"
 	"slices"
 	"syscall"
-	"time"
 )
 
-// strike is one fault under way. It leaves its victims running, though perhaps not yet synced.
-type strike struct {
-	rng     *rand.Rand
-	cluster *Cluster
-	leader  *Node
-	victim  *Node    // nil in a fault of the whole cluster
-	details []string // for the record
-}
-
-// FullDisk is the one kind of fault that needs root, to mount a tmpfs.
+// FullDisk is the one kind of fault that mounts something, a tmpfs.
 const FullDisk = "full"
 
-// nodeFaults strike one node, and clusterFaults several.
-var (
-	nodeFaults = map[string]func(*strike) error{
-		"kill":     func(s *strike) error { return s.restart(func() error { return nil }) },
-		"pause":    (*strike).pause,
-		"wipe":     (*strike).wipe,
-		"rollback": (*strike).rollBack,
-		"flip":     func(s *strike) error { return s.restart(func() error { return s.damage(flipBits) }) },
-		"truncate": func(s *strike) error { return s.restart(func() error { return s.damage(cutShort) }) },
-		"rot":      (*strike).rot,
-		"relapse":  (*strike).relapse,
-		FullDisk:   (*strike).fullDisk,
-	}
-	clusterFaults = map[string]func(*strike) error{
-		"blackout": (*strike).blackout,
-		"amnesia":  (*strike).amnesia,
-	}
-)
+const rollback = "rollback"
 
-// hold lets between least and most milliseconds pass.
-func (s *strike) hold(least, most int) {
-	time.Sleep(time.Duration(least+s.rng.IntN(most-least)) * time.Millisecond)
+// nodeFaults strike one node, and those that are a loss harm its disk.
+var nodeFaults = map[string]struct {
+	act  func(*strike) error
+	loss bool
+}{
+	"kill":     {act: func(s *strike) error { return s.restart(func() error { return nil }) }},
+	"pause":    {act: (*strike).pause},
+	"wipe":     {(*strike).wipe, true},
+	rollback:   {(*strike).rollBack, true},
+	"flip":     {func(s *strike) error { return s.restart(func() error { return s.damage(flipBits) }) }, true},
+	"truncate": {func(s *strike) error { return s.restart(func() error { return s.damage(cutShort) }) }, true},
+	"rot":      {(*strike).rot, true},
+	"relapse":  {(*strike).relapse, true},
+	FullDisk:   {(*strike).fullDisk, true},
+}
+
+// clusterFaults are fixed sequences that begin with a whole cluster, and need no private network.
+var clusterFaults = map[string]func(*strike) error{
+	"blackout": (*strike).blackout,
+	"amnesia":  (*strike).amnesia,
 }
 
 // restart kills the victim, and does something to its disk before it starts again.
@@ -71,14 +61,21 @@ func (s *strike) rollBack() error {
 		}
 		s.hold(1000, 2500)
 	}
-	return s.restart(s.restoreDisk)
+	return s.restart(func() error { return s.restoreDisk(s.victim) })
 }
 
-func (s *strike) restoreDisk() error { return s.victim.mirror(s.victim.oldDisk(), s.victim.Dir) }
+// restoreDisk puts a copy of the old disk in place or, half of the time, its bytes into the present files.
+func (s *strike) restoreDisk(n *Node) error {
+	if n.Role == builder || s.rng.IntN(2) == 0 {
+		return n.mirror(n.oldDisk(), n.Dir)
+	}
+	s.note("in-place")
+	return overwrite(n.oldDisk(), n.Dir)
+}
 
 func (s *strike) damage(harm func(*rand.Rand, *os.File, int64) error) error {
 	// The number of files differs from run to run, and must not shift the draws that follow.
-	harmed, err := damage(rand.New(rand.NewPCG(s.rng.Uint64(), 0)), s.victim.Dir, harm)
+	harmed, err := damage(fork(s.rng), s.victim.Dir, harm)
 	s.details = append(s.details, harmed[:min(len(harmed), 8)]...)
 	return err
 }
@@ -162,7 +159,7 @@ func (s *strike) amnesia() error {
 		if err := s.victim.saveDisk(); err != nil {
 			return err
 		}
-		forget, how = s.restoreDisk, "rolled back "
+		forget, how = func() error { return s.restoreDisk(s.victim) }, "rolled back "
 	}
 	s.details = append(s.details, how+s.victim.Name)
 
@@ -182,5 +179,3 @@ func (s *strike) amnesia() error {
 	s.hold(5000, 8000)
 	return err
 }
-
-func pick[T any](rng *rand.Rand, from []T) T { return from[rng.IntN(len(from))] }

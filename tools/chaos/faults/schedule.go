@@ -3,7 +3,6 @@ package faults
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
@@ -15,135 +14,232 @@ import (
 	"github.com/quarrylabs/quarry/tools/chaos/record"
 )
 
-const (
-	scheduler = "scheduler"
-	cache     = "cache"
-	builder   = "builder"
-)
+// stormLength is the longest that a storm's cuts last. It is well within the minute for which a node with an old
+// disk looks for one that knows better, since past that the promises make their one exception.
+const stormLength = 25 * time.Second
 
-// statusAge is a little more than the oldest that an answer of quarry status may be.
-const statusAge = 1100 * time.Millisecond
-
-// errUnsettled ends the faults, because another would pass the bounds of the promises.
-var errUnsettled = errors.New("the cluster did not recover")
-
-// Kinds lists the names of all faults.
-func Kinds() []string {
-	return append(slices.Sorted(maps.Keys(nodeFaults)), slices.Sorted(maps.Keys(clusterFaults))...)
+// Kinds lists the names of the faults that can strike a cluster on loopback, or one in a private network.
+func Kinds(loopback bool) []string {
+	kinds := slices.Concat(slices.Collect(maps.Keys(nodeFaults)), slices.Collect(maps.Keys(clusterFaults)))
+	if !loopback {
+		kinds = slices.AppendSeq(slices.AppendSeq(append(kinds, replacement), maps.Keys(linkFaults)), maps.Keys(partitions))
+	}
+	slices.Sort(kinds)
+	return kinds
 }
 
-// Schedule strikes in rounds. A round is one fault of the whole cluster, or at most one fault for each role at once.
-// The next begins when every node is synced, so no more than one scheduler's and one cache node's disk is ever lost.
+// Schedule strikes in rounds. A round is a storm, in which faults of links and of nodes overlap at random, or one of
+// the fixed sequences that aim at a promise. A storm may begin before the cluster has recovered from the last.
 type Schedule struct {
 	Cluster *Cluster
-	Client  record.Client
+	Client  record.Client // the operator's
 	Seed    uint64
-	Kinds   []string // of Kinds()
+	Kinds   []string // of Kinds
+}
+
+// director is a Schedule under way.
+type director struct {
+	*bounds
+	kinds  []string
+	outage record.Event // since the cluster was last whole
+	stale  bool         // the members have changed since the files were written
 }
 
 // Run starts rounds for so long, and returns when the cluster has recovered from the last, or has failed to.
 // Faults and failures to recover go into the record.
-func (s Schedule) Run(ctx context.Context, length time.Duration) error {
-	rng := rand.New(rand.NewPCG(s.Seed, 0))
+func (s Schedule) Run(ctx context.Context, length time.Duration) (recovered bool, err error) {
+	d := &director{bounds: newBounds(ctx, s.Cluster, s.Client), kinds: s.Kinds}
+	err = d.run(rand.New(rand.NewPCG(s.Seed, 0)), time.Now().Add(length))
+	if errors.Is(err, errUnsettled) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// Ready waits until a new cluster is whole.
+func (s Schedule) Ready(ctx context.Context) error {
+	return newBounds(ctx, s.Cluster, s.Client).settle()
+}
+
+// Maim kills as many nodes as the promises allow to be lost: a minority of the schedulers, and a cache node.
+func (s Schedule) Maim(ctx context.Context) error {
+	b, rng := newBounds(ctx, s.Cluster, s.Client), rand.New(rand.NewPCG(s.Seed, 1))
+	if err := b.settle(); errors.Is(err, errUnsettled) {
+		return nil // it is in the record
+	} else if err != nil {
+		return err
+	}
+	return b.strike(rng).record("maim", "all", func(st *strike) error {
+		for _, role := range []string{scheduler, cache} {
+			for range b.most[role] {
+				n := b.take(rng, role, true)
+				n.kill()
+				st.note(n.Name)
+			}
+		}
+		return nil
+	})
+}
+
+func (d *director) run(rng *rand.Rand, end time.Time) error {
 	var deck []string // dealt without replacement, so that a short run sees many kinds
-	deal := func() (kind string) {
+	for overlap := false; time.Now().Before(end); {
 		if len(deck) == 0 {
-			deck = slices.Clone(s.Kinds)
-			rng.Shuffle(len(deck), func(i, j int) { deck[i], deck[j] = deck[j], deck[i] })
+			deck = shuffled(rng, d.kinds)
 		}
-		kind, deck = deck[0], deck[1:]
-		return kind
-	}
-	for end := time.Now().Add(length); ; {
-		leader, err := s.settle(ctx)
-		if errors.Is(err, errUnsettled) {
-			return nil
-		} else if err != nil || time.Now().After(end) {
+		var kind string
+		if len(deck) > 0 {
+			kind, deck = deck[0], deck[1:]
+		}
+		sequence := clusterFaults[kind]
+		if sequence == nil {
+			sequence = partitions[kind]
+		}
+		replaces := kind == replacement || kind == usurpation
+		if !overlap || sequence != nil || replaces {
+			if err := d.recover(replaces); err != nil {
+				return err
+			}
+		}
+		var err error
+		if overlap = false; sequence != nil {
+			err = d.strike(rng).record(kind, "all", sequence)
+		} else if kind != "" {
+			overlap, err = d.storm(rng, kind)
+		}
+		if err != nil {
 			return err
 		}
-		if len(s.Kinds) == 0 {
-			continue
-		}
-		if err := s.round(rng, deal, leader); err != nil {
-			return err
-		}
+		d.stale = d.stale || replaces
 	}
+	return d.recover(false)
 }
 
-func (s Schedule) round(rng *rand.Rand, deal func() string, leader *Node) error {
+// recover ends an outage. Before a replacement it renews the files, so that none is more than one change old.
+func (d *director) recover(beforeReplacement bool) error {
+	if !d.outage.Start.IsZero() {
+		d.client.Log.Add(d.outage)
+		d.outage = record.Event{}
+	}
+	if err := d.settle(); err != nil || !beforeReplacement || !d.stale {
+		return err
+	}
+	d.stale = false
+	return d.updateFiles()
+}
+
+// storm strikes the links with one fault after another, and meanwhile the nodes of each role likewise. It begins with
+// the given kind, and reports whether another storm may follow before the cluster has recovered.
+func (d *director) storm(rng *rand.Rand, first string) (overlap bool, err error) {
+	ofLinks := slices.DeleteFunc(slices.Clone(d.kinds), func(kind string) bool { return linkFaults[kind] == nil })
+	ofNodes := slices.DeleteFunc(slices.Clone(d.kinds), func(kind string) bool { return nodeFaults[kind].act == nil })
+	// An old disk must meet those who know better, before further cuts hide them.
+	overlap = rng.IntN(2) == 0 && first != rollback && first != replacement
+	if overlap {
+		ofNodes = without(ofNodes, rollback)
+	}
+
 	var group errgroup.Group
-	prepare := func() *strike {
-		return &strike{rng: rand.New(rand.NewPCG(rng.Uint64(), 0)), cluster: s.Cluster, leader: leader}
+	began, end := time.Now(), time.Now()
+	if len(ofLinks) > 0 {
+		end = began.Add(stormLength/3 + time.Duration(rng.Int64N(int64(stormLength*2/3))))
+		rng := fork(rng)
+		group.Go(func() error { return d.harmLinks(rng, first, ofLinks, end) })
 	}
-	kind := deal()
-	if act := clusterFaults[kind]; act != nil {
-		return s.apply(kind, act, prepare())
+	if first == replacement {
+		for _, role := range pick(rng, [][]string{{scheduler}, {cache}, {scheduler, cache}}) {
+			st := d.strike(rng)
+			st.victim = d.take(rng, role, true)
+			group.Go(func() error {
+				return st.record(replacement, role, func(st *strike) error { return st.replace(end) })
+			})
+		}
 	}
-	for i, role := range rng.Perm(3) {
-		if i > 0 {
-			kind = pick(rng, s.Kinds)
+	roles := append(slices.Repeat([]string{scheduler}, d.most[scheduler]), cache, builder)
+	for _, role := range roles {
+		if rng := fork(rng); len(ofNodes) > 0 {
+			group.Go(func() error { return d.harmNodes(rng, role, first, ofNodes, end) })
 		}
-		act, st := nodeFaults[kind], prepare()
-		if act == nil {
-			continue
-		}
-		st.victim = pick(rng, s.Cluster.withRole([]string{scheduler, cache, builder}[role]))
-		if rng.IntN(2) == 0 && st.victim.Role == scheduler {
-			st.victim = leader
-		}
-		name := kind
-		group.Go(func() error {
-			st.hold(0, 1000)
-			return s.apply(name, act, st)
-		})
 	}
-	return group.Wait()
+	err = group.Wait()
+	if d.outage.Start.IsZero() {
+		d.outage = record.Event{Op: record.OpOutage, Start: began}
+	}
+	d.outage.End = time.Now()
+	return overlap, err
 }
 
-func (s Schedule) apply(kind string, act func(*strike) error, st *strike) error {
-	e := record.Event{Op: record.OpFault, Subject: "all", Args: []string{kind}, Start: time.Now()}
-	if st.victim != nil {
-		e.Subject, e.Args = st.victim.Role, append(e.Args, st.victim.Name)
+func (d *director) harmLinks(rng *rand.Rand, kind string, kinds []string, end time.Time) error {
+	for ; time.Now().Before(end); kind = "" {
+		if linkFaults[kind] == nil {
+			kind = pick(rng, kinds)
+		}
+		st := d.strike(rng)
+		st.end = time.Now().Add(min(st.between(2000, 12000), time.Until(end)))
+		// Any of them may take a step from a builder. Each cut gives way to the next at one instant.
+		if err := st.record(kind, "all", linkFaults[kind]); err != nil {
+			return err
+		}
 	}
-	err := act(st)
-	e.End, e.Args = time.Now(), append(e.Args, st.details...)
-	s.Client.Log.Add(e)
-	slog.Info("fault", "what", e.Args, "leader", st.leader.Name, "lasted", e.Took().Round(time.Millisecond))
+	return d.cluster.network.Cut()
+}
+
+func (d *director) harmNodes(rng *rand.Rand, role, kind string, kinds []string, end time.Time) error {
+	for once := true; once || time.Until(end) > 3*time.Second; once, kind = false, "" {
+		if !slices.Contains(kinds, kind) {
+			kind = pick(rng, kinds)
+		}
+		st := d.strike(rng)
+		st.hold(0, 1000)
+		if _, _, err := d.look(); err != nil {
+			return err
+		}
+		if st.victim = d.take(rng, role, nodeFaults[kind].loss); st.victim == nil {
+			continue
+		}
+		if err := st.record(kind, role, nodeFaults[kind].act); err != nil {
+			return err
+		}
+		d.release(st.victim)
+		time.Sleep(min(st.between(0, 8000), time.Until(end))) // so that work gets done, and can be lost
+	}
+	return nil
+}
+
+// strike is one fault under way. It leaves its victims running, though perhaps not yet synced.
+type strike struct {
+	*bounds
+	rng     *rand.Rand
+	victim  *Node     // nil in a fault of links or of the whole cluster
+	end     time.Time // of a fault of links
+	details []string  // for the record
+}
+
+func (b *bounds) strike(rng *rand.Rand) *strike { return &strike{bounds: b, rng: fork(rng)} }
+
+// fork makes a source of its own, so that one fault's draws do not shift another's.
+func fork(rng *rand.Rand) *rand.Rand { return rand.New(rand.NewPCG(rng.Uint64(), 0)) }
+
+// record carries out a fault, and adds it to the record.
+func (s *strike) record(kind, role string, act func(*strike) error) error {
+	e := record.Event{Op: record.OpFault, Subject: role, Args: []string{kind}, Start: time.Now()}
+	if s.victim != nil {
+		e.Args = append(e.Args, s.victim.Name)
+	}
+	leader := s.lastLeader()
+	err := act(s)
+	e.End, e.Args = time.Now(), append(e.Args, s.details...)
+	s.client.Log.Add(e)
+	slog.Info("fault", "what", e.Args, "leader", leader.Name, "lasted", e.Took().Round(time.Millisecond))
 	return err
 }
 
-// settle waits until there is a leader and every node is up and synced, and returns the leader.
-func (s Schedule) settle(ctx context.Context) (*Node, error) {
-	time.Sleep(statusAge)
-	for began := time.Now(); ; time.Sleep(200 * time.Millisecond) {
-		for _, n := range s.Cluster.Nodes {
-			if n.exits(0) {
-				s.problem("%s died by itself (%s): see %s", n.Name, n.causeOfDeath(), n.Log)
-				return nil, errors.Join(errUnsettled, n.start())
-			}
-		}
-		e, err := s.Client.Ask(ctx, record.OpStatus, "")
-		if err != nil {
-			return nil, err
-		}
-		status, healthy := record.Answer[record.Status](e), 0
-		for _, n := range status.Nodes {
-			if n.Up && n.Synced {
-				healthy++
-			}
-		}
-		leader := slices.IndexFunc(s.Cluster.Nodes, func(n *Node) bool { return n.Name == status.Leader })
-		if leader >= 0 && healthy == len(s.Cluster.Nodes) {
-			return s.Cluster.Nodes[leader], nil
-		}
-		if time.Since(began) > s.Client.Patience {
-			s.problem("not all nodes are synced %s after the last fault: %s%s", s.Client.Patience, e.Stdout, e.Stderr)
-			return nil, errUnsettled
-		}
-	}
+func (s *strike) note(details ...string) { s.details = append(s.details, details...) }
+
+// between draws a time of least to most milliseconds.
+func (s *strike) between(least, most int) time.Duration {
+	return time.Duration(least+s.rng.IntN(most-least)) * time.Millisecond
 }
 
-func (s Schedule) problem(format string, args ...any) {
-	now := time.Now()
-	s.Client.Log.Add(record.Event{Op: record.OpProblem, Start: now, End: now, Stderr: fmt.Sprintf(format, args...)})
-}
+// hold lets such a time pass.
+func (s *strike) hold(least, most int) { time.Sleep(s.between(least, most)) }

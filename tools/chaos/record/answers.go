@@ -71,6 +71,16 @@ type Status struct {
 	} `json:"nodes"`
 }
 
+// Synced reports whether a node is up and synced.
+func (s Status) Synced(name string) bool {
+	for _, n := range s.Nodes {
+		if n.Name == name {
+			return n.Up && n.Synced
+		}
+	}
+	return false
+}
+
 // Lines decodes what a command printed, up to the first line that is not a T.
 func Lines[T any](e Event) ([]T, error) { return decodeAll[T](strings.NewReader(e.Stdout)) }
 

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -16,11 +17,18 @@ import (
 // tries is how often a command is repeated while the cluster is unreachable.
 const tries = 4
 
+// Site is a machine from which commands are run.
+type Site struct {
+	Name   string
+	Config string   // its QUARRY_CONFIG
+	Enter  []string // the words that take a command there, if it is not this machine
+}
+
 // Client runs quarry commands and records each one. Its methods return an error only for the harness's own
 // trouble, such as a full scratch disk: whatever quarry does is an event.
 type Client struct {
-	Program  string        // the quarry command
-	Config   string        // its QUARRY_CONFIG
+	Program  string // the quarry command
+	Site     Site
 	Patience time.Duration // after which a command counts as hung
 	Final    bool          // the faults are over
 	Log      *Log
@@ -59,6 +67,11 @@ func (c Client) Ask(ctx context.Context, op Op, subject string) (Event, error) {
 	return c.persist(ctx, e, op == OpWait)
 }
 
+// Administer runs one of the cluster commands, once.
+func (c Client) Administer(ctx context.Context, args ...string) (Event, error) {
+	return c.once(ctx, Event{Op: OpCluster, Args: slices.Concat(args, []string{"--json"})}, false)
+}
+
 func (c Client) persist(ctx context.Context, request Event, fetch bool) (Event, error) {
 	for try := 1; ; try++ {
 		e, err := c.once(ctx, request, fetch)
@@ -69,7 +82,7 @@ func (c Client) persist(ctx context.Context, request Event, fetch bool) (Event, 
 }
 
 func (c Client) once(ctx context.Context, e Event, fetch bool) (Event, error) {
-	args := append([]string{string(e.Op)}, e.Args...)
+	args := slices.Concat(c.Site.Enter, []string{c.Program, string(e.Op)}, e.Args)
 	var out string
 	if fetch {
 		var err error
@@ -82,11 +95,11 @@ func (c Client) once(ctx context.Context, e Event, fetch bool) (Event, error) {
 	patient, cancel := context.WithTimeout(ctx, c.Patience)
 	defer cancel()
 	var stdout, stderr strings.Builder
-	cmd := exec.CommandContext(patient, c.Program, args...)
-	cmd.Env = append(os.Environ(), "QUARRY_CONFIG="+c.Config)
+	cmd := exec.CommandContext(patient, args[0], args[1:]...)
+	cmd.Env = append(os.Environ(), "QUARRY_CONFIG="+c.Site.Config)
 	cmd.Stdout, cmd.Stderr = &stdout, &stderr
 
-	e.Final, e.Start = c.Final, time.Now()
+	e.Site, e.Final, e.Start = c.Site.Name, c.Final, time.Now()
 	err := cmd.Run()
 	e.End = time.Now()
 	if ctx.Err() != nil || cmd.ProcessState == nil {

@@ -29,8 +29,10 @@ const (
 	OpConflicts Op = "conflicts"
 	OpCat       Op = "cat"
 	OpStatus    Op = "status"
+	OpCluster   Op = "cluster"
+	OpOutage    Op = "outage"  // a stretch of faults in which the cluster may have been unable to work
 	OpFault     Op = "fault"   // Args names it, and Subject is the role of its victim
-	OpProblem   Op = "problem" // a node died unprovoked, or did not recover; Stderr says which
+	OpProblem   Op = "problem" // what the faults saw break: Subject is the Promise, and Stderr the evidence
 )
 
 // Exit codes of quarry, and Hung for a command that was killed when patience ran out.
@@ -50,6 +52,7 @@ type Event struct {
 	Version int       `json:"version"`
 	Op      Op        `json:"op"`
 	Subject string    `json:"subject,omitempty"` // the build, step or digest that was asked about
+	Site    string    `json:"site,omitempty"`
 	Args    []string  `json:"args,omitempty"`
 	Start   time.Time `json:"start"`
 	End     time.Time `json:"end"`

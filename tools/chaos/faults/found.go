@@ -1,0 +1,143 @@
+package faults
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/quarrylabs/quarry/tools/chaos/network"
+	"github.com/quarrylabs/quarry/tools/chaos/record"
+)
+
+const (
+	port      = "7400"
+	userSites = 3
+)
+
+// Shape is the size of a new cluster, and its settings. A zero time is the default.
+type Shape struct {
+	Schedulers, Caches, Builders, Slots int
+	Retention                           time.Duration
+	Lifetime                            time.Duration // of credentials
+}
+
+// Found starts a cluster in dir, in a private network with a host for each node, the operator and each group of users.
+// Each has a file of its own, as it would on its own machine.
+func Found(program, dir string, shape Shape) (*Cluster, error) {
+	net, err := network.New()
+	if err != nil {
+		return nil, err
+	}
+	c := &Cluster{program: program, dir: dir, network: net, named: map[string]int{}, settings: map[string]any{}}
+	if shape.Retention > 0 {
+		c.settings["retention"] = shape.Retention.String()
+	}
+	if err := c.found(shape); err != nil {
+		c.Stop()
+		return nil, err
+	}
+	return c, nil
+}
+
+func (c *Cluster) found(shape Shape) error {
+	for _, folder := range []string{"config", "data", "logs"} {
+		if err := os.MkdirAll(filepath.Join(c.dir, folder), 0o700); err != nil {
+			return err
+		}
+	}
+	args := []string{"cluster", "init", "--dir", c.farm(), fmt.Sprint("--builders=", shape.Builders)}
+	if shape.Lifetime > 0 {
+		args = append(args, fmt.Sprint("--lifetime=", shape.Lifetime))
+	}
+	for i, role := range []string{scheduler, cache, builder} {
+		var addresses []string
+		for range []int{shape.Schedulers, shape.Caches, shape.Builders}[i] {
+			n, err := c.newNode(role)
+			if err != nil {
+				return err
+			}
+			c.Nodes, addresses = append(c.Nodes, n), append(addresses, n.address())
+		}
+		if role != builder {
+			args = append(args, "--"+role+"s="+strings.Join(addresses, ","))
+		}
+	}
+	if out, err := exec.Command(c.program, args...).CombinedOutput(); err != nil {
+		return fmt.Errorf("quarry cluster init: %w: %s", err, out)
+	}
+	for _, n := range c.withRole(builder) {
+		if err := configure(c.issued(n), map[string]any{"slots": shape.Slots, "cache_bytes": 256 << 20}); err != nil {
+			return err
+		}
+	}
+	for _, n := range c.Nodes {
+		if err := c.install(n); err != nil {
+			return err
+		}
+	}
+	return c.seatClients()
+}
+
+func (c *Cluster) seatClients() error {
+	host, err := c.network.Add("operator")
+	if err != nil {
+		return err
+	}
+	c.Operator = record.Site{Name: host.Name, Config: filepath.Join(c.farm(), "client.json"), Enter: host.Enter()}
+	for i := range userSites {
+		name := fmt.Sprint("users-", i+1)
+		host, err := c.network.Add(name)
+		if err := errors.Join(err, copyFile(c.Operator.Config, c.file(name))); err != nil {
+			return err
+		}
+		c.Users = append(c.Users, record.Site{Name: name, Config: c.file(name), Enter: host.Enter()})
+		c.userHosts = append(c.userHosts, host)
+	}
+	return nil
+}
+
+// newNode makes the host of the next node of a role. The node has no file yet.
+func (c *Cluster) newNode(role string) (*Node, error) {
+	c.named[role]++
+	name := fmt.Sprint(role, "-", c.named[role])
+	host, err := c.network.Add(name)
+	dir := filepath.Join(c.dir, "data", name)
+	return &Node{
+		Name: name, Role: role, Dir: dir, Log: filepath.Join(c.dir, "logs", name+".log"),
+		Argv: []string{c.program, "node", "--dir", dir, c.file(name)}, host: host, pidfd: -1,
+	}, err
+}
+
+// install gives a node a copy of the file that the cluster issued for it, and starts it.
+func (c *Cluster) install(n *Node) error {
+	err := errors.Join(copyFile(c.issued(n), c.file(n.Name)), empty(n.Dir))
+	if err == nil && n.Role == scheduler {
+		err = configure(c.file(n.Name), c.settings)
+	}
+	if err != nil {
+		return err
+	}
+	return n.start()
+}
+
+// farm is the directory of the cluster commands.
+func (c *Cluster) farm() string { return filepath.Join(c.dir, "farm") }
+
+func (c *Cluster) issued(n *Node) string { return filepath.Join(c.farm(), "config", n.Name+".json") }
+
+// file is the configuration with which a host runs.
+func (c *Cluster) file(host string) string { return filepath.Join(c.dir, "config", host+".json") }
+
+func (n *Node) address() string { return n.host.IP + ":" + port }
+
+func copyFile(from, to string) error {
+	text, err := os.ReadFile(from)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(to, text, 0o600)
+}

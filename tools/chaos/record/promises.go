@@ -1,0 +1,17 @@
+package record
+
+// Promise names what a violation broke.
+type Promise string
+
+// The five promises, and the rest of what the manual says.
+const (
+	OutputsKept Promise = "1 outputs"
+	WriteOnce   Promise = "2 write once"
+	InputsFirst Promise = "3 inputs first"
+	BuildsEnd   Promise = "4 every build ends"
+	Kept        Promise = "5 accepted is kept"
+	OldDisk     Promise = "a disk that may be old"
+	Commands    Promise = "commands"
+	Recovery    Promise = "recovery"
+	Overload    Promise = "overload"
+)
