@@ -11,26 +11,28 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/tools/chaos/audit"
+	"github.com/quarrylabs/quarry/tools/chaos/network"
 	"github.com/quarrylabs/quarry/tools/chaos/record"
 	"github.com/quarrylabs/quarry/tools/chaos/workload"
 )
 
-// TestPromisesHoldThroughFaults is a short run of the whole proof. Its record is then doctored in one way after
-// another, and the judge must notice each.
-func TestPromisesHoldThroughFaults(t *testing.T) {
+// mustPass runs a cluster under faults for some seconds, and returns the directory of the run.
+func mustPass(t *testing.T, flags ...string) string {
+	t.Helper()
 	if testing.Short() {
 		t.Skip("runs a cluster for half a minute")
 	}
+	t.Parallel()
 	program, dir := filepath.Join(t.TempDir(), "quarry"), t.TempDir()
 	if out, err := exec.Command("go", "build", "-o", program, "github.com/quarrylabs/quarry/cmd/quarry").CombinedOutput(); err != nil {
 		t.Fatalf("building quarry: %v\n%s", err, out)
 	}
-	verdict, err := execute(t.Context(), []string{"run", "--loopback", "--quarry", program, "--dir", dir, "--seed=1", "--duration=20s", "--clients=4"})
+	verdict, err := execute(t.Context(), append([]string{"run", "--quarry", program, "--dir", dir}, flags...))
 	if err != nil {
 		t.Fatal(err)
 	}
 	verdict.Print(t.Output())
-	if len(verdict.Violations) > 0 || verdict.Faults == 0 {
+	if len(verdict.Violations) > 0 || verdict.Faults < 2 { // one comes before the check
 		logs, _ := filepath.Glob(filepath.Join(dir, "cluster", "logs", "*"))
 		for _, path := range logs {
 			text, _ := os.ReadFile(path)
@@ -38,7 +40,24 @@ func TestPromisesHoldThroughFaults(t *testing.T) {
 		}
 		t.FailNow()
 	}
+	return dir
+}
 
+// TestPromisesHoldThroughPartitions is a short run of storms in a private network.
+func TestPromisesHoldThroughPartitions(t *testing.T) {
+	probe, err := network.New()
+	if err != nil {
+		t.Skip(err)
+	}
+	probe.Close()
+	mustPass(t, "--seed=1", "--duration=25s", "--clients=3", "--pause=400ms", "--builders=2",
+		"--faults=split,one-way,partial,slow,wipe,rollback,replace")
+}
+
+// TestPromisesHoldThroughFaults is a short run that needs no privileges. Its record is then doctored in one way after
+// another, and the judge must notice each.
+func TestPromisesHoldThroughFaults(t *testing.T) {
+	dir := mustPass(t, "--loopback", "--seed=1", "--duration=20s", "--clients=4")
 	t.Run("clock jumps", func(t *testing.T) { testClockJumps(t, filepath.Join(dir, "record.jsonl")) })
 	for _, forgery := range forgeries {
 		t.Run(forgery.name, func(t *testing.T) {
@@ -103,6 +122,22 @@ var forgeries = []struct {
 	}))},
 	{"hung build", record.BuildsEnd, "hung", final(record.OpWait, func(e *record.Event) { e.Exit = record.Hung })},
 	{"farm's fault", record.BuildsEnd, "cache_unavailable", failBuilds("cache_unavailable")},
+	{"farm's fault in a short outage", record.BuildsEnd, "no_builder", func(e *record.Event) {
+		failBuilds("no_builder")(e)
+		if e.Op == record.OpOutage {
+			e.Start = e.End.Add(-45 * time.Second)
+		}
+	}},
+	{"impatient client", record.Commands, "gave up within", final(record.OpCat, func(e *record.Event) {
+		e.Exit, e.Start = record.ExitUnreachable, e.End
+	})},
+	{"client left out", record.Commands, "worked from the same site", func(e *record.Event) {
+		if e.Op == record.OpOutage {
+			e.Start = e.End
+		} else if e.Op == record.OpStatus {
+			e.Exit, e.End = record.ExitUnreachable, e.Start.Add(40*time.Second)
+		}
+	}},
 	{"forgotten build", record.Kept, "want exit 0", final(record.OpWait, func(e *record.Event) {
 		e.Exit, e.Stdout = record.ExitUsage, ""
 	})},
