@@ -1,0 +1,81 @@
+# The checks of the first two versions
+
+What the recorded check and the simulator had shown by f08a7e6. Both passed, and that version still lost builds when faults
+combined: [the recorded check under partitions](recorded-check.md) says why.
+
+## The recorded check on one machine
+
+On one busy 32-core machine:
+
+| command | result |
+| --- | --- |
+| `chaos run --clients 5 --seed 102`, 60 s, at e187212 | No violation in 32 faults and 838 builds. All 81 ninja builds equalled ninja's. |
+| `chaos run --clients 5 --seed 103 --retention 15s`, 60 s, at f8db1cb | No violation in 27 faults and 766 builds. All 67 ninja builds equalled ninja's. |
+| `chaos run --faults full --seed 7`, 100 s, at bf82ee4 | No violation in 27 full disks and 2,350 builds. The slowest command took 2.0 s. |
+| `chaos overload --duration 60s`, at e187212 | 1,799 of the flood's 2,400 builds were refused, 99% within 0.04 s, and none of the light user's 24. Every accepted build succeeded. No node passed 104 MiB. |
+
+## The recorded check on separate machines
+
+The recorded check again, with `chaos load --clients 16 --pause 500ms --retention 75s` and `ninja.sh` on one machine, for 300 to 340 s.
+The cluster has 5 schedulers, 5 cache nodes and 20 builders on machines of one core each, and two spare machines. Make the nodes' files with
+[`quarry cluster init`](../docs/clusters.md), and bring the faults with whatever controls the machines. Judge with
+`chaos check --retention 75s --skew 100ms --jumps 1h`.
+
+In each run, over 300 clock jumps and over 120 other faults struck during the load, most of them on builders:
+
+| faults | on | seen to strike by |
+| --- | --- | --- |
+| Partitions, also one-way; lost, repeated and reordered packets | two schedulers, with a cache node and builders; loss on all nodes at once | numbered probes between the machines |
+| Loss of power | all schedulers; all cache nodes; all nodes | an unsynced file that lost its end |
+| Kills, pauses and emptied disks | each kind of node, the leader too | process states and `quarry status` |
+| Full disks; slow disks | each kind of node | a failed write; the time of an fsync |
+| Clock jumps of hours and days, both ways | every node, each 10 to 40 s, also the leader | the times in the logs |
+| Destroyed machines | twice a scheduler and a cache node at once; a builder | `quarry status` |
+
+The first destroyed pair is [replaced](../docs/changing.md) with `add-scheduler`, `remove-scheduler`, `add-cache` and `remove`, while the leader is killed.
+The second returns on new machines, with its founding files.
+
+| clocks | result |
+| --- | --- |
+| From 5 days behind to 30 ahead, within the credentials' year, at 992d665 | No violation in 3,599 builds, 40,242 files, 6,881 trace entries and 12,353 orderings. All 198 ninja builds equalled ninja's. The slowest command took 6.4 s. |
+| From 5 days behind to 400 ahead, with `--lifetime 12m`, at f8db1cb | **The check fails**, with 61 violations in 2,087 builds. No entry changed, no wrong bytes were served, and the nodes stayed in touch. |
+
+The second run shows two defects:
+
+- Nodes that were [renewed under fast clocks](../docs/clusters.md#renewing) refuse valid users. Three cache nodes did so for two minutes, until their
+  clocks were set right, and 104 commands exited with 69. That outlasted the retention time, so repeated keys started new builds under the old
+  ids, and their random steps failed as `nondeterministic`. It also left only 12 digests for the final fetch.
+- `steps` exited with 1 for one build that had just been cancelled. It had hit an entry whose directory was collected, and had not yet made it again.
+
+The second is fixed, and has a test. The first remains with a short `--lifetime`, which is not the default.
+
+With both changes, at 9988b8f, a run of 150 s on the same number of machines found no violation in 1,369 builds and 74 ninja builds. It had the default lifetime, 175 clock jumps
+of up to 400 days on every role, and 123 other faults. No scheduler or cache node was replaced in it, and nothing was seen to be collected.
+
+## Bugs planted in the simulator
+
+Each is one substitution, made by `go test -overlay`.
+
+| bug | planted in | caught by |
+| --- | --- | --- |
+| A dropped waiter, when its builder is lost; when it joins a running step | dispatcher | seed 6, a wait on nothing; seed 3, promise 4 |
+| A chain cut short in migration | evaluator | seed 2, the interpreter |
+| An entry before its bytes: reported early; one copy; an old receipt | mirrored builder; cache; ledger | seed 3, promise 1; seed 3, promise 5; a scenario, promise 1 |
+| An overwritten entry | ledger | seed 3, promise 2 |
+| A skipped fsync, of the log; of a pack | ledger; cache | seed 0, promise 2; seed 3, promise 5 |
+| A vote from a wiped disk | ledger | seed 196, promise 5 |
+| An acceptance before its commit | mirrored scheduler | seed 2, promise 5 |
+| A repair before its incarnation is confirmed | routing | a scenario, promise 1 |
+| A cache node removed too soon: on the others' word; before they have their share; while its twin is wiped | repair; repair; routing | a scenario each, promise 5 |
+| A round that never widens | cache | a scenario |
+| A hit that is not retained; that is retained only once; a merge that is stored only once | evaluator | collecting storms: seeds 4, 4 and 6, promises 3, 3 and 1 |
+| A stamp that is not synced; that repair drops; a pack deleted with its living blobs | cache | collecting storms: seeds 285, 3 and 2, promise 1 |
+| A build forgotten a period early; retention counted from the acceptance | ledger | collecting storms: seeds 0 and 3, promise 1 |
+| A horizon that passes an unfinished build; a receipt that outlives its blobs | ledger | scenarios, promises 1 and 5 |
+
+## The simulator's seeds
+
+Seeds 1,000 to 102,999 break no rule. Those 102,000 runs hold 663,526 faults, 192,997 leaders and 356,238 builds. They take
+5 minutes as 12 processes with `GOMAXPROCS=1 GOGC=400`, or 34 ms a seed. 4,000 seeds, each run twice, give equal transcripts.
+Those runs were made at 0146e71. At 5c412a6, seeds 200,000 to 215,999 break no rule, and every planted bug is caught.
+The same holds for seeds 0 to 999 and 300,000 to 306,999 with the routing of 218d9af.
