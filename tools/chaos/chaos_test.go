@@ -132,10 +132,12 @@ var forgeries = []struct {
 		e.Exit, e.Start = record.ExitUnreachable, e.End
 	})},
 	{"client left out", record.Commands, "worked from the same site", func(e *record.Event) {
-		if e.Op == record.OpOutage {
+		switch e.Op {
+		case record.OpOutage:
 			e.Start = e.End
-		} else if e.Op == record.OpStatus {
+		case record.OpStatus:
 			e.Exit, e.End = record.ExitUnreachable, e.Start.Add(40*time.Second)
+		default:
 		}
 	}},
 	{"forgotten build", record.Kept, "want exit 0", final(record.OpWait, func(e *record.Event) {

@@ -81,8 +81,9 @@ func (b *bounds) release(n *Node) {
 	}
 }
 
-// look asks for the status, and learns from it who leads and who is no longer lost.
-func (b *bounds) look() (whole bool, e record.Event, err error) {
+// look asks for the status, and learns from it who leads and who is no longer lost. The cluster is whole if
+// it has a leader, and all nodes but the given ones are synced.
+func (b *bounds) look(but ...*Node) (whole bool, e record.Event, err error) {
 	if e, err = b.client.Ask(b.ctx, record.OpStatus, ""); err != nil {
 		return false, e, err
 	}
@@ -90,7 +91,7 @@ func (b *bounds) look() (whole bool, e record.Event, err error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	led, whole := false, true
-	for _, n := range b.cluster.Nodes {
+	for _, n := range without(b.cluster.Nodes, but...) {
 		if n.Name == status.Leader {
 			b.leader, led = n, true
 		}
@@ -103,8 +104,8 @@ func (b *bounds) look() (whole bool, e record.Event, err error) {
 	return whole && led && len(b.lost) == 0, e, nil
 }
 
-// settle waits, between rounds, until there is a leader and every node is up and synced.
-func (b *bounds) settle() error {
+// settle waits until the cluster is whole. No other fault may be under way.
+func (b *bounds) settle(but ...*Node) error {
 	time.Sleep(statusAge)
 	for began := time.Now(); ; time.Sleep(200 * time.Millisecond) {
 		for _, n := range b.cluster.Nodes {
@@ -112,7 +113,7 @@ func (b *bounds) settle() error {
 				return errors.Join(errUnsettled, n.start())
 			}
 		}
-		whole, e, err := b.look()
+		whole, e, err := b.look(but...)
 		if whole || err != nil {
 			return err
 		}

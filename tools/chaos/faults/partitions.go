@@ -130,7 +130,7 @@ func (s *strike) usurp() (err error) {
 			return err
 		}
 	}
-	if err := errors.Join(s.settle(), s.progress()); err != nil {
+	if err := errors.Join(s.settle(s.nodes(s.rng, builder)...), s.progress()); err != nil {
 		return err
 	}
 	victims := append(slices.Clone(schedulers[:s.most[scheduler]]), caches[0])
