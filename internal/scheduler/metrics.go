@@ -87,16 +87,31 @@ func classify(name step.FailureName) string {
 	}
 }
 
+const loopPatience = 2 * time.Second
+
 // Unready implements monitor.Subject.
 func (s *scheduler) Unready() string {
 	if !s.ledger.Synced() {
 		return "it has not caught up with a leader"
+	}
+	if _, memory := s.share.Usage(); memory >= 1 {
+		return "its builds fill the memory that it has for evaluation"
+	}
+	if t, _ := s.standing(); t != nil {
+		ctx, cancel := context.WithTimeout(t.ctx, loopPatience)
+		defer cancel()
+		if _, err := ask(ctx, t, func() bool { return true }); err != nil && t.ctx.Err() == nil {
+			return "it leads, and its loop does not answer"
+		}
 	}
 	return ""
 }
 
 // Report implements monitor.Subject. Only the leader describes the cluster.
 func (s *scheduler) Report(ctx context.Context, scrape monitor.Scrape) {
+	evaluated, memory := s.share.Usage()
+	scrape.Gauge("quarry_share_builds", "Unfinished builds that this scheduler evaluates.", float64(evaluated))
+	scrape.Gauge("quarry_share_memory_ratio", "The part of its memory for evaluation that it could not free.", memory)
 	snapshot, err := s.Snapshot(ctx, nil)
 	scrape.Flag("quarry_leader", "Whether this scheduler leads, and its loop answers.", err == nil)
 	if err != nil {

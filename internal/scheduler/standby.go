@@ -37,7 +37,7 @@ func (s *scheduler) rehearse(ctx context.Context) {
 			return
 		}
 		records := s.finished.take()
-		if t, _ := s.standing(); t != nil || len(records) == 0 || !s.share.Idle() {
+		if builds, _ := s.share.Usage(); builds > 0 || len(records) == 0 {
 			continue
 		}
 		began := time.Now()

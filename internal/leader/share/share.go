@@ -108,11 +108,11 @@ func (s *Share) Library() *evaluator.Library {
 	return s.library
 }
 
-// Idle reports whether it has no build.
-func (s *Share) Idle() bool {
+// Usage returns how many builds it has, and the part of its memory that it could not free.
+func (s *Share) Usage() (builds int, memory float64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return len(s.builds) == 0
+	return len(s.builds), s.memory.pressure(s.config.BuildsBytes)
 }
 
 // Applied says that the ledger's copy has moved.
