@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/client"
-	"github.com/quarrylabs/quarry/internal/evaluator"
+	"github.com/quarrylabs/quarry/internal/evaluator/query"
 	"github.com/quarrylabs/quarry/internal/insight/explain"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -75,7 +75,7 @@ func rerunReason(comparison *wire.Comparison, differs bool) (reason, message str
 	switch {
 	case differs:
 		return "differs", "differs from its run in " + other
-	case step.GetHow() == evaluator.Cached:
+	case step.GetHow() == query.Cached:
 		return "cached", fmt.Sprintf("did not run: the trace had its result, from %s at %s", entry.GetBuilder(), when(entry.GetRecorded()))
 	case step.GetBuild().GetRequest().GetCheck() && entry != nil && entry.GetRecorded() <= step.GetBuild().GetAccepted():
 		return "check", "ran again because the build is a --check"
@@ -83,7 +83,7 @@ func rerunReason(comparison *wire.Comparison, differs bool) (reason, message str
 		return "first", "has no earlier run: there is no earlier build to compare with"
 	case earlier == nil:
 		return "first", fmt.Sprintf("has no earlier run in the %s searched; --against names another", count(int64(comparison.GetSearched()), "recent build"))
-	case earlier.GetHow() == evaluator.Failed:
+	case earlier.GetHow() == query.Failed:
 		return "failed_before", "is the same as in " + other + ", where it failed, and failures are not recorded"
 	case bytes.Equal(earlier.GetId(), step.GetId()):
 		return "same", "is the same as in " + other

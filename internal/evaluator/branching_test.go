@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/evaluator"
+	"github.com/quarrylabs/quarry/internal/evaluator/graph"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/test/model"
 )
@@ -35,16 +36,16 @@ func TestGeneratorsThatBranch(t *testing.T) {
 		failure              string
 		mostRuns             int
 	}{
-		"without end": {2, 2 * evaluator.MaxNesting, 8, "nest more than 100 deep", 8 * (evaluator.MaxNesting + 1)},
-		"32 deep":     {2, 32, 256, "nest more than 16 deep", 2 * evaluator.MaxDeepRecipes},
+		"without end": {2, 2 * graph.MaxNesting, 8, "nest more than 100 deep", 8 * (graph.MaxNesting + 1)},
+		"32 deep":     {2, 32, 256, "nest more than 16 deep", 2 * graph.MaxDeepRecipes},
 		"widely":      {500, 3, 512, "generators", 500},
 		"8 deep":      {2, 8, 8, "", 1 << 9},
-		"not at all":  {1, evaluator.MaxNesting, 8, "", evaluator.MaxNesting},
+		"not at all":  {1, graph.MaxNesting, 8, "", graph.MaxNesting},
 	} {
 		t.Run(name, func(t *testing.T) {
 			generators := branching(c.width, c.levels)
 			f := newFarm(t, 1, generators...)
-			f.library = evaluator.NewLibrary(2 << 30) // a scheduler's default, with which one build is not held back this early
+			f.memo = evaluator.NewMemo(2 << 30) // a scheduler's default, with which one build is not held back this early
 			b := f.submit(generators[0].Run(content.Digest{})["out"])
 			var queue []*run // not left with the farm, which searches its own for each want
 			for ; b.result == nil && len(f.runs) <= c.mostRuns; b.resume() {

@@ -1,14 +1,20 @@
+// Package evaluator works out, for one build, which steps it needs and what
+// they resolve to. All that it holds is derived from the accepted build, the
+// trace and the cache, so any scheduler can work it out again.
+//
+// It has no I/O or clock of its own. A Build drives a graph.Graph through a World, with the help of
+// packages load, reuse and retain. Package query drives one for questions about a build.
 package evaluator
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"maps"
-	"slices"
-	"time"
 
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/evaluator/graph"
+	"github.com/quarrylabs/quarry/internal/evaluator/load"
+	"github.com/quarrylabs/quarry/internal/evaluator/retain"
+	"github.com/quarrylabs/quarry/internal/evaluator/reuse"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
@@ -21,23 +27,25 @@ type Request struct {
 	Period        content.Period            // of its acceptance
 	Images        map[string]content.Digest // by platform
 	AuditShare    float64                   // of its hits, to offer in Result.Audits
+}
 
-	quarantine *step.Quarantine // as it was at AcceptedIndex
+// Config returns the part of a graph's configuration that the request and the ledger fix.
+func (r *Request) Config(world Reader) graph.Config {
+	return graph.Config{
+		Recipe: r.Recipe, Target: r.Target, Check: r.Check, AcceptedIndex: r.AcceptedIndex,
+		Images: r.Images, Quarantine: world.Quarantine(r.AcceptedIndex),
+	}
 }
 
 // Progress counts the steps that have a command.
-type Progress struct {
-	Total, Ran, Cached int
-	Wanted             int  // waiting for a builder, or running
-	HeldBack           bool // it has more steps to want, which need no answer first
-}
+type Progress graph.Progress
 
 // A Result is how a build ended.
 type Result struct {
 	Outputs  []content.Entry // durable
 	Failure  *step.Failure
 	Progress Progress
-	Matches  content.Ref  // a durable matchList, if a workspace step took another identity's entry
+	Matches  content.Ref  // a durable reuse.MatchList, if a workspace step took another identity's entry
 	Audits   []step.Audit // if it succeeded
 }
 
@@ -47,116 +55,100 @@ type News struct {
 	Images  map[string]content.Digest // not nil if a platform has got its image
 }
 
+// A Reader is the part of a World that changes nothing.
+type Reader interface {
+	reuse.World
+	// Hot returns a trace entry if it is in memory. Lookup is authoritative.
+	Hot(id step.ID) *step.Entry
+	// Quarantine returns the rules from before a ledger index.
+	Quarantine(before uint64) *step.Quarantine
+}
+
 // A World is all that a build waits for. Methods with a context may block, and
 // the build does nothing else meanwhile.
 type World interface {
-	content.Store
-	// Current says whether no cache node has restarted since it gave its receipt.
-	Current(receipts []content.Receipt) bool
-	// Hot returns a trace entry if it is in memory. Lookup is authoritative.
-	Hot(id step.ID) *step.Entry
-	Lookup(ids []step.ID) ([]*step.Entry, error)
-	// Records returns the recent records of each family, newest first, as they were at a ledger index.
-	Records(families []content.Digest, until uint64) ([][]content.Ref, error)
-	// Matches returns the id of the entry that is filed under each step.MatchKey, or zero.
-	Matches(keys []content.Digest) ([]step.ID, error)
-	// Quarantine returns the rules from before a ledger index.
-	Quarantine(before uint64) *step.Quarantine
+	Reader
+	retain.World
 	// Want passes wants to the dispatcher, which answers each once.
 	Want(wants []step.Want)
-	// Await shows the build's progress, and waits for news.
+	// Expect passes hints to the dispatcher, which may ignore them.
+	Expect(upcoming []step.Upcoming)
+	// Await shows the build's progress, and waits for news. Wake ends the present or the next
+	// Await too: a build may wait only for steps that other builds have wanted.
 	Await(ctx context.Context, progress Progress) (News, error)
-	// Compute runs work when a processor is free.
-	Compute(ctx context.Context, work func()) error
-	// Occupy waits until the build may hold that much memory in all.
-	Occupy(ctx context.Context, bytes int64) error
-	Sleep(ctx context.Context, duration time.Duration) error
 }
-
-// wantsPerBatch lets builders start on a cold build before it is all evaluated.
-const wantsPerBatch = 2048
 
 // A Build evaluates one Request. It is not safe for concurrent use.
 type Build struct {
 	request Request
+	memo    *Memo
 	world   World
-	graph   *graph
-	placer  placer
-	listing bool
-	counted int64 // its part of Library.wanted
+	graph   *graph.Graph
+	loader  *load.Loader
+	finder  *reuse.Finder
+	keeper  *retain.Keeper
 
-	checked    map[step.ID]bool       // entries that a rerun has confirmed
-	lost       map[step.ID]bool       // entries whose outputs must be made again
-	recoveries map[content.Digest]int // by the step or the blob that was held up
-
-	compared  map[step.ID]*step.Entry // the entries of other identities that reruns are under way for
-	unstudied []candidate
-
-	toRun []step.Want // placed, and not yet sent
-	retention
-}
-
-// A placer deals with the steps that a graph has no entry for.
-type placer interface {
-	// find gives an entry to each workspace step that the trace has one for.
-	find(ctx context.Context, searches []search) error
-	// place sends wants on their way, unless their entries, which may be nil, answer them.
-	place(wants []step.Want, entries []*step.Entry)
+	checked  map[step.ID]bool    // entries that a rerun has confirmed
+	compared map[step.ID]step.ID // the entries of other identities that reruns are under way for
 }
 
 // NewBuild returns a Build that has done nothing yet.
-func NewBuild(request Request, library *Library, world World) *Build {
-	request.quarantine = world.Quarantine(request.AcceptedIndex)
-	b := &Build{
-		request: request, world: world,
-		checked: map[step.ID]bool{}, lost: map[step.ID]bool{}, recoveries: map[content.Digest]int{},
-		compared: map[step.ID]*step.Entry{},
-	}
-	b.graph, b.placer = newGraph(&b.request, library, b), b
-	b.graph.season = library.seasonOf(request.Period)
+func NewBuild(request Request, memo *Memo, world World) *Build {
+	b := &Build{request: request, memo: memo, world: world, checked: map[step.ID]bool{}, compared: map[step.ID]step.ID{}}
+	config, season := request.Config(world), memo.retained.SeasonOf(request.Period, request.AcceptedIndex)
+	config.AuditShare, config.Season, config.Policy, config.Wake = request.AuditShare, season.Number, policy{b}, world.Wake
+	b.graph = graph.New(config, memo.Graphs)
+	b.loader = load.New(b.graph, &memo.Fetches, world)
+	b.finder = reuse.NewFinder(config.Quarantine, b.loader, memo.Matches, world)
+	b.keeper = retain.NewKeeper(request.Recipe, season, b.graph, b.loader, memo.retained, world)
 	return b
 }
 
 // Run evaluates the build to its end. An error, such as ctx's, says nothing
-// about the build: another Run may still finish it.
+// about the build: another Build may still finish it.
 func (b *Build) Run(ctx context.Context) (Result, error) {
-	defer b.uncount()
+	defer b.graph.Close()
+	err := b.runToEnd(ctx)
+	result := Result{}
+	if err == nil {
+		result.Matches, err = b.storeMatches(ctx)
+	}
+	failure, failed := errors.AsType[*step.Failure](err)
+	if failed && failure.Name != step.CacheUnavailable {
+		b.graph.Close()
+		b.keeper.AtFailure(ctx)
+		result.Matches, _ = b.storeMatches(ctx) // the failure matters more, and a query can do without
+	}
+	progress := b.graph.Progress()
+	switch result.Progress = (Progress{Total: progress.Total, Ran: progress.Ran, Cached: progress.Cached}); {
+	case ctx.Err() != nil:
+		return Result{}, ctx.Err()
+	case failed:
+		result.Failure = failure
+	case errors.Is(err, content.ErrUnavailable):
+		result.Failure = step.Fail(step.CacheUnavailable, "%v", err)
+	case err != nil:
+		return Result{}, err
+	default:
+		result.Outputs, result.Audits = b.graph.Outputs, b.graph.Audits()
+	}
+	return result, nil
+}
+
+func (b *Build) runToEnd(ctx context.Context) error {
 	for {
 		done, err := b.turn(ctx)
 		if missing, ok := errors.AsType[*content.MissingError](err); ok {
 			// Most likely it is a hit's, and collected. That is quicker to find out, for all hits at once.
-			if err = b.retain(ctx, b.takeHits(), nil, missing.Refs...); err == nil {
-				err = b.recover(ctx, missing.Refs[0].Digest, missing.Refs)
+			if err = b.keeper.Hits(ctx, missing.Refs); err == nil {
+				err = b.keeper.Recover(ctx, missing.Refs[0].Digest, missing.Refs)
 			}
 		}
-		if errors.Is(err, errCollected) {
-			continue
-		}
-		var matches content.Ref
-		if done {
-			matches, err = b.storeMatches(ctx)
-		}
-		failure, failed := errors.AsType[*step.Failure](err)
-		if failed && failure.Name != step.CacheUnavailable {
-			b.retainAtFailure(ctx)
-			matches, _ = b.storeMatches(ctx) // the failure matters more, and List can do without
-		}
-		switch {
-		case ctx.Err() != nil:
-			return Result{}, ctx.Err()
-		case failed:
-			return Result{Failure: failure, Progress: b.graph.progress, Matches: matches}, nil
-		case errors.Is(err, content.ErrUnavailable):
-			return Result{Failure: step.Fail(step.CacheUnavailable, "%v", err), Progress: b.graph.progress}, nil
-		case err != nil:
-			return Result{}, err
-		case done:
-			return Result{Outputs: b.graph.outputs, Progress: b.graph.progress, Matches: matches, Audits: b.graph.sample.audits()}, nil
+		if done || err != nil && !errors.Is(err, retain.ErrCollected) {
+			return err
 		}
 	}
 }
-
-func (b *Build) uncount() { b.graph.library.wanted.Add(-b.counted) }
 
 // turn goes as far as it can without a builder, and then waits for one.
 func (b *Build) turn(ctx context.Context) (done bool, err error) {
@@ -164,25 +156,28 @@ func (b *Build) turn(ctx context.Context) (done bool, err error) {
 	if err := b.evaluate(ctx); err != nil {
 		return false, err
 	}
-	if g.failure == nil {
-		if err := b.retainAll(ctx); err != nil {
-			return false, err
-		}
+	if g.Outputs == nil && g.Failure == nil && !g.AwaitsAnswer() {
+		g.FailCycle()
 	}
-	if g.outputs != nil {
-		err := b.secureOutputs(ctx)
+	if g.Failure != nil {
+		return false, g.Failure
+	}
+	if upcoming := g.Upcoming(); len(upcoming) > 0 && g.Outputs == nil {
+		b.world.Expect(upcoming)
+	}
+	if err := b.keeper.All(ctx); err != nil {
+		return false, err
+	}
+	if g.Outputs != nil {
+		err := b.keeper.SecureOutputs(ctx)
 		return err == nil, err
 	}
-	if g.failure == nil && !g.awaitsAnswer() {
-		g.failCycle()
+	b.finder.Learn(ctx)
+	g.Rest()
+	if err := b.loader.Occupy(ctx); err != nil {
+		return false, err
 	}
-	if g.failure != nil {
-		return false, g.failure
-	}
-	b.study(ctx)
-	progress := g.progress
-	progress.Wanted, progress.HeldBack = len(g.resolved), g.busy()
-	news, err := b.world.Await(ctx, progress)
+	news, err := b.world.Await(ctx, Progress(g.Progress()))
 	if err != nil {
 		return false, err
 	}
@@ -192,142 +187,78 @@ func (b *Build) turn(ctx context.Context) (done bool, err error) {
 // evaluate runs the graph, and meets its needs, until only answers can move it.
 func (b *Build) evaluate(ctx context.Context) error {
 	g := b.graph
-	// Other builds can change heldBack at any moment, so it may end the loop only while no want is unplaced.
-	for held := g.busy() && b.heldBack(); g.busy() && !held; {
-		if err := b.world.Compute(ctx, g.advance); err != nil {
+	for g.Refill(); g.Busy(); g.Refill() {
+		if err := b.world.Compute(ctx, g.Advance); err != nil || g.Failure != nil {
 			return err
 		}
-		if g.failure != nil && g.ended() {
-			return nil
-		}
-		if err := b.world.Occupy(ctx, g.footprint()); err != nil {
+		if err := b.loader.Occupy(ctx); err != nil {
 			return err
 		}
-		if g.fetchIsDue() || g.needs.fillBatch() || b.heldBack() {
+		if g.HasBatch() {
 			if err := b.meetNeeds(ctx); err != nil {
 				return err
 			}
-			held = g.busy() && b.heldBack()
 		}
 	}
-	if !g.busy() {
-		g.release()
-	}
 	return nil
-}
-
-// heldBack says whether the build has enough wants out for now. When hundreds
-// of builds need the same cold steps, the later ones then find most of them done,
-// instead of each keeping a waiter on every one.
-func (b *Build) heldBack() bool {
-	const partOfCrowd = 128
-	g := b.graph
-	wanted := int64(len(g.resolved))
-	all := g.library.wanted.Add(wanted - b.counted)
-	b.counted = wanted
-	return !b.listing && all > g.library.crowd && wanted > g.library.crowd/partOfCrowd && g.awaitsAnswer()
 }
 
 func (b *Build) meetNeeds(ctx context.Context) error {
 	g := b.graph
 	// Merged directories go first: the wanted steps may have them as inputs.
-	if err := b.storeMerges(ctx); err != nil {
+	if err := g.StoreMerges(b.store(ctx)); err != nil {
 		return err
 	}
-	if err := b.placeWants(); err != nil {
+	if err := g.LookUp(b.world.Lookup); err != nil {
 		return err
 	}
-	if err := b.sendWants(ctx); err != nil {
+	asks := g.Asks
+	g.Asks = nil
+	if err := b.place(ctx, asks); err != nil {
 		return err
 	}
-	if err := b.placeSearches(ctx); err != nil {
-		return err
-	}
-	if err := b.sendWants(ctx); err != nil {
-		return err
-	}
-	if !g.fetchIsDue() || len(g.stalled) == 0 {
-		return nil
-	}
-	if err := b.load(ctx, g.needs.toFetch()); err != nil {
-		return err
-	}
-	g.resume()
-	return nil
-}
-
-// toFetch returns the nodes in an order that a simulation can replay.
-func (n *needs) toFetch() []content.Node {
-	return slices.SortedFunc(maps.Keys(n.fetch), func(a, b content.Node) int {
-		return cmp.Or(compareRefs(a.Ref, b.Ref), cmp.Compare(a.Kind, b.Kind))
-	})
-}
-
-func (b *Build) placeWants() error {
-	for needs := &b.graph.needs; len(needs.wants) > 0; {
-		wants := needs.wants
-		needs.wants = nil
-		wants, entries, err := lookUpLive(b, wants, func(want *step.Want) step.ID { return want.ID }, func(_, renewed step.Want, _ *resolution) {
-			needs.wants = append(needs.wants, renewed)
-		})
-		if err != nil {
+	if len(g.Searches) > 0 {
+		if err := b.finder.Search(ctx, g.Searches, reuse.Present); err != nil {
 			return err
 		}
-		b.placer.place(wants, entries)
-	}
-	return nil
-}
-
-func (b *Build) placeSearches(ctx context.Context) error {
-	needs := &b.graph.needs
-	if len(needs.searches) == 0 {
-		return nil
-	}
-	if err := b.renewSearches(); err != nil {
-		return err
-	}
-	if err := b.placer.find(ctx, needs.searches); err != nil {
-		return err
-	}
-	wants, entries := make([]step.Want, len(needs.searches)), make([]*step.Entry, len(needs.searches))
-	for i, search := range needs.searches {
-		wants[i], entries[i] = search.Want, search.entry
-	}
-	needs.searches, needs.searchBytes = nil, 0
-	b.placer.place(wants, entries)
-	return nil
-}
-
-func (b *Build) find(ctx context.Context, searches []search) error {
-	return b.search(ctx, searches, present)
-}
-
-func (b *Build) place(wants []step.Want, entries []*step.Entry) {
-	for i, want := range wants {
-		if entry := entries[i]; entry != nil && b.trusts(entry) {
-			b.graph.answer(step.Answer{ID: want.ID, Entry: entry})
-		} else {
-			if want.Rerun = entry != nil; want.Rerun && entry.ID != want.ID {
-				want.Against, b.compared[want.ID] = entry.ID, entry
-			}
-			b.toRun = append(b.toRun, want)
+		if err := b.place(ctx, g.TakeSearches()); err != nil {
+			return err
 		}
 	}
-}
-
-// sendWants first retains the hits, which the wanted steps may have as inputs.
-func (b *Build) sendWants(ctx context.Context) error {
-	wants := b.toRun
-	if b.toRun = nil; len(wants) == 0 {
+	toFetch := g.ToFetch()
+	if len(toFetch) == 0 {
 		return nil
 	}
-	err := b.retainHits(ctx)
+	if err := b.loader.Whole(ctx, toFetch); err != nil {
+		return err
+	}
+	g.Resume()
+	return nil
+}
+
+// place sends asks on their way, unless their entries answer them.
+func (b *Build) place(ctx context.Context, asks []*graph.Ask) error {
+	var wants []step.Want
+	for _, ask := range asks {
+		if ask.Entry != nil && b.trusts(ask.Entry) {
+			b.graph.Hit(ask)
+			continue
+		}
+		want := b.graph.Want(ask)
+		if wants = append(wants, want); want.Against != (step.ID{}) {
+			b.compared[want.ID] = want.Against
+		}
+	}
+	if len(wants) == 0 {
+		return nil
+	}
+	err := b.keeper.BeforeRun(ctx, wants)
 	if err == nil {
 		b.world.Want(wants)
 		return nil
 	}
 	for _, want := range wants { // the graph starts again, or the build ends
-		b.graph.answer(step.Answer{ID: want.ID})
+		b.graph.Answer(step.Answer{ID: want.ID})
 	}
 	return err
 }
@@ -336,41 +267,49 @@ func (b *Build) hear(ctx context.Context, news News) error {
 	var missing []content.Ref
 	var heldUp step.ID
 	for _, answer := range news.Answers {
-		if answer.Entry != nil {
-			delete(b.lost, answer.Entry.ID)
-			delete(b.compared, answer.ID)
-			if b.request.Check {
-				b.checked[answer.Entry.ID] = true
+		if entry := answer.Entry; entry != nil {
+			b.keeper.Restored(entry.ID)
+			if delete(b.compared, answer.ID); b.request.Check {
+				b.checked[entry.ID] = true
 			}
-			b.noteRun(answer)
+			if workspace := b.graph.Awaited(answer.ID); workspace != nil && entry.ID == answer.ID {
+				b.finder.NoteRun(workspace, entry)
+			}
 		}
 		if len(answer.Missing) > 0 {
 			missing, heldUp = append(missing, answer.Missing...), answer.ID
 		}
-		b.graph.answer(answer)
+		b.graph.Answer(answer)
 	}
 	switch {
-	case b.graph.failure != nil:
+	case b.graph.Failure != nil:
 		return nil
 	case len(missing) > 0:
-		if err := b.recover(ctx, heldUp, missing); err != nil {
+		if err := b.keeper.Recover(ctx, heldUp, missing); err != nil {
 			return err
 		}
 	}
 	if news.Images != nil {
-		b.request.Images = news.Images
-		b.graph.restart()
+		b.graph.SetImages(news.Images)
 	}
 	return nil
 }
 
-func (b *Build) trusts(entry *step.Entry) bool {
-	unchecked := b.request.Check && entry.Index <= b.request.AcceptedIndex && !b.checked[entry.ID]
-	return !unchecked && (len(b.lost) == 0 || !b.lost[entry.ID])
+func (b *Build) store(ctx context.Context) func([]*content.Blob) error {
+	return func(blobs []*content.Blob) error { return b.keeper.Store(ctx, blobs) }
 }
 
-func (b *Build) hot(id step.ID) *step.Entry { return b.world.Hot(id) }
+func (b *Build) storeMatches(ctx context.Context) (content.Ref, error) {
+	return b.finder.StoreMatches(b.graph.Matches(b.compared), b.memo.Graphs.Epoch(), b.store(ctx))
+}
 
-func (b *Build) accepts(_ step.ID, entry *step.Entry, _ string) bool { return b.trusts(entry) }
+func (b *Build) trusts(entry *step.Entry) bool {
+	unchecked := b.request.Check && entry.Index <= b.request.AcceptedIndex && !b.checked[entry.ID]
+	return !unchecked && !b.keeper.IsLost(entry.ID)
+}
 
-func (*Build) endsAtFailure() bool { return true }
+// policy is a Build's graph.Policy.
+type policy struct{ *Build }
+
+func (p policy) Hot(id step.ID) *step.Entry                { return p.world.Hot(id) }
+func (p policy) Accepts(_ step.ID, entry *step.Entry) bool { return p.trusts(entry) }

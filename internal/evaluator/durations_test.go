@@ -14,7 +14,7 @@ func TestDurationsOutlastAnEdit(t *testing.T) {
 	for _, entry := range f.trace {
 		entry.Recorded = entry.Started.Add(took)
 	}
-	f.library = evaluator.NewLibrary(1 << 30) // as on a new leader, which learns from the trace
+	f.memo = evaluator.NewMemo(1 << 30) // as on a new leader, which learns from the trace
 	f.build(wide(width, ""))
 
 	f.submit(wide(width, "edit"))

@@ -13,6 +13,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/content/contenttest"
 	"github.com/quarrylabs/quarry/internal/evaluator"
+	"github.com/quarrylabs/quarry/internal/evaluator/query"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/test/model"
 )
@@ -24,7 +25,7 @@ var image = content.Sum([]byte("image"))
 type farm struct {
 	tb       testing.TB
 	random   *rand.Rand
-	library  *evaluator.Library
+	memo     *evaluator.Memo
 	store    contenttest.Store
 	programs func(step.EncodedCommand) *model.Program
 
@@ -35,6 +36,7 @@ type farm struct {
 	index        uint64
 	running      []*run
 	runs         map[step.ID]int
+	broken       map[step.ID]bool
 	builds       []*build
 
 	records map[content.Digest][]*step.Entry // by family: those that brought a new record
@@ -42,8 +44,9 @@ type farm struct {
 	filed   []content.Digest // the key of each run
 	asked   int              // families
 
-	retained  []content.Ref
-	slowCache bool // other builds go on while one retains
+	retained       []content.Ref
+	slowCache      bool // other builds go on while one fetches or retains
+	fetched, wants int
 
 	decoded    map[content.Ref]*content.Directory
 	evaluating time.Duration
@@ -56,22 +59,26 @@ type run struct {
 
 type build struct {
 	content.Store
-	farm    *farm
-	request evaluator.Request
-	resume  func() (struct{}, bool)
-	yield   func(struct{}) bool
-	waiting bool
-	news    evaluator.News
-	result  *evaluator.Result
-	ending  evaluator.Ending
+	farm     *farm
+	request  evaluator.Request
+	resume   func() (struct{}, bool)
+	yield    func(struct{}) bool
+	stop     func()
+	progress evaluator.Progress
+	waiting  bool
+	woken    bool
+	news     evaluator.News
+	result   *evaluator.Result
+	ending   query.Ending
 
-	occupied int64 // at most
+	holds, occupied int64 // now, and at most
+	upcoming        []step.Upcoming
 }
 
 func newFarm(tb testing.TB, seed uint64, programs ...*model.Program) *farm {
 	tb.Helper()
 	return &farm{
-		tb: tb, random: rand.New(rand.NewPCG(seed, 0)), library: evaluator.NewLibrary(1 << 30),
+		tb: tb, random: rand.New(rand.NewPCG(seed, 0)), memo: evaluator.NewMemo(1 << 30),
 		trace: map[step.ID]*step.Entry{}, runs: map[step.ID]int{},
 		records: map[content.Digest][]*step.Entry{}, matches: map[content.Digest]step.ID{}, decoded: map[content.Ref]*content.Directory{},
 		programs: func(command step.EncodedCommand) *model.Program {
@@ -98,11 +105,12 @@ func (f *farm) submit(sealed *model.Value, adjust ...func(*evaluator.Request)) *
 	var stop func()
 	b.resume, stop = iter.Pull(func(yield func(struct{}) bool) {
 		b.yield = yield
-		if result, err := evaluator.NewBuild(b.request, f.library, b).Run(context.Background()); err == nil {
+		if result, err := evaluator.NewBuild(b.request, f.memo, b).Run(context.Background()); err == nil {
 			f.index++
-			b.result, b.ending = &result, evaluator.Ending{Index: f.index, Failure: result.Failure, Matches: result.Matches}
+			b.result, b.ending = &result, query.Ending{Index: f.index, Failure: result.Failure, Matches: result.Matches}
 		}
 	})
+	b.stop = stop
 	f.tb.Cleanup(stop)
 	f.builds = append(f.builds, b)
 	return b
@@ -112,7 +120,7 @@ func (f *farm) submit(sealed *model.Value, adjust ...func(*evaluator.Request)) *
 func (f *farm) move() bool {
 	f.builds = slices.DeleteFunc(f.builds, func(b *build) bool { return b.result != nil })
 	ready := slices.DeleteFunc(slices.Clone(f.builds), func(b *build) bool {
-		return b.waiting && b.news.Answers == nil && b.news.Images == nil
+		return b.waiting && !b.woken && b.news.Answers == nil && b.news.Images == nil
 	})
 	if len(ready)+len(f.running) == 0 {
 		return false
@@ -199,7 +207,7 @@ func (f *farm) execute(want step.Want) step.Answer {
 	} else {
 		seen = program.Observe(want.Inputs, f.directory, want.Image)
 	}
-	if seen.Outputs == nil {
+	if seen.Outputs == nil || f.broken[want.ID] {
 		answer.Failure = &step.Failure{Name: step.StepFailed, ID: want.ID}
 		return answer
 	}
@@ -243,14 +251,25 @@ func (f *farm) recent(family content.Digest, until uint64) (records []content.Re
 	return records
 }
 
-func (b *build) steps() []evaluator.Line {
+func (b *build) steps() []query.Line {
 	b.farm.tb.Helper()
 	b.yield = func(struct{}) bool { return true }
-	lines, err := evaluator.List(context.Background(), b.request, b.ending, b.farm.library, b)
+	lines, err := query.NewView(b.request, b.ending, b.farm.memo, b).List(context.Background())
 	if err != nil {
 		b.farm.tb.Fatal(err)
 	}
 	return lines
+}
+
+// cancel also stops the steps that no other build has wanted.
+func (b *build) cancel() {
+	f, isThis := b.farm, func(other *build) bool { return other == b }
+	b.stop()
+	f.builds = slices.DeleteFunc(f.builds, isThis)
+	f.running = slices.DeleteFunc(f.running, func(r *run) bool {
+		r.waiters = slices.DeleteFunc(r.waiters, isThis)
+		return len(r.waiters) == 0
+	})
 }
 
 func (b *build) pause() error {
@@ -264,8 +283,28 @@ func (*build) Current([]content.Receipt) bool                 { return true }
 func (b *build) Sleep(context.Context, time.Duration) error   { return b.pause() }
 func (b *build) Compute(_ context.Context, work func()) error { work(); return b.pause() }
 
+func (b *build) Wake()                           { b.woken = true }
+func (b *build) Expect(upcoming []step.Upcoming) { b.upcoming = append(b.upcoming, upcoming...) }
+
+// Pause has a query, which is no coroutine, wait by letting the builds go on.
+func (b *build) Pause(context.Context) error {
+	for _, other := range b.farm.builds {
+		if b.result != nil && other.result == nil && !other.waiting {
+			other.resume()
+		}
+	}
+	return b.pause()
+}
+
+func (b *build) Fetch(ctx context.Context, refs []content.Ref, receive func(content.Ref, []byte) error) error {
+	if b.farm.fetched += len(refs); b.farm.slowCache {
+		_ = b.pause()
+	}
+	return b.Store.Fetch(ctx, refs, receive)
+}
+
 func (b *build) Occupy(_ context.Context, bytes int64) error {
-	b.occupied = max(b.occupied, bytes)
+	b.holds, b.occupied = bytes, max(b.occupied, bytes)
 	return nil
 }
 
@@ -305,22 +344,32 @@ func (b *build) Matches(keys []content.Digest) ([]step.ID, error) {
 
 func (b *build) Want(wants []step.Want) {
 	f := b.farm
-	others := f.running
+	f.wants += len(wants)
+	others := map[step.ID][]*run{}
 	for _, want := range wants {
-		if i := slices.IndexFunc(others, func(r *run) bool { return r.ID == want.ID && r.Rerun == want.Rerun && r.Against == want.Against }); i < 0 {
+		others[want.ID] = nil
+	}
+	for _, r := range f.running {
+		if same, wanted := others[r.ID]; wanted {
+			others[r.ID] = append(same, r)
+		}
+	}
+	for _, want := range wants {
+		same := others[want.ID]
+		if i := slices.IndexFunc(same, func(r *run) bool { return r.Rerun == want.Rerun && r.Against == want.Against }); i < 0 {
 			f.running = append(f.running, &run{want, []*build{b}})
-		} else if slices.Contains(others[i].waiters, b) {
+		} else if slices.Contains(same[i].waiters, b) {
 			f.tb.Errorf("step %q is wanted twice", want.Name)
 		} else {
-			others[i].waiters = append(others[i].waiters, b)
+			same[i].waiters = append(same[i].waiters, b)
 		}
 	}
 }
 
-func (b *build) Await(context.Context, evaluator.Progress) (evaluator.News, error) {
-	b.waiting = true
+func (b *build) Await(_ context.Context, progress evaluator.Progress) (evaluator.News, error) {
+	b.waiting, b.progress = true, progress
 	err := b.pause()
 	news := b.news
-	b.waiting, b.news = false, evaluator.News{}
+	b.waiting, b.woken, b.news = false, false, evaluator.News{}
 	return news, err
 }

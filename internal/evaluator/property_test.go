@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/evaluator"
+	"github.com/quarrylabs/quarry/internal/evaluator/query"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/test/model"
 )
@@ -19,8 +20,11 @@ func randomFarm(t *testing.T, seed uint64, withMistakes bool) (*farm, *model.Uni
 	f := newFarm(t, seed)
 	universe := model.NewUniverse(f.random, withMistakes)
 	f.programs, f.cold = universe.Program, seed%3 == 0
-	if seed%4 == 0 {
-		f.library = evaluator.NewLibrary(0) // forgets at once
+	switch f.slowCache = seed%5 == 0; {
+	case seed%4 == 0:
+		f.memo = evaluator.NewMemo(0) // forgets at once, and builds want one step at a time
+	case seed%8 < 3:
+		f.memo = evaluator.NewMemo(2 << 20) // builds follow each other's steps
 	}
 	return f, universe
 }
@@ -87,9 +91,9 @@ func checkListing(t *testing.T, b *build, want model.Expectation) {
 		t.Fatalf("%d steps are listed, want %d", len(lines), len(want.Steps))
 	}
 	for _, line := range lines {
-		if line.How == evaluator.Failed {
+		if line.How == query.Failed {
 			failed++
-		} else if want.Steps[line.ID] == nil || (line.How == evaluator.Cached) != (line.Entry.Index < b.request.AcceptedIndex) {
+		} else if want.Steps[line.ID] == nil || (line.How == query.Cached) != (line.Entry.Index < b.request.AcceptedIndex) {
 			t.Fatalf("wrong line %+v", line)
 		}
 	}

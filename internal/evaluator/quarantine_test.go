@@ -9,6 +9,8 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/evaluator"
+	"github.com/quarrylabs/quarry/internal/evaluator/graph"
+	"github.com/quarrylabs/quarry/internal/evaluator/query"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/test/model"
 )
@@ -30,7 +32,7 @@ func TestEachBuildGoesByTheRulesFromBeforeIt(t *testing.T) {
 				project := model.NewProject(f.random, false)
 				f.programs, next = project.Program, project.Commit
 			}
-			expected, listed := map[*build]model.Expectation{}, map[*build][]evaluator.Line{}
+			expected, listed := map[*build]model.Expectation{}, map[*build][]query.Line{}
 			commit := next()
 			for range 12 {
 				if f.random.IntN(2) == 0 {
@@ -63,13 +65,13 @@ func TestEachBuildGoesByTheRulesFromBeforeIt(t *testing.T) {
 	}
 }
 
-func checkQuarantinedLines(t *testing.T, b *build, want model.Expectation, before []evaluator.Line) {
+func checkQuarantinedLines(t *testing.T, b *build, want model.Expectation, before []query.Line) {
 	t.Helper()
 	lines, rules := b.sortedSteps(), b.Quarantine(b.request.AcceptedIndex)
 	if before != nil && !reflect.DeepEqual(lines, before) {
 		t.Fatalf("the steps were %+v, and now are %+v", before, lines)
 	}
-	if slices.ContainsFunc(lines, func(line evaluator.Line) bool { return rules.Holds(line.Entry) }) {
+	if slices.ContainsFunc(lines, func(line query.Line) bool { return rules.Holds(line.Entry) }) {
 		t.Fatal("the build took an entry that was in quarantine")
 	}
 	if len(want.Workspaces) > 0 {
@@ -83,7 +85,7 @@ func checkQuarantinedLines(t *testing.T, b *build, want model.Expectation, befor
 		}
 		ids = append(ids, id)
 	}
-	if slices.SortFunc(ids, step.ID.Compare); !slices.EqualFunc(lines, ids, func(line evaluator.Line, id step.ID) bool { return line.ID == id }) {
+	if slices.SortFunc(ids, step.ID.Compare); !slices.EqualFunc(lines, ids, func(line query.Line, id step.ID) bool { return line.ID == id }) {
 		t.Fatalf("listed %+v, want the ids %v", lines, ids)
 	}
 }
@@ -112,7 +114,7 @@ func TestAuditsAreABoundedShareOfTheHits(t *testing.T) {
 	for _, c := range []struct {
 		share       float64
 		least, most int
-	}{{1, 0, 0}, {0, 0, 0}, {0.05, 60, 140}, {1, evaluator.MaxAudits / 2, evaluator.MaxAudits}} {
+	}{{1, 0, 0}, {0, 0, 0}, {0.05, 60, 140}, {1, graph.MaxAudits / 2, graph.MaxAudits}} {
 		audits := f.build(commit, func(r *evaluator.Request) { r.AuditShare = c.share }).Audits
 		if len(audits) < c.least || len(audits) > c.most {
 			t.Errorf("a share of %v gave %d audits, want %d to %d", c.share, len(audits), c.least, c.most)

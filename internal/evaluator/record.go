@@ -23,12 +23,6 @@ func RequestOf(record *wire.Build) Request {
 	return request
 }
 
-// EndingOf returns where the ledger's record says that a build stopped.
-func EndingOf(record *wire.Build) Ending {
-	result := record.GetResult()
-	return Ending{Index: record.GetFinishedIndex(), Failure: wire.ToFailure(result.GetFailure()), Matches: wire.ToRef(result.GetMatches())}
-}
-
 // Wire returns the result as the ledger records it.
 func (r Result) Wire() *wire.BuildResult {
 	result := &wire.BuildResult{

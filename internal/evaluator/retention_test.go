@@ -99,7 +99,7 @@ func TestCancelledBuildIsListedAroundACollectedHit(t *testing.T) {
 	}, from("last")))
 	f.finish()
 	f.store.Delete(tree("gone").Digest)
-	f.library, b.ending.Failure = evaluator.NewLibrary(1<<20), step.Fail(step.Cancelled, "cancelled")
+	f.memo, b.ending.Failure = evaluator.NewMemo(1<<20), step.Fail(step.Cancelled, "cancelled")
 	var names []string
 	for _, line := range b.steps() {
 		names = append(names, line.Name)
@@ -117,7 +117,7 @@ func BenchmarkAllHitsByPeriod(b *testing.B) {
 			f.finish()
 			for request := first.request; b.Loop(); f.retained = nil {
 				request.Period, request.AcceptedIndex = request.Period+step, f.index
-				if result, err := evaluator.NewBuild(request, f.library, idle{first}).Run(b.Context()); err != nil || result.Failure != nil {
+				if result, err := evaluator.NewBuild(request, f.memo, idle{first}).Run(b.Context()); err != nil || result.Failure != nil {
 					b.Fatal(err, result.Failure)
 				}
 			}

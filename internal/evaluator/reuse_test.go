@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/evaluator"
+	"github.com/quarrylabs/quarry/internal/evaluator/query"
 	"github.com/quarrylabs/quarry/internal/observe"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/test/model"
@@ -18,16 +19,16 @@ import (
 func check(r *evaluator.Request) { r.Check = true }
 
 // forget stands for a failover to a scheduler that has nothing in memory.
-func (f *farm) forget() { f.library = evaluator.NewLibrary(1 << 30) }
+func (f *farm) forget() { f.memo = evaluator.NewMemo(1 << 30) }
 
-func (b *build) sortedSteps() []evaluator.Line {
+func (b *build) sortedSteps() []query.Line {
 	lines := b.steps()
 	for _, line := range lines {
 		if line.Entry != nil && line.ID != line.Entry.ID {
 			b.farm.tb.Fatalf("the line %+v has another step's entry", line)
 		}
 	}
-	return slices.SortedFunc(slices.Values(lines), func(a, b evaluator.Line) int { return a.ID.Compare(b.ID) })
+	return slices.SortedFunc(slices.Values(lines), func(a, b query.Line) int { return a.ID.Compare(b.ID) })
 }
 
 func projectFarm(t *testing.T, seed uint64, withMistakes bool) (*farm, *model.Project) {
@@ -42,7 +43,7 @@ func TestOverlappingWorkspaceBuildsMatchTheInterpreter(t *testing.T) {
 	for seed := range uint64(seeds / 8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			f, project := projectFarm(t, seed, seed%2 == 1)
-			expected, listed := map[*build]model.Expectation{}, map[*build][]evaluator.Line{}
+			expected, listed := map[*build]model.Expectation{}, map[*build][]query.Line{}
 			for range 16 {
 				commit := project.Commit()
 				expected[f.submit(commit, func(r *evaluator.Request) { r.Check = f.random.IntN(8) == 0 })] = model.Interpret(commit, image)
@@ -64,7 +65,7 @@ func TestOverlappingWorkspaceBuildsMatchTheInterpreter(t *testing.T) {
 				}
 				if len(want.Failures) > 0 {
 					wantFailure(t, *b.result, step.StepFailed, "")
-					if !slices.ContainsFunc(lines, func(line evaluator.Line) bool { return line.How == evaluator.Failed }) {
+					if !slices.ContainsFunc(lines, func(line query.Line) bool { return line.How == query.Failed }) {
 						t.Fatal("the step that failed is not listed")
 					}
 					continue
@@ -76,12 +77,12 @@ func TestOverlappingWorkspaceBuildsMatchTheInterpreter(t *testing.T) {
 	}
 }
 
-func checkWorkspaceLines(t *testing.T, b *build, lines []evaluator.Line, want model.Expectation) {
+func checkWorkspaceLines(t *testing.T, b *build, lines []query.Line, want model.Expectation) {
 	t.Helper()
 	got, ran := map[string]content.Node{}, 0
 	for _, line := range lines {
 		for _, name := range append(line.Also, line.Name) {
-			if got[name] = line.Entry.Outputs[0].Node; line.How == evaluator.Ran {
+			if got[name] = line.Entry.Outputs[0].Node; line.How == query.Ran {
 				ran++
 			}
 		}
@@ -120,7 +121,7 @@ func TestLostWorkspaceBytesAreRebuilt(t *testing.T) {
 				f.store.Delete(entry.Observed.Digest)
 			}
 		}
-		if f.library.DoubtCache(); seed%2 == 0 {
+		if f.memo.DoubtCache(); seed%2 == 0 {
 			f.forget()
 		}
 		commit := project.Commit()
@@ -153,13 +154,13 @@ func (s *solo) commit(index, unrelated string) *model.Value {
 }
 
 // line builds a commit, and returns the result with its one line.
-func (s *solo) line(index, unrelated string, adjust ...func(*evaluator.Request)) (evaluator.Result, evaluator.Line) {
+func (s *solo) line(index, unrelated string, adjust ...func(*evaluator.Request)) (evaluator.Result, query.Line) {
 	b := s.submit(s.commit(index, unrelated), adjust...)
 	s.finish()
 	return *b.result, b.sortedSteps()[0]
 }
 
-func wantLine(t *testing.T, line evaluator.Line, id step.ID, how string) {
+func wantLine(t *testing.T, line query.Line, id step.ID, how string) {
 	t.Helper()
 	if line.ID != id || line.How != how {
 		t.Fatalf("got %s %s, want %s %s", line.ID, line.How, id, how)
@@ -170,15 +171,15 @@ func TestCheckComparesWithTheMatchedEntry(t *testing.T) {
 	s := newSolo(t)
 	first, made := s.line("a", "1")
 	_, line := s.line("a", "2", check)
-	wantLine(t, line, made.ID, evaluator.Ran)
+	wantLine(t, line, made.ID, query.Ran)
 
 	s.noise = "changed"
 	result, line := s.line("a", "3", check)
 	wantFailure(t, result, step.Nondeterministic, "")
-	wantLine(t, line, made.ID, evaluator.Failed)
+	wantLine(t, line, made.ID, query.Failed)
 
 	result, line = s.line("a", "3")
-	wantLine(t, line, made.ID, evaluator.Cached)
+	wantLine(t, line, made.ID, query.Cached)
 	if !slices.Equal(result.Outputs, first.Outputs) || len(s.runs) != 3 || len(s.trace) != 1 {
 		t.Fatalf("got %v after runs in %d trees, and %d entries", result.Outputs, len(s.runs), len(s.trace))
 	}
@@ -202,16 +203,16 @@ func TestRacingBuildsKeepTheirOwnEntries(t *testing.T) {
 	s.finish()
 	late.ending.Index = s.index
 	first, second := racers[0].sortedSteps()[0], racers[1].sortedSteps()[0]
-	if first.ID == second.ID || second.How != evaluator.Ran {
+	if first.ID == second.ID || second.How != query.Ran {
 		t.Fatalf("got %+v and %+v", first, second)
 	}
-	wantLine(t, late.sortedSteps()[0], first.ID, evaluator.Cached)
+	wantLine(t, late.sortedSteps()[0], first.ID, query.Cached)
 	s.forget()
-	wantLine(t, late.sortedSteps()[0], first.ID, evaluator.Cached)
+	wantLine(t, late.sortedSteps()[0], first.ID, query.Cached)
 	_, line := s.line("a", "3")
-	wantLine(t, line, first.ID, evaluator.Cached)
+	wantLine(t, line, first.ID, query.Cached)
 	_, line = s.line("a", "2")
-	wantLine(t, line, second.ID, evaluator.Cached)
+	wantLine(t, line, second.ID, query.Cached)
 }
 
 func TestLostRecordIsAMiss(t *testing.T) {
@@ -219,11 +220,11 @@ func TestLostRecordIsAMiss(t *testing.T) {
 	_, first := s.line("a", "1")
 	s.store.Delete(first.Entry.Observed.Digest)
 	// The run restores the record, which must not change what this build lists.
-	if _, line := s.line("a", "2"); line.ID == first.ID || line.How != evaluator.Ran {
+	if _, line := s.line("a", "2"); line.ID == first.ID || line.How != query.Ran {
 		t.Fatalf("got %+v", line)
 	}
 	_, line := s.line("a", "3")
-	wantLine(t, line, first.ID, evaluator.Cached)
+	wantLine(t, line, first.ID, query.Cached)
 }
 
 func TestCancelledBuildListsItsMatches(t *testing.T) {
@@ -231,11 +232,11 @@ func TestCancelledBuildListsItsMatches(t *testing.T) {
 	_, first := s.line("a", "1")
 	cancelled := s.submit(s.commit("a", "2"))
 	s.finish()
-	cancelled.ending = evaluator.Ending{Index: s.index, Failure: step.Fail(step.Cancelled, "")}
+	cancelled.ending = query.Ending{Index: s.index, Failure: step.Fail(step.Cancelled, "")}
 	for i := range 100 {
 		s.line(fmt.Sprint(i), "")
 	}
-	wantLine(t, cancelled.sortedSteps()[0], first.ID, evaluator.Cached)
+	wantLine(t, cancelled.sortedSteps()[0], first.ID, query.Cached)
 }
 
 // A monorepo has compiles that share their headers, a link for each directory of them, and one edit.

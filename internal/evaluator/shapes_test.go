@@ -9,6 +9,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/evaluator"
+	"github.com/quarrylabs/quarry/internal/evaluator/graph"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/test/model"
 )
@@ -89,7 +90,7 @@ func (f *farm) benchmarkHits(b *testing.B, commit *model.Value) {
 	f.finish()
 	b.ReportAllocs()
 	for b.Loop() {
-		if result, err := evaluator.NewBuild(first.request, f.library, idle{first}).Run(b.Context()); err != nil || result.Failure != nil {
+		if result, err := evaluator.NewBuild(first.request, f.memo, idle{first}).Run(b.Context()); err != nil || result.Failure != nil {
 			b.Fatal(err, result.Failure)
 		}
 	}
@@ -132,7 +133,7 @@ func TestGeneratorsThatNeverStop(t *testing.T) {
 	}
 	f := newFarm(t, 1, generator)
 	wantFailure(t, f.build(generator.Run(content.Digest{})["out"]), step.LimitExceeded, "nest")
-	if len(f.runs) != evaluator.MaxNesting+1 {
+	if len(f.runs) != graph.MaxNesting+1 {
 		t.Fatalf("%d generators ran", len(f.runs))
 	}
 }

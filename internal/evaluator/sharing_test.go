@@ -1,47 +1,13 @@
 package evaluator_test
 
 import (
-	"context"
 	"fmt"
 	"runtime"
-	"sync"
 	"testing"
 
 	"github.com/quarrylabs/quarry/internal/evaluator"
 	"github.com/quarrylabs/quarry/test/model"
 )
-
-func TestABuildThatIsHeldBackHasPlacedItsWants(t *testing.T) {
-	const width, crowd = 2500, 1 << 40
-	steps := map[string]*model.Step{"link": {Program: hasher}}
-	for i := range width {
-		name := fmt.Sprint(i)
-		steps[name] = &model.Step{Program: hasher, Inputs: []model.Input{source(name)}}
-		steps["link"].Inputs = append(steps["link"].Inputs, model.Input{Path: name, Reference: from(name)})
-	}
-	commit, library := seal(steps, from("link")), evaluator.NewLibrary(64<<20)
-
-	ctx, stop := context.WithCancel(t.Context())
-	var others sync.WaitGroup
-	defer others.Wait()
-	defer stop()
-	others.Go(func() {
-		for change := int64(crowd); ctx.Err() == nil; change = -change {
-			library.AddWants(change)
-		}
-	})
-	for range 200 {
-		f := newFarm(t, 1, hasher)
-		f.library = library
-		b := f.submit(commit)
-		for !b.waiting {
-			b.resume()
-		}
-		if len(f.running) == 0 {
-			t.Fatal("the build waits, and has asked for nothing")
-		}
-	}
-}
 
 func liveBytes() int64 {
 	var stats runtime.MemStats
@@ -52,7 +18,7 @@ func liveBytes() int64 {
 
 func TestASelectedFileDoesNotKeepItsDirectory(t *testing.T) {
 	const limit, commits, files = 8 << 20, 80, 4000
-	library, children := evaluator.NewLibrary(limit), map[string]*model.Value{}
+	memo, children := evaluator.NewMemo(limit), map[string]*model.Value{}
 	for i := range files {
 		children[fmt.Sprint(i)] = model.File("")
 	}
@@ -62,7 +28,7 @@ func TestASelectedFileDoesNotKeepItsDirectory(t *testing.T) {
 			children["edited"] = model.File(fmt.Sprint(i))
 			header := model.Reference{Local: model.Directory(children), Selections: []string{"/0"}}
 			f := newFarm(t, 1, hasher)
-			f.library = library
+			f.memo = memo
 			commit := seal(map[string]*model.Step{"obj": {Program: hasher, Inputs: []model.Input{{Path: "h", Reference: header}}}}, from("obj"))
 			if failure := f.build(commit).Failure; failure != nil {
 				t.Fatal(failure)
@@ -70,9 +36,9 @@ func TestASelectedFileDoesNotKeepItsDirectory(t *testing.T) {
 		})
 	}
 	if grown := liveBytes() - before; grown > limit {
-		t.Errorf("a library of %d MiB keeps %d MiB", limit>>20, grown>>20)
+		t.Errorf("a memo of %d MiB keeps %d MiB", limit>>20, grown>>20)
 	}
-	runtime.KeepAlive(library)
+	runtime.KeepAlive(memo)
 }
 
 // selecting has compiles that each select every header from one directory.

@@ -9,7 +9,7 @@ import (
 
 const (
 	// ownBuilds is how many builds the leader evaluates by choice. On a quiet cluster that saves a hop for each
-	// step, and keeps one library warm. On a busy one the others take the rest, so a failover repeats next to nothing.
+	// step, and keeps one memo cache warm. On a busy one the others take the rest, so a failover repeats next to nothing.
 	ownBuilds = 2
 	// startsPerProcessor paces builds that have lost their evaluator, so that new builds need not wait behind them.
 	startsPerProcessor = 2

@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"github.com/quarrylabs/quarry/internal/content"
-	"github.com/quarrylabs/quarry/internal/step"
 )
 
 // The fewest bytes that each member of a list takes. They bound what a forged count can allocate.
@@ -27,6 +26,15 @@ func IsSealed(data []byte) bool { return bytes.HasPrefix(data, []byte(rootMagic)
 
 // DecodeRoot reads what Root.Append writes. It keeps no reference to data.
 func DecodeRoot(data []byte) (*Root, error) {
+	root, first, err := IndexRoot(data)
+	if err == nil {
+		root.First = first.Page()
+	}
+	return root, err
+}
+
+// IndexRoot is DecodeRoot that gives the first page as a Table, and leaves Root.First nil.
+func IndexRoot(data []byte) (*Root, *Table, error) {
 	d := newDecoder(data, rootMagic)
 	root := &Root{Outputs: make([]Output, d.count(minNameBytes+minReferenceBytes))}
 	for i := 0; i < len(root.Outputs) && d.err == nil; i++ {
@@ -39,13 +47,13 @@ func DecodeRoot(data []byte) (*Root, error) {
 	for i := range root.Pages {
 		root.Pages[i] = PageRef{FirstName: d.stepName(), Steps: int(d.number(maxEncodedSteps)), Ref: d.ref(MaxPageBytes)}
 	}
-	root.First = d.body()
-	root.Steps = len(root.First.Steps)
+	first := d.body()
+	root.Steps = first.Len()
 	if d.require(root.Steps > 0 || len(root.Pages) == 0, "the first page is empty"); d.err != nil {
-		return nil, d.err
+		return nil, nil, d.err
 	}
 	for i, page := range root.Pages {
-		previous := root.First.Steps[len(root.First.Steps)-1].Name
+		previous := first.Name(first.Len() - 1)
 		if i > 0 {
 			previous = root.Pages[i-1].FirstName
 		}
@@ -54,16 +62,25 @@ func DecodeRoot(data []byte) (*Root, error) {
 		d.require(page.Steps > 0 && int64(page.Steps)*minStepBytes <= page.Size && root.Steps <= maxEncodedSteps, "a page has a wrong number of steps")
 	}
 	if d.err != nil {
-		return nil, d.err
+		return nil, nil, d.err
 	}
-	return root, nil
+	return root, first, nil
 }
 
 // DecodePage reads what Page.Append writes. It keeps no reference to data.
 func DecodePage(data []byte) (*Page, error) {
+	table, err := IndexPage(data)
+	if err != nil {
+		return nil, err
+	}
+	return table.Page(), nil
+}
+
+// IndexPage is DecodePage that gives a Table.
+func IndexPage(data []byte) (*Table, error) {
 	d := newDecoder(data, pageMagic)
 	page := d.body()
-	if d.require(len(page.Steps) > 0, "a page is empty"); d.err != nil {
+	if d.require(page.Len() > 0, "a page is empty"); d.err != nil {
 		return nil, d.err
 	}
 	return page, nil
@@ -102,28 +119,54 @@ func (d *decoder) fail(reason string) {
 }
 
 // body reads the steps and references that end both kinds of blob.
-func (d *decoder) body() *Page {
-	page := &Page{References: make([]Reference, d.count(minReferenceBytes))}
-	for i := 0; i < len(page.References) && d.err == nil; i++ {
-		d.reference(&page.References[i])
+func (d *decoder) body() *Table {
+	t := &Table{data: d.rest}
+	numbers := d.references(t)
+	inputs, previous := int64(d.count(minInputBytes)), ""
+	t.steps = make([]tableStep, d.count(minStepBytes))
+	t.uses = make([]int32, 0, min(int(inputs), len(t.dependencies)+len(t.steps)))
+	for i := 0; i < len(t.steps) && d.err == nil; i++ {
+		name := d.stepName()
+		d.require(i == 0 || previous < name, "steps are out of order")
+		previous = name
+		end := t.offset(d)
+		d.text()
+		n := d.number(inputs)
+		inputs -= n
+		for last := ""; n > 0 && d.err == nil; n-- {
+			path, reference := d.text(), d.number(int64(len(numbers))-1)
+			d.require(path == content.LayerPath || CheckPath(path) == nil, "an input has a bad path")
+			if d.require(last <= path, "inputs are out of order"); d.err == nil && numbers[reference] >= 0 {
+				t.uses = append(t.uses, numbers[reference])
+			}
+			last = path
+		}
+		t.steps[i] = tableStep{name: end - uint32(len(name)), command: end, usesEnd: uint32(len(t.uses))}
 	}
-	inputs := make([]Input, d.count(minInputBytes))
-	page.Steps = make([]Step, d.count(minStepBytes))
-	for i := 0; i < len(page.Steps) && d.err == nil; i++ {
-		s := &page.Steps[i]
-		s.Name, s.Command = d.stepName(), step.EncodedCommand(d.text())
-		d.require(i == 0 || page.Steps[i-1].Name < s.Name, "steps are out of order")
-		n := d.number(int64(len(inputs)))
-		s.Inputs, inputs = inputs[:n:n], inputs[n:]
-		for j := range s.Inputs {
-			input := &s.Inputs[j]
-			input.Path, input.Reference = d.text(), int32(d.number(int64(len(page.References))-1))
-			d.require(d.err == nil && (input.Path == content.LayerPath || CheckPath(input.Path) == nil), "an input has a bad path")
-			d.require(j == 0 || s.Inputs[j-1].Path <= input.Path, "inputs are out of order")
+	d.require(inputs == 0 && d.rest == "", "it is longer than its steps")
+	return t
+}
+
+// references returns the number of each as a dependency, or -1.
+func (d *decoder) references(t *Table) []int32 {
+	t.references = make([]uint32, d.count(minReferenceBytes))
+	t.dependencies = make([]uint32, 0, len(t.references))
+	numbers := make([]int32, len(t.references))
+	for i := 0; i < len(numbers) && d.err == nil; i++ {
+		var r Reference
+		t.references[i], numbers[i] = t.offset(d), -1
+		if d.reference(&r); r.Step == "" && len(r.Selections) == 0 {
+			continue
+		}
+		numbers[i], t.dependencies = int32(len(t.dependencies)), append(t.dependencies, t.references[i])
+		if len(r.Selections) > 0 {
+			if t.selecting == nil {
+				t.selecting = make([]*Reference, len(numbers))
+			}
+			t.selecting[numbers[i]] = new(r)
 		}
 	}
-	d.require(len(inputs) == 0 && d.rest == "", "it is longer than its steps")
-	return page
+	return numbers
 }
 
 func (d *decoder) reference(r *Reference) {

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/content"
-	"github.com/quarrylabs/quarry/internal/evaluator"
+	"github.com/quarrylabs/quarry/internal/evaluator/query"
 	"github.com/quarrylabs/quarry/internal/scheduler/catalog"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -22,7 +22,7 @@ const (
 // A search keeps the step that is most like its own. Of equals, the first stays.
 type search struct {
 	*term
-	step     *evaluator.Resolved
+	step     *query.Resolved
 	accepted uint64 // the index of its build
 	inputs   map[content.Mount]bool
 	seen     map[searched]bool
@@ -52,7 +52,7 @@ func (s *scheduler) Compare(ctx context.Context, request *wire.CompareRequest) (
 			if other, _, err = t.find(ctx, request.GetAgainst()); err == nil {
 				err = search.try(ctx, other)
 			}
-		} else if found.How != evaluator.Cached {
+		} else if found.How != query.Cached {
 			everyone := catalog.Filter{Before: record.GetAcceptedIndex()}
 			own := everyone
 			own.User = new(string(record.GetRequest().GetUser()))
@@ -85,20 +85,21 @@ func (s *search) try(ctx context.Context, record *wire.Build) error {
 		return nil
 	}
 	s.seen[key] = true
-	return s.survey(ctx, record, s.step.Name, func(survey *evaluator.Survey) error {
-		for _, other := range survey.Sought() {
+	return s.query(ctx, record, func(view *query.View) error {
+		found, err := view.Find(ctx, s.step.Name)
+		for _, other := range found {
 			// A build that waited for this very run has no earlier one to show.
-			sameRun := s.step.How == evaluator.Ran && other.Entry != nil && other.ID == s.step.ID && other.Entry.Index > s.accepted
-			if distance := s.distanceTo(other); other.How != evaluator.Unfinished && !sameRun && distance < s.distance {
+			sameRun := s.step.How == query.Ran && other.Entry != nil && other.ID == s.step.ID && other.Entry.Index > s.accepted
+			if distance := s.distanceTo(other); other.How != query.Unfinished && !sameRun && distance < s.distance {
 				s.nearest, s.distance = toResolvedStep(record, other), distance
 			}
 		}
-		return nil
+		return err
 	})
 }
 
 // distanceTo counts the inputs that differ, and the command and the image as one each.
-func (s *search) distanceTo(other *evaluator.Resolved) int {
+func (s *search) distanceTo(other *query.Resolved) int {
 	common := 0
 	for _, input := range other.Inputs {
 		if s.inputs[input] {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/evaluator"
+	"github.com/quarrylabs/quarry/internal/evaluator/query"
 	"github.com/quarrylabs/quarry/internal/leader/share"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -82,13 +83,14 @@ func (t *task) Compute(ctx context.Context, work func()) error {
 	return nil
 }
 
-// query runs an evaluation that wants nothing. Only a few run at a time, which bounds their memory.
-func query[T any](ctx context.Context, s *scheduler, run func(evaluator.World, *evaluator.Library) (T, error)) (result T, err error) {
+// query lends question the view of a build, as far as that has come. Only a few run at a time, which bounds their memory.
+func (s *scheduler) query(ctx context.Context, record *wire.Build, question func(*query.View) error) error {
 	if err := s.queries.Acquire(ctx, 1); err != nil {
-		return result, err
+		return err
 	}
 	defer s.queries.Release(1)
-	return contain(func() (T, error) { return run(s.share.Query(s.newTask())) })
+	_, err := contain(func() (struct{}, error) { return struct{}{}, s.share.Query(ctx, s.newTask(), record, question) })
+	return err
 }
 
 // driveShare gives the share its ticks, and the news of the ledger, until ctx ends.

@@ -13,7 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrylabs/quarry/internal/content"
-	"github.com/quarrylabs/quarry/internal/evaluator"
+	"github.com/quarrylabs/quarry/internal/evaluator/query"
 	"github.com/quarrylabs/quarry/internal/insight/steplog"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -26,7 +26,7 @@ const (
 	// excerptWait is how long a builder has to answer before it is asked again.
 	excerptWait = 2 * time.Second
 	// A reader whose step is not running rests this many times as long as evaluating its build took.
-	restPerSurvey = 10
+	restPerQuery = 10
 )
 
 // A logQuestion waits for a builder's answer.
@@ -71,7 +71,7 @@ func (s *scheduler) Log(request *wire.LogRequest, stream wire.Insight_LogServer)
 func (r *logReader) advance(ctx context.Context) (done bool, err error) {
 	began := time.Now()
 	record, found, err := r.resolve(ctx, r.request.GetStep())
-	again := time.Now().Add(max(restPerSurvey*time.Since(began), logPoll))
+	again := time.Now().Add(max(restPerQuery*time.Since(began), logPoll))
 	unfinished := record != nil && record.GetResult() == nil
 	switch {
 	case unfinished && r.request.GetFollow() && status.Code(err) == codes.NotFound:
@@ -84,7 +84,7 @@ func (r *logReader) advance(ctx context.Context) (done bool, err error) {
 		switch relayed = relayed || running; {
 		case err != nil || running && !r.request.GetFollow():
 			return true, err
-		case !relayed && found.How != evaluator.Unfinished:
+		case !relayed && found.How != query.Unfinished:
 			return true, r.sendStored(ctx, record, found)
 		case !running && (relayed || time.Now().After(again)):
 			return false, nil
@@ -181,14 +181,14 @@ func (r *logReader) askBuilder(ctx context.Context, builder string, lease *wire.
 	return excerpt
 }
 
-func (r *logReader) sendStored(ctx context.Context, record *wire.Build, found *evaluator.Resolved) error {
+func (r *logReader) sendStored(ctx context.Context, record *wire.Build, found *query.Resolved) error {
 	failure := record.GetResult().GetFailure()
 	switch {
-	case found.How == evaluator.Unfinished:
+	case found.How == query.Unfinished:
 		return r.note("the build ended before this step did, so no log was kept")
-	case found.How == evaluator.Failed && failure.GetLog() == nil:
+	case found.How == query.Failed && failure.GetLog() == nil:
 		return r.note("no log was stored. The step's failure is " + failure.GetName() + ": " + string(failure.GetMessage()))
-	case found.How == evaluator.Failed:
+	case found.How == query.Failed:
 		return r.sendRest(ctx, wire.ToRef(failure.GetLog()), nil)
 	}
 	if builder, _, _ := strings.Cut(r.attempt, " "); builder != found.Entry.Builder {

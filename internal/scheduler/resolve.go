@@ -8,26 +8,10 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/quarrylabs/quarry/internal/evaluator"
+	"github.com/quarrylabs/quarry/internal/evaluator/query"
 	"github.com/quarrylabs/quarry/internal/recipe"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
-
-// survey evaluates a build again, as far as it has come, and lends the outcome to use.
-func (t *term) survey(ctx context.Context, record *wire.Build, name string, use func(*evaluator.Survey) error) error {
-	ending := evaluator.SoFar
-	if record.GetResult() != nil {
-		ending = evaluator.EndingOf(record)
-	}
-	_, err := query(ctx, t.scheduler, func(world evaluator.World, library *evaluator.Library) (struct{}, error) {
-		survey, err := evaluator.NewSurvey(ctx, evaluator.RequestOf(record), ending, name, library, world)
-		if err == nil {
-			err = use(survey)
-		}
-		return struct{}{}, err
-	})
-	return err
-}
 
 // Resolve implements wire.InsightServer.
 func (s *scheduler) Resolve(ctx context.Context, request *wire.StepRequest) (answer *wire.ResolvedStep, err error) {
@@ -40,38 +24,36 @@ func (s *scheduler) Resolve(ctx context.Context, request *wire.StepRequest) (ans
 }
 
 // resolve returns the build even if it has no such step, which is codes.NotFound.
-func (t *term) resolve(ctx context.Context, request *wire.StepRequest) (*wire.Build, *evaluator.Resolved, error) {
+func (t *term) resolve(ctx context.Context, request *wire.StepRequest) (*wire.Build, *query.Resolved, error) {
 	record, _, err := t.find(ctx, request.GetBuild())
 	if err != nil {
 		return nil, nil, err
 	}
 	asked := string(request.GetStep())
-	var found []*evaluator.Resolved
-	var others, byID []string
-	err = t.survey(ctx, record, asked, func(survey *evaluator.Survey) error {
-		if found = survey.Sought(); len(found) == 0 {
-			for line := range survey.Steps() {
-				if others = append(others, line.Name); hasID(line, asked) {
-					byID = append(byID, line.Name)
-				}
-			}
+	var found []*query.Resolved
+	var others []query.Line
+	err = t.query(ctx, record, func(view *query.View) (err error) {
+		if found, err = view.Find(ctx, asked); err != nil || len(found) > 0 {
+			return err
 		}
-		return nil
+		others, err = view.Steps(ctx)
+		if at := slices.IndexFunc(others, func(line query.Line) bool { return hasID(line, asked) }); at >= 0 {
+			found, err = view.Find(ctx, others[at].Name)
+			found = slices.DeleteFunc(found, func(r *query.Resolved) bool { return !hasID(r.Line, asked) })
+		}
+		return err
 	})
-	if len(byID) > 0 {
-		if len(asked) < len("sha256:")+shortestID {
-			return record, nil, status.Errorf(codes.InvalidArgument, "give at least %d digits of a step's id", shortestID)
-		}
-		err = t.survey(ctx, record, byID[0], func(survey *evaluator.Survey) error {
-			found = slices.DeleteFunc(survey.Sought(), func(r *evaluator.Resolved) bool { return !hasID(r.Line, asked) })
-			return nil
-		})
-	}
-	if err != nil {
+	switch {
+	case err != nil:
 		return nil, nil, err
-	}
-	if len(found) == 0 {
-		return record, nil, status.Errorf(codes.NotFound, "build %s has no step %q with a command and known inputs%s", record.GetId(), asked, recipe.Suggest(asked, others))
+	case len(found) == 0:
+		names := make([]string, len(others))
+		for i := range others {
+			names[i] = others[i].Name
+		}
+		return record, nil, status.Errorf(codes.NotFound, "build %s has no step %q with a command and known inputs%s", record.GetId(), asked, recipe.Suggest(asked, names))
+	case len(others) > 0 && len(asked) < len("sha256:")+shortestID:
+		return record, nil, status.Errorf(codes.InvalidArgument, "give at least %d digits of a step's id", shortestID)
 	}
 	chosen, err := choose(found)
 	return record, chosen, err
@@ -80,15 +62,15 @@ func (t *term) resolve(ctx context.Context, request *wire.StepRequest) (*wire.Bu
 // shortestID makes it unlikely that two steps of a build begin alike.
 const shortestID = 12
 
-func hasID(line evaluator.Line, text string) bool {
+func hasID(line query.Line, text string) bool {
 	return strings.HasPrefix(text, "sha256:") && strings.HasPrefix(line.ID.String(), text)
 }
 
 // choose takes, of the steps of one name, the one that a person is likely to mean.
-func choose(found []*evaluator.Resolved) (*evaluator.Resolved, error) {
+func choose(found []*query.Resolved) (*query.Resolved, error) {
 	var ids []string
-	for _, how := range []string{evaluator.Failed, evaluator.Unfinished, evaluator.Ran, evaluator.Cached} {
-		var chosen *evaluator.Resolved
+	for _, how := range []string{query.Failed, query.Unfinished, query.Ran, query.Cached} {
+		var chosen *query.Resolved
 		for _, r := range found {
 			if r.How == how && !slices.Contains(ids, r.ID.String()) {
 				chosen, ids = r, append(ids, r.ID.String())
@@ -103,7 +85,7 @@ func choose(found []*evaluator.Resolved) (*evaluator.Resolved, error) {
 		len(ids), found[0].Name, strings.Join(ids[:min(len(ids), shown)], "\n"))
 }
 
-func toResolvedStep(record *wire.Build, r *evaluator.Resolved) *wire.ResolvedStep {
+func toResolvedStep(record *wire.Build, r *query.Resolved) *wire.ResolvedStep {
 	if r == nil {
 		return nil
 	}
@@ -111,7 +93,7 @@ func toResolvedStep(record *wire.Build, r *evaluator.Resolved) *wire.ResolvedSte
 		Build: record.Summary(), Name: []byte(r.Name), Id: r.ID[:], How: r.How, Command: []byte(r.Command), Image: r.Image[:],
 		Inputs: wire.FromMounts(r.Inputs), Sources: wire.FromNames(r.Sources), Entry: wire.FromEntry(r.Entry),
 	}
-	if r.How == evaluator.Failed {
+	if r.How == query.Failed {
 		resolved.Failure = record.GetResult().GetFailure()
 	}
 	return resolved

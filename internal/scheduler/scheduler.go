@@ -106,7 +106,7 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 	s = &scheduler{
 		config: config, roster: roster, store: store, applied: newSignal(), heap: heap, cachePaths: map[string]*rpc.Path{},
 		changed: make(chan struct{}), finished: newMailbox[*wire.Build](),
-		caches:     leader.NewCacheWatch(roster.Members, func() { s.share.Library().DoubtCache() }),
+		caches:     leader.NewCacheWatch(roster.Members, func() { s.share.Memo().DoubtCache() }),
 		builders:   builderCalls{open: map[string]calls{}},
 		tallies:    newTallies(),
 		processors: semaphore.NewWeighted(int64(processors)), queries: semaphore.NewWeighted(maxQueries),
@@ -117,7 +117,7 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 	}
 	s.door, s.relay = door, rpc.NewRelay(roster)
 	s.share = share.New(share.Config{
-		Ledger: s.ledger.State(), Processors: processors, LibraryBytes: heap / libraryShare,
+		Ledger: s.ledger.State(), Processors: processors, MemoBytes: heap / memoShare,
 		BuildsBytes: heap / buildsShare, MaxBuildBytes: heap / buildsShare, AuditShare: config.AuditShare,
 	}, shareHost{ctx, s})
 	s.revocations()

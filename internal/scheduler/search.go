@@ -4,7 +4,7 @@ import (
 	"context"
 	"strings"
 
-	"github.com/quarrylabs/quarry/internal/evaluator"
+	"github.com/quarrylabs/quarry/internal/evaluator/query"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -22,8 +22,9 @@ func (s *scheduler) Search(ctx context.Context, request *wire.SearchRequest) (*w
 		if err != nil {
 			return err
 		}
-		return t.survey(ctx, record, "", func(survey *evaluator.Survey) error {
-			for line := range survey.Steps() {
+		return t.query(ctx, record, func(view *query.View) error {
+			lines, err := view.Steps(ctx)
+			for _, line := range lines {
 				if !strings.Contains(strings.ToLower(line.Name), sought) {
 					continue
 				}
@@ -31,7 +32,7 @@ func (s *scheduler) Search(ctx context.Context, request *wire.SearchRequest) (*w
 					result.Steps = append(result.Steps, &wire.StepLine{Name: []byte(line.Name), Id: line.ID[:], How: line.How, Entry: wire.FromEntry(line.Entry)})
 				}
 			}
-			return nil
+			return err
 		})
 	})
 }

@@ -5,7 +5,7 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/quarrylabs/quarry/internal/evaluator"
+	"github.com/quarrylabs/quarry/internal/evaluator/query"
 	"github.com/quarrylabs/quarry/internal/ledger"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -30,7 +30,7 @@ func (s *scheduler) noteFinished(outcomes []ledger.Outcome) {
 const rehearsedSteps = 1000
 
 // rehearse has an idle follower evaluate a recent build now and then. That fills its
-// library and its hot trace, so that it has only the differences to fetch and merge when builds come.
+// memo cache and its hot trace, so that it has only the differences to fetch and merge when builds come.
 func (s *scheduler) rehearse(ctx context.Context) {
 	for {
 		if _, err := receive(ctx, s.finished.ready); err != nil {
@@ -51,8 +51,10 @@ func (s *scheduler) rehearse(ctx context.Context) {
 }
 
 // list evaluates a finished build again.
-func (s *scheduler) list(ctx context.Context, record *wire.Build) ([]evaluator.Line, error) {
-	return query(ctx, s, func(world evaluator.World, library *evaluator.Library) ([]evaluator.Line, error) {
-		return evaluator.List(ctx, evaluator.RequestOf(record), evaluator.EndingOf(record), library, world)
+func (s *scheduler) list(ctx context.Context, record *wire.Build) (lines []query.Line, err error) {
+	err = s.query(ctx, record, func(view *query.View) (err error) {
+		lines, err = view.List(ctx)
+		return err
 	})
+	return lines, err
 }

@@ -10,7 +10,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/dispatcher"
-	"github.com/quarrylabs/quarry/internal/evaluator"
+	"github.com/quarrylabs/quarry/internal/evaluator/query"
 	"github.com/quarrylabs/quarry/internal/insight/timeline"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -118,10 +118,13 @@ func (t *term) finishedTimeline(ctx context.Context, record *wire.Build, answer 
 		return err
 	}
 	timeline.Stop(timings.GetSpans(), answer.GetNow())
-	return t.survey(ctx, record, "", func(survey *evaluator.Survey) error {
-		answer.Spans = complete(timings, survey, clock, record)
-		answer.CriticalPath = criticalPath(answer.GetSpans(), survey)
-		return nil
+	return t.query(ctx, record, func(view *query.View) error {
+		lines, err := view.Steps(ctx)
+		if err == nil {
+			answer.Spans = complete(timings, lines, clock, record)
+			answer.CriticalPath, err = criticalPath(ctx, answer.GetSpans(), view)
+		}
+		return err
 	})
 }
 
@@ -155,13 +158,13 @@ func (t *term) fetch(ctx context.Context, ref content.Ref) (data []byte, err err
 }
 
 // complete names the spans that were stored, and adds the steps that ran unrecorded, as under another leader.
-func complete(timings *wire.StoredSpans, survey *evaluator.Survey, clock *timeline.Recording, record *wire.Build) []*wire.Span {
+func complete(timings *wire.StoredSpans, lines []query.Line, clock *timeline.Recording, record *wire.Build) []*wire.Span {
 	spans := timings.GetSpans()
 	byKey := make(map[timeline.Key]*wire.Span, len(spans))
 	for _, span := range spans {
 		byKey[timeline.KeyOf(span.GetId())] = span
 	}
-	for line := range survey.Steps() {
+	for _, line := range lines {
 		key := timeline.KeyOf(line.ID[:])
 		switch span := byKey[key]; {
 		case span != nil && span.Name == nil:
@@ -170,7 +173,7 @@ func complete(timings *wire.StoredSpans, survey *evaluator.Survey, clock *timeli
 		case line.Entry != nil && line.Entry.Index > record.GetAcceptedIndex():
 			byKey[key] = clock.FromEntry(line.Name, line.Entry)
 			spans = append(spans, byKey[key])
-		case line.How == evaluator.Failed:
+		case line.How == query.Failed:
 			end := clock.Offset(time.UnixMicro(record.GetFinished()))
 			byKey[key] = &wire.Span{Name: []byte(line.Name), Id: slices.Clone(line.ID[:]), State: wire.SpanFailed, Wanted: end, Ended: end, Coarse: true}
 			spans = append(spans, byKey[key])
@@ -181,9 +184,9 @@ func complete(timings *wire.StoredSpans, survey *evaluator.Survey, clock *timeli
 }
 
 // criticalPath leads to the step that failed, or else to the last to end.
-func criticalPath(spans []*wire.Span, survey *evaluator.Survey) (path []int32) {
+func criticalPath(ctx context.Context, spans []*wire.Span, view *query.View) (path []int32, err error) {
 	if len(spans) == 0 {
-		return nil
+		return nil, nil
 	}
 	ended, places := make(map[step.ID]int64, len(spans)), make(map[step.ID]int32, len(spans))
 	for i, span := range spans {
@@ -196,8 +199,9 @@ func criticalPath(spans []*wire.Span, survey *evaluator.Survey) (path []int32) {
 	if failed := slices.IndexFunc(spans, func(span *wire.Span) bool { return span.GetState() == wire.SpanFailed }); failed >= 0 {
 		last = spans[failed]
 	}
-	for _, id := range survey.PathTo(wire.ToDigest(last.GetId()), ended) {
+	ids, err := view.PathTo(ctx, wire.ToDigest(last.GetId()), ended)
+	for _, id := range ids {
 		path = append(path, places[id])
 	}
-	return path
+	return path, err
 }

@@ -11,21 +11,15 @@ type Want struct {
 	*Task
 	// Remaining estimates the longest path from the task's start to the build's end.
 	Remaining time.Duration
-	// Upcoming is the Key under which the build announced the step, or 0.
-	Upcoming uint64
 }
 
-// An Upcoming step is not resolved yet, but waits only for steps that are wanted, and its known inputs are
-// heavy. It is a hint, by which a builder can fetch those early. A later one with the same Key replaces it.
-// It ends with a Want that repeats the Key, with one that has no Inputs, or with its build.
+// An Upcoming step is not resolved yet, but waits only for steps that are wanted, and its known inputs
+// are heavy. It is a hint, by which a builder can fetch those early. No Want need follow it.
 type Upcoming struct {
-	Key       uint64 // a hash of Name and Command, so equal in all builds; never 0
-	Name      string
-	Command   EncodedCommand
-	Image     content.Digest
-	Inputs    []content.Mount // those that are known so far
-	Awaited   int             // how many are not
-	Remaining time.Duration   // as in a Want
+	Name    string
+	Command EncodedCommand
+	Image   content.Digest
+	Inputs  []content.Mount // those that are known so far
 }
 
 // An Audit is a rerun that no build waits for.

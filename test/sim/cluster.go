@@ -27,7 +27,7 @@ var image = content.Sum([]byte("image"))
 type shape struct {
 	schedulers, caches, builders, slots int
 	logBytes                            uint64 // little makes followers catch up by checkpoint
-	libraryBytes                        int64  // 0 makes evaluators forget at once
+	memoBytes                           int64  // 0 makes evaluators forget at once
 	buildsBytes                         int64  // little makes evaluations evict each other; 0 is plenty
 	auditShare                          float64
 	heavy                               bool // builders report that inputs were large, so placement waits for warm ones

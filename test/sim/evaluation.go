@@ -27,9 +27,9 @@ const (
 
 func (l *schedulerLife) startShare() {
 	shape := l.cluster.shape
-	l.caches = leader.NewCacheWatch(func() config.Members { return l.members }, func() { l.share.Library().DoubtCache() })
+	l.caches = leader.NewCacheWatch(func() config.Members { return l.members }, func() { l.share.Memo().DoubtCache() })
 	l.share = share.New(share.Config{
-		Ledger: l.replica.State(), Processors: 1, LibraryBytes: shape.libraryBytes, BuildsBytes: cmp.Or(shape.buildsBytes, 1<<30), MaxBuildBytes: 1 << 30,
+		Ledger: l.replica.State(), Processors: 1, MemoBytes: shape.memoBytes, BuildsBytes: cmp.Or(shape.buildsBytes, 1<<30), MaxBuildBytes: 1 << 30,
 		AuditShare: shape.auditShare,
 	}, shareHost{l})
 	l.Every(share.TickInterval, func() bool {

@@ -66,7 +66,7 @@ func (b *build) status() Status {
 }
 
 func (s *Share) start(b *build) {
-	e := &Evaluation{share: s, build: b, request: b.request, library: s.library, woken: s.host.Now()}
+	e := &Evaluation{share: s, build: b, request: b.request, memo: s.memo, woken: s.host.Now()}
 	b.evaluation = e
 	s.load.Busy++
 	e.task = s.host.Start(e)

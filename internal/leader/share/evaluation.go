@@ -8,8 +8,10 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/evaluator"
+	"github.com/quarrylabs/quarry/internal/evaluator/query"
 	"github.com/quarrylabs/quarry/internal/ledger/state"
 	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 // A Runtime is all that blocks an evaluation's task.
@@ -28,7 +30,7 @@ type Evaluation struct {
 	share    *Share
 	build    *build // nil for a query
 	request  evaluator.Request
-	library  *evaluator.Library
+	memo     *evaluator.Memo
 	activity atomic.Uint32
 	// Another evaluation has woken it, for Await and for Pause.
 	nudged, unpaused atomic.Bool
@@ -46,7 +48,7 @@ type Evaluation struct {
 
 // Run evaluates the build.
 func (e *Evaluation) Run(ctx context.Context, runtime Runtime) (evaluator.Result, error) {
-	return evaluator.NewBuild(e.request, e.library, &world{runtime, e.share.config.Ledger, e}).Run(ctx)
+	return evaluator.NewBuild(e.request, e.memo, &world{runtime, e.share.config.Ledger, e}).Run(ctx)
 }
 
 // Finish takes what Run returned.
@@ -122,10 +124,12 @@ type world struct {
 	e *Evaluation
 }
 
-// Query returns a world in which to evaluate a build that wants nothing, and the library to do it with.
-// Its memory is the caller's to bound.
-func (s *Share) Query(runtime Runtime) (evaluator.World, *evaluator.Library) {
-	return &world{runtime, s.config.Ledger, &Evaluation{share: s}}, s.Library()
+// Query lends question the view of a build. Its memory meanwhile is the caller's to bound.
+func (s *Share) Query(ctx context.Context, runtime Runtime, record *wire.Build, question func(*query.View) error) error {
+	s.mu.Lock()
+	views := s.views
+	s.mu.Unlock()
+	return views.Ask(ctx, record, &world{runtime, s.config.Ledger, &Evaluation{share: s}}, question)
 }
 
 func (w *world) Current(receipts []content.Receipt) bool { return w.e.share.current(receipts) }

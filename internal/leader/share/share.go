@@ -19,6 +19,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/evaluator"
+	"github.com/quarrylabs/quarry/internal/evaluator/query"
 	"github.com/quarrylabs/quarry/internal/ledger/state"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -31,7 +32,7 @@ const TickInterval = 100 * time.Millisecond
 type Config struct {
 	Ledger        *state.State
 	Processors    int
-	LibraryBytes  int64
+	MemoBytes     int64
 	BuildsBytes   int64 // for all evaluations together
 	MaxBuildBytes int64 // past which one fails
 	AuditShare    float64
@@ -58,14 +59,18 @@ type Stream interface {
 	HangUp()
 }
 
+// viewsShare is the memory for the builds that were last asked about, as a divisor of the memo's.
+const viewsShare = 8
+
 // A Share is safe for concurrent use.
 type Share struct {
 	config Config
 	host   Host
 
 	mu      sync.Mutex
-	library *evaluator.Library
-	loads   uint64 // of the ledger's copy, when the library was new
+	memo    *evaluator.Memo
+	views   *query.Cache
+	loads   uint64 // of the ledger's copy, when the memo was new
 	builds  map[Handle]*build
 	pending []*build // they wait for the copy to have their acceptance
 	session *session // nil between streams
@@ -85,7 +90,7 @@ func New(config Config, host Host) *Share {
 	return s
 }
 
-// reset forgets all. The library goes too, since a task that was stopped may still write to it.
+// reset forgets all. The memo goes too, since a task that was stopped may still write to it.
 func (s *Share) reset() {
 	for _, b := range s.sorted() {
 		s.drop(b)
@@ -93,7 +98,8 @@ func (s *Share) reset() {
 	if s.session != nil {
 		s.session.stream.HangUp()
 	}
-	s.library, s.loads = evaluator.NewLibrary(s.config.LibraryBytes), s.config.Ledger.Position().Loads
+	s.memo, s.loads = evaluator.NewMemo(s.config.MemoBytes), s.config.Ledger.Position().Loads
+	s.views = query.NewCache(s.config.MemoBytes/viewsShare, s.memo)
 	s.builds, s.relied, s.session, s.told = map[Handle]*build{}, map[content.Receipt]uint64{}, nil, nil
 }
 
@@ -101,11 +107,11 @@ func (s *Share) sorted() []*build {
 	return slices.SortedFunc(maps.Values(s.builds), func(a, b *build) int { return cmp.Compare(a.handle, b.handle) })
 }
 
-// Library returns what this scheduler's evaluations have in common.
-func (s *Share) Library() *evaluator.Library {
+// Memo returns what this scheduler's evaluations have in common.
+func (s *Share) Memo() *evaluator.Memo {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.library
+	return s.memo
 }
 
 // Usage returns how many builds it has, and the part of its memory that it could not free.

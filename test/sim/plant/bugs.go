@@ -28,12 +28,8 @@ var bugs = []bug{
 		storms,
 	},
 	{
-		"a chain cut short in migration", "internal/evaluator/graph.go",
-		"g.agenda = append(g.agenda, n.waiters...)",
-		`for _, w := range n.waiters {
-			if r := w.reference; r != nil && len(r.Selections) > 2 { r.Selections = r.Selections[:2] }
-			g.agenda = append(g.agenda, w)
-		}`,
+		"a waiter that is lost when it is woken", "internal/evaluator/graph/graph.go",
+		"return w.plain || g.follow(w) != nil", "return w.plain && w.reference%2 == 0 || !w.plain && g.follow(w) != nil",
 		storms,
 	},
 	{
@@ -160,18 +156,18 @@ var bugs = []bug{
 		"TestWriteGetsPastThreeSilentNodes",
 	},
 	{
-		"a hit that is not retained", "internal/evaluator/resolve.go",
-		"if r.retained.Load() < g.season {", "if false {",
+		"a hit that is not retained", "internal/evaluator/graph/resolve.go",
+		"if result.Retained.Load() < g.config.Season {", "if false {",
 		collectingStorms,
 	},
 	{
-		"a hit that is retained in one period for all", "internal/evaluator/retention.go",
-		"return ok && season.Load() >= g.season", "return ok && season.Load() > 0",
+		"a hit that is retained in one period for all", "internal/evaluator/retain/retain.go",
+		"return ok && season >= k.season.Number", "return ok && season > 0",
 		collectingStorms,
 	},
 	{
-		"a merge that is stored in one period for all", "internal/evaluator/retention.go",
-		"l.period = period\n\t\tl.DoubtCache()", "l.period = period",
+		"a merge that is stored in one period for all", "internal/evaluator/retain/memo.go",
+		"m.period, m.began = period, accepted\n\t\tm.graphs.Doubt()", "m.period, m.began = period, accepted",
 		collectingStorms,
 	},
 	{

@@ -1,0 +1,198 @@
+package graph
+
+import (
+	"strings"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// An Ask is a resolved step whose entry is not at hand, or not accepted. The driver looks it
+// up, and then calls Hit or Want, all before the graph next advances or rests.
+type Ask struct {
+	ID    step.ID
+	Entry *step.Entry          // once found
+	Made  []*content.Directory // those of a workspace step's tree that are stored nowhere
+
+	node       *node
+	page       *Page
+	index      int
+	inputs     []*content.Node
+	resolution *resolution
+}
+
+// Command returns the step's command.
+func (a *Ask) Command() step.EncodedCommand { return a.page.Command(a.index) }
+
+// Workspace returns nil for an ordinary step.
+func (a *Ask) Workspace() *Workspace { return a.resolution.workspace }
+
+// A wait is for the answer about one identity.
+type wait struct {
+	first      *node // of the twins that resolved to it; nil after a restart
+	resolution *resolution
+	taskBytes  int32
+	counted    bool // in the demand of all builds
+}
+
+// awaitIdentity makes n wait for a run, and completes and lists ask unless a twin came first.
+func (g *Graph) awaitIdentity(n *node, r *resolution, ask *Ask) {
+	w, asked := g.waits[r.id]
+	if w.first == nil {
+		g.window.waiting++
+	}
+	if w.first, n.twin, n.awaited = n, w.first, r; !asked {
+		w.resolution, w.counted = r, g.showInterest(r)
+		if ask.ID, ask.node, ask.resolution = r.id, n, r; r.workspace != nil {
+			g.Searches = append(g.Searches, ask)
+		} else {
+			g.Asks = append(g.Asks, ask)
+		}
+	}
+	g.waits[r.id] = w
+	g.approach(n)
+}
+
+// takeWait ends the wait for an identity, if there is one.
+func (g *Graph) takeWait(id step.ID) wait {
+	w := g.waits[id]
+	if delete(g.waits, id); w.first != nil {
+		g.window.waiting--
+	}
+	g.usage.tasks -= int64(w.taskBytes)
+	return w
+}
+
+func (g *Graph) dropAsks() {
+	for _, asks := range [...][]*Ask{g.Asks, g.Searches} {
+		for _, ask := range asks {
+			g.loseInterest(g.takeWait(ask.ID), false)
+		}
+	}
+}
+
+// LookUp gives all asks and searches the entries of their own identities.
+//
+// A step whose entry is in quarantine takes the successor of its identity, and so on. A build goes by the
+// rules from before its acceptance. All that they cover is in the trace by then, so a look-up finds
+// it, no run is answered with it, and a later query sees what the build saw.
+func (g *Graph) LookUp(lookUp func([]step.ID) ([]*step.Entry, error)) error {
+	for _, list := range [...]*[]*Ask{&g.Asks, &g.Searches} {
+		for done := 0; done < len(*list); {
+			open := (*list)[done:]
+			ids := make([]step.ID, len(open))
+			for i, ask := range open {
+				ids[i] = ask.ID
+			}
+			entries, err := lookUp(ids)
+			if err != nil {
+				return err
+			}
+			var held []*Ask
+			*list = (*list)[:done]
+			for i, ask := range open {
+				if ask.Entry = entries[i]; g.config.Quarantine.Holds(ask.Entry) {
+					held = append(held, ask)
+				} else {
+					*list = append(*list, ask)
+				}
+			}
+			done = len(*list)
+			for _, ask := range held {
+				g.succeed(ask)
+			}
+		}
+	}
+	return nil
+}
+
+func (g *Graph) succeed(held *Ask) {
+	w := g.takeWait(held.ID)
+	for n := w.first; n != nil; {
+		twin := n.twin
+		g.remember(n, n.awaited, held.Entry)
+		g.awaitIdentity(n, n.awaited.successor(), &Ask{Made: held.Made, page: held.page, index: held.index, inputs: held.inputs})
+		n = twin
+	}
+	g.loseInterest(w, true)
+}
+
+// Hit answers an ask with its entry.
+func (g *Graph) Hit(ask *Ask) {
+	if g.sample.draws(ask.Entry, &g.config) {
+		g.audit(ask)
+	}
+	g.Answer(step.Answer{ID: ask.ID, Entry: ask.Entry})
+}
+
+// Want returns the want for an ask. If that has an entry, it is for a rerun.
+func (g *Graph) Want(ask *Ask) step.Want {
+	want := step.Want{Task: ask.task(), Remaining: g.pathToEnd(ask.node)}
+	w := g.waits[ask.ID]
+	w.taskBytes = int32(taskBytes + len(want.Command) + mountBytes*len(want.Inputs))
+	g.waits[ask.ID], g.usage.tasks = w, g.usage.tasks+int64(w.taskBytes)
+	return want
+}
+
+func (a *Ask) task() *step.Task {
+	r := a.resolution
+	task := &step.Task{ID: r.id, Generation: r.generation, Image: r.image, Rerun: a.Entry != nil}
+	var few [8]content.Mount
+	task.Name, task.Command, task.Inputs = detach(a.page.Name(a.index), a.Command(), a.page.AppendMounts(few[:0], a.index, a.inputs))
+	if r.workspace != nil {
+		task.Families = r.workspace.Families
+	}
+	if task.Rerun && a.Entry.ID != r.id {
+		task.Against = a.Entry.ID
+	}
+	return task
+}
+
+// detach returns copies that keep no page alive. Their texts share one allocation.
+func detach(name string, command step.EncodedCommand, mounts []content.Mount) (string, step.EncodedCommand, []content.Mount) {
+	size := len(name) + len(command)
+	for i := range mounts {
+		size += len(mounts[i].Path)
+	}
+	var text strings.Builder
+	text.Grow(size)
+	clone := func(s string) string {
+		text.WriteString(s)
+		return text.String()[text.Len()-len(s):]
+	}
+	copies := make([]content.Mount, len(mounts))
+	for i := range mounts {
+		copies[i] = content.Mount{Path: clone(mounts[i].Path), Node: mounts[i].Node}
+	}
+	return clone(name), step.EncodedCommand(clone(string(command))), copies
+}
+
+// Awaited returns the workspace of a step that waits for an identity, or nil.
+func (g *Graph) Awaited(id step.ID) *Workspace {
+	if n := g.waits[id].first; n != nil {
+		return n.awaited.workspace
+	}
+	return nil
+}
+
+// Answer wakes every node that resolved to the answer's identity. After an
+// answer with neither an entry nor a failure, the graph must be restarted.
+func (g *Graph) Answer(answer step.Answer) {
+	w := g.takeWait(answer.ID)
+	for n := w.first; n != nil; {
+		next := n.twin
+		if answer.Entry != nil {
+			g.completeCommand(n, n.awaited, g.remember(n, n.awaited, answer.Entry))
+		} else if answer.Failure != nil && next == nil {
+			g.fail(n, answer.Failure)
+		}
+		n = next
+	}
+	if answer.Failure != nil && w.resolution != nil {
+		w.resolution.interest.failed.Store(true)
+	}
+	g.loseInterest(w, answer.Entry != nil)
+}
+
+// AwaitsAnswer says whether any step of the graph waits for a builder.
+func (g *Graph) AwaitsAnswer() bool { return g.window.waiting+g.window.aside > 0 }

@@ -1,0 +1,326 @@
+// Package graph works out, for one build, which steps it needs and what they resolve to.
+// A Graph is a state machine with no I/O or clock: it says what it needs, and is told.
+//
+// Invariants:
+//   - A step or an output of an opened recipe has one cell, which is untouched, pending (it has
+//     a node) or done (it has a result), in that order. Only a skipped step goes back: see window.go.
+//   - A pending node is on the agenda, or stalled on a fetch, or set aside, or waits on pending nodes,
+//     or waits on its resolved identity. If only those that wait on nodes are left, they form a cycle.
+//   - Edges are never moved. A waiter names its whole reference, and walks it
+//     again from the start when it is woken.
+//   - A hit and a fresh result both end in complete.
+//   - Nodes and waiters point into no page, so a graph at rest holds none but the first of each recipe.
+package graph
+
+import (
+	"strings"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/recipe"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// A Config says what a Graph is to evaluate.
+type Config struct {
+	Recipe        content.Ref
+	Target        *string // nil: every output
+	Check         bool
+	AcceptedIndex uint64
+	Images        map[string]content.Digest // by platform
+	Quarantine    *step.Quarantine          // as it was at AcceptedIndex
+	AuditShare    float64
+	Season        uint64 // results that were retained in an earlier one go to Needs.Retain
+	Policy        Policy
+	// Wake tells the build that Refill has work for it. It is nil for a
+	// graph that runs nothing, which goes on beside a failure and sets nothing aside.
+	Wake func()
+}
+
+// A Policy says how far a graph may rely on the trace.
+type Policy interface {
+	// Hot returns a step's entry, if it is in memory.
+	Hot(id step.ID) *step.Entry
+	// Accepts says whether the entry stands for the step of that identity, without a run.
+	Accepts(id step.ID, entry *step.Entry) bool
+}
+
+// Progress counts the steps that have a command.
+type Progress struct {
+	Total, Ran, Cached int
+	Wanted             int  // waiting for a builder, or running
+	HeldBack           bool // it has more steps to want, which need no answer first
+}
+
+// Needs is what a graph asks of its driver, which empties each list as it deals with it.
+type Needs struct {
+	Store    []*Merge
+	Asks     []*Ask
+	Searches []*Ask // of workspace steps
+	Retain   []*Result
+}
+
+// A Graph is one evaluation of a build. It is not safe for concurrent use.
+type Graph struct {
+	Needs
+	Outputs []content.Entry // not nil once the build has them all
+	Failure *step.Failure
+
+	config  Config
+	memo    *Memo
+	working *WorkingSet
+	epoch   uint64 // the Memo's, when the graph began
+
+	requested []recipe.Reference
+	instances map[content.Digest]*instance
+	opened    []*instance     // in order, since maps have none
+	pending   map[*cell]*node // but for those on the stack
+	agenda    []waiter
+	waits     map[step.ID]wait
+	progress  Progress
+
+	stalls  stalls
+	merging merging
+	window  window
+	hints   hints
+	matches matches
+	sample  sample
+	usage   usage
+	turn    turn
+}
+
+// turn is the scratch space of Advance.
+type turn struct {
+	budget int     // of work
+	stack  []*node // being visited, each within the one before
+	spare  []*node
+	values []*content.Node // a stack: what the dependencies of those steps give
+	mounts []content.Mount
+
+	platform string // the last whose image was looked up
+	image    content.Digest
+}
+
+// A cell holds a result, or nil if it is untouched, or one of the marks.
+type cell struct{ result *Result }
+
+var markPending, markSkipped = new(Result), new(Result)
+
+func (c cell) done() *Result {
+	if c.result == markPending || c.result == markSkipped {
+		return nil
+	}
+	return c.result
+}
+
+type nodeKind uint8
+
+const (
+	buildNode nodeKind = iota
+	outputNode
+	mergeNode
+	commandNode
+)
+
+// A node is an unfinished step, an unfinished output of a recipe, or the build itself.
+type node struct {
+	in   *instance
+	cell *cell
+	name string
+	at   position // of a step; an output has only an index
+
+	waiters []waiter
+	parent  *node       // the first to need it, which cannot finish before it
+	twin    *node       // the next node that resolved to the same identity
+	awaited *resolution // while it waits on its identity
+	follows *resolution // during a visit: of the skipped input that it will watch
+	hint    *hint
+
+	remaining  time.Duration // see pathToEnd; 0 until asked for
+	unresolved int32         // what it still waits for: each reference, and its skipped inputs as one
+	far        int32         // those references that wait on a node that is not near
+
+	kind      nodeKind
+	generator bool
+	urgent    bool // a generator needs it
+	visited   bool
+	listed    bool // in Graph.pending
+	skippable bool
+	aside     bool
+	postponed bool // it has skipped an input for want of room in the window
+	near      bool // see upcoming.go
+}
+
+func (n *node) isStep() bool { return n.kind >= mergeNode }
+
+// A waiter is one reference of a node: a step's dependency, or one of the build's outputs.
+type waiter struct {
+	node      *node
+	reference int32 // or wholeNode, or skippedInputs
+	plain     bool  // it selects nothing, so it is known as soon as its step is done
+}
+
+const (
+	wholeNode     = -1
+	skippedInputs = -2
+)
+
+// New returns a Graph that has done nothing yet. Close it.
+func New(config Config, memo *Memo) *Graph {
+	g := &Graph{config: config, memo: memo, working: &WorkingSet{memo: memo}, waits: map[step.ID]wait{}}
+	g.Restart()
+	return g
+}
+
+// Restart forgets all progress, but not which identities have been wanted.
+func (g *Graph) Restart() {
+	g.dropAsks()
+	g.stopFollowing()
+	for id, w := range g.waits {
+		w.first = nil
+		g.waits[id] = w
+	}
+	*g = Graph{
+		config: g.config, memo: g.memo, working: g.working, epoch: g.memo.Epoch(), waits: g.waits,
+		instances: map[content.Digest]*instance{},
+		pending:   map[*cell]*node{},
+		agenda:    []waiter{{node: &node{in: &instance{}}, reference: wholeNode}},
+		sample:    sample{share: g.config.AuditShare},
+		usage:     usage{tasks: g.usage.tasks},
+	}
+}
+
+// SetImages restarts the graph on other system images.
+func (g *Graph) SetImages(images map[string]content.Digest) {
+	g.config.Images = images
+	g.Restart()
+}
+
+// WorkingSet returns the content that the graph can see.
+func (g *Graph) WorkingSet() *WorkingSet { return g.working }
+
+// Progress counts the steps so far.
+func (g *Graph) Progress() Progress {
+	progress := g.progress
+	if !g.Ended() {
+		progress.Wanted, progress.HeldBack = len(g.waits)+g.window.aside, len(g.window.postponed) > 0
+	}
+	return progress
+}
+
+func (g *Graph) runsSteps() bool { return g.config.Wake != nil }
+
+// Ended says whether there is nothing more to find out.
+func (g *Graph) Ended() bool { return g.Outputs != nil || g.Failure != nil && g.runsSteps() }
+
+// Busy says whether Advance has work.
+func (g *Graph) Busy() bool { return len(g.agenda) > 0 && !g.Ended() }
+
+// The work of one turn, which keeps a large build from holding a processor for long.
+const (
+	WorkPerTurn = 1 << 17
+	resolveWork = 16 // for a step that the last build saw with other inputs
+	mergeWork   = 48 // more, if no build has seen it with these
+	// maxVisitDepth bounds the stack. Deeper steps go on the agenda.
+	maxVisitDepth = 64
+	maxSpareNodes = 2 * maxVisitDepth
+)
+
+func (g *Graph) hasBudget() bool { return g.turn.budget > 0 && g.merging.bytes < mergedBytesPerTurn }
+
+// Advance does one turn's work.
+func (g *Graph) Advance() {
+	for g.turn.budget, g.merging.bytes = WorkPerTurn, 0; g.hasBudget() && g.Busy(); g.turn.budget-- {
+		last := len(g.agenda) - 1
+		w := g.agenda[last]
+		g.agenda = g.agenda[:last]
+		switch n := w.node; {
+		case w.reference == wholeNode:
+			g.visit(n)
+		case g.isSatisfied(w):
+			if n.unresolved--; n.unresolved == 0 {
+				g.visit(n)
+			} else {
+				g.considerHint(n)
+			}
+		}
+	}
+}
+
+// isSatisfied takes a waiter that was woken. If it returns false, w waits again.
+func (g *Graph) isSatisfied(w waiter) bool {
+	if w.reference == skippedInputs {
+		return g.retrySkipped(w.node)
+	}
+	return w.plain || g.follow(w) != nil
+}
+
+// begin starts on a cell that is untouched or skipped, whose node is as given. It may be done at once.
+func (g *Graph) begin(template node) {
+	var n *node
+	if t := &g.turn; len(t.spare) > 0 {
+		n, t.spare = t.spare[len(t.spare)-1], t.spare[:len(t.spare)-1]
+	} else {
+		n = &node{}
+	}
+	template.waiters, template.urgent = n.waiters[:0], template.generator || template.parent.urgent
+	*n = template
+	n.cell.result = markPending
+	if len(g.turn.stack) < maxVisitDepth && g.hasBudget() {
+		g.visit(n)
+	} else {
+		g.agenda = append(g.agenda, waiter{node: n, reference: wholeNode})
+	}
+	if template.cell.result == markPending {
+		n.listed, n.skippable, n.name, g.pending[n.cell] = true, false, strings.Clone(n.name), n
+		if n.isStep() {
+			n.in.pages[n.at.page].pending++
+		}
+	}
+}
+
+// await returns the result of a cell that has been begun, or else leaves w waiting for it.
+func (g *Graph) await(c *cell, w waiter) *Result {
+	if c.result != markPending {
+		return c.result
+	}
+	n := g.pending[c]
+	for i := 0; n == nil; i++ {
+		if g.turn.stack[i].cell == c {
+			n = g.turn.stack[i]
+		}
+	}
+	if n.waiters = append(n.waiters, w); !n.near {
+		w.node.far++
+	}
+	return nil
+}
+
+func (g *Graph) complete(n *node, result *Result) {
+	if n.listed || len(n.waiters) > 0 {
+		g.markNear(n)
+		g.agenda = append(g.agenda, n.waiters...)
+		delete(g.pending, n.cell)
+	}
+	if n.listed && n.isStep() {
+		n.in.pages[n.at.page].pending--
+	}
+	g.retire(n, result)
+}
+
+func (g *Graph) retire(n *node, result *Result) {
+	if n.cell.result = result; len(g.turn.spare) < maxSpareNodes {
+		g.turn.spare = append(g.turn.spare, n)
+	}
+}
+
+// Entries yields the trace entries that the build has used so far.
+func (g *Graph) Entries(yield func(*step.Entry) bool) {
+	for _, in := range g.opened {
+		for _, c := range in.steps {
+			if result := c.done(); result != nil && result.Entry.ID != (step.ID{}) && !yield(&result.Entry) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,189 @@
+package graph
+
+import (
+	"iter"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/recipe"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// A Step has a command, and inputs that are all known.
+type Step struct {
+	Name  string
+	ID    step.ID     // of its entry, or the identity that it waits for; zero if its inputs conflict
+	Entry *step.Entry // nil unless it is done
+}
+
+// A Description is a Step with all that its identity rests on.
+type Description struct {
+	Step
+	Command step.EncodedCommand
+	Image   content.Digest
+	Inputs  []content.Mount
+	Sources []string // for each input, the step with a command that made it, or ""
+}
+
+// Recipes returns those that the graph has opened.
+func (g *Graph) Recipes() []content.Node {
+	blobs := make([]content.Node, len(g.opened))
+	for i, in := range g.opened {
+		blobs[i] = in.blob
+	}
+	return blobs
+}
+
+// AskAgain has every step that waits for its identity resolved once more, since the trace may have grown.
+func (g *Graph) AskAgain() {
+	for _, id := range sortedIDs(g.waits) {
+		for n := g.takeWait(id).first; n != nil; n = n.twin {
+			g.agenda = append(g.agenda, waiter{node: n, reference: wholeNode})
+		}
+	}
+}
+
+// sortedIDs gives a map's keys in an order that a simulation can replay.
+func sortedIDs(waits map[step.ID]wait) []step.ID {
+	return slices.SortedFunc(maps.Keys(waits), step.ID.Compare)
+}
+
+// Steps yields the steps that were resolved, of those pages that are at hand. Those of one identity are yielded each.
+func (g *Graph) Steps(yield func(Step) bool) {
+	for _, in := range g.opened {
+		for page := range uint32(len(in.pages)) {
+			p := g.hold(in, page)
+			for i := 0; p != nil && i < p.Len(); i++ {
+				if s := g.stepAt(in, position{page, uint32(i)}); s.ID != (step.ID{}) && !yield(s) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (g *Graph) stepAt(in *instance, at position) Step {
+	c := in.cellAt(at)
+	s := Step{Name: in.pages[at.page].Name(int(at.index)), ID: g.identity(c)}
+	if result := c.done(); result != nil {
+		s.Entry = &result.Entry
+	}
+	return s
+}
+
+// identity is that of the cell's entry, or the one that it waits for, or zero.
+func (g *Graph) identity(c *cell) step.ID {
+	if result := c.done(); result != nil {
+		return result.Entry.ID
+	}
+	if n := g.pending[c]; n != nil && n.awaited != nil {
+		return n.awaited.id
+	}
+	return step.ID{}
+}
+
+// Describe returns the steps of one name, of which each recipe may have one. If it returns
+// blobs too, the steps are incomplete: put those in the working set, and call it again.
+func (g *Graph) Describe(name string) (steps []*Description, missing []content.Node) {
+	others := g.stalls
+	g.stalls = stalls{}
+	defer func() { g.stalls = others }()
+	for _, in := range g.opened {
+		at, found := g.locate(in, name)
+		if !found || in.pages[at.page].Command(int(at.index)) == "" {
+			continue
+		}
+		c := in.cellAt(at)
+		if n := g.pending[c]; c.done() != nil || n != nil && n.visited && n.unresolved == 0 {
+			steps = append(steps, g.describe(in, at))
+		}
+	}
+	if g.stalls.malformed {
+		return nil, nil
+	}
+	return steps, g.stalls.blobs
+}
+
+// describe takes a step whose inputs are known, so following them again can only stall.
+func (g *Graph) describe(in *instance, at position) *Description {
+	p, index := &in.pages[at.page], int(at.index)
+	probe, uses := &node{in: in, at: at, kind: commandNode}, p.Uses(index)
+	values := make([]*content.Node, len(uses))
+	unfilled := p.AppendMounts(nil, index, values)
+	for i, dependency := range uses {
+		values[i] = g.followInput(waiter{node: probe, reference: dependency}, p)
+	}
+	d := &Description{Step: g.stepAt(in, at), Image: *g.imageFor(p.Command(index)), Sources: make([]string, len(unfilled))}
+	d.Name, d.Command, d.Inputs = detach(d.Name, p.Command(index), p.AppendMounts(nil, index, values))
+	for i := range unfilled {
+		if unfilled[i].Node.Kind == 0 {
+			d.Sources[i], uses = strings.Clone(g.source(in, p.Dependency(uses[0]))), uses[1:]
+		}
+	}
+	return d
+}
+
+// locate returns a step and holds its page. It finds none if that has to be fetched, and asks for it.
+func (g *Graph) locate(in *instance, name string) (at position, found bool) {
+	at.page = in.pageFor(name)
+	p := g.hold(in, at.page)
+	if p == nil {
+		g.needFetched(in.pageBlob(at.page))
+		return at, false
+	}
+	index, found := p.Find(name)
+	return position{at.page, uint32(index)}, found
+}
+
+// A stop is a cell that a reference passes: a step, or an output of a recipe.
+type stop struct {
+	in   *instance
+	cell *cell
+	position
+	output *recipe.Reference // nil for a step
+}
+
+// stops yields the cells that the build passed in following a reference. It begins none,
+// and needs no directory, since what a path selects is never a recipe.
+func (g *Graph) stops(in *instance, reference *recipe.Reference) iter.Seq[stop] {
+	return func(yield func(stop) bool) {
+		value := &reference.Content
+		if reference.Step != "" {
+			at, found := g.locate(in, reference.Step)
+			if !found {
+				return
+			}
+			c := in.cellAt(at)
+			if !yield(stop{in: in, cell: c, position: at}) || c.done() == nil {
+				return
+			}
+			value = content.Find(c.done().Entry.Outputs, reference.Output)
+		}
+		for _, selection := range reference.Selections {
+			if len(selection.Path) > 0 || value == nil {
+				return
+			}
+			opened, c := g.outputCell(value, selection.Output)
+			if c == nil || !yield(stop{in: opened, cell: c, output: opened.root.Output(selection.Output)}) || c.done() == nil {
+				return
+			}
+			value = &c.done().Entry.Outputs[0].Node
+		}
+	}
+}
+
+// source takes a reference whose value is known, so it leads round no cycle.
+func (g *Graph) source(in *instance, reference *recipe.Reference) string {
+	var last stop
+	for last = range g.stops(in, reference) { //nolint:revive // only the last counts
+	}
+	switch {
+	case last.output != nil:
+		return g.source(last.in, last.output)
+	case last.in != nil && last.in.pages[last.page].Command(int(last.index)) != "":
+		return last.in.pages[last.page].Name(int(last.index))
+	}
+	return ""
+}

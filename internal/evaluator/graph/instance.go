@@ -1,0 +1,175 @@
+package graph
+
+import (
+	"sort"
+	"strings"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/recipe"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// An instance is a recipe as opened by one build.
+type instance struct {
+	blob           content.Node
+	root           *recipe.Root
+	first          *Page
+	steps, outputs []cell
+	pages          []pageState
+	last           position // of the step that was last searched for
+	depth          int
+}
+
+// A pageState is what one build knows of a page.
+type pageState struct {
+	*Page                   // nil unless it is held
+	values  []*content.Node // by dependency, once known; nil unless the page is held and repetitive
+	targets []int32         // by dependency, once known: 1 + the place in instance.steps of the step that it names
+	start   int32           // the number of steps before the page
+	pending int32           // its nodes, for whose sake targets outlasts a rest
+	entered bool
+}
+
+type position struct{ page, index uint32 }
+
+func (at position) pack() uint64 { return uint64(at.page)<<32 | uint64(at.index) }
+
+func unpack(packed uint64) position { return position{uint32(packed >> 32), uint32(packed)} }
+
+func (in *instance) cellAt(at position) *cell {
+	return &in.steps[in.pages[at.page].start+int32(at.index)]
+}
+
+func (in *instance) positionOf(place int32) position {
+	page := sort.Search(len(in.pages), func(i int) bool { return in.pages[i].start > place }) - 1
+	return position{uint32(page), uint32(place - in.pages[page].start)}
+}
+
+func (in *instance) pageBlob(page uint32) content.Node {
+	return content.Node{Ref: in.root.Pages[page-1].Ref, Kind: KindPage}
+}
+
+// pageFor returns the page that has the step of that name, if any does.
+func (in *instance) pageFor(name string) uint32 {
+	others := in.root.Pages
+	return uint32(sort.Search(len(others), func(i int) bool { return others[i].FirstName > name }))
+}
+
+func (in *instance) findOutput(name string) (index int, found bool) {
+	outputs := in.root.Outputs
+	return sort.Find(len(outputs), func(i int) int { return strings.Compare(name, outputs[i].Name) })
+}
+
+// open returns the build's one instance of a recipe that is reached from depth.
+// If it returns nil, w is stalled or the build has failed.
+func (g *Graph) open(w waiter, value content.Node, depth int) *instance {
+	if in := g.instances[value.Digest]; in != nil {
+		return in
+	}
+	first := g.working.Page(value)
+	if first == nil {
+		g.stall(w, value)
+		return nil
+	}
+	root := first.Root
+	if !g.admit(w.node, value.Ref, root, depth) {
+		return nil
+	}
+	in := &instance{
+		blob: value, root: root, first: first, depth: depth + 1,
+		steps: make([]cell, root.Steps), outputs: make([]cell, len(root.Outputs)), pages: make([]pageState, 1+len(root.Pages)),
+	}
+	for i, start := 1, first.Len(); i < len(in.pages); i++ {
+		in.pages[i].start = int32(start)
+		start += root.Pages[i-1].Steps
+	}
+	if g.usage.bytes += int64(instanceBytes + len(in.pages)*pageStateBytes); !first.charged.Swap(true) {
+		g.usage.bytes += first.weigh()
+	}
+	g.instances[value.Digest], g.opened = in, append(g.opened, in)
+	return in
+}
+
+// hold returns a page, and keeps it at hand until the graph rests. It returns nil if the page has to be fetched.
+func (g *Graph) hold(in *instance, page uint32) *pageState {
+	p := &in.pages[page]
+	if p.Page != nil {
+		return p
+	}
+	found := in.first
+	if page > 0 {
+		if found = g.working.Page(in.pageBlob(page)); found == nil {
+			return nil
+		}
+		if found.Len() != in.root.Pages[page-1].Steps {
+			g.fail(nil, step.Fail(step.InvalidRecipe, "%s: its pages do not hold as many steps as it says", in.blob.Digest))
+			g.stalls.malformed = true
+			return nil
+		}
+	}
+	p.Page, g.usage.held = found, append(g.usage.held, p)
+	dependencies, uses := p.Dependencies()
+	if p.targets == nil {
+		p.targets = make([]int32, dependencies)
+		g.usage.targets += dependencies
+	}
+	if uses > 2*dependencies {
+		p.values = make([]*content.Node, dependencies)
+	}
+	if !p.entered {
+		p.entered = true
+		p.prefetch()
+	}
+	return p
+}
+
+// pageOf holds the page of w's step. If it returns nil, w is stalled.
+func (g *Graph) pageOf(w waiter) *pageState {
+	n := w.node
+	p := g.hold(n.in, n.at.page)
+	if p == nil {
+		g.stall(w, n.in.pageBlob(n.at.page))
+	}
+	return p
+}
+
+// findStep returns a step of w's recipe, and holds its page. from is the page of w's step, or nil.
+// If it finds none, w is stalled or the build has failed.
+func (g *Graph) findStep(w waiter, from *pageState, name string) (at position, found bool) {
+	in := w.node.in
+	if from != nil {
+		at = unpack(from.positions[w.reference].Load())
+		found = g.isAt(in, at, name)
+	}
+	if !found {
+		// Dependencies tend to be in the order of their steps.
+		if at = (position{in.last.page, in.last.index + 1}); !g.isAt(in, at, name) {
+			at.page = in.pageFor(name)
+			p := g.hold(in, at.page)
+			if p == nil {
+				g.stall(w, in.blob) // all that is missing of it, or each level of the graph would take a round trip
+				return at, false
+			}
+			index, found := p.Find(name)
+			if at.index = uint32(index); !found {
+				g.failReference(w, step.InvalidRecipe, "the sealed recipe has no step %q", name)
+				return at, false
+			}
+		}
+		if in.last = at; from != nil {
+			from.positions[w.reference].Store(at.pack())
+		}
+	}
+	if from != nil {
+		from.targets[w.reference] = 1 + in.pages[at.page].start + int32(at.index)
+	}
+	return at, true
+}
+
+func (g *Graph) isAt(in *instance, at position, name string) bool {
+	if int(at.page) >= len(in.pages) {
+		return false
+	}
+	p := g.hold(in, at.page)
+	return p != nil && int(at.index) < p.Len() && p.Name(int(at.index)) == name
+}

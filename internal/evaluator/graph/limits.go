@@ -1,0 +1,112 @@
+package graph
+
+import (
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/recipe"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// Limits on one build, so that no recipe can exhaust a scheduler.
+const (
+	MaxNesting      = 100             // recipes reached through one another
+	MaxRecipes      = 200_000         // distinct recipes, and also the generators that it needs
+	MaxSteps        = recipe.MaxSteps // and outputs, in all of its recipes
+	MaxContentBytes = 1 << 30         // its sealed recipes, and the directories that are opened or merged for it
+)
+
+// Generators that branch would take minutes to reach MaxRecipes, so few recipes may lie deep.
+// No full tree within MaxRecipes is affected: one that branches in two passes it one level below DeepNesting.
+const (
+	DeepNesting    = 16
+	MaxDeepRecipes = 10_000 // nested more than DeepNesting deep
+)
+
+// usage is what counts against the limits, and the scheduler's memory.
+type usage struct {
+	steps, generators, deepRecipes int
+	content                        int64
+
+	bytes   int64 // of its instances, and of the shared things that it was the first to need
+	tasks   int64 // bytes of those that are wanted
+	targets int
+	held    []*pageState
+}
+
+// About how much memory each takes.
+const (
+	cellBytes       = 8
+	nodeBytes       = 280 // with its name and edges
+	instanceBytes   = 400
+	pageStateBytes  = 72
+	resolutionBytes = 480
+	taskBytes       = 400
+	mountBytes      = 80
+	takenBytes      = 150
+)
+
+// Footprint estimates the memory that the graph holds. What it shares counts for the graph that made it.
+func (g *Graph) Footprint() int64 {
+	u := &g.usage
+	return u.bytes + u.tasks + g.working.bytes() + g.merging.footprint() +
+		int64(u.steps*cellBytes+4*u.targets+len(g.pending)*nodeBytes+len(g.matches.taken)*takenBytes)
+}
+
+// Rest lets go of all that can be fetched again. The graph must not be busy, or have asks.
+func (g *Graph) Rest() {
+	for _, p := range g.usage.held {
+		if p.Page, p.values = nil, nil; p.pending == 0 {
+			g.usage.targets -= len(p.targets)
+			p.targets = nil
+		}
+	}
+	g.usage.held, g.agenda, g.turn, g.merging.room, g.merging.searched = nil, nil, turn{}, 0, 0
+	g.working.Release()
+}
+
+// admit counts a recipe that is reached from depth, and fails the build if that is past a limit.
+func (g *Graph) admit(n *node, ref content.Ref, root *recipe.Root, depth int) bool {
+	u := &g.usage
+	if u.steps += root.Steps + len(root.Outputs); depth > DeepNesting {
+		u.deepRecipes++
+	}
+	switch {
+	case depth > MaxNesting:
+		g.fail(n, step.Fail(step.LimitExceeded, "recipes and generators nest more than %d deep", MaxNesting))
+	case len(g.opened) >= MaxRecipes:
+		g.fail(n, step.Fail(step.LimitExceeded, "the build has more than %d recipes", MaxRecipes))
+	case u.deepRecipes > MaxDeepRecipes:
+		g.fail(n, step.Fail(step.LimitExceeded, "the build has more than %d recipes that nest more than %d deep", MaxDeepRecipes, DeepNesting))
+	case u.steps > MaxSteps:
+		g.fail(n, step.Fail(step.LimitExceeded, "the build's recipes have more than %d steps and outputs", MaxSteps))
+	default:
+		bytes := ref.Size
+		for i := range root.Pages {
+			bytes += root.Pages[i].Size
+		}
+		return g.spend(n, bytes)
+	}
+	return false
+}
+
+// countGenerator fails the build once it needs too many, which is long before they have run if they branch widely.
+func (g *Graph) countGenerator(parent *node) bool {
+	if g.usage.generators++; g.usage.generators > MaxRecipes {
+		g.fail(parent, step.Fail(step.LimitExceeded, "the build needs more than %d generators", MaxRecipes))
+		return false
+	}
+	return true
+}
+
+// spend counts bytes against MaxContentBytes, and fails the build past it.
+func (g *Graph) spend(n *node, bytes int64) bool {
+	if g.usage.content += bytes; g.usage.content > MaxContentBytes {
+		g.fail(n, TooMuchContent())
+		return false
+	}
+	return true
+}
+
+// TooMuchContent is the failure of a build that is past MaxContentBytes.
+func TooMuchContent() *step.Failure {
+	return step.Fail(step.LimitExceeded, "the build's recipes and directory listings take more than %d MiB", MaxContentBytes>>20)
+}

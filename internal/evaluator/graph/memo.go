@@ -1,0 +1,46 @@
+package graph
+
+import (
+	"sync/atomic"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/memo"
+)
+
+// A Memo is what a scheduler's graphs share: parsed content, the results of merging it,
+// and which steps they wait for. Neighbouring commits share nearly all of that. It is
+// safe for concurrent use, and forgetting any of it costs only time.
+type Memo struct {
+	directories *memo.Table[*content.Directory]
+	pages       *memo.Table[*Page]       // a first page under the digest of its recipe
+	resolutions *memo.Table[*resolution] // by memoKey
+	merges      *memo.Table[*Merge]      // by memoKey
+	durations   durations
+	demand      demand
+	epoch       atomic.Uint64
+}
+
+// A Memo of 1 GiB has places for the durations of a million names.
+const bytesPerDuration = 1 << 10
+
+// NewMemo returns a Memo that holds about limit bytes at most.
+func NewMemo(limit int64) *Memo {
+	const slotBytes = 100
+	m := &Memo{
+		directories: memo.New(limit/8, func(d *content.Directory) int64 { return slotBytes + d.Size }),
+		pages:       memo.New(limit/2, (*Page).weigh),
+		resolutions: memo.New(limit/4, func(*resolution) int64 { return slotBytes + resolutionBytes }),
+		merges:      memo.New(limit/8, func(m *Merge) int64 { return 2*resolutionBytes + m.bytes }),
+		durations:   make(durations, 1+limit/bytesPerDuration),
+	}
+	m.demand.setLimits(limit)
+	m.Doubt()
+	return m
+}
+
+// Doubt begins an epoch, in which nothing that was learnt about the cache
+// or the trace counts until it is seen again.
+func (m *Memo) Doubt() { m.epoch.Add(1) }
+
+// Epoch returns the present epoch, which is never 0.
+func (m *Memo) Epoch() uint64 { return m.epoch.Load() }

@@ -1,0 +1,172 @@
+package graph
+
+import (
+	"errors"
+	"sync/atomic"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/recipe"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// A Merge is the tree of a workspace step, or the result of a step without a command.
+// No builder makes such a result's directories, so the first build to need it stores them.
+type Merge struct {
+	result        *Result // apart, so that those who hold it hold no directory
+	made          []*content.Directory
+	bytes         int64
+	storedInEpoch atomic.Uint64
+}
+
+// merging is the state of one graph's merges.
+type merging struct {
+	room     int   // the entries that the next merge may visit, if it is not a small one
+	bytes    int64 // merged in this turn
+	searched int64 // bytes, merged for searches that are yet to be placed
+	unstored int64 // bytes
+	storing  map[*Merge]struct{}
+}
+
+// A few small directories can merge into huge ones, so a turn's merging is bounded.
+const (
+	smallMergeEntries  = 128 << 10
+	mergedBytesPerTurn = 4 << 20
+	// mergedBytesPerBatch bounds the merged directories that wait for a search, or to be stored.
+	mergedBytesPerBatch = 16 << 20
+	// asksPerBatch lets builders start on a cold build before it is all evaluated.
+	asksPerBatch = 2048
+)
+
+func (m *merging) limit() int { return max(m.room, smallMergeEntries) }
+
+func (m *merging) footprint() int64 {
+	return int64(m.room*content.MergeBytesPerEntry) + (m.searched+m.unstored)*parsedPerEncodedByte
+}
+
+// HasBatch says whether the Needs should be met now. Asks go at once, unless that takes a round trip.
+func (g *Graph) HasBatch() bool {
+	return !g.Busy() || len(g.ToFetch()) > 0 || len(g.Asks) > 0 && len(g.Store) == 0 && len(g.Retain) == 0 && len(g.Searches) == 0 ||
+		len(g.Asks)+len(g.Searches) >= asksPerBatch || g.merging.searched >= mergedBytesPerBatch ||
+		g.runsSteps() && g.merging.unstored >= mergedBytesPerBatch
+}
+
+// TakeSearches empties Needs.Searches.
+func (g *Graph) TakeSearches() []*Ask {
+	searches := g.Searches
+	g.Searches, g.merging.searched = nil, 0
+	return searches
+}
+
+const pinnedBytesPerInput = 256
+
+// resolveMerge finishes a step that has no command.
+func (g *Graph) resolveMerge(n *node, page *Page, inputs []*content.Node) {
+	slot := &page.visits[n.at.index]
+	var m *Merge
+	if visit := slot.Load(); visit.had(inputs) {
+		m = visit.resolution.merge
+	} else {
+		if m, _ = g.merge(n, page, inputs); m == nil {
+			return
+		}
+		// A page may keep a merge alive only if that is about the page's own weight.
+		if m.bytes <= pinnedBytesPerInput*int64(len(g.turn.mounts)) {
+			slot.Store(newVisit(&resolution{merge: m}, inputs))
+		}
+	}
+	if g.spend(n, m.bytes) {
+		g.needStored(m)
+		g.complete(n, m.result)
+	}
+}
+
+// merge returns the tree of n's inputs, which all steps with those inputs share.
+// It returns nil if n is put off or the build has failed.
+func (g *Graph) merge(n *node, page *Page, inputs []*content.Node) (m *Merge, isNew bool) {
+	mounts := g.mount(page, int(n.at.index), inputs)
+	key := memoKey("", content.Digest{}, mounts)
+	if m, known := g.memo.merges.Get(key); known {
+		return m, false
+	}
+	g.turn.budget -= mergeWork
+	_, _, mounts = detach("", "", mounts) // the directories' names are parts of the paths
+	tree, made, err := content.MergeWithin(g.merging.limit(), mounts, g.working.Directory)
+	m = &Merge{result: valueResult(recipe.MergedOutput, tree), made: made}
+	for _, directory := range made {
+		m.bytes += directory.Size
+	}
+	if !g.acceptMerge(n, m.bytes, err) {
+		return nil, false
+	}
+	g.usage.bytes += resolutionBytes
+	return g.memo.merges.Add(key, m), true
+}
+
+func (g *Graph) needStored(m *Merge) {
+	if _, queued := g.merging.storing[m]; queued || len(m.made) == 0 || m.storedInEpoch.Load() == g.memo.Epoch() {
+		return
+	}
+	if g.merging.storing == nil {
+		g.merging.storing, g.working.unstored = map[*Merge]struct{}{}, map[content.Digest]*content.Directory{}
+	}
+	g.merging.storing[m], g.Store = struct{}{}, append(g.Store, m)
+	g.merging.unstored += m.bytes
+	for _, directory := range m.made {
+		g.working.unstored[directory.Digest] = g.working.Offer(directory)
+	}
+}
+
+// StoreMerges empties Needs.Store, once store has made its directories durable.
+func (g *Graph) StoreMerges(store func([]*content.Blob) error) error {
+	if len(g.Store) == 0 {
+		return nil
+	}
+	var blobs []*content.Blob
+	for _, m := range g.Store {
+		for _, directory := range m.made {
+			blobs = append(blobs, directory.Blob())
+		}
+	}
+	epoch := g.memo.Epoch()
+	if err := store(blobs); err != nil {
+		return err
+	}
+	for _, m := range g.Store {
+		m.storedInEpoch.Store(epoch)
+	}
+	g.Store, g.merging.storing, g.merging.unstored, g.working.unstored = nil, nil, 0, nil
+	return nil
+}
+
+// acceptMerge takes the outcome of a merge within the limit. It returns false if n is
+// put off or the build has failed.
+func (g *Graph) acceptMerge(n *node, madeBytes int64, err error) bool {
+	m, w := &g.merging, waiter{node: n, reference: wholeNode}
+	if room := m.limit(); errors.Is(err, content.ErrMergeTooLarge) && room < content.MaxMergeEntries {
+		// n comes first in the next turn, by when the scheduler has granted the memory.
+		m.room, m.bytes = min(4*room, content.MaxMergeEntries), mergedBytesPerTurn
+		g.agenda = append(g.agenda, w)
+		return false
+	}
+	if m.room > 0 {
+		m.room, m.bytes = 0, mergedBytesPerTurn
+	}
+	if err == nil {
+		m.bytes += madeBytes
+		return true
+	}
+	if missing, ok := errors.AsType[*content.MissingError](err); ok {
+		for _, ref := range missing.Refs {
+			g.needFetched(content.Node{Ref: ref, Kind: content.KindDirectory})
+		}
+		g.stalls.waiters = append(g.stalls.waiters, w)
+		if g.stalls.misses += len(missing.Refs); g.stalls.misses >= missesPerFetch {
+			m.bytes = mergedBytesPerTurn
+		}
+	} else if errors.Is(err, content.ErrMergeTooLarge) {
+		g.fail(n, step.Fail(step.LimitExceeded, "%v", err))
+	} else {
+		g.fail(n, step.Fail(step.InputConflict, "%v", err))
+	}
+	return false
+}

@@ -1,0 +1,90 @@
+package graph
+
+import (
+	"runtime"
+	"slices"
+	"sync/atomic"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/recipe"
+)
+
+// A Page is shared by all recipes that hold it, and remembers what the last
+// build to come through found. The next nearly always finds the same, and
+// can check that by comparing pointers, with no search, hash or table.
+type Page struct {
+	*recipe.Table
+	Root *recipe.Root // if this is a recipe's first page
+
+	visits    []atomic.Pointer[lastVisit]    // by step
+	positions []atomic.Uint64                // by dependency: where the step that it names was
+	selected  []atomic.Pointer[content.Node] // by dependency: what it selected; nil if none selects
+	charged   atomic.Bool                    // a build has counted it as its own
+}
+
+// NewPage takes a nil root for any page but a recipe's first.
+func NewPage(table *recipe.Table, root *recipe.Root) *Page {
+	dependencies, _ := table.Dependencies()
+	p := &Page{Table: table, Root: root, visits: make([]atomic.Pointer[lastVisit], table.Len()), positions: make([]atomic.Uint64, dependencies)}
+	for dependency := range int32(dependencies) {
+		if table.Selecting(dependency) != nil {
+			p.selected = make([]atomic.Pointer[content.Node], dependencies)
+			break
+		}
+	}
+	return p
+}
+
+// weigh estimates the page's memory once builds have come through it.
+func (p *Page) weigh() int64 {
+	const pageBytes, pointerBytes, selectedBytes, rootEntryBytes = 400, 8, 72, 200
+	dependencies, uses := p.Dependencies()
+	weight := pageBytes + p.Len()*resolutionBytes + (dependencies+uses)*pointerBytes + len(p.selected)*selectedBytes
+	if p.Root != nil {
+		weight += (len(p.Root.Outputs) + len(p.Root.Pages)) * rootEntryBytes
+	}
+	return p.Bytes() + int64(weight)
+}
+
+// prefetch reads a word of each cache line that the page's hits will. A visit meets
+// those misses one after another, and here the processor has many under way at once.
+func (p *Page) prefetch() {
+	sum := 0
+	for i := range p.visits {
+		sum += int(p.Name(i)[0])
+		if visit := p.visits[i].Load(); visit != nil {
+			if result := visit.resolution.result.Load(); result != nil {
+				sum += len(result.output[0].Name) + len(result.Entry.Outputs) + int(result.Entry.Index&1)
+			}
+		}
+	}
+	runtime.KeepAlive(sum)
+}
+
+// keep returns what a dependency selected, in a form that the page may hold. A value that points
+// into a directory would keep that alive, so it gives way to a copy that all steps share.
+func (p *Page) keep(dependency int32, value *content.Node) *content.Node {
+	kept := p.selected[dependency].Load()
+	if kept == nil || *kept != *value {
+		kept = new(*value)
+		p.selected[dependency].Store(kept)
+	}
+	return kept
+}
+
+// A lastVisit says what a step came to when its dependencies gave certain values. It is immutable.
+type lastVisit struct {
+	resolution *resolution
+	inputs     []*content.Node
+	few        [2]*content.Node
+}
+
+func newVisit(r *resolution, inputs []*content.Node) *lastVisit {
+	visit := &lastVisit{resolution: r}
+	visit.inputs = append(visit.few[:0], inputs...)
+	return visit
+}
+
+func (v *lastVisit) had(inputs []*content.Node) bool {
+	return v != nil && slices.EqualFunc(v.inputs, inputs, func(a, b *content.Node) bool { return a == b || *a == *b })
+}

@@ -1,0 +1,152 @@
+package graph
+
+import (
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/recipe"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// follow walks w's reference as far as it can. If it returns nil, it has either
+// left w waiting on what is in the way, or failed the build.
+func (g *Graph) follow(w waiter) *content.Node {
+	if !w.node.isStep() {
+		return g.walk(w, g.referenceOf(w), nil)
+	}
+	if p := g.pageOf(w); p != nil {
+		return g.followInput(w, p)
+	}
+	return nil
+}
+
+// referenceOf takes a waiter whose page, if it has one, is held.
+func (g *Graph) referenceOf(w waiter) *recipe.Reference {
+	switch n := w.node; n.kind {
+	case buildNode:
+		return &g.requested[w.reference]
+	case outputNode:
+		return &n.in.root.Outputs[n.at.index].Reference
+	default:
+		return n.in.pages[n.at.page].Dependency(w.reference)
+	}
+}
+
+// followInput is follow for a step on the page p. Within a visit of that step it may return passedOver.
+func (g *Graph) followInput(w waiter, p *pageState) *content.Node {
+	reference := p.Selecting(w.reference)
+	if reference == nil {
+		name, output := p.Source(w.reference)
+		return g.stepOutput(w, p, name, output, nil)
+	}
+	if value := g.walk(w, reference, p); value != nil {
+		return p.keep(w.reference, value)
+	}
+	return nil
+}
+
+func (g *Graph) walk(w waiter, reference *recipe.Reference, p *pageState) *content.Node {
+	value := &reference.Content
+	if reference.Step != "" {
+		value = g.stepOutput(w, p, reference.Step, reference.Output, reference.Selections)
+	}
+	depth := w.node.in.depth
+	for i := 0; value != nil && i < len(reference.Selections); i++ {
+		if selection := &reference.Selections[i]; len(selection.Path) > 0 {
+			value = g.selectPath(w, value, selection.Path)
+		} else {
+			value = g.selectOutput(w, value, selection.Output, depth)
+			depth++
+		}
+	}
+	return value
+}
+
+// stepOutput takes a nil p unless w is a step's.
+func (g *Graph) stepOutput(w waiter, p *pageState, name, output string, selections []recipe.Selection) *content.Node {
+	in := w.node.in
+	var c *cell
+	if p != nil && p.targets[w.reference] > 0 {
+		c = &in.steps[p.targets[w.reference]-1]
+	}
+	if c == nil || c.result == nil || c.result == markSkipped {
+		at, found := g.findStep(w, p, name)
+		if !found {
+			return nil
+		}
+		if c = in.cellAt(at); c.result == nil || c.result == markSkipped {
+			visiting := len(g.turn.stack) > 0 && w.node.isStep()
+			generator := len(selections) > 0 && len(selections[0].Path) == 0
+			if !g.beginStep(w.node, at, generator, visiting && len(selections) == 0) {
+				return nil
+			}
+		}
+	}
+	if c.result == markSkipped {
+		return passedOver
+	}
+	w.plain = len(selections) == 0
+	result := g.await(c, w)
+	if result == nil {
+		return nil
+	}
+	if value := content.Find(result.Entry.Outputs, output); value != nil {
+		return value
+	}
+	return g.failReference(w, step.NoSuchOutput, "step %q has no output %q", name, output)
+}
+
+// beginStep takes a step whose page is held. It returns false if the build has failed.
+func (g *Graph) beginStep(parent *node, at position, generator, skippable bool) bool {
+	in := parent.in
+	p, c, kind := &in.pages[at.page], in.cellAt(at), mergeNode
+	if generator && !g.countGenerator(parent) {
+		return false
+	}
+	if p.Command(int(at.index)) != "" {
+		if kind = commandNode; c.result == nil {
+			g.progress.Total++
+		} else {
+			g.window.aside--
+		}
+	}
+	g.begin(node{in: in, cell: c, name: p.Name(int(at.index)), at: at, parent: parent, kind: kind, generator: generator, skippable: skippable})
+	return true
+}
+
+func (g *Graph) selectOutput(w waiter, from *content.Node, name string, depth int) *content.Node {
+	if from.Kind != content.KindRecipe {
+		return g.failReference(w, step.NotARecipe, "^%s is applied to a %s, not a recipe", name, from.Kind)
+	}
+	in := g.open(w, *from, depth)
+	if in == nil {
+		return nil
+	}
+	index, found := in.findOutput(name)
+	if !found {
+		return g.failReference(w, step.NoSuchOutput, "the recipe has no output %q%s", name, g.suggest(name, in.root.OutputNames))
+	}
+	c := &in.outputs[index]
+	if c.result == nil {
+		g.begin(node{in: in, cell: c, name: name, at: position{index: uint32(index)}, parent: w.node, kind: outputNode})
+	}
+	if result := g.await(c, w); result != nil {
+		return &result.Entry.Outputs[0].Node
+	}
+	return nil
+}
+
+func (g *Graph) selectPath(w waiter, value *content.Node, path []string) *content.Node {
+	for _, name := range path {
+		if value.Kind != content.KindDirectory {
+			return g.failReference(w, step.NoSuchPath, "%q is looked for in a %s, not a directory", name, value.Kind)
+		}
+		directory := g.working.Directory(value.Ref)
+		if directory == nil {
+			g.stall(w, *value)
+			return nil
+		}
+		if value = content.Find(directory.Entries, name); value == nil {
+			return g.failReference(w, step.NoSuchPath, "the directory has no %q%s", name, g.suggest(name, directory.Names))
+		}
+	}
+	return value
+}

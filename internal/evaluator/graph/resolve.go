@@ -1,0 +1,161 @@
+package graph
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// resolveCommand finds the identity of a step whose inputs are all known, and
+// then either its entry or the way to one.
+func (g *Graph) resolveCommand(n *node, page *Page, inputs []*content.Node) {
+	index := int(n.at.index)
+	image, visit := g.imageFor(page.Command(index)), page.visits[index].Load()
+	var tree *Merge
+	if !visit.had(inputs) || visit.resolution.image != *image || !visit.resolution.workspace.serves(g.config.Quarantine) {
+		var r *resolution
+		if visit != nil && visit.resolution.workspace != nil || visit == nil && page.Command(index).HasWorkspace() {
+			r, tree = g.identifyWorkspace(n, page, inputs, visit)
+		} else {
+			r = g.identify(n, page, inputs)
+		}
+		if r == nil {
+			return
+		}
+		visit = newVisit(r, inputs)
+		page.visits[index].Store(visit)
+	}
+	r, result := g.recall(n, visit.resolution)
+	switch {
+	case result != nil && g.config.Policy.Accepts(r.id, &result.Entry):
+		if g.sample.draws(&result.Entry, &g.config) {
+			g.audit(&Ask{ID: r.id, Entry: &result.Entry, page: page, index: index, inputs: visit.inputs, resolution: r})
+		}
+		g.completeCommand(n, r, result)
+	case !g.setAside(n, r, result == nil):
+		ask := &Ask{page: page, index: index, inputs: visit.inputs}
+		if r.workspace != nil {
+			if tree == nil {
+				if tree = g.mergeForSearch(n, page, inputs); tree == nil {
+					return
+				}
+			}
+			ask.Made = tree.made
+		}
+		g.awaitIdentity(n, r, ask)
+	}
+}
+
+// imageFor returns zero, which no builder has, until the platform has an image.
+func (g *Graph) imageFor(command step.EncodedCommand) *content.Digest {
+	t := &g.turn
+	if platform, _ := command.Placement(); platform != t.platform {
+		t.platform, t.image = platform, g.config.Images[platform]
+	}
+	return &t.image
+}
+
+// recall returns the first generation of r that is not known to be in quarantine, and its result if that is at hand.
+func (g *Graph) recall(n *node, r *resolution) (*resolution, *Result) {
+	for ; ; r = r.successor() {
+		result := r.result.Load()
+		if result == nil || result.Matched || result.epoch.Load() < g.epoch {
+			result = g.refresh(n, r, result)
+		}
+		if result == nil || !result.isIn(g.config.Quarantine) {
+			return r, result
+		}
+		if result.Matched {
+			return r, nil
+		}
+	}
+}
+
+// refresh asks the hot trace. A step's own entry comes before last, which may be nil.
+func (g *Graph) refresh(n *node, r *resolution, last *Result) *Result {
+	entry := g.config.Policy.Hot(r.id)
+	if entry == nil && last != nil && last.Matched {
+		if last.epoch.Load() >= g.epoch {
+			return last
+		}
+		if entry = g.config.Policy.Hot(last.Entry.ID); entry != nil && entry.Observed != last.Entry.Observed {
+			return nil
+		}
+	}
+	if entry == nil {
+		return nil
+	}
+	return g.remember(n, r, entry)
+}
+
+// remember leaves r's entry for the next build to come to r.
+func (g *Graph) remember(n *node, r *resolution, entry *step.Entry) *Result {
+	result, isNew := r.settle(entry, g.epoch)
+	if isNew {
+		g.memo.durations.record(n.name, entry)
+	}
+	return result
+}
+
+// identify returns nil if n is put off or the build has failed.
+func (g *Graph) identify(n *node, page *Page, inputs []*content.Node) *resolution {
+	command, image, mounts := page.Command(int(n.at.index)), g.turn.image, g.mount(page, int(n.at.index), inputs)
+	key := memoKey(command, image, mounts)
+	if r, known := g.memo.resolutions.Get(key); known {
+		return r
+	}
+	g.turn.budget -= mergeWork
+	tree, madeBytes, err := content.MergeRoot(g.merging.limit(), mounts, g.working.Directory)
+	if !g.acceptMerge(n, madeBytes, err) {
+		return nil
+	}
+	made := &resolution{id: step.Identify(command, tree.Digest, image), image: image}
+	r := g.memo.resolutions.Add(key, made)
+	if r == made {
+		g.usage.bytes += resolutionBytes
+	}
+	return r
+}
+
+// mount pairs a step's inputs with their paths. The result lasts until the next call.
+func (g *Graph) mount(page *Page, index int, inputs []*content.Node) []content.Mount {
+	t := &g.turn
+	t.mounts = page.AppendMounts(t.mounts[:0], index, inputs)
+	t.budget -= resolveWork + len(t.mounts)
+	return t.mounts
+}
+
+func (g *Graph) completeCommand(n *node, r *resolution, result *Result) {
+	if result.Retained.Load() < g.config.Season {
+		g.Retain = append(g.Retain, result)
+	}
+	if r.workspace != nil {
+		result = g.matches.take(r.id, result, g.usage.steps)
+	}
+	if result.Entry.Index > g.config.AcceptedIndex || g.config.Check {
+		g.progress.Ran++
+	} else {
+		g.progress.Cached++
+	}
+	g.complete(n, result)
+}
+
+// memoKey covers all that an identity depends on, without the cost of merging.
+func memoKey(command step.EncodedCommand, image content.Digest, mounts []content.Mount) content.Digest {
+	const typicalMountBytes = 80
+	var scratch [1024]byte
+	text := append(slices.Grow(scratch[:0], typicalMountBytes*len(mounts)), image[:]...)
+	text = append(binary.AppendUvarint(text, uint64(len(command))), command...)
+	for i := range mounts {
+		path, node := mounts[i].Path, &mounts[i].Node
+		text = append(binary.AppendUvarint(text, uint64(len(path))), path...)
+		text = append(binary.AppendVarint(text, node.Size), node.Digest[:]...)
+		text = append(binary.AppendUvarint(text, uint64(len(node.Target))), node.Target...)
+		if text = append(text, byte(node.Kind)); node.Executable {
+			text[len(text)-1] |= 0x80
+		}
+	}
+	return content.Sum(text)
+}

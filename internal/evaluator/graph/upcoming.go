@@ -1,0 +1,214 @@
+package graph
+
+import (
+	"path"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// A node is near if it waits for a builder, or runs nothing itself and waits only for near nodes. A generator never is, since
+// what it adds is unknown. A step that waits only for near nodes is upcoming, and is announced if its known inputs are heavy.
+
+const (
+	// A file is as costly to stage as so many bytes are.
+	bytesPerFile = 32 << 10
+	heavyBytes   = 8 << 20
+	// A directory is taken to hold a file for so many bytes of its listing.
+	listedBytesPerFile = 100
+	// Hints are looked for again when a quarter of what a step waited for is left, and restated if half as much again is known.
+	examineDivisor = 4
+	// One build's hints are bounded, since each of 40,000 compiles may wait for one header with hundreds known.
+	maxHints        = 512
+	maxHintedInputs = 1 << 20
+	maxHintDepth    = 4 // of steps without a command that are looked through
+)
+
+// A hint is what has been announced of a step.
+type hint struct {
+	weight    int64
+	examineAt int32 // references that it waits for
+	queued    bool
+}
+
+type hints struct {
+	candidates    []*node
+	steps, inputs int // announced, and looked at
+}
+
+func (h *hints) areSpent() bool { return h.steps >= maxHints || h.inputs >= maxHintedInputs }
+
+func (g *Graph) approach(n *node) {
+	if !n.generator {
+		g.markNear(n)
+	}
+}
+
+// markNear is also for a node that is done, whose waiters no longer count it.
+func (g *Graph) markNear(n *node) {
+	if n.near {
+		return
+	}
+	n.near = true
+	for _, w := range n.waiters {
+		w.node.far--
+		g.considerHint(w.node)
+	}
+}
+
+func (g *Graph) considerHint(n *node) {
+	h := &g.hints
+	if n.far > 0 || n.awaited != nil || n.postponed || n.kind == buildNode || !g.runsSteps() || h.areSpent() {
+		return
+	}
+	if n.hint == nil {
+		n.hint = &hint{examineAt: n.unresolved}
+	}
+	if !n.hint.queued && n.unresolved <= n.hint.examineAt {
+		n.hint.queued, h.candidates = true, append(h.candidates, n)
+	}
+}
+
+// Upcoming returns what there is to announce since the last call. The graph must not be busy.
+func (g *Graph) Upcoming() (news []step.Upcoming) {
+	h := &g.hints
+	for i := 0; i < len(h.candidates); i++ {
+		// A node that is done since may stand for another by now.
+		n := h.candidates[i]
+		if n.hint == nil || !n.hint.queued || g.pending[n.cell] != n {
+			continue
+		}
+		if n.hint.queued = false; n.far > 0 || n.unresolved == 0 || n.postponed {
+			continue
+		}
+		if n.hint.examineAt = n.unresolved / examineDivisor; n.unresolved > 1 {
+			n.hint.examineAt = max(n.hint.examineAt, 1)
+		}
+		if n.kind != commandNode {
+			g.passOn(n)
+		} else if upcoming, worth := g.examine(n); worth {
+			news = append(news, upcoming)
+		}
+	}
+	h.candidates = nil
+	return news
+}
+
+// passOn has the waiters of a node that runs nothing examined, since more of their inputs are known.
+func (g *Graph) passOn(n *node) {
+	g.markNear(n)
+	for _, w := range n.waiters {
+		if g.hints.inputs++; w.node.hint != nil {
+			w.node.hint.examineAt = w.node.unresolved
+			g.considerHint(w.node)
+		}
+	}
+}
+
+func (g *Graph) examine(n *node) (upcoming step.Upcoming, worth bool) {
+	h := &g.hints
+	if h.areSpent() {
+		return upcoming, false
+	}
+	known := g.knownInputs(n, g.turn.mounts[:0], 0)
+	g.turn.mounts = known
+	var weight int64
+	for i := range known {
+		if node := &known[i].Node; node.Kind == content.KindDirectory {
+			weight += bytesPerFile * (1 + node.Size/listedBytesPerFile)
+		} else {
+			weight += bytesPerFile + node.Size
+		}
+	}
+	if weight < heavyBytes || 2*weight < 3*n.hint.weight {
+		return upcoming, false
+	}
+	h.steps, n.hint.weight = h.steps+1, weight
+	command := n.in.pages[n.at.page].Command(int(n.at.index))
+	upcoming.Name, upcoming.Command, upcoming.Inputs = detach(n.name, command, known)
+	upcoming.Image = *g.imageFor(command)
+	return upcoming, true
+}
+
+// knownInputs appends those of n's inputs that are at hand, and looks through the steps without a command that it waits for.
+func (g *Graph) knownInputs(n *node, known []content.Mount, depth int) []content.Mount {
+	p := g.hold(n.in, n.at.page)
+	if p == nil || g.hints.areSpent() {
+		return known
+	}
+	uses := p.Uses(int(n.at.index))
+	values := make([]*content.Node, len(uses))
+	var merges []*node // for each value that is nil
+	for i, dependency := range uses {
+		if values[i] = g.peek(n.in, p, dependency); values[i] != nil {
+			continue
+		}
+		var merge *node
+		if place := p.targets[dependency]; place > 0 && depth < maxHintDepth && p.Selecting(dependency) == nil {
+			merge = g.pending[&n.in.steps[place-1]]
+		}
+		merges = append(merges, merge)
+	}
+	for _, mount := range p.AppendMounts(nil, int(n.at.index), values) {
+		g.hints.inputs++
+		if mount.Node.Kind != 0 {
+			known = append(known, mount)
+			continue
+		}
+		before := len(known)
+		if merge := merges[0]; merge != nil && merge.kind == mergeNode {
+			known = g.knownInputs(merge, known, depth+1)
+		}
+		for i := before; i < len(known); i++ {
+			known[i].Path = path.Join(mount.Path, known[i].Path)
+		}
+		merges = merges[1:]
+	}
+	return known
+}
+
+// peek returns what a dependency gives, or nil if that takes any waiting or fetching.
+func (g *Graph) peek(in *instance, p *pageState, dependency int32) *content.Node {
+	reference := p.Selecting(dependency)
+	var value *content.Node
+	if place := p.targets[dependency]; place > 0 {
+		if result := in.steps[place-1].done(); result != nil && reference != nil {
+			value = content.Find(result.Entry.Outputs, reference.Output)
+		} else if result != nil {
+			_, output := p.Source(dependency)
+			return content.Find(result.Entry.Outputs, output)
+		}
+	} else if reference != nil && reference.Step == "" {
+		value = &reference.Content
+	}
+	for i := 0; value != nil && i < len(reference.Selections); i++ {
+		selection := &reference.Selections[i]
+		if len(selection.Path) == 0 {
+			_, c := g.outputCell(value, selection.Output)
+			if value = nil; c != nil && c.done() != nil {
+				value = &c.done().Entry.Outputs[0].Node
+			}
+		}
+		for _, name := range selection.Path {
+			if value == nil || value.Kind != content.KindDirectory {
+				return nil
+			}
+			directory := g.working.Directory(value.Ref)
+			if directory == nil {
+				return nil
+			}
+			value = content.Find(directory.Entries, name)
+		}
+	}
+	return value
+}
+
+// outputCell returns nil unless value is a recipe that is open, and has that output.
+func (g *Graph) outputCell(value *content.Node, name string) (*instance, *cell) {
+	if in := g.instances[value.Digest]; in != nil && value.Kind == content.KindRecipe {
+		if index, found := in.findOutput(name); found {
+			return in, &in.outputs[index]
+		}
+	}
+	return nil, nil
+}

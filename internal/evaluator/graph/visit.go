@@ -1,0 +1,106 @@
+package graph
+
+import (
+	"slices"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/recipe"
+)
+
+// visit follows all of a node's references, and finishes with it if none has to wait.
+func (g *Graph) visit(n *node) {
+	t := &g.turn
+	t.budget--
+	t.stack = append(t.stack, n)
+	switch n.kind {
+	case buildNode:
+		g.visitBuild(n)
+	case outputNode:
+		if value := g.follow(waiter{node: n}); value != nil {
+			g.complete(n, valueResult("", *value))
+		} else {
+			n.unresolved++
+			g.considerHint(n)
+		}
+	default:
+		g.visitStep(n)
+	}
+	t.stack = t.stack[:len(t.stack)-1]
+}
+
+// What a dependency gives while some waiter is walking it, and if it names a step that was skipped.
+var underWay, passedOver = new(content.Node), new(content.Node)
+
+// visitStep spares a step that must wait anyway a waiter on each dependency that is under way:
+// hundreds of headers tend to arrive together. It does so once, lest each arrival cost a visit.
+func (g *Graph) visitStep(n *node) {
+	p := g.pageOf(waiter{node: n, reference: wholeNode})
+	if p == nil {
+		return
+	}
+	if n.aside {
+		n.aside = false
+		g.window.aside--
+	}
+	t := &g.turn
+	uses, base, first := p.Uses(int(n.at.index)), len(t.values), !n.visited
+	n.visited, t.values = true, slices.Grow(t.values, len(uses))
+	for _, dependency := range uses {
+		var value *content.Node
+		if p.values != nil {
+			value = p.values[dependency]
+		}
+		if value == nil || (value == underWay && (!first || n.unresolved == 0)) {
+			if value = g.followInput(waiter{node: n, reference: dependency}, p); value == nil {
+				n.unresolved++
+			}
+			if value == nil || value == passedOver {
+				value = underWay
+			}
+			if p.values != nil {
+				p.values[dependency] = value
+			}
+		}
+		t.values = append(t.values, value)
+	}
+	if g.awaitSkipped(n) {
+		n.unresolved++
+	}
+	switch inputs := t.values[base:]; {
+	case n.unresolved > 0:
+		g.considerHint(n)
+	case n.kind == mergeNode:
+		g.resolveMerge(n, p.Page, inputs)
+	default:
+		g.resolveCommand(n, p.Page, inputs)
+	}
+	t.values = t.values[:base]
+}
+
+func (g *Graph) visitBuild(n *node) {
+	root := content.Node{Ref: g.config.Recipe, Kind: content.KindRecipe}
+	in := g.open(waiter{node: n, reference: wholeNode}, root, 0)
+	if in == nil {
+		return
+	}
+	if g.requested == nil {
+		names := in.root.OutputNames()
+		if g.config.Target != nil {
+			names = []string{*g.config.Target}
+		}
+		for _, name := range names {
+			g.requested = append(g.requested, recipe.Reference{Content: root, Selections: []recipe.Selection{{Output: name}}})
+		}
+	}
+	outputs := make([]content.Entry, len(g.requested))
+	for i := range outputs {
+		if value := g.follow(waiter{node: n, reference: int32(i)}); value != nil {
+			outputs[i] = content.Entry{Name: g.requested[i].Selections[0].Output, Node: *value}
+		} else {
+			n.unresolved++
+		}
+	}
+	if n.unresolved == 0 {
+		g.Outputs = outputs
+	}
+}

@@ -1,0 +1,201 @@
+// Package load brings the content that a graph needs from the cache into its working set.
+// Builds that need the same blob at once fetch it once.
+package load
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/evaluator/graph"
+	"github.com/quarrylabs/quarry/internal/recipe"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// A World is what a Loader waits for.
+type World interface {
+	Sleeper
+	Fetch(ctx context.Context, refs []content.Ref, receive func(content.Ref, []byte) error) error
+	// Occupy says how much memory the build holds in all, or is about to. It returns an error if there is no room.
+	Occupy(ctx context.Context, bytes int64) error
+}
+
+// A Loader serves one graph.
+type Loader struct {
+	*graph.WorkingSet
+	graph   *graph.Graph
+	fetches *Claims
+	world   World
+}
+
+// New takes the claims on fetches that all of a scheduler's builds share.
+func New(g *graph.Graph, fetches *Claims, world World) *Loader {
+	return &Loader{WorkingSet: g.WorkingSet(), graph: g, fetches: fetches, world: world}
+}
+
+// Whole is Blobs that also loads all pages of the recipes, in a second round trip.
+func (l *Loader) Whole(ctx context.Context, blobs []content.Node) error {
+	first := l.Blobs(ctx, blobs)
+	if err := IgnoreMissing(first); err != nil {
+		return err
+	}
+	var pages []content.Node
+	for _, blob := range blobs {
+		if blob.Kind != content.KindRecipe {
+			continue
+		}
+		if page := l.Page(blob); page != nil {
+			for _, ref := range page.Root.Pages {
+				pages = append(pages, content.Node{Ref: ref.Ref, Kind: graph.KindPage})
+			}
+		}
+	}
+	return joinMissing(first, l.Blobs(ctx, pages))
+}
+
+// Blobs pins directories, pages, and the first pages of recipes. If some are missing, it still pins the others.
+func (l *Loader) Blobs(ctx context.Context, blobs []content.Node) error {
+	ticket, own := NewTicket(l.world), newBatch()
+	var awaited []content.Node
+	for _, blob := range blobs {
+		switch {
+		case l.Pin(blob):
+		case own.kinds[blob.Ref] != nil:
+			own.add(blob)
+		case !l.fetches.Claim(blob.Digest, ticket):
+			awaited = append(awaited, blob)
+		case l.Pin(blob): // another's claim has just ended
+			l.fetches.Release(blob.Digest)
+		default:
+			own.claimed[blob.Digest] = struct{}{}
+			own.add(blob)
+		}
+	}
+	first := l.fetchBatch(ctx, own)
+	if len(awaited) == 0 || IgnoreMissing(first) != nil {
+		return first
+	}
+	if err := ticket.Wait(ctx); err != nil {
+		return err
+	}
+	rest := newBatch()
+	for _, blob := range awaited {
+		if !l.Pin(blob) {
+			rest.add(blob)
+		}
+	}
+	return joinMissing(first, l.fetchBatch(ctx, rest))
+}
+
+// A batch is the blobs of one round trip.
+type batch struct {
+	refs    []content.Ref
+	kinds   map[content.Ref][]content.Kind
+	claimed map[content.Digest]struct{}
+}
+
+func newBatch() *batch {
+	return &batch{kinds: map[content.Ref][]content.Kind{}, claimed: map[content.Digest]struct{}{}}
+}
+
+func (b *batch) add(blob content.Node) {
+	kinds := b.kinds[blob.Ref]
+	if kinds == nil {
+		b.refs = append(b.refs, blob.Ref)
+	}
+	if !slices.Contains(kinds, blob.Kind) {
+		b.kinds[blob.Ref] = append(kinds, blob.Kind)
+	}
+}
+
+func (l *Loader) fetchBatch(ctx context.Context, b *batch) error {
+	var mu sync.Mutex // guards the working set and b.claimed
+	release := func(digest content.Digest) {
+		mu.Lock()
+		defer mu.Unlock()
+		if _, claimed := b.claimed[digest]; claimed {
+			delete(b.claimed, digest)
+			l.fetches.Release(digest)
+		}
+	}
+	defer func() {
+		for _, ref := range b.refs {
+			release(ref.Digest)
+		}
+	}()
+	return l.Fetch(ctx, b.refs, func(ref content.Ref, data []byte) error {
+		for _, kind := range b.kinds[ref] {
+			directory, page, err := decode(kind, data)
+			if err != nil {
+				return step.Fail(step.InvalidRecipe, "%s: %v", ref.Digest, err)
+			}
+			if mu.Lock(); page != nil {
+				l.AddPage(ref.Digest, page)
+			} else {
+				l.AddDirectory(directory)
+			}
+			mu.Unlock()
+		}
+		release(ref.Digest)
+		return nil
+	})
+}
+
+func decode(kind content.Kind, data []byte) (directory *content.Directory, page *graph.Page, err error) {
+	var root *recipe.Root
+	var table *recipe.Table
+	switch kind {
+	case content.KindRecipe:
+		root, table, err = recipe.IndexRoot(data)
+	case graph.KindPage:
+		table, err = recipe.IndexPage(data)
+	default:
+		directory, err = content.DecodeDirectory(data)
+	}
+	if table != nil {
+		page = graph.NewPage(table, root)
+	}
+	return directory, page, err
+}
+
+// Fetch checks the sizes against the build's limit and the scheduler's memory before it asks for a byte.
+func (l *Loader) Fetch(ctx context.Context, refs []content.Ref, receive func(content.Ref, []byte) error) error {
+	if len(refs) == 0 {
+		return nil
+	}
+	for _, ref := range refs {
+		if l.Fetched += min(ref.Size, graph.MaxContentBytes); l.Fetched >= graph.MaxContentBytes {
+			return graph.TooMuchContent()
+		}
+	}
+	if err := l.Occupy(ctx); err != nil {
+		return err
+	}
+	return l.world.Fetch(ctx, refs, receive)
+}
+
+// Occupy reports the memory that the graph holds now.
+func (l *Loader) Occupy(ctx context.Context) error { return l.world.Occupy(ctx, l.graph.Footprint()) }
+
+// IgnoreMissing returns nil in place of a *content.MissingError.
+func IgnoreMissing(err error) error {
+	if _, missing := errors.AsType[*content.MissingError](err); missing {
+		return nil
+	}
+	return err
+}
+
+// joinMissing takes a first that is nil or a *content.MissingError.
+func joinMissing(first, second error) error {
+	earlier, _ := errors.AsType[*content.MissingError](first)
+	later, missing := errors.AsType[*content.MissingError](second)
+	switch {
+	case second == nil:
+		return first
+	case missing && earlier != nil:
+		return &content.MissingError{Refs: slices.Concat(earlier.Refs, later.Refs)}
+	}
+	return second
+}

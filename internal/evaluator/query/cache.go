@@ -1,0 +1,65 @@
+package query
+
+import (
+	"context"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/evaluator"
+	"github.com/quarrylabs/quarry/internal/memo"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// A Cache keeps the views of the builds that were last asked about. It is safe for concurrent use.
+type Cache struct {
+	memo  *evaluator.Memo
+	views *memo.Table[*slot]
+}
+
+// A slot lends its view to one question at a time.
+type slot struct {
+	view  chan *View // holds nil if there is none yet
+	bytes int64
+}
+
+// NewCache returns a Cache whose views hold about limit bytes at most.
+func NewCache(limit int64, shared *evaluator.Memo) *Cache {
+	return &Cache{memo: shared, views: memo.New(limit, func(s *slot) int64 { return s.bytes })}
+}
+
+// Ask lends question the view of a build, as the ledger's record has it.
+func (c *Cache) Ask(ctx context.Context, record *wire.Build, world evaluator.Reader, question func(*View) error) error {
+	const slotBytes = 1 << 10
+	request, ending, key := evaluator.RequestOf(record), EndingOf(record), keyOf(record)
+	fresh := &slot{view: make(chan *View, 1), bytes: slotBytes}
+	fresh.view <- nil
+	s := c.views.Add(key, fresh)
+	var view, kept *View
+	select {
+	case view = <-s.view:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	defer func() { s.view <- kept }()
+	if view == nil {
+		view = NewView(request, ending, c.memo, world)
+	}
+	view.use(world)
+	if err := question(view); err != nil {
+		return err
+	}
+	view.graph.Rest()
+	view.world, view.loader, kept = nil, nil, view
+	if bytes := view.graph.Footprint(); bytes > 2*s.bytes {
+		c.views.Replace(key, &slot{view: s.view, bytes: bytes})
+	}
+	return nil
+}
+
+// keyOf changes when the build ends, and when it gets other images.
+func keyOf(record *wire.Build) content.Digest {
+	text := []byte(record.GetId() + " " + record.State())
+	for _, image := range record.GetImages() {
+		text = append(append(text, image.GetPlatform()...), image.GetImage()...)
+	}
+	return content.Sum(text)
+}

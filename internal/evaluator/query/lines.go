@@ -1,0 +1,162 @@
+package query
+
+import (
+	"context"
+	"slices"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/evaluator/graph"
+	"github.com/quarrylabs/quarry/internal/evaluator/load"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// How a build came by a step.
+const (
+	Ran        = "ran"
+	Cached     = "cached"
+	Failed     = "failed"
+	Unfinished = "unfinished" // it had resolved it, and has no result
+)
+
+// A Line is one step of a build. Its names keep their page of the recipe alive.
+type Line struct {
+	Name  string
+	ID    step.ID // of its entry, if it has one
+	How   string
+	Entry *step.Entry // nil for a step that has only failed, or is unfinished
+	Also  []string    // in List: the names of other workspace steps that came to the same entry, sorted
+}
+
+// A Resolved step is a Line with all that its identity rests on.
+type Resolved struct {
+	Line
+	Command step.EncodedCommand
+	Image   content.Digest
+	Inputs  []content.Mount
+	Sources []string // for each input, the step with a command that made it, or ""
+}
+
+func (v *View) line(s graph.Step) Line {
+	line, failure := Line{Name: s.Name, ID: s.ID, How: Unfinished, Entry: s.Entry}, v.ending.Failure
+	switch {
+	case s.Entry != nil && (s.Entry.Index > v.request.AcceptedIndex || v.request.Check && failure == nil):
+		line.How = Ran
+	case s.Entry != nil:
+		line.How = Cached
+	case failure == nil:
+	case failure.ID == step.ID{}:
+		if failure.Step == s.Name {
+			line.How = Failed
+		}
+	case failure.ID == s.ID:
+		if line.How, line.Entry = Failed, v.failed; v.failed != nil {
+			line.ID = v.failed.ID
+		}
+	}
+	return line
+}
+
+// Find returns the steps of one name that have a command and known inputs. Each recipe of a build may have one.
+// Once the view has been evaluated, it costs what those steps do, and for an unfinished build what that waits for.
+func (v *View) Find(ctx context.Context, name string) ([]*Resolved, error) {
+	if err := v.catchUp(ctx); err != nil {
+		return nil, err
+	}
+	for {
+		steps, missing := v.graph.Describe(name)
+		if len(missing) > 0 {
+			pinned := v.loader.Pinned()
+			err := v.loader.Blobs(ctx, missing)
+			if err == nil || load.IgnoreMissing(err) == nil && v.loader.Pinned() > pinned {
+				continue
+			}
+			if len(steps) > 0 || v.ending.Failure == nil || load.IgnoreMissing(err) != nil {
+				return nil, err
+			}
+		}
+		found := make([]*Resolved, len(steps))
+		for i, s := range steps {
+			found[i] = &Resolved{Line: v.line(s.Step), Command: s.Command, Image: s.Image, Inputs: s.Inputs, Sources: s.Sources}
+		}
+		return found, nil
+	}
+}
+
+// Steps returns the steps with a command that were resolved, recipe by recipe, in the order of their names.
+// Those of one identity have a line each.
+func (v *View) Steps(ctx context.Context) ([]Line, error) {
+	if err := v.loadAll(ctx); err != nil {
+		return nil, err
+	}
+	lines := make([]Line, 0, v.graph.Progress().Total)
+	for s := range v.graph.Steps {
+		lines = append(lines, v.line(s))
+	}
+	return lines, nil
+}
+
+// PathTo returns the chain of steps that held up the step last: see graph.Graph.PathTo.
+func (v *View) PathTo(ctx context.Context, last step.ID, ended map[step.ID]int64) ([]step.ID, error) {
+	if err := v.loadAll(ctx); err != nil {
+		return nil, err
+	}
+	return v.graph.PathTo(last, ended), nil
+}
+
+func (v *View) loadAll(ctx context.Context) error {
+	if err := v.catchUp(ctx); err != nil {
+		return err
+	}
+	err := v.loader.Whole(ctx, v.graph.Recipes())
+	if v.ending.Failure != nil {
+		return load.IgnoreMissing(err)
+	}
+	return err
+}
+
+// List returns the distinct steps of a finished build. One that was neither recorded nor the one that failed is left out.
+func (v *View) List(ctx context.Context) ([]Line, error) {
+	all, err := v.Steps(ctx)
+	lines, places := all[:0], make(map[step.ID]int, len(all))
+	for _, line := range all {
+		if line.How == Unfinished || line.How == Failed && v.ending.Failure.ID == (step.ID{}) {
+			continue
+		}
+		if line.How == Failed {
+			line.Name = v.ending.Failure.Step
+		}
+		if at, again := places[line.ID]; again {
+			lines[at].join(line)
+		} else {
+			places[line.ID], lines = len(lines), append(lines, line)
+		}
+	}
+	for i := range lines {
+		lines[i].sortNames()
+	}
+	return lines, err
+}
+
+// join adds another step with the same ID. One that failed names the line.
+func (l *Line) join(other Line) {
+	if other.How == Failed {
+		other.Also = l.Also
+		*l, other = other, *l
+	}
+	if l.Entry != nil && l.Entry.Observed != (content.Ref{}) {
+		l.Also = append(l.Also, other.Name)
+	} else if l.How != Failed {
+		l.Name = min(l.Name, other.Name)
+	}
+}
+
+func (l *Line) sortNames() {
+	if len(l.Also) == 0 {
+		return
+	}
+	names := slices.Compact(slices.Sorted(slices.Values(append(l.Also, l.Name))))
+	if l.How != Failed {
+		l.Name = names[0]
+	}
+	l.Also = slices.DeleteFunc(names, func(name string) bool { return name == l.Name })
+}

@@ -1,0 +1,182 @@
+// Package query answers questions about the steps of a build. They are stored nowhere: it evaluates
+// the build again, against the trace as it was at the build's end. It runs and stores nothing.
+package query
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/evaluator"
+	"github.com/quarrylabs/quarry/internal/evaluator/graph"
+	"github.com/quarrylabs/quarry/internal/evaluator/load"
+	"github.com/quarrylabs/quarry/internal/evaluator/reuse"
+	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// An Ending says where a build stopped.
+type Ending struct {
+	Index   uint64 // later entries came too late for it
+	Failure *step.Failure
+	Matches content.Ref // see evaluator.Result
+}
+
+// SoFar stands for the Ending of a build that has none yet.
+var SoFar = Ending{Index: math.MaxUint64, Failure: &step.Failure{}}
+
+// EndingOf returns where the ledger's record says that a build stopped, or SoFar.
+func EndingOf(record *wire.Build) Ending {
+	result := record.GetResult()
+	if result == nil {
+		return SoFar
+	}
+	return Ending{Index: record.GetFinishedIndex(), Failure: wire.ToFailure(result.GetFailure()), Matches: wire.ToRef(result.GetMatches())}
+}
+
+// A View is a build evaluated again. Between questions it holds as little as a
+// waiting build does. It is not safe for concurrent use, and of no more use after an error.
+type View struct {
+	request    evaluator.Request
+	ending     Ending
+	memo       *evaluator.Memo
+	quarantine *step.Quarantine
+	graph      *graph.Graph
+	matches    *reuse.MatchList
+	failed     *step.Entry // that of the step that failed, if it was a rerun
+	evaluated  bool
+
+	world  evaluator.Reader // of the present question
+	loader *load.Loader
+}
+
+// NewView returns a View that has done nothing yet.
+func NewView(request evaluator.Request, ending Ending, memo *evaluator.Memo, world evaluator.Reader) *View {
+	config := request.Config(world)
+	v := &View{request: request, ending: ending, memo: memo, quarantine: config.Quarantine}
+	config.Policy = policy{v}
+	v.graph = graph.New(config, memo.Graphs)
+	v.use(world)
+	return v
+}
+
+func (v *View) use(world evaluator.Reader) {
+	v.world, v.loader = world, load.New(v.graph, &v.memo.Fetches, world)
+}
+
+// policy is a View's graph.Policy.
+type policy struct{ *View }
+
+func (p policy) Hot(id step.ID) *step.Entry { return p.world.Hot(id) }
+
+func (p policy) Accepts(id step.ID, entry *step.Entry) bool {
+	return entry.ID == p.matches.EntryFor(id) && p.wentOn(id, entry)
+}
+
+// wentOn says whether the build went on from a step with that entry, which may be nil.
+func (v *View) wentOn(id step.ID, entry *step.Entry) bool {
+	return entry != nil && entry.Index <= v.ending.Index && (v.ending.Failure == nil || v.ending.Failure.ID != id)
+}
+
+// catchUp evaluates the build as far as it has come.
+func (v *View) catchUp(ctx context.Context) (err error) {
+	finder := reuse.NewFinder(v.quarantine, v.loader, v.memo.Matches, v.world)
+	switch {
+	case !v.evaluated:
+		if v.matches, err = finder.LoadMatches(ctx, v.ending.Matches); err != nil {
+			return err
+		}
+	case v.ending == SoFar:
+		v.graph.AskAgain()
+		v.graph.Resume()
+	}
+	v.evaluated = true
+	err = v.evaluate(ctx, finder)
+	if _, failed := errors.AsType[*step.Failure](err); failed {
+		return nil // it stopped the build at the same place
+	}
+	return err
+}
+
+func (v *View) evaluate(ctx context.Context, finder *reuse.Finder) error {
+	for g := v.graph; g.Busy(); {
+		if err := v.world.Compute(ctx, g.Advance); err != nil {
+			return err
+		}
+		if err := v.loader.Occupy(ctx); err != nil {
+			return err
+		}
+		if !g.HasBatch() {
+			continue
+		}
+		if err := v.answerAsks(ctx, finder); err != nil {
+			return err
+		}
+		if err := v.fetch(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (v *View) answerAsks(ctx context.Context, finder *reuse.Finder) error {
+	g := v.graph
+	if err := g.LookUp(v.world.Lookup); err != nil {
+		return err
+	}
+	searches := g.TakeSearches()
+	if err := v.findMatches(ctx, finder, searches); err != nil {
+		return err
+	}
+	for _, ask := range slices.Concat(g.Asks, searches) {
+		if v.wentOn(ask.ID, ask.Entry) {
+			g.Hit(ask)
+		} else if ask.Entry != nil && ask.Entry.Index <= v.ending.Index {
+			v.failed = ask.Entry
+		}
+	}
+	g.Asks = nil
+	return nil
+}
+
+func (v *View) findMatches(ctx context.Context, finder *reuse.Finder, searches []*graph.Ask) error {
+	if len(searches) == 0 {
+		return nil
+	}
+	if v.ending.Failure != nil && v.matches == nil {
+		// It may have been cancelled, or had no cache to store its matches in.
+		return finder.Search(ctx, searches, v.ending.Index)
+	}
+	ids := make([]step.ID, len(searches))
+	for i, ask := range searches {
+		ids[i] = v.matches.EntryFor(ask.ID)
+	}
+	entries, err := v.world.Lookup(ids)
+	for i, entry := range entries {
+		searches[i].Entry = entry
+	}
+	return err
+}
+
+// fetch lets a build that did not succeed be listed around missing content. It may have ended
+// before it could make the bytes of a collected hit again, and then went no further there itself.
+func (v *View) fetch(ctx context.Context) error {
+	g := v.graph
+	blobs := g.ToFetch()
+	if len(blobs) == 0 {
+		return nil
+	}
+	pinned := v.loader.Pinned()
+	err := v.loader.Whole(ctx, blobs)
+	if err != nil && (v.ending.Failure == nil || load.IgnoreMissing(err) != nil) {
+		return err
+	}
+	if err == nil || v.loader.Pinned() > pinned {
+		g.Resume()
+	} else if len(g.Recipes()) == 0 {
+		return err
+	}
+	return nil
+}

@@ -1,0 +1,153 @@
+package retain
+
+import (
+	"context"
+	"errors"
+	"math"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/evaluator/graph"
+	"github.com/quarrylabs/quarry/internal/evaluator/load"
+)
+
+// A closure is the blobs of some trees, in an order that a simulation can replay.
+type closure struct {
+	refs     []content.Ref
+	kinds    []kindSet // as which each was reached
+	places   map[content.Ref]int32
+	edges    []edge
+	unopened []content.Ref // directories, recipes and pages that the cache has lost
+}
+
+type edge struct{ parent, child int32 }
+
+type kindSet uint32
+
+var blobKinds = [...]content.Kind{content.KindFile, content.KindDirectory, content.KindRecipe, graph.KindPage}
+
+func (s kindSet) has(kind content.Kind) bool { return s&(1<<kind) != 0 }
+
+func isTree(kind content.Kind) bool {
+	return kind == content.KindDirectory || kind == content.KindRecipe || kind == graph.KindPage
+}
+
+// keyOf tells kinds apart: a file may have the bytes of a directory, and says nothing of what is below that.
+func keyOf(digest content.Digest, kind content.Kind) content.Digest {
+	digest[len(digest)-1] ^= byte(kind)
+	return digest
+}
+
+// eachKey visits the key of each blob, as each kind that it was reached as.
+func (c *closure) eachKey(visit func(content.Ref, content.Digest)) {
+	for i, ref := range c.refs {
+		for _, kind := range blobKinds {
+			if c.kinds[i].has(kind) {
+				visit(ref, keyOf(ref.Digest, kind))
+			}
+		}
+	}
+}
+
+// above returns refs and every blob that they are below.
+func (c *closure) above(refs []content.Ref) map[content.Ref]bool {
+	if len(refs) == 0 {
+		return nil
+	}
+	parents := map[content.Ref][]content.Ref{}
+	for _, e := range c.edges {
+		parents[c.refs[e.child]] = append(parents[c.refs[e.child]], c.refs[e.parent])
+	}
+	found := map[content.Ref]bool{}
+	for queue := refs[:len(refs):len(refs)]; len(queue) > 0; queue = queue[1:] {
+		if ref := queue[0]; !found[ref] {
+			found[ref] = true
+			queue = append(queue, parents[ref]...)
+		}
+	}
+	return found
+}
+
+// A walk says how far to explore.
+type walk struct {
+	known   func(*content.Node) bool // it is left out, with all below it; nil for nothing
+	missing map[content.Ref]bool     // it is not looked for
+	most    int                      // blobs; 0 for any number
+}
+
+var errManyBlobs = errors.New("the trees have too many blobs")
+
+// explore returns roots and all below them. It goes no further below a tree that the cache has lost.
+func (k *Keeper) explore(ctx context.Context, roots []content.Node, w walk) (*closure, error) {
+	if w.most == 0 {
+		w.most = math.MaxInt
+	}
+	c := &closure{places: make(map[content.Ref]int32, min(len(roots), w.most))}
+	var level []content.Node
+	reach := func(node content.Node, parent int32) {
+		if node.Kind == 0 || node.Kind == content.KindLink && parent >= 0 || len(c.refs) > w.most || w.known != nil && w.known(&node) {
+			return
+		}
+		if node.Kind == content.KindLink {
+			node.Kind = content.KindFile // an output's target is a blob too
+		}
+		place, again := c.places[node.Ref]
+		if !again {
+			place = int32(len(c.refs))
+			c.places[node.Ref], c.refs, c.kinds = place, append(c.refs, node.Ref), append(c.kinds, 0)
+		}
+		if parent >= 0 {
+			c.edges = append(c.edges, edge{parent, place})
+		}
+		if !c.kinds[place].has(node.Kind) && isTree(node.Kind) && !w.missing[node.Ref] {
+			level = append(level, node)
+		}
+		c.kinds[place] |= 1 << node.Kind
+	}
+	for _, root := range roots {
+		reach(root, -1)
+	}
+	for len(level) > 0 && len(c.refs) <= w.most {
+		trees := level
+		level = nil
+		if err := load.IgnoreMissing(k.loader.Blobs(ctx, trees)); err != nil {
+			return nil, err
+		}
+		for _, tree := range trees {
+			parent := c.places[tree.Ref]
+			if !k.eachChild(tree, func(child content.Node) { reach(child, parent) }) {
+				c.unopened = append(c.unopened, tree.Ref)
+			}
+		}
+	}
+	if len(c.refs) > w.most {
+		return nil, errManyBlobs
+	}
+	return c, nil
+}
+
+// eachChild visits the blobs directly below a tree, and returns false if that is not at hand.
+func (k *Keeper) eachChild(tree content.Node, visit func(content.Node)) bool {
+	if tree.Kind == content.KindDirectory {
+		directory := k.loader.Directory(tree.Ref)
+		for i := 0; directory != nil && i < len(directory.Entries); i++ {
+			visit(directory.Entries[i].Node)
+		}
+		return directory != nil
+	}
+	page := k.loader.Page(tree)
+	if page == nil {
+		return false
+	}
+	if root := page.Root; root != nil {
+		for i := range root.Pages {
+			visit(content.Node{Ref: root.Pages[i].Ref, Kind: graph.KindPage})
+		}
+		for i := range root.Outputs {
+			visit(root.Outputs[i].Reference.Content)
+		}
+	}
+	for node := range page.Contents() {
+		visit(node)
+	}
+	return true
+}

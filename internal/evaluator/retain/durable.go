@@ -1,0 +1,95 @@
+package retain
+
+import (
+	"context"
+
+	"github.com/quarrylabs/quarry/internal/content"
+)
+
+// Store makes blobs durable for all builds of the epoch.
+func (k *Keeper) Store(ctx context.Context, blobs []*content.Blob) error {
+	var bundle content.Bundle
+	bundle.Add(blobs...)
+	roots := make([]content.Ref, len(blobs))
+	for i, blob := range blobs {
+		roots[i] = blob.Ref
+	}
+	for period := k.memo.latestPeriod(); ; {
+		upload, err := k.world.Upload(ctx, &bundle, roots)
+		if err != nil || k.serve(upload.Receipts, period) {
+			return err
+		}
+		if err := k.world.Sleep(ctx, stalePause); err != nil {
+			return err
+		}
+	}
+}
+
+// alwaysVerified is about as many blobs as one question to the cache covers at no
+// extra cost. Past that, what has been seen there in this epoch is not asked about again.
+const alwaysVerified = 256
+
+const bytesPerListedBlob = 128
+
+// SecureOutputs makes sure that all that the build is about to report can be fetched.
+func (k *Keeper) SecureOutputs(ctx context.Context) error {
+	var links []*content.Blob
+	var nodes []content.Node
+	for _, output := range k.graph.Outputs {
+		if output.Kind == content.KindLink {
+			// A link that was selected from a directory has no blob of its own yet.
+			links = append(links, content.BytesBlob([]byte(output.Target)))
+		} else {
+			nodes = append(nodes, output.Node)
+		}
+	}
+	if len(links) > 0 {
+		if err := k.Store(ctx, links); err != nil {
+			return err
+		}
+	}
+	epoch, asked := k.memo.graphs.Epoch(), int64(0)
+	tree, err := k.explore(ctx, nodes, walk{known: func(node *content.Node) bool {
+		if asked++; node.Kind == content.KindDirectory {
+			asked += node.Size / bytesPerListedBlob
+		}
+		if asked <= alwaysVerified {
+			return false
+		}
+		seen, _ := k.memo.verified.Get(keyOf(node.Digest, node.Kind))
+		return seen == epoch
+	}})
+	if err != nil {
+		return err
+	}
+	absent, err := k.absent(ctx, tree.refs)
+	if err != nil {
+		return err
+	}
+	if len(absent) == 0 {
+		absent = tree.unopened // one may have come back since, but what is below it has not been seen
+	}
+	if len(absent) > 0 {
+		return &content.MissingError{Refs: absent}
+	}
+	tree.eachKey(func(_ content.Ref, key content.Digest) { k.memo.verified.Replace(key, epoch) })
+	return nil
+}
+
+func (k *Keeper) absent(ctx context.Context, refs []content.Ref) ([]content.Ref, error) {
+	digests := make([]content.Digest, len(refs))
+	for i, ref := range refs {
+		digests[i] = ref.Digest
+	}
+	sizes, err := k.world.Sizes(ctx, digests)
+	if err != nil {
+		return nil, err
+	}
+	var absent []content.Ref
+	for i, ref := range refs {
+		if sizes[i] != ref.Size {
+			absent = append(absent, ref)
+		}
+	}
+	return absent, nil
+}

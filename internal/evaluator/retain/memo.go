@@ -1,0 +1,57 @@
+package retain
+
+import (
+	"sync"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/evaluator/graph"
+	"github.com/quarrylabs/quarry/internal/evaluator/load"
+	"github.com/quarrylabs/quarry/internal/memo"
+)
+
+// A Memo is what a scheduler's builds know of the cache. It is safe for concurrent use.
+type Memo struct {
+	graphs   *graph.Memo
+	retained *memo.Table[uint64] // the last season in which a blob and all below it, or a workspace step's entry, was retained
+	verified *memo.Table[uint64] // the last epoch in which a blob, and all below it, was seen in the cache
+	walks    load.Claims
+
+	mu     sync.Mutex
+	period content.Period // the latest in which a build was accepted; it changes together with the epoch
+	began  uint64         // a ledger index by which that period had begun
+}
+
+// NewMemo returns a Memo that holds about limit bytes at most.
+func NewMemo(limit int64, graphs *graph.Memo) *Memo {
+	const slotBytes = 80
+	weigh := func(uint64) int64 { return slotBytes }
+	return &Memo{graphs: graphs, retained: memo.New(limit*3/4, weigh), verified: memo.New(limit/4, weigh)}
+}
+
+// A Season says what a build has to retain.
+type Season struct {
+	Number   uint64 // the period; nothing is retained in period 0, since no stamp is earlier
+	period   content.Period
+	accepted uint64 // the build's ledger index
+	fresh    uint64 // entries after this index were recorded in the build's period, or later
+}
+
+// SeasonOf takes the period and the ledger index of a build's acceptance.
+func (m *Memo) SeasonOf(period content.Period, accepted uint64) Season {
+	if period == 0 {
+		return Season{}
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.period < period {
+		m.period, m.began = period, accepted
+		m.graphs.Doubt()
+	}
+	return Season{Number: uint64(period), period: period, accepted: accepted, fresh: min(m.began, accepted)}
+}
+
+func (m *Memo) latestPeriod() content.Period {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.period
+}

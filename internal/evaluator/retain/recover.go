@@ -1,0 +1,102 @@
+package retain
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// A build gives up on content that it could not get back in this many tries.
+const (
+	maxRecoveries = 8
+	recoveryPause = 5 * time.Second
+)
+
+// losses is what one build has found missing. Its maps are nil until it has.
+type losses struct {
+	lost       map[step.ID]bool       // entries whose outputs must be made again
+	recoveries map[content.Digest]int // by the step or the blob that was held up
+	reobserved map[step.ID]bool       // entries that were rerun because their observations were gone
+}
+
+func (l *losses) prepare() {
+	if l.lost == nil {
+		*l = losses{map[step.ID]bool{}, map[content.Digest]int{}, map[step.ID]bool{}}
+	}
+}
+
+// IsLost says whether an entry's step must be rerun for its outputs.
+func (l *losses) IsLost(entry step.ID) bool { return len(l.lost) > 0 && l.lost[entry] }
+
+// Restored notes that it has been.
+func (l *losses) Restored(entry step.ID) { delete(l.lost, entry) }
+
+// mustRerun is false for a log that is gone, and true only once for observations: a rerun need not repeat either.
+func (l *losses) mustRerun(entry *step.Entry, gone map[content.Ref]bool) bool {
+	l.prepare()
+	rerun := slices.ContainsFunc(entry.Outputs, func(output content.Entry) bool { return gone[output.Ref] })
+	if gone[entry.Observed] && !l.reobserved[entry.ID] {
+		rerun, l.reobserved[entry.ID] = true, true
+	}
+	return rerun || l.lost[entry.ID]
+}
+
+// noteCollected returns ErrCollected, or a failure if that has happened too often.
+func (l *losses) noteCollected(entry step.ID) error {
+	if !l.lost[entry] {
+		l.lost[entry], l.recoveries[entry] = true, l.recoveries[entry]+1
+	}
+	if l.recoveries[entry] > maxRecoveries {
+		return step.Fail(step.CacheUnavailable, "the cache lacks outputs of the step %s, however often it is rerun", entry)
+	}
+	return ErrCollected
+}
+
+// Recover deals with content that the cache has lost. It marks the steps that
+// made it, and restarts the graph, which reruns them.
+func (k *Keeper) Recover(ctx context.Context, heldUp content.Digest, missing []content.Ref) error {
+	k.prepare()
+	if k.recoveries[heldUp]++; k.recoveries[heldUp] > maxRecoveries {
+		return step.Fail(step.CacheUnavailable, "the cache has lost %s, and no step of this build makes it", missing[0].Digest)
+	} else if k.recoveries[heldUp] > 1 {
+		// Perhaps a source, which a cache node's return or a client's upload may bring back.
+		if err := k.world.Sleep(ctx, recoveryPause); err != nil {
+			return err
+		}
+	}
+	missing, err := k.absent(ctx, missing)
+	if err != nil {
+		return err
+	}
+	entries := slices.Collect(k.graph.Entries)
+	var outputs []content.Node
+	for _, entry := range entries {
+		for _, output := range entry.Outputs {
+			outputs = append(outputs, output.Node)
+		}
+	}
+	tree, err := k.explore(ctx, outputs, walk{})
+	if err != nil {
+		return err
+	}
+	if len(missing) > 0 && !k.markLost(entries, tree.above(missing)) {
+		// A remembered merge can name a blob whose own directory is lost too.
+		k.markLost(entries, tree.above(tree.unopened))
+	}
+	k.memo.graphs.Doubt()
+	k.graph.Restart()
+	return nil
+}
+
+// markLost marks the entries that have a damaged output, and says whether there are any.
+func (l *losses) markLost(entries []*step.Entry, damaged map[content.Ref]bool) (found bool) {
+	for _, entry := range entries {
+		if slices.ContainsFunc(entry.Outputs, func(output content.Entry) bool { return damaged[output.Ref] }) {
+			l.lost[entry.ID], found = true, true
+		}
+	}
+	return found
+}
