@@ -57,8 +57,37 @@ took their own dates for the present, and refused their peers, and the verdict s
 each other's dates at all, which gives up the expiry of a forgotten node's credential, and a refusal is judged again at each call. The next run
 still ended 630 valid users' commands with exit code 77, so a caller now says whether its own clock agrees, and a disputed expiry counts as an unavailable node.
 
-A third run showed that nodes whose clocks stay wrong still keep valid users out. The default lifetime went back from a year to 30, where that takes two clocks that are decades
-ahead. It also keeps credentials working in files that cannot be rewritten.
+A third run showed that nodes whose clocks stay wrong still keep valid users out, and for a while the default went back to 30 years, which only hid that.
+
+### A clock that no node can move
+
+All three failures had one cause: a node took its own certificate's date for the present, and that date came from nodes' wall clocks. When every node's clock may be wrong,
+no vote among them helps. But refusing needs only a time that has passed for certain, and lagging is harmless, since revocation is the quick remedy.
+
+| option | why not |
+| --- | --- |
+| Believe a caller who says that it has not expired | A thief would say so too. |
+| The ledger's running time | It loses every outage for good, and a cache node must judge before it reaches a leader. |
+| Let a node's clock gain on the monotonic one by a few percent | Fast clocks still lock users out, only later. |
+| **The newest date that a person's clock has vouched for, plus monotonic time** | Chosen. |
+
+Users' certificates are dated by the middle one of the user's clock, the signer's and that proven time, so neither alone dates one ahead. Every node sees them in
+handshakes, which needs no message and no file. A node's certificate states the signer's proven time apart from its own date, so the time survives restarts and lost disks,
+and a misdated node proves nothing. A node also renews when the proven time says so: one whose clock was behind used to let its certificate expire.
+A refusal is now a proof, so the "unavailable" answer is gone. The caller's word only decides whether the old third of a lifetime is added.
+
+The price: a user and a signer who are both ahead, or an admin's machine that is, put the proven time ahead. Nodes then judge by their wall clocks until that date.
+A node that two fast clocks renewed has a long-lived certificate.
+
+The recorded check ran on one machine with `time.Now` patched in the nodes: 5 schedulers, 5 cache nodes, 4 builders, `--lifetime 12m`, 560 s, jumps from 5 days
+behind to 400 ahead on each node every 10 to 40 s, and 109 restarts. One run each:
+
+| | jumps | result | slowest command |
+| --- | --- | --- | --- |
+| f08a7e6 | 316 | 41 violations in 1,123 builds; 112 commands exited with 69 | 145 s |
+| the proven clock | 317 | none in 4,777 builds; no refusal | 1.5 s |
+
+So the default is a year again. A running command renews as a node does, and first looks whether another command has renewed its file.
 
 A year, renewed after four months, lets a laptop or a spare builder lie for eight. Revocation is the quick remedy, so expiry only has to catch what was forgotten.
 The test runs builds through the expiry of credentials that last 30 s. `quarry status` took 32 ± 5 ms, against 37 ± 7 ms for the release's

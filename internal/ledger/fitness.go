@@ -57,10 +57,11 @@ func (l *Ledger) view() succession.View {
 			view.Peers = append(view.Peers, succession.Peer{ID: peer.ID, Synced: peer.Synced, Fitness: toFitness(peer.Fitness)})
 		}
 	}
+	cacheDelay := timeToReach(2, reach.Caches)
 	view.Own = succession.Fitness{
 		Leads: l.leading.Load() != 0, Quorum: 2*len(roundTrips) > voters, Caches: len(reach.Caches),
 		Builders: reach.Builders, Relayed: reach.Relayed,
-		Delay: timeToReach(voters/2+1, roundTrips) + timeToReach(2, reach.Caches),
+		Delay: timeToReach(voters/2+1, roundTrips) + cacheDelay, CacheDelay: cacheDelay,
 	}
 	return view
 }
@@ -76,13 +77,13 @@ func timeToReach(count int, roundTrips []time.Duration) time.Duration {
 func fromFitness(f succession.Fitness) *wire.Fitness {
 	return &wire.Fitness{
 		Leads: f.Leads, Quorum: f.Quorum, Caches: uint32(f.Caches), Builders: uint32(f.Builders),
-		Relayed: uint32(f.Relayed), Delay: f.Delay.Microseconds(),
+		Relayed: uint32(f.Relayed), Delay: f.Delay.Microseconds(), CacheDelay: f.CacheDelay.Microseconds(),
 	}
 }
 
 func toFitness(f *wire.Fitness) succession.Fitness {
 	return succession.Fitness{
 		Leads: f.GetLeads(), Quorum: f.GetQuorum(), Caches: int(f.GetCaches()), Builders: int(f.GetBuilders()),
-		Relayed: int(f.GetRelayed()), Delay: time.Duration(f.GetDelay()) * time.Microsecond,
+		Relayed: int(f.GetRelayed()), Delay: time.Duration(f.GetDelay()) * time.Microsecond, CacheDelay: time.Duration(f.GetCacheDelay()) * time.Microsecond,
 	}
 }

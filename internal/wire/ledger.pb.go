@@ -517,11 +517,12 @@ func (*LedgerMessage_Chunk) isLedgerMessage_Kind() {}
 type Fitness struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Leads         bool                   `protobuf:"varint,1,opt,name=leads,proto3" json:"leads,omitempty"`
-	Quorum        bool                   `protobuf:"varint,2,opt,name=quorum,proto3" json:"quorum,omitempty"`     // it hears most voters
-	Caches        uint32                 `protobuf:"varint,3,opt,name=caches,proto3" json:"caches,omitempty"`     // the cache nodes that answer it
-	Builders      uint32                 `protobuf:"varint,4,opt,name=builders,proto3" json:"builders,omitempty"` // those that reach it with no relay
-	Relayed       uint32                 `protobuf:"varint,6,opt,name=relayed,proto3" json:"relayed,omitempty"`   // the builders that reach the leader through it
-	Delay         int64                  `protobuf:"varint,5,opt,name=delay,proto3" json:"delay,omitempty"`       // microseconds: a round trip to most voters, plus one to two cache nodes
+	Quorum        bool                   `protobuf:"varint,2,opt,name=quorum,proto3" json:"quorum,omitempty"`                           // it hears most voters
+	Caches        uint32                 `protobuf:"varint,3,opt,name=caches,proto3" json:"caches,omitempty"`                           // the cache nodes that answer it
+	Builders      uint32                 `protobuf:"varint,4,opt,name=builders,proto3" json:"builders,omitempty"`                       // those that reach it with no relay
+	Relayed       uint32                 `protobuf:"varint,6,opt,name=relayed,proto3" json:"relayed,omitempty"`                         // the builders that reach the leader through it
+	Delay         int64                  `protobuf:"varint,5,opt,name=delay,proto3" json:"delay,omitempty"`                             // microseconds: a round trip to most voters, plus cache_delay
+	CacheDelay    int64                  `protobuf:"varint,7,opt,name=cache_delay,json=cacheDelay,proto3" json:"cache_delay,omitempty"` // a round trip to two cache nodes
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -594,6 +595,13 @@ func (x *Fitness) GetRelayed() uint32 {
 func (x *Fitness) GetDelay() int64 {
 	if x != nil {
 		return x.Delay
+	}
+	return 0
+}
+
+func (x *Fitness) GetCacheDelay() int64 {
+	if x != nil {
+		return x.CacheDelay
 	}
 	return 0
 }
@@ -1029,14 +1037,16 @@ const file_ledger_proto_rawDesc = "" +
 	"\brevision\x18\x1e \x01(\x04R\brevision\x12\x12\n" +
 	"\x04bulk\x18\x14 \x01(\bR\x04bulk\x12,\n" +
 	"\afitness\x18\x15 \x01(\v2\x12.quarry.v1.FitnessR\afitnessB\x06\n" +
-	"\x04kind\"\x9b\x01\n" +
+	"\x04kind\"\xbc\x01\n" +
 	"\aFitness\x12\x14\n" +
 	"\x05leads\x18\x01 \x01(\bR\x05leads\x12\x16\n" +
 	"\x06quorum\x18\x02 \x01(\bR\x06quorum\x12\x16\n" +
 	"\x06caches\x18\x03 \x01(\rR\x06caches\x12\x1a\n" +
 	"\bbuilders\x18\x04 \x01(\rR\bbuilders\x12\x18\n" +
 	"\arelayed\x18\x06 \x01(\rR\arelayed\x12\x14\n" +
-	"\x05delay\x18\x05 \x01(\x03R\x05delay\"B\n" +
+	"\x05delay\x18\x05 \x01(\x03R\x05delay\x12\x1f\n" +
+	"\vcache_delay\x18\a \x01(\x03R\n" +
+	"cacheDelay\"B\n" +
 	"\x0fDeliverResponse\x12/\n" +
 	"\amembers\x18\x1e \x01(\v2\x15.quarry.v1.MemberListR\amembers\"\xe1\x03\n" +
 	"\fPeerStanding\x12 \n" +

@@ -17,10 +17,12 @@ const TickInterval = 100 * time.Millisecond
 const (
 	// patience is how long another must have been better placed without a break.
 	patience = 12
-	// A leader is slow from slowDelay on, if another's delay is at most a slowFactor-th of its own.
-	// Two acknowledgements that busy machines put off add 80 ms at most.
-	slowDelay  = 90 * time.Millisecond
-	slowFactor = 3
+	// A scheduler is slow from a CacheDelay of slowDelay on. Another is better placed if both its delays are
+	// at most a slowFactor-th. All probe the cache nodes alike, so neither load nor slow followers single one out.
+	slowDelay  = 20 * time.Millisecond
+	slowFactor = 5
+	// uselessDelay is that of a peer which hears the others only now and then.
+	uselessDelay = 500 * time.Millisecond
 	// If a leader turns slow soon after its predecessor was, the work came with the lead, and would
 	// fill any link. For loadTicks, it then gives way for no reason while its link is, or just was, slow.
 	recentTicks = 50
@@ -38,8 +40,8 @@ type Fitness struct {
 	Caches   int  // the cache nodes that answer it
 	Builders int  // those that reach it with no relay
 	Relayed  int  // the builders that reach the leader through it
-	// Delay is the network's part of a round trip to most voters, plus that of one to two cache nodes.
-	Delay time.Duration
+	// Delay is the network's part of a round trip to most voters, plus CacheDelay, which is that of one to two cache nodes.
+	Delay, CacheDelay time.Duration
 }
 
 // A Peer is another voter that has just told its fitness.
@@ -96,7 +98,7 @@ func (j *Judge) Tick(view View) (heir uint64, reason Reason) {
 		}
 	}
 	if heir != 0 {
-		delete(j.better, heir) // if it does not take over, another is tried
+		j.better = map[uint64]int{heir: -1} // if it does not take over, another is tried first
 	}
 	return heir, reason
 }
@@ -136,7 +138,7 @@ func (j *Judge) LeaderDelay() time.Duration {
 func compare(view View, peer Fitness) Reason {
 	own := view.Own
 	switch {
-	case !peer.Quorum:
+	case !peer.Quorum, peer.Delay > uselessDelay:
 		return ""
 	case !own.Quorum:
 		return NoQuorum
@@ -158,7 +160,9 @@ func lacksCaches(a, b Fitness, all int) bool {
 	return a.Caches < b.Caches && (a.Caches < copies || all-a.Caches >= copies)
 }
 
-func slower(a, b Fitness) bool { return a.Delay >= slowDelay && a.Delay >= slowFactor*b.Delay }
+func slower(a, b Fitness) bool {
+	return a.CacheDelay >= max(slowDelay, slowFactor*b.CacheDelay) && a.Delay >= slowFactor*b.Delay
+}
 
 func bestFirst(a, b Peer) int {
 	return cmp.Or(cmp.Compare(b.Caches, a.Caches), cmp.Compare(b.Relayed, a.Relayed), cmp.Compare(a.Delay, b.Delay))

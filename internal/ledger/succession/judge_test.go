@@ -16,7 +16,7 @@ func but(edit func(*Fitness)) Fitness {
 func caches(count int) Fitness { return but(func(f *Fitness) { f.Caches = count }) }
 
 func delayed(ms int) Fitness {
-	return but(func(f *Fitness) { f.Delay = time.Duration(ms) * time.Millisecond })
+	return but(func(f *Fitness) { f.Delay = time.Duration(ms) * time.Millisecond; f.CacheDelay = f.Delay / 2 })
 }
 
 func leading(own Fitness, peers ...Fitness) View {
@@ -54,10 +54,12 @@ func TestGivesWayOnlyToOneThatIsBetterPlaced(t *testing.T) {
 		"the builders have vanished":  {leading(reached(0), sound), 0, ""},
 		"the relay lacks the caches":  {leading(reached(0), but(func(f *Fitness) { f.Relayed, f.Caches = 10, 0 })), 0, ""},
 		"hears one of five":           {leading(alone, sound), 1, NoQuorum},
+		"most followers crawl":        {leading(alone, delayed(2000)), 0, ""},
 		"nobody has a quorum":         {leading(alone, alone), 0, ""},
 		"a slow link":                 {leading(delayed(200), delayed(40), sound), 2, SlowLink},
-		"slow followers":              {leading(delayed(200), delayed(400), delayed(400)), 0, ""},
-		"late acknowledgements":       {leading(delayed(80), sound), 0, ""},
+		"slow followers":              {leading(but(func(f *Fitness) { f.Delay = time.Second }), sound, delayed(400)), 0, ""},
+		"all links are slow":          {leading(delayed(200), delayed(100), delayed(400)), 0, ""},
+		"busy cache nodes":            {leading(delayed(80), delayed(20)), 0, ""},
 		"the fast one has no builder": {leading(delayed(200), reached(0)), 0, ""},
 	} {
 		if heir, reason := new(Judge).run(test.view, 1000); heir != test.heir || reason != test.reason {

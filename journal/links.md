@@ -1,0 +1,78 @@
+# Cut and slow links
+
+## The problem
+
+Raft asks only whether a leader reaches the other schedulers. At f08a7e6 a leader that was cut from everything else kept its place until builds failed, and a
+client that was cut from the leader waited for a minute. A result of 15 MB crossed links of 40 Mbit/s as one entry, in front of the heartbeats, and set off a run of elections.
+
+The figures below come from one shared machine, with each node in a network namespace, `nft` for cuts, and `tc tbf` with a burst of 256 kB for slow links.
+Its kernel has no `netem`, so pure delay and loss were not tried. Each figure is one run.
+
+## Reaching the leader through a follower
+
+| option | why not |
+| --- | --- |
+| Followers forward each call | The leader would have to trust a follower's word for who called, and every new method would need forwarding. |
+| The leader always gives way to one that the caller reaches | Two callers with different cuts would pass the lead back and forth. |
+| **A follower carries the TCP bytes** | Chosen. TLS runs from end to end, so no method, policy or revocation changes. It connects only to listed schedulers. |
+
+A caller must notice a silent cut, and gRPC lets a client ping only every 10 s. So the leader repeats its standing twice a second. That also finds one-way cuts,
+because TCP stops sending when acknowledgements do not come.
+
+## Giving way
+
+Each scheduler tells the others how well it is placed, and `ledger/succession` compares. Judging a leader alone would flap whenever the cache nodes are down.
+
+- **Builders.** The first rule compared counts of open calls. Idle calls outlive a cut by seconds, so the lead went to schedulers that were cut off too: three hand-overs
+  where one was needed. Now the heir must be relaying for most builders, which proves that they reach it.
+- **Slowness** is the kernel's round trip, since a timer in the process would take a busy machine for a slow link. I feared that BBR would keep queues too short
+  to see. Beside one transfer, the round trip was 1.7 s at 1 Mbit/s, 0.5 s at 4, 20 to 300 ms at 10, and mostly under 10 ms at 40, where slowness costs little.
+- The first rule took the sum of the trips to a majority and to the cache nodes. Four slow followers of five then deposed a sound leader. Now the trip to the cache nodes must be slow too.
+- **I did not expect slowness to follow the lead.** With every scheduler at 2.3 Mbit/s, each new leader filled its link, lost its probes or fell silent: 23 leaders in two minutes,
+  where f08a7e6 had one. Now a leader that turns slow just after its predecessor stays, and followers bear four times a slow leader's delay, up to 4 s. That leaves one needless hand-over.
+  The slowest small build beside it took 2.7 s in one run and 8.7 s in another, against 4.3 s at f08a7e6.
+- Raft's check of the quorum went from 1.5 s to 5 s, since slow followers set it off. The one case that needs it soon is a leader that hears one scheduler of five, and that now hands over.
+- A follower bears three times the longest pause that its leader has lately made, from 0.6 s to 1.5 s. A prompt leader that is paused is replaced as fast as before.
+
+| fault, with 3 and 5 schedulers; cuts also one-way | added to a build | changes of leader |
+| --- | --- | --- |
+| the leader cut from the cache nodes, or from all but the schedulers | 0.9 to 1.1 s | 1 |
+| the leader cut from the builders | up to 0.4 s | 1 |
+| the client cut from the leader | up to 0.2 s | 0 |
+| client and builders reach one follower only | up to 0.5 s | 1 |
+| the leader hears one scheduler of five | 0.9 s | 1 |
+| the leader at 0.5 to 20 Mbit/s, with a recipe of 30,000 steps to fetch | 0.4 to 1.9 s | 1 |
+| the leader at 2 Mbit/s, 2,000 trivial steps | 4.3 s; its queue stayed too short to count as slow | 0 |
+| all followers at 1 Mbit/s, 2,000 trivial steps | 0.1 to 1.3 s | 0 |
+| all followers at 0.5 and 0.25 Mbit/s, the same | up to 7.4 and 13.5 s, for the results to cross | 0 |
+
+The builds for the cuts had a step of 1.5 s under way, which hides up to a second of the fault. A whole cluster on two cores, beside 24 busy loops and 12 builds, kept its leader for 45 s, twice.
+
+## Back-pressure
+
+| option for a large fact | why not |
+| --- | --- |
+| A second connection alone | It ends the elections, but the log is applied in order, so every build still waits 3 s. |
+| The list of outputs as a blob | Each kind of large fact would need its own blob, retention and reader, and `wait` would need the cache. |
+| **Parts of 128 KiB, two in flight, which small facts pass** | Chosen. It covers every kind. The state keeps the parts, since the log may be trimmed before the last. |
+
+Heartbeats now overtake entries, and Raft repeats its probe after each heartbeat. In the test that queued 13 MB for one follower in 10 s, so a large probe goes without its entries.
+
+A budget of 2 MiB bounds what Raft holds, but alone it only moves the queue. So admission sees the age of the oldest proposal, and the dispatcher leases nothing while more
+results are on their way than the ledger applied in the last 200 ms. With followers at 70% of the need, small builds beside a build of 40,000 steps took at most 0.9 s, against 1.1 s without
+the dispatcher's part and 1.3 s at f08a7e6: little gain, and the need was measured under noise. At 20%, f08a7e6 had five leaders and a small build that hung for 60 s. Without the dispatcher's
+part one hung too. With it the slowest took 9 s, of which the link's own queue can hold 6.
+
+On a quiet machine of 32 cores, before and after the second connection and the budget, three runs each:
+
+| | before | after |
+| --- | --- | --- |
+| a hop, ms | 5.02; 5.16; 5.23 | 4.78; 5.41; 5.27 |
+| the scheduler alone, steps a second | 44,581; 43,050; 45,885 | 43,234; 42,147; 42,696 |
+
+That is 4% less throughput. A follower uses 18 µs a step in place of 15, and I did not find out why.
+
+## A silent name server
+
+Go's resolver waits 5 s for each server, which was also the limit for a whole attempt to connect. A longer limit would add 5 s to every connection. So after 200 ms a second attempt
+starts, whose resolver is refused the first server that it asks for. That needs no reading of `resolv.conf`.
