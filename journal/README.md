@@ -38,6 +38,7 @@ A file tells how things stood when it was written. The [manual](../README.md#man
 | [Rejoining with an empty, old or damaged disk](ledger-rejoin.md) | Every start distrusts the disk, and checks it against the peers or the witnesses. |
 | [Changing the schedulers and witnesses](membership.md) | The list of members is a fact that spreads by gossip. Raft's own configuration entries are not used. |
 | [Leaving a bad entry behind](quarantine.md) | A rule gives the step a new identity in later builds. No entry changes. |
+| [Cut and slow links](links.md) | Followers relay bytes, a leader gives way to one that is better placed, and large facts travel in parts. |
 | [Joining, revoking and renewing](credentials.md) | Schedulers sign credentials, a token is itself a credential, and revocation goes by a count for each name. |
 
 ## The cache

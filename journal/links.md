@@ -42,7 +42,7 @@ Each scheduler tells the others how well it is placed, and `ledger/succession` c
 | client and builders reach one follower only | up to 0.5 s | 1 |
 | the leader hears one scheduler of five | 0.9 s | 1 |
 | the leader at 0.5 to 20 Mbit/s, with a recipe of 30,000 steps to fetch | 0.4 to 1.9 s | 1 |
-| the leader at 2 Mbit/s, 2,000 trivial steps | 4.3 s; its queue stayed too short to count as slow | 0 |
+| the leader at 2 Mbit/s, 2,000 trivial steps | 0.9 s; 4.3 s while slow meant 90 ms, which its short queue never reached | 1 |
 | all followers at 1 Mbit/s, 2,000 trivial steps | 0.1 to 1.3 s | 0 |
 | all followers at 0.5 and 0.25 Mbit/s, the same | up to 7.4 and 13.5 s, for the results to cross | 0 |
 

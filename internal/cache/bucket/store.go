@@ -19,6 +19,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"os"
 	"path"
 	"strings"
@@ -33,6 +34,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/cache/storage"
 	"github.com/quarrylabs/quarry/internal/cluster"
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/rpc"
 )
 
 const (
@@ -80,6 +82,11 @@ func Open(ctx context.Context, settings cluster.Bucket, authority string) (*Stor
 	transport, err := minio.DefaultTransport(place.Secure)
 	if err != nil {
 		return nil, err
+	}
+	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		ctx, cancel := context.WithTimeout(ctx, transport.TLSHandshakeTimeout)
+		defer cancel()
+		return rpc.DialContext(ctx, network, address) // which passes over a silent name server
 	}
 	transport.MaxConnsPerHost, transport.MaxIdleConnsPerHost = 2*maxWindow, 2*maxWindow
 	s := &Store{place: place, reading: newThrottle(), writing: newThrottle(), cluster: content.Sum([]byte(strings.TrimSpace(authority))).Hex()[:clusterDigits]}
