@@ -40,6 +40,7 @@ Once accepted, a build goes on without this command, unless it is --local.`,
 	flags.BoolVar(&b.detach, "detach", false, "return once the build is accepted")
 	flags.BoolVar(&b.local, "local", false, "start a cluster on this machine for this command; its data is kept")
 	flags.StringVar(&b.options.Key, "key", "", "repeating `KEY` gives the same build instead of a new one")
+	flags.BoolVar(&b.options.KeepGoing, "keep-going", false, "after a failure, go on with all that does not depend on it")
 	addSubmitFlags(command, &b.options)
 	return command
 }

@@ -13,11 +13,12 @@ import (
 // These types are what --json prints. Other programs depend on their fields.
 
 type buildJSON struct {
-	ID          string       `json:"id,omitzero"`
-	State       string       `json:"state"`
-	Outputs     outputsJSON  `json:"outputs,omitzero"`
-	Failure     *failureJSON `json:"failure,omitzero"`
-	RetryAfterS int64        `json:"retry_after_s,omitzero"`
+	ID            string         `json:"id,omitzero"`
+	State         string         `json:"state"`
+	Outputs       outputsJSON    `json:"outputs,omitzero"`
+	Failure       *failureJSON   `json:"failure,omitzero"`
+	LaterFailures []*failureJSON `json:"later_failures,omitempty"`
+	RetryAfterS   int64          `json:"retry_after_s,omitzero"`
 }
 
 type failureJSON struct {
@@ -87,10 +88,17 @@ func toBuildJSON(id string, result *client.Result) buildJSON {
 	case result == nil:
 		return buildJSON{ID: id, State: "accepted"}
 	case result.Failure != nil:
-		f := result.Failure
-		return buildJSON{ID: id, State: "failed", Failure: &failureJSON{f.Name, f.Step, f.Message, f.Chain}}
+		build := buildJSON{ID: id, State: "failed", Failure: toFailureJSON(result.Failure)}
+		for _, later := range result.LaterFailures {
+			build.LaterFailures = append(build.LaterFailures, toFailureJSON(later))
+		}
+		return build
 	}
 	return buildJSON{ID: id, State: "succeeded", Outputs: toOutputsJSON(result.Outputs)}
+}
+
+func toFailureJSON(f *step.Failure) *failureJSON {
+	return &failureJSON{f.Name, f.Step, f.Message, f.Chain}
 }
 
 func toRefusalJSON(refusal *client.RefusedError) buildJSON {

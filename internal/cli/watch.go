@@ -104,7 +104,11 @@ func (w *watcher) conclude(ctx context.Context, farm *client.Client, id string, 
 		return err
 	}
 	if result.Failure != nil {
-		return errors.New(describeFailure(id, result.Failure))
+		text := describeFailure(id, result.Failure)
+		for _, later := range result.LaterFailures {
+			text += "\n\n" + describeFailure(id, later)
+		}
+		return errors.New(text)
 	}
 	if saveErr != nil {
 		return fmt.Errorf("build %s succeeded, but writing its outputs to %s failed: %w", id, w.outputDir, saveErr)

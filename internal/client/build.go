@@ -16,9 +16,10 @@ import (
 
 // A Result is how a build ended.
 type Result struct {
-	Outputs  []content.Entry
-	Failure  *step.Failure // nil on success
-	Progress Progress
+	Outputs       []content.Entry
+	Failure       *step.Failure   // nil on success
+	LaterFailures []*step.Failure // of a build that kept going
+	Progress      Progress
 }
 
 // Progress counts the steps that have a command. Total grows as generators finish.
@@ -35,7 +36,11 @@ func toProgress(p *wire.Progress) Progress {
 }
 
 func toResult(r *wire.BuildResult) *Result {
-	return &Result{Outputs: wire.ToOutputs(r.GetOutputs()), Failure: wire.ToFailure(r.GetFailure()), Progress: toProgress(r.GetProgress())}
+	result := &Result{Outputs: wire.ToOutputs(r.GetOutputs()), Progress: toProgress(r.GetProgress())}
+	if failures := wire.ToFailures(r); len(failures) > 0 {
+		result.Failure, result.LaterFailures = failures[0], failures[1:]
+	}
+	return result
 }
 
 // CheckID refuses text that cannot be a build's id.

@@ -20,10 +20,12 @@ const stalePause = 50 * time.Millisecond
 
 // Options are the choices of one submission.
 type Options struct {
-	Key     string // a random one if empty
-	User    string // the credential's own if empty
-	Check   bool
-	NoRetry bool
+	Key   string // a random one if empty
+	User  string // the credential's own if empty
+	Check bool
+	// KeepGoing has all that does not depend on a failure go on beside it.
+	KeepGoing bool
+	NoRetry   bool
 	// Refused, if set, is told of each refusal that will be retried.
 	Refused func(*RefusedError)
 	// Uploaded, if set, is told each time that the sources have become durable.
@@ -134,7 +136,7 @@ func (s *submission) offer(ctx context.Context) (response *wire.SubmitResponse, 
 
 func (s *submission) send(ctx context.Context) (response *wire.SubmitResponse, err error) {
 	request := &wire.SubmitRequest{
-		Request:  &wire.BuildRequest{User: []byte(s.options.User), Recipe: wire.FromRef(s.sealed.recipe), Check: s.options.Check},
+		Request:  &wire.BuildRequest{User: []byte(s.options.User), Recipe: wire.FromRef(s.sealed.recipe), Check: s.options.Check, KeepGoing: s.options.KeepGoing},
 		Key:      []byte(s.options.Key),
 		Receipts: wire.FromReceipts(s.upload.Receipts),
 	}

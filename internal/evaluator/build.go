@@ -9,6 +9,7 @@ package evaluator
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/evaluator/graph"
@@ -23,6 +24,7 @@ type Request struct {
 	Recipe        content.Ref
 	Target        *string // nil: every output
 	Check         bool
+	KeepGoing     bool                      // with all that does not depend on a failure
 	AcceptedIndex uint64                    // entries after this one were run while the build waited
 	Period        content.Period            // of its acceptance
 	Images        map[string]content.Digest // by platform
@@ -32,7 +34,7 @@ type Request struct {
 // Config returns the part of a graph's configuration that the request and the ledger fix.
 func (r *Request) Config(world Reader) graph.Config {
 	return graph.Config{
-		Recipe: r.Recipe, Target: r.Target, Check: r.Check, AcceptedIndex: r.AcceptedIndex,
+		Recipe: r.Recipe, Target: r.Target, Check: r.Check, KeepGoing: r.KeepGoing, AcceptedIndex: r.AcceptedIndex,
 		Images: r.Images, Quarantine: world.Quarantine(r.AcceptedIndex),
 	}
 }
@@ -42,11 +44,12 @@ type Progress graph.Progress
 
 // A Result is how a build ended.
 type Result struct {
-	Outputs  []content.Entry // durable
-	Failure  *step.Failure
-	Progress Progress
-	Matches  content.Ref  // a durable reuse.MatchList, if a workspace step took another identity's entry
-	Audits   []step.Audit // if it succeeded
+	Outputs       []content.Entry // durable
+	Failure       *step.Failure
+	LaterFailures []*step.Failure // if it kept going
+	Progress      Progress
+	Matches       content.Ref  // a durable reuse.MatchList, if a workspace step took another identity's entry
+	Audits        []step.Audit // if it succeeded
 }
 
 // News is what has happened since a build last looked.
@@ -120,11 +123,15 @@ func (b *Build) Run(ctx context.Context) (Result, error) {
 		result.Matches, _ = b.storeMatches(ctx) // the failure matters more, and a query can do without
 	}
 	progress := b.graph.Progress()
-	switch result.Progress = (Progress{Total: progress.Total, Ran: progress.Ran, Cached: progress.Cached}); {
+	switch result.Progress = (Progress{Total: progress.Total, Ran: progress.Ran, Cached: progress.Cached, Followed: progress.Followed}); {
 	case ctx.Err() != nil:
 		return Result{}, ctx.Err()
 	case failed:
-		result.Failure = failure
+		failures := b.graph.Failures()
+		if !slices.Contains(failures, failure) {
+			failures = append(failures, failure)
+		}
+		result.Failure, result.LaterFailures = failures[0], failures[1:]
 	case errors.Is(err, content.ErrUnavailable):
 		result.Failure = step.Fail(step.CacheUnavailable, "%v", err)
 	case err != nil:
@@ -156,11 +163,11 @@ func (b *Build) turn(ctx context.Context) (done bool, err error) {
 	if err := b.evaluate(ctx); err != nil {
 		return false, err
 	}
-	if g.Outputs == nil && g.Failure == nil && !g.AwaitsAnswer() {
-		g.FailCycle()
-	}
-	if g.Failure != nil {
-		return false, g.Failure
+	if g.Outputs == nil && (g.Ended() || !g.AwaitsAnswer()) {
+		if len(g.Failures()) == 0 {
+			g.FailCycle()
+		}
+		return false, g.Failures()[0]
 	}
 	if upcoming := g.Upcoming(); len(upcoming) > 0 && g.Outputs == nil {
 		b.world.Expect(upcoming)
@@ -188,7 +195,7 @@ func (b *Build) turn(ctx context.Context) (done bool, err error) {
 func (b *Build) evaluate(ctx context.Context) error {
 	g := b.graph
 	for g.Refill(); g.Busy(); g.Refill() {
-		if err := b.world.Compute(ctx, g.Advance); err != nil || g.Failure != nil {
+		if err := b.world.Compute(ctx, g.Advance); err != nil || g.Ended() && g.Outputs == nil {
 			return err
 		}
 		if err := b.loader.Occupy(ctx); err != nil {
@@ -282,7 +289,7 @@ func (b *Build) hear(ctx context.Context, news News) error {
 		b.graph.Answer(answer)
 	}
 	switch {
-	case b.graph.Failure != nil:
+	case b.graph.Ended():
 		return nil
 	case len(missing) > 0:
 		if err := b.keeper.Recover(ctx, heldUp, missing); err != nil {

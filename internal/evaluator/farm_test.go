@@ -15,6 +15,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/evaluator"
 	"github.com/quarrylabs/quarry/internal/evaluator/query"
 	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/wire"
 	"github.com/quarrylabs/quarry/test/model"
 )
 
@@ -107,7 +108,7 @@ func (f *farm) submit(sealed *model.Value, adjust ...func(*evaluator.Request)) *
 		b.yield = yield
 		if result, err := evaluator.NewBuild(b.request, f.memo, b).Run(context.Background()); err == nil {
 			f.index++
-			b.result, b.ending = &result, query.Ending{Index: f.index, Failure: result.Failure, Matches: result.Matches}
+			b.result, b.ending = &result, query.Ending{Index: f.index, Failures: wire.ToFailures(result.Wire()), Matches: result.Matches}
 		}
 	})
 	b.stop = stop

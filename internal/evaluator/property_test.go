@@ -102,6 +102,32 @@ func checkListing(t *testing.T, b *build, want model.Expectation) {
 	}
 }
 
+func TestKeepingGoingResolvesAllThatTheInterpreterDoes(t *testing.T) {
+	several := false
+	for seed := range uint64(seeds) {
+		f, universe := randomFarm(t, seed, true)
+		commit := universe.Commit()
+		want := model.Interpret(commit, image)
+		b := f.submit(commit, func(r *evaluator.Request) { r.KeepGoing = true })
+		if f.finish(); len(want.Failures) == 0 {
+			checkOutputs(t, f, b.result, want)
+		}
+		lines := b.steps()
+		if len(lines) != len(want.Steps) || len(f.runs) != len(want.Steps) {
+			t.Fatalf("seed %d: %d steps ran and %d are listed, want %d", seed, len(f.runs), len(lines), len(want.Steps))
+		}
+		for _, line := range lines {
+			if (line.How == query.Failed) != (f.trace[line.ID] == nil) || f.runs[line.ID] != 1 {
+				t.Fatalf("seed %d: %+v ran %d times", seed, line, f.runs[line.ID])
+			}
+		}
+		several = several || len(b.result.LaterFailures) > 0
+	}
+	if !several {
+		t.Error("no random build failed twice")
+	}
+}
+
 func TestCheckRerunsEachStepOnce(t *testing.T) {
 	for seed := range uint64(seeds / 4) {
 		f, universe := randomFarm(t, seed, false)

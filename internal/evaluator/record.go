@@ -11,7 +11,7 @@ import (
 func RequestOf(record *wire.Build) Request {
 	asked := record.GetRequest()
 	request := Request{
-		Recipe: wire.ToRef(asked.GetRecipe()), Check: asked.GetCheck(),
+		Recipe: wire.ToRef(asked.GetRecipe()), Check: asked.GetCheck(), KeepGoing: asked.GetKeepGoing(),
 		AcceptedIndex: record.GetAcceptedIndex(), Period: content.Period(record.GetAcceptedPeriod()), Images: map[string]content.Digest{},
 	}
 	if target := asked.GetTarget(); target != nil {
@@ -28,6 +28,9 @@ func (r Result) Wire() *wire.BuildResult {
 	result := &wire.BuildResult{
 		Outputs: wire.FromOutputs(r.Outputs), Failure: wire.FromFailure(r.Failure), Progress: r.Progress.Wire(), Matches: wire.FromRef(r.Matches),
 	}
+	for _, later := range r.LaterFailures {
+		result.LaterFailures = append(result.LaterFailures, wire.FromFailure(later))
+	}
 	if proto.Size(result) > wire.MaxResultBytes {
 		result.Outputs, result.Failure = nil, wire.FromFailure(wire.ResultTooLarge())
 	}
@@ -36,5 +39,5 @@ func (r Result) Wire() *wire.BuildResult {
 
 // Wire returns the progress as clients get it.
 func (p Progress) Wire() *wire.Progress {
-	return &wire.Progress{Total: int64(p.Total), Ran: int64(p.Ran), Cached: int64(p.Cached)}
+	return &wire.Progress{Total: int64(p.Total), Ran: int64(p.Ran), Cached: int64(p.Cached), Followed: p.Followed}
 }

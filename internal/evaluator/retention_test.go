@@ -99,7 +99,7 @@ func TestCancelledBuildIsListedAroundACollectedHit(t *testing.T) {
 	}, from("last")))
 	f.finish()
 	f.store.Delete(tree("gone").Digest)
-	f.memo, b.ending.Failure = evaluator.NewMemo(1<<20), step.Fail(step.Cancelled, "cancelled")
+	f.memo, b.ending.Failures = evaluator.NewMemo(1<<20), []*step.Failure{step.Fail(step.Cancelled, "cancelled")}
 	var names []string
 	for _, line := range b.steps() {
 		names = append(names, line.Name)

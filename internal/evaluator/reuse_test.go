@@ -232,7 +232,7 @@ func TestCancelledBuildListsItsMatches(t *testing.T) {
 	_, first := s.line("a", "1")
 	cancelled := s.submit(s.commit("a", "2"))
 	s.finish()
-	cancelled.ending = query.Ending{Index: s.index, Failure: step.Fail(step.Cancelled, "")}
+	cancelled.ending = query.Ending{Index: s.index, Failures: []*step.Failure{step.Fail(step.Cancelled, "")}}
 	for i := range 100 {
 		s.line(fmt.Sprint(i), "")
 	}

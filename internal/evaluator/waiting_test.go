@@ -87,7 +87,7 @@ func TestAStormWantsEachStepAFewTimes(t *testing.T) {
 	}
 	for i, b := range all {
 		checkOutputs(t, f, b.result, model.Interpret(commits[i], image))
-		if total := compiles + compiles/objectsPerArchive + 1; b.result.Progress != (evaluator.Progress{Total: total, Ran: total}) {
+		if total := compiles + compiles/objectsPerArchive + 1; b.result.Progress != (evaluator.Progress{Total: total, Ran: total, Followed: i >= 2}) {
 			t.Errorf("build %d: %+v", i, b.result.Progress)
 		}
 	}

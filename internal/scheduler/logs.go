@@ -85,7 +85,7 @@ func (r *logReader) advance(ctx context.Context) (done bool, err error) {
 		case err != nil || running && !r.request.GetFollow():
 			return true, err
 		case !relayed && found.How != query.Unfinished:
-			return true, r.sendStored(ctx, record, found)
+			return true, r.sendStored(ctx, found)
 		case !running && (relayed || time.Now().After(again)):
 			return false, nil
 		case !running && r.attempt == "":
@@ -98,7 +98,7 @@ func (r *logReader) advance(ctx context.Context) (done bool, err error) {
 			return true, err
 		}
 	}
-	return true, r.sendStored(ctx, record, found)
+	return true, r.sendStored(ctx, found)
 }
 
 func (r *logReader) note(text string) error {
@@ -181,8 +181,8 @@ func (r *logReader) askBuilder(ctx context.Context, builder string, lease *wire.
 	return excerpt
 }
 
-func (r *logReader) sendStored(ctx context.Context, record *wire.Build, found *query.Resolved) error {
-	failure := record.GetResult().GetFailure()
+func (r *logReader) sendStored(ctx context.Context, found *query.Resolved) error {
+	failure := wire.FromFailure(found.Failure)
 	switch {
 	case found.How == query.Unfinished:
 		return r.note("the build ended before this step did, so no log was kept")

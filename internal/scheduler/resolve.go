@@ -93,8 +93,6 @@ func toResolvedStep(record *wire.Build, r *query.Resolved) *wire.ResolvedStep {
 		Build: record.Summary(), Name: []byte(r.Name), Id: r.ID[:], How: r.How, Command: []byte(r.Command), Image: r.Image[:],
 		Inputs: wire.FromMounts(r.Inputs), Sources: wire.FromNames(r.Sources), Entry: wire.FromEntry(r.Entry),
 	}
-	if r.How == query.Failed {
-		resolved.Failure = record.GetResult().GetFailure()
-	}
+	resolved.Failure = wire.FromFailure(r.Failure)
 	return resolved
 }

@@ -26,12 +26,12 @@ const (
 // An endedRecording is on its way into the cache.
 type endedRecording struct {
 	*timeline.Recording
-	running   []dispatcher.Running // at the end
-	inherited bool                 // so an earlier leader saw its start
+	running []dispatcher.Running // at the end
+	partial bool                 // an earlier leader saw its start, or it followed other builds' steps
 }
 
 func (e *endedRecording) timings() *wire.StoredSpans {
-	return &wire.StoredSpans{Spans: spansOf(e.Recording, e.running), Whole: !e.inherited && !e.Abandoned()}
+	return &wire.StoredSpans{Spans: spansOf(e.Recording, e.running), Whole: !e.partial && !e.Abandoned()}
 }
 
 func spansOf(recording *timeline.Recording, running []dispatcher.Running) []*wire.Span {
@@ -45,7 +45,7 @@ func spansOf(recording *timeline.Recording, running []dispatcher.Running) []*wir
 // keepTimings is for the loop, at a build's end.
 func (t *term) keepTimings(record *wire.Build, recording *timeline.Recording) {
 	id := record.GetId()
-	ended := &endedRecording{recording, t.leader.Dispatcher.OnBuilders(id), t.leader.Dispatcher.Inherited(id)}
+	ended := &endedRecording{recording, t.leader.Dispatcher.OnBuilders(id), t.leader.Dispatcher.Inherited(id) || record.GetResult().GetProgress().GetFollowed()}
 	t.unstored[id] = ended
 	time.AfterFunc(timingsDelay, func() {
 		defer t.post(func() { delete(t.unstored, id) })

@@ -578,6 +578,7 @@ type BuildRequest struct {
 	Recipe        *Ref                   `protobuf:"bytes,2,opt,name=recipe,proto3" json:"recipe,omitempty"`
 	Target        []byte                 `protobuf:"bytes,3,opt,name=target,proto3,oneof" json:"target,omitempty"` // absent: every output
 	Check         bool                   `protobuf:"varint,4,opt,name=check,proto3" json:"check,omitempty"`
+	KeepGoing     bool                   `protobuf:"varint,90,opt,name=keep_going,json=keepGoing,proto3" json:"keep_going,omitempty"` // beside a failure
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -640,13 +641,21 @@ func (x *BuildRequest) GetCheck() bool {
 	return false
 }
 
+func (x *BuildRequest) GetKeepGoing() bool {
+	if x != nil {
+		return x.KeepGoing
+	}
+	return false
+}
+
 // How a build ended.
 type BuildResult struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Outputs       []*NamedNode           `protobuf:"bytes,1,rep,name=outputs,proto3" json:"outputs,omitempty"`
 	Failure       *Failure               `protobuf:"bytes,2,opt,name=failure,proto3" json:"failure,omitempty"` // absent on success
 	Progress      *Progress              `protobuf:"bytes,3,opt,name=progress,proto3" json:"progress,omitempty"`
-	Matches       *Ref                   `protobuf:"bytes,4,opt,name=matches,proto3" json:"matches,omitempty"` // the entries that workspace steps took in place of a run, if any did
+	Matches       *Ref                   `protobuf:"bytes,4,opt,name=matches,proto3" json:"matches,omitempty"`                                   // the entries that workspace steps took in place of a run, if any did
+	LaterFailures []*Failure             `protobuf:"bytes,90,rep,name=later_failures,json=laterFailures,proto3" json:"later_failures,omitempty"` // of a build that kept going
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -709,6 +718,13 @@ func (x *BuildResult) GetMatches() *Ref {
 	return nil
 }
 
+func (x *BuildResult) GetLaterFailures() []*Failure {
+	if x != nil {
+		return x.LaterFailures
+	}
+	return nil
+}
+
 // Counts of the steps that have a command. total grows as generators finish.
 type Progress struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -716,6 +732,7 @@ type Progress struct {
 	Ran           int64                  `protobuf:"varint,2,opt,name=ran,proto3" json:"ran,omitempty"`
 	Cached        int64                  `protobuf:"varint,3,opt,name=cached,proto3" json:"cached,omitempty"`
 	Running       int64                  `protobuf:"varint,4,opt,name=running,proto3" json:"running,omitempty"`
+	Followed      bool                   `protobuf:"varint,90,opt,name=followed,proto3" json:"followed,omitempty"` // it has waited for steps through other builds' wants
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -776,6 +793,13 @@ func (x *Progress) GetRunning() int64 {
 		return x.Running
 	}
 	return 0
+}
+
+func (x *Progress) GetFollowed() bool {
+	if x != nil {
+		return x.Followed
+	}
+	return false
 }
 
 type PlatformImage struct {
@@ -1007,23 +1031,27 @@ const file_common_proto_rawDesc = "" +
 	"\x06Origin\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\fR\x04step\x12\x14\n" +
 	"\x05build\x18\x02 \x01(\tR\x05build\x12\x18\n" +
-	"\astarted\x18\x03 \x01(\x03R\astarted\"\x88\x01\n" +
+	"\astarted\x18\x03 \x01(\x03R\astarted\"\xa7\x01\n" +
 	"\fBuildRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\fR\x04user\x12&\n" +
 	"\x06recipe\x18\x02 \x01(\v2\x0e.quarry.v1.RefR\x06recipe\x12\x1b\n" +
 	"\x06target\x18\x03 \x01(\fH\x00R\x06target\x88\x01\x01\x12\x14\n" +
-	"\x05check\x18\x04 \x01(\bR\x05checkB\t\n" +
-	"\a_target\"\xc6\x01\n" +
+	"\x05check\x18\x04 \x01(\bR\x05check\x12\x1d\n" +
+	"\n" +
+	"keep_going\x18Z \x01(\bR\tkeepGoingB\t\n" +
+	"\a_target\"\x81\x02\n" +
 	"\vBuildResult\x12.\n" +
 	"\aoutputs\x18\x01 \x03(\v2\x14.quarry.v1.NamedNodeR\aoutputs\x12,\n" +
 	"\afailure\x18\x02 \x01(\v2\x12.quarry.v1.FailureR\afailure\x12/\n" +
 	"\bprogress\x18\x03 \x01(\v2\x13.quarry.v1.ProgressR\bprogress\x12(\n" +
-	"\amatches\x18\x04 \x01(\v2\x0e.quarry.v1.RefR\amatches\"d\n" +
+	"\amatches\x18\x04 \x01(\v2\x0e.quarry.v1.RefR\amatches\x129\n" +
+	"\x0elater_failures\x18Z \x03(\v2\x12.quarry.v1.FailureR\rlaterFailures\"\x80\x01\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\x03R\x05total\x12\x10\n" +
 	"\x03ran\x18\x02 \x01(\x03R\x03ran\x12\x16\n" +
 	"\x06cached\x18\x03 \x01(\x03R\x06cached\x12\x18\n" +
-	"\arunning\x18\x04 \x01(\x03R\arunning\"A\n" +
+	"\arunning\x18\x04 \x01(\x03R\arunning\x12\x1a\n" +
+	"\bfollowed\x18Z \x01(\bR\bfollowed\"A\n" +
 	"\rPlatformImage\x12\x1a\n" +
 	"\bplatform\x18\x01 \x01(\tR\bplatform\x12\x14\n" +
 	"\x05image\x18\x02 \x01(\fR\x05image\"\xb0\x03\n" +
@@ -1080,15 +1108,16 @@ var file_common_proto_depIdxs = []int32{
 	3,  // 9: quarry.v1.BuildResult.failure:type_name -> quarry.v1.Failure
 	9,  // 10: quarry.v1.BuildResult.progress:type_name -> quarry.v1.Progress
 	0,  // 11: quarry.v1.BuildResult.matches:type_name -> quarry.v1.Ref
-	7,  // 12: quarry.v1.Build.request:type_name -> quarry.v1.BuildRequest
-	10, // 13: quarry.v1.Build.images:type_name -> quarry.v1.PlatformImage
-	8,  // 14: quarry.v1.Build.result:type_name -> quarry.v1.BuildResult
-	0,  // 15: quarry.v1.Build.timeline:type_name -> quarry.v1.Ref
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	3,  // 12: quarry.v1.BuildResult.later_failures:type_name -> quarry.v1.Failure
+	7,  // 13: quarry.v1.Build.request:type_name -> quarry.v1.BuildRequest
+	10, // 14: quarry.v1.Build.images:type_name -> quarry.v1.PlatformImage
+	8,  // 15: quarry.v1.Build.result:type_name -> quarry.v1.BuildResult
+	0,  // 16: quarry.v1.Build.timeline:type_name -> quarry.v1.Ref
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_common_proto_init() }

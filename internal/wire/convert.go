@@ -132,6 +132,17 @@ func ToFailure(f *Failure) *step.Failure {
 	}
 }
 
+// ToFailures returns all of a result's failures, in order.
+func ToFailures(r *BuildResult) (failures []*step.Failure) {
+	if r.GetFailure() != nil {
+		failures = append(failures, ToFailure(r.GetFailure()))
+	}
+	for _, later := range r.GetLaterFailures() {
+		failures = append(failures, ToFailure(later))
+	}
+	return failures
+}
+
 // FromEntry converts a trace entry, or nil. Its index stays in the ledger.
 func FromEntry(e *step.Entry) *TraceEntry {
 	if e == nil {

@@ -34,6 +34,22 @@ func TestStepFailures(t *testing.T) {
 	}
 }
 
+func TestKeepGoing(t *testing.T) {
+	w := onShared(t)
+	build := w.BuildFails("step_failed", w.WriteRecipe("build.json", recipe{Outputs: names{"out": "all^out"}, Steps: steps{
+		"bad1":  shell("echo first error; exit 1", nil),
+		"slow":  shell("sleep 0.3; echo kept going >out", nil),
+		"bad2":  shell("echo second error; exit 1", inputs{"in": "slow^out"}),
+		"after": shell("touch out", inputs{"in": "bad1^out"}),
+		"all":   {Inputs: inputs{"a": "after^out", "b": "bad2^out"}},
+	}}), "--keep-going")
+	equal(t, "steps", history(w, build.ID), "bad1:failed bad2:failed slow:ran")
+	equal(t, "the later failure's log", w.Quarry("logs", build.ID, "bad2").Stdout, "second error\n")
+	if told := w.Quarry("wait", build.ID).Stderr; !strings.Contains(told, "first error") || !strings.Contains(told, "second error") {
+		t.Errorf("the client said %q", told)
+	}
+}
+
 func TestBadSelections(t *testing.T) {
 	w := onShared(t)
 	all := steps{

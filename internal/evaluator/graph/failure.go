@@ -10,13 +10,42 @@ import (
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
-// maxChain bounds the steps that a failure names. The nearest are kept.
-const maxChain = 32
+const (
+	// maxChain bounds the steps that a failure names. The nearest are kept.
+	maxChain = 32
+	// A build that keeps going ends at so many failures, or once their messages and observations take so much.
+	MaxFailures     = 1000
+	maxFailureBytes = 16 << 20
+)
 
-// fail ends the build. The failure may be shared with other builds, so it is
-// copied before it gets this build's names.
+// failures outlast a restart, so that a build that keeps going runs no failed step again.
+type failures struct {
+	list  []*step.Failure // the first, and then only those of steps that were wanted
+	ids   map[step.ID]bool
+	bytes int
+	final bool
+}
+
+// Failures returns the build's failures so far. It has ended if Ended says so, or if no step AwaitsAnswer.
+func (g *Graph) Failures() []*step.Failure { return g.failures.list }
+
+// fail leaves n pending for ever, and as a rule ends the build. The failure may be
+// shared with other builds, so it is copied before it gets this build's names.
 func (g *Graph) fail(n *node, shared *step.Failure) {
-	if g.Failure != nil {
+	f := &g.failures
+	wanted := n != nil && n.awaited != nil
+	if f.final || len(f.list) > 0 && !wanted && shared.Name != step.LimitExceeded {
+		return
+	}
+	if wanted {
+		if f.ids == nil {
+			f.ids = map[step.ID]bool{}
+		}
+		f.ids[n.awaited.id] = true
+	}
+	f.bytes += len(shared.Message) + len(shared.Observed)
+	full := len(f.list)+1 >= MaxFailures || f.bytes >= maxFailureBytes
+	if f.final = g.runsSteps() && (!g.config.KeepGoing || full || shared.Name == step.LimitExceeded && !wanted); full && !g.runsSteps() {
 		return
 	}
 	failure := *shared
@@ -30,7 +59,7 @@ func (g *Graph) fail(n *node, shared *step.Failure) {
 		failure.Step = failure.Chain[0]
 	}
 	slices.Reverse(failure.Chain)
-	g.Failure = &failure
+	f.list = append(f.list, &failure)
 }
 
 // failReference returns what follow does for a reference that leads nowhere.
@@ -44,7 +73,7 @@ func (g *Graph) failReference(w waiter, name step.FailureName, format string, ar
 
 // suggest is costly, so it serves only the failure that will be reported.
 func (g *Graph) suggest(name string, candidates func() []string) string {
-	if g.Failure != nil {
+	if len(g.failures.list) > 0 {
 		return ""
 	}
 	return recipe.Suggest(name, candidates())

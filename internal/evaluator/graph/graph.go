@@ -26,6 +26,7 @@ type Config struct {
 	Recipe        content.Ref
 	Target        *string // nil: every output
 	Check         bool
+	KeepGoing     bool
 	AcceptedIndex uint64
 	Images        map[string]content.Digest // by platform
 	Quarantine    *step.Quarantine          // as it was at AcceptedIndex
@@ -50,6 +51,7 @@ type Progress struct {
 	Total, Ran, Cached int
 	Wanted             int  // waiting for a builder, or running
 	HeldBack           bool // it has more steps to want, which need no answer first
+	Followed           bool // it has waited for steps that only other builds wanted
 }
 
 // Needs is what a graph asks of its driver, which empties each list as it deals with it.
@@ -64,7 +66,8 @@ type Needs struct {
 type Graph struct {
 	Needs
 	Outputs []content.Entry // not nil once the build has them all
-	Failure *step.Failure
+
+	failures failures
 
 	config  Config
 	memo    *Memo
@@ -187,6 +190,8 @@ func (g *Graph) Restart() {
 		agenda:    []waiter{{node: &node{in: &instance{}}, reference: wholeNode}},
 		sample:    sample{share: g.config.AuditShare},
 		usage:     usage{tasks: g.usage.tasks},
+		failures:  g.failures,
+		progress:  Progress{Followed: g.progress.Followed},
 	}
 }
 
@@ -211,7 +216,7 @@ func (g *Graph) Progress() Progress {
 func (g *Graph) runsSteps() bool { return g.config.Wake != nil }
 
 // Ended says whether there is nothing more to find out.
-func (g *Graph) Ended() bool { return g.Outputs != nil || g.Failure != nil && g.runsSteps() }
+func (g *Graph) Ended() bool { return g.Outputs != nil || g.failures.final }
 
 // Busy says whether Advance has work.
 func (g *Graph) Busy() bool { return len(g.agenda) > 0 && !g.Ended() }

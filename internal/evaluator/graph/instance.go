@@ -103,7 +103,7 @@ func (g *Graph) hold(in *instance, page uint32) *pageState {
 		}
 		if found.Len() != in.root.Pages[page-1].Steps {
 			g.fail(nil, step.Fail(step.InvalidRecipe, "%s: its pages do not hold as many steps as it says", in.blob.Digest))
-			g.stalls.malformed = true
+			g.stalls.malformed, g.failures.final = true, g.runsSteps()
 			return nil
 		}
 	}

@@ -47,7 +47,7 @@ const (
 // Footprint estimates the memory that the graph holds. What it shares counts for the graph that made it.
 func (g *Graph) Footprint() int64 {
 	u := &g.usage
-	return u.bytes + u.tasks + g.working.bytes() + g.merging.footprint() +
+	return u.bytes + u.tasks + int64(g.failures.bytes) + g.working.bytes() + g.merging.footprint() +
 		int64(u.steps*cellBytes+4*u.targets+len(g.pending)*nodeBytes+len(g.matches.taken)*takenBytes)
 }
 

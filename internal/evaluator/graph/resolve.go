@@ -34,6 +34,7 @@ func (g *Graph) resolveCommand(n *node, page *Page, inputs []*content.Node) {
 			g.audit(&Ask{ID: r.id, Entry: &result.Entry, page: page, index: index, inputs: visit.inputs, resolution: r})
 		}
 		g.completeCommand(n, r, result)
+	case g.failures.ids[r.id]:
 	case !g.setAside(n, r, result == nil):
 		ask := &Ask{page: page, index: index, inputs: visit.inputs}
 		if r.workspace != nil {

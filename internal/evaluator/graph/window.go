@@ -143,8 +143,10 @@ func (g *Graph) setAside(n *node, r *resolution, unknown bool) bool {
 	if _, wanted := g.waits[r.id]; wanted {
 		return false
 	}
-	if g.window.aside++; follows && !r.interest.followed.Load() {
-		r.interest.followed.Store(true)
+	if g.window.aside++; follows {
+		if g.progress.Followed = true; !r.interest.followed.Load() {
+			r.interest.followed.Store(true)
+		}
 	}
 	switch parent := n.parent; {
 	case n.skippable && len(n.waiters) == 0:

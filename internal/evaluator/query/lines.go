@@ -20,11 +20,12 @@ const (
 
 // A Line is one step of a build. Its names keep their page of the recipe alive.
 type Line struct {
-	Name  string
-	ID    step.ID // of its entry, if it has one
-	How   string
-	Entry *step.Entry // nil for a step that has only failed, or is unfinished
-	Also  []string    // in List: the names of other workspace steps that came to the same entry, sorted
+	Name    string
+	ID      step.ID // of its entry, if it has one
+	How     string
+	Entry   *step.Entry   // nil for a step that has only failed, or is unfinished
+	Failure *step.Failure // if it failed
+	Also    []string      // in List: the names of other workspace steps that came to the same entry, sorted
 }
 
 // A Resolved step is a Line with all that its identity rests on.
@@ -37,21 +38,18 @@ type Resolved struct {
 }
 
 func (v *View) line(s graph.Step) Line {
-	line, failure := Line{Name: s.Name, ID: s.ID, How: Unfinished, Entry: s.Entry}, v.ending.Failure
-	switch {
-	case s.Entry != nil && (s.Entry.Index > v.request.AcceptedIndex || v.request.Check && failure == nil):
+	line := Line{Name: s.Name, ID: s.ID, How: Unfinished, Entry: s.Entry}
+	switch unresolved := v.failures[step.ID{}]; {
+	case s.Entry != nil && (s.Entry.Index > v.request.AcceptedIndex || v.request.Check && v.succeeded()):
 		line.How = Ran
 	case s.Entry != nil:
 		line.How = Cached
-	case failure == nil:
-	case failure.ID == step.ID{}:
-		if failure.Step == s.Name {
-			line.How = Failed
+	case s.ID != step.ID{} && v.failures[s.ID] != nil:
+		if line.How, line.Failure, line.Entry = Failed, v.failures[s.ID], v.rerun[s.ID]; line.Entry != nil {
+			line.ID = line.Entry.ID
 		}
-	case failure.ID == s.ID:
-		if line.How, line.Entry = Failed, v.failed; v.failed != nil {
-			line.ID = v.failed.ID
-		}
+	case unresolved != nil && unresolved.Step == s.Name:
+		line.How, line.Failure = Failed, unresolved
 	}
 	return line
 }
@@ -70,7 +68,7 @@ func (v *View) Find(ctx context.Context, name string) ([]*Resolved, error) {
 			if err == nil || load.IgnoreMissing(err) == nil && v.loader.Pinned() > pinned {
 				continue
 			}
-			if len(steps) > 0 || v.ending.Failure == nil || load.IgnoreMissing(err) != nil {
+			if len(steps) > 0 || v.succeeded() || load.IgnoreMissing(err) != nil {
 				return nil, err
 			}
 		}
@@ -108,22 +106,22 @@ func (v *View) loadAll(ctx context.Context) error {
 		return err
 	}
 	err := v.loader.Whole(ctx, v.graph.Recipes())
-	if v.ending.Failure != nil {
+	if !v.succeeded() {
 		return load.IgnoreMissing(err)
 	}
 	return err
 }
 
-// List returns the distinct steps of a finished build. One that was neither recorded nor the one that failed is left out.
+// List returns the distinct steps of a finished build. One that was neither recorded nor one that failed is left out.
 func (v *View) List(ctx context.Context) ([]Line, error) {
 	all, err := v.Steps(ctx)
 	lines, places := all[:0], make(map[step.ID]int, len(all))
 	for _, line := range all {
-		if line.How == Unfinished || line.How == Failed && v.ending.Failure.ID == (step.ID{}) {
+		if line.How == Unfinished || line.How == Failed && line.Failure.ID == (step.ID{}) {
 			continue
 		}
 		if line.How == Failed {
-			line.Name = v.ending.Failure.Step
+			line.Name = line.Failure.Step
 		}
 		if at, again := places[line.ID]; again {
 			lines[at].join(line)

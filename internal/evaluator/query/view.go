@@ -19,13 +19,13 @@ import (
 
 // An Ending says where a build stopped.
 type Ending struct {
-	Index   uint64 // later entries came too late for it
-	Failure *step.Failure
-	Matches content.Ref // see evaluator.Result
+	Index    uint64          // later entries came too late for it
+	Failures []*step.Failure // none if it succeeded
+	Matches  content.Ref     // see evaluator.Result
 }
 
 // SoFar stands for the Ending of a build that has none yet.
-var SoFar = Ending{Index: math.MaxUint64, Failure: &step.Failure{}}
+var SoFar = Ending{Index: math.MaxUint64, Failures: []*step.Failure{{}}}
 
 // EndingOf returns where the ledger's record says that a build stopped, or SoFar.
 func EndingOf(record *wire.Build) Ending {
@@ -33,7 +33,7 @@ func EndingOf(record *wire.Build) Ending {
 	if result == nil {
 		return SoFar
 	}
-	return Ending{Index: record.GetFinishedIndex(), Failure: wire.ToFailure(result.GetFailure()), Matches: wire.ToRef(result.GetMatches())}
+	return Ending{Index: record.GetFinishedIndex(), Failures: wire.ToFailures(result), Matches: wire.ToRef(result.GetMatches())}
 }
 
 // A View is a build evaluated again. Between questions it holds as little as a
@@ -45,7 +45,8 @@ type View struct {
 	quarantine *step.Quarantine
 	graph      *graph.Graph
 	matches    *reuse.MatchList
-	failed     *step.Entry // that of the step that failed, if it was a rerun
+	failures   map[step.ID]*step.Failure
+	rerun      map[step.ID]*step.Entry // the entries of failed steps
 	evaluated  bool
 
 	world  evaluator.Reader // of the present question
@@ -56,6 +57,10 @@ type View struct {
 func NewView(request evaluator.Request, ending Ending, memo *evaluator.Memo, world evaluator.Reader) *View {
 	config := request.Config(world)
 	v := &View{request: request, ending: ending, memo: memo, quarantine: config.Quarantine}
+	v.failures, v.rerun = map[step.ID]*step.Failure{}, map[step.ID]*step.Entry{}
+	for _, failure := range ending.Failures {
+		v.failures[failure.ID] = failure
+	}
 	config.Policy = policy{v}
 	v.graph = graph.New(config, memo.Graphs)
 	v.use(world)
@@ -75,9 +80,11 @@ func (p policy) Accepts(id step.ID, entry *step.Entry) bool {
 	return entry.ID == p.matches.EntryFor(id) && p.wentOn(id, entry)
 }
 
+func (v *View) succeeded() bool { return len(v.failures) == 0 }
+
 // wentOn says whether the build went on from a step with that entry, which may be nil.
 func (v *View) wentOn(id step.ID, entry *step.Entry) bool {
-	return entry != nil && entry.Index <= v.ending.Index && (v.ending.Failure == nil || v.ending.Failure.ID != id)
+	return entry != nil && entry.Index <= v.ending.Index && (v.succeeded() || v.failures[id] == nil)
 }
 
 // catchUp evaluates the build as far as it has come.
@@ -88,7 +95,7 @@ func (v *View) catchUp(ctx context.Context) (err error) {
 		if v.matches, err = finder.LoadMatches(ctx, v.ending.Matches); err != nil {
 			return err
 		}
-	case v.ending == SoFar:
+	case v.ending.Index == SoFar.Index:
 		v.graph.AskAgain()
 		v.graph.Resume()
 	}
@@ -134,7 +141,7 @@ func (v *View) answerAsks(ctx context.Context, finder *reuse.Finder) error {
 		if v.wentOn(ask.ID, ask.Entry) {
 			g.Hit(ask)
 		} else if ask.Entry != nil && ask.Entry.Index <= v.ending.Index {
-			v.failed = ask.Entry
+			v.rerun[ask.ID] = ask.Entry
 		}
 	}
 	g.Asks = nil
@@ -145,7 +152,7 @@ func (v *View) findMatches(ctx context.Context, finder *reuse.Finder, searches [
 	if len(searches) == 0 {
 		return nil
 	}
-	if v.ending.Failure != nil && v.matches == nil {
+	if !v.succeeded() && v.matches == nil {
 		// It may have been cancelled, or had no cache to store its matches in.
 		return finder.Search(ctx, searches, v.ending.Index)
 	}
@@ -170,7 +177,7 @@ func (v *View) fetch(ctx context.Context) error {
 	}
 	pinned := v.loader.Pinned()
 	err := v.loader.Whole(ctx, blobs)
-	if err != nil && (v.ending.Failure == nil || load.IgnoreMissing(err) != nil) {
+	if err != nil && (v.succeeded() || load.IgnoreMissing(err) != nil) {
 		return err
 	}
 	if err == nil || v.loader.Pinned() > pinned {

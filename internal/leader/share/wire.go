@@ -176,7 +176,7 @@ func (s Status) wire() *wire.EvaluationStatus {
 func toStatus(s *wire.EvaluationStatus) Status {
 	progress := s.GetProgress()
 	return Status{
-		Progress: evaluator.Progress{Total: int(progress.GetTotal()), Ran: int(progress.GetRan()), Cached: int(progress.GetCached()), Wanted: int(s.GetWanted())},
+		Progress: evaluator.Progress{Total: int(progress.GetTotal()), Ran: int(progress.GetRan()), Cached: int(progress.GetCached()), Wanted: int(s.GetWanted()), Followed: progress.GetFollowed()},
 		Activity: Activity(s.GetActivity()), Evaluating: time.Duration(s.GetEvaluating()) * time.Microsecond,
 		Rested: s.GetRested(), Stated: s.GetStated(), Stalled: s.GetStalled(),
 	}
