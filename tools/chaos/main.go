@@ -128,5 +128,6 @@ func clusterFlags(builders, slots int) flagGroup {
 func faultFlags(f *pflag.FlagSet, s *settings) {
 	f.StringSliceVar(&s.faults, "faults", nil, fmt.Sprintf("the kinds of fault, of %v (default: all but %s)", faults.Kinds(false), faults.FullDisk))
 	f.BoolVar(&s.loopback, "loopback", false, "run without a private network, and so without root or faults of links")
+	f.IntVar(&s.nonVoters, "non-voters", 0, "how many schedulers without a vote to add")
 	f.DurationVar(&s.shape.Lifetime, "lifetime", 0, "the lifetime of the cluster's credentials")
 }

@@ -32,6 +32,7 @@ type settings struct {
 	clocks   audit.Clocks
 
 	shape                         faults.Shape
+	nonVoters                     int
 	loopback                      bool
 	faults                        []string
 	builderCache, schedulerMemory int64
@@ -120,13 +121,13 @@ func (s settings) run(ctx context.Context) (*audit.Verdict, error) {
 	if s.shape.Schedulers < 3 || s.shape.Caches < 3 || s.shape.Builders < 2 {
 		return nil, errors.New("to survive a fault, a cluster needs 3 schedulers, 3 caches and 2 builders")
 	}
-	if s.loopback && s.shape.Lifetime > 0 {
-		return nil, errors.New("a cluster on loopback takes no --lifetime")
+	if s.loopback && (s.shape.Lifetime > 0 || s.nonVoters > 0) {
+		return nil, errors.New("a cluster on loopback takes neither --lifetime nor --non-voters")
 	}
 	return s.local(ctx, func(cluster *faults.Cluster) proof {
 		return func(ctx context.Context, client record.Client) (*audit.Verdict, error) {
 			schedule := faults.Schedule{Cluster: cluster, Client: client, Seed: s.seed, Kinds: s.faults}
-			if err := schedule.Ready(ctx); err != nil {
+			if err := schedule.Ready(ctx, s.nonVoters); err != nil {
 				return nil, err
 			}
 			group, running := errgroup.WithContext(ctx)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -37,7 +38,7 @@ type bounds struct {
 func newBounds(ctx context.Context, cluster *Cluster, client record.Client) *bounds {
 	return &bounds{
 		ctx: ctx, cluster: cluster, client: client, busy: map[*Node]bool{}, lost: map[*Node]time.Time{},
-		most: map[string]int{scheduler: (len(cluster.withRole(scheduler)) - 1) / 2, cache: 1, builder: len(cluster.Nodes)},
+		most: map[string]int{scheduler: (len(cluster.withRole(scheduler)) - 1) / 2, cache: 1, builder: math.MaxInt, nonVoter: math.MaxInt},
 	}
 }
 

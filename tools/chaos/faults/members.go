@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"cmp"
 	"errors"
 	"os"
 	"time"
@@ -49,19 +50,8 @@ func (s *strike) heir(old *Node) (*Node, error) {
 // succeed adds a member and removes the old one, as the manual says. The new one is lost until it is synced.
 func (s *strike) succeed(old, n *Node) error {
 	c := s.cluster
-	added := make(chan error, 1)
-	go func() { added <- s.insist("add-"+n.Role, "--dir", c.farm(), n.Name, n.address()) }()
-	for waiting := true; waiting; time.Sleep(100 * time.Millisecond) {
-		ended := len(added) > 0
-		_, err := os.Stat(c.issued(n))
-		waiting = err != nil && !ended
-	}
-	installed := c.install(n)
-	if err := <-added; err != nil {
+	if err := s.admit(n); err != nil {
 		return err
-	}
-	if installed != nil {
-		return installed
 	}
 	if err := s.insist(map[string]string{scheduler: "remove-scheduler", cache: "remove"}[old.Role], "--dir", c.farm(), old.Name); err != nil {
 		return err
@@ -74,6 +64,23 @@ func (s *strike) succeed(old, n *Node) error {
 	delete(s.lost, old)
 	s.lost[n] = time.Now()
 	return nil
+}
+
+// admit adds a member, and starts it once the command has written its file.
+func (b *bounds) admit(n *Node) error {
+	c, command := b.cluster, []string{"add-" + n.Role}
+	if n.Role == nonVoter {
+		command = []string{"add-scheduler", "--no-vote"}
+	}
+	added := make(chan error, 1)
+	go func() { added <- b.insist(append(command, "--dir", c.farm(), n.Name, n.address())...) }()
+	for waiting := true; waiting; time.Sleep(100 * time.Millisecond) {
+		ended := len(added) > 0
+		_, err := os.Stat(c.issued(n))
+		waiting = err != nil && !ended
+	}
+	installed := c.install(n)
+	return cmp.Or(<-added, installed)
 }
 
 // insist repeats a cluster command while it is refused or finds no leader.

@@ -18,6 +18,7 @@ const (
 	scheduler = "scheduler"
 	cache     = "cache"
 	builder   = "builder"
+	nonVoter  = "non-voter" // a scheduler that only evaluates
 )
 
 // Node is one entry of nodes.json, and the process that now runs it.

@@ -56,9 +56,20 @@ func (s Schedule) Run(ctx context.Context, length time.Duration) (recovered bool
 	return err == nil, err
 }
 
-// Ready waits until a new cluster is whole.
-func (s Schedule) Ready(ctx context.Context) error {
-	return newBounds(ctx, s.Cluster, s.Client).settle()
+// Ready adds so many schedulers without a vote to a new cluster, and waits until it is whole.
+func (s Schedule) Ready(ctx context.Context, nonVoters int) error {
+	b := newBounds(ctx, s.Cluster, s.Client)
+	for range nonVoters {
+		n, err := s.Cluster.newNode(nonVoter)
+		if err != nil {
+			return err
+		}
+		s.Cluster.Nodes = append(s.Cluster.Nodes, n)
+		if err := b.admit(n); err != nil {
+			return err
+		}
+	}
+	return b.settle()
 }
 
 // Maim kills as many nodes as the promises allow to be lost: a minority of the schedulers, and a cache node.
@@ -155,7 +166,7 @@ func (d *director) storm(rng *rand.Rand, first string) (overlap bool, err error)
 			})
 		}
 	}
-	roles := append(slices.Repeat([]string{scheduler}, d.most[scheduler]), cache, builder)
+	roles := append(slices.Repeat([]string{scheduler}, d.most[scheduler]), cache, builder, nonVoter)
 	for _, role := range roles {
 		if rng := fork(rng); len(ofNodes) > 0 {
 			group.Go(func() error { return d.harmNodes(rng, role, first, ofNodes, end) })
