@@ -6,10 +6,12 @@ import (
 	"os"
 
 	"github.com/quarrylabs/quarry/internal/cli"
+	"github.com/quarrylabs/quarry/internal/ninja/local"
 	"github.com/quarrylabs/quarry/internal/sandbox"
 )
 
 func main() {
 	sandbox.Main()
+	local.Main()
 	os.Exit(cli.Main())
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"runtime"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -46,6 +47,8 @@ manifest, run here. Ctrl-C cancels the build.`,
 	flags.IntVarP(&n.options.Failures, "keep-going", "k", 1, "stop after `N` edges have failed, or never if it is 0")
 	flags.Float64P("load-average", "l", 0, "accepted as ninja's `N`, and without effect")
 	flags.StringVarP(&n.tool, "tool", "t", "", "run a `TOOL` instead of building; the only one is \"commands\"")
+	flags.StringVar(&n.options.Platform, "platform", "", "run steps on the builders of the pool `NAME`")
+	flags.BoolVar(&n.options.Explain, "explain", false, "say why each edge that runs on this machine does")
 	flags.StringVar(&n.recipe, "recipe", "", "write the translation to `FILE` instead of building")
 	flags.BoolVar(&n.local, "local", false, "start a cluster on this machine for this command; its data is kept")
 	flags.BoolVar(&n.timings, "timings", false, "say on standard error where the time went")
@@ -67,7 +70,7 @@ func (n *ninjaCommand) run(command *cobra.Command, targets []string) error {
 	}
 	n.clock, n.options.Targets = startStopwatch(), targets
 	n.options.Stdin, n.options.Stdout, n.options.Stderr = command.InOrStdin(), command.OutOrStdout(), command.ErrOrStderr()
-	if n.json {
+	if n.options.Describe = n.json; n.json {
 		n.options.Stdout = n.options.Stderr
 	}
 	n.attach(n.options.Stdout)
@@ -80,7 +83,7 @@ func (n *ninjaCommand) run(command *cobra.Command, targets []string) error {
 		return err
 	}
 	if n.tool != "" || n.dryRun || n.recipe != "" {
-		return orInterrupted(ctx, n.runOffline(ctx))
+		return orInterrupted(ctx, n.runOffline())
 	}
 	lock, err := awaitLock(ctx, lockFile, func() { n.notef("Waiting for another 'quarry ninja' in %s to finish.", n.options.Dir) })
 	if err != nil {
@@ -107,15 +110,15 @@ func (n *ninjaCommand) run(command *cobra.Command, targets []string) error {
 	})
 }
 
-func (n *ninjaCommand) runOffline(ctx context.Context) error {
+func (n *ninjaCommand) runOffline() error {
 	project, err := ninja.Open(n.options, n)
 	switch {
 	case err != nil:
 		return err
 	case n.recipe != "":
-		return project.WriteRecipe(ctx, n.recipe)
+		return project.WriteRecipe(n.recipe)
 	case n.dryRun:
-		due, err := project.DryRun(ctx)
+		due, err := project.DryRun()
 		if due == 0 && err == nil {
 			n.print("quarry: no work to do.")
 		}
@@ -152,8 +155,9 @@ func (n *ninjaCommand) build(ctx context.Context, project *ninja.Project, farm *
 		return err
 	}
 	if !n.quiet && (!n.json || n.terminal != nil) {
-		n.notef("Build %s succeeded after %.2f s: %s, %d ran, %d cached, %d on this machine.", outcome.ID, time.Since(n.clock.start).Seconds(),
-			count(int64(outcome.Ran+outcome.Cached+outcome.Here), "edge"), outcome.Ran, outcome.Cached, outcome.Here)
+		n.notef("%s succeeded after %.2f s: %s, %d up to date, %d cached, %d ran on the cluster, %d on this machine.",
+			strings.TrimSpace("Build "+outcome.ID), time.Since(n.clock.start).Seconds(),
+			count(int64(outcome.UpToDate+outcome.Ran+outcome.Cached+outcome.Here), "edge"), outcome.UpToDate, outcome.Cached, outcome.Ran, outcome.Here)
 	}
 	return nil
 }

@@ -3,60 +3,70 @@ package ninja
 import (
 	"context"
 	"errors"
-	"fmt"
+	"os"
 	"slices"
+	"sync"
 
 	"github.com/quarrylabs/quarry/internal/client"
-	"github.com/quarrylabs/quarry/internal/content"
-	"github.com/quarrylabs/quarry/internal/ninja/base"
+	"github.com/quarrylabs/quarry/internal/ninja/command"
+	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/ninja/manifest"
-	"github.com/quarrylabs/quarry/internal/ninja/place"
-	"github.com/quarrylabs/quarry/internal/ninja/plan"
+	"github.com/quarrylabs/quarry/internal/ninja/state"
+	"github.com/quarrylabs/quarry/internal/ninja/translate"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
-// MaxRoundsPerEdge stops a build whose edges keep changing what one another read.
-const MaxRoundsPerEdge = 10
+var (
+	// errRegenerate ends a build that has removed what the generator may have to write again.
+	errRegenerate = errors.New("the manifest must be regenerated")
+	// errReload ends a build in which a dyndep file has changed since it was read.
+	errReload = errors.New("a dyndep file keeps changing")
+)
 
-// errRegenerate ends a build that has removed what the generator may have to write again.
-var errRegenerate = errors.New("the manifest must be regenerated")
+// rootPart names the part of every step's tree that holds what is not the project's.
+const rootPart = "root"
 
-// A build is one pass over one manifest.
+// A build brings the targets of one manifest up to date. Its goroutines hold mu except while they wait for something.
 type build struct {
 	*Project
-	farm    *client.Client
-	scanner base.Scanner
+	farm *client.Client
+	mu   sync.Mutex
+	wake *sync.Cond // at the end of anything that was going on
 
-	tasks   *plan.Plan // nil when it must be made anew
-	targets []*manifest.Node
-	edges   map[string]*progress
-	dyndeps dyndeps
+	files        *disk.Table
+	dir          disk.ID
+	mounts       []disk.ID
+	machine      *command.Machine
+	declarations command.Declarations
+	surroundings surroundings
+	translator   *translate.Translator
 
-	tree     *base.Tree
-	products *base.Products
-	treeOld  bool // the disk or the mounts have changed since it was scanned
-	recheck  bool // and so may have what finished steps looked at
-	placed   []place.File
-	altered  map[string]bool // those of placed that edges on this machine have changed
+	byEdge    []*task
+	tasks     []*task // those that are planned
+	commands  int     // how many of them have one
+	targets   []*manifest.Node
+	ancestors map[*task][]bool // by index
+	dyndeps   map[*manifest.Node]disk.Signature
+	spelt     []disk.ID // by index in the state's spellings; 0 until it is wanted
 
-	id                string
-	rounds, reported  int
-	failures          []failure
-	unsaved, unlogged bool // the state and ninja's logs are behind
-	restored          bool
-	noted             map[string]bool
-}
+	makers      map[disk.ID][]*task
+	hasMakers   []bool
+	tracked     map[string]bool
+	aside       map[disk.ID]string
+	temporaries int
 
-// progress is what has become of an edge in this build.
-type progress struct {
-	finished, failed bool        // finished: its outputs are in place
-	out              content.Ref // of its step, when it last finished
-	ran              bool        // on the cluster
-	runsHere         int
-	deps             []string // from its last run here
-	shown            content.Ref
-	counted          bool
-	suspects         []string // see verify.Check.Suspects
+	ready, forCluster, forHere, forConsole []*task
+	going, goingHere, waves                int
+	pools                                  map[string]int
+	passAgain                              bool
+
+	cluster
+	err        error
+	cancel     context.CancelFunc // ends all
+	stopRounds context.CancelFunc
+	failures   []failure
+	reported   int
+	noted      map[string]bool
 }
 
 type failure struct {
@@ -64,109 +74,186 @@ type failure struct {
 	position manifest.Position
 }
 
-func newBuild(p *Project, farm *client.Client) *build {
-	return &build{
-		Project: p, farm: farm, scanner: base.Scanner{Layout: p.planner.Layout},
-		edges: map[string]*progress{}, dyndeps: newDyndeps(true), altered: map[string]bool{}, noted: map[string]bool{},
+func newBuild(p *Project, farm *client.Client) (b *build, err error) {
+	b = &build{
+		Project: p, farm: farm, files: p.state.Files, machine: command.NewMachine(p.runner.Dir, os.Environ()), cluster: newCluster(),
+		ancestors: map[*task][]bool{}, dyndeps: map[*manifest.Node]disk.Signature{}, makers: map[disk.ID][]*task{},
+		aside: map[disk.ID]string{}, pools: map[string]int{}, noted: map[string]bool{},
 	}
-}
-
-func (b *build) of(t *plan.Task) *progress {
-	if b.edges[t.Name] == nil {
-		b.edges[t.Name] = new(progress)
+	if b.declarations, err = command.ReadDeclarations(p.layout.Source); err != nil {
+		return nil, &InputError{err}
 	}
-	return b.edges[t.Name]
+	b.files.Rescan()
+	b.wake, b.dir, b.surroundings = sync.NewCond(&b.mu), b.files.Below(disk.Root, p.runner.Dir), b.readSurroundings()
+	for _, mount := range p.layout.Mounts {
+		b.mounts = append(b.mounts, b.files.Below(disk.Root, mount))
+	}
+	workspace := p.layout.Workspace()
+	workspace.Root = rootPart
+	b.translator = translate.New(workspace, p.options.Platform)
+	if b.targets, err = p.graph.Targets(p.options.Targets); err != nil {
+		return nil, &InputError{err}
+	}
+	b.findMakers()
+	return b, b.plan(b.targets)
 }
 
-func (b *build) ranHere(edge string) bool {
-	p := b.edges[edge]
-	return p != nil && p.finished && p.runsHere > 0
-}
-
-func (b *build) stopped() bool {
-	return b.options.Failures > 0 && len(b.failures) >= b.options.Failures
-}
-
-// run does whatever can be done next, until nothing can.
-func (b *build) run(ctx context.Context) (err error) {
-	for !b.stopped() && err == nil {
-		if b.tasks == nil {
-			if b.tasks, b.targets, err = b.plan(ctx); err != nil && len(b.dyndeps.assumed) > 0 {
-				err = b.dropDyndeps()
-				continue
-			} else if err != nil {
-				return err
+// run goes over all tasks in the order of their needs, and again until a pass finds nothing to do. One
+// more pass costs little, and catches an edge that ran before another wrote a file that it had looked at.
+func (b *build) run(ctx context.Context) error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	work, cancel := context.WithCancel(ctx)
+	defer cancel()
+	rounds, stopRounds := context.WithCancel(work)
+	defer stopRounds()
+	b.cancel, b.stopRounds = cancel, stopRounds
+	for {
+		if b.abort(ctx.Err()); !b.stopped() {
+			for i := 0; i < len(b.ready) && !b.stopped(); i++ {
+				b.abort(b.examine(b.ready[i]))
 			}
-			b.treeOld = true
-			b.report.Lap("plan")
+			b.ready = b.ready[:0]
+			b.startHere(work)
+			b.startWave(rounds)
 		}
-		if loaded, err := b.loadDyndeps(); err != nil {
-			return err
-		} else if loaded {
-			b.tasks = nil
-			continue
-		}
-		steps, here := b.submittable(), b.runnableHere()
 		switch {
-		case len(here) > 0:
-			err = b.runHere(ctx, here)
-		case slices.ContainsFunc(steps, func(t *plan.Task) bool { return t.Remote() && !b.of(t).finished }) || b.id == "" && len(b.failures) == 0:
-			err = b.round(ctx, steps)
-		case b.recheck && b.tree != nil:
-			err = b.recheckSteps(ctx, steps)
+		case len(b.ready) > 0 && !b.stopped():
+		case b.going > 0:
+			b.wake.Wait()
+		case b.stopped():
+			return b.err
+		case b.passAgain:
+			b.beginPass()
+		case len(b.forConsole) > 0: // it may run tests, or ninja, which should find nothing to do
+			b.abort(b.save())
+			b.goHere(work, b.forConsole[0])
+			b.forConsole = b.forConsole[1:]
 		default:
 			return nil
 		}
-		if b.tasks != nil && b.rounds > MaxRoundsPerEdge*(len(b.tasks.Tasks)+1) {
-			return fmt.Errorf("the build has not settled after %d rounds", b.rounds)
+	}
+}
+
+func (b *build) beginPass() {
+	b.passAgain, b.forConsole = false, nil
+	b.files.Rescan()
+	for _, t := range b.tasks {
+		if t.satisfied = 0; t.phase != failed {
+			t.phase = waiting
 		}
 	}
-	return err
+	for _, t := range b.tasks {
+		b.consider(t)
+	}
 }
 
-// unfinished returns, by index, the tasks that have yet to finish or that depend on one that has.
-func (b *build) unfinished() []bool {
-	return b.tasks.Downstream(func(t *plan.Task) bool { return t.Line != nil && !b.of(t).finished || b.awaitsDyndep(t) })
-}
-
-// submittable returns the tasks that wait for nothing but steps.
-func (b *build) submittable() []*plan.Task {
-	return b.without(b.tasks.Downstream(func(t *plan.Task) bool {
-		return t.Local != "" && !b.of(t).finished || b.of(t).failed || b.awaitsDyndep(t)
-	}))
-}
-
-// runnableHere returns the unfinished local tasks that wait for no step. The
-// console comes last, if other work can go first: it may run tests, or ninja.
-func (b *build) runnableHere() []*plan.Task {
-	stepsFirst := slices.ContainsFunc(b.submittable(), func(t *plan.Task) bool { return t.Remote() && !b.of(t).finished })
-	free := b.without(b.tasks.Downstream(func(t *plan.Task) bool {
-		p := b.of(t)
-		return (t.Remote() || t.Console() && t.Line != nil && stepsFirst) && !p.finished || p.failed || b.awaitsDyndep(t)
-	}))
-	if !slices.ContainsFunc(free, b.isDueHere) {
+// examine decides what becomes of a task whose needs are done.
+func (b *build) examine(t *task) error {
+	if b.awaitsDyndep(t) {
+		defer b.release(t)
+		return b.loadDyndep(t.Dyndep)
+	}
+	if slices.ContainsFunc(t.allNeeds(), func(need *task) bool { return need.phase != done }) { // a dyndep file has added one
+		b.release(t)
 		return nil
 	}
-	return free
-}
-
-func (b *build) isDueHere(t *plan.Task) bool { return t.Local != "" && !b.of(t).finished }
-
-func (b *build) without(blocked []bool) []*plan.Task {
-	return slices.DeleteFunc(slices.Clone(b.tasks.Tasks), func(t *plan.Task) bool { return blocked[t.Index] })
-}
-
-func (b *build) fail(t *plan.Task, cause *step.Failure, output string) {
-	b.of(t).failed, b.failures = true, append(b.failures, failure{cause, t.Position})
-	b.show(t, Event{Output: output, Failed: true})
-}
-
-func (b *build) show(t *plan.Task, event Event) {
-	if p := b.of(t); !p.counted {
-		p.counted = true
-		b.reported++
+	if b.runsNothing(t) {
+		t.newest = b.newestInput(t)
+		b.finish(t)
+		return nil
 	}
-	event.Edge, event.Done, event.Total = t.Edge, b.reported, b.tasks.Commands
+	b.unhide(func(id disk.ID) bool { return slices.Contains(b.makersOf(id), t) })
+	switch {
+	case b.awaitMakers(t):
+		b.release(t)
+	case !b.isDue(t):
+		b.finish(t)
+		return b.settle(t, false)
+	case b.rewind(t, true):
+		t.phase, b.passAgain = parked, true
+	case t.Console():
+		b.forConsole = append(b.forConsole, t)
+	case b.jobOf(t) != nil && b.mayLeave(t):
+		b.forCluster = append(b.forCluster, t)
+	default:
+		b.forHere = append(b.forHere, t)
+	}
+	return nil
+}
+
+// spawn runs work, which holds the lock, beside the build's loop.
+func (b *build) spawn(work func() error) {
+	b.going++
+	go func() {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		b.abort(work())
+		b.going--
+		b.wake.Signal()
+	}()
+}
+
+// await calls wait without the lock.
+func (b *build) await(wait func()) {
+	b.wake.Signal()
+	b.mu.Unlock()
+	defer b.mu.Lock()
+	wait()
+}
+
+// commit takes a task's new record, once its outputs are on the disk.
+func (b *build) commit(t *task, record *state.Record) {
+	record.SortWrites()
+	b.setRecord(t, record)
+	b.state.Records[t.name], b.state.Changed = record, true
+	t.runs, t.forced = t.runs+1, false
+	for _, output := range t.AllOutputs() {
+		if loaded, is := b.dyndeps[output]; is && loaded != b.files.Sign(b.locate(output.Path), disk.Bytes) {
+			b.abort(errReload)
+		}
+	}
+	b.buryDead(record.Missed)
+}
+
+// succeed ends a task that has run and been committed.
+func (b *build) succeed(t *task, how how, output string) error {
+	if b.passAgain = b.passAgain || !t.Console() || !t.always; b.rewind(t, false) {
+		t.phase, t.forced = parked, true
+		return nil
+	}
+	b.show(t, how, Event{Output: output})
+	b.finish(t)
+	return b.settle(t, true)
+}
+
+func (b *build) stopped() bool {
+	return b.err != nil || b.options.Failures > 0 && len(b.failures) >= b.options.Failures
+}
+
+// abort ends the build for an error that is no edge's. It does nothing for nil.
+func (b *build) abort(err error) {
+	if err != nil && b.err == nil {
+		b.err = err
+		b.cancel()
+	}
+}
+
+func (b *build) fail(t *task, cause *step.Failure, output string) {
+	t.phase, b.failures = failed, append(b.failures, failure{cause, t.Position})
+	if b.show(t, ranHere, Event{Output: output, Failed: true}); b.stopped() {
+		b.stopRounds()
+	}
+}
+
+func (b *build) show(t *task, how how, event Event) {
+	if t.how == upToDate {
+		b.reported++
+	} else if t.Console() {
+		how = cached // it was shown when it began
+	}
+	t.how = max(t.how, how)
+	event.Edge, event.Ran, event.Done, event.Total = t.Edge, how != cached, b.reported, b.commands
 	b.report.Edge(event)
 }
 
@@ -177,67 +264,16 @@ func (b *build) noteOnce(text string) {
 	}
 }
 
+// save leaves the build directory fit for another command.
 func (b *build) save() error {
-	if err := b.settle(); err != nil || !b.unsaved {
-		return err
-	}
 	defer b.report.Lap("save")
-	for name := range b.state.Results {
-		if b.planner.Graph.Node(name) == nil {
-			delete(b.state.Results, name)
-		}
+	b.unhide(func(disk.ID) bool { return true })
+	var logsErr error
+	var group sync.WaitGroup
+	group.Go(func() { logsErr = b.logs.Save() })
+	err := b.state.Save()
+	if group.Wait(); b.temporaries > 0 {
+		b.temporaries, err = 0, errors.Join(err, os.RemoveAll(b.temporaryDir()))
 	}
-	return b.state.Save(b.runner.Dir)
-}
-
-func (b *build) outcome() *Outcome {
-	outcome := &Outcome{ID: b.id}
-	for _, p := range b.edges {
-		switch {
-		case p.runsHere > 0:
-			outcome.Here++
-		case p.ran:
-			outcome.Ran++
-		case p.finished:
-			outcome.Cached++
-		}
-	}
-	if len(b.failures) > 0 {
-		outcome.Failure, outcome.Position = b.failures[0].Failure, b.failures[0].position
-	} else if b.tree != nil {
-		outcome.Outputs = b.outputs()
-	}
-	return outcome
-}
-
-// targetFiles returns the targets, with the inputs of each phony one in its place.
-func targetFiles(targets []*manifest.Node) (files []string) {
-	seen := map[*manifest.Node]bool{}
-	for pending := slices.Clone(targets); len(pending) > 0; pending = pending[1:] {
-		switch node := pending[0]; {
-		case seen[node]:
-		case node.Producer != nil && node.Producer.Phony:
-			seen[node], pending = true, append(pending, node.Producer.AllInputs()...)
-		default:
-			seen[node], files = true, append(files, node.Path)
-		}
-	}
-	return files
-}
-
-// outputs leaves out a target that is no file or link, or whose bytes never went to the cache.
-func (b *build) outputs() (outputs []content.Entry) {
-	placed := make(map[string]content.Node, len(b.placed))
-	for _, file := range b.placed {
-		placed[file.Location] = file.Node
-	}
-	for _, name := range targetFiles(b.targets) {
-		location, _ := b.planner.Layout.Locate(name)
-		if node, made := placed[location]; made && !b.altered[location] {
-			outputs = append(outputs, content.Entry{Name: name, Node: node})
-		} else if node := b.tree.Find(location); node != nil && node.Kind != content.KindLink {
-			outputs = append(outputs, content.Entry{Name: name, Node: *node})
-		}
-	}
-	return outputs
+	return errors.Join(err, logsErr)
 }

@@ -4,154 +4,345 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"slices"
-	"sync"
+	"strings"
+	"time"
 
-	"golang.org/x/sync/semaphore"
-
-	"github.com/quarrylabs/quarry/internal/ninja/plan"
+	"github.com/quarrylabs/quarry/internal/ninja/disk"
+	"github.com/quarrylabs/quarry/internal/ninja/local"
+	"github.com/quarrylabs/quarry/internal/ninja/manifest"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
+	"github.com/quarrylabs/quarry/internal/step"
 )
 
-// runHere runs those of tasks that are due on this machine, each after those that it needs.
-func (b *build) runHere(ctx context.Context, tasks []*plan.Task) error {
-	due := slices.DeleteFunc(slices.Clone(tasks), func(t *plan.Task) bool { return !b.isDueHere(t) })
-	console := slices.ContainsFunc(due, func(t *plan.Task) bool { return t.Console() })
-	if console { // it may run ninja, which should find nothing to do
-		if err := b.settle(); err != nil {
-			return err
+// startHere starts as many of the tasks that wait for this machine as -j and their pools allow.
+func (b *build) startHere(ctx context.Context) {
+	b.forHere = slices.DeleteFunc(b.forHere, func(t *task) bool {
+		switch depth := b.graph.Pools[t.Pool]; {
+		case t.mayReturn && t.lessons < len(b.learnt):
+			t.here, t.mayReturn = "", false
+			b.releaseFollowers(t)
+			b.release(t)
+		case b.goingHere >= b.options.Jobs || depth > 0 && b.pools[t.Pool] >= depth:
+			return false
+		default:
+			b.goHere(ctx, t)
 		}
-	}
-	b.explain(due)
-	absent, err := b.clear(due)
-	if err != nil {
-		return err
-	}
-	var mu sync.Mutex // for b
-	var group sync.WaitGroup
-	jobs, ended := semaphore.NewWeighted(int64(b.options.Jobs)), map[*plan.Task]chan struct{}{}
-	isDue := map[*plan.Task]bool{}
-	for _, t := range tasks {
-		ended[t], isDue[t] = make(chan struct{}), b.isDueHere(t)
-	}
-	blocked := make([]bool, len(b.tasks.Tasks))
-	for _, t := range tasks {
-		group.Go(func() {
-			defer close(ended[t])
-			for _, needed := range t.Needs {
-				<-ended[needed]
-				blocked[t.Index] = blocked[t.Index] || blocked[needed.Index]
-			}
-			if isDue[t] && !blocked[t.Index] {
-				blocked[t.Index] = !b.runOne(ctx, t, jobs, &mu)
-			}
-		})
-	}
-	group.Wait()
-	b.report.Lap("here")
-	b.treeOld = true
-	if slices.ContainsFunc(due, func(t *plan.Task) bool { return !t.Console() || b.madeFile(t) }) {
-		b.recheck, b.unlogged = true, true
-	}
-	return cmp.Or(b.noteEffects(ctx, due, absent), ctx.Err())
+		return true
+	})
 }
 
-// noteEffects finds which files tasks have created here, and which outputs of steps they have changed.
-func (b *build) noteEffects(ctx context.Context, tasks []*plan.Task, absent map[string]state.Written) error {
-	disk := b.disk()
-	for _, t := range tasks {
-		for _, location := range t.Files {
-			if before, was := absent[location]; was && b.of(t).finished {
-				if err := disk.Adopt(ctx, location, t.Name, before); err != nil {
-					return err
-				}
+func (b *build) goHere(ctx context.Context, t *task) {
+	b.goingHere++
+	b.pools[t.Pool]++
+	b.spawn(func() error {
+		defer func() {
+			b.releaseFollowers(t)
+			b.pools[t.Pool]--
+			if b.goingHere--; b.goingHere == 0 {
+				b.unhide(func(disk.ID) bool { return true })
 			}
-			b.unsaved = b.unsaved || b.state.Written[location] != absent[location]
+		}()
+		if b.stopped() {
+			return nil
+		}
+		return b.runHere(ctx, t)
+	})
+}
+
+func (b *build) releaseFollowers(t *task) {
+	for _, follower := range t.followers {
+		b.release(follower)
+	}
+	t.followers = nil
+}
+
+// A former is a file that a task made in an earlier run.
+type former struct {
+	stat      disk.Stat
+	signature disk.Signature
+}
+
+func (b *build) runHere(ctx context.Context, t *task) error {
+	if b.jobOf(t); b.options.Explain {
+		b.report.Note(fmt.Sprintf("%s runs on this machine, since %s", t.name, t.here))
+	}
+	if t.Console() {
+		b.show(t, ranHere, Event{})
+	}
+	command := local.Command{Text: t.command()}
+	if !t.Console() || !t.always { // such a one may call on sudo, and nothing would come of observing it
+		command.Observation = b.observer(t)
+	}
+	for {
+		if err := b.logs.Forget(t.outputNames()...); err != nil {
+			return err
+		}
+		formers := b.clear(t)
+		var run local.Run
+		b.await(func() { run = b.runner.RunEdge(ctx, t.Edge, command) })
+		o := cmp.Or(command.Observation, &local.Observation{Unsure: "it is not observed"})
+		record, err := b.recordHere(t, o, formers, run)
+		if run.Err != nil || ctx.Err() != nil {
+			record.Command = 0
+		}
+		b.commit(t, record)
+		b.signListings(t, record, o)
+		switch {
+		case err != nil || ctx.Err() != nil:
+			return cmp.Or(err, ctx.Err())
+		case o.Privileged:
+			command.Observation = nil
+		case run.Err != nil:
+			return b.failHere(t, run)
+		default:
+			b.learnFrom(t)
+			return b.succeedHere(t, run)
 		}
 	}
-	if len(b.placed) == 0 {
-		return nil
-	}
-	changed := disk.Changed()
-	for _, file := range b.placed {
-		if changed[file.Location] {
-			b.altered[file.Location] = true
-			delete(b.state.Written, file.Location)
+}
+
+func (b *build) succeedHere(t *task, run local.Run) error {
+	for id, claimed := range b.claims[t] {
+		if b.files.Node(id) != claimed {
+			message := fmt.Sprintf("%s is declared hermetic, but %s differs between the cluster and this machine", t.name, b.files.Path(id))
+			b.fail(t, &step.Failure{Name: step.Nondeterministic, Step: t.name, Message: message}, message)
+			return nil
 		}
 	}
+	return b.succeed(t, ranHere, run.Output)
+}
+
+// observer returns an observation that keeps from a task what it would not find in a clean build.
+func (b *build) observer(t *task) *local.Observation {
+	return &local.Observation{
+		Hide: func(path string) bool {
+			if !b.layout.Holds(path) {
+				return false
+			}
+			b.mu.Lock()
+			defer b.mu.Unlock()
+			return b.hide(t, b.files.Below(disk.Root, path))
+		},
+		Sign: func(path string) disk.Signature {
+			b.mu.Lock()
+			defer b.mu.Unlock()
+			b.files.Rescan()
+			return b.files.Sign(b.files.Below(disk.Root, path), disk.Bytes)
+		},
+	}
+}
+
+// products returns the files that are there only because a task has run, each before its directory.
+func (b *build) products(t *task) []disk.ID {
+	ids := slices.Clone(t.outputs)
+	if t.record != nil {
+		for _, w := range t.record.Wrote {
+			ids = append(ids, w.File)
+		}
+	}
+	slices.Sort(ids)
+	slices.Reverse(ids)
+	return slices.DeleteFunc(slices.Compact(ids), func(id disk.ID) bool { return !b.made(t, id) })
+}
+
+// clear removes what earlier runs of a task made, as a clean build would not have it, and returns what that was.
+// An edge that runs only because it always does keeps its undeclared files: they may be a whole build of its own.
+func (b *build) clear(t *task) map[disk.ID]former {
+	formers, unchanged := map[disk.ID]former{}, !t.forced && b.holds(t)
+	for _, id := range b.products(t) {
+		formers[id] = former{b.files.Stat(id), b.files.Sign(id, disk.Bytes)}
+		if b.files.Stat(id).IsDir() && t.declares(id) && t.record.Write(id) == nil {
+			b.removeYoung(id)
+		}
+		if !unchanged || t.declares(id) {
+			b.remove(id)
+		}
+	}
+	for _, id := range t.outputs {
+		if b.files.Stat(id).IsDir() && b.holdsDead(id) {
+			b.removeDead(id)
+		}
+	}
+	return formers
+}
+
+// removeYoung empties a directory that real ninja has filled.
+func (b *build) removeYoung(dir disk.ID) {
+	names, _ := disk.ReadNames(b.files.Path(dir)) // a file has none
+	for _, name := range names {
+		if id := b.files.Child(dir, name); len(b.makersOf(id)) == 0 && b.isYoung(id) && (b.isScratch(id) || !b.isTracked(id)) {
+			if b.files.Stat(id).IsDir() {
+				b.removeYoung(id)
+			}
+			b.remove(id)
+		}
+	}
+}
+
+func (b *build) holdsDead(dir disk.ID) bool {
+	names, _ := disk.ReadNames(b.files.Path(dir)) // a file has none
+	return slices.ContainsFunc(names, func(name string) bool {
+		id := b.files.Child(dir, name)
+		return b.deadMaker(id) != nil || b.files.Stat(id).IsDir() && b.holdsDead(id)
+	})
+}
+
+// recordHere turns what a task was seen to do into its record.
+func (b *build) recordHere(t *task, o *local.Observation, formers map[disk.ID]former, run local.Run) (*state.Record, error) {
+	b.files.Rescan()
+	r := &state.Record{Command: b.hashCommand(t, false), Volatile: o.Unsure, Deps: b.spellDeps(run.Deps)}
+	if t.lasting {
+		r.Here = t.here
+	}
+	if t.Deps() == "" && t.Depfile() != "" {
+		r.Deps = b.spellDeps(b.readDepfile(t))
+	}
+	before := b.recordLooks(r, o, func(id disk.ID) bool {
+		_, own := formers[id]
+		return own || t.declares(id)
+	})
+	for id := range formers {
+		before[id] = disk.Absent
+	}
+	for _, id := range t.outputs {
+		if _, changed := before[id]; !changed {
+			before[id] = disk.Absent
+			if seen := o.Files[b.files.Path(id)]; seen != nil && seen.First.Exists() || o.Files == nil && !b.isScratch(id) {
+				before[id] = b.files.Sign(id, disk.Bytes)
+			}
+		}
+	}
+	if t.Rspfile() != "" {
+		rspfile := b.locate(t.Rspfile())
+		r.Found = slices.DeleteFunc(r.Found, func(look state.Look) bool { return look.File == rspfile })
+	}
+	if slices.ContainsFunc(t.outputNames(), func(name string) bool { return !b.files.Stat(b.locate(name)).Exists() }) {
+		r.Volatile = "it leaves an output unwritten"
+	}
+	return r, b.recordWrites(t, r, before, formers)
+}
+
+// recordLooks fills in what an observed command found and missed, but for its own files. It returns how those that it changed were before.
+func (b *build) recordLooks(r *state.Record, o *local.Observation, own func(disk.ID) bool) map[disk.ID]disk.Signature {
+	before, ids := map[disk.ID]disk.Signature{}, make(map[disk.ID]*local.Seen, len(o.Files))
+	var read []disk.ID
+	for path, seen := range o.Files {
+		id := b.files.Below(disk.Root, path)
+		if ids[id] = seen; seen.Opened || seen.Changed {
+			read = append(read, id)
+		}
+	}
+	b.files.Hash(read)
+	for id, seen := range ids {
+		first, now := seen.First, b.files.Stat(id)
+		if seen.Linked || first.IsDir() || len(b.makersOf(id)) == 0 && first.Links+now.Links > 2 { // a new name or a new entry changes these
+			first.Links, first.Changed = now.Links, now.Changed
+		}
+		if first.IsDir() {
+			first.Size, first.Modified = now.Size, now.Modified
+		}
+		look := state.Look{File: id, Sight: disk.Examined}
+		switch {
+		case seen.Changed && (first != now || own(id)):
+			before[id] = seen.Before
+			continue
+		case own(id) || seen.Changed && !first.Exists():
+			continue
+		case !first.Exists():
+			if parent := ids[b.files.Parent(id)]; parent == nil || !parent.Changed || parent.First.Exists() {
+				r.Missed = append(r.Missed, id)
+			}
+			continue
+		case len(b.makersOf(id)) > 0:
+			look.Sight = disk.Bytes
+		case seen.Opened || seen.Changed:
+			look.Sight = disk.Opened
+		}
+		if look.Signature = disk.Unknown; first == now {
+			look.Signature = b.files.Sign(id, look.Sight)
+		}
+		r.Found = append(r.Found, look)
+	}
+	return before
+}
+
+// signListings must follow the commit, since a task's own files are no part of a listing.
+func (b *build) signListings(t *task, r *state.Record, o *local.Observation) {
+	for path, seen := range o.Files {
+		if id := b.files.Below(disk.Root, path); seen.Names != nil && r.Write(id) == nil {
+			r.Found = append(r.Found, state.Look{File: id, Sight: disk.Listed, Signature: b.signNames(t, id, seen.Names)})
+		}
+	}
+}
+
+// recordWrites fills in what a task left. A file that came back equal gets its old time, wherever ninja can bear that.
+func (b *build) recordWrites(t *task, r *state.Record, before map[disk.ID]disk.Signature, formers map[disk.ID]former) (err error) {
+	for id, was := range before {
+		w, stat := state.Write{File: id, Before: was, After: b.files.Sign(id, disk.Bytes)}, b.files.Stat(id)
+		if w.Before == disk.Absent && w.After == disk.Absent && !t.declares(id) {
+			continue
+		}
+		r.Wrote = append(r.Wrote, w)
+		old := formers[id]
+		if old.signature == w.After && stat.IsRegular() && stat.Links == 1 && stat.Modified != old.stat.Modified && (t.Restat() || !t.declares(id)) {
+			err = cmp.Or(err, b.setTime(id, time.Unix(0, old.stat.Modified)))
+		}
+	}
+	return err
+}
+
+// failHere fails a task, unless it may have run too early.
+func (b *build) failHere(t *task, run local.Run) error {
+	if t.runs < maxRuns && !t.Console() {
+		planned, err := b.planMakers(t)
+		if err != nil {
+			return err
+		}
+		if waits := b.awaitMakers(t); waits || planned || !b.looksHold(t, t.record, true) || b.awaitSuspects(t, run.Output) {
+			t.forced = true
+			b.release(t)
+			return nil
+		}
+	}
+	b.fail(t, failureHere(t.Edge, run.Output, run.Err), run.Output)
 	return nil
 }
 
-func (b *build) madeFile(t *plan.Task) bool {
-	return slices.ContainsFunc(t.Files, func(location string) bool { return state.StatOf(location).Exists() })
-}
-
-// explain says why tasks run here.
-func (b *build) explain(due []*plan.Task) {
-	reasons := map[string][]*plan.Task{}
-	for _, t := range due {
-		reasons[t.Local] = append(reasons[t.Local], t)
-	}
-	for _, t := range due {
-		switch alike := reasons[t.Local]; {
-		case alike[0] != t || t.Local == plan.InConsole || t.Local == plan.AlwaysRuns:
-		case len(alike) == 1:
-			b.noteOnce(fmt.Sprintf("%s runs on this machine, since %s", t.Name, t.Local))
-		default:
-			b.noteOnce(fmt.Sprintf("%s runs on this machine, since %s; so do %d more", t.Name, t.Local, len(alike)-1))
+// planMakers adds the edges that the targets do not need, but whose files a task has missed.
+func (b *build) planMakers(t *task) (added bool, _ error) {
+	for _, id := range t.record.Missed {
+		for _, m := range b.makersOf(id) {
+			if m.Edge != nil && !m.planned && !m.Console() {
+				if err := b.plan(m.AllOutputs()); err != nil {
+					return false, err
+				}
+				added = added || !b.dependsOn(m, t)
+			}
 		}
 	}
+	return added, nil
 }
 
-// clear removes what earlier builds created for tasks, as a clean build would not have it.
-// It returns their outputs that are now absent, each with what was there.
-func (b *build) clear(tasks []*plan.Task) (absent map[string]state.Written, _ error) {
-	names := map[string]bool{}
-	absent = map[string]state.Written{}
-	for _, t := range tasks {
-		names[t.Name] = true
-		b.forget(t)
-		for _, location := range t.Files {
-			absent[location] = b.state.Written[location]
+// awaitSuspects has a task that complains of an absent file wait, once, for all that might write it without declaring that.
+func (b *build) awaitSuspects(t *task, output string) (waits bool) {
+	complains := slices.ContainsFunc(t.record.Missed, func(id disk.ID) bool { return b.inProject(id) && strings.Contains(output, b.files.Name(id)) })
+	if !complains || t.suspected {
+		return false
+	}
+	t.suspected = true
+	var suspects []*task
+	for _, other := range b.tasks {
+		if other != t && other.phase != done && other.phase != failed && !b.runsNothing(other) && !other.Console() && b.jobOf(other) == nil && !b.dependsOn(other, t) {
+			suspects = append(suspects, other)
 		}
 	}
-	if err := b.disk().RemoveStale(func(_, edge string) bool { return names[edge] }); err != nil {
-		return nil, err
+	for _, suspect := range suspects {
+		b.follow(t, suspect)
 	}
-	maps.DeleteFunc(absent, func(location string, _ state.Written) bool { return state.StatOf(location).Exists() })
-	return absent, b.logs.Save()
+	return len(suspects) > 0
 }
 
-// runOne reports whether the task succeeded. One in the console pool runs alone, so that nothing writes over it.
-func (b *build) runOne(ctx context.Context, t *plan.Task, jobs *semaphore.Weighted, mu *sync.Mutex) bool {
-	weight := int64(1)
-	if t.Console() {
-		weight = int64(b.options.Jobs)
-	}
-	if jobs.Acquire(ctx, weight) != nil {
-		return false
-	}
-	defer jobs.Release(weight)
-	mu.Lock()
-	defer mu.Unlock()
-	if b.stopped() {
-		return false
-	}
-	if t.Console() {
-		b.show(t, Event{Ran: true})
-	}
-	mu.Unlock()
-	run := b.runner.Run(ctx, t.Edge)
-	mu.Lock()
-	p := b.of(t)
-	switch p.runsHere++; {
-	case ctx.Err() != nil:
-	case run.Err != nil:
-		b.fail(t, failureHere(t.Edge, run.Output, run.Err), run.Output)
-	default:
-		p.finished, p.deps = true, run.Deps
-		b.show(t, Event{Output: run.Output, Ran: !t.Console()})
-	}
-	return p.finished
+func failureHere(edge *manifest.Edge, output string, err error) *step.Failure {
+	return &step.Failure{Name: step.StepFailed, Step: edge.Name(), Message: fmt.Sprintf("%v, on this machine\n%s", err, output)}
 }

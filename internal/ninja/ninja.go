@@ -1,9 +1,9 @@
-// Package ninja builds the targets of a ninja manifest on a cluster, and leaves what a clean build by ninja would.
+// Package ninja builds the targets of a ninja manifest with a cluster's help, and leaves what a clean build by ninja would.
 //
-// A build goes in rounds. A round submits every edge that can run on the cluster by
-// then, verifies what each step looked at, and only if all is well writes the outputs.
-// Otherwise it plans again with what it has learnt. Between rounds come the edges that
-// run on this machine. Most builds take one round, and the last covers all steps.
+// The user's disk is the truth. Each edge has a record of all that it looked at, and runs again only if that no longer
+// holds. An edge whose command is wholly understood runs on the cluster, on a copy of the files that it is likely to
+// read, its compiler's too, and its result is used only if all that it looked at is the same here. Any other edge runs
+// here, as under ninja, and is observed.
 package ninja
 
 import (
@@ -15,10 +15,10 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/client"
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/ninja/layout"
 	"github.com/quarrylabs/quarry/internal/ninja/local"
 	"github.com/quarrylabs/quarry/internal/ninja/logs"
 	"github.com/quarrylabs/quarry/internal/ninja/manifest"
-	"github.com/quarrylabs/quarry/internal/ninja/plan"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
 	"github.com/quarrylabs/quarry/internal/step"
 )
@@ -27,10 +27,13 @@ import (
 type Options struct {
 	Dir, File string
 	Targets   []string
-	Jobs      int // how many edges run at once on this machine
-	Failures  int // after how many to stop; 0 is never
+	Jobs      int    // how many edges run at once on this machine
+	Failures  int    // after how many to stop; 0 is never
+	Platform  string // of the steps; "" is the default
+	Explain   bool   // say why each edge that runs on this machine does
+	Describe  bool   // give the Outcome its Outputs, and an ID even if no step was needed
 	Submit    client.Options
-	// Progress, if set, follows each round.
+	// Progress, if set, follows what is on the cluster.
 	Progress func(client.Progress)
 
 	Stdin          io.Reader // these three are for the console pool
@@ -58,12 +61,12 @@ type Event struct {
 // An Outcome is how a build ended.
 type Outcome struct {
 	ID string // of the last round, if there was one
-	// Outputs are the files that the targets stand for, as the manifest names them.
+	// Outputs are the files that the targets stand for and that steps made, as the manifest names them.
 	Outputs []content.Entry
 	Failure *step.Failure // the first
 	// Position is that of the edge that failed.
-	Position          manifest.Position
-	Ran, Cached, Here int
+	Position                    manifest.Position
+	UpToDate, Cached, Ran, Here int
 }
 
 // An InputError is a fault of the manifest or of the request.
@@ -77,9 +80,12 @@ type Project struct {
 	report  Reporter
 	runner  *local.Runner
 
-	planner *plan.Planner
-	state   *state.State
-	logs    *logs.Logs
+	graph *manifest.Graph
+	// generators are the edges that write the manifest. They run before all else, and only if ninja would run them.
+	generators map[*manifest.Edge]bool
+	layout     *layout.Layout
+	state      *state.State
+	logs       *logs.Logs
 }
 
 // LockFile returns the file that a command must hold a lock on while it changes a build directory.
@@ -105,18 +111,36 @@ func Open(options Options, report Reporter) (*Project, error) {
 	return p, p.load()
 }
 
-// Build brings the manifest and then the targets up to date. If it is interrupted, it cancels its round.
+// Build brings the manifest and then the targets up to date. If it is interrupted, it cancels what is on the cluster.
 func (p *Project) Build(ctx context.Context, farm *client.Client) (*Outcome, error) {
-	for force := false; ; force = true {
-		if outcome, err := p.regenerate(ctx, force); outcome != nil || err != nil {
+	var err error
+	for range MaxRegenerations {
+		if outcome, err := p.regenerate(ctx, errors.Is(err, errRegenerate)); outcome != nil || err != nil {
 			return outcome, err
 		}
-		b := newBuild(p, farm)
-		err := b.run(ctx)
-		if saveErr := b.save(); !errors.Is(err, errRegenerate) || saveErr != nil {
-			return b.outcome(), errors.Join(err, saveErr)
+		var b *build
+		if b, err = newBuild(p, farm); err != nil {
+			return nil, err
+		}
+		if err := p.logs.Save(); err != nil { // a new log must be older than all that is built
+			return nil, err
+		}
+		p.report.Lap("plan")
+		err = b.run(ctx)
+		p.report.Lap("check")
+		if saveErr := b.save(); saveErr != nil {
+			return nil, errors.Join(err, saveErr)
+		}
+		if outcome := b.outcome(); err == nil && outcome.Failure == nil && p.options.Describe {
+			return outcome, b.describe(ctx, outcome)
+		} else if !errors.Is(err, errRegenerate) && !errors.Is(err, errReload) {
+			return outcome, err
+		}
+		if err := p.load(); err != nil {
+			return nil, err
 		}
 	}
+	return nil, err
 }
 
 // realDir returns the absolute path of a directory, with no link in it.

@@ -1,29 +1,28 @@
 package ninja
 
 import (
-	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path"
 	"path/filepath"
 	"slices"
+	"strings"
 
-	"github.com/quarrylabs/quarry/internal/ninja/base"
 	"github.com/quarrylabs/quarry/internal/ninja/manifest"
-	"github.com/quarrylabs/quarry/internal/ninja/plan"
 	"github.com/quarrylabs/quarry/internal/ninja/translate"
 )
 
-// sourceEndings are those of files that are compiled on their own, and so never included.
-var sourceEndings = []string{".c", ".cc", ".cpp", ".cxx", ".o"}
+// compiledEndings are those of files that are compiled or linked on their own, and so never included.
+var compiledEndings = []string{".c", ".cc", ".cpp", ".cxx", ".o", ".a", ".so"}
 
 // Commands returns the commands that the targets need, as "ninja -t commands" does.
 func (p *Project) Commands() ([]string, error) {
-	targets, err := p.planner.Graph.Targets(p.options.Targets)
+	targets, err := p.graph.Targets(p.options.Targets)
 	if err != nil {
 		return nil, &InputError{err}
 	}
-	commands, err := p.planner.Graph.Commands(targets)
+	commands, err := p.graph.Commands(targets)
 	if err != nil {
 		return nil, &InputError{err}
 	}
@@ -31,86 +30,125 @@ func (p *Project) Commands() ([]string, error) {
 }
 
 // DryRun reports the edges that are out of date by the times of their files, and returns how many. It changes nothing.
-func (p *Project) DryRun(ctx context.Context) (int, error) {
-	if generator := p.planner.Regenerator; generator != nil && p.runner.Outdated(generator, p.logs) {
-		p.report.Edge(Event{Edge: generator, Done: 1, Total: 1, Ran: true})
-		return 1, nil
-	}
-	tasks, _, err := p.plan(ctx)
+func (p *Project) DryRun() (int, error) {
+	edges, err := p.manifestEdges()
 	if err != nil {
 		return 0, err
 	}
-	outdated := map[*manifest.Edge]bool{}
-	var due []*plan.Task
-	for _, t := range tasks.Tasks {
-		outdated[t.Edge] = t.Line != nil && p.runner.Outdated(t.Edge, p.logs) ||
-			slices.ContainsFunc(slices.Concat(t.Inputs, t.Implicit), func(input *manifest.Node) bool { return outdated[input.Producer] })
-		if outdated[t.Edge] && t.Line != nil {
-			due = append(due, t)
+	due := slices.DeleteFunc(edges, func(edge *manifest.Edge) bool {
+		return !p.generators[edge] || !p.runner.Outdated(edge, p.logs) || edge.Restat() && !edge.Console()
+	})
+	if len(due) == 0 {
+		b, err := newBuild(p, nil)
+		if err != nil {
+			return 0, err
+		}
+		outdated := map[*manifest.Edge]bool{}
+		for _, t := range b.tasks {
+			outdated[t.Edge] = !b.runsNothing(t) && p.runner.Outdated(t.Edge, p.logs) ||
+				slices.ContainsFunc(slices.Concat(t.Inputs, t.Implicit), func(input *manifest.Node) bool { return outdated[input.Producer] })
+			if outdated[t.Edge] && !b.runsNothing(t) {
+				due = append(due, t.Edge)
+			}
 		}
 	}
-	for i, t := range due {
-		p.report.Edge(Event{Edge: t.Edge, Done: i + 1, Total: len(due), Ran: true})
+	for i, edge := range due {
+		p.report.Edge(Event{Edge: edge, Done: i + 1, Total: len(due), Ran: true})
 	}
 	return len(due), nil
 }
 
-// WriteRecipe writes the translation of a freshly configured build directory, for a generator
-// step to leave behind. Nobody will verify its steps, so compiles wait for every generated file
-// that they could include, and an edge that needs the user's machine is an error.
-func (p *Project) WriteRecipe(ctx context.Context, file string) error {
-	tasks, targets, err := p.plan(ctx)
+// WriteRecipe writes the translation of a freshly configured build directory, for a generator step to leave behind.
+// That step's machine is the builders', so every edge is a step, and gets the whole project and the builders' system.
+func (p *Project) WriteRecipe(file string) error {
+	b, err := newBuild(p, nil)
 	if err != nil {
 		return err
 	}
-	for _, t := range tasks.Tasks {
-		includable := func(location string) bool { return !slices.Contains(sourceEndings, path.Ext(location)) }
-		if t.Line != nil && !t.Known && !t.Line.Links() && slices.ContainsFunc(t.Files, includable) {
-			p.state.Lessons.Early, _ = plan.Include(p.state.Lessons.Early, t.Name)
+	b.orderCompiles()
+	var steps []*translate.Step
+	byTask := map[*task]*translate.Step{}
+	var visit func(*task) error
+	visit = func(t *task) error {
+		if byTask[t] != nil {
+			return nil
+		}
+		s, err := b.standaloneStep(t)
+		if byTask[t] = s; err != nil {
+			return &InputError{fmt.Errorf("%s: %s cannot be a step of a recipe, since %w", t.Position, t.name, err)}
+		}
+		for _, need := range t.allNeeds() {
+			if err := visit(need); err != nil {
+				return err
+			}
+			s.Needs = append(s.Needs, byTask[need])
+		}
+		steps = append(steps, s)
+		return nil
+	}
+	for _, t := range b.tasks {
+		if err := visit(t); err != nil {
+			return err
 		}
 	}
-	if tasks, _, err = p.plan(ctx); err != nil {
-		return err
-	}
-	files := targetFiles(targets)
-	for _, t := range tasks.Tasks {
-		switch {
-		case t.Dyndep != nil:
-			return &InputError{fmt.Errorf("%s: %s cannot be a step of a recipe, since it has a dyndep file", t.Position, t.Name)}
-		case t.Local == plan.AlwaysRuns:
-			t.Local, files = "", slices.DeleteFunc(files, func(name string) bool { return name == t.Name })
-		case t.Local != "":
-			return &InputError{fmt.Errorf("%s: %s cannot be a step of a recipe, since %s", t.Position, t.Name, t.Local)}
-		}
-	}
-	survey := base.Survey{Planner: p.planner, Plan: tasks, State: p.state, Logs: p.logs, RanHere: func(string) bool { return false }}
-	products, err := survey.Products()
-	if err != nil {
-		return err
-	}
-	for location, hidden := range products.Hidden {
-		if info, err := os.Lstat(location); hidden && err == nil && !info.IsDir() {
-			return &InputError{fmt.Errorf("%s is left from a build, and steps would take it for a source; configure a fresh directory", location)}
+	var offers []translate.Offer
+	for _, node := range targetFiles(b.targets) {
+		if node.Producer != nil && !b.byEdge[node.Producer.ID].always && !b.generators[node.Producer] {
+			offers = append(offers, translate.Offer{Name: node.Path, Path: b.files.Path(b.locate(node.Path)), Step: byTask[b.byEdge[node.Producer.ID]]})
 		}
 	}
 	dir, err := realDir(filepath.Dir(file))
 	if err != nil {
 		return &InputError{err}
 	}
-	translator := translate.Translator{
-		Layout: p.planner.Layout, Env: p.planner.Machine.Env,
-		Source: func(mount int) string {
-			relative, _ := filepath.Rel(dir, p.planner.Layout.Mounts[mount].Real) // both are absolute
-			return "./" + relative
-		},
-		Absent: func(location string) bool {
-			_, err := os.Stat(location)
-			return err != nil
-		},
+	workspace, base := p.layout.Workspace(), map[string]string{}
+	for _, mount := range workspace.Mounts {
+		relative, _ := filepath.Rel(dir, mount.Path) // both are absolute
+		base[mount.Name] = "./" + strings.ReplaceAll(relative, "^", "^^")
 	}
-	recipe, err := translator.Standalone(tasks.Tasks, files)
+	recipe, err := translate.New(workspace, p.options.Platform).Standalone(steps, base, offers)
 	if err != nil {
 		return err
 	}
 	return os.WriteFile(file, append(recipe, '\n'), 0o666)
+}
+
+// orderCompiles has compiles wait for every generated file that they could include, since nobody will verify their steps.
+func (b *build) orderCompiles() {
+	for _, maker := range b.tasks {
+		includable := func(name string) bool { return !slices.Contains(compiledEndings, path.Ext(name)) }
+		if b.runsNothing(maker) || b.jobOf(maker) != nil && !maker.job.Copies || !slices.ContainsFunc(maker.outputNames(), includable) {
+			continue
+		}
+		for _, t := range slices.DeleteFunc(slices.Clone(b.tasks), func(t *task) bool {
+			return t == maker || b.jobOf(t) == nil || !t.job.Compiles() || b.dependsOn(maker, t)
+		}) {
+			b.follow(t, maker)
+		}
+	}
+}
+
+func (b *build) standaloneStep(t *task) (*translate.Step, error) {
+	s := &translate.Step{Output: t.name}
+	switch {
+	case b.runsNothing(t):
+		return s, nil
+	case t.Dyndep != nil:
+		return nil, errors.New("it has a dyndep file")
+	case t.Console():
+		return nil, errors.New("it is in the console pool")
+	}
+	s.Text, s.Rspfile, s.RspfileContent = t.command(), t.Rspfile(), t.RspfileContent()
+	s.Env = map[string]string{"PYTHONDONTWRITEBYTECODE": "1"} // Python would check its cached modules against times that steps do not keep
+	for _, id := range t.outputs {
+		switch stat, dir := b.files.Stat(id), b.files.Parent(id); {
+		case !b.inProject(id):
+			return nil, fmt.Errorf("it writes %s, outside the project", b.files.Path(id))
+		case b.made(t, id) && !stat.IsDir():
+			return nil, fmt.Errorf("%s is left from a build, and steps would take it for a source; configure a fresh directory", b.files.Path(id))
+		case !b.files.Stat(dir).IsDir():
+			s.Directories = append(s.Directories, b.files.Path(dir))
+		}
+	}
+	return s, nil
 }

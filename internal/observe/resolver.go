@@ -147,7 +147,7 @@ func (r *resolution) see(access tracer.Access) {
 	r.creating = access.Kind == tracer.Create
 	r.lookUp(access.Path, access.Follow, func(s *spot) {
 		switch {
-		case access.Kind == tracer.Execute && s.zone == zoneSystem:
+		case access.Kind == tracer.Execute && (s.zone == zoneSystem || s.zone == zoneRoot && s.node.Kind == content.KindFile):
 			r.programs[s.path] = true
 		case access.Kind == tracer.List:
 			r.list(s)

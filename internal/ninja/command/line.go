@@ -1,88 +1,87 @@
-// Package command reads the shell commands of a manifest, as far as that can be
-// done without running them. What it does not understand, it promises nothing about.
+// Package command reads the shell commands of a manifest, and says which of them may run on the cluster.
+//
+// Every list here is of what is understood. A command with anything else in it runs on the user's machine.
 package command
 
 import (
-	"path"
 	"slices"
 	"strings"
 )
 
-// A Line is a command for /bin/sh -c.
-type Line struct {
-	Text string
-	// Calls holds the words of each simple command. Unless the line is plain, they are only a guess.
-	Calls [][]string
+// A Call is one simple command.
+type Call struct {
+	Words  []string
+	Output string // the file that its standard output replaces, or ""
 
-	redirections []string
-	plain        bool // it is literal words, joined by &&, perhaps with redirections to files
+	Tool     Tool
+	Compiler *Compiler // for the tool Driver
 }
 
-// Parse never fails: what it cannot follow makes the line not plain.
-func Parse(text string) *Line {
-	p := parser{Line: &Line{Text: text, plain: true}}
-	for p.at < len(text) {
+// Parse reads a line of literal words, joined by &&, each call perhaps with a > to a file. It returns nil for any other.
+func Parse(text string) []Call {
+	p := parser{text: text, plain: true}
+	for p.plain && p.at < len(text) {
 		p.next()
 	}
-	p.endCall()
-	return p.Line
+	if p.endCall(); !p.plain {
+		return nil
+	}
+	return p.calls
 }
 
 type parser struct {
-	*Line
+	text               string
 	at                 int
+	plain              bool
 	word               []byte
 	inWord, redirected bool
-	call               []string
+	call               Call
+	calls              []Call
 }
 
 func (p *parser) next() {
-	c := p.Text[p.at]
+	c := p.text[p.at]
 	p.at++
 	switch c {
 	case ' ', '\t':
 		p.endWord()
 	case '\'':
-		quoted, _, closed := strings.Cut(p.Text[p.at:], "'")
-		p.word, p.inWord, p.plain = append(p.word, quoted...), true, p.plain && closed
+		quoted, _, closed := strings.Cut(p.text[p.at:], "'")
+		p.word, p.inWord, p.plain = append(p.word, quoted...), true, closed
 		p.at += len(quoted) + 1
 	case '"':
 		p.doubleQuoted()
 	case '\\':
-		p.plain = p.plain && p.at < len(p.Text) && p.Text[p.at] != '\n'
-		if p.at < len(p.Text) {
-			p.word, p.inWord = append(p.word, p.Text[p.at]), true
+		if p.plain = p.at < len(p.text) && p.text[p.at] != '\n'; p.plain {
+			p.word, p.inWord = append(p.word, p.text[p.at]), true
 			p.at++
 		}
-	case '<', '>':
-		p.endWord()
-		p.redirected = true
-	case '&', '|', ';', '(', ')', '`', '\n':
-		if p.endCall(); c == '&' && strings.HasPrefix(p.Text[p.at:], "&") {
-			p.at++
-		} else {
-			p.plain = false
-		}
-	case '$', '*', '?', '[', '{':
-		p.word, p.inWord, p.plain = append(p.word, c), true, false
+	case '>':
+		p.plain, p.redirected = !p.inWord && !p.redirected && p.call.Output == "", true
+	case '&':
+		p.plain = strings.HasPrefix(p.text[p.at:], "&")
+		p.at++
+		p.endCall()
+	case '<', '|', ';', '(', ')', '`', '\n', '$', '*', '?', '[', '{':
+		p.plain = false
 	default:
-		p.plain = p.plain && (p.inWord || c != '#' && c != '~')
+		p.plain = p.inWord || c != '#' && c != '~'
 		p.word, p.inWord = append(p.word, c), true
 	}
 }
 
 func (p *parser) doubleQuoted() {
-	for p.inWord = true; p.at < len(p.Text); p.at++ {
-		c := p.Text[p.at]
+	for p.inWord = true; p.at < len(p.text); p.at++ {
+		c := p.text[p.at]
 		switch {
 		case c == '"':
 			p.at++
 			return
 		case c == '$' || c == '`' || c == '\n':
 			p.plain = false
-		case c == '\\' && p.at+1 < len(p.Text) && strings.IndexByte("$`\"\\", p.Text[p.at+1]) >= 0:
+		case c == '\\' && p.at+1 < len(p.text) && strings.IndexByte("$`\"\\", p.text[p.at+1]) >= 0:
 			p.at++
-			c = p.Text[p.at]
+			c = p.text[p.at]
 		}
 		p.word = append(p.word, c)
 	}
@@ -94,93 +93,79 @@ func (p *parser) endWord() {
 	case !p.inWord:
 		return
 	case p.redirected:
-		p.redirections = append(p.redirections, string(p.word))
+		p.call.Output, p.plain = string(p.word), p.plain && len(p.word) > 0
 	default:
-		p.call = append(p.call, string(p.word))
+		p.call.Words = append(p.call.Words, string(p.word))
 	}
 	p.word, p.inWord, p.redirected = p.word[:0], false, false
 }
 
 func (p *parser) endCall() {
-	if p.endWord(); len(p.call) > 0 {
-		p.Calls, p.call = append(p.Calls, p.call), nil
-	}
+	p.endWord()
+	p.plain = p.plain && !p.redirected && len(p.call.Words) > 0 && !strings.Contains(p.call.Words[0], "=")
+	p.calls, p.call = append(p.calls, p.call), Call{}
 }
 
 // Join returns a command that gives a program exactly these words.
-func Join(words []string) string {
+func Join(words ...string) string {
 	var text strings.Builder
 	for i, word := range words {
 		if i > 0 {
 			text.WriteByte(' ')
 		}
-		text.WriteString(Quote(word))
+		// Every word is quoted, so that a command has one form whatever the paths in it.
+		text.WriteString("'" + strings.ReplaceAll(word, "'", `'\''`) + "'")
 	}
 	return text.String()
 }
 
-// Quote quotes a word whether it needs that or not, so that a command has one form whatever the paths in it.
-func Quote(word string) string { return "'" + strings.ReplaceAll(word, "'", `'\''`) + "'" }
-
-func joinCalls(calls [][]string) string {
+func joinCalls(calls []Call) string {
 	texts := make([]string, len(calls))
 	for i, call := range calls {
-		texts[i] = Join(call)
+		if texts[i] = Join(call.Words...); call.Output != "" {
+			texts[i] += " >" + Join(call.Output)
+		}
 	}
 	return strings.Join(texts, " && ")
 }
 
-func isWordRune(r rune) bool {
-	return 'a' <= r && r <= 'z' || 'A' <= r && r <= 'Z' || '0' <= r && r <= '9' || r == '_'
-}
-
-// Identifiers returns the words of a text, in the sense of a programming language.
-func Identifiers(text string) func(func(string) bool) {
-	return strings.FieldsFuncSeq(text, func(r rune) bool { return !isWordRune(r) })
-}
-
-// rewrite returns the line with each call replaced, if that can be done safely and changes something.
-func (l *Line) rewrite(replace func([]string) []string) *Line {
-	if !l.plain || len(l.redirections) > 0 {
-		return l
-	}
-	calls, changed := make([][]string, len(l.Calls)), false
-	for i, call := range l.Calls {
-		calls[i] = replace(call)
-		if changed = changed || !slices.Equal(calls[i], call); strings.Contains(call[0], "=") {
-			return l // quoting would turn an assignment into a program
+// splitResponse reads the words of a response file, as far as GCC, Clang and the GNU tools agree on them.
+func splitResponse(text string) (words []string, ok bool) {
+	var word []byte
+	var quote byte
+	inWord := false
+	for i := 0; i < len(text); i++ {
+		switch c := text[i]; {
+		case c == 0 || c == '\\' && i+1 == len(text):
+			return nil, false
+		case c == '\\':
+			i++
+			word, inWord = append(word, text[i]), true
+		case c == quote:
+			quote = 0
+		case quote == 0 && (c == '"' || c == '\''):
+			quote, inWord = c, true
+		case quote != 0 || !strings.ContainsRune(" \t\r\n", rune(c)):
+			word, inWord = append(word, c), true
+		case inWord:
+			words, word, inWord = append(words, string(word)), word[:0], false
 		}
 	}
-	if !changed {
-		return l
+	if inWord {
+		words = append(words, string(word))
 	}
-	return &Line{Text: joinCalls(calls), Calls: calls, plain: true}
+	return words, quote == 0 && !slices.Contains(words, "")
 }
 
-// Programs returns the first word of each call.
-func (l *Line) Programs() []string {
-	var programs []string
-	for _, call := range l.Calls {
-		if i := slices.IndexFunc(call, func(word string) bool { return !strings.Contains(word, "=") }); i >= 0 {
-			programs = append(programs, call[i])
-		}
-	}
-	return programs
+// HasAnyPrefix reports whether word begins with one of prefixes.
+func HasAnyPrefix(word string, prefixes ...string) bool {
+	return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(word, prefix) })
 }
 
-// Paths returns what looks like a path that may lead out of the working directory.
-func (l *Line) Paths() []string {
-	var paths []string
-	moves := slices.Contains(l.Programs(), "cd")
-	for _, word := range slices.Concat(slices.Concat(l.Calls...), l.redirections) {
-		for part := range strings.FieldsFuncSeq(word, func(r rune) bool { return strings.ContainsRune("=,:;", r) }) {
-			if len(part) > 2 && part[0] == '-' {
-				part = part[2:]
-			}
-			if path.IsAbs(part) || strings.HasPrefix(part, "../") && !moves {
-				paths = append(paths, part)
-			}
-		}
+func set(words string) map[string]bool {
+	members := map[string]bool{}
+	for word := range strings.FieldsSeq(words) {
+		members[word] = true
 	}
-	return paths
+	return members
 }

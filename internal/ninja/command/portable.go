@@ -6,136 +6,85 @@ import (
 	"strings"
 )
 
-var (
-	// hidingFlags can put a path in an output in a form that a search of its bytes would not find.
-	hidingFlags = []string{
-		"-B", "-specs", "--specs", "-wrapper", "-Wa,", "-Wp,", "-Xassembler", "-Xpreprocessor", "-gz", "-gsplit-dwarf",
-		"-flto", "-emit-llvm", "-fembed-bitcode", "-fplugin", "-fpass-plugin", "-fmodule", "-fsanitize", "-fcoverage", "--coverage",
-		"-ftest-coverage", "-fprofile", "-fauto-profile", "-frecord", "-fexec-charset", "-funique-internal", "-fopenmp-targets", "-fopenacc",
-	}
-	// locatingFlags only say where a file is, or else copy the path to the output as it is.
-	locatingFlags = slices.Concat(searchFlags, []string{"-include", "-imacros", "-o", "-M", "-T", "-Wl,", "--sysroot"}, prefixMaps, []string{"-fmacro-prefix-map="})
-	prefixMaps    = []string{"-ffile-prefix-map=", "-fdebug-prefix-map="}
-	sourceFiles   = []string{".c", ".cc", ".cpp", ".cxx", ".C", ".c++", ".m", ".mm", ".S", ".s", ".i", ".ii"}
-)
-
-// A Portability says whether a command's result can serve a checkout at another path.
-// If Possible, it can unless an output holds the path, or Preprocess prints it.
+// A Portability says whether a job's result can serve a checkout at another path. If Possible, it
+// can unless an output holds the path, or Preprocess prints the path or one of Telltales.
 type Portability struct {
 	Possible bool
-	// Text is the command with every word quoted, so that it does not show whether a path has spaces.
-	Text string
-	// Preprocess prints what the compiler proper reads, which may use the path and leave no
-	// trace of it, as strlen(__FILE__) does. It is "" if no path can get there.
+	// Preprocess prints all that the compiler proper reads. It is "" if that is told of no path.
 	Preprocess string
-	// Macros are those that the command defines with the path in them.
-	Macros []string
-	// Listed says that the command's depfile names every header that it reads.
-	Listed bool
+	Telltales  []string
 }
 
-// Portability judges the line, with the response file that it is given. holdsPath says whether a word names the checkout.
-func (l *Line) Portability(rspfile, rspContent string, holdsPath func(string) bool) Portability {
-	if !l.Known() {
-		return Portability{}
-	}
-	p := Portability{Possible: true, Text: l.Text}
-	if len(l.redirections) == 0 {
-		p.Text = joinCalls(l.Calls)
-	}
-	for _, call := range l.Calls {
-		if !isCompiler(call) {
+// The preprocessor leaves these to the compiler, which answers with the name of a file. Clang also names a
+// lambda or an unnamed type after its file, so whatever spells out a type or a function may hold a path.
+var (
+	pathBuiltins       = []string{"__builtin_FILE", "__builtin_source_location"}
+	clangTypeNames     = []string{"__PRETTY_FUNCTION__", "__FUNCSIG__", "__builtin_FUNCSIG", "__builtin_dump_struct"}
+	clangFunctionNames = []string{"__func__", "__FUNCTION__", "__builtin_FUNCTION"} // only C++ has types in those
+)
+
+// A Checkout is where a job's files are.
+type Checkout struct {
+	Mounts []string
+	// Holds reports whether a word spells one of the mounts.
+	Holds func(word string) bool
+	// HasToolchain says that a compiler has headers of its own in them.
+	HasToolchain bool
+}
+
+// Portability judges the job.
+func (j *Job) Portability(checkout Checkout) Portability {
+	p := Portability{Possible: !j.Opaque}
+	for _, call := range j.Calls {
+		c := call.Compiler
+		if c == nil || len(c.Sources) == 0 { // the linker and the rest copy a path as it is, or not at all
 			continue
 		}
-		words := call
-		if i := slices.Index(call, "@"+rspfile); i >= 0 {
-			inside := Parse(strings.ReplaceAll(rspContent, "\n", " "))
-			if !inside.plain {
-				return Portability{}
-			}
-			words = slices.Concat(call[:i], slices.Concat(inside.Calls...), call[i+1:])
-		}
-		if !p.admits(words, holdsPath) {
+		relative := slices.DeleteFunc(slices.Clone(c.Canonical), path.IsAbs)
+		switch told := checkout.HasToolchain || len(relative) > 0 || slices.ContainsFunc(c.Words, checkout.Holds); {
+		case !c.mapsWholly(checkout):
 			return Portability{}
-		}
-		if links(words) {
-			if hasSource(words) && holdsPath(Join(words)) {
-				return Portability{}
+		case !told:
+		case c.Links || len(j.Calls) > 1 || len(c.Sources) > 1 || j.Copies || c.IsFortran():
+			return Portability{}
+		default:
+			p.Preprocess, p.Telltales = Join(c.preprocessing()...), slices.Concat(pathBuiltins, relative)
+			if c.Clang {
+				p.Telltales = append(p.Telltales, clangTypeNames...)
 			}
-		} else if slices.ContainsFunc(words, holdsPath) {
-			if len(l.Calls) > 1 || len(l.redirections) > 0 {
-				return Portability{}
+			if c.Clang && (c.Language != "" || path.Ext(c.Sources[0]) != ".c" || strings.Contains(c.Words[0], "++")) {
+				p.Telltales = append(p.Telltales, clangFunctionNames...)
 			}
-			p.Preprocess, p.Listed = Join(preprocessing(words)), slices.Contains(words, "-MD")
 		}
 	}
 	return p
 }
 
-func (p *Portability) admits(words []string, holdsPath func(string) bool) bool {
-	debugs, mapped := false, false
-	for i := 1; i < len(words); i++ {
-		word := words[i]
-		if word == "-D" && i+1 < len(words) {
-			i++
-			word += words[i]
-		}
-		debugs = debugs || strings.HasPrefix(word, "-g") && word != "-g0"
-		mapped = mapped || HasAnyPrefix(word, prefixMaps)
-		switch {
-		case strings.HasPrefix(word, "@") || strings.HasPrefix(word, "-f") && holdsPath(word) && !HasAnyPrefix(word, locatingFlags):
-			return false
-		case mapsParent(word, words, holdsPath):
-			return false
-		case !strings.HasPrefix(word, "-"):
-		case HasAnyPrefix(word, hidingFlags) && word != "-Wa,--noexecstack" && !strings.HasPrefix(word, "-Wp,-D_"):
-			return false
-		case strings.HasPrefix(word, "-Wl,") && strings.Contains(word, "binary"): // it makes symbols of paths
-			return false
-		case word == "-Xlinker" && i+1 < len(words) && strings.HasSuffix(words[i+1], "binary"):
-			return false
-		case !holdsPath(word):
-		case strings.HasPrefix(word, "-D"):
-			for name := range Identifiers(word[len("-D"):]) {
-				p.Macros = append(p.Macros, name)
-				break
-			}
-		case !HasAnyPrefix(word, locatingFlags):
+// mapsWholly reports whether debug information, if there is any, loses each mount's path, and no map leaves a part of one.
+func (c *Compiler) mapsWholly(checkout Checkout) bool {
+	for _, mapping := range c.Mapped {
+		_, old, _ := strings.Cut(mapping, "=")
+		if !checkout.Holds(old) && (old == "" || path.IsAbs(old) || len(checkout.Mounts) > 1) {
 			return false
 		}
 	}
-	if links(words) { // the linker may strip or compress what was compiled for it, before it can be searched
-		return !debugs || !hasSource(words)
-	}
-	return !debugs || mapped
-}
-
-func hasSource(words []string) bool {
-	return slices.ContainsFunc(words, func(word string) bool {
-		return strings.HasPrefix(word, "-x") || slices.Contains(sourceFiles, path.Ext(word))
+	return !c.Debugs || !c.Links && !slices.ContainsFunc(checkout.Mounts, func(mount string) bool {
+		return !slices.ContainsFunc(c.Mapped, func(mapping string) bool { return mapping == "-ffile-prefix-map="+mount })
 	})
 }
 
-// mapsParent reports whether a flag may replace only the start of the checkout's path, and so leave a part of it that no search finds.
-func mapsParent(flag string, words []string, holdsPath func(string) bool) bool {
-	name, mapping, _ := strings.Cut(flag, "=")
-	if !strings.HasSuffix(name, "-prefix-map") {
-		return false
-	}
-	old, _, _ := strings.Cut(mapping, "=")
-	return !holdsPath(old) && (path.IsAbs(old) || strings.HasPrefix(old, ".") && slices.ContainsFunc(words, func(word string) bool {
-		return !strings.Contains(word, "-prefix-map=") && strings.Contains(word, "../") && holdsPath(word)
-	}))
+// IsFortran goes by the first source.
+func (c *Compiler) IsFortran() bool {
+	return HasAnyPrefix(c.Language, "f") || len(c.Sources) > 0 && HasAnyPrefix(path.Ext(c.Sources[0]), ".f", ".F")
 }
 
 // preprocessing turns a compile into the command that prints its source.
-func preprocessing(words []string) []string {
-	var kept []string
-	for i := 0; i < len(words); i++ {
-		switch word := words[i]; {
+func (c *Compiler) preprocessing() (kept []string) {
+	for i := 0; i < len(c.Words); i++ {
+		switch word := c.Words[i]; {
 		case word == "-o" || word == "-MF" || word == "-MT" || word == "-MQ":
 			i++
-		case word != "-c" && word != "-S" && !strings.HasPrefix(word, "-M") && !strings.HasPrefix(word, "-o"):
+		case word != "-c" && word != "-S" && word != "-fpch-preprocess" && !HasAnyPrefix(word, "-M", "-o"):
 			kept = append(kept, word)
 		}
 	}

@@ -7,27 +7,14 @@ import (
 	"strings"
 )
 
-// recordedDirectories returns the source and build directories as the generator
-// of dir spells them in commands, or "" for those that it does not say.
-func recordedDirectories(dir string) (source, build string) {
-	var meson struct {
-		Directories struct{ Source, Build string }
-	}
+// recordedSource returns the source directory that the generator of dir has noted there, or "".
+func recordedSource(dir string) string {
+	var meson struct{ Directories struct{ Source string } }
 	if data, err := os.ReadFile(path.Join(dir, "meson-info/meson-info.json")); err == nil && json.Unmarshal(data, &meson) == nil {
-		return cleanAbsolute(meson.Directories.Source), cleanAbsolute(meson.Directories.Build)
+		return meson.Directories.Source
 	}
 	cache, _ := os.ReadFile(path.Join(dir, "CMakeCache.txt")) // without one, the manifest is another's
-	entry := func(name string) string {
-		_, rest, _ := strings.Cut(string(cache), "\n"+name+":INTERNAL=")
-		value, _, _ := strings.Cut(rest, "\n")
-		return cleanAbsolute(strings.TrimSuffix(value, "\r"))
-	}
-	return entry("CMAKE_HOME_DIRECTORY"), entry("CMAKE_CACHEFILE_DIR")
-}
-
-func cleanAbsolute(dir string) string {
-	if !path.IsAbs(dir) {
-		return ""
-	}
-	return path.Clean(dir)
+	_, rest, _ := strings.Cut(string(cache), "\nCMAKE_HOME_DIRECTORY:INTERNAL=")
+	value, _, _ := strings.Cut(rest, "\n")
+	return strings.TrimSuffix(value, "\r")
 }

@@ -1,4 +1,4 @@
-// Package local runs edges on the user's machine, as ninja does.
+// Package local runs edges on the user's machine, as ninja does, and sees what they look at.
 package local
 
 import (
@@ -16,8 +16,11 @@ import (
 	"github.com/quarrylabs/quarry/internal/ninja/manifest"
 )
 
-// stopPatience is how long an interrupted command has to end, and an ended one's children to close its output.
+// stopPatience is how long an interrupted command has to end.
 const stopPatience = 2 * time.Second
+
+// Shell runs every command.
+const Shell = "/bin/sh"
 
 // A Runner is safe for concurrent use.
 type Runner struct {
@@ -27,6 +30,15 @@ type Runner struct {
 	Stdout, Stderr io.Writer
 }
 
+// A Command is a line for the shell.
+type Command struct {
+	Text    string
+	Env     []string // nil for the user's
+	Console bool
+	// Observation, if set, is filled in with what the command looks at.
+	Observation *Observation
+}
+
 // A Run is how a command ended.
 type Run struct {
 	Output string   // "" in the console pool
@@ -34,26 +46,59 @@ type Run struct {
 	Err    error
 }
 
-// Run runs an edge's command.
-func (r *Runner) Run(ctx context.Context, edge *manifest.Edge) Run {
+// RunEdge runs an edge, with the given command in place of its own.
+func (r *Runner) RunEdge(ctx context.Context, edge *manifest.Edge, command Command) Run {
 	if err := r.prepare(edge); err != nil {
 		return Run{Err: err}
 	}
-	var output bytes.Buffer
-	process := exec.CommandContext(ctx, "/bin/sh", "-c", edge.Command())
-	process.Dir, process.WaitDelay = r.Dir, stopPatience
-	if edge.Console() {
-		process.Stdin, process.Stdout, process.Stderr = r.Stdin, r.Stdout, r.Stderr
-		process.Cancel = func() error { return process.Process.Signal(syscall.SIGTERM) }
-	} else {
-		process.Stdout, process.Stderr, process.SysProcAttr = &output, &output, &syscall.SysProcAttr{Setpgid: true}
-		process.Cancel = func() error { return syscall.Kill(-process.Process.Pid, syscall.SIGTERM) }
-	}
-	run := Run{Err: process.Run()}
-	if run.Output = output.String(); run.Err == nil || errors.Is(run.Err, exec.ErrWaitDelay) {
+	command.Console = edge.Console()
+	run := r.Run(ctx, command)
+	if run.Err == nil {
 		run.Deps, run.Err = r.finish(edge)
 	}
 	return run
+}
+
+// Run returns once a command has ended, and all that it started have closed its output.
+func (r *Runner) Run(ctx context.Context, command Command) Run {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	process := exec.CommandContext(ctx, Shell, "-c", command.Text)
+	// With no Env, package exec would set PWD, which ninja leaves alone.
+	if process.Dir, process.Env, process.WaitDelay = r.Dir, command.Env, stopPatience; command.Env == nil {
+		process.Env = os.Environ()
+	}
+	var output bytes.Buffer
+	started, drain := func() {}, func() {}
+	if command.Console {
+		process.Stdin, process.Stdout, process.Stderr = r.Stdin, r.Stdout, r.Stderr
+		process.Cancel = func() error { return process.Process.Signal(syscall.SIGTERM) }
+	} else {
+		reader, writer, err := os.Pipe()
+		if err != nil {
+			return Run{Err: err}
+		}
+		defer reader.Close()
+		defer context.AfterFunc(ctx, func() { _ = reader.SetReadDeadline(time.Now().Add(stopPatience)) })()
+		process.Stdout, process.Stderr, process.SysProcAttr = writer, writer, &syscall.SysProcAttr{Setpgid: true}
+		process.Cancel = func() error { return syscall.Kill(-process.Process.Pid, syscall.SIGTERM) }
+		started, drain = func() { _ = writer.Close() }, func() { _, _ = output.ReadFrom(reader) }
+	}
+	var err error
+	if command.Observation != nil {
+		command.Observation.abort = cancel
+		err = runObserved(process, command.Observation, started, drain)
+	} else {
+		err = process.Start()
+		if started(); err == nil {
+			drain()
+			err = process.Wait()
+		}
+	}
+	if errors.Is(err, exec.ErrWaitDelay) { // something that it started keeps the console
+		err = nil
+	}
+	return Run{Output: output.String(), Err: err}
 }
 
 // Path returns the file that a path of the manifest names.

@@ -1,6 +1,7 @@
 package logs
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -21,6 +22,7 @@ const (
 type commandLog struct {
 	version int
 	entries map[string]commandEntry
+	first   string // the output of the first line, which stays first
 	changed bool
 }
 
@@ -75,7 +77,7 @@ func (c *commandLog) decode(data []byte) error {
 	c.version = version
 	for line := range strings.Lines(body) {
 		if output, entry, ok := decodeCommandLine(line); ok {
-			c.entries[output] = entry
+			c.entries[output], c.first = entry, cmp.Or(c.first, output)
 		}
 	}
 	return nil
@@ -97,9 +99,18 @@ func decodeCommandLine(line string) (output string, entry commandEntry, ok bool)
 
 func (c *commandLog) encode() []byte {
 	data := fmt.Appendf(nil, commandsHeader, c.version)
+	if c.first != "" {
+		data = c.appendLine(data, c.first)
+	}
 	for _, output := range slices.Sorted(maps.Keys(c.entries)) {
-		e := c.entries[output]
-		data = fmt.Appendf(data, "%d\t%d\t%d\t%s\t%x\n", e.startMillis, e.endMillis, e.mtime, output, e.hash)
+		if output != c.first {
+			data = c.appendLine(data, output)
+		}
 	}
 	return data
+}
+
+func (c *commandLog) appendLine(data []byte, output string) []byte {
+	e := c.entries[output]
+	return fmt.Appendf(data, "%d\t%d\t%d\t%s\t%x\n", e.startMillis, e.endMillis, e.mtime, output, e.hash)
 }

@@ -3,7 +3,7 @@
 //
 // What is missing from the logs only makes ninja build again, so damage and doubt
 // are met by leaving things out. To replace outputs without ever misleading ninja,
-// even through a crash: [Logs.Forget] them, [Logs.Save], write them, [Logs.Settle], and save again.
+// even through a crash: [Logs.Forget] them, write them, [Logs.Record] them, and [Logs.Save].
 package logs
 
 import (
@@ -63,7 +63,7 @@ func Open(dir string, ninjaVersion func() string) (*Logs, error) {
 		return nil, err
 	}
 	if l.commands.version == 0 {
-		l.commands.version = commandsVersionFor(ninjaVersion())
+		l.commands.version, l.commands.changed = commandsVersionFor(ninjaVersion()), true
 	}
 	return l, nil
 }
@@ -100,8 +100,49 @@ func (l *Logs) Started(output string) time.Time {
 // Deps returns what the command that made an output read, if that is logged.
 func (l *Logs) Deps(output string) ([]string, bool) { return l.deps.lookUp(output) }
 
-// Forget makes ninja build the output again.
-func (l *Logs) Forget(output string) { l.commands.set(output, 0, 0) }
+// Ended returns a time by which the command that last made an output had ended. It is zero if that is not logged.
+func (l *Logs) Ended(output string) time.Time {
+	entry := l.commands.entries[output]
+	if entry.mtime == 0 {
+		return time.Time{}
+	}
+	if l.commands.version == commandsOfNinja110 { // it logs the output's own time
+		return time.Unix(0, entry.mtime)
+	}
+	return time.Unix(0, entry.mtime).Add(time.Duration(entry.endMillis-entry.startMillis+1) * time.Millisecond)
+}
+
+// Lead returns how long the first build had been running when ninja created its log.
+func (l *Logs) Lead() time.Duration {
+	return time.Duration(l.commands.entries[l.commands.first].endMillis) * time.Millisecond
+}
+
+// HasDeps reports whether the log of dependencies vouches for an output of that age.
+func (l *Logs) HasDeps(output string, modified time.Time) bool {
+	id, known := l.deps.ids[output]
+	record, ok := l.deps.records[id]
+	return known && ok && record.mtime >= timestamp(modified)
+}
+
+// Forget makes ninja build the outputs again. That is on the disk when it returns.
+func (l *Logs) Forget(outputs ...string) error {
+	var lines []byte
+	for _, output := range outputs {
+		if l.commands.entries[output].hash != 0 {
+			l.commands.set(output, 0, 0)
+			lines = l.commands.appendLine(lines, output)
+		}
+	}
+	if lines == nil {
+		return nil
+	}
+	file, err := os.OpenFile(filepath.Join(l.dir, CommandsFile), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o666)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(lines)
+	return errors.Join(err, file.Close())
+}
 
 // Record logs a run, in place of any earlier one for its outputs.
 func (l *Logs) Record(run Run) {
@@ -109,7 +150,7 @@ func (l *Logs) Record(run Run) {
 	for _, output := range run.Outputs {
 		l.commands.set(output.Path, timestamp(run.Started), hash)
 		if run.HasDeps && !l.deps.set(output.Path, timestamp(output.Modified), run.Deps) {
-			l.Forget(output.Path)
+			l.commands.set(output.Path, 0, 0)
 		}
 	}
 }
@@ -131,20 +172,16 @@ func (l *Logs) Save() error {
 	return l.write(CommandsFile, &l.commands.changed, l.commands.encode)
 }
 
-// write replaces a log whole. Like ninja, it syncs nothing.
+// write replaces a log's bytes. It keeps the file, whose birth tells when building began. Like ninja, it syncs nothing.
 func (l *Logs) write(name string, changed *bool, encode func() []byte) error {
 	if !*changed {
 		return nil
 	}
 	path := filepath.Join(l.dir, name)
-	temporary := path + ".recompact" // ninja's own name for it
 	if err := os.MkdirAll(filepath.Dir(path), 0o777); err != nil {
 		return err
 	}
-	if err := os.WriteFile(temporary, encode(), 0o666); err != nil {
-		return err
-	}
-	err := os.Rename(temporary, path)
+	err := os.WriteFile(path, encode(), 0o666)
 	*changed = err != nil
 	return err
 }

@@ -1,7 +1,6 @@
 // Package state is what "quarry ninja" keeps in a build directory between runs.
 //
-// Without it a build fetches and learns everything again. It also no longer knows
-// which undeclared files it wrote, and sees them as it sees those that ninja wrote.
+// Without it a build runs or fetches every edge again.
 package state
 
 import (
@@ -13,129 +12,131 @@ import (
 	"io/fs"
 	"os"
 	"path"
-	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/quarrylabs/quarry/internal/ninja/layout"
-	"github.com/quarrylabs/quarry/internal/ninja/plan"
-	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/ninja/disk"
 )
 
 // Dir is the directory, in a build directory, that holds all that is Quarry's own.
 const Dir = ".quarry"
 
-// The file is the header, the State as a gob, and an XXH64 of both.
+// The file is the header, a stored as a gob, and an XXH64 of both.
 const (
 	file          = Dir + "/state"
-	magic         = "quarry ninja state "
-	header        = magic + "1\n"
+	header        = "quarry ninja state 2\n"
 	checksumBytes = 8
 )
 
-// A State names files by their locations: see package layout.
+// A State is not safe for concurrent use.
 type State struct {
-	Dir     string // the location of the build directory
-	Context Context
-	Lessons plan.Lessons
-	Results map[string]*Result // by edge: the last that the cluster gave
-	Paths   []string           // by PathID
-	Written map[string]Written
-	Adopted map[string]bool // former outputs that are now sources
+	Files *disk.Table
+	// Changed is set by whoever changes what is in Kept.
+	Changed bool
+	Kept
 
-	ids map[string]PathID
+	spellings map[string]uint32
 }
 
-// A Context is what lessons and results hold for.
-type Context struct {
-	Manifest, Environment uint64 // hashes of the manifest's files, and of the variables' names
-	Mounts                []layout.Mount
+// Kept is what a State holds beside its files.
+type Kept struct {
+	Dir       string             // the build directory
+	Records   map[string]*Record // by edge
+	Tools     map[string]*Tool   // by the command that tried them
+	Spellings []string           // of the paths in depfiles
+	// Compacted is how many files there were when those of no record were last dropped.
+	Compacted int
+}
+
+type stored struct {
+	Kept  Kept
+	Files disk.Saved
 }
 
 // Load reads the state of a build directory. With an error it returns an empty one, which is fit for use.
-func Load(buildDir, location string) (*State, error) {
-	s, err := read(path.Join(buildDir, file))
-	if err != nil {
-		s = new(State)
+func Load(dir string) (*State, error) {
+	s := &State{Files: disk.New(), Kept: Kept{Dir: dir, Records: map[string]*Record{}, Tools: map[string]*Tool{}}}
+	saved := stored{Kept: Kept{Records: map[string]*Record{}, Tools: map[string]*Tool{}}}
+	if err := read(path.Join(dir, file), &saved); errors.Is(err, fs.ErrNotExist) || err == nil && saved.Kept.Dir != dir {
+		return s, nil
+	} else if err != nil {
+		return s, err
 	}
-	if s.Dir != location {
-		s = &State{Dir: location, Written: s.movedTo(location)}
+	if s.Kept = saved.Kept; len(saved.Files.Parents) <= 2*s.Compacted {
+		s.Files, _ = saved.Files.Load(nil)
+		return s, nil
 	}
-	s.Lessons.Prepare()
-	s.Results, s.Written, s.Adopted = orEmpty(s.Results), orEmpty(s.Written), orEmpty(s.Adopted)
-	if errors.Is(err, fs.ErrNotExist) {
-		err = nil
-	}
-	return s, err
+	keep := make([]bool, len(saved.Files.Parents))
+	s.eachFile(func(id *disk.ID) { keep[*id] = true })
+	var renamed []disk.ID // in the same order, so lists stay sorted
+	s.Files, renamed = saved.Files.Load(keep)
+	s.eachFile(func(id *disk.ID) { *id = renamed[*id] })
+	s.Compacted = s.Files.Len()
+	return s, nil
 }
 
-func orEmpty[V any](m map[string]V) map[string]V {
-	if m == nil {
-		return map[string]V{}
+func (s *State) eachFile(visit func(*disk.ID)) {
+	for _, record := range s.Records {
+		record.Files(visit)
 	}
-	return m
+	for _, tool := range s.Tools {
+		tool.Files(visit)
+	}
 }
 
-func read(name string) (*State, error) {
+func read(name string, into *stored) error {
 	data, err := os.ReadFile(name)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	end := len(data) - checksumBytes
-	switch s := new(State); {
+	switch end := len(data) - checksumBytes; {
 	case end < len(header) || binary.LittleEndian.Uint64(data[end:]) != xxhash.Sum64(data[:end]):
-		return nil, fmt.Errorf("%s is damaged", name)
+		return fmt.Errorf("%s is damaged", name)
 	case !bytes.HasPrefix(data, []byte(header)):
-		return nil, fmt.Errorf("%s is of a version that this program does not know", name)
+		return fmt.Errorf("%s is from another version of Quarry", name)
 	default:
-		return s, gob.NewDecoder(bytes.NewReader(data[len(header):end])).Decode(s)
+		return gob.NewDecoder(bytes.NewReader(data[len(header):end])).Decode(into)
 	}
 }
 
-// movedTo returns what was written in a build directory that has since been moved or copied.
-func (s *State) movedTo(location string) map[string]Written {
-	moved := map[string]Written{}
-	for at, written := range s.Written {
-		if step.Within(at, s.Dir) {
-			moved[location+at[len(s.Dir):]] = written
+// Spell returns the indexes of paths in Spellings.
+func (s *State) Spell(paths []string) []uint32 {
+	if s.spellings == nil {
+		s.spellings = make(map[string]uint32, len(s.Spellings))
+		for i, spelling := range s.Spellings {
+			s.spellings[spelling] = uint32(i)
 		}
 	}
-	return moved
-}
-
-// UseManifest forgets the lessons of any other manifest.
-func (s *State) UseManifest(hash uint64) {
-	if s.Context.Manifest != hash {
-		s.Context.Manifest, s.Lessons = hash, plan.Lessons{}
-		s.Lessons.Prepare()
-	}
-}
-
-// UseSurroundings forgets the results that were read for other mounts or variables.
-func (s *State) UseSurroundings(mounts []layout.Mount, environment uint64) {
-	if !slices.Equal(s.Context.Mounts, mounts) {
-		clear(s.Results)
-	}
-	if s.Context.Environment != environment {
-		for _, result := range s.Results {
-			result.Scripts = nil
+	indexes := make([]uint32, len(paths))
+	for i, spelling := range paths {
+		index, known := s.spellings[spelling]
+		if !known {
+			index = uint32(len(s.Spellings))
+			s.Spellings, s.spellings[spelling] = append(s.Spellings, spelling), index
 		}
+		indexes[i] = index
 	}
-	s.Context.Mounts, s.Context.Environment = slices.Clone(mounts), environment
+	return indexes
 }
 
-// Save replaces the state of a build directory.
-func (s *State) Save(buildDir string) error {
-	s.compact()
+// Save replaces the stored state, if that is behind.
+func (s *State) Save() error {
+	if !s.Changed && !s.Files.Changed {
+		return nil
+	}
+	if s.Compacted == 0 {
+		s.Compacted = s.Files.Len()
+	}
 	out := bytes.NewBufferString(header)
-	if err := gob.NewEncoder(out).Encode(s); err != nil {
+	if err := gob.NewEncoder(out).Encode(stored{s.Kept, s.Files.Save()}); err != nil {
 		return err
 	}
 	data := binary.LittleEndian.AppendUint64(out.Bytes(), xxhash.Sum64(out.Bytes()))
 	// With no sync, since the checksum finds what a crash leaves.
-	name := path.Join(buildDir, file)
-	if err := os.WriteFile(name+".new", data, 0o666); err != nil {
+	name := path.Join(s.Dir, file)
+	if err := errors.Join(os.MkdirAll(path.Dir(name), 0o777), os.WriteFile(name+".new", data, 0o666)); err != nil {
 		return err
 	}
+	s.Changed, s.Files.Changed = false, false
 	return os.Rename(name+".new", name)
 }

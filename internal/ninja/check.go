@@ -1,0 +1,229 @@
+package ninja
+
+// An edge is up to date if its record holds: the command is the same, each look would find what it found,
+// and each file that it wrote is as it left it. Files that later edges have changed count as they were before.
+
+import (
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sys/unix"
+
+	"github.com/quarrylabs/quarry/internal/ninja/disk"
+	"github.com/quarrylabs/quarry/internal/ninja/state"
+)
+
+// maxRuns bounds how often one build runs an edge whose inputs other edges keep changing.
+const maxRuns = 3
+
+// shellVariables tell only of the way by which the user's shell came to run this program.
+var shellVariables = []string{"_", "OLDPWD", "PWD", "SHLVL"}
+
+// surroundings are hashes of what a command depends on beside files.
+type surroundings struct {
+	here, remote uint64
+	umask        uint32
+}
+
+func (b *build) readSurroundings() surroundings {
+	umask := unix.Umask(0o022)
+	unix.Umask(umask)
+	env := slices.DeleteFunc(os.Environ(), func(variable string) bool {
+		name, _, _ := strings.Cut(variable, "=")
+		return slices.Contains(shellVariables, name)
+	})
+	slices.Sort(env)
+	var system unix.Utsname
+	_ = unix.Uname(&system) // it fails only for a bad address
+	groups, _ := os.Getgroups()
+	here := fmt.Appendf(nil, "%q %q %d %d %d %v %s", env, b.machine.Env["PWD"], umask, os.Geteuid(), os.Getegid(), groups, system)
+	for _, resource := range []int{unix.RLIMIT_STACK, unix.RLIMIT_AS, unix.RLIMIT_DATA, unix.RLIMIT_FSIZE, unix.RLIMIT_CPU, unix.RLIMIT_CORE, unix.RLIMIT_NOFILE} {
+		var limit unix.Rlimit
+		_ = unix.Getrlimit(resource, &limit) // likewise
+		here = fmt.Append(here, limit)
+	}
+	variables := maps.Clone(b.machine.Env)
+	for _, declaration := range b.declarations {
+		for _, name := range declaration.Env {
+			variables[name] = fmt.Sprint(os.LookupEnv(name))
+		}
+	}
+	remote := fmt.Appendf(nil, "%q %q %d %v %q", variables, os.Getenv("PATH"), umask, b.machine.Objection, b.declarations)
+	return surroundings{xxhash.Sum64(here), xxhash.Sum64(remote), uint32(umask)}
+}
+
+func (b *build) hashCommand(t *task, remote bool) uint64 {
+	around := b.surroundings.here
+	if remote {
+		around = b.surroundings.remote
+	}
+	hash := xxhash.NewWithSeed(around)
+	for _, text := range append(t.outputNames(), t.command(), t.Rspfile(), t.RspfileContent(), t.Deps(), t.Depfile()) {
+		_, _ = hash.WriteString(text + "\x00") // it never fails
+	}
+	return hash.Sum64()
+}
+
+// isDue reports whether a task must run.
+func (b *build) isDue(t *task) bool {
+	switch {
+	case t.runs >= maxRuns || t.runs > 0 && t.Console():
+		return false
+	case t.forced || t.record == nil:
+		return true
+	case t.runs == 0 && (t.always || t.record.Volatile != "" || b.options.Submit.Check && b.jobOf(t) != nil):
+		return true
+	}
+	return !b.holds(t)
+}
+
+// holds reports whether a task's record does. Once it has run in this build, only what other edges did since counts.
+func (b *build) holds(t *task) bool {
+	r := t.record
+	return r != nil && (t.runs > 0 && r.Command != 0 || r.Command == b.hashCommand(t, r.Remote)) && b.looksHold(t, r, t.runs > 0) &&
+		!slices.ContainsFunc(r.Wrote, func(w state.Write) bool { return !b.writeHolds(t, w) })
+}
+
+func (b *build) looksHold(t *task, r *state.Record, onlyMade bool) bool {
+	for _, look := range r.Found {
+		var now disk.Signature
+		switch made := len(b.makersOf(look.File)) > 0; {
+		case onlyMade && !made:
+			continue
+		case look.Sight == disk.Listed:
+			names, _ := disk.ReadNames(b.files.Path(look.File)) // its own look tells if it has gone
+			now = b.signNames(t, look.File, names)
+		case made && b.isHidden(t, look.File) && !b.files.Stat(look.File).IsDir():
+			return false
+		default:
+			now = b.files.Sign(look.File, look.Sight)
+		}
+		if now != look.Signature && b.undo(t, look.File, look.Signature) != look.Signature {
+			return false
+		}
+	}
+	for _, id := range r.Missed {
+		switch {
+		case onlyMade && len(b.makersOf(id)) == 0:
+		case b.files.Stat(id).Exists():
+			if !b.isHidden(t, id) {
+				return false
+			}
+		case b.files.Stat(b.files.Parent(id)).IsLink():
+			return false
+		}
+	}
+	return true
+}
+
+func (b *build) writeHolds(t *task, w state.Write) bool {
+	if b.undo(t, w.File, w.After) == w.After {
+		return true
+	}
+	// Edges may share a file outside the project, such as a cache's, in no order.
+	now := b.files.Sign(w.File, disk.Bytes)
+	return !b.inProject(w.File) && !t.declares(w.File) && (t.runs > 0 || slices.ContainsFunc(b.makersOf(w.File), func(m *task) bool {
+		other := m.record.Write(w.File)
+		return other != nil && other.After == now
+	}))
+}
+
+// undo takes back the changes that tasks after t have made to a file, until that is as wanted or there are no more.
+func (b *build) undo(t *task, id disk.ID, wanted disk.Signature) disk.Signature {
+	if len(b.makersOf(id)) == 0 {
+		return disk.Absent
+	}
+	now := b.files.Sign(id, disk.Bytes)
+	if now == wanted {
+		return now
+	}
+	for later := slices.Clone(b.makersOf(id)); now != wanted; {
+		i := slices.IndexFunc(later, func(m *task) bool {
+			w := m.record.Write(id)
+			return w != nil && w.After == now && b.dependsOn(m, t)
+		})
+		if i < 0 {
+			break
+		}
+		now, later = later[i].record.Write(id).Before, slices.Delete(later, i, i+1)
+	}
+	return now
+}
+
+// signNames returns the signature of a directory's names, without those that t cannot count on finding in a clean build.
+func (b *build) signNames(t *task, dir disk.ID, names []string) disk.Signature {
+	var text []byte
+	for _, name := range names {
+		id := b.files.Child(dir, name)
+		makers := b.makersOf(id)
+		if slices.Contains(bookkeeping, name) || slices.ContainsFunc(makers, func(m *task) bool { return m == t || b.made(m, id) }) &&
+			!slices.ContainsFunc(makers, func(m *task) bool { return b.dependsOn(t, m) }) {
+			continue
+		}
+		if stat := b.files.Stat(id); stat.Exists() {
+			text = binary.AppendUvarint(append(append(text, name...), 0), uint64(stat.Mode&unix.S_IFMT))
+		}
+	}
+	return disk.Signature(xxhash.Sum64(text))
+}
+
+// awaitMakers has a task wait for those that write what its record names, and reports whether any of them is not done.
+func (b *build) awaitMakers(t *task) (waits bool) {
+	if t.record != nil {
+		t.record.Files(func(id *disk.ID) { waits = len(b.makersOf(*id)) > 0 && b.awaitMakersOf(t, *id) || waits })
+	}
+	return waits
+}
+
+// awaitMakersOf adds the dependencies that the manifest lacks for one file.
+func (b *build) awaitMakersOf(t *task, id disk.ID) (waits bool) {
+	for _, m := range b.makersOf(id) {
+		if m == t || !m.planned || m.Console() && m.always || b.dependsOn(t, m) || b.comesLater(m, t) {
+			continue
+		}
+		if own, theirs := t.record.Write(id), m.record.Write(id); own != nil || t.declares(id) {
+			// Of two that write one file, the one that found the other's work comes second.
+			follows := own != nil && theirs != nil && (own.Before == theirs.After && own.Before != own.After || own.Before == theirs.Before && m.index < t.index)
+			if !follows || b.files.Stat(id).IsDir() || !b.inProject(id) {
+				continue
+			}
+		}
+		b.follow(t, m)
+		waits = waits || m.phase != done
+	}
+	return waits
+}
+
+// rewind reports whether a task needs a file as it was before a later task changed it, or before it did so itself.
+// The task that made the file then runs again in the next pass.
+func (b *build) rewind(t *task, itself bool) (must bool) {
+	if t.record == nil {
+		return false
+	}
+	t.record.Files(func(id *disk.ID) {
+		makers := b.makersOf(*id)
+		if len(makers) < 2 || b.files.Stat(*id).IsDir() {
+			return
+		}
+		now := b.files.Sign(*id, disk.Bytes)
+		changed := slices.ContainsFunc(makers, func(m *task) bool {
+			w := m.record.Write(*id)
+			return w != nil && w.After == now && w.Before != disk.Absent && (m == t && itself || b.dependsOn(m, t))
+		})
+		for _, m := range makers {
+			if w := m.record.Write(*id); changed && w != nil && w.After != now && m.runs < maxRuns && b.dependsOn(t, m) && b.isFirstMaker(m, *id) {
+				m.forced, must = true, true
+			}
+		}
+	})
+	return must
+}
+
+func (b *build) isFirstMaker(t *task, id disk.ID) bool {
+	return !slices.ContainsFunc(b.makersOf(id), func(m *task) bool { return b.dependsOn(t, m) })
+}

@@ -1,0 +1,124 @@
+package disk
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"io"
+	"os"
+	"runtime"
+	"sync"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/quarrylabs/quarry/internal/content"
+)
+
+// A Sight is how much of a file counts. Each has the file's kind and mode, and a link's target. The numbers are stored.
+type Sight uint32
+
+// The sights.
+const (
+	Bytes    Sight = iota
+	Opened         // the bytes, and the time of the last change to them
+	Examined       // the size and that time
+	Listed         // a directory's names, of which the caller makes the Signature
+)
+
+// A Signature is a hash of a Sight of a file.
+type Signature uint64
+
+// Absent is the Signature of no file. Unknown is equal to no file's.
+const Absent, Unknown Signature = 0, 1
+
+// Sign returns the Signature of what is at id.
+func (t *Table) Sign(id ID, sight Sight) Signature {
+	f := t.examine(id)
+	if f == nil {
+		return Absent
+	}
+	var scratch [64]byte
+	text := binary.LittleEndian.AppendUint32(scratch[:0], f.stat.Mode)
+	if f.stat.IsLink() || f.stat.IsRegular() && sight != Examined {
+		node := t.Node(id)
+		if text = append(text, node.Digest[:]...); node.Kind == 0 {
+			sight = Examined
+		}
+	}
+	if f.stat.IsRegular() && sight != Bytes {
+		text = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(text, uint64(f.stat.Size)), uint64(f.stat.Modified))
+	}
+	return Signature(xxhash.Sum64(text))
+}
+
+// Node returns what is at id as content. A directory has only its Kind, and what cannot be content has none.
+func (t *Table) Node(id ID) content.Node {
+	f := t.examine(id)
+	if f == nil {
+		return content.Node{}
+	}
+	if !f.hashed {
+		f.node, f.hashed, t.Changed = read(t.Path(id), f.stat), true, t.Changed || !f.stat.IsDir()
+	}
+	return f.node
+}
+
+// Hash reads on all processors those of the files whose Node is not known.
+func (t *Table) Hash(ids []ID) {
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for _, id := range ids {
+		if f := t.examine(id); f != nil && !f.hashed && f.stat.IsRegular() {
+			path := t.Path(id)
+			f.hashed, t.Changed = true, true
+			group.Go(func() error {
+				f.node = read(path, f.stat)
+				return nil
+			})
+		}
+	}
+	_ = group.Wait()
+}
+
+// Wrote takes the caller's word for the content that it has just put at id.
+func (t *Table) Wrote(id ID, node content.Node) {
+	if t.Refresh(id); t.files[id].found != nil && node.Kind == content.KindFile {
+		f := t.files[id].found
+		f.node, f.hashed, f.racy = node, true, false
+	}
+}
+
+var buffers = sync.Pool{New: func() any { return new([128 << 10]byte) }}
+
+func read(path string, stat Stat) content.Node {
+	switch {
+	case stat.IsDir():
+		return content.Node{Kind: content.KindDirectory}
+	case stat.IsLink():
+		if target, err := os.Readlink(path); err == nil {
+			return content.Link(target)
+		}
+	case stat.IsRegular():
+		if ref, err := hashFile(path); err == nil {
+			return content.File(ref, stat.Mode&0o100 != 0)
+		}
+	}
+	return content.Node{}
+}
+
+// Open opens a file for reading, and does not wait if it has become a pipe.
+func Open(path string) (*os.File, error) { return os.OpenFile(path, os.O_RDONLY|unix.O_NONBLOCK, 0) }
+
+func hashFile(path string) (content.Ref, error) {
+	file, err := Open(path)
+	if err != nil {
+		return content.Ref{}, err
+	}
+	defer file.Close()
+	buffer, _ := buffers.Get().(*[128 << 10]byte)
+	defer buffers.Put(buffer)
+	hash := sha256.New()
+	size, err := io.CopyBuffer(hash, struct{ io.Reader }{file}, buffer[:]) // the wrapper hides WriteTo, which has a buffer of its own
+	return content.Ref{Digest: content.Digest(hash.Sum(nil)), Size: size}, err
+}

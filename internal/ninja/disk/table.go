@@ -1,0 +1,227 @@
+// Package disk remembers what is at the paths that a build's edges have looked at.
+//
+// A Table answers from memory until [Table.Rescan], and then asks the disk again, once for each
+// path that is wanted. It hashes a file again only if its inode, size or times have changed, and
+// looks for an absent file again only if its directory has.
+package disk
+
+import (
+	"os"
+	"slices"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/quarrylabs/quarry/internal/content"
+)
+
+// An ID stands for an absolute path whose parents are no links.
+type ID uint32
+
+// Root is the ID of /.
+const Root ID = 0
+
+// MaxLinks is how many links Linux follows in one look-up.
+const MaxLinks = 40
+
+// missesPerListing is how many names are sought in a directory before reading it all is cheaper.
+const missesPerListing = 16
+
+// A Table is not safe for concurrent use.
+type Table struct {
+	// Changed is set once it holds anything worth saving.
+	Changed bool
+
+	files    []file
+	children map[child]ID
+	epoch    uint32 // counts the rescans
+	versions uint32 // counts the states in which directories have been
+}
+
+type child struct {
+	parent ID
+	name   string
+}
+
+type file struct {
+	child
+	epoch    uint32 // in which it was last examined
+	absentIn uint32 // the version of its parent that lacked it
+	*found          // nil if it is absent
+}
+
+type found struct {
+	stat    Stat
+	racy    bool // it may change again and keep its stat
+	hashed  bool
+	node    content.Node // no Kind if it is no content, or cannot be read
+	version uint32
+
+	sought int
+	names  map[string]bool // of a directory, in lower case, since a file system may ignore case
+}
+
+// New returns an empty Table.
+func New() *Table {
+	return &Table{files: make([]file, 1), children: map[child]ID{}, epoch: 1, versions: 1}
+}
+
+// Len returns a number that is above every ID.
+func (t *Table) Len() int { return len(t.files) }
+
+// Rescan has every later answer come from the disk as it is by then.
+func (t *Table) Rescan() { t.epoch++ }
+
+// Child returns the ID of a name in a directory.
+func (t *Table) Child(dir ID, name string) ID {
+	id, known := t.children[child{dir, name}]
+	if !known {
+		c := child{dir, strings.Clone(name)}
+		id = ID(len(t.files))
+		t.files, t.children[c] = append(t.files, file{child: c}), id
+	}
+	return id
+}
+
+// Below returns the ID of a clean path that leads down from dir through no link.
+func (t *Table) Below(dir ID, path string) ID {
+	for name := range strings.SplitSeq(path, "/") {
+		if name != "" {
+			dir = t.Child(dir, name)
+		}
+	}
+	return dir
+}
+
+// Parent returns the directory that holds id. The root is its own.
+func (t *Table) Parent(id ID) ID { return t.files[id].parent }
+
+// Name returns the last part of the path.
+func (t *Table) Name(id ID) string { return t.files[id].name }
+
+// Path returns what id stands for.
+func (t *Table) Path(id ID) string {
+	if id == Root {
+		return "/"
+	}
+	return string(t.appendPath(make([]byte, 0, 256), id))
+}
+
+func (t *Table) appendPath(path []byte, id ID) []byte {
+	if id == Root {
+		return path
+	}
+	return append(append(t.appendPath(path, t.Parent(id)), '/'), t.Name(id)...)
+}
+
+// Within reports whether id is dir or lies below it.
+func (t *Table) Within(id, dir ID) bool {
+	for id > dir { // a parent is always older
+		id = t.Parent(id)
+	}
+	return id == dir
+}
+
+// Stat returns what is at id, without following a link.
+func (t *Table) Stat(id ID) Stat {
+	if f := t.examine(id); f != nil {
+		return f.stat
+	}
+	return Stat{}
+}
+
+// Refresh is Rescan for one file that the caller has just changed.
+func (t *Table) Refresh(id ID) {
+	t.files[id].epoch = t.epoch
+	t.update(id)
+	if parent := t.files[t.Parent(id)].found; parent != nil {
+		parent.names, parent.sought = nil, 0
+	}
+}
+
+func (t *Table) examine(id ID) *found {
+	f := &t.files[id]
+	if f.epoch == t.epoch {
+		return f.found
+	}
+	if f.epoch = t.epoch; id == Root {
+		return t.update(id)
+	}
+	switch parent := t.examine(f.parent); {
+	case parent == nil || !parent.stat.IsDir():
+		f.found, f.absentIn = nil, 0
+	case f.found == nil && f.absentIn == parent.version:
+	case f.found == nil && t.lacks(f.parent, f.name) || t.update(id) == nil:
+		f.absentIn, t.Changed = parent.version, t.Changed || !parent.racy
+	}
+	return f.found
+}
+
+// lacks reports whether the names of a directory show that it has no such entry.
+func (t *Table) lacks(dir ID, name string) bool {
+	f := t.files[dir].found
+	if f.sought++; f.sought == missesPerListing {
+		if names, err := ReadNames(t.Path(dir)); err == nil {
+			f.names = make(map[string]bool, len(names))
+			for _, name := range names {
+				f.names[strings.ToLower(name)] = true
+			}
+		}
+	}
+	return f.names != nil && !f.names[strings.ToLower(name)]
+}
+
+func (t *Table) update(id ID) *found {
+	f, now := &t.files[id], coarseNow()
+	switch stat := StatOf(t.Path(id)); {
+	case !stat.Exists():
+		f.found, f.absentIn = nil, 0
+	case f.found == nil || f.stat != stat || f.racy:
+		t.versions++
+		f.found, t.Changed = &found{stat: stat, racy: stat.isRacy(now), version: t.versions}, t.Changed || !stat.IsDir()
+	}
+	return f.found
+}
+
+// Resolve follows a path from dir as the kernel does, and calls visit, if that is set, with all that
+// it passes. Past an absent directory it goes by the spelling alone.
+func (t *Table) Resolve(dir ID, path string, follow bool, visit func(ID)) ID {
+	if strings.HasPrefix(path, "/") {
+		dir = Root
+	}
+	for links := 0; path != ""; {
+		var name string
+		switch name, path, _ = strings.Cut(path, "/"); name {
+		case "", ".":
+			continue
+		case "..":
+			dir = t.Parent(dir)
+			continue
+		}
+		next := t.Child(dir, name)
+		if visit != nil {
+			visit(next)
+		}
+		if path == "" && !follow || !t.Stat(next).IsLink() || links == MaxLinks {
+			dir = next
+			continue
+		}
+		target := t.Node(next).Target
+		if links, path = links+1, target+"/"+path; strings.HasPrefix(target, "/") {
+			dir = Root
+		}
+	}
+	return dir
+}
+
+// ReadNames returns the sorted names in a directory.
+func ReadNames(dir string) ([]string, error) {
+	file, err := os.OpenFile(dir, os.O_RDONLY|unix.O_DIRECTORY, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	names, err := file.Readdirnames(0)
+	slices.Sort(names)
+	return names, err
+}

@@ -1,0 +1,177 @@
+package local
+
+import (
+	"cmp"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/quarrylabs/quarry/internal/ninja/disk"
+	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// An Observation is what one command looked at. Each call that takes a path waits until that has been noted.
+type Observation struct {
+	// Hide, if set, is called before the command first meets a file. It reports whether it has taken that away.
+	Hide func(path string) bool
+	// Sign, if set, is called before the command first changes a file that exists.
+	Sign func(path string) disk.Signature
+
+	// Files go by absolute paths whose parents are no links.
+	Files    map[string]*Seen
+	Programs []string
+	// Unsure says what else the command may depend on, or is "".
+	Unsure string
+	// Privileged is set if the command was stopped, as it would have run a program that gains rights only when it is not observed.
+	Privileged bool
+
+	abort func()
+}
+
+// Seen is what became of one path.
+type Seen struct {
+	First   disk.Stat
+	Opened  bool
+	Names   []string // not nil if it was listed
+	Changed bool     // perhaps
+	Linked  bool     // it got another name
+	Before  disk.Signature
+
+	target string
+}
+
+func (o *Observation) doubt(reason string) { o.Unsure = cmp.Or(o.Unsure, reason) }
+
+func (o *Observation) see(access tracer.Access, use tracer.Use) {
+	at, seen := o.walk(access.Path, access.Follow)
+	if seen == nil {
+		return
+	}
+	switch access.Kind {
+	case tracer.Look:
+		if seen.Opened = seen.Opened || use == tracer.Read; use == tracer.Write {
+			o.change(at, seen)
+		} else if use == tracer.Connect && seen.First.Exists() && !seen.Changed {
+			o.doubt("it talks to " + at)
+		}
+	case tracer.Execute:
+		const raising = unix.S_ISUID | unix.S_ISGID
+		if seen.Opened = true; seen.First.Exists() {
+			o.Programs = append(o.Programs, at)
+		}
+		if seen.First.IsRegular() && os.Geteuid() != 0 && (seen.First.Mode&raising != 0 || hasCapabilities(at)) {
+			o.Privileged = true
+			o.abort()
+		}
+	case tracer.List:
+		o.list(at, seen)
+	case tracer.Create, tracer.Symlink:
+		if !disk.StatOf(at).Exists() {
+			o.change(at, seen)
+		}
+	case tracer.Remove:
+		o.change(at, seen)
+	case tracer.HardLink:
+		seen.Opened, seen.Linked = true, true
+	case tracer.Rename:
+		if to, other := o.walk(access.Other, false); other != nil {
+			o.move(at, to)
+		}
+	}
+}
+
+func hasCapabilities(program string) bool {
+	_, err := unix.Getxattr(program, "security.capability", nil)
+	return err == nil
+}
+
+// walk notes each part of an absolute path, and returns where it ends. That is nil if it leads nowhere, or to what is no file.
+func (o *Observation) walk(rest string, follow bool) (string, *Seen) {
+	at, settled := "/", true // none of the parents has been changed, so what was found there still holds
+	for links := 0; links <= disk.MaxLinks; {
+		var name string
+		if name, rest, _ = strings.Cut(strings.TrimLeft(rest, "/"), "/"); name == "" {
+			return at, o.meet(at)
+		}
+		next := path.Join(at, name)
+		if step.Within(next, "/proc") || step.Within(next, "/sys") || path.Dir(next) == "/dev" && name != "shm" {
+			return "", nil
+		}
+		seen, last := o.meet(next), strings.Trim(rest, "/") == ""
+		stat, target := seen.First, seen.target
+		if settled = settled && !seen.Changed; !settled {
+			stat, target = inspect(next)
+		}
+		switch {
+		case stat.IsLink() && (follow || !last):
+			if links, rest = links+1, target+"/"+rest; path.IsAbs(target) {
+				at = "/"
+			}
+		case last:
+			return next, seen
+		case stat.IsDir():
+			at = next
+		default:
+			return "", nil
+		}
+	}
+	return "", nil
+}
+
+func inspect(at string) (stat disk.Stat, target string) {
+	if stat = disk.StatOf(at); stat.IsLink() {
+		target, _ = os.Readlink(at) // if it has gone, its stat will differ at the end
+	}
+	return stat, target
+}
+
+func (o *Observation) meet(at string) *Seen {
+	seen := o.Files[at]
+	if seen == nil {
+		seen = new(Seen)
+		if seen.First, seen.target = inspect(at); seen.First.Exists() && o.Hide != nil && o.Hide(at) {
+			*seen = Seen{}
+		}
+		if o.Files == nil {
+			o.Files = map[string]*Seen{}
+		}
+		o.Files[at] = seen
+	}
+	return seen
+}
+
+func (o *Observation) change(at string, seen *Seen) {
+	if seen.Changed {
+		return
+	}
+	if seen.Changed = true; seen.First.Exists() && o.Sign != nil {
+		seen.Before = o.Sign(at)
+	}
+}
+
+func (o *Observation) list(dir string, seen *Seen) {
+	if seen.Names != nil || !seen.First.IsDir() {
+		return
+	}
+	names, _ := disk.ReadNames(dir) // the command will fail likewise
+	seen.Names = []string{}
+	for _, name := range names {
+		if entry := path.Join(dir, name); o.Files[entry] != nil || o.Hide == nil || !o.Hide(entry) {
+			seen.Names = append(seen.Names, name)
+		}
+	}
+}
+
+func (o *Observation) move(from, to string) {
+	_ = filepath.WalkDir(from, func(below string, _ fs.DirEntry, _ error) error { // what cannot be read moves unseen
+		for _, at := range []string{below, to + below[len(from):]} {
+			o.change(at, o.meet(at))
+		}
+		return nil
+	})
+}

@@ -1,0 +1,70 @@
+package ninja
+
+import (
+	"context"
+	"slices"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/ninja/disk"
+	"github.com/quarrylabs/quarry/internal/ninja/manifest"
+	"github.com/quarrylabs/quarry/internal/ninja/snapshot"
+)
+
+func (b *build) outcome() *Outcome {
+	outcome := &Outcome{ID: b.id}
+	counts := map[how]*int{upToDate: &outcome.UpToDate, cached: &outcome.Cached, ranOnCluster: &outcome.Ran, ranHere: &outcome.Here}
+	for _, t := range b.tasks {
+		if !b.runsNothing(t) && (t.phase == done || t.how != upToDate) {
+			*counts[t.how]++
+		}
+	}
+	if len(b.failures) > 0 {
+		outcome.Failure, outcome.Position = b.failures[0].Failure, b.failures[0].position
+	}
+	return outcome
+}
+
+// targetFiles returns the targets, with the inputs of each phony one in its place.
+func targetFiles(targets []*manifest.Node) (files []*manifest.Node) {
+	seen := map[*manifest.Node]bool{}
+	for pending := slices.Clone(targets); len(pending) > 0; pending = pending[1:] {
+		switch node := pending[0]; {
+		case seen[node]:
+		case node.Producer != nil && node.Producer.Phony:
+			seen[node], pending = true, append(pending, node.Producer.AllInputs()...)
+		default:
+			seen[node], files = true, append(files, node)
+		}
+	}
+	return files
+}
+
+// describe gives a successful outcome an id, and as outputs the targets that steps made. Those of
+// edges on this machine stay here. It sees to it that each digest can be fetched.
+func (b *build) describe(ctx context.Context, outcome *Outcome) (err error) {
+	earlier, none := snapshot.New(b.files, func(disk.ID) bool { return true }), true
+	for _, node := range targetFiles(b.targets) {
+		if node.Producer == nil {
+			continue
+		}
+		t, id := b.byEdge[node.Producer.ID], b.locate(node.Path)
+		if w := t.record.Write(id); w == nil || !t.record.Remote || w.After != b.files.Sign(id, disk.Bytes) || b.files.Stat(id).IsDir() {
+			continue
+		}
+		if outcome.Outputs = append(outcome.Outputs, content.Entry{Name: node.Path, Node: b.files.Node(id)}); t.how == upToDate {
+			earlier.Add(id)
+			none = false
+		}
+	}
+	if earlier.Finish(b.parts()); !none {
+		if err := earlier.Upload(ctx, b.farm.Store()); err != nil {
+			return err
+		}
+	}
+	if outcome.ID == "" {
+		r := &round{base: earlier}
+		err = b.submit(ctx, r, b.options.Submit)
+		outcome.ID, outcome.Failure = r.id, r.failure
+	}
+	return err
+}

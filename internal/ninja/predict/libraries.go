@@ -1,0 +1,118 @@
+package predict
+
+import (
+	"bytes"
+	"debug/elf"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/quarrylabs/quarry/internal/ninja/command"
+)
+
+// maxScriptBytes is how much of a linker script, or of a thin archive, is searched for names.
+const maxScriptBytes = 4 << 20
+
+// Link adds the libraries of a link, whose linker also searches the directories of system.
+func (s *Scanner) Link(c *command.Compiler, system []string) {
+	static := slices.ContainsFunc(c.Words, func(word string) bool {
+		return word == "-static" || word == "-static-pie" || strings.Contains(word, "-Bstatic")
+	})
+	search := s.search(purpose{linking: true, static: static}, slices.Concat(c.LibraryDirs, system))
+	for _, input := range c.Inputs {
+		s.follow(search, s.find(s.dir, input))
+	}
+	for _, library := range c.Libraries {
+		s.library(search, library)
+	}
+}
+
+// Archive adds the members of a file, if that is a thin archive.
+func (s *Scanner) Archive(name string) {
+	s.follow(s.search(purpose{linking: true}, nil), s.find(s.dir, name))
+}
+
+// Program adds a program, and what the loader needs for it from the directories of system.
+func (s *Scanner) Program(name string, system []string) {
+	s.follow(s.search(purpose{linking: true}, system), s.find(s.dir, name))
+}
+
+func (s *Scanner) library(search *search, name string) {
+	if file, exact := strings.CutPrefix(name, ":"); exact {
+		s.seek(search, file)
+		return
+	}
+	for _, dir := range search.dirs {
+		shared := s.find(dir, "lib"+name+".so")
+		if s.follow(search, shared); shared == nil || search.static {
+			s.follow(search, s.find(dir, "lib"+name+".a"))
+		}
+	}
+}
+
+func (s *Scanner) seek(search *search, name string) {
+	for _, dir := range search.dirs {
+		s.follow(search, s.find(dir, name))
+	}
+}
+
+// follow adds the files that one of the linker's inputs names.
+func (s *Scanner) follow(search *search, file *entry) {
+	if file == nil || file.isDir || path.Ext(file.path) == ".o" || !first(search, search.visited, file) {
+		return
+	}
+	file.parsing.Do(func() { file.includes = parseLibrary(file.path) })
+	for _, named := range file.includes {
+		if library, isFlag := strings.CutPrefix(named.name, "-l"); isFlag {
+			s.library(search, library)
+			continue
+		}
+		if s.follow(search, s.find(file.parent, named.name)); !named.beside {
+			s.seek(search, named.name)
+		}
+	}
+}
+
+func parseLibrary(name string) (named []include) {
+	switch magic := string(head(name, 8)); {
+	case strings.HasPrefix(magic, elf.ELFMAG):
+		return parseShared(name)
+	case magic == "!<arch>\n":
+	case magic == "!<thin>\n":
+		// The table of names is the member called "//", and its header takes one line.
+		_, table, _ := bytes.Cut(head(name, maxScriptBytes), []byte("//              "))
+		for line := range bytes.Lines(table) {
+			if member, found := bytes.CutSuffix(line, []byte("/\n")); found {
+				named = append(named, include{string(member), true})
+			}
+		}
+	default:
+		for word := range command.Words(string(head(name, maxScriptBytes))) {
+			if word = strings.TrimPrefix(word, "#!"); command.HasAnyPrefix(word, "-l", "/usr/", "/lib", "/bin/") || strings.Contains(word, ".so") || path.Ext(word) == ".a" {
+				named = append(named, include{name: word})
+			}
+		}
+	}
+	return named
+}
+
+func parseShared(name string) (named []include) {
+	file, err := elf.Open(name)
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	list := func(tag elf.DynTag) []string {
+		values, _ := file.DynString(tag) // the linker will say what is wrong
+		return values
+	}
+	for _, needed := range slices.Concat(list(elf.DT_SONAME), list(elf.DT_NEEDED)) {
+		named = append(named, include{name: needed})
+		for dir := range strings.SplitSeq(strings.Join(slices.Concat(list(elf.DT_RUNPATH), list(elf.DT_RPATH)), ":"), ":") {
+			if dir != "" {
+				named = append(named, include{strings.NewReplacer("$ORIGIN", ".", "${ORIGIN}", ".").Replace(dir) + "/" + needed, true})
+			}
+		}
+	}
+	return named
+}

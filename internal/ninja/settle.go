@@ -1,0 +1,98 @@
+package ninja
+
+// Real ninja goes by files' times and its two logs. This file keeps those such that it does, after a
+// build of ours, just the work that it would have had after one of its own.
+
+import (
+	"os"
+	"slices"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/ninja/disk"
+	"github.com/quarrylabs/quarry/internal/ninja/logs"
+	"github.com/quarrylabs/quarry/internal/ninja/manifest"
+	"github.com/quarrylabs/quarry/internal/ninja/state"
+)
+
+// newestInput leaves out order-only inputs, whose age means nothing to ninja.
+func (b *build) newestInput(t *task) (newest int64) {
+	for _, inputs := range [][]*manifest.Node{t.Inputs, t.Implicit} {
+		for _, input := range inputs {
+			stat := b.statOf(input.Path)
+			if newest = max(newest, stat.Modified); !stat.Exists() && input.Producer != nil {
+				newest = max(newest, b.byEdge[input.Producer.ID].newest)
+			}
+		}
+	}
+	return newest
+}
+
+func (b *build) newestDep(t *task) (newest int64) {
+	b.spelt = append(b.spelt, make([]disk.ID, len(b.state.Spellings)-len(b.spelt))...)
+	for _, dep := range t.record.Deps {
+		if b.spelt[dep] == disk.Root {
+			b.spelt[dep] = b.files.Resolve(b.dir, b.state.Spellings[dep], true, nil)
+		}
+		newest = max(newest, b.files.Stat(b.spelt[dep]).Modified)
+	}
+	return newest
+}
+
+// spellDeps returns the paths of a depfile as a record has them.
+func (b *build) spellDeps(paths []string) []uint32 {
+	for i := range paths {
+		paths[i] = manifest.Canonical(paths[i])
+	}
+	return b.state.Spell(paths)
+}
+
+// settle logs a task whose outputs are right, unless it has not run and ninja knows that already.
+func (b *build) settle(t *task, ran bool) error {
+	if t.record == nil || !ran && t.runs > 0 && t.record.Command == 0 {
+		return nil
+	}
+	if slices.ContainsFunc(t.record.Found, func(look state.Look) bool { return look.Signature == disk.Unknown }) {
+		return nil // an input changed while it ran, so it stays forgotten
+	}
+	newest, restat := time.Unix(0, max(b.newestInput(t), b.newestDep(t))), t.Restat()
+	run := logs.Run{Command: t.command(), RspfileContent: t.RspfileContent(), Started: newest, HasDeps: t.Deps() != ""}
+	known := !ran
+	for _, output := range t.AllOutputs() {
+		if !restat {
+			if err := b.freshen(b.locate(output.Path), newest); err != nil {
+				return err
+			}
+		}
+		var modified time.Time
+		if stat := b.statOf(output.Path); stat.Exists() {
+			modified = time.Unix(0, stat.Modified)
+		}
+		if run.Outputs = append(run.Outputs, logs.Output{Path: output.Path, Modified: modified}); modified.After(run.Started) {
+			run.Started = modified
+		}
+		known = known && b.logs.Current(output.Path, run.Command, run.RspfileContent) && !b.logs.Started(output.Path).Before(newest) &&
+			(!run.HasDeps || b.logs.HasDeps(output.Path, modified))
+	}
+	if known {
+		return nil
+	}
+	for _, dep := range t.record.Deps {
+		run.Deps = append(run.Deps, b.state.Spellings[dep])
+	}
+	b.logs.Record(run)
+	return nil
+}
+
+// freshen makes an output no older than its inputs. It spares links, which may lead to somebody else's file.
+func (b *build) freshen(id disk.ID, inputs time.Time) error {
+	if stat := b.files.Stat(id); stat.Modified >= inputs.UnixNano() || !stat.IsDir() && (!stat.IsRegular() || stat.Links > 1) {
+		return nil
+	}
+	return b.setTime(id, inputs)
+}
+
+func (b *build) setTime(id disk.ID, modified time.Time) error {
+	node := b.files.Node(id)
+	defer b.files.Wrote(id, node)
+	return os.Chtimes(b.files.Path(id), time.Time{}, modified)
+}

@@ -1,0 +1,433 @@
+package ninja
+
+// This file works out which files the steps of a wave get.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/quarrylabs/quarry/internal/client"
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/ninja/command"
+	"github.com/quarrylabs/quarry/internal/ninja/disk"
+	"github.com/quarrylabs/quarry/internal/ninja/parallel"
+	"github.com/quarrylabs/quarry/internal/ninja/predict"
+	"github.com/quarrylabs/quarry/internal/ninja/snapshot"
+	"github.com/quarrylabs/quarry/internal/ninja/state"
+	"github.com/quarrylabs/quarry/internal/ninja/translate"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// maxWaves bounds the waves under way. Tasks that become ready meanwhile gather for the next.
+const maxWaves = 16
+
+// loaderDirs are where a program that the project vouches for is first taken to find its libraries.
+var loaderDirs, _ = filepath.Glob("/lib/*-linux-*")
+
+// cluster is what a build knows of its steps.
+type cluster struct {
+	id        string // of the last round to end
+	spurious  bool   // a step has failed that did not fail here
+	learnt    map[disk.ID]disk.Sight
+	trials    map[string]*trial
+	responses map[*task][]response
+	claims    map[*task]map[disk.ID]content.Node // what tasks that --check tests made on the cluster
+	progress  map[*round]client.Progress
+	paths     pathIndex
+	searches  map[string][]disk.ID
+	programs  map[string]string
+}
+
+func newCluster() cluster {
+	return cluster{
+		learnt: map[disk.ID]disk.Sight{}, trials: map[string]*trial{}, responses: map[*task][]response{}, searches: map[string][]disk.ID{},
+		claims: map[*task]map[disk.ID]content.Node{}, progress: map[*round]client.Progress{}, programs: map[string]string{},
+	}
+}
+
+// A trial is a predict.Trial that has been asked for in this build.
+type trial struct {
+	ended chan struct{}
+	*state.Tool
+	err error
+}
+
+// An offer is a task as the cluster gets it.
+type offer struct {
+	translate.Step
+	task   *task
+	job    *command.Job
+	inputs []string // that the project has declared for it
+	needs  []*offer
+	path   []string
+	tools  map[*command.Compiler][]*trial
+	all    []*trial
+
+	ancestors map[*offer]bool // once they are wanted
+}
+
+func (b *build) startWave(ctx context.Context) {
+	if len(b.forCluster) == 0 || b.waves == maxWaves {
+		return
+	}
+	w := b.gather(b.forCluster)
+	b.forCluster = nil
+	b.waves++
+	b.spawn(func() error {
+		defer func() { b.waves-- }()
+		if err := b.send(ctx, w); ctx.Err() == nil {
+			return err
+		}
+		return nil
+	})
+}
+
+// send returns once each task of the wave is done or has been released.
+func (b *build) send(ctx context.Context, w *wave) error {
+	rounds, offers, err := b.makeOffers(ctx, w)
+	if err != nil || len(rounds) == 0 {
+		return err
+	}
+	b.report.Lap("try")
+	base := b.takeSnapshot(offers)
+	b.report.Lap("scan")
+	if len(rounds) > 1 {
+		b.await(func() { err = base.Upload(ctx, b.farm.Store()) })
+		if _, changed := errors.AsType[*content.ChangedError](err); err != nil && !changed { // each round will meet that
+			return err
+		}
+	}
+	var group sync.WaitGroup
+	for _, r := range rounds {
+		r.base = base
+		group.Add(1)
+		b.spawn(func() error {
+			defer group.Done()
+			if err := b.runRound(ctx, r); ctx.Err() == nil {
+				return err
+			}
+			return nil
+		})
+	}
+	b.await(group.Wait)
+	return nil
+}
+
+// makeOffers leaves out the tasks whose tools turn out not to be what they seem, and those that wait for them.
+func (b *build) makeOffers(ctx context.Context, w *wave) (rounds []*round, commands []*offer, _ error) {
+	offers := make(map[*task]*offer, len(w.roundOf))
+	for t := range w.roundOf {
+		if offers[t] = b.newOffer(t); t.job != nil {
+			b.tryTools(ctx, offers[t])
+			commands = append(commands, offers[t])
+		}
+	}
+	if err := b.awaitTrials(commands); err != nil {
+		return nil, nil, err
+	}
+	b.judgePortability(commands)
+	for _, o := range commands {
+		for _, word := range o.Utilities() {
+			o.all = append(o.all, b.try(ctx, o, predict.Utility(word)))
+		}
+	}
+	if err := b.awaitTrials(commands); err != nil {
+		return nil, nil, err
+	}
+	commands = commands[:0]
+	for _, tasks := range w.rounds {
+		r, pools := &round{}, map[string][]*offer{}
+		for _, t := range tasks {
+			o := offers[t]
+			if !b.connectOffer(o, offers) {
+				delete(offers, t)
+				b.release(t)
+				continue
+			}
+			if r.offers = append(r.offers, o); t.job == nil {
+				continue
+			}
+			// An unread layer is no input, so a pool's bound costs no hits.
+			if depth, earlier := b.graph.Pools[t.Pool], pools[t.Pool]; depth > 0 && len(earlier) >= depth {
+				o.need(earlier[len(earlier)-depth])
+			}
+			t.lessons, pools[t.Pool], commands = len(b.learnt), append(pools[t.Pool], o), append(commands, o)
+		}
+		if len(r.offers) > 0 {
+			rounds = append(rounds, r)
+		}
+	}
+	return rounds, commands, nil
+}
+
+func (o *offer) need(other *offer) {
+	o.needs, o.Needs = append(o.needs, other), append(o.Needs, &other.Step)
+}
+
+func (b *build) connectOffer(o *offer, offers map[*task]*offer) bool {
+	for _, need := range o.task.allNeeds() {
+		if offers[need] != nil {
+			o.need(offers[need])
+		} else if need.phase != done {
+			return false
+		}
+	}
+	for _, trial := range o.all {
+		o.task.here = cmp.Or(o.task.here, trial.Objection)
+	}
+	return o.task.here == ""
+}
+
+func (b *build) newOffer(t *task) *offer {
+	o := &offer{task: t, job: t.job, Step: translate.Step{Output: t.name}}
+	if t.job == nil {
+		return o
+	}
+	o.Text, o.Env, o.path = t.job.Text, maps.Clone(b.machine.Env), b.machine.Path(t.job)
+	if o.Rspfile, o.RspfileContent = t.Rspfile(), t.RspfileContent(); t.Deps() != "" {
+		o.Depfile = t.Depfile()
+	}
+	if declaration := b.declarationOf(t); declaration != nil {
+		o.inputs = declaration.Inputs
+		for _, name := range declaration.Env {
+			if value, set := os.LookupEnv(name); set {
+				o.Env[name] = value
+			}
+		}
+	}
+	o.Env["PATH"] = strings.Join(o.path, ":")
+	return o
+}
+
+func (b *build) declarationOf(t *task) *command.Declaration {
+	if len(b.declarations) == 0 {
+		return nil
+	}
+	return b.declarations.Find(t.Rule, t.outputNames())
+}
+
+func (b *build) tryTools(ctx context.Context, o *offer) {
+	o.all, o.tools = []*trial{b.try(ctx, o, predict.Shell)}, map[*command.Compiler][]*trial{}
+	for _, call := range o.task.job.Calls {
+		for _, asked := range predict.Trials(call) {
+			trial := b.try(ctx, o, asked)
+			o.all, o.tools[call.Compiler] = append(o.all, trial), append(o.tools[call.Compiler], trial)
+		}
+	}
+}
+
+// try starts a trial, unless this build has, or all that an earlier one looked at is the same.
+func (b *build) try(ctx context.Context, o *offer, asked predict.Trial) *trial {
+	key := o.Env["PATH"] + "\n" + asked.Script
+	tried := b.trials[key]
+	if tried != nil {
+		return tried
+	}
+	tried = &trial{ended: make(chan struct{}), Tool: b.state.Tools[key]}
+	b.trials[key] = tried
+	nobody := new(task)
+	if tried.Tool != nil && tried.Command == b.surroundings.remote && b.looksHold(nobody, &tried.Record, false) {
+		close(tried.ended)
+		return tried
+	}
+	env := []string{"PATH=" + o.Env["PATH"]}
+	for name, value := range b.machine.Env {
+		env = append(env, name+"="+value)
+	}
+	b.spawn(func() error {
+		defer close(tried.ended)
+		var found *predict.Finding
+		if b.await(func() { found, tried.err = asked.Run(ctx, b.runner, env) }); tried.err != nil {
+			return nil
+		}
+		tried.Tool = &state.Tool{Includes: found.Includes, Libraries: found.Libraries, Objection: found.Objection}
+		b.recordLooks(&tried.Record, &found.Observation, func(disk.ID) bool { return false })
+		if b.signListings(nobody, &tried.Record, &found.Observation); found.Objection == "" {
+			tried.Command, b.state.Tools[key], b.state.Changed = b.surroundings.remote, tried.Tool, true
+		}
+		return nil
+	})
+	return tried
+}
+
+func (b *build) awaitTrials(offers []*offer) (err error) {
+	b.await(func() {
+		for _, o := range offers {
+			for _, trial := range o.all {
+				<-trial.ended
+				err = cmp.Or(err, trial.err)
+			}
+		}
+	})
+	return err
+}
+
+func (b *build) judgePortability(offers []*offer) {
+	spellings := b.translator.Workspace.Spellings()
+	holds := func(word string) bool { return spellings.HeldBy([]byte(word)) }
+	if !b.translator.CanMove() || b.machine.Env["PWD"] != "" || slices.ContainsFunc(slices.Collect(maps.Values(b.machine.Env)), holds) {
+		return
+	}
+	inProject := map[*trial]bool{}
+	for _, trial := range b.trials {
+		select {
+		case <-trial.ended:
+			inProject[trial] = trial.Tool != nil && slices.ContainsFunc(trial.Includes, func(dir string) bool { return b.inProject(b.locate(dir + "/.")) })
+		default:
+		}
+	}
+	parallel.For(len(offers), func(i int) {
+		o := offers[i]
+		hasToolchain := slices.ContainsFunc(o.all, func(trial *trial) bool { return inProject[trial] })
+		o.Portability = o.task.job.Portability(command.Checkout{Mounts: b.layout.Mounts, Holds: holds, HasToolchain: hasToolchain})
+	})
+}
+
+// takeSnapshot gathers what the offers name, what they and their tools have been seen to read, and what they may include.
+func (b *build) takeSnapshot(offers []*offer) *snapshot.Snapshot {
+	var guessed []string
+	b.await(func() { guessed = b.guess(offers) })
+	b.files.Rescan()
+	outputs := map[disk.ID]bool{}
+	for _, o := range offers {
+		for _, id := range o.task.outputs {
+			outputs[id] = true
+		}
+	}
+	base := snapshot.New(b.files, func(id disk.ID) bool { return !outputs[id] && b.isSettled(id) })
+	add := func(name string) { b.files.Resolve(b.dir, name, true, base.Add) }
+	records := map[*state.Record]bool{}
+	for _, o := range offers {
+		t := o.task
+		for _, id := range t.outputs {
+			base.Add(b.files.Parent(id))
+		}
+		for _, name := range t.job.Reads {
+			add(name)
+		}
+		for _, name := range slices.Concat(t.job.Writes, t.job.Owns, []string{o.Rspfile}) {
+			add(filepath.Dir(name))
+		}
+		for _, trial := range o.all {
+			records[&trial.Record] = true
+		}
+		records[t.record] = true
+	}
+	base.Add(b.dir)
+	add(b.machine.Env["PWD"])
+	b.addSeen(base, records)
+	for _, name := range b.withoutIgnored(base, guessed) {
+		add(name)
+	}
+	base.Finish(b.parts())
+	return base
+}
+
+// parts returns the name of each part of a step's tree.
+func (b *build) parts() map[disk.ID]string {
+	parts := map[disk.ID]string{disk.Root: rootPart}
+	for i, mount := range b.translator.Workspace.Mounts {
+		parts[b.mounts[i]] = mount.Name
+	}
+	return parts
+}
+
+func (b *build) addSeen(base *snapshot.Snapshot, records map[*state.Record]bool) {
+	sights := maps.Clone(b.learnt)
+	for record := range records {
+		if record == nil {
+			continue
+		}
+		for _, look := range record.Found {
+			sights[look.File] = max(sights[look.File], look.Sight)
+		}
+		for _, id := range record.Missed {
+			base.Add(b.files.Parent(id))
+			base.Add(id)
+		}
+	}
+	for id, sight := range sights {
+		if base.Add(id); sight == disk.Listed {
+			base.List(id)
+		}
+	}
+}
+
+// guess returns the files that the offers' sources and libraries lead to. It needs no lock.
+func (b *build) guess(offers []*offer) []string {
+	scanner := predict.NewScanner(b.runner.Dir)
+	var whole sync.Map
+	parallel.For(len(offers), func(i int) {
+		o := offers[i]
+		for _, call := range o.job.Calls {
+			switch c := call.Compiler; call.Tool {
+			case command.Driver:
+				for _, tool := range o.tools[c] {
+					if len(tool.Libraries) > 0 {
+						scanner.Link(c, tool.Libraries)
+					} else {
+						scanner.Compile(c, tool.Includes)
+					}
+				}
+			case command.Declared:
+				scanner.Program(cmp.Or(b.machine.Search(o.path, call.Words[0]), call.Words[0]), loaderDirs)
+			case command.Archiver:
+				for _, member := range o.job.Reads {
+					scanner.Archive(member)
+				}
+			default:
+			}
+		}
+		for _, input := range o.inputs {
+			whole.Store(input, true)
+		}
+	})
+	found := scanner.Found()
+	for input := range whole.Range {
+		name, _ := input.(string)
+		_ = filepath.WalkDir(name+"/.", func(path string, _ fs.DirEntry, _ error) error { // a step that needs what cannot be read runs here
+			found = append(found, path)
+			return nil
+		})
+		found = append(found, name)
+	}
+	return found
+}
+
+// withoutIgnored drops the guesses that git ignores, which stay on this machine until a step has looked for them.
+func (b *build) withoutIgnored(base *snapshot.Snapshot, guessed []string) []string {
+	var doubtful []string
+	for _, name := range guessed {
+		if !step.Within(name, b.layout.Source) {
+			continue
+		}
+		if id := b.files.Below(disk.Root, name); !base.Has(id) && !b.isScratch(id) && len(b.makersOf(id)) == 0 {
+			doubtful = append(doubtful, name)
+		}
+	}
+	var ignored map[string]bool
+	b.await(func() { ignored = b.layout.Ignored(doubtful) })
+	return slices.DeleteFunc(guessed, func(name string) bool { return ignored[name] && !b.isTracked(b.files.Below(disk.Root, name)) })
+}
+
+// learn has every later step get a file.
+func (b *build) learn(id disk.ID, sight disk.Sight) { b.learnt[id] = max(b.learnt[id], sight) }
+
+// learnFrom takes note of what a task read here, after it could not be run on the cluster.
+func (b *build) learnFrom(t *task) {
+	if t.attempts == 0 {
+		return
+	}
+	b.spurious = true
+	for _, look := range t.record.Found {
+		b.learn(look.File, look.Sight)
+	}
+}
