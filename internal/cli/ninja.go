@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"os"
 	"runtime"
 	"strings"
 	"time"
@@ -18,9 +19,10 @@ import (
 
 type ninjaCommand struct {
 	ninjaReporter
-	options      ninja.Options
-	dryRun       bool
-	tool, recipe string
+	options   ninja.Options
+	dryRun    bool
+	recipe    string
+	debugging []string
 }
 
 func newNinjaCommand() *cobra.Command {
@@ -30,8 +32,9 @@ func newNinjaCommand() *cobra.Command {
 		Short: "Build the targets of a build.ninja",
 		Long: `Build the targets of DIR/build.ninja on the cluster, and leave them where ninja would.
 
-Edges that need this machine, such as install and the regeneration of the
-manifest, run here. Ctrl-C cancels the build.`,
+Compilers, linkers and archivers run on the cluster, and all else on this
+machine. An edge runs again only if something that it looked at has changed.
+Ctrl-C cancels the build.`,
 		Example: `  cmake -G Ninja -B build && quarry ninja -C build
   meson setup build && quarry ninja -C build --local test`,
 		RunE: n.console.run(n.run),
@@ -46,9 +49,12 @@ manifest, run here. Ctrl-C cancels the build.`,
 	flags.IntVarP(&n.options.Jobs, "jobs", "j", runtime.NumCPU()+2, "run `N` edges at once on this machine; the cluster uses its own slots")
 	flags.IntVarP(&n.options.Failures, "keep-going", "k", 1, "stop after `N` edges have failed, or never if it is 0")
 	flags.Float64P("load-average", "l", 0, "accepted as ninja's `N`, and without effect")
-	flags.StringVarP(&n.tool, "tool", "t", "", "run a `TOOL` instead of building; the only one is \"commands\"")
+	flags.StringP("tool", "t", "", "run ninja's `TOOL` instead of building")
+	flags.Bool("version", false, "print the version of ninja that this command stands in for")
+	flags.StringArrayVarP(&n.debugging, "debug", "d", nil, "take ninja's debugging `MODE`: \"explain\" is --explain, and with another ninja itself builds")
+	flags.StringArrayP("warning", "w", nil, "accepted as ninja's `FLAG`, and without effect")
 	flags.StringVar(&n.options.Platform, "platform", "", "run steps on the builders of the pool `NAME`")
-	flags.BoolVar(&n.options.Explain, "explain", false, "say why each edge that runs on this machine does")
+	flags.BoolVar(&n.options.Explain, "explain", false, "say of each edge where it ran, and why")
 	flags.StringVar(&n.recipe, "recipe", "", "write the translation to `FILE` instead of building")
 	flags.BoolVar(&n.local, "local", false, "start a cluster on this machine for this command; its data is kept")
 	flags.BoolVar(&n.timings, "timings", false, "say on standard error where the time went")
@@ -59,15 +65,14 @@ manifest, run here. Ctrl-C cancels the build.`,
 func (n *ninjaCommand) run(command *cobra.Command, targets []string) error {
 	ctx := command.Context()
 	switch {
-	case n.tool != "" && n.tool != "commands":
-		return usageErrorf("-t %s is not a tool of this command; run ninja itself for that", n.tool)
-	case n.json && (n.tool != "" || n.dryRun || n.recipe != ""):
-		return usageErrorf("--json prints a build, so it cannot go with -n, -t or --recipe")
+	case n.json && (n.dryRun || n.recipe != "" || command.Flags().Changed("tool") || command.Flags().Changed("version")):
+		return usageErrorf("--json prints a build, so it cannot go with -n, -t, --version or --recipe")
 	case n.options.Jobs < 0:
 		return usageErrorf("-j takes a number that is not negative")
 	case n.options.Jobs == 0:
 		n.options.Jobs = math.MaxInt32
 	}
+	n.options.Explain = n.options.Explain || len(n.debugging) > 0
 	n.clock, n.options.Targets = startStopwatch(), targets
 	n.options.Stdin, n.options.Stdout, n.options.Stderr = command.InOrStdin(), command.OutOrStdout(), command.ErrOrStderr()
 	if n.options.Describe = n.json; n.json {
@@ -82,14 +87,19 @@ func (n *ninjaCommand) run(command *cobra.Command, targets []string) error {
 	if err != nil {
 		return err
 	}
-	if n.tool != "" || n.dryRun || n.recipe != "" {
+	if n.dryRun || n.recipe != "" {
 		return orInterrupted(ctx, n.runOffline())
 	}
-	lock, err := awaitLock(ctx, lockFile, func() { n.notef("Waiting for another 'quarry ninja' in %s to finish.", n.options.Dir) })
-	if err != nil {
-		return err
+	if !isLockedByCaller(lockFile) {
+		lock, err := awaitLock(ctx, lockFile, func() { n.notef("Waiting for another 'quarry ninja' in %s to finish.", n.options.Dir) })
+		if err != nil {
+			return err
+		}
+		defer func() { _, _ = lock.Truncate(0), lock.Close() }()
+		if _, err := lock.WriteAt(fmt.Appendf(nil, "%-10d", os.Getpid()), 0); err != nil {
+			return err
+		}
 	}
-	defer func() { _ = lock.Close() }()
 	if !n.local {
 		// Connecting comes first, so that the handshakes overlap with the loading.
 		return withClient(func(farm *client.Client) error {
@@ -117,16 +127,10 @@ func (n *ninjaCommand) runOffline() error {
 		return err
 	case n.recipe != "":
 		return project.WriteRecipe(n.recipe)
-	case n.dryRun:
-		due, err := project.DryRun()
-		if due == 0 && err == nil {
-			n.print("quarry: no work to do.")
-		}
-		return err
 	}
-	commands, err := project.Commands()
-	for _, command := range commands {
-		n.print(command)
+	due, err := project.DryRun()
+	if due == 0 && err == nil {
+		n.print("ninja: no work to do.") // Meson looks for these words
 	}
 	return err
 }

@@ -66,7 +66,7 @@ func (c *console) replayShell(ctx context.Context, r *replay.Replay, resolved *w
 		return err
 	}
 	for i, word := range decoded.Run {
-		decoded.Run[i] = shellline.Quote(word)
+		decoded.Run[i] = shellline.Join(word)
 	}
 	c.notef("The step's command is: %s", strings.Join(decoded.Run, " "))
 	exit, err := r.Shell(ctx, os.Stdin, out)

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"syscall"
 	"time"
 
@@ -62,11 +63,20 @@ Commands find the cluster, and their credential, in the file that QUARRY_CONFIG 
 // code. The first SIGINT or SIGTERM cancels the command's context, and another, a
 // second later, ends the process.
 func Main() int {
+	args := os.Args[1:]
+	if filepath.Base(os.Args[0]) == "ninja" { // a link by that name stands in for ninja
+		args = append([]string{"ninja"}, args...)
+	}
+	if len(args) > 0 && args[0] == "ninja" {
+		if code, handled := leaveToNinja(args[1:], os.Stdout, os.Stderr); handled {
+			return code
+		}
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	// Not at once: timeout(1), for one, signals both a process and its group.
 	context.AfterFunc(ctx, func() { time.AfterFunc(time.Second, stop) })
-	return run(ctx, os.Args[1:], os.Stdout, os.Stderr)
+	return run(ctx, args, os.Stdout, os.Stderr)
 }
 
 func run(ctx context.Context, args []string, stdout, stderr io.Writer) int {

@@ -257,6 +257,12 @@ func (b *build) show(t *task, how how, event Event) {
 	b.report.Edge(event)
 }
 
+func (b *build) explain(t *task, what string) {
+	if b.options.Explain {
+		b.report.Note(t.name + " " + what)
+	}
+}
+
 func (b *build) noteOnce(text string) {
 	if !b.noted[text] {
 		b.noted[text] = true

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/ninja/command"
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/ninja/local"
 	"github.com/quarrylabs/quarry/internal/ninja/manifest"
@@ -64,15 +65,17 @@ type former struct {
 }
 
 func (b *build) runHere(ctx context.Context, t *task) error {
-	if b.jobOf(t); b.options.Explain {
-		b.report.Note(fmt.Sprintf("%s runs on this machine, since %s", t.name, t.here))
+	b.jobOf(t)
+	b.explain(t, "runs on this machine, since "+t.here)
+	if r := t.record; r != nil && r.Volatile != "" && !t.always {
+		b.explain(t, "runs in every build, since "+r.Volatile)
 	}
 	if t.Console() {
 		b.show(t, ranHere, Event{})
 	}
-	command := local.Command{Text: t.command()}
+	line := local.Command{Text: command.WithoutLaunchers(t.command())}
 	if !t.Console() || !t.always { // such a one may call on sudo, and nothing would come of observing it
-		command.Observation = b.observer(t)
+		line.Observation = b.observer(t)
 	}
 	for {
 		if err := b.logs.Forget(t.outputNames()...); err != nil {
@@ -80,8 +83,8 @@ func (b *build) runHere(ctx context.Context, t *task) error {
 		}
 		formers := b.clear(t)
 		var run local.Run
-		b.await(func() { run = b.runner.RunEdge(ctx, t.Edge, command) })
-		o := cmp.Or(command.Observation, &local.Observation{Unsure: "it is not observed"})
+		b.await(func() { run = b.runner.RunEdge(ctx, t.Edge, line) })
+		o := cmp.Or(line.Observation, &local.Observation{Unsure: "it is not observed"})
 		record, err := b.recordHere(t, o, formers, run)
 		if run.Err != nil || ctx.Err() != nil {
 			record.Command = 0
@@ -92,7 +95,7 @@ func (b *build) runHere(ctx context.Context, t *task) error {
 		case err != nil || ctx.Err() != nil:
 			return cmp.Or(err, ctx.Err())
 		case o.Privileged:
-			command.Observation = nil
+			line.Observation = nil
 		case run.Err != nil:
 			return b.failHere(t, run)
 		default:
@@ -217,8 +220,8 @@ func (b *build) recordHere(t *task, o *local.Observation, formers map[disk.ID]fo
 		rspfile := b.locate(t.Rspfile())
 		r.Found = slices.DeleteFunc(r.Found, func(look state.Look) bool { return look.File == rspfile })
 	}
-	if slices.ContainsFunc(t.outputNames(), func(name string) bool { return !b.files.Stat(b.locate(name)).Exists() }) {
-		r.Volatile = "it leaves an output unwritten"
+	if run.Err == nil && slices.ContainsFunc(t.outputNames(), func(name string) bool { return !b.files.Stat(b.locate(name)).Exists() }) {
+		r.Volatile = unwritten
 	}
 	return r, b.recordWrites(t, r, before, formers)
 }

@@ -187,7 +187,7 @@ func (b *build) comesLater(m, t *task) bool {
 	case m == t || b.dependsOn(t, m):
 		return false
 	case !m.planned:
-		return m.Edge == nil || !t.always // a target that runs tests may count on an earlier build
+		return m.Edge == nil || !t.mayBeAction()
 	}
 	// Either order would do for the two, and a program may share its name with a header such as <version>.
 	return b.dependsOn(m, t) || b.jobOf(m) != nil && m.job.Links() && b.jobOf(t) != nil && !t.job.Links() && t.job.Compiles()

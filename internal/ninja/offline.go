@@ -16,19 +16,6 @@ import (
 // compiledEndings are those of files that are compiled or linked on their own, and so never included.
 var compiledEndings = []string{".c", ".cc", ".cpp", ".cxx", ".o", ".a", ".so"}
 
-// Commands returns the commands that the targets need, as "ninja -t commands" does.
-func (p *Project) Commands() ([]string, error) {
-	targets, err := p.graph.Targets(p.options.Targets)
-	if err != nil {
-		return nil, &InputError{err}
-	}
-	commands, err := p.graph.Commands(targets)
-	if err != nil {
-		return nil, &InputError{err}
-	}
-	return commands, nil
-}
-
 // DryRun reports the edges that are out of date by the times of their files, and returns how many. It changes nothing.
 func (p *Project) DryRun() (int, error) {
 	edges, err := p.manifestEdges()

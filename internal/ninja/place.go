@@ -55,8 +55,10 @@ func (v *verifier) place(o *offer, result *result, record *state.Record) error {
 		return nil
 	}
 	if result.ran {
+		v.explain(t, "ran on the cluster")
 		return v.succeed(t, ranOnCluster, result.output)
 	}
+	v.explain(t, "is cached")
 	return v.succeed(t, cached, result.output)
 }
 

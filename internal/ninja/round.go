@@ -3,7 +3,6 @@ package ninja
 import (
 	"context"
 	"errors"
-	"fmt"
 	"strings"
 	"time"
 
@@ -97,8 +96,8 @@ func (b *build) retry(t *task, reason string) {
 	if t.job != nil {
 		if t.attempts++; t.attempts >= most {
 			t.here = reason
-		} else if b.options.Explain {
-			b.report.Note(fmt.Sprintf("%s goes to the cluster again, since %s", t.name, reason))
+		} else {
+			b.explain(t, "goes to the cluster again, since "+reason)
 		}
 	}
 	b.release(t)

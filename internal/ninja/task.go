@@ -74,6 +74,14 @@ func (t *task) command() string {
 	return t.text
 }
 
+// unwritten is why an edge that is a name for an action, and no file's maker, is volatile.
+const unwritten = "it leaves an output unwritten"
+
+// mayBeAction reports whether a task may be one such as "clean" or "test", which is meant for what earlier builds have left.
+func (t *task) mayBeAction() bool {
+	return t.always || t.job == nil && (t.record == nil || t.record.Volatile == unwritten)
+}
+
 func (t *task) allNeeds() []*task {
 	if len(t.learnt) == 0 {
 		return t.needs

@@ -18,7 +18,6 @@ import (
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/ninja/predict"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
-	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
 )
 
 // errUnordered says that a step must wait for a task that it does not depend on in the manifest.
@@ -33,6 +32,7 @@ func (e differenceError) Error() string { return "its step did not get this mach
 type verifier struct {
 	*build
 	*round
+	sysfs  disk.ID                    // which holds no files, and which no step has
 	plain  map[disk.ID]disk.Signature // of files that no edge makes, and that were the same for the steps
 	twins  map[content.Digest]bool    // whether it matters which of two files with those bytes is which
 	owners map[content.Digest]disk.ID // scratch, for one step
@@ -52,7 +52,7 @@ func (b *build) acceptRound(r *round, culprit *offer) error {
 		return err
 	}
 	r.wrote = map[disk.ID]*offer{}
-	v := &verifier{b, r, map[disk.ID]disk.Signature{}, map[content.Digest]bool{}, map[content.Digest]disk.ID{}}
+	v := &verifier{b, r, b.files.Child(disk.Root, "sys"), map[disk.ID]disk.Signature{}, map[content.Digest]bool{}, map[content.Digest]disk.ID{}}
 	var unrun []*task
 	for _, o := range r.offers {
 		t, result := o.task, r.results[o]
@@ -170,7 +170,7 @@ func (v *verifier) verifyLook(o *offer, result *result, r *state.Record, id disk
 	if made || !known {
 		shown, here := v.shown(o, id), content.Node{}
 		switch {
-		case shown.Kind == 0 && v.isOwn(o, result, id):
+		case shown.Kind == 0 && (id == v.sysfs || v.isOwn(o, result, id)):
 			return nil
 		case made && v.awaitMakersOf(t, id):
 			return errUnordered
@@ -241,7 +241,7 @@ func (v *verifier) verifyEffects(o *offer, result *result) error {
 	}
 	for _, name := range o.task.outputNames() {
 		if id := v.locate(name); !slices.ContainsFunc(result.files, func(f file) bool { return f.id == id }) {
-			return errors.New("it leaves an output unwritten")
+			return errors.New(unwritten)
 		}
 	}
 	return nil
@@ -285,6 +285,11 @@ func (v *verifier) verifyFiles(o *offer, r *state.Record) error {
 	return nil
 }
 
+// aboutItself begins the kernel's paths at which the tools that are understood look as they start, whatever their work is.
+var aboutItself = []string{
+	"/proc/self/exe", "/proc/self/fd", "/proc/self/maps", "/proc/filesystems", "/proc/mounts", "/sys/fs/selinux", "/sys/devices/system/cpu", "/dev/shm/",
+}
+
 // verifySurroundings judges what a step asked beyond its files, and adds to r the looks that the user's PATH would have taken.
 func (v *verifier) verifySurroundings(o *offer, seen *sighting, r *state.Record) error {
 	understood := v.declarationOf(o.task) == nil
@@ -295,8 +300,8 @@ func (v *verifier) verifySurroundings(o *offer, seen *sighting, r *state.Record)
 	}
 	for _, sought := range seen.Outside {
 		switch dir, name := path.Split(sought); {
-		case sought == tracer.Processors:
-			return errors.New("it asks about the processor")
+		case command.HasAnyPrefix(sought, "/proc/", "/sys/", "/dev/") && !command.HasAnyPrefix(sought, aboutItself...):
+			return fmt.Errorf("it reads %s", sought)
 		case sought == command.ClockProbe && understood && o.job.Compiles():
 			return errors.New("it uses the date or the time")
 		case dir != command.PathProbe+"/":

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -24,6 +25,7 @@ var commands = map[string]func(*testscript.TestScript, bool, []string){
 	"ninja":    command((*session).realNinja),
 	"quarry":   command((*session).quarry),
 	"ran":      command((*session).ran),
+	"here":     command((*session).ranHere),
 	"at-gate":  command((*session).atGate),
 	"prints":   command((*session).prints),
 }
@@ -31,9 +33,10 @@ var commands = map[string]func(*testscript.TestScript, bool, []string){
 // A session is the state of one script.
 type session struct {
 	checkout
-	test      testscript.T
-	gate      *harness.Gate
-	lastBuild harness.Build
+	test        testscript.T
+	gate        *harness.Gate
+	lastBuild   harness.Build
+	explanation string
 }
 
 type sessionKey struct{}
@@ -148,7 +151,7 @@ func (s *session) fails(args []string) {
 func (s *session) subject(args []string) []string {
 	switch *standIn {
 	case "":
-		return s.inBuildDir(args, s.ts.Getenv("QUARRY"), "ninja", "--json")
+		return s.inBuildDir(args, s.ts.Getenv("QUARRY"), "ninja", "--json", "--explain")
 	case "clean":
 		s.removeMade()
 		s.runConfigure()
@@ -160,7 +163,7 @@ func (s *session) noteBuild(state string) {
 	if *standIn != "" {
 		return
 	}
-	s.lastBuild = harness.Build{}
+	s.lastBuild, s.explanation = harness.Build{}, s.ts.ReadFile("stderr")
 	s.ts.Check(json.Unmarshal([]byte(s.ts.ReadFile("stdout")), &s.lastBuild))
 	if s.lastBuild.State != state {
 		s.ts.Fatalf("the build's state is %q, not %q", s.lastBuild.State, state)
@@ -188,22 +191,20 @@ func (s *session) quarry(args []string) {
 	}
 }
 
-// "ran [EDGE...]" names all the edges that the last build ran on the cluster, by their first
-// outputs. An edge may be a pattern. With a "?" in front, it need not have run.
-func (s *session) ran(args []string) {
+// "ran [EDGE...]" names all the edges that the last build ran, on the cluster or here, by their
+// first outputs. An edge may be a pattern. With a "?" in front, it need not have run.
+func (s *session) ran(args []string) { s.expectEdges(args, "ran on the cluster|runs on this machine") }
+
+// "here [EDGE...]" is the same for those that ran on this machine.
+func (s *session) ranHere(args []string) { s.expectEdges(args, "runs on this machine") }
+
+func (s *session) expectEdges(args []string, how string) {
 	if *standIn != "" {
 		return
 	}
 	var ran, allowed []string
-	if s.lastBuild.ID != "" {
-		s.mustRun(s.ts.Getenv("QUARRY"), "steps", "--json", s.lastBuild.ID)
-		for line := range strings.Lines(s.ts.ReadFile("stdout")) {
-			var step harness.StepLine
-			s.ts.Check(json.Unmarshal([]byte(line), &step))
-			if step.How != "cached" {
-				ran = append(ran, step.Name)
-			}
-		}
+	for _, match := range regexp.MustCompile(`(?m)^quarry: (.*?) (?:`+how+`)`).FindAllStringSubmatch(s.explanation, -1) {
+		ran = append(ran, match[1])
 	}
 	for _, arg := range args {
 		edge, optional := strings.CutPrefix(arg, "?")

@@ -44,7 +44,8 @@ func TestMain(m *testing.M) { harness.Main(m) }
 
 func TestScripts(t *testing.T) {
 	need(t, "ninja", "cc")
-	env := []string{"PATH=" + systemPath, "PROJECTS=" + harness.SourcePath(t, "test/ninja/testdata/projects")}
+	// Meson uses ccache if it finds it, which overlooks a header that is new on the search path.
+	env := []string{"PATH=" + systemPath, "CCACHE_DISABLE=1", "PROJECTS=" + harness.SourcePath(t, "test/ninja/testdata/projects")}
 	if *standIn == "" {
 		cluster := harness.Up(t, "--builders", "2", "--slots", "16")
 		env = append(env, "QUARRY="+harness.Program(t), "QUARRY_CONFIG="+cluster.Config())

@@ -49,7 +49,7 @@ func describe(path string, entry fs.DirEntry) (string, error) {
 		return "a special file", nil
 	}
 	data, err := os.ReadFile(path)
-	return fmt.Sprintf("%v %d bytes %.6x %.60q", info.Mode()&0o700, len(data), sha256.Sum256(data), data), err
+	return fmt.Sprintf("%v %d bytes %.6x %.60q", info.Mode(), len(data), sha256.Sum256(data), data), err
 }
 
 func (t tree) paths() []string { return slices.Sorted(maps.Keys(t)) }

@@ -24,8 +24,12 @@ const (
 // maxResponseDepth bounds response files that name others.
 const maxResponseDepth = 8
 
-// launchers give what the compiler after them would, and the cluster does their work.
-var launchers = set("ccache sccache distcc icecc")
+var (
+	drivers   = set("gcc g++ cc c++ gfortran f95 clang clang++")
+	fileTools = set("cat cp ln rm touch")
+	// launchers give what the compiler after them would.
+	launchers = set("ccache sccache distcc icecc")
+)
 
 // A Job is a command that may run on the cluster.
 type Job struct {
@@ -73,10 +77,28 @@ func ToolName(program string) string {
 	return name[strings.LastIndexByte(name, '-')+1:]
 }
 
-func (j *Job) understand(call *Call, reader Reader) (err error) {
-	if len(call.Words) > 1 && launchers[path.Base(call.Words[0])] {
-		call.Words = call.Words[1:]
+// WithoutLaunchers drops compiler caches from a command. They would hide what the compiler looks at.
+func WithoutLaunchers(text string) string {
+	calls, dropped := Parse(text), false
+	for i := range calls {
+		dropped = calls[i].dropLauncher() || dropped
 	}
+	if !dropped {
+		return text
+	}
+	return joinCalls(calls)
+}
+
+func (c *Call) dropLauncher() bool {
+	has := len(c.Words) > 1 && launchers[path.Base(c.Words[0])] && drivers[ToolName(c.Words[1])]
+	if has {
+		c.Words = c.Words[1:]
+	}
+	return has
+}
+
+func (j *Job) understand(call *Call, reader Reader) (err error) {
+	call.dropLauncher()
 	word, arguments := call.Words[0], call.Words[1:]
 	if call.Output != "" {
 		j.Owns = append(j.Owns, call.Output)
@@ -87,21 +109,21 @@ func (j *Job) understand(call *Call, reader Reader) (err error) {
 	}
 	name := ToolName(reader.Program(word))
 	understood := false
-	switch name {
-	case "gcc", "g++", "cc", "c++", "gfortran", "clang", "clang++":
+	switch {
+	case drivers[name]:
 		call.Tool, call.Compiler = Driver, &Compiler{Clang: strings.HasPrefix(name, "clang"), job: j}
 		if arguments, err = j.expand(arguments, reader, 0); err != nil {
 			return err
 		}
 		return call.Compiler.read(word, arguments)
-	case "ar", "ranlib":
+	case name == "ar" || name == "ranlib":
 		if arguments, err = j.expand(arguments, reader, 0); err != nil {
 			return err
 		}
 		call.Tool, understood = Archiver, j.archives(ToolName(word), arguments)
-	case "cmake":
+	case name == "cmake":
 		call.Tool, understood = CMake, len(arguments) > 1 && arguments[0] == "-E" && j.cmake(arguments[1], arguments[2:])
-	case "cat", "cp", "ln", "rm", "touch":
+	case fileTools[name]:
 		call.Tool, understood = FileTool, j.fileTool(name, arguments)
 	default:
 		return fmt.Errorf("it runs %s", word)

@@ -13,7 +13,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/ninja/manifest"
 )
 
-// These tests take turns with the ninja on the PATH.
+// This test reads the logs of the ninja on the PATH.
 
 const sample = `builddir = logs
 flags = old
@@ -96,102 +96,6 @@ func (p project) edges() []*manifest.Edge {
 	return edges
 }
 
-// build runs every command without ninja. It leaves the outputs older than their
-// sources, as they are when an edit changes none of their bytes.
-func (p project) build() (built []Built) {
-	for _, edge := range p.edges() {
-		if edge.Phony {
-			continue
-		}
-		if edge.Rspfile() != "" {
-			p.write(edge.Rspfile(), edge.RspfileContent())
-		}
-		p.run("sh", "-c", edge.Command())
-		p.date(edge.Name(), time.Now().Add(-2*time.Hour))
-		built = append(built, Built{edge, []string{"a.c", "./header"}})
-	}
-	return built
-}
-
-func (p project) settle(built []Built, scanned time.Time) {
-	l := p.open()
-	p.must(l.Settle(p.dir, built, scanned))
-	p.must(l.Save())
-}
-
-// expect runs ninja, which must make just these outputs, and warn of nothing.
-func (p project) expect(want ...string) {
-	p.Helper()
-	out := p.run("ninja")
-	var got []string
-	for line := range strings.Lines(out) {
-		if _, output, ok := strings.Cut(line, "made "); ok {
-			got = append(got, strings.TrimSpace(output))
-		}
-	}
-	if slices.Sort(got); !slices.Equal(got, want) || strings.Contains(out, "warning") {
-		p.Errorf("ninja made %q; want %q:\n%s", got, want, out)
-	}
-}
-
-func TestNinjaRebuildsOnlyWhatAnEditReaches(t *testing.T) {
-	for source, want := range map[string][]string{
-		"a.c":      {"a.o", "app"},
-		"header":   {"a.o", "app", "b.o"},
-		"original": {"copied"},
-		"script":   {"app"},
-	} {
-		t.Run(source, func(t *testing.T) {
-			if source == "script" && strings.HasPrefix(InstalledNinja(), "1.10.") {
-				t.Skip("ninja 1.10 does not see an edit through a phony edge")
-			}
-			p := newProject(t, sample)
-			p.settle(p.build(), time.Now())
-			p.expect()
-			p.write(source, "edited")
-			p.expect(want...)
-		})
-	}
-}
-
-func TestNinjaRebuildsForANewCommand(t *testing.T) {
-	p := newProject(t, sample)
-	p.settle(p.build(), time.Now())
-	p.write("build.ninja", sample+"flags = new\n")
-	p.expect("a.o", "app", "b.o")
-
-	// Back to the old command without ninja, whose log must not vouch for the new one any more.
-	p.write("build.ninja", sample)
-	p.settle(p.build(), time.Now())
-	p.expect()
-	p.write("build.ninja", sample+"flags = new\n")
-	p.expect("a.o", "app", "b.o")
-}
-
-func TestNinjaRebuildsAfterAnEditDuringTheBuild(t *testing.T) {
-	p := newProject(t, sample)
-	built, scanned := p.build(), time.Now().Add(-time.Minute)
-	p.date("b.c", scanned.Add(time.Second))
-	p.date("b.o", scanned.Add(2*time.Second))
-	p.settle(built, scanned)
-	p.expect("app", "b.o")
-}
-
-func TestNinjaRebuildsWhatIsNotVouchedFor(t *testing.T) {
-	p := newProject(t, sample)
-	built := p.build()
-	for i := range built {
-		built[i].Deps = nil
-	}
-	p.settle(built, time.Now())
-	p.expect("a.o", "app")
-
-	l := p.open()
-	l.Forget("b.o")
-	p.must(l.Save())
-	p.expect("app", "b.o")
-}
-
 func TestReadsWhatNinjaWrote(t *testing.T) {
 	text := sample + "rule any\n  command = :\n"
 	for length := range 200 { // each branch of the hashes
@@ -210,27 +114,5 @@ func TestReadsWhatNinjaWrote(t *testing.T) {
 	}
 	if want := commandsVersionFor(InstalledNinja()); l.commands.version != want {
 		t.Errorf("ninja wrote version %d; want %d", l.commands.version, want)
-	}
-}
-
-func TestSettlingAgainChangesNothing(t *testing.T) {
-	p := newProject(t, sample)
-	built := p.build()
-	p.settle(built, time.Now())
-	l := p.open()
-	p.must(l.Settle(p.dir, built, time.Now()))
-	if l.commands.changed || l.deps.changed {
-		t.Errorf("changed: commands %v, deps %v", l.commands.changed, l.deps.changed)
-	}
-}
-
-func TestSettleTouchesNothingThroughALink(t *testing.T) {
-	p := newProject(t, "rule link\n  command = ln -s original $out\nbuild link: link a.c\n")
-	built := p.build()
-	before, err := os.Stat(filepath.Join(p.dir, "original"))
-	p.must(err)
-	p.settle(built, time.Now())
-	if after, err := os.Stat(filepath.Join(p.dir, "original")); err != nil || !after.ModTime().Equal(before.ModTime()) {
-		t.Errorf("the link's target was touched (%v)", err)
 	}
 }

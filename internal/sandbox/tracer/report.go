@@ -27,7 +27,7 @@ type Access struct {
 	// A final slash is kept, and sets Follow.
 	//
 	// The part that leads through the system's directories, /proc or /dev is already resolved.
-	// A path that ends there is left out, unless it is executed or is Processors. What / and /etc lack is kept.
+	// A path that ends there is left out, unless it is executed, is Processors, or the View is Bare. What / and /etc lack is kept.
 	Path string
 	// Other is the second path of a Symlink, Rename or HardLink.
 	Other string

@@ -97,7 +97,7 @@ func (t *trace) walk(rest string, follow bool) ending {
 	case rest != "": // too many links
 	case at == "":
 		end.where, end.path = beyond, "/"
-	case t.leadsToOwn(at) || at == Processors:
+	case t.leadsToOwn(at) || at == Processors || t.Bare && at != "/dev/null":
 		end.where, end.path = beyond, at
 	default:
 		end.where, end.path = inSystem, at
