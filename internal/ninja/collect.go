@@ -130,12 +130,15 @@ func (b *build) collect(ctx context.Context, r *round) error {
 			}
 		}
 	}
-	if r.failure != nil && byName[r.failure.Step] != nil {
+	for _, cause := range append(r.laterFailures, r.failure) {
+		if cause == nil || byName[cause.Step] == nil {
+			continue
+		}
 		failed := new(result)
-		if record, err := observe.Decode(r.failure.Observed); err == nil {
+		if record, err := observe.Decode(cause.Observed); err == nil {
 			failed.seen = b.paths.number(record)
 		}
-		r.results[byName[r.failure.Step]] = failed
+		r.results[byName[cause.Step]] = failed
 	}
 	spellings := b.translator.Workspace.Spellings()
 	group, ctx := errgroup.WithContext(ctx)

@@ -27,15 +27,17 @@ type round struct {
 	offers []*offer // each after those that it needs
 	base   *snapshot.Snapshot
 
-	id      string
-	failure *step.Failure
-	results map[*offer]*result
-	wrote   map[disk.ID]*offer // by those that have been accepted
+	id            string
+	failure       *step.Failure // the first
+	laterFailures []*step.Failure
+	results       map[*offer]*result
+	wrote         map[disk.ID]*offer // by those that have been accepted
 }
 
 // runRound returns once each task of a round is done or has been released.
 func (b *build) runRound(ctx context.Context, r *round) (err error) {
 	options := b.options.Submit
+	options.KeepGoing = b.options.Failures != 1 || b.spurious
 	b.await(func() {
 		if err = b.submit(ctx, r, options); err == nil {
 			err = b.collect(ctx, r)
@@ -122,7 +124,7 @@ func (b *build) submit(ctx context.Context, r *round, options client.Options) er
 		if err != nil {
 			return err
 		}
-		if r.failure = result.Failure; restored || r.failure == nil || r.failure.Name != step.CacheUnavailable {
+		if r.failure, r.laterFailures = result.Failure, result.LaterFailures; restored || r.failure == nil || r.failure.Name != step.CacheUnavailable {
 			return nil
 		}
 		if restored, _ = b.farm.Restore(ctx, sealed); !restored { // the build's own failure says why
