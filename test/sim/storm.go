@@ -45,6 +45,7 @@ func randomShape(c *cluster) shape {
 func longStorm(c *cluster) {
 	s := randomShape(c)
 	s.retention = 3*time.Second + c.Within(3*time.Second)
+	s.maxBuilds = 0 // a build that is refused for minutes would begin after the wait for all to end
 	c.found(s)
 	length := 6 * s.retention
 	c.workload.spread = 50 * time.Millisecond << c.Random.IntN(7)
