@@ -95,6 +95,13 @@ func (l *Leader) takeBuilds(e *Evaluator) {
 	}
 }
 
+// ReportUnderWay says that part of a large Report has come. Until the rest has, nothing is held against the evaluator.
+func (l *Leader) ReportUnderWay(e *Evaluator, stream EvaluatorStream) {
+	if e.connection != nil && e.stream == stream {
+		e.heard, e.caughtUp = l.now, l.now
+	}
+}
+
 // Report takes a Report from a stream.
 func (l *Leader) Report(e *Evaluator, stream EvaluatorStream, report *share.Report) {
 	if e.connection == nil || e.stream != stream || e.resetting {

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/evaluator"
@@ -150,8 +151,19 @@ func (s *scheduler) Evaluate(call wire.Evaluation_EvaluateServer) error {
 	go func() {
 		defer hangUp()
 		var encoder share.Encoder
-		_ = s.report(ctx, stream, func(report *share.Report) error { return call.Send(encoder.Encode(report)) }) // the leader calls again
+		_ = s.report(ctx, stream, func(report *share.Report) error { return sendInPieces(call, encoder.Encode(report)) }) // the leader calls again
 	}()
 	<-ctx.Done()
 	return status.Error(codes.Unavailable, "the scheduler gave up on this stream")
+}
+
+func sendInPieces(call wire.Evaluation_EvaluateServer, report *wire.EvaluatorReport) error {
+	data, err := proto.Marshal(report)
+	for ; err == nil && len(data) > pieceBytes; data = data[pieceBytes:] {
+		err = call.Send(&wire.ReportPiece{Data: data[:pieceBytes]})
+	}
+	if err != nil {
+		return err
+	}
+	return call.Send(&wire.ReportPiece{Data: data, Last: true})
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrylabs/quarry/internal/cluster"
 	"github.com/quarrylabs/quarry/internal/leader"
@@ -108,10 +109,28 @@ func (t *term) employPeer(ctx context.Context, member cluster.Member) {
 		// If a Send fails, so does the next Recv.
 		go stream.outbox.drain(ctx, func(orders *share.Orders) error { return call.Send(orders.Wire()) })
 		var decoder share.Decoder
-		for message, err := call.Recv(); err == nil; message, err = call.Recv() {
+		for {
+			message, err := stream.receive(call)
+			if err != nil {
+				return
+			}
 			if report, err := decoder.Decode(message); err != nil || stream.hear(ctx, report) != nil {
 				return
 			}
 		}
 	})
+}
+
+func (e *evaluatorStream) receive(call wire.Evaluation_EvaluateClient) (*wire.EvaluatorReport, error) {
+	for data := []byte(nil); ; {
+		piece, err := call.Recv()
+		if err != nil {
+			return nil, err
+		}
+		if data = append(data, piece.GetData()...); piece.GetLast() {
+			message := &wire.EvaluatorReport{}
+			return message, proto.Unmarshal(data, message)
+		}
+		e.term.post(func() { e.term.leader.ReportUnderWay(e.evaluator, e) })
+	}
 }

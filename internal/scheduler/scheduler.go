@@ -32,7 +32,7 @@ const (
 	// cachePatience is how long a build waits for a cache that does not answer.
 	cachePatience = 60 * time.Second
 	// maxQueries is how many builds may be evaluated again at once, to answer questions about them.
-	maxQueries = 4
+	maxQueries = 8
 )
 
 var policy = rpc.Policy{

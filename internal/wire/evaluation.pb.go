@@ -21,6 +21,59 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Part of an encoded EvaluatorReport. Each shows that the sender lives, however long the whole takes on a slow link.
+type ReportPiece struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	Last          bool                   `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportPiece) Reset() {
+	*x = ReportPiece{}
+	mi := &file_evaluation_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportPiece) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportPiece) ProtoMessage() {}
+
+func (x *ReportPiece) ProtoReflect() protoreflect.Message {
+	mi := &file_evaluation_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportPiece.ProtoReflect.Descriptor instead.
+func (*ReportPiece) Descriptor() ([]byte, []int) {
+	return file_evaluation_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *ReportPiece) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *ReportPiece) GetLast() bool {
+	if x != nil {
+		return x.Last
+	}
+	return false
+}
+
 type EvaluatorOrders struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first message has only these two.
@@ -37,7 +90,7 @@ type EvaluatorOrders struct {
 
 func (x *EvaluatorOrders) Reset() {
 	*x = EvaluatorOrders{}
-	mi := &file_evaluation_proto_msgTypes[0]
+	mi := &file_evaluation_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -49,7 +102,7 @@ func (x *EvaluatorOrders) String() string {
 func (*EvaluatorOrders) ProtoMessage() {}
 
 func (x *EvaluatorOrders) ProtoReflect() protoreflect.Message {
-	mi := &file_evaluation_proto_msgTypes[0]
+	mi := &file_evaluation_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -62,7 +115,7 @@ func (x *EvaluatorOrders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvaluatorOrders.ProtoReflect.Descriptor instead.
 func (*EvaluatorOrders) Descriptor() ([]byte, []int) {
-	return file_evaluation_proto_rawDescGZIP(), []int{0}
+	return file_evaluation_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *EvaluatorOrders) GetTerm() uint64 {
@@ -129,7 +182,7 @@ type SharedAnswer struct {
 
 func (x *SharedAnswer) Reset() {
 	*x = SharedAnswer{}
-	mi := &file_evaluation_proto_msgTypes[1]
+	mi := &file_evaluation_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -141,7 +194,7 @@ func (x *SharedAnswer) String() string {
 func (*SharedAnswer) ProtoMessage() {}
 
 func (x *SharedAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_evaluation_proto_msgTypes[1]
+	mi := &file_evaluation_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -154,7 +207,7 @@ func (x *SharedAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SharedAnswer.ProtoReflect.Descriptor instead.
 func (*SharedAnswer) Descriptor() ([]byte, []int) {
-	return file_evaluation_proto_rawDescGZIP(), []int{1}
+	return file_evaluation_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SharedAnswer) GetBuilds() []uint64 {
@@ -216,7 +269,7 @@ type EvaluatorReport struct {
 
 func (x *EvaluatorReport) Reset() {
 	*x = EvaluatorReport{}
-	mi := &file_evaluation_proto_msgTypes[2]
+	mi := &file_evaluation_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -228,7 +281,7 @@ func (x *EvaluatorReport) String() string {
 func (*EvaluatorReport) ProtoMessage() {}
 
 func (x *EvaluatorReport) ProtoReflect() protoreflect.Message {
-	mi := &file_evaluation_proto_msgTypes[2]
+	mi := &file_evaluation_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -241,7 +294,7 @@ func (x *EvaluatorReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvaluatorReport.ProtoReflect.Descriptor instead.
 func (*EvaluatorReport) Descriptor() ([]byte, []int) {
-	return file_evaluation_proto_rawDescGZIP(), []int{2}
+	return file_evaluation_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *EvaluatorReport) GetSerial() uint64 {
@@ -308,7 +361,7 @@ type EvaluatorLoad struct {
 
 func (x *EvaluatorLoad) Reset() {
 	*x = EvaluatorLoad{}
-	mi := &file_evaluation_proto_msgTypes[3]
+	mi := &file_evaluation_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -320,7 +373,7 @@ func (x *EvaluatorLoad) String() string {
 func (*EvaluatorLoad) ProtoMessage() {}
 
 func (x *EvaluatorLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_evaluation_proto_msgTypes[3]
+	mi := &file_evaluation_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -333,7 +386,7 @@ func (x *EvaluatorLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvaluatorLoad.ProtoReflect.Descriptor instead.
 func (*EvaluatorLoad) Descriptor() ([]byte, []int) {
-	return file_evaluation_proto_rawDescGZIP(), []int{3}
+	return file_evaluation_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *EvaluatorLoad) GetApplied() uint64 {
@@ -402,7 +455,7 @@ type Task struct {
 
 func (x *Task) Reset() {
 	*x = Task{}
-	mi := &file_evaluation_proto_msgTypes[4]
+	mi := &file_evaluation_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -414,7 +467,7 @@ func (x *Task) String() string {
 func (*Task) ProtoMessage() {}
 
 func (x *Task) ProtoReflect() protoreflect.Message {
-	mi := &file_evaluation_proto_msgTypes[4]
+	mi := &file_evaluation_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -427,7 +480,7 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
-	return file_evaluation_proto_rawDescGZIP(), []int{4}
+	return file_evaluation_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Task) GetId() []byte {
@@ -510,7 +563,7 @@ type EvaluationUpdate struct {
 
 func (x *EvaluationUpdate) Reset() {
 	*x = EvaluationUpdate{}
-	mi := &file_evaluation_proto_msgTypes[5]
+	mi := &file_evaluation_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -522,7 +575,7 @@ func (x *EvaluationUpdate) String() string {
 func (*EvaluationUpdate) ProtoMessage() {}
 
 func (x *EvaluationUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_evaluation_proto_msgTypes[5]
+	mi := &file_evaluation_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -535,7 +588,7 @@ func (x *EvaluationUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvaluationUpdate.ProtoReflect.Descriptor instead.
 func (*EvaluationUpdate) Descriptor() ([]byte, []int) {
-	return file_evaluation_proto_rawDescGZIP(), []int{5}
+	return file_evaluation_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *EvaluationUpdate) GetBuild() uint64 {
@@ -609,7 +662,7 @@ type EvaluationStatus struct {
 
 func (x *EvaluationStatus) Reset() {
 	*x = EvaluationStatus{}
-	mi := &file_evaluation_proto_msgTypes[6]
+	mi := &file_evaluation_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -621,7 +674,7 @@ func (x *EvaluationStatus) String() string {
 func (*EvaluationStatus) ProtoMessage() {}
 
 func (x *EvaluationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_evaluation_proto_msgTypes[6]
+	mi := &file_evaluation_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -634,7 +687,7 @@ func (x *EvaluationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvaluationStatus.ProtoReflect.Descriptor instead.
 func (*EvaluationStatus) Descriptor() ([]byte, []int) {
-	return file_evaluation_proto_rawDescGZIP(), []int{6}
+	return file_evaluation_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *EvaluationStatus) GetProgress() *Progress {
@@ -696,7 +749,7 @@ type OfferedAudit struct {
 
 func (x *OfferedAudit) Reset() {
 	*x = OfferedAudit{}
-	mi := &file_evaluation_proto_msgTypes[7]
+	mi := &file_evaluation_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -708,7 +761,7 @@ func (x *OfferedAudit) String() string {
 func (*OfferedAudit) ProtoMessage() {}
 
 func (x *OfferedAudit) ProtoReflect() protoreflect.Message {
-	mi := &file_evaluation_proto_msgTypes[7]
+	mi := &file_evaluation_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -721,7 +774,7 @@ func (x *OfferedAudit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferedAudit.ProtoReflect.Descriptor instead.
 func (*OfferedAudit) Descriptor() ([]byte, []int) {
-	return file_evaluation_proto_rawDescGZIP(), []int{7}
+	return file_evaluation_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *OfferedAudit) GetTask() *Task {
@@ -742,7 +795,10 @@ var File_evaluation_proto protoreflect.FileDescriptor
 
 const file_evaluation_proto_rawDesc = "" +
 	"\n" +
-	"\x10evaluation.proto\x12\tquarry.v1\x1a\fcommon.proto\"\xe8\x01\n" +
+	"\x10evaluation.proto\x12\tquarry.v1\x1a\fcommon.proto\"5\n" +
+	"\vReportPiece\x12\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\bR\x04last\"\xe8\x01\n" +
 	"\x0fEvaluatorOrders\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
@@ -811,10 +867,10 @@ const file_evaluation_proto_rawDesc = "" +
 	"\astalled\x18\a \x01(\bR\astalled\"M\n" +
 	"\fOfferedAudit\x12#\n" +
 	"\x04task\x18\x01 \x01(\v2\x0f.quarry.v1.TaskR\x04task\x12\x18\n" +
-	"\abuilder\x18\x02 \x01(\tR\abuilder2T\n" +
+	"\abuilder\x18\x02 \x01(\tR\abuilder2P\n" +
 	"\n" +
-	"Evaluation\x12F\n" +
-	"\bEvaluate\x12\x1a.quarry.v1.EvaluatorOrders\x1a\x1a.quarry.v1.EvaluatorReport(\x010\x01B,Z*github.com/quarrylabs/quarry/internal/wireb\x06proto3"
+	"Evaluation\x12B\n" +
+	"\bEvaluate\x12\x1a.quarry.v1.EvaluatorOrders\x1a\x16.quarry.v1.ReportPiece(\x010\x01B,Z*github.com/quarrylabs/quarry/internal/wireb\x06proto3"
 
 var (
 	file_evaluation_proto_rawDescOnce sync.Once
@@ -828,44 +884,45 @@ func file_evaluation_proto_rawDescGZIP() []byte {
 	return file_evaluation_proto_rawDescData
 }
 
-var file_evaluation_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_evaluation_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_evaluation_proto_goTypes = []any{
-	(*EvaluatorOrders)(nil),  // 0: quarry.v1.EvaluatorOrders
-	(*SharedAnswer)(nil),     // 1: quarry.v1.SharedAnswer
-	(*EvaluatorReport)(nil),  // 2: quarry.v1.EvaluatorReport
-	(*EvaluatorLoad)(nil),    // 3: quarry.v1.EvaluatorLoad
-	(*Task)(nil),             // 4: quarry.v1.Task
-	(*EvaluationUpdate)(nil), // 5: quarry.v1.EvaluationUpdate
-	(*EvaluationStatus)(nil), // 6: quarry.v1.EvaluationStatus
-	(*OfferedAudit)(nil),     // 7: quarry.v1.OfferedAudit
-	(*Build)(nil),            // 8: quarry.v1.Build
-	(*TraceEntry)(nil),       // 9: quarry.v1.TraceEntry
-	(*Failure)(nil),          // 10: quarry.v1.Failure
-	(*Ref)(nil),              // 11: quarry.v1.Ref
-	(*Receipt)(nil),          // 12: quarry.v1.Receipt
-	(*NamedNode)(nil),        // 13: quarry.v1.NamedNode
-	(*BuildResult)(nil),      // 14: quarry.v1.BuildResult
-	(*Progress)(nil),         // 15: quarry.v1.Progress
+	(*ReportPiece)(nil),      // 0: quarry.v1.ReportPiece
+	(*EvaluatorOrders)(nil),  // 1: quarry.v1.EvaluatorOrders
+	(*SharedAnswer)(nil),     // 2: quarry.v1.SharedAnswer
+	(*EvaluatorReport)(nil),  // 3: quarry.v1.EvaluatorReport
+	(*EvaluatorLoad)(nil),    // 4: quarry.v1.EvaluatorLoad
+	(*Task)(nil),             // 5: quarry.v1.Task
+	(*EvaluationUpdate)(nil), // 6: quarry.v1.EvaluationUpdate
+	(*EvaluationStatus)(nil), // 7: quarry.v1.EvaluationStatus
+	(*OfferedAudit)(nil),     // 8: quarry.v1.OfferedAudit
+	(*Build)(nil),            // 9: quarry.v1.Build
+	(*TraceEntry)(nil),       // 10: quarry.v1.TraceEntry
+	(*Failure)(nil),          // 11: quarry.v1.Failure
+	(*Ref)(nil),              // 12: quarry.v1.Ref
+	(*Receipt)(nil),          // 13: quarry.v1.Receipt
+	(*NamedNode)(nil),        // 14: quarry.v1.NamedNode
+	(*BuildResult)(nil),      // 15: quarry.v1.BuildResult
+	(*Progress)(nil),         // 16: quarry.v1.Progress
 }
 var file_evaluation_proto_depIdxs = []int32{
-	8,  // 0: quarry.v1.EvaluatorOrders.assigned:type_name -> quarry.v1.Build
-	1,  // 1: quarry.v1.EvaluatorOrders.answers:type_name -> quarry.v1.SharedAnswer
-	9,  // 2: quarry.v1.SharedAnswer.entry:type_name -> quarry.v1.TraceEntry
-	10, // 3: quarry.v1.SharedAnswer.failure:type_name -> quarry.v1.Failure
-	11, // 4: quarry.v1.SharedAnswer.missing:type_name -> quarry.v1.Ref
-	3,  // 5: quarry.v1.EvaluatorReport.load:type_name -> quarry.v1.EvaluatorLoad
-	12, // 6: quarry.v1.EvaluatorReport.receipts:type_name -> quarry.v1.Receipt
-	4,  // 7: quarry.v1.EvaluatorReport.tasks:type_name -> quarry.v1.Task
-	5,  // 8: quarry.v1.EvaluatorReport.updates:type_name -> quarry.v1.EvaluationUpdate
-	13, // 9: quarry.v1.Task.inputs:type_name -> quarry.v1.NamedNode
-	6,  // 10: quarry.v1.EvaluationUpdate.status:type_name -> quarry.v1.EvaluationStatus
-	14, // 11: quarry.v1.EvaluationUpdate.result:type_name -> quarry.v1.BuildResult
-	7,  // 12: quarry.v1.EvaluationUpdate.audits:type_name -> quarry.v1.OfferedAudit
-	4,  // 13: quarry.v1.EvaluationUpdate.upcoming:type_name -> quarry.v1.Task
-	15, // 14: quarry.v1.EvaluationStatus.progress:type_name -> quarry.v1.Progress
-	4,  // 15: quarry.v1.OfferedAudit.task:type_name -> quarry.v1.Task
-	0,  // 16: quarry.v1.Evaluation.Evaluate:input_type -> quarry.v1.EvaluatorOrders
-	2,  // 17: quarry.v1.Evaluation.Evaluate:output_type -> quarry.v1.EvaluatorReport
+	9,  // 0: quarry.v1.EvaluatorOrders.assigned:type_name -> quarry.v1.Build
+	2,  // 1: quarry.v1.EvaluatorOrders.answers:type_name -> quarry.v1.SharedAnswer
+	10, // 2: quarry.v1.SharedAnswer.entry:type_name -> quarry.v1.TraceEntry
+	11, // 3: quarry.v1.SharedAnswer.failure:type_name -> quarry.v1.Failure
+	12, // 4: quarry.v1.SharedAnswer.missing:type_name -> quarry.v1.Ref
+	4,  // 5: quarry.v1.EvaluatorReport.load:type_name -> quarry.v1.EvaluatorLoad
+	13, // 6: quarry.v1.EvaluatorReport.receipts:type_name -> quarry.v1.Receipt
+	5,  // 7: quarry.v1.EvaluatorReport.tasks:type_name -> quarry.v1.Task
+	6,  // 8: quarry.v1.EvaluatorReport.updates:type_name -> quarry.v1.EvaluationUpdate
+	14, // 9: quarry.v1.Task.inputs:type_name -> quarry.v1.NamedNode
+	7,  // 10: quarry.v1.EvaluationUpdate.status:type_name -> quarry.v1.EvaluationStatus
+	15, // 11: quarry.v1.EvaluationUpdate.result:type_name -> quarry.v1.BuildResult
+	8,  // 12: quarry.v1.EvaluationUpdate.audits:type_name -> quarry.v1.OfferedAudit
+	5,  // 13: quarry.v1.EvaluationUpdate.upcoming:type_name -> quarry.v1.Task
+	16, // 14: quarry.v1.EvaluationStatus.progress:type_name -> quarry.v1.Progress
+	5,  // 15: quarry.v1.OfferedAudit.task:type_name -> quarry.v1.Task
+	1,  // 16: quarry.v1.Evaluation.Evaluate:input_type -> quarry.v1.EvaluatorOrders
+	0,  // 17: quarry.v1.Evaluation.Evaluate:output_type -> quarry.v1.ReportPiece
 	17, // [17:18] is the sub-list for method output_type
 	16, // [16:17] is the sub-list for method input_type
 	16, // [16:16] is the sub-list for extension type_name
@@ -885,7 +942,7 @@ func file_evaluation_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_evaluation_proto_rawDesc), len(file_evaluation_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

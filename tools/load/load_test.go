@@ -29,6 +29,7 @@ func TestOnARealCluster(t *testing.T) {
 		{"day --steps 70 --builds 6 --rate 20 --checkouts 2 --lag 2", "6 builds in"},
 		{"warm-storm --steps 70 --builds 2", "s: configure on builder-"},
 		{"in-flight --steps 70 --builds 8 --fault restart-schedulers", "sampled builds were evaluated again"},
+		{"evaluation --steps 120 --builds 3", "builds a second"},
 		{"headers --steps 5", "ran 0 of 5 steps"},
 		{"flat --steps 5", "ran 0 of 5 steps"},
 		{"chain --steps 5", "ran 5 of 5 steps"},

@@ -38,6 +38,7 @@ var workloads = []workload{
 	{"cold-storm", "Submit many commits at once, with nothing built", shape{steps: 40000, builds: 200}, runColdStorm},
 	{"hog", "Submit small builds while one cold build fills the farm", shape{steps: 40000, builds: 40, rate: 2}, runHog},
 	{"in-flight", "Keep many builds unfinished, each with scattered new steps, and time a cached one", shape{steps: 40000, builds: 2000}, runInFlight},
+	{"evaluation", "Submit commits that are built already, as fast as the schedulers evaluate them", shape{steps: 40000, builds: 2000}, runEvaluation},
 	{"headers", "Rebuild a recipe whose steps list 210 headers each", shape{steps: 40000}, runHeaders},
 	{"flat", "Rebuild a recipe whose steps each add a file to one large directory", shape{steps: 4000}, runFlat},
 	{"trivial", "Run many independent trivial steps", shape{steps: 40000}, runTrivial},
