@@ -30,7 +30,7 @@ func (d *Dispatcher) place(t *task, s *share, ahead int) (b *builder, wait bool)
 			options.Waited = d.now - t.since
 		}
 		if previous := s.Build.lastBuilder; previous != nil && s.Held() == 0 {
-			options.Previous = &previous.Builder
+			options.Another = &previous.Builder // all that a build waits for is likely to need its last outputs
 		}
 		var chosen *placement.Builder
 		if chosen, wait = d.placer.Choose(d.describe(t), options); chosen != nil {
@@ -70,16 +70,34 @@ func (t *task) elsewhere() (best *builder) {
 
 // Expect takes hints of steps that a build will want, and has their inputs fetched meanwhile.
 func (d *Dispatcher) Expect(buildID string, upcoming []step.Upcoming) {
-	if d.builds[buildID] == nil {
+	b := d.builds[buildID]
+	if b == nil {
 		return
+	}
+	if b.bookings == nil {
+		b.bookings = map[string]placement.Booking{}
 	}
 	for _, hint := range upcoming {
 		platform, cpus := hint.Command.Placement()
-		options := d.options(&task{pool: d.pool(platform, hint.Image), cpus: max(cpus, 1)})
-		if prefetch, worthwhile := d.placer.Anticipate(d.placer.Describe(hint.Name, string(hint.Command), hint.Inputs), options); worthwhile {
+		p := d.pool(platform, hint.Image)
+		if len(p.members) == 0 {
+			continue
+		}
+		options := d.options(&task{pool: p, cpus: max(cpus, 1)})
+		options.Another = &p.members[d.nextSerial()*stride%uint64(len(p.members))].Builder // a booking leaves the emptiest as it is
+		booking, prefetch := d.placer.Anticipate(d.placer.Describe(hint.Name, string(hint.Command), hint.Inputs), b.bookings[hint.Name], options)
+		if b.bookings[hint.Name] = booking; prefetch.Builder != nil {
 			d.prefetch(prefetch, hint.Inputs)
 		}
 	}
+}
+
+// stride is a prime that spreads choices over a pool, whose neighbours may share a machine.
+const stride = 7919
+
+func (b *build) cancelBooking(name string) {
+	b.bookings[name].Cancel()
+	delete(b.bookings, name)
 }
 
 // keepWarm has more builders fetch t's inputs, if they are a large tree that is in demand.

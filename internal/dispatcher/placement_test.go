@@ -152,16 +152,21 @@ func TestStormGathersOnFewBuilders(t *testing.T) {
 	}
 }
 
-func TestWideStepGoesWhereItsKnownInputsWereFetched(t *testing.T) {
-	f := newFarm(t)
-	for i := range 8 {
-		f.addBuilder(strconv.Itoa(i), 4)
-	}
+func wideLink() step.Want {
 	link := wide("link", 1)
 	for i := range 300 {
 		name := strconv.Itoa(i)
 		link.Inputs = append(link.Inputs, content.Mount{Path: name, Node: content.File(content.Ref{Digest: content.Sum([]byte(name)), Size: 1 << 20}, false)})
 	}
+	return link
+}
+
+func TestWideStepGoesWhereItsKnownInputsWereFetched(t *testing.T) {
+	f := newFarm(t)
+	for i := range 8 {
+		f.addBuilder(strconv.Itoa(i), 4)
+	}
+	link := wideLink()
 	f.submit("build", "u")
 	hint := []step.Upcoming{{Name: link.Name, Command: link.Command, Image: image, Inputs: link.Inputs[1:]}}
 	f.Expect("build", hint)
@@ -176,6 +181,34 @@ func TestWideStepGoesWhereItsKnownInputsWereFetched(t *testing.T) {
 	f.flush()
 	if last := told[0].running[len(told[0].running)-1]; string(last.GetStepName()) != "link" {
 		t.Fatalf("the builder that fetched the inputs runs %s", last.GetStepName())
+	}
+}
+
+func TestWideStepsThatWillBeReadyTogetherAreSpreadAhead(t *testing.T) {
+	f := newFarm(t)
+	for i := range 50 {
+		f.addBuilder(strconv.Itoa(i), 8).state.Cores = 8
+	}
+	f.pass(time.Second)
+	link := wideLink()
+	for i := range 40 {
+		f.submit(strconv.Itoa(i), "u")
+		f.Expect(strconv.Itoa(i), []step.Upcoming{{Name: link.Name, Command: link.Command, Image: image, Inputs: link.Inputs}})
+	}
+	f.flush()
+	told := f.finishPrefetches()
+	for i := range 40 {
+		want := wideLink()
+		want.ID[0] = byte(i)
+		f.Want(strconv.Itoa(i), []step.Want{want})
+	}
+	f.flush()
+	running := 0
+	for _, b := range told {
+		running += len(b.running)
+	}
+	if len(told) > 12 || running != 40 {
+		t.Fatalf("%d builders fetched the inputs, and run %d of 40 steps", len(told), running)
 	}
 }
 

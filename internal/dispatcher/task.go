@@ -69,7 +69,8 @@ type build struct {
 	parked     []*task // see noteParked
 	added      time.Duration
 	backlog    backlog
-	chain      time.Duration // see Chain
+	chain      time.Duration                // see Chain
+	bookings   map[string]placement.Booking // by step name
 	answers    []step.Answer
 	timing     *wire.Timing // of the steps that were run at its turn
 }
@@ -92,6 +93,9 @@ func (d *Dispatcher) DropBuild(id string) {
 	}
 	delete(d.builds, id)
 	b.dropped = true
+	for name := range b.bookings {
+		b.cancelBooking(name)
+	}
 	for _, s := range b.shares {
 		s.Close()
 	}
@@ -110,6 +114,7 @@ func (d *Dispatcher) Want(buildID string, wants []step.Want) {
 		return
 	}
 	for _, want := range wants {
+		b.cancelBooking(want.Name)
 		key := taskKey{id: want.ID, rerun: want.Rerun, against: want.Against}
 		t := d.tasks[key]
 		if t == nil && !want.Rerun {

@@ -1,15 +1,12 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"math"
 	"os"
 	"slices"
 	"time"
-
-	"github.com/quarrylabs/quarry/internal/fakerepo/runner"
 )
 
 // measure plays the round that a workload is about, with its faults, and prints what all have in common.
@@ -37,39 +34,6 @@ func (m *monorepo) measure(ctx context.Context, jobs []*job, checkouts int) (*ro
 	m.printf("  the latest start of a client was %.3f s after it was due, which counts as added wait\n", r.latest.Seconds())
 	m.printf("  added wait of all builds: %s s\n", addedWaits(jobs))
 	return r, nil
-}
-
-// explain prints where the time went in the median build of jobs, and in the slowest. It compares the
-// clocks of different machines.
-func (m *monorepo) explain(ctx context.Context, jobs []*job) error {
-	const slowest = 6
-	jobs = slices.SortedFunc(slices.Values(jobs), func(a, b *job) int { return cmp.Compare(a.added(), b.added()) })
-	for rank, j := range jobs {
-		if m.member > 0 || rank != len(jobs)/2 && rank < len(jobs)-slowest {
-			continue
-		}
-		steps, err := m.farm.observer.Steps(ctx, j.build.ID)
-		if err != nil {
-			return err
-		}
-		ran, ended := map[string]runner.Step{}, map[string]time.Time{}
-		for _, step := range steps {
-			if step.How == "ran" {
-				ran[step.Name], ended[step.Name] = step, step.Recorded
-			}
-		}
-		m.printf("  build %s, number %d of %d by added wait, began at %.0f s, waited for %d steps, added %.3f s:\n",
-			j.build.ID, rank+1, len(jobs), j.due.Seconds(), j.forecast.Open, j.added().Seconds())
-		ready := j.start
-		for _, planned := range m.oracle.Chain(j.forecast, ended) {
-			step := ran[planned.Name]
-			m.printf("    %+.3f s before it started, %+.3f s beyond its own %.3f s: %s on %s\n", step.Started.Sub(ready).Seconds(),
-				(step.Recorded.Sub(step.Started) - planned.Duration).Seconds(), planned.Duration.Seconds(), step.Name, step.Builder)
-			ready = step.Recorded
-		}
-		m.printf("    %+.3f s until the client exited\n", j.build.End.Sub(ready).Seconds())
-	}
-	return nil
 }
 
 // timeline is a CSV table of the builds, with times in seconds. Ids and Unix times match the nodes' logs.

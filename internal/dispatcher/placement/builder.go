@@ -18,10 +18,12 @@ type Builder struct {
 	Name               string
 	Slots, Used, Cores int
 
-	bit     int
-	offered uint64
-	load    int64   // the weight of its running steps
-	rate    float64 // 0 until it has been measured
+	bit        int
+	offered    uint64
+	load       int64 // the weight of its running steps
+	bookings   int
+	bookedLoad int64
+	rate       float64 // 0 until it has been measured
 
 	fetchedAt  time.Duration // when it should have all that it was told of
 	prefetches []prefetch

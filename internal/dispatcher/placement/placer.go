@@ -45,8 +45,8 @@ func (p *Placer) Tick(elapsed time.Duration) { p.now += elapsed }
 type Options struct {
 	// Suits reports whether the step should run on a builder at all, and Fits whether it can start there now.
 	Suits, Fits func(*Builder) bool
-	// Emptiest is the builder with the most free slots, and Previous ran the step's predecessor. Each may be nil.
-	Emptiest, Previous *Builder
+	// Emptiest is the builder with the most free slots, and Another is one more to consider. Each may be nil.
+	Emptiest, Another *Builder
 	// Waited is how long the step has waited for a better builder, and Ahead how many others do so before it.
 	Waited time.Duration
 	Ahead  int
@@ -107,7 +107,7 @@ func (p *Placer) candidates(s *Step, o Options, visit func(*Builder)) {
 		}
 		offer(s.directories.last)
 	}
-	offer(o.Previous)
+	offer(o.Another)
 	offered = 0
 	for i := 0; i < len(s.files) && offered < maxCandidates; i++ {
 		offer(s.files[i].last)
@@ -117,10 +117,18 @@ func (p *Placer) candidates(s *Step, o Options, visit func(*Builder)) {
 
 // estimate returns how long s would be held up on b once it had a slot there.
 func (p *Placer) estimate(s *Step, b *Builder) time.Duration {
-	// Fetching also slows others, so joining a builder that is at it already beats starting on another.
-	missing := s.missing(b) * 3 / 2
-	contention := b.load / warmShare / int64(max(b.Cores, 1))
-	return b.backlog(p.now) + p.timeToFetch(b, missing+contention) + fullCost*time.Duration(b.Used)/time.Duration(max(b.Slots, 1))
+	return p.fetchCost(s, b) + p.loadCost(b, b.load, b.Used)
+}
+
+// fetchCost counts missing bytes half as much again, since fetching also slows others. So
+// joining a builder that is at it already beats starting on another.
+func (p *Placer) fetchCost(s *Step, b *Builder) time.Duration {
+	return b.backlog(p.now) + p.timeToFetch(b, s.missing(b)*3/2)
+}
+
+// loadCost returns what a step loses beside others of that weight in all, which hold so many slots.
+func (p *Placer) loadCost(b *Builder, weight int64, slots int) time.Duration {
+	return p.timeToFetch(b, weight/warmShare/int64(max(b.Cores, 1))) + fullCost*time.Duration(slots)/time.Duration(max(b.Slots, 1))
 }
 
 // A Run is a step on a builder.

@@ -2,10 +2,15 @@ package placement
 
 import (
 	"slices"
+	"time"
 )
 
-// minPrefetch is the least missing weight that is worth a message.
-const minPrefetch = 1 << 20
+const (
+	// minPrefetch is the least missing weight that is worth a message.
+	minPrefetch = 1 << 20
+	// aheadDiscount says how much less it costs to fetch while the step waits for other inputs anyway.
+	aheadDiscount = 4
+)
 
 // A Prefetch tells a builder to fetch a step's inputs.
 type Prefetch struct {
@@ -13,15 +18,51 @@ type Prefetch struct {
 	Serial  uint64
 }
 
-// Anticipate chooses a builder for a step of which only some inputs are known, and has it fetch those.
-// The step itself then goes there too, unless another builder has become better.
-func (p *Placer) Anticipate(s *Step, o Options) (_ Prefetch, worthwhile bool) {
-	o.Fits = func(*Builder) bool { return true }
-	b, _ := p.Choose(s, o)
-	if b == nil || s.missing(b) < minPrefetch {
-		return Prefetch{}, false
+// A Booking is a builder's expectation of a step. Steps that wait for one shared input become ready
+// all at once, so bookings count as load when further ones are made.
+type Booking struct {
+	builder *Builder
+	load    int64
+}
+
+// Cancel ends a booking. The zero Booking needs none.
+func (k Booking) Cancel() {
+	if k.builder != nil {
+		k.builder.bookings, k.builder.bookedLoad = k.builder.bookings-1, k.builder.bookedLoad-k.load
 	}
-	return p.prefetch(s, b), true
+}
+
+// Anticipate books a builder for a step of which only some inputs are known, and has it fetch those.
+// The step itself then goes there too, unless another builder has become better. earlier is the step's
+// last booking, which ends. The Prefetch is zero if there is nothing to fetch.
+func (p *Placer) Anticipate(s *Step, earlier Booking, o Options) (Booking, Prefetch) {
+	earlier.Cancel()
+	var best *Builder
+	var bestCost time.Duration
+	p.candidates(s, o, func(b *Builder) {
+		cost := p.fetchCost(s, b)/aheadDiscount + p.loadCost(b, b.load+b.bookedLoad, b.Used+b.bookings)
+		if b == earlier.builder {
+			cost /= 2 // what it has fetched would be wasted
+		} else if 2*b.bookings >= b.Slots {
+			cost += time.Minute
+		}
+		if best == nil || cost < bestCost {
+			best, bestCost = b, cost
+		}
+	})
+	if best == nil {
+		return Booking{}, Prefetch{}
+	}
+	booking := Booking{best, s.weight()}
+	best.bookings, best.bookedLoad = best.bookings+1, best.bookedLoad+booking.load
+	if s.missing(best) < minPrefetch {
+		return booking, Prefetch{}
+	}
+	prefetch := p.prefetch(s, best)
+	if s.Heavy() {
+		s.lineage.keepWarm(s.key, best)
+	}
+	return booking, prefetch
 }
 
 func (p *Placer) prefetch(s *Step, b *Builder) Prefetch {

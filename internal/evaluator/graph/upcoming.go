@@ -9,6 +9,7 @@ import (
 
 // A node is near if it waits for a builder, or runs nothing itself and waits only for near nodes. A generator never is, since
 // what it adds is unknown. A step that waits only for near nodes is upcoming, and is announced if its known inputs are heavy.
+// So is a wide step that has half of its inputs, however far off the others are: its bytes take long to move.
 
 const (
 	// A file is as costly to stage as so many bytes are.
@@ -16,8 +17,10 @@ const (
 	heavyBytes   = 8 << 20
 	// A directory is taken to hold a file for so many bytes of its listing.
 	listedBytesPerFile = 100
-	// Hints are looked for again when a quarter of what a step waited for is left, and restated if half as much again is known.
-	examineDivisor = 4
+	// A step is examined again when half of what it waited for is left, and restated if so much more is known.
+	examineDivisor = 2
+	restateBytes   = 2 << 20
+	wideInputs     = 64
 	// One build's hints are bounded, since each of 40,000 compiles may wait for one header with hundreds known.
 	maxHints        = 512
 	maxHintedInputs = 1 << 20
@@ -29,6 +32,7 @@ type hint struct {
 	weight    int64
 	examineAt int32 // references that it waits for
 	queued    bool
+	wide      bool
 }
 
 type hints struct {
@@ -56,9 +60,19 @@ func (g *Graph) markNear(n *node) {
 	}
 }
 
+func (n *node) isUpcoming() bool { return n.far == 0 || n.hint != nil && n.hint.wide }
+
+// considerWaiting is for a step that was found to wait, with so many inputs in all.
+func (g *Graph) considerWaiting(n *node, inputs int) {
+	if n.hint == nil && n.far > 0 && inputs >= wideInputs && n.kind == commandNode && g.runsSteps() {
+		n.hint = &hint{examineAt: int32(inputs / examineDivisor), wide: true}
+	}
+	g.considerHint(n)
+}
+
 func (g *Graph) considerHint(n *node) {
 	h := &g.hints
-	if n.far > 0 || n.awaited != nil || n.postponed || n.kind == buildNode || !g.runsSteps() || h.areSpent() {
+	if !n.isUpcoming() || n.awaited != nil || n.postponed || n.kind == buildNode || !g.runsSteps() || h.areSpent() {
 		return
 	}
 	if n.hint == nil {
@@ -78,7 +92,7 @@ func (g *Graph) Upcoming() (news []step.Upcoming) {
 		if n.hint == nil || !n.hint.queued || g.pending[n.cell] != n {
 			continue
 		}
-		if n.hint.queued = false; n.far > 0 || n.unresolved == 0 || n.postponed {
+		if n.hint.queued = false; !n.isUpcoming() || n.unresolved == 0 || n.postponed {
 			continue
 		}
 		if n.hint.examineAt = n.unresolved / examineDivisor; n.unresolved > 1 {
@@ -120,7 +134,7 @@ func (g *Graph) examine(n *node) (upcoming step.Upcoming, worth bool) {
 			weight += bytesPerFile + node.Size
 		}
 	}
-	if weight < heavyBytes || 2*weight < 3*n.hint.weight {
+	if weight < heavyBytes || weight < n.hint.weight+restateBytes {
 		return upcoming, false
 	}
 	h.steps, n.hint.weight = h.steps+1, weight

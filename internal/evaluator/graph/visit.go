@@ -68,7 +68,7 @@ func (g *Graph) visitStep(n *node) {
 	}
 	switch inputs := t.values[base:]; {
 	case n.unresolved > 0:
-		g.considerHint(n)
+		g.considerWaiting(n, len(uses))
 	case n.kind == mergeNode:
 		g.resolveMerge(n, p.Page, inputs)
 	default:

@@ -27,7 +27,7 @@ func (o *Oracle) Chain(forecast Forecast, ended map[string]time.Time) (chain []*
 		}
 		return before
 	}
-	configured := after(nil, &plan.Step{Name: string(plan.Configure), Duration: forecast.Configure})
+	configured := after(nil, &plan.Step{Name: string(plan.Configure), Verb: plan.Configure, Duration: forecast.Configure})
 	last, bySlot := configured, make([]*hop, len(o.values))
 	for _, n := range o.graph.nodes {
 		h := configured

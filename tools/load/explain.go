@@ -1,0 +1,81 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/fakerepo/plan"
+	"github.com/quarrylabs/quarry/internal/fakerepo/runner"
+)
+
+// A hop is a step that held up a build. Its times compare the clocks of different machines.
+type hop struct {
+	*plan.Step
+	builder        string
+	before, beyond time.Duration // its start, and its own duration
+}
+
+// criticalPath returns the hops of a build, and the time from the last to the client's exit.
+func (m *monorepo) criticalPath(ctx context.Context, j *job) (hops []hop, exit time.Duration, err error) {
+	steps, err := m.farm.observer.Steps(ctx, j.build.ID)
+	if err != nil {
+		return nil, 0, err
+	}
+	ran, ended := map[string]runner.Step{}, map[string]time.Time{}
+	for _, step := range steps {
+		if step.How == "ran" {
+			ran[step.Name], ended[step.Name] = step, step.Recorded
+		}
+	}
+	ready := j.start
+	for _, planned := range m.oracle.Chain(j.forecast, ended) {
+		step := ran[planned.Name]
+		hops = append(hops, hop{planned, step.Builder, step.Started.Sub(ready), step.Recorded.Sub(step.Started) - planned.Duration})
+		ready = step.Recorded
+	}
+	return hops, j.build.End.Sub(ready), nil
+}
+
+// explain prints where the time went in a sample of the builds, by the kind of step, and in the slowest.
+func (m *monorepo) explain(ctx context.Context, jobs []*job) error {
+	const sampled, slowest = 40, 4
+	if m.member > 0 {
+		return nil
+	}
+	jobs = slices.SortedFunc(slices.Values(jobs), func(a, b *job) int { return cmp.Compare(a.added(), b.added()) })
+	stride, losses := max(len(jobs)/sampled, 1), map[string]sample{}
+	for rank, j := range jobs {
+		inSample, slow := rank%stride == 0, rank >= len(jobs)-slowest
+		if !inSample && !slow {
+			continue
+		}
+		hops, exit, err := m.criticalPath(ctx, j)
+		if err != nil {
+			return err
+		}
+		if inSample {
+			note := func(what string, lost time.Duration) { losses[what] = append(losses[what], max(lost, 0).Seconds()) }
+			for _, h := range hops {
+				note(string(h.Verb)+", before its start", h.before)
+				note(string(h.Verb)+", beyond its duration", h.beyond)
+			}
+			note("the client's exit", exit)
+		}
+		if slow {
+			m.printf("  build %s began at %.0f s, waited for %d steps, and added %.3f s:\n", j.build.ID, j.due.Seconds(), j.forecast.Open, j.added().Seconds())
+			for _, h := range hops {
+				m.printf("    %+.3f s before it started, %+.3f s beyond its own %.3f s: %s on %s\n",
+					h.before.Seconds(), h.beyond.Seconds(), h.Duration.Seconds(), h.Name, h.builder)
+			}
+		}
+	}
+	for _, what := range slices.Sorted(maps.Keys(losses)) {
+		lost := losses[what]
+		slices.Sort(lost)
+		m.printf("  lost at %s: p50 %.3f, p90 %.3f, max %.3f s\n", what, lost.percentile(50), lost.percentile(90), lost.percentile(100))
+	}
+	return nil
+}
