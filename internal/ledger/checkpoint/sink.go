@@ -26,8 +26,7 @@ type Sink struct {
 	partial vfs.File
 }
 
-// RemoveSinks deletes all that was received and not used.
-func RemoveSinks(d *disk.Disk) error { return d.FS().RemoveAll(d.Path(incomingDir)) }
+func removeSinks(d *disk.Disk) error { return d.FS().RemoveAll(d.Path(incomingDir)) }
 
 // NewSink starts to receive a checkpoint, after the files of it that are already here.
 func NewSink(d *disk.Disk, offer *wire.CheckpointOffer) (*Sink, error) {
@@ -38,7 +37,7 @@ func NewSink(d *disk.Disk, offer *wire.CheckpointOffer) (*Sink, error) {
 	}
 	s := &Sink{Offer: offer, Dir: dirOf(d, incomingDir, offer.GetId()), fs: d.FS()}
 	if _, err := s.fs.Stat(s.Dir); err != nil {
-		if err := RemoveSinks(d); err != nil {
+		if err := removeSinks(d); err != nil {
 			return nil, err
 		}
 	}

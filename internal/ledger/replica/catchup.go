@@ -2,13 +2,10 @@ package replica
 
 import (
 	"fmt"
-	"log/slog"
 	"math"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
-	"github.com/quarrylabs/quarry/internal/ledger/checkpoint"
 	"github.com/quarrylabs/quarry/internal/ledger/raftlog"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -23,13 +20,6 @@ const (
 	maxPinnedBytes = 8 << 30
 )
 
-// A download is a checkpoint that this node is fetching.
-type download struct {
-	*checkpoint.Sink
-	from  uint64
-	moved bool // a chunk has arrived since the offer was last repeated
-}
-
 // neededByFollowers returns the index after which the log is pinned.
 func (r *Replica) neededByFollowers() uint64 {
 	needed := uint64(math.MaxUint64)
@@ -37,9 +27,9 @@ func (r *Replica) neededByFollowers() uint64 {
 		return needed
 	}
 	for _, p := range r.peers {
-		if progress := r.progress(p.id); p.upload != nil {
-			needed = min(needed, p.upload.Offer.GetLast().GetIndex())
-		} else if progress.State == tracker.StateReplicate && r.hears(p) {
+		if last, offered := p.upload.Last(); offered {
+			needed = min(needed, last.Index)
+		} else if progress := r.node.Progress(p.id); progress.State == tracker.StateReplicate && r.hears(p) {
 			needed = min(needed, progress.Match)
 		}
 	}
@@ -48,126 +38,48 @@ func (r *Replica) neededByFollowers() uint64 {
 
 func (r *Replica) startUploads() {
 	for _, p := range r.peers {
-		if !p.needsUpload {
-			continue
-		}
-		p.needsUpload = false
-		if p.upload == nil {
-			var err error
-			if p.upload, err = checkpoint.NewSource(r.disk, r.random.Uint64(), r.log.Last()); err != nil {
-				slog.Warn("cannot take a checkpoint of the ledger", "error", err)
-				r.node.ReportSnapshot(p.id, raft.SnapshotFailure)
-				continue
-			}
+		if p.needsUpload && p.upload.Start(r.disk, r.random.Uint64(), r.log.Last()) {
 			r.env.Suspect() // rot here would be copied
 		}
-		r.offer(p)
+		p.needsUpload = false
 	}
-}
-
-func (r *Replica) offer(p *peer) {
-	r.send(p.id, &wire.LedgerMessage{Kind: &wire.LedgerMessage_Offer{Offer: p.upload.Offer}})
 }
 
 func (r *Replica) tickUploads() {
 	for _, p := range r.peers {
-		if p.upload == nil {
-			continue
-		}
-		last := raftlog.PositionOf(p.upload.Offer.GetLast())
-		switch {
-		case r.node.BasicStatus().Lead != r.id, last.Term != r.term(), r.log.At(last.Index) != last,
-			r.progress(p.id).State == tracker.StateReplicate, r.now-p.heard > uploadTicks:
-			r.dropUpload(p)
+		switch last, offered := p.upload.Last(); {
+		case !offered:
+		case r.node.Leader() != r.id, last.Term != r.node.Term(), r.log.At(last.Index) != last,
+			r.node.Progress(p.id).State == tracker.StateReplicate, r.now-p.heard > uploadTicks:
+			p.upload.Drop()
 		case r.now%retryTicks == 0:
-			r.offer(p)
+			p.upload.Offer()
 		}
 	}
-}
-
-func (r *Replica) dropUpload(p *peer) {
-	if p.upload == nil {
-		return
-	}
-	if err := p.upload.Remove(); err != nil {
-		slog.Warn("cannot remove a checkpoint", "error", err)
-	}
-	p.upload = nil
-	r.node.ReportSnapshot(p.id, raft.SnapshotFailure) // of no effect if the follower has caught up
-}
-
-func (r *Replica) receiveWant(p *peer, want *wire.CheckpointChunk) {
-	if p.upload == nil || p.upload.Offer.GetId() != want.GetId() {
-		return
-	}
-	chunk, err := p.upload.Read(want)
-	if err != nil {
-		slog.Warn("withdrawing a checkpoint", "error", err)
-		r.dropUpload(p)
-		return
-	}
-	r.send(p.id, &wire.LedgerMessage{Kind: &wire.LedgerMessage_Chunk{Chunk: chunk}})
 }
 
 func (r *Replica) receiveOffer(p *peer, offer *wire.CheckpointOffer) {
-	last := raftlog.PositionOf(offer.GetLast())
-	switch {
-	case !r.gate.Joined() || last.Term != r.term():
-	case !r.log.Last().Before(last):
-		r.dropDownload()
-		r.acknowledge(p.id, last.Term, last.Index)
-	case r.download == nil || r.download.Offer.GetId() != offer.GetId():
-		r.dropDownload()
-		sink, err := checkpoint.NewSink(r.disk, offer)
-		if err != nil {
-			slog.Warn("cannot receive a checkpoint", "error", err)
-			return
-		}
-		slog.Info("fetching the ledger from the leader", "files", len(offer.GetFiles()))
-		r.download = &download{Sink: sink, from: p.id}
-		r.wantChunk()
-	case r.download.moved:
-		r.download.moved = false
+	switch last := raftlog.PositionOf(offer.GetLast()); {
+	case !r.gate.Joined() || last.Term != r.node.Term():
+	case r.log.Last().Before(last):
+		r.download.Accept(p.id, offer)
 	default:
-		r.wantChunk()
-	}
-}
-
-func (r *Replica) wantChunk() {
-	if want := r.download.Want(); want != nil {
-		r.send(r.download.from, &wire.LedgerMessage{Kind: &wire.LedgerMessage_Want{Want: want}})
-	}
-}
-
-func (r *Replica) receiveChunk(chunk *wire.CheckpointChunk) {
-	if r.download == nil || !r.download.Wants(chunk) {
-		return
-	}
-	if err := r.download.Write(chunk.GetData()); err != nil {
-		slog.Warn("cannot receive a checkpoint", "error", err)
-		r.dropDownload()
-		return
-	}
-	r.download.moved = true
-	r.wantChunk()
-}
-
-func (r *Replica) dropDownload() {
-	if r.download != nil {
-		_ = r.download.Close() // the partial file is not used again
-		r.download = nil
+		r.download.Drop()
+		r.acknowledge(p.id, last.Term, last.Index)
 	}
 }
 
 // installDownload swaps in a checkpoint that has arrived whole, unless the log has passed it by.
 func (r *Replica) installDownload() {
-	done := r.download
-	if done == nil || done.Want() != nil || r.disk.Failure() != nil {
+	if r.disk.Failure() != nil {
 		return
 	}
-	r.download = nil
+	done, from := r.download.Take()
+	if done == nil {
+		return
+	}
 	last := raftlog.PositionOf(done.Offer.GetLast())
-	term, applied := r.term(), r.log.At(r.state.Applied())
+	term, applied := r.node.Term(), r.log.At(r.state.Applied())
 	if last.Term != term || !r.log.Last().Before(last) {
 		return
 	}
@@ -186,5 +98,5 @@ func (r *Replica) installDownload() {
 	}
 	r.gate.ForgetVote(term) // the store holds the leader's vote, in place of any that this node cast
 	r.awaitElection()
-	r.acknowledge(done.from, term, last.Index)
+	r.acknowledge(from, term, last.Index)
 }

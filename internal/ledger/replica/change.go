@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/quarrylabs/quarry/internal/cluster"
 	"github.com/quarrylabs/quarry/internal/trust"
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -117,12 +115,12 @@ func (r *Replica) enforceConfirmed() {
 	}
 	r.sendStandings() // or the peers would ignore what Raft sends next
 	for _, p := range last {
-		if r.peer(p.id) == nil {
-			r.reconfigure(raftpb.ConfChangeRemoveNode, p.id)
+		if r.peers.find(p.id) == nil {
+			r.node.Remove(p.id)
 		}
 	}
 	for _, p := range r.peers {
-		r.reconfigure(p.addition(), p.id) // of no effect on one that has that place
+		r.node.Add(p.id, p.votes)
 	}
 	r.barrier.RepeatReads()
 }
@@ -130,7 +128,7 @@ func (r *Replica) enforceConfirmed() {
 // promote gives the vote to a scheduler that has caught up, or makes a witness of a cache node that answers.
 func (r *Replica) promote() {
 	learner := slices.IndexFunc(r.members.Schedulers, func(m cluster.Member) bool {
-		return m.State == cluster.Joining && r.fit(r.peer(m.ID))
+		return m.State == cluster.Joining && r.fit(r.peers.find(m.ID))
 	})
 	spares, spare := r.members.SpareWitnesses(), r.change.spare
 	r.change.spare = ""

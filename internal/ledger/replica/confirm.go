@@ -69,7 +69,7 @@ func (r *Replica) settleBarriers() {
 	if !r.barrier.Idle() {
 		everywhere = r.log.Last().Index
 		for _, p := range r.peers {
-			everywhere = min(everywhere, r.progress(p.id).Match)
+			everywhere = min(everywhere, r.node.Progress(p.id).Match)
 		}
 	}
 	wanted := r.barrier.Settle(r.witnesses.Progress(applied.Index, everywhere, r.clock()), r.clock())
@@ -108,5 +108,5 @@ func (r *Replica) Attested(witness string, reply *wire.Attestation) {
 	}
 	r.change.noteSpare(r.members, witness)
 	r.witnesses.Note(witness, reply, r.log.Last().Index, r.clock())
-	r.raiseTerm(r.witnesses.Fence())
+	r.node.RaiseTerm(r.witnesses.Fence())
 }

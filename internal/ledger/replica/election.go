@@ -63,14 +63,14 @@ func (r *Replica) slowLinkTicks() tick {
 }
 
 func (r *Replica) tickElection() {
-	switch leader := r.node.BasicStatus().Lead; {
+	switch leader := r.node.Leader(); {
 	case leader == r.id:
 		r.election.attempts = 0
 		r.node.Tick()
 		r.tickHandOver()
 	case leader != 0:
 		r.election.attempts = 0
-		if heard := r.peer(leader).heard; r.now-heard > max(r.election.pauses.limit(r.term(), heard), r.slowLinkTicks()) {
+		if heard := r.peers.find(leader).heard; r.now-heard > max(r.election.pauses.limit(r.node.Term(), heard), r.slowLinkTicks()) {
 			r.loseLeader(leader)
 		}
 	case r.now >= r.election.due && r.mayLead() && r.votes():
@@ -99,4 +99,4 @@ func (r *Replica) awaitElection() {
 func (r *Replica) jitter(most tick) tick { return tick(r.random.Int64N(int64(most) + 1)) }
 
 // Leader returns the scheduler that this node follows or is, or 0.
-func (r *Replica) Leader() uint64 { return r.node.BasicStatus().Lead }
+func (r *Replica) Leader() uint64 { return r.node.Leader() }

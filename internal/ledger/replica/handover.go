@@ -10,7 +10,7 @@ const handOverTicks tick = 30
 func (r *Replica) HandOver() (done bool) {
 	var heir *peer
 	for _, p := range r.peers {
-		if p.votes && r.fit(p) && (heir == nil || r.progress(p.id).Match > r.progress(heir.id).Match) {
+		if p.votes && r.fit(p) && (heir == nil || r.node.Progress(p.id).Match > r.node.Progress(heir.id).Match) {
 			heir = p
 		}
 	}
@@ -21,7 +21,7 @@ func (r *Replica) HandOver() (done bool) {
 	if status.Lead != r.id {
 		return status.Lead != 0 // until then the heir may need this node's vote
 	}
-	if p := r.peer(status.LeadTransferee); p == nil || !r.fit(p) {
+	if p := r.peers.find(status.LeadTransferee); p == nil || !r.fit(p) {
 		r.transfer(heir.id)
 	}
 	return false
@@ -29,7 +29,7 @@ func (r *Replica) HandOver() (done bool) {
 
 // GiveWay asks a voter to take the lead, if this node has it and is not handing it over already.
 func (r *Replica) GiveWay(heir uint64) {
-	if p, status := r.peer(heir), r.node.BasicStatus(); p != nil && p.votes && status.Lead == r.id && status.LeadTransferee == 0 {
+	if p, status := r.peers.find(heir), r.node.BasicStatus(); p != nil && p.votes && status.Lead == r.id && status.LeadTransferee == 0 {
 		r.transfer(heir)
 	}
 }

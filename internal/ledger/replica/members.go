@@ -100,16 +100,16 @@ func (r *Replica) arrangePeers() {
 		if member.ID == r.id {
 			continue
 		}
-		p := r.peer(member.ID)
+		p := r.peers.find(member.ID)
 		if p == nil {
-			p = &peer{id: member.ID, name: member.Name, heard: never}
+			p = r.newPeer(member)
 		}
 		p.votes, p.owed = member.State.Votes(), true
 		peers = append(peers, p)
 	}
 	for _, p := range r.peers {
 		if !slices.Contains(peers, p) {
-			r.dropUpload(p)
+			p.upload.Drop()
 		}
 	}
 	r.peers = peers
@@ -122,7 +122,7 @@ func (r *Replica) votes() bool { return r.self() != nil && r.self().State.Votes(
 func (r *Replica) mostVoters(members cluster.Members, test func(*peer) bool) bool {
 	voters, passed := members.Voters(), 0
 	for _, voter := range voters {
-		if p := r.peer(voter.ID); voter.ID == r.id || p != nil && test(p) {
+		if p := r.peers.find(voter.ID); voter.ID == r.id || p != nil && test(p) {
 			passed++
 		}
 	}
@@ -139,17 +139,4 @@ func confState(members cluster.Members) *raftpb.ConfState {
 		}
 	}
 	return state
-}
-
-// reconfigure changes Raft's configuration in memory.
-func (r *Replica) reconfigure(kind raftpb.ConfChangeType, id uint64) {
-	r.node.ApplyConfChange(&raftpb.ConfChange{Type: &kind, NodeId: &id})
-}
-
-// addition returns the change that gives a peer its place in Raft's configuration.
-func (p *peer) addition() raftpb.ConfChangeType {
-	if p.votes {
-		return raftpb.ConfChangeAddNode
-	}
-	return raftpb.ConfChangeAddLearnerNode
 }

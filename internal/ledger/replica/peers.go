@@ -1,9 +1,12 @@
 package replica
 
 import (
-	"log/slog"
 	"maps"
+	"slices"
 
+	"go.etcd.io/raft/v3"
+
+	"github.com/quarrylabs/quarry/internal/cluster"
 	"github.com/quarrylabs/quarry/internal/ledger/checkpoint"
 	"github.com/quarrylabs/quarry/internal/ledger/commit"
 	"github.com/quarrylabs/quarry/internal/ledger/provenance"
@@ -28,16 +31,30 @@ type peer struct {
 	owed         bool               // it is to be sent this node's standing
 	answeredBeat bool               // since Raft last ran
 	needsUpload  bool
-	upload       *checkpoint.Source
+	upload       checkpoint.Upload
 }
 
-func (r *Replica) peer(id uint64) *peer {
-	for _, p := range r.peers {
-		if p.id == id {
-			return p
-		}
+// peers are the other members of the list, in its order.
+type peers []*peer
+
+func (ps peers) find(id uint64) *peer {
+	if i := slices.IndexFunc(ps, func(p *peer) bool { return p.id == id }); i >= 0 {
+		return ps[i]
 	}
 	return nil
+}
+
+func (ps peers) oweStandings() {
+	for _, p := range ps {
+		p.owed = true
+	}
+}
+
+func (r *Replica) newPeer(member cluster.Member) *peer {
+	return &peer{id: member.ID, name: member.Name, heard: never, upload: checkpoint.Upload{
+		Send:   func(message *wire.LedgerMessage) { r.send(member.ID, message) },
+		Report: func(status raft.SnapshotStatus) { r.node.ReportSnapshot(member.ID, status) },
+	}}
 }
 
 func (p *peer) revision() uint64 { return p.standing.GetMembers().GetRevision() }
@@ -51,18 +68,12 @@ func (r *Replica) hears(p *peer) bool { return r.now-p.heard <= silenceTicks }
 
 // Disconnected says that a scheduler's connection broke. It only hastens what silence would bring about.
 func (r *Replica) Disconnected(id uint64) {
-	p := r.peer(id)
+	p := r.peers.find(id)
 	if p == nil {
 		return
 	}
-	if p.disconnected = true; r.node.BasicStatus().Lead == id {
+	if p.disconnected = true; r.node.Leader() == id {
 		r.loseLeader(id)
-	}
-}
-
-func (r *Replica) oweStandings() {
-	for _, p := range r.peers {
-		p.owed = true
 	}
 }
 
@@ -82,13 +93,18 @@ func (r *Replica) sendStandings() {
 
 func (r *Replica) standing() *wire.PeerStanding {
 	status, last, doubted := r.node.BasicStatus(), r.log.Last(), r.origin.Doubt() != provenance.None
-	leads := status.Lead == r.id
+	leads, led := status.Lead == r.id, false
+	if leads {
+		led = r.mostVoters(r.members, func(p *peer) bool { return r.hears(p) && p.standing.GetJoined() })
+	} else if leader := r.peers.find(status.Lead); leader != nil {
+		led = leader.standing.GetLed() || !leader.standing.GetLeads() // its word may be yet to come
+	}
 	return &wire.PeerStanding{
 		Incarnation: r.incarnation, Question: r.question, Members: r.listed, Problem: r.problem,
 		Term: status.GetTerm(), Last: last.Wire(), Applied: r.state.Applied(),
 		Leads: leads, Synced: r.synced, Joined: r.gate.Joined(), Doubted: doubted,
 		Established: !doubted && r.log.At(r.state.Applied()).Term == last.Term,
-		Led:         status.Lead != 0 && (!leads || r.mostVoters(r.members, func(p *peer) bool { return r.hears(p) && p.standing.GetJoined() })),
+		Led:         led,
 	}
 }
 
@@ -120,7 +136,7 @@ func (r *Replica) Forks() int { return len(r.forks.dirs) }
 func (r *Replica) receiveStanding(p *peer, standing *wire.PeerStanding) {
 	if last := p.standing; standing.GetIncarnation() != last.GetIncarnation() {
 		r.question++
-		r.oweStandings()
+		r.peers.oweStandings()
 		if last.GetJoined() && !last.GetDoubted() {
 			p.seen = progressOf(last.GetTerm(), raftlog.PositionOf(last.GetLast()), last.GetApplied())
 		}
@@ -135,22 +151,22 @@ func (r *Replica) receiveStanding(p *peer, standing *wire.PeerStanding) {
 	}
 	r.decide()
 
-	switch r.node.BasicStatus().Lead {
+	switch r.node.Leader() {
 	case p.id:
 		if !standing.GetLeads() {
 			r.loseLeader(p.id)
 		}
 	case r.id:
-		last, match := raftlog.PositionOf(standing.GetLast()), r.progress(p.id).Match
+		last, match := raftlog.PositionOf(standing.GetLast()), r.node.Progress(p.id).Match
 		if last.Index < match || last.Before(r.log.At(match)) {
-			r.resetProgress(p.id)
+			r.node.ResetProgress(p.id, p.votes)
 		}
 	}
 }
 
 func (r *Replica) updateSynced() {
 	status := r.node.BasicStatus()
-	if leader := r.peer(status.Lead); r.leading != 0 || leader != nil && r.matches(leader.standing) {
+	if leader := r.peers.find(status.Lead); r.leading != 0 || leader != nil && r.matches(leader.standing) {
 		r.caughtUp = r.now
 	}
 	synced := r.mayLead() && r.origin.Doubt() == provenance.None && r.now-r.caughtUp <= lagTicks
@@ -158,11 +174,9 @@ func (r *Replica) updateSynced() {
 		return
 	}
 	r.synced = synced
-	r.oweStandings()
-	if synced && r.download == nil {
-		if err := checkpoint.RemoveSinks(r.disk); err != nil {
-			slog.Warn("cannot remove an unused checkpoint", "error", err)
-		}
+	r.peers.oweStandings()
+	if synced {
+		r.download.Clean()
 	}
 }
 

@@ -61,7 +61,7 @@ func (r *Replica) lightenProbe(message *raftpb.Message) {
 	for _, entry := range message.GetEntries() {
 		size += len(entry.GetData())
 	}
-	if size > probeBytes && r.progress(message.GetTo()).State == tracker.StateProbe {
+	if size > probeBytes && r.node.Progress(message.GetTo()).State == tracker.StateProbe {
 		message.Entries = nil
 	}
 }

@@ -34,7 +34,7 @@ func (r *Replica) handle(ready raft.Ready) error {
 		r.stopLeading()
 	}
 	if ready.SoftState != nil {
-		r.oweStandings()
+		r.peers.oweStandings()
 	}
 	if term, vote := r.log.Vote(); term != status.GetTerm() || vote != status.GetVote() {
 		r.awaitElection()
@@ -92,9 +92,9 @@ func (r *Replica) stopLeading() {
 
 func (r *Replica) sendRaft(messages []*raftpb.Message) {
 	for _, message := range messages {
-		p := r.peer(message.GetTo())
+		p := r.peers.find(message.GetTo())
 		if p == nil {
-			continue // the stand-in of resetProgress
+			continue // the stand-in of ResetProgress
 		}
 		if message.GetType() == raftpb.MsgSnap {
 			p.needsUpload = true
@@ -115,7 +115,7 @@ func (r *Replica) sendRaft(messages []*raftpb.Message) {
 // After a heartbeat, such a message is also how Raft finds out that an append was lost.
 func (r *Replica) canWait(p *peer, message *raftpb.Message) bool {
 	return message.GetType() == raftpb.MsgApp && len(message.GetEntries()) == 0 &&
-		!p.answeredBeat && r.progress(p.id).State == tracker.StateReplicate
+		!p.answeredBeat && r.node.Progress(p.id).State == tracker.StateReplicate
 }
 
 func (r *Replica) apply(entries []*raftpb.Entry) error {

@@ -2,11 +2,8 @@ package replica
 
 import (
 	"log/slog"
-	"math"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrylabs/quarry/internal/ledger/raftlog"
@@ -16,7 +13,7 @@ import (
 // Receive takes a message from another scheduler. From one that is not a peer it takes only a newer list.
 func (r *Replica) Receive(from uint64, message *wire.LedgerMessage) {
 	r.Learn(message.GetStanding().GetMembers())
-	p := r.peer(from)
+	p := r.peers.find(from)
 	if p == nil || r.self() == nil || r.disk.Failure() != nil {
 		return
 	}
@@ -32,9 +29,9 @@ func (r *Replica) Receive(from uint64, message *wire.LedgerMessage) {
 	case *wire.LedgerMessage_Offer:
 		r.receiveOffer(p, kind.Offer)
 	case *wire.LedgerMessage_Want:
-		r.receiveWant(p, kind.Want)
+		p.upload.Serve(kind.Want)
 	case *wire.LedgerMessage_Chunk:
-		r.receiveChunk(kind.Chunk)
+		r.download.Receive(kind.Chunk)
 	}
 }
 
@@ -66,8 +63,8 @@ func (r *Replica) receiveRaft(p *peer, data []byte) {
 			return
 		}
 	case raftpb.MsgAppResp:
-		if m.GetReject() && m.GetTerm() == r.term() && m.GetRejectHint() < r.progress(p.id).Match {
-			r.resetProgress(p.id)
+		if m.GetReject() && m.GetTerm() == r.node.Term() && m.GetRejectHint() < r.node.Progress(p.id).Match {
+			r.node.ResetProgress(p.id, p.votes)
 		}
 	case raftpb.MsgHeartbeatResp:
 		p.answeredBeat = true
@@ -79,19 +76,7 @@ func (r *Replica) receiveRaft(p *peer, data []byte) {
 	default:
 		return
 	}
-	r.step(m)
-}
-
-// step ignores Raft's errors, which concern only proposals and unknown members.
-func (r *Replica) step(m *raftpb.Message) { _ = r.node.Step(m) }
-
-func (r *Replica) term() uint64 { return r.node.BasicStatus().GetTerm() }
-
-// raiseTerm moves to a later term, as a follower of nobody.
-func (r *Replica) raiseTerm(term uint64) {
-	if term > r.term() {
-		r.step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(r.id), Term: new(term)})
-	}
+	r.node.Receive(m)
 }
 
 // checkHistory reports whether Raft may see an append.
@@ -101,7 +86,7 @@ func (r *Replica) raiseTerm(term uint64) {
 // acknowledge it unseen. So until the log has an entry from this leader, which
 // proves all before it, what is applied is compared with the leader's log.
 func (r *Replica) checkHistory(m *raftpb.Message) bool {
-	if m.GetTerm() < r.term() || m.GetTerm() == r.log.Last().Term {
+	if m.GetTerm() < r.node.Term() || m.GetTerm() == r.log.Last().Term {
 		return true
 	}
 	if r.advance(); r.disk.Failure() != nil {
@@ -131,24 +116,4 @@ func (r *Replica) checkHistory(m *raftpb.Message) bool {
 
 func (r *Replica) acknowledge(leader, term, index uint64) {
 	r.sendRaft([]*raftpb.Message{{Type: raftpb.MsgAppResp.Enum(), From: new(r.id), To: &leader, Term: &term, Index: &index}})
-}
-
-// progress returns a leader's view of a follower, which is zero on other nodes.
-func (r *Replica) progress(id uint64) (progress tracker.Progress) {
-	r.node.WithProgress(func(member uint64, _ raft.ProgressType, its tracker.Progress) {
-		if member == id {
-			progress = its
-		}
-	})
-	return progress
-}
-
-// resetProgress makes the leader forget what a follower has acknowledged, by removing
-// and adding it in memory. A stand-in keeps the quorum from shrinking in between.
-func (r *Replica) resetProgress(id uint64) {
-	const standIn = math.MaxUint32
-	r.reconfigure(raftpb.ConfChangeAddNode, standIn)
-	r.reconfigure(raftpb.ConfChangeRemoveNode, id)
-	r.reconfigure(r.peer(id).addition(), id)
-	r.reconfigure(raftpb.ConfChangeRemoveNode, standIn)
 }

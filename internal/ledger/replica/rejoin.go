@@ -28,7 +28,7 @@ func (r *Replica) view() rejoin.View {
 func (r *Replica) mayLead() bool { return r.gate.Supports(r.log.Last(), r.origin.Doubt()) }
 
 func (r *Replica) decide() {
-	if r.disk.Failure() == nil && r.node.BasicStatus().Lead == 0 {
+	if r.disk.Failure() == nil && r.node.Leader() == 0 {
 		r.moveGate(func() { r.gate.Decide(r.view()) })
 	}
 }
@@ -38,9 +38,9 @@ func (r *Replica) moveGate(change func()) {
 	joined := r.gate.Joined()
 	if change(); r.gate.Joined() && !joined {
 		r.loseLeader(0)
-		r.oweStandings()
+		r.peers.oweStandings()
 	}
-	r.raiseTerm(r.gate.Term())
+	r.node.RaiseTerm(r.gate.Term())
 }
 
 // progressOf returns a pair that never falls on one disk. Entries of an earlier term may yet be replaced.
@@ -88,7 +88,7 @@ func (r *Replica) receiveAdmission(p *peer, standing *wire.PeerStanding) {
 func (r *Replica) noteSaved() error {
 	status, last := r.node.BasicStatus(), r.log.Last()
 	if r.origin.Doubt() != provenance.None && status.Lead != 0 && last.Term == status.GetTerm() && r.gate.Reached(last) {
-		r.oweStandings()
+		r.peers.oweStandings()
 		if err := r.origin.Trust(); err != nil {
 			return err
 		}
@@ -101,7 +101,7 @@ func (r *Replica) noteSaved() error {
 // keepHighWater stores a witness's word while it is all that holds this node back, so that a restart does not end the wait.
 func (r *Replica) keepHighWater() {
 	mark := r.gate.HighWater()
-	if mark.Before(r.origin.HighWater()) || r.node.BasicStatus().Lead == 0 && r.log.Last().Before(mark) {
+	if mark.Before(r.origin.HighWater()) || r.node.Leader() == 0 && r.log.Last().Before(mark) {
 		r.fail(r.origin.SetHighWater(mark))
 	}
 }

@@ -27,6 +27,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/ledger/disk"
 	"github.com/quarrylabs/quarry/internal/ledger/provenance"
 	"github.com/quarrylabs/quarry/internal/ledger/raftlog"
+	"github.com/quarrylabs/quarry/internal/ledger/raftnode"
 	"github.com/quarrylabs/quarry/internal/ledger/rejoin"
 	"github.com/quarrylabs/quarry/internal/ledger/state"
 	"github.com/quarrylabs/quarry/internal/trust"
@@ -93,7 +94,7 @@ type Replica struct {
 	origin *provenance.Record
 	forks  forks
 	log    *raftlog.Log
-	node   *raft.RawNode
+	node   raftnode.Node
 	now    tick
 
 	id      uint64
@@ -106,7 +107,7 @@ type Replica struct {
 // A life is what a replica forgets when it gives up its disk, as it would by restarting.
 type life struct {
 	incarnation uint64
-	peers       []*peer
+	peers       peers
 	leading     uint64 // the term that the observer was told of, or 0
 	caughtUp    tick   // when it last had all that the leader had applied
 	synced      bool
@@ -120,7 +121,7 @@ type life struct {
 	barrier   commit.Barrier
 	witnesses *commit.Witnesses // nil unless it leads
 	change    change
-	download  *download
+	download  checkpoint.Download
 }
 
 // Open starts a replica from whatever its directory holds.
@@ -150,6 +151,7 @@ func Open(config Config, env Environment) (*Replica, error) {
 
 func (r *Replica) start() error {
 	r.life = life{incarnation: r.random.Uint64() | 1, question: r.random.Uint64() | 1, caughtUp: never}
+	r.download = checkpoint.Download{Disk: r.disk, Send: r.send}
 	r.gate = rejoin.New(r.origin.HighWater(), r.random, r.clock(), r.attest)
 	if err := errors.Join(checkpoint.RemoveSources(r.disk), r.load()); err != nil {
 		return err
@@ -178,8 +180,8 @@ func (r *Replica) load() (err error) {
 // startRaft starts from what the log has stored, as a follower of nobody.
 func (r *Replica) startRaft() (err error) {
 	r.log.SetMembers(confState(r.members))
-	r.node, err = raft.NewRawNode(&raft.Config{
-		ID: r.id, Storage: r.log, Applied: r.state.Applied(), Logger: raftLogger{},
+	r.node, err = raftnode.New(raft.Config{
+		ID: r.id, Storage: r.log, Applied: r.state.Applied(),
 		PreVote: true, CheckQuorum: true, DisableProposalForwarding: true,
 		ElectionTick: int(quorumTicks), HeartbeatTick: int(heartbeatTicks),
 		MaxSizePerMsg: commit.EntryBytes, MaxInflightMsgs: 1024, MaxInflightBytes: 2 * commit.WindowBytes,
@@ -211,9 +213,9 @@ func (r *Replica) recoverFrom(err error) error {
 
 func (r *Replica) stop() {
 	r.stopLeading()
-	r.dropDownload()
+	r.download.Drop()
 	for _, p := range r.peers {
-		r.dropUpload(p)
+		p.upload.Drop()
 	}
 }
 
@@ -243,7 +245,7 @@ func (r *Replica) Synced() bool { return r.synced }
 func (r *Replica) Tick() {
 	r.now++
 	if r.now%heartbeatTicks == 0 {
-		r.oweStandings()
+		r.peers.oweStandings()
 	}
 	r.gate.Tick(r.view())
 	r.decide()
