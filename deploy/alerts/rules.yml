@@ -10,6 +10,12 @@ groups:
         annotations:
           summary: No scheduler leads, so no build is accepted or makes progress.
 
+      - alert: QuarryLedgerForked
+        expr: sum by (job) (quarry_ledger_forks) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: Two histories of the ledger have met, so accepted builds may be missing from the one that went on.
+
       - alert: QuarryTooFewCopies
         expr: sum by (job, kind) (quarry_nodes{kind=~"cache|scheduler", state!="synced"}) > 0
         for: 10m

@@ -50,6 +50,7 @@ tests:
       - {series: 'quarry_builds_total{job="quarry", result="farm_failed"}', values: 0+1x30}
       - {series: 'quarry_disk_available_bytes{instance="c1"}', values: 10x30}
       - {series: 'quarry_disk_size_bytes{instance="c1"}', values: 100x30}
+      - {series: 'quarry_ledger_forks{job="quarry", instance="s1"}', values: 0x20 1x10}
       - {series: 'quarry_cache_full{instance="c1"}', values: 1x30}
       - {series: 'up{job="quarry", instance="b1"}', values: 0x30}
       - {series: 'quarry_ready{job="quarry", instance="b2"}', values: 0x30}
@@ -59,6 +60,7 @@ tests:
         eval_time: 30m
         exp_samples:
           - {labels: '{alertname="QuarryNoLeader"}', value: 1}
+          - {labels: '{alertname="QuarryLedgerForked"}', value: 1}
           - {labels: '{alertname="QuarryTooFewCopies"}', value: 1}
           - {labels: '{alertname="QuarryAddedWait"}', value: 1}
           - {labels: '{alertname="QuarryQueueAge"}', value: 1}

@@ -46,7 +46,7 @@ func (c *console) printStatus(status statusJSON) {
 			state = "down: " + node.Problem
 		case !node.Up:
 			state = "down"
-		case node.Problem != "" && node.Role == string(trust.RoleScheduler):
+		case node.Problem != "" && node.Role != string(trust.RoleBuilder):
 			state += ": " + node.Problem
 		case node.Problem != "":
 			state += ", takes no work: " + node.Problem

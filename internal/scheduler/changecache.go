@@ -101,6 +101,8 @@ func (s *scheduler) cacheStatuses() (nodes []*wire.NodeStatus) {
 			node.Problem = "its disk is full"
 		} else if answer.GetCutOff() {
 			node.Problem = "it cannot use its bucket"
+		} else if leader, _ := s.ledger.Leader(); leader == "" && answer.GetWitnessWaits() {
+			node.Problem = "its disk was empty or may be old, so it vouches for nothing; it waits for a leader"
 		}
 		nodes = append(nodes, node)
 	}

@@ -104,11 +104,12 @@ func (x *ProbeRequest) GetFirstStart() bool {
 }
 
 type ProbeResponse struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Incarnation uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"` // random, new at each start
-	Synced      bool                   `protobuf:"varint,2,opt,name=synced,proto3" json:"synced,omitempty"`
-	Full        bool                   `protobuf:"varint,3,opt,name=full,proto3" json:"full,omitempty"`
-	Intact      bool                   `protobuf:"varint,50,opt,name=intact,proto3" json:"intact,omitempty"` // it has made good whatever its disk may have lost, though it may lag
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation  uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"` // random, new at each start
+	Synced       bool                   `protobuf:"varint,2,opt,name=synced,proto3" json:"synced,omitempty"`
+	Full         bool                   `protobuf:"varint,3,opt,name=full,proto3" json:"full,omitempty"`
+	WitnessWaits bool                   `protobuf:"varint,60,opt,name=witness_waits,json=witnessWaits,proto3" json:"witness_waits,omitempty"` // it is a witness whose disk is in doubt
+	Intact       bool                   `protobuf:"varint,50,opt,name=intact,proto3" json:"intact,omitempty"`                                 // it has made good whatever its disk may have lost, though it may lag
 	// The list of members that it works under, and whether it has moved all that this asks of it.
 	Revision      uint64 `protobuf:"varint,40,opt,name=revision,proto3" json:"revision,omitempty"`
 	Settled       bool   `protobuf:"varint,41,opt,name=settled,proto3" json:"settled,omitempty"`
@@ -167,6 +168,13 @@ func (x *ProbeResponse) GetSynced() bool {
 func (x *ProbeResponse) GetFull() bool {
 	if x != nil {
 		return x.Full
+	}
+	return false
+}
+
+func (x *ProbeResponse) GetWitnessWaits() bool {
+	if x != nil {
+		return x.WitnessWaits
 	}
 	return false
 }
@@ -231,11 +239,12 @@ const file_keeper_proto_rawDesc = "" +
 	"\ahorizon\x18\x15 \x01(\rR\ahorizon\x12\x1a\n" +
 	"\brevision\x18( \x01(\x04R\brevision\x12\x1f\n" +
 	"\vfirst_start\x182 \x01(\bR\n" +
-	"firstStart\"\xa0\x02\n" +
+	"firstStart\"\xc5\x02\n" +
 	"\rProbeResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06synced\x18\x02 \x01(\bR\x06synced\x12\x12\n" +
-	"\x04full\x18\x03 \x01(\bR\x04full\x12\x16\n" +
+	"\x04full\x18\x03 \x01(\bR\x04full\x12#\n" +
+	"\rwitness_waits\x18< \x01(\bR\fwitnessWaits\x12\x16\n" +
 	"\x06intact\x182 \x01(\bR\x06intact\x12\x1a\n" +
 	"\brevision\x18( \x01(\x04R\brevision\x12\x18\n" +
 	"\asettled\x18) \x01(\bR\asettled\x12\x1b\n" +

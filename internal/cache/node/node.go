@@ -164,7 +164,7 @@ func Serve(ctx context.Context, config *cluster.NodeConfig, fs vfs.FS, listener 
 
 // Probe implements wire.CacheKeeperServer.
 func (n *node) Probe(_ context.Context, request *wire.ProbeRequest) (*wire.ProbeResponse, error) {
-	response := &wire.ProbeResponse{Incarnation: n.incarnation, Full: n.blobs.Full(), Bucket: n.bucket != nil, CutOff: n.cutOff()}
+	response := &wire.ProbeResponse{Incarnation: n.incarnation, Full: n.blobs.Full(), Bucket: n.bucket != nil, CutOff: n.cutOff(), WitnessWaits: n.witnessLacks()}
 	n.update(func(state *repair.State) {
 		state.Hear(content.Period(request.GetPeriod()), content.Period(request.GetHorizon()))
 		if n.bucket != nil {

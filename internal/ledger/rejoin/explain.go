@@ -38,13 +38,15 @@ func (g *Gate) Waiting(v View) string {
 	case last.Max(v.Last).Before(g.highWater):
 		why = fmt.Sprintf("a cache node has witnessed entry %d of the ledger, which no scheduler in reach has", g.highWater.Index)
 	case v.Doubt != provenance.None:
-		why = "its disk " + string(v.Doubt) + ", so it has no vote"
 	case g.joined:
 		return "" // it is only behind, and votes for a peer that is not
 	case whom == "" || !v.mayElect():
 		why = "it has restarted"
 	default:
 		return fmt.Sprintf("it has restarted, and waits up to %v more for %s, in case its disk is an old one", max(patience-g.stuck, 0).Round(10*time.Second), whom)
+	}
+	if v.Doubt != provenance.None {
+		why = strings.TrimSuffix("its disk "+string(v.Doubt)+", so it has no vote; "+why, "; ")
 	}
 	if whom == "" {
 		whom = "a leader"
