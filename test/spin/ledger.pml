@@ -42,7 +42,7 @@
  *   NO_TICKET    a leader admits and refills without a commit of the others
  *   NO_FENCE     a scheduler only reads the witnesses
  *   ANY_MAJORITY any majority of the witnesses is believed, though one may be old
- * With OLD_LIST, only a fork by a leader of the first list counts, once the last is in force.
+ * With OLD_LIST, only a fork by a leader of the first list counts, and faults wait until the last is in force.
  */
 
 #define BIT(n)    (1 << (n))
@@ -147,8 +147,10 @@ byte i, j, k, t, e, mask, set;
 
 /* THE INVARIANT: what a client was told is in the history of every entry that is committed in its term or later. */
 #ifdef OLD_LIST
-#define FORK_UNLESS(sound) assert(sound || s[i].revision > 0 || newest < LAST)
+#define FORK_UNLESS(sound) assert(sound || s[i].revision > 0)
+#define FAULTS (newest == LAST)
 #else
+#define FAULTS true
 #define FORK_UNLESS(sound) assert(sound)
 #endif
 #define AGREE(a, b) (CONTAINS(a, b) || CONTAINS(b, a))
@@ -262,6 +264,7 @@ inline conclusive() {
 inline rejoin() {
 	t = s[i].term; e = 0;
 	for (k : 0 .. W - 1) { e = (HAS(set, k) && BEFORE(e, w[k].last) -> w[k].last : e) }
+	t = (entryTerm[e] > t -> entryTerm[e] : t);
 	WHICH(w[k].revision > s[i].revision);
 	if
 	:: mask != 0 /* its list is outdated */
@@ -389,13 +392,13 @@ inline attest() {
 	settle()
 }
 
-/* Sets mask to the schedulers of the newest list whose disks are lost, if that of i is. */
-inline lost() {
-	mask = BIT(i);
+/* THE BOUNDS: lost disks are a minority under every list that is in force. Sets mask to those, and some more. */
+inline lost(more) {
+	mask = more;
 	for (k : 0 .. N - 1) { mask = mask | (s[k].old || s[k].doubted && HAS(FIRST, k) -> BIT(k) : 0) }
-	mask = mask & MEMBERS(newest)
+	skip
 }
-#define MINORITY(m) (2 * COUNT(m) < COUNT(VOTING(newest)))
+#define MINORITY(m, r) (2 * COUNT(m & MEMBERS(r)) < COUNT(VOTING(r)))
 
 inline pick(var, below) { if :: var = 0 :: below > 1 -> var = 1 :: below > 2 -> var = 2 :: below > 3 -> var = 3 :: below > 4 -> var = 4 :: below > 5 -> var = 5 :: below > 6 -> var = 6 fi }
 
@@ -404,9 +407,9 @@ inline fault() {
 	:: restarts < RESTARTS && s[i].joined -> d_step { restarts++; restart() }
 	:: losses < LOSSES && HAS(MEMBERS(s[i].revision), i) ->
 		d_step { /* What a disk in doubt still holds can only hold others back, so an empty one stands for all. */
-			lost();
+			lost(BIT(i));
 			if
-			:: MINORITY(mask) ->
+			:: MINORITY(mask, newest) ->
 				losses++;
 				restart();
 				s[i].term = 0; s[i].voted = 0; s[i].last = 0;
@@ -422,15 +425,16 @@ inline fault() {
 	:: unseen < UNSEEN && !s[i].doubted ->
 		pick(e, entries); pick(t, s[i].revision + 1);
 		d_step {
-			lost();
+			lost(BIT(i));
 			if
-			:: MINORITY(mask) && e > 0 && CONTAINS(s[i].last, e) && HAS(MEMBERS(t), i) ->
+			:: MINORITY(mask, newest) && e > 0 && CONTAINS(s[i].last, e) && HAS(MEMBERS(t), i) ->
 				unseen++;
 				restart();
 				s[i].last = e; s[i].term = entryTerm[e]; s[i].voted = 0; s[i].revision = t; s[i].old = 1
 			:: else
 			fi
 		}
+	:: else
 	fi
 }
 
@@ -539,16 +543,21 @@ end:	do
 			s[i].role == LEADER && s[i].revision < LAST && WITNESSED(i) && HAS(VOTING((s[i].revision + 1)), i) &&
 			(s[i].revision == 0 || MOST(s[i].told, WITNESSES(s[i].revision))) &&
 			(VOTING((s[i].revision + 1)) & ~VOTING(s[i].revision) & ~s[i].support) == 0 ->
-			s[i].revision++;
-			newest = (s[i].revision > newest -> s[i].revision : newest);
-			s[i].committed = 0; s[i].support = BIT(i); s[i].told = 0
+			lost(0);
+			if
+			:: MINORITY(mask, (s[i].revision + 1)) ->
+				s[i].revision++;
+				newest = (s[i].revision > newest -> s[i].revision : newest);
+				s[i].committed = 0; s[i].support = BIT(i); s[i].told = 0
+			:: else
+			fi
 		}
 		:: !s[i].joined && HAS(MEMBERS(s[i].revision), i) ->
 			pick(j, 4); pick(k, BIT(W - 2));
 			set = (4 * k + j) & WITNESSES(s[i].revision);
 			rejoin()
-		:: fault()
-		:: i == 0 && cacheLosses < CACHE_LOSSES -> pick(j, W); witnessFault()
+		:: FAULTS -> fault()
+		:: FAULTS && i == 0 && cacheLosses < CACHE_LOSSES -> pick(j, W); witnessFault()
 		fi;
 		d_step { sort(); describe(); i = 0; j = 0; k = 0; t = 0; e = 0; mask = 0; set = 0 }
 	}

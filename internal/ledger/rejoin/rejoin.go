@@ -209,7 +209,7 @@ func (g *Gate) peersSuffice(v View) bool {
 	return g.poll.conclusive() || g.poll.allDoubted() && !slices.ContainsFunc(v.Peers, func(p Peer) bool { return p.Answer.GetEstablished() })
 }
 
-// gather returns the highest term and the longest log among this node and the peers that have answered.
+// gather returns the highest term that is known to have been reached, and the longest log of a peer that has answered.
 // A backup never overrules a ledger, so beside one it does not count, and is not sound if it is this node's.
 func (g *Gate) gather(v View) (term uint64, last raftlog.Position, sound bool) {
 	live := g.highWater.Unrestored() || v.Last.Unrestored() ||
@@ -219,7 +219,7 @@ func (g *Gate) gather(v View) (term uint64, last raftlog.Position, sound bool) {
 			term, last = max(term, p.Answer.GetTerm()), last.Max(p.last())
 		}
 	}
-	return max(term, v.Term), last, !live || !v.Last.Restored()
+	return max(term, v.Term, g.highWater.Term), last, !live || !v.Last.Restored()
 }
 
 // nextEpoch returns a term above all that are known, and above any that elections reach from those.
