@@ -26,6 +26,7 @@ func BenchmarkMerge(b *testing.B) {
 	for name, mounts := range map[string][]content.Mount{
 		"headers apart":    grouped(numberedMounts("module%d/include/api%03d.h", 200, 40), "module2/unit.c"),
 		"headers beside":   grouped(numberedMounts("module%d/api%03d.h", 200, 200), "module0/api100.c"),
+		"a flat directory": grouped(numberedMounts("%d-%05d.h", 16_000, 16_000), "0-08000.c"),
 		"separate headers": numberedMounts("module%d/include/api%03d.h", 200, 40),
 		"40000 objects":    numberedMounts("obj/module%03d/unit%05d.o", 40_000, 100),
 	} {

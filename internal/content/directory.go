@@ -2,6 +2,7 @@ package content
 
 import (
 	"bytes"
+	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -81,17 +82,29 @@ func (d *Directory) Names() []string {
 func (d *Directory) Encode() []byte { return appendEntries(make([]byte, 0, d.Size), d.Entries) }
 
 func appendEntries(out []byte, entries []Entry) []byte {
-	var scratch [384]byte
-	// Field numbers and kinds coincide, and the format groups entries by field.
-	for field := fieldFiles; field <= fieldLinks; field++ {
+	// The format groups entries by field.
+	for kind := KindFile; kind <= KindLink; kind++ {
 		for i := range entries {
-			if entry := &entries[i]; entry.Kind == Kind(field) {
-				out = protowire.AppendTag(out, field, protowire.BytesType)
-				out = protowire.AppendBytes(out, appendEntry(scratch[:0], entry))
+			if entry := &entries[i]; entry.Kind == kind {
+				out = appendField(out, entry)
 			}
 		}
 	}
 	return out
+}
+
+// appendField uses that field numbers and kinds coincide.
+func appendField(out []byte, entry *Entry) []byte {
+	out = protowire.AppendTag(out, protowire.Number(entry.Kind), protowire.BytesType)
+	start := len(out) + 1 // the length takes one byte, unless the name is long
+	out = appendEntry(append(out, 0), entry)
+	length := uint64(len(out) - start)
+	if length < 0x80 {
+		out[start-1] = byte(length)
+		return out
+	}
+	var prefix [binary.MaxVarintLen64]byte
+	return slices.Replace(out, start-1, start, protowire.AppendVarint(prefix[:0], length)...)
 }
 
 func appendEntry(out []byte, entry *Entry) []byte {

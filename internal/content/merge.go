@@ -86,9 +86,10 @@ type merger struct {
 
 // A workspace is memory that serves one merge after another.
 type workspace struct {
-	stack   []claim // the claims of every level being merged
-	entries []Entry // those that are settled, of every level
-	encoded []byte
+	stack    []claim // the claims of every level being merged
+	entries  []Entry // those that are settled, of every level
+	encoded  []byte
+	listings [keptListings]*listing // the last used first
 }
 
 var workspaces = sync.Pool{New: func() any { return new(workspace) }}
@@ -167,27 +168,53 @@ func (m *merger) merge(claims []claim, depth int) (Node, error) {
 
 	claimsBefore, entriesBefore := len(m.stack), len(m.entries)
 	defer func() { m.stack, m.entries = m.stack[:claimsBefore], m.entries[:entriesBefore] }()
+	dominant, base := m.dominant(claims)
 	for i := range claims {
-		if m.pushChildren(&claims[i]); m.work > m.limit || depth > MaxMergeDepth {
+		if m.work++; &claims[i] == dominant {
+			m.work += weight(base)
+		} else {
+			m.pushChildren(&claims[i])
+		}
+		if m.work > m.limit || depth > MaxMergeDepth {
 			return Node{}, ErrMergeTooLarge
 		}
+	}
+	if dominant != nil {
+		m.pushContested(dominant, base, claimsBefore)
 	}
 	if err := m.mergeChildren(m.stack[claimsBefore:], depth+1); err != nil || len(m.missing) > 0 {
 		return Node{}, err
 	}
-	entries := m.entries[entriesBefore:]
-	if m.encoded = appendEntries(m.encoded[:0], entries); len(m.encoded) > MaxDirectoryBytes {
+	return m.makeDirectory(base, m.entries[entriesBefore:])
+}
+
+// makeDirectory lays entries over those of base, which may be nil.
+func (m *merger) makeDirectory(base *Directory, entries []Entry) (Node, error) {
+	var ref Ref
+	if base != nil {
+		ref = m.listingOf(base).refWith(entries)
+	} else {
+		m.encoded = appendEntries(m.encoded[:0], entries)
+		ref = RefOf(m.encoded)
+	}
+	if ref.Size > MaxDirectoryBytes {
 		return Node{}, ErrMergeTooLarge
 	}
-	ref := RefOf(m.encoded)
-	if m.madeBytes += ref.Size; m.keeps {
+	if m.madeBytes += ref.Size; m.keeps && base == nil {
 		m.made = append(m.made, &Directory{ref, slices.Clone(entries)})
+	} else if m.keeps {
+		m.made = append(m.made, &Directory{ref, entriesWith(base.Entries, entries)})
 	}
 	return Node{Ref: ref, Kind: KindDirectory}, nil
 }
 
+// weight counts an entry with a long name or target as several.
+func weight(directory *Directory) int {
+	const plainEntryBytes = 128
+	return max(len(directory.Entries), int(directory.Size/plainEntryBytes))
+}
+
 func (m *merger) pushChildren(c *claim) {
-	m.work++
 	if c.rest != "" {
 		name, rest, _ := strings.Cut(c.rest, "/")
 		m.stack = append(m.stack, claim{name: name, rest: rest, node: c.node})
@@ -201,8 +228,7 @@ func (m *merger) pushChildren(c *claim) {
 		m.missing = append(m.missing, c.node.Ref)
 		return
 	}
-	const plainEntryBytes = 128
-	if m.work += max(len(directory.Entries), int(directory.Size/plainEntryBytes)); m.work > m.limit {
+	if m.work += weight(directory); m.work > m.limit {
 		return
 	}
 	m.stack = slices.Grow(m.stack, len(directory.Entries))

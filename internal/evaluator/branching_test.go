@@ -38,6 +38,8 @@ func TestGeneratorsThatBranch(t *testing.T) {
 	}{
 		"without end": {2, 2 * graph.MaxNesting, 8, "nest more than 100 deep", 8 * (graph.MaxNesting + 1)},
 		"32 deep":     {2, 32, 256, "nest more than 16 deep", 2 * graph.MaxDeepRecipes},
+		"20 deep":     {2, 20, 256, "nest more than 16 deep", 2 * graph.MaxDeepRecipes},
+		"narrowly":    {8, 7, 1024, "generators", graph.MaxRecipes / 7},
 		"widely":      {500, 3, 512, "generators", 500},
 		"8 deep":      {2, 8, 8, "", 1 << 9},
 		"not at all":  {1, graph.MaxNesting, 8, "", graph.MaxNesting},

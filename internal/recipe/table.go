@@ -42,6 +42,13 @@ func (t *Table) Command(i int) step.EncodedCommand {
 	return step.EncodedCommand(command)
 }
 
+// Inputs counts those of a step.
+func (t *Table) Inputs(i int) int {
+	_, at := t.text(t.steps[i].command)
+	count, _ := t.number(at)
+	return int(count)
+}
+
 // Dependencies returns how many there are, and how often the steps use them in all.
 func (t *Table) Dependencies() (distinct, uses int) { return len(t.dependencies), len(t.uses) }
 

@@ -99,6 +99,7 @@ type turn struct {
 	spare  []*node
 	values []*content.Node // a stack: what the dependencies of those steps give
 	mounts []content.Mount
+	heavy  []identification
 
 	platform string // the last whose image was looked up
 	image    content.Digest
@@ -146,6 +147,8 @@ type node struct {
 	kind      nodeKind
 	generator bool
 	urgent    bool // a generator needs it
+	leading   bool // see generatedPath
+	large     bool // its merge needs more than the usual room
 	visited   bool
 	listed    bool // in Graph.pending
 	skippable bool
@@ -249,6 +252,9 @@ func (g *Graph) Advance() {
 				g.considerHint(n)
 			}
 		}
+	}
+	if len(g.turn.heavy) > 0 {
+		g.identifyHeavy()
 	}
 }
 

@@ -24,6 +24,7 @@ const (
 // usage is what counts against the limits, and the scheduler's memory.
 type usage struct {
 	steps, generators, deepRecipes int
+	deepestGenerator               int
 	content                        int64
 
 	bytes   int64 // of its instances, and of the shared things that it was the first to need

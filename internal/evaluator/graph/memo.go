@@ -30,7 +30,7 @@ func NewMemo(limit int64) *Memo {
 		directories: memo.New(limit/8, func(d *content.Directory) int64 { return slotBytes + d.Size }),
 		pages:       memo.New(limit/2, (*Page).weigh),
 		resolutions: memo.New(limit/4, func(*resolution) int64 { return slotBytes + resolutionBytes }),
-		merges:      memo.New(limit/8, func(m *Merge) int64 { return 2*resolutionBytes + m.bytes }),
+		merges:      memo.New(limit/8, func(m *Merge) int64 { return 2*resolutionBytes + m.heldBytes() }),
 		durations:   make(durations, 1+limit/bytesPerDuration),
 	}
 	m.demand.setLimits(limit)

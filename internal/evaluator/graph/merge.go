@@ -12,8 +12,9 @@ import (
 // A Merge is the tree of a workspace step, or the result of a step without a command.
 // No builder makes such a result's directories, so the first build to need it stores them.
 type Merge struct {
-	result        *Result // apart, so that those who hold it hold no directory
-	made          []*content.Directory
+	key           content.Digest
+	result        *Result              // apart, so that those who hold it hold no directory
+	made          []*content.Directory // nil in what is remembered of a large one once it is stored
 	bytes         int64
 	storedInEpoch atomic.Uint64
 }
@@ -22,6 +23,7 @@ type Merge struct {
 type merging struct {
 	room     int   // the entries that the next merge may visit, if it is not a small one
 	bytes    int64 // merged in this turn
+	last     int64 // bytes of the last merge for an identity
 	searched int64 // bytes, merged for searches that are yet to be placed
 	unstored int64 // bytes
 	storing  map[*Merge]struct{}
@@ -57,21 +59,23 @@ func (g *Graph) TakeSearches() []*Ask {
 	return searches
 }
 
-const pinnedBytesPerInput = 256
+// keptBytes is how much of directories a merge may hold for long. A chain of merges makes
+// far more than the Memo could keep, so larger ones are merged again in each epoch.
+const keptBytes = 16 << 10
 
 // resolveMerge finishes a step that has no command.
 func (g *Graph) resolveMerge(n *node, page *Page, inputs []*content.Node) {
-	slot := &page.visits[n.at.index]
+	const pinnedBytesPerInput = 256
 	var m *Merge
-	if visit := slot.Load(); visit.had(inputs) {
+	if visit := page.visits[n.at.index].Load(); visit.had(inputs) && g.serves(visit.resolution.merge) {
 		m = visit.resolution.merge
 	} else {
 		if m, _ = g.merge(n, page, inputs); m == nil {
 			return
 		}
 		// A page may keep a merge alive only if that is about the page's own weight.
-		if m.bytes <= pinnedBytesPerInput*int64(len(g.turn.mounts)) {
-			slot.Store(newVisit(&resolution{merge: m}, inputs))
+		if m.heldBytes() <= pinnedBytesPerInput*int64(len(g.turn.mounts)) {
+			page.noteVisit(n.at.index, &resolution{merge: m}, inputs)
 		}
 	}
 	if g.spend(n, m.bytes) {
@@ -80,18 +84,30 @@ func (g *Graph) resolveMerge(n *node, page *Page, inputs []*content.Node) {
 	}
 }
 
+func (m *Merge) heldBytes() int64 {
+	if m.made == nil {
+		return 0
+	}
+	return m.bytes
+}
+
+// serves says whether m's directories are stored, or can be.
+func (g *Graph) serves(m *Merge) bool {
+	return m.heldBytes() == m.bytes || m.storedInEpoch.Load() == g.memo.Epoch()
+}
+
 // merge returns the tree of n's inputs, which all steps with those inputs share.
 // It returns nil if n is put off or the build has failed.
 func (g *Graph) merge(n *node, page *Page, inputs []*content.Node) (m *Merge, isNew bool) {
 	mounts := g.mount(page, int(n.at.index), inputs)
 	key := memoKey("", content.Digest{}, mounts)
-	if m, known := g.memo.merges.Get(key); known {
+	if m, known := g.memo.merges.Get(key); known && g.serves(m) {
 		return m, false
 	}
 	g.turn.budget -= mergeWork
 	_, _, mounts = detach("", "", mounts) // the directories' names are parts of the paths
 	tree, made, err := content.MergeWithin(g.merging.limit(), mounts, g.working.Directory)
-	m = &Merge{result: valueResult(recipe.MergedOutput, tree), made: made}
+	m = &Merge{key: key, result: valueResult(recipe.MergedOutput, tree), made: made}
 	for _, directory := range made {
 		m.bytes += directory.Size
 	}
@@ -99,7 +115,8 @@ func (g *Graph) merge(n *node, page *Page, inputs []*content.Node) (m *Merge, is
 		return nil, false
 	}
 	g.usage.bytes += resolutionBytes
-	return g.memo.merges.Add(key, m), true
+	g.memo.merges.Replace(key, m)
+	return m, true
 }
 
 func (g *Graph) needStored(m *Merge) {
@@ -132,7 +149,11 @@ func (g *Graph) StoreMerges(store func([]*content.Blob) error) error {
 		return err
 	}
 	for _, m := range g.Store {
-		m.storedInEpoch.Store(epoch)
+		if m.storedInEpoch.Store(epoch); m.bytes > keptBytes {
+			light := &Merge{key: m.key, result: m.result, bytes: m.bytes}
+			light.storedInEpoch.Store(epoch)
+			g.memo.merges.Replace(m.key, light)
+		}
 	}
 	g.Store, g.merging.storing, g.merging.unstored, g.working.unstored = nil, nil, 0, nil
 	return nil

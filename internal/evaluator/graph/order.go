@@ -37,11 +37,15 @@ func (d durations) expect(name string) time.Duration {
 // What a generator will add is unknown, and nothing of it can start before the generator ends.
 const assumedGeneratedPath = time.Minute
 
-// generatedPath is longer for each level past the usual nesting, so that such generators run
-// depth first. Those that never stop then reach a limit on depth after few runs, however they branch.
-func generatedPath(depth int) time.Duration {
+// generatedPath orders generators so that a build past a limit meets it after few runs. The first at each
+// depth leads the way down. The others go breadth first, since each run then counts all the generators that it names.
+// Once one has passed DeepNesting, the limits on depth are nearer, and all go depth first.
+func (g *Graph) generatedPath(n *node) time.Duration {
 	const usualNesting = 3
-	return assumedGeneratedPath * time.Duration(1+max(0, depth-usualNesting))
+	if !n.leading && g.usage.deepRecipes == 0 {
+		return assumedGeneratedPath
+	}
+	return assumedGeneratedPath * time.Duration(1+max(0, n.in.depth-usualNesting))
 }
 
 // pathToEnd estimates the time from n's start to the build's end, along the
@@ -60,7 +64,7 @@ func (g *Graph) pathToEnd(n *node) time.Duration {
 			remaining += g.memo.durations.expect(n.name)
 		}
 		if n.generator {
-			remaining += generatedPath(n.in.depth)
+			remaining += g.generatedPath(n)
 		}
 		n.remaining = remaining
 	}

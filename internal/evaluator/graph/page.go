@@ -79,9 +79,10 @@ type lastVisit struct {
 	few        [2]*content.Node
 }
 
-func newVisit(r *resolution, inputs []*content.Node) *lastVisit {
+func (p *Page) noteVisit(index uint32, r *resolution, inputs []*content.Node) *lastVisit {
 	visit := &lastVisit{resolution: r}
 	visit.inputs = append(visit.few[:0], inputs...)
+	p.visits[index].Store(visit)
 	return visit
 }
 

@@ -108,7 +108,11 @@ func (g *Graph) beginStep(parent *node, at position, generator, skippable bool) 
 			g.window.aside--
 		}
 	}
-	g.begin(node{in: in, cell: c, name: p.Name(int(at.index)), at: at, parent: parent, kind: kind, generator: generator, skippable: skippable})
+	leading := generator && in.depth > g.usage.deepestGenerator
+	if leading {
+		g.usage.deepestGenerator = in.depth
+	}
+	g.begin(node{in: in, cell: c, name: p.Name(int(at.index)), at: at, parent: parent, kind: kind, generator: generator, leading: leading, skippable: skippable})
 	return true
 }
 

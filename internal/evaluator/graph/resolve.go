@@ -1,9 +1,6 @@
 package graph
 
 import (
-	"encoding/binary"
-	"slices"
-
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/step"
 )
@@ -24,9 +21,14 @@ func (g *Graph) resolveCommand(n *node, page *Page, inputs []*content.Node) {
 		if r == nil {
 			return
 		}
-		visit = newVisit(r, inputs)
-		page.visits[index].Store(visit)
+		visit = page.noteVisit(n.at.index, r, inputs)
 	}
+	g.resolveAs(n, page, visit, tree)
+}
+
+// resolveAs takes the tree of a workspace step, if that is at hand.
+func (g *Graph) resolveAs(n *node, page *Page, visit *lastVisit, tree *Merge) {
+	index := int(n.at.index)
 	r, result := g.recall(n, visit.resolution)
 	switch {
 	case result != nil && g.config.Policy.Accepts(r.id, &result.Entry):
@@ -39,7 +41,7 @@ func (g *Graph) resolveCommand(n *node, page *Page, inputs []*content.Node) {
 		ask := &Ask{page: page, index: index, inputs: visit.inputs}
 		if r.workspace != nil {
 			if tree == nil {
-				if tree = g.mergeForSearch(n, page, inputs); tree == nil {
+				if tree = g.mergeForSearch(n, page, visit.inputs); tree == nil {
 					return
 				}
 			}
@@ -100,34 +102,6 @@ func (g *Graph) remember(n *node, r *resolution, entry *step.Entry) *Result {
 	return result
 }
 
-// identify returns nil if n is put off or the build has failed.
-func (g *Graph) identify(n *node, page *Page, inputs []*content.Node) *resolution {
-	command, image, mounts := page.Command(int(n.at.index)), g.turn.image, g.mount(page, int(n.at.index), inputs)
-	key := memoKey(command, image, mounts)
-	if r, known := g.memo.resolutions.Get(key); known {
-		return r
-	}
-	g.turn.budget -= mergeWork
-	tree, madeBytes, err := content.MergeRoot(g.merging.limit(), mounts, g.working.Directory)
-	if !g.acceptMerge(n, madeBytes, err) {
-		return nil
-	}
-	made := &resolution{id: step.Identify(command, tree.Digest, image), image: image}
-	r := g.memo.resolutions.Add(key, made)
-	if r == made {
-		g.usage.bytes += resolutionBytes
-	}
-	return r
-}
-
-// mount pairs a step's inputs with their paths. The result lasts until the next call.
-func (g *Graph) mount(page *Page, index int, inputs []*content.Node) []content.Mount {
-	t := &g.turn
-	t.mounts = page.AppendMounts(t.mounts[:0], index, inputs)
-	t.budget -= resolveWork + len(t.mounts)
-	return t.mounts
-}
-
 func (g *Graph) completeCommand(n *node, r *resolution, result *Result) {
 	if result.Retained.Load() < g.config.Season {
 		g.Retain = append(g.Retain, result)
@@ -141,22 +115,4 @@ func (g *Graph) completeCommand(n *node, r *resolution, result *Result) {
 		g.progress.Cached++
 	}
 	g.complete(n, result)
-}
-
-// memoKey covers all that an identity depends on, without the cost of merging.
-func memoKey(command step.EncodedCommand, image content.Digest, mounts []content.Mount) content.Digest {
-	const typicalMountBytes = 80
-	var scratch [1024]byte
-	text := append(slices.Grow(scratch[:0], typicalMountBytes*len(mounts)), image[:]...)
-	text = append(binary.AppendUvarint(text, uint64(len(command))), command...)
-	for i := range mounts {
-		path, node := mounts[i].Path, &mounts[i].Node
-		text = append(binary.AppendUvarint(text, uint64(len(path))), path...)
-		text = append(binary.AppendVarint(text, node.Size), node.Digest[:]...)
-		text = append(binary.AppendUvarint(text, uint64(len(node.Target))), node.Target...)
-		if text = append(text, byte(node.Kind)); node.Executable {
-			text[len(text)-1] |= 0x80
-		}
-	}
-	return content.Sum(text)
 }
