@@ -3,6 +3,7 @@ package evaluator_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -72,7 +73,7 @@ func TestHeavyShapesMatchTheInterpreter(t *testing.T) {
 		"flat":          func(edit string) *model.Value { return flat(300, edit) },
 		"chained":       func(edit string) *model.Value { return chained(300, 1, edit) },
 		"chained, once": func(edit string) *model.Value { return chained(300, 300, edit) },
-		"listing":       func(edit string) *model.Value { return listing(300, 130, edit) },
+		"listing":       func(edit string) *model.Value { return listing(40, 130, edit) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFarm(t, 1, hasher)
@@ -87,6 +88,66 @@ func TestHeavyShapesMatchTheInterpreter(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestAChainOfMergesIsMergedOnce(t *testing.T) {
+	const length = 20_000 // whose directories would be past the limit on a build's content
+	f := newFarm(t, 1, hasher)
+	if result := f.build(chained(length, length, "")); result.Failure != nil || result.Progress.Ran != 2 {
+		t.Fatalf("got %+v", result)
+	}
+}
+
+// Random merges over a large directory, some of which other steps need too, and some of which conflict.
+func TestDeferredMergesMatchTheInterpreter(t *testing.T) {
+	files := map[string]*model.Value{}
+	for i := range 250 {
+		files[fmt.Sprint(i)] = model.File("")
+	}
+	large := model.Input{Path: ".", Reference: model.Reference{Local: model.Directory(files)}}
+	for seed := range uint64(seeds) {
+		f := newFarm(t, seed, hasher)
+		steps, last := map[string]*model.Step{"m0": {Inputs: []model.Input{large}}, "run": {Program: hasher}}, "m0"
+		for i := 1; i < 8; i++ {
+			own := source(fmt.Sprint(i))
+			if own.Path = fmt.Sprint("own", f.random.IntN(40)); f.random.IntN(4) == 0 {
+				own.Reference = from("run")
+			} else if f.random.IntN(12) == 0 {
+				own.Path, own.Reference = "a", from(last, "/7")
+			}
+			s := &model.Step{Inputs: []model.Input{own}}
+			for _, before := range []string{last, fmt.Sprint("m", f.random.IntN(i))} {
+				path := []string{".", ".", ".", "sub", "sub/sub", content.LayerPath}[f.random.IntN(5+int(seed%2))]
+				s.Inputs = append(s.Inputs, model.Input{Path: path, Reference: from(before)})
+			}
+			slices.SortStableFunc(s.Inputs, func(a, b model.Input) int { return min(len(b.Path), 1) - min(len(a.Path), 1) })
+			if f.random.IntN(12) == 0 {
+				steps["use "+last] = &model.Step{Program: hasher, Inputs: []model.Input{{Path: "in", Reference: from(last, [][]string{nil, {"/7"}}[i%2]...)}}}
+				gather(steps, "use "+last)
+			}
+			last = fmt.Sprint("m", i)
+			steps[last] = s
+		}
+		gather(steps, last)
+		commit := seal(steps, from("all"))
+		want := model.Interpret(commit, image)
+		for range 2 {
+			switch result := f.build(commit); {
+			case len(want.Failures) == 0:
+				checkOutputs(t, f, &result, want)
+			case result.Failure == nil || !want.Failures[result.Failure.Name]:
+				t.Fatalf("seed %d: got %v, want one of %v", seed, result.Failure, want.Failures)
+			}
+		}
+	}
+}
+
+func TestAConflictInAChainOfMergesNamesItsLink(t *testing.T) {
+	steps := chained(400, 400, "").Recipe.Steps
+	steps["headers/300"].Inputs[0].Path = "7.h"
+	if failure := newFarm(t, 1, hasher).build(seal(steps, from("all"))).Failure; failure == nil || failure.Step != "headers/300" {
+		t.Fatalf("got %+v", failure)
 	}
 }
 

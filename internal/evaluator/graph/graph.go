@@ -152,6 +152,7 @@ type node struct {
 	visited   bool
 	listed    bool // in Graph.pending
 	skippable bool
+	forMerge  bool // its parent has no command, and takes its value whole
 	aside     bool
 	postponed bool // it has skipped an input for want of room in the window
 	near      bool // see upcoming.go
@@ -267,7 +268,7 @@ func (g *Graph) isSatisfied(w waiter) bool {
 }
 
 // begin starts on a cell that is untouched or skipped, whose node is as given. It may be done at once.
-func (g *Graph) begin(template node) {
+func (g *Graph) begin(template *node) {
 	var n *node
 	if t := &g.turn; len(t.spare) > 0 {
 		n, t.spare = t.spare[len(t.spare)-1], t.spare[:len(t.spare)-1]
@@ -275,7 +276,7 @@ func (g *Graph) begin(template node) {
 		n = &node{}
 	}
 	template.waiters, template.urgent = n.waiters[:0], template.generator || template.parent.urgent
-	*n = template
+	*n = *template
 	n.cell.result = markPending
 	if len(g.turn.stack) < maxVisitDepth && g.hasBudget() {
 		g.visit(n)

@@ -15,6 +15,7 @@ type Memo struct {
 	pages       *memo.Table[*Page]       // a first page under the digest of its recipe
 	resolutions *memo.Table[*resolution] // by memoKey
 	merges      *memo.Table[*Merge]      // by memoKey
+	stored      *memo.Table[*Merge]      // likewise: large ones, without their directories
 	durations   durations
 	demand      demand
 	epoch       atomic.Uint64
@@ -30,7 +31,8 @@ func NewMemo(limit int64) *Memo {
 		directories: memo.New(limit/8, func(d *content.Directory) int64 { return slotBytes + d.Size }),
 		pages:       memo.New(limit/2, (*Page).weigh),
 		resolutions: memo.New(limit/4, func(*resolution) int64 { return slotBytes + resolutionBytes }),
-		merges:      memo.New(limit/8, func(m *Merge) int64 { return 2*resolutionBytes + m.heldBytes() }),
+		merges:      memo.New(limit/8, func(m *Merge) int64 { return 2*resolutionBytes + m.bytes }),
+		stored:      memo.New(limit/32, func(*Merge) int64 { return slotBytes + resolutionBytes }),
 		durations:   make(durations, 1+limit/bytesPerDuration),
 	}
 	m.demand.setLimits(limit)

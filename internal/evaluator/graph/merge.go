@@ -2,6 +2,7 @@ package graph
 
 import (
 	"errors"
+	"slices"
 	"sync/atomic"
 
 	"github.com/quarrylabs/quarry/internal/content"
@@ -21,11 +22,13 @@ type Merge struct {
 
 // merging is the state of one graph's merges.
 type merging struct {
-	room     int   // the entries that the next merge may visit, if it is not a small one
-	bytes    int64 // merged in this turn
-	last     int64 // bytes of the last merge for an identity
-	searched int64 // bytes, merged for searches that are yet to be placed
-	unstored int64 // bytes
+	room     int               // the entries that the next merge may visit, if it is not a small one
+	bytes    int64             // merged in this turn
+	last     int64             // bytes of the last merge for an identity
+	searched int64             // bytes, merged for searches that are yet to be placed
+	unstored int64             // bytes
+	deferred [][]content.Mount // see deferred.go
+	eager    bool
 	storing  map[*Merge]struct{}
 }
 
@@ -69,12 +72,14 @@ func (g *Graph) resolveMerge(n *node, page *Page, inputs []*content.Node) {
 	var m *Merge
 	if visit := page.visits[n.at.index].Load(); visit.had(inputs) && g.serves(visit.resolution.merge) {
 		m = visit.resolution.merge
+	} else if g.deferMerge(n, page, inputs) {
+		return
 	} else {
 		if m, _ = g.merge(n, page, inputs); m == nil {
 			return
 		}
 		// A page may keep a merge alive only if that is about the page's own weight.
-		if m.heldBytes() <= pinnedBytesPerInput*int64(len(g.turn.mounts)) {
+		if m.heldBytes() <= pinnedBytesPerInput*int64(len(g.turn.mounts)) && !slices.ContainsFunc(inputs, isDeferred) {
 			page.noteVisit(n.at.index, &resolution{merge: m}, inputs)
 		}
 	}
@@ -100,13 +105,28 @@ func (g *Graph) serves(m *Merge) bool {
 // It returns nil if n is put off or the build has failed.
 func (g *Graph) merge(n *node, page *Page, inputs []*content.Node) (m *Merge, isNew bool) {
 	mounts := g.mount(page, int(n.at.index), inputs)
+	flattened := slices.ContainsFunc(inputs, isDeferred)
+	if flattened {
+		var ok bool
+		if mounts, ok = g.flatten(mounts); !ok {
+			g.turnEager(n)
+			return nil, false
+		}
+	}
 	key := memoKey("", content.Digest{}, mounts)
-	if m, known := g.memo.merges.Get(key); known && g.serves(m) {
+	if m, known := g.memo.stored.Get(key); known && g.serves(m) {
+		return m, false
+	}
+	if m, known := g.memo.merges.Get(key); known {
 		return m, false
 	}
 	g.turn.budget -= mergeWork
 	_, _, mounts = detach("", "", mounts) // the directories' names are parts of the paths
 	tree, made, err := content.MergeWithin(g.merging.limit(), mounts, g.working.Directory)
+	if _, missing := errors.AsType[*content.MissingError](err); flattened && err != nil && !missing {
+		g.turnEager(n)
+		return nil, false
+	}
 	m = &Merge{key: key, result: valueResult(recipe.MergedOutput, tree), made: made}
 	for _, directory := range made {
 		m.bytes += directory.Size
@@ -115,8 +135,7 @@ func (g *Graph) merge(n *node, page *Page, inputs []*content.Node) (m *Merge, is
 		return nil, false
 	}
 	g.usage.bytes += resolutionBytes
-	g.memo.merges.Replace(key, m)
-	return m, true
+	return g.memo.merges.Add(key, m), true
 }
 
 func (g *Graph) needStored(m *Merge) {
@@ -152,7 +171,7 @@ func (g *Graph) StoreMerges(store func([]*content.Blob) error) error {
 		if m.storedInEpoch.Store(epoch); m.bytes > keptBytes {
 			light := &Merge{key: m.key, result: m.result, bytes: m.bytes}
 			light.storedInEpoch.Store(epoch)
-			g.memo.merges.Replace(m.key, light)
+			g.memo.stored.Replace(m.key, light)
 		}
 	}
 	g.Store, g.merging.storing, g.merging.unstored, g.working.unstored = nil, nil, 0, nil

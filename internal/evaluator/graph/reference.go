@@ -62,20 +62,22 @@ func (g *Graph) walk(w waiter, reference *recipe.Reference, p *pageState) *conte
 
 // stepOutput takes a nil p unless w is a step's.
 func (g *Graph) stepOutput(w waiter, p *pageState, name, output string, selections []recipe.Selection) *content.Node {
-	in := w.node.in
+	in, forMerge := w.node.in, w.node.kind == mergeNode && len(selections) == 0
 	var c *cell
 	if p != nil && p.targets[w.reference] > 0 {
 		c = &in.steps[p.targets[w.reference]-1]
+		g.reopen(c, forMerge)
 	}
 	if c == nil || c.result == nil || c.result == markSkipped {
 		at, found := g.findStep(w, p, name)
 		if !found {
 			return nil
 		}
-		if c = in.cellAt(at); c.result == nil || c.result == markSkipped {
+		c = in.cellAt(at)
+		if g.reopen(c, forMerge); c.result == nil || c.result == markSkipped {
 			visiting := len(g.turn.stack) > 0 && w.node.isStep()
 			generator := len(selections) > 0 && len(selections[0].Path) == 0
-			if !g.beginStep(w.node, at, generator, visiting && len(selections) == 0) {
+			if !g.beginStep(node{parent: w.node, at: at, generator: generator, skippable: visiting && len(selections) == 0, forMerge: forMerge}) {
 				return nil
 			}
 		}
@@ -94,25 +96,24 @@ func (g *Graph) stepOutput(w waiter, p *pageState, name, output string, selectio
 	return g.failReference(w, step.NoSuchOutput, "step %q has no output %q", name, output)
 }
 
-// beginStep takes a step whose page is held. It returns false if the build has failed.
-func (g *Graph) beginStep(parent *node, at position, generator, skippable bool) bool {
-	in := parent.in
-	p, c, kind := &in.pages[at.page], in.cellAt(at), mergeNode
-	if generator && !g.countGenerator(parent) {
+// beginStep takes a step whose page is held, with its place and how it is needed. It returns false if the build has failed.
+func (g *Graph) beginStep(n node) bool {
+	if n.generator && !g.countGenerator(n.parent) {
 		return false
 	}
-	if p.Command(int(at.index)) != "" {
-		if kind = commandNode; c.result == nil {
+	n.in = n.parent.in
+	p, index := &n.in.pages[n.at.page], int(n.at.index)
+	if n.cell, n.name, n.kind = n.in.cellAt(n.at), p.Name(index), mergeNode; p.Command(index) != "" {
+		if n.kind = commandNode; n.cell.result == nil {
 			g.progress.Total++
 		} else {
 			g.window.aside--
 		}
 	}
-	leading := generator && in.depth > g.usage.deepestGenerator
-	if leading {
-		g.usage.deepestGenerator = in.depth
+	if n.generator && n.in.depth > g.usage.deepestGenerator {
+		n.leading, g.usage.deepestGenerator = true, n.in.depth
 	}
-	g.begin(node{in: in, cell: c, name: p.Name(int(at.index)), at: at, parent: parent, kind: kind, generator: generator, leading: leading, skippable: skippable})
+	g.begin(&n)
 	return true
 }
 
@@ -130,7 +131,7 @@ func (g *Graph) selectOutput(w waiter, from *content.Node, name string, depth in
 	}
 	c := &in.outputs[index]
 	if c.result == nil {
-		g.begin(node{in: in, cell: c, name: name, at: position{index: uint32(index)}, parent: w.node, kind: outputNode})
+		g.begin(&node{in: in, cell: c, name: name, at: position{index: uint32(index)}, parent: w.node, kind: outputNode})
 	}
 	if result := g.await(c, w); result != nil {
 		return &result.Entry.Outputs[0].Node

@@ -166,7 +166,9 @@ func (g *Graph) knownInputs(n *node, known []content.Mount, depth int) []content
 	for _, mount := range p.AppendMounts(nil, int(n.at.index), values) {
 		g.hints.inputs++
 		if mount.Node.Kind != 0 {
-			known = append(known, mount)
+			if !isDeferred(&mount.Node) {
+				known = append(known, mount)
+			}
 			continue
 		}
 		before := len(known)

@@ -57,7 +57,7 @@ func (g *Graph) visitStep(n *node) {
 			if value == nil || value == passedOver {
 				value = underWay
 			}
-			if p.values != nil {
+			if p.values != nil && !isDeferred(value) {
 				p.values[dependency] = value
 			}
 		}

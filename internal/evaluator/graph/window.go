@@ -197,7 +197,7 @@ func (g *Graph) retrySkipped(n *node) bool {
 		if at := n.in.positionOf(place); g.hold(n.in, at.page) == nil {
 			stalled = true
 			g.needFetched(n.in.pageBlob(at.page))
-		} else if g.beginStep(n, at, false, true); n.postponed {
+		} else if g.beginStep(node{parent: n, at: at, skippable: true}); n.postponed {
 			break
 		}
 	}

@@ -1,0 +1,81 @@
+package graph
+
+import (
+	"path"
+	"slices"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/recipe"
+)
+
+// A chain of merges that each add a little to a large tree would make, hash and store that tree once for each link. So a large
+// merge that another merge needs is deferred: its value stands for its mounts, which the last of the chain merges all at once.
+//
+// That gains nothing if other steps need the links too, and it cannot say which link has a conflict. In either
+// case the graph turns eager for good. It then begins a deferred step again when it next needs it.
+
+// deferMerge completes n without merging, and returns false if n must be merged.
+func (g *Graph) deferMerge(n *node, page *Page, inputs []*content.Node) bool {
+	m := &g.merging
+	if m.eager || !n.forMerge {
+		return false
+	}
+	var bytes int64
+	mounts := g.mount(page, int(n.at.index), inputs)
+	for _, mount := range mounts {
+		isDirectory := mount.Node.Kind == content.KindDirectory || mount.Node.Kind == kindDeferred
+		if mount.Path == content.LayerPath || mount.Path == "." && !isDirectory {
+			return false
+		}
+		if mount.Node.Kind == kindDeferred {
+			bytes += keptBytes
+		} else if isDirectory {
+			bytes += mount.Node.Size
+		}
+	}
+	if bytes < keptBytes {
+		return false
+	}
+	_, _, mounts = detach("", "", mounts)
+	value := content.Node{Ref: content.Ref{Size: int64(len(m.deferred))}, Kind: kindDeferred}
+	m.deferred, g.usage.bytes = append(m.deferred, mounts), g.usage.bytes+int64(resolutionBytes+mountBytes*len(mounts))
+	g.complete(n, valueResult(recipe.MergedOutput, value))
+	return true
+}
+
+// kindDeferred marks the value of a deferred merge, whose Size is its place in merging.deferred. It never leaves the graph.
+const kindDeferred content.Kind = 0x11
+
+func isDeferred(value *content.Node) bool { return value.Kind == kindDeferred }
+
+// reopen makes a deferred step's cell untouched, unless a merge may take its value as it is.
+func (g *Graph) reopen(c *cell, forMerge bool) {
+	if len(g.merging.deferred) > 0 && c.result != nil && isDeferred(&c.result.output[0].Node) && (g.merging.eager || !forMerge) {
+		g.merging.eager, c.result = true, nil
+	}
+}
+
+// flatten puts the mounts of deferred merges in their places. It returns false if that cannot be done.
+func (g *Graph) flatten(mounts []content.Mount) (flat []content.Mount, ok bool) {
+	seen := map[content.Mount]bool{}
+	for open := slices.Clone(mounts); len(open) > 0; open = open[1:] {
+		switch mount := open[0]; {
+		case mount.Node.Kind != kindDeferred:
+			flat = append(flat, mount)
+		case mount.Path == content.LayerPath || len(mount.Path) > recipe.MaxPathBytes || len(seen)+len(flat)+len(open) > 2*smallMergeEntries:
+			return nil, false
+		case !seen[mount]:
+			seen[mount] = true
+			for _, inner := range g.merging.deferred[mount.Node.Size] {
+				open = append(open, content.Mount{Path: path.Join(mount.Path, inner.Path), Node: inner.Node})
+			}
+		}
+	}
+	g.turn.budget -= len(flat)
+	return flat, true
+}
+
+// turnEager has n visited again.
+func (g *Graph) turnEager(n *node) {
+	g.merging.eager, g.agenda = true, append(g.agenda, waiter{node: n, reference: wholeNode})
+}
