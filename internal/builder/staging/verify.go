@@ -67,7 +67,9 @@ func (st *Stage) linkTrees() (all []*linkTree) {
 	}
 	for _, l := range st.cached {
 		for ; l != nil; l = l.base {
-			all = append(all, l.links)
+			if l.links != nil { // a lazy layer verifies what it serves
+				all = append(all, l.links)
+			}
 		}
 	}
 	return all
