@@ -138,23 +138,3 @@ func (c *Cache) Read(ctx context.Context, key Key) ([]byte, error) {
 	}
 	return data.Bytes(), nil
 }
-
-// ReadAt returns up to size of a file's bytes. It verifies only a file that it reads whole.
-func (c *Cache) ReadAt(ctx context.Context, key Key, offset, size int64) ([]byte, error) {
-	if offset == 0 && size >= key.Size {
-		return c.Read(ctx, key)
-	}
-	h, err := c.Acquire(ctx, []Key{key})
-	if err != nil {
-		return nil, err
-	}
-	defer h.Release()
-	file, err := Open(c.path(h.entries[key]), unix.O_RDONLY, 0)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	data := make([]byte, max(0, min(size, key.Size-offset)))
-	_, err = file.ReadAt(data, offset)
-	return data, err
-}

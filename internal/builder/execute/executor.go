@@ -13,7 +13,6 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/builder/blobs"
 	"github.com/quarrylabs/quarry/internal/builder/guard"
-	"github.com/quarrylabs/quarry/internal/builder/lazy"
 	"github.com/quarrylabs/quarry/internal/builder/priority"
 	"github.com/quarrylabs/quarry/internal/builder/staging"
 	"github.com/quarrylabs/quarry/internal/builder/trees"
@@ -61,7 +60,6 @@ type Executor struct {
 	blobs    *blobs.Cache
 	stager   *staging.Stager
 	sandbox  *sandbox.Sandbox
-	lazy     *lazy.FS // nil but in an experiment
 	gate     *priority.Gate
 	guard    *guard.Guard
 
@@ -84,10 +82,6 @@ func Open(config Config) (*Executor, error) {
 	if err == nil {
 		err = g.PlantAlarm(config.Dir + "/alarm")
 	}
-	var lazyTrees *lazy.FS
-	if reads := os.Getenv("QUARRY_EXPERIMENT_LAZY_TREES"); reads != "" && err == nil {
-		lazyTrees, err = lazy.Mount(config.Dir+"/fuse", cache, reads) // before the sandbox copies the mounts
-	}
 	if err != nil {
 		g.Close()
 		return nil, err
@@ -103,9 +97,6 @@ func Open(config Config) (*Executor, error) {
 		sealed: seal.NewMemory(), system: system, verdicts: memo.New(verdictMemoryBytes, func(bool) int64 { return verdictBytes }),
 		stager: staging.New(config.Dir, cache, g, gate, config.CacheBytes/bytesPerLayerEntry, min(config.CacheBytes, box.Limits().DiskBytes)/copiesShare),
 	}
-	if e.lazy = lazyTrees; e.lazy != nil {
-		e.stager.Lazily = e.lazy.Show
-	}
 	if err := e.probeOpens(); err != nil {
 		return nil, errors.Join(err, e.Close())
 	}
@@ -116,9 +107,6 @@ func Open(config Config) (*Executor, error) {
 func (e *Executor) Close() error {
 	e.stager.Close()
 	e.guard.Close()
-	if e.lazy != nil {
-		return errors.Join(e.sandbox.Close(), e.lazy.Close())
-	}
 	return e.sandbox.Close()
 }
 

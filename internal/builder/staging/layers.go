@@ -162,9 +162,7 @@ func (s *Stager) build(tree *trees.Tree, base *layer, weight int64) *layer {
 		}
 	}
 	s.background.Go(func() {
-		if s.Lazily != nil && base == nil && weight >= minDriftingWeight {
-			l.dir, l.err = s.Lazily(s.ctx, tree)
-		} else if l.err = makeDirectory(l.dir); l.err == nil {
+		if l.err = makeDirectory(l.dir); l.err == nil {
 			l.links, l.err = s.writeLinks(s.ctx, l.dir, l.contents(), makeDirectory)
 		}
 		s.mu.Lock()

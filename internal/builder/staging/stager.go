@@ -46,9 +46,6 @@ const (
 
 // A Stager is safe for concurrent use.
 type Stager struct {
-	// Lazily, if set before the first step, gives the directory of a large base in place of links.
-	Lazily func(context.Context, *trees.Tree) (string, error)
-
 	dir        string
 	blobs      *blobs.Cache
 	guard      *guard.Guard

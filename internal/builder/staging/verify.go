@@ -67,9 +67,7 @@ func (st *Stage) linkTrees() (all []*linkTree) {
 	}
 	for _, l := range st.cached {
 		for ; l != nil; l = l.base {
-			if l.links != nil { // a lazy layer verifies what it serves
-				all = append(all, l.links)
-			}
+			all = append(all, l.links)
 		}
 	}
 	return all
