@@ -66,7 +66,7 @@ func TestBuildsFetchAndPayForSharedPagesOnce(t *testing.T) {
 func storm(t *testing.T, compiles, builds int) (*farm, []*build, []*model.Value) {
 	t.Helper()
 	f := newFarm(t, 1, hasher)
-	f.losesNothing = true
+	f.memo, f.losesNothing = evaluator.NewMemo(int64(compiles)*40_000), true // for which two builds' wants are many, but not too many
 	var all []*build
 	var commits []*model.Value
 	for i := range builds {
@@ -82,7 +82,7 @@ func TestAStormWantsEachStepAFewTimes(t *testing.T) {
 	if want := compiles + builds; len(f.running) != want {
 		t.Errorf("%d steps are wanted before any has ended, want %d", len(f.running), want)
 	}
-	if f.finish(); f.wants > 2*compiles+builds*1100 {
+	if f.finish(); f.wants > 2*compiles+builds*300 {
 		t.Errorf("%d wants for %d steps", f.wants, len(f.runs))
 	}
 	for i, b := range all {
@@ -90,6 +90,17 @@ func TestAStormWantsEachStepAFewTimes(t *testing.T) {
 		if total := compiles + compiles/objectsPerArchive + 1; b.result.Progress != (evaluator.Progress{Total: total, Ran: total, Followed: i >= 2}) {
 			t.Errorf("build %d: %+v", i, b.result.Progress)
 		}
+	}
+}
+
+func TestBuildsWantAllTheirStepsWhileWantsAreFew(t *testing.T) {
+	const compiles, builds = 1500, 5
+	f, commit := newFarm(t, 1, hasher), layered(compiles, "", 0, 0)
+	for range builds {
+		f.submit(commit).rest()
+	}
+	if f.wants != builds*compiles {
+		t.Errorf("%d wants", f.wants)
 	}
 }
 

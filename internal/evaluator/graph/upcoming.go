@@ -86,9 +86,9 @@ func (g *Graph) considerHint(n *node) {
 // Upcoming returns what there is to announce since the last call. The graph must not be busy.
 func (g *Graph) Upcoming() (news []step.Upcoming) {
 	h := &g.hints
-	for i := 0; i < len(h.candidates); i++ {
+	for ; len(h.candidates) > 0; h.candidates = h.candidates[1:] {
 		// A node that is done since may stand for another by now.
-		n := h.candidates[i]
+		n := h.candidates[0]
 		if n.hint == nil || !n.hint.queued || g.pending[n.cell] != n {
 			continue
 		}

@@ -8,7 +8,7 @@ import (
 
 // A build always walks its whole graph, but a large one need not want every step that it resolves:
 //
-//   - It follows a step that other builds here already want, and is woken when one of them hears.
+//   - Once wants are many, it follows a step that other builds here already want, and is woken when one of them hears.
 //     So a storm of builds that need the same cold steps sends each want a few times, not once for each build.
 //   - While all builds together want too many steps, it postpones those that do not fit its window.
 //     Generators, and what they need, always fit.
@@ -31,6 +31,7 @@ type demand struct {
 const (
 	bytesPerWant     = 9000 // of the Memo's limit, so that wants take a tenth as much
 	windowsInTooMany = 128
+	manyInTooMany    = 4
 	// maxClaims lets a small build claim its user's fair share for each of its steps.
 	maxClaims = 1024
 	// enoughWanters lets one build be cancelled without its running steps being stopped.
@@ -134,9 +135,15 @@ func (g *Graph) isWindowFull() bool {
 	return g.window.waiting >= g.memo.demand.window && g.memo.demand.isExcessive()
 }
 
+// mayFollow is false while wants are few. A want has advantages: it claims a fair share, and outlasts other builds.
+func (g *Graph) mayFollow() bool {
+	d := &g.memo.demand
+	return g.progress.Followed || g.window.claimed >= d.claims && d.wanted.Load() > d.tooMany/manyInTooMany
+}
+
 // setAside follows or postpones n's step, and returns false if it is to be wanted.
 func (g *Graph) setAside(n *node, r *resolution, unknown bool) bool {
-	follows := unknown && g.window.claimed >= g.memo.demand.claims && r.interest.canBeFollowed()
+	follows := unknown && r.interest.canBeFollowed() && g.mayFollow()
 	if !g.runsSteps() || !follows && (n.urgent || !g.isWindowFull()) {
 		return false
 	}

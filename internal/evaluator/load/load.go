@@ -66,11 +66,13 @@ func (l *Loader) Blobs(ctx context.Context, blobs []content.Node) error {
 			own.add(blob)
 		case !l.fetches.Claim(blob.Digest, ticket):
 			awaited = append(awaited, blob)
-		case l.Pin(blob): // another's claim has just ended
-			l.fetches.Release(blob.Digest)
 		default:
-			own.claimed[blob.Digest] = struct{}{}
-			own.add(blob)
+			if l.Pin(blob) { // another's claim has just ended
+				l.fetches.Release(blob.Digest)
+			} else {
+				own.claimed[blob.Digest] = struct{}{}
+				own.add(blob)
+			}
 		}
 	}
 	first := l.fetchBatch(ctx, own)
