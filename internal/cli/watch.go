@@ -121,7 +121,7 @@ func (w *watcher) conclude(ctx context.Context, farm *client.Client, id string, 
 
 func (w *watcher) noteTimings() {
 	if w.timings {
-		w.notef("Timings: %s.", strings.Join(w.clock.laps, ", "))
+		w.notef("Timings: %s.", strings.Join(w.clock.laps(), ", "))
 	}
 }
 

@@ -76,10 +76,19 @@ func (b *build) isDue(t *task) bool {
 		return false
 	case t.forced || t.record == nil:
 		return true
-	case t.runs == 0 && (t.always || t.record.Volatile != "" || b.options.Submit.Check && b.jobOf(t) != nil):
+	case t.runs == 0 && (t.always || b.isVolatile(t) || b.options.Submit.Check && b.jobOf(t) != nil):
 		return true
 	}
 	return !b.holds(t)
+}
+
+// isVolatile spares an edge whose output is written by a later one, as ninja does.
+func (b *build) isVolatile(t *task) bool {
+	return t.record != nil && t.record.Volatile != "" && (t.record.Volatile != unwritten || b.lacksOutput(t))
+}
+
+func (b *build) lacksOutput(t *task) bool {
+	return slices.ContainsFunc(t.outputNames(), func(name string) bool { return !b.files.Stat(b.locate(name)).Exists() })
 }
 
 // holds reports whether a task's record does. Once it has run in this build, only what other edges did since counts.

@@ -67,8 +67,8 @@ type former struct {
 func (b *build) runHere(ctx context.Context, t *task) error {
 	b.jobOf(t)
 	b.explain(t, "runs on this machine, since "+t.here)
-	if r := t.record; r != nil && r.Volatile != "" && !t.always {
-		b.explain(t, "runs in every build, since "+r.Volatile)
+	if b.isVolatile(t) && !t.always {
+		b.explain(t, "runs in every build, since "+t.record.Volatile)
 	}
 	if t.Console() {
 		b.show(t, ranHere, Event{})
@@ -220,7 +220,7 @@ func (b *build) recordHere(t *task, o *local.Observation, formers map[disk.ID]fo
 		rspfile := b.locate(t.Rspfile())
 		r.Found = slices.DeleteFunc(r.Found, func(look state.Look) bool { return look.File == rspfile })
 	}
-	if run.Err == nil && slices.ContainsFunc(t.outputNames(), func(name string) bool { return !b.files.Stat(b.locate(name)).Exists() }) {
+	if run.Err == nil && b.lacksOutput(t) && (r.Volatile == "" || !b.statOf(t.name).Exists()) {
 		r.Volatile = unwritten
 	}
 	return r, b.recordWrites(t, r, before, formers)
@@ -237,6 +237,9 @@ func (b *build) recordLooks(r *state.Record, o *local.Observation, own func(disk
 		}
 	}
 	b.files.Hash(read)
+	// A generated file's time differs in every clean build, so as a rule only its bytes count. But
+	// Clang notes it in a precompiled header or a module, and refuses that once the time has changed.
+	keepsTimes := slices.ContainsFunc(o.Programs, func(program string) bool { return command.ToolName(program) == "clang" })
 	for id, seen := range ids {
 		first, now := seen.First, b.files.Stat(id)
 		if seen.Linked || first.IsDir() || len(b.makersOf(id)) == 0 && first.Links+now.Links > 2 { // a new name or a new entry changes these
@@ -257,7 +260,7 @@ func (b *build) recordLooks(r *state.Record, o *local.Observation, own func(disk
 				r.Missed = append(r.Missed, id)
 			}
 			continue
-		case len(b.makersOf(id)) > 0:
+		case len(b.makersOf(id)) > 0 && !keepsTimes:
 			look.Sight = disk.Bytes
 		case seen.Opened || seen.Changed:
 			look.Sight = disk.Opened

@@ -8,7 +8,6 @@ import (
 	"path"
 	"slices"
 	"strconv"
-	"time"
 
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/ninja/logs"
@@ -17,9 +16,6 @@ import (
 
 // bookkeeping names what the build tools keep for themselves in a build directory.
 var bookkeeping = []string{state.Dir, logs.CommandsFile, logs.DepsFile, ".ninja_lock"}
-
-// clockTick bounds how far the clock that stamps files lags behind.
-const clockTick = 10 * time.Millisecond
 
 // makersOf returns the tasks that declare a file or have written it.
 func (b *build) makersOf(id disk.ID) []*task {
@@ -86,9 +82,15 @@ func (b *build) findMakers() {
 		}
 		b.setRecord(&task{name: name}, left)
 	}
+	b.findLeftovers()
 	for _, name := range b.logs.Outputs() {
-		if node := b.graph.Nodes[name]; node == nil && isLeft(b.locate(name)) {
-			b.addMaker(b.locate(name), &task{name: name})
+		if b.graph.Nodes[name] != nil {
+			continue
+		}
+		if id := b.locate(logs.PathOf(name)); isLeft(id) {
+			b.addMaker(id, &task{name: name})
+		} else if !b.files.Stat(id).Exists() {
+			b.logs.DropUndeclared(name)
 		}
 	}
 }
@@ -170,7 +172,7 @@ func (b *build) madeByNinja(m *task, id disk.ID) bool {
 
 // isYoung reports whether a file was created after building began in this directory.
 func (b *build) isYoung(id disk.ID) bool {
-	began := disk.Born(b.runner.Path(path.Join(b.graph.BuildDir(), logs.CommandsFile))) - int64(b.logs.Lead()+clockTick)
+	began := disk.Born(b.runner.Path(path.Join(b.graph.BuildDir(), logs.CommandsFile))) - int64(b.logs.Lead()+logs.ClockTick)
 	return disk.Born(b.files.Path(id)) >= began
 }
 
@@ -280,6 +282,15 @@ func (b *build) remove(id disk.ID) {
 	b.files.Refresh(id)
 }
 
+// removeLeftovers removes all undeclared files of unknown edges, so that one regeneration does for them all.
+func (b *build) removeLeftovers() {
+	for id := range b.makers {
+		if m := b.deadMaker(id); m != nil && logs.PathOf(m.name) != m.name && b.isScratch(id) {
+			b.remove(id)
+		}
+	}
+}
+
 // buryDead deals with files of edges that are gone, which a task has looked for. The generator may
 // write such a file now, and have left it alone because it had the right bytes.
 func (b *build) buryDead(missed []disk.ID) {
@@ -293,9 +304,10 @@ func (b *build) buryDead(missed []disk.ID) {
 		case len(b.generators) > 0 && b.isScratch(id):
 			b.remove(id)
 			b.disown(m, id)
+			b.removeLeftovers()
 			b.abort(errRegenerate)
-		case !b.isScratch(id):
-			b.noteOnce("warning: " + b.files.Path(id) + " is ignored, since it is the output of an edge that is gone; edit it if it is a source now")
+		default:
+			b.noteOnce("warning: " + b.files.Path(id) + " is ignored, since it was left by an earlier build, and no edge makes it; edit it if it is a source now")
 		}
 	}
 }

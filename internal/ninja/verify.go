@@ -99,7 +99,7 @@ func (v *verifier) accept(o *offer, result *result) error {
 		t.here, t.mayReturn = "it failed on the cluster", result.seen == nil && t.attempts < maxAttempts
 		v.release(t)
 	case err != nil:
-		t.here, t.lasting = err.Error(), result.seen != nil
+		t.here, t.lasting = err.Error(), result.seen != nil && o.job.Compiles()
 		v.release(t)
 	default:
 		return v.place(o, result, record)
@@ -300,6 +300,7 @@ func (v *verifier) verifySurroundings(o *offer, seen *sighting, r *state.Record)
 	}
 	for _, sought := range seen.Outside {
 		switch dir, name := path.Split(sought); {
+		case sought == "/dev/urandom" && slices.ContainsFunc(o.job.Calls, func(call command.Call) bool { return call.Tool == command.CMake }): // for temporary names
 		case command.HasAnyPrefix(sought, "/proc/", "/sys/", "/dev/") && !command.HasAnyPrefix(sought, aboutItself...):
 			return fmt.Errorf("it reads %s", sought)
 		case sought == command.ClockProbe && understood && o.job.Compiles():

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/step"
 )
 
 // maxLinks is how many links one path may pass through, as in Linux.
@@ -28,6 +29,9 @@ func (r *resolution) lookUp(path string, follow bool, arrive func(*spot)) {
 	w := walk{follow: follow, arrive: arrive}
 	if relative, inDir := strings.CutPrefix(path, r.Workspace.Dir+"/"); inDir {
 		w.spelt = r.spellings.Begin(relative)
+	}
+	if r.Workspace.Root != "" { // a path that begins in the step's own root is the same in every workspace
+		w.pinned = !slices.ContainsFunc(r.Workspace.Mounts, func(mount step.Place) bool { return step.Within(path, mount.Path) })
 	}
 	r.walk(w, r.root, path)
 }
@@ -75,6 +79,10 @@ func (r *resolution) pass(w walk, s *spot, last bool) {
 	}
 	if s.zone == zoneKernel && !slices.Contains(plainDevices, s.path) {
 		r.unsure = true
+	}
+	// Such a file may name a mount by a path from its own directory.
+	if s.zone == zoneRoot && s.node.Kind == content.KindFile && s.parent != r.root && r.Workspace.Above(s.parent.path) {
+		r.holdsPath = true
 	}
 	if w.pinned && (s.zone == zoneTree || (s.zone == zoneScaffold && s.path != settingsDirectory && r.Workspace.Root == "")) {
 		r.holdsPath = true

@@ -8,9 +8,12 @@ package ninja_test
 import (
 	"crypto/rand"
 	"flag"
+	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/rogpeppe/go-internal/testscript"
@@ -34,6 +37,7 @@ var groups = []struct {
 	{name: "meson", dir: "meson", tools: []string{"meson", "gdb", "git"}},
 	{name: "language", dir: "language"},
 	{name: "habits", dir: "habits"},
+	{name: "machine", dir: "machine"},
 	{name: "edits", dir: "edits"},
 	{name: "unlisted", dir: "unlisted"},
 	{name: "relative", dir: "unlisted", relative: true},
@@ -57,6 +61,7 @@ func TestScripts(t *testing.T) {
 			testscript.Run(t, testscript.Params{
 				Dir:                filepath.Join("testdata", group.dir),
 				Cmds:               commands,
+				Condition:          exists,
 				RequireUniqueNames: true,
 				Setup: func(script *testscript.Env) error {
 					script.Vars = append(script.Vars, env...)
@@ -70,6 +75,16 @@ func TestScripts(t *testing.T) {
 			})
 		})
 	}
+}
+
+// exists is the condition [exists:PATH].
+func exists(condition string) (bool, error) {
+	path, known := strings.CutPrefix(condition, "exists:")
+	if !known {
+		return false, fmt.Errorf("unknown condition %q", condition)
+	}
+	_, err := os.Stat(path)
+	return err == nil, nil
 }
 
 func need(t *testing.T, tools ...string) {

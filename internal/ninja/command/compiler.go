@@ -64,6 +64,17 @@ func CheckFlags(text string) error {
 	return nil
 }
 
+// CheckLinkerFlags returns an error unless all of the words are understood.
+func CheckLinkerFlags(words []string) error {
+	c := &Compiler{job: new(Job)}
+	for _, word := range words {
+		if err := c.linkerWord(word); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (c *Compiler) read(program string, words []string) error {
 	c.Words, c.Links = append([]string{program}, words...), true
 	for len(words) > 0 {

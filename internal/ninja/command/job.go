@@ -108,7 +108,7 @@ func (j *Job) understand(call *Call, reader Reader) (err error) {
 		return nil
 	}
 	name := ToolName(reader.Program(word))
-	understood := false
+	var understood bool
 	switch {
 	case drivers[name]:
 		call.Tool, call.Compiler = Driver, &Compiler{Clang: strings.HasPrefix(name, "clang"), job: j}

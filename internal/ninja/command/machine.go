@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+
+	"golang.org/x/sys/unix"
 )
 
 // Nothing is at these paths. That a step looked there tells what it was doing.
@@ -33,7 +35,7 @@ var (
 type Machine struct {
 	// Env is what every step gets beside PATH.
 	Env map[string]string
-	// Objection, if set, names a variable because of which no Job may run on the cluster.
+	// Objection, if set, names a variable or a limit because of which no Job may run on the cluster.
 	Objection error
 
 	dir   string
@@ -44,6 +46,12 @@ type Machine struct {
 // NewMachine takes the build directory, and an environment in the form of os.Environ.
 func NewMachine(dir string, environ []string) *Machine {
 	m := &Machine{Env: map[string]string{"TZ": ":" + ClockProbe}, dir: dir}
+	for i, resource := range []int{unix.RLIMIT_AS, unix.RLIMIT_DATA, unix.RLIMIT_FSIZE, unix.RLIMIT_CPU} {
+		var limit unix.Rlimit
+		if unix.Getrlimit(resource, &limit) == nil && limit.Cur != unix.RLIM_INFINITY {
+			m.Objection = fmt.Errorf("ulimit -%c is set", "vdft"[i])
+		}
+	}
 	for _, variable := range environ {
 		switch name, value, _ := strings.Cut(variable, "="); {
 		case name == "PATH":

@@ -4,6 +4,8 @@ import (
 	"path"
 	"slices"
 	"strings"
+
+	"github.com/quarrylabs/quarry/internal/step"
 )
 
 // A Portability says whether a job's result can serve a checkout at another path. If Possible, it
@@ -32,17 +34,24 @@ type Checkout struct {
 	HasToolchain bool
 }
 
+func (c Checkout) isAbove(dir string) bool {
+	return slices.ContainsFunc(c.Mounts, func(mount string) bool { return path.Clean(dir) != mount && step.Within(mount, path.Clean(dir)) })
+}
+
 // Portability judges the job.
 func (j *Job) Portability(checkout Checkout) Portability {
 	p := Portability{Possible: !j.Opaque}
 	for _, call := range j.Calls {
 		c := call.Compiler
+		if c != nil && slices.ContainsFunc(slices.Concat(c.Includes, c.LibraryDirs), checkout.isAbove) {
+			return Portability{} // what is found there by the checkout's name does not move with it
+		}
 		if c == nil || len(c.Sources) == 0 { // the linker and the rest copy a path as it is, or not at all
 			continue
 		}
 		relative := slices.DeleteFunc(slices.Clone(c.Canonical), path.IsAbs)
 		switch told := checkout.HasToolchain || len(relative) > 0 || slices.ContainsFunc(c.Words, checkout.Holds); {
-		case !c.mapsWholly(checkout):
+		case !c.mapsWholly(checkout) || c.garbles(checkout):
 			return Portability{}
 		case !told:
 		case c.Links || len(j.Calls) > 1 || len(c.Sources) > 1 || j.Copies || c.IsFortran():
@@ -58,6 +67,27 @@ func (j *Job) Portability(checkout Checkout) Portability {
 		}
 	}
 	return p
+}
+
+// garbles reports whether the path is given in another way than to locate a file, or as a string.
+// In a macro without quotes, for one, its parts could be macros themselves.
+func (c *Compiler) garbles(checkout Checkout) bool {
+	for i, word := range c.Words {
+		if i > 0 && c.Words[i-1] == "-D" {
+			word = "-D" + word
+		}
+		_, value, _ := strings.Cut(word, "=")
+		switch {
+		case !checkout.Holds(word) || !strings.HasPrefix(word, "-"):
+		case strings.HasPrefix(word, "-D"):
+			if !strings.HasPrefix(value, `"`) || strings.Count(value, `"`) != 2 || !strings.HasSuffix(value, `"`) {
+				return true
+			}
+		case !HasAnyPrefix(word, "-I", "-i", "-o", "-M", "-B", "-L", "-Wl,", "-Wa,-I", "--sysroot") && !strings.Contains(word, "-prefix-map="):
+			return true
+		}
+	}
+	return false
 }
 
 // mapsWholly reports whether debug information, if there is any, loses each mount's path, and no map leaves a part of one.

@@ -59,7 +59,7 @@ func (t *Table) Node(id ID) content.Node {
 		return content.Node{}
 	}
 	if !f.hashed {
-		f.node, f.hashed, t.Changed = read(t.Path(id), f.stat), true, t.Changed || !f.stat.IsDir()
+		f.node, f.hashed, t.Changed = read(t.Path(id), f.stat), true, t.Changed || f.stat.IsRegular()
 	}
 	return f.node
 }

@@ -35,6 +35,7 @@ type Table struct {
 	files    []file
 	children map[child]ID
 	epoch    uint32 // counts the rescans
+	absences int    // counts the looks that found nothing
 	versions uint32 // counts the states in which directories have been
 }
 
@@ -152,7 +153,10 @@ func (t *Table) examine(id ID) *found {
 		f.found, f.absentIn = nil, 0
 	case f.found == nil && f.absentIn == parent.version:
 	case f.found == nil && t.lacks(f.parent, f.name) || t.update(id) == nil:
-		f.absentIn, t.Changed = parent.version, t.Changed || !parent.racy
+		// Some directories change all the time, and a few looks are quicker than saving.
+		const worthSaving = 2000
+		t.absences++
+		f.absentIn, t.Changed = parent.version, t.Changed || t.absences%worthSaving == 0
 	}
 	return f.found
 }

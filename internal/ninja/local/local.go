@@ -61,8 +61,10 @@ func (r *Runner) RunEdge(ctx context.Context, edge *manifest.Edge, command Comma
 
 // Run returns once a command has ended, and all that it started have closed its output.
 func (r *Runner) Run(ctx context.Context, command Command) Run {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	// Once the command has ended, nothing may stop what it has left running.
+	outer := ctx
+	ctx, cancel := context.WithCancel(context.WithoutCancel(outer))
+	defer context.AfterFunc(outer, cancel)()
 	process := exec.CommandContext(ctx, Shell, "-c", command.Text)
 	// With no Env, package exec would set PWD, which ninja leaves alone.
 	if process.Dir, process.Env, process.WaitDelay = r.Dir, command.Env, stopPatience; command.Env == nil {

@@ -22,6 +22,7 @@ const (
 type commandLog struct {
 	version int
 	entries map[string]commandEntry
+	foreign []line // those that ninja has added since Quarry wrote it
 	first   string // the output of the first line, which stays first
 	changed bool
 }
@@ -75,9 +76,15 @@ func (c *commandLog) decode(data []byte) error {
 		return fmt.Errorf("its header %.40q is not that of ninja 1.10 to 1.13", header)
 	}
 	c.version = version
-	for line := range strings.Lines(body) {
-		if output, entry, ok := decodeCommandLine(line); ok {
-			c.entries[output], c.first = entry, cmp.Or(c.first, output)
+	for text := range strings.Lines(body) {
+		switch output, entry, ok := decodeCommandLine(text); {
+		case !ok:
+		case output == endMark:
+			c.foreign, c.first = nil, cmp.Or(c.first, output)
+		default:
+			if c.entries[output], c.first = entry, cmp.Or(c.first, output); entry.hash != 0 {
+				c.foreign = append(c.foreign, line{output, entry})
+			}
 		}
 	}
 	return nil
@@ -99,15 +106,13 @@ func decodeCommandLine(line string) (output string, entry commandEntry, ok bool)
 
 func (c *commandLog) encode() []byte {
 	data := fmt.Appendf(nil, commandsHeader, c.version)
-	if c.first != "" {
-		data = c.appendLine(data, c.first)
-	}
+	data = c.appendLine(data, cmp.Or(c.first, endMark))
 	for _, output := range slices.Sorted(maps.Keys(c.entries)) {
 		if output != c.first {
 			data = c.appendLine(data, output)
 		}
 	}
-	return data
+	return c.appendLine(data, endMark)
 }
 
 func (c *commandLog) appendLine(data []byte, output string) []byte {

@@ -106,7 +106,7 @@ func (l *Logs) Ended(output string) time.Time {
 	if entry.mtime == 0 {
 		return time.Time{}
 	}
-	if l.commands.version == commandsOfNinja110 { // it logs the output's own time
+	if l.commands.version == commandsOfNinja110 || PathOf(output) != output { // it logs the output's own time
 		return time.Unix(0, entry.mtime)
 	}
 	return time.Unix(0, entry.mtime).Add(time.Duration(entry.endMillis-entry.startMillis+1) * time.Millisecond)

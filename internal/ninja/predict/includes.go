@@ -226,6 +226,7 @@ func parseIncludes(text []byte) (includes []include) {
 		word, rest := cutWord(bytes.TrimLeft(directive, " \t"))
 		switch {
 		case isDirective && (string(word) == "include" || string(word) == "include_next" || string(word) == "import" || string(word) == "embed"),
+			isDirective && string(word) == "1", // a preprocessed Fortran source names its original, which the compiler opens
 			bytes.EqualFold(word, []byte("include")):
 			add(quotedName(rest))
 		case isDirective && string(word) == "define":

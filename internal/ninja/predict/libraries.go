@@ -21,6 +21,11 @@ func (s *Scanner) Link(c *command.Compiler, system []string) {
 	search := s.search(purpose{linking: true, static: static}, slices.Concat(c.LibraryDirs, system))
 	for _, input := range c.Inputs {
 		s.follow(search, s.find(s.dir, input))
+		for _, dir := range c.LibraryDirs { // the linker takes $ORIGIN to be where the library is whose needs it seeks
+			if rest, found := strings.CutPrefix(dir, "$ORIGIN"); found && path.Ext(input) != ".o" {
+				s.find(s.dir, path.Dir(input)+rest)
+			}
+		}
 	}
 	for _, library := range c.Libraries {
 		s.library(search, library)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"debug/elf"
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -175,7 +174,10 @@ func (t Trial) judge(ctx context.Context, runner *local.Runner, f *Finding, outp
 	return nil
 }
 
-// checkSpecs admits a file of GCC's specs whose entries are the built-in ones, or for a compile bear only on links.
+// specCondition matches the syntax around the flags in GCC's specs.
+var specCondition = regexp.MustCompile(`(?m)^#.*|^%rename.*|%\{[^:{}]*:|%\(\w+\)|[{};]`)
+
+// checkSpecs admits a file of GCC's specs whose entries are the built-in ones, but for giving the linker flags that are understood.
 func (t Trial) checkSpecs(ctx context.Context, runner *local.Runner, specs string) error {
 	dump := exec.CommandContext(ctx, t.program, "-dumpspecs")
 	dump.Dir = runner.Dir
@@ -183,9 +185,17 @@ func (t Trial) checkSpecs(ctx context.Context, runner *local.Runner, specs strin
 	if err != nil {
 		return err
 	}
-	for entry := range strings.SplitSeq(specs, "\n\n") {
-		if entry = strings.TrimSpace(entry); !strings.Contains(string(builtIn), entry+"\n") && (t.links || !strings.HasPrefix(entry, "*link")) {
-			return errors.New("it changes the flags")
+	words := func(text string) []string { return strings.Fields(specCondition.ReplaceAllString(text, " ")) }
+	usual := words(string(builtIn))
+	for entry := range strings.SplitSeq(strings.ReplaceAll("\n"+specs, "\n*", "\x00*"), "\x00") {
+		switch found := words(entry); {
+		case len(found) == 0 || strings.Contains(string(builtIn), strings.TrimSpace(entry)+"\n"):
+		case !command.HasAnyPrefix(found[0], "*link", "*lib"):
+			return fmt.Errorf("it changes %s", found[0])
+		case t.links:
+			if err := command.CheckLinkerFlags(slices.DeleteFunc(found[1:], func(word string) bool { return slices.Contains(usual, word) })); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

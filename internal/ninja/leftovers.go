@@ -1,0 +1,79 @@
+package ninja
+
+import (
+	"io/fs"
+	"path"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/ninja/disk"
+	"github.com/quarrylabs/quarry/internal/ninja/logs"
+)
+
+// findLeftovers logs the undeclared files that commands wrote while real ninja ran them, so that they are not taken
+// for sources. Nobody observed those commands. But such a file was born, and last written, while one of them ran.
+func (b *build) findLeftovers() {
+	log := disk.StatOf(b.runner.Path(path.Join(b.graph.BuildDir(), logs.CommandsFile)))
+	var generating, building []logs.Span
+	for _, span := range b.logs.TakeSpans(time.Unix(0, log.Modified)) {
+		switch node := b.graph.Nodes[span.Output]; {
+		case node == nil || node.Producer == nil:
+			building = append(building, span)
+		case b.generators[node.Producer] || node.Producer.Generator():
+			generating = append(generating, span)
+		case !node.Producer.Console():
+			building = append(building, span)
+		}
+	}
+	if len(building) == 0 {
+		return
+	}
+	building = joinSpans(building)
+	_ = filepath.WalkDir(b.runner.Dir, func(name string, entry fs.DirEntry, err error) error { // what cannot be read stays a source
+		if err != nil || slices.Contains(bookkeeping, entry.Name()) || entry.Name() == ".git" {
+			return skip(entry)
+		}
+		id := b.files.Below(disk.Root, name)
+		if entry.IsDir() || len(b.makersOf(id)) > 0 {
+			return nil
+		}
+		// Files' times are coarse. Among sources, one from the first or last moments of a build may as well be the user's.
+		margin := logs.ClockTick / 2
+		if b.layout.Separate {
+			margin = -margin
+		}
+		born, stat := disk.Born(name), b.files.Stat(id)
+		if during(building, born, margin) && during(building, stat.Changed, margin) && stat.Changed <= log.Modified && !during(generating, born, -logs.ClockTick) {
+			b.logs.RecordUndeclared(name, time.Unix(0, stat.Modified))
+		}
+		return nil
+	})
+}
+
+func skip(entry fs.DirEntry) error {
+	if entry != nil && entry.IsDir() {
+		return fs.SkipDir
+	}
+	return nil
+}
+
+// joinSpans makes one of those that follow each other closely.
+func joinSpans(spans []logs.Span) (joined []logs.Span) {
+	slices.SortFunc(spans, func(a, b logs.Span) int { return a.Start.Compare(b.Start) })
+	for _, span := range spans {
+		if last := len(joined) - 1; last < 0 || span.Start.After(joined[last].End.Add(logs.ClockTick/5)) {
+			joined = append(joined, span)
+		} else if span.End.After(joined[last].End) {
+			joined[last].End = span.End
+		}
+	}
+	return joined
+}
+
+// during reports whether a time lies in one of the spans, at least margin from its ends.
+func during(spans []logs.Span, at int64, margin time.Duration) bool {
+	return slices.ContainsFunc(spans, func(s logs.Span) bool {
+		return s.Start.Add(margin).UnixNano() <= at && at <= s.End.Add(-margin).UnixNano()
+	})
+}

@@ -1,0 +1,78 @@
+package logs
+
+// Commands write files that their edges do not declare. The log tells of those in two ways: it lists the
+// ones that Quarry has seen written, under names that mean nothing to ninja, and it says when ninja ran each command.
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+)
+
+const (
+	// undeclaredPrefix begins the entry of an undeclared output. With the file's own name, "ninja -t cleandead" would remove it.
+	undeclaredPrefix = ".quarry/made/"
+	// endMark is the last entry that Quarry writes, so all after it are ninja's.
+	endMark = ".quarry/end"
+)
+
+// RecordUndeclared logs that a command has made the file at a path, which may be absolute.
+func (l *Logs) RecordUndeclared(path string, modified time.Time) {
+	l.commands.set(undeclaredPrefix+path, timestamp(modified), 0)
+}
+
+// PathOf returns the file that one of Outputs stands for.
+func PathOf(output string) string { return strings.TrimPrefix(output, undeclaredPrefix) }
+
+// DropUndeclared removes one of Outputs, if that is an undeclared one.
+func (l *Logs) DropUndeclared(output string) {
+	if strings.HasPrefix(output, undeclaredPrefix) {
+		delete(l.commands.entries, output)
+		l.commands.changed = true
+	}
+}
+
+// A Span is about when ninja ran the command for an output. It begins and ends no later than the command did.
+type Span struct {
+	Output     string
+	Start, End time.Time
+}
+
+type line struct {
+	output string
+	commandEntry
+}
+
+// TakeSpans returns the commands that ninja has run since Quarry last wrote the log, which was last changed at the given time.
+func (l *Logs) TakeSpans(changed time.Time) (spans []Span) {
+	lines := l.commands.foreign
+	l.commands.foreign, l.commands.changed = nil, l.commands.changed || len(lines) > 0
+	millis := func(n int) time.Duration { return time.Duration(n) * time.Millisecond }
+	for len(lines) > 0 {
+		// Times count from the start of each build, and commands are logged as they end.
+		n := 1
+		for n < len(lines) && lines[n].endMillis >= lines[n-1].endMillis {
+			n++
+		}
+		latest := slices.MaxFunc(lines[:n], func(a, b line) int {
+			return cmp.Compare(a.mtime-int64(millis(a.endMillis)), b.mtime-int64(millis(b.endMillis)))
+		})
+		began := time.Unix(0, latest.mtime).Add(-millis(latest.endMillis))
+		if byLog := changed.Add(-millis(lines[n-1].endMillis)); n == len(lines) && byLog.After(began) {
+			began = byLog
+		}
+		for _, one := range lines[:n] {
+			span := Span{one.output, began.Add(millis(one.startMillis)), began.Add(millis(one.endMillis + 1))}
+			// A line that was moved among those of another build has an output from another time.
+			if made := time.Unix(0, one.mtime); made.After(span.Start.Add(-ClockTick)) && made.Before(span.End.Add(ClockTick)) {
+				spans = append(spans, span)
+			}
+		}
+		lines = lines[n:]
+	}
+	return spans
+}
+
+// ClockTick bounds how far the clock that stamps files lags behind.
+const ClockTick = 10 * time.Millisecond
