@@ -38,7 +38,7 @@ many as instances. The rest examine their inputs after each run. One test does t
 ## Rot
 
 Nothing reports it, so only reading finds it. The pace is 4 MiB a second with 30 s between passes, so that a thousand idle
-builders on one machine stay cheap. That leaves a window, which [the manual](../docs/sandbox.md#faults-of-the-builder) states.
+builders on one machine stay cheap. That leaves a window, which [the manual](../docs/builders.md#when-a-builder-has-trouble) states.
 
 ## Copies
 

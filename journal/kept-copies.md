@@ -82,3 +82,10 @@ I hoped for twice the rate, and got 1.4 times. The tool's own 5.5 ms are now the
 
 I expected a hop to gain from having no mount. It lost 0.4 ms in that series, and the random headers lost 7%. Neither has been traced.
 Chains alone, on a busy machine with a nearly full disk, gave 9.2, 8.7 and 8.8 ms before (1579fb5) and 7.8, 8.8 and 8.5 ms after.
+
+## The bounds as built
+
+Up to 7 entries of 3 MiB in all are always copied. So are up to 1,024 entries that resemble the inputs of several recent steps. Kept copies serve again only if the step left
+the change time of each alone, and all that it added is removed first. Unused ones take at most an eighth of `cache_bytes`, or of `step_disk_bytes` if that is less, and one step's
+take at most a 32nd of that. A change to a copy is taken for the step's own, unless another program listed the work directory meanwhile. Then the step runs again under an overlay.
+A `noatime` mount hides such visits, so there every step gets an overlay.

@@ -58,3 +58,7 @@ Replacing `/tmp` costs two more writes, after the result has gone out. Real comp
 I expected the queue to go. In a cold build it did not: with the init that stays, a sampled run (10.3 s for 8,000 steps) still had
 about 200 tasks asleep, 47% of those on the lock in `clone_private_mount`, 27% in mounting and 22% in unmounting. Most compiles now
 avoid the lock altogether, by [keeping their copies and their mount](kept-copies.md).
+
+## The rule as built
+
+A step's process, mount and network namespaces serve a later step only if it exited and left no process behind. Unused ones are freed after 30 s, except one set for each builder.

@@ -42,7 +42,7 @@ The second returns on new machines, with its founding files.
 
 The second run shows two defects:
 
-- Nodes that were [renewed under fast clocks](../docs/clusters.md#renewing) refuse valid users. Three cache nodes did so for two minutes, until their
+- Nodes that were [renewed under fast clocks](../docs/credentials.md#renewing) refuse valid users. Three cache nodes did so for two minutes, until their
   clocks were set right, and 104 commands exited with 69. That outlasted the retention time, so repeated keys started new builds under the old
   ids, and their random steps failed as `nondeterministic`. It also left only 12 digests for the final fetch.
 - `steps` exited with 1 for one build that had just been cancelled. It had hit an entry whose directory was collected, and had not yet made it again.
