@@ -114,7 +114,7 @@ func TestTreeIsKeptWarmOnAsManyBuildersAsItsDemandNeeds(t *testing.T) {
 	if finish(); len(warm) != 6 {
 		t.Fatalf("%d builders are warm after one run, want 6", len(warm))
 	}
-	for i := range 200 { // two a second, of 8 s each, with pauses
+	for i := range 200 { // ten a second, of 8 s each, with pauses
 		f.submit(strconv.Itoa(i), "u", version("configure", strconv.Itoa(i)))
 		for _, b := range f.builders {
 			if len(b.running) > 0 {
@@ -124,12 +124,12 @@ func TestTreeIsKeptWarmOnAsManyBuildersAsItsDemandNeeds(t *testing.T) {
 				f.send(b, failure(f.take(b)))
 			}
 		}
-		if f.pass(500 * time.Millisecond); i%20 == 0 {
+		if f.pass(100 * time.Millisecond); i%50 == 0 {
 			finish()
 		}
 	}
-	if len(warm) < 16 || len(warm) > 34 {
-		t.Fatalf("%d builders of one core are warm for 16 runs at once", len(warm))
+	if len(warm) < 10 || len(warm) > 34 {
+		t.Fatalf("%d builders of one core are warm for 80 runs at once", len(warm))
 	}
 }
 

@@ -25,6 +25,7 @@ type Builder struct {
 	bookedLoad int64
 	rate       float64 // 0 until it has been measured
 
+	stagedAt   time.Duration // when it should have done its own work for those steps
 	fetchedAt  time.Duration // when it should have all that it was told of
 	prefetches []prefetch
 
@@ -44,11 +45,12 @@ func (p *Placer) Register(b *Builder) {
 	p.builders++
 }
 
-// backlog returns how long b will go on fetching. A prefetch that is late is thought to be as late again.
+// backlog returns how long b will go on fetching. A prefetch gives way to steps, so it may take
+// far longer than was expected: until it has ended, at least half the time that it has had is thought to be left.
 func (b *Builder) backlog(now time.Duration) time.Duration {
 	left := max(b.fetchedAt-now, 0)
 	if len(b.prefetches) > 0 {
-		left = max(left, now-b.prefetches[0].dueAt)
+		left = max(left, (now-b.prefetches[0].sent)/2)
 	}
 	return left
 }

@@ -117,7 +117,8 @@ func (p *Placer) candidates(s *Step, o Options, visit func(*Builder)) {
 
 // estimate returns how long s would be held up on b once it had a slot there.
 func (p *Placer) estimate(s *Step, b *Builder) time.Duration {
-	return p.fetchCost(s, b) + p.loadCost(b, b.load, b.Used)
+	// Steps that were started a while ago are past their staging.
+	return p.fetchCost(s, b) + min(p.timeToStage(b, b.load), max(b.stagedAt-p.now, 0)) + b.fullness(0)
 }
 
 // fetchCost counts missing bytes half as much again, since fetching also slows others. So
@@ -126,9 +127,14 @@ func (p *Placer) fetchCost(s *Step, b *Builder) time.Duration {
 	return b.backlog(p.now) + p.timeToFetch(b, s.missing(b)*3/2)
 }
 
-// loadCost returns what a step loses beside others of that weight in all, which hold so many slots.
-func (p *Placer) loadCost(b *Builder, weight int64, slots int) time.Duration {
-	return p.timeToFetch(b, weight/warmShare/int64(max(b.Cores, 1))) + fullCost*time.Duration(slots)/time.Duration(max(b.Slots, 1))
+// timeToStage returns how long all of b's cores need for steps of that weight, whose inputs it has.
+func (p *Placer) timeToStage(b *Builder, weight int64) time.Duration {
+	return p.timeToFetch(b, weight/warmShare/int64(max(b.Cores, 1)))
+}
+
+// fullness returns what a step loses beside those that hold b's slots, and so many more.
+func (b *Builder) fullness(more int) time.Duration {
+	return fullCost * time.Duration(b.Used+more) / time.Duration(max(b.Slots, 1))
 }
 
 // A Run is a step on a builder.
@@ -141,7 +147,7 @@ type Run struct {
 // Start notes that b was given s.
 func (p *Placer) Start(s *Step, b *Builder) Run {
 	run := Run{builder: b, load: s.weight()}
-	b.load += run.load
+	b.load, b.stagedAt = b.load+run.load, min(max(b.stagedAt, p.now), p.now+p.timeToStage(b, b.load))+p.timeToStage(b, run.load)
 	if s.Heavy() {
 		missing := s.missing(b)
 		if b.backlog(p.now) == 0 {

@@ -40,7 +40,7 @@ func (p *Placer) Anticipate(s *Step, earlier Booking, o Options) (Booking, Prefe
 	var best *Builder
 	var bestCost time.Duration
 	p.candidates(s, o, func(b *Builder) {
-		cost := p.fetchCost(s, b)/aheadDiscount + p.loadCost(b, b.load+b.bookedLoad, b.Used+b.bookings)
+		cost := p.fetchCost(s, b)/aheadDiscount + p.timeToStage(b, b.load+b.bookedLoad) + b.fullness(b.bookings)
 		if b == earlier.builder {
 			cost /= 2 // what it has fetched would be wasted
 		} else if 2*b.bookings >= b.Slots {

@@ -19,6 +19,7 @@ const (
 	// pool come free in proportion to their number. Demand may raise that to one in buildersPerBusy.
 	buildersPerWarm = 64
 	buildersPerBusy = 8
+	spareFactor     = 4
 	// maxWarmSets bounds the lineages that one builder is remembered for.
 	maxWarmSets = 16
 )
@@ -107,14 +108,16 @@ func (p *Placer) KeepWarm(s *Step, pool iter.Seq[*Builder], builders int, suits 
 	}
 	least := min(2+builders/buildersPerWarm, builders)
 	most := max(least, 2+builders/buildersPerBusy)
-	// Half as many cores again as the lineage has runs at once.
-	cores := int(3 * w.running / (2 * max(w.gap, time.Millisecond)))
+	// The lineage should need only a part of those builders' slots and processors.
+	gap := max(w.gap, time.Millisecond)
+	slots, cores := int(spareFactor*w.running/gap), int(spareFactor*p.timeToStage(&Builder{}, s.weight())/gap)
 	kept, fetching := 0, 0
-	enough := func() bool { return kept >= most || kept >= least && cores <= 0 }
+	keep := func(b *Builder) { kept, slots, cores = kept+1, slots-b.Slots, cores-b.Cores }
+	enough := func() bool { return kept >= most || kept >= least && slots <= 0 && cores <= 0 }
 	var stalest *member
 	for i := 0; i < len(w.members) && !enough(); i++ {
 		if m := &w.members[i]; suits(m.builder) {
-			kept, cores = kept+1, cores-min(m.builder.Cores, m.builder.Slots)
+			keep(m.builder)
 			if len(m.builder.prefetches) > 0 {
 				fetching++
 			} else {
@@ -130,7 +133,7 @@ func (p *Placer) KeepWarm(s *Step, pool iter.Seq[*Builder], builders int, suits 
 		if spare == nil {
 			break
 		}
-		kept, cores = kept+1, cores-min(spare.Cores, spare.Slots)
+		keep(spare)
 		prefetches = append(prefetches, p.prefetch(s, spare))
 	}
 	return prefetches
