@@ -1,0 +1,251 @@
+// Package differential compares "quarry ninja" with ninja on random projects.
+//
+// A seed gives a project and a few turns. In each, a checkout is edited and then built by one of the
+// two tools. What Quarry leaves must equal a clean build by ninja at the same path, in bytes and modes.
+// To run other seeds than the usual few:
+//
+//	go test ./test/ninja/differential -seeds 1-2000 -parallel 8 -timeout 0
+//
+// With -keep DIR, the checkouts of the seeds that fail stay in DIR.
+package differential
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"flag"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"os/exec"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/quarrylabs/quarry/test/harness"
+)
+
+var (
+	seeds = flag.String("seeds", "1-6", "the `FIRST-LAST` seeds to run")
+	keep  = flag.String("keep", "", "work in this absolute `directory`, and leave the seeds that fail there")
+)
+
+// Every checkout has this file, which git ignores and no edge looks for.
+const (
+	secretName = "private-credentials.env"
+	secretText = "PASSWORD=stays on the user's machine\n"
+)
+
+func TestMain(m *testing.M) { harness.Main(m) }
+
+func TestSeeds(t *testing.T) {
+	var first, last uint64
+	if _, err := fmt.Sscanf(*seeds, "%d-%d", &first, &last); err != nil || first > last {
+		t.Fatalf("-seeds is %q, not FIRST-LAST", *seeds)
+	}
+	for _, tool := range []string{"ninja", "g++", "clang++", "ld.gold", "git"} {
+		if _, err := exec.LookPath("/usr/bin/" + tool); err != nil {
+			t.Skipf("%s is not installed", tool)
+		}
+	}
+	cluster := harness.Up(t, "--schedulers", "1", "--caches", "1", "--builders", "2", "--slots", "8")
+	t.Run("seed", func(t *testing.T) {
+		for seed := first; seed <= last; seed++ {
+			t.Run(fmt.Sprint(seed), func(t *testing.T) {
+				t.Parallel()
+				dir := workDir(t, seed)
+				play(user{t, harness.TempDir(t), cluster.Config()}, plan(seed, dir))
+			})
+		}
+	})
+	checkSecretStayedHome(t, cluster)
+}
+
+func workDir(t *testing.T, seed uint64) string {
+	if *keep == "" {
+		return harness.TempDir(t)
+	}
+	dir := filepath.Join(*keep, fmt.Sprint(seed))
+	t.Cleanup(func() {
+		if !t.Failed() {
+			harness.Check(t, os.RemoveAll(dir))
+		}
+	})
+	return dir
+}
+
+// A reference is what ninja alone does with a turn.
+type reference struct {
+	clean outcome
+	// again is ninja's next build, with no edit.
+	again outcome
+	// incremental is ninja's build of the turn's edits, after a clean build of what came before.
+	incremental outcome
+}
+
+// references builds at the checkouts' own paths, so it goes before the turns themselves.
+func references(u user, turns []turn) []reference {
+	references := make([]reference, len(turns))
+	for i, turn := range turns {
+		checkOut(u.t, nil, turn.project, inPlace)
+		clean := u.ninja(turn.project)
+		if (clean.code != 0) != (len(turn.project.failing) > 0) {
+			u.t.Fatalf("the test is wrong: ninja's clean build of turn %d exits with %d\n%s", i, clean.code, clean.output)
+		}
+		references[i].clean, references[i].again = clean, u.ninja(turn.project)
+		if next := slices.IndexFunc(turns, turn.precedes); next >= 0 && turns[next].byNinja {
+			checkOut(u.t, turn.project, turns[next].project, turns[next].style)
+			references[next].incremental = u.ninja(turns[next].project)
+		}
+	}
+	return references
+}
+
+func (u turn) precedes(next turn) bool { return next.before == u.project }
+
+func play(u user, turns []turn) {
+	t := u.t
+	references := references(u, turns)
+	// made has the paths of all clean builds so far. Like ninja, Quarry may leave those of earlier ones.
+	made := tree{}
+	// settled says of a checkout that its last build was Quarry's, and succeeded.
+	settled := map[string]bool{}
+	// unrecorded is what a checkout held when Quarry last had no record of who wrote its files.
+	unrecorded := map[string]tree{}
+	for i, turn := range turns {
+		t.Logf("turn %d: %v", i, turn)
+		p, want := turn.project, references[i]
+		checkOut(t, turn.before, p, turn.style)
+		if turn.before == nil {
+			harness.Check(t, exec.Command("git", "init", "--quiet", "--template=", filepath.Join(p.root, "src")).Run())
+		}
+		maps.Copy(made, want.clean.files)
+		if turn.byNinja {
+			got := u.ninja(p)
+			maps.Copy(made, got.files)
+			if settled[p.root] && !slices.Equal(got.edges(), want.incremental.edges()) {
+				t.Fatalf("after Quarry, ninja ran %q, but after itself %q\n%s", got.edges(), want.incremental.edges(), got.output)
+			}
+			if settled[p.root] && got.code != want.incremental.code {
+				t.Fatalf("after Quarry, ninja exits with %d, but after itself with %d\n%s", got.code, want.incremental.code, got.output)
+			}
+			settled[p.root] = false
+			unrecorded[p.root] = readTree(t, p)
+			continue
+		}
+		inflict(t, turn, want.clean.files)
+		if turn.interrupt != 0 {
+			u.interrupted(p, turn.interrupt, turn.lines)
+		}
+		if turn.damage == removeState || turn.interrupt == syscall.SIGKILL {
+			unrecorded[p.root] = readTree(t, p)
+		}
+		got := u.quarry(p)
+		if settled[p.root] = want.clean.code == 0; !settled[p.root] {
+			checkFailure(t, p, got)
+			continue
+		}
+		allowOldModes(p, got.files, unrecorded[p.root], want.clean.files)
+		checkFiles(t, got, want.clean.files, made)
+		checkNothingIsLeftToDo(u, p, got, want.again, p.fixed(fmt.Sprint("who follows turn ", i), 3))
+	}
+}
+
+func inflict(t *testing.T, turn turn, clean tree) {
+	p := turn.project
+	build := filepath.Join(p.root, p.build)
+	outputs := slices.DeleteFunc(slices.Sorted(maps.Keys(clean)), func(name string) bool {
+		info, err := os.Lstat(filepath.Join(build, name))
+		return err != nil || !info.Mode().IsRegular() || name == "asset.link" || !p.declares(name)
+	})
+	switch {
+	case turn.damage == removeState:
+		harness.Check(t, os.RemoveAll(filepath.Join(build, ".quarry")))
+	case turn.damage != "" && len(outputs) > 0:
+		victim := filepath.Join(build, outputs[p.fixed("damaged output", len(outputs))])
+		t.Logf("the damaged output is %s", victim)
+		harness.Check(t, os.Remove(victim))
+		if turn.damage == overwriteOutput {
+			harness.Check(t, os.WriteFile(victim, []byte("damaged\n"), 0o644))
+		}
+	}
+}
+
+// allowOldModes is the one exception to the rule. An output that the manifest does not declare, and
+// that Quarry did not see being made, looks like a file of the configure step. A command that writes
+// over such a file keeps its mode.
+func allowOldModes(p *project, got, unrecorded, clean tree) {
+	for name, old := range unrecorded {
+		_, source := p.files[path.Join(p.build, name)]
+		if want, ok := clean[name]; ok && !source && !p.declares(name) && got[name].mode == old.mode {
+			want.mode = old.mode
+			clean[name] = want
+		}
+	}
+}
+
+func checkFailure(t *testing.T, p *project, got outcome) {
+	t.Helper()
+	for _, name := range p.failing {
+		if got.code != 1 || !strings.Contains(got.output, "FAILED: "+name) {
+			t.Fatalf("ninja fails at %s, but Quarry exits with %d\n%s", name, got.code, got.output)
+		}
+	}
+}
+
+func checkFiles(t *testing.T, got outcome, clean, made tree) {
+	t.Helper()
+	if got.code != 0 {
+		t.Fatalf("ninja succeeds, but Quarry exits with %d\n%s", got.code, got.output)
+	}
+	wrong := differences(got.files, clean)
+	for name := range got.files {
+		if _, ok := made[name]; !ok {
+			wrong = append(wrong, name+" is in no build by ninja")
+		}
+	}
+	if len(wrong) > 0 {
+		t.Fatalf("Quarry's files differ from a clean build's:\n%s\n%s", strings.Join(wrong, "\n"), got.output)
+	}
+}
+
+// checkNothingIsLeftToDo has Quarry, ninja or neither build again, after an edit to a file that no edge looks at.
+func checkNothingIsLeftToDo(u user, p *project, built, ninjaAgain outcome, who int) {
+	u.t.Helper()
+	write(u.t, filepath.Join(p.root, "src/notes/readme"), file{mode: 0o644}, replaced)
+	switch who {
+	case 1:
+		if again := u.ninja(p); again.code != 0 || !slices.Equal(again.edges(), ninjaAgain.edges()) {
+			u.t.Fatalf("with no edit after Quarry, ninja ran %q, but after itself %q\n%s", again.edges(), ninjaAgain.edges(), again.output)
+		}
+	case 2:
+		again := u.quarry(p)
+		for name, was := range built.files {
+			if again.code != 0 || again.files[name] != was && filepath.Base(name) != "readme" {
+				u.t.Fatalf("a build with nothing to do exits with %d, and writes %s again\n%s", again.code, name, again.output)
+			}
+		}
+	}
+}
+
+func checkSecretStayedHome(t *testing.T, cluster *harness.Cluster) {
+	cluster.Workspace(t).Quarry("cat", harness.Digest(secretText)).Expect(t, 1)
+	cluster.Process().Terminate()
+	digest := sha256.Sum256([]byte(secretText))
+	traces := [][]byte{[]byte(secretName), []byte(secretText), digest[:], fmt.Appendf(nil, "%x", digest)}
+	harness.Check(t, filepath.WalkDir(cluster.Dir, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.Type().IsRegular() {
+			return err
+		}
+		data, err := os.ReadFile(path)
+		for _, trace := range traces {
+			if bytes.Contains(data, trace) {
+				t.Errorf("%s holds %q, of a file that git ignores", path, trace)
+			}
+		}
+		return err
+	}))
+}
