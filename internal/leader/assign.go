@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// ownBuilds is how many builds the leader evaluates by choice. On a quiet cluster that saves a hop for each
-	// step, and keeps one memo cache warm. On a busy one the others take the rest, so a failover repeats next to nothing.
-	ownBuilds = 2
+	// quietBuilds is how many unfinished builds the leader still evaluates itself, which saves a hop for each step and
+	// keeps one memo cache warm. On a busy cluster it has other work, and a failover repeats less the less it holds.
+	quietBuilds = 2
 	// startsPerProcessor paces builds that have lost their evaluator, so that new builds need not wait behind them.
 	startsPerProcessor = 2
 )
@@ -22,14 +22,15 @@ func (e *Evaluator) strain() int {
 	return max(max(e.load.Busy, e.starting)/max(e.load.Processors, 1), int(2*e.load.Memory)) + min(e.load.Stalled, 1)
 }
 
-func (e *Evaluator) preference() int {
+// cost ranks evaluators. On a busy cluster the leader takes a build only when the others have a line.
+func (l *Leader) cost(e *Evaluator) int {
 	switch {
 	case !e.own:
-		return 1
-	case len(e.builds) < ownBuilds:
-		return 0
+		return 2*e.strain() + 1
+	case len(l.builds) <= quietBuilds:
+		return 2 * e.strain()
 	}
-	return 2
+	return 2*e.strain() + 4
 }
 
 // choose returns the best of the evaluators that may have a build, or nil.
@@ -39,7 +40,7 @@ func (l *Leader) choose(b *Build, may func(*Evaluator) bool) (best *Evaluator) {
 			continue
 		}
 		if best == nil || cmp.Or(
-			cmp.Compare(e.trouble, best.trouble), cmp.Compare(e.strain(), best.strain()), cmp.Compare(e.preference(), best.preference()),
+			cmp.Compare(e.trouble, best.trouble), cmp.Compare(l.cost(e), l.cost(best)),
 			cmp.Compare(len(e.builds)*best.load.Processors, len(best.builds)*e.load.Processors),
 		) < 0 {
 			best = e

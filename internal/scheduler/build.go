@@ -20,6 +20,9 @@ func (t *term) Ended(b *leader.Build) {
 		"took", took, "evaluate", b.Status.Evaluating,
 		"stage", sum(builders.GetStage()), "run", sum(builders.GetRun()), "seal", sum(builders.GetSeal()), "store", sum(builders.GetStore()),
 		"commit", time.Since(time.UnixMicro(b.Record.GetFinished())), "evaluator", b.Evaluator())
+	if b.Evaluator() != t.config.Name {
+		t.offerRehearsal(b.Record)
+	}
 	t.catalog.Note(b.Record)
 	t.keepTimings(b.Record, b.Recording)
 	t.tallies.ended(result, took-t.leader.Dispatcher.Chain(id))

@@ -17,19 +17,24 @@ const (
 	longestRest      = 10 * time.Second
 )
 
-// noteFinished offers a follower's rehearsals the latest build to succeed.
 func (s *scheduler) noteFinished(outcomes []ledger.Outcome) {
 	for _, outcome := range outcomes {
-		if result := outcome.Fact.GetBuildFinished().GetResult(); result.GetFailure() == nil && result.GetProgress().GetTotal() >= rehearsedSteps {
-			s.finished.put(outcome.Build)
+		if outcome.Fact.GetBuildFinished() != nil {
+			s.offerRehearsal(outcome.Build)
 		}
+	}
+}
+
+func (s *scheduler) offerRehearsal(record *wire.Build) {
+	if result := record.GetResult(); result.GetFailure() == nil && result.GetProgress().GetTotal() >= rehearsedSteps {
+		s.finished.put(record)
 	}
 }
 
 // rehearsedSteps is the size from which a build takes noticeably longer on a cold scheduler.
 const rehearsedSteps = 1000
 
-// rehearse has an idle follower evaluate a recent build now and then. That fills its
+// rehearse has an idle scheduler evaluate a recent build now and then. That fills its
 // memo cache and its hot trace, so that it has only the differences to fetch and merge when builds come.
 func (s *scheduler) rehearse(ctx context.Context) {
 	for {

@@ -121,7 +121,8 @@ func (l *Link) connect() error {
 		return gone
 	})
 	for _, member := range members.Schedulers {
-		if slices.ContainsFunc(l.contacts, func(c *contact) bool { return c.name == member.Name }) {
+		// One that does not vote never leads, so it is spared a handshake with every client.
+		if member.State == cluster.NonVoting || slices.ContainsFunc(l.contacts, func(c *contact) bool { return c.name == member.Name }) {
 			continue
 		}
 		conn, err := rpc.Dial(l.credential, member, trust.RoleScheduler)
