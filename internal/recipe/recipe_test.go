@@ -114,3 +114,42 @@ func TestPageOfOnlyLayersDecodes(t *testing.T) {
 		t.Fatalf("got %v, %v", got, err)
 	}
 }
+
+func TestCompareFindsTheStepsThatDifferOnlyInTheirDependencies(t *testing.T) {
+	file := func(text string) Reference {
+		return Reference{Content: content.File(content.RefOf([]byte(text)), false)}
+	}
+	index := func(changes map[string]func(*Step, *Reference)) *Table {
+		page := &Page{}
+		for _, name := range []string{"command", "content", "dependency", "kind", "mode", "path", "same", "selection"} {
+			s := Step{Name: name, Command: "run", Inputs: []Input{{"in", int32(len(page.References))}}}
+			reference := file(name)
+			if name == "dependency" {
+				reference = Reference{Step: "a", Output: "out"}
+			}
+			if change := changes[name]; change != nil {
+				change(&s, &reference)
+			}
+			page.Steps, page.References = append(page.Steps, s), append(page.References, reference)
+		}
+		table, err := IndexPage(page.Append(nil))
+		if err != nil {
+			t.Fatal(err)
+		}
+		return table
+	}
+	changed := index(map[string]func(*Step, *Reference){
+		"command":    func(s *Step, _ *Reference) { s.Command = "other" },
+		"content":    func(_ *Step, r *Reference) { *r = file("other") },
+		"dependency": func(_ *Step, r *Reference) { r.Step = "b" },
+		"kind":       func(_ *Step, r *Reference) { r.Content.Kind = content.KindDirectory },
+		"mode":       func(_ *Step, r *Reference) { r.Content.Executable = true },
+		"path":       func(s *Step, _ *Reference) { s.Inputs[0].Path = "other" },
+		"selection":  func(_ *Step, r *Reference) { r.Selections = []Selection{{Output: "out"}} },
+	})
+	var same []string
+	own := changed.Compare(index(nil), func(i, _ int) { same = append(same, changed.Name(i)) })
+	if strings.Join(same, " ") != "dependency same" || len(own) != 4 || own[0] != file("other").Content {
+		t.Errorf("%q are the same, and %v are new", same, own)
+	}
+}

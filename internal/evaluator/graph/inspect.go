@@ -36,13 +36,19 @@ func (g *Graph) Recipes() []content.Node {
 	return blobs
 }
 
-// AskAgain has every step that waits for its identity resolved once more, since the trace may have grown.
-func (g *Graph) AskAgain() {
-	for _, id := range sortedIDs(g.waits) {
-		for n := g.takeWait(id).first; n != nil; n = n.twin {
+// AskAgain has the steps that wait for their identities resolved once more, if the trace may now have entries for them.
+func (g *Graph) AskAgain(lookUp func([]step.ID) ([]*step.Entry, error)) error {
+	ids := slices.Collect(maps.Keys(g.waits))
+	entries, err := lookUp(ids)
+	for i, entry := range entries {
+		if entry == nil && g.waits[ids[i]].resolution.workspace == nil {
+			continue
+		}
+		for n := g.takeWait(ids[i]).first; n != nil; n = n.twin {
 			g.agenda = append(g.agenda, waiter{node: n, reference: wholeNode})
 		}
 	}
+	return err
 }
 
 // sortedIDs gives a map's keys in an order that a simulation can replay.

@@ -13,6 +13,7 @@ import (
 type Memo struct {
 	directories *memo.Table[*content.Directory]
 	pages       *memo.Table[*Page]       // a first page under the digest of its recipe
+	siblings    *memo.Table[content.Ref] // the last page that began with a step's name, by its hash
 	resolutions *memo.Table[*resolution] // by memoKey
 	merges      *memo.Table[*Merge]      // by memoKey
 	stored      *memo.Table[*Merge]      // likewise: large ones, without their directories
@@ -30,6 +31,7 @@ func NewMemo(limit int64) *Memo {
 	m := &Memo{
 		directories: memo.New(limit/8, func(d *content.Directory) int64 { return slotBytes + d.Size }),
 		pages:       memo.New(limit/2, (*Page).weigh),
+		siblings:    memo.New(limit/64, func(content.Ref) int64 { return slotBytes }),
 		resolutions: memo.New(limit/4, func(*resolution) int64 { return slotBytes + resolutionBytes }),
 		merges:      memo.New(limit/8, func(m *Merge) int64 { return 2*resolutionBytes + m.bytes }),
 		stored:      memo.New(limit/32, func(*Merge) int64 { return slotBytes + resolutionBytes }),

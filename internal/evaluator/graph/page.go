@@ -16,14 +16,18 @@ type Page struct {
 	*recipe.Table
 	Root *recipe.Root // if this is a recipe's first page
 
+	// Sibling is an earlier page with most of the same steps, or zero. Added has all of this page's content that it lacks.
+	Sibling content.Ref
+	Added   []content.Node
+
 	visits    []atomic.Pointer[lastVisit]    // by step
 	positions []atomic.Uint64                // by dependency: where the step that it names was
 	selected  []atomic.Pointer[content.Node] // by dependency: what it selected; nil if none selects
 	charged   atomic.Bool                    // a build has counted it as its own
 }
 
-// NewPage takes a nil root for any page but a recipe's first.
-func NewPage(table *recipe.Table, root *recipe.Root) *Page {
+// NewPage takes a nil root for any page but a recipe's first. It is safe for concurrent use.
+func (w *WorkingSet) NewPage(ref content.Ref, table *recipe.Table, root *recipe.Root) *Page {
 	dependencies, _ := table.Dependencies()
 	p := &Page{Table: table, Root: root, visits: make([]atomic.Pointer[lastVisit], table.Len()), positions: make([]atomic.Uint64, dependencies)}
 	for dependency := range int32(dependencies) {
@@ -32,7 +36,35 @@ func NewPage(table *recipe.Table, root *recipe.Root) *Page {
 			break
 		}
 	}
+	if root == nil {
+		key := content.Sum([]byte(table.Name(0)))
+		if last, known := w.memo.siblings.Get(key); known {
+			p.inherit(last, w.memo)
+		}
+		w.memo.siblings.Replace(key, ref)
+	}
 	return p
+}
+
+// inherit takes what another page remembers of the steps that both have. An edit changes
+// one step of a page, and scattered edits change nearly every page.
+func (p *Page) inherit(ref content.Ref, memo *Memo) {
+	sibling, _ := memo.pages.Get(ref.Digest)
+	if sibling == nil {
+		return
+	}
+	added := p.Compare(sibling.Table, func(i, j int) {
+		p.visits[i].Store(sibling.visits[j].Load())
+		theirs := sibling.Uses(j)
+		for k, dependency := range p.Uses(i) {
+			if position := sibling.positions[theirs[k]].Load(); p.positions[dependency].Load() != position {
+				p.positions[dependency].Store(position)
+			}
+		}
+	})
+	if len(added) <= p.Len()/2 {
+		p.Sibling, p.Added = ref, added
+	}
 }
 
 // weigh estimates the page's memory once builds have come through it.

@@ -2,6 +2,7 @@ package graph
 
 import (
 	"path"
+	"slices"
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/step"
@@ -150,11 +151,12 @@ func (g *Graph) knownInputs(n *node, known []content.Mount, depth int) []content
 	if p == nil || g.hints.areSpent() {
 		return known
 	}
-	uses := p.Uses(int(n.at.index))
-	values := make([]*content.Node, len(uses))
-	var merges []*node // for each value that is nil
-	for i, dependency := range uses {
-		if values[i] = g.peek(n.in, p, dependency); values[i] != nil {
+	index, t := int(n.at.index), &g.turn
+	t.values = t.values[:0]
+	var merges []*node // for each value that is unknown; nil unless it is a merge's
+	for _, dependency := range p.Uses(index) {
+		value := g.peek(n.in, p, dependency)
+		if t.values = append(t.values, value); value != nil {
 			continue
 		}
 		var merge *node
@@ -163,24 +165,23 @@ func (g *Graph) knownInputs(n *node, known []content.Mount, depth int) []content
 		}
 		merges = append(merges, merge)
 	}
-	for _, mount := range p.AppendMounts(nil, int(n.at.index), values) {
-		g.hints.inputs++
-		if mount.Node.Kind != 0 {
-			if !isDeferred(&mount.Node) {
-				known = append(known, mount)
-			}
+	start := len(known)
+	known, t.values = p.AppendMounts(known, index, t.values), t.values[:0]
+	g.hints.inputs += len(known) - start
+	for i, end := start, len(known); i < end; i++ {
+		if known[i].Node.Kind != 0 {
 			continue
 		}
-		before := len(known)
-		if merge := merges[0]; merge != nil && merge.kind == mergeNode {
+		before, merge := len(known), merges[0]
+		if merges = merges[1:]; merge != nil && merge.kind == mergeNode {
 			known = g.knownInputs(merge, known, depth+1)
 		}
-		for i := before; i < len(known); i++ {
-			known[i].Path = path.Join(mount.Path, known[i].Path)
+		for inner := before; inner < len(known); inner++ {
+			known[inner].Path = path.Join(known[i].Path, known[inner].Path)
 		}
-		merges = merges[1:]
 	}
-	return known
+	unknown := func(mount content.Mount) bool { return mount.Node.Kind == 0 || isDeferred(&mount.Node) }
+	return known[:start+len(slices.DeleteFunc(known[start:], unknown))]
 }
 
 // peek returns what a dependency gives, or nil if that takes any waiting or fetching.

@@ -129,7 +129,7 @@ func (l *Loader) fetchBatch(ctx context.Context, b *batch) error {
 	}()
 	return l.Fetch(ctx, b.refs, func(ref content.Ref, data []byte) error {
 		for _, kind := range b.kinds[ref] {
-			directory, page, err := decode(kind, data)
+			directory, page, err := l.decode(kind, ref, data)
 			if err != nil {
 				return step.Fail(step.InvalidRecipe, "%s: %v", ref.Digest, err)
 			}
@@ -145,7 +145,7 @@ func (l *Loader) fetchBatch(ctx context.Context, b *batch) error {
 	})
 }
 
-func decode(kind content.Kind, data []byte) (directory *content.Directory, page *graph.Page, err error) {
+func (l *Loader) decode(kind content.Kind, ref content.Ref, data []byte) (directory *content.Directory, page *graph.Page, err error) {
 	var root *recipe.Root
 	var table *recipe.Table
 	switch kind {
@@ -157,7 +157,7 @@ func decode(kind content.Kind, data []byte) (directory *content.Directory, page 
 		directory, err = content.DecodeDirectory(data)
 	}
 	if table != nil {
-		page = graph.NewPage(table, root)
+		page = l.NewPage(ref, table, root)
 	}
 	return directory, page, err
 }

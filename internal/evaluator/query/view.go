@@ -96,7 +96,9 @@ func (v *View) catchUp(ctx context.Context) (err error) {
 			return err
 		}
 	case v.ending.Index == SoFar.Index:
-		v.graph.AskAgain()
+		if err := v.graph.AskAgain(v.world.Lookup); err != nil {
+			return err
+		}
 		v.graph.Resume()
 	}
 	v.evaluated = true

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/evaluator/graph"
@@ -114,7 +115,7 @@ func (k *Keeper) explore(ctx context.Context, roots []content.Node, w walk) (*cl
 		}
 		for _, tree := range trees {
 			parent := c.places[tree.Ref]
-			if !k.eachChild(tree, func(child content.Node) { reach(child, parent) }) {
+			if !k.eachChild(tree, w, func(child content.Node) { reach(child, parent) }) {
 				c.unopened = append(c.unopened, tree.Ref)
 			}
 		}
@@ -125,8 +126,8 @@ func (k *Keeper) explore(ctx context.Context, roots []content.Node, w walk) (*cl
 	return c, nil
 }
 
-// eachChild visits the blobs directly below a tree, and returns false if that is not at hand.
-func (k *Keeper) eachChild(tree content.Node, visit func(content.Node)) bool {
+// eachChild visits the blobs directly below a tree, but for some that w knows, and returns false if that is not at hand.
+func (k *Keeper) eachChild(tree content.Node, w walk, visit func(content.Node)) bool {
 	if tree.Kind == content.KindDirectory {
 		directory := k.loader.Directory(tree.Ref)
 		for i := 0; directory != nil && i < len(directory.Entries); i++ {
@@ -146,7 +147,11 @@ func (k *Keeper) eachChild(tree content.Node, visit func(content.Node)) bool {
 			visit(root.Outputs[i].Reference.Content)
 		}
 	}
-	for node := range page.Contents() {
+	contents := page.Contents()
+	if sibling := (content.Node{Ref: page.Sibling, Kind: graph.KindPage}); sibling.Size > 0 && w.known != nil && w.known(&sibling) {
+		contents = slices.Values(page.Added)
+	}
+	for node := range contents {
 		visit(node)
 	}
 	return true
