@@ -1,7 +1,8 @@
 # Journal
 
 Each file records one design decision: the problem, the options with their figures, the choice, and the wrong guesses.
-A file tells how things stood when it was written. The [manual](../README.md#manual) describes the product as it is now.
+A file tells how things stood when it was written. The [manual](../README.md#manual) describes the product as it is now,
+and a decision that a later one has overturned is marked **superseded**.
 
 ## Recipes and the client
 
@@ -20,11 +21,11 @@ A file tells how things stood when it was written. The [manual](../README.md#man
 | decision | outcome |
 | --- | --- |
 | [Evaluating a build](evaluator.md) | Each build is evaluated alone, and builds meet only at identities. No graph is stored. |
-| [Who evaluates](who-evaluates.md) | The leader, while followers keep their memory warm. That takes 0.2 to 1 s off a failover. |
+| [Who evaluates](who-evaluates.md) | The leader, while followers keep their memory warm. **Superseded:** every scheduler now evaluates a share. |
 | [Monorepos of other shapes](other-shapes.md) | A reference that many steps share is followed once. Eight million selections take 0.25 s, down from 1.97. |
 | [Many cold builds at once](cold-storm.md) | The leader remembers which steps are absent, and large builds give up their timings. Its memory halved. |
 | [Which step runs first](step-order.md) | The longest remaining path, with durations kept by step name. A rebuild took 5 s in place of 7. |
-| [Where a step runs](placement.md) | A step with a large input prefers a builder that has staged one like it. That took 0.6 s off the median build. |
+| [Where a step runs](placement.md) | A step with a large input prefers a builder that has staged one like it. That took 0.6 s off the median build. **Superseded** by one estimate of each builder's delay. |
 | [Fair shares of the processors](processor-shares.md) | A large build's steps run at a lower priority. Small builds gained little, and the large one 14%. |
 | [Limiting mounts beside a large build](hog-turnstile.md) | Built and dropped. It gained nothing once most steps needed no mount. |
 | [Telling a frozen builder from a busy one](silence.md) | A late builder gets work last, and loses its steps after 4 s. A limit of 1.5 s ran steps twice. |
@@ -35,7 +36,7 @@ A file tells how things stood when it was written. The [manual](../README.md#man
 | decision | outcome |
 | --- | --- |
 | [Storage and the commit path](ledger-storage.md) | The Raft log and the state share one Pebble database. A trace entry fits in 128 bytes. |
-| [Rejoining with an empty, old or damaged disk](ledger-rejoin.md) | Every start distrusts the disk, and checks it against the peers or the witnesses. |
+| [Rejoining with an empty, old or damaged disk](ledger-rejoin.md) | Every start distrusts the disk, and checks it against the peers or the witnesses. Its timeouts are **superseded** by [the present rules](../docs/ledger.md). |
 | [Changing the schedulers and witnesses](membership.md) | The list of members is a fact that spreads by gossip. Raft's own configuration entries are not used. |
 | [Leaving a bad entry behind](quarantine.md) | A rule gives the step a new identity in later builds. No entry changes. |
 | [Cut and slow links](links.md) | Followers relay bytes, a leader gives way to one that is better placed, and large facts travel in parts. |
@@ -68,7 +69,7 @@ A file tells how things stood when it was written. The [manual](../README.md#man
 | [A builder's first sight of a large tree](cold-staging.md) | More directories and threads made it twice as quick, for nearly the same CPU. |
 | [The cost of a step](step-cost.md) | Small inputs are copied, and emptied directories are used again. Trivial steps rose from 1,889 to 2,896 a second. |
 | [Keeping a step's copies](kept-copies.md) | Private copies stay, and are reshaped for the next step. A cold build took 21 s in place of 36. |
-| [Damage to the local cache](builder-damage.md) | An inotify watch on each directory, checked after the run and before the report. |
+| [Damage to the local cache](builder-damage.md) | An inotify watch on each directory, checked after the run and before the report. Its slow search for rot is **superseded** by verifying what each step opened. |
 | [Builders that are alive but stuck](stuck-builders.md) | A builder tests its disk and its sandbox, and a stall does not count towards a step's timeout. |
 
 ## Ninja builds
