@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"runtime"
 	"slices"
 	"strings"
 
@@ -41,7 +42,7 @@ func (b *build) readSurroundings() surroundings {
 	var system unix.Utsname
 	_ = unix.Uname(&system) // it fails only for a bad address
 	groups, _ := os.Getgroups()
-	here := fmt.Appendf(nil, "%q %q %d %d %d %v %s", env, b.machine.Env["PWD"], umask, os.Geteuid(), os.Getegid(), groups, system)
+	here := fmt.Appendf(nil, "%d %q %q %d %d %d %v %s", runtime.NumCPU(), env, b.machine.Env["PWD"], umask, os.Geteuid(), os.Getegid(), groups, system)
 	for _, resource := range []int{unix.RLIMIT_STACK, unix.RLIMIT_AS, unix.RLIMIT_DATA, unix.RLIMIT_FSIZE, unix.RLIMIT_CPU, unix.RLIMIT_CORE, unix.RLIMIT_NOFILE} {
 		var limit unix.Rlimit
 		_ = unix.Getrlimit(resource, &limit) // likewise
@@ -107,7 +108,7 @@ func (b *build) looksHold(t *task, r *state.Record, onlyMade bool) bool {
 		case look.Sight == disk.Listed:
 			names, _ := disk.ReadNames(b.files.Path(look.File)) // its own look tells if it has gone
 			now = b.signNames(t, look.File, names)
-		case made && b.isHidden(t, look.File) && !b.files.Stat(look.File).IsDir():
+		case made && (b.isHidden(t, look.File) && !b.files.Stat(look.File).IsDir() || look.Sight == disk.Bytes && !r.Remote && b.isDated(look.File)):
 			return false
 		default:
 			now = b.files.Sign(look.File, look.Sight)
@@ -130,6 +131,11 @@ func (b *build) looksHold(t *task, r *state.Record, onlyMade bool) bool {
 	return true
 }
 
+// isDated reports whether an edge has chosen a file's time.
+func (b *build) isDated(id disk.ID) bool {
+	return slices.ContainsFunc(b.makersOf(id), func(m *task) bool { return m.record.Write(id) != nil && m.record.Write(id).Dated })
+}
+
 func (b *build) writeHolds(t *task, w state.Write) bool {
 	if b.undo(t, w.File, w.After) == w.After {
 		return true
@@ -144,6 +150,10 @@ func (b *build) writeHolds(t *task, w state.Write) bool {
 
 // undo takes back the changes that tasks after t have made to a file, until that is as wanted or there are no more.
 func (b *build) undo(t *task, id disk.ID, wanted disk.Signature) disk.Signature {
+	return b.undoIf(id, wanted, func(m *task) bool { return b.dependsOn(m, t) })
+}
+
+func (b *build) undoIf(id disk.ID, wanted disk.Signature, chosen func(*task) bool) disk.Signature {
 	if len(b.makersOf(id)) == 0 {
 		return disk.Absent
 	}
@@ -154,7 +164,7 @@ func (b *build) undo(t *task, id disk.ID, wanted disk.Signature) disk.Signature 
 	for later := slices.Clone(b.makersOf(id)); now != wanted; {
 		i := slices.IndexFunc(later, func(m *task) bool {
 			w := m.record.Write(id)
-			return w != nil && w.After == now && b.dependsOn(m, t)
+			return w != nil && w.After == now && chosen(m)
 		})
 		if i < 0 {
 			break

@@ -11,6 +11,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/ninja/command"
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/ninja/local"
+	"github.com/quarrylabs/quarry/internal/ninja/logs"
 	"github.com/quarrylabs/quarry/internal/ninja/manifest"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
 	"github.com/quarrylabs/quarry/internal/step"
@@ -84,6 +85,7 @@ func (b *build) runHere(ctx context.Context, t *task) error {
 		formers := b.clear(t)
 		var run local.Run
 		b.await(func() { run = b.runner.RunEdge(ctx, t.Edge, line) })
+		b.report.Lap("here")
 		o := cmp.Or(line.Observation, &local.Observation{Unsure: "it is not observed"})
 		record, err := b.recordHere(t, o, formers, run)
 		if run.Err != nil || ctx.Err() != nil {
@@ -223,8 +225,11 @@ func (b *build) recordHere(t *task, o *local.Observation, formers map[disk.ID]fo
 	if run.Err == nil && b.lacksOutput(t) && (r.Volatile == "" || !b.statOf(t.name).Exists()) {
 		r.Volatile = unwritten
 	}
-	return r, b.recordWrites(t, r, before, formers)
+	return r, b.recordWrites(t, r, before, formers, run.Began)
 }
+
+// archivers keep or show the times of directories.
+var archivers = []string{"tar", "bsdtar", "cpio", "pax", "zip", "jar", "7z", "mksquashfs", "rsync", "stat"}
 
 // recordLooks fills in what an observed command found and missed, but for its own files. It returns how those that it changed were before.
 func (b *build) recordLooks(r *state.Record, o *local.Observation, own func(disk.ID) bool) map[disk.ID]disk.Signature {
@@ -240,6 +245,8 @@ func (b *build) recordLooks(r *state.Record, o *local.Observation, own func(disk
 	// A generated file's time differs in every clean build, so as a rule only its bytes count. But
 	// Clang notes it in a precompiled header or a module, and refuses that once the time has changed.
 	keepsTimes := slices.ContainsFunc(o.Programs, func(program string) bool { return command.ToolName(program) == "clang" })
+	// Most programs ask about a directory only to learn that it is one, and its time changes whenever an editor saves in it.
+	archives := slices.ContainsFunc(o.Programs, func(program string) bool { return slices.Contains(archivers, command.ToolName(program)) })
 	for id, seen := range ids {
 		first, now := seen.First, b.files.Stat(id)
 		if seen.Linked || first.IsDir() || len(b.makersOf(id)) == 0 && first.Links+now.Links > 2 { // a new name or a new entry changes these
@@ -248,19 +255,21 @@ func (b *build) recordLooks(r *state.Record, o *local.Observation, own func(disk
 		if first.IsDir() {
 			first.Size, first.Modified = now.Size, now.Modified
 		}
-		look := state.Look{File: id, Sight: disk.Examined}
+		look, made := state.Look{File: id, Sight: disk.Examined}, len(b.makersOf(id)) > 0
 		switch {
 		case seen.Changed && (first != now || own(id)):
 			before[id] = seen.Before
 			continue
-		case own(id) || seen.Changed && !first.Exists():
+		case own(id):
 			continue
 		case !first.Exists():
 			if parent := ids[b.files.Parent(id)]; parent == nil || !parent.Changed || parent.First.Exists() {
 				r.Missed = append(r.Missed, id)
 			}
 			continue
-		case len(b.makersOf(id)) > 0 && !keepsTimes:
+		case made && (keepsTimes || b.isDated(id)) && !first.IsDir(), archives && first.IsDir() && seen.Named && !b.files.Within(id, b.dir) && !b.files.Within(b.dir, id):
+			look.Sight = disk.Dated
+		case made:
 			look.Sight = disk.Bytes
 		case seen.Opened || seen.Changed:
 			look.Sight = disk.Opened
@@ -283,15 +292,18 @@ func (b *build) signListings(t *task, r *state.Record, o *local.Observation) {
 }
 
 // recordWrites fills in what a task left. A file that came back equal gets its old time, wherever ninja can bear that.
-func (b *build) recordWrites(t *task, r *state.Record, before map[disk.ID]disk.Signature, formers map[disk.ID]former) (err error) {
+func (b *build) recordWrites(t *task, r *state.Record, before map[disk.ID]disk.Signature, formers map[disk.ID]former, began time.Time) (err error) {
 	for id, was := range before {
 		w, stat := state.Write{File: id, Before: was, After: b.files.Sign(id, disk.Bytes)}, b.files.Stat(id)
 		if w.Before == disk.Absent && w.After == disk.Absent && !t.declares(id) {
 			continue
 		}
-		r.Wrote = append(r.Wrote, w)
 		old := formers[id]
-		if old.signature == w.After && stat.IsRegular() && stat.Links == 1 && stat.Modified != old.stat.Modified && (t.Restat() || !t.declares(id)) {
+		if w.Dated = stat.IsRegular() && (stat.Modified < began.Add(-logs.ClockTick).UnixNano() || stat.Modified > time.Now().UnixNano()); old.stat == stat {
+			w.Dated = t.record.Write(id) != nil && t.record.Write(id).Dated
+		}
+		r.Wrote = append(r.Wrote, w)
+		if old.signature == w.After && !w.Dated && stat.IsRegular() && stat.Links == 1 && stat.Modified != old.stat.Modified && (t.Restat() || !t.declares(id)) {
 			err = cmp.Or(err, b.setTime(id, time.Unix(0, old.stat.Modified)))
 		}
 	}

@@ -147,7 +147,7 @@ func (b *build) made(m *task, id disk.ID) bool {
 		return false
 	case slices.ContainsFunc(b.makersOf(id), func(other *task) bool { return other.record.Write(id) != nil && b.dependsOn(m, other) }):
 		return false
-	case b.files.Sign(id, disk.Bytes) == w.After || m.Edge != nil && (scratch || declared && b.files.Within(id, b.dir)):
+	case b.undoIf(id, w.After, func(other *task) bool { return other != m }) == w.After || m.Edge != nil && (scratch || declared && b.files.Within(id, b.dir)):
 		return true
 	}
 	return (declared || m.Edge == nil) && b.madeByNinja(m, id)

@@ -90,7 +90,7 @@ func (b *build) settle(t *task, ran bool) error {
 
 // freshen makes an output no older than its inputs. It spares links, which may lead to somebody else's file.
 func (b *build) freshen(id disk.ID, inputs time.Time) error {
-	if stat := b.files.Stat(id); stat.Modified >= inputs.UnixNano() || !stat.IsDir() && (!stat.IsRegular() || stat.Links > 1) {
+	if stat := b.files.Stat(id); stat.Modified >= inputs.UnixNano() || !stat.IsDir() && (!stat.IsRegular() || stat.Links > 1) || b.isDated(id) {
 		return nil
 	}
 	return b.setTime(id, inputs)

@@ -18,6 +18,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/ninja/predict"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
+	"github.com/quarrylabs/quarry/internal/step"
 )
 
 // errUnordered says that a step must wait for a task that it does not depend on in the manifest.
@@ -34,7 +35,7 @@ type verifier struct {
 	*round
 	sysfs  disk.ID                    // which holds no files, and which no step has
 	plain  map[disk.ID]disk.Signature // of files that no edge makes, and that were the same for the steps
-	twins  map[content.Digest]bool    // whether it matters which of two files with those bytes is which
+	twins  map[[2]disk.ID]bool        // whether it matters which of two files with the same bytes is which
 	owners map[content.Digest]disk.ID // scratch, for one step
 }
 
@@ -52,7 +53,7 @@ func (b *build) acceptRound(r *round, culprit *offer) error {
 		return err
 	}
 	r.wrote = map[disk.ID]*offer{}
-	v := &verifier{b, r, b.files.Child(disk.Root, "sys"), map[disk.ID]disk.Signature{}, map[content.Digest]bool{}, map[content.Digest]disk.ID{}}
+	v := &verifier{b, r, b.files.Child(disk.Root, "sys"), map[disk.ID]disk.Signature{}, map[[2]disk.ID]bool{}, map[content.Digest]disk.ID{}}
 	var unrun []*task
 	for _, o := range r.offers {
 		t, result := o.task, r.results[o]
@@ -247,8 +248,8 @@ func (v *verifier) verifyEffects(o *offer, result *result) error {
 	return nil
 }
 
-// identifying matches the text by which it matters to a compiler which of two equal files it has met.
-var identifying = regexp.MustCompile(`pragma[\s("]+once|#\s*import|#\s*include\s*"|__FILE`)
+// identifying matches the text by which it matters to a compiler which of two equal system headers it has met.
+var identifying = regexp.MustCompile(`\bonce\b"|pragma\s+once|#\s*import|#\s*include\s*"|__FILE`)
 
 // verifyFiles looks for a use of what content does not keep: a file's mode, or its time and inode, by which compilers tell equal headers apart.
 func (v *verifier) verifyFiles(o *offer, r *state.Record) error {
@@ -272,11 +273,13 @@ func (v *verifier) verifyFiles(o *offer, r *state.Record) error {
 		if v.owners[node.Digest] = look.File; !has {
 			continue
 		}
-		matters, known := v.twins[node.Digest]
+		pair := [2]disk.ID{twin, look.File}
+		matters, known := v.twins[pair]
 		if !known {
 			text, err := os.ReadFile(v.files.Path(twin))
-			matters = err != nil || !bytes.Contains(text, []byte{0}) && identifying.Match(text)
-			v.twins[node.Digest] = matters
+			isSystem := !slices.ContainsFunc(pair[:], func(id disk.ID) bool { return !step.Within(v.files.Path(id), "/usr") || v.inProject(id) })
+			matters = err != nil || !bytes.Contains(text, []byte{0}) && (!isSystem || identifying.Match(text))
+			v.twins[pair] = matters
 		}
 		if matters {
 			return fmt.Errorf("it includes both %s and %s, which have the same bytes", v.files.Path(twin), v.files.Path(look.File))

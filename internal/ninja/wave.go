@@ -130,6 +130,9 @@ func (b *build) makeOffers(ctx context.Context, w *wave) (rounds []*round, comma
 			commands = append(commands, offers[t])
 		}
 	}
+	for _, word := range translate.Utilities { // they take no time beside the compiler's, and so need no turn of their own
+		b.try(ctx, commands[0], predict.Utility(word))
+	}
 	if err := b.awaitTrials(commands); err != nil {
 		return nil, nil, err
 	}

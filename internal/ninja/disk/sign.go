@@ -21,8 +21,9 @@ type Sight uint32
 // The sights.
 const (
 	Bytes    Sight = iota
-	Opened         // the bytes, and the time of the last change to them
-	Examined       // the size and that time
+	Dated          // the bytes, and the time of the last change to them, or to a directory's names
+	Opened         // the bytes, and all that Examined has
+	Examined       // the owner, and a file's size and times
 	Listed         // a directory's names, of which the caller makes the Signature
 )
 
@@ -38,7 +39,7 @@ func (t *Table) Sign(id ID, sight Sight) Signature {
 	if f == nil {
 		return Absent
 	}
-	var scratch [64]byte
+	var scratch [96]byte
 	text := binary.LittleEndian.AppendUint32(scratch[:0], f.stat.Mode)
 	if f.stat.IsLink() || f.stat.IsRegular() && sight != Examined {
 		node := t.Node(id)
@@ -46,8 +47,22 @@ func (t *Table) Sign(id ID, sight Sight) Signature {
 			sight = Examined
 		}
 	}
-	if f.stat.IsRegular() && sight != Bytes {
-		text = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(text, uint64(f.stat.Size)), uint64(f.stat.Modified))
+	add := func(numbers ...int64) {
+		for _, number := range numbers {
+			text = binary.LittleEndian.AppendUint64(text, uint64(number))
+		}
+	}
+	if sight == Dated || sight > Dated && f.stat.IsRegular() {
+		add(f.stat.Modified)
+	}
+	if sight > Dated {
+		add(int64(f.stat.User), int64(f.stat.Group))
+	}
+	if sight > Dated && f.stat.IsRegular() {
+		add(f.stat.Size)
+		if f.stat.Links == 1 { // or else edges that each link to it would have one another run for ever
+			add(f.stat.Changed)
+		}
 	}
 	return Signature(xxhash.Sum64(text))
 }

@@ -8,9 +8,9 @@ import (
 
 // A Stat changes whenever its file does. It is zero if there is no file.
 type Stat struct {
-	Mode, Links             uint32
-	Inode                   uint64
-	Size, Modified, Changed int64
+	Mode, Links, User, Group uint32
+	Inode                    uint64
+	Size, Modified, Changed  int64
 }
 
 // StatOf follows no link at the end of the path.
@@ -23,7 +23,7 @@ func StatOf(path string) Stat {
 	if err != nil {
 		return Stat{}
 	}
-	return Stat{raw.Mode, uint32(raw.Nlink), raw.Ino ^ raw.Dev<<40, raw.Size, raw.Mtim.Nano(), raw.Ctim.Nano()}
+	return Stat{raw.Mode, uint32(raw.Nlink), raw.Uid, raw.Gid, raw.Ino ^ raw.Dev<<40, raw.Size, raw.Mtim.Nano(), raw.Ctim.Nano()}
 }
 
 // Born returns when a file was created, or 0 if its file system does not say.

@@ -44,6 +44,7 @@ type Run struct {
 	Output string   // "" in the console pool
 	Deps   []string // what its depfile named, if the edge sets "deps"
 	Err    error
+	Began  time.Time
 }
 
 // RunEdge runs an edge, with the given command in place of its own.
@@ -52,8 +53,9 @@ func (r *Runner) RunEdge(ctx context.Context, edge *manifest.Edge, command Comma
 		return Run{Err: err}
 	}
 	command.Console = edge.Console()
+	began := time.Now()
 	run := r.Run(ctx, command)
-	if run.Err == nil {
+	if run.Began = began; run.Err == nil {
 		run.Deps, run.Err = r.finish(edge)
 	}
 	return run

@@ -36,6 +36,7 @@ type Observation struct {
 // Seen is what became of one path.
 type Seen struct {
 	First   disk.Stat
+	Named   bool // it was at the end of a path
 	Opened  bool
 	Names   []string // not nil if it was listed
 	Changed bool     // perhaps
@@ -52,7 +53,7 @@ func (o *Observation) see(access tracer.Access, use tracer.Use) {
 	if seen == nil {
 		return
 	}
-	switch access.Kind {
+	switch seen.Named = true; access.Kind {
 	case tracer.Look:
 		if seen.Opened = seen.Opened || use == tracer.Read; use == tracer.Write {
 			o.change(at, seen)

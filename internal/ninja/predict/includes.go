@@ -40,6 +40,9 @@ type entry struct {
 	isDir    bool
 	isLink   bool
 
+	resolving sync.Once
+	target    *entry // itself, or the directory that it is or leads to
+
 	parsing  sync.Once
 	includes []include
 }
@@ -104,15 +107,16 @@ func (s *Scanner) child(dir *entry, name string) *entry {
 		s.found = append(s.found, e.path)
 		s.mu.Unlock()
 	}
-	if e.isDir {
-		return s.directory(e.path)
-	}
-	if e.isLink {
-		if real, err := filepath.EvalSymlinks(e.path); err == nil && disk.StatOf(real).IsDir() {
-			return s.directory(real)
+	e.resolving.Do(func() {
+		if e.target = e; e.isDir {
+			e.target = s.directory(e.path)
+		} else if e.isLink {
+			if real, err := filepath.EvalSymlinks(e.path); err == nil && disk.StatOf(real).IsDir() {
+				e.target = s.directory(real)
+			}
 		}
-	}
-	return e
+	})
+	return e.target
 }
 
 type purpose struct{ linking, static bool }

@@ -34,6 +34,7 @@ type Look struct {
 // A Write is a change to a file. Both signatures are of its disk.Bytes.
 type Write struct {
 	File          disk.ID
+	Dated         bool // the edge gave it a time of its own choice, which is then part of what it made
 	Before, After disk.Signature
 }
 

@@ -24,7 +24,7 @@ const Dir = ".quarry"
 // The file is the header, a stored as a gob, and an XXH64 of both.
 const (
 	file          = Dir + "/state"
-	header        = "quarry ninja state 2\n"
+	header        = "quarry ninja state 3\n"
 	checksumBytes = 8
 )
 

@@ -23,6 +23,9 @@ func (t *Translator) CanMove() bool {
 	return plainPath.MatchString(strings.Join(t.Workspace.Spellings().Texts(), ""))
 }
 
+// Utilities are the programs that steps may run around their commands.
+var Utilities = []string{"grep", "rm", "sed"}
+
 // Utilities returns the programs that a step runs around its command.
 func (s *Step) Utilities() (programs []string) {
 	if s.Rspfile != "" {
