@@ -2,6 +2,7 @@ package recipe
 
 import (
 	"iter"
+	"slices"
 	"sort"
 	"strings"
 
@@ -90,6 +91,7 @@ func (t *Table) Dependency(dependency int32) *Reference {
 func (t *Table) AppendMounts(mounts []content.Mount, i int, values []*content.Node) []content.Mount {
 	_, at := t.text(t.steps[i].command)
 	count, at := t.number(at)
+	mounts = slices.Grow(mounts, int(count))
 	for range count {
 		var path string
 		var reference uint64

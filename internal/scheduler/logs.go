@@ -70,7 +70,7 @@ func (s *scheduler) Log(request *wire.LogRequest, stream wire.Insight_LogServer)
 
 func (r *logReader) advance(ctx context.Context) (done bool, err error) {
 	began := time.Now()
-	record, found, err := r.resolve(ctx, r.request.GetStep())
+	record, found, err := r.resolve(ctx, r.request.GetStep(), r.request.GetFollow())
 	again := time.Now().Add(max(restPerQuery*time.Since(began), logPoll))
 	unfinished := record != nil && record.GetResult() == nil
 	switch {

@@ -16,7 +16,7 @@ import (
 // Resolve implements wire.InsightServer.
 func (s *scheduler) Resolve(ctx context.Context, request *wire.StepRequest) (answer *wire.ResolvedStep, err error) {
 	err = s.lead(ctx, func(ctx context.Context, t *term) error {
-		record, found, err := t.resolve(ctx, request)
+		record, found, err := t.resolve(ctx, request, false)
 		answer = toResolvedStep(record, found)
 		return err
 	})
@@ -24,7 +24,8 @@ func (s *scheduler) Resolve(ctx context.Context, request *wire.StepRequest) (ans
 }
 
 // resolve returns the build even if it has no such step, which is codes.NotFound.
-func (t *term) resolve(ctx context.Context, request *wire.StepRequest) (*wire.Build, *query.Resolved, error) {
+// A caller that will wait for the step is spared a search of an unfinished build for a similar name.
+func (t *term) resolve(ctx context.Context, request *wire.StepRequest, waits bool) (*wire.Build, *query.Resolved, error) {
 	record, _, err := t.find(ctx, request.GetBuild())
 	if err != nil {
 		return nil, nil, err
@@ -35,6 +36,9 @@ func (t *term) resolve(ctx context.Context, request *wire.StepRequest) (*wire.Bu
 	err = t.query(ctx, record, func(view *query.View) (err error) {
 		if found, err = view.Find(ctx, asked); err != nil || len(found) > 0 {
 			return err
+		}
+		if waits && record.GetResult() == nil && !strings.HasPrefix(asked, "sha256:") {
+			return nil
 		}
 		others, err = view.Steps(ctx)
 		if at := slices.IndexFunc(others, func(line query.Line) bool { return hasID(line, asked) }); at >= 0 {

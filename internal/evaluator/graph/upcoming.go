@@ -26,6 +26,9 @@ const (
 	maxHints        = 512
 	maxHintedInputs = 1 << 20
 	maxHintDepth    = 4 // of steps without a command that are looked through
+	// The last hints are kept for the heaviest steps, which tend to come last.
+	reservedHints = 64
+	reservedBytes = 8 * heavyBytes
 )
 
 // A hint is what has been announced of a step.
@@ -135,7 +138,10 @@ func (g *Graph) examine(n *node) (upcoming step.Upcoming, worth bool) {
 			weight += bytesPerFile + node.Size
 		}
 	}
-	if weight < heavyBytes || weight < n.hint.weight+restateBytes {
+	if len(known) >= int(n.unresolved) && len(known) >= wideInputs/2 && 2*weight < heavyBytes {
+		n.hint.examineAt = 0 // the rest would have to be unlike these
+	}
+	if weight < heavyBytes || weight < n.hint.weight+restateBytes || h.steps >= maxHints-reservedHints && weight < reservedBytes {
 		return upcoming, false
 	}
 	h.steps, n.hint.weight = h.steps+1, weight

@@ -183,6 +183,9 @@ func (w *world) Await(ctx context.Context, progress evaluator.Progress) (evaluat
 		if err := w.Runtime.Sleep(ctx, batchPause); err != nil {
 			return evaluator.News{}, err
 		}
+		w.e.share.mu.Lock()
+		w.e.woken = w.e.woken.Add(batchPause) // it does not count as evaluating
+		w.e.share.mu.Unlock()
 	}
 	for {
 		if news, ok := w.e.share.takeNews(w.e, progress); ok {
