@@ -91,7 +91,8 @@ func (v *Verdict) sameRecipeSameOutputs(h *history) {
 		if first := firsts[b.job.Name()]; first == nil {
 			firsts[b.job.Name()] = b
 		} else if !maps.Equal(first.result.Outputs, b.result.Outputs) {
-			v.Broke(record.WriteOnce, "one recipe gave %v in build %s, and %v in build %s", first.result.Outputs, first.id, b.result.Outputs, b.id)
+			v.Broke(record.WriteOnce, "one recipe gave other outputs in build %s, %s, than in build %s, %s. Has the system image changed between them?",
+				first.id, cite(first.end), b.id, cite(b.end))
 		}
 	}
 }
