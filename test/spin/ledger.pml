@@ -42,7 +42,7 @@
  *   NO_TICKET    a leader admits and refills without a commit of the others
  *   NO_FENCE     a scheduler only reads the witnesses
  *   ANY_MAJORITY any majority of the witnesses is believed, though one may be old
- * With OLD_LIST, only a fork by a leader of the first list counts, and faults wait until the last is in force.
+ * OLD_LIST narrows the search to a replaced scheduler that never hears of it, and to a fork under the first list.
  */
 
 #define BIT(n)    (1 << (n))
@@ -149,8 +149,10 @@ byte i, j, k, t, e, mask, set;
 #ifdef OLD_LIST
 #define FORK_UNLESS(sound) assert(sound || s[i].revision > 0)
 #define FAULTS (newest == LAST)
+#define HEARS(n) (n != VOTERS - 1)
 #else
 #define FAULTS true
+#define HEARS(n) true
 #define FORK_UNLESS(sound) assert(sound)
 #endif
 #define AGREE(a, b) (CONTAINS(a, b) || CONTAINS(b, a))
@@ -367,7 +369,7 @@ inline exchange() {
 	}
 #endif
 	:: d_step { /* Give it a newer list. */
-		s[i].revision > s[j].revision && HAS(MEMBERS(s[i].revision) | MEMBERS(s[j].revision), j) ->
+		s[i].revision > s[j].revision && HEARS(j) && HAS(MEMBERS(s[i].revision) | MEMBERS(s[j].revision), j) ->
 		follow(j);
 		s[j].revision = s[i].revision
 	}

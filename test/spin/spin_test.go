@@ -33,6 +33,7 @@ func TestProtocolNeverForks(t *testing.T) {
 		{"WRITES=2 UNSEEN=1", true},
 		{"LOSSES=0 UNSEEN=1 RESTARTS=1", true},
 		{"CHANGE=1", true},
+		{"CHANGE=1 OLD_LIST ELECTIONS=2", true},
 		{"CHANGE=1 LOSSES=0 UNSEEN=1 CACHE_LOSSES=0", true},
 		{"CHANGE=2", true},
 		{"CHANGE=2 LOSSES=0 UNSEEN=1", true},
@@ -55,7 +56,7 @@ func TestWeakerRulesFork(t *testing.T) {
 		{"ANY_MAJORITY LOSSES=0 UNSEEN=1", false},
 
 		{"RELEASED VOTERS=5 LOSSES=2", true},
-		{"RELEASED CHANGE=1 OLD_LIST", true},
+		{"RELEASED CHANGE=1 OLD_LIST ELECTIONS=2", true},
 	})
 }
 
