@@ -1,5 +1,7 @@
 # How a scheduler rejoins with an empty, old or damaged disk
 
+This design could fork the ledger. [old-disks.md](old-disks.md) says how, and what replaced it.
+
 ## The problem
 
 Raft assumes that a member never forgets a vote or an acknowledgement. Take three schedulers: A and B commit an

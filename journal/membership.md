@@ -46,6 +46,8 @@ from a majority of five: the newcomer and two lost disks.
 
 ## What is left open
 
+[old-disks.md](old-disks.md) has since replaced the waits in this section.
+
 Rule 4 needs the witnesses at every start, also when all peers answer. But builds must end while the cache nodes are down, and a test demands that a group
 starts without any. So the wait is bounded: until all answer, 0.5 s if most have, and 2 s otherwise. In the story above, if A, B and C also reach
 no cache node and no other scheduler, they do form a group. It cannot be told from a first start. They keep asking, and stop at the first
