@@ -42,6 +42,9 @@ that a new cluster needs all of its machines, and a lone scheduler that loses it
 
 **A restore** into the cluster that made the backup is refused by name. Earlier backups carry no name, so a restored log is also in doubt, and counts for nothing beside a ledger.
 
+**A directory of another cluster** was at first refused. That broke the documented way to replace a leaked signing key, which takes every disk along to new credentials.
+Now it is in doubt, and remembers where it came from. It is given up if it meets a ledger that came from elsewhere.
+
 ## What it costs
 
 Seconds from the start of the processes (or from the kill) to an accepted and finished build. Three schedulers and three cache nodes in network namespaces, on a busy machine, both

@@ -669,6 +669,8 @@ type PeerStanding struct {
 	Admits        uint64                 `protobuf:"fixed64,13,opt,name=admits,proto3" json:"admits,omitempty"`          // from a leader: the receiver's incarnation, once the others have committed an entry without it
 	Seen          *LogPosition           `protobuf:"bytes,14,opt,name=seen,proto3" json:"seen,omitempty"`                // the progress that the receiver reported before it last restarted
 	Problem       string                 `protobuf:"bytes,15,opt,name=problem,proto3" json:"problem,omitempty"`          // for status
+	Former        string                 `protobuf:"bytes,16,opt,name=former,proto3" json:"former,omitempty"`            // the cluster that its data was taken over from, if any
+	Foreign       bool                   `protobuf:"varint,17,opt,name=foreign,proto3" json:"foreign,omitempty"`         // it has yet to catch up with this one
 	Members       *MemberList            `protobuf:"bytes,30,opt,name=members,proto3" json:"members,omitempty"`          // in force
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -807,6 +809,20 @@ func (x *PeerStanding) GetProblem() string {
 		return x.Problem
 	}
 	return ""
+}
+
+func (x *PeerStanding) GetFormer() string {
+	if x != nil {
+		return x.Former
+	}
+	return ""
+}
+
+func (x *PeerStanding) GetForeign() bool {
+	if x != nil {
+		return x.Foreign
+	}
+	return false
 }
 
 func (x *PeerStanding) GetMembers() *MemberList {
@@ -1048,7 +1064,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\vcache_delay\x18\a \x01(\x03R\n" +
 	"cacheDelay\"B\n" +
 	"\x0fDeliverResponse\x12/\n" +
-	"\amembers\x18\x1e \x01(\v2\x15.quarry.v1.MemberListR\amembers\"\xe1\x03\n" +
+	"\amembers\x18\x1e \x01(\v2\x15.quarry.v1.MemberListR\amembers\"\x93\x04\n" +
 	"\fPeerStanding\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bquestion\x18\x02 \x01(\x06R\bquestion\x12\x16\n" +
@@ -1065,7 +1081,9 @@ const file_ledger_proto_rawDesc = "" +
 	"\vestablished\x18\f \x01(\bR\vestablished\x12\x16\n" +
 	"\x06admits\x18\r \x01(\x06R\x06admits\x12*\n" +
 	"\x04seen\x18\x0e \x01(\v2\x16.quarry.v1.LogPositionR\x04seen\x12\x18\n" +
-	"\aproblem\x18\x0f \x01(\tR\aproblem\x12/\n" +
+	"\aproblem\x18\x0f \x01(\tR\aproblem\x12\x16\n" +
+	"\x06former\x18\x10 \x01(\tR\x06former\x12\x18\n" +
+	"\aforeign\x18\x11 \x01(\bR\aforeign\x12/\n" +
 	"\amembers\x18\x1e \x01(\v2\x15.quarry.v1.MemberListR\amembers\"~\n" +
 	"\x0fCheckpointOffer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12*\n" +

@@ -8,8 +8,10 @@ import (
 
 // A Machine is a provenance.Machine for a disk in memory.
 type Machine struct {
-	copies int
-	mark   raftlog.Position
+	// Authority names its cluster.
+	Authority string
+	copies    int
+	mark      raftlog.Position
 }
 
 // Reboot forgets the mark, so that an image of the disk goes unnoticed.
@@ -19,7 +21,7 @@ func (m *Machine) Reboot() { m.mark = raftlog.Position{} }
 func (m *Machine) CopyFiles() { m.copies++ }
 
 // Cluster implements provenance.Machine.
-func (*Machine) Cluster() string { return "simulated" }
+func (m *Machine) Cluster() string { return "simulated" + m.Authority }
 
 // Identify implements provenance.Machine.
 func (m *Machine) Identify(string) string { return strconv.Itoa(m.copies) }

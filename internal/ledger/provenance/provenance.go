@@ -38,10 +38,8 @@ const (
 	RolledBack   Doubt = "is older than what this machine last wrote"
 	Contradicted Doubt = "is older than what another scheduler saw of it"
 	Restored     Doubt = "was restored from a backup"
+	Foreign      Doubt = "was written under another cluster's credentials"
 )
-
-// ErrOtherCluster reports a directory that a node of another cluster wrote.
-var ErrOtherCluster = errors.New("it belongs to another cluster")
 
 // A Machine knows things about a node's directory that a copy of it does not carry along.
 type Machine interface {
@@ -57,7 +55,8 @@ type Machine interface {
 type stored struct {
 	Version   int              `json:"version"`
 	Cluster   string           `json:"cluster"`
-	Identity  string           `json:"identity"` // of this very file
+	Former    string           `json:"former,omitempty"` // the cluster that it was of before
+	Identity  string           `json:"identity"`         // of this very file
 	Doubt     Doubt            `json:"doubt"`
 	HighWater raftlog.Position `json:"high_water"`
 }
@@ -74,7 +73,7 @@ type Record struct {
 	remembered raftlog.Position
 }
 
-// Open reads the record in dir. Check comes next. With ErrOtherCluster it also returns a record, of an empty disk.
+// Open reads the record in dir. Check comes next.
 func Open(files vfs.FS, dir string, machine Machine) (*Record, error) {
 	r := &Record{fs: files, dir: dir, machine: machine, remembered: machine.Recall()}
 	path := files.PathJoin(dir, File)
@@ -88,9 +87,10 @@ func Open(files vfs.FS, dir string, machine Machine) (*Record, error) {
 		r.held = stored{Doubt: Damaged}
 	case r.held.Version != formatVersion:
 		return nil, fmt.Errorf("%s has format version %d, and this quarry reads only version %d", path, r.held.Version, formatVersion)
+	case r.held.Doubt == Foreign && r.held.Former == machine.Cluster(): // it was started with the wrong file once
+		r.held.Doubt, r.held.Former = Copied, ""
 	case r.held.Cluster != machine.Cluster():
-		r.held = stored{Doubt: Empty}
-		return r, fmt.Errorf("%s: %w", dir, ErrOtherCluster)
+		r.held.Doubt, r.held.Former = Foreign, r.held.Cluster
 	case r.held.Doubt == None && differ(r.held.Identity, machine.Identify(path)):
 		r.held.Doubt = Copied
 	default:
@@ -133,6 +133,12 @@ func (r *Record) Doubt() Doubt { return r.held.Doubt }
 
 // Distrust records a sign that was found while the node ran.
 func (r *Record) Distrust(doubt Doubt) error { return r.Check(doubt, raftlog.Position{}) }
+
+// Former returns the cluster that the data was taken over from, if any.
+func (r *Record) Former() string { return r.held.Former }
+
+// Disown says that the other cluster's data is gone, and leaves the record of an empty disk.
+func (r *Record) Disown() { r.held, r.saved = stored{Doubt: Empty}, false }
 
 // Trust ends any doubt. The node has caught up.
 func (r *Record) Trust() error {

@@ -103,6 +103,7 @@ func (r *Replica) standing() *wire.PeerStanding {
 		Incarnation: r.incarnation, Question: r.question, Members: r.listed, Problem: r.problem,
 		Term: status.GetTerm(), Last: last.Wire(), Applied: r.state.Applied(),
 		Leads: leads, Synced: r.synced, Joined: r.gate.Joined(), Doubted: doubted,
+		Foreign: r.origin.Doubt() == provenance.Foreign, Former: r.origin.Former(),
 		Established: !doubted && r.log.At(r.state.Applied()).Term == last.Term,
 		Led:         led,
 	}

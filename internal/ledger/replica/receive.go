@@ -12,6 +12,9 @@ import (
 
 // Receive takes a message from another scheduler. From one that is not a peer it takes only a newer list.
 func (r *Replica) Receive(from uint64, message *wire.LedgerMessage) {
+	if r.meetForeign(message.GetStanding()) {
+		return
+	}
 	r.Learn(message.GetStanding().GetMembers())
 	p := r.peers.find(from)
 	if p == nil || r.self() == nil || r.disk.Failure() != nil {

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"fmt"
+
 	"github.com/quarrylabs/quarry/internal/ledger/provenance"
 	"github.com/quarrylabs/quarry/internal/ledger/raftlog"
 	"github.com/quarrylabs/quarry/internal/ledger/rejoin"
@@ -65,7 +67,27 @@ func (r *Replica) checkOrigin() error {
 	} else if last.Index == 0 {
 		found = provenance.Empty
 	}
+	if found != provenance.None && r.origin.Doubt() == provenance.Foreign {
+		r.origin.Disown()
+	}
+	if r.origin.Doubt() == provenance.Foreign && r.members.Revision > 0 {
+		// That cluster's list of members would spread through this one.
+		return fmt.Errorf("%s is of another cluster, and members have changed: use an empty directory, or restore a backup into one", r.config.Dir)
+	}
 	return r.origin.Check(found, r.reach())
+}
+
+// meetForeign reports whether a standing is of unrelated data. A whole cluster may take its disks along to new
+// credentials. But one disk that strays into another cluster may have its very terms and indexes, and must go.
+func (r *Replica) meetForeign(standing *wire.PeerStanding) (unrelated bool) {
+	if standing.GetLast().GetIndex() == 0 || standing.GetFormer() == r.origin.Former() {
+		return false
+	}
+	if r.origin.Doubt() == provenance.Foreign {
+		r.giveUp(r.log.Last(), "this data directory was another cluster's")
+		return true
+	}
+	return standing.GetForeign()
 }
 
 // receiveAdmission takes what a peer says of this node, which has yet to join.

@@ -358,3 +358,38 @@ func TestEntryThatOnlyADiskInDoubtHasHoldsNobodyBack(t *testing.T) {
 	leader.machine.CopyFiles()
 	g.converge()
 }
+
+func TestWholeClusterTakesItsDisksToNewCredentials(t *testing.T) {
+	g, _, _, _ := trio(t, longLog)
+	g.each((*node).crash)
+	for i, n := range g.nodes {
+		n.machine.Authority = "new"
+		g.openWitness(i, vfs.NewMem())
+	}
+	g.converge()
+	g.each(func(n *node) {
+		if n.replica.Forks() > 0 {
+			t.Errorf("%s gave up its store", n.name)
+		}
+	})
+}
+
+// The other cluster has the same terms, and a longer log.
+func TestDiskOfAnotherClusterIsGivenUpOrRefused(t *testing.T) {
+	other, source, _, _ := trio(t, longLog)
+	other.results = 1000
+	source.record(10)
+	g, _, second, _ := trio(t, longLog)
+	second.crashTo(source.image())
+	second.machine.Authority = "this"
+	if g.converge(); second.replica.Forks() != 1 || second.indexOf(other.results) != 0 {
+		t.Error("the two clusters' ledgers were mixed")
+	}
+
+	other.change(ledgertest.AddCache(3))
+	second.crashTo(source.image())
+	config := replica.Config{Name: second.name, Members: second.file, Machine: &second.machine, FS: second.fs, Dir: "/ledger"}
+	if _, err := replica.Open(config, source); err == nil || !strings.Contains(err.Error(), "another cluster") {
+		t.Errorf("with that cluster's later list of members, it opened with %v", err)
+	}
+}

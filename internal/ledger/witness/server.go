@@ -51,7 +51,8 @@ func Open(fs vfs.FS, dir string, machine provenance.Machine, incarnation uint64)
 	}
 	path := fs.PathJoin(dir, fileName)
 	origin, err := provenance.Open(fs, dir, machine)
-	if errors.Is(err, provenance.ErrOtherCluster) {
+	if err == nil && origin.Doubt() == provenance.Foreign {
+		origin.Disown()
 		err = fs.RemoveAll(path) // what it says of that cluster would mislead this one
 	}
 	if err != nil {

@@ -123,14 +123,10 @@ func TestSignsOfForgettingAreRemembered(t *testing.T) {
 	}
 }
 
-type elsewhere struct{ ledgertest.Machine }
-
-func (*elsewhere) Cluster() string { return "another" }
-
 func TestRecordOfAnotherClusterIsDropped(t *testing.T) {
 	fs := vfs.NewMem()
 	refill(t, open(t, fs), at(9, 9, 9).under(9), incarnation)
-	if s := openOn(t, fs, new(elsewhere)); s.Vouches() || tell(t, s, record{}) != (record{}) {
+	if s := openOn(t, fs, &ledgertest.Machine{Authority: "another"}); s.Vouches() || tell(t, s, record{}) != (record{}) {
 		t.Error("it speaks for the other cluster")
 	}
 }
