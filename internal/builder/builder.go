@@ -35,6 +35,7 @@ type builder struct {
 	executor  execute.Config // Dir is the parent of each runner's directory
 	news      chan struct{}  // the table may have a message to send
 	dismissed chan struct{}  // the leader has no further use for this process
+	doubts    chan struct{}  // a transfer is slow: probe the cache now
 	monitor   health.Monitor
 	tasks     sync.WaitGroup
 	attending atomic.Bool // a leader has spoken on the present stream
@@ -100,7 +101,7 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 
 func newBuilder(config *cluster.NodeConfig, store content.Store, mark func() (content.Digest, func() bool)) *builder {
 	b := &builder{
-		news: make(chan struct{}, 1), dismissed: make(chan struct{}, 1),
+		news: make(chan struct{}, 1), dismissed: make(chan struct{}, 1), doubts: make(chan struct{}, 1),
 		table: leases.NewTable(config.Platform, config.Slots, runtime.NumCPU()), jobs: map[leases.Name]*job{},
 	}
 	b.executor = execute.Config{

@@ -40,11 +40,12 @@ type leaderStream struct {
 type farm struct {
 	wire.UnimplementedDispatchServer
 	contenttest.Store
-	t       *testing.T
-	streams chan leaderStream
-	stream  leaderStream
-	uploads atomic.Int32
-	cut     atomic.Bool // from the cache
+	t          *testing.T
+	streams    chan leaderStream
+	stream     leaderStream
+	uploads    atomic.Int32
+	returnable bool        // of its leases
+	cut        atomic.Bool // from the cache
 }
 
 func (f *farm) Work(stream grpc.BidiStreamingServer[wire.BuilderMessage, wire.LeaderMessage]) error {
@@ -150,7 +151,7 @@ func (f *farm) lease(serial uint64, script string, inputs ...content.Mount) *wir
 	f.check(err)
 	id, name := step.Identify(command, root.Digest, testImage), &wire.LeaseName{Term: 1, Serial: serial}
 	f.check(f.stream.Send(&wire.LeaderMessage{Leases: []*wire.Lease{
-		{Name: name, Id: id[:], Command: []byte(command), Image: testImage[:], Inputs: wire.FromMounts(inputs)},
+		{Name: name, Id: id[:], Command: []byte(command), Image: testImage[:], Inputs: wire.FromMounts(inputs), Returnable: f.returnable},
 	}}))
 	return name
 }
@@ -233,6 +234,14 @@ func TestABuilderThatIsCutOffSaysSoAndGivesBackWhatIsRecalled(t *testing.T) {
 	f.cut.Store(false)
 	f.await(func(m *wire.BuilderMessage) bool { return !m.GetState().GetCutOff() })
 	f.requireWorking()
+}
+
+func TestAReturnableStepIsGivenBackUnaskedOverABadLink(t *testing.T) {
+	f := startFarm(t, t.TempDir())
+	f.returnable = true
+	f.cut.Store(true)
+	f.lease(1, ": >out", content.Mount{Path: "in", Node: content.File(f.Put([]byte("source")), false)})
+	f.requireFault(wire.Fault_CAUSE_ABORTED)
 }
 
 func TestAPrefetchedInputNeedsNoCacheLater(t *testing.T) {

@@ -24,13 +24,19 @@ func (b *builder) probe(ctx context.Context, reach func(context.Context) error) 
 		defer cancel()
 		return reach(ctx)
 	}
-	for interval := time.Duration(0); pause(ctx, interval); {
+	for ctx.Err() == nil {
 		began, end := time.Now(), b.monitor.Begin(health.Probe)
 		for once() != nil && pause(ctx, eagerProbeInterval) {
 		}
 		end()
-		if interval = probeInterval; b.monitor.Probed(time.Since(began)) {
+		interval := probeInterval
+		if b.monitor.Probed(time.Since(began)) {
 			interval = eagerProbeInterval
+		}
+		select {
+		case <-time.After(interval):
+		case <-b.doubts:
+		case <-ctx.Done():
 		}
 	}
 }
@@ -39,12 +45,18 @@ func (b *builder) probe(ctx context.Context, reach func(context.Context) error) 
 func (b *builder) judge(ctx context.Context) {
 	for pause(ctx, health.TickInterval) {
 		verdict := b.monitor.Tick()
+		if b.monitor.InDoubt() {
+			signal(b.doubts, struct{}{})
+		}
 		b.update(func() {
 			if verdict.Impairment != b.verdict.Impairment {
 				slog.Info("the builder's health has changed", "impairment", verdict.Impairment)
 			}
-			b.verdict = verdict
 			b.table.SetImpairment(verdict.Impairment, verdict.CutOff)
+			if verdict.BadLink && !b.verdict.BadLink {
+				b.returnUnstarted()
+			}
+			b.verdict = verdict
 		})
 	}
 }
@@ -52,14 +64,25 @@ func (b *builder) judge(ctx context.Context) {
 // recall gives back those of the leases that the impairment holds up, with b.mu held.
 func (b *builder) recall(names []*wire.LeaseName) {
 	for _, name := range names {
-		j := b.jobs[leases.NameOf(name)]
-		if j == nil || !j.heldUp(b.verdict) {
-			continue
+		if j := b.jobs[leases.NameOf(name)]; j != nil && j.heldUp(b.verdict) {
+			b.giveBack(leases.NameOf(name))
 		}
-		effects := b.table.HandBack(leases.NameOf(name))
-		if b.apply(effects); len(effects.Discard) > 0 && !b.verdict.CutOff {
-			b.monitor.GaveBack()
+	}
+}
+
+// returnUnstarted is recall that does not wait to be asked. If no builder is better off, the leases come back for good.
+func (b *builder) returnUnstarted() {
+	for name, j := range b.jobs {
+		if j.returnable && j.started.IsZero() {
+			b.giveBack(name)
 		}
+	}
+}
+
+func (b *builder) giveBack(name leases.Name) {
+	effects := b.table.HandBack(name)
+	if b.apply(effects); len(effects.Discard) > 0 {
+		b.monitor.GaveBack()
 	}
 }
 

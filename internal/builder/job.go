@@ -23,9 +23,10 @@ const (
 
 // A job is the goroutine of one lease.
 type job struct {
-	interrupt context.CancelFunc
-	reupload  chan bool // at most a true, and the false that overtakes it
-	log       steplog.Buffer
+	interrupt  context.CancelFunc
+	reupload   chan bool // at most a true, and the false that overtakes it
+	returnable bool
+	log        steplog.Buffer
 
 	started, storing time.Time // zero until then; guarded by builder.mu
 }
@@ -45,7 +46,7 @@ func (b *builder) apply(effects leases.Effects) {
 	for _, lease := range effects.Start {
 		r := b.runner
 		ctx, interrupt := context.WithCancel(r.ctx)
-		j := &job{interrupt: interrupt, reupload: make(chan bool, 2)}
+		j := &job{interrupt: interrupt, returnable: lease.GetReturnable(), reupload: make(chan bool, 2)}
 		b.jobs[leases.NameOf(lease.GetName())] = j
 		r.jobs.Go(func() { b.work(ctx, r, j, lease) })
 	}

@@ -636,7 +636,9 @@ type Lease struct {
 	// How many earlier identities of the step have their entries in quarantine.
 	Generation uint32 `protobuf:"varint,60,opt,name=generation,proto3" json:"generation,omitempty"`
 	// No build waits for this rerun, so a later leader stops it.
-	Audit         bool `protobuf:"varint,61,opt,name=audit,proto3" json:"audit,omitempty"`
+	Audit bool `protobuf:"varint,61,opt,name=audit,proto3" json:"audit,omitempty"`
+	// Until it starts, a builder whose link is bad may abort it unasked, since a recall would be slow to arrive.
+	Returnable    bool `protobuf:"varint,90,opt,name=returnable,proto3" json:"returnable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -765,6 +767,13 @@ func (x *Lease) GetGeneration() uint32 {
 func (x *Lease) GetAudit() bool {
 	if x != nil {
 		return x.Audit
+	}
+	return false
+}
+
+func (x *Lease) GetReturnable() bool {
+	if x != nil {
+		return x.Returnable
 	}
 	return false
 }
@@ -1250,7 +1259,7 @@ const file_work_proto_rawDesc = "" +
 	"\x04data\x18\x04 \x01(\fR\x04data\"7\n" +
 	"\tLeaseName\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06serial\x18\x02 \x01(\x04R\x06serial\"\xfe\x02\n" +
+	"\x06serial\x18\x02 \x01(\x04R\x06serial\"\x9e\x03\n" +
 	"\x05Lease\x12(\n" +
 	"\x04name\x18\x01 \x01(\v2\x14.quarry.v1.LeaseNameR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +
@@ -1268,7 +1277,10 @@ const file_work_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18< \x01(\rR\n" +
 	"generation\x12\x14\n" +
-	"\x05audit\x18= \x01(\bR\x05audit\"\x88\x02\n" +
+	"\x05audit\x18= \x01(\bR\x05audit\x12\x1e\n" +
+	"\n" +
+	"returnable\x18Z \x01(\bR\n" +
+	"returnable\"\x88\x02\n" +
 	"\x06Report\x12&\n" +
 	"\x05lease\x18\x01 \x01(\v2\x10.quarry.v1.LeaseR\x05lease\x12.\n" +
 	"\asuccess\x18\x02 \x01(\v2\x12.quarry.v1.SuccessH\x00R\asuccess\x12.\n" +

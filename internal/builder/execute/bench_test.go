@@ -102,3 +102,28 @@ func BenchmarkConfigure(b *testing.B) {
 		return []content.Mount{{Path: "src", Node: r.stored(mounts...)}}
 	})
 }
+
+// A step with 300 new inputs is staged again and again while a tree is prefetched. Run it on one core.
+func BenchmarkStagingBesideAPrefetch(b *testing.B) {
+	r := newRig(b, 10<<30)
+	var staging, prefetching time.Duration
+	var steps int
+	for round := range b.N {
+		tree, done := r.mount("src", numbered(fmt.Sprint("tree", round, "-"), 40_000, 32)), make(chan error, 1)
+		began := time.Now()
+		go func() { done <- r.Prefetch(b.Context(), []content.Mount{tree}) }()
+		for ; len(done) == 0; steps++ {
+			time.Sleep(200 * time.Millisecond)
+			attempt, err := r.try(shell(": >out", "out"), r.mount("in", numbered(fmt.Sprint("step", steps, "-"), 300, 100)))
+			if err != nil {
+				b.Fatal(err)
+			}
+			staging += attempt.Timing.Stage
+		}
+		if prefetching += time.Since(began); <-done != nil {
+			b.Fatal("the prefetch failed")
+		}
+	}
+	b.ReportMetric(staging.Seconds()*1e3/float64(steps), "stage-ms")
+	b.ReportMetric(prefetching.Seconds()/float64(b.N), "prefetch-s")
+}

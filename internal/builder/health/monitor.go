@@ -16,9 +16,10 @@ import (
 const TickInterval = 250 * time.Millisecond
 
 const (
-	// What has lasted overdueTicks impairs the builder. Steps that have started are given up only after
-	// severeTicks, by when every builder has noticed trouble that all share.
-	overdueTicks, severeTicks = 8, 14
+	// A transfer that has lasted doubtfulTicks calls for probes, and what has lasted overdueTicks impairs the builder.
+	doubtfulTicks, overdueTicks = 2, 6
+	// Steps that have started are given up only later, by when every builder has noticed trouble that all share.
+	slowUploadTicks, severeTicks = 9, 14
 
 	// So many probes in a row must be slow. One that takes queuedProbe has waited behind the
 	// builder's own traffic, which tells a slow link from a busy cache.
@@ -50,6 +51,7 @@ const (
 // A Verdict says what holds steps up.
 type Verdict struct {
 	Impairment string // empty if nothing does
+	BadLink    bool   // the leader's messages may be held up too
 	CutOff     bool   // from the cache
 	Severe     bool   // steps that have started cannot finish either
 	Uploads    bool   // outputs take long to leave
@@ -96,7 +98,14 @@ func (m *Monitor) Probed(took time.Duration) (slow bool) {
 	return took >= queuedProbe
 }
 
-// GaveBack notes that steps were given up for a slow link.
+// InDoubt reports whether a transfer has lasted so long that the next probe should not wait.
+func (m *Monitor) InDoubt() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return max(m.age(Fetch), m.age(Upload)) >= doubtfulTicks
+}
+
+// GaveBack notes that steps were given up. A link that is only slow can look like a cut, so that counts too.
 func (m *Monitor) GaveBack() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -126,13 +135,13 @@ func (m *Monitor) Tick() Verdict {
 	}
 	switch queued := quickest >= queuedProbe; {
 	case probe >= overdueTicks && rate == 0:
-		return Verdict{Impairment: "it cannot reach the cache", CutOff: true, Severe: probe >= severeTicks}
+		return Verdict{Impairment: "it cannot reach the cache", BadLink: true, CutOff: true, Severe: probe >= severeTicks, Uploads: upload >= slowUploadTicks}
 	case disk >= overdueTicks:
 		return Verdict{Impairment: "its disk or sandbox is slow to answer", Severe: disk >= severeTicks}
 	case upload >= overdueTicks && queued && rate < trickleRate:
-		return Verdict{Impairment: "its link to the cache is slow", Uploads: upload >= severeTicks}
+		return Verdict{Impairment: "its link to the cache is slow", BadLink: true, Uploads: upload >= slowUploadTicks}
 	case rate < ampleRate && (quickest >= distantProbe || fetch >= overdueTicks && queued):
-		return Verdict{Impairment: "its link to the cache is slow"}
+		return Verdict{Impairment: "its link to the cache is slow", BadLink: true}
 	case fetch >= overdueTicks && rate < trickleRate:
 		return Verdict{Impairment: "its inputs arrive slowly"}
 	case m.tick < m.probation.end:

@@ -14,16 +14,17 @@ func TestVerdicts(t *testing.T) {
 		want    Verdict // with any impairment as "x"
 	}{
 		"idle":                       {probes: quick},
-		"cut off":                    {waiting: []Operation{Probe}, want: Verdict{Impairment: "x", CutOff: true, Severe: true}},
-		"a probe behind its outputs": {waiting: []Operation{Probe, Upload}, rate: mib, want: Verdict{Impairment: "x", Uploads: true}},
-		"far away":                   {probes: time.Second, want: Verdict{Impairment: "x"}},
+		"cut off":                    {waiting: []Operation{Probe}, want: Verdict{Impairment: "x", BadLink: true, CutOff: true, Severe: true}},
+		"a probe behind its outputs": {waiting: []Operation{Probe, Upload}, rate: mib, want: Verdict{Impairment: "x", BadLink: true, Uploads: true}},
+		"cut off while it stores":    {waiting: []Operation{Probe, Upload}, want: Verdict{Impairment: "x", BadLink: true, CutOff: true, Severe: true, Uploads: true}},
+		"far away":                   {probes: time.Second, want: Verdict{Impairment: "x", BadLink: true}},
 		"a frozen disk":              {waiting: []Operation{DiskTest}, want: Verdict{Impairment: "x", Severe: true}},
 		"a full fast link":           {waiting: []Operation{Fetch, Upload}, probes: time.Second, rate: 100 * mib},
-		"a full slow link":           {waiting: []Operation{Fetch}, probes: queuedProbe, rate: 10 * mib, want: Verdict{Impairment: "x"}},
+		"a full slow link":           {waiting: []Operation{Fetch}, probes: queuedProbe, rate: 10 * mib, want: Verdict{Impairment: "x", BadLink: true}},
 		"a busy cache":               {waiting: []Operation{Fetch}, probes: quick, rate: 10 * mib},
 		"a fetch that stands still":  {waiting: []Operation{Fetch}, probes: quick, want: Verdict{Impairment: "x"}},
 		"the cache syncs for long":   {waiting: []Operation{Upload}, probes: quick},
-		"outputs fill a narrow link": {waiting: []Operation{Upload}, probes: queuedProbe, rate: mib, want: Verdict{Impairment: "x", Uploads: true}},
+		"outputs fill a narrow link": {waiting: []Operation{Upload}, probes: queuedProbe, rate: mib, want: Verdict{Impairment: "x", BadLink: true, Uploads: true}},
 		"outputs fill a decent link": {waiting: []Operation{Upload}, probes: queuedProbe, rate: 10 * mib},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -32,8 +33,8 @@ func TestVerdicts(t *testing.T) {
 			for _, operation := range c.waiting {
 				m.Begin(operation)
 			}
-			for range severeTicks {
-				if got.Severe || got.Uploads {
+			for tick := range severeTicks {
+				if got.Severe || got.Uploads && tick < slowUploadTicks {
 					t.Fatalf("gave up early: %+v", got)
 				}
 				m.Probed(c.probes)

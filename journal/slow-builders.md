@@ -1,0 +1,44 @@
+# Builders that are slow, or cut from the cache
+
+## The problem
+
+A builder that could reach the leader and no cache node held each step for 30 s, and showed as healthy. One such builder may add 5 s at most.
+But a wrong verdict is dear too: without a fault, no step may run twice.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Give up on the cache sooner | Not built. A short outage for everyone, or a paused holder of one blob, would use up a step's five attempts. |
+| The builder declares itself sick | Not built. In an outage all would, and builds would end as `no_builder`. |
+| The leader runs stragglers twice | Not built. It cannot tell a slow step from a slow builder. |
+| **The builder says how it fares, and the leader ejects outliers** | Chosen. |
+
+A slow transfer alone does not say whose fault it is. An empty request on the same connection does: a busy disk answers it at once, and a full link makes it queue.
+Only the builder knows whether a process has started, so it chooses what to give back. A step that has not started costs nothing to move, and one that has must wait longer.
+
+## Figures
+
+Three builders in network namespaces, and a small build every 0.5 to 1 s for 19 s, on a machine with a load average of 130 to 210. The slowest build less a normal one, in seconds, for each run:
+
+| one builder | first version | probes on demand, and a rest after a cut too | steps returned unasked |
+| --- | --- | --- | --- |
+| cannot send to the cache nodes | | 1.3, 1.5 | |
+| receives 10 Mbit/s, with inputs of 2 MB | | | 1.5, 1.2 |
+| receives 1 Mbit/s, with inputs of 2 MB | 5.1 | 5.7, 4.4 | 1.9, 2.0 |
+| receives 300 kbit/s | | | 4.0, 4.1 |
+| sends 1 Mbit/s | 5.4 | 4.4, 5.1 | 3.4, 3.0 |
+| sends 300 kbit/s | 6.2 | **8.7, 6.3** | **5.5, 5.6** |
+| loses 30% of its packets | | **8.1**, 3.3 | |
+
+The last two rows miss the aim. At 300 kbit/s the builder's report itself waits in the link's queue, which holds about 1.8 s.
+A builder that is short of processors is not noticed at all, once its steps have started.
+
+With all cache nodes paused, a build ended as `cache_unavailable` after 96 s, as it did before, and no step ran twice.
+
+## Wrong guesses
+
+**That a cut needs no bound on how often a step is given back.** A full uplink looks like a cut, since the probe waits behind the outputs. On a farm where
+every link is slow, the idle builder always looks sound, so a step could have gone round for ever. Now three times is the most.
+
+**That the leader could always ask.** On a full downlink, the request to give steps back waits behind the inputs. So a first lease allows the builder to return it unasked.
