@@ -10,12 +10,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"syscall"
 
 	"github.com/spf13/pflag"
 
+	"github.com/quarrylabs/quarry/internal/ninja/local"
 	"github.com/quarrylabs/quarry/internal/ninja/manifest"
 )
 
@@ -40,7 +40,8 @@ func leaveToNinja(args []string, stdout, stderr io.Writer) (code int, handled bo
 	value := func(name string) string { return flags.Lookup(name).Value.String() }
 	modes, _ := flags.GetStringArray("debug") // the flag is of that type
 	debugs := slices.ContainsFunc(modes, func(mode string) bool { return mode != "explain" })
-	if !flags.Changed("tool") && !flags.Changed("version") && !debugs && !isCMakeCheck(flags) {
+	// A build within an edge, such as ExternalProject's, is observed as a part of that edge.
+	if !flags.Changed("tool") && !flags.Changed("version") && !debugs && !isCMakeCheck(flags) && (flags.Changed("recipe") || !local.IsObserved()) {
 		return 0, false
 	}
 	var err error
@@ -109,14 +110,5 @@ func printCommands(out io.Writer, dir, file string, names []string) error {
 // isLockedByCaller reports whether this command was started by an edge of the one that holds a lock, as "meson test" does. That one waits meanwhile.
 func isLockedByCaller(lockFile string) bool {
 	text, _ := os.ReadFile(lockFile) // without one, nobody holds it
-	holder := strings.TrimSpace(string(text))
-	for pid := strconv.Itoa(os.Getppid()); holder != "" && pid != ""; {
-		if pid == holder {
-			return true
-		}
-		status, _ := os.ReadFile("/proc/" + pid + "/status") // the first process has the parent 0
-		_, parent, _ := strings.Cut(string(status), "\nPPid:\t")
-		pid, _, _ = strings.Cut(parent, "\n")
-	}
-	return false
+	return slices.Contains(slices.Collect(local.Ancestors), strings.TrimSpace(string(text)))
 }

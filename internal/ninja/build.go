@@ -3,6 +3,7 @@ package ninja
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"sync"
@@ -56,7 +57,7 @@ type build struct {
 	temporaries int
 
 	ready, forCluster, forHere, forConsole []*task
-	going, goingHere, waves                int
+	going, goingHere, waves, ranInPass     int
 	pools                                  map[string]int
 	passAgain                              bool
 
@@ -130,16 +131,23 @@ func (b *build) run(ctx context.Context) error {
 			b.goHere(work, b.forConsole[0])
 			b.forConsole = b.forConsole[1:]
 		default:
-			return nil
+			return b.requireAllDone()
 		}
 	}
 }
 
+// requireAllDone keeps a fault in the scheduling from passing for success.
+func (b *build) requireAllDone() error {
+	if i := slices.IndexFunc(b.tasks, func(t *task) bool { return t.phase != done }); i >= 0 && len(b.failures) == 0 {
+		return fmt.Errorf("%s: the edges that %s waits for wait for one another", b.tasks[i].Position, b.tasks[i].name)
+	}
+	return nil
+}
+
 func (b *build) beginPass() {
-	b.passAgain, b.forConsole = false, nil
-	b.files.Rescan()
+	b.passAgain, b.ranInPass, b.forConsole = false, 0, nil
 	for _, t := range b.tasks {
-		if t.satisfied = 0; t.phase != failed {
+		if t.satisfied, t.followers = 0, nil; t.phase != failed {
 			t.phase = waiting
 		}
 	}
@@ -168,10 +176,24 @@ func (b *build) examine(t *task) error {
 	case b.awaitMakers(t):
 		b.release(t)
 	case !b.isDue(t):
-		b.finish(t)
-		return b.settle(t, false)
+		settled := t.checked && b.ranInPass == 0
+		if b.finish(t); !settled {
+			return b.settle(t, false)
+		}
 	case b.rewind(t, true):
 		t.phase, b.passAgain = parked, true
+	default:
+		b.dispatch(t)
+	}
+	return nil
+}
+
+// dispatch queues a task that is due.
+func (b *build) dispatch(t *task) {
+	if b.options.Explain && t.record != nil && !t.always && t.attempts == 0 && !b.holds(t) {
+		b.explain(t, "is out of date, since "+b.change(t))
+	}
+	switch {
 	case t.Console():
 		b.forConsole = append(b.forConsole, t)
 	case b.jobOf(t) != nil && b.mayLeave(t):
@@ -179,7 +201,6 @@ func (b *build) examine(t *task) error {
 	default:
 		b.forHere = append(b.forHere, t)
 	}
-	return nil
 }
 
 // spawn runs work, which holds the lock, beside the build's loop.
@@ -205,6 +226,10 @@ func (b *build) await(wait func()) {
 // commit takes a task's new record, once its outputs are on the disk.
 func (b *build) commit(t *task, record *state.Record) {
 	record.SortWrites()
+	// An edge that runs alone and leaves what it did before gives no other a reason to run.
+	if b.ranInPass++; !t.Console() || !t.always {
+		b.passAgain = b.passAgain || b.ranInPass > 1 || !t.always || t.record == nil || !slices.Equal(t.record.Wrote, record.Wrote)
+	}
 	b.setRecord(t, record)
 	b.state.Records[t.name], b.state.Changed = record, true
 	t.runs, t.forced = t.runs+1, false
@@ -218,8 +243,8 @@ func (b *build) commit(t *task, record *state.Record) {
 
 // succeed ends a task that has run and been committed.
 func (b *build) succeed(t *task, how how, output string) error {
-	if b.passAgain = b.passAgain || !t.Console() || !t.always; b.rewind(t, false) {
-		t.phase, t.forced = parked, true
+	if b.rewind(t, false) {
+		t.phase, t.forced, b.passAgain = parked, true, true
 		return nil
 	}
 	b.show(t, how, Event{Output: output})

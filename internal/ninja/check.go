@@ -92,14 +92,33 @@ func (b *build) lacksOutput(t *task) bool {
 	return slices.ContainsFunc(t.outputNames(), func(name string) bool { return !b.files.Stat(b.locate(name)).Exists() })
 }
 
-// holds reports whether a task's record does. Once it has run in this build, only what other edges did since counts.
-func (b *build) holds(t *task) bool {
+// holds reports whether a task's record does.
+func (b *build) holds(t *task) bool { return b.change(t) == "" }
+
+// change says why a task's record does not hold, or is "".
+func (b *build) change(t *task) string {
 	r := t.record
-	return r != nil && (t.runs > 0 && r.Command != 0 || r.Command == b.hashCommand(t, r.Remote)) && b.looksHold(t, r, t.runs > 0) &&
-		!slices.ContainsFunc(r.Wrote, func(w state.Write) bool { return !b.writeHolds(t, w) })
+	switch {
+	case r == nil || r.Command == 0:
+		return "it has no record of a success"
+	case !t.checked && r.Command != b.hashCommand(t, r.Remote):
+		return "its command or its environment has changed"
+	}
+	if id, changed := b.changedLook(t, r, t.checked); changed {
+		return b.files.Path(id) + " has changed"
+	}
+	if i := slices.IndexFunc(r.Wrote, func(w state.Write) bool { return !b.writeHolds(t, w) }); i >= 0 {
+		return b.files.Path(r.Wrote[i].File) + " is not as it left it"
+	}
+	return ""
 }
 
 func (b *build) looksHold(t *task, r *state.Record, onlyMade bool) bool {
+	_, changed := b.changedLook(t, r, onlyMade)
+	return !changed
+}
+
+func (b *build) changedLook(t *task, r *state.Record, onlyMade bool) (_ disk.ID, changed bool) {
 	for _, look := range r.Found {
 		var now disk.Signature
 		switch made := len(b.makersOf(look.File)) > 0; {
@@ -109,12 +128,12 @@ func (b *build) looksHold(t *task, r *state.Record, onlyMade bool) bool {
 			names, _ := disk.ReadNames(b.files.Path(look.File)) // its own look tells if it has gone
 			now = b.signNames(t, look.File, names)
 		case made && (b.isHidden(t, look.File) && !b.files.Stat(look.File).IsDir() || look.Sight == disk.Bytes && !r.Remote && b.isDated(look.File)):
-			return false
+			return look.File, true
 		default:
 			now = b.files.Sign(look.File, look.Sight)
 		}
 		if now != look.Signature && b.undo(t, look.File, look.Signature) != look.Signature {
-			return false
+			return look.File, true
 		}
 	}
 	for _, id := range r.Missed {
@@ -122,13 +141,13 @@ func (b *build) looksHold(t *task, r *state.Record, onlyMade bool) bool {
 		case onlyMade && len(b.makersOf(id)) == 0:
 		case b.files.Stat(id).Exists():
 			if !b.isHidden(t, id) {
-				return false
+				return id, true
 			}
 		case b.files.Stat(b.files.Parent(id)).IsLink():
-			return false
+			return id, true
 		}
 	}
-	return true
+	return disk.Root, false
 }
 
 // isDated reports whether an edge has chosen a file's time.

@@ -145,7 +145,7 @@ func (b *build) made(m *task, id disk.ID) bool {
 	case w == nil:
 	case w.Before != disk.Absent || !scratch && !m.planned && m.record.Volatile != "": // such a target is run to update sources
 		return false
-	case slices.ContainsFunc(b.makersOf(id), func(other *task) bool { return other.record.Write(id) != nil && b.dependsOn(m, other) }):
+	case slices.ContainsFunc(b.makersOf(id), func(other *task) bool { return other != m && other.record.Write(id) != nil && b.dependsOn(m, other) }):
 		return false
 	case b.undoIf(id, w.After, func(other *task) bool { return other != m }) == w.After || m.Edge != nil && (scratch || declared && b.files.Within(id, b.dir)):
 		return true

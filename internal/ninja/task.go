@@ -30,6 +30,7 @@ type task struct {
 	phase     phase
 	satisfied int // how many of needs are known to be done
 	forced    bool
+	checked   bool  // it has been done in this build, so only what other edges did since can make it due
 	runs      int   // in this build, that were accepted or were here
 	newest    int64 // for a phony edge, the time that its outputs have for ninja
 
@@ -203,7 +204,8 @@ func (b *build) release(t *task) {
 }
 
 func (b *build) finish(t *task) {
-	t.phase = done
+	t.phase, t.checked = done, true
+	b.releaseFollowers(t)
 	for _, user := range t.users {
 		b.consider(user)
 	}

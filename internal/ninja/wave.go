@@ -324,7 +324,9 @@ func (b *build) takeSnapshot(offers []*offer) *snapshot.Snapshot {
 		}
 		records[t.record] = true
 	}
-	base.Add(b.dir)
+	for _, dir := range append(slices.Clone(b.mounts), b.dir) {
+		base.Add(dir)
+	}
 	add(b.machine.Env["PWD"])
 	b.addSeen(base, records)
 	for _, name := range b.withoutIgnored(base, guessed) {

@@ -13,6 +13,8 @@ import (
 	"os/exec"
 	"os/signal"
 	"runtime"
+	"strconv"
+	"strings"
 	"syscall"
 	"unsafe"
 
@@ -36,6 +38,25 @@ func Main() {
 		os.Exit(1)
 	}
 	os.Exit(0)
+}
+
+// IsObserved reports whether this process is part of a command that is being observed.
+func IsObserved() bool {
+	for pid := range Ancestors {
+		if line, _ := os.ReadFile("/proc/" + pid + "/cmdline"); strings.HasPrefix(string(line), launcherName+"\x00") { // it may have ended
+			return true
+		}
+	}
+	return false
+}
+
+// Ancestors yields the ids of this process's parent, its parent, and so on.
+func Ancestors(yield func(pid string) bool) {
+	for pid := strconv.Itoa(os.Getppid()); pid != "" && yield(pid); {
+		status, _ := os.ReadFile("/proc/" + pid + "/status") // the first process has the parent 0
+		_, parent, _ := strings.Cut(string(status), "\nPPid:\t")
+		pid, _, _ = strings.Cut(parent, "\n")
+	}
 }
 
 func launch(argv []string) error {

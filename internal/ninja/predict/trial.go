@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -50,6 +51,7 @@ var (
 	timelessSign       = regexp.MustCompile(`(?i)zero for .*timestamp.*\(default\)`)
 	cmakeSign, gnuSign = regexp.MustCompile(`cmake version `), regexp.MustCompile(`\(GNU (coreutils|grep|sed)\)`)
 	searchList         = regexp.MustCompile(`(?s)search starts here:\n(.*)End of search list`)
+	libraryPath        = regexp.MustCompile(`(?m)^LIBRARY_PATH=(.*)$`)
 	settingsFile       = regexp.MustCompile(`(?m)^(Reading specs from|Configuration file:) (.*)$`)
 )
 
@@ -118,15 +120,10 @@ func compilerTrials(c *command.Compiler) (trials []Trial) {
 
 // Run makes the trial in the environment of a step.
 func (t Trial) Run(ctx context.Context, runner *local.Runner, env []string) (*Finding, error) {
-	dir, err := os.MkdirTemp("/tmp", "quarry-trial")
-	if err != nil {
-		return nil, err
-	}
+	dir, err := makeTrialDir()
 	defer os.RemoveAll(dir)
-	for name, text := range trialFiles {
-		if err := os.WriteFile(dir+"/"+name, []byte(text), 0o644); err != nil {
-			return nil, err
-		}
+	if err != nil {
+		return &Finding{Objection: fmt.Sprintf("%s could not be tried: %v", t.program, err)}, nil
 	}
 	f := new(Finding)
 	run := runner.Run(ctx, local.Command{Text: t.Script, Env: append(slices.Clone(env), "T="+dir, "TMPDIR="+dir, "HOME=/tmp"), Observation: &f.Observation})
@@ -136,6 +133,9 @@ func (t Trial) Run(ctx context.Context, runner *local.Runner, env []string) (*Fi
 		} else if strings.HasPrefix(path.Base(at), "lib"+absentLibrary) && !slices.Contains(f.Libraries, path.Dir(at)) {
 			f.Libraries = append(f.Libraries, path.Dir(at))
 		}
+	}
+	if list := libraryPath.FindStringSubmatch(run.Output); list != nil && t.links { // gold lists directories, and seeks no name in them
+		f.Libraries = append(f.Libraries, strings.Split(list[1], ":")...)
 	}
 	slices.Sort(f.Libraries)
 	if list := searchList.FindStringSubmatch(run.Output); list != nil {
@@ -149,6 +149,21 @@ func (t Trial) Run(ctx context.Context, runner *local.Runner, env []string) (*Fi
 		f.Objection = err.Error()
 	}
 	return f, ctx.Err()
+}
+
+func makeTrialDir() (string, error) {
+	// Not in $TMPDIR, whose path the steps would be sent.
+	parent, err := filepath.EvalSymlinks("/tmp")
+	if err != nil {
+		return "", err
+	}
+	dir, err := os.MkdirTemp(parent, "quarry-trial")
+	for name, text := range trialFiles {
+		if err == nil {
+			err = os.WriteFile(dir+"/"+name, []byte(text), 0o644)
+		}
+	}
+	return dir, err
 }
 
 func (t Trial) judge(ctx context.Context, runner *local.Runner, f *Finding, output string) error {
