@@ -1,7 +1,9 @@
 package cluster
 
 import (
+	"bytes"
 	"errors"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -68,6 +70,14 @@ func TestRosterKeepsTheNewestListAndItsOwnAddresses(t *testing.T) {
 	<-outdated
 	if m := OpenRoster(config).Members(); m.Revision != 2 || m.Schedulers[0].Address != "moved:1" || second.Schedulers[0].Address != "s1:1" {
 		t.Errorf("after a restart it has %+v", m)
+	}
+	path := filepath.Join(config.Dir, RosterFile)
+	data, err := os.ReadFile(path)
+	if err := errors.Join(err, os.WriteFile(path, bytes.Replace(data, []byte("scheduler-1"), []byte("scheduler-5"), 1), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	if m := OpenRoster(config).Members(); m.Revision != config.Revision {
+		t.Errorf("it trusts a list with a flipped bit: %+v", m)
 	}
 }
 

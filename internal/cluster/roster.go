@@ -16,6 +16,7 @@ const RosterFile = "members.json"
 type storedRoster struct {
 	Version int `json:"version"`
 	Members
+	Checksum Checksum `json:"checksum,omitzero"`
 }
 
 // A Roster holds the newest list of members that a process knows. It is safe for concurrent use.
@@ -46,7 +47,11 @@ func OpenRoster(config *NodeConfig) *Roster {
 
 // Recall learns the list that a node has kept in its directory, if any.
 func (r *Roster) Recall(dir string) {
-	if stored, err := ReadFile[storedRoster](filepath.Join(dir, RosterFile)); err == nil {
+	stored, err := ReadFile[storedRoster](filepath.Join(dir, RosterFile))
+	if err == nil {
+		err = stored.Checksum.Compare(ChecksumOf(stored.Members))
+	}
+	if err == nil {
 		r.Learn(stored.Members)
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		slog.Warn("ignoring the stored list of members", "error", err)
@@ -82,7 +87,7 @@ func (r *Roster) Learn(members Members) {
 		}
 	}
 	if r.path != "" {
-		if err := WriteFile(r.path, storedRoster{Version, members}); err != nil {
+		if err := WriteFile(r.path, storedRoster{Version, members, ChecksumOf(members)}); err != nil {
 			slog.Warn("cannot store the list of members", "error", err) // the schedulers tell it again at the next start
 		}
 	}

@@ -27,8 +27,9 @@ import (
 const RevocationsFile = "revoked.json"
 
 type storedRevocations struct {
-	Version int               `json:"version"`
-	Revoked trust.Revocations `json:"revoked"`
+	Version  int               `json:"version"`
+	Revoked  trust.Revocations `json:"revoked"`
+	Checksum cluster.Checksum  `json:"checksum,omitzero"`
 }
 
 // A Gate decides whom a node serves at all. It is safe for concurrent use.
@@ -54,7 +55,11 @@ func newGate(credential trust.Credential) *Gate {
 // OpenGate returns a node's gate, which keeps its revocations in the node's directory.
 func OpenGate(config *cluster.NodeConfig, roster *cluster.Roster) *Gate {
 	g, path := newGate(config.Credential), filepath.Join(config.Dir, RevocationsFile)
-	if stored, err := cluster.ReadFile[storedRevocations](path); err == nil {
+	stored, err := cluster.ReadFile[storedRevocations](path)
+	if err == nil {
+		err = stored.Checksum.Compare(cluster.ChecksumOf(stored.Revoked))
+	}
+	if err == nil {
 		g.Learn(stored.Revoked)
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		slog.Warn("ignoring the stored revocations until the ledger tells them again", "error", err)
@@ -82,7 +87,7 @@ func (g *Gate) Learn(news trust.Revocations) {
 		}
 	}
 	if g.path != "" {
-		if err := cluster.WriteFile(g.path, storedRevocations{cluster.Version, revoked}); err != nil {
+		if err := cluster.WriteFile(g.path, storedRevocations{cluster.Version, revoked, cluster.ChecksumOf(revoked)}); err != nil {
 			slog.Warn("cannot store the revocations", "error", err) // the ledger tells them again at the next start
 		}
 	}

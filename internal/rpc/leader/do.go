@@ -132,8 +132,8 @@ func (r *reign) serve(ctx context.Context, patience time.Duration, call func(con
 		attempt, endAttempt := context.WithCancel(during)
 		err := call(attempt, r.way.conn)
 		endAttempt()
-		// Any error that follows a cancellation is taken to be its echo.
-		if err == nil || (status.Code(err) != codes.Unavailable && during.Err() == nil) {
+		// Any error that follows a cancellation is taken to be its echo. A dropped connection may fail a call before that.
+		if err == nil || (status.Code(err) != codes.Unavailable && during.Err() == nil && !r.way.retired.Load()) {
 			return false, err
 		}
 		if failingSince.IsZero() {

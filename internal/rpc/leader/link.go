@@ -14,6 +14,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -49,9 +50,10 @@ type Link struct {
 
 // A contact is the way to one scheduler.
 type contact struct {
-	name string
-	conn *grpc.ClientConn
-	stop context.CancelFunc
+	name    string
+	conn    *grpc.ClientConn
+	stop    context.CancelFunc
+	retired atomic.Bool // it was dropped for another way, and not because the link was closed
 	report
 
 	direct, relay *contact // of a detour: what it stands in for, and whom it goes through
@@ -143,6 +145,11 @@ func (l *Link) open(c *contact) *contact {
 }
 
 func (c *contact) drop() {
+	c.retired.Store(true)
+	c.close()
+}
+
+func (c *contact) close() {
 	c.stop()
 	go c.conn.Close() // gRPC waits seconds to take leave of a paused node
 }
@@ -167,7 +174,7 @@ func (l *Link) Close() {
 	l.closed = true
 	l.stop()
 	for _, c := range l.ways() {
-		c.drop()
+		c.close()
 	}
 	l.mu.Unlock()
 	l.watchers.Wait()

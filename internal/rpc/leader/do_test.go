@@ -1,0 +1,26 @@
+package leader
+
+import (
+	"context"
+	"testing"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+func TestCallOnADroppedWayIsRepeated(t *testing.T) {
+	over, end := context.WithCancel(t.Context())
+	defer end()
+	r, calls := &reign{way: &contact{}, over: over.Done()}, 0
+	repeat, _ := r.serve(t.Context(), 0, func(context.Context, *grpc.ClientConn) error {
+		if r.way.retired.Store(true); calls > 0 {
+			end() // only now does the reign's end arrive
+		}
+		calls++
+		return status.Error(codes.Canceled, "grpc: the client connection is closing")
+	})
+	if !repeat {
+		t.Fatal("the call failed, though another way to the leader was about to be chosen")
+	}
+}
