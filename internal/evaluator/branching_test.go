@@ -69,6 +69,7 @@ func TestGeneratorsThatBranch(t *testing.T) {
 
 // runMostUrgent runs some steps in the dispatcher's order, and returns the rest.
 func (b *build) runMostUrgent(queue []*run, slots int) []*run {
+	b.farm.random.Shuffle(len(queue), func(i, j int) { queue[i], queue[j] = queue[j], queue[i] }) // it breaks ties as it likes
 	slices.SortStableFunc(queue, func(x, y *run) int { return cmp.Compare(y.Remaining, x.Remaining) })
 	count := min(slots, len(queue))
 	for _, r := range queue[:count] {
