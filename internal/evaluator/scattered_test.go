@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/quarrylabs/quarry/internal/evaluator"
 	"github.com/quarrylabs/quarry/test/model"
 )
 
@@ -73,19 +72,5 @@ func BenchmarkEdits(b *testing.B) {
 				build.rest()
 			}
 		})
-	}
-}
-
-func BenchmarkColdStorm(b *testing.B) {
-	const compiles, builds = 20_000, 30
-	for range b.N {
-		f := newFarm(b, 1, hasher)
-		f.memo, f.losesNothing = evaluator.NewMemo(2<<30), true
-		for i := range builds {
-			f.submit(layered(compiles, "", 3, uint64(i)))
-		}
-		f.finish()
-		b.ReportMetric(float64(f.evaluating.Nanoseconds()), "ns/op")
-		b.ReportMetric(float64(f.wants), "wants")
 	}
 }
