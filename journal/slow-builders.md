@@ -41,4 +41,7 @@ With all cache nodes paused, a build ended as `cache_unavailable` after 96 s, as
 **That a cut needs no bound on how often a step is given back.** A full uplink looks like a cut, since the probe waits behind the outputs. On a farm where
 every link is slow, the idle builder always looks sound, so a step could have gone round for ever. Now three times is the most.
 
+**That inputs which barely arrive show a slow builder.** When 1,000 builders fetched one tool at once, about 100 said so of themselves, and a third of the fleet might be ejected.
+Now only a probe that queues counts against the link, and the bound is the square root of the fleet. The table is from before that change.
+
 **That the leader could always ask.** On a full downlink, the request to give steps back waits behind the inputs. So a first lease allows the builder to return it unasked.

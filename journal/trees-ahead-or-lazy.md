@@ -42,6 +42,9 @@ Go shares a core evenly among goroutines, so 16 that prefetch leave little for a
 | sharing evenly | 51, 142, 126 | 2.3, 2.4, 2.8 |
 | standing aside | 56, 46, 73 | 2.8, 2.8, 3.4 |
 
+The steps of a build that has many going stand aside in the same way for a lone step, such as configure: on 1,000 builders its sealing took 67 ms at the median and
+350 ms at p90, in part beside other steps' staging. That gain has not been measured.
+
 A lower priority for threads was not built. A thread that the kernel holds back keeps its place in Go's scheduler, and one core has only one such place.
 
 ## Drift

@@ -9,8 +9,6 @@ import (
 // A builder says when it is slow or cannot reach the cache, but cannot know whether the others fare better.
 // So it only gets work last, unless it is an outlier. Then it is ejected from its pool, and its steps are recalled.
 const (
-	// Slow builders are outliers while at most one in slowShare is impaired. More are a sign of overload.
-	slowShare = 3
 	// maxRecalls bounds how often one step is given back, since its own transfers may be what impairs each builder.
 	maxRecalls = 3
 	// outageEcho is how long builders get to notice that the cache is back.
@@ -77,7 +75,8 @@ func (d *Dispatcher) ejectOutliers() {
 	}
 	for _, b := range impaired {
 		h := pools[d.pool(b.platform.name, b.image)]
-		slowOutlier := h.impaired <= max(1, (h.sound+h.impaired)/slowShare) && h.widestSound >= b.Slots
+		// More slow builders than the square root of all are a sign of overload.
+		slowOutlier := h.impaired*h.impaired <= h.sound+h.impaired && h.widestSound >= b.Slots
 		if d.setEjected(b, d.now >= d.outageEnds && h.sound > 0 && (b.health.cutOff || slowOutlier)); b.health.ejected {
 			d.recall(b)
 		}

@@ -115,7 +115,7 @@ func (e *Executor) Prefetch(ctx context.Context, mounts []content.Mount) error {
 	if err := validateInputs(mounts); err != nil {
 		return err
 	}
-	ctx = priority.Background(ctx)
+	ctx = priority.With(ctx, priority.Background)
 	inputs, err := e.trees.Load(ctx, mounts)
 	if err != nil || inputs.Root.Bytes > e.config.CacheBytes/2 { // it would push out more than it saves
 		return err

@@ -142,8 +142,6 @@ func (m *Monitor) Tick() Verdict {
 		return Verdict{Impairment: "its link to the cache is slow", BadLink: true, Uploads: upload >= slowUploadTicks}
 	case rate < ampleRate && (quickest >= distantProbe || fetch >= overdueTicks && queued):
 		return Verdict{Impairment: "its link to the cache is slow", BadLink: true}
-	case fetch >= overdueTicks && rate < trickleRate:
-		return Verdict{Impairment: "its inputs arrive slowly"}
 	case m.tick < m.probation.end:
 		return Verdict{Impairment: "it was slow a moment ago"}
 	}

@@ -22,7 +22,7 @@ func TestVerdicts(t *testing.T) {
 		"a full fast link":           {waiting: []Operation{Fetch, Upload}, probes: time.Second, rate: 100 * mib},
 		"a full slow link":           {waiting: []Operation{Fetch}, probes: queuedProbe, rate: 10 * mib, want: Verdict{Impairment: "x", BadLink: true}},
 		"a busy cache":               {waiting: []Operation{Fetch}, probes: quick, rate: 10 * mib},
-		"a fetch that stands still":  {waiting: []Operation{Fetch}, probes: quick, want: Verdict{Impairment: "x"}},
+		"the cache is slow to read":  {waiting: []Operation{Fetch}, probes: quick},
 		"the cache syncs for long":   {waiting: []Operation{Upload}, probes: quick},
 		"outputs fill a narrow link": {waiting: []Operation{Upload}, probes: queuedProbe, rate: mib, want: Verdict{Impairment: "x", BadLink: true, Uploads: true}},
 		"outputs fill a decent link": {waiting: []Operation{Upload}, probes: queuedProbe, rate: 10 * mib},

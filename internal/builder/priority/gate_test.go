@@ -9,7 +9,7 @@ import (
 func TestBackgroundWorkGivesWayButIsNotStarved(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var g Gate
-		step, background := t.Context(), Background(t.Context())
+		step, background := With(t.Context(), Bulk), With(t.Context(), Background)
 		expect := func(what string, want time.Duration, yield func() error) {
 			t.Helper()
 			if start := time.Now(); yield() != nil || time.Since(start) != want {
@@ -19,7 +19,7 @@ func TestBackgroundWorkGivesWayButIsNotStarved(t *testing.T) {
 		yield := func() error { return g.Yield(background) }
 		expect("on an idle builder", 0, yield)
 		for range processors {
-			time.AfterFunc(time.Second, g.Urgent())
+			time.AfterFunc(time.Second, g.Busy(step))
 		}
 		expect("a step", 0, func() error { return g.Yield(step) })
 		expect("on a busy one", maxPause, yield)
@@ -30,5 +30,10 @@ func TestBackgroundWorkGivesWayButIsNotStarved(t *testing.T) {
 		done()
 		time.Sleep(3 * turn)
 		expect("afterwards", maxPause-3*turn, yield)
+		for range processors {
+			time.AfterFunc(turn, g.Busy(t.Context()))
+		}
+		expect("a critical step", 0, func() error { return g.Yield(t.Context()) })
+		expect("another step beside it", turn, func() error { return g.Yield(step) })
 	})
 }

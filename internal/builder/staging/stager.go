@@ -75,7 +75,7 @@ func New(dir string, cache *blobs.Cache, g *guard.Guard, gate *priority.Gate, ma
 		dir: dir, blobs: cache, guard: g, gate: gate, maxEntries: maxEntries,
 		exact: map[content.Ref]*layer{}, patched: map[content.Ref]*layer{}, similar: map[uint64][]*layer{},
 	}
-	s.ctx, s.cancel = context.WithCancel(priority.Background(context.Background()))
+	s.ctx, s.cancel = context.WithCancel(priority.With(context.Background(), priority.Background))
 	blobs.SpreadChildren(dir)
 	s.exactTimes = canKeepCopies(s.newPath("p"))
 	if s.visits = expectVisits(dir); s.exactTimes && s.visits.visible {

@@ -127,7 +127,7 @@ func (t *linkTree) verifyAccessed(ctx context.Context, cache *blobs.Cache, ended
 
 // verifyMeanwhile follows a run until stopVerifying is called. What it finds or leaves, Verify meets again.
 func (st *Stage) verifyMeanwhile() {
-	ctx, cancel := context.WithCancel(priority.Background(context.Background()))
+	ctx, cancel := context.WithCancel(priority.With(context.Background(), priority.Background))
 	stopped := make(chan struct{})
 	timer := time.AfterFunc(verifyInterval, func() {
 		defer close(stopped)
