@@ -71,7 +71,6 @@ and a decision that a later one has overturned is marked **superseded**.
 | [The cost of a step](step-cost.md) | Small inputs are copied, and emptied directories are used again. Trivial steps rose from 1,889 to 2,896 a second. |
 | [Keeping a step's copies](kept-copies.md) | Private copies stay, and are reshaped for the next step. A cold build took 21 s in place of 36. |
 | [Damage to the local cache](builder-damage.md) | An inotify watch on each directory, checked after the run and before the report. Its slow search for rot is **superseded** by verifying what each step opened. |
-| [Damage to the local cache](builder-damage.md) | An inotify watch on each directory, checked after the run and before the report. |
 | [Verifying what a step read](verifying-inputs.md) | A checksum of each input that was opened, taken once it is closed. A long step waits 2 ms for it. |
 | [Slow and cut-off builders](slow-builders.md) | A builder says how it fares, and the leader ejects outliers. |
 | [A large tree: ahead, or lazily](trees-ahead-or-lazy.md) | Both were built. FUSE wins only for an unforeseen step that reads little, and was removed. |
