@@ -156,17 +156,21 @@ func TestWorkspaceWithItsOwnRootSeesNothingOfTheBuilder(t *testing.T) {
 		}
 		tree["r"+library] = "*" + string(data)
 	}
-	command := inWorkspace(`test ! -e /usr/bin/env; test -f /home/ada/note; test ! -e /home/ada/absent; test -f /tmp/kept/f; : >/dev/null; echo /opt/* >o`)
+	command := inWorkspace(`test ! -e /usr/bin/env; test ! -e /home/ada/absent; test -f /tmp/kept/f; : >/dev/null; echo /opt/* >o`)
 	command.Run[0], command.Workspace.Root = "/tools/sh", "r"
 	r := newRig(t, 1<<30)
 	attempt, record := r.observed(command, tree)
 	if attempt.Outputs[0].Node != r.expected(files{"b/o": "/opt/bin\n"}) || record.HoldsPath {
 		t.Errorf("the output is wrong, or holds its path: %+v", record)
 	}
-	for _, path := range []string{"r/tools", "r/opt/bin/sh", "r/home/ada/note", "r/home/ada/absent", "r/tmp/kept/f"} {
+	for _, path := range []string{"r/tools", "r/opt/bin/sh", "r/home/ada/absent", "r/tmp/kept/f"} {
 		if !slices.Contains(record.Looks, observe.Look{Path: path, Sight: observe.Node}) {
 			t.Errorf("no look at %s among %v", path, record.Looks)
 		}
+	}
+	command.Run[2] = "test -f /home/ada/note"
+	if _, record := r.observed(command, tree); !record.HoldsPath {
+		t.Error("a file beside a mount, which may name it, does not tie the result to its path")
 	}
 	encoded := r.taskOf(command, nil).Command
 	one, _ := step.Families(encoded, content.Sum([]byte("one")))
