@@ -24,6 +24,8 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Who evaluates](who-evaluates.md) | The leader, while followers keep their memory warm. **Superseded:** every scheduler now evaluates a share. |
 | [Monorepos of other shapes](other-shapes.md) | A reference that many steps share is followed once. Eight million selections take 0.25 s, down from 1.97. |
 | [Many cold builds at once](cold-storm.md) | The leader remembers which steps are absent, and large builds give up their timings. Its memory halved. |
+| [Cheap waiting builds, and storms](waiting-builds.md) | A waiting build holds no page, and in a storm large builds follow each other's wants. Scattered edits cost a third as much. |
+| [Large merges](large-merges.md) | Changes are spliced into a large directory, and a chain of merges is merged once. 27 s became 0.7. |
 | [Which step runs first](step-order.md) | The longest remaining path, with durations kept by step name. A rebuild took 5 s in place of 7. |
 | [Where a step runs](placement.md) | A step with a large input prefers a builder that has staged one like it. That took 0.6 s off the median build. **Superseded** by one estimate of each builder's delay. |
 | [Fair shares of the processors](processor-shares.md) | A large build's steps run at a lower priority. Small builds gained little, and the large one 14%. |

@@ -172,3 +172,9 @@ func BenchmarkHeavyShapes(b *testing.B) {
 		})
 	}
 }
+
+func BenchmarkAllHitsOf210Headers(b *testing.B) {
+	f := newFarm(b, 1, hasher)
+	f.losesNothing = true
+	f.benchmarkHits(b, listing(10_000, 210, ""))
+}

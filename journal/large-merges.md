@@ -1,0 +1,43 @@
+# Shapes whose cost did not follow the change
+
+A step's identity is a hash of its whole merged tree, and that cannot change. Times are the evaluator's alone, from `BenchmarkHeavyShapes`, one run each
+on a 32-core machine with a load average of 100 to 300. "Cold" has nothing in memory, and "edit" follows it with one source changed.
+
+| shape | f08a7e6: cold; edit | now |
+| --- | --- | --- |
+| 4,000 steps each add a file to one directory of 4,000 | 2.0 s; 6 ms | 0.07 s; 8 ms |
+| 16,000 and 16,000 | 27 s; 0.28 s | 0.66 s; 0.04 s |
+| a chain of 3,000 merges, whose last one is used | 1.9 s; 2.1 s | 0.03 s; 5 ms |
+| the same, with a compile for each link | 2.7 s; 2.0 s | 2.3 s; 0.02 s |
+| 10,000 steps that list 210 headers each | 1.0 s; 0.36 s | 0.47 s; 0.19 s |
+
+The cold figures of the first two rows and the last rest on idle processors. When the machine had none, the second row took 7 s.
+
+## One large directory
+
+Each merge sorted, encoded and hashed all its entries. Now it settles only the names that other inputs claim, and hashes the directory's bytes with
+those spliced in. The hash's state is saved every 4 KiB, so hashing starts at the first change. What follows that must still be hashed, so the shape
+stays quadratic, at about 45 bytes for each pair of step and file. The rest of the gain comes from computing heavy identities on up to 16 processors.
+Builders merge with the same code.
+
+## Chains of merges
+
+The edit was slow because the chain's directories, 400 MB of them, pushed each other out of the memo cache. Once a large merge is stored, only its
+result is remembered now. My first try kept those results in the same table, where the directories pushed them out too, and gained nothing.
+
+For the cold case, a merge that only another merge needs is put off, and the last link merges all the mounts at once. A chain of 20,000 used to pass the limit of 1 GiB
+on merged directories. When other steps need the links too, every link has to be made and stored, and that is still quadratic.
+
+## Narrow trees of generators
+
+A tree with 4 branches and 12 levels is past the limit of 200,000 generators. Depth first, nearly as many must run before that shows.
+
+| option | verdict |
+| --- | --- |
+| Estimate the tree's size from its first levels | No. A guess must not fail a build. |
+| A lower limit for generators below several branchings | No. One generator for each of 30,000 directories is a real build. |
+| Breadth first | Each run counts all the generators that it names, so a quarter as many run. But an endless tree needs depth first. |
+| **Breadth first, behind one generator at each depth that goes first** | Built. Once a recipe is more than 16 deep, all go depth first. |
+
+Equal estimates were not enough for breadth first: the build still ran 124,470 steps, in 40 s. With shallower generators strictly ahead it fails after 50,751, in 16 s.
+By arithmetic, a tree of 2 branches that only just passes the limit still runs about half of it.
