@@ -141,7 +141,8 @@ func (d *Dispatcher) lose(a *attempt) {
 func (d *Dispatcher) dropStuck(b *builder) {
 	var stuck []*attempt
 	for _, a := range b.attempts {
-		if a.isStuck(d.now) {
+		// The timeout of a step that nobody has wanted yet is unknown here.
+		if unclaimed := a.task != nil && a.task.spec == nil; (!unclaimed || !d.takeover.holdingBack) && a.isStuck(d.now) {
 			stuck = append(stuck, a)
 		}
 	}

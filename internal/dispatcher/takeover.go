@@ -19,10 +19,11 @@ const (
 // Leases are not in the ledger. So that no running step starts again, a new
 // leader hands out nothing until the last leader's builders have said what they run.
 type takeover struct {
-	expected    int
-	anyArrived  bool
-	lastArrival time.Duration
-	unheard     bool // see SetUnheard
+	expected             int
+	anyArrived           bool
+	lastArrival          time.Duration
+	unheard, holdingBack bool    // see SetUnheard
+	abandoned            []*task // see keepForUnheard
 }
 
 func (t *takeover) holding() bool { return t.expected > 0 }
@@ -112,25 +113,37 @@ func (d *Dispatcher) adopt(b *builder, lease *wire.Lease) *attempt {
 	return a
 }
 
-// SetUnheard says whether some inherited build has yet to state all its wants. Meanwhile, no adopted step is stopped.
-func (d *Dispatcher) SetUnheard(unheard bool) { d.takeover.unheard = unheard }
+// SetUnheard says whether some inherited build has yet to state its wants, and whether some holds wants back.
+// While one is unheard, no adopted step is stopped. While one holds back, none is that nobody has wanted yet.
+func (d *Dispatcher) SetUnheard(unheard, holdingBack bool) {
+	d.takeover.unheard, d.takeover.holdingBack = unheard, unheard || holdingBack
+}
 
 // Restate lets a build repeat wants from now on, as it does when its evaluator has changed or reconnected.
 func (d *Dispatcher) Restate(buildID string) { d.builds[buildID].restating = true }
 
-// keepForUnheard makes an orphan of an adopted step that has lost its last waiter, if another may yet come.
+// keepForUnheard spares an adopted step that has lost its last waiter, if another may yet come.
 func (d *Dispatcher) keepForUnheard(t *task) bool {
 	if !d.takeover.unheard || !slices.ContainsFunc(t.attempts, func(a *attempt) bool { return a.name.term != d.config.Term }) {
 		return false
 	}
-	d.orphans = append(d.orphans, t)
+	d.takeover.abandoned = append(d.takeover.abandoned, t)
 	return true
 }
 
 func (d *Dispatcher) dropOrphans() {
-	for ; len(d.orphans) > 0 && !d.takeover.unheard; d.orphans = d.orphans[1:] {
-		if t := d.orphans[0]; t.needed == 0 && t.state != ended {
-			if t.spec == nil && d.now-t.since < orphanWait {
+	if d.takeover.unheard {
+		return
+	}
+	for _, t := range d.takeover.abandoned {
+		if t.needed == 0 && t.state != ended {
+			d.end(t)
+		}
+	}
+	d.takeover.abandoned = nil
+	for ; len(d.orphans) > 0 && !d.takeover.holdingBack; d.orphans = d.orphans[1:] {
+		if t := d.orphans[0]; t.spec == nil && t.state != ended {
+			if d.now-t.since < orphanWait {
 				return
 			}
 			d.end(t)

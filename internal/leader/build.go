@@ -29,6 +29,7 @@ type Build struct {
 	moved     bool       // away from an evaluator that had stalled
 	homeOnly  bool       // another scheduler could not evaluate it
 	unheard   bool
+	unstated  bool
 	finishing bool // its result is on the way into the ledger
 	recorded  int
 	failures  []step.Answer // for each new evaluator, or the step would run again
@@ -52,11 +53,15 @@ func (b *Build) handle() share.Handle { return b.Record.GetAcceptedIndex() }
 func (l *Leader) Active(id string) *Build { return l.builds[id] }
 
 func (l *Leader) activate(record *wire.Build, inherited bool) *Build {
-	b := &Build{Record: record, Recording: timeline.NewRecording(time.UnixMicro(record.GetAccepted())), Began: l.host.Now(), unheard: inherited}
+	b := &Build{
+		Record: record, Recording: timeline.NewRecording(time.UnixMicro(record.GetAccepted())), Began: l.host.Now(),
+		unheard: inherited, unstated: inherited,
+	}
 	l.builds[record.GetId()], l.handles[b.handle()] = b, b
 	if inherited {
 		l.unheard++
-		l.Dispatcher.SetUnheard(true)
+		l.unstated++
+		l.Dispatcher.SetUnheard(true, true)
 	}
 	l.Dispatcher.AddBuild(record.GetId(), b.User(), inherited)
 	l.gate.Enter(b.User())
@@ -71,7 +76,7 @@ func (l *Leader) retire(record *wire.Build) {
 	l.gate.Leave(b.User())
 	l.gate.Finished(l.host.Now())
 	b.release()
-	l.heard(b)
+	l.heard(b, true)
 	l.recorded -= b.recorded
 	delete(l.builds, record.GetId())
 	delete(l.handles, b.handle())
@@ -85,10 +90,14 @@ func (l *Leader) retire(record *wire.Build) {
 	}
 }
 
-func (l *Leader) heard(b *Build) {
+func (l *Leader) heard(b *Build, stated bool) {
 	if b.unheard {
 		b.unheard = false
 		l.unheard--
+	}
+	if b.unstated && stated {
+		b.unstated = false
+		l.unstated--
 	}
 }
 
@@ -104,8 +113,8 @@ func (l *Leader) update(b *Build, update *share.Update) {
 		l.Dispatcher.Want(id, update.Wants)
 	}
 	l.Dispatcher.Expect(id, update.Upcoming)
-	if status.Stated {
-		l.heard(b)
+	if status.Rested {
+		l.heard(b, status.Stated)
 	}
 	switch {
 	case update.Result != nil:

@@ -73,7 +73,8 @@ type Leader struct {
 	inherited []*wire.Build
 	builds    map[string]*Build
 	handles   map[share.Handle]*Build
-	unheard   int // inherited builds that have not stated their wants
+	unheard   int // inherited builds that have not come to rest
+	unstated  int // and those that have not stated all their wants
 	recorded  int // wants in the recordings of unfinished builds
 
 	evaluators []*Evaluator // in order, since maps have none
@@ -113,7 +114,7 @@ func (l *Leader) Resume() {
 func (l *Leader) Tick() {
 	l.now += TickInterval
 	l.Dispatcher.SetCacheDown(!l.config.Caches.Writable())
-	l.Dispatcher.SetUnheard(l.unheard > 0)
+	l.Dispatcher.SetUnheard(l.unheard > 0, l.unstated > 0)
 	l.Dispatcher.Tick(TickInterval)
 	l.timekeeper.tick()
 	l.checkEvaluators()

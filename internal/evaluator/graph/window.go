@@ -44,6 +44,15 @@ func (d *demand) setLimits(memoBytes int64) {
 	d.claims = min(d.window-1, maxClaims)
 }
 
+// currentWindow narrows once thousands of builds each fill theirs, which bounds what the leader holds and a failover restates.
+func (d *demand) currentWindow() int {
+	const farTooMany, narrowing = 3, 16
+	if d.wanted.Load() > farTooMany*d.tooMany {
+		return max(d.window/narrowing, 1)
+	}
+	return d.window
+}
+
 func (d *demand) isExcessive() bool { return d.wanted.Load() > d.tooMany }
 
 // interest is that of all builds in one resolution.
@@ -132,7 +141,7 @@ func (g *Graph) loseInterest(w wait, settled bool) {
 }
 
 func (g *Graph) isWindowFull() bool {
-	return g.window.waiting >= g.memo.demand.window && g.memo.demand.isExcessive()
+	return g.window.waiting >= g.memo.demand.currentWindow() && g.memo.demand.isExcessive()
 }
 
 // mayFollow is false while wants are few. A want has advantages: it claims a fair share, and outlasts other builds.
@@ -258,8 +267,8 @@ func (g *Graph) Refill() {
 			}
 		}
 	}
-	if len(g.agenda) == 0 && (own.waiting <= d.window/2 || !d.isExcessive()) {
-		count := min(len(own.postponed), d.window)
+	if len(g.agenda) == 0 && (own.waiting <= d.currentWindow()/2 || !d.isExcessive()) {
+		count := min(len(own.postponed), d.currentWindow())
 		g.agenda, own.postponed = append(g.agenda, own.postponed[:count]...), own.postponed[count:]
 		slices.Reverse(g.agenda) // the agenda is a stack
 	}

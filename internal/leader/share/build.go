@@ -61,7 +61,9 @@ func (b *build) sample() bool {
 func (b *build) status() Status {
 	status := b.latest
 	status.Activity, status.Stalled = b.activity(), b.waited >= stallTicks
-	status.Stated = status.Stated && len(b.unsent) == 0
+	if len(b.unsent) > 0 {
+		status.Rested, status.Stated = false, false
+	}
 	return status
 }
 

@@ -67,9 +67,9 @@ type Status struct {
 	Progress   evaluator.Progress
 	Activity   Activity
 	Evaluating time.Duration // for which it has waited for no builder
-	// Rested: it has gone as far as it would without a builder, at least once.
+	// Rested: it has gone as far as it would without a builder, at least once, and the leader has all its wants.
 	Rested bool
-	// Stated: it has also held nothing back, and the leader has all its wants.
+	// Stated: it has also held none back.
 	Stated bool
 	// Stalled: for a second, it has done little but wait for this scheduler's resources.
 	Stalled bool
