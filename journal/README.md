@@ -86,7 +86,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Observing what a step looks up](observing.md) | Seccomp user notification, which needs no privilege and sees failed look-ups. |
 | [From accesses to a record](observations.md) | Each path is walked through every link that the step may have made, so their order does not matter. |
 | [Reuse by observation](reuse-by-observation.md) | A run is an ordinary trace entry, and an index points to it. A command's newest 32 records are tried. |
-| [Driving a ninja build](ninja.md) | Check afterwards what a step looked at, and fall back to the user's machine. |
+| [Driving a ninja build](ninja.md) | Only commands that are wholly understood leave the user's machine, with their toolchain. Every edge has a record of what it looked at. |
 | [Reading ninja's files](ninja-parser.md) | Our own parser, compared with four versions of ninja on 10,000 random manifests. |
 | [Testing against a clean build](testing-ninja.md) | Every file is compared with that of a clean ninja build at the same path. |
 | [Real projects beside ninja](ninja-projects.md) | Seven projects gave ninja's files. The aims for a cold build and a second checkout were missed. |

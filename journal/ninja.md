@@ -2,73 +2,69 @@
 
 ## The problem
 
-A workspace step is reused while what it looked at is the same ([reuse by observation](reuse-by-observation.md)). That makes a cached result equal
-to a fresh run *in the sandbox*. It does not make it equal to a run on the user's machine, which has `.git`, a clock, a `PATH`, an environment, and
-outputs of edges that the manifest forgot to depend on. The driver has to close that gap, in one round as a rule.
+The rule is that `quarry ninja` leaves what a clean build by ninja on the user's machine would. The first design (up to f08a7e6) sent every edge to the cluster,
+and brought it home only if a pattern recognised a danger: a list of programs that ask about the machine, of Python's calls for the time, of variables.
+Tried as a newcomer would try it, it mixed two ABIs in one program, kept a failed download, and uploaded a git-ignored `.env`. Each list could be made longer, and none complete.
+It also ran every local edge in every build, and took the builders' `/usr` for the user's.
 
-Figures are from a 32-core virtual machine that other work kept at a load of 30 to 110, with one builder of 8 slots. They rank phases and no more.
-Options without figures were ruled out on paper.
+## What we chose
 
-## Verify afterwards, and fall back to the user's machine
+**The user's disk is the truth, and every edge has a record.** A record lists what the edge found, missed and wrote. It comes from the builder's tracer or, for an
+edge on the user's machine, from the same tracer run there. An edge is up to date while its record holds, so a build with nothing to do needs no cluster.
 
-The choice was between predicting from the command what an edge needs, and reading the record afterwards. Prediction cannot see into scripts, so the
-record decides. But a build ends at its first failure, so a cause that fails 2,000 edges would take 2,000 rounds. Hence both: what the command
-plainly shows is acted on beforehand, and a lesson from a failure is generalised. A missing header puts its edge before *all* compiles, and a
-missing directory is mounted for all.
+**An edge leaves only for a positive reason**: each word of its command is on a list of what is understood. A flag that is missing from the list costs speed, and never a right answer.
 
-Whatever cannot be mended by a dependency, a mount or a variable runs the edge locally. That is always right, and never an error.
+**The toolchain always travels.** Options without figures were weighed on paper.
 
-## Two probes instead of two mechanisms
+| option for system files | verdict |
+| --- | --- |
+| Record the builder's files that a step read, and compare them on the client | The cluster would go on offering a result that the client must reject, so after an upgrade every edge stays local. Salting the retry fails again when a builder is upgraded later. |
+| Send only what differs, over the builder's system | Two mechanisms, and results would still depend on the image. |
+| Give each step its own root, made of the user's files | Chosen. System files are inputs like any other, the image drops out of a step's family, and a pinned compiler or another distribution is no special case. |
 
-| question | considered | chosen |
-| --- | --- | --- |
-| Did a compile expand `__DATE__`? | Searching the sources: one mention in a common header's comment would take every compile off the cluster. `-Wdate-time`: it changes the command, and fails under `-Werror`. An invalid `SOURCE_DATE_EPOCH`: one failure, so one round, for each such edge. | `TZ` names a path that does not exist. The C library opens it to make a date, and the record shows that. It costs nothing, and works for any program. |
-| Would the user's `PATH` have found another program? | Sending `PATH`: no two users would share a result. | `PATH` begins with a directory that does not exist, so the record lists each name that was sought. The client compares the two searches. |
+It was tried with GCC 13 from conda-forge, and with a client in a Debian 13 root against Debian 12 builders. The programs equalled ninja's. Conda's `ar` stores times, so its edge stayed local.
 
-Python reads the time zone as it starts, so its scripts are searched for clock calls instead.
+**What is sent is a guess, and the guess is checked.** A search for `#include` lines that ignores conditions finds the headers. A trial run of each tool, observed on the user's
+machine, finds its own files and search path. After the step, each of its looks is compared with the disk. Sending all that git does not ignore was the alternative. It sends
+what no edge needs, hashes the whole checkout, and does not cover `/usr`. On the seven projects the guess missed only links through `$ORIGIN` and Fortran's line markers, both since added,
+and the directories that four Fortran sources search.
 
-An edge that uses the clock could have been cached under a nonce of the build directory. Then undoing an edit would bring back an old time, and
-`__TIMESTAMP__` needs the real file's time anyway. It runs locally in every build.
+**A failure on the cluster is run again on the user's machine.** That replaces all reading of error messages, and covers limits on the stack and memory. A real compile error is compiled twice.
 
-## Variables
+## Observing on the user's machine
 
-`getenv` makes no system call. Sending the whole environment is exact, but it stores users' tokens on the cluster, and reruns every script for each new
-terminal. An allow-list alone is silently wrong for a script that reads `$FLAVOUR`. So a step gets an allow-list, and every set variable whose name
-is a word in its command or in a file that it read. Finding one costs a second round, once. A name that looks like a secret's runs the edge locally.
+Seccomp notification was kept, since `ptrace` fails under `strace` and breaks LeakSanitizer. It needed four things that a sandbox does not.
 
-## `__FILE__` without a trace
+- A filter cannot be shed, and its calls fail once nobody listens. So a small launcher stays for as long as a server that the edge has started, and lets its calls by.
+- 32-bit programs have other call numbers, which a table maps to the native ones.
+- The shield against `EINTR` ([observing](observing.md)) is a `ptrace`, which LeakSanitizer needs for itself. A call of `ptrace` now ends the shield's thread, the only way to detach a process that is not stopped.
+- A user without privileges gets a filter only by giving up setuid programs. An edge that starts one is stopped and run again unobserved.
 
-`strlen(__FILE__)` leaves no path in the object. Preprocessing every source a second time would settle it, at a price that the cold build cannot pay.
-The step does so only if a project file in its depfile names such a macro, and the object does not hold the path anyway. In systemd, 1,878 of 2,076 steps
-were cached in a second checkout, and the 198 that ran took 6.1 s, where the cold round took 152 s. Custom commands are never shared, since nothing
-shows what they did with their working directory.
+Since each call waits for the tracer, a file that a clean build would not have yet is moved aside at the moment when the edge first looks for it. Finding out afterwards would have run edges twice.
 
-libgit2 gives `__FILE__` to every allocation, so 538 of its 624 objects hold the path. A second checkout ran 564 of its 632 steps.
+## No barrier
 
-## Pools
+A build's results arrive when all of it has ended, so one build for all that is ready would hold a code generator back behind every compile. One build for each level of the graph
+would cost a round trip at each. The tasks that are ready are divided by the first local edge that depends on them, into at most 16 builds, and each takes along the links that wait only for it.
+A project of compiles and links is still one build.
 
-Ignoring a link pool can exhaust a builder's memory. Mapping it to `cpus` needs the builders' sizes, and would change identities. Each member waits instead
-for the one that is the pool's depth before it. That keeps ninja's bound exactly, and costs no hits, because an unread layer is no observation. It may hold
-back a member whose predecessor is slow.
+## Paths
 
-## No cache of hashes
-
-The scan hashes every source in every build: 0.06 to 0.15 s for systemd as a rule. A cache by size and time would save most of that, and is the classic cause
-of a stale binary. Outputs are different, being large: they are known by inode, size, mtime and ctime, and hashed only if one of those has changed.
+A compile that is told no absolute path cannot know its checkout. One that is told is preprocessed a second time, unless its object shows the path anyway, and is shared only if that text
+holds neither the path nor a builtin that could give it. The first design skipped this when no project file named `__FILE__`, and missed system headers. Clang names lambdas after their file,
+so under Clang any means of spelling out a type counts too. A macro that holds the path without quotes is never shared, since `linux` in `/home/linux` is itself a macro.
 
 ## What went wrong
 
-- A path with a space is quoted by the generator and one without is not, so two such checkouts shared nothing. Recognised commands are now written
-  again with every word quoted. The depfile's `\ ` then made the check above take every compile for one that holds the path.
-- An edge that ran locally found its output of the last build, so a header that it no longer wrote stayed in place, and `ar rc` kept old members. What a build
-  created is now removed first. If it comes back equal, so does its time.
-- Builders stage equal files as one inode, and `cp` refuses to copy such a file onto its twin. That edge runs locally.
-- Clang's driver lists `/opt` in search of ROCm. That took every Clang edge off the cluster, rightly by the rule and to no purpose.
-- Records were expected to be mostly the same few thousand headers. But each of systemd's targets has its own `-I` directory, in which every header is sought in vain,
-  so its state is 11 MB. Anything that is done for each path shows in an unchanged build.
-- A target that was made locally caused one more round, only so that its digest could be fetched. It is now just uploaded.
+- An independent search of about 280 probes found five kinds of wrong result in the first hour: equal headers under `#import`, a time that `cp -a` had carried over, two edges that append to one file,
+  owners and failed `mkdir`s, and undeclared files once the records were deleted. Each has a test now.
+- Hiding the outputs of edges that the targets do not need made `ninja clean` remove nothing. An edge that may be an action now sees them.
+- Making all output directories first, so that compiles find them whatever the order, made `cp -r a b` copy into `b`. They are now hidden from the edges before them.
+- A test failed because its *clean* build was wrong: Meson had picked up ccache, which overlooks a header that is new on the search path.
+- Reading `/proc` left no trace in a step's record, so `cat /proc/sys/kernel/hostname` was shared.
 
-## What is still slow
+## Left open
 
-systemd has one edge that runs its freshly built programs, which look in `/etc/systemd`. So it runs locally in every build, for 0.6 to 0.8 s. Skipping a local edge whose
-declared inputs are unchanged would be as right as ninja is, and no more. It was not done.
+- An undeclared file that real ninja left is recognised by its birth time, against the times in ninja's log. Times are only as fine as the kernel's tick, so among sources the first and last 5 ms are left to the user.
+- An edge that runs in every build keeps its undeclared files while its record holds. Removing them would build an `ExternalProject` from nothing each time.
+- Observing is no cheaper than it was. See [the projects](ninja-projects.md).

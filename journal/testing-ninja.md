@@ -31,10 +31,7 @@ called every step portable and never saw the path failed 18 of the 23 second-che
 One second checkout, both longer and with a space, seemed to test two things at once. It tested neither: the space changed the quoting
 of commands, so nothing was shared and nothing could leak. Three of the `__FILE__` leaks appeared only with a longer path that had no space.
 
-## Left open
+## Since then
 
-- A system header that uses `__FILE__` and leaves only its length. `assert.h` names the macro, so searching system headers too would
-  preprocess most compiles twice.
-- An undeclared output that real ninja left. Nothing tells it from a file of the configure step.
-- With a hand-written manifest, a file of unknown origin at an output's path may be the user's only copy. The edge runs on the user's
-  machine with the file in place, so a command that keeps an existing output keeps that one.
+Three wrong outputs were left open at first: `__FILE__` in a system header, an undeclared output that real ninja left, and a planted file at an output's path.
+[The second design](ninja.md) mends them. `names_of_types`, `side_output_no_longer_made` and `planted_output` are their tests.

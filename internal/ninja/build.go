@@ -52,6 +52,7 @@ type build struct {
 
 	makers      map[disk.ID][]*task
 	hasMakers   []bool
+	beneath     map[disk.ID][]*task // the planned tasks that have outputs below each directory, once that is wanted
 	tracked     map[string]bool
 	aside       map[disk.ID]string
 	temporaries int
@@ -171,7 +172,7 @@ func (b *build) examine(t *task) error {
 		b.finish(t)
 		return nil
 	}
-	b.unhide(func(id disk.ID) bool { return slices.Contains(b.makersOf(id), t) })
+	b.unhideFor(t)
 	switch {
 	case b.awaitMakers(t):
 		b.release(t)
@@ -193,6 +194,7 @@ func (b *build) dispatch(t *task) {
 	if b.options.Explain && t.record != nil && !t.always && t.attempts == 0 && !b.holds(t) {
 		b.explain(t, "is out of date, since "+b.change(t))
 	}
+	b.makeParents(t) // an earlier edge may have removed one
 	switch {
 	case t.Console():
 		b.forConsole = append(b.forConsole, t)
@@ -299,6 +301,7 @@ func (b *build) noteOnce(text string) {
 func (b *build) save() error {
 	defer b.report.Lap("save")
 	b.unhide(func(disk.ID) bool { return true })
+	b.dropOriginals()
 	var logsErr error
 	var group sync.WaitGroup
 	group.Go(func() { logsErr = b.logs.Save() })

@@ -199,7 +199,7 @@ func (b *build) signNames(t *task, dir disk.ID, names []string) disk.Signature {
 	for _, name := range names {
 		id := b.files.Child(dir, name)
 		makers := b.makersOf(id)
-		if slices.Contains(bookkeeping, name) || slices.ContainsFunc(makers, func(m *task) bool { return m == t || b.made(m, id) }) &&
+		if slices.Contains(bookkeeping, name) || b.isEarlyParent(t, id) || slices.ContainsFunc(makers, func(m *task) bool { return m == t || b.made(m, id) }) &&
 			!slices.ContainsFunc(makers, func(m *task) bool { return b.dependsOn(t, m) }) {
 			continue
 		}
@@ -238,14 +238,14 @@ func (b *build) awaitMakersOf(t *task, id disk.ID) (waits bool) {
 }
 
 // rewind reports whether a task needs a file as it was before a later task changed it, or before it did so itself.
-// The task that made the file then runs again in the next pass.
+// The task that made the file then runs again in the next pass, or else the original is put back.
 func (b *build) rewind(t *task, itself bool) (must bool) {
 	if t.record == nil {
 		return false
 	}
 	t.record.Files(func(id *disk.ID) {
 		makers := b.makersOf(*id)
-		if len(makers) < 2 || b.files.Stat(*id).IsDir() {
+		if len(makers) == 0 || len(makers) == 1 && makers[0].record.Write(*id) == nil || b.files.Stat(*id).IsDir() {
 			return
 		}
 		now := b.files.Sign(*id, disk.Bytes)
@@ -254,7 +254,11 @@ func (b *build) rewind(t *task, itself bool) (must bool) {
 			return w != nil && w.After == now && w.Before != disk.Absent && (m == t && itself || b.dependsOn(m, t))
 		})
 		for _, m := range makers {
-			if w := m.record.Write(*id); changed && w != nil && w.After != now && m.runs < maxRuns && b.dependsOn(t, m) && b.isFirstMaker(m, *id) {
+			switch w := m.record.Write(*id); {
+			case !changed || w == nil || m.runs >= maxRuns || !b.isFirstMaker(m, *id):
+			case !b.dependsOn(t, m):
+				must = (m == t && itself || b.dependsOn(m, t)) && b.restoreOriginal(m, *id) || must
+			case w.After != now:
 				m.forced, must = true, true
 			}
 		}

@@ -133,7 +133,9 @@ func (b *build) observer(t *task) *local.Observation {
 			b.mu.Lock()
 			defer b.mu.Unlock()
 			b.files.Rescan()
-			return b.files.Sign(b.files.Below(disk.Root, path), disk.Bytes)
+			id := b.files.Below(disk.Root, path)
+			b.keepOriginal(id)
+			return b.files.Sign(id, disk.Bytes)
 		},
 	}
 }

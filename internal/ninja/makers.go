@@ -140,12 +140,12 @@ func (b *build) made(m *task, id disk.ID) bool {
 	}
 	w := m.record.Write(id)
 	switch {
-	case declared && scratch && !stat.IsDir():
-		return true
+	case slices.ContainsFunc(b.makersOf(id), func(other *task) bool { return other != m && other.leaves(id) && b.dependsOn(m, other) }):
+		return false
+	case w == nil && declared && scratch && !stat.IsDir():
+		return b.isYoung(id) || disk.Born(b.files.Path(id)) >= b.statOf(b.options.File).Modified // or else the generator wrote it
 	case w == nil:
 	case w.Before != disk.Absent || !scratch && !m.planned && m.record.Volatile != "": // such a target is run to update sources
-		return false
-	case slices.ContainsFunc(b.makersOf(id), func(other *task) bool { return other != m && other.record.Write(id) != nil && b.dependsOn(m, other) }):
 		return false
 	case b.undoIf(id, w.After, func(other *task) bool { return other != m }) == w.After || m.Edge != nil && (scratch || declared && b.files.Within(id, b.dir)):
 		return true
@@ -198,8 +198,31 @@ func (b *build) comesLater(m, t *task) bool {
 // isHidden reports whether a file is there that t would not find in a clean build.
 func (b *build) isHidden(t *task, id disk.ID) bool {
 	makers := b.makersOf(id)
-	return slices.ContainsFunc(makers, func(m *task) bool { return b.comesLater(m, t) && b.made(m, id) }) &&
+	return b.isEarlyParent(t, id) || slices.ContainsFunc(makers, func(m *task) bool { return b.comesLater(m, t) && b.made(m, id) }) &&
 		!slices.ContainsFunc(makers, func(m *task) bool { return b.dependsOn(t, m) })
+}
+
+// isEarlyParent reports whether a directory is there only for the outputs of tasks after t. Ninja makes it when their turn comes.
+func (b *build) isEarlyParent(t *task, dir disk.ID) bool {
+	if !t.planned || t.job != nil && t.here == "" || !b.files.Stat(dir).IsDir() || slices.ContainsFunc(b.makersOf(dir), func(m *task) bool { return m != t }) {
+		return false
+	}
+	if b.beneath == nil {
+		b.beneath = map[disk.ID][]*task{}
+		for _, maker := range b.tasks {
+			for _, id := range maker.outputs {
+				for id = b.files.Parent(id); id != b.dir && id != disk.Root; id = b.files.Parent(id) {
+					b.beneath[id] = append(b.beneath[id], maker)
+				}
+			}
+		}
+	}
+	if len(b.beneath[dir]) == 0 || !b.inProject(dir) || !b.isYoung(dir) || slices.ContainsFunc(b.beneath[dir], func(m *task) bool { return !b.dependsOn(m, t) }) ||
+		len(b.generators) > 0 && len(b.makersOf(dir)) == 0 && disk.Born(b.files.Path(dir)) <= b.statOf(b.options.File).Modified {
+		return false
+	}
+	names, _ := disk.ReadNames(b.files.Path(dir)) // one that cannot be read is not ours
+	return !slices.ContainsFunc(names, func(name string) bool { return !b.isHidden(t, b.files.Child(dir, name)) })
 }
 
 // isSettled reports whether a file is a source, or comes from tasks that are done.
@@ -211,7 +234,7 @@ func (b *build) isSettled(id disk.ID) bool {
 func (b *build) hide(t *task, id disk.ID) bool {
 	var mayGo func(id disk.ID) bool
 	mayGo = func(id disk.ID) bool {
-		if !b.isHidden(t, id) || slices.ContainsFunc(b.makersOf(id), func(m *task) bool { return m.phase == active }) {
+		if !b.isHidden(t, id) || slices.ContainsFunc(b.makersOf(id), func(m *task) bool { return m != t && m.phase == active }) {
 			return false
 		}
 		names, _ := disk.ReadNames(b.files.Path(id)) // a file has none
@@ -240,6 +263,13 @@ func (b *build) unhide(chosen func(disk.ID) bool) {
 			b.files.Rescan()
 		}
 	}
+}
+
+// unhideFor puts back a task's own files, and their directories.
+func (b *build) unhideFor(t *task) {
+	b.unhide(func(id disk.ID) bool {
+		return slices.Contains(b.makersOf(id), t) || slices.ContainsFunc(t.outputs, func(output disk.ID) bool { return b.files.Within(output, id) })
+	})
 }
 
 // temporaryName returns an unused path on the build directory's disk.

@@ -118,11 +118,11 @@ func (p *Project) Build(ctx context.Context, farm *client.Client) (*Outcome, err
 		if outcome, err := p.regenerate(ctx, errors.Is(err, errRegenerate)); outcome != nil || err != nil {
 			return outcome, err
 		}
-		var b *build
-		if b, err = newBuild(p, farm); err != nil {
+		if err := p.logs.Create(); err != nil { // it must be older than all that is built
 			return nil, err
 		}
-		if err := p.logs.Save(); err != nil { // a new log must be older than all that is built
+		var b *build
+		if b, err = newBuild(p, farm); err != nil {
 			return nil, err
 		}
 		p.report.Lap("plan")

@@ -2,7 +2,6 @@ package ninja
 
 import (
 	"errors"
-	"io"
 	"os"
 	"path"
 	"slices"
@@ -96,17 +95,5 @@ func moveAcross(f file, to string) error {
 	if f.node.Kind == content.KindLink {
 		return errors.Join(os.Symlink(f.node.Target, beside), os.Rename(beside, to))
 	}
-	from, err := os.Open(f.staged)
-	if err != nil {
-		return err
-	}
-	defer from.Close()
-	copied, err := os.OpenFile(beside, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, os.FileMode(disk.StatOf(f.staged).Mode).Perm())
-	if err != nil {
-		return err
-	}
-	if _, err = io.Copy(copied, from); errors.Join(err, copied.Close()) != nil {
-		return errors.Join(&os.PathError{Op: "write", Path: to, Err: err}, os.Remove(beside))
-	}
-	return os.Rename(beside, to)
+	return copyFile(f.staged, beside, to)
 }

@@ -92,6 +92,12 @@ func (t *task) allNeeds() []*task {
 
 func (t *task) declares(id disk.ID) bool { return slices.Contains(t.outputs, id) }
 
+// leaves reports whether a task's last run left a file.
+func (t *task) leaves(id disk.ID) bool {
+	w := t.record.Write(id)
+	return w != nil && w.After != disk.Absent
+}
+
 func (t *task) outputNames() (names []string) {
 	for _, output := range t.AllOutputs() {
 		names = append(names, output.Path)
@@ -114,6 +120,7 @@ func (b *build) plan(nodes []*manifest.Node) error {
 		}
 	}
 	first := len(b.tasks)
+	b.beneath = nil
 	for _, edge := range edges {
 		if t := b.byEdge[edge.ID]; !t.planned {
 			t.planned, t.index, b.tasks = true, len(b.tasks), append(b.tasks, t)

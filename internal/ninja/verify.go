@@ -86,7 +86,7 @@ func (b *build) acceptRound(r *round, culprit *offer) error {
 
 func (v *verifier) accept(o *offer, result *result) error {
 	t := o.task
-	v.unhide(func(id disk.ID) bool { return slices.Contains(v.makersOf(id), t) })
+	v.unhideFor(t)
 	record, err := v.verify(o, result)
 	_, differs := errors.AsType[differenceError](err)
 	switch {

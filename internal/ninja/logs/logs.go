@@ -163,6 +163,14 @@ func timestamp(t time.Time) int64 {
 	return max(t.UnixNano(), 1) // 0 means a missing file
 }
 
+// Create writes the log of commands, if there is none that can be added to.
+func (l *Logs) Create() error {
+	if len(l.commands.foreign) > 0 { // they are yet to be taken
+		return nil
+	}
+	return l.Save()
+}
+
 // Save writes each log that has changed.
 func (l *Logs) Save() error {
 	// Dependencies go first, since it is the command's entry that vouches for them.
