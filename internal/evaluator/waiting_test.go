@@ -116,6 +116,17 @@ func TestFollowersTakeOverFromCancelledBuilds(t *testing.T) {
 	checkOutputs(t, f, all[2].result, model.Interpret(commits[2], image))
 }
 
+func TestFollowersTakeOverFromBuildsThatStartAgain(t *testing.T) {
+	f, all, _ := storm(t, 3000, 3)
+	for _, b := range all[:2] {
+		b.news.Images = map[string]content.Digest{step.DefaultPlatform: content.Sum([]byte("upgraded"))}
+		b.rest()
+	}
+	if before := f.wants; !all[2].woken || all[2].rest().farm.wants == before {
+		t.Error("the follower waits for builds that no longer wait for its steps")
+	}
+}
+
 func TestFollowersRunAFailedStepOnceMore(t *testing.T) {
 	const compiles, builds = 3000, 10
 	f, all, _ := storm(t, compiles, builds)

@@ -29,8 +29,8 @@ func (a *Ask) Workspace() *Workspace { return a.resolution.workspace }
 
 // A wait is for the answer about one identity.
 type wait struct {
-	first      *node // of the twins that resolved to it; nil after a restart
-	resolution *resolution
+	first      *node       // of the twins that resolved to it; nil after a restart
+	resolution *resolution // in which it has shown interest; likewise
 	taskBytes  int32
 	counted    bool // in the demand of all builds
 }
@@ -40,9 +40,9 @@ func (g *Graph) awaitIdentity(n *node, r *resolution, ask *Ask) {
 	w, asked := g.waits[r.id]
 	if w.first == nil {
 		g.window.waiting++
+		w.resolution, w.counted = r, g.showInterest(r)
 	}
 	if w.first, n.twin, n.awaited = n, w.first, r; !asked {
-		w.resolution, w.counted = r, g.showInterest(r)
 		if ask.ID, ask.node, ask.resolution = r.id, n, r; r.workspace != nil {
 			g.Searches = append(g.Searches, ask)
 		} else {

@@ -182,11 +182,11 @@ func New(config Config, memo *Memo) *Graph {
 // Restart forgets all progress, but not which identities have been wanted.
 func (g *Graph) Restart() {
 	g.dropAsks()
-	g.stopFollowing()
-	for id, w := range g.waits {
-		w.first = nil
-		g.waits[id] = w
+	for _, id := range sortedIDs(g.waits) {
+		g.loseInterest(g.waits[id], false) // on another image, its answer may never come
+		g.waits[id] = wait{taskBytes: g.waits[id].taskBytes}
 	}
+	g.stopFollowing()
 	*g = Graph{
 		config: g.config, memo: g.memo, working: g.working, epoch: g.memo.Epoch(), waits: g.waits,
 		instances: map[content.Digest]*instance{},

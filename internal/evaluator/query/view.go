@@ -99,9 +99,9 @@ func (v *View) catchUp(ctx context.Context) (err error) {
 		if err := v.graph.AskAgain(v.world.Lookup); err != nil {
 			return err
 		}
-		v.graph.Resume()
 	}
 	v.evaluated = true
+	v.graph.Resume() // what was missing may be back
 	err = v.evaluate(ctx, finder)
 	if _, failed := errors.AsType[*step.Failure](err); failed {
 		return nil // it stopped the build at the same place
