@@ -60,7 +60,7 @@ programs at the same time, five runs each. Other changes lie between the two pro
 | the same, and a cache node is down | 2.88 to 3.09 | 0.92 to 1.18 |
 
 One case is slower by design. If two machines of three both lose power and the third stays away, no witness has been refilled since its start, and the cluster waits the 50 s.
-It used to wait about 3 s, and that was the gap through which an old machine and a stale one could fork.
+It used to wait 2.5 s, and that was the gap through which an old machine and a stale one could fork.
 
 ## The model
 
@@ -87,7 +87,9 @@ Each run starts from a healthy cluster. Unless the row says otherwise it allows 
 | 5 | | 2 unseen | 20,503,523 |
 | 5 | two are removed | 2 lost; no witness's | 9,954,051 |
 | 5 | two are removed | 1 unseen; no witness's | 16,777,858 |
-@@MORE@@
+| 5 | two are removed | 1 lost | 30,525,878 |
+| 5 | one is replaced | 1 lost; no witness's | 44,645,193 |
+
 The bounds are small, and no run has everything at once. With the rules of f08a7e6 the model finds fault 1 after 13,818 states (941,754 with five schedulers), and fault 2 after 1,294,428.
 It also finds a fork if the ticket, the fence, or the extra witness is taken away.
 
@@ -114,6 +116,8 @@ needs two replaced machines and a third wiped. No storm caught it in 1,500 seeds
 
 The new storm also found a stall in the new design, in 1 of 2,000 seeds. A copied disk held an entry that nobody else had. The intact schedulers took it for their position, and the copy had
 no vote, so nobody could lead. A node that is held back by its position now goes on to the witnesses.
+
+Seeds 10,000 to 15,999 then broke no rule, through 6,231 replacements of machines. A seed costs 73 ms of processor time, and one of the ordinary storm 31 ms.
 
 ## Left open
 

@@ -13,7 +13,7 @@ import (
 
 var (
 	full   = flag.Bool("full", false, "also make the runs that take minutes")
-	memory = flag.Int("memory", 5000, "the most `MiB` for one run; see also -parallel")
+	memory = flag.Int("memory", 8000, "the most `MiB` for one run; see also -parallel")
 )
 
 // A run gives the model's macros. Those that it leaves out have the values at the top of the model.
