@@ -25,3 +25,17 @@ func TestBacklogGoesByTheStepsThatEnd(t *testing.T) {
 		t.Fatalf("behind 80 users, at a step a second: %v", turn)
 	}
 }
+
+func TestNewcomersAreServedInTheOrderOfArrival(t *testing.T) {
+	f := newFarm(t)
+	b := f.addBuilder("b", 1)
+	var names []string
+	for i := range 20 {
+		names = append(names, fmt.Sprint(i))
+		f.submit(names[i], names[i], wants(names[i])...)
+	}
+	for range 19 {
+		f.succeed(b)
+	}
+	f.wantStarted(names...)
+}

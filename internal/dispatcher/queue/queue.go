@@ -21,10 +21,11 @@ type Queue[S Step, B any] struct {
 }
 
 // A tally counts the slots that a user or a build holds. The next slot goes to
-// the one that holds the fewest, and then to the one served longest ago.
+// the one that holds the fewest, then to the one served longest ago, and then to the one that came first.
 type tally struct {
 	held   int
 	served uint64
+	opened uint64
 	rank   int
 }
 
@@ -38,7 +39,10 @@ func (t *tally) precedes(other *tally) bool {
 	if t.held != other.held {
 		return t.held < other.held
 	}
-	return t.served < other.served
+	if t.served != other.served {
+		return t.served < other.served
+	}
+	return t.opened < other.opened
 }
 
 // A User has at least one open Share.
@@ -54,16 +58,17 @@ func (u *User[S, B]) Before(other *User[S, B]) bool { return u.precedes(&other.t
 
 // Open returns a share for one more build of a user.
 func (q *Queue[S, B]) Open(user string, build B) *Share[S, B] {
+	q.turns++
 	u := q.users[user]
 	if u == nil {
 		if q.users == nil {
 			q.users = map[string]*User[S, B]{}
 		}
-		u = &User[S, B]{Name: user}
+		u = &User[S, B]{tally: tally{opened: q.turns}, Name: user}
 		q.users[user] = u
 	}
 	u.builds++
-	return &Share[S, B]{Build: build, queue: q, user: u}
+	return &Share[S, B]{tally: tally{opened: q.turns}, Build: build, queue: q, user: u}
 }
 
 // Next returns the share whose turn it is and its first step, or nil.
