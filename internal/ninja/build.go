@@ -240,7 +240,7 @@ func (b *build) commit(t *task, record *state.Record) {
 			b.abort(errReload)
 		}
 	}
-	b.buryDead(record.Missed)
+	b.buryDead(t)
 }
 
 // succeed ends a task that has run and been committed.

@@ -54,7 +54,7 @@ func (b *build) readSurroundings() surroundings {
 			variables[name] = fmt.Sprint(os.LookupEnv(name))
 		}
 	}
-	remote := fmt.Appendf(nil, "%q %q %d %v %q", variables, os.Getenv("PATH"), umask, b.machine.Objection, b.declarations)
+	remote := fmt.Appendf(nil, "%q %q %d %v %v %q", variables, os.Getenv("PATH"), umask, b.machine.Objection, b.machine.KeepsLaunchers, b.declarations)
 	return surroundings{xxhash.Sum64(here), xxhash.Sum64(remote), uint32(umask)}
 }
 

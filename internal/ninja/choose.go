@@ -99,6 +99,8 @@ func (r reader) Program(word string) string {
 	return r.files.Path(id)
 }
 
+func (r reader) KeepsLaunchers() bool { return r.machine.KeepsLaunchers }
+
 func (r reader) ReadFile(name string) (string, error) {
 	id := r.files.Resolve(r.dir, name, true, nil)
 	if rspfile := r.task.Rspfile(); rspfile != "" && id == r.locate(rspfile) {

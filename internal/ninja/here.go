@@ -74,7 +74,10 @@ func (b *build) runHere(ctx context.Context, t *task) error {
 	if t.Console() {
 		b.show(t, ranHere, Event{})
 	}
-	line := local.Command{Text: command.WithoutLaunchers(t.command())}
+	line := local.Command{Text: t.command()}
+	if !b.machine.KeepsLaunchers {
+		line.Text = command.WithoutLaunchers(line.Text)
+	}
 	if !t.Console() || !t.always { // such a one may call on sudo, and nothing would come of observing it
 		line.Observation = b.observer(t)
 	}

@@ -45,10 +45,16 @@ func (b *build) findLeftovers() {
 		}
 		born, stat := disk.Born(name), b.files.Stat(id)
 		if during(building, born, margin) && during(building, stat.Changed, margin) && stat.Changed <= log.Modified && !during(generating, born, -logs.ClockTick) {
-			b.logs.RecordUndeclared(name, time.Unix(0, stat.Modified))
+			b.logUndeclared(id)
 		}
 		return nil
 	})
+}
+
+// logUndeclared names a file from the build directory, so that the entry holds if the checkout is moved.
+func (b *build) logUndeclared(id disk.ID) {
+	relative, _ := filepath.Rel(b.runner.Dir, b.files.Path(id)) // both are absolute
+	b.logs.RecordUndeclared(relative, time.Unix(0, b.files.Stat(id).Modified))
 }
 
 func skip(entry fs.DirEntry) error {

@@ -4,6 +4,7 @@ package ninja
 // the two apart, so that each edge meets only the files that it would meet in a clean build.
 
 import (
+	"fmt"
 	"os"
 	"path"
 	"slices"
@@ -217,12 +218,12 @@ func (b *build) isEarlyParent(t *task, dir disk.ID) bool {
 			}
 		}
 	}
-	if len(b.beneath[dir]) == 0 || !b.inProject(dir) || !b.isYoung(dir) || slices.ContainsFunc(b.beneath[dir], func(m *task) bool { return !b.dependsOn(m, t) }) ||
+	if len(b.beneath[dir])+len(b.makersOf(dir)) == 0 || !b.inProject(dir) || !b.isYoung(dir) || slices.ContainsFunc(b.beneath[dir], func(m *task) bool { return !b.dependsOn(m, t) }) ||
 		len(b.generators) > 0 && len(b.makersOf(dir)) == 0 && disk.Born(b.files.Path(dir)) <= b.statOf(b.options.File).Modified {
 		return false
 	}
 	names, _ := disk.ReadNames(b.files.Path(dir)) // one that cannot be read is not ours
-	return !slices.ContainsFunc(names, func(name string) bool { return !b.isHidden(t, b.files.Child(dir, name)) })
+	return len(names)+len(b.beneath[dir]) > 0 && !slices.ContainsFunc(names, func(name string) bool { return !b.isHidden(t, b.files.Child(dir, name)) })
 }
 
 // isSettled reports whether a file is a source, or comes from tasks that are done.
@@ -323,8 +324,8 @@ func (b *build) removeLeftovers() {
 
 // buryDead deals with files of edges that are gone, which a task has looked for. The generator may
 // write such a file now, and have left it alone because it had the right bytes.
-func (b *build) buryDead(missed []disk.ID) {
-	for _, id := range missed {
+func (b *build) buryDead(t *task) {
+	for _, id := range t.record.Missed {
 		if len(b.makersOf(id)) == 0 {
 			continue
 		}
@@ -336,6 +337,9 @@ func (b *build) buryDead(missed []disk.ID) {
 			b.disown(m, id)
 			b.removeLeftovers()
 			b.abort(errRegenerate)
+		case logs.PathOf(m.name) != m.name && !b.isScratch(id) && b.layout.IsUntracked(b.files.Path(id)):
+			t.record.Command = 0
+			b.abort(fmt.Errorf("%s looks for %s, which appeared during an earlier build, and which no edge makes now; remove it, or touch it if it is yours", t.name, b.files.Path(id)))
 		default:
 			b.noteOnce("warning: " + b.files.Path(id) + " is ignored, since it was left by an earlier build, and no edge makes it; edit it if it is a source now")
 		}

@@ -82,7 +82,7 @@ func (b *build) settle(t *task, ran bool) error {
 	b.logs.Record(run)
 	for _, w := range t.record.Wrote { // for when the state is lost
 		if stat := b.files.Stat(w.File); w.Before == disk.Absent && !stat.IsDir() && !t.declares(w.File) && (b.isScratch(w.File) || !t.mayBeAction()) && b.made(t, w.File) {
-			b.logs.RecordUndeclared(b.files.Path(w.File), time.Unix(0, stat.Modified))
+			b.logUndeclared(w.File)
 		}
 	}
 	return nil

@@ -140,7 +140,7 @@ func (s *spot) forgetLooks() {
 }
 
 func (r *resolution) see(access tracer.Access) {
-	if access.Path == tracer.Processors || r.Workspace.Root != "" && isKernels(access.Path) {
+	if access.Path == tracer.Processors || r.Workspace.Root != "" && isKernels(access.Path) && !r.Workspace.Above(access.Path) {
 		r.outside[access.Path] = true
 		return
 	}
@@ -166,7 +166,7 @@ func (r *resolution) see(access tracer.Access) {
 
 // isKernels reports whether a path, which the tracer has resolved, is a device's or lies in /proc.
 func isKernels(absolute string) bool {
-	return step.Within(absolute, "/proc") || path.Dir(absolute) == "/dev" && absolute != "/dev/shm"
+	return step.Within(absolute, "/proc") || path.Dir(absolute) == "/dev"
 }
 
 func (r *resolution) list(s *spot) {

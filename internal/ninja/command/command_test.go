@@ -11,6 +11,8 @@ type files map[string]string
 
 func (files) Program(word string) string { return "/usr/bin/" + word }
 
+func (files) KeepsLaunchers() bool { return false }
+
 func (f files) ReadFile(name string) (string, error) {
 	if text, found := f[name]; found {
 		return text, nil

@@ -49,6 +49,8 @@ type Job struct {
 type Reader interface {
 	// Program returns the file, with no link in its path, that the shell runs for a word. It is "" if the build makes that, or there is none.
 	Program(word string) string
+	// KeepsLaunchers reports whether a compiler cache may give other outputs than the compiler after it.
+	KeepsLaunchers() bool
 	// ReadFile reads a response file.
 	ReadFile(name string) (string, error)
 }
@@ -77,6 +79,9 @@ func ToolName(program string) string {
 	return name[strings.LastIndexByte(name, '-')+1:]
 }
 
+// IsDriver reports whether a program has the name of a compiler.
+func IsDriver(program string) bool { return drivers[ToolName(program)] }
+
 // WithoutLaunchers drops compiler caches from a command. They would hide what the compiler looks at.
 func WithoutLaunchers(text string) string {
 	calls, dropped := Parse(text), false
@@ -98,7 +103,9 @@ func (c *Call) dropLauncher() bool {
 }
 
 func (j *Job) understand(call *Call, reader Reader) (err error) {
-	call.dropLauncher()
+	if !reader.KeepsLaunchers() {
+		call.dropLauncher()
+	}
 	word, arguments := call.Words[0], call.Words[1:]
 	if call.Output != "" {
 		j.Owns = append(j.Owns, call.Output)

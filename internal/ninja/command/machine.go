@@ -1,10 +1,13 @@
 package command
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"path"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -37,6 +40,8 @@ type Machine struct {
 	Env map[string]string
 	// Objection, if set, names a variable or a limit because of which no Job may run on the cluster.
 	Objection error
+	// KeepsLaunchers says that ccache is set up to change a command, and so cannot be dropped from it.
+	KeepsLaunchers bool
 
 	dir   string
 	path  []string
@@ -45,7 +50,10 @@ type Machine struct {
 
 // NewMachine takes the build directory, and an environment in the form of os.Environ.
 func NewMachine(dir string, environ []string) *Machine {
-	m := &Machine{Env: map[string]string{"TZ": ":" + ClockProbe}, dir: dir}
+	m := &Machine{Env: map[string]string{"TZ": ":" + ClockProbe}, dir: dir, KeepsLaunchers: ccacheRewrites()}
+	if _, err := unix.Getxattr(dir, "system.posix_acl_default", nil); err == nil { // each tool then has its own way with modes
+		m.Objection = errors.New("the build directory has a default ACL")
+	}
 	for i, resource := range []int{unix.RLIMIT_AS, unix.RLIMIT_DATA, unix.RLIMIT_FSIZE, unix.RLIMIT_CPU} {
 		var limit unix.Rlimit
 		if unix.Getrlimit(resource, &limit) == nil && limit.Cur != unix.RLIM_INFINITY {
@@ -63,6 +71,25 @@ func NewMachine(dir string, environ []string) *Machine {
 		}
 	}
 	return m
+}
+
+// rewriting matches those of ccache's settings that change the compiler or its arguments.
+var rewriting = regexp.MustCompile(`(?m)^\s*(base_dir|compiler|path|prefix_command|prefix_command_cpp|umask)[ \t]*=[ \t]*\S`)
+
+func ccacheRewrites() bool {
+	if os.Getenv("CCACHE_DISABLE") != "" {
+		return false
+	}
+	home := os.Getenv("HOME")
+	for _, file := range []string{
+		os.Getenv("CCACHE_CONFIGPATH"), cmp.Or(os.Getenv("CCACHE_DIR"), home+"/.ccache") + "/ccache.conf",
+		cmp.Or(os.Getenv("XDG_CONFIG_HOME"), home+"/.config") + "/ccache/ccache.conf", "/etc/ccache.conf",
+	} {
+		if text, _ := os.ReadFile(file); rewriting.Match(text) { // most are absent
+			return true
+		}
+	}
+	return slices.ContainsFunc(strings.Fields("BASEDIR COMPILER CC PATH PREFIX PREFIX_CPP UMASK"), func(name string) bool { return os.Getenv("CCACHE_"+name) != "" })
 }
 
 func isSameFile(one, other string) bool {
@@ -92,7 +119,7 @@ func (m *Machine) Search(dirs []string, word string) string {
 		if !path.IsAbs(dir) {
 			program = "./" + program
 		}
-		if info, err := os.Stat(m.Absolute(program)); err == nil && !info.IsDir() && info.Mode()&0o111 != 0 && path.Base(dir) != "ccache" {
+		if info, err := os.Stat(m.Absolute(program)); err == nil && !info.IsDir() && info.Mode()&0o111 != 0 && (path.Base(dir) != "ccache" || m.KeepsLaunchers) {
 			return program
 		}
 	}

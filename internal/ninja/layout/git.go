@@ -23,6 +23,11 @@ func (l *Layout) Ignored(paths []string) map[string]bool {
 	return l.git(strings.Join(paths, "\x00"), "check-ignore", "--no-index", "--stdin", "-z")
 }
 
+// IsUntracked reports whether git would offer to add the file at an absolute path.
+func (l *Layout) IsUntracked(path string) bool {
+	return len(l.git("", "--literal-pathspecs", "ls-files", "--others", "--exclude-standard", "-z", "--", path)) > 1
+}
+
 func (l *Layout) git(input string, arguments ...string) map[string]bool {
 	git := exec.Command("git", arguments...)
 	git.Dir, git.Stdin = l.Source, strings.NewReader(input)

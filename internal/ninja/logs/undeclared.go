@@ -12,12 +12,12 @@ import (
 
 const (
 	// undeclaredPrefix begins the entry of an undeclared output. With the file's own name, "ninja -t cleandead" would remove it.
-	undeclaredPrefix = ".quarry/made/"
+	undeclaredPrefix = ".quarry/made/:"
 	// endMark is the last entry that Quarry writes, so all after it are ninja's.
 	endMark = ".quarry/end"
 )
 
-// RecordUndeclared logs that a command has made the file at a path, which may be absolute.
+// RecordUndeclared logs that a command has made the file at a path.
 func (l *Logs) RecordUndeclared(path string, modified time.Time) {
 	l.commands.set(undeclaredPrefix+path, timestamp(modified), 0)
 }

@@ -167,7 +167,18 @@ func makeTrialDir() (string, error) {
 }
 
 func (t Trial) judge(ctx context.Context, runner *local.Runner, f *Finding, output string) error {
+	roles := map[string]string{}
 	for _, program := range f.Programs {
+		role := command.ToolName(program)
+		if command.IsDriver(program) {
+			role = "driver"
+		} else if strings.Contains(path.Base(program), "gcc-") { // gcc-ar only names a plug-in to ar
+			role = "gcc-" + role
+		}
+		if other := cmp.Or(roles[role], program); other != program && !strings.Contains(role, ".so") {
+			return fmt.Errorf("%s only stands in for %s", other, program)
+		}
+		roles[role] = program
 		if !IsHelper(program) || string(head(program, int64(len(elf.ELFMAG)))) != elf.ELFMAG {
 			return fmt.Errorf("%s runs %s, which is a script or an unknown program", t.program, program)
 		}

@@ -73,6 +73,10 @@ func (t *trace) walk(rest string, follow bool) ending {
 		case inProc:
 		default:
 			found := t.entry(next)
+			if t.Bare && at == "/dev" && (!found.exists || name == "shm") { // the user's machine has more there
+				end.where, end.path = beyond, next
+				return end
+			}
 			// The image decides what its own directories lack, but not what these do.
 			if !found.exists && (at == "" || at == "/etc" || t.leadsToOwn(at)) {
 				end.where, end.path = beyond, next+rest

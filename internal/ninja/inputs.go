@@ -1,0 +1,166 @@
+package ninja
+
+// This file works out which files the steps of a wave get.
+
+import (
+	"cmp"
+	"io/fs"
+	"maps"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"github.com/quarrylabs/quarry/internal/ninja/command"
+	"github.com/quarrylabs/quarry/internal/ninja/disk"
+	"github.com/quarrylabs/quarry/internal/ninja/parallel"
+	"github.com/quarrylabs/quarry/internal/ninja/predict"
+	"github.com/quarrylabs/quarry/internal/ninja/snapshot"
+	"github.com/quarrylabs/quarry/internal/ninja/state"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// loaderDirs are where a program that the project vouches for is first taken to find its libraries.
+var loaderDirs, _ = filepath.Glob("/lib/*-linux-*")
+
+// takeSnapshot gathers what the offers name, what they and their tools have been seen to read, and what they may include.
+func (b *build) takeSnapshot(offers []*offer) *snapshot.Snapshot {
+	var guessed []string
+	b.await(func() { guessed = b.guess(offers) })
+	b.files.Rescan()
+	outputs := map[disk.ID]bool{}
+	for _, o := range offers {
+		for _, id := range o.task.outputs {
+			outputs[id] = true
+		}
+	}
+	base := snapshot.New(b.files, func(id disk.ID) bool { return !outputs[id] && b.isSettled(id) })
+	add := func(name string) { b.files.Resolve(b.dir, name, true, base.Add) }
+	records := map[*state.Record]bool{}
+	for _, o := range offers {
+		t := o.task
+		for _, id := range t.outputs {
+			base.Add(b.files.Parent(id))
+		}
+		for _, name := range t.job.Reads {
+			add(name)
+		}
+		for _, name := range slices.Concat(t.job.Writes, t.job.Owns, []string{o.Rspfile}) {
+			add(filepath.Dir(name))
+		}
+		for _, trial := range o.all {
+			records[&trial.Record] = true
+		}
+		records[t.record] = true
+	}
+	for _, dir := range append(slices.Clone(b.mounts), b.dir) {
+		base.Add(dir)
+	}
+	add(b.machine.Env["PWD"])
+	b.addSeen(base, records)
+	for _, name := range b.withoutIgnored(base, guessed) {
+		add(name)
+	}
+	base.Finish(b.parts())
+	return base
+}
+
+// parts returns the name of each part of a step's tree.
+func (b *build) parts() map[disk.ID]string {
+	parts := map[disk.ID]string{disk.Root: rootPart}
+	for i, mount := range b.translator.Workspace.Mounts {
+		parts[b.mounts[i]] = mount.Name
+	}
+	return parts
+}
+
+func (b *build) addSeen(base *snapshot.Snapshot, records map[*state.Record]bool) {
+	sights := maps.Clone(b.learnt)
+	for record := range records {
+		if record == nil {
+			continue
+		}
+		for _, look := range record.Found {
+			sights[look.File] = max(sights[look.File], look.Sight)
+		}
+		for _, id := range record.Missed {
+			base.Add(b.files.Parent(id))
+			base.Add(id)
+		}
+	}
+	for id, sight := range sights {
+		if base.Add(id); sight == disk.Listed {
+			base.List(id)
+		}
+	}
+}
+
+// guess returns the files that the offers' sources and libraries lead to. It needs no lock.
+func (b *build) guess(offers []*offer) []string {
+	scanner := predict.NewScanner(b.runner.Dir)
+	var whole sync.Map
+	parallel.For(len(offers), func(i int) {
+		o := offers[i]
+		for _, call := range o.job.Calls {
+			switch c := call.Compiler; call.Tool {
+			case command.Driver:
+				for _, tool := range o.tools[c] {
+					if len(tool.Libraries) > 0 {
+						scanner.Link(c, tool.Libraries)
+					} else {
+						scanner.Compile(c, tool.Includes)
+					}
+				}
+			case command.Declared:
+				scanner.Program(cmp.Or(b.machine.Search(o.path, call.Words[0]), call.Words[0]), loaderDirs)
+			case command.Archiver:
+				for _, member := range o.job.Reads {
+					scanner.Archive(member)
+				}
+			default:
+			}
+		}
+		for _, input := range o.inputs {
+			whole.Store(input, true)
+		}
+	})
+	found := scanner.Found()
+	for input := range whole.Range {
+		name, _ := input.(string)
+		_ = filepath.WalkDir(name+"/.", func(path string, _ fs.DirEntry, _ error) error { // a step that needs what cannot be read runs here
+			found = append(found, path)
+			return nil
+		})
+		found = append(found, name)
+	}
+	return found
+}
+
+// withoutIgnored drops the guesses that git ignores, which stay on this machine until a step has looked for them.
+func (b *build) withoutIgnored(base *snapshot.Snapshot, guessed []string) []string {
+	var doubtful []string
+	for _, name := range guessed {
+		if !step.Within(name, b.layout.Source) {
+			continue
+		}
+		if id := b.files.Below(disk.Root, name); !base.Has(id) && !b.isScratch(id) && len(b.makersOf(id)) == 0 {
+			doubtful = append(doubtful, name)
+		}
+	}
+	var ignored map[string]bool
+	b.await(func() { ignored = b.layout.Ignored(doubtful) })
+	return slices.DeleteFunc(guessed, func(name string) bool { return ignored[name] && !b.isTracked(b.files.Below(disk.Root, name)) })
+}
+
+// learn has every later step get a file.
+func (b *build) learn(id disk.ID, sight disk.Sight) { b.learnt[id] = max(b.learnt[id], sight) }
+
+// learnFrom takes note of what a task read here, after it could not be run on the cluster.
+func (b *build) learnFrom(t *task) {
+	if t.attempts == 0 {
+		return
+	}
+	b.spurious = true
+	for _, look := range t.record.Found {
+		b.learn(look.File, look.Sight)
+	}
+}
