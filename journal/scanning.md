@@ -89,4 +89,6 @@ An age rule ("older than the writeback delay") was the other option, and is a gu
 | the second, which learns the first 50,000 | 1.44 |
 | later ones | 0.98; 1.02; 1.03 |
 
+Learning 40,000 small files in one scan made that build 60 ms slower on 32 cores (0.21 s against 0.15 s), so a scan now learns at most 8,192 of the first 50,000.
+
 What is left is one `fstatat` a file. Only a watcher that outlives the command could remove that.

@@ -25,8 +25,10 @@ const (
 
 	// Most checkouts are built once, and remembering a small file costs a tenth of hashing it. So the
 	// first scan of one remembers only large files, and small ones beyond the first smallCheckout.
+	// Each later scan takes on smallPerScan more, so that none is much slower for it.
 	largeFileBytes = 64 << 10
 	smallCheckout  = 50_000
+	smallPerScan   = 8192
 	// maxStatCaches bounds the checkouts that one user's cache directory remembers.
 	maxStatCaches = 64
 )
@@ -103,8 +105,13 @@ func (c *StatCache) recall(directory int, path string, flags int) (node content.
 // mayRemember is called before an open file is read. Until that is closed, whoever opens it for writing waits.
 func (r *reader) mayRemember(fd int, stat *unix.Stat_t) bool {
 	c := r.pool.stats
-	if c == nil || !c.seen && stat.Size < largeFileBytes && c.hashed.Add(1) <= smallCheckout {
+	if c == nil {
 		return false
+	}
+	if stat.Size < largeFileBytes {
+		if small := c.hashed.Add(1); small <= smallCheckout && (!c.seen || small > smallPerScan) {
+			return false
+		}
 	}
 	tick := 20 * time.Millisecond // the kernel's clock for files moves at least 100 times a second
 	if stat.Ctim.Nsec == 0 {
