@@ -117,8 +117,13 @@ func (p *Placer) candidates(s *Step, o Options, visit func(*Builder)) {
 
 // estimate returns how long s would be held up on b once it had a slot there.
 func (p *Placer) estimate(s *Step, b *Builder) time.Duration {
+	// A builder's first run of a generator seals the whole recipe, and later ones only what differs.
+	var firstSeal time.Duration
+	if w := s.lineage.warm; w != nil && w.generator && w.ranOn.Bit(b.bit) == 0 {
+		firstSeal = p.timeToStage(b, s.weight()) / 2
+	}
 	// Steps that were started a while ago are past their staging.
-	return p.fetchCost(s, b) + min(p.timeToStage(b, b.load), max(b.stagedAt-p.now, 0)) + b.fullness(0)
+	return firstSeal + p.fetchCost(s, b) + min(p.timeToStage(b, b.load), max(b.stagedAt-p.now, 0)) + b.fullness(0)
 }
 
 // fetchCost counts missing bytes half as much again, since fetching also slows others. So
@@ -192,6 +197,6 @@ func (p *Placer) Finish(s *Step, b *Builder, r Run, outcome Outcome) {
 	}
 	s.learn(b, outcome.Files, outcome.Bytes)
 	if s.Heavy() {
-		s.lineage.keepWarm(s.key, b).finish(outcome)
+		s.lineage.keepWarm(s.key, b).finish(b, outcome)
 	}
 }

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"iter"
+	"math/big"
 	"slices"
 	"time"
 
@@ -35,6 +36,7 @@ type warmSet struct {
 	gap       time.Duration // between runs, smoothed
 	running   time.Duration // what the latest took
 	generator bool
+	ranOn     big.Int // a bit for each builder
 }
 
 type member struct {
@@ -59,8 +61,9 @@ func (w *warmSet) begin(now time.Duration) {
 	w.runs, w.lastBegun = w.runs+1, now
 }
 
-func (w *warmSet) finish(outcome Outcome) {
+func (w *warmSet) finish(b *Builder, outcome Outcome) {
 	w.running, w.generator = outcome.Running, outcome.Generator
+	w.ranOn.SetBit(&w.ranOn, b.bit, 1)
 }
 
 func (w *warmSet) find(b *Builder) int {
