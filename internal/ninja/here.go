@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -287,10 +288,10 @@ func (b *build) recordLooks(r *state.Record, o *local.Observation, own func(disk
 	return before
 }
 
-// signListings must follow the commit, since a task's own files are no part of a listing.
+// signListings must follow the commit, since a task's own files are no part of a listing. Nor are those that come and go in /tmp.
 func (b *build) signListings(t *task, r *state.Record, o *local.Observation) {
 	for path, seen := range o.Files {
-		if id := b.files.Below(disk.Root, path); seen.Names != nil && r.Write(id) == nil {
+		if id := b.files.Below(disk.Root, path); seen.Names != nil && r.Write(id) == nil && (b.inProject(id) || path != "/tmp" && path != os.TempDir()) {
 			r.Found = append(r.Found, state.Look{File: id, Sight: disk.Listed, Signature: b.signNames(t, id, seen.Names)})
 		}
 	}

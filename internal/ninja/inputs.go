@@ -12,11 +12,11 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/ninja/command"
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
+	"github.com/quarrylabs/quarry/internal/ninja/layout"
 	"github.com/quarrylabs/quarry/internal/ninja/parallel"
 	"github.com/quarrylabs/quarry/internal/ninja/predict"
 	"github.com/quarrylabs/quarry/internal/ninja/snapshot"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
-	"github.com/quarrylabs/quarry/internal/step"
 )
 
 // loaderDirs are where a program that the project vouches for is first taken to find its libraries.
@@ -35,7 +35,7 @@ func (b *build) takeSnapshot(offers []*offer) *snapshot.Snapshot {
 	}
 	base := snapshot.New(b.files, func(id disk.ID) bool { return !outputs[id] && b.isSettled(id) })
 	add := func(name string) { b.files.Resolve(b.dir, name, true, base.Add) }
-	records := map[*state.Record]bool{}
+	records, tools := map[*state.Record]bool{}, map[*trial]bool{}
 	for _, o := range offers {
 		t := o.task
 		for _, id := range t.outputs {
@@ -48,7 +48,7 @@ func (b *build) takeSnapshot(offers []*offer) *snapshot.Snapshot {
 			add(filepath.Dir(name))
 		}
 		for _, trial := range o.all {
-			records[&trial.Record] = true
+			records[&trial.Record], tools[trial] = true, true
 		}
 		records[t.record] = true
 	}
@@ -57,9 +57,7 @@ func (b *build) takeSnapshot(offers []*offer) *snapshot.Snapshot {
 	}
 	add(b.machine.Env["PWD"])
 	b.addSeen(base, records)
-	for _, name := range b.withoutIgnored(base, guessed) {
-		add(name)
-	}
+	b.addGuessed(base, guessed, tools)
 	base.Finish(b.parts())
 	return base
 }
@@ -135,20 +133,36 @@ func (b *build) guess(offers []*offer) []string {
 	return found
 }
 
-// withoutIgnored drops the guesses that git ignores, which stay on this machine until a step has looked for them.
-func (b *build) withoutIgnored(base *snapshot.Snapshot, guessed []string) []string {
-	var doubtful []string
-	for _, name := range guessed {
-		if !step.Within(name, b.layout.Source) {
-			continue
-		}
-		if id := b.files.Below(disk.Root, name); !base.Has(id) && !b.isScratch(id) && len(b.makersOf(id)) == 0 {
-			doubtful = append(doubtful, name)
+// addGuessed leaves out what git ignores, which stays on this machine until a step has looked for it.
+// That spares what builds make, and the tools' own files.
+func (b *build) addGuessed(base *snapshot.Snapshot, guessed []string, tools map[*trial]bool) {
+	var own []disk.ID
+	for tool := range tools {
+		for _, dir := range slices.Concat(tool.Includes, tool.Libraries) {
+			if id := b.files.Resolve(b.dir, dir, true, nil); !slices.Contains(own, id) && !b.files.Within(b.dir, id) {
+				own = append(own, id)
+			}
 		}
 	}
+	doubtful := map[string]disk.ID{}
+	for _, name := range guessed {
+		b.files.Resolve(disk.Root, name, true, func(id disk.ID) {
+			switch {
+			case base.Has(id) && b.files.Stat(id).IsDir():
+			case base.Has(id) || b.isScratch(id) || len(b.makersOf(id)) > 0 || slices.ContainsFunc(own, func(dir disk.ID) bool { return b.files.Within(id, dir) }):
+				base.Add(id)
+			default:
+				doubtful[b.files.Path(id)] = id
+			}
+		})
+	}
 	var ignored map[string]bool
-	b.await(func() { ignored = b.layout.Ignored(doubtful) })
-	return slices.DeleteFunc(guessed, func(name string) bool { return ignored[name] && !b.isTracked(b.files.Below(disk.Root, name)) })
+	b.await(func() { ignored = layout.Ignored(slices.Collect(maps.Keys(doubtful))) })
+	for name, id := range doubtful {
+		if !ignored[name] {
+			base.Add(id)
+		}
+	}
 }
 
 // learn has every later step get a file.

@@ -55,6 +55,10 @@ func (b *build) settle(t *task, ran bool) error {
 		return nil // an input changed while it ran, so it stays forgotten
 	}
 	newest, restat := time.Unix(0, max(b.newestInput(t), b.newestDep(t))), t.Restat()
+	// An output that was dated ahead would hide later edits. Ninja builds such an edge every time.
+	if now := time.Now(); newest.After(now) {
+		newest = now
+	}
 	run := logs.Run{Command: t.command(), RspfileContent: t.RspfileContent(), Started: newest, HasDeps: t.Deps() != ""}
 	known := !ran
 	for _, output := range t.AllOutputs() {

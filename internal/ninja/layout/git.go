@@ -1,36 +1,59 @@
 package layout
 
 import (
+	"maps"
+	"os"
 	"os/exec"
+	"path"
 	"strings"
 )
 
 // Tracked returns the absolute paths of the files that git tracks in the source directory. Without a repository there are none.
 func (l *Layout) Tracked() map[string]bool {
 	tracked := map[string]bool{}
-	for name := range l.git("", "ls-files", "-z") {
+	for name := range git(l.Source, "", "ls-files", "-z") {
 		tracked[l.Source+"/"+name] = true
 	}
 	return tracked
 }
 
-// Ignored returns those of the absolute paths in the source directory that git ignores.
-func (l *Layout) Ignored(paths []string) map[string]bool {
-	if len(paths) == 0 {
-		return nil
+// Ignored returns those of the absolute paths, whose parents are no links, that their git repositories ignore.
+func Ignored(paths []string) map[string]bool {
+	tops := map[string]string{"/": ""}
+	var topOf func(dir string) string
+	topOf = func(dir string) string {
+		top, known := tops[dir]
+		if !known {
+			if _, err := os.Lstat(dir + "/.git"); err == nil {
+				top = dir
+			} else {
+				top = topOf(path.Dir(dir))
+			}
+			tops[dir] = top
+		}
+		return top
 	}
-	// With the index, git would refuse a path in a submodule.
-	return l.git(strings.Join(paths, "\x00"), "check-ignore", "--no-index", "--stdin", "-z")
+	byTop := map[string][]string{}
+	for _, name := range paths {
+		if top := topOf(path.Dir(name)); top != "" {
+			byTop[top] = append(byTop[top], name)
+		}
+	}
+	ignored := map[string]bool{}
+	for top, names := range byTop {
+		maps.Copy(ignored, git(top, strings.Join(names, "\x00"), "check-ignore", "--stdin", "-z"))
+	}
+	return ignored
 }
 
 // IsUntracked reports whether git would offer to add the file at an absolute path.
-func (l *Layout) IsUntracked(path string) bool {
-	return len(l.git("", "--literal-pathspecs", "ls-files", "--others", "--exclude-standard", "-z", "--", path)) > 1
+func (l *Layout) IsUntracked(name string) bool {
+	return len(git(l.Source, "", "--literal-pathspecs", "ls-files", "--others", "--exclude-standard", "-z", "--", name)) > 1
 }
 
-func (l *Layout) git(input string, arguments ...string) map[string]bool {
+func git(dir, input string, arguments ...string) map[string]bool {
 	git := exec.Command("git", arguments...)
-	git.Dir, git.Stdin = l.Source, strings.NewReader(input)
+	git.Dir, git.Stdin = dir, strings.NewReader(input)
 	listing, _ := git.Output() // it fails where there is nothing to list
 	names := map[string]bool{}
 	for name := range strings.SplitSeq(string(listing), "\x00") {

@@ -3,6 +3,7 @@ package local
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path"
+	"strings"
 	"syscall"
 	"time"
 
@@ -58,7 +60,23 @@ func (r *Runner) RunEdge(ctx context.Context, edge *manifest.Edge, command Comma
 	if run.Began = began; run.Err == nil {
 		run.Deps, run.Err = r.finish(edge)
 	}
+	if edge.Deps() == "msvc" {
+		run.Output, run.Deps = cutIncludes(run.Output, cmp.Or(edge.Binding("msvc_deps_prefix"), "Note: including file: "))
+	}
 	return run
+}
+
+// cutIncludes takes out the lines in which a compiler of Microsoft's kind names its headers.
+func cutIncludes(output, prefix string) (rest string, headers []string) {
+	var kept strings.Builder
+	for line := range strings.Lines(output) {
+		if header, found := strings.CutPrefix(line, prefix); found {
+			headers = append(headers, strings.TrimSpace(header))
+		} else {
+			kept.WriteString(line)
+		}
+	}
+	return kept.String(), headers
 }
 
 // Run returns once a command has ended, and all that it started have closed its output.
