@@ -33,6 +33,9 @@ func (l *Ledger) judgeFitness(ctx context.Context) {
 			slog.Warn("this leader gives way to a scheduler that is better placed", "reason", reason, "to", heir)
 			l.inbox.post(func(r *replica.Replica) { r.GiveWay(heir) })
 		}
+		if judge.Resigns(view) {
+			l.inbox.post((*replica.Replica).Resign)
+		}
 		if delay := judge.LeaderDelay(); delay > 0 {
 			l.inbox.post(func(r *replica.Replica) { r.ExpectDelay(delay) })
 		}
@@ -45,12 +48,12 @@ func (l *Ledger) view() succession.View {
 		reach = l.reach()
 	}
 	view := succession.View{Caches: len(l.roster.Members().Caches)}
-	voters, roundTrips := 0, []time.Duration(nil)
+	var roundTrips []time.Duration
 	for _, peer := range l.transport.Peers() {
 		if !peer.State.Votes() {
 			continue
 		}
-		if voters++; peer.Up || peer.Name == l.name {
+		if view.Voters++; peer.Up || peer.Name == l.name {
 			roundTrips = append(roundTrips, peer.RoundTrip)
 		}
 		if peer.Fitness != nil {
@@ -59,9 +62,9 @@ func (l *Ledger) view() succession.View {
 	}
 	cacheDelay := timeToReach(2, reach.Caches)
 	view.Own = succession.Fitness{
-		Leads: l.leading.Load() != 0, Quorum: 2*len(roundTrips) > voters, Caches: len(reach.Caches),
+		Leads: l.leading.Load() != 0, Quorum: 2*len(roundTrips) > view.Voters, Caches: len(reach.Caches),
 		Builders: reach.Builders, Relayed: reach.Relayed,
-		Delay: timeToReach(voters/2+1, roundTrips) + cacheDelay, CacheDelay: cacheDelay,
+		Delay: timeToReach(view.Voters/2+1, roundTrips) + cacheDelay, CacheDelay: cacheDelay,
 	}
 	return view
 }

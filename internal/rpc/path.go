@@ -2,7 +2,9 @@ package rpc
 
 import (
 	"context"
+	"math"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -16,7 +18,7 @@ import (
 // A Path is a connection that can say how slow the network under it is.
 type Path struct {
 	*grpc.ClientConn
-	socket atomic.Pointer[net.TCPConn]
+	socket atomic.Pointer[socket]
 }
 
 // DialPath is Dial for a Path.
@@ -24,27 +26,59 @@ func DialPath(credential trust.Credential, member cluster.Member, role trust.Rol
 	p = &Path{}
 	p.ClientConn, err = dial(credential, trust.Identity{Name: member.Name, Role: role}, func(ctx context.Context) (net.Conn, error) {
 		conn, err := DialContext(ctx, "tcp", member.Address)
-		if socket, ok := conn.(*net.TCPConn); ok {
-			p.socket.Store(socket)
+		if tcp, ok := conn.(*net.TCPConn); ok {
+			p.socket.Store(&socket{conn: tcp})
 		}
 		return conn, err
 	})
 	return p, err
 }
 
-// RoundTrip returns the kernel's smoothed round trip, or 0 if there is no connection. The kernel
-// acknowledges within 40 ms however busy a process is, so load is not mistaken for a slow link.
+// RoundTrip returns what the network adds to a call, or 0 if there is no connection: the kernel's smoothed round trip,
+// plus the likely wait for a lost packet. The kernel acknowledges within 40 ms however busy a process is,
+// so load is not mistaken for a bad link.
 func (p *Path) RoundTrip() (roundTrip time.Duration) {
-	socket := p.socket.Load()
-	if socket == nil {
+	s := p.socket.Load()
+	if s == nil {
 		return 0
 	}
-	if raw, err := socket.SyscallConn(); err == nil {
+	if raw, err := s.conn.SyscallConn(); err == nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
 		_ = raw.Control(func(fd uintptr) { // It fails only once the socket is closed.
 			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-				roundTrip = time.Duration(info.Rtt) * time.Microsecond
+				roundTrip = s.loss.roundTrip(info)
 			}
 		})
 	}
 	return roundTrip
+}
+
+type socket struct {
+	conn *net.TCPConn
+	mu   sync.Mutex
+	loss lossMeter
+}
+
+const (
+	// resendDelay is the least that Linux waits before it sends a lone segment again.
+	resendDelay = 200 * time.Millisecond
+	// lossGain is the weight of each segment, the same that TCP gives to each round trip.
+	lossGain = 1.0 / 8
+)
+
+// A lossMeter smooths the share of one connection's segments that had to be sent again.
+// The kernel's round trip leaves those out, so a link that loses every third packet looks fast.
+type lossMeter struct {
+	sent, resent uint32
+	share        float64
+}
+
+func (m *lossMeter) roundTrip(info *unix.TCPInfo) time.Duration {
+	if sent := float64(info.Data_segs_out - m.sent); sent > 0 {
+		latest := min(float64(info.Total_retrans-m.resent)/sent, 1)
+		m.share = latest + (m.share-latest)*math.Pow(1-lossGain, sent)
+		m.sent, m.resent = info.Data_segs_out, info.Total_retrans
+	}
+	return time.Duration(info.Rtt)*time.Microsecond + time.Duration(m.share*float64(resendDelay))
 }

@@ -1,7 +1,3 @@
-// Package commit paces a leader's proposals on their way into Raft, and measures how long they take.
-//
-// A log is applied in order, so whatever Raft has been given delays all that follows. A Queue
-// therefore gives it a bounded number of bytes, and cuts a large fact into parts that others can pass.
 package commit
 
 import (
@@ -26,14 +22,22 @@ const (
 )
 
 // A Queue turns encoded facts into log entries. Its zero value is empty.
+//
+// A log is applied in order, so whatever Raft has been given delays all that follows. A Queue
+// therefore gives it a bounded number of bytes, and cuts a large fact into parts that others can pass.
 type Queue struct {
 	batches [][]byte // of small facts; the last may still grow
-	large   [][]byte
+	large   []largeFact
 	offset  int // how much of large[0] has gone out
 
 	flying []entry
 	parts  int // among those
 	flow   Flow
+}
+
+type largeFact struct {
+	data      []byte
+	followers [][]byte // facts that are queued once it has gone out
 }
 
 type entry struct {
@@ -61,7 +65,7 @@ func (q *Queue) Reset() { *q = Queue{} }
 // Add queues an encoded fact.
 func (q *Queue) Add(fact []byte) {
 	if len(fact) > PartBytes {
-		q.large = append(q.large, fact)
+		q.large = append(q.large, largeFact{data: fact})
 		q.flow.Queued += int64(len(fact))
 		return
 	}
@@ -73,6 +77,16 @@ func (q *Queue) Add(fact []byte) {
 	*batch = protowire.AppendBytes(protowire.AppendTag(*batch, factsField, protowire.BytesType), fact)
 	q.flow.Queued += int64(len(*batch) - before)
 	q.flow.Proposed += uint64(len(*batch) - before)
+}
+
+// AddLast is Add for a fact that must not pass a large one.
+func (q *Queue) AddLast(fact []byte) {
+	if len(q.large) == 0 {
+		q.Add(fact)
+		return
+	}
+	last := &q.large[len(q.large)-1]
+	last.followers = append(last.followers, fact)
 }
 
 // Next returns an encoded FactBatch for the log, or nil if there is none or the budget is spent.
@@ -95,11 +109,13 @@ func (q *Queue) Next() (data []byte) {
 }
 
 func (q *Queue) nextPart() []byte {
-	rest := q.large[0][q.offset:]
+	rest := q.large[0].data[q.offset:]
 	part := &wire.FactPart{Offset: uint64(q.offset), Data: rest[:min(len(rest), PartBytes)], Last: len(rest) <= PartBytes}
 	q.flow.Queued -= int64(len(part.Data))
 	if q.offset += len(part.Data); part.Last {
-		pop(&q.large)
+		for _, fact := range pop(&q.large).followers {
+			q.Add(fact)
+		}
 		q.offset = 0
 	}
 	data, _ := proto.Marshal(&wire.FactBatch{Facts: []*wire.Fact{{Kind: &wire.Fact_Part{Part: part}}}}) // only text can fail

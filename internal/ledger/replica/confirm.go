@@ -92,9 +92,7 @@ func (r *Replica) Attested(witness string, reply *wire.Attestation) {
 	}
 	if r.gate.Note(witness, reply); r.gate.Outdated() {
 		if r.node.BasicStatus().RaftState != raft.StateFollower {
-			r.advance()
-			r.stop()
-			r.fail(r.startRaft())
+			r.stepDown()
 		}
 		return
 	}

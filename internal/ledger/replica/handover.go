@@ -2,8 +2,12 @@ package replica
 
 import "log/slog"
 
-// handOverTicks bounds the time for which a hand-over holds up proposals.
-const handOverTicks tick = 30
+const (
+	// handOverTicks bounds the time for which a hand-over holds up proposals.
+	handOverTicks tick = 30
+	// resignedTicks is how long the others have to notice a resignation. Its longer log would win any election.
+	resignedTicks = maxSlowTicks + silenceTicks
+)
 
 // HandOver asks the voter that is furthest along to take the lead at once, if this node has it.
 // It reports whether there is no more to wait for: another leads, or no other can.
@@ -32,6 +36,22 @@ func (r *Replica) GiveWay(heir uint64) {
 	if p, status := r.peers.find(heir), r.node.BasicStatus(); p != nil && p.votes && status.Lead == r.id && status.LeadTransferee == 0 {
 		r.transfer(heir)
 	}
+}
+
+// Resign gives up the lead, if this node has it, and lets the others campaign first.
+func (r *Replica) Resign() {
+	if r.leading != 0 {
+		slog.Warn("the hand-over is not getting through, so this leader resigns")
+		r.stepDown()
+		r.election.due = r.now + resignedTicks
+	}
+}
+
+// stepDown makes this node a follower of nobody, in the same term.
+func (r *Replica) stepDown() {
+	r.advance()
+	r.stop()
+	r.fail(r.startRaft())
 }
 
 func (r *Replica) transfer(heir uint64) {

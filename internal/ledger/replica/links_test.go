@@ -168,3 +168,38 @@ func TestAHandOverThatFailsReleasesTheProposals(t *testing.T) {
 		t.Errorf("it was held for %d ticks", ticks)
 	}
 }
+
+func TestALeaderThatResignsIsNotElectedForItsLongerLog(t *testing.T) {
+	g, leader, _, _ := trio(t, longLog)
+	leader.record(1)
+	g.drop = func(from, _ *node, message *wire.LedgerMessage) bool { return from == leader && message.GetBulk() }
+	leader.propose()
+	leader.input((*replica.Replica).Resign)
+	if g.leaderAmong(g.nodes) == leader {
+		t.Error("it leads again")
+	}
+	g.converge()
+}
+
+func TestALeaderThatResignsInVainLeadsAgain(t *testing.T) {
+	g, leader, second, _ := trio(t, longLog)
+	second.crash()
+	g.drop = func(_, _ *node, message *wire.LedgerMessage) bool { return message.GetBulk() }
+	leader.propose()
+	leader.input((*replica.Replica).Resign)
+	g.run(10)
+	g.drop = nil
+	g.leaderAmong(g.nodes).record(1)
+}
+
+func TestAQuarantineOvertakesNoResult(t *testing.T) {
+	g, leader, _, _ := trio(t, longLog)
+	large := leader.proposeLarge()
+	rule := &wire.Fact{Kind: &wire.Fact_Quarantined{Quarantined: &wire.QuarantineRule{Key: "rot", Builder: "b"}}}
+	leader.input(func(r *replica.Replica) { r.Propose(r.Leading(), replica.Encode(rule)) })
+	g.expectWhole(large)
+	g.await("the rule", func() bool { return leader.replica.State().Rule("rot") != nil })
+	if index := leader.replica.State().Rule("rot").GetIndex(); index < leader.indexOf(large) {
+		t.Errorf("the rule is number %d, and so does not cover result %d", index, leader.indexOf(large))
+	}
+}

@@ -20,7 +20,10 @@ const (
 )
 
 // A Proposal is one encoded fact.
-type Proposal []byte
+type Proposal struct {
+	data []byte
+	last bool // it may overtake no other
+}
 
 // Encode prepares a fact for Propose, in any goroutine. A fact that is too large, or whose
 // text is not UTF-8, becomes an empty one, so that its proposer still gets an outcome: Unknown.
@@ -30,14 +33,18 @@ func Encode(fact *wire.Fact) Proposal {
 		slog.Error("the ledger cannot hold a fact", "bytes", len(data), "error", err)
 		return Encode(&wire.Fact{Proposal: fact.GetProposal()})
 	}
-	return data
+	return Proposal{data, fact.GetQuarantined() != nil} // a rule covers only the entries before it
 }
 
 // Propose adds a fact to the log, if this node leads term. It is applied, or else Follow is called.
-// Facts keep their order, except that one of over commit.PartBytes may be overtaken.
+// Facts keep their order, except that one of over commit.PartBytes may be overtaken, as may a quarantine that waits for it.
 func (r *Replica) Propose(term uint64, proposal Proposal) {
-	if term != 0 && term == r.leading {
-		r.proposals.Add(proposal)
+	switch {
+	case term == 0 || term != r.leading:
+	case proposal.last:
+		r.proposals.AddLast(proposal.data)
+	default:
+		r.proposals.Add(proposal.data)
 	}
 }
 

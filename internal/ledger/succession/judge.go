@@ -17,6 +17,8 @@ const TickInterval = 100 * time.Millisecond
 const (
 	// patience is how long another must have been better placed without a break.
 	patience = 12
+	// resignTicks is how long a hand-over may take, if the others could do without one.
+	resignTicks = 4
 	// A scheduler is slow from a CacheDelay of slowDelay on. Another is better placed if both its delays are
 	// at most a slowFactor-th. All probe the cache nodes alike, so neither load nor slow followers single one out.
 	slowDelay  = 20 * time.Millisecond
@@ -53,9 +55,9 @@ type Peer struct {
 
 // A View is what one scheduler knows at a tick.
 type View struct {
-	Own    Fitness
-	Caches int // in the cluster
-	Peers  []Peer
+	Own            Fitness
+	Peers          []Peer
+	Voters, Caches int // in the cluster
 }
 
 // A Reason says what a leader lacks.
@@ -66,14 +68,16 @@ const (
 	NoQuorum   Reason = "it does not hear most schedulers"
 	NoCaches   Reason = "it does not reach the cache nodes"
 	NoBuilders Reason = "most builders do not reach it"
-	SlowLink   Reason = "its link is slow"
+	SlowLink   Reason = "its link is slow, or loses packets"
 )
 
 // A Judge belongs to one scheduler, and gets a Tick whether or not that leads. Its zero value is ready.
 type Judge struct {
-	better map[uint64]int // the ticks for which each peer has been better placed
-	leader uint64         // the last peer that led
-	delay  time.Duration  // the most that a leading peer has lately had
+	better  map[uint64]int  // the ticks for which each peer has been better placed
+	rivals  map[uint64]bool // the peers that were better placed when last heard
+	offered int             // the ticks since it first gave way to one of those
+	leader  uint64          // the last peer that led
+	delay   time.Duration   // the most that a leading peer has lately had
 
 	// Ticks for which each still counts: that peer's lead; its slowness; delay; this
 	// scheduler's own slowness; and the finding that slowness comes with the lead.
@@ -83,24 +87,40 @@ type Judge struct {
 // Tick returns the scheduler to give way to, or 0.
 func (j *Judge) Tick(view View) (heir uint64, reason Reason) {
 	j.noteLoad(view)
-	last := j.better
-	j.better = map[uint64]int{}
-	if !view.Own.Leads || j.load > 0 && j.slow > 0 {
-		return 0, ""
+	if stays := !view.Own.Leads || j.load > 0 && j.slow > 0; stays || j.better == nil {
+		j.better, j.rivals, j.offered = map[uint64]int{}, map[uint64]bool{}, 0
+		if stays {
+			return 0, ""
+		}
 	}
+	// A bad link also holds up the peers' news, so one that is not heard keeps its count.
 	for _, peer := range slices.SortedFunc(slices.Values(view.Peers), bestFirst) {
 		why := compare(view, peer.Fitness)
 		if why == "" || !peer.Synced {
+			delete(j.better, peer.ID)
+			delete(j.rivals, peer.ID)
 			continue
 		}
-		if j.better[peer.ID] = last[peer.ID] + 1; heir == 0 && j.better[peer.ID] >= patience {
+		j.rivals[peer.ID] = true
+		if j.better[peer.ID]++; heir == 0 && j.better[peer.ID] >= patience {
 			heir, reason = peer.ID, why
 		}
 	}
 	if heir != 0 {
 		j.better = map[uint64]int{heir: -1} // if it does not take over, another is tried first
 	}
+	if len(j.rivals) == 0 {
+		j.offered = 0
+	} else if heir != 0 || j.offered > 0 {
+		j.offered++
+	}
 	return heir, reason
+}
+
+// Resigns reports, after a Tick, whether the leader should step down and leave the others to hold an election.
+// A hand-over needs the very link that is bad, and a majority that is better placed does not.
+func (j *Judge) Resigns(view View) bool {
+	return j.offered > resignTicks && 2*len(j.rivals) > view.Voters
 }
 
 func (j *Judge) noteLoad(view View) {

@@ -21,7 +21,7 @@ func delayed(ms int) Fitness {
 
 func leading(own Fitness, peers ...Fitness) View {
 	own.Leads = true
-	view := View{Own: own, Caches: 3}
+	view := View{Own: own, Voters: len(peers) + 1, Caches: 3}
 	for i, peer := range peers {
 		view.Peers = append(view.Peers, Peer{uint64(i + 1), true, peer})
 	}
@@ -84,6 +84,44 @@ func TestAnotherIsTriedIfTheHeirDoesNotTakeOver(t *testing.T) {
 	first, _ := j.run(view, patience)
 	if second, _ := j.run(view, patience); first == 0 || second == 0 || first == second {
 		t.Errorf("asked %d, then %d", first, second)
+	}
+}
+
+func TestPeersThatAreHeardOnlyNowAndThenStillCount(t *testing.T) {
+	var j Judge
+	for range patience {
+		j.run(leading(delayed(200)), 10)
+		if heir, _ := j.Tick(leading(delayed(200), sound)); heir != 0 {
+			return
+		}
+	}
+	t.Error("kept the lead")
+}
+
+func TestResignsOnlyIfAMajorityIsBetterPlaced(t *testing.T) {
+	bad := delayed(200)
+	oneIsDead := leading(bad, sound)
+	oneIsDead.Voters = 3
+	for name, test := range map[string]struct {
+		view View
+		want bool
+	}{
+		"all are sound": {leading(sound, sound, sound), false},
+		"two of three":  {leading(bad, sound, sound), true},
+		"one of three":  {leading(bad, sound, bad), false},
+		"one is dead":   {oneIsDead, false},
+		"two of five":   {leading(bad, sound, sound, bad, bad), false},
+	} {
+		var j Judge
+		if j.run(test.view, patience); j.Resigns(test.view) {
+			t.Errorf("%s: resigned before a hand-over was tried", name)
+		}
+		if j.run(test.view, resignTicks); j.Resigns(test.view) != test.want {
+			t.Errorf("%s: resigns is %v", name, !test.want)
+		}
+		if j.Tick(leading(sound, sound, sound)); j.Resigns(test.view) {
+			t.Errorf("%s: resigned after it had recovered", name)
+		}
 	}
 }
 

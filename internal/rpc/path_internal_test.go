@@ -1,0 +1,35 @@
+package rpc
+
+import (
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+func TestLostPacketsCountAsDelay(t *testing.T) {
+	var meter lossMeter
+	info := unix.TCPInfo{Rtt: 100}
+	for _, phase := range []struct {
+		name        string
+		turns       int
+		sent, lost  uint32
+		least, most time.Duration
+	}{
+		{"a sound link", 50, 3, 0, 100 * time.Microsecond, 100 * time.Microsecond},
+		{"one loss in a large transfer", 1, 1000, 1, 0, time.Millisecond},
+		{"every third is lost", 4, 3, 1, 50 * time.Millisecond, 70 * time.Millisecond},
+		{"nothing is sent", 50, 0, 0, 50 * time.Millisecond, 70 * time.Millisecond},
+		{"sound again", 10, 3, 0, 0, 2 * time.Millisecond},
+	} {
+		var got time.Duration
+		for range phase.turns {
+			info.Data_segs_out += phase.sent
+			info.Total_retrans += phase.lost
+			got = meter.roundTrip(&info)
+		}
+		if got < phase.least || got > phase.most {
+			t.Errorf("%s: got %v", phase.name, got)
+		}
+	}
+}
