@@ -203,6 +203,39 @@ func TestCacheOutageFailsByName(t *testing.T) {
 	f.wantAnswers("build", step.CacheUnavailable)
 }
 
+func TestWaitingForASilentCacheNodeIsNoLossOfABuilder(t *testing.T) {
+	for name, end := range map[step.FailureName]func(*farm, *builder){
+		step.CacheUnavailable: func(f *farm, b *builder) { f.send(b, fault(f.take(b), wire.Fault_CAUSE_CACHE_UNAVAILABLE)) },
+		"entry": func(f *farm, b *builder) {
+			f.kill(b)
+			other := f.addBuilder("other", 2)
+			f.pass(10 * time.Second)
+			f.succeed(other)
+		},
+	} {
+		f := newFarm(t)
+		b := f.addBuilder("b", 2)
+		f.submit("build", "u", wants("s")...)
+		for range dispatcher.MaxLosses - 1 {
+			f.send(b, fault(f.take(b), wire.Fault_CAUSE_CACHE_UNAVAILABLE))
+		}
+		f.submit("beside", "u", wants("unrelated")...)
+		f.wantRunning(map[*builder]int{b: 2}) // it neither rests, nor is kept for that step alone
+		f.DropBuild("beside")
+		end(f, b)
+		f.wantAnswers("build", name)
+	}
+}
+
+func TestStepThatWaitedForTheCacheTriesAnotherBuilder(t *testing.T) {
+	f := newFarm(t)
+	first := f.addBuilder("first", 8)
+	f.submit("build", "u", wants("s")...)
+	second := f.addBuilder("second", 1)
+	f.send(first, fault(f.take(first), wire.Fault_CAUSE_CACHE_UNAVAILABLE))
+	f.wantRunning(map[*builder]int{first: 0, second: 1})
+}
+
 func TestFailureFromBeforeAFailoverSparesALaterBuild(t *testing.T) {
 	f := newFarm(t)
 	paused := f.addBuilder("paused", 1)

@@ -22,7 +22,7 @@ func (d *Dispatcher) describe(t *task) *placement.Step {
 // place returns the builder on which t should run, or which it should reserve, or for
 // which it should wait, as ahead others already do.
 func (d *Dispatcher) place(t *task, s *share, ahead int) (b *builder, wait bool) {
-	if len(t.killedOn) > 0 {
+	if len(t.avoids) > 0 {
 		b = t.elsewhere()
 	} else {
 		options := d.options(t)
@@ -58,10 +58,10 @@ func (d *Dispatcher) options(t *task) placement.Options {
 	return options
 }
 
-// elsewhere returns, for a step that was killed, the best builder with room on which it was not.
+// elsewhere returns, among the builders with room that a step does not avoid, the best.
 func (t *task) elsewhere() (best *builder) {
 	for _, b := range t.pool.free {
-		if t.fits(b) && !slices.Contains(t.killedOn, b) && (best == nil || b.Before(best)) {
+		if t.fits(b) && !slices.Contains(t.avoids, b) && (best == nil || b.Before(best)) {
 			best = b
 		}
 	}

@@ -152,6 +152,44 @@ func TestStormGathersOnFewBuilders(t *testing.T) {
 	}
 }
 
+func TestHeavyStepsFollowCoresButLeaveNoSlotIdle(t *testing.T) {
+	f := newFarm(t)
+	narrow, broad := f.addBuilder("narrow", 8), f.addBuilder("wide", 8)
+	broad.state.Cores = 4
+	f.warmUp(narrow)
+	f.finishPrefetches() // so that both are warm
+	for i := range 10 {
+		f.submit(strconv.Itoa(i), "u", version("configure", strconv.Itoa(i)))
+	}
+	f.wantRunning(map[*builder]int{narrow: 2, broad: 8})
+	f.submit("last", "u", version("configure", "last"))
+	f.wantRunning(map[*builder]int{narrow: 3, broad: 8})
+}
+
+func TestIdleBuilderThatWasWarmingTakesStepsAgain(t *testing.T) {
+	for name, end := range map[string]func(*farm, *builder){
+		"the step was light": (*farm).succeed,
+		"it was cancelled":   func(f *farm, b *builder) { f.DropBuild("spilled"); f.send(b, failure(f.take(b))) },
+		"it failed":          func(f *farm, b *builder) { f.send(b, failure(f.take(b))) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFarm(t)
+			warm := f.addBuilder("warm", 1)
+			f.warmUp(warm)
+			f.submit("long", "u", version("configure", "long"))
+			other := f.addBuilder("other", 2)
+			f.submit("spilled", "u", version("configure", "spilled"))
+			f.pass(8 * time.Second)
+			end(f, other)
+			f.submit("next", "u", version("configure", "next"), version("configure", "beside"))
+			if name != "the step was light" {
+				f.pass(7 * time.Second) // it counts as cold again
+			}
+			f.wantRunning(map[*builder]int{warm: 1, other: 2})
+		})
+	}
+}
+
 func wideLink() step.Want {
 	link := wide("link", 1)
 	for i := range 300 {
@@ -251,7 +289,7 @@ func TestStepReturnsToItsLastBuilder(t *testing.T) {
 	f.submit("second", "u", version("link", "second"))
 	f.wantRunning(map[*builder]int{home: 1, emptier: 0})
 	f.submit("third", "u", version("link", "third"), version("link", "fourth")) // home has no room for both
-	if len(emptier.running) == 0 {
+	if len(emptier.running) == 0 || len(home.running)+len(emptier.running) != 3 {
 		t.Fatal("a light step waits for its last builder")
 	}
 }

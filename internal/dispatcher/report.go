@@ -52,8 +52,8 @@ func (d *Dispatcher) report(b *builder, report *wire.Report) {
 	case t == nil:
 	case a.doubted:
 		d.retryIfIdle(t)
-	case report.GetKilled() && len(t.killedOn) < MaxKills-1:
-		t.killedOn = append(t.killedOn, b)
+	case report.GetKilled() && t.kills < MaxKills-1:
+		t.kills, t.avoids = t.kills+1, append(t.avoids, b)
 		d.retryIfIdle(t)
 	case t.spec == nil:
 		// Kept for the builds that were waiting under the last leader, until they ask again.
@@ -156,38 +156,32 @@ func compare(entry *step.Entry, outputs []content.Entry) step.Answer {
 
 // fault deals with an attempt that the farm spoiled. t is nil if nobody waits for it.
 func (d *Dispatcher) fault(a *attempt, t *task, fault *wire.Fault) {
-	cause := fault.GetCause()
-	outage := cause == wire.Fault_CAUSE_CACHE_UNAVAILABLE && d.cacheDown
-	buildersFault := cause == wire.Fault_CAUSE_BUILDER || (cause == wire.Fault_CAUSE_CACHE_UNAVAILABLE && !outage)
-	if buildersFault {
-		d.blame(a.builder)
+	b, cause := a.builder, fault.GetCause()
+	stalled := cause == wire.Fault_CAUSE_CACHE_UNAVAILABLE
+	// A builder with a sound link has waited for a silent cache node, as any other would.
+	if cause == wire.Fault_CAUSE_BUILDER || stalled && !d.cacheDown && b.health.impairment != "" {
+		d.blame(b)
 	}
 	switch {
 	case t == nil:
-	case outage:
+	case stalled && d.cacheDown:
 		d.conclude(t, step.Answer{Failure: step.Fail(step.CacheUnavailable, "%s", fault.GetMessage())})
 	case cause == wire.Fault_CAUSE_INPUTS_MISSING && len(fault.GetMissing()) > 0:
 		d.conclude(t, step.Answer{Missing: wire.ToRefs(fault.GetMissing())})
-	case !buildersFault || t.pool == nil:
+	case !stalled && cause != wire.Fault_CAUSE_BUILDER || t.pool == nil:
 		t.recalls += count(cause == wire.Fault_CAUSE_ABORTED)
 		d.retryIfIdle(t)
 	default:
-		// A builder that was known to be sick says nothing about the step, unless there are no others.
-		if !a.onSuspect || !slices.ContainsFunc(t.pool.members, func(b *builder) bool { return !b.suspect() }) {
-			t.losses++
+		spoiled, name := &t.losses, step.BuilderLost
+		if stalled {
+			spoiled, name, t.avoids = &t.stalls, step.CacheUnavailable, append(t.avoids, b)
 		}
-		if t.losses >= MaxLosses {
-			d.conclude(t, step.Answer{Failure: lostTo(fault)})
+		// A builder that was known to be sick says nothing about the step, unless there are no others.
+		*spoiled += count(!a.onSuspect || !slices.ContainsFunc(t.pool.members, func(b *builder) bool { return !b.suspect() }))
+		if *spoiled >= MaxLosses {
+			d.conclude(t, step.Answer{Failure: step.Fail(name, "%d builders in turn could not see this step through; the last said: %s", MaxLosses, fault.GetMessage())})
 		} else {
 			d.retryIfIdle(t)
 		}
 	}
-}
-
-func lostTo(fault *wire.Fault) *step.Failure {
-	name := step.BuilderLost
-	if fault.GetCause() == wire.Fault_CAUSE_CACHE_UNAVAILABLE {
-		name = step.CacheUnavailable
-	}
-	return step.Fail(name, "%d builders in turn could not see this step through; the last said: %s", MaxLosses, fault.GetMessage())
 }

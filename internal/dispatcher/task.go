@@ -45,7 +45,9 @@ type task struct {
 	attempts []*attempt
 	losses   int           // attempts that their builder did not see through
 	recalls  int           // attempts that their builder gave back
-	killedOn []*builder    // where SIGKILL has ended it
+	kills    int           // attempts that SIGKILL ended
+	stalls   int           // attempts that waited in vain for the cache
+	avoids   []*builder    // where it was killed, or waited
 	failure  *step.Failure // reported before any build had asked again
 	run      *step.Run     // of its latest attempt
 }
