@@ -6,7 +6,7 @@ Raft asks only whether a leader reaches the other schedulers. At f08a7e6 a leade
 client that was cut from the leader waited for a minute. A result of 15 MB crossed links of 40 Mbit/s as one entry, in front of the heartbeats, and set off a run of elections.
 
 The figures below come from one shared machine, with each node in a network namespace, `nft` for cuts, and `tc tbf` with a burst of 256 kB for slow links.
-Its kernel has no `netem`, so pure delay and loss were not tried. Each figure is one run.
+Its kernel has no `netem`, so pure delay was not tried. Each figure is one run.
 
 ## Reaching the leader through a follower
 
@@ -48,6 +48,20 @@ Each scheduler tells the others how well it is placed, and `ledger/succession` c
 
 The builds for the cuts had a step of 1.5 s under way, which hides up to a second of the fault. A whole cluster on two cores, beside 24 busy loops and 12 builds, kept its leader for 45 s, twice.
 
+## A link that loses packets
+
+With a share of the leader's packets dropped each way by `nft`, the leader kept its place: a check found that 35% added 13 to 30 s to small builds, and caused refusals.
+The kernel's round trip stays tiny on such a link, because the wait before a segment is sent again is no part of it.
+
+| option | outcome |
+| --- | --- |
+| Time the probes in the process | Not built. It takes a busy machine for a bad link. |
+| Add the share of resent segments, times 200 ms, to the round trip | Kept. The rule for slow links then applies unchanged, with its guard against passing the lead round. Alone it added 0.9, 2.5, 3.5, 6.0 and 13.0 s in five runs at 12 to 50%. |
+| **Also resign, if the hand-over takes 0.4 s and a majority is better placed** | Chosen. It added 0.1 to 2.5 s in seven runs at 5 to 70%, with 3 and 5 schedulers. |
+
+I expected noticing to be the hard part. It took about 2 s. But a hand-over must first bring the heir up to date over the bad link, where TCP backs off for seconds.
+And once the followers had given up on the leader, it won the next election, because it had the longest log. So one that resigns does not campaign for 4.6 s.
+
 ## Back-pressure
 
 | option for a large fact | why not |
@@ -55,6 +69,8 @@ The builds for the cuts had a step of 1.5 s under way, which hides up to a secon
 | A second connection alone | It ends the elections, but the log is applied in order, so every build still waits 3 s. |
 | The list of outputs as a blob | Each kind of large fact would need its own blob, retention and reader, and `wait` would need the cache. |
 | **Parts of 128 KiB, two in flight, which small facts pass** | Chosen. It covers every kind. The state keeps the parts, since the log may be trimmed before the last. |
+
+A quarantine may not pass a large fact: it covers only earlier entries, so a large result from a rotting disk would have escaped it. Review found that, and no test had.
 
 Heartbeats now overtake entries, and Raft repeats its probe after each heartbeat. In the test that queued 13 MB for one follower in 10 s, so a large probe goes without its entries.
 

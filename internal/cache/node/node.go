@@ -117,7 +117,7 @@ func Serve(ctx context.Context, config *cluster.NodeConfig, fs vfs.FS, listener 
 		local := &diskStore{Store: n.store}
 		n.blobs, upkeep, n.state.Period = local, func(ctx context.Context) { n.tendDisk(ctx, local) }, n.store.Period()
 	}
-	host := provenance.OpenHost(config.Credential)
+	host := provenance.OpenHost(config.Credential, config.Dir)
 	defer host.Close()
 	n.witness, err = witness.Open(fs, fs.PathJoin(config.Dir, witness.Dir), host, n.incarnation)
 	if err != nil {

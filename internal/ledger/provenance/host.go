@@ -3,11 +3,15 @@ package provenance
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"io"
+	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -15,8 +19,14 @@ import (
 	"github.com/quarrylabs/quarry/internal/trust"
 )
 
-// memoryDir is in memory, so no disk image holds it, and it is empty after a loss of power.
-const memoryDir = "/dev/shm"
+const (
+	// memoryDir is in memory, so no disk image holds it, and it is empty after a loss of power.
+	memoryDir = "/dev/shm"
+	// A mark is a position, and then the path of its node's directory.
+	positionBytes = 16
+	// markLife is how long a mark is kept for a directory that is gone. It may only be unmounted, to be rolled back.
+	markLife = 24 * time.Hour
+)
 
 // A Host is the Machine that this process runs on.
 type Host struct {
@@ -29,18 +39,19 @@ func ClusterOf(credential trust.Credential) string {
 	return fmt.Sprintf("%.16x", sha256.Sum256([]byte(credential.Authority)))
 }
 
-// OpenHost returns the machine of the node that holds a credential.
-func OpenHost(credential trust.Credential) *Host {
+// OpenHost returns the machine of the node that holds a credential, and has its data in dataDir.
+func OpenHost(credential trust.Credential, dataDir string) *Host {
 	h := &Host{cluster: ClusterOf(credential)}
+	path := filepath.Join(memoryDir, fmt.Sprint("quarry-", os.Getuid()), h.cluster+"-"+credential.Identity().Name)
 	var err error
-	if h.mark, err = openMark(h.cluster + "-" + credential.Identity().Name); err != nil {
+	if h.mark, err = openMark(path, dataDir); err != nil {
 		slog.Warn("only other nodes can notice if this disk is rolled back in place", "error", err)
 	}
 	return h
 }
 
-func openMark(name string) (*os.File, error) {
-	dir := filepath.Join(memoryDir, fmt.Sprint("quarry-", os.Getuid()))
+func openMark(path, dataDir string) (*os.File, error) {
+	dir := filepath.Dir(path)
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
@@ -48,7 +59,39 @@ func openMark(name string) (*os.File, error) {
 	if err := unix.Lstat(dir, &info); err != nil || int(info.Uid) != os.Getuid() || info.Mode != syscall.S_IFDIR|0o700 {
 		return nil, fmt.Errorf("%s is not a directory of this user alone", dir)
 	}
-	return os.OpenFile(filepath.Join(dir, name), os.O_RDWR|os.O_CREATE, 0o600)
+	mark, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	// These only keep others from pruning it.
+	dataDir, _ = filepath.Abs(dataDir)
+	_ = unix.Flock(int(mark.Fd()), unix.LOCK_SH)
+	_ = mark.Truncate(positionBytes)
+	_, _ = mark.WriteAt([]byte(dataDir), positionBytes)
+	names, _ := filepath.Glob(filepath.Join(dir, "*"))
+	for _, name := range names {
+		prune(name)
+	}
+	return mark, nil
+}
+
+// prune removes the mark of a node that has stopped, and whose directory is gone.
+func prune(path string) {
+	if info, err := os.Stat(path); err != nil || time.Since(info.ModTime()) < markLife {
+		return
+	}
+	mark, err := os.Open(path)
+	if err != nil {
+		return
+	}
+	defer mark.Close()
+	data, err := io.ReadAll(mark)
+	if err != nil || unix.Flock(int(mark.Fd()), unix.LOCK_EX|unix.LOCK_NB) != nil {
+		return
+	}
+	if _, err := os.Stat(string(data[min(len(data), positionBytes):])); errors.Is(err, fs.ErrNotExist) {
+		_ = os.Remove(path) // the next start tries again
+	}
 }
 
 // Cluster implements Machine.
@@ -74,7 +117,7 @@ func (h *Host) Remember(progress raftlog.Position) {
 
 // Recall implements Machine.
 func (h *Host) Recall() raftlog.Position {
-	var data [16]byte
+	var data [positionBytes]byte
 	if _, err := h.mark.ReadAt(data[:], 0); err != nil {
 		return raftlog.Position{}
 	}
