@@ -84,6 +84,7 @@ func TestNodesClocksNeitherLockOutTheValidNorLetInTheExpired(t *testing.T) {
 	defer func(clock func() time.Time) { wallClock = clock }(wallClock)
 	for name, offsets := range map[string][]time.Duration{
 		"both ways": {-5 * day, -time.Hour, 0, 7 * time.Hour, 30 * day, 400 * day},
+		"decades":   {-20 * 365 * day, -365 * day, 0, 182 * day, 20 * 365 * day},
 		"ahead":     {30 * day, 400 * day},
 		"behind":    {-5 * day, -time.Hour},
 		"right":     {0},

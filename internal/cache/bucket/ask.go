@@ -51,7 +51,7 @@ func (s *Store) sift(ctx context.Context, question storage.Question, sizes []int
 		})
 	}
 	for i, blob := range question.Blobs {
-		switch seen, ok := s.recall(blob.Digest); {
+		switch seen, ok := s.seen.GetIfPresent(blob.Digest); {
 		case unmarked[i]:
 		case ok && (question.Keep || question.Marked) && s.keeps(seen.generation, blob.Period):
 			sizes[i] = seen.size

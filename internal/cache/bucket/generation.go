@@ -57,7 +57,7 @@ func (s *Store) markKey(tree content.Stamp) string {
 func (s *Store) likely(digest content.Digest) []generation {
 	period := content.Period(s.period.Load())
 	generations := slices.Compact([]generation{s.generationOf(period), s.generationOf(period.Oldest())})
-	if seen, ok := s.recall(digest); ok {
+	if seen, ok := s.seen.GetIfPresent(digest); ok {
 		generations = slices.Insert(slices.DeleteFunc(generations, func(g generation) bool { return g == seen.generation }), 0, seen.generation)
 	}
 	return generations

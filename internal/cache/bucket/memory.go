@@ -6,21 +6,24 @@ import (
 	"sync"
 	"time"
 
+	"github.com/maypok86/otter/v2"
+
 	"github.com/quarrylabs/quarry/internal/content"
 )
 
 const (
 	// memoryTime bounds how long an object that someone deleted may still be vouched for.
 	memoryTime = time.Minute
-	// maxRemembered bounds each of memory's maps.
+	// maxRemembered bounds each of memory's parts.
 	maxRemembered = 1 << 20
 )
 
 // memory spares the bucket the same question from every client of a storm. All of it may be lost.
 type memory struct {
-	mu    sync.Mutex
-	seen  map[content.Digest]sighting
-	marks map[content.Stamp]bool // lately seen in the bucket
+	seen  *otter.Cache[content.Digest, sighting]
+	marks *otter.Cache[content.Stamp, bool] // lately seen in the bucket
+
+	mu sync.Mutex // also makes each change of seen atomic
 	// unsaved marks are not yet in the bucket.
 	unsaved map[content.Stamp]bool
 	// suspects failed a read. They count only once they are read back whole, or written again.
@@ -41,11 +44,8 @@ func remember[K comparable, V any](in *map[K]V, key K, value V) {
 	(*in)[key] = value
 }
 
-func (m *memory) recall(digest content.Digest) (sighting, bool) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	seen, ok := m.seen[digest]
-	return seen, ok
+func newRecent[K comparable, V any]() *otter.Cache[K, V] {
+	return otter.Must(&otter.Options[K, V]{MaximumSize: maxRemembered, ExpiryCalculator: otter.ExpiryWriting[K, V](memoryTime)})
 }
 
 // saw notes a blob's size, or with -1 that the object is not there. whole says that every byte is known to be good.
@@ -57,14 +57,14 @@ func (m *memory) saw(o object, size int64, whole bool) {
 	}
 	if size < 0 {
 		m.lose(o)
-	} else if last, ok := m.seen[o.digest]; !ok || last.generation.cluster != o.cluster || last.generation.period <= o.period {
-		remember(&m.seen, o.digest, sighting{o.generation, size})
+	} else if last, ok := m.seen.GetIfPresent(o.digest); !ok || last.generation.cluster != o.cluster || last.generation.period <= o.period {
+		m.seen.Set(o.digest, sighting{o.generation, size})
 	}
 }
 
 func (m *memory) lose(o object) {
-	if m.seen[o.digest].generation == o.generation {
-		delete(m.seen, o.digest)
+	if last, _ := m.seen.GetIfPresent(o.digest); last.generation == o.generation {
+		m.seen.Invalidate(o.digest)
 	}
 }
 
@@ -86,13 +86,14 @@ func (m *memory) isSuspect(o object) bool {
 func (m *memory) recallMark(tree content.Stamp) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.marks[tree] || m.unsaved[tree]
+	saved, _ := m.marks.GetIfPresent(tree)
+	return saved || m.unsaved[tree]
 }
 
 func (m *memory) sawMark(tree content.Stamp) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	remember(&m.marks, tree, true)
+	m.marks.Set(tree, true)
 	delete(m.unsaved, tree)
 }
 
@@ -101,7 +102,7 @@ func (m *memory) Mark(trees []content.Stamp) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, tree := range trees {
-		if !m.marks[tree] {
+		if saved, _ := m.marks.GetIfPresent(tree); !saved {
 			remember(&m.unsaved, tree, true)
 		}
 	}
@@ -118,12 +119,6 @@ func (m *memory) DamagedCount() int {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return len(m.suspects)
-}
-
-func (m *memory) forget() {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.seen, m.marks = nil, nil
 }
 
 // dismiss drops the suspects of a generation that has been collected.

@@ -90,6 +90,7 @@ func Open(ctx context.Context, settings cluster.Bucket, authority string) (*Stor
 	}
 	transport.MaxConnsPerHost, transport.MaxIdleConnsPerHost = 2*maxWindow, 2*maxWindow
 	s := &Store{place: place, reading: newThrottle(), writing: newThrottle(), cluster: content.Sum([]byte(strings.TrimSpace(authority))).Hex()[:clusterDigits]}
+	s.seen, s.marks = newRecent[content.Digest, sighting](), newRecent[content.Stamp, bool]()
 	s.s3, err = minio.NewCore(place.Host, &minio.Options{
 		Creds: keys, Secure: place.Secure, Transport: transport, MaxRetries: 1, // the throttle repeats requests
 		Region: cmp.Or(settings.Region, os.Getenv("AWS_REGION"), defaultRegion),
@@ -153,16 +154,11 @@ func (s *Store) checkFormat(ctx context.Context, tryWriting bool) error {
 
 // Run watches the bucket's health and saves marks, until ctx ends.
 func (s *Store) Run(ctx context.Context) {
-	checks, lapses := time.NewTicker(checkInterval), time.NewTicker(memoryTime)
-	defer checks.Stop()
-	defer lapses.Stop()
-	for {
+	for checks := time.Tick(checkInterval); ; {
 		select {
 		case <-ctx.Done():
 			return
-		case <-lapses.C:
-			s.forget()
-		case <-checks.C:
+		case <-checks:
 			err := s.checkFormat(ctx, s.writeFailed.Swap(false))
 			if err == nil {
 				_ = s.saveMarks(ctx) // they stay unsaved, and the next check tries a write

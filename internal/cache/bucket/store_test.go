@@ -14,7 +14,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/quarrylabs/quarry/internal/cache/bucket/buckettest"
 	"github.com/quarrylabs/quarry/internal/cache/chunk"
@@ -188,7 +187,14 @@ func TestOnSeaweedFS(t *testing.T) {
 
 func TestABucketInTroubleGivesNoMiss(t *testing.T) {
 	var code atomic.Int64
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+	refused := make(chan struct{})
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if code.Load() == http.StatusServiceUnavailable {
+			select {
+			case refused <- struct{}{}:
+			case <-r.Context().Done():
+			}
+		}
 		w.Header().Set("Last-Modified", "Mon, 02 Jan 2006 15:04:05 GMT")
 		w.Header().Set("X-Amz-Meta-"+formatField, formatVersion)
 		w.Header().Set("Content-Length", "0")
@@ -202,9 +208,18 @@ func TestABucketInTroubleGivesNoMiss(t *testing.T) {
 	ref, data := randomBlob(10)
 	for _, trouble := range []int64{http.StatusNotFound, http.StatusForbidden, http.StatusServiceUnavailable} {
 		code.Store(trouble)
-		briefly := func() context.Context { // a refused request is repeated for as long as its caller waits
-			ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
-			t.Cleanup(cancel)
+		// A refused request is repeated for as long as its caller waits. Other trouble must end the call by itself.
+		briefly := func() context.Context {
+			if trouble != http.StatusServiceUnavailable {
+				return t.Context()
+			}
+			ctx, cancel := context.WithCancel(t.Context())
+			go func() {
+				defer cancel()
+				for range 4 {
+					<-refused
+				}
+			}()
 			return ctx
 		}
 		_, asking := s.Ask(briefly(), storage.Question{Blobs: []content.Stamp{{Digest: ref.Digest}}})
