@@ -106,9 +106,9 @@ func (c *console) prepareCache(dir string, members cluster.Members, newcomer clu
 }
 
 func writeMemberFile(dir string, members cluster.Members, identity trust.Identity) error {
-	config, err := issue(dir, identity, func(charter *cluster.Charter, identity trust.Identity) (*cluster.NodeConfig, error) {
-		charter.Members = members
-		return charter.Node(identity)
+	config, err := issue(dir, identity, func(definition *cluster.Definition, identity trust.Identity) (*cluster.NodeConfig, error) {
+		definition.Members = members
+		return definition.Node(identity)
 	})
 	if err != nil {
 		return err

@@ -31,7 +31,7 @@ Newcomers get theirs with a token, or from the cluster's directory.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
-	dir := command.PersistentFlags().String("dir", ".", "the cluster's `directory`, which holds "+cluster.CharterFile)
+	dir := command.PersistentFlags().String("dir", ".", "the cluster's `directory`, which holds "+cluster.AuthorityFile)
 	command.AddCommand(newClusterInitCommand(dir), newAddBuilderCommand(dir), newAddUserCommand(dir))
 	command.AddCommand(newChangeCommands(dir)...)
 	command.AddCommand(newAddCacheCommand(dir))
@@ -57,21 +57,21 @@ D/authority.json and the schedulers' files secret: they can issue any credential
 		Example: clusterInitExample,
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			charter, err := cluster.NewCharter(cluster.NewMembers(schedulers, caches))
+			definition, err := cluster.NewDefinition(cluster.NewMembers(schedulers, caches))
 			if err != nil {
 				return usageErrorf("%w", err)
 			}
-			if charter.SchedulersSign = !offline; !offline {
-				charter.Authority.Lifetime = lifetime.String()
+			if definition.SchedulersSign = !offline; !offline {
+				definition.Authority.Lifetime = lifetime.String()
 			}
-			if err := charter.Authority.Validate(); err != nil {
+			if err := definition.Authority.Validate(); err != nil {
 				return usageErrorf("--lifetime: %w", err)
 			}
-			if err := writeNewConfig(command, filepath.Join(*dir, cluster.CharterFile), charter); err != nil {
+			if err := writeNewConfig(command, filepath.Join(*dir, cluster.AuthorityFile), definition); err != nil {
 				return err
 			}
-			for _, node := range charter.Nodes(int(builders)) {
-				config, err := charter.Node(node)
+			for _, node := range definition.Nodes(int(builders)) {
+				config, err := definition.Node(node)
 				if err != nil {
 					return err
 				}
@@ -79,7 +79,7 @@ D/authority.json and the schedulers' files secret: they can issue any credential
 					return err
 				}
 			}
-			admin, err := charter.Client(localcluster.Operator())
+			admin, err := definition.Client(localcluster.Operator())
 			if err != nil {
 				return err
 			}
@@ -108,7 +108,7 @@ func newAddBuilderCommand(dir *string) *cobra.Command {
   quarry node farm/config/arm-1.json`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
-			config, err := issue(*dir, trust.Identity{Name: args[0], Role: trust.RoleBuilder}, (*cluster.Charter).Node)
+			config, err := issue(*dir, trust.Identity{Name: args[0], Role: trust.RoleBuilder}, (*cluster.Definition).Node)
 			if err != nil {
 				return err
 			}
@@ -138,7 +138,7 @@ func newAddUserCommand(dir *string) *cobra.Command {
 			if admin {
 				identity.Role = trust.RoleAdmin
 			}
-			config, err := issue(*dir, identity, (*cluster.Charter).Client)
+			config, err := issue(*dir, identity, (*cluster.Definition).Client)
 			if err != nil {
 				return err
 			}
@@ -149,13 +149,13 @@ func newAddUserCommand(dir *string) *cobra.Command {
 	return command
 }
 
-// issue makes a configuration from the charter in dir.
-func issue[T any](dir string, identity trust.Identity, issuer func(*cluster.Charter, trust.Identity) (*T, error)) (*T, error) {
-	charter, err := cluster.LoadCharter(filepath.Join(dir, cluster.CharterFile))
+// issue makes a configuration from the definition in dir.
+func issue[T any](dir string, identity trust.Identity, issuer func(*cluster.Definition, trust.Identity) (*T, error)) (*T, error) {
+	definition, err := cluster.LoadDefinition(filepath.Join(dir, cluster.AuthorityFile))
 	if err != nil {
 		return nil, usageErrorf("--dir must be a cluster's directory: %w", err)
 	}
-	config, err := issuer(charter, identity)
+	config, err := issuer(definition, identity)
 	if err != nil {
 		return nil, usageErrorf("%w", err)
 	}

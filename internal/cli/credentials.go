@@ -89,7 +89,7 @@ A scheduler or cache node must be removed first. A later token for NAME works.`,
 			} else {
 				c.printRow("Every credential issued so far to " + args[0] + " is revoked.")
 			}
-			return noteInCharter(*dir, farm, revoked)
+			return noteInDefinition(*dir, farm, revoked)
 		}),
 	}
 	c.addFlag(command)
@@ -115,25 +115,25 @@ func newRevokedCommand(dir *string) *cobra.Command {
 					c.printRow(name, count(int64(revoked[name]), "time"))
 				}
 			}
-			return noteInCharter(*dir, farm, revoked)
+			return noteInDefinition(*dir, farm, revoked)
 		}),
 	}
 	c.addFlag(command)
 	return command
 }
 
-// noteInCharter tells the cluster's charter of revocations, if it is in dir or beside
+// noteInDefinition tells the cluster's definition of revocations, if it is in dir or beside
 // the client's file, so that what it issues under those names from now on works.
-func noteInCharter(dir string, farm *client.Client, revoked trust.Revocations) error {
+func noteInDefinition(dir string, farm *client.Client, revoked trust.Revocations) error {
 	for _, dir := range []string{dir, filepath.Dir(os.Getenv(configVariable))} {
-		path := filepath.Join(dir, cluster.CharterFile)
-		charter, err := cluster.LoadCharter(path)
-		if err != nil || charter.Authority.Certificate != farm.Credential().Authority {
+		path := filepath.Join(dir, cluster.AuthorityFile)
+		definition, err := cluster.LoadDefinition(path)
+		if err != nil || definition.Authority.Certificate != farm.Credential().Authority {
 			continue
 		}
 		var changed bool
-		if charter.Revoked, changed = charter.Revoked.Merged(revoked); changed {
-			return cluster.WriteFile(path, charter)
+		if definition.Revoked, changed = definition.Revoked.Merged(revoked); changed {
+			return cluster.WriteFile(path, definition)
 		}
 	}
 	return nil

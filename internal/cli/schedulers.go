@@ -158,15 +158,15 @@ func updateDirectory(ctx context.Context, farm *client.Client, dir string) error
 	return nil
 }
 
-// checkDirectory demands that dir holds the charter of the cluster that the environment names.
+// checkDirectory demands that dir holds the definition of the cluster that the environment names.
 func checkDirectory(dir string) error {
-	path := filepath.Join(dir, cluster.CharterFile)
-	charter, err := cluster.LoadCharter(path)
+	path := filepath.Join(dir, cluster.AuthorityFile)
+	definition, err := cluster.LoadDefinition(path)
 	if err != nil {
 		return usageErrorf("--dir must be a cluster's directory: %w", err)
 	}
 	authority, err := ownAuthority()
-	if err == nil && authority != charter.Authority.Certificate {
+	if err == nil && authority != definition.Authority.Certificate {
 		return usageErrorf("%s: %w than %s", path, cluster.ErrOtherCluster, configVariable)
 	}
 	return err

@@ -102,7 +102,7 @@ func (s *submission) run(ctx context.Context) error {
 		if s.options.Refused != nil {
 			s.options.Refused(refusal)
 		}
-		// Never early, and spread out, so that a refused crowd does not return as one.
+		// Never early, and spread out, so that refused clients do not all return at once.
 		if err := sleep(ctx, refusal.RetryAfter+mathrand.N(refusal.RetryAfter/4)); err != nil {
 			return err
 		}

@@ -21,9 +21,9 @@ func check(t testing.TB, err error) {
 
 func nodeText(t testing.TB, role trust.Role) string {
 	t.Helper()
-	charter, err := NewCharter(NewMembers([]string{"s.example:7400"}, []string{"c.example:7401"}))
+	definition, err := NewDefinition(NewMembers([]string{"s.example:7400"}, []string{"c.example:7401"}))
 	check(t, err)
-	config, err := charter.Node(trust.Identity{Name: NodeName(role, 0), Role: role})
+	config, err := definition.Node(trust.Identity{Name: NodeName(role, 0), Role: role})
 	check(t, err)
 	data, err := json.MarshalIndent(config, "", " ")
 	check(t, err)

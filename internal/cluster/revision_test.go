@@ -82,14 +82,14 @@ func TestRosterKeepsTheNewestListAndItsOwnAddresses(t *testing.T) {
 }
 
 func TestUpdateFileChangesOnlyTheList(t *testing.T) {
-	charter, err := NewCharter(founders())
+	definition, err := NewDefinition(founders())
 	if err != nil {
 		t.Fatal(err)
 	}
-	next, _ := after(charter.Members, remove("scheduler-2"))
+	next, _ := after(definition.Members, remove("scheduler-2"))
 	for name, want := range map[string]uint64{"scheduler-1": 1, "scheduler-2": 0} {
 		path := filepath.Join(t.TempDir(), "node.json")
-		config, err := charter.Node(trust.Identity{Name: name, Role: trust.RoleScheduler})
+		config, err := definition.Node(trust.Identity{Name: name, Role: trust.RoleScheduler})
 		config.MaxBuilds = 7
 		if err := errors.Join(err, WriteFile(path, config)); err != nil {
 			t.Fatal(err)
@@ -97,7 +97,7 @@ func TestUpdateFileChangesOnlyTheList(t *testing.T) {
 		if _, err := UpdateFile(path, "another", next); !errors.Is(err, ErrOtherCluster) {
 			t.Errorf("another cluster's list gave %v", err)
 		}
-		if _, err := UpdateFile(path, charter.Authority.Certificate, next); err != nil {
+		if _, err := UpdateFile(path, definition.Authority.Certificate, next); err != nil {
 			t.Fatal(err)
 		}
 		if got, err := LoadNodeConfig(path); err != nil || got.Revision != want || got.MaxBuilds != 7 || got.Credential.Key != config.Credential.Key {

@@ -14,7 +14,7 @@ var ErrOtherCluster = errors.New("it belongs to another cluster")
 
 // Files returns the configuration files in a cluster's directory.
 func Files(dir string) (paths []string, err error) {
-	for _, pattern := range []string{CharterFile, ClientFile, "config/*.json", "users/*.json"} {
+	for _, pattern := range []string{AuthorityFile, ClientFile, "config/*.json", "users/*.json"} {
 		found, err := fs.Glob(os.DirFS(dir), pattern)
 		if err != nil {
 			return nil, err
@@ -26,7 +26,7 @@ func Files(dir string) (paths []string, err error) {
 	return paths, nil
 }
 
-// UpdateFile gives a node's, client's or charter's file a newer list of members, and reports whether it
+// UpdateFile gives a node's, client's or definition's file a newer list of members, and reports whether it
 // did. All else stays, as do the addresses that the file has. The file of a node that is not listed stays whole.
 func UpdateFile(path, authority string, members Members) (updated bool, err error) {
 	if path, err = filepath.EvalSymlinks(path); err != nil {
@@ -46,7 +46,7 @@ func UpdateFile(path, authority string, members Members) (updated bool, err erro
 	case (*fields)["credential"] != nil:
 		return update(path, authority, members, func(c *ClientConfig) (string, *Members) { return c.Credential.Authority, &c.Members })
 	}
-	return update(path, authority, members, func(c *Charter) (string, *Members) { return c.Authority.Certificate, &c.Members })
+	return update(path, authority, members, func(c *Definition) (string, *Members) { return c.Authority.Certificate, &c.Members })
 }
 
 func update[T any](path, authority string, members Members, parts func(*T) (authority string, list *Members)) (bool, error) {

@@ -45,7 +45,7 @@ func TestBuildsOfOnePeriodRetainEachBlobOnce(t *testing.T) {
 	}
 }
 
-func TestCrowdOfANewPeriodRetainsEachBlobOnce(t *testing.T) {
+func TestBuildsOfANewPeriodRetainEachBlobOnce(t *testing.T) {
 	const width = 5000
 	f, commit := newFarm(t, 1, hasher), wide(width, "")
 	f.losesNothing = true

@@ -5,7 +5,7 @@
 //	client.json        an admin's configuration
 //	nodes.json         each node's process, directory, address and command line
 //	targets.json       the nodes' metrics, for Prometheus's file discovery
-//	authority.json     the cluster's charter
+//	authority.json     the cluster's definition
 //	local.json         its size
 //	config/NAME.json   written anew at each start
 //	logs/NAME.log

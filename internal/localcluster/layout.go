@@ -25,7 +25,7 @@ func (l layout) path(parts ...string) string {
 }
 
 func (l layout) shape() string             { return l.path("local.json") }
-func (l layout) charter() string           { return l.path(cluster.CharterFile) }
+func (l layout) definition() string        { return l.path(cluster.AuthorityFile) }
 func (l layout) client() string            { return l.path(cluster.ClientFile) }
 func (l layout) nodes() string             { return l.path("nodes.json") }
 func (l layout) config(name string) string { return cluster.NodeFile(string(l), name) }
@@ -58,8 +58,8 @@ func (l layout) checkNoNodeRuns() error {
 // configure founds the cluster or loads it, reserves its addresses, and writes
 // every file that its nodes and clients need.
 func (c *Cluster) configure(ctx context.Context, options Options) (*shape, []*cluster.NodeConfig, error) {
-	charter, err := c.layout.loadCharter()
-	shape, resumed, shapeErr := loadShape(c.layout.shape(), options, charter)
+	definition, err := c.layout.loadDefinition()
+	shape, resumed, shapeErr := loadShape(c.layout.shape(), options, definition)
 	if shapeErr != nil {
 		return nil, nil, shapeErr
 	}
@@ -71,54 +71,54 @@ func (c *Cluster) configure(ctx context.Context, options Options) (*shape, []*cl
 	}
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		charter, err = c.found(shape)
+		definition, err = c.found(shape)
 	case err != nil:
 		err = UsageError{err}
 	case !resumed:
 		err = usageErrorf("%s holds the authority of a cluster that 'quarry up' did not make: use another directory", options.Dir)
 	default:
-		err = errors.Join(c.reserve(charter.Schedulers), c.reserve(charter.Caches))
+		err = errors.Join(c.reserve(definition.Schedulers), c.reserve(definition.Caches))
 	}
 	if err != nil {
 		return nil, nil, err
 	}
-	charter.SchedulersSign = true // its key is on their machine in any case
-	// The shape goes first, so that no crash leaves a charter that looks foreign.
+	definition.SchedulersSign = true // its key is on their machine in any case
+	// The shape goes first, so that no crash leaves a definition that looks foreign.
 	if err := cluster.WriteFile(c.layout.shape(), shape); err != nil {
 		return nil, nil, err
 	}
-	if err := cluster.WriteFile(c.layout.charter(), charter); err != nil {
+	if err := cluster.WriteFile(c.layout.definition(), definition); err != nil {
 		return nil, nil, err
 	}
-	if c.client, err = charter.Client(Operator()); err != nil {
+	if c.client, err = definition.Client(Operator()); err != nil {
 		return nil, nil, err
 	}
 	if err := cluster.WriteFile(c.layout.client(), c.client); err != nil {
 		return nil, nil, err
 	}
-	configs, err := c.writeNodeConfigs(charter, shape, options.Monitored)
+	configs, err := c.writeNodeConfigs(definition, shape, options.Monitored)
 	return shape, configs, err
 }
 
-// loadCharter returns the charter, with the newest list of members that any node has kept.
-func (l layout) loadCharter() (*cluster.Charter, error) {
-	charter, err := cluster.LoadCharter(l.charter())
+// loadDefinition returns the definition, with the newest list of members that any node has kept.
+func (l layout) loadDefinition() (*cluster.Definition, error) {
+	definition, err := cluster.LoadDefinition(l.definition())
 	if err != nil {
 		return nil, err
 	}
-	roster := cluster.NewRoster(charter.Members)
+	roster := cluster.NewRoster(definition.Members)
 	entries, _ := os.ReadDir(l.data("")) // checkNoNodeRuns has reported any error
 	for _, entry := range entries {
 		roster.Recall(l.data(entry.Name()))
 	}
-	charter.Members = roster.Members()
-	return charter, nil
+	definition.Members = roster.Members()
+	return definition, nil
 }
 
 // isRetired reports whether any node has heard that a member was removed.
 func (l layout) isRetired(name string) bool {
-	charter, err := l.loadCharter()
-	return err == nil && slices.Contains(charter.Retired, name)
+	definition, err := l.loadDefinition()
+	return err == nil && slices.Contains(definition.Retired, name)
 }
 
 // writeNodes lists the running nodes, for people and for Prometheus.
@@ -129,12 +129,12 @@ func (l layout) writeNodes(nodes []Node, monitored bool) error {
 	return l.writeTargets(nodes)
 }
 
-func (c *Cluster) found(shape *shape) (*cluster.Charter, error) {
+func (c *Cluster) found(shape *shape) (*cluster.Definition, error) {
 	members := cluster.NewMembers(slices.Repeat([]string{""}, shape.Schedulers), slices.Repeat([]string{""}, shape.Caches))
 	if err := errors.Join(c.reserve(members.Schedulers), c.reserve(members.Caches)); err != nil {
 		return nil, err
 	}
-	return cluster.NewCharter(members)
+	return cluster.NewDefinition(members)
 }
 
 // reserve keeps each member's address if it is free, and otherwise gives it another.
@@ -150,14 +150,14 @@ func (c *Cluster) reserve(members []cluster.Member) error {
 	return nil
 }
 
-func (c *Cluster) writeNodeConfigs(charter *cluster.Charter, shape *shape, monitored bool) ([]*cluster.NodeConfig, error) {
+func (c *Cluster) writeNodeConfigs(definition *cluster.Definition, shape *shape, monitored bool) ([]*cluster.NodeConfig, error) {
 	l := c.layout
 	for _, dir := range []string{"config", "logs", "data"} {
 		if err := os.MkdirAll(l.path(dir), 0o700); err != nil {
 			return nil, err
 		}
 	}
-	nodes := charter.Nodes(shape.Builders)
+	nodes := definition.Nodes(shape.Builders)
 	configs := make([]*cluster.NodeConfig, len(nodes))
 	var group errgroup.Group
 	group.SetLimit(32)
@@ -169,7 +169,7 @@ func (c *Cluster) writeNodeConfigs(charter *cluster.Charter, shape *shape, monit
 	}
 	for i, node := range nodes {
 		group.Go(func() error {
-			config, err := charter.Node(node)
+			config, err := definition.Node(node)
 			if err != nil {
 				return err
 			}

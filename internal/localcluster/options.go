@@ -98,7 +98,7 @@ func (o Options) validate() error {
 }
 
 // loadShape applies the options to the shape that is stored at path, if there is one.
-func loadShape(path string, options Options, charter *cluster.Charter) (s *shape, resumed bool, err error) {
+func loadShape(path string, options Options, definition *cluster.Definition) (s *shape, resumed bool, err error) {
 	s, err = cluster.ReadFile[shape](path)
 	switch resumed = err == nil; {
 	case errors.Is(err, fs.ErrNotExist):
@@ -110,8 +110,8 @@ func loadShape(path string, options Options, charter *cluster.Charter) (s *shape
 		}
 	case err != nil:
 		return nil, false, UsageError{err}
-	case charter != nil:
-		s.Schedulers, s.Caches = len(charter.Schedulers), len(charter.Caches)
+	case definition != nil:
+		s.Schedulers, s.Caches = len(definition.Schedulers), len(definition.Caches)
 	}
 	if cmp.Or(options.Schedulers, s.Schedulers) != s.Schedulers || cmp.Or(options.Caches, s.Caches) != s.Caches {
 		return nil, false, usageErrorf("%s holds a cluster of %d schedulers and %d caches, and these numbers cannot change here: "+

@@ -14,7 +14,7 @@ func (l layout) openBackup(ctx context.Context, path string) (backup *restore.Ba
 	if path == "" {
 		return backup, nil
 	}
-	if _, err := os.Lstat(l.charter()); err == nil {
+	if _, err := os.Lstat(l.definition()); err == nil {
 		return nil, usageErrorf("%s holds a cluster, and a restore overwrites none: leave --restore out to resume it, or use another directory", string(l))
 	}
 	return restore.Open(ctx, path)

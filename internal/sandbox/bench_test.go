@@ -12,7 +12,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
 )
 
-// BenchmarkPlainProcess is the floor: the same program with no sandbox.
+// BenchmarkPlainProcess is the baseline: the same program with no sandbox.
 func BenchmarkPlainProcess(b *testing.B) {
 	for b.Loop() {
 		must(b, exec.CommandContext(b.Context(), "/bin/true").Run())

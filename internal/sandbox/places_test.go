@@ -18,8 +18,8 @@ func (f fixture) placed(script string, paths ...string) Spec {
 
 func TestAPlaceCanBeAlmostAnywhere(t *testing.T) {
 	f := start(t, Config{})
-	const survey = "ls -A / /tmp/ /dev /usr /usr/local /etc; wc -l </proc/self/mountinfo"
-	_, ordinary := f.run(f.shell(survey))
+	const look = "ls -A / /tmp/ /dev /usr /usr/local /etc; wc -l </proc/self/mountinfo"
+	_, ordinary := f.run(f.shell(look))
 	for _, path := range []string{
 		"/home/ada/p", "/root", "/work/a b/\xff,:\\\n'x", "/build", "/build/p", "/tmp/x/p", "/var/tmp/p", "/opt/p",
 		"/usr/quarry-test/p", "/usr/local/quarry-test", "/etc/p", "/dev/shm/x/p",
@@ -30,7 +30,7 @@ func TestAPlaceCanBeAlmostAnywhere(t *testing.T) {
 		if moved, err := os.ReadFile(spec.Upper + "/0/sub/moved"); string(moved) != "A" {
 			t.Errorf("at %q, Upper holds %q: %v", path, moved, err)
 		}
-		f.expect(f.shell(survey), ordinary)
+		f.expect(f.shell(look), ordinary)
 	}
 }
 

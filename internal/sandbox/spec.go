@@ -58,9 +58,9 @@ func (l Limits) withDefaults(dir string) (Limits, error) {
 		}
 	}
 	if l.DiskBytes <= 0 {
-		// Without the floor, a nearly full disk would be blamed on ordinary steps.
-		const floor = 8 << 30
-		l.DiskBytes = min(int64(disk.Blocks)*disk.Bsize/2, max(int64(disk.Bavail)*disk.Bsize/2, floor))
+		// Without a minimum, a nearly full disk would be blamed on ordinary steps.
+		const minimum = 8 << 30
+		l.DiskBytes = min(int64(disk.Blocks)*disk.Bsize/2, max(int64(disk.Bavail)*disk.Bsize/2, minimum))
 	}
 	if l.Processes <= 0 {
 		l.Processes = DefaultProcesses

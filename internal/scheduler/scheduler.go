@@ -67,7 +67,7 @@ type scheduler struct {
 	applied signal // the ledger has applied facts
 	heap    int64
 	queries *semaphore.Weighted
-	// processors keeps evaluation from crowding out Raft and the builders' streams.
+	// processors keeps evaluation from starving Raft and the builders' streams.
 	processors *semaphore.Weighted
 	finished   *mailbox[*wire.Build] // see rehearse
 	builders   builderCalls

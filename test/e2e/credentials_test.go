@@ -76,7 +76,7 @@ func TestTokenWorksOnceForOnePurposeUntilItExpires(t *testing.T) {
 	parsed, err := enrol.ParseToken(token)
 	harness.Check(t, err)
 	for _, service := range services {
-		conn, err := rpc.Dial(parsed.Credential, charterOf(t, c).Of(service.server)[0], service.server)
+		conn, err := rpc.Dial(parsed.Credential, definitionOf(t, c).Of(service.server)[0], service.server)
 		harness.Check(t, err)
 		for _, method := range methodsOf(service.ServiceDesc) {
 			if method != wire.Scheduler_WatchLeader_FullMethodName {
@@ -128,9 +128,9 @@ func TestRevocationReachesEveryNodeAndOutlastsRestarts(t *testing.T) {
 	waiter := ada.Start("wait", id)
 
 	// Each of these connections is open before the revocation.
-	calls, charter := map[string]func() error{}, charterOf(t, c)
+	calls, definition := map[string]func() error{}, definitionOf(t, c)
 	for role, method := range map[trust.Role]string{trust.RoleScheduler: wire.Scheduler_Status_FullMethodName, trust.RoleCache: wire.Cache_Write_FullMethodName} {
-		for _, member := range charter.Of(role) {
+		for _, member := range definition.Of(role) {
 			conn, err := rpc.Dial(credentialIn(t, ada.Config), member, role)
 			harness.Check(t, err)
 			defer conn.Close()
@@ -230,13 +230,13 @@ func TestCredentialsAreRenewedWhileBuildsRun(t *testing.T) {
 
 func TestAnotherProtocolIsRefusedByName(t *testing.T) {
 	c, w := onOwn(t, small()...)
-	charter, own := charterOf(t, c), fmt.Sprintf("(protocol %d)", version.Protocol)
-	scheduler := trust.Identity{Name: charter.Schedulers[0].Name, Role: trust.RoleScheduler}
-	config, err := credentialOf(t, charter, trust.RoleBuilder).ClientTLS(scheduler)
+	definition, own := definitionOf(t, c), fmt.Sprintf("(protocol %d)", version.Protocol)
+	scheduler := trust.Identity{Name: definition.Schedulers[0].Name, Role: trust.RoleScheduler}
+	config, err := credentialOf(t, definition, trust.RoleBuilder).ClientTLS(scheduler)
 	harness.Check(t, err)
 	later := version.Version{Program: "v9.0.0", Protocol: version.Protocol + 1}
 	for agent, theirs := range map[string]version.Version{"": version.Unstated, later.UserAgent(): later} {
-		conn, err := grpc.NewClient("passthrough:///"+charter.Schedulers[0].Address,
+		conn, err := grpc.NewClient("passthrough:///"+definition.Schedulers[0].Address,
 			grpc.WithTransportCredentials(credentials.NewTLS(config)), grpc.WithUserAgent(agent), grpc.WithNoProxy())
 		harness.Check(t, err)
 		defer conn.Close()

@@ -27,16 +27,16 @@ import (
 	"github.com/quarrylabs/quarry/test/harness"
 )
 
-func charterOf(t *testing.T, c *harness.Cluster) *cluster.Charter {
+func definitionOf(t *testing.T, c *harness.Cluster) *cluster.Definition {
 	t.Helper()
-	charter, err := cluster.LoadCharter(filepath.Join(c.Dir, "authority.json"))
+	definition, err := cluster.LoadDefinition(filepath.Join(c.Dir, "authority.json"))
 	harness.Check(t, err)
-	return charter
+	return definition
 }
 
-func credentialOf(t *testing.T, charter *cluster.Charter, role trust.Role) trust.Credential {
+func credentialOf(t *testing.T, definition *cluster.Definition, role trust.Role) trust.Credential {
 	t.Helper()
-	credential, err := charter.Authority.Issue(trust.Identity{Name: "guest", Role: role})
+	credential, err := definition.Authority.Issue(trust.Identity{Name: "guest", Role: role})
 	harness.Check(t, err)
 	return credential
 }
@@ -44,8 +44,8 @@ func credentialOf(t *testing.T, charter *cluster.Charter, role trust.Role) trust
 // dialAs connects, under a new credential of one role, to the first node of another.
 func dialAs(t *testing.T, c *harness.Cluster, caller, server trust.Role) *grpc.ClientConn {
 	t.Helper()
-	charter := charterOf(t, c)
-	conn, err := rpc.Dial(credentialOf(t, charter, caller), charter.Of(server)[0], server)
+	definition := definitionOf(t, c)
+	conn, err := rpc.Dial(credentialOf(t, definition, caller), definition.Of(server)[0], server)
 	harness.Check(t, err)
 	t.Cleanup(func() { _ = conn.Close() })
 	return conn
@@ -126,10 +126,10 @@ func TestOnlyAdminsManageCredentials(t *testing.T) {
 
 func TestNothingAnswersWithoutACredential(t *testing.T) {
 	onShared(t)
-	charter := charterOf(t, harness.Shared(t))
+	definition := definitionOf(t, harness.Shared(t))
 	for _, service := range services {
-		member := charter.Of(service.server)[0]
-		own, err := credentialOf(t, charter, trust.RoleUser).ClientTLS(trust.Identity{Name: member.Name, Role: service.server})
+		member := definition.Of(service.server)[0]
+		own, err := credentialOf(t, definition, trust.RoleUser).ClientTLS(trust.Identity{Name: member.Name, Role: service.server})
 		harness.Check(t, err)
 		anonymous := credentials.NewTLS(&tls.Config{RootCAs: own.RootCAs, ServerName: own.ServerName, MinVersion: tls.VersionTLS13})
 		for _, transport := range []credentials.TransportCredentials{insecure.NewCredentials(), anonymous} {

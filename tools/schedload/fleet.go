@@ -33,19 +33,19 @@ type fleet struct {
 
 // startFleet returns once the leader has spoken to every builder.
 func startFleet(ctx context.Context, dir string, o options) (*fleet, error) {
-	charter, err := cluster.LoadCharter(filepath.Join(dir, cluster.CharterFile))
+	definition, err := cluster.LoadDefinition(filepath.Join(dir, cluster.AuthorityFile))
 	if err != nil {
 		return nil, err
 	}
 	f := &fleet{options: o}
-	if f.success, err = storeOutput(ctx, charter); err != nil {
+	if f.success, err = storeOutput(ctx, definition); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	var running, greeted sync.WaitGroup
 	f.stop = func() { cancel(); running.Wait() }
 	for i := range o.builders {
-		link, err := follow(charter, i)
+		link, err := follow(definition, i)
 		if err != nil {
 			f.stop()
 			return nil, err
@@ -62,12 +62,12 @@ func startFleet(ctx context.Context, dir string, o options) (*fleet, error) {
 	return f, nil
 }
 
-func builderConfig(charter *cluster.Charter, index int) (*cluster.NodeConfig, error) {
-	return charter.Node(trust.Identity{Name: cluster.NodeName(trust.RoleBuilder, index), Role: trust.RoleBuilder})
+func builderConfig(definition *cluster.Definition, index int) (*cluster.NodeConfig, error) {
+	return definition.Node(trust.Identity{Name: cluster.NodeName(trust.RoleBuilder, index), Role: trust.RoleBuilder})
 }
 
-func follow(charter *cluster.Charter, index int) (*leader.Link, error) {
-	config, err := builderConfig(charter, index)
+func follow(definition *cluster.Definition, index int) (*leader.Link, error) {
+	config, err := builderConfig(definition, index)
 	if err != nil {
 		return nil, err
 	}
@@ -75,8 +75,8 @@ func follow(charter *cluster.Charter, index int) (*leader.Link, error) {
 }
 
 // storeOutput uploads the one output, so that reports carry real receipts.
-func storeOutput(ctx context.Context, charter *cluster.Charter) (*wire.Success, error) {
-	config, err := builderConfig(charter, 0)
+func storeOutput(ctx context.Context, definition *cluster.Definition) (*wire.Success, error) {
+	config, err := builderConfig(definition, 0)
 	if err != nil {
 		return nil, err
 	}

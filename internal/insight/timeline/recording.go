@@ -28,8 +28,8 @@ type Recording struct {
 	abandoned bool
 }
 
-// wantsInACrowd is how many steps a Recording keeps when many builds wait for the same cold ones.
-const wantsInACrowd = 1024
+// wantsUnderLoad is how many steps a Recording keeps when many builds wait for the same cold ones.
+const wantsUnderLoad = 1024
 
 type wanted struct {
 	id   step.ID
@@ -56,12 +56,12 @@ func (r *Recording) Offset(moment time.Time) int64 {
 	return 1
 }
 
-// Wanted notes that the build has begun to wait for steps. In a crowd, a large
+// Wanted notes that the build has begun to wait for steps. Under load, a large
 // Recording gives up and forgets all, which leaves the times of the trace's entries.
-func (r *Recording) Wanted(wants []step.Want, now time.Time, crowded bool) {
+func (r *Recording) Wanted(wants []step.Want, now time.Time, loaded bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.wants += len(wants); r.abandoned || crowded && r.wants > wantsInACrowd {
+	if r.wants += len(wants); r.abandoned || loaded && r.wants > wantsUnderLoad {
 		r.abandoned, r.wanted, r.answered = true, nil, nil
 		return
 	}

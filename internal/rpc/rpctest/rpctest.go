@@ -15,7 +15,7 @@ import (
 // A Cluster is an authority and a list of members, none of them running.
 // Their addresses stay free for the whole test, so a node can stop and start again.
 type Cluster struct {
-	*cluster.Charter
+	*cluster.Definition
 	t testing.TB
 }
 
@@ -32,9 +32,9 @@ func NewCluster(t testing.TB, schedulers, caches int) *Cluster {
 		}
 		return list
 	}
-	charter, err := cluster.NewCharter(cluster.NewMembers(addresses(schedulers), addresses(caches)))
+	definition, err := cluster.NewDefinition(cluster.NewMembers(addresses(schedulers), addresses(caches)))
 	check(t, err)
-	return &Cluster{Charter: charter, t: t}
+	return &Cluster{Definition: definition, t: t}
 }
 
 // Credential issues a credential.

@@ -11,16 +11,16 @@ import (
 
 // The names of the files that setting up a cluster leaves in its directory.
 const (
-	CharterFile = "authority.json"
-	ClientFile  = "client.json"
+	AuthorityFile = "authority.json"
+	ClientFile    = "client.json"
 )
 
 // NodeFile returns the path of a node's configuration in a cluster's directory.
 func NodeFile(dir, name string) string { return filepath.Join(dir, "config", name+".json") }
 
-// A Charter is what founds a cluster: its members and its secrets. Every other
+// A Definition is what founds a cluster: its members and its secrets. Every other
 // configuration is issued from it, and no running node needs the file.
-type Charter struct {
+type Definition struct {
 	Version int `json:"version"`
 	Members
 	Authority trust.Authority `json:"authority"`
@@ -31,8 +31,8 @@ type Charter struct {
 	Revoked trust.Revocations `json:"revoked,omitempty"`
 }
 
-// NewCharter founds a cluster.
-func NewCharter(members Members) (*Charter, error) {
+// NewDefinition founds a cluster.
+func NewDefinition(members Members) (*Definition, error) {
 	if err := members.validate(); err != nil {
 		return nil, err
 	}
@@ -40,47 +40,47 @@ func NewCharter(members Members) (*Charter, error) {
 	if err != nil {
 		return nil, err
 	}
-	charter := &Charter{Version: Version, Members: members, Authority: *authority, LeaseKey: make([]byte, LeaseKeySize), SchedulersSign: true}
-	rand.Read(charter.LeaseKey)
-	return charter, nil
+	definition := &Definition{Version: Version, Members: members, Authority: *authority, LeaseKey: make([]byte, LeaseKeySize), SchedulersSign: true}
+	rand.Read(definition.LeaseKey)
+	return definition, nil
 }
 
-// LoadCharter reads and checks a charter.
-func LoadCharter(path string) (*Charter, error) {
-	charter, err := ReadFile[Charter](path)
+// LoadDefinition reads and checks a definition.
+func LoadDefinition(path string) (*Definition, error) {
+	definition, err := ReadFile[Definition](path)
 	if err != nil {
 		return nil, err
 	}
-	if err := charter.validate(); err != nil {
+	if err := definition.validate(); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	return charter, nil
+	return definition, nil
 }
 
-func (c *Charter) issue(identity trust.Identity) (trust.Credential, error) {
-	return c.Authority.IssueGrant(trust.Grant{Identity: identity, Generation: c.Revoked[identity.Name]})
+func (d *Definition) issue(identity trust.Identity) (trust.Credential, error) {
+	return d.Authority.IssueGrant(trust.Grant{Identity: identity, Generation: d.Revoked[identity.Name]})
 }
 
 // Client issues the configuration of a user or an admin.
-func (c *Charter) Client(identity trust.Identity) (*ClientConfig, error) {
-	credential, err := c.issue(identity)
+func (d *Definition) Client(identity trust.Identity) (*ClientConfig, error) {
+	credential, err := d.issue(identity)
 	if err != nil {
 		return nil, err
 	}
-	return &ClientConfig{Version: Version, Members: c.Members, Credential: credential}, nil
+	return &ClientConfig{Version: Version, Members: d.Members, Credential: credential}, nil
 }
 
 // Node issues the configuration of a node.
-func (c *Charter) Node(identity trust.Identity) (*NodeConfig, error) {
-	credential, err := c.issue(identity)
+func (d *Definition) Node(identity trust.Identity) (*NodeConfig, error) {
+	credential, err := d.issue(identity)
 	if err != nil {
 		return nil, err
 	}
-	config := NewNodeConfig(c.Members, credential)
+	config := NewNodeConfig(d.Members, credential)
 	if identity.Role == trust.RoleScheduler {
-		config.LeaseKey = c.LeaseKey
-		if c.SchedulersSign {
-			config.Authority = &c.Authority
+		config.LeaseKey = d.LeaseKey
+		if d.SchedulersSign {
+			config.Authority = &d.Authority
 		}
 	}
 	return config, nil
