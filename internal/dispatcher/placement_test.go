@@ -24,11 +24,13 @@ func version(name, commit string) step.Want {
 }
 
 // warmUp has b finish a generator with a large tree. It is the only builder so far, or the first.
-func (f *farm) warmUp(b *builder) {
-	f.submit("first", "u", version("configure", "first"))
+func (f *farm) warmUp(b *builder) { f.configure(b, "first", 0) }
+
+func (f *farm) configure(b *builder, commit string, staging time.Duration) {
+	f.submit(commit, "u", version("configure", commit))
 	report := success(f.take(b), "x")
 	result := report.GetSuccess()
-	result.InputFiles, result.InputBytes, result.Timing = 40_000, 300e6, &wire.Timing{Run: (8 * time.Second).Microseconds()}
+	result.InputFiles, result.InputBytes, result.Timing = 40_000, 300e6, &wire.Timing{Stage: staging.Microseconds(), Run: (8 * time.Second).Microseconds()}
 	result.Outputs = wire.FromOutputs([]content.Entry{{Name: "out", Node: content.Node{Ref: content.RefOf([]byte("x")), Kind: content.KindRecipe}}})
 	f.send(b, report)
 	f.commit()
@@ -130,6 +132,22 @@ func TestTreeIsKeptWarmOnAsManyBuildersAsItsDemandNeeds(t *testing.T) {
 	}
 	if len(warm) < 10 || len(warm) > 34 {
 		t.Fatalf("%d builders of one core are warm for 80 runs at once", len(warm))
+	}
+}
+
+func TestReplacedTreeIsFetchedAheadAgain(t *testing.T) {
+	f := newFarm(t)
+	first := f.addBuilder("first", 9)
+	for i := range 8 {
+		f.addBuilder(strconv.Itoa(i), 8)
+	}
+	f.warmUp(first)
+	f.finishPrefetches()
+	if f.configure(first, "second", 10*time.Millisecond); len(f.finishPrefetches()) != 0 {
+		t.Fatal("a builder that is current was told to fetch")
+	}
+	if f.configure(first, "another tree", 4*time.Second); len(f.finishPrefetches()) == 0 {
+		t.Fatal("no spare fetches a tree that was new to a warm builder")
 	}
 }
 

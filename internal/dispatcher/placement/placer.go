@@ -144,19 +144,21 @@ func (b *Builder) fullness(more int) time.Duration {
 
 // A Run is a step on a builder.
 type Run struct {
-	builder *Builder
-	load    int64 // 0 once its slots are free
-	missing int64 // 0 unless the builder was fetching nothing else
+	builder    *Builder
+	load       int64 // 0 once its slots are free
+	missing    int64 // 0 unless the builder was fetching nothing else
+	seemedWarm bool  // and the builder had nothing else to fetch or stage
 }
 
 // Start notes that b was given s.
 func (p *Placer) Start(s *Step, b *Builder) Run {
+	idle := b.stagedAt <= p.now
 	run := Run{builder: b, load: s.weight()}
 	b.load, b.stagedAt = b.load+run.load, min(max(b.stagedAt, p.now), p.now+p.timeToStage(b, b.load))+p.timeToStage(b, run.load)
 	if s.Heavy() {
 		missing := s.missing(b)
 		if b.backlog(p.now) == 0 {
-			run.missing = missing
+			run.missing, run.seemedWarm = missing, idle && missing < run.load/warmShare
 		}
 		p.expect(b, missing)
 	}
@@ -194,6 +196,9 @@ func (p *Placer) Finish(s *Step, b *Builder, r Run, outcome Outcome) {
 		if output.Size >= largeFile {
 			p.part(output.Digest).heldBy(b)
 		}
+	}
+	if w := s.lineage.warm; w != nil && r.seemedWarm && outcome.Staging > p.timeToFetch(b, s.weight())/4 {
+		w.keepOnly(b) // the tree is a new one, or another project's
 	}
 	s.learn(b, outcome.Files, outcome.Bytes)
 	if s.Heavy() {

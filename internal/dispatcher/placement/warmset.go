@@ -90,6 +90,17 @@ func (w *warmSet) touch(b *Builder) {
 	w.members, b.warmFor = slices.Insert(w.members, 0, member{b, w.runs}), append(b.warmFor, w)
 }
 
+// keepOnly forgets every member but b.
+func (w *warmSet) keepOnly(b *Builder) {
+	w.members = slices.DeleteFunc(w.members, func(m member) bool {
+		if other := m.builder; other != b {
+			other.warmFor, other.warmChanged = slices.DeleteFunc(other.warmFor, func(set *warmSet) bool { return set == w }), true
+		}
+		return m.builder != b
+	})
+	w.ranOn.SetInt64(0)
+}
+
 // Cool forgets all the heavy inputs that b held.
 func (b *Builder) Cool() { b.cool(len(b.warmFor)) }
 
