@@ -62,6 +62,10 @@ So following starts only past 60,000 wants, needs two other builds, and never ap
 
 With 100 cold builds of 10,000 steps, the three schedulers used 15.9 s of CPU, against 6.1 s for one build, and at most 402 MiB. Each step ran once.
 
+At full size, on a machine whose host was starved, both storms missed their targets. The cold storm took 70 s, which is 1.25 times one build and 33 s more, with
+947 MiB in a scheduler. The warm storm took 19.7 s. Evaluation had 51 of the first's 1,850 CPU seconds and 9 of the second's 530. In the median build, configure ended
+22 and 16 s after the client began.
+
 A wrong lead: on 1,000 builders, followers logged up to 12 s of evaluation. The profile had 11 s for all builds together. The log had counted the 10 ms
 pause by which a large build batches its answers.
 

@@ -28,8 +28,8 @@ var bugs = []bug{
 		storms,
 	},
 	{
-		"a waiter that is lost when it is woken", "internal/evaluator/graph/graph.go",
-		"return w.plain || g.follow(w) != nil", "return w.plain && w.reference%2 == 0 || !w.plain && g.follow(w) != nil",
+		"a chain of selections cut short", "internal/evaluator/graph/reference.go",
+		"value != nil && i < len(reference.Selections)", "value != nil && i < min(len(reference.Selections), 2)",
 		storms,
 	},
 	{
