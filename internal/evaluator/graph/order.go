@@ -42,11 +42,11 @@ const assumedGeneratedPath = time.Minute
 // Once one has passed DeepNesting, the limits on depth are nearer, and all go depth first.
 func (g *Graph) generatedPath(n *node) time.Duration {
 	const usualNesting = 3
-	levels := time.Duration(max(0, n.in.depth-usualNesting))
+	levels := max(0, n.in.depth-usualNesting)
 	if n.leading || g.usage.deepRecipes > 0 {
-		return assumedGeneratedPath * (1 + levels)
+		return assumedGeneratedPath * time.Duration(1+levels)
 	}
-	return assumedGeneratedPath - levels*assumedGeneratedPath/DeepNesting
+	return assumedGeneratedPath - time.Duration(levels)*assumedGeneratedPath/DeepNesting
 }
 
 // pathToEnd estimates the time from n's start to the build's end, along the
