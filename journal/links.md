@@ -57,10 +57,13 @@ The kernel's round trip stays tiny on such a link, because the wait before a seg
 | --- | --- |
 | Time the probes in the process | Not built. It takes a busy machine for a bad link. |
 | Add the share of resent segments, times 200 ms, to the round trip | Kept. The rule for slow links then applies unchanged, with its guard against passing the lead round. Alone it added 0.9, 2.5, 3.5, 6.0 and 13.0 s in five runs at 12 to 50%. |
-| **Also resign, if the hand-over takes 0.4 s and a majority is better placed** | Chosen. It added 0.1 to 2.5 s in seven runs at 5 to 70%, with 3 and 5 schedulers. |
+| **Also resign, if the hand-over takes 0.4 s and a majority is better placed** | Chosen. It added 0.1 to 2.5 s in seven runs at 5 to 70%, with 3 and 5 schedulers, and 1.8 to 4.5 s in twelve more at 20 to 50%. |
 
 I expected noticing to be the hard part. It took about 2 s. But a hand-over must first bring the heir up to date over the bad link, where TCP backs off for seconds.
 And once the followers had given up on the leader, it won the next election, because it had the longest log. So one that resigns does not campaign for 4.6 s.
+
+Resigning also mended a leader that receives only 200 kbit/s, which had added 13 to 15 s in two runs of four, and now added 2.0 to 2.5 s in three.
+The leader stayed beside a lossy follower, a lossy cache node and slow followers, and with the whole cluster on two cores beside 12 busy loops (one run each).
 
 ## Back-pressure
 
