@@ -1,6 +1,7 @@
 # A recipe that lists every header
 
-40,000 steps that list 210 headers each are 350 MB of JSON, and 8.4 million inputs. With nothing to run, the client took 13.7 CPU seconds and 2.6 GiB (`load headers`).
+40,000 steps that list 210 headers each are 350 MB of JSON, and 8.4 million inputs. With nothing to run, the client took 13.7 CPU seconds (`load headers`), and nearly 3 GiB had been reported.
+The driver's own first figure for memory was worthless: a child's peak starts at its parent's.
 
 Three things were the cause, found by reading the allocations per input.
 
@@ -14,3 +15,9 @@ Sealing now takes 3.1 CPU seconds and allocates 765 MB, of which the file itself
 
 Options that were not built: numbering each pair of path and reference would save another 130 MB, at the price of a second index. Mapping the file would save its
 copy, but a file that shrinks meanwhile would kill the client with SIGBUS. A new sealed format that names a set of headers once would also spare the evaluator, and changes every recipe's digest.
+
+## The same workload killed builders
+
+Its cold build missed the gate, with up to 261 executions too many. I suspected the new verdicts on slow builders. The logs showed a crash: every step gets a layer of its own
+here, each finished step evicted old layers in its own goroutine, and 10,000 of them waited in the kernel, which is Go's limit on threads. Now four evict at a time,
+and a builder that is far behind removes a layer before it makes one.

@@ -78,6 +78,7 @@ func (b *builder) work(ctx context.Context, r *runner, j *job, lease *wire.Lease
 		}),
 		Storing: whileLeased(func() {
 			j.storing = time.Now()
+			b.monitor.StepEnded()
 			b.table.Vacate(name)
 		}),
 	})

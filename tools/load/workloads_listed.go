@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"time"
 
@@ -87,6 +88,11 @@ func (b *benchmark) newWideListing() (*listing, error) {
 // time builds the listing, checks that so many steps ran and that every output is right, and prints a line.
 func (l *listing) time(ctx context.Context, label string, client runner.Client, needed int) (time.Duration, error) {
 	var build runner.Build
+	// A child's peak memory starts at its parent's, which has just written the recipe.
+	debug.FreeOSMemory()
+	if err := os.WriteFile("/proc/self/clear_refs", []byte("5"), 0); err != nil {
+		return 0, err
+	}
 	before := l.farm.usage()
 	executions, err := l.farm.countExecutions(ctx, func() (err error) {
 		build, err = l.build(ctx, client, l.recipe())

@@ -63,6 +63,7 @@ type Monitor struct {
 
 	mu        sync.Mutex
 	tick      int
+	lastEnded int                     // the tick in which a step last did
 	pending   [operations]map[int]int // how many of them began at each tick
 	movedBy   [overdueTicks]int64     // at each of the last ticks
 	probes    [slowProbes]time.Duration
@@ -89,6 +90,13 @@ func (m *Monitor) Begin(operation Operation) (end func()) {
 
 // Moved notes a file, or a piece of one, that came from the cache or goes there.
 func (m *Monitor) Moved(bytes int) { m.moved.Add(int64(max(bytes, minFileBytes))) }
+
+// StepEnded notes that a step has got as far as storing its outputs. A builder where steps still do is busy, not stuck.
+func (m *Monitor) StepEnded() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.lastEnded = m.tick
+}
 
 // Probed notes how long the cache took to answer, and reports whether that was slow.
 func (m *Monitor) Probed(took time.Duration) (slow bool) {
@@ -137,7 +145,7 @@ func (m *Monitor) Tick() Verdict {
 	case probe >= overdueTicks && rate == 0:
 		return Verdict{Impairment: "it cannot reach the cache", BadLink: true, CutOff: true, Severe: probe >= severeTicks, Uploads: upload >= slowUploadTicks}
 	case disk >= overdueTicks:
-		return Verdict{Impairment: "its disk or sandbox is slow to answer", Severe: disk >= severeTicks}
+		return Verdict{Impairment: "its disk or sandbox is slow to answer", Severe: disk >= severeTicks && m.tick-m.lastEnded >= overdueTicks}
 	case upload >= overdueTicks && queued && rate < trickleRate:
 		return Verdict{Impairment: "its link to the cache is slow", BadLink: true, Uploads: upload >= slowUploadTicks}
 	case rate < ampleRate && (quickest >= distantProbe || fetch >= overdueTicks && queued):

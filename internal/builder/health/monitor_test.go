@@ -66,3 +66,13 @@ func TestProbationDoublesAndEnds(t *testing.T) {
 		}
 	}
 }
+
+func TestBusyDiskCostsNoStartedStep(t *testing.T) {
+	var m Monitor
+	m.Begin(DiskTest)
+	for range 2 * severeTicks {
+		if m.StepEnded(); m.Tick().Severe {
+			t.Fatal("it gives up its steps, though they keep ending")
+		}
+	}
+}

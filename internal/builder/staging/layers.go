@@ -161,7 +161,11 @@ func (s *Stager) build(tree *trees.Tree, base *layer, weight int64) *layer {
 			s.similar[value] = append(bucket[max(0, len(bucket)+1-bucketLayers):], l)
 		}
 	}
+	behind := s.entries > 2*s.maxEntries
 	s.background.Go(func() {
+		if behind { // layers must not be made faster than they are removed
+			s.evictOne()
+		}
 		if l.err = makeDirectory(l.dir); l.err == nil {
 			l.links, l.err = s.writeLinks(s.ctx, l.dir, l.contents(), makeDirectory)
 		}
@@ -205,9 +209,21 @@ func (s *Stager) release(l *layer) {
 	if last && retired {
 		s.remove(l)
 	}
-	for victim := s.nextVictim(); victim != nil; victim = s.nextVictim() {
+	select {
+	case s.evictors <- struct{}{}:
+		for s.evictOne() {
+		}
+		<-s.evictors
+	default: // those that are at it go on while there is need
+	}
+}
+
+func (s *Stager) evictOne() bool {
+	victim := s.nextVictim()
+	if victim != nil {
 		s.remove(victim)
 	}
+	return victim != nil
 }
 
 func (s *Stager) nextVictim() *layer {

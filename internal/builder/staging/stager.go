@@ -42,6 +42,9 @@ const (
 	maxLayers = 24
 	// maxCopiedBytes is the size of inputs up to which copying them costs less than an overlay.
 	maxCopiedBytes = 3 << 20
+	// Steps are cleaned up after their slots are free, so any number may be at it. Each that waits in the
+	// kernel holds a thread, and Go ends a program that has 10,000.
+	maxEvictors, maxCleaners = 4, 128
 )
 
 // A Stager is safe for concurrent use.
@@ -59,6 +62,8 @@ type Stager struct {
 	background sync.WaitGroup
 	serial     atomic.Uint64
 	pool       copyPool
+	evictors   chan struct{} // holds a token for each
+	cleaners   chan struct{} // likewise
 
 	mu       sync.Mutex
 	exact    map[content.Ref]*layer
@@ -73,6 +78,7 @@ type Stager struct {
 func New(dir string, cache *blobs.Cache, g *guard.Guard, gate *priority.Gate, maxEntries, copyBytes int64) *Stager {
 	s := &Stager{
 		dir: dir, blobs: cache, guard: g, gate: gate, maxEntries: maxEntries,
+		evictors: make(chan struct{}, maxEvictors), cleaners: make(chan struct{}, maxCleaners),
 		exact: map[content.Ref]*layer{}, patched: map[content.Ref]*layer{}, similar: map[uint64][]*layer{},
 	}
 	s.ctx, s.cancel = context.WithCancel(priority.With(context.Background(), priority.Background))
@@ -250,6 +256,8 @@ func (st *Stage) Release() {
 		s.release(l)
 	}
 	st.delta.release()
+	s.cleaners <- struct{}{}
+	defer func() { <-s.cleaners }()
 	if st.found == nil || st.workDir.restore(st.found) != nil {
 		if st.Lasting {
 			s.pool.noteWaste(st.workDir.copies)
