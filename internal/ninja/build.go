@@ -229,11 +229,13 @@ func (b *build) await(wait func()) {
 func (b *build) commit(t *task, record *state.Record) {
 	record.SortWrites()
 	// An edge that runs alone and leaves what it did before gives no other a reason to run.
+	same := t.always && t.record != nil && slices.Equal(t.record.Wrote, record.Wrote)
 	if b.ranInPass++; !t.Console() || !t.always {
-		b.passAgain = b.passAgain || b.ranInPass > 1 || !t.always || t.record == nil || !slices.Equal(t.record.Wrote, record.Wrote)
+		b.passAgain = b.passAgain || b.ranInPass > 1 || !same
 	}
+	b.state.Changed = b.state.Changed || !same || record.Command != t.record.Command || !b.looksHold(t, t.record, false)
 	b.setRecord(t, record)
-	b.state.Records[t.name], b.state.Changed = record, true
+	b.state.Records[t.name] = record
 	t.runs, t.forced = t.runs+1, false
 	for _, output := range t.AllOutputs() {
 		if loaded, is := b.dyndeps[output]; is && loaded != b.files.Sign(b.locate(output.Path), disk.Bytes) {

@@ -7,14 +7,11 @@ import (
 	"os"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/quarrylabs/quarry/internal/ninja/command"
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/ninja/local"
-	"github.com/quarrylabs/quarry/internal/ninja/logs"
 	"github.com/quarrylabs/quarry/internal/ninja/manifest"
-	"github.com/quarrylabs/quarry/internal/ninja/state"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
@@ -161,14 +158,27 @@ func (b *build) products(t *task) []disk.ID {
 // An edge that runs only because it always does keeps its undeclared files: they may be a whole build of its own.
 func (b *build) clear(t *task) map[disk.ID]former {
 	formers, unchanged := map[disk.ID]former{}, !t.forced && b.holds(t)
-	for _, id := range b.products(t) {
-		formers[id] = former{b.files.Stat(id), b.files.Sign(id, disk.Bytes)}
+	products := b.products(t)
+	var taken []disk.ID // directories in which the user now keeps files too
+	for _, id := range products {
+		stat := b.files.Stat(id)
+		if formers[id] = (former{stat, b.files.Sign(id, disk.Bytes)}); stat.IsDir() && !b.isScratch(id) && !t.declares(id) && b.holdsSource(id) {
+			taken = append(taken, id)
+		}
+	}
+	products = slices.DeleteFunc(products, func(id disk.ID) bool {
+		return !t.declares(id) && (unchanged || slices.ContainsFunc(taken, func(dir disk.ID) bool { return b.files.Within(id, dir) }))
+	})
+	for _, id := range products {
+		if stat := b.files.Stat(id); stat.IsDir() && stat.Mode&0o700 != 0o700 {
+			_ = os.Chmod(b.files.Path(id), os.FileMode(stat.Mode).Perm()|0o700) // or else the edge meets what is left
+		}
+	}
+	for _, id := range products {
 		if b.files.Stat(id).IsDir() && t.declares(id) && t.record.Write(id) == nil {
 			b.removeYoung(id)
 		}
-		if !unchanged || t.declares(id) {
-			b.remove(id)
-		}
+		b.remove(id)
 	}
 	for _, id := range t.outputs {
 		if b.files.Stat(id).IsDir() && b.holdsDead(id) {
@@ -191,129 +201,20 @@ func (b *build) removeYoung(dir disk.ID) {
 	}
 }
 
+func (b *build) holdsSource(dir disk.ID) bool {
+	names, _ := disk.ReadNames(b.files.Path(dir)) // one that cannot be read stays anyway
+	return slices.ContainsFunc(names, func(name string) bool {
+		id := b.files.Child(dir, name)
+		return !slices.ContainsFunc(b.makersOf(id), func(m *task) bool { return b.made(m, id) }) || b.files.Stat(id).IsDir() && b.holdsSource(id)
+	})
+}
+
 func (b *build) holdsDead(dir disk.ID) bool {
 	names, _ := disk.ReadNames(b.files.Path(dir)) // a file has none
 	return slices.ContainsFunc(names, func(name string) bool {
 		id := b.files.Child(dir, name)
 		return b.deadMaker(id) != nil || b.files.Stat(id).IsDir() && b.holdsDead(id)
 	})
-}
-
-// recordHere turns what a task was seen to do into its record.
-func (b *build) recordHere(t *task, o *local.Observation, formers map[disk.ID]former, run local.Run) (*state.Record, error) {
-	b.files.Rescan()
-	r := &state.Record{Command: b.hashCommand(t, false), Volatile: o.Unsure, Deps: b.spellDeps(run.Deps)}
-	if t.lasting {
-		r.Here = t.here
-	}
-	if t.Deps() == "" && t.Depfile() != "" {
-		r.Deps = b.spellDeps(b.readDepfile(t))
-	}
-	before := b.recordLooks(r, o, func(id disk.ID) bool {
-		_, own := formers[id]
-		return own || t.declares(id)
-	})
-	for id := range formers {
-		before[id] = disk.Absent
-	}
-	for _, id := range t.outputs {
-		if _, changed := before[id]; !changed {
-			before[id] = disk.Absent
-			if seen := o.Files[b.files.Path(id)]; seen != nil && seen.First.Exists() || o.Files == nil && !b.isScratch(id) {
-				before[id] = b.files.Sign(id, disk.Bytes)
-			}
-		}
-	}
-	if t.Rspfile() != "" {
-		rspfile := b.locate(t.Rspfile())
-		r.Found = slices.DeleteFunc(r.Found, func(look state.Look) bool { return look.File == rspfile })
-	}
-	if run.Err == nil && b.lacksOutput(t) && (r.Volatile == "" || !b.statOf(t.name).Exists()) {
-		r.Volatile = unwritten
-	}
-	return r, b.recordWrites(t, r, before, formers, run.Began)
-}
-
-// archivers keep or show the times of directories.
-var archivers = []string{"tar", "bsdtar", "cpio", "pax", "zip", "jar", "7z", "mksquashfs", "rsync", "stat"}
-
-// recordLooks fills in what an observed command found and missed, but for its own files. It returns how those that it changed were before.
-func (b *build) recordLooks(r *state.Record, o *local.Observation, own func(disk.ID) bool) map[disk.ID]disk.Signature {
-	before, ids := map[disk.ID]disk.Signature{}, make(map[disk.ID]*local.Seen, len(o.Files))
-	var read []disk.ID
-	for path, seen := range o.Files {
-		id := b.files.Below(disk.Root, path)
-		if ids[id] = seen; seen.Opened || seen.Changed {
-			read = append(read, id)
-		}
-	}
-	b.files.Hash(read)
-	// A generated file's time differs in every clean build, so as a rule only its bytes count. But
-	// Clang notes it in a precompiled header or a module, and refuses that once the time has changed.
-	keepsTimes := slices.ContainsFunc(o.Programs, func(program string) bool { return command.ToolName(program) == "clang" })
-	// Most programs ask about a directory only to learn that it is one, and its time changes whenever an editor saves in it.
-	archives := slices.ContainsFunc(o.Programs, func(program string) bool { return slices.Contains(archivers, command.ToolName(program)) })
-	for id, seen := range ids {
-		first, now := seen.First, b.files.Stat(id)
-		if seen.Linked || first.IsDir() || len(b.makersOf(id)) == 0 && first.Links+now.Links > 2 { // a new name or a new entry changes these
-			first.Links, first.Changed = now.Links, now.Changed
-		}
-		if first.IsDir() {
-			first.Size, first.Modified = now.Size, now.Modified
-		}
-		look, made := state.Look{File: id, Sight: disk.Examined}, len(b.makersOf(id)) > 0
-		switch {
-		case seen.Changed && (first != now || own(id)):
-			before[id] = seen.Before
-			continue
-		case own(id):
-			continue
-		case !first.Exists():
-			if parent := ids[b.files.Parent(id)]; parent == nil || !parent.Changed || parent.First.Exists() {
-				r.Missed = append(r.Missed, id)
-			}
-			continue
-		case made && (keepsTimes || b.isDated(id)) && !first.IsDir(), archives && first.IsDir() && seen.Named && !b.files.Within(id, b.dir) && !b.files.Within(b.dir, id):
-			look.Sight = disk.Dated
-		case made:
-			look.Sight = disk.Bytes
-		case seen.Opened || seen.Changed:
-			look.Sight = disk.Opened
-		}
-		if look.Signature = disk.Unknown; first == now {
-			look.Signature = b.files.Sign(id, look.Sight)
-		}
-		r.Found = append(r.Found, look)
-	}
-	return before
-}
-
-// signListings must follow the commit, since a task's own files are no part of a listing. Nor are those that come and go in /tmp.
-func (b *build) signListings(t *task, r *state.Record, o *local.Observation) {
-	for path, seen := range o.Files {
-		if id := b.files.Below(disk.Root, path); seen.Names != nil && r.Write(id) == nil && (b.inProject(id) || path != "/tmp" && path != os.TempDir()) {
-			r.Found = append(r.Found, state.Look{File: id, Sight: disk.Listed, Signature: b.signNames(t, id, seen.Names)})
-		}
-	}
-}
-
-// recordWrites fills in what a task left. A file that came back equal gets its old time, wherever ninja can bear that.
-func (b *build) recordWrites(t *task, r *state.Record, before map[disk.ID]disk.Signature, formers map[disk.ID]former, began time.Time) (err error) {
-	for id, was := range before {
-		w, stat := state.Write{File: id, Before: was, After: b.files.Sign(id, disk.Bytes)}, b.files.Stat(id)
-		if w.Before == disk.Absent && w.After == disk.Absent && !t.declares(id) {
-			continue
-		}
-		old := formers[id]
-		if w.Dated = stat.IsRegular() && (stat.Modified < began.Add(-logs.ClockTick).UnixNano() || stat.Modified > time.Now().UnixNano()); old.stat == stat {
-			w.Dated = t.record.Write(id) != nil && t.record.Write(id).Dated
-		}
-		r.Wrote = append(r.Wrote, w)
-		if old.signature == w.After && !w.Dated && stat.IsRegular() && stat.Links == 1 && stat.Modified != old.stat.Modified && (t.Restat() || !t.declares(id)) {
-			err = cmp.Or(err, b.setTime(id, time.Unix(0, old.stat.Modified)))
-		}
-	}
-	return err
 }
 
 // failHere fails a task, unless it may have run too early.

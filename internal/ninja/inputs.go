@@ -157,7 +157,10 @@ func (b *build) addGuessed(base *snapshot.Snapshot, guessed []string, tools map[
 		})
 	}
 	var ignored map[string]bool
-	b.await(func() { ignored = layout.Ignored(slices.Collect(maps.Keys(doubtful))) })
+	var err error
+	if b.await(func() { ignored, err = layout.Ignored(slices.Collect(maps.Keys(doubtful))) }); err != nil {
+		b.noteOnce("warning: " + err.Error() + "; files there are sent only once a step has missed them, which is slow")
+	}
 	for name, id := range doubtful {
 		if !ignored[name] {
 			base.Add(id)

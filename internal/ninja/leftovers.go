@@ -44,7 +44,8 @@ func (b *build) findLeftovers() {
 			margin = -margin
 		}
 		born, stat := disk.Born(name), b.files.Stat(id)
-		if during(building, born, margin) && during(building, stat.Changed, margin) && stat.Changed <= log.Modified && !during(generating, born, -logs.ClockTick) {
+		generated := during(generating, born, -logs.ClockTick) && (born < b.statOf(b.options.File).Modified || !b.layout.Separate)
+		if during(building, born, margin) && during(building, stat.Changed, margin) && stat.Changed <= log.Modified && !generated {
 			b.logUndeclared(id)
 		}
 		return nil

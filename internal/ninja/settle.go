@@ -85,7 +85,9 @@ func (b *build) settle(t *task, ran bool) error {
 	}
 	b.logs.Record(run)
 	for _, w := range t.record.Wrote { // for when the state is lost
-		if stat := b.files.Stat(w.File); w.Before == disk.Absent && !stat.IsDir() && !t.declares(w.File) && (b.isScratch(w.File) || !t.mayBeAction()) && b.made(t, w.File) {
+		makers := b.makersOf(w.File)
+		if !slices.ContainsFunc(makers, func(m *task) bool { return m.declares(w.File) }) && !b.files.Stat(w.File).IsDir() &&
+			(b.isScratch(w.File) || !t.mayBeAction()) && slices.ContainsFunc(makers, func(m *task) bool { return b.made(m, w.File) }) {
 			b.logUndeclared(w.File)
 		}
 	}

@@ -206,7 +206,9 @@ func (v *verifier) isOwn(o *offer, result *result, id disk.ID) bool {
 		o.Depfile != "" && name == path.Base(o.Depfile) && id == v.locate(o.Depfile) {
 		return true
 	}
-	return slices.ContainsFunc(result.files, func(f file) bool { return f.id == id }) && (v.declarationOf(t) == nil || !v.files.Stat(id).Exists())
+	// A compiler writes its other files afresh. No step may write over one that could be the user's, or is another edge's.
+	return slices.ContainsFunc(result.files, func(f file) bool { return f.id == id }) && (!v.files.Stat(id).Exists() ||
+		(o.job.Compiles() || o.job.Links()) && (v.deadMaker(id) != nil || v.isScratch(id) && len(v.makersOf(id)) == 0))
 }
 
 func (v *verifier) verifyListing(o *offer, r *state.Record, dir disk.ID) error {

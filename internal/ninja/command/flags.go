@@ -41,6 +41,8 @@ var (
 		ansi-escape-codes show-column message-length max-errors error-limit macro-backtrace-limit track-macro-expansion pch-preprocess
 		var-tracking var-tracking-assignments eliminate-unused-debug-types standalone-debug limit-debug-info dollars-in-identifiers
 		input-charset random-seed fat-lto-objects sanitize-recover sanitize-trap sanitize-address-use-after-scope instrument-functions
+		objc-call-cxx-cdtors objc-arc complete-member-pointers split-dwarf-inlining builtin-bcmp pretty-templates new-alignment
+		delayed-template-parsing ms-compatibility declspec strict-vtable-pointers strict-return unique-section-names stack-arrays
 		syntax-only preprocessed free-form fixed-form free-line-length-none fixed-line-length-none fixed-line-length-132 recursive
 		implicit-none backtrace underscoring second-underscore default-real-8 default-double-8 default-integer-8 allow-argument-mismatch
 		automatic range-check backslash bounds-check check convert frontend-optimize`)

@@ -45,6 +45,7 @@ type savedFile struct {
 // Save returns all that can be trusted in a later build.
 func (t *Table) Save() Saved {
 	var names strings.Builder
+	t.effort = 0
 	s := Saved{Parents: make([]ID, len(t.files)), Absent: make([]bool, len(t.files))}
 	for id := range t.files {
 		f := &t.files[id]

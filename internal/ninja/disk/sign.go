@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"runtime"
+	"strings"
 	"sync"
 
 	"github.com/cespare/xxhash/v2"
@@ -23,7 +24,7 @@ const (
 	Bytes    Sight = iota
 	Dated          // the bytes, and the time of the last change to them, or to a directory's names
 	Opened         // the bytes, and all that Examined has
-	Examined       // the owner, and a file's size and times
+	Examined       // the owner, and a file's size, extended attributes and that time
 	Listed         // a directory's names, of which the caller makes the Signature
 )
 
@@ -59,12 +60,27 @@ func (t *Table) Sign(id ID, sight Sight) Signature {
 		add(int64(f.stat.User), int64(f.stat.Group))
 	}
 	if sight > Dated && f.stat.IsRegular() {
-		add(f.stat.Size)
-		if f.stat.Links == 1 { // or else edges that each link to it would have one another run for ever
-			add(f.stat.Changed)
+		if !f.hasAttributes {
+			f.attributes, f.hasAttributes = hashAttributes(t.Path(id)), true
 		}
+		add(f.stat.Size, f.attributes)
 	}
 	return Signature(xxhash.Sum64(text))
+}
+
+func hashAttributes(path string) int64 {
+	size, _ := unix.Llistxattr(path, nil) // a file system may have none
+	if size <= 0 {
+		return 0
+	}
+	const mostBytes = 64 << 10 // of a list or a value
+	names, value, hash := make([]byte, mostBytes), make([]byte, mostBytes), xxhash.New()
+	size, _ = unix.Llistxattr(path, names)
+	for name := range strings.SplitSeq(string(names[:max(size, 0)]), "\x00") {
+		size, _ := unix.Lgetxattr(path, name, value)
+		_, _ = hash.WriteString(name + "\x00" + string(value[:max(size, 0)])) // it never fails
+	}
+	return int64(hash.Sum64())
 }
 
 // Node returns what is at id as content. A directory has only its Kind, and what cannot be content has none.
@@ -74,7 +90,7 @@ func (t *Table) Node(id ID) content.Node {
 		return content.Node{}
 	}
 	if !f.hashed {
-		f.node, f.hashed, t.Changed = read(t.Path(id), f.stat), true, t.Changed || f.stat.IsRegular()
+		f.node, f.hashed, t.effort = read(t.Path(id), f.stat), true, t.effort+lookEffort+f.stat.Size
 	}
 	return f.node
 }
@@ -86,7 +102,7 @@ func (t *Table) Hash(ids []ID) {
 	for _, id := range ids {
 		if f := t.examine(id); f != nil && !f.hashed && f.stat.IsRegular() {
 			path := t.Path(id)
-			f.hashed, t.Changed = true, true
+			f.hashed, t.effort = true, t.effort+lookEffort+f.stat.Size
 			group.Go(func() error {
 				f.node = read(path, f.stat)
 				return nil

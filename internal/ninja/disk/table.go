@@ -27,15 +27,15 @@ const MaxLinks = 40
 // missesPerListing is how many names are sought in a directory before reading it all is cheaper.
 const missesPerListing = 16
 
+// Effort is counted in bytes hashed. Some files change in every build, and a little work is quicker done again than saved.
+const lookEffort, effortWorthSaving = 2 << 10, 16 << 20
+
 // A Table is not safe for concurrent use.
 type Table struct {
-	// Changed is set once it holds anything worth saving.
-	Changed bool
-
 	files    []file
 	children map[child]ID
 	epoch    uint32 // counts the rescans
-	absences int    // counts the looks that found nothing
+	effort   int64
 	versions uint32 // counts the states in which directories have been
 }
 
@@ -58,6 +58,9 @@ type found struct {
 	node    content.Node // no Kind if it is no content, or cannot be read
 	version uint32
 
+	attributes    int64 // a hash of the extended ones
+	hasAttributes bool
+
 	sought int
 	names  map[string]bool // of a directory, in lower case, since a file system may ignore case
 }
@@ -69,6 +72,9 @@ func New() *Table {
 
 // Len returns a number that is above every ID.
 func (t *Table) Len() int { return len(t.files) }
+
+// WorthSaving reports whether it has learnt much since it was loaded or saved.
+func (t *Table) WorthSaving() bool { return t.effort >= effortWorthSaving }
 
 // Rescan has every later answer come from the disk as it is by then.
 func (t *Table) Rescan() { t.epoch++ }
@@ -153,10 +159,8 @@ func (t *Table) examine(id ID) *found {
 		f.found, f.absentIn = nil, 0
 	case f.found == nil && f.absentIn == parent.version:
 	case f.found == nil && t.lacks(f.parent, f.name) || t.update(id) == nil:
-		// Some directories change all the time, and a few looks are quicker than saving.
-		const worthSaving = 2000
-		t.absences++
-		f.absentIn, t.Changed = parent.version, t.Changed || t.absences%worthSaving == 0
+		f.absentIn = parent.version
+		t.effort += lookEffort
 	}
 	return f.found
 }
@@ -182,7 +186,7 @@ func (t *Table) update(id ID) *found {
 		f.found, f.absentIn = nil, 0
 	case f.found == nil || f.stat != stat || f.racy:
 		t.versions++
-		f.found, t.Changed = &found{stat: stat, racy: stat.isRacy(now), version: t.versions}, t.Changed || !stat.IsDir()
+		f.found = &found{stat: stat, racy: stat.isRacy(now), version: t.versions}
 	}
 	return f.found
 }

@@ -1,7 +1,8 @@
 package layout
 
 import (
-	"maps"
+	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path"
@@ -11,14 +12,16 @@ import (
 // Tracked returns the absolute paths of the files that git tracks in the source directory. Without a repository there are none.
 func (l *Layout) Tracked() map[string]bool {
 	tracked := map[string]bool{}
-	for name := range git(l.Source, "", "ls-files", "-z") {
+	names, _ := git(l.Source, "", "ls-files", "-z")
+	for _, name := range names {
 		tracked[l.Source+"/"+name] = true
 	}
 	return tracked
 }
 
 // Ignored returns those of the absolute paths, whose parents are no links, that their git repositories ignore.
-func Ignored(paths []string) map[string]bool {
+// Where git cannot tell, that is all of them, and the error says why.
+func Ignored(paths []string) (_ map[string]bool, problem error) {
 	tops := map[string]string{"/": ""}
 	var topOf func(dir string) string
 	topOf = func(dir string) string {
@@ -41,23 +44,26 @@ func Ignored(paths []string) map[string]bool {
 	}
 	ignored := map[string]bool{}
 	for top, names := range byTop {
-		maps.Copy(ignored, git(top, strings.Join(names, "\x00"), "check-ignore", "--stdin", "-z"))
+		found, err := git(top, strings.Join(names, "\x00"), "check-ignore", "--stdin", "-z")
+		if exit, ran := errors.AsType[*exec.ExitError](err); err != nil && (!ran || exit.ExitCode() != 1) { // 1 says that there are none
+			found, problem = names, fmt.Errorf("git check-ignore fails in %s: %w", top, err)
+		}
+		for _, name := range found {
+			ignored[name] = true
+		}
 	}
-	return ignored
+	return ignored, problem
 }
 
 // IsUntracked reports whether git would offer to add the file at an absolute path.
 func (l *Layout) IsUntracked(name string) bool {
-	return len(git(l.Source, "", "--literal-pathspecs", "ls-files", "--others", "--exclude-standard", "-z", "--", name)) > 1
+	names, _ := git(l.Source, "", "--literal-pathspecs", "ls-files", "--others", "--exclude-standard", "-z", "--", name) // without a repository it would not
+	return len(names) > 0
 }
 
-func git(dir, input string, arguments ...string) map[string]bool {
+func git(dir, input string, arguments ...string) ([]string, error) {
 	git := exec.Command("git", arguments...)
 	git.Dir, git.Stdin = dir, strings.NewReader(input)
-	listing, _ := git.Output() // it fails where there is nothing to list
-	names := map[string]bool{}
-	for name := range strings.SplitSeq(string(listing), "\x00") {
-		names[name] = true
-	}
-	return names
+	listing, err := git.Output()
+	return strings.FieldsFunc(string(listing), func(r rune) bool { return r == 0 }), err
 }

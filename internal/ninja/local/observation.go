@@ -40,8 +40,8 @@ type Seen struct {
 	Opened  bool
 	Names   []string // not nil if it was listed
 	Changed bool     // perhaps
-	Linked  bool     // it got another name
 	Before  disk.Signature
+	Origin  string // where it was before the command, if that moved it here
 
 	target string
 }
@@ -78,7 +78,7 @@ func (o *Observation) see(access tracer.Access, use tracer.Use) {
 	case tracer.Remove:
 		o.change(at, seen)
 	case tracer.HardLink:
-		seen.Opened, seen.Linked = true, true
+		seen.Opened = true
 	case tracer.Rename:
 		if to, other := o.walk(access.Other, false); other != nil {
 			o.move(at, to)
@@ -172,6 +172,9 @@ func (o *Observation) move(from, to string) {
 	_ = filepath.WalkDir(from, func(below string, _ fs.DirEntry, _ error) error { // what cannot be read moves unseen
 		for _, at := range []string{below, to + below[len(from):]} {
 			o.change(at, o.meet(at))
+		}
+		if moved := o.Files[below]; moved.Origin != "" || moved.First.Exists() {
+			o.Files[to+below[len(from):]].Origin = cmp.Or(moved.Origin, below)
 		}
 		return nil
 	})

@@ -52,6 +52,8 @@ var (
 	cmakeSign, gnuSign = regexp.MustCompile(`cmake version `), regexp.MustCompile(`\(GNU (coreutils|grep|sed)\)`)
 	searchList         = regexp.MustCompile(`(?s)search starts here:\n(.*)End of search list`)
 	libraryPath        = regexp.MustCompile(`(?m)^LIBRARY_PATH=(.*)$`)
+	targetLine         = regexp.MustCompile(`(?m)^Target: (.*)$`)
+	elfTarget          = regexp.MustCompile(`-(linux|elf|eabi|none)|^avr$`)
 	settingsFile       = regexp.MustCompile(`(?m)^(Reading specs from|Configuration file:) (.*)$`)
 )
 
@@ -109,10 +111,11 @@ func compilerTrials(c *command.Compiler) (trials []Trial) {
 		trials = append(trials, t)
 	}
 	if c.Links {
-		// The second link has the linker seek what a shared library needs, and the third has it try every directory.
-		t.Script, t.links = fmt.Sprintf(`%s -v -shared -o "$T/shared.so" -Wl,--no-as-needed -lm
+		// The first link has the linker try every directory, and the last has it seek what a shared library needs.
+		t.Script, t.links = fmt.Sprintf(`%s -o "$T/nothing" -l%s 2>/dev/null &
+%[1]s -v -shared -o "$T/shared.so" -Wl,--no-as-needed -lm
 %[1]s -v -o "$T/program" -Wl,--defsym=main=0,--no-as-needed "$T"/shared.s[o] || %[1]s -o "$T/program" -Wl,--defsym=main=0 -lm
-%[1]s -o "$T/program" -l%s`, driver, absentLibrary), true
+wait`, driver, absentLibrary), true
 		trials = append(trials, t)
 	}
 	return trials
@@ -185,6 +188,10 @@ func (t Trial) judge(ctx context.Context, runner *local.Runner, f *Finding, outp
 	}
 	if f.Unsure != "" || !t.sign.MatchString(output) {
 		return fmt.Errorf("%s is not a tool that is understood: %s", t.program, cmp.Or(f.Unsure, "it does not answer as one"))
+	}
+	// For other systems the tools read more variables, and stamp the time on what they make.
+	if target := targetLine.FindStringSubmatch(output); target != nil && !elfTarget.MatchString(target[1]) {
+		return fmt.Errorf("it builds for %s", target[1])
 	}
 	for _, match := range settingsFile.FindAllStringSubmatch(output, -1) {
 		text, err := os.ReadFile(runner.Path(match[2]))

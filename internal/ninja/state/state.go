@@ -121,7 +121,7 @@ func (s *State) Spell(paths []string) []uint32 {
 
 // Save replaces the stored state, if that is behind.
 func (s *State) Save() error {
-	if !s.Changed && !s.Files.Changed {
+	if !s.Changed && !s.Files.WorthSaving() {
 		return nil
 	}
 	if s.Compacted == 0 {
@@ -137,6 +137,6 @@ func (s *State) Save() error {
 	if err := errors.Join(os.MkdirAll(path.Dir(name), 0o777), os.WriteFile(name+".new", data, 0o666)); err != nil {
 		return err
 	}
-	s.Changed, s.Files.Changed = false, false
+	s.Changed = false
 	return os.Rename(name+".new", name)
 }

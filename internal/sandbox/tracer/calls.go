@@ -74,7 +74,7 @@ func (c call) altering() call {
 }
 
 // calls holds, by number, each system call that takes a path or lists a directory. Those
-// that take only a descriptor tell nothing that its opening did not. No step has io_uring.
+// that take only a descriptor and change no mode tell nothing that its opening did not. No step has io_uring.
 var calls = withOldCalls([newestCall + 1]call{
 	unix.SYS_OPENAT:  {form: opening, dir: 1, path: 2, flags: 3},
 	unix.SYS_OPENAT2: {form: openingHow, dir: 1, path: 2, flags: 3},
@@ -93,6 +93,7 @@ var calls = withOldCalls([newestCall + 1]call{
 	unix.SYS_LLISTXATTR:   notFollowing,
 	unix.SYS_LREMOVEXATTR: notFollowing,
 
+	unix.SYS_FCHMOD:        {form: plain, kind: Look, dir: 1, follow: true, alters: true},
 	unix.SYS_FACCESSAT:     followingAt,
 	unix.SYS_FCHMODAT:      alteringAt,
 	unix.SYS_NEWFSTATAT:    flaggedAt(4),

@@ -87,7 +87,7 @@ func (t *trace) descriptor(a argument) int32 {
 
 func (t *trace) look(c *call, kind Kind, follow bool) {
 	// An empty path names the descriptor, which was looked at when it was opened. Its interpreter was not.
-	if name := t.readText(t.argument(c.path)); len(name) > 0 || kind == Execute {
+	if name := t.readText(t.argument(c.path)); len(name) > 0 || kind == Execute || c.alters && t.watcher != nil {
 		t.lookFrom(t.descriptor(c.dir), name, kind, follow)
 	}
 }

@@ -1,0 +1,177 @@
+package ninja
+
+// This file keeps from each edge the files that it would not meet in a clean build.
+
+import (
+	"fmt"
+	"os"
+	"path"
+	"slices"
+	"strconv"
+
+	"github.com/quarrylabs/quarry/internal/ninja/disk"
+	"github.com/quarrylabs/quarry/internal/ninja/logs"
+	"github.com/quarrylabs/quarry/internal/ninja/state"
+)
+
+// comesLater reports whether a clean build runs m only after t, or never.
+func (b *build) comesLater(m, t *task) bool {
+	switch {
+	case m == t || b.dependsOn(t, m):
+		return false
+	case !m.planned:
+		return m.Edge == nil || !t.mayBeAction()
+	}
+	// Either order would do for the two, and a program may share its name with a header such as <version>.
+	return b.dependsOn(m, t) || b.jobOf(m) != nil && m.job.Links() && b.jobOf(t) != nil && !t.job.Links() && t.job.Compiles()
+}
+
+// isHidden reports whether a file is there that t would not find in a clean build.
+func (b *build) isHidden(t *task, id disk.ID) bool {
+	makers := b.makersOf(id)
+	return b.isEarlyParent(t, id) || slices.ContainsFunc(makers, func(m *task) bool { return b.comesLater(m, t) && b.made(m, id) }) &&
+		!slices.ContainsFunc(makers, func(m *task) bool { return b.dependsOn(t, m) })
+}
+
+// isEarlyParent reports whether a directory is there only for the outputs of tasks after t. Ninja makes it when their turn comes.
+func (b *build) isEarlyParent(t *task, dir disk.ID) bool {
+	if !t.planned || t.job != nil && t.here == "" || !b.files.Stat(dir).IsDir() || slices.ContainsFunc(b.makersOf(dir), func(m *task) bool { return m != t }) {
+		return false
+	}
+	if b.beneath == nil {
+		b.beneath = map[disk.ID][]*task{}
+		for _, maker := range b.tasks {
+			for _, id := range maker.outputs {
+				for id = b.files.Parent(id); id != b.dir && id != disk.Root; id = b.files.Parent(id) {
+					b.beneath[id] = append(b.beneath[id], maker)
+				}
+			}
+		}
+	}
+	if len(b.beneath[dir])+len(b.makersOf(dir)) == 0 || !b.inProject(dir) || !b.isYoung(dir) || slices.ContainsFunc(b.beneath[dir], func(m *task) bool { return !b.dependsOn(m, t) }) ||
+		len(b.generators) > 0 && len(b.makersOf(dir)) == 0 && disk.Born(b.files.Path(dir)) <= b.statOf(b.options.File).Modified {
+		return false
+	}
+	names, _ := disk.ReadNames(b.files.Path(dir)) // one that cannot be read is not ours
+	return len(names)+len(b.beneath[dir]) > 0 && !slices.ContainsFunc(names, func(name string) bool { return !b.isHidden(t, b.files.Child(dir, name)) })
+}
+
+// isSettled reports whether a file is a source, or comes from tasks that are done.
+func (b *build) isSettled(id disk.ID) bool {
+	return !slices.ContainsFunc(b.makersOf(id), func(m *task) bool { return m.phase != done && b.made(m, id) })
+}
+
+// hide moves a file aside if t must not find it, and reports whether it did. A directory goes only if all in it may.
+func (b *build) hide(t *task, id disk.ID) bool {
+	var mayGo func(id disk.ID) bool
+	mayGo = func(id disk.ID) bool {
+		if !b.isHidden(t, id) || slices.ContainsFunc(b.makersOf(id), func(m *task) bool { return m != t && m.phase == active }) {
+			return false
+		}
+		names, _ := disk.ReadNames(b.files.Path(id)) // a file has none
+		return !b.files.Stat(id).IsDir() || !slices.ContainsFunc(names, func(name string) bool { return !mayGo(b.files.Child(id, name)) })
+	}
+	if !mayGo(id) {
+		return false
+	}
+	aside := b.temporaryName()
+	if os.Rename(b.files.Path(id), aside) == nil {
+		b.aside[id] = aside
+	} else if os.RemoveAll(b.files.Path(id)) != nil { // it is on another disk, and can be made again
+		return false
+	}
+	b.files.Rescan()
+	return true
+}
+
+// unhide puts back what was moved aside, if that is chosen and nothing has taken its place.
+func (b *build) unhide(chosen func(disk.ID) bool) {
+	for id, aside := range b.aside {
+		if chosen(id) {
+			if delete(b.aside, id); !disk.StatOf(b.files.Path(id)).Exists() {
+				_ = os.Rename(aside, b.files.Path(id)) // or else it is made again
+			}
+			b.files.Rescan()
+		}
+	}
+}
+
+// unhideFor puts back a task's own files, and their directories.
+func (b *build) unhideFor(t *task) {
+	b.unhide(func(id disk.ID) bool {
+		return slices.Contains(b.makersOf(id), t) || slices.ContainsFunc(t.outputs, func(output disk.ID) bool { return b.files.Within(output, id) })
+	})
+}
+
+// temporaryName returns an unused path on the build directory's disk.
+func (b *build) temporaryName() string {
+	if b.temporaries++; b.temporaries == 1 {
+		_ = os.MkdirAll(b.temporaryDir(), 0o777) // its use will fail
+	}
+	return b.temporaryDir() + "/" + strconv.Itoa(b.temporaries)
+}
+
+func (b *build) temporaryDir() string {
+	return path.Join(b.runner.Dir, state.Dir, "work", strconv.Itoa(os.Getpid()))
+}
+
+// removeDead clears a path of what edges that are gone have left there.
+func (b *build) removeDead(id disk.ID) {
+	if b.files.Stat(id).IsDir() {
+		names, _ := disk.ReadNames(b.files.Path(id))
+		for _, name := range names {
+			b.removeDead(b.files.Child(id, name))
+		}
+	}
+	if b.files.Stat(id).IsDir() || b.deadMaker(id) != nil {
+		b.remove(id)
+	}
+}
+
+func (b *build) deadMaker(id disk.ID) *task {
+	for _, m := range b.makersOf(id) {
+		if m.Edge == nil && b.made(m, id) {
+			return m
+		}
+	}
+	return nil
+}
+
+// remove leaves a directory that is not empty, and a file that it may not remove, for the edge to deal with.
+func (b *build) remove(id disk.ID) {
+	_ = os.Remove(b.files.Path(id))
+	b.files.Refresh(id)
+}
+
+// removeLeftovers removes all undeclared files of unknown edges, so that one regeneration does for them all.
+func (b *build) removeLeftovers() {
+	for id := range b.makers {
+		if m := b.deadMaker(id); m != nil && logs.PathOf(m.name) != m.name && b.isScratch(id) {
+			b.remove(id)
+		}
+	}
+}
+
+// buryDead deals with files of edges that are gone, which a task has looked for. The generator may
+// write such a file now, and have left it alone because it had the right bytes.
+func (b *build) buryDead(t *task) {
+	for _, id := range t.record.Missed {
+		if len(b.makersOf(id)) == 0 {
+			continue
+		}
+		b.unhide(func(hidden disk.ID) bool { return hidden == id && b.makers[id][0].Edge == nil })
+		switch m := b.deadMaker(id); {
+		case m == nil || b.files.Stat(id).IsDir():
+		case len(b.generators) > 0 && b.isScratch(id):
+			b.remove(id)
+			b.disown(m, id)
+			b.removeLeftovers()
+			b.abort(errRegenerate)
+		case logs.PathOf(m.name) != m.name && !b.isScratch(id) && b.layout.IsUntracked(b.files.Path(id)):
+			t.record.Command = 0
+			b.abort(fmt.Errorf("%s looks for %s, which appeared during an earlier build, and which no edge makes now; remove it, or touch it if it is yours", t.name, b.files.Path(id)))
+		default:
+			b.noteOnce("warning: " + b.files.Path(id) + " is ignored, since it was left by an earlier build, and no edge makes it; edit it if it is a source now")
+		}
+	}
+}
