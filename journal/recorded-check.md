@@ -28,3 +28,41 @@ disk until a status that is newer than its restart shows it synced. Cuts, kills 
 A farm failure is excused only after a minute of such faults, and the count of those is printed.
 
 The final questions are now put to a cluster that lacks a minority of its schedulers and a cache node. Before, they were put to a whole one, where a single copy would have passed.
+
+## What it finds in f08a7e6
+
+| run | result |
+| --- | --- |
+| One round of `moving` | 826 violations in 147 builds: unknown builds, changed entries, and a wiped scheduler that showed as synced. |
+| One round of `usurp` | 63 violations in 340 builds, among them unknown builds and missing entries. |
+| Five minutes of storms | 8 violations in 727 builds: five hung commands and three times `no_builder`. No fork. |
+
+So the random storms did not find the forks in that time, and the fixed sequences found them at once. Both stay.
+
+## What it found in the new rules
+
+No run lost a build or changed an entry. The storms found two bugs that no scripted scenario had.
+
+- A command exited with 1 and "the client connection is closing", in five runs. It is fixed.
+- One flipped bit in `members.json` made a cache node drain itself for ever, and a scheduler exit as removed. The file had no checksum. It is fixed.
+
+After both fixes, ten minutes of storms with the seed that had found the second passed, with 436 faults and 2,691 builds.
+A run of 30 minutes was cut short after 29, when other work used up the machine's process ids. So was one of 21 minutes with five schedulers.
+
+Single faults were also timed by scripts outside this repository, under two small builds a second on a busy machine. Cuts, one-way cuts and pauses
+added under 5 s, but for three runs on a swamped machine, which passed when repeated. At 2d44e32 these did not:
+
+| fault | added |
+| --- | --- |
+| The leader loses 35% of its packets, each way. | 12 s; up to 30 s at an earlier commit |
+| The leader of five receives 200 kbit/s. | 3 to 15 s in four runs |
+| All its followers receive 200 kbit/s. | 2 to 6 s |
+| A builder sends 0.3 or 1 Mbit/s, measured at 2910cd3. | 6.2 and 5.4 s |
+
+## Wrong guesses
+
+- Five runs reported that one random recipe gave two results. Each time a file had been installed under `/usr` at that moment, which made a new system image, and so new identities.
+  The rule was kept as it is, since a lost entry would look the same to a user. Its message now gives the times.
+- `usurp` at first waited for a builder that it had itself cut off, and reported that the cluster did not recover.
+- A scheduler that should have been behind was not. The killed leader's kernel still held its last messages, and delivered them when the cut moved.
+  A test that needs a node to be behind must lose a follower's disk.
