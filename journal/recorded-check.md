@@ -35,7 +35,7 @@ The final questions are now put to a cluster that lacks a minority of its schedu
 | --- | --- |
 | One round of `moving` | 826 violations in 147 builds: unknown builds, changed entries, and a wiped scheduler that showed as synced. |
 | One round of `usurp` | 63 violations in 340 builds, among them unknown builds and missing entries. |
-| Five minutes of storms | 8 violations in 727 builds: five hung commands and three times `no_builder`. No fork. |
+| Five minutes of storms | 8 violations in 727 builds: five hung commands and three times `no_builder`. The system image changed just then, which may be their cause. No fork. |
 
 So the random storms did not find the forks in that time, and the fixed sequences found them at once. Both stay.
 
@@ -43,7 +43,7 @@ So the random storms did not find the forks in that time, and the fixed sequence
 
 No run lost a build or changed an entry. The storms found two bugs that no scripted scenario had.
 
-- A command exited with 1 and "the client connection is closing", in five runs. It is fixed.
+- A command exited with 1 and "the client connection is closing", in seven runs. It is fixed.
 - One flipped bit in `members.json` made a cache node drain itself for ever, and a scheduler exit as removed. The file had no checksum. It is fixed.
 
 After both fixes, ten minutes of storms with the seed that had found the second passed, with 436 faults and 2,691 builds.
