@@ -94,7 +94,7 @@ func (s *supervisor) start(step *plan, mount systemCall, lasting fileID, output 
 // watch waits for init's outcome. If the builder or a limit ends the step first, it returns that verdict.
 func (s *supervisor) watch(c *cell, done <-chan struct{}, socket io.Reader, upper string) (verdict reply, decided bool) {
 	stopped := whenReadable(socket)
-	dog := newWatchdog(s.limits, c.pid, upper)
+	dog := newWatchdog(s.limits, &s.machine, c.pid, upper)
 	timer := time.NewTimer(watchInterval)
 	defer timer.Stop()
 	for {
@@ -108,7 +108,7 @@ func (s *supervisor) watch(c *cell, done <-chan struct{}, socket io.Reader, uppe
 			if reason := dog.inspect(); reason != "" {
 				return reply{Exit: Exit{Ending: LimitPassed, Reason: reason}}, true
 			}
-			timer.Reset(watchInterval)
+			timer.Reset(untilNextRound())
 		}
 	}
 }

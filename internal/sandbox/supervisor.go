@@ -37,6 +37,7 @@ func Main() {
 // A supervisor is PID 1 of a namespace that holds every step, so none outlives it.
 type supervisor struct {
 	limits  Limits
+	machine machineUse
 	idle    idleCells
 	tracers tracers
 }

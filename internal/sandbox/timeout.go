@@ -5,18 +5,15 @@ import (
 	"time"
 )
 
-const (
-	timeoutTick = 100 * time.Millisecond
-	// maxLateness is the most that a late tick adds. The rest was a pause.
-	maxLateness = 100 * time.Millisecond
-)
+// maxLateness is the most that a late tick adds. The rest was a pause.
+const maxLateness = 100 * time.Millisecond
 
 // expire calls expired once this process has been awake for the timeout, unless
 // ctx ends first. A paused builder reads no output, which holds its steps up, and
 // a paused machine runs none, so such time is not the step's. Nor is a tick
 // that ends while the machine is stalled.
 func expire(ctx context.Context, timeout time.Duration, stalled func() bool, expired func()) {
-	tick := min(timeout, timeoutTick)
+	tick := min(timeout, untilNextRound())
 	if ctx.Err() != nil {
 		return
 	} else if tick <= 0 {

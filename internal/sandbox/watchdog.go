@@ -23,13 +23,14 @@ const (
 // A watchdog measures one step from outside. It needs no cgroup.
 type watchdog struct {
 	limits             Limits
+	machine            *machineUse
 	root, upper        string
 	nextTask, nextDisk time.Time
 }
 
-func newWatchdog(limits Limits, initPID int, upper string) *watchdog {
+func newWatchdog(limits Limits, machine *machineUse, initPID int, upper string) *watchdog {
 	return &watchdog{
-		limits: limits, root: "/proc/" + strconv.Itoa(initPID) + "/root" + stepRoot, upper: upper,
+		limits: limits, machine: machine, root: "/proc/" + strconv.Itoa(initPID) + "/root" + stepRoot, upper: upper,
 		nextDisk: time.Now().Add(limits.diskRest()),
 	}
 }
@@ -56,8 +57,10 @@ func (l Limits) passesDisk(paths ...string) bool {
 // inspect names a limit that the step has passed, or returns "".
 // What cannot be read has just ended, and counts as nothing.
 func (w *watchdog) inspect() string {
-	if reason := paced(&w.nextTask, 0, w.inspectTasks); reason != "" {
-		return reason
+	if !w.machine.isBelow(w.limits, w.root+"/proc") {
+		if reason := paced(&w.nextTask, 0, w.inspectTasks); reason != "" {
+			return reason
+		}
 	}
 	return paced(&w.nextDisk, w.limits.diskRest(), func() string {
 		if w.limits.passesDisk(w.upper) {
