@@ -21,7 +21,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | decision | outcome |
 | --- | --- |
 | [Evaluating a build](evaluator.md) | Each build is evaluated alone, and builds meet only at identities. No graph is stored. |
-| [Who evaluates](who-evaluates.md) | The leader, while followers keep their memory warm. **Superseded:** every scheduler now evaluates a share. |
+| [Who evaluates](who-evaluates.md) | The leader, while followers keep their memory warm. **Superseded** by [evaluating on every scheduler](evaluation-shares.md). |
 | [Evaluating on every scheduler](evaluation-shares.md) | Three schedulers evaluate 2.6 times what the leader alone does, and keep their builds through a failover. Builds are refused by the wait that a newcomer would have. |
 | [Monorepos of other shapes](other-shapes.md) | A reference that many steps share is followed once. Eight million selections take 0.25 s, down from 1.97. |
 | [Many cold builds at once](cold-storm.md) | The leader remembers which steps are absent, and large builds give up their timings. Its memory halved. |
