@@ -130,6 +130,11 @@ func (b *build) observer(t *task) *local.Observation {
 			defer b.mu.Unlock()
 			return b.hide(t, b.files.Below(disk.Root, path))
 		},
+		Creating: func(path string) {
+			if b.layout.Holds(path) {
+				b.locked(func() { b.abort(b.logs.Announce(b.relative(path))) })
+			}
+		},
 		Sign: func(path string) disk.Signature {
 			b.mu.Lock()
 			defer b.mu.Unlock()

@@ -2,7 +2,6 @@ package ninja
 
 import (
 	"io/fs"
-	"path"
 	"path/filepath"
 	"slices"
 	"time"
@@ -14,9 +13,8 @@ import (
 // findLeftovers logs the undeclared files that commands wrote while real ninja ran them, so that they are not taken
 // for sources. Nobody observed those commands. But such a file was born, and last written, while one of them ran.
 func (b *build) findLeftovers() {
-	log := disk.StatOf(b.runner.Path(path.Join(b.graph.BuildDir(), logs.CommandsFile)))
 	var generating, building []logs.Span
-	for _, span := range b.logs.TakeSpans(time.Unix(0, log.Modified)) {
+	for _, span := range b.spans {
 		switch node := b.graph.Nodes[span.Output]; {
 		case node == nil || node.Producer == nil:
 			building = append(building, span)
@@ -26,7 +24,7 @@ func (b *build) findLeftovers() {
 			building = append(building, span)
 		}
 	}
-	if len(building) == 0 {
+	if b.spans = nil; len(building) == 0 {
 		return
 	}
 	building = joinSpans(building)
@@ -35,7 +33,7 @@ func (b *build) findLeftovers() {
 			return skip(entry)
 		}
 		id := b.files.Below(disk.Root, name)
-		if entry.IsDir() || len(b.makersOf(id)) > 0 {
+		if entry.IsDir() || slices.ContainsFunc(b.makersOf(id), func(m *task) bool { return m.declares(id) }) {
 			return nil
 		}
 		// Files' times are coarse. Among sources, one from the first or last moments of a build may as well be the user's.
@@ -45,7 +43,8 @@ func (b *build) findLeftovers() {
 		}
 		born, stat := disk.Born(name), b.files.Stat(id)
 		generated := during(generating, born, -logs.ClockTick) && (born < b.statOf(b.options.File).Modified || !b.layout.Separate)
-		if during(building, born, margin) && during(building, stat.Changed, margin) && stat.Changed <= log.Modified && !generated {
+		if (during(building, born, margin) || slices.ContainsFunc(b.makersOf(id), func(m *task) bool { return m.leaves(id) && m.record.Write(id).Before == disk.Absent })) &&
+			during(building, stat.Changed, margin) && stat.Changed <= b.logTime && !generated {
 			b.logUndeclared(id)
 		}
 		return nil
@@ -54,8 +53,12 @@ func (b *build) findLeftovers() {
 
 // logUndeclared names a file from the build directory, so that the entry holds if the checkout is moved.
 func (b *build) logUndeclared(id disk.ID) {
-	relative, _ := filepath.Rel(b.runner.Dir, b.files.Path(id)) // both are absolute
-	b.logs.RecordUndeclared(relative, time.Unix(0, b.files.Stat(id).Modified))
+	b.logs.RecordUndeclared(b.relative(b.files.Path(id)), time.Unix(0, b.files.Stat(id).Modified))
+}
+
+func (b *build) relative(absolute string) string {
+	relative, _ := filepath.Rel(b.runner.Dir, absolute) // both are absolute
+	return relative
 }
 
 func skip(entry fs.DirEntry) error {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -34,6 +35,10 @@ func (p *Project) load() (err error) {
 	group.Go(func() { p.layout = layout.New(p.runner.Dir, p.graph) })
 	if p.logs, err = logs.Open(p.runner.Path(p.graph.BuildDir()), logs.InstalledNinja); err != nil {
 		return err
+	}
+	logTime := disk.StatOf(p.runner.Path(path.Join(p.graph.BuildDir(), logs.CommandsFile))).Modified
+	if spans := p.logs.TakeSpans(time.Unix(0, logTime)); p.logTime == 0 {
+		p.spans, p.logTime = spans, max(logTime, 1)
 	}
 	if group.Wait(); stateErr != nil {
 		p.report.Note(fmt.Sprintf("warning: %v; going on without it", stateErr))

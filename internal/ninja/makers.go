@@ -87,7 +87,14 @@ func (b *build) findMakers() {
 		if b.graph.Nodes[name] != nil {
 			continue
 		}
-		if id := b.locate(logs.PathOf(name)); isLeft(id) {
+		id := b.locate(logs.PathOf(name))
+		if b.logs.IsAnnounced(name) { // by a build that was killed
+			if b.logs.DropUndeclared(name); !b.files.Stat(id).Exists() {
+				continue
+			}
+			b.logUndeclared(id)
+		}
+		if isLeft(id) {
 			b.addMaker(id, &task{name: name})
 		} else if !b.files.Stat(id).Exists() {
 			b.logs.DropUndeclared(name)
@@ -178,6 +185,9 @@ func (b *build) made(m *task, id disk.ID) bool {
 	case w.Before != disk.Absent || !scratch && !m.planned && m.record.Volatile != "": // such a target is run to update sources
 		return false
 	case b.undoIf(id, w.After, func(other *task) bool { return other != m }) == w.After || m.Edge != nil && (scratch || declared && b.files.Within(id, b.dir)):
+		return true
+	}
+	if m.Edge != nil && b.logs.Undeclared(b.relative(b.files.Path(id))).UnixNano() == stat.Modified {
 		return true
 	}
 	return (declared || m.Edge == nil) && b.madeByNinja(m, id)

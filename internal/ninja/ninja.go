@@ -85,7 +85,10 @@ type Project struct {
 	generators map[*manifest.Edge]bool
 	layout     *layout.Layout
 	state      *state.State
-	logs       *logs.Logs
+	// spans say when real ninja ran commands since the last build here. They are taken before a regeneration can rewrite its log.
+	spans   []logs.Span
+	logTime int64
+	logs    *logs.Logs
 }
 
 // LockFile returns the file that a command must hold a lock on while it changes a build directory.
@@ -118,7 +121,7 @@ func (p *Project) Build(ctx context.Context, farm *client.Client) (*Outcome, err
 		if outcome, err := p.regenerate(ctx, errors.Is(err, errRegenerate)); outcome != nil || err != nil {
 			return outcome, err
 		}
-		if err := p.logs.Create(); err != nil { // it must be older than all that is built
+		if err := p.logs.Save(); err != nil { // it must be older than all that is built
 			return nil, err
 		}
 		var b *build

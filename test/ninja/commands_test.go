@@ -15,19 +15,20 @@ import (
 )
 
 var commands = map[string]func(*testscript.TestScript, bool, []string){
-	"project":  command((*session).project),
-	"checkout": command((*session).newCheckout),
-	"write":    command((*session).write),
-	"replace":  command((*session).replace),
-	"varying":  command((*session).allowVarying),
-	"build":    command((*session).build),
-	"fails":    command((*session).fails),
-	"ninja":    command((*session).realNinja),
-	"quarry":   command((*session).quarry),
-	"ran":      command((*session).ran),
-	"here":     command((*session).ranHere),
-	"at-gate":  command((*session).atGate),
-	"prints":   command((*session).prints),
+	"project":    command((*session).project),
+	"checkout":   command((*session).newCheckout),
+	"write":      command((*session).write),
+	"replace":    command((*session).replace),
+	"varying":    command((*session).allowVarying),
+	"build":      command((*session).build),
+	"fails":      command((*session).fails),
+	"ninja":      command((*session).realNinja),
+	"quarry":     command((*session).quarry),
+	"ran":        command((*session).ran),
+	"here":       command((*session).ranHere),
+	"await-gate": command((*session).awaitGate),
+	"at-gate":    command((*session).atGate),
+	"prints":     command((*session).prints),
 }
 
 // A session is the state of one script.
@@ -223,6 +224,13 @@ func (s *session) atGate(argv []string) {
 	s.gate.AwaitArrival()
 	defer s.gate.Open()
 	s.mustRun(argv...)
+}
+
+// "await-gate COMMAND..." runs a command while an edge waits in $GATE, which must end that edge.
+func (s *session) awaitGate(argv []string) {
+	s.gate.AwaitArrival()
+	s.mustRun(argv...)
+	s.gate.AwaitEmpty()
 }
 
 // "prints TEXT [COMMAND...]" runs a command, by default build/app, which must print that line.

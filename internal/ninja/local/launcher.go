@@ -15,6 +15,7 @@ import (
 	"runtime"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"unsafe"
 
@@ -72,6 +73,7 @@ func launch(argv []string) error {
 	}
 	listeners, sent, started := make(chan int), make(chan struct{}), make(chan error)
 	var shell int
+	var ended atomic.Bool
 	go func() {
 		runtime.LockOSThread()
 		listeners <- installFilter()
@@ -90,7 +92,13 @@ func launch(argv []string) error {
 		return err
 	}
 	go func() {
-		if _, _ = unix.Read(launcherFD, make([]byte, 1)); listener >= 0 { // it returns when the client has left
+		for _, err := unix.Read(launcherFD, make([]byte, 1)); err == unix.EINTR; { // it returns when the client has left
+			_, err = unix.Read(launcherFD, make([]byte, 1))
+		}
+		if !ended.Load() { // the client was killed, perhaps with a call in hand that nobody else can answer
+			_ = unix.Kill(-os.Getpid(), unix.SIGKILL) // in the console pool there is no such group
+			os.Exit(1)
+		} else if listener >= 0 {
 			_ = tracer.Release(listener)
 		}
 	}()
@@ -106,7 +114,7 @@ func launch(argv []string) error {
 		}
 	}()
 	_, _, _ = os.Stdin.Close(), os.Stdout.Close(), os.Stderr.Close()
-	reap(shell)
+	reap(shell, &ended)
 	return nil
 }
 
@@ -132,7 +140,7 @@ func installFilter() int {
 }
 
 // reap tells the client the shell's status, and whether it left processes. It returns when there are none.
-func reap(shell int) {
+func reap(shell int, ended *atomic.Bool) {
 	for {
 		var status unix.WaitStatus
 		pid, err := unix.Wait4(-1, &status, 0, nil)
@@ -144,6 +152,7 @@ func reap(shell int) {
 		for pid > 0 {
 			pid, err = unix.Wait4(-1, nil, unix.WNOHANG, nil)
 		}
+		ended.Store(true)
 		ending := binary.NativeEndian.AppendUint32(nil, uint32(status))
 		if err != unix.ECHILD {
 			ending = append(ending, 1)

@@ -21,6 +21,8 @@ type Observation struct {
 	Hide func(path string) bool
 	// Sign, if set, is called before the command first changes a file that exists.
 	Sign func(path string) disk.Signature
+	// Creating, if set, is called before it first makes one that does not.
+	Creating func(path string)
 
 	// Files go by absolute paths whose parents are no links.
 	Files    map[string]*Seen
@@ -152,6 +154,8 @@ func (o *Observation) change(at string, seen *Seen) {
 	}
 	if seen.Changed = true; seen.First.Exists() && o.Sign != nil {
 		seen.Before = o.Sign(at)
+	} else if o.Creating != nil {
+		o.Creating(at)
 	}
 }
 

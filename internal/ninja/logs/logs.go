@@ -136,6 +136,10 @@ func (l *Logs) Forget(outputs ...string) error {
 	if lines == nil {
 		return nil
 	}
+	return l.append(lines)
+}
+
+func (l *Logs) append(lines []byte) error {
 	file, err := os.OpenFile(filepath.Join(l.dir, CommandsFile), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o666)
 	if err != nil {
 		return err
@@ -161,14 +165,6 @@ func timestamp(t time.Time) int64 {
 		return 0
 	}
 	return max(t.UnixNano(), 1) // 0 means a missing file
-}
-
-// Create writes the log of commands, if there is none that can be added to.
-func (l *Logs) Create() error {
-	if len(l.commands.foreign) > 0 { // they are yet to be taken
-		return nil
-	}
-	return l.Save()
 }
 
 // Save writes each log that has changed.

@@ -5,6 +5,7 @@ package logs
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -15,12 +16,29 @@ const (
 	undeclaredPrefix = ".quarry/made/:"
 	// endMark is the last entry that Quarry writes, so all after it are ninja's.
 	endMark = ".quarry/end"
+	// announced stands in for the time of a file that is yet to be written.
+	announced = 1
 )
 
 // RecordUndeclared logs that a command has made the file at a path.
 func (l *Logs) RecordUndeclared(path string, modified time.Time) {
 	l.commands.set(undeclaredPrefix+path, timestamp(modified), 0)
 }
+
+// Announce logs on the disk that a command is about to make a file, in case this program is killed. Save takes that back.
+func (l *Logs) Announce(path string) error {
+	if strings.ContainsAny(path, "\t\n") {
+		return nil // the format has no escapes
+	}
+	l.commands.changed = true
+	return l.append(fmt.Appendf(nil, "0\t0\t%d\t%s\t0\n", announced, undeclaredPrefix+path))
+}
+
+// IsAnnounced reports whether one of Outputs has yet to be given the time of its file.
+func (l *Logs) IsAnnounced(output string) bool { return l.commands.entries[output].mtime == announced }
+
+// Undeclared returns the time that the file at a path had when a command had made it. It is zero if that is not logged.
+func (l *Logs) Undeclared(path string) time.Time { return l.Ended(undeclaredPrefix + path) }
 
 // PathOf returns the file that one of Outputs stands for.
 func PathOf(output string) string { return strings.TrimPrefix(output, undeclaredPrefix) }
