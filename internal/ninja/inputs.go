@@ -171,6 +171,23 @@ func (b *build) addGuessed(base *snapshot.Snapshot, guessed []string, tools map[
 // learn has every later step get a file.
 func (b *build) learn(id disk.ID, sight disk.Sight) { b.learnt[id] = max(b.learnt[id], sight) }
 
+// learnMissed has later steps get the files that one step lacked. Of several, it may have looked for some only for want
+// of another, and the order is not known. So those that git ignores wait until one is missed alone, or is read here.
+func (b *build) learnMissed(missed []disk.ID) {
+	var doubtful []string
+	for _, id := range missed {
+		if len(missed) > 1 && !b.files.Stat(id).IsDir() && !b.isScratch(id) && len(b.makersOf(id)) == 0 {
+			doubtful = append(doubtful, b.files.Path(id))
+		}
+	}
+	ignored, _ := layout.Ignored(doubtful) // where git cannot tell, all count as ignored
+	for _, id := range missed {
+		if !ignored[b.files.Path(id)] {
+			b.learn(id, disk.Bytes)
+		}
+	}
+}
+
 // learnFrom takes note of what a task read here, after it could not be run on the cluster.
 func (b *build) learnFrom(t *task) {
 	if t.attempts == 0 {

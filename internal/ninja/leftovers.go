@@ -43,8 +43,10 @@ func (b *build) findLeftovers() {
 		}
 		born, stat := disk.Born(name), b.files.Stat(id)
 		generated := during(generating, born, -logs.ClockTick) && (born < b.statOf(b.options.File).Modified || !b.layout.Separate)
-		if (during(building, born, margin) || slices.ContainsFunc(b.makersOf(id), func(m *task) bool { return m.leaves(id) && m.record.Write(id).Before == disk.Absent })) &&
-			during(building, stat.Changed, margin) && stat.Changed <= b.logTime && !generated {
+		logged := b.logs.Undeclared(b.relative(name))
+		known := !logged.IsZero() && born <= logged.UnixNano() ||
+			slices.ContainsFunc(b.makersOf(id), func(m *task) bool { return m.leaves(id) && m.record.Write(id).Before == disk.Absent })
+		if (known || during(building, born, margin)) && during(building, stat.Changed, margin) && stat.Changed <= b.logTime && !generated {
 			b.logUndeclared(id)
 		}
 		return nil

@@ -122,11 +122,17 @@ func (v *verifier) verify(o *offer, result *result) (*state.Record, error) {
 	}
 	r := &state.Record{Command: v.hashCommand(t, true), Remote: true}
 	var problem error
+	var differing []disk.ID
 	for _, number := range seen.nodes {
-		if err := v.verifyLook(o, result, r, v.paths.ids[number]); problem == nil || errors.Is(err, errUnordered) {
+		err := v.verifyLook(o, result, r, v.paths.ids[number])
+		if _, differs := errors.AsType[differenceError](err); differs {
+			differing = append(differing, v.paths.ids[number])
+		}
+		if problem == nil || errors.Is(err, errUnordered) {
 			problem = err
 		}
 	}
+	v.learnMissed(differing)
 	for _, number := range seen.listings {
 		if err := v.verifyListing(o, r, v.paths.ids[number]); problem == nil {
 			problem = err
@@ -181,7 +187,6 @@ func (v *verifier) verifyLook(o *offer, result *result, r *state.Record, id disk
 			signature = disk.Absent
 		}
 		if shown != here || (signature == disk.Absent) != (here.Kind == 0) || v.files.Stat(v.files.Parent(id)).IsLink() {
-			v.learn(id, disk.Bytes)
 			return differenceError{v.files.Path(id)}
 		}
 		if !made {
