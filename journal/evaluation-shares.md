@@ -20,6 +20,10 @@ The evaluator was rewritten just after. So the figures below compare later commi
 | builds a second | leader alone | 3 schedulers | and 3 that do not vote |
 | --- | --- | --- | --- |
 | 432018f, three runs | 84, 74, 75 | 208, 193, 198 | 251, 210, 192 |
+| d938af5, three runs, once warm | | 216, 214, 210 | 285, 243, 274 |
+
+Six give 1.1 to 1.3 times what three do, and the aim was 1.7. With six, none was saturated: they used 1.0 to 1.5 of their two cores. The limit was probably the 20 clients, which
+wait for each build in turn and share 20 cores with the cache nodes. The leader still spent 4 to 6 ms on each build that it did not evaluate. More clients on other machines would tell.
 
 A hop of a chain of 500 steps took 5.7 to 6.1 ms with the leader alone, and 5.3 to 5.7 ms with shares, at 432018f. A lone build stays on the leader.
 
@@ -36,7 +40,10 @@ With 10,000 such builds, at 693a126, none was refused, and the cached build took
 and the largest scheduler had 7 GiB. These recipes are small. With 40,000 steps and scattered edits, a build that is evaluated again must also fetch its
 recipe: 300 of those were heard 4.5 s after a kill at 8c60f1a. I did not get 2,000 of them submitted, since each takes about 24 MB in the cache.
 
-What saturates next is the leader's loop, which took in about 330,000 wants a second.
+**A cold storm** of 100 builds of 40,000 steps, at 3e88afb, took 1.25 times one build plus 22 s, and plus 17 s, where 5 s is the aim. The machine's load average was over 150.
+In the second run each step ran once, and the largest scheduler had 869 MiB. The configure steps started 8 to 10 s late. I did not find out why.
+
+After a restart, the limit is the leader's loop, which took in about 330,000 wants a second.
 
 ## Decisions within it
 
