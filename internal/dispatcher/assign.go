@@ -18,11 +18,16 @@ func (d *Dispatcher) assign(p *pool) {
 		share *share
 	}
 	var setAside []placedClaim
-	tooWide := math.MaxInt
+	tooWide, behind := math.MaxInt, d.ledgerIsBehind()
 	for len(p.free) > 0 || p.widest == 0 {
 		s, t := p.queue.Next()
-		if t == nil {
+		if t == nil || behind && len(passedOver) >= maxPassedOver {
 			break
+		}
+		if behind && s.Len() > fewClaims {
+			passedOver = append(passedOver, s)
+			s.PassOver(true)
+			continue
 		}
 		if t.cpus > p.widest {
 			d.park(t)

@@ -9,6 +9,10 @@ const (
 	commitTarget = 200 * time.Millisecond
 	// minPendingResults may always be on their way, so that an idle ledger is not taken for a slow one.
 	minPendingResults = 256
+	// A build with only fewClaims steps in line is not what fills the ledger, and goes on.
+	fewClaims = 64
+	// maxPassedOver bounds the search for such builds.
+	maxPassedOver = 256
 )
 
 // A commitRate counts the results that the ledger applies.

@@ -22,8 +22,10 @@ func TestStepsWaitForALeaseWhileTheLedgerIsBehind(t *testing.T) {
 		t.Fatalf("%d results wait for a ledger that applies none", pending)
 	}
 	f.submit("small", "bob", wants("urgent")...)
-	f.commit()
-	if !slices.Contains(f.started[pending:], "urgent") {
+	if !slices.Equal(f.started[pending:], []string{"urgent"}) {
+		t.Errorf("while the ledger was behind, %q started", f.started[pending:])
+	}
+	if f.commit(); len(b.running) != 2 {
 		t.Errorf("once the ledger caught up, %q started", f.started[pending:])
 	}
 }

@@ -141,7 +141,7 @@ func (d *Dispatcher) SetCacheDown(down bool) { d.cacheDown = down }
 // Flush hands out free slots, and returns all effects since the last call.
 func (d *Dispatcher) Flush() Effects {
 	d.publishImages()
-	if !d.takeover.holding() && !d.ledgerIsBehind() {
+	if !d.takeover.holding() {
 		for _, p := range d.pools {
 			d.assign(p)
 			d.yieldAudits(p)
