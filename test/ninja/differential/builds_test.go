@@ -3,6 +3,7 @@ package differential
 import (
 	"bufio"
 	"context"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
@@ -59,10 +60,20 @@ func (u user) run(p *project, signal syscall.Signal, lines int, argv ...string) 
 	}
 	_ = command.Wait() // ProcessState says how it ended.
 	result := outcome{code: command.ProcessState.ExitCode(), output: output.String()}
-	if signal == 0 {
-		result.files = readTree(u.t, p)
+	if signal == syscall.SIGKILL {
+		// As under ninja, the edges that had started run to their end.
+		harness.Await(u.t, "the killed build's edges to end", func() bool { return !anyProcessIn(p.root) })
 	}
+	result.files = readTree(u.t, p)
 	return result
+}
+
+func anyProcessIn(dir string) bool {
+	links, _ := filepath.Glob("/proc/[0-9]*/cwd") // The pattern is valid.
+	return slices.ContainsFunc(links, func(link string) bool {
+		target, err := os.Readlink(link)
+		return err == nil && strings.HasPrefix(target, dir+"/")
+	})
 }
 
 var statusLine = regexp.MustCompile(`(?m)^\[\d+/\d+\] edge (\S+)$`)

@@ -175,3 +175,21 @@ func wrappedCompiler(p *project) {
 	}
 	p.compile("prefixed.o", "$s/wrapped.c", "gcc -DWRAPPED=0 -B$S/prefix/")
 }
+
+// twinHeaders has equal headers, which GCC takes for one if their times are equal too.
+func twinHeaders(p *project) {
+	text := p.pick("guard of the twins", "#pragma once", `_Pragma("once")`, "") + "\n1,\n"
+	p.files["src/left/twin.h"] = file{text: text, mode: 0o644, time: time.Unix(1e9, 0)}
+	p.files["src/right/twin.h"] = file{text: text, mode: 0o644, time: time.Unix(1e9+int64(p.number("twin's time", 2)), 0)}
+	p.source("twins.c", "int twins[] = {\n#include \"left/twin.h\"\n#include \"right/twin.h\"\n};\n")
+	p.compile("twins.o", "$s/twins.c", p.cc())
+}
+
+// unneededSecret names the secret's bytes in ways that no compiler follows.
+func unneededSecret(p *project) {
+	p.source("keys.local.h", secretText)
+	p.source("private/settings.local.h", secretText)
+	p.source("public/settings.local.h", "int settings = "+p.digit("public settings")+";\n")
+	p.source("careful.c", "#ifdef NEVER\n#include \"keys.local.h\"\n#endif\n#include <settings.local.h>\n")
+	p.compile("careful.o", "$s/careful.c", p.cc()+" -I$S/public -I$S/private")
+}

@@ -113,7 +113,7 @@ func play(u user, turns []turn) {
 	made := tree{}
 	// settled says of a checkout that its last build was Quarry's, and succeeded.
 	settled := map[string]bool{}
-	// unrecorded is what a checkout held when Quarry last had no record of who wrote its files.
+	// unrecorded is what a checkout held after the last build that was killed.
 	unrecorded := map[string]tree{}
 	for i, turn := range turns {
 		t.Logf("turn %d: %v", i, turn)
@@ -133,15 +133,13 @@ func play(u user, turns []turn) {
 				t.Fatalf("after Quarry, ninja exits with %d, but after itself with %d\n%s", got.code, want.incremental.code, got.output)
 			}
 			settled[p.root] = false
-			unrecorded[p.root] = readTree(t, p)
 			continue
 		}
 		inflict(t, turn, want.clean.files)
 		if turn.interrupt != 0 {
-			u.interrupted(p, turn.interrupt, turn.lines)
-		}
-		if turn.damage == removeState || turn.interrupt == syscall.SIGKILL {
-			unrecorded[p.root] = readTree(t, p)
+			if left := u.interrupted(p, turn.interrupt, turn.lines); turn.interrupt == syscall.SIGKILL {
+				unrecorded[p.root] = left.files
+			}
 		}
 		got := u.quarry(p)
 		if settled[p.root] = want.clean.code == 0; !settled[p.root] {
@@ -174,9 +172,8 @@ func inflict(t *testing.T, turn turn, clean tree) {
 	}
 }
 
-// allowOldModes is the one exception to the rule. An output that the manifest does not declare, and
-// that Quarry did not see being made, looks like a file of the configure step. A command that writes
-// over such a file keeps its mode.
+// allowOldModes is the one exception to the rule. An undeclared output of a build that was killed
+// looks like a file of the configure step. A command that writes over such a file keeps its mode.
 func allowOldModes(p *project, got, unrecorded, clean tree) {
 	for name, old := range unrecorded {
 		_, source := p.files[path.Join(p.build, name)]

@@ -35,6 +35,9 @@ var ingredients = []struct {
 	{"retired header", retiredHeader},
 	{"version stamp", versionStamp},
 	{"failure", failure},
+	{"shared files", sharedFiles},
+	{"twin headers", twinHeaders},
+	{"unneeded secret", unneededSecret},
 }
 
 func undeclaredInputs(p *project) {
@@ -113,6 +116,16 @@ func oldOutputs(p *project) {
 	member := p.pick("archive's member", "entry", "notes.txt")
 	p.source("notes.txt", "notes\n")
 	p.edge("updated.a", "$s/"+member, "ar rc $out $in")
+}
+
+// sharedFiles has two edges write one undeclared file and one directory, and a third list it.
+func sharedFiles(p *project) {
+	p.source("head.in", p.digit("first writer")+"\n")
+	p.source("tail.in", p.digit("second writer")+"\n")
+	p.source("part.name", p.pick("name of the undeclared output", "x", "y", "z"))
+	p.edge("head.stamp", "$s/head.in", "mkdir -p parts && sort $in >parts/$$(cat $S/part.name) && sort $in "+p.pick("first write", ">", ">>")+"joint && touch $out")
+	p.edge("tail.stamp", "$s/tail.in | head.stamp", p.pick("second write", "sort $in >>joint", "sort $in >joint", "sed -i s/^/$$(cat $in)/ joint", "true")+" && touch $out")
+	p.edge("parts.txt", "tail.stamp", "ls parts >$out && cat joint >>$out")
 }
 
 // retiredHeader has a generated header shadow a source, until its edge is removed.
