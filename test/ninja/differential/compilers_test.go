@@ -185,10 +185,10 @@ func twinHeaders(p *project) {
 	p.compile("twins.o", "$s/twins.c", p.cc())
 }
 
-// unneededSecret names the secret's bytes in ways that no compiler follows.
+// unneededSecret names ignored files in ways that no compiler follows.
 func unneededSecret(p *project) {
-	p.source("keys.local.h", secretText)
-	p.source("private/settings.local.h", secretText)
+	p.source("keys.local.h", ownSecret(p.seed))
+	p.source("private/settings.local.h", ownSecret(p.seed))
 	p.source("public/settings.local.h", "int settings = "+p.digit("public settings")+";\n")
 	p.source("careful.c", "#ifdef NEVER\n#include \"keys.local.h\"\n#endif\n#include <settings.local.h>\n")
 	p.compile("careful.o", "$s/careful.c", p.cc()+" -I$S/public -I$S/private")

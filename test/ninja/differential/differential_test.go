@@ -39,6 +39,9 @@ const (
 	secretText = "PASSWORD=stays on the user's machine\n"
 )
 
+// ownSecret is the text of the ignored files that a seed's sources name, but no compiler reaches.
+func ownSecret(seed uint64) string { return fmt.Sprintln("#error the secret of seed", seed) }
+
 func TestMain(m *testing.M) { harness.Main(m) }
 
 func TestSeeds(t *testing.T) {
@@ -58,6 +61,7 @@ func TestSeeds(t *testing.T) {
 				t.Parallel()
 				dir := workDir(t, seed)
 				play(user{t, harness.TempDir(t), cluster.Config()}, plan(seed, dir))
+				cluster.Workspace(t).Quarry("cat", harness.Digest(ownSecret(seed))).Expect(t, 1)
 			})
 		}
 	})
