@@ -61,7 +61,6 @@ func (u user) run(p *project, signal syscall.Signal, lines int, argv ...string) 
 	_ = command.Wait() // ProcessState says how it ended.
 	result := outcome{code: command.ProcessState.ExitCode(), output: output.String()}
 	if signal == syscall.SIGKILL {
-		// As under ninja, the edges that had started run to their end.
 		harness.Await(u.t, "the killed build's edges to end", func() bool { return !anyProcessIn(p.root) })
 	}
 	result.files = readTree(u.t, p)

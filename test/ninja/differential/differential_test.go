@@ -18,11 +18,9 @@ import (
 	"maps"
 	"os"
 	"os/exec"
-	"path"
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 
 	"github.com/quarrylabs/quarry/test/harness"
@@ -117,8 +115,6 @@ func play(u user, turns []turn) {
 	made := tree{}
 	// settled says of a checkout that its last build was Quarry's, and succeeded.
 	settled := map[string]bool{}
-	// unrecorded is what a checkout held after the last build that was killed.
-	unrecorded := map[string]tree{}
 	for i, turn := range turns {
 		t.Logf("turn %d: %v", i, turn)
 		p, want := turn.project, references[i]
@@ -130,27 +126,21 @@ func play(u user, turns []turn) {
 		if turn.byNinja {
 			got := u.ninja(p)
 			maps.Copy(made, got.files)
-			if settled[p.root] && !slices.Equal(got.edges(), want.incremental.edges()) {
-				t.Fatalf("after Quarry, ninja ran %q, but after itself %q\n%s", got.edges(), want.incremental.edges(), got.output)
-			}
-			if settled[p.root] && got.code != want.incremental.code {
-				t.Fatalf("after Quarry, ninja exits with %d, but after itself with %d\n%s", got.code, want.incremental.code, got.output)
+			if settled[p.root] {
+				checkNinjasWork(t, turn.before, got, want.incremental)
 			}
 			settled[p.root] = false
 			continue
 		}
 		inflict(t, turn, want.clean.files)
 		if turn.interrupt != 0 {
-			if left := u.interrupted(p, turn.interrupt, turn.lines); turn.interrupt == syscall.SIGKILL {
-				unrecorded[p.root] = left.files
-			}
+			u.interrupted(p, turn.interrupt, turn.lines)
 		}
 		got := u.quarry(p)
 		if settled[p.root] = want.clean.code == 0; !settled[p.root] {
 			checkFailure(t, p, got)
 			continue
 		}
-		allowOldModes(p, got.files, unrecorded[p.root], want.clean.files)
 		checkFiles(t, got, want.clean.files, made)
 		checkNothingIsLeftToDo(u, p, got, want.again, p.fixed(fmt.Sprint("who follows turn ", i), 3))
 	}
@@ -176,15 +166,12 @@ func inflict(t *testing.T, turn turn, clean tree) {
 	}
 }
 
-// allowOldModes is the one exception to the rule. An undeclared output of a build that was killed
-// looks like a file of the configure step. A command that writes over such a file keeps its mode.
-func allowOldModes(p *project, got, unrecorded, clean tree) {
-	for name, old := range unrecorded {
-		_, source := p.files[path.Join(p.build, name)]
-		if want, ok := clean[name]; ok && !source && !p.declares(name) && got[name].mode == old.mode {
-			want.mode = old.mode
-			clean[name] = want
-		}
+func checkNinjasWork(t *testing.T, before *project, got, want outcome) {
+	t.Helper()
+	// An edge that comes back may find its output still fresh, which the reference has never built.
+	spared := func(edge string) bool { return !before.declares(edge) && !slices.Contains(got.edges(), edge) }
+	if edges := slices.DeleteFunc(want.edges(), spared); got.code != want.code || !slices.Equal(got.edges(), edges) {
+		t.Fatalf("after Quarry, ninja ran %q and exited with %d, but after itself %q and %d\n%s", got.edges(), got.code, edges, want.code, got.output)
 	}
 }
 
