@@ -26,6 +26,39 @@ Their own tests ran after `quarry ninja` (f79b832), as `nobody` with no network,
 Wayland 23 of 23, libxkbcommon 20 of 20, GLib 317 of 320 (without `slow` and `flaky`), and systemd 1,075 with 30 skipped and 1 failed. The same four fail after ninja.
 Cap'n Proto passes 5 of 5 (c29ff1f). gdb lists the source of the debug build of `capnp` from its own checkout.
 
+## What sharing only understood commands cost
+
+The [second driver](ninja.md) keeps every edge that it does not wholly understand on the user's machine, and sends the toolchain along. All seven projects still gave
+ninja's files, and every compile ran on the cluster. The projects' own tests were not run again. The sections after this one are about the first driver.
+
+| project | cold: edges on the cluster | on the user's machine | a second checkout: cached |
+| --- | --- | --- | --- |
+| libgit2 | 630 | 2 | 68 |
+| GLib | 1,286 | 135 | 1,280 |
+| systemd | 1,874 | 204 | 1,874 |
+| LAPACK | 3,413 | 24 | 0 |
+| Cap'n Proto | 180 | 4 | 0 |
+| Wayland | 77 | 11 | 77 |
+| libxkbcommon | 165 | 5 | 163 |
+
+So it cost a second checkout hardly a hit: what stays local is mostly custom commands, which ran again in each checkout before too.
+Nor did it cost seconds. These are single runs at 5c59c37, on the idle machine described below.
+
+| seconds | libgit2 | GLib | systemd |
+| --- | --- | --- | --- |
+| cold: ninja / first driver / second | 6.1 / 17.0 / 16.5 | 13.5 / 32.9 / 26.6 | 17.6 / 49.1 / 40.1 |
+| a second checkout | 6.2 / 13.8 / 13.3 | 13.3 / 4.0 / 3.6 | 15.9 / 7.3 / 5.4 |
+| nothing changed | 0.04 / 0.2 / 0.09 | 0.04 / 0.3 / 0.17 to 0.29 | 0.12 / 1.2 / 0.83 |
+| one source edited | 0.48 / 1.4 / 1.3 | 1.6 / 3.8 / 3.4 | 0.26 / 1.75 / 1.1 |
+| ninja with ccache: cold; second checkout | 8.1; 2.4 | 15.1; 3.2 | not measured |
+
+The first driver's figures are from an earlier run, in which ninja itself was up to 14% slower, so small gains mean little.
+ccache had `base_dir` set. That rewrites paths in commands, so libgit2's objects are then not those of a plain build.
+
+A cold build still takes 2.0 to 2.7 times ninja's, against a revised aim of 1.3. Building `libgit2.so` took 28.9 s of processor time under ninja and 47.8 s under Quarry.
+About 35% of a profile was the tracer and switches of context, and 7% the builder. `-fno-canonical-system-headers` brought 47.8 s down to 43.1 s,
+and was rejected because it changes the debug information. No cheaper way of observing was built, and no project of LLVM's size was tried.
+
 ## On an idle machine
 
 Commit f79b832; 32 EPYC cores; on disk; one builder of 32 slots, with three schedulers and three cache nodes on the same cores.

@@ -128,6 +128,9 @@ func (p *Project) Build(ctx context.Context, farm *client.Client) (*Outcome, err
 		if b, err = newBuild(p, farm); err != nil {
 			return nil, err
 		}
+		if err := p.logs.Save(); err != nil { // with what ninja was found to have left, in case this build is killed
+			return nil, err
+		}
 		p.report.Lap("plan")
 		err = b.run(ctx)
 		p.report.Lap("check")
