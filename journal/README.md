@@ -73,6 +73,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Staging inputs](staging.md) | Cached layers, under a private layer that holds the exact difference. |
 | [A builder's first sight of a large tree](cold-staging.md) | More directories and threads made it twice as quick, for nearly the same CPU. |
 | [The cost of a step](step-cost.md) | Small inputs are copied, and emptied directories are used again. Trivial steps rose from 1,889 to 2,896 a second. |
+| [Steps that follow a large deletion](freed-inodes.md) | Not mended. On ext4 without a journal, new files can queue on one lock for a minute. |
 | [Keeping a step's copies](kept-copies.md) | Private copies stay, and are reshaped for the next step. A cold build took 21 s in place of 36. |
 | [Damage to the local cache](builder-damage.md) | An inotify watch on each directory, checked after the run and before the report. Its slow search for rot is **superseded** by verifying what each step opened. |
 | [Verifying what a step read](verifying-inputs.md) | A checksum of each input that was opened, taken once it is closed. A long step waits 2 ms for it. |

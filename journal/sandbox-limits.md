@@ -35,3 +35,20 @@ it could have written in its time. The second rule is for tmpfs, which counts no
 
 Resident sizes count a page once for each fork that shares it. So they only raise suspicion, and the slower
 proportional sizes decide.
+
+## The cost of watching
+
+Benchmarks with short steps never meet the watchdog, but a compile of 1.7 s was looked at 17 times, each time after a wake-up of its own.
+Now all steps' timers fall on the same tenths of a second. And no step can hold more memory or threads than the whole machine has in use,
+so while `/proc/meminfo` and `/proc/loadavg` are below one step's limits, that one look stands for all. Spacing the looks by
+the size of the limit would have saved as much, but lets a step overshoot further.
+
+The supervisor's own CPU for 512 steps of `sleep 1.7`, on one builder of 128 slots. The three ran side by side, twice, on a busy machine:
+
+| | ms a step |
+| --- | --- |
+| before | 2.9 and 3.2 |
+| now, with the default limit of 4,096 threads, which the machine probably passed for part of the time | 1.5 and 2.0 |
+| now, with a limit of 30,000 | 0.6 and 0.7 |
+
+A builder with few slots has less to share. The builder's own process did not measurably gain from aligning the ticks of its timeouts.
