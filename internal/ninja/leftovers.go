@@ -42,7 +42,7 @@ func (b *build) findLeftovers() {
 			margin = -margin
 		}
 		born, stat := disk.Born(name), b.files.Stat(id)
-		generated := during(generating, born, -logs.ClockTick) && (born < b.statOf(b.options.File).Modified || !b.layout.Separate)
+		generated := during(generating, born, -logs.ClockTick) && (born < b.manifestTime || !b.layout.Separate)
 		logged := b.logs.Undeclared(b.relative(name))
 		known := !logged.IsZero() && born <= logged.UnixNano() ||
 			slices.ContainsFunc(b.makersOf(id), func(m *task) bool { return m.leaves(id) && m.record.Write(id).Before == disk.Absent })

@@ -85,10 +85,10 @@ type Project struct {
 	generators map[*manifest.Edge]bool
 	layout     *layout.Layout
 	state      *state.State
-	// spans say when real ninja ran commands since the last build here. They are taken before a regeneration can rewrite its log.
-	spans   []logs.Span
-	logTime int64
-	logs    *logs.Logs
+	// spans say when real ninja ran commands since the last build here. They and the times are taken before a regeneration.
+	spans                 []logs.Span
+	logTime, manifestTime int64
+	logs                  *logs.Logs
 }
 
 // LockFile returns the file that a command must hold a lock on while it changes a build directory.
