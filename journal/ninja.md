@@ -62,6 +62,8 @@ so under Clang any means of spelling out a type counts too. A macro that holds t
 - Making all output directories first, so that compiles find them whatever the order, made `cp -r a b` copy into `b`. They are now hidden from the edges before them.
 - A test failed because its *clean* build was wrong: Meson had picked up ccache, which overlooks a header that is new on the search path.
 - Reading `/proc` left no trace in a step's record, so `cat /proc/sys/kernel/hostname` was shared.
+- A step that lacked one ignored header went on to another of the same name, and both were sent. An ignored file is now sent only when it was missed alone.
+- After `SIGKILL`, edges ran on, and nothing knew their undeclared files. The launcher now kills them, and a file is logged before it is created.
 
 ## Left open
 

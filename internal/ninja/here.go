@@ -131,7 +131,7 @@ func (b *build) observer(t *task) *local.Observation {
 			return b.hide(t, b.files.Below(disk.Root, path))
 		},
 		Creating: func(path string) {
-			if b.layout.Holds(path) {
+			if b.layout.Holds(path) && (t.Depfile() == "" || path != b.runner.Path(t.Depfile())) { // its edge sees to that
 				b.locked(func() { b.abort(b.logs.Announce(b.relative(path))) })
 			}
 		},
