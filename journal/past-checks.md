@@ -1,7 +1,7 @@
-# The checks of the first two versions
+# Past runs of the checks
 
-What the recorded check and the simulator had shown by f08a7e6. Both passed, and that version still lost builds when faults
-combined: [the recorded check under partitions](recorded-check.md) says why.
+What the recorded check and the simulator have shown. All but [the last section](#the-recorded-check-of-the-third-version) is from the first two versions, up to f08a7e6.
+Both checks passed then, and that version still lost builds when faults combined: [the recorded check under partitions](recorded-check.md) says why.
 
 ## The recorded check on one machine
 
@@ -79,3 +79,21 @@ Seeds 1,000 to 102,999 break no rule. Those 102,000 runs hold 663,526 faults, 19
 5 minutes as 12 processes with `GOMAXPROCS=1 GOGC=400`, or 34 ms a seed. 4,000 seeds, each run twice, give equal transcripts.
 Those runs were made at 0146e71. At 5c412a6, seeds 200,000 to 215,999 break no rule, and every planted bug is caught.
 The same holds for seeds 0 to 999 and 300,000 to 306,999 with the routing of 218d9af.
+
+## The recorded check of the third version
+
+### On 31 machines
+
+At e3b4237, the cluster had 5 schedulers, 5 cache nodes and 20 builders, with `--lifetime 12m` and a retention time of 75 s. One more machine ran
+`chaos load --clients 16 --pause 500ms` for 420 s, beside `ninja.sh`. These faults struck:
+
+- 419 clock jumps, between 5 days behind and 400 ahead.
+- 47 scheduled faults: loss of power on single nodes, on all schedulers and on all cache nodes; whole, one-way and partial partitions; and pauses.
+- 60 builders were killed, and one scheduler and one cache node were wiped.
+
+```
+PASS violations=0 builds=7039 excused=0 unreachable=0 slowest=5.116s
+ninja builds=474 violations=0
+```
+
+The run at f8db1cb, above, had failed with the same lifetime and the same range of jumps.
