@@ -136,7 +136,7 @@ var bugs = []bug{
 		"TestADeadNodeIsRemovedOnlyOnceItsBlobsHaveTwoCopies",
 	},
 	{
-		"a removal of a wiped node's silent twin", "internal/leader/handover.go",
+		"a removal of a wiped node's silent twin", "internal/leader/cachedrain.go",
 		"h.Starts(name) > 1", "false",
 		"TestASilentNodeIsNotRemovedWhileAWipedOneMayNeedIt",
 	},
