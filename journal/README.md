@@ -92,6 +92,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Driving a ninja build](ninja.md) | Only commands that are wholly understood leave the user's machine, with their toolchain. Every edge has a record of what it looked at. |
 | [Reading ninja's files](ninja-parser.md) | Our own parser, compared with four versions of ninja on 10,000 random manifests. |
 | [Testing against a clean build](testing-ninja.md) | Every file is compared with that of a clean ninja build at the same path. |
+| [Searching for a result that differs from ninja's](ninja-differential.md) | Random projects and scripts by hand, from outside. The weak point is the undeclared file of a build that Quarry did not see. |
 | [Real projects beside ninja](ninja-projects.md) | Seven projects gave ninja's files. The aims for a cold build and a second checkout were missed. |
 
 ## Looking into builds
