@@ -94,3 +94,6 @@ Only libzip, FriBidi and mini_chromium were built again on 1fac28a.
 - The times of outputs and the modes of directories are not compared. Outputs of edges that are gone may stay, as under ninja.
 - A source is never edited while a build runs.
 - The search of the cluster's disks would miss a name in a compressed file.
+
+Two more mends landed after that run. On 907c0b3 only its three failed seeds were tried again, once each. Seeds 6176 and 6518 passed,
+though the moment of a kill varies. Seed 6311, the deleted `.quarry` and then SIGKILL, still fails.
