@@ -671,6 +671,7 @@ type PeerStanding struct {
 	Problem       string                 `protobuf:"bytes,15,opt,name=problem,proto3" json:"problem,omitempty"`          // for status
 	Former        string                 `protobuf:"bytes,16,opt,name=former,proto3" json:"former,omitempty"`            // the cluster that its data was taken over from, if any
 	Foreign       bool                   `protobuf:"varint,17,opt,name=foreign,proto3" json:"foreign,omitempty"`         // it has yet to catch up with this one
+	Forked        bool                   `protobuf:"varint,18,opt,name=forked,proto3" json:"forked,omitempty"`           // it has applied an entry that the leader of its term lacks, and needs a checkpoint
 	Members       *MemberList            `protobuf:"bytes,30,opt,name=members,proto3" json:"members,omitempty"`          // in force
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -821,6 +822,13 @@ func (x *PeerStanding) GetFormer() string {
 func (x *PeerStanding) GetForeign() bool {
 	if x != nil {
 		return x.Foreign
+	}
+	return false
+}
+
+func (x *PeerStanding) GetForked() bool {
+	if x != nil {
+		return x.Forked
 	}
 	return false
 }
@@ -1064,7 +1072,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\vcache_delay\x18\a \x01(\x03R\n" +
 	"cacheDelay\"B\n" +
 	"\x0fDeliverResponse\x12/\n" +
-	"\amembers\x18\x1e \x01(\v2\x15.quarry.v1.MemberListR\amembers\"\x93\x04\n" +
+	"\amembers\x18\x1e \x01(\v2\x15.quarry.v1.MemberListR\amembers\"\xab\x04\n" +
 	"\fPeerStanding\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bquestion\x18\x02 \x01(\x06R\bquestion\x12\x16\n" +
@@ -1083,7 +1091,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\x04seen\x18\x0e \x01(\v2\x16.quarry.v1.LogPositionR\x04seen\x12\x18\n" +
 	"\aproblem\x18\x0f \x01(\tR\aproblem\x12\x16\n" +
 	"\x06former\x18\x10 \x01(\tR\x06former\x12\x18\n" +
-	"\aforeign\x18\x11 \x01(\bR\aforeign\x12/\n" +
+	"\aforeign\x18\x11 \x01(\bR\aforeign\x12\x16\n" +
+	"\x06forked\x18\x12 \x01(\bR\x06forked\x12/\n" +
 	"\amembers\x18\x1e \x01(\v2\x15.quarry.v1.MemberListR\amembers\"~\n" +
 	"\x0fCheckpointOffer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12*\n" +

@@ -3,3 +3,15 @@ package sim
 import "testing"
 
 func TestStormsOfMovingPartitions(t *testing.T) { runStorms(t, *seedCount/2, splitStorm) }
+
+// In these runs a scheduler with a sound disk has applied an entry that a rollback elsewhere undid,
+// and the majority that is left needs its vote.
+func TestStormsThatNeedAForkedScheduler(t *testing.T) {
+	seeds := []uint64{1000608, 1031289, 1040862, 1100670, 1112670, 1220587, 1231463, 1231849, 1240759, 1251419}
+	eachSeed(t, 0, uint64(len(seeds)), func(i uint64) error {
+		if err := simulate(seeds[i], transcript(), splitStorm); err != nil {
+			t.Errorf("seed %d: %v", seeds[i], err)
+		}
+		return nil
+	})
+}

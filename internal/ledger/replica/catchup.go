@@ -10,7 +10,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// A follower that needs entries which the leader has discarded gets a checkpoint of the
+// A follower that needs entries which the leader has discarded, or that has forked, gets a checkpoint of the
 // leader's whole store, log included. To Raft that is one long append: it ends with an
 // acknowledgement of the checkpoint's last entry.
 const (
@@ -42,6 +42,15 @@ func (r *Replica) startUploads() {
 			r.env.Suspect() // rot here would be copied
 		}
 		p.needsUpload = false
+	}
+}
+
+// replaceStore offers a checkpoint to a follower whose store holds another history.
+func (r *Replica) replaceStore(p *peer) {
+	if _, offered := p.upload.Last(); !offered && r.log.Last().Term == r.node.Term() {
+		r.node.ResetProgress(p.id, p.votes) // so that the offer stands until the follower acknowledges it
+		p.needsUpload = true
+		r.startUploads()
 	}
 }
 
@@ -90,7 +99,7 @@ func (r *Replica) installDownload() {
 		_ = r.disk.Damaged(fmt.Errorf("a checkpoint ends at entry %d, not %d", r.log.Last().Index, last.Index))
 		return
 	}
-	if r.log.Lacks(applied) {
+	if r.forkedIn = 0; r.log.Lacks(applied) {
 		r.fail(r.forks.keep(&forkError{applied, leftBehind}))
 	}
 	if r.disk.Failure() != nil || r.fail(r.disk.DropAside()) {

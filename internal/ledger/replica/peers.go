@@ -105,7 +105,7 @@ func (r *Replica) standing() *wire.PeerStanding {
 		Leads: leads, Synced: r.synced, Joined: r.gate.Joined(), Doubted: doubted,
 		Foreign: r.origin.Doubt() == provenance.Foreign, Former: r.origin.Former(),
 		Established: !doubted && r.log.At(r.state.Applied()).Term == last.Term,
-		Led:         led,
+		Led:         led, Forked: r.forkedIn != 0 && r.forkedIn == status.GetTerm(),
 	}
 }
 
@@ -161,6 +161,9 @@ func (r *Replica) receiveStanding(p *peer, standing *wire.PeerStanding) {
 		last, match := raftlog.PositionOf(standing.GetLast()), r.node.Progress(p.id).Match
 		if last.Index < match || last.Before(r.log.At(match)) {
 			r.node.ResetProgress(p.id, p.votes)
+		}
+		if standing.GetForked() && standing.GetTerm() == r.node.Term() {
+			r.replaceStore(p)
 		}
 	}
 }

@@ -62,7 +62,7 @@ func (r *Replica) receiveRaft(p *peer, data []byte) {
 			m.Commit = nil
 		}
 	case raftpb.MsgApp:
-		if !r.checkHistory(m) {
+		if !r.checkHistory(p, m) {
 			return
 		}
 	case raftpb.MsgAppResp:
@@ -88,11 +88,13 @@ func (r *Replica) receiveRaft(p *peer, data []byte) {
 // node that applied them then holds a history that the group has left. Raft would
 // acknowledge it unseen. So until the log has an entry from this leader, which
 // proves all before it, what is applied is compared with the leader's log.
-func (r *Replica) checkHistory(m *raftpb.Message) bool {
+//
+// A node that finds a fork keeps its store, and so its vote, until a checkpoint replaces it.
+func (r *Replica) checkHistory(p *peer, m *raftpb.Message) bool {
 	if m.GetTerm() < r.node.Term() || m.GetTerm() == r.log.Last().Term {
 		return true
 	}
-	if r.advance(); r.disk.Failure() != nil {
+	if r.advance(); r.disk.Failure() != nil || m.GetTerm() == r.forkedIn {
 		return false
 	}
 	applied := r.log.At(r.state.Applied())
@@ -110,7 +112,7 @@ func (r *Replica) checkHistory(m *raftpb.Message) bool {
 	case shown == applied:
 		return true
 	case shown.Index == applied.Index || shown.Term > applied.Term:
-		r.giveUp(applied, leftBehind)
+		r.forkedIn, p.owed = m.GetTerm(), true
 	default:
 		r.acknowledge(m.GetFrom(), m.GetTerm(), shown.Index) // so that the leader shows more
 	}

@@ -111,6 +111,7 @@ type life struct {
 	leading     uint64 // the term that the observer was told of, or 0
 	caughtUp    tick   // when it last had all that the leader had applied
 	synced      bool
+	forkedIn    uint64 // a term whose leader lacks an entry that this store has applied, or 0
 	proposals   commit.Queue
 	problem     string // for status
 	// question changes whenever a peer is seen to have restarted. The answers to one question
