@@ -119,7 +119,23 @@ no vote, so nobody could lead. A node that is held back by its position now goes
 
 Seeds 10,000 to 15,999 then broke no rule, through 6,231 replacements of machines. A seed costs 73 ms of processor time, and one of the ordinary storm 31 ms.
 
+## Six forks in 102,000 seeds
+
+| seeds | cause | mended in |
+| --- | --- | --- |
+| 1121690, 1220445 | Two machines had been replaced, and then every founder lost its disks. Two schedulers were empty and one was an old copy. "All are in doubt" took that for a first start, and the copy led. | The product. Empty logs beside a ledger are neither a first start nor a move, and wait for a leader or an operator. |
+| 1051904, 1170871 | The same, with three empty logs. One scheduler had a witness's word of the ledger on its disk. That held back only itself, and the other two elected. | The product. Its standing now tells the others, and none of them starts. |
+| 1121146 | A scheduler lost power, started, and was overwritten before it had joined. The mark was only written with the log, so there was none. | The product. Schedulers and witnesses write the mark as they start. |
+| 1111922 | A scheduler lost power, and was overwritten before it started again. No sign was left, and all who knew better were cut off for 50 s. That is the one case. | The storm, which took every overwriting for one with a sign. In a long storm it now copies the backup instead, if the machine has no mark. |
+
+Reading for these showed one more hole, which no seed had hit. A founder that was let in by "all are in doubt" kept its vote when it then learnt of a later list. Now it must join again.
+
+We first meant to leave a mark for a disk in doubt too. That would accuse the right disk of a node that was once started before its disk was mounted.
+
 ## Left open
 
+- If every founder, removed ones included, starts from its first file with no trace of the ledger, that is a first start to them. So is a copy of all their disks from before the first change of members.
+  If they elect before a later member reaches them, there are two clusters. Both began in term 1, so a founder that is still a member may not notice the fork when they meet.
+  The storm can draw this, and its checker ignores a leader of an earlier term. Only a first start that an operator asks for would close it.
 - When two histories meet, the one with the later term goes on. That is usually the unchecked one, even if the other has more builds. No command reads a kept store.
 - `Replica` still has 92 methods. The decisions of rejoining and confirming have left it, but their joints with Raft have not.

@@ -665,7 +665,7 @@ type PeerStanding struct {
 	Joined        bool                   `protobuf:"varint,9,opt,name=joined,proto3" json:"joined,omitempty"`            // it takes part in Raft
 	Doubted       bool                   `protobuf:"varint,10,opt,name=doubted,proto3" json:"doubted,omitempty"`         // its disk shows signs of having forgotten, and it has not caught up
 	Led           bool                   `protobuf:"varint,11,opt,name=led,proto3" json:"led,omitempty"`                 // it follows a leader, or leads a majority that has joined
-	Established   bool                   `protobuf:"varint,12,opt,name=established,proto3" json:"established,omitempty"` // it is not doubted, and has applied an entry of its log's last term
+	Established   bool                   `protobuf:"varint,12,opt,name=established,proto3" json:"established,omitempty"` // it is not doubted, and has applied an entry of its log's last term; or its log is empty, and a witness told it of an entry
 	Admits        uint64                 `protobuf:"fixed64,13,opt,name=admits,proto3" json:"admits,omitempty"`          // from a leader: the receiver's incarnation, once the others have committed an entry without it
 	Seen          *LogPosition           `protobuf:"bytes,14,opt,name=seen,proto3" json:"seen,omitempty"`                // the progress that the receiver reported before it last restarted
 	Problem       string                 `protobuf:"bytes,15,opt,name=problem,proto3" json:"problem,omitempty"`          // for status

@@ -148,7 +148,7 @@ func (s *splitter) loseDisks(number int) {
 		victim := s.everyScheduler[number]
 		if s.retired(number) || victim.lost || len(s.lostSchedulers()) < s.minority() {
 			s.checker.schedulerDiskLost = s.checker.schedulerDiskLost || how == rolledBackUnseen
-			victim.lose(how)
+			victim.lose(s.withSign(victim.node, how))
 			victim.start()
 		}
 	}
@@ -162,6 +162,15 @@ func (s *splitter) loseDisks(number int) {
 			victim.start()
 		}
 	}
+}
+
+// withSign keeps the one case out of a long storm. A machine that has lost power has no mark until
+// its scheduler runs above doubt, so a backup that overwrites its disk before then is rolled back unseen.
+func (s *splitter) withSign(n *node, how loss) loss {
+	if s.long && how == overwritten && n.machine.Recall().Term == 0 {
+		return copied
+	}
+	return how
 }
 
 // hold keeps the cut for a while, under builds, and perhaps replaces a far site.

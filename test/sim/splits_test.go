@@ -15,3 +15,12 @@ func TestStormsThatNeedAForkedScheduler(t *testing.T) {
 		return nil
 	})
 }
+
+// Each of these seeds once forked the ledger. journal/old-disks.md says how.
+func TestMovingPartitionsThatOnceForked(t *testing.T) {
+	for _, seed := range []uint64{1051904, 1111922, 1121146, 1121690, 1170871, 1220445} {
+		if err := simulate(seed, transcript(), splitStorm); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}

@@ -84,7 +84,10 @@ func New(highWater raftlog.Position, random *rand.Rand, now time.Duration, call 
 }
 
 // Arrange takes a list of members, and forgets what was asked under another.
-func (g *Gate) Arrange(revision uint64, witnesses []string, now time.Duration) {
+func (g *Gate) Arrange(revision uint64, witnesses []string, doubt provenance.Doubt, now time.Duration) {
+	if revision > g.revision && g.trusting && doubt != provenance.None {
+		g.joined, g.trusting = false, false // the cluster had gone on without those who let this disk in
+	}
 	g.revision, g.stuck = revision, 0
 	g.poll = poll{call: g.poll.call, names: witnesses, began: now}
 	if !g.joined {
@@ -206,7 +209,27 @@ func (g *Gate) peersSuffice(v View) bool {
 		return false // they can elect a leader, who will admit this node
 	}
 	// Otherwise this is a first start, or every disk was moved. Or else the list is an old one, and the cluster is elsewhere.
-	return g.poll.conclusive() || g.poll.allDoubted() && !slices.ContainsFunc(v.Peers, func(p Peer) bool { return p.Answer.GetEstablished() })
+	return g.poll.conclusive() || g.poll.allDoubted() && !g.showsEarlierLedger(v)
+}
+
+// showsEarlierLedger reports whether the schedulers' disks are neither those of a first start nor those of a whole cluster that was moved.
+func (g *Gate) showsEarlierLedger(v View) bool {
+	// A first leader writes one entry before any is committed. A backup, or another cluster's data, was put there on purpose.
+	isLedger := func(last raftlog.Position, foreign bool) bool { return last.Index > 1 && !last.Restored() && !foreign }
+	empty, ledger := v.Last.Index == 0, isLedger(v.Last, v.Doubt == provenance.Foreign)
+	for _, p := range v.Peers {
+		if p.Answer.GetEstablished() {
+			return true
+		}
+		empty = empty || p.last().Index == 0
+		ledger = ledger || p.Answer.GetDoubted() && isLedger(p.last(), p.Answer.GetForeign())
+	}
+	return empty && ledger || g.MissesLedger(v.Last)
+}
+
+// MissesLedger reports whether a log is empty although a witness has told of a ledger.
+func (g *Gate) MissesLedger(last raftlog.Position) bool {
+	return last.Index == 0 && g.highWater.Index > 0
 }
 
 // gather returns the highest term that is known to have been reached, and the longest log of a peer that has answered.

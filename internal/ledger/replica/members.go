@@ -90,7 +90,7 @@ func (r *Replica) enforce(members cluster.Members) error {
 	if r.leading != 0 {
 		r.witnesses.Arrange(members.Witnesses)
 	}
-	r.gate.Arrange(members.Revision, members.Witnesses, r.clock())
+	r.gate.Arrange(members.Revision, members.Witnesses, r.origin.Doubt(), r.clock())
 	return nil
 }
 

@@ -104,7 +104,7 @@ func (r *Replica) standing() *wire.PeerStanding {
 		Term: status.GetTerm(), Last: last.Wire(), Applied: r.state.Applied(),
 		Leads: leads, Synced: r.synced, Joined: r.gate.Joined(), Doubted: doubted,
 		Foreign: r.origin.Doubt() == provenance.Foreign, Former: r.origin.Former(),
-		Established: !doubted && r.log.At(r.state.Applied()).Term == last.Term,
+		Established: !doubted && r.log.At(r.state.Applied()).Term == last.Term || r.gate.MissesLedger(last),
 		Led:         led, Forked: r.forkedIn != 0 && r.forkedIn == status.GetTerm(),
 	}
 }

@@ -74,7 +74,13 @@ func (r *Replica) checkOrigin() error {
 		// That cluster's list of members would spread through this one.
 		return fmt.Errorf("%s is of another cluster, and members have changed: use an empty directory, or restore a backup into one", r.config.Dir)
 	}
-	return r.origin.Check(found, r.reach())
+	if err := r.origin.Check(found, r.reach()); err != nil {
+		return err
+	}
+	// A loss of power has erased the mark, and the first write may be long in coming.
+	term, _ := r.log.Vote()
+	r.origin.Advance(progressOf(term, r.log.Last(), r.state.Applied()).Max(r.config.Machine.Recall()))
+	return nil
 }
 
 // meetForeign reports whether a standing is of unrelated data. A whole cluster may take its disks along to new

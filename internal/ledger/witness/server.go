@@ -74,6 +74,7 @@ func Open(fs vfs.FS, dir string, machine provenance.Machine, incarnation uint64)
 		found = provenance.Empty
 	}
 	_ = origin.Check(found, s.file.held.position) // a full disk must not stop the node, and write tries again
+	origin.Advance(s.file.held.position)
 	return s, nil
 }
 
