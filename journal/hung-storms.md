@@ -26,6 +26,6 @@ Until then the scheduler is a follower whose appends are lost, which Raft allows
 ## Results
 
 The ten seeds pass, and are kept as `TestStormsThatNeedAForkedScheduler`. Any change can lead a seed elsewhere, so `TestForkedSchedulerKeepsItsVote` stages the case too. Both fail without the change.
-Another 3,000 seeds of this storm and 1,500 of the ordinary one broke no rule. That is too few to show that a hang of one in 10,000 is gone.
+Another 13,000 seeds of this storm and 1,500 of the ordinary one broke no rule. That is too few to show that a hang of one in 10,000 is gone.
 
 The alarm now comes when the checkpoint is installed, and not when the fork is first seen.
