@@ -27,6 +27,20 @@ twin was wiped. The ledger now counts each node's starts: a newcomer in its firs
 The last row I did not foresee. The simulator found it in one of 1,500 storms: the removal overtook the promotion of the new
 witness, two were left, and one was lost.
 
+## A wiped node that recovers from the leaver
+
+Two of 102,000 storms of moving partitions, seeds 1161934 and 1190177, removed a node and left a blob on one disk. The blob was on the leaver and on a twin,
+which lost its disk. The others could not reach the leaver, read the twin's log without the blob, and settled. The cut then moved: the twin alone
+reached the leaver, copied the blob and became intact. To the leader, the leaver was dead, all had settled and nobody was in doubt.
+Each statement was true, but of a different time. The owners would have caught up, unless the twin was lost first.
+
+- A node now reports which peers were not intact when it last read their logs. A dead node stays until no serving node names one that has restarted.
+- A census no longer counts a draining node's copy. A wiped stand-in could otherwise become intact on the strength of the leaver and one other.
+  No storm showed this. It came from writing out the argument for the first point, and a scenario then reproduced it.
+
+Making `Settled` itself wait for intact peers needs no new field. But `--force` could then not pass over it, and two newcomers beside a dead node,
+neither of which becomes intact, would block its removal. Only the ledger knows who is a newcomer, so the leader judges.
+
 ## Old lists
 
 A writer needs nothing for safety, since the ledger judges its receipts. For progress, a round that has met a failure starts again once

@@ -86,14 +86,29 @@ func (h Handover) Awaited(name string, acceptLoss bool) string {
 			return fmt.Sprintf("%s to come back: %s is down too, or has restarted since, and if that lost its disk, %[1]s may have the only copy of some content (--force goes on)", name, member.Name)
 		}
 	}
+	return h.awaitedHeir(name)
+}
+
+// awaitedHeir covers a node that lost its disk, and got blobs back from the leaver before that fell silent.
+// The others may have settled on its log while that still lacked them.
+func (h Handover) awaitedHeir(leaver string) string {
+	for _, heir := range h.Members.ServingCaches() {
+		for _, peer := range h.Report(heir.Name).Answer.GetRecoveringPeers() {
+			if peer != leaver && h.restarted(peer) {
+				return fmt.Sprintf("%s to copy its share of what %s has recovered", heir.Name, peer)
+			}
+		}
+	}
 	return ""
 }
 
 // mayHaveLostBlobs is false of a newcomer, which had nothing to lose.
 func (h Handover) mayHaveLostBlobs(name string) bool {
 	report := h.Report(name)
-	return report.Dead() && h.Starts(name) > 0 || !report.Answer.GetIntact() && h.Starts(name) > 1
+	return report.Dead() && h.Starts(name) > 0 || !report.Answer.GetIntact() && h.restarted(name)
 }
+
+func (h Handover) restarted(name string) bool { return h.Starts(name) > 1 }
 
 // settled reports whether a node has done its part under this revision.
 func (h Handover) settled(name string) bool {

@@ -111,14 +111,15 @@ type ProbeResponse struct {
 	WitnessWaits bool                   `protobuf:"varint,60,opt,name=witness_waits,json=witnessWaits,proto3" json:"witness_waits,omitempty"` // it is a witness whose disk is in doubt
 	Intact       bool                   `protobuf:"varint,50,opt,name=intact,proto3" json:"intact,omitempty"`                                 // it has made good whatever its disk may have lost, though it may lag
 	// The list of members that it works under, and whether it has moved all that this asks of it.
-	Revision      uint64 `protobuf:"varint,40,opt,name=revision,proto3" json:"revision,omitempty"`
-	Settled       bool   `protobuf:"varint,41,opt,name=settled,proto3" json:"settled,omitempty"`
-	DiskSize      int64  `protobuf:"varint,80,opt,name=disk_size,json=diskSize,proto3" json:"disk_size,omitempty"`
-	DiskAvailable int64  `protobuf:"varint,81,opt,name=disk_available,json=diskAvailable,proto3" json:"disk_available,omitempty"`
-	Bucket        bool   `protobuf:"varint,82,opt,name=bucket,proto3" json:"bucket,omitempty"`               // it keeps blobs in a bucket, and not on its disk
-	CutOff        bool   `protobuf:"varint,90,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"` // its bucket cannot be used
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Revision        uint64   `protobuf:"varint,40,opt,name=revision,proto3" json:"revision,omitempty"`
+	Settled         bool     `protobuf:"varint,41,opt,name=settled,proto3" json:"settled,omitempty"`
+	RecoveringPeers []string `protobuf:"bytes,42,rep,name=recovering_peers,json=recoveringPeers,proto3" json:"recovering_peers,omitempty"` // those that were not intact when it last read their logs
+	DiskSize        int64    `protobuf:"varint,80,opt,name=disk_size,json=diskSize,proto3" json:"disk_size,omitempty"`
+	DiskAvailable   int64    `protobuf:"varint,81,opt,name=disk_available,json=diskAvailable,proto3" json:"disk_available,omitempty"`
+	Bucket          bool     `protobuf:"varint,82,opt,name=bucket,proto3" json:"bucket,omitempty"`               // it keeps blobs in a bucket, and not on its disk
+	CutOff          bool     `protobuf:"varint,90,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"` // its bucket cannot be used
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ProbeResponse) Reset() {
@@ -200,6 +201,13 @@ func (x *ProbeResponse) GetSettled() bool {
 	return false
 }
 
+func (x *ProbeResponse) GetRecoveringPeers() []string {
+	if x != nil {
+		return x.RecoveringPeers
+	}
+	return nil
+}
+
 func (x *ProbeResponse) GetDiskSize() int64 {
 	if x != nil {
 		return x.DiskSize
@@ -239,7 +247,7 @@ const file_keeper_proto_rawDesc = "" +
 	"\ahorizon\x18\x15 \x01(\rR\ahorizon\x12\x1a\n" +
 	"\brevision\x18( \x01(\x04R\brevision\x12\x1f\n" +
 	"\vfirst_start\x182 \x01(\bR\n" +
-	"firstStart\"\xc5\x02\n" +
+	"firstStart\"\xf0\x02\n" +
 	"\rProbeResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06synced\x18\x02 \x01(\bR\x06synced\x12\x12\n" +
@@ -247,7 +255,8 @@ const file_keeper_proto_rawDesc = "" +
 	"\rwitness_waits\x18< \x01(\bR\fwitnessWaits\x12\x16\n" +
 	"\x06intact\x182 \x01(\bR\x06intact\x12\x1a\n" +
 	"\brevision\x18( \x01(\x04R\brevision\x12\x18\n" +
-	"\asettled\x18) \x01(\bR\asettled\x12\x1b\n" +
+	"\asettled\x18) \x01(\bR\asettled\x12)\n" +
+	"\x10recovering_peers\x18* \x03(\tR\x0frecoveringPeers\x12\x1b\n" +
 	"\tdisk_size\x18P \x01(\x03R\bdiskSize\x12%\n" +
 	"\x0edisk_available\x18Q \x01(\x03R\rdiskAvailable\x12\x16\n" +
 	"\x06bucket\x18R \x01(\bR\x06bucket\x12\x17\n" +

@@ -115,7 +115,10 @@ func (l *cacheLife) probe(recorded uint64, firstStart bool, period, horizon cont
 		l.self.lost = false
 		l.self.cluster.checker.diskChanged()
 	}
-	return &wire.ProbeResponse{Incarnation: l.incarnation, Synced: l.synced(), Intact: l.intact(), Full: l.store.Full(), Revision: l.members.Revision, Settled: l.state.Settled()}
+	return &wire.ProbeResponse{
+		Incarnation: l.incarnation, Synced: l.synced(), Intact: l.intact(), Full: l.store.Full(),
+		Revision: l.members.Revision, Settled: l.state.Settled(), RecoveringPeers: l.state.RecoveringPeers(),
+	}
 }
 
 func (l *cacheLife) givesReceipts() bool { return l.state.Recorded && l.state.Plan.Serving }

@@ -65,12 +65,11 @@ func (l *cacheLife) learn(members config.Members) {
 	}
 }
 
-// vacate needs a repairer whose peers are the serving nodes.
 func (r repairer) vacate() {
 	for position := uint64(0); r.current(); r.peers.task.Sleep(repair.Interval) {
 		listing := r.store.List(position, pageBlobs*pageBlobs)
 		page := repair.NewPage(listing.Refs, listing.Stamps, listing.Marked, r.state.Horizon)
-		if holders, _ := r.census(page.Refs, page.Stamps); len(repair.Endangered(page.Refs, holders)) == 0 {
+		if holders, _ := r.census(r.state.Plan.Heirs(), page.Refs, page.Stamps); len(repair.Endangered(page.Refs, holders)) == 0 {
 			position = listing.Next
 		}
 		if r.current() {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -119,6 +120,65 @@ func TestADeadNodeIsRemovedOnlyOnceItsBlobsHaveTwoCopies(t *testing.T) {
 		removed := c.operate(removeCache(leaver.Name))
 		c.wait(20 * time.Second)
 		c.calm()
+		c.await("the removal", time.Minute, removed)
+	})
+}
+
+// The others settle on the wiped node's empty log. Only then does it get the blobs back, and they do not hear of it.
+func TestASilentNodeIsNotRemovedUntilWhatAWipedOneRecoveredHasSpread(t *testing.T) {
+	withTwoCopies(t, func(c *cluster, leaver, twin *cacheNode) {
+		leaver.kill()
+		twin.loseDisk(true)
+		twin.start()
+		c.calm()
+		removed := c.operate(setCacheState(leaver.Name, config.Leaving), removeCache(leaver.Name))
+		c.wait(10 * time.Second)
+		for _, s := range c.schedulers {
+			s.Cut(leaver.Machine)
+		}
+		for _, n := range c.caches[2:] {
+			n.Cut(leaver.Machine)
+			n.Cut(twin.Machine)
+		}
+		leaver.start()
+		c.wait(20 * time.Second)
+		c.demand(twin.life.intact(), "%s has not recovered", twin.Name)
+		c.Heal()
+		c.await("the removal", time.Minute, removed)
+	})
+}
+
+// A third node gets the blobs from the leaver first. The wiped one, which owns only some, must not count on the leaver's copies.
+func TestAWipedStandInDoesNotCountADrainingNodesCopies(t *testing.T) {
+	t.Parallel()
+	six := usual
+	six.caches = 6
+	play(t, 1, six, func(c *cluster) {
+		leaver, twin, third := c.caches[0], c.caches[1], c.caches[2]
+		for _, n := range c.caches[2:] {
+			n.setDisk(full)
+		}
+		c.expect(c.order(c.workload.generators("first")[0], false), succeeded)
+		leaver.kill()
+		twin.loseDisk(true)
+		twin.start()
+		c.calm()
+		removed := c.operate(setCacheState(leaver.Name, config.Leaving), removeCache(leaver.Name))
+		c.wait(10 * time.Second)
+		cutOff := func(alsoFrom ...*cacheNode) {
+			c.Heal()
+			for _, s := range c.schedulers {
+				s.Cut(leaver.Machine)
+			}
+			for _, n := range slices.Concat(c.caches[3:], alsoFrom) {
+				n.Cut(leaver.Machine)
+				n.Cut(third.Machine)
+			}
+		}
+		cutOff(twin)
+		leaver.start()
+		c.wait(20 * time.Second)
+		cutOff()
 		c.await("the removal", time.Minute, removed)
 	})
 }

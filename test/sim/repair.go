@@ -33,19 +33,19 @@ func (r repairer) current() bool { return r.plan == r.plans }
 
 func (l *cacheLife) startRepair() {
 	c, plan, followers := l.self.cluster, l.plans, l.state.Followers
-	startWith := func(peers []config.Member, body func(repairer)) {
+	peers := l.state.Plan.Peers
+	start := func(body func(repairer)) {
 		l.Go(func(t *kernel.Task) {
 			s := &store{cluster: c, task: t, patience: copyPatience, partial: true, background: true}
 			s.nodes, s.table = c.group(peers)
 			body(repairer{l, s, plan})
 		})
 	}
-	start := func(body func(repairer)) { startWith(l.state.Plan.Peers, body) }
-	for i, peer := range l.state.Plan.Peers {
+	for i, peer := range peers {
 		start(func(r repairer) { r.follow(&followers[i], c.caches[c.cacheIndex(peer.Name)]) })
 	}
 	if !l.state.Plan.Serving {
-		startWith(l.members.ServingCaches(), repairer.vacate)
+		start(repairer.vacate)
 	}
 	start(repairer.tend)
 	start(repairer.collect)
@@ -80,7 +80,7 @@ func (r repairer) pull(task repair.Task) error {
 	}
 	wanted, doubtful := r.state.Plan.Sort(task, lacking(task.Page.Refs))
 	if len(doubtful) > 0 {
-		holders, _ := r.census(doubtful, stamps)
+		holders, _ := r.census(r.state.Plan.Heirs(), doubtful, stamps)
 		wanted = append(wanted, repair.Endangered(doubtful, holders)...)
 	}
 	err := r.store.Keep(stamps.Of(wanted))
@@ -107,9 +107,10 @@ func (r repairer) copyIn(refs []content.Ref, stamps content.StampSet) error {
 	return errors.Join(err, r.store.Put(blobs, disk.Background))
 }
 
-func (r repairer) census(refs []content.Ref, stamps content.StampSet) (holders []int, complete bool) {
+func (r repairer) census(peers []config.Member, refs []content.Ref, stamps content.StampSet) (holders []int, complete bool) {
 	holders, complete = make([]int, len(refs)), true
-	for _, peer := range r.peers.nodes {
+	nodes, _ := r.self.cluster.group(peers)
+	for _, peer := range nodes {
 		target := peer.life
 		sizes, ok := kernel.Ask(r.peers.task, target.Process, censusTime, func(reply func([]int64)) { reply(target.store.Sizes(stamps.Of(refs), false)) })
 		complete = complete && ok
@@ -131,7 +132,7 @@ func (r repairer) tend() {
 		if len(damaged) == 0 {
 			continue
 		}
-		holders, complete := r.census(damaged, nil)
+		holders, complete := r.census(r.state.Plan.Peers, damaged, nil)
 		var available []content.Ref
 		for i, ref := range damaged {
 			if holders[i] > 0 {

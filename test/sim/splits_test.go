@@ -24,3 +24,13 @@ func TestMovingPartitionsThatOnceForked(t *testing.T) {
 		}
 	}
 }
+
+// With these seeds, a wiped cache node gets its blobs back from a draining one that nobody else can reach.
+func TestRemovalInAMovingPartitionLeavesTwoCopies(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{1161934, 1190177} {
+		if err := simulate(seed, transcript(), splitStorm); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}

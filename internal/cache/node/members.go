@@ -69,7 +69,7 @@ func (n *node) awaitOtherCaches(ctx context.Context, last cluster.Members) {
 // vacate follows a draining node's own log, and passes a page once a quorum of serving nodes has each
 // blob. It moves nothing: the owners fetch by their own repair.
 func (n *node) vacate(ctx context.Context, config *cluster.NodeConfig, plan repair.Plan) error {
-	heirs, err := cache.NewPeerClient(config.Credential, cluster.Members{Caches: plan.Peers}.ServingCaches(), copyPatience)
+	heirs, err := cache.NewPeerClient(config.Credential, plan.Heirs(), copyPatience)
 	if err != nil {
 		return err
 	}

@@ -176,7 +176,7 @@ func (n *node) Probe(_ context.Context, request *wire.ProbeRequest) (*wire.Probe
 			state.Recorded, state.FirstStart = true, request.GetFirstStart()
 			close(n.recorded)
 		}
-		response.Revision, response.Settled = n.revision, state.Settled()
+		response.Revision, response.Settled, response.RecoveringPeers = n.revision, state.Settled(), state.RecoveringPeers()
 	})
 	if usage, err := n.diskUsage(); err == nil {
 		response.DiskSize, response.DiskAvailable = int64(usage.TotalBytes), int64(usage.AvailBytes)

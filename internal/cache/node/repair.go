@@ -29,6 +29,7 @@ type repairer struct {
 	*node
 	plan  repair.Plan
 	peers *cache.Client // nil in a cluster of one
+	heirs *cache.Client // of the peers that are not draining
 	// pulling keeps two peers' logs from bringing in the same blob twice.
 	pulling sync.Mutex
 }
@@ -41,6 +42,12 @@ func (n *node) repair(ctx context.Context, credential trust.Credential, plan rep
 			return err
 		}
 		defer r.peers.Close()
+	}
+	if r.heirs = r.peers; len(plan.Heirs()) < len(peers) {
+		if r.heirs, err = cache.NewPeerClient(credential, plan.Heirs(), copyPatience); err != nil {
+			return err
+		}
+		defer r.heirs.Close()
 	}
 	logs := make([]wire.CachePeerClient, len(peers))
 	for i, peer := range peers {
@@ -124,7 +131,7 @@ func (r *repairer) pull(ctx context.Context, task repair.Task) error {
 	stamps := task.Page.Stamps
 	wanted, doubtful := r.plan.Sort(task, r.lacking(task.Page.Refs, stamps))
 	if len(doubtful) > 0 {
-		holders, _ := r.peers.Census(ctx, doubtful, stamps)
+		holders, _ := r.heirs.Census(ctx, doubtful, stamps)
 		wanted = append(wanted, repair.Endangered(doubtful, holders)...)
 	}
 	if len(wanted) == 0 {

@@ -9,7 +9,8 @@
 // that will ever count was accepted earlier, and the blob's second copy was by
 // then in some peer's log. The first scan of that log finds it. The node copies
 // it if it is an owner, and also if fewer than two peers have it, since the node
-// may have been standing in. A copy with an earlier stamp counts as none, since it is collected sooner.
+// may have been standing in. A copy with an earlier stamp counts as none, since it is collected sooner,
+// and so does one on a draining node.
 //
 // A drain rests on the same argument. The ledger refuses the leaver's receipts before
 // any node adopts the plan without it, and each then scans every log again.

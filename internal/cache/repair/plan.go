@@ -37,6 +37,9 @@ func NewPlan(caches []cluster.Member, name string) Plan {
 	return p
 }
 
+// Heirs returns the peers that are not draining. Only their copies will stay.
+func (p Plan) Heirs() []cluster.Member { return cluster.Members{Caches: p.Peers}.ServingCaches() }
+
 // Owns reports whether the node should hold a blob.
 func (p Plan) Owns(digest content.Digest) bool { return p.Serving && p.table.Owns(p.self, digest) }
 
@@ -67,6 +70,17 @@ func (s *State) Settled() bool {
 		}
 	}
 	return s.Recorded
+}
+
+// RecoveringPeers names the peers that were not intact when their logs were last read. Such a log
+// may have lacked a blob that the peer has since got back from a draining node.
+func (s *State) RecoveringPeers() (names []string) {
+	for i, f := range s.Followers {
+		if !f.peerIntact {
+			names = append(names, s.Plan.Peers[i].Name)
+		}
+	}
+	return names
 }
 
 // SameCaches reports whether a plan outlasts a newer list. A revision in between may have changed the cache nodes.

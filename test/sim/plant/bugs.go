@@ -141,6 +141,16 @@ var bugs = []bug{
 		"TestASilentNodeIsNotRemovedWhileAWipedOneMayNeedIt",
 	},
 	{
+		"a removal before what a wiped node recovered has spread", "internal/leader/cachedrain.go",
+		"return h.awaitedHeir(name)", `return ""`,
+		"TestASilentNodeIsNotRemovedUntilWhatAWipedOneRecoveredHasSpread",
+	},
+	{
+		"a census that counts a draining node", "internal/cache/repair/plan.go",
+		"cluster.Members{Caches: p.Peers}.ServingCaches()", "p.Peers",
+		"TestAWipedStandInDoesNotCountADrainingNodesCopies",
+	},
+	{
 		"silence that is taken for absence", "internal/cache/quorum/round.go",
 		"r.repliesOf(blob)[node] = reply", "r.repliesOf(blob)[node] = min(reply, No)",
 		storms,
