@@ -75,7 +75,7 @@ would wait. While next to no step ends, nothing is known, and nobody is refused 
 - I let the leader keep two builds at all times, and take more whenever it had fewer busy than the others. With six schedulers it then evaluated twice
   their share, and was the bottleneck. Every client also shook hands with each scheduler that could never lead, about 3 ms of its CPU.
 - I counted only whole reports as signs of life. A follower that sent a result of 15 MB over 40 Mbit/s lost its builds.
-- Once audits were simulated, one ran after its inputs were collected, having waited past a retention time of 3 s. No build rests on an audit, so the checker allows it.
+- Once audits were simulated, one ran after its inputs were collected, having waited past a retention time of 3 s. Audits now [expire](quarantine.md#audits).
 
 ## What is not handled
 

@@ -38,6 +38,10 @@ An audit is a task that no build can join. Sharing the key of `--check`'s reruns
 A lowest-priority user would not do either: running steps are not pre-empted, so a ten-minute audit would hold a slot that a build wants. Audits are stopped
 in the same flush that leaves a step waiting, which then waits for one kill and one report. They avoid the entry's builder, since a broken one may agree with itself.
 
+No build holds an audit's inputs, and in 5 of 500 collecting storms one started after they were collected. An audit now expires four periods after its build,
+waiting or running, and 1,500 storms pass with the checker's exemption for audits gone. Dropping all audits at each new period is simpler, but would end any that takes
+longer than a seventh of the retention time. Waiting for the horizon leaves no margin for a lease that is on its way. Neither was built.
+
 A conflict quarantines nothing by itself. Two results do not say which is wrong, and for a step that is not reproducible each audit would make its dependents rebuild.
 
 ## Backup

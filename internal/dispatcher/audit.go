@@ -5,12 +5,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
 // An audit is a rerun that no build waits for: the ledger compares its result, and that is all. Invariants:
 //   - No build joins an audit's task, so ending it fails none.
 //   - No audit of a pool is running after a Flush that leaves one of its steps waiting.
+//   - No build keeps an audit's inputs from collection, so it expires before they can go.
 const (
 	// MaxWaitingAudits bounds the audits that wait in a pool. Further ones are dropped.
 	MaxWaitingAudits = 1024
@@ -25,26 +27,52 @@ const (
 
 // audits are those of one pool.
 type audits struct {
-	waiting    []step.Audit
+	waiting    []offeredAudit
 	running    []runningAudit
 	lastWaited time.Duration // when a build's step last did
 }
 
-type runningAudit struct {
+type offeredAudit struct {
 	step.Audit
+	expires content.Period
+}
+
+func (a offeredAudit) entry() step.ID { return cmp.Or(a.Against, a.ID) }
+
+type runningAudit struct {
+	offeredAudit
 	task *task
 }
 
-// Audit offers reruns for spare slots. An entry that was taken lately is not taken again.
-func (d *Dispatcher) Audit(offered []step.Audit) {
+// Audit offers reruns for spare slots, until a period begins. An entry that was taken lately is not taken again.
+func (d *Dispatcher) Audit(offered []step.Audit, expires content.Period) {
 	if d.audited == nil || len(d.audited) > maxAudited {
 		d.audited = map[step.ID]bool{}
 	}
-	for _, audit := range offered {
+	for _, each := range offered {
+		audit := offeredAudit{each, expires}
 		platform, _ := audit.Command.Placement()
-		p, entry := d.pool(platform, audit.Image), cmp.Or(audit.Against, audit.ID)
+		p, entry := d.pool(platform, audit.Image), audit.entry()
 		if !d.audited[entry] && len(p.audits.waiting) < MaxWaitingAudits {
 			d.audited[entry], p.audits.waiting = true, append(p.audits.waiting, audit)
+		}
+	}
+}
+
+// ExpireAudits drops the audits whose time is up, running or not. A later build may offer them again.
+func (d *Dispatcher) ExpireAudits(present content.Period) {
+	for _, p := range d.pools {
+		p.audits.waiting = slices.DeleteFunc(p.audits.waiting, func(a offeredAudit) bool {
+			if a.expires <= present {
+				delete(d.audited, a.entry())
+			}
+			return a.expires <= present
+		})
+		for _, r := range p.audits.running {
+			if r.expires <= present && r.task.state != ended {
+				d.end(r.task)
+				delete(d.audited, r.entry())
+			}
 		}
 	}
 }
@@ -58,7 +86,7 @@ func (d *Dispatcher) yieldAudits(p *pool) {
 	for _, r := range p.audits.running {
 		if r.task.state != ended {
 			d.end(r.task)
-			p.audits.waiting = append(p.audits.waiting, r.Audit)
+			p.audits.waiting = append(p.audits.waiting, r.offeredAudit)
 		}
 	}
 	p.audits.running = nil

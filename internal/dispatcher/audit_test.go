@@ -7,13 +7,15 @@ import (
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
+const auditsExpire = 4
+
 func (f *farm) audit(maker string, names ...string) {
 	var audits []step.Audit
 	for _, want := range wants(names...) {
 		want.Rerun = true
 		audits = append(audits, step.Audit{Task: want.Task, Builder: maker})
 	}
-	f.Audit(audits)
+	f.Audit(audits, auditsExpire)
 	f.pass(2 * time.Second)
 }
 
@@ -59,4 +61,25 @@ func TestNewLeaderStopsAudits(t *testing.T) {
 	if f.connect(b); len(b.aborted) != 1 {
 		t.Fatalf("%d leases are aborted, want the audit's", len(b.aborted))
 	}
+}
+
+func TestExpiredAuditsEndAndCanBeOfferedAgain(t *testing.T) {
+	f := newFarm(t)
+	b := f.addBuilder("maker", 1)
+	f.audit("maker", "a", "b")
+	f.ExpireAudits(auditsExpire - 1)
+	if f.pass(time.Second); len(b.aborted) != 0 {
+		t.Fatal("an audit is stopped before its time")
+	}
+	f.ExpireAudits(auditsExpire)
+	if f.pass(time.Second); len(b.aborted) != 1 {
+		t.Fatalf("%d leases are aborted, want the audit's", len(b.aborted))
+	}
+	f.send(b, failure(f.take(b)))
+	f.pass(2 * time.Second)
+	f.wantStarted("a")
+	f.audit("maker", "b", "a")
+	f.succeed(b)
+	f.pass(time.Second)
+	f.wantStarted("a", "b", "a")
 }

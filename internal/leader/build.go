@@ -119,7 +119,7 @@ func (l *Leader) update(b *Build, update *share.Update) {
 	switch {
 	case update.Result != nil:
 		l.finish(b, update.Result)
-		l.Dispatcher.Audit(update.Audits)
+		l.Dispatcher.Audit(update.Audits, l.config.Ledger.Period()+auditPeriods)
 	case update.Error != "" && b.evaluator.own:
 		l.fail(b, step.Fail(step.CacheUnavailable, "the scheduler could not evaluate the build: %s", update.Error))
 	case update.Error != "": // perhaps of that scheduler's disk

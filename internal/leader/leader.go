@@ -185,6 +185,7 @@ func (l *Leader) Applied(outcomes []state.Outcome) {
 			l.Dispatcher.Restarted(fact.BuildRestarted.GetId(), outcome.Image)
 		case *wire.Fact_TimePassed:
 			l.timekeeper.applied(outcome.Horizon)
+			l.Dispatcher.ExpireAudits(l.config.Ledger.Period())
 		case *wire.Fact_CacheStarted:
 			l.registrar.applied(fact.CacheStarted)
 		}

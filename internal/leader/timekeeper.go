@@ -13,6 +13,8 @@ import (
 
 const (
 	periodsPerRetention = 7
+	// auditPeriods is how long an audit may outlive its build. The rest of the retention time is for a lease that is on its way.
+	auditPeriods = periodsPerRetention/2 + 1
 	// Time is recorded in steps, so that a change of leader loses little of it.
 	stepsPerPeriod = 4
 	longestStep    = time.Minute

@@ -26,9 +26,6 @@ func (k *checker) stepStarts(lease *wire.Lease, tree content.Digest) {
 	if k.starts[id]++; step.Identify(step.EncodedCommand(lease.GetCommand()), tree, image) != id {
 		k.failf(ruleInputsFirst, "%s starts with inputs that are not those of its identity", lease.GetStepName())
 	}
-	if lease.GetAudit() && k.collects() {
-		return // it may have waited past the retention time, and then runs on its builder's copies or not at all
-	}
 	for _, input := range wire.ToMounts(lease.GetInputs()) {
 		if input.Node.Kind != content.KindLink {
 			k.keep(ruleInputsFirst, input.Node.Ref)

@@ -27,6 +27,16 @@ func TestCollectingStormsOfWorkspaceSteps(t *testing.T) {
 	})
 }
 
+// With these seeds, an audit waits for a slot until its inputs are collected.
+func TestAuditDoesNotOutliveItsInputs(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{225, 241, 280} {
+		if err := simulate(seed, transcript(), longStorm); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
 func (c *cluster) awaitEmptyCaches() {
 	c.await("the caches to be empty", 2*shortRetention, func() bool {
 		return !slices.ContainsFunc(c.caches, func(n *cacheNode) bool { return len(n.store.List(0, math.MaxInt).Refs) > 0 })
