@@ -114,3 +114,5 @@ These shared the machine with other work, and ran in tmpfs. The first five rows 
 
 Cold builds by `quarry ninja` alone at f79b832, under varying load: libgit2 12.4, 13.4 and 27.1 s, GLib 28.4 s, systemd 66.6 s, LAPACK 58.0 s, Cap'n Proto 29.5 s,
 Wayland 2.3 s and libxkbcommon 3.8 s. At c29ff1f: Cap'n Proto 31.9 s and GLib 34.8 s.
+
+With the first driver, libgit2 took 33, 18, 11 and 7 to 10 s on 2, 4, 8 and 16 builders of 4 cores.

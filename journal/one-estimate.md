@@ -61,3 +61,19 @@ and 0.02 to 0.04 s at each of the six other ends of steps.
 At 25 builds a second (durations × 0.25, outputs × 0.05, the last step's inputs × 0.1) the farm is offered 29,000 steps a second. On 50 machines the builders' processors were full, and then their disks, so that run missed its gate.
 On 125 it ran about 20,000 steps a second, and small builds added 7.1 s at the median and 17 s at the 99th percentile: about a second before each step. The schedulers used 3 to 5 of their 8 cores, and the cache nodes
 three quarters of theirs, mostly in the kernel. The first seconds were worse for another reason: the warm set held the previous seed's tree, which is what led to the restart of a set described above.
+
+## The last runs
+
+At 0fe8e42, on a new set of 125 machines of the same kind, with new seeds. The clients needed 1.19 CPU seconds a build in the first run, against 0.83 before, so these machines were slower, or busier.
+
+| run | small builds' added p50; p99; max |
+| --- | --- |
+| Day, 1,000 builds, seed 7301 | 1.87; 3.78; 4.57 s |
+| 10 builds a second, shrunk as above, 400 builds, seed 7302 | 1.76; 4.41; 4.54 s |
+| Day, 280 builds, seed 7303, with a paused leader, a killed leader and a lost cache node | 1.05; 3.55; 7.19 s |
+
+The first is much worse than the 0.69 and 1.39 s of the run before, and I do not know how much of that is the machines, the longer run, or the code in between. Nine of its ten builds waited for a rebuild, against two of three.
+Its commits took 11 to 16 ms on average, where an earlier Day had 4. The leader handed over once, unprovoked, for a link that seemed slow or lossy, and the placer's knowledge of files went with it.
+The next things to try are a profile of the leader's loop in the first second of a rebuild, and passing the holders of large files on to the next leader.
+
+Day was not run on 1,000 separate machines, and no row was run three times: one Day of 1,000 builds costs 160 core-hours on this farm.
