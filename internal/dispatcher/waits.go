@@ -12,7 +12,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// This file answers questions about one build. None of it walks the steps that wait in line.
+// This file answers questions about one build. Only refreshParked walks the steps that wait in line.
 
 // noteStarted keeps b.started within a few times the steps that are running.
 func (b *build) noteStarted(t *task) {
@@ -33,6 +33,19 @@ func (b *build) noteParked(t *task) {
 	b.parked = slices.DeleteFunc(b.parked, func(t *task) bool { return t.state != parked })
 	if !slices.ContainsFunc(b.parked, func(other *task) bool { return other.pool == t.pool }) {
 		b.parked = append(b.parked, t)
+	}
+}
+
+// refreshParked looks for other parked steps once one that stood for its pool is no longer parked.
+func (b *build) refreshParked() {
+	if !slices.ContainsFunc(b.parked, func(t *task) bool { return t.state != parked }) {
+		return
+	}
+	b.parked = nil
+	for _, t := range b.tasks {
+		if t.state == parked {
+			b.noteParked(t)
+		}
 	}
 }
 
@@ -107,13 +120,12 @@ func (d *Dispatcher) Obstacles(buildID string) (waits []*wire.Wait) {
 	if b == nil {
 		return nil
 	}
+	b.refreshParked()
 	for _, t := range b.parked {
-		if t.state == parked {
-			left := (NoBuilderAfter - (d.now - t.since)).Round(time.Second)
-			wait := t.wait(wire.WaitNoBuilder, "%s; the build fails in %s unless one joins", t.pool.lack(t), left)
-			wait.Waited = (d.now - t.since).Microseconds()
-			waits = append(waits, wait)
-		}
+		left := (NoBuilderAfter - (d.now - t.since)).Round(time.Second)
+		wait := t.wait(wire.WaitNoBuilder, "%s; the build fails in %s unless one joins", t.pool.lack(t), left)
+		wait.Waited = (d.now - t.since).Microseconds()
+		waits = append(waits, wait)
 	}
 	for _, share := range b.shares {
 		for _, holder := range share.Build.pool.reserving {
