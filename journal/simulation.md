@@ -92,3 +92,23 @@ code a follower passed the word on, and now none does. It leaves the leader two 
 so nothing that the deposed one proposes is kept. It can still lease a step whose merged directory has one copy, but the next
 leader makes that directory again. A barrier in `Current` would put a round trip in series with every stored merge.
 The argument is beside `routing.Current`.
+
+## Waits that seemed dead
+
+At 06956d0 three seeds broke "every wait is alive". None hangs for good: with the check's 3 s raised to 40 s as an experiment, all three runs passed.
+
+**Mended: `TestStorms`, 2131923.** A build remembers one parked step for each pool. When that one failed with `no_builder`, a step that had been parked
+4 s later was no longer shown, to the check or to `quarry why`. It still failed on time. `Obstacles` now looks for the others.
+
+**Open: `-run StormsOfMovingPartitions -from SEED -seeds 2`, with 2024102 and 2074427.** The answer is late. Across a one-way cut the leader hears the
+evaluator's reports, but its own orders, here a step's failure, do not arrive. Nothing is committed meanwhile, so the evaluator's ledger does not lag, and it keeps the build.
+In one run the answer came when the cut healed, after 4.8 s. In the other the leader lost its term, and the next took the build on. From the code, the next fact would
+also end the wait, and time is recorded at least once a minute. A cure is for reports to acknowledge orders, so that an evaluator which does not hear counts as in trouble.
+
+**Also open**, with `-run CollectingStormsOfWork -from SEED -seeds 10`:
+
+| seed | |
+| --- | --- |
+| 600512 | A build reruns `generate` without end, with a retention time of 3.5 s and a dead cache node. |
+| 600861 | A rerun starts with an input that no cache node holds. |
+| 600210, 600370 | One cache node is dead beside a restarted one, and `cache_unavailable` comes after the limit of 2 minutes. |
