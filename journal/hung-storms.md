@@ -36,3 +36,6 @@ Seed 2134027 of this storm breaks promise 2 at 06956d0 (`go test ./test/sim -run
 Its six entries have the terms and indexes of the real ones, so `checkHistory` sees no fork, and scheduler-1 applies the real log on top of them: it ends synced and with no alarm, but holds 18 of 32 trace entries and lacks two accepted builds, so it would give wrong answers if it led.
 The change above plays no part, since it acts only on a fork that was seen; the guard that [set such a store aside](membership.md#what-is-left-open) went in 56cd5bf.
 This is not mended, and neither short remedy was tried: the old guard could also empty a sound founder that had missed two lists, and a random first term could let the second ledger win an election, so the likely cure is a random identity in a ledger's first entry, which peers compare before any vote or append.
+
+One narrower cure was tried and dropped: an empty scheduler whose machine still has its mark tells its peers that there was a ledger. Seed 2134027 failed as before, and
+anyone who empties every directory to start afresh would have needed `overrule` until the machines were restarted.
