@@ -1,0 +1,53 @@
+# Figures on one machine
+
+[Performance](../docs/performance.md) has the present figures. The small workloads ran at 0fa646f, and the storms, `headers` and `in-flight` at 9f56f6f, beside f08a7e6.
+The tables below are those of the second version, with the targets of its time.
+
+## What the present figures leave open
+
+- **The storms got slower**, in one run each. Builders and steps used 281 CPU seconds in place of 184 in the warm one, and 1,012 in place of 819 in the cold one. The cause was not traced.
+  Schedulers used about as much as before.
+- **`trivial` was slower in all three alternate runs**, yet it gave 4,158 to 5,443 steps a second when run alone at bd06bcd. Each alternate run followed other workloads on the same disk.
+  Whether that, the host or the program is the cause was not established.
+- **`headers` did not finish within 100 s** in three runs, two of them of f08a7e6. With more time, the cold build took 88 s. The build with nothing to run began while builders
+  were still using 25 CPU seconds, and its client used 10.
+- **`in-flight` was at build 1,166 when it was stopped.** With 200 builds, earlier and on a busy machine, the slowest of five cached builds took 0.44 s.
+
+## Beside the baseline, alternately
+
+The baseline is the tag `baseline`, and now is 48542f4. Each cell has all three runs, and the gain compares their medians.
+
+| workload | baseline | now | gain | target |
+| --- | --- | --- | --- | --- |
+| `trivial --steps 16000`, steps a second | 2,910; 3,030; 2,740 | 4,975; 5,373; 5,239 | 1.8 × | 2,100: met |
+| `chain --steps 400`, ms a hop | 6.29; 6.29; 6.58 | 6.05; 5.41; 5.79 | 1.1 × | 7: met |
+| `listed`, 40,000 steps: a new client, nothing to run, ms | 437; 425; 442 | 132; 148; 142 | 3.1 × | 650: met |
+| a new client, one file changed | 536; 485; 610 | 224; 240; 227 | 2.4 × | 800: met |
+| the same checkout, nothing to run | 415; 387; 575 | 150; 143; 138 | 2.9 × | 410: met |
+| the same checkout, one file changed | 461; 563; 530 | 223; 246; 212 | 2.4 × | 700: met |
+| `main --steps 8000`, cold, s | 8.3; 8.4; 9.3 | 6.8; 6.4; 5.9 | 1.3 × | |
+| the same, unchanged, added ms | 86; 76; 87 | 52; 50; 37 | 1.7 × | |
+| after a comment edit | 253; 282; 300 | 120; 121; 88 | 2.4 × | |
+| after a real edit | 179; 178; 216 | 146; 131; 128 | 1.4 × | |
+
+The scheduler alone, with 1,000 builders that start no process (`tools/schedload --builds 3`), moved 36,275 to 40,167 steps a second at 5c412a6, against a target of 20,000.
+
+A new cluster retains nothing on its first day, so these runs leave out one cost of [retention](../docs/retention.md): about 0.4 s for the first
+40,000-step build of each day, and for the first after a failover.
+
+## Storms and Day
+
+The baseline's [own runs](baseline.md) of these were not side by side, so they give no ratio.
+
+| workload | figure | target |
+| --- | --- | --- |
+| `warm-storm`, 200 builds, one run at f8db1cb | all done in 10.4 s; scheduler 485 MiB | 20 s: met |
+| `cold-storm`, 200 builds, two runs at f8db1cb on a starved host | 62.8 and 51.8 s, or 1.25 × one build + 15.7 and 19.8 s; scheduler 1,794 and 1,975 MiB | + 20 s and 4 GiB: met, with no margin |
+| one cold build, at f8db1cb | 21.3 s; 25.6 and 37.7 s on a starved host | |
+| `day --steps 8000 --builds 100 --rate 2 --lag 1000`, three runs at 886f8f4 | added p50 0.22, 0.19 and 0.19 s; small builds' p99 2.3, 2.5 and 1.6 s | p99 **missed** in two |
+
+Both storms are bound by CPU. In the warm one, a client's hashing takes 0.6 s of each build's 1.5 s. Day's slow builds are those that start while
+the rebuild after a core header has every core.
+
+With the dashboard polled, every node scraped each 2 s, and a retention of only 28 s, the same three Days had a median of 0.30, 0.20 and 0.20 s. That is 5 to 34% more,
+which **misses** the aim of 5%. Those runs could not make their last check of outputs, because the build had been forgotten.
