@@ -26,7 +26,7 @@ func TestOneBadNodeStopsNothingAndCatchesUp(t *testing.T) {
 			f := newFarm(t, 3)
 			client, bad, tr := f.client(patient), f.nodes[1], mixed(1)
 			fault.begin(bad)
-			client.Settle(t.Context(), tr.upload(t, client))
+			f.suggestUntilMarked(f.nodes[:1], client, tr.upload(t, client), tr.root)
 			tr.verify(t, client)
 			if sizes, err := client.Sizes(t.Context(), []content.Digest{{1}}); err != nil || sizes[0] != -1 {
 				t.Errorf("an unknown blob gave %v, %v", sizes, err)

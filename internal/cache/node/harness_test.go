@@ -85,9 +85,20 @@ func (f *farm) client(patience time.Duration) *cache.Client {
 
 // settle uploads a tree, and waits until it is marked.
 func (f *farm) settle(client *cache.Client, tr tree) {
-	client.Settle(f.t.Context(), tr.upload(f.t, client))
-	for _, m := range f.nodes {
-		eventually(f.t, "the tree is marked", func() bool { return m.holds(true, tr.root) })
+	f.suggestUntilMarked(f.nodes, client, tr.upload(f.t, client), tr.root)
+}
+
+// suggestUntilMarked repeats a suggestion now and then, since a client gives up on one that a busy node is slow to take.
+func (f *farm) suggestUntilMarked(nodes []*machine, client *cache.Client, upload *content.Upload, trees ...content.Ref) {
+	var last time.Time
+	for _, m := range nodes {
+		eventually(f.t, "the trees are marked", func() bool {
+			if time.Since(last) > 2*time.Second {
+				client.Settle(f.t.Context(), upload)
+				last = time.Now()
+			}
+			return m.holds(true, trees...)
+		})
 	}
 }
 

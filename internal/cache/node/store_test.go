@@ -75,10 +75,7 @@ func TestSettledTreesAreSkipped(t *testing.T) {
 	for _, m := range f.nodes {
 		m.awaitHolds(base.refs...)
 	}
-	client.Settle(t.Context(), unsettled)
-	for _, m := range f.nodes {
-		eventually(t, "the marks spread", func() bool { return m.holds(true, base.refs[400:]...) })
-	}
+	f.suggestUntilMarked(f.nodes, client, unsettled, base.refs[400:]...)
 	if again := base.upload(t, client); len(again.Trees) != 0 || len(again.Receipts) < 2 {
 		t.Errorf("a repeat gave %+v", again)
 	}
@@ -105,9 +102,8 @@ func TestAFalseClaimMarksOnlyWhatIsWhole(t *testing.T) {
 	claim, err := liar.Upload(t.Context(), &partial, []content.Ref{tr.root})
 	check(t, err)
 	claim.Trees = append(claim.Trees, tr.refs[1].Digest, content.Digest{1}) // a file, and nothing
-	liar.Settle(t.Context(), claim)
+	f.suggestUntilMarked(f.nodes, liar, claim, directories[1:5]...)
 	for _, m := range f.nodes {
-		eventually(t, "the whole directories are marked", func() bool { return m.holds(true, directories[1:5]...) })
 		if m.holds(true, directories[0]) || m.holds(true, tr.root) || m.holds(true, tr.refs[1]) {
 			t.Fatal("the claim was believed")
 		}
