@@ -97,3 +97,24 @@ ninja builds=474 violations=0
 ```
 
 The run at f8db1cb, above, had failed with the same lifetime and the same range of jumps.
+
+### On one machine, with partitions
+
+Each run was `chaos run --clients 9 --pause 700ms --builders 3 --non-voters 1`, with the default faults, and was made once. Up to four shared a busy 32-core machine.
+Between 0fe8e42 and 06956d0, faults that the simulator had found were mended in the ledger, in the removal of cache nodes and in audits.
+
+| commit | `--seed` | `--schedulers` | `--duration` | faults | builds | violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0fe8e42 | 101 | 3 | 30m | 696 | 6,618 | 0 |
+| 0fe8e42 | 102 | 5 | 30m | 823 | 5,974 | 0 |
+| 06956d0 | 103 | 3 | 14m | 319 | 3,287 | 0 |
+| 06956d0 | 104 | 5 | 14m | 389 | 2,531 | 0 |
+
+Their last lines follow, in that order. The load holds builds that are meant to fail or be cancelled.
+
+```
+PASS violations=0 faults=696 builds=6618 succeeded=5094 failed=1100 cancelled=424 excused=0 digests=16993 files=114544 entries=12012 snapshots=48 conflicts=395 orderings=24101 commands=58584 unreachable=75 gone=0 slowest=1m7.499s
+PASS violations=0 faults=823 builds=5974 succeeded=4620 failed=993 cancelled=361 excused=0 digests=15094 files=104111 entries=10738 snapshots=41 conflicts=340 orderings=20625 commands=52410 unreachable=41 gone=0 slowest=1m15.802s
+PASS violations=0 faults=319 builds=3287 succeeded=2499 failed=582 cancelled=206 excused=0 digests=8360 files=55948 entries=5943 snapshots=52 conflicts=220 orderings=11858 commands=28737 unreachable=33 gone=0 slowest=1m9.133s
+PASS violations=0 faults=389 builds=2531 succeeded=2011 failed=378 cancelled=142 excused=0 digests=6535 files=45388 entries=4612 snapshots=40 conflicts=133 orderings=9174 commands=22500 unreachable=18 gone=0 slowest=1m5.661s
+```
