@@ -19,10 +19,10 @@ import (
 	"github.com/quarrylabs/quarry/internal/builder/health"
 	"github.com/quarrylabs/quarry/internal/builder/leases"
 	"github.com/quarrylabs/quarry/internal/cache"
-	"github.com/quarrylabs/quarry/internal/cluster"
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/monitor"
-	"github.com/quarrylabs/quarry/internal/rpc/leader"
+	"github.com/quarrylabs/quarry/internal/rpc/failover"
 	"github.com/quarrylabs/quarry/internal/sandbox"
 	"github.com/quarrylabs/quarry/internal/sandbox/image"
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -63,7 +63,7 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 	defer stopListening()
 	defer runtime.KeepAlive(newBallast())
 	roster := cluster.OpenRoster(config)
-	link, err := leader.FollowRoster(config.Credential, roster)
+	link, err := failover.FollowRoster(config.Credential, roster)
 	if err != nil {
 		return err
 	}

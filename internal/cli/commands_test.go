@@ -11,9 +11,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/quarrylabs/quarry/internal/cluster"
 	"github.com/quarrylabs/quarry/internal/content"
-	"github.com/quarrylabs/quarry/internal/rpc/leader/leadertest"
+	"github.com/quarrylabs/quarry/internal/membership/cluster"
+	"github.com/quarrylabs/quarry/internal/rpc/failover/failovertest"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -72,7 +72,7 @@ func wantRun(ctx context.Context, t *testing.T, line string, code int, stdout, s
 
 func TestOutputAndExitCodes(t *testing.T) {
 	ctx, interrupt := context.WithCancel(t.Context())
-	c := leadertest.Start(t, cannedScheduler{interrupt: interrupt})
+	c := failovertest.Start(t, cannedScheduler{interrupt: interrupt})
 	c.Lead(0, 1)
 	saveClientConfig(t, c.Config)
 	empty := content.Empty.Digest.String()
@@ -89,7 +89,7 @@ func TestOutputAndExitCodes(t *testing.T) {
 		`{"name":"b2","role":"builder","up":false,"synced":false,"slots":0,"executions":0}],"executions":2}`, "")
 	wantRun(ctx, t, "wait slow", 130, "", "quarry cancel slow")
 
-	c.Config.Credential = leadertest.Start(t, cannedScheduler{}).Config.Credential
+	c.Config.Credential = failovertest.Start(t, cannedScheduler{}).Config.Credential
 	saveClientConfig(t, c.Config)
 	for _, line := range []string{"wait good", "status", "conflicts", "cat " + content.Digest{1}.String()} {
 		wantRun(t.Context(), t, line, 77, "", "credential")

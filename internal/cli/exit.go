@@ -11,10 +11,10 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/client"
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/membership/restore"
 	"github.com/quarrylabs/quarry/internal/ninja"
-	"github.com/quarrylabs/quarry/internal/restore"
 	"github.com/quarrylabs/quarry/internal/rpc"
-	"github.com/quarrylabs/quarry/internal/rpc/leader"
+	"github.com/quarrylabs/quarry/internal/rpc/failover"
 )
 
 // Exit codes. From 69 to 77 they are those of sysexits.h.
@@ -60,14 +60,14 @@ func exitCode(err error) int {
 	switch {
 	case errors.Is(err, errInterrupted):
 		return exitInterrupted
-	case errors.Is(err, client.ErrNotAllowed), errors.Is(err, leader.ErrRefused),
+	case errors.Is(err, client.ErrNotAllowed), errors.Is(err, failover.ErrRefused),
 		rpc.IsRefusedCredential(err), status.Code(err) == codes.PermissionDenied:
 		return exitNotAllowed
 	case isA[*usageError](err), isA[restore.Refusal](err), isA[*client.InputError](err), isA[*ninja.InputError](err):
 		return exitUsage
 	case isA[*client.RefusedError](err):
 		return exitOverloaded
-	case errors.Is(err, leader.ErrNoAnswer), errors.Is(err, leader.ErrNoLeader),
+	case errors.Is(err, failover.ErrNoAnswer), errors.Is(err, failover.ErrNoLeader),
 		errors.Is(err, client.ErrStalled), errors.Is(err, content.ErrUnavailable):
 		return exitUnreachable
 	}

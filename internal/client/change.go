@@ -7,9 +7,9 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/quarrylabs/quarry/internal/cluster"
-	"github.com/quarrylabs/quarry/internal/rpc/leader"
-	"github.com/quarrylabs/quarry/internal/trust"
+	"github.com/quarrylabs/quarry/internal/membership/cluster"
+	"github.com/quarrylabs/quarry/internal/membership/trust"
+	"github.com/quarrylabs/quarry/internal/rpc/failover"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -44,7 +44,7 @@ func (c *Client) Members(ctx context.Context) (cluster.Members, error) {
 	return c.link.Roster().Members(), err
 }
 
-func refresh(ctx context.Context, link *leader.Link) error {
+func refresh(ctx context.Context, link *failover.Link) error {
 	if err := link.AwaitAnswer(ctx, AnswerPatience); err != nil {
 		return err
 	}

@@ -2,7 +2,7 @@
 // waits for them, and reads what they left.
 //
 // Every call rides out a change of leader. Calls give up with the errors of
-// package leader, content.ErrUnavailable, or one of this package's.
+// package failover, content.ErrUnavailable, or one of this package's.
 package client
 
 import (
@@ -18,10 +18,10 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrylabs/quarry/internal/cache"
-	"github.com/quarrylabs/quarry/internal/cluster"
 	"github.com/quarrylabs/quarry/internal/content"
-	"github.com/quarrylabs/quarry/internal/rpc/leader"
-	"github.com/quarrylabs/quarry/internal/trust"
+	"github.com/quarrylabs/quarry/internal/membership/cluster"
+	"github.com/quarrylabs/quarry/internal/membership/trust"
+	"github.com/quarrylabs/quarry/internal/rpc/failover"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -57,7 +57,7 @@ type store interface {
 // A Client talks to one cluster.
 type Client struct {
 	credential trust.Credential
-	link       *leader.Link
+	link       *failover.Link
 	store      store
 	settling   sync.WaitGroup
 }
@@ -70,7 +70,7 @@ func Connect(config *cluster.ClientConfig) (*Client, error) {
 		return nil, err
 	}
 	roster := cluster.NewRoster(config.Members)
-	link, err := leader.FollowRoster(credential, roster)
+	link, err := failover.FollowRoster(credential, roster)
 	if err != nil {
 		return nil, err
 	}

@@ -18,8 +18,8 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/content/contenttest"
-	"github.com/quarrylabs/quarry/internal/rpc/leader"
-	"github.com/quarrylabs/quarry/internal/rpc/leader/leadertest"
+	"github.com/quarrylabs/quarry/internal/rpc/failover"
+	"github.com/quarrylabs/quarry/internal/rpc/failover/failovertest"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -72,15 +72,15 @@ func (s *fakeStore) Close()                                  {}
 type fixture struct {
 	*Client
 	t       *testing.T
-	cluster *leadertest.Cluster
+	cluster *failovertest.Cluster
 	cache   fakeStore
 	dir     string
 }
 
 func (f *fixture) start(t *testing.T, schedulers ...wire.SchedulerServer) {
-	f.t, f.dir, f.cluster = t, t.TempDir(), leadertest.Start(t, schedulers...)
+	f.t, f.dir, f.cluster = t, t.TempDir(), failovertest.Start(t, schedulers...)
 	f.cluster.Lead(0, 1)
-	link, err := leader.Follow(f.cluster.Config.Credential, f.cluster.Config.Schedulers)
+	link, err := failover.Follow(f.cluster.Config.Credential, f.cluster.Config.Schedulers)
 	if err != nil {
 		t.Fatal(err)
 	}

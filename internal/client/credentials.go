@@ -6,14 +6,14 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/quarrylabs/quarry/internal/enrol"
-	"github.com/quarrylabs/quarry/internal/rpc/leader"
-	"github.com/quarrylabs/quarry/internal/trust"
+	"github.com/quarrylabs/quarry/internal/membership/enrol"
+	"github.com/quarrylabs/quarry/internal/membership/trust"
+	"github.com/quarrylabs/quarry/internal/rpc/failover"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 // askCredentials returns the way to the leader's service of credentials.
-func askCredentials(link *leader.Link) enrol.Asker {
+func askCredentials(link *failover.Link) enrol.Asker {
 	return func(ctx context.Context, call func(context.Context, wire.CredentialsClient) error) error {
 		if err := link.AwaitAnswer(ctx, AnswerPatience); err != nil {
 			return err
@@ -34,7 +34,7 @@ func (c *Client) Invite(ctx context.Context, identity trust.Identity, lifetime t
 
 // Join exchanges a token for a credential. A new scheduler or cache node gives its address.
 func Join(ctx context.Context, token *enrol.Token, address string) (*enrol.Admission, error) {
-	link, err := leader.Follow(token.Credential, token.Schedulers)
+	link, err := failover.Follow(token.Credential, token.Schedulers)
 	if err != nil {
 		return nil, err
 	}

@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/quarrylabs/quarry/internal/rpc/leader"
+	"github.com/quarrylabs/quarry/internal/rpc/failover"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -46,7 +46,7 @@ func (c *Client) Overrule(ctx context.Context, force bool) ([]RejoinReport, erro
 		}
 	}
 	if !slices.ContainsFunc(reports, func(report RejoinReport) bool { return report.Err == nil }) {
-		return nil, fmt.Errorf("%w: %w", leader.ErrNoAnswer, reports[0].Err)
+		return nil, fmt.Errorf("%w: %w", failover.ErrNoAnswer, reports[0].Err)
 	}
 	return reports, nil
 }

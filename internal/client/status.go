@@ -7,9 +7,9 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/quarrylabs/quarry/internal/cluster"
-	"github.com/quarrylabs/quarry/internal/rpc/leader"
-	"github.com/quarrylabs/quarry/internal/trust"
+	"github.com/quarrylabs/quarry/internal/membership/cluster"
+	"github.com/quarrylabs/quarry/internal/membership/trust"
+	"github.com/quarrylabs/quarry/internal/rpc/failover"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -80,7 +80,7 @@ func (c *Client) Status(ctx context.Context) (*wire.ClusterStatus, error) {
 	case errors.Is(failure, ErrNotAllowed):
 		return nil, failure
 	}
-	return nil, fmt.Errorf("%w: %w", leader.ErrNoAnswer, failure)
+	return nil, fmt.Errorf("%w: %w", failover.ErrNoAnswer, failure)
 }
 
 // statusByDetour returns the leader's view, by whatever way the link finds, or nil.

@@ -29,7 +29,7 @@ import (
 	"github.com/maypok86/otter/v2"
 
 	"github.com/quarrylabs/quarry/internal/client"
-	"github.com/quarrylabs/quarry/internal/rpc/leader"
+	"github.com/quarrylabs/quarry/internal/rpc/failover"
 	"github.com/quarrylabs/quarry/internal/safe"
 )
 
@@ -171,7 +171,7 @@ func isBadInput(err error) bool {
 }
 
 func isRefusal(err error) bool {
-	return errors.Is(err, client.ErrNotAllowed) || errors.Is(err, leader.ErrRefused)
+	return errors.Is(err, client.ErrNotAllowed) || errors.Is(err, failover.ErrRefused)
 }
 
 func statusOf(err error) int {

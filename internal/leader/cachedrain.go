@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/cache/placement"
-	"github.com/quarrylabs/quarry/internal/cluster"
+	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"time"
 
-	"github.com/quarrylabs/quarry/internal/cluster"
 	"github.com/quarrylabs/quarry/internal/ledger/replica"
+	"github.com/quarrylabs/quarry/internal/membership/cluster"
 )
 
 // pollInterval paces the calls that wait for the replica to reach some state.

@@ -29,9 +29,9 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/quarrylabs/quarry/internal/cluster"
-	"github.com/quarrylabs/quarry/internal/restore"
-	"github.com/quarrylabs/quarry/internal/trust"
+	"github.com/quarrylabs/quarry/internal/membership/cluster"
+	"github.com/quarrylabs/quarry/internal/membership/restore"
+	"github.com/quarrylabs/quarry/internal/membership/trust"
 )
 
 // stopPatience is the time between SIGTERM and SIGKILL.

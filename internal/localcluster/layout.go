@@ -13,8 +13,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quarrylabs/quarry/internal/cache/bucket"
-	"github.com/quarrylabs/quarry/internal/cluster"
-	"github.com/quarrylabs/quarry/internal/trust"
+	"github.com/quarrylabs/quarry/internal/membership/cluster"
+	"github.com/quarrylabs/quarry/internal/membership/trust"
 )
 
 // A layout is a cluster's absolute directory.

@@ -9,7 +9,7 @@ import (
 	"math"
 	"runtime"
 
-	"github.com/quarrylabs/quarry/internal/cluster"
+	"github.com/quarrylabs/quarry/internal/membership/cluster"
 )
 
 // The size of a new cluster, and its limits.

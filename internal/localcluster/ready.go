@@ -6,7 +6,7 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/quarrylabs/quarry/internal/rpc/leader"
+	"github.com/quarrylabs/quarry/internal/rpc/failover"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -15,7 +15,7 @@ const complaintInterval = 10 * time.Second
 
 // awaitReady returns once a leader reports every node as up and synced.
 func (c *Cluster) awaitReady(ctx context.Context) error {
-	link, err := leader.Follow(c.client.Credential, c.client.Schedulers)
+	link, err := failover.Follow(c.client.Credential, c.client.Schedulers)
 	if err != nil {
 		return err
 	}

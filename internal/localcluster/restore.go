@@ -4,9 +4,9 @@ import (
 	"context"
 	"os"
 
-	"github.com/quarrylabs/quarry/internal/cluster"
-	"github.com/quarrylabs/quarry/internal/restore"
-	"github.com/quarrylabs/quarry/internal/trust"
+	"github.com/quarrylabs/quarry/internal/membership/cluster"
+	"github.com/quarrylabs/quarry/internal/membership/restore"
+	"github.com/quarrylabs/quarry/internal/membership/trust"
 )
 
 // openBackup makes sure, before anything is created, that a restore can be made. It returns nil for no path.

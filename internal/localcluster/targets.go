@@ -1,6 +1,6 @@
 package localcluster
 
-import "github.com/quarrylabs/quarry/internal/cluster"
+import "github.com/quarrylabs/quarry/internal/membership/cluster"
 
 // A targetGroup is an entry of a file for Prometheus's file_sd_configs.
 type targetGroup struct {

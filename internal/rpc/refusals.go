@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/quarrylabs/quarry/internal/trust"
+	"github.com/quarrylabs/quarry/internal/membership/trust"
 )
 
 // refusalMemory outlasts the pause between a refused node's attempts.

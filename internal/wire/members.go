@@ -1,6 +1,6 @@
 package wire
 
-import "github.com/quarrylabs/quarry/internal/cluster"
+import "github.com/quarrylabs/quarry/internal/membership/cluster"
 
 // FromMembers converts a list of members to the wire.
 func FromMembers(m cluster.Members) *MemberList {

@@ -9,8 +9,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/quarrylabs/quarry/internal/cluster"
-	"github.com/quarrylabs/quarry/internal/trust"
+	"github.com/quarrylabs/quarry/internal/membership/cluster"
+	"github.com/quarrylabs/quarry/internal/membership/trust"
 	"github.com/quarrylabs/quarry/test/harness"
 )
 

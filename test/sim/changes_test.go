@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	config "github.com/quarrylabs/quarry/internal/cluster"
-	"github.com/quarrylabs/quarry/internal/trust"
+	config "github.com/quarrylabs/quarry/internal/membership/cluster"
+	"github.com/quarrylabs/quarry/internal/membership/trust"
 )
 
 // Three of the first cache nodes are replaced in a storm, one at a time or all at once.

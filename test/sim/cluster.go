@@ -14,9 +14,9 @@ import (
 	"slices"
 	"time"
 
-	config "github.com/quarrylabs/quarry/internal/cluster"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/ledger/ledgertest"
+	config "github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/test/sim/kernel"
 )
 

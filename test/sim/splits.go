@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	config "github.com/quarrylabs/quarry/internal/cluster"
-	"github.com/quarrylabs/quarry/internal/trust"
+	config "github.com/quarrylabs/quarry/internal/membership/cluster"
+	"github.com/quarrylabs/quarry/internal/membership/trust"
 	"github.com/quarrylabs/quarry/test/sim/kernel"
 )
 

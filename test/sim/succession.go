@@ -3,10 +3,10 @@ package sim
 import (
 	"slices"
 
-	config "github.com/quarrylabs/quarry/internal/cluster"
 	"github.com/quarrylabs/quarry/internal/leader"
 	"github.com/quarrylabs/quarry/internal/ledger/ledgertest"
-	"github.com/quarrylabs/quarry/internal/trust"
+	config "github.com/quarrylabs/quarry/internal/membership/cluster"
+	"github.com/quarrylabs/quarry/internal/membership/trust"
 )
 
 // Schedulers come and go. Each keeps the file that it began with, and one that is removed is

@@ -11,10 +11,10 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/quarrylabs/quarry/internal/cache"
-	"github.com/quarrylabs/quarry/internal/cluster"
 	"github.com/quarrylabs/quarry/internal/content"
-	"github.com/quarrylabs/quarry/internal/rpc/leader"
-	"github.com/quarrylabs/quarry/internal/trust"
+	"github.com/quarrylabs/quarry/internal/membership/cluster"
+	"github.com/quarrylabs/quarry/internal/membership/trust"
+	"github.com/quarrylabs/quarry/internal/rpc/failover"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -66,12 +66,12 @@ func builderConfig(definition *cluster.Definition, index int) (*cluster.NodeConf
 	return definition.Node(trust.Identity{Name: cluster.NodeName(trust.RoleBuilder, index), Role: trust.RoleBuilder})
 }
 
-func follow(definition *cluster.Definition, index int) (*leader.Link, error) {
+func follow(definition *cluster.Definition, index int) (*failover.Link, error) {
 	config, err := builderConfig(definition, index)
 	if err != nil {
 		return nil, err
 	}
-	return leader.Follow(config.Credential, config.Schedulers)
+	return failover.Follow(config.Credential, config.Schedulers)
 }
 
 // storeOutput uploads the one output, so that reports carry real receipts.

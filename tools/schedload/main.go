@@ -23,7 +23,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/fakerepo/runner"
 	"github.com/quarrylabs/quarry/internal/localcluster"
-	"github.com/quarrylabs/quarry/internal/trust"
+	"github.com/quarrylabs/quarry/internal/membership/trust"
 )
 
 type options struct {

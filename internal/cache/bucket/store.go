@@ -32,8 +32,8 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/quarrylabs/quarry/internal/cache/storage"
-	"github.com/quarrylabs/quarry/internal/cluster"
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/rpc"
 )
 

@@ -18,8 +18,8 @@ import (
 	"github.com/quarrylabs/quarry/internal/cache/bucket/buckettest"
 	"github.com/quarrylabs/quarry/internal/cache/chunk"
 	"github.com/quarrylabs/quarry/internal/cache/storage"
-	"github.com/quarrylabs/quarry/internal/cluster"
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/membership/cluster"
 )
 
 // now is the period of the tests that need only one.

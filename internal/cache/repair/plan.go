@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/cache/placement"
-	"github.com/quarrylabs/quarry/internal/cluster"
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/membership/cluster"
 )
 
 // A Plan is one node's part under one list of cache nodes.

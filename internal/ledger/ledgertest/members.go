@@ -3,8 +3,8 @@ package ledgertest
 import (
 	"fmt"
 
-	"github.com/quarrylabs/quarry/internal/cluster"
-	"github.com/quarrylabs/quarry/internal/trust"
+	"github.com/quarrylabs/quarry/internal/membership/cluster"
+	"github.com/quarrylabs/quarry/internal/membership/trust"
 )
 
 // Member returns a role's member by its number, from 0, at an address that leads nowhere.

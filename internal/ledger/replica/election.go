@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quarrylabs/quarry/internal/cluster"
+	"github.com/quarrylabs/quarry/internal/membership/cluster"
 )
 
 // The replica keeps the election timer itself, and ticks Raft only while it leads.

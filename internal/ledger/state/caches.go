@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"github.com/quarrylabs/quarry/internal/cache/placement"
-	"github.com/quarrylabs/quarry/internal/cluster"
 	"github.com/quarrylabs/quarry/internal/ledger/disk"
+	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 

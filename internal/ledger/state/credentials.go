@@ -4,7 +4,7 @@ import (
 	"bytes"
 
 	"github.com/quarrylabs/quarry/internal/ledger/disk"
-	"github.com/quarrylabs/quarry/internal/trust"
+	"github.com/quarrylabs/quarry/internal/membership/trust"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 

@@ -1,10 +1,10 @@
-// Package leader keeps a caller attached to whichever scheduler leads.
+// Package failover keeps a caller attached to whichever scheduler leads.
 //
 // A Link hears from every scheduler at once. So it learns of a new leader as
 // soon as that one is elected, even while the old one is paused and its
 // connection still looks healthy. If it cannot hear the leader that the others
 // follow, it takes a detour through one of them.
-package leader
+package failover
 
 import (
 	"context"
@@ -23,9 +23,9 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/quarrylabs/quarry/internal/cluster"
+	"github.com/quarrylabs/quarry/internal/membership/cluster"
+	"github.com/quarrylabs/quarry/internal/membership/trust"
 	"github.com/quarrylabs/quarry/internal/rpc"
-	"github.com/quarrylabs/quarry/internal/trust"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 

@@ -8,14 +8,14 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/quarrylabs/quarry/internal/rpc"
-	"github.com/quarrylabs/quarry/internal/rpc/leader"
+	"github.com/quarrylabs/quarry/internal/rpc/failover"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 const rewatchPause = time.Second
 
 // FollowRevocations tells a gate of the ledger's revocations until ctx ends.
-func FollowRevocations(ctx context.Context, link *leader.Link, gate *rpc.Gate) {
+func FollowRevocations(ctx context.Context, link *failover.Link, gate *rpc.Gate) {
 	for {
 		err := link.Do(ctx, 0, func(ctx context.Context, conn *grpc.ClientConn) error {
 			stream, err := wire.NewCredentialsClient(conn).WatchRevocations(ctx, &wire.WatchRevocationsRequest{})

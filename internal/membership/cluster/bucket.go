@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"github.com/quarrylabs/quarry/internal/trust"
+	"github.com/quarrylabs/quarry/internal/membership/trust"
 )
 
 // A Bucket is the S3 bucket in which every cache node of a cluster keeps its blobs.

@@ -1,5 +1,5 @@
-// Package leadertest runs schedulers whose standing and answers a test decides.
-package leadertest
+// Package failovertest runs schedulers whose standing and answers a test decides.
+package failovertest
 
 import (
 	"sync"
@@ -7,10 +7,10 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/quarrylabs/quarry/internal/cluster"
+	"github.com/quarrylabs/quarry/internal/membership/cluster"
+	"github.com/quarrylabs/quarry/internal/membership/trust"
 	"github.com/quarrylabs/quarry/internal/rpc"
 	"github.com/quarrylabs/quarry/internal/rpc/rpctest"
-	"github.com/quarrylabs/quarry/internal/trust"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 

@@ -8,7 +8,7 @@ import (
 	"runtime"
 	"slices"
 
-	"github.com/quarrylabs/quarry/internal/trust"
+	"github.com/quarrylabs/quarry/internal/membership/trust"
 )
 
 // Defaults and limits of a node's settings.

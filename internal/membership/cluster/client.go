@@ -3,7 +3,7 @@ package cluster
 import (
 	"fmt"
 
-	"github.com/quarrylabs/quarry/internal/trust"
+	"github.com/quarrylabs/quarry/internal/membership/trust"
 )
 
 // A ClientConfig is the file that QUARRY_CONFIG names.

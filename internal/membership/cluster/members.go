@@ -9,7 +9,7 @@ import (
 	"net"
 	"strconv"
 
-	"github.com/quarrylabs/quarry/internal/trust"
+	"github.com/quarrylabs/quarry/internal/membership/trust"
 )
 
 // A Member is a node that others connect to.

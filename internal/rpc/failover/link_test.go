@@ -1,4 +1,4 @@
-package leader_test
+package failover_test
 
 import (
 	"context"
@@ -11,22 +11,22 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/quarrylabs/quarry/internal/cluster"
-	"github.com/quarrylabs/quarry/internal/rpc/leader"
-	"github.com/quarrylabs/quarry/internal/rpc/leader/leadertest"
-	"github.com/quarrylabs/quarry/internal/trust"
+	"github.com/quarrylabs/quarry/internal/membership/cluster"
+	"github.com/quarrylabs/quarry/internal/membership/trust"
+	"github.com/quarrylabs/quarry/internal/rpc/failover"
+	"github.com/quarrylabs/quarry/internal/rpc/failover/failovertest"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 const brief = 50 * time.Millisecond
 
-func startThree(t *testing.T) *leadertest.Cluster {
+func startThree(t *testing.T) *failovertest.Cluster {
 	var idle wire.UnimplementedSchedulerServer
-	return leadertest.Start(t, idle, idle, idle)
+	return failovertest.Start(t, idle, idle, idle)
 }
 
-func follow(t *testing.T, c *leadertest.Cluster, credential trust.Credential) *leader.Link {
-	link, err := leader.Follow(credential, c.Config.Schedulers)
+func follow(t *testing.T, c *failovertest.Cluster, credential trust.Credential) *failover.Link {
+	link, err := failover.Follow(credential, c.Config.Schedulers)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -79,11 +79,11 @@ func TestDoGivesUpWithoutALeaderThatServes(t *testing.T) {
 	if err := link.AwaitAnswer(t.Context(), time.Minute); err != nil {
 		t.Fatal(err)
 	}
-	if err := link.Do(t.Context(), brief, unavailable); !errors.Is(err, leader.ErrNoLeader) {
+	if err := link.Do(t.Context(), brief, unavailable); !errors.Is(err, failover.ErrNoLeader) {
 		t.Errorf("without a leader: %v", err)
 	}
 	c.Lead(0, 1)
-	if err := link.Do(t.Context(), brief, unavailable); !errors.Is(err, leader.ErrNoLeader) {
+	if err := link.Do(t.Context(), brief, unavailable); !errors.Is(err, failover.ErrNoLeader) {
 		t.Errorf("with a leader that serves nothing: %v", err)
 	}
 }
@@ -103,7 +103,7 @@ func TestPatienceStartsWhenTheLeaderIsLost(t *testing.T) {
 		<-ctx.Done()
 		return ctx.Err()
 	})
-	if waited := time.Since(lost); !errors.Is(err, leader.ErrNoLeader) || waited < brief {
+	if waited := time.Since(lost); !errors.Is(err, failover.ErrNoLeader) || waited < brief {
 		t.Errorf("got %v after %v, want ErrNoLeader after at least %v", err, waited, brief)
 	}
 }
@@ -111,13 +111,13 @@ func TestPatienceStartsWhenTheLeaderIsLost(t *testing.T) {
 func TestSilenceIsToldFromRefusal(t *testing.T) {
 	c := startThree(t)
 	stranger := startThree(t).Config.Credential
-	if err := follow(t, c, stranger).Do(t.Context(), time.Minute, nil); !errors.Is(err, leader.ErrRefused) {
+	if err := follow(t, c, stranger).Do(t.Context(), time.Minute, nil); !errors.Is(err, failover.ErrRefused) {
 		t.Errorf("with another cluster's credential: %v", err)
 	}
 	for _, server := range c.Servers {
 		server.Stop()
 	}
-	if err := follow(t, c, c.Config.Credential).AwaitAnswer(t.Context(), brief); !errors.Is(err, leader.ErrNoAnswer) {
+	if err := follow(t, c, c.Config.Credential).AwaitAnswer(t.Context(), brief); !errors.Is(err, failover.ErrNoAnswer) {
 		t.Errorf("with nothing running: %v", err)
 	}
 }
