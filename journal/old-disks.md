@@ -1,6 +1,6 @@
 # Disks that may be old, without timeouts
 
-[docs/ledger.md](../docs/ledger.md) has the protocol. It replaces the one in [ledger-rejoin.md](ledger-rejoin.md), and keeps its fence and its [lists of members](membership.md).
+[internal/ledger/rejoin/doc.go](../docs/ledger.md) has the protocol. It replaces the one in [ledger-rejoin.md](ledger-rejoin.md), and keeps its fence and its [lists of members](membership.md).
 
 ## The problem
 

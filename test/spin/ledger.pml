@@ -1,5 +1,5 @@
 /*
- * The ledger's protocol for disks that may be old. docs/ledger.md describes it.
+ * The ledger's protocol for disks that may be old. internal/ledger/rejoin/doc.go describes it.
  *
  * A step is one exchange between two nodes, or one fault, and steps come in any order. So every
  * partition is covered, moving or one-way, and for any length of time. A timeout is a step that is always

@@ -1,7 +1,3 @@
-// Chaos runs load through the quarry command while faults strike, records all that clients send and get back, and
-// checks the record against each promise. It knows Quarry only by its manual, and shares no code with it.
-//
-// It exits with 1 for a violation, and with 2 if it could not do its work. docs/proofs.md describes it.
 package main
 
 import (

@@ -1,6 +1,6 @@
 // Package commit is a leader's way from a proposal to an answer. It paces proposals into Raft, and before anyone
 // is told of a commit, it checks that it still leads and leaves word with the witnesses. It has no I/O and no clock.
-// docs/ledger.md has the protocol.
+// Package rejoin describes the protocol.
 package commit
 
 import (

@@ -1,18 +1,3 @@
-// Package rejoin decides when a scheduler that has started may take part in Raft, and whom it may vote for.
-// It has no I/O and no clock. docs/ledger.md has the protocol, and test/spin its model.
-//
-// Raft assumes that no member forgets, and an old disk looks like an ordinary restart. So a
-// scheduler stays out until it has a term, at least as high as any in which a forgotten vote of its own
-// could count, and a position, such that a log which reaches it holds what it may have acknowledged.
-// It votes neither in that term nor for a shorter log. It can get the two in these ways:
-//
-//   - A leader admits it, having committed an entry without it.
-//   - Every peer answers, and most witnesses know of no newer list of members.
-//   - It fences enough witnesses.
-//   - It has looked for most of a minute, and goes on unchecked.
-//   - An operator overrules the wait.
-//
-// A disk in doubt has only the first way, and the last, for as long as the others are a majority.
 package rejoin
 
 import (

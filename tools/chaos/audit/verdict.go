@@ -1,5 +1,3 @@
-// Package audit checks a record against Quarry's promises. Collect completes the record from the cluster,
-// and Judge then needs nothing but the record.
 package audit
 
 import (

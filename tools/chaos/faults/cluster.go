@@ -1,5 +1,3 @@
-// Package faults starts a cluster and harms it, within the bounds of the promises.
-// It touches only that cluster's processes, directories and private network.
 package faults
 
 import (

@@ -1,5 +1,17 @@
 // Package workload makes the recipes of the load, and knows without running them what each must give.
 // Their steps need only sh and coreutils.
+//
+// There are three kinds of recipe:
+//
+//   - tree: Three nested generators, six compiles and a link. Neighbouring builds share compiles. The checker computes every byte
+//     itself.
+//   - witness: A step whose five outputs carry a random tag, a generator, and three compilers that log when they started and what
+//     they read. If it ever runs twice, the results differ.
+//   - flawed: A tree with one more step, which brings about one of nine named failures, or never ends.
+//
+// Several users submit them, with and without --detach and --key. They repeat keys, cancel, and use --check. Sources are deleted
+// as soon as build returns. After the faults, run kills a minority of the schedulers and one cache node, and asks the rest about
+// every build again.
 package workload
 
 import (

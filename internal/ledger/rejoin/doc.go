@@ -1,0 +1,63 @@
+// Package rejoin decides when a scheduler that has started may take part in Raft, and whom it may vote for. It has no I/O and no
+// clock. test/spin has a model of this protocol.
+//
+// Raft assumes that no member forgets a vote or an entry. A lost disk forgets both, and an old image of a disk looks like an
+// ordinary restart. The protocol makes up for that, and keeps this invariant: what a client was told is in the history of every
+// entry that is committed in that term or a later one. It holds through any partitions, while a minority of the schedulers and
+// one witness have lost their disks. The witnesses are up to five cache nodes. Each records a term, a position in the Raft log,
+// and a revision of the list of members.
+//
+// # Disks in doubt
+//
+// A disk is in doubt if it is empty, damaged, restored from a backup, or written under another cluster's credentials. So is one
+// whose provenance file has another inode or time of birth than it records, or that is behind a mark in /dev/shm, or behind what
+// another scheduler saw of it. The doubt is written down, and outlasts restarts. A scheduler in doubt casts no vote, and a
+// witness in doubt counts in no quorum. Only catching up ends the doubt, and no timeout does. A node that starts removes the
+// marks of other nodes that have not run for a day and whose directories are gone.
+//
+// # A leader's ticket
+//
+// A leader that hears of a node's new start adds an entry to the log. Once that entry is committed, the leader holds a ticket for
+// that start. The node's earlier life cannot have acknowledged the entry. So a majority that remembers follows this leader, and
+// nothing that the node forgot can still decide anything. A leader needs a ticket to admit a scheduler, to refill a witness, and
+// to count a witness. A leader that is cut off gets none.
+//
+// # Joining
+//
+// At every start a scheduler stays out of Raft until it has a term, at least as high as any in which a forgotten vote of its own
+// could count, and a position, such that a log which reaches it holds what it may have acknowledged. It then votes neither in
+// that term nor for a shorter log. It can get the two in these ways:
+//
+//   - By a leader's ticket. This is the usual way, and takes one commit. A disk in doubt votes once its log has that entry.
+//   - From all peers: an answer from every scheduler, and from most witnesses. This is open to a disk in doubt only if the others
+//     are too few to elect a leader. Enough witnesses must then vouch, or else every node must answer and be in doubt.
+//   - By a fence: a majority in touch with no leader, and enough witnesses. They record a new, higher term, so no earlier leader
+//     can confirm through them. This is closed to a disk in doubt.
+//   - Unchecked: a majority above doubt has been in touch for 50 s. This is closed to a disk in doubt.
+//   - Overruled: a majority in touch, and an operator.
+//
+// The case in which every node is in doubt is for a first start, a restore, or a whole cluster that was moved. So it is closed if
+// one scheduler's log is empty while another holds a copy of this cluster's ledger, or while a witness has told it of an entry. A
+// scheduler that joined in doubt, without a leader, must join again if it learns of a newer list of members before it has caught
+// up.
+//
+// Enough witnesses are a majority that a leader has refilled since they started. Otherwise it takes one more, or an answer from
+// all, because one may have an old disk.
+//
+// Whatever a witness says has happened, even if its disk is in doubt. So no scheduler votes for a log that ends before a position
+// which a witness told it of, and none votes while a witness knows of a newer list of members. A list changes by one member at a
+// time, and only after most schedulers and witnesses have the last. So removed members can make no quorum, unless all of the
+// first list start afresh together.
+//
+// # Telling a client
+//
+// A leader answers once the fact is committed, and is on every scheduler or known to most witnesses. If most witnesses have been
+// silent for 10 s, the commit is enough to tell of a build's end. It is never enough to accept a build or to change the members.
+//
+// # The one case
+//
+// A disk image can be rolled back with no sign, while every node that knows better is out of reach. The schedulers then go on
+// unchecked, and the ledger forks. Such a history begins in a random term, so it never shares one with the other. When they meet,
+// both are kept and an alarm is raised. A scheduler that holds the other history keeps its store, and its vote, until the
+// leader's checkpoint has arrived. So a fork puts no disk in doubt.
+package rejoin

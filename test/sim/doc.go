@@ -1,0 +1,63 @@
+// Package sim runs a whole cluster on a simulated network, disk and clock, strikes
+// it with faults, and checks the five promises all the while. One seed replays a run.
+//
+// These are the production code: all that a leader decides, each scheduler's share of the evaluation, the
+// evaluator, the dispatcher, the ledger (Raft, Pebble, rules and witnesses), the cache's disk, placement,
+// quorums and repair, and the builder's lease table. What joins the last three to goroutines, gRPC and
+// the sandbox is mirrored here, and each such file names what it mirrors.
+//
+// A step's process is a function of its input tree, from test/model. Admission, credentials, the sandbox, staging, sealing, large
+// blobs, changing images and damage to a scheduler's files are absent.
+//
+// # A storm
+//
+// A seed picks a cluster (3 or 5 schedulers, 3 to 5 cache nodes, 1 to 4 builders), 2 to 6 submissions, and 1 to 12 faults that
+// overlap within 2 to 7 s. The builds share steps and have generators three deep. Some are cancelled, use --check or repeat a
+// key. Some have a step that fails, gives five random outputs, or kills its builder.
+//
+//   - processes: Killed, paused, or without power: one or all, also between two messages of one event.
+//   - disks: Slow, full, empty or old. A loss of power drops unsynced writes. A cache node's packs are also flipped or cut short.
+//   - silent holders: New blobs reach only two cache nodes. One then loses its disk, and the other is paused or cut off.
+//   - network: Partitions, also one-way. Messages are lost, repeated and delayed. Streams keep their order, but break.
+//   - clocks: They jump by up to a day, and timers run at twice to a third of their speed.
+//   - beyond the bounds, in one run of six: Several cache nodes lose their disks at once. Rarely, all builders or all cache nodes
+//     are away for 70 s.
+//
+// Then the faults end, though a minority of the schedulers and one cache node may stay down. Every build must end within two
+// simulated minutes, or ten beyond the bounds. Last, every node must become synced unaided.
+//
+//   - Promise 1. The outputs of each entry and each build, and all below them, are on two disks. A lost node may owe one. Check: When the
+//     fact is applied, whenever a disk changes, and by reading them back after a last loss of power.
+//   - Promise 2. An entry is one attempt's, and never changes. A result is flagged if and only if it differs. Check: At each applied fact
+//     and each new leader, and on every scheduler at the end.
+//   - Promise 3. A step's inputs match its identity, and are on two disks. Check: When it starts.
+//   - Promise 4. Every build ends. Check: After the faults.
+//   - Promise 5. What a user was told is in every later leader's ledger, and the sources are on two disks. Check: At each answer and each
+//     new leader.
+//   - A build that can only wait has a step on a builder or in line for one. Check: After each turn of the leader's loop.
+//   - Outputs equal those of the naive interpreter. A failure is one that it allows, or that the run's faults account for. Check:
+//     When the build ends.
+//
+// Once bytes are lost beyond the bounds, copies are no longer counted, and the other rules still hold. Once a scheduler has had
+// its disk rolled back unseen, a new leader may lack facts that no user was told of.
+//
+// The scenarios use the same checker. They lose a builder at each message of storing five outputs, and the leader at points
+// throughout a three-deep resolution, a --check, a failure and a cancellation. Others reconnect 1,000 builders at once, let a
+// receipt outlive its disk, have the ledger forget that a wiped node has started, write past three silent nodes, and lose bytes
+// that must be rebuilt.
+//
+// # Moving partitions
+//
+// TestStormsOfMovingPartitions never heals until its end. It makes two to four cuts in a row, each whole, one-way or partial, and
+// up to 67 s long. A scheduler and a cache node share a machine. When the cut moves, machines lose their disks and change sides.
+// Machines that are cut off are replaced, keep running, and may be wiped too. A disk is emptied, copied, or rolled back in place.
+// In storms of short cuts it is also rolled back unseen.
+//
+// # Collection
+//
+// A collecting storm lasts six retention times of 3 to 6 s, and repeats a few recipes at every age. Its checker knows nothing of
+// periods or stamps. By the simulation's true time, each build's sources, and its steps' outputs, observations and matches, must
+// be on two disks until the retention time after its end, and the ledger must remember it as long.
+//
+// TestStormsOfChangingCaches replaces three cache nodes during each storm, while users and builders start from any earlier list.
+package sim

@@ -1,0 +1,50 @@
+// Package audit checks a record against Quarry's promises. Collect completes the record from the cluster,
+// and Judge then needs nothing but the record.
+//
+// # Each promise, and its check
+//
+//   - Promise 1. A reported digest can be fetched and matches, also without a minority of the schedulers and one cache node. Check: The
+//     output of cat is hashed, for a sample during the faults and for every digest afterwards. wait -o writes every build again.
+//   - Nothing that a build needed is removed. Check: The same cat, for each output in steps.
+//   - All of that is kept for the retention time. Check: With --retention 15s, old builds are repeated, and half of the builds
+//     are fetched again at nine tenths of that time. gone counts later questions that found a build collected.
+//   - Outputs are right: bytes, executable bits, links, empty directories and selections. Check: They equal what the checker
+//     computed.
+//   - All outputs of a step come from one attempt. Check: The five outputs hold one tag.
+//   - Promise 2. An entry never changes. Check: Every trace and steps agrees with all earlier ones, and lacks no entry that was seen
+//     before it began. All builds of one random recipe report the same digests.
+//   - A different result is rejected, and listed before its build ends. Check: --check of a witness fails as nondeterministic,
+//     and every later conflicts lists it. --check of a tree succeeds.
+//   - Failures are not in the trace. Check: No step that always fails has an entry.
+//   - Promise 3. No step starts before its inputs, generated ones too, are resolved. Check: By its own log and by steps, a compiler
+//     started after its inputs were recorded, and read the bytes that the build reports.
+//   - Its inputs are durable by then. Check: They are random, so their loss would fail the build or change an entry.
+//   - Promise 4. Every accepted build ends. Check: Each id is waited for. A command that outlasts --patience (3 minutes) has hung.
+//   - A connected majority is enough. Check: While a minority is cut off, new builds must succeed within 60 s.
+//   - Faults within the bounds fail no build, and nor does another build's failure or cancellation. Check: Each build ends as its
+//     recipe calls for. excused counts the two exceptions: builder_lost after five faults that could strike its builders, and
+//     no_builder or cache_unavailable after a minute of faults beyond the bounds.
+//   - A failure has the right name, step and last output. Check: For the nine flaws, nondeterministic and cancelled.
+//   - Promise 5. An accepted build and its sources are kept. Check: It ends without its client or its sources. Every later wait, on any
+//     side of a partition, gives the same result.
+//   - A user's key is one build. Check: A repeat gives the same id, another recipe exit 2, and another user another id.
+//   - A scheduler with an empty or old disk does not count until it has caught up, however long that takes. Check: In moving and
+//     moving-old it never shows as synced. If it voted, builds would be unknown and entries would change.
+//   - A removed member counts towards no quorum. Check: In usurp, a build that the removed members accepted would be unknown
+//     afterwards.
+//   - A node recovers unaided, and members can be replaced while builds run. Check: After the faults of a round, all are synced
+//     within the patience. None dies by itself.
+//   - A command gives up only when the cluster is out of reach. Check: Exit 69 comes no sooner than the manual says, and not
+//     while other builds succeed from the same machine.
+//   - Exit codes are right, standard output is only JSON, and cancel returns after the end. Check: On every command.
+//   - Listings neither repeat nor drop lines. Check: No identity is listed twice, and steps has as many as the recipe needs.
+//   - Under overload, memory is bounded. Check: In chaos overload, no node passes 512 MiB or keeps growing. chaos soak prints
+//     disk and memory under steady load.
+//   - Refusals are quick, say when to return, and record nothing. Check: 99% take under 1 s. After the flood, a client that obeys
+//     gets in within three tries, with another recipe under a refused key.
+//   - The user who floods is refused first. Check: A user who offers a tenth of the capacity is never refused.
+//
+// This check leaves these to the end-to-end tests and the simulator: fair shares, that an identity runs only once without faults,
+// that unneeded steps are stopped, the limits, credentials, the sandbox, how long a fault delays a build, restores, and what
+// happens after an operator overrules a wait or two histories meet.
+package audit

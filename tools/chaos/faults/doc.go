@@ -1,0 +1,31 @@
+// Package faults starts a cluster and harms it, within the bounds of the promises.
+// It touches only that cluster's processes, directories and private network.
+//
+// Faults come in rounds, and --faults selects their kinds. Most rounds are storms. For up to 25 s, one fault of links follows
+// another, while the nodes of every role are struck again and again. Half of the storms run into the next with no time to
+// recover.
+//
+// Any number of nodes may be killed, paused or cut off. Only a minority of the voting schedulers and one cache node have a harmed
+// disk at once, and such a node counts until status shows it synced.
+//
+//   - split, one-way, flap: Divides all nodes and users in two: wholly, in one direction, or on and off.
+//   - bridge, partial: Leaves one scheduler that reaches both sides; cuts single hosts from some of the others.
+//   - lossy, slow: Drops 15% of the packets between two sides; limits some hosts to between 1 and 20 Mbit/s.
+//   - kill, pause: Kills and restarts a node; stops it for 3 to 9 s.
+//   - wipe, rollback: Restarts it with an empty directory; with an earlier one, as a copy or written into the same files.
+//   - flip, truncate, rot: Damages its files while it is down; flips bits while it runs.
+//   - relapse: Wipes it, and kills it twice more while it recovers.
+//   - full: Moves it to a tmpfs, and fills that. This one must be asked for.
+//   - replace: Adds a scheduler, a cache node or both, and removes the old one, which is alive, or dead and returns.
+//
+// The other rounds are fixed sequences that chance would rarely find.
+//
+//   - blackout: Kills all nodes at once, and at times wipes the leader and a cache node too.
+//   - amnesia: A bare majority commits entries. One of it returns with an empty or old disk while the others are paused.
+//   - siege: Cuts off a minority for over a minute, and wipes some of it meanwhile.
+//   - moving, moving-old: Cuts off a minority, which falls behind. Others then join it with empty disks for up to 80 s, or with
+//     old ones for 25 s, so that it looks like a majority.
+//   - usurp: Replaces a machine that is cut off and runs on. Others then join it with empty disks and their old files.
+//
+// An old disk is never kept from those who know better for a whole minute, because there the promises make their one exception.
+package faults
