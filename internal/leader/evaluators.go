@@ -14,7 +14,7 @@ import (
 
 // Any scheduler's evaluation of a build is right, so all in this file and in assign.go only saves time.
 const (
-	// troubleAfter is the silence, or the lag of its ledger, from which an evaluator is in trouble.
+	// troubleAfter is the silence, or the lag of its ledger or its orders, from which an evaluator is in trouble.
 	troubleAfter = 300 * time.Millisecond
 	// maxTrouble is how much trouble costs it its builds. Until all is forgiven, it gets no new ones.
 	maxTrouble = 700 * time.Millisecond
@@ -44,9 +44,10 @@ type connection struct {
 	resetting bool // it is to start afresh, and hang up
 	load      share.Load
 	heard     time.Duration
-	// It had all that the leader had applied at caughtUp. target is what the leader had a tick later.
-	caughtUp time.Duration
-	target   uint64
+	sent      uint64 // orders
+	// At caughtUp it had all the facts and orders of the time before. The targets are those of that moment.
+	caughtUp                  time.Duration
+	targetFacts, targetOrders uint64
 
 	builds   map[share.Handle]*Build
 	starting int // builds that have not yet come to rest
@@ -160,8 +161,8 @@ func (l *Leader) checkEvaluators() {
 		if !e.serves() {
 			continue
 		}
-		if e.load.Applied >= e.target {
-			e.caughtUp, e.target = l.now, applied
+		if e.load.Applied >= e.targetFacts && e.load.Orders >= e.targetOrders {
+			e.caughtUp, e.targetFacts, e.targetOrders = l.now, applied, e.sent
 		}
 		// The leader's own share is starved only when the leader is, and then nothing is gained by moving it.
 		behind := !e.own && (l.now-e.heard >= troubleAfter || l.now-e.caughtUp > troubleAfter)
@@ -208,6 +209,6 @@ func (c *connection) deliver(b *Build, answers []step.Answer) {
 func (c *connection) flush() {
 	if c != nil && c.orders != nil {
 		c.stream.Send(c.orders)
-		c.orders = nil
+		c.orders, c.sent = nil, c.sent+1
 	}
 }

@@ -355,6 +355,7 @@ type EvaluatorLoad struct {
 	Memory        float64                `protobuf:"fixed64,5,opt,name=memory,proto3" json:"memory,omitempty"`
 	DeadCaches    int32                  `protobuf:"varint,6,opt,name=dead_caches,json=deadCaches,proto3" json:"dead_caches,omitempty"`
 	Queued        int32                  `protobuf:"varint,7,opt,name=queued,proto3" json:"queued,omitempty"`
+	Orders        uint64                 `protobuf:"varint,8,opt,name=orders,proto3" json:"orders,omitempty"` // how many it has received on this stream, besides the first
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -434,6 +435,13 @@ func (x *EvaluatorLoad) GetDeadCaches() int32 {
 func (x *EvaluatorLoad) GetQueued() int32 {
 	if x != nil {
 		return x.Queued
+	}
+	return 0
+}
+
+func (x *EvaluatorLoad) GetOrders() uint64 {
+	if x != nil {
+		return x.Orders
 	}
 	return 0
 }
@@ -822,7 +830,7 @@ const file_evaluation_proto_rawDesc = "" +
 	"\breceipts\x18\x04 \x03(\v2\x12.quarry.v1.ReceiptR\breceipts\x12!\n" +
 	"\fforget_tasks\x18\x05 \x01(\bR\vforgetTasks\x12%\n" +
 	"\x05tasks\x18\x06 \x03(\v2\x0f.quarry.v1.TaskR\x05tasks\x125\n" +
-	"\aupdates\x18\a \x03(\v2\x1b.quarry.v1.EvaluationUpdateR\aupdates\"\xc8\x01\n" +
+	"\aupdates\x18\a \x03(\v2\x1b.quarry.v1.EvaluationUpdateR\aupdates\"\xe0\x01\n" +
 	"\rEvaluatorLoad\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\x04R\aapplied\x12\x1e\n" +
 	"\n" +
@@ -833,7 +841,8 @@ const file_evaluation_proto_rawDesc = "" +
 	"\x06memory\x18\x05 \x01(\x01R\x06memory\x12\x1f\n" +
 	"\vdead_caches\x18\x06 \x01(\x05R\n" +
 	"deadCaches\x12\x16\n" +
-	"\x06queued\x18\a \x01(\x05R\x06queued\"\xf4\x01\n" +
+	"\x06queued\x18\a \x01(\x05R\x06queued\x12\x16\n" +
+	"\x06orders\x18\b \x01(\x04R\x06orders\"\xf4\x01\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x18\n" +

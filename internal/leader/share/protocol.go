@@ -43,6 +43,7 @@ type Report struct {
 // Load is what the leader needs in order to choose among evaluators.
 type Load struct {
 	Applied    uint64 // the last fact in its copy of the ledger
+	Orders     uint64 // how many it has received on this stream
 	Processors int
 	Busy       int     // builds that wait for no builder
 	Queued     int     // those of them that wait for a processor

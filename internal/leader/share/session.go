@@ -19,7 +19,8 @@ const (
 type session struct {
 	stream      Stream
 	term, index uint64
-	open        bool // the copy has caught up with the leader
+	orders      uint64 // received
+	open        bool   // the copy has caught up with the leader
 	greeted     bool
 	due         bool // a Report is, even without news
 	// Builds take turns. Those with fresh news go first, so that a small build never waits for a storm of wants.
@@ -79,7 +80,7 @@ func (s *Share) Next(to Stream) *Report {
 	}
 	s.serial++
 	report := &Report{Serial: s.serial, Load: s.load}
-	report.Load.Applied, report.Load.Memory = s.config.Ledger.Position().Facts, s.memory.pressure(s.config.BuildsBytes)
+	report.Load.Applied, report.Load.Orders, report.Load.Memory = s.config.Ledger.Position().Facts, c.orders, s.memory.pressure(s.config.BuildsBytes)
 	if !c.greeted {
 		c.greeted, report.Holding = true, slices.Sorted(maps.Keys(s.builds))
 	}

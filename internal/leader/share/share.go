@@ -203,7 +203,7 @@ func (s *Share) Receive(from Stream, orders *Orders) {
 	if s.session == nil || s.session.stream != from {
 		return
 	}
-	if orders.Reset {
+	if s.session.orders++; orders.Reset {
 		s.reset()
 		return
 	}

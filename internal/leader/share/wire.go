@@ -77,7 +77,7 @@ func (e *Encoder) Encode(report *Report) *wire.EvaluatorReport {
 	message := &wire.EvaluatorReport{
 		Serial: report.Serial, Holding: report.Holding, Receipts: wire.FromReceipts(report.Receipts),
 		Load: &wire.EvaluatorLoad{
-			Applied: load.Applied, Processors: int32(load.Processors), Busy: int32(load.Busy), Stalled: int32(load.Stalled),
+			Applied: load.Applied, Orders: load.Orders, Processors: int32(load.Processors), Busy: int32(load.Busy), Stalled: int32(load.Stalled),
 			Queued: int32(load.Queued), Memory: load.Memory, DeadCaches: int32(load.DeadCaches),
 		},
 	}
@@ -115,7 +115,7 @@ var errBadWant = errors.New("a scheduler's report wants a task that it has not s
 func (d *Decoder) Decode(message *wire.EvaluatorReport) (*Report, error) {
 	load := message.GetLoad()
 	report := &Report{Serial: message.GetSerial(), Holding: message.GetHolding(), Load: Load{
-		Applied: load.GetApplied(), Processors: int(load.GetProcessors()), Busy: int(load.GetBusy()), Stalled: int(load.GetStalled()),
+		Applied: load.GetApplied(), Orders: load.GetOrders(), Processors: int(load.GetProcessors()), Busy: int(load.GetBusy()), Stalled: int(load.GetStalled()),
 		Queued: int(load.GetQueued()), Memory: load.GetMemory(), DeadCaches: int(load.GetDeadCaches()),
 	}}
 	for _, receipt := range message.GetReceipts() {
