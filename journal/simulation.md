@@ -100,10 +100,10 @@ At 06956d0 three seeds broke "every wait is alive". None hangs for good: with th
 **Mended: `TestStorms`, 2131923.** A build remembers one parked step for each pool. When that one failed with `no_builder`, a step that had been parked
 4 s later was no longer shown, to the check or to `quarry why`. It still failed on time. `Obstacles` now looks for the others.
 
-**Open: `-run StormsOfMovingPartitions -from SEED -seeds 2`, with 2024102 and 2074427.** The answer is late. Across a one-way cut the leader hears the
+**Mended: `-run StormsOfMovingPartitions -from SEED -seeds 2`, with 2024102 and 2074427.** The answer is late. Across a one-way cut the leader hears the
 evaluator's reports, but its own orders, here a step's failure, do not arrive. Nothing is committed meanwhile, so the evaluator's ledger does not lag, and it keeps the build.
 In one run the answer came when the cut healed, after 4.8 s. In the other the leader lost its term, and the next took the build on. From the code, the next fact would
-also end the wait, and time is recorded at least once a minute. A cure is for reports to acknowledge orders, so that an evaluator which does not hear counts as in trouble.
+also end the wait, and time is recorded at least once a minute. Reports now count the orders received, so an evaluator which does not hear is in trouble, as one whose ledger lags is.
 
 **Also open**, with `-run CollectingStormsOfWork -from SEED -seeds 10`:
 

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/quarrylabs/quarry/internal/leader/share"
+	"github.com/quarrylabs/quarry/internal/leader/shard"
 )
 
 const (
@@ -79,7 +79,7 @@ func (l *Leader) assignWaiting() {
 // relieve moves a stalled build to an evaluator that has time for it. It does so only once, since the cause
 // may be the build's own, and never in the midst of a check, whose reruns would be repeated.
 func (l *Leader) relieve(b *Build) {
-	if b.Status.Activity != share.AwaitingLedger && (b.moved || b.Record.GetRequest().GetCheck()) {
+	if b.Status.Activity != shard.AwaitingLedger && (b.moved || b.Record.GetRequest().GetCheck()) {
 		return
 	}
 	if e := l.choose(b, func(e *Evaluator) bool { return e != b.evaluator && e.trouble == 0 && e.strain() == 0 }); e != nil {
@@ -94,7 +94,7 @@ func (l *Leader) assign(b *Build, e *Evaluator) {
 		l.Dispatcher.Restate(b.Record.GetId())
 	}
 	b.evaluator, b.assigned, b.starting, e.builds[b.handle()] = e, true, true, b
-	b.Status = share.Status{Progress: b.Status.Progress}
+	b.Status = shard.Status{Progress: b.Status.Progress}
 	e.starting++
 	if e.assign(b); len(b.failures) > 0 {
 		e.deliver(b, slices.Clone(b.failures))

@@ -8,7 +8,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/evaluator"
 	"github.com/quarrylabs/quarry/internal/insight/timeline"
-	"github.com/quarrylabs/quarry/internal/leader/share"
+	"github.com/quarrylabs/quarry/internal/leader/shard"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -21,7 +21,7 @@ type Build struct {
 	Record    *wire.Build // replaced, never changed
 	Recording *timeline.Recording
 	Began     time.Time    // under this leader
-	Status    share.Status // as its evaluator last told
+	Status    shard.Status // as its evaluator last told
 
 	evaluator *Evaluator // nil while it has none
 	starting  bool       // it counts among its evaluator's
@@ -47,7 +47,7 @@ func (b *Build) Evaluator() string {
 	return b.evaluator.name
 }
 
-func (b *Build) handle() share.Handle { return b.Record.GetAcceptedIndex() }
+func (b *Build) handle() shard.Handle { return b.Record.GetAcceptedIndex() }
 
 // Active returns an unfinished build, or nil.
 func (l *Leader) Active(id string) *Build { return l.builds[id] }
@@ -102,9 +102,9 @@ func (l *Leader) heard(b *Build, stated bool) {
 }
 
 // update takes news from the build's evaluator.
-func (l *Leader) update(b *Build, update *share.Update) {
+func (l *Leader) update(b *Build, update *shard.Update) {
 	id, status := b.Record.GetId(), update.Status
-	if b.Status = status; status.Rested || status.Stalled || status.Activity == share.PausedForCache {
+	if b.Status = status; status.Rested || status.Stalled || status.Activity == shard.PausedForCache {
 		b.started()
 	}
 	if len(update.Wants) > 0 {

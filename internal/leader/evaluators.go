@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quarrylabs/quarry/internal/leader/share"
+	"github.com/quarrylabs/quarry/internal/leader/shard"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -22,9 +22,9 @@ const (
 	forgiveness = 4
 )
 
-// An EvaluatorStream is the leader's end of its stream to a scheduler's share.Share.
+// An EvaluatorStream is the leader's end of its stream to a scheduler's shard.Shard.
 type EvaluatorStream interface {
-	Send(orders *share.Orders)
+	Send(orders *shard.Orders)
 	// HangUp ends the stream. Its host opens another.
 	HangUp()
 }
@@ -39,17 +39,17 @@ type Evaluator struct {
 
 type connection struct {
 	stream    EvaluatorStream
-	orders    *share.Orders // to send at the next Flush
+	orders    *shard.Orders // to send at the next Flush
 	greeted   bool
 	resetting bool // it is to start afresh, and hang up
-	load      share.Load
+	load      shard.Load
 	heard     time.Duration
 	sent      uint64 // orders
 	// At caughtUp it had all the facts and orders of the time before. The targets are those of that moment.
 	caughtUp                  time.Duration
 	targetFacts, targetOrders uint64
 
-	builds   map[share.Handle]*Build
+	builds   map[shard.Handle]*Build
 	starting int // builds that have not yet come to rest
 
 	checked   uint64 // the last Report whose receipts were current, and that no barrier has followed
@@ -57,7 +57,7 @@ type connection struct {
 }
 
 // ConnectEvaluator takes a new stream to a scheduler, in place of any other. It returns what
-// that scheduler's Share needs for Connect, besides the term.
+// that scheduler's Shard needs for Connect, besides the term.
 func (l *Leader) ConnectEvaluator(name string, stream EvaluatorStream) (e *Evaluator, index uint64) {
 	at := slices.IndexFunc(l.evaluators, func(e *Evaluator) bool { return e.name == name })
 	if at < 0 {
@@ -65,7 +65,7 @@ func (l *Leader) ConnectEvaluator(name string, stream EvaluatorStream) (e *Evalu
 	}
 	e = l.evaluators[at]
 	l.dismiss(e)
-	e.connection = &connection{stream: stream, builds: map[share.Handle]*Build{}}
+	e.connection = &connection{stream: stream, builds: map[shard.Handle]*Build{}}
 	return e, l.config.Ledger.Position().Facts
 }
 
@@ -104,14 +104,14 @@ func (l *Leader) ReportUnderWay(e *Evaluator, stream EvaluatorStream) {
 }
 
 // Report takes a Report from a stream.
-func (l *Leader) Report(e *Evaluator, stream EvaluatorStream, report *share.Report) {
+func (l *Leader) Report(e *Evaluator, stream EvaluatorStream, report *shard.Report) {
 	if e.connection == nil || e.stream != stream || e.resetting {
 		return
 	}
-	if !share.Current(l.config.Ledger, report.Receipts) {
+	if !shard.Current(l.config.Ledger, report.Receipts) {
 		slog.Info("a cache node restarted while a scheduler relied on it, which evaluates its builds again", "scheduler", e.name)
 		l.takeBuilds(e)
-		e.greeted, e.resetting, e.orders = false, true, &share.Orders{Reset: true}
+		e.greeted, e.resetting, e.orders = false, true, &shard.Orders{Reset: true}
 		return
 	}
 	if len(report.Receipts) > 0 {
@@ -129,7 +129,7 @@ func (l *Leader) Report(e *Evaluator, stream EvaluatorStream, report *share.Repo
 }
 
 // adopt leaves an evaluator the builds that it has from earlier streams, unless they have gone to others.
-func (l *Leader) adopt(e *Evaluator, holding []share.Handle) {
+func (l *Leader) adopt(e *Evaluator, holding []shard.Handle) {
 	blind := l.isBlind(e)
 	for _, handle := range holding {
 		if b := l.handles[handle]; b != nil && b.needsEvaluator() && !blind && (e.own || !b.homeOnly) {
@@ -164,7 +164,7 @@ func (l *Leader) checkEvaluators() {
 		if e.load.Applied >= e.targetFacts && e.load.Orders >= e.targetOrders {
 			e.caughtUp, e.targetFacts, e.targetOrders = l.now, applied, e.sent
 		}
-		// The leader's own share is starved only when the leader is, and then nothing is gained by moving it.
+		// The leader's own shard is starved only when the leader is, and then nothing is gained by moving it.
 		behind := !e.own && (l.now-e.heard >= troubleAfter || l.now-e.caughtUp > troubleAfter)
 		if !behind && !l.isBlind(e) {
 			e.trouble = max(e.trouble-TickInterval/forgiveness, 0)
@@ -186,9 +186,9 @@ func (l *Leader) verify(c *connection) {
 	l.host.Confirm(Led, func() { c.verifying, c.outbox().Verified = false, serial })
 }
 
-func (c *connection) outbox() *share.Orders {
+func (c *connection) outbox() *shard.Orders {
 	if c.orders == nil {
-		c.orders = &share.Orders{}
+		c.orders = &shard.Orders{}
 	}
 	return c.orders
 }
@@ -203,7 +203,7 @@ func (c *connection) drop(b *Build) {
 }
 
 func (c *connection) deliver(b *Build, answers []step.Answer) {
-	c.outbox().Deliveries = append(c.outbox().Deliveries, share.Delivery{Build: b.handle(), Answers: answers})
+	c.outbox().Deliveries = append(c.outbox().Deliveries, shard.Delivery{Build: b.handle(), Answers: answers})
 }
 
 func (c *connection) flush() {

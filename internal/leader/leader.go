@@ -8,13 +8,13 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/dispatcher"
 	"github.com/quarrylabs/quarry/internal/leader/admission"
-	"github.com/quarrylabs/quarry/internal/leader/share"
+	"github.com/quarrylabs/quarry/internal/leader/shard"
 	"github.com/quarrylabs/quarry/internal/ledger/state"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 // TickInterval is the time that one Tick stands for.
-const TickInterval = share.TickInterval
+const TickInterval = shard.TickInterval
 
 // An Assurance is what a barrier proves. Each includes those before it.
 type Assurance uint8
@@ -72,7 +72,7 @@ type Leader struct {
 
 	inherited []*wire.Build
 	builds    map[string]*Build
-	handles   map[share.Handle]*Build
+	handles   map[shard.Handle]*Build
 	unheard   int // inherited builds that have not come to rest
 	unstated  int // and those that have not stated all their wants
 	recorded  int // wants in the recordings of unfinished builds
@@ -97,7 +97,7 @@ func New(config Config, host Host) *Leader {
 		registrar:  newRegistrar(host),
 		timekeeper: &timekeeper{ledger: host, state: ledger, retention: config.Retention},
 		config:     config, host: host, inherited: ledger.Unfinished(), gate: admission.NewGate(config.MaxBuilds),
-		builds: map[string]*Build{}, handles: map[share.Handle]*Build{},
+		builds: map[string]*Build{}, handles: map[shard.Handle]*Build{},
 		builders: map[dispatcher.Connection]BuilderStream{}, submissions: map[uint64]*submission{},
 	}
 }

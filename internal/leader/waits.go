@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/dispatcher"
-	"github.com/quarrylabs/quarry/internal/leader/share"
+	"github.com/quarrylabs/quarry/internal/leader/shard"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -13,16 +13,16 @@ import (
 const runningShown = 10
 
 // activities has a reason and a message for each. The message takes the evaluator's name.
-var activities = map[share.Activity][2]string{
-	share.Evaluating:        {wire.WaitScheduler, "%s is working out which steps are needed"},
-	share.Finished:          {wire.WaitScheduler, "%s has the result, and the schedulers are recording it"},
-	share.AwaitingLedger:    {wire.WaitScheduler, "%s has yet to hear that the build was accepted"},
-	share.AwaitingMemory:    {wire.WaitMemory, "other builds fill the memory that %s has for evaluation (memory_bytes)"},
-	share.AwaitingProcessor: {wire.WaitProcessor, "other builds keep the processors of %s busy"},
-	share.ReadingCache:      {wire.WaitCache, "%s is reading recipes or directories from the cache"},
-	share.WritingCache:      {wire.WaitCache, "%s is storing merged directories in the cache"},
-	share.CheckingCache:     {wire.WaitCache, "%s is checking that the cache has the outputs"},
-	share.PausedForCache:    {wire.WaitCache, "a cache node has restarted or lost content, and %s pauses before it tries again"},
+var activities = map[shard.Activity][2]string{
+	shard.Evaluating:        {wire.WaitScheduler, "%s is working out which steps are needed"},
+	shard.Finished:          {wire.WaitScheduler, "%s has the result, and the schedulers are recording it"},
+	shard.AwaitingLedger:    {wire.WaitScheduler, "%s has yet to hear that the build was accepted"},
+	shard.AwaitingMemory:    {wire.WaitMemory, "other builds fill the memory that %s has for evaluation (memory_bytes)"},
+	shard.AwaitingProcessor: {wire.WaitProcessor, "other builds keep the processors of %s busy"},
+	shard.ReadingCache:      {wire.WaitCache, "%s is reading recipes or directories from the cache"},
+	shard.WritingCache:      {wire.WaitCache, "%s is storing merged directories in the cache"},
+	shard.CheckingCache:     {wire.WaitCache, "%s is checking that the cache has the outputs"},
+	shard.PausedForCache:    {wire.WaitCache, "a cache node has restarted or lost content, and %s pauses before it tries again"},
 }
 
 // Progress returns how far a build has come.
@@ -41,7 +41,7 @@ func (l *Leader) Waits(b *Build) *wire.BuildWaits {
 	if !l.config.Caches.Writable() {
 		answer.Waits = append(answer.Waits, &wire.Wait{Reason: wire.WaitCache, Message: []byte("too few cache nodes take writes; 'quarry status' shows which")})
 	}
-	if b.Status.Activity != share.Resting || b.evaluator == nil {
+	if b.Status.Activity != shard.Resting || b.evaluator == nil {
 		answer.Waits = append(answer.Waits, b.wait(b.Status.Activity))
 	}
 	answer.Waits = append(answer.Waits, l.Dispatcher.Obstacles(id)...)
@@ -52,12 +52,12 @@ func (l *Leader) Waits(b *Build) *wire.BuildWaits {
 		answer.Waits = append(answer.Waits, &wire.Wait{Reason: wire.WaitScheduler, Message: []byte("other builds have asked for the steps that it waits for")})
 	}
 	if len(answer.GetWaits()) == 0 { // its answers are on their way
-		answer.Waits = append(answer.Waits, b.wait(share.Evaluating))
+		answer.Waits = append(answer.Waits, b.wait(shard.Evaluating))
 	}
 	return answer
 }
 
-func (b *Build) wait(activity share.Activity) *wire.Wait {
+func (b *Build) wait(activity shard.Activity) *wire.Wait {
 	if b.evaluator == nil {
 		return &wire.Wait{Reason: wire.WaitScheduler, Message: []byte("the scheduler that evaluated the build is gone, and it is in line for another")}
 	}

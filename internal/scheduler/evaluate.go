@@ -15,20 +15,20 @@ import (
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/evaluator"
 	"github.com/quarrylabs/quarry/internal/evaluator/query"
-	"github.com/quarrylabs/quarry/internal/leader/share"
+	"github.com/quarrylabs/quarry/internal/leader/shard"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// This file runs the scheduler's share of the builds, whoever leads.
+// This file runs the scheduler's shard of the builds, whoever leads.
 
-type shareHost struct {
+type shardHost struct {
 	ctx context.Context
 	*scheduler
 }
 
-func (shareHost) Now() time.Time { return time.Now() }
+func (shardHost) Now() time.Time { return time.Now() }
 
-func (h shareHost) Start(e *share.Evaluation) share.Task {
+func (h shardHost) Start(e *shard.Evaluation) shard.Task {
 	ctx, stop := context.WithCancel(h.ctx)
 	t := h.newTask()
 	t.stop = stop
@@ -53,7 +53,7 @@ func contain[T any](evaluate func() (T, error)) (result T, err error) {
 	return evaluate()
 }
 
-// A task is the share.Task and the share.Runtime of one goroutine.
+// A task is the shard.Task and the shard.Runtime of one goroutine.
 type task struct {
 	content.Store
 	processors *semaphore.Weighted
@@ -90,37 +90,37 @@ func (s *scheduler) query(ctx context.Context, record *wire.Build, question func
 		return err
 	}
 	defer s.queries.Release(1)
-	_, err := contain(func() (struct{}, error) { return struct{}{}, s.share.Query(ctx, s.newTask(), record, question) })
+	_, err := contain(func() (struct{}, error) { return struct{}{}, s.shard.Query(ctx, s.newTask(), record, question) })
 	return err
 }
 
-// driveShare gives the share its ticks, and the news of the ledger, until ctx ends.
-func (s *scheduler) driveShare(ctx context.Context) {
-	for ticks := time.Tick(share.TickInterval); ; {
+// driveShard gives the shard its ticks, and the news of the ledger, until ctx ends.
+func (s *scheduler) driveShard(ctx context.Context) {
+	for ticks := time.Tick(shard.TickInterval); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticks:
-			s.share.Tick(s.caches.Dead())
+			s.shard.Tick(s.caches.Dead())
 		case <-s.applied:
-			s.share.Applied()
+			s.shard.Applied()
 		}
 	}
 }
 
-// A shareStream is the share's end of a leader's stream.
-type shareStream struct {
+// A shardStream is the shard's end of a leader's stream.
+type shardStream struct {
 	due    signal
 	hangUp context.CancelFunc
 }
 
-func (s *shareStream) Notify() { s.due.raise() }
-func (s *shareStream) HangUp() { s.hangUp() }
+func (s *shardStream) Notify() { s.due.raise() }
+func (s *shardStream) HangUp() { s.hangUp() }
 
-// report passes on the share's reports. It asks for each only once the last is sent, so that the share chooses what goes next.
-func (s *scheduler) report(ctx context.Context, stream *shareStream, send func(*share.Report) error) (err error) {
+// report passes on the shard's reports. It asks for each only once the last is sent, so that the shard chooses what goes next.
+func (s *scheduler) report(ctx context.Context, stream *shardStream, send func(*shard.Report) error) (err error) {
 	for err == nil {
-		if report := s.share.Next(stream); report != nil {
+		if report := s.shard.Next(stream); report != nil {
 			err = send(report)
 		} else {
 			_, err = receive(ctx, stream.due)
@@ -137,21 +137,21 @@ func (s *scheduler) Evaluate(call wire.Evaluation_EvaluateServer) error {
 	}
 	ctx, hangUp := context.WithCancel(call.Context())
 	defer hangUp()
-	stream := &shareStream{newSignal(), hangUp}
-	s.share.Connect(stream, hello.GetTerm(), hello.GetIndex())
-	defer s.share.Disconnect(stream)
+	stream := &shardStream{newSignal(), hangUp}
+	s.shard.Connect(stream, hello.GetTerm(), hello.GetIndex())
+	defer s.shard.Disconnect(stream)
 
 	// Neither Recv nor Send heeds ctx, but both end when this call returns.
 	go func() {
 		defer hangUp()
 		for message, err := call.Recv(); err == nil; message, err = call.Recv() {
-			s.share.Receive(stream, share.ToOrders(message))
+			s.shard.Receive(stream, shard.ToOrders(message))
 		}
 	}()
 	go func() {
 		defer hangUp()
-		var encoder share.Encoder
-		_ = s.report(ctx, stream, func(report *share.Report) error { return sendInPieces(call, encoder.Encode(report)) }) // the leader calls again
+		var encoder shard.Encoder
+		_ = s.report(ctx, stream, func(report *shard.Report) error { return sendInPieces(call, encoder.Encode(report)) }) // the leader calls again
 	}()
 	<-ctx.Done()
 	return status.Error(codes.Unavailable, "the scheduler gave up on this stream")

@@ -9,30 +9,30 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrylabs/quarry/internal/leader"
-	"github.com/quarrylabs/quarry/internal/leader/share"
+	"github.com/quarrylabs/quarry/internal/leader/shard"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
 	"github.com/quarrylabs/quarry/internal/rpc"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// This file keeps the leader's stream to each scheduler's share open.
+// This file keeps the leader's stream to each scheduler's shard open.
 
 const reopenPause = 20 * time.Millisecond
 
 // An evaluatorStream is the leader's end.
 type evaluatorStream struct {
 	term      *term
-	outbox    *mailbox[*share.Orders]
+	outbox    *mailbox[*shard.Orders]
 	hangUp    context.CancelFunc
 	evaluator *leader.Evaluator // the loop's own
 }
 
-func (e *evaluatorStream) Send(orders *share.Orders) { e.outbox.put(orders) }
+func (e *evaluatorStream) Send(orders *shard.Orders) { e.outbox.put(orders) }
 func (e *evaluatorStream) HangUp()                   { e.hangUp() }
 
 // hear waits for the loop to take a report, so that a storm of wants cannot hold up builders' messages.
-func (e *evaluatorStream) hear(ctx context.Context, report *share.Report) error {
+func (e *evaluatorStream) hear(ctx context.Context, report *shard.Report) error {
 	_, err := ask(ctx, e.term, func() bool {
 		e.term.leader.Report(e.evaluator, e, report)
 		return true
@@ -40,7 +40,7 @@ func (e *evaluatorStream) hear(ctx context.Context, report *share.Report) error 
 	return err
 }
 
-// A carrier joins the two ends of a stream until it fails, or ctx ends. index is for share.Connect.
+// A carrier joins the two ends of a stream until it fails, or ctx ends. index is for shard.Connect.
 type carrier func(ctx context.Context, stream *evaluatorStream, index uint64)
 
 func (t *term) employEvaluators() {
@@ -69,7 +69,7 @@ func (t *term) employEvaluators() {
 func (t *term) employ(ctx context.Context, name string, carry carrier) {
 	for ; ctx.Err() == nil; _ = sleep(ctx, reopenPause) {
 		ctx, hangUp := context.WithCancel(ctx)
-		stream := &evaluatorStream{term: t, outbox: newMailbox[*share.Orders](), hangUp: hangUp}
+		stream := &evaluatorStream{term: t, outbox: newMailbox[*shard.Orders](), hangUp: hangUp}
 		index, err := ask(ctx, t, func() (index uint64) {
 			stream.evaluator, index = t.leader.ConnectEvaluator(name, stream)
 			return index
@@ -84,14 +84,14 @@ func (t *term) employ(ctx context.Context, name string, carry carrier) {
 
 // carryLocally encodes nothing.
 func (t *term) carryLocally(ctx context.Context, leaders *evaluatorStream, index uint64) {
-	own := &shareStream{newSignal(), leaders.hangUp}
-	t.share.Connect(own, t.number, index)
-	defer t.share.Disconnect(own)
-	go leaders.outbox.drain(ctx, func(orders *share.Orders) error {
-		t.share.Receive(own, orders)
+	own := &shardStream{newSignal(), leaders.hangUp}
+	t.shard.Connect(own, t.number, index)
+	defer t.shard.Disconnect(own)
+	go leaders.outbox.drain(ctx, func(orders *shard.Orders) error {
+		t.shard.Receive(own, orders)
 		return nil
 	})
-	_ = t.report(ctx, own, func(report *share.Report) error { return leaders.hear(ctx, report) }) // only ctx ends it
+	_ = t.report(ctx, own, func(report *shard.Report) error { return leaders.hear(ctx, report) }) // only ctx ends it
 }
 
 func (t *term) employPeer(ctx context.Context, member cluster.Member) {
@@ -107,8 +107,8 @@ func (t *term) employPeer(ctx context.Context, member cluster.Member) {
 			return
 		}
 		// If a Send fails, so does the next Recv.
-		go stream.outbox.drain(ctx, func(orders *share.Orders) error { return call.Send(orders.Wire()) })
-		var decoder share.Decoder
+		go stream.outbox.drain(ctx, func(orders *shard.Orders) error { return call.Send(orders.Wire()) })
+		var decoder shard.Decoder
 		for {
 			message, err := stream.receive(call)
 			if err != nil {

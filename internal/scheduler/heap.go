@@ -12,8 +12,8 @@ const (
 	maxDefaultHeap = 12 << 30
 	// The parts of the heap, as divisors. One evaluation may run past the builds'
 	// part by as much again, which leaves a sixth for the ledger and for garbage.
-	memoShare   = 6
-	buildsShare = 3
+	memoDivisor   = 6
+	buildsDivisor = 3
 )
 
 // limitHeap sets Go's memory limit and returns it. A setting of 0 means three

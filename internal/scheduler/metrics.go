@@ -94,7 +94,7 @@ func (s *scheduler) Unready() string {
 	if !s.ledger.Synced() {
 		return "it has not caught up with a leader"
 	}
-	if _, memory := s.share.Usage(); memory >= 1 {
+	if _, memory := s.shard.Usage(); memory >= 1 {
 		return "its builds fill the memory that it has for evaluation"
 	}
 	if t, _ := s.standing(); t != nil {
@@ -109,7 +109,7 @@ func (s *scheduler) Unready() string {
 
 // Report implements monitor.Subject. Only the leader describes the cluster.
 func (s *scheduler) Report(ctx context.Context, scrape monitor.Scrape) {
-	evaluated, memory := s.share.Usage()
+	evaluated, memory := s.shard.Usage()
 	scrape.Gauge("quarry_share_builds", "Unfinished builds that this scheduler evaluates.", float64(evaluated))
 	scrape.Gauge("quarry_share_memory_ratio", "The part of its memory for evaluation that it could not free.", memory)
 	snapshot, err := s.Snapshot(ctx, nil)

@@ -1,5 +1,5 @@
 // Package scheduler is the scheduler node. It gives package leader, and this node's
-// share of the evaluation, their goroutines, clock and network, and joins them to the ledger.
+// shard of the evaluation, their goroutines, clock and network, and joins them to the ledger.
 package scheduler
 
 import (
@@ -19,7 +19,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/cache"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/leader"
-	"github.com/quarrylabs/quarry/internal/leader/share"
+	"github.com/quarrylabs/quarry/internal/leader/shard"
 	"github.com/quarrylabs/quarry/internal/ledger"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
@@ -63,7 +63,7 @@ type scheduler struct {
 	ledger  *ledger.Ledger
 	store   content.Store
 	caches  *leader.CacheWatch
-	share   *share.Share
+	shard   *shard.Shard
 	applied signal // the ledger has applied facts
 	heap    int64
 	queries *semaphore.Weighted
@@ -106,7 +106,7 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 	s = &scheduler{
 		config: config, roster: roster, store: store, applied: newSignal(), heap: heap, cachePaths: map[string]*rpc.Path{},
 		changed: make(chan struct{}), finished: newMailbox[*wire.Build](),
-		caches:     leader.NewCacheWatch(roster.Members, func() { s.share.Memo().DoubtCache() }),
+		caches:     leader.NewCacheWatch(roster.Members, func() { s.shard.Memo().DoubtCache() }),
 		builders:   builderCalls{open: map[string]calls{}},
 		tallies:    newTallies(),
 		processors: semaphore.NewWeighted(int64(processors)), queries: semaphore.NewWeighted(maxQueries),
@@ -116,10 +116,10 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 		return errors.Join(err, listener.Close())
 	}
 	s.door, s.relay = door, rpc.NewRelay(roster)
-	s.share = share.New(share.Config{
-		Ledger: s.ledger.State(), Processors: processors, MemoBytes: heap / memoShare,
-		BuildsBytes: heap / buildsShare, MaxBuildBytes: heap / buildsShare, AuditShare: config.AuditShare,
-	}, shareHost{ctx, s})
+	s.shard = shard.New(shard.Config{
+		Ledger: s.ledger.State(), Processors: processors, MemoBytes: heap / memoDivisor,
+		BuildsBytes: heap / buildsDivisor, MaxBuildBytes: heap / buildsDivisor, AuditShare: config.AuditShare,
+	}, shardHost{ctx, s})
 	s.revocations()
 	s.ledger.Register(server)
 	wire.RegisterRelayServer(server, s.relay)
@@ -139,7 +139,7 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 	group.Go(func() error { return server.Serve(listener) })
 	group.Go(func() error { return s.ledger.Run(leading) })
 	group.Go(func() error { s.enforceRevocations(ctx); return nil })
-	group.Go(func() error { s.driveShare(ctx); return nil })
+	group.Go(func() error { s.driveShard(ctx); return nil })
 	group.Go(func() error { s.rehearse(ctx); return nil })
 	group.Go(func() error { return s.watchCaches(ctx) })
 	<-ctx.Done()

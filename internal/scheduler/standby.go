@@ -42,7 +42,7 @@ func (s *scheduler) rehearse(ctx context.Context) {
 			return
 		}
 		records := s.finished.take()
-		if builds, _ := s.share.Usage(); builds > 0 || len(records) == 0 {
+		if builds, _ := s.shard.Usage(); builds > 0 || len(records) == 0 {
 			continue
 		}
 		began := time.Now()

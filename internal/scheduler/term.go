@@ -34,7 +34,7 @@ func startTerm(s *scheduler, number uint64) *term {
 	retention, _ := s.config.Retention.Duration() // it has been validated
 	t.leader = leader.New(leader.Config{
 		Name: s.config.Name, Term: number, Ledger: s.ledger.State(), Caches: s.caches,
-		LeaseKey: s.config.LeaseKey, Retention: retention, MaxBuilds: s.config.MaxBuilds, StepsBytes: s.heap / buildsShare,
+		LeaseKey: s.config.LeaseKey, Retention: retention, MaxBuilds: s.config.MaxBuilds, StepsBytes: s.heap / buildsDivisor,
 	}, t)
 	t.leader.Dispatcher.Departed(s.builders.departed())
 	t.post(t.leader.Resume)

@@ -26,7 +26,7 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// What the leader calls on the other schedulers. Package leader/share says what the fields mean.
+// What the leader calls on the other schedulers. Package leader/shard says what the fields mean.
 type EvaluationClient interface {
 	Evaluate(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[EvaluatorOrders, ReportPiece], error)
 }
@@ -56,7 +56,7 @@ type Evaluation_EvaluateClient = grpc.BidiStreamingClient[EvaluatorOrders, Repor
 // All implementations must embed UnimplementedEvaluationServer
 // for forward compatibility.
 //
-// What the leader calls on the other schedulers. Package leader/share says what the fields mean.
+// What the leader calls on the other schedulers. Package leader/shard says what the fields mean.
 type EvaluationServer interface {
 	Evaluate(grpc.BidiStreamingServer[EvaluatorOrders, ReportPiece]) error
 	mustEmbedUnimplementedEvaluationServer()

@@ -6,7 +6,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/dispatcher"
-	"github.com/quarrylabs/quarry/internal/leader/share"
+	"github.com/quarrylabs/quarry/internal/leader/shard"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 	"github.com/quarrylabs/quarry/test/model"
@@ -106,7 +106,7 @@ func (k *checker) waitsAreAlive(t *term) {
 		if len(waits) > 0 && waits[0].GetReason() == wire.WaitWarmBuilder {
 			k.tally["turns with a wait for a warm builder"]++
 		}
-		idle := b.Evaluator() != "" && b.Status.Activity == share.Resting && !b.Status.Progress.HeldBack && !b.Status.Progress.Followed &&
+		idle := b.Evaluator() != "" && b.Status.Activity == shard.Resting && !b.Status.Progress.HeldBack && !b.Status.Progress.Followed &&
 			t.leader.Dispatcher.Running(id) == 0 && len(waits) == 0
 		since, known := k.idleSince[b]
 		switch {

@@ -8,48 +8,48 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrylabs/quarry/internal/leader"
-	"github.com/quarrylabs/quarry/internal/leader/share"
+	"github.com/quarrylabs/quarry/internal/leader/shard"
 	config "github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
 	"github.com/quarrylabs/quarry/test/sim/kernel"
 )
 
-// This file hosts the production Share, with simulated tasks, and carries its streams to the leader.
+// This file hosts the production Shard, with simulated tasks, and carries its streams to the leader.
 
 const (
 	tallyEvaluations = "evaluations"
-	tallyResets      = "shares reset for a stale receipt"
+	tallyResets      = "shards reset for a stale receipt"
 
 	schedulerPatience = 60 * time.Second
 	// keepAlive is when gRPC would give up on a stream that has been silent.
 	keepAlive = 5 * time.Second
 )
 
-func (l *schedulerLife) startShare() {
+func (l *schedulerLife) startShard() {
 	shape := l.cluster.shape
-	l.caches = leader.NewCacheWatch(func() config.Members { return l.members }, func() { l.share.Memo().DoubtCache() })
-	l.share = share.New(share.Config{
+	l.caches = leader.NewCacheWatch(func() config.Members { return l.members }, func() { l.shard.Memo().DoubtCache() })
+	l.shard = shard.New(shard.Config{
 		Ledger: l.replica.State(), Processors: 1, MemoBytes: shape.memoBytes, BuildsBytes: cmp.Or(shape.buildsBytes, 1<<30), MaxBuildBytes: 1 << 30,
 		AuditShare: shape.auditShare,
-	}, shareHost{l})
-	l.Every(share.TickInterval, func() bool {
-		l.share.Tick(l.caches.Dead())
+	}, shardHost{l})
+	l.Every(shard.TickInterval, func() bool {
+		l.shard.Tick(l.caches.Dead())
 		return true
 	})
 }
 
-type shareHost struct{ *schedulerLife }
+type shardHost struct{ *schedulerLife }
 
-func (h shareHost) Now() time.Time { return h.Monotonic() }
+func (h shardHost) Now() time.Time { return h.Monotonic() }
 
-func (h shareHost) Start(e *share.Evaluation) share.Task {
+func (h shardHost) Start(e *shard.Evaluation) shard.Task {
 	h.cluster.checker.tally[tallyEvaluations]++
 	t := &task{}
 	t.store = h.cluster.newStore(schedulerPatience, h.Go(func(*kernel.Task) { e.Finish(e.Run(context.Background(), t)) }))
 	return t
 }
 
-// A task is the share.Task and the share.Runtime of one evaluation.
+// A task is the shard.Task and the shard.Runtime of one evaluation.
 type task struct {
 	*store
 	woken bool
@@ -80,23 +80,23 @@ func (t *task) Sleep(_ context.Context, duration time.Duration) error {
 	return nil
 }
 
-// An evaluatorStream is the leader's end of its stream to a share, and a shareStream the other end.
+// An evaluatorStream is the leader's end of its stream to a shard, and a shardStream the other end.
 type evaluatorStream struct {
 	term      *term
 	peer      *scheduler
 	end       *kernel.End
-	far       *shareStream
+	far       *shardStream
 	evaluator *leader.Evaluator
-	decoder   share.Decoder
+	decoder   shard.Decoder
 	heard     time.Duration
 	over      bool
 }
 
-type shareStream struct {
+type shardStream struct {
 	*schedulerLife
 	end     *kernel.End
 	far     *evaluatorStream
-	encoder share.Encoder
+	encoder shard.Encoder
 	due     bool
 }
 
@@ -110,14 +110,14 @@ func (t *term) employEvaluators() {
 }
 
 func (t *term) employ(peer *scheduler) {
-	near, far := &evaluatorStream{term: t, peer: peer, heard: t.age}, &shareStream{schedulerLife: peer.life}
+	near, far := &evaluatorStream{term: t, peer: peer, heard: t.age}, &shardStream{schedulerLife: peer.life}
 	near.far, far.far = far, near
 	near.end, far.end = kernel.Connect(t.Process, far.Process)
-	near.end.OnClose, far.end.OnClose = near.HangUp, func() { far.share.Disconnect(far) }
+	near.end.OnClose, far.end.OnClose = near.HangUp, func() { far.shard.Disconnect(far) }
 	t.employed[peer.Name], t.streams = true, append(t.streams, near.end)
 	var index uint64
 	near.evaluator, index = t.leader.ConnectEvaluator(peer.Name, near)
-	near.end.Send(func() { far.share.Connect(far, t.number, index) })
+	near.end.Send(func() { far.shard.Connect(far, t.number, index) })
 	t.Every(time.Second, func() bool {
 		if t.age-near.heard > keepAlive {
 			near.HangUp()
@@ -126,12 +126,12 @@ func (t *term) employ(peer *scheduler) {
 	})
 }
 
-func (s *evaluatorStream) Send(orders *share.Orders) {
+func (s *evaluatorStream) Send(orders *shard.Orders) {
 	if orders.Reset {
 		s.term.cluster.checker.tally[tallyResets]++
 	}
 	message := proto.CloneOf(orders.Wire())
-	s.end.Send(func() { s.far.share.Receive(s.far, share.ToOrders(message)) })
+	s.end.Send(func() { s.far.shard.Receive(s.far, shard.ToOrders(message)) })
 }
 
 func (s *evaluatorStream) HangUp() {
@@ -145,16 +145,16 @@ func (s *evaluatorStream) HangUp() {
 	}
 }
 
-func (s *shareStream) HangUp() { s.end.Close() }
+func (s *shardStream) HangUp() { s.end.Close() }
 
-func (s *shareStream) Notify() {
+func (s *shardStream) Notify() {
 	if s.due {
 		return
 	}
 	s.due = true
 	s.After(s.Within(time.Millisecond), func() {
 		s.due = false
-		for report := s.share.Next(s); report != nil; report = s.share.Next(s) {
+		for report := s.shard.Next(s); report != nil; report = s.shard.Next(s) {
 			message, near := proto.CloneOf(s.encoder.Encode(report)), s.far
 			s.end.Send(func() {
 				report, err := near.decoder.Decode(message)

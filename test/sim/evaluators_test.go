@@ -46,7 +46,7 @@ func (c *cluster) expectAll(orders []*order) {
 	c.expectNoStepRanTwice()
 }
 
-func TestShareMovesFromAFollowerInTrouble(t *testing.T) {
+func TestShardMovesFromAFollowerInTrouble(t *testing.T) {
 	for name, trouble := range map[string]struct {
 		strike func(*cluster, *scheduler)
 		within time.Duration
@@ -75,7 +75,7 @@ func TestShareMovesFromAFollowerInTrouble(t *testing.T) {
 	}
 }
 
-func TestFailoverRepeatsLittleMoreThanTheLeadersShare(t *testing.T) {
+func TestFailoverRepeatsLittleMoreThanTheLeadersShard(t *testing.T) {
 	play(t, 1, roomy, func(c *cluster) {
 		orders := c.inFlight(16, 20*time.Second)
 		c.leader().losePower()
@@ -119,7 +119,7 @@ func TestNoStepIsStoppedBeforeItsBuildIsHeard(t *testing.T) {
 
 func TestFollowerReliesOnAReceiptThatItCannotKnowIsStale(t *testing.T) {
 	play(t, 1, roomy, func(c *cluster) {
-		c.inFlight(2, 20*time.Second) // the leader's share
+		c.inFlight(2, 20*time.Second) // the leader's shard
 		merge := &model.Step{Inputs: []model.Input{{Path: "in", Reference: source}}}
 		o := c.order((&model.Recipe{
 			Steps: map[string]*model.Step{"merge": merge}, Outputs: map[string]model.Reference{"out": {Step: "merge", Output: recipe.MergedOutput}},

@@ -6,7 +6,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/leader"
-	"github.com/quarrylabs/quarry/internal/leader/share"
+	"github.com/quarrylabs/quarry/internal/leader/shard"
 	"github.com/quarrylabs/quarry/internal/ledger/replica"
 	"github.com/quarrylabs/quarry/internal/ledger/state"
 	config "github.com/quarrylabs/quarry/internal/membership/cluster"
@@ -30,7 +30,7 @@ type schedulerLife struct {
 	self    *scheduler
 	cluster *cluster
 	replica *replica.Replica
-	share   *share.Share
+	shard   *shard.Shard
 	term    *term // nil unless it leads
 	members config.Members
 	caches  *leader.CacheWatch
@@ -61,7 +61,7 @@ func (s *scheduler) boot(p *kernel.Process) {
 	}, ledgerEnvironment{l})
 	c.must(err)
 	s.life, p.OnExit = l, l.exit
-	l.startShare()
+	l.startShard()
 	p.Every(replica.TickInterval, func() bool {
 		l.ticked = true
 		l.wake()
@@ -172,7 +172,7 @@ func (e ledgerEnvironment) Follow() {
 }
 
 func (e ledgerEnvironment) Applied(outcomes []state.Outcome) {
-	e.After(0, func() { e.share.Applied() })
+	e.After(0, func() { e.shard.Applied() })
 	if t := e.term; t != nil && e.Alive() {
 		e.cluster.checker.applied(t.number, e.replica.State(), outcomes)
 		t.post(func() { t.leader.Applied(outcomes) })

@@ -28,7 +28,7 @@ type term struct {
 	leader   *leader.Leader
 	builds   []*leader.Build // in order, since maps have none
 	streams  []*kernel.End
-	employed map[string]bool // the schedulers to whose shares it keeps a stream open
+	employed map[string]bool // the schedulers to whose shards it keeps a stream open
 }
 
 // A workStream is the leader's end of a builder's stream.

@@ -106,16 +106,16 @@ var bugs = []bug{
 	},
 	{
 		"a follower's receipt that nobody checks", "internal/leader/evaluators.go",
-		"!share.Current(l.config.Ledger, report.Receipts)", "false",
+		"!shard.Current(l.config.Ledger, report.Receipts)", "false",
 		"TestFollowerReliesOnAReceiptThatItCannotKnowIsStale",
 	},
 	{
-		"a want that is not restated", "internal/leader/share/build.go",
+		"a want that is not restated", "internal/leader/shard/build.go",
 		"b.unsent = append(b.unsent, w.Want)", "_ = w",
 		storms,
 	},
 	{
-		"an evicted build that sleeps for ever", "internal/leader/share/build.go",
+		"an evicted build that sleeps for ever", "internal/leader/shard/build.go",
 		"b.answered = b.evicted; b.evicted &&", "false &&",
 		storms,
 	},

@@ -1,4 +1,4 @@
-package share
+package shard
 
 import (
 	"cmp"
@@ -39,7 +39,7 @@ type outbox struct {
 
 // Connect takes a stream from the leader of a term, whose ledger has reached index. It replaces any
 // other, unless that is from a later term.
-func (s *Share) Connect(stream Stream, term, index uint64) {
+func (s *Shard) Connect(stream Stream, term, index uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.catchUp(); s.session != nil && s.session.term > term {
@@ -54,7 +54,7 @@ func (s *Share) Connect(stream Stream, term, index uint64) {
 }
 
 // Disconnect says that a stream has ended. Evaluations go on.
-func (s *Share) Disconnect(stream Stream) {
+func (s *Shard) Disconnect(stream Stream) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.session != nil && s.session.stream == stream {
@@ -62,7 +62,7 @@ func (s *Share) Disconnect(stream Stream) {
 	}
 }
 
-func (s *Share) noteChanged(b *build) {
+func (s *Shard) noteChanged(b *build) {
 	if c := s.session; c != nil && b.session == c && !b.queued {
 		b.queued, c.fresh = true, append(c.fresh, b)
 		c.stream.Notify()
@@ -70,7 +70,7 @@ func (s *Share) noteChanged(b *build) {
 }
 
 // Next returns the next Report for a stream, or nil if there is none for now.
-func (s *Share) Next(to Stream) *Report {
+func (s *Shard) Next(to Stream) *Report {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.catchUp()

@@ -1,4 +1,4 @@
-package share
+package shard
 
 import (
 	"context"
@@ -27,7 +27,7 @@ type Runtime interface {
 
 // An Evaluation is one try at a build.
 type Evaluation struct {
-	share    *Share
+	shard    *Shard
 	build    *build // nil for a query
 	request  evaluator.Request
 	memo     *evaluator.Memo
@@ -35,7 +35,7 @@ type Evaluation struct {
 	// Another evaluation has woken it, for Await and for Pause.
 	nudged, unpaused atomic.Bool
 
-	// The Share's lock guards these.
+	// The Shard's lock guards these.
 	task     Task
 	news     evaluator.News
 	resting  bool
@@ -48,7 +48,7 @@ type Evaluation struct {
 
 // Run evaluates the build.
 func (e *Evaluation) Run(ctx context.Context, runtime Runtime) (evaluator.Result, error) {
-	return evaluator.NewBuild(e.request, e.memo, &world{runtime, e.share.config.Ledger, e}).Run(ctx)
+	return evaluator.NewBuild(e.request, e.memo, &world{runtime, e.shard.config.Ledger, e}).Run(ctx)
 }
 
 // Finish takes what Run returned.
@@ -57,7 +57,7 @@ func (e *Evaluation) Finish(result evaluator.Result, err error) {
 	if err != nil {
 		ending = &Update{Error: err.Error()}
 	}
-	s, b := e.share, e.build
+	s, b := e.shard, e.build
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if b.evaluation != e {
@@ -73,9 +73,9 @@ func (e *Evaluation) Finish(result evaluator.Result, err error) {
 	s.startRevived()
 }
 
-func (s *Share) noteEvaluating(e *Evaluation) { e.build.latest.Evaluating += s.host.Now().Sub(e.woken) }
+func (s *Shard) noteEvaluating(e *Evaluation) { e.build.latest.Evaluating += s.host.Now().Sub(e.woken) }
 
-func (s *Share) wake(e *Evaluation) {
+func (s *Shard) wake(e *Evaluation) {
 	if e.resting {
 		e.resting, e.woken = false, s.host.Now()
 		e.doing(Evaluating)
@@ -85,7 +85,7 @@ func (s *Share) wake(e *Evaluation) {
 }
 
 // takeNews returns the evaluation's news. If there is none, it rests.
-func (s *Share) takeNews(e *Evaluation, progress evaluator.Progress) (news evaluator.News, ok bool) {
+func (s *Shard) takeNews(e *Evaluation, progress evaluator.Progress) (news evaluator.News, ok bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	b := e.build
@@ -125,19 +125,19 @@ type world struct {
 }
 
 // Query lends question the view of a build. Its memory meanwhile is the caller's to bound.
-func (s *Share) Query(ctx context.Context, runtime Runtime, record *wire.Build, question func(*query.View) error) error {
+func (s *Shard) Query(ctx context.Context, runtime Runtime, record *wire.Build, question func(*query.View) error) error {
 	s.mu.Lock()
 	views := s.views
 	s.mu.Unlock()
-	return views.Ask(ctx, record, &world{runtime, s.config.Ledger, &Evaluation{share: s}}, question)
+	return views.Ask(ctx, record, &world{runtime, s.config.Ledger, &Evaluation{shard: s}}, question)
 }
 
-func (w *world) Current(receipts []content.Receipt) bool { return w.e.share.current(receipts) }
+func (w *world) Current(receipts []content.Receipt) bool { return w.e.shard.current(receipts) }
 
 func (w *world) Lookup(ids []step.ID) ([]*step.Entry, error) { return w.LookupWanted(ids) }
 
 func (w *world) Want(wants []step.Want) {
-	s := w.e.share
+	s := w.e.shard
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if w.e.build.evaluation == w.e {
@@ -146,7 +146,7 @@ func (w *world) Want(wants []step.Want) {
 }
 
 func (w *world) Expect(upcoming []step.Upcoming) {
-	s, b := w.e.share, w.e.build
+	s, b := w.e.shard, w.e.build
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if b.evaluation == w.e && b.session == s.session {
@@ -183,12 +183,12 @@ func (w *world) Await(ctx context.Context, progress evaluator.Progress) (evaluat
 		if err := w.Runtime.Sleep(ctx, batchPause); err != nil {
 			return evaluator.News{}, err
 		}
-		w.e.share.mu.Lock()
+		w.e.shard.mu.Lock()
 		w.e.woken = w.e.woken.Add(batchPause) // it does not count as evaluating
-		w.e.share.mu.Unlock()
+		w.e.shard.mu.Unlock()
 	}
 	for {
-		if news, ok := w.e.share.takeNews(w.e, progress); ok {
+		if news, ok := w.e.shard.takeNews(w.e, progress); ok {
 			return news, nil
 		}
 		if err := w.Wait(ctx); err != nil {
@@ -198,7 +198,7 @@ func (w *world) Await(ctx context.Context, progress evaluator.Progress) (evaluat
 }
 
 func (w *world) Occupy(_ context.Context, bytes int64) error {
-	e, s := w.e, w.e.share
+	e, s := w.e, w.e.shard
 	if limit := s.config.MaxBuildBytes; bytes > limit {
 		return step.Fail(step.LimitExceeded, "evaluating the build takes more than the %d MiB that the scheduler's memory_bytes allow it", limit>>20)
 	}

@@ -1,4 +1,4 @@
-package share
+package shard
 
 import (
 	"time"
@@ -12,14 +12,14 @@ import (
 // A Handle names a build on a stream. It is the ledger index of the build's acceptance.
 type Handle = uint64
 
-// Orders go from the leader to a Share. Their parts take effect in the order of the fields.
+// Orders go from the leader to a Shard. Their parts take effect in the order of the fields.
 type Orders struct {
-	// Reset says that the Share has relied on a receipt that no longer counted.
+	// Reset says that the Shard has relied on a receipt that no longer counted.
 	Reset bool
 	// Verified is the serial of a Report whose receipts were sound.
 	Verified uint64
 	Dropped  []Handle
-	// Assigned holds builds to evaluate. One that the Share has already may have other images now.
+	// Assigned holds builds to evaluate. One that the Shard has already may have other images now.
 	Assigned   []*wire.Build
 	Deliveries []Delivery
 }
@@ -30,7 +30,7 @@ type Delivery struct {
 	Answers []step.Answer
 }
 
-// A Report goes from a Share to the leader, whenever there is news and at every tick.
+// A Report goes from a Shard to the leader, whenever there is news and at every tick.
 type Report struct {
 	Serial  uint64
 	Holding []Handle // in a stream's first: the builds that it has from earlier streams

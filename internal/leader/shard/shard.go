@@ -1,14 +1,14 @@
-// Package share evaluates the builds that the leader assigns to one scheduler, against that scheduler's
+// Package shard evaluates the builds that the leader assigns to one scheduler, against that scheduler's
 // own copy of the ledger. It has no I/O, clock or goroutine: its Host lends it those.
 //
-// Evaluations outlast leaders. On each new stream the Share says what it holds, and restates the
+// Evaluations outlast leaders. On each new stream the Shard says what it holds, and restates the
 // unanswered wants and the result of each build that it may keep. Invariants:
 //   - A build starts only once the copy has its acceptance. After that, lag only turns hits into wants.
 //   - It speaks only to a leader of whose term the copy has applied an entry, so all that it has read is in
 //     that leader's log. If the copy is replaced, or lacks what an earlier leader answered, it starts afresh.
 //   - The copy may not know that a cache node has restarted. So each result comes with the receipts that
-//     were relied on lately, and if the leader finds one out of date, the Share starts afresh too.
-package share
+//     were relied on lately, and if the leader finds one out of date, the Shard starts afresh too.
+package shard
 
 import (
 	"cmp"
@@ -38,7 +38,7 @@ type Config struct {
 	AuditShare    float64
 }
 
-// A Host runs evaluations. None of its methods, nor those of a Task or a Stream, may block or call the Share.
+// A Host runs evaluations. None of its methods, nor those of a Task or a Stream, may block or call the Shard.
 type Host interface {
 	Now() time.Time
 	// Start calls the evaluation's Run on a task of its own, and then its Finish.
@@ -52,18 +52,18 @@ type Task interface {
 	Stop()
 }
 
-// A Stream is the Share's end of a leader's stream.
+// A Stream is the Shard's end of a leader's stream.
 type Stream interface {
 	// Notify says that Next may have a Report.
 	Notify()
 	HangUp()
 }
 
-// viewsShare is the memory for the builds that were last asked about, as a divisor of the memo's.
-const viewsShare = 8
+// viewsDivisor is the memory for the builds that were last asked about, as a divisor of the memo's.
+const viewsDivisor = 8
 
-// A Share is safe for concurrent use.
-type Share struct {
+// A Shard is safe for concurrent use.
+type Shard struct {
 	config Config
 	host   Host
 
@@ -83,15 +83,15 @@ type Share struct {
 	told   *step.Entry // the latest that a leader has answered with
 }
 
-// New returns a Share that has no build.
-func New(config Config, host Host) *Share {
-	s := &Share{config: config, host: host, load: Load{Processors: config.Processors}}
+// New returns a Shard that has no build.
+func New(config Config, host Host) *Shard {
+	s := &Shard{config: config, host: host, load: Load{Processors: config.Processors}}
 	s.reset()
 	return s
 }
 
 // reset forgets all. The memo goes too, since a task that was stopped may still write to it.
-func (s *Share) reset() {
+func (s *Shard) reset() {
 	for _, b := range s.sorted() {
 		s.drop(b)
 	}
@@ -99,37 +99,37 @@ func (s *Share) reset() {
 		s.session.stream.HangUp()
 	}
 	s.memo, s.loads = evaluator.NewMemo(s.config.MemoBytes), s.config.Ledger.Position().Loads
-	s.views = query.NewCache(s.config.MemoBytes/viewsShare, s.memo)
+	s.views = query.NewCache(s.config.MemoBytes/viewsDivisor, s.memo)
 	s.builds, s.relied, s.session, s.told = map[Handle]*build{}, map[content.Receipt]uint64{}, nil, nil
 }
 
-func (s *Share) sorted() []*build {
+func (s *Shard) sorted() []*build {
 	return slices.SortedFunc(maps.Values(s.builds), func(a, b *build) int { return cmp.Compare(a.handle, b.handle) })
 }
 
 // Memo returns what this scheduler's evaluations have in common.
-func (s *Share) Memo() *evaluator.Memo {
+func (s *Shard) Memo() *evaluator.Memo {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.memo
 }
 
 // Usage returns how many builds it has, and the part of its memory that it could not free.
-func (s *Share) Usage() (builds int, memory float64) {
+func (s *Shard) Usage() (builds int, memory float64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return len(s.builds), s.memory.pressure(s.config.BuildsBytes)
 }
 
 // Applied says that the ledger's copy has moved.
-func (s *Share) Applied() {
+func (s *Shard) Applied() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.catchUp()
 }
 
 // catchUp does all that has waited for the copy.
-func (s *Share) catchUp() {
+func (s *Shard) catchUp() {
 	position := s.config.Ledger.Position()
 	if position.Loads != s.loads {
 		s.reset()
@@ -158,7 +158,7 @@ func (s *Share) catchUp() {
 
 // hasTold reports whether the copy has the entries that leaders have answered with. It may
 // not, if no barrier covered them before a scheduler lost its disk.
-func (s *Share) hasTold() bool {
+func (s *Shard) hasTold() bool {
 	if s.told == nil {
 		return true
 	}
@@ -167,7 +167,7 @@ func (s *Share) hasTold() bool {
 }
 
 // Tick lets time pass, and makes a Report due.
-func (s *Share) Tick(deadCaches int) {
+func (s *Shard) Tick(deadCaches int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.catchUp()
@@ -197,7 +197,7 @@ func count(condition bool) int {
 }
 
 // Receive takes orders from a stream.
-func (s *Share) Receive(from Stream, orders *Orders) {
+func (s *Shard) Receive(from Stream, orders *Orders) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.session == nil || s.session.stream != from {
@@ -227,7 +227,7 @@ func (s *Share) Receive(from Stream, orders *Orders) {
 	s.catchUp()
 }
 
-func (s *Share) assign(record *wire.Build) {
+func (s *Shard) assign(record *wire.Build) {
 	request := evaluator.RequestOf(record)
 	request.AuditShare = s.config.AuditShare
 	b := s.builds[request.AcceptedIndex]
@@ -249,7 +249,7 @@ func (s *Share) assign(record *wire.Build) {
 }
 
 // current reports whether receipts count as far as the copy knows, and has the leader check that.
-func (s *Share) current(receipts []content.Receipt) bool {
+func (s *Shard) current(receipts []content.Receipt) bool {
 	if !Current(s.config.Ledger, receipts) {
 		return false
 	}

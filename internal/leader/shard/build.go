@@ -1,4 +1,4 @@
-package share
+package shard
 
 import (
 	"cmp"
@@ -67,15 +67,15 @@ func (b *build) status() Status {
 	return status
 }
 
-func (s *Share) start(b *build) {
-	e := &Evaluation{share: s, build: b, request: b.request, memo: s.memo, woken: s.host.Now()}
+func (s *Shard) start(b *build) {
+	e := &Evaluation{shard: s, build: b, request: b.request, memo: s.memo, woken: s.host.Now()}
 	b.evaluation = e
 	s.load.Busy++
 	e.task = s.host.Start(e)
 }
 
 // detach parts a build from its evaluation, and frees all that was charged to that.
-func (s *Share) detach(b *build) {
+func (s *Shard) detach(b *build) {
 	e := b.evaluation
 	s.memory.charge(e, 0)
 	s.load.Busy -= count(!e.resting)
@@ -85,7 +85,7 @@ func (s *Share) detach(b *build) {
 	b.evaluation, e.news = nil, evaluator.News{}
 }
 
-func (s *Share) drop(b *build) {
+func (s *Shard) drop(b *build) {
 	if e := b.evaluation; e != nil {
 		s.detach(b)
 		e.task.Stop()
@@ -98,7 +98,7 @@ func (s *Share) drop(b *build) {
 }
 
 // want passes on what is not under way already.
-func (s *Share) want(e *Evaluation, wants []step.Want) {
+func (s *Shard) want(e *Evaluation, wants []step.Want) {
 	b := e.build
 	for _, w := range wants {
 		if answer, ok := b.early[w.ID]; ok {
@@ -114,7 +114,7 @@ func (s *Share) want(e *Evaluation, wants []step.Want) {
 	s.noteChanged(b)
 }
 
-func (s *Share) answer(b *build, answers []step.Answer) {
+func (s *Shard) answer(b *build, answers []step.Answer) {
 	e := b.evaluation
 	for _, answer := range answers {
 		if entry := answer.Entry; entry != nil && (s.told == nil || entry.Index > s.told.Index) {
@@ -151,7 +151,7 @@ func (b *build) keepEarly(answer step.Answer) {
 }
 
 // restate has all that the build waits for sent on the present stream, the most urgent first.
-func (s *Share) restate(b *build) {
+func (s *Shard) restate(b *build) {
 	b.outbox = outbox{session: s.session, unsent: make([]step.Want, 0, len(b.wants))}
 	for _, w := range b.wants {
 		b.unsent = append(b.unsent, w.Want)

@@ -1,4 +1,4 @@
-package share
+package shard
 
 import (
 	"errors"
@@ -15,7 +15,7 @@ import (
 //
 // Evaluations that hold little are never evicted, so large builds cannot stop small ones. Nor is the
 // oldest of those that are awake, so all end.
-func (s *Share) isSmall(bytes int64) bool { return bytes <= s.config.BuildsBytes>>16 }
+func (s *Shard) isSmall(bytes int64) bool { return bytes <= s.config.BuildsBytes>>16 }
 
 var errNoRoom = errors.New("other builds fill the scheduler's memory")
 
@@ -50,7 +50,7 @@ func (m *memory) pressure(limit int64) float64 {
 }
 
 // occupy lets an evaluation hold that much, or returns errNoRoom.
-func (s *Share) occupy(e *Evaluation, bytes int64) error {
+func (s *Shard) occupy(e *Evaluation, bytes int64) error {
 	b := e.build
 	e.asked, b.peak, bytes = bytes, max(b.peak, bytes), max(bytes, e.reserved)
 	if growth := bytes - e.bytes; growth > 0 && !s.isSmall(bytes) && !s.makeRoom(growth, b.handle) && !e.reran {
@@ -61,7 +61,7 @@ func (s *Share) occupy(e *Evaluation, bytes int64) error {
 }
 
 // makeRoom evicts resting builds. It reports whether there is room then, or no large build before asker is awake.
-func (s *Share) makeRoom(bytes int64, asker Handle) bool {
+func (s *Shard) makeRoom(bytes int64, asker Handle) bool {
 	limit := s.config.BuildsBytes
 	if s.memory.used+bytes <= limit {
 		return true
@@ -83,12 +83,12 @@ func (s *Share) makeRoom(bytes int64, asker Handle) bool {
 }
 
 // revive puts a build without an evaluation in line for one.
-func (s *Share) revive(b *build) {
+func (s *Shard) revive(b *build) {
 	b.evicted, b.revived, s.memory.revived = false, true, append(s.memory.revived, b)
 }
 
 // startRevived gives builds all that they needed last time, so that they do not evict each other in turn.
-func (s *Share) startRevived() {
+func (s *Shard) startRevived() {
 	const last = ^Handle(0)
 	for m := &s.memory; len(m.revived) > 0; m.revived = m.revived[1:] {
 		b := m.revived[0]
