@@ -64,6 +64,20 @@ func (e *MissingError) Error() string {
 	return fmt.Sprintf("%s and %d more blobs are missing", e.Refs[0].Digest, len(e.Refs)-1)
 }
 
+type presumeKey struct{}
+
+// PresumeMissing sets whether a Store's calls may report a blob as missing without proof: while one cache
+// node is silent, and the others lack the blob but cannot all say what they have lost. By default such calls wait.
+func PresumeMissing(ctx context.Context, presume bool) context.Context {
+	return context.WithValue(ctx, presumeKey{}, presume)
+}
+
+// PresumesMissing returns what PresumeMissing has set.
+func PresumesMissing(ctx context.Context) bool {
+	presume, _ := ctx.Value(presumeKey{}).(bool)
+	return presume
+}
+
 // A ChangedError reports a Blob whose bytes vanished, or no longer match its Ref.
 type ChangedError struct{ Origin string }
 

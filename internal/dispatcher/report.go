@@ -95,7 +95,7 @@ func (d *Dispatcher) record(a *attempt, success *wire.Success) {
 		Id: id[:], Outputs: success.GetOutputs(), Log: success.GetLog(), Observed: success.GetObserved(),
 		Builder: a.builder.Name, Started: success.GetStarted(),
 	}
-	result := &wire.StepSucceeded{Entry: entry, Receipts: success.GetReceipts()}
+	result := &wire.StepSucceeded{Entry: entry, Receipts: success.GetReceipts(), Tentative: a.key.tentative}
 	if a.key.rerun || d.config.Hot(id) != nil {
 		result.Origin = a.task.origin(success.GetStarted())
 	}

@@ -81,7 +81,7 @@ func (d *Dispatcher) restate(b *builder, lease *wire.Lease) {
 // adopt returns an attempt for a lease that this dispatcher does not know, or
 // nil if no leader gave it to that builder.
 func (d *Dispatcher) adopt(b *builder, lease *wire.Lease) *attempt {
-	key := taskKey{wire.ToDigest(lease.GetId()), lease.GetRerun(), wire.ToDigest(lease.GetAgainst()), lease.GetAudit()}
+	key := taskKey{wire.ToDigest(lease.GetId()), lease.GetRerun(), wire.ToDigest(lease.GetAgainst()), lease.GetAudit(), lease.GetTentative()}
 	families := wire.ToDigests(lease.GetFamilies())
 	if !hmac.Equal(lease.GetToken(), d.token(b.Name, key, families)) {
 		return nil

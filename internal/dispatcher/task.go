@@ -11,10 +11,11 @@ import (
 
 // A rerun is other work than a first run, and answers only those who asked for it.
 type taskKey struct {
-	id      step.ID
-	rerun   bool
-	against step.ID // see step.Task
-	audit   bool
+	id        step.ID
+	rerun     bool
+	against   step.ID // see step.Task
+	audit     bool
+	tentative bool
 }
 
 type taskState uint8
@@ -117,7 +118,7 @@ func (d *Dispatcher) Want(buildID string, wants []step.Want) {
 	}
 	for _, want := range wants {
 		b.cancelBooking(want.Name)
-		key := taskKey{id: want.ID, rerun: want.Rerun, against: want.Against}
+		key := taskKey{id: want.ID, rerun: want.Rerun, against: want.Against, tentative: want.Tentative}
 		t := d.tasks[key]
 		if t == nil && !want.Rerun {
 			// It may have been recorded since the evaluator looked.
@@ -132,7 +133,7 @@ func (d *Dispatcher) Want(buildID string, wants []step.Want) {
 		if b.restating && slices.ContainsFunc(t.waiters, func(w waiter) bool { return w.build == b }) {
 			continue
 		}
-		if t.failure != nil && b.inherited {
+		if t.failure != nil && b.inherited && !t.tentative {
 			d.answer(b, step.Answer{ID: want.ID, Failure: t.failure})
 			continue
 		}
@@ -229,7 +230,9 @@ func (d *Dispatcher) retryIfIdle(t *task) {
 
 // conclude gives every waiter the same answer.
 func (d *Dispatcher) conclude(t *task, answer step.Answer) {
-	answer.ID, answer.Run = t.id, t.run
+	if answer.ID, answer.Run = t.id, t.run; t.tentative {
+		answer.Failure = nil
+	}
 	if answer.Failure != nil {
 		answer.Failure.ID = t.id
 		if t.run != nil {

@@ -144,6 +144,7 @@ func (b *Build) Run(ctx context.Context) (Result, error) {
 
 func (b *Build) runToEnd(ctx context.Context) error {
 	for {
+		ctx := b.keeper.Context(ctx)
 		done, err := b.turn(ctx)
 		if missing, ok := errors.AsType[*content.MissingError](err); ok {
 			// Most likely it is a hit's, and collected. That is quicker to find out, for all hits at once.
@@ -252,6 +253,7 @@ func (b *Build) place(ctx context.Context, asks []*graph.Ask) error {
 			continue
 		}
 		want := b.graph.Want(ask)
+		want.Tentative = want.Rerun && !b.mustCheck(ask.Entry) && b.keeper.Presumes()
 		if wants = append(wants, want); want.Against != (step.ID{}) {
 			b.compared[want.ID] = want.Against
 		}
@@ -273,6 +275,7 @@ func (b *Build) place(ctx context.Context, asks []*graph.Ask) error {
 func (b *Build) hear(ctx context.Context, news News) error {
 	var missing []content.Ref
 	var heldUp step.ID
+	inVain := false // a tentative rerun
 	for _, answer := range news.Answers {
 		if entry := answer.Entry; entry != nil {
 			b.keeper.Restored(entry.ID)
@@ -285,13 +288,19 @@ func (b *Build) hear(ctx context.Context, news News) error {
 		}
 		if len(answer.Missing) > 0 {
 			missing, heldUp = append(missing, answer.Missing...), answer.ID
+		} else if answer.Entry == nil && answer.Failure == nil {
+			inVain = true
+			delete(b.compared, answer.ID)
 		}
 		b.graph.Answer(answer)
 	}
-	switch {
-	case b.graph.Ended():
+	if b.graph.Ended() {
 		return nil
-	case len(missing) > 0:
+	}
+	if inVain {
+		b.keeper.DemandProof()
+	}
+	if len(missing) > 0 {
 		if err := b.keeper.Recover(ctx, heldUp, missing); err != nil {
 			return err
 		}
@@ -311,8 +320,11 @@ func (b *Build) storeMatches(ctx context.Context) (content.Ref, error) {
 }
 
 func (b *Build) trusts(entry *step.Entry) bool {
-	unchecked := b.request.Check && entry.Index <= b.request.AcceptedIndex && !b.checked[entry.ID]
-	return !unchecked && !b.keeper.IsLost(entry.ID)
+	return !b.mustCheck(entry) && !b.keeper.IsLost(entry.ID)
+}
+
+func (b *Build) mustCheck(entry *step.Entry) bool {
+	return b.request.Check && entry.Index <= b.request.AcceptedIndex && !b.checked[entry.ID]
 }
 
 // policy is a Build's graph.Policy.

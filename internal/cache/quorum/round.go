@@ -9,6 +9,7 @@
 //   - A slow node is still asked, which is how it shows that it has recovered.
 //   - Silence is never taken for a no. A blob is missing only if every node said no, or if all but
 //     one did and are intact: a durable blob has two holders, so one of those would have said yes.
+//     Only an asker who can make the blob again may settle for less: see Presume.
 package quorum
 
 import (
@@ -71,7 +72,8 @@ type Round struct {
 	health      []health // by node
 	orders      []int    // for each blob, the nodes in line
 	replies     []Reply  // for each blob, by node
-	rechecked   []bool   // for each blob: its noes are those of a second pass
+	presumes    bool
+	rechecked   []bool // for each blob: its noes are those of a second pass
 }
 
 // NewRound starts a round. Readers with different values of spread begin at different owners.
@@ -149,9 +151,15 @@ func (r *Round) holdsPlace(node int, reply Reply) bool {
 // Answer records a node's reply for one blob. It reports whether the round relies on that reply.
 func (r *Round) Answer(node, blob int, reply Reply) bool {
 	needed := reply == Yes && !r.Held(blob)
+	if reply == Unsure && r.presumes {
+		reply = No
+	}
 	r.repliesOf(blob)[node] = reply
 	return needed
 }
+
+// Presume takes every node for intact from now on. A blob that is then called missing may be on the one silent node.
+func (r *Round) Presume() { r.presumes = true }
 
 // Slow records that a node is overdue, or was lately.
 func (r *Round) Slow(node int) { r.health[node] = max(r.health[node], slow) }

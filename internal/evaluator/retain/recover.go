@@ -16,7 +16,12 @@ const (
 )
 
 // losses is what one build has found missing. Its maps are nil until it has.
+//
+// While one cache node is silent and another has restarted, nothing can be proved missing. Making bytes again needs no
+// proof, but failing for them does. So a build starts by presuming, and its reruns are tentative. If that gets it
+// nowhere, it forgets what it presumed, and from then on waits for each blob to turn up or be proved missing.
 type losses struct {
+	needsProof bool
 	lost       map[step.ID]bool       // entries whose outputs must be made again
 	recoveries map[content.Digest]int // by the step or the blob that was held up
 	reobserved map[step.ID]bool       // entries that were rerun because their observations were gone
@@ -24,8 +29,25 @@ type losses struct {
 
 func (l *losses) prepare() {
 	if l.lost == nil {
-		*l = losses{map[step.ID]bool{}, map[content.Digest]int{}, map[step.ID]bool{}}
+		l.lost, l.recoveries, l.reobserved = map[step.ID]bool{}, map[content.Digest]int{}, map[step.ID]bool{}
 	}
+}
+
+// Presumes says whether what the build takes for lost may yet turn up.
+func (l *losses) Presumes() bool { return !l.needsProof }
+
+// Context returns the context for the build's calls to the cache.
+func (l *losses) Context(ctx context.Context) context.Context {
+	return content.PresumeMissing(ctx, l.Presumes())
+}
+
+// DemandProof ends presuming, and restarts the graph.
+func (k *Keeper) DemandProof() {
+	if k.Presumes() {
+		k.losses = losses{needsProof: true}
+	}
+	k.hits, k.recorded = nil, nil
+	k.graph.Restart()
 }
 
 // IsLost says whether an entry's step must be rerun for its outputs.
@@ -58,6 +80,10 @@ func (l *losses) noteCollected(entry step.ID) error {
 // Recover deals with content that the cache has lost. It marks the steps that
 // made it, and restarts the graph, which reruns them.
 func (k *Keeper) Recover(ctx context.Context, heldUp content.Digest, missing []content.Ref) error {
+	if k.recoveries[heldUp] > 0 && k.Presumes() {
+		k.DemandProof()
+	}
+	ctx = k.Context(ctx)
 	k.prepare()
 	if k.recoveries[heldUp]++; k.recoveries[heldUp] > maxRecoveries {
 		return step.Fail(step.CacheUnavailable, "the cache has lost %s, and no step of this build makes it", missing[0].Digest)

@@ -99,14 +99,14 @@ func (k *Keeper) All(ctx context.Context) error { return k.restartAtLoss(k.retai
 
 // AtFailure keeps what there is of a failed build, and reruns nothing.
 func (k *Keeper) AtFailure(ctx context.Context) {
-	_ = k.retainAll(ctx) // the failure matters more
+	_ = k.retainAll(content.PresumeMissing(ctx, true)) // the failure matters more
 }
 
 func (k *Keeper) retainAll(ctx context.Context) error {
 	k.collect()
 	results := slices.Concat(k.hits, k.recorded)
 	k.hits, k.recorded = nil, nil
-	err := k.retain(ctx, results, slices.Clone(k.sources), nil)
+	err := k.retain(ctx, results, k.sources, nil)
 	if err == nil {
 		k.sources = nil
 	}
@@ -157,15 +157,18 @@ func (k *Keeper) markRetained(result *graph.Result) {
 	}
 }
 
-// retain retains results, and other trees. What is gone of those is left for the step that needs it to find.
-func (k *Keeper) retain(ctx context.Context, results []*graph.Result, roots []content.Node, missing []content.Ref) error {
-	roots = slices.Grow(roots, len(results))
+// retain retains results and sources. What is gone of those is left for the step that needs it to find.
+func (k *Keeper) retain(ctx context.Context, results []*graph.Result, sources []content.Node, missing []content.Ref) error {
+	roots := append(make([]content.Node, 0, len(sources)+len(results)), sources...)
 	for _, result := range results {
 		if result.Retained.Load() < k.season.Number {
 			roots = appendBlobs(roots, &result.Entry, k.isFresh(result))
 		}
 	}
 	gone, _, err := k.retainTrees(ctx, roots, missing)
+	if err == nil && len(sources) > 0 && gone[sources[0].Ref] && k.Presumes() { // no rerun brings those back
+		_, _, err = k.retainTrees(content.PresumeMissing(ctx, false), sources, nil)
+	}
 	if err != nil {
 		return err
 	}

@@ -157,7 +157,9 @@ func (a *application) succeed(fact *wire.StepSucceeded) Outcome {
 	slices.SortStableFunc(result.Outputs, func(a, b content.Entry) int { return strings.Compare(a.Name, b.Name) })
 	switch entry := a.trace[result.ID]; {
 	case entry != nil && !slices.Equal(entry.Outputs, result.Outputs):
-		a.flag(entry, result, fact.GetOrigin())
+		if !fact.GetTentative() {
+			a.flag(entry, result, fact.GetOrigin())
+		}
 		return Outcome{Verdict: Differs, Entry: entry}
 	case a.stale(fact.GetReceipts()):
 		// Even for an equal result: it may be a rerun whose purpose is to restore lost bytes.
