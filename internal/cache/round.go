@@ -95,9 +95,7 @@ func (q question[T]) pursueIn(ctx context.Context, c *Client, v *view) ([]outcom
 		landings: make(chan landing[T]), over: make(chan struct{}),
 		failures: make([]error, len(g.nodes)), furthest: make([]int64, len(g.nodes)), retryDelay: minRetryDelay,
 	}
-	if content.PresumesMissing(ctx) {
-		r.state.Presume()
-	}
+	r.state.Presumption = content.PresumptionOf(ctx)
 	for _, suspect := range g.suspects() {
 		r.state.Slow(suspect)
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync/atomic"
 )
 
 // MaxBlobBytes bounds one file.
@@ -64,18 +65,23 @@ func (e *MissingError) Error() string {
 	return fmt.Sprintf("%s and %d more blobs are missing", e.Refs[0].Digest, len(e.Refs)-1)
 }
 
-type presumeKey struct{}
-
-// PresumeMissing sets whether a Store's calls may report a blob as missing without proof: while one cache
-// node is silent, and the others lack the blob but cannot all say what they have lost. By default such calls wait.
-func PresumeMissing(ctx context.Context, presume bool) context.Context {
-	return context.WithValue(ctx, presumeKey{}, presume)
+// A Presumption lets a Store report a blob as missing without proof: while one cache node is silent, and
+// the others lack the blob but cannot all say what they have lost. Calls without one wait instead.
+type Presumption struct {
+	Made atomic.Bool // some call has done so
 }
 
-// PresumesMissing returns what PresumeMissing has set.
-func PresumesMissing(ctx context.Context) bool {
-	presume, _ := ctx.Value(presumeKey{}).(bool)
-	return presume
+type presumptionKey struct{}
+
+// WithPresumption returns a context for calls that have p, which may be nil.
+func WithPresumption(ctx context.Context, p *Presumption) context.Context {
+	return context.WithValue(ctx, presumptionKey{}, p)
+}
+
+// PresumptionOf returns a call's Presumption, or nil.
+func PresumptionOf(ctx context.Context) *Presumption {
+	p, _ := ctx.Value(presumptionKey{}).(*Presumption)
+	return p
 }
 
 // A ChangedError reports a Blob whose bytes vanished, or no longer match its Ref.

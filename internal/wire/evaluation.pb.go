@@ -457,6 +457,7 @@ type Task struct {
 	Rerun         bool                   `protobuf:"varint,7,opt,name=rerun,proto3" json:"rerun,omitempty"`
 	Against       []byte                 `protobuf:"bytes,8,opt,name=against,proto3" json:"against,omitempty"`
 	Families      [][]byte               `protobuf:"bytes,9,rep,name=families,proto3" json:"families,omitempty"`
+	Tentative     bool                   `protobuf:"varint,10,opt,name=tentative,proto3" json:"tentative,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -552,6 +553,13 @@ func (x *Task) GetFamilies() [][]byte {
 		return x.Families
 	}
 	return nil
+}
+
+func (x *Task) GetTentative() bool {
+	if x != nil {
+		return x.Tentative
+	}
+	return false
 }
 
 type EvaluationUpdate struct {
@@ -842,7 +850,7 @@ const file_evaluation_proto_rawDesc = "" +
 	"\vdead_caches\x18\x06 \x01(\x05R\n" +
 	"deadCaches\x12\x16\n" +
 	"\x06queued\x18\a \x01(\x05R\x06queued\x12\x16\n" +
-	"\x06orders\x18\b \x01(\x04R\x06orders\"\xf4\x01\n" +
+	"\x06orders\x18\b \x01(\x04R\x06orders\"\x92\x02\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x18\n" +
@@ -854,7 +862,9 @@ const file_evaluation_proto_rawDesc = "" +
 	"generation\x12\x14\n" +
 	"\x05rerun\x18\a \x01(\bR\x05rerun\x12\x18\n" +
 	"\aagainst\x18\b \x01(\fR\aagainst\x12\x1a\n" +
-	"\bfamilies\x18\t \x03(\fR\bfamilies\"\xb5\x02\n" +
+	"\bfamilies\x18\t \x03(\fR\bfamilies\x12\x1c\n" +
+	"\ttentative\x18\n" +
+	" \x01(\bR\ttentative\"\xb5\x02\n" +
 	"\x10EvaluationUpdate\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x123\n" +
 	"\x06status\x18\x02 \x01(\v2\x1b.quarry.v1.EvaluationStatusR\x06status\x12\x14\n" +

@@ -645,7 +645,8 @@ type StepSucceeded struct {
 	// Of a workspace step: where a new entry is filed, and what its observations saw.
 	Family        []byte  `protobuf:"bytes,3,opt,name=family,proto3" json:"family,omitempty"`
 	Fingerprint   []byte  `protobuf:"bytes,4,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
-	Origin        *Origin `protobuf:"bytes,70,opt,name=origin,proto3" json:"origin,omitempty"` // only if the step is known to have an entry
+	Origin        *Origin `protobuf:"bytes,70,opt,name=origin,proto3" json:"origin,omitempty"`        // only if the step is known to have an entry
+	Tentative     bool    `protobuf:"varint,71,opt,name=tentative,proto3" json:"tentative,omitempty"` // as in its Lease
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -713,6 +714,13 @@ func (x *StepSucceeded) GetOrigin() *Origin {
 		return x.Origin
 	}
 	return nil
+}
+
+func (x *StepSucceeded) GetTentative() bool {
+	if x != nil {
+		return x.Tentative
+	}
+	return false
 }
 
 // Tells a new leader which builders may be running steps.
@@ -893,13 +901,14 @@ const file_fact_proto_rawDesc = "" +
 	"\n" +
 	"BuildTimed\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12*\n" +
-	"\btimeline\x18\x02 \x01(\v2\x0e.quarry.v1.RefR\btimeline\"\xd1\x01\n" +
+	"\btimeline\x18\x02 \x01(\v2\x0e.quarry.v1.RefR\btimeline\"\xef\x01\n" +
 	"\rStepSucceeded\x12+\n" +
 	"\x05entry\x18\x01 \x01(\v2\x15.quarry.v1.TraceEntryR\x05entry\x12.\n" +
 	"\breceipts\x18\x02 \x03(\v2\x12.quarry.v1.ReceiptR\breceipts\x12\x16\n" +
 	"\x06family\x18\x03 \x01(\fR\x06family\x12 \n" +
 	"\vfingerprint\x18\x04 \x01(\fR\vfingerprint\x12)\n" +
-	"\x06origin\x18F \x01(\v2\x11.quarry.v1.OriginR\x06origin\"\x95\x01\n" +
+	"\x06origin\x18F \x01(\v2\x11.quarry.v1.OriginR\x06origin\x12\x1c\n" +
+	"\ttentative\x18G \x01(\bR\ttentative\"\x95\x01\n" +
 	"\vBuilderSeen\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02up\x18\x02 \x01(\bR\x02up\x12\x14\n" +

@@ -637,6 +637,8 @@ type Lease struct {
 	Generation uint32 `protobuf:"varint,60,opt,name=generation,proto3" json:"generation,omitempty"`
 	// No build waits for this rerun, so a later leader stops it.
 	Audit bool `protobuf:"varint,61,opt,name=audit,proto3" json:"audit,omitempty"`
+	// A rerun for bytes that may yet turn up, so another result is no conflict.
+	Tentative bool `protobuf:"varint,62,opt,name=tentative,proto3" json:"tentative,omitempty"`
 	// Until it starts, a builder whose link is bad may abort it unasked, since a recall would be slow to arrive.
 	Returnable    bool `protobuf:"varint,90,opt,name=returnable,proto3" json:"returnable,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -767,6 +769,13 @@ func (x *Lease) GetGeneration() uint32 {
 func (x *Lease) GetAudit() bool {
 	if x != nil {
 		return x.Audit
+	}
+	return false
+}
+
+func (x *Lease) GetTentative() bool {
+	if x != nil {
+		return x.Tentative
 	}
 	return false
 }
@@ -1259,7 +1268,7 @@ const file_work_proto_rawDesc = "" +
 	"\x04data\x18\x04 \x01(\fR\x04data\"7\n" +
 	"\tLeaseName\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06serial\x18\x02 \x01(\x04R\x06serial\"\x9e\x03\n" +
+	"\x06serial\x18\x02 \x01(\x04R\x06serial\"\xbc\x03\n" +
 	"\x05Lease\x12(\n" +
 	"\x04name\x18\x01 \x01(\v2\x14.quarry.v1.LeaseNameR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +
@@ -1277,7 +1286,8 @@ const file_work_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18< \x01(\rR\n" +
 	"generation\x12\x14\n" +
-	"\x05audit\x18= \x01(\bR\x05audit\x12\x1e\n" +
+	"\x05audit\x18= \x01(\bR\x05audit\x12\x1c\n" +
+	"\ttentative\x18> \x01(\bR\ttentative\x12\x1e\n" +
 	"\n" +
 	"returnable\x18Z \x01(\bR\n" +
 	"returnable\"\x88\x02\n" +

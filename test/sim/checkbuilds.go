@@ -88,7 +88,7 @@ func (k *checker) excuses(record *wire.Build, want model.Expectation, failure *s
 	case step.NoBuilder:
 		return k.outage
 	case step.CacheUnavailable:
-		return k.outage || k.bytesLost || k.gaveUpInDoubt
+		return k.outage || k.bytesLost
 	default:
 		return want.Failures[failure.Name]
 	}

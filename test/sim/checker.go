@@ -64,7 +64,6 @@ type checker struct {
 
 	schedulerDiskLost bool
 	bytesLost         bool // more than one cache node has lost its disk at a time
-	gaveUpInDoubt     bool // a reader ran out of patience while two cache nodes counted as lost
 	outage            bool // every builder or most cache nodes were away for over a minute
 }
 
@@ -201,7 +200,10 @@ func (k *checker) noteEntry(entry *step.Entry) {
 	}
 }
 
+const tallyTentative = "tentative results"
+
 // checkRejection demands that a result is flagged if, and only if, it differs from the trace.
+// A tentative one need not be, and only a build that could not prove a miss asks for that.
 func (k *checker) checkRejection(ledger *state.State, outcome state.Outcome) {
 	reported := wire.ToOutputs(outcome.Fact.GetStepSucceeded().GetEntry().GetOutputs())
 	differs, flagged := !slices.Equal(reported, outcome.Entry.Outputs), false
@@ -210,6 +212,10 @@ func (k *checker) checkRejection(ledger *state.State, outcome state.Outcome) {
 			flagged = flagged || wire.ToDigest(conflict.GetId()) == outcome.Entry.ID && slices.Equal(wire.ToOutputs(conflict.GetRejected()), reported)
 			return nil
 		}))
+	}
+	if outcome.Fact.GetStepSucceeded().GetTentative() {
+		k.tally[tallyTentative]++
+		flagged = flagged || differs
 	}
 	if differs != flagged {
 		k.failf(ruleWriteOnce, "a result of %s differs: %t, and is flagged: %t", outcome.Entry.ID, differs, flagged)

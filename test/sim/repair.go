@@ -36,7 +36,7 @@ func (l *cacheLife) startRepair() {
 	peers := l.state.Plan.Peers
 	start := func(body func(repairer)) {
 		l.Go(func(t *kernel.Task) {
-			s := &store{cluster: c, task: t, patience: copyPatience, partial: true, background: true}
+			s := &store{cluster: c, task: t, patience: copyPatience, partial: true}
 			s.nodes, s.table = c.group(peers)
 			body(repairer{l, s, plan})
 		})

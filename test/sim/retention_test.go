@@ -53,7 +53,23 @@ func TestHitThatWasCollectedIsRerunAndCompared(t *testing.T) {
 		c.awaitEmptyCaches()
 		c.expect(c.order(generated, false), succeeded)
 		c.expect(c.order(dice, false), step.Nondeterministic)
+		c.demand(c.checker.tally[tallyTentative] == 0, "a rerun was tentative, though all cache nodes answer")
 		c.demand(len(c.checker.trace) == entries, "the trace went from %d entries to %d", entries, len(c.checker.trace))
+	})
+}
+
+// The restarted node cannot say what it may have lost, so nothing can be proved missing.
+func TestCollectedHitIsRerunBesideADeadAndARestartedCacheNode(t *testing.T) {
+	t.Parallel()
+	play(t, 1, collecting(), func(c *cluster) {
+		generated := c.workload.generators("first")[0]
+		c.expect(c.order(generated, false), succeeded)
+		c.awaitEmptyCaches()
+		c.caches[0].kill()
+		c.caches[1].kill()
+		c.caches[1].start()
+		c.expect(c.order(generated, false), succeeded)
+		c.demand(c.checker.tally[tallyTentative] > 0, "every miss was proved")
 	})
 }
 

@@ -26,15 +26,14 @@ const (
 
 // A store is the content.Store of one task.
 type store struct {
-	cluster    *cluster
-	task       *kernel.Task
-	members    config.Members // unless partial
-	nodes      []*cacheNode
-	table      placement.Table
-	patience   time.Duration // 0: for ever
-	partial    bool          // nodes leaves one out
-	background bool          // no build waits for it
-	receipts   []content.Receipt
+	cluster  *cluster
+	task     *kernel.Task
+	members  config.Members // unless partial
+	nodes    []*cacheNode
+	table    placement.Table
+	patience time.Duration // 0: for ever
+	partial  bool          // nodes leaves one out
+	receipts []content.Receipt
 }
 
 func (c *cluster) newStore(patience time.Duration, task *kernel.Task) *store {
@@ -69,7 +68,7 @@ func (s *store) outdated() bool {
 }
 
 // pursue hears of a newer list by chance, when it is held up, or before it calls a blob missing.
-func (s *store) pursue(goal quorum.Goal, refs []content.Ref, ask func(*cacheLife, []content.Ref) holding) ([]finding, error) {
+func (s *store) pursue(ctx context.Context, goal quorum.Goal, refs []content.Ref, ask func(*cacheLife, []content.Ref) holding) ([]finding, error) {
 	for hears := s.outdated() && s.task.Chance(3); ; hears = true {
 		if hears {
 			s.members = s.cluster.members()
@@ -81,7 +80,7 @@ func (s *store) pursue(goal quorum.Goal, refs []content.Ref, ask func(*cacheLife
 		default:
 			s.nodes, s.table = s.cluster.group(s.members.ServingCaches())
 		}
-		findings, err := s.pursueIn(goal, refs, ask)
+		findings, err := s.pursueIn(ctx, goal, refs, ask)
 		missed := goal == quorum.Find && slices.ContainsFunc(findings, func(f finding) bool { return !f.held })
 		if !errors.Is(err, errOutdated) && (!missed || !s.outdated()) {
 			return findings, err
@@ -90,11 +89,12 @@ func (s *store) pursue(goal quorum.Goal, refs []content.Ref, ask func(*cacheLife
 	}
 }
 
-func (s *store) pursueIn(goal quorum.Goal, refs []content.Ref, ask func(*cacheLife, []content.Ref) holding) ([]finding, error) {
+func (s *store) pursueIn(ctx context.Context, goal quorum.Goal, refs []content.Ref, ask func(*cacheLife, []content.Ref) holding) ([]finding, error) {
 	r := &round{
 		store: s, state: quorum.NewRound(goal, s.table, refs, s.task.Random.IntN(placement.Owners)),
 		refs: refs, ask: ask, findings: make([]finding, len(refs)), flights: make([]int, len(s.nodes)),
 	}
+	r.state.Presumption = content.PresumptionOf(ctx)
 	defer func() { r.over = true }()
 	s.task.Every(roundTick, r.tick)
 	for {
@@ -107,7 +107,6 @@ func (s *store) pursueIn(goal quorum.Goal, refs []content.Ref, ask func(*cacheLi
 		case r.idle >= widenTime && s.outdated():
 			return nil, errOutdated
 		case s.patience > 0 && r.idle >= s.patience:
-			s.cluster.checker.gaveUpInDoubt = s.cluster.checker.gaveUpInDoubt || !s.background && goal == quorum.Find && s.cluster.cacheInDoubt()
 			return r.findings, content.ErrUnavailable
 		}
 		r.moved = false
@@ -178,14 +177,14 @@ func (r *round) land(request quorum.Request, answer holding) {
 	}
 }
 
-func (s *store) Fetch(_ context.Context, refs []content.Ref, receive func(content.Ref, []byte) error) error {
+func (s *store) Fetch(ctx context.Context, refs []content.Ref, receive func(content.Ref, []byte) error) error {
 	var wanted, missing []content.Ref
 	for i, ref := range refs {
 		if ref != content.Empty && !slices.Contains(refs[:i], ref) {
 			wanted = append(wanted, ref)
 		}
 	}
-	findings, unfinished := s.pursue(quorum.Find, wanted, (*cacheLife).read)
+	findings, unfinished := s.pursue(ctx, quorum.Find, wanted, (*cacheLife).read)
 	var err error
 	if slices.Contains(refs, content.Empty) {
 		err = receive(content.Empty, []byte{})
@@ -207,7 +206,7 @@ func (s *store) Fetch(_ context.Context, refs []content.Ref, receive func(conten
 
 func (*store) Copy(context.Context, content.Ref, io.Writer) error { return errors.ErrUnsupported }
 
-func (s *store) Sizes(_ context.Context, digests []content.Digest) ([]int64, error) {
+func (s *store) Sizes(ctx context.Context, digests []content.Digest) ([]int64, error) {
 	var refs []content.Ref
 	var places []int
 	for i, digest := range digests {
@@ -215,7 +214,7 @@ func (s *store) Sizes(_ context.Context, digests []content.Digest) ([]int64, err
 			refs, places = append(refs, content.Ref{Digest: digest}), append(places, i)
 		}
 	}
-	findings, err := s.pursue(quorum.Find, refs, func(l *cacheLife, asked []content.Ref) holding { return l.has(asked, false, false) })
+	findings, err := s.pursue(ctx, quorum.Find, refs, func(l *cacheLife, asked []content.Ref) holding { return l.has(asked, false, false) })
 	sizes := make([]int64, len(digests))
 	for i, found := range findings {
 		if sizes[places[i]] = found.size; !found.held {

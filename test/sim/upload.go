@@ -75,7 +75,7 @@ func (s *store) descend(bundle *content.Bundle, level []content.Ref, trustMarks 
 
 // absent returns the blobs that a quorum does not vouch for.
 func (s *store) absent(refs []content.Ref, marked bool) (absent []content.Ref, err error) {
-	findings, err := s.pursue(quorum.Check, refs, func(l *cacheLife, asked []content.Ref) holding { return l.has(asked, true, marked) })
+	findings, err := s.pursue(context.Background(), quorum.Check, refs, func(l *cacheLife, asked []content.Ref) holding { return l.has(asked, true, marked) })
 	for i, found := range findings {
 		if !found.held {
 			absent = append(absent, refs[i])
@@ -93,7 +93,7 @@ func (s *store) write(bundle *content.Bundle, refs []content.Ref) error {
 		_, err = io.ReadFull(reader, data[ref])
 		s.cluster.must(err)
 	}
-	_, err := s.pursue(quorum.Write, refs, func(l *cacheLife, asked []content.Ref) holding {
+	_, err := s.pursue(context.Background(), quorum.Write, refs, func(l *cacheLife, asked []content.Ref) holding {
 		blobs := make([]storage.Blob, len(asked))
 		for i, ref := range asked {
 			blobs[i] = storage.Blob{Digest: ref.Digest, Data: data[ref], Stamp: l.state.Period}
@@ -148,7 +148,6 @@ func (s *store) Settle(_ context.Context, upload *content.Upload) {
 
 // mark is a cache node's part of Settle.
 func (s *store) mark(trees []content.Digest) {
-	s.background = true
 	proof, err := marks.Prove(context.Background(), s, trees)
 	if err != nil || len(proof.Trees) == 0 {
 		return

@@ -9,7 +9,7 @@
 //   - A slow node is still asked, which is how it shows that it has recovered.
 //   - Silence is never taken for a no. A blob is missing only if every node said no, or if all but
 //     one did and are intact: a durable blob has two holders, so one of those would have said yes.
-//     Only an asker who can make the blob again may settle for less: see Presume.
+//     Only an asker who can make the blob again may settle for less: see content.Presumption.
 package quorum
 
 import (
@@ -66,14 +66,15 @@ type Request struct {
 
 // A Round pursues one goal for one batch of blobs.
 type Round struct {
+	Presumption *content.Presumption // may be nil
+
 	goal        Goal
 	width, need int
 	spares      int      // how many slow nodes may give way, for each blob
 	health      []health // by node
 	orders      []int    // for each blob, the nodes in line
 	replies     []Reply  // for each blob, by node
-	presumes    bool
-	rechecked   []bool // for each blob: its noes are those of a second pass
+	rechecked   []bool   // for each blob: its noes are those of a second pass
 }
 
 // NewRound starts a round. Readers with different values of spread begin at different owners.
@@ -151,15 +152,9 @@ func (r *Round) holdsPlace(node int, reply Reply) bool {
 // Answer records a node's reply for one blob. It reports whether the round relies on that reply.
 func (r *Round) Answer(node, blob int, reply Reply) bool {
 	needed := reply == Yes && !r.Held(blob)
-	if reply == Unsure && r.presumes {
-		reply = No
-	}
 	r.repliesOf(blob)[node] = reply
 	return needed
 }
-
-// Presume takes every node for intact from now on. A blob that is then called missing may be on the one silent node.
-func (r *Round) Presume() { r.presumes = true }
 
 // Slow records that a node is overdue, or was lately.
 func (r *Round) Slow(node int) { r.health[node] = max(r.health[node], slow) }
@@ -248,20 +243,30 @@ func (r *Round) decided(blob int) bool {
 	case r.goal == Check:
 		return count[Yes]+noes >= r.need && count[Yes]+awaited < r.need
 	case r.goal == Find:
-		return noes == len(r.health) || r.rechecked[blob] && r.ruledOut(blob)
+		if noes == len(r.health) {
+			return true
+		}
+		missing := r.rechecked[blob] && r.ruledOut(blob)
+		if missing && count[Unsure] > 0 {
+			r.Presumption.Made.Store(true)
+		}
+		return missing
 	default:
 		return false
 	}
 }
 
-// ruledOut reports whether one node is slow or failed, and all others are intact and lack the blob.
+// ruledOut reports whether one node is slow or failed, and all others lack the blob and are intact, or presumed to be.
 func (r *Round) ruledOut(blob int) bool {
 	replies := r.repliesOf(blob)
-	last := slices.IndexFunc(replies, func(reply Reply) bool { return reply != No })
+	last := slices.IndexFunc(replies, func(reply Reply) bool { return reply != No && (reply != Unsure || r.Presumption == nil) })
 	if last < 0 || replies[last] > asked || r.health[last] == prompt {
 		return false
 	}
 	count, _ := r.tally(blob)
+	if r.Presumption != nil {
+		count[No] += count[Unsure]
+	}
 	return count[No] > 0 && count[No] == len(replies)-1
 }
 

@@ -18,13 +18,13 @@ const (
 // losses is what one build has found missing. Its maps are nil until it has.
 //
 // While one cache node is silent and another has restarted, nothing can be proved missing. Making bytes again needs no
-// proof, but failing for them does. So a build starts by presuming, and its reruns are tentative. If that gets it
+// proof, but failing for them does. So a build may presume, and its reruns are then tentative. If that gets it
 // nowhere, it forgets what it presumed, and from then on waits for each blob to turn up or be proved missing.
 type losses struct {
-	needsProof bool
-	lost       map[step.ID]bool       // entries whose outputs must be made again
-	recoveries map[content.Digest]int // by the step or the blob that was held up
-	reobserved map[step.ID]bool       // entries that were rerun because their observations were gone
+	presumption *content.Presumption   // nil once the build needs proof
+	lost        map[step.ID]bool       // entries whose outputs must be made again
+	recoveries  map[content.Digest]int // by the step or the blob that was held up
+	reobserved  map[step.ID]bool       // entries that were rerun because their observations were gone
 }
 
 func (l *losses) prepare() {
@@ -33,18 +33,18 @@ func (l *losses) prepare() {
 	}
 }
 
-// Presumes says whether what the build takes for lost may yet turn up.
-func (l *losses) Presumes() bool { return !l.needsProof }
+// Presumes says whether some of what the build takes for lost may yet turn up.
+func (l *losses) Presumes() bool { return l.presumption != nil && l.presumption.Made.Load() }
 
 // Context returns the context for the build's calls to the cache.
 func (l *losses) Context(ctx context.Context) context.Context {
-	return content.PresumeMissing(ctx, l.Presumes())
+	return content.WithPresumption(ctx, l.presumption)
 }
 
 // DemandProof ends presuming, and restarts the graph.
 func (k *Keeper) DemandProof() {
-	if k.Presumes() {
-		k.losses = losses{needsProof: true}
+	if k.presumption != nil {
+		k.losses = losses{}
 	}
 	k.hits, k.recorded = nil, nil
 	k.graph.Restart()

@@ -59,7 +59,7 @@ type Keeper struct {
 
 // NewKeeper takes the build's recipe, and a graph that was given the season's number.
 func NewKeeper(recipe content.Ref, season Season, g *graph.Graph, loader *load.Loader, memo *Memo, world World) *Keeper {
-	k := &Keeper{memo: memo, season: season, graph: g, loader: loader, world: world}
+	k := &Keeper{memo: memo, season: season, graph: g, loader: loader, world: world, losses: losses{presumption: new(content.Presumption)}}
 	if season.Number > 0 {
 		k.sources = []content.Node{{Ref: recipe, Kind: content.KindRecipe}}
 	}
@@ -99,7 +99,7 @@ func (k *Keeper) All(ctx context.Context) error { return k.restartAtLoss(k.retai
 
 // AtFailure keeps what there is of a failed build, and reruns nothing.
 func (k *Keeper) AtFailure(ctx context.Context) {
-	_ = k.retainAll(content.PresumeMissing(ctx, true)) // the failure matters more
+	_ = k.retainAll(content.WithPresumption(ctx, new(content.Presumption))) // the failure matters more
 }
 
 func (k *Keeper) retainAll(ctx context.Context) error {
@@ -167,7 +167,7 @@ func (k *Keeper) retain(ctx context.Context, results []*graph.Result, sources []
 	}
 	gone, _, err := k.retainTrees(ctx, roots, missing)
 	if err == nil && len(sources) > 0 && gone[sources[0].Ref] && k.Presumes() { // no rerun brings those back
-		_, _, err = k.retainTrees(content.PresumeMissing(ctx, false), sources, nil)
+		_, _, err = k.retainTrees(content.WithPresumption(ctx, nil), sources, nil)
 	}
 	if err != nil {
 		return err

@@ -101,6 +101,7 @@ func (s *Shard) drop(b *build) {
 func (s *Shard) want(e *Evaluation, wants []step.Want) {
 	b := e.build
 	for _, w := range wants {
+		e.reran = e.reran || w.Rerun
 		if answer, ok := b.early[w.ID]; ok {
 			delete(b.early, w.ID)
 			e.news.Answers = append(e.news.Answers, answer)
@@ -127,7 +128,6 @@ func (s *Shard) answer(b *build, answers []step.Answer) {
 		}
 		if wanted && w.by == e {
 			e.news.Answers = append(e.news.Answers, answer)
-			e.reran = e.reran || w.Rerun
 		} else {
 			b.keepEarly(answer)
 		}
@@ -139,7 +139,7 @@ func (s *Shard) answer(b *build, answers []step.Answer) {
 	}
 }
 
-// keepEarly keeps only failures: any other answer can be had again for nothing.
+// keepEarly keeps only failures: an evaluation that wants a rerun is not evicted, and any other answer can be had again for nothing.
 func (b *build) keepEarly(answer step.Answer) {
 	if answer.Failure == nil {
 		return

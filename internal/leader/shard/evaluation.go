@@ -43,7 +43,7 @@ type Evaluation struct {
 	bytes    int64 // that it is charged
 	asked    int64
 	reserved int64 // the least that it is charged, until it rests
-	reran    bool  // it knows the outcomes of reruns, which cannot be derived again
+	reran    bool  // it has wanted reruns, whose outcomes cannot be derived again
 }
 
 // Run evaluates the build.

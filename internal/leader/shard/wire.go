@@ -2,6 +2,7 @@ package shard
 
 import (
 	"errors"
+	"hash/maphash"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/content"
@@ -64,11 +65,24 @@ type Encoder struct {
 	bytes  int64
 }
 
-// Tasks with equal keys are the same work under the same name.
+// Tasks with equal keys are the same work under the same name, from the same inputs. Other inputs can
+// merge into the same tree, but the cache keeps only those of the builds that want the task now.
 type taskKey struct {
-	id, against step.ID
-	name        string
-	rerun       bool
+	id, against      step.ID
+	name             string
+	inputs           uint64
+	rerun, tentative bool
+}
+
+var inputsSeed = maphash.MakeSeed()
+
+func keyOf(task *step.Task) taskKey {
+	var inputs maphash.Hash
+	inputs.SetSeed(inputsSeed)
+	for i := range task.Inputs {
+		_, _ = inputs.Write(task.Inputs[i].Node.Digest[:])
+	}
+	return taskKey{task.ID, task.Against, task.Name, inputs.Sum64(), task.Rerun, task.Tentative}
 }
 
 // Encode returns the stream's next message.
@@ -87,7 +101,7 @@ func (e *Encoder) Encode(report *Report) *wire.EvaluatorReport {
 	for _, update := range report.Updates {
 		encoded := &wire.EvaluationUpdate{Build: update.Build, Status: update.Status.wire(), Result: update.Result, Error: []byte(update.Error)}
 		for _, want := range update.Wants {
-			key := taskKey{want.ID, want.Against, want.Name, want.Rerun}
+			key := keyOf(want.Task)
 			at, listed := e.places[key]
 			if !listed {
 				at = uint32(len(e.places))
@@ -150,7 +164,7 @@ func (d *Decoder) Decode(message *wire.EvaluatorReport) (*Report, error) {
 func fromTask(task *step.Task) *wire.Task {
 	encoded := &wire.Task{
 		Id: task.ID[:], Name: []byte(task.Name), Command: []byte(task.Command), Image: task.Image[:], Inputs: wire.FromMounts(task.Inputs),
-		Generation: task.Generation, Rerun: task.Rerun, Families: wire.FromDigests(task.Families),
+		Generation: task.Generation, Rerun: task.Rerun, Tentative: task.Tentative, Families: wire.FromDigests(task.Families),
 	}
 	if task.Against != (step.ID{}) {
 		encoded.Against = task.Against[:]
@@ -161,7 +175,7 @@ func fromTask(task *step.Task) *wire.Task {
 func toTask(task *wire.Task) *step.Task {
 	return &step.Task{
 		ID: wire.ToDigest(task.GetId()), Name: string(task.GetName()), Command: step.EncodedCommand(task.GetCommand()), Image: wire.ToDigest(task.GetImage()),
-		Inputs: wire.ToMounts(task.GetInputs()), Generation: task.GetGeneration(), Rerun: task.GetRerun(),
+		Inputs: wire.ToMounts(task.GetInputs()), Generation: task.GetGeneration(), Rerun: task.GetRerun(), Tentative: task.GetTentative(),
 		Against: wire.ToDigest(task.GetAgainst()), Families: wire.ToDigests(task.GetFamilies()),
 	}
 }
