@@ -88,7 +88,12 @@ func (k *checker) excuses(record *wire.Build, want model.Expectation, failure *s
 	case step.NoBuilder:
 		return k.outage
 	case step.CacheUnavailable:
-		return k.outage || k.bytesLost
+		// What dice made cannot be made again, nor proved missing beside a dead and a restarted node.
+		unrepeatable := false
+		for id, tree := range want.Steps {
+			unrepeatable = unrepeatable || k.rollsDice(id, tree)
+		}
+		return k.outage || k.bytesLost || unrepeatable && k.tally[tallyTentative] > 0
 	default:
 		return want.Failures[failure.Name]
 	}
