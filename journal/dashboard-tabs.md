@@ -34,6 +34,8 @@ One run each, side by side on a busy machine of 32 cores.
 Thirty tabs still cost more than one. One tab asks for the timeline every 6 s, and thirty at different moments have it fetched whenever it expires.
 Different users run different dashboards, and share only the leader's snapshot of the nodes.
 
+Opening that page in headless Chromium took 0.2 s until the timeline was drawn, and searching it 0.4 s from the first key.
+
 ## Changing a page in place
 
 Saving and restoring the scroll position would not have kept a selection. So a refresh now edits the nodes that differ, and matches rows by id. That is

@@ -81,3 +81,15 @@ would wait. While next to no step ends, nothing is known, and nobody is refused 
 
 A scheduler whose processors are merely slow gets fewer new builds once it has a line, but keeps those that it has. A build that knows the outcomes of
 reruns, as in a `--check`, is never dropped for memory, and repeats them if it moves.
+
+## The thresholds
+
+| after | this happens |
+| --- | --- |
+| 0.3 s in which a scheduler is silent, or its ledger lags | It gets no new builds to evaluate. After 1 s, its builds move. |
+| 1 s in which a build waits for its scheduler's processors, or for the cache | It moves, once, if another scheduler has room. |
+| about 4 s in which a scheduler reaches fewer cache nodes than another | Its builds move. |
+
+Admission refuses everyone, and a flooding user from three quarters of the bound, when 20,000 builds are unfinished, waiting steps fill a third of the leader's memory, no scheduler has memory
+for evaluating, 16 builds for each processor have waited 2 s on every scheduler, or a fact has waited 1 s to enter the ledger.
+At `max_builds`, one user could take each place as it comes free. So the place is kept briefly for a refused user who has fewer builds.

@@ -36,7 +36,8 @@ package of it was at hand.
 
 An index from names to identities would cost a ledger write a step, and would still not hold the inputs. Evaluating earlier builds costs nothing
 until somebody asks. The newest earlier build is often the wrong one, such as another branch, so the search counts differing inputs,
-takes the user's own builds first, and stops at one difference. The leader sends only the two lists of inputs. The client walks the trees, and opens only directories that differ.
+takes the user's own builds first, and stops at one difference.
+It goes back through 16 of those with different recipes, and then 16 of anyone's, for at most 2 s each. The leader sends only the two lists of inputs. The client walks the trees, and opens only directories that differ.
 
 ## Live logs
 
@@ -62,3 +63,7 @@ Whole commands, one run each, on a local cluster:
 | `timeline`, all steps ran | 307 ms |
 | `timeline -o`, a file of 23 MB | 845 ms |
 | `replay`, 400 inputs | 177 ms |
+
+## Which steps ran
+
+A step counts as `ran` if its entry is later in the ledger than the build's acceptance, or if the build is a `--check` that succeeded.

@@ -153,3 +153,10 @@ One cache process, and 60 reader processes that each ask for 128 MiB in blobs of
 All 60 then finished. The peak is about twice the room, as Go's collector allows. Enough readers that stall at once do take
 all of it, by arithmetic 55 greedy ones in turn or 256 with one batch each. Reads above 32 KiB then wait, until the keep-alive drops
 the stopped ones after 10 s. Chunks that answers share are counted for each.
+
+## The bounds of a cache node and of sealing
+
+A message is at most 8 MiB. While 1 GiB of small writes is on its way in, further ones are turned away, and sent again.
+A node holds about 1 GiB of answers that readers have yet to take, and one connection gets a sixteenth of what is left of that. Further reads of over 32 KiB wait.
+
+A builder seals only one recipe of over 16 MiB for every four cores at a time, and only one of over 64 MiB.

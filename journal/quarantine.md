@@ -65,3 +65,11 @@ One run with 5 million entries, on the same busy machine:
 | either command's peak memory, which is when it first collects garbage | 270 to 280 MB |
 | the scheduler's peak, with its block cache and the scrub that follows a start | from 136 to 515 MB |
 | counting a builder's entries; again | 8.0 s; 0.02 s |
+
+## The bounds of audits
+
+- An audit starts once no step of its platform has waited for a second. It stops as soon as one waits, and starts over later.
+- It runs at niceness 19, on another builder than the entry's if one is large enough.
+- Audits take about an eighth of a platform's slots at most, or run one at a time. They count among `executions`, and a failed one is not reported.
+- At most 256 wait from one build, and 1,024 for one platform. A change of leader drops them.
+- One leader audits an entry once, until it has audited 131,072 others.

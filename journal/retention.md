@@ -70,3 +70,16 @@ with `--retention 5s` for a moment, and resume it with `7d`.
 | 30 | 3,998 | 16.0 / 190 | 15.9 / 137 | 28 / 126 | 57 / 112 |
 
 Cache nodes and builders are level. Schedulers are not: this load never filled the first memtable, the Raft log or the library, so their bounds were not seen to hold.
+
+## What takes room
+
+| | is bounded by |
+| --- | --- |
+| A cache node's blobs | What builds needed in the last 9/7 of the retention time. Small blobs share files, each of which is rewritten once a quarter of it is unused. |
+| Finished builds and their keys | 8/7 of the retention time. |
+| A scheduler's Raft log | About 32 MiB, once the followers have it. |
+| A builder's local cache | Its `cache_bytes`, and an eighth more. |
+| A node's log under `quarry up` | 16 MiB. It then replaces `NAME.log.1`. Other nodes log to standard error. |
+| The trace, its index of observations, and conflicts | Nothing. They are kept for ever. |
+
+The runbook's sizes follow from these, from a trace entry's 113 to 142 bytes doubled for compaction, and from cache nodes of 2 cores that took 65 MB/s of writes each, with 3, 6 and 12 nodes.

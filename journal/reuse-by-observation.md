@@ -71,3 +71,19 @@ The run at 30,000 also found that a page made mostly of layers did not decode: t
 - A follower's rehearsal fills its pages but makes no precedents, so the first edit after a failover or a restart takes the last row's time.
 - A step that is already queued is not matched again when another checkout's run of it ends. Two cold builds at once each do most of the work.
 - A family has one precedent. Users whose trees differ in a step's inputs take turns at the long way for that step.
+
+## The rules for a hit
+
+For a new tree, the evaluator tries:
+
+1. the step's own identity;
+2. the entry that this command last matched, if the two trees differ in nothing that it observed;
+3. the command's 32 newest sets of observations.
+
+After a match, `quarry steps` shows the id of the entry that matched. `--check` runs the step in your tree and compares the outputs with that entry, and so does
+a rerun to replace lost outputs. Such a run makes no second entry, and a difference is a conflict of the one that matched.
+
+A step may run although some entry would have served. That happens if the entry was recorded after the step was queued, if its observations are not among
+the newest 32, or if the cache has lost them. It costs only time.
+
+A portable step also counts as depending on its path if the command's size, times the size of its mounts' names and paths, is over 64 MiB.

@@ -52,3 +52,10 @@ The supervisor's own CPU for 512 steps of `sleep 1.7`, on one builder of 128 slo
 | now, with a limit of 30,000 | 0.6 and 0.7 |
 
 A builder with few slots has less to share. The builder's own process did not measurably gain from aligning the ticks of its timeouts.
+
+## How exact the limits are
+
+- The builder measures a step every 100 ms and at its end, so a step can overshoot in between. It measures less often if that is slow, or if the disk limit is over 3 GiB.
+- The kernel bounds any one file at the disk limit, and `/tmp` at the memory limit. From Linux 6.14 it bounds the processes at about twice their limit.
+- Deleted files that are still open, shared memory that is not mapped, and the kernel's own memory do not count.
+- The disk limit also counts up to 40 MiB of copied inputs.

@@ -45,3 +45,19 @@ every link is slow, the idle builder always looks sound, so a step could have go
 Now only a probe that queues counts against the link, and the bound is the square root of the fleet. The table is from before that change.
 
 **That the leader could always ask.** On a full downlink, the request to give steps back waits behind the inputs. So a first lease allows the builder to return it unasked.
+
+## The thresholds
+
+Each builder probes the cache nodes every second, and times its transfers and its disk.
+After 1.5 s of trouble it tells the leader, and gets work only when the others are full. If other builders are well, it gets none, and gives steps back:
+
+| trouble | steps that it gives back |
+| --- | --- |
+| Too few cache nodes answer to confirm a write, or its disk or sandbox does not answer | Those that have not started. After 3.5 s, all. |
+| The cache is over 200 ms away, or inputs fill a link of under 32 MiB a second | Those that have not started. |
+| Outputs fill a link of under 4 MiB a second | Also those whose outputs have taken over 2 s to store, and longer than the step ran. |
+
+It then rests for 10 s, and twice as long each further time, up to 5 minutes. One step is given back in this way three times at most.
+
+A slow builder stays at work if many are slow (over 3 of 10, or 31 of 1,000), which points to overload, or if no well one has as many slots.
+While the cache is down for everyone, steps stay where they are. They fail with `cache_unavailable` after 30 s without progress.

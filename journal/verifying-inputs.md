@@ -75,3 +75,9 @@ was verified, the first step's result would count. We saw no way to close that g
 ## Wrong guess
 
 That mapping a file would beat reading it. It took twice as long, for small and large files alike.
+
+## What it asks of the kernel
+
+The builder learns which files were opened through inotify. That takes one instance, and a watch for each directory of its local cache. One user's builders take at most half of `fs.inotify.max_user_instances`.
+Without an instance or enough watches, before Linux 6.10, or when the kernel drops events, it verifies all of a step's inputs, or all that a workspace step looked at.
+That is as safe, but slower: 40,000 files take about 0.2 s of processor time.

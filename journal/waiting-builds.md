@@ -74,3 +74,13 @@ pause by which a large build batches its answers.
 `why ID STEP` and `logs` evaluated the whole build for each call. Evaluating only what lies below the step cannot say whether the build needed it. So the leader
 keeps each evaluation, which at rest is as small as a waiting build. For 200 calls about 20 builds of 40,000 steps, the schedulers' CPU fell
 from 6.7 to 0.9 s for `why`, and from 3.2 to 0.7 s for `logs`. The first question about a build still walks all of it.
+
+## The thresholds
+
+With the default `memory_bytes`:
+
+| when a scheduler's builds together want | a build |
+| --- | --- |
+| over 60,000 steps | Sends only 1,024 wants for steps that two other builds there want too. For the rest, it is woken when those builds hear of a result. If they end first, it wants the steps itself, and one that was running or had failed may run again. |
+| over 240,000 steps | Keeps about 1,900 wants out, besides those for generators and what they need. |
+| over 720,000 steps | Keeps a sixteenth of that. |

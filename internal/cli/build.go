@@ -28,7 +28,9 @@ func newBuildCommand() *cobra.Command {
 		Long: `Seal a recipe, upload its sources, submit it and wait for the result.
 
 All of the recipe's outputs are built, or only NAME. Write a ^ in FILE as ^^.
-Once accepted, a build goes on without this command, unless it is --local.`,
+Once accepted, a build goes on without this command, unless it is --local.
+
+FILE may be a sealed recipe, as -o and 'quarry cat' write one, if the cluster still holds all that it refers to.`,
 		Example: `  quarry build build.json -o out
   quarry build build.json^app --detach --key "$COMMIT" --json
   quarry build --local build.json`,

@@ -24,7 +24,8 @@ the file for QUARRY_CONFIG, and D/nodes.json lists the nodes. A node that dies s
 dead: its "argv" starts it again.
 
 Run again on D, the cluster resumes with all its data, and a flag that is left out
-keeps its last value. To add or remove a scheduler or cache node, see 'quarry cluster'.`,
+keeps its last value. So do the ports, if they are free. The bucket must stay the same.
+To add or remove a scheduler or cache node, see 'quarry cluster'.`,
 		Example: `  quarry up --dir /tmp/farm --builders 8 &
   export QUARRY_CONFIG=/tmp/farm/client.json
   quarry status`,

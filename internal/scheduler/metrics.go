@@ -29,10 +29,13 @@ func newTallies() *tallies {
 	}
 	t := &tallies{
 		addedWait: prometheus.NewHistogramVec(prometheus.HistogramOpts{
-			Name: "quarry_build_added_wait_seconds", Help: "A successful build's time at the leader, less its longest chain of runs.",
+			Name:    "quarry_build_added_wait_seconds",
+			Help:    "A successful build's time at the leader, less its longest chain of runs. A small build ran at most 1,000 steps.",
 			Buckets: []float64{0.05, 0.1, 0.25, 0.5, 1, 2, 5, 10, 30, 60, 300},
 		}, []string{"size"}),
-		builds:    prometheus.NewCounterVec(prometheus.CounterOpts{Name: "quarry_builds_total", Help: "Builds that ended."}, []string{"result"}),
+		builds: prometheus.NewCounterVec(prometheus.CounterOpts{
+			Name: "quarry_builds_total", Help: "Builds that ended under this leader. Those that are farm_failed failed through the cluster's fault.",
+		}, []string{"result"}),
 		refusals:  counter("quarry_refusals_total", "Submissions refused for overload."),
 		steps:     counter("quarry_steps_recorded_total", "New trace entries."),
 		conflicts: counter("quarry_conflicts_total", "Results rejected because they differed from the trace."),
@@ -111,7 +114,7 @@ func (s *scheduler) Unready() string {
 func (s *scheduler) Report(ctx context.Context, scrape monitor.Scrape) {
 	evaluated, memory := s.shard.Usage()
 	scrape.Gauge("quarry_share_builds", "Unfinished builds that this scheduler evaluates.", float64(evaluated))
-	scrape.Gauge("quarry_share_memory_ratio", "The part of its memory for evaluation that it could not free.", memory)
+	scrape.Gauge("quarry_share_memory_ratio", "The part of its memory for evaluation that it could not free. Near 1 on all, add a scheduler.", memory)
 	snapshot, err := s.Snapshot(ctx, nil)
 	scrape.Flag("quarry_leader", "Whether this scheduler leads, and its loop answers.", err == nil)
 	if err != nil {

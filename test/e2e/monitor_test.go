@@ -64,7 +64,10 @@ func TestAlertsAndTheRunbookNameWhatNodesExport(t *testing.T) {
 		equal(t, "the runbook has "+alert[1], strings.Contains(runbook, "`"+alert[1]+"`"), true)
 	}
 	for _, metric := range regexp.MustCompile(`# TYPE (quarry_\w+)`).FindAllStringSubmatch(exported, -1) {
-		equal(t, "the runbook has "+metric[1], strings.Contains(runbook, "`"+metric[1]+"`"), true)
+		equal(t, metric[1]+" has a sentence of help", regexp.MustCompile(`(?m)^# HELP `+metric[1]+` \w.*\.$`).MatchString(exported), true)
+	}
+	for _, metric := range regexp.MustCompile(`quarry_\w+`).FindAllString(runbook, -1) {
+		contains(t, "exported", exported, "# TYPE "+metric+" ")
 	}
 }
 

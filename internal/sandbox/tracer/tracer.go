@@ -1,11 +1,3 @@
-// Package tracer records every path that a step's processes look up.
-//
-// A seccomp filter holds each call that takes a path or lists a directory, until
-// Trace has read its arguments and let it go on. The filter is inherited and cannot be
-// shed, so it covers threads, children and static programs alike. Only Trace holds its
-// listener. What cannot be told makes the Report Unsure: nothing is guessed.
-//
-// It guards against mistakes, not against a step that changes a path under its own call.
 package tracer
 
 import (
