@@ -46,11 +46,23 @@ added 0.6 s at most.
 It saw the wrong misses, and its checker excused them: a flag said that a disk had been lost and a reader had given up. The flag is gone. A new
 fault keeps blobs to two nodes, wipes one and silences the other. Planting "an unsure no counts as a no" is caught by seed 108.
 
-## Known limit
+## Rerunning without proof
 
 A node that restarts while another is dead cannot tell its disk from an old one, so it is not intact until the dead one returns or is removed.
-Until then a build that hits collected outputs fails with `cache_unavailable`. Both nodes count as lost, so this is outside the promise. The
-simulator excuses that one case. The cure would be for the ledger to void a dead node's receipts, as a drain does.
+No miss could then be proved, and a build that hit collected outputs failed with `cache_unavailable`. The simulator excused that, and two of its seeds ran out of time on it.
+
+| option | outcome |
+| --- | --- |
+| The ledger voids a dead node's receipts, as a drain does | Not built. It helps only if the survivors have read each other's logs before one restarts, so not after a power cut that one node does not survive. |
+| A restarted node counts as intact if its disk shows no sign of being a copy | Not built. It needs a record of what the disk should hold, and an unseen rollback would give a wrong `nondeterministic`. |
+| Every rerun for lost bytes is tentative at first | Built, and dropped. With all nodes sound, an unreproducible step ran twice, and its first differing result went unflagged. The simulator's check of promise 2 said so. |
+| **A build may presume a miss, and its reruns are then tentative** | Chosen. |
+
+A tentative rerun that equals the entry has restored the bytes, whatever became of the old ones. Any other outcome, a failure too, is dropped: no conflict is recorded, since the
+step would not have run had the holder answered. The build then forgets what it presumed, and waits for the blob or for proof. No wait decides when to presume, because a wrong presumption costs only a run.
+
+What is left: `cat` of a collected blob, and a build that needs the collected output of an unreproducible step, still end as unavailable in that state. Neither has an answer that is known to be right.
+A log that is presumed missing is not stamped, so it may be collected early.
 
 ## A test that was wrong
 

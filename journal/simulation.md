@@ -105,10 +105,14 @@ evaluator's reports, but its own orders, here a step's failure, do not arrive. N
 In one run the answer came when the cut healed, after 4.8 s. In the other the leader lost its term, and the next took the build on. From the code, the next fact would
 also end the wait, and time is recorded at least once a minute. Reports now count the orders received, so an evaluator which does not hear is in trouble, as one whose ledger lags is.
 
-**Also open**, with `-run CollectingStormsOfWork -from SEED -seeds 10`:
+## Four seeds of collecting storms
 
-| seed | |
-| --- | --- |
-| 600512 | A build reruns `generate` without end, with a retention time of 3.5 s and a dead cache node. |
-| 600861 | A rerun starts with an input that no cache node holds. |
-| 600210, 600370 | One cache node is dead beside a restarted one, and `cache_unavailable` comes after the limit of 2 minutes. |
+With `-run CollectingStormsOfWork -from SEED -seeds 10` at 005dc80:
+
+| seed | what showed | cause |
+| --- | --- | --- |
+| 600512 | A step was rerun without end. | I blamed the dead cache node and the short retention. It was memory: an evaluation was safe from eviction only once a rerun had answered, so two that waited for their first evicted each other in turn. It is now safe from the want on. |
+| 600861 | A rerun started with an input that no cache node held. | A stream to the leader sends each task once, and knew it by its identity. Other inputs can merge into the same tree, so a later build's want got an earlier build's inputs, long collected. The inputs are now part of the key. |
+| 600210, 600370 | `cache_unavailable`, late. | See [cache-silence.md](cache-silence.md#rerunning-without-proof). |
+
+Of the next 1,300 seeds, two showed a wait that seemed dead: a wide step had a builder kept for it, which only the build whose turn it had been was told.

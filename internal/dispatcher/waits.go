@@ -127,14 +127,16 @@ func (d *Dispatcher) Obstacles(buildID string) (waits []*wire.Wait) {
 		wait.Waited = (d.now - t.since).Microseconds()
 		waits = append(waits, wait)
 	}
-	for _, share := range b.shares {
-		for _, holder := range share.Build.pool.reserving {
-			if r := holder.reservation; r.share == share && r.task.state == reserved {
+	for _, p := range d.pools {
+		for _, holder := range p.reserving {
+			if r := holder.reservation; r.task.state == reserved && slices.ContainsFunc(r.task.waiters, func(w waiter) bool { return w.build == b }) {
 				wait := r.task.wait(wire.WaitWideStep, "it needs %d slots at once; %s is kept for it, and has %d free", r.slots, holder.Name, holder.free())
 				wait.Builder = holder.Name
 				waits = append(waits, wait)
 			}
 		}
+	}
+	for _, share := range b.shares {
 		if t, found := share.Front(); found {
 			waits = append(waits, d.whyQueued(t, share))
 		}

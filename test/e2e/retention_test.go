@@ -17,6 +17,8 @@ func TestOldBuildsAreCollectedAndTheirHitsRerun(t *testing.T) {
 	random := w.WriteRecipe("random.json", harness.Only(harness.Shell("head -c 3000000 /dev/urandom >out", nil)))
 	first := w.Build(steady, "--key", "nightly")
 	w.Build(random)
+	other := w.WriteRecipe("other.json", harness.Only(harness.Shell("printf other >out", nil)))
+	w.Build(other)
 
 	harness.Await(t, "every blob to leave the disks", func() bool {
 		for _, node := range cluster.Role("cache") {
@@ -33,6 +35,15 @@ func TestOldBuildsAreCollectedAndTheirHitsRerun(t *testing.T) {
 		t.Errorf("the rerun gave %+v", again.Outputs)
 	}
 	w.BuildFails("nondeterministic", random, "--key", "nightly") // the key is free again
+
+	// The restarted node cannot say what it may have lost, so no miss can be proved.
+	caches := cluster.Role("cache")
+	caches[0].Kill(t)
+	caches[1].Kill(t)
+	caches[1].Restart(t)
+	if w.Build(other, "-o", "out"); w.Read("out/out") != "other" {
+		t.Errorf("the rerun beside a dead and a restarted cache node gave %q", w.Read("out/out"))
+	}
 }
 
 func TestBadRetentionIsNamed(t *testing.T) {
