@@ -3,6 +3,8 @@ package dispatcher
 import (
 	"math"
 	"slices"
+
+	"github.com/quarrylabs/quarry/internal/dispatcher/queue"
 )
 
 // assign hands out a pool's free slots.
@@ -13,11 +15,7 @@ func (d *Dispatcher) assign(p *pool) {
 	// A build whose next step is too wide for every builder left is passed over until the next call.
 	var passedOver []*share
 	// So is a step that waits for a builder that has its inputs, but not the rest of its build.
-	type placedClaim struct {
-		claim
-		share *share
-	}
-	var setAside []placedClaim
+	var setAside []queue.SetAside[*task, *buildInPool]
 	tooWide, behind := math.MaxInt, d.ledgerIsBehind()
 	for len(p.free) > 0 || p.widest == 0 {
 		s, t := p.queue.Next()
@@ -43,7 +41,7 @@ func (d *Dispatcher) assign(p *pool) {
 			if t.awaited == nil {
 				t.since = d.now
 			}
-			t.awaited, setAside = b, append(setAside, placedClaim{s.TakeFront(), s})
+			t.awaited, setAside = b, append(setAside, s.TakeFront())
 		case b == nil:
 			tooWide, passedOver = min(tooWide, t.cpus), append(passedOver, s)
 			s.PassOver(true)
@@ -55,7 +53,7 @@ func (d *Dispatcher) assign(p *pool) {
 		s.PassOver(false)
 	}
 	for _, c := range setAside {
-		c.share.Add(c.claim)
+		c.PutBack()
 	}
 }
 

@@ -142,7 +142,7 @@ func (d *Dispatcher) dropStuck(b *builder) {
 	var stuck []*attempt
 	for _, a := range b.attempts {
 		// The timeout of a step that nobody has wanted yet is unknown here.
-		if unclaimed := a.task != nil && a.task.spec == nil; (!unclaimed || !d.takeover.holdingBack) && a.isStuck(d.now) {
+		if unclaimed := a.task != nil && a.task.spec == nil; (!unclaimed || !d.takeover.unheard) && a.isStuck(d.now) {
 			stuck = append(stuck, a)
 		}
 	}

@@ -49,7 +49,7 @@ type Message struct {
 // A Delivery goes to a build's evaluator.
 type Delivery struct {
 	Build   string
-	Answers []step.Answer
+	Answers []*step.Answer // shared between builds
 }
 
 // A Dispatcher is not safe for concurrent use.

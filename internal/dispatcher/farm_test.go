@@ -25,7 +25,7 @@ type farm struct {
 	trace    map[step.ID]*step.Entry
 	roster   []*wire.BuilderSeen
 	results  []*wire.Fact // proposed, not yet applied
-	answers  map[string][]step.Answer
+	answers  map[string][]*step.Answer
 	started  []string // step names, in the order of their leases
 }
 
@@ -51,7 +51,7 @@ func newFarm(t *testing.T) *farm {
 // elect replaces the leader.
 func (f *farm) elect() {
 	f.term++
-	f.results, f.answers = nil, map[string][]step.Answer{}
+	f.results, f.answers = nil, map[string][]*step.Answer{}
 	for _, b := range f.builders {
 		b.connection = 0
 	}

@@ -96,8 +96,10 @@ func (d *Dispatcher) Expect(buildID string, upcoming []step.Upcoming) {
 const stride = 7919
 
 func (b *build) cancelBooking(name string) {
-	b.bookings[name].Cancel()
-	delete(b.bookings, name)
+	if booking, booked := b.bookings[name]; booked {
+		booking.Cancel()
+		delete(b.bookings, name)
+	}
 }
 
 // keepWarm has more builders fetch t's inputs, if they are a large tree that is in demand.

@@ -52,7 +52,7 @@ func (d *Dispatcher) Restarted(buildID string, image *wire.PlatformImage) {
 		if !stranded(t) {
 			return false
 		}
-		d.answer(b, step.Answer{ID: t.id})
+		d.answer(b, &step.Answer{ID: t.id})
 		b.backlog.waiting--
 		t.waiters = slices.DeleteFunc(t.waiters, func(w waiter) bool { return w.build == b })
 		if t.needed--; t.needed == 0 {

@@ -2,7 +2,6 @@ package dispatcher
 
 import (
 	"math/bits"
-	"time"
 
 	"github.com/quarrylabs/quarry/internal/dispatcher/queue"
 )
@@ -16,6 +15,7 @@ type (
 type buildInPool struct {
 	*build
 	pool        *pool
+	claims      []claim  // during Want
 	lastBuilder *builder // that finished a step for it
 }
 
@@ -31,10 +31,6 @@ func (b *build) shareIn(p *pool) *share {
 	s := p.queue.Open(b.user, &buildInPool{build: b, pool: p})
 	b.shares = append(b.shares, s)
 	return s
-}
-
-func (b *build) claim(t *task, remaining time.Duration) {
-	b.shareIn(t.pool).Add(claim{Step: t, Remaining: remaining, Serial: t.serial})
 }
 
 // nice carries fair shares on to the processors of builders that have more slots

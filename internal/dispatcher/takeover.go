@@ -19,11 +19,11 @@ const (
 // Leases are not in the ledger. So that no running step starts again, a new
 // leader hands out nothing until the last leader's builders have said what they run.
 type takeover struct {
-	expected             int
-	anyArrived           bool
-	lastArrival          time.Duration
-	unheard, holdingBack bool    // see SetUnheard
-	abandoned            []*task // see keepForUnheard
+	expected    int
+	anyArrived  bool
+	lastArrival time.Duration
+	unheard     bool    // see SetUnheard
+	abandoned   []*task // see keepForUnheard
 }
 
 func (t *takeover) holding() bool { return t.expected > 0 }
@@ -113,11 +113,8 @@ func (d *Dispatcher) adopt(b *builder, lease *wire.Lease) *attempt {
 	return a
 }
 
-// SetUnheard says whether some inherited build has yet to state its wants, and whether some holds wants back.
-// While one is unheard, no adopted step is stopped. While one holds back, none is that nobody has wanted yet.
-func (d *Dispatcher) SetUnheard(unheard, holdingBack bool) {
-	d.takeover.unheard, d.takeover.holdingBack = unheard, unheard || holdingBack
-}
+// SetUnheard says whether some inherited build has yet to state its wants. Until all have, no adopted step is stopped.
+func (d *Dispatcher) SetUnheard(unheard bool) { d.takeover.unheard = unheard }
 
 // Restate lets a build repeat wants from now on, as it does when its evaluator has changed or reconnected.
 func (d *Dispatcher) Restate(buildID string) { d.builds[buildID].restating = true }
@@ -141,7 +138,7 @@ func (d *Dispatcher) dropOrphans() {
 		}
 	}
 	d.takeover.abandoned = nil
-	for ; len(d.orphans) > 0 && !d.takeover.holdingBack; d.orphans = d.orphans[1:] {
+	for ; len(d.orphans) > 0; d.orphans = d.orphans[1:] {
 		if t := d.orphans[0]; t.spec == nil && t.state != ended {
 			if d.now-t.since < orphanWait {
 				return

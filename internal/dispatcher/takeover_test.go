@@ -8,9 +8,9 @@ import (
 func TestAdoptedStepsWaitForEveryBuildsSay(t *testing.T) {
 	f := newFarm(t)
 	b := f.addBuilder("b", 2)
-	f.submit("first", "user", wants("shared", "held back")...)
+	f.submit("first", "user", wants("shared", "never wanted again")...)
 	f.elect()
-	f.SetUnheard(true, true)
+	f.SetUnheard(true)
 	f.connect(b)
 	f.submit("first", "user", wants("shared")...)
 	f.DropBuild("first")
@@ -18,11 +18,7 @@ func TestAdoptedStepsWaitForEveryBuildsSay(t *testing.T) {
 	if len(b.aborted) > 0 {
 		t.Fatal("a step was stopped while a build was unheard")
 	}
-	f.SetUnheard(false, true)
-	if f.pass(time.Minute); len(b.aborted) != 1 {
-		t.Fatalf("%d steps were stopped, and one has lost its build", len(b.aborted))
-	}
-	f.SetUnheard(false, false)
+	f.SetUnheard(false)
 	if f.pass(time.Second); len(b.aborted) != 2 {
 		t.Fatalf("%d steps were stopped, and no build wants either", len(b.aborted))
 	}

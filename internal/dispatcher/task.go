@@ -31,11 +31,11 @@ const (
 
 type task struct {
 	taskKey
-	spec    *step.Task // nil until a build wants it
-	pool    *pool
-	cpus    int
-	serial  uint64
-	created time.Duration
+	spec      *step.Task // nil until a build wants it
+	pool      *pool
+	cpus      int
+	remaining time.Duration // the longest that a build has given
+	created   time.Duration
 
 	state    taskState
 	since    time.Duration   // when it was parked, set aside or adopted
@@ -54,9 +54,8 @@ type task struct {
 }
 
 type waiter struct {
-	build     *build
-	remaining time.Duration
-	after     time.Duration // the build's chain when it asked
+	build *build
+	after time.Duration // the build's chain when it asked
 }
 
 type build struct {
@@ -74,7 +73,7 @@ type build struct {
 	backlog    backlog
 	chain      time.Duration                // see Chain
 	bookings   map[string]placement.Booking // by step name
-	answers    []step.Answer
+	answers    []*step.Answer
 	timing     *wire.Timing // of the steps that were run at its turn
 }
 
@@ -123,7 +122,7 @@ func (d *Dispatcher) Want(buildID string, wants []step.Want) {
 		if t == nil && !want.Rerun {
 			// It may have been recorded since the evaluator looked.
 			if entry := d.config.Hot(want.ID); entry != nil {
-				d.answer(b, step.Answer{ID: want.ID, Entry: entry})
+				d.answer(b, &step.Answer{ID: want.ID, Entry: entry})
 				continue
 			}
 		}
@@ -134,15 +133,19 @@ func (d *Dispatcher) Want(buildID string, wants []step.Want) {
 			continue
 		}
 		if t.failure != nil && b.inherited && !t.tentative {
-			d.answer(b, step.Answer{ID: want.ID, Failure: t.failure})
+			d.answer(b, &step.Answer{ID: want.ID, Failure: t.failure})
 			continue
 		}
 		d.join(t, b, want)
 	}
+	for _, s := range b.shares {
+		s.Add(s.Build.claims)
+		s.Build.claims = nil
+	}
 }
 
 func (d *Dispatcher) newTask(key taskKey) *task {
-	t := &task{taskKey: key, serial: d.nextSerial(), created: d.now}
+	t := &task{taskKey: key, created: d.now}
 	d.tasks[key] = t
 	return t
 }
@@ -157,16 +160,18 @@ func (d *Dispatcher) join(t *task, b *build, want step.Want) {
 			a.share.Hold(a.slots)
 		}
 	}
-	t.waiters = append(t.waiters, waiter{build: b, remaining: want.Remaining, after: b.chain})
+	if t.remaining = max(t.remaining, want.Remaining); t.state == idle {
+		d.enqueue(t)
+	}
+	t.waiters = append(t.waiters, waiter{build: b, after: b.chain})
 	b.backlog.waiting += count(t.state.waiting())
 	t.needed++
 	t.failure = nil
 	b.tasks = append(b.tasks, t)
 	switch t.state {
-	case idle:
-		d.enqueue(t)
 	case queued:
-		b.claim(t, want.Remaining)
+		in := b.shareIn(t.pool).Build
+		in.claims = append(in.claims, claim{Step: t, Remaining: want.Remaining})
 	case running:
 		b.running++
 		b.noteStarted(t)
@@ -210,7 +215,7 @@ func (d *Dispatcher) enqueue(t *task) {
 	d.setState(t, queued)
 	for _, w := range t.waiters {
 		if !w.build.dropped {
-			w.build.claim(t, w.remaining)
+			w.build.shareIn(t.pool).Add([]claim{{Step: t, Remaining: t.remaining}})
 		}
 	}
 }
@@ -240,12 +245,12 @@ func (d *Dispatcher) conclude(t *task, answer step.Answer) {
 		}
 	}
 	for _, w := range t.waiters {
-		d.answer(w.build, answer)
+		d.answer(w.build, &answer)
 	}
 	d.end(t)
 }
 
-func (d *Dispatcher) answer(b *build, answer step.Answer) {
+func (d *Dispatcher) answer(b *build, answer *step.Answer) {
 	if b.dropped {
 		return
 	}

@@ -54,7 +54,7 @@ type Result struct {
 
 // News is what has happened since a build last looked.
 type News struct {
-	Answers []step.Answer
+	Answers []*step.Answer
 	Images  map[string]content.Digest // not nil if a platform has got its image
 }
 
@@ -76,9 +76,10 @@ type World interface {
 	Want(wants []step.Want)
 	// Expect passes hints to the dispatcher, which may ignore them.
 	Expect(upcoming []step.Upcoming)
-	// Await shows the build's progress, and waits for news. Wake ends the present or the next
-	// Await too: a build may wait only for steps that other builds have wanted.
-	Await(ctx context.Context, progress Progress) (News, error)
+	// Full says whether the build must hear of some of its wants before it goes on, since memory has no room for more.
+	Full() bool
+	// Await shows the build's progress, and waits for news. stated is false if it only waits because the World is Full.
+	Await(ctx context.Context, progress Progress, stated bool) (News, error)
 }
 
 // A Build evaluates one Request. It is not safe for concurrent use.
@@ -99,7 +100,7 @@ type Build struct {
 func NewBuild(request Request, memo *Memo, world World) *Build {
 	b := &Build{request: request, memo: memo, world: world, checked: map[step.ID]bool{}, compared: map[step.ID]step.ID{}}
 	config, season := request.Config(world), memo.retained.SeasonOf(request.Period, request.AcceptedIndex)
-	config.AuditShare, config.Season, config.Policy, config.Wake = request.AuditShare, season.Number, policy{b}, world.Wake
+	config.AuditShare, config.Season, config.Policy, config.RunsSteps = request.AuditShare, season.Number, policy{b}, true
 	b.graph = graph.New(config, memo.Graphs)
 	b.loader = load.New(b.graph, &memo.Fetches, world)
 	b.finder = reuse.NewFinder(config.Quarantine, b.loader, memo.Matches, world)
@@ -118,12 +119,11 @@ func (b *Build) Run(ctx context.Context) (Result, error) {
 	}
 	failure, failed := errors.AsType[*step.Failure](err)
 	if failed && failure.Name != step.CacheUnavailable {
-		b.graph.Close()
 		b.keeper.AtFailure(ctx)
 		result.Matches, _ = b.storeMatches(ctx) // the failure matters more, and a query can do without
 	}
 	progress := b.graph.Progress()
-	switch result.Progress = (Progress{Total: progress.Total, Ran: progress.Ran, Cached: progress.Cached, Followed: progress.Followed}); {
+	switch result.Progress = (Progress{Total: progress.Total, Ran: progress.Ran, Cached: progress.Cached}); {
 	case ctx.Err() != nil:
 		return Result{}, ctx.Err()
 	case failed:
@@ -185,17 +185,19 @@ func (b *Build) turn(ctx context.Context) (done bool, err error) {
 	if err := b.loader.Occupy(ctx); err != nil {
 		return false, err
 	}
-	news, err := b.world.Await(ctx, Progress(g.Progress()))
-	if err != nil {
-		return false, err
-	}
-	return false, b.hear(ctx, news)
+	return false, b.await(ctx, true)
 }
 
 // evaluate runs the graph, and meets its needs, until only answers can move it.
 func (b *Build) evaluate(ctx context.Context) error {
 	g := b.graph
-	for g.Refill(); g.Busy(); g.Refill() {
+	for g.Busy() {
+		if len(g.Asks)+len(g.Searches) == 0 && b.world.Full() {
+			if err := b.await(ctx, false); err != nil {
+				return err
+			}
+			continue
+		}
 		if err := b.world.Compute(ctx, g.Advance); err != nil || g.Ended() && g.Outputs == nil {
 			return err
 		}
@@ -253,7 +255,9 @@ func (b *Build) place(ctx context.Context, asks []*graph.Ask) error {
 			continue
 		}
 		want := b.graph.Want(ask)
-		want.Tentative = want.Rerun && !b.mustCheck(ask.Entry) && b.keeper.Presumes()
+		if want.Rerun { // so no other build has its task
+			want.Tentative = !b.mustCheck(ask.Entry) && b.keeper.Presumes()
+		}
 		if wants = append(wants, want); want.Against != (step.ID{}) {
 			b.compared[want.ID] = want.Against
 		}
@@ -267,12 +271,16 @@ func (b *Build) place(ctx context.Context, asks []*graph.Ask) error {
 		return nil
 	}
 	for _, want := range wants { // the graph starts again, or the build ends
-		b.graph.Answer(step.Answer{ID: want.ID})
+		b.graph.Answer(&step.Answer{ID: want.ID})
 	}
 	return err
 }
 
-func (b *Build) hear(ctx context.Context, news News) error {
+func (b *Build) await(ctx context.Context, stated bool) error {
+	news, err := b.world.Await(ctx, Progress(b.graph.Progress()), stated)
+	if err != nil {
+		return err
+	}
 	var missing []content.Ref
 	var heldUp step.ID
 	inVain := false // a tentative rerun

@@ -48,6 +48,7 @@ type farm struct {
 	retained       []content.Ref
 	slowCache      bool // other builds go on while one fetches or retains
 	fetched, wants int
+	mostWants      int // of one build, past which it is told to wait; 0 is no limit
 
 	decoded    map[content.Ref]*content.Directory
 	evaluating time.Duration
@@ -66,6 +67,7 @@ type build struct {
 	yield    func(struct{}) bool
 	stop     func()
 	progress evaluator.Progress
+	wants    int // unanswered
 	waiting  bool
 	woken    bool
 	news     evaluator.News
@@ -142,7 +144,7 @@ func (f *farm) complete(i int) {
 	f.running = slices.Delete(f.running, i, i+1)
 	answer := f.execute(r.Want)
 	for _, b := range r.waiters {
-		b.news.Answers = append(b.news.Answers, answer)
+		b.news.Answers, b.wants = append(b.news.Answers, answer), b.wants-1
 	}
 }
 
@@ -187,8 +189,8 @@ func (f *farm) missingBelow(node content.Node) (missing []content.Ref) {
 	return missing
 }
 
-func (f *farm) execute(want step.Want) step.Answer {
-	answer := step.Answer{ID: want.ID}
+func (f *farm) execute(want step.Want) *step.Answer {
+	answer := &step.Answer{ID: want.ID}
 	for _, input := range want.Inputs {
 		if !f.losesNothing {
 			answer.Missing = append(answer.Missing, f.missingBelow(input.Node)...)
@@ -343,9 +345,11 @@ func (b *build) Matches(keys []content.Digest) ([]step.ID, error) {
 	return ids, nil
 }
 
+func (b *build) Full() bool { return b.farm.mostWants > 0 && b.wants > b.farm.mostWants }
+
 func (b *build) Want(wants []step.Want) {
 	f := b.farm
-	f.wants += len(wants)
+	f.wants, b.wants = f.wants+len(wants), b.wants+len(wants)
 	others := map[step.ID][]*run{}
 	for _, want := range wants {
 		others[want.ID] = nil
@@ -367,7 +371,7 @@ func (b *build) Want(wants []step.Want) {
 	}
 }
 
-func (b *build) Await(_ context.Context, progress evaluator.Progress) (evaluator.News, error) {
+func (b *build) Await(_ context.Context, progress evaluator.Progress, _ bool) (evaluator.News, error) {
 	b.waiting, b.progress = true, progress
 	err := b.pause()
 	news := b.news

@@ -39,5 +39,5 @@ func (r Result) Wire() *wire.BuildResult {
 
 // Wire returns the progress as clients get it.
 func (p Progress) Wire() *wire.Progress {
-	return &wire.Progress{Total: int64(p.Total), Ran: int64(p.Ran), Cached: int64(p.Cached), Followed: p.Followed}
+	return &wire.Progress{Total: int64(p.Total), Ran: int64(p.Ran), Cached: int64(p.Cached)}
 }

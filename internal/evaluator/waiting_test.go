@@ -8,7 +8,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/evaluator"
 	"github.com/quarrylabs/quarry/internal/evaluator/query"
 	"github.com/quarrylabs/quarry/internal/step"
@@ -66,7 +65,7 @@ func TestBuildsFetchAndPayForSharedPagesOnce(t *testing.T) {
 func storm(t *testing.T, compiles, builds int) (*farm, []*build, []*model.Value) {
 	t.Helper()
 	f := newFarm(t, 1, hasher)
-	f.memo, f.losesNothing = evaluator.NewMemo(int64(compiles)*40_000), true // for which two builds' wants are many, but not too many
+	f.losesNothing = true
 	var all []*build
 	var commits []*model.Value
 	for i := range builds {
@@ -76,91 +75,61 @@ func storm(t *testing.T, compiles, builds int) (*farm, []*build, []*model.Value)
 	return f, all, commits
 }
 
-func TestAStormWantsEachStepAFewTimes(t *testing.T) {
-	const compiles, builds = 5000, 12
+func TestAWantCostsAStormLittle(t *testing.T) {
+	const compiles, builds, bytesPerWant = 5000, 12, 150
 	f, all, commits := storm(t, compiles, builds)
-	if want := compiles + builds; len(f.running) != want {
-		t.Errorf("%d steps are wanted before any has ended, want %d", len(f.running), want)
+	if want := compiles + builds; len(f.running) != want || f.wants != builds*compiles {
+		t.Errorf("%d wants for %d steps before any has ended, want %d steps", f.wants, len(f.running), want)
 	}
-	if f.finish(); f.wants > 2*compiles+builds*300 {
-		t.Errorf("%d wants for %d steps", f.wants, len(f.runs))
+	before := liveBytes()
+	for range builds {
+		f.submit(commits[0]).rest()
 	}
+	if each := (liveBytes() - before) / (builds * compiles); each > bytesPerWant {
+		t.Errorf("each want holds %d bytes", each)
+	}
+	f.finish()
 	for i, b := range all {
 		checkOutputs(t, f, b.result, model.Interpret(commits[i], image))
-		if total := compiles + compiles/objectsPerArchive + 1; b.result.Progress != (evaluator.Progress{Total: total, Ran: total, Followed: i >= 2}) {
+		if total := compiles + compiles/objectsPerArchive + 1; b.result.Progress != (evaluator.Progress{Total: total, Ran: total}) {
 			t.Errorf("build %d: %+v", i, b.result.Progress)
 		}
 	}
 }
 
-func TestBuildsWantAllTheirStepsWhileWantsAreFew(t *testing.T) {
-	const compiles, builds = 1500, 5
-	f, commit := newFarm(t, 1, hasher), layered(compiles, "", 0, 0)
-	for range builds {
-		f.submit(commit).rest()
+func TestAStormsLastBuildKeepsItsStepsGoing(t *testing.T) {
+	const compiles, builds = 3000, 5
+	f, all, commits := storm(t, compiles, builds)
+	for _, b := range all[:builds-1] {
+		b.cancel()
 	}
-	if f.wants != builds*compiles {
-		t.Errorf("%d wants", f.wants)
-	}
-}
-
-func TestFollowersTakeOverFromCancelledBuilds(t *testing.T) {
-	const compiles = 3000
-	f, all, commits := storm(t, compiles, 3)
-	all[0].cancel()
-	all[1].cancel()
-	if !all[2].woken || len(all[2].rest().farm.running) != compiles {
-		t.Fatalf("%d steps are wanted, want %d", len(f.running), compiles)
+	if len(f.running) != compiles {
+		t.Fatalf("%d steps go on, want %d", len(f.running), compiles)
 	}
 	f.finish()
-	checkOutputs(t, f, all[2].result, model.Interpret(commits[2], image))
+	checkOutputs(t, f, all[builds-1].result, model.Interpret(commits[builds-1], image))
 }
 
-func TestFollowersTakeOverFromBuildsThatStartAgain(t *testing.T) {
-	f, all, _ := storm(t, 3000, 3)
-	for _, b := range all[:2] {
-		b.news.Images = map[string]content.Digest{step.DefaultPlatform: content.Sum([]byte("upgraded"))}
-		b.rest()
-	}
-	if before := f.wants; !all[2].woken || all[2].rest().farm.wants == before {
-		t.Error("the follower waits for builds that no longer wait for its steps")
-	}
-}
-
-func TestFollowersRunAFailedStepOnceMore(t *testing.T) {
-	const compiles, builds = 3000, 10
+func TestAStormSharesAFailure(t *testing.T) {
+	const compiles, builds, name = 3000, 10, "components/module9/source999.o"
 	f, all, _ := storm(t, compiles, builds)
-	last := slices.IndexFunc(f.running, func(r *run) bool { return r.Name == "components/module9/source999.o" })
-	broken := f.running[last].ID
-	f.broken = map[step.ID]bool{broken: true}
-	for round := range 2 {
-		f.complete(slices.IndexFunc(f.running, func(r *run) bool { return r.ID == broken }))
-		for _, b := range all {
-			if b.result == nil {
-				b.rest()
-			}
-		}
-		if failed := len(slices.DeleteFunc(slices.Clone(all), func(b *build) bool { return b.result == nil })); failed != []int{2, builds}[round] {
-			t.Fatalf("%d builds have failed after run %d", failed, round)
+	broken := slices.IndexFunc(f.running, func(r *run) bool { return r.Name == name })
+	f.broken = map[step.ID]bool{f.running[broken].ID: true}
+	f.complete(broken)
+	for i, b := range all {
+		if b.rest(); b.result == nil || b.result.Failure.Step != name || len(b.result.Failure.Chain) != 3 {
+			t.Fatalf("build %d has come to %+v", i, b.result)
 		}
 	}
 }
 
-func TestAHeldBackBuildHasWantedItsGenerators(t *testing.T) {
-	const width = 2000
-	generator := &model.Program{Number: 1, Run: func(content.Digest) map[string]*model.Value {
-		return map[string]*model.Value{"out": wide(1, "")}
-	}}
-	steps := wide(width, "").Recipe.Steps
-	steps["tool"] = &model.Step{Program: hasher, Inputs: []model.Input{source("tool")}}
-	steps["generator"] = &model.Step{Program: generator, Inputs: []model.Input{{Path: "tool", Reference: from("tool")}}}
-	steps["header"].Program = nil
-	steps["link"].Inputs = append(steps["link"].Inputs, model.Input{Path: "z", Reference: from("generator", "^out")})
-	f, commit := newFarm(t, 1, hasher, generator), seal(steps, from("link"))
-	f.memo = evaluator.NewMemo(1 << 20)
+func TestABuildWaitsWhileWantsFillTheMemory(t *testing.T) {
+	const compiles = 10_000
+	f, commit := newFarm(t, 1, hasher), layered(compiles, "", 0, 0)
+	f.mostWants, f.losesNothing = 100, true
 	b := f.submit(commit).rest()
-	if !b.progress.HeldBack || len(f.running) > width/10 || f.running[len(f.running)-1].Name != "tool" {
-		t.Fatalf("%d steps are wanted, with %+v", len(f.running), b.progress)
+	if len(f.running) > compiles/2 {
+		t.Fatalf("%d steps are wanted", len(f.running))
 	}
 	f.finish()
 	checkOutputs(t, f, b.result, model.Interpret(commit, image))

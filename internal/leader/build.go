@@ -29,10 +29,9 @@ type Build struct {
 	moved     bool       // away from an evaluator that had stalled
 	homeOnly  bool       // another scheduler could not evaluate it
 	unheard   bool
-	unstated  bool
 	finishing bool // its result is on the way into the ledger
 	recorded  int
-	failures  []step.Answer // for each new evaluator, or the step would run again
+	failures  []*step.Answer // for each new evaluator, or the step would run again
 	watchers  []*watcher
 }
 
@@ -55,13 +54,12 @@ func (l *Leader) Active(id string) *Build { return l.builds[id] }
 func (l *Leader) activate(record *wire.Build, inherited bool) *Build {
 	b := &Build{
 		Record: record, Recording: timeline.NewRecording(time.UnixMicro(record.GetAccepted())), Began: l.host.Now(),
-		unheard: inherited, unstated: inherited,
+		unheard: inherited,
 	}
 	l.builds[record.GetId()], l.handles[b.handle()] = b, b
 	if inherited {
 		l.unheard++
-		l.unstated++
-		l.Dispatcher.SetUnheard(true, true)
+		l.Dispatcher.SetUnheard(true)
 	}
 	l.Dispatcher.AddBuild(record.GetId(), b.User(), inherited)
 	l.gate.Enter(b.User())
@@ -76,7 +74,7 @@ func (l *Leader) retire(record *wire.Build) {
 	l.gate.Leave(b.User())
 	l.gate.Finished(l.host.Now())
 	b.release()
-	l.heard(b, true)
+	l.heard(b)
 	l.recorded -= b.recorded
 	delete(l.builds, record.GetId())
 	delete(l.handles, b.handle())
@@ -90,21 +88,17 @@ func (l *Leader) retire(record *wire.Build) {
 	}
 }
 
-func (l *Leader) heard(b *Build, stated bool) {
+func (l *Leader) heard(b *Build) {
 	if b.unheard {
 		b.unheard = false
 		l.unheard--
-	}
-	if b.unstated && stated {
-		b.unstated = false
-		l.unstated--
 	}
 }
 
 // update takes news from the build's evaluator.
 func (l *Leader) update(b *Build, update *shard.Update) {
 	id, status := b.Record.GetId(), update.Status
-	if b.Status = status; status.Rested || status.Stalled || status.Activity == shard.PausedForCache {
+	if b.Status = status; status.Rested || status.Stalled || status.Activity == shard.Resting || status.Activity == shard.PausedForCache {
 		b.started()
 	}
 	if len(update.Wants) > 0 {
@@ -114,7 +108,7 @@ func (l *Leader) update(b *Build, update *shard.Update) {
 	}
 	l.Dispatcher.Expect(id, update.Upcoming)
 	if status.Rested {
-		l.heard(b, status.Stated)
+		l.heard(b)
 	}
 	switch {
 	case update.Result != nil:
@@ -143,7 +137,7 @@ func (l *Leader) fail(b *Build, failure *step.Failure) {
 	l.finish(b, evaluator.Result{Failure: failure, Progress: b.Status.Progress}.Wire())
 }
 
-func (b *Build) deliver(answers []step.Answer, now time.Time) {
+func (b *Build) deliver(answers []*step.Answer, now time.Time) {
 	b.Recording.Answered(answers, now)
 	for _, answer := range answers {
 		if answer.Failure != nil {

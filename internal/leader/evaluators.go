@@ -202,7 +202,7 @@ func (c *connection) drop(b *Build) {
 	delete(c.builds, b.handle())
 }
 
-func (c *connection) deliver(b *Build, answers []step.Answer) {
+func (c *connection) deliver(b *Build, answers []*step.Answer) {
 	c.outbox().Deliveries = append(c.outbox().Deliveries, shard.Delivery{Build: b.handle(), Answers: answers})
 }
 

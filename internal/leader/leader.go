@@ -74,7 +74,6 @@ type Leader struct {
 	builds    map[string]*Build
 	handles   map[shard.Handle]*Build
 	unheard   int // inherited builds that have not come to rest
-	unstated  int // and those that have not stated all their wants
 	recorded  int // wants in the recordings of unfinished builds
 
 	evaluators []*Evaluator // in order, since maps have none
@@ -114,7 +113,7 @@ func (l *Leader) Resume() {
 func (l *Leader) Tick() {
 	l.now += TickInterval
 	l.Dispatcher.SetCacheDown(!l.config.Caches.Writable())
-	l.Dispatcher.SetUnheard(l.unheard > 0, l.unstated > 0)
+	l.Dispatcher.SetUnheard(l.unheard > 0)
 	l.Dispatcher.Tick(TickInterval)
 	l.timekeeper.tick()
 	l.checkEvaluators()

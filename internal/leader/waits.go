@@ -48,9 +48,6 @@ func (l *Leader) Waits(b *Build) *wire.BuildWaits {
 	for _, step := range running[:min(len(running), runningShown)] {
 		answer.Waits = append(answer.Waits, stepWait(step, l.host.Now()))
 	}
-	if len(answer.GetWaits()) == 0 && b.Status.Progress.Followed {
-		answer.Waits = append(answer.Waits, &wire.Wait{Reason: wire.WaitScheduler, Message: []byte("other builds have asked for the steps that it waits for")})
-	}
 	if len(answer.GetWaits()) == 0 { // its answers are on their way
 		answer.Waits = append(answer.Waits, b.wait(shard.Evaluating))
 	}

@@ -27,7 +27,7 @@ const (
 type endedRecording struct {
 	*timeline.Recording
 	running []dispatcher.Running // at the end
-	partial bool                 // an earlier leader saw its start, or it followed other builds' steps
+	partial bool                 // an earlier leader saw its start
 }
 
 func (e *endedRecording) timings() *wire.StoredSpans {
@@ -45,7 +45,7 @@ func spansOf(recording *timeline.Recording, running []dispatcher.Running) []*wir
 // keepTimings is for the loop, at a build's end.
 func (t *term) keepTimings(record *wire.Build, recording *timeline.Recording) {
 	id := record.GetId()
-	ended := &endedRecording{recording, t.leader.Dispatcher.OnBuilders(id), t.leader.Dispatcher.Inherited(id) || record.GetResult().GetProgress().GetFollowed()}
+	ended := &endedRecording{recording, t.leader.Dispatcher.OnBuilders(id), t.leader.Dispatcher.Inherited(id)}
 	t.unstored[id] = ended
 	time.AfterFunc(timingsDelay, func() {
 		defer t.post(func() { delete(t.unstored, id) })

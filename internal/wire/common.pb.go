@@ -732,7 +732,6 @@ type Progress struct {
 	Ran           int64                  `protobuf:"varint,2,opt,name=ran,proto3" json:"ran,omitempty"`
 	Cached        int64                  `protobuf:"varint,3,opt,name=cached,proto3" json:"cached,omitempty"`
 	Running       int64                  `protobuf:"varint,4,opt,name=running,proto3" json:"running,omitempty"`
-	Followed      bool                   `protobuf:"varint,90,opt,name=followed,proto3" json:"followed,omitempty"` // it has waited for steps through other builds' wants
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -793,13 +792,6 @@ func (x *Progress) GetRunning() int64 {
 		return x.Running
 	}
 	return 0
-}
-
-func (x *Progress) GetFollowed() bool {
-	if x != nil {
-		return x.Followed
-	}
-	return false
 }
 
 type PlatformImage struct {
@@ -1045,13 +1037,12 @@ const file_common_proto_rawDesc = "" +
 	"\afailure\x18\x02 \x01(\v2\x12.quarry.v1.FailureR\afailure\x12/\n" +
 	"\bprogress\x18\x03 \x01(\v2\x13.quarry.v1.ProgressR\bprogress\x12(\n" +
 	"\amatches\x18\x04 \x01(\v2\x0e.quarry.v1.RefR\amatches\x129\n" +
-	"\x0elater_failures\x18Z \x03(\v2\x12.quarry.v1.FailureR\rlaterFailures\"\x80\x01\n" +
+	"\x0elater_failures\x18Z \x03(\v2\x12.quarry.v1.FailureR\rlaterFailures\"j\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\x03R\x05total\x12\x10\n" +
 	"\x03ran\x18\x02 \x01(\x03R\x03ran\x12\x16\n" +
 	"\x06cached\x18\x03 \x01(\x03R\x06cached\x12\x18\n" +
-	"\arunning\x18\x04 \x01(\x03R\arunning\x12\x1a\n" +
-	"\bfollowed\x18Z \x01(\bR\bfollowed\"A\n" +
+	"\arunning\x18\x04 \x01(\x03R\arunningJ\x04\bZ\x10[\"A\n" +
 	"\rPlatformImage\x12\x1a\n" +
 	"\bplatform\x18\x01 \x01(\tR\bplatform\x12\x14\n" +
 	"\x05image\x18\x02 \x01(\fR\x05image\"\xb0\x03\n" +

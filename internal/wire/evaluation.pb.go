@@ -258,9 +258,9 @@ type EvaluatorReport struct {
 	Holding  []uint64               `protobuf:"varint,2,rep,packed,name=holding,proto3" json:"holding,omitempty"`
 	Load     *EvaluatorLoad         `protobuf:"bytes,3,opt,name=load,proto3" json:"load,omitempty"`
 	Receipts []*Receipt             `protobuf:"bytes,4,rep,name=receipts,proto3" json:"receipts,omitempty"`
-	// Both ends keep a list of tasks, so that one which many builds want is sent once.
-	// It is emptied if forget_tasks is set, and then gains these.
-	ForgetTasks   bool                `protobuf:"varint,5,opt,name=forget_tasks,json=forgetTasks,proto3" json:"forget_tasks,omitempty"`
+	// The tasks of a stream are numbered from 0, so that one which many builds want is sent once.
+	// Both ends forget those that are released.
+	Released      []uint64            `protobuf:"varint,5,rep,packed,name=released,proto3" json:"released,omitempty"`
 	Tasks         []*Task             `protobuf:"bytes,6,rep,name=tasks,proto3" json:"tasks,omitempty"`
 	Updates       []*EvaluationUpdate `protobuf:"bytes,7,rep,name=updates,proto3" json:"updates,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -325,11 +325,11 @@ func (x *EvaluatorReport) GetReceipts() []*Receipt {
 	return nil
 }
 
-func (x *EvaluatorReport) GetForgetTasks() bool {
+func (x *EvaluatorReport) GetReleased() []uint64 {
 	if x != nil {
-		return x.ForgetTasks
+		return x.Released
 	}
-	return false
+	return nil
 }
 
 func (x *EvaluatorReport) GetTasks() []*Task {
@@ -566,8 +566,8 @@ type EvaluationUpdate struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Build  uint64                 `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
 	Status *EvaluationStatus      `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
-	// For each want, its place in the list of tasks, and its remaining path in microseconds.
-	Wants         []uint32        `protobuf:"varint,3,rep,packed,name=wants,proto3" json:"wants,omitempty"`
+	// For each want, its task's number, and its remaining path in microseconds.
+	Wants         []uint64        `protobuf:"varint,3,rep,packed,name=wants,proto3" json:"wants,omitempty"`
 	Remaining     []int64         `protobuf:"varint,4,rep,packed,name=remaining,proto3" json:"remaining,omitempty"`
 	Result        *BuildResult    `protobuf:"bytes,5,opt,name=result,proto3" json:"result,omitempty"`
 	Audits        []*OfferedAudit `protobuf:"bytes,6,rep,name=audits,proto3" json:"audits,omitempty"`
@@ -621,7 +621,7 @@ func (x *EvaluationUpdate) GetStatus() *EvaluationStatus {
 	return nil
 }
 
-func (x *EvaluationUpdate) GetWants() []uint32 {
+func (x *EvaluationUpdate) GetWants() []uint64 {
 	if x != nil {
 		return x.Wants
 	}
@@ -670,7 +670,6 @@ type EvaluationStatus struct {
 	Activity      uint32                 `protobuf:"varint,3,opt,name=activity,proto3" json:"activity,omitempty"`
 	Evaluating    int64                  `protobuf:"varint,4,opt,name=evaluating,proto3" json:"evaluating,omitempty"`
 	Rested        bool                   `protobuf:"varint,5,opt,name=rested,proto3" json:"rested,omitempty"`
-	Stated        bool                   `protobuf:"varint,6,opt,name=stated,proto3" json:"stated,omitempty"`
 	Stalled       bool                   `protobuf:"varint,7,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -737,13 +736,6 @@ func (x *EvaluationStatus) GetEvaluating() int64 {
 func (x *EvaluationStatus) GetRested() bool {
 	if x != nil {
 		return x.Rested
-	}
-	return false
-}
-
-func (x *EvaluationStatus) GetStated() bool {
-	if x != nil {
-		return x.Stated
 	}
 	return false
 }
@@ -830,13 +822,13 @@ const file_evaluation_proto_rawDesc = "" +
 	"\ventry_index\x18\x04 \x01(\x04R\n" +
 	"entryIndex\x12,\n" +
 	"\afailure\x18\x05 \x01(\v2\x12.quarry.v1.FailureR\afailure\x12(\n" +
-	"\amissing\x18\x06 \x03(\v2\x0e.quarry.v1.RefR\amissing\"\xa2\x02\n" +
+	"\amissing\x18\x06 \x03(\v2\x0e.quarry.v1.RefR\amissing\"\x9b\x02\n" +
 	"\x0fEvaluatorReport\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x18\n" +
 	"\aholding\x18\x02 \x03(\x04R\aholding\x12,\n" +
 	"\x04load\x18\x03 \x01(\v2\x18.quarry.v1.EvaluatorLoadR\x04load\x12.\n" +
-	"\breceipts\x18\x04 \x03(\v2\x12.quarry.v1.ReceiptR\breceipts\x12!\n" +
-	"\fforget_tasks\x18\x05 \x01(\bR\vforgetTasks\x12%\n" +
+	"\breceipts\x18\x04 \x03(\v2\x12.quarry.v1.ReceiptR\breceipts\x12\x1a\n" +
+	"\breleased\x18\x05 \x03(\x04R\breleased\x12%\n" +
 	"\x05tasks\x18\x06 \x03(\v2\x0f.quarry.v1.TaskR\x05tasks\x125\n" +
 	"\aupdates\x18\a \x03(\v2\x1b.quarry.v1.EvaluationUpdateR\aupdates\"\xe0\x01\n" +
 	"\rEvaluatorLoad\x12\x18\n" +
@@ -868,12 +860,12 @@ const file_evaluation_proto_rawDesc = "" +
 	"\x10EvaluationUpdate\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x123\n" +
 	"\x06status\x18\x02 \x01(\v2\x1b.quarry.v1.EvaluationStatusR\x06status\x12\x14\n" +
-	"\x05wants\x18\x03 \x03(\rR\x05wants\x12\x1c\n" +
+	"\x05wants\x18\x03 \x03(\x04R\x05wants\x12\x1c\n" +
 	"\tremaining\x18\x04 \x03(\x03R\tremaining\x12.\n" +
 	"\x06result\x18\x05 \x01(\v2\x16.quarry.v1.BuildResultR\x06result\x12/\n" +
 	"\x06audits\x18\x06 \x03(\v2\x17.quarry.v1.OfferedAuditR\x06audits\x12\x14\n" +
 	"\x05error\x18\a \x01(\fR\x05error\x12+\n" +
-	"\bupcoming\x18\b \x03(\v2\x0f.quarry.v1.TaskR\bupcoming\"\xe1\x01\n" +
+	"\bupcoming\x18\b \x03(\v2\x0f.quarry.v1.TaskR\bupcoming\"\xc9\x01\n" +
 	"\x10EvaluationStatus\x12/\n" +
 	"\bprogress\x18\x01 \x01(\v2\x13.quarry.v1.ProgressR\bprogress\x12\x16\n" +
 	"\x06wanted\x18\x02 \x01(\x03R\x06wanted\x12\x1a\n" +
@@ -881,8 +873,7 @@ const file_evaluation_proto_rawDesc = "" +
 	"\n" +
 	"evaluating\x18\x04 \x01(\x03R\n" +
 	"evaluating\x12\x16\n" +
-	"\x06rested\x18\x05 \x01(\bR\x06rested\x12\x16\n" +
-	"\x06stated\x18\x06 \x01(\bR\x06stated\x12\x18\n" +
+	"\x06rested\x18\x05 \x01(\bR\x06rested\x12\x18\n" +
 	"\astalled\x18\a \x01(\bR\astalled\"M\n" +
 	"\fOfferedAudit\x12#\n" +
 	"\x04task\x18\x01 \x01(\v2\x0f.quarry.v1.TaskR\x04task\x12\x18\n" +

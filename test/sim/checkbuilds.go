@@ -103,7 +103,7 @@ func (k *checker) excuses(record *wire.Build, want model.Expectation, failure *s
 const idleLimit = 3 * time.Second
 
 // waitsAreAlive demands, after each turn of a leader's loop, that no build rests for long
-// while the dispatcher has nothing of it on a builder, in line, or parked. One that follows others waits through their wants.
+// while the dispatcher has nothing of it on a builder, in line, or parked.
 func (k *checker) waitsAreAlive(t *term) {
 	for _, b := range t.builds {
 		id := b.Record.GetId()
@@ -111,8 +111,7 @@ func (k *checker) waitsAreAlive(t *term) {
 		if len(waits) > 0 && waits[0].GetReason() == wire.WaitWarmBuilder {
 			k.tally["turns with a wait for a warm builder"]++
 		}
-		idle := b.Evaluator() != "" && b.Status.Activity == shard.Resting && !b.Status.Progress.HeldBack && !b.Status.Progress.Followed &&
-			t.leader.Dispatcher.Running(id) == 0 && len(waits) == 0
+		idle := b.Evaluator() != "" && b.Status.Activity == shard.Resting && t.leader.Dispatcher.Running(id) == 0 && len(waits) == 0
 		since, known := k.idleSince[b]
 		switch {
 		case !idle:

@@ -92,7 +92,7 @@ func (q *Queue[S, B]) Users() iter.Seq[*User[S, B]] { return maps.Values(q.users
 // Unserved returns how many users have steps in line and hold no slot. A newcomer waits for all of them.
 func (q *Queue[S, B]) Unserved() (users int) {
 	for _, u := range q.waiting {
-		if claims := u.waiting[0].claims; u.held == 0 && (len(claims) > 1 || claims[0].Step.Queued()) {
+		if s := u.waiting[0]; u.held == 0 && (s.claims > 1 || s.batches[0].claims[0].Step.Queued()) {
 			users++
 		}
 	}

@@ -1,8 +1,9 @@
 package queue
 
 import (
-	"container/heap"
+	"cmp"
 	"iter"
+	"slices"
 	"time"
 )
 
@@ -13,7 +14,8 @@ type Share[S Step, B any] struct {
 
 	queue      *Queue[S, B]
 	user       *User[S, B]
-	claims     claims[S]
+	batches    Ranking[*batch[S]]
+	claims     int
 	passedOver bool
 }
 
@@ -22,57 +24,111 @@ type Share[S Step, B any] struct {
 type Claim[S Step] struct {
 	Step      S
 	Remaining time.Duration
-	Serial    uint64 // the lower goes first among equals
+}
+
+// A batch is claims that came together, the longest remaining path first. Hundreds of builds may claim the
+// same steps, so nearly all claims are spent by another build's turn. Passing over those takes no heap operation.
+type batch[S Step] struct {
+	claims []Claim[S] // never empty while it is ranked
+	serial uint64     // the lower goes first among equals
+	rank   int
+}
+
+// Rank implements Ranked.
+func (b *batch[S]) Rank() *int { return &b.rank }
+
+// Before implements Ranked.
+func (b *batch[S]) Before(other *batch[S]) bool {
+	return cmp.Or(cmp.Compare(other.claims[0].Remaining, b.claims[0].Remaining), cmp.Compare(b.serial, other.serial)) < 0
 }
 
 // Before implements Ranked.
 func (s *Share[S, B]) Before(other *Share[S, B]) bool { return s.precedes(&other.tally) }
 
 func (s *Share[S, B]) rerank() {
-	s.user.waiting.Set(s, len(s.claims) > 0 && !s.passedOver)
+	s.user.waiting.Set(s, s.claims > 0 && !s.passedOver)
 	s.queue.waiting.Set(s.user, len(s.user.waiting) > 0)
 }
 
-// Add puts a claim in line.
-func (s *Share[S, B]) Add(c Claim[S]) {
-	s.claims = append(s.claims, c)[:len(s.claims)]
-	heap.Push(&s.claims, nil)
-	if len(s.claims) == 1 {
+// Add puts claims in line, and keeps the slice.
+func (s *Share[S, B]) Add(claims []Claim[S]) {
+	if len(claims) > 0 {
+		slices.SortStableFunc(claims, func(a, b Claim[S]) int { return cmp.Compare(b.Remaining, a.Remaining) })
+		s.queue.turns++
+		s.add(&batch[S]{claims: claims, serial: s.queue.turns})
+	}
+}
+
+func (s *Share[S, B]) add(b *batch[S]) {
+	s.batches.Set(b, true)
+	if s.claims += len(b.claims); s.claims == len(b.claims) {
+		s.rerank()
+	}
+}
+
+// drop removes the first claims of the first batch.
+func (s *Share[S, B]) drop(claims int) {
+	b := s.batches[0]
+	if s.claims -= claims; claims == len(b.claims) {
+		s.batches.Set(b, false)
+	} else {
+		b.claims = b.claims[claims:]
+		s.batches.Set(b, true)
+	}
+	if s.claims == 0 {
 		s.rerank()
 	}
 }
 
 // Len returns the number of claims, of which some may be spent.
-func (s *Share[S, B]) Len() int { return len(s.claims) }
+func (s *Share[S, B]) Len() int { return s.claims }
 
 // Front returns the build's next step. It drops the claims that are spent.
 func (s *Share[S, B]) Front() (step S, found bool) {
-	for len(s.claims) > 0 {
-		if step := s.claims[0].Step; step.Queued() {
-			return step, true
+	for s.claims > 0 {
+		claims, spent := s.batches[0].claims, 0
+		for spent < len(claims) && !claims[spent].Step.Queued() {
+			spent++
 		}
-		heap.Pop(&s.claims)
+		if spent == 0 {
+			return claims[0].Step, true
+		}
+		s.drop(spent)
 	}
-	s.claims = nil
-	s.rerank()
 	return step, false
 }
 
-// TakeFront removes the claim on the step that Front returned.
-func (s *Share[S, B]) TakeFront() Claim[S] {
-	front := s.claims[0]
-	heap.Pop(&s.claims)
-	return front
+// A SetAside is a claim that is out of line for a moment.
+type SetAside[S Step, B any] struct {
+	share *Share[S, B]
+	batch *batch[S]
 }
+
+// TakeFront removes the claim on the step that Front returned.
+func (s *Share[S, B]) TakeFront() SetAside[S, B] {
+	first := s.batches[0]
+	front := &batch[S]{claims: first.claims[:1], serial: first.serial}
+	s.drop(1)
+	return SetAside[S, B]{s, front}
+}
+
+// PutBack gives the claim its place again.
+func (a SetAside[S, B]) PutBack() { a.share.add(a.batch) }
 
 // Short returns about so many claims from among those with the shortest paths. Another offset gives others.
 func (s *Share[S, B]) Short(count int, offset uint64) iter.Seq[Claim[S]] {
 	return func(yield func(Claim[S]) bool) {
-		leaves := s.claims[len(s.claims)/2:] // the second half of a heap
-		stride := max(len(leaves)/count, 1)
-		for i := int(offset % uint64(stride)); i < len(leaves); i += stride {
-			if leaves[i].Step.Queued() && !yield(leaves[i]) {
-				return
+		stride := max(len(s.batches)/count, 1)
+		for i := int(offset % uint64(stride)); i < len(s.batches); i += stride {
+			b := s.batches[i]
+			for len(b.claims) > 1 && !b.claims[len(b.claims)-1].Step.Queued() {
+				b.claims = b.claims[:len(b.claims)-1]
+				s.claims--
+			}
+			for _, c := range b.claims[max(len(b.claims)-max(count/len(s.batches), 1), 0):] {
+				if c.Step.Queued() && !yield(c) {
+					return
+				}
 			}
 		}
 	}
@@ -104,32 +160,9 @@ func (s *Share[S, B]) Place() int {
 
 // Close drops the build's claims. It may still give back slots.
 func (s *Share[S, B]) Close() {
-	s.claims = nil
+	s.batches, s.claims = nil, 0
 	s.rerank()
 	if s.user.builds--; s.user.builds == 0 {
 		delete(s.queue.users, s.user.Name)
 	}
-}
-
-// claims is a heap: the longest remaining path first.
-type claims[S Step] []Claim[S]
-
-func (c *claims[S]) Len() int      { return len(*c) }
-func (c *claims[S]) Swap(i, j int) { (*c)[i], (*c)[j] = (*c)[j], (*c)[i] }
-
-func (c *claims[S]) Less(i, j int) bool {
-	a, b := &(*c)[i], &(*c)[j]
-	if a.Remaining != b.Remaining {
-		return a.Remaining > b.Remaining
-	}
-	return a.Serial < b.Serial
-}
-
-// Push and Pop only move the end: passing claims through `any` would allocate for each.
-func (c *claims[S]) Push(any) { *c = (*c)[:len(*c)+1] }
-
-func (c *claims[S]) Pop() any {
-	clear((*c)[len(*c)-1:])
-	*c = (*c)[:len(*c)-1]
-	return nil
 }

@@ -27,50 +27,6 @@ func (a *Ask) Command() step.EncodedCommand { return a.page.Command(a.index) }
 // Workspace returns nil for an ordinary step.
 func (a *Ask) Workspace() *Workspace { return a.resolution.workspace }
 
-// A wait is for the answer about one identity.
-type wait struct {
-	first      *node       // of the twins that resolved to it; nil after a restart
-	resolution *resolution // in which it has shown interest; likewise
-	taskBytes  int32
-	counted    bool // in the demand of all builds
-}
-
-// awaitIdentity makes n wait for a run, and completes and lists ask unless a twin came first.
-func (g *Graph) awaitIdentity(n *node, r *resolution, ask *Ask) {
-	w, asked := g.waits[r.id]
-	if w.first == nil {
-		g.window.waiting++
-		w.resolution, w.counted = r, g.showInterest(r)
-	}
-	if w.first, n.twin, n.awaited = n, w.first, r; !asked {
-		if ask.ID, ask.node, ask.resolution = r.id, n, r; r.workspace != nil {
-			g.Searches = append(g.Searches, ask)
-		} else {
-			g.Asks = append(g.Asks, ask)
-		}
-	}
-	g.waits[r.id] = w
-	g.approach(n)
-}
-
-// takeWait ends the wait for an identity, if there is one.
-func (g *Graph) takeWait(id step.ID) wait {
-	w := g.waits[id]
-	if delete(g.waits, id); w.first != nil {
-		g.window.waiting--
-	}
-	g.usage.tasks -= int64(w.taskBytes)
-	return w
-}
-
-func (g *Graph) dropAsks() {
-	for _, asks := range [...][]*Ask{g.Asks, g.Searches} {
-		for _, ask := range asks {
-			g.loseInterest(g.takeWait(ask.ID), false)
-		}
-	}
-}
-
 // LookUp gives all asks and searches the entries of their own identities.
 //
 // A step whose entry is in quarantine takes the successor of its identity, and so on. A build goes by the
@@ -107,14 +63,12 @@ func (g *Graph) LookUp(lookUp func([]step.ID) ([]*step.Entry, error)) error {
 }
 
 func (g *Graph) succeed(held *Ask) {
-	w := g.takeWait(held.ID)
-	for n := w.first; n != nil; {
+	for n := g.takeWait(held.ID); n != nil; {
 		twin := n.twin
 		g.remember(n, n.awaited, held.Entry)
 		g.awaitIdentity(n, n.awaited.successor(), &Ask{Made: held.Made, page: held.page, index: held.index, inputs: held.inputs})
 		n = twin
 	}
-	g.loseInterest(w, true)
 }
 
 // Hit answers an ask with its entry.
@@ -122,16 +76,29 @@ func (g *Graph) Hit(ask *Ask) {
 	if g.sample.draws(ask.Entry, &g.config) {
 		g.audit(ask)
 	}
-	g.Answer(step.Answer{ID: ask.ID, Entry: ask.Entry})
+	g.Answer(&step.Answer{ID: ask.ID, Entry: ask.Entry})
 }
 
 // Want returns the want for an ask. If that has an entry, it is for a rerun.
 func (g *Graph) Want(ask *Ask) step.Want {
-	want := step.Want{Task: ask.task(), Remaining: g.pathToEnd(ask.node)}
-	w := g.waits[ask.ID]
-	w.taskBytes = int32(taskBytes + len(want.Command) + mountBytes*len(want.Inputs))
-	g.waits[ask.ID], g.usage.tasks = w, g.usage.tasks+int64(w.taskBytes)
+	want := step.Want{Task: ask.sharedTask(), Remaining: g.pathToEnd(ask.node)}
+	g.noteWanted(ask.node, want.Task)
 	return want
+}
+
+// sharedTask gives all builds that wait for the same first run, under the same name, one Task.
+func (a *Ask) sharedTask() *step.Task {
+	if a.Entry != nil {
+		return a.task()
+	}
+	shared := &a.resolution.task
+	if shared.Load() == nil {
+		shared.CompareAndSwap(nil, a.task())
+	}
+	if task := shared.Load(); task != nil && task.Name == a.page.Name(a.index) {
+		return task
+	}
+	return a.task()
 }
 
 func (a *Ask) task() *step.Task {
@@ -166,33 +133,3 @@ func detach(name string, command step.EncodedCommand, mounts []content.Mount) (s
 	}
 	return clone(name), step.EncodedCommand(clone(string(command))), copies
 }
-
-// Awaited returns the workspace of a step that waits for an identity, or nil.
-func (g *Graph) Awaited(id step.ID) *Workspace {
-	if n := g.waits[id].first; n != nil {
-		return n.awaited.workspace
-	}
-	return nil
-}
-
-// Answer wakes every node that resolved to the answer's identity. After an
-// answer with neither an entry nor a failure, the graph must be restarted.
-func (g *Graph) Answer(answer step.Answer) {
-	w := g.takeWait(answer.ID)
-	for n := w.first; n != nil; {
-		next := n.twin
-		if answer.Entry != nil {
-			g.completeCommand(n, n.awaited, g.remember(n, n.awaited, answer.Entry))
-		} else if answer.Failure != nil && next == nil {
-			g.fail(n, answer.Failure)
-		}
-		n = next
-	}
-	if answer.Failure != nil && w.resolution != nil {
-		w.resolution.interest.failed.Store(true)
-	}
-	g.loseInterest(w, answer.Entry != nil)
-}
-
-// AwaitsAnswer says whether any step of the graph waits for a builder.
-func (g *Graph) AwaitsAnswer() bool { return g.window.waiting+g.window.aside > 0 }

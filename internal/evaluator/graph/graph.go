@@ -3,8 +3,8 @@
 //
 // Invariants:
 //   - A step or an output of an opened recipe has one cell, which is untouched, pending (it has
-//     a node) or done (it has a result), in that order. Only a skipped step goes back: see window.go.
-//   - A pending node is on the agenda, or stalled on a fetch, or set aside, or waits on pending nodes,
+//     a node) or done (it has a result), in that order. A wanted step may do without its node: see wait.go.
+//   - A pending node is on the agenda, or stalled on a fetch, or waits on pending nodes,
 //     or waits on its resolved identity. If only those that wait on nodes are left, they form a cycle.
 //   - Edges are never moved. A waiter names its whole reference, and walks it
 //     again from the start when it is woken.
@@ -33,9 +33,8 @@ type Config struct {
 	AuditShare    float64
 	Season        uint64 // results that were retained in an earlier one go to Needs.Retain
 	Policy        Policy
-	// Wake tells the build that Refill has work for it. It is nil for a
-	// graph that runs nothing, which goes on beside a failure and sets nothing aside.
-	Wake func()
+	// RunsSteps is false for a query, which goes on beside a failure.
+	RunsSteps bool
 }
 
 // A Policy says how far a graph may rely on the trace.
@@ -49,9 +48,7 @@ type Policy interface {
 // Progress counts the steps that have a command.
 type Progress struct {
 	Total, Ran, Cached int
-	Wanted             int  // waiting for a builder, or running
-	HeldBack           bool // it has more steps to want, which need no answer first
-	Followed           bool // it has waited for steps that only other builds wanted
+	Wanted             int // waiting for a builder, or running
 }
 
 // Needs is what a graph asks of its driver, which empties each list as it deals with it.
@@ -79,12 +76,12 @@ type Graph struct {
 	opened    []*instance     // in order, since maps have none
 	pending   map[*cell]*node // but for those on the stack
 	agenda    []waiter
-	waits     map[step.ID]wait
+	waits     step.Table[wait]
+	waiting   int // the waits that have nodes
 	progress  Progress
 
 	stalls  stalls
 	merging merging
-	window  window
 	hints   hints
 	matches matches
 	sample  sample
@@ -108,10 +105,10 @@ type turn struct {
 // A cell holds a result, or nil if it is untouched, or one of the marks.
 type cell struct{ result *Result }
 
-var markPending, markSkipped = new(Result), new(Result)
+var markPending, markWanted = new(Result), new(Result)
 
 func (c cell) done() *Result {
-	if c.result == markPending || c.result == markSkipped {
+	if c.result == markPending || c.result == markWanted {
 		return nil
 	}
 	return c.result
@@ -137,24 +134,20 @@ type node struct {
 	parent  *node       // the first to need it, which cannot finish before it
 	twin    *node       // the next node that resolved to the same identity
 	awaited *resolution // while it waits on its identity
-	follows *resolution // during a visit: of the skipped input that it will watch
 	hint    *hint
 
 	remaining  time.Duration // see pathToEnd; 0 until asked for
-	unresolved int32         // what it still waits for: each reference, and its skipped inputs as one
+	unresolved int32         // the references that it still waits for
 	far        int32         // those references that wait on a node that is not near
 
 	kind      nodeKind
 	generator bool
-	urgent    bool // a generator needs it
 	leading   bool // see generatedPath
 	large     bool // its merge needs more than the usual room
 	visited   bool
 	listed    bool // in Graph.pending
-	skippable bool
 	forMerge  bool // its parent has no command, and takes its value whole
-	aside     bool
-	postponed bool // it has skipped an input for want of room in the window
+	standIn   bool // for one that was dropped: see wait.go
 	near      bool // see upcoming.go
 }
 
@@ -163,39 +156,29 @@ func (n *node) isStep() bool { return n.kind >= mergeNode }
 // A waiter is one reference of a node: a step's dependency, or one of the build's outputs.
 type waiter struct {
 	node      *node
-	reference int32 // or wholeNode, or skippedInputs
+	reference int32 // or wholeNode
 	plain     bool  // it selects nothing, so it is known as soon as its step is done
 }
 
-const (
-	wholeNode     = -1
-	skippedInputs = -2
-)
+const wholeNode = -1
 
 // New returns a Graph that has done nothing yet. Close it.
 func New(config Config, memo *Memo) *Graph {
-	g := &Graph{config: config, memo: memo, working: &WorkingSet{memo: memo}, waits: map[step.ID]wait{}}
+	g := &Graph{config: config, memo: memo, working: &WorkingSet{memo: memo}}
 	g.Restart()
 	return g
 }
 
 // Restart forgets all progress, but not which identities have been wanted.
 func (g *Graph) Restart() {
-	g.dropAsks()
-	for _, id := range sortedIDs(g.waits) {
-		g.loseInterest(g.waits[id], false) // on another image, its answer may never come
-		g.waits[id] = wait{taskBytes: g.waits[id].taskBytes}
-	}
-	g.stopFollowing()
+	g.forgetNodes()
 	*g = Graph{
 		config: g.config, memo: g.memo, working: g.working, epoch: g.memo.Epoch(), waits: g.waits,
 		instances: map[content.Digest]*instance{},
 		pending:   map[*cell]*node{},
 		agenda:    []waiter{{node: &node{in: &instance{}}, reference: wholeNode}},
 		sample:    sample{share: g.config.AuditShare},
-		usage:     usage{tasks: g.usage.tasks},
 		failures:  g.failures,
-		progress:  Progress{Followed: g.progress.Followed},
 	}
 }
 
@@ -212,12 +195,12 @@ func (g *Graph) WorkingSet() *WorkingSet { return g.working }
 func (g *Graph) Progress() Progress {
 	progress := g.progress
 	if !g.Ended() {
-		progress.Wanted, progress.HeldBack = len(g.waits)+g.window.aside, len(g.window.postponed) > 0
+		progress.Wanted = g.waits.Len()
 	}
 	return progress
 }
 
-func (g *Graph) runsSteps() bool { return g.config.Wake != nil }
+func (g *Graph) runsSteps() bool { return g.config.RunsSteps }
 
 // Ended says whether there is nothing more to find out.
 func (g *Graph) Ended() bool { return g.Outputs != nil || g.failures.final }
@@ -232,7 +215,7 @@ const (
 	mergeWork   = 48 // more, if no build has seen it with these
 	// maxVisitDepth bounds the stack. Deeper steps go on the agenda.
 	maxVisitDepth = 64
-	maxSpareNodes = 2 * maxVisitDepth
+	maxSpareNodes = asksPerBatch
 )
 
 func (g *Graph) hasBudget() bool { return g.turn.budget > 0 && g.merging.bytes < mergedBytesPerTurn }
@@ -246,7 +229,7 @@ func (g *Graph) Advance() {
 		switch n := w.node; {
 		case w.reference == wholeNode:
 			g.visit(n)
-		case g.isSatisfied(w):
+		case w.plain || g.follow(w) != nil: // or else w waits again
 			if n.unresolved--; n.unresolved == 0 {
 				g.visit(n)
 			} else {
@@ -259,23 +242,19 @@ func (g *Graph) Advance() {
 	}
 }
 
-// isSatisfied takes a waiter that was woken. If it returns false, w waits again.
-func (g *Graph) isSatisfied(w waiter) bool {
-	if w.reference == skippedInputs {
-		return g.retrySkipped(w.node)
+func (g *Graph) spareNode() (n *node) {
+	t := &g.turn
+	if len(t.spare) == 0 {
+		return &node{}
 	}
-	return w.plain || g.follow(w) != nil
+	n, t.spare = t.spare[len(t.spare)-1], t.spare[:len(t.spare)-1]
+	return n
 }
 
-// begin starts on a cell that is untouched or skipped, whose node is as given. It may be done at once.
+// begin starts on a cell that has no node and no result, whose node is as given. It may be done at once.
 func (g *Graph) begin(template *node) {
-	var n *node
-	if t := &g.turn; len(t.spare) > 0 {
-		n, t.spare = t.spare[len(t.spare)-1], t.spare[:len(t.spare)-1]
-	} else {
-		n = &node{}
-	}
-	template.waiters, template.urgent = n.waiters[:0], template.generator || template.parent.urgent
+	n := g.spareNode()
+	template.waiters = n.waiters[:0]
 	*n = *template
 	n.cell.result = markPending
 	if len(g.turn.stack) < maxVisitDepth && g.hasBudget() {
@@ -284,7 +263,7 @@ func (g *Graph) begin(template *node) {
 		g.agenda = append(g.agenda, waiter{node: n, reference: wholeNode})
 	}
 	if template.cell.result == markPending {
-		n.listed, n.skippable, n.name, g.pending[n.cell] = true, false, strings.Clone(n.name), n
+		n.listed, n.name, g.pending[n.cell] = true, strings.Clone(n.name), n
 		if n.isStep() {
 			n.in.pages[n.at.page].pending++
 		}
@@ -312,12 +291,18 @@ func (g *Graph) complete(n *node, result *Result) {
 	if n.listed || len(n.waiters) > 0 {
 		g.markNear(n)
 		g.agenda = append(g.agenda, n.waiters...)
-		delete(g.pending, n.cell)
 	}
-	if n.listed && n.isStep() {
+	g.unlist(n)
+	g.retire(n, result)
+}
+
+func (g *Graph) unlist(n *node) {
+	if !n.listed {
+		return
+	}
+	if delete(g.pending, n.cell); n.isStep() {
 		n.in.pages[n.at.page].pending--
 	}
-	g.retire(n, result)
 }
 
 func (g *Graph) retire(n *node, result *Result) {

@@ -2,7 +2,6 @@ package graph
 
 import (
 	"iter"
-	"maps"
 	"slices"
 	"strings"
 
@@ -38,22 +37,21 @@ func (g *Graph) Recipes() []content.Node {
 
 // AskAgain has the steps that wait for their identities resolved once more, if the trace may now have entries for them.
 func (g *Graph) AskAgain(lookUp func([]step.ID) ([]*step.Entry, error)) error {
-	ids := slices.Collect(maps.Keys(g.waits))
+	waits := slices.Collect(g.waits.All())
+	ids := make([]step.ID, len(waits))
+	for i, w := range waits {
+		ids[i] = w.resolution.id
+	}
 	entries, err := lookUp(ids)
 	for i, entry := range entries {
-		if entry == nil && g.waits[ids[i]].resolution.workspace == nil {
+		if entry == nil && waits[i].resolution.workspace == nil {
 			continue
 		}
-		for n := g.takeWait(ids[i]).first; n != nil; n = n.twin {
+		for n := g.takeWait(ids[i]); n != nil; n = n.twin {
 			g.agenda = append(g.agenda, waiter{node: n, reference: wholeNode})
 		}
 	}
 	return err
-}
-
-// sortedIDs gives a map's keys in an order that a simulation can replay.
-func sortedIDs(waits map[step.ID]wait) []step.ID {
-	return slices.SortedFunc(maps.Keys(waits), step.ID.Compare)
 }
 
 // Steps yields the steps that were resolved, of those pages that are at hand. Those of one identity are yielded each.

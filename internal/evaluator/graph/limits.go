@@ -28,7 +28,6 @@ type usage struct {
 	content                        int64
 
 	bytes   int64 // of its instances, and of the shared things that it was the first to need
-	tasks   int64 // bytes of those that are wanted
 	targets int
 	held    []*pageState
 }
@@ -40,7 +39,7 @@ const (
 	instanceBytes   = 400
 	pageStateBytes  = 72
 	resolutionBytes = 480
-	taskBytes       = 400
+	waitBytes       = 64
 	mountBytes      = 80
 	takenBytes      = 150
 )
@@ -48,8 +47,8 @@ const (
 // Footprint estimates the memory that the graph holds. What it shares counts for the graph that made it.
 func (g *Graph) Footprint() int64 {
 	u := &g.usage
-	return u.bytes + u.tasks + int64(g.failures.bytes) + g.working.bytes() + g.merging.footprint() +
-		int64(u.steps*cellBytes+4*u.targets+len(g.pending)*nodeBytes+len(g.matches.taken)*takenBytes)
+	return u.bytes + int64(g.failures.bytes) + g.working.bytes() + g.merging.footprint() +
+		int64(u.steps*cellBytes+4*u.targets+len(g.pending)*nodeBytes+g.waits.Len()*waitBytes+len(g.matches.taken)*takenBytes)
 }
 
 // Rest lets go of all that can be fetched again. The graph must not be busy, or have asks.

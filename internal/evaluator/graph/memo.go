@@ -7,8 +7,8 @@ import (
 	"github.com/quarrylabs/quarry/internal/memo"
 )
 
-// A Memo is what a scheduler's graphs share: parsed content, the results of merging it,
-// and which steps they wait for. Neighbouring commits share nearly all of that. It is
+// A Memo is what a scheduler's graphs share: parsed content, and what its steps
+// come to. Neighbouring commits share nearly all of that. It is
 // safe for concurrent use, and forgetting any of it costs only time.
 type Memo struct {
 	directories *memo.Table[*content.Directory]
@@ -18,7 +18,6 @@ type Memo struct {
 	merges      *memo.Table[*Merge]      // by memoKey
 	stored      *memo.Table[*Merge]      // likewise: large ones, without their directories
 	durations   durations
-	demand      demand
 	epoch       atomic.Uint64
 }
 
@@ -37,7 +36,6 @@ func NewMemo(limit int64) *Memo {
 		stored:      memo.New(limit/32, func(*Merge) int64 { return slotBytes + resolutionBytes }),
 		durations:   make(durations, 1+limit/bytesPerDuration),
 	}
-	m.demand.setLimits(limit)
 	m.Doubt()
 	return m
 }

@@ -30,7 +30,7 @@ func (g *Graph) referenceOf(w waiter) *recipe.Reference {
 	}
 }
 
-// followInput is follow for a step on the page p. Within a visit of that step it may return passedOver.
+// followInput is follow for a step on the page p.
 func (g *Graph) followInput(w waiter, p *pageState) *content.Node {
 	reference := p.Selecting(w.reference)
 	if reference == nil {
@@ -68,22 +68,18 @@ func (g *Graph) stepOutput(w waiter, p *pageState, name, output string, selectio
 		c = &in.steps[p.targets[w.reference]-1]
 		g.reopen(c, forMerge)
 	}
-	if c == nil || c.result == nil || c.result == markSkipped {
+	if c == nil || c.result == nil || c.result == markWanted {
 		at, found := g.findStep(w, p, name)
 		if !found {
 			return nil
 		}
 		c = in.cellAt(at)
-		if g.reopen(c, forMerge); c.result == nil || c.result == markSkipped {
-			visiting := len(g.turn.stack) > 0 && w.node.isStep()
+		if g.reopen(c, forMerge); c.result == nil || c.result == markWanted {
 			generator := len(selections) > 0 && len(selections[0].Path) == 0
-			if !g.beginStep(node{parent: w.node, at: at, generator: generator, skippable: visiting && len(selections) == 0, forMerge: forMerge}) {
+			if !g.beginStep(node{parent: w.node, at: at, generator: generator, forMerge: forMerge}) {
 				return nil
 			}
 		}
-	}
-	if c.result == markSkipped {
-		return passedOver
 	}
 	w.plain = len(selections) == 0
 	result := g.await(c, w)
@@ -106,8 +102,6 @@ func (g *Graph) beginStep(n node) bool {
 	if n.cell, n.name, n.kind = n.in.cellAt(n.at), p.Name(index), mergeNode; p.Command(index) != "" {
 		if n.kind = commandNode; n.cell.result == nil {
 			g.progress.Total++
-		} else {
-			g.window.aside--
 		}
 	}
 	if n.generator && n.in.depth > g.usage.deepestGenerator {

@@ -22,7 +22,7 @@ type resolution struct {
 	generation uint32 // see step.Task
 	firstTaken atomic.Bool
 	next       atomic.Pointer[resolution]
-	interest   interest
+	task       atomic.Pointer[step.Task] // while builds want it
 }
 
 // A Result is what a finished step gives. Builds share it, and only its marks change.

@@ -36,8 +36,7 @@ func (g *Graph) resolveAs(n *node, page *Page, visit *lastVisit, tree *Merge) {
 			g.audit(&Ask{ID: r.id, Entry: &result.Entry, page: page, index: index, inputs: visit.inputs, resolution: r})
 		}
 		g.completeCommand(n, r, result)
-	case g.failures.ids[r.id]:
-	case !g.setAside(n, r, result == nil):
+	case !g.failures.ids[r.id]:
 		ask := &Ask{page: page, index: index, inputs: visit.inputs}
 		if r.workspace != nil {
 			if tree == nil {

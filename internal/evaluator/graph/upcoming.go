@@ -76,7 +76,7 @@ func (g *Graph) considerWaiting(n *node, inputs int) {
 
 func (g *Graph) considerHint(n *node) {
 	h := &g.hints
-	if !n.isUpcoming() || n.awaited != nil || n.postponed || n.kind == buildNode || !g.runsSteps() || h.areSpent() {
+	if !n.isUpcoming() || n.awaited != nil || n.kind == buildNode || !g.runsSteps() || h.areSpent() {
 		return
 	}
 	if n.hint == nil {
@@ -96,7 +96,7 @@ func (g *Graph) Upcoming() (news []step.Upcoming) {
 		if n.hint == nil || !n.hint.queued || g.pending[n.cell] != n {
 			continue
 		}
-		if n.hint.queued = false; !n.isUpcoming() || n.unresolved == 0 || n.postponed {
+		if n.hint.queued = false; !n.isUpcoming() || n.unresolved == 0 {
 			continue
 		}
 		if n.hint.examineAt = n.unresolved / examineDivisor; n.unresolved > 1 {

@@ -28,8 +28,8 @@ func (g *Graph) visit(n *node) {
 	t.stack = t.stack[:len(t.stack)-1]
 }
 
-// What a dependency gives while some waiter is walking it, and if it names a step that was skipped.
-var underWay, passedOver = new(content.Node), new(content.Node)
+// underWay is what a dependency gives while some waiter is walking it.
+var underWay = new(content.Node)
 
 // visitStep spares a step that must wait anyway a waiter on each dependency that is under way:
 // hundreds of headers tend to arrive together. It does so once, lest each arrival cost a visit.
@@ -37,10 +37,6 @@ func (g *Graph) visitStep(n *node) {
 	p := g.pageOf(waiter{node: n, reference: wholeNode})
 	if p == nil {
 		return
-	}
-	if n.aside {
-		n.aside = false
-		g.window.aside--
 	}
 	t := &g.turn
 	uses, base, first := p.Uses(int(n.at.index)), len(t.values), !n.visited
@@ -53,8 +49,6 @@ func (g *Graph) visitStep(n *node) {
 		if value == nil || (value == underWay && (!first || n.unresolved == 0)) {
 			if value = g.followInput(waiter{node: n, reference: dependency}, p); value == nil {
 				n.unresolved++
-			}
-			if value == nil || value == passedOver {
 				value = underWay
 			}
 			if p.values != nil && !isDeferred(value) {
@@ -62,9 +56,6 @@ func (g *Graph) visitStep(n *node) {
 			}
 		}
 		t.values = append(t.values, value)
-	}
-	if g.awaitSkipped(n) {
-		n.unresolved++
 	}
 	switch inputs := t.values[base:]; {
 	case n.unresolved > 0:

@@ -80,7 +80,7 @@ func (r *Recording) Abandoned() bool {
 }
 
 // Answered notes that it has stopped waiting for some.
-func (r *Recording) Answered(answers []step.Answer, now time.Time) {
+func (r *Recording) Answered(answers []*step.Answer, now time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.abandoned {

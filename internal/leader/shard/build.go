@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/quarrylabs/quarry/internal/evaluator"
 	"github.com/quarrylabs/quarry/internal/step"
@@ -23,18 +24,24 @@ type build struct {
 	latest     Status
 	waited     int // ticks
 
-	wants map[step.ID]want // not yet answered
+	evaluations uint32           // that it has had
+	wants       step.Table[want] // not yet answered
 	// early has failures that came before the present evaluation asked, since an earlier one had.
-	early map[step.ID]step.Answer
+	early map[step.ID]*step.Answer
 
 	eviction
 	outbox
 }
 
+// A want is small, since hundreds of cold builds have millions.
 type want struct {
-	step.Want
-	by *Evaluation // the last to ask
+	task      *step.Task
+	remaining float32 // a time.Duration
+	by        uint32  // the last evaluation to ask
 }
+
+// Identity implements step.Identified.
+func (w want) Identity() *step.ID { return &w.task.ID }
 
 func (b *build) activity() Activity {
 	switch {
@@ -62,7 +69,7 @@ func (b *build) status() Status {
 	status := b.latest
 	status.Activity, status.Stalled = b.activity(), b.waited >= stallTicks
 	if len(b.unsent) > 0 {
-		status.Rested, status.Stated = false, false
+		status.Rested = false
 	}
 	return status
 }
@@ -70,6 +77,7 @@ func (b *build) status() Status {
 func (s *Shard) start(b *build) {
 	e := &Evaluation{shard: s, build: b, request: b.request, memo: s.memo, woken: s.host.Now()}
 	b.evaluation = e
+	b.evaluations++
 	s.load.Busy++
 	e.task = s.host.Start(e)
 }
@@ -90,10 +98,10 @@ func (s *Shard) drop(b *build) {
 		s.detach(b)
 		e.task.Stop()
 	}
-	for _, w := range b.wants {
-		s.memory.wants -= weigh(w.Task)
+	for w := range b.wants.All() {
+		s.release(w.task)
 	}
-	b.dropped, b.wants, b.outbox = true, nil, outbox{}
+	b.dropped, b.wants, b.outbox = true, step.Table[want]{}, outbox{}
 	delete(s.builds, b.handle)
 }
 
@@ -105,56 +113,56 @@ func (s *Shard) want(e *Evaluation, wants []step.Want) {
 		if answer, ok := b.early[w.ID]; ok {
 			delete(b.early, w.ID)
 			e.news.Answers = append(e.news.Answers, answer)
-		} else if known, ok := b.wants[w.ID]; ok {
-			b.wants[w.ID] = want{known.Want, e}
+		} else if known, ok := b.wants.Get(w.ID); ok {
+			b.wants.Put(want{known.task, known.remaining, b.evaluations})
 		} else {
-			b.wants[w.ID], b.unsent = want{w, e}, append(b.unsent, w)
-			s.memory.wants += weigh(w.Task)
+			b.wants.Put(want{w.Task, float32(w.Remaining), b.evaluations})
+			b.unsent = append(b.unsent, w)
+			s.hold(w.Task)
 		}
 	}
 	s.noteChanged(b)
 }
 
-func (s *Shard) answer(b *build, answers []step.Answer) {
+func (s *Shard) answer(b *build, answers []*step.Answer) {
 	e := b.evaluation
 	for _, answer := range answers {
 		if entry := answer.Entry; entry != nil && (s.told == nil || entry.Index > s.told.Index) {
 			s.told = entry
 		}
-		w, wanted := b.wants[answer.ID]
+		w, wanted := b.wants.Take(answer.ID)
 		if wanted {
-			delete(b.wants, answer.ID)
-			s.memory.wants -= weigh(w.Task)
+			s.release(w.task)
 		}
-		if wanted && w.by == e {
+		if wanted && e != nil && w.by == b.evaluations {
 			e.news.Answers = append(e.news.Answers, answer)
 		} else {
 			b.keepEarly(answer)
 		}
 	}
-	if e != nil && len(e.news.Answers) > 0 {
+	if e != nil { // also without news: it may wait for room
 		s.wake(e)
-	} else if b.answered = b.evicted; b.evicted && (len(b.wants) == 0 || len(b.early) > 0) {
+	} else if b.answered = b.evicted; b.evicted && (b.wants.Len() == 0 || len(b.early) > 0) {
 		s.revive(b)
 	}
 }
 
 // keepEarly keeps only failures: an evaluation that wants a rerun is not evicted, and any other answer can be had again for nothing.
-func (b *build) keepEarly(answer step.Answer) {
+func (b *build) keepEarly(answer *step.Answer) {
 	if answer.Failure == nil {
 		return
 	}
 	if b.early == nil {
-		b.early = map[step.ID]step.Answer{}
+		b.early = map[step.ID]*step.Answer{}
 	}
 	b.early[answer.ID] = answer
 }
 
 // restate has all that the build waits for sent on the present stream, the most urgent first.
 func (s *Shard) restate(b *build) {
-	b.outbox = outbox{session: s.session, unsent: make([]step.Want, 0, len(b.wants))}
-	for _, w := range b.wants {
-		b.unsent = append(b.unsent, w.Want)
+	b.outbox = outbox{session: s.session, unsent: make([]step.Want, 0, b.wants.Len())}
+	for w := range b.wants.All() {
+		b.unsent = append(b.unsent, step.Want{Task: w.task, Remaining: time.Duration(w.remaining)})
 	}
 	slices.SortFunc(b.unsent, func(a, b step.Want) int {
 		if a.Remaining != b.Remaining {

@@ -32,8 +32,8 @@ type Evaluation struct {
 	request  evaluator.Request
 	memo     *evaluator.Memo
 	activity atomic.Uint32
-	// Another evaluation has woken it, for Await and for Pause.
-	nudged, unpaused atomic.Bool
+	// Another evaluation has woken it, for Pause.
+	unpaused atomic.Bool
 
 	// The Shard's lock guards these.
 	task     Task
@@ -67,7 +67,7 @@ func (e *Evaluation) Finish(result evaluator.Result, err error) {
 	if s.detach(b); errors.Is(err, errNoRoom) {
 		s.revive(b)
 	} else {
-		b.ending, b.latest.Progress, b.latest.Rested, b.latest.Stated = ending, result.Progress, true, err == nil
+		b.ending, b.latest.Progress, b.latest.Rested = ending, result.Progress, err == nil
 		s.noteChanged(b)
 	}
 	s.startRevived()
@@ -85,7 +85,7 @@ func (s *Shard) wake(e *Evaluation) {
 }
 
 // takeNews returns the evaluation's news. If there is none, it rests.
-func (s *Shard) takeNews(e *Evaluation, progress evaluator.Progress) (news evaluator.News, ok bool) {
+func (s *Shard) takeNews(e *Evaluation, progress evaluator.Progress, stated bool) (news evaluator.News, ok bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	b := e.build
@@ -93,11 +93,11 @@ func (s *Shard) takeNews(e *Evaluation, progress evaluator.Progress) (news evalu
 		return news, false
 	}
 	b.latest.Progress = progress
-	if !b.latest.Stated && (!b.latest.Rested || !progress.HeldBack) {
-		b.latest.Rested, b.latest.Stated = true, !progress.HeldBack
+	if stated && !b.latest.Rested {
+		b.latest.Rested = true
 		s.noteChanged(b)
 	}
-	if news, e.news = e.news, news; e.nudged.Swap(false) || len(news.Answers) > 0 || news.Images != nil {
+	if news, e.news = e.news, news; len(news.Answers) > 0 || news.Images != nil || !stated && !s.isFull(b) {
 		s.wake(e)
 		return news, true
 	}
@@ -145,6 +145,13 @@ func (w *world) Want(wants []step.Want) {
 	}
 }
 
+func (w *world) Full() bool {
+	s := w.e.shard
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.isFull(w.e.build)
+}
+
 func (w *world) Expect(upcoming []step.Upcoming) {
 	s, b := w.e.shard, w.e.build
 	s.mu.Lock()
@@ -157,7 +164,6 @@ func (w *world) Expect(upcoming []step.Upcoming) {
 
 // Wake takes no lock, since a task that is being stopped may call it.
 func (w *world) Wake() {
-	w.e.nudged.Store(true)
 	w.e.unpaused.Store(true)
 	w.Runtime.Wake()
 }
@@ -178,7 +184,7 @@ const (
 	batchPause = 10 * time.Millisecond
 )
 
-func (w *world) Await(ctx context.Context, progress evaluator.Progress) (evaluator.News, error) {
+func (w *world) Await(ctx context.Context, progress evaluator.Progress, stated bool) (evaluator.News, error) {
 	if progress.Wanted > manyWants {
 		if err := w.Runtime.Sleep(ctx, batchPause); err != nil {
 			return evaluator.News{}, err
@@ -188,7 +194,7 @@ func (w *world) Await(ctx context.Context, progress evaluator.Progress) (evaluat
 		w.e.shard.mu.Unlock()
 	}
 	for {
-		if news, ok := w.e.shard.takeNews(w.e, progress); ok {
+		if news, ok := w.e.shard.takeNews(w.e, progress, stated); ok {
 			return news, nil
 		}
 		if err := w.Wait(ctx); err != nil {

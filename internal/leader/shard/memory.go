@@ -20,9 +20,10 @@ func (s *Shard) isSmall(bytes int64) bool { return bytes <= s.config.BuildsBytes
 var errNoRoom = errors.New("other builds fill the scheduler's memory")
 
 type memory struct {
-	used    int64    // by evaluations
-	wants   int64    // by unanswered wants
-	revived []*build // they wait for room, in order
+	used    int64                // by evaluations
+	wants   int64                // by unanswered wants
+	tasks   map[*step.Task]int32 // how many wants have each
+	revived []*build             // they wait for room, in order
 }
 
 type eviction struct {
@@ -32,10 +33,38 @@ type eviction struct {
 	peak     int64 // the most that it has asked for
 }
 
-// weigh returns about how much memory a want holds.
+// wantBytes is about what each want takes, besides the task that it may share.
+const wantBytes = 40
+
 func weigh(task *step.Task) int64 {
-	const indexBytes = 100
-	return indexBytes + int64(unsafe.Sizeof(*task)) + int64(len(task.Inputs))*int64(unsafe.Sizeof(content.Mount{}))
+	const indexBytes = 60
+	return int64(indexBytes + int(unsafe.Sizeof(*task)) + len(task.Name) + len(task.Command) + len(task.Inputs)*int(unsafe.Sizeof(content.Mount{})))
+}
+
+func (s *Shard) hold(task *step.Task) {
+	m := &s.memory
+	m.wants += wantBytes
+	if m.tasks[task]++; m.tasks[task] == 1 {
+		m.wants += weigh(task)
+	}
+}
+
+func (s *Shard) release(task *step.Task) {
+	m := &s.memory
+	m.wants -= wantBytes
+	if m.tasks[task]--; m.tasks[task] > 0 {
+		return
+	}
+	delete(m.tasks, task)
+	if m.wants -= weigh(task); s.session != nil {
+		s.session.released = append(s.session.released, task)
+	}
+}
+
+// isFull says whether b must not add to the wants. No eviction frees those, but builders do, whatever evaluations wait for.
+// New builds are refused long before, so this is for accepted ones whose generators turn out to make too much.
+func (s *Shard) isFull(b *build) bool {
+	return s.memory.wants > s.config.BuildsBytes && !s.isSmall(int64(b.wants.Len())*wantBytes)
 }
 
 func (m *memory) charge(e *Evaluation, bytes int64) { m.used, e.bytes = m.used+bytes-e.bytes, bytes }
@@ -76,7 +105,7 @@ func (s *Shard) makeRoom(bytes int64, asker Handle) bool {
 		case !e.reran && s.memory.used+bytes > limit-limit/10:
 			s.detach(b)
 			e.task.Stop()
-			b.evicted, b.answered = true, len(b.wants) == 0 // it may have waited for another build
+			b.evicted, b.answered = true, b.wants.Len() == 0
 		}
 	}
 	return first || s.memory.used+bytes <= limit

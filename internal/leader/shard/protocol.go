@@ -27,7 +27,7 @@ type Orders struct {
 // A Delivery answers some wants of one build.
 type Delivery struct {
 	Build   Handle
-	Answers []step.Answer
+	Answers []*step.Answer
 }
 
 // A Report goes from a Shard to the leader, whenever there is news and at every tick.
@@ -37,6 +37,8 @@ type Report struct {
 	Load    Load
 	// Receipts are all that evaluations have relied on since the last that were verified. They come with every result.
 	Receipts []content.Receipt
+	// Released has the tasks that all builds stopped wanting at some time since the last Report. Only an Encoder needs it.
+	Released []*step.Task
 	Updates  []Update
 }
 
@@ -70,8 +72,6 @@ type Status struct {
 	Evaluating time.Duration // for which it has waited for no builder
 	// Rested: it has gone as far as it would without a builder, at least once, and the leader has all its wants.
 	Rested bool
-	// Stated: it has also held none back.
-	Stated bool
 	// Stalled: for a second, it has done little but wait for this scheduler's resources.
 	Stalled bool
 }

@@ -25,6 +25,7 @@ type session struct {
 	due         bool // a Report is, even without news
 	// Builds take turns. Those with fresh news go first, so that a small build never waits for a storm of wants.
 	fresh, backlog []*build
+	released       []*step.Task
 }
 
 // An outbox is what one session has yet to hear of a build.
@@ -79,7 +80,7 @@ func (s *Shard) Next(to Stream) *Report {
 		return nil
 	}
 	s.serial++
-	report := &Report{Serial: s.serial, Load: s.load}
+	report := &Report{Serial: s.serial, Released: c.released, Load: s.load}
 	report.Load.Applied, report.Load.Orders, report.Load.Memory = s.config.Ledger.Position().Facts, c.orders, s.memory.pressure(s.config.BuildsBytes)
 	if !c.greeted {
 		c.greeted, report.Holding = true, slices.Sorted(maps.Keys(s.builds))
@@ -92,7 +93,7 @@ func (s *Shard) Next(to Stream) *Report {
 			return cmp.Or(cmp.Compare(a.Node, b.Node), cmp.Compare(a.Incarnation, b.Incarnation))
 		})
 	}
-	c.due = false
+	c.due, c.released = false, nil
 	return report
 }
 
@@ -119,7 +120,10 @@ func (b *build) nextUpdate() (update Update) {
 		}
 	}
 	turn := min(len(b.unsent), wantsPerTurn)
-	update.Wants = slices.DeleteFunc(b.unsent[:turn:turn], func(w step.Want) bool { return b.wants[w.ID].Task != w.Task })
+	update.Wants = slices.DeleteFunc(b.unsent[:turn:turn], func(w step.Want) bool {
+		current, _ := b.wants.Get(w.ID)
+		return current.task != w.Task
+	})
 	if b.unsent = b.unsent[turn:]; len(b.unsent) == 0 {
 		b.unsent = nil
 	}

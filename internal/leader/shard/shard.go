@@ -86,6 +86,7 @@ type Shard struct {
 // New returns a Shard that has no build.
 func New(config Config, host Host) *Shard {
 	s := &Shard{config: config, host: host, load: Load{Processors: config.Processors}}
+	s.memory.tasks = map[*step.Task]int32{}
 	s.reset()
 	return s
 }
@@ -232,7 +233,7 @@ func (s *Shard) assign(record *wire.Build) {
 	request.AuditShare = s.config.AuditShare
 	b := s.builds[request.AcceptedIndex]
 	if b == nil {
-		b = &build{handle: request.AcceptedIndex, term: s.session.term, request: request, wants: map[step.ID]want{}}
+		b = &build{handle: request.AcceptedIndex, term: s.session.term, request: request}
 		s.builds[b.handle], s.pending = b, append(s.pending, b)
 	}
 	if !maps.Equal(request.Images, b.request.Images) {

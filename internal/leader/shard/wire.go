@@ -2,7 +2,6 @@ package shard
 
 import (
 	"errors"
-	"hash/maphash"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/content"
@@ -11,21 +10,17 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// Wire returns the orders as they are sent. An entry that answers many builds is sent once.
+// Wire returns the orders as they are sent. An answer for many builds is sent once.
 func (o *Orders) Wire() *wire.EvaluatorOrders {
 	message := &wire.EvaluatorOrders{Reset_: o.Reset, Verified: o.Verified, Dropped: o.Dropped, Assigned: o.Assigned}
-	type key struct {
-		id    step.ID
-		entry *step.Entry
-	}
-	sent := map[key]*wire.SharedAnswer{}
+	sent := map[*step.Answer]*wire.SharedAnswer{}
 	for _, delivery := range o.Deliveries {
 		for _, answer := range delivery.Answers {
-			shared := sent[key{answer.ID, answer.Entry}]
+			shared := sent[answer]
 			if shared == nil {
 				shared = &wire.SharedAnswer{Id: answer.ID[:], Entry: wire.FromEntry(answer.Entry), Failure: wire.FromFailure(answer.Failure), Missing: wire.FromRefs(answer.Missing)}
-				if message.Answers = append(message.Answers, shared); answer.Entry != nil {
-					shared.EntryIndex, sent[key{answer.ID, answer.Entry}] = answer.Entry.Index, shared
+				if sent[answer], message.Answers = shared, append(message.Answers, shared); answer.Entry != nil {
+					shared.EntryIndex = answer.Entry.Index
 				}
 			}
 			shared.Builds = append(shared.Builds, delivery.Build)
@@ -39,7 +34,7 @@ func ToOrders(message *wire.EvaluatorOrders) *Orders {
 	orders := &Orders{Reset: message.GetReset_(), Verified: message.GetVerified(), Dropped: message.GetDropped(), Assigned: message.GetAssigned()}
 	places := map[Handle]int{}
 	for _, shared := range message.GetAnswers() {
-		answer := step.Answer{
+		answer := &step.Answer{
 			ID: wire.ToDigest(shared.GetId()), Entry: wire.ToEntry(shared.GetEntry()), Failure: wire.ToFailure(shared.GetFailure()), Missing: wire.ToRefs(shared.GetMissing()),
 		}
 		if answer.Entry != nil {
@@ -56,33 +51,10 @@ func ToOrders(message *wire.EvaluatorOrders) *Orders {
 	return orders
 }
 
-// listBytes bounds the tasks that each end of a stream remembers.
-const listBytes = 32 << 20
-
 // An Encoder writes the Reports of one stream. Its zero value is ready.
 type Encoder struct {
-	places map[taskKey]uint32
-	bytes  int64
-}
-
-// Tasks with equal keys are the same work under the same name, from the same inputs. Other inputs can
-// merge into the same tree, but the cache keeps only those of the builds that want the task now.
-type taskKey struct {
-	id, against      step.ID
-	name             string
-	inputs           uint64
-	rerun, tentative bool
-}
-
-var inputsSeed = maphash.MakeSeed()
-
-func keyOf(task *step.Task) taskKey {
-	var inputs maphash.Hash
-	inputs.SetSeed(inputsSeed)
-	for i := range task.Inputs {
-		_, _ = inputs.Write(task.Inputs[i].Node.Digest[:])
-	}
-	return taskKey{task.ID, task.Against, task.Name, inputs.Sum64(), task.Rerun, task.Tentative}
+	numbers map[*step.Task]uint64
+	sent    uint64
 }
 
 // Encode returns the stream's next message.
@@ -95,19 +67,24 @@ func (e *Encoder) Encode(report *Report) *wire.EvaluatorReport {
 			Queued: int32(load.Queued), Memory: load.Memory, DeadCaches: int32(load.DeadCaches),
 		},
 	}
-	if message.ForgetTasks = e.places == nil || e.bytes > listBytes; message.GetForgetTasks() {
-		e.places, e.bytes = map[taskKey]uint32{}, 0
+	if e.numbers == nil {
+		e.numbers = map[*step.Task]uint64{}
+	}
+	for _, task := range report.Released {
+		if number, sent := e.numbers[task]; sent {
+			message.Released = append(message.Released, number)
+			delete(e.numbers, task)
+		}
 	}
 	for _, update := range report.Updates {
 		encoded := &wire.EvaluationUpdate{Build: update.Build, Status: update.Status.wire(), Result: update.Result, Error: []byte(update.Error)}
 		for _, want := range update.Wants {
-			key := keyOf(want.Task)
-			at, listed := e.places[key]
-			if !listed {
-				at = uint32(len(e.places))
-				e.places[key], e.bytes, message.Tasks = at, e.bytes+weigh(want.Task), append(message.Tasks, fromTask(want.Task))
+			number, sent := e.numbers[want.Task]
+			if !sent {
+				number, e.numbers[want.Task], message.Tasks = e.sent, e.sent, append(message.Tasks, fromTask(want.Task))
+				e.sent++
 			}
-			encoded.Wants, encoded.Remaining = append(encoded.Wants, at), append(encoded.Remaining, want.Remaining.Microseconds())
+			encoded.Wants, encoded.Remaining = append(encoded.Wants, number), append(encoded.Remaining, want.Remaining.Microseconds())
 		}
 		for _, audit := range update.Audits {
 			encoded.Audits = append(encoded.Audits, &wire.OfferedAudit{Task: fromTask(audit.Task), Builder: audit.Builder})
@@ -121,7 +98,10 @@ func (e *Encoder) Encode(report *Report) *wire.EvaluatorReport {
 }
 
 // A Decoder reads what one Encoder wrote. Its zero value is ready.
-type Decoder struct{ tasks []*step.Task }
+type Decoder struct {
+	tasks    map[uint64]*step.Task
+	received uint64
+}
 
 var errBadWant = errors.New("a scheduler's report wants a task that it has not sent")
 
@@ -135,19 +115,25 @@ func (d *Decoder) Decode(message *wire.EvaluatorReport) (*Report, error) {
 	for _, receipt := range message.GetReceipts() {
 		report.Receipts = append(report.Receipts, content.Receipt{Node: receipt.GetNode(), Incarnation: receipt.GetIncarnation()})
 	}
-	if message.GetForgetTasks() {
-		d.tasks = nil
+	if d.tasks == nil {
+		d.tasks = map[uint64]*step.Task{}
+	}
+	for _, number := range message.GetReleased() {
+		delete(d.tasks, number)
 	}
 	for _, task := range message.GetTasks() {
-		d.tasks = append(d.tasks, toTask(task))
+		d.tasks[d.received] = toTask(task)
+		d.received++
 	}
 	for _, encoded := range message.GetUpdates() {
 		update := Update{Build: encoded.GetBuild(), Status: toStatus(encoded.GetStatus()), Result: encoded.GetResult(), Error: string(encoded.GetError())}
-		for i, at := range encoded.GetWants() {
-			if int(at) >= len(d.tasks) || i >= len(encoded.GetRemaining()) {
+		update.Wants = make([]step.Want, 0, len(encoded.GetWants()))
+		for i, number := range encoded.GetWants() {
+			task := d.tasks[number]
+			if task == nil || i >= len(encoded.GetRemaining()) {
 				return nil, errBadWant
 			}
-			update.Wants = append(update.Wants, step.Want{Task: d.tasks[at], Remaining: time.Duration(encoded.GetRemaining()[i]) * time.Microsecond})
+			update.Wants = append(update.Wants, step.Want{Task: task, Remaining: time.Duration(encoded.GetRemaining()[i]) * time.Microsecond})
 		}
 		for _, audit := range encoded.GetAudits() {
 			update.Audits = append(update.Audits, step.Audit{Task: toTask(audit.GetTask()), Builder: audit.GetBuilder()})
@@ -183,15 +169,15 @@ func toTask(task *wire.Task) *step.Task {
 func (s Status) wire() *wire.EvaluationStatus {
 	return &wire.EvaluationStatus{
 		Progress: s.Progress.Wire(), Wanted: int64(s.Progress.Wanted), Activity: uint32(s.Activity), Evaluating: s.Evaluating.Microseconds(),
-		Rested: s.Rested, Stated: s.Stated, Stalled: s.Stalled,
+		Rested: s.Rested, Stalled: s.Stalled,
 	}
 }
 
 func toStatus(s *wire.EvaluationStatus) Status {
 	progress := s.GetProgress()
 	return Status{
-		Progress: evaluator.Progress{Total: int(progress.GetTotal()), Ran: int(progress.GetRan()), Cached: int(progress.GetCached()), Wanted: int(s.GetWanted()), Followed: progress.GetFollowed()},
+		Progress: evaluator.Progress{Total: int(progress.GetTotal()), Ran: int(progress.GetRan()), Cached: int(progress.GetCached()), Wanted: int(s.GetWanted())},
 		Activity: Activity(s.GetActivity()), Evaluating: time.Duration(s.GetEvaluating()) * time.Microsecond,
-		Rested: s.GetRested(), Stated: s.GetStated(), Stalled: s.GetStalled(),
+		Rested: s.GetRested(), Stalled: s.GetStalled(),
 	}
 }
