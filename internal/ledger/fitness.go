@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/ledger/replica"
 	"github.com/quarrylabs/quarry/internal/ledger/succession"
+	"github.com/quarrylabs/quarry/internal/rpc"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -21,6 +22,7 @@ type Reach struct {
 // judgeFitness tells the others how well this node is placed, and has it give way when it should, until ctx ends.
 func (l *Ledger) judgeFitness(ctx context.Context) {
 	var judge succession.Judge
+	began := time.Now()
 	for ticks := time.Tick(succession.TickInterval); ; {
 		select {
 		case <-ticks:
@@ -28,6 +30,7 @@ func (l *Ledger) judgeFitness(ctx context.Context) {
 			return
 		}
 		view := l.view()
+		view.Traffic = succession.Sample{Bytes: rpc.Traffic(), At: time.Since(began)}
 		l.transport.Announce(fromFitness(view.Own))
 		if heir, reason := judge.Tick(view); heir != 0 {
 			slog.Warn("this leader gives way to a scheduler that is better placed", "reason", reason, "to", heir)

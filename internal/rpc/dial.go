@@ -51,7 +51,7 @@ func dial(credential trust.Credential, peer trust.Identity, open func(context.Co
 	demandVersionCheck(config, peer)
 	return grpc.NewClient("passthrough:///"+peer.Name,
 		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return open(ctx) }),
-		grpc.WithTransportCredentials(credentials.NewTLS(config)),
+		grpc.WithTransportCredentials(countedTransport{credentials.NewTLS(config)}),
 		grpc.WithUserAgent(userAgent(credential)),
 		grpc.WithAuthority(config.ServerName),
 		grpc.WithConnectParams(grpc.ConnectParams{

@@ -146,7 +146,7 @@ func (t gatedTransport) ServerHandshake(socket net.Conn) (net.Conn, credentials.
 	certificate := v.State.PeerCertificates[0]
 	v.grant, v.expired = trust.GrantOf(certificate), t.gate.credential.CheckPeerExpiry(certificate, false) != nil
 	t.gate.visitors.Store(v, nil)
-	return visitorConn{conn, v}, v, nil
+	return visitorConn{countedConn{conn}, v}, v, nil
 }
 
 type visitorConn struct {

@@ -20,7 +20,7 @@ const (
 	// resignTicks is how long a hand-over may take, if the others could do without one.
 	resignTicks = 4
 	// A scheduler is slow from a CacheDelay of slowDelay on. Another is better placed if both its delays are
-	// at most a slowFactor-th. All probe the cache nodes alike, so neither load nor slow followers single one out.
+	// at most a slowFactor-th. All probe the cache nodes alike, so neither busy ones nor slow followers single one out.
 	slowDelay  = 20 * time.Millisecond
 	slowFactor = 5
 	// uselessDelay is that of a peer which hears the others only now and then.
@@ -56,6 +56,7 @@ type Peer struct {
 // A View is what one scheduler knows at a tick.
 type View struct {
 	Own            Fitness
+	Traffic        Sample
 	Peers          []Peer
 	Voters, Caches int // in the cluster
 }
@@ -77,7 +78,8 @@ type Judge struct {
 	rivals  map[uint64]bool // the peers that were better placed when last heard
 	offered int             // the ticks since it first gave way to one of those
 	leader  uint64          // the last peer that led
-	delay   time.Duration   // the most that a leading peer has lately had
+	link    throughput
+	delay   time.Duration // the most that a leading peer has lately had
 
 	// Ticks for which each still counts: that peer's lead; its slowness; delay; this
 	// scheduler's own slowness; and the finding that slowness comes with the lead.
@@ -86,6 +88,7 @@ type Judge struct {
 
 // Tick returns the scheduler to give way to, or 0.
 func (j *Judge) Tick(view View) (heir uint64, reason Reason) {
+	j.link.note(view.Traffic, view.Own)
 	j.noteLoad(view)
 	if stays := !view.Own.Leads || j.load > 0 && j.slow > 0; stays || j.better == nil {
 		j.better, j.rivals, j.offered = map[uint64]int{}, map[uint64]bool{}, 0
@@ -96,7 +99,7 @@ func (j *Judge) Tick(view View) (heir uint64, reason Reason) {
 	// A bad link also holds up the peers' news, so one that is not heard keeps its count.
 	for _, peer := range slices.SortedFunc(slices.Values(view.Peers), bestFirst) {
 		why := compare(view, peer.Fitness)
-		if why == "" || !peer.Synced {
+		if why == "" || !peer.Synced || why == SlowLink && j.link.busy() {
 			delete(j.better, peer.ID)
 			delete(j.rivals, peer.ID)
 			continue

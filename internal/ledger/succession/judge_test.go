@@ -166,3 +166,37 @@ func TestOnlyALeadersSlownessMakesFollowersPatient(t *testing.T) {
 		}
 	}
 }
+
+func TestALinkThatIsFullOfTheLeadsWorkIsNotABadOne(t *testing.T) {
+	const megabyte = 1 << 20
+	cutOff := delayed(200)
+	cutOff.Caches = 0
+	for name, test := range map[string]struct {
+		before, now int64 // megabytes a second
+		own         Fitness
+		want        Reason
+	}{
+		"a burst on a quiet cluster":  {0, 30, delayed(200), ""},
+		"more work than ever":         {40, 60, delayed(200), ""},
+		"choked by its work":          {60, 30, delayed(200), ""},
+		"slow with little to carry":   {0, 2, delayed(200), SlowLink},
+		"far below what it has borne": {100, 20, delayed(200), SlowLink},
+		"busy, and cut off":           {40, 60, cutOff, NoCaches},
+	} {
+		var j Judge
+		var traffic Sample
+		var got Reason
+		for tick := 0; tick < 200 && got == ""; tick++ {
+			view, rate := leading(sound, sound, sound), test.before
+			if tick >= 100 {
+				view, rate = leading(test.own, sound, sound), test.now
+			}
+			traffic = Sample{traffic.Bytes + rate*megabyte/int64(time.Second/TickInterval), traffic.At + TickInterval}
+			view.Traffic = traffic
+			_, got = j.Tick(view)
+		}
+		if got != test.want {
+			t.Errorf("%s: the reason is %q, want %q", name, got, test.want)
+		}
+	}
+}
