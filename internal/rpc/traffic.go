@@ -5,6 +5,7 @@ import (
 	"net"
 	"sync/atomic"
 
+	"golang.org/x/sys/unix"
 	"google.golang.org/grpc/credentials"
 )
 
@@ -30,9 +31,22 @@ type countedTransport struct {
 }
 
 func (t countedTransport) ClientHandshake(ctx context.Context, authority string, socket net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	limitUnsent(socket)
 	conn, info, err := t.TransportCredentials.ClientHandshake(ctx, authority, socket)
 	if err != nil {
 		return nil, nil, err
 	}
 	return countedConn{conn}, info, nil
+}
+
+// maxUnsent bounds what the kernel holds for a link that is full. Left alone it takes megabytes,
+// which a small call must wait behind, and which still cross the link after their call is cancelled.
+const maxUnsent = 64 << 10
+
+func limitUnsent(socket net.Conn) {
+	if tcp, ok := socket.(*net.TCPConn); ok {
+		if raw, err := tcp.SyscallConn(); err == nil { // a failure costs only time
+			_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsent) })
+		}
+	}
 }

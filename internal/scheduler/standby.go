@@ -3,6 +3,7 @@ package scheduler
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/evaluator/query"
@@ -15,6 +16,9 @@ const (
 	restPerRehearsal = 9
 	shortestRest     = time.Second
 	longestRest      = 10 * time.Second
+	// A rehearsal that makes every round trip to the cache this long holds up the ledger too. The next waits for chokedRest.
+	chokedRoundTrip = 100 * time.Millisecond
+	chokedRest      = time.Minute
 )
 
 func (s *scheduler) noteFinished(outcomes []ledger.Outcome) {
@@ -45,14 +49,28 @@ func (s *scheduler) rehearse(ctx context.Context) {
 		if builds, _ := s.shard.Usage(); builds > 0 || len(records) == 0 {
 			continue
 		}
-		began := time.Now()
-		if _, err := s.list(ctx, records[len(records)-1]); err != nil && ctx.Err() == nil {
-			slog.Warn("could not rehearse a build", "error", err)
-		}
-		if sleep(ctx, min(max(restPerRehearsal*time.Since(began), shortestRest), longestRest)) != nil {
+		if sleep(ctx, s.rehearseOne(ctx, records[len(records)-1])) != nil {
 			return
 		}
 	}
+}
+
+// rehearseOne returns how long to rest.
+func (s *scheduler) rehearseOne(ctx context.Context, record *wire.Build) time.Duration {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	go func() {
+		defer stop()
+		for sleep(ctx, chokedRoundTrip) == nil && slices.ContainsFunc(s.cacheRoundTrips(), func(trip time.Duration) bool { return trip < chokedRoundTrip }) {
+		}
+	}()
+	began := time.Now()
+	if _, err := s.list(ctx, record); ctx.Err() != nil {
+		return chokedRest
+	} else if err != nil {
+		slog.Warn("could not rehearse a build", "error", err)
+	}
+	return min(max(restPerRehearsal*time.Since(began), shortestRest), longestRest)
 }
 
 // list evaluates a finished build again.

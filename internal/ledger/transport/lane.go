@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -18,7 +19,7 @@ const (
 type lane struct {
 	path   *rpc.Path
 	queue  chan *wire.LedgerMessage
-	pulses <-chan time.Time // nil on a bulk lane
+	prompt bool
 }
 
 // send drops the message if the queue is full.
@@ -48,13 +49,27 @@ func (t *Transport) stream(ctx context.Context, l *lane) {
 	if err != nil {
 		return
 	}
+	pulses := time.NewTicker(pulseInterval)
+	defer pulses.Stop()
+	if !l.prompt {
+		pulses.Stop()
+	}
+	var members *wire.MemberList // the last that this stream carried
 	for err == nil {
 		select {
 		case message := <-l.queue:
+			// Standings are most of what an idle link carries. Each serves as a pulse, and leaves out a list that is known.
+			if standing := message.GetStanding(); standing != nil {
+				if standing.GetMembers() == members {
+					standing.Members = nil
+				}
+				members, message.Fitness = cmp.Or(standing.GetMembers(), members), t.fitness.Load()
+				pulses.Reset(pulseInterval)
+			}
 			err = stream.Send(message)
-		case <-l.pulses:
-			if pulse := t.pulse(); pulse != nil {
-				err = stream.Send(pulse)
+		case <-pulses.C:
+			if !t.Stalled() {
+				err = stream.Send(&wire.LedgerMessage{Fitness: t.fitness.Load()})
 			}
 		case <-ctx.Done():
 			return

@@ -74,7 +74,7 @@ func (t *Transport) route(members cluster.Members) {
 
 func (t *Transport) connect(member cluster.Member, role trust.Role) *link {
 	ctx, stop := context.WithCancel(context.Background())
-	k := &link{id: member.ID, stop: stop, prompt: &lane{pulses: time.Tick(pulseInterval)}}
+	k := &link{id: member.ID, stop: stop, prompt: &lane{prompt: true}}
 	lanes := []*lane{k.prompt}
 	if role == trust.RoleScheduler {
 		k.bulk = &lane{}

@@ -5,6 +5,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -26,7 +27,7 @@ const (
 
 	// While the replica waits for its disk, pulses tell the others that the process is alive,
 	// so that one slow sync causes no election. They stop after maxStall, so that a stuck disk does.
-	pulseInterval = 100 * time.Millisecond
+	pulseInterval = 150 * time.Millisecond
 	maxStall      = 3 * time.Second
 	upInterval    = 900 * time.Millisecond
 )
@@ -75,16 +76,8 @@ func (t *Transport) Ticked() { t.ticked.Store(new(time.Now())) }
 // Stalled reports whether the replica has not run for seconds.
 func (t *Transport) Stalled() bool { return !within(&t.ticked, maxStall) }
 
-// Announce sets what the pulses tell the other schedulers.
+// Announce sets what the pulses and standings tell the other schedulers.
 func (t *Transport) Announce(fitness *wire.Fitness) { t.fitness.Store(fitness) }
-
-// pulse returns a sign of life, or nil.
-func (t *Transport) pulse() *wire.LedgerMessage {
-	if t.Stalled() {
-		return nil
-	}
-	return &wire.LedgerMessage{Fitness: t.fitness.Load()}
-}
 
 // Send implements replica.Environment.
 func (t *Transport) Send(to uint64, message *wire.LedgerMessage) {
@@ -117,7 +110,8 @@ func (t *Transport) Attest(witness string, attestation *wire.Attestation) {
 // Deliver implements wire.LedgerServer. A scheduler that is not listed here may have a newer list.
 func (t *Transport) Deliver(stream wire.Ledger_DeliverServer) error {
 	name := rpc.Caller(stream.Context()).Name
-	var self uint64 // this stream's number among the sender's prompt ones
+	var self uint64              // this stream's number among the sender's prompt ones
+	var members *wire.MemberList // the last that it carried
 	for {
 		message, err := stream.Recv()
 		routes := t.routes.Load()
@@ -136,6 +130,10 @@ func (t *Transport) Deliver(stream wire.Ledger_DeliverServer) error {
 		}
 		if slices.Contains(routes.members.Retired, name) {
 			return stream.SendAndClose(&wire.DeliverResponse{Members: wire.FromMembers(routes.members)})
+		}
+		if standing := message.GetStanding(); standing != nil {
+			members = cmp.Or(standing.GetMembers(), members)
+			standing.Members = members
 		}
 		if !isBulk(message) {
 			if self == 0 && k.id != 0 {
