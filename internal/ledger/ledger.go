@@ -69,6 +69,9 @@ type Config struct {
 	// Roster gives the list of members to start from, and is told of each that comes into force.
 	Roster     *cluster.Roster
 	Credential trust.Credential
+	// Permit is the one in the scheduler's file, and SpendPermit takes it out for good.
+	Permit      cluster.Permit
+	SpendPermit func() error
 	// Reach, if set, is asked several times a second. A leader gives way to a scheduler that is clearly better placed.
 	Reach func() Reach
 }
@@ -121,7 +124,7 @@ func Open(config Config, observer Observer) (*Ledger, error) {
 	l.problems.Store(new(map[string]string))
 	var err error
 	l.replica, err = replica.Open(replica.Config{
-		Name: config.Name, Members: config.Roster.Members(), Machine: l.host,
+		Name: config.Name, Members: config.Roster.Members(), Machine: l.host, Permit: config.Permit, SpendPermit: config.SpendPermit,
 		FS: &patientFS{timedFS{vfs.Default, l.meter}}, Dir: config.Dir, Seed: rand.Uint64(), LogBytes: keptLogBytes,
 	}, environment{observer, l.transport, l})
 	if err != nil {

@@ -77,7 +77,7 @@ func startGroup(t testing.TB, size int) *group {
 func (g *group) start(i int) {
 	node := g.cluster.NodeConfig(trust.RoleScheduler, i)
 	s := &scheduler{
-		config: ledger.Config{Name: node.Name, Dir: node.Dir, Roster: cluster.NewRoster(node.Members), Credential: node.Credential},
+		config: ledger.Config{Name: node.Name, Dir: node.Dir, Roster: cluster.NewRoster(node.Members), Credential: node.Credential, Permit: node.Permit, SpendPermit: node.SpendPermit},
 		moved:  make(chan struct{}, 1),
 	}
 	var err error

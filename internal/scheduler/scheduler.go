@@ -111,7 +111,10 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 		tallies:    newTallies(),
 		processors: semaphore.NewWeighted(int64(processors)), queries: semaphore.NewWeighted(maxQueries),
 	}
-	s.ledger, err = ledger.Open(ledger.Config{Name: config.Name, Dir: config.Dir, Roster: roster, Credential: config.Credential, Reach: s.reach}, s)
+	s.ledger, err = ledger.Open(ledger.Config{
+		Name: config.Name, Dir: config.Dir, Roster: roster, Credential: config.Credential, Reach: s.reach,
+		Permit: config.Permit, SpendPermit: config.SpendPermit,
+	}, s)
 	if err != nil {
 		return errors.Join(err, listener.Close())
 	}

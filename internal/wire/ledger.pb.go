@@ -251,6 +251,8 @@ type Attestation struct {
 	Doubted     bool         `protobuf:"varint,6,opt,name=doubted,proto3" json:"doubted,omitempty"`          // its disk shows signs of having forgotten, so it vouches for nothing
 	Refilled    bool         `protobuf:"varint,7,opt,name=refilled,proto3" json:"refilled,omitempty"`        // since it started, so its disk cannot be an old one
 	Previous    *LogPosition `protobuf:"bytes,8,opt,name=previous,proto3" json:"previous,omitempty"`         // the position that it held before the request
+	// The identity of the caller's ledger, or 0 if it is not sure of one. In a reply, that which the witness held before the request.
+	Ledger uint64 `protobuf:"varint,9,opt,name=ledger,proto3" json:"ledger,omitempty"`
 	// Of the caller's list of members. In a reply, the highest that the witness has recorded.
 	Revision      uint64 `protobuf:"varint,30,opt,name=revision,proto3" json:"revision,omitempty"`
 	Spread        bool   `protobuf:"varint,31,opt,name=spread,proto3" json:"spread,omitempty"` // most schedulers have that list, so the witness is to record its revision
@@ -344,6 +346,13 @@ func (x *Attestation) GetPrevious() *LogPosition {
 	return nil
 }
 
+func (x *Attestation) GetLedger() uint64 {
+	if x != nil {
+		return x.Ledger
+	}
+	return 0
+}
+
 func (x *Attestation) GetRevision() uint64 {
 	if x != nil {
 		return x.Revision
@@ -370,6 +379,8 @@ type LedgerMessage struct {
 	//	*LedgerMessage_Chunk
 	Kind          isLedgerMessage_Kind `protobuf_oneof:"kind"`
 	Revision      uint64               `protobuf:"varint,30,opt,name=revision,proto3" json:"revision,omitempty"` // of the sender's list of members
+	Ledger        uint64               `protobuf:"varint,31,opt,name=ledger,proto3" json:"ledger,omitempty"`     // the identity of the sender's ledger, or 0 if it has none
+	Founded       bool                 `protobuf:"varint,32,opt,name=founded,proto3" json:"founded,omitempty"`   // it has applied an entry of that ledger, so the identity is final
 	Bulk          bool                 `protobuf:"varint,20,opt,name=bulk,proto3" json:"bulk,omitempty"`         // it belongs with the entries, on the connection that heartbeats and votes do not use
 	Fitness       *Fitness             `protobuf:"bytes,21,opt,name=fitness,proto3" json:"fitness,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -463,6 +474,20 @@ func (x *LedgerMessage) GetRevision() uint64 {
 		return x.Revision
 	}
 	return 0
+}
+
+func (x *LedgerMessage) GetLedger() uint64 {
+	if x != nil {
+		return x.Ledger
+	}
+	return 0
+}
+
+func (x *LedgerMessage) GetFounded() bool {
+	if x != nil {
+		return x.Founded
+	}
+	return false
 }
 
 func (x *LedgerMessage) GetBulk() bool {
@@ -662,17 +687,17 @@ type PeerStanding struct {
 	Applied       uint64                 `protobuf:"varint,6,opt,name=applied,proto3" json:"applied,omitempty"`
 	Leads         bool                   `protobuf:"varint,7,opt,name=leads,proto3" json:"leads,omitempty"`
 	Synced        bool                   `protobuf:"varint,8,opt,name=synced,proto3" json:"synced,omitempty"`
-	Joined        bool                   `protobuf:"varint,9,opt,name=joined,proto3" json:"joined,omitempty"`            // it takes part in Raft
-	Doubted       bool                   `protobuf:"varint,10,opt,name=doubted,proto3" json:"doubted,omitempty"`         // its disk shows signs of having forgotten, and it has not caught up
-	Led           bool                   `protobuf:"varint,11,opt,name=led,proto3" json:"led,omitempty"`                 // it follows a leader, or leads a majority that has joined
-	Established   bool                   `protobuf:"varint,12,opt,name=established,proto3" json:"established,omitempty"` // it is not doubted, and has applied an entry of its log's last term; or its log is empty, and a witness told it of an entry
-	Admits        uint64                 `protobuf:"fixed64,13,opt,name=admits,proto3" json:"admits,omitempty"`          // from a leader: the receiver's incarnation, once the others have committed an entry without it
-	Seen          *LogPosition           `protobuf:"bytes,14,opt,name=seen,proto3" json:"seen,omitempty"`                // the progress that the receiver reported before it last restarted
-	Problem       string                 `protobuf:"bytes,15,opt,name=problem,proto3" json:"problem,omitempty"`          // for status
-	Former        string                 `protobuf:"bytes,16,opt,name=former,proto3" json:"former,omitempty"`            // the cluster that its data was taken over from, if any
-	Foreign       bool                   `protobuf:"varint,17,opt,name=foreign,proto3" json:"foreign,omitempty"`         // it has yet to catch up with this one
-	Forked        bool                   `protobuf:"varint,18,opt,name=forked,proto3" json:"forked,omitempty"`           // it has applied an entry that the leader of its term lacks, and needs a checkpoint
-	Members       *MemberList            `protobuf:"bytes,30,opt,name=members,proto3" json:"members,omitempty"`          // in force
+	Joined        bool                   `protobuf:"varint,9,opt,name=joined,proto3" json:"joined,omitempty"`    // it takes part in Raft
+	Doubted       bool                   `protobuf:"varint,10,opt,name=doubted,proto3" json:"doubted,omitempty"` // its disk shows signs of having forgotten, and it has not caught up
+	Led           bool                   `protobuf:"varint,11,opt,name=led,proto3" json:"led,omitempty"`         // it follows a leader, or leads a majority that has joined
+	Admits        uint64                 `protobuf:"fixed64,13,opt,name=admits,proto3" json:"admits,omitempty"`  // from a leader: the receiver's incarnation, once the others have committed an entry without it
+	Seen          *LogPosition           `protobuf:"bytes,14,opt,name=seen,proto3" json:"seen,omitempty"`        // the progress that the receiver reported before it last restarted
+	Problem       string                 `protobuf:"bytes,15,opt,name=problem,proto3" json:"problem,omitempty"`  // for status
+	Former        string                 `protobuf:"bytes,16,opt,name=former,proto3" json:"former,omitempty"`    // the cluster that its data was taken over from, if any
+	Foreign       bool                   `protobuf:"varint,17,opt,name=foreign,proto3" json:"foreign,omitempty"` // it has yet to catch up with this one
+	Forked        bool                   `protobuf:"varint,18,opt,name=forked,proto3" json:"forked,omitempty"`   // it has applied an entry that the leader of its term lacks, and needs a checkpoint
+	Founds        bool                   `protobuf:"varint,19,opt,name=founds,proto3" json:"founds,omitempty"`   // it agrees to an election among disks that are in doubt
+	Members       *MemberList            `protobuf:"bytes,30,opt,name=members,proto3" json:"members,omitempty"`  // in force
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -784,13 +809,6 @@ func (x *PeerStanding) GetLed() bool {
 	return false
 }
 
-func (x *PeerStanding) GetEstablished() bool {
-	if x != nil {
-		return x.Established
-	}
-	return false
-}
-
 func (x *PeerStanding) GetAdmits() uint64 {
 	if x != nil {
 		return x.Admits
@@ -829,6 +847,13 @@ func (x *PeerStanding) GetForeign() bool {
 func (x *PeerStanding) GetForked() bool {
 	if x != nil {
 		return x.Forked
+	}
+	return false
+}
+
+func (x *PeerStanding) GetFounds() bool {
+	if x != nil {
+		return x.Founds
 	}
 	return false
 }
@@ -1040,7 +1065,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x05facts\x18\x01 \x03(\v2\x0f.quarry.v1.FactR\x05facts\"7\n" +
 	"\vLogPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xc5\x02\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xdd\x02\n" +
 	"\vAttestation\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x122\n" +
 	"\bposition\x18\x02 \x01(\v2\x16.quarry.v1.LogPositionR\bposition\x12\x14\n" +
@@ -1049,16 +1074,19 @@ const file_ledger_proto_rawDesc = "" +
 	"\vincarnation\x18\x05 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\adoubted\x18\x06 \x01(\bR\adoubted\x12\x1a\n" +
 	"\brefilled\x18\a \x01(\bR\brefilled\x122\n" +
-	"\bprevious\x18\b \x01(\v2\x16.quarry.v1.LogPositionR\bprevious\x12\x1a\n" +
+	"\bprevious\x18\b \x01(\v2\x16.quarry.v1.LogPositionR\bprevious\x12\x16\n" +
+	"\x06ledger\x18\t \x01(\x04R\x06ledger\x12\x1a\n" +
 	"\brevision\x18\x1e \x01(\x04R\brevision\x12\x16\n" +
-	"\x06spread\x18\x1f \x01(\bR\x06spread\"\xdc\x02\n" +
+	"\x06spread\x18\x1f \x01(\bR\x06spread\"\x8e\x03\n" +
 	"\rLedgerMessage\x12\x14\n" +
 	"\x04raft\x18\x01 \x01(\fH\x00R\x04raft\x125\n" +
 	"\bstanding\x18\x02 \x01(\v2\x17.quarry.v1.PeerStandingH\x00R\bstanding\x122\n" +
 	"\x05offer\x18\x03 \x01(\v2\x1a.quarry.v1.CheckpointOfferH\x00R\x05offer\x120\n" +
 	"\x04want\x18\x04 \x01(\v2\x1a.quarry.v1.CheckpointChunkH\x00R\x04want\x122\n" +
 	"\x05chunk\x18\x05 \x01(\v2\x1a.quarry.v1.CheckpointChunkH\x00R\x05chunk\x12\x1a\n" +
-	"\brevision\x18\x1e \x01(\x04R\brevision\x12\x12\n" +
+	"\brevision\x18\x1e \x01(\x04R\brevision\x12\x16\n" +
+	"\x06ledger\x18\x1f \x01(\x04R\x06ledger\x12\x18\n" +
+	"\afounded\x18  \x01(\bR\afounded\x12\x12\n" +
 	"\x04bulk\x18\x14 \x01(\bR\x04bulk\x12,\n" +
 	"\afitness\x18\x15 \x01(\v2\x12.quarry.v1.FitnessR\afitnessB\x06\n" +
 	"\x04kind\"\xbc\x01\n" +
@@ -1072,7 +1100,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\vcache_delay\x18\a \x01(\x03R\n" +
 	"cacheDelay\"B\n" +
 	"\x0fDeliverResponse\x12/\n" +
-	"\amembers\x18\x1e \x01(\v2\x15.quarry.v1.MemberListR\amembers\"\xab\x04\n" +
+	"\amembers\x18\x1e \x01(\v2\x15.quarry.v1.MemberListR\amembers\"\xa7\x04\n" +
 	"\fPeerStanding\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bquestion\x18\x02 \x01(\x06R\bquestion\x12\x16\n" +
@@ -1085,15 +1113,15 @@ const file_ledger_proto_rawDesc = "" +
 	"\x06joined\x18\t \x01(\bR\x06joined\x12\x18\n" +
 	"\adoubted\x18\n" +
 	" \x01(\bR\adoubted\x12\x10\n" +
-	"\x03led\x18\v \x01(\bR\x03led\x12 \n" +
-	"\vestablished\x18\f \x01(\bR\vestablished\x12\x16\n" +
+	"\x03led\x18\v \x01(\bR\x03led\x12\x16\n" +
 	"\x06admits\x18\r \x01(\x06R\x06admits\x12*\n" +
 	"\x04seen\x18\x0e \x01(\v2\x16.quarry.v1.LogPositionR\x04seen\x12\x18\n" +
 	"\aproblem\x18\x0f \x01(\tR\aproblem\x12\x16\n" +
 	"\x06former\x18\x10 \x01(\tR\x06former\x12\x18\n" +
 	"\aforeign\x18\x11 \x01(\bR\aforeign\x12\x16\n" +
-	"\x06forked\x18\x12 \x01(\bR\x06forked\x12/\n" +
-	"\amembers\x18\x1e \x01(\v2\x15.quarry.v1.MemberListR\amembers\"~\n" +
+	"\x06forked\x18\x12 \x01(\bR\x06forked\x12\x16\n" +
+	"\x06founds\x18\x13 \x01(\bR\x06founds\x12/\n" +
+	"\amembers\x18\x1e \x01(\v2\x15.quarry.v1.MemberListR\amembersJ\x04\b\f\x10\r\"~\n" +
 	"\x0fCheckpointOffer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12*\n" +
 	"\x04last\x18\x02 \x01(\v2\x16.quarry.v1.LogPositionR\x04last\x12/\n" +

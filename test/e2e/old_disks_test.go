@@ -62,3 +62,24 @@ func TestRestoreIntoTheClusterThatMadeTheBackupIsRefused(t *testing.T) {
 	argv := c.Role("scheduler")[0].Argv
 	w.Quarry("cluster", "restore", "ledger.backup", argv[len(argv)-1], "--data=restored").Expect(t, 2, "makes a new cluster")
 }
+
+func TestClusterThatLostEveryDiskWaitsForAnOperator(t *testing.T) {
+	c, w := onOwn(t, "--builders=1")
+	lost := w.Build(w.WriteRecipe("build.json", only(shell(random, nil))))
+	nodes := slices.Concat(c.Role("scheduler"), c.Role("cache"))
+	for _, node := range nodes {
+		node.Kill(t)
+		node.Wipe(t)
+	}
+	for _, node := range nodes {
+		node.Restart(t)
+	}
+	for _, node := range c.Role("scheduler") {
+		awaitProblem(t, w, node, "its disk was empty", "quarry cluster overrule")
+	}
+	equal(t, "the leader", w.Status().Leader, "")
+	w.Quarry("cluster", "overrule", "--force").Expect(t, 0, "may be lost")
+	c.AwaitSynced(t)
+	w.Quarry("wait", lost.ID).Expect(t, 2)
+	w.Build("build.json")
+}

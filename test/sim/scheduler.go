@@ -19,9 +19,10 @@ import (
 
 type scheduler struct {
 	*node
-	id   uint64
-	file config.Members
-	life *schedulerLife
+	id     uint64
+	file   config.Members
+	permit config.Permit // in that file
+	life   *schedulerLife
 }
 
 // A schedulerLife is one process of a scheduler, and its replica's environment.
@@ -41,7 +42,7 @@ type schedulerLife struct {
 }
 
 func newScheduler(c *cluster, member config.Member, file config.Members) *scheduler {
-	s := &scheduler{id: member.ID, file: file}
+	s := &scheduler{id: member.ID, file: file, permit: config.PermitFound}
 	s.node = newNode(c, member.Name, s)
 	c.schedulers, c.everyScheduler = append(c.schedulers, s), append(c.everyScheduler, s)
 	s.life = &schedulerLife{Process: s.Process}
@@ -56,7 +57,7 @@ func (s *scheduler) boot(p *kernel.Process) {
 	l := &schedulerLife{Process: p, self: s, cluster: c}
 	var err error
 	l.replica, err = replica.Open(replica.Config{
-		Name: s.Name, Members: s.file,
+		Name: s.Name, Members: s.file, Permit: s.permit, SpendPermit: func() error { s.permit = config.NoPermit; return nil },
 		FS: s.fs, Machine: s.machine, Dir: "/ledger", Seed: c.Random.Uint64(), LogBytes: c.shape.logBytes,
 	}, ledgerEnvironment{l})
 	c.must(err)

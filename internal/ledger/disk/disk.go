@@ -42,8 +42,9 @@ const (
 const (
 	// Version 2 added an encoding of trace entries, and the index of observations.
 	// Version 3 added facts in parts, restarted builds, the ends of discarded terms, and the provenance beside it.
+	// Version 4 added the ledger's identity.
 	// Each only adds to the last, so an earlier store takes the present version with its next commit.
-	formatVersion = 3
+	formatVersion = 4
 	oldestVersion = 1
 	liveDir       = "store"
 	damagedDir    = "damaged"

@@ -52,13 +52,19 @@ type Machine interface {
 	Recall() raftlog.Position
 }
 
+// A HighWater is an entry that is known to be committed.
+type HighWater struct {
+	raftlog.Position
+	Ledger raftlog.Identity `json:",omitempty"`
+}
+
 type stored struct {
-	Version   int              `json:"version"`
-	Cluster   string           `json:"cluster"`
-	Former    string           `json:"former,omitempty"` // the cluster that it was of before
-	Identity  string           `json:"identity"`         // of this very file
-	Doubt     Doubt            `json:"doubt"`
-	HighWater raftlog.Position `json:"high_water"`
+	Version   int       `json:"version"`
+	Cluster   string    `json:"cluster"`
+	Former    string    `json:"former,omitempty"` // the cluster that it was of before
+	Identity  string    `json:"identity"`         // of this very file
+	Doubt     Doubt     `json:"doubt"`
+	HighWater HighWater `json:"high_water"`
 }
 
 // A Record is the provenance of one directory. It belongs to one goroutine.
@@ -160,11 +166,11 @@ func (r *Record) Advance(progress raftlog.Position) {
 }
 
 // HighWater returns what SetHighWater was last given.
-func (r *Record) HighWater() raftlog.Position { return r.held.HighWater }
+func (r *Record) HighWater() HighWater { return r.held.HighWater }
 
 // SetHighWater records an entry that is known to be committed, and that this disk lacks.
-func (r *Record) SetHighWater(position raftlog.Position) error {
-	r.held.HighWater, r.saved = position, r.saved && position == r.held.HighWater
+func (r *Record) SetHighWater(mark HighWater) error {
+	r.held.HighWater, r.saved = mark, r.saved && mark == r.held.HighWater
 	return r.Save()
 }
 

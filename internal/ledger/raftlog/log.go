@@ -42,6 +42,7 @@ type Log struct {
 	disk       *disk.Disk
 	members    *raftpb.ConfState
 	term, vote uint64
+	identity   uint64
 	applied    uint64
 	base       uint64          // the last index that was discarded
 	marks      []mark          // marks[i] is for index base+i
@@ -52,10 +53,12 @@ type Log struct {
 // Load reads the log.
 func Load(d *disk.Disk, applied uint64) (*Log, error) {
 	l := &Log{disk: d, applied: applied, marks: make([]mark, 1)}
-	if err := errors.Join(d.GetNumbers(voteKey, &l.term, &l.vote), d.GetNumbers(baseKey, &l.marks[0].term, &l.base), l.loadEnds()); err != nil {
+	err := errors.Join(d.GetNumbers(voteKey, &l.term, &l.vote), d.GetNumbers(baseKey, &l.marks[0].term, &l.base),
+		d.GetNumbers(identityKey, &l.identity), l.loadEnds())
+	if err != nil {
 		return nil, err
 	}
-	err := l.scan(l.base+1, math.MaxUint64, func(entry *raftpb.Entry) error {
+	err = l.scan(l.base+1, math.MaxUint64, func(entry *raftpb.Entry) error {
 		l.mark(entry)
 		if entry.GetIndex() > applied {
 			l.recent = append(l.recent, entry)
@@ -119,6 +122,10 @@ func (l *Log) Save(term, vote uint64, entries []*raftpb.Entry) error {
 		batch.DeleteRange(entryKey(first), entryKey(l.Last().Index+1))
 		l.marks = l.marks[:len(l.marks)-replaced]
 		l.recent = slices.Clip(l.recent[:len(l.recent)-replaced]) // Raft may still hold the old ones
+	}
+	if len(entries) > 0 && l.Last().Unwritten() {
+		l.identity = entries[0].GetTerm()
+		batch.SetNumbers(identityKey, l.identity)
 	}
 	var value []byte
 	for _, entry := range entries {

@@ -30,24 +30,32 @@
 //
 //   - By a leader's ticket. This is the usual way, and takes one commit. A disk in doubt votes once its log has that entry.
 //   - From all peers: an answer from every scheduler, and from most witnesses. This is open to a disk in doubt only if the others
-//     are too few to elect a leader. Enough witnesses must then vouch, or else every node must answer and be in doubt.
+//     are too few to elect a leader. Enough witnesses must then vouch, or else every node must answer, and found.
 //   - By a fence: a majority in touch with no leader, and enough witnesses. They record a new, higher term, so no earlier leader
 //     can confirm through them. This is closed to a disk in doubt.
 //   - Unchecked: a majority above doubt has been in touch for 50 s. This is closed to a disk in doubt.
 //   - Overruled: a majority in touch, and an operator.
 //
-// The case in which every node is in doubt is for a first start, a restore, or a whole cluster that was moved. So it is closed if
-// one scheduler's log is empty while another holds a copy of this cluster's ledger, or while a witness has told it of an entry. A
-// scheduler that joined in doubt, without a leader, must join again if it learns of a newer list of members before it has caught
-// up.
+// A scheduler that joined in doubt, without a leader, must join again if it learns of a newer list of members before it has
+// caught up.
 //
 // Enough witnesses are a majority that a leader has refilled since they started. Otherwise it takes one more, or an answer from
 // all, because one may have an old disk.
 //
 // Whatever a witness says has happened, even if its disk is in doubt. So no scheduler votes for a log that ends before a position
 // which a witness told it of, and none votes while a witness knows of a newer list of members. A list changes by one member at a
-// time, and only after most schedulers and witnesses have the last. So removed members can make no quorum, unless all of the
-// first list start afresh together.
+// time, and only after most schedulers and witnesses have the last. So removed members can make no quorum.
+//
+// # Founding
+//
+// Nodes that are all in doubt cannot tell a new cluster from one that has gone on elsewhere. So they elect only if every
+// scheduler has a permit, in its configuration file. It spends that before it acknowledges its first entry. "quarry cluster init"
+// gives the permit to found, and "quarry up" that to go on with disks which were all moved.
+//
+// A file can be put back as it was, and an operator can overrule empty disks. So each ledger also has an identity: the term of
+// its first entry, which is random. Every message and attestation carries it. Once a node has applied an entry, it votes for no
+// log of another identity, takes nothing from a node that has applied one, and raises the alarm. It gives its own ledger up, and
+// keeps it as a fork, if the other has a newer list of members, or the same list and a leader.
 //
 // # Telling a client
 //

@@ -35,7 +35,7 @@ func (g *Gate) Waiting(v View) string {
 	case g.Outdated():
 		why = "the cache nodes know of a newer list of members"
 		whom = "a scheduler that has that list"
-	case last.Max(v.Last).Before(g.highWater):
+	case last.Max(v.Last).Before(g.highWater.Position):
 		why = fmt.Sprintf("a cache node has witnessed entry %d of the ledger, which no scheduler in reach has", g.highWater.Index)
 	case v.Doubt != provenance.None:
 	case g.joined:
@@ -50,7 +50,7 @@ func (g *Gate) Waiting(v View) string {
 	}
 	if whom == "" {
 		whom = "a leader"
-		if !v.most(v.Doubt == provenance.None, func(p Peer) bool { return !p.Answer.GetDoubted() }) || last.Max(v.Last).Before(g.highWater) {
+		if !v.most(v.Doubt == provenance.None, func(p Peer) bool { return !p.Answer.GetDoubted() }) || last.Max(v.Last).Before(g.highWater.Position) {
 			whom = "a scheduler's own disk to come back, or for 'quarry cluster overrule'"
 		}
 	}

@@ -23,11 +23,15 @@ const (
 
 // A View is what a scheduler knows at one moment.
 type View struct {
-	Now   time.Duration
-	Doubt provenance.Doubt
-	Votes bool
-	Term  uint64
-	Last  raftlog.Position
+	Now time.Duration
+	// Incarnation is random, and new at each start.
+	Incarnation uint64
+	Doubt       provenance.Doubt
+	Votes       bool
+	Term        uint64
+	Last        raftlog.Position
+	// Founds says that this node agrees to an election among disks in doubt.
+	Founds bool
 	// HasLeader says that Raft knows of one here.
 	HasLeader bool
 	Peers     []Peer
@@ -52,10 +56,10 @@ type Gate struct {
 	// trusting says that a disk in doubt may vote, since no leader could come about without it.
 	trusting bool
 
-	highWater raftlog.Position // the latest entry that a witness has told of
-	overruled uint64           // entries before this term are given up
-	revision  uint64           // of this node's list
-	newest    uint64           // the highest revision that a witness has told of
+	highWater provenance.HighWater // the latest entry that a witness has told of
+	overruled uint64               // entries before this term are given up
+	revision  uint64               // of this node's list
+	newest    uint64               // the highest revision that a witness has told of
 
 	poll       poll
 	ticked     time.Duration
@@ -64,7 +68,7 @@ type Gate struct {
 }
 
 // New returns a closed gate. highWater is from the last start. call asks a witness, and must not block.
-func New(highWater raftlog.Position, random *rand.Rand, now time.Duration, call func(string, *wire.Attestation)) *Gate {
+func New(highWater provenance.HighWater, random *rand.Rand, now time.Duration, call func(string, *wire.Attestation)) *Gate {
 	return &Gate{highWater: highWater, random: random, ticked: now, poll: poll{call: call}}
 }
 
@@ -87,14 +91,21 @@ func (g *Gate) Joined() bool { return g.joined }
 func (g *Gate) Term() uint64 { return g.term }
 
 // HighWater returns the latest entry that is known to have been committed. It must outlast a restart while the log lacks it.
-func (g *Gate) HighWater() raftlog.Position { return g.highWater }
+func (g *Gate) HighWater() provenance.HighWater { return g.highWater }
+
+// Belong says which ledger the node has, so that it waits for no entry of another.
+func (g *Gate) Belong(ledger raftlog.Identity) {
+	if g.highWater.Ledger.Differs(ledger) {
+		g.highWater = provenance.HighWater{}
+	}
+}
 
 // Outdated reports whether a witness knows of a newer list of members. Only a scheduler can give it.
 func (g *Gate) Outdated() bool { return g.newest > g.revision }
 
 // Reached reports whether the node has joined, and a log is long enough for its vote.
 func (g *Gate) Reached(last raftlog.Position) bool {
-	return g.joined && !g.Outdated() && !last.Before(g.position.Max(g.highWater))
+	return g.joined && !g.Outdated() && !last.Before(g.position.Max(g.highWater.Position))
 }
 
 // Supports reports whether the node may want a candidate with that log to lead, itself included.
@@ -129,8 +140,8 @@ func (g *Gate) Note(witness string, reply *wire.Attestation) {
 		slog.Warn("a cache node knows of a newer list of members; waiting for a scheduler that has it", "revision", reply.GetRevision(), "own", g.revision)
 		g.newest = reply.GetRevision()
 	}
-	if position := raftlog.PositionOf(reply.GetPosition()); position.Term >= g.overruled {
-		g.highWater = g.highWater.Max(position)
+	if position := raftlog.PositionOf(reply.GetPosition()); position.Term >= g.overruled && g.highWater.Before(position) {
+		g.highWater = provenance.HighWater{Position: position, Ledger: raftlog.Identity(reply.GetLedger())}
 	}
 	g.poll.note(witness, reply)
 }
@@ -164,6 +175,9 @@ func (g *Gate) Decide(v View) {
 	if v.allAnswered() && g.peersSuffice(v) {
 		g.trusting = g.trusting || v.Doubt != provenance.None
 		if !g.joined {
+			if longest := last.Max(v.Last); longest.Unwritten() && term == longest.Term {
+				term = v.firstTerm(term)
+			}
 			g.join(term, last)
 			return
 		}
@@ -193,28 +207,9 @@ func (g *Gate) peersSuffice(v View) bool {
 	if v.most(false, func(p Peer) bool { return !p.Answer.GetDoubted() }) {
 		return false // they can elect a leader, who will admit this node
 	}
-	// Otherwise this is a first start, or every disk was moved. Or else the list is an old one, and the cluster is elsewhere.
-	return g.poll.conclusive() || g.poll.allDoubted() && !g.showsEarlierLedger(v)
-}
-
-// showsEarlierLedger reports whether the schedulers' disks are neither those of a first start nor those of a whole cluster that was moved.
-func (g *Gate) showsEarlierLedger(v View) bool {
-	// A first leader writes one entry before any is committed. A backup, or another cluster's data, was put there on purpose.
-	isLedger := func(last raftlog.Position, foreign bool) bool { return last.Index > 1 && !last.Restored() && !foreign }
-	empty, ledger := v.Last.Index == 0, isLedger(v.Last, v.Doubt == provenance.Foreign)
-	for _, p := range v.Peers {
-		if p.Answer.GetEstablished() {
-			return true
-		}
-		empty = empty || p.last().Index == 0
-		ledger = ledger || p.Answer.GetDoubted() && isLedger(p.last(), p.Answer.GetForeign())
-	}
-	return empty && ledger || g.MissesLedger(v.Last)
-}
-
-// MissesLedger reports whether a log is empty although a witness has told of a ledger.
-func (g *Gate) MissesLedger(last raftlog.Position) bool {
-	return last.Index == 0 && g.highWater.Index > 0
+	// Without witnesses that vouch, this list may be an old one, and the cluster elsewhere. Only permits say that it is not.
+	return g.poll.conclusive() ||
+		g.poll.allDoubted() && v.Founds && !slices.ContainsFunc(v.Peers, func(p Peer) bool { return !p.Answer.GetFounds() })
 }
 
 // gather returns the highest term that is known to have been reached, and the longest log of a peer that has answered.
@@ -233,13 +228,18 @@ func (g *Gate) gather(v View) (term uint64, last raftlog.Position, sound bool) {
 // nextEpoch returns a term above all that are known, and above any that elections reach from those.
 // It is random, so that two histories never share a term, and show themselves when they meet.
 func (g *Gate) nextEpoch(term uint64) uint64 {
-	return (max(term, g.poll.term())>>epochBits+1)<<epochBits | g.random.Uint64N(1<<(epochBits-1))
+	return epochAfter(max(term, g.poll.term()), g.random.Uint64())
+}
+
+// epochAfter leaves the top bit of the random part clear, as room for elections.
+func epochAfter(term, random uint64) uint64 {
+	return (term>>epochBits+1)<<epochBits | random>>(64-epochBits+1)
 }
 
 // Overrule goes on with the longest log in reach, and gives up whatever is known beyond it.
 func (g *Gate) Overrule(v View) error {
 	heard := g.highWater
-	g.highWater = raftlog.Position{}
+	g.highWater = provenance.HighWater{}
 	term, last, sound := g.gather(v)
 	g.highWater = heard
 	switch {
@@ -254,7 +254,7 @@ func (g *Gate) Overrule(v View) error {
 	}
 	g.overruled = g.nextEpoch(max(term, heard.Term))
 	slog.Warn("an operator has overruled the wait", "longest_log", last.Max(v.Last).Index, "witnessed", heard.Index, "silent", g.Silent(v))
-	g.highWater, g.trusting = raftlog.Position{}, true
+	g.highWater, g.trusting = provenance.HighWater{}, true
 	g.join(g.overruled, last)
 	return nil
 }

@@ -81,7 +81,7 @@ func (r *Replica) settleBarriers() {
 }
 
 func (r *Replica) attest(witness string, told *wire.Attestation) {
-	told.Asker, told.Revision = r.incarnation, r.members.Revision
+	told.Asker, told.Revision, told.Ledger = r.incarnation, r.members.Revision, uint64(r.log.Founded())
 	r.env.Attest(witness, told)
 }
 
@@ -89,6 +89,10 @@ func (r *Replica) attest(witness string, told *wire.Attestation) {
 func (r *Replica) Attested(witness string, reply *wire.Attestation) {
 	if reply.GetAsker() != r.incarnation || r.disk.Failure() != nil {
 		return
+	}
+	if theirs := reply.GetLedger(); r.log.Founded().Differs(raftlog.Identity(theirs)) {
+		r.fail(r.forks.noteOnce(raftlog.Position{Term: theirs}, witness+" has witnessed a ledger that was founded separately"))
+		reply = &wire.Attestation{Incarnation: reply.GetIncarnation(), Revision: reply.GetRevision(), Doubted: true}
 	}
 	if r.gate.Note(witness, reply); r.gate.Outdated() {
 		if r.node.BasicStatus().RaftState != raft.StateFollower {
@@ -100,9 +104,8 @@ func (r *Replica) Attested(witness string, reply *wire.Attestation) {
 		r.decide()
 		return
 	}
-	if previous := raftlog.PositionOf(reply.GetPrevious()); previous.Term < r.leading && r.log.Lacks(previous) && !r.forks.has(previous) {
-		_, err := r.forks.note(previous, witness+" has witnessed an entry that this ledger lacks")
-		r.fail(err)
+	if previous := raftlog.PositionOf(reply.GetPrevious()); previous.Term < r.leading && r.log.Lacks(previous) {
+		r.fail(r.forks.noteOnce(previous, witness+" has witnessed an entry that this ledger lacks"))
 	}
 	r.change.noteSpare(r.members, witness)
 	r.witnesses.Note(witness, reply, r.log.Last().Index, r.clock())

@@ -45,7 +45,13 @@ func forkName(entry raftlog.Position) string {
 	return fmt.Sprintf("%s%d-%d", forkPrefix, entry.Term, entry.Index)
 }
 
-func (f *forks) has(entry raftlog.Position) bool { return slices.Contains(f.dirs, forkName(entry)) }
+// noteOnce raises the alarm for an entry of another history, unless it stands.
+func (f *forks) noteOnce(entry raftlog.Position, reason string) (err error) {
+	if !slices.Contains(f.dirs, forkName(entry)) {
+		_, err = f.note(entry, reason)
+	}
+	return err
+}
 
 // note raises the alarm for an entry of another history, and returns a new directory for the evidence.
 func (f *forks) note(entry raftlog.Position, reason string) (string, error) {

@@ -1,16 +1,21 @@
 package replica_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/quarrylabs/quarry/internal/ledger/ledgertest"
 	"github.com/quarrylabs/quarry/internal/ledger/replica"
+	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
+// emptyWitnesses also gives the schedulers their first files again, so that nothing outside their disks tells of a ledger.
 func (g *group) emptyWitnesses() {
+	g.each(func(n *node) { n.permit = cluster.PermitFound })
 	for i := range g.witnesses {
 		g.openWitness(i, vfs.NewMem())
 	}
@@ -73,4 +78,100 @@ func TestFounderThatLearnsOfALaterListLosesItsVote(t *testing.T) {
 	leader.input(func(r *replica.Replica) { r.Learn(wire.FromMembers(g.newest())) })
 	g.drop = func(_, _ *node, _ *wire.LedgerMessage) bool { return false }
 	g.expectNoLeaderAmong(founders)
+}
+
+func TestEmptyDisksFoundNoSecondLedger(t *testing.T) {
+	for _, size := range []int{1, 3, 5} {
+		g := newGroup(t, size, 1, longLog)
+		g.converge()
+		g.emptyWitnesses()
+		g.nodes[0].permit = cluster.NoPermit // one file that has been used is enough
+		g.each(func(n *node) { n.restartOn(vfs.NewCrashableMem()) })
+		g.expectNoLeaderAmong(g.nodes)
+		g.each(func(n *node) { n.expectProblem("quarry cluster overrule") })
+		clear(g.confirmed)
+		g.each((*node).overrule)
+		g.converge()
+	}
+}
+
+func TestFoundingSurvivesALossOfPowerAtAnyMessage(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		for limit, done := 1, false; !done; limit++ {
+			g, sent := newGroup(t, size, uint64(limit), longLog), 0
+			g.drop = func(_, _ *node, message *wire.LedgerMessage) bool {
+				if message.GetRaft() != nil {
+					sent++
+				}
+				return sent >= limit
+			}
+			g.await("the limit", func() bool { return sent >= limit })
+			done = !slices.ContainsFunc(g.nodes, func(n *node) bool { return n.replica.State().Applied() == 0 })
+			g.each((*node).crash)
+			clear(g.leaders)
+			g.converge()
+			g.each(func(n *node) {
+				if n.permit != cluster.NoPermit || n.replica.Forks() > 0 {
+					t.Errorf("after %d messages, %s has the permit %q and %d forks", limit, n.name, n.permit, n.replica.Forks())
+				}
+			})
+		}
+	}
+}
+
+// Two of three machines were replaced. The three first ones start from their first files on empty disks, out of reach of the rest.
+func TestSecondLedgerGivesWayToTheOneThatWentOn(t *testing.T) {
+	for seed := range uint64(8) { // either ledger may have the higher terms
+		g := newGroup(t, 3, seed, []uint64{shortLog, longLog}[seed%2])
+		g.converge()
+		founders := slices.Clone(g.nodes)
+		for _, i := range []int{2, 1} {
+			g.join()
+			g.change(ledgertest.AddCache(len(g.witnesses)))
+			g.await("a new witness", func() bool { return len(g.newest().Witnesses) == 4 })
+			g.change(ledgertest.Remove(founders[i].name))
+			g.change(ledgertest.Remove(fmt.Sprint("cache-", i+1)))
+		}
+		g.leaderAmong(g.members()).record(3)
+		g.run(20)
+		g.deaf = func(n *node, witness int) bool { return (n.side == 1) != (witness < 3) }
+		for i, n := range founders {
+			g.openWitness(i, vfs.NewMem())
+			n.side, n.permit = 1, cluster.PermitFound
+			n.restartOn(vfs.NewCrashableMem())
+		}
+		second := g.leaderAmong(founders)
+		for range 100 {
+			second.propose()
+			g.settle()
+		}
+		g.run(20)
+		if seed%4 < 2 { // the others need an election when they meet it
+			g.each(func(n *node) { n.restartOn(n.image()) })
+		}
+		g.converge()
+		if _, stored := founders[0].forks(); !stored {
+			t.Errorf("seed %d: the second ledger is gone", seed)
+		}
+		founders[0].expectProblem("two histories")
+		g.await("its witness", g.witnesses[0].Vouches)
+	}
+}
+
+// A disk of the first ledger turns up after an operator has started afresh.
+func TestLedgersOfOneListAreNotMixed(t *testing.T) {
+	for seed := range uint64(4) {
+		g := newGroup(t, 3, seed, longLog)
+		g.converge()
+		late, image := g.nodes[0], g.nodes[0].image()
+		g.emptyWitnesses()
+		g.each(func(n *node) { n.restartOn(vfs.NewCrashableMem()) })
+		clear(g.confirmed)
+		g.converge()
+		late.restartOn(image)
+		g.converge()
+		if _, stored := late.forks(); !stored {
+			t.Errorf("seed %d: the first ledger is gone", seed)
+		}
+	}
 }

@@ -60,6 +60,7 @@ type node struct {
 	id          uint64
 	name        string
 	file        cluster.Members // never updated
+	permit      cluster.Permit
 	fs          *vfs.MemFS
 	machine     ledgertest.Machine
 	fault       errorfs.InjectorFunc // of its disk, or nil
@@ -88,7 +89,7 @@ func newGroup(t *testing.T, size int, seed, logBytes uint64) *group {
 }
 
 func (g *group) addNode(member cluster.Member, file cluster.Members) {
-	g.nodes = append(g.nodes, &node{group: g, id: member.ID, name: member.Name, file: file, fs: vfs.NewCrashableMem()})
+	g.nodes = append(g.nodes, &node{group: g, id: member.ID, name: member.Name, file: file, permit: cluster.PermitFound, fs: vfs.NewCrashableMem()})
 }
 
 func witnessIndex(name string) int {
@@ -129,7 +130,7 @@ func (n *node) start() {
 	}
 	var err error
 	n.replica, err = replica.Open(replica.Config{
-		Name: n.name, Members: n.file,
+		Name: n.name, Members: n.file, Permit: n.permit, SpendPermit: func() error { n.permit = cluster.NoPermit; return nil },
 		Machine: &n.machine, FS: fs, Dir: "/ledger", Seed: n.random.Uint64(), LogBytes: n.logBytes,
 	}, n)
 	n.must(err)

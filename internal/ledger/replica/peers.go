@@ -60,7 +60,7 @@ func (r *Replica) newPeer(member cluster.Member) *peer {
 func (p *peer) revision() uint64 { return p.standing.GetMembers().GetRevision() }
 
 func (r *Replica) send(to uint64, message *wire.LedgerMessage) {
-	message.Revision = r.members.Revision
+	message.Revision, message.Ledger, message.Founded = r.members.Revision, uint64(r.log.Identity()), r.log.Founded() != 0
 	r.env.Send(to, message)
 }
 
@@ -104,8 +104,7 @@ func (r *Replica) standing() *wire.PeerStanding {
 		Term: status.GetTerm(), Last: last.Wire(), Applied: r.state.Applied(),
 		Leads: leads, Synced: r.synced, Joined: r.gate.Joined(), Doubted: doubted,
 		Foreign: r.origin.Doubt() == provenance.Foreign, Former: r.origin.Former(),
-		Established: !doubted && r.log.At(r.state.Applied()).Term == last.Term || r.gate.MissesLedger(last),
-		Led:         led, Forked: r.forkedIn != 0 && r.forkedIn == status.GetTerm(),
+		Founds: r.founds(), Led: led, Forked: r.forkedIn != 0 && r.forkedIn == status.GetTerm(),
 	}
 }
 

@@ -36,7 +36,9 @@ func (r *Replica) handle(ready raft.Ready) error {
 	if ready.SoftState != nil {
 		r.peers.oweStandings()
 	}
-	if term, vote := r.log.Vote(); term != status.GetTerm() || vote != status.GetVote() {
+	// A new term is a sign of an election, unless the ledger is to begin in it.
+	first := status.GetTerm() == r.gate.Term() && r.log.Last().Unwritten()
+	if term, vote := r.log.Vote(); term != status.GetTerm() && !first || vote != status.GetVote() {
 		r.awaitElection()
 	}
 	if r.leading != 0 && r.allSaved(ready.CommittedEntries) {

@@ -12,7 +12,7 @@ import (
 
 // Receive takes a message from another scheduler. From one that is not a peer it takes only a newer list.
 func (r *Replica) Receive(from uint64, message *wire.LedgerMessage) {
-	if r.meetForeign(message.GetStanding()) {
+	if r.disk.Failure() != nil || r.meetForeign(message.GetStanding()) || r.meetLedger(message) {
 		return
 	}
 	r.Learn(message.GetStanding().GetMembers())
@@ -28,7 +28,7 @@ func (r *Replica) Receive(from uint64, message *wire.LedgerMessage) {
 	case *wire.LedgerMessage_Standing:
 		r.receiveStanding(p, kind.Standing)
 	case *wire.LedgerMessage_Raft:
-		r.receiveRaft(p, kind.Raft)
+		r.receiveRaft(p, kind.Raft, raftlog.Identity(message.GetLedger()))
 	case *wire.LedgerMessage_Offer:
 		r.receiveOffer(p, kind.Offer)
 	case *wire.LedgerMessage_Want:
@@ -39,7 +39,7 @@ func (r *Replica) Receive(from uint64, message *wire.LedgerMessage) {
 }
 
 // receiveRaft shields Raft from what it assumes cannot happen: that a member forgets.
-func (r *Replica) receiveRaft(p *peer, data []byte) {
+func (r *Replica) receiveRaft(p *peer, data []byte, ledger raftlog.Identity) {
 	m := new(raftpb.Message)
 	if err := proto.Unmarshal(data, m); err != nil || m.GetFrom() != p.id || m.GetTo() != r.id {
 		slog.Warn("ignoring a misaddressed or malformed ledger message", "from", p.id, "error", err)
@@ -51,7 +51,8 @@ func (r *Replica) receiveRaft(p *peer, data []byte) {
 	switch m.GetType() {
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		candidate := raftlog.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}
-		if !r.gate.Supports(candidate, r.origin.Doubt()) || m.GetType() == raftpb.MsgVote && r.gate.MayHaveVoted(m.GetTerm()) {
+		if r.log.Founded().Differs(ledger) || !r.gate.Supports(candidate, r.origin.Doubt()) ||
+			m.GetType() == raftpb.MsgVote && r.gate.MayHaveVoted(m.GetTerm()) {
 			return
 		}
 	case raftpb.MsgHeartbeat:

@@ -2,10 +2,12 @@ package replica
 
 import (
 	"fmt"
+	"log/slog"
 
 	"github.com/quarrylabs/quarry/internal/ledger/provenance"
 	"github.com/quarrylabs/quarry/internal/ledger/raftlog"
 	"github.com/quarrylabs/quarry/internal/ledger/rejoin"
+	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -14,8 +16,8 @@ import (
 func (r *Replica) view() rejoin.View {
 	status := r.node.BasicStatus()
 	v := rejoin.View{
-		Now: r.clock(), Doubt: r.origin.Doubt(), Votes: r.votes(),
-		Term: status.GetTerm(), Last: r.log.Last(), HasLeader: status.Lead != 0,
+		Now: r.clock(), Incarnation: r.incarnation, Doubt: r.origin.Doubt(), Votes: r.votes(),
+		Term: status.GetTerm(), Last: r.log.Last(), HasLeader: status.Lead != 0, Founds: r.founds(),
 	}
 	for _, p := range r.peers {
 		peer := rejoin.Peer{Name: p.name, Votes: p.votes, Heard: r.hears(p)}
@@ -25,6 +27,10 @@ func (r *Replica) view() rejoin.View {
 		v.Peers = append(v.Peers, peer)
 	}
 	return v
+}
+
+func (r *Replica) founds() bool {
+	return r.gate.Founds(r.config.Permit, rejoin.Disk{Doubt: r.origin.Doubt(), Last: r.log.Last(), Applied: r.log.At(r.state.Applied())})
 }
 
 func (r *Replica) mayLead() bool { return r.gate.Supports(r.log.Last(), r.origin.Doubt()) }
@@ -80,7 +86,35 @@ func (r *Replica) checkOrigin() error {
 	// A loss of power has erased the mark, and the first write may be long in coming.
 	term, _ := r.log.Vote()
 	r.origin.Advance(progressOf(term, r.log.Last(), r.state.Applied()).Max(r.config.Machine.Recall()))
+	r.spendPermit()
 	return nil
+}
+
+// spendPermit runs before a disk that is above doubt acknowledges anything.
+func (r *Replica) spendPermit() {
+	if r.config.Permit == cluster.NoPermit || r.origin.Doubt() != provenance.None {
+		return
+	}
+	r.config.Permit = cluster.NoPermit
+	if err := r.config.SpendPermit(); err != nil {
+		slog.Warn(`take "permit" out of this scheduler's file, or empty disks could found a second cluster`, "error", err)
+	}
+}
+
+// meetLedger reports whether a message is from a scheduler that has another ledger for good. One whose ledger has a
+// newer list, or the same list and a leader, makes this node give up its own: the others cannot count on what it forgot.
+func (r *Replica) meetLedger(message *wire.LedgerMessage) (other bool) {
+	theirs, standing := raftlog.Identity(message.GetLedger()), message.GetStanding()
+	if !message.GetFounded() || !r.log.Founded().Differs(theirs) {
+		return false
+	}
+	if revision := message.GetRevision(); standing != nil && (revision > r.members.Revision || revision == r.members.Revision && standing.GetLed()) {
+		r.Learn(standing.GetMembers())
+		r.giveUp(r.log.Last(), "this scheduler's ledger was founded separately from the cluster's")
+	} else if standing != nil {
+		r.fail(r.forks.noteOnce(raftlog.Position{Term: uint64(theirs)}, "another scheduler has a ledger that was founded separately"))
+	}
+	return true
 }
 
 // meetForeign reports whether a standing is of unrelated data. A whole cluster may take its disks along to new
@@ -120,6 +154,7 @@ func (r *Replica) noteSaved() error {
 		if err := r.origin.Trust(); err != nil {
 			return err
 		}
+		r.spendPermit()
 	}
 	term, _ := r.log.Vote()
 	r.origin.Advance(progressOf(term, last, r.state.Applied()))
@@ -128,8 +163,9 @@ func (r *Replica) noteSaved() error {
 
 // keepHighWater stores a witness's word while it is all that holds this node back, so that a restart does not end the wait.
 func (r *Replica) keepHighWater() {
+	r.gate.Belong(r.log.Founded())
 	mark := r.gate.HighWater()
-	if mark.Before(r.origin.HighWater()) || r.node.Leader() == 0 && r.log.Last().Before(mark) {
+	if mark.Before(r.origin.HighWater().Position) || r.node.Leader() == 0 && r.log.Last().Before(mark.Position) {
 		r.fail(r.origin.SetHighWater(mark))
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/ledger/backup"
 	"github.com/quarrylabs/quarry/internal/ledger/ledgertest"
 	"github.com/quarrylabs/quarry/internal/ledger/replica"
+	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -181,13 +182,19 @@ func TestFirstStartNeedsEveryNode(t *testing.T) {
 	g.converge()
 }
 
-func TestClusterWhoseDisksWereAllCopiedStarts(t *testing.T) {
+func TestClusterWhoseDisksWereAllCopiedStartsWithPermits(t *testing.T) {
 	g, _, _, _ := trio(t, longLog)
 	g.each((*node).crash)
 	for i, n := range g.nodes {
 		n.machine.CopyFiles()
 		g.openWitness(i, vfs.NewMem())
+		n.start()
 	}
+	g.expectNoLeaderAmong(g.nodes)
+	g.each(func(n *node) {
+		n.crash()
+		n.permit = cluster.PermitMove
+	})
 	g.converge()
 }
 
@@ -363,7 +370,7 @@ func TestWholeClusterTakesItsDisksToNewCredentials(t *testing.T) {
 	g, _, _, _ := trio(t, longLog)
 	g.each((*node).crash)
 	for i, n := range g.nodes {
-		n.machine.Authority = "new"
+		n.machine.Authority, n.permit = "new", cluster.PermitFound
 		g.openWitness(i, vfs.NewMem())
 	}
 	g.converge()

@@ -75,13 +75,16 @@ type Environment interface {
 
 // Config describes a replica.
 type Config struct {
-	Name     string
-	Members  cluster.Members // the list to start from, unless the disk has a newer one
-	FS       vfs.FS
-	Dir      string
-	Machine  provenance.Machine
-	Seed     uint64 // must differ at each start
-	LogBytes uint64 // of applied entries to keep for followers that are behind
+	Name    string
+	Members cluster.Members // the list to start from, unless the disk has a newer one
+	FS      vfs.FS
+	Dir     string
+	Machine provenance.Machine
+	// Permit is the one in the scheduler's file, and SpendPermit takes it out for good.
+	Permit      cluster.Permit
+	SpendPermit func() error
+	Seed        uint64 // must differ at each start
+	LogBytes    uint64 // of applied entries to keep for followers that are behind
 }
 
 // A Replica is one member of the group.

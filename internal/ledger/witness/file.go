@@ -2,6 +2,7 @@ package witness
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -18,59 +19,63 @@ import (
 // They are overwritten in place, which works on a full disk.
 const (
 	fileName = "witness"
-	// Version 3 has the layout of version 2, and both slots are always filled.
-	formatVersion = 3
+	// Since version 3, both slots are always filled.
+	formatVersion = 4
 	slots         = 2
 	slotSpacing   = 4096
-	// A slot is the version, term and position, their checksum, the revision, and a checksum of all that.
-	// Version 1 ends after the first checksum.
-	headBytes   = 4 * 8
-	recordBytes = headBytes + crc32.Size + 8
-	slotBytes   = recordBytes + crc32.Size
+	// A slot is the version, term and position, then the revision, and then the ledger's identity. A checksum of all
+	// that is before it follows each of the three parts. Version 1 has only the first, and versions 2 and 3 lack the last.
+	headBytes     = 4 * 8
+	revisionBytes = headBytes + crc32.Size + 8
+	identityBytes = revisionBytes + crc32.Size + 8
+	slotBytes     = identityBytes + crc32.Size
 )
 
 type record struct {
 	term     uint64
 	position raftlog.Position
 	revision uint64
+	ledger   raftlog.Identity
 }
 
 // merge returns the record after it is told another.
 func (r record) merge(told record) record {
-	if told.term < r.term {
+	switch {
+	case r.ledger.Differs(told.ledger):
+		return told
+	case told.term < r.term:
 		return r
 	}
-	return record{told.term, r.position.Max(told.position), max(r.revision, told.revision)}
+	return record{told.term, r.position.Max(told.position), max(r.revision, told.revision), cmp.Or(r.ledger, told.ledger)}
 }
 
-func (r record) encode(version uint64) []byte {
-	data, _ := binary.Append(nil, binary.BigEndian, []uint64{version, r.term, r.position.Term, r.position.Index}) // of a fixed size
-	return appendChecksum(binary.BigEndian.AppendUint64(appendChecksum(data), r.revision))
+func (r record) encode(version uint64) (data []byte) {
+	for _, part := range [][]uint64{{version, r.term, r.position.Term, r.position.Index}, {r.revision}, {uint64(r.ledger)}} {
+		data, _ = binary.Append(data, binary.BigEndian, part) // of a fixed size
+		data = binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data))
+	}
+	return data
 }
 
 // decode returns version 0 for a slot that is not intact.
 func decode(data []byte) (r record, version uint64) {
-	number := func(place int) uint64 { return binary.BigEndian.Uint64(data[8*place:]) }
-	if !intact(data, headBytes) {
+	before := func(end int) uint64 { return binary.BigEndian.Uint64(data[end-8:]) }
+	r, version = record{term: before(16), position: raftlog.Position{Term: before(24), Index: before(headBytes)}}, before(8)
+	size := headBytes
+	if 2 <= version && version <= formatVersion {
+		r.revision, size = before(revisionBytes), revisionBytes
+	}
+	if version == formatVersion {
+		r.ledger, size = raftlog.Identity(before(identityBytes)), identityBytes
+	}
+	if !intact(data, size) {
 		return record{}, 0
 	}
-	r, version = record{term: number(1), position: raftlog.Position{Term: number(2), Index: number(3)}}, number(0)
-	if version == 1 || version > formatVersion {
-		return r, version
-	}
-	if !intact(data, recordBytes) {
-		return record{}, 0
-	}
-	r.revision = binary.BigEndian.Uint64(data[headBytes+crc32.Size:])
 	return r, version
 }
 
 func intact(data []byte, size int) bool {
 	return crc32.ChecksumIEEE(data[:size]) == binary.BigEndian.Uint32(data[size:])
-}
-
-func appendChecksum(data []byte) []byte {
-	return binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data))
 }
 
 type file struct {
@@ -106,12 +111,12 @@ func (f *file) load() (damaged bool, err error) {
 		}
 	}
 	f.filled = records == slots
-	return damaged || newest == formatVersion && !f.filled, nil
+	return damaged || newest >= 3 && !f.filled, nil
 }
 
 func (f *file) store(r record) error {
 	writes := 1
-	if !f.filled {
+	if !f.filled || f.held.ledger.Differs(r.ledger) {
 		writes = slots
 	}
 	for range writes {

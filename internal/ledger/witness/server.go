@@ -5,6 +5,9 @@
 //
 // A witness whose own disk is in doubt still records and repeats what it is told, since that is
 // true. But it vouches for nothing until a leader refills it, with a majority's commit behind it.
+//
+// Terms and positions of different ledgers cannot be compared. A leader of another ledger, whose list
+// is no older, replaces the record, and the witness is then in doubt.
 package witness
 
 import (
@@ -93,24 +96,34 @@ func (s *Server) Attest(_ context.Context, told *wire.Attestation) (*wire.Attest
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	previous := s.file.held
-	if told.GetTerm() >= previous.term && told.GetRevision() >= previous.revision {
+	takes := told.GetTerm() >= previous.term
+	if previous.ledger.Differs(raftlog.Identity(told.GetLedger())) {
+		takes = told.GetPosition().GetIndex() > 0
+	}
+	if takes && told.GetRevision() >= previous.revision {
 		if err := s.write(told); err != nil {
 			return nil, status.Errorf(codes.Unavailable, "the witness cannot write: %v", err)
 		}
 	}
 	held := s.file.held
 	return &wire.Attestation{
-		Term: held.term, Position: held.position.Wire(), Revision: held.revision, Previous: previous.position.Wire(),
+		Term: held.term, Position: held.position.Wire(), Revision: held.revision, Previous: previous.position.Wire(), Ledger: uint64(previous.ledger),
 		Asker: told.GetAsker(), Incarnation: s.incarnation, Doubted: s.provenance.Doubt() != provenance.None, Refilled: s.refilled,
 	}, nil
 }
 
 func (s *Server) write(told *wire.Attestation) error {
-	news := record{term: told.GetTerm(), position: raftlog.PositionOf(told.GetPosition())}
+	news := record{term: told.GetTerm(), position: raftlog.PositionOf(told.GetPosition()), ledger: raftlog.Identity(told.GetLedger())}
 	if told.GetSpread() {
 		news.revision = told.GetRevision()
 	}
 	refills := told.GetRefills() == s.incarnation && !s.refilled
+	if s.file.held.ledger.Differs(news.ledger) {
+		refills, s.refilled = false, false
+		if err := s.provenance.Distrust(provenance.Contradicted); err != nil {
+			return err
+		}
+	}
 	if merged := s.file.held.merge(news); merged != s.file.held || refills && !s.file.filled {
 		if s.provenance.Doubt() != provenance.None {
 			if err := s.provenance.Save(); err != nil { // before the write hides the sign

@@ -46,7 +46,7 @@ func refill(t *testing.T, s *Server, told record, refills uint64) record {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return record{reply.GetTerm(), raftlog.PositionOf(reply.GetPosition()), reply.GetRevision()}
+	return record{reply.GetTerm(), raftlog.PositionOf(reply.GetPosition()), reply.GetRevision(), 0}
 }
 
 func overwrite(t *testing.T, s *Server, offset int64, data []byte) {
@@ -134,7 +134,7 @@ func TestRecordOfAnotherClusterIsDropped(t *testing.T) {
 func TestFilesOfEarlierVersionsVouch(t *testing.T) {
 	for want, data := range map[record][]byte{
 		at(7, 6, 5):          at(7, 6, 5).encode(1)[:headBytes+4],
-		at(7, 6, 5).under(4): at(7, 6, 5).under(4).encode(2),
+		at(7, 6, 5).under(4): at(7, 6, 5).under(4).encode(2)[:revisionBytes+4],
 	} {
 		fs := vfs.NewMem()
 		overwrite(t, open(t, fs), 0, data)
@@ -153,7 +153,7 @@ func TestFilesOfEarlierVersionsVouch(t *testing.T) {
 func TestUnknownVersionIsRefused(t *testing.T) {
 	fs := vfs.NewMem()
 	overwrite(t, open(t, fs), 0, record{}.encode(formatVersion+1))
-	if _, err := Open(fs, dir, new(ledgertest.Machine), incarnation); err == nil || !strings.Contains(err.Error(), "format version 4") {
+	if _, err := Open(fs, dir, new(ledgertest.Machine), incarnation); err == nil || !strings.Contains(err.Error(), "format version 5") {
 		t.Errorf("got %v", err)
 	}
 }

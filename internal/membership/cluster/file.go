@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"strings"
+	"sync"
 
 	"github.com/google/renameio/v2"
 )
@@ -33,6 +34,27 @@ func WriteFile[T any](path string, value T) error {
 		return err
 	}
 	return dir.Sync()
+}
+
+// editing keeps one edit of this process from undoing another.
+var editing sync.Mutex
+
+// EditFile reads a file again and replaces it, so that it keeps the changes made since the process started.
+func EditFile[T any](path string, edit func(*T) error) error {
+	editing.Lock()
+	defer editing.Unlock()
+	path, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return err
+	}
+	value, err := ReadFile[T](path)
+	if err != nil {
+		return err
+	}
+	if err := edit(value); err != nil {
+		return err
+	}
+	return WriteFile(path, value)
 }
 
 // ReadFile reads a JSON object with a "version" of Version, and no field that T lacks.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"path/filepath"
 	"time"
 
 	"google.golang.org/grpc/status"
@@ -88,7 +87,7 @@ func KeepRenewed(ctx context.Context, config *cluster.NodeConfig, path string) e
 		return Renew(ctx, credential, cluster.OpenRoster(config).Members().Schedulers)
 	}
 	k.store = func(successor trust.Credential) error {
-		err := rewrite(path, func(file *cluster.NodeConfig) error {
+		err := cluster.EditFile(path, func(file *cluster.NodeConfig) error {
 			if file.Credential.Certificate != stored && file.Credential.Certificate != successor.Certificate {
 				return errReplaced
 			}
@@ -143,27 +142,11 @@ func sameHolder(a, b trust.Credential) bool {
 
 // StoreClient puts a credential in a client's file.
 func StoreClient(path string, credential trust.Credential) error {
-	return rewrite(path, func(config *cluster.ClientConfig) error {
+	return cluster.EditFile(path, func(config *cluster.ClientConfig) error {
 		if !sameHolder(config.Credential, credential) {
 			return errReplaced
 		}
 		config.Credential = credential
 		return nil
 	})
-}
-
-// rewrite reads the file again, so that it keeps the edits made since the process started.
-func rewrite[T any](path string, edit func(*T) error) error {
-	path, err := filepath.EvalSymlinks(path)
-	if err != nil {
-		return err
-	}
-	config, err := cluster.ReadFile[T](path)
-	if err != nil {
-		return err
-	}
-	if err := edit(config); err != nil {
-		return err
-	}
-	return cluster.WriteFile(path, config)
 }
