@@ -22,9 +22,11 @@ func (e *Evaluator) strain() int {
 	return max(max(e.load.Busy, e.starting)/max(e.load.Processors, 1), int(2*e.load.Memory)) + min(e.load.Stalled, 1)
 }
 
-// cost ranks evaluators. On a busy cluster the leader takes a build only when the others have a line.
+// cost ranks evaluators. On a busy cluster the leader takes a build only when the others have a line, or are on probation.
 func (l *Leader) cost(e *Evaluator) int {
 	switch {
+	case e.probation > 0:
+		return 2*e.strain() + 5
 	case !e.own:
 		return 2*e.strain() + 1
 	case len(l.builds) <= quietBuilds:
@@ -82,7 +84,9 @@ func (l *Leader) relieve(b *Build) {
 	if b.Status.Activity != shard.AwaitingLedger && (b.moved || b.Record.GetRequest().GetCheck()) {
 		return
 	}
-	if e := l.choose(b, func(e *Evaluator) bool { return e != b.evaluator && e.trouble == 0 && e.strain() == 0 }); e != nil {
+	if e := l.choose(b, func(e *Evaluator) bool {
+		return e != b.evaluator && e.trouble == 0 && e.probation == 0 && e.strain() == 0
+	}); e != nil {
 		b.release()
 		b.moved = true
 		l.assign(b, e)

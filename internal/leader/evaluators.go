@@ -20,6 +20,9 @@ const (
 	maxTrouble = 700 * time.Millisecond
 	// forgiveness is how many times longer it takes to forgive trouble than to get into it.
 	forgiveness = 4
+	// probation is how long one that has lost its builds is the last choice. If its link is slow, it is well until
+	// it fetches the next recipe, and that holds up the ledger's messages for seconds.
+	probation = 30 * time.Second
 )
 
 // An EvaluatorStream is the leader's end of its stream to a scheduler's shard.Shard.
@@ -34,7 +37,8 @@ type Evaluator struct {
 	name        string
 	own         bool
 	trouble     time.Duration
-	*connection // nil between streams
+	probation   time.Duration // that is left
+	*connection               // nil between streams
 }
 
 type connection struct {
@@ -158,7 +162,7 @@ func (l *Leader) isBlind(e *Evaluator) bool {
 func (l *Leader) checkEvaluators() {
 	applied := l.config.Ledger.Position().Facts
 	for _, e := range l.evaluators {
-		if !e.serves() {
+		if e.probation = max(e.probation-TickInterval, 0); !e.serves() {
 			continue
 		}
 		if e.load.Applied >= e.targetFacts && e.load.Orders >= e.targetOrders {
@@ -169,6 +173,7 @@ func (l *Leader) checkEvaluators() {
 		if !behind && !l.isBlind(e) {
 			e.trouble = max(e.trouble-TickInterval/forgiveness, 0)
 		} else if e.trouble = min(e.trouble+TickInterval, maxTrouble); e.trouble == maxTrouble && len(e.builds) > 0 {
+			e.probation = probation
 			l.dismiss(e)
 			continue
 		}

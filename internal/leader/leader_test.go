@@ -1,0 +1,211 @@
+package leader_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/leader"
+	"github.com/quarrylabs/quarry/internal/leader/shard"
+	"github.com/quarrylabs/quarry/internal/ledger/state"
+	"github.com/quarrylabs/quarry/internal/ledger/state/statetest"
+	"github.com/quarrylabs/quarry/internal/membership/cluster"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// A term hosts a Leader. Its ledger commits at once, and its barriers pass when the test says so.
+type term struct {
+	*leader.Leader
+	t        *testing.T
+	ledger   *state.State
+	proposed []*wire.Fact
+	barriers map[leader.Assurance][]func()
+	peers    []*peer
+}
+
+func newTerm(t *testing.T, ledger *state.State) *term {
+	h := &term{t: t, ledger: ledger, barriers: map[leader.Assurance][]func(){}}
+	h.Leader = leader.New(leader.Config{
+		Name: "own", Term: 1, Ledger: ledger, StepsBytes: 1 << 30,
+		Caches: leader.NewCacheWatch(func() cluster.Members { return cluster.Members{} }, func() {}),
+	}, h)
+	h.Resume()
+	return h
+}
+
+func (*term) Now() time.Time                { return time.Time{} }
+func (*term) Backlog() time.Duration        { return 0 }
+func (*term) Began(*leader.Build)           {}
+func (*term) Ended(*leader.Build)           {}
+func (h *term) Propose(facts ...*wire.Fact) { h.proposed = append(h.proposed, facts...) }
+
+func (h *term) Confirm(assurance leader.Assurance, done func()) {
+	h.barriers[assurance] = append(h.barriers[assurance], done)
+}
+
+func (h *term) pass(assurance leader.Assurance) {
+	waiting := h.barriers[assurance]
+	delete(h.barriers, assurance)
+	for _, done := range waiting {
+		done()
+	}
+}
+
+func (h *term) settle() {
+	for h.Flush(); len(h.proposed) > 0; h.Flush() {
+		facts := h.proposed
+		h.proposed = nil
+		h.Applied(statetest.Apply(h.t, h.ledger, 1, facts...))
+	}
+}
+
+// wait lets time pass, in which every peer reports at each tick.
+func (h *term) wait(duration time.Duration) {
+	for range duration / leader.TickInterval {
+		for _, p := range h.peers {
+			p.report(shard.Report{})
+		}
+		h.Tick()
+		h.settle()
+	}
+}
+
+func acceptance(id string) *wire.BuildAccepted {
+	return &wire.BuildAccepted{Id: id, Request: &wire.BuildRequest{User: []byte("ada")}}
+}
+
+func (h *term) submit(id string) *leader.Build {
+	h.Submit(acceptance(id), func(leader.Submitted) {})
+	h.settle()
+	return h.Active(id)
+}
+
+// busy returns a term in which the leader has all the builds that it takes by choice, and one follower.
+func busy(t *testing.T) (*term, *peer) {
+	h := newTerm(t, statetest.New(t))
+	h.connect("own")
+	follower := h.connect("follower")
+	h.expectAt(h.submit("first"), "own")
+	h.expectAt(h.submit("second"), "own")
+	return h, follower
+}
+
+func (h *term) expectAt(b *leader.Build, evaluator string) {
+	if h.t.Helper(); b.Evaluator() != evaluator {
+		h.t.Fatalf("build %s is with %q, want %q", b.Record.GetId(), b.Evaluator(), evaluator)
+	}
+}
+
+// A peer is a scheduler's shard, which does only what the test says.
+type peer struct {
+	term      *term
+	evaluator *leader.Evaluator
+	orders    []*shard.Orders
+	deaf      bool
+	hungUp    bool
+}
+
+func (h *term) connect(name string, holding ...shard.Handle) *peer {
+	p := &peer{term: h}
+	p.evaluator, _ = h.ConnectEvaluator(name, p)
+	p.report(shard.Report{Holding: holding})
+	h.peers = append(h.peers, p)
+	return p
+}
+
+func (p *peer) HangUp() { p.hungUp = true }
+
+func (p *peer) Send(orders *shard.Orders) {
+	if !p.deaf {
+		p.orders = append(p.orders, orders)
+	}
+}
+
+func (p *peer) report(report shard.Report) {
+	report.Load = shard.Load{Applied: p.term.ledger.Position().Facts, Orders: uint64(len(p.orders)), Processors: 8}
+	p.term.Report(p.evaluator, p, &report)
+}
+
+func (p *peer) tell(b *leader.Build, update shard.Update) {
+	update.Build = b.Record.GetAcceptedIndex()
+	p.report(shard.Report{Updates: []shard.Update{update}})
+	p.term.settle()
+}
+
+func TestAnEvaluatorThatReportsButDoesNotHearLosesItsBuilds(t *testing.T) {
+	for deaf, want := range map[bool]string{false: "follower", true: "own"} {
+		h, follower := busy(t)
+		follower.deaf = deaf
+		b := h.submit("third")
+		h.expectAt(b, "follower")
+		h.wait(1500 * time.Millisecond)
+		if h.expectAt(b, want); follower.hungUp != deaf {
+			t.Errorf("deaf is %v, and hung up is %v", deaf, follower.hungUp)
+		}
+	}
+}
+
+func TestAnEvaluatorThatLostItsBuildsIsTheLastChoiceForAWhile(t *testing.T) {
+	h, follower := busy(t)
+	follower.deaf = true
+	h.submit("third")
+	h.wait(1500 * time.Millisecond)
+	h.connect("follower")
+	h.wait(10 * time.Second)
+	h.expectAt(h.submit("soon"), "own")
+	h.wait(time.Minute)
+	h.expectAt(h.submit("later"), "follower")
+}
+
+func TestANewLeaderLeavesEachBuildWithOneThatHasIt(t *testing.T) {
+	old, _ := busy(t)
+	kept, ended := old.submit("kept").Record.GetAcceptedIndex(), old.submit("ended").Record.GetAcceptedIndex()
+	old.Cancel("ended", "ada")
+	old.settle()
+
+	h := newTerm(t, old.ledger)
+	h.connect("own")
+	follower, late := h.connect("follower", kept, ended), h.connect("late", kept)
+	h.settle()
+	h.expectAt(h.Active("kept"), "follower")
+	if got, want := fmt.Sprint(follower.orders[0].Dropped, late.orders[0].Dropped), fmt.Sprint([]uint64{ended}, []uint64{kept}); got != want {
+		t.Errorf("dropped %s, want %s", got, want)
+	}
+	if h.Active("first").Evaluator() == "" {
+		t.Error("a build of the last leader's own has no evaluator")
+	}
+}
+
+func TestABuildThatAFollowerCannotEvaluateFailsOnlyIfTheLeaderCannot(t *testing.T) {
+	h, follower := busy(t)
+	b, trouble := h.submit("third"), shard.Update{Error: errors.ErrUnsupported.Error()}
+	follower.tell(b, trouble)
+	h.expectAt(b, "own")
+	if h.peers[0].tell(b, trouble); b.Record.GetResult().GetFailure() == nil {
+		t.Error("the build has not failed")
+	}
+}
+
+func TestAClientHearsOnlyOfWhatABarrierCovers(t *testing.T) {
+	h, follower := busy(t)
+	var told []string
+	expect := func(want string) {
+		if t.Helper(); fmt.Sprint(told) != want {
+			t.Fatalf("told %v, want %s", told, want)
+		}
+	}
+	h.Submit(acceptance("third"), func(leader.Submitted) { told = append(told, "accepted") })
+	h.settle()
+	h.pass(leader.Durable)
+	expect("[]")
+	h.pass(leader.Witnessed)
+	expect("[accepted]")
+
+	h.Watch("third", func(leader.Ending) { told = append(told, "ended") })
+	follower.tell(h.Active("third"), shard.Update{Result: &wire.BuildResult{}})
+	h.pass(leader.Led)
+	expect("[accepted]")
+	h.pass(leader.Durable)
+	expect("[accepted ended]")
+}
