@@ -18,11 +18,8 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-const (
-	// revocationInterval is how often the gate and the cache nodes are brought up to date with the ledger.
-	revocationInterval = 100 * time.Millisecond
-	appliedInterval    = 5 * time.Millisecond
-)
+// revocationInterval is how often the gate and the cache nodes are brought up to date with the ledger.
+const revocationInterval = 100 * time.Millisecond
 
 var credentialsPolicy = rpc.Policy{
 	wire.Credentials_ServiceDesc.ServiceName:         {trust.RoleAdmin},
@@ -51,16 +48,6 @@ func (s *scheduler) enforceRevocations(ctx context.Context) {
 	for sleep(ctx, revocationInterval) == nil {
 		s.revocations()
 	}
-}
-
-// record proposes a fact, and returns once the state shows it and that is confirmed.
-func (t *term) record(ctx context.Context, fact *wire.Fact, applied func() bool) error {
-	for t.Propose(fact); !applied(); {
-		if err := sleep(ctx, appliedInterval); err != nil {
-			return err
-		}
-	}
-	return t.ledger.Confirm(ctx)
 }
 
 func invalid(err error) error { return status.Error(codes.InvalidArgument, err.Error()) }

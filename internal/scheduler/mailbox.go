@@ -3,6 +3,7 @@ package scheduler
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 )
 
 // A signal wakes one receiver, now or when it next looks.
@@ -14,6 +15,31 @@ func (s signal) raise() {
 	select {
 	case s <- struct{}{}:
 	default:
+	}
+}
+
+// A broadcast wakes all who wait at that moment, and costs next to nothing while nobody does.
+type broadcast struct{ waiting atomic.Pointer[chan struct{}] }
+
+func (b *broadcast) raise() {
+	if woken := b.waiting.Swap(nil); woken != nil {
+		close(*woken)
+	}
+}
+
+// until returns once done holds. It asks again after each raise.
+func (b *broadcast) until(ctx context.Context, done func() bool) error {
+	for {
+		b.waiting.CompareAndSwap(nil, new(make(chan struct{})))
+		woken := b.waiting.Load()
+		if done() {
+			return nil
+		}
+		if woken != nil {
+			if _, err := receive(ctx, *woken); err != nil {
+				return err
+			}
+		}
 	}
 }
 

@@ -22,7 +22,6 @@ import (
 const (
 	// MaxRuleSteps bounds the steps that one rule of quarantine names.
 	MaxRuleSteps = 10_000
-	rulePoll     = 5 * time.Millisecond
 	pieceBytes   = 256 << 10
 )
 
@@ -89,16 +88,15 @@ func (t *term) checkRecorded(ctx context.Context, ids []step.ID) error {
 
 // addRule returns the rule as the ledger has it, once that is safe.
 func (t *term) addRule(ctx context.Context, rule *wire.QuarantineRule) (*wire.QuarantineRule, error) {
-	t.Propose(&wire.Fact{Kind: &wire.Fact_Quarantined{Quarantined: rule}})
-	for {
-		if added := t.ledger.State().Rule(rule.GetKey()); added != nil {
-			slog.Info("quarantined", "admin", added.GetAdmin(), "steps", len(added.GetSteps()), "builder", added.GetBuilder())
-			return added, t.ledger.Confirm(ctx)
-		}
-		if err := sleep(ctx, rulePoll); err != nil {
-			return nil, err
-		}
+	var added *wire.QuarantineRule
+	err := t.record(ctx, &wire.Fact{Kind: &wire.Fact_Quarantined{Quarantined: rule}}, func() bool {
+		added = t.ledger.State().Rule(rule.GetKey())
+		return added != nil
+	})
+	if added != nil {
+		slog.Info("quarantined", "admin", added.GetAdmin(), "steps", len(added.GetSteps()), "builder", added.GetBuilder())
 	}
+	return added, err
 }
 
 // Quarantines implements wire.RemediesServer.

@@ -167,6 +167,7 @@ func (s *scheduler) Applied(outcomes []ledger.Outcome) {
 	s.applied.raise()
 	if t, _ := s.standing(); t != nil {
 		t.post(func() { t.leader.Applied(outcomes) })
+		t.applied.raise()
 		s.tallies.applied(outcomes)
 	} else {
 		s.noteFinished(outcomes)

@@ -18,6 +18,7 @@ type term struct {
 	end       context.CancelFunc
 	catalog   *catalog.Catalog
 	snapshots *snapshotCache
+	applied   broadcast
 	events    *mailbox[func()]
 
 	leader       *leader.Leader
@@ -49,6 +50,20 @@ func (*term) Now() time.Time { return time.Now() }
 func (t *term) Backlog() time.Duration { return t.ledger.Backlog().Wait }
 
 func (t *term) Propose(facts ...*wire.Fact) { t.ledger.Propose(t.number, facts...) }
+
+// apply proposes a fact, and returns once the state shows it.
+func (t *term) apply(ctx context.Context, fact *wire.Fact, shown func() bool) error {
+	t.Propose(fact)
+	return t.applied.until(ctx, shown)
+}
+
+// record is apply for a fact that a client will be told of.
+func (t *term) record(ctx context.Context, fact *wire.Fact, shown func() bool) error {
+	if err := t.apply(ctx, fact, shown); err != nil {
+		return err
+	}
+	return t.ledger.Confirm(ctx)
+}
 
 func (t *term) Confirm(assurance leader.Assurance, done func()) {
 	barrier := [...]func(context.Context) error{

@@ -74,16 +74,11 @@ func (t *term) storeTimings(ctx context.Context, record *wire.Build, ended *ende
 	if _, err := t.store.Upload(ctx, bundle, []content.Ref{blob.Ref}); err != nil {
 		return err
 	}
-	t.Propose(&wire.Fact{Kind: &wire.Fact_BuildTimed{BuildTimed: &wire.BuildTimed{Id: id, Timeline: wire.FromRef(blob.Ref)}}})
-	const poll = 100 * time.Millisecond
-	for {
-		if err := sleep(ctx, poll); err != nil {
-			return err
-		}
-		if record, err := t.ledger.State().Build(id); record == nil || record.GetTimeline() != nil {
-			return err
-		}
-	}
+	fact := &wire.Fact{Kind: &wire.Fact_BuildTimed{BuildTimed: &wire.BuildTimed{Id: id, Timeline: wire.FromRef(blob.Ref)}}}
+	return t.apply(ctx, fact, func() bool {
+		record, _ := t.ledger.State().Build(id) // nil if it is forgotten or unreadable, and then no timings can be shown
+		return record == nil || record.GetTimeline() != nil
+	})
 }
 
 // Timeline implements wire.InsightServer.
