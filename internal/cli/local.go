@@ -2,22 +2,18 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"runtime"
-	"syscall"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/client"
 	"github.com/quarrylabs/quarry/internal/localcluster"
+	"github.com/quarrylabs/quarry/internal/membership/cluster"
 )
 
-const (
-	localLockPoll       = 50 * time.Millisecond
-	localCancelPatience = 3 * time.Second
-)
+const localCancelPatience = 3 * time.Second
 
 // withLocalCluster runs work against a cluster that lasts as long as the call.
 // Its data stays in the user's cache directory, which commands take turns to use.
@@ -51,24 +47,7 @@ func awaitLock(ctx context.Context, path string, waiting func()) (*os.File, erro
 	if err != nil {
 		return nil, err
 	}
-	// Polling, because Ctrl-C cannot end a blocking flock.
-	for first := true; ; first = false {
-		err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
-		if err == nil {
-			return file, nil
-		}
-		if !errors.Is(err, syscall.EWOULDBLOCK) {
-			return nil, errors.Join(fmt.Errorf("lock %s: %w", path, err), file.Close())
-		}
-		if first {
-			waiting()
-		}
-		select {
-		case <-time.After(localLockPoll):
-		case <-ctx.Done():
-			return nil, errors.Join(errInterrupted, file.Close())
-		}
-	}
+	return file, orInterrupted(ctx, cluster.Lock(ctx, file, waiting))
 }
 
 // cancelLocal ends a build that nobody will wait for, which would otherwise

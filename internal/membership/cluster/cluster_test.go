@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"net"
@@ -104,6 +105,23 @@ func TestLockOutlastsEmptyingAndEndsWithClose(t *testing.T) {
 	lock, err = LockDir(dir)
 	check(t, err)
 	check(t, lock.Close())
+}
+
+func TestLockWaitsForItsHolderAndAnAbandonedWaitKeepsNothing(t *testing.T) {
+	dir := t.TempDir()
+	open := func() *os.File {
+		file, err := os.Open(dir)
+		check(t, err)
+		return file
+	}
+	holder, next := open(), open()
+	check(t, Lock(t.Context(), holder, func() { t.Error("it waited for a free lock") }))
+	abandoned, abandon := context.WithCancel(t.Context())
+	if err := Lock(abandoned, open(), abandon); !errors.Is(err, context.Canceled) {
+		t.Errorf("an abandoned wait gave %v", err)
+	}
+	check(t, Lock(t.Context(), next, func() { check(t, holder.Close()) }))
+	check(t, next.Close())
 }
 
 func TestReservationKeepsOthersOffButNotItsNode(t *testing.T) {

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -25,15 +26,31 @@ func LockDir(path string) (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	for deadline := time.Now().Add(lockPatience); ; time.Sleep(5 * time.Millisecond) {
-		err := syscall.Flock(int(dir.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
-		switch {
-		case err == nil:
-			return dir, nil
-		case !errors.Is(err, syscall.EWOULDBLOCK):
-			return nil, errors.Join(fmt.Errorf("locking %s: %w", path, err), dir.Close())
-		case time.Now().After(deadline):
-			return nil, errors.Join(fmt.Errorf("%s is %w", path, ErrDirInUse), dir.Close())
+	ctx, cancel := context.WithTimeoutCause(context.Background(), lockPatience, fmt.Errorf("%s is %w", path, ErrDirInUse))
+	defer cancel()
+	if err := Lock(ctx, dir, func() {}); err != nil {
+		return nil, err
+	}
+	return dir, nil
+}
+
+// Lock locks a file until it is closed. If another holds the lock, it calls waiting, and waits until ctx ends.
+// After an error it has closed the file, or soon will.
+func Lock(ctx context.Context, file *os.File, waiting func()) error {
+	err := syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
+	if errors.Is(err, syscall.EWOULDBLOCK) {
+		waiting()
+		result := make(chan error, 1)
+		go func() { result <- syscall.Flock(int(file.Fd()), syscall.LOCK_EX) }()
+		select {
+		case err = <-result:
+		case <-ctx.Done():
+			go func() { <-result; _ = file.Close() }() // nothing can end a flock that waits
+			return context.Cause(ctx)
 		}
 	}
+	if err != nil {
+		return errors.Join(fmt.Errorf("locking %s: %w", file.Name(), err), file.Close())
+	}
+	return nil
 }
