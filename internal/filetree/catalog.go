@@ -13,8 +13,7 @@ type catalog struct {
 	mu      sync.Mutex
 	batches []batch
 	entries int
-	// table is open-addressed, and nil until it is needed. A map takes ten times as long to fill.
-	table []slot
+	table   index[slot] // nil until it is needed
 }
 
 // A batch holds entries whose paths are prefix and their names.
@@ -67,8 +66,7 @@ func (c *catalog) find(digest content.Digest) (prefix string, entry *content.Ent
 }
 
 func (c *catalog) index() {
-	c.table = make([]slot, 2*c.entries+1)
-	clear(c.table) // a fresh page that is read first faults twice
+	c.table = newIndex[slot](c.entries)
 	for i, batch := range c.batches {
 		for j := range batch.entries {
 			if entry := &batch.entries[j]; entry.Kind == content.KindFile {
@@ -78,12 +76,6 @@ func (c *catalog) index() {
 	}
 }
 
-// slotOf returns the slot that holds digest, or the free one where it belongs.
 func (c *catalog) slotOf(digest *content.Digest) *slot {
-	for at := binary.LittleEndian.Uint64(digest[:]); ; at++ {
-		s := &c.table[at%uint64(len(c.table))]
-		if s.batch == 0 || c.batches[s.batch-1].entries[s.entry].Digest == *digest {
-			return s
-		}
-	}
+	return c.table.slot(binary.LittleEndian.Uint64(digest[:]), func(s slot) bool { return c.batches[s.batch-1].entries[s.entry].Digest == *digest })
 }

@@ -51,7 +51,7 @@ type StatCache struct {
 	file    string
 	seen    bool // an earlier scan has left the file
 	records []byte
-	table   []int32 // open-addressed: a record's number from 1, or 0
+	table   index[int32] // of records, counted from 1
 	began   time.Time
 
 	hashed atomic.Int64
@@ -71,21 +71,15 @@ func OpenStatCache(dir, key string) *StatCache {
 	}
 	c.records = data[len(statMagic):end]
 	count := len(c.records) / recordBytes
-	c.table, c.used = make([]int32, 2*count+1), make([]atomic.Bool, count)
+	c.table, c.used = newIndex[int32](count), make([]atomic.Bool, count)
 	for i := range count {
 		*c.slot(stamp(c.records[i*recordBytes:])) = int32(i + 1)
 	}
 	return c
 }
 
-// slot returns where s is in the table, or else the free slot where it belongs.
 func (c *StatCache) slot(s stamp) *int32 {
-	for at := xxhash.Sum64(s[:]); ; at++ {
-		slot := &c.table[at%uint64(len(c.table))]
-		if *slot == 0 || stamp(c.records[int(*slot-1)*recordBytes:]) == s {
-			return slot
-		}
-	}
+	return c.table.slot(xxhash.Sum64(s[:]), func(number int32) bool { return stamp(c.records[int(number-1)*recordBytes:]) == s })
 }
 
 // recall returns the file at path if it is as it was remembered.
