@@ -81,7 +81,7 @@ func TestOutputAndExitCodes(t *testing.T) {
 	wantRun(ctx, t, "wait good --json", 0,
 		`{"id":"good","state":"succeeded","outputs":{"app":{"digest":"`+empty+`","size":0,"kind":"file","executable":false}}}`, "")
 	wantRun(ctx, t, "wait good", 0, "app  file  0 bytes  "+empty, "Build good succeeded")
-	wantRun(ctx, t, "wait bad", 1, "", "step_failed\n  step:  a.o\n  chain: app -> a.o\n\n"+`a\x1b]0;title\a\u009b\xff`+"\n")
+	wantRun(ctx, t, "wait bad", 1, "", "step_failed\n  step:  a.o\n  chain: app -> a.o\n\n"+`a\u009b\xff`+"\n")
 	wantRun(ctx, t, "wait unknown --json", 2, "", "no such build")
 	wantRun(ctx, t, "wait private", 77, "", "not yours")
 	wantRun(ctx, t, "status --json", 0, `{"leader":"","nodes":[{"name":"s","role":"scheduler","up":true,"synced":false},`+

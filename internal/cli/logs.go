@@ -35,7 +35,7 @@ STEP is a name, or an id from 'quarry steps'.`,
 				case raw:
 					_, _ = c.out.WriteString(text) // c.out keeps the error
 				default:
-					_, _ = c.out.WriteString(safeText(text))
+					_, _ = c.out.WriteString(safe.Plain(text))
 				}
 				return c.flush()
 			}}
@@ -51,7 +51,7 @@ STEP is a name, or an id from 'quarry steps'.`,
 	}
 	c.addFlag(command)
 	command.Flags().BoolVarP(&follow, "follow", "f", false, "wait for the step to start, and go on until it ends")
-	command.Flags().BoolVar(&raw, "raw", false, "print the bytes as they are, control characters too")
+	command.Flags().BoolVar(&raw, "raw", false, "print the bytes as they are, with colours and control characters")
 	command.MarkFlagsMutuallyExclusive("raw", "json")
 	return command
 }

@@ -78,7 +78,7 @@ func (c *console) replayShell(ctx context.Context, r *replay.Replay, resolved *w
 
 func (c *console) replayCommand(ctx context.Context, r *replay.Replay, resolved *wire.ResolvedStep) error {
 	printed := &safe.Stream{Emit: func(text string) error {
-		_, err := io.WriteString(c.stderr, safeText(text))
+		_, err := io.WriteString(c.stderr, safe.Plain(text))
 		return err
 	}}
 	outputs, err := r.Run(ctx, printed)

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quarrylabs/quarry/internal/client"
+	"github.com/quarrylabs/quarry/internal/safe"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
@@ -137,7 +138,7 @@ func describeFailure(id string, failure *step.Failure) string {
 		}
 		text += "\n  chain: " + safeName(shown)
 	}
-	if message := strings.TrimRight(failure.Message, "\r\n"); message != "" {
+	if message := strings.TrimRight(safe.Plain(failure.Message), "\n"); message != "" {
 		text += "\n\n" + message
 	}
 	if failure.Name == step.Nondeterministic {

@@ -14,18 +14,18 @@ func TestLogsFollowAStepFromBeforeItsStartToItsFailure(t *testing.T) {
 	id := w.Detach(w.WriteRecipe("build.json", recipe{
 		Steps: steps{
 			"first": shell(early.Then("touch out"), nil),
-			"test":  shell(`printf '\033[1mcaf\303'; `+late.Then(`printf '\251\n'; seq 20000 >&2; false`), inputs{"in": "first^out"}),
+			"test":  shell(`printf '\033[1m\007caf\303'; `+late.Then(`printf '\251\n'; seq 20000 >&2; false`), inputs{"in": "first^out"}),
 		},
 		Outputs: names{"out": "test^out"},
 	}))
 	follower := w.Start("logs", id, "test", "-f")
 	early.Open()
-	harness.Await(t, "the first words", func() bool { return follower.Stdout() == `\x1b[1mcaf` })
+	harness.Await(t, "the first words", func() bool { return follower.Stdout() == `\acaf` })
 	late.Open()
-	rest := "[1mcafé\n" + w.Shell("seq 20000")
-	equal(t, "the followed log", strings.TrimSpace(follower.Wait().Expect(t, 0).Stdout) == strings.TrimSpace(`\x1b`+rest), true)
+	rest := "café\n" + w.Shell("seq 20000")
+	equal(t, "the followed log", strings.TrimSpace(follower.Wait().Expect(t, 0).Stdout) == strings.TrimSpace(`\a`+rest), true)
 	w.WaitFails("step_failed", id)
-	equal(t, "the stored log", strings.TrimSpace(w.Quarry("logs", id, "test", "--raw").Expect(t, 0).Stdout) == strings.TrimSpace("\x1b"+rest), true)
+	equal(t, "the stored log", strings.TrimSpace(w.Quarry("logs", id, "test", "--raw").Expect(t, 0).Stdout) == strings.TrimSpace("\x1b[1m\a"+rest), true)
 	equal(t, "a silent step's", w.Quarry("logs", id, "first").Expect(t, 0).Stdout, "")
 	w.Quarry("logs", id, "absent", "-f").Expect(t, 2, "has no step")
 }
