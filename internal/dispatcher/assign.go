@@ -9,7 +9,7 @@ import (
 
 // assign hands out a pool's free slots.
 func (d *Dispatcher) assign(p *pool) {
-	for _, b := range slices.Clone(p.reserving) {
+	for _, b := range slices.Clone(p.Work.reserving) {
 		d.honour(p, b)
 	}
 	// A build whose next step is too wide for every builder left is passed over until the next call.
@@ -17,8 +17,8 @@ func (d *Dispatcher) assign(p *pool) {
 	// So is a step that waits for a builder that has its inputs, but not the rest of its build.
 	var setAside []queue.SetAside[*task, *buildInPool]
 	tooWide, behind := math.MaxInt, d.ledgerIsBehind()
-	for len(p.free) > 0 || p.widest == 0 {
-		s, t := p.queue.Next()
+	for len(p.Free) > 0 || p.Widest == 0 {
+		s, t := p.Work.queue.Next()
 		if t == nil || behind && len(passedOver) >= maxPassedOver {
 			break
 		}
@@ -27,7 +27,7 @@ func (d *Dispatcher) assign(p *pool) {
 			s.PassOver(true)
 			continue
 		}
-		if t.cpus > p.widest {
+		if t.cpus > p.Widest {
 			d.park(t)
 			continue
 		}
@@ -80,23 +80,26 @@ func (t *task) slotsOn(b *builder) int {
 	return t.cpus
 }
 
-func (t *task) fits(b *builder) bool { return b.free() >= t.slotsOn(b) }
+func (t *task) fits(b *builder) bool { return b.Free() >= t.slotsOn(b) }
 
 // suits reports whether b is a builder to prefer for t, when it has room.
-func (t *task) suits(b *builder) bool { return b.pool == t.pool && !b.shunned() && b.Slots >= t.cpus }
+func (t *task) suits(b *builder) bool { return b.Pool == t.pool && !b.Shunned() && b.Slots >= t.cpus }
 
-func (t *task) startsOn(b *builder) bool { return t.suits(b) && b.reservation.task == nil && t.fits(b) }
+func (t *task) startsOn(b *builder) bool {
+	return t.suits(b) && b.Work.reservation.task == nil && t.fits(b)
+}
 
-// builderFor returns the builder that can start t soonest, or nil if all that
+// soonest returns the builder that can start t soonest, or nil if all that
 // are large enough are reserved or resting.
-func (p *pool) builderFor(t *task) *builder {
-	if t.fits(p.free[0]) {
-		return p.free[0]
+func (t *task) soonest() *builder {
+	p := t.pool
+	if t.fits(p.Free[0]) {
+		return p.Free[0]
 	}
 	var best *builder
-	for _, b := range p.members {
-		if b.Slots >= t.cpus && b.reservation.task == nil && !b.resting &&
-			(best == nil || b.free()-t.slotsOn(b) > best.free()-t.slotsOn(best)) {
+	for _, b := range p.Members {
+		if b.Slots >= t.cpus && b.Available() &&
+			(best == nil || b.Free()-t.slotsOn(b) > best.Free()-t.slotsOn(best)) {
 			best = b
 		}
 	}
@@ -113,31 +116,31 @@ type reservation struct {
 
 func (d *Dispatcher) reserve(t *task, share *share, b *builder) {
 	d.setState(t, reserved)
-	b.reservation, b.pool.reserving = reservation{t, share, t.slotsOn(b)}, append(b.pool.reserving, b)
-	share.Hold(b.reservation.slots)
-	b.rerank()
+	b.Work.reservation, b.Pool.Work.reserving = reservation{t, share, t.slotsOn(b)}, append(b.Pool.Work.reserving, b)
+	share.Hold(b.Work.reservation.slots)
+	b.SetReserved(true)
 }
 
 // honour starts b's reserved step if there is room for it now, there or elsewhere.
 func (d *Dispatcher) honour(p *pool, b *builder) {
-	r := b.reservation
+	r := b.Work.reservation
 	if r.task.state != reserved {
-		p.release(b)
+		release(p, b)
 		return
 	}
 	chosen := b
-	if (b.resting || !r.task.fits(b)) && len(p.free) > 0 {
-		chosen = p.builderFor(r.task)
+	if (b.Resting() || !r.task.fits(b)) && len(p.Free) > 0 {
+		chosen = r.task.soonest()
 	}
-	if chosen != nil && !chosen.resting && r.task.fits(chosen) {
-		p.release(b)
+	if chosen != nil && !chosen.Resting() && r.task.fits(chosen) {
+		release(p, b)
 		d.lease(r.task, r.share, chosen, false)
 	}
 }
 
-func (p *pool) release(b *builder) {
-	b.reservation.share.Hold(-b.reservation.slots)
-	b.reservation = reservation{}
-	p.reserving = slices.DeleteFunc(p.reserving, func(other *builder) bool { return other == b })
-	b.rerank()
+func release(p *pool, b *builder) {
+	b.Work.reservation.share.Hold(-b.Work.reservation.slots)
+	b.Work.reservation = reservation{}
+	p.Work.reserving = slices.DeleteFunc(p.Work.reserving, func(other *builder) bool { return other == b })
+	b.SetReserved(false)
 }

@@ -65,25 +65,24 @@ func (a *attempt) detach() *task {
 
 // occupy sets the number of slots that the attempt takes.
 func (a *attempt) occupy(slots int) {
-	a.builder.short += count(a.short) * (count(slots > 0) - count(a.slots > 0))
+	a.builder.Work.short += count(a.short) * (count(slots > 0) - count(a.slots > 0))
 	if slots == 0 {
 		a.placed.Release()
 	}
 	change := slots - a.slots
 	a.slots = slots
-	a.builder.Used += change
-	a.builder.rerank()
+	a.builder.Occupy(change)
 	if a.share != nil {
 		a.share.Hold(change)
 	}
 }
 
-func (d *Dispatcher) lease(t *task, share *share, b *builder, short bool) {
+func (d *Dispatcher) lease(t *task, share *share, b *builder, short bool) *wire.Lease {
 	a := &attempt{
 		name: leaseName{d.config.Term, d.nextSerial()}, key: t.taskKey, families: t.spec.Families,
-		builder: b, share: share, started: d.now, onSuspect: b.suspect(), short: short,
+		builder: b, share: share, started: d.now, onSuspect: b.Suspect(), short: short,
 	}
-	b.attempts[a.name], b.lastLeased = a, a.name.serial
+	b.Work.attempts[a.name], b.LastLeased = a, a.name.serial
 	a.attach(t)
 	a.occupy(t.slotsOn(b))
 	d.effects.Leased = append(d.effects.Leased, t.beginRun(b))
@@ -98,8 +97,9 @@ func (d *Dispatcher) lease(t *task, share *share, b *builder, short bool) {
 	if t.against != (step.ID{}) {
 		lease.Against = t.spec.Against[:]
 	}
-	outbox := d.outbox(b)
+	outbox := d.Fleet.Outbox(b)
 	outbox.Leases = append(outbox.Leases, lease)
+	return lease
 }
 
 // token covers all that says where in the ledger a result may go.
@@ -119,14 +119,14 @@ func (d *Dispatcher) abort(a *attempt) {
 	a.detach()
 	a.started = d.now
 	if !a.proposed {
-		outbox := d.outbox(a.builder)
+		outbox := d.Fleet.Outbox(a.builder)
 		outbox.Aborts = append(outbox.Aborts, a.name.wire())
 	}
 }
 
 // lose gives up on an attempt whose builder has died or forgotten it.
 func (d *Dispatcher) lose(a *attempt) {
-	delete(a.builder.attempts, a.name)
+	delete(a.builder.Work.attempts, a.name)
 	a.occupy(0)
 	if a.proposed {
 		return // the ledger's verdict will settle it
@@ -140,7 +140,7 @@ func (d *Dispatcher) lose(a *attempt) {
 // dropStuck gives up on steps that a living builder will never report.
 func (d *Dispatcher) dropStuck(b *builder) {
 	var stuck []*attempt
-	for _, a := range b.attempts {
+	for _, a := range b.Work.attempts {
 		// The timeout of a step that nobody has wanted yet is unknown here.
 		if unclaimed := a.task != nil && a.task.spec == nil; (!unclaimed || !d.takeover.unheard) && a.isStuck(d.now) {
 			stuck = append(stuck, a)
@@ -148,8 +148,8 @@ func (d *Dispatcher) dropStuck(b *builder) {
 	}
 	slices.SortFunc(stuck, compareAttempts)
 	for _, a := range stuck {
-		d.blame(b)
-		d.outbox(b).Aborts = append(d.outbox(b).Aborts, a.name.wire())
+		d.Fleet.Blame(b)
+		d.Fleet.Outbox(b).Aborts = append(d.Fleet.Outbox(b).Aborts, a.name.wire())
 		d.lose(a)
 	}
 }

@@ -52,23 +52,23 @@ func (d *Dispatcher) Audit(offered []step.Audit, expires content.Period) {
 	for _, each := range offered {
 		audit := offeredAudit{each, expires}
 		platform, _ := audit.Command.Placement()
-		p, entry := d.pool(platform, audit.Image), audit.entry()
-		if !d.audited[entry] && len(p.audits.waiting) < MaxWaitingAudits {
-			d.audited[entry], p.audits.waiting = true, append(p.audits.waiting, audit)
+		p, entry := d.Fleet.Pool(platform, audit.Image), audit.entry()
+		if !d.audited[entry] && len(p.Work.audits.waiting) < MaxWaitingAudits {
+			d.audited[entry], p.Work.audits.waiting = true, append(p.Work.audits.waiting, audit)
 		}
 	}
 }
 
 // ExpireAudits drops the audits whose time is up, running or not. A later build may offer them again.
 func (d *Dispatcher) ExpireAudits(present content.Period) {
-	for _, p := range d.pools {
-		p.audits.waiting = slices.DeleteFunc(p.audits.waiting, func(a offeredAudit) bool {
+	for _, p := range d.Fleet.Pools {
+		p.Work.audits.waiting = slices.DeleteFunc(p.Work.audits.waiting, func(a offeredAudit) bool {
 			if a.expires <= present {
 				delete(d.audited, a.entry())
 			}
 			return a.expires <= present
 		})
-		for _, r := range p.audits.running {
+		for _, r := range p.Work.audits.running {
 			if r.expires <= present && r.task.state != ended {
 				d.end(r.task)
 				delete(d.audited, r.entry())
@@ -79,27 +79,27 @@ func (d *Dispatcher) ExpireAudits(present content.Period) {
 
 // yieldAudits stops a pool's audits if a step waits there. They start over later.
 func (d *Dispatcher) yieldAudits(p *pool) {
-	if p.queued == 0 && len(p.reserving) == 0 {
+	if p.Work.queued == 0 && len(p.Work.reserving) == 0 {
 		return
 	}
-	p.audits.lastWaited = d.now
-	for _, r := range p.audits.running {
+	p.Work.audits.lastWaited = d.now
+	for _, r := range p.Work.audits.running {
 		if r.task.state != ended {
 			d.end(r.task)
-			p.audits.waiting = append(p.audits.waiting, r.offeredAudit)
+			p.Work.audits.waiting = append(p.Work.audits.waiting, r.offeredAudit)
 		}
 	}
-	p.audits.running = nil
+	p.Work.audits.running = nil
 }
 
 // startAudits gives spare slots to the oldest audits that fit them.
 func (d *Dispatcher) startAudits(p *pool) {
-	a := &p.audits
+	a := &p.Work.audits
 	a.running = slices.DeleteFunc(a.running, func(r runningAudit) bool { return r.task.state == ended })
-	if p.queued > 0 || d.now-a.lastWaited < calmBeforeAudit || d.takeover.holding() || d.cacheDown {
+	if p.Work.queued > 0 || d.now-a.lastWaited < calmBeforeAudit || d.Fleet.Expected() > 0 || d.Fleet.CacheDown() {
 		return
 	}
-	room := max(p.slots/slotsPerAudit, 1)
+	room := max(p.Slots/slotsPerAudit, 1)
 	for _, r := range a.running {
 		room -= r.task.cpus
 	}
@@ -121,8 +121,8 @@ func (d *Dispatcher) startAudits(p *pool) {
 // auditor returns a builder with room for t. A broken builder would agree with
 // itself, so the one that made the entry serves only if no other is large enough.
 func (t *task) auditor(maker string) *builder {
-	alone := !slices.ContainsFunc(t.pool.members, func(b *builder) bool { return b.Name != maker && b.Slots >= t.cpus })
-	for _, b := range t.pool.free {
+	alone := !slices.ContainsFunc(t.pool.Members, func(b *builder) bool { return b.Name != maker && b.Slots >= t.cpus })
+	for _, b := range t.pool.Free {
 		if t.startsOn(b) && (alone || b.Name != maker) {
 			return b
 		}
@@ -132,8 +132,7 @@ func (t *task) auditor(maker string) *builder {
 
 // leaseAudit charges the slots to a share that is nobody's.
 func (d *Dispatcher) leaseAudit(t *task, b *builder) {
-	t.pool.tasks++
-	d.lease(t, d.newBuild("", "", false).shareIn(&pool{}), b, false)
-	lease := b.outbox.GetLeases()[len(b.outbox.GetLeases())-1]
+	t.pool.Work.tasks++
+	lease := d.lease(t, d.newBuild("", "", false).shareIn(&pool{}), b, false)
 	lease.Audit, lease.Nice = true, auditNice
 }

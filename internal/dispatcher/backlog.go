@@ -26,16 +26,16 @@ func (l *line) noteEnded(now time.Duration) {
 }
 
 // timeFor returns how long so many slots take to come free, or 0 if too few have lately to tell.
-func (p *pool) timeFor(slots int, now time.Duration) time.Duration {
-	p.line.advance(now)
+func timeFor(p *pool, slots int, now time.Duration) time.Duration {
+	p.Work.line.advance(now)
 	ended := 0
-	for _, count := range p.line.ended {
+	for _, count := range p.Work.line.ended {
 		ended += count
 	}
-	if ended <= p.slots/4 {
+	if ended <= p.Slots/4 {
 		return 0
 	}
-	return min(now-p.line.since, paceSeconds*time.Second) * time.Duration(slots) / time.Duration(ended)
+	return min(now-p.Work.line.since, paceSeconds*time.Second) * time.Duration(slots) / time.Duration(ended)
 }
 
 // A Backlog describes the steps that wait for slots. Its estimates are 0 while next to no step ends.
@@ -53,16 +53,16 @@ type Backlog struct {
 func (d *Dispatcher) Backlog(user string) Backlog {
 	backlog := Backlog{Steps: d.waiting}
 	var largest *pool
-	for _, p := range d.pools {
-		if largest == nil || p.slots > largest.slots {
+	for _, p := range d.Fleet.Pools {
+		if largest == nil || p.Slots > largest.Slots {
 			largest = p
 		}
-		if builds := p.queue.BuildsWaiting(user); p.queued > 0 && builds > backlog.Builds {
-			backlog.Builds, backlog.Standing, backlog.Drain = builds, d.now-p.line.since, p.timeFor(p.queued, d.now)
+		if builds := p.Work.queue.BuildsWaiting(user); p.Work.queued > 0 && builds > backlog.Builds {
+			backlog.Builds, backlog.Standing, backlog.Drain = builds, d.now-p.Work.line.since, timeFor(p, p.Work.queued, d.now)
 		}
 	}
-	if largest != nil && largest.queued > 0 {
-		backlog.Turn = largest.timeFor(largest.queue.Unserved(), d.now)
+	if largest != nil && largest.Work.queued > 0 {
+		backlog.Turn = timeFor(largest, largest.Work.queue.Unserved(), d.now)
 	}
 	return backlog
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/dispatcher"
+	"github.com/quarrylabs/quarry/internal/dispatcher/fleet"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -21,7 +22,7 @@ type farm struct {
 	t        *testing.T
 	term     uint64
 	builders []*builder
-	streams  dispatcher.Connection
+	streams  fleet.Connection
 	trace    map[step.ID]*step.Entry
 	roster   []*wire.BuilderSeen
 	results  []*wire.Fact // proposed, not yet applied
@@ -32,7 +33,7 @@ type farm struct {
 type builder struct {
 	name       string
 	state      *wire.BuilderState
-	connection dispatcher.Connection
+	connection fleet.Connection
 	silent     bool
 	running    []*wire.Lease
 	aborted    []*wire.LeaseName
@@ -75,7 +76,7 @@ func (f *farm) flush() {
 		if seen := fact.GetBuilderSeen(); seen != nil {
 			f.roster = append(slices.DeleteFunc(f.roster, func(old *wire.BuilderSeen) bool { return old.GetName() == seen.GetName() }), seen)
 		} else if image := fact.GetPlatformImage(); image != nil {
-			f.ImageRecorded(image)
+			f.Fleet.ImageRecorded(image)
 		} else {
 			f.results = append(f.results, fact)
 		}
@@ -125,7 +126,7 @@ func (f *farm) connect(b *builder, reports ...*wire.Report) {
 }
 
 func (f *farm) kill(b *builder) {
-	f.Disconnect(b.connection)
+	f.Fleet.Disconnect(b.connection)
 	b.connection, b.running = 0, nil
 	f.pass(time.Second)
 }

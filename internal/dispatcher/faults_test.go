@@ -59,7 +59,7 @@ func TestBuilderThatStaysAwayIsNoLongerListed(t *testing.T) {
 	gone := f.addBuilder("gone", 1)
 	wantListed := func(want int) {
 		t.Helper()
-		if got := f.Builders(); len(got) != want {
+		if got := f.Fleet.Builders(); len(got) != want {
 			t.Fatalf("listed %v, want %d builders", got, want)
 		}
 	}
@@ -77,7 +77,7 @@ func TestBrokenStreamKeepsTheLease(t *testing.T) {
 	b := f.addBuilder("b", 1)
 	f.submit("build", "u", wants("s")...)
 	f.addBuilder("other", 1)
-	f.Disconnect(b.connection)
+	f.Fleet.Disconnect(b.connection)
 	f.pass(2 * tick)
 	f.connect(b)
 	f.pass(10 * time.Second)
@@ -198,7 +198,7 @@ func TestCacheOutageFailsByName(t *testing.T) {
 	f := newFarm(t)
 	b := f.addBuilder("b", 1)
 	f.submit("build", "u", wants("s")...)
-	f.SetCacheDown(true)
+	f.Fleet.SetCacheDown(true)
 	f.send(b, fault(f.take(b), wire.Fault_CAUSE_CACHE_UNAVAILABLE))
 	f.wantAnswers("build", step.CacheUnavailable)
 }

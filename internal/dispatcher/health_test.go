@@ -22,7 +22,7 @@ func TestOnlyAnImpairedOutlierIsEjected(t *testing.T) {
 			f := newFarm(t)
 			builders := []*builder{f.addBuilder("a", 1), f.addBuilder("b", 1), f.addBuilder("c", 1)}
 			f.submit("early", "u", wants("1", "2", "3")...)
-			f.SetCacheDown(c.cacheDown)
+			f.Fleet.SetCacheDown(c.cacheDown)
 			for _, b := range builders[:c.impaired] {
 				b.state.Impairment, b.state.CutOff = "trouble", c.cutOff
 			}

@@ -34,11 +34,11 @@ func (d *Dispatcher) place(t *task, s *share, ahead int) (b *builder, wait bool)
 		}
 		var chosen *placement.Builder
 		if chosen, wait = d.placer.Choose(d.describe(t), options); chosen != nil {
-			b = d.builders[chosen.Name]
+			b = d.Fleet.Named(chosen.Name)
 		}
 	}
 	if b == nil {
-		b = t.pool.builderFor(t)
+		b = t.soonest()
 	}
 	return b, wait
 }
@@ -46,21 +46,21 @@ func (d *Dispatcher) place(t *task, s *share, ahead int) (b *builder, wait bool)
 func (d *Dispatcher) options(t *task) placement.Options {
 	options := placement.Options{
 		Suits: func(candidate *placement.Builder) bool {
-			b := d.builders[candidate.Name]
+			b := d.Fleet.Named(candidate.Name)
 			return b != nil && t.suits(b)
 		},
-		Fits:    func(candidate *placement.Builder) bool { return t.startsOn(d.builders[candidate.Name]) },
+		Fits:    func(candidate *placement.Builder) bool { return t.startsOn(d.Fleet.Named(candidate.Name)) },
 		MeanRun: d.meanRun,
 	}
-	if len(t.pool.free) > 0 {
-		options.Emptiest = &t.pool.free[0].Builder
+	if len(t.pool.Free) > 0 {
+		options.Emptiest = &t.pool.Free[0].Builder
 	}
 	return options
 }
 
 // elsewhere returns, among the builders with room that a step does not avoid, the best.
 func (t *task) elsewhere() (best *builder) {
-	for _, b := range t.pool.free {
+	for _, b := range t.pool.Free {
 		if t.fits(b) && !slices.Contains(t.avoids, b) && (best == nil || b.Before(best)) {
 			best = b
 		}
@@ -79,12 +79,12 @@ func (d *Dispatcher) Expect(buildID string, upcoming []step.Upcoming) {
 	}
 	for _, hint := range upcoming {
 		platform, cpus := hint.Command.Placement()
-		p := d.pool(platform, hint.Image)
-		if len(p.members) == 0 {
+		p := d.Fleet.Pool(platform, hint.Image)
+		if len(p.Members) == 0 {
 			continue
 		}
 		options := d.options(&task{pool: p, cpus: max(cpus, 1)})
-		options.Another = &p.members[d.nextSerial()*stride%uint64(len(p.members))].Builder // a booking leaves the emptiest as it is
+		options.Another = &p.Members[d.nextSerial()*stride%uint64(len(p.Members))].Builder // a booking leaves the emptiest as it is
 		booking, prefetch := d.placer.Anticipate(d.placer.Describe(hint.Name, string(hint.Command), hint.Inputs), b.bookings[hint.Name], options)
 		if b.bookings[hint.Name] = booking; prefetch.Builder != nil {
 			d.prefetch(prefetch, hint.Inputs)
@@ -108,15 +108,15 @@ func (d *Dispatcher) keepWarm(t *task) {
 		return
 	}
 	members := func(yield func(*placement.Builder) bool) {
-		_ = slices.ContainsFunc(t.pool.members, func(b *builder) bool { return !yield(&b.Builder) })
+		_ = slices.ContainsFunc(t.pool.Members, func(b *builder) bool { return !yield(&b.Builder) })
 	}
-	for _, prefetch := range d.placer.KeepWarm(t.inputs, members, len(t.pool.members), d.options(t).Suits) {
+	for _, prefetch := range d.placer.KeepWarm(t.inputs, members, len(t.pool.Members), d.options(t).Suits) {
 		d.prefetch(prefetch, t.spec.Inputs)
 	}
 }
 
 func (d *Dispatcher) prefetch(prefetch placement.Prefetch, inputs []content.Mount) {
-	outbox := d.outbox(d.builders[prefetch.Builder.Name])
+	outbox := d.Fleet.Outbox(d.Fleet.Named(prefetch.Builder.Name))
 	outbox.Prefetches = append(outbox.Prefetches, &wire.Prefetch{Serial: prefetch.Serial, Inputs: wire.FromMounts(inputs)})
 }
 
@@ -139,18 +139,4 @@ func (d *Dispatcher) learnPlacement(a *attempt, success *wire.Success) {
 	if outcome.Generator {
 		d.keepWarm(t)
 	}
-}
-
-func fromLineages(lineages []placement.Lineage) (held []*wire.WarmLineage) {
-	for _, lineage := range lineages {
-		held = append(held, &wire.WarmLineage{Key: lineage.Key[:], Weight: lineage.Weight})
-	}
-	return held
-}
-
-func toLineages(held []*wire.WarmLineage) (lineages []placement.Lineage) {
-	for _, lineage := range held {
-		lineages = append(lineages, placement.Lineage{Key: wire.ToDigest(lineage.GetKey()), Weight: lineage.GetWeight()})
-	}
-	return lineages
 }

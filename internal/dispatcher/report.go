@@ -16,7 +16,7 @@ import (
 
 func (d *Dispatcher) report(b *builder, report *wire.Report) {
 	name := toLeaseName(report.GetLease().GetName())
-	a := b.attempts[name]
+	a := b.Work.attempts[name]
 	if a == nil {
 		a = d.adopt(b, report.GetLease())
 	}
@@ -28,8 +28,8 @@ func (d *Dispatcher) report(b *builder, report *wire.Report) {
 		return
 	}
 	a.occupy(0)
-	if b.pool != nil {
-		b.pool.line.noteEnded(d.now)
+	if b.Pool != nil {
+		b.Pool.Work.line.noteEnded(d.now)
 	}
 	if a.task != nil {
 		a.task.endRun(b, cmp.Or(report.GetSuccess().GetTiming(), report.GetTiming()))
@@ -38,12 +38,12 @@ func (d *Dispatcher) report(b *builder, report *wire.Report) {
 		report = &wire.Report{Outcome: &wire.Report_Failure{Failure: wire.FromFailure(wire.ResultTooLarge())}}
 	}
 	if success := report.GetSuccess(); success != nil {
-		b.absolve()
+		b.Absolve()
 		d.learn(a, success)
 		d.record(a, success)
 		return
 	}
-	delete(b.attempts, name)
+	delete(b.Work.attempts, name)
 	d.acknowledge(b, name, false)
 	t := a.detach()
 	switch failure := wire.ToFailure(report.GetFailure()); {
@@ -67,7 +67,7 @@ func (d *Dispatcher) report(b *builder, report *wire.Report) {
 }
 
 func (d *Dispatcher) acknowledge(b *builder, name leaseName, stale bool) {
-	outbox := d.outbox(b)
+	outbox := d.Fleet.Outbox(b)
 	outbox.Acknowledgements = append(outbox.Acknowledgements, &wire.Acknowledgement{Name: name.wire(), Stale: stale})
 }
 
@@ -115,7 +115,7 @@ func (d *Dispatcher) Applied(fact *wire.Fact, entry *step.Entry) {
 	delete(d.proposals, fact.GetProposal())
 	d.commits.current++
 	a.proposed = false
-	known := a.builder.attempts[a.name] == a
+	known := a.builder.Work.attempts[a.name] == a
 	if known {
 		d.acknowledge(a.builder, a.name, entry == nil)
 	}
@@ -123,7 +123,7 @@ func (d *Dispatcher) Applied(fact *wire.Fact, entry *step.Entry) {
 		return // the builder uploads and reports again
 	}
 	if known {
-		delete(a.builder.attempts, a.name)
+		delete(a.builder.Work.attempts, a.name)
 	}
 	t := a.detach()
 	if entry == nil {
@@ -159,12 +159,12 @@ func (d *Dispatcher) fault(a *attempt, t *task, fault *wire.Fault) {
 	b, cause := a.builder, fault.GetCause()
 	stalled := cause == wire.Fault_CAUSE_CACHE_UNAVAILABLE
 	// A builder with a sound link has waited for a silent cache node, as any other would.
-	if cause == wire.Fault_CAUSE_BUILDER || stalled && !d.cacheDown && b.health.impairment != "" {
-		d.blame(b)
+	if cause == wire.Fault_CAUSE_BUILDER || stalled && !d.Fleet.CacheDown() && b.Impaired() {
+		d.Fleet.Blame(b)
 	}
 	switch {
 	case t == nil:
-	case stalled && d.cacheDown:
+	case stalled && d.Fleet.CacheDown():
 		d.conclude(t, step.Answer{Failure: step.Fail(step.CacheUnavailable, "%s", fault.GetMessage())})
 	case cause == wire.Fault_CAUSE_INPUTS_MISSING && len(fault.GetMissing()) > 0:
 		d.conclude(t, step.Answer{Missing: wire.ToRefs(fault.GetMissing())})
@@ -177,7 +177,7 @@ func (d *Dispatcher) fault(a *attempt, t *task, fault *wire.Fault) {
 			spoiled, name, t.avoids = &t.stalls, step.CacheUnavailable, append(t.avoids, b)
 		}
 		// A builder that was known to be sick says nothing about the step, unless there are no others.
-		*spoiled += count(!a.onSuspect || !slices.ContainsFunc(t.pool.members, func(b *builder) bool { return !b.suspect() }))
+		*spoiled += count(!a.onSuspect || !slices.ContainsFunc(t.pool.Members, func(b *builder) bool { return !b.Suspect() }))
 		if *spoiled >= MaxLosses {
 			d.conclude(t, step.Answer{Failure: step.Fail(name, "%d builders in turn could not see this step through; the last said: %s", MaxLosses, fault.GetMessage())})
 		} else {

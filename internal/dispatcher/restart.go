@@ -14,21 +14,21 @@ const strandedAfter = time.Second
 // restartStranded proposes to move the builds that wait in vain for an old image to the current one.
 // A build that has all it needs of the old image is left to finish on it.
 func (d *Dispatcher) restartStranded(p *pool) {
-	if len(p.parked) == 0 || p.image == p.platform.recorded || d.takeover.holding() {
+	if len(p.Work.parked) == 0 || p.Image == p.Platform.Image || d.Fleet.Expected() > 0 {
 		return
 	}
-	current := d.pool(p.platform.name, p.platform.recorded)
-	if current.widest == 0 {
+	current := d.Fleet.Pool(p.Platform.Name, p.Platform.Image)
+	if current.Widest == 0 {
 		return
 	}
-	for _, t := range p.parked {
-		if t.state != parked || d.now-t.since < strandedAfter || (p.widest > 0 && t.cpus > current.widest) {
+	for _, t := range p.Work.parked {
+		if t.state != parked || d.now-t.since < strandedAfter || (p.Widest > 0 && t.cpus > current.Widest) {
 			continue
 		}
 		for _, w := range t.waiters {
 			if b := w.build; !b.dropped && !b.restarting {
 				b.restarting = true
-				d.propose(&wire.Fact{Kind: &wire.Fact_BuildRestarted{BuildRestarted: &wire.BuildRestarted{Id: b.id, Platform: p.platform.name}}})
+				d.propose(&wire.Fact{Kind: &wire.Fact_BuildRestarted{BuildRestarted: &wire.BuildRestarted{Id: b.id, Platform: p.Platform.Name}}})
 			}
 		}
 	}
@@ -45,7 +45,7 @@ func (d *Dispatcher) Restarted(buildID string, image *wire.PlatformImage) {
 		return
 	}
 	stranded := func(t *task) bool {
-		return t.state == parked && t.pool.platform.name == image.GetPlatform() && t.pool.image != wire.ToDigest(image.GetImage())
+		return t.state == parked && t.pool.Platform.Name == image.GetPlatform() && t.pool.Image != wire.ToDigest(image.GetImage())
 	}
 	b.parked, b.backlog.first = slices.DeleteFunc(b.parked, stranded), 0
 	b.tasks = slices.DeleteFunc(b.tasks, func(t *task) bool {

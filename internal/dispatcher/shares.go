@@ -28,7 +28,7 @@ func (b *build) shareIn(p *pool) *share {
 			return s
 		}
 	}
-	s := p.queue.Open(b.user, &buildInPool{build: b, pool: p})
+	s := p.Work.queue.Open(b.user, &buildInPool{build: b, pool: p})
 	b.shares = append(b.shares, s)
 	return s
 }
@@ -54,7 +54,7 @@ const (
 
 // shortStep returns a short step of the build if b's next slot should have one, or else nil.
 func (d *Dispatcher) shortStep(s *share, b *builder) *task {
-	if b.pool.slots < minSlotsForShort || s.Len() < minClaimsForShort || b.free()+b.short > b.Slots/slotsPerShort {
+	if b.Pool.Slots < minSlotsForShort || s.Len() < minClaimsForShort || b.Free()+b.Work.short > b.Slots/slotsPerShort {
 		return nil
 	}
 	var best claim

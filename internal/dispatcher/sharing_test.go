@@ -138,13 +138,13 @@ func TestImageFollowsMostSlots(t *testing.T) {
 	f := newFarm(t)
 	first, second := f.addBuilder("first", 1), f.addBuilder("second", 2)
 	second.state = &wire.BuilderState{Platform: step.DefaultPlatform, Slots: 2}
-	if f.pass(tick); f.ImagesSettled() {
+	if f.pass(tick); f.Fleet.ImagesSettled() {
 		t.Fatal("settled while most slots are reading their system")
 	}
 	upgraded := step.ID{1}
 	second.state.Image = upgraded[:]
 	f.pass(tick)
-	if statuses := f.Builders(); !f.ImagesSettled() || statuses[0].GetSynced() || !statuses[1].GetSynced() {
+	if statuses := f.Fleet.Builders(); !f.Fleet.ImagesSettled() || statuses[0].GetSynced() || !statuses[1].GetSynced() {
 		t.Fatalf("got %v", statuses)
 	}
 	f.submit("began earlier", "u", wants("s")...)

@@ -45,7 +45,7 @@ func TestNewLeaderWaitsBrieflyForABuilderThatItSawLeave(t *testing.T) {
 	f.submit("build", "u", wants("s")...)
 	b := f.addBuilder("b", 1)
 	f.elect()
-	f.Departed([]string{"dead", "b", "unknown"})
+	f.Fleet.Departed([]string{"dead", "b", "unknown"})
 	f.submit("build", "u", wants("s")...)
 	f.pass(time.Second)
 	f.connect(b)

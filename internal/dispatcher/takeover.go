@@ -8,67 +8,21 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-const (
-	// stragglerWait is how long after the latest builder's return a new leader
-	// waits for the others.
-	stragglerWait = 2 * time.Second
-	// orphanWait is how long an adopted step runs, at least, before some build must want it.
-	orphanWait = 10 * time.Second
-)
+// orphanWait is how long an adopted step runs, at least, before some build must want it.
+const orphanWait = 10 * time.Second
 
-// Leases are not in the ledger. So that no running step starts again, a new
-// leader hands out nothing until the last leader's builders have said what they run.
+// A takeover is a new leader's adoption of the steps that builders were running.
 type takeover struct {
-	expected    int
-	anyArrived  bool
-	lastArrival time.Duration
-	unheard     bool    // see SetUnheard
-	abandoned   []*task // see keepForUnheard
-}
-
-func (t *takeover) holding() bool { return t.expected > 0 }
-
-func (t *takeover) arrived(b *builder, now time.Duration) {
-	if b.expected || !t.anyArrived {
-		t.anyArrived, t.lastArrival = true, now
-	}
-	if b.awaited = b.expected; b.expected {
-		b.expected = false
-		t.expected--
-	}
-}
-
-// Departed names the builders whose connections to this scheduler closed before the
-// term began. They get the time to reconnect, and no more.
-func (d *Dispatcher) Departed(names []string) {
-	for _, name := range names {
-		if b := d.builders[name]; b != nil {
-			b.departed = true
-		}
-	}
-}
-
-func (d *Dispatcher) checkTakeover() {
-	t := &d.takeover
-	if !t.holding() || !t.anyArrived {
-		return
-	}
-	waited := d.now - t.lastArrival
-	for _, b := range d.roster {
-		if b.expected && (waited >= stragglerWait || b.departed && waited >= reconnectWithin) {
-			b.expected = false
-			t.expected--
-			d.publishBuilder(b, false)
-		}
-	}
+	unheard   bool    // see SetUnheard
+	abandoned []*task // see keepForUnheard
 }
 
 // restate takes a builder's word that it is still running a lease.
 func (d *Dispatcher) restate(b *builder, lease *wire.Lease) {
-	a := b.attempts[toLeaseName(lease.GetName())]
+	a := b.Work.attempts[toLeaseName(lease.GetName())]
 	if a == nil {
 		if a = d.adopt(b, lease); a == nil {
-			d.outbox(b).Aborts = append(d.outbox(b).Aborts, lease.GetName())
+			d.Fleet.Outbox(b).Aborts = append(d.Fleet.Outbox(b).Aborts, lease.GetName())
 			return
 		}
 		a.occupy(max(int(lease.GetSlots()), 1))
@@ -87,10 +41,10 @@ func (d *Dispatcher) adopt(b *builder, lease *wire.Lease) *attempt {
 		return nil
 	}
 	a := &attempt{name: toLeaseName(lease.GetName()), key: key, families: families, builder: b, started: d.now}
-	b.attempts[a.name] = a
+	b.Work.attempts[a.name] = a
 	// A builder that was given up was paused or cut off, which may be why its step fails.
 	lostHere := a.name.term == d.config.Term
-	a.doubted = lostHere || !b.awaited
+	a.doubted = lostHere || !b.Awaited
 
 	t := d.tasks[key]
 	if t == nil {

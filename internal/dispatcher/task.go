@@ -153,8 +153,8 @@ func (d *Dispatcher) newTask(key taskKey) *task {
 func (d *Dispatcher) join(t *task, b *build, want step.Want) {
 	if t.spec == nil {
 		platform, cpus := want.Command.Placement()
-		t.spec, t.pool, t.cpus = want.Task, d.pool(platform, want.Image), max(cpus, 1)
-		t.pool.tasks++
+		t.spec, t.pool, t.cpus = want.Task, d.Fleet.Pool(platform, want.Image), max(cpus, 1)
+		t.pool.Work.tasks++
 		for _, a := range t.attempts { // adopted, and so far nobody's
 			a.share = b.shareIn(t.pool)
 			a.share.Hold(a.slots)
@@ -185,10 +185,10 @@ func (d *Dispatcher) join(t *task, b *build, want step.Want) {
 func (d *Dispatcher) setState(t *task, state taskState) {
 	d.countWaiting(t, state)
 	if change := count(state == queued) - count(t.state == queued); change != 0 {
-		if t.pool.queued == 0 {
-			t.pool.line = line{since: d.now}
+		if t.pool.Work.queued == 0 {
+			t.pool.Work.line = line{since: d.now}
 		}
-		t.pool.queued += change
+		t.pool.Work.queued += change
 	}
 	if change := count(state == running) - count(t.state == running); change != 0 {
 		for _, w := range t.waiters {
@@ -208,7 +208,7 @@ func count(condition bool) int {
 }
 
 func (d *Dispatcher) enqueue(t *task) {
-	if t.cpus > t.pool.widest {
+	if t.cpus > t.pool.Widest {
 		d.park(t)
 		return
 	}
@@ -269,7 +269,7 @@ func (d *Dispatcher) end(t *task) {
 		d.abort(a)
 	}
 	if t.spec != nil {
-		t.pool.tasks--
+		t.pool.Work.tasks--
 	}
 	t.spec, t.inputs, t.waiters = nil, nil, nil
 }

@@ -109,8 +109,8 @@ func (d *Dispatcher) Locate(buildID string, id step.ID) (string, *wire.LeaseName
 
 // AskForLog passes a question to a builder. It is lost if the builder is not connected.
 func (d *Dispatcher) AskForLog(builder string, question *wire.LogExcerpt) {
-	if b := d.builders[builder]; b != nil {
-		d.outbox(b).Logs = append(d.outbox(b).Logs, question)
+	if b := d.Fleet.Named(builder); b != nil {
+		d.Fleet.Outbox(b).Logs = append(d.Fleet.Outbox(b).Logs, question)
 	}
 }
 
@@ -123,14 +123,14 @@ func (d *Dispatcher) Obstacles(buildID string) (waits []*wire.Wait) {
 	b.refreshParked()
 	for _, t := range b.parked {
 		left := (NoBuilderAfter - (d.now - t.since)).Round(time.Second)
-		wait := t.wait(wire.WaitNoBuilder, "%s; the build fails in %s unless one joins", t.pool.lack(t), left)
+		wait := t.wait(wire.WaitNoBuilder, "%s; the build fails in %s unless one joins", t.lack(), left)
 		wait.Waited = (d.now - t.since).Microseconds()
 		waits = append(waits, wait)
 	}
-	for _, p := range d.pools {
-		for _, holder := range p.reserving {
-			if r := holder.reservation; r.task.state == reserved && slices.ContainsFunc(r.task.waiters, func(w waiter) bool { return w.build == b }) {
-				wait := r.task.wait(wire.WaitWideStep, "it needs %d slots at once; %s is kept for it, and has %d free", r.slots, holder.Name, holder.free())
+	for _, p := range d.Fleet.Pools {
+		for _, holder := range p.Work.reserving {
+			if r := holder.Work.reservation; r.task.state == reserved && slices.ContainsFunc(r.task.waiters, func(w waiter) bool { return w.build == b }) {
+				wait := r.task.wait(wire.WaitWideStep, "it needs %d slots at once; %s is kept for it, and has %d free", r.slots, holder.Name, holder.Free())
 				wait.Builder = holder.Name
 				waits = append(waits, wait)
 			}
@@ -147,15 +147,16 @@ func (d *Dispatcher) Obstacles(buildID string) (waits []*wire.Wait) {
 func (t *task) wait(reason, format string, args ...any) *wire.Wait {
 	return &wire.Wait{
 		Reason: reason, Message: fmt.Appendf(nil, format, args...),
-		Step: []byte(t.spec.Name), Id: t.spec.ID[:], Platform: []byte(t.pool.platform.name),
+		Step: []byte(t.spec.Name), Id: t.spec.ID[:], Platform: []byte(t.pool.Platform.Name),
 	}
 }
 
-func (p *pool) lack(t *task) string {
-	switch name := p.platform.name; {
-	case p.widest > 0:
-		return fmt.Sprintf("it needs %d cpus, and the largest builder of platform %q has %d slots", t.cpus, name, p.widest)
-	case p.platform.slots() > 0:
+func (t *task) lack() string {
+	p := t.pool
+	switch name := p.Platform.Name; {
+	case p.Widest > 0:
+		return fmt.Sprintf("it needs %d cpus, and the largest builder of platform %q has %d slots", t.cpus, name, p.Widest)
+	case p.Platform.Slots() > 0:
 		return fmt.Sprintf("no builder of platform %q has the system image that this build began with", name)
 	default:
 		return fmt.Sprintf("platform %q has no working builder", name)
@@ -164,25 +165,25 @@ func (p *pool) lack(t *task) string {
 
 func (d *Dispatcher) whyQueued(t *task, share *share) *wire.Wait {
 	p := t.pool
-	if d.takeover.holding() {
-		return t.wait(wire.WaitTakeover, "a new leader waits for %d builders to say what they run", d.takeover.expected)
+	if d.Fleet.Expected() > 0 {
+		return t.wait(wire.WaitTakeover, "a new leader waits for %d builders to say what they run", d.Fleet.Expected())
 	}
-	if t.awaited != nil && len(p.free) > 0 {
+	if t.awaited != nil && len(p.Free) > 0 {
 		wait := t.wait(wire.WaitWarmBuilder, "its input is large, so it waits for a slot on a builder that has most of it")
 		wait.Builder, wait.Waited = t.awaited.Name, (d.now - t.since).Microseconds()
 		return wait
 	}
 	place := share.Place()
-	wait := t.wait(wire.WaitSlot, "%s. This build is number %d in line for platform %q", p.occupancy(), place, p.platform.name)
+	wait := t.wait(wire.WaitSlot, "%s. This build is number %d in line for platform %q", occupancy(p), place, p.Platform.Name)
 	wait.Place = int64(place)
 	return wait
 }
 
 // occupancy says how many of the pool's slots are busy, and who holds the most.
-func (p *pool) occupancy() string {
+func occupancy(p *pool) string {
 	const named, nameBytes = 3, 100
 	var holders []*userInPool
-	for user := range p.queue.Users() {
+	for user := range p.Work.queue.Users() {
 		if user.Held() > 0 {
 			holders = append(holders, user)
 		}
@@ -200,10 +201,10 @@ func (p *pool) occupancy() string {
 	if others := len(holders) - named; others > 0 {
 		shares = append(shares, fmt.Sprintf("and %d more users hold the rest", others))
 	}
-	busy := fmt.Sprintf("all %d slots are busy", p.slots)
-	if held < p.slots {
-		busy = fmt.Sprintf("%d of %d slots are busy, and no other can take this step yet", held, p.slots)
-	} else if p.slots == 1 {
+	busy := fmt.Sprintf("all %d slots are busy", p.Slots)
+	if held < p.Slots {
+		busy = fmt.Sprintf("%d of %d slots are busy, and no other can take this step yet", held, p.Slots)
+	} else if p.Slots == 1 {
 		busy = "the only slot is busy"
 	}
 	if len(shares) == 0 {

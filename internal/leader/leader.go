@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/dispatcher"
+	"github.com/quarrylabs/quarry/internal/dispatcher/fleet"
 	"github.com/quarrylabs/quarry/internal/leader/admission"
 	"github.com/quarrylabs/quarry/internal/leader/shard"
 	"github.com/quarrylabs/quarry/internal/ledger/state"
@@ -78,7 +79,7 @@ type Leader struct {
 
 	evaluators []*Evaluator // in order, since maps have none
 	unassigned []*Build
-	builders   map[dispatcher.Connection]BuilderStream
+	builders   map[fleet.Connection]BuilderStream
 
 	gate        *admission.Gate
 	lines       []float64              // see noteLine
@@ -97,7 +98,7 @@ func New(config Config, host Host) *Leader {
 		timekeeper: &timekeeper{ledger: host, state: ledger, retention: config.Retention},
 		config:     config, host: host, inherited: ledger.Unfinished(), gate: admission.NewGate(config.MaxBuilds),
 		builds: map[string]*Build{}, handles: map[shard.Handle]*Build{},
-		builders: map[dispatcher.Connection]BuilderStream{}, submissions: map[uint64]*submission{},
+		builders: map[fleet.Connection]BuilderStream{}, submissions: map[uint64]*submission{},
 	}
 }
 
@@ -112,7 +113,7 @@ func (l *Leader) Resume() {
 // Tick lets time pass. Counting ticks leaves out the time for which the process was paused or starved.
 func (l *Leader) Tick() {
 	l.now += TickInterval
-	l.Dispatcher.SetCacheDown(!l.config.Caches.Writable())
+	l.Dispatcher.Fleet.SetCacheDown(!l.config.Caches.Writable())
 	l.Dispatcher.SetUnheard(l.unheard > 0)
 	l.Dispatcher.Tick(TickInterval)
 	l.timekeeper.tick()
@@ -173,7 +174,7 @@ func (l *Leader) Applied(outcomes []state.Outcome) {
 				l.retire(outcome.Build)
 			}
 		case *wire.Fact_PlatformImage:
-			l.Dispatcher.ImageRecorded(fact.PlatformImage)
+			l.Dispatcher.Fleet.ImageRecorded(fact.PlatformImage)
 			for _, id := range outcome.Pinned {
 				l.builds[id].pin(fact.PlatformImage)
 			}
@@ -198,9 +199,9 @@ type BuilderStream interface {
 }
 
 // ConnectBuilder takes a builder's new stream, and returns the dispatcher's name for it.
-func (l *Leader) ConnectBuilder(name string, stream BuilderStream, hello *wire.BuilderMessage) dispatcher.Connection {
+func (l *Leader) ConnectBuilder(name string, stream BuilderStream, hello *wire.BuilderMessage) fleet.Connection {
 	l.serial++
-	connection := dispatcher.Connection(l.serial)
+	connection := fleet.Connection(l.serial)
 	l.builders[connection] = stream
 	l.Dispatcher.Connect(name, connection, hello)
 	return connection

@@ -37,7 +37,7 @@ func (l *Leader) admitSettled() {
 	if len(l.unsettled) == 0 {
 		return
 	}
-	settled := l.Dispatcher.ImagesSettled()
+	settled := l.Dispatcher.Fleet.ImagesSettled()
 	for ; len(l.unsettled) > 0 && (settled || l.now-l.unsettled[0].arrived >= imageWait); l.unsettled = l.unsettled[1:] {
 		l.admit(l.unsettled[0])
 	}

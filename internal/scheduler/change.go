@@ -89,20 +89,20 @@ func (t *term) changeBuilder(ctx context.Context, request *wire.ChangeRequest) (
 	name, action := request.GetName(), request.GetAction()
 	response := &wire.ChangeResponse{}
 	refusal, err := ask(ctx, t, func() error {
-		d := t.leader.Dispatcher
-		if !d.Knows(name) {
+		fleet := t.leader.Dispatcher.Fleet
+		if fleet.Named(name) == nil {
 			return nil
 		}
 		response.Role = string(trust.RoleBuilder)
 		switch {
 		case action == wire.ChangeRequest_ACTION_UNDRAIN:
-			d.Undrain(name)
-		case d.IsLast(name) && !request.GetForce():
+			fleet.Undrain(name)
+		case fleet.IsLast(name) && !request.GetForce():
 			return refusef("%s is the last working builder of its platform, whose builds would fail: start another, or use --force", name)
 		case action == wire.ChangeRequest_ACTION_DRAIN:
-			response.WaitingFor = d.Drain(name)
+			response.WaitingFor = fleet.Drain(name)
 		default:
-			response.WaitingFor = d.Remove(name)
+			response.WaitingFor = fleet.Remove(name)
 		}
 		return nil
 	})

@@ -20,7 +20,7 @@ func (s *scheduler) Status(ctx context.Context, _ *wire.StatusRequest) (*wire.Cl
 
 	var builders []*wire.NodeStatus
 	err := s.lead(ctx, func(ctx context.Context, t *term) (err error) {
-		builders, err = ask(ctx, t, t.leader.Dispatcher.Builders)
+		builders, err = ask(ctx, t, t.leader.Dispatcher.Fleet.Builders)
 		return err
 	})
 	if err == nil {

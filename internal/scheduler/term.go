@@ -37,7 +37,7 @@ func startTerm(s *scheduler, number uint64) *term {
 		Name: s.config.Name, Term: number, Ledger: s.ledger.State(), Caches: s.caches,
 		LeaseKey: s.config.LeaseKey, Retention: retention, MaxBuilds: s.config.MaxBuilds, StepsBytes: s.heap / buildsDivisor,
 	}, t)
-	t.leader.Dispatcher.Departed(s.builders.departed())
+	t.leader.Dispatcher.Fleet.Departed(s.builders.departed())
 	t.post(t.leader.Resume)
 	go t.loop()
 	go t.deleteForgotten()

@@ -6,7 +6,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/quarrylabs/quarry/internal/dispatcher"
+	"github.com/quarrylabs/quarry/internal/dispatcher/fleet"
 	"github.com/quarrylabs/quarry/internal/rpc"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -29,9 +29,9 @@ func (s *scheduler) Work(stream wire.Dispatch_WorkServer) error {
 		ctx, hangUp := context.WithCancel(ctx)
 		defer hangUp()
 		name, b := rpc.Caller(ctx).Name, &builderStream{outbox: newMailbox[*wire.LeaderMessage](), hangUp: hangUp}
-		var connection dispatcher.Connection // the loop's own
+		var connection fleet.Connection // the loop's own
 		t.post(func() { connection = t.leader.ConnectBuilder(name, b, hello) })
-		defer t.post(func() { t.leader.Dispatcher.Disconnect(connection) })
+		defer t.post(func() { t.leader.Dispatcher.Fleet.Disconnect(connection) })
 
 		// Neither Recv nor Send heeds ctx, but both end when this call returns.
 		go func() {

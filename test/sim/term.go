@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quarrylabs/quarry/internal/dispatcher"
+	"github.com/quarrylabs/quarry/internal/dispatcher/fleet"
 	"github.com/quarrylabs/quarry/internal/leader"
 	"github.com/quarrylabs/quarry/internal/ledger/replica"
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -35,7 +35,7 @@ type term struct {
 type workStream struct {
 	end        *kernel.End
 	builder    *builderLife
-	connection dispatcher.Connection
+	connection fleet.Connection
 	greeted    bool
 }
 
@@ -99,14 +99,14 @@ func (t *term) Confirm(assurance leader.Assurance, done func()) {
 
 // drainBuilders repeats what admins have asked for, as their commands do.
 func (t *term) drainBuilders() {
-	d := t.leader.Dispatcher
+	builders := t.leader.Dispatcher.Fleet
 	for _, b := range t.cluster.builders {
 		switch {
-		case !d.Knows(b.Name):
-		case b.draining && d.Drain(b.Name) == "":
+		case builders.Named(b.Name) == nil:
+		case b.draining && builders.Drain(b.Name) == "":
 			t.cluster.checker.tally["ticks with a builder drained"]++
 		case !b.draining && t.replica.State().Builder(b.Name).GetDraining():
-			d.Undrain(b.Name)
+			builders.Undrain(b.Name)
 		}
 	}
 }
@@ -159,7 +159,7 @@ func (t *term) receive(stream *workStream, message *wire.BuilderMessage) {
 		t.post(func() { t.leader.Dispatcher.Receive(stream.connection, message) })
 	default:
 		stream.greeted = true
-		stream.end.OnClose = func() { t.post(func() { t.leader.Dispatcher.Disconnect(stream.connection) }) }
+		stream.end.OnClose = func() { t.post(func() { t.leader.Dispatcher.Fleet.Disconnect(stream.connection) }) }
 		t.post(func() {
 			t.streams = append(t.streams, stream.end)
 			stream.connection = t.leader.ConnectBuilder(stream.builder.Name, stream, message)

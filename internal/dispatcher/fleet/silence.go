@@ -1,4 +1,4 @@
-package dispatcher
+package fleet
 
 import "time"
 
@@ -16,18 +16,10 @@ const (
 	reconnectWithin = 500 * time.Millisecond
 )
 
-// hear notes a sign of life.
-func (d *Dispatcher) hear(b *builder) {
-	if b.heard = d.now; b.late {
-		b.late = false
-		b.rerank()
-	}
-}
-
 // findLate marks the connected builders that have missed two heartbeats.
-func (d *Dispatcher) findLate() {
-	for _, b := range d.roster {
-		if b.connection != 0 && d.now-b.heard >= lateAfter {
+func (f *Fleet[B, P]) findLate() {
+	for _, b := range f.roster {
+		if b.connection != 0 && f.now-b.heard >= lateAfter {
 			b.late = true
 			b.rerank()
 		}
@@ -35,7 +27,25 @@ func (d *Dispatcher) findLate() {
 }
 
 // isGone reports whether b's steps should go to others.
-func (d *Dispatcher) isGone(b *builder) bool {
-	silence := d.now - b.heard
+func (f *Fleet[B, P]) isGone(b *Builder[B, P]) bool {
+	silence := f.now - b.heard
 	return silence >= silentAfter || b.connection == 0 && silence >= reconnectWithin
+}
+
+func (f *Fleet[B, P]) check(b *Builder[B, P], everySecond bool) {
+	if b.Resting() && f.now >= b.health.restsUntil {
+		b.health.resting = false
+		b.rerank()
+	}
+	switch {
+	case b.expected || !b.seen.GetUp():
+	case f.isGone(b):
+		f.hangUp(b)
+		f.employer.Lost(b)
+		f.publish(b, false)
+	case b.connection != 0 && everySecond:
+		f.Outbox(b) // a heartbeat
+		f.employer.Inspect(b)
+		f.publish(b, true)
+	}
 }

@@ -1,0 +1,202 @@
+package fleet
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/dispatcher/placement"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// A Builder is one that has connected, under this leader or an earlier one.
+type Builder[B, P any] struct {
+	placement.Builder
+	Work B
+	Pool *Pool[B, P] // nil unless it is fit for work
+	// Awaited says that the roll call was waiting for it when its stream began.
+	Awaited bool
+	// LastLeased orders builders by their latest lease. Occupy must follow a change.
+	LastLeased uint64
+
+	seen       *wire.BuilderSeen // as last proposed
+	expected   bool              // was up under the last leader, and is not back yet
+	departed   bool              // while expected: its connection to this scheduler had closed
+	connection Connection
+	heard      time.Duration
+	late       bool // see lateAfter
+	outbox     *wire.LeaderMessage
+
+	platform   *Platform[B, P] // nil while it is not connected
+	image      content.Digest
+	changed    time.Duration // when its state last did
+	executions int64
+	problem    string
+	health     health
+	leaving    bool // by its own wish, for as long as its process lives
+	draining   bool // by an admin's, until that is undone
+
+	rank     int
+	reserved bool
+}
+
+// Free returns the number of slots that no step holds.
+func (b *Builder[B, P]) Free() int { return b.Slots - b.Used }
+
+// Occupy changes the number of slots that steps hold.
+func (b *Builder[B, P]) Occupy(change int) {
+	b.Used += change
+	b.rerank()
+}
+
+// SetReserved takes b out of its pool's free builders, or lets it back.
+func (b *Builder[B, P]) SetReserved(reserved bool) {
+	b.reserved = reserved
+	b.rerank()
+}
+
+// Available reports whether b takes steps whenever it has room.
+func (b *Builder[B, P]) Available() bool { return !b.reserved && !b.Resting() }
+
+// Shunned reports whether b should get work only when the others are full.
+func (b *Builder[B, P]) Shunned() bool { return b.Suspect() || b.late || b.Impaired() }
+
+// Rank implements queue.Ranked.
+func (b *Builder[B, P]) Rank() *int { return &b.rank }
+
+// Before implements queue.Ranked.
+func (b *Builder[B, P]) Before(other *Builder[B, P]) bool {
+	switch {
+	case b.Shunned() != other.Shunned():
+		return other.Shunned()
+	case b.Free() != other.Free():
+		return b.Free() > other.Free()
+	}
+	return b.LastLeased > other.LastLeased // its caches are the warmer
+}
+
+func (b *Builder[B, P]) rerank() {
+	if b.Pool != nil {
+		b.Pool.Free.Set(b, b.Free() > 0 && b.Available())
+	}
+}
+
+func (f *Fleet[B, P]) enlist(name string) *Builder[B, P] {
+	b := f.builders[name]
+	if b == nil {
+		b = &Builder[B, P]{Builder: placement.Builder{Name: name}}
+		f.placer.Register(&b.Builder)
+		f.builders[name], f.roster = b, append(f.roster, b)
+	}
+	return b
+}
+
+// Connect takes a builder's new stream, in place of any other. Hear must follow.
+func (f *Fleet[B, P]) Connect(name string, connection Connection) *Builder[B, P] {
+	b := f.enlist(name)
+	f.hangUp(b)
+	b.connection, f.connections[connection] = connection, b
+	f.arrived(b)
+	return b
+}
+
+// Hear takes what a message says of its builder. It returns nil if the stream has ended.
+// Conclude must follow, once the message's reports are taken.
+func (f *Fleet[B, P]) Hear(connection Connection, message *wire.BuilderMessage) *Builder[B, P] {
+	b := f.connections[connection]
+	if b == nil {
+		return nil
+	}
+	if b.heard = f.now; b.late {
+		b.late = false
+		b.rerank()
+	}
+	f.update(b, message.GetState())
+	for _, serial := range message.GetPrefetched() {
+		f.placer.Prefetched(&b.Builder, serial)
+	}
+	return b
+}
+
+// Conclude takes the rest of a message: a quarantine must cover its reports, and they may have been the builder's last.
+func (f *Fleet[B, P]) Conclude(b *Builder[B, P], message *wire.BuilderMessage) {
+	f.hearHealth(b, message)
+	if b.leaving {
+		f.dismissIfIdle(b)
+	}
+}
+
+// Disconnect tells of a stream's end.
+func (f *Fleet[B, P]) Disconnect(connection Connection) {
+	if b := f.connections[connection]; b != nil {
+		f.hangUp(b)
+		b.heard = f.now
+	}
+}
+
+func (f *Fleet[B, P]) hangUp(b *Builder[B, P]) {
+	if b.connection != 0 {
+		f.toHangUp = append(f.toHangUp, b.connection)
+		delete(f.connections, b.connection)
+		b.connection = 0
+		b.Disconnected()
+	}
+	if b.outbox != nil {
+		b.outbox.Reset()
+	}
+	f.withdraw(b)
+}
+
+func (f *Fleet[B, P]) withdraw(b *Builder[B, P]) {
+	if b.platform == nil {
+		return
+	}
+	f.leavePool(b)
+	b.platform.builders--
+	b.platform.unsettled = slices.DeleteFunc(b.platform.unsettled, func(other *Builder[B, P]) bool { return other == b })
+	f.reconsiderImage(b.platform)
+	b.platform = nil
+}
+
+func (f *Fleet[B, P]) update(b *Builder[B, P], state *wire.BuilderState) {
+	if state.GetExecutions() < b.executions {
+		b.Cool() // it has restarted
+	}
+	b.executions, b.Cores = state.GetExecutions(), max(int(state.GetCores()), 1)
+	image, slots := wire.ToDigest(state.GetImage()), max(int(state.GetSlots()), 1)
+	if b.platform != nil && b.platform.Name == state.GetPlatform() && b.image == image && b.Slots == slots &&
+		b.problem == state.GetProblem() && b.leaving == state.GetLeaving() {
+		return
+	}
+	f.withdraw(b)
+	b.platform, b.image, b.Slots, b.problem = f.platform(state.GetPlatform()), image, slots, state.GetProblem()
+	b.changed, b.leaving = f.now, state.GetLeaving()
+	b.platform.builders++
+	if image == (content.Digest{}) {
+		b.platform.unsettled = append(b.platform.unsettled, b)
+	}
+	f.reconsiderPool(b)
+	f.publish(b, true)
+}
+
+// publish proposes what the next leader should know of b, if that has changed.
+func (f *Fleet[B, P]) publish(b *Builder[B, P], up bool) {
+	if b.seen.GetUp() != up || int(b.seen.GetSlots()) != b.Slots || b.seen.GetDraining() != b.draining || b.WarmthChanged() {
+		b.seen = &wire.BuilderSeen{Name: b.Name, Up: up, Slots: int32(b.Slots), Draining: b.draining, Warm: fromLineages(b.Warmth())}
+		f.employer.Propose(&wire.Fact{Kind: &wire.Fact_BuilderSeen{BuilderSeen: b.seen}})
+	}
+}
+
+func fromLineages(lineages []placement.Lineage) (held []*wire.WarmLineage) {
+	for _, lineage := range lineages {
+		held = append(held, &wire.WarmLineage{Key: lineage.Key[:], Weight: lineage.Weight})
+	}
+	return held
+}
+
+func toLineages(held []*wire.WarmLineage) (lineages []placement.Lineage) {
+	for _, lineage := range held {
+		lineages = append(lineages, placement.Lineage{Key: wire.ToDigest(lineage.GetKey()), Weight: lineage.GetWeight()})
+	}
+	return lineages
+}

@@ -1,0 +1,119 @@
+// Package fleet keeps track of the builders: which are connected, which are fit for work, and in which pool.
+// It knows nothing of steps. The dispatcher keeps those in the Work of each builder and pool, and is told
+// when one of them is affected. Like the dispatcher, it has no I/O, clock or goroutine.
+package fleet
+
+import (
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/dispatcher/placement"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// An Employer gives a fleet its work. B is what it keeps for each builder, and P for each pool.
+type Employer[B, P any] interface {
+	// Leases returns how many steps b has yet to see through.
+	Leases(b *Builder[B, P]) int
+	// Widened says that p has a larger builder than before.
+	Widened(p *Pool[B, P])
+	// Left says that b is in p no longer. Its steps go on.
+	Left(b *Builder[B, P], p *Pool[B, P])
+	// Lost says that b's steps must go to others.
+	Lost(b *Builder[B, P])
+	// Recall says that others would serve b's steps better. It repeats at each tick.
+	Recall(b *Builder[B, P])
+	// Inspect comes once a second for each connected builder.
+	Inspect(b *Builder[B, P])
+	// InUse reports whether any work refers to p.
+	InUse(p *Pool[B, P]) bool
+	Propose(fact *wire.Fact)
+}
+
+// A Connection numbers one stream of one builder. It is never 0.
+type Connection uint64
+
+// A Message goes to a builder.
+type Message struct {
+	Connection Connection
+	Body       *wire.LeaderMessage
+}
+
+// A Fleet is not safe for concurrent use.
+type Fleet[B, P any] struct {
+	Pools []*Pool[B, P]
+
+	employer Employer[B, P]
+	placer   *placement.Placer
+	now      time.Duration // since the term began
+
+	builders    map[string]*Builder[B, P]
+	roster      []*Builder[B, P] // in order, since maps have none
+	connections map[Connection]*Builder[B, P]
+	platforms   map[string]*Platform[B, P]
+	rollCall    rollCall
+	cacheDown   bool
+	outageEnds  time.Duration // until when builders may still feel the last outage of the cache
+
+	toWrite    []*Builder[B, P]
+	toHangUp   []Connection
+	imageStale []*Platform[B, P]
+}
+
+// New returns the fleet of a term that has just begun, from what the ledger holds.
+func New[B, P any](employer Employer[B, P], placer *placement.Placer, images []*wire.PlatformImage, roster []*wire.BuilderSeen) *Fleet[B, P] {
+	f := &Fleet[B, P]{
+		employer: employer, placer: placer,
+		builders: map[string]*Builder[B, P]{}, connections: map[Connection]*Builder[B, P]{}, platforms: map[string]*Platform[B, P]{},
+	}
+	for _, image := range images {
+		p := f.platform(image.GetPlatform())
+		p.Image = wire.ToDigest(image.GetImage())
+		p.proposed = p.Image
+	}
+	for _, seen := range roster {
+		b := f.enlist(seen.GetName())
+		b.Slots, b.draining, b.seen = int(seen.GetSlots()), seen.GetDraining(), seen
+		placer.Restore(&b.Builder, toLineages(seen.GetWarm()))
+		if b.expected = seen.GetUp(); b.expected {
+			f.rollCall.expected++
+		}
+	}
+	return f
+}
+
+// Tick lets time pass.
+func (f *Fleet[B, P]) Tick(elapsed time.Duration) {
+	before := f.now
+	f.now += elapsed
+	f.checkRollCall()
+	f.findLate()
+	f.ejectOutliers()
+	for _, b := range f.roster {
+		f.check(b, before/time.Second != f.now/time.Second)
+	}
+	f.dropUnused()
+}
+
+// Named returns a builder that has connected, under any leader, and was not removed; or else nil.
+func (f *Fleet[B, P]) Named(name string) *Builder[B, P] { return f.builders[name] }
+
+// Outbox returns the next message to b.
+func (f *Fleet[B, P]) Outbox(b *Builder[B, P]) *wire.LeaderMessage {
+	if b.outbox == nil {
+		b.outbox = &wire.LeaderMessage{}
+		f.toWrite = append(f.toWrite, b)
+	}
+	return b.outbox
+}
+
+// Flush returns what is to be sent, and the streams that are to be ended.
+func (f *Fleet[B, P]) Flush() (messages []Message, hangUp []Connection) {
+	for _, b := range f.toWrite {
+		if b.connection != 0 {
+			messages = append(messages, Message{b.connection, b.outbox})
+		}
+		b.outbox = nil
+	}
+	hangUp, f.toHangUp, f.toWrite = f.toHangUp, nil, f.toWrite[:0]
+	return messages, hangUp
+}

@@ -1,0 +1,121 @@
+package fleet
+
+import (
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// A builder says when it is slow or cannot reach the cache, but cannot know whether the others fare better.
+// So it only gets work last, unless it is an outlier. Then it is ejected from its pool, and its steps are recalled.
+const (
+	// outageEcho is how long builders get to notice that the cache is back.
+	outageEcho = 3 * time.Second
+	// maxRotText bounds what a builder can put in the ledger with a finding of rot.
+	maxRotText = 1024
+	// A builder that faults gets no work for a time that doubles up to longestBackoff.
+	shortestBackoff = time.Second
+	longestBackoff  = 30 * time.Second
+)
+
+type health struct {
+	impairment string
+	cutOff     bool
+	ejected    bool
+	rot        string // the key of the last finding that was proposed
+
+	backoff    time.Duration // 0 unless it has faulted since its last good run
+	resting    bool
+	restsUntil time.Duration
+}
+
+// Impaired reports whether b says that it is slow, or cannot reach the cache.
+func (b *Builder[B, P]) Impaired() bool { return b.health.impairment != "" }
+
+// Suspect reports whether b has faulted since its last good run.
+func (b *Builder[B, P]) Suspect() bool { return b.health.backoff > 0 }
+
+// Resting reports whether b gets no work for now, after a fault.
+func (b *Builder[B, P]) Resting() bool { return b.health.resting }
+
+// Blame rests a builder for a fault of its own.
+func (f *Fleet[B, P]) Blame(b *Builder[B, P]) {
+	if h := &b.health; !h.resting {
+		h.backoff = min(max(2*h.backoff, shortestBackoff), longestBackoff)
+		h.resting, h.restsUntil = true, f.now+h.backoff
+		b.rerank()
+	}
+}
+
+// Absolve notes a good run.
+func (b *Builder[B, P]) Absolve() {
+	if b.Suspect() && !b.Resting() {
+		b.health.backoff = 0
+		b.rerank()
+	}
+}
+
+// SetCacheDown says whether too few cache nodes take writes. While they do, a
+// builder that cannot use the cache is itself at fault.
+func (f *Fleet[B, P]) SetCacheDown(down bool) { f.cacheDown = down }
+
+// CacheDown returns what SetCacheDown was told.
+func (f *Fleet[B, P]) CacheDown() bool { return f.cacheDown }
+
+func (f *Fleet[B, P]) hearHealth(b *Builder[B, P], message *wire.BuilderMessage) {
+	state := message.GetState()
+	if b.health.cutOff = state.GetCutOff(); b.health.impairment != state.GetImpairment() {
+		b.health.impairment = state.GetImpairment()
+		b.rerank()
+		f.setEjected(b, b.health.ejected && b.health.impairment != "")
+	}
+	if rot := message.GetRot(); rot != nil && rot.GetKey() != b.health.rot && len(rot.GetKey()) <= maxRotText {
+		b.health.rot = rot.GetKey()
+		// What a step writes for itself cannot be verified, so nothing from a disk that was rotting is trusted.
+		// Since is relative to now, for the proposer to complete. The ledger ignores a key that it has.
+		f.employer.Propose(&wire.Fact{Kind: &wire.Fact_Quarantined{Quarantined: &wire.QuarantineRule{
+			Key: b.Name + " " + rot.GetKey(), Builder: b.Name, Admin: b.Name, Since: new(-max(rot.GetAge(), 0)),
+			Reason: rot.GetMessage()[:min(len(rot.GetMessage()), maxRotText)],
+		}}})
+	}
+}
+
+func (f *Fleet[B, P]) setEjected(b *Builder[B, P], ejected bool) {
+	if b.health.ejected != ejected {
+		b.health.ejected = ejected
+		f.reconsiderPool(b)
+	}
+}
+
+// A poolHealth counts the builders of a pool, with those that are ejected.
+type poolHealth struct{ sound, impaired, widestSound int }
+
+func (f *Fleet[B, P]) ejectOutliers() {
+	if f.cacheDown {
+		f.outageEnds = f.now + outageEcho
+	}
+	var impaired []*Builder[B, P]
+	pools := map[*Pool[B, P]]poolHealth{}
+	for _, b := range f.roster {
+		if b.health.impairment == "" || b.platform == nil {
+			continue
+		}
+		p := f.Pool(b.platform.Name, b.image)
+		h, counted := pools[p]
+		for i := 0; !counted && i < len(p.Members); i++ {
+			if member := p.Members[i]; member.health.impairment == "" {
+				h.sound, h.widestSound = h.sound+1, max(h.widestSound, member.Slots)
+			}
+		}
+		h.impaired++
+		impaired, pools[p] = append(impaired, b), h
+	}
+	for _, b := range impaired {
+		h := pools[f.Pool(b.platform.Name, b.image)]
+		// More slow builders than the square root of all are a sign of overload.
+		slowOutlier := h.impaired*h.impaired <= h.sound+h.impaired && h.widestSound >= b.Slots
+		if f.setEjected(b, f.now >= f.outageEnds && h.sound > 0 && (b.health.cutOff || slowOutlier)); b.health.ejected {
+			f.employer.Recall(b)
+		}
+	}
+}

@@ -1,0 +1,88 @@
+package fleet
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// A Platform's new builds use the image that most of its slots have.
+type Platform[B, P any] struct {
+	Name  string
+	Image content.Digest // as the ledger has it
+
+	pools     []*Pool[B, P]
+	proposed  content.Digest
+	builders  int              // connected
+	unsettled []*Builder[B, P] // whose system directories are changing
+}
+
+func (f *Fleet[B, P]) platform(name string) *Platform[B, P] {
+	p := f.platforms[name]
+	if p == nil {
+		p = &Platform[B, P]{Name: name}
+		f.platforms[name] = p
+	}
+	return p
+}
+
+// Slots returns those of its working builders, whatever their images.
+func (p *Platform[B, P]) Slots() (total int) {
+	for _, pool := range p.pools {
+		total += pool.Slots
+	}
+	return total
+}
+
+func (f *Fleet[B, P]) reconsiderImage(p *Platform[B, P]) {
+	if !slices.Contains(f.imageStale, p) {
+		f.imageStale = append(f.imageStale, p)
+	}
+}
+
+// PublishImages proposes a new image for each platform whose builders have moved on.
+func (f *Fleet[B, P]) PublishImages() {
+	if f.Expected() > 0 {
+		return // the first builders back are no sample
+	}
+	for _, p := range f.imageStale {
+		best := f.Pool(p.Name, p.proposed)
+		for _, pool := range p.pools {
+			if pool.Slots > best.Slots {
+				best = pool
+			}
+		}
+		if best.Image != p.proposed {
+			p.proposed = best.Image
+			f.employer.Propose(&wire.Fact{Kind: &wire.Fact_PlatformImage{PlatformImage: &wire.PlatformImage{Platform: p.Name, Image: best.Image[:]}}})
+		}
+	}
+	f.imageStale = f.imageStale[:0]
+}
+
+// ImageRecorded tells of an applied PlatformImage fact.
+func (f *Fleet[B, P]) ImageRecorded(image *wire.PlatformImage) {
+	f.platform(image.GetPlatform()).Image = wire.ToDigest(image.GetImage())
+}
+
+// settleWithin is how long a builder that is reading its system may hold up new builds.
+const settleWithin = 20 * time.Second
+
+// ImagesSettled is false while a build that was accepted now would be tied to
+// an image that is about to go.
+func (f *Fleet[B, P]) ImagesSettled() bool {
+	for _, p := range f.platforms {
+		unsettled := 0
+		for _, b := range p.unsettled {
+			if f.now-b.changed < settleWithin {
+				unsettled += b.Slots
+			}
+		}
+		if p.Image != p.proposed || unsettled > p.Slots() {
+			return false
+		}
+	}
+	return true
+}

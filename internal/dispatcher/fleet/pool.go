@@ -1,0 +1,86 @@
+package fleet
+
+import (
+	"slices"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/dispatcher/queue"
+)
+
+// A Pool is the working builders of one platform and image.
+type Pool[B, P any] struct {
+	Platform *Platform[B, P]
+	Image    content.Digest
+	Work     P
+
+	Members []*Builder[B, P]
+	Free    queue.Ranking[*Builder[B, P]] // members that can take a step now
+	Slots   int
+	Widest  int         // the slots of its largest member
+	sizes   map[int]int // the number of members with so many slots
+}
+
+// Pool returns the pool of a platform and image, which may have no members.
+func (f *Fleet[B, P]) Pool(platformName string, image content.Digest) *Pool[B, P] {
+	platform := f.platform(platformName)
+	for _, p := range platform.pools {
+		if p.Image == image {
+			return p
+		}
+	}
+	p := &Pool[B, P]{Platform: platform, Image: image, sizes: map[int]int{}}
+	platform.pools, f.Pools = append(platform.pools, p), append(f.Pools, p)
+	return p
+}
+
+// reconsiderPool puts a connected builder in its pool if it is fit for work, and else takes it out.
+func (f *Fleet[B, P]) reconsiderPool(b *Builder[B, P]) {
+	if b.image == (content.Digest{}) || b.problem != "" || b.health.ejected || b.draining || b.leaving {
+		f.leavePool(b)
+	} else if b.Pool == nil {
+		f.joinPool(b, f.Pool(b.platform.Name, b.image))
+	}
+	f.reconsiderImage(b.platform)
+}
+
+func (f *Fleet[B, P]) joinPool(b *Builder[B, P], p *Pool[B, P]) {
+	b.Pool, p.Members = p, append(p.Members, b)
+	p.sizes[b.Slots]++
+	p.Slots += b.Slots
+	if b.rerank(); b.Slots > p.Widest {
+		p.Widest = b.Slots
+		f.employer.Widened(p)
+	}
+}
+
+func (f *Fleet[B, P]) leavePool(b *Builder[B, P]) {
+	p := b.Pool
+	if p == nil {
+		return
+	}
+	p.Free.Set(b, false)
+	b.Pool, p.Members = nil, slices.DeleteFunc(p.Members, func(other *Builder[B, P]) bool { return other == b })
+	p.Slots -= b.Slots
+	if p.sizes[b.Slots]--; p.sizes[b.Slots] == 0 {
+		delete(p.sizes, b.Slots)
+		p.Widest = 0
+		for size := range p.sizes {
+			p.Widest = max(p.Widest, size)
+		}
+	}
+	f.employer.Left(b, p)
+}
+
+// dropUnused forgets the pools and platforms that nothing refers to, since recipes can name any number.
+func (f *Fleet[B, P]) dropUnused() {
+	unused := func(p *Pool[B, P]) bool { return len(p.Members) == 0 && !f.employer.InUse(p) }
+	for _, p := range f.Pools {
+		if platform := p.Platform; unused(p) {
+			platform.pools = slices.DeleteFunc(platform.pools, unused)
+			if len(platform.pools) == 0 && platform.builders == 0 && platform.proposed == (content.Digest{}) {
+				delete(f.platforms, platform.Name)
+			}
+		}
+	}
+	f.Pools = slices.DeleteFunc(f.Pools, unused)
+}

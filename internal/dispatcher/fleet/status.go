@@ -1,0 +1,48 @@
+package fleet
+
+import (
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// forgetAfter is how long one leader lists a builder that is away.
+const forgetAfter = 15 * time.Minute
+
+// Builders describes the builders that have not been away for forgetAfter.
+func (f *Fleet[B, P]) Builders() []*wire.NodeStatus {
+	statuses := make([]*wire.NodeStatus, 0, len(f.roster))
+	for _, b := range f.roster {
+		if b.connection == 0 && f.now-b.heard >= forgetAfter {
+			continue
+		}
+		draining := b.draining || b.leaving && b.connection != 0
+		status := &wire.NodeStatus{
+			Name: b.Name, Slots: int32(b.Slots), Executions: b.executions, State: wire.DrainState(draining, draining && f.unfinished(b) == ""),
+		}
+		if status.Up = b.connection != 0 && f.now-b.heard <= quietAfter; status.GetUp() {
+			status.Problem = b.whyIdle()
+			status.Platform, status.Busy = []byte(b.platform.Name), int32(b.Used)
+			status.Synced = status.GetProblem() == ""
+		}
+		statuses = append(statuses, status)
+	}
+	return statuses
+}
+
+func (b *Builder[B, P]) whyIdle() string {
+	switch {
+	case b.problem != "":
+		return b.problem
+	case b.health.ejected || b.health.cutOff:
+		return b.health.impairment
+	case b.image == (content.Digest{}):
+		return "it is reading its system directories"
+	case b.image != b.platform.Image:
+		return "its system image is not the one that new builds use"
+	case b.Resting():
+		return "it rests after a fault"
+	}
+	return ""
+}
