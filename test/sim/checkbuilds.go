@@ -99,11 +99,11 @@ func (k *checker) excuses(record *wire.Build, want model.Expectation, failure *s
 	}
 }
 
-// idleLimit outlasts a stream's end being noticed, and the reports that follow.
-const idleLimit = 3 * time.Second
+// deafLimit bounds the wait of a build whose evaluator does not get its orders. It outlasts a stream's end being noticed.
+const deafLimit = 3 * time.Second
 
-// waitsAreAlive demands, after each turn of a leader's loop, that no build rests for long
-// while the dispatcher has nothing of it on a builder, in line, or parked.
+// waitsAreAlive demands, after each turn of a leader's loop, that a build which rests has something on a builder,
+// in line or parked, unless its evaluator has yet to report on an order that names it.
 func (k *checker) waitsAreAlive(t *term) {
 	for _, b := range t.builds {
 		id := b.Record.GetId()
@@ -113,13 +113,13 @@ func (k *checker) waitsAreAlive(t *term) {
 		}
 		idle := b.Evaluator() != "" && b.Status.Activity == shard.Resting && t.leader.Dispatcher.Running(id) == 0 && len(waits) == 0
 		since, known := k.idleSince[b]
-		switch {
+		switch stream := t.employed[b.Evaluator()]; {
 		case !idle:
 			delete(k.idleSince, b)
+		case stream.reflected >= stream.named[b.Record.GetAcceptedIndex()], known && t.age-since > deafLimit:
+			k.failf(ruleAlive, "%s waits for %d steps, and none is running or in line", id, b.Status.Progress.Wanted)
 		case !known:
 			k.idleSince[b] = t.age
-		case t.age-since > idleLimit:
-			k.failf(ruleAlive, "%s waits for %d steps, and none is running or in line", id, b.Status.Progress.Wanted)
 		}
 	}
 }

@@ -34,7 +34,8 @@
 //   - Promise 4. Every build ends. Check: After the faults.
 //   - Promise 5. What a user was told is in every later leader's ledger, and the sources are on two disks. Check: At each answer and each
 //     new leader.
-//   - A build that can only wait has a step on a builder or in line for one. Check: After each turn of the leader's loop.
+//   - A build that can only wait has a step on a builder or in line for one, or orders on their way to its evaluator.
+//     Check: After each turn of the leader's loop.
 //   - Outputs equal those of the naive interpreter. A failure is one that it allows, or that the run's faults account for. Check:
 //     When the build ends.
 //

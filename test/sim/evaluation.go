@@ -33,6 +33,7 @@ func (l *schedulerLife) startShard() {
 		AuditShare: shape.auditShare,
 	}, shardHost{l})
 	l.Every(shard.TickInterval, func() bool {
+		l.shardTicks++
 		l.shard.Tick(l.caches.Dead())
 		return true
 	})
@@ -90,6 +91,9 @@ type evaluatorStream struct {
 	decoder   shard.Decoder
 	heard     time.Duration
 	over      bool
+	// Of the orders that were sent, so many are reflected in the statuses that the leader has.
+	sent, reflected uint64
+	named           map[shard.Handle]uint64 // the last order with news for each build
 }
 
 type shardStream struct {
@@ -98,23 +102,25 @@ type shardStream struct {
 	far     *evaluatorStream
 	encoder shard.Encoder
 	due     bool
+	// Of the orders that were received, so many came before the last tick, at which the shard notes changes of status.
+	received, sampled, ticks uint64
 }
 
 // employEvaluators opens a stream to each listed scheduler that has none.
 func (t *term) employEvaluators() {
 	for _, peer := range t.cluster.schedulers {
-		if !t.employed[peer.Name] && peer.up() && t.members.Find(trust.RoleScheduler, peer.Name) != nil {
+		if t.employed[peer.Name] == nil && peer.up() && t.members.Find(trust.RoleScheduler, peer.Name) != nil {
 			t.employ(peer)
 		}
 	}
 }
 
 func (t *term) employ(peer *scheduler) {
-	near, far := &evaluatorStream{term: t, peer: peer, heard: t.age}, &shardStream{schedulerLife: peer.life}
+	near, far := &evaluatorStream{term: t, peer: peer, heard: t.age, named: map[shard.Handle]uint64{}}, &shardStream{schedulerLife: peer.life}
 	near.far, far.far = far, near
 	near.end, far.end = kernel.Connect(t.Process, far.Process)
 	near.end.OnClose, far.end.OnClose = near.HangUp, func() { far.shard.Disconnect(far) }
-	t.employed[peer.Name], t.streams = true, append(t.streams, near.end)
+	t.employed[peer.Name], t.streams = near, append(t.streams, near.end)
 	var index uint64
 	near.evaluator, index = t.leader.ConnectEvaluator(peer.Name, near)
 	near.end.Send(func() { far.shard.Connect(far, t.number, index) })
@@ -131,7 +137,25 @@ func (s *evaluatorStream) Send(orders *shard.Orders) {
 		s.term.cluster.checker.tally[tallyResets]++
 	}
 	message := proto.CloneOf(orders.Wire())
-	s.end.Send(func() { s.far.shard.Receive(s.far, shard.ToOrders(message)) })
+	s.sent++
+	for _, delivery := range orders.Deliveries {
+		s.named[delivery.Build] = s.sent
+	}
+	for _, record := range orders.Assigned {
+		s.named[record.GetAcceptedIndex()] = s.sent
+	}
+	s.end.Send(func() {
+		s.far.sample()
+		s.far.received++
+		s.far.shard.Receive(s.far, shard.ToOrders(message))
+	})
+}
+
+func (s *shardStream) sample() uint64 {
+	if s.ticks != s.shardTicks {
+		s.ticks, s.sampled = s.shardTicks, s.received
+	}
+	return s.sampled
 }
 
 func (s *evaluatorStream) HangUp() {
@@ -155,12 +179,15 @@ func (s *shardStream) Notify() {
 	s.After(s.Within(time.Millisecond), func() {
 		s.due = false
 		for report := s.shard.Next(s); report != nil; report = s.shard.Next(s) {
-			message, near := proto.CloneOf(s.encoder.Encode(report)), s.far
+			message, near, sampled := proto.CloneOf(s.encoder.Encode(report)), s.far, s.sample()
 			s.end.Send(func() {
 				report, err := near.decoder.Decode(message)
 				s.cluster.must(err)
 				near.heard = near.term.age
-				near.term.post(func() { near.term.leader.Report(near.evaluator, near, report) })
+				near.term.post(func() {
+					near.term.leader.Report(near.evaluator, near, report)
+					near.reflected = sampled
+				})
 			})
 		}
 	})

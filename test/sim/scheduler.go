@@ -37,6 +37,8 @@ type schedulerLife struct {
 	caches  *leader.CacheWatch
 	probers []*kernel.Task
 
+	shardTicks uint64
+
 	inbox         []func(*replica.Replica)
 	woken, ticked bool
 }

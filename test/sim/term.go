@@ -28,7 +28,7 @@ type term struct {
 	leader   *leader.Leader
 	builds   []*leader.Build // in order, since maps have none
 	streams  []*kernel.End
-	employed map[string]bool // the schedulers to whose shards it keeps a stream open
+	employed map[string]*evaluatorStream // by scheduler
 }
 
 // A workStream is the leader's end of a builder's stream.
@@ -47,7 +47,7 @@ func (s *workStream) Send(message *wire.LeaderMessage) {
 func (s *workStream) HangUp() { s.end.Close() }
 
 func startTerm(l *schedulerLife, number uint64) *term {
-	t := &term{schedulerLife: l, number: number, employed: map[string]bool{}}
+	t := &term{schedulerLife: l, number: number, employed: map[string]*evaluatorStream{}}
 	t.leader = leader.New(leader.Config{
 		Name: l.Name, Term: number, Ledger: l.replica.State(), Caches: l.caches,
 		LeaseKey: []byte("key"), Retention: l.cluster.shape.retention, MaxBuilds: l.cluster.shape.maxBuilds, StepsBytes: 1 << 30,
