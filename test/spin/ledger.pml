@@ -15,7 +15,7 @@
 #define VOTERS 3    /* in the first list */
 #endif
 #ifndef CHANGE
-#define CHANGE 0    /* 1 replaces a scheduler, 2 replaces a witness, 3 removes two schedulers, 4 adds two */
+#define CHANGE 0    /* 1 replaces a scheduler, 2 replaces a witness, 3 removes two schedulers, 4 adds two, 5 begins after two machines were replaced */
 #endif
 #ifndef ELECTIONS
 #define ELECTIONS 1 /* candidacies, after the first leader's */
@@ -37,11 +37,19 @@
 #endif
 
 /*
+ * Further faults:
+ *   FOUNDING     the run begins before the first leader, and once every node may lose its disk at the same time
+ *   FIRST_FILES  a founder that loses its disk gets its first file again, with the permit to found
+ *
  * Rules that must fail:
  *   RELEASED     those of f08a7e6: no disk is ever in doubt, and timeouts end the waits for witnesses
  *   NO_TICKET    a leader admits and refills without a commit of the others
  *   NO_FENCE     a scheduler only reads the witnesses
  *   ANY_MAJORITY any majority of the witnesses is believed, though one may be old
+ *   NO_PERMITS   those of 005dc80: nodes that are all in doubt found a ledger
+ *   SAME_TERM    those of 005dc80: every ledger begins in one term, and has no identity
+ *   NO_IDENTITY  ledgers begin in random terms, but are not told apart
+ *   KEEP_TRUST   a founder that is in doubt keeps its vote under a later list
  * OLD_LIST narrows the search to a replaced scheduler that never hears of it, and to a fork under the first list.
  */
 
@@ -76,6 +84,12 @@
 #define ALIKE (VOTERS - 2)
 #define MEMBERS(r) (FIRST >> r)
 #define VOTING(r)  MEMBERS(r)
+#elif CHANGE == 5
+#define N 5
+#define LAST 1
+#define ALIKE 2
+#define MEMBERS(r) (r == 0 -> 7 : 28)
+#define VOTING(r)  MEMBERS(r)
 #else
 #define N (VOTERS + 2)
 #define LAST 4
@@ -88,6 +102,10 @@
 #define W 4
 #define ALIKE_WITNESSES 2
 #define WITNESSES(r) (r == 0 -> 7 : (r == 1 -> 15 : 11))
+#elif CHANGE == 5
+#define W 5
+#define ALIKE_WITNESSES 2
+#define WITNESSES(r) MEMBERS(r)
 #else
 #define W 3
 #define ALIKE_WITNESSES 3
@@ -102,6 +120,16 @@ byte entries;
 #define CONTAINS(log, e) HAS(ancestors[log], e)
 #define BEFORE(a, b)     (entryTerm[a] < entryTerm[b] || entryTerm[a] == entryTerm[b] && a < b)
 #define NEXT_EPOCH(t)    ((t / 8 + 1) * 8)
+
+/* Each child of the empty log begins a ledger. The first leader's term is one above FIRST_EPOCH. */
+#define FIRST_EPOCH 16
+#define UNRELATED(a, b) (a > 0 && b > 0 && (ancestors[a] & ancestors[b]) == 1)
+#if defined(SAME_TERM) || defined(NO_IDENTITY)
+#define DIFFERS(a, b) false
+#else
+#define DIFFERS(a, b) UNRELATED(a, b)
+#endif
+#define REFUSES(n, log) (s[n].founded && DIFFERS(s[n].last, log))
 
 #define FOLLOWER  0
 #define CANDIDATE 1
@@ -118,12 +146,14 @@ typedef Scheduler {
 	bit doubted;
 	bit trusting;          /* it votes although it is doubted */
 	bit old;               /* rolled back unseen, and not caught up */
+	bit permit;            /* to found, in its file */
+	bit founded;           /* it has applied an entry */
 	bit committed;         /* a leader's last entry is */
 	byte support;          /* a candidate's votes, or who has acknowledged a leader's last entry */
 	byte ticket;           /* the schedulers whose present start came before that entry */
-	unsigned witnessTicket : 4; /* the witnesses that had its term by then, since their present start */
-	unsigned proven : 4;        /* those of them whose ticket is committed */
-	unsigned told : 4;          /* those that count, and have recorded that entry and its list */
+	unsigned witnessTicket : 5; /* the witnesses that had its term by then, since their present start */
+	unsigned proven : 5;        /* those of them whose ticket is committed */
+	unsigned told : 5;          /* those that count, and have recorded that entry and its list */
 }
 Scheduler s[N];
 
@@ -140,10 +170,10 @@ Witness w[W];
 byte confirmed; /* the latest entry that a client was told of */
 byte top;       /* the latest that was committed */
 byte newest;    /* revision in force anywhere */
-byte elections, writes, losses, unseen, restarts, cacheLosses;
+byte elections, writes, losses, unseen, restarts, cacheLosses, wipes;
 
 /* Scratch. It is zero between steps. */
-byte i, j, k, t, e, mask, set;
+byte i, j, k, t, e, mask, set, epoch;
 
 /* THE INVARIANT: what a client was told is in the history of every entry that is committed in its term or later. */
 #ifdef OLD_LIST
@@ -156,6 +186,15 @@ byte i, j, k, t, e, mask, set;
 #define FORK_UNLESS(sound) assert(sound)
 #endif
 #define AGREE(a, b) (CONTAINS(a, b) || CONTAINS(b, a))
+
+/* First files can found a second ledger. But it commits nothing under the list that went on, and no log is a mix of the two. */
+#ifdef FIRST_FILES
+#define APART (s[i].revision == 0 && UNRELATED(s[i].last, 1))
+#define PERMIT(n) HAS(FIRST, n)
+#else
+#define APART false
+#define PERMIT(n) s[n].permit
+#endif
 
 inline confirm() {
 	FORK_UNLESS(AGREE(s[i].last, confirmed) && (entryTerm[top] < s[i].term || AGREE(s[i].last, top)));
@@ -177,12 +216,13 @@ inline settle() {
 		s[i].committed = 1;
 		s[i].proven = s[i].proven | s[i].witnessTicket;
 		s[i].witnessTicket = 0;
-		FORK_UNLESS(s[i].term < entryTerm[confirmed] || AGREE(s[i].last, confirmed));
-		top = (BEFORE(top, s[i].last) -> s[i].last : top)
+		s[i].founded = 1;
+		FORK_UNLESS(APART || !UNRELATED(s[i].last, confirmed) && (s[i].term < entryTerm[confirmed] || AGREE(s[i].last, confirmed)));
+		top = (!APART && BEFORE(top, s[i].last) -> s[i].last : top)
 	:: else
 	fi;
 	if
-	:: s[i].role == LEADER && CONFIRMS(i) -> confirm()
+	:: s[i].role == LEADER && CONFIRMS(i) && !APART -> confirm()
 	:: else
 	fi
 }
@@ -201,7 +241,7 @@ inline moveTo(n, later) {
 
 inline caughtUp(n) {
 	if
-	:: !BEFORE(s[n].last, s[n].position) -> s[n].position = 0; s[n].doubted = 0; s[n].trusting = 0; s[n].old = 0
+	:: !BEFORE(s[n].last, s[n].position) -> s[n].position = 0; s[n].doubted = 0; s[n].trusting = 0; s[n].old = 0; s[n].permit = 0
 	:: else
 	fi
 }
@@ -245,6 +285,23 @@ inline restart() {
 	s[i].joined = 0; s[i].position = 0; s[i].trusting = 0
 }
 
+inline forget() {
+	restart();
+	s[i].term = 0; s[i].voted = 0; s[i].last = 0; s[i].founded = 0;
+#ifdef RELEASED
+	s[i].old = 1
+#else
+	s[i].doubted = 1
+#endif
+}
+
+/* No leader's ticket is for what witness j now holds. */
+inline voidTickets() {
+	w[j].refilled = 0;
+	for (k : 0 .. N - 1) { s[k].witnessTicket = s[k].witnessTicket & ~BIT(j); s[k].proven = s[k].proven & ~BIT(j) }
+	skip
+}
+
 /* Sets mask to the witnesses in the set that pass a test of w[k]. */
 #define WHICH(test) mask = 0; for (k : 0 .. W - 1) { mask = mask | (HAS(set, k) && (test) -> BIT(k) : 0) }
 
@@ -264,6 +321,8 @@ inline conclusive() {
 
 /* Scheduler i has not joined, and the witnesses in the set answer it. */
 inline rejoin() {
+	WHICH(!REFUSES(i, w[k].last) || w[k].revision > s[i].revision);
+	set = mask;
 	t = s[i].term; e = 0;
 	for (k : 0 .. W - 1) { e = (HAS(set, k) && BEFORE(e, w[k].last) -> w[k].last : e) }
 	t = (entryTerm[e] > t -> entryTerm[e] : t);
@@ -272,7 +331,14 @@ inline rejoin() {
 	:: mask != 0 /* its list is outdated */
 	:: mask == 0 ->
 		if
-		:: /* Every peer answers. */
+		:: /* Every peer answers. A new ledger's term may be above or below those of another. */
+#if CHANGE == 5 && !defined(SAME_TERM)
+			if :: epoch = 8 :: epoch = 64 fi;
+#elif defined(FOUNDING)
+			epoch = FIRST_EPOCH + 48 * wipes;
+#else
+			epoch = FIRST_EPOCH;
+#endif
 			d_step {
 				conclusive();
 				if
@@ -280,8 +346,13 @@ inline rejoin() {
 					WHICH(w[k].doubted);
 					set = (mask == WITNESSES(s[i].revision));
 					mask = 0;
-					for (k : 0 .. N - 1) { mask = mask | (HAS(MEMBERS(s[i].revision), k) && !s[k].doubted -> BIT(k) : 0) }
-					j = !MOST(mask, VOTING(s[i].revision)) && (j || set && mask == 0)
+					for (k : 0 .. N - 1) {
+						mask = mask | (HAS(MEMBERS(s[i].revision), k) && !s[k].doubted -> BIT(k) : 0);
+#ifndef NO_PERMITS
+						set = set && (!HAS(MEMBERS(s[i].revision), k) || !s[k].doubted || s[k].permit && s[k].revision == 0)
+#endif
+					}
+					j = !MOST(mask, VOTING(s[i].revision)) && (j || set)
 				:: else ->
 #ifdef RELEASED
 					j = 1
@@ -293,14 +364,14 @@ inline rejoin() {
 				for (k : 0 .. N - 1) {
 					if
 					:: k != i && HAS(MEMBERS(s[i].revision), k) ->
-						j = j && s[k].revision == s[i].revision;
+						j = j && s[k].revision == s[i].revision && !(s[k].founded && REFUSES(i, s[k].last));
 						t = (s[k].term > t -> s[k].term : t);
 						e = (BEFORE(e, s[k].last) -> s[k].last : e)
 					:: else
 					fi
 				}
 				if
-				:: j -> join(); s[i].trusting = s[i].doubted
+				:: j -> t = (t == 0 -> epoch : t); join(); s[i].trusting = s[i].doubted
 				:: else
 				fi
 			}
@@ -326,7 +397,8 @@ inline rejoin() {
 }
 
 #define SUPPORTS(n, log) (s[n].joined && (!s[n].doubted || s[n].trusting) && !BEFORE(log, s[n].position))
-#define PEERS (i != j && s[j].revision == s[i].revision && HAS(MEMBERS(s[i].revision), j))
+#define STRANGERS (s[i].founded && REFUSES(j, s[i].last))
+#define PEERS (i != j && !STRANGERS && s[j].revision == s[i].revision && HAS(MEMBERS(s[i].revision), j))
 
 /* What scheduler i can do with scheduler j. */
 inline exchange() {
@@ -341,7 +413,7 @@ inline exchange() {
 		countVotes()
 	}
 	:: d_step { /* Get its vote. */
-		s[i].role == CANDIDATE && PEERS && SUPPORTS(j, s[i].last) && !BEFORE(s[i].last, s[j].last) &&
+		s[i].role == CANDIDATE && PEERS && SUPPORTS(j, s[i].last) && !REFUSES(j, s[i].last) && !BEFORE(s[i].last, s[j].last) &&
 		(s[j].term < s[i].term || s[j].term == s[i].term && !s[j].voted) ->
 		moveTo(j, s[i].term);
 		s[j].voted = 1;
@@ -352,11 +424,31 @@ inline exchange() {
 		s[i].role == LEADER && PEERS && s[j].joined && s[j].term <= s[i].term ->
 		moveTo(j, s[i].term);
 		follow(j);
-		s[j].last = s[i].last;
+		for (k : 1 .. ENTRIES - 1) { /* Raft knows an entry by its term and index alone. */
+			assert(!CONTAINS(s[i].last, k) || !UNRELATED(k, s[j].last) ||
+				entryTerm[k] != entryTerm[s[j].last] || COUNT(ancestors[k]) != COUNT(ancestors[s[j].last]))
+		}
+#if UNSEEN > 0
+		s[j].voted = s[j].voted || !CONTAINS(s[i].last, s[j].last); /* a checkpoint holds the leader's vote */
+#endif
+		s[j].last = s[i].last; s[j].founded = s[i].founded;
 		caughtUp(j);
 		s[i].support = s[i].support | BIT(j);
 		settle()
 	}
+#if UNSEEN > 0
+	:: d_step { /* It has forked, and follows with its own log, and its vote, until the checkpoint arrives. */
+		s[i].role == LEADER && PEERS && s[j].joined && s[j].term < s[i].term && !CONTAINS(s[i].last, s[j].last) ->
+		moveTo(j, s[i].term)
+	}
+#endif
+#if CHANGE == 5
+	:: d_step { /* Have it give up another ledger. */
+		STRANGERS && (s[i].revision > s[j].revision || s[i].revision == s[j].revision && s[i].role == LEADER) ->
+		s[j].revision = s[i].revision; i = j;
+		forget()
+	}
+#endif
 #ifndef RELEASED
 	:: d_step { /* Admit it. */
 #ifdef NO_TICKET
@@ -369,9 +461,15 @@ inline exchange() {
 	}
 #endif
 	:: d_step { /* Give it a newer list. */
-		s[i].revision > s[j].revision && HEARS(j) && HAS(MEMBERS(s[i].revision) | MEMBERS(s[j].revision), j) ->
+		s[i].revision > s[j].revision && !STRANGERS && HEARS(j) && HAS(MEMBERS(s[i].revision) | MEMBERS(s[j].revision), j) ->
 		follow(j);
-		s[j].revision = s[i].revision
+		s[j].revision = s[i].revision;
+#ifndef KEEP_TRUST
+		if
+		:: s[j].trusting -> i = j; restart()
+		:: else
+		fi
+#endif
 	}
 	:: else
 	fi
@@ -379,6 +477,10 @@ inline exchange() {
 
 /* Leader i calls witness j. */
 inline attest() {
+	if
+	:: DIFFERS(w[j].last, s[i].last) -> w[j].last = 0; w[j].doubted = 1; voidTickets()
+	:: else
+	fi;
 	w[j].term = s[i].term;
 	w[j].last = (BEFORE(w[j].last, s[i].last) -> s[i].last : w[j].last);
 	w[j].revision = s[i].revision; /* a commit under the list shows that most voters have it */
@@ -397,12 +499,12 @@ inline attest() {
 /* THE BOUNDS: lost disks are a minority under every list that is in force. Sets mask to those, and some more. */
 inline lost(more) {
 	mask = more;
-	for (k : 0 .. N - 1) { mask = mask | (s[k].old || s[k].doubted && HAS(FIRST, k) -> BIT(k) : 0) }
+	for (k : 0 .. N - 1) { mask = mask | (s[k].old || s[k].doubted && (HAS(FIRST, k) || CHANGE == 5) -> BIT(k) : 0) }
 	skip
 }
 #define MINORITY(m, r) (2 * COUNT(m & MEMBERS(r)) < COUNT(VOTING(r)))
 
-inline pick(var, below) { if :: var = 0 :: below > 1 -> var = 1 :: below > 2 -> var = 2 :: below > 3 -> var = 3 :: below > 4 -> var = 4 :: below > 5 -> var = 5 :: below > 6 -> var = 6 fi }
+inline pick(var, below) { if :: var = 0 :: below > 1 -> var = 1 :: below > 2 -> var = 2 :: below > 3 -> var = 3 :: below > 4 -> var = 4 :: below > 5 -> var = 5 :: below > 6 -> var = 6 :: below > 7 -> var = 7 fi }
 
 inline fault() {
 	if
@@ -413,17 +515,21 @@ inline fault() {
 			if
 			:: MINORITY(mask, newest) ->
 				losses++;
-				restart();
-				s[i].term = 0; s[i].voted = 0; s[i].last = 0;
-				s[i].revision = (HAS(FIRST, i) -> 0 : 2 * (i - VOTERS) + 1); /* that of its file */
-#ifdef RELEASED
-				s[i].old = 1
-#else
-				s[i].doubted = 1
-#endif
+				forget();
+				s[i].permit = PERMIT(i);
+				s[i].revision = (HAS(FIRST, i) -> 0 : (CHANGE == 5 -> 1 : 2 * (i - VOTERS) + 1)) /* that of its file */
 			:: else
 			fi
 		}
+#ifdef FOUNDING
+	:: i == 0 && wipes == 0 ->
+		d_step {
+			wipes++;
+			for (i : 0 .. N - 1) { forget() }
+			for (j : 0 .. W - 1) { w[j].term = 0; w[j].last = 0; w[j].doubted = 1; voidTickets() }
+			skip
+		}
+#endif
 	:: unseen < UNSEEN && !s[i].doubted ->
 		pick(e, entries); pick(t, s[i].revision + 1);
 		d_step {
@@ -447,11 +553,11 @@ inline witnessFault() {
 		WHICH(w[k].old || w[k].doubted);
 		if
 		:: mask == 0 && CONTAINS(w[j].last, e) && (e > 0 || t == 0) ->
-			w[j].term = entryTerm[e]; w[j].last = e; w[j].revision = t; w[j].refilled = 0; w[j].old = 1;
+			w[j].term = entryTerm[e]; w[j].last = e; w[j].revision = t; w[j].old = 1;
 #ifndef RELEASED
 			w[j].doubted = (e == 0 || w[j].doubted);
 #endif
-			for (k : 0 .. N - 1) { s[k].witnessTicket = s[k].witnessTicket & ~BIT(j); s[k].proven = s[k].proven & ~BIT(j) }
+			voidTickets();
 			cacheLosses++
 		:: else
 		fi
@@ -477,7 +583,7 @@ inline sort() {
 				SWAP(s[k].joined, s[k + 1].joined); SWAP(s[k].doubted, s[k + 1].doubted); SWAP(s[k].trusting, s[k + 1].trusting);
 				SWAP(s[k].old, s[k + 1].old); SWAP(s[k].committed, s[k + 1].committed); SWAP(s[k].support, s[k + 1].support);
 				SWAP(s[k].ticket, s[k + 1].ticket); SWAP(s[k].witnessTicket, s[k + 1].witnessTicket); SWAP(s[k].proven, s[k + 1].proven);
-				SWAP(s[k].told, s[k + 1].told);
+				SWAP(s[k].told, s[k + 1].told); SWAP(s[k].permit, s[k + 1].permit); SWAP(s[k].founded, s[k + 1].founded);
 			:: else
 			fi
 		}
@@ -513,20 +619,31 @@ inline describe() {
 
 init {
 	d_step {
-		entries = 2; entryTerm[1] = 1; ancestors[0] = 1; ancestors[1] = 3; confirmed = 1; top = 1;
-		for (k : 0 .. VOTERS - 1) { s[k].term = 1; s[k].voted = 1; s[k].last = 1; s[k].joined = 1 }
-		for (k : 0 .. 2) { w[k].term = 1; w[k].last = 1; w[k].refilled = 1 }
-		for (k : VOTERS .. N - 1) {
+		entries = 1; ancestors[0] = 1;
 #ifndef RELEASED
-			s[k].doubted = 1
-#else
-			skip
+		for (k : 0 .. N - 1) { s[k].doubted = 1; s[k].permit = HAS(FIRST, k) }
+		for (k : 0 .. W - 1) { w[k].doubted = 1 }
 #endif
+#ifndef FOUNDING
+		entries = 2; entryTerm[1] = FIRST_EPOCH + 1; ancestors[1] = 3; confirmed = 1; top = 1;
+		newest = (CHANGE == 5);
+		for (k : 0 .. N - 1) {
+			if
+			:: HAS(MEMBERS(newest), k) ->
+				s[k].term = entryTerm[1]; s[k].voted = 1; s[k].last = 1; s[k].revision = newest;
+				s[k].joined = 1; s[k].founded = 1; s[k].doubted = 0; s[k].permit = 0
+			:: else
+			fi
 		}
-#if W == 4 && !defined(RELEASED)
-		w[3].doubted = 1;
+		for (k : 0 .. W - 1) {
+			if
+			:: HAS(WITNESSES(newest), k) -> w[k].term = entryTerm[1]; w[k].last = 1; w[k].revision = newest; w[k].refilled = 1; w[k].doubted = 0
+			:: else
+			fi
+		}
+		k = (CHANGE == 5 -> N - 1 : 0);
+		s[k].role = LEADER; s[k].committed = 1; s[k].support = MEMBERS(newest); s[k].proven = WITNESSES(newest); s[k].told = WITNESSES(newest);
 #endif
-		s[0].role = LEADER; s[0].committed = 1; s[0].support = FIRST; s[0].proven = 7; s[0].told = 7;
 		k = 0
 	}
 end:	do
@@ -537,7 +654,8 @@ end:	do
 		:: s[i].role == LEADER && s[i].committed ->
 			pick(j, W);
 			if
-			:: d_step { HAS(WITNESSES(s[i].revision), j) && w[j].term <= s[i].term && w[j].revision <= s[i].revision -> attest() }
+			:: d_step { HAS(WITNESSES(s[i].revision), j) && w[j].revision <= s[i].revision &&
+				(w[j].term <= s[i].term || DIFFERS(w[j].last, s[i].last)) -> attest() }
 			:: else
 			fi
 		:: d_step { s[i].role == LEADER && writes < WRITES -> writes++; append() }
@@ -561,7 +679,7 @@ end:	do
 		:: FAULTS -> fault()
 		:: FAULTS && i == 0 && cacheLosses < CACHE_LOSSES -> pick(j, W); witnessFault()
 		fi;
-		d_step { sort(); describe(); i = 0; j = 0; k = 0; t = 0; e = 0; mask = 0; set = 0 }
+		d_step { sort(); describe(); i = 0; j = 0; k = 0; t = 0; e = 0; mask = 0; set = 0; epoch = 0 }
 	}
 	od
 }
