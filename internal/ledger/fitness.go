@@ -34,13 +34,13 @@ func (l *Ledger) judgeFitness(ctx context.Context) {
 		l.transport.Announce(fromFitness(view.Own))
 		if heir, reason := judge.Tick(view); heir != 0 {
 			slog.Warn("this leader gives way to a scheduler that is better placed", "reason", reason, "to", heir)
-			l.inbox.post(func(r *replica.Replica) { r.GiveWay(heir) })
+			l.inbox.post(func(r *replica.Replica) { r.Election.GiveWay(heir) })
 		}
 		if judge.Resigns(view) {
 			l.inbox.post((*replica.Replica).Resign)
 		}
 		if delay := judge.LeaderDelay(); delay > 0 {
-			l.inbox.post(func(r *replica.Replica) { r.ExpectDelay(delay) })
+			l.inbox.post(func(r *replica.Replica) { r.Election.ExpectDelay(delay) })
 		}
 	}
 }

@@ -27,6 +27,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/ledger/provenance"
 	"github.com/quarrylabs/quarry/internal/ledger/replica"
 	"github.com/quarrylabs/quarry/internal/ledger/state"
+	"github.com/quarrylabs/quarry/internal/ledger/store"
 	"github.com/quarrylabs/quarry/internal/ledger/transport"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
@@ -58,7 +59,7 @@ const MaxFactBytes = replica.MaxFactBytes
 const keptLogBytes = 32 << 20
 
 // ErrNotLeader means that this node does not lead, or has stopped leading.
-var ErrNotLeader = replica.ErrNotLeader
+var ErrNotLeader = commit.ErrNotLeader
 
 // Policy lets schedulers call one another, and admins overrule them.
 var Policy = rpc.Policy{wire.Ledger_Deliver_FullMethodName: {trust.RoleScheduler}, wire.Rejoin_Overrule_FullMethodName: {trust.RoleAdmin}}
@@ -124,8 +125,8 @@ func Open(config Config, observer Observer) (*Ledger, error) {
 	l.problems.Store(new(map[string]string))
 	var err error
 	l.replica, err = replica.Open(replica.Config{
-		Name: config.Name, Members: config.Roster.Members(), Machine: l.host, Permit: config.Permit, SpendPermit: config.SpendPermit,
-		FS: &patientFS{timedFS{vfs.Default, l.meter}}, Dir: config.Dir, Seed: rand.Uint64(), LogBytes: keptLogBytes,
+		Name: config.Name, Members: config.Roster.Members(), Seed: rand.Uint64(), LogBytes: keptLogBytes,
+		Store: store.Config{FS: &patientFS{timedFS{vfs.Default, l.meter}}, Dir: config.Dir, Machine: l.host, Permit: config.Permit, SpendPermit: config.SpendPermit},
 	}, environment{observer, l.transport, l})
 	if err != nil {
 		l.transport.Close()
@@ -165,7 +166,7 @@ func (l *Ledger) loop(ctx context.Context) error {
 		}
 		l.synced.Store(l.replica.Synced())
 		l.noteLeader()
-		l.meter.Note(l.replica.Flow(), began, time.Now())
+		l.meter.Note(l.replica.Lead.Flow(), began, time.Now())
 		select {
 		case <-ctx.Done():
 			return nil
@@ -206,7 +207,7 @@ func (l *Ledger) Propose(term uint64, facts ...*wire.Fact) {
 	}
 	l.inbox.post(func(r *replica.Replica) {
 		for _, proposal := range proposals {
-			r.Propose(term, proposal)
+			r.Lead.Propose(term, proposal)
 		}
 	})
 }
@@ -215,25 +216,25 @@ func (l *Ledger) Propose(term uint64, facts ...*wire.Fact) {
 // When it returns nil, this node has led at some time since the call began, and all that
 // was applied before the call outlasts a minority of lost disks. It waits for every scheduler or
 // most witnesses to know of it, but once those have been silent for 10 s a majority of the schedulers is enough.
-func (l *Ledger) Confirm(ctx context.Context) error { return l.barrier(ctx, replica.Durable) }
+func (l *Ledger) Confirm(ctx context.Context) error { return l.barrier(ctx, commit.Durable) }
 
 // ConfirmWitnessed is Confirm that never does without the witnesses, and needs most of them to have heard from this
 // leader. Schedulers that have all forgotten a change of members can pass Confirm among themselves, but never this.
 func (l *Ledger) ConfirmWitnessed(ctx context.Context) error {
-	return l.barrier(ctx, replica.Witnessed)
+	return l.barrier(ctx, commit.Witnessed)
 }
 
 // Leads is Confirm without the safety from old disks, and so needs no cache node.
-func (l *Ledger) Leads(ctx context.Context) error { return l.barrier(ctx, replica.Led) }
+func (l *Ledger) Leads(ctx context.Context) error { return l.barrier(ctx, commit.Led) }
 
-func (l *Ledger) barrier(ctx context.Context, assurance replica.Assurance) error {
+func (l *Ledger) barrier(ctx context.Context, assurance commit.Assurance) error {
 	term := l.leading.Load()
 	result := make(chan error, 1)
 	for {
-		l.inbox.post(func(r *replica.Replica) { r.Confirm(term, assurance, func(err error) { result <- err }) })
+		l.inbox.post(func(r *replica.Replica) { r.Lead.Confirm(term, assurance, func(err error) { result <- err }) })
 		select {
 		case err := <-result:
-			if !errors.Is(err, replica.ErrUnconfirmed) {
+			if !errors.Is(err, commit.ErrUnconfirmed) {
 				return err
 			}
 		case <-l.inbox.closed:

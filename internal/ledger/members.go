@@ -28,10 +28,10 @@ func (l *Ledger) ChangeMembers(ctx context.Context, edit func(*cluster.Members) 
 	for {
 		var last cluster.Members
 		err := l.poll(ctx, func(r *replica.Replica) (bool, error) {
-			if last = r.Members(); r.Leading() == 0 {
+			if last = r.Members(); r.Lead.Term() == 0 {
 				return true, ErrNotLeader
 			}
-			return r.Settled(), nil
+			return r.Changes.Settled(), nil
 		})
 		if err != nil {
 			return cluster.Members{}, err
@@ -43,7 +43,7 @@ func (l *Ledger) ChangeMembers(ctx context.Context, edit func(*cluster.Members) 
 		if next.Revision == last.Revision {
 			return l.roster.Members(), l.Leads(ctx)
 		}
-		err = l.poll(ctx, func(r *replica.Replica) (bool, error) { return true, r.Change(next) })
+		err = l.poll(ctx, func(r *replica.Replica) (bool, error) { return true, r.Changes.Propose(next) })
 		if err != nil && !errors.Is(err, replica.ErrChanging) {
 			return cluster.Members{}, err
 		}
@@ -54,7 +54,7 @@ func (l *Ledger) ChangeMembers(ctx context.Context, edit func(*cluster.Members) 
 // HandOver passes the lead on, if this node has it. It returns once another leads or none can, or when ctx ends.
 func (l *Ledger) HandOver(ctx context.Context) {
 	if l.leading.Load() != 0 {
-		_ = l.poll(ctx, func(r *replica.Replica) (bool, error) { return r.HandOver(), nil }) // an election follows otherwise
+		_ = l.poll(ctx, func(r *replica.Replica) (bool, error) { return r.Election.HandOver(), nil }) // an election follows otherwise
 	}
 }
 

@@ -126,7 +126,7 @@ func (c *cluster) operate(changes ...change) (finished func() bool) {
 		if leader := c.leader(); leader != nil {
 			l, left := leader.life, len(changes)
 			l.post(func(r *replica.Replica) {
-				if left == len(changes) && r.Settled() && l.move(r, changes[0]) {
+				if left == len(changes) && r.Changes.Settled() && l.move(r, changes[0]) {
 					c.checker.tally["changes of members"]++
 					changes = changes[1:]
 				}
@@ -149,7 +149,7 @@ func (l *schedulerLife) move(r *replica.Replica, next change) (done bool) {
 	}
 	list, err := handover.Members.Next(func(m *config.Members) error { done = next(handover, m); return nil })
 	if l.cluster.must(err); list.Revision > handover.Members.Revision {
-		_ = r.Change(list) // the next poll tries again
+		_ = r.Changes.Propose(list) // the next poll tries again
 	}
 	return done
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/leader/shard"
 	"github.com/quarrylabs/quarry/internal/ledger/replica"
 	"github.com/quarrylabs/quarry/internal/ledger/state"
+	ledgerstore "github.com/quarrylabs/quarry/internal/ledger/store"
 	config "github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -59,8 +60,8 @@ func (s *scheduler) boot(p *kernel.Process) {
 	l := &schedulerLife{Process: p, self: s, cluster: c}
 	var err error
 	l.replica, err = replica.Open(replica.Config{
-		Name: s.Name, Members: s.file, Permit: s.permit, SpendPermit: func() error { s.permit = config.NoPermit; return nil },
-		FS: s.fs, Machine: s.machine, Dir: "/ledger", Seed: c.Random.Uint64(), LogBytes: c.shape.logBytes,
+		Name: s.Name, Members: s.file, Seed: c.Random.Uint64(), LogBytes: c.shape.logBytes,
+		Store: ledgerstore.Config{FS: s.fs, Dir: "/ledger", Machine: s.machine, Permit: s.permit, SpendPermit: func() error { s.permit = config.NoPermit; return nil }},
 	}, ledgerEnvironment{l})
 	c.must(err)
 	s.life, p.OnExit = l, l.exit
@@ -127,7 +128,7 @@ func (l *schedulerLife) flushReplica() {
 func (l *schedulerLife) propose(term uint64, facts ...*wire.Fact) {
 	for _, fact := range facts {
 		proposal := replica.Encode(fact)
-		l.post(func(r *replica.Replica) { r.Propose(term, proposal) })
+		l.post(func(r *replica.Replica) { r.Lead.Propose(term, proposal) })
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/dispatcher/fleet"
 	"github.com/quarrylabs/quarry/internal/leader"
+	"github.com/quarrylabs/quarry/internal/ledger/commit"
 	"github.com/quarrylabs/quarry/internal/ledger/replica"
 	"github.com/quarrylabs/quarry/internal/wire"
 	"github.com/quarrylabs/quarry/test/sim/kernel"
@@ -81,11 +82,11 @@ func (t *term) Ended(b *leader.Build) {
 }
 
 func (t *term) Confirm(assurance leader.Assurance, done func()) {
-	barrier := [...]replica.Assurance{leader.Led: replica.Led, leader.Durable: replica.Durable, leader.Witnessed: replica.Witnessed}[assurance]
+	barrier := [...]commit.Assurance{leader.Led: commit.Led, leader.Durable: commit.Durable, leader.Witnessed: commit.Witnessed}[assurance]
 	t.schedulerLife.post(func(r *replica.Replica) {
 		covered := t.cluster.checker.indexIn(t.number)
-		r.Confirm(t.number, barrier, func(err error) {
-			if errors.Is(err, replica.ErrUnconfirmed) {
+		r.Lead.Confirm(t.number, barrier, func(err error) {
+			if errors.Is(err, commit.ErrUnconfirmed) {
 				t.Confirm(assurance, done)
 			} else if err == nil && t.Alive() {
 				if assurance >= leader.Durable {

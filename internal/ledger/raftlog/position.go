@@ -27,3 +27,11 @@ func (p Position) Max(other Position) Position {
 	}
 	return p
 }
+
+// Progress returns a pair that never falls on one disk. Entries of an earlier term may yet be replaced.
+func Progress(term uint64, last Position, applied uint64) Position {
+	if last.Term == term {
+		return last
+	}
+	return Position{term, applied}
+}

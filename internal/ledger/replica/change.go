@@ -5,27 +5,36 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/quarrylabs/quarry/internal/ledger/commit"
+	"github.com/quarrylabs/quarry/internal/ledger/election"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
-	"github.com/quarrylabs/quarry/internal/membership/trust"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// A change of members passes through these stages. Any leader carries on from where the last one stopped.
+// Changes are the changes of members that this node makes as a leader. Each passes through these stages.
+// Any leader carries on from where the last one stopped.
 //
 //	decided   the list is applied, as an ordinary fact
 //	in force  that fact is confirmed under the old list, and the leader switches
 //	spread    most of its voters have it on disk
 //	settled   most of its witnesses hold its revision, with the leader's term and position
-type change struct {
+type Changes struct {
+	*base
+	lead     *Lead
+	election *election.Timer
+	progress
+}
+
+// A progress lasts for one term.
+type progress struct {
 	proposed   uint64 // the last revision that this leader proposed
 	confirming bool
 	confirmed  *wire.MemberList // to be put in force at the end of the flush
 	spare      string           // a cache node that answers, and could be a witness
-	announce   bool             // the witnesses are to be told of the revision at once
 }
 
-func (c *change) noteSpare(members cluster.Members, cache string) {
-	if !slices.Contains(members.Witnesses, cache) {
+func (c *Changes) noteAnswer(cache string) {
+	if !slices.Contains(c.group.Members.Witnesses, cache) {
 		c.spare = cache
 	}
 }
@@ -38,115 +47,86 @@ var (
 )
 
 // Settled reports whether this node leads, and the last change of members is complete.
-func (r *Replica) Settled() bool {
-	if r.leading == 0 || max(r.change.proposed, r.state.Members().GetRevision()) > r.members.Revision {
+func (c *Changes) Settled() bool {
+	if c.lead.term == 0 || max(c.proposed, c.store.State.Members().GetRevision()) > c.group.Members.Revision {
 		return false
 	}
-	return r.members.Revision == 0 || r.spread() && r.witnesses.MostHold(r.members.Revision, r.state.Applied())
+	return c.group.Members.Revision == 0 || c.group.Spread() && c.lead.witnesses.MostHold(c.group.Members.Revision, c.store.State.Applied())
 }
 
-func (r *Replica) spread() bool {
-	return r.mostVoters(r.members, func(p *peer) bool { return p.revision() == r.members.Revision && p.standing.GetJoined() })
-}
-
-// Change proposes the list that Members().Next has made. It comes into force unless the lead is lost.
+// Propose offers the list that Members().Next has made. It comes into force unless the lead is lost.
 // A leader does not remove itself: it hands over, and its successor must be asked.
-func (r *Replica) Change(next cluster.Members) error {
+func (c *Changes) Propose(next cluster.Members) error {
 	switch {
-	case r.leading == 0:
-		return ErrNotLeader
-	case !r.Settled() || next.Revision != r.members.Revision+1:
+	case c.lead.term == 0:
+		return commit.ErrNotLeader
+	case !c.Settled() || next.Revision != c.group.Members.Revision+1:
 		return ErrChanging
-	case !r.mostVoters(next, r.fit):
+	case !c.group.Most(next, c.group.Fit):
 		return fmt.Errorf("%w: most of its %d schedulers must be up and synced", ErrUnsafe, len(next.Voters()))
-	case len(next.Witnesses) < len(r.members.Witnesses) && !r.witnesses.MostUp(next.Witnesses, r.clock()):
+	case len(next.Witnesses) < len(c.group.Members.Witnesses) && !c.lead.witnesses.MostUp(next.Witnesses, c.group.Now.Duration()):
 		return fmt.Errorf("%w: most of the cache nodes %q must be up", ErrUnsafe, next.Witnesses)
-	case next.Find(trust.RoleScheduler, r.config.Name) == nil:
-		r.HandOver()
+	case !c.group.In(next):
+		c.election.HandOver()
 		return ErrChanging
 	}
-	r.change.proposed = next.Revision
-	r.Propose(r.leading, Encode(&wire.Fact{Kind: &wire.Fact_MembersChanged{MembersChanged: wire.FromMembers(next)}}))
+	c.proposed = next.Revision
+	c.lead.Propose(c.lead.term, Encode(&wire.Fact{Kind: &wire.Fact_MembersChanged{MembersChanged: wire.FromMembers(next)}}))
 	return nil
 }
 
-// fit reports whether a peer could carry the group.
-func (r *Replica) fit(p *peer) bool {
-	return r.hears(p) && !p.disconnected && p.standing.GetSynced()
-}
-
-func (r *Replica) tickChange() {
-	switch decided := r.state.Members(); {
-	case r.leading == 0:
-	case decided.GetRevision() > r.members.Revision:
-		r.confirmList(decided)
-	case r.Settled():
-		r.promote()
-	case r.spread():
-		r.change.announce = true
+func (c *Changes) tick() {
+	switch decided := c.store.State.Members(); {
+	case c.lead.term == 0:
+	case decided.GetRevision() > c.group.Members.Revision:
+		c.confirmList(decided)
+	case c.Settled():
+		c.promote()
+	case c.group.Spread():
+		c.lead.announce = true
 	}
 }
 
-func (r *Replica) confirmList(decided *wire.MemberList) {
-	if wire.ToMembers(decided).Find(trust.RoleScheduler, r.config.Name) == nil {
-		r.HandOver()
-	} else if !r.change.confirming {
-		r.change.confirming = true
-		r.Confirm(r.leading, Witnessed, func(err error) {
-			if r.change.confirming = false; err == nil {
-				r.change.confirmed = decided
+func (c *Changes) confirmList(decided *wire.MemberList) {
+	if !c.group.In(wire.ToMembers(decided)) {
+		c.election.HandOver()
+	} else if !c.confirming {
+		c.confirming = true
+		c.lead.Confirm(c.lead.term, commit.Witnessed, func(err error) {
+			if c.confirming = false; err == nil {
+				c.confirmed = decided
 			}
 		})
 	}
 }
 
-// enforceConfirmed switches a leader to the list that it has confirmed.
-func (r *Replica) enforceConfirmed() {
-	list, last := r.change.confirmed, r.peers
-	if r.change.confirmed = nil; list == nil {
-		return
-	}
-	if list.GetRevision() != r.members.Revision+1 {
-		r.Learn(list)
-		return
-	}
-	if r.fail(r.enforce(wire.ToMembers(list))) {
-		return
-	}
-	r.sendStandings() // or the peers would ignore what Raft sends next
-	for _, p := range last {
-		if r.peers.find(p.id) == nil {
-			r.node.Remove(p.id)
-		}
-	}
-	for _, p := range r.peers {
-		r.node.Add(p.id, p.votes)
-	}
-	r.barrier.RepeatReads()
+func (c *Changes) takeConfirmed() (list *wire.MemberList) {
+	list, c.confirmed = c.confirmed, nil
+	return list
 }
 
 // promote gives the vote to a scheduler that has caught up, or makes a witness of a cache node that answers.
-func (r *Replica) promote() {
-	learner := slices.IndexFunc(r.members.Schedulers, func(m cluster.Member) bool {
-		return m.State == cluster.Joining && r.fit(r.peers.find(m.ID))
+func (c *Changes) promote() {
+	learner := slices.IndexFunc(c.group.Members.Schedulers, func(m cluster.Member) bool {
+		return m.State == cluster.Joining && c.group.Fit(c.group.Find(m.ID))
 	})
-	spares, spare := r.members.SpareWitnesses(), r.change.spare
-	r.change.spare = ""
+	spares, spare := c.group.Members.SpareWitnesses(), c.spare
+	c.spare = ""
 	switch {
 	case learner >= 0:
-		r.tryChange(func(m *cluster.Members) { m.Schedulers[learner].State = cluster.Serving })
+		c.tryChange(func(m *cluster.Members) { m.Schedulers[learner].State = cluster.Serving })
 	case slices.Contains(spares, spare):
-		r.tryChange(func(m *cluster.Members) { m.Witnesses = append(m.Witnesses, spare) })
-	case r.now%retryTicks == 0:
+		c.tryChange(func(m *cluster.Members) { m.Witnesses = append(m.Witnesses, spare) })
+	case c.group.Now%retryTicks == 0:
 		for _, name := range spares {
-			r.attest(name, &wire.Attestation{})
+			c.attest(name, &wire.Attestation{})
 		}
 	}
 }
 
 // tryChange ignores a refusal, since the next tick tries again.
-func (r *Replica) tryChange(edit func(*cluster.Members)) {
-	if next, err := r.members.Next(func(m *cluster.Members) error { edit(m); return nil }); err == nil {
-		_ = r.Change(next)
+func (c *Changes) tryChange(edit func(*cluster.Members)) {
+	if next, err := c.group.Members.Next(func(m *cluster.Members) error { edit(m); return nil }); err == nil {
+		_ = c.Propose(next)
 	}
 }

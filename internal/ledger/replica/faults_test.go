@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/quarrylabs/quarry/internal/ledger/commit"
 	"github.com/quarrylabs/quarry/internal/ledger/replica"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -51,7 +52,7 @@ func TestElectionsArePrompt(t *testing.T) {
 
 func TestFollowersDoNotDisturbTheLeader(t *testing.T) {
 	g, leader, second, third := trio(t, longLog)
-	term := leader.replica.Leading()
+	term := leader.replica.Lead.Term()
 	second.restartOn(vfs.NewCrashableMem())
 	g.await("the wiped node", second.synced)
 	third.side = 1
@@ -60,7 +61,7 @@ func TestFollowersDoNotDisturbTheLeader(t *testing.T) {
 		t.Error("a node that is cut off says that it is synced")
 	}
 	g.converge()
-	if leader.replica.Leading() != term {
+	if leader.replica.Lead.Term() != term {
 		t.Error("there was an election")
 	}
 }
@@ -116,7 +117,7 @@ func TestUnconfirmedHistoryIsGivenUp(t *testing.T) {
 	leader.paused = false
 	stale := leader.confirm()
 	g.converge()
-	if !errors.Is(*stale, replica.ErrNotLeader) || leader.indexOf(lost) != 0 {
+	if !errors.Is(*stale, commit.ErrNotLeader) || leader.indexOf(lost) != 0 {
 		t.Errorf("the old leader's Confirm gave %v, and its lost result has index %d", *stale, leader.indexOf(lost))
 	}
 }
@@ -139,7 +140,7 @@ func TestFenceStopsALateConfirmation(t *testing.T) {
 	leader.paused = false
 	g.run(20)
 	g.converge()
-	if !errors.Is(*late, replica.ErrNotLeader) {
+	if !errors.Is(*late, commit.ErrNotLeader) {
 		t.Errorf("the old leader's Confirm gave %v", *late)
 	}
 }
@@ -197,7 +198,7 @@ func TestConfirmWaitsForWitnessesOrEveryScheduler(t *testing.T) {
 	leader.propose()
 	g.settle()
 	confirmed, leads := leader.confirm(), errPending
-	leader.input(func(r *replica.Replica) { r.Confirm(r.Leading(), replica.Led, func(err error) { leads = err }) })
+	leader.input(func(r *replica.Replica) { r.Lead.Confirm(r.Lead.Term(), commit.Led, func(err error) { leads = err }) })
 	if g.run(50); !errors.Is(*confirmed, errPending) || leads != nil {
 		t.Fatalf("Confirm gave %v, and without durability %v", *confirmed, leads)
 	}

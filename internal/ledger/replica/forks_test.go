@@ -1,26 +1,69 @@
 package replica_test
 
-import "testing"
+import (
+	"slices"
+	"strings"
+	"testing"
+)
+
+// forks returns the directories of the other histories that a node keeps, and whether one has a store.
+func (n *node) forks() (names []string, stored bool) {
+	names, err := n.fs.List("/ledger")
+	n.must(err)
+	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, "fork-") })
+	return names, slices.ContainsFunc(names, func(name string) bool {
+		files, _ := n.fs.List("/ledger/" + name + "/store")
+		return len(files) > 0
+	})
+}
+
+// fork stages the one case that cannot be told from a restart. It returns the paused holder of the first history, and the leader of the second.
+func fork(t *testing.T, logBytes uint64) (g *group, forked, next *node) {
+	g, forked, second, third := trio(t, logBytes)
+	image := second.image()
+	third.side = 1
+	forked.record(3)
+	clear(g.confirmed)
+	forked.paused, forked.side, third.side = true, 1, 0
+	g.deaf = func(*node, int) bool { return true }
+	second.restartOn(image)
+	g.expectNoLeaderFor(mostOfAMinute, g.others(forked))
+	return g, forked, g.leaderAmong(g.others(forked))
+}
+
+func TestTwoHistoriesThatMeetAreBothKept(t *testing.T) {
+	for _, logBytes := range []uint64{shortLog, longLog} {
+		g, forked, next := fork(t, logBytes)
+		for range 100 {
+			next.propose()
+			g.settle()
+		}
+		g.converge()
+		if _, stored := forked.forks(); !stored {
+			t.Error("the first history is gone")
+		}
+		forked.restartOn(forked.image())
+		g.converge()
+		forked.expectProblem("two histories")
+		next.expectProblem("two histories")
+		names, _ := forked.forks()
+		g.must(forked.fs.RemoveAll("/ledger/" + names[0]))
+		if g.run(20); forked.replica.Forks() != 0 {
+			t.Error("the alarm does not end")
+		}
+	}
+}
 
 // The leader of the history that goes on has no majority without the scheduler that holds the other.
 func TestForkedSchedulerKeepsItsVote(t *testing.T) {
 	for _, logBytes := range []uint64{shortLog, longLog} {
-		g, forked, second, third := trio(t, logBytes)
-		image := second.image()
-		third.side = 1
-		forked.record(3)
-		clear(g.confirmed)
-		forked.paused, forked.side, third.side = true, 1, 0
-		g.deaf = func(*node, int) bool { return true }
-		second.restartOn(image)
-		g.expectNoLeaderFor(mostOfAMinute, g.others(forked))
-		next := g.leaderAmong(g.others(forked))
+		g, forked, next := fork(t, logBytes)
 		for _, n := range g.others(forked) {
 			if n != next {
 				n.crash()
 			}
 		}
-		forked.paused, forked.side, g.deaf = false, 0, func(*node, int) bool { return false }
+		forked.paused, forked.side, g.deaf = false, 0, nil
 		g.await("the fork to be kept", func() bool { _, stored := forked.forks(); return stored })
 		g.await("the forked scheduler", forked.synced)
 		g.leaderAmong(g.nodes).record(1)

@@ -13,9 +13,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/quarrylabs/quarry/internal/ledger/commit"
 	"github.com/quarrylabs/quarry/internal/ledger/ledgertest"
 	"github.com/quarrylabs/quarry/internal/ledger/replica"
 	"github.com/quarrylabs/quarry/internal/ledger/state"
+	"github.com/quarrylabs/quarry/internal/ledger/store"
 	"github.com/quarrylabs/quarry/internal/ledger/witness"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/step"
@@ -130,8 +132,8 @@ func (n *node) start() {
 	}
 	var err error
 	n.replica, err = replica.Open(replica.Config{
-		Name: n.name, Members: n.file, Permit: n.permit, SpendPermit: func() error { n.permit = cluster.NoPermit; return nil },
-		Machine: &n.machine, FS: fs, Dir: "/ledger", Seed: n.random.Uint64(), LogBytes: n.logBytes,
+		Name: n.name, Members: n.file, Seed: n.random.Uint64(), LogBytes: n.logBytes,
+		Store: store.Config{FS: fs, Dir: "/ledger", Machine: &n.machine, Permit: n.permit, SpendPermit: func() error { n.permit = cluster.NoPermit; return nil }},
 	}, n)
 	n.must(err)
 }
@@ -179,7 +181,7 @@ func (n *node) Suspect() { n.suspects = true }
 
 func (n *node) Applied(outcomes []state.Outcome) {
 	for _, outcome := range outcomes {
-		if n.replica.Leading() != 0 && outcome.Fact.GetStepSucceeded() != nil {
+		if n.replica.Lead.Term() != 0 && outcome.Fact.GetStepSucceeded() != nil {
 			n.outstanding = append(n.outstanding, int(outcome.Fact.GetProposal()))
 		}
 	}
@@ -285,7 +287,7 @@ func (g *group) await(what string, condition func() bool) int {
 	return 0
 }
 
-func (n *node) leads() bool  { return n.replica != nil && !n.paused && n.replica.Leading() != 0 }
+func (n *node) leads() bool  { return n.replica != nil && !n.paused && n.replica.Lead.Term() != 0 }
 func (n *node) synced() bool { return n.replica != nil && n.replica.Synced() }
 
 func (g *group) leaderAmong(nodes []*node) *node {
@@ -313,7 +315,7 @@ func (n *node) propose() int {
 	n.results++
 	fact := ledgertest.Result(n.results, "x")
 	fact.Proposal = uint64(n.results)
-	n.input(func(r *replica.Replica) { r.Propose(r.Leading(), replica.Encode(fact)) })
+	n.input(func(r *replica.Replica) { r.Lead.Propose(r.Lead.Term(), replica.Encode(fact)) })
 	return n.results
 }
 
@@ -345,7 +347,7 @@ func (n *node) confirm() *error {
 	}
 	n.outstanding = nil
 	n.input(func(r *replica.Replica) {
-		r.Confirm(r.Leading(), replica.Durable, func(err error) {
+		r.Lead.Confirm(r.Lead.Term(), commit.Durable, func(err error) {
 			if *result = err; err != nil {
 				return
 			}

@@ -24,7 +24,7 @@ func (n *node) proposeLarge() int {
 	for i := range largeOutputs - 1 {
 		entry.Outputs = append(entry.Outputs, &wire.NamedNode{Name: fmt.Append(nil, i), Digest: entry.GetId()})
 	}
-	n.input(func(r *replica.Replica) { r.Propose(r.Leading(), replica.Encode(fact)) })
+	n.input(func(r *replica.Replica) { r.Lead.Propose(r.Lead.Term(), replica.Encode(fact)) })
 	return n.results
 }
 
@@ -116,14 +116,14 @@ func (g *group) expectApplied(n *node, number int) {
 
 func TestALeaderThatIsOftenLateKeepsItsPlace(t *testing.T) {
 	g, leader, _, _ := trio(t, longLog)
-	term := leader.replica.Leading()
+	term := leader.replica.Lead.Term()
 	for _, ticks := range []int{8, 18, 25, 25} {
 		leader.paused = true
 		g.run(ticks)
 		leader.paused = false
 		g.run(10)
 	}
-	if leader.replica.Leading() != term {
+	if leader.replica.Lead.Term() != term {
 		t.Fatal("a leader that grew late by degrees was replaced")
 	}
 	g.run(250)
@@ -137,7 +137,7 @@ func TestFollowersBearTheSilenceOfASlowLink(t *testing.T) {
 	g, leader, _, _ := trio(t, longLog)
 	leader.paused = true
 	for range 60 {
-		g.each(func(n *node) { n.input(func(r *replica.Replica) { r.ExpectDelay(time.Second) }) })
+		g.each(func(n *node) { n.input(func(r *replica.Replica) { r.Election.ExpectDelay(time.Second) }) })
 		if g.run(1); slices.ContainsFunc(g.nodes, (*node).leads) {
 			t.Fatal("the leader was replaced")
 		}
@@ -147,14 +147,14 @@ func TestFollowersBearTheSilenceOfASlowLink(t *testing.T) {
 
 func TestSlowFollowersDoNotDeposeTheLeader(t *testing.T) {
 	g, leader, second, third := trio(t, longLog)
-	term := leader.replica.Leading()
+	term := leader.replica.Lead.Term()
 	for range 5 {
 		second.paused, third.paused = true, true
 		g.run(70)
 		second.paused, third.paused = false, false
 		leader.record(1)
 	}
-	if leader.replica.Leading() != term {
+	if leader.replica.Lead.Term() != term {
 		t.Error("the leader lost its place")
 	}
 }
@@ -162,7 +162,7 @@ func TestSlowFollowersDoNotDeposeTheLeader(t *testing.T) {
 func TestAHandOverThatFailsReleasesTheProposals(t *testing.T) {
 	g, leader, second, _ := trio(t, longLog)
 	second.crash()
-	leader.input(func(r *replica.Replica) { r.GiveWay(second.id) })
+	leader.input(func(r *replica.Replica) { r.Election.GiveWay(second.id) })
 	number := leader.propose()
 	if ticks := g.await("the fact", func() bool { return leader.indexOf(number) != 0 }); ticks > 35 {
 		t.Errorf("it was held for %d ticks", ticks)
@@ -196,7 +196,7 @@ func TestAQuarantineOvertakesNoResult(t *testing.T) {
 	g, leader, _, _ := trio(t, longLog)
 	large := leader.proposeLarge()
 	rule := &wire.Fact{Kind: &wire.Fact_Quarantined{Quarantined: &wire.QuarantineRule{Key: "rot", Builder: "b"}}}
-	leader.input(func(r *replica.Replica) { r.Propose(r.Leading(), replica.Encode(rule)) })
+	leader.input(func(r *replica.Replica) { r.Lead.Propose(r.Lead.Term(), replica.Encode(rule)) })
 	g.expectWhole(large)
 	g.await("the rule", func() bool { return leader.replica.State().Rule("rot") != nil })
 	if index := leader.replica.State().Rule("rot").GetIndex(); index < leader.indexOf(large) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/quarrylabs/quarry/internal/ledger/commit"
 	"github.com/quarrylabs/quarry/internal/ledger/ledgertest"
 	"github.com/quarrylabs/quarry/internal/ledger/replica"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
@@ -43,7 +44,7 @@ func (g *group) members() []*node { return slices.DeleteFunc(slices.Clone(g.node
 func (n *node) offer(edit func(*cluster.Members) error) error {
 	next, err := n.replica.Members().Next(edit)
 	if err == nil {
-		n.input(func(r *replica.Replica) { err = r.Change(next) })
+		n.input(func(r *replica.Replica) { err = r.Changes.Propose(next) })
 	}
 	return err
 }
@@ -54,7 +55,7 @@ func (g *group) change(edit func(*cluster.Members) error) {
 	g.await("a change of members", func() bool {
 		leader := g.leaderAmong(g.nodes)
 		if next, err := leader.replica.Members().Next(edit); err == nil && next.Revision == leader.replica.Members().Revision {
-			return leader.replica.Settled()
+			return leader.replica.Changes.Settled()
 		}
 		_ = leader.offer(edit)
 		return false
@@ -68,7 +69,7 @@ func (g *group) join() *node {
 	newcomer := g.nodes[len(g.nodes)-1]
 	newcomer.start()
 	g.await("a promotion", func() bool {
-		return g.newest().Find(trust.RoleScheduler, newcomer.name).State == cluster.Serving && g.leaderAmong(g.nodes).replica.Settled()
+		return g.newest().Find(trust.RoleScheduler, newcomer.name).State == cluster.Serving && g.leaderAmong(g.nodes).replica.Changes.Settled()
 	})
 	return newcomer
 }
@@ -135,10 +136,10 @@ func TestFoundersWhoForgotTheChangesFoundNoSecondGroup(t *testing.T) {
 	g.converge()
 }
 
-func (n *node) assure(assurance replica.Assurance) error {
+func (n *node) assure(assurance commit.Assurance) error {
 	n.Helper()
 	result := errPending
-	n.input(func(r *replica.Replica) { r.Confirm(r.Leading(), assurance, func(err error) { result = err }) })
+	n.input(func(r *replica.Replica) { r.Lead.Confirm(r.Lead.Term(), assurance, func(err error) { result = err }) })
 	n.await("a confirmation", func() bool { return !errors.Is(result, errPending) })
 	return result
 }
@@ -147,7 +148,7 @@ func (n *node) assure(assurance replica.Assurance) error {
 func TestSecondGroupIsNeverWitnessed(t *testing.T) {
 	g, leader, second, third := trio(t, longLog)
 	founders := slices.Clone(g.nodes)
-	g.must(leader.assure(replica.Witnessed))
+	g.must(leader.assure(commit.Witnessed))
 	images := []*vfs.MemFS{leader.image(), second.image()}
 	third.side = 1
 	g.join()
@@ -160,8 +161,8 @@ func TestSecondGroupIsNeverWitnessed(t *testing.T) {
 	second.restartOn(images[1])
 	g.expectNoLeaderFor(mostOfAMinute, founders)
 	astray := g.leaderAmong(founders)
-	g.must(astray.assure(replica.Durable))
-	if err := astray.assure(replica.Witnessed); !errors.Is(err, replica.ErrUnconfirmed) {
+	g.must(astray.assure(commit.Durable))
+	if err := astray.assure(commit.Witnessed); !errors.Is(err, commit.ErrUnconfirmed) {
 		t.Errorf("the second group's leader got %v", err)
 	}
 }
@@ -171,9 +172,9 @@ func TestLeaderNeedsMostWitnessesOnlyOnce(t *testing.T) {
 		g := newGroup(t, size, 1, longLog)
 		leader := g.leaderAmong(g.nodes)
 		clear(g.witnesses[:1])
-		g.must(leader.assure(replica.Witnessed))
+		g.must(leader.assure(commit.Witnessed))
 		clear(g.witnesses)
-		g.must(leader.assure(replica.Witnessed))
+		g.must(leader.assure(commit.Witnessed))
 	}
 }
 
@@ -193,7 +194,7 @@ func TestFounderThatRanAstrayGivesUpItsHistory(t *testing.T) {
 	founder.restartOn(image)
 	g.await("the founder to lead", founder.leads)
 	founder.propose() // at an index that the group has too
-	if err := founder.assure(replica.Witnessed); !errors.Is(err, replica.ErrUnconfirmed) {
+	if err := founder.assure(commit.Witnessed); !errors.Is(err, commit.ErrUnconfirmed) {
 		t.Errorf("the founder got %v", err)
 	}
 	copy(g.witnesses, witnesses)
@@ -260,7 +261,7 @@ func TestNextChangeWaitsForVotersAndWitnesses(t *testing.T) {
 			t.Fatalf("at revision %d, the second change gave %v", g.newest().Revision, err)
 		}
 		end()
-		g.await("the change to settle", leader.replica.Settled)
+		g.await("the change to settle", leader.replica.Changes.Settled)
 	}
 	witnesses := slices.Clone(g.witnesses)
 	clear(g.witnesses[1:])
@@ -291,10 +292,10 @@ func TestHandOverTakesNoTime(t *testing.T) {
 	third.crash()
 	g.run(20)
 	proposed := leader.propose()
-	leader.input(func(r *replica.Replica) { r.HandOver() })
+	leader.input(func(r *replica.Replica) { r.Election.HandOver() })
 	g.settle()
 	heir := slices.IndexFunc(g.nodes, (*node).leads)
-	if heir < 0 || g.nodes[heir] == leader || g.nodes[heir].indexOf(proposed) == 0 || !leader.replica.HandOver() {
+	if heir < 0 || g.nodes[heir] == leader || g.nodes[heir].indexOf(proposed) == 0 || !leader.replica.Election.HandOver() {
 		t.Error("no other node leads with all that was proposed")
 	}
 }
@@ -302,7 +303,7 @@ func TestHandOverTakesNoTime(t *testing.T) {
 func TestFailedHandOverDropsNoProposal(t *testing.T) {
 	g, leader, _, _ := trio(t, longLog)
 	g.drop = func(_, _ *node, message *wire.LedgerMessage) bool { return message.GetRaft() != nil }
-	leader.input(func(r *replica.Replica) { r.HandOver() })
+	leader.input(func(r *replica.Replica) { r.Election.HandOver() })
 	g.drop = nil
 	proposed := leader.propose()
 	g.await("the result", func() bool { return leader.indexOf(proposed) != 0 })

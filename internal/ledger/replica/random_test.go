@@ -82,7 +82,7 @@ func (s *storm) meddle(leader *node) {
 	pick := func(from []cluster.Member) string { return from[s.random.IntN(len(from))].Name }
 	switch draw := s.random.IntN(8); {
 	case draw == 0:
-		leader.input(func(r *replica.Replica) { r.HandOver() })
+		leader.input(func(r *replica.Replica) { r.Election.HandOver() })
 		return
 	case draw < 3 && len(members.Witnesses) <= 3+s.random.IntN(3) && len(members.Caches) < 7:
 		edit = ledgertest.AddCache(len(s.witnesses))

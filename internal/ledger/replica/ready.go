@@ -1,51 +1,42 @@
 package replica
 
 import (
-	"log/slog"
-
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
-	"google.golang.org/protobuf/proto"
-
-	"github.com/quarrylabs/quarry/internal/ledger/commit"
-	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 // advance does all that Raft asks for. Afterwards its log is on disk, and all that is committed is applied.
 func (r *Replica) advance() {
-	for r.submitProposals(); r.disk.Failure() == nil && r.node.HasReady(); r.submitProposals() {
+	for r.Lead.submit(); !r.store.Failed() && r.node.HasReady(); r.Lead.submit() {
 		ready := r.node.Ready()
-		if !r.fail(r.handle(ready)) {
+		if !r.store.Fail(r.handle(ready)) {
 			r.node.Advance(ready)
-			r.noteReads(ready.ReadStates)
-			r.startUploads()
+			r.Lead.noteReads(ready.ReadStates)
+			r.catchUp.startUploads()
 		}
 	}
-	for _, p := range r.peers {
-		p.answeredBeat = false
-	}
+	clear(r.shield.answered)
 }
 
 func (r *Replica) handle(ready raft.Ready) error {
-	status := r.node.BasicStatus()
+	status, log := r.node.BasicStatus(), r.store.Log
 	leads := status.RaftState == raft.StateLeader
-	if !leads || status.GetTerm() != r.leading {
+	if !leads || status.GetTerm() != r.Lead.term {
 		r.stopLeading()
 	}
 	if ready.SoftState != nil {
-		r.peers.oweStandings()
+		r.group.OweStandings()
 	}
 	// A new term is a sign of an election, unless the ledger is to begin in it.
-	first := status.GetTerm() == r.gate.Term() && r.log.Last().Unwritten()
-	if term, vote := r.log.Vote(); term != status.GetTerm() && !first || vote != status.GetVote() {
-		r.awaitElection()
+	first := status.GetTerm() == r.joining.gate.Term() && log.Last().Unwritten()
+	if term, vote := log.Vote(); term != status.GetTerm() && !first || vote != status.GetVote() {
+		r.Election.AwaitVote()
 	}
-	if r.leading != 0 && r.allSaved(ready.CommittedEntries) {
+	if committed := ready.CommittedEntries; r.Lead.term != 0 && (len(committed) == 0 || committed[len(committed)-1].GetIndex() <= log.Last().Index) {
 		// An established leader's messages promise nothing about its own disk, and what it
 		// has committed does not depend on the new entries. So neither waits for the sync.
-		r.sendRaft(ready.Messages)
-		if err := r.apply(ready.CommittedEntries); err != nil {
+		r.shield.sendAll(ready.Messages)
+		if err := r.apply(committed); err != nil {
 			return err
 		}
 		return r.save(status, ready.Entries)
@@ -53,96 +44,49 @@ func (r *Replica) handle(ready raft.Ready) error {
 	if err := r.save(status, ready.Entries); err != nil {
 		return err
 	}
-	r.sendRaft(ready.Messages)
+	r.shield.sendAll(ready.Messages)
 	if err := r.apply(ready.CommittedEntries); err != nil {
 		return err
 	}
-	if leads && r.leading == 0 && r.log.At(r.state.Applied()).Term == status.GetTerm() {
-		r.leading = status.GetTerm()
-		r.witnesses = commit.NewWitnesses(r.leading, r.members.Witnesses, r.clock(), r.attest)
-		slog.Info("leading the ledger", "term", r.leading)
-		r.env.Lead(r.leading)
+	if leads && r.Lead.term == 0 && r.store.Applied().Term == status.GetTerm() {
+		r.Lead.begin(status.GetTerm())
 	}
 	return nil
 }
 
 func (r *Replica) save(status raft.BasicStatus, entries []*raftpb.Entry) error {
-	if err := r.log.Save(status.GetTerm(), status.GetVote(), entries); err != nil {
+	if err := r.store.Log.Save(status.GetTerm(), status.GetVote(), entries); err != nil {
 		return err
 	}
-	return r.noteSaved()
-}
-
-func (r *Replica) allSaved(entries []*raftpb.Entry) bool {
-	return len(entries) == 0 || entries[len(entries)-1].GetIndex() <= r.log.Last().Index
-}
-
-func (r *Replica) stopLeading() {
-	if r.leading == 0 {
-		return
-	}
-	slog.Info("no longer leading the ledger", "term", r.leading)
-	r.leading = 0
-	r.proposals.Reset()
-	r.env.Follow()
-	r.barrier.Abandon()
-	r.change, r.witnesses = change{}, nil
-	for _, p := range r.peers {
-		p.ticket = commit.Ticket{}
-	}
-}
-
-func (r *Replica) sendRaft(messages []*raftpb.Message) {
-	for _, message := range messages {
-		p := r.peers.find(message.GetTo())
-		if p == nil {
-			continue // the stand-in of ResetProgress
-		}
-		if message.GetType() == raftpb.MsgSnap {
-			p.needsUpload = true
-			continue
-		}
-		if r.canWait(p, message) {
-			continue
-		}
-		r.lightenProbe(message)
-		if data, err := proto.Marshal(message); !r.fail(err) {
-			r.send(p.id, &wire.LedgerMessage{Kind: &wire.LedgerMessage_Raft{Raft: data}, Bulk: message.GetType() == raftpb.MsgApp})
-		}
-	}
-}
-
-// canWait reports whether a message only tells a follower what is committed. The next append
-// or heartbeat does that too, and sending it now would double the messages of a commit.
-// After a heartbeat, such a message is also how Raft finds out that an append was lost.
-func (r *Replica) canWait(p *peer, message *raftpb.Message) bool {
-	return message.GetType() == raftpb.MsgApp && len(message.GetEntries()) == 0 &&
-		!p.answeredBeat && r.node.Progress(p.id).State == tracker.StateReplicate
+	return r.joining.noteSaved()
 }
 
 func (r *Replica) apply(entries []*raftpb.Entry) error {
 	if len(entries) == 0 {
 		return nil
 	}
-	var batch wire.FactBatch
-	for _, entry := range entries {
-		if err := (proto.UnmarshalOptions{Merge: true}).Unmarshal(entry.GetData(), &batch); err != nil {
-			return r.disk.Damaged(err)
-		}
-	}
-	r.proposals.Applied(len(entries))
-	index := entries[len(entries)-1].GetIndex()
-	outcomes, err := r.state.Apply(index, batch.GetFacts())
+	outcomes, err := r.store.Apply(entries)
 	if err != nil {
 		return err
 	}
-	r.state.Reached(entries[len(entries)-1].GetTerm())
+	r.Lead.proposals.Applied(len(entries))
 	if len(outcomes) > 0 {
 		r.env.Applied(outcomes)
 	}
-	r.log.Applied(index)
-	if r.log.Size() < r.config.LogBytes {
+	if r.store.Log.Size() < r.logBytes {
 		return nil
 	}
-	return r.log.Trim(r.config.LogBytes, r.neededByFollowers())
+	return r.store.Log.Trim(r.logBytes, r.catchUp.needed())
+}
+
+// installDownload swaps in a checkpoint that has arrived whole.
+func (r *Replica) installDownload() {
+	dir, last, from := r.catchUp.take()
+	if dir == "" || r.store.Fail(r.store.Install(dir, last, r.load)) {
+		return
+	}
+	r.shield.forkedIn = 0
+	r.joining.gate.ForgetVote(last.Term) // the store holds the leader's vote, in place of any that this node cast
+	r.Election.AwaitVote()
+	r.acknowledge(from, last.Term, last.Index)
 }

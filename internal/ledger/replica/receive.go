@@ -1,125 +1,105 @@
 package replica
 
 import (
-	"log/slog"
+	"go.etcd.io/raft/v3"
 
-	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
-
+	"github.com/quarrylabs/quarry/internal/ledger/provenance"
 	"github.com/quarrylabs/quarry/internal/ledger/raftlog"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 // Receive takes a message from another scheduler. From one that is not a peer it takes only a newer list.
 func (r *Replica) Receive(from uint64, message *wire.LedgerMessage) {
-	if r.disk.Failure() != nil || r.meetForeign(message.GetStanding()) || r.meetLedger(message) {
+	if r.store.Failed() || r.meetForeign(message.GetStanding()) || r.meetLedger(message) {
 		return
 	}
 	r.Learn(message.GetStanding().GetMembers())
-	p := r.peers.find(from)
-	if p == nil || r.self() == nil || r.disk.Failure() != nil {
+	p := r.group.Find(from)
+	if p == nil || !r.group.In(r.group.Members) || r.store.Failed() {
 		return
 	}
-	p.heard, p.disconnected = r.now, false
-	if message.GetRevision() != r.members.Revision && message.GetStanding() == nil {
+	p.Heard, p.Disconnected = r.group.Now, false
+	if message.GetRevision() != r.group.Members.Revision && message.GetStanding() == nil {
 		return
 	}
 	switch kind := message.GetKind().(type) {
 	case *wire.LedgerMessage_Standing:
 		r.receiveStanding(p, kind.Standing)
 	case *wire.LedgerMessage_Raft:
-		r.receiveRaft(p, kind.Raft, raftlog.Identity(message.GetLedger()))
+		r.shield.receive(p, kind.Raft, raftlog.Identity(message.GetLedger()))
 	case *wire.LedgerMessage_Offer:
-		r.receiveOffer(p, kind.Offer)
+		if r.joining.gate.Joined() {
+			r.catchUp.receiveOffer(from, kind.Offer)
+		}
 	case *wire.LedgerMessage_Want:
-		p.upload.Serve(kind.Want)
+		r.catchUp.uploadTo(from).Serve(kind.Want)
 	case *wire.LedgerMessage_Chunk:
-		r.download.Receive(kind.Chunk)
+		r.catchUp.download.Receive(kind.Chunk)
 	}
 }
 
-// receiveRaft shields Raft from what it assumes cannot happen: that a member forgets.
-func (r *Replica) receiveRaft(p *peer, data []byte, ledger raftlog.Identity) {
-	m := new(raftpb.Message)
-	if err := proto.Unmarshal(data, m); err != nil || m.GetFrom() != p.id || m.GetTo() != r.id {
-		slog.Warn("ignoring a misaddressed or malformed ledger message", "from", p.id, "error", err)
-		return
-	}
-	if !r.gate.Joined() {
-		return
-	}
-	switch m.GetType() {
-	case raftpb.MsgPreVote, raftpb.MsgVote:
-		candidate := raftlog.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}
-		if r.log.Founded().Differs(ledger) || !r.gate.Supports(candidate, r.origin.Doubt()) ||
-			m.GetType() == raftpb.MsgVote && r.gate.MayHaveVoted(m.GetTerm()) {
-			return
-		}
-	case raftpb.MsgHeartbeat:
-		// The leader may count on entries that this node no longer has, or has in an older version.
-		if last := r.log.Last(); last.Term == m.GetTerm() {
-			m.Commit = new(min(m.GetCommit(), last.Index))
-		} else {
-			m.Commit = nil
-		}
-	case raftpb.MsgApp:
-		if !r.checkHistory(p, m) {
-			return
-		}
-	case raftpb.MsgAppResp:
-		if m.GetReject() && m.GetTerm() == r.node.Term() && m.GetRejectHint() < r.node.Progress(p.id).Match {
-			r.node.ResetProgress(p.id, p.votes)
-		}
-	case raftpb.MsgHeartbeatResp:
-		p.answeredBeat = true
-	case raftpb.MsgTimeoutNow:
-		if !r.mayLead() {
-			return
-		}
-	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp:
-	default:
-		return
-	}
-	r.node.Receive(m)
-}
-
-// checkHistory reports whether Raft may see an append.
-//
-// Committed entries can be lost with a disk that is rolled back unseen, and a
-// node that applied them then holds a history that the group has left. Raft would
-// acknowledge it unseen. So until the log has an entry from this leader, which
-// proves all before it, what is applied is compared with the leader's log.
-//
-// A node that finds a fork keeps its store, and so its vote, until a checkpoint replaces it.
-func (r *Replica) checkHistory(p *peer, m *raftpb.Message) bool {
-	if m.GetTerm() < r.node.Term() || m.GetTerm() == r.log.Last().Term {
-		return true
-	}
-	if r.advance(); r.disk.Failure() != nil || m.GetTerm() == r.forkedIn {
+// meetForeign reports whether a standing is of unrelated data. A whole cluster may take its disks along to new
+// credentials. But one disk that strays into another cluster must go, and a ledger of an earlier version has no identity to tell by.
+func (r *Replica) meetForeign(standing *wire.PeerStanding) (unrelated bool) {
+	if standing.GetLast().GetIndex() == 0 || standing.GetFormer() == r.store.Origin.Former() {
 		return false
 	}
-	applied := r.log.At(r.state.Applied())
-	if m.GetIndex() > applied.Index {
+	if r.store.Origin.Doubt() == provenance.Foreign {
+		r.store.GiveUp("this data directory was another cluster's")
 		return true
 	}
-	// The last of the leader's entries, at or below the applied one, that the message shows.
-	shown := raftlog.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}
-	for _, entry := range m.GetEntries() {
-		if entry.GetIndex() <= applied.Index {
-			shown = raftlog.Position{Term: entry.GetTerm(), Index: entry.GetIndex()}
-		}
-	}
-	switch {
-	case shown == applied:
-		return true
-	case shown.Index == applied.Index || shown.Term > applied.Term:
-		r.forkedIn, p.owed = m.GetTerm(), true
-	default:
-		r.acknowledge(m.GetFrom(), m.GetTerm(), shown.Index) // so that the leader shows more
-	}
-	return false
+	return standing.GetForeign()
 }
 
-func (r *Replica) acknowledge(leader, term, index uint64) {
-	r.sendRaft([]*raftpb.Message{{Type: raftpb.MsgAppResp.Enum(), From: new(r.id), To: &leader, Term: &term, Index: &index}})
+// meetLedger reports whether a message is from a scheduler that has another ledger for good. One whose ledger has a
+// newer list, or the same list and a leader, makes this node give up its own: the others cannot count on what it forgot.
+func (r *Replica) meetLedger(message *wire.LedgerMessage) (other bool) {
+	if !message.GetFounded() || !r.store.Log.Founded().Differs(raftlog.Identity(message.GetLedger())) {
+		return false
+	}
+	switch standing, theirs, own := message.GetStanding(), message.GetRevision(), r.group.Members.Revision; {
+	case standing == nil:
+	case theirs > own || theirs == own && standing.GetLed():
+		r.Learn(standing.GetMembers())
+		r.store.GiveUp("this scheduler's ledger was founded separately from the cluster's")
+	default:
+		r.store.Fail(r.store.Forks.Note(raftlog.Position{Term: message.GetLedger()}, "another scheduler has a ledger that was founded separately"))
+	}
+	return true
 }
+
+// Disconnected says that a scheduler's connection broke. It only hastens what silence would bring about.
+func (r *Replica) Disconnected(id uint64) {
+	p := r.group.Find(id)
+	if p == nil {
+		return
+	}
+	if p.Disconnected = true; r.node.Leader() == id {
+		r.Election.LoseLeader(id)
+	}
+}
+
+// Attested takes a cache node's reply.
+func (r *Replica) Attested(witness string, reply *wire.Attestation) {
+	if reply.GetAsker() != r.incarnation || r.store.Failed() {
+		return
+	}
+	if theirs := reply.GetLedger(); r.store.Log.Founded().Differs(raftlog.Identity(theirs)) {
+		r.store.Fail(r.store.Forks.Note(raftlog.Position{Term: theirs}, witness+" has witnessed a ledger that was founded separately"))
+		reply = &wire.Attestation{Incarnation: reply.GetIncarnation(), Revision: reply.GetRevision(), Doubted: true}
+	}
+	switch r.joining.gate.Note(witness, reply); {
+	case r.joining.gate.Outdated():
+		if r.node.BasicStatus().RaftState != raft.StateFollower {
+			r.stepDown()
+		}
+	case r.Lead.term == 0:
+		r.joining.decide()
+	default:
+		r.Changes.noteAnswer(witness)
+		r.Lead.attested(witness, reply)
+	}
+}
+
+// Overrule says what this node waits for. With force, it stops waiting.
+func (r *Replica) Overrule(force bool) (*wire.RejoinReport, error) { return r.joining.overrule(force) }

@@ -13,8 +13,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/quarrylabs/quarry/internal/ledger/backup"
+	"github.com/quarrylabs/quarry/internal/ledger/commit"
 	"github.com/quarrylabs/quarry/internal/ledger/ledgertest"
 	"github.com/quarrylabs/quarry/internal/ledger/replica"
+	"github.com/quarrylabs/quarry/internal/ledger/store"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -36,17 +38,6 @@ func (n *node) overrule() {
 	n.input(func(r *replica.Replica) {
 		_, err := r.Overrule(true)
 		n.must(err)
-	})
-}
-
-// forks returns the directories of the other histories that a node keeps, and whether one has a store.
-func (n *node) forks() (names []string, stored bool) {
-	names, err := n.fs.List("/ledger")
-	n.must(err)
-	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, "fork-") })
-	return names, slices.ContainsFunc(names, func(name string) bool {
-		files, _ := n.fs.List("/ledger/" + name + "/store")
-		return len(files) > 0
 	})
 }
 
@@ -213,10 +204,10 @@ func TestMajorityLooksAroundAndThenGoesOnWithoutWitnesses(t *testing.T) {
 	leader = g.leaderAmong(g.nodes)
 	leader.propose()
 	g.run(200)
-	if err := leader.assure(replica.Durable); err != nil {
+	if err := leader.assure(commit.Durable); err != nil {
 		t.Errorf("the end of a build would not be told: %v", err)
 	}
-	if err := leader.assure(replica.Witnessed); !errors.Is(err, replica.ErrUnconfirmed) {
+	if err := leader.assure(commit.Witnessed); !errors.Is(err, commit.ErrUnconfirmed) {
 		t.Errorf("an acceptance got %v", err)
 	}
 }
@@ -231,39 +222,6 @@ func TestRestartBesideADeadNodeCausesNoElection(t *testing.T) {
 	followers[1].restartOn(vfs.NewCrashableMem())
 	if ticks := g.await("the wiped node", followers[1].synced); ticks > 10 || len(g.leaders) != 1 {
 		t.Errorf("it took %d ticks and %d leaders", ticks, len(g.leaders))
-	}
-}
-
-// The one case that cannot be told from a restart.
-func TestTwoHistoriesThatMeetAreBothKept(t *testing.T) {
-	for _, logBytes := range []uint64{shortLog, longLog} {
-		g, leader, second, third := trio(t, logBytes)
-		image := second.image()
-		third.side = 1
-		leader.record(3)
-		clear(g.confirmed)
-		leader.paused, leader.side, third.side = true, 1, 0
-		g.deaf = func(*node, int) bool { return true }
-		second.restartOn(image)
-		g.expectNoLeaderFor(mostOfAMinute, g.others(leader))
-		next := g.leaderAmong(g.others(leader))
-		for range 100 {
-			next.propose()
-			g.settle()
-		}
-		g.converge()
-		if _, stored := leader.forks(); !stored {
-			t.Error("the first history is gone")
-		}
-		leader.restartOn(leader.image())
-		g.converge()
-		leader.expectProblem("two histories")
-		next.expectProblem("two histories")
-		names, _ := leader.forks()
-		g.must(leader.fs.RemoveAll("/ledger/" + names[0]))
-		if g.run(20); leader.replica.Forks() != 0 {
-			t.Error("the alarm does not end")
-		}
 	}
 }
 
@@ -340,7 +298,7 @@ func TestTableThatCannotBeReadIsDamage(t *testing.T) {
 func TestHalfOfAnOldListsWitnessesVouchForNothing(t *testing.T) {
 	g, leader, second, third := trio(t, longLog)
 	g.change(ledgertest.AddCache(3))
-	g.await("a fourth witness", func() bool { return len(g.newest().Witnesses) == 4 && leader.replica.Settled() })
+	g.await("a fourth witness", func() bool { return len(g.newest().Witnesses) == 4 && leader.replica.Changes.Settled() })
 	g.run(20)
 	g.must(leader.offer(ledgertest.Remove("cache-3")))
 	g.settle()
@@ -395,7 +353,7 @@ func TestDiskOfAnotherClusterIsGivenUpOrRefused(t *testing.T) {
 
 	other.change(ledgertest.AddCache(3))
 	second.crashTo(source.image())
-	config := replica.Config{Name: second.name, Members: second.file, Machine: &second.machine, FS: second.fs, Dir: "/ledger"}
+	config := replica.Config{Name: second.name, Members: second.file, Store: store.Config{Machine: &second.machine, FS: second.fs, Dir: "/ledger"}}
 	if _, err := replica.Open(config, source); err == nil || !strings.Contains(err.Error(), "another cluster") {
 		t.Errorf("with that cluster's later list of members, it opened with %v", err)
 	}

@@ -2,13 +2,24 @@
 // clock and no network, belongs to one goroutine, and reaches its disk only
 // through a vfs.FS, so a simulator can drive it.
 //
-// A driver makes any number of input calls (Tick, Receive, Disconnected,
-// Attested, Propose, Confirm, Learn, Change, HandOver) and then calls Flush, which does their work in as
+// A driver makes any number of input calls (Tick, Receive, Disconnected, Attested, Learn, and
+// those of Lead, Changes and Election) and then calls Flush, which does their work in as
 // few syncs as it can. Messages may be lost, repeated, delayed or reordered.
 //
 // What Confirm has covered is never lost or contradicted, even if a minority of
 // the schedulers and one witness come back with empty or old disks. Packages rejoin and
 // commit see to that, and members.go says how it holds while the members change.
+//
+// A Replica routes inputs and drives the loop of Raft. Each other job has a part of its own:
+//
+//	store.Store     the data directory
+//	group.Group     the members, and what the peers have said
+//	election.Timer  campaigns and hand-overs
+//	joining         package rejoin's gate, between a start and Raft
+//	shield          Raft's messages, in and out
+//	catchUp         checkpoints, for a follower that the log cannot help
+//	Lead            a leader's proposals, barriers and tickets
+//	Changes         a leader's changes of members
 package replica
 
 import (
@@ -16,37 +27,29 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3"
 
 	"github.com/quarrylabs/quarry/internal/ledger/checkpoint"
 	"github.com/quarrylabs/quarry/internal/ledger/commit"
-	"github.com/quarrylabs/quarry/internal/ledger/disk"
-	"github.com/quarrylabs/quarry/internal/ledger/provenance"
-	"github.com/quarrylabs/quarry/internal/ledger/raftlog"
+	"github.com/quarrylabs/quarry/internal/ledger/election"
+	"github.com/quarrylabs/quarry/internal/ledger/group"
 	"github.com/quarrylabs/quarry/internal/ledger/raftnode"
 	"github.com/quarrylabs/quarry/internal/ledger/rejoin"
 	"github.com/quarrylabs/quarry/internal/ledger/state"
+	"github.com/quarrylabs/quarry/internal/ledger/store"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 // TickInterval is how often Tick expects to be called.
-const TickInterval = 50 * time.Millisecond
-
-// A tick counts calls of Tick.
-type tick int64
+const TickInterval = raftnode.TickInterval
 
 const (
-	never tick = -1 << 40
-
-	heartbeatTicks tick = 2
-	silenceTicks   tick = 12  // after which a peer is taken for gone
-	quorumTicks    tick = 100 // after which a leader that hears no majority steps down
-	retryTicks     tick = 10  // after which a request is repeated
+	heartbeatTicks raftnode.Tick = 2
+	quorumTicks    raftnode.Tick = 100 // after which a leader that hears no majority steps down
+	retryTicks     raftnode.Tick = 10  // after which a request is repeated
 )
 
 // An Observer is told of the ledger's progress, in log order. It must not block or call the replica.
@@ -75,57 +78,46 @@ type Environment interface {
 
 // Config describes a replica.
 type Config struct {
-	Name    string
-	Members cluster.Members // the list to start from, unless the disk has a newer one
-	FS      vfs.FS
-	Dir     string
-	Machine provenance.Machine
-	// Permit is the one in the scheduler's file, and SpendPermit takes it out for good.
-	Permit      cluster.Permit
-	SpendPermit func() error
-	Seed        uint64 // must differ at each start
-	LogBytes    uint64 // of applied entries to keep for followers that are behind
+	Name     string
+	Members  cluster.Members // the list to start from, unless the disk has a newer one
+	Store    store.Config
+	Seed     uint64 // must differ at each start
+	LogBytes uint64 // of applied entries to keep for followers that are behind
 }
 
-// A Replica is one member of the group.
-type Replica struct {
-	config Config
+// A base is what all the parts of a replica work on.
+type base struct {
 	env    Environment
 	random *rand.Rand
-	disk   *disk.Disk
-	state  *state.State
-	origin *provenance.Record
-	forks  forks
-	log    *raftlog.Log
-	node   raftnode.Node
-	now    tick
-
-	id      uint64
-	members cluster.Members
-	listed  *wire.MemberList // members, for standings
-
-	life
+	store  *store.Store
+	group  *group.Group
+	node   *raftnode.Node
+	// incarnation is random, and new whenever the replica starts or gives up its disk.
+	incarnation uint64
 }
 
-// A life is what a replica forgets when it gives up its disk, as it would by restarting.
-type life struct {
-	incarnation uint64
-	peers       peers
-	leading     uint64 // the term that the observer was told of, or 0
-	caughtUp    tick   // when it last had all that the leader had applied
-	synced      bool
-	forkedIn    uint64 // a term whose leader lacks an entry that this store has applied, or 0
-	proposals   commit.Queue
-	problem     string // for status
-	// question changes whenever a peer is seen to have restarted. The answers to one question
-	// are thus all newer than any loss of memory among those who give them.
-	question  uint64
-	gate      *rejoin.Gate
-	election  election
-	barrier   commit.Barrier
-	witnesses *commit.Witnesses // nil unless it leads
-	change    change
-	download  checkpoint.Download
+func (b *base) send(to uint64, message *wire.LedgerMessage) {
+	message.Revision, message.Ledger, message.Founded = b.group.Members.Revision, uint64(b.store.Log.Identity()), b.store.Log.Founded() != 0
+	b.env.Send(to, message)
+}
+
+func (b *base) attest(witness string, told *wire.Attestation) {
+	told.Asker, told.Revision, told.Ledger = b.incarnation, b.group.Members.Revision, uint64(b.store.Log.Founded())
+	b.env.Attest(witness, told)
+}
+
+// A Replica is one member of the group. When it gives up its disk it makes its parts anew, as it would by restarting.
+type Replica struct {
+	*base
+	logBytes uint64
+
+	Election *election.Timer
+	Lead     *Lead
+	Changes  *Changes
+	joining  *joining
+	shield   *shield
+	catchUp  *catchUp
+	status   status
 }
 
 // Open starts a replica from whatever its directory holds.
@@ -135,47 +127,47 @@ func Open(config Config, env Environment) (*Replica, error) {
 	if self == nil {
 		return nil, ErrRemoved
 	}
-	d, err := disk.Lock(config.FS, config.Dir)
+	s, err := store.Lock(config.Store)
 	if err != nil {
 		return nil, err
 	}
-	r := &Replica{
-		config: config, env: env, id: self.ID, members: members,
-		random: rand.New(rand.NewPCG(config.Seed, self.ID)), disk: d, state: state.New(d), forks: forks{disk: d},
-	}
-	r.forks.list()
-	if r.origin, err = provenance.Open(config.FS, config.Dir, config.Machine); err == nil {
-		err = r.recoverFrom(r.start())
-	}
-	if err != nil {
-		return nil, errors.Join(err, d.Close())
+	r := &Replica{logBytes: config.LogBytes, base: &base{
+		env: env, random: rand.New(rand.NewPCG(config.Seed, self.ID)), store: s,
+		group: &group.Group{ID: self.ID, Name: self.Name, Members: members}, node: new(raftnode.Node),
+	}}
+	if err := r.recoverFrom(r.start()); err != nil {
+		return nil, errors.Join(err, s.Disk.Close())
 	}
 	return r, nil
 }
 
 func (r *Replica) start() error {
-	r.life = life{incarnation: r.random.Uint64() | 1, question: r.random.Uint64() | 1, caughtUp: never}
-	r.download = checkpoint.Download{Disk: r.disk, Send: r.send}
-	r.gate = rejoin.New(r.origin.HighWater(), r.random, r.clock(), r.attest)
-	if err := errors.Join(checkpoint.RemoveSources(r.disk), r.load()); err != nil {
+	r.incarnation, r.group.Question, r.group.Peers = r.random.Uint64()|1, r.random.Uint64()|1, nil
+	r.Lead = &Lead{base: r.base}
+	r.Election = &election.Timer{Node: r.node, Group: r.group, Random: r.random, Submit: r.Lead.submit}
+	r.Changes = &Changes{base: r.base, lead: r.Lead, election: r.Election}
+	r.joining = &joining{r.base, rejoin.New(r.store.Origin.HighWater(), r.random, r.group.Now.Duration(), r.attest), r.Election}
+	r.catchUp = newCatchUp(r.base)
+	r.shield = &shield{base: r.base, joining: r.joining, catchUp: r.catchUp, advance: r.advance, answered: map[uint64]bool{}}
+	r.status = status{caughtUp: raftnode.Never}
+	if err := errors.Join(checkpoint.RemoveSources(r.store.Disk), r.load()); err != nil {
 		return err
 	}
-	return r.checkOrigin()
+	return r.store.CheckOrigin(r.group.Members.Revision)
 }
 
-// load opens the disk, and starts Raft as a follower.
-func (r *Replica) load() (err error) {
-	if err := r.disk.Open(); err != nil {
-		return err
-	}
-	if err := r.state.Load(); err != nil {
-		return err
-	}
-	if r.log, err = raftlog.Load(r.disk, r.state.Applied()); err != nil {
+// load opens the store, and starts Raft under the newer of the list in memory and the one that is stored.
+func (r *Replica) load() error {
+	stored, err := r.store.Load()
+	if err != nil {
 		return err
 	}
 	r.env.Suspect()
-	if err := r.loadMembers(); err != nil {
+	members := r.group.Members
+	if stored.GetRevision() > members.Revision {
+		members = wire.ToMembers(stored)
+	}
+	if err := r.enforce(members); err != nil {
 		return err
 	}
 	return r.startRaft()
@@ -183,9 +175,9 @@ func (r *Replica) load() (err error) {
 
 // startRaft starts from what the log has stored, as a follower of nobody.
 func (r *Replica) startRaft() (err error) {
-	r.log.SetMembers(confState(r.members))
-	r.node, err = raftnode.New(raft.Config{
-		ID: r.id, Storage: r.log, Applied: r.state.Applied(),
+	r.store.Log.SetMembers(r.group.ConfState())
+	*r.node, err = raftnode.New(raft.Config{
+		ID: r.group.ID, Storage: r.store.Log, Applied: r.store.State.Applied(),
 		PreVote: true, CheckQuorum: true, DisableProposalForwarding: true,
 		ElectionTick: int(quorumTicks), HeartbeatTick: int(heartbeatTicks),
 		MaxSizePerMsg: commit.EntryBytes, MaxInflightMsgs: 1024, MaxInflightBytes: 2 * commit.WindowBytes,
@@ -195,100 +187,96 @@ func (r *Replica) startRaft() (err error) {
 
 // recoverFrom gives up a damaged or forked store and starts again with an empty one. It returns any other error.
 func (r *Replica) recoverFrom(err error) error {
-	fork := asFork(err)
-	if fork == nil && !errors.Is(err, disk.ErrDamaged) {
+	if !store.Replaceable(err) {
 		return err
 	}
-	if len(r.members.Voters()) == 1 && r.votes() {
-		return fmt.Errorf("%w; no other scheduler has a copy, so restore a backup, or empty %s and run 'quarry cluster overrule'", err, r.config.Dir)
+	if len(r.group.Members.Voters()) == 1 && r.group.Votes() {
+		return fmt.Errorf("%w; no other scheduler has a copy, so restore a backup, or empty %s and run 'quarry cluster overrule'", err, r.store.Dir)
 	}
-	slog.Error("setting the ledger aside, to fetch it from the other schedulers", "dir", r.config.Dir, "cause", err)
+	slog.Error("setting the ledger aside, to fetch it from the other schedulers", "dir", r.store.Dir, "cause", err)
 	r.stop()
-	if err := errors.Join(r.origin.Distrust(provenance.Damaged), r.disk.SetAside()); err != nil {
+	if err := r.store.SetAside(err); err != nil {
 		return err
-	}
-	if fork != nil {
-		if err := r.forks.keep(fork); err != nil {
-			return err
-		}
 	}
 	return r.start()
 }
 
 func (r *Replica) stop() {
 	r.stopLeading()
-	r.download.Drop()
-	for _, p := range r.peers {
-		p.upload.Drop()
+	r.catchUp.stop()
+}
+
+func (r *Replica) stopLeading() {
+	if r.Lead.term != 0 {
+		r.Lead.end()
+		r.Changes.progress = progress{}
+	}
+}
+
+// stepDown makes this node a follower of nobody, in the same term.
+func (r *Replica) stepDown() {
+	r.advance()
+	r.stop()
+	r.store.Fail(r.startRaft())
+}
+
+// Resign gives up the lead, if this node has it, and lets the others campaign first.
+func (r *Replica) Resign() {
+	if r.Lead.term != 0 {
+		slog.Warn("the hand-over is not getting through, so this leader resigns")
+		r.stepDown()
+		r.Election.Postpone(election.ResignedTicks)
 	}
 }
 
 // Close ends the replica.
 func (r *Replica) Close() error {
 	r.stop()
-	return r.disk.Close()
+	return r.store.Disk.Close()
 }
 
 // State returns the applied state, which any goroutine may read.
-func (r *Replica) State() *state.State { return r.state }
+func (r *Replica) State() *state.State { return r.store.State }
+
+// Leader returns the scheduler that this node follows or is, or 0.
+func (r *Replica) Leader() uint64 { return r.node.Leader() }
 
 // Scrub reads the whole store, so that rot is found before a reader finds it,
 // and the next Flush acts on it. Any goroutine may call it. pace is called for
 // each key, and ends the scrub by returning an error.
 func (r *Replica) Scrub(pace func() error) error {
-	return r.disk.Scan(nil, nil, func(_, _ []byte) error { return pace() })
+	return r.store.Disk.Scan(nil, nil, func(_, _ []byte) error { return pace() })
 }
-
-// Leading returns the term that this node leads, or 0.
-func (r *Replica) Leading() uint64 { return r.leading }
-
-// Synced reports whether this node votes and has caught up with a leader.
-func (r *Replica) Synced() bool { return r.synced }
 
 // Tick advances the replica's time.
 func (r *Replica) Tick() {
-	r.now++
-	if r.now%heartbeatTicks == 0 {
-		r.peers.oweStandings()
+	if r.group.Now++; r.group.Now%heartbeatTicks == 0 {
+		r.group.OweStandings()
 	}
-	r.gate.Tick(r.view())
-	r.decide()
-	r.keepHighWater()
+	r.joining.tick()
 	r.tickProblem()
-	r.tickElection()
-	r.tickChange()
-	r.tickUploads()
+	r.Election.Tick(r.joining.mayLead())
+	r.Changes.tick()
+	r.catchUp.tick()
 }
 
 // Flush does the work that inputs have left. After an error, only Close may be called.
 func (r *Replica) Flush() error {
-	r.startBarriers()
+	r.Lead.startBarriers()
 	r.advance()
 	r.installDownload()
-	if err := r.disk.Failure(); err != nil {
+	if err := r.store.Disk.Failure(); err != nil {
 		return r.recoverFrom(err)
 	}
-	if r.self() == nil {
+	if !r.group.In(r.group.Members) {
 		return ErrRemoved
 	}
-	r.settleBarriers()
-	if r.change.confirmed != nil {
-		r.enforceConfirmed()
+	r.Lead.settleBarriers()
+	if list := r.Changes.takeConfirmed(); list != nil {
+		r.enforceConfirmed(list)
 		return r.Flush()
 	}
 	r.updateSynced()
 	r.sendStandings()
 	return nil
 }
-
-// fail stops all work until the end of Flush, if err is not nil.
-func (r *Replica) fail(err error) bool {
-	if err != nil {
-		_ = r.disk.Fail(err)
-	}
-	return err != nil
-}
-
-func (r *Replica) clock() time.Duration { return time.Duration(r.now) * TickInterval }
-
-func majority(of int) int { return of/2 + 1 }

@@ -157,3 +157,29 @@ func TestUnknownVersionIsRefused(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestOnlyALeaderWhoseListIsNoOlderReplacesAnotherLedgersRecord(t *testing.T) {
+	fs := vfs.NewMem()
+	s := open(t, fs)
+	attest := func(ledger, term, index, revision uint64) uint64 {
+		reply, err := s.Attest(t.Context(), &wire.Attestation{
+			Ledger: ledger, Term: term, Position: &wire.LogPosition{Term: term, Index: index}, Revision: revision, Spread: true, Refills: incarnation,
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return reply.GetLedger()
+	}
+	attest(70, 70, 9, 1)
+	attest(90, 90, 9, 0)
+	attest(90, 90, 0, 1) // a fence
+	if s = open(t, fs); tell(t, s, record{}) != at(70, 70, 9).under(1) || !s.Vouches() {
+		t.Error("the record gave way")
+	}
+	if held := attest(30, 30, 2, 1); held != 70 {
+		t.Errorf("it says that it held ledger %d", held)
+	}
+	if s = open(t, fs); tell(t, s, record{}) != at(30, 30, 2).under(1) || s.Vouches() {
+		t.Error("the record was not replaced, or is not in doubt")
+	}
+}

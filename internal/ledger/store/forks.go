@@ -1,7 +1,6 @@
-package replica
+package store
 
 import (
-	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -15,9 +14,7 @@ import (
 // The alarm lasts until an operator takes the directory away.
 const forkPrefix = "fork-"
 
-const leftBehind = "this scheduler applied an entry that the leader lacks"
-
-// A forkError stops a replica whose store holds an entry that the group has left behind.
+// A forkError fails a store that holds an entry that the group has left behind.
 type forkError struct {
 	entry  raftlog.Position
 	reason string
@@ -25,16 +22,14 @@ type forkError struct {
 
 func (e *forkError) Error() string { return e.reason }
 
-// giveUp has the next Flush keep this store as a fork, and start again with an empty one.
-func (r *Replica) giveUp(entry raftlog.Position, reason string) { r.fail(&forkError{entry, reason}) }
-
-type forks struct {
+// Forks are the other histories that a directory keeps.
+type Forks struct {
 	disk *disk.Disk
 	dirs []string
 }
 
-// list reads the directory again.
-func (f *forks) list() {
+// List reads the directory again.
+func (f *Forks) List() {
 	if names, err := f.disk.FS().List(f.disk.Path("")); err == nil {
 		f.dirs = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, forkPrefix) })
 		slices.Sort(f.dirs)
@@ -45,8 +40,8 @@ func forkName(entry raftlog.Position) string {
 	return fmt.Sprintf("%s%d-%d", forkPrefix, entry.Term, entry.Index)
 }
 
-// noteOnce raises the alarm for an entry of another history, unless it stands.
-func (f *forks) noteOnce(entry raftlog.Position, reason string) (err error) {
+// Note raises the alarm for an entry of another history, unless it stands.
+func (f *Forks) Note(entry raftlog.Position, reason string) (err error) {
 	if !slices.Contains(f.dirs, forkName(entry)) {
 		_, err = f.note(entry, reason)
 	}
@@ -54,9 +49,9 @@ func (f *forks) noteOnce(entry raftlog.Position, reason string) (err error) {
 }
 
 // note raises the alarm for an entry of another history, and returns a new directory for the evidence.
-func (f *forks) note(entry raftlog.Position, reason string) (string, error) {
+func (f *Forks) note(entry raftlog.Position, reason string) (string, error) {
 	name := forkName(entry)
-	for f.list(); slices.Contains(f.dirs, name); {
+	for f.List(); slices.Contains(f.dirs, name); {
 		name += "+"
 	}
 	files, dir := f.disk.FS(), f.disk.Path(name)
@@ -69,7 +64,7 @@ func (f *forks) note(entry raftlog.Position, reason string) (string, error) {
 }
 
 // keep takes in the store that has just been set aside.
-func (f *forks) keep(fork *forkError) error {
+func (f *Forks) keep(fork *forkError) error {
 	dir, err := f.note(fork.entry, fork.reason)
 	if err != nil {
 		return err
@@ -77,14 +72,13 @@ func (f *forks) keep(fork *forkError) error {
 	return f.disk.KeepAside(dir)
 }
 
-func (f *forks) alarm() string {
+// Count returns how many there were at the last look.
+func (f *Forks) Count() int { return len(f.dirs) }
+
+// Alarm says that there are some, or is empty.
+func (f *Forks) Alarm() string {
 	if len(f.dirs) == 0 {
 		return ""
 	}
 	return "two histories of the ledger have met; see " + f.disk.Path(f.dirs[0])
-}
-
-func asFork(err error) *forkError {
-	fork, _ := errors.AsType[*forkError](err)
-	return fork
 }

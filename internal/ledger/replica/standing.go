@@ -1,0 +1,119 @@
+package replica
+
+import (
+	"maps"
+
+	"github.com/quarrylabs/quarry/internal/ledger/group"
+	"github.com/quarrylabs/quarry/internal/ledger/provenance"
+	"github.com/quarrylabs/quarry/internal/ledger/raftlog"
+	"github.com/quarrylabs/quarry/internal/ledger/raftnode"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// lagTicks is how long a follower may trail its leader and still count as synced.
+const lagTicks raftnode.Tick = 40
+
+// A status is what operators are told of this node.
+type status struct {
+	caughtUp raftnode.Tick // when it last had all that the leader had applied
+	synced   bool
+	problem  string
+}
+
+// sendStandings runs when all is on disk, so a standing covers every acknowledgement sent before it.
+func (r *Replica) sendStandings() {
+	for _, p := range r.group.Peers {
+		admits := r.Lead.tickets[p.ID].Proven(r.store.State.Applied())
+		if !p.Owed && admits == p.Admitted {
+			continue
+		}
+		p.Owed, p.Admitted = false, admits
+		standing := r.standing()
+		standing.Answer, standing.Admits, standing.Seen = p.Standing.GetQuestion(), admits, p.Seen.Wire()
+		r.send(p.ID, &wire.LedgerMessage{Kind: &wire.LedgerMessage_Standing{Standing: standing}})
+	}
+}
+
+func (r *Replica) standing() *wire.PeerStanding {
+	g, term, origin := r.group, r.node.Term(), r.store.Origin
+	leads, led := r.node.Leader() == g.ID, false
+	if leads {
+		led = g.Most(g.Members, func(p *group.Peer) bool { return g.Hears(p) && p.Standing.GetJoined() })
+	} else if leader := g.Find(r.node.Leader()); leader != nil {
+		led = leader.Standing.GetLed() || !leader.Standing.GetLeads() // its word may be yet to come
+	}
+	return &wire.PeerStanding{
+		Incarnation: r.incarnation, Question: g.Question, Members: g.Listed, Problem: r.status.problem,
+		Term: term, Last: r.store.Log.Last().Wire(), Applied: r.store.State.Applied(),
+		Leads: leads, Led: led, Synced: r.status.synced, Joined: r.joining.gate.Joined(), Founds: r.joining.founds(),
+		Doubted: r.store.Doubted(), Foreign: origin.Doubt() == provenance.Foreign, Former: origin.Former(),
+		Forked: term != 0 && term == r.shield.forkedIn,
+	}
+}
+
+func (r *Replica) receiveStanding(p *group.Peer, standing *wire.PeerStanding) {
+	r.group.Note(p, standing)
+	r.Lead.issueTicket(p)
+	if !r.joining.gate.Joined() {
+		r.joining.receiveAdmission(p)
+	}
+	r.joining.decide()
+
+	switch r.node.Leader() {
+	case p.ID:
+		if !standing.GetLeads() {
+			r.Election.LoseLeader(p.ID)
+		}
+	case r.group.ID:
+		last, match := raftlog.PositionOf(standing.GetLast()), r.node.Progress(p.ID).Match
+		if last.Index < match || last.Before(r.store.Log.At(match)) {
+			r.node.ResetProgress(p.ID, p.Votes)
+		}
+		if standing.GetForked() && standing.GetTerm() == r.node.Term() {
+			r.catchUp.replace(p)
+		}
+	}
+}
+
+func (r *Replica) updateSynced() {
+	leader, applied := r.group.Find(r.node.Leader()), r.store.Applied()
+	if r.Lead.term != 0 || leader != nil && leader.Standing.GetLeads() && applied.Term == leader.Standing.GetTerm() && applied.Index >= leader.Standing.GetApplied() {
+		r.status.caughtUp = r.group.Now
+	}
+	synced := r.joining.mayLead() && !r.store.Doubted() && r.group.Now-r.status.caughtUp <= lagTicks
+	if synced == r.status.synced {
+		return
+	}
+	r.status.synced = synced
+	r.group.OweStandings()
+	if synced {
+		r.catchUp.download.Clean()
+	}
+}
+
+func (r *Replica) tickProblem() {
+	if r.Forks() > 0 && r.group.Now%retryTicks == 0 {
+		r.store.Forks.List()
+	}
+	if r.status.problem = r.joining.gate.Waiting(r.joining.view()); r.status.problem == "" {
+		r.status.problem = r.store.Forks.Alarm()
+	}
+}
+
+// Synced reports whether this node votes and has caught up with a leader.
+func (r *Replica) Synced() bool { return r.status.synced }
+
+// Forks counts the other histories of the ledger that this node keeps.
+func (r *Replica) Forks() int { return r.store.Forks.Count() }
+
+// Problems says, of each scheduler that has one, whom it waits for or what alarm it has raised.
+func (r *Replica) Problems() map[string]string {
+	problems := map[string]string{r.group.Name: r.status.problem}
+	for _, p := range r.group.Peers {
+		if r.group.Hears(p) {
+			problems[p.Name] = p.Standing.GetProblem()
+		}
+	}
+	maps.DeleteFunc(problems, func(_, problem string) bool { return problem == "" })
+	return problems
+}

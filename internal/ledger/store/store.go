@@ -1,0 +1,159 @@
+// Package store is a scheduler's data directory: the log, the state and the list of members in one database, the
+// record of its provenance, and the other histories that it keeps. It knows nothing of peers or of the time.
+package store
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrylabs/quarry/internal/ledger/disk"
+	"github.com/quarrylabs/quarry/internal/ledger/provenance"
+	"github.com/quarrylabs/quarry/internal/ledger/raftlog"
+	"github.com/quarrylabs/quarry/internal/ledger/state"
+	"github.com/quarrylabs/quarry/internal/membership/cluster"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+var membersKey = disk.MetaKey("members")
+
+// Config describes a store.
+type Config struct {
+	FS      vfs.FS
+	Dir     string
+	Machine provenance.Machine
+	// Permit is the one in the scheduler's file, and SpendPermit takes it out for good.
+	Permit      cluster.Permit
+	SpendPermit func() error
+}
+
+// A Store belongs to one goroutine, though any may read State.
+type Store struct {
+	Config
+	Disk   *disk.Disk
+	State  *state.State
+	Log    *raftlog.Log // replaced by Load
+	Origin *provenance.Record
+	Forks  Forks
+}
+
+// Lock takes the directory. Load comes next.
+func Lock(config Config) (*Store, error) {
+	d, err := disk.Lock(config.FS, config.Dir)
+	if err != nil {
+		return nil, err
+	}
+	s := &Store{Config: config, Disk: d, State: state.New(d), Forks: Forks{disk: d}}
+	s.Forks.List()
+	if s.Origin, err = provenance.Open(config.FS, config.Dir, config.Machine); err != nil {
+		return nil, errors.Join(err, d.Close())
+	}
+	return s, nil
+}
+
+// Load opens the database, and returns the list of members that it holds.
+func (s *Store) Load() (*wire.MemberList, error) {
+	err := s.Disk.Open()
+	if err == nil {
+		err = s.State.Load()
+	}
+	if err == nil {
+		s.Log, err = raftlog.Load(s.Disk, s.State.Applied())
+	}
+	if err != nil {
+		return nil, err
+	}
+	value, err := s.Disk.Get(membersKey)
+	if err != nil {
+		return nil, err
+	}
+	list := new(wire.MemberList)
+	if err := proto.Unmarshal(value, list); err != nil {
+		return nil, s.Disk.Damaged(err)
+	}
+	return list, nil
+}
+
+// SaveMembers stores a list. The first comes from the node's file, and is not stored.
+func (s *Store) SaveMembers(list *wire.MemberList) error {
+	value, err := proto.Marshal(list)
+	if err != nil || list.GetRevision() == 0 {
+		return err
+	}
+	batch := s.Disk.NewBatch()
+	batch.Set(membersKey, value)
+	return s.Disk.Commit(batch, true)
+}
+
+// Applied returns the last entry that the state holds.
+func (s *Store) Applied() raftlog.Position { return s.Log.At(s.State.Applied()) }
+
+// Apply takes committed entries, at least one.
+func (s *Store) Apply(entries []*raftpb.Entry) ([]state.Outcome, error) {
+	var batch wire.FactBatch
+	for _, entry := range entries {
+		if err := (proto.UnmarshalOptions{Merge: true}).Unmarshal(entry.GetData(), &batch); err != nil {
+			return nil, s.Disk.Damaged(err)
+		}
+	}
+	last := entries[len(entries)-1]
+	outcomes, err := s.State.Apply(last.GetIndex(), batch.GetFacts())
+	if err != nil {
+		return nil, err
+	}
+	s.State.Reached(last.GetTerm())
+	s.Log.Applied(last.GetIndex())
+	return outcomes, nil
+}
+
+// Install swaps in a checkpoint whose log ends at last, and has load open it. It keeps what it replaces if that is another history.
+func (s *Store) Install(dir string, last raftlog.Position, load func() error) error {
+	applied := s.Applied()
+	if err := s.Disk.Replace(dir); err != nil {
+		return err
+	}
+	if err := load(); err != nil {
+		return err
+	}
+	if s.Log.Last() != last {
+		return s.Disk.Damaged(fmt.Errorf("a checkpoint ends at entry %d, not %d", s.Log.Last().Index, last.Index))
+	}
+	if s.Log.Lacks(applied) {
+		return s.Forks.keep(&forkError{applied, "this scheduler applied an entry that the leader lacks"})
+	}
+	return s.Disk.DropAside()
+}
+
+// Fail records an error, if there is one, after which the store must not be used.
+func (s *Store) Fail(err error) bool {
+	if err != nil {
+		_ = s.Disk.Fail(err)
+	}
+	return err != nil
+}
+
+// Failed reports whether the store must not be used.
+func (s *Store) Failed() bool { return s.Disk.Failure() != nil }
+
+// GiveUp fails the store as one of another history.
+func (s *Store) GiveUp(reason string) { s.Fail(&forkError{s.Log.Last(), reason}) }
+
+// Replaceable reports whether a failure is of the data, so that SetAside ends it.
+func Replaceable(failure error) bool {
+	_, forked := errors.AsType[*forkError](failure)
+	return forked || errors.Is(failure, disk.ErrDamaged)
+}
+
+// SetAside leaves an empty store, which is in doubt. Load comes next.
+func (s *Store) SetAside(failure error) error {
+	if err := errors.Join(s.Origin.Distrust(provenance.Damaged), s.Disk.SetAside()); err != nil {
+		return err
+	}
+	if fork, forked := errors.AsType[*forkError](failure); forked {
+		return s.Forks.keep(fork)
+	}
+	return nil
+}
