@@ -9,6 +9,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/client"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
+	"github.com/quarrylabs/quarry/internal/safe"
 )
 
 const configVariable = "QUARRY_CONFIG"
@@ -44,7 +45,7 @@ func withClientAt(configPath string, work func(*client.Client) error) error {
 		return usageErrorf("%s: %w\n%s", configPath, err, configAdvice)
 	}
 	defer farm.Close()
-	farm.OnProblem(func(problem string) { _, _ = fmt.Fprintln(os.Stderr, "waiting for a leader.", safeText(problem)) })
+	farm.OnProblem(func(problem string) { _, _ = fmt.Fprintln(os.Stderr, "waiting for a leader.", safe.Text(problem)) })
 	defer keepRenewed(farm, configPath)()
 	return work(farm)
 }

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/term"
 
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/safe"
 )
 
 // A console is where one command prints: results on standard output, as JSON or
@@ -70,7 +71,7 @@ func (c *console) printRow(cells ...string) {
 		if i == len(cells)-1 {
 			end = "\n"
 		}
-		_, _ = io.WriteString(c.table, safeName(cell)+end)
+		_, _ = io.WriteString(c.table, safe.Name(cell)+end)
 	}
 }
 
@@ -87,7 +88,7 @@ func (c *console) printOutputs(indent string, outputs []content.Entry) {
 // notef prints a line for people.
 func (c *console) notef(format string, args ...any) {
 	c.erase()
-	_, _ = fmt.Fprintln(c.stderr, safeText(fmt.Sprintf(format, args...)))
+	_, _ = fmt.Fprintln(c.stderr, safe.Text(fmt.Sprintf(format, args...)))
 }
 
 // draw shows an ASCII line in place of the last, on a terminal only.

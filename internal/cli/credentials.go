@@ -15,6 +15,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/membership/enrol"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
+	"github.com/quarrylabs/quarry/internal/safe"
 )
 
 // credentialJSON describes a token, or the file that holds a credential.
@@ -181,7 +182,7 @@ func keepRenewed(farm *client.Client, path string) (finish func()) {
 			return
 		}
 		if validity := config.Credential.Validity(); time.Now().Before(validity.Expires) && time.Until(validity.Expires) < validity.Lifetime()/3 {
-			_, _ = fmt.Fprintln(os.Stderr, safeText(fmt.Sprintf("quarry: your credential expires at %s, and was not renewed: %v", validity.Expires.Format(time.RFC3339), err)))
+			_, _ = fmt.Fprintln(os.Stderr, safe.Text(fmt.Sprintf("quarry: your credential expires at %s, and was not renewed: %v", validity.Expires.Format(time.RFC3339), err)))
 		}
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/ninja"
 	"github.com/quarrylabs/quarry/internal/rpc"
 	"github.com/quarrylabs/quarry/internal/rpc/failover"
+	"github.com/quarrylabs/quarry/internal/safe"
 )
 
 // Exit codes. From 69 to 77 they are those of sysexits.h.
@@ -52,7 +53,7 @@ func report(stderr io.Writer, err error) int {
 	if errors.Is(err, context.Canceled) {
 		err = errInterrupted
 	}
-	_, _ = fmt.Fprintln(stderr, "quarry:", safeText(err.Error()))
+	_, _ = fmt.Fprintln(stderr, "quarry:", safe.Text(err.Error()))
 	return exitCode(err)
 }
 

@@ -14,6 +14,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/client"
 	"github.com/quarrylabs/quarry/internal/ninja"
+	"github.com/quarrylabs/quarry/internal/safe"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
@@ -151,9 +152,9 @@ func (n *ninjaCommand) build(ctx context.Context, project *ninja.Project, farm *
 	case outcome.Position.File == "":
 		return errors.New(describeFailure(outcome.ID, failure))
 	case failure.Name == step.StepFailed:
-		return fmt.Errorf("build stopped: %s failed (%s)", safeName(failure.Step), outcome.Position)
+		return fmt.Errorf("build stopped: %s failed (%s)", safe.Name(failure.Step), outcome.Position)
 	default:
-		return fmt.Errorf("build stopped: %s failed with %s (%s)", safeName(failure.Step), failure.Name, outcome.Position)
+		return fmt.Errorf("build stopped: %s failed with %s (%s)", safe.Name(failure.Step), failure.Name, outcome.Position)
 	}
 	if err := n.flush(); err != nil {
 		return err

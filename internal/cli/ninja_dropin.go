@@ -17,6 +17,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/ninja/local"
 	"github.com/quarrylabs/quarry/internal/ninja/manifest"
+	"github.com/quarrylabs/quarry/internal/safe"
 )
 
 // ninjaVersion is the newest whose manifests and logs are understood.
@@ -59,7 +60,7 @@ func leaveToNinja(args []string, stdout, stderr io.Writer) (code int, handled bo
 		return 0, false
 	}
 	if err != nil {
-		_, _ = fmt.Fprintln(stderr, "quarry:", safeText(err.Error()))
+		_, _ = fmt.Fprintln(stderr, "quarry:", safe.Text(err.Error()))
 		return exitUsage, true
 	}
 	return 0, true

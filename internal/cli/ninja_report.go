@@ -11,6 +11,7 @@ import (
 	"golang.org/x/term"
 
 	"github.com/quarrylabs/quarry/internal/ninja"
+	"github.com/quarrylabs/quarry/internal/safe"
 )
 
 // colour matches the escapes with which compilers colour their messages.
@@ -70,9 +71,9 @@ func (r *ninjaReporter) print(text string) {
 	for _, escape := range colour.FindAllString(text, -1) {
 		var before string
 		before, text, _ = strings.Cut(text, escape)
-		if line.WriteString(safeText(before)); r.colourful {
+		if line.WriteString(safe.Text(before)); r.colourful {
 			line.WriteString(escape)
 		}
 	}
-	_, _ = io.WriteString(r.lines, line.String()+safeText(text)+"\n")
+	_, _ = io.WriteString(r.lines, line.String()+safe.Text(text)+"\n")
 }

@@ -4,11 +4,7 @@ import (
 	"fmt"
 
 	"github.com/quarrylabs/quarry/internal/insight/timeline"
-	"github.com/quarrylabs/quarry/internal/safe"
 )
-
-func safeText(text string) string { return safe.Text(text) }
-func safeName(name string) string { return safe.Name(name) }
 
 // count writes "1 step" and "2 steps".
 func count(n int64, noun string) string {

@@ -129,14 +129,14 @@ func (w *watcher) noteTimings() {
 func describeFailure(id string, failure *step.Failure) string {
 	text := fmt.Sprintf("build %s failed: %s", id, failure.Name)
 	if failure.Step != "" {
-		text += "\n  step:  " + safeName(failure.Step)
+		text += "\n  step:  " + safe.Name(failure.Step)
 	}
 	if chain := failure.Chain; len(chain) > 1 || (len(chain) == 1 && chain[0] != failure.Step) {
 		shown := strings.Join(chain, " -> ")
 		if hidden := len(chain) - 2*chainEnds; hidden > 1 {
 			shown = fmt.Sprintf("%s -> (%d more) -> %s", strings.Join(chain[:chainEnds], " -> "), hidden, strings.Join(chain[chainEnds+hidden:], " -> "))
 		}
-		text += "\n  chain: " + safeName(shown)
+		text += "\n  chain: " + safe.Name(shown)
 	}
 	if message := strings.TrimRight(safe.Plain(failure.Message), "\n"); message != "" {
 		text += "\n\n" + message

@@ -105,7 +105,7 @@ func TestLocalPathsFollowLinks(t *testing.T) {
 		"real/sub/build.json": `{"outputs":{"a":"../f","b":"./link"}}`,
 	})
 	bundle := new(content.Bundle)
-	_, sealed, err := seal.Seal(t.Context(), filetree.NewScanner(bundle, filetree.Options{}), root+"/build.json", bundle)
+	_, sealed, err := seal.NewSealer(filetree.NewScanner(bundle, filetree.Options{}), bundle).Seal(t.Context(), root+"/build.json")
 	succeed(t, err)
 	for _, output := range sealed.Outputs {
 		if output.Reference.Content != fileOf("beside the real one") {
@@ -123,7 +123,7 @@ func TestUnusableLocalPaths(t *testing.T) {
 	} {
 		succeed(t, os.WriteFile(root+"/build.json", []byte("{\"outputs\":{\"a\":\"./main.c\",\n\"b\":\""+path+`"}}`), 0o600))
 		bundle := new(content.Bundle)
-		_, _, err := seal.Seal(t.Context(), filetree.NewScanner(bundle, filetree.Options{}), root+"/build.json", bundle)
+		_, _, err := seal.NewSealer(filetree.NewScanner(bundle, filetree.Options{}), bundle).Seal(t.Context(), root+"/build.json")
 		if fault, ok := errors.AsType[*seal.Error](err); !ok || fault.Line != 2 || !strings.Contains(fault.Message, want) {
 			t.Errorf("%s: got %v, want %q", path, err, want)
 		}

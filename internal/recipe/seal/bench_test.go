@@ -47,7 +47,7 @@ func BenchmarkSeal(b *testing.B) {
 			data := monorepo(steps)
 			b.SetBytes(int64(len(data)))
 			for b.Loop() {
-				if _, _, err := Seal(b.Context(), anyFiles{data}, "build.json", new(content.Bundle)); err != nil {
+				if _, _, err := NewSealer(anyFiles{data}, new(content.Bundle)).Seal(b.Context(), "build.json"); err != nil {
 					b.Fatal(err)
 				}
 			}
@@ -79,7 +79,7 @@ func BenchmarkSealNextCommit(b *testing.B) {
 
 func BenchmarkDecode(b *testing.B) {
 	bundle := new(content.Bundle)
-	_, root, err := Seal(b.Context(), anyFiles{monorepo(40_000)}, "build.json", bundle)
+	_, root, err := NewSealer(anyFiles{monorepo(40_000)}, bundle).Seal(b.Context(), "build.json")
 	if err != nil {
 		b.Fatal(err)
 	}

@@ -94,7 +94,7 @@ func inWorkspace(value string) string { return oneStep(`"run":["a"],"workspace":
 
 func refusal(t *testing.T, text string) *Error {
 	t.Helper()
-	_, _, err := Seal(t.Context(), beside(text), "build.json", new(content.Bundle))
+	_, _, err := NewSealer(beside(text), new(content.Bundle)).Seal(t.Context(), "build.json")
 	fault, ok := errors.AsType[*Error](err)
 	if !ok {
 		t.Fatalf("%q gave %v, want a refusal", text, err)

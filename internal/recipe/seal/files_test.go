@@ -52,7 +52,7 @@ func beside(text string) memoryFiles {
 func mustSeal(t testing.TB, files Files) (content.Node, *recipe.Root, *content.Bundle) {
 	t.Helper()
 	bundle := new(content.Bundle)
-	node, root, err := Seal(t.Context(), files, "build.json", bundle)
+	node, root, err := NewSealer(files, bundle).Seal(t.Context(), "build.json")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -23,15 +23,6 @@ import (
 // MaxFileDepth bounds a chain of recipe files of which each uses the next.
 const MaxFileDepth = 10_000
 
-// Seal seals the recipe file at path, and adds the roots and pages of it and of
-// the recipe files that it uses to the bundle. A fault of the recipe is an *Error.
-//
-// A file whose bytes are already a sealed recipe is adopted as it is. Those bytes
-// may be forged, so before an upload vouches for them, use a Sealer and call Verify.
-func Seal(ctx context.Context, files Files, path string, bundle *content.Bundle) (content.Node, *recipe.Root, error) {
-	return NewSealer(files, bundle).Seal(ctx, path)
-}
-
 // A Sealer seals recipe files, each once. It is not safe for concurrent use.
 type Sealer struct {
 	// Memory, if set, spares the work that earlier Sealers have done.
@@ -55,7 +46,11 @@ func NewSealer(files Files, bundle *content.Bundle) *Sealer {
 	return &Sealer{files: files, bundle: bundle, sealed: map[string]*sealedFile{}}
 }
 
-// Seal is as the function Seal.
+// Seal seals the recipe file at path, and adds the roots and pages of it and of
+// the recipe files that it uses to the bundle. A fault of the recipe is an *Error.
+//
+// A file whose bytes are already a sealed recipe is adopted as it is. Those bytes
+// may be forged, so call Verify before an upload vouches for them.
 func (s *Sealer) Seal(ctx context.Context, path string) (content.Node, *recipe.Root, error) {
 	sealed, err := s.sealFile(ctx, path, path)
 	if fault, ok := errors.AsType[*PathError](err); ok {

@@ -224,7 +224,7 @@ func FuzzSeal(f *testing.F) {
 				}
 			}
 		}
-		node, root, err := Seal(t.Context(), beside(text), "build.json", new(content.Bundle))
+		node, root, err := NewSealer(beside(text), new(content.Bundle)).Seal(t.Context(), "build.json")
 		if _, refused := errors.AsType[*Error](err); refused || recipe.IsSealed([]byte(text)) {
 			return
 		}
@@ -249,11 +249,11 @@ func TestPagesOfALargeFileAreWrittenAgainAlike(t *testing.T) {
 	small := monorepo(3000)
 	large := append(slices.Clone(small), strings.Repeat(" ", keptSourceBytes)...)
 	var kept, discarded content.Bundle
-	want, _, err := Seal(t.Context(), anyFiles{small}, "build.json", &kept)
+	want, _, err := NewSealer(anyFiles{small}, &kept).Seal(t.Context(), "build.json")
 	if err != nil {
 		t.Fatal(err)
 	}
-	got, root, err := Seal(t.Context(), anyFiles{large}, "build.json", &discarded)
+	got, root, err := NewSealer(anyFiles{large}, &discarded).Seal(t.Context(), "build.json")
 	if err != nil || got != want || len(root.Pages) < 10 {
 		t.Fatalf("got %v, %v; want %v", got, err, want)
 	}
