@@ -17,21 +17,21 @@ const maxNameBytes = 1024
 
 func formats() template.FuncMap {
 	return template.FuncMap{
-		"name":     name,
-		"bytes":    func(text []byte) string { return string(text) },
-		"text":     safe.Plain,
-		"number":   number,
-		"size":     size,
-		"span":     span,
-		"percent":  percent,
-		"few":      func(outputs []content.Entry) []content.Entry { return first(maxOutputRows, outputs).Rows },
-		"cramped":  cramped,
-		"minus":    func(a, b int64) int64 { return a - b },
-		"plus":     func(a, b int64) int64 { return a + b },
-		"since":    func(microseconds int64) int64 { return time.Now().UnixMicro() - microseconds },
-		"clock":    func(microseconds int64) string { return clock(time.UnixMicro(microseconds)) },
-		"when":     clock,
-		"headings": timeline.Headings,
+		"name":      name,
+		"bytes":     func(text []byte) string { return string(text) },
+		"text":      safe.Plain,
+		"number":    number,
+		"size":      size,
+		"span":      span,
+		"percent":   percent,
+		"few":       func(outputs []content.Entry) []content.Entry { return first(maxOutputRows, outputs).Rows },
+		"lowOnDisk": lowOnDisk,
+		"minus":     func(a, b int64) int64 { return a - b },
+		"plus":      func(a, b int64) int64 { return a + b },
+		"since":     func(microseconds int64) int64 { return time.Now().UnixMicro() - microseconds },
+		"clock":     func(microseconds int64) string { return clock(time.UnixMicro(microseconds)) },
+		"when":      clock,
+		"headings":  timeline.Headings,
 	}
 }
 

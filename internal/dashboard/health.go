@@ -49,9 +49,9 @@ func checkHealth(ctx context.Context, farm *client.Client) *health {
 
 // An alert is a warning at the top of every page.
 type alert struct {
-	Text  string
-	Page  string // that has the details
-	Grave bool   // no build can go on
+	Text   string
+	Page   string // that has the details
+	Severe bool   // no build can go on
 }
 
 // alerts puts what stops builds before the nodes that are to blame.
@@ -71,8 +71,8 @@ func (h *health) alerts() (alerts []alert) {
 	}
 	var ailments []string
 	for _, node := range append(ofRole(h.status, trust.RoleScheduler), ofRole(h.status, trust.RoleCache)...) {
-		if ailment := ailmentOf(node); ailment != "" {
-			ailments = append(ailments, name(node.GetName())+ailment)
+		if problem := problemOf(node); problem != "" {
+			ailments = append(ailments, name(node.GetName())+problem)
 		}
 	}
 	if len(ailments) > 0 {
@@ -120,8 +120,8 @@ func tooFewCaches(nodes []*wire.NodeStatus) bool {
 	return usable < min(2, serving)
 }
 
-// ailmentOf completes a sentence that begins with the node's name, or is empty.
-func ailmentOf(node *wire.NodeStatus) string {
+// problemOf completes a sentence that begins with the node's name, or is empty.
+func problemOf(node *wire.NodeStatus) string {
 	switch {
 	case node.GetProblem() != "":
 		return ": " + name(node.GetProblem())
@@ -129,7 +129,7 @@ func ailmentOf(node *wire.NodeStatus) string {
 		return " is down"
 	case !node.GetSynced():
 		return " is catching up"
-	case cramped(node):
+	case lowOnDisk(node):
 		return " is low on disk"
 	}
 	return ""
@@ -139,7 +139,7 @@ func healthy(node *wire.NodeStatus) bool {
 	return node.GetUp() && node.GetSynced() && node.GetProblem() == ""
 }
 
-// cramped has the threshold of the alert QuarryDiskLow. A gateway's disk holds no blobs, so it never counts.
-func cramped(node *wire.NodeStatus) bool {
+// lowOnDisk has the threshold of the alert QuarryDiskLow. With a bucket, the disk holds no blobs, so it never counts.
+func lowOnDisk(node *wire.NodeStatus) bool {
 	return !node.GetBucket() && float64(node.GetDiskAvailable()) < 0.15*float64(node.GetDiskSize())
 }

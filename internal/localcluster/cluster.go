@@ -103,7 +103,7 @@ func (c *Cluster) start(ctx context.Context, options Options, backup *restore.Ba
 		} else if c.layout.isRetired(p.Name) {
 			p.removed.Store(true) // the cluster was last stopped in the middle of that
 		} else if ctx.Err() == nil {
-			fail(p.obituary())
+			fail(p.exitError())
 		}
 	}
 	for _, config := range configs {

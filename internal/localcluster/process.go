@@ -75,8 +75,8 @@ func startProcess(node Node, env []string, onExit func(*process)) (*process, err
 // signal does nothing if the process has ended.
 func (p *process) signal(signal syscall.Signal) { _ = p.command.Process.Signal(signal) }
 
-// obituary says how the process ended, with its last words.
-func (p *process) obituary() error {
+// exitError says how the process ended, with its last words.
+func (p *process) exitError() error {
 	return fmt.Errorf("%s ended (%s) before the cluster was ready. The end of %s:\n%s", p.Name, p.command.ProcessState, p.Log, p.logTail())
 }
 

@@ -40,8 +40,8 @@ type credentials struct {
 
 // revocations returns the ledger's revocations, which the gate enforces by then.
 func (s *scheduler) revocations() trust.Revocations {
-	s.door.Learn(s.ledger.State().Revocations())
-	return s.door.Revocations()
+	s.gate.Learn(s.ledger.State().Revocations())
+	return s.gate.Revocations()
 }
 
 func (s *scheduler) enforceRevocations(ctx context.Context) {
@@ -153,7 +153,7 @@ func (c credentials) Renew(ctx context.Context, request *wire.RenewRequest) (*wi
 	if c.s.config.Authority == nil {
 		return nil, errNoAuthority
 	}
-	if err := c.s.door.Admit(current); err != nil { // the connection may be older than the expiry
+	if err := c.s.gate.Admit(current); err != nil { // the connection may be older than the expiry
 		return nil, status.Error(codes.PermissionDenied, err.Error())
 	}
 	grant := trust.GrantOf(current)
@@ -191,8 +191,8 @@ func (c credentials) WatchRevocations(_ *wire.WatchRevocationsRequest, stream wi
 		sent := t.revocations()
 		err := stream.Send(&wire.RevocationList{Generations: sent})
 		for err == nil {
-			if err = sleep(ctx, revocationInterval); err == nil && !maps.Equal(sent, t.door.Revocations()) {
-				sent = t.door.Revocations()
+			if err = sleep(ctx, revocationInterval); err == nil && !maps.Equal(sent, t.gate.Revocations()) {
+				sent = t.gate.Revocations()
 				err = stream.Send(&wire.RevocationList{Generations: sent})
 			}
 		}

@@ -58,7 +58,7 @@ type scheduler struct {
 
 	config  *cluster.NodeConfig
 	roster  *cluster.Roster
-	door    *rpc.Gate
+	gate    *rpc.Gate
 	relay   *rpc.Relay
 	ledger  *ledger.Ledger
 	store   content.Store
@@ -93,8 +93,8 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 		return err
 	}
 	defer store.Close()
-	door := rpc.OpenGate(config, roster)
-	server, err := door.NewServer(nil, policy, credentialsPolicy, ledger.Policy, rpc.RelayPolicy)
+	gate := rpc.OpenGate(config, roster)
+	server, err := gate.NewServer(nil, policy, credentialsPolicy, ledger.Policy, rpc.RelayPolicy)
 	if err != nil {
 		return err
 	}
@@ -118,7 +118,7 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 	if err != nil {
 		return errors.Join(err, listener.Close())
 	}
-	s.door, s.relay = door, rpc.NewRelay(roster)
+	s.gate, s.relay = gate, rpc.NewRelay(roster)
 	s.shard = shard.New(shard.Config{
 		Ledger: s.ledger.State(), Processors: processors, MemoBytes: heap / memoDivisor,
 		BuildsBytes: heap / buildsDivisor, MaxBuildBytes: heap / buildsDivisor, AuditShare: config.AuditShare,

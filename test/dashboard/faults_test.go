@@ -35,7 +35,7 @@ func TestEveryPageWarns(t *testing.T) {
 	allWell := func() {
 		t.Helper()
 		for _, tab := range tabs {
-			tab.awaitTrue("!document.querySelector('.grave:not([hidden]), [data-failed]') && /Healthy|low on disk/.test(document.body.textContent)")
+			tab.awaitTrue("!document.querySelector('.severe:not([hidden]), [data-failed]') && /Healthy|low on disk/.test(document.body.textContent)")
 		}
 	}
 	allWell()
