@@ -16,7 +16,10 @@ import (
 
 const module = "github.com/quarrylabs/quarry/"
 
-var codeSpan = regexp.MustCompile("`([^`]+)`")
+var (
+	codeSpan    = regexp.MustCompile("`([^`]+)`")
+	fencedBlock = regexp.MustCompile("(?s)```.*?```")
+)
 
 func TestImportsPointDownTheTableOfPackages(t *testing.T) {
 	tree := sourceTree(t)
@@ -36,6 +39,17 @@ func TestImportsPointDownTheTableOfPackages(t *testing.T) {
 			if row, listed := rowOf(rows, imported); ours && (!listed || row < own) {
 				t.Errorf("%s imports %s, which is not in its row of the table or below", file, imported)
 			}
+		}
+	}
+}
+
+func TestArchitectureNamesOnlyPlacesThatExist(t *testing.T) {
+	tree := sourceTree(t)
+	for _, name := range codeSpan.FindAllStringSubmatch(fencedBlock.ReplaceAllString(read(t, tree, "docs/architecture.md"), ""), -1) {
+		_, inInternal := fs.Stat(tree, path.Join("internal", name[1]))
+		_, inRoot := fs.Stat(tree, path.Clean(name[1]))
+		if strings.Contains(name[1], "/") && !strings.Contains(name[1], " ") && inInternal != nil && inRoot != nil {
+			t.Errorf("docs/architecture.md names %s, which does not exist", name[1])
 		}
 	}
 }

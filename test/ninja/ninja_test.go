@@ -7,21 +7,18 @@
 // Scripts also name the edges that may run. The groups are:
 //
 //   - language, habits: The manifest language, ninja's options, failures and bad input.
-//
 //   - machine: The user's environment, network, limits, modes and system files, and what may leave the machine.
-//
 //   - edits: Only what changed runs. Outputs are disturbed, and ninja and Quarry take turns in one directory.
-//
 //   - unlisted: Inputs that the manifest does not list. Each case runs with absolute and with relative source paths.
-//
 //   - checkouts: A second checkout, and the ways in which its path reaches an output.
-//
 //   - cmake, meson: A small project of each kind.
 //
-//     go test ./test/ninja                               # needs ninja, cc, c++, cmake, meson, clang, gdb and git
-//     go test ./test/ninja -run Scripts/unlisted/incbin -v
-//     go test ./test/ninja -stand-in clean               # checks the cases: a clean build by ninja passes them
-//     go test ./test/ninja -stand-in incremental         # shows which of them fool ninja itself
+// To run them:
+//
+//	go test ./test/ninja                               # needs ninja, cc, c++, cmake, meson, clang, gdb and git
+//	go test ./test/ninja -run Scripts/unlisted/incbin -v
+//	go test ./test/ninja -stand-in clean               # checks the cases: a clean build by ninja passes them
+//	go test ./test/ninja -stand-in incremental         # shows which of them fool ninja itself
 package ninja_test
 
 import (

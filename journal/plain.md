@@ -1,0 +1,41 @@
+# A shorter manual, and what stayed hand-written
+
+## The manual
+
+It had grown from 24,000 to 33,700 words, by `wc -w`, while its sentences were made plain. Much of it was thresholds, repeated flags and test methods.
+
+| option | verdict |
+| --- | --- |
+| Shorter sentences | Not tried again. That is how the manual had become hard to read. |
+| Generate a reference from `--help` and the metrics | Not built. It would be as long, and the program already prints it. |
+| **Keep what a user acts on, and move the rest beside its code or its decision** | Chosen. The first pass gave 17,700 words. |
+
+The ledger's protocol, the checks' rules and the tracer's rare cases became doc comments. Thresholds went to the journal file of their decision. The table of metrics went, since each has a `HELP` line.
+
+Following the new pages on a real cluster found three faults that no test had. The architecture's example showed an empty timeline once its steps were cached. I had cut the sentence that a new cluster's
+empty disks are as they should be. And the command line spelled out a compiler's colour codes, which only the dashboard had learnt to drop.
+
+## `memo.Table` or a library
+
+The dashboard and the bucket use otter. The evaluator, the ledger and the dispatcher use `memo.Table`, which is 115 lines. Three runs each, on a machine with a load average above 1,000, so only the ratios mean anything:
+
+| | `memo.Table` | otter 2.4 |
+| --- | --- | --- |
+| a hit among 40,000, on four threads, ns | 146, 93, 219 | 207, 168, 105 |
+| an addition to a full table, ns | 1,026, 977, 1,049 | 4,674, 3,314, 2,448 |
+
+I expected hits to decide, and they were level. What decided is that otter does not repeat itself. The same 300,000 requests, on one goroutine and with no background work, had between 97,877 and 98,228 hits in nine runs.
+What is remembered decides what an evaluator fetches, so a simulator's seed would no longer replay. `memo.Table` stays wherever the simulator runs.
+
+Three other caches stay, by reasoning alone. A builder's blobs and layers cannot be evicted while a step holds them. A cache node's recent chunks must admit every new chunk, which otter's policy may refuse.
+
+## Polling
+
+File locks, and the leader's waits for a fact that it has proposed, now wait for their event. These still poll:
+
+| loop | why |
+| --- | --- |
+| `quarry up` waiting until all is ready, and `quarry cluster` waiting for a change | The condition is spread over many nodes, so the leader would have to poll in their place. |
+| Revocations, and forgetting old builds | Waking at every applied batch would cost more under load than these one to ten looks a second, by reasoning. |
+| A live log | It keeps builders from holding any state about readers: see [Explaining builds](insight.md#live-logs). |
+| A full disk, and the size of a node's log | The kernel has no event for the first, and one for each write for the second. |
