@@ -130,7 +130,9 @@ func (b *builder) run(ctx context.Context, reachCache, attend func(context.Conte
 func (b *builder) noteImage(watcher *image.Watcher) (changed <-chan struct{}) {
 	changed = watcher.Changed()
 	digest, settled := watcher.Current()
+	problem := watcher.Problem()
 	b.update(func() {
+		b.table.SetImageProblem(problem)
 		if settled {
 			b.table.SetImage(digest[:])
 		} else {

@@ -64,6 +64,20 @@ func TestAStepThatSlowsEachBuilderIsLeftToFinish(t *testing.T) {
 	f.wantStarted("s", "s", "s", "s")
 }
 
+func TestAStepIsTakenFromABuilderWhoseOutputsFillItsLink(t *testing.T) {
+	f := newFarm(t)
+	slow := f.addBuilder("slow", 1)
+	f.submit("build", "u", wants("s")...)
+	f.addBuilder("sound", 1)
+	f.pass(time.Second)
+	f.Receive(slow.connection, &wire.BuilderMessage{State: slow.state, Storing: []*wire.LeaseName{slow.running[0].GetName()}})
+	slow.state.Impairment = "slow"
+	f.pass(2 * time.Second)
+	f.wantStarted("s")
+	f.pass(time.Second)
+	f.wantStarted("s", "s")
+}
+
 func TestRotQuarantinesTheBuildersEntriesOnce(t *testing.T) {
 	f := newFarm(t)
 	b := f.addBuilder("b", 1)

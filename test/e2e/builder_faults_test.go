@@ -132,6 +132,20 @@ func TestAFullDiskIsNotTheStepsFault(t *testing.T) {
 	w.Wait(id)
 }
 
+func TestABuilderWithoutWatchesSaysSoAndRecovers(t *testing.T) {
+	cluster, w := onOwn(t, small()...)
+	builder := cluster.Role("builder")[0]
+	builder.Kill(t)
+	cluster.AwaitDown(t, builder)
+	const limit = "/proc/sys/user/max_inotify_watches" // of the builder's own user namespace
+	builder.Argv = append([]string{"unshare", "-Urm", "sh", "-ec", `echo 10 >"$0"; exec "$@"`, limit}, builder.Argv...)
+	builder.Restart(t)
+	id := w.Detach(w.WriteRecipe("build.json", only(shell("touch out", nil))))
+	harness.Await(t, "status to name the limit", func() bool { return strings.Contains(w.Quarry("status").Stdout, "max_user_watches") })
+	w.Shell(fmt.Sprintf("nsenter -t %d -U --preserve-credentials sh -c 'echo 1000000 >%s'", builder.PID, limit))
+	w.Wait(id)
+}
+
 func TestAGreedyStepFailsAloneAndByName(t *testing.T) {
 	cluster, w := onOwn(t, small("--slots=4")...)
 	builder := cluster.Role("builder")[0]

@@ -68,6 +68,12 @@ func TestAStepThatIsKilledFromOutsideRunsAgainElsewhere(t *testing.T) {
 	finish(t, w, gate, id)
 }
 
+func TestAStepThatCouldNotForkIsTriedAgain(t *testing.T) {
+	_, w := alone(t)
+	w.BuildFails("step_failed", w.WriteRecipe("build.json", only(shell("echo 'sh: 1: Cannot fork'; exit 2", nil))))
+	harness.Await(t, "three runs", func() bool { return w.Status().Executions == 3 })
+}
+
 func TestAStepThatAlwaysKillsItselfFails(t *testing.T) {
 	_, w := alone(t)
 	w.BuildFails("step_failed", w.WriteRecipe("plain.json", only(shell("exit 1", nil))))

@@ -211,6 +211,7 @@ func (a *Attempt) spawn(ctx context.Context, task *step.Task, command *step.Comm
 	a.Started = time.Now()
 	call(a.hooks.Starting)
 	e.running.Add(1)
+	refusedForks := ownForkRefusals().count()
 	exit, err := e.sandbox.Run(ctx, spec)
 	e.running.Add(-1)
 	switch {
@@ -222,13 +223,15 @@ func (a *Attempt) spawn(ctx context.Context, task *step.Task, command *step.Comm
 		return failure(step.LimitExceeded, e.sandbox.Limits().PassedDisk(), output)
 	case exit.Ending == sandbox.LimitPassed:
 		return failure(step.LimitExceeded, exit, output)
+	case ownForkRefusals().count() > refusedForks:
+		return errNoPIDs
 	}
 	switch err := checkRoom(e.config.Dir, e.mostWritten(exit, output, time.Since(a.Started))); {
 	case err != nil || exit.Success():
 		return err
 	case exit.Ending == sandbox.TimedOut:
 		return failure(step.Timeout, exit, output)
-	case wasKilled(exit, output):
+	case wasKilled(exit, output) || couldNotFork(output): // either may be the machine's doing
 		return errors.Join(failure(step.StepFailed, exit, output), ErrKilled)
 	}
 	return failure(step.StepFailed, exit, output)

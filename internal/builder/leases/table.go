@@ -56,16 +56,17 @@ type entry struct {
 
 // A Table holds one builder's leases and unacknowledged reports.
 type Table struct {
-	platform   string
-	slots      int32
-	cores      int32
-	image      []byte
-	problem    string
-	executions int64
-	leaving    bool
-	impairment string
-	cutOff     bool
-	prefetched []uint64 // that the leader has not heard of
+	platform     string
+	slots        int32
+	cores        int32
+	image        []byte
+	problem      string
+	imageProblem string
+	executions   int64
+	leaving      bool
+	impairment   string
+	cutOff       bool
+	prefetched   []uint64 // that the leader has not heard of
 
 	entries      map[Name]*entry
 	unsent       []Name
@@ -186,6 +187,15 @@ func (t *Table) SetImage(image []byte) {
 	t.image = image
 }
 
+// SetImageProblem says why there is no image, or takes nil.
+func (t *Table) SetImageProblem(problem error) {
+	before := t.imageProblem
+	if t.imageProblem = ""; problem != nil {
+		t.imageProblem = problem.Error()
+	}
+	t.stateChanged = t.stateChanged || t.imageProblem != before
+}
+
 // SetProblem says why the builder is sick, or "" if it is well. A sick builder
 // hands back its unfinished leases at once, since they may be stuck for ever.
 func (t *Table) SetProblem(problem string) Effects {
@@ -241,7 +251,7 @@ func (t *Table) HasNews() bool {
 // State describes the builder.
 func (t *Table) State() *wire.BuilderState {
 	return &wire.BuilderState{
-		Platform: t.platform, Image: t.image, Slots: t.slots, Cores: t.cores, Executions: t.executions, Problem: t.problem, Leaving: t.leaving,
+		Platform: t.platform, Image: t.image, Slots: t.slots, Cores: t.cores, Executions: t.executions, Problem: cmp.Or(t.problem, t.imageProblem), Leaving: t.leaving,
 		Impairment: t.impairment, CutOff: t.cutOff,
 	}
 }

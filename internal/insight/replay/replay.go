@@ -89,6 +89,9 @@ func (r *Replay) SameSystem(ctx context.Context) (bool, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	watcher, err := image.Watch(ctx, image.Options{})
+	if err == nil {
+		err = watcher.Problem()
+	}
 	if err != nil {
 		return false, err
 	}

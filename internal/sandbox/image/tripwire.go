@@ -13,6 +13,8 @@ import (
 const changes = unix.IN_MODIFY | unix.IN_CLOSE_WRITE | unix.IN_ATTRIB | unix.IN_CREATE | unix.IN_DELETE |
 	unix.IN_MOVE | unix.IN_DELETE_SELF | unix.IN_MOVE_SELF
 
+var errCannotWatch = errors.New("the system directories cannot be watched")
+
 // A tripwire is an inotify instance whose events are never read.
 type tripwire struct {
 	file *os.File
@@ -22,7 +24,7 @@ type tripwire struct {
 func newTripwire() (*tripwire, error) {
 	fd, err := unix.InotifyInit1(unix.IN_CLOEXEC | unix.IN_NONBLOCK)
 	if err != nil {
-		return nil, fmt.Errorf("watch the system directories: %w (see sysctl fs.inotify.max_user_instances)", err)
+		return nil, fmt.Errorf("%w: %w (see sysctl fs.inotify.max_user_instances)", errCannotWatch, err)
 	}
 	return adoptTripwire(fd)
 }
@@ -46,7 +48,7 @@ func (t *tripwire) set(path string) error {
 		return closed
 	}
 	if errors.Is(err, unix.ENOSPC) {
-		return errors.New("too many directories to watch: raise the limit with sysctl -w fs.inotify.max_user_watches=1048576")
+		return fmt.Errorf("%w: raise the limit with sysctl -w fs.inotify.max_user_watches=1048576", errCannotWatch)
 	}
 	return err
 }

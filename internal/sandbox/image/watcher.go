@@ -13,6 +13,7 @@ package image
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 	"time"
@@ -36,6 +37,7 @@ type Options struct {
 type Watcher struct {
 	mutex   sync.Mutex
 	latest  *snapshot
+	problem error
 	changed chan struct{}
 }
 
@@ -50,16 +52,18 @@ type Mark struct {
 func (m Mark) Unchanged() bool { return m.wire != nil && m.wire.intact() }
 
 // Watch returns once the files have been read, and follows them until ctx ends.
-// After that the image is never settled.
+// After that the image is never settled. If the kernel has too few watches to give, that is its Problem, and it keeps trying.
 func Watch(ctx context.Context, options Options) (*Watcher, error) {
 	if options.Paths == nil {
 		options.Paths = SystemPaths()
 	}
 	first, err := obtain(ctx, options)
-	if err != nil {
+	if errors.Is(err, errCannotWatch) {
+		first = &snapshot{}
+	} else if err != nil {
 		return nil, err
 	}
-	w := &Watcher{latest: first, changed: make(chan struct{})}
+	w := &Watcher{latest: first, problem: err, changed: make(chan struct{})}
 	go w.follow(ctx, options, first)
 	return w, nil
 }
@@ -77,7 +81,14 @@ func (w *Watcher) Mark() Mark {
 	return Mark{w.latest.digest, w.latest.wire}
 }
 
-// Changed returns a channel that is closed when Current's answer next changes. Call it before Current.
+// Problem returns why the last try to read the files failed, or nil.
+func (w *Watcher) Problem() error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.problem
+}
+
+// Changed returns a channel that is closed when the answer of Current or Problem may have changed. Call it before Current.
 func (w *Watcher) Changed() <-chan struct{} {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -86,16 +97,18 @@ func (w *Watcher) Changed() <-chan struct{} {
 
 func (w *Watcher) follow(ctx context.Context, options Options, current *snapshot) {
 	for current != nil {
-		current.hold(ctx)
-		w.announce(current)
-		if current = settle(ctx, options); current != nil {
-			w.announce(current)
+		if current.wire != nil {
+			current.hold(ctx)
+			w.announce(current, nil)
+		}
+		if current = w.settle(ctx, options, current); current != nil {
+			w.announce(current, nil)
 		}
 	}
 }
 
 // settle returns the next snapshot that is right when it is finished, or nil when ctx ends.
-func settle(ctx context.Context, options Options) *snapshot {
+func (w *Watcher) settle(ctx context.Context, options Options, last *snapshot) *snapshot {
 	for pause := shortestPause; ; pause = min(2*pause, longestPause) {
 		select {
 		case <-ctx.Done():
@@ -109,13 +122,14 @@ func settle(ctx context.Context, options Options) *snapshot {
 			next.close()
 		case ctx.Err() == nil:
 			slog.Warn("cannot read the system image", "error", err)
+			w.announce(last, err)
 		}
 	}
 }
 
-func (w *Watcher) announce(latest *snapshot) {
+func (w *Watcher) announce(latest *snapshot, problem error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	close(w.changed)
-	w.latest, w.changed = latest, make(chan struct{})
+	w.latest, w.problem, w.changed = latest, problem, make(chan struct{})
 }
