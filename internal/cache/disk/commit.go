@@ -28,6 +28,7 @@ type committer struct {
 	mu        sync.Mutex
 	gathering *group
 	waiting   atomic.Int64 // bytes, in a group or on their way to one
+	syncs     atomic.Int64
 
 	turn       chan struct{} // its holder owns the fields below
 	pack       *packWriter   // nil until needed

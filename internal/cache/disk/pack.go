@@ -63,6 +63,7 @@ func (s *Store) syncPack(p *packWriter) error {
 	if err := p.flush(); err != nil {
 		return err
 	}
+	s.commits.syncs.Add(1)
 	if err := p.file.SyncData(); err != nil {
 		return err
 	}
@@ -73,6 +74,9 @@ func (s *Store) syncPack(p *packWriter) error {
 	p.synced = p.written
 	return s.noteWrite(nil)
 }
+
+// Syncs returns how often a pack has been synced.
+func (s *Store) Syncs() int64 { return s.commits.syncs.Load() }
 
 // appendToPack runs write on the newest pack. The caller holds the turn.
 func (s *Store) appendToPack(write func(*packWriter) error) error {

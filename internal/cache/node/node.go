@@ -124,7 +124,8 @@ func Serve(ctx context.Context, config *cluster.NodeConfig, fs vfs.FS, listener 
 		return err
 	}
 	defer n.witness.Close()
-	options := append(slices.Concat(boundTransit(), boundUnsent(MaxUnsentBytes)), grpc.ForceServerCodecV2(sharingCodec{encoding.GetCodecV2(proto.Name)}))
+	calls, counting := countCalls()
+	options := append(slices.Concat(boundTransit(), boundUnsent(MaxUnsentBytes)), counting, grpc.ForceServerCodecV2(sharingCodec{encoding.GetCodecV2(proto.Name)}))
 	gate := rpc.OpenGate(config, roster)
 	server, err := gate.NewServer(options, policy, witness.Policy)
 	if err != nil {
@@ -134,7 +135,7 @@ func Serve(ctx context.Context, config *cluster.NodeConfig, fs vfs.FS, listener 
 	wire.RegisterCacheKeeperServer(server, n)
 	wire.RegisterCachePeerServer(server, n)
 	n.witness.Register(server)
-	watched.Watch(n)
+	watched.Watch(n, calls)
 
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return n.followMembers(ctx, config) })
