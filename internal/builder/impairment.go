@@ -52,7 +52,7 @@ func (b *builder) judge(ctx context.Context) {
 			if verdict.Impairment != b.verdict.Impairment {
 				slog.Info("the builder's health has changed", "impairment", verdict.Impairment)
 			}
-			b.table.SetImpairment(verdict.Impairment, verdict.CutOff)
+			b.table.SetImpairment(verdict.Impairment, verdict.CutOff, verdict.Uploads)
 			if verdict.BadLink && !b.verdict.BadLink {
 				b.returnUnstarted()
 			}
@@ -64,7 +64,7 @@ func (b *builder) judge(ctx context.Context) {
 // recall gives back those of the leases that the impairment holds up, with b.mu held.
 func (b *builder) recall(names []*wire.LeaseName) {
 	for _, name := range names {
-		if j := b.jobs[leases.NameOf(name)]; j != nil && j.heldUp(b.verdict) {
+		if j := b.jobs[leases.NameOf(name)]; j != nil && b.verdict.Impairment != "" && (j.started.IsZero() || b.verdict.Severe) {
 			b.giveBack(leases.NameOf(name))
 		}
 	}
@@ -84,16 +84,4 @@ func (b *builder) giveBack(name leases.Name) {
 	if b.apply(effects); len(effects.Discard) > 0 {
 		b.monitor.GaveBack()
 	}
-}
-
-// heldUp reports whether another builder would finish the job sooner.
-func (j *job) heldUp(verdict health.Verdict) bool {
-	switch {
-	case verdict.Impairment == "":
-		return false
-	case j.started.IsZero() || verdict.Severe:
-		return true
-	}
-	// Running it again is the cheaper once storing has taken longer than running did.
-	return verdict.Uploads && !j.storing.IsZero() && time.Since(j.storing) > j.storing.Sub(j.started)
 }

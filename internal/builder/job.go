@@ -28,7 +28,7 @@ type job struct {
 	returnable bool
 	log        steplog.Buffer
 
-	started, storing time.Time // zero until then; guarded by builder.mu
+	started time.Time // zero until then; guarded by builder.mu
 }
 
 // apply carries out the table's effects, with b.mu held.
@@ -77,7 +77,6 @@ func (b *builder) work(ctx context.Context, r *runner, j *job, lease *wire.Lease
 			b.table.CountExecution()
 		}),
 		Storing: whileLeased(func() {
-			j.storing = time.Now()
 			b.monitor.StepEnded()
 			b.table.Vacate(name)
 		}),

@@ -40,6 +40,7 @@ type attempt struct {
 	share    *share        // nil until a build wants it, if it was adopted
 	slots    int           // 0 once it is storing or has reported
 	started  time.Duration // or when it was aborted
+	storing  time.Duration // since when, if it has said so
 
 	placed    placement.Run
 	short     bool // chosen by shortStep

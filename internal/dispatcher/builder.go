@@ -1,15 +1,21 @@
 package dispatcher
 
 import (
+	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/quarrylabs/quarry/internal/dispatcher/fleet"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// maxRecalls bounds how often one step is given back, since its own transfers may be what impairs each builder.
-const maxRecalls = 3
+const (
+	// maxRecalls bounds how often one step is given back, since its own transfers may be what impairs each builder.
+	maxRecalls = 3
+	// cheapRerun is less than a step would lose behind other outputs on a full link.
+	cheapRerun = 4 * time.Second
+)
 
 type builder = fleet.Builder[builderWork, poolWork]
 
@@ -56,6 +62,7 @@ func (d *Dispatcher) Receive(connection fleet.Connection, message *wire.BuilderM
 	}
 	for _, name := range message.GetStoring() {
 		if a := b.Work.attempts[toLeaseName(name)]; a != nil {
+			a.storing = cmp.Or(a.storing, d.now)
 			a.occupy(0)
 		}
 	}
@@ -88,10 +95,18 @@ func (e employer) Lost(b *builder) {
 	}
 }
 
-// Recall leaves the choice to the builder, which alone knows whether a step has started.
+// Recall leaves the choice to the builder, which alone knows whether a step has started. But if outputs fill its
+// link, its answer would wait behind them. Then the steps that are quicker to run again than to wait for are taken from it.
 func (e employer) Recall(b *builder) {
 	for _, a := range attemptsOn(b) {
-		if a.task != nil && !a.proposed && a.task.recalls < maxRecalls {
+		storing := cmp.Or(a.storing, e.now)
+		switch t := a.task; {
+		case t == nil || a.proposed || t.recalls >= maxRecalls:
+		case b.SlowUploads() && storing-a.started < max(cheapRerun, e.now-storing):
+			t.recalls++
+			e.abort(a)
+			e.retryIfIdle(t)
+		default:
 			outbox := e.Fleet.Outbox(b)
 			outbox.Recalls = append(outbox.Recalls, a.name.wire())
 		}

@@ -64,18 +64,20 @@ func TestAStepThatSlowsEachBuilderIsLeftToFinish(t *testing.T) {
 	f.wantStarted("s", "s", "s", "s")
 }
 
-func TestAStepIsTakenFromABuilderWhoseOutputsFillItsLink(t *testing.T) {
-	f := newFarm(t)
-	slow := f.addBuilder("slow", 1)
-	f.submit("build", "u", wants("s")...)
-	f.addBuilder("sound", 1)
-	f.pass(time.Second)
-	f.Receive(slow.connection, &wire.BuilderMessage{State: slow.state, Storing: []*wire.LeaseName{slow.running[0].GetName()}})
-	slow.state.Impairment = "slow"
-	f.pass(2 * time.Second)
-	f.wantStarted("s")
-	f.pass(time.Second)
-	f.wantStarted("s", "s")
+func TestAStepIsTakenFromAFullUplinkOnceThatIsQuicker(t *testing.T) {
+	for ran, wait := range map[time.Duration]time.Duration{time.Second: 0, 20 * time.Second: 20 * time.Second} {
+		f := newFarm(t)
+		slow := f.addBuilder("slow", 1)
+		f.submit("build", "u", wants("s")...)
+		f.addBuilder("sound", 1)
+		f.pass(ran)
+		f.Receive(slow.connection, &wire.BuilderMessage{State: slow.state, Storing: []*wire.LeaseName{slow.running[0].GetName()}})
+		slow.state.Impairment, slow.state.SlowUploads = "slow", true
+		f.pass(wait / 2)
+		f.wantStarted("s")
+		f.pass(wait/2 + time.Second)
+		f.wantStarted("s", "s")
+	}
 }
 
 func TestRotQuarantinesTheBuildersEntriesOnce(t *testing.T) {

@@ -243,7 +243,8 @@ type BuilderState struct {
 	Leaving    bool                   `protobuf:"varint,40,opt,name=leaving,proto3" json:"leaving,omitempty"` // give it no more work, and dismiss it when it has none
 	// Not empty: why it works badly. That may be so for all, so the leader decides whether it gets work.
 	Impairment    string `protobuf:"bytes,90,opt,name=impairment,proto3" json:"impairment,omitempty"`
-	CutOff        bool   `protobuf:"varint,91,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"` // the impairment is that it cannot reach the cache
+	CutOff        bool   `protobuf:"varint,91,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`                // the impairment is that it cannot reach the cache
+	SlowUploads   bool   `protobuf:"varint,92,opt,name=slow_uploads,json=slowUploads,proto3" json:"slow_uploads,omitempty"` // its outputs take long to leave, and so do its messages
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -337,6 +338,13 @@ func (x *BuilderState) GetImpairment() string {
 func (x *BuilderState) GetCutOff() bool {
 	if x != nil {
 		return x.CutOff
+	}
+	return false
+}
+
+func (x *BuilderState) GetSlowUploads() bool {
+	if x != nil {
+		return x.SlowUploads
 	}
 	return false
 }
@@ -1232,7 +1240,7 @@ const file_work_proto_rawDesc = "" +
 	"\x03Rot\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x10\n" +
 	"\x03age\x18\x02 \x01(\x03R\x03age\x12\x18\n" +
-	"\amessage\x18\x03 \x01(\fR\amessage\"\xf9\x01\n" +
+	"\amessage\x18\x03 \x01(\fR\amessage\"\x9c\x02\n" +
 	"\fBuilderState\x12\x1a\n" +
 	"\bplatform\x18\x01 \x01(\tR\bplatform\x12\x14\n" +
 	"\x05image\x18\x02 \x01(\fR\x05image\x12\x14\n" +
@@ -1246,7 +1254,8 @@ const file_work_proto_rawDesc = "" +
 	"\n" +
 	"impairment\x18Z \x01(\tR\n" +
 	"impairment\x12\x17\n" +
-	"\acut_off\x18[ \x01(\bR\x06cutOff\"\xdd\x02\n" +
+	"\acut_off\x18[ \x01(\bR\x06cutOff\x12!\n" +
+	"\fslow_uploads\x18\\ \x01(\bR\vslowUploads\"\xdd\x02\n" +
 	"\rLeaderMessage\x12(\n" +
 	"\x06leases\x18\x01 \x03(\v2\x10.quarry.v1.LeaseR\x06leases\x12,\n" +
 	"\x06aborts\x18\x02 \x03(\v2\x14.quarry.v1.LeaseNameR\x06aborts\x12F\n" +

@@ -62,6 +62,7 @@ type Table struct {
 	image        []byte
 	problem      string
 	imageProblem string
+	slowUploads  bool
 	executions   int64
 	leaving      bool
 	impairment   string
@@ -225,9 +226,9 @@ func (t *Table) handBack(name Name, report *wire.Report, effects *Effects) {
 }
 
 // SetImpairment says why the builder works badly, or "" if it does not.
-func (t *Table) SetImpairment(impairment string, cutOff bool) {
-	t.stateChanged = t.stateChanged || impairment != t.impairment
-	t.impairment, t.cutOff = impairment, cutOff
+func (t *Table) SetImpairment(impairment string, cutOff, slowUploads bool) {
+	t.stateChanged = t.stateChanged || impairment != t.impairment || slowUploads != t.slowUploads
+	t.impairment, t.cutOff, t.slowUploads = impairment, cutOff, slowUploads
 }
 
 // Prefetched notes the end of a prefetch that came on the current stream.
@@ -252,7 +253,7 @@ func (t *Table) HasNews() bool {
 func (t *Table) State() *wire.BuilderState {
 	return &wire.BuilderState{
 		Platform: t.platform, Image: t.image, Slots: t.slots, Cores: t.cores, Executions: t.executions, Problem: cmp.Or(t.problem, t.imageProblem), Leaving: t.leaving,
-		Impairment: t.impairment, CutOff: t.cutOff,
+		Impairment: t.impairment, CutOff: t.cutOff, SlowUploads: t.slowUploads,
 	}
 }
 

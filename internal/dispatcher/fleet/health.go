@@ -19,10 +19,11 @@ const (
 )
 
 type health struct {
-	impairment string
-	cutOff     bool
-	ejected    bool
-	rot        string // the key of the last finding that was proposed
+	impairment  string
+	cutOff      bool
+	slowUploads bool
+	ejected     bool
+	rot         string // the key of the last finding that was proposed
 
 	backoff    time.Duration // 0 unless it has faulted since its last good run
 	resting    bool
@@ -31,6 +32,9 @@ type health struct {
 
 // Impaired reports whether b says that it is slow, or cannot reach the cache.
 func (b *Builder[B, P]) Impaired() bool { return b.health.impairment != "" }
+
+// SlowUploads reports whether b says that its outputs take long to leave.
+func (b *Builder[B, P]) SlowUploads() bool { return b.health.slowUploads }
 
 // Suspect reports whether b has faulted since its last good run.
 func (b *Builder[B, P]) Suspect() bool { return b.health.backoff > 0 }
@@ -64,7 +68,7 @@ func (f *Fleet[B, P]) CacheDown() bool { return f.cacheDown }
 
 func (f *Fleet[B, P]) hearHealth(b *Builder[B, P], message *wire.BuilderMessage) {
 	state := message.GetState()
-	if b.health.cutOff = state.GetCutOff(); b.health.impairment != state.GetImpairment() {
+	if b.health.cutOff, b.health.slowUploads = state.GetCutOff(), state.GetSlowUploads(); b.health.impairment != state.GetImpairment() {
 		b.health.impairment = state.GetImpairment()
 		b.rerank()
 		f.setEjected(b, b.health.ejected && b.health.impairment != "")
