@@ -290,8 +290,10 @@ func (b *Build) await(ctx context.Context, stated bool) error {
 			if delete(b.compared, answer.ID); b.request.Check {
 				b.checked[entry.ID] = true
 			}
-			if workspace := b.graph.Awaited(answer.ID); workspace != nil && entry.ID == answer.ID {
-				b.finder.NoteRun(workspace, entry)
+			if entry.Observed != (content.Ref{}) && entry.ID == answer.ID {
+				if workspace := b.graph.Awaited(answer.ID); workspace != nil {
+					b.finder.NoteRun(workspace, entry)
+				}
 			}
 		}
 		if len(answer.Missing) > 0 {

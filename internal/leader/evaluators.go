@@ -54,6 +54,7 @@ type connection struct {
 	targetFacts, targetOrders uint64
 
 	builds   map[shard.Handle]*Build
+	taken    int // wants, since it was last told
 	starting int // builds that have not yet come to rest
 
 	checked   uint64 // the last Report whose receipts were current, and that no barrier has followed
@@ -129,6 +130,11 @@ func (l *Leader) Report(e *Evaluator, stream EvaluatorStream, report *shard.Repo
 		if b := e.builds[report.Updates[i].Build]; b != nil && !b.finishing {
 			l.update(b, &report.Updates[i])
 		}
+		e.taken += len(report.Updates[i].Wants)
+	}
+	if e.taken >= shard.WantsPerReport {
+		e.outbox().Taken += e.taken
+		e.taken = 0
 	}
 }
 

@@ -84,6 +84,7 @@ type EvaluatorOrders struct {
 	Dropped       []uint64        `protobuf:"varint,5,rep,packed,name=dropped,proto3" json:"dropped,omitempty"`
 	Assigned      []*Build        `protobuf:"bytes,6,rep,name=assigned,proto3" json:"assigned,omitempty"`
 	Answers       []*SharedAnswer `protobuf:"bytes,7,rep,name=answers,proto3" json:"answers,omitempty"`
+	Taken         uint64          `protobuf:"varint,9,opt,name=taken,proto3" json:"taken,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -165,6 +166,13 @@ func (x *EvaluatorOrders) GetAnswers() []*SharedAnswer {
 		return x.Answers
 	}
 	return nil
+}
+
+func (x *EvaluatorOrders) GetTaken() uint64 {
+	if x != nil {
+		return x.Taken
+	}
+	return 0
 }
 
 // An answer, and the builds that it is for.
@@ -806,7 +814,7 @@ const file_evaluation_proto_rawDesc = "" +
 	"\x10evaluation.proto\x12\tquarry.v1\x1a\fcommon.proto\"5\n" +
 	"\vReportPiece\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\bR\x04last\"\xe8\x01\n" +
+	"\x04last\x18\x02 \x01(\bR\x04last\"\xfe\x01\n" +
 	"\x0fEvaluatorOrders\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
@@ -814,7 +822,8 @@ const file_evaluation_proto_rawDesc = "" +
 	"\bverified\x18\x04 \x01(\x04R\bverified\x12\x18\n" +
 	"\adropped\x18\x05 \x03(\x04R\adropped\x12,\n" +
 	"\bassigned\x18\x06 \x03(\v2\x10.quarry.v1.BuildR\bassigned\x121\n" +
-	"\aanswers\x18\a \x03(\v2\x17.quarry.v1.SharedAnswerR\aanswers\"\xdc\x01\n" +
+	"\aanswers\x18\a \x03(\v2\x17.quarry.v1.SharedAnswerR\aanswers\x12\x14\n" +
+	"\x05taken\x18\t \x01(\x04R\x05taken\"\xdc\x01\n" +
 	"\fSharedAnswer\x12\x16\n" +
 	"\x06builds\x18\x01 \x03(\x04R\x06builds\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12+\n" +

@@ -29,6 +29,7 @@ func (g *Graph) awaitIdentity(n *node, r *resolution, ask *Ask) {
 		w.resolution = r
 	}
 	n.twin, n.awaited = g.twins(w), r
+	g.turn.budget -= WorkPerTurn / asksPerBatch
 	if w.node, w.cell = n, nil; !asked {
 		if ask.ID, ask.node, ask.resolution = r.id, n, r; r.workspace != nil {
 			g.Searches = append(g.Searches, ask)

@@ -114,9 +114,7 @@ const runsPerLesson = 32
 
 // NoteRun keeps, for Learn, the entry that a run of a workspace step has made.
 func (f *Finder) NoteRun(workspace *graph.Workspace, entry *step.Entry) {
-	if entry.Observed != (content.Ref{}) {
-		f.unlearnt = append(f.unlearnt, candidate{search: &search{Workspace: workspace, entry: entry}, record: entry.Observed})
-	}
+	f.unlearnt = append(f.unlearnt, candidate{search: &search{Workspace: workspace, entry: entry}, record: entry.Observed})
 }
 
 // Learn makes last matches of the build's runs, for when it has nothing else to do. Without

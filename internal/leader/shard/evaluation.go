@@ -177,21 +177,27 @@ func (w *world) Pause(ctx context.Context) (err error) {
 	return err
 }
 
-// A build with so many steps out loses nothing by hearing of them in batches,
-// and hundreds of such builds would otherwise all wake for every commit.
+// A build with so many steps out loses nothing by hearing of them in batches, and hundreds of
+// such builds would otherwise all wake for every commit. The more they want, the less often each wakes.
 const (
-	manyWants  = 512
-	batchPause = 10 * time.Millisecond
+	manyWants    = 512
+	minPause     = 10 * time.Millisecond
+	pausePerWant = 50 * time.Nanosecond
 )
+
+func (s *Shard) batchPause(e *Evaluation) time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	pause := max(minPause, time.Duration(s.memory.count)*pausePerWant)
+	e.woken = e.woken.Add(pause) // it does not count as evaluating
+	return pause
+}
 
 func (w *world) Await(ctx context.Context, progress evaluator.Progress, stated bool) (evaluator.News, error) {
 	if progress.Wanted > manyWants {
-		if err := w.Runtime.Sleep(ctx, batchPause); err != nil {
+		if err := w.Runtime.Sleep(ctx, w.e.shard.batchPause(w.e)); err != nil {
 			return evaluator.News{}, err
 		}
-		w.e.shard.mu.Lock()
-		w.e.woken = w.e.woken.Add(batchPause) // it does not count as evaluating
-		w.e.shard.mu.Unlock()
 	}
 	for {
 		if news, ok := w.e.shard.takeNews(w.e, progress, stated); ok {

@@ -22,6 +22,7 @@ var errNoRoom = errors.New("other builds fill the scheduler's memory")
 type memory struct {
 	used    int64                // by evaluations
 	wants   int64                // by unanswered wants
+	count   int                  // of those
 	tasks   map[*step.Task]int32 // how many wants have each
 	revived []*build             // they wait for room, in order
 }
@@ -43,7 +44,7 @@ func weigh(task *step.Task) int64 {
 
 func (s *Shard) hold(task *step.Task) {
 	m := &s.memory
-	m.wants += wantBytes
+	m.wants, m.count = m.wants+wantBytes, m.count+1
 	if m.tasks[task]++; m.tasks[task] == 1 {
 		m.wants += weigh(task)
 	}
@@ -51,7 +52,7 @@ func (s *Shard) hold(task *step.Task) {
 
 func (s *Shard) release(task *step.Task) {
 	m := &s.memory
-	m.wants -= wantBytes
+	m.wants, m.count = m.wants-wantBytes, m.count-1
 	if m.tasks[task]--; m.tasks[task] > 0 {
 		return
 	}

@@ -18,7 +18,9 @@ type Orders struct {
 	Reset bool
 	// Verified is the serial of a Report whose receipts were sound.
 	Verified uint64
-	Dropped  []Handle
+	// Taken counts the wants in the Reports that the leader has dealt with since it last said so.
+	Taken   int
+	Dropped []Handle
 	// Assigned holds builds to evaluate. One that the Shard has already may have other images now.
 	Assigned   []*wire.Build
 	Deliveries []Delivery

@@ -11,8 +11,11 @@ import (
 
 // A Report is small, so that it holds up the leader's loop for a few milliseconds at most.
 const (
-	wantsPerReport = 2048
+	WantsPerReport = 2048
 	wantsPerTurn   = 256
+	// The backlog waits here while so many wants are on their way. In the stream it would hold up
+	// small builds, and the signs of life by which the leader lets this scheduler keep its builds.
+	maxUntaken = 4 * WantsPerReport
 )
 
 // A session is the time of one stream.
@@ -25,6 +28,7 @@ type session struct {
 	due         bool // a Report is, even without news
 	// Builds take turns. Those with fresh news go first, so that a small build never waits for a storm of wants.
 	fresh, backlog []*build
+	untaken        int // wants
 	released       []*step.Task
 }
 
@@ -76,7 +80,7 @@ func (s *Shard) Next(to Stream) *Report {
 	defer s.mu.Unlock()
 	s.catchUp()
 	c := s.session
-	if c == nil || c.stream != to || !c.open || !c.due && len(c.fresh)+len(c.backlog) == 0 {
+	if c == nil || c.stream != to || !c.open || !c.due && len(c.fresh) == 0 && !c.mayServeBacklog() {
 		return nil
 	}
 	s.serial++
@@ -86,8 +90,10 @@ func (s *Shard) Next(to Stream) *Report {
 		c.greeted, report.Holding = true, slices.Sorted(maps.Keys(s.builds))
 	}
 	// A quarter is kept for the backlog, which fresh news could otherwise starve.
-	room := c.serve(&c.fresh, report, wantsPerReport*3/4)
-	c.serve(&c.backlog, report, room+wantsPerReport/4)
+	room := c.serve(&c.fresh, report, WantsPerReport*3/4)
+	if c.mayServeBacklog() {
+		c.serve(&c.backlog, report, room+WantsPerReport/4)
+	}
 	if c.due || slices.ContainsFunc(report.Updates, func(u Update) bool { return u.Result != nil }) {
 		report.Receipts = slices.SortedFunc(maps.Keys(s.relied), func(a, b content.Receipt) int {
 			return cmp.Or(cmp.Compare(a.Node, b.Node), cmp.Compare(a.Incarnation, b.Incarnation))
@@ -97,6 +103,8 @@ func (s *Shard) Next(to Stream) *Report {
 	return report
 }
 
+func (c *session) mayServeBacklog() bool { return len(c.backlog) > 0 && c.untaken < maxUntaken }
+
 // serve gives the builds of a queue their turns, and returns how much room is left.
 func (c *session) serve(queue *[]*build, report *Report, room int) int {
 	for len(*queue) > 0 && room > 0 {
@@ -105,6 +113,7 @@ func (c *session) serve(queue *[]*build, report *Report, room int) int {
 			continue
 		}
 		update := b.nextUpdate()
+		c.untaken += len(update.Wants)
 		report.Updates, room = append(report.Updates, update), room-1-len(update.Wants)-len(update.Audits)-len(update.Upcoming)
 		if b.queued = len(b.unsent) > 0; b.queued {
 			c.backlog = append(c.backlog, b)

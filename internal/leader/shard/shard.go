@@ -211,6 +211,10 @@ func (s *Shard) Receive(from Stream, orders *Orders) {
 	if orders.Verified != 0 {
 		maps.DeleteFunc(s.relied, func(_ content.Receipt, serial uint64) bool { return serial <= orders.Verified })
 	}
+	if orders.Taken > 0 {
+		s.session.untaken -= orders.Taken
+		from.Notify()
+	}
 	for _, handle := range orders.Dropped {
 		if b := s.builds[handle]; b != nil {
 			s.drop(b)

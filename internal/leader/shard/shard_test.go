@@ -154,7 +154,7 @@ func TestReportsCountTheOrdersOfTheirStream(t *testing.T) {
 
 func TestASmallBuildDoesNotWaitForALargeOnesWants(t *testing.T) {
 	h := newHost(t)
-	h.begin("large", 20*wantsPerReport)
+	h.begin("large", 20*WantsPerReport)
 	h.Next(h.stream)
 	h.begin("small", 1)
 	if got := h.wanted(); len(got) == 0 || got[0] != "small0" {
