@@ -1,10 +1,13 @@
 package evaluator_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/evaluator"
+	"github.com/quarrylabs/quarry/test/model"
 )
 
 func TestDurationsOutlastAnEdit(t *testing.T) {
@@ -26,4 +29,61 @@ func TestDurationsOutlastAnEdit(t *testing.T) {
 	if got := f.running[0].Remaining.Round(time.Second); got != 2*took {
 		t.Errorf("%s is %v from the end, want its own time and the link's, %v", edited, got, 2*took)
 	}
+}
+
+// underHeader makes all compiles of a layered recipe depend on one header.
+func underHeader(compiles int, text string) *model.Value {
+	steps := layered(compiles, "", 0, 0).Recipe.Steps
+	for _, s := range steps {
+		if s.Program == nil {
+			core := source(text)
+			core.Path = "core.h"
+			s.Inputs = append(s.Inputs, core)
+		}
+	}
+	return seal(steps, from("link"))
+}
+
+func TestARebuildWantsItsLongestStepsFirst(t *testing.T) {
+	const compiles = 5000
+	f := newFarm(t, 1, hasher)
+	f.losesNothing = true
+	f.submit(underHeader(compiles, "before")).rest()
+	first := slices.Clone(f.running)
+	f.finish()
+	for _, r := range first {
+		f.trace[r.ID].Recorded = time.Time{}.Add(time.Duration(1+f.random.IntN(30_000)) * time.Millisecond)
+	}
+	f.memo = evaluator.NewMemo(1 << 30)
+	f.build(underHeader(compiles, "before"))
+
+	f.submit(underHeader(compiles, "after")).rest()
+	if len(f.running) != compiles || f.running[0].Remaining < 29*time.Second ||
+		!slices.IsSortedFunc(f.running, func(a, b *run) int { return int(b.Remaining - a.Remaining) }) {
+		t.Errorf("%d steps are wanted, from %v to %v", len(f.running), f.running[0].Remaining, f.running[len(f.running)-1].Remaining)
+	}
+}
+
+// The time to the first want, and to the last, after an edit to a header that all compiles include.
+func BenchmarkCoreHeader(b *testing.B) {
+	const compiles = 40_000
+	f := newFarm(b, 1, hasher)
+	f.losesNothing = true
+	f.build(underHeader(compiles, ""))
+	var first time.Duration
+	for i := 0; b.Loop(); i++ {
+		b.StopTimer()
+		build := f.submit(underHeader(compiles, fmt.Sprint(i)))
+		b.StartTimer()
+		began := time.Now()
+		for f.running = nil; len(f.running) == 0; {
+			build.resume()
+		}
+		first += time.Since(began)
+		for !build.waiting {
+			f.running = nil
+			build.resume()
+		}
+	}
+	b.ReportMetric(first.Seconds()*1000/float64(b.N), "first-ms")
 }

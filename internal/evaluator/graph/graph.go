@@ -4,7 +4,7 @@
 // Invariants:
 //   - A step or an output of an opened recipe has one cell, which is untouched, pending (it has
 //     a node) or done (it has a result), in that order. A wanted step may do without its node: see wait.go.
-//   - A pending node is on the agenda, or stalled on a fetch, or waits on pending nodes,
+//   - A pending node is on the agenda, or in line for its identity, or stalled on a fetch, or waits on pending nodes,
 //     or waits on its resolved identity. If only those that wait on nodes are left, they form a cycle.
 //   - Edges are never moved. A waiter names its whole reference, and walks it
 //     again from the start when it is woken.
@@ -96,7 +96,8 @@ type turn struct {
 	spare  []*node
 	values []*content.Node // a stack: what the dependencies of those steps give
 	mounts []content.Mount
-	heavy  []identification
+
+	unidentified unidentified
 
 	platform string // the last whose image was looked up
 	image    content.Digest
@@ -206,7 +207,7 @@ func (g *Graph) runsSteps() bool { return g.config.RunsSteps }
 func (g *Graph) Ended() bool { return g.Outputs != nil || g.failures.final }
 
 // Busy says whether Advance has work.
-func (g *Graph) Busy() bool { return len(g.agenda) > 0 && !g.Ended() }
+func (g *Graph) Busy() bool { return len(g.agenda)+g.turn.unidentified.Len() > 0 && !g.Ended() }
 
 // The work of one turn, which keeps a large build from holding a processor for long.
 const (
@@ -222,23 +223,33 @@ func (g *Graph) hasBudget() bool { return g.turn.budget > 0 && g.merging.bytes <
 
 // Advance does one turn's work.
 func (g *Graph) Advance() {
+	stalled := len(g.stalls.waiters)
 	for g.turn.budget, g.merging.bytes = WorkPerTurn, 0; g.hasBudget() && g.Busy(); g.turn.budget-- {
-		last := len(g.agenda) - 1
-		w := g.agenda[last]
-		g.agenda = g.agenda[:last]
-		switch n := w.node; {
-		case w.reference == wholeNode:
-			g.visit(n)
-		case w.plain || g.follow(w) != nil: // or else w waits again
-			if n.unresolved--; n.unresolved == 0 {
-				g.visit(n)
-			} else {
-				g.considerHint(n)
-			}
+		switch {
+		case len(g.agenda) > 0 && g.turn.unidentified.Len() < maxUnidentified:
+			g.wake()
+		case len(g.agenda) == 0 && len(g.stalls.waiters) > stalled:
+			return // what is stalled may be more urgent
+		case g.identifyBatch():
+			return // so that its wants leave now
 		}
 	}
-	if len(g.turn.heavy) > 0 {
-		g.identifyHeavy()
+}
+
+// wake takes the last waiter on the agenda.
+func (g *Graph) wake() {
+	last := len(g.agenda) - 1
+	w := g.agenda[last]
+	g.agenda = g.agenda[:last]
+	switch n := w.node; {
+	case w.reference == wholeNode:
+		g.visit(n)
+	case w.plain || g.follow(w) != nil: // or else w waits again
+		if n.unresolved--; n.unresolved == 0 {
+			g.visit(n)
+		} else {
+			g.considerHint(n)
+		}
 	}
 }
 
@@ -264,6 +275,7 @@ func (g *Graph) begin(template *node) {
 	}
 	if template.cell.result == markPending {
 		n.listed, n.name, g.pending[n.cell] = true, strings.Clone(n.name), n
+		g.usage.mostPending = max(g.usage.mostPending, len(g.pending))
 		if n.isStep() {
 			n.in.pages[n.at.page].pending++
 		}

@@ -1,32 +1,65 @@
 package graph
 
 import (
+	"cmp"
+	"container/heap"
 	"encoding/binary"
 	"errors"
 	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
-// An identity is a hash of the whole merged tree, so one with hundreds of inputs, or in a large directory, is costly
-// however little is new in it. A turn gathers those, and computes them at its end on several processors.
+// An identity is a hash of the whole merged tree, which costs far more than a visit. After an edit to a core header, free
+// slots take 30,000 wants as they come, and the longest step must not come last. So steps that need a new identity wait until the
+// walk is over. They are then identified in batches that grow, the longest remaining path first, each batch on several processors.
+// Only a light step whose duration is unknown gains nothing by that, and is identified at once.
 const (
-	heavyInputs      = 128
-	heavyMergedBytes = 16 << 10 // of the last merge: steps that are near each other tend to be alike
-	heavyWork        = WorkPerTurn / 256
-	maxWorkers       = 16
+	firstBatch      = 64
+	maxUnidentified = 1 << 16 // past which the walk waits instead
+	// Steps that are near each other tend to be alike, so the last merge says what the next will cost.
+	mergedBytesPerWork = 128
+	heavyWork          = 192
+	maxStepWork        = WorkPerTurn / 256
+	workPerWorker      = 2048
+	maxWorkers         = 16
 )
+
+// unidentified is a heap of steps whose inputs are known.
+type unidentified struct {
+	jobs   []*identification
+	serial int
+	batch  int // the size of the last
+}
+
+func (u *unidentified) Len() int      { return len(u.jobs) }
+func (u *unidentified) Swap(i, j int) { u.jobs[i], u.jobs[j] = u.jobs[j], u.jobs[i] }
+func (u *unidentified) Push(job any)  { u.jobs = append(u.jobs, job.(*identification)) }
+
+func (u *unidentified) Less(i, j int) bool {
+	a, b := u.jobs[i], u.jobs[j]
+	return cmp.Or(cmp.Compare(b.remaining, a.remaining), cmp.Compare(a.serial, b.serial)) < 0
+}
+
+func (u *unidentified) Pop() any {
+	last := u.jobs[len(u.jobs)-1]
+	u.jobs = slices.Delete(u.jobs, len(u.jobs)-1, len(u.jobs))
+	return last
+}
 
 // An identification finds the resolution of a step with a command. It touches nothing of the graph.
 type identification struct {
-	node   *node
-	page   *Page
-	inputs []*content.Node
-	image  content.Digest
+	remaining time.Duration
+	serial    int
+	node      *node
+	page      *Page
+	inputs    []*content.Node
+	image     content.Digest
 
 	resolution *resolution
 	isNew      bool
@@ -36,14 +69,22 @@ type identification struct {
 
 // identify returns nil if n is put off or the build has failed.
 func (g *Graph) identify(n *node, page *Page, inputs []*content.Node) *resolution {
-	job := identification{node: n, page: page, inputs: inputs, image: g.turn.image}
-	if n.large || page.Inputs(int(n.at.index)) < heavyInputs && g.merging.last < heavyMergedBytes {
+	if n.large || g.identifyWork(n, page) < heavyWork && !g.memo.durations.knows(n.name) {
+		job := identification{node: n, page: page, inputs: inputs, image: g.turn.image}
 		job.run(g.mount(page, int(n.at.index), inputs), g.merging.limit(), g.working)
+		if job.isNew {
+			g.turn.budget -= mergeWork
+		}
 		return g.conclude(&job)
 	}
-	job.inputs = slices.Clone(inputs)
-	g.turn.heavy, g.turn.budget = append(g.turn.heavy, job), g.turn.budget-heavyWork
+	u := &g.turn.unidentified
+	u.serial++
+	heap.Push(u, &identification{remaining: g.pathToEnd(n), serial: u.serial, node: n, page: page, inputs: slices.Clone(inputs), image: g.turn.image})
 	return nil
+}
+
+func (g *Graph) identifyWork(n *node, page *Page) int {
+	return min(resolveWork+mergeWork+page.Inputs(int(n.at.index))+int(g.merging.last/mergedBytesPerWork), maxStepWork)
 }
 
 func (j *identification) run(mounts []content.Mount, limit int, working *WorkingSet) {
@@ -63,7 +104,6 @@ func (j *identification) run(mounts []content.Mount, limit int, working *Working
 func (g *Graph) conclude(job *identification) *resolution {
 	if g.merging.last = job.madeBytes; job.isNew {
 		g.usage.bytes += resolutionBytes
-		g.turn.budget -= mergeWork
 	}
 	if !g.acceptMerge(job.node, job.madeBytes, job.err) {
 		return nil
@@ -71,27 +111,34 @@ func (g *Graph) conclude(job *identification) *resolution {
 	return job.resolution
 }
 
-func (g *Graph) identifyHeavy() {
-	jobs := g.turn.heavy
+// identifyBatch says whether it was as large as it might be.
+func (g *Graph) identifyBatch() (full bool) {
+	u, work := &g.turn.unidentified, 0
+	var jobs []*identification
+	for size := max(firstBatch, 2*u.batch); u.Len() > 0 && !full; {
+		job := heap.Pop(u).(*identification)
+		work += g.identifyWork(job.node, job.page)
+		jobs = append(jobs, job)
+		full = len(jobs) == size || work >= WorkPerTurn
+	}
+	u.batch, g.turn.budget = len(jobs), g.turn.budget-work
 	var taken atomic.Int64
-	work := func() {
+	inParallel(min(1+work/workPerWorker, runtime.GOMAXPROCS(0), maxWorkers), func() {
 		var mounts []content.Mount
 		for i := taken.Add(1) - 1; i < int64(len(jobs)); i = taken.Add(1) - 1 {
-			job := &jobs[i]
+			job := jobs[i]
 			mounts = job.page.AppendMounts(mounts[:0], int(job.node.at.index), job.inputs)
 			job.run(mounts, smallMergeEntries, g.working)
 		}
-	}
-	inParallel(min(len(jobs), runtime.GOMAXPROCS(0), maxWorkers), work)
-	for i := range jobs {
-		job := &jobs[i]
+	})
+	for _, job := range jobs {
 		if n := job.node; errors.Is(job.err, content.ErrMergeTooLarge) {
 			n.large, g.agenda = true, append(g.agenda, waiter{node: n, reference: wholeNode})
 		} else if r := g.conclude(job); r != nil {
 			g.resolveAs(n, job.page, job.page.noteVisit(n.at.index, r, job.inputs), nil)
 		}
 	}
-	g.turn.heavy = jobs[:0]
+	return full
 }
 
 // inParallel passes a worker's panic on to the caller, who may contain it.

@@ -1,6 +1,8 @@
 package graph
 
 import (
+	"maps"
+
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/recipe"
 	"github.com/quarrylabs/quarry/internal/step"
@@ -27,9 +29,10 @@ type usage struct {
 	deepestGenerator               int
 	content                        int64
 
-	bytes   int64 // of its instances, and of the shared things that it was the first to need
-	targets int
-	held    []*pageState
+	bytes       int64 // of its instances, and of the shared things that it was the first to need
+	targets     int
+	mostPending int
+	held        []*pageState
 }
 
 // About how much memory each takes.
@@ -61,6 +64,9 @@ func (g *Graph) Rest() {
 	}
 	g.usage.held, g.agenda, g.turn, g.merging.room, g.merging.searched = nil, nil, turn{}, 0, 0
 	g.working.Release()
+	if u := &g.usage; len(g.pending) < u.mostPending/4 { // a map keeps the room that it once needed
+		g.pending, u.mostPending = maps.Collect(maps.All(g.pending)), 0
+	}
 }
 
 // admit counts a recipe that is reached from depth, and fails the build if that is past a limit.

@@ -50,7 +50,7 @@ func (m *merging) footprint() int64 {
 
 // HasBatch says whether the Needs should be met now. Asks go at once, unless that takes a round trip.
 func (g *Graph) HasBatch() bool {
-	return !g.Busy() || len(g.ToFetch()) > 0 || len(g.Asks) > 0 && len(g.Store) == 0 && len(g.Retain) == 0 && len(g.Searches) == 0 ||
+	return len(g.agenda) == 0 || g.Ended() || len(g.ToFetch()) > 0 || len(g.Asks) > 0 && len(g.Store) == 0 && len(g.Retain) == 0 && len(g.Searches) == 0 ||
 		len(g.Asks)+len(g.Searches) >= asksPerBatch || g.merging.searched >= mergedBytesPerBatch ||
 		g.runsSteps() && g.merging.unstored >= mergedBytesPerBatch
 }

@@ -14,21 +14,34 @@ import (
 // assumedDuration stands for a step whose name is new.
 const assumedDuration = time.Second
 
-// durations holds how long the last step of each name took, in milliseconds. A name
-// outlasts the edits that change a step's identity and its page. Names that
-// share a place overwrite each other, which can only make the order of work worse.
+// durations holds how long the last step of each name took. A name outlasts the edits that change a step's identity
+// and its page. Of names that share a place the slower keeps it: to start a short step early costs little.
+// A place has the milliseconds, and below them a few more bits of the name's hash.
 type durations []atomic.Uint32
 
-func (d durations) of(name string) *atomic.Uint32 {
-	return &d[xxhash.Sum64String(name)%uint64(len(d))]
+const tagBits = 8
+
+func (d durations) of(name string) (place *atomic.Uint32, tag uint8) {
+	hash := xxhash.Sum64String(name)
+	return &d[hash>>tagBits%uint64(len(d))], uint8(hash)
 }
 
 func (d durations) record(name string, entry *step.Entry) {
-	d.of(name).Store(uint32(min(max(entry.Recorded.Sub(entry.Started).Milliseconds(), 1), math.MaxUint32)))
+	place, tag := d.of(name)
+	took := uint32(min(max(entry.Recorded.Sub(entry.Started).Milliseconds(), 1), math.MaxUint32>>tagBits))
+	if last := place.Load(); uint8(last) == tag || took > last>>tagBits {
+		place.Store(took<<tagBits | uint32(tag))
+	}
+}
+
+func (d durations) knows(name string) bool {
+	place, _ := d.of(name)
+	return place.Load() != 0
 }
 
 func (d durations) expect(name string) time.Duration {
-	if took := d.of(name).Load(); took > 0 {
+	place, _ := d.of(name)
+	if took := place.Load() >> tagBits; took > 0 {
 		return time.Duration(took) * time.Millisecond
 	}
 	return assumedDuration
