@@ -52,7 +52,11 @@ type build struct {
 
 	makers      map[disk.ID][]*task
 	hasMakers   []bool
-	beneath     map[disk.ID][]*task // the planned tasks that have outputs below each directory, once that is wanted
+	beneath     map[disk.ID][]*task  // the planned tasks that have outputs below each directory, once that is wanted
+	written     map[disk.ID]bool     // the directories in which some edge has a file
+	aliases     map[uint64][]disk.ID // by inode, the files of edges that have had another name too
+	hasAliases  bool                 // of earlier builds too
+	borderline  []disk.ID            // files among the sources that real ninja may have left
 	tracked     map[string]bool
 	aside       map[disk.ID]string
 	temporaries int
@@ -80,7 +84,7 @@ func newBuild(p *Project, farm *client.Client) (b *build, err error) {
 	b = &build{
 		Project: p, farm: farm, files: p.state.Files, machine: command.NewMachine(p.runner.Dir, os.Environ()), cluster: newCluster(),
 		ancestors: map[*task][]bool{}, dyndeps: map[*manifest.Node]disk.Signature{}, makers: map[disk.ID][]*task{},
-		aside: map[disk.ID]string{}, pools: map[string]int{}, noted: map[string]bool{},
+		written: map[disk.ID]bool{}, aliases: map[uint64][]disk.ID{}, aside: map[disk.ID]string{}, pools: map[string]int{}, noted: map[string]bool{},
 	}
 	if b.declarations, err = command.ReadDeclarations(p.layout.Source); err != nil {
 		return nil, &InputError{err}

@@ -42,7 +42,8 @@ func (b *build) readSurroundings() surroundings {
 	var system unix.Utsname
 	_ = unix.Uname(&system) // it fails only for a bad address
 	groups, _ := os.Getgroups()
-	here := fmt.Appendf(nil, "%d %q %q %d %d %d %v %s", runtime.NumCPU(), env, b.machine.Env["PWD"], umask, os.Geteuid(), os.Getegid(), groups, system)
+	boot := disk.SignSetting("/proc/sys/kernel/random/boot_id") // the machine may have another processor after a start
+	here := fmt.Appendf(nil, "%d %d %q %q %d %d %d %v %s", boot, runtime.NumCPU(), env, b.machine.Env["PWD"], umask, os.Geteuid(), os.Getegid(), groups, system)
 	for _, resource := range []int{unix.RLIMIT_STACK, unix.RLIMIT_AS, unix.RLIMIT_DATA, unix.RLIMIT_FSIZE, unix.RLIMIT_CPU, unix.RLIMIT_CORE, unix.RLIMIT_NOFILE} {
 		var limit unix.Rlimit
 		_ = unix.Getrlimit(resource, &limit) // likewise
@@ -107,6 +108,11 @@ func (b *build) change(t *task) string {
 	if id, changed := b.changedLook(t, r, t.checked); changed {
 		return b.files.Path(id) + " has changed"
 	}
+	for name, signature := range r.Settings {
+		if !t.checked && disk.SignSetting(name) != signature {
+			return name + " has changed"
+		}
+	}
 	if i := slices.IndexFunc(r.Wrote, func(w state.Write) bool { return !b.writeHolds(t, w) }); i >= 0 {
 		return b.files.Path(r.Wrote[i].File) + " is not as it left it"
 	}
@@ -129,8 +135,10 @@ func (b *build) changedLook(t *task, r *state.Record, onlyMade bool) (_ disk.ID,
 			now = b.signNames(t, look.File, names)
 		case made && (b.isHidden(t, look.File) && !b.files.Stat(look.File).IsDir() || look.Sight == disk.Bytes && !r.Remote && b.isDated(look.File)):
 			return look.File, true
+		case look.Sight == disk.Dated && b.files.Stat(look.File).IsDir() && b.written[look.File]:
+			continue
 		default:
-			now = b.files.Sign(look.File, look.Sight)
+			now = b.sign(t, look.File, look.Sight)
 		}
 		if now != look.Signature && b.undo(t, look.File, look.Signature) != look.Signature {
 			return look.File, true

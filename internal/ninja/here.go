@@ -12,6 +12,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/ninja/local"
 	"github.com/quarrylabs/quarry/internal/ninja/manifest"
+	"github.com/quarrylabs/quarry/internal/ninja/state"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
@@ -61,6 +62,7 @@ func (b *build) releaseFollowers(t *task) {
 type former struct {
 	stat      disk.Stat
 	signature disk.Signature
+	kept      bool // although nothing but the task's own work is in it
 }
 
 func (b *build) runHere(ctx context.Context, t *task) error {
@@ -88,10 +90,15 @@ func (b *build) runHere(ctx context.Context, t *task) error {
 		b.await(func() { run = b.runner.RunEdge(ctx, t.Edge, line) })
 		b.report.Lap("here")
 		o := cmp.Or(line.Observation, &local.Observation{Unsure: "it is not observed"})
+		if o.Files == nil && !t.Console() {
+			b.noteOnce("warning: some edges cannot be observed here, so they find the files that they wrote last time and did not declare")
+		}
 		record, err := b.recordHere(t, o, formers, run)
 		if run.Err != nil || ctx.Err() != nil {
 			record.Command = 0
 		}
+		astray := b.builtOnKept(t, record, formers)
+		record.Afresh = record.Afresh || astray
 		b.commit(t, record)
 		b.signListings(t, record, o)
 		switch {
@@ -99,6 +106,8 @@ func (b *build) runHere(ctx context.Context, t *task) error {
 			return cmp.Or(err, ctx.Err())
 		case o.Privileged:
 			line.Observation = nil
+		case astray:
+			b.explain(t, "runs again from nothing, since it went on from the files of its last run")
 		case run.Err != nil:
 			return b.failHere(t, run)
 		default:
@@ -106,6 +115,15 @@ func (b *build) runHere(ctx context.Context, t *task) error {
 			return b.succeedHere(t, run)
 		}
 	}
+}
+
+// builtOnKept reports whether a task found undeclared files of its last run, and then failed or left others than those.
+func (b *build) builtOnKept(t *task, record *state.Record, formers map[disk.ID]former) bool {
+	kept, differs := false, record.Command == 0
+	for id, old := range formers {
+		kept, differs = kept || old.kept, differs || b.files.Sign(id, disk.Bytes) != old.signature
+	}
+	return kept && (differs || slices.ContainsFunc(record.Wrote, func(w state.Write) bool { return b.inProject(w.File) && t.record.Write(w.File) == nil }))
 }
 
 func (b *build) succeedHere(t *task, run local.Run) error {
@@ -123,17 +141,24 @@ func (b *build) succeedHere(t *task, run local.Run) error {
 func (b *build) observer(t *task) *local.Observation {
 	return &local.Observation{
 		Hide: func(path string) bool {
-			if !b.layout.Holds(path) {
-				return false
-			}
 			b.mu.Lock()
 			defer b.mu.Unlock()
-			return b.hide(t, b.files.Below(disk.Root, path))
+			id := b.files.Below(disk.Root, path)
+			if !b.inProject(id) && len(b.makersOf(id)) == 0 {
+				return false
+			}
+			for _, alias := range b.aliasesOf(id) {
+				b.hide(t, alias)
+			}
+			return b.hide(t, id)
 		},
 		Creating: func(path string) {
 			if b.layout.Holds(path) && (t.Depfile() == "" || path != b.runner.Path(t.Depfile())) { // its edge sees to that
 				b.locked(func() { b.abort(b.logs.Announce(b.relative(path))) })
 			}
+		},
+		Linking: func(inode uint64, path string) {
+			b.locked(func() { b.noteAlias(inode, b.files.Below(disk.Root, path)) })
 		},
 		Sign: func(path string) disk.Signature {
 			b.mu.Lock()
@@ -160,14 +185,14 @@ func (b *build) products(t *task) []disk.ID {
 }
 
 // clear removes what earlier runs of a task made, as a clean build would not have it, and returns what that was.
-// An edge that runs only because it always does keeps its undeclared files: they may be a whole build of its own.
+// An edge that runs only because it always does first keeps its undeclared files: they may be a whole build of its own.
 func (b *build) clear(t *task) map[disk.ID]former {
-	formers, unchanged := map[disk.ID]former{}, !t.forced && b.holds(t)
+	formers, unchanged := map[disk.ID]former{}, !t.forced && b.holds(t) && !t.record.Afresh
 	products := b.products(t)
 	var taken []disk.ID // directories in which the user now keeps files too
 	for _, id := range products {
 		stat := b.files.Stat(id)
-		if formers[id] = (former{stat, b.files.Sign(id, disk.Bytes)}); stat.IsDir() && !b.isScratch(id) && !t.declares(id) && b.holdsSource(id) {
+		if formers[id] = (former{stat, b.files.Sign(id, disk.Bytes), unchanged && !t.declares(id)}); stat.IsDir() && !b.isScratch(id) && !t.declares(id) && b.holdsSource(id) {
 			taken = append(taken, id)
 		}
 	}

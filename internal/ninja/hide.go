@@ -3,14 +3,15 @@ package ninja
 // This file keeps from each edge the files that it would not meet in a clean build.
 
 import (
-	"fmt"
+	"errors"
+	"io/fs"
 	"os"
 	"path"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
-	"github.com/quarrylabs/quarry/internal/ninja/logs"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
 )
 
@@ -75,9 +76,12 @@ func (b *build) hide(t *task, id disk.ID) bool {
 		return false
 	}
 	aside := b.temporaryName()
-	if os.Rename(b.files.Path(id), aside) == nil {
+	if b.deadMaker(id) != nil && os.Symlink(b.relative(b.files.Path(id)), aside+originSuffix) != nil { // it cannot be made again, and may be the user's
+		return false
+	}
+	if stat := b.files.Stat(id); (stat.IsDir() || stat.Links == 1 || b.deadMaker(id) != nil) && os.Rename(b.files.Path(id), aside) == nil {
 		b.aside[id] = aside
-	} else if os.RemoveAll(b.files.Path(id)) != nil { // it is on another disk, and can be made again
+	} else if b.deadMaker(id) != nil && !b.isScratch(id) || os.RemoveAll(b.files.Path(id)) != nil { // it is on another disk or would still count as a link, and can be made again
 		return false
 	}
 	b.files.Rescan()
@@ -94,6 +98,25 @@ func (b *build) unhide(chosen func(disk.ID) bool) {
 			b.files.Rescan()
 		}
 	}
+}
+
+// originSuffix ends the name of a link that says where a file lay before it was moved aside.
+const originSuffix = ".origin"
+
+// recoverKilled puts back what a build that was killed had moved aside and no edge makes, and removes its other temporary files.
+func (p *Project) recoverKilled() error {
+	work := path.Join(p.runner.Dir, state.Dir, "work")
+	links, _ := fs.Glob(os.DirFS(work), "*/*"+originSuffix) // the pattern is valid
+	for _, link := range links {
+		link = path.Join(work, link)
+		if origin, err := os.Readlink(link); err == nil && !disk.StatOf(p.runner.Path(origin)).Exists() {
+			if err := os.Rename(strings.TrimSuffix(link, originSuffix), p.runner.Path(origin)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+		}
+	}
+	_ = os.RemoveAll(work) // it only takes room
+	return nil
 }
 
 // unhideFor puts back a task's own files, and their directories.
@@ -146,7 +169,7 @@ func (b *build) remove(id disk.ID) {
 // removeLeftovers removes all undeclared files of unknown edges, so that one regeneration does for them all.
 func (b *build) removeLeftovers() {
 	for id := range b.makers {
-		if m := b.deadMaker(id); m != nil && logs.PathOf(m.name) != m.name && b.isScratch(id) {
+		if m := b.deadMaker(id); m != nil && m.isUnknown() && b.isScratch(id) {
 			b.remove(id)
 		}
 	}
@@ -167,10 +190,7 @@ func (b *build) buryDead(t *task) {
 			b.disown(m, id)
 			b.removeLeftovers()
 			b.abort(errRegenerate)
-		case logs.PathOf(m.name) != m.name && !b.isScratch(id) && b.layout.IsUntracked(b.files.Path(id)):
-			t.record.Command = 0
-			b.abort(fmt.Errorf("%s looks for %s, which appeared during an earlier build, and which no edge makes now; remove it, or touch it if it is yours", t.name, b.files.Path(id)))
-		default:
+		case !m.isUnknown() || b.isScratch(id):
 			b.noteOnce("warning: " + b.files.Path(id) + " is ignored, since it was left by an earlier build, and no edge makes it; edit it if it is a source now")
 		}
 	}

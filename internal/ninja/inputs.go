@@ -4,6 +4,7 @@ package ninja
 
 import (
 	"cmp"
+	"context"
 	"io/fs"
 	"maps"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/ninja/command"
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/ninja/layout"
+	"github.com/quarrylabs/quarry/internal/ninja/local"
 	"github.com/quarrylabs/quarry/internal/ninja/parallel"
 	"github.com/quarrylabs/quarry/internal/ninja/predict"
 	"github.com/quarrylabs/quarry/internal/ninja/snapshot"
@@ -23,8 +25,8 @@ import (
 var loaderDirs, _ = filepath.Glob("/lib/*-linux-*")
 
 // takeSnapshot gathers what the offers name, what they and their tools have been seen to read, and what they may include.
-func (b *build) takeSnapshot(offers []*offer) *snapshot.Snapshot {
-	var guessed []string
+func (b *build) takeSnapshot(ctx context.Context, offers []*offer) *snapshot.Snapshot {
+	var guessed []predict.Guess
 	b.await(func() { guessed = b.guess(offers) })
 	b.files.Rescan()
 	outputs := map[disk.ID]bool{}
@@ -57,7 +59,7 @@ func (b *build) takeSnapshot(offers []*offer) *snapshot.Snapshot {
 	}
 	add(b.machine.Env["PWD"])
 	b.addSeen(base, records)
-	b.addGuessed(base, guessed, tools)
+	b.addConfirmed(ctx, base, offers, b.addGuessed(base, guessed, tools))
 	base.Finish(b.parts())
 	return base
 }
@@ -93,7 +95,7 @@ func (b *build) addSeen(base *snapshot.Snapshot, records map[*state.Record]bool)
 }
 
 // guess returns the files that the offers' sources and libraries lead to. It needs no lock.
-func (b *build) guess(offers []*offer) []string {
+func (b *build) guess(offers []*offer) []predict.Guess {
 	scanner := predict.NewScanner(b.runner.Dir)
 	var whole sync.Map
 	parallel.For(len(offers), func(i int) {
@@ -125,44 +127,79 @@ func (b *build) guess(offers []*offer) []string {
 	for input := range whole.Range {
 		name, _ := input.(string)
 		_ = filepath.WalkDir(name+"/.", func(path string, _ fs.DirEntry, _ error) error { // a step that needs what cannot be read runs here
-			found = append(found, path)
+			found = append(found, predict.Guess{Path: path})
 			return nil
 		})
-		found = append(found, name)
+		found = append(found, predict.Guess{Path: name})
 	}
 	return found
 }
 
-// addGuessed leaves out what git ignores, which stays on this machine until a step has looked for it.
-// That spares what builds make, and the tools' own files.
-func (b *build) addGuessed(base *snapshot.Snapshot, guessed []string, tools map[*trial]bool) {
-	var own []disk.ID
+// addGuessed adds the tools' own files, those that git would share, and those outside any repository or from the build that
+// a job is sure to look for. Any other may be private. It returns those, each with a compile that may include it, or nil.
+func (b *build) addGuessed(base *snapshot.Snapshot, guessed []predict.Guess, tools map[*trial]bool) map[disk.ID]*command.Compiler {
+	var own, users []disk.ID
+	for _, value := range b.machine.Env { // $CPATH and its kin put the user's directories among the tools'
+		for _, dir := range filepath.SplitList(value) {
+			users = append(users, b.files.Resolve(b.dir, dir, true, nil))
+		}
+	}
 	for tool := range tools {
 		for _, dir := range slices.Concat(tool.Includes, tool.Libraries) {
-			if id := b.files.Resolve(b.dir, dir, true, nil); !slices.Contains(own, id) && !b.files.Within(b.dir, id) {
+			if id := b.files.Resolve(b.dir, dir, true, nil); !slices.Contains(own, id) && !slices.Contains(users, id) && !b.files.Within(b.dir, id) {
 				own = append(own, id)
 			}
 		}
 	}
-	doubtful := map[string]disk.ID{}
-	for _, name := range guessed {
-		b.files.Resolve(disk.Root, name, true, func(id disk.ID) {
-			switch {
-			case base.Has(id) && b.files.Stat(id).IsDir():
-			case base.Has(id) || b.isScratch(id) || len(b.makersOf(id)) > 0 || slices.ContainsFunc(own, func(dir disk.ID) bool { return b.files.Within(id, dir) }):
+	withheld, built := map[disk.ID]*command.Compiler{}, func(id disk.ID) bool { return b.isScratch(id) || len(b.makersOf(id)) > 0 }
+	var sources []string
+	for _, guess := range guessed {
+		b.files.Resolve(disk.Root, guess.Path, true, func(id disk.ID) {
+			switch doubter, met := withheld[id]; {
+			case base.Has(id) && b.files.Stat(id).IsDir() || met && doubter == nil:
+			case base.Has(id) || built(id) && guess.Doubter == nil || slices.ContainsFunc(own, func(dir disk.ID) bool { return b.files.Within(id, dir) }):
 				base.Add(id)
-			default:
-				doubtful[b.files.Path(id)] = id
+			case b.isSettled(id):
+				if withheld[id] = guess.Doubter; !met && !built(id) {
+					sources = append(sources, b.files.Path(id))
+				}
 			}
 		})
 	}
-	var ignored map[string]bool
+	var standings map[string]layout.Standing
 	var err error
-	if b.await(func() { ignored, err = layout.Ignored(slices.Collect(maps.Keys(doubtful))) }); err != nil {
-		b.noteOnce("warning: " + err.Error() + "; files there are sent only once a step has missed them, which is slow")
+	if b.await(func() { standings, err = layout.Standings(sources) }); err != nil {
+		b.noteOnce("warning: " + err.Error() + "; files there are sent only once a compile has looked for them, which is slow")
 	}
-	for name, id := range doubtful {
-		if !ignored[name] {
+	for id, doubter := range withheld {
+		if standing := standings[b.files.Path(id)]; standing == layout.Shared || standing == layout.NoRepository && doubter == nil {
+			base.Add(id)
+		}
+	}
+	maps.DeleteFunc(withheld, func(id disk.ID, _ *command.Compiler) bool { return base.Has(id) })
+	return withheld
+}
+
+// addConfirmed runs the preprocessor here for the compiles that may include a withheld file, or that have lacked one, and adds those that it looks for.
+func (b *build) addConfirmed(ctx context.Context, base *snapshot.Snapshot, offers []*offer, withheld map[disk.ID]*command.Compiler) {
+	doubters := map[*command.Compiler]bool{}
+	for _, doubter := range withheld {
+		doubters[doubter] = true
+	}
+	var commands []local.Command
+	for _, o := range offers {
+		for _, call := range o.job.Calls {
+			// What an earlier run looked at has been added, and is most likely all.
+			if c := call.Compiler; c != nil && len(c.Sources) > 0 && len(withheld) > 0 && (o.task.attempts > 0 || doubters[c] && o.task.record == nil) {
+				commands = append(commands, local.Command{Text: c.Preprocessing() + " >/dev/null", Observation: new(local.Observation)})
+			}
+		}
+	}
+	b.await(func() { parallel.For(len(commands), func(i int) { b.runner.Run(ctx, commands[i]) }) }) // one that fails has only confirmed less
+	for id := range withheld {
+		name := b.files.Path(id)
+		if slices.ContainsFunc(commands, func(c local.Command) bool { return c.Observation.Files[name] != nil }) {
+			b.learn(id, disk.Bytes)
 			base.Add(id)
 		}
 	}
@@ -180,9 +217,9 @@ func (b *build) learnMissed(missed []disk.ID) {
 			doubtful = append(doubtful, b.files.Path(id))
 		}
 	}
-	ignored, _ := layout.Ignored(doubtful) // where git cannot tell, all count as ignored
+	standings, _ := layout.Standings(doubtful) // where git cannot tell, all count as ignored
 	for _, id := range missed {
-		if !ignored[b.files.Path(id)] {
+		if standings[b.files.Path(id)] != layout.Ignored {
 			b.learn(id, disk.Bytes)
 		}
 	}

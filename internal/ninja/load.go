@@ -38,7 +38,7 @@ func (p *Project) load() (err error) {
 	}
 	logTime := disk.StatOf(p.runner.Path(path.Join(p.graph.BuildDir(), logs.CommandsFile))).Modified
 	if spans := p.logs.TakeSpans(time.Unix(0, logTime)); p.logTime == 0 {
-		p.spans, p.logTime, p.manifestTime = spans, max(logTime, 1), disk.StatOf(p.runner.Path(p.options.File)).Modified
+		p.spans, p.logTime = spans, max(logTime, 1)
 	}
 	if group.Wait(); stateErr != nil {
 		p.report.Note(fmt.Sprintf("warning: %v; going on without it", stateErr))

@@ -28,6 +28,7 @@ func (b *build) addMaker(id disk.ID, t *task) {
 	if missing := int(id) + 1 - len(b.hasMakers); missing > 0 {
 		b.hasMakers = append(b.hasMakers, make([]bool, missing)...)
 	}
+	b.written[b.files.Parent(id)] = true
 	if b.hasMakers[id] = true; !slices.Contains(b.makers[id], t) {
 		b.makers[id] = append(b.makers[id], t)
 	}
@@ -172,7 +173,7 @@ func (b *build) isScratch(id disk.ID) bool { return b.layout.Separate && b.files
 // made reports whether a file is there only because m has run. Whatever may be the user's own is not.
 func (b *build) made(m *task, id disk.ID) bool {
 	stat, scratch, declared := b.files.Stat(id), b.isScratch(id), m.declares(id)
-	if !stat.Exists() || !scratch && (!b.inProject(id) || b.isTracked(id)) {
+	if !stat.Exists() || !scratch && (!b.inProject(id) && (!declared || stat.IsDir()) || b.isTracked(id)) {
 		return false
 	}
 	w := m.record.Write(id)

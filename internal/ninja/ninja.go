@@ -85,10 +85,10 @@ type Project struct {
 	generators map[*manifest.Edge]bool
 	layout     *layout.Layout
 	state      *state.State
-	// spans say when real ninja ran commands since the last build here. They and the times are taken before a regeneration.
-	spans                 []logs.Span
-	logTime, manifestTime int64
-	logs                  *logs.Logs
+	// spans say when real ninja ran commands since the last build here. They and the time are taken before a regeneration.
+	spans   []logs.Span
+	logTime int64
+	logs    *logs.Logs
 }
 
 // LockFile returns the file that a command must hold a lock on while it changes a build directory.
@@ -116,7 +116,10 @@ func Open(options Options, report Reporter) (*Project, error) {
 
 // Build brings the manifest and then the targets up to date. If it is interrupted, it cancels what is on the cluster.
 func (p *Project) Build(ctx context.Context, farm *client.Client) (*Outcome, error) {
-	var err error
+	err := p.recoverKilled()
+	if err != nil {
+		return nil, err
+	}
 	for range MaxRegenerations {
 		if outcome, err := p.regenerate(ctx, errors.Is(err, errRegenerate)); outcome != nil || err != nil {
 			return outcome, err
@@ -136,6 +139,8 @@ func (p *Project) Build(ctx context.Context, farm *client.Client) (*Outcome, err
 		p.report.Lap("check")
 		if saveErr := b.save(); saveErr != nil {
 			return nil, errors.Join(err, saveErr)
+		} else if err == nil {
+			err = b.reportLeftovers()
 		}
 		if outcome := b.outcome(); err == nil && outcome.Failure == nil && p.options.Describe {
 			return outcome, b.describe(ctx, outcome)

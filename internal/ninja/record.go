@@ -2,7 +2,6 @@ package ninja
 
 import (
 	"cmp"
-	"os"
 	"slices"
 	"time"
 
@@ -16,14 +15,15 @@ import (
 // recordHere turns what a task was seen to do into its record.
 func (b *build) recordHere(t *task, o *local.Observation, formers map[disk.ID]former, run local.Run) (*state.Record, error) {
 	b.files.Rescan()
-	r := &state.Record{Command: b.hashCommand(t, false), Volatile: o.Unsure, Deps: b.spellDeps(run.Deps)}
+	r := &state.Record{Command: b.hashCommand(t, false), Volatile: o.Unsure, Afresh: o.Unsure != "", Settings: o.Settings, Deps: b.spellDeps(run.Deps)}
 	if t.lasting {
 		r.Here = t.here
 	}
 	if t.Deps() == "" && t.Depfile() != "" {
 		r.Deps = b.spellDeps(b.readDepfile(t))
 	}
-	before := b.recordLooks(r, o, func(id disk.ID) bool {
+	r.Afresh = r.Afresh || t.record != nil && t.record.Afresh && t.record.Command == r.Command
+	before := b.recordLooks(t, r, o, func(id disk.ID) bool {
 		_, own := formers[id]
 		return own || t.declares(id)
 	})
@@ -50,11 +50,8 @@ func (b *build) recordHere(t *task, o *local.Observation, formers map[disk.ID]fo
 	return r, b.recordWrites(t, r, before, formers, run.Began)
 }
 
-// archivers keep or show the times of directories.
-var archivers = []string{"tar", "bsdtar", "cpio", "pax", "zip", "jar", "7z", "mksquashfs", "rsync", "stat"}
-
 // recordLooks fills in what an observed command found and missed, but for its own files. It returns how those that it changed were before.
-func (b *build) recordLooks(r *state.Record, o *local.Observation, own func(disk.ID) bool) map[disk.ID]disk.Signature {
+func (b *build) recordLooks(t *task, r *state.Record, o *local.Observation, own func(disk.ID) bool) map[disk.ID]disk.Signature {
 	before, ids := map[disk.ID]disk.Signature{}, make(map[disk.ID]*local.Seen, len(o.Files))
 	var read []disk.ID
 	for path, seen := range o.Files {
@@ -67,8 +64,7 @@ func (b *build) recordLooks(r *state.Record, o *local.Observation, own func(disk
 	// A generated file's time differs in every clean build, so as a rule only its bytes count. But
 	// Clang notes it in a precompiled header or a module, and refuses that once the time has changed.
 	keepsTimes := slices.ContainsFunc(o.Programs, func(program string) bool { return command.ToolName(program) == "clang" })
-	// Most programs ask about a directory only to learn that it is one, and its time changes whenever an editor saves in it.
-	archives := slices.ContainsFunc(o.Programs, func(program string) bool { return slices.Contains(archivers, command.ToolName(program)) })
+	datesDirs := t.Edge != nil && t.job == nil && !onlyCompiles(o.Programs)
 	for id, seen := range ids {
 		first, now := seen.First, b.files.Stat(id)
 		if first.IsDir() || first.Links != now.Links || now.Links > 1 { // a new name or a new entry changes these
@@ -92,7 +88,7 @@ func (b *build) recordLooks(r *state.Record, o *local.Observation, own func(disk
 				r.Missed = append(r.Missed, id)
 			}
 			continue
-		case made && (keepsTimes || b.isDated(id)) && !first.IsDir(), archives && first.IsDir() && seen.Named && !b.files.Within(id, b.dir) && !b.files.Within(b.dir, id):
+		case made && (keepsTimes || b.isDated(id)) && !first.IsDir(), datesDirs && first.IsDir() && seen.Timed && b.hasOwnTime(id):
 			look.Sight = disk.Dated
 		case made:
 			look.Sight = disk.Bytes
@@ -100,7 +96,7 @@ func (b *build) recordLooks(r *state.Record, o *local.Observation, own func(disk
 			look.Sight = disk.Opened
 		}
 		if look.Signature = disk.Unknown; first == now {
-			look.Signature = b.files.Sign(id, look.Sight)
+			look.Signature = b.sign(t, id, look.Sight)
 		}
 		r.Found = append(r.Found, look)
 	}
@@ -112,7 +108,7 @@ func (b *build) isUsers(id disk.ID) bool { return !b.isScratch(id) && len(b.make
 // signListings must follow the commit, since a task's own files are no part of a listing. Nor are those that come and go in /tmp.
 func (b *build) signListings(t *task, r *state.Record, o *local.Observation) {
 	for path, seen := range o.Files {
-		if id := b.files.Below(disk.Root, path); seen.Names != nil && r.Write(id) == nil && (b.inProject(id) || path != "/tmp" && path != os.TempDir()) {
+		if id := b.files.Below(disk.Root, path); seen.Names != nil && r.Write(id) == nil && (b.inProject(id) || !isShared(path)) {
 			r.Found = append(r.Found, state.Look{File: id, Sight: disk.Listed, Signature: b.signNames(t, id, seen.Names)})
 		}
 	}

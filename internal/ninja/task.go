@@ -9,6 +9,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/ninja/command"
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
+	"github.com/quarrylabs/quarry/internal/ninja/logs"
 	"github.com/quarrylabs/quarry/internal/ninja/manifest"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
 )
@@ -82,6 +83,9 @@ const unwritten = "it leaves an output unwritten"
 func (t *task) mayBeAction() bool {
 	return t.always || t.job == nil && (t.record == nil || t.record.Volatile == unwritten)
 }
+
+// isUnknown reports whether a task only stands for whichever command left an undeclared file.
+func (t *task) isUnknown() bool { return t.Edge == nil && logs.PathOf(t.name) != t.name }
 
 func (t *task) allNeeds() []*task {
 	if len(t.learnt) == 0 {

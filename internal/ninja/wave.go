@@ -90,7 +90,7 @@ func (b *build) send(ctx context.Context, w *wave) error {
 		return err
 	}
 	b.report.Lap("try")
-	base := b.takeSnapshot(offers)
+	base := b.takeSnapshot(ctx, offers)
 	b.report.Lap("scan")
 	if len(rounds) > 1 {
 		b.await(func() { err = base.Upload(ctx, b.farm.Store()) })
@@ -245,7 +245,7 @@ func (b *build) try(ctx context.Context, o *offer, asked predict.Trial) *trial {
 			return nil
 		}
 		tried.Tool = &state.Tool{Includes: found.Includes, Libraries: found.Libraries, Objection: found.Objection}
-		b.recordLooks(&tried.Record, &found.Observation, func(disk.ID) bool { return false })
+		b.recordLooks(nobody, &tried.Record, &found.Observation, func(disk.ID) bool { return false })
 		if b.signListings(nobody, &tried.Record, &found.Observation); found.Objection == "" {
 			tried.Command, b.state.Tools[key], b.state.Changed = b.surroundings.remote, tried.Tool, true
 		}

@@ -43,6 +43,8 @@ type Job struct {
 	Copies bool
 	// Opaque says that a path that it is given, or its working directory, may reach an output in a form that no search finds.
 	Opaque bool
+
+	linked bool // it has made a link, through which touch would reach a file that is not its own
 }
 
 // A Reader gives Understand what it needs to know of the user's machine.
@@ -190,7 +192,8 @@ func (j *Job) fileTool(name string, words []string) bool {
 	flags := map[string][]string{"cp": {"-f"}, "rm": {"-f"}, "ln": {"-s", "-f", "-n", "-sf", "-fs", "-sfn", "-snf"}}
 	files, ok := operands(words, flags[name]...)
 	switch {
-	case !ok:
+	case !ok || name == "touch" && j.linked:
+		return false
 	case name == "cat":
 		j.Reads, j.Copies = append(j.Reads, files...), true
 	case name == "rm" || name == "touch":
@@ -200,7 +203,7 @@ func (j *Job) fileTool(name string, words []string) bool {
 	case name == "cp":
 		j.Reads, j.Owns, j.Copies = append(j.Reads, files[0]), append(j.Owns, files[1]), true
 	default: // a hard link shares more than bytes
-		j.Owns, j.Copies = append(j.Owns, files[1]), true
+		j.Owns, j.Copies, j.linked = append(j.Owns, files[1]), true, true
 		return slices.ContainsFunc(words, func(word string) bool { return word[0] == '-' && strings.Contains(word, "s") })
 	}
 	return ok
@@ -216,7 +219,7 @@ func (j *Job) cmake(command string, words []string) bool {
 		files, ok := operands(words)
 		for _, file := range files {
 			if file != files[0] {
-				j.Owns = append(j.Owns, file)
+				j.Owns, j.linked = append(j.Owns, file), true
 			}
 		}
 		return ok

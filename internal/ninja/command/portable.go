@@ -57,7 +57,7 @@ func (j *Job) Portability(checkout Checkout) Portability {
 		case c.Links || len(j.Calls) > 1 || len(c.Sources) > 1 || j.Copies || c.IsFortran():
 			return Portability{}
 		default:
-			p.Preprocess, p.Telltales = Join(c.preprocessing()...), slices.Concat(pathBuiltins, relative)
+			p.Preprocess, p.Telltales = c.Preprocessing(), slices.Concat(pathBuiltins, relative)
 			if c.Clang {
 				p.Telltales = append(p.Telltales, clangTypeNames...)
 			}
@@ -108,8 +108,9 @@ func (c *Compiler) IsFortran() bool {
 	return HasAnyPrefix(c.Language, "f") || len(c.Sources) > 0 && HasAnyPrefix(path.Ext(c.Sources[0]), ".f", ".F")
 }
 
-// preprocessing turns a compile into the command that prints its source.
-func (c *Compiler) preprocessing() (kept []string) {
+// Preprocessing turns a compile into the command that prints its source.
+func (c *Compiler) Preprocessing() string {
+	var kept []string
 	for i := 0; i < len(c.Words); i++ {
 		switch word := c.Words[i]; {
 		case word == "-o" || word == "-MF" || word == "-MT" || word == "-MQ":
@@ -118,5 +119,5 @@ func (c *Compiler) preprocessing() (kept []string) {
 			kept = append(kept, word)
 		}
 	}
-	return append(kept, "-E", "-P", "-w")
+	return Join(append(kept, "-E", "-P", "-w")...)
 }

@@ -68,6 +68,18 @@ func (t *Table) Sign(id ID, sight Sight) Signature {
 	return Signature(xxhash.Sum64(text))
 }
 
+// SignSetting returns the Signature of what one of the kernel's files says now. Its Stat would not tell of a change.
+func SignSetting(path string) Signature {
+	fd, err := unix.Open(path, unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return Absent
+	}
+	defer unix.Close(fd)
+	text := make([]byte, os.Getpagesize()) // a setting fits in one
+	n, _ := unix.Read(fd, text)            // a directory says nothing
+	return Signature(xxhash.Sum64(text[:max(n, 0)]))
+}
+
 func hashAttributes(path string) int64 {
 	size, _ := unix.Llistxattr(path, nil) // a file system may have none
 	if size <= 0 {

@@ -19,9 +19,19 @@ func (l *Layout) Tracked() map[string]bool {
 	return tracked
 }
 
-// Ignored returns those of the absolute paths, whose parents are no links, that their git repositories ignore.
-// Where git cannot tell, that is all of them, and the error says why.
-func Ignored(paths []string) (_ map[string]bool, problem error) {
+// A Standing is what git makes of a file.
+type Standing uint8
+
+// The standings.
+const (
+	NoRepository Standing = iota
+	Ignored
+	Shared // tracked, or offered to be
+)
+
+// Standings takes absolute paths whose parents are no links. Where git cannot tell, a path is Ignored, and the error says why.
+func Standings(paths []string) (_ map[string]Standing, problem error) {
+	standings := map[string]Standing{}
 	tops := map[string]string{"/": ""}
 	var topOf func(dir string) string
 	topOf = func(dir string) string {
@@ -39,26 +49,19 @@ func Ignored(paths []string) (_ map[string]bool, problem error) {
 	byTop := map[string][]string{}
 	for _, name := range paths {
 		if top := topOf(path.Dir(name)); top != "" {
-			byTop[top] = append(byTop[top], name)
+			byTop[top], standings[name] = append(byTop[top], name), Shared
 		}
 	}
-	ignored := map[string]bool{}
 	for top, names := range byTop {
 		found, err := git(top, strings.Join(names, "\x00"), "check-ignore", "--stdin", "-z")
 		if exit, ran := errors.AsType[*exec.ExitError](err); err != nil && (!ran || exit.ExitCode() != 1) { // 1 says that there are none
 			found, problem = names, fmt.Errorf("git check-ignore fails in %s: %w", top, err)
 		}
 		for _, name := range found {
-			ignored[name] = true
+			standings[name] = Ignored
 		}
 	}
-	return ignored, problem
-}
-
-// IsUntracked reports whether git would offer to add the file at an absolute path.
-func (l *Layout) IsUntracked(name string) bool {
-	names, _ := git(l.Source, "", "--literal-pathspecs", "ls-files", "--others", "--exclude-standard", "-z", "--", name) // without a repository it would not
-	return len(names) > 0
+	return standings, problem
 }
 
 func git(dir, input string, arguments ...string) ([]string, error) {

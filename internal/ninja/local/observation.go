@@ -23,10 +23,14 @@ type Observation struct {
 	Sign func(path string) disk.Signature
 	// Creating, if set, is called before it first makes one that does not.
 	Creating func(path string)
+	// Linking, if set, is called before it gives a name to a file that may have another.
+	Linking func(inode uint64, path string)
 
 	// Files go by absolute paths whose parents are no links.
 	Files    map[string]*Seen
 	Programs []string
+	// Settings are the kernel's files that it looked at, but for those that tell of the moment or of its own processes.
+	Settings map[string]disk.Signature
 	// Unsure says what else the command may depend on, or is "".
 	Unsure string
 	// Privileged is set if the command was stopped, as it would have run a program that gains rights only when it is not observed.
@@ -38,7 +42,7 @@ type Observation struct {
 // Seen is what became of one path.
 type Seen struct {
 	First   disk.Stat
-	Named   bool // it was at the end of a path
+	Timed   bool // the command could learn its time
 	Opened  bool
 	Names   []string // not nil if it was listed
 	Changed bool     // perhaps
@@ -55,7 +59,7 @@ func (o *Observation) see(access tracer.Access, use tracer.Use) {
 	if seen == nil {
 		return
 	}
-	switch seen.Named = true; access.Kind {
+	switch seen.Timed = seen.Timed || use == tracer.Stat || use == tracer.Read; access.Kind {
 	case tracer.Look:
 		if seen.Opened = seen.Opened || use == tracer.Read; use == tracer.Write {
 			o.change(at, seen)
@@ -81,9 +85,15 @@ func (o *Observation) see(access tracer.Access, use tracer.Use) {
 		o.change(at, seen)
 	case tracer.HardLink:
 		seen.Opened = true
+		if to, other := o.walk(access.Other, false); other != nil {
+			o.link(at, to)
+		}
 	case tracer.Rename:
 		if to, other := o.walk(access.Other, false); other != nil {
 			o.move(at, to)
+			if stat := disk.StatOf(at); !stat.IsDir() && stat.Links > 1 {
+				o.link(at, to)
+			}
 		}
 	}
 }
@@ -103,6 +113,7 @@ func (o *Observation) walk(rest string, follow bool) (string, *Seen) {
 		}
 		next := path.Join(at, name)
 		if step.Within(next, "/proc") || step.Within(next, "/sys") || path.Dir(next) == "/dev" && name != "shm" {
+			o.noteSetting(path.Join(next, rest))
 			return "", nil
 		}
 		seen, last := o.meet(next), strings.Trim(rest, "/") == ""
@@ -124,6 +135,16 @@ func (o *Observation) walk(rest string, follow bool) (string, *Seen) {
 		}
 	}
 	return "", nil
+}
+
+func (o *Observation) noteSetting(at string) {
+	if _, known := o.Settings[at]; known || !step.Within(at, "/sys") && !step.Within(at, "/proc/sys") || step.Within(at, "/proc/sys/kernel/random") {
+		return
+	}
+	if o.Settings == nil {
+		o.Settings = map[string]disk.Signature{}
+	}
+	o.Settings[at] = disk.SignSetting(at)
 }
 
 func inspect(at string) (stat disk.Stat, target string) {
@@ -159,6 +180,12 @@ func (o *Observation) change(at string, seen *Seen) {
 	}
 }
 
+func (o *Observation) link(from, to string) {
+	if o.Linking != nil {
+		o.Linking(disk.StatOf(from).Inode, to)
+	}
+}
+
 func (o *Observation) list(dir string, seen *Seen) {
 	if seen.Names != nil || !seen.First.IsDir() {
 		return
@@ -168,6 +195,8 @@ func (o *Observation) list(dir string, seen *Seen) {
 	for _, name := range names {
 		if entry := path.Join(dir, name); o.Files[entry] != nil || o.Hide == nil || !o.Hide(entry) {
 			seen.Names = append(seen.Names, name)
+		} else {
+			o.Files[entry] = new(Seen)
 		}
 	}
 }

@@ -4,7 +4,6 @@ package logs
 // ones that Quarry has seen written, under names that mean nothing to ninja, and it says when ninja ran each command.
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -55,6 +54,9 @@ func (l *Logs) DropUndeclared(output string) {
 type Span struct {
 	Output     string
 	Start, End time.Time
+	Made       time.Time // the time that ninja logged for the output
+	// Unsure says that only Made places it, which for an output that was left as it was is an input's time.
+	Unsure bool
 }
 
 type line struct {
@@ -67,27 +69,27 @@ func (l *Logs) TakeSpans(changed time.Time) (spans []Span) {
 	lines := l.commands.foreign
 	l.commands.foreign, l.commands.changed = nil, l.commands.changed || len(lines) > 0
 	millis := func(n int) time.Duration { return time.Duration(n) * time.Millisecond }
-	for len(lines) > 0 {
+	for unsure := false; len(lines) > 0; changed = (time.Time{}) {
 		// Times count from the start of each build, and commands are logged as they end.
-		n := 1
-		for n < len(lines) && lines[n].endMillis >= lines[n-1].endMillis {
-			n++
+		first := len(lines) - 1
+		for first > 0 && lines[first-1].endMillis <= lines[first].endMillis {
+			first--
 		}
-		latest := slices.MaxFunc(lines[:n], func(a, b line) int {
-			return cmp.Compare(a.mtime-int64(millis(a.endMillis)), b.mtime-int64(millis(b.endMillis)))
-		})
-		began := time.Unix(0, latest.mtime).Add(-millis(latest.endMillis))
-		if byLog := changed.Add(-millis(lines[n-1].endMillis)); n == len(lines) && byLog.After(began) {
-			began = byLog
-		}
-		for _, one := range lines[:n] {
-			span := Span{one.output, began.Add(millis(one.startMillis)), began.Add(millis(one.endMillis + 1))}
-			// A line that was moved among those of another build has an output from another time.
-			if made := time.Unix(0, one.mtime); made.After(span.Start.Add(-ClockTick)) && made.Before(span.End.Add(ClockTick)) {
-				spans = append(spans, span)
+		began := changed.Add(-millis(lines[len(lines)-1].endMillis))
+		for _, one := range lines[first:] {
+			if byOutput := time.Unix(0, one.mtime).Add(-millis(one.endMillis)); byOutput.After(began) {
+				began = byOutput
 			}
 		}
-		lines = lines[n:]
+		// Lines at the start that do not fit are those of a shorter build before it.
+		rest := first
+		for i, one := range slices.Backward(lines[first:]) {
+			span := Span{one.output, began.Add(millis(one.startMillis)), began.Add(millis(one.endMillis + 1)), time.Unix(0, one.mtime), unsure}
+			if span.Made.After(span.Start.Add(-ClockTick)) && span.Made.Before(span.End.Add(ClockTick)) {
+				spans, rest = append(spans, span), first+i
+			}
+		}
+		lines, unsure = lines[:rest], rest > first
 	}
 	return spans
 }

@@ -4,8 +4,6 @@
 package predict
 
 import (
-	"bytes"
-	"io"
 	"os"
 	"path"
 	"path/filepath"
@@ -26,7 +24,7 @@ type Scanner struct {
 	searches sync.Map // by their directories
 
 	mu    sync.Mutex
-	found []string
+	found []*entry
 }
 
 // An entry is a name in a directory.
@@ -34,6 +32,8 @@ type entry struct {
 	path   string // whose parents are no links
 	parent *entry
 	found  atomic.Bool
+	sure   atomic.Bool
+	by     *command.Compiler // the first that may use it
 
 	listing  sync.Once
 	children map[string]*entry
@@ -50,6 +50,14 @@ type entry struct {
 type include struct {
 	name   string
 	beside bool // it is first sought beside the file that names it
+	sure   bool // no condition can skip it
+}
+
+// A Guess is a file or a directory that a job may use.
+type Guess struct {
+	Path string // absolute
+	// Doubter is nil if some job is sure to look for it. Otherwise it is a compile whose preprocessor can tell whether it does.
+	Doubter *command.Compiler
 }
 
 // NewScanner takes the directory in which jobs run.
@@ -59,8 +67,16 @@ func NewScanner(dir string) *Scanner {
 	return s
 }
 
-// Found returns the absolute paths of all files and directories that the jobs may use.
-func (s *Scanner) Found() []string { return s.found }
+// Found returns all that the jobs may use.
+func (s *Scanner) Found() []Guess {
+	guesses := make([]Guess, len(s.found))
+	for i, e := range s.found {
+		if guesses[i].Path = e.path; !e.sure.Load() {
+			guesses[i].Doubter = e.by
+		}
+	}
+	return guesses
+}
 
 func (s *Scanner) directory(real string) *entry {
 	known, _ := s.real.LoadOrStore(real, &entry{path: real, isDir: true})
@@ -68,8 +84,11 @@ func (s *Scanner) directory(real string) *entry {
 	return dir
 }
 
-// find returns what a path leads to from dir, or nil, and notes all that it passes.
-func (s *Scanner) find(dir *entry, name string) *entry {
+// find returns what a path leads to from dir, or nil, and notes that a job is sure to look for all that it passes.
+func (s *Scanner) find(dir *entry, name string) *entry { return s.guess(dir, name, nil) }
+
+// guess is find for a path that a compile may not come to, unless that is nil.
+func (s *Scanner) guess(dir *entry, name string, by *command.Compiler) *entry {
 	if path.IsAbs(name) {
 		dir = s.root
 	}
@@ -79,13 +98,13 @@ func (s *Scanner) find(dir *entry, name string) *entry {
 		case part == "..":
 			dir = s.directory(path.Dir(dir.path))
 		default:
-			dir = s.child(dir, part)
+			dir = s.child(dir, part, by)
 		}
 	}
 	return dir
 }
 
-func (s *Scanner) child(dir *entry, name string) *entry {
+func (s *Scanner) child(dir *entry, name string, by *command.Compiler) *entry {
 	dir.listing.Do(func() {
 		file, err := disk.Open(dir.path)
 		if err != nil {
@@ -104,8 +123,11 @@ func (s *Scanner) child(dir *entry, name string) *entry {
 	}
 	if !e.found.Load() && !e.found.Swap(true) {
 		s.mu.Lock()
-		s.found = append(s.found, e.path)
+		s.found, e.by = append(s.found, e), by
 		s.mu.Unlock()
+	}
+	if by == nil && !e.sure.Load() {
+		e.sure.Store(true)
 	}
 	e.resolving.Do(func() {
 		if e.target = e; e.isDir {
@@ -126,8 +148,13 @@ type search struct {
 	purpose
 	dirs    []*entry
 	mu      sync.Mutex
-	names   map[string]bool
-	visited map[*entry]bool
+	names   map[include]bool
+	visited map[visit]bool
+}
+
+type visit struct {
+	file *entry
+	sure bool
 }
 
 // first reports whether key is new to seen.
@@ -146,7 +173,7 @@ func (s *Scanner) search(kind purpose, dirs []string) *search {
 	}{kind, strings.Join(dirs, "\x00")}
 	known, found := s.searches.Load(key)
 	if !found {
-		fresh := &search{purpose: kind, names: map[string]bool{}, visited: map[*entry]bool{}}
+		fresh := &search{purpose: kind, names: map[include]bool{}, visited: map[visit]bool{}}
 		for _, name := range dirs {
 			if dir := s.find(s.dir, name); dir != nil && !slices.Contains(fresh.dirs, dir) {
 				fresh.dirs = append(fresh.dirs, dir)
@@ -162,112 +189,50 @@ func (s *Scanner) search(kind purpose, dirs []string) *search {
 func (s *Scanner) Compile(c *command.Compiler, system []string) {
 	search := s.search(purpose{}, slices.Concat(c.Includes, system))
 	for _, source := range c.Sources {
-		s.read(search, s.find(s.dir, source))
+		s.read(c, search, visit{s.find(s.dir, source), true})
 	}
 	for _, name := range c.Forced {
-		s.include(search, s.dir, include{name, true})
-		s.include(search, s.dir, include{name + ".gch", true})
+		s.include(c, search, s.dir, include{name, true, true})
+		s.include(c, search, s.dir, include{name + ".gch", true, true})
 	}
 	for _, word := range c.Words {
 		if _, value, _ := strings.Cut(word, "="); strings.HasPrefix(word, "-D") {
 			if named, ok := headerName([]byte(value)); ok {
-				s.include(search, s.dir, named)
+				s.include(c, search, s.dir, named)
 			}
 		}
 	}
 }
 
-func (s *Scanner) include(search *search, from *entry, named include) {
-	if named.beside {
-		s.read(search, s.find(from, named.name))
-	}
-	if first(search, search.names, named.name) {
-		for _, dir := range search.dirs { // all of them, for #include_next
-			s.read(search, s.find(dir, named.name))
+// include is sure of a file only if that is beside the one that names it, or the only one of its name on the search path.
+func (s *Scanner) include(c *command.Compiler, search *search, from *entry, named include) {
+	take := func(dir *entry, sure bool) {
+		if sure {
+			s.find(dir, named.name)
 		}
+		s.read(c, search, visit{s.guess(dir, named.name, c), sure})
+	}
+	if named.beside && s.guess(from, named.name, c) != nil {
+		take(from, named.sure)
+		named.sure = false
+	}
+	if named.beside = false; !first(search, search.names, named) {
+		return
+	}
+	holders := slices.DeleteFunc(slices.Clone(search.dirs), func(dir *entry) bool { return s.guess(dir, named.name, c) == nil })
+	for _, dir := range holders { // all of them, for #include_next
+		take(dir, named.sure && len(holders) == 1)
 	}
 }
 
-func (s *Scanner) read(search *search, file *entry) {
-	if file == nil || file.isDir || !first(search, search.visited, file) {
+func (s *Scanner) read(c *command.Compiler, search *search, v visit) {
+	file := v.file
+	if file == nil || file.isDir || !first(search, search.visited, v) {
 		return
 	}
 	file.parsing.Do(func() { file.includes = parseIncludes(head(file.path, maxSourceBytes)) })
 	for _, named := range file.includes {
-		s.include(search, file.parent, named)
+		named.sure = named.sure && v.sure
+		s.include(c, search, file.parent, named)
 	}
-}
-
-// maxSourceBytes is how much of a file is searched for includes.
-const maxSourceBytes = 16 << 20
-
-// head returns the start of a regular file, or nothing.
-func head(name string, most int64) []byte {
-	file, err := disk.Open(name)
-	if err != nil {
-		return nil
-	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil || !info.Mode().IsRegular() {
-		return nil
-	}
-	data := make([]byte, min(info.Size(), most))
-	n, _ := io.ReadFull(file, data)
-	return data[:n]
-}
-
-// parseIncludes knows the preprocessor's ways to name a file, the assembler's and Fortran's.
-func parseIncludes(text []byte) (includes []include) {
-	add := func(named include, ok bool) {
-		if ok {
-			includes = append(includes, named)
-		}
-	}
-	for line := range bytes.Lines(text) {
-		line = bytes.TrimLeft(line, " \t")
-		directive, isDirective := bytes.CutPrefix(line, []byte("#"))
-		word, rest := cutWord(bytes.TrimLeft(directive, " \t"))
-		switch {
-		case isDirective && (string(word) == "include" || string(word) == "include_next" || string(word) == "import" || string(word) == "embed"),
-			isDirective && string(word) == "1", // a preprocessed Fortran source names its original, which the compiler opens
-			bytes.EqualFold(word, []byte("include")):
-			add(quotedName(rest))
-		case isDirective && string(word) == "define":
-			_, value := cutWord(bytes.TrimLeft(rest, " \t"))
-			add(headerName(value))
-		}
-	}
-	for _, mark := range []string{"__has_include", ".incbin", ".include"} {
-		for _, rest, found := bytes.Cut(text, []byte(mark)); found; _, rest, found = bytes.Cut(rest, []byte(mark)) {
-			add(quotedName(bytes.TrimPrefix(rest, []byte("_next"))))
-		}
-	}
-	return includes
-}
-
-func cutWord(text []byte) (word, rest []byte) {
-	end := 0
-	for end < len(text) && ('a' <= text[end]|0x20 && text[end]|0x20 <= 'z' || text[end] == '_' || '0' <= text[end] && text[end] <= '9') {
-		end++
-	}
-	return text[:end], text[end:]
-}
-
-func quotedName(text []byte) (include, bool) {
-	text = bytes.TrimLeft(text, " \t(\\")
-	if len(text) == 0 || !strings.ContainsRune(`<"'`, rune(text[0])) {
-		return include{}, false
-	}
-	end := bytes.IndexAny(text[1:], ">\"'\\\n")
-	if end <= 0 {
-		return include{}, false
-	}
-	return include{string(text[1 : 1+end]), text[0] != '<'}, true
-}
-
-// headerName reads the value of a macro that an #include may use.
-func headerName(value []byte) (include, bool) {
-	named, ok := quotedName(value)
-	return named, ok && command.HasAnyPrefix(path.Ext(named.name), ".h", ".inc", ".def", ".ipp", ".inl") && path.Ext(named.name) != ".html"
 }

@@ -63,7 +63,7 @@ func (s *Scanner) seek(search *search, name string) {
 
 // follow adds the files that one of the linker's inputs names.
 func (s *Scanner) follow(search *search, file *entry) {
-	if file == nil || file.isDir || path.Ext(file.path) == ".o" || !first(search, search.visited, file) {
+	if file == nil || file.isDir || path.Ext(file.path) == ".o" || !first(search, search.visited, visit{file, true}) {
 		return
 	}
 	file.parsing.Do(func() { file.includes = parseLibrary(file.path) })
@@ -88,7 +88,7 @@ func parseLibrary(name string) (named []include) {
 		_, table, _ := bytes.Cut(head(name, maxScriptBytes), []byte("//              "))
 		for line := range bytes.Lines(table) {
 			if member, found := bytes.CutSuffix(line, []byte("/\n")); found {
-				named = append(named, include{string(member), true})
+				named = append(named, include{name: string(member), beside: true})
 			}
 		}
 	default:
@@ -115,7 +115,7 @@ func parseShared(name string) (named []include) {
 		named = append(named, include{name: needed})
 		for dir := range strings.SplitSeq(strings.Join(slices.Concat(list(elf.DT_RUNPATH), list(elf.DT_RPATH)), ":"), ":") {
 			if dir != "" {
-				named = append(named, include{strings.NewReplacer("$ORIGIN", ".", "${ORIGIN}", ".").Replace(dir) + "/" + needed, true})
+				named = append(named, include{name: strings.NewReplacer("$ORIGIN", ".", "${ORIGIN}", ".").Replace(dir) + "/" + needed, beside: true})
 			}
 		}
 	}

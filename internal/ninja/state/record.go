@@ -15,11 +15,15 @@ type Record struct {
 	Found  disk.Packed[Look]
 	Missed disk.Packed[disk.ID]
 	Wrote  disk.Packed[Write] // sorted by File
+	// Settings are the files of /proc/sys and /sys that it looked at.
+	Settings map[string]disk.Signature
 	// Deps are what its depfile named, as indexes into State.Spellings.
 	Deps disk.Packed[uint32]
 
 	// Volatile says why it must run in every build, or is "".
 	Volatile string
+	// Afresh says that it may find no file of its last run, even if nothing has changed since.
+	Afresh bool
 	// Here says why the cluster's result for this command was of no use, or is "".
 	Here string
 }

@@ -29,8 +29,8 @@ type call struct {
 	pass argument
 	// moves says that it changes the working directory.
 	moves bool
-	// alters says that it changes a file's bytes, mode or times.
-	alters bool
+	// use is Write if it changes a file's bytes, mode or times.
+	use Use
 }
 
 // A form is a way to read a call.
@@ -58,8 +58,8 @@ var (
 	following    = call{form: plain, kind: Look, path: 1, follow: true}
 	notFollowing = call{form: plain, kind: Look, path: 1}
 	followingAt  = call{form: plain, kind: Look, dir: 1, path: 2, follow: true}
-	altering     = call{form: plain, kind: Look, path: 1, follow: true, alters: true}
-	alteringAt   = call{form: plain, kind: Look, dir: 1, path: 2, follow: true, alters: true}
+	altering     = call{form: plain, kind: Look, path: 1, follow: true, use: Write}
+	alteringAt   = call{form: plain, kind: Look, dir: 1, path: 2, follow: true, use: Write}
 	creatingAt   = call{form: plain, kind: Create, dir: 1, path: 2}
 )
 
@@ -68,8 +68,8 @@ func flaggedAt(flags argument) call {
 	return call{form: plain, kind: Look, dir: 1, path: 2, follow: true, flags: flags, flip: unix.AT_SYMLINK_NOFOLLOW}
 }
 
-func (c call) altering() call {
-	c.alters = true
+func (c call) with(use Use) call {
+	c.use = use
 	return c
 }
 
@@ -93,15 +93,15 @@ var calls = withOldCalls([newestCall + 1]call{
 	unix.SYS_LLISTXATTR:   notFollowing,
 	unix.SYS_LREMOVEXATTR: notFollowing,
 
-	unix.SYS_FCHMOD:        {form: plain, kind: Look, dir: 1, follow: true, alters: true},
+	unix.SYS_FCHMOD:        {form: plain, kind: Look, dir: 1, follow: true, use: Write},
 	unix.SYS_FACCESSAT:     followingAt,
 	unix.SYS_FCHMODAT:      alteringAt,
-	unix.SYS_NEWFSTATAT:    flaggedAt(4),
-	unix.SYS_STATX:         flaggedAt(3),
+	unix.SYS_NEWFSTATAT:    flaggedAt(4).with(Stat),
+	unix.SYS_STATX:         flaggedAt(3).with(Stat),
 	unix.SYS_FACCESSAT2:    flaggedAt(4),
-	unix.SYS_FCHMODAT2:     flaggedAt(4).altering(),
+	unix.SYS_FCHMODAT2:     flaggedAt(4).with(Write),
 	unix.SYS_FCHOWNAT:      flaggedAt(5),
-	unix.SYS_UTIMENSAT:     flaggedAt(4).altering(),
+	unix.SYS_UTIMENSAT:     flaggedAt(4).with(Write),
 	unix.SYS_GETXATTRAT:    flaggedAt(3),
 	unix.SYS_SETXATTRAT:    flaggedAt(3),
 	unix.SYS_LISTXATTRAT:   flaggedAt(3),

@@ -16,9 +16,7 @@ func (t *trace) examine() {
 	if t.follow(c); t.report.Unsure != "" && t.watcher == nil && c.form != handling {
 		return
 	}
-	if t.use = Examine; c.alters {
-		t.use = Write
-	}
+	t.use = c.use
 	flags := t.argument(c.flags)
 	follow := c.follow != (flags&c.flip != 0)
 	switch c.form {
@@ -87,7 +85,7 @@ func (t *trace) descriptor(a argument) int32 {
 
 func (t *trace) look(c *call, kind Kind, follow bool) {
 	// An empty path names the descriptor, which was looked at when it was opened. Its interpreter was not.
-	if name := t.readText(t.argument(c.path)); len(name) > 0 || kind == Execute || c.alters && t.watcher != nil {
+	if name := t.readText(t.argument(c.path)); len(name) > 0 || kind == Execute || c.use == Write && t.watcher != nil {
 		t.lookFrom(t.descriptor(c.dir), name, kind, follow)
 	}
 }

@@ -38,7 +38,8 @@ type Use uint8
 
 // The uses.
 const (
-	Examine Use = iota // asked about it, and did not open it
+	Examine Use = iota // asked whether it is there, or where it leads
+	Stat               // asked for its size and times
 	Read
 	Write // may change its bytes, mode or times
 	Connect
