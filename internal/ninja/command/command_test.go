@@ -44,6 +44,7 @@ func TestOnlyWhatIsWhollyUnderstoodLeaves(t *testing.T) {
 		`clang -Xclang -include-pch -Xclang a.pch`: "-Xclang",
 		`ar rcU a.a a.o`:                           "use of ar",
 		`cp -p a b`:                                "use of cp",
+		`ln -s a b && touch b`:                     "use of touch",
 		`ln a b`:                                   "use of ln",
 		`python3 a.py`:                             "runs python3",
 		`A=b gcc -c a.c`:                           "script",

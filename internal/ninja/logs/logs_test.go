@@ -24,9 +24,9 @@ func compile(output string, deps ...string) Run {
 	return Run{Outputs: []Output{{output, time.Unix(1e9, 1)}}, Command: "cc", Started: time.Unix(1e9, 0), HasDeps: true, Deps: deps}
 }
 
-// The hashes are from logs that these versions of ninja wrote.
 const markLine = "0\t0\t0\t" + endMark + "\t0\n"
 
+// The hashes are from logs that these versions of ninja wrote.
 func TestFormatOfEachNinja(t *testing.T) {
 	command := ": " + strings.Repeat("0123456789", 8) + "x"
 	for version, want := range map[string]string{

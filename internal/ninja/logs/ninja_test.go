@@ -13,7 +13,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/ninja/manifest"
 )
 
-// This test reads the logs of the ninja on the PATH.
+// These tests take turns with the ninja on the PATH.
 
 const sample = `builddir = logs
 flags = old
@@ -94,6 +94,15 @@ func (p project) edges() []*manifest.Edge {
 	edges, err := g.Needed(targets)
 	p.must(err)
 	return edges
+}
+
+func TestNinjaRebuildsWhatIsForgotten(t *testing.T) {
+	p := newProject(t, sample)
+	p.run("ninja")
+	p.must(p.open().Forget("b.o")) // with no Save, as if the build were killed
+	if out := p.run("ninja"); !strings.Contains(out, "made b.o") || strings.Contains(out, "made a.o") || strings.Contains(out, "warning") {
+		t.Errorf("ninja printed:\n%s", out)
+	}
 }
 
 func TestReadsWhatNinjaWrote(t *testing.T) {

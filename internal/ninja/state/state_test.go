@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/quarrylabs/quarry/internal/ninja/disk"
 )
 
 func check(t *testing.T, err error) {
@@ -28,6 +30,19 @@ func saved(t *testing.T) string {
 		t.Fatalf("got %+v, %v", s, err)
 	}
 	return s.Dir
+}
+
+func TestOnlyUsedPathsAreKept(t *testing.T) {
+	s, err := Load(saved(t))
+	check(t, err)
+	s.Files.Below(disk.Root, "/p/not/in/any/record")
+	s.Records["a.o"].Missed, s.Changed = []disk.ID{s.Files.Below(disk.Root, "/p/a.h")}, true
+	check(t, s.Save())
+	s, err = Load(s.Dir)
+	check(t, err)
+	if path := s.Files.Path(s.Records["a.o"].Missed[0]); path != "/p/a.h" || s.Files.Len() != 3 {
+		t.Errorf("the record names %s, among %d paths", path, s.Files.Len())
+	}
 }
 
 func TestACopyClaimsNoResultOfTheOriginal(t *testing.T) {

@@ -1,0 +1,72 @@
+package layout
+
+import (
+	"errors"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"reflect"
+	"testing"
+
+	"github.com/quarrylabs/quarry/internal/ninja/manifest"
+)
+
+// tree returns a directory, with no link in its path, that holds the files.
+func tree(t *testing.T, files map[string]string) string {
+	t.Helper()
+	top, err := filepath.EvalSymlinks(t.TempDir())
+	for name, text := range files {
+		name = filepath.Join(top, name)
+		text = os.Expand(text, func(string) string { return top })
+		err = errors.Join(err, os.MkdirAll(filepath.Dir(name), 0o777), os.WriteFile(name, []byte(text), 0o666))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return top
+}
+
+func TestTheProjectsDirectories(t *testing.T) {
+	top := tree(t, map[string]string{
+		"src/a.c": "", "src/out/own.c": "", "src/lib/b.c": "",
+		"cmake/CMakeCache.txt":                 "\nCMAKE_HOME_DIRECTORY:INTERNAL=$TOP/alias\r\n",
+		"src/meson/meson-info/meson-info.json": `{"directories": {"source": "$TOP/src"}}`,
+	})
+	if err := os.Symlink("src", top+"/alias"); err != nil {
+		t.Fatal(err)
+	}
+	src := top + "/src"
+	for _, c := range []struct {
+		name, inputs string
+		want         Layout
+	}{
+		{"CMake's, through a link", "", Layout{top + "/cmake", src, []string{src, top + "/cmake"}, true}},
+		{"Meson's, inside", "", Layout{src + "/meson", src, []string{src}, true}},
+		{"beside the sources", "../lib/b.c", Layout{src + "/out", src, []string{src}, true}},
+		{"with a source of its own", "../a.c own.c", Layout{src + "/out", src, []string{src}, false}},
+		{"among the sources", "a.c", Layout{src, src, []string{src}, false}},
+		{"with an input of the system's", "a.c /etc/passwd", Layout{src, src, []string{src}, false}},
+	} {
+		graph, err := manifest.Load("build.ninja", func(string) ([]byte, error) {
+			return []byte("rule run\n  command = true\nbuild a: run " + c.inputs + "\n"), nil
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got := New(c.want.Build, graph); !reflect.DeepEqual(*got, c.want) {
+			t.Errorf("%s: got %+v, want %+v", c.name, *got, c.want)
+		}
+	}
+}
+
+func TestStandings(t *testing.T) {
+	top := tree(t, map[string]string{"good/.gitignore": "*.env\n", "broken/.git": "not a repository\n"})
+	if err := exec.CommandContext(t.Context(), "git", "init", "--quiet", top+"/good").Run(); err != nil {
+		t.Skip("git does not work:", err)
+	}
+	got, err := Standings([]string{top + "/good/a.h", top + "/good/a.env", top + "/broken/a.h", top + "/a.env"})
+	if want := (map[string]Standing{top + "/good/a.h": Shared, top + "/good/a.env": Ignored, top + "/broken/a.h": Ignored}); err == nil || !maps.Equal(got, want) {
+		t.Errorf("got %v, %v; want %v and an error", got, err, want)
+	}
+}
