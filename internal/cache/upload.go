@@ -16,10 +16,12 @@ const (
 	// Up to this much, sending bytes is cheaper than a round trip to ask about them.
 	blindBytes = 256 << 10
 	blindBlobs = 64
+	// lookAhead is how many trees a question may name, to cover levels that it has not come to.
+	lookAhead = 64
 )
 
-// Upload implements content.Store. It descends one level a round trip into the
-// trees that are not marked as whole, and then writes all that is missing at once.
+// Upload implements content.Store. It descends a level or a few in each round trip into
+// the trees that are not marked as whole, and then writes all that is missing at once.
 //
 // The request to a slow node may still be reading a large blob after Upload has returned.
 func (c *Client) Upload(ctx context.Context, bundle *content.Bundle, roots []content.Ref) (*content.Upload, error) {
@@ -36,7 +38,7 @@ func (c *Client) upload(ctx context.Context, bundle *content.Bundle, roots []con
 	trustMarks := !thorough && !isTiny(bundle, roots)
 	for {
 		copies := c.latest.Load().copies()
-		u := &upload{client: c, bundle: bundle, thorough: thorough}
+		u := &upload{client: c, bundle: bundle, thorough: thorough, marked: map[content.Digest]bool{}}
 		if err := u.descend(ctx, roots, trustMarks); err != nil {
 			return nil, err
 		}
@@ -58,8 +60,9 @@ type upload struct {
 	receipts receipts
 	sent     atomic.Int64 // blobs
 
-	trees   []content.Digest // not known to be whole
-	pending []content.Ref    // those trees, and the leaves below them
+	marked  map[content.Digest]bool // has the trees that were asked about
+	trees   []content.Digest        // not known to be whole
+	pending []content.Ref           // those trees, and the leaves below them
 }
 
 // isTiny reports whether roots, with all that is below them, are worth sending blind.
@@ -96,10 +99,10 @@ func (u *upload) descend(ctx context.Context, roots []content.Ref, trustMarks bo
 			}
 		}
 		if trustMarks {
-			var err error
-			if trees, err = u.client.absent(ctx, trees, scrutiny{marked: true, uploading: true}, &u.receipts); err != nil {
+			if err := u.askMarks(ctx, trees); err != nil {
 				return err
 			}
+			trees = slices.DeleteFunc(trees, func(tree content.Ref) bool { return u.marked[tree.Digest] })
 		}
 		u.pending, level, count = append(u.pending, trees...), nil, 0
 		for _, tree := range trees {
@@ -109,6 +112,37 @@ func (u *upload) descend(ctx context.Context, roots []content.Ref, trustMarks bo
 	}
 	u.pending = distinct(u.pending)
 	return nil
+}
+
+// askMarks enters trees in marked. The top of a checkout is narrow and changes with every commit, so it takes one question.
+func (u *upload) askMarks(ctx context.Context, trees []content.Ref) error {
+	var asked []content.Ref
+	for level := slices.Clone(trees); len(level) > 0; level = u.subtrees(level, lookAhead-len(asked)) {
+		level = slices.DeleteFunc(distinct(level), func(tree content.Ref) bool { _, known := u.marked[tree.Digest]; return known })
+		asked = append(asked, level...)
+	}
+	unmarked, err := u.client.absent(ctx, asked, scrutiny{marked: true, uploading: true}, &u.receipts)
+	for _, tree := range asked {
+		u.marked[tree.Digest] = true
+	}
+	for _, tree := range unmarked {
+		u.marked[tree.Digest] = false
+	}
+	return err
+}
+
+// subtrees returns the trees just below a level, or nil if there are more than limit.
+func (u *upload) subtrees(level []content.Ref, limit int) (below []content.Ref) {
+	for i := 0; i < len(level) && limit > 0; i++ {
+		for _, ref := range u.bundle.Get(level[i].Digest).Below() {
+			if size, isTree, _ := u.bundle.Peek(ref.Digest); isTree && size > 0 {
+				if below = append(below, content.Ref{Digest: ref.Digest, Size: size}); len(below) > limit {
+					return nil
+				}
+			}
+		}
+	}
+	return below
 }
 
 // distinct drops repeats in place, and keeps the order.
