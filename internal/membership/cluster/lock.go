@@ -45,7 +45,7 @@ func Lock(ctx context.Context, file *os.File, waiting func()) error {
 		select {
 		case err = <-result:
 		case <-ctx.Done():
-			go func() { <-result; _ = file.Close() }() // nothing can end a flock that waits
+			go func() { _, _ = <-result, file.Close() }() // nothing can end a flock that waits
 			return context.Cause(ctx)
 		}
 	}
