@@ -111,7 +111,7 @@ func (k *checker) waitsAreAlive(t *term) {
 		if len(waits) > 0 && waits[0].GetReason() == wire.WaitWarmBuilder {
 			k.tally["turns with a wait for a warm builder"]++
 		}
-		idle := b.Evaluator() != "" && b.Status.Activity == shard.Resting && t.leader.Dispatcher.Running(id) == 0 && len(waits) == 0
+		idle := b.Evaluator() != "" && !t.ending[id] && b.Status.Activity == shard.Resting && t.leader.Dispatcher.Running(id) == 0 && len(waits) == 0
 		since, known := k.idleSince[b]
 		switch stream := t.employed[b.Evaluator()]; {
 		case !idle:

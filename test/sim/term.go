@@ -28,6 +28,7 @@ type term struct {
 
 	leader   *leader.Leader
 	builds   []*leader.Build // in order, since maps have none
+	ending   map[string]bool // the builds whose end is on its way into the ledger
 	streams  []*kernel.End
 	employed map[string]*evaluatorStream // by scheduler
 }
@@ -48,7 +49,7 @@ func (s *workStream) Send(message *wire.LeaderMessage) {
 func (s *workStream) HangUp() { s.end.Close() }
 
 func startTerm(l *schedulerLife, number uint64) *term {
-	t := &term{schedulerLife: l, number: number, employed: map[string]*evaluatorStream{}}
+	t := &term{schedulerLife: l, number: number, ending: map[string]bool{}, employed: map[string]*evaluatorStream{}}
 	t.leader = leader.New(leader.Config{
 		Name: l.Name, Term: number, Ledger: l.replica.State(), Caches: l.caches,
 		LeaseKey: []byte("key"), Retention: l.cluster.shape.retention, MaxBuilds: l.cluster.shape.maxBuilds, StepsBytes: 1 << 30,
@@ -69,12 +70,21 @@ func startTerm(l *schedulerLife, number uint64) *term {
 	return t
 }
 
-func (t *term) Now() time.Time              { return t.Wall() }
-func (*term) Backlog() time.Duration        { return 0 }
-func (t *term) Propose(facts ...*wire.Fact) { t.propose(t.number, facts...) }
-func (t *term) Began(b *leader.Build)       { t.builds = append(t.builds, b) }
+func (t *term) Now() time.Time        { return t.Wall() }
+func (*term) Backlog() time.Duration  { return 0 }
+func (t *term) Began(b *leader.Build) { t.builds = append(t.builds, b) }
+
+func (t *term) Propose(facts ...*wire.Fact) {
+	for _, fact := range facts {
+		if end := fact.GetBuildFinished(); end != nil {
+			t.ending[end.GetId()] = true
+		}
+	}
+	t.propose(t.number, facts...)
+}
 
 func (t *term) Ended(b *leader.Build) {
+	delete(t.ending, b.Record.GetId())
 	t.builds = slices.DeleteFunc(t.builds, func(other *leader.Build) bool { return other == b })
 	if name := b.Evaluator(); name != t.Name && name != "" {
 		t.cluster.checker.tally["builds that a follower evaluated"]++

@@ -87,7 +87,7 @@ func Lock(fs vfs.FS, dir string) (*Disk, error) {
 	}
 	lock, err := fs.Lock(fs.PathJoin(dir, "LOCK"))
 	if err != nil {
-		return nil, fmt.Errorf("locking %s, which another scheduler may be using: %w", dir, err)
+		return nil, fmt.Errorf("locking %s: %w", dir, err)
 	}
 	return &Disk{fs: fs, dir: dir, lock: lock}, nil
 }
