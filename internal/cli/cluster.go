@@ -120,7 +120,7 @@ func newAddBuilderCommand(dir *string) *cobra.Command {
 		},
 	}
 	command.Flags().Uint16Var(&slots, "slots", 0, "the `number` of steps at once (default: its machine's cores)")
-	command.Flags().StringVar(&platform, "platform", cluster.DefaultPlatform, "the `pool` that it serves")
+	command.Flags().StringVar(&platform, "platform", cluster.DefaultPlatform, "the `platform` that it serves")
 	return command
 }
 

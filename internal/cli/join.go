@@ -68,7 +68,7 @@ With - for TOKEN it is read from standard input, where other users cannot see it
 	flags.StringVarP(&options.path, "output", "o", "", "the `file` to write (default: NAME.json for a node, client.json for a user)")
 	flags.BoolVar(&options.replace, "replace", false, "put the credential in a file that exists, and keep its settings")
 	flags.StringVar(&options.address, "address", "", "the `HOST:PORT` at which the others reach a new scheduler or cache node")
-	flags.StringVar(&options.platform, "platform", "", "a builder's `pool` (default \""+cluster.DefaultPlatform+"\")")
+	flags.StringVar(&options.platform, "platform", "", "a builder's `platform` (default \""+cluster.DefaultPlatform+"\")")
 	flags.Uint16Var(&options.slots, "slots", 0, "a builder's `number` of steps at once (default: its cores)")
 	return command
 }

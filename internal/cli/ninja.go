@@ -54,7 +54,7 @@ Ctrl-C cancels the build.`,
 	flags.Bool("version", false, "print the version of ninja that this command stands in for")
 	flags.StringArrayVarP(&n.debugging, "debug", "d", nil, "take ninja's debugging `MODE`: \"explain\" is --explain, and with another ninja itself builds")
 	flags.StringArrayP("warning", "w", nil, "accepted as ninja's `FLAG`, and without effect")
-	flags.StringVar(&n.options.Platform, "platform", "", "run steps on the builders of the pool `NAME`")
+	flags.StringVar(&n.options.Platform, "platform", "", "run steps on the builders of the platform `NAME`")
 	flags.BoolVar(&n.options.Explain, "explain", false, "say of each edge where it ran, and why")
 	flags.StringVar(&n.recipe, "recipe", "", "write the translation to `FILE` instead of building")
 	flags.BoolVar(&n.local, "local", false, "start a cluster on this machine for this command; its data is kept")
