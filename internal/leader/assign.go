@@ -13,6 +13,8 @@ const (
 	quietBuilds = 2
 	// startsPerProcessor paces builds that have lost their evaluator, so that new builds need not wait behind them.
 	startsPerProcessor = 2
+	// ownBuilds is the most that the leader goes on evaluating while others have time, since a failover repeats them all.
+	ownBuilds = 64
 )
 
 func (b *Build) needsEvaluator() bool { return b.evaluator == nil && !b.finishing }
@@ -21,6 +23,8 @@ func (b *Build) needsEvaluator() bool { return b.evaluator == nil && !b.finishin
 func (e *Evaluator) strain() int {
 	return max(max(e.load.Busy, e.starting)/max(e.load.Processors, 1), int(2*e.load.Memory)) + min(e.load.Stalled, 1)
 }
+
+func (e *Evaluator) hasTime() bool { return e.trouble == 0 && e.probation == 0 && e.strain() == 0 }
 
 // cost ranks evaluators. On a busy cluster the leader takes a build only when the others have a line, or are on probation.
 func (l *Leader) cost(e *Evaluator) int {
@@ -85,10 +89,29 @@ func (l *Leader) relieve(b *Build) {
 		return
 	}
 	if e := l.choose(b, func(e *Evaluator) bool {
-		return e != b.evaluator && e.trouble == 0 && e.probation == 0 && e.strain() == 0
+		return e != b.evaluator && e.hasTime()
 	}); e != nil {
 		b.release()
 		b.moved = true
+		l.assign(b, e)
+	}
+}
+
+// shed passes on what the leader took in a rush, or had as a follower. The youngest go first: they have longest to run.
+func (l *Leader) shed(own *Evaluator) {
+	if len(own.builds) <= ownBuilds || len(l.unassigned) > 0 {
+		return
+	}
+	for _, b := range slices.Backward(own.sorted()) {
+		if !b.Status.Rested || b.Status.Activity != shard.Resting || b.homeOnly || b.finishing || b.Record.GetRequest().GetCheck() {
+			continue
+		}
+		// Half of the processors stay free for new builds.
+		e := l.choose(b, func(e *Evaluator) bool { return !e.own && e.hasTime() && 2*e.starting < e.load.Processors })
+		if e == nil || len(own.builds) <= ownBuilds {
+			return
+		}
+		b.release()
 		l.assign(b, e)
 	}
 }

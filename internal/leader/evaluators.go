@@ -95,7 +95,7 @@ func (l *Leader) takeBuilds(e *Evaluator) {
 	if len(e.builds) > 0 {
 		slog.Info("moving builds to other schedulers", "from", e.name, "builds", len(e.builds))
 	}
-	for _, b := range slices.SortedFunc(maps.Values(e.builds), func(a, b *Build) int { return cmp.Compare(a.handle(), b.handle()) }) {
+	for _, b := range e.sorted() {
 		b.release()
 		l.unassigned = append(l.unassigned, b)
 	}
@@ -183,7 +183,9 @@ func (l *Leader) checkEvaluators() {
 			l.dismiss(e)
 			continue
 		}
-		l.verify(e.connection)
+		if l.verify(e.connection); e.own {
+			l.shed(e)
+		}
 	}
 }
 
@@ -195,6 +197,10 @@ func (l *Leader) verify(c *connection) {
 	}
 	c.checked, c.verifying = 0, true
 	l.host.Confirm(Led, func() { c.verifying, c.outbox().Verified = false, serial })
+}
+
+func (c *connection) sorted() []*Build {
+	return slices.SortedFunc(maps.Values(c.builds), func(a, b *Build) int { return cmp.Compare(a.handle(), b.handle()) })
 }
 
 func (c *connection) outbox() *shard.Orders {

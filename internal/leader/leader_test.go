@@ -3,6 +3,7 @@ package leader_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -13,6 +14,8 @@ import (
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
+
+const processors = 8
 
 // A term hosts a Leader. Its ledger commits at once, and its barriers pass when the test says so.
 type term struct {
@@ -123,7 +126,7 @@ func (p *peer) Send(orders *shard.Orders) {
 }
 
 func (p *peer) report(report shard.Report) {
-	report.Load = shard.Load{Applied: p.term.ledger.Position().Facts, Orders: uint64(len(p.orders)), Processors: 8}
+	report.Load = shard.Load{Applied: p.term.ledger.Position().Facts, Orders: uint64(len(p.orders)), Processors: processors}
 	p.term.Report(p.evaluator, p, &report)
 }
 
@@ -175,6 +178,34 @@ func TestANewLeaderLeavesEachBuildWithOneThatHasIt(t *testing.T) {
 	if h.Active("first").Evaluator() == "" {
 		t.Error("a build of the last leader's own has no evaluator")
 	}
+}
+
+func TestALeaderPassesOnALargeShard(t *testing.T) {
+	h := newTerm(t, statetest.New(t))
+	own := h.connect("own")
+	resting := shard.Update{Status: shard.Status{Rested: true, Activity: shard.Resting}}
+	var builds []*leader.Build
+	for i := range 200 {
+		builds = append(builds, h.submit(fmt.Sprint(i)))
+		own.tell(builds[i], resting)
+	}
+	moved := func() []*leader.Build {
+		return slices.DeleteFunc(slices.Clone(builds), func(b *leader.Build) bool { return b.Evaluator() != "follower" })
+	}
+	follower := h.connect("follower")
+	if h.wait(time.Second); len(moved()) == 0 || len(moved()) >= processors {
+		t.Fatalf("a follower with %d processors has %d builds to start", processors, len(moved()))
+	}
+	for range builds {
+		for _, b := range moved() {
+			follower.tell(b, resting)
+		}
+		h.wait(leader.TickInterval)
+	}
+	if len(moved()) < len(builds)/2 {
+		t.Errorf("only %d builds have moved", len(moved()))
+	}
+	h.expectAt(builds[0], "own")
 }
 
 func TestABuildThatAFollowerCannotEvaluateFailsOnlyIfTheLeaderCannot(t *testing.T) {
