@@ -43,6 +43,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Rejoining with an empty, old or damaged disk](ledger-rejoin.md) | Every start distrusts the disk, and checks it against the peers or the witnesses. Its timeouts are **superseded** by the next. |
 | [Disks that may be old, without timeouts](old-disks.md) | A disk with a sign of forgetting has no vote until a leader has committed an entry without it. Spin checks the protocol. |
 | [A fork must not cost a vote](hung-storms.md) | A scheduler that holds another history keeps its store until the leader's checkpoint replaces it. |
+| [A ledger is founded once](founding.md) | Disks that are all in doubt elect only with one-use permits from their files, and a random first term tells ledgers apart. |
 | [Changing the schedulers and witnesses](membership.md) | The list of members is a fact that spreads by gossip. Raft's own configuration entries are not used. |
 | [Leaving a bad entry behind](quarantine.md) | A rule gives the step a new identity in later builds. No entry changes. |
 | [Cut and slow links](links.md) | Followers relay bytes, a leader gives way to one that is better placed, and large facts travel in parts. |

@@ -30,12 +30,4 @@ Another 13,000 seeds of this storm and 1,500 of the ordinary one broke no rule. 
 
 The alarm now comes when the checkpoint is installed, and not when the fork is first seen.
 
-## Open: a second first start is a fork that nobody notices
-
-Seed 2134027 of this storm breaks promise 2 at 06956d0 (`go test ./test/sim -run StormsOfMovingPartitions -from 2134027 -seeds 2`): all the first schedulers and cache nodes, of which only one site is still a member, start on empty disks out of reach of the later members, which [the guide forbids](../docs/changing.md#schedulers), and found a second ledger in term 1.
-Its six entries have the terms and indexes of the real ones, so `checkHistory` sees no fork, and scheduler-1 applies the real log on top of them: it ends synced and with no alarm, but holds 18 of 32 trace entries and lacks two accepted builds, so it would give wrong answers if it led.
-The change above plays no part, since it acts only on a fork that was seen; the guard that [set such a store aside](membership.md#what-is-left-open) went in 56cd5bf.
-This is not mended, and neither short remedy was tried: the old guard could also empty a sound founder that had missed two lists, and a random first term could let the second ledger win an election, so the likely cure is a random identity in a ledger's first entry, which peers compare before any vote or append.
-
-One narrower cure was tried and dropped: an empty scheduler whose machine still has its mark tells its peers that there was a ledger. Seed 2134027 failed as before, and
-anyone who empties every directory to start afresh would have needed `overrule` until the machines were restarted.
+A fork that nobody noticed, after a second founding, is in [founding.md](founding.md).

@@ -132,10 +132,19 @@ Reading for these showed one more hole, which no seed had hit. A founder that wa
 
 We first meant to leave a mark for a disk in doubt too. That would accuse the right disk of a node that was once started before its disk was mounted.
 
+## A real failing device
+
+One node of a running cluster had its data on ext4, on a loop device. Writes were made to fail by filling the file system under the device, and later reads by cutting the device short. Each ran once.
+
+| node | writes fail | reads fail too |
+| --- | --- | --- |
+| the leader | It exits with 1 and names the I/O error. Another leads. | The same, at its next write. |
+| a cache node | It runs on, and reports a full disk. | It runs on, and drops the blobs that it cannot read. |
+
+ext4 had turned read-only each time, so a restart exited with 1 until the file system was checked and mounted again. The node then became synced unaided.
+No build failed, and all 66 were known afterwards, with the right bytes. In the scheduler's run, that was with the mended one leading.
+
 ## Left open
 
-- If every founder, removed ones included, starts from its first file with no trace of the ledger, that is a first start to them. So is a copy of all their disks from before the first change of members.
-  If they elect before a later member reaches them, there are two clusters. Both began in term 1, so a founder that is still a member may not notice the fork when they meet.
-  The storm can draw this, and its checker ignores a leader of an earlier term. Only a first start that an operator asks for would close it.
+- Founders with no trace of the ledger took that for a first start. [founding.md](founding.md) closes this.
 - When two histories meet, the one with the later term goes on. That is usually the unchecked one, even if the other has more builds. No command reads a kept store.
-- `Replica` still has 92 methods. The decisions of rejoining and confirming have left it, but their joints with Raft have not.

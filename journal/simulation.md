@@ -105,6 +105,10 @@ evaluator's reports, but its own orders, here a step's failure, do not arrive. N
 In one run the answer came when the cut healed, after 4.8 s. In the other the leader lost its term, and the next took the build on. From the code, the next fact would
 also end the wait, and time is recorded at least once a minute. Reports now count the orders received, so an evaluator which does not hear is in trouble, as one whose ledger lags is.
 
+**The check has no slack now.** The 3 s stood for orders and reports on their way, and the simulator can count those. A build that rests with nothing in the dispatcher fails the run
+as soon as its evaluator has reported on the last order that names it. The 3 s remain only as a bound on an evaluator that does not hear.
+Two first attempts raised false alarms. Counting from the start of the rest missed wants that are answered at once (3 of 300 seeds), and a cancelled build waits for its end to be committed (4 of 2,000).
+
 ## Four seeds of collecting storms
 
 With `-run CollectingStormsOfWork -from SEED -seeds 10` at 005dc80:
