@@ -34,10 +34,10 @@ func (b *build) shareIn(p *pool) *share {
 }
 
 // nice carries fair shares on to the processors of builders that have more slots
-// than cores: the more steps a build has going, the less each of them weighs.
+// than cores: the more slots a build holds, the less its next step weighs. Its longest paths start first, and so weigh most.
 func nice(s *share) int32 {
 	const fewSteps, nicePerDoubling, mostNice = 8, 2, 15
-	return int32(min(nicePerDoubling*bits.Len(uint(s.Held()+s.Len())/fewSteps), mostNice))
+	return int32(min(nicePerDoubling*bits.Len(uint(s.Held())/fewSteps), mostNice))
 }
 
 // A large build starts its longest steps first, so if they filled the pool, no slot would come free for
