@@ -11,7 +11,10 @@ import (
 	"github.com/quarrylabs/quarry/internal/recipe/seal"
 )
 
-var _ seal.Files = (*collector)(nil)
+var _ interface {
+	seal.Files
+	seal.Lister
+} = (*collector)(nil)
 
 // blameRecipe marks the errors that are a fault of the recipe's path.
 func blameRecipe(index int, err error) error {
@@ -65,6 +68,15 @@ func (c *collector) Read(ctx context.Context, name string) ([]byte, error) {
 	data := make([]byte, info.Size())
 	_, err = io.ReadFull(file, data)
 	return data, err
+}
+
+// Listing implements seal.Lister, for the directories that are untouched inputs.
+func (c *collector) Listing(path string) *content.Directory {
+	p, err := c.resolve(path, true, c.child)
+	if err != nil || p.written || p.lower == nil {
+		return nil
+	}
+	return p.lower.Directory
 }
 
 // Resolve implements seal.Files.

@@ -55,18 +55,22 @@ func BenchmarkSeal(b *testing.B) {
 	}
 }
 
-// Each commit changes the commands of five steps.
+// Each commit changes five sources and five commands, and may give a step another name.
 func BenchmarkSealNextCommit(b *testing.B) {
-	for _, steps := range []int{40_000, 400_000} {
-		b.Run(fmt.Sprint(steps), func(b *testing.B) {
-			data, memory, commit := monorepo(steps), NewMemory(), 0
+	for _, renames := range []bool{false, true} {
+		b.Run(fmt.Sprint("renames=", renames), func(b *testing.B) {
+			data, memory, commit := monorepo(40_000), NewMemory(), 0
+			files := newCheckout(data)
 			next := func() {
 				for edit := range 5 {
 					from := (commit*7919 + edit) * 1_000_003 % (len(data) * 9 / 10)
 					data[from+bytes.Index(data[from:], []byte(`"-O`))+3] = byte('a' + commit%26)
+					files.edit(from%800, edit, func(e *content.Entry) { e.Digest[0]++ })
 				}
-				commit++
-				if _, err := sealWith(b, memory, anyFiles{data}); err != nil {
+				if commit++; renames {
+					copy(data[bytes.LastIndex(data, []byte(`,"lib/`))+6:], fmt.Sprintf("x%03d", commit%1000))
+				}
+				if _, err := sealWith(b, memory, files); err != nil {
 					b.Fatal(err)
 				}
 			}

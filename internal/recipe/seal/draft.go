@@ -11,30 +11,30 @@ import (
 // A draft is a recipe file that has been parsed. It is all in the order of the file.
 type draft struct {
 	source
-	memory     *Memory // that it was parsed with; may be nil
-	sections   []placedSection
-	steps      []placedStep
-	references []placedReference // one for each distinct spelling in each section
-	outputs    []use             // with indexes into references
+	memory        *Memory // that it was parsed with; may be nil
+	sections      []placedSection
+	steps         []placedStep
+	outputs       []use
+	outputSection int // which has their references
 }
 
 // A section is some steps that follow one another, or else the references of a
 // file's outputs. It is immutable and does not know where it is, so files may share it.
 type section struct {
-	steps      []draftStep
-	byName     []int32 // indexes into steps
-	references []draftReference
-	text       string // if it is remembered
+	steps       []draftStep
+	byName      []int32          // indexes into steps
+	references  []draftReference // one for each distinct spelling
+	recipes     []int32          // those that are a local path and then ^
+	*remembered                  // nil unless it is
 }
 
 type draftStep struct {
 	name      string
 	hash      uint64 // of name, for an index
 	command   step.EncodedCommand
-	outputs   []string       // their names, sorted
-	inputs    []use          // layers in their order, then others sorted by name
-	spelling  content.Digest // of its text, if it is remembered
-	offset    place          // from the start of its section, as are all offsets
+	outputs   []string // their names, sorted
+	inputs    []use    // layers in their order, then others sorted by name
+	offset    place    // from the start of its section, as are all offsets
 	startsRun bool
 }
 
@@ -58,40 +58,39 @@ func (r *draftReference) isLocal() bool { return r.output == "" }
 
 type placedSection struct {
 	*section
-	origin place
+	origin    place
+	firstStep int32 // in the draft
+	locals
+	targets []int32 // beside its references, once it is linked: the steps that they name
+}
+
+// locals is what the local paths of a section stand for in one file's directory.
+type locals struct {
+	nodes []*content.Node // beside its references; nil for a step's output
+	// Of a remembered section:
+	listings []content.Digest // beside its directories; zero unless that settled all paths in it
+	stamps   []content.Digest // beside its steps; see draft.stamp
 }
 
 type placedStep struct {
 	*draftStep
-	origin         place
-	firstReference int32 // of its section, in the draft
+	section *placedSection
 }
 
-func (s placedStep) at() place { return s.origin + s.offset }
+func (s placedStep) at() place { return s.section.origin + s.offset }
 
-// referenceOf returns an index into draft.references.
-func (s placedStep) referenceOf(input use) int32 { return s.firstReference + input.reference }
-
-type placedReference struct {
-	*draftReference
-	origin place
-}
-
-func (r placedReference) at() place { return r.origin + r.offset }
-
-// spread numbers the steps and references of all sections.
+// spread numbers the steps of all sections.
 func (d *draft) spread() {
-	steps, references := 0, 0
-	for _, s := range d.sections {
-		steps, references = steps+len(s.steps), references+len(s.references)
+	steps := 0
+	for i := range d.sections {
+		d.sections[i].firstStep = int32(steps)
+		steps += len(d.sections[i].steps)
 	}
-	d.steps, d.references = make([]placedStep, 0, steps), make([]placedReference, 0, references)
-	for _, s := range d.sections {
-		for i := range s.steps {
-			d.steps = append(d.steps, placedStep{&s.steps[i], s.origin, int32(len(d.references))})
-		}
-		for i := range s.references {
-			d.references = append(d.references, placedReference{&s.references[i], s.origin})
+	d.steps = make([]placedStep, 0, steps)
+	for i := range d.sections {
+		s := &d.sections[i]
+		for j := range s.steps {
+			d.steps = append(d.steps, placedStep{&s.steps[j], s})
 		}
 	}
 }

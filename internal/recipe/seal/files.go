@@ -29,6 +29,12 @@ type Files interface {
 	Resolve(ctx context.Context, paths []string) ([]content.Node, error)
 }
 
+// A Lister is Files that knows some directories without reading them, which spares a Memory most look-ups.
+type Lister interface {
+	// Listing returns the directory at a path, or nil. All of its files must be stored already.
+	Listing(path string) *content.Directory
+}
+
 // ErrFileTooLarge, inside a PathError, is how Read refuses a file of more than recipe.MaxBytes.
 var ErrFileTooLarge = fmt.Errorf("a recipe file may hold at most %d MiB", recipe.MaxBytes>>20)
 

@@ -19,22 +19,26 @@ func (d *draft) link() *Error {
 			return d.repeated(key{s.name, s.at()}, d.steps[first].at())
 		}
 	}
-	targets := make([]int32, len(d.references))
-	for i, r := range d.references {
-		if targets[i] = noStep; r.isLocal() {
-			continue
+	for i := range d.sections {
+		s := &d.sections[i]
+		s.targets = make([]int32, len(s.references))
+		for j := range s.references {
+			r := &s.references[j]
+			if s.targets[j] = noStep; r.isLocal() {
+				continue
+			}
+			target, found := byName.find(r.hash, func(i int32) bool { return d.steps[i].name == r.start })
+			if !found {
+				return d.invalid(s.origin+r.offset, "unknown step %q%s", r.start, recipe.Suggest(r.start, d.stepNames()))
+			}
+			outputs := d.steps[target].outputs
+			if _, found := slices.BinarySearch(outputs, r.output); !found {
+				return d.invalid(s.origin+r.offset, "step %q has no output %q%s", r.start, r.output, hint(r.output, outputs))
+			}
+			s.targets[j] = target
 		}
-		target, found := byName.find(r.hash, func(i int32) bool { return d.steps[i].name == r.start })
-		if !found {
-			return d.invalid(r.at(), "unknown step %q%s", r.start, recipe.Suggest(r.start, d.stepNames()))
-		}
-		outputs := d.steps[target].outputs
-		if _, found := slices.BinarySearch(outputs, r.output); !found {
-			return d.invalid(r.at(), "step %q has no output %q%s", r.start, r.output, hint(r.output, outputs))
-		}
-		targets[i] = target
 	}
-	return d.findCycle(targets)
+	return d.findCycle()
 }
 
 func (d *draft) stepNames() []string {
@@ -58,8 +62,7 @@ func hint(name string, known []string) string {
 }
 
 // findCycle searches depth first with a stack of its own, since a chain may hold every step.
-// targets gives the step of each reference.
-func (d *draft) findCycle(targets []int32) *Error {
+func (d *draft) findCycle() *Error {
 	const unseen, onPath, done = 0, 1, 2
 	type frame struct{ step, nextInput int32 }
 	states := make([]uint8, len(d.steps))
@@ -77,7 +80,7 @@ func (d *draft) findCycle(targets []int32) *Error {
 			}
 			input := s.inputs[top.nextInput]
 			top.nextInput++
-			switch target := targets[s.referenceOf(input)]; {
+			switch target := s.section.targets[input.reference]; {
 			case target == noStep || states[target] == done:
 			case states[target] == unseen:
 				states[target], path = onPath, append(path, frame{step: target})
@@ -86,7 +89,7 @@ func (d *draft) findCycle(targets []int32) *Error {
 				for _, member := range path[slices.IndexFunc(path, func(f frame) bool { return f.step == target }):] {
 					names = append(names, d.steps[member.step].name)
 				}
-				return d.fault(step.Cycle, s.origin+input.offset, "cycle among steps: %s", describeCycle(names))
+				return d.fault(step.Cycle, s.section.origin+input.offset, "cycle among steps: %s", describeCycle(names))
 			}
 		}
 	}

@@ -11,97 +11,92 @@ import (
 	"github.com/quarrylabs/quarry/internal/recipe"
 )
 
-// locals holds what the local paths of one draft stand for.
-type locals struct {
-	paths   []string       // distinct, as Files takes them
-	nodes   []content.Node // first one for each path, then the recipes sealed from some
-	indexOf []int32        // beside draft.references: the index into nodes, or notLocal
-}
-
-const notLocal = -1
-
-// node returns what one of the draft's references starts at, or nil if that is a step.
-func (l *locals) node(reference int32) *content.Node {
-	if index := l.indexOf[reference]; index != notLocal {
-		return &l.nodes[index]
+// resolveLocals gives each of d's sections the content of its local paths.
+func (s *Sealer) resolveLocals(ctx context.Context, d *draft) error {
+	type slot struct{ section, reference, path int32 }
+	var slots []slot
+	var paths []string // distinct, as Files takes them
+	var seen index
+	listings := newListings(s.files)
+	for i := range d.sections {
+		section := &d.sections[i]
+		for _, reference := range section.recallLocals(listings) {
+			r := &section.references[reference]
+			path, known := seen.insert(r.hash, func(j int32) bool { return paths[j] == r.path })
+			if slots = append(slots, slot{int32(i), reference, path}); !known {
+				paths = append(paths, r.path)
+			}
+		}
+	}
+	if len(paths) == 0 {
+		return nil
+	}
+	nodes, err := s.files.Resolve(ctx, paths)
+	if fault, ok := errors.AsType[*PathError](err); ok {
+		first := slots[slices.IndexFunc(slots, func(s slot) bool { return int(s.path) == fault.Index })]
+		return d.blame(&d.sections[first.section], first.reference, err)
+	} else if err != nil {
+		return err
+	}
+	for _, slot := range slots {
+		node := &nodes[slot.path]
+		// A step sees a recipe as a file, and what it generates may depend only on what it sees.
+		if node.Kind == content.KindRecipe {
+			node.Kind = content.KindFile
+		}
+		d.sections[slot.section].nodes[slot.reference] = node
 	}
 	return nil
 }
 
-// sealed returns one of d's references in its sealed form.
-func (l *locals) sealed(d *draft, index int32) recipe.Reference {
-	r := d.references[index]
+// sealed returns one of the section's references in its sealed form.
+func (s *placedSection) sealed(reference int32) recipe.Reference {
+	r := &s.references[reference]
 	if r.isLocal() {
-		return recipe.Reference{Content: l.nodes[l.indexOf[index]], Selections: r.selections}
+		return recipe.Reference{Content: *s.nodes[reference], Selections: r.selections}
 	}
 	return recipe.Reference{Step: r.start, Output: r.output, Selections: r.selections}
 }
 
-// resolveLocals hashes the local paths of d.
-func (s *Sealer) resolveLocals(ctx context.Context, d *draft) (*locals, error) {
-	guess := len(d.references) * 2 / 3
-	l := &locals{paths: make([]string, 0, guess), indexOf: make([]int32, len(d.references))}
-	seen := newIndex(guess)
-	for i, r := range d.references {
-		if l.indexOf[i] = notLocal; !r.isLocal() {
-			continue
-		}
-		var known bool
-		if l.indexOf[i], known = seen.insert(r.hash, func(j int32) bool { return l.paths[j] == r.path }); !known {
-			l.paths = append(l.paths, r.path)
-		}
-	}
-	if len(l.paths) == 0 {
-		return l, nil
-	}
-	var err error
-	l.nodes, err = s.files.Resolve(ctx, l.paths)
-	if fault, ok := errors.AsType[*PathError](err); ok {
-		return nil, d.blame(d.references[slices.Index(l.indexOf, int32(fault.Index))], err)
-	}
-	for i := range l.nodes {
-		// A step sees a recipe as a file, and what it generates may depend only on what it sees.
-		if l.nodes[i].Kind == content.KindRecipe {
-			l.nodes[i].Kind = content.KindFile
-		}
-	}
-	return l, err
-}
-
 // blame gives a *PathError the place of the reference that caused it, and leaves other errors as they are.
-func (d *draft) blame(r placedReference, err error) error {
+func (d *draft) blame(s *placedSection, reference int32, err error) error {
 	if fault, ok := errors.AsType[*PathError](err); ok {
-		return d.fault(fault.failure(), r.at(), "local path %q: %v", r.start, fault.Err)
+		r := &s.references[reference]
+		return d.fault(fault.failure(), s.origin+r.offset, "local path %q: %v", r.start, fault.Err)
 	}
 	return err
 }
 
 // fileOf returns what messages call the local file at which r starts.
-func (d *draft) fileOf(r placedReference) string { return path.Join(path.Dir(d.file), r.start) }
+func (d *draft) fileOf(r *draftReference) string { return path.Join(path.Dir(d.file), r.start) }
 
 // sealUsedRecipes replaces each local file that is followed by ^ with its sealed recipe.
-func (s *Sealer) sealUsedRecipes(ctx context.Context, d *draft, l *locals) error {
-	for i, index := range l.indexOf {
-		r := d.references[i]
-		if index == notLocal || len(r.selections) == 0 || len(r.selections[0].Path) > 0 || l.nodes[index].Kind != content.KindFile {
-			continue
+func (s *Sealer) sealUsedRecipes(ctx context.Context, d *draft) error {
+	for i := range d.sections {
+		section := &d.sections[i]
+		for _, reference := range section.recipes {
+			if section.nodes[reference].Kind != content.KindFile {
+				continue
+			}
+			r := &section.references[reference]
+			used, err := s.sealFile(ctx, r.path, d.fileOf(r))
+			if err != nil {
+				return d.blame(section, reference, err)
+			}
+			section.nodes[reference] = &used.node
 		}
-		used, err := s.sealFile(ctx, l.paths[index], d.fileOf(r))
-		if err != nil {
-			return d.blame(r, err)
-		}
-		l.indexOf[i], l.nodes = int32(len(l.nodes)), append(l.nodes, used.node)
 	}
 	return nil
 }
 
 // sealOutputs returns d's outputs. One that offers a file which is already a sealed recipe offers it as a recipe.
-func (s *Sealer) sealOutputs(ctx context.Context, d *draft, l *locals) ([]recipe.Output, error) {
+func (s *Sealer) sealOutputs(ctx context.Context, d *draft) ([]recipe.Output, error) {
 	outputs := make([]recipe.Output, len(d.outputs))
 	offered := map[content.Ref]content.Node{} // so that a file is read once, however many outputs offer it
 	for i, output := range d.outputs {
-		outputs[i] = recipe.Output{Name: output.name, Reference: l.sealed(d, output.reference)}
-		node, r := &outputs[i].Reference.Content, d.references[output.reference]
+		section := &d.sections[d.outputSection]
+		outputs[i] = recipe.Output{Name: output.name, Reference: section.sealed(output.reference)}
+		node, r := &outputs[i].Reference.Content, &section.references[output.reference]
 		if node.Kind != content.KindFile || node.Executable || node.Size > recipe.MaxPageBytes || len(r.selections) > 0 {
 			continue
 		}
@@ -109,9 +104,9 @@ func (s *Sealer) sealOutputs(ctx context.Context, d *draft, l *locals) ([]recipe
 			*node = known
 			continue
 		}
-		data, err := s.read(ctx, l.paths[l.indexOf[output.reference]])
+		data, err := s.read(ctx, r.path)
 		if err != nil {
-			return nil, d.blame(r, err)
+			return nil, d.blame(section, output.reference, err)
 		}
 		if root, err := recipe.DecodeRoot(data); err == nil {
 			*node = s.adopt(d.fileOf(r), data, root).node

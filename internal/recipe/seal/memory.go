@@ -3,33 +3,39 @@ package seal
 import (
 	"encoding/binary"
 	"strings"
+	"sync/atomic"
 	"unsafe"
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/memo"
 )
 
-// The limits of a Memory's two tables. A recipe of 40,000 steps takes about 35 MB of the one and 15 MB of the other.
+// The limits of a Memory's tables. A recipe of 40,000 steps takes about 45 MB of the first and 15 MB of the second.
 const (
 	sectionMemoryBytes = 256 << 20
 	pageMemoryBytes    = 64 << 20
+	runMemoryBytes     = 8 << 20
 )
 
 // A Memory keeps parts of the files that were sealed with it, so that the next
-// commit's recipe is parsed and encoded only where it differs. It is safe for
+// commit's recipe is parsed, looked up and encoded only where it differs. It is safe for
 // concurrent use, and a nil one keeps nothing.
 //
 // It never changes a result. A section is used only where the file has its very
 // bytes, and pages only for the very steps and content that they were made from.
-// Every check that spans sections is made anew.
+// The checks that span sections are made anew unless all that they read is the same.
 type Memory struct {
 	sections *memo.Table[*section]     // by how their text begins
-	pages    *memo.Table[[]sealedPage] // by runKey
+	pages    *memo.Table[[]sealedPage] // by the stamps of their steps
+	runs     *memo.Table[[]run]        // by the shape of a file that was linked without a fault
 }
 
 // NewMemory returns an empty Memory.
 func NewMemory() *Memory {
-	return &Memory{sections: memo.New(sectionMemoryBytes, (*section).weigh), pages: memo.New(pageMemoryBytes, weighPages)}
+	return &Memory{
+		sections: memo.New(sectionMemoryBytes, (*section).weigh), pages: memo.New(pageMemoryBytes, weighPages),
+		runs: memo.New(runMemoryBytes, func(runs []run) int64 { return overheadBytes + 5*int64(cap(runs[0])) }),
+	}
 }
 
 // forFile returns nil for a file that would not fit, whose copies would only displace all others.
@@ -44,9 +50,9 @@ func (m *Memory) forFile(bytes int) *Memory {
 const overheadBytes = 512 // of one member of a table
 
 func (s *section) weigh() int64 {
-	bytes := overheadBytes + 2*len(s.text) + len(s.references)*int(unsafe.Sizeof(draftReference{}))
+	bytes := overheadBytes + 2*len(s.text) + len(s.references)*int(unsafe.Sizeof(draftReference{})+unsafe.Sizeof(content.Node{}))
 	for i := range s.steps {
-		bytes += int(unsafe.Sizeof(draftStep{})) + len(s.steps[i].inputs)*int(unsafe.Sizeof(use{}))
+		bytes += int(unsafe.Sizeof(draftStep{})) + 2*len(content.Digest{}) + len(s.steps[i].inputs)*int(unsafe.Sizeof(use{}))
 	}
 	return int64(bytes)
 }
@@ -56,6 +62,15 @@ func weighPages(pages []sealedPage) (bytes int64) {
 		bytes += overheadBytes + 2*pages[i].Size
 	}
 	return bytes
+}
+
+// remembered is what a section has only if a Memory keeps it.
+type remembered struct {
+	text        string
+	spellings   []content.Digest // of the text of each step
+	shape       content.Digest
+	directories []directory
+	last        atomic.Pointer[locals] // from the last file that had it; immutable
 }
 
 // headOf tells apart the first steps of sections, as a rule, and their directories always.
@@ -82,13 +97,66 @@ func (m *Memory) remember(s *section, src source, at place, length int) {
 	if m == nil {
 		return
 	}
-	s.text = strings.Clone(src.text[at:][:length])
+	s.remembered = &remembered{
+		text: strings.Clone(src.text[at:][:length]), spellings: make([]content.Digest, len(s.steps)), shape: s.hashShape(), directories: s.groupLocals(),
+	}
 	var scratch []byte
 	for i, end := len(s.steps)-1, place(length); i >= 0; i-- {
 		scratch = append(scratch[:0], s.text[s.steps[i].offset:end]...)
-		s.steps[i].spelling, end = content.Sum(scratch), s.steps[i].offset
+		s.spellings[i], end = content.Sum(scratch), s.steps[i].offset
 	}
 	m.sections.Replace(headOf(src, at), s)
+}
+
+// hashShape covers all that linking and sorting read of a section.
+func (s *section) hashShape() content.Digest {
+	var shape []byte
+	add := func(texts ...string) {
+		shape = binary.AppendUvarint(shape, uint64(len(texts)))
+		for _, text := range texts {
+			shape = append(binary.AppendUvarint(shape, uint64(len(text))), text...)
+		}
+	}
+	for i := range s.references {
+		if r := &s.references[i]; !r.isLocal() && len(s.steps) == 0 {
+			add(r.start, r.output)
+		}
+	}
+	for i := range s.steps {
+		add(s.steps[i].name)
+		add(s.steps[i].outputs...)
+		for _, input := range s.steps[i].inputs {
+			if r := &s.references[input.reference]; !r.isLocal() {
+				add(r.start, r.output)
+			}
+		}
+	}
+	return content.Sum(binary.LittleEndian.AppendUint32(shape, uint32(len(s.steps))))
+}
+
+// recallRuns returns the shape of d, and its runs if a file of that shape has been linked.
+func (m *Memory) recallRuns(d *draft) (shape content.Digest, runs []run) {
+	if m == nil {
+		return shape, nil
+	}
+	shapes := make([]byte, 0, len(d.sections)*len(shape))
+	for i := range d.sections {
+		if s := &d.sections[i]; s.remembered != nil {
+			shape = s.shape
+		} else {
+			shape = s.hashShape()
+		}
+		shapes = append(shapes, shape[:]...)
+	}
+	shape = content.Sum(shapes)
+	runs, _ = m.runs.Get(shape)
+	return shape, runs
+}
+
+func (m *Memory) rememberRuns(shape content.Digest, runs []run) {
+	if m != nil {
+		m.runs.Add(shape, runs)
+	}
 }
 
 // pagesOf returns a run's pages, and has w write them if they are not known.
@@ -96,28 +164,14 @@ func (m *Memory) pagesOf(r run, w *pageWriter) []sealedPage {
 	if m == nil {
 		return w.writeRun(r)
 	}
-	key := w.runKey(r)
+	w.scratch = w.scratch[:0]
+	for _, index := range r {
+		s := w.draft.steps[index].section
+		w.scratch = append(w.scratch, s.stamps[index-s.firstStep][:]...)
+	}
+	key := content.Sum(w.scratch)
 	if pages, found := m.pages.Get(key); found {
 		return pages
 	}
 	return m.pages.Add(key, w.writeRun(r))
-}
-
-// runKey covers all that a run's pages depend on: the text of its steps, and what their local paths hold.
-func (w *pageWriter) runKey(r run) content.Digest {
-	key := w.scratch[:0]
-	for _, index := range r {
-		s := w.draft.steps[index]
-		key = append(key, s.spelling[:]...)
-		for _, input := range s.inputs {
-			if node := w.locals.node(s.referenceOf(input)); node != nil {
-				key = binary.AppendVarint(append(key, node.Digest[:]...), node.Size)
-				if key = append(key, byte(node.Kind)); node.Executable {
-					key[len(key)-1] |= 0x80
-				}
-			}
-		}
-	}
-	w.scratch = key
-	return content.Sum(key)
 }

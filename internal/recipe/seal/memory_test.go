@@ -3,7 +3,9 @@ package seal
 import (
 	"context"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
+	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -59,6 +61,76 @@ func TestMemoryChangesNoResultAndNoFault(t *testing.T) {
 		})
 	}
 	group.Wait()
+}
+
+// A checkout is a Lister of the sources of a monorepo. Its top directory has no listing.
+type checkout struct {
+	anyFiles
+	listings map[string]*content.Directory
+	resolved int
+}
+
+func newCheckout(recipe []byte) *checkout {
+	c, entries := &checkout{anyFiles: anyFiles{recipe}, listings: map[string]*content.Directory{}}, map[string][]content.Entry{}
+	d, _ := parse(newSource("build.json", "build.json", recipe), 1, nil)
+	for _, r := range d.sections[0].references {
+		if parent, name := path.Split(r.path); r.isLocal() && parent != "./" {
+			entries[parent] = append(entries[parent], content.Entry{Name: name, Node: content.File(content.RefOf([]byte(r.path)), false)})
+		}
+	}
+	for parent, files := range entries {
+		slices.SortFunc(files, func(a, b content.Entry) int { return strings.Compare(a.Name, b.Name) })
+		c.listings[parent] = content.NewDirectory(files)
+	}
+	return c
+}
+
+func (c *checkout) Listing(path string) *content.Directory { return c.listings[path] }
+
+func (c *checkout) Resolve(ctx context.Context, paths []string) ([]content.Node, error) {
+	nodes, err := c.anyFiles.Resolve(ctx, paths)
+	for i, file := range paths {
+		parent, name := path.Split(file)
+		if c.resolved++; c.listings[parent] == nil {
+			continue
+		}
+		if node := content.Find(c.listings[parent].Entries, name); node == nil {
+			return nil, &PathError{Index: i, Err: fs.ErrNotExist}
+		} else if node.Kind != content.KindLink {
+			nodes[i] = *node
+		}
+	}
+	return nodes, err
+}
+
+// edit changes a file of one of the first modules, and returns what undoes that.
+func (c *checkout) edit(module, file int, change func(*content.Entry)) (undo func()) {
+	parent := fmt.Sprintf("./src/m%05d/", module*7919%100_003)
+	before := c.listings[parent]
+	entries := slices.Clone(before.Entries)
+	change(&entries[file])
+	c.listings[parent] = content.NewDirectory(entries)
+	return func() { c.listings[parent] = before }
+}
+
+func TestListingsChangeNoResultAndNoFault(t *testing.T) {
+	files, memory, random := newCheckout(monorepo(1000)), NewMemory(), rand.New(rand.NewPCG(1, 2))
+	changes := []func(*content.Entry){
+		func(e *content.Entry) { e.Digest[0]++ }, func(e *content.Entry) { e.Executable = !e.Executable },
+		func(e *content.Entry) { e.Node = content.Link("elsewhere") }, func(e *content.Entry) { e.Name += "x" },
+		func(e *content.Entry) { e.Node = content.Node{Ref: content.Empty, Kind: content.KindDirectory} },
+	}
+	for i := range 50 {
+		undo := files.edit(random.IntN(20), random.IntN(49), changes[i%len(changes)])
+		node, err := sealWith(t, nil, files)
+		files.resolved = 0
+		if got, want := fmt.Sprint(sealWith(t, memory, files)), fmt.Sprint(node, err); got != want || files.resolved > 2 {
+			t.Fatalf("edit %d: got %s after %d look-ups, want %s", i, got, files.resolved, want)
+		}
+		if i%len(changes) > 1 {
+			undo()
+		}
+	}
 }
 
 func TestAnEditIsParsedAlone(t *testing.T) {

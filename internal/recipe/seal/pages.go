@@ -28,15 +28,15 @@ type sealedPage struct {
 const keptSourceBytes = 64 << 20
 
 // writePages encodes and hashes runs in parallel. There is always a first page, perhaps of no steps.
-func (d *draft) writePages(runs []run, locals *locals, memory *Memory) ([]sealedPage, *Error) {
+func (d *draft) writePages(runs []run) ([]sealedPage, *Error) {
 	pagesOf := make([][]sealedPage, len(runs))
 	var taken atomic.Int64
 	var group sync.WaitGroup
 	for range min(1+len(d.steps)/stepsPerWorker, runtime.GOMAXPROCS(0), len(runs)) {
 		group.Go(func() {
-			w := &pageWriter{draft: d, locals: locals, discard: memory == nil && len(d.text) > keptSourceBytes}
+			w := &pageWriter{draft: d, discard: d.memory == nil && len(d.text) > keptSourceBytes}
 			for i := taken.Add(1) - 1; i < int64(len(runs)); i = taken.Add(1) - 1 {
-				pagesOf[i] = memory.pagesOf(runs[i], w)
+				pagesOf[i] = d.memory.pagesOf(runs[i], w)
 			}
 		})
 	}
@@ -54,7 +54,6 @@ func (d *draft) writePages(runs []run, locals *locals, memory *Memory) ([]sealed
 // A pageWriter fills one page after another, in the same memory.
 type pageWriter struct {
 	draft   *draft
-	locals  *locals
 	discard bool
 	data    []byte // if it discards
 
@@ -112,9 +111,9 @@ func (w *pageWriter) sortInputs(s placedStep) (weight int) {
 	w.pending, w.scratch = slices.Grow(w.pending[:0], len(s.inputs)), slices.Grow(w.scratch[:0], typicalReferenceBytes*len(s.inputs))
 	layers, sharePath := 0, false
 	for i, input := range s.inputs {
-		start, reference := len(w.scratch), w.locals.sealed(w.draft, s.referenceOf(input))
+		start, reference := len(w.scratch), s.section.sealed(input.reference)
 		w.scratch = reference.Append(w.scratch)
-		w.pending = append(w.pending, encodedInput{input.name, w.scratch[start:], w.locals.node(s.referenceOf(input))})
+		w.pending = append(w.pending, encodedInput{input.name, w.scratch[start:], s.section.nodes[input.reference]})
 		if input.name == content.LayerPath {
 			layers++
 		} else if i > 0 && input.name == s.inputs[i-1].name {
@@ -164,8 +163,8 @@ func (w *pageWriter) flush(steps run) sealedPage {
 	page := sealedPage{PageRef: w.page}
 	if w.discard {
 		w.data = w.encoder.Append(w.data[:0])
-		d, locals := w.draft, w.locals
-		again := func() *content.Blob { return (&pageWriter{draft: d, locals: locals}).writeRun(steps)[0].blob }
+		d := w.draft
+		again := func() *content.Blob { return (&pageWriter{draft: d}).writeRun(steps)[0].blob }
 		page.blob = &content.Blob{
 			Ref: content.RefOf(w.data), Origin: origin,
 			Open: func() (io.ReadCloser, error) { return again().Open() }, Below: func() []content.Ref { return again().Below() },

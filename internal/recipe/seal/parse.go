@@ -13,11 +13,10 @@ var recipeFields = []string{"outputs", "steps"}
 // A parser makes a draft, and checks all that each step shows by itself.
 type parser struct {
 	lexer
-	memory         *Memory // may be nil
-	draft          draft
-	referenceCount int // in draft
-	parsedBytes    int // of sections that memory lacked
-	shares         int
+	memory      *Memory // may be nil
+	draft       draft
+	parsedBytes int // of sections that memory lacked
+	shares      int
 
 	// The section that is being read.
 	origin      place
@@ -94,7 +93,7 @@ func (p *parser) nextSection(end place) (more bool) {
 	} else {
 		s, more = p.parseSection(end)
 	}
-	p.add(placedSection{s, p.origin})
+	p.add(s)
 	return more && p.err == nil
 }
 
@@ -124,12 +123,16 @@ func (p *parser) closeSection() *section {
 		s.byName[i] = int32(i)
 	}
 	slices.SortFunc(s.byName, func(a, b int32) int { return strings.Compare(s.steps[a].name, s.steps[b].name) })
+	for i := range s.references {
+		if r := &s.references[i]; r.isLocal() && len(r.selections) > 0 && len(r.selections[0].Path) == 0 {
+			s.recipes = append(s.recipes, int32(i))
+		}
+	}
 	return s
 }
 
-func (p *parser) add(s placedSection) {
-	p.draft.sections = append(p.draft.sections, s)
-	p.referenceCount += len(s.references)
+func (p *parser) add(s *section) {
+	p.draft.sections = append(p.draft.sections, placedSection{section: s, origin: p.origin})
 }
 
 func (p *parser) parseOutputs() {
@@ -137,11 +140,10 @@ func (p *parser) parseOutputs() {
 	for name := range p.members("an object of references by name") {
 		p.beginMember()
 		p.check("output name", name, recipe.CheckOutputName(name.text))
-		output := p.parseUse(name.text, "a reference")
-		output.reference += int32(p.referenceCount)
-		p.draft.outputs = append(p.draft.outputs, output)
+		p.draft.outputs = append(p.draft.outputs, p.parseUse(name.text, "a reference"))
 	}
-	p.add(placedSection{p.closeSection(), p.origin})
+	p.draft.outputSection = len(p.draft.sections)
+	p.add(p.closeSection())
 }
 
 func (p *parser) parseUse(name, what string) use {

@@ -38,10 +38,10 @@ func (d *draft) cutRuns() []run {
 // sortSteps merges the sections, each of which knows its own order.
 func (d *draft) sortSteps() run {
 	sorted, bounds := make(run, 0, len(d.steps)), []int{0}
-	for _, s := range d.sections {
-		first := int32(len(sorted))
-		for _, i := range s.byName {
-			sorted = append(sorted, first+i)
+	for i := range d.sections {
+		s := &d.sections[i]
+		for _, step := range s.byName {
+			sorted = append(sorted, s.firstStep+step)
 		}
 		bounds = append(bounds, len(sorted))
 	}

@@ -111,41 +111,45 @@ func (s *Sealer) sealBytes(ctx context.Context, name, file string) (*sealedFile,
 	return s.sealDraft(ctx, d)
 }
 
-// sealDraft links d beside all else. A fault of that comes before any other.
+// sealDraft links and sorts d's steps beside all else. A fault of that comes before any other.
 func (s *Sealer) sealDraft(ctx context.Context, d *draft) (*sealedFile, error) {
+	shape, runs := d.memory.recallRuns(d)
+	if runs != nil {
+		return s.encode(ctx, d, func() []run { return runs })
+	}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	var fault *Error
-	var linking sync.WaitGroup
-	linking.Go(func() {
+	var beside sync.WaitGroup
+	beside.Go(func() {
 		if fault = d.link(); fault != nil {
 			stop()
 		}
 	})
-	sealed, err := s.encode(ctx, d)
-	if linking.Wait(); fault != nil {
+	cut := sync.OnceValue(d.cutRuns)
+	beside.Go(func() { cut() })
+	sealed, err := s.encode(ctx, d, cut)
+	if beside.Wait(); fault != nil {
 		return nil, fault
 	}
+	d.memory.rememberRuns(shape, cut())
 	return sealed, err
 }
 
 // encode must be safe, though not right, for a draft that link refuses.
-func (s *Sealer) encode(ctx context.Context, d *draft) (*sealedFile, error) {
-	var runs []run
-	var sorting sync.WaitGroup
-	sorting.Go(func() { runs = d.cutRuns() })
-	locals, err := s.resolveLocals(ctx, d)
-	if sorting.Wait(); err != nil {
+func (s *Sealer) encode(ctx context.Context, d *draft, runs func() []run) (*sealedFile, error) {
+	if err := s.resolveLocals(ctx, d); err != nil {
 		return nil, err
 	}
-	if err := s.sealUsedRecipes(ctx, d, locals); err != nil {
+	if err := s.sealUsedRecipes(ctx, d); err != nil {
 		return nil, err
 	}
-	outputs, err := s.sealOutputs(ctx, d, locals)
+	outputs, err := s.sealOutputs(ctx, d)
 	if err != nil {
 		return nil, err
 	}
-	pages, fault := d.writePages(runs, locals, d.memory)
+	d.stamp()
+	pages, fault := d.writePages(runs())
 	if fault != nil {
 		return nil, fault
 	}

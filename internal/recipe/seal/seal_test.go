@@ -196,11 +196,14 @@ func outcome(text string, shares int, memory *Memory) string {
 		return err.Error()
 	}
 	var all strings.Builder
-	for _, s := range append(d.steps, placedStep{draftStep: &draftStep{inputs: d.outputs}}) {
+	if d.outputs != nil {
+		d.steps = append(d.steps, placedStep{&draftStep{inputs: d.outputs}, &d.sections[d.outputSection]})
+	}
+	for _, s := range d.steps {
 		fmt.Fprintln(&all, s.name, s.at(), s.command, s.outputs)
 		for _, input := range s.inputs {
-			r := d.references[s.referenceOf(input)]
-			fmt.Fprintln(&all, input.name, s.origin+input.offset, r.start, r.output, r.selections)
+			r := s.section.references[input.reference]
+			fmt.Fprintln(&all, input.name, s.section.origin+input.offset, r.start, r.output, r.selections)
 		}
 	}
 	return all.String()

@@ -58,9 +58,7 @@ func (p *parser) parseSteps() {
 		}
 		if more && p.here() == s.start && s.parser.err == nil {
 			p.at = s.parser.at
-			for _, section := range s.parser.draft.sections {
-				p.add(section)
-			}
+			p.draft.sections = append(p.draft.sections, s.parser.draft.sections...)
 			more = s.more && p.err == nil
 		}
 	}

@@ -1,0 +1,135 @@
+package seal
+
+import (
+	"encoding/binary"
+	"path"
+	"slices"
+
+	"github.com/quarrylabs/quarry/internal/content"
+)
+
+// A remembered section keeps what its local paths last held, and the digests of the directories that they
+// were found in. So the next commit costs a look-up for each directory, and not for each file.
+
+// A directory is the parent of some local paths of a section.
+type directory struct {
+	path       string
+	references []int32
+}
+
+func (s *section) groupLocals() (directories []directory) {
+	places := map[string]int{}
+	for i := range s.references {
+		if r := &s.references[i]; r.isLocal() {
+			parent, _ := path.Split(r.path)
+			if _, known := places[parent]; !known {
+				places[parent], directories = len(directories), append(directories, directory{path: parent})
+			}
+			d := &directories[places[parent]]
+			d.references = append(d.references, int32(i))
+		}
+	}
+	return directories
+}
+
+// newListings returns a function that asks files about each directory once.
+func newListings(files Files) func(path string) *content.Directory {
+	lister, ok := files.(Lister)
+	if !ok {
+		return func(string) *content.Directory { return nil }
+	}
+	known := map[string]*content.Directory{}
+	return func(path string) *content.Directory {
+		listing, asked := known[path]
+		if !asked {
+			listing = lister.Listing(path)
+			known[path] = listing
+		}
+		return listing
+	}
+}
+
+// recallLocals fills in the nodes that listings settle. It returns the other local references, in order.
+func (s *placedSection) recallLocals(listingOf func(path string) *content.Directory) (open []int32) {
+	s.nodes = make([]*content.Node, len(s.references))
+	if s.remembered == nil {
+		for i := range s.references {
+			if s.references[i].isLocal() {
+				open = append(open, int32(i))
+			}
+		}
+		return open
+	}
+	last := s.last.Load()
+	if s.listings = make([]content.Digest, len(s.directories)); last != nil {
+		copy(s.nodes, last.nodes)
+	}
+	for i, d := range s.directories {
+		listing := listingOf(d.path)
+		if listing == nil {
+			open = append(open, d.references...)
+			continue
+		}
+		if s.listings[i] = listing.Digest; last != nil && last.listings[i] == listing.Digest {
+			continue
+		}
+		for _, reference := range d.references {
+			r := &s.references[reference]
+			if s.nodes[reference] = content.Find(listing.Entries, r.path[len(d.path):]); !isFile(s.nodes[reference]) || len(r.selections) > 0 {
+				open, s.listings[i] = append(open, reference), content.Digest{}
+			}
+		}
+	}
+	slices.Sort(open)
+	return open
+}
+
+func isFile(node *content.Node) bool { return node != nil && node.Kind == content.KindFile }
+
+// stamp gives each step a digest of all that its encoding depends on: its text, and what its local paths hold.
+func (d *draft) stamp() {
+	for i := range d.sections {
+		s := &d.sections[i]
+		if s.remembered == nil {
+			continue
+		}
+		last := s.last.Load()
+		if last != nil && slices.EqualFunc(s.nodes, last.nodes, func(a, b *content.Node) bool { return a == b || *a == *b }) {
+			if s.nodes, s.stamps = last.nodes, last.stamps; slices.Equal(s.listings, last.listings) {
+				continue
+			}
+		} else {
+			s.nodes, s.stamps = copyNodes(s.nodes), s.hashSteps()
+		}
+		s.last.Store(new(s.locals))
+	}
+}
+
+// copyNodes returns nodes that keep no directory alive.
+func copyNodes(nodes []*content.Node) []*content.Node {
+	copies := make([]content.Node, len(nodes))
+	for i, node := range nodes {
+		if node != nil {
+			copies[i], nodes[i] = *node, &copies[i]
+		}
+	}
+	return nodes
+}
+
+func (s *placedSection) hashSteps() []content.Digest {
+	stamps := make([]content.Digest, len(s.steps))
+	var text []byte
+	for i := range s.steps {
+		text = append(text[:0], s.spellings[i][:]...)
+		for _, input := range s.steps[i].inputs {
+			if node := s.nodes[input.reference]; node != nil {
+				text = binary.AppendVarint(append(text, node.Digest[:]...), node.Size)
+				if text = append(text, byte(node.Kind)); node.Executable {
+					text[len(text)-1] |= 0x80
+				}
+			}
+		}
+		stamps[i] = content.Sum(text)
+	}
+	return stamps
+}
