@@ -5,6 +5,9 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/quarrylabs/quarry/internal/content"
@@ -52,6 +55,29 @@ func BenchmarkSeal(b *testing.B) {
 				}
 			}
 		})
+	}
+}
+
+// Each step lists 210 of 5,000 headers, and most share the first ones.
+func BenchmarkSealListedHeaders(b *testing.B) {
+	random, data := rand.New(rand.NewPCG(1, 2)), []byte(`{"steps":{"first":{}`)
+	for i := range 40_000 {
+		headers := map[string]bool{}
+		for len(headers) < 210 {
+			h := int(random.Float64() * random.Float64() * random.Float64() * 5000)
+			headers[fmt.Sprintf("include/h%d/%d.h", h/50, h)] = true
+		}
+		data = fmt.Appendf(data, `,"obj/%d":{"run":["cp","in","out"],"outputs":{"out":"out"},"inputs":{"in":"./src/%[1]d"`, i)
+		for _, header := range slices.Sorted(maps.Keys(headers)) {
+			data = append(data, `,"`+header+`":"./`+header+`"`...)
+		}
+		data = append(data, "}}"...)
+	}
+	data = append(data, "}}"...)
+	for b.Loop() {
+		if _, _, err := NewSealer(anyFiles{data}, new(content.Bundle)).Seal(b.Context(), "build.json"); err != nil {
+			b.Fatal(err)
+		}
 	}
 }
 
