@@ -49,6 +49,9 @@ func (c *Client) Unmarked(ctx context.Context, trees []content.Ref) ([]content.R
 // Mark marks those of the trees that it can prove to be whole. Only a cache node may call it.
 func (c *Client) Mark(ctx context.Context, trees []content.Digest) error {
 	proof, err := marks.Prove(ctx, c, trees)
+	if half := len(trees) / 2; half > 0 && errors.Is(err, marks.ErrTooLarge) {
+		return errors.Join(c.Mark(ctx, trees[half:]), c.Mark(ctx, trees[:half])) // an upload lists the deepest last
+	}
 	if err != nil || len(proof.Trees) == 0 {
 		return err
 	}

@@ -81,21 +81,19 @@ func isTiny(bundle *content.Bundle, roots []content.Ref) bool {
 // descend fills pending.
 func (u *upload) descend(ctx context.Context, roots []content.Ref, trustMarks bool) error {
 	seen := map[content.Digest]bool{} // trees only: a map that grows to hold every file costs more than the walk
-	for level, count := [][]content.Ref{roots}, len(roots); count > 0; {
-		u.pending = slices.Grow(u.pending, count)
+	for level := roots; len(level) > 0; {
+		u.pending = slices.Grow(u.pending, len(level))
 		var trees []content.Ref
-		for _, siblings := range level {
-			for _, ref := range siblings {
-				size, isTree, ok := u.bundle.Peek(ref.Digest)
-				switch ref.Size = size; {
-				case !ok || ref.Digest == content.Empty.Digest:
-				case size > content.MaxBlobBytes:
-					return fmt.Errorf("%s has %d bytes, and the limit is %d", originOf(u.bundle.Get(ref.Digest)), size, content.MaxBlobBytes)
-				case !isTree:
-					u.pending = append(u.pending, ref)
-				case !seen[ref.Digest]:
-					seen[ref.Digest], trees = true, append(trees, ref)
-				}
+		for _, ref := range level {
+			size, isTree, ok := u.bundle.Peek(ref.Digest)
+			switch ref.Size = size; {
+			case !ok || ref.Digest == content.Empty.Digest:
+			case size > content.MaxBlobBytes:
+				return fmt.Errorf("%s has %d bytes, and the limit is %d", originOf(u.bundle.Get(ref.Digest)), size, content.MaxBlobBytes)
+			case !isTree:
+				u.pending = append(u.pending, ref)
+			case !seen[ref.Digest]:
+				seen[ref.Digest], trees = true, append(trees, ref)
 			}
 		}
 		if trustMarks {
@@ -104,14 +102,28 @@ func (u *upload) descend(ctx context.Context, roots []content.Ref, trustMarks bo
 			}
 			trees = slices.DeleteFunc(trees, func(tree content.Ref) bool { return u.marked[tree.Digest] })
 		}
-		u.pending, level, count = append(u.pending, trees...), nil, 0
 		for _, tree := range trees {
-			below := u.bundle.Get(tree.Digest).Below()
-			u.trees, level, count = append(u.trees, tree.Digest), append(level, below), count+len(below)
+			u.trees = append(u.trees, tree.Digest)
 		}
+		u.pending, level = append(u.pending, trees...), u.below(trees)
 	}
 	u.pending = distinct(u.pending)
 	return nil
+}
+
+// below lists what trees refer to. The pages of a recipe can name the same headers millions of times.
+func (u *upload) below(trees []content.Ref) []content.Ref {
+	const many = 1 << 18
+	var lists [][]content.Ref
+	count, room := 0, many
+	for _, tree := range trees {
+		below := u.bundle.Get(tree.Digest).Below()
+		if lists, count = append(lists, below), count+len(below); count > room {
+			lists = [][]content.Ref{distinct(slices.Concat(lists...))}
+			count, room = len(lists[0]), max(many, 2*len(lists[0]))
+		}
+	}
+	return slices.Concat(lists...)
 }
 
 // askMarks enters trees in marked. The top of a checkout is narrow and changes with every commit, so it takes one question.

@@ -8,7 +8,6 @@ package marks
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 
@@ -18,6 +17,9 @@ import (
 
 // maxTreeBytes bounds the memory of one proof.
 const maxTreeBytes = 128 << 20
+
+// ErrTooLarge says that the suggested trees must be proved in parts.
+var ErrTooLarge = errors.New("the trees are too large for one proof")
 
 // A Store is the cluster's cache. Its other methods are those of content.Store.
 type Store interface {
@@ -80,7 +82,7 @@ func unmarked(ctx context.Context, store Store, digests []content.Digest) ([]con
 		}
 	}
 	if bytes > maxTreeBytes {
-		return nil, fmt.Errorf("the trees have %d bytes, and the limit is %d", bytes, maxTreeBytes)
+		return nil, ErrTooLarge
 	}
 	if err == nil {
 		_, refs, err = store.Unmarked(ctx, distinct(refs))

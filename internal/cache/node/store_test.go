@@ -3,9 +3,11 @@ package node_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -111,6 +113,27 @@ func TestAFalseClaimMarksOnlyWhatIsWhole(t *testing.T) {
 	honest := f.client(patient)
 	tr.upload(t, honest)
 	tr.verify(t, honest)
+}
+
+func TestTreesTooLargeForOneProofAreMarkedInParts(t *testing.T) {
+	t.Parallel()
+	f := newFarm(t, 1)
+	var bundle content.Bundle
+	var parts []content.Entry
+	for i := range 3 {
+		links := make([]content.Entry, 12_000) // of 4 KB each
+		for j := range links {
+			links[j] = content.Entry{Name: fmt.Sprintf("%05d", j), Node: content.Link(strings.Repeat(fmt.Sprint(i), 4000))}
+		}
+		part := content.NewDirectory(links)
+		bundle.Add(part.Blob())
+		parts = append(parts, content.Entry{Name: fmt.Sprint(i), Node: content.Node{Ref: part.Ref, Kind: content.KindDirectory}})
+	}
+	root, client := content.NewDirectory(parts), f.client(patient)
+	bundle.Add(root.Blob())
+	upload, err := client.Upload(t.Context(), &bundle, []content.Ref{root.Ref})
+	check(t, err)
+	f.suggestUntilMarked(f.nodes, client, upload, root.Ref)
 }
 
 func TestAFileWithADirectorysBytesProvesNothing(t *testing.T) {
