@@ -213,8 +213,11 @@ func (b *build) madeByNinja(m *task, id disk.ID) bool {
 
 // isYoung reports whether a file was created after building began in this directory.
 func (b *build) isYoung(id disk.ID) bool {
-	began := disk.Born(b.runner.Path(path.Join(b.graph.BuildDir(), logs.CommandsFile))) - int64(b.logs.Lead()+logs.ClockTick)
-	return disk.Born(b.files.Path(id)) >= began
+	return disk.Born(b.files.Path(id)) >= b.began()-int64(logs.ClockTick)
+}
+
+func (b *build) began() int64 {
+	return disk.Born(b.runner.Path(path.Join(b.graph.BuildDir(), logs.CommandsFile))) - int64(b.logs.Lead())
 }
 
 func (b *build) isTracked(id disk.ID) bool {

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/quarrylabs/quarry/internal/ninja/command"
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/ninja/logs"
@@ -193,6 +195,18 @@ func (b *build) makeParents(t *task) {
 		for _, dir := range slices.Backward(absent) {
 			b.removeDead(dir)
 			_ = os.Mkdir(b.files.Path(dir), 0o777) // the edge will say what is wrong
+			b.files.Refresh(dir)
+		}
+		b.renewModes(b.files.Parent(output))
+	}
+}
+
+// renewModes gives the directories that an earlier build made for outputs the mode that they would get now.
+func (b *build) renewModes(dir disk.ID) {
+	for ; dir != b.dir && b.isScratch(dir) && b.machine.Objection == nil; dir = b.files.Parent(dir) {
+		stat := b.files.Stat(dir)
+		if mode := stat.Mode&0o7000 | 0o777&^b.surroundings.umask; stat.IsDir() && stat.Mode&0o7777 != mode && len(b.makersOf(dir)) == 0 && disk.Born(b.files.Path(dir)) >= b.began() {
+			_ = unix.Chmod(b.files.Path(dir), mode) // it is another user's
 			b.files.Refresh(dir)
 		}
 	}
