@@ -23,8 +23,8 @@ var bugs = []bug{
 	},
 	{
 		"a dropped waiter (it joined a running step)", "internal/dispatcher/task.go",
-		"t.waiters = append(t.waiters, waiter{build: b, remaining: want.Remaining, after: b.chain})",
-		"if t.state != running { t.waiters = append(t.waiters, waiter{build: b, remaining: want.Remaining, after: b.chain}) }",
+		"t.waiters = append(t.waiters, waiter{build: b, after: b.chain})",
+		"if t.state != running { t.waiters = append(t.waiters, waiter{build: b, after: b.chain}) }",
 		storms,
 	},
 	{
@@ -111,7 +111,7 @@ var bugs = []bug{
 	},
 	{
 		"a want that is not restated", "internal/leader/shard/build.go",
-		"b.unsent = append(b.unsent, w.Want)", "_ = w",
+		"b.unsent = append(b.unsent, step.Want{Task: w.task, Remaining: time.Duration(w.remaining)})", "_ = w",
 		storms,
 	},
 	{
