@@ -83,13 +83,17 @@ func (b *build) findMakers() {
 		}
 		b.setRecord(&task{name: name}, left)
 	}
+	undisturbed := len(b.spans) == 0 && b.statOf(b.options.File).Modified <= b.logTime // by ninja and by the generator
 	b.findLeftovers()
-	for _, name := range b.logs.Outputs() {
+	for _, name := range slices.Backward(b.logs.Outputs()) { // each file before its directory
 		if b.graph.Nodes[name] != nil {
 			continue
 		}
 		id := b.locate(logs.PathOf(name))
 		if b.logs.IsAnnounced(name) { // by a build that was killed
+			if undisturbed && b.farm != nil && b.isScratch(id) && isLeft(id) {
+				b.remove(id)
+			}
 			if b.logs.DropUndeclared(name); !b.files.Stat(id).Exists() {
 				continue
 			}

@@ -27,6 +27,11 @@ func (b *build) recordHere(t *task, o *local.Observation, formers map[disk.ID]fo
 		_, own := formers[id]
 		return own || t.declares(id)
 	})
+	for id := range before {
+		if len(b.makersOf(id)) > 0 && b.makers[id][0].Edge == nil { // it has taken the place of a leftover, if only for a while
+			delete(b.aside, id)
+		}
+	}
 	for id := range formers {
 		if before[id] != disk.Unknown {
 			before[id] = disk.Absent

@@ -77,7 +77,8 @@ func (b *build) settle(t *task, ran bool) error {
 		known = known && b.logs.Current(output.Path, run.Command, run.RspfileContent) && !b.logs.Started(output.Path).Before(newest) &&
 			(!run.HasDeps || b.logs.HasDeps(output.Path, modified))
 	}
-	if known {
+	// An output that is a link has its source's time, which may have gone back.
+	if known && !b.logs.Started(t.name).After(run.Started) {
 		return nil
 	}
 	for _, dep := range t.record.Deps {
