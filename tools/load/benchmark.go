@@ -27,6 +27,7 @@ type options struct {
 	settings             plan.Settings
 	sourceScale          float64
 	builders, slots      int
+	pins                 []string
 	timeout              time.Duration
 }
 

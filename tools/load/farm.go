@@ -25,6 +25,7 @@ type farm struct {
 	slots, builders int           // that were up at first
 	startedIn       time.Duration // 0 unless this run started it
 	nodes           []localNode   // empty unless it is on this machine
+	pins            []string      // the processors of each scheduler, if they are held to any
 	observer        runner.Client
 	stop            func() error
 }
@@ -56,12 +57,20 @@ func (b *benchmark) openFarm(ctx context.Context) (f *farm, err error) {
 	if err := f.inspect(ctx, nodesFile); err != nil {
 		return nil, errors.Join(err, f.stop())
 	}
+	if f.pins = b.pins; len(f.pins) > 0 && f.startedIn > 0 {
+		if err := f.restart(ctx, "scheduler"); err != nil { // they count their processors when they start
+			return nil, errors.Join(err, f.stop())
+		}
+	}
 	return f, nil
 }
 
 // up runs `quarry up` until it is ready.
 func (b *benchmark) up(ctx context.Context, dir string) (stop func() error, err error) {
 	command := exec.Command(b.quarry, "up", "--dir", dir, "--builders", strconv.Itoa(b.builders), "--slots", strconv.Itoa(b.slots))
+	if len(b.pins) > 0 {
+		command.Args = append(command.Args, "--schedulers", strconv.Itoa(len(b.pins)))
+	}
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
 	var stderr strings.Builder
 	command.Stderr = &stderr

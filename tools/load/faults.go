@@ -72,6 +72,7 @@ func (f *farm) restart(ctx context.Context, role string) error {
 			node.signal(syscall.SIGKILL)
 		}
 	}
+	pins := f.pins
 	for i, node := range f.nodes {
 		if node.Role != role {
 			continue
@@ -81,7 +82,11 @@ func (f *farm) restart(ctx context.Context, role string) error {
 				return err
 			}
 		}
-		command := exec.Command(node.Argv[0], node.Argv[1:]...)
+		argv := node.Argv
+		if role == "scheduler" && len(pins) > 0 {
+			argv, pins = append([]string{"taskset", "-c", pins[0]}, argv...), pins[1:]
+		}
+		command := exec.Command(argv[0], argv[1:]...)
 		if err := command.Start(); err != nil {
 			return err
 		}

@@ -74,6 +74,7 @@ that, it starts one for the length of the run. The last line is the headline fig
 	flags.Float64Var(&o.sourceScale, "source-scale", 0.1, "multiplies the sizes of sources; at 1 the tree is 300 MB")
 	flags.IntVar(&o.builders, "builders", 8, "builders of a cluster that it starts")
 	flags.IntVar(&o.slots, "slots", runtime.NumCPU(), "slots of each of those builders")
+	flags.StringSliceVar(&o.pins, "pin", nil, "start a scheduler on each of these sets of processors, such as 0-1,2-3,4-5; use taskset to keep all else off them")
 	flags.DurationVar(&o.timeout, "timeout", 10*time.Minute, "when a build counts as unfinished")
 	for _, w := range workloads {
 		root.AddCommand(newWorkloadCommand(w, &o))

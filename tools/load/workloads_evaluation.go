@@ -10,11 +10,17 @@ import (
 	"reflect"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/quarrylabs/quarry/internal/fakerepo/runner"
 )
 
-// evaluationCommits is how many distinct commits are built first, and then submitted again and again.
-const evaluationCommits = 40
+const (
+	// evaluationCommits is how many distinct commits are built first, and then submitted again and again.
+	evaluationCommits = 40
+	// evaluationClients keep a line at every scheduler, which is too short to be refused.
+	evaluationClients = 48
+)
 
 // projectScript writes $STEPS sources, and a recipe that copies each, gathers them by the hundred, and hashes all.
 const projectScript = `mkdir src; awk -v n="$STEPS" 'BEGIN {
@@ -75,17 +81,31 @@ func runEvaluation(ctx context.Context, b *benchmark) error {
 		}
 		outputs[n] = build.Outputs
 	}
+	submit := func(builds int) error {
+		group, ctx := errgroup.WithContext(ctx)
+		group.SetLimit(evaluationClients)
+		for i := range builds {
+			group.Go(func() error {
+				build, err := b.build(ctx, client, recipes[i%len(recipes)], "--user", fmt.Sprint("user", i%max(b.users, 1)))
+				if err == nil && !reflect.DeepEqual(build.Outputs, outputs[i%len(recipes)]) {
+					err = fmt.Errorf("gate missed: build %s has other outputs than the first of its commit", build.ID)
+				}
+				return err
+			})
+		}
+		return group.Wait()
+	}
+	// So far only the leader has evaluated anything.
+	start := time.Now()
+	if err := submit(b.builds / 10); err != nil {
+		return err
+	}
+	b.printf("  %d builds took %.1f s while the schedulers filled their memo caches\n", b.builds/10, time.Since(start).Seconds())
 	var took time.Duration
 	before := b.farm.usage()
 	executions, err := b.farm.countExecutions(ctx, func() error {
 		defer func(start time.Time) { took = time.Since(start) }(time.Now())
-		return inParallel(ctx, b.builds, func(i int) error {
-			build, err := b.build(ctx, client, recipes[i%len(recipes)], "--user", fmt.Sprint("user", i%max(b.users, 1)))
-			if err == nil && !reflect.DeepEqual(build.Outputs, outputs[i%len(recipes)]) {
-				err = fmt.Errorf("gate missed: build %s has other outputs than the first of its commit", build.ID)
-			}
-			return err
-		})
+		return submit(b.builds)
 	})
 	if err = errors.Join(err, gateExecutions(executions, 0)); err != nil {
 		return err

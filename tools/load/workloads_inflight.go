@@ -11,7 +11,10 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 // A source of these steps begins with the seconds that its step sleeps.
@@ -25,6 +28,11 @@ type inFlight struct {
 }
 
 func (f *inFlight) newSteps() int { return max(f.steps*3/100, 1) }
+
+// shuffled lists the steps of a build, the new ones first.
+func (f *inFlight) shuffled(build int) []int {
+	return rand.New(rand.NewPCG(f.settings.Seed, uint64(build))).Perm(f.steps)
+}
 
 func (f *inFlight) writeSource(checkout string, i, seconds, build int) error {
 	file := filepath.Join(checkout, sourceName(i))
@@ -57,7 +65,7 @@ func (f *inFlight) submit(ctx context.Context, remainder, clients int) error {
 	}
 	client := f.newClient()
 	for build := remainder; build < f.builds; build += clients {
-		edited := rand.New(rand.NewPCG(f.settings.Seed, uint64(build))).Perm(f.steps)[:f.newSteps()]
+		edited := f.shuffled(build)[:f.newSteps()]
 		for _, i := range edited {
 			err = errors.Join(err, f.writeSource(checkout, i, 3000, build+1))
 		}
@@ -104,6 +112,58 @@ func (f *inFlight) timeCached(ctx context.Context) (time.Duration, error) {
 	return build.End.Sub(build.Start), err
 }
 
+// question asks 100 times a second, open loop, what a build waits for, why a new step runs, or what a
+// cached one printed. A few builds get most of the questions. It returns how long the answers took.
+func (f *inFlight) question(ctx context.Context) (sample, error) {
+	const interval, most = 10 * time.Millisecond, 1000
+	random := rand.New(rand.NewPCG(f.settings.Seed, 6))
+	builds, took := rand.NewZipf(random, 1.3, 1, uint64(f.builds-1)), make(sample, min(f.builds, most))
+	group, ctx := errgroup.WithContext(ctx)
+	start := time.Now()
+	for i := range took {
+		build, due := int(builds.Uint64()), start.Add(time.Duration(i)*interval)
+		steps, id := f.shuffled(build), f.ids[build]
+		args := [][]string{{"why", id}, {"why", id, copyName(steps[random.IntN(f.newSteps())])}, {"logs", id, copyName(steps[len(steps)-1])}}[i%3]
+		_ = sleep(ctx, time.Until(due))
+		group.Go(func() error {
+			_, _, err := f.farm.observer.Run(ctx, args...)
+			took[i] = time.Since(due).Seconds()
+			return err
+		})
+	}
+	err := group.Wait()
+	slices.Sort(took)
+	return took, err
+}
+
+// slowestCached times cached builds, for as long as again says.
+func (f *inFlight) slowestCached(ctx context.Context, again func(done int) bool) (slowest time.Duration, err error) {
+	for done := 0; err == nil && (done == 0 || again(done)); done++ {
+		var took time.Duration
+		took, err = f.timeCached(ctx)
+		slowest = max(slowest, took)
+	}
+	return slowest, err
+}
+
+func (f *inFlight) timeUnderQuestions(ctx context.Context) error {
+	before := f.farm.usage()
+	var answers sample
+	var answered atomic.Bool
+	var asking errgroup.Group
+	asking.Go(func() (err error) {
+		defer answered.Store(true)
+		answers, err = f.question(ctx)
+		return err
+	})
+	slowest, err := f.slowestCached(ctx, func(int) bool { return !answered.Load() })
+	if err = errors.Join(err, asking.Wait()); err == nil {
+		f.printf("  %d calls of why and logs, 100 a second: %s s; the slowest cached build meanwhile took %.3f s\n  %s\n",
+			len(answers), answers, slowest.Seconds(), f.farm.usage().since(before, 0))
+	}
+	return err
+}
+
 // strike causes a fault, and checks that it starts no step: every slot is taken by one that sleeps.
 func (f *inFlight) strike(ctx context.Context, name string) error {
 	const sampled = 64
@@ -147,13 +207,9 @@ func runInFlight(ctx context.Context, b *benchmark) (err error) {
 	}
 	b.printf("%d builds with %d new steps each: submitted in %.1f s, and all seen evaluated after %.1f s\n  %s\n",
 		b.builds, f.newSteps(), submitted.Seconds(), time.Since(start).Seconds(), b.farm.usage().since(before, 0))
-	var slowest time.Duration
-	for range 5 {
-		took, err := f.timeCached(ctx)
-		if err != nil {
-			return err
-		}
-		slowest = max(slowest, took)
+	slowest, err := f.slowestCached(ctx, func(done int) bool { return done < 5 })
+	if err = errors.Join(err, f.timeUnderQuestions(ctx)); err != nil {
+		return err
 	}
 	for _, name := range b.faults {
 		if err := f.strike(ctx, name); err != nil {
