@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -81,13 +82,14 @@ func runEvaluation(ctx context.Context, b *benchmark) error {
 		}
 		outputs[n] = build.Outputs
 	}
+	var clientCPU atomic.Int64
 	submit := func(builds int) error {
 		group, ctx := errgroup.WithContext(ctx)
 		group.SetLimit(evaluationClients)
 		for i := range builds {
 			group.Go(func() error {
 				build, err := b.build(ctx, client, recipes[i%len(recipes)], "--user", fmt.Sprint("user", i%max(b.users, 1)))
-				if err == nil && !reflect.DeepEqual(build.Outputs, outputs[i%len(recipes)]) {
+				if clientCPU.Add(int64(build.CPU)); err == nil && !reflect.DeepEqual(build.Outputs, outputs[i%len(recipes)]) {
 					err = fmt.Errorf("gate missed: build %s has other outputs than the first of its commit", build.ID)
 				}
 				return err
@@ -102,6 +104,7 @@ func runEvaluation(ctx context.Context, b *benchmark) error {
 	}
 	b.printf("  %d builds took %.1f s while the schedulers filled their memo caches\n", b.builds/10, time.Since(start).Seconds())
 	var took time.Duration
+	clientCPU.Store(0)
 	before := b.farm.usage()
 	executions, err := b.farm.countExecutions(ctx, func() error {
 		defer func(start time.Time) { took = time.Since(start) }(time.Now())
@@ -110,6 +113,6 @@ func runEvaluation(ctx context.Context, b *benchmark) error {
 	if err = errors.Join(err, gateExecutions(executions, 0)); err != nil {
 		return err
 	}
-	b.printf("  %s\nevaluation: %.1f builds a second\n", b.farm.usage().since(before, 0), float64(b.builds)/took.Seconds())
+	b.printf("  %s\nevaluation: %.1f builds a second\n", b.farm.usage().since(before, time.Duration(clientCPU.Load())), float64(b.builds)/took.Seconds())
 	return nil
 }
