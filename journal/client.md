@@ -86,3 +86,31 @@ the others is parsed and encoded by one thread.
 
 A cached one-step build spends 13 ms before `main` and after it, as `quarry --version` does. Half of that is the
 initialisation of 254 packages, of which the largest takes 1.1 ms. Only a second program for clients would avoid it.
+
+## Round trips on a farm
+
+A proxy put 50 ms between all of 3 schedulers, 32 cache nodes, 2 builders and the client, so that trips can be counted. The checkout had 45,920 files, 304 MB and one edit, and the build one generator.
+
+| phase | round trips |
+| --- | --- |
+| connecting to all nodes, beside the hashing | 3 |
+| asking which trees are marked | 5, and now 3 |
+| asking for the files of the changed directories; writing | 1; 1 |
+| acceptance: to the leader, the commit, the witnesses; the build starts before the last | 3 |
+| evaluating, up to the generator's lease | 3 to 5 |
+| staging the changed directories, one level a trip | 4 to 5 |
+| storing; recording | 1; 2 |
+| evaluating the generated recipe | 2 to 4 |
+
+A question now covers the levels below it while they hold at most 64 trees, which takes in the recipe, the root and its children. The upload took 0.41 to 0.45 s, against 0.50 to 0.55 s.
+Asking about all 2,570 directories at once would save two more, for 7,700 look-ups a build, or as many requests to a bucket. It was not built.
+
+I expected the trips or the handshakes to be the loss. But all of them, at 2.5 ms, come to under 0.1 s. The rest is hashing, and that is at its floor. CPU time for each of 20 processes at once, two runs:
+
+| | ms |
+| --- | --- |
+| a bare loop of `openat`, `fstat`, `read`, SHA-256 and `close` over that checkout | 578; 543 |
+| `quarry build` of it, with 3 cache nodes | 618; 607 |
+| a build of one small file, with 3 cache nodes; with 32 | 29 and 30; 57 and 56 |
+
+SHA-256 is a quarter of the client's time, and opening files a fifth. So a client with 8 cores needs about 0.08 s, whatever the cluster does.

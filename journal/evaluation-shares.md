@@ -45,6 +45,24 @@ In the second run each step ran once, and the largest scheduler had 869 MiB. The
 
 After a restart, the limit is the leader's loop, which took in about 330,000 wants a second.
 
+## A second failover
+
+A scheduler that comes to lead keeps the builds that it had, which is half of them where there are three schedulers. So the first failover was quick, and the next was not.
+Now the leader passes all but 64 on to followers that have time, a few at each tick. It leaves alone those of a `--check`, whose reruns would be repeated.
+
+One cluster on 16 cores, with 2,080 steps running and 4,000 builds in flight. Half had 40,000 steps and a few edits, and nearly all the others 1,200 new steps, so there were about 2.4 million wants.
+The figures are the seconds until `why` showed the last of 27 sampled builds waiting for builders again, and for a cached build begun at the fault. No running step started again.
+
+| fault | before | passing on, with 18 s between faults |
+| --- | --- | --- |
+| all restarted | 10.5; 2.4 | 11.4; 2.7 |
+| leader paused | 5.9; 0.8, just after the kill | 1.8; 1.0 |
+| leader killed | 2.4; 1.2, as the first fault | 2.3; 0.9 |
+| leader paused again | | 3.3; 1.2: it had yet to pass on about 800 |
+
+With only the 2,000 builds of 40,000 steps, a pause took 0.9 s and a restart 5.6 s.
+A restart is bound by evaluation, at 30 ms of processor time a build. Recipes that differ in every page, as with 3% of the sources edited, cost far more, and 2,000 of them did not fit the disk.
+
 ## Decisions within it
 
 | question | choice | why not the other |

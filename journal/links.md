@@ -65,6 +65,44 @@ And once the followers had given up on the leader, it won the next election, bec
 Resigning also mended a leader that receives only 200 kbit/s, which had added 13 to 15 s in two runs of four, and now added 2.0 to 2.5 s in three.
 The leader stayed beside a lossy follower, a lossy cache node and slow followers, and with the whole cluster on two cores beside 12 busy loops (one run each).
 
+## Load is not a bad link
+
+Under a burst on 1,000 builders, a sound leader handed over for a slow link. I had thought that load could not single one scheduler out, since all probe the cache nodes alike.
+But the leader's machine sends about three times a follower's bytes, and its probes queue behind them. A throttled link looks the same: both are full. What differs is how much they carry meanwhile.
+
+| evidence that another would do better | outcome |
+| --- | --- |
+| Its round trips are shorter | The old rule. An idle link always wins that. |
+| It sends padding, to prove its link | Not built. Those machines were probably short of processors for small packets, which padding does not show. |
+| It has carried more than the leader does now | Not built. A follower's best second is a bulk fetch, which says as little. |
+| **The leader is slow while it carries under a third of its own best, or of 20 MiB/s** | Chosen. The link has then got worse, and is not just busier. It needs no new message. |
+
+The bytes are the process's own, since a neighbour that fills the machine's link is a reason to leave. A link that has always been too small for the work, but carries over 7 MiB/s, keeps the lead.
+I could not make the farm's overload on one machine, so only a unit test shows the leader staying. Leaders with recipes to fetch at 1 to 40 Mbit/s, or with 15 to 50% loss, still handed over.
+
+## Followers on slow links
+
+Each run has a small build every 0.45 s, and every follower's inbound link throttled. `tbf` then queues 256 kB, which is 2 s at 1 Mbit/s. Three things filled that queue, and none was the ledger's entries.
+
+| cause | change |
+| --- | --- |
+| An idle follower of five received 32 kB/s, mostly the list of members in every standing. | A stream carries each list once, and a standing serves as a pulse: 14 kB/s. |
+| A follower that lost its builds for lagging was forgiven in 3 s, and fetched the next recipe. Idle ones rehearsed. | It is the last choice for 30 s. A rehearsal stops when it chokes the link. |
+| The sender's kernel may hold megabytes of a call that has been cancelled. | `TCP_NOTSENT_LOWAT` of 64 KiB. Its part was not measured alone. |
+
+Seconds for the slowest build; for the median of the last ten. With no fault a build takes 0.4 to 1 s. The machine was shared, and the last column was the most disturbed.
+
+| followers | besides the small builds | before | after | after, again |
+| --- | --- | --- | --- | --- |
+| 4 at 4 Mbit/s | every fourth has a new recipe of 3 MB | 4.0; 2.4 | 2.8; 0.4 | 2.3; 1.1 |
+| 2 at 1 Mbit/s | the same | 16.6; 4.6 | 7.2; 0.4 | 8.8; 1.3 |
+| 2 at 250 kbit/s | the same | 29 builds had no answer in 40 s | 18.4; 7.2 | 20.2; 9.9 |
+| 2 at 500 kbit/s | one build of 2,000 steps | 1.1; 0.8 | 1.6; 0.5 | 6.6; 1.7 |
+| 4 at 250 kbit/s | the same | 23 builds had no answer in 40 s | 14.0; 10.5 | 28.6; 23.5 |
+
+**From 1 Mbit/s down, that still misses the 5 s allowed.** A follower learns that its link is slow only by filling it, and a result is 190 bytes that must reach a majority.
+Compressing the stream of entries might halve those. It was not built.
+
 ## Back-pressure
 
 | option for a large fact | why not |

@@ -2,6 +2,7 @@ package rpc_test
 
 import (
 	"context"
+	"strings"
 	"testing"
 
 	"google.golang.org/grpc"
@@ -50,6 +51,18 @@ func TestPolicyDecidesByRole(t *testing.T) {
 		if status.Code(err) != codes.PermissionDenied {
 			t.Errorf("%s: an unlisted stream gave %v", role, err)
 		}
+	}
+}
+
+func TestTrafficCountsBothEndsOfACall(t *testing.T) {
+	const size = 1 << 20
+	c := serve(t, rpc.Policy{wire.Scheduler_Cancel_FullMethodName: {trust.RoleUser}})
+	client := wire.NewSchedulerClient(c.Dial(c.Credential("ada", trust.RoleUser), c.Schedulers[0], trust.RoleScheduler))
+	before := rpc.Traffic()
+	_, err := client.Cancel(t.Context(), &wire.BuildName{Id: strings.Repeat("a", size)})
+	// The sender may not have counted its last write yet.
+	if moved := rpc.Traffic() - before; status.Code(err) != codes.Unimplemented || moved < size*3/2 {
+		t.Errorf("counted %d bytes: %v", moved, err)
 	}
 }
 

@@ -54,16 +54,13 @@ func (t *Transport) stream(ctx context.Context, l *lane) {
 	if !l.prompt {
 		pulses.Stop()
 	}
-	var members *wire.MemberList // the last that this stream carried
+	var members lastList
 	for err == nil {
 		select {
 		case message := <-l.queue:
-			// Standings are most of what an idle link carries. Each serves as a pulse, and leaves out a list that is known.
-			if standing := message.GetStanding(); standing != nil {
-				if standing.GetMembers() == members {
-					standing.Members = nil
-				}
-				members, message.Fitness = cmp.Or(standing.GetMembers(), members), t.fitness.Load()
+			if standing := message.GetStanding(); standing != nil { // it serves as a pulse
+				members.omit(standing)
+				message.Fitness = t.fitness.Load()
 				pulses.Reset(pulseInterval)
 			}
 			err = stream.Send(message)
@@ -78,4 +75,21 @@ func (t *Transport) stream(ctx context.Context, l *lane) {
 	if farewell, err := stream.CloseAndRecv(); err == nil {
 		t.config.Post(func(r *replica.Replica) { r.Learn(farewell.GetMembers()) })
 	}
+}
+
+// A lastList is the list of members that one stream last carried. Repeating it in
+// every standing would be most of what an idle link carries.
+type lastList struct{ members *wire.MemberList }
+
+func (l *lastList) omit(standing *wire.PeerStanding) {
+	if standing.GetMembers() == l.members {
+		standing.Members = nil
+	} else {
+		l.members = standing.GetMembers()
+	}
+}
+
+func (l *lastList) restore(standing *wire.PeerStanding) {
+	l.members = cmp.Or(standing.GetMembers(), l.members)
+	standing.Members = l.members
 }

@@ -5,7 +5,6 @@
 package transport
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -110,8 +109,8 @@ func (t *Transport) Attest(witness string, attestation *wire.Attestation) {
 // Deliver implements wire.LedgerServer. A scheduler that is not listed here may have a newer list.
 func (t *Transport) Deliver(stream wire.Ledger_DeliverServer) error {
 	name := rpc.Caller(stream.Context()).Name
-	var self uint64              // this stream's number among the sender's prompt ones
-	var members *wire.MemberList // the last that it carried
+	var self uint64 // this stream's number among the sender's prompt ones
+	var members lastList
 	for {
 		message, err := stream.Recv()
 		routes := t.routes.Load()
@@ -132,8 +131,7 @@ func (t *Transport) Deliver(stream wire.Ledger_DeliverServer) error {
 			return stream.SendAndClose(&wire.DeliverResponse{Members: wire.FromMembers(routes.members)})
 		}
 		if standing := message.GetStanding(); standing != nil {
-			members = cmp.Or(standing.GetMembers(), members)
-			standing.Members = members
+			members.restore(standing)
 		}
 		if !isBulk(message) {
 			if self == 0 && k.id != 0 {
