@@ -143,8 +143,7 @@ func (b *Build) Run(ctx context.Context) (Result, error) {
 }
 
 func (b *Build) runToEnd(ctx context.Context) error {
-	for {
-		ctx := b.keeper.Context(ctx)
+	for ctx := b.keeper.Context(ctx); ; {
 		done, err := b.turn(ctx)
 		if missing, ok := errors.AsType[*content.MissingError](err); ok {
 			// Most likely it is a hit's, and collected. That is quicker to find out, for all hits at once.
@@ -308,7 +307,9 @@ func (b *Build) await(ctx context.Context, stated bool) error {
 		return nil
 	}
 	if inVain {
-		b.keeper.DemandProof()
+		if err := b.keeper.AwaitProof(ctx); err != nil {
+			return err
+		}
 	}
 	if len(missing) > 0 {
 		if err := b.keeper.Recover(ctx, heldUp, missing); err != nil {

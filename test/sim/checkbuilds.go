@@ -82,7 +82,7 @@ func (k *checker) excuses(record *wire.Build, want model.Expectation, failure *s
 	case step.StepFailed:
 		return want.Failures[failure.Name] && needed != nil && !k.rollsDice(failure.ID, needed)
 	case step.Nondeterministic:
-		return k.rollsDice(failure.ID, needed) && (record.GetRequest().GetCheck() || k.bytesLost || k.tally[tallyCollected] > 0)
+		return k.rollsDice(failure.ID, needed) && (record.GetRequest().GetCheck() || k.bytesLost || k.mayHaveExpired(record.GetId(), k.trace[failure.ID]))
 	case step.BuilderLost:
 		return needed != nil && k.leases[failure.ID] >= dispatcher.MaxLosses
 	case step.NoBuilder:

@@ -16,6 +16,7 @@ import (
 // A claim is what one build needs. It lasts from the acceptance until the retention time after the end.
 type claim struct {
 	refs    []content.Ref
+	began   time.Duration
 	ended   bool
 	endedAt time.Duration
 }
@@ -27,7 +28,7 @@ func (k *checker) claim(id string, ref content.Ref) {
 		return
 	}
 	if k.claims[id] == nil {
-		k.claims[id] = &claim{}
+		k.claims[id] = &claim{began: k.cluster.Now()}
 	}
 	for _, blob := range k.closure(ref) {
 		if c := k.claims[id]; blob != content.Empty && !slices.Contains(c.refs, blob) {
@@ -82,6 +83,18 @@ func (k *checker) claimEnds(id string) {
 func (k *checker) lapsed(id string) bool {
 	c := k.claims[id]
 	return c != nil && c.ended && k.cluster.Now()-c.endedAt > time.Duration(float64(k.cluster.shape.retention)*k.fastestPace)
+}
+
+// mayHaveExpired reports whether a build has no right to an entry's outputs. They need not have been
+// collected yet: repair passes over what has expired, so the last copy can be out of reach.
+func (k *checker) mayHaveExpired(id string, entry *step.Entry) bool {
+	for other, c := range k.claims {
+		live := c.ended && c.endedAt < k.claims[id].began && !k.lapsed(other)
+		if live && !slices.ContainsFunc(entry.Outputs, func(output content.Entry) bool { return !slices.Contains(c.refs, output.Ref) }) {
+			return false
+		}
+	}
+	return slices.ContainsFunc(k.cluster.caches, func(n *cacheNode) bool { return n.life.state.Horizon > 0 }) || k.tally[tallyCollected] > 0
 }
 
 func (k *checker) checkClaims() {

@@ -19,9 +19,10 @@ const (
 //
 // While one cache node is silent and another has restarted, nothing can be proved missing. Making bytes again needs no
 // proof, but failing for them does. So a build may presume, and its reruns are then tentative. If that gets it
-// nowhere, it forgets what it presumed, and from then on waits for each blob to turn up or be proved missing.
+// nowhere, it waits for each blob to turn up or be proved missing.
 type losses struct {
-	presumption *content.Presumption   // nil once the build needs proof
+	presumption content.Presumption
+	presumed    []content.Ref
 	lost        map[step.ID]bool       // entries whose outputs must be made again
 	recoveries  map[content.Digest]int // by the step or the blob that was held up
 	reobserved  map[step.ID]bool       // entries that were rerun because their observations were gone
@@ -34,20 +35,32 @@ func (l *losses) prepare() {
 }
 
 // Presumes says whether some of what the build takes for lost may yet turn up.
-func (l *losses) Presumes() bool { return l.presumption != nil && l.presumption.Made.Load() }
+func (l *losses) Presumes() bool { return l.presumption.Made.Load() }
 
 // Context returns the context for the build's calls to the cache.
 func (l *losses) Context(ctx context.Context) context.Context {
-	return content.WithPresumption(ctx, l.presumption)
+	return content.WithPresumption(ctx, &l.presumption)
 }
 
-// DemandProof ends presuming, and restarts the graph.
-func (k *Keeper) DemandProof() {
-	if k.presumption != nil {
-		k.losses = losses{}
+func (l *losses) noteMissing(refs []content.Ref) {
+	if l.Presumes() {
+		l.presumed = append(l.presumed, refs...)
 	}
-	k.hits, k.recorded = nil, nil
+}
+
+// AwaitProof restarts the graph, and returns once all that was presumed missing has turned up or is proved so.
+func (k *Keeper) AwaitProof(ctx context.Context) error {
+	presumed := k.presumed
+	k.presumption.Made.Store(false)
+	k.presumed, k.hits, k.recorded = nil, nil, nil
+	clear(k.lost)
 	k.graph.Restart()
+	k.loader.Release() // the wait can be long, and must hold up no other build
+	if err := k.loader.Occupy(ctx); err != nil {
+		return err
+	}
+	_, err := k.absent(content.WithPresumption(ctx, nil), presumed)
+	return err
 }
 
 // IsLost says whether an entry's step must be rerun for its outputs.
@@ -80,11 +93,8 @@ func (l *losses) noteCollected(entry step.ID) error {
 // Recover deals with content that the cache has lost. It marks the steps that
 // made it, and restarts the graph, which reruns them.
 func (k *Keeper) Recover(ctx context.Context, heldUp content.Digest, missing []content.Ref) error {
-	if k.recoveries[heldUp] > 0 && k.Presumes() {
-		k.DemandProof()
-	}
-	ctx = k.Context(ctx)
 	k.prepare()
+	asking := ctx
 	if k.recoveries[heldUp]++; k.recoveries[heldUp] > maxRecoveries {
 		return step.Fail(step.CacheUnavailable, "the cache has lost %s, and no step of this build makes it", missing[0].Digest)
 	} else if k.recoveries[heldUp] > 1 {
@@ -92,11 +102,13 @@ func (k *Keeper) Recover(ctx context.Context, heldUp content.Digest, missing []c
 		if err := k.world.Sleep(ctx, recoveryPause); err != nil {
 			return err
 		}
+		asking = content.WithPresumption(ctx, nil)
 	}
-	missing, err := k.absent(ctx, missing)
+	missing, err := k.absent(asking, missing)
 	if err != nil {
 		return err
 	}
+	k.noteMissing(missing)
 	entries := slices.Collect(k.graph.Entries)
 	var outputs []content.Node
 	for _, entry := range entries {

@@ -59,7 +59,7 @@ type Keeper struct {
 
 // NewKeeper takes the build's recipe, and a graph that was given the season's number.
 func NewKeeper(recipe content.Ref, season Season, g *graph.Graph, loader *load.Loader, memo *Memo, world World) *Keeper {
-	k := &Keeper{memo: memo, season: season, graph: g, loader: loader, world: world, losses: losses{presumption: new(content.Presumption)}}
+	k := &Keeper{memo: memo, season: season, graph: g, loader: loader, world: world}
 	if season.Number > 0 {
 		k.sources = []content.Node{{Ref: recipe, Kind: content.KindRecipe}}
 	}
@@ -99,7 +99,7 @@ func (k *Keeper) All(ctx context.Context) error { return k.restartAtLoss(k.retai
 
 // AtFailure keeps what there is of a failed build, and reruns nothing.
 func (k *Keeper) AtFailure(ctx context.Context) {
-	_ = k.retainAll(content.WithPresumption(ctx, new(content.Presumption))) // the failure matters more
+	_ = k.retainAll(k.Context(ctx)) // the failure matters more
 }
 
 func (k *Keeper) retainAll(ctx context.Context) error {
@@ -230,6 +230,7 @@ func (k *Keeper) retainTrees(ctx context.Context, roots []content.Node, missing 
 		return nil, nil, err
 	}
 	missing = append(missing, unstamped...)
+	k.noteMissing(missing)
 	gone := tree.above(missing)
 	tree.eachKey(func(ref content.Ref, key content.Digest) {
 		if !gone[ref] {
