@@ -15,6 +15,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -80,6 +81,7 @@ type Config struct {
 // A Ledger is one scheduler's copy. It is safe for concurrent use.
 type Ledger struct {
 	replica   *replica.Replica // belongs to Run's goroutine
+	awaited   []func() bool    // as does this; see await
 	name      string
 	reach     func() Reach
 	transport *transport.Transport
@@ -166,6 +168,7 @@ func (l *Ledger) loop(ctx context.Context) error {
 		}
 		l.synced.Store(l.replica.Synced())
 		l.noteLeader()
+		l.awaited = slices.DeleteFunc(l.awaited, func(ended func() bool) bool { return ended() })
 		l.meter.Note(l.replica.Lead.Flow(), began, time.Now())
 		select {
 		case <-ctx.Done():

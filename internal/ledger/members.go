@@ -3,14 +3,10 @@ package ledger
 import (
 	"context"
 	"errors"
-	"time"
 
 	"github.com/quarrylabs/quarry/internal/ledger/replica"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
 )
-
-// pollInterval paces the calls that wait for the replica to reach some state.
-const pollInterval = 5 * time.Millisecond
 
 var (
 	// ErrUnsafe refuses a change that would leave most schedulers, or most witnesses, down.
@@ -27,7 +23,7 @@ var (
 func (l *Ledger) ChangeMembers(ctx context.Context, edit func(*cluster.Members) error) (cluster.Members, error) {
 	for {
 		var last cluster.Members
-		err := l.poll(ctx, func(r *replica.Replica) (bool, error) {
+		err := l.await(ctx, func(r *replica.Replica) (bool, error) {
 			if last = r.Members(); r.Lead.Term() == 0 {
 				return true, ErrNotLeader
 			}
@@ -43,40 +39,50 @@ func (l *Ledger) ChangeMembers(ctx context.Context, edit func(*cluster.Members) 
 		if next.Revision == last.Revision {
 			return l.roster.Members(), l.Leads(ctx)
 		}
-		err = l.poll(ctx, func(r *replica.Replica) (bool, error) { return true, r.Changes.Propose(next) })
-		if err != nil && !errors.Is(err, replica.ErrChanging) {
+		err = l.await(ctx, func(r *replica.Replica) (bool, error) {
+			if r.Members().Revision != last.Revision {
+				return true, nil // another change came first, so edit must see it
+			}
+			err := r.Changes.Propose(next)
+			return !errors.Is(err, replica.ErrChanging), err
+		})
+		if err != nil {
 			return cluster.Members{}, err
 		}
-		time.Sleep(pollInterval)
 	}
 }
 
 // HandOver passes the lead on, if this node has it. It returns once another leads or none can, or when ctx ends.
 func (l *Ledger) HandOver(ctx context.Context) {
 	if l.leading.Load() != 0 {
-		_ = l.poll(ctx, func(r *replica.Replica) (bool, error) { return r.Election.HandOver(), nil }) // an election follows otherwise
+		_ = l.await(ctx, func(r *replica.Replica) (bool, error) { return r.Election.HandOver(), nil }) // an election follows otherwise
 	}
 }
 
-// poll runs check on the replica's goroutine until it is done, and returns its error.
-func (l *Ledger) poll(ctx context.Context, check func(*replica.Replica) (done bool, err error)) error {
-	for ; ; time.Sleep(pollInterval) {
-		var done bool
-		result := make(chan error, 1)
-		l.inbox.post(func(r *replica.Replica) {
-			var err error
-			done, err = check(r)
-			result <- err
-		})
-		select {
-		case err := <-result:
-			if done {
-				return err
-			}
-		case <-l.inbox.closed:
-			return ErrNotLeader
-		case <-ctx.Done():
-			return ctx.Err()
+// await runs check on the replica's goroutine, at once and after each flush, until it is done, and returns its error.
+func (l *Ledger) await(ctx context.Context, check func(*replica.Replica) (done bool, err error)) error {
+	result := make(chan error, 1)
+	ended := func() bool {
+		if ctx.Err() != nil {
+			return true
 		}
+		done, err := check(l.replica)
+		if done {
+			result <- err
+		}
+		return done
+	}
+	l.inbox.post(func(*replica.Replica) {
+		if !ended() {
+			l.awaited = append(l.awaited, ended)
+		}
+	})
+	select {
+	case err := <-result:
+		return err
+	case <-l.inbox.closed:
+		return ErrNotLeader
+	case <-ctx.Done():
+		return ctx.Err()
 	}
 }

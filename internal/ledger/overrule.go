@@ -19,7 +19,7 @@ type rejoinServer struct {
 // Overrule implements wire.RejoinServer.
 func (s rejoinServer) Overrule(ctx context.Context, request *wire.OverruleRequest) (*wire.RejoinReport, error) {
 	var report *wire.RejoinReport
-	err := s.ledger.poll(ctx, func(r *replica.Replica) (done bool, err error) {
+	err := s.ledger.await(ctx, func(r *replica.Replica) (done bool, err error) {
 		if report, err = r.Overrule(request.GetForce()); err != nil {
 			err = status.Error(codes.FailedPrecondition, err.Error())
 		}
