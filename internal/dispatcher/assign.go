@@ -22,7 +22,7 @@ func (d *Dispatcher) assign(p *pool) {
 		if t == nil || behind && len(passedOver) >= maxPassedOver {
 			break
 		}
-		if behind && s.Len() > fewClaims {
+		if behind && s.Len() > fewClaims || d.isEarly(t, s) {
 			passedOver = append(passedOver, s)
 			s.PassOver(true)
 			continue
@@ -60,6 +60,7 @@ func (d *Dispatcher) assign(p *pool) {
 // serve gives a build its turn on b.
 func (d *Dispatcher) serve(t *task, s *share, b *builder) {
 	s.Serve()
+	d.keepPace(t, s)
 	if !t.fits(b) {
 		d.reserve(t, s, b)
 	} else if short := d.shortStep(s, b); short != nil && !d.describe(t).Heavy() {

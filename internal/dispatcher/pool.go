@@ -19,7 +19,8 @@ type poolWork struct {
 	queue     queue.Queue[*task, *buildInPool]
 	queued    int
 	line      line
-	parked    []*task // oldest first
+	nextStart time.Duration // of a step that has slack
+	parked    []*task       // oldest first
 	reserving []*builder
 	audits    audits
 }

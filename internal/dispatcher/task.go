@@ -72,6 +72,7 @@ type build struct {
 	added      time.Duration
 	backlog    backlog
 	chain      time.Duration                // see Chain
+	slackEnds  time.Duration                // see patience
 	bookings   map[string]placement.Booking // by step name
 	answers    []*step.Answer
 	timing     *wire.Timing // of the steps that were run at its turn
@@ -140,6 +141,7 @@ func (d *Dispatcher) Want(buildID string, wants []step.Want) {
 	}
 	for _, s := range b.shares {
 		s.Add(s.Build.claims)
+		b.notePaths(s.Build.claims, d.now)
 		s.Build.claims = nil
 	}
 }
@@ -189,6 +191,7 @@ func (d *Dispatcher) setState(t *task, state taskState) {
 			t.pool.Work.line = line{since: d.now}
 		}
 		t.pool.Work.queued += change
+		t.pool.Work.line.longest = max(t.pool.Work.line.longest, t.pool.Work.queued)
 	}
 	if change := count(state == running) - count(t.state == running); change != 0 {
 		for _, w := range t.waiters {

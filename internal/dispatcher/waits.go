@@ -173,6 +173,9 @@ func (d *Dispatcher) whyQueued(t *task, share *share) *wire.Wait {
 		wait.Builder, wait.Waited = t.awaited.Name, (d.now - t.since).Microseconds()
 		return wait
 	}
+	if len(p.Free) > 0 && d.hasSlack(t, share) {
+		return t.wait(wire.WaitPaced, "the build's longest steps have started; the others follow within %s, so as not to hold up other builds", t.patience().Round(time.Second/10))
+	}
 	place := share.Place()
 	wait := t.wait(wire.WaitSlot, "%s. This build is number %d in line for platform %q", occupancy(p), place, p.Platform.Name)
 	wait.Place = int64(place)

@@ -32,6 +32,7 @@ const (
 	WaitStep        = "step"
 	WaitSlot        = "slot"
 	WaitWarmBuilder = "warm_builder"
+	WaitPaced       = "paced"
 	WaitWideStep    = "wide_step"
 	WaitNoBuilder   = "no_builder"
 	WaitTakeover    = "takeover"

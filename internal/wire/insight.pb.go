@@ -364,7 +364,7 @@ func (x *BuildWaits) GetInLine() int64 {
 
 type Wait struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// step, slot, warm_builder, wide_step, no_builder, takeover, memory, processor, cache or scheduler
+	// step, slot, paced, warm_builder, wide_step, no_builder, takeover, memory, processor, cache or scheduler
 	Reason        string `protobuf:"bytes,1,opt,name=reason,proto3" json:"reason,omitempty"`
 	Message       []byte `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"` // for people; it does not repeat the step's name
 	Step          []byte `protobuf:"bytes,3,opt,name=step,proto3" json:"step,omitempty"`

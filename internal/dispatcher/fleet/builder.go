@@ -37,6 +37,7 @@ type Builder[B, P any] struct {
 	draining   bool // by an admin's, until that is undone
 
 	rank     int
+	room     int // as of its last ranking
 	reserved bool
 }
 
@@ -69,14 +70,14 @@ func (b *Builder[B, P]) Before(other *Builder[B, P]) bool {
 	switch {
 	case b.Shunned() != other.Shunned():
 		return other.Shunned()
-	case b.Free() != other.Free():
-		return b.Free() > other.Free()
+	case b.room != other.room:
+		return b.room > other.room
 	}
 	return b.LastLeased > other.LastLeased // its caches are the warmer
 }
 
 func (b *Builder[B, P]) rerank() {
-	if b.Pool != nil {
+	if b.room = b.Free() - b.Promised(); b.Pool != nil {
 		b.Pool.Free.Set(b, b.Free() > 0 && b.Available())
 	}
 }

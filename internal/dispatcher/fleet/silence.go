@@ -45,6 +45,7 @@ func (f *Fleet[B, P]) check(b *Builder[B, P], everySecond bool) {
 		f.publish(b, false)
 	case b.connection != 0 && everySecond:
 		f.Outbox(b) // a heartbeat
+		b.rerank()  // placement changes what is promised of it
 		f.employer.Inspect(b)
 		f.publish(b, true)
 	}

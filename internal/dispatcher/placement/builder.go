@@ -45,6 +45,16 @@ func (p *Placer) Register(b *Builder) {
 	p.builders++
 }
 
+// Promised returns how many of b's slots heavy steps are expected to want. Others take those last.
+func (b *Builder) Promised() int {
+	for _, w := range b.warmFor {
+		if w.generator {
+			return b.bookings + b.Slots/2
+		}
+	}
+	return b.bookings
+}
+
 // backlog returns how long b will go on fetching. A prefetch gives way to steps, so it may take
 // far longer than was expected: until it has ended, at least half the time that it has had is thought to be left.
 func (b *Builder) backlog(now time.Duration) time.Duration {

@@ -20,6 +20,8 @@ const (
 	maxLine = 256
 	// fullCost is what a step is thought to lose on a builder whose other slots are all busy.
 	fullCost = 40 * time.Millisecond
+	// meetingOdds is against two steps on one builder needing its processors at the same time.
+	meetingOdds = 4
 	// warmShare says how much cheaper a step's own staging and sealing are than fetching its inputs.
 	warmShare = 16
 )
@@ -122,8 +124,9 @@ func (p *Placer) estimate(s *Step, b *Builder) time.Duration {
 	if w := s.lineage.warm; w != nil && w.generator && w.ranOn.Bit(b.bit) == 0 {
 		firstSeal = p.timeToStage(b, s.weight()) / 2
 	}
-	// Steps that were started a while ago are past their staging.
-	return firstSeal + p.fetchCost(s, b) + min(p.timeToStage(b, b.load), max(b.stagedAt-p.now, 0)) + b.fullness(0)
+	// Steps that were started a while ago are past their staging, but their sealing and storing may yet meet this one.
+	others := p.timeToStage(b, b.load)
+	return firstSeal + p.fetchCost(s, b) + min(others, max(b.stagedAt-p.now, others/meetingOdds)) + b.fullness(0)
 }
 
 // fetchCost counts missing bytes half as much again, since fetching also slows others. So

@@ -9,7 +9,7 @@ const (
 	// minPrefetch is the least missing weight that is worth a message.
 	minPrefetch = 1 << 20
 	// aheadDiscount says how much less it costs to fetch while the step waits for other inputs anyway.
-	aheadDiscount = 4
+	aheadDiscount = 12
 )
 
 // A Prefetch tells a builder to fetch a step's inputs.

@@ -155,7 +155,9 @@ func (p *Placer) KeepWarm(s *Step, pool iter.Seq[*Builder], builders int, suits 
 
 // bestSpare returns the builder that is not in the set, has most cores, and has least else to do.
 func (w *warmSet) bestSpare(pool iter.Seq[*Builder], suits func(*Builder) bool) (best *Builder) {
-	busy := func(b *Builder) int { return len(b.warmFor)*b.Slots + b.Used }
+	// Builders that joined together may share a machine, so ties go to ones far apart.
+	const stride = 1265 // maxBits over the golden ratio
+	busy := func(b *Builder) int { return (len(b.warmFor)*b.Slots+b.Used)*maxBits + b.bit*stride%maxBits }
 	for b := range pool {
 		better := best == nil || b.Cores > best.Cores || b.Cores == best.Cores && busy(b) < busy(best)
 		if better && len(b.prefetches) == 0 && !slices.Contains(b.warmFor, w) && suits(b) {

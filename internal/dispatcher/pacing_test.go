@@ -1,0 +1,66 @@
+package dispatcher_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// rebuild returns 100 steps with a path of 40 s, and then 9,900 with the given one.
+func rebuild(path time.Duration) []step.Want {
+	all := make([]step.Want, 10_000)
+	for i := range all {
+		all[i] = wide(fmt.Sprint("compile", i), 1)
+		if all[i].Remaining = path; i < 100 {
+			all[i].Remaining = 40 * time.Second
+		}
+	}
+	return all
+}
+
+func (f *farm) wantStartedBetween(least, most int) {
+	f.t.Helper()
+	if len(f.started) < least || len(f.started) > most {
+		f.t.Fatalf("%d steps have started, want %d to %d", len(f.started), least, most)
+	}
+}
+
+func TestStepsWithSlackStartEvenlyOverAThirdOfIt(t *testing.T) {
+	f := newFarm(t)
+	f.addBuilder("large", 10_001)
+	f.submit("rebuild", "u", rebuild(12*time.Second)...) // (30 - 12) / 3 = 6 s
+	f.wantStartedBetween(100, 500)
+	f.wantObstacles("rebuild", wire.WaitPaced+fmt.Sprint(" compile", len(f.started), " "))
+	f.submit("small", "v", wants("edit")...)
+	if last := f.started[len(f.started)-1]; last != "edit" {
+		t.Fatalf("the last to start was %s", last)
+	}
+	f.pass(3 * time.Second)
+	f.wantStartedBetween(5000, 5600)
+	f.pass(3 * time.Second)
+	f.wantStartedBetween(10_001, 10_001)
+}
+
+func TestStepsWithoutSlackStartAtOnce(t *testing.T) {
+	f := newFarm(t)
+	f.addBuilder("large", 10_000)
+	f.submit("rebuild", "u", rebuild(31*time.Second)...)
+	f.wantStartedBetween(10_000, 10_000)
+}
+
+func TestPacingKeepsScarceSlotsBusy(t *testing.T) {
+	f := newFarm(t)
+	b := f.addBuilder("small", 200)
+	f.pass(time.Second)
+	f.submit("rebuild", "u", rebuild(12*time.Second)...)
+	for range 20 {
+		f.wantRunning(map[*builder]int{b: 200})
+		f.pass(tick)
+		for range 20 {
+			f.succeed(b)
+		}
+	}
+}
