@@ -79,6 +79,7 @@ But the leader's machine sends about three times a follower's bytes, and its pro
 
 The bytes are the process's own, since a neighbour that fills the machine's link is a reason to leave. A link that has always been too small for the work, but carries over 7 MiB/s, keeps the lead.
 I could not make the farm's overload on one machine, so only a unit test shows the leader staying. Leaders with recipes to fetch at 1 to 40 Mbit/s, or with 15 to 50% loss, still handed over.
+At 2 Mbit/s and 2,000 trivial steps the round trip settles near the 20 ms that count as slow. In three runs of four the leader stayed, and the build took 7 to 13 s, against 3 to 7 s with no fault.
 
 ## Followers on slow links
 
@@ -88,7 +89,7 @@ Each run has a small build every 0.45 s, and every follower's inbound link throt
 | --- | --- |
 | An idle follower of five received 32 kB/s, mostly the list of members in every standing. | A stream carries each list once, and a standing serves as a pulse: 14 kB/s. |
 | A follower that lost its builds for lagging was forgiven in 3 s, and fetched the next recipe. Idle ones rehearsed. | It is the last choice for 30 s. A rehearsal stops when it chokes the link. |
-| The sender's kernel may hold megabytes of a call that has been cancelled. | `TCP_NOTSENT_LOWAT` of 64 KiB. Its part was not measured alone. |
+| The sender's kernel may hold megabytes of a call that has been cancelled. | `TCP_NOTSENT_LOWAT` of 64 KiB. Its part was not measured alone. On loopback, a large blob was read at 1.36 to 1.58 GB/s with it and 1.48 to 1.53 without, for 7% more time in the kernel. |
 
 Seconds for the slowest build; for the median of the last ten. With no fault a build takes 0.4 to 1 s. The machine was shared, and the last column was the most disturbed.
 
