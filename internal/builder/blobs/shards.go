@@ -53,7 +53,7 @@ func (c *Cache) makeShard(e *entry) error {
 		path := c.shardPath(e)
 		err := os.Mkdir(path, 0o700)
 		if err == nil {
-			c.guard.Watch(path, guard.Files, nil)
+			c.guard.Watch(path, guard.Files)
 		}
 		return path, err
 	})

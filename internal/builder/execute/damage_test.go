@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -21,6 +22,16 @@ func (r *rig) find(pattern string) []string {
 		r.Fatalf("nothing matches %s", pattern)
 	}
 	return paths
+}
+
+// lose takes away the kernel's notices that what names.
+func (r *rig) lose(what string) {
+	if strings.Contains(what, "inotify") {
+		r.guard.Close()
+	}
+	if strings.Contains(what, "fanotify") {
+		r.opens.Close()
+	}
 }
 
 func flip(path string) error {
@@ -45,15 +56,13 @@ func TestNoOutcomeComesFromADamagedInput(t *testing.T) {
 	}
 	for place, pattern := range map[string]string{"cache": "blobs/*/*", "layer": "l*/src/d1/f7", "delta": "b*/d/loose"} {
 		for name, harm := range harms {
-			for _, blind := range []bool{false, true} {
+			for _, lacks := range []string{"", "inotify", "fanotify", "inotify and fanotify"} {
 				if place == "cache" && name == "remove" {
 					continue // the step's own links are whole
 				}
-				t.Run(fmt.Sprintf("%s %s blind=%v", name, place, blind), func(t *testing.T) {
+				t.Run(fmt.Sprintf("%s %s without %q", name, place, lacks), func(t *testing.T) {
 					r := newRig(t, 1<<30)
-					if blind {
-						r.guard.Close()
-					}
+					r.lose(lacks)
 					inputs := append(r.mounts(files{"loose": "x"}), r.mount("src", numbered("d", 20, 5)))
 					r.starting = func() {
 						for _, path := range r.find(pattern) {
@@ -167,12 +176,10 @@ func TestNoOutcomeComesFromRot(t *testing.T) {
 		"failing the step": {layered, "d7", "grep d7 src/d1/f7 >out"},
 		"copied":           {func(r *rig) []content.Mount { return r.mounts(files{"in": "good"}) }, "good", "mv in out"},
 	} {
-		for _, blind := range []bool{false, true} {
-			t.Run(fmt.Sprintf("%s blind=%v", name, blind), func(t *testing.T) {
+		for _, lacks := range []string{"", "inotify", "fanotify", "inotify and fanotify"} {
+			t.Run(fmt.Sprintf("%s without %q", name, lacks), func(t *testing.T) {
 				r := newRig(t, 1<<30)
-				if blind {
-					r.guard.Close()
-				}
+				r.lose(lacks)
 				before := time.Now()
 				r.output(shell("printf good >out", "out"), r.mount("src", numbered("d", 20, 5)))
 				r.rot(c.rotten)
@@ -201,7 +208,7 @@ func TestRotAfterAnEarlyVerificationIsFound(t *testing.T) {
 
 func TestOnlyWhatAStepOpenedIsVerified(t *testing.T) {
 	r := newRig(t, 1<<30)
-	if !r.stager.HearsOpens() {
+	if _, hears := r.opens.Drain(); !hears {
 		t.Skip("the kernel does not tell of opens")
 	}
 	inputs := r.mount("src", numbered("d", 20, 5))
@@ -218,35 +225,40 @@ func TestAnOverflowIsNoDamageAndHidesNone(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, 1<<30)
-			if r.guard.Coverage().Blind {
-				t.Skip("no inotify instance is free")
+			if _, hears := r.opens.Drain(); !hears {
+				t.Skip("the kernel does not tell of opens")
 			}
-			// A listener that does not return keeps the guard from reading.
-			dir, entered, proceed := t.TempDir(), make(chan struct{}), make(chan struct{})
-			if err := errors.Join(os.WriteFile(dir+"/0", nil, 0o600), os.WriteFile(dir+"/1", nil, 0o600)); err != nil {
-				t.Fatal(err)
-			}
-			block := sync.OnceFunc(func() { close(entered); <-proceed })
-			r.guard.Watch(dir, guard.Unused, func([]byte, bool, time.Time) { block() })
 			var queue int
-			setting, _ := os.ReadFile("/proc/sys/fs/inotify/max_queued_events")
+			setting, _ := os.ReadFile("/proc/sys/fs/fanotify/max_queued_events")
 			if _, err := fmt.Sscan(string(setting), &queue); err != nil {
 				t.Fatal(err)
 			}
+			// The kernel joins the events of one name, so each open has its own.
+			dir, entered, proceed := t.TempDir(), make(chan struct{}), make(chan struct{})
+			err := os.WriteFile(dir+"/0", nil, 0o600)
+			for i := 1; i <= queue+1 && err == nil; i++ {
+				err = os.Link(dir+"/0", fmt.Sprint(dir, "/", i))
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+			// A listener that does not return keeps the watcher from reading.
+			block := sync.OnceFunc(func() { close(entered); <-proceed })
+			defer r.opens.Watch(dir, func([]byte, bool, time.Time) { block() })()
 			r.starting = func() {
 				_, _ = os.ReadFile(dir + "/0")
 				<-entered
 				for i := range queue + 1 {
-					_, _ = os.ReadFile(fmt.Sprint(dir, "/", i%2))
+					_, _ = os.ReadFile(fmt.Sprint(dir, "/", i+1))
 				}
 				if harm != nil {
 					harm(r)
 				}
 				close(proceed)
 			}
-			_, err := r.try(shell("cat src/d1/* >out", "out"), r.mount("src", numbered("d", 20, 5)))
-			if errors.Is(err, guard.ErrDamaged) != (harm != nil) || r.guard.Coverage().Overflows == 0 {
-				t.Errorf("got %v, with %+v", err, r.guard.Coverage())
+			_, err = r.try(shell("cat src/d1/* >out", "out"), r.mount("src", numbered("d", 20, 5)))
+			if errors.Is(err, guard.ErrDamaged) != (harm != nil) || r.opens.Overflows() == 0 {
+				t.Errorf("got %v, with %d overflows", err, r.opens.Overflows())
 			}
 		})
 	}

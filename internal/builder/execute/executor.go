@@ -13,6 +13,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/builder/blobs"
 	"github.com/quarrylabs/quarry/internal/builder/guard"
+	"github.com/quarrylabs/quarry/internal/builder/opens"
 	"github.com/quarrylabs/quarry/internal/builder/priority"
 	"github.com/quarrylabs/quarry/internal/builder/staging"
 	"github.com/quarrylabs/quarry/internal/builder/trees"
@@ -62,6 +63,7 @@ type Executor struct {
 	sandbox  *sandbox.Sandbox
 	gate     *priority.Gate
 	guard    *guard.Guard
+	opens    *opens.Watcher
 
 	running atomic.Int32 // steps in the sandbox
 	stalled atomic.Bool
@@ -92,10 +94,11 @@ func Open(config Config) (*Executor, error) {
 		g.Close()
 		return nil, SandboxError{err}
 	}
+	opened := opens.NewWatcher()
 	e := &Executor{
-		config: config, trees: trees.NewCache(config.Store), blobs: cache, sandbox: box, guard: g, gate: gate,
+		config: config, trees: trees.NewCache(config.Store), blobs: cache, sandbox: box, guard: g, opens: opened, gate: gate,
 		sealed: seal.NewMemory(), system: system, verdicts: memo.New(verdictMemoryBytes, func(bool) int64 { return verdictBytes }),
-		stager: staging.New(config.Dir, cache, g, gate, config.CacheBytes/bytesPerLayerEntry, min(config.CacheBytes, box.Limits().DiskBytes)/copiesShare),
+		stager: staging.New(config.Dir, cache, g, opened, gate, config.CacheBytes/bytesPerLayerEntry, min(config.CacheBytes, box.Limits().DiskBytes)/copiesShare),
 	}
 	if err := e.probeOpens(); err != nil {
 		return nil, errors.Join(err, e.Close())
@@ -107,6 +110,7 @@ func Open(config Config) (*Executor, error) {
 func (e *Executor) Close() error {
 	e.stager.Close()
 	e.guard.Close()
+	e.opens.Close()
 	return e.sandbox.Close()
 }
 

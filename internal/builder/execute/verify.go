@@ -11,7 +11,8 @@ import (
 	"github.com/quarrylabs/quarry/internal/sandbox"
 )
 
-// probeOpens has the kernel open an input, by running one that is no program.
+// probeOpens finds out whether the kernel tells of opens through an overlay, as Linux does from 6.10.
+// It has the kernel open an input, by running one that is no program.
 func (e *Executor) probeOpens() error {
 	ctx := context.Background()
 	inputs, err := e.trees.Load(ctx, []content.Mount{{Path: "probe", Node: content.File(content.Empty, true)}})
@@ -24,7 +25,7 @@ func (e *Executor) probeOpens() error {
 	}
 	defer stage.Release()
 	_, err = e.sandbox.Run(ctx, sandbox.Spec{Layers: stage.Layers, Upper: stage.Upper, Work: stage.Work, Mounts: &stage.Mounts, Argv: []string{"./probe"}})
-	if stage.LearnFromProbe(); !e.stager.HearsOpens() {
+	if !stage.HeardClose() && e.opens.Close() {
 		slog.Info("the kernel does not tell which inputs a step opens, so all are verified after each run")
 	}
 	return err

@@ -1,10 +1,9 @@
-// Package guard learns from the kernel which cached files steps open, so that only those need
-// be verified, and whether something else changes the directories that steps are given.
+// Package guard learns from the kernel whether something else changes the directories that steps are given.
 //
 // inotify reports an event only to the directory of the link that was used. So each directory
 // is watched from before it gets a link to a cached file until its last step has ended. The builder
 // itself never writes to a file that has a name there, and lowers a directory's Level before it
-// changes entries. Hence every event but a reader's is damage, and one read tells whether there was any.
+// changes entries. Hence every event is damage, and one read tells whether there was any.
 package guard
 
 import (
@@ -48,9 +47,6 @@ const (
 	Frozen = Growing | unix.IN_ATTRIB | unix.IN_CREATE
 )
 
-// drainPause lets events gather. The kernel's queue of 16,384 holds what 800,000 opens a second add meanwhile.
-const drainPause = 10 * time.Millisecond
-
 // A Coverage says what the Guard may have missed.
 type Coverage struct {
 	Blind     bool // the kernel has refused it an instance or a watch, so it misses all from then on
@@ -60,10 +56,6 @@ type Coverage struct {
 // Unbroken reports whether no event was missed since the Guard had the earlier Coverage.
 func (c Coverage) Unbroken(earlier Coverage) bool { return !c.Blind && c == earlier }
 
-// A Listener hears that a file of its directory was opened or closed, at or before a time. A file that is
-// mapped is closed when it is unmapped. It must not call the Guard, or keep name.
-type Listener func(name []byte, closed bool, by time.Time)
-
 // A Guard is safe for concurrent use. What it has missed, its users must find by looking at the files themselves.
 type Guard struct {
 	closing sync.RWMutex // held to add a watch; taken before mu
@@ -72,14 +64,13 @@ type Guard struct {
 	fd        int // negative when blind; changed under both locks
 	permit    io.Closer
 	overflows int
-	listeners map[int32]Listener // by watch
 	damage    error
 	events    [32 << 10]byte
 }
 
 // New returns a Guard that watches nothing yet.
 func New() *Guard {
-	g := &Guard{fd: -1, listeners: map[int32]Listener{}}
+	g := &Guard{fd: -1}
 	var err error
 	if g.permit, err = takePermit(); err == nil {
 		if g.fd, err = unix.InotifyInit1(unix.IN_CLOEXEC | unix.IN_NONBLOCK); err != nil {
@@ -88,8 +79,6 @@ func New() *Guard {
 	}
 	if err != nil {
 		warnBlind("fs.inotify.max_user_instances", err)
-	} else {
-		go g.keepDrained(int32(g.fd))
 	}
 	return g
 }
@@ -98,43 +87,21 @@ func warnBlind(setting string, err error) {
 	slog.Warn("all of each step's inputs will be checked, which is slower", "raise", setting, "error", err)
 }
 
-// keepDrained stays clear of Go's poller, which would wake for every event.
-func (g *Guard) keepDrained(fd int32) {
-	const noticeClosingMillis = 2000
-	for {
-		_, _ = unix.Poll([]unix.PollFd{{Fd: fd, Events: unix.POLLIN}}, noticeClosingMillis) // Check meets any error itself
-		time.Sleep(drainPause)
-		if coverage, err := g.Check(); coverage.Blind || err != nil {
-			return
-		}
-	}
-}
-
-// Watch sets the level of a directory, until it is removed. opened may be nil.
-func (g *Guard) Watch(dir string, level Level, opened Listener) {
-	if opened != nil {
-		level |= unix.IN_OPEN | unix.IN_CLOSE_NOWRITE
-	}
-	watch, err := -1, error(nil)
+// Watch sets the level of a directory, until it is removed.
+func (g *Guard) Watch(dir string, level Level) {
+	var err error
 	g.closing.RLock()
 	if g.fd >= 0 {
-		watch, err = unix.InotifyAddWatch(g.fd, dir, uint32(level)|unix.IN_ONLYDIR|unix.IN_DONT_FOLLOW)
+		_, err = unix.InotifyAddWatch(g.fd, dir, uint32(level)|unix.IN_ONLYDIR|unix.IN_DONT_FOLLOW)
 	}
 	g.closing.RUnlock()
 	if errors.Is(err, unix.ENOSPC) || errors.Is(err, unix.ENOMEM) {
 		warnBlind("fs.inotify.max_user_watches", err)
 		g.Close()
-		return
-	}
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	switch {
-	case err != nil:
+	} else if err != nil {
+		g.mu.Lock()
+		defer g.mu.Unlock()
 		g.report(fmt.Sprintf("%s: %v", dir, err))
-	case opened != nil && watch >= 0:
-		g.listeners[int32(watch)] = opened
-	default:
-		delete(g.listeners, int32(watch))
 	}
 }
 
@@ -145,7 +112,7 @@ func (g *Guard) PlantAlarm(dir string) error {
 		return err
 	}
 	err := os.WriteFile(dir+"/alarm", []byte("The builder drops its cache if this file changes.\n"), 0o600)
-	g.Watch(dir, Frozen, nil)
+	g.Watch(dir, Frozen)
 	return err
 }
 
@@ -189,24 +156,19 @@ func (g *Guard) drain() {
 			g.report(err.Error())
 			return
 		}
-		for rest, now := g.events[:n], time.Now(); len(rest) > 0; {
-			watch, mask := int32(binary.NativeEndian.Uint32(rest)), binary.NativeEndian.Uint32(rest[4:])
+		for rest := g.events[:n]; len(rest) > 0; {
 			end := unix.SizeofInotifyEvent + binary.NativeEndian.Uint32(rest[12:])
-			g.hear(watch, mask, bytes.TrimRight(rest[unix.SizeofInotifyEvent:end], "\x00"), now)
+			g.hear(binary.NativeEndian.Uint32(rest[4:]), bytes.TrimRight(rest[unix.SizeofInotifyEvent:end], "\x00"))
 			rest = rest[end:]
 		}
 	}
 }
 
-func (g *Guard) hear(watch int32, mask uint32, name []byte, now time.Time) {
+func (g *Guard) hear(mask uint32, name []byte) {
 	switch mask {
-	case unix.IN_OPEN, unix.IN_CLOSE_NOWRITE:
-		if opened := g.listeners[watch]; opened != nil {
-			opened(name, mask == unix.IN_CLOSE_NOWRITE, now)
-		}
 	case unix.IN_Q_OVERFLOW:
 		g.overflows++
-	case unix.IN_OPEN | unix.IN_ISDIR, unix.IN_CLOSE_NOWRITE | unix.IN_ISDIR, unix.IN_IGNORED: // a listing, or a watch that has gone with its directory
+	case unix.IN_IGNORED: // a watch that has gone with its directory
 	default:
 		g.report(fmt.Sprintf("inotify event %#x on %q", mask, name))
 	}
@@ -220,6 +182,6 @@ func (g *Guard) Close() {
 	defer g.mu.Unlock()
 	if g.drain(); g.fd >= 0 {
 		_, _ = unix.Close(g.fd), g.permit.Close()
-		g.fd, g.listeners = -1, map[int32]Listener{}
+		g.fd = -1
 	}
 }

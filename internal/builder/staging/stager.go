@@ -29,6 +29,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/builder/blobs"
 	"github.com/quarrylabs/quarry/internal/builder/guard"
+	"github.com/quarrylabs/quarry/internal/builder/opens"
 	"github.com/quarrylabs/quarry/internal/builder/priority"
 	"github.com/quarrylabs/quarry/internal/builder/trees"
 	"github.com/quarrylabs/quarry/internal/content"
@@ -52,11 +53,11 @@ type Stager struct {
 	dir        string
 	blobs      *blobs.Cache
 	guard      *guard.Guard
+	opens      *opens.Watcher
 	gate       *priority.Gate
 	maxEntries int64
 	visits     *visits         // to dir; where they are invisible, nothing is copied
 	exactTimes bool            // every change to a copy moves its change time
-	hearsOpens bool            // see LearnFromProbe
 	ctx        context.Context // of the layers being built
 	cancel     context.CancelFunc
 	background sync.WaitGroup
@@ -75,9 +76,9 @@ type Stager struct {
 }
 
 // New returns a Stager that works in dir, and keeps layers of maxEntries and copies of copyBytes in all.
-func New(dir string, cache *blobs.Cache, g *guard.Guard, gate *priority.Gate, maxEntries, copyBytes int64) *Stager {
+func New(dir string, cache *blobs.Cache, g *guard.Guard, opened *opens.Watcher, gate *priority.Gate, maxEntries, copyBytes int64) *Stager {
 	s := &Stager{
-		dir: dir, blobs: cache, guard: g, gate: gate, maxEntries: maxEntries,
+		dir: dir, blobs: cache, guard: g, opens: opened, gate: gate, maxEntries: maxEntries,
 		evictors: make(chan struct{}, maxEvictors), cleaners: make(chan struct{}, maxCleaners),
 		exact: map[content.Ref]*layer{}, patched: map[content.Ref]*layer{}, similar: map[uint64][]*layer{},
 	}
@@ -113,8 +114,8 @@ type Stage struct {
 	cached        []*layer  // top first
 	delta         *linkTree // nil if the cached layers show the inputs exactly
 	stopVerifying func()
-	coverage      guard.Coverage // when it began
-	found         *scanResult    // set once the run's processes have ended
+	overflows     int         // of the opens, when it began
+	found         *scanResult // set once the run's processes have ended
 }
 
 // errBadGuess reports that a layer failed over files that the step may not need.
@@ -163,7 +164,7 @@ func (s *Stager) stageAnew(ctx context.Context, inputs *trees.Inputs, parents []
 			err = stage.makeParents(parents)
 		}
 		if err == nil {
-			if len(stage.Layers) > 0 && s.hearsOpens {
+			if len(stage.Layers) > 0 {
 				stage.verifyMeanwhile()
 			}
 			return stage, nil
@@ -177,7 +178,7 @@ func (s *Stager) stageAnew(ctx context.Context, inputs *trees.Inputs, parents []
 func (s *Stager) newStage(b *workDir, lasting bool) *Stage {
 	return &Stage{
 		Upper: b.upper(), Work: b.work(), Lower: trees.Empty, Lasting: lasting,
-		stager: s, workDir: b, stopVerifying: func() {}, coverage: s.guard.Coverage(),
+		stager: s, workDir: b, stopVerifying: func() {}, overflows: s.opens.Overflows(),
 	}
 }
 

@@ -79,9 +79,10 @@ func (st *Stage) verifyLayers(ended time.Time, readable func() []blobs.Key) erro
 	if err != nil {
 		return err
 	}
-	heard := s.hearsOpens && coverage.Unbroken(st.coverage)
+	overflows, hears := s.opens.Drain()
+	heard := hears && overflows == st.overflows
 	for _, t := range st.linkTrees() {
-		if err := t.audit(coverage); err != nil {
+		if err := t.audit(coverage, ended); err != nil {
 			return err
 		}
 		if heard {
@@ -149,36 +150,27 @@ func (st *Stage) verifyMeanwhile() {
 	})
 }
 
-// LearnFromProbe finds out whether the kernel tells of opens through an overlay, as Linux does from 6.10.
-// The stage's run has opened and closed an input, and no other run has begun.
-func (st *Stage) LearnFromProbe() {
-	_, err := st.stager.guard.Check()
-	st.stager.hearsOpens = err == nil && st.delta.wasClosed()
-}
-
-func (t *linkTree) wasClosed() bool {
+// HeardClose reports whether the kernel has told that the stage's run closed a file of its delta.
+func (st *Stage) HeardClose() bool {
+	st.stager.opens.Drain()
+	t := st.delta
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return slices.ContainsFunc(slices.Collect(maps.Values(t.unverified)), func(last access) bool { return last.closed })
 }
 
-// HearsOpens reports whether only the inputs that a step opened need be verified.
-func (s *Stager) HearsOpens() bool { return s.hearsOpens }
-
-// audit looks at every entry if the guard has missed events since the last look.
-func (t *linkTree) audit(now guard.Coverage) error {
-	t.mu.Lock()
-	trusted := now.Unbroken(t.audited)
-	t.mu.Unlock()
-	if trusted {
+// audit looks at every entry if the guard has missed events since the last look. Runs that end together share one.
+func (t *linkTree) audit(now guard.Coverage, ended time.Time) error {
+	t.auditing.Lock()
+	defer t.auditing.Unlock()
+	if now.Unbroken(t.audited) || t.auditBegan.After(ended) {
 		return nil
 	}
+	began := time.Now()
 	if err := inspect(t.root, t.changes); err != nil {
 		return err
 	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.audited = now
+	t.audited, t.auditBegan = now, began
 	return nil
 }
 

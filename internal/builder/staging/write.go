@@ -3,6 +3,7 @@ package staging
 import (
 	"context"
 	"os"
+	"slices"
 	"sort"
 	"sync"
 	"time"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/builder/blobs"
 	"github.com/quarrylabs/quarry/internal/builder/guard"
+	"github.com/quarrylabs/quarry/internal/builder/opens"
 	"github.com/quarrylabs/quarry/internal/builder/priority"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/sandbox"
@@ -34,10 +36,13 @@ type linkTree struct {
 	mu         sync.Mutex
 	dirs       []linkedDirectory
 	unverified map[blobs.Key]access // the files that steps have opened or closed since they were last verified
-	audited    guard.Coverage       // when the tree was last known to be whole
+
+	auditing   sync.Mutex
+	audited    guard.Coverage // when the tree was last known to be whole
+	auditBegan time.Time      // of the last audit
 }
 
-// An access is the latest that the guard has heard of a file.
+// An access is the latest that has been heard of a file.
 type access struct {
 	closed bool
 	by     time.Time
@@ -46,6 +51,7 @@ type access struct {
 type linkedDirectory struct {
 	path    string
 	changes []change
+	unwatch func() // nil if it has no files
 }
 
 // writeLinks fills the empty directory dir. After an error, dir may hold some of it.
@@ -65,13 +71,16 @@ func (s *Stager) writeLinks(ctx context.Context, dir string, changes []change, m
 		t.release()
 		return nil, err
 	}
-	for _, dir := range t.dirs {
-		s.guard.Watch(dir.path, guard.Frozen, t.listener(dir.changes))
+	for i, dir := range t.dirs {
+		s.guard.Watch(dir.path, guard.Frozen)
+		if slices.ContainsFunc(dir.changes, func(c change) bool { return c.Kind == content.KindFile }) {
+			t.dirs[i].unwatch = s.opens.Watch(dir.path, t.listener(dir.changes))
+		}
 	}
 	return t, nil
 }
 
-func (t *linkTree) listener(changes []change) guard.Listener {
+func (t *linkTree) listener(changes []change) opens.Listener {
 	return func(name []byte, closed bool, by time.Time) {
 		// Changes are sorted by name, but for the whiteouts, which come last.
 		at := sort.Search(len(changes), func(i int) bool { return changes[i].Kind == 0 || changes[i].Name >= string(name) })
@@ -89,7 +98,9 @@ func (t *linkTree) release() {
 		return
 	}
 	for _, dir := range t.dirs {
-		t.guard.Watch(dir.path, guard.Unused, nil)
+		if t.guard.Watch(dir.path, guard.Unused); dir.unwatch != nil {
+			dir.unwatch()
+		}
 	}
 	t.hold.Release()
 }
@@ -110,9 +121,9 @@ func (w *writer) fill(ctx context.Context, dir string, changes []change) error {
 			}
 		}
 	}
-	w.guard.Watch(dir, guard.Growing, nil)
+	w.guard.Watch(dir, guard.Growing)
 	w.mu.Lock()
-	w.dirs = append(w.dirs, linkedDirectory{dir, changes})
+	w.dirs = append(w.dirs, linkedDirectory{path: dir, changes: changes})
 	w.mu.Unlock()
 	for i := range changes {
 		if err := w.gate.Yield(ctx); err != nil {
