@@ -18,6 +18,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/builder/execute"
 	"github.com/quarrylabs/quarry/internal/builder/health"
 	"github.com/quarrylabs/quarry/internal/builder/leases"
+	"github.com/quarrylabs/quarry/internal/builder/priority"
 	"github.com/quarrylabs/quarry/internal/cache"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
@@ -30,6 +31,9 @@ import (
 
 // cachePatience is how long a step waits for the cache before its lease is handed back.
 const cachePatience = 30 * time.Second
+
+// minThreads leaves threads for the network beside those that hold a turn. Go would make it wait 10 ms for each message.
+const minThreads = 3
 
 type builder struct {
 	executor  execute.Config // Dir is the parent of each runner's directory
@@ -62,6 +66,7 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 	leave, stopListening := ossignal.NotifyContext(context.Background(), LeaveSignal)
 	defer stopListening()
 	defer runtime.KeepAlive(newBallast())
+	runtime.GOMAXPROCS(max(priority.Processors, minThreads))
 	roster := cluster.OpenRoster(config)
 	link, err := failover.FollowRoster(config.Credential, roster)
 	if err != nil {

@@ -38,9 +38,9 @@ func (c *Cache) adoptBatch(files []Written) {
 	}
 	h := c.hold(keys)
 	defer h.Release()
-	arrival := make(chan struct{})
-	mine, _ := h.claim(arrival)
-	defer c.land(mine, arrival)
+	own := &arrival{done: make(chan struct{})}
+	mine, _ := h.claim(own)
+	defer c.land(mine, own)
 	wanted := make(map[Key]*entry, len(mine))
 	for _, e := range mine {
 		wanted[e.Key] = e

@@ -40,7 +40,7 @@ type entry struct {
 	serial  uint64
 	holds   int
 	idle    *list.Element // set while whole and not held
-	arrival chan struct{} // set while it is being written
+	arrival *arrival      // set while it is being written
 	whole   bool
 	sum     Checksum // set before whole
 
@@ -55,7 +55,7 @@ type Cache struct {
 	store    content.Store
 	budget   int64
 	guard    *guard.Guard
-	gate     *priority.Gate
+	turns    *priority.Queue
 	small    *memo.Table[[]byte]
 	shards   [shardCount]lazyDirectory
 	tempDirs [parallelFetches]lazyDirectory
@@ -72,7 +72,7 @@ type Cache struct {
 }
 
 // New creates dir, and a Cache in it.
-func New(dir string, store content.Store, budget int64, g *guard.Guard, gate *priority.Gate) (*Cache, error) {
+func New(dir string, store content.Store, budget int64, g *guard.Guard, turns *priority.Queue) (*Cache, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
@@ -83,7 +83,7 @@ func New(dir string, store content.Store, budget int64, g *guard.Guard, gate *pr
 	SpreadChildren(dir)
 	small := memo.New(smallBudget, func(data []byte) int64 { return int64(len(data)) + smallOverhead })
 	return &Cache{
-		dir: dir, store: store, budget: budget, guard: g, gate: gate, small: small, descriptors: descriptors,
+		dir: dir, store: store, budget: budget, guard: g, turns: turns, small: small, descriptors: descriptors,
 		entries: map[Key]*entry{}, rounds: semaphore.NewWeighted(parallelRounds),
 	}, nil
 }
@@ -117,19 +117,25 @@ func (c *Cache) hold(keys []Key) *Hold {
 	return h
 }
 
+// An arrival is one writer's claim on some files.
+type arrival struct {
+	level *priority.Level
+	done  chan struct{}
+}
+
 // claim makes the caller the writer of the held files that are absent, until it
-// closes arrival and calls land. It also returns what other writers will close.
-func (h *Hold) claim(arrival chan struct{}) (mine []*entry, others map[chan struct{}]bool) {
+// calls land. It also returns the claims of other writers.
+func (h *Hold) claim(own *arrival) (mine []*entry, others map[*arrival]bool) {
 	h.cache.mu.Lock()
 	defer h.cache.mu.Unlock()
 	for _, e := range h.entries {
 		switch {
 		case e.whole:
 		case e.arrival == nil:
-			e.arrival = arrival
+			e.arrival = own
 			mine = append(mine, e)
 		case others == nil:
-			others = map[chan struct{}]bool{e.arrival: true}
+			others = map[*arrival]bool{e.arrival: true}
 		default:
 			others[e.arrival] = true
 		}
@@ -146,13 +152,13 @@ func (c *Cache) arrived(e *entry, sum Checksum) {
 }
 
 // land ends a claim, whether or not its files arrived.
-func (c *Cache) land(mine []*entry, arrival chan struct{}) {
+func (c *Cache) land(mine []*entry, own *arrival) {
 	c.mu.Lock()
 	for _, e := range mine {
 		e.arrival = nil
 	}
 	c.mu.Unlock()
-	close(arrival)
+	close(own.done)
 }
 
 // Release ends the hold, and evicts what the budget no longer covers.

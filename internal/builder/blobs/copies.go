@@ -14,7 +14,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/content"
 )
 
-// A small file that is only ever copied stays in memory, where it costs no inode.
+// A small file that is copied stays in memory, where it costs no inode and no reading.
 const (
 	maxSmallBytes = 16 << 10
 	smallBudget   = 8 << 20
@@ -81,14 +81,16 @@ func (o *Originals) Copy(key Key, path string) (Checksum, error) {
 }
 
 // Overwrite is like Copy, for a path that holds a file of the same mode.
-func (o *Originals) Overwrite(key Key, path string) (Checksum, error) {
+func (o *Originals) Overwrite(key Key, path string, oldSize int64) (Checksum, error) {
 	file, err := Open(path, unix.O_WRONLY, 0)
 	if err != nil {
 		return 0, err
 	}
 	sum, err := o.write(key, file)
-	// After O_TRUNC, ext4 would send the bytes to the disk at once.
-	return sum, errors.Join(err, file.Truncate(key.Size), file.Close())
+	if err == nil && oldSize > key.Size { // after O_TRUNC, ext4 would send the bytes to the disk at once
+		err = file.Truncate(key.Size)
+	}
+	return sum, errors.Join(err, file.Close())
 }
 
 func (o *Originals) write(key Key, w io.Writer) (sum Checksum, err error) {
@@ -97,7 +99,14 @@ func (o *Originals) write(key Key, w io.Writer) (sum Checksum, err error) {
 		return sum, err
 	}
 	e := o.hold.entries[key]
-	return e.sum, o.hold.cache.copyTo(e, w)
+	if key.Size > maxSmallBytes {
+		return e.sum, o.hold.cache.copyTo(e, w)
+	}
+	data := bytes.NewBuffer(make([]byte, 0, key.Size))
+	if err = o.hold.cache.copyTo(e, io.MultiWriter(data, w)); err == nil { // other slots will want it too
+		o.hold.cache.small.Add(key.Digest, data.Bytes())
+	}
+	return e.sum, err
 }
 
 // Release lets the files be evicted.

@@ -35,10 +35,10 @@ func (c *Cache) Acquire(ctx context.Context, keys []Key) (*Hold, error) {
 func (h *Hold) fill(ctx context.Context) error {
 	var missing Missing
 	for {
-		arrival := make(chan struct{})
-		mine, others := h.claim(arrival)
+		own := &arrival{priority.Of(ctx), make(chan struct{})}
+		mine, others := h.claim(own)
 		err := h.cache.fetch(ctx, mine, &missing)
-		h.cache.land(mine, arrival)
+		h.cache.land(mine, own)
 		if err != nil {
 			return err
 		}
@@ -46,17 +46,19 @@ func (h *Hold) fill(ctx context.Context) error {
 			return missing.Err()
 		}
 		// What the others fail to fetch is claimed on the next round.
-		if err := h.cache.await(ctx, others); err != nil {
+		if err := await(ctx, others); err != nil {
 			return err
 		}
 	}
 }
 
-func (c *Cache) await(ctx context.Context, arrivals map[chan struct{}]bool) error {
-	defer c.gate.Hurry(ctx)()
-	for arrival := range arrivals {
+func await(ctx context.Context, arrivals map[*arrival]bool) error {
+	for other := range arrivals {
+		other.level.Inherit(ctx)
+	}
+	for other := range arrivals {
 		select {
-		case <-arrival:
+		case <-other.done:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -99,21 +101,20 @@ func (c *Cache) stream(ctx context.Context, e *entry) error {
 		if e.Ref == content.Empty {
 			return nil
 		}
-		return c.store.Copy(ctx, e.Ref, yieldingWriter{ctx, c.gate, w})
+		return c.store.Copy(ctx, e.Ref, turnWriter{ctx, c.turns, w})
 	})
 }
 
-type yieldingWriter struct {
-	ctx  context.Context
-	gate *priority.Gate
-	w    io.Writer
+// A turnWriter takes a turn for each write.
+type turnWriter struct {
+	ctx   context.Context
+	turns *priority.Queue
+	w     io.Writer
 }
 
-func (y yieldingWriter) Write(data []byte) (int, error) {
-	if err := y.gate.Yield(y.ctx); err != nil {
-		return 0, err
-	}
-	return y.w.Write(data)
+func (t turnWriter) Write(data []byte) (int, error) {
+	defer t.turns.Take(t.ctx).End()
+	return t.w.Write(data)
 }
 
 func (c *Cache) fetchBatch(ctx context.Context, batch []*entry) error {
@@ -126,9 +127,7 @@ func (c *Cache) fetchBatch(ctx context.Context, batch []*entry) error {
 		twins[e.Ref] = append(twins[e.Ref], e)
 	}
 	return c.store.Fetch(ctx, refs, func(ref content.Ref, data []byte) error {
-		if err := c.gate.Yield(ctx); err != nil {
-			return err
-		}
+		defer c.turns.Take(ctx).End()
 		for _, e := range twins[ref] {
 			if err := c.write(e, func(w io.Writer) error { _, err := w.Write(data); return err }); err != nil {
 				return err

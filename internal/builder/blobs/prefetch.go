@@ -4,6 +4,8 @@ import (
 	"context"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/quarrylabs/quarry/internal/builder/priority"
 )
 
 const (
@@ -13,7 +15,7 @@ const (
 	parallelRounds = 2
 )
 
-// Prefetch brings files into the cache, for a caller whose context is a background one.
+// Prefetch brings files into the cache, in the background.
 func (c *Cache) Prefetch(ctx context.Context, keys []Key) error {
 	h := c.hold(keys)
 	defer h.Release()
@@ -27,7 +29,7 @@ func (c *Cache) Prefetch(ctx context.Context, keys []Key) error {
 			defer c.rounds.Release(1)
 			part := c.hold(round)
 			defer part.Release()
-			return part.fill(ctx)
+			return part.fill(priority.With(ctx, priority.Background)) // a step that waits for it hurries this round alone
 		})
 	}
 	return group.Wait()

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/quarrylabs/quarry/internal/builder/guard"
+	"github.com/quarrylabs/quarry/internal/builder/priority"
 )
 
 // A Checksum is the CRC-32C of bytes whose digest had just been verified. It takes a tenth of the
@@ -72,6 +72,9 @@ type Use struct {
 
 // Verify returns nil only if each file was read after its use, and was right. So steps that end together share the reading.
 func (c *Cache) Verify(ctx context.Context, uses []Use) error {
+	if len(uses) == 0 {
+		return nil
+	}
 	entries, cost := make([]*entry, len(uses)), int64(0)
 	c.mu.Lock()
 	for i, use := range uses {
@@ -80,15 +83,17 @@ func (c *Cache) Verify(ctx context.Context, uses []Use) error {
 	c.mu.Unlock()
 	var taken atomic.Int64
 	work := func() (err error) {
+		turn := c.turns.Take(ctx)
+		defer turn.End()
 		for i := taken.Add(1) - 1; i < int64(len(entries)) && err == nil; i = taken.Add(1) - 1 {
-			if err = c.gate.Yield(ctx); err == nil {
+			if err = turn.Yield(ctx); err == nil {
 				err = c.verify(entries[i], uses[i].Until)
 			}
 		}
 		return err
 	}
 	var group errgroup.Group
-	for range min(int(cost/costPerWorker), len(uses)-1, runtime.GOMAXPROCS(0)-1) {
+	for range min(int(cost/costPerWorker), len(uses)-1, priority.Processors-1) {
 		group.Go(work)
 	}
 	return errors.Join(work(), group.Wait())

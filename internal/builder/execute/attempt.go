@@ -64,9 +64,7 @@ func (e *Executor) Run(ctx context.Context, task *step.Task, hooks Hooks) (*Atte
 	if hooks.Printed == nil {
 		hooks.Printed = new(steplog.Buffer)
 	}
-	if task.Nice > 0 {
-		ctx = priority.With(ctx, priority.Bulk)
-	}
+	ctx = priority.With(ctx, task.Nice)
 	for noCopies := false; ; noCopies = true {
 		a := &Attempt{executor: e, hooks: hooks, lapStart: time.Now(), rerun: task.Rerun, noCopies: noCopies}
 		if err := a.run(ctx, task, &log{hooks.Printed}); !errors.Is(err, staging.ErrCopyChanged) {
@@ -97,7 +95,6 @@ func (a *Attempt) run(ctx context.Context, task *step.Task, output *log) error {
 
 	err = a.spawn(ctx, task, command, output)
 	a.Timing.Run = a.lap()
-	_ = e.gate.Yield(ctx) // collect meets the error itself
 	var verified func() error
 	if a.workspace == nil { // or else it needs the record, which collect makes
 		verified = a.stage.Verify(a.readable)
@@ -127,10 +124,9 @@ func (a *Attempt) run(ctx context.Context, task *step.Task, output *log) error {
 
 func (a *Attempt) collect(ctx context.Context, task *step.Task, inputs *trees.Inputs, command *step.Command, output *log) (err error) {
 	e := a.executor
-	defer e.gate.Busy(ctx)()
 	source := outputs.Source{
 		Upper: a.stage.Upper, Lower: a.stage.Lower, Inputs: inputs,
-		Store: e.config.Store, Trees: e.trees, Blobs: e.blobs, Sealed: e.sealed, Sending: e.config.Sending,
+		Store: e.config.Store, Trees: e.trees, Blobs: e.blobs, Sealed: e.sealed, Turns: e.turns, Sending: e.config.Sending,
 	}
 	if a.workspace != nil {
 		if a.result, err = outputs.CollectChanges(ctx, source); err != nil {
@@ -167,10 +163,6 @@ func validateInputs(mounts []content.Mount) error {
 }
 
 func (a *Attempt) prepare(ctx context.Context, task *step.Task, command *step.Command) (*trees.Inputs, error) {
-	defer a.executor.gate.Busy(ctx)()
-	if err := a.executor.gate.Yield(ctx); err != nil {
-		return nil, err
-	}
 	inputs, err := a.executor.trees.Load(ctx, task.Inputs)
 	if err != nil {
 		return nil, err

@@ -1,6 +1,7 @@
 package execute
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -9,6 +10,9 @@ import (
 	"sync"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
+	"github.com/quarrylabs/quarry/internal/builder/guard"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/step"
 )
@@ -50,7 +54,7 @@ func TestNothingOfAStepStaysInItsCopies(t *testing.T) {
 		"mv d0/f0 x; mv d0/f1 d0/f0; mv x d0/f1",
 		"mv d0 x; mv d1 d0; mv x d1",
 		"mv d0 x; ln -s x d0",
-		"rm d0/f0", "rmdir hollow", "ln -sfn d1 link", "ln d0/f0 second",
+		"rm d0/f0", ": >d0/f0", "rmdir hollow", "ln -sfn d1 link", "ln d0/f0 second",
 		"chmod 600 d0/f0", "chmod 700 d0", "chmod 0 hollow", "chmod g+s .",
 		"touch -a d0/f0", "touch -h link", "touch . d0 hollow",
 		"chattr +d d0/f0 || true", "chattr -A hollow || true",
@@ -128,6 +132,36 @@ func TestNoOutcomeComesFromADamagedKeptCopy(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestNoOutcomeComesFromRotInAKeptCopy(t *testing.T) {
+	r, tree := newRig(t, 1<<30), headers()
+	path := r.keepCopies(r.mounts(tree)...) + "/d1/f7"
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	mapped, err := unix.Mmap(int(file.Fd()), 0, 1, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = unix.Munmap(mapped) }()
+	// Only the first write through a mapping moves the file's times, and the builder then overwrites this file.
+	mapped[0], tree["d1/f7"] = '?', "ok"
+	var before, after unix.Stat_t
+	r.starting = func() {
+		err = unix.Stat(path, &before)
+		mapped[0] = '!'
+		err = errors.Join(err, unix.Stat(path, &after))
+	}
+	_, got := r.try(copyInputs, r.mounts(tree)...)
+	if err != nil || before.Ctim != after.Ctim {
+		t.Skip("the page was written back meanwhile", err)
+	}
+	if _, isRot := errors.AsType[*guard.RotError](got); !isRot {
+		t.Errorf("got %v", got)
 	}
 }
 

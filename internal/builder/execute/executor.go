@@ -61,7 +61,7 @@ type Executor struct {
 	blobs    *blobs.Cache
 	stager   *staging.Stager
 	sandbox  *sandbox.Sandbox
-	gate     *priority.Gate
+	turns    *priority.Queue
 	guard    *guard.Guard
 	opens    *opens.Watcher
 
@@ -79,8 +79,8 @@ func Open(config Config) (*Executor, error) {
 	if err := CheckDisk(config.Dir); err != nil {
 		return nil, err
 	}
-	g, gate := guard.New(), new(priority.Gate)
-	cache, err := blobs.New(config.Dir+"/blobs", config.Store, config.CacheBytes, g, gate)
+	g, turns := guard.New(), new(priority.Queue)
+	cache, err := blobs.New(config.Dir+"/blobs", config.Store, config.CacheBytes, g, turns)
 	if err == nil {
 		err = g.PlantAlarm(config.Dir + "/alarm")
 	}
@@ -96,9 +96,9 @@ func Open(config Config) (*Executor, error) {
 	}
 	opened := opens.NewWatcher()
 	e := &Executor{
-		config: config, trees: trees.NewCache(config.Store), blobs: cache, sandbox: box, guard: g, opens: opened, gate: gate,
+		config: config, trees: trees.NewCache(config.Store), blobs: cache, sandbox: box, guard: g, opens: opened, turns: turns,
 		sealed: seal.NewMemory(), system: system, verdicts: memo.New(verdictMemoryBytes, func(bool) int64 { return verdictBytes }),
-		stager: staging.New(config.Dir, cache, g, opened, gate, config.CacheBytes/bytesPerLayerEntry, min(config.CacheBytes, box.Limits().DiskBytes)/copiesShare),
+		stager: staging.New(config.Dir, cache, g, opened, turns, config.CacheBytes/bytesPerLayerEntry, min(config.CacheBytes, box.Limits().DiskBytes)/copiesShare),
 	}
 	if err := e.probeOpens(); err != nil {
 		return nil, errors.Join(err, e.Close())

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/quarrylabs/quarry/internal/builder/blobs"
+	"github.com/quarrylabs/quarry/internal/builder/priority"
 	"github.com/quarrylabs/quarry/internal/builder/trees"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/recipe/seal"
@@ -20,9 +21,10 @@ type Source struct {
 	Lower   *trees.Tree // what showed through Upper: the inputs, unless they were copied into it
 	Inputs  *trees.Inputs
 	Store   content.Store
-	Trees   *trees.Cache    // learns the directories that the step made
-	Blobs   *blobs.Cache    // gives the inputs that are recipe files
-	Sealed  *seal.Memory    // of earlier steps' recipes
+	Trees   *trees.Cache // learns the directories that the step made
+	Blobs   *blobs.Cache // gives the inputs that are recipe files
+	Sealed  *seal.Memory // of earlier steps' recipes
+	Turns   *priority.Queue
 	Sending func(bytes int) // if set, hears of what an upload reads from the step's files
 }
 

@@ -102,6 +102,8 @@ func (c *collector) written(p *place) blobs.Written {
 }
 
 func (c *collector) hashFile(ctx context.Context, p *place) error {
+	turn := c.Turns.Take(ctx)
+	defer turn.End()
 	path := c.onDisk(p)
 	open := func() (io.ReadCloser, error) {
 		file, err := blobs.Open(path, os.O_RDONLY, 0)
@@ -127,7 +129,7 @@ func (c *collector) hashFile(ctx context.Context, p *place) error {
 	defer buffers.Put(buffer)
 	sum := sha256.New()
 	for left := info.Size(); left > 0; {
-		if err := ctx.Err(); err != nil {
+		if err := turn.Yield(ctx); err != nil {
 			return err
 		}
 		n, err := file.Read(buffer[:min(left, int64(len(buffer)))])

@@ -27,7 +27,9 @@ func (st *Stage) copy(ctx context.Context, inputs *trees.Tree) error {
 		return err
 	}
 	defer originals.Release()
-	if b.snapshot, err = (copier{b, originals}).reshape(b.upper(), b.copies, b.snapshot.below, inputs); err == nil {
+	turn := st.stager.turns.Take(ctx)
+	defer turn.End()
+	if b.snapshot, err = (copier{b, originals, func() error { return turn.Yield(ctx) }}).reshape(b.upper(), b.copies, b.snapshot.below, inputs); err == nil {
 		b.copies = inputs
 	}
 	return err
@@ -39,11 +41,15 @@ func (st *Stage) copy(ctx context.Context, inputs *trees.Tree) error {
 type copier struct {
 	workDir   *workDir
 	originals *blobs.Originals
+	yield     func() error
 }
 
 const unpaired = -1
 
 func (c copier) reshape(dir string, have *trees.Tree, snapshots []snapshot, want *trees.Tree) (snapshot, error) {
+	if err := c.yield(); err != nil {
+		return snapshot{}, err
+	}
 	sources, surplus := pair(have, want)
 	for _, i := range surplus {
 		if err := c.workDir.remove(dir+"/"+have.Entries[i].Name, have.Children[i] != nil); err != nil {
@@ -66,22 +72,23 @@ func (c copier) reshape(dir string, have *trees.Tree, snapshots []snapshot, want
 			if err == nil && entry.Kind == content.KindDirectory {
 				below[i], err = c.reshape(path, have.Children[from], snapshots[from].below, want.Children[i])
 			} else if err == nil {
-				below[i], err = writeCopy(c.originals.Overwrite, entry.Node, path)
+				below[i], err = c.overwrite(path, have.Entries[from].Size, entry.Node)
 			}
 		}
 		if err != nil {
 			return snapshot{}, err
 		}
 	}
-	return finish(dir, below, nil)
+	return finish(dir, snapshot{below: below}, nil)
 }
 
 func (c copier) create(path string, node content.Node, tree *trees.Tree) (snapshot, error) {
 	switch node.Kind {
 	case content.KindFile:
-		return writeCopy(c.originals.Copy, node, path)
+		sum, err := c.originals.Copy(blobs.KeyOf(node), path)
+		return finish(path, snapshot{sum: sum}, err)
 	case content.KindLink:
-		return finish(path, nil, os.Symlink(node.Target, path))
+		return finish(path, snapshot{}, os.Symlink(node.Target, path))
 	}
 	if err := c.workDir.makeDirectory(path); err != nil {
 		return snapshot{}, err
@@ -89,21 +96,23 @@ func (c copier) create(path string, node content.Node, tree *trees.Tree) (snapsh
 	return c.reshape(path, trees.Empty, nil, tree)
 }
 
-func writeCopy(write func(blobs.Key, string) (blobs.Checksum, error), node content.Node, path string) (snapshot, error) {
-	sum, err := write(blobs.KeyOf(node), path)
-	r, err := finish(path, nil, err)
-	r.sum = sum
+func (c copier) overwrite(path string, oldSize int64, node content.Node) (snapshot, error) {
+	sum, err := c.originals.Overwrite(blobs.KeyOf(node), path, oldSize)
+	r, err := finish(path, snapshot{sum: sum}, err)
+	if err == nil && r.mark.size != uint64(node.Size) {
+		err = ErrCopyChanged
+	}
 	return r, err
 }
 
 // finish gives a copy the fixed times and notes how it looks, unless making it has failed.
-func finish(path string, below []snapshot, failure error) (snapshot, error) {
+func finish(path string, r snapshot, failure error) (_ snapshot, err error) {
 	if failure != nil {
 		return snapshot{}, failure
 	}
 	stamping := blobs.Stamp(path)
-	m, err := markOf(path)
-	return snapshot{mark: m, below: below}, errors.Join(stamping, err)
+	r.mark, err = markOf(path)
+	return r, errors.Join(stamping, err)
 }
 
 // pair chooses, for each wanted entry, the present one to make it from: that of its

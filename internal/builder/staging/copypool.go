@@ -14,6 +14,8 @@ const (
 	// maxKeptSets bounds the sets that no step uses, and copiesShare the part of their budget that one may take.
 	maxKeptSets = 128
 	copiesShare = 32
+	// maxKeptBytes bounds one set too. Each step verifies its own copies, while those under an overlay share that.
+	maxKeptBytes = 8 << 20
 	// Copies that have been idle for longer are verified before a run too, since its step may edit or move them.
 	trustedIdle = time.Second
 	// candidates is how many of the latest sets are compared with a step's inputs.
@@ -40,7 +42,7 @@ type copyPool struct {
 
 // take reports whether inputs should be copied and the copies kept, and returns the work directory to start from, if any.
 func (s *copyPool) take(inputs *trees.Tree) (start *workDir, worthwhile bool) {
-	if inputs.Weight > maxKeptEntries || room(inputs) >= s.budget/copiesShare {
+	if inputs.Weight > maxKeptEntries || inputs.Bytes > maxKeptBytes || room(inputs) >= s.budget/copiesShare {
 		return nil, false
 	}
 	whole := treeEffort(inputs)

@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 
+	"github.com/quarrylabs/quarry/internal/builder/priority"
 	"github.com/quarrylabs/quarry/internal/builder/trees"
 	"github.com/quarrylabs/quarry/internal/content"
 )
@@ -27,8 +28,9 @@ type layer struct {
 	weight int64
 	dir    string
 	ready  chan struct{}
-	links  *linkTree // read after ready
-	err    error     // read after ready
+	level  *priority.Level // of its building
+	links  *linkTree       // read after ready
+	err    error           // read after ready
 
 	// Guarded by Stager.mu.
 	users      int
@@ -48,13 +50,8 @@ func (l *layer) contents() []change {
 	return patch(l.tree, []*trees.Tree{l.base.tree})
 }
 
-func (s *Stager) await(ctx context.Context, l *layer) error {
-	select {
-	case <-l.ready:
-		return l.err
-	default:
-	}
-	defer s.gate.Hurry(ctx)()
+func (l *layer) await(ctx context.Context) error {
+	l.level.Inherit(ctx)
 	select {
 	case <-l.ready:
 		return l.err
@@ -149,7 +146,8 @@ func (s *Stager) nearest(tree *trees.Tree) (best *layer, changes int64) {
 
 // build outlives the step that asked, since others may come to wait for the layer.
 func (s *Stager) build(tree *trees.Tree, base *layer, weight int64) *layer {
-	l := &layer{tree: tree, base: base, weight: weight, dir: s.newPath("l"), ready: make(chan struct{}), users: 1}
+	ctx := priority.With(s.ctx, priority.Background)
+	l := &layer{tree: tree, base: base, weight: weight, dir: s.newPath("l"), ready: make(chan struct{}), level: priority.Of(ctx), users: 1}
 	s.entries += weight
 	if base != nil {
 		s.patched[tree.Ref] = l
@@ -167,7 +165,7 @@ func (s *Stager) build(tree *trees.Tree, base *layer, weight int64) *layer {
 			s.evictOne()
 		}
 		if l.err = makeDirectory(l.dir); l.err == nil {
-			l.links, l.err = s.writeLinks(s.ctx, l.dir, l.contents(), makeDirectory)
+			l.links, l.err = s.writeLinks(ctx, l.dir, l.contents(), makeDirectory)
 		}
 		s.mu.Lock()
 		if l.built = l.err == nil; !l.built {

@@ -25,7 +25,7 @@ func (s *Stager) Prefetch(ctx context.Context, inputs *trees.Inputs) error {
 			continue
 		}
 		l := s.acquire(part, false, i == 0)
-		err := s.await(ctx, l)
+		err := l.await(ctx)
 		if s.release(l); err != nil {
 			return err
 		}

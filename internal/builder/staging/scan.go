@@ -48,7 +48,7 @@ func canKeepCopies(dir string) bool {
 	const tries = 32
 	var last snapshot
 	for range tries {
-		next, err := finish(dir, nil, nil)
+		next, err := finish(dir, snapshot{}, nil)
 		if err != nil || next.mark == last.mark {
 			return false
 		}
@@ -120,7 +120,9 @@ func (f *scanResult) examine(dir string, tree *trees.Tree, r *snapshot) (intact 
 // Written serves as sandbox.Spec.Written. Without a call of it, no copy is kept.
 func (st *Stage) Written() (paths []string) {
 	if st.Lasting {
+		turn := st.stager.turns.Take(st.ctx)
 		st.found = st.workDir.scan()
+		turn.End()
 	}
 	if st.found == nil || st.found.spoiled || st.found.worn {
 		st.found = nil
@@ -146,7 +148,7 @@ func (b *workDir) restore(f *scanResult) error {
 		for _, entry := range t.added {
 			err = errors.Join(err, b.remove(t.dir+"/"+entry.Name(), entry.IsDir()))
 		}
-		if *t.snapshot, err = finish(t.dir, t.snapshot.below, err); err != nil {
+		if *t.snapshot, err = finish(t.dir, *t.snapshot, err); err != nil {
 			return err
 		}
 	}

@@ -54,7 +54,7 @@ type Stager struct {
 	blobs      *blobs.Cache
 	guard      *guard.Guard
 	opens      *opens.Watcher
-	gate       *priority.Gate
+	turns      *priority.Queue
 	maxEntries int64
 	visits     *visits         // to dir; where they are invisible, nothing is copied
 	exactTimes bool            // every change to a copy moves its change time
@@ -76,13 +76,13 @@ type Stager struct {
 }
 
 // New returns a Stager that works in dir, and keeps layers of maxEntries and copies of copyBytes in all.
-func New(dir string, cache *blobs.Cache, g *guard.Guard, opened *opens.Watcher, gate *priority.Gate, maxEntries, copyBytes int64) *Stager {
+func New(dir string, cache *blobs.Cache, g *guard.Guard, opened *opens.Watcher, turns *priority.Queue, maxEntries, copyBytes int64) *Stager {
 	s := &Stager{
-		dir: dir, blobs: cache, guard: g, opens: opened, gate: gate, maxEntries: maxEntries,
+		dir: dir, blobs: cache, guard: g, opens: opened, turns: turns, maxEntries: maxEntries,
 		evictors: make(chan struct{}, maxEvictors), cleaners: make(chan struct{}, maxCleaners),
 		exact: map[content.Ref]*layer{}, patched: map[content.Ref]*layer{}, similar: map[uint64][]*layer{},
 	}
-	s.ctx, s.cancel = context.WithCancel(priority.With(context.Background(), priority.Background))
+	s.ctx, s.cancel = context.WithCancel(context.Background())
 	blobs.SpreadChildren(dir)
 	s.exactTimes = canKeepCopies(s.newPath("p"))
 	if s.visits = expectVisits(dir); s.exactTimes && s.visits.visible {
@@ -95,6 +95,9 @@ func New(dir string, cache *blobs.Cache, g *guard.Guard, opened *opens.Watcher, 
 func (s *Stager) Close() {
 	s.cancel()
 	s.background.Wait()
+	for _, b := range s.pool.workDirs {
+		b.mappings.sweep()
+	}
 }
 
 func (s *Stager) newPath(prefix string) string {
@@ -110,7 +113,9 @@ type Stage struct {
 	Mounts      sandbox.Mounts // of the directories: Release waits for them
 
 	stager        *Stager
+	ctx           context.Context // has the step's priority, and never ends
 	workDir       *workDir
+	reused        bool      // the work directory came with copies
 	cached        []*layer  // top first
 	delta         *linkTree // nil if the cached layers show the inputs exactly
 	stopVerifying func()
@@ -127,9 +132,10 @@ func (s *Stager) Stage(ctx context.Context, inputs *trees.Inputs, parents []stri
 	kept, lasting := s.pool.take(inputs.Root)
 	if kept != nil {
 		exposed, err := s.conceal(kept)
-		stage := s.newStage(kept, lasting)
+		stage := s.newStage(ctx, kept, lasting)
+		stage.reused = true
 		if err == nil && time.Since(kept.verified) > trustedIdle {
-			err = s.verifyCopies(kept)
+			err = stage.verifyCopies()
 		}
 		if err == nil && (!exposed || kept.scan().isEmpty()) && stage.copy(ctx, inputs.Root) == nil && stage.makeParents(parents) == nil {
 			return stage, nil
@@ -153,7 +159,7 @@ func (s *Stager) stageAnew(ctx context.Context, inputs *trees.Inputs, parents []
 		if err != nil {
 			return nil, err
 		}
-		stage := s.newStage(b, lasting)
+		stage := s.newStage(ctx, b, lasting)
 		if copies {
 			b.verified = time.Now()
 			err = stage.copy(ctx, inputs.Root)
@@ -175,10 +181,10 @@ func (s *Stager) stageAnew(ctx context.Context, inputs *trees.Inputs, parents []
 	}
 }
 
-func (s *Stager) newStage(b *workDir, lasting bool) *Stage {
+func (s *Stager) newStage(ctx context.Context, b *workDir, lasting bool) *Stage {
 	return &Stage{
 		Upper: b.upper(), Work: b.work(), Lower: trees.Empty, Lasting: lasting,
-		stager: s, workDir: b, stopVerifying: func() {}, overflows: s.opens.Overflows(),
+		stager: s, ctx: context.WithoutCancel(ctx), workDir: b, stopVerifying: func() {}, overflows: s.opens.Overflows(),
 	}
 }
 
@@ -216,7 +222,7 @@ func (st *Stage) stack(ctx context.Context, inputs *trees.Inputs, exactly bool) 
 		}
 	}
 	for _, l := range st.cached {
-		if err := missing.Absorb(s.await(ctx, l)); err != nil {
+		if err := missing.Absorb(l.await(ctx)); err != nil {
 			return err
 		}
 		for ; l != nil; l = l.base {

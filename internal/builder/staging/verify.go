@@ -7,9 +7,7 @@ package staging
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"os"
 	"slices"
@@ -21,7 +19,6 @@ import (
 	"github.com/quarrylabs/quarry/internal/builder/blobs"
 	"github.com/quarrylabs/quarry/internal/builder/guard"
 	"github.com/quarrylabs/quarry/internal/builder/priority"
-	"github.com/quarrylabs/quarry/internal/builder/trees"
 	"github.com/quarrylabs/quarry/internal/content"
 )
 
@@ -41,9 +38,9 @@ func (st *Stage) Verify(readable func() []blobs.Key) (wait func() error) {
 	case len(st.Layers) > 0:
 		go func() { done <- st.verifyLayers(ended, readable) }()
 	case room(copies) > inlineBytes:
-		go func() { done <- st.stager.verifyCopies(st.workDir) }()
+		go func() { done <- st.verifyCopies() }()
 	default:
-		done <- st.stager.verifyCopies(st.workDir)
+		done <- st.verifyCopies()
 	}
 	return func() error {
 		found := <-done
@@ -86,7 +83,7 @@ func (st *Stage) verifyLayers(ended time.Time, readable func() []blobs.Key) erro
 			return err
 		}
 		if heard {
-			if err := t.verifyAccessed(context.Background(), s.blobs, ended); err != nil {
+			if err := t.verifyAccessed(st.ctx, s.blobs, ended); err != nil {
 				return err
 			}
 		}
@@ -98,7 +95,7 @@ func (st *Stage) verifyLayers(ended time.Time, readable func() []blobs.Key) erro
 	for _, key := range readable() {
 		uses = append(uses, blobs.Use{Key: key, Until: ended})
 	}
-	return s.blobs.Verify(context.Background(), uses)
+	return s.blobs.Verify(st.ctx, uses)
 }
 
 // verifyAccessed reads the files that steps have closed and, if one has ended, those that are still open too.
@@ -194,68 +191,4 @@ func inspect(dir string, changes []change) error {
 		}
 	}
 	return nil
-}
-
-// verifyCopies reads the copies that no step has touched. The others are the step's own files.
-func (s *Stager) verifyCopies(b *workDir) error {
-	began := time.Now()
-	wrong, err := findWrongCopy(unix.AT_FDCWD, b.upper(), b.copies, &b.snapshot)
-	switch {
-	case err != nil:
-		return err
-	case wrong == "":
-		b.verified = began
-		return nil
-	case s.exactTimes && b.visits == s.visits.count():
-		return s.guard.ReportRot(wrong, b.verified)
-	}
-	return ErrCopyChanged // or else the step wrote through a mapping, which not every file system times
-}
-
-// findWrongCopy returns the path of a copy that has other bytes and its old mark. It follows no link.
-func findWrongCopy(parent int, name string, tree *trees.Tree, r *snapshot) (string, error) {
-	if tree.Files == 0 {
-		return "", nil
-	}
-	dir, err := unix.Openat(parent, name, unix.O_PATH|unix.O_DIRECTORY|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return "", unlessTouched(parent, name, r, err)
-	}
-	defer func() { _ = unix.Close(dir) }()
-	for i := range tree.Entries {
-		var wrong string
-		switch entry := &tree.Entries[i]; entry.Kind {
-		case content.KindDirectory:
-			wrong, err = findWrongCopy(dir, entry.Name, tree.Children[i], &r.below[i])
-		case content.KindFile:
-			if err = unlessTouched(dir, entry.Name, &r.below[i], compareCopy(dir, entry, r.below[i].sum)); errors.Is(err, blobs.ErrMismatch) {
-				wrong, err = entry.Name, nil
-			}
-		default:
-		}
-		if wrong != "" || err != nil {
-			return name + "/" + wrong, err
-		}
-	}
-	return "", nil
-}
-
-func compareCopy(dir int, entry *content.Entry, sum blobs.Checksum) error {
-	fd, err := unix.Openat(dir, entry.Name, unix.O_RDONLY|unix.O_NOFOLLOW|unix.O_NONBLOCK|unix.O_NOATIME|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = unix.Close(fd) }()
-	return sum.Compare(fd, entry.Size, io.Discard)
-}
-
-// unlessTouched drops an error that the step may have caused.
-func unlessTouched(dir int, name string, r *snapshot, err error) error {
-	if err == nil || errors.Is(err, unix.EACCES) {
-		return nil
-	}
-	if now, gone := markAt(dir, name); gone != nil || now != r.mark {
-		return nil
-	}
-	return err
 }

@@ -61,9 +61,11 @@ func (s *Stager) writeLinks(ctx context.Context, dir string, changes []change, m
 		return nil, err
 	}
 	t := &linkTree{root: dir, changes: changes, hold: hold, guard: s.guard, unverified: map[blobs.Key]access{}, audited: s.guard.Coverage()}
-	w := writer{linkTree: t, gate: s.gate, mkdir: mkdir}
-	w.group.SetLimit(priority.Workers(ctx, parallelWriters))
-	err = w.fill(ctx, dir, changes)
+	w := writer{linkTree: t, turns: s.turns, mkdir: mkdir}
+	w.group.SetLimit(min(parallelWriters, priority.Processors-1))
+	turn := s.turns.Take(ctx)
+	err = w.fill(ctx, turn, dir, changes)
+	turn.End()
 	if others := w.group.Wait(); err == nil {
 		err = others
 	}
@@ -71,7 +73,10 @@ func (s *Stager) writeLinks(ctx context.Context, dir string, changes []change, m
 		t.release()
 		return nil, err
 	}
+	turn = s.turns.Take(ctx)
+	defer turn.End()
 	for i, dir := range t.dirs {
+		_ = turn.Yield(ctx) // what is left is quick
 		s.guard.Watch(dir.path, guard.Frozen)
 		if slices.ContainsFunc(dir.changes, func(c change) bool { return c.Kind == content.KindFile }) {
 			t.dirs[i].unwatch = s.opens.Watch(dir.path, t.listener(dir.changes))
@@ -107,12 +112,12 @@ func (t *linkTree) release() {
 
 type writer struct {
 	*linkTree
-	gate  *priority.Gate
+	turns *priority.Queue
 	mkdir func(string) error
 	group errgroup.Group
 }
 
-func (w *writer) fill(ctx context.Context, dir string, changes []change) error {
+func (w *writer) fill(ctx context.Context, turn *priority.Turn, dir string, changes []change) error {
 	// Directories come before the watch, which would take their renaming for damage.
 	for i := range changes {
 		if changes[i].Kind == content.KindDirectory {
@@ -126,33 +131,38 @@ func (w *writer) fill(ctx context.Context, dir string, changes []change) error {
 	w.dirs = append(w.dirs, linkedDirectory{path: dir, changes: changes})
 	w.mu.Unlock()
 	for i := range changes {
-		if err := w.gate.Yield(ctx); err != nil {
+		if err := turn.Yield(ctx); err != nil {
 			return err
 		}
-		if err := w.write(ctx, dir+"/"+changes[i].Name, &changes[i]); err != nil {
+		if err := w.write(ctx, turn, dir+"/"+changes[i].Name, &changes[i]); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (w *writer) write(ctx context.Context, path string, c *change) error {
+func (w *writer) write(ctx context.Context, turn *priority.Turn, path string, c *change) error {
 	switch c.Kind {
 	case content.KindFile:
 		return w.hold.Link(blobs.KeyOf(c.Node), path)
 	case content.KindLink:
 		return writeLink(c.Target, path)
 	case content.KindDirectory:
-		finish := func() error {
-			if err := w.fill(ctx, path, c.below); err != nil {
+		finish := func(turn *priority.Turn) error {
+			if err := w.fill(ctx, turn, path, c.below); err != nil {
 				return err
 			}
 			return blobs.Stamp(path)
 		}
-		if len(c.below) >= parallelEntries && w.group.TryGo(finish) {
+		aside := func() error {
+			turn := w.turns.Take(ctx)
+			defer turn.End()
+			return finish(turn)
+		}
+		if len(c.below) >= parallelEntries && w.group.TryGo(aside) {
 			return nil
 		}
-		return finish()
+		return finish(turn)
 	}
 	return sandbox.Whiteout(path)
 }

@@ -1,0 +1,167 @@
+// Package priority gives a builder's processors to its most urgent work first.
+//
+// Go shares them evenly among goroutines, so a burst of steps would all be staged at once, and an urgent
+// one would get a small share. Instead, work takes a turn for as long as it only computes or uses the
+// disk. It never holds one while it waits for the network or for other work.
+package priority
+
+import (
+	"context"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// Background is the niceness of work that no step waits for. A step's own is from 0 to 19.
+	Background = 20
+	// patience is how long work lets others pass, for each step of niceness between them. So none starves.
+	patience = 100 * time.Millisecond
+	// quantum is how long a turn lasts before work of the same niceness gets one.
+	quantum = 20 * time.Millisecond
+)
+
+// Processors is how many the process may use, whatever GOMAXPROCS is set to later.
+var Processors = runtime.GOMAXPROCS(0)
+
+// A Level is the niceness of some work. Nil stands for 0, the most urgent.
+type Level struct{ nice atomic.Int32 }
+
+type levelKey struct{}
+
+// With gives the work under a context a Level of its own.
+func With(ctx context.Context, nice int) context.Context {
+	level := new(Level)
+	level.nice.Store(int32(nice))
+	return context.WithValue(ctx, levelKey{}, level)
+}
+
+// Of returns the Level of the work under a context.
+func Of(ctx context.Context) *Level {
+	level, _ := ctx.Value(levelKey{}).(*Level)
+	return level
+}
+
+// Nice returns the present niceness.
+func (l *Level) Nice() int {
+	if l == nil {
+		return 0
+	}
+	return int(l.nice.Load())
+}
+
+// Inherit makes l at least as urgent as the work under ctx, which is about to wait for it.
+func (l *Level) Inherit(ctx context.Context) {
+	for want, have := Of(ctx).Nice(), l.Nice(); want < have; have = l.Nice() {
+		l.nice.CompareAndSwap(int32(have), int32(want))
+	}
+}
+
+// A Queue hands out one turn for each processor, earliest deadline first. Work of niceness 0 gets its
+// first at once, beyond that number if need be. The zero value is ready.
+type Queue struct {
+	queued atomic.Bool // more work wants a turn than there are processors
+
+	mu      sync.Mutex
+	holders int
+	waiting []*Turn
+}
+
+// A Turn belongs to one goroutine, which must not take a second.
+type Turn struct {
+	queue   *Queue
+	level   *Level
+	asked   time.Time // from which its deadline counts
+	began   time.Time
+	granted chan struct{}
+}
+
+func (t *Turn) deadline() time.Time { return t.asked.Add(time.Duration(t.level.Nice()) * patience) }
+
+// Take waits for a turn, or for the end of ctx. End must follow in both cases.
+func (q *Queue) Take(ctx context.Context) *Turn {
+	t := &Turn{queue: q, level: Of(ctx), asked: time.Now()}
+	q.mu.Lock()
+	t.await(ctx, t.level.Nice() == 0)
+	return t
+}
+
+// await unlocks the queue.
+func (t *Turn) await(ctx context.Context, atOnce bool) {
+	q := t.queue
+	t.granted = make(chan struct{})
+	if q.waiting = append(q.waiting, t); atOnce {
+		q.grant(len(q.waiting) - 1)
+	}
+	q.dispatch()
+	q.mu.Unlock()
+	select {
+	case <-t.granted:
+	case <-ctx.Done():
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		if at := slices.Index(q.waiting, t); at >= 0 {
+			q.grant(at)
+		}
+	}
+}
+
+func (q *Queue) dispatch() {
+	for q.holders < Processors && len(q.waiting) > 0 {
+		q.grant(q.next())
+	}
+	q.queued.Store(len(q.waiting) > 0 || q.holders > Processors)
+}
+
+// next searches the queue, since a Level may change while it waits.
+func (q *Queue) next() int {
+	return slices.Index(q.waiting, slices.MinFunc(q.waiting, func(a, b *Turn) int { return a.deadline().Compare(b.deadline()) }))
+}
+
+func (q *Queue) grant(at int) {
+	t := q.waiting[at]
+	q.waiting = slices.Delete(q.waiting, at, at+1)
+	q.holders++
+	t.began = time.Now()
+	close(t.granted)
+}
+
+// Yield lets more urgent work go first, and returns the error of ctx. It is cheap enough to call for each file.
+func (t *Turn) Yield(ctx context.Context) error {
+	q := t.queue
+	if !q.queued.Load() {
+		return ctx.Err()
+	}
+	q.mu.Lock()
+	now := time.Now()
+	spent := now.Sub(t.began) >= quantum
+	if spent {
+		t.asked = now
+	}
+	if spent || q.holders > Processors && now.Before(t.deadline()) || len(q.waiting) > 0 && q.waiting[q.next()].deadline().Before(t.deadline()) {
+		q.holders--
+		t.await(ctx, false)
+	} else {
+		q.mu.Unlock()
+	}
+	return ctx.Err()
+}
+
+// End passes the turn on.
+func (t *Turn) End() {
+	t.queue.mu.Lock()
+	defer t.queue.mu.Unlock()
+	t.queue.holders--
+	t.queue.dispatch()
+}
+
+// Workers returns how many goroutines the work under ctx should use, of so many that a large machine would.
+// More on a small one would only put more bytes ahead of a step's.
+func Workers(ctx context.Context, most int) int {
+	if Of(ctx).Nice() == Background {
+		return min(most, Processors)
+	}
+	return min(most, 4*Processors)
+}

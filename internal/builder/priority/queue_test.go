@@ -1,0 +1,75 @@
+package priority
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// A rig is a Queue with one turn left, and the order in which its works ended.
+type rig struct {
+	Queue
+	ended chan string
+}
+
+func newRig(t *testing.T) *rig {
+	r := &rig{ended: make(chan string, 1000)}
+	for range Processors - 1 {
+		r.Take(t.Context())
+	}
+	return r
+}
+
+// start begins a work of so many milliseconds, and returns once it runs or waits.
+func (r *rig) start(ctx context.Context, name string, milliseconds int) {
+	go func() {
+		turn := r.Take(ctx)
+		defer turn.End()
+		for ; milliseconds > 0 && turn.Yield(ctx) == nil; milliseconds-- {
+			time.Sleep(time.Millisecond)
+		}
+		r.ended <- name
+	}()
+	synctest.Wait()
+	time.Sleep(time.Microsecond)
+}
+
+func (r *rig) expect(t *testing.T, want ...string) {
+	t.Helper()
+	var got []string
+	for range want {
+		got = append(got, <-r.ended)
+	}
+	if !slices.Equal(got, want) {
+		t.Errorf("they ended in the order %v, want %v", got, want)
+	}
+}
+
+func TestWorkGoesByNicenessAndThenByArrival(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, shared := newRig(t), With(t.Context(), Background)
+		r.start(With(t.Context(), Background), "background", 5)
+		r.start(shared, "shared", 5)
+		r.start(With(t.Context(), 15), "first", 5)
+		r.start(With(t.Context(), 15), "second", 5)
+		r.start(With(t.Context(), 2), "small", 5)
+		r.start(t.Context(), "critical", 10)
+		Of(shared).Inherit(With(t.Context(), 4))
+		cancelled, cancel := context.WithCancel(With(t.Context(), 1))
+		r.start(cancelled, "cancelled", 5)
+		cancel()
+		r.expect(t, "cancelled", "critical", "small", "shared", "first", "second", "background")
+	})
+}
+
+func TestLongWorkStarvesNone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		r.start(t.Context(), "long", 9000)
+		r.start(With(t.Context(), Background), "background", 30)
+		r.start(With(t.Context(), 2), "small", 5)
+		r.expect(t, "small", "background", "long")
+	})
+}
