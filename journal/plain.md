@@ -39,3 +39,11 @@ File locks, and the leader's waits for a fact that it has proposed, now wait for
 | Revocations, and forgetting old builds | Waking at every applied batch would cost more under load than these one to ten looks a second, by reasoning. |
 | A live log | It keeps builders from holding any state about readers: see [Explaining builds](insight.md#live-logs). |
 | A full disk, and the size of a node's log | The kernel has no event for the first, and one for each write for the second. |
+
+## The tests on two cores
+
+`taskset -c 14,15 go test ./...` took 22 minutes, and 31 of processor time. Other work had the rest of those cores. Two packages failed, and neither through the product.
+
+- `test/ninja` met Go's limit of ten minutes for a package. It needs 440 s of processor time, and with a longer limit it passed in 600 s beside `test/e2e`. The README's command now gives one.
+- `TestDirectoryBombsFailAlone` waited 150 s for builds that need about 26 s of one scheduler thread, while other tests had the cores. I took that for the other work's doing, until it failed again
+  in a run that had 84% of the two cores. It now bounds the scheduler's processor time by those 150 s, where it had allowed that much wall time for each of eight builds.

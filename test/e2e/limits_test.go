@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/prometheus/procfs"
+
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/test/harness"
 )
@@ -14,7 +16,7 @@ const smallHeap = 768 << 20
 
 // onSmallHeap gives a test a cluster whose scheduler has little memory. It must
 // survive the test, and stay near that bound.
-func onSmallHeap(t *testing.T) *harness.Workspace {
+func onSmallHeap(t *testing.T) (w *harness.Workspace, schedulerPID int) {
 	t.Helper()
 	c, w := onOwn(t, small()...)
 	scheduler := c.Leader(t)
@@ -37,7 +39,7 @@ func onSmallHeap(t *testing.T) *harness.Workspace {
 			t.Errorf("that is far above its %d MiB", smallHeap>>20)
 		}
 	})
-	return w
+	return w, scheduler.PID
 }
 
 // doubling adds steps of which the last, whose output it returns, has 2^levels copies of the leaf.
@@ -64,7 +66,7 @@ func mergeBomb(w *harness.Workspace, name string, levels, merges int) string {
 }
 
 func TestDirectoryBombsFailAlone(t *testing.T) {
-	w := onSmallHeap(t)
+	w, scheduler := onSmallHeap(t)
 	var ids []string
 	for i := range 4 {
 		ids = append(ids, w.Detach(mergeBomb(w, fmt.Sprint("deep", i), 60, 1), fmt.Sprint("--user=deep", i)))
@@ -72,12 +74,33 @@ func TestDirectoryBombsFailAlone(t *testing.T) {
 	}
 	equal(t, "an ordinary build", textOf(w, only(shell("echo fine >out", nil))), "fine\n")
 	for _, id := range ids {
+		awaitWork(t, scheduler, w.Start("wait", id).Exited)
 		w.WaitFails("limit_exceeded", id)
 	}
 }
 
+// awaitWork is harness.Await for half a minute of one thread's work, which a small machine stretches at will.
+// It bounds the process's whole processor time, and the wait for each further second of that.
+func awaitWork(t *testing.T, pid int, done func() bool) {
+	t.Helper()
+	process, err := procfs.NewProc(pid)
+	harness.Check(t, err)
+	seconds := func() float64 {
+		stat, err := process.Stat()
+		harness.Check(t, err)
+		return stat.CPUTime()
+	}
+	for !done() {
+		used := seconds()
+		if used > harness.Patience.Seconds() {
+			t.Fatalf("it has worked for %.0f s, and is not done", used)
+		}
+		harness.Await(t, "the end, or more work", func() bool { return done() || seconds() > used+1 })
+	}
+}
+
 func TestTreeTooLargeToStageOrWrite(t *testing.T) {
-	w := onSmallHeap(t)
+	w, _ := onSmallHeap(t)
 	w.Write("file", w.Salt)
 	all := steps{}
 	tree := doubling(all, "level", "./file", 60)
@@ -90,7 +113,7 @@ func TestTreeTooLargeToStageOrWrite(t *testing.T) {
 }
 
 func TestRecipesNestedTooDeep(t *testing.T) {
-	w := onSmallHeap(t)
+	w, _ := onSmallHeap(t)
 	w.WriteRecipe("0.json", recipe{Outputs: names{"out": "./" + w.Write("file", w.Salt)}})
 	for i := range 110 {
 		w.WriteRecipe(fmt.Sprint(i+1, ".json"), recipe{Outputs: names{"out": fmt.Sprintf("./%d.json^out", i)}})
