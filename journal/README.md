@@ -30,6 +30,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Which step runs first](step-order.md) | The longest remaining path, with durations kept by step name. A rebuild took 5 s in place of 7. |
 | [Where a step runs](placement.md) | A step with a large input prefers a builder that has staged one like it. That took 0.6 s off the median build. **Superseded** by [one estimate](one-estimate.md). |
 | [One estimate, and fetching ahead](one-estimate.md) | Trees in demand are kept current on enough builders, and wide steps book a builder early. Day's p99 fell from 8.8 s to 3.7 s on the same farm. |
+| [Pacing a rebuild](pacing.md) | Steps with slack start at an even pace, since a rebuild's burst filled every processor for four seconds. |
 | [Fair shares of the processors](processor-shares.md) | A large build's steps run at a lower priority. Small builds gained little, and the large one 14%. |
 | [Limiting mounts beside a large build](hog-turnstile.md) | Built and dropped. It gained nothing once most steps needed no mount. |
 | [Telling a frozen builder from a busy one](silence.md) | A late builder gets work last, and loses its steps after 4 s. A limit of 1.5 s ran steps twice. |

@@ -73,8 +73,11 @@ func (p *Placer) timeToFetch(b *Builder, weight int64) time.Duration {
 	return time.Duration(float64(weight) / rate * float64(time.Second))
 }
 
-func (p *Placer) expect(b *Builder, missing int64) {
+// expect notes that b begins to fetch what it lacks for s. Only a transfer that is alone there tells b's rate.
+func (p *Placer) expect(s *Step, b *Builder) (missing int64, alone bool) {
+	missing, alone = s.missing(b), b.backlog(p.now) == 0
 	b.fetchedAt = max(b.fetchedAt, p.now) + p.timeToFetch(b, missing)
+	return missing, alone
 }
 
 // measure learns from a transfer that was large enough for its size to have decided its time.

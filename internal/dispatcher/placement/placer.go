@@ -159,11 +159,9 @@ func (p *Placer) Start(s *Step, b *Builder) Run {
 	run := Run{builder: b, load: s.weight()}
 	b.load, b.stagedAt = b.load+run.load, min(max(b.stagedAt, p.now), p.now+p.timeToStage(b, b.load))+p.timeToStage(b, run.load)
 	if s.Heavy() {
-		missing := s.missing(b)
-		if b.backlog(p.now) == 0 {
+		if missing, alone := p.expect(s, b); alone {
 			run.missing, run.seemedWarm = missing, idle && missing < run.load/warmShare
 		}
-		p.expect(b, missing)
 	}
 	if set := s.lineage.warm; set != nil {
 		set.begin(p.now)

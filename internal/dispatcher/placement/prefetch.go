@@ -67,12 +67,10 @@ func (p *Placer) Anticipate(s *Step, earlier Booking, o Options) (Booking, Prefe
 
 func (p *Placer) prefetch(s *Step, b *Builder) Prefetch {
 	p.serial++
-	missing := s.missing(b)
 	sent := prefetch{serial: p.serial, sent: p.now}
-	if b.backlog(p.now) == 0 {
+	if missing, alone := p.expect(s, b); alone {
 		sent.missing = missing
 	}
-	p.expect(b, missing)
 	sent.dueAt = b.fetchedAt
 	b.prefetches = append(b.prefetches, sent)
 	s.heldBy(b)
