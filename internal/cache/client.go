@@ -41,7 +41,8 @@ type Client struct {
 	alive      context.Context // ends at Close
 	close      context.CancelFunc
 
-	gateways  atomic.Bool // a node has said that they share a bucket
+	gateways  atomic.Bool             // a node has said that they share a bucket
+	quickest  atomic.Pointer[[]*node] // to answer Reachable
 	latest    atomic.Pointer[view]
 	mu        sync.Mutex // for making a view
 	connected map[string]*node

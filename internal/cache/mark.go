@@ -29,11 +29,11 @@ func (c *Client) Settle(ctx context.Context, upload *content.Upload) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, settleWait)
 	defer cancel()
-	request := &wire.MarkRequest{Digests: wire.PackDigests(upload.Trees)}
+	request := &wire.SuggestRequest{Digests: wire.PackDigests(upload.Trees)}
 	_, _ = question[struct{}]{
 		goal: quorum.Find, refs: []content.Ref{{Digest: upload.Trees[0]}},
 		ask: func(ctx context.Context, f *flight) (answer[struct{}], error) {
-			_, err := f.node.Mark(ctx, request)
+			_, err := f.node.Suggest(ctx, request)
 			return answer[struct{}]{replies: []quorum.Reply{quorum.Yes}}, err
 		},
 	}.pursue(ctx, c)
@@ -59,14 +59,14 @@ func (c *Client) Mark(ctx context.Context, trees []content.Digest) error {
 	if err := confirm(ctx, nodes, proof.Receipts); err != nil {
 		return err
 	}
-	request := &wire.VouchRequest{Digests: wire.PackDigests(proof.Trees), Period: uint32(proof.Period())}
+	request := &wire.MarkRequest{Digests: wire.PackDigests(proof.Trees), Period: uint32(proof.Period())}
 	ctx, cancel := context.WithTimeout(ctx, markWait)
 	defer cancel()
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	for _, n := range nodes {
 		if !n.suspect.Load() { // repair carries marks to those that miss them
-			calls.Go(func() { _, _ = wire.NewCachePeerClient(n.connection).Vouch(ctx, request) })
+			calls.Go(func() { _, _ = wire.NewCachePeerClient(n.connection).Mark(ctx, request) })
 		}
 	}
 	return nil

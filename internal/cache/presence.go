@@ -3,6 +3,7 @@ package cache
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -81,6 +82,7 @@ func askInBatches(ctx context.Context, c *Client, q question[int64], how scrutin
 }
 
 // Reachable returns nil as soon as enough nodes to confirm a write have answered. ctx bounds the wait.
+// Every builder calls it every second, so it asks no more nodes than it must, and first those that answered last time.
 func (c *Client) Reachable(ctx context.Context) error {
 	v, err := c.view()
 	if err != nil {
@@ -88,22 +90,33 @@ func (c *Client) Reachable(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	answers := make(chan error, len(v.serving.nodes))
-	for _, n := range v.serving.nodes {
-		go func() {
-			_, err := n.Has(ctx, &wire.HasRequest{}, grpc.WaitForReady(true))
-			answers <- err
-		}()
+	nodes := slices.Clone(v.serving.nodes)
+	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	var quick []*node
+	if last := c.quickest.Load(); last != nil {
+		quick = *last
 	}
-	answered := 0
-	for range v.serving.nodes {
-		if failure := <-answers; failure != nil {
-			err = failure
-		} else if answered++; answered == v.copies() {
-			return nil
+	slices.SortStableFunc(nodes, func(a, b *node) int { return slices.Index(quick, b) - slices.Index(quick, a) })
+	answers, answered := make(chan *node, len(nodes)), []*node(nil)
+	for more := time.After(0); len(answered) < v.copies(); {
+		select {
+		case <-more:
+			for i := 0; i < v.copies() && len(nodes) > 0; i, nodes = i+1, nodes[1:] {
+				go func(n *node) {
+					if _, err := n.Has(ctx, &wire.HasRequest{}, grpc.WaitForReady(true)); err == nil {
+						answers <- n
+					}
+				}(nodes[0])
+			}
+			more = time.After(minHedgeDelay)
+		case n := <-answers:
+			answered = append(answered, n)
+		case <-ctx.Done():
+			return fmt.Errorf("%w: %d of %d cache nodes answer", content.ErrUnavailable, len(answered), len(v.serving.nodes))
 		}
 	}
-	return fmt.Errorf("%w: %d of %d cache nodes answer: %w", content.ErrUnavailable, answered, len(v.serving.nodes), err)
+	c.quickest.Store(&answered)
+	return nil
 }
 
 // Census asks every node once, and returns how many hold each blob with its stamp

@@ -6,8 +6,10 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/quarrylabs/quarry/internal/cache/chunk"
 	"github.com/quarrylabs/quarry/internal/cache/quorum"
@@ -15,8 +17,12 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// readAhead is how many chunks of one large blob are on their way at a time.
-const readAhead = 6
+const (
+	// readAhead is how many chunks of one large blob are on their way at a time.
+	readAhead = 6
+	// relayPatience is how long a reader that was referred to another node waits before it goes back.
+	relayPatience = 2 * time.Second
+)
 
 // Fetch implements content.Store.
 func (c *Client) Fetch(ctx context.Context, refs []content.Ref, receive func(content.Ref, []byte) error) error {
@@ -57,7 +63,7 @@ func (c *Client) Fetch(ctx context.Context, refs []content.Ref, receive func(con
 
 func (c *Client) readBatch(ctx context.Context, batch []content.Ref) ([]outcome[[]byte], error) {
 	if !chunk.Large(batch[0].Size) {
-		return c.readChunks(ctx, batch, 0)
+		return c.readChunks(ctx, batch, 0, true)
 	}
 	var whole bytes.Buffer // grows with what arrives: the size may be forged
 	held, err := c.copyLarge(ctx, batch[0], &whole)
@@ -65,14 +71,17 @@ func (c *Client) readBatch(ctx context.Context, batch []content.Ref) ([]outcome[
 }
 
 // readChunks reads the same chunk of each blob. Small blobs are verified here.
-func (c *Client) readChunks(ctx context.Context, refs []content.Ref, index int64) ([]outcome[[]byte], error) {
+func (c *Client) readChunks(ctx context.Context, refs []content.Ref, index int64, mayRefer bool) ([]outcome[[]byte], error) {
 	return question[[]byte]{
 		goal: quorum.Find, refs: refs, turn: int(index), revocable: true,
 		weight: func(ref content.Ref) int64 { return int64(chunk.Length(ref.Size, index)) },
 		ask: func(ctx context.Context, f *flight) (answer[[]byte], error) {
 			asked := pick(refs, f.Blobs)
 			digests, sizes := wire.PackRefs(asked)
-			response, err := f.node.Read(ctx, &wire.ReadRequest{Digests: digests, Sizes: sizes, Chunk: index})
+			response, err := f.node.Read(ctx, &wire.ReadRequest{Digests: digests, Sizes: sizes, Chunk: index, MayRefer: mayRefer})
+			if response.GetRefers() {
+				response, err = c.readReferred(ctx, f.node, &wire.ReadRequest{Digests: digests, Sizes: sizes, Chunk: index, Referred: true})
+			}
 			a := answer[[]byte]{values: response.GetChunks()}
 			for i, data := range a.values[:min(len(a.values), len(asked))] {
 				ref := asked[i]
@@ -82,6 +91,25 @@ func (c *Client) readChunks(ctx context.Context, refs []content.Ref, index int64
 			return a, err
 		},
 	}.pursue(ctx, c)
+}
+
+// readReferred has some other node fetch a popular chunk. Only the owner's answer can be a no.
+func (c *Client) readReferred(ctx context.Context, owner *node, request *wire.ReadRequest) (*wire.ReadResponse, error) {
+	nodes := c.latest.Load().serving.nodes
+	if relay := nodes[rand.IntN(len(nodes))]; !relay.suspect.Load() {
+		ctx, cancel := context.WithTimeout(ctx, relayPatience)
+		defer cancel()
+		if response, _ := relay.Read(ctx, request); len(response.GetChunks()) == 1 && len(response.GetChunks()[0]) > 0 {
+			return response, nil
+		}
+	}
+	return owner.Read(ctx, request)
+}
+
+// Chunk returns one chunk of a blob straight from a holder, or nil. A large blob's is verified only by that node.
+func (c *Client) Chunk(ctx context.Context, ref content.Ref, index int64) ([]byte, error) {
+	outcomes, err := c.readChunks(ctx, []content.Ref{ref}, index, false)
+	return outcomes[0].value, err
 }
 
 // Copy implements content.Store.
@@ -115,7 +143,7 @@ func (c *Client) copyLarge(ctx context.Context, ref content.Ref, w io.Writer) (h
 			done := make(chan result, 1)
 			window = append(window, done)
 			go func(index int64) {
-				outcomes, err := c.readChunks(ctx, []content.Ref{ref}, index)
+				outcomes, err := c.readChunks(ctx, []content.Ref{ref}, index, true)
 				done <- result{outcomes[0], err}
 			}(next)
 		}

@@ -16,6 +16,8 @@ const (
 	// Up to this much, sending bytes is cheaper than a round trip to ask about them.
 	blindBytes = 256 << 10
 	blindBlobs = 64
+	// So many files go unasked whatever their size.
+	blindFiles = 4
 	// lookAhead is how many trees a question may name, to cover levels that it has not come to.
 	lookAhead = 64
 )
@@ -186,7 +188,8 @@ func worthSendingBlind(blobs int, bytes int64) bool {
 func (u *upload) send(ctx context.Context) error {
 	batches := cutBatches(u.pending)
 	rand.Shuffle(len(batches), func(i, j int) { batches[i], batches[j] = batches[j], batches[i] })
-	blind := !u.thorough && isLight(u.pending)
+	// A step's few output files are nearly always new, and a node asks for a large one's bytes only if it lacks them.
+	blind := !u.thorough && (isLight(u.pending) || len(u.trees) == 0 && len(u.pending) <= blindFiles)
 	turns := newRamp()
 	return inParallel(ctx, len(batches), func(ctx context.Context, index int) error {
 		if blind {

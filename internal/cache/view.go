@@ -89,7 +89,7 @@ func (c *Client) connect(member cluster.Member) (*node, error) {
 	if n := c.connected[member.Name]; n != nil {
 		return n, nil
 	}
-	connection, err := rpc.Dial(c.credential, member, trust.RoleCache)
+	connection, err := rpc.DialIdle(c.credential, member, trust.RoleCache)
 	if err != nil {
 		return nil, err
 	}

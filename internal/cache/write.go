@@ -58,7 +58,7 @@ func (c *Client) deliver(ctx context.Context, goal quorum.Goal, bundle *content.
 		blob := bundle.Get(refs[0].Digest)
 		q.revocable = true
 		q.ask = func(ctx context.Context, f *flight) (answer[struct{}], error) {
-			response, err := stream(ctx, f, blob, once)
+			response, err := stream(ctx, f, blob, &wire.WriteLargeRequest{Digest: blob.Digest[:], Size: blob.Size, Once: once, Bulk: bundle.Bulk})
 			return written(f, response, err)
 		}
 	} else {
@@ -74,7 +74,7 @@ func (c *Client) deliver(ctx context.Context, goal quorum.Goal, bundle *content.
 					return written(f, response, err)
 				}
 			}
-			response, err := f.node.Write(ctx, &wire.WriteRequest{Digests: digests, Blobs: pick(blobs, f.Blobs), Once: once})
+			response, err := f.node.Write(ctx, &wire.WriteRequest{Digests: digests, Blobs: pick(blobs, f.Blobs), Once: once, Bulk: bundle.Bulk})
 			return written(f, response, err)
 		}
 	}
@@ -115,7 +115,7 @@ func readSmall(bundle *content.Bundle, refs []content.Ref) ([][]byte, error) {
 
 // stream sends a large blob to one node, once that gives the go-ahead. Each node
 // has its own reader, so none holds up another. The node checks the digest.
-func stream(ctx context.Context, f *flight, blob *content.Blob, once bool) (*wire.WriteResponse, error) {
+func stream(ctx context.Context, f *flight, blob *content.Blob, first *wire.WriteLargeRequest) (*wire.WriteResponse, error) {
 	select {
 	case f.node.streams <- struct{}{}:
 		defer func() { <-f.node.streams }()
@@ -127,7 +127,7 @@ func stream(ctx context.Context, f *flight, blob *content.Blob, once bool) (*wir
 		return nil, err
 	}
 	// Send and Header fail once the node has answered, and CloseAndRecv then has that answer.
-	_ = call.Send(&wire.WriteLargeRequest{Digest: blob.Digest[:], Size: blob.Size, Once: once})
+	_ = call.Send(first)
 	if header, _ := call.Header(); chunk.IsGoAhead(header) {
 		if err := sendBytes(call, f, blob); err != nil {
 			return nil, sourceError{sourceTrouble(blob, err)}

@@ -20,6 +20,9 @@ type Blob struct {
 // A Bundle collects the blobs that an upload may need. Its zero value is ready,
 // and it is safe for concurrent use.
 type Bundle struct {
+	// Bulk lets other uploads pass this one at a busy disk.
+	Bulk bool
+
 	mu       sync.Mutex
 	blobs    map[Digest]*Blob
 	catalogs []Catalog

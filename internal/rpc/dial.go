@@ -43,6 +43,26 @@ func Dial(credential trust.Credential, member cluster.Member, role trust.Role) (
 	})
 }
 
+// Each of 1,000 builders is connected to every cache node, and most of those connections are idle.
+// Checking them as often as others would take more packets than the builds do.
+const seldomPingInterval = 20 * time.Second
+
+// DialIdle is Dial for a caller that has other nodes to turn to, and so need not hear of a cut before it calls.
+func DialIdle(credential trust.Credential, member cluster.Member, role trust.Role) (*grpc.ClientConn, error) {
+	return dial(credential, trust.Identity{Name: member.Name, Role: role}, func(ctx context.Context) (net.Conn, error) {
+		conn, err := DialContext(ctx, "tcp", member.Address)
+		if tcp, ok := conn.(*net.TCPConn); ok {
+			_ = tcp.SetKeepAlivePeriod(seldomPingInterval + silenceLimit) // a failure costs only packets
+		}
+		return conn, err
+	})
+}
+
+// PingSeldom is the option for the servers of such callers.
+func PingSeldom() grpc.ServerOption {
+	return grpc.KeepaliveParams(keepalive.ServerParameters{Time: seldomPingInterval, Timeout: silenceLimit})
+}
+
 func dial(credential trust.Credential, peer trust.Identity, open func(context.Context) (net.Conn, error)) (*grpc.ClientConn, error) {
 	config, err := credential.ClientTLS(peer)
 	if err != nil {

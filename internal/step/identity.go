@@ -30,7 +30,7 @@ type Task struct {
 	Generation uint32
 	// Rerun asks for a run although the trace has an entry, and for a comparison with it.
 	Rerun bool
-	// Tentative marks a rerun for bytes that may yet turn up. Unless it gives the same result, it leaves no mark and fails nobody.
+	// Tentative is set on a rerun for bytes that may yet turn up. Unless it gives the same result, it records nothing and fails nobody.
 	Tentative bool
 	// Against is the entry that a rerun is compared with, if that is another identity's.
 	Against ID

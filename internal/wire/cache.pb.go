@@ -258,7 +258,9 @@ type ReadRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Digests       []byte                 `protobuf:"bytes,1,opt,name=digests,proto3" json:"digests,omitempty"`
 	Sizes         []int64                `protobuf:"varint,2,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`
-	Chunk         int64                  `protobuf:"varint,3,opt,name=chunk,proto3" json:"chunk,omitempty"` // which chunk of each blob
+	Chunk         int64                  `protobuf:"varint,3,opt,name=chunk,proto3" json:"chunk,omitempty"`                       // which chunk of each blob
+	MayRefer      bool                   `protobuf:"varint,4,opt,name=may_refer,json=mayRefer,proto3" json:"may_refer,omitempty"` // if the one chunk is popular, the reader would rather ask another node
+	Referred      bool                   `protobuf:"varint,5,opt,name=referred,proto3" json:"referred,omitempty"`                 // it has been told so: fetch the chunk for it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -314,10 +316,25 @@ func (x *ReadRequest) GetChunk() int64 {
 	return 0
 }
 
+func (x *ReadRequest) GetMayRefer() bool {
+	if x != nil {
+		return x.MayRefer
+	}
+	return false
+}
+
+func (x *ReadRequest) GetReferred() bool {
+	if x != nil {
+		return x.Referred
+	}
+	return false
+}
+
 type ReadResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Chunks        [][]byte               `protobuf:"bytes,1,rep,name=chunks,proto3" json:"chunks,omitempty"`  // empty: not here
 	Intact        bool                   `protobuf:"varint,2,opt,name=intact,proto3" json:"intact,omitempty"` // as in HasResponse
+	Refers        bool                   `protobuf:"varint,3,opt,name=refers,proto3" json:"refers,omitempty"` // in place of the chunk: see may_refer
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -366,11 +383,19 @@ func (x *ReadResponse) GetIntact() bool {
 	return false
 }
 
+func (x *ReadResponse) GetRefers() bool {
+	if x != nil {
+		return x.Refers
+	}
+	return false
+}
+
 type WriteRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Digests       []byte                 `protobuf:"bytes,1,opt,name=digests,proto3" json:"digests,omitempty"`
 	Blobs         [][]byte               `protobuf:"bytes,2,rep,name=blobs,proto3" json:"blobs,omitempty"`
 	Once          bool                   `protobuf:"varint,90,opt,name=once,proto3" json:"once,omitempty"` // the writer sends this to one node only. A gateway to a bucket demands that, with FAILED_PRECONDITION
+	Bulk          bool                   `protobuf:"varint,3,opt,name=bulk,proto3" json:"bulk,omitempty"`  // of a large build, so other writes go first
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -426,12 +451,20 @@ func (x *WriteRequest) GetOnce() bool {
 	return false
 }
 
+func (x *WriteRequest) GetBulk() bool {
+	if x != nil {
+		return x.Bulk
+	}
+	return false
+}
+
 type WriteLargeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Digest        []byte                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"` // in the first message
 	Size          int64                  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`    // in the first message
 	Data          []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
 	Once          bool                   `protobuf:"varint,90,opt,name=once,proto3" json:"once,omitempty"` // as in WriteRequest
+	Bulk          bool                   `protobuf:"varint,4,opt,name=bulk,proto3" json:"bulk,omitempty"`  // likewise
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -494,6 +527,13 @@ func (x *WriteLargeRequest) GetOnce() bool {
 	return false
 }
 
+func (x *WriteLargeRequest) GetBulk() bool {
+	if x != nil {
+		return x.Bulk
+	}
+	return false
+}
+
 type WriteResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation   uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
@@ -546,16 +586,97 @@ func (x *WriteResponse) GetPeriod() uint32 {
 	return 0
 }
 
-type MarkRequest struct {
+type SuggestRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Digests       []byte                 `protobuf:"bytes,1,opt,name=digests,proto3" json:"digests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
+func (x *SuggestRequest) Reset() {
+	*x = SuggestRequest{}
+	mi := &file_cache_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SuggestRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SuggestRequest) ProtoMessage() {}
+
+func (x *SuggestRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cache_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SuggestRequest.ProtoReflect.Descriptor instead.
+func (*SuggestRequest) Descriptor() ([]byte, []int) {
+	return file_cache_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *SuggestRequest) GetDigests() []byte {
+	if x != nil {
+		return x.Digests
+	}
+	return nil
+}
+
+type SuggestResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SuggestResponse) Reset() {
+	*x = SuggestResponse{}
+	mi := &file_cache_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SuggestResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SuggestResponse) ProtoMessage() {}
+
+func (x *SuggestResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cache_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SuggestResponse.ProtoReflect.Descriptor instead.
+func (*SuggestResponse) Descriptor() ([]byte, []int) {
+	return file_cache_proto_rawDescGZIP(), []int{10}
+}
+
+type MarkRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Digests       []byte                 `protobuf:"bytes,1,opt,name=digests,proto3" json:"digests,omitempty"`
+	Period        uint32                 `protobuf:"varint,2,opt,name=period,proto3" json:"period,omitempty"` // the earliest of the proof's receipts
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
 func (x *MarkRequest) Reset() {
 	*x = MarkRequest{}
-	mi := &file_cache_proto_msgTypes[9]
+	mi := &file_cache_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -567,7 +688,7 @@ func (x *MarkRequest) String() string {
 func (*MarkRequest) ProtoMessage() {}
 
 func (x *MarkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[9]
+	mi := &file_cache_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -580,7 +701,7 @@ func (x *MarkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkRequest.ProtoReflect.Descriptor instead.
 func (*MarkRequest) Descriptor() ([]byte, []int) {
-	return file_cache_proto_rawDescGZIP(), []int{9}
+	return file_cache_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MarkRequest) GetDigests() []byte {
@@ -588,6 +709,13 @@ func (x *MarkRequest) GetDigests() []byte {
 		return x.Digests
 	}
 	return nil
+}
+
+func (x *MarkRequest) GetPeriod() uint32 {
+	if x != nil {
+		return x.Period
+	}
+	return 0
 }
 
 type MarkResponse struct {
@@ -598,7 +726,7 @@ type MarkResponse struct {
 
 func (x *MarkResponse) Reset() {
 	*x = MarkResponse{}
-	mi := &file_cache_proto_msgTypes[10]
+	mi := &file_cache_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -610,7 +738,7 @@ func (x *MarkResponse) String() string {
 func (*MarkResponse) ProtoMessage() {}
 
 func (x *MarkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[10]
+	mi := &file_cache_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -623,94 +751,6 @@ func (x *MarkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkResponse.ProtoReflect.Descriptor instead.
 func (*MarkResponse) Descriptor() ([]byte, []int) {
-	return file_cache_proto_rawDescGZIP(), []int{10}
-}
-
-type VouchRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Digests       []byte                 `protobuf:"bytes,1,opt,name=digests,proto3" json:"digests,omitempty"`
-	Period        uint32                 `protobuf:"varint,2,opt,name=period,proto3" json:"period,omitempty"` // the earliest of the proof's receipts
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *VouchRequest) Reset() {
-	*x = VouchRequest{}
-	mi := &file_cache_proto_msgTypes[11]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *VouchRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*VouchRequest) ProtoMessage() {}
-
-func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[11]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
-func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_cache_proto_rawDescGZIP(), []int{11}
-}
-
-func (x *VouchRequest) GetDigests() []byte {
-	if x != nil {
-		return x.Digests
-	}
-	return nil
-}
-
-func (x *VouchRequest) GetPeriod() uint32 {
-	if x != nil {
-		return x.Period
-	}
-	return 0
-}
-
-type VouchResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *VouchResponse) Reset() {
-	*x = VouchResponse{}
-	mi := &file_cache_proto_msgTypes[12]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *VouchResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*VouchResponse) ProtoMessage() {}
-
-func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[12]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
-func (*VouchResponse) Descriptor() ([]byte, []int) {
 	return file_cache_proto_rawDescGZIP(), []int{12}
 }
 
@@ -896,33 +936,38 @@ const file_cache_proto_rawDesc = "" +
 	"\x05sizes\x18\x01 \x03(\x12R\x05sizes\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06intact\x18\x03 \x01(\bR\x06intact\x12\x16\n" +
-	"\x06period\x18\x14 \x01(\rR\x06period\"S\n" +
+	"\x06period\x18\x14 \x01(\rR\x06period\"\x8c\x01\n" +
 	"\vReadRequest\x12\x18\n" +
 	"\adigests\x18\x01 \x01(\fR\adigests\x12\x14\n" +
 	"\x05sizes\x18\x02 \x03(\x03R\x05sizes\x12\x14\n" +
-	"\x05chunk\x18\x03 \x01(\x03R\x05chunk\">\n" +
+	"\x05chunk\x18\x03 \x01(\x03R\x05chunk\x12\x1b\n" +
+	"\tmay_refer\x18\x04 \x01(\bR\bmayRefer\x12\x1a\n" +
+	"\breferred\x18\x05 \x01(\bR\breferred\"V\n" +
 	"\fReadResponse\x12\x16\n" +
 	"\x06chunks\x18\x01 \x03(\fR\x06chunks\x12\x16\n" +
-	"\x06intact\x18\x02 \x01(\bR\x06intact\"R\n" +
+	"\x06intact\x18\x02 \x01(\bR\x06intact\x12\x16\n" +
+	"\x06refers\x18\x03 \x01(\bR\x06refers\"f\n" +
 	"\fWriteRequest\x12\x18\n" +
 	"\adigests\x18\x01 \x01(\fR\adigests\x12\x14\n" +
 	"\x05blobs\x18\x02 \x03(\fR\x05blobs\x12\x12\n" +
-	"\x04once\x18Z \x01(\bR\x04once\"g\n" +
+	"\x04once\x18Z \x01(\bR\x04once\x12\x12\n" +
+	"\x04bulk\x18\x03 \x01(\bR\x04bulk\"{\n" +
 	"\x11WriteLargeRequest\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x12\n" +
-	"\x04once\x18Z \x01(\bR\x04once\"I\n" +
+	"\x04once\x18Z \x01(\bR\x04once\x12\x12\n" +
+	"\x04bulk\x18\x04 \x01(\bR\x04bulk\"I\n" +
 	"\rWriteResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x16\n" +
-	"\x06period\x18\x14 \x01(\rR\x06period\"-\n" +
+	"\x06period\x18\x14 \x01(\rR\x06period\"0\n" +
+	"\x0eSuggestRequest\x12\x18\n" +
+	"\adigests\x18\x01 \x01(\fR\adigestsJ\x04\b\x14\x10\x15\"\x11\n" +
+	"\x0fSuggestResponse\"?\n" +
 	"\vMarkRequest\x12\x18\n" +
-	"\adigests\x18\x01 \x01(\fR\adigestsJ\x04\b\x14\x10\x15\"\x0e\n" +
-	"\fMarkResponse\"@\n" +
-	"\fVouchRequest\x12\x18\n" +
 	"\adigests\x18\x01 \x01(\fR\adigests\x12\x16\n" +
-	"\x06period\x18\x02 \x01(\rR\x06period\"\x0f\n" +
-	"\rVouchResponse\"K\n" +
+	"\x06period\x18\x02 \x01(\rR\x06period\"\x0e\n" +
+	"\fMarkResponse\"K\n" +
 	"\vListRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\"\xe8\x01\n" +
@@ -935,18 +980,18 @@ const file_cache_proto_rawDesc = "" +
 	"\x06marked\x18\x06 \x03(\bR\x06marked\x12\x16\n" +
 	"\x06stamps\x18\x14 \x03(\rR\x06stamps\x12\x16\n" +
 	"\x06period\x18\x15 \x01(\rR\x06period\x12\x16\n" +
-	"\x06intact\x18\x16 \x01(\bR\x06intact2\xb3\x02\n" +
+	"\x06intact\x18\x16 \x01(\bR\x06intact2\xbc\x02\n" +
 	"\x05Cache\x124\n" +
 	"\x03Has\x12\x15.quarry.v1.HasRequest\x1a\x16.quarry.v1.HasResponse\x127\n" +
 	"\x04Read\x12\x16.quarry.v1.ReadRequest\x1a\x17.quarry.v1.ReadResponse\x12:\n" +
 	"\x05Write\x12\x17.quarry.v1.WriteRequest\x1a\x18.quarry.v1.WriteResponse\x12F\n" +
 	"\n" +
-	"WriteLarge\x12\x1c.quarry.v1.WriteLargeRequest\x1a\x18.quarry.v1.WriteResponse(\x01\x127\n" +
-	"\x04Mark\x12\x16.quarry.v1.MarkRequest\x1a\x17.quarry.v1.MarkResponse2\xbf\x01\n" +
+	"WriteLarge\x12\x1c.quarry.v1.WriteLargeRequest\x1a\x18.quarry.v1.WriteResponse(\x01\x12@\n" +
+	"\aSuggest\x12\x19.quarry.v1.SuggestRequest\x1a\x1a.quarry.v1.SuggestResponse2\xbc\x01\n" +
 	"\tCachePeer\x127\n" +
 	"\x04List\x12\x16.quarry.v1.ListRequest\x1a\x17.quarry.v1.ListResponse\x12=\n" +
-	"\x06Locate\x12\x18.quarry.v1.LocateRequest\x1a\x19.quarry.v1.LocateResponse\x12:\n" +
-	"\x05Vouch\x12\x17.quarry.v1.VouchRequest\x1a\x18.quarry.v1.VouchResponseB,Z*github.com/quarrylabs/quarry/internal/wireb\x06proto3"
+	"\x06Locate\x12\x18.quarry.v1.LocateRequest\x1a\x19.quarry.v1.LocateResponse\x127\n" +
+	"\x04Mark\x12\x16.quarry.v1.MarkRequest\x1a\x17.quarry.v1.MarkResponseB,Z*github.com/quarrylabs/quarry/internal/wireb\x06proto3"
 
 var (
 	file_cache_proto_rawDescOnce sync.Once
@@ -971,10 +1016,10 @@ var file_cache_proto_goTypes = []any{
 	(*WriteRequest)(nil),      // 6: quarry.v1.WriteRequest
 	(*WriteLargeRequest)(nil), // 7: quarry.v1.WriteLargeRequest
 	(*WriteResponse)(nil),     // 8: quarry.v1.WriteResponse
-	(*MarkRequest)(nil),       // 9: quarry.v1.MarkRequest
-	(*MarkResponse)(nil),      // 10: quarry.v1.MarkResponse
-	(*VouchRequest)(nil),      // 11: quarry.v1.VouchRequest
-	(*VouchResponse)(nil),     // 12: quarry.v1.VouchResponse
+	(*SuggestRequest)(nil),    // 9: quarry.v1.SuggestRequest
+	(*SuggestResponse)(nil),   // 10: quarry.v1.SuggestResponse
+	(*MarkRequest)(nil),       // 11: quarry.v1.MarkRequest
+	(*MarkResponse)(nil),      // 12: quarry.v1.MarkResponse
 	(*ListRequest)(nil),       // 13: quarry.v1.ListRequest
 	(*ListResponse)(nil),      // 14: quarry.v1.ListResponse
 }
@@ -983,18 +1028,18 @@ var file_cache_proto_depIdxs = []int32{
 	4,  // 1: quarry.v1.Cache.Read:input_type -> quarry.v1.ReadRequest
 	6,  // 2: quarry.v1.Cache.Write:input_type -> quarry.v1.WriteRequest
 	7,  // 3: quarry.v1.Cache.WriteLarge:input_type -> quarry.v1.WriteLargeRequest
-	9,  // 4: quarry.v1.Cache.Mark:input_type -> quarry.v1.MarkRequest
+	9,  // 4: quarry.v1.Cache.Suggest:input_type -> quarry.v1.SuggestRequest
 	13, // 5: quarry.v1.CachePeer.List:input_type -> quarry.v1.ListRequest
 	0,  // 6: quarry.v1.CachePeer.Locate:input_type -> quarry.v1.LocateRequest
-	11, // 7: quarry.v1.CachePeer.Vouch:input_type -> quarry.v1.VouchRequest
+	11, // 7: quarry.v1.CachePeer.Mark:input_type -> quarry.v1.MarkRequest
 	3,  // 8: quarry.v1.Cache.Has:output_type -> quarry.v1.HasResponse
 	5,  // 9: quarry.v1.Cache.Read:output_type -> quarry.v1.ReadResponse
 	8,  // 10: quarry.v1.Cache.Write:output_type -> quarry.v1.WriteResponse
 	8,  // 11: quarry.v1.Cache.WriteLarge:output_type -> quarry.v1.WriteResponse
-	10, // 12: quarry.v1.Cache.Mark:output_type -> quarry.v1.MarkResponse
+	10, // 12: quarry.v1.Cache.Suggest:output_type -> quarry.v1.SuggestResponse
 	14, // 13: quarry.v1.CachePeer.List:output_type -> quarry.v1.ListResponse
 	1,  // 14: quarry.v1.CachePeer.Locate:output_type -> quarry.v1.LocateResponse
-	12, // 15: quarry.v1.CachePeer.Vouch:output_type -> quarry.v1.VouchResponse
+	12, // 15: quarry.v1.CachePeer.Mark:output_type -> quarry.v1.MarkResponse
 	8,  // [8:16] is the sub-list for method output_type
 	0,  // [0:8] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name

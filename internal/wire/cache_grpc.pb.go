@@ -23,7 +23,7 @@ const (
 	Cache_Read_FullMethodName       = "/quarry.v1.Cache/Read"
 	Cache_Write_FullMethodName      = "/quarry.v1.Cache/Write"
 	Cache_WriteLarge_FullMethodName = "/quarry.v1.Cache/WriteLarge"
-	Cache_Mark_FullMethodName       = "/quarry.v1.Cache/Mark"
+	Cache_Suggest_FullMethodName    = "/quarry.v1.Cache/Suggest"
 )
 
 // CacheClient is the client API for Cache service.
@@ -43,7 +43,7 @@ type CacheClient interface {
 	Write(ctx context.Context, in *WriteRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	WriteLarge(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[WriteLargeRequest, WriteResponse], error)
 	// Suggests that trees are whole. The node marks them later, if it can prove that.
-	Mark(ctx context.Context, in *MarkRequest, opts ...grpc.CallOption) (*MarkResponse, error)
+	Suggest(ctx context.Context, in *SuggestRequest, opts ...grpc.CallOption) (*SuggestResponse, error)
 }
 
 type cacheClient struct {
@@ -97,10 +97,10 @@ func (c *cacheClient) WriteLarge(ctx context.Context, opts ...grpc.CallOption) (
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Cache_WriteLargeClient = grpc.ClientStreamingClient[WriteLargeRequest, WriteResponse]
 
-func (c *cacheClient) Mark(ctx context.Context, in *MarkRequest, opts ...grpc.CallOption) (*MarkResponse, error) {
+func (c *cacheClient) Suggest(ctx context.Context, in *SuggestRequest, opts ...grpc.CallOption) (*SuggestResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(MarkResponse)
-	err := c.cc.Invoke(ctx, Cache_Mark_FullMethodName, in, out, cOpts...)
+	out := new(SuggestResponse)
+	err := c.cc.Invoke(ctx, Cache_Suggest_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -124,7 +124,7 @@ type CacheServer interface {
 	Write(context.Context, *WriteRequest) (*WriteResponse, error)
 	WriteLarge(grpc.ClientStreamingServer[WriteLargeRequest, WriteResponse]) error
 	// Suggests that trees are whole. The node marks them later, if it can prove that.
-	Mark(context.Context, *MarkRequest) (*MarkResponse, error)
+	Suggest(context.Context, *SuggestRequest) (*SuggestResponse, error)
 	mustEmbedUnimplementedCacheServer()
 }
 
@@ -147,8 +147,8 @@ func (UnimplementedCacheServer) Write(context.Context, *WriteRequest) (*WriteRes
 func (UnimplementedCacheServer) WriteLarge(grpc.ClientStreamingServer[WriteLargeRequest, WriteResponse]) error {
 	return status.Error(codes.Unimplemented, "method WriteLarge not implemented")
 }
-func (UnimplementedCacheServer) Mark(context.Context, *MarkRequest) (*MarkResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method Mark not implemented")
+func (UnimplementedCacheServer) Suggest(context.Context, *SuggestRequest) (*SuggestResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Suggest not implemented")
 }
 func (UnimplementedCacheServer) mustEmbedUnimplementedCacheServer() {}
 func (UnimplementedCacheServer) testEmbeddedByValue()               {}
@@ -232,20 +232,20 @@ func _Cache_WriteLarge_Handler(srv interface{}, stream grpc.ServerStream) error 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Cache_WriteLargeServer = grpc.ClientStreamingServer[WriteLargeRequest, WriteResponse]
 
-func _Cache_Mark_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(MarkRequest)
+func _Cache_Suggest_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SuggestRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(CacheServer).Mark(ctx, in)
+		return srv.(CacheServer).Suggest(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: Cache_Mark_FullMethodName,
+		FullMethod: Cache_Suggest_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(CacheServer).Mark(ctx, req.(*MarkRequest))
+		return srv.(CacheServer).Suggest(ctx, req.(*SuggestRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -270,8 +270,8 @@ var Cache_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Cache_Write_Handler,
 		},
 		{
-			MethodName: "Mark",
-			Handler:    _Cache_Mark_Handler,
+			MethodName: "Suggest",
+			Handler:    _Cache_Suggest_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{
@@ -287,7 +287,7 @@ var Cache_ServiceDesc = grpc.ServiceDesc{
 const (
 	CachePeer_List_FullMethodName   = "/quarry.v1.CachePeer/List"
 	CachePeer_Locate_FullMethodName = "/quarry.v1.CachePeer/Locate"
-	CachePeer_Vouch_FullMethodName  = "/quarry.v1.CachePeer/Vouch"
+	CachePeer_Mark_FullMethodName   = "/quarry.v1.CachePeer/Mark"
 )
 
 // CachePeerClient is the client API for CachePeer service.
@@ -300,7 +300,7 @@ type CachePeerClient interface {
 	List(ctx context.Context, in *ListRequest, opts ...grpc.CallOption) (*ListResponse, error)
 	Locate(ctx context.Context, in *LocateRequest, opts ...grpc.CallOption) (*LocateResponse, error)
 	// Marks trees that the caller has proved to be whole. Those that the node does not hold are ignored.
-	Vouch(ctx context.Context, in *VouchRequest, opts ...grpc.CallOption) (*VouchResponse, error)
+	Mark(ctx context.Context, in *MarkRequest, opts ...grpc.CallOption) (*MarkResponse, error)
 }
 
 type cachePeerClient struct {
@@ -331,10 +331,10 @@ func (c *cachePeerClient) Locate(ctx context.Context, in *LocateRequest, opts ..
 	return out, nil
 }
 
-func (c *cachePeerClient) Vouch(ctx context.Context, in *VouchRequest, opts ...grpc.CallOption) (*VouchResponse, error) {
+func (c *cachePeerClient) Mark(ctx context.Context, in *MarkRequest, opts ...grpc.CallOption) (*MarkResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(VouchResponse)
-	err := c.cc.Invoke(ctx, CachePeer_Vouch_FullMethodName, in, out, cOpts...)
+	out := new(MarkResponse)
+	err := c.cc.Invoke(ctx, CachePeer_Mark_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -351,7 +351,7 @@ type CachePeerServer interface {
 	List(context.Context, *ListRequest) (*ListResponse, error)
 	Locate(context.Context, *LocateRequest) (*LocateResponse, error)
 	// Marks trees that the caller has proved to be whole. Those that the node does not hold are ignored.
-	Vouch(context.Context, *VouchRequest) (*VouchResponse, error)
+	Mark(context.Context, *MarkRequest) (*MarkResponse, error)
 	mustEmbedUnimplementedCachePeerServer()
 }
 
@@ -368,8 +368,8 @@ func (UnimplementedCachePeerServer) List(context.Context, *ListRequest) (*ListRe
 func (UnimplementedCachePeerServer) Locate(context.Context, *LocateRequest) (*LocateResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Locate not implemented")
 }
-func (UnimplementedCachePeerServer) Vouch(context.Context, *VouchRequest) (*VouchResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method Vouch not implemented")
+func (UnimplementedCachePeerServer) Mark(context.Context, *MarkRequest) (*MarkResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Mark not implemented")
 }
 func (UnimplementedCachePeerServer) mustEmbedUnimplementedCachePeerServer() {}
 func (UnimplementedCachePeerServer) testEmbeddedByValue()                   {}
@@ -428,20 +428,20 @@ func _CachePeer_Locate_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
-func _CachePeer_Vouch_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(VouchRequest)
+func _CachePeer_Mark_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(MarkRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
 	if interceptor == nil {
-		return srv.(CachePeerServer).Vouch(ctx, in)
+		return srv.(CachePeerServer).Mark(ctx, in)
 	}
 	info := &grpc.UnaryServerInfo{
 		Server:     srv,
-		FullMethod: CachePeer_Vouch_FullMethodName,
+		FullMethod: CachePeer_Mark_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(CachePeerServer).Vouch(ctx, req.(*VouchRequest))
+		return srv.(CachePeerServer).Mark(ctx, req.(*MarkRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -462,8 +462,8 @@ var CachePeer_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _CachePeer_Locate_Handler,
 		},
 		{
-			MethodName: "Vouch",
-			Handler:    _CachePeer_Vouch_Handler,
+			MethodName: "Mark",
+			Handler:    _CachePeer_Mark_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

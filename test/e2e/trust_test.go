@@ -176,7 +176,7 @@ func TestFalseMarkFailsNoBuild(t *testing.T) {
 	cache := wire.NewCacheClient(dialAs(t, c, trust.RoleUser, trust.RoleCache))
 	_, err = cache.Write(t.Context(), &wire.WriteRequest{Digests: tree.Digest[:], Blobs: [][]byte{data}})
 	harness.Check(t, err)
-	_, err = cache.Mark(t.Context(), &wire.MarkRequest{Digests: tree.Digest[:]})
+	_, err = cache.Suggest(t.Context(), &wire.SuggestRequest{Digests: tree.Digest[:]})
 	harness.Check(t, err)
 
 	file := w.WriteRecipe("build.json", only(shell("cp tree/file out", inputs{"tree": "./tree"})))

@@ -164,7 +164,7 @@ func (l *cacheLife) read(refs []content.Ref) holding {
 }
 
 func (l *cacheLife) write(refs []content.Ref, blobs []storage.Blob) holding {
-	if !l.givesReceipts() || l.store.Put(blobs, disk.Foreground) != nil {
+	if !l.givesReceipts() || l.store.Put(blobs, storage.Foreground) != nil {
 		return holding{refused: true}
 	}
 	return l.has(refs, true, false)

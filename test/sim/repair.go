@@ -104,7 +104,7 @@ func (r repairer) copyIn(refs []content.Ref, stamps content.StampSet) error {
 		return nil
 	})
 	r.peers.task.Sleep(r.self.diskTime())
-	return errors.Join(err, r.store.Put(blobs, disk.Background))
+	return errors.Join(err, r.store.Put(blobs, storage.Background))
 }
 
 func (r repairer) census(peers []config.Member, refs []content.Ref, stamps content.StampSet) (holders []int, complete bool) {

@@ -19,7 +19,7 @@ import (
 const partBytes = 4 * frameBytes
 
 // Write implements storage.Store.
-func (s *Store) Write(ctx context.Context, blobs []storage.Blob) error {
+func (s *Store) Write(ctx context.Context, blobs []storage.Blob, _ storage.Priority) error {
 	return each(ctx, len(blobs), func(ctx context.Context, i int) error {
 		blob := blobs[i]
 		if chunk.Large(int64(len(blob.Data))) || content.Sum(blob.Data) != blob.Digest {
@@ -56,7 +56,7 @@ func (s *Store) saveMarks(ctx context.Context) error {
 }
 
 // WriteLarge implements storage.Store. It holds one part in memory.
-func (s *Store) WriteLarge(ctx context.Context, ref content.Ref, stamp content.Period, fill func(io.Writer) error) error {
+func (s *Store) WriteLarge(ctx context.Context, ref content.Ref, stamp content.Period, _ storage.Priority, fill func(io.Writer) error) error {
 	if !chunk.Large(ref.Size) || ref.Size > content.MaxBlobBytes {
 		return storage.ErrMismatch
 	}

@@ -21,9 +21,9 @@ import (
 func putIn(s *Store, period content.Period, data []byte) error {
 	ref := content.RefOf(data)
 	if !chunk.Large(ref.Size) {
-		return s.Put([]storage.Blob{{Digest: ref.Digest, Data: data, Stamp: period}}, Foreground)
+		return s.Put([]storage.Blob{{Digest: ref.Digest, Data: data, Stamp: period}}, storage.Foreground)
 	}
-	return s.PutLarge(ref, period, Foreground, func(w io.Writer) error { _, err := w.Write(data); return err })
+	return s.PutLarge(ref, period, storage.Foreground, func(w io.Writer) error { _, err := w.Write(data); return err })
 }
 
 func stampOf(data []byte, period content.Period) []content.Stamp {

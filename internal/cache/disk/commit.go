@@ -41,17 +41,17 @@ func newCommitter() committer {
 }
 
 // Put returns once the store durably holds a good copy of every blob, with its stamp or a later one.
-func (s *Store) Put(blobs []storage.Blob, priority Priority) error {
+func (s *Store) Put(blobs []storage.Blob, priority storage.Priority) error {
 	fresh, left, err := s.sift(blobs)
 	if err != nil || len(fresh) == 0 {
 		return err
 	}
-	release, err := s.admit(left)
+	release, err := s.admit(left, priority)
 	if err != nil {
 		return err
 	}
 	defer release()
-	if left < bulkBytes {
+	if left < bulkBytes && priority == storage.Foreground {
 		return s.join(fresh, nil)
 	}
 	for len(fresh) > 0 && err == nil {
@@ -67,10 +67,10 @@ func (s *Store) Put(blobs []storage.Blob, priority Priority) error {
 
 func recordBytes(blob storage.Blob) int64 { return headerBytes + int64(len(blob.Data)) }
 
-// admit counts bytes as waiting for the disk, until release is called.
-func (s *Store) admit(size int64) (release func(), err error) {
+// admit counts bytes as waiting for the disk, until release is called. The last quarter is kept for urgent writes.
+func (s *Store) admit(size int64, priority storage.Priority) (release func(), err error) {
 	release = func() { s.commits.waiting.Add(-size) }
-	if s.commits.waiting.Add(size) > MaxWaitingBytes {
+	if waiting := s.commits.waiting.Add(size); waiting > MaxWaitingBytes || priority > storage.Foreground && waiting > MaxWaitingBytes*3/4 {
 		release()
 		return nil, ErrBusy
 	}
@@ -103,7 +103,7 @@ func (s *Store) Keep(stamps []content.Stamp) error {
 	if len(later) == 0 {
 		return nil
 	}
-	release, err := s.admit(int64(len(later)) * headerBytes)
+	release, err := s.admit(int64(len(later))*headerBytes, storage.Foreground)
 	if err != nil {
 		return err
 	}

@@ -96,7 +96,7 @@ func TestARestartAfterAFailedSyncVouchesOnlyForWhatIsOnTheDisk(t *testing.T) {
 			return store
 		}
 		put := func(store *Store, text string) error {
-			return store.Put([]storage.Blob{{Digest: content.Sum([]byte(text)), Data: []byte(text), Stamp: 3}}, Foreground)
+			return store.Put([]storage.Blob{{Digest: content.Sum([]byte(text)), Data: []byte(text), Stamp: 3}}, storage.Foreground)
 		}
 		store := start()
 		check(t, put(store, "confirmed"))

@@ -22,7 +22,7 @@ import (
 
 // PutLarge returns once the store durably holds the blob that fill writes, with that
 // stamp or a later one. It calls fill only if it needs the bytes.
-func (s *Store) PutLarge(ref content.Ref, stamp content.Period, priority Priority, fill func(io.Writer) error) error {
+func (s *Store) PutLarge(ref content.Ref, stamp content.Period, priority storage.Priority, fill func(io.Writer) error) error {
 	if !chunk.Large(ref.Size) || ref.Size > content.MaxBlobBytes {
 		return fmt.Errorf("%w: a large blob cannot have %d bytes", storage.ErrMismatch, ref.Size)
 	}
@@ -69,7 +69,7 @@ func (s *Store) admitLarge(partial string, ref content.Ref, stamp content.Period
 	return nil
 }
 
-func (s *Store) writeLarge(path string, ref content.Ref, priority Priority, fill func(io.Writer) error) error {
+func (s *Store) writeLarge(path string, ref content.Ref, priority storage.Priority, fill func(io.Writer) error) error {
 	file, err := s.fs.Create(path, vfs.WriteCategoryUnspecified)
 	if isGone(err) {
 		err = errors.Join(err, s.makeDirs()) // for the writer's next attempt

@@ -30,7 +30,7 @@ type largeWriter struct {
 	ref      content.Ref
 	hash     hash.Hash
 	queue    *bulkQueue
-	priority Priority
+	priority storage.Priority
 
 	index     int64
 	gathering *chunkBuffer
@@ -39,7 +39,7 @@ type largeWriter struct {
 	work      errgroup.Group
 }
 
-func newLargeWriter(file vfs.File, ref content.Ref, queue *bulkQueue, priority Priority) *largeWriter {
+func newLargeWriter(file vfs.File, ref content.Ref, queue *bulkQueue, priority storage.Priority) *largeWriter {
 	return &largeWriter{
 		file: file, ref: ref, hash: sha256.New(), queue: queue, priority: priority,
 		gathering: chunkBuffers.Get().(*chunkBuffer), previous: chunkBuffers.Get().(*chunkBuffer),

@@ -2,17 +2,17 @@ package disk
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"sync"
 
 	"github.com/quarrylabs/quarry/internal/cache/chunk"
+	"github.com/quarrylabs/quarry/internal/cache/storage"
 )
 
 // A disk serves requests in the order of their arrival, so a small write waits for all the bytes that were sent to it
 // before. Bulk therefore waits here, where the order is ours, and goes to the disk a few pieces at a time.
 const (
-	// bulkBytes is the size from which a write has to queue.
+	// bulkBytes is the size from which even an urgent write has to queue.
 	bulkBytes  = 256 << 10
 	pieceBytes = chunk.Bytes
 	// A piece starts while less than this is on its way, so one is ready when another has been written.
@@ -21,18 +21,7 @@ const (
 	oldestShare = 4
 )
 
-// A Priority says who waits for a write.
-type Priority uint8
-
-// The priorities.
-const (
-	// Foreground is for a write that a build waits for.
-	Foreground Priority = iota
-	// Background is for a further copy of what is durable already.
-	Background
-)
-
-// A bulkQueue lets the write with the fewest bytes left go first.
+// A bulkQueue lets the most urgent write go first, and among equals the one with the fewest bytes left.
 type bulkQueue struct {
 	mu      sync.Mutex
 	busy    int64    // bytes
@@ -41,16 +30,14 @@ type bulkQueue struct {
 }
 
 type piece struct {
+	priority    storage.Priority
 	bytes, left int64
 	granted     chan struct{}
 }
 
 // do runs write in its turn, which must return only once its bytes are on the disk. left includes those.
-func (q *bulkQueue) do(priority Priority, bytes, left int64, write func() error) error {
-	p := &piece{bytes, left, make(chan struct{})}
-	if priority == Background {
-		p.left = math.MaxInt64
-	}
+func (q *bulkQueue) do(priority storage.Priority, bytes, left int64, write func() error) error {
+	p := &piece{priority, bytes, left, make(chan struct{})}
 	q.change(func() { q.waiting = append(q.waiting, p) })
 	<-p.granted
 	defer q.change(func() { q.busy -= bytes })
@@ -64,7 +51,7 @@ func (q *bulkQueue) change(edit func()) {
 	for edit(); q.busy < bulkWindow && len(q.waiting) > 0; q.turns++ {
 		next := q.waiting[0]
 		if q.turns%oldestShare != 0 {
-			next = slices.MinFunc(q.waiting, func(a, b *piece) int { return cmp.Compare(a.left, b.left) })
+			next = slices.MinFunc(q.waiting, func(a, b *piece) int { return cmp.Or(cmp.Compare(a.priority, b.priority), cmp.Compare(a.left, b.left)) })
 		}
 		q.waiting = slices.DeleteFunc(q.waiting, func(p *piece) bool { return p == next })
 		q.busy += next.bytes

@@ -90,8 +90,11 @@ func TestASmallWriteWaitsBehindFewBytes(t *testing.T) {
 		for range 24 {
 			begin(func() error {
 				blob := fresh(4 * chunk.Bytes)
-				return s.PutLarge(content.RefOf(blob.Data), 0, Foreground, func(w io.Writer) error { _, err := w.Write(blob.Data); return err })
+				return s.PutLarge(content.RefOf(blob.Data), 0, storage.Foreground, func(w io.Writer) error { _, err := w.Write(blob.Data); return err })
 			})
+		}
+		for range 2048 { // the outputs of a large build
+			begin(func() error { return s.Put([]storage.Blob{fresh(32 << 10)}, storage.Bulk) })
 		}
 		for range 8 {
 			begin(func() error {
@@ -99,7 +102,7 @@ func TestASmallWriteWaitsBehindFewBytes(t *testing.T) {
 				for i := range batch {
 					batch[i] = fresh(256 << 10)
 				}
-				return s.Put(batch, Background)
+				return s.Put(batch, storage.Background)
 			})
 		}
 		waits := map[int][]time.Duration{}
@@ -107,12 +110,12 @@ func TestASmallWriteWaitsBehindFewBytes(t *testing.T) {
 			for _, size := range []int{20 << 10, 1 << 20} {
 				time.Sleep(10 * time.Millisecond)
 				began := time.Now()
-				check(t, s.Put([]storage.Blob{fresh(size)}, Foreground))
+				check(t, s.Put([]storage.Blob{fresh(size)}, storage.Foreground))
 				waits[size] = append(waits[size], time.Since(began))
 			}
 		}
 		bulk.Wait()
-		t.Logf("256 MiB of bulk took %v", time.Since(start))
+		t.Logf("320 MiB of bulk took %v", time.Since(start))
 		for size, times := range waits {
 			slices.Sort(times)
 			t.Logf("%d writes of %d KiB: median %v, longest %v", len(times), size>>10, times[len(times)/2], slices.Max(times))

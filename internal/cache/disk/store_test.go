@@ -300,7 +300,7 @@ func BenchmarkOpen100000Blobs(b *testing.B) {
 			_, _ = source.Read(data)
 			blobs[i] = storage.Blob{Digest: content.Sum(data), Data: data}
 		}
-		check(b, s.Put(blobs, Foreground))
+		check(b, s.Put(blobs, storage.Foreground))
 	}
 	for b.Loop() {
 		check(b, s.Close())

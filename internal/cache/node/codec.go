@@ -12,6 +12,7 @@ import (
 const (
 	chunksField = 1
 	intactField = 2
+	refersField = 3
 )
 
 // pooledBytes is a capacity at which gRPC hands a buffer back to its pool. It never does with a tiny one.
@@ -23,10 +24,10 @@ type sharingCodec struct{ encoding.CodecV2 }
 func (c sharingCodec) Marshal(message any) (mem.BufferSlice, error) {
 	switch answer := message.(type) {
 	case *wire.ReadResponse:
-		return append(encodeChunks(answer), mem.SliceBuffer(appendIntact(nil, answer))), nil
+		return append(encodeChunks(answer), mem.SliceBuffer(appendFlags(nil, answer))), nil
 	case heldAnswer:
 		// gRPC frees the last buffer when it has sent the others, or has dropped them.
-		last := appendIntact(make([]byte, 0, pooledBytes), answer.ReadResponse)
+		last := appendFlags(make([]byte, 0, pooledBytes), answer.ReadResponse)
 		return append(encodeChunks(answer.ReadResponse), mem.NewBuffer(&last, onFree{do: answer.release})), nil
 	default:
 		return c.CodecV2.Marshal(message)
@@ -42,8 +43,9 @@ func encodeChunks(answer *wire.ReadResponse) mem.BufferSlice {
 	return parts
 }
 
-func appendIntact(out []byte, answer *wire.ReadResponse) []byte {
-	return protowire.AppendVarint(protowire.AppendTag(out, intactField, protowire.VarintType), protowire.EncodeBool(answer.GetIntact()))
+func appendFlags(out []byte, answer *wire.ReadResponse) []byte {
+	out = protowire.AppendVarint(protowire.AppendTag(out, intactField, protowire.VarintType), protowire.EncodeBool(answer.GetIntact()))
+	return protowire.AppendVarint(protowire.AppendTag(out, refersField, protowire.VarintType), protowire.EncodeBool(answer.GetRefers()))
 }
 
 // onFree is the pool of one buffer.

@@ -38,7 +38,7 @@ func (r *repairer) copyIn(ctx context.Context, refs []content.Ref, stamps conten
 	copies.Go(func() error { return r.copySmall(ctx, small, stamps) })
 	for _, ref := range large {
 		copies.Go(func() error {
-			return r.store.PutLarge(ref, stamps[ref.Digest], disk.Background, func(w io.Writer) error { return r.peers.Copy(ctx, ref, w) })
+			return r.store.PutLarge(ref, stamps[ref.Digest], storage.Background, func(w io.Writer) error { return r.peers.Copy(ctx, ref, w) })
 		})
 	}
 	return copies.Wait()
@@ -56,7 +56,7 @@ func (r *repairer) copySmall(ctx context.Context, refs []content.Ref, stamps con
 			full, batch, bytes = batch, nil, 0
 		}
 		mu.Unlock()
-		return r.store.Put(full, disk.Background)
+		return r.store.Put(full, storage.Background)
 	})
-	return errors.Join(err, r.store.Put(batch, disk.Background))
+	return errors.Join(err, r.store.Put(batch, storage.Background))
 }

@@ -13,10 +13,7 @@ import (
 )
 
 // A diskStore is a disk.Store as a storage.Store.
-type diskStore struct {
-	*disk.Store
-	recent recentChunks
-}
+type diskStore struct{ *disk.Store }
 
 func (s *diskStore) Ask(ctx context.Context, question storage.Question) ([]int64, error) {
 	if question.Keep {
@@ -43,28 +40,27 @@ func (s *diskStore) Read(_ context.Context, refs []content.Ref, index int64) (ch
 	defer reader.Close()
 	chunks = make([][]byte, len(refs))
 	for i, ref := range refs {
-		if chunks[i], err = s.recent.read(reader, ref, index); err != nil {
+		if chunks[i], err = reader.Chunk(ref, index); err != nil {
 			return nil, err
 		}
 	}
 	return chunks, nil
 }
 
-func (s *diskStore) Write(_ context.Context, blobs []storage.Blob) error {
-	return s.Put(blobs, disk.Foreground)
+func (s *diskStore) Write(_ context.Context, blobs []storage.Blob, priority storage.Priority) error {
+	return s.Put(blobs, priority)
 }
 
-func (s *diskStore) WriteLarge(_ context.Context, ref content.Ref, stamp content.Period, fill func(io.Writer) error) error {
-	return s.PutLarge(ref, stamp, disk.Foreground, fill)
+func (s *diskStore) WriteLarge(_ context.Context, ref content.Ref, stamp content.Period, priority storage.Priority, fill func(io.Writer) error) error {
+	return s.PutLarge(ref, stamp, priority, fill)
 }
 
 // tendDisk does a disk's background work, until ctx ends.
-func (n *node) tendDisk(ctx context.Context, s *diskStore) {
+func (n *node) tendDisk(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { n.scrub(ctx) })
 	for sleep(ctx, repair.Interval) {
-		s.recent.forget()
-		s.Tend()
+		n.store.Tend()
 	}
 }

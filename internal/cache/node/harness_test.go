@@ -48,6 +48,7 @@ type machine struct {
 	largeBegun atomic.Int64
 	syncs      atomic.Int64
 	received   atomic.Int64
+	sent       atomic.Int64
 }
 
 // newFarm returns synced nodes with disks in memory.
@@ -234,6 +235,11 @@ func (c pausableConn) Read(buffer []byte) (int, error) {
 	}
 	c.machine.received.Add(int64(n))
 	return n, err
+}
+
+func (c pausableConn) Write(data []byte) (int, error) {
+	c.machine.sent.Add(int64(len(data)))
+	return c.Conn.Write(data)
 }
 
 // A tree is a bundle with a root.

@@ -4,11 +4,8 @@ import (
 	"context"
 	"log/slog"
 	"sync"
-	"time"
 
-	"github.com/quarrylabs/quarry/internal/cache"
 	"github.com/quarrylabs/quarry/internal/content"
-	"github.com/quarrylabs/quarry/internal/membership/trust"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -16,11 +13,10 @@ import (
 const (
 	suggestionBacklog = 64
 	parallelProofs    = 2
-	proofPatience     = 30 * time.Second
 )
 
-// Mark implements wire.CacheServer.
-func (n *node) Mark(_ context.Context, request *wire.MarkRequest) (*wire.MarkResponse, error) {
+// Suggest implements wire.CacheServer.
+func (n *node) Suggest(_ context.Context, request *wire.SuggestRequest) (*wire.SuggestResponse, error) {
 	trees, ok := wire.UnpackDigests(request.GetDigests())
 	if !ok {
 		return nil, errMalformed
@@ -29,27 +25,21 @@ func (n *node) Mark(_ context.Context, request *wire.MarkRequest) (*wire.MarkRes
 	case n.suggestions <- trees:
 	default:
 	}
-	return &wire.MarkResponse{}, nil
+	return &wire.SuggestResponse{}, nil
 }
 
-// Vouch implements wire.CachePeerServer.
-func (n *node) Vouch(_ context.Context, request *wire.VouchRequest) (*wire.VouchResponse, error) {
+// Mark implements wire.CachePeerServer.
+func (n *node) Mark(_ context.Context, request *wire.MarkRequest) (*wire.MarkResponse, error) {
 	trees, ok := wire.UnpackDigests(request.GetDigests())
 	if !ok {
 		return nil, errMalformed
 	}
 	n.blobs.Mark(content.Stamps(trees, content.Period(request.GetPeriod())))
-	return &wire.VouchResponse{}, nil
+	return &wire.MarkResponse{}, nil
 }
 
 // proveSuggestions marks the suggested trees that are whole, until ctx ends.
-func (n *node) proveSuggestions(ctx context.Context, credential trust.Credential) error {
-	// An old list can only make a blob look missing, which costs a mark.
-	client, err := cache.Follow(credential, n.roster, func(context.Context) error { return nil }, proofPatience)
-	if err != nil {
-		return err
-	}
-	defer client.Close()
+func (n *node) proveSuggestions(ctx context.Context) {
 	var provers sync.WaitGroup
 	defer provers.Wait()
 	for range parallelProofs {
@@ -59,12 +49,11 @@ func (n *node) proveSuggestions(ctx context.Context, credential trust.Credential
 				case <-ctx.Done():
 					return
 				case trees := <-n.suggestions:
-					if err := client.Mark(ctx, trees); err != nil {
+					if err := n.cache.Mark(ctx, trees); err != nil {
 						slog.Debug("could not prove that trees are whole", "error", err)
 					}
 				}
 			}
 		})
 	}
-	return nil
 }

@@ -25,6 +25,7 @@ import (
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/encoding/proto"
 
+	"github.com/quarrylabs/quarry/internal/cache"
 	"github.com/quarrylabs/quarry/internal/cache/bucket"
 	"github.com/quarrylabs/quarry/internal/cache/disk"
 	"github.com/quarrylabs/quarry/internal/cache/repair"
@@ -41,6 +42,8 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
+const peerPatience = 30 * time.Second
+
 var policy = rpc.Policy{
 	wire.Cache_ServiceDesc.ServiceName:       {trust.RoleUser, trust.RoleAdmin, trust.RoleBuilder, trust.RoleScheduler, trust.RoleCache},
 	wire.CacheKeeper_ServiceDesc.ServiceName: {trust.RoleScheduler},
@@ -54,18 +57,20 @@ type node struct {
 	wire.UnimplementedCacheKeeperServer
 	wire.UnimplementedCachePeerServer
 
-	roster      *cluster.Roster
-	blobs       storage.Store // one of the next two
-	store       *disk.Store
-	bucket      *bucket.Store
-	name        string
-	witness     *witness.Server
-	vouches     atomic.Bool // the witness has said so, and need not be asked again while it syncs
-	diskUsage   func() (vfs.DiskUsage, error)
-	incarnation uint64
-	recorded    chan struct{}         // closed once the ledger has incarnation
-	streams     chan struct{}         // a slot for each large blob being written
-	suggestions chan []content.Digest // of trees to mark
+	roster        *cluster.Roster
+	blobs         storage.Store // one of the next two
+	store         *disk.Store
+	bucket        *bucket.Store
+	cache         *cache.Client // of all cache nodes, this one too
+	held, relayed *sharedChunks // from its own disk, and from other nodes
+	name          string
+	witness       *witness.Server
+	vouches       atomic.Bool // the witness has said so, and need not be asked again while it syncs
+	diskUsage     func() (vfs.DiskUsage, error)
+	incarnation   uint64
+	recorded      chan struct{}         // closed once the ledger has incarnation
+	streams       chan struct{}         // a slot for each large blob being written
+	suggestions   chan []content.Digest // of trees to mark
 
 	mu       sync.Mutex
 	state    repair.State
@@ -74,7 +79,7 @@ type node struct {
 
 // Run serves until ctx ends.
 func Run(ctx context.Context, config *cluster.NodeConfig) error {
-	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", config.Listen)
+	listener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(ctx, "tcp", config.Listen)
 	if err != nil {
 		return err
 	}
@@ -100,9 +105,15 @@ func Serve(ctx context.Context, config *cluster.NodeConfig, fs vfs.FS, listener 
 	defer link.Close()
 	n := &node{
 		incarnation: max(rand.Uint64(), 1), recorded: make(chan struct{}), streams: make(chan struct{}, MaxStreams), roster: roster, name: config.Name,
+		held: newSharedChunks(), relayed: newSharedChunks(),
 		suggestions: make(chan []content.Digest, suggestionBacklog),
 		diskUsage:   func() (vfs.DiskUsage, error) { return fs.GetDiskUsage(config.Dir) },
 	}
+	// An old list can only make a blob look missing, which costs a mark or a detour.
+	if n.cache, err = cache.Follow(config.Credential, roster, func(context.Context) error { return nil }, peerPatience); err != nil {
+		return err
+	}
+	defer n.cache.Close()
 	var upkeep func(context.Context)
 	if config.Bucket != (cluster.Bucket{}) {
 		if n.bucket, err = openBucket(ctx, config, fs); err != nil {
@@ -114,8 +125,7 @@ func Serve(ctx context.Context, config *cluster.NodeConfig, fs vfs.FS, listener 
 			return err
 		}
 		defer n.store.Close()
-		local := &diskStore{Store: n.store}
-		n.blobs, upkeep, n.state.Period = local, func(ctx context.Context) { n.tendDisk(ctx, local) }, n.store.Period()
+		n.blobs, upkeep, n.state.Period = &diskStore{n.store}, n.tendDisk, n.store.Period()
 	}
 	host := provenance.OpenHost(config.Credential, config.Dir)
 	defer host.Close()
@@ -125,7 +135,7 @@ func Serve(ctx context.Context, config *cluster.NodeConfig, fs vfs.FS, listener 
 	}
 	defer n.witness.Close()
 	calls, counting := countCalls()
-	options := append(slices.Concat(boundTransit(), boundUnsent(MaxUnsentBytes)), counting, grpc.ForceServerCodecV2(sharingCodec{encoding.GetCodecV2(proto.Name)}))
+	options := append(slices.Concat(boundTransit(), boundUnsent(MaxUnsentBytes)), counting, rpc.PingSeldom(), grpc.ForceServerCodecV2(sharingCodec{encoding.GetCodecV2(proto.Name)}))
 	gate := rpc.OpenGate(config, roster)
 	server, err := gate.NewServer(options, policy, witness.Policy)
 	if err != nil {
@@ -141,7 +151,7 @@ func Serve(ctx context.Context, config *cluster.NodeConfig, fs vfs.FS, listener 
 	tasks.Go(func() error { return n.followMembers(ctx, config) })
 	tasks.Go(func() error { enrol.FollowRevocations(ctx, link, gate); return nil })
 	tasks.Go(func() error { return n.compareStores(ctx, config) })
-	tasks.Go(func() error { return n.proveSuggestions(ctx, config.Credential) })
+	tasks.Go(func() error { n.proveSuggestions(ctx); return nil })
 	tasks.Go(func() error { upkeep(ctx); return nil })
 	tasks.Go(func() error { n.collect(ctx); return nil })
 	tasks.Go(func() error {

@@ -1,18 +1,28 @@
 package node
 
 import (
-	"sync"
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/maypok86/otter/v2"
 
 	"github.com/quarrylabs/quarry/internal/cache/chunk"
-	"github.com/quarrylabs/quarry/internal/cache/disk"
+	"github.com/quarrylabs/quarry/internal/cache/placement"
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// When every builder wants the same blob, its answers wait in memory for the
-// network. They share one copy of each chunk, from the disk to the socket.
+// When every builder wants the same blob, the answers share one copy of each chunk, from the disk to the socket.
+// And its owners send all but the first readers to other nodes, each of which fetches the chunk once for many.
 const (
 	minSharedBytes = 128 << 10
-	maxRecentBytes = 64 << 20
+	maxSharedBytes = 64 << 20
+	sharedTime     = time.Second
+	// popularReads is how many readers an owner serves in that time before it refers them on.
+	popularReads = 16
+	// minReferringNodes leaves enough others to be worth the detour.
+	minReferringNodes = 2 * placement.Owners
 )
 
 type chunkName struct {
@@ -20,40 +30,51 @@ type chunkName struct {
 	index int64
 }
 
-// recentChunks holds the big chunks that were read since it last forgot.
-type recentChunks struct {
-	mu     sync.Mutex
-	chunks map[chunkName]func() ([]byte, error)
-	bytes  int
+type sharedChunk struct {
+	data  []byte
+	reads atomic.Int64
 }
 
-// read is disk.Reader.Chunk, whose result must not be changed.
-func (c *recentChunks) read(reader *disk.Reader, ref content.Ref, index int64) ([]byte, error) {
-	name, length := chunkName{ref, index}, chunk.Length(ref.Size, index)
-	read := func() ([]byte, error) { return reader.Chunk(ref, index) }
-	if length < minSharedBytes {
-		return read()
-	}
-	c.mu.Lock()
-	earlier := c.chunks[name]
-	if earlier == nil {
-		if c.bytes += length; c.chunks == nil || c.bytes > maxRecentBytes {
-			c.chunks, c.bytes = map[chunkName]func() ([]byte, error){}, length
-		}
-		read = sync.OnceValues(read) // whoever runs it, this call waits, so reader is not used twice at once
-		c.chunks[name] = read
-	}
-	c.mu.Unlock()
-	if earlier != nil {
-		if data, _ := earlier(); data != nil { // an earlier miss proves nothing now
-			return data, nil
-		}
-	}
-	return read()
+type sharedChunks = otter.Cache[chunkName, *sharedChunk]
+
+func newSharedChunks() *sharedChunks {
+	return otter.Must(&otter.Options[chunkName, *sharedChunk]{
+		MaximumWeight:    maxSharedBytes,
+		Weigher:          func(_ chunkName, c *sharedChunk) uint32 { return uint32(len(c.data)) },
+		ExpiryCalculator: otter.ExpiryWriting[chunkName, *sharedChunk](sharedTime),
+	})
 }
 
-func (c *recentChunks) forget() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.chunks, c.bytes = nil, 0
+// share returns a chunk, which it reads only if no other call has just done so. It returns nil if read finds none.
+func share(ctx context.Context, chunks *sharedChunks, name chunkName, read func() ([]byte, error)) *sharedChunk {
+	shared, _ := chunks.Get(ctx, name, otter.LoaderFunc[chunkName, *sharedChunk](func(context.Context, chunkName) (*sharedChunk, error) {
+		if data, err := read(); err == nil && data != nil {
+			return &sharedChunk{data: data}, nil
+		}
+		return nil, otter.ErrNotFound
+	}))
+	return shared
+}
+
+// readShared answers a read of one big chunk, or returns nil. It never says no: another call's miss proves nothing now.
+func (n *node) readShared(ctx context.Context, ref content.Ref, request *wire.ReadRequest) *wire.ReadResponse {
+	name := chunkName{ref, request.GetChunk()}
+	if n.store == nil || chunk.Length(ref.Size, name.index) < minSharedBytes {
+		return nil
+	}
+	shared := share(ctx, n.held, name, func() ([]byte, error) {
+		reader := n.store.NewReader()
+		defer reader.Close()
+		return reader.Chunk(ref, name.index)
+	})
+	if shared == nil && request.GetReferred() {
+		shared = share(ctx, n.relayed, name, func() ([]byte, error) { return n.cache.Chunk(ctx, ref, name.index) })
+	}
+	switch {
+	case shared == nil:
+		return nil
+	case request.GetMayRefer() && shared.reads.Add(1) > popularReads && len(n.roster.Members().Caches) >= minReferringNodes:
+		return &wire.ReadResponse{Refers: true}
+	}
+	return &wire.ReadResponse{Chunks: [][]byte{shared.data}}
 }

@@ -90,6 +90,11 @@ func (n *node) Read(ctx context.Context, request *wire.ReadRequest) (*wire.ReadR
 	if !ok {
 		return nil, errMalformed
 	}
+	if len(refs) == 1 {
+		if response := n.readShared(ctx, refs[0], request); response != nil {
+			return response, nil
+		}
+	}
 	wasIntact := n.intact()
 	chunks, err := n.blobs.Read(ctx, refs, request.GetChunk())
 	if err != nil {
@@ -121,7 +126,7 @@ func (n *node) Write(ctx context.Context, request *wire.WriteRequest) (*wire.Wri
 	for i, data := range request.GetBlobs() {
 		blobs[i] = storage.Blob{Digest: digests[i], Data: data, Stamp: period}
 	}
-	if err := n.blobs.Write(ctx, blobs); err != nil {
+	if err := n.blobs.Write(ctx, blobs, priorityOf(request.GetBulk())); err != nil {
 		return nil, toStatus(err)
 	}
 	return &wire.WriteResponse{Incarnation: n.incarnation, Period: uint32(period)}, nil
@@ -147,7 +152,7 @@ func (n *node) WriteLarge(stream grpc.ClientStreamingServer[wire.WriteLargeReque
 	}
 	period, _ := n.calendar()
 	ref := content.Ref{Digest: wire.ToDigest(message.GetDigest()), Size: message.GetSize()}
-	err = n.blobs.WriteLarge(stream.Context(), ref, period, func(w io.Writer) (err error) {
+	err = n.blobs.WriteLarge(stream.Context(), ref, period, priorityOf(message.GetBulk()), func(w io.Writer) (err error) {
 		for err = stream.SendHeader(chunk.GoAhead()); err == nil; {
 			if _, err := w.Write(message.GetData()); err != nil {
 				return err
@@ -163,6 +168,13 @@ func (n *node) WriteLarge(stream grpc.ClientStreamingServer[wire.WriteLargeReque
 		return toStatus(err)
 	}
 	return stream.SendAndClose(&wire.WriteResponse{Incarnation: n.incarnation, Period: uint32(period)})
+}
+
+func priorityOf(bulk bool) storage.Priority {
+	if bulk {
+		return storage.Bulk
+	}
+	return storage.Foreground
 }
 
 // List implements wire.CachePeerServer.

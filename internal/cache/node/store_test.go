@@ -188,9 +188,9 @@ func TestRoles(t *testing.T) {
 		_, hasErr := wire.NewCacheClient(connection).Has(t.Context(), &wire.HasRequest{})
 		_, probeErr := wire.NewCacheKeeperClient(connection).Probe(t.Context(), &wire.ProbeRequest{})
 		_, listErr := wire.NewCachePeerClient(connection).List(t.Context(), &wire.ListRequest{})
-		_, vouchErr := wire.NewCachePeerClient(connection).Vouch(t.Context(), &wire.VouchRequest{})
-		if hasErr != nil || (vouchErr == nil) != (role == trust.RoleCache) || (probeErr == nil) != (role == trust.RoleScheduler) || (listErr == nil) != (role == trust.RoleCache) {
-			t.Errorf("%s: has: %v; probe: %v; list: %v; vouch: %v", role, hasErr, probeErr, listErr, vouchErr)
+		_, markErr := wire.NewCachePeerClient(connection).Mark(t.Context(), &wire.MarkRequest{})
+		if hasErr != nil || (markErr == nil) != (role == trust.RoleCache) || (probeErr == nil) != (role == trust.RoleScheduler) || (listErr == nil) != (role == trust.RoleCache) {
+			t.Errorf("%s: has: %v; probe: %v; list: %v; vouch: %v", role, hasErr, probeErr, listErr, markErr)
 		}
 	}
 	stranger, err := cache.NewClient(rpctest.NewCluster(t, 1, 1).Credential("ada", trust.RoleUser), f.Caches, 0)

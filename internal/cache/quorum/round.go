@@ -94,10 +94,16 @@ func NewRound(goal Goal, table placement.Table, refs []content.Ref, spread int) 
 	case Find:
 		r.width, r.need = 1, 1
 	}
+	askedFor := make([]int, nodes)
 	for blob := range refs {
 		r.orders = table.AppendOrder(r.orders, refs[blob].Digest)
 		order := r.orders[blob*nodes:]
 		order[0], order[first] = order[first], order[0]
+		// Either of the two will do, so the one that is being asked anyway saves a request.
+		if goal == Find && nodes > 1 && askedFor[order[1]] > askedFor[order[0]] {
+			order[0], order[1] = order[1], order[0]
+		}
+		askedFor[order[0]]++
 	}
 	return r
 }

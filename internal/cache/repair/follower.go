@@ -23,11 +23,14 @@ import (
 )
 
 const (
-	// Interval is the pause between polls. A fresh page waits as long, so that
+	// Interval is the least pause between polls. A fresh page waits as long, so that
 	// a copy which its writer has begun can arrive first.
 	Interval = 200 * time.Millisecond
 	// MaxLag is how far a synced node may be behind a peer that answers.
 	MaxLag = 5 * time.Second
+
+	// Every node follows every other, so with many the pause is longer: the fuller pages then share requests and syncs.
+	pausePerPeer, maxPause = 30 * time.Millisecond, MaxLag / 5
 
 	retryDelay = 50 * time.Millisecond
 )
@@ -73,6 +76,7 @@ type Task struct {
 
 // A Follower tracks one peer's log. Its zero value starts at the beginning.
 type Follower struct {
+	pause       time.Duration // between polls, if more than Interval
 	due         time.Time
 	cursor      Cursor
 	page        *Page
@@ -93,7 +97,7 @@ func (f *Follower) Next() Task {
 func (f *Follower) Listed(now time.Time, page *Page) {
 	f.page, f.listedAt, f.unreachable, f.due = page, now, false, now
 	if f.swept && !page.More && now.Sub(f.currentAt) < MaxLag {
-		f.due = now.Add(Interval)
+		f.due = now.Add(max(Interval, f.pause))
 	}
 }
 

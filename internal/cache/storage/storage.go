@@ -20,6 +20,19 @@ type Blob struct {
 	Stamp  content.Period
 }
 
+// A Priority says who waits for a write. The first is the most urgent.
+type Priority uint8
+
+// The priorities.
+const (
+	// Foreground is for a write that a build waits for.
+	Foreground Priority = iota
+	// Bulk is for one among the thousands of a large build.
+	Bulk
+	// Background is for a further copy of what is durable already.
+	Background
+)
+
 // A Question asks which blobs are held, with their stamps or later ones.
 type Question struct {
 	Blobs []content.Stamp
@@ -41,9 +54,9 @@ type Store interface {
 	// The bytes must not be changed.
 	Read(ctx context.Context, refs []content.Ref, index int64) ([][]byte, error)
 	// Write returns once a good copy of every blob is durable.
-	Write(ctx context.Context, blobs []Blob) error
+	Write(ctx context.Context, blobs []Blob, priority Priority) error
 	// WriteLarge is Write for the blob that fill writes. It calls fill only if it needs the bytes.
-	WriteLarge(ctx context.Context, ref content.Ref, stamp content.Period, fill func(io.Writer) error) error
+	WriteLarge(ctx context.Context, ref content.Ref, stamp content.Period, priority Priority, fill func(io.Writer) error) error
 	// Mark notes that trees are whole. A crash may forget it.
 	Mark(trees []content.Stamp)
 	// Collect deletes the blobs that are stamped before horizon. One call may run at a time.

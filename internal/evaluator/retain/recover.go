@@ -90,7 +90,7 @@ func (l *losses) noteCollected(entry step.ID) error {
 	return ErrCollected
 }
 
-// Recover deals with content that the cache has lost. It marks the steps that
+// Recover deals with content that the cache has lost. It notes the steps that
 // made it, and restarts the graph, which reruns them.
 func (k *Keeper) Recover(ctx context.Context, heldUp content.Digest, missing []content.Ref) error {
 	k.prepare()
@@ -120,17 +120,17 @@ func (k *Keeper) Recover(ctx context.Context, heldUp content.Digest, missing []c
 	if err != nil {
 		return err
 	}
-	if len(missing) > 0 && !k.markLost(entries, tree.above(missing)) {
+	if len(missing) > 0 && !k.noteLost(entries, tree.above(missing)) {
 		// A remembered merge can name a blob whose own directory is lost too.
-		k.markLost(entries, tree.above(tree.unopened))
+		k.noteLost(entries, tree.above(tree.unopened))
 	}
 	k.memo.graphs.Doubt()
 	k.graph.Restart()
 	return nil
 }
 
-// markLost marks the entries that have a damaged output, and says whether there are any.
-func (l *losses) markLost(entries []*step.Entry, damaged map[content.Ref]bool) (found bool) {
+// noteLost notes the entries that have a damaged output, and says whether there are any.
+func (l *losses) noteLost(entries []*step.Entry, damaged map[content.Ref]bool) (found bool) {
 	for _, entry := range entries {
 		if slices.ContainsFunc(entry.Outputs, func(output content.Entry) bool { return damaged[output.Ref] }) {
 			l.lost[entry.ID], found = true, true

@@ -129,7 +129,7 @@ func (k *Keeper) collect() {
 		case result.Retained.Load() >= k.season.Number:
 		case fresh && !slices.ContainsFunc(entry.Outputs, func(output content.Entry) bool { return isTree(output.Kind) }),
 			entry.Observed != content.Ref{} && k.isRetained(entry.ID):
-			k.markRetained(result)
+			k.noteRetained(result)
 		case fresh && entry.Index > k.season.accepted:
 			k.recorded = append(k.recorded, result)
 		default:
@@ -150,8 +150,8 @@ func (k *Keeper) isRetained(key content.Digest) bool {
 
 func (k *Keeper) isKnown(node *content.Node) bool { return k.isRetained(keyOf(node.Digest, node.Kind)) }
 
-// markRetained may lose a race with a later build, which costs that only time.
-func (k *Keeper) markRetained(result *graph.Result) {
+// noteRetained may lose a race with a later build, which costs that only time.
+func (k *Keeper) noteRetained(result *graph.Result) {
 	if result.Retained.Load() < k.season.Number {
 		result.Retained.Store(k.season.Number)
 	}
@@ -180,7 +180,7 @@ func (k *Keeper) retain(ctx context.Context, results []*graph.Result, sources []
 			continue
 		}
 		// Each new tree gives a workspace step a new Result of the same entry.
-		if k.markRetained(result); result.Entry.Observed != (content.Ref{}) {
+		if k.noteRetained(result); result.Entry.Observed != (content.Ref{}) {
 			k.memo.retained.Replace(result.Entry.ID, k.season.Number)
 		}
 	}
