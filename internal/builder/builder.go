@@ -83,8 +83,8 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 		return err
 	}
 	b := newBuilder(config, store, func() (content.Digest, func() bool) {
-		mark := watcher.Mark()
-		return mark.Digest, mark.Unchanged
+		version := watcher.Version()
+		return version.Digest, version.Unchanged
 	})
 	go func() {
 		b.awaitDismissal(ctx, leave.Done())
@@ -104,13 +104,13 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 	return b.run(ctx, store.Reachable, func(ctx context.Context) error { return link.Do(ctx, 0, b.converse) })
 }
 
-func newBuilder(config *cluster.NodeConfig, store content.Store, mark func() (content.Digest, func() bool)) *builder {
+func newBuilder(config *cluster.NodeConfig, store content.Store, systemImage func() (content.Digest, func() bool)) *builder {
 	b := &builder{
 		news: make(chan struct{}, 1), dismissed: make(chan struct{}, 1), doubts: make(chan struct{}, 1),
 		table: leases.NewTable(config.Platform, config.Slots, runtime.NumCPU()), jobs: map[leases.Name]*job{},
 	}
 	b.executor = execute.Config{
-		Dir: config.Dir, CacheBytes: config.CacheBytes, Mark: mark,
+		Dir: config.Dir, CacheBytes: config.CacheBytes, Image: systemImage,
 		Store: health.Store{Store: store, Monitor: &b.monitor}, Sending: b.monitor.Moved,
 	}
 	b.executor.Limits = sandbox.Limits{MemoryBytes: config.StepMemoryBytes, DiskBytes: config.StepDiskBytes, Processes: config.StepProcesses}

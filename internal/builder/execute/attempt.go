@@ -52,6 +52,9 @@ type Hooks struct {
 	Storing func()
 }
 
+// bulkNice is that of the steps of a build that holds a thousand slots.
+const bulkNice = 15
+
 func call(hook func()) {
 	if hook != nil {
 		hook()
@@ -109,6 +112,7 @@ func (a *Attempt) run(ctx context.Context, task *step.Task, output *log) error {
 	}
 	if err == nil {
 		a.addLog(output)
+		a.result.Bundle.Bulk = task.Nice >= bulkNice
 		a.Outputs, a.Timing.Seal = a.result.Outputs, a.lap()
 		call(a.hooks.Storing)
 		err = a.Store(ctx)
@@ -191,7 +195,7 @@ func (a *Attempt) prepare(ctx context.Context, task *step.Task, command *step.Co
 
 func (a *Attempt) spawn(ctx context.Context, task *step.Task, command *step.Command, output *log) error {
 	e := a.executor
-	current, unchanged := e.config.Mark()
+	current, unchanged := e.config.Image()
 	if current != task.Image || !unchanged() {
 		return ErrImageChanged
 	}

@@ -45,8 +45,8 @@ type Config struct {
 	CacheBytes int64
 	Limits     sandbox.Limits
 	Store      content.Store
-	// Mark returns the system image, and a test of whether it has stayed so since.
-	Mark func() (image content.Digest, unchanged func() bool)
+	// Image returns the system image, and a test of whether it has stayed so since.
+	Image func() (image content.Digest, unchanged func() bool)
 	// Sending, if set, hears of the bytes of outputs as uploads read them.
 	Sending func(bytes int)
 }

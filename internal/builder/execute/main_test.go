@@ -35,7 +35,7 @@ func newRig(tb testing.TB, cacheBytes int64) *rig {
 	var err error
 	r.Executor, err = Open(Config{
 		Dir: tb.TempDir(), CacheBytes: cacheBytes, Store: r.store,
-		Mark: func() (content.Digest, func() bool) {
+		Image: func() (content.Digest, func() bool) {
 			return content.Digest{}, func() bool { return !r.imageMoved.Load() }
 		},
 	})

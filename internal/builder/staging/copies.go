@@ -14,9 +14,9 @@ import (
 
 // A snapshot is how one copy of an input looked when the builder last touched it.
 type snapshot struct {
-	mark  mark
-	sum   blobs.Checksum // of a file
-	below []snapshot     // parallel to the entries of a directory
+	signature signature
+	sum       blobs.Checksum // of a file
+	below     []snapshot     // parallel to the entries of a directory
 }
 
 // copy turns the work directory's upper directory into the step's own copy of the inputs.
@@ -99,7 +99,7 @@ func (c copier) create(path string, node content.Node, tree *trees.Tree) (snapsh
 func (c copier) overwrite(path string, oldSize int64, node content.Node) (snapshot, error) {
 	sum, err := c.originals.Overwrite(blobs.KeyOf(node), path, oldSize)
 	r, err := finish(path, snapshot{sum: sum}, err)
-	if err == nil && r.mark.size != uint64(node.Size) {
+	if err == nil && r.signature.size != uint64(node.Size) {
 		err = ErrCopyChanged
 	}
 	return r, err
@@ -111,7 +111,7 @@ func finish(path string, r snapshot, failure error) (_ snapshot, err error) {
 		return snapshot{}, failure
 	}
 	stamping := blobs.Stamp(path)
-	r.mark, err = markOf(path)
+	r.signature, err = signatureOf(path)
 	return r, errors.Join(stamping, err)
 }
 

@@ -16,21 +16,21 @@ import (
 	"github.com/quarrylabs/quarry/internal/builder/trees"
 )
 
-// A mark is what shows that something has touched a file or a directory.
-type mark struct {
+// A signature is what shows that something has touched a file or a directory.
+type signature struct {
 	inode, size, attributes uint64
 	mode                    uint16
 	changed                 unix.StatxTimestamp
 }
 
-func markOf(path string) (mark, error) { return markAt(unix.AT_FDCWD, path) }
+func signatureOf(path string) (signature, error) { return signatureAt(unix.AT_FDCWD, path) }
 
-func markAt(dir int, name string) (mark, error) {
+func signatureAt(dir int, name string) (signature, error) {
 	var stat unix.Statx_t
 	if err := unix.Statx(dir, name, unix.AT_SYMLINK_NOFOLLOW, unix.STATX_BASIC_STATS, &stat); err != nil {
-		return mark{}, &fs.PathError{Op: "examine", Path: name, Err: err}
+		return signature{}, &fs.PathError{Op: "examine", Path: name, Err: err}
 	}
-	return mark{stat.Ino, stat.Size, stat.Attributes, stat.Mode, stat.Ctime}, nil
+	return signature{stat.Ino, stat.Size, stat.Attributes, stat.Mode, stat.Ctime}, nil
 }
 
 // canKeepCopies makes and removes a directory, to learn whether a copy there can serve two steps unseen.
@@ -49,7 +49,7 @@ func canKeepCopies(dir string) bool {
 	var last snapshot
 	for range tries {
 		next, err := finish(dir, snapshot{}, nil)
-		if err != nil || next.mark == last.mark {
+		if err != nil || next.signature == last.signature {
 			return false
 		}
 		last = next
@@ -85,11 +85,11 @@ func (f *scanResult) examine(dir string, tree *trees.Tree, r *snapshot) (intact 
 		return false
 	}
 	defer func() { _ = unix.Close(fd) }()
-	now, err := markAt(fd, ".")
-	if err != nil || now.inode != r.mark.inode {
+	now, err := signatureAt(fd, ".")
+	if err != nil || now.inode != r.signature.inode {
 		return false
 	}
-	if now != r.mark {
+	if now != r.signature {
 		entries, err := os.ReadDir(dir)
 		if err != nil {
 			return false
@@ -101,14 +101,14 @@ func (f *scanResult) examine(dir string, tree *trees.Tree, r *snapshot) (intact 
 			}
 		}
 		f.touched = append(f.touched, t)
-		f.worn = f.worn || now.mode != r.mark.mode || now.size != r.mark.size
+		f.worn = f.worn || now.mode != r.signature.mode || now.size != r.signature.size
 	}
 	for i, child := range tree.Children {
 		if name := tree.Entries[i].Name; child != nil {
 			intact = f.examine(dir+"/"+name, child, &r.below[i])
 		} else {
-			now, err := markAt(fd, name)
-			intact = err == nil && now == r.below[i].mark
+			now, err := signatureAt(fd, name)
+			intact = err == nil && now == r.below[i].signature
 		}
 		if !intact {
 			return false

@@ -52,7 +52,7 @@ func (st *Stage) verifyCopies() error {
 	return ErrCopyChanged // or else the step wrote through a mapping, which not every file system times
 }
 
-// findWrongCopy returns the path of a copy that has other bytes and its old mark. It follows no link.
+// findWrongCopy returns the path of a copy that has other bytes and its old signature. It follows no link.
 func findWrongCopy(parent int, name string, tree *trees.Tree, r *snapshot) (string, error) {
 	if tree.Files == 0 {
 		return "", nil
@@ -94,7 +94,7 @@ func unlessTouched(dir int, name string, r *snapshot, err error) error {
 	if err == nil || errors.Is(err, unix.EACCES) {
 		return nil
 	}
-	if now, gone := markAt(dir, name); gone != nil || now != r.mark {
+	if now, gone := signatureAt(dir, name); gone != nil || now != r.signature {
 		return nil
 	}
 	return err
@@ -136,14 +136,14 @@ func (m *mappings) compare(dir string, tree *trees.Tree, r *snapshot) bool {
 		} else if entry.Kind != content.KindFile {
 			continue
 		}
-		view := m.byInode[copied.mark.inode]
+		view := m.byInode[copied.signature.inode]
 		if view == nil || int64(len(view.bytes)) < entry.Size {
 			view.unmap()
-			delete(m.byInode, copied.mark.inode)
-			if view = mapFile(dir+"/"+entry.Name, copied.mark); view == nil {
+			delete(m.byInode, copied.signature.inode)
+			if view = mapFile(dir+"/"+entry.Name, copied.signature); view == nil {
 				return false
 			}
-			m.byInode[copied.mark.inode] = view
+			m.byInode[copied.signature.inode] = view
 		}
 		view.pass = m.pass
 		var sum blobs.Checksum
@@ -155,8 +155,8 @@ func (m *mappings) compare(dir string, tree *trees.Tree, r *snapshot) bool {
 }
 
 // mapFile returns nil unless path still leads to the marked file.
-func mapFile(path string, was mark) *mapping {
-	if now, err := markOf(path); err != nil || now != was || mappingCount.Load() >= maxMappings {
+func mapFile(path string, was signature) *mapping {
+	if now, err := signatureOf(path); err != nil || now != was || mappingCount.Load() >= maxMappings {
 		return nil
 	}
 	fd, err := unix.Open(path, readCopy, 0)

@@ -49,7 +49,7 @@ func Open(ctx context.Context, store content.Store, resolved *wire.ResolvedStep)
 	executor, err := execute.Open(execute.Config{
 		Dir: dir, CacheBytes: cacheBytes, Store: readOnly{store},
 		// This machine's system stands in for the builders'. See SameSystem.
-		Mark: func() (content.Digest, func() bool) { return task.Image, func() bool { return true } },
+		Image: func() (content.Digest, func() bool) { return task.Image, func() bool { return true } },
 	})
 	if err != nil {
 		return nil, errors.Join(err, sandbox.RemoveAll(dir))

@@ -107,16 +107,16 @@ func TestEveryChangeIsNoticedAtOnce(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			m := newMachine(t)
 			watchers := []*Watcher{m.watch(t.Context()), m.watch(t.Context())}
-			marks := []Mark{watchers[0].Mark(), watchers[1].Mark()}
-			if !marks[0].Unchanged() || !marks[1].Unchanged() {
+			versions := []Version{watchers[0].Version(), watchers[1].Version()}
+			if !versions[0].Unchanged() || !versions[1].Unchanged() {
 				t.Fatal("not settled at the start")
 			}
 			change(m)
 			for i, w := range watchers {
-				if marks[i].Unchanged() {
+				if versions[i].Unchanged() {
 					t.Error("the change was missed")
 				}
-				if digest := settled(w); digest == marks[i].Digest || digest != m.scan() {
+				if digest := settled(w); digest == versions[i].Digest || digest != m.scan() {
 					t.Error("the new digest is wrong")
 				}
 			}
@@ -124,17 +124,17 @@ func TestEveryChangeIsNoticedAtOnce(t *testing.T) {
 	}
 }
 
-func TestUndoneChangeSpoilsTheMark(t *testing.T) {
+func TestUndoneChangeSpoilsTheVersion(t *testing.T) {
 	m := newMachine(t)
 	w := m.watch(t.Context())
-	mark := w.Mark()
+	version := w.Version()
 	must(t, os.Remove(m.root+"/etc/cache"))
-	if settled(w) == mark.Digest {
+	if settled(w) == version.Digest {
 		t.Error("the missing path is still in the image")
 	}
 	m.write("etc/cache", "one")
-	if settled(w) != mark.Digest || mark.Unchanged() {
-		t.Error("want the old digest, and the old mark spoilt")
+	if settled(w) != version.Digest || version.Unchanged() {
+		t.Error("want the old digest, and the old version spoilt")
 	}
 }
 
@@ -152,13 +152,13 @@ func TestWatchersShareOneTripwireAndOutliveItsMaker(t *testing.T) {
 	}
 	// A watch added through one descriptor trips the other only if they are one instance.
 	outside := t.TempDir()
-	mark := last.Mark()
-	must(t, second.Mark().wire.set(outside))
-	if !mark.Unchanged() {
+	version := last.Version()
+	must(t, second.Version().wire.set(outside))
+	if !version.Unchanged() {
 		t.Fatal("the maker's end unsettled the others")
 	}
 	must(t, os.Mkdir(outside+"/x", 0o755))
-	if mark.Unchanged() {
+	if version.Unchanged() {
 		t.Error("the watchers have separate tripwires")
 	}
 }

@@ -41,15 +41,15 @@ type Watcher struct {
 	changed chan struct{}
 }
 
-// A Mark is the image at one moment. Take one before a step starts.
-type Mark struct {
+// A Version is the image at one moment. Take one before a step starts.
+type Version struct {
 	Digest content.Digest
 	wire   *tripwire
 }
 
 // Unchanged reports whether the files have been those of Digest ever since the
-// mark was taken. A change that was undone still counts. It costs one system call.
-func (m Mark) Unchanged() bool { return m.wire != nil && m.wire.intact() }
+// version was taken. A change that was undone still counts. It costs one system call.
+func (m Version) Unchanged() bool { return m.wire != nil && m.wire.intact() }
 
 // Watch returns once the files have been read, and follows them until ctx ends.
 // After that the image is never settled. If the kernel has too few watches to give, that is its Problem, and it keeps trying.
@@ -70,15 +70,15 @@ func Watch(ctx context.Context, options Options) (*Watcher, error) {
 
 // Current returns the latest digest, and whether it is settled: still that of the files.
 func (w *Watcher) Current() (content.Digest, bool) {
-	mark := w.Mark()
-	return mark.Digest, mark.Unchanged()
+	version := w.Version()
+	return version.Digest, version.Unchanged()
 }
 
-// Mark returns the latest image. If that is not settled, the mark's Unchanged is false already.
-func (w *Watcher) Mark() Mark {
+// Version returns the latest image. If that is not settled, the version's Unchanged is false already.
+func (w *Watcher) Version() Version {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return Mark{w.latest.digest, w.latest.wire}
+	return Version{w.latest.digest, w.latest.wire}
 }
 
 // Problem returns why the last try to read the files failed, or nil.
