@@ -63,6 +63,8 @@ It also has the forked follower of [hung-storms.md](hung-storms.md), and the fou
 | random terms, and no identity | 647,080 | the second ledger wins |
 | a founder in doubt keeps its vote | 231,375 | a fork |
 
+Every run of [the earlier table](old-disks.md#the-model) was repeated on this model, and none forks. The rules of f08a7e6 still do, after the same numbers of states.
+
 ## Left open
 
 - First files that are put back on all the first machines, with empty disks, still found a second ledger. Builds that it accepts are in the fork that is kept, and must be submitted again.
