@@ -183,8 +183,8 @@ func (b *build) addGuessed(base *snapshot.Snapshot, guessed []predict.Guess, too
 // addConfirmed runs the preprocessor here for the compiles that may include a withheld file, or that have lacked one, and adds those that it looks for.
 func (b *build) addConfirmed(ctx context.Context, base *snapshot.Snapshot, offers []*offer, withheld map[disk.ID]*command.Compiler) {
 	doubters := map[*command.Compiler]bool{}
-	for _, doubter := range withheld {
-		doubters[doubter] = true
+	for id, doubter := range withheld {
+		doubters[doubter], b.withheld[id] = true, true
 	}
 	var commands []local.Command
 	for _, o := range offers {
@@ -209,7 +209,7 @@ func (b *build) addConfirmed(ctx context.Context, base *snapshot.Snapshot, offer
 func (b *build) learn(id disk.ID, sight disk.Sight) { b.learnt[id] = max(b.learnt[id], sight) }
 
 // learnMissed has later steps get the files that one step lacked. Of several, it may have looked for some only for want
-// of another, and the order is not known. So those that git ignores wait until one is missed alone, or is read here.
+// of another, and the order is not known. So those that may be private wait until one is missed alone, or is read here.
 func (b *build) learnMissed(missed []disk.ID) {
 	var doubtful []string
 	for _, id := range missed {
@@ -219,7 +219,7 @@ func (b *build) learnMissed(missed []disk.ID) {
 	}
 	standings, _ := layout.Standings(doubtful) // where git cannot tell, all count as ignored
 	for _, id := range missed {
-		if standings[b.files.Path(id)] != layout.Ignored {
+		if standings[b.files.Path(id)] != layout.Ignored && (len(missed) == 1 || !b.withheld[id] || b.files.Stat(id).IsDir()) {
 			b.learn(id, disk.Bytes)
 		}
 	}

@@ -30,6 +30,7 @@ type cluster struct {
 	id        string // of the last round to end
 	spurious  bool   // a step has failed that did not fail here
 	learnt    map[disk.ID]disk.Sight
+	withheld  map[disk.ID]bool // from some wave, since they may be private
 	trials    map[string]*trial
 	responses map[*task][]response
 	claims    map[*task]map[disk.ID]content.Node // what tasks that --check tests made on the cluster
@@ -41,7 +42,7 @@ type cluster struct {
 
 func newCluster() cluster {
 	return cluster{
-		learnt: map[disk.ID]disk.Sight{}, trials: map[string]*trial{}, responses: map[*task][]response{}, searches: map[string][]disk.ID{},
+		learnt: map[disk.ID]disk.Sight{}, withheld: map[disk.ID]bool{}, trials: map[string]*trial{}, responses: map[*task][]response{}, searches: map[string][]disk.ID{},
 		claims: map[*task]map[disk.ID]content.Node{}, progress: map[*round]client.Progress{}, programs: map[string]string{},
 	}
 }

@@ -119,7 +119,7 @@ func play(u user, turns []turn) {
 		t.Logf("turn %d: %v", i, turn)
 		p, want := turn.project, references[i]
 		checkOut(t, turn.before, p, turn.style)
-		if turn.before == nil {
+		if turn.before == nil && p.fixed("repository", 4) > 0 {
 			harness.Check(t, exec.Command("git", "init", "--quiet", "--template=", filepath.Join(p.root, "src")).Run())
 		}
 		maps.Copy(made, want.clean.files)
