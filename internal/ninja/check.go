@@ -148,7 +148,7 @@ func (b *build) changedLook(t *task, r *state.Record, onlyMade bool) (_ disk.ID,
 		switch {
 		case onlyMade && len(b.makersOf(id)) == 0:
 		case b.files.Stat(id).Exists():
-			if !b.isHidden(t, id) {
+			if !b.isHidden(t, id) || b.mayBeGenerated(id) {
 				return id, true
 			}
 		case b.files.Stat(b.files.Parent(id)).IsLink():
@@ -208,7 +208,7 @@ func (b *build) signNames(t *task, dir disk.ID, names []string) disk.Signature {
 		id := b.files.Child(dir, name)
 		makers := b.makersOf(id)
 		if slices.Contains(bookkeeping, name) || b.isEarlyParent(t, id) || slices.ContainsFunc(makers, func(m *task) bool { return m == t || b.made(m, id) }) &&
-			!slices.ContainsFunc(makers, func(m *task) bool { return b.dependsOn(t, m) }) {
+			!slices.ContainsFunc(makers, func(m *task) bool { return b.dependsOn(t, m) }) && !b.mayBeGenerated(id) {
 			continue
 		}
 		if stat := b.files.Stat(id); stat.Exists() {

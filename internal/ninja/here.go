@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 
@@ -78,17 +77,29 @@ func (b *build) runHere(ctx context.Context, t *task) error {
 	if !b.machine.KeepsLaunchers {
 		line.Text = command.WithoutLaunchers(line.Text)
 	}
-	if !t.Console() || !t.always { // such a one may call on sudo, and nothing would come of observing it
-		line.Observation = b.observer(t)
-	}
+	observed := !t.Console() || !t.always // such a one may call on sudo, and nothing would come of observing it
 	for {
+		if line.Observation = nil; observed {
+			line.Observation = b.observer(t)
+		}
 		if err := b.logs.Forget(t.outputNames()...); err != nil {
 			return err
 		}
-		formers := b.clear(t)
+		formers, afterNinja := b.clear(t), t.record == nil && b.byNinja
+		appeared := func() []disk.ID { return nil }
+		if !observed && t.Console() { // it runs alone
+			appeared = b.watchBuildDir()
+		}
 		var run local.Run
 		b.await(func() { run = b.runner.RunEdge(ctx, t.Edge, line) })
 		b.report.Lap("here")
+		for _, id := range appeared() {
+			if b.layout.Separate {
+				formers[id] = former{}
+			} else {
+				b.borderline = append(b.borderline, id)
+			}
+		}
 		o := cmp.Or(line.Observation, &local.Observation{Unsure: "it is not observed"})
 		if o.Files == nil && !t.Console() {
 			b.noteOnce("warning: some edges cannot be observed here, so they find the files that they wrote last time and did not declare")
@@ -105,9 +116,9 @@ func (b *build) runHere(ctx context.Context, t *task) error {
 		case err != nil || ctx.Err() != nil:
 			return cmp.Or(err, ctx.Err())
 		case o.Privileged:
-			line.Observation = nil
-		case astray:
-			b.explain(t, "runs again from nothing, since it went on from the files of its last run")
+			observed = false
+		case astray || afterNinja && b.searchBeside(t) && !b.looksHold(t, record, false):
+			b.explain(t, "runs again from nothing, since it went on from the files of an earlier run")
 		case run.Err != nil:
 			return b.failHere(t, run)
 		default:
@@ -157,8 +168,23 @@ func (b *build) observer(t *task) *local.Observation {
 				b.locked(func() { b.abort(b.logs.Announce(b.relative(path))) })
 			}
 		},
-		Linking: func(inode uint64, path string) {
-			b.locked(func() { b.noteAlias(inode, b.files.Below(disk.Root, path)) })
+		Linking: func(from, to string) {
+			b.mu.Lock()
+			defer b.mu.Unlock()
+			inode := disk.StatOf(from).Inode
+			b.noteAlias(inode, b.files.Below(disk.Root, to))
+			if id := b.files.Below(disk.Root, from); len(b.makersOf(id)) > 0 {
+				b.noteAlias(inode, id)
+			}
+		},
+		Aliases: func(path string) (paths []string) {
+			b.mu.Lock()
+			defer b.mu.Unlock()
+			b.files.Rescan()
+			for _, alias := range b.aliasesOf(b.files.Below(disk.Root, path)) {
+				paths = append(paths, b.files.Path(alias))
+			}
+			return paths
 		},
 		Sign: func(path string) disk.Signature {
 			b.mu.Lock()
@@ -169,82 +195,6 @@ func (b *build) observer(t *task) *local.Observation {
 			return b.files.Sign(id, disk.Bytes)
 		},
 	}
-}
-
-// products returns the files that are there only because a task has run, each before its directory.
-func (b *build) products(t *task) []disk.ID {
-	ids := slices.Clone(t.outputs)
-	if t.record != nil {
-		for _, w := range t.record.Wrote {
-			ids = append(ids, w.File)
-		}
-	}
-	slices.Sort(ids)
-	slices.Reverse(ids)
-	return slices.DeleteFunc(slices.Compact(ids), func(id disk.ID) bool { return !b.made(t, id) })
-}
-
-// clear removes what earlier runs of a task made, as a clean build would not have it, and returns what that was.
-// An edge that runs only because it always does first keeps its undeclared files: they may be a whole build of its own.
-func (b *build) clear(t *task) map[disk.ID]former {
-	formers, unchanged := map[disk.ID]former{}, !t.forced && b.holds(t) && !t.record.Afresh
-	products := b.products(t)
-	var taken []disk.ID // directories in which the user now keeps files too
-	for _, id := range products {
-		stat := b.files.Stat(id)
-		if formers[id] = (former{stat, b.files.Sign(id, disk.Bytes), unchanged && !t.declares(id)}); stat.IsDir() && !b.isScratch(id) && !t.declares(id) && b.holdsSource(id) {
-			taken = append(taken, id)
-		}
-	}
-	products = slices.DeleteFunc(products, func(id disk.ID) bool {
-		return !t.declares(id) && (unchanged || slices.ContainsFunc(taken, func(dir disk.ID) bool { return b.files.Within(id, dir) }))
-	})
-	for _, id := range products {
-		if stat := b.files.Stat(id); stat.IsDir() && stat.Mode&0o700 != 0o700 {
-			_ = os.Chmod(b.files.Path(id), os.FileMode(stat.Mode).Perm()|0o700) // or else the edge meets what is left
-		}
-	}
-	for _, id := range products {
-		if b.files.Stat(id).IsDir() && t.declares(id) && t.record.Write(id) == nil {
-			b.removeYoung(id)
-		}
-		b.remove(id)
-	}
-	for _, id := range t.outputs {
-		if b.files.Stat(id).IsDir() && b.holdsDead(id) {
-			b.removeDead(id)
-		}
-	}
-	return formers
-}
-
-// removeYoung empties a directory that real ninja has filled.
-func (b *build) removeYoung(dir disk.ID) {
-	names, _ := disk.ReadNames(b.files.Path(dir)) // a file has none
-	for _, name := range names {
-		if id := b.files.Child(dir, name); len(b.makersOf(id)) == 0 && b.isYoung(id) && (b.isScratch(id) || !b.isTracked(id)) {
-			if b.files.Stat(id).IsDir() {
-				b.removeYoung(id)
-			}
-			b.remove(id)
-		}
-	}
-}
-
-func (b *build) holdsSource(dir disk.ID) bool {
-	names, _ := disk.ReadNames(b.files.Path(dir)) // one that cannot be read stays anyway
-	return slices.ContainsFunc(names, func(name string) bool {
-		id := b.files.Child(dir, name)
-		return !slices.ContainsFunc(b.makersOf(id), func(m *task) bool { return b.made(m, id) }) || b.files.Stat(id).IsDir() && b.holdsSource(id)
-	})
-}
-
-func (b *build) holdsDead(dir disk.ID) bool {
-	names, _ := disk.ReadNames(b.files.Path(dir)) // a file has none
-	return slices.ContainsFunc(names, func(name string) bool {
-		id := b.files.Child(dir, name)
-		return b.deadMaker(id) != nil || b.files.Stat(id).IsDir() && b.holdsDead(id)
-	})
 }
 
 // failHere fails a task, unless it may have run too early.

@@ -175,6 +175,12 @@ func (b *build) removeLeftovers() {
 	}
 }
 
+// mayBeGenerated reports whether only a regeneration can tell a leftover from a new file of the generator's. An edge that meets one brings that about.
+func (b *build) mayBeGenerated(id disk.ID) bool {
+	m := b.deadMaker(id)
+	return m != nil && m.isUnknown() && len(b.generators) > 0 && b.isScratch(id) && !b.files.Stat(id).IsDir()
+}
+
 // buryDead deals with files of edges that are gone, which a task has looked for. The generator may
 // write such a file now, and have left it alone because it had the right bytes.
 func (b *build) buryDead(t *task) {

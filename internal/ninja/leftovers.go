@@ -1,5 +1,7 @@
 package ninja
 
+// Nobody observes real ninja's commands, or those that always run in the console pool. This file finds what they leave undeclared.
+
 import (
 	"fmt"
 	"io/fs"
@@ -12,7 +14,7 @@ import (
 )
 
 // findLeftovers logs the undeclared files that commands wrote while real ninja ran them, so that they are not taken
-// for sources. Nobody observed those commands. But such a file was born, and last written, while one of them ran.
+// for sources. Such a file was born, and last written, while one of them ran.
 func (b *build) findLeftovers() {
 	var generating, configuring, building []logs.Span
 	for _, span := range b.spans {
@@ -31,14 +33,11 @@ func (b *build) findLeftovers() {
 		return
 	}
 	building = joinSpans(building)
-	_ = filepath.WalkDir(b.runner.Dir, func(name string, entry fs.DirEntry, err error) error { // what cannot be read stays a source
-		if err != nil || slices.Contains(bookkeeping, entry.Name()) || entry.Name() == ".git" {
-			return skip(entry)
+	b.walkBuildDir(func(id disk.ID) {
+		if b.files.Stat(id).IsDir() || slices.ContainsFunc(b.makersOf(id), func(m *task) bool { return m.declares(id) }) {
+			return
 		}
-		id := b.files.Below(disk.Root, name)
-		if entry.IsDir() || slices.ContainsFunc(b.makersOf(id), func(m *task) bool { return m.declares(id) }) {
-			return nil
-		}
+		name := b.files.Path(id)
 		born, stat := disk.Born(name), b.files.Stat(id)
 		logged := b.logs.Undeclared(b.relative(name))
 		known := !logged.IsZero() && born <= logged.UnixNano() ||
@@ -50,17 +49,105 @@ func (b *build) findLeftovers() {
 		switch {
 		case !whileBuilding(-logs.ClockTick/2) || stat.Changed > b.logTime || during(configuring, born, 0):
 		case b.layout.Separate || known || whileBuilding(logs.ClockTick/2) && !during(generating, born, -logs.ClockTick):
-			b.logUndeclared(id)
+			b.logLeftover(id)
 		case b.graph.Nodes[b.relative(name)] == nil:
 			b.borderline = append(b.borderline, id)
+		}
+	})
+}
+
+func (b *build) walkBuildDir(visit func(disk.ID)) {
+	_ = filepath.WalkDir(b.runner.Dir, func(name string, entry fs.DirEntry, err error) error { // what cannot be read stays a source
+		if err == nil && !slices.Contains(bookkeeping, entry.Name()) && entry.Name() != ".git" {
+			visit(b.files.Below(disk.Root, name))
+		} else if entry != nil && entry.IsDir() {
+			return fs.SkipDir
 		}
 		return nil
 	})
 }
 
-// reportLeftovers tells of the files among the sources that an edge has looked for, and that may be the user's or a build's.
+// searchMadeDirs takes for a leftover whatever else lies in a directory that an edge has made. That needs no log, in
+// which a command that failed has no line. If the generator wrote such a file, a regeneration brings it back.
+func (b *build) searchMadeDirs() {
+	for _, t := range b.byEdge {
+		if t.record == nil || t.record.Remote {
+			continue
+		}
+		for _, w := range t.record.Wrote {
+			if w.Before == disk.Absent && b.isScratch(w.File) && b.files.Stat(w.File).IsDir() {
+				b.eachStray(w.File, func(id disk.ID) { b.logLeftover(id) })
+			}
+		}
+	}
+}
+
+// searchBeside looks around the undeclared files of an edge that ninja has run and that had no record, for when the log has been
+// compacted or the directory copied. It reports whether it found a leftover: a file from after the manifest and before ninja's end.
+func (b *build) searchBeside(t *task) (found bool) {
+	searched, configured := map[disk.ID]bool{b.dir: true}, b.statOf(b.options.File).Modified
+	for _, w := range t.record.Wrote {
+		if t.declares(w.File) || !b.isScratch(w.File) {
+			continue
+		}
+		if w.Before != disk.Absent && len(b.makersOf(w.File)) == 1 {
+			b.borderline = append(b.borderline, w.File)
+		}
+		if dir := b.files.Parent(w.File); !searched[dir] {
+			searched[dir] = true
+			// The generator keeps its own files where the outputs go.
+			undeclared := !slices.ContainsFunc(b.tasks, func(m *task) bool {
+				return slices.ContainsFunc(m.outputs, func(id disk.ID) bool { return b.files.Within(id, dir) })
+			})
+			b.eachStray(dir, func(id disk.ID) {
+				if stat := b.files.Stat(id); configured < stat.Modified && stat.Modified <= b.logTime && !stat.IsDir() {
+					b.addMaker(id, &task{name: b.logLeftover(id)})
+					found = true
+				} else if !stat.IsDir() && undeclared {
+					b.borderline = append(b.borderline, id)
+				}
+			})
+		}
+	}
+	return found
+}
+
+// eachStray visits what lies below a directory, if no edge makes it or names it and it has not been judged before. It reports whether that is all.
+func (b *build) eachStray(dir disk.ID, visit func(disk.ID)) (all bool) {
+	names, _ := disk.ReadNames(b.files.Path(dir)) // a file has none
+	all = !b.written[dir]
+	for _, name := range names {
+		id := b.files.Child(dir, name)
+		if len(b.makersOf(id)) > 0 || b.files.Stat(id).IsDir() && !b.eachStray(id, visit) {
+			all = false
+		} else if relative := b.relative(b.files.Path(id)); b.state.Leftovers[relative] != 0 || b.graph.Nodes[relative] != nil || b.graph.Nodes[b.files.Path(id)] != nil {
+			all = false
+		} else {
+			visit(id)
+		}
+	}
+	return all
+}
+
+// watchBuildDir returns a function that gives the files which have appeared in the build directory since, unless the generator has run.
+func (b *build) watchBuildDir() func() []disk.ID {
+	before, manifests := map[disk.ID]bool{}, b.manifestStats()
+	b.walkBuildDir(func(id disk.ID) { before[id] = true })
+	return func() (appeared []disk.ID) {
+		if slices.Equal(manifests, b.manifestStats()) {
+			b.walkBuildDir(func(id disk.ID) {
+				if !before[id] && !slices.ContainsFunc(b.makersOf(id), func(m *task) bool { return m.declares(id) }) {
+					appeared = append(appeared, id)
+				}
+			})
+		}
+		return appeared
+	}
+}
+
+// reportLeftovers tells of the files that an edge has looked for, and that may be the user's or an earlier build's.
 func (b *build) reportLeftovers() (err error) {
-	doubtful := map[disk.ID]bool{}
+	doubtful, configured := map[disk.ID]bool{}, b.statOf(b.options.File).Modified
 	for _, id := range b.borderline {
 		doubtful[id] = !b.isTracked(id)
 	}
@@ -70,14 +157,21 @@ func (b *build) reportLeftovers() (err error) {
 		}
 	}
 	for _, t := range b.tasks {
-		if len(doubtful) == 0 || t.record == nil {
+		if t.record == nil || len(doubtful) == 0 && t.how == upToDate {
 			continue
+		}
+		for _, look := range t.record.Found {
+			if id := look.File; t.how != upToDate && b.isScratch(id) && len(b.makersOf(id)) == 0 {
+				if stat := b.files.Stat(id); stat.IsRegular() && stat.Modified > configured && stat.Modified > b.began() && !slices.Contains(bookkeeping, b.files.Name(id)) {
+					doubtful[id] = true
+				}
+			}
 		}
 		t.record.Files(func(id *disk.ID) {
 			switch {
 			case !doubtful[*id]:
 			case b.deadMaker(*id) == nil:
-				b.noteOnce("warning: " + b.files.Path(*id) + " appeared just as ninja began or ended, and is taken for a source; remove it if it is not yours")
+				b.noteOnce("warning: " + b.files.Path(*id) + " is taken for a source, but a command that was not observed may have written it; if so, remove it")
 			case err == nil:
 				err = fmt.Errorf("%s looks for %s, which appeared during an earlier build, and which no edge makes now; remove it, or touch it if it is yours", t.name, b.files.Path(*id))
 			}
@@ -87,20 +181,30 @@ func (b *build) reportLeftovers() (err error) {
 }
 
 // logUndeclared names a file from the build directory, so that the entry holds if the checkout is moved.
-func (b *build) logUndeclared(id disk.ID) {
-	b.logs.RecordUndeclared(b.relative(b.files.Path(id)), time.Unix(0, b.files.Stat(id).Modified))
+func (b *build) logUndeclared(id disk.ID) (entry string) {
+	return b.logs.RecordUndeclared(b.relative(b.files.Path(id)), time.Unix(0, b.files.Stat(id).Modified))
+}
+
+// logLeftover is logUndeclared for a file that is in no record.
+func (b *build) logLeftover(id disk.ID) (entry string) {
+	b.state.Leftovers[b.relative(b.files.Path(id))], b.state.Changed = max(b.files.Stat(id).Modified, 1), true
+	return b.logUndeclared(id)
+}
+
+// recallLeftovers logs again those that are still there and in no record. One that has been written since is a source.
+func (b *build) recallLeftovers() {
+	for name, modified := range b.state.Leftovers {
+		if id := b.locate(name); !b.files.Stat(id).Exists() || len(b.makersOf(id)) > 0 {
+			delete(b.state.Leftovers, name)
+		} else if b.logs.Undeclared(name).IsZero() {
+			b.logs.RecordUndeclared(name, time.Unix(0, modified))
+		}
+	}
 }
 
 func (b *build) relative(absolute string) string {
 	relative, _ := filepath.Rel(b.runner.Dir, absolute) // both are absolute
 	return relative
-}
-
-func skip(entry fs.DirEntry) error {
-	if entry != nil && entry.IsDir() {
-		return fs.SkipDir
-	}
-	return nil
 }
 
 // joinSpans makes one of those that follow each other closely.

@@ -38,7 +38,7 @@ func (p *Project) load() (err error) {
 	}
 	logTime := disk.StatOf(p.runner.Path(path.Join(p.graph.BuildDir(), logs.CommandsFile))).Modified
 	if spans := p.logs.TakeSpans(time.Unix(0, logTime)); p.logTime == 0 {
-		p.spans, p.logTime = spans, max(logTime, 1)
+		p.spans, p.logTime, p.byNinja = spans, max(logTime, 1), len(spans) > 0
 	}
 	if group.Wait(); stateErr != nil {
 		p.report.Note(fmt.Sprintf("warning: %v; going on without it", stateErr))

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path"
 	"slices"
+	"strings"
 
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/ninja/logs"
@@ -50,6 +51,7 @@ func (b *build) declare(t *task) {
 
 // findMakers makes a task of every edge, and of every one that has left files and is gone.
 func (b *build) findMakers() {
+	b.removeDeadLinks()
 	b.byEdge = make([]*task, len(b.graph.Edges))
 	alive := make(map[string]bool, len(b.graph.Edges))
 	for i, edge := range b.graph.Edges {
@@ -83,8 +85,10 @@ func (b *build) findMakers() {
 		}
 		b.setRecord(&task{name: name}, left)
 	}
-	undisturbed := len(b.spans) == 0 && b.statOf(b.options.File).Modified <= b.logTime // by ninja and by the generator
+	undisturbed := !b.byNinja && b.statOf(b.options.File).Modified <= b.logTime // by ninja and by the generator
+	b.recallLeftovers()
 	b.findLeftovers()
+	b.searchMadeDirs()
 	for _, name := range slices.Backward(b.logs.Outputs()) { // each file before its directory
 		if b.graph.Nodes[name] != nil {
 			continue
@@ -97,12 +101,28 @@ func (b *build) findMakers() {
 			if b.logs.DropUndeclared(name); !b.files.Stat(id).Exists() {
 				continue
 			}
-			b.logUndeclared(id)
+			b.logLeftover(id)
 		}
 		if isLeft(id) {
 			b.addMaker(id, &task{name: name})
 		} else if !b.files.Stat(id).Exists() {
 			b.logs.DropUndeclared(name)
+		}
+	}
+}
+
+// removeDeadLinks removes a link whose edge is gone, if the path of an output would now lead through it.
+func (b *build) removeDeadLinks() {
+	for _, name := range b.logs.Outputs() {
+		if b.farm == nil || b.graph.Nodes[name] != nil || logs.PathOf(name) != name || !b.files.Stat(b.locate(name)).IsLink() {
+			continue
+		}
+		for _, node := range b.graph.Nodes {
+			if node.Producer != nil && strings.HasPrefix(node.Path, name+"/") && b.files.Within(b.locate(name), b.dir) && !b.isTracked(b.locate(name)) {
+				b.remove(b.locate(name))
+				b.files.Rescan()
+				break
+			}
 		}
 	}
 }

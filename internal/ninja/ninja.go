@@ -88,6 +88,7 @@ type Project struct {
 	// spans say when real ninja ran commands since the last build here. They and the time are taken before a regeneration.
 	spans   []logs.Span
 	logTime int64
+	byNinja bool // there were any
 	logs    *logs.Logs
 }
 

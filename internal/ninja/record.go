@@ -113,7 +113,7 @@ func (b *build) isUsers(id disk.ID) bool { return !b.isScratch(id) && len(b.make
 // signListings must follow the commit, since a task's own files are no part of a listing. Nor are those that come and go in /tmp.
 func (b *build) signListings(t *task, r *state.Record, o *local.Observation) {
 	for path, seen := range o.Files {
-		if id := b.files.Below(disk.Root, path); seen.Names != nil && r.Write(id) == nil && (b.inProject(id) || !isShared(path)) {
+		if id := b.files.Below(disk.Root, path); seen.Names != nil && (b.inProject(id) || !isShared(path)) && (r.Write(id) == nil || b.inProject(id) && b.files.Stat(id).IsDir()) {
 			r.Found = append(r.Found, state.Look{File: id, Sight: disk.Listed, Signature: b.signNames(t, id, seen.Names)})
 		}
 	}

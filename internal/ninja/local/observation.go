@@ -24,7 +24,9 @@ type Observation struct {
 	// Creating, if set, is called before it first makes one that does not.
 	Creating func(path string)
 	// Linking, if set, is called before it gives a name to a file that may have another.
-	Linking func(inode uint64, path string)
+	Linking func(from, to string)
+	// Aliases, if set, returns the other names of a file that it is about to write.
+	Aliases func(path string) []string
 
 	// Files go by absolute paths whose parents are no links.
 	Files    map[string]*Seen
@@ -62,7 +64,7 @@ func (o *Observation) see(access tracer.Access, use tracer.Use) {
 	switch seen.Timed = seen.Timed || use == tracer.Stat || use == tracer.Read; access.Kind {
 	case tracer.Look:
 		if seen.Opened = seen.Opened || use == tracer.Read; use == tracer.Write {
-			o.change(at, seen)
+			o.write(at, seen)
 		} else if use == tracer.Connect && seen.First.Exists() && !seen.Changed {
 			o.doubt("it talks to " + at)
 		}
@@ -180,14 +182,23 @@ func (o *Observation) change(at string, seen *Seen) {
 	}
 }
 
+func (o *Observation) write(at string, seen *Seen) {
+	if !seen.Changed && seen.First.IsRegular() && seen.First.Links > 1 && o.Aliases != nil {
+		for _, alias := range o.Aliases(at) {
+			o.change(alias, o.meet(alias))
+		}
+	}
+	o.change(at, seen)
+}
+
 func (o *Observation) link(from, to string) {
 	if o.Linking != nil {
-		o.Linking(disk.StatOf(from).Inode, to)
+		o.Linking(from, to)
 	}
 }
 
 func (o *Observation) list(dir string, seen *Seen) {
-	if seen.Names != nil || !seen.First.IsDir() {
+	if seen.Names != nil || !seen.First.IsDir() && !seen.Changed {
 		return
 	}
 	names, _ := disk.ReadNames(dir) // the command will fail likewise

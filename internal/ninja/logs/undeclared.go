@@ -5,7 +5,6 @@ package logs
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 )
@@ -19,9 +18,10 @@ const (
 	announced = 1
 )
 
-// RecordUndeclared logs that a command has made the file at a path.
-func (l *Logs) RecordUndeclared(path string, modified time.Time) {
+// RecordUndeclared logs that a command has made the file at a path, and returns its name among Outputs.
+func (l *Logs) RecordUndeclared(path string, modified time.Time) string {
 	l.commands.set(undeclaredPrefix+path, timestamp(modified), 0)
+	return undeclaredPrefix + path
 }
 
 // Announce logs on the disk that a command is about to make a file, in case this program is killed. Save takes that back.
@@ -81,13 +81,15 @@ func (l *Logs) TakeSpans(changed time.Time) (spans []Span) {
 				began = byOutput
 			}
 		}
-		// Lines at the start that do not fit are those of a shorter build before it.
+		// Lines at the start that do not fit are those of a shorter build before it. One with no output fits anywhere.
 		rest := first
-		for i, one := range slices.Backward(lines[first:]) {
+		for i, one := range lines[first:] {
 			span := Span{one.output, began.Add(millis(one.startMillis)), began.Add(millis(one.endMillis + 1)), time.Unix(0, one.mtime), unsure}
-			if span.Made.After(span.Start.Add(-ClockTick)) && span.Made.Before(span.End.Add(ClockTick)) {
-				spans, rest = append(spans, span), first+i
+			if rest == first+i && one.mtime != 0 && (!span.Made.After(span.Start.Add(-ClockTick)) || !span.Made.Before(span.End.Add(ClockTick))) {
+				rest++
+				continue
 			}
+			spans = append(spans, span)
 		}
 		lines, unsure = lines[:rest], rest > first
 	}

@@ -44,8 +44,14 @@ type Kept struct {
 	Records   map[string]*Record // by edge
 	Tools     map[string]*Tool   // by the command that tried them
 	Spellings []string           // of the paths in depfiles
+	// Leftovers have the time at which each file was taken for an unobserved command's. Ninja drops such entries from its log.
+	Leftovers map[string]int64
 	// Compacted is how many files there were when those of no record were last dropped.
 	Compacted int
+}
+
+func newKept(dir string) Kept {
+	return Kept{Dir: dir, Records: map[string]*Record{}, Tools: map[string]*Tool{}, Leftovers: map[string]int64{}}
 }
 
 type stored struct {
@@ -55,8 +61,8 @@ type stored struct {
 
 // Load reads the state of a build directory. With an error it returns an empty one, which is fit for use.
 func Load(dir string) (*State, error) {
-	s := &State{Files: disk.New(), Kept: Kept{Dir: dir, Records: map[string]*Record{}, Tools: map[string]*Tool{}}}
-	saved := stored{Kept: Kept{Records: map[string]*Record{}, Tools: map[string]*Tool{}}}
+	s := &State{Files: disk.New(), Kept: newKept(dir)}
+	saved := stored{Kept: newKept("")}
 	if err := read(path.Join(dir, file), &saved); errors.Is(err, fs.ErrNotExist) || err == nil && saved.Kept.Dir != dir {
 		return s, nil
 	} else if err != nil {
