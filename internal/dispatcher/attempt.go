@@ -2,8 +2,6 @@ package dispatcher
 
 import (
 	"cmp"
-	"crypto/hmac"
-	"crypto/sha256"
 	"slices"
 	"time"
 
@@ -109,10 +107,9 @@ func (d *Dispatcher) token(builder string, key taskKey, families []content.Diges
 	if len(families) > 0 || key.against != (step.ID{}) {
 		id = content.Sum(slices.Concat([]byte(workspaceLeaseDomain), key.id[:], key.against[:], slices.Concat(wire.FromDigests(families)...)))
 	}
-	mac := hmac.New(sha256.New, d.config.LeaseKey)
-	mac.Write(id[:])
-	mac.Write([]byte(builder))
-	return mac.Sum(nil)
+	d.signer.Reset()
+	d.signer.Write(append(id[:], builder...))
+	return d.signer.Sum(nil)
 }
 
 // abort stops an attempt. It keeps its slots until the builder reports.

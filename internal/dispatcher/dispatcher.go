@@ -11,6 +11,9 @@
 package dispatcher
 
 import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"hash"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/dispatcher/fleet"
@@ -49,6 +52,7 @@ type Dispatcher struct {
 
 	config Config
 	now    time.Duration // since the term began
+	signer hash.Hash     // of leases
 	serial uint64        // numbers leases, proposals and turns
 
 	tasks            map[taskKey]*task
@@ -70,7 +74,7 @@ type Dispatcher struct {
 // New returns the dispatcher of a term that has just begun.
 func New(config Config) *Dispatcher {
 	d := &Dispatcher{
-		config: config, meanRun: time.Second,
+		config: config, signer: hmac.New(sha256.New, config.LeaseKey), meanRun: time.Second,
 		tasks: map[taskKey]*task{}, builds: map[string]*build{}, proposals: map[uint64]*attempt{},
 		placer: placement.New(),
 	}

@@ -132,7 +132,11 @@ func (d *Dispatcher) Applied(fact *wire.Fact, entry *step.Entry) {
 		}
 		return
 	}
-	if first := d.tasks[taskKey{id: entry.ID}]; first != nil {
+	first := t
+	if key := (taskKey{id: entry.ID}); t == nil || t.taskKey != key {
+		first = d.tasks[key]
+	}
+	if first != nil {
 		d.conclude(first, step.Answer{Entry: entry})
 	}
 	if t != nil && t.rerun {
