@@ -57,6 +57,24 @@ names and references are unchanged. That would save under 2% of a storm's budget
 In a new process a seal on 32 cores took 340 to 360 ms of CPU, with the collector off. With the heap on huge pages it took 210 to 290 ms
 in three runs of four, and 407 ms in the other. So page faults are a large part of a client's cost.
 
+## By directories and by shape
+
+The 29 ms left out the look-up of 40,000 paths, and a storm has colder processor caches: there a builder spent about 100 ms on each seal. That is on every build's critical path, so the rest was built after all.
+
+- A section keeps what its paths held, and the digests of their directories. It looks into a directory only if that is another one now, or if the step wrote to it.
+- Linking and sorting read only names, outputs and references to steps. A digest of those is the file's shape, and a shape that was linked once is not linked again.
+
+`BenchmarkSealNextCommit` now has directories, and changes five sources besides five commands. On one busy core it takes 10 ms, and 20 ms if a step also has a new name.
+A fifth of the 10 ms is comparing the text, which no design avoids.
+
+Linking only the changed sections would remove the other 10 ms. It was not built: a removed step must be checked against all that name it, which takes an index that outlives the file.
+
+## Recipes of 350 MB
+
+A client took 2.5 to 5 s and 1.4 GiB for 40,000 steps that list 210 headers each, with nothing to run. I expected the parser, and was about to intern its inputs. But sealing took 2.3 of the 5.3 CPU seconds, and the upload the rest.
+A cache node refused to prove more than 128 MiB of trees, and said so only at debug level. So the recipe was never marked as whole, and each upload encoded all pages again, to list millions of repeated headers.
+A node now proves such a suggestion in halves, the deeper first. The upload then takes 4 to 8 ms, and the client 3.2 CPU seconds and 750 MiB. Until the mark is there it still takes 1.2 GiB.
+
 ## Merging
 
 A merge copied 96-byte claims, sorted what was sorted already, and allocated at each level. It now works in pooled memory, and `MergeRoot`

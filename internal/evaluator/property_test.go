@@ -24,7 +24,7 @@ func randomFarm(t *testing.T, seed uint64, withMistakes bool) (*farm, *model.Uni
 	case seed%4 == 0:
 		f.memo = evaluator.NewMemo(0) // forgets at once, and builds want one step at a time
 	case seed%8 < 3:
-		f.memo = evaluator.NewMemo(1 << 17) // builds follow each other's steps
+		f.memo = evaluator.NewMemo(1 << 17) // it forgets much
 	}
 	return f, universe
 }
