@@ -14,20 +14,20 @@ import (
 )
 
 const (
-	// settleWait is how long an uploader tries to hand in its suggestion.
-	settleWait = 250 * time.Millisecond
+	// suggestWait is how long an uploader tries to hand in its suggestion.
+	suggestWait = 250 * time.Millisecond
 	// markWait is how long a proof's last questions and its marks wait for a node.
 	markWait = time.Second
 )
 
 var errRestarted = errors.New("a cache node has restarted since it gave a receipt")
 
-// Settle implements content.Store. It suggests the trees to one node, which proves them in the background.
-func (c *Client) Settle(ctx context.Context, upload *content.Upload) {
+// Suggest implements content.Store. It hands the trees to one node, which proves them in the background.
+func (c *Client) Suggest(ctx context.Context, upload *content.Upload) {
 	if upload == nil || len(upload.Trees) == 0 {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, settleWait)
+	ctx, cancel := context.WithTimeout(ctx, suggestWait)
 	defer cancel()
 	request := &wire.SuggestRequest{Digests: wire.PackDigests(upload.Trees)}
 	_, _ = question[struct{}]{

@@ -59,7 +59,7 @@ type Client struct {
 	credential trust.Credential
 	link       *failover.Link
 	store      store
-	settling   sync.WaitGroup
+	suggesting sync.WaitGroup
 }
 
 // Connect starts to connect to the schedulers and caches and returns at once,
@@ -87,7 +87,7 @@ func (c *Client) OnProblem(tell func(problem string)) { c.link.OnProblem(tell) }
 
 // Close lets what is on its way to the cache arrive, and drops the connections.
 func (c *Client) Close() {
-	c.settling.Wait()
+	c.suggesting.Wait()
 	c.link.Close()
 	c.store.Close()
 }

@@ -50,8 +50,8 @@ func (f fakeScheduler) Status(ctx context.Context, _ *wire.StatusRequest) (*wire
 
 type fakeStore struct {
 	contenttest.Store
-	beforeUpload     func()
-	uploads, settles atomic.Int32
+	beforeUpload         func()
+	uploads, suggestions atomic.Int32
 }
 
 func (s *fakeStore) Upload(ctx context.Context, bundle *content.Bundle, roots []content.Ref) (*content.Upload, error) {
@@ -65,8 +65,8 @@ func (s *fakeStore) UploadThoroughly(ctx context.Context, bundle *content.Bundle
 	return s.Upload(ctx, bundle, roots)
 }
 
-func (s *fakeStore) Settle(context.Context, *content.Upload) { s.settles.Add(1) }
-func (s *fakeStore) Close()                                  {}
+func (s *fakeStore) Suggest(context.Context, *content.Upload) { s.suggestions.Add(1) }
+func (s *fakeStore) Close()                                   {}
 
 // A fixture is a Client of fake schedulers, the first of which leads, and a recipe with one source.
 type fixture struct {
@@ -138,7 +138,7 @@ func TestSubmitObeysRetryAfterAndRenewsStaleReceipts(t *testing.T) {
 	var f fixture
 	var calls atomic.Int32
 	f.start(t, fakeScheduler{submit: func(ctx context.Context, request *wire.SubmitRequest) (*wire.SubmitResponse, error) {
-		if f.cache.settles.Load() != 0 {
+		if f.cache.suggestions.Load() != 0 {
 			t.Error("settled before acceptance")
 		}
 		switch calls.Add(1) {
@@ -159,8 +159,8 @@ func TestSubmitObeysRetryAfterAndRenewsStaleReceipts(t *testing.T) {
 		t.Errorf("got %q, %v after %v", id, err, waited)
 	}
 	f.Close()
-	if uploads, settles := f.cache.uploads.Load(), f.cache.settles.Load(); uploads != 3 || settles != 1 {
-		t.Errorf("%d uploads and %d settles, want 3 and 1", uploads, settles)
+	if uploads, suggestions := f.cache.uploads.Load(), f.cache.suggestions.Load(); uploads != 3 || suggestions != 1 {
+		t.Errorf("%d uploads and %d suggestions, want 3 and 1", uploads, suggestions)
 	}
 }
 

@@ -64,7 +64,7 @@ func (c *Client) Submit(ctx context.Context, sealed *Sealed, options Options) (s
 		}
 		return "", err
 	}
-	c.settling.Go(func() { c.store.Settle(ctx, s.upload) })
+	c.suggesting.Go(func() { c.store.Suggest(ctx, s.upload) })
 	return s.id, nil
 }
 

@@ -25,14 +25,14 @@ type Store interface {
 	// Upload makes roots, and all that is below them, durable. It takes a blob
 	// that is not in the bundle to be durable already, with all below it.
 	Upload(ctx context.Context, bundle *Bundle, roots []Ref) (*Upload, error)
-	// UploadThoroughly is Upload that looks below settled trees too, which restores lost content.
+	// UploadThoroughly is Upload that looks below marked trees too, which restores lost content.
 	UploadThoroughly(ctx context.Context, bundle *Bundle, roots []Ref) (*Upload, error)
 	// Retain makes blobs that exist as durable as an upload would, but not what is below
 	// them. It returns those that do not exist.
 	Retain(ctx context.Context, refs []Ref) (receipts []Receipt, missing []Ref, err error)
-	// Settle suggests that an upload's trees are whole. Once the cache has proved that, later
-	// uploads of the same period skip them. It is a hint: leaving it out costs only time.
-	Settle(ctx context.Context, upload *Upload)
+	// Suggest says that an upload's trees are whole. Once the cache has proved that, it marks them, and
+	// later uploads of the same period skip them. It is a hint: leaving it out costs only time.
+	Suggest(ctx context.Context, upload *Upload)
 }
 
 // An Upload is the evidence that content is durable.

@@ -25,12 +25,7 @@ const streamWorkers = 32
 // An admin has all that is granted to users.
 type Policy = map[string][]trust.Role
 
-// NewServer returns a server that denies whatever the policies do not grant, and knows of no revocation.
-func NewServer(credential trust.Credential, policies ...Policy) (*grpc.Server, error) {
-	return newGate(credential).NewServer(nil, policies...)
-}
-
-// NewServer returns a server behind the gate. The options come after its own.
+// NewServer returns a server behind the gate, which denies whatever the policies do not grant. The options come after its own.
 func (g *Gate) NewServer(options []grpc.ServerOption, policies ...Policy) (*grpc.Server, error) {
 	config, err := g.credential.ServerTLS()
 	if err != nil {

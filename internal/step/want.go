@@ -28,7 +28,8 @@ type Audit struct {
 	Builder string // that made the entry
 }
 
-// An Answer ends a Want. One of Entry, Failure and Missing is set, or none if a tentative rerun came to nothing.
+// An Answer ends a Want. One of Entry, Failure and Missing is set, or none if a tentative
+// rerun came to nothing, or the build has moved to another system image.
 type Answer struct {
 	ID      ID
 	Entry   *Entry // applied by the ledger, never just a builder's word

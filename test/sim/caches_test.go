@@ -191,7 +191,7 @@ func TestFalseClaimThatTreesAreWholeFailsNoBuild(t *testing.T) {
 		c.users.start(func(s *store) {
 			bundle, _ := bundleOf(recipe)
 			c.must(s.write(bundle, []content.Ref{recipe.Ref}))
-			s.Settle(context.Background(), &content.Upload{Trees: []content.Digest{recipe.Digest}})
+			s.Suggest(context.Background(), &content.Upload{Trees: []content.Digest{recipe.Digest}})
 		})
 		c.wait(3 * time.Second)
 		c.expect(c.order(recipe, false), succeeded)

@@ -1,7 +1,7 @@
 // Package sim runs a whole cluster on a simulated network, disk and clock, strikes
 // it with faults, and checks the five promises all the while. One seed replays a run.
 //
-// These are the production code: all that a leader decides, each scheduler's share of the evaluation, the
+// These are the production code: all that a leader decides, each scheduler's shard of the evaluation, the
 // evaluator, the dispatcher, the ledger (Raft, Pebble, rules and witnesses), the cache's disk, placement,
 // quorums and repair, and the builder's lease table. What joins the last three to goroutines, gRPC and
 // the sandbox is mirrored here, and each such file names what it mirrors.

@@ -57,7 +57,7 @@ func (j *job) reupload() {
 	})
 }
 
-func (j *job) settle() { j.Settle(context.Background(), j.upload) }
+func (j *job) settle() { j.Suggest(context.Background(), j.upload) }
 
 // perform does some work in a task, and reports how it ended.
 func (j *job) perform(work func() error) {

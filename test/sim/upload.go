@@ -138,7 +138,7 @@ func (s *store) Unmarked(_ context.Context, trees []content.Ref) ([]content.Rece
 	return s.receipts, unmarked, err
 }
 
-func (s *store) Settle(_ context.Context, upload *content.Upload) {
+func (s *store) Suggest(_ context.Context, upload *content.Upload) {
 	nodes, _ := s.cluster.group(s.members.ServingCaches())
 	target := kernel.Pick(s.cluster.Kernel, nodes).life
 	s.task.Send(target.Process, func() {
@@ -146,7 +146,7 @@ func (s *store) Settle(_ context.Context, upload *content.Upload) {
 	})
 }
 
-// mark is a cache node's part of Settle.
+// mark is a cache node's part of Suggest.
 func (s *store) mark(trees []content.Digest) {
 	proof, err := marks.Prove(context.Background(), s, trees)
 	if err != nil || len(proof.Trees) == 0 {

@@ -119,7 +119,7 @@ func (u *users) submit(s *store, o *order) bool {
 		}
 		u.cluster.checker.toldVerdict(o, verdict)
 		if o.accepted = verdict != state.Differs; o.accepted {
-			s.Settle(context.Background(), upload)
+			s.Suggest(context.Background(), upload)
 		}
 		return o.accepted
 	}

@@ -154,7 +154,7 @@ func (m *mappings) compare(dir string, tree *trees.Tree, r *snapshot) bool {
 	return true
 }
 
-// mapFile returns nil unless path still leads to the marked file.
+// mapFile returns nil unless path still has that signature.
 func mapFile(path string, was signature) *mapping {
 	if now, err := signatureOf(path); err != nil || now != was || mappingCount.Load() >= maxMappings {
 		return nil

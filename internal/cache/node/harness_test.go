@@ -95,7 +95,7 @@ func (f *farm) suggestUntilMarked(nodes []*machine, client *cache.Client, upload
 	for _, m := range nodes {
 		eventually(f.t, "the trees are marked", func() bool {
 			if time.Since(last) > 2*time.Second {
-				client.Settle(f.t.Context(), upload)
+				client.Suggest(f.t.Context(), upload)
 				last = time.Now()
 			}
 			return m.holds(true, trees...)

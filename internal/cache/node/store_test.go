@@ -72,7 +72,7 @@ func TestSettledTreesAreSkipped(t *testing.T) {
 	base.upload(t, client)
 	unsettled := base.upload(t, client)
 	if len(unsettled.Trees) != 21 {
-		t.Fatalf("before Settle, %d of 21 trees were in doubt", len(unsettled.Trees))
+		t.Fatalf("before Suggest, %d of 21 trees were in doubt", len(unsettled.Trees))
 	}
 	for _, m := range f.nodes {
 		m.awaitHolds(base.refs...)
@@ -144,7 +144,7 @@ func TestAFileWithADirectorysBytesProvesNothing(t *testing.T) {
 	check(t, err)
 	encoded, err := io.ReadAll(reader)
 	check(t, err)
-	client.Settle(t.Context(), newTree(encoded).upload(t, client))
+	client.Suggest(t.Context(), newTree(encoded).upload(t, client))
 	tr.upload(t, client)
 	tr.verify(t, client)
 }

@@ -119,8 +119,8 @@ func (s *Store) Retain(ctx context.Context, refs []content.Ref) (_ []content.Rec
 	return nil, missing, ctx.Err()
 }
 
-// Settle implements content.Store.
-func (s *Store) Settle(context.Context, *content.Upload) {}
+// Suggest implements content.Store.
+func (s *Store) Suggest(context.Context, *content.Upload) {}
 
 func readAll(blob *content.Blob) ([]byte, error) {
 	reader, err := blob.Open()

@@ -40,11 +40,6 @@ func (in *instance) cellAt(at position) *cell {
 	return &in.steps[in.pages[at.page].start+int32(at.index)]
 }
 
-func (in *instance) positionOf(place int32) position {
-	page := sort.Search(len(in.pages), func(i int) bool { return in.pages[i].start > place }) - 1
-	return position{uint32(page), uint32(place - in.pages[page].start)}
-}
-
 func (in *instance) pageBlob(page uint32) content.Node {
 	return content.Node{Ref: in.root.Pages[page-1].Ref, Kind: KindPage}
 }

@@ -69,7 +69,7 @@ type locals struct {
 	nodes []*content.Node // beside its references; nil for a step's output
 	// Of a remembered section:
 	listings []content.Digest // beside its directories; zero unless that settled all paths in it
-	stamps   []content.Digest // beside its steps; see draft.stamp
+	keys     []content.Digest // beside its steps; see draft.keySteps
 }
 
 type placedStep struct {

@@ -26,7 +26,7 @@ const (
 // The checks that span sections are made anew unless all that they read is the same.
 type Memory struct {
 	sections *memo.Table[*section]     // by how their text begins
-	pages    *memo.Table[[]sealedPage] // by the stamps of their steps
+	pages    *memo.Table[[]sealedPage] // by the keys of their steps
 	runs     *memo.Table[[]run]        // by the shape of a file that was linked without a fault
 }
 
@@ -167,7 +167,7 @@ func (m *Memory) pagesOf(r run, w *pageWriter) []sealedPage {
 	w.scratch = w.scratch[:0]
 	for _, index := range r {
 		s := w.draft.steps[index].section
-		w.scratch = append(w.scratch, s.stamps[index-s.firstStep][:]...)
+		w.scratch = append(w.scratch, s.keys[index-s.firstStep][:]...)
 	}
 	key := content.Sum(w.scratch)
 	if pages, found := m.pages.Get(key); found {

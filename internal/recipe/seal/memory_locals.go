@@ -86,8 +86,8 @@ func (s *placedSection) recallLocals(listingOf func(path string) *content.Direct
 
 func isFile(node *content.Node) bool { return node != nil && node.Kind == content.KindFile }
 
-// stamp gives each step a digest of all that its encoding depends on: its text, and what its local paths hold.
-func (d *draft) stamp() {
+// keySteps gives each step a digest of all that its encoding depends on: its text, and what its local paths hold.
+func (d *draft) keySteps() {
 	for i := range d.sections {
 		s := &d.sections[i]
 		if s.remembered == nil {
@@ -95,11 +95,11 @@ func (d *draft) stamp() {
 		}
 		last := s.last.Load()
 		if last != nil && slices.EqualFunc(s.nodes, last.nodes, func(a, b *content.Node) bool { return a == b || *a == *b }) {
-			if s.nodes, s.stamps = last.nodes, last.stamps; slices.Equal(s.listings, last.listings) {
+			if s.nodes, s.keys = last.nodes, last.keys; slices.Equal(s.listings, last.listings) {
 				continue
 			}
 		} else {
-			s.nodes, s.stamps = copyNodes(s.nodes), s.hashSteps()
+			s.nodes, s.keys = copyNodes(s.nodes), s.hashSteps()
 		}
 		s.last.Store(new(s.locals))
 	}
@@ -117,7 +117,7 @@ func copyNodes(nodes []*content.Node) []*content.Node {
 }
 
 func (s *placedSection) hashSteps() []content.Digest {
-	stamps := make([]content.Digest, len(s.steps))
+	keys := make([]content.Digest, len(s.steps))
 	var text []byte
 	for i := range s.steps {
 		text = append(text[:0], s.spellings[i][:]...)
@@ -129,7 +129,7 @@ func (s *placedSection) hashSteps() []content.Digest {
 				}
 			}
 		}
-		stamps[i] = content.Sum(text)
+		keys[i] = content.Sum(text)
 	}
-	return stamps
+	return keys
 }

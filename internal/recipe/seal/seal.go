@@ -148,7 +148,7 @@ func (s *Sealer) encode(ctx context.Context, d *draft, runs func() []run) (*seal
 	if err != nil {
 		return nil, err
 	}
-	d.stamp()
+	d.keySteps()
 	pages, fault := d.writePages(runs())
 	if fault != nil {
 		return nil, fault

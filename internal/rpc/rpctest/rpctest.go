@@ -60,7 +60,8 @@ func (c *Cluster) NodeConfig(role trust.Role, index int) *cluster.NodeConfig {
 // Serve runs a server as a member, until it is stopped or the test ends.
 func (c *Cluster) Serve(member cluster.Member, role trust.Role, policy rpc.Policy, register func(*grpc.Server)) *grpc.Server {
 	c.t.Helper()
-	server, err := rpc.NewServer(c.Credential(member.Name, role), policy)
+	gate := rpc.OpenGate(&cluster.NodeConfig{Dir: c.t.TempDir(), Credential: c.Credential(member.Name, role)}, cluster.NewRoster(cluster.Members{}))
+	server, err := gate.NewServer(nil, policy)
 	check(c.t, err)
 	register(server)
 	listener, err := net.Listen("tcp", member.Address)
