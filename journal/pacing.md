@@ -28,7 +28,9 @@ Nearly every build has one of its five hops in a burst. It also showed that all 
 The median compile has 28 s of slack, and only some dozens of the 40,000 have none. Each paced start moves one clock for the pool, so builds that share a rebuild do not multiply the rate.
 Where slots are scarce the line is long against the pool, and the pace is faster than slots come free.
 
-The cost is in wrong estimates. A step that was short last time and is now the longest starts up to 8 s late. A first build has no durations, so no slack, and is not paced.
+The cost is in wrong estimates. A step that was short last time and is now the longest starts up to 8 s late. A first build has only guesses: a second for each step, and a minute for what a generator adds.
+Those did pace it. With 100 generators of 40 trivial steps each, on 8 slots, `why` said `paced`, and the build took 7.5 and 7.8 s where the same steps without generators took 5.3 and 6.6, on a busy machine.
+So a build is paced only until the step that was taken for its longest has ended.
 
 With it went three changes of placement. Ties between spare builders go to ones far apart in the order of joining. A running heavy step counts a quarter of its staging against the next.
 And light steps go last to builders that keep a generator's tree or are booked for a wide step.

@@ -21,10 +21,17 @@ const (
 
 // notePaths takes a build's new claims, the longest first.
 func (b *build) notePaths(claims []claim, now time.Duration) {
-	if len(claims) >= longestRank {
-		b.slackEnds = max(b.slackEnds, now+time.Duration(nearLongest*float64(claims[longestRank-1].Remaining)))
+	if len(claims) < longestRank {
+		return
+	}
+	long := claims[longestRank-1]
+	if ends := now + time.Duration(nearLongest*float64(long.Remaining)); ends > b.slackEnds || !b.waitsForLongest() {
+		b.longest, b.slackEnds = long.Step, ends
 	}
 }
+
+// waitsForLongest is false once the step that gave the others their slack has ended: its path may have been a guess.
+func (b *build) waitsForLongest() bool { return b.longest != nil && b.longest.state != ended }
 
 // patience returns how long after its creation t may start without holding up the build that first wanted it.
 func (t *task) patience() time.Duration {
@@ -32,7 +39,7 @@ func (t *task) patience() time.Duration {
 }
 
 func (d *Dispatcher) hasSlack(t *task, s *share) bool {
-	return s.Len() > minClaimsToPace && d.now-t.created < t.patience()
+	return s.Len() > minClaimsToPace && t.waiters[0].build.waitsForLongest() && d.now-t.created < t.patience()
 }
 
 // isEarly reports whether t should wait although a slot is free.

@@ -64,3 +64,16 @@ func TestPacingKeepsScarceSlotsBusy(t *testing.T) {
 		}
 	}
 }
+
+// A generator's path is taken to be a minute, and a step whose name is new to take a second.
+func TestPacingEndsWithTheStepsThatWereTakenForTheLongest(t *testing.T) {
+	f := newFarm(t)
+	b := f.addBuilder("large", 10_000)
+	f.submit("first", "u", rebuild(time.Second)...)
+	f.wantStartedBetween(100, 500)
+	for range 100 {
+		f.succeed(b)
+	}
+	f.pass(tick)
+	f.wantStartedBetween(10_000, 10_000)
+}

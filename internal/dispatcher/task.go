@@ -73,6 +73,7 @@ type build struct {
 	backlog    backlog
 	chain      time.Duration                // see Chain
 	slackEnds  time.Duration                // see patience
+	longest    *task                        // whose path gave slackEnds
 	bookings   map[string]placement.Booking // by step name
 	answers    []*step.Answer
 	timing     *wire.Timing // of the steps that were run at its turn
