@@ -2,28 +2,28 @@ package dispatcher
 
 import "time"
 
-// paceSeconds is how far back a line's pace is measured.
-const paceSeconds = 10
+// rateSeconds is how far back the rate at which a line's steps end is measured.
+const rateSeconds = 10
 
 // A line is a time in which a pool always has steps waiting.
 type line struct {
 	since   time.Duration
 	longest int // the most steps that it has had
 	second  int // the latest of ended, counted from since
-	ended   [paceSeconds]int
+	ended   [rateSeconds]int
 }
 
 func (l *line) advance(now time.Duration) {
 	second := int((now - l.since) / time.Second)
-	for l.second = max(l.second, second-paceSeconds); l.second < second; {
+	for l.second = max(l.second, second-rateSeconds); l.second < second; {
 		l.second++
-		l.ended[l.second%paceSeconds] = 0
+		l.ended[l.second%rateSeconds] = 0
 	}
 }
 
 func (l *line) noteEnded(now time.Duration) {
 	l.advance(now)
-	l.ended[l.second%paceSeconds]++
+	l.ended[l.second%rateSeconds]++
 }
 
 // timeFor returns how long so many slots take to come free, or 0 if too few have lately to tell.
@@ -36,7 +36,7 @@ func timeFor(p *pool, slots int, now time.Duration) time.Duration {
 	if ended <= p.Slots/4 {
 		return 0
 	}
-	return min(now-p.Work.line.since, paceSeconds*time.Second) * time.Duration(slots) / time.Duration(ended)
+	return min(now-p.Work.line.since, rateSeconds*time.Second) * time.Duration(slots) / time.Duration(ended)
 }
 
 // A Backlog describes the steps that wait for slots. Its estimates are 0 while next to no step ends.

@@ -47,13 +47,13 @@ func (d *Dispatcher) Restarted(buildID string, image *wire.PlatformImage) {
 	stranded := func(t *task) bool {
 		return t.state == parked && t.pool.Platform.Name == image.GetPlatform() && t.pool.Image != wire.ToDigest(image.GetImage())
 	}
-	b.parked, b.backlog.first = slices.DeleteFunc(b.parked, stranded), 0
+	b.parked, b.inLine.first = slices.DeleteFunc(b.parked, stranded), 0
 	b.tasks = slices.DeleteFunc(b.tasks, func(t *task) bool {
 		if !stranded(t) {
 			return false
 		}
 		d.answer(b, &step.Answer{ID: t.id})
-		b.backlog.waiting--
+		b.inLine.waiting--
 		t.waiters = slices.DeleteFunc(t.waiters, func(w waiter) bool { return w.build == b })
 		if t.needed--; t.needed == 0 {
 			d.end(t)

@@ -70,7 +70,7 @@ type build struct {
 	started    []*task // all that are running, and some that were
 	parked     []*task // see noteParked
 	added      time.Duration
-	backlog    backlog
+	inLine     inLine
 	chain      time.Duration                // see Chain
 	slackEnds  time.Duration                // see patience
 	longest    *task                        // whose path gave slackEnds
@@ -167,7 +167,7 @@ func (d *Dispatcher) join(t *task, b *build, want step.Want) {
 		d.enqueue(t)
 	}
 	t.waiters = append(t.waiters, waiter{build: b, after: b.chain})
-	b.backlog.waiting += count(t.state.waiting())
+	b.inLine.waiting += count(t.state.waiting())
 	t.needed++
 	t.failure = nil
 	b.tasks = append(b.tasks, t)

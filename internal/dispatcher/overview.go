@@ -9,8 +9,8 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// A backlog is what a build keeps so that Queues need not walk its steps.
-type backlog struct {
+// inLine is what a build keeps so that Queues need not walk its steps.
+type inLine struct {
 	waiting int // tasks
 	first   int // none of the build's tasks before this one is waiting
 }
@@ -26,19 +26,19 @@ func (d *Dispatcher) countWaiting(t *task, next taskState) {
 		return
 	}
 	for _, w := range t.waiters {
-		w.build.backlog.waiting += change
+		w.build.inLine.waiting += change
 		if t.state == running {
-			w.build.backlog.first = 0 // it is back in line
+			w.build.inLine.first = 0 // it is back in line
 		}
 	}
 }
 
 func (d *Dispatcher) longestWait(b *build) time.Duration {
-	if b.backlog.waiting == 0 {
+	if b.inLine.waiting == 0 {
 		return 0
 	}
-	for ; b.backlog.first < len(b.tasks); b.backlog.first++ {
-		if t := b.tasks[b.backlog.first]; t.state.waiting() {
+	for ; b.inLine.first < len(b.tasks); b.inLine.first++ {
+		if t := b.tasks[b.inLine.first]; t.state.waiting() {
 			return d.now - max(t.created, b.added)
 		}
 	}
@@ -56,7 +56,7 @@ func (d *Dispatcher) Queues() *wire.ClusterSnapshot {
 		}
 		queue.Builds++
 		queue.Running += int64(b.running)
-		queue.Waiting += int64(b.backlog.waiting)
+		queue.Waiting += int64(b.inLine.waiting)
 		queue.LongestWait = max(queue.GetLongestWait(), d.longestWait(b).Microseconds())
 		for _, share := range b.shares {
 			queue.Slots += int64(share.Held())
