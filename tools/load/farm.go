@@ -22,6 +22,7 @@ import (
 type farm struct {
 	config          string
 	description     string
+	schedulers      int
 	slots, builders int           // that were up at first
 	startedIn       time.Duration // 0 unless this run started it
 	nodes           []localNode   // empty unless it is on this machine
@@ -115,7 +116,7 @@ func (f *farm) inspect(ctx context.Context, nodesFile string) error {
 			f.slots += node.Slots
 		}
 	}
-	f.builders = up["builder"]
+	f.builders, f.schedulers = up["builder"], up["scheduler"]
 	f.description = fmt.Sprintf("%d schedulers, %d caches and %d builders with %d slots in all",
 		up["scheduler"], up["cache"], up["builder"], f.slots)
 	if f.slots == 0 {

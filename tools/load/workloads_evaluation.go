@@ -19,8 +19,8 @@ import (
 const (
 	// evaluationCommits is how many distinct commits are built first, and then submitted again and again.
 	evaluationCommits = 40
-	// evaluationClients keep a line at every scheduler, which is too short to be refused.
-	evaluationClients = 48
+	// clientsPerScheduler keep a line at each, though a client spends most of its time on other things.
+	clientsPerScheduler = 28
 )
 
 // projectScript writes $STEPS sources, and a recipe that copies each, gathers them by the hundred, and hashes all.
@@ -85,7 +85,7 @@ func runEvaluation(ctx context.Context, b *benchmark) error {
 	var clientCPU atomic.Int64
 	submit := func(builds int) error {
 		group, ctx := errgroup.WithContext(ctx)
-		group.SetLimit(evaluationClients)
+		group.SetLimit(clientsPerScheduler * b.farm.schedulers)
 		for i := range builds {
 			group.Go(func() error {
 				build, err := b.build(ctx, client, recipes[i%len(recipes)], "--user", fmt.Sprint("user", i%max(b.users, 1)))
