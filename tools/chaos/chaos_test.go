@@ -50,15 +50,16 @@ func TestPromisesHoldThroughPartitions(t *testing.T) {
 		t.Skip(err)
 	}
 	probe.Close()
-	mustPass(t, "--seed=1", "--duration=25s", "--clients=3", "--pause=400ms", "--builders=2",
+	mustPass(t, "--seed=1", "--duration=25s", "--clients=3", "--pause=400ms", "--builders=2", "--shared-steps=0",
 		"--faults=split,one-way,partial,slow,wipe,rollback,replace")
 }
 
 // TestPromisesHoldThroughFaults is a short run that needs no privileges. Its record is then doctored in one way after
 // another, and the judge must notice each.
 func TestPromisesHoldThroughFaults(t *testing.T) {
-	dir := mustPass(t, "--loopback", "--seed=1", "--duration=20s", "--clients=4")
+	dir := mustPass(t, "--loopback", "--seed=1", "--duration=20s", "--clients=4", "--shared-steps=30")
 	t.Run("clock jumps", func(t *testing.T) { testClockJumps(t, filepath.Join(dir, "record.jsonl")) })
+	t.Run("outages", func(t *testing.T) { testOutages(t, filepath.Join(dir, "record.jsonl")) })
 	for _, forgery := range forgeries {
 		t.Run(forgery.name, func(t *testing.T) {
 			t.Parallel()
@@ -76,6 +77,30 @@ func TestPromisesHoldThroughFaults(t *testing.T) {
 				t.Errorf("want a violation of %q that says %q; got %.2000v", forgery.breaks, forgery.evidence, found)
 			}
 		})
+	}
+}
+
+// testOutages has a build fail by the farm's fault after two minutes, and judges it beside one outage after another.
+func testOutages(t *testing.T, path string) {
+	events, err := record.Read(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	failed := events[slices.IndexFunc(events, func(e record.Event) bool { return e.Op == record.OpBuild && e.Files != nil })]
+	failed.End = failed.Start.Add(2 * time.Minute)
+	failBuilds("no_builder")(&failed)
+	for _, c := range []struct {
+		role     string
+		from, to time.Duration // after the submission
+		excused  int
+	}{
+		{"builder", 0, time.Minute, 1}, {"cache", 0, time.Minute, 0}, {"builder", time.Second, time.Minute, 0},
+		{"builder", -time.Hour, 59 * time.Second, 0}, {"builder", 61 * time.Second, time.Hour, 0},
+	} {
+		outage := record.Event{Op: record.OpOutage, Subject: c.role, Start: failed.Start.Add(c.from), End: failed.Start.Add(c.to)}
+		if got := audit.Judge([]record.Event{failed, outage}, audit.Clocks{}).Excused; got != c.excused {
+			t.Errorf("%+v: %d builds are excused", c, got)
+		}
 	}
 }
 
@@ -122,10 +147,9 @@ var forgeries = []struct {
 	}))},
 	{"hung build", record.BuildsEnd, "hung", final(record.OpWait, func(e *record.Event) { e.Exit = record.Hung })},
 	{"farm's fault", record.BuildsEnd, "cache_unavailable", failBuilds("cache_unavailable")},
-	{"farm's fault in a short outage", record.BuildsEnd, "no_builder", func(e *record.Event) {
-		failBuilds("no_builder")(e)
-		if e.Op == record.OpOutage {
-			e.Start = e.End.Add(-45 * time.Second)
+	{"forked ledger", record.OldDisk, "has forked", func(e *record.Event) {
+		if e.Op == record.OpStatus {
+			e.Stdout = `{"nodes": [{"problem": "two histories"}]}`
 		}
 	}},
 	{"impatient client", record.Commands, "gave up within", final(record.OpCat, func(e *record.Event) {

@@ -10,6 +10,9 @@
 // and 2 if the check could not be made. --dir keeps record.jsonl, and the nodes' logs in cluster/logs. A seed fixes the draws but
 // not the timing, so a failure is likely to repeat, and not certain to.
 //
+// With faults of links, give --retention 2m or more. A user who is cut off for longer than the retention time finds builds
+// forgotten and random outputs collected, and the judge would report that.
+//
 // Install nothing on the builders during a run. A new system image gives every step a new identity, and the judge would report
 // that one random recipe gave two results.
 //

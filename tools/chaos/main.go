@@ -125,5 +125,6 @@ func faultFlags(f *pflag.FlagSet, s *settings) {
 	f.StringSliceVar(&s.faults, "faults", nil, fmt.Sprintf("the kinds of fault, of %v (default: all but %s)", faults.Kinds(false), faults.FullDisk))
 	f.BoolVar(&s.loopback, "loopback", false, "run without a private network, and so without root or faults of links")
 	f.IntVar(&s.nonVoters, "non-voters", 0, "how many schedulers without a vote to add")
+	f.IntVar(&s.sharedSteps, "shared-steps", 1500, "how many steps several builds share before the faults, each of which must run once")
 	f.DurationVar(&s.shape.Lifetime, "lifetime", 0, "the lifetime of the cluster's credentials")
 }

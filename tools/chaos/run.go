@@ -32,7 +32,7 @@ type settings struct {
 	clocks   audit.Clocks
 
 	shape                         faults.Shape
-	nonVoters                     int
+	nonVoters, sharedSteps        int
 	loopback                      bool
 	faults                        []string
 	builderCache, schedulerMemory int64
@@ -131,6 +131,15 @@ func (s settings) run(ctx context.Context) (*audit.Verdict, error) {
 				return nil, err
 			}
 			group, running := errgroup.WithContext(ctx)
+			if s.sharedSteps > 0 {
+				if err := share(ctx, client, s.sharedSteps); err != nil {
+					return nil, err
+				}
+				group.Go(func() error { // another of that width, for the faults to strike
+					_, err := client.Submit(running, newFan(s.sharedSteps))
+					return err
+				})
+			}
 			calm, recovered := make(chan struct{}), false
 			group.Go(func() error { return s.newLoad(client, cluster.Users...).until(running, calm) })
 			group.Go(func() (err error) {

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"encoding/json"
+	"strings"
 	"time"
 
 	"github.com/quarrylabs/quarry/tools/chaos/record"
@@ -19,6 +20,9 @@ func (v *Verdict) commands(h *history) {
 		case record.OpProblem:
 			v.Broke(record.Promise(e.Subject), "at %s: %s", e.End.UTC().Format(time.TimeOnly), e.Stderr)
 			continue
+		}
+		if e.Op == record.OpStatus && strings.Contains(e.Stdout, "two histories") {
+			v.Broke(record.OldDisk, "the ledger has forked: %s", quote(e))
 		}
 		v.Commands++
 		v.Slowest = max(v.Slowest, e.Took())
@@ -51,7 +55,7 @@ func (v *Verdict) gaveUp(h *history, e record.Event) {
 	for _, other := range h.events {
 		if other.Op == record.OpBuild && other.Site == e.Site && other.Exit == 0 && other.Files != nil &&
 			other.Start.After(e.Start) && e.End.Sub(other.Start) < 45*time.Second && e.End.Sub(other.End) > recoveryTime &&
-			!h.longOutage(e.Start, e.End) {
+			!h.longOutage("cache", e.Start, e.End) {
 			v.Broke(record.Commands, "gave up, although %s worked from the same site: %s", cite(other), quote(e))
 			return
 		}

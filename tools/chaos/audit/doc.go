@@ -23,7 +23,12 @@
 //   - A connected majority is enough. Check: While a minority is cut off, new builds must succeed within 60 s.
 //   - Faults within the bounds fail no build, and nor does another build's failure or cancellation. Check: Each build ends as its
 //     recipe calls for. excused counts the two exceptions: builder_lost after five faults that could strike its builders, and
-//     no_builder or cache_unavailable after a minute of faults beyond the bounds.
+//     no_builder or cache_unavailable after an unbroken minute of the build in which the faults left no builder, or two cache
+//     nodes lost, in reach of a majority.
+//   - An identity runs once, and a cancellation stops no step that another build needs. Check: Before the faults, eight builds share
+//     --shared-steps steps, and six are cancelled. The executions in status grow by just that many.
+//   - A paced build ends, and collected outputs are made again beside a silent cache node. Check: A build of that width meets the
+//     first faults. With --retention, old builds are repeated during siege.
 //   - A failure has the right name, step and last output. Check: For the nine flaws, nondeterministic and cancelled.
 //   - Promise 5. An accepted build and its sources are kept. Check: It ends without its client or its sources. Every later wait, on any
 //     side of a partition, gives the same result.
@@ -32,6 +37,7 @@
 //     moving-old it never shows as synced. If it voted, builds would be unknown and entries would change.
 //   - A removed member counts towards no quorum. Check: In usurp, a build that the removed members accepted would be unknown
 //     afterwards.
+//   - A cluster is founded once. Check: The same, in refound. No status tells of two histories.
 //   - A node recovers unaided, and members can be replaced while builds run. Check: After the faults of a round, all are synced
 //     within the patience. None dies by itself.
 //   - A command gives up only when the cluster is out of reach. Check: Exit 69 comes no sooner than the manual says, and not
@@ -44,7 +50,7 @@
 //     gets in within three tries, with another recipe under a refused key.
 //   - The user who floods is refused first. Check: A user who offers a tenth of the capacity is never refused.
 //
-// This check leaves these to the end-to-end tests and the simulator: fair shares, that an identity runs only once without faults,
+// This check leaves these to the end-to-end tests and the simulator: fair shares,
 // that unneeded steps are stopped, the limits, credentials, the sandbox, how long a fault delays a build, restores, and what
 // happens after an operator overrules a wait or two histories meet.
 package audit

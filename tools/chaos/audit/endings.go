@@ -55,7 +55,7 @@ func (v *Verdict) ending(h *history, b *build) {
 			v.Broke(record.BuildsEnd, "build %s of %+v was cancelled by nobody", b.id, b.job)
 		}
 	case failure.Name == "builder_lost" && h.builderDeaths(b) >= 5,
-		(failure.Name == "no_builder" || failure.Name == "cache_unavailable") && h.longOutage(b.submitted, b.end.End):
+		h.longOutage(shortOf[failure.Name], b.submitted, b.end.End):
 		v.Failed++
 		v.Excused++
 	default:
@@ -75,11 +75,14 @@ func blamesRightly(f record.Failure) bool {
 	return f.Step == workload.FlawedStep || !slices.Contains([]string{"step_failed", "missing_output", "timeout"}, f.Name)
 }
 
-// longOutage reports whether a span reaches past the first minute of an outage, after which the manual lets the farm
-// give up. The minute may include some seconds of recovery.
-func (h *history) longOutage(from, to time.Time) bool {
+// shortOf gives, for the failures that the farm may cause, the role that must have been out of use.
+var shortOf = map[string]string{"no_builder": "builder", "cache_unavailable": "cache"}
+
+// longOutage reports whether one outage of a role took up a whole minute of a span. Only then does the manual let
+// the farm give up.
+func (h *history) longOutage(role string, from, to time.Time) bool {
 	return slices.ContainsFunc(h.outages, func(e record.Event) bool {
-		return e.Took() > 50*time.Second && from.Before(e.End) && to.Sub(e.Start) > time.Minute
+		return e.Subject == role && min(e.Took(), to.Sub(from), e.End.Sub(from), to.Sub(e.Start)) >= time.Minute
 	})
 }
 

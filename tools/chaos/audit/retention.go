@@ -26,7 +26,9 @@ func replayWithin(events []record.Event, retention time.Duration) *history {
 	last := h.events[len(h.events)-1].End
 	h = replay(slices.DeleteFunc(h.events, func(e record.Event) bool {
 		since, known := submitted[e.Subject]
-		gone := e.Exit > 0 && e.Exit != record.ExitUnreachable && (e.Op != record.OpWait || record.Answer[record.Build](e).State != record.Failed)
+		// Beside a silent cache node, cat cannot tell that a blob was collected.
+		gone := e.Exit > 0 && (e.Exit != record.ExitUnreachable || e.Op == record.OpCat && e.Start.Sub(since) > retention) &&
+			(e.Op != record.OpWait || record.Answer[record.Build](e).State != record.Failed)
 		return known && gone && e.End.Sub(since) > retention
 	}))
 	h.gone = len(events) - len(h.events)

@@ -14,9 +14,6 @@ import (
 	"github.com/quarrylabs/quarry/tools/chaos/record"
 )
 
-// statusAge is a little more than the oldest that an answer of quarry status may be.
-const statusAge = 1100 * time.Millisecond
-
 // errUnsettled ends the faults, because another would pass the bounds of the promises.
 var errUnsettled = errors.New("the cluster did not recover")
 
@@ -28,6 +25,7 @@ type bounds struct {
 	cluster *Cluster
 	client  record.Client  // the operator's
 	most    map[string]int // of each role, how many may be lost
+	least   map[string]int // and how many that leaves
 
 	mu     sync.Mutex // also guards the cluster's lists of nodes
 	leader *Node      // the last that was seen
@@ -36,9 +34,11 @@ type bounds struct {
 }
 
 func newBounds(ctx context.Context, cluster *Cluster, client record.Client) *bounds {
+	schedulers := len(cluster.withRole(scheduler))
 	return &bounds{
 		ctx: ctx, cluster: cluster, client: client, busy: map[*Node]bool{}, lost: map[*Node]time.Time{},
-		most: map[string]int{scheduler: (len(cluster.withRole(scheduler)) - 1) / 2, cache: 1, builder: math.MaxInt, nonVoter: math.MaxInt},
+		most:  map[string]int{scheduler: (schedulers - 1) / 2, cache: 1, builder: math.MaxInt, nonVoter: math.MaxInt},
+		least: map[string]int{scheduler: schedulers/2 + 1, cache: len(cluster.withRole(cache)) - 1},
 	}
 }
 
@@ -82,6 +82,17 @@ func (b *bounds) release(n *Node) {
 	}
 }
 
+// lose counts as lost the members among some nodes, whose disks a fixed sequence has harmed.
+func (b *bounds) lose(nodes ...*Node) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, n := range nodes {
+		if slices.Contains(b.cluster.Nodes, n) {
+			b.lost[n] = time.Now()
+		}
+	}
+}
+
 // look asks for the status, and learns from it who leads and who is no longer lost. The cluster is whole if
 // it has a leader, and all nodes but the given ones are synced.
 func (b *bounds) look(but ...*Node) (whole bool, e record.Event, err error) {
@@ -98,7 +109,7 @@ func (b *bounds) look(but ...*Node) (whole bool, e record.Event, err error) {
 		}
 		if !status.Synced(n.Name) {
 			whole = false
-		} else if !b.busy[n] && e.Start.Sub(b.lost[n]) > statusAge {
+		} else if !b.busy[n] && e.Start.Sub(b.lost[n]) > record.StatusAge {
 			delete(b.lost, n)
 		}
 	}
@@ -107,7 +118,7 @@ func (b *bounds) look(but ...*Node) (whole bool, e record.Event, err error) {
 
 // settle waits until the cluster is whole. No other fault may be under way.
 func (b *bounds) settle(but ...*Node) error {
-	time.Sleep(statusAge)
+	time.Sleep(record.StatusAge)
 	for began := time.Now(); ; time.Sleep(200 * time.Millisecond) {
 		for _, n := range b.cluster.Nodes {
 			if !b.expectAlive(n) {

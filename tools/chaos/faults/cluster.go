@@ -81,6 +81,7 @@ func (c *Cluster) adopt(path string) error {
 		if n.pidfd, err = unix.PidfdOpen(n.PID, 0); err != nil {
 			return fmt.Errorf("%s: %w", n.Name, err)
 		}
+		n.alive.Store(true)
 		c.Nodes = append(c.Nodes, n)
 	}
 	return nil

@@ -10,7 +10,7 @@
 //
 //   - split, one-way, flap: Divides all nodes and users in two: wholly, in one direction, or on and off.
 //   - bridge, partial: Leaves one scheduler that reaches both sides; cuts single hosts from some of the others.
-//   - lossy, slow: Drops 15% of the packets between two sides; limits some hosts to between 1 and 20 Mbit/s.
+//   - lossy, slow: Drops 15% of the packets between two sides; limits what some hosts send or receive to between 1 and 20 Mbit/s.
 //   - kill, pause: Kills and restarts a node; stops it for 3 to 9 s.
 //   - wipe, rollback: Restarts it with an empty directory; with an earlier one, as a copy or written into the same files.
 //   - flip, truncate, rot: Damages its files while it is down; flips bits while it runs.
@@ -22,10 +22,11 @@
 //
 //   - blackout: Kills all nodes at once, and at times wipes the leader and a cache node too.
 //   - amnesia: A bare majority commits entries. One of it returns with an empty or old disk while the others are paused.
-//   - siege: Cuts off a minority for over a minute, and wipes some of it meanwhile.
+//   - siege: Cuts off a minority for over a minute, wipes some of it meanwhile, and restarts another cache node.
 //   - moving, moving-old: Cuts off a minority, which falls behind. Others then join it with empty disks for up to 80 s, or with
 //     old ones for 25 s, so that it looks like a majority.
 //   - usurp: Replaces a machine that is cut off and runs on. Others then join it with empty disks and their old files.
+//   - refound: Replaces most members. All the old ones then start on empty disks with their old files, cut off from the new ones.
 //
 // An old disk is never kept from those who know better for a whole minute, because there the promises make their one exception.
 package faults

@@ -114,20 +114,18 @@ func (s *strike) lossy() error {
 	return errors.Join(net.Fray(network.Between(s.sides())...), s.cut(nil), net.Fray())
 }
 
-// slow throttles one to three hosts, the first often the leader. The last cut stays.
+// slow throttles the uplinks or downlinks of one to three hosts, the first often the leader. The last cut stays.
 func (s *strike) slow() (err error) {
 	victims := shuffled(s.rng, s.everyone())[:1+s.rng.IntN(3)]
 	if leader := s.lastLeader().host; s.rng.IntN(2) == 0 && !slices.Contains(victims, leader) {
 		victims[0] = leader
 	}
 	for _, h := range victims {
-		mbits := pick(s.rng, []int{1, 4, 20})
-		s.note(fmt.Sprintf("%s=%dmbit", h.Name, mbits))
-		err = errors.Join(err, s.cluster.network.Throttle(h, mbits))
+		way, mbits := pick(s.rng, []string{"up", "down"}), pick(s.rng, []int{1, 4, 20})
+		s.note(fmt.Sprintf("%s=%dmbit-%s", h.Name, mbits, way))
+		undo, failed := s.cluster.network.Throttle(h, way == "up", mbits)
+		defer func() { err = errors.Join(err, failed, undo()) }()
 	}
 	time.Sleep(time.Until(s.end))
-	for _, h := range victims {
-		err = errors.Join(err, s.cluster.network.Unthrottle(h))
-	}
-	return err
+	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -33,6 +34,8 @@ type Node struct {
 	host  *network.Host           // nil on loopback
 	pidfd int                     // signals go through it, so that none can reach a later owner of PID
 	fate  func() *os.ProcessState // how the process ended; nil while it is a child of quarry up
+
+	alive, paused atomic.Bool // as far as the faults go
 }
 
 // detached ties a child's life to this process alone. In the session of a shell, a paused node is sent SIGHUP
@@ -42,7 +45,14 @@ func detached(pidfd *int) *syscall.SysProcAttr {
 }
 
 // signal does nothing to a node that is dead.
-func (n *Node) signal(s syscall.Signal) { _ = unix.PidfdSendSignal(n.pidfd, s, nil, 0) }
+func (n *Node) signal(s syscall.Signal) {
+	if n.paused.Store(s == syscall.SIGSTOP); s == syscall.SIGKILL {
+		n.alive.Store(false)
+	}
+	_ = unix.PidfdSendSignal(n.pidfd, s, nil, 0)
+}
+
+func (n *Node) running() bool { return n.alive.Load() && !n.paused.Load() }
 
 // exits reports whether the process is gone within so many milliseconds, or ever if they are negative.
 func (n *Node) exits(milliseconds int) bool {
@@ -93,6 +103,7 @@ func (n *Node) start() error {
 	go fate()
 	_ = unix.Close(n.pidfd)
 	n.PID, n.pidfd, n.fate = cmd.Process.Pid, pidfd, fate
+	n.alive.Store(true)
 	return nil
 }
 

@@ -3,6 +3,7 @@ package faults
 import (
 	cryptorand "crypto/rand"
 	"errors"
+	"os"
 	"slices"
 	"time"
 
@@ -11,8 +12,11 @@ import (
 	"github.com/quarrylabs/quarry/tools/chaos/workload"
 )
 
-// usurpation is the kind of partition in which members are replaced.
-const usurpation = "usurp"
+// The kinds of partition in which members are replaced.
+const (
+	usurpation = "usurp"
+	refounding = "refound"
+)
 
 // partitions are fixed sequences that begin with a whole cluster. Most outlast every timeout in the manual.
 var partitions = map[string]func(*strike) error{
@@ -20,6 +24,7 @@ var partitions = map[string]func(*strike) error{
 	"moving":     func(s *strike) error { return s.moving(false) },
 	"moving-old": func(s *strike) error { return s.moving(true) },
 	usurpation:   (*strike).usurp,
+	refounding:   (*strike).refound,
 }
 
 // connectedFor is how long a majority must have been connected before promise 4 applies.
@@ -56,10 +61,11 @@ func (s *strike) progress() error {
 }
 
 // siege keeps a minority cut off for over a minute, in which some of it loses its disks. That is within the bounds,
-// so the majority must work throughout, and no build may fail.
+// so the majority must work throughout, and no build may fail. Another cache node restarts meanwhile, after which no
+// blob can be proved missing.
 func (s *strike) siege() (err error) {
 	defer func() { err = errors.Join(err, s.cluster.network.Cut()) }()
-	few, _, _ := s.minority()
+	few, _, caches := s.minority()
 	end := time.Now().Add(connectedFor + s.between(5000, 20000))
 	if err := s.isolate(few); err != nil {
 		return err
@@ -70,7 +76,9 @@ func (s *strike) siege() (err error) {
 			err = errors.Join(err, s.wipe())
 		}
 	}
-	for ; err == nil && time.Now().Before(end); s.hold(2000, 6000) {
+	s.note("restarted " + caches[0].Name)
+	caches[0].kill()
+	for err = errors.Join(err, caches[0].start()); err == nil && time.Now().Before(end); s.hold(2000, 6000) {
 		err = s.progress()
 	}
 	return err
@@ -93,14 +101,13 @@ func (s *strike) moving(oldDisks bool) (err error) {
 		return err
 	}
 	s.hold(0, 4000)
-	defer s.outageFrom(time.Now())
 	if err := s.defect(victims, few, forget); err != nil {
 		return err
 	}
 	for end := time.Now().Add(stay); err == nil && time.Now().Before(end); time.Sleep(time.Second) {
 		var e record.Event
 		e, err = s.client.Ask(s.ctx, record.OpStatus, "")
-		if e.Start.After(end.Add(statusAge-stay)) && record.Answer[record.Status](e).Synced(victims[0].Name) {
+		if e.Start.After(end.Add(record.StatusAge-stay)) && record.Answer[record.Status](e).Synced(victims[0].Name) {
 			s.problem(record.OldDisk, "%s shows as synced, and reaches no scheduler that has the last builds (%v): %s", victims[0].Name, s.details, e.Stdout)
 			time.Sleep(time.Until(end))
 		}
@@ -137,6 +144,50 @@ func (s *strike) usurp() (err error) {
 	if err := s.defect(victims, few, func(n *Node) error { return empty(n.Dir) }); err != nil {
 		return err
 	}
+	return s.keepWorking()
+}
+
+// refound replaces all members but as many as may be lost. All the old ones then start on empty disks, out of reach of
+// the new ones. To them it looks like a cluster's first start, and a build that they accepted would be lost.
+func (s *strike) refound() (err error) {
+	defer func() { err = errors.Join(err, s.cluster.network.Cut()) }()
+	few, schedulers, caches := s.minority()
+	few, former := append(few, s.nodes(s.rng, nonVoter)...), slices.Concat(schedulers, caches)
+	files := map[*Node][]byte{} // as they are before the changes
+	for _, n := range slices.Concat(few, former) {
+		if files[n], err = os.ReadFile(s.cluster.file(n.Name)); err != nil {
+			return err
+		}
+	}
+	for _, old := range former {
+		heir, err := s.heir(old)
+		if err != nil {
+			return err
+		}
+		if err := s.succeed(old, heir); err != nil {
+			return err
+		}
+		if err := s.settle(); err != nil {
+			return err
+		}
+		// No file may be left that names no present scheduler.
+		if err := s.updateFiles(); err != nil {
+			return err
+		}
+	}
+	s.mu.Lock()
+	s.cluster.removed = former // they return
+	s.mu.Unlock()
+	forget := func(n *Node) error {
+		return errors.Join(empty(n.Dir), os.WriteFile(s.cluster.file(n.Name), files[n], 0o600))
+	}
+	if err := s.defect(slices.Concat(few, former), nil, forget); err != nil {
+		return err
+	}
+	return s.keepWorking()
+}
+
+func (s *strike) keepWorking() (err error) {
 	for end := time.Now().Add(s.between(30000, 70000)); err == nil && time.Now().Before(end); s.hold(2000, 6000) {
 		err = s.progress()
 	}
@@ -152,13 +203,10 @@ func (s *strike) defect(victims, far []*Node, forget func(*Node) error) (err err
 	for _, n := range victims {
 		err = errors.Join(err, forget(n))
 	}
+	s.lose(victims...)
 	err = errors.Join(err, s.isolate(slices.Concat(far, victims)))
 	for _, n := range victims {
 		err = errors.Join(err, n.start())
 	}
 	return err
-}
-
-func (s *strike) outageFrom(start time.Time) {
-	s.client.Log.Add(record.Event{Op: record.OpOutage, Start: start, End: time.Now()})
 }

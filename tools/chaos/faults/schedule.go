@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -40,15 +41,19 @@ type Schedule struct {
 // director is a Schedule under way.
 type director struct {
 	*bounds
-	kinds  []string
-	outage record.Event // since the cluster was last whole
-	stale  bool         // the members have changed since the files were written
+	kinds []string
+	stale bool // the members have changed since the files were written
 }
 
 // Run starts rounds for so long, and returns when the cluster has recovered from the last, or has failed to.
 // Faults and failures to recover go into the record.
 func (s Schedule) Run(ctx context.Context, length time.Duration) (recovered bool, err error) {
 	d := &director{bounds: newBounds(ctx, s.Cluster, s.Client), kinds: s.Kinds}
+	watching, stop := context.WithCancel(ctx)
+	var watcher sync.WaitGroup
+	watcher.Go(func() { d.recordOutages(watching) })
+	defer watcher.Wait()
+	defer stop()
 	err = d.run(rand.New(rand.NewPCG(s.Seed, 0)), time.Now().Add(length))
 	if errors.Is(err, errUnsettled) {
 		return false, nil
@@ -106,7 +111,7 @@ func (d *director) run(rng *rand.Rand, end time.Time) error {
 		if sequence == nil {
 			sequence = partitions[kind]
 		}
-		replaces := kind == replacement || kind == usurpation
+		replaces := kind == replacement || kind == usurpation || kind == refounding
 		if !overlap || sequence != nil || replaces {
 			if err := d.recover(replaces); err != nil {
 				return err
@@ -126,12 +131,8 @@ func (d *director) run(rng *rand.Rand, end time.Time) error {
 	return d.recover(false)
 }
 
-// recover ends an outage. Before a replacement it renews the files, so that none is more than one change old.
+// recover waits until the cluster is whole. Before a replacement it renews the files, so that none is more than one change old.
 func (d *director) recover(beforeReplacement bool) error {
-	if !d.outage.Start.IsZero() {
-		d.client.Log.Add(d.outage)
-		d.outage = record.Event{}
-	}
 	if err := d.settle(); err != nil || !beforeReplacement || !d.stale {
 		return err
 	}
@@ -151,9 +152,9 @@ func (d *director) storm(rng *rand.Rand, first string) (overlap bool, err error)
 	}
 
 	var group errgroup.Group
-	began, end := time.Now(), time.Now()
+	end := time.Now()
 	if len(ofLinks) > 0 {
-		end = began.Add(stormLength/3 + time.Duration(rng.Int64N(int64(stormLength*2/3))))
+		end = end.Add(stormLength/3 + time.Duration(rng.Int64N(int64(stormLength*2/3))))
 		rng := fork(rng)
 		group.Go(func() error { return d.harmLinks(rng, first, ofLinks, end) })
 	}
@@ -172,12 +173,7 @@ func (d *director) storm(rng *rand.Rand, first string) (overlap bool, err error)
 			group.Go(func() error { return d.harmNodes(rng, role, first, ofNodes, end) })
 		}
 	}
-	err = group.Wait()
-	if d.outage.Start.IsZero() {
-		d.outage = record.Event{Op: record.OpOutage, Start: began}
-	}
-	d.outage.End = time.Now()
-	return overlap, err
+	return overlap, group.Wait()
 }
 
 func (d *director) harmLinks(rng *rand.Rand, kind string, kinds []string, end time.Time) error {

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"os/exec"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -19,6 +20,7 @@ type Network struct {
 
 	mu    sync.Mutex
 	hosts []*Host
+	cut   []Link
 }
 
 // Host is a network namespace with an address.
@@ -89,7 +91,19 @@ func (n *Network) Add(name string) (*Host, error) {
 }
 
 // Cut silently drops the packets of these links and of no others, from one instant on. With none, it heals all cuts.
-func (n *Network) Cut(links ...Link) error { return n.fill("cut", links) }
+func (n *Network) Cut(links ...Link) error {
+	n.mu.Lock()
+	n.cut = links
+	n.mu.Unlock()
+	return n.fill("cut", links)
+}
+
+// Linked reports whether neither direction between two hosts is cut.
+func (n *Network) Linked(a, b *Host) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return !slices.Contains(n.cut, Link{a, b}) && !slices.Contains(n.cut, Link{b, a})
+}
 
 // Fray is Cut for 15% of the packets.
 func (n *Network) Fray(links ...Link) error { return n.fill("lossy", links) }
@@ -103,15 +117,14 @@ func (n *Network) fill(set string, links []Link) error {
 	return n.hub.run(script.String(), "nft", "-f", "-")
 }
 
-// Throttle limits what a host receives to so many megabits a second, until Unthrottle.
-func (n *Network) Throttle(h *Host, mbits int) error {
-	return n.hub.run("", "tc", "qdisc", "replace", "dev", h.port, "root", "tbf",
-		"rate", fmt.Sprint(mbits, "mbit"), "burst", "128k", "latency", "400ms")
-}
-
-// Unthrottle undoes Throttle.
-func (n *Network) Unthrottle(h *Host) error {
-	return n.hub.run("", "tc", "qdisc", "del", "dev", h.port, "root")
+// Throttle limits what a host receives, or else what it sends, to so many megabits a second, until undo is called.
+func (n *Network) Throttle(h *Host, uplink bool, mbits int) (undo func() error, err error) {
+	sender, device := n.hub, h.port
+	if uplink {
+		sender, device = h, "eth0"
+	}
+	return func() error { return sender.run("", "tc", "qdisc", "del", "dev", device, "root") },
+		sender.run("", "tc", "qdisc", "replace", "dev", device, "root", "tbf", "rate", fmt.Sprint(mbits, "mbit"), "burst", "128k", "latency", "400ms")
 }
 
 // Close gives up the namespaces. Each ends with the last process in it.

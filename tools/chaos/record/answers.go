@@ -61,10 +61,14 @@ type Conflict struct {
 	Rejected Outputs `json:"rejected"`
 }
 
+// StatusAge is a little more than the oldest that an answer of status may be.
+const StatusAge = 1100 * time.Millisecond
+
 // Status is the answer of status.
 type Status struct {
-	Leader string `json:"leader"`
-	Nodes  []struct {
+	Leader     string `json:"leader"`
+	Executions int    `json:"executions"`
+	Nodes      []struct {
 		Name   string `json:"name"`
 		Up     bool   `json:"up"`
 		Synced bool   `json:"synced"`

@@ -11,6 +11,7 @@ const (
 	BuildsEnd   Promise = "4 every build ends"
 	Kept        Promise = "5 accepted is kept"
 	OldDisk     Promise = "a disk that may be old"
+	RunsOnce    Promise = "an identity runs once"
 	Commands    Promise = "commands"
 	Recovery    Promise = "recovery"
 	Overload    Promise = "overload"

@@ -30,7 +30,7 @@ const (
 	OpCat       Op = "cat"
 	OpStatus    Op = "status"
 	OpCluster   Op = "cluster"
-	OpOutage    Op = "outage"  // a stretch of faults in which the cluster may have been unable to work
+	OpOutage    Op = "outage"  // a stretch of faults beyond the bounds: Subject is the role that was short
 	OpFault     Op = "fault"   // Args names it, and Subject is the role of its victim
 	OpProblem   Op = "problem" // what the faults saw break: Subject is the Promise, and Stderr the evidence
 )

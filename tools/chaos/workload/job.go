@@ -33,6 +33,7 @@ const (
 	Witness Shape = "witness" // random outputs, and a compiler that logs when it started and what it saw
 	Nap     Shape = "nap"     // one step that holds a slot for NapSeconds
 	Bulk    Shape = "bulk"    // one step with an output of up to 3 MB
+	Fan     Shape = "fan"     // Revision steps that can all start at once, and one that joins their outputs
 )
 
 // Job is one submission. Jobs of one Run and Shape with near Revisions share steps.
@@ -100,6 +101,8 @@ func (j Job) plan() (r recipe, sources table) {
 		r, sources = j.witness()
 	case Bulk:
 		r, sources = j.bulky()
+	case Fan:
+		r, sources = j.fan()
 	default:
 		r, sources = j.nap()
 	}
@@ -137,6 +140,8 @@ func (j Job) Expected(got map[string]File) (files map[string]File, steps int) {
 		return j.witnessFiles(got), witnessSteps
 	case Bulk:
 		return map[string]File{"out": regular(strings.Repeat(j.Name()+"\n", j.bulkLines()))}, 1
+	case Fan:
+		return map[string]File{"out": regular(strings.Repeat(j.Name(), j.Revision))}, j.Revision + 1
 	default:
 		return map[string]File{"out": regular(j.Name())}, 1
 	}
@@ -164,6 +169,17 @@ func (j Job) bulky() (recipe, table) {
 	only.Run = shell(`yes "$(cat in)" | head -n $1 >out`, fmt.Sprint(j.bulkLines()))
 	r.Steps["nap"] = only
 	return r, sources
+}
+
+func (j Job) fan() (recipe, table) {
+	out := table{"out": "out"}
+	r := recipe{Steps: map[string]step{"join": {Inputs: table{}, Run: shell("cat in/* >out"), Outputs: out}}, Outputs: table{"out": "join^out"}}
+	for i := range j.Revision {
+		name := fmt.Sprint(i)
+		r.Steps[name] = step{Inputs: table{"in": "./in"}, Run: shell("cat in >out", name), Outputs: out}
+		r.Steps["join"].Inputs["in/"+name] = name + "^out"
+	}
+	return r, table{"in": j.Name()}
 }
 
 // The kinds of File.
