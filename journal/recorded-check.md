@@ -66,3 +66,25 @@ added under 5 s, but for three runs on a swamped machine, which passed when repe
 - `usurp` at first waited for a builder that it had itself cut off, and reported that the cluster did not recover.
 - A scheduler that should have been behind was not. The killed leader's kernel still held its last messages, and delivered them when the cut moved.
   A test that needs a node to be behind must lose a follower's disk.
+
+## What may excuse a failure
+
+The judge used to excuse `no_builder` and `cache_unavailable` a minute into any run of storms. Most of such a minute is within the bounds, where no build may fail. No recorded run had used the excuse, so it hid nothing yet.
+
+| option | |
+| --- | --- |
+| Excuse nothing | Too strict: `moving` keeps two cache nodes away for up to 80 s. |
+| Ask `status` what was down | It would let the cluster write its own excuse. |
+| **Work it out from the faults** | Chosen. Ten times a second, the harness looks at what it has killed, paused, wiped and cut. |
+
+An outage lasts while no scheduler reaches a majority, a builder, and all cache nodes but one, and for 5 s more. It excuses only the failure of the role that was short, and only if it took up a whole minute of the build. Slow and lossy links excuse nothing.
+
+## Checks added for the fourth version
+
+- `refound` stages the gap of [founding.md](founding.md). In one round at 005dc80, the old members elected a leader in term 1 within a second, and the operator's build failed with exit 69.
+- `slow` had throttled only what a host receives, so no run had met a builder with a slow uplink.
+- Before the faults, eight builds share 1,500 steps, six are cancelled, and the builders must run each step once.
+- `siege` restarts a second cache node, after which no blob can be proved missing.
+
+One run of `siege` and `refound` with `--retention 15s` reported three violations, all the harness's own. A user was cut off for 56 s, and then found one build forgotten and a random step's outputs collected.
+The third was a wide build for which nobody had waited, which is mended. The judge was left as it is, so such runs need a retention time longer than the cuts.
