@@ -40,6 +40,7 @@ type shape struct {
 	faultAfter         time.Duration
 	nodesFile          string
 	disturbed          bool
+	onlookers          bool
 	timeline           string
 	firstDriver        string
 	members, member    int

@@ -115,6 +115,7 @@ func newWorkloadCommand(w workload, o *options) *cobra.Command {
 	}
 	if s.lag > 0 {
 		flags.IntVar(&s.lag, "lag", s.lag, "a commit lands on the trunk this many commits after it is built; 1 is a straight line")
+		flags.BoolVar(&s.onlookers, "onlookers", false, "meanwhile keep dashboards open, and call why and logs 100 times a second")
 		flags.Float64Var(&s.packageScale, "package-scale", 1, "multiplies the inputs of the last step; at 1 they are 1 MiB for each 120 steps")
 	}
 	return command

@@ -60,19 +60,22 @@ func (m *monorepo) play(ctx context.Context, jobs []*job, checkouts int, faults 
 		for _, j := range jobs {
 			j.start = start.Add(j.due)
 		}
-		faultCtx, endFaults := context.WithCancel(ctx)
-		var faulting errgroup.Group
+		submitting, submitted := context.WithCancel(ctx)
+		var meanwhile errgroup.Group
 		after := m.faultAfter
 		if after == 0 {
 			after = max(jobs[len(jobs)-1].due/2, 2*time.Second)
 		}
-		faulting.Go(func() error { return m.causeFaults(faultCtx, faults, after) })
+		meanwhile.Go(func() error { return m.causeFaults(submitting, faults, after) })
+		if m.onlookers && len(jobs) > 1 {
+			meanwhile.Go(func() error { return m.lookOn(ctx, submitting.Done()) })
+		}
 		err := m.submit(ctx, own, pool)
 		if err == nil {
 			err = m.drivers.pool(ctx, jobs)
 		}
-		endFaults()
-		return errors.Join(err, faulting.Wait())
+		submitted()
+		return errors.Join(err, meanwhile.Wait())
 	})
 	if err != nil {
 		return nil, err

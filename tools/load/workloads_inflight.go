@@ -115,25 +115,17 @@ func (f *inFlight) timeCached(ctx context.Context) (time.Duration, error) {
 // question asks 100 times a second, open loop, what a build waits for, why a new step runs, or what a
 // cached one printed. A few builds get most of the questions. It returns how long the answers took.
 func (f *inFlight) question(ctx context.Context) (sample, error) {
-	const interval, most = 10 * time.Millisecond, 1000
+	const most = 1000
 	random := rand.New(rand.NewPCG(f.settings.Seed, 6))
-	builds, took := rand.NewZipf(random, 1.3, 1, uint64(f.builds-1)), make(sample, min(f.builds, most))
-	group, ctx := errgroup.WithContext(ctx)
-	start := time.Now()
-	for i := range took {
-		build, due := int(builds.Uint64()), start.Add(time.Duration(i)*interval)
+	builds := rand.NewZipf(random, 1.3, 1, uint64(f.builds-1))
+	return f.ask(ctx, questionInterval, func(i int) []string {
+		if i == min(f.builds, most) {
+			return nil
+		}
+		build := int(builds.Uint64())
 		steps, id := f.shuffled(build), f.ids[build]
-		args := [][]string{{"why", id}, {"why", id, copyName(steps[random.IntN(f.newSteps())])}, {"logs", id, copyName(steps[len(steps)-1])}}[i%3]
-		_ = sleep(ctx, time.Until(due))
-		group.Go(func() error {
-			_, _, err := f.farm.observer.Run(ctx, args...)
-			took[i] = time.Since(due).Seconds()
-			return err
-		})
-	}
-	err := group.Wait()
-	slices.Sort(took)
-	return took, err
+		return [][]string{{"why", id}, {"why", id, copyName(steps[random.IntN(f.newSteps())])}, {"logs", id, copyName(steps[len(steps)-1])}}[i%3]
+	})
 }
 
 // slowestCached times cached builds, for as long as again says.

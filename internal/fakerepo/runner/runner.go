@@ -113,10 +113,34 @@ func (c Client) Status(ctx context.Context) (Status, error) {
 	return status, json.Unmarshal(out, &status)
 }
 
-// Run runs any command with --json, and returns its standard output and what it used.
-func (c Client) Run(ctx context.Context, args ...string) (out []byte, cost Cost, err error) {
+// Dashboard serves one until stop is called, and returns its address.
+func (c Client) Dashboard(ctx context.Context) (url string, stop func(), err error) {
+	command := c.command(ctx, "dashboard")
+	out, err := command.StdoutPipe()
+	if err == nil {
+		err = command.Start()
+	}
+	if err != nil {
+		return "", nil, err
+	}
+	stop = func() { _, _ = command.Process.Kill(), command.Wait() }
+	var serving struct{ URL string }
+	if err := json.NewDecoder(out).Decode(&serving); err != nil {
+		stop()
+		return "", nil, fmt.Errorf("quarry dashboard: %w", err)
+	}
+	return serving.URL, stop, nil
+}
+
+func (c Client) command(ctx context.Context, args ...string) *exec.Cmd {
 	command := exec.CommandContext(ctx, c.Program, append(args, "--json")...)
 	command.Env = append(os.Environ(), "QUARRY_CONFIG="+c.Config, "HOME="+c.Home, "XDG_CACHE_HOME="+c.Home+"/.cache")
+	return command
+}
+
+// Run runs any command with --json, and returns its standard output and what it used.
+func (c Client) Run(ctx context.Context, args ...string) (out []byte, cost Cost, err error) {
+	command := c.command(ctx, args...)
 	var stderr strings.Builder
 	command.Stderr = &stderr
 	out, err = command.Output()
