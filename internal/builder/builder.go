@@ -32,9 +32,6 @@ import (
 // cachePatience is how long a step waits for the cache before its lease is handed back.
 const cachePatience = 30 * time.Second
 
-// copiesShare is the part of the cache's budget that kept copies may take beside it.
-const copiesShare = 8
-
 // minThreads leaves threads for the network beside those that hold a turn. Go would make it wait 10 ms for each message.
 const minThreads = 3
 
@@ -113,7 +110,7 @@ func newBuilder(config *cluster.NodeConfig, store content.Store, systemImage fun
 		table: leases.NewTable(config.Platform, config.Slots, runtime.NumCPU()), jobs: map[leases.Name]*job{},
 	}
 	b.executor = execute.Config{
-		Dir: config.Dir, CacheBytes: config.CacheBytes, CopyBytes: config.CacheBytes / copiesShare, Image: systemImage,
+		Dir: config.Dir, CacheBytes: config.CacheBytes, Image: systemImage,
 		Store: health.Store{Store: store, Monitor: &b.monitor}, Sending: b.monitor.Moved,
 	}
 	b.executor.Limits = sandbox.Limits{MemoryBytes: config.StepMemoryBytes, DiskBytes: config.StepDiskBytes, Processes: config.StepProcesses}

@@ -49,13 +49,13 @@ func measure(b *testing.B, r *rig, inputs func(i int) []content.Mount) {
 }
 
 func BenchmarkTrivialStep(b *testing.B) {
-	measure(b, newCopyingRig(b, 10<<30), func(int) []content.Mount { return nil })
+	measure(b, newRig(b, 10<<30), func(int) []content.Mount { return nil })
 }
 
 func BenchmarkTrivialStepWithATool(b *testing.B) {
 	for _, kib := range []int{256, 1024, 3072, 8192} {
 		b.Run(fmt.Sprint(kib, "KiB"), func(b *testing.B) {
-			r := newCopyingRig(b, 10<<30)
+			r := newRig(b, 10<<30)
 			tool := r.mounts(files{"tool": "*" + strings.Repeat("x", kib<<10)})
 			measure(b, r, func(int) []content.Mount { return slices.Clone(tool) })
 		})
@@ -63,7 +63,7 @@ func BenchmarkTrivialStepWithATool(b *testing.B) {
 }
 
 func BenchmarkCompileWithHeaderGroups(b *testing.B) {
-	r := newCopyingRig(b, 10<<30)
+	r := newRig(b, 10<<30)
 	var groups []content.Mount
 	for i := range 5 {
 		groups = append(groups, r.mount("include", numbered(fmt.Sprint("group", i, "-"), 40, 20)))
@@ -72,20 +72,20 @@ func BenchmarkCompileWithHeaderGroups(b *testing.B) {
 }
 
 func BenchmarkCompileWithSeparateHeaders(b *testing.B) {
-	r := newCopyingRig(b, 10<<30)
+	r := newRig(b, 10<<30)
 	headers := r.mounts(numbered("include/d", 200, 20))
 	measure(b, r, func(int) []content.Mount { return slices.Clone(headers) })
 }
 
 func BenchmarkLinkWith40000Inputs(b *testing.B) {
-	r := newCopyingRig(b, 10<<30)
+	r := newRig(b, 10<<30)
 	objects := r.mounts(numbered("obj/d", 40_000, 100))
 	measure(b, r, func(int) []content.Mount { return slices.Clone(objects) })
 }
 
 // Each commit differs from the base in five of 40,000 files.
 func BenchmarkConfigure(b *testing.B) {
-	r := newCopyingRig(b, 10<<30)
+	r := newRig(b, 10<<30)
 	leaves, base := make([]files, 400), make([]content.Mount, 400)
 	for i := range base {
 		leaves[i] = numbered(fmt.Sprint("p", i, "-"), 100, 100)
@@ -105,7 +105,7 @@ func BenchmarkConfigure(b *testing.B) {
 
 // A step with 300 new inputs is staged again and again while a tree is prefetched. Run it on one core.
 func BenchmarkStagingBesideAPrefetch(b *testing.B) {
-	r := newCopyingRig(b, 10<<30)
+	r := newRig(b, 10<<30)
 	var staging, prefetching time.Duration
 	var steps int
 	for round := range b.N {

@@ -42,7 +42,7 @@ func headers() files {
 }
 
 func TestNothingOfAStepStaysInItsCopies(t *testing.T) {
-	r := newCopyingRig(t, 1<<30)
+	r := newRig(t, 1<<30)
 	inputs := r.mounts(headers())
 	look := shell(`exec >/tmp/seen; find . -printf '%p %y %m %s %n %Ts %As %l\n'; cat d*/*; lsattr -aR . 2>&1 || true; mv /tmp/seen o/out`, "o/out")
 	r.keepCopies(inputs...)
@@ -70,7 +70,7 @@ func TestNothingOfAStepStaysInItsCopies(t *testing.T) {
 }
 
 func TestCopiesAreReshapedExactly(t *testing.T) {
-	r := newCopyingRig(t, 1<<30)
+	r := newRig(t, 1<<30)
 	r.keepCopies(r.mounts(headers())...)
 	var group sync.WaitGroup
 	for seed := range uint64(3) { // they take each other's copies
@@ -96,7 +96,7 @@ func TestCopiesAreReshapedExactly(t *testing.T) {
 }
 
 func TestAKeptCopyNeverEntersTheCache(t *testing.T) {
-	r := newCopyingRig(t, 1<<30)
+	r := newRig(t, 1<<30)
 	inputs := r.mounts(files{"d/in": "good"})
 	r.keepCopies(inputs...)
 	made := r.output(shell(":", "d"), inputs...)
@@ -115,7 +115,7 @@ func TestNoOutcomeComesFromADamagedKeptCopy(t *testing.T) {
 	for idle, harms := range map[bool]map[string]func(string) error{false: harms, true: idleHarms} {
 		for name, harm := range harms {
 			t.Run(fmt.Sprintf("%s idle=%v", name, idle), func(t *testing.T) {
-				r := newCopyingRig(t, 1<<30)
+				r := newRig(t, 1<<30)
 				inputs := r.mounts(headers())
 				dir := r.keepCopies(inputs...)
 				r.starting = sync.OnceFunc(func() {
@@ -136,7 +136,7 @@ func TestNoOutcomeComesFromADamagedKeptCopy(t *testing.T) {
 }
 
 func TestNoOutcomeComesFromRotInAKeptCopy(t *testing.T) {
-	r, tree := newCopyingRig(t, 1<<30), headers()
+	r, tree := newRig(t, 1<<30), headers()
 	path := r.keepCopies(r.mounts(tree)...) + "/d1/f7"
 	file, err := os.OpenFile(path, os.O_RDWR, 0)
 	if err != nil {
@@ -167,7 +167,7 @@ func TestNoOutcomeComesFromRotInAKeptCopy(t *testing.T) {
 
 func TestKeptCopiesStayWithinTheirBudget(t *testing.T) {
 	const cacheBytes, entries = 64 << 20, 50
-	r := newCopyingRig(t, cacheBytes)
+	r := newRig(t, cacheBytes)
 	for shape := range 50 {
 		r.keepCopies(r.mounts(numbered(fmt.Sprint("shape", shape, "-"), entries, entries))...)
 	}
@@ -177,7 +177,7 @@ func TestKeptCopiesStayWithinTheirBudget(t *testing.T) {
 }
 
 func TestStepsThatChangeTheirInputsSeldomGetCopies(t *testing.T) {
-	r := newCopyingRig(t, 1<<30)
+	r := newRig(t, 1<<30)
 	inputs, copied := r.mounts(numbered("d", 100, 50)), 0
 	for range 40 {
 		attempt, err := r.try(shell("chmod +x d0/f0; : >out", "out"), inputs...)

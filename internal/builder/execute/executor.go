@@ -28,7 +28,8 @@ import (
 // directories take a block each: 10 GiB allows 650,000 entries.
 const bytesPerLayerEntry = 16 << 10
 
-// copiesShare bounds the copies that wait for later steps to a part of a step's limit on disk, towards which its own count.
+// copiesShare bounds the copies that wait for later steps to a part of the cache's budget.
+// A step's copies count towards its limit on disk, so they must be small beside that too.
 const copiesShare = 8
 
 // ErrImageChanged reports a run that may have seen another image than its identity names.
@@ -42,7 +43,6 @@ var ErrKilled = errors.New("a process of the step was killed")
 type Config struct {
 	Dir        string // exists, and is the Executor's alone
 	CacheBytes int64
-	CopyBytes  int64 // bounds the copies of inputs that wait for later steps
 	Limits     sandbox.Limits
 	Store      content.Store
 	// Image returns the system image, and a test of whether it has stayed so since.
@@ -98,7 +98,7 @@ func Open(config Config) (*Executor, error) {
 	e := &Executor{
 		config: config, trees: trees.NewCache(config.Store), blobs: cache, sandbox: box, guard: g, opens: opened, turns: turns,
 		sealed: seal.NewMemory(), system: system, verdicts: memo.New(verdictMemoryBytes, func(bool) int64 { return verdictBytes }),
-		stager: staging.New(config.Dir, cache, g, opened, turns, config.CacheBytes/bytesPerLayerEntry, min(config.CopyBytes, box.Limits().DiskBytes/copiesShare)),
+		stager: staging.New(config.Dir, cache, g, opened, turns, config.CacheBytes/bytesPerLayerEntry, min(config.CacheBytes, box.Limits().DiskBytes)/copiesShare),
 	}
 	if err := e.probeOpens(); err != nil {
 		return nil, errors.Join(err, e.Close())

@@ -30,18 +30,11 @@ type rig struct {
 	starting    func()
 }
 
-// newRig keeps no copies, so all but the smallest inputs get layers.
-func newRig(tb testing.TB, cacheBytes int64) *rig { return openRig(tb, cacheBytes, 0) }
-
-func newCopyingRig(tb testing.TB, cacheBytes int64) *rig {
-	return openRig(tb, cacheBytes, cacheBytes/copiesShare)
-}
-
-func openRig(tb testing.TB, cacheBytes, copyBytes int64) *rig {
+func newRig(tb testing.TB, cacheBytes int64) *rig {
 	r := &rig{TB: tb, store: &contenttest.Store{}, directories: map[content.Ref]*content.Directory{}}
 	var err error
 	r.Executor, err = Open(Config{
-		Dir: tb.TempDir(), CacheBytes: cacheBytes, CopyBytes: copyBytes, Store: r.store,
+		Dir: tb.TempDir(), CacheBytes: cacheBytes, Store: r.store,
 		Image: func() (content.Digest, func() bool) {
 			return content.Digest{}, func() bool { return !r.imageMoved.Load() }
 		},

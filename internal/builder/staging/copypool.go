@@ -10,8 +10,7 @@ import (
 
 const (
 	// maxKeptEntries bounds one set of kept copies, since each run ends with a look at every entry.
-	// Up to there, even overwriting them all costs no more than a layer and an overlay.
-	maxKeptEntries = 512
+	maxKeptEntries = 1024
 	// maxKeptSets bounds the sets that no step uses, and copiesShare the part of their budget that one may take.
 	maxKeptSets = 128
 	copiesShare = 32
@@ -21,6 +20,8 @@ const (
 	trustedIdle = time.Second
 	// candidates is how many of the latest sets are compared with a step's inputs.
 	candidates = 32
+	// Inputs deserve kept copies once they resemble recurrences of the last remembered ones.
+	recurrences, remembered = 4, 16
 
 	// Effort is counted in entries written. So many bytes take as long as one.
 	bytesPerEffort = 64 << 10
@@ -35,7 +36,8 @@ type copyPool struct {
 	mu       sync.Mutex
 	workDirs []*workDir // longest unused first
 	bytes    int64
-	wasted   int64 // effort on copies that were lost, which steps work off before more are made
+	recent   []*trees.Tree // inputs, oldest first
+	wasted   int64         // effort on copies that were lost, which steps work off before more are made
 }
 
 // take reports whether inputs should be copied and the copies kept, and returns the work directory to start from, if any.
@@ -43,14 +45,30 @@ func (s *copyPool) take(inputs *trees.Tree) (start *workDir, worthwhile bool) {
 	if inputs.Weight > maxKeptEntries || inputs.Bytes > maxKeptBytes || room(inputs) >= s.budget/copiesShare {
 		return nil, false
 	}
+	whole := treeEffort(inputs)
+	near := whole/4 + slightEffort
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	recent := s.recent
+	s.recent = append(s.recent[max(0, len(recent)+1-remembered):], inputs)
+
 	s.wasted = max(0, s.wasted-slightEffort)
-	// Any set will do that is not much larger, since its inodes serve again.
-	best, least := -1, treeEffort(inputs)*5/4+slightEffort+1
+
+	best, least := -1, whole/2+slightEffort+1
 	for i := len(s.workDirs) - 1; i >= max(0, len(s.workDirs)-candidates) && least > slightEffort; i-- {
 		if n := effort(s.workDirs[i].copies, inputs); n < least {
 			best, least = i, n
+		}
+	}
+	if least > near {
+		similar := 0
+		for _, other := range recent {
+			if effort(other, inputs) <= near {
+				similar++
+			}
+		}
+		if similar < recurrences {
+			return nil, false
 		}
 	}
 	if best < 0 {

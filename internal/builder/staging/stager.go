@@ -5,11 +5,12 @@
 // delta is exact: the Merkle difference between what those layers show together
 // and the wanted tree, with whiteouts. So a bad guess costs time, and nothing else.
 //
-// Inputs of up to some hundred files are copied instead, and the step gets no overlay. The copies
-// stay in a pool, and the next step pays only for its difference from the nearest set (copypool.go,
-// copies.go). They serve again only if the step left every one untouched (scan.go).
+// A few small inputs are copied instead, and the step gets no overlay. So are inputs
+// of middling size that resemble those of earlier steps: their copies stay in
+// a pool, and the next such step pays only for the difference (copypool.go, copies.go).
+// They serve again only if the step left every one untouched (scan.go).
 //
-// After a run, what it may have read is compared with checksums (verify.go, verifycopies.go).
+// After a run, what it may have read is compared with checksums (verify.go).
 //
 // Layers hold hard links to cached files, which the overlay never writes. A layer
 // in use is never evicted. Modes are fixed if the umask is sandbox.Umask.
