@@ -26,7 +26,7 @@ func (s *supervisor) serve(socket *os.File, output int) {
 		step, mount, err = planStep(r, s.limits)
 		defer step.pins.Unpin()
 		if err == nil {
-			c, err = s.start(step, mount, lastingID(r), output)
+			c, err = s.start(step, mount, lastingID(r), r.nice == 0, output)
 		}
 	}
 	closeDescriptors(output)
@@ -73,8 +73,8 @@ func lastingID(r *request) fileID {
 }
 
 // start hands a step to an idle cell, or else to a new one.
-func (s *supervisor) start(step *plan, mount systemCall, lasting fileID, output int) (*cell, error) {
-	for c := s.idle.take(lasting); c != nil; c = s.idle.take(lasting) {
+func (s *supervisor) start(step *plan, mount systemCall, lasting fileID, urgent bool, output int) (*cell, error) {
+	for c := s.idle.take(lasting, urgent); c != nil; c = s.idle.take(lasting, urgent) {
 		if c.cue(step, mount, lasting, output) == nil {
 			return c, nil
 		}

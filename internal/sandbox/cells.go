@@ -12,8 +12,10 @@ import (
 )
 
 const (
-	// cellLife is how long an unused cell is kept, unless it is the last.
-	cellLife = 30 * time.Second
+	// cellLife is how long an unused cell is kept, unless it is a spare.
+	cellLife = 5 * time.Minute
+	// spareCells are left to urgent steps, since making one takes the machine's mount lock four times.
+	spareCells = 2
 	// reservation is how long a cell waits for a step in the directory that it has kept mounted.
 	reservation = time.Second
 )
@@ -95,9 +97,9 @@ type idleCells struct {
 	cells []*cell
 }
 
-// take returns the cell that has build mounted, or else one that waits for no other, or nil.
+// take returns the cell that has build mounted, or else one that waits for no other, or else to an urgent step any.
 // It prefers the one that was used last, so that a surplus expires.
-func (i *idleCells) take(build fileID) *cell {
+func (i *idleCells) take(build fileID, urgent bool) *cell {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	now, best := time.Now(), -1
@@ -110,7 +112,12 @@ func (i *idleCells) take(build fileID) *cell {
 			best = at
 		}
 	}
-	if best < 0 {
+	switch {
+	case len(i.cells) == 0:
+		return nil
+	case urgent:
+		best = max(best, 0)
+	case best < 0 || len(i.cells) <= spareCells && (build == fileID{} || i.cells[best].build != build):
 		return nil
 	}
 	c := i.cells[best]
@@ -134,7 +141,7 @@ func (i *idleCells) removeSurplus(c *cell) bool {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	at := slices.Index(i.cells, c)
-	if at < 0 || len(i.cells) == 1 {
+	if at < 0 || len(i.cells) <= spareCells {
 		return false
 	}
 	i.cells = slices.Delete(i.cells, at, at+1)

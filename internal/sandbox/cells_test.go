@@ -99,6 +99,30 @@ func TestACellServesAgainAndCountsEachStepAlone(t *testing.T) {
 	}
 }
 
+func TestSpareCellsAreLeftToUrgentSteps(t *testing.T) {
+	var idle idleCells
+	for inode := range uint64(spareCells) {
+		idle.add(&cell{build: fileID{inode: 1 + inode}})
+	}
+	if idle.take(fileID{}, false) != nil || idle.take(fileID{inode: 1}, false) == nil {
+		t.Error("a step that is not urgent may have a spare only if that has its directory mounted")
+	}
+	for range spareCells - 1 {
+		if idle.take(fileID{}, true) == nil {
+			t.Error("an urgent step got no spare")
+		}
+	}
+}
+
+func TestTheStartIsAnnouncedOutsideTheOutput(t *testing.T) {
+	f := start(t, Config{})
+	spec, calls := f.shell("echo first"), 0
+	spec.Started = func() { calls++ }
+	if f.expect(spec, "first"); calls != 1 {
+		t.Errorf("it was announced %d times", calls)
+	}
+}
+
 func TestALastingDirectoryShowsOnlyToItsOwnSteps(t *testing.T) {
 	f := start(t, Config{})
 	const look = "ls; grep -c ' /build ' /proc/self/mountinfo"

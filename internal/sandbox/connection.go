@@ -153,13 +153,18 @@ type outputBuffer [32 << 10]byte
 var outputBuffers = sync.Pool{New: func() any { return new(outputBuffer) }}
 
 // await copies the output and reads the reply. The end of ctx kills the step.
-func (c *call) await(ctx context.Context, output io.Writer) (reply, error) {
+func (c *call) await(ctx context.Context, output io.Writer, started func()) (reply, error) {
 	defer context.AfterFunc(ctx, c.stop)()
 	if output == nil {
 		output = io.Discard
 	}
 	buffer := outputBuffers.Get().(*outputBuffer)
 	defer outputBuffers.Put(buffer)
+	if started != nil {
+		if _, err := c.output.Read(buffer[:1]); err == nil { // or else the copy meets it too
+			started()
+		}
+	}
 	if _, err := io.CopyBuffer(output, struct{ io.Reader }{c.output}, buffer[:]); err != nil { // File.WriteTo would allocate its own
 		c.stop()
 		_, _ = readReply(c.socket) // only to wait for the step's end

@@ -6,14 +6,18 @@ import (
 	"os"
 	"sync"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
-// machineUse bounds the use of every step at once: none can have more memory or
-// threads than the whole machine has in use. So one look usually spares a look at each.
+// A usage is what a step or the whole machine has in use.
+type usage struct{ memory, threads, disk int64 }
+
+// machineUse is sampled once for all steps, and usually spares a look at each.
 type machineUse struct {
 	mutex sync.Mutex
-	round time.Time // in which below was found
-	below bool
+	round time.Time // in which used was found
+	used  usage
 }
 
 // untilNextRound makes all steps' timers fall together, so that they share a wake-up and a look at the machine. It is never zero.
@@ -21,26 +25,31 @@ func untilNextRound() time.Duration {
 	return watchInterval - time.Duration(time.Now().UnixNano())%watchInterval
 }
 
-// isBelow reports whether the machine uses less than one step may. proc is any mount of /proc.
-func (m *machineUse) isBelow(limits Limits, proc string) bool {
+func (m *machineUse) sample() usage {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if round := time.Now().Truncate(watchInterval); !round.Equal(m.round) {
-		meminfo, _ := os.ReadFile(proc + "/meminfo")
-		loadavg, _ := os.ReadFile(proc + "/loadavg")
-		m.round, m.below = round, limits.cover(meminfo, loadavg)
+		meminfo, _ := os.ReadFile("/proc/meminfo")
+		loadavg, _ := os.ReadFile("/proc/loadavg")
+		var disk unix.Statfs_t
+		_ = unix.Statfs(builderDir, &disk) // or else the disk never seems to fill
+		m.round, m.used = round, parseUsage(meminfo, loadavg)
+		m.used.disk = int64(disk.Blocks-disk.Bfree)*disk.Bsize + int64(disk.Files-disk.Ffree)*leastFileBytes
 	}
-	return m.below
+	return m.used
 }
 
-// cover reports whether the limits exceed all that these two files of /proc show in use.
-func (l Limits) cover(meminfo, loadavg []byte) bool {
-	var threads int
+// parseUsage takes two files of /proc. What they do not show is zero.
+func parseUsage(meminfo, loadavg []byte) (u usage) {
 	_, rest, _ := bytes.Cut(loadavg, []byte("/"))
-	if _, err := fmt.Sscan(string(rest), &threads); err != nil || threads == 0 {
-		return false
+	_, _ = fmt.Sscan(string(rest), &u.threads)
+	if anonymous := field(meminfo, "AnonPages"); anonymous > 0 {
+		u.memory = (anonymous + field(meminfo, "Shmem") + field(meminfo, "SwapTotal") - field(meminfo, "SwapFree")) << 10
 	}
-	anonymous := field(meminfo, "AnonPages") // zero if it is not shown
-	swapped := field(meminfo, "SwapTotal") - field(meminfo, "SwapFree")
-	return anonymous > 0 && (anonymous+field(meminfo, "Shmem")+swapped)<<10 < l.MemoryBytes && threads <= l.Processes
+	return u
+}
+
+// cover reports whether the machine is known to use less memory and fewer threads than one step may.
+func (l Limits) cover(machine usage) bool {
+	return machine.memory > 0 && machine.memory < l.MemoryBytes && machine.threads > 0 && machine.threads <= int64(l.Processes)
 }

@@ -24,7 +24,7 @@ func TestStepsGoUnmeasuredOnlyWhileTheMachineIsBelowTheirLimits(t *testing.T) {
 		{memory(1, 0, 0), "", false},
 		{"", few, false},
 	} {
-		if got := limits.cover([]byte(c.meminfo), []byte(c.loadavg)); got != c.want {
+		if got := limits.cover(parseUsage([]byte(c.meminfo), []byte(c.loadavg))); got != c.want {
 			t.Errorf("with %q and %q: got %v", c.meminfo, c.loadavg, got)
 		}
 	}

@@ -35,6 +35,7 @@ type request struct {
 	nice      int
 	observed  bool
 	console   bool
+	announced bool // a byte goes before the output, when the sandbox is set up
 	dir       string
 	places    []Place
 	bare      bool
@@ -51,7 +52,7 @@ func (r *request) root() string {
 
 func (r *request) send(socket io.Writer) error {
 	head := []string{r.overlay, r.upper, strconv.FormatBool(r.lasting), strconv.Itoa(r.nice), strconv.FormatBool(r.observed), r.dir,
-		strconv.Itoa(len(r.places)), strconv.Itoa(len(r.argv)), strconv.FormatBool(r.console), strconv.FormatBool(r.bare)}
+		strconv.Itoa(len(r.places)), strconv.Itoa(len(r.argv)), strconv.FormatBool(r.console), strconv.FormatBool(r.bare), strconv.FormatBool(r.announced)}
 	for _, place := range r.places {
 		head = append(head, place.Name, place.Path, place.Link, strconv.FormatBool(place.File))
 	}
@@ -85,8 +86,8 @@ func readRequest(socket io.Reader) (*request, error) {
 	places, placesErr := strconv.Atoi(fields[6])
 	arguments, argumentsErr := strconv.Atoi(fields[7])
 	r := &request{overlay: fields[0], upper: fields[1], lasting: fields[2] == "true", nice: nice, observed: fields[4] == "true", dir: fields[5]}
-	r.console, r.bare = fields[8] == "true", fields[9] == "true"
-	for fields = fields[10:]; len(r.places) < places; fields = fields[4:] {
+	r.console, r.bare, r.announced = fields[8] == "true", fields[9] == "true", fields[10] == "true"
+	for fields = fields[11:]; len(r.places) < places; fields = fields[4:] {
 		r.places = append(r.places, Place{Name: fields[0], Path: fields[1], Link: fields[2], File: fields[3] == "true"})
 	}
 	r.argv, r.env = fields[:arguments], fields[arguments:]
@@ -164,6 +165,7 @@ func (s *Spec) flaw() string {
 func newRequest(dir string, spec *Spec) (*request, error) {
 	r := &request{argv: spec.Argv, env: spec.Env, nice: spec.Nice, lasting: spec.Lasting && len(spec.Layers) == 0, console: spec.Console != nil}
 	r.observed, r.dir, r.places, r.bare = spec.Observe != nil, cmp.Or(spec.Dir, WorkingDirectory), spec.Places, spec.Bare
+	r.announced = spec.Started != nil && !r.console
 	var paths []string
 	for i, path := range append([]string{spec.Upper, spec.Work}, spec.Layers...) {
 		relative, err := below(dir, path)

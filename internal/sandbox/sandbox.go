@@ -158,9 +158,13 @@ func (s *Sandbox) run(ctx context.Context, spec Spec, meanwhile func()) (Exit, e
 		expire(running, spec.Timeout, spec.Stalled, func() { stop(errTimeout) })
 	}
 	var reply reply
+	var started func()
+	if request.announced {
+		started = spec.Started
+	}
 	if err = request.send(call.socket); err == nil {
 		meanwhile()
-		reply, err = call.await(running, spec.Output)
+		reply, err = call.await(running, spec.Output, started)
 	}
 	if reply.Observed != nil {
 		err = reply.decodeObserved(spec.Observe)

@@ -89,6 +89,9 @@ func planStep(r *request, limits Limits) (p *plan, mount systemCall, err error) 
 		priority, _ := unix.Getpriority(unix.PRIO_PROCESS, 0) // 20 less the niceness; it cannot fail for the caller itself
 		p.add(newCall("lower the priority", unix.SYS_SETPRIORITY, unix.PRIO_PROCESS, 0, uintptr(20-priority+r.nice)))
 	}
+	if r.announced {
+		p.add(newCall("announce the start", unix.SYS_WRITE, 1, p.text(""), 1))
+	}
 	argv, env := p.list(r.argv), p.list(r.env)
 	for _, path := range searchPath(r.argv[0], r.env) {
 		p.programs = append(p.programs, newCall("", unix.SYS_EXECVE, p.text(path), argv, env))

@@ -104,6 +104,7 @@ type Spec struct {
 	Timeout time.Duration // zero: none
 	Stalled func() bool   // if set, tells whether the machine is holding steps up, which Timeout does not count
 	Nice    int           // added to the builder's own
+	Started func()        // if set, is called once the sandbox is set up, unless the step has a Console or does not get so far
 	Output  io.Writer     // standard output and error, in the order written; nil discards them
 
 	// Console, if set, is the standard input too, and takes the place of Output. If it is a terminal,

@@ -3,6 +3,7 @@ package sandbox
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"os"
 	"strconv"
 	"time"
@@ -18,20 +19,26 @@ const (
 	maxRest    = 2 * time.Second
 	// diskBytesPerMillisecond, several times what a step can write, spaces the looks at a large limit.
 	diskBytesPerMillisecond = 32 << 20
+	// calmFactor spaces them further while the disk hardly fills.
+	calmFactor = 8
+	// leastFileBytes is what a file counts at least, so that empty ones cannot use up the inodes.
+	leastFileBytes = 4096
 )
 
 // A watchdog measures one step from outside. It needs no cgroup.
 type watchdog struct {
-	limits             Limits
-	machine            *machineUse
-	root, upper        string
-	nextTask, nextDisk time.Time
+	limits      Limits
+	machine     *machineUse
+	root, upper string
+	tasks, disk look
+	used        usage // by the step, at the last looks
+	least       usage // by the machine, since then
 }
 
 func newWatchdog(limits Limits, machine *machineUse, initPID int, upper string) *watchdog {
 	return &watchdog{
 		limits: limits, machine: machine, root: "/proc/" + strconv.Itoa(initPID) + "/root" + stepRoot, upper: upper,
-		nextDisk: time.Now().Add(limits.diskRest()),
+		disk: look{last: time.Now(), next: time.Now().Add(limits.diskRest())}, least: usage{disk: math.MaxInt64},
 	}
 }
 
@@ -54,30 +61,44 @@ func (l Limits) passesDisk(paths ...string) bool {
 	return room < 0
 }
 
-// inspect names a limit that the step has passed, or returns "".
-// What cannot be read has just ended, and counts as nothing.
+// inspect names a limit that the step has passed, or returns "". What cannot be read has just ended, and counts as nothing.
+//
+// A step seldom grows by more than the machine has, which is cheap to know. So it is measured
+// when that could take it halfway to a limit, and now and then, since others may have shrunk.
 func (w *watchdog) inspect() string {
-	if !w.machine.isBelow(w.limits, w.root+"/proc") {
-		if reason := paced(&w.nextTask, 0, w.inspectTasks); reason != "" {
+	now, limits := w.machine.sample(), w.limits
+	w.least = usage{min(w.least.memory, now.memory), min(w.least.threads, now.threads), min(w.least.disk, now.disk)}
+	near := now.memory == 0 || now.threads == 0 || // the machine does not tell
+		2*(w.used.memory+now.memory-w.least.memory) >= limits.MemoryBytes || 2*(w.used.threads+now.threads-w.least.threads) >= int64(limits.Processes)
+	if !limits.cover(now) && w.tasks.isDue(near, maxRest) {
+		w.least.memory, w.least.threads = now.memory, now.threads
+		if reason := w.tasks.make(0, w.inspectTasks); reason != "" {
 			return reason
 		}
 	}
-	return paced(&w.nextDisk, w.limits.diskRest(), func() string {
-		if w.limits.passesDisk(w.upper) {
-			return w.limits.disk()
+	if !w.disk.isDue(2*(w.used.disk+now.disk-w.least.disk) >= limits.DiskBytes, calmFactor*limits.diskRest()) {
+		return ""
+	}
+	return w.disk.make(limits.diskRest(), func() string {
+		if w.used.disk, w.least.disk = diskUse(unix.AT_FDCWD, w.upper, map[uint64]bool{}), now.disk; w.used.disk > limits.DiskBytes {
+			return limits.disk()
 		}
 		return ""
 	})
 }
 
-func paced(next *time.Time, leastRest time.Duration, look func() string) string {
-	start := time.Now()
-	if start.Before(*next) {
-		return ""
-	}
-	reason := look()
-	took := time.Since(start)
-	*next = time.Now().Add(max(min(took*restFactor, maxRest), 4*took, leastRest))
+// A look is one kind of measuring, paced by what it costs.
+type look struct{ last, next time.Time }
+
+func (l *look) isDue(nearLimit bool, calmRest time.Duration) bool {
+	return !time.Now().Before(l.next) && (nearLimit || time.Since(l.last) >= calmRest)
+}
+
+func (l *look) make(leastRest time.Duration, measure func() string) string {
+	l.last = time.Now()
+	reason := measure()
+	took := time.Since(l.last)
+	l.next = time.Now().Add(max(min(took*restFactor, maxRest), 4*took, leastRest))
 	return reason
 }
 
@@ -102,7 +123,8 @@ func (w *watchdog) inspectTasks() string {
 		private += field(status, "RssAnon") << 10
 		shared += field(status, "RssShmem") << 10
 	}
-	if max(int64(len(dirs)), threads) > int64(w.limits.Processes) {
+	w.used.memory, w.used.threads = private+max(shared, files), max(int64(len(dirs)), threads)
+	if w.used.threads > int64(w.limits.Processes) {
 		return w.limits.processes()
 	}
 	// Shared memory may be those same files, mapped.
@@ -139,8 +161,7 @@ func diskUse(parent int, name string, linked map[uint64]bool) int64 {
 	if unix.Fstatat(parent, name, &stat, unix.AT_SYMLINK_NOFOLLOW) != nil || linked[stat.Ino] {
 		return 0
 	}
-	const leastBytes = 4096 // so that empty files cannot use up the inodes
-	total := max(stat.Blocks*512, leastBytes)
+	total := max(stat.Blocks*512, leastFileBytes)
 	if stat.Mode&unix.S_IFMT == unix.S_IFDIR {
 		_ = eachEntry(parent, name, func(dir int, name string) error {
 			total += diskUse(dir, name, linked)

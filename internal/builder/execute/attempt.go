@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -195,6 +196,12 @@ func (a *Attempt) prepare(ctx context.Context, task *step.Task, command *step.Co
 
 func (a *Attempt) spawn(ctx context.Context, task *step.Task, command *step.Command, output *log) error {
 	e := a.executor
+	var started func()
+	if task.Nice > 0 {
+		started = sync.OnceFunc(e.starts.Take(ctx).End)
+		defer started()
+		a.Timing.Stage += a.lap()
+	}
 	current, unchanged := e.config.Image()
 	if current != task.Image || !unchanged() {
 		return ErrImageChanged
@@ -203,7 +210,7 @@ func (a *Attempt) spawn(ctx context.Context, task *step.Task, command *step.Comm
 		return err
 	}
 	spec := a.spec(command)
-	spec.Nice, spec.Output = task.Nice, output
+	spec.Nice, spec.Output, spec.Started = task.Nice, output, started
 	a.Started = time.Now()
 	call(a.hooks.Starting)
 	e.running.Add(1)

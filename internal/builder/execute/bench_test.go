@@ -83,6 +83,19 @@ func BenchmarkLinkWith40000Inputs(b *testing.B) {
 	measure(b, r, func(int) []content.Mount { return slices.Clone(objects) })
 }
 
+// Each step lists 330 files of 1 MiB, of which all but one were prefetched.
+func BenchmarkWideFanIn(b *testing.B) {
+	r, parts := newRig(b, 10<<30), files{}
+	for i := range 330 {
+		parts[fmt.Sprintf("area%d/module%d/stamp", i%16, i)] = fmt.Sprint(i, strings.Repeat("x", 1<<20))
+	}
+	mounts := r.mounts(parts)
+	if err := r.Prefetch(b.Context(), mounts[1:]); err != nil {
+		b.Fatal(err)
+	}
+	measure(b, r, func(int) []content.Mount { return slices.Clone(mounts) })
+}
+
 // Each commit differs from the base in five of 40,000 files.
 func BenchmarkConfigure(b *testing.B) {
 	r := newRig(b, 10<<30)

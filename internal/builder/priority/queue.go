@@ -59,15 +59,19 @@ func (l *Level) Inherit(ctx context.Context) {
 	}
 }
 
-// A Queue hands out one turn for each processor, earliest deadline first. Work of niceness 0 gets its
-// first at once, beyond that number if need be. The zero value is ready.
+// A Queue hands out a number of turns, earliest deadline first. Work of niceness 0 gets its
+// first at once, beyond that number if need be.
 type Queue struct {
-	queued atomic.Bool // more work wants a turn than there are processors
+	size   int
+	queued atomic.Bool // more work wants a turn than size
 
 	mu      sync.Mutex
 	holders int
 	waiting []*Turn
 }
+
+// NewQueue returns a Queue of so many turns.
+func NewQueue(size int) *Queue { return &Queue{size: size} }
 
 // A Turn belongs to one goroutine, which must not take a second.
 type Turn struct {
@@ -109,10 +113,10 @@ func (t *Turn) await(ctx context.Context, atOnce bool) {
 }
 
 func (q *Queue) dispatch() {
-	for q.holders < Processors && len(q.waiting) > 0 {
+	for q.holders < q.size && len(q.waiting) > 0 {
 		q.grant(q.next())
 	}
-	q.queued.Store(len(q.waiting) > 0 || q.holders > Processors)
+	q.queued.Store(len(q.waiting) > 0 || q.holders > q.size)
 }
 
 // next searches the queue, since a Level may change while it waits.
@@ -140,7 +144,7 @@ func (t *Turn) Yield(ctx context.Context) error {
 	if spent {
 		t.asked = now
 	}
-	if spent || q.holders > Processors && now.Before(t.deadline()) || len(q.waiting) > 0 && q.waiting[q.next()].deadline().Before(t.deadline()) {
+	if spent || q.holders > q.size && now.Before(t.deadline()) || len(q.waiting) > 0 && q.waiting[q.next()].deadline().Before(t.deadline()) {
 		q.holders--
 		t.await(ctx, false)
 	} else {

@@ -8,19 +8,13 @@ import (
 	"time"
 )
 
-// A rig is a Queue with one turn left, and the order in which its works ended.
+// A rig is a Queue of one turn, and the order in which its works ended.
 type rig struct {
-	Queue
+	*Queue
 	ended chan string
 }
 
-func newRig(t *testing.T) *rig {
-	r := &rig{ended: make(chan string, 1000)}
-	for range Processors - 1 {
-		r.Take(t.Context())
-	}
-	return r
-}
+func newRig() *rig { return &rig{NewQueue(1), make(chan string, 1000)} }
 
 // start begins a work of so many milliseconds, and returns once it runs or waits.
 func (r *rig) start(ctx context.Context, name string, milliseconds int) {
@@ -49,7 +43,7 @@ func (r *rig) expect(t *testing.T, want ...string) {
 
 func TestWorkGoesByNicenessAndThenByArrival(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r, shared := newRig(t), With(t.Context(), Background)
+		r, shared := newRig(), With(t.Context(), Background)
 		r.start(With(t.Context(), Background), "background", 5)
 		r.start(shared, "shared", 5)
 		r.start(With(t.Context(), 15), "first", 5)
@@ -66,7 +60,7 @@ func TestWorkGoesByNicenessAndThenByArrival(t *testing.T) {
 
 func TestLongWorkStarvesNone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r := newRig(t)
+		r := newRig()
 		r.start(t.Context(), "long", 9000)
 		r.start(With(t.Context(), Background), "background", 30)
 		r.start(With(t.Context(), 2), "small", 5)
