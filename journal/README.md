@@ -97,6 +97,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Reading ninja's files](ninja-parser.md) | Our own parser, compared with four versions of ninja on 10,000 random manifests. |
 | [Testing against a clean build](testing-ninja.md) | Every file is compared with that of a clean ninja build at the same path. |
 | [Searching for a result that differs from ninja's](ninja-differential.md) | Random projects and scripts by hand, from outside. The weak point is the undeclared file of a build that Quarry did not see. |
+| [The last differences from ninja](ninja-differences.md) | The preprocessor decides which private files leave. Leftovers are known by their place too, and one that stays in doubt is named. |
 | [Real projects beside ninja](ninja-projects.md) | Seven projects gave ninja's files. The aims for a cold build and a second checkout were missed. |
 
 ## Looking into builds

@@ -43,9 +43,10 @@ edges that then outlived a killed build. That last is inferred: the one seed did
 | e3b4237 | 160 | 35 | Mostly that ignored file, now checked for each seed: a try that misses one header goes on to another. |
 | 0fa646f | 466 | 65 | 61 of that leak, 3 wrong trees, and the library above. |
 | 1fac28a | 1,110 | 3 | Twice a stray temporary file or depfile, once an old mode. No wrong bytes and no leak. |
+| d872139 | 2,000 | 3 | Twice a killed edge's temporary file. Once ninja's log kept a link's time after its source's had gone back. |
 
-The last two runs were stopped for lack of time, before the search of the cluster's disks. So no one commit has had 2,000 seeds.
-A seed costs about three seconds of processor time.
+The runs at 0fa646f and 1fac28a were stopped for lack of time, before the search of the cluster's disks. Since d872139, a quarter of the checkouts have no git.
+A seed costs three to seven seconds of processor time.
 
 ## The search by hand
 
@@ -80,11 +81,7 @@ Only libzip, FriBidi and mini_chromium were built again on 1fac28a.
 
 ## Still different on 1fac28a
 
-- After SIGKILL, a compiler's temporary file or a depfile can stay. If `.quarry` was deleted just before, a file that ninja left is no longer known for one.
-- With the sources in the build directory and no git, a header that the user saves while ninja runs is taken for a leftover, and hidden.
-- A file outside any repository is sent if a source names it, even under `#if 0`.
-- A change in a file's count of hard links runs no edge again.
-- An edge that lists the source directory sees what a later edge wrote there last time. `touch` through a new link leaves the target's time.
+Six differences were left. [They and a second search](ninja-differences.md) have an entry of their own.
 
 ## What the test cannot reach
 
@@ -94,6 +91,3 @@ Only libzip, FriBidi and mini_chromium were built again on 1fac28a.
 - The times of outputs and the modes of directories are not compared. Outputs of edges that are gone may stay, as under ninja.
 - A source is never edited while a build runs.
 - The search of the cluster's disks would miss a name in a compressed file.
-
-Two more mends landed after that run. On 907c0b3 only its three failed seeds were tried again, once each. Seeds 6176 and 6518 passed,
-though the moment of a kill varies. Seed 6311, the deleted `.quarry` and then SIGKILL, still fails.

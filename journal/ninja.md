@@ -67,6 +67,5 @@ so under Clang any means of spelling out a type counts too. A macro that holds t
 
 ## Left open
 
-- An undeclared file that real ninja left is recognised by its birth time, against the times in ninja's log. Times are only as fine as the kernel's tick, so among sources the first and last 5 ms are left to the user.
-- An edge that runs in every build keeps its undeclared files while its record holds. Removing them would build an `ExternalProject` from nothing each time.
+- An undeclared file that real ninja left can only be recognised by its times and its place. See [the last differences](ninja-differences.md).
 - Observing is no cheaper than it was. See [the projects](ninja-projects.md).

@@ -1,0 +1,47 @@
+# The last differences from ninja
+
+## The problem
+
+The [first search](ninja-differential.md) ended with six differences, and the manual listed five more as limits. A second search, made from the
+manual alone, then found fourteen. Nearly all are of three kinds.
+
+## A file was sent that no compiler reads
+
+The scan for `#include` lines ignores conditions. In a repository, git says which files are private. Outside one, nothing does.
+
+| option | verdict |
+| --- | --- |
+| Send a conditional header only once a step has missed it | A compile stops at its first missing header, so a common header with four true conditions would use up every edge's three tries. Not built. |
+| Run the preprocessor on the user's machine for every compile | Exact, but a second checkout would preprocess the whole project. Not built. |
+| Send what no condition can skip. For each other file, preprocess the first compile that may reach it, and any that has missed a file | Chosen. |
+
+None of the seven projects is a repository. All their compiles stayed on the cluster. One edge of libgit2, two of GLib and two of systemd went there twice, and no
+second checkout lost a hit. The scan takes a header's guard for no condition, so a header that is skipped because its guard was defined elsewhere still has its includes sent.
+
+## A look was not recorded
+
+| what | now |
+| --- | --- |
+| Hard links | The count is part of a source's signature, less the links of edges that do not come before. Counting them all had made one edge's `ln` a change for the others. A later edge's link is removed when an earlier edge looks. |
+| A write through a hard link | It is a write to each name that an edge made. |
+| A directory's time | It counted for a list of ten archivers. Now it counts for every edge that calls `stat` on the directory or opens it, unless that only compiles. `readlink` does not count, since `realpath` asks it of every parent. Nor does a directory in which an edge writes. |
+| `/proc/sys` and `/sys` | Their text is recorded. The boot's id stands for the rest of the machine. |
+| A listing of a directory that the edge made | It was left out, so a file that the user saved there went unseen. |
+
+## A file of an unobserved command was taken for a source
+
+This is the weak point, and it cannot be closed wholly: such a file differs from the generator's or the user's only by its times and its place.
+
+- Seed 6311 was put down to `SIGKILL`, which had nothing to do with it. An edge had written its file within 10 ms of a regeneration, and the margin gave it to the generator.
+  Doubt now goes the other way, since a regeneration brings a generator's file back.
+- Ninja's log has no line for an edge that failed, and no time for a custom target. CMake compacts it at each regeneration, and a copy gives every file a new birth.
+  So three signs were added that need no log: lying in a directory that an edge made, lying beside an edge's undeclared files and being newer than the manifest, and appearing while a console target ran alone.
+- The first of those hid a file that CMake had newly configured into an edge's directory, and the edge stayed up to date. Its own test caught that before it landed.
+  An edge that would meet such a file now runs, which brings about the regeneration that settles it.
+- Taking every file younger than the first build for a leftover was rejected: it would remove `CMakeCache.txt`, and what `FetchContent` fetches once.
+- What stays in doubt is named. Among the sources the build fails, since hiding the user's file is the worse mistake.
+
+An edge that always runs keeps its undeclared files only until it is seen to change them. One that uses the network never does, so an `ExternalProject` downloads in every build.
+
+Three findings were settled by definition and not mended: a file that the generator wrote for an earlier configuration, and what the build of another directory,
+or of a deleted one, left among the sources. Ninja's own `clean` leaves those too.
