@@ -3,7 +3,7 @@
 ## The problem
 
 The [first search](ninja-differential.md) ended with six differences, and the manual listed five more as limits. A second search, made from the
-manual alone, then found fourteen. Nearly all are of three kinds.
+manual alone, then found eighteen. Nearly all are of three kinds.
 
 ## A file was sent that no compiler reads
 
@@ -39,9 +39,14 @@ This is the weak point, and it cannot be closed wholly: such a file differs from
 - The first of those hid a file that CMake had newly configured into an edge's directory, and the edge stayed up to date. Its own test caught that before it landed.
   An edge that would meet such a file now runs, which brings about the regeneration that settles it.
 - Taking every file younger than the first build for a leftover was rejected: it would remove `CMakeCache.txt`, and what `FetchContent` fetches once.
+- Those signs are guesses, and the first version removed what they pointed at. The search then lost a saved game in `bin/res`, and notes written during `ninja test`.
+  A guessed leftover is now only moved aside, also for a regeneration, and comes back unless something has taken its name.
 - What stays in doubt is named. Among the sources the build fails, since hiding the user's file is the worse mistake.
 
 An edge that always runs keeps its undeclared files only until it is seen to change them. One that uses the network never does, so an `ExternalProject` downloads in every build.
+
+Two findings still give other bytes, with a warning that names the file. In both, ninja left it at the top of the build directory before Quarry first ran there,
+and then failed or had its log compacted. Setting such a file aside for a regeneration could take `CMakeCache.txt` along.
 
 Three findings were settled by definition and not mended: a file that the generator wrote for an earlier configuration, and what the build of another directory,
 or of a deleted one, left among the sources. Ninja's own `clean` leaves those too.

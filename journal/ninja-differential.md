@@ -44,6 +44,7 @@ edges that then outlived a killed build. That last is inferred: the one seed did
 | 0fa646f | 466 | 65 | 61 of that leak, 3 wrong trees, and the library above. |
 | 1fac28a | 1,110 | 3 | Twice a stray temporary file or depfile, once an old mode. No wrong bytes and no leak. |
 | d872139 | 2,000 | 3 | Twice a killed edge's temporary file. Once ninja's log kept a link's time after its source's had gone back. |
+| 05a65f8 | 2,000 | 0 | |
 
 The runs at 0fa646f and 1fac28a were stopped for lack of time, before the search of the cluster's disks. Since d872139, a quarter of the checkouts have no git.
 A seed costs three to seven seconds of processor time.

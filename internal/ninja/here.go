@@ -85,21 +85,15 @@ func (b *build) runHere(ctx context.Context, t *task) error {
 		if err := b.logs.Forget(t.outputNames()...); err != nil {
 			return err
 		}
-		formers, afterNinja := b.clear(t), t.record == nil && b.byNinja
-		appeared := func() []disk.ID { return nil }
-		if !observed && t.Console() { // it runs alone
-			appeared = b.watchBuildDir()
+		watched, isFirst := func(map[disk.ID]former) {}, t.record == nil
+		if !observed && t.Console() {
+			watched = b.watchConsole(t)
 		}
+		formers := b.clear(t)
 		var run local.Run
 		b.await(func() { run = b.runner.RunEdge(ctx, t.Edge, line) })
 		b.report.Lap("here")
-		for _, id := range appeared() {
-			if b.layout.Separate {
-				formers[id] = former{}
-			} else {
-				b.borderline = append(b.borderline, id)
-			}
-		}
+		watched(formers)
 		o := cmp.Or(line.Observation, &local.Observation{Unsure: "it is not observed"})
 		if o.Files == nil && !t.Console() {
 			b.noteOnce("warning: some edges cannot be observed here, so they find the files that they wrote last time and did not declare")
@@ -117,7 +111,7 @@ func (b *build) runHere(ctx context.Context, t *task) error {
 			return cmp.Or(err, ctx.Err())
 		case o.Privileged:
 			observed = false
-		case astray || afterNinja && b.searchBeside(t) && !b.looksHold(t, record, false):
+		case astray || isFirst && b.searchBeside(t) && !b.looksHold(t, record, false):
 			b.explain(t, "runs again from nothing, since it went on from the files of an earlier run")
 		case run.Err != nil:
 			return b.failHere(t, run)

@@ -3,13 +3,9 @@ package ninja
 // This file keeps from each edge the files that it would not meet in a clean build.
 
 import (
-	"errors"
-	"io/fs"
 	"os"
-	"path"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
@@ -50,7 +46,7 @@ func (b *build) isEarlyParent(t *task, dir disk.ID) bool {
 		}
 	}
 	if len(b.beneath[dir])+len(b.makersOf(dir)) == 0 || !b.inProject(dir) || !b.isYoung(dir) || slices.ContainsFunc(b.beneath[dir], func(m *task) bool { return !b.dependsOn(m, t) }) ||
-		len(b.generators) > 0 && len(b.makersOf(dir)) == 0 && disk.Born(b.files.Path(dir)) <= b.statOf(b.options.File).Modified {
+		len(b.generators) > 0 && len(b.makersOf(dir)) == 0 && disk.Born(b.files.Path(dir)) <= b.state.Manifest {
 		return false
 	}
 	names, _ := disk.ReadNames(b.files.Path(dir)) // one that cannot be read is not ours
@@ -75,67 +71,15 @@ func (b *build) hide(t *task, id disk.ID) bool {
 	if !mayGo(id) {
 		return false
 	}
-	aside := b.temporaryName()
-	if b.deadMaker(id) != nil && os.Symlink(b.relative(b.files.Path(id)), aside+originSuffix) != nil { // it cannot be made again, and may be the user's
-		return false
-	}
-	if stat := b.files.Stat(id); (stat.IsDir() || stat.Links == 1 || b.deadMaker(id) != nil) && os.Rename(b.files.Path(id), aside) == nil {
+	if stat := b.files.Stat(id); !stat.IsDir() && stat.Links > 1 && b.deadMaker(id) == nil { // aside, it would still count as a link
+		b.remove(id)
+	} else if aside := b.temporaryName(); b.moveAside(id, aside) {
 		b.aside[id] = aside
-	} else if b.deadMaker(id) != nil && !b.isScratch(id) || os.RemoveAll(b.files.Path(id)) != nil { // it is on another disk or would still count as a link, and can be made again
-		return false
+	} else if !stat.IsDir() && b.deadMaker(id) == nil { // it is on another disk, and can be made again
+		b.remove(id)
 	}
 	b.files.Rescan()
-	return true
-}
-
-// unhide puts back what was moved aside, if that is chosen and nothing has taken its place.
-func (b *build) unhide(chosen func(disk.ID) bool) {
-	for id, aside := range b.aside {
-		if chosen(id) {
-			if delete(b.aside, id); !disk.StatOf(b.files.Path(id)).Exists() {
-				_ = os.Rename(aside, b.files.Path(id)) // or else it is made again
-			}
-			b.files.Rescan()
-		}
-	}
-}
-
-// originSuffix ends the name of a link that says where a file lay before it was moved aside.
-const originSuffix = ".origin"
-
-// recoverKilled puts back what a build that was killed had moved aside and no edge makes, and removes its other temporary files.
-func (p *Project) recoverKilled() error {
-	work := path.Join(p.runner.Dir, state.Dir, "work")
-	links, _ := fs.Glob(os.DirFS(work), "*/*"+originSuffix) // the pattern is valid
-	for _, link := range links {
-		link = path.Join(work, link)
-		if origin, err := os.Readlink(link); err == nil && !disk.StatOf(p.runner.Path(origin)).Exists() {
-			if err := os.Rename(strings.TrimSuffix(link, originSuffix), p.runner.Path(origin)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-				return err
-			}
-		}
-	}
-	_ = os.RemoveAll(work) // it only takes room
-	return nil
-}
-
-// unhideFor puts back a task's own files, and their directories.
-func (b *build) unhideFor(t *task) {
-	b.unhide(func(id disk.ID) bool {
-		return slices.Contains(b.makersOf(id), t) || slices.ContainsFunc(t.outputs, func(output disk.ID) bool { return b.files.Within(output, id) })
-	})
-}
-
-// temporaryName returns an unused path on the build directory's disk.
-func (b *build) temporaryName() string {
-	if b.temporaries++; b.temporaries == 1 {
-		_ = os.MkdirAll(b.temporaryDir(), 0o777) // its use will fail
-	}
-	return b.temporaryDir() + "/" + strconv.Itoa(b.temporaries)
-}
-
-func (b *build) temporaryDir() string {
-	return path.Join(b.runner.Dir, state.Dir, "work", strconv.Itoa(os.Getpid()))
+	return !b.files.Stat(id).Exists()
 }
 
 // removeDead clears a path of what edges that are gone have left there.
@@ -166,19 +110,25 @@ func (b *build) remove(id disk.ID) {
 	b.files.Refresh(id)
 }
 
-// removeLeftovers removes all undeclared files of unknown edges, so that one regeneration does for them all.
-func (b *build) removeLeftovers() {
-	for id := range b.makers {
-		if m := b.deadMaker(id); m != nil && m.isUnknown() && b.isScratch(id) {
-			b.remove(id)
-		}
-	}
-}
-
 // mayBeGenerated reports whether only a regeneration can tell a leftover from a new file of the generator's. An edge that meets one brings that about.
 func (b *build) mayBeGenerated(id disk.ID) bool {
 	m := b.deadMaker(id)
-	return m != nil && m.isUnknown() && len(b.generators) > 0 && b.isScratch(id) && !b.files.Stat(id).IsDir()
+	return m != nil && m.isUnknown() && len(b.generators) > 0 && b.isScratch(id) && !b.files.Stat(id).IsDir() &&
+		b.files.Stat(id).Modified <= b.state.Configured && b.state.Leftovers[b.relative(b.files.Path(id))].Tried != b.state.Manifest
+}
+
+// tryLeftovers has the generator run without all such files. They may be the user's, so those that it does not write come back.
+func (b *build) tryLeftovers() {
+	b.unhide(func(disk.ID) bool { return true })
+	for id := range b.makers {
+		if !b.mayBeGenerated(id) {
+			continue
+		}
+		b.state.Leftovers[b.relative(b.files.Path(id))], b.state.Changed = state.Leftover{Modified: b.files.Stat(id).Modified, Tried: state.BeingTried}, true
+		_ = os.MkdirAll(b.workDir()+"/regenerating", 0o777) // or else the move fails, and the generator finds the file
+		b.moveAside(id, b.workDir()+"/regenerating/"+strconv.Itoa(int(id)))
+	}
+	b.abort(errRegenerate)
 }
 
 // buryDead deals with files of edges that are gone, which a task has looked for. The generator may
@@ -191,13 +141,18 @@ func (b *build) buryDead(t *task) {
 		b.unhide(func(hidden disk.ID) bool { return hidden == id && b.makers[id][0].Edge == nil })
 		switch m := b.deadMaker(id); {
 		case m == nil || b.files.Stat(id).IsDir():
-		case len(b.generators) > 0 && b.isScratch(id):
+		case b.mayBeGenerated(id):
+			b.tryLeftovers()
+		case len(b.generators) > 0 && b.isScratch(id) && !m.isUnknown():
 			b.remove(id)
 			b.disown(m, id)
-			b.removeLeftovers()
-			b.abort(errRegenerate)
+			b.tryLeftovers()
 		case !m.isUnknown() || b.isScratch(id):
-			b.noteOnce("warning: " + b.files.Path(id) + " is ignored, since it was left by an earlier build, and no edge makes it; edit it if it is a source now")
+			advice := "edit it if it is a source now"
+			if m.isUnknown() && len(b.makersOf(b.files.Parent(id))) > 0 {
+				advice = "if it is yours, move it out of the directory that the build made"
+			}
+			b.noteOnce("warning: " + b.files.Path(id) + " is ignored, since it was left by an earlier build, and no edge makes it; " + advice)
 		}
 	}
 }

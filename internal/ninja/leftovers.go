@@ -11,6 +11,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/ninja/logs"
+	"github.com/quarrylabs/quarry/internal/ninja/state"
 )
 
 // findLeftovers logs the undeclared files that commands wrote while real ninja ran them, so that they are not taken
@@ -76,80 +77,109 @@ func (b *build) searchMadeDirs() {
 		}
 		for _, w := range t.record.Wrote {
 			if w.Before == disk.Absent && b.isScratch(w.File) && b.files.Stat(w.File).IsDir() {
-				b.eachStray(w.File, func(id disk.ID) { b.logLeftover(id) })
+				b.logStrays(w.File)
 			}
 		}
 	}
 }
 
-// searchBeside looks around the undeclared files of an edge that ninja has run and that had no record, for when the log has been
-// compacted or the directory copied. It reports whether it found a leftover: a file from after the manifest and before ninja's end.
+// searchBeside looks around the undeclared files of an edge that had no record, for what ninja's log cannot date. It reports whether it
+// found a leftover: a file from before ninja's end that is newer than the manifest, or ends like the edge's own.
 func (b *build) searchBeside(t *task) (found bool) {
-	searched, configured := map[disk.ID]bool{b.dir: true}, b.statOf(b.options.File).Modified
+	endings, configured := map[disk.ID][]string{}, b.state.Manifest
 	for _, w := range t.record.Wrote {
-		if t.declares(w.File) || !b.isScratch(w.File) {
-			continue
+		if dir := b.files.Parent(w.File); !t.declares(w.File) && b.isScratch(w.File) {
+			if endings[dir] = append(endings[dir], filepath.Ext(b.files.Name(w.File))); b.byNinja && w.Before != disk.Absent && len(b.makersOf(w.File)) == 1 {
+				b.borderline = append(b.borderline, w.File)
+			}
 		}
-		if w.Before != disk.Absent && len(b.makersOf(w.File)) == 1 {
-			b.borderline = append(b.borderline, w.File)
-		}
-		if dir := b.files.Parent(w.File); !searched[dir] {
-			searched[dir] = true
-			// The generator keeps its own files where the outputs go.
-			undeclared := !slices.ContainsFunc(b.tasks, func(m *task) bool {
-				return slices.ContainsFunc(m.outputs, func(id disk.ID) bool { return b.files.Within(id, dir) })
-			})
-			b.eachStray(dir, func(id disk.ID) {
-				if stat := b.files.Stat(id); configured < stat.Modified && stat.Modified <= b.logTime && !stat.IsDir() {
-					b.addMaker(id, &task{name: b.logLeftover(id)})
-					found = true
-				} else if !stat.IsDir() && undeclared {
-					b.borderline = append(b.borderline, id)
-				}
-			})
+	}
+	for dir, own := range endings {
+		names, _ := disk.ReadNames(b.files.Path(dir)) // one that has gone holds nothing
+		for _, name := range names {
+			id := b.files.Child(dir, name)
+			switch stat, alike := b.files.Stat(id), slices.Contains(own, filepath.Ext(name)); {
+			case stat.IsDir() || !b.isStray(id) || slices.Contains(bookkeeping, name):
+			// The generator cannot run without the files that it keeps at the top.
+			case b.byNinja && dir != b.dir && stat.Modified <= b.logTime && (configured < stat.Modified || alike && len(b.generators) > 0):
+				b.addMaker(id, &task{name: b.logLeftover(id)})
+				found = true
+			case alike && (b.byNinja || configured < stat.Modified):
+				b.borderline = append(b.borderline, id)
+			}
 		}
 	}
 	return found
 }
 
-// eachStray visits what lies below a directory, if no edge makes it or names it and it has not been judged before. It reports whether that is all.
-func (b *build) eachStray(dir disk.ID, visit func(disk.ID)) (all bool) {
+// isStray reports whether no edge makes or names a file, and it has not been judged since it was last written, unless by the generator.
+func (b *build) isStray(id disk.ID) bool {
+	if len(b.makersOf(id)) > 0 {
+		return false
+	}
+	name, stat := b.files.Path(id), b.files.Stat(id)
+	judged := b.state.Leftovers[b.relative(name)].Modified
+	return (judged == 0 || stat.Modified > max(judged, b.state.Configured)) && b.graph.Nodes[b.relative(name)] == nil && b.graph.Nodes[name] == nil
+}
+
+// logStrays logs those below a directory, and reports whether there is nothing else.
+func (b *build) logStrays(dir disk.ID) (all bool) {
 	names, _ := disk.ReadNames(b.files.Path(dir)) // a file has none
 	all = !b.written[dir]
 	for _, name := range names {
-		id := b.files.Child(dir, name)
-		if len(b.makersOf(id)) > 0 || b.files.Stat(id).IsDir() && !b.eachStray(id, visit) {
-			all = false
-		} else if relative := b.relative(b.files.Path(id)); b.state.Leftovers[relative] != 0 || b.graph.Nodes[relative] != nil || b.graph.Nodes[b.files.Path(id)] != nil {
-			all = false
+		if id := b.files.Child(dir, name); b.isStray(id) && (!b.files.Stat(id).IsDir() || b.logStrays(id)) {
+			b.logLeftover(id)
 		} else {
-			visit(id)
+			all = false
 		}
 	}
 	return all
 }
 
-// watchBuildDir returns a function that gives the files which have appeared in the build directory since, unless the generator has run.
-func (b *build) watchBuildDir() func() []disk.ID {
+// watchConsole stands in for observing a task that runs alone. It returns a function to call after the run, which adds to
+// formers what has appeared in the build directory. The user may have saved some of that, so the next run only has it moved aside.
+func (b *build) watchConsole(t *task) func(formers map[disk.ID]former) {
+	moved := map[disk.ID]string{}
+	for _, id := range b.products(t) {
+		if !t.declares(id) && !b.files.Stat(id).IsDir() {
+			if aside := b.temporaryName(); b.moveAside(id, aside) {
+				moved[id] = aside
+			}
+		}
+	}
 	before, manifests := map[disk.ID]bool{}, b.manifestStats()
 	b.walkBuildDir(func(id disk.ID) { before[id] = true })
-	return func() (appeared []disk.ID) {
-		if slices.Equal(manifests, b.manifestStats()) {
-			b.walkBuildDir(func(id disk.ID) {
-				if !before[id] && !slices.ContainsFunc(b.makersOf(id), func(m *task) bool { return m.declares(id) }) {
-					appeared = append(appeared, id)
-				}
-			})
+	return func(formers map[disk.ID]former) {
+		regenerated := !slices.Equal(manifests, b.manifestStats())
+		b.walkBuildDir(func(id disk.ID) {
+			switch {
+			case regenerated || before[id] || slices.ContainsFunc(b.makersOf(id), func(m *task) bool { return m.declares(id) }):
+			case b.layout.Separate:
+				formers[id] = former{}
+			default:
+				b.borderline = append(b.borderline, id)
+			}
+		})
+		for id, aside := range moved {
+			if !disk.StatOf(b.files.Path(id)).Exists() {
+				putBack(aside, b.files.Path(id))
+				b.files.Rescan()
+				b.addMaker(id, &task{name: b.logLeftover(id)})
+			}
 		}
-		return appeared
 	}
 }
 
 // reportLeftovers tells of the files that an edge has looked for, and that may be the user's or an earlier build's.
 func (b *build) reportLeftovers() (err error) {
-	doubtful, configured := map[disk.ID]bool{}, b.statOf(b.options.File).Modified
+	doubtful, within, configured := map[disk.ID]bool{}, map[disk.ID][]disk.ID{}, b.state.Manifest
+	warn := func(id disk.ID) {
+		b.noteOnce("warning: " + b.files.Path(id) + " is taken for a source, but a command that was not observed may have written it; if so, remove it")
+	}
 	for _, id := range b.borderline {
-		doubtful[id] = !b.isTracked(id)
+		if !b.isTracked(id) && !slices.ContainsFunc(b.makersOf(id), func(m *task) bool { return b.made(m, id) }) {
+			doubtful[id], within[b.files.Parent(id)] = true, append(within[b.files.Parent(id)], id)
+		}
 	}
 	for id := range b.makers {
 		if m := b.deadMaker(id); m != nil && m.isUnknown() && !b.isScratch(id) {
@@ -161,7 +191,12 @@ func (b *build) reportLeftovers() (err error) {
 			continue
 		}
 		for _, look := range t.record.Found {
-			if id := look.File; t.how != upToDate && b.isScratch(id) && len(b.makersOf(id)) == 0 {
+			if look.Sight == disk.Listed {
+				for _, id := range within[look.File] {
+					warn(id)
+				}
+			}
+			if id := look.File; t.how != upToDate && b.isScratch(id) && !slices.ContainsFunc(b.makersOf(id), func(m *task) bool { return !m.isUnknown() }) {
 				if stat := b.files.Stat(id); stat.IsRegular() && stat.Modified > configured && stat.Modified > b.began() && !slices.Contains(bookkeeping, b.files.Name(id)) {
 					doubtful[id] = true
 				}
@@ -171,7 +206,7 @@ func (b *build) reportLeftovers() (err error) {
 			switch {
 			case !doubtful[*id]:
 			case b.deadMaker(*id) == nil:
-				b.noteOnce("warning: " + b.files.Path(*id) + " is taken for a source, but a command that was not observed may have written it; if so, remove it")
+				warn(*id)
 			case err == nil:
 				err = fmt.Errorf("%s looks for %s, which appeared during an earlier build, and which no edge makes now; remove it, or touch it if it is yours", t.name, b.files.Path(*id))
 			}
@@ -187,17 +222,21 @@ func (b *build) logUndeclared(id disk.ID) (entry string) {
 
 // logLeftover is logUndeclared for a file that is in no record.
 func (b *build) logLeftover(id disk.ID) (entry string) {
-	b.state.Leftovers[b.relative(b.files.Path(id))], b.state.Changed = max(b.files.Stat(id).Modified, 1), true
+	b.state.Leftovers[b.relative(b.files.Path(id))], b.state.Changed = state.Leftover{Modified: max(b.files.Stat(id).Modified, 1)}, true
 	return b.logUndeclared(id)
 }
 
 // recallLeftovers logs again those that are still there and in no record. One that has been written since is a source.
 func (b *build) recallLeftovers() {
-	for name, modified := range b.state.Leftovers {
+	for name, left := range b.state.Leftovers {
+		if left.Tried == state.BeingTried {
+			left.Tried = b.state.Manifest
+			b.state.Leftovers[name], b.state.Changed = left, true
+		}
 		if id := b.locate(name); !b.files.Stat(id).Exists() || len(b.makersOf(id)) > 0 {
 			delete(b.state.Leftovers, name)
 		} else if b.logs.Undeclared(name).IsZero() {
-			b.logs.RecordUndeclared(name, time.Unix(0, modified))
+			b.logs.RecordUndeclared(name, time.Unix(0, left.Modified))
 		}
 	}
 }

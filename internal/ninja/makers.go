@@ -7,6 +7,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/ninja/logs"
@@ -51,6 +52,9 @@ func (b *build) declare(t *task) {
 
 // findMakers makes a task of every edge, and of every one that has left files and is gone.
 func (b *build) findMakers() {
+	if modified := b.statOf(b.options.File).Modified; modified != b.state.Manifest {
+		b.state.Manifest, b.state.Configured, b.state.Changed = modified, time.Now().UnixNano(), true
+	}
 	b.removeDeadLinks()
 	b.byEdge = make([]*task, len(b.graph.Edges))
 	alive := make(map[string]bool, len(b.graph.Edges))
@@ -85,7 +89,7 @@ func (b *build) findMakers() {
 		}
 		b.setRecord(&task{name: name}, left)
 	}
-	undisturbed := !b.byNinja && b.statOf(b.options.File).Modified <= b.logTime // by ninja and by the generator
+	undisturbed := !b.byNinja && b.state.Manifest <= b.logTime // by ninja and by the generator
 	b.recallLeftovers()
 	b.findLeftovers()
 	b.searchMadeDirs()
@@ -205,7 +209,7 @@ func (b *build) made(m *task, id disk.ID) bool {
 	case slices.ContainsFunc(b.makersOf(id), func(other *task) bool { return other != m && other.leaves(id) && b.dependsOn(m, other) }):
 		return false
 	case w == nil && declared && scratch && !stat.IsDir():
-		return b.isYoung(id) || disk.Born(b.files.Path(id)) >= b.statOf(b.options.File).Modified // or else the generator wrote it
+		return b.isYoung(id) || disk.Born(b.files.Path(id)) >= b.state.Manifest // or else the generator wrote it
 	case w == nil:
 	case w.Before != disk.Absent || !scratch && !m.planned && m.record.Volatile != "": // such a target is run to update sources
 		return false

@@ -117,13 +117,12 @@ func Open(options Options, report Reporter) (*Project, error) {
 
 // Build brings the manifest and then the targets up to date. If it is interrupted, it cancels what is on the cluster.
 func (p *Project) Build(ctx context.Context, farm *client.Client) (*Outcome, error) {
-	err := p.recoverKilled()
-	if err != nil {
-		return nil, err
-	}
+	p.putAllBack()
+	var err error
 	for range MaxRegenerations {
-		if outcome, err := p.regenerate(ctx, errors.Is(err, errRegenerate)); outcome != nil || err != nil {
-			return outcome, err
+		outcome, failure := p.regenerate(ctx, errors.Is(err, errRegenerate))
+		if p.putAllBack(); outcome != nil || failure != nil {
+			return outcome, failure
 		}
 		if err := p.logs.Save(); err != nil { // it must be older than all that is built
 			return nil, err

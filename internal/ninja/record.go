@@ -28,7 +28,7 @@ func (b *build) recordHere(t *task, o *local.Observation, formers map[disk.ID]fo
 		return own || t.declares(id)
 	})
 	for id := range before {
-		if len(b.makersOf(id)) > 0 && b.makers[id][0].Edge == nil { // it has taken the place of a leftover, if only for a while
+		if len(b.makersOf(id)) > 0 && b.makers[id][0].Edge == nil && !disk.StatOf(b.aside[id]).IsDir() { // it has taken the place of a leftover, if only for a while
 			delete(b.aside, id)
 		}
 	}

@@ -44,14 +44,25 @@ type Kept struct {
 	Records   map[string]*Record // by edge
 	Tools     map[string]*Tool   // by the command that tried them
 	Spellings []string           // of the paths in depfiles
-	// Leftovers have the time at which each file was taken for an unobserved command's. Ninja drops such entries from its log.
-	Leftovers map[string]int64
+	// Leftovers go by their paths from Dir. They are in ninja's log too, until ninja compacts that.
+	Leftovers map[string]Leftover
+	// Manifest is that file's time, and Configured when a build first saw it so. The generator had ended by then.
+	Manifest, Configured int64
 	// Compacted is how many files there were when those of no record were last dropped.
 	Compacted int
 }
 
+// A Leftover is a file that was taken for an unobserved command's.
+type Leftover struct {
+	Modified int64 // its time then
+	Tried    int64 // the time of the manifest, if the generator has written that and not the file; or BeingTried
+}
+
+// BeingTried stands in for the time of a manifest that is about to be regenerated.
+const BeingTried = -1
+
 func newKept(dir string) Kept {
-	return Kept{Dir: dir, Records: map[string]*Record{}, Tools: map[string]*Tool{}, Leftovers: map[string]int64{}}
+	return Kept{Dir: dir, Records: map[string]*Record{}, Tools: map[string]*Tool{}, Leftovers: map[string]Leftover{}}
 }
 
 type stored struct {
