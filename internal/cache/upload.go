@@ -37,7 +37,7 @@ func (c *Client) UploadThoroughly(ctx context.Context, bundle *content.Bundle, r
 }
 
 func (c *Client) upload(ctx context.Context, bundle *content.Bundle, roots []content.Ref, thorough bool) (*content.Upload, error) {
-	trustMarks := !thorough && !isTiny(bundle, roots)
+	trustMarks := !thorough && !bundle.Fresh && !isTiny(bundle, roots)
 	for {
 		copies := c.latest.Load().copies()
 		u := &upload{client: c, bundle: bundle, thorough: thorough, marked: map[content.Digest]bool{}}
@@ -107,7 +107,13 @@ func (u *upload) descend(ctx context.Context, roots []content.Ref, trustMarks bo
 		for _, tree := range trees {
 			u.trees = append(u.trees, tree.Digest)
 		}
-		u.pending, level = append(u.pending, trees...), u.below(trees)
+		// Listing what is below a recipe's pages is slow, and of no use once all of the bundle has been found.
+		if u.pending = append(u.pending, trees...); len(u.pending) == u.bundle.Len() {
+			if u.pending = distinct(u.pending); len(u.pending) == u.bundle.Len() {
+				return nil
+			}
+		}
+		level = u.below(trees)
 	}
 	u.pending = distinct(u.pending)
 	return nil

@@ -20,6 +20,8 @@ type Blob struct {
 // A Bundle collects the blobs that an upload may need. Its zero value is ready,
 // and it is safe for concurrent use.
 type Bundle struct {
+	// Fresh says that its trees have just been made, so it is not worth asking whether they are marked.
+	Fresh bool
 	// Bulk lets other uploads pass this one at a busy disk.
 	Bulk bool
 
@@ -56,6 +58,16 @@ func (b *Bundle) Offer(catalog Catalog) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.catalogs = append(b.catalogs, catalog)
+}
+
+// Len returns how many blobs the bundle has, or -1 if it has a catalog.
+func (b *Bundle) Len() int {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if len(b.catalogs) > 0 {
+		return -1
+	}
+	return len(b.blobs)
 }
 
 // Get returns the blob with that digest, or nil.

@@ -113,7 +113,7 @@ func (a *Attempt) run(ctx context.Context, task *step.Task, output *log) error {
 	}
 	if err == nil {
 		a.addLog(output)
-		a.result.Bundle.Bulk = task.Nice >= bulkNice
+		a.result.Bundle.Fresh, a.result.Bundle.Bulk = true, task.Nice >= bulkNice
 		a.Outputs, a.Timing.Seal = a.result.Outputs, a.lap()
 		call(a.hooks.Storing)
 		err = a.Store(ctx)

@@ -172,6 +172,6 @@ func (e *Executor) TestSandbox(ctx context.Context) error {
 		return err
 	}
 	defer stage.Release()
-	_, err = e.sandbox.Run(ctx, sandbox.Spec{Upper: stage.Upper, Mounts: &stage.Mounts, Argv: []string{"true"}, Env: environment(nil)})
+	_, err = e.sandbox.Run(ctx, sandbox.Spec{Upper: stage.Upper, Work: stage.Work, Mounts: &stage.Mounts, Argv: []string{"true"}, Env: environment(nil)})
 	return err
 }
