@@ -38,3 +38,11 @@ func (n *nemesis) silenceHolder() {
 		n.soon(b.start)
 	})
 }
+
+// cacheInDoubt reports whether one cache node is down while another cannot say what it may have lost.
+// Both count as lost, and no reader can learn that a blob is missing.
+func (c *cluster) cacheInDoubt() bool {
+	down := func(n *cacheNode) bool { return n.listed() && !n.up() }
+	unsure := func(n *cacheNode) bool { return n.listed() && n.up() && !n.life.intact() }
+	return slices.ContainsFunc(c.caches, down) && slices.ContainsFunc(c.caches, unsure)
+}

@@ -82,7 +82,7 @@ func (k *checker) excuses(record *wire.Build, want model.Expectation, failure *s
 	case step.StepFailed:
 		return want.Failures[failure.Name] && needed != nil && !k.rollsDice(failure.ID, needed)
 	case step.Nondeterministic:
-		return k.rollsDice(failure.ID, needed) && (record.GetRequest().GetCheck() || k.bytesLost || k.mayHaveExpired(record.GetId(), k.trace[failure.ID]))
+		return k.rollsDice(failure.ID, needed) && (record.GetRequest().GetCheck() || k.bytesLost || k.mayHaveExpired(record, k.trace[failure.ID]))
 	case step.BuilderLost:
 		return needed != nil && k.leases[failure.ID] >= dispatcher.MaxLosses
 	case step.NoBuilder:
@@ -91,9 +91,9 @@ func (k *checker) excuses(record *wire.Build, want model.Expectation, failure *s
 		// What dice made cannot be made again, nor proved missing beside a dead and a restarted node.
 		unrepeatable := false
 		for id, tree := range want.Steps {
-			unrepeatable = unrepeatable || k.rollsDice(id, tree)
+			unrepeatable = unrepeatable || k.rollsDice(id, tree) && k.rerunInVain[id]
 		}
-		return k.outage || k.bytesLost || unrepeatable && k.tally[tallyTentative] > 0
+		return k.outage || k.bytesLost || unrepeatable && k.gaveUpInDoubt
 	default:
 		return want.Failures[failure.Name]
 	}

@@ -63,8 +63,11 @@ type checker struct {
 	inheriting  bool              // a new leader's state is being read, and its entries may be old
 
 	schedulerDiskLost bool
-	bytesLost         bool // more than one cache node has lost its disk at a time
-	outage            bool // every builder or most cache nodes were away for over a minute
+	gaveUpInDoubt     bool             // a reader ran out of patience while two cache nodes counted as lost
+	presumedInDoubt   bool             // a reader called a blob missing though one that said no was not intact, and another had not answered
+	rerunInVain       map[step.ID]bool // a tentative rerun has differed
+	bytesLost         bool             // more than one cache node has lost its disk at a time
+	outage            bool             // every builder or most cache nodes were away for over a minute
 }
 
 func newChecker(c *cluster) *checker {
@@ -72,7 +75,7 @@ func newChecker(c *cluster) *checker {
 		cluster: c, tally: map[string]int{}, trace: map[step.ID]*step.Entry{}, builds: map[string]*wire.Build{},
 		recipes: map[content.Ref]*model.Value{}, cancelled: map[string]bool{},
 		attempts: map[step.ID][]map[string]*model.Value{}, leases: map[step.ID]int{}, starts: map[step.ID]int{}, idleSince: map[*leader.Build]time.Duration{},
-		below: map[content.Ref]func() []content.Ref{}, promised: map[content.Ref]rule{}, claims: map[string]*claim{}, fastestPace: 1,
+		below: map[content.Ref]func() []content.Ref{}, promised: map[content.Ref]rule{}, claims: map[string]*claim{}, fastestPace: 1, rerunInVain: map[step.ID]bool{},
 	}
 }
 
@@ -214,7 +217,12 @@ func (k *checker) checkRejection(ledger *state.State, outcome state.Outcome) {
 		}))
 	}
 	if outcome.Fact.GetStepSucceeded().GetTentative() {
-		k.tally[tallyTentative]++
+		if k.tally[tallyTentative]++; !k.presumedInDoubt {
+			k.failf(ruleWriteOnce, "a result of %s is tentative, though every miss could be proved", outcome.Entry.ID)
+		}
+		if differs {
+			k.rerunInVain[outcome.Entry.ID] = true
+		}
 		flagged = flagged || differs
 	}
 	if differs != flagged {

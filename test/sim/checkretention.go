@@ -8,6 +8,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/ledger/state"
 	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 // With a short retention, bytes are promised only for a while. The checker knows nothing of
@@ -87,9 +88,12 @@ func (k *checker) lapsed(id string) bool {
 
 // mayHaveExpired reports whether a build has no right to an entry's outputs. They need not have been
 // collected yet: repair passes over what has expired, so the last copy can be out of reach.
-func (k *checker) mayHaveExpired(id string, entry *step.Entry) bool {
+func (k *checker) mayHaveExpired(record *wire.Build, entry *step.Entry) bool {
+	if entry.Index > record.GetAcceptedIndex() {
+		return false
+	}
 	for other, c := range k.claims {
-		live := c.ended && c.endedAt < k.claims[id].began && !k.lapsed(other)
+		live := c.ended && c.endedAt < k.claims[record.GetId()].began && !k.lapsed(other)
 		if live && !slices.ContainsFunc(entry.Outputs, func(output content.Entry) bool { return !slices.Contains(c.refs, output.Ref) }) {
 			return false
 		}

@@ -50,15 +50,16 @@ type finding struct {
 // A round drives a quorum.Round with simulated requests and time.
 type round struct {
 	*store
-	state    *quorum.Round
-	refs     []content.Ref
-	ask      func(*cacheLife, []content.Ref) holding
-	findings []finding
-	flights  []int         // unanswered requests, by node
-	idle     time.Duration // since the last yes
-	quiet    time.Duration // since the last answer or widening
-	moved    bool
-	over     bool
+	state          *quorum.Round
+	refs           []content.Ref
+	ask            func(*cacheLife, []content.Ref) holding
+	findings       []finding
+	flights        []int         // unanswered requests, by node
+	idle           time.Duration // since the last yes
+	quiet          time.Duration // since the last answer or widening
+	moved          bool
+	over           bool
+	unsure, failed bool // some answer was
 }
 
 var errOutdated = errors.New("the list of cache nodes has changed")
@@ -103,15 +104,22 @@ func (s *store) pursueIn(ctx context.Context, goal quorum.Goal, refs []content.R
 		}
 		switch {
 		case r.state.Decided():
+			s.cluster.checker.presumedInDoubt = s.cluster.checker.presumedInDoubt || goal == quorum.Find && r.inDoubt()
 			return r.findings, nil
 		case r.idle >= widenTime && s.outdated():
 			return nil, errOutdated
 		case s.patience > 0 && r.idle >= s.patience:
+			s.cluster.checker.gaveUpInDoubt = s.cluster.checker.gaveUpInDoubt || goal == quorum.Find && s.patience == schedulerPatience && s.cluster.cacheInDoubt()
 			return r.findings, content.ErrUnavailable
 		}
 		r.moved = false
 		s.task.WaitFor(func() bool { return r.moved })
 	}
+}
+
+// inDoubt reports whether a blob was not found, while one node was unsure and some request went unanswered.
+func (r *round) inDoubt() bool {
+	return r.unsure && (r.failed || slices.Max(r.flights) > 0) && slices.ContainsFunc(r.findings, func(f finding) bool { return !f.held })
 }
 
 func (r *round) tick() bool {
@@ -149,6 +157,7 @@ func (r *round) launch(request quorum.Request) {
 		if r.moved = true; ok && !answer.refused {
 			r.land(request, answer)
 		} else {
+			r.failed = true
 			r.state.Fail(request)
 		}
 		r.task.Wake()
@@ -164,6 +173,7 @@ func (r *round) land(request quorum.Request, answer holding) {
 		} else if answer.intact && !r.partial {
 			reply = quorum.No
 		}
+		r.unsure = r.unsure || reply == quorum.Unsure
 		if !r.state.Answer(request.Node, blob, reply) {
 			continue
 		}
