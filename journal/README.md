@@ -58,9 +58,10 @@ and a decision that a later one has overturned is marked **superseded**.
 | [How a node stores blobs](cache-disk.md) | In pack files, with an index in memory. |
 | [Replication and repair](cache-replication.md) | One state machine serves writes, reads and checks for presence. Two synced copies confirm a write. |
 | [Busy cache nodes](cache-congestion.md) | A node is slow only beside the blob's other owners. A write under load makes 2 requests, down from 6. |
-| [Silent cache nodes](cache-silence.md) | Only noes from intact nodes prove that a blob is missing. No timeout does. |
+| [Silent cache nodes](cache-silence.md) | Only noes from intact nodes prove that a blob is missing. No timeout does. Without proof, a build reruns the step tentatively. |
 | [Marks on whole trees](cache-marks.md) | An uploader suggests a mark, and a cache node proves it. Uploads are as fast as before. |
 | [Small writes behind bulk](cache-bulk.md) | Bulk goes to the disk a few pieces at a time. In a model, a small write waits 56 ms at most, down from 1.3 s. |
+| [What a step costs the cache](cache-calls.md) | Probes and polls grew with the farm, and outnumbered the work. On 32 nodes, calls for each step fell from 47 to 18. |
 | [Adding and removing nodes](changing-caches.md) | Draining a node works as losing its disk does, but is announced. |
 | [Retention and collection](retention.md) | Time counts in periods in the ledger, and blobs are stamped before use. No wall clock deletes anything. |
 | [An S3 bucket as the cache](s3.md) | Cache nodes become gateways, with a folder of objects for each period. A cold build takes 1.7 times as long. |

@@ -28,3 +28,6 @@ Two more changes rest on arithmetic alone:
 
 Linux reports a failed write-back once, and then shows the pages as clean. A node that restarted read its pack's tail back from them, synced
 nothing, and gave receipts. Dropping the tail was no option, since the last confirmed group is in it. A start now writes the tail again in place, and then syncs.
+
+That was tried once on a running cluster, with one node's ext4 on a loop device whose backing file ran out of room. The kernel failed 68 calls of `fdatasync` with ENOSPC, and all 16 builds of that time succeeded.
+The node was killed, given room and started. Once it was synced, its disk was mounted afresh, and it alone served all 20 outputs.

@@ -59,7 +59,8 @@ No miss could then be proved, and a build that hit collected outputs failed with
 | **A build may presume a miss, and its reruns are then tentative** | Chosen. |
 
 A tentative rerun that equals the entry has restored the bytes, whatever became of the old ones. Any other outcome, a failure too, is dropped: no conflict is recorded, since the
-step would not have run had the holder answered. The build then forgets what it presumed, and waits for the blob or for proof. No wait decides when to presume, because a wrong presumption costs only a run.
+step would not have run had the holder answered. The build then lets go of its memory, and waits for the blob or for proof. At first it went on evaluating and waited in its fetches, so
+other builds waited a minute for those and then another of their own: 4 seeds in 50,000. No wait decides when to presume, because a wrong presumption costs only a run.
 
 What is left: `cat` of a collected blob, and a build that needs the collected output of an unreproducible step, still end as unavailable in that state. Neither has an answer that is known to be right.
 A log that is presumed missing is not stamped, so it may be collected early.

@@ -36,6 +36,31 @@ A builder that is short of processors is not noticed at all, once its steps have
 
 With all cache nodes paused, a build ended as `cache_unavailable` after 96 s, as it did before, and no step ran twice.
 
+## A full uplink
+
+The hand-back cost two trips through the queue: the builder's verdict, and then its answer to the recall. Now the verdict says that uploads are slow, and the leader takes the steps without asking,
+if they have run for under 4 s or have been storing for longer than they ran. The builder's own rule for that went.
+
+Builds of six steps with outputs of 2 MB, every 0.6 s, while one builder of three sends 300 kbit/s. The slowest build less a normal one, in seconds, for each run:
+
+| | a short queue | a queue of 1.8 s |
+| --- | --- | --- |
+| before, on busy cores | 6.6, 5.6 | 5.5, 5.8 |
+| the leader takes only steps that are storing, on busy cores | 3.6, 4.9 | 5.4, 4.7 |
+| **and young ones too**, on quiet cores | 4.4, 4.3 | **6.0**, 4.5 |
+
+One run still misses. The verdict can be dropped from the full queue like any packet, which may be why; that was not traced.
+
+## Out of processes or watches
+
+A step that cannot fork may fail, or worse, go on without the command. So a run counts as the builder's fault if its cgroups' `pids.events` rose meanwhile, whatever its exit code. On a running builder
+whose limit was lifted after 2.5 s, such a step was handed back twice and then gave the right output. The kernel counts nothing for `pid_max` or a user's limit, so there a failed step that says that it could not fork
+gets three tries, as a killed one does. A step that hides that failure is not noticed.
+
+That trial also showed that the builder's test of its sandbox could never pass, so that every single fault dropped its cache. No test had called it.
+
+A builder that got too few inotify watches for its system image exited. It now stays without an image, names the limit in `status`, and keeps trying.
+
 ## Wrong guesses
 
 **That a cut needs no bound on how often a step is given back.** A full uplink looks like a cut, since the probe waits behind the outputs. On a farm where
