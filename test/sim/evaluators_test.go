@@ -96,6 +96,23 @@ func TestBuildsThatDoNotFitInMemoryTogetherAllEnd(t *testing.T) {
 	})
 }
 
+// The outcome of a rerun is told only to the evaluation that wanted it.
+func TestChecksThatDoNotFitInMemoryTogetherAllEnd(t *testing.T) {
+	tight := roomy
+	tight.buildsBytes = 1
+	play(t, 1, tight, func(c *cluster) {
+		var checks []*order
+		first := c.inFlight(12, 2*time.Second)
+		c.expectAll(first)
+		for _, o := range first {
+			checks = append(checks, c.order(o.recipe, true))
+		}
+		for _, o := range checks {
+			c.expect(o, succeeded)
+		}
+	})
+}
+
 // The evaluators of the builds are cut from the cache for longer than an adopted step waits to be wanted.
 func TestNoStepIsStoppedBeforeItsBuildIsHeard(t *testing.T) {
 	play(t, 1, roomy, func(c *cluster) {

@@ -156,6 +156,16 @@ var bugs = []bug{
 		storms,
 	},
 	{
+		"a presumed miss that fails a build", "internal/evaluator/retain/recover.go",
+		"return l.presumption.Made.Load()", "return false",
+		"TestSilentHolderIsWaitedFor",
+	},
+	{
+		"an evaluation that is evicted while it waits for a rerun", "internal/leader/shard/build.go",
+		"e.reran = e.reran || w.Rerun", "e.reran = false",
+		"TestChecksThatDoNotFitInMemoryTogetherAllEnd",
+	},
+	{
 		"a mark on the uploader's word", "internal/cache/marks/prove.go",
 		"isTree && !broken[tree]", "isTree || broken[tree]",
 		"TestFalseClaimThatTreesAreWholeFailsNoBuild",
