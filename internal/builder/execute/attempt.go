@@ -197,7 +197,7 @@ func (a *Attempt) prepare(ctx context.Context, task *step.Task, command *step.Co
 func (a *Attempt) spawn(ctx context.Context, task *step.Task, command *step.Command, output *log) error {
 	e := a.executor
 	var started func()
-	if task.Nice > 0 {
+	if task.Nice > 0 && !a.stage.Recent {
 		started = sync.OnceFunc(e.starts.Take(ctx).End)
 		defer started()
 		a.Timing.Stage += a.lap()

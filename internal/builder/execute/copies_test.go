@@ -17,16 +17,19 @@ import (
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
-// keepCopies runs steps on inputs until one is given the last one's copies, and returns the directory of those.
+// keepCopies runs steps on inputs until several were given the last one's copies, and returns the directory of those.
 func (r *rig) keepCopies(inputs ...content.Mount) string {
 	r.Helper()
-	last := ""
-	for range 20 {
+	const wanted = 5 // from then on they are mapped
+	last, reuses := "", 0
+	for range 25 {
 		attempt, err := r.try(shell(": >out", "out"), inputs...)
 		if err != nil {
 			r.Fatal(err)
 		}
-		if attempt.stage.Upper == last && len(attempt.stage.Layers) == 0 {
+		if reuses++; attempt.stage.Upper != last || len(attempt.stage.Layers) > 0 {
+			reuses = 0
+		} else if reuses == wanted {
 			return last
 		}
 		last = attempt.stage.Upper

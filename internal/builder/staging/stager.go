@@ -110,12 +110,12 @@ type Stage struct {
 	Upper, Work string
 	Lower       *trees.Tree    // what Layers show; without any, the inputs are in Upper
 	Lasting     bool           // the copies in Upper are meant to serve later steps
+	Recent      bool           // they have just served another, so the sandbox should still have Upper mounted
 	Mounts      sandbox.Mounts // of the directories: Release waits for them
 
 	stager        *Stager
 	ctx           context.Context // has the step's priority, and never ends
 	workDir       *workDir
-	reused        bool      // the work directory came with copies
 	cached        []*layer  // top first
 	delta         *linkTree // nil if the cached layers show the inputs exactly
 	stopVerifying func()
@@ -133,8 +133,8 @@ func (s *Stager) Stage(ctx context.Context, inputs *trees.Inputs, parents []stri
 	if kept != nil {
 		exposed, err := s.conceal(kept)
 		stage := s.newStage(ctx, kept, lasting)
-		stage.reused = true
-		if err == nil && time.Since(kept.verified) > trustedIdle {
+		kept.reuses++
+		if stage.Recent = time.Since(kept.verified) <= trustedIdle; err == nil && !stage.Recent {
 			err = stage.verifyCopies()
 		}
 		if err == nil && (!exposed || kept.scan().isEmpty()) && stage.copy(ctx, inputs.Root) == nil && stage.makeParents(parents) == nil {

@@ -20,6 +20,8 @@ import (
 )
 
 const (
+	// mappedReuses is when copies are mapped, which with unmapping costs as much as reading them that often.
+	mappedReuses = 4
 	// maxMappings is half of what Linux allows a process by default.
 	maxMappings = 32 << 10
 	// minMappedBytes lets a mapping outlast the overwriting of its file with a longer one.
@@ -35,7 +37,7 @@ func (st *Stage) verifyCopies() error {
 	s, b := st.stager, st.workDir
 	defer s.turns.Take(st.ctx).End()
 	began := time.Now()
-	if st.reused && b.mappings.allRight(b.upper(), b.copies, &b.snapshot) {
+	if b.reuses >= mappedReuses && b.mappings.allRight(b.upper(), b.copies, &b.snapshot) {
 		b.verified = began
 		return nil
 	}

@@ -36,6 +36,7 @@ type workDir struct {
 
 	copies   *trees.Tree // what upper holds copies of
 	snapshot snapshot    // of upper
+	reuses   int         // of the copies
 	mappings mappings    // of the copies
 	verified time.Time   // when the copies were last known to be right
 
@@ -174,6 +175,7 @@ func (b *workDir) keep(dir string) bool {
 // clear readies the work directory for another run.
 func (b *workDir) clear(layered bool) error {
 	b.copies, b.snapshot = trees.Empty, snapshot{}
+	b.reuses = 0
 	b.mappings.sweep()
 	var err error
 	if b.renew(b.upper()) != nil {
