@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"syscall"
 	"time"
 
@@ -196,9 +195,8 @@ func (a *Attempt) prepare(ctx context.Context, task *step.Task, command *step.Co
 
 func (a *Attempt) spawn(ctx context.Context, task *step.Task, command *step.Command, output *log) error {
 	e := a.executor
-	var started func()
-	if task.Nice > 0 && !a.stage.Recent {
-		started = sync.OnceFunc(e.starts.Take(ctx).End)
+	started := e.starts.await(ctx, task.Nice, !a.stage.Recent)
+	if started != nil {
 		defer started()
 		a.Timing.Stage += a.lap()
 	}

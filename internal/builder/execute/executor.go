@@ -32,10 +32,6 @@ const bytesPerLayerEntry = 16 << 10
 // A step's copies count towards its limit on disk, so they must be small beside that too.
 const copiesShare = 8
 
-// parallelStarts bounds the sandboxes that are being set up for steps that are not urgent. They
-// queue for the machine's one mount lock in order of arrival, and an urgent step would wait behind them all.
-var parallelStarts = max(2, priority.Processors/4)
-
 // ErrImageChanged reports a run that may have seen another image than its identity names.
 var ErrImageChanged = errors.New("the system image changed")
 
@@ -66,7 +62,7 @@ type Executor struct {
 	stager   *staging.Stager
 	sandbox  *sandbox.Sandbox
 	turns    *priority.Queue
-	starts   *priority.Queue // to set up a sandbox
+	starts   *startQueue
 	guard    *guard.Guard
 	opens    *opens.Watcher
 
@@ -101,7 +97,7 @@ func Open(config Config) (*Executor, error) {
 	}
 	opened := opens.NewWatcher()
 	e := &Executor{
-		config: config, trees: trees.NewCache(config.Store), blobs: cache, sandbox: box, guard: g, opens: opened, starts: priority.NewQueue(parallelStarts), turns: turns,
+		config: config, trees: trees.NewCache(config.Store), blobs: cache, sandbox: box, guard: g, opens: opened, starts: newStartQueue(), turns: turns,
 		sealed: seal.NewMemory(), system: system, verdicts: memo.New(verdictMemoryBytes, func(bool) int64 { return verdictBytes }),
 		stager: staging.New(config.Dir, cache, g, opened, turns, config.CacheBytes/bytesPerLayerEntry, min(config.CacheBytes, box.Limits().DiskBytes)/copiesShare),
 	}
