@@ -59,6 +59,24 @@ A cold build still takes 2.0 to 2.7 times ninja's, against a revised aim of 1.3.
 About 35% of a profile was the tracer and switches of context, and 7% the builder. `-fno-canonical-system-headers` brought 47.8 s down to 43.1 s,
 and was rejected because it changes the debug information. No cheaper way of observing was built, and no project of LLVM's size was tried.
 
+## After the last differences were mended
+
+At 2ac48bc, all seven gave ninja's bytes and modes in the whole checkout, `.clarcache` included. Every compile ran on the cluster, and the edges on each side were
+those of the first table above. So were a second checkout's hits for GLib, systemd, Wayland and libxkbcommon; those of the other three were last counted at d872139, and were the same too.
+The projects' own tests were not run again.
+
+These are single runs at 05a65f8 on 16 cores, shared with one scheduler, one cache node and one builder, while the machine's other 16 were overloaded.
+No checkout was a repository, so [the preprocessor](ninja-differences.md) had to confirm its conditional headers. Each cell is ninja's seconds / Quarry's.
+
+| | libgit2 | GLib | systemd |
+| --- | --- | --- | --- |
+| cold | 6.2 / 14.5 | 15.4 / 31.3 | 22.1 / 51.9 |
+| a second checkout | 13.3 | 3.6 | 8.4 |
+| nothing changed | 0.06 to 0.07 | 0.24 to 0.40 | 0.59 to 0.70 |
+
+Cold, that is 2.0 to 2.3 times ninja's, against 2.0 to 2.7 before. The machine was not the same, so no cost in seconds is shown or ruled out,
+though systemd's second checkout took 8.4 s where it had taken 5.4 s.
+
 ## On an idle machine
 
 Commit f79b832; 32 EPYC cores; on disk; one builder of 32 slots, with three schedulers and three cache nodes on the same cores.

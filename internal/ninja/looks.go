@@ -52,7 +52,11 @@ func (b *build) noteAlias(inode uint64, alias disk.ID) {
 }
 
 // hasOwnTime reports whether a directory would keep its time through a clean build, and whatever else runs on this machine.
+// Bash asks about $OLDPWD as it starts, whatever its work is.
 func (b *build) hasOwnTime(dir disk.ID) bool {
+	if dir == b.files.Resolve(disk.Root, os.Getenv("OLDPWD"), true, nil) && !b.inProject(dir) {
+		return false
+	}
 	return !b.written[dir] && !b.isScratch(dir) && !b.files.Within(b.dir, dir) && !isShared(b.files.Path(dir))
 }
 
