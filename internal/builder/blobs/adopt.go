@@ -68,5 +68,5 @@ func (w Written) standardise() bool {
 	if length, err := unix.Llistxattr(w.Path, nil); length > 0 || err != nil {
 		return false
 	}
-	return (now.Mode == unix.S_IFREG|w.mode() || unix.Chmod(w.Path, w.mode()) == nil) && Stamp(w.Path) == nil
+	return (now.Mode == unix.S_IFREG|w.Mode() || unix.Chmod(w.Path, w.Mode()) == nil) && Stamp(w.Path) == nil
 }

@@ -4,12 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"io"
 	"slices"
 	"sync"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/quarrylabs/quarry/internal/content"
 )
@@ -85,30 +82,8 @@ func (c *Cache) has(key Key) bool {
 	return c.entries[key] != nil
 }
 
-// Copy writes a file's bytes to a new file at path, and returns their checksum.
-func (o *Originals) Copy(key Key, path string) (Checksum, error) {
-	file, err := Open(path, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL, key.mode())
-	if err != nil {
-		return 0, err
-	}
-	sum, err := o.write(key, file)
-	return sum, errors.Join(err, file.Close())
-}
-
-// Overwrite is like Copy, for a path that holds a file of the same mode.
-func (o *Originals) Overwrite(key Key, path string, oldSize int64) (Checksum, error) {
-	file, err := Open(path, unix.O_WRONLY, 0)
-	if err != nil {
-		return 0, err
-	}
-	sum, err := o.write(key, file)
-	if err == nil && oldSize > key.Size { // after O_TRUNC, ext4 would send the bytes to the disk at once
-		err = file.Truncate(key.Size)
-	}
-	return sum, errors.Join(err, file.Close())
-}
-
-func (o *Originals) write(key Key, w io.Writer) (sum Checksum, err error) {
+// Copy writes a file's bytes to w, and returns their checksum.
+func (o *Originals) Copy(key Key, w io.Writer) (sum Checksum, err error) {
 	data, ok := o.small[key.Ref]
 	if !ok {
 		data, ok = o.hold.cache.inMemory(key)

@@ -23,6 +23,11 @@ func Stamp(path string) error {
 	return wrap("set the times of", path, unix.UtimesNanoAt(unix.AT_FDCWD, path, fixedTimes, unix.AT_SYMLINK_NOFOLLOW))
 }
 
+// StampOpen is Stamp for an open file.
+func StampOpen(file *os.File) error {
+	return wrap("set the times of", file.Name(), unix.UtimesNanoAt(int(file.Fd()), "", fixedTimes, unix.AT_EMPTY_PATH))
+}
+
 func wrap(op, path string, err error) error {
 	if err == nil {
 		return nil
@@ -40,7 +45,8 @@ func Open(path string, flags int, mode uint32) (*os.File, error) {
 	return os.NewFile(uintptr(fd), path), nil
 }
 
-func (k Key) mode() uint32 {
+// Mode returns the permissions of the file.
+func (k Key) Mode() uint32 {
 	if k.Executable {
 		return 0o755
 	}
@@ -54,16 +60,15 @@ func (c *Cache) create(path string, e *entry, fill func(io.Writer) error) error 
 	if err != nil {
 		return err
 	}
-	file, err := Open(tempDir, unix.O_WRONLY|unix.O_TMPFILE, e.mode())
+	file, err := Open(tempDir, unix.O_WRONLY|unix.O_TMPFILE, e.Mode())
 	if err != nil {
 		return err
 	}
-	fd := int(file.Fd())
 	if err = fill(file); err == nil {
-		err = wrap("set the times of", path, unix.UtimesNanoAt(fd, "", fixedTimes, unix.AT_EMPTY_PATH))
+		err = StampOpen(file)
 	}
 	if err == nil {
-		err = wrap("link", path, c.name(fd, path))
+		err = wrap("link", path, c.name(int(file.Fd()), path))
 	}
 	return errors.Join(err, file.Close())
 }
@@ -93,7 +98,7 @@ func (c *Cache) write(e *entry, fill func(io.Writer) error) error {
 
 // Matches notices a write by anyone else, which moves the time or the size.
 func (k Key) Matches(stat *unix.Stat_t) bool {
-	return stat.Size == k.Size && stat.Mtim == unix.Timespec{Sec: FixedTime} && stat.Mode == unix.S_IFREG|k.mode()
+	return stat.Size == k.Size && stat.Mtim == unix.Timespec{Sec: FixedTime} && stat.Mode == unix.S_IFREG|k.Mode()
 }
 
 // Link puts a held file at path. Nothing may write to it there.

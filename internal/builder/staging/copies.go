@@ -7,6 +7,8 @@ import (
 	"os"
 	"slices"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/quarrylabs/quarry/internal/builder/blobs"
 	"github.com/quarrylabs/quarry/internal/builder/trees"
 	"github.com/quarrylabs/quarry/internal/content"
@@ -72,23 +74,22 @@ func (c copier) reshape(dir string, have *trees.Tree, snapshots []snapshot, want
 			if err == nil && entry.Kind == content.KindDirectory {
 				below[i], err = c.reshape(path, have.Children[from], snapshots[from].below, want.Children[i])
 			} else if err == nil {
-				below[i], err = c.overwrite(path, have.Entries[from].Size, entry.Node)
+				below[i], err = c.write(path, 0, have.Entries[from].Size, entry.Node)
 			}
 		}
 		if err != nil {
 			return snapshot{}, err
 		}
 	}
-	return finish(dir, snapshot{below: below}, nil)
+	return finish(dir, below, nil)
 }
 
 func (c copier) create(path string, node content.Node, tree *trees.Tree) (snapshot, error) {
 	switch node.Kind {
 	case content.KindFile:
-		sum, err := c.originals.Copy(blobs.KeyOf(node), path)
-		return finish(path, snapshot{sum: sum}, err)
+		return c.write(path, unix.O_CREAT|unix.O_EXCL, 0, node)
 	case content.KindLink:
-		return finish(path, snapshot{}, os.Symlink(node.Target, path))
+		return finish(path, nil, os.Symlink(node.Target, path))
 	}
 	if err := c.workDir.makeDirectory(path); err != nil {
 		return snapshot{}, err
@@ -96,23 +97,33 @@ func (c copier) create(path string, node content.Node, tree *trees.Tree) (snapsh
 	return c.reshape(path, trees.Empty, nil, tree)
 }
 
-func (c copier) overwrite(path string, oldSize int64, node content.Node) (snapshot, error) {
-	sum, err := c.originals.Overwrite(blobs.KeyOf(node), path, oldSize)
-	r, err := finish(path, snapshot{sum: sum}, err)
-	if err == nil && r.signature.size != uint64(node.Size) {
+// write is like finish for a file, which it first fills.
+func (c copier) write(path string, flags int, oldSize int64, node content.Node) (r snapshot, err error) {
+	key := blobs.KeyOf(node)
+	file, err := blobs.Open(path, unix.O_WRONLY|flags, key.Mode())
+	if err != nil {
+		return r, err
+	}
+	if r.sum, err = c.originals.Copy(key, file); err == nil && oldSize > key.Size {
+		err = file.Truncate(key.Size) // after O_TRUNC, ext4 would send the bytes to the disk at once
+	}
+	if err = cmp.Or(err, blobs.StampOpen(file)); err == nil {
+		r.signature, err = signatureAt(int(file.Fd()), "")
+	}
+	if err == nil && r.signature.size != uint64(key.Size) {
 		err = ErrCopyChanged
 	}
-	return r, err
+	return r, errors.Join(err, file.Close())
 }
 
 // finish gives a copy the fixed times and notes how it looks, unless making it has failed.
-func finish(path string, r snapshot, failure error) (_ snapshot, err error) {
+func finish(path string, below []snapshot, failure error) (snapshot, error) {
 	if failure != nil {
 		return snapshot{}, failure
 	}
 	stamping := blobs.Stamp(path)
-	r.signature, err = signatureOf(path)
-	return r, errors.Join(stamping, err)
+	now, err := signatureOf(path)
+	return snapshot{signature: now, below: below}, errors.Join(stamping, err)
 }
 
 // pair chooses, for each wanted entry, the present one to make it from: that of its

@@ -27,7 +27,7 @@ func signatureOf(path string) (signature, error) { return signatureAt(unix.AT_FD
 
 func signatureAt(dir int, name string) (signature, error) {
 	var stat unix.Statx_t
-	if err := unix.Statx(dir, name, unix.AT_SYMLINK_NOFOLLOW, unix.STATX_BASIC_STATS, &stat); err != nil {
+	if err := unix.Statx(dir, name, unix.AT_SYMLINK_NOFOLLOW|unix.AT_EMPTY_PATH, unix.STATX_BASIC_STATS, &stat); err != nil {
 		return signature{}, &fs.PathError{Op: "examine", Path: name, Err: err}
 	}
 	return signature{stat.Ino, stat.Size, stat.Attributes, stat.Mode, stat.Ctime}, nil
@@ -48,7 +48,7 @@ func canKeepCopies(dir string) bool {
 	const tries = 32
 	var last snapshot
 	for range tries {
-		next, err := finish(dir, snapshot{}, nil)
+		next, err := finish(dir, nil, nil)
 		if err != nil || next.signature == last.signature {
 			return false
 		}
@@ -148,7 +148,7 @@ func (b *workDir) restore(f *scanResult) error {
 		for _, entry := range t.added {
 			err = errors.Join(err, b.remove(t.dir+"/"+entry.Name(), entry.IsDir()))
 		}
-		if *t.snapshot, err = finish(t.dir, *t.snapshot, err); err != nil {
+		if *t.snapshot, err = finish(t.dir, t.snapshot.below, err); err != nil {
 			return err
 		}
 	}
