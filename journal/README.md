@@ -82,6 +82,8 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Keeping a step's copies](kept-copies.md) | Private copies stay, and are reshaped for the next step. A cold build took 21 s in place of 36. |
 | [Damage to the local cache](builder-damage.md) | An inotify watch on each directory, checked after the run and before the report. Its slow search for rot is **superseded** by verifying what each step opened. |
 | [Verifying what a step read](verifying-inputs.md) | A checksum of each input that was opened, taken once it is closed. A long step waits 2 ms for it. |
+| [Why the storms got slower](hearing-opens.md) | Listings overflowed inotify's queue, so opens now come through fanotify. A configure step costs its builder 85 ms, down from 455. |
+| [An urgent step beside a burst](urgent-steps.md) | A builder's work takes turns by niceness, and few sandboxes start at once. A small step waits 0.1 s in place of 1 to 2. |
 | [Slow and cut-off builders](slow-builders.md) | A builder says how it fares, and the leader ejects outliers. |
 | [A large tree: ahead, or lazily](trees-ahead-or-lazy.md) | Both were built. FUSE wins only for an unforeseen step that reads little, and was removed. |
 | [Builders that are alive but stuck](stuck-builders.md) | A builder tests its disk and its sandbox, and a stall does not count towards a step's timeout. |

@@ -40,3 +40,8 @@ None was built.
 | Outputs on tmpfs | Still [ruled out](step-cost.md#not-freeing-directories) by the step that writes 5 GB. |
 
 The walk exists only where ext4 has no journal. On such a disk, a benchmark should `sync` and wait a minute after a large deletion, and say that it did.
+
+## A second try
+
+Six times, 16,000 trivial steps ran on a quiet machine just after the cluster of a cold build of 40,000 steps had been deleted. They gave 4,488 to 5,849 a second, against 4,070 to 5,544
+just before that build. So it did not come back, and nothing was changed. That disk discards freed blocks, which probably spread each deletion over a minute.

@@ -92,3 +92,40 @@ to one hash chain. Through the step's own `/proc`, which is then made read-only,
 With a session for each sandbox, 256 slots ran 3,752 and 3,762 trivial steps a second, and 2,971 without (that run also held slots
 until the report). Without sessions the schedulers and caches take 1.5 to 1.8 times the CPU, probably for smaller batches. Sessions
 were given up so that small builds get processors beside a large one.
+
+## A second profile
+
+`perf record` with kernel stacks at 005dc80, on 16 cores with 4 builders. CPU for one step, in ms:
+
+| | a fake compile | a trivial step |
+| --- | --- | --- |
+| the tool itself | 5.7 | 2.3 |
+| the builder: reading its [kept copies](kept-copies.md) again | 1.8 | 0.01 |
+| reshaping the copies, and the look at each afterwards | 2.1 | 0.2 |
+| the rest, mostly gRPC and Go's runtime | 3.7 | 1.5 |
+| supervisor and init | 1.5 | 1.0 |
+| the kernel's workers | 0.7 | 0.1 |
+| schedulers and cache nodes | 4.4 | 1.3 |
+
+At 2.3 ms for `cp` and 1.3 for the other nodes, 32 cores could not run 10,000 trivial steps a second even if a builder cost nothing.
+
+| option | verdict |
+| --- | --- |
+| **Verify kept copies through mappings that stay** | Chosen. Mapping a file for one reading [had lost](verifying-inputs.md#wrong-guess), but these serve many steps. A mismatch or a fault falls back on reading, which tells why. |
+| **Copy no inputs of over 8 MiB** | Chosen. Steps under an overlay share one copy, and one verification. |
+| Copy all inputs of up to 512 entries, alike or not (`733ca57`) | Built, and removed. In `load headers`, where each step has a random 210 of 5,000 files, builders and steps took 137 CPU seconds against 102 with a layer for each step. The host was slower by about as much. |
+| One thread for the supervisor, and three for the builder | 4,236 and 4,164 trivial steps a second with the first, and 4,239 and 4,025 with both, against 4,293 and 3,650. No gain. |
+| Keep a cell's IPC namespace while it is empty | Not built. It would save about 0.2 ms, but a step could tell from its ids how many objects earlier steps had made. |
+
+With the mappings and [turns](urgent-steps.md), on a quiet machine of 32 cores, three alternating runs with 005dc80 first:
+
+| | before | after |
+| --- | --- | --- |
+| a cold build of 40,000 steps, s | 26.3; 23.3; 25.9 | 22.1; 22.7; 23.6 |
+| CPU of its builders and steps, s | 563; 508; 542 | 463; 486; 486 |
+| trivial steps a second | 4,590; 5,194; 5,070 | 4,070; 5,544; 5,082 |
+| a hop, ms | 5.66; 4.88; 5.77 | 5.59; 5.79; 5.75 |
+
+In the trial of unlike copies, unmapping took 1.6 ms a step. So copies are mapped only from their fourth reuse. Of a hop of 6.2 ms, the sandbox with `cp` took 2.8, storing 0.9 and staging 0.2.
+
+A step that lists 330 files of 1 MiB, all but one of them prefetched, is staged in 1.0 to 2.6 ms on one core (`BenchmarkWideFanIn`, with the store in memory).

@@ -57,6 +57,8 @@ So a fake compile costs about 12% more, probably for reading its 200 [kept copie
 The guard took an overflow of its queue for damage, and the builder dropped its cache. With opens in the queue that would be common. Now the steps that were running
 verify all their inputs, and each layer's entries are examined once more before it is trusted.
 
+Overflows did turn out to be common, so opens now [come through fanotify](hearing-opens.md).
+
 ## Quarantine
 
 Verified results need none. But nothing can verify the files that a step writes for itself, and they lie on the same disk. So rot puts in quarantine
