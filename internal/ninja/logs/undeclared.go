@@ -91,6 +91,9 @@ func (l *Logs) TakeSpans(changed time.Time) (spans []Span) {
 			}
 			spans = append(spans, span)
 		}
+		if unsure && rest == len(lines) { // none fits even its own output, as in a damaged log
+			rest = first
+		}
 		lines, unsure = lines[:rest], rest > first
 	}
 	return spans

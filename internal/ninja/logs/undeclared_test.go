@@ -35,3 +35,18 @@ func TestSpansOfBuildsWhoseTimesRunOn(t *testing.T) {
 		}
 	}
 }
+
+// A torn write can leave digits in front of the next line.
+func TestACommandThatEndsBeforeItStartsHasNoSpan(t *testing.T) {
+	dir := t.TempDir()
+	if err := os.WriteFile(filepath.Join(dir, CommandsFile), []byte("# ninja log v5\n9000\t1\t1000000000000000000\ta\t1\n"), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	logs, err := Open(dir, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if spans := logs.TakeSpans(time.Unix(1e9, 0)); len(spans) != 0 {
+		t.Errorf("got %v", spans)
+	}
+}
