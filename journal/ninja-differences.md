@@ -3,7 +3,7 @@
 ## The problem
 
 The [first search](ninja-differential.md) ended with six differences, and the manual listed five more as limits. A second search, made from the
-manual alone, then found eighteen. Nearly all are of three kinds.
+manual alone, then found twenty. Nearly all are of three kinds.
 
 ## A file was sent that no compiler reads
 
@@ -41,6 +41,7 @@ This is the weak point, and it cannot be closed wholly: such a file differs from
 - Taking every file younger than the first build for a leftover was rejected: it would remove `CMakeCache.txt`, and what `FetchContent` fetches once.
 - Those signs are guesses, and the first version removed what they pointed at. The search then lost a saved game in `bin/res`, and notes written during `ninja test`.
   A guessed leftover is now only moved aside, also for a regeneration, and comes back unless something has taken its name.
+- Only files were recognised at first, so `cp -r` copied into the directory that it had made under ninja. A directory that holds only leftovers is now one too.
 - What stays in doubt is named. Among the sources the build fails, since hiding the user's file is the worse mistake.
 
 An edge that always runs keeps its undeclared files only until it is seen to change them. One that uses the network never does, so an `ExternalProject` downloads in every build.

@@ -34,8 +34,9 @@ func (b *build) findLeftovers() {
 		return
 	}
 	building = joinSpans(building)
+	var dirs []disk.ID
 	b.walkBuildDir(func(id disk.ID) {
-		if b.files.Stat(id).IsDir() || slices.ContainsFunc(b.makersOf(id), func(m *task) bool { return m.declares(id) }) {
+		if slices.ContainsFunc(b.makersOf(id), func(m *task) bool { return m.declares(id) }) {
 			return
 		}
 		name := b.files.Path(id)
@@ -50,11 +51,21 @@ func (b *build) findLeftovers() {
 		switch {
 		case !whileBuilding(-logs.ClockTick/2) || stat.Changed > b.logTime || during(configuring, born, 0):
 		case b.layout.Separate || known || whileBuilding(logs.ClockTick/2) && !during(generating, born, -logs.ClockTick):
-			b.logLeftover(id)
-		case b.graph.Nodes[b.relative(name)] == nil:
+			if !stat.IsDir() {
+				b.logLeftover(id)
+			} else if id != b.dir && !b.written[id] && b.isStray(id) {
+				dirs = append(dirs, id)
+			}
+		case b.graph.Nodes[b.relative(name)] == nil && !stat.IsDir():
 			b.borderline = append(b.borderline, id)
 		}
 	})
+	for _, dir := range slices.Backward(dirs) { // "mkdir" and "cp -r" must not find it, unless it holds something else too
+		names, _ := disk.ReadNames(b.files.Path(dir))
+		if !slices.ContainsFunc(names, func(name string) bool { return b.logs.Undeclared(b.relative(b.files.Path(dir) + "/" + name)).IsZero() }) {
+			b.logLeftover(dir)
+		}
+	}
 }
 
 func (b *build) walkBuildDir(visit func(disk.ID)) {
