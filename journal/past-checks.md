@@ -1,6 +1,6 @@
 # Past runs of the checks
 
-What the recorded check and the simulator have shown. All but [the last section](#the-recorded-check-of-the-third-version) is from the first two versions, up to f08a7e6.
+What the recorded check and the simulator have shown. All before [the third version](#the-recorded-check-of-the-third-version) is from the first two versions, up to f08a7e6.
 Both checks passed then, and that version still lost builds when faults combined: [the recorded check under partitions](recorded-check.md) says why.
 
 ## The recorded check on one machine
@@ -118,3 +118,14 @@ PASS violations=0 faults=823 builds=5974 succeeded=4620 failed=993 cancelled=361
 PASS violations=0 faults=319 builds=3287 succeeded=2499 failed=582 cancelled=206 excused=0 digests=8360 files=55948 entries=5943 snapshots=52 conflicts=220 orderings=11858 commands=28737 unreachable=33 gone=0 slowest=1m9.133s
 PASS violations=0 faults=389 builds=2531 succeeded=2011 failed=378 cancelled=142 excused=0 digests=6535 files=45388 entries=4612 snapshots=40 conflicts=133 orderings=9174 commands=22500 unreachable=18 gone=0 slowest=1m5.661s
 ```
+
+## The recorded check of the fourth version
+
+Each run was `chaos run --duration 12m --clients 9 --pause 700ms --builders 3 --non-voters 1`, made once, on 16 cores that other work kept very busy. The last two had the [stricter judge and the new faults](recorded-check.md#what-may-excuse-a-failure). No failure was excused.
+
+| commit | `--seed` | `--schedulers` | faults | builds | violations |
+| --- | --- | --- | --- | --- | --- |
+| 5cb261f | 4101 | 3 | 285 | 1,716 | 0 |
+| 5cb261f | 4102 | 5 | 334 | 2,118 | 0 |
+| 6849264 | 4105 | 3 | 251 | 2,006 | 0 |
+| 6849264 | 4106 | 5 | 273 | 2,435 | 0 |

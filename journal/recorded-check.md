@@ -88,3 +88,7 @@ An outage lasts while no scheduler reaches a majority, a builder, and all cache 
 
 One run of `siege` and `refound` with `--retention 15s` reported three violations, all the harness's own. A user was cut off for 56 s, and then found one build forgotten and a random step's outputs collected.
 The third was a wide build for which nobody had waited, which is mended. The judge was left as it is, so such runs need a retention time longer than the cuts.
+
+With `--retention 2m --faults siege,slow,kill,wipe --seed 4107`, at 6849264, `siege` found a bug that the default retention time would show only after a day or two.
+A cache node that was cut off from all other nodes, but not from the operator, went on giving receipts of its last period. The ledger refused them, and each of the operator's builds gave up after 60 s.
+I first blamed the cut from the schedulers alone, but with that cut builds went on.
