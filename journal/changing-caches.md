@@ -41,6 +41,11 @@ Each statement was true, but of a different time. The owners would have caught u
 Making `Settled` itself wait for intact peers needs no new field. But `--force` could then not pass over it, and two newcomers beside a dead node,
 neither of which becomes intact, would block its removal. Only the ledger knows who is a newcomer, so the leader judges.
 
+## Two that leave together
+
+One storm in about 170,000 drained a wiped node and its silent twin. The wiped one had nothing to hand over, so it was removed, and then a blob was on the twin's disk alone
+with no node counting as lost. The guard for dead nodes looked only at the node that was going. A dead draining node must now go before any live one, and so it meets that guard.
+
 ## Old lists
 
 A writer needs nothing for safety, since the ledger judges its receipts. For progress, a round that has met a failure starts again once

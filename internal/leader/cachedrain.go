@@ -78,8 +78,11 @@ func (h Handover) Awaited(name string, acceptLoss bool) string {
 	if witnesses := h.Members.Witnesses; len(witnesses) <= MinCaches && slices.Contains(witnesses, name) {
 		return "another cache node to become a witness of the ledger" // or their majority would not survive a loss
 	}
-	if acceptLoss || !h.Report(name).Dead() || h.Starts(name) == 0 {
+	if acceptLoss || h.Starts(name) == 0 {
 		return ""
+	}
+	if !h.Report(name).Dead() {
+		return h.awaitedLeaver()
 	}
 	for _, member := range h.Members.Caches {
 		if member.Name != name && h.mayHaveLostBlobs(member.Name) {
@@ -87,6 +90,17 @@ func (h Handover) Awaited(name string, acceptLoss bool) string {
 		}
 	}
 	return h.awaitedHeir(name)
+}
+
+// awaitedLeaver makes a dead draining node go before a live one. That vouches only for what it still
+// has, and a blob that it has lost may be on the dead one alone.
+func (h Handover) awaitedLeaver() string {
+	for _, member := range h.Members.Caches {
+		if h.Report(member.Name).Dead() && h.Starts(member.Name) > 0 {
+			return member.Name + ", which is down: start it, or remove it first"
+		}
+	}
+	return ""
 }
 
 // awaitedHeir covers a node that lost its disk, and got blobs back from the leaver before that fell silent.

@@ -182,3 +182,25 @@ func TestAWipedStandInDoesNotCountADrainingNodesCopies(t *testing.T) {
 		c.await("the removal", time.Minute, removed)
 	})
 }
+
+// The wiped node has nothing to hand over, but while it stays, it shows that a copy is owed.
+func TestAWipedNodeIsNotRemovedBeforeItsDeadTwin(t *testing.T) {
+	t.Parallel()
+	six := usual
+	six.caches = 6
+	play(t, 1, six, func(c *cluster) {
+		wiped, twin := c.caches[4], c.caches[5]
+		for _, n := range c.caches[:4] {
+			n.setDisk(full)
+		}
+		c.expect(c.order(c.workload.generators("first")[0], false), succeeded)
+		twin.kill()
+		wiped.loseDisk(true)
+		wiped.start()
+		c.calm()
+		removed := c.operate(setCacheState(wiped.Name, config.Leaving), setCacheState(twin.Name, config.Leaving), removeCache(wiped.Name))
+		c.wait(20 * time.Second)
+		twin.start()
+		c.await("the removal", time.Minute, removed)
+	})
+}

@@ -230,11 +230,16 @@ func (r *Round) Held(blob int) bool {
 	return yes >= r.need
 }
 
-// Decided reports whether the round may end. Call it after Next.
+// Decided reports whether the round may end. If that rests on a presumption, it notes so. Call it after Next.
 func (r *Round) Decided() bool {
 	for blob := range r.blobs() {
 		if !r.decided(blob) {
 			return false
+		}
+	}
+	for blob := 0; r.goal == Find && r.Presumption != nil && blob < r.blobs(); blob++ {
+		if count, _ := r.tally(blob); count[Yes] == 0 && count[Unsure] > 0 && count[No]+count[Unsure] < len(r.health) {
+			r.Presumption.Made.Store(true)
 		}
 	}
 	return true
@@ -249,14 +254,7 @@ func (r *Round) decided(blob int) bool {
 	case r.goal == Check:
 		return count[Yes]+noes >= r.need && count[Yes]+awaited < r.need
 	case r.goal == Find:
-		if noes == len(r.health) {
-			return true
-		}
-		missing := r.rechecked[blob] && r.ruledOut(blob)
-		if missing && count[Unsure] > 0 {
-			r.Presumption.Made.Store(true)
-		}
-		return missing
+		return noes == len(r.health) || r.rechecked[blob] && r.ruledOut(blob)
 	default:
 		return false
 	}

@@ -141,6 +141,11 @@ var bugs = []bug{
 		"TestASilentNodeIsNotRemovedWhileAWipedOneMayNeedIt",
 	},
 	{
+		"a removal of a wiped node before its dead twin", "internal/leader/cachedrain.go",
+		"return h.awaitedLeaver()", `return ""`,
+		"TestAWipedNodeIsNotRemovedBeforeItsDeadTwin",
+	},
+	{
 		"a removal before what a wiped node recovered has spread", "internal/leader/cachedrain.go",
 		"return h.awaitedHeir(name)", `return ""`,
 		"TestASilentNodeIsNotRemovedUntilWhatAWipedOneRecoveredHasSpread",
