@@ -215,7 +215,11 @@ func (b *Build) evaluate(ctx context.Context) error {
 func (b *Build) meetNeeds(ctx context.Context) error {
 	g := b.graph
 	// Merged directories go first: the wanted steps may have them as inputs.
-	if err := g.StoreMerges(b.store(ctx)); err != nil {
+	urgent, err := g.StoreUrgent(b.store(ctx))
+	if !urgent && err == nil {
+		err = g.StoreMerges(b.store(ctx))
+	}
+	if err != nil {
 		return err
 	}
 	if err := g.LookUp(b.world.Lookup); err != nil {

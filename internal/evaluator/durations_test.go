@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/evaluator"
 	"github.com/quarrylabs/quarry/test/model"
 )
@@ -57,7 +58,16 @@ func TestARebuildWantsItsLongestStepsFirst(t *testing.T) {
 	f.memo = evaluator.NewMemo(1 << 30)
 	f.build(underHeader(compiles, "before"))
 
-	f.submit(underHeader(compiles, "after")).rest()
+	b := f.submit(underHeader(compiles, "after"))
+	for len(f.running) == 0 {
+		b.resume()
+	}
+	for _, r := range f.running {
+		if missing := f.missingBelow(r.Inputs[slices.IndexFunc(r.Inputs, func(m content.Mount) bool { return m.Path == "include" })].Node); missing != nil {
+			t.Fatalf("%s is wanted before %v is stored", r.Name, missing)
+		}
+	}
+	b.rest()
 	if len(f.running) != compiles || f.running[0].Remaining < 29*time.Second ||
 		!slices.IsSortedFunc(f.running, func(a, b *run) int { return int(b.Remaining - a.Remaining) }) {
 		t.Errorf("%d steps are wanted, from %v to %v", len(f.running), f.running[0].Remaining, f.running[len(f.running)-1].Remaining)

@@ -18,6 +18,8 @@ const (
 	troubleAfter = 300 * time.Millisecond
 	// maxTrouble is how much trouble costs it its builds. Until all is forgiven, it gets no new ones.
 	maxTrouble = 700 * time.Millisecond
+	// troublePerWant adds what it would take another to state the same wants. A storm starves all alike, and moving it only adds work.
+	troublePerWant = 2 * time.Microsecond
 	// forgiveness is how many times longer it takes to forgive trouble than to get into it.
 	forgiveness = 4
 	// probation is how long one that has lost its builds is the last choice. If its link is slow, it is well until
@@ -178,8 +180,8 @@ func (l *Leader) checkEvaluators() {
 		behind := !e.own && (l.now-e.heard >= troubleAfter || l.now-e.caughtUp > troubleAfter)
 		if !behind && !l.isBlind(e) {
 			e.trouble = max(e.trouble-TickInterval/forgiveness, 0)
-		} else if e.trouble = min(e.trouble+TickInterval, maxTrouble); e.trouble == maxTrouble && len(e.builds) > 0 {
-			e.probation = probation
+		} else if e.trouble = min(e.trouble+TickInterval, e.patience()); e.trouble == e.patience() && len(e.builds) > 0 {
+			e.trouble, e.probation = maxTrouble, probation
 			l.dismiss(e)
 			continue
 		}
@@ -187,6 +189,14 @@ func (l *Leader) checkEvaluators() {
 			l.shed(e)
 		}
 	}
+}
+
+func (e *Evaluator) patience() time.Duration {
+	wants := 0
+	for _, b := range e.builds {
+		wants += b.recorded
+	}
+	return maxTrouble + (time.Duration(wants) * troublePerWant).Truncate(TickInterval)
 }
 
 // verify tells an evaluator that its receipts were sound. Only a barrier shows that no later leader knew better.

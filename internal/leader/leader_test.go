@@ -12,6 +12,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/ledger/state"
 	"github.com/quarrylabs/quarry/internal/ledger/state/statetest"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
+	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -147,6 +148,22 @@ func TestAnEvaluatorThatReportsButDoesNotHearLosesItsBuilds(t *testing.T) {
 			t.Errorf("deaf is %v, and hung up is %v", deaf, follower.hungUp)
 		}
 	}
+}
+
+func TestAnEvaluatorKeepsManyWantsForLonger(t *testing.T) {
+	h, follower := busy(t)
+	b, wants := h.submit("third"), make([]step.Want, 1_000_000)
+	task := &step.Task{Command: (&step.Command{Run: []string{"true"}}).Encode()}
+	for i := range wants {
+		wants[i].Task = task
+	}
+	follower.tell(b, shard.Update{Wants: wants})
+	follower.deaf = true
+	h.submit("fourth")
+	h.wait(2 * time.Second)
+	h.expectAt(b, "follower")
+	h.wait(2 * time.Second)
+	h.expectAt(b, "own")
 }
 
 func TestAnEvaluatorThatLostItsBuildsIsTheLastChoiceForAWhile(t *testing.T) {

@@ -69,13 +69,19 @@ type identification struct {
 
 // identify returns nil if n is put off or the build has failed.
 func (g *Graph) identify(n *node, page *Page, inputs []*content.Node) *resolution {
-	if n.large || g.identifyWork(n, page) < heavyWork && !g.memo.durations.knows(n.name) {
+	index, light := int(n.at.index), g.identifyWork(n, page) < heavyWork
+	if n.large || light && !g.memo.durations.knows(n.name) {
 		job := identification{node: n, page: page, inputs: inputs, image: g.turn.image}
-		job.run(g.mount(page, int(n.at.index), inputs), g.merging.limit(), g.working)
+		job.run(g.mount(page, index, inputs), g.merging.limit(), g.working)
 		if job.isNew {
 			g.turn.budget -= mergeWork
 		}
 		return g.conclude(&job)
+	}
+	if light && page.visits[index].Load() == nil { // often only the page is new
+		if r, _ := g.memo.resolutions.Get(memoKey(page.Command(index), g.turn.image, g.mount(page, index, inputs))); r != nil {
+			return r
+		}
 	}
 	u := &g.turn.unidentified
 	u.serial++

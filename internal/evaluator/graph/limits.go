@@ -57,6 +57,7 @@ func (g *Graph) Footprint() int64 {
 // Rest lets go of all that can be fetched again. The graph must not be busy, or have asks.
 func (g *Graph) Rest() {
 	for _, p := range g.usage.held {
+		p.offer(g.memo)
 		if p.Page, p.values = nil, nil; p.pending == 0 {
 			g.usage.targets -= len(p.targets)
 			p.targets = nil

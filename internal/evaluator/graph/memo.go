@@ -13,7 +13,7 @@ import (
 type Memo struct {
 	directories *memo.Table[*content.Directory]
 	pages       *memo.Table[*Page]       // a first page under the digest of its recipe
-	siblings    *memo.Table[content.Ref] // the last page that began with a step's name, by its hash
+	siblings    *memo.Table[content.Ref] // the last page offered that began with a step's name, by its hash
 	resolutions *memo.Table[*resolution] // by memoKey
 	merges      *memo.Table[*Merge]      // by memoKey
 	stored      *memo.Table[*Merge]      // likewise: large ones, without their directories

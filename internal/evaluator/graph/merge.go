@@ -152,6 +152,30 @@ func (g *Graph) needStored(m *Merge) {
 	}
 }
 
+// StoreUrgent makes durable only the directories that the first wants of a rebuild need, and says whether those are the Asks.
+// The others' may be thousands.
+func (g *Graph) StoreUrgent(store func([]*content.Blob) error) (urgent bool, err error) {
+	if u := &g.turn.unidentified; u.Len() == 0 || u.batch != firstBatch || len(g.Asks) > firstBatch || len(g.Searches) > 0 {
+		return false, nil
+	}
+	var blobs []*content.Blob
+	var open []content.Ref
+	for _, ask := range g.Asks {
+		for _, input := range ask.inputs {
+			open = append(open, input.Ref)
+		}
+	}
+	for seen := map[content.Digest]bool{}; len(open) > 0; open = open[1:] {
+		if directory := g.working.unstored[open[0].Digest]; directory != nil && !seen[directory.Digest] {
+			seen[directory.Digest], blobs, open = true, append(blobs, directory.Blob()), append(open, directory.Below()...)
+		}
+	}
+	if len(blobs) > 0 {
+		err = store(blobs)
+	}
+	return true, err
+}
+
 // StoreMerges empties Needs.Store, once store has made its directories durable.
 func (g *Graph) StoreMerges(store func([]*content.Blob) error) error {
 	if len(g.Store) == 0 {

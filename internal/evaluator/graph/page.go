@@ -23,13 +23,15 @@ type Page struct {
 	visits    []atomic.Pointer[lastVisit]    // by step
 	positions []atomic.Uint64                // by dependency: where the step that it names was
 	selected  []atomic.Pointer[content.Node] // by dependency: what it selected; nil if none selects
-	charged   atomic.Bool                    // a build has counted it as its own
+	ref       content.Ref
+	offered   atomic.Bool // to later pages, as their sibling
+	charged   atomic.Bool // a build has counted it as its own
 }
 
 // NewPage takes a nil root for any page but a recipe's first. It is safe for concurrent use.
 func (w *WorkingSet) NewPage(ref content.Ref, table *recipe.Table, root *recipe.Root) *Page {
 	dependencies, _ := table.Dependencies()
-	p := &Page{Table: table, Root: root, visits: make([]atomic.Pointer[lastVisit], table.Len()), positions: make([]atomic.Uint64, dependencies)}
+	p := &Page{ref: ref, Table: table, Root: root, visits: make([]atomic.Pointer[lastVisit], table.Len()), positions: make([]atomic.Uint64, dependencies)}
 	for dependency := range int32(dependencies) {
 		if table.Selecting(dependency) != nil {
 			p.selected = make([]atomic.Pointer[content.Node], dependencies)
@@ -37,13 +39,21 @@ func (w *WorkingSet) NewPage(ref content.Ref, table *recipe.Table, root *recipe.
 		}
 	}
 	if root == nil {
-		key := content.Sum([]byte(table.Name(0)))
-		if last, known := w.memo.siblings.Get(key); known {
+		if last, known := w.memo.siblings.Get(p.siblingKey()); known {
 			p.inherit(last, w.memo)
 		}
-		w.memo.siblings.Replace(key, ref)
 	}
 	return p
+}
+
+func (p *Page) siblingKey() content.Digest { return content.Sum([]byte(p.Name(0))) }
+
+// offer lets later pages inherit from one that a build has been through. One that
+// has only been loaded may know nothing yet, and would pass that on for as long as builds overlap.
+func (p *Page) offer(memo *Memo) {
+	if p.Root == nil && !p.offered.Load() && !p.offered.Swap(true) {
+		memo.siblings.Replace(p.siblingKey(), p.ref)
+	}
 }
 
 // inherit takes what another page remembers of the steps that both have. An edit changes

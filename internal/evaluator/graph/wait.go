@@ -123,9 +123,12 @@ func (g *Graph) Answer(answer *step.Answer) {
 // AwaitsAnswer says whether any step of the graph waits for a builder.
 func (g *Graph) AwaitsAnswer() bool { return g.waiting > 0 }
 
-// Close lets go of what the graph shares with others while it waits.
+// Close ends the evaluation.
 func (g *Graph) Close() {
 	for w := range g.waits.All() {
 		w.stopSharing()
+	}
+	for _, p := range g.usage.held {
+		p.offer(g.memo)
 	}
 }
