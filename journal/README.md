@@ -115,7 +115,7 @@ and a decision that a later one has overturned is marked **superseded**.
 
 | subject | outcome |
 | --- | --- |
-| [A shorter manual, and what stayed hand-written](plain.md) | The manual keeps what a user acts on. The memo cache stays our own, because a library's would not replay a seed. |
+| [A shorter manual, and what stayed hand-written](plain.md) | The manual keeps what a user acts on. The memo cache stays our own, because a library's would not replay a seed. A new reader's review added a way into the code. |
 | [What others do](prior-art.md) | What Quarry takes from other build systems, and what it leaves. |
 | [Simulating the cluster](simulation.md) | The real decision code runs on a simulated network, disk and clock, and one seed replays a failure. |
 | [The recorded check under partitions](recorded-check.md) | Faults overlap in a private network, and fixed sequences aim at the forks that chance misses. |

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Day added 1.8 s at the median and 5.5 s at the 99th percentile on 1,000 builders, while no machine was busy on average: builders 30%, cache nodes 50%, the leader 30%. Two rounds had guessed at a central queue.
+Day added 1.8 s at the median and 5.5 s at the 99th percentile on 1,000 builders, while no machine was busy on average: builders 30%, cache nodes 50%, the leader 30%. Two earlier studies had guessed at a central queue.
 
 A throwaway patch made the leader write one line for each step: wanted, leased, reported and applied, with the builder's own times. Set beside each machine's load for each second, it showed no such queue.
 The leader's longest turn took 52 ms, and a commit 6 ms at the median. What it showed was bursts. An edit to a core header comes every 12.5 s, and 31,000 leases then left in one second.
@@ -40,6 +40,6 @@ And light steps go last to builders that keep a generator's tree or are booked f
 **That the longest paths went first.** The dispatcher orders its line, but with free slots there is no line: steps started in the order of the evaluator's walk, which took 0.8 s on a quiet machine.
 The [evaluator now wants them in order](step-order.md), and the longest 60 are leased 0.22 to 0.33 s after configure's entry.
 
-**That a running configure does not load its builder.** [An earlier round](one-estimate.md) took that load out, since it spread configures over 50 builders. With none, the builder with the freshest tree got ever more.
+**That a running configure does not load its builder.** [An earlier change](one-estimate.md) took that load out, since it spread configures over 50 builders. With none, the builder with the freshest tree got ever more.
 
 The first traced run was lost: the script gathered the files before the load had ended.

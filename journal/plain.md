@@ -15,6 +15,32 @@ The ledger's protocol, the checks' rules and the tracer's rare cases became doc 
 Following the new pages on a real cluster found three faults that no test had. The architecture's example showed an empty timeline once its steps were cached. I had cut the sentence that a new cluster's
 empty disks are as they should be. And the command line spelled out a compiler's colour codes, which only the dashboard had learnt to drop.
 
+## A new reader's review
+
+A model that had written none of the project started from the README, followed one step from `quarry build` to its trace entry, and looked for the place of five changes.
+
+The manual's nine points were enough to understand the path. They were not enough to find it in the code. They named packages, and left out `scheduler`, where each call arrives.
+The first file past the command line spoke of receipts, which the manual never defined. Nor did it define task, attempt, pool, term, barrier, incarnation or mark. The architecture page now lists the files in order, and those words.
+
+| change | did the table lead there? | its place |
+| --- | --- | --- |
+| Send another compiler flag to the cluster | Yes. | `ninja/command` |
+| Add a field to a step | In part. It left out who obeys the field, and who compares it. | `recipe/seal`, `step`, `builder/execute`, `insight/explain` |
+| Retry a step after another kind of fault | No. It led to `dispatcher/fleet`, which only rests the builder. | `builder/execute/attempt.go`, `dispatcher/report.go` |
+| Give `why` another reason | No. | `dispatcher/waits.go`, `leader/waits.go` |
+| Add a metric, or a message | No, and no page said how the protocol's code is generated. | each node's `metrics.go`; `wire` |
+
+The table has those rows now. Some words had two senses, and one of them was renamed: the dispatcher's *backlog* and *pace*, its `queues.go` beside the package `queue`, a seal's *stamps* beside retention's, and the store's `Settle`, which sent the call `Suggest`.
+
+These stay. *Stamp* also means giving a file the fixed times in a builder, and a file's metadata in `filetree`. *Permit* is a builder's claim on an inotify instance as well as a scheduler's right to found.
+*Farm* in the code is the manual's cluster. `fleet.Employer` and `retain.Season` are not the field's words. The metrics `quarry_share_*` describe a shard, and keep their released names.
+
+A comparison with the uncut manual brought back about two dozen facts that `--help` does not give or that a reader would not look for there. Among them are the fields of `nodes.json`, how inputs merge, `quarry cancel`, the timeline's file, and which metrics tell a slow disk from a slow link.
+
+Reading the changes since the third version found no wrong answer, and two other faults, each confirmed before it was mended.
+[Pacing](pacing.md) went by guessed paths in a first build with 64 generators or more. And a line of `.ninja_log` that ends before it starts made `quarry ninja` loop for ever.
+As a check on sealing by reuse, one builder ran 145 commits whose generator edited, removed, replaced or linked its inputs. Each gave the files or the failure that the same script did on a plain copy.
+
 ## `memo.Table` or a library
 
 The dashboard and the bucket use otter. The evaluator, the ledger and the dispatcher use `memo.Table`, which is 115 lines. Three runs each, on a machine with a load average above 1,000, so only the ratios mean anything:

@@ -62,7 +62,7 @@ the parser before it ends exactly there, so a wrong guess costs only time. The f
 
 Parallelism is not free. A profile on 32 cores showed 380 ms of CPU for each seal, twice that on one. A seal allocates 75 MB,
 and `GOGC=400` took one pair of runs from 107 to 73 ms. What is left in series is sorting the names (22 ms) beside linking
-(20 ms), and both run while the sources are hashed. [The next round](sealing-again.md) cut these figures.
+(20 ms), and both run while the sources are hashed. [Later work](sealing-again.md) cut these figures.
 
 ## Hashing sources
 
