@@ -38,6 +38,8 @@ The price is that one very long build delays all collection.
   since the acceptance will do. That cured 14. The other two made progress, but paid for the same miss four or five times on each level
   of the graph. A miss now goes straight to retention, which finds all lost hits at once. The same 3,900 pass.
 - Each build of a crowd would have walked all its blobs at the start of a period. Large ones now take turns.
+- A node that was cut from all other nodes, but not from a client, went on giving receipts of its last period. The ledger refused them, and the client wrote to the same node again.
+  A writer now passes over a node that is two periods behind another. Having the node refuse after some silence would need a timeout, and a rule for whose word counts.
 
 ## Figures
 

@@ -4,7 +4,7 @@
 // a third copy. Another node stands in for one that is dead, paused or much slower
 // than the blob's other owners; when all are busy, the client waits. Every byte is
 // checked against its digest, and nothing is remembered about blobs: only how fast
-// the nodes have been.
+// the nodes have been, and the latest period that one has named.
 //
 // Where the nodes are gateways to one bucket, a blob is sent to one of them.
 //
@@ -44,7 +44,8 @@ type Client struct {
 	gateways  atomic.Bool             // a node has said that they share a bucket
 	quickest  atomic.Pointer[[]*node] // to answer Reachable
 	latest    atomic.Pointer[view]
-	mu        sync.Mutex // for making a view
+	period    atomic.Uint32 // the latest of any receipt
+	mu        sync.Mutex    // for making a view
 	connected map[string]*node
 }
 
@@ -88,6 +89,14 @@ func NewPeerClient(credential trust.Credential, peers []cluster.Member, patience
 		c.partial = true
 	}
 	return c, err
+}
+
+// hearPeriod takes a receipt's period, and returns the latest so far. Losing a race costs only a stale receipt.
+func (c *Client) hearPeriod(period content.Period) content.Period {
+	if uint32(period) > c.period.Load() {
+		c.period.Store(uint32(period))
+	}
+	return content.Period(c.period.Load())
 }
 
 // Close ends every call.

@@ -18,14 +18,15 @@ import (
 // A sink confirms every write, or none if it is stuck.
 type sink struct {
 	wire.UnimplementedCacheServer
-	stuck bool
+	stuck  bool
+	period uint32
 }
 
 func (s sink) Write(ctx context.Context, _ *wire.WriteRequest) (*wire.WriteResponse, error) {
 	if s.stuck {
 		<-ctx.Done()
 	}
-	return &wire.WriteResponse{Incarnation: 1}, ctx.Err()
+	return &wire.WriteResponse{Incarnation: 1, Period: s.period}, ctx.Err()
 }
 
 func TestAStuckNodeHoldsBoundedMemory(t *testing.T) {
@@ -49,5 +50,30 @@ func TestAStuckNodeHoldsBoundedMemory(t *testing.T) {
 	}
 	if held := client.latest.Load().all.nodes[0].abandoned.Load(); held == 0 || held > maxAbandoned+maxAbandoned/8 {
 		t.Errorf("the stuck node holds %d bytes, and the bound is %d", held, maxAbandoned)
+	}
+}
+
+func TestANodeThatHasLostTouchIsPassedOver(t *testing.T) {
+	c := rpctest.NewCluster(t, 1, 3)
+	for i, member := range c.Caches {
+		policy := rpc.Policy{wire.Cache_ServiceDesc.ServiceName: {trust.RoleUser}}
+		c.Serve(member, trust.RoleCache, policy, func(s *grpc.Server) { wire.RegisterCacheServer(s, sink{period: []uint32{5, 7, 7}[i]}) })
+	}
+	client, err := NewClient(c.Credential("ada", trust.RoleUser), c.Caches, time.Minute)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	for i := range 20 {
+		var bundle content.Bundle
+		blob := content.BytesBlob(fmt.Append(nil, i))
+		bundle.Add(blob)
+		upload, err := client.Upload(t.Context(), &bundle, []content.Ref{blob.Ref})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if i > 0 && upload.Period() != 7 { // the first may hear that node before any other
+			t.Errorf("upload %d has the receipts %v", i, upload.Receipts)
+		}
 	}
 }

@@ -26,7 +26,11 @@ const (
 	widenTime = 4 * time.Second
 )
 
-var errMalformedAnswer = errors.New("its answer does not fit the question")
+var (
+	errMalformedAnswer = errors.New("its answer does not fit the question")
+	// A node that is cut from the whole cluster, but not from this client, stamps with a period that is long past.
+	errBehind = errors.New("its receipts are too old to count: it has lost touch with the cluster")
+)
 
 // A question is what a round asks of nodes. T is what comes with a yes.
 type question[T any] struct {
@@ -173,6 +177,9 @@ func (r *round[T]) launch(request quorum.Request) {
 		}
 		if l.err == nil && len(l.answer.replies) != len(f.Blobs) {
 			l.err = errMalformedAnswer
+		}
+		if l.err == nil && r.receipts != nil && l.answer.period < r.client.hearPeriod(l.answer.period).Oldest() {
+			l.err = errBehind
 		}
 		f.finish(l.err)
 		select {
