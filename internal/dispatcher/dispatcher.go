@@ -111,6 +111,7 @@ func (d *Dispatcher) Flush() Effects {
 			d.yieldAudits(p)
 		}
 	}
+	d.sendPrefetches()
 	d.effects.Messages, d.effects.HangUp = d.Fleet.Flush()
 	for _, b := range d.toAnswer {
 		if !b.dropped {

@@ -1,6 +1,10 @@
 package dispatcher
 
-import "time"
+import (
+	"cmp"
+	"slices"
+	"time"
+)
 
 // An edit to a core header makes tens of thousands of steps ready at once. Starting them all would fill every
 // processor and cache node for seconds, and hold up each other build, though only the longest few decide when
@@ -19,14 +23,15 @@ const (
 	paceCredit = 200 * time.Millisecond
 )
 
-// notePaths takes a build's new claims, the longest first.
-func (b *build) notePaths(claims []claim, now time.Duration) {
-	if len(claims) < longestRank {
+// notePaths takes the steps that a build has just joined, which come longest first. Those that are
+// running count too, since another build may have wanted the longest a moment sooner.
+func (b *build) notePaths(joined []*task) {
+	if len(joined) < longestRank {
 		return
 	}
-	long := claims[longestRank-1]
-	if ends := now + time.Duration(nearLongest*float64(long.Remaining)); ends > b.slackEnds || !b.waitsForLongest() {
-		b.longest, b.slackEnds = long.Step, ends
+	long := slices.MinFunc(joined[:longestRank], func(a, b *task) int { return cmp.Compare(a.remaining, b.remaining) })
+	if ends := long.created + time.Duration(nearLongest*float64(long.remaining)); ends > b.slackEnds || !b.waitsForLongest() {
+		b.longest, b.slackEnds = long, ends
 	}
 }
 

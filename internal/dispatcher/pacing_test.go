@@ -77,3 +77,12 @@ func TestPacingEndsWithTheStepsThatWereTakenForTheLongest(t *testing.T) {
 	f.pass(tick)
 	f.wantStartedBetween(10_000, 10_000)
 }
+
+func TestABuildThatOvertakesAnotherInOneRebuildIsPacedToo(t *testing.T) {
+	f := newFarm(t)
+	f.addBuilder("large", 10_000)
+	all := rebuild(12 * time.Second)
+	f.submit("first", "u", all[:100]...)
+	f.submit("second", "v", all...)
+	f.wantStartedBetween(100, 500)
+}

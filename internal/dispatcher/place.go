@@ -85,10 +85,7 @@ func (d *Dispatcher) Expect(buildID string, upcoming []step.Upcoming) {
 		}
 		options := d.options(&task{pool: p, cpus: max(cpus, 1)})
 		options.Another = &p.Members[d.nextSerial()*stride%uint64(len(p.Members))].Builder // a booking leaves the emptiest as it is
-		booking, prefetch := d.placer.Anticipate(d.placer.Describe(hint.Name, string(hint.Command), hint.Inputs), b.bookings[hint.Name], options)
-		if b.bookings[hint.Name] = booking; prefetch.Builder != nil {
-			d.prefetch(prefetch, hint.Inputs)
-		}
+		b.bookings[hint.Name] = d.placer.Anticipate(d.placer.Describe(hint.Name, string(hint.Command), hint.Inputs), b.bookings[hint.Name], options)
 	}
 }
 
@@ -110,14 +107,16 @@ func (d *Dispatcher) keepWarm(t *task) {
 	members := func(yield func(*placement.Builder) bool) {
 		_ = slices.ContainsFunc(t.pool.Members, func(b *builder) bool { return !yield(&b.Builder) })
 	}
-	for _, prefetch := range d.placer.KeepWarm(t.inputs, members, len(t.pool.Members), d.options(t).Suits) {
-		d.prefetch(prefetch, t.spec.Inputs)
-	}
+	d.placer.KeepWarm(t.inputs, members, len(t.pool.Members), d.options(t).Suits)
 }
 
-func (d *Dispatcher) prefetch(prefetch placement.Prefetch, inputs []content.Mount) {
-	outbox := d.Fleet.Outbox(d.Fleet.Named(prefetch.Builder.Name))
-	outbox.Prefetches = append(outbox.Prefetches, &wire.Prefetch{Serial: prefetch.Serial, Inputs: wire.FromMounts(inputs)})
+func (d *Dispatcher) sendPrefetches() {
+	for _, prefetch := range d.placer.Due() {
+		if b := d.Fleet.Named(prefetch.Builder.Name); b != nil {
+			outbox := d.Fleet.Outbox(b)
+			outbox.Prefetches = append(outbox.Prefetches, &wire.Prefetch{Serial: prefetch.Serial, Inputs: wire.FromMounts(prefetch.Inputs)})
+		}
+	}
 }
 
 // learnPlacement keeps what a run says about where later steps should go.

@@ -2,6 +2,7 @@ package dispatcher_test
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -37,8 +38,18 @@ func (f *farm) configure(b *builder, commit string, staging time.Duration) {
 	f.pass(time.Second)
 }
 
-// finishPrefetches has all builders do as they were told, and returns those that were told anything.
+// finishPrefetches has all builders do as they are told, turn by turn, and returns those that were told anything.
 func (f *farm) finishPrefetches() (told []*builder) {
+	for turn := f.finishTurn(); len(turn) > 0; turn = f.finishTurn() {
+		told = append(told, turn...)
+		if f.flush(); !slices.ContainsFunc(f.builders, func(b *builder) bool { return len(b.prefetches) > 0 }) {
+			break
+		}
+	}
+	return told
+}
+
+func (f *farm) finishTurn() (told []*builder) {
 	f.pass(4 * time.Second)
 	for _, b := range f.builders {
 		if len(b.prefetches) > 0 {
@@ -339,4 +350,20 @@ func TestLoneStepFollowsItsBuildsLast(t *testing.T) {
 	f.Want("build", wants("second"))
 	f.flush()
 	f.succeed(last)
+}
+
+func TestFewBuildersFetchHeavyInputsAtOnce(t *testing.T) {
+	f := newFarm(t)
+	for i := range 50 {
+		f.addBuilder(strconv.Itoa(i), 8)
+	}
+	link := wideLink()
+	for i := range 40 {
+		f.submit(strconv.Itoa(i), "u")
+		f.Expect(strconv.Itoa(i), []step.Upcoming{{Name: link.Name, Command: link.Command, Image: image, Inputs: link.Inputs}})
+	}
+	f.flush()
+	if first, second := f.finishTurn(), f.finishTurn(); len(first) != 4 || len(second) != 4 {
+		t.Fatalf("%d builders fetched at once, and then %d; want 4 each time", len(first), len(second))
+	}
 }

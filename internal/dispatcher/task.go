@@ -117,6 +117,7 @@ func (d *Dispatcher) Want(buildID string, wants []step.Want) {
 	if b == nil {
 		return
 	}
+	known := len(b.tasks)
 	for _, want := range wants {
 		b.cancelBooking(want.Name)
 		key := taskKey{id: want.ID, rerun: want.Rerun, against: want.Against, tentative: want.Tentative}
@@ -140,9 +141,9 @@ func (d *Dispatcher) Want(buildID string, wants []step.Want) {
 		}
 		d.join(t, b, want)
 	}
+	b.notePaths(b.tasks[known:])
 	for _, s := range b.shares {
 		s.Add(s.Build.claims)
-		b.notePaths(s.Build.claims, d.now)
 		s.Build.claims = nil
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 
 	"github.com/quarrylabs/quarry/internal/ledger/commit"
 )
@@ -11,7 +12,10 @@ import (
 // walCategory is how Pebble names the files of its write-ahead log.
 const walCategory = "pebble-wal"
 
-// A timedFS tells a meter how long each sync of the write-ahead log takes.
+// An ordinary cloud disk allows about 1,000 syncs a second, and then stalls for some 50 ms. A millisecond's wait for a larger batch is cheaper.
+const syncsPerSecond, syncBurst = 700, 16
+
+// A timedFS spaces the syncs of the write-ahead log, and tells a meter how long each takes.
 type timedFS struct {
 	vfs.FS
 	meter *commit.Meter
@@ -31,15 +35,17 @@ func (fs timedFS) timed(file vfs.File, category vfs.DiskWriteCategory) vfs.File 
 	if file == nil || category != walCategory {
 		return file
 	}
-	return timedFile{file, fs.meter}
+	return timedFile{file, fs.meter, rate.NewLimiter(syncsPerSecond, syncBurst)}
 }
 
 type timedFile struct {
 	vfs.File
 	meter *commit.Meter
+	syncs *rate.Limiter
 }
 
 func (f timedFile) SyncData() error {
+	time.Sleep(f.syncs.Reserve().Delay())
 	defer func(began time.Time) { f.meter.Synced(time.Since(began)) }(time.Now())
 	return f.File.SyncData()
 }

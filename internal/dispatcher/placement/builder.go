@@ -2,6 +2,8 @@ package placement
 
 import (
 	"time"
+
+	"github.com/quarrylabs/quarry/internal/content"
 )
 
 // Rates are in weight a second.
@@ -35,7 +37,8 @@ type Builder struct {
 
 type prefetch struct {
 	serial      uint64
-	missing     int64 // 0 unless the builder was fetching nothing else
+	inputs      []content.Mount // nil once it is sent
+	missing     int64           // 0 unless the builder was fetching nothing else
 	sent, dueAt time.Duration
 }
 

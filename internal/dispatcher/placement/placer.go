@@ -33,6 +33,9 @@ type Placer struct {
 	builders int
 	rate     float64 // of a builder that has not been measured
 	serial   uint64  // numbers choices and prefetches
+
+	fetchers, inLine []*Builder // at a heavy prefetch, and waiting for their turn
+	due              []Prefetch
 }
 
 // New returns a Placer that knows of no builder.

@@ -3,19 +3,26 @@ package placement
 import (
 	"slices"
 	"time"
+
+	"github.com/quarrylabs/quarry/internal/content"
 )
 
 const (
 	// minPrefetch is the least missing weight that is worth a message.
 	minPrefetch = 1 << 20
 	// aheadDiscount says how much less it costs to fetch while the step waits for other inputs anyway.
-	aheadDiscount = 12
+	aheadDiscount = 6
+	// Heavy prefetches come dozens at a time, and would take all that the cache nodes can send. So only
+	// minFetchers builders are at one at once, or one in buildersPerFetcher. A turn ends after longestTurn.
+	minFetchers, buildersPerFetcher = 4, 128
+	longestTurn                     = 10 * time.Second
 )
 
 // A Prefetch tells a builder to fetch a step's inputs.
 type Prefetch struct {
 	Builder *Builder
 	Serial  uint64
+	Inputs  []content.Mount
 }
 
 // A Booking is a builder's expectation of a step. Steps that wait for one shared input become ready
@@ -34,8 +41,8 @@ func (k Booking) Cancel() {
 
 // Anticipate books a builder for a step of which only some inputs are known, and has it fetch those.
 // The step itself then goes there too, unless another builder has become better. earlier is the step's
-// last booking, which ends. The Prefetch is zero if there is nothing to fetch.
-func (p *Placer) Anticipate(s *Step, earlier Booking, o Options) (Booking, Prefetch) {
+// last booking, which ends.
+func (p *Placer) Anticipate(s *Step, earlier Booking, o Options) Booking {
 	earlier.Cancel()
 	var best *Builder
 	var bestCost time.Duration
@@ -51,30 +58,56 @@ func (p *Placer) Anticipate(s *Step, earlier Booking, o Options) (Booking, Prefe
 		}
 	})
 	if best == nil {
-		return Booking{}, Prefetch{}
+		return Booking{}
 	}
 	booking := Booking{best, s.weight()}
 	best.bookings, best.bookedLoad = best.bookings+1, best.bookedLoad+booking.load
-	if s.missing(best) < minPrefetch {
-		return booking, Prefetch{}
+	if s.missing(best) >= minPrefetch {
+		if p.prefetch(s, best); s.Heavy() {
+			s.lineage.keepWarm(s.key, best)
+		}
 	}
-	prefetch := p.prefetch(s, best)
-	if s.Heavy() {
-		s.lineage.keepWarm(s.key, best)
-	}
-	return booking, prefetch
+	return booking
 }
 
-func (p *Placer) prefetch(s *Step, b *Builder) Prefetch {
+func (p *Placer) prefetch(s *Step, b *Builder) {
 	p.serial++
-	sent := prefetch{serial: p.serial, sent: p.now}
-	if missing, alone := p.expect(s, b); alone {
-		sent.missing = missing
+	planned := prefetch{serial: p.serial, inputs: s.inputs}
+	missing, alone := p.expect(s, b)
+	if planned.dueAt, planned.sent = b.fetchedAt, p.now; alone {
+		planned.missing = missing
 	}
-	sent.dueAt = b.fetchedAt
-	b.prefetches = append(b.prefetches, sent)
+	b.prefetches = append(b.prefetches, planned)
 	s.heldBy(b)
-	return Prefetch{b, p.serial}
+	switch {
+	case slices.Contains(p.inLine, b):
+	case missing >= heavyWeight && !slices.Contains(p.fetchers, b):
+		p.inLine = append(p.inLine, b)
+	default:
+		p.send(b)
+	}
+}
+
+func (p *Placer) send(b *Builder) {
+	for i := range b.prefetches {
+		if planned := &b.prefetches[i]; planned.inputs != nil {
+			p.due = append(p.due, Prefetch{b, planned.serial, planned.inputs})
+			planned.inputs, planned.sent = nil, p.now
+		}
+	}
+}
+
+// Due returns the prefetches that are to be sent now.
+func (p *Placer) Due() (due []Prefetch) {
+	p.fetchers = slices.DeleteFunc(p.fetchers, func(b *Builder) bool {
+		return len(b.prefetches) == 0 || p.now-b.prefetches[0].sent > longestTurn
+	})
+	for ; len(p.inLine) > 0 && len(p.fetchers) < max(minFetchers, p.builders/buildersPerFetcher); p.inLine = p.inLine[1:] {
+		p.send(p.inLine[0])
+		p.fetchers = append(p.fetchers, p.inLine[0])
+	}
+	due, p.due = p.due, nil
+	return due
 }
 
 // Prefetched notes that a prefetch has ended.

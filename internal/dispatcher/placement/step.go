@@ -58,6 +58,7 @@ type file struct {
 
 // A Step is a step's inputs, as far as they decide where it should run.
 type Step struct {
+	inputs      []content.Mount
 	key         content.Digest // of its lineage
 	lineage     *part
 	directories *part // nil if it has none
@@ -68,7 +69,7 @@ type Step struct {
 
 // Describe looks up a step's inputs, which need not be all of them.
 func (p *Placer) Describe(name, command string, inputs []content.Mount) *Step {
-	s := &Step{}
+	s := &Step{inputs: inputs}
 	var directories content.Digest
 	var buffer [256]byte
 	shape := append(buffer[:0], name...)

@@ -115,10 +115,10 @@ func (b *Builder) cool(sets int) {
 
 // KeepWarm keeps the tree of a step in demand current on as many builders as that demand needs. Every
 // build waits for its generators, so one run of those is demand enough. pool has so many builders.
-func (p *Placer) KeepWarm(s *Step, pool iter.Seq[*Builder], builders int, suits func(*Builder) bool) (prefetches []Prefetch) {
+func (p *Placer) KeepWarm(s *Step, pool iter.Seq[*Builder], builders int, suits func(*Builder) bool) {
 	w := s.lineage.warm
 	if w == nil || s.directories == nil || s.rest() < heavyWeight || !w.generator && w.gap >= demandGap {
-		return nil
+		return
 	}
 	least := min(2+builders/buildersPerWarm, builders)
 	most := max(least, 2+builders/buildersPerBusy)
@@ -140,7 +140,7 @@ func (p *Placer) KeepWarm(s *Step, pool iter.Seq[*Builder], builders int, suits 
 		}
 	}
 	if stalest != nil && w.runs-stalest.runs >= refreshAfter {
-		prefetches = append(prefetches, p.prefetch(s, stalest.builder))
+		p.prefetch(s, stalest.builder)
 	}
 	for ; !enough() && fetching < least; fetching++ {
 		spare := w.bestSpare(pool, suits)
@@ -148,9 +148,8 @@ func (p *Placer) KeepWarm(s *Step, pool iter.Seq[*Builder], builders int, suits 
 			break
 		}
 		keep(spare)
-		prefetches = append(prefetches, p.prefetch(s, spare))
+		p.prefetch(s, spare)
 	}
-	return prefetches
 }
 
 // bestSpare returns the builder that is not in the set, has most cores, and has least else to do.

@@ -50,7 +50,7 @@ func (s *Share[S, B]) rerank() {
 	s.queue.waiting.Set(s.user, len(s.user.waiting) > 0)
 }
 
-// Add puts claims in line. It sorts the slice, and keeps it.
+// Add puts claims in line, and keeps the slice.
 func (s *Share[S, B]) Add(claims []Claim[S]) {
 	if len(claims) > 0 {
 		slices.SortStableFunc(claims, func(a, b Claim[S]) int { return cmp.Compare(b.Remaining, a.Remaining) })
