@@ -45,6 +45,11 @@ One build alone took 54 to 59 s of the schedulers' CPU.
 
 I had guessed that the tables' cache misses would be the cost. They are about 2 µs of the 6 that a want takes a follower.
 
+At full size, 200 builds on 32 quiet cores, each step ran once, but the storm took 71 s: 1.25 times one build and 35 s more, with 2,374 MiB in a scheduler. Both miss their targets.
+Its 1,564 CPU seconds alone fill 49 s, where 41 are allowed: clients took 289, schedulers 233 and builders 941, against 2, 43 and 637 for one build. And shards were moved again, since 200 clients starved
+the followers for over a second. Moving millions of wants to a scheduler that is just as starved only adds work, so the leader's patience now grows by 2 s for each million.
+After that, 200 builds of 16,000 steps on 16 cores took 6.8 and 4.8 s beyond 1.25 times one, and no shard moved in the run that I watched. The full size has not been run again.
+
 ## The longest steps first
 
 After an edit to a core header, free slots take 30,000 wants as they come, and those came in the order of the walk. So the compile of 30 s started last as often as first.
@@ -52,7 +57,40 @@ After an edit to a core header, free slots take 30,000 wants as they come, and t
 A step that needs a new identity now waits until the walk is over. Steps are then identified in growing batches, the longest remaining path first, on several processors.
 In `BenchmarkCoreHeader`, on a busy machine, the first of 40,000 wants leaves after 102 ms. By its profile the walk takes 60 ms of CPU, and the rest 140.
 
+On a local cluster the first want leaves about 100 ms after configure's result: 30 to fetch the pages, which have all changed, 65 to walk, and 2 to store the first batch's merged headers.
+Storing all 1,269 merges first had taken 13 to 56 ms.
+
 My first try put off every step. On a scheduler with an empty memo cache, 20 builds at once then held seven times the memory of one, and gained nothing, since no duration was known.
 So a light step whose name has no duration is still identified at once.
 
 Names that shared a place in the table of durations overwrote each other, which could hide the one long compile. The slower now keeps the place.
+
+## Two thousand in flight
+
+`load in-flight` had never finished. Nothing was stuck: a build with 1,200 scattered edits has 7 MB of new pages, so 2,000 put 40 GB on three cache nodes, and take 146 s to submit on 32 cores.
+One run, with default settings:
+
+| | |
+| --- | --- |
+| the slowest of 5 cached builds | 0.24 s |
+| the slowest during 100 calls a second of `why` and `logs` | 0.38 s |
+| those calls: p50; p99 | 0.04; 1.1 s |
+| the largest scheduler; after the calls | 4,361; 6,013 MiB |
+| leader killed: a cached build; 65 sampled builds are heard again | 0.96; 3.2 s |
+| all schedulers restarted: the same | 3.1; 54 s |
+
+No step started again. The restart was slow because a new page inherited from the last one that was *loaded*. While builds overlap, that one has not been walked yet, so each passed on nothing,
+and every build identified all its steps anew. A page is now offered only once a build has been through it. With 300 builds on 16 cores, a restart then took the schedulers 29 CPU seconds in place of 65,
+and all wants were back within 2 s in place of 5. The 2,000 have not been run again.
+
+## From three schedulers to six
+
+`load evaluation --pin` holds each scheduler to one core, and the clients to 20 others. All six vote. One run each.
+
+| clients | 3 schedulers, builds a second | 6 | ratio |
+| --- | --- | --- | --- |
+| 48 | 149 | 218 | 1.46 |
+| 28 for each scheduler | 166 | 270 | 1.63 |
+
+The schedulers were 85% busy in the second row. A build cost them 15.4 ms with three and 19.3 ms with six, since each voter shakes hands with every client and writes every fact.
+Schedulers that do not vote are spared the handshake, but `quarry up` cannot start those.

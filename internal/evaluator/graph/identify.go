@@ -123,6 +123,12 @@ func (g *Graph) identifyBatch() (full bool) {
 	var jobs []*identification
 	for size := max(firstBatch, 2*u.batch); u.Len() > 0 && !full; {
 		job := heap.Pop(u).(*identification)
+		if visit := job.page.visits[job.node.at.index].Load(); visit.had(job.inputs) && visit.resolution.image == job.image {
+			g.resolveAs(job.node, job.page, visit, nil) // another build has come to it meanwhile
+			work += resolveWork + mergeWork
+			full = work >= WorkPerTurn
+			continue
+		}
 		work += g.identifyWork(job.node, job.page)
 		jobs = append(jobs, job)
 		full = len(jobs) == size || work >= WorkPerTurn
