@@ -20,6 +20,9 @@ those spliced in. The hash's state is saved every 4 KiB, so hashing starts at th
 stays quadratic, at about 45 bytes for each pair of step and file. The rest of the gain comes from computing heavy identities on up to 16 processors.
 Builders merge with the same code.
 
+On a cluster of 16 cores, 8,000 such steps took 4.1 s cold, and 0.07 s with nothing to run. The builders used 48 CPU seconds and the schedulers 5. In a builder's profile, half of its own time
+goes to making each step's merged directory and comparing it with the last. Only a tree that is held as a base and a change would end that, and it was not built.
+
 ## Chains of merges
 
 The edit was slow because the chain's directories, 400 MB of them, pushed each other out of the memo cache. Once a large merge is stored, only its

@@ -66,6 +66,8 @@ The 29 ms left out the look-up of 40,000 paths, and a storm has colder processor
 
 `BenchmarkSealNextCommit` now has directories, and changes five sources besides five commands. On one busy core it takes 10 ms, and 20 ms if a step also has a new name.
 A fifth of the 10 ms is comparing the text, which no design avoids.
+On a busy machine, a real builder with one processor sealed 14 commits of 40 edits each in 16 to 33 ms, after a first seal of 124. That includes 9 ms to read the file.
+It was 26 to 49 ms while only files were taken from a directory's listing, and not the directories of headers in it.
 
 Linking only the changed sections would remove the other 10 ms. It was not built: a removed step must be checked against all that name it, which takes an index that outlives the file.
 
@@ -73,7 +75,7 @@ Linking only the changed sections would remove the other 10 ms. It was not built
 
 A client took 2.5 to 5 s and 1.4 GiB for 40,000 steps that list 210 headers each, with nothing to run. I expected the parser, and was about to intern its inputs. But sealing took 2.3 of the 5.3 CPU seconds, and the upload the rest.
 A cache node refused to prove more than 128 MiB of trees, and said so only at debug level. So the recipe was never marked as whole, and each upload encoded all pages again, to list millions of repeated headers.
-A node now proves such a suggestion in halves, the deeper first. The upload then takes 4 to 8 ms, and the client 3.2 CPU seconds and 750 MiB. Until the mark is there it still takes 1.2 GiB.
+A node now proves such a suggestion in halves, the deeper first. The upload then takes 4 to 8 ms, and the client 3.2 CPU seconds and 750 MiB. On 16 quiet cores `load headers` gave 0.52 s and 733 MiB. Until the mark is there, the client still takes 1.2 to 1.5 GiB.
 
 ## Merging
 

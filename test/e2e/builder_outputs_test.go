@@ -28,6 +28,19 @@ func TestLocalPathsOfAGeneratedRecipe(t *testing.T) {
 	}
 }
 
+// The builder seals the same text each time, and the directory that it names is stored nowhere yet.
+func TestAGeneratedRecipeNamesADirectoryThatItsInputsMerged(t *testing.T) {
+	w := onShared(t)
+	w.WriteRecipe("inner.json", only(shell("cat in/* >out", inputs{"in": "./src/merged"})))
+	w.Write("a", t.Name())
+	for _, text := range []string{"1", "2", "3"} {
+		w.Write("b", text)
+		g := shellGenerator("cp inner build.json", inputs{"src/merged/a": "./a", "src/merged/b": "./b", "inner": "./inner.json"})
+		g.Recipes = names{"out": "build.json"}
+		equal(t, text, textOf(w, recipe{Steps: steps{"g": g}, Outputs: names{"out": "g^out^out"}}), t.Name()+text)
+	}
+}
+
 func TestTheLongestPathWorks(t *testing.T) {
 	w := onShared(t)
 	w.Write("in", "text")

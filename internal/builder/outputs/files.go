@@ -76,6 +76,7 @@ func (c *collector) Listing(path string) *content.Directory {
 	if err != nil || p.written || p.lower == nil {
 		return nil
 	}
+	c.usesInputDirectory = true // the recipe may name one that merging the inputs has made
 	return p.lower.Directory
 }
 

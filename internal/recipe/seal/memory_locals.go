@@ -75,7 +75,7 @@ func (s *placedSection) recallLocals(listingOf func(path string) *content.Direct
 		}
 		for _, reference := range d.references {
 			r := &s.references[reference]
-			if s.nodes[reference] = content.Find(listing.Entries, r.path[len(d.path):]); !isFile(s.nodes[reference]) || len(r.selections) > 0 {
+			if s.nodes[reference] = content.Find(listing.Entries, r.path[len(d.path):]); !isPlain(s.nodes[reference]) || len(r.selections) > 0 {
 				open, s.listings[i] = append(open, reference), content.Digest{}
 			}
 		}
@@ -84,7 +84,9 @@ func (s *placedSection) recallLocals(listingOf func(path string) *content.Direct
 	return open
 }
 
-func isFile(node *content.Node) bool { return node != nil && node.Kind == content.KindFile }
+func isPlain(node *content.Node) bool {
+	return node != nil && (node.Kind == content.KindFile || node.Kind == content.KindDirectory)
+}
 
 // keySteps gives each step a digest of all that its encoding depends on: its text, and what its local paths hold.
 func (d *draft) keySteps() {
