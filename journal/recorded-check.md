@@ -91,4 +91,4 @@ The third was a wide build for which nobody had waited, which is mended. The jud
 
 With `--retention 2m --faults siege,slow,kill,wipe --seed 4107`, at 6849264, `siege` found a bug that the default retention time would show only after a day or two.
 A cache node that was cut off from all other nodes, but not from the operator, went on giving receipts of its last period. The ledger refused them, and each of the operator's builds gave up after 60 s.
-I first blamed the cut from the schedulers alone, but with that cut builds went on.
+I first blamed the cut from the schedulers alone, but with that cut builds went on. At 4435750 the same seed passed, with 101 faults and 2,372 builds.
