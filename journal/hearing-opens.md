@@ -34,3 +34,19 @@ A profile of 96 configure steps gave 85 ms for each in the builder, of which 5 w
 
 A user has 128 fanotify groups by default. Further builders on that machine verify every input after each step. With inotify's default that began at 64, but at
 more where its limit had been raised.
+
+## Beside the last release
+
+A quiet machine of 32 cores, three alternating runs with 005dc80 first. The second program is 7291c36, which also has quicker sealing, clients and schedulers.
+
+| | before | after |
+| --- | --- | --- |
+| a warm storm of 200, s | 16.2; 16.7; 18.4 | 10.0; 10.2; 11.3 |
+| CPU of its builders and steps, s | 264; 298; 312 | 138; 144; 158 |
+| CPU of its clients, s | 174; 159; 182 | 142; 139; 149 |
+| the cold build before it, s | 26.1; 25.7; 26.3 | 20.9; 22.5; 24.8 |
+| trivial steps a second, of 24,000 | 4,473; 5,721; 5,045 | 5,531; 5,542; 5,170 |
+| a hop, ms | 5.51; 5.81; 6.64 | 5.59; 5.92; 6.59 |
+
+The storm still misses 7 s. About half of what builders now use is the tools, of which a third goes to opening and listing through the overlay.
+The builder's largest cost is [its first sight of the tree](cold-staging.md), during the storm.
