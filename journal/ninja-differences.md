@@ -46,8 +46,18 @@ This is the weak point, and it cannot be closed wholly: such a file differs from
 
 An edge that always runs keeps its undeclared files only until it is seen to change them. One that uses the network never does, so an `ExternalProject` downloads in every build.
 
-Two findings still give other bytes, with a warning that names the file. In both, ninja left it at the top of the build directory before Quarry first ran there,
-and then failed or had its log compacted. Setting such a file aside for a regeneration could take `CMakeCache.txt` along.
+Two findings gave other bytes, with a warning that named the file. In both, ninja left it at the top of the build directory before Quarry first ran there,
+and then failed or had its log compacted. That warning is gone. The options were weighed, and only the last was built:
+
+| option | outcome |
+| --- | --- |
+| Fail wherever it warned | Every long-lived directory whose edges overwrite their own undeclared files would fail at its first build. |
+| Hide the file, as in a subdirectory | The user's file, or one that the generator writes only once, would be hidden with no failure. |
+| Compare its time with the first manifest's | A regeneration replaces the manifest and ninja's log, so that time is lost. |
+| Run the generator without it, then the edges, and fail if none writes it | Chosen. The doubt is stored, so the failure repeats until the file is removed or touched. |
+
+The generator's inputs, such as `CMakeCache.txt` and `args.gn`, are never set aside. The old file comes back even if the generator wrote a new one, since the user may have edited it.
+A new file is the user's without asking if ninja has logged nothing and no other edge ran on this machine, since an edge that failed under ninja would still be due.
 
 Three findings were settled by definition and not mended: a file that the generator wrote for an earlier configuration, and what the build of another directory,
 or of a deleted one, left among the sources. Ninja's own `clean` leaves those too.

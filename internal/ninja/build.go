@@ -56,7 +56,6 @@ type build struct {
 	written     map[disk.ID]bool     // the directories in which some edge has a file
 	aliases     map[uint64][]disk.ID // by inode, the files of edges that have had another name too
 	hasAliases  bool                 // of earlier builds too
-	borderline  []disk.ID            // files among the sources that real ninja may have left
 	tracked     map[string]bool
 	aside       map[disk.ID]string
 	temporaries int
@@ -308,6 +307,7 @@ func (b *build) save() error {
 	defer b.report.Lap("save")
 	b.unhide(func(disk.ID) bool { return true })
 	b.dropOriginals()
+	b.dateDoubts()
 	var logsErr error
 	var group sync.WaitGroup
 	group.Go(func() { logsErr = b.logs.Save() })

@@ -3,7 +3,6 @@ package ninja
 // Nobody observes real ninja's commands, or those that always run in the console pool. This file finds what they leave undeclared.
 
 import (
-	"fmt"
 	"io/fs"
 	"path/filepath"
 	"slices"
@@ -57,7 +56,7 @@ func (b *build) findLeftovers() {
 				dirs = append(dirs, id)
 			}
 		case b.graph.Nodes[b.relative(name)] == nil && !stat.IsDir():
-			b.borderline = append(b.borderline, id)
+			b.doubt(id)
 		}
 	})
 	for _, dir := range slices.Backward(dirs) { // "mkdir" and "cp -r" must not find it, unless it holds something else too
@@ -101,7 +100,7 @@ func (b *build) searchBeside(t *task) (found bool) {
 	for _, w := range t.record.Wrote {
 		if dir := b.files.Parent(w.File); !t.declares(w.File) && b.isScratch(w.File) {
 			if endings[dir] = append(endings[dir], filepath.Ext(b.files.Name(w.File))); b.byNinja && w.Before != disk.Absent && len(b.makersOf(w.File)) == 1 {
-				b.borderline = append(b.borderline, w.File)
+				b.doubt(w.File)
 			}
 		}
 	}
@@ -116,7 +115,7 @@ func (b *build) searchBeside(t *task) (found bool) {
 				b.addMaker(id, &task{name: b.logLeftover(id)})
 				found = true
 			case alike && (b.byNinja || configured < stat.Modified):
-				b.borderline = append(b.borderline, id)
+				b.doubt(id)
 			}
 		}
 	}
@@ -168,7 +167,7 @@ func (b *build) watchConsole(t *task) func(formers map[disk.ID]former) {
 			case b.layout.Separate:
 				formers[id] = former{}
 			default:
-				b.borderline = append(b.borderline, id)
+				b.doubt(id)
 			}
 		})
 		for id, aside := range moved {
@@ -179,51 +178,6 @@ func (b *build) watchConsole(t *task) func(formers map[disk.ID]former) {
 			}
 		}
 	}
-}
-
-// reportLeftovers tells of the files that an edge has looked for, and that may be the user's or an earlier build's.
-func (b *build) reportLeftovers() (err error) {
-	doubtful, within, configured := map[disk.ID]bool{}, map[disk.ID][]disk.ID{}, b.state.Manifest
-	warn := func(id disk.ID) {
-		b.noteOnce("warning: " + b.files.Path(id) + " is taken for a source, but a command that was not observed may have written it; if so, remove it")
-	}
-	for _, id := range b.borderline {
-		if !b.isTracked(id) && !slices.ContainsFunc(b.makersOf(id), func(m *task) bool { return b.made(m, id) }) {
-			doubtful[id], within[b.files.Parent(id)] = true, append(within[b.files.Parent(id)], id)
-		}
-	}
-	for id := range b.makers {
-		if m := b.deadMaker(id); m != nil && m.isUnknown() && !b.isScratch(id) {
-			doubtful[id] = true
-		}
-	}
-	for _, t := range b.tasks {
-		if t.record == nil || len(doubtful) == 0 && t.how == upToDate {
-			continue
-		}
-		for _, look := range t.record.Found {
-			if look.Sight == disk.Listed {
-				for _, id := range within[look.File] {
-					warn(id)
-				}
-			}
-			if id := look.File; t.how != upToDate && b.isScratch(id) && !slices.ContainsFunc(b.makersOf(id), func(m *task) bool { return !m.isUnknown() }) {
-				if stat := b.files.Stat(id); stat.IsRegular() && stat.Modified > configured && stat.Modified > b.began() && !slices.Contains(bookkeeping, b.files.Name(id)) {
-					doubtful[id] = true
-				}
-			}
-		}
-		t.record.Files(func(id *disk.ID) {
-			switch {
-			case !doubtful[*id]:
-			case b.deadMaker(*id) == nil:
-				warn(*id)
-			case err == nil:
-				err = fmt.Errorf("%s looks for %s, which appeared during an earlier build, and which no edge makes now; remove it, or touch it if it is yours", t.name, b.files.Path(*id))
-			}
-		})
-	}
-	return err
 }
 
 // logUndeclared names a file from the build directory, so that the entry holds if the checkout is moved.

@@ -55,6 +55,7 @@ func (b *build) findMakers() {
 	if modified := b.statOf(b.options.File).Modified; modified != b.state.Manifest {
 		b.state.Manifest, b.state.Configured, b.state.Changed = modified, time.Now().UnixNano(), true
 	}
+	b.recallDoubts()
 	b.removeDeadLinks()
 	b.byEdge = make([]*task, len(b.graph.Edges))
 	alive := make(map[string]bool, len(b.graph.Edges))

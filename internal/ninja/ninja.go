@@ -90,6 +90,7 @@ type Project struct {
 	logTime int64
 	byNinja bool // there were any
 	logs    *logs.Logs
+	onTrial []string // doubtful files that are aside while the generator runs
 }
 
 // LockFile returns the file that a command must hold a lock on while it changes a build directory.
@@ -121,6 +122,7 @@ func (p *Project) Build(ctx context.Context, farm *client.Client) (*Outcome, err
 	var err error
 	for range MaxRegenerations {
 		outcome, failure := p.regenerate(ctx, errors.Is(err, errRegenerate))
+		p.endTrial()
 		if p.putAllBack(); outcome != nil || failure != nil {
 			return outcome, failure
 		}
@@ -140,7 +142,9 @@ func (p *Project) Build(ctx context.Context, farm *client.Client) (*Outcome, err
 		if saveErr := b.save(); saveErr != nil {
 			return nil, errors.Join(err, saveErr)
 		} else if err == nil {
-			err = b.reportLeftovers()
+			if err = b.judgeDoubts(); b.state.Changed {
+				err = errors.Join(err, b.logs.Save(), b.state.Save())
+			}
 		}
 		if outcome := b.outcome(); err == nil && outcome.Failure == nil && p.options.Describe {
 			return outcome, b.describe(ctx, outcome)

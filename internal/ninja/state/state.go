@@ -46,6 +46,9 @@ type Kept struct {
 	Spellings []string           // of the paths in depfiles
 	// Leftovers go by their paths from Dir. They are in ninja's log too, until ninja compacts that.
 	Leftovers map[string]Leftover
+	// Doubts go by their paths from Dir too. Unobserved is when a build last found that another program had worked there.
+	Doubts     map[string]Doubt
+	Unobserved int64
 	// Manifest is that file's time, and Configured when a build first saw it so. The generator had ended by then.
 	Manifest, Configured int64
 	// Compacted is how many files there were when those of no record were last dropped.
@@ -58,11 +61,18 @@ type Leftover struct {
 	Tried    int64 // the time of the manifest, if the generator has written that and not the file; or BeingTried
 }
 
+// A Doubt is about a file that may be an unobserved command's, the generator's or the user's.
+type Doubt struct {
+	Modified int64 // its time when the last build ended
+	Tried    bool  // the generator has run without it
+	Source   bool  // the doubt is settled
+}
+
 // BeingTried stands in for the time of a manifest that is about to be regenerated.
 const BeingTried = -1
 
 func newKept(dir string) Kept {
-	return Kept{Dir: dir, Records: map[string]*Record{}, Tools: map[string]*Tool{}, Leftovers: map[string]Leftover{}}
+	return Kept{Dir: dir, Records: map[string]*Record{}, Tools: map[string]*Tool{}, Leftovers: map[string]Leftover{}, Doubts: map[string]Doubt{}}
 }
 
 type stored struct {

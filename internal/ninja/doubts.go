@@ -1,0 +1,204 @@
+package ninja
+
+// Times and places do not always tell an unobserved command's file from the generator's or the user's. Once an edge meets
+// such a file, the generator and then the edges run without it. If none of them writes it, the user must decide.
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"os"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/ninja/disk"
+	"github.com/quarrylabs/quarry/internal/ninja/state"
+)
+
+func (b *build) doubt(id disk.ID) { b.judge(id, state.Doubt{Modified: b.files.Stat(id).Modified}) }
+
+// judge does nothing if the file has been judged before.
+func (b *build) judge(id disk.ID, doubt state.Doubt) {
+	name := b.relative(b.files.Path(id))
+	if _, known := b.state.Doubts[name]; !known {
+		b.state.Doubts[name], b.state.Changed = doubt, true
+	}
+}
+
+// recallDoubts takes for a source each file that the user has touched since the last build.
+func (b *build) recallDoubts() {
+	if b.byNinja || b.state.Unobserved < b.state.Configured {
+		b.state.Unobserved, b.state.Changed = time.Now().UnixNano(), true
+	}
+	for name, doubt := range b.state.Doubts {
+		if stat := b.statOf(name); !stat.Exists() {
+			delete(b.state.Doubts, name)
+			b.state.Changed = true
+		} else if !doubt.Source && stat.Modified != doubt.Modified {
+			// If ninja has run since, it may have been one of its commands.
+			doubt.Modified, doubt.Source = stat.Modified, !b.byNinja || stat.Modified > b.logTime
+			b.state.Doubts[name], b.state.Changed = doubt, true
+		}
+	}
+}
+
+// dateDoubts keeps an edge's write from passing for the user's touch, and forgets the files that edges have made anew.
+func (b *build) dateDoubts() {
+	for name, doubt := range b.state.Doubts {
+		id := b.locate(name)
+		switch modified := b.files.Stat(id).Modified; {
+		case doubt.Source:
+		case slices.ContainsFunc(b.makersOf(id), func(m *task) bool { return !m.isUnknown() && b.made(m, id) }):
+			delete(b.state.Doubts, name)
+			b.state.Changed = true
+		case modified != doubt.Modified:
+			doubt.Modified = modified
+			b.state.Doubts[name], b.state.Changed = doubt, true
+		}
+	}
+}
+
+// doubtNewFiles judges the files of a separate build directory that edges have found, and that none makes.
+func (b *build) doubtNewFiles() {
+	ranHere := slices.DeleteFunc(slices.Clone(b.tasks), func(t *task) bool { return t.how == upToDate || t.record == nil || t.record.Remote })
+	since := max(b.state.Manifest, b.began())
+	for _, t := range b.tasks {
+		if t.record == nil || t.how == upToDate {
+			continue
+		}
+		// An edge that failed under ninja has no line in its log, but is still due.
+		mayHaveFailed := slices.ContainsFunc(ranHere, func(other *task) bool { return other != t || len(t.record.Wrote) > len(t.outputs) })
+		for _, look := range t.record.Found {
+			id := look.File
+			if !b.isScratch(id) || !b.files.Stat(id).IsRegular() || slices.Contains(bookkeeping, b.files.Name(id)) || len(b.makersOf(id)) > 0 && b.makersOf(id)[0].Edge != nil || b.deadMaker(id) != nil {
+				continue
+			}
+			modified := b.files.Stat(id).Modified
+			b.judge(id, state.Doubt{Modified: modified, Source: modified <= since || modified > b.state.Unobserved && !mayHaveFailed})
+		}
+	}
+}
+
+// openDoubts returns the files in doubt, but for those that the manifest or its generator has for sources.
+func (b *build) openDoubts() map[disk.ID]bool {
+	open := map[disk.ID]bool{}
+	for name, doubt := range b.state.Doubts {
+		if id := b.locate(name); !doubt.Source && b.files.Stat(id).Exists() && !b.files.Stat(id).IsDir() && !b.isTracked(id) {
+			if node := cmp.Or(b.graph.Nodes[name], b.graph.Nodes[b.files.Path(id)]); node == nil || node.Producer != nil {
+				open[id] = true
+			}
+		}
+	}
+	if len(open) == 0 {
+		return open
+	}
+	needed := slices.Clone(b.graph.Files)
+	for edge := range b.generators {
+		depfile, _ := os.ReadFile(b.runner.Path(edge.Depfile())) // most have none
+		needed = append(needed, strings.Fields(string(depfile))...)
+		for _, input := range edge.AllInputs() {
+			needed = append(needed, input.Path)
+		}
+	}
+	for _, name := range needed {
+		delete(open, b.locate(name))
+	}
+	return open
+}
+
+// judgeDoubts asks for another build while that may settle a doubt about a file that an edge has met. After that, it fails.
+func (b *build) judgeDoubts() error {
+	b.doubtNewFiles()
+	open, within := b.openDoubts(), map[disk.ID][]disk.ID{}
+	for id := range open {
+		within[b.files.Parent(id)] = append(within[b.files.Parent(id)], id)
+	}
+	for id := range b.makers {
+		if m := b.deadMaker(id); m != nil && m.isUnknown() && !b.isScratch(id) {
+			open[id] = true
+		}
+	}
+	met := map[disk.ID]*task{}
+	for _, t := range b.tasks {
+		if t.record == nil || len(open) == 0 {
+			continue
+		}
+		meet := func(id *disk.ID) {
+			if open[*id] && met[*id] == nil {
+				met[*id] = t
+			}
+		}
+		t.record.Files(meet)
+		for _, look := range t.record.Found {
+			// The listing may be older than a file of the console pool's.
+			if look.Sight == disk.Listed && len(within[look.File]) > 0 && (t.how != upToDate || b.looksHold(t, t.record, false)) {
+				for _, id := range within[look.File] {
+					meet(&id)
+				}
+			}
+		}
+	}
+	ids := slices.Sorted(maps.Keys(met))
+	switch {
+	case len(ids) == 0:
+		return nil
+	case b.beginTrial(ids):
+		return errRegenerate
+	case b.hideDoubtful(ids):
+		return errReload
+	}
+	var others string
+	for _, id := range ids[1:] {
+		others += "\nthe same holds for " + b.files.Path(id)
+	}
+	return fmt.Errorf("%s looks for %s, which may be left from an earlier build, and which no edge makes now; remove it, or touch it if it is yours%s", met[ids[0]].name, b.files.Path(ids[0]), others)
+}
+
+// beginTrial moves aside those files that the generator may have written, and reports whether there are any.
+func (b *build) beginTrial(ids []disk.ID) bool {
+	for _, id := range ids {
+		name := b.relative(b.files.Path(id))
+		doubt := b.state.Doubts[name]
+		if doubt.Tried || len(b.generators) == 0 || !b.isScratch(id) || min(doubt.Modified, disk.Born(b.files.Path(id))) > b.state.Configured {
+			continue
+		}
+		doubt.Tried = true
+		b.state.Doubts[name], b.state.Changed = doubt, true
+		_ = os.MkdirAll(b.workDir()+"/regenerating", 0o777) // or else the move fails
+		if b.moveAside(id, path.Join(b.workDir(), "regenerating", strconv.Itoa(int(id)))) {
+			b.onTrial = append(b.onTrial, name)
+		}
+	}
+	return len(b.onTrial) > 0
+}
+
+// endTrial takes for sources the files that the generator has written again. It makes way for the old ones, which the user may have edited.
+func (p *Project) endTrial() {
+	for _, name := range p.onTrial {
+		if os.Remove(p.runner.Path(name)) == nil {
+			p.state.Doubts[name], p.state.Changed = state.Doubt{Source: true}, true
+		}
+	}
+	p.onTrial = nil
+}
+
+// hideDoubtful takes files for leftovers, so that an edge can show that it makes them. It reports whether any is new.
+func (b *build) hideDoubtful(ids []disk.ID) (some bool) {
+	for _, id := range ids {
+		name := b.relative(b.files.Path(id))
+		if b.deadMaker(id) != nil || b.state.Leftovers[name].Modified == b.files.Stat(id).Modified || !b.isYoung(id) && !b.state.Doubts[name].Tried {
+			continue
+		}
+		for _, m := range slices.Clone(b.makersOf(id)) {
+			if b.disown(m, id); m.record != nil {
+				m.record.Command = 0
+			}
+		}
+		b.logLeftover(id)
+		b.state.Leftovers[name], some = state.Leftover{Modified: b.files.Stat(id).Modified, Tried: b.state.Manifest}, true
+	}
+	return some
+}
