@@ -59,5 +59,8 @@ and then failed or had its log compacted. That warning is gone. The options were
 The generator's inputs, such as `CMakeCache.txt` and `args.gn`, are never set aside. The old file comes back even if the generator wrote a new one, since the user may have edited it.
 A new file is the user's without asking if ninja has logged nothing and no other edge ran on this machine, since an edge that failed under ninja would still be due.
 
+The first version failed on a source that a test had written within 5 ms of ninja's start, as scripts do. Such a file is now in doubt only if an edge writes undeclared files beside it,
+or the edge that ran then has changed and is no compile or link. One case is left: the edge wrote the file in those milliseconds, and writes none now because of an input that it does not declare.
+
 Three findings were settled by definition and not mended: a file that the generator wrote for an earlier configuration, and what the build of another directory,
 or of a deleted one, left among the sources. Ninja's own `clean` leaves those too.

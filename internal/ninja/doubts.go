@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
+	"github.com/quarrylabs/quarry/internal/ninja/manifest"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
 )
 
@@ -26,6 +27,18 @@ func (b *build) judge(id disk.ID, doubt state.Doubt) {
 	if _, known := b.state.Doubts[name]; !known {
 		b.state.Doubts[name], b.state.Changed = doubt, true
 	}
+}
+
+// mayWriteLess reports whether the edge of an output may have left undeclared files under ninja, and leave none now.
+func (b *build) mayWriteLess(output string) bool {
+	node := b.graph.Nodes[output]
+	if node == nil || node.Producer == nil {
+		return true
+	}
+	edges, err := b.graph.Needed([]*manifest.Node{node})
+	changed := err != nil || slices.ContainsFunc(edges, func(edge *manifest.Edge) bool { return !edge.Phony && b.runner.Outdated(edge, b.logs) })
+	probe := *b.byEdge[slices.Index(b.graph.Edges, node.Producer)] // jobOf keeps its answer, and nothing is planned yet
+	return changed && b.jobOf(&probe) == nil
 }
 
 // recallDoubts takes for a source each file that the user has touched since the last build.
@@ -88,7 +101,9 @@ func (b *build) openDoubts() map[disk.ID]bool {
 	for name, doubt := range b.state.Doubts {
 		if id := b.locate(name); !doubt.Source && b.files.Stat(id).Exists() && !b.files.Stat(id).IsDir() && !b.isTracked(id) {
 			if node := cmp.Or(b.graph.Nodes[name], b.graph.Nodes[b.files.Path(id)]); node == nil || node.Producer != nil {
-				open[id] = true
+				if !doubt.Slight || b.deadMaker(id) != nil || b.hasUndeclared(b.files.Parent(id)) {
+					open[id] = true
+				}
 			}
 		}
 	}
@@ -107,6 +122,14 @@ func (b *build) openDoubts() map[disk.ID]bool {
 		delete(open, b.locate(name))
 	}
 	return open
+}
+
+func (b *build) hasUndeclared(dir disk.ID) bool {
+	return slices.ContainsFunc(b.byEdge, func(t *task) bool {
+		return t.record != nil && slices.ContainsFunc(t.record.Wrote, func(w state.Write) bool {
+			return b.files.Parent(w.File) == dir && !t.declares(w.File) && b.files.Stat(w.File).Exists()
+		})
+	})
 }
 
 // judgeDoubts asks for another build while that may settle a doubt about a file that an edge has met. After that, it fails.

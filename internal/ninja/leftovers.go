@@ -29,6 +29,7 @@ func (b *build) findLeftovers() {
 			building = append(building, span)
 		}
 	}
+	commands := slices.Clone(building)
 	if b.spans = nil; len(building) == 0 {
 		return
 	}
@@ -55,8 +56,10 @@ func (b *build) findLeftovers() {
 			} else if id != b.dir && !b.written[id] && b.isStray(id) {
 				dirs = append(dirs, id)
 			}
-		case b.graph.Nodes[b.relative(name)] == nil && !stat.IsDir():
-			b.doubt(id)
+		case b.graph.Nodes[b.relative(name)] == nil && !stat.IsDir() && !b.isTracked(id):
+			b.judge(id, state.Doubt{Modified: stat.Modified, Slight: !slices.ContainsFunc(commands, func(s logs.Span) bool {
+				return during([]logs.Span{s}, born, -logs.ClockTick) && b.mayWriteLess(s.Output)
+			})})
 		}
 	})
 	for _, dir := range slices.Backward(dirs) { // "mkdir" and "cp -r" must not find it, unless it holds something else too

@@ -65,6 +65,7 @@ type Leftover struct {
 type Doubt struct {
 	Modified int64 // its time when the last build ended
 	Tried    bool  // the generator has run without it
+	Slight   bool  // if an edge wrote it, that edge will write undeclared files there again
 	Source   bool  // the doubt is settled
 }
 
