@@ -40,6 +40,7 @@ The price is that one very long build delays all collection.
 - Each build of a crowd would have walked all its blobs at the start of a period. Large ones now take turns.
 - A node that was cut from all other nodes, but not from a client, went on giving receipts of its last period. The ledger refused them, and the client wrote to the same node again.
   A writer now passes over a node that is two periods behind another. Having the node refuse after some silence would need a timeout, and a rule for whose word counts.
+  The writer goes by each node's last answer. With the highest ever heard, a running builder could store nothing after every disk was lost and the periods began again.
 
 ## Figures
 

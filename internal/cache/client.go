@@ -4,7 +4,7 @@
 // a third copy. Another node stands in for one that is dead, paused or much slower
 // than the blob's other owners; when all are busy, the client waits. Every byte is
 // checked against its digest, and nothing is remembered about blobs: only how fast
-// the nodes have been, and the latest period that one has named.
+// the nodes have been, and the period that each last named.
 //
 // Where the nodes are gateways to one bucket, a blob is sent to one of them.
 //
@@ -44,8 +44,7 @@ type Client struct {
 	gateways  atomic.Bool             // a node has said that they share a bucket
 	quickest  atomic.Pointer[[]*node] // to answer Reachable
 	latest    atomic.Pointer[view]
-	period    atomic.Uint32 // the latest of any receipt
-	mu        sync.Mutex    // for making a view
+	mu        sync.Mutex // for making a view
 	connected map[string]*node
 }
 
@@ -54,6 +53,7 @@ var _ content.Store = (*Client)(nil)
 type node struct {
 	wire.CacheClient
 	name       string
+	period     atomic.Uint32 // of its last receipt
 	connection *grpc.ClientConn
 	suspect    atomic.Bool  // its last request was late, or failed
 	abandoned  atomic.Int64 // the weight of its requests that nobody waits for any more
@@ -91,12 +91,16 @@ func NewPeerClient(credential trust.Credential, peers []cluster.Member, patience
 	return c, err
 }
 
-// hearPeriod takes a receipt's period, and returns the latest so far. Losing a race costs only a stale receipt.
-func (c *Client) hearPeriod(period content.Period) content.Period {
-	if uint32(period) > c.period.Load() {
-		c.period.Store(uint32(period))
+// hearPeriod takes the period of a node's receipt, and returns the latest that a working node last named.
+// It keeps no maximum, since a cluster that has lost all its disks counts from 0 again.
+func (c *Client) hearPeriod(from *node, period content.Period) content.Period {
+	from.period.Store(uint32(period))
+	for _, n := range c.latest.Load().serving.nodes {
+		if !n.suspect.Load() {
+			period = max(period, content.Period(n.period.Load()))
+		}
 	}
-	return content.Period(c.period.Load())
+	return period
 }
 
 // Close ends every call.

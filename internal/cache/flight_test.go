@@ -3,6 +3,7 @@ package cache
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -19,14 +20,18 @@ import (
 type sink struct {
 	wire.UnimplementedCacheServer
 	stuck  bool
-	period uint32
+	period func() uint32
 }
 
 func (s sink) Write(ctx context.Context, _ *wire.WriteRequest) (*wire.WriteResponse, error) {
 	if s.stuck {
 		<-ctx.Done()
 	}
-	return &wire.WriteResponse{Incarnation: 1, Period: s.period}, ctx.Err()
+	response := &wire.WriteResponse{Incarnation: 1}
+	if s.period != nil {
+		response.Period = s.period()
+	}
+	return response, ctx.Err()
 }
 
 func TestAStuckNodeHoldsBoundedMemory(t *testing.T) {
@@ -54,10 +59,14 @@ func TestAStuckNodeHoldsBoundedMemory(t *testing.T) {
 }
 
 func TestANodeThatHasLostTouchIsPassedOver(t *testing.T) {
+	var running atomic.Uint32 // 0 once all disks are lost
+	running.Store(1)
 	c := rpctest.NewCluster(t, 1, 3)
 	for i, member := range c.Caches {
 		policy := rpc.Policy{wire.Cache_ServiceDesc.ServiceName: {trust.RoleUser}}
-		c.Serve(member, trust.RoleCache, policy, func(s *grpc.Server) { wire.RegisterCacheServer(s, sink{period: []uint32{5, 7, 7}[i]}) })
+		c.Serve(member, trust.RoleCache, policy, func(s *grpc.Server) {
+			wire.RegisterCacheServer(s, sink{period: func() uint32 { return []uint32{5, 7, 7}[i] * running.Load() }})
+		})
 	}
 	client, err := NewClient(c.Credential("ada", trust.RoleUser), c.Caches, time.Minute)
 	if err != nil {
@@ -75,5 +84,12 @@ func TestANodeThatHasLostTouchIsPassedOver(t *testing.T) {
 		if i > 0 && upload.Period() != 7 { // the first may hear that node before any other
 			t.Errorf("upload %d has the receipts %v", i, upload.Receipts)
 		}
+	}
+	running.Store(0)
+	var bundle content.Bundle
+	blob := content.BytesBlob([]byte("afresh"))
+	bundle.Add(blob)
+	if _, err := client.Upload(t.Context(), &bundle, []content.Ref{blob.Ref}); err != nil {
+		t.Errorf("once the periods count from 0 again: %v", err)
 	}
 }

@@ -178,7 +178,7 @@ func (r *round[T]) launch(request quorum.Request) {
 		if l.err == nil && len(l.answer.replies) != len(f.Blobs) {
 			l.err = errMalformedAnswer
 		}
-		if l.err == nil && r.receipts != nil && l.answer.period < r.client.hearPeriod(l.answer.period).Oldest() {
+		if l.err == nil && r.receipts != nil && l.answer.period < r.client.hearPeriod(f.node, l.answer.period).Oldest() {
 			l.err = errBehind
 		}
 		f.finish(l.err)
