@@ -117,6 +117,13 @@ var forgeries = []struct {
 	{"unread blob", record.OutputsKept, "not fetched", final(record.OpCat, func(e *record.Event) { e.Final = false })},
 	{"wrong object", record.OutputsKept, "wrote dist/obj/3", replaceFile("dist/obj/3")},
 	{"mixed attempts", record.OutputsKept, "wrote o5/tag", replaceFile("o5/tag")},
+	{"another attempt's log", record.OutputsKept, "gives five the log", final(record.OpSteps, rewrite(func(s *record.Step) { s.Log = wrong.Digest }))},
+	{"failed step's log lost", record.OutputsKept, "not fetched", final(record.OpSteps, rewrite(func(s *record.Step) {
+		if s.Name == workload.FlawedStep {
+			s.Log, s.How = wrong.Digest, "failed"
+		}
+	}))},
+	{"changed listing", record.Kept, "lists other steps", final(record.OpSteps, rewrite(func(s *record.Step) { s.How = "cached" }))},
 	{"compiler saw other bytes", record.OutputsKept, "wrote middle", replaceFile("middle")},
 	{"lost empty directory", record.OutputsKept, "wrote dist/empty", func(e *record.Event) { delete(e.Files, "dist/empty") }},
 	{"overwritten entry", record.WriteOnce, wrong.Digest, final(record.OpTrace, rewrite(func(s *record.Step) {

@@ -39,8 +39,8 @@ func (l *load) revisit(ctx context.Context, id string, submitted time.Time, rng 
 		}
 		steps, _ := record.Lines[record.Step](s.ask(record.OpSteps, id))
 		for _, step := range steps {
-			for _, output := range step.Outputs {
-				s.ask(record.OpCat, output.Digest)
+			for _, digest := range step.Digests() {
+				s.ask(record.OpCat, digest)
 			}
 		}
 		return s.err

@@ -5,12 +5,13 @@
 //
 //   - Promise 1. A reported digest can be fetched and matches, also without a minority of the schedulers and one cache node. Check: The
 //     output of cat is hashed, for a sample during the faults and for every digest afterwards. wait -o writes every build again.
-//   - Nothing that a build needed is removed. Check: The same cat, for each output in steps.
+//   - Nothing that a build needed is removed. Check: The same cat, for each output and log in steps, also of what
+//     ran for a build that failed.
 //   - All of that is kept for the retention time. Check: With --retention 15s, old builds are repeated, and half of the builds
 //     are fetched again at nine tenths of that time. gone counts later questions that found a build collected.
 //   - Outputs are right: bytes, executable bits, links, empty directories and selections. Check: They equal what the checker
 //     computed.
-//   - All outputs of a step come from one attempt. Check: The five outputs hold one tag.
+//   - All outputs of a step come from one attempt. Check: The five outputs and the log hold one tag.
 //   - Promise 2. An entry never changes. Check: Every trace and steps agrees with all earlier ones, and lacks no entry that was seen
 //     before it began. All builds of one random recipe report the same digests.
 //   - A different result is rejected, and listed before its build ends. Check: --check of a witness fails as nondeterministic,
@@ -43,7 +44,8 @@
 //   - A command gives up only when the cluster is out of reach. Check: Exit 69 comes no sooner than the manual says, and not
 //     while other builds succeed from the same machine.
 //   - Exit codes are right, standard output is only JSON, and cancel returns after the end. Check: On every command.
-//   - Listings neither repeat nor drop lines. Check: No identity is listed twice, and steps has as many as the recipe needs.
+//   - Listings neither repeat nor drop lines. Check: No identity is listed twice, and steps has as many as the recipe needs,
+//     and the same ones each time.
 //   - Under overload, memory is bounded. Check: In chaos overload, no node passes 512 MiB or keeps growing. chaos soak prints
 //     disk and memory under steady load.
 //   - Refusals are quick, say when to return, and record nothing. Check: 99% take under 1 s. After the flood, a client that obeys

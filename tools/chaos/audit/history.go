@@ -93,9 +93,19 @@ func (b *build) steps() (all []record.Step) {
 	return all
 }
 
-// promised returns, by digest, each output that a successful build reported or needed, unless that has lapsed.
-func (h *history) promised() map[string]record.Output {
-	all := map[string]record.Output{}
+// fetched returns what -o last wrote for the build, or nil.
+func (b *build) fetched() (files map[string]workload.File) {
+	for _, e := range b.answers {
+		if e.Files != nil {
+			files = e.Files
+		}
+	}
+	return files
+}
+
+// promised returns the digests that the builds keep, but for those that have lapsed.
+func (h *history) promised() map[string]bool {
+	all := map[string]bool{}
 	for _, b := range h.builds {
 		if !b.lapsed {
 			maps.Copy(all, b.promised())
@@ -104,14 +114,15 @@ func (h *history) promised() map[string]record.Output {
 	return all
 }
 
-func (b *build) promised() map[string]record.Output {
-	if b.result.State != record.Succeeded {
-		return nil
-	}
-	all := map[string]record.Output{}
+// promised returns the digests of the build's outputs, and of its steps' outputs and logs.
+// A build that failed may have ended before it came to need a hit's.
+func (b *build) promised() map[string]bool {
+	all := map[string]bool{}
 	for _, step := range append(b.steps(), record.Step{Outputs: b.result.Outputs}) {
-		for _, output := range step.Outputs {
-			all[output.Digest] = output
+		if b.result.State == record.Succeeded || step.How != "cached" {
+			for _, digest := range step.Digests() {
+				all[digest] = true
+			}
 		}
 	}
 	return all

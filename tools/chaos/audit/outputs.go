@@ -58,6 +58,26 @@ func (v *Verdict) files(b *build) {
 	}
 }
 
+// listings checks that a successful build always lists the same steps, each with the log of the run that made its outputs.
+func (v *Verdict) listings(b *build) {
+	var first map[string]string
+	files := b.fetched()
+	for _, e := range b.listings {
+		how := map[string]string{}
+		for _, step := range lines[record.Step](e) {
+			how[step.ID] = step.How
+			if want := b.job.Printed(step.Name, files); files != nil && step.Log != want {
+				v.Broke(record.OutputsKept, "%s gives %s the log %q; want %q", cite(e), step.Name, step.Log, want)
+			}
+		}
+		if first == nil {
+			first = how
+		} else if !maps.Equal(first, how) {
+			v.Broke(record.Kept, "%s lists other steps than %s: %v, and before %v", cite(e), cite(b.listings[0]), how, first)
+		}
+	}
+}
+
 func matches(reported record.Output, got workload.File) bool {
 	switch reported.Kind {
 	case workload.KindDirectory:
@@ -83,8 +103,8 @@ func (v *Verdict) digests(h *history) {
 			delete(unfetched, e.Subject)
 		}
 	}
-	for _, output := range unfetched {
-		v.Broke(record.OutputsKept, "%+v was not fetched after the faults", output)
+	for digest := range unfetched {
+		v.Broke(record.OutputsKept, "%s was not fetched after the faults", digest)
 	}
 }
 
@@ -98,12 +118,7 @@ func (v *Verdict) inputsFirst(b *build, underWay span, clocks Clocks) {
 	for _, step := range b.steps() {
 		steps[step.Name] = step
 	}
-	var logs map[string]workload.File
-	for _, e := range b.answers {
-		if e.Files != nil {
-			logs = e.Files
-		}
-	}
+	logs := b.fetched()
 	steady := func(reading time.Time) time.Time {
 		corrected, err := clocks.correct(reading, underWay)
 		if err != nil {

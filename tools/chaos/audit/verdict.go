@@ -40,6 +40,7 @@ func Judge(events []record.Event, clocks Clocks) *Verdict {
 		v.ending(h, b)
 		if b.result.State == record.Succeeded {
 			v.files(b)
+			v.listings(b)
 			v.inputsFirst(b, h.underWay[b.job.Name()], clocks)
 		}
 	}

@@ -52,6 +52,18 @@ type Step struct {
 	Builder  string    `json:"builder"`
 	Started  time.Time `json:"started"`
 	Recorded time.Time `json:"recorded"`
+	Log      string    `json:"log"`
+}
+
+// Digests lists the step's outputs, and its log if it printed anything.
+func (s Step) Digests() (all []string) {
+	for _, output := range s.Outputs {
+		all = append(all, output.Digest)
+	}
+	if s.Log != "" {
+		all = append(all, s.Log)
+	}
+	return all
 }
 
 // Conflict is a line of conflicts.

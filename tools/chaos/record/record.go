@@ -13,8 +13,8 @@ import (
 	"github.com/quarrylabs/quarry/tools/chaos/workload"
 )
 
-// Version is the format of an Event.
-const Version = 1
+// Version is the format of an Event, and of the workload that it describes.
+const Version = 2
 
 // Op says what an event is: a quarry command by its name, or something that the harness did or saw.
 type Op string

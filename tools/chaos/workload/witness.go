@@ -8,11 +8,12 @@ import (
 
 const witnessSteps = 5
 
-// fiveScript leaves five outputs, a moment apart, that all hold one tag which is new at each attempt.
+// fiveScript leaves five outputs, a moment apart, that all hold one tag which is new at each attempt. It prints the tag too.
 const fiveScript = `tag="$(cat name) $(od -An -N12 -tx1 /dev/urandom | tr -d ' ')"
 for n in 1 2 3; do echo "$tag $n" >o$n; sleep 0.04; done
 yes "$tag" | head -c $1 >o4
-mkdir -p o5; echo "$tag 5" >o5/tag`
+mkdir -p o5; echo "$tag 5" >o5/tag
+echo "$tag printed"`
 
 // compilerScript logs when it started, and the hash of each input.
 const compilerScript = `date +%s.%N >log; cd in; sha256sum * >>../log`
@@ -66,11 +67,22 @@ func (j Job) witness() (recipe, table) {
 	return r, table{"name": j.Name(), "cc": compilerScript}
 }
 
+func (j Job) tag(got map[string]File) string {
+	return j.Name() + " " + strings.TrimSuffix(strings.TrimPrefix(got["o1"].Text, j.Name()+" "), " 1\n")
+}
+
+// Printed returns the digest of what a step printed in the attempt that made the files got, or "" for nothing.
+func (j Job) Printed(step string, got map[string]File) string {
+	if j.Shape != Witness || step != "five" {
+		return ""
+	}
+	return regular(j.tag(got) + " printed\n").Digest
+}
+
 // witnessFiles takes the attempt from the first output and the start times from the logs. So a mix of attempts,
 // or a compiler that saw other bytes than the build reports, shows as a difference.
 func (j Job) witnessFiles(got map[string]File) map[string]File {
-	attempt := strings.TrimSuffix(strings.TrimPrefix(got["o1"].Text, j.Name()+" "), " 1\n")
-	tag := j.Name() + " " + attempt
+	tag := j.tag(got)
 	files := map[string]File{
 		"o1": regular(tag + " 1\n"), "o2": regular(tag + " 2\n"), "o3": regular(tag + " 3\n"),
 		"o4": regular(repeat(tag, j.bulk())), "o5": {Kind: KindDirectory}, "o5/tag": regular(tag + " 5\n"),
