@@ -217,22 +217,56 @@ func TestOnlyWhatAStepOpenedIsVerified(t *testing.T) {
 	r.output(shell("ls -lR src >/dev/null; cat src/d1/f6 >out", "out"), inputs)
 }
 
-func TestAnOverflowIsNoDamageAndHidesNone(t *testing.T) {
-	for name, harm := range map[string]func(*rig){
-		"none":    nil,
-		"rot":     func(r *rig) { r.rot("d7") },
-		"removal": func(r *rig) { _ = os.Remove(r.find("l*/src/d1/f7")[0]) },
-	} {
+// unheardHarms strike while a queue of the kernel's is full.
+var unheardHarms = map[string]func(*rig){
+	"none":    nil,
+	"rot":     func(r *rig) { r.rot("d7") },
+	"removal": func(r *rig) { _ = os.Remove(r.find("l*/src/d1/f7")[0]) },
+}
+
+func queueLength(t *testing.T, notifier string) (events int) {
+	setting, _ := os.ReadFile("/proc/sys/fs/" + notifier + "/max_queued_events")
+	if _, err := fmt.Sscan(string(setting), &events); err != nil {
+		t.Fatal(err)
+	}
+	return events
+}
+
+func TestAnOverflowOfChangesIsNoDamageAndHidesNone(t *testing.T) {
+	for name, harm := range unheardHarms {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 1<<30)
+			if r.guard.Coverage().Blind {
+				t.Skip("no inotify instance is free")
+			}
+			dir, queue := t.TempDir()+"/gone", queueLength(t, "inotify")
+			r.starting = func() {
+				// The end of a watch is the one event that is no damage.
+				for range queue + 1 {
+					_ = os.Mkdir(dir, 0o700)
+					r.guard.Watch(dir, guard.Unused)
+					_ = os.Remove(dir)
+				}
+				if harm != nil {
+					harm(r)
+				}
+			}
+			_, err := r.try(shell("cat src/d1/* >out", "out"), r.mount("src", numbered("d", 20, 5)))
+			if errors.Is(err, guard.ErrDamaged) != (harm != nil) || r.guard.Coverage().Overflows == 0 {
+				t.Errorf("got %v, with %+v", err, r.guard.Coverage())
+			}
+		})
+	}
+}
+
+func TestAnOverflowOfOpensIsNoDamageAndHidesNone(t *testing.T) {
+	for name, harm := range unheardHarms {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, 1<<30)
 			if _, hears := r.opens.Drain(); !hears {
 				t.Skip("the kernel does not tell of opens")
 			}
-			var queue int
-			setting, _ := os.ReadFile("/proc/sys/fs/fanotify/max_queued_events")
-			if _, err := fmt.Sscan(string(setting), &queue); err != nil {
-				t.Fatal(err)
-			}
+			queue := queueLength(t, "fanotify")
 			// The kernel joins the events of one name, so each open has its own.
 			dir, entered, proceed := t.TempDir(), make(chan struct{}), make(chan struct{})
 			err := os.WriteFile(dir+"/0", nil, 0o600)

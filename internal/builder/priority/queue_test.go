@@ -67,3 +67,34 @@ func TestLongWorkStarvesNone(t *testing.T) {
 		r.expect(t, "small", "background", "long")
 	})
 }
+
+func TestWorkWaitsOnlyForATurnAndUrgentWorkNever(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q, background := NewQueue(2), With(t.Context(), Background)
+		take := func(ctx context.Context, what string, want time.Duration) *Turn {
+			t.Helper()
+			start, turn := time.Now(), q.Take(ctx)
+			if turn.Yield(ctx) != nil || time.Since(start) != want {
+				t.Errorf("%s: waited %v, want %v", what, time.Since(start), want)
+			}
+			return turn
+		}
+		time.AfterFunc(time.Second, take(background, "on an idle builder", 0).End)
+		defer take(background, "for the last turn", 0).End()
+		take(t.Context(), "an urgent step on a busy builder", 0).End()
+		take(With(t.Context(), 1), "another step", time.Second).End()
+	})
+}
+
+func TestBackgroundWorkWaitsNoLongerThanItsPatience(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig()
+		r.start(t.Context(), "long", 9000)
+		start := time.Now()
+		r.Take(With(t.Context(), Background)).End()
+		if waited, want := time.Since(start), Background*patience; waited < want || waited > want+2*quantum {
+			t.Errorf("waited %v, want %v", waited, want)
+		}
+		r.expect(t, "long")
+	})
+}
