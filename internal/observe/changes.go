@@ -14,29 +14,31 @@ import (
 // Two sights may share a number, so outlines that meet prove nothing.
 type Outline []uint32
 
-func mark(path string, sight Sight) uint32 { return uint32(xxhash.Sum64String(path)) + uint32(sight) }
+func hashSight(path string, sight Sight) uint32 {
+	return uint32(xxhash.Sum64String(path)) + uint32(sight)
+}
 
-func newOutline(marks []uint32) Outline {
-	slices.Sort(marks)
-	return slices.Clone(slices.Compact(marks))
+func newOutline(hashes []uint32) Outline {
+	slices.Sort(hashes)
+	return slices.Clone(slices.Compact(hashes))
 }
 
 // Outline returns all that r's looks rest on. That includes the parents of each path being
 // directories, so a change that removes a whole subtree need name only its top.
 func (r *Record) Outline() Outline {
-	marks := append(make([]uint32, 0, 2*len(r.Looks)), mark(".", Node))
+	hashes := append(make([]uint32, 0, 2*len(r.Looks)), hashSight(".", Node))
 	previous := ""
 	for _, look := range r.Looks {
-		if marks = append(marks, mark(look.Path, Node)); look.Sight != Node {
-			marks = append(marks, mark(look.Path, look.Sight))
+		if hashes = append(hashes, hashSight(look.Path, Node)); look.Sight != Node {
+			hashes = append(hashes, hashSight(look.Path, look.Sight))
 		}
 		for end := strings.LastIndexByte(look.Path, '/'); end > 0 && !strings.HasPrefix(previous, look.Path[:end+1]); {
-			marks = append(marks, mark(look.Path[:end], Node))
+			hashes = append(hashes, hashSight(look.Path[:end], Node))
 			end = strings.LastIndexByte(look.Path[:end], '/')
 		}
 		previous = look.Path
 	}
-	return newOutline(marks)
+	return newOutline(hashes)
 }
 
 // Meets reports whether two outlines have a member in common.
@@ -44,8 +46,8 @@ func (o Outline) Meets(other Outline) bool {
 	if len(o) > len(other) {
 		o, other = other, o
 	}
-	return slices.ContainsFunc(o, func(mark uint32) bool {
-		_, found := slices.BinarySearch(other, mark)
+	return slices.ContainsFunc(o, func(hash uint32) bool {
+		_, found := slices.BinarySearch(other, hash)
 		return found
 	})
 }
@@ -77,7 +79,9 @@ func Compare(before, after content.Ref, directories content.Directories) *Compar
 	return c
 }
 
-func (c *Comparison) note(path string, sight Sight) { c.Changes = append(c.Changes, mark(path, sight)) }
+func (c *Comparison) note(path string, sight Sight) {
+	c.Changes = append(c.Changes, hashSight(path, sight))
+}
 
 func (c *Comparison) open(ref content.Ref) (entries []content.Entry, found bool) {
 	if ref == content.Empty {

@@ -102,17 +102,17 @@ type reply struct {
 	Observed []byte `json:"-"` // an encoded tracer.Report, if the step was observed and got a cell
 }
 
-// An observation goes before either, as its mark, its length and its bytes.
-const successMark, observedMark = '+', 'o'
+// An observation goes before either, as its tag, its length and its bytes.
+const successTag, observedTag = '+', 'o'
 
 func (r reply) send(socket io.Writer) error {
 	if r.Observed != nil {
-		if _, err := socket.Write(append([]byte{observedMark}, framed(r.Observed)...)); err != nil {
+		if _, err := socket.Write(append([]byte{observedTag}, framed(r.Observed)...)); err != nil {
 			return err
 		}
 	}
 	if r.Exit.Success() {
-		_, err := socket.Write([]byte{successMark})
+		_, err := socket.Write([]byte{successTag})
 		return err
 	}
 	return json.NewEncoder(socket).Encode(r)
@@ -122,13 +122,13 @@ func readReply(socket io.Reader) (r reply, err error) {
 	// A packet must be read whole, so reads are never smaller than a start-up reply.
 	buffered := bufio.NewReader(socket)
 	first, err := buffered.Peek(1)
-	if err == nil && first[0] == observedMark {
+	if err == nil && first[0] == observedTag {
 		_, _ = buffered.Discard(1) // it has been peeked at
 		if r.Observed, err = readFramed(buffered); err == nil {
 			first, err = buffered.Peek(1)
 		}
 	}
-	if err == nil && first[0] == successMark {
+	if err == nil && first[0] == successTag {
 		r.Exit.Ending = Exited
 	} else if err == nil {
 		err = json.NewDecoder(buffered).Decode(&r)

@@ -10,7 +10,7 @@ import (
 
 // In generalised text, a spelling is NUL, its form, its mount's name and NUL. A NUL of the text's own is doubled.
 const (
-	mark         = "\x00"
+	delimiter    = "\x00"
 	absoluteForm = "/"
 	relativeForm = "."
 )
@@ -64,12 +64,12 @@ func (s Spellings) Generalise(text string) string {
 	out.Grow(len(text))
 	for at := 0; at < len(text); {
 		if one := s.at(text, at); one != nil {
-			out.WriteString(mark + one.token + mark)
+			out.WriteString(delimiter + one.token + delimiter)
 			at += len(one.text)
 			continue
 		}
-		if out.WriteByte(text[at]); text[at] == mark[0] {
-			out.WriteString(mark)
+		if out.WriteByte(text[at]); text[at] == delimiter[0] {
+			out.WriteString(delimiter)
 		}
 		at++
 	}
@@ -114,14 +114,14 @@ func isNameByte(b byte) bool {
 func (s Spellings) Localise(text string) string {
 	var out strings.Builder
 	for {
-		plain, rest, _ := strings.Cut(text, mark)
+		plain, rest, _ := strings.Cut(text, delimiter)
 		out.WriteString(plain)
-		token, rest, closed := strings.Cut(rest, mark)
+		token, rest, closed := strings.Cut(rest, delimiter)
 		switch i := slices.IndexFunc(s, func(one spelling) bool { return one.token == token }); {
 		case !closed:
 			return out.String() + token
 		case token == "":
-			out.WriteString(mark)
+			out.WriteString(delimiter)
 		case i >= 0:
 			out.WriteString(s[i].text)
 		default:

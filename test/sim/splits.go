@@ -164,7 +164,7 @@ func (s *splitter) loseDisks(number int) {
 	}
 }
 
-// withSign keeps the one case out of a long storm. A machine that has lost power has no mark until
+// withSign keeps the one case out of a long storm. A machine that has lost power has no bookmark until
 // its scheduler runs above doubt, so a backup that overwrites its disk before then is rolled back unseen.
 func (s *splitter) withSign(n *node, how loss) loss {
 	if s.long && how == overwritten && n.machine.Recall().Term == 0 {

@@ -62,7 +62,7 @@ type Guard struct {
 
 	mu        sync.Mutex
 	fd        int // negative when blind; changed under both locks
-	permit    io.Closer
+	reserved  io.Closer
 	overflows int
 	damage    error
 	events    [32 << 10]byte
@@ -72,9 +72,9 @@ type Guard struct {
 func New() *Guard {
 	g := &Guard{fd: -1}
 	var err error
-	if g.permit, err = takePermit(); err == nil {
+	if g.reserved, err = reserveInstance(); err == nil {
 		if g.fd, err = unix.InotifyInit1(unix.IN_CLOEXEC | unix.IN_NONBLOCK); err != nil {
-			_ = g.permit.Close()
+			_ = g.reserved.Close()
 		}
 	}
 	if err != nil {
@@ -181,7 +181,7 @@ func (g *Guard) Close() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.drain(); g.fd >= 0 {
-		_, _ = unix.Close(g.fd), g.permit.Close()
+		_, _ = unix.Close(g.fd), g.reserved.Close()
 		g.fd = -1
 	}
 }

@@ -103,13 +103,13 @@ type turn struct {
 	image    content.Digest
 }
 
-// A cell holds a result, or nil if it is untouched, or one of the marks.
+// A cell holds a result, or nil if it is untouched, or one of the two sentinels.
 type cell struct{ result *Result }
 
-var markPending, markWanted = new(Result), new(Result)
+var cellPending, cellWanted = new(Result), new(Result)
 
 func (c cell) done() *Result {
-	if c.result == markPending || c.result == markWanted {
+	if c.result == cellPending || c.result == cellWanted {
 		return nil
 	}
 	return c.result
@@ -267,13 +267,13 @@ func (g *Graph) begin(template *node) {
 	n := g.spareNode()
 	template.waiters = n.waiters[:0]
 	*n = *template
-	n.cell.result = markPending
+	n.cell.result = cellPending
 	if len(g.turn.stack) < maxVisitDepth && g.hasBudget() {
 		g.visit(n)
 	} else {
 		g.agenda = append(g.agenda, waiter{node: n, reference: wholeNode})
 	}
-	if template.cell.result == markPending {
+	if template.cell.result == cellPending {
 		n.listed, n.name, g.pending[n.cell] = true, strings.Clone(n.name), n
 		g.usage.mostPending = max(g.usage.mostPending, len(g.pending))
 		if n.isStep() {
@@ -284,7 +284,7 @@ func (g *Graph) begin(template *node) {
 
 // await returns the result of a cell that has been begun, or else leaves w waiting for it.
 func (g *Graph) await(c *cell, w waiter) *Result {
-	if c.result != markPending {
+	if c.result != cellPending {
 		return c.result
 	}
 	n := g.pending[c]
@@ -301,7 +301,7 @@ func (g *Graph) await(c *cell, w waiter) *Result {
 
 func (g *Graph) complete(n *node, result *Result) {
 	if n.listed || len(n.waiters) > 0 {
-		g.markNear(n)
+		g.noteNear(n)
 		g.agenda = append(g.agenda, n.waiters...)
 	}
 	g.unlist(n)

@@ -68,13 +68,13 @@ func (g *Graph) stepOutput(w waiter, p *pageState, name, output string, selectio
 		c = &in.steps[p.targets[w.reference]-1]
 		g.reopen(c, forMerge)
 	}
-	if c == nil || c.result == nil || c.result == markWanted {
+	if c == nil || c.result == nil || c.result == cellWanted {
 		at, found := g.findStep(w, p, name)
 		if !found {
 			return nil
 		}
 		c = in.cellAt(at)
-		if g.reopen(c, forMerge); c.result == nil || c.result == markWanted {
+		if g.reopen(c, forMerge); c.result == nil || c.result == cellWanted {
 			generator := len(selections) > 0 && len(selections[0].Path) == 0
 			if !g.beginStep(node{parent: w.node, at: at, generator: generator, forMerge: forMerge}) {
 				return nil

@@ -25,7 +25,7 @@ type resolution struct {
 	task       atomic.Pointer[step.Task] // while builds want it
 }
 
-// A Result is what a finished step gives. Builds share it, and only its marks change.
+// A Result is what a finished step gives. Builds share it, and only its atomic fields change.
 type Result struct {
 	epoch    atomic.Uint64                   // the last in which the trace was seen to have the entry
 	Retained atomic.Uint64                   // the last season in which the entry was

@@ -48,12 +48,12 @@ func (h *hints) areSpent() bool { return h.steps >= maxHints || h.inputs >= maxH
 
 func (g *Graph) approach(n *node) {
 	if !n.generator {
-		g.markNear(n)
+		g.noteNear(n)
 	}
 }
 
-// markNear is also for a node that is done, whose waiters no longer count it.
-func (g *Graph) markNear(n *node) {
+// noteNear is also for a node that is done, whose waiters no longer count it.
+func (g *Graph) noteNear(n *node) {
 	if n.near {
 		return
 	}
@@ -114,7 +114,7 @@ func (g *Graph) Upcoming() (news []step.Upcoming) {
 
 // passOn has the waiters of a node that runs nothing examined, since more of their inputs are known.
 func (g *Graph) passOn(n *node) {
-	g.markNear(n)
+	g.noteNear(n)
 	for _, w := range n.waiters {
 		if g.hints.inputs++; w.node.hint != nil {
 			w.node.hint.examineAt = w.node.unresolved

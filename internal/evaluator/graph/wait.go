@@ -7,8 +7,8 @@ import (
 )
 
 // A wait is for the answer about one identity. Hundreds of cold builds have millions, so a wanted step with
-// just one plain waiter gives up its node: its cell is marked, and the wait has what it takes to make another.
-// A second waiter finds the mark, and begins the step again, which then waits beside the first as a twin.
+// just one plain waiter gives up its node: its cell holds cellWanted, and the wait has what it takes to make another.
+// A second waiter finds that, and begins the step again, which then waits beside the first as a twin.
 type wait struct {
 	resolution *resolution
 	task       *step.Task // once it is wanted
@@ -47,7 +47,7 @@ func (g *Graph) noteWanted(n *node, task *step.Task) {
 	if w.task = task; w.node == n && n.twin == nil && n.near && len(n.waiters) == 1 && n.waiters[0].plain {
 		w.node, w.cell = n.waiters[0].node, n.cell
 		g.unlist(n)
-		g.retire(n, markWanted)
+		g.retire(n, cellWanted)
 	}
 	g.waits.Put(w)
 }
@@ -111,7 +111,7 @@ func (g *Graph) Answer(answer *step.Answer) {
 			if answer.Failure != nil && next == nil {
 				g.fail(n, answer.Failure)
 			}
-		case n.standIn && n.cell.result != markWanted: // the step has another node, or had
+		case n.standIn && n.cell.result != cellWanted: // the step has another node, or had
 			g.agenda = append(g.agenda, n.waiters...)
 		default:
 			g.completeCommand(n, n.awaited, g.remember(n, n.awaited, answer.Entry))

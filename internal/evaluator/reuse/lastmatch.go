@@ -25,8 +25,8 @@ type lastMatch struct {
 }
 
 func (p *lastMatch) weigh() int64 {
-	const ownBytes, markBytes, textBytes = 350, 4, 24
-	weight := ownBytes + markBytes*len(p.outline)
+	const ownBytes, hashBytes, textBytes = 350, 4, 24
+	weight := ownBytes + hashBytes*len(p.outline)
 	for _, path := range p.outside {
 		weight += textBytes + len(path)
 	}

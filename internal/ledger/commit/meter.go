@@ -64,10 +64,10 @@ func (m *Meter) Note(flow Flow, began, now time.Time) {
 	m.sent.note(flow.Logged, flow.Acknowledged, began, now, m.roundTrip)
 	m.queued.Store(flow.Queued)
 	m.inFlight.Store(flow.InFlight)
-	if len(m.proposed.marks) == 0 {
+	if len(m.proposed.milestones) == 0 {
 		m.oldest.Store(nil)
 	} else {
-		m.oldest.Store(new(m.proposed.marks[0].time))
+		m.oldest.Store(new(m.proposed.milestones[0].time))
 	}
 }
 
@@ -82,20 +82,20 @@ func (m *Meter) Backlog(now time.Time) Backlog {
 
 // A stopwatch times how long one rising count takes to reach each value of another.
 type stopwatch struct {
-	reached uint64
-	marks   []mark
+	reached    uint64
+	milestones []milestone
 }
 
-type mark struct {
+type milestone struct {
 	value uint64
 	time  time.Time
 }
 
 func (s *stopwatch) note(ahead, behind uint64, began, now time.Time, times prometheus.Observer) {
 	if ahead > s.reached {
-		s.reached, s.marks = ahead, append(s.marks, mark{ahead, began})
+		s.reached, s.milestones = ahead, append(s.milestones, milestone{ahead, began})
 	}
-	for len(s.marks) > 0 && s.marks[0].value <= behind {
-		times.Observe(now.Sub(pop(&s.marks).time).Seconds())
+	for len(s.milestones) > 0 && s.milestones[0].value <= behind {
+		times.Observe(now.Sub(pop(&s.milestones).time).Seconds())
 	}
 }

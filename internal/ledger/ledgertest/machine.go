@@ -11,11 +11,11 @@ type Machine struct {
 	// Authority names its cluster.
 	Authority string
 	copies    int
-	mark      raftlog.Position
+	bookmark  raftlog.Position
 }
 
-// Reboot forgets the mark, so that an image of the disk goes unnoticed.
-func (m *Machine) Reboot() { m.mark = raftlog.Position{} }
+// Reboot forgets the bookmark, so that an image of the disk goes unnoticed.
+func (m *Machine) Reboot() { m.bookmark = raftlog.Position{} }
 
 // CopyFiles makes every file look like a copy of itself.
 func (m *Machine) CopyFiles() { m.copies++ }
@@ -27,7 +27,7 @@ func (m *Machine) Cluster() string { return "simulated" + m.Authority }
 func (m *Machine) Identify(string) string { return strconv.Itoa(m.copies) }
 
 // Remember implements provenance.Machine.
-func (m *Machine) Remember(progress raftlog.Position) { m.mark = progress }
+func (m *Machine) Remember(progress raftlog.Position) { m.bookmark = progress }
 
 // Recall implements provenance.Machine.
-func (m *Machine) Recall() raftlog.Position { return m.mark }
+func (m *Machine) Recall() raftlog.Position { return m.bookmark }

@@ -22,16 +22,16 @@ import (
 const (
 	// memoryDir is in memory, so no disk image holds it, and it is empty after a loss of power.
 	memoryDir = "/dev/shm"
-	// A mark is a position, and then the path of its node's directory.
+	// A bookmark says how far a disk has come: a position, and then the path of its node's directory.
 	positionBytes = 16
-	// markLife is how long a mark is kept for a directory that is gone. It may only be unmounted, to be rolled back.
-	markLife = 24 * time.Hour
+	// bookmarkLife is how long a bookmark is kept for a directory that is gone. It may only be unmounted, to be rolled back.
+	bookmarkLife = 24 * time.Hour
 )
 
 // A Host is the Machine that this process runs on.
 type Host struct {
-	cluster string
-	mark    *os.File // nil if there is nowhere to keep it
+	cluster  string
+	bookmark *os.File // nil if there is nowhere to keep it
 }
 
 // ClusterOf names a cluster after its authority, which is new for each.
@@ -44,13 +44,13 @@ func OpenHost(credential trust.Credential, dataDir string) *Host {
 	h := &Host{cluster: ClusterOf(credential)}
 	path := filepath.Join(memoryDir, fmt.Sprint("quarry-", os.Getuid()), h.cluster+"-"+credential.Identity().Name)
 	var err error
-	if h.mark, err = openMark(path, dataDir); err != nil {
+	if h.bookmark, err = openBookmark(path, dataDir); err != nil {
 		slog.Warn("only other nodes can notice if this disk is rolled back in place", "error", err)
 	}
 	return h
 }
 
-func openMark(path, dataDir string) (*os.File, error) {
+func openBookmark(path, dataDir string) (*os.File, error) {
 	dir := filepath.Dir(path)
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
@@ -59,34 +59,34 @@ func openMark(path, dataDir string) (*os.File, error) {
 	if err := unix.Lstat(dir, &info); err != nil || int(info.Uid) != os.Getuid() || info.Mode != syscall.S_IFDIR|0o700 {
 		return nil, fmt.Errorf("%s is not a directory of this user alone", dir)
 	}
-	mark, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	bookmark, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return nil, err
 	}
 	// These only keep others from pruning it.
 	dataDir, _ = filepath.Abs(dataDir)
-	_ = unix.Flock(int(mark.Fd()), unix.LOCK_SH)
-	_ = mark.Truncate(positionBytes)
-	_, _ = mark.WriteAt([]byte(dataDir), positionBytes)
+	_ = unix.Flock(int(bookmark.Fd()), unix.LOCK_SH)
+	_ = bookmark.Truncate(positionBytes)
+	_, _ = bookmark.WriteAt([]byte(dataDir), positionBytes)
 	names, _ := filepath.Glob(filepath.Join(dir, "*"))
 	for _, name := range names {
 		prune(name)
 	}
-	return mark, nil
+	return bookmark, nil
 }
 
-// prune removes the mark of a node that has stopped, and whose directory is gone.
+// prune removes the bookmark of a node that has stopped, and whose directory is gone.
 func prune(path string) {
-	if info, err := os.Stat(path); err != nil || time.Since(info.ModTime()) < markLife {
+	if info, err := os.Stat(path); err != nil || time.Since(info.ModTime()) < bookmarkLife {
 		return
 	}
-	mark, err := os.Open(path)
+	bookmark, err := os.Open(path)
 	if err != nil {
 		return
 	}
-	defer mark.Close()
-	data, err := io.ReadAll(mark)
-	if err != nil || unix.Flock(int(mark.Fd()), unix.LOCK_EX|unix.LOCK_NB) != nil {
+	defer bookmark.Close()
+	data, err := io.ReadAll(bookmark)
+	if err != nil || unix.Flock(int(bookmark.Fd()), unix.LOCK_EX|unix.LOCK_NB) != nil {
 		return
 	}
 	if _, err := os.Stat(string(data[min(len(data), positionBytes):])); errors.Is(err, fs.ErrNotExist) {
@@ -108,21 +108,21 @@ func (*Host) Identify(path string) string {
 	return fmt.Sprintf("inode %d, born %d.%09d", info.Ino, info.Btime.Sec, info.Btime.Nsec)
 }
 
-// Remember implements Machine. A failure leaves an earlier mark, which accuses nobody wrongly.
+// Remember implements Machine. A failure leaves an earlier bookmark, which accuses nobody wrongly.
 func (h *Host) Remember(progress raftlog.Position) {
-	if h.mark != nil {
-		_, _ = h.mark.WriteAt(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, progress.Term), progress.Index), 0)
+	if h.bookmark != nil {
+		_, _ = h.bookmark.WriteAt(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, progress.Term), progress.Index), 0)
 	}
 }
 
 // Recall implements Machine.
 func (h *Host) Recall() raftlog.Position {
 	var data [positionBytes]byte
-	if _, err := h.mark.ReadAt(data[:], 0); err != nil {
+	if _, err := h.bookmark.ReadAt(data[:], 0); err != nil {
 		return raftlog.Position{}
 	}
 	return raftlog.Position{Term: binary.BigEndian.Uint64(data[:]), Index: binary.BigEndian.Uint64(data[8:])}
 }
 
-// Close leaves the mark for the node's next start.
-func (h *Host) Close() { _ = h.mark.Close() }
+// Close leaves the bookmark for the node's next start.
+func (h *Host) Close() { _ = h.bookmark.Close() }

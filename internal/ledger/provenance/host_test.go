@@ -9,14 +9,14 @@ import (
 	"github.com/quarrylabs/quarry/internal/ledger/raftlog"
 )
 
-func TestOnlyTheMarksOfNodesThatAreLongGoneArePruned(t *testing.T) {
-	marks, position := filepath.Join(t.TempDir(), "marks"), raftlog.Position{Term: 2, Index: 7}
+func TestOnlyTheBookmarksOfNodesThatAreLongGoneArePruned(t *testing.T) {
+	bookmarks, position := filepath.Join(t.TempDir(), "bookmarks"), raftlog.Position{Term: 2, Index: 7}
 	open := func(name, dataDir string) *Host {
-		mark, err := openMark(filepath.Join(marks, name), dataDir)
+		bookmark, err := openBookmark(filepath.Join(bookmarks, name), dataDir)
 		if err != nil {
 			t.Fatal(err)
 		}
-		h := &Host{mark: mark}
+		h := &Host{bookmark: bookmark}
 		t.Cleanup(h.Close)
 		return h
 	}
@@ -26,17 +26,17 @@ func TestOnlyTheMarksOfNodesThatAreLongGoneArePruned(t *testing.T) {
 		age        time.Duration
 		runs, kept bool
 	}{
-		"stopped":           {present, 2 * markLife, false, true},
-		"being rolled back": {gone, markLife / 2, false, true},
-		"in a container":    {gone, 2 * markLife, true, true},
-		"deleted":           {gone, 2 * markLife, false, false},
+		"stopped":           {present, 2 * bookmarkLife, false, true},
+		"being rolled back": {gone, bookmarkLife / 2, false, true},
+		"in a container":    {gone, 2 * bookmarkLife, true, true},
+		"deleted":           {gone, 2 * bookmarkLife, false, false},
 	}
 	for name, node := range nodes {
 		h := open(name, node.dataDir)
 		if h.Remember(position); !node.runs {
 			h.Close()
 		}
-		if err := os.Chtimes(filepath.Join(marks, name), time.Time{}, time.Now().Add(-node.age)); err != nil {
+		if err := os.Chtimes(filepath.Join(bookmarks, name), time.Time{}, time.Now().Add(-node.age)); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -157,7 +157,7 @@ func (r *Record) Trust() error {
 	return err
 }
 
-// Advance notes progress that has been synced. A doubted disk leaves the mark of the one before it.
+// Advance notes progress that has been synced. A doubted disk leaves the bookmark of the one before it.
 func (r *Record) Advance(progress raftlog.Position) {
 	if r.held.Doubt == None && progress != r.remembered {
 		r.remembered = progress

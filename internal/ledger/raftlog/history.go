@@ -18,8 +18,8 @@ func (l *Log) Lacks(entry Position) bool {
 	switch {
 	case entry.Index >= l.base:
 		return l.At(entry.Index) != entry
-	case entry.Term >= l.marks[0].term:
-		return entry.Term > l.marks[0].term
+	case entry.Term >= l.summaries[0].term:
+		return entry.Term > l.summaries[0].term
 	case len(l.ends) == 0 || entry.Term < l.ends[0].Term:
 		return false
 	}

@@ -30,8 +30,8 @@ var (
 	baseKey = disk.MetaKey("log-base")
 )
 
-// A mark is what memory holds of every entry.
-type mark struct {
+// A summary is what memory holds of every entry.
+type summary struct {
 	term uint64
 	end  uint64 // bytes in the log up to and with this entry
 }
@@ -45,21 +45,21 @@ type Log struct {
 	identity   uint64
 	applied    uint64
 	base       uint64          // the last index that was discarded
-	marks      []mark          // marks[i] is for index base+i
+	summaries  []summary       // summaries[i] is for index base+i
 	recent     []*raftpb.Entry // a suffix of the log
 	ends       []Position      // the last entry of each term before that of base
 }
 
 // Load reads the log.
 func Load(d *disk.Disk, applied uint64) (*Log, error) {
-	l := &Log{disk: d, applied: applied, marks: make([]mark, 1)}
-	err := errors.Join(d.GetNumbers(voteKey, &l.term, &l.vote), d.GetNumbers(baseKey, &l.marks[0].term, &l.base),
+	l := &Log{disk: d, applied: applied, summaries: make([]summary, 1)}
+	err := errors.Join(d.GetNumbers(voteKey, &l.term, &l.vote), d.GetNumbers(baseKey, &l.summaries[0].term, &l.base),
 		d.GetNumbers(identityKey, &l.identity), l.loadEnds())
 	if err != nil {
 		return nil, err
 	}
 	err = l.scan(l.base+1, math.MaxUint64, func(entry *raftpb.Entry) error {
-		l.mark(entry)
+		l.summarise(entry)
 		if entry.GetIndex() > applied {
 			l.recent = append(l.recent, entry)
 		}
@@ -86,14 +86,14 @@ func (l *Log) scan(next, end uint64, visit func(*raftpb.Entry) error) error {
 	})
 }
 
-func (l *Log) mark(entry *raftpb.Entry) {
-	end := l.marks[len(l.marks)-1].end + uint64(len(entry.GetData())) + entryOverhead
-	l.marks = append(l.marks, mark{entry.GetTerm(), end})
+func (l *Log) summarise(entry *raftpb.Entry) {
+	end := l.summaries[len(l.summaries)-1].end + uint64(len(entry.GetData())) + entryOverhead
+	l.summaries = append(l.summaries, summary{entry.GetTerm(), end})
 }
 
 // Last returns the end of the log.
 func (l *Log) Last() Position {
-	return Position{l.marks[len(l.marks)-1].term, l.base + uint64(len(l.marks)) - 1}
+	return Position{l.summaries[len(l.summaries)-1].term, l.base + uint64(len(l.summaries)) - 1}
 }
 
 // At returns the position of an index. Its term is 0 if the log does not reach, or has discarded, it.
@@ -120,7 +120,7 @@ func (l *Log) Save(term, vote uint64, entries []*raftpb.Entry) error {
 		first := entries[0].GetIndex()
 		replaced := int(l.Last().Index + 1 - first)
 		batch.DeleteRange(entryKey(first), entryKey(l.Last().Index+1))
-		l.marks = l.marks[:len(l.marks)-replaced]
+		l.summaries = l.summaries[:len(l.summaries)-replaced]
 		l.recent = slices.Clip(l.recent[:len(l.recent)-replaced]) // Raft may still hold the old ones
 	}
 	if len(entries) > 0 && l.Last().Unwritten() {
@@ -131,7 +131,7 @@ func (l *Log) Save(term, vote uint64, entries []*raftpb.Entry) error {
 	for _, entry := range entries {
 		value = append(binary.BigEndian.AppendUint64(value[:0], entry.GetTerm()), entry.GetData()...)
 		batch.Set(entryKey(entry.GetIndex()), value)
-		l.mark(entry)
+		l.summarise(entry)
 	}
 	l.recent = append(l.recent, entries...)
 	return l.disk.Commit(batch, true)
@@ -150,7 +150,7 @@ func (l *Log) Applied(index uint64) {
 }
 
 func (l *Log) bytes(after, through uint64) uint64 {
-	return l.marks[through-l.base].end - l.marks[after-l.base].end
+	return l.summaries[through-l.base].end - l.summaries[after-l.base].end
 }
 
 // Size returns the bytes of applied entries that the log still holds.
@@ -172,10 +172,10 @@ func (l *Log) Trim(keep, needed uint64) error {
 	batch := l.disk.NewBatch()
 	batch.DeleteRange(entryKey(l.base+1), entryKey(through+1))
 	l.noteEnds(through, batch)
-	l.marks = slices.Clone(l.marks[through-l.base:])
+	l.summaries = slices.Clone(l.summaries[through-l.base:])
 	l.base = through
-	l.recent = l.recent[max(0, len(l.recent)-len(l.marks)+1):]
-	batch.SetNumbers(baseKey, l.marks[0].term, l.base)
+	l.recent = l.recent[max(0, len(l.recent)-len(l.summaries)+1):]
+	batch.SetNumbers(baseKey, l.summaries[0].term, l.base)
 	return l.disk.Commit(batch, false)
 }
 
@@ -226,7 +226,7 @@ func (l *Log) Term(index uint64) (uint64, error) {
 	case index > l.Last().Index:
 		return 0, raft.ErrUnavailable
 	}
-	return l.marks[index-l.base].term, nil
+	return l.summaries[index-l.base].term, nil
 }
 
 // LastIndex implements raft.Storage.

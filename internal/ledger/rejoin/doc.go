@@ -10,10 +10,10 @@
 // # Disks in doubt
 //
 // A disk is in doubt if it is empty, damaged, restored from a backup, or written under another cluster's credentials. So is one
-// whose provenance file has another inode or time of birth than it records, or that is behind a mark in /dev/shm, or behind what
+// whose provenance file has another inode or time of birth than it records, or that is behind a bookmark in /dev/shm, or behind what
 // another scheduler saw of it. The doubt is written down, and outlasts restarts. A scheduler in doubt casts no vote, and a
 // witness in doubt counts in no quorum. Only catching up ends the doubt, and no timeout does. A node that starts removes the
-// marks of other nodes that have not run for a day and whose directories are gone.
+// bookmarks of other nodes that have not run for a day and whose directories are gone.
 //
 // # A leader's ticket
 //

@@ -47,7 +47,7 @@ func TestEmptyDiskThatHeardOfALedgerPreventsAFirstStart(t *testing.T) {
 	g.expectNoLeaderAmong(g.nodes)
 }
 
-func TestStartAloneLeavesAMark(t *testing.T) {
+func TestStartAloneLeavesABookmark(t *testing.T) {
 	g, leader, second, _ := trio(t, longLog)
 	image := second.image()
 	leader.record(3)

@@ -86,7 +86,7 @@ func (j *joining) noteSaved() error {
 			return err
 		}
 	}
-	j.store.Mark()
+	j.store.Bookmark()
 	return nil
 }
 

@@ -30,7 +30,7 @@ func (s *Store) CheckOrigin(revision uint64) error {
 	if err := s.Origin.Check(found, s.reach()); err != nil {
 		return err
 	}
-	// A loss of power has erased the mark, and the first write may be long in coming.
+	// A loss of power has erased the bookmark, and the first write may be long in coming.
 	s.Origin.Advance(s.progress().Max(s.Machine.Recall()))
 	s.spendPermit()
 	return nil
@@ -50,8 +50,8 @@ func (s *Store) Trust() error {
 	return err
 }
 
-// Mark has the machine remember what has been saved.
-func (s *Store) Mark() { s.Origin.Advance(s.progress()) }
+// Bookmark has the machine remember what has been saved.
+func (s *Store) Bookmark() { s.Origin.Advance(s.progress()) }
 
 func (s *Store) progress() raftlog.Position {
 	term, _ := s.Log.Vote()

@@ -79,7 +79,7 @@ func (c *commandLog) decode(data []byte) error {
 	for text := range strings.Lines(body) {
 		switch output, entry, ok := decodeCommandLine(text); {
 		case !ok:
-		case output == endMark:
+		case output == endEntry:
 			c.foreign, c.first = nil, cmp.Or(c.first, output)
 		default:
 			if c.entries[output], c.first = entry, cmp.Or(c.first, output); entry.hash != 0 {
@@ -106,13 +106,13 @@ func decodeCommandLine(line string) (output string, entry commandEntry, ok bool)
 
 func (c *commandLog) encode() []byte {
 	data := fmt.Appendf(nil, commandsHeader, c.version)
-	data = c.appendLine(data, cmp.Or(c.first, endMark))
+	data = c.appendLine(data, cmp.Or(c.first, endEntry))
 	for _, output := range slices.Sorted(maps.Keys(c.entries)) {
 		if output != c.first {
 			data = c.appendLine(data, output)
 		}
 	}
-	return c.appendLine(data, endMark)
+	return c.appendLine(data, endEntry)
 }
 
 func (c *commandLog) appendLine(data []byte, output string) []byte {

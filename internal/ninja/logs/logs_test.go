@@ -24,7 +24,7 @@ func compile(output string, deps ...string) Run {
 	return Run{Outputs: []Output{{output, time.Unix(1e9, 1)}}, Command: "cc", Started: time.Unix(1e9, 0), HasDeps: true, Deps: deps}
 }
 
-const markLine = "0\t0\t0\t" + endMark + "\t0\n"
+const markLine = "0\t0\t0\t" + endEntry + "\t0\n"
 
 // The hashes are from logs that these versions of ninja wrote.
 func TestFormatOfEachNinja(t *testing.T) {

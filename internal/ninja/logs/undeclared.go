@@ -12,8 +12,8 @@ import (
 const (
 	// undeclaredPrefix begins the entry of an undeclared output. With the file's own name, "ninja -t cleandead" would remove it.
 	undeclaredPrefix = ".quarry/made/:"
-	// endMark is the last entry that Quarry writes, so all after it are ninja's.
-	endMark = ".quarry/end"
+	// endEntry is the last entry that Quarry writes, so all after it are ninja's.
+	endEntry = ".quarry/end"
 	// announced stands in for the time of a file that is yet to be written.
 	announced = 1
 )

@@ -19,15 +19,6 @@ func (s *Sealer) adopt(file string, data []byte, root *recipe.Root) *sealedFile 
 	return sealed
 }
 
-// Adopted lists the recipes that were found already sealed.
-func (s *Sealer) Adopted() []content.Ref {
-	var refs []content.Ref
-	for _, sealed := range s.adopted {
-		refs = append(refs, sealed.node.Ref)
-	}
-	return refs
-}
-
 // Verify checks that all that is below the adopted recipes is well formed and in
 // the store. If not, the error is an *Error. With none adopted, it costs nothing.
 //

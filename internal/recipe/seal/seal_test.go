@@ -178,8 +178,8 @@ func TestSealedBytesAreAdoptedAndVerified(t *testing.T) {
 			if text != sealed {
 				got = outer.Output("o").Content
 			}
-			if got != node || !slices.Equal(sealer.Adopted(), []content.Ref{node.Ref}) {
-				t.Errorf("got %v, and adopted %v; want %v", got, sealer.Adopted(), node)
+			if got != node {
+				t.Errorf("got %v, want %v", got, node)
 			}
 			err = sealer.Verify(t.Context(), store)
 			if _, refused := errors.AsType[*Error](err); refused != (lost != content.Digest{}) {

@@ -8,10 +8,10 @@ import (
 	"os"
 )
 
-// takePermit holds a user's builders to half of that user's inotify instances,
-// since the system image cannot be watched without one. A permit is a name in the
+// reserveInstance holds a user's builders to half of that user's inotify instances,
+// since the system image cannot be watched without one. A reservation is a name in the
 // abstract socket namespace, which the kernel frees when its holder dies.
-func takePermit() (io.Closer, error) {
+func reserveInstance() (io.Closer, error) {
 	setting, err := os.ReadFile("/proc/sys/fs/inotify/max_user_instances")
 	if err != nil {
 		return nil, err
@@ -20,11 +20,11 @@ func takePermit() (io.Closer, error) {
 	if _, err := fmt.Sscan(string(setting), &instances); err != nil {
 		return nil, err
 	}
-	const maxPermits = 8192
-	for i := range min(instances/2, maxPermits) {
+	const maxReserved = 8192
+	for i := range min(instances/2, maxReserved) {
 		name := &net.UnixAddr{Name: fmt.Sprintf("@quarry-guard-%d-%d", os.Geteuid(), i)}
-		if permit, err := net.ListenUnixgram("unixgram", name); err == nil {
-			return permit, nil
+		if reservation, err := net.ListenUnixgram("unixgram", name); err == nil {
+			return reservation, nil
 		}
 	}
 	return nil, errors.New("other builders hold half of the inotify instances")
