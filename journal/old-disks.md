@@ -33,7 +33,7 @@ ticket refills a witness. It also ends an old cost: restarting a scheduler of fi
 **Witnesses are now only for rollbacks without a sign.** A disk in doubt never votes, so Raft's own argument covers empty disks. That is why a leader may
 tell of a build's end after 10 s without witnesses, and why a plain restart may go on after 50 s.
 
-**The signs** are the inode and birth time of one file, a mark in `/dev/shm`, and what peers saw. The mark is `(term, index)`, not a count of writes, since a
+**The signs** are the inode and birth time of one file, a mark in `/dev/shm` (the code's *bookmark*), and what peers saw. The mark is `(term, index)`, not a count of writes, since a
 checkpoint replaces the store and its count. A matching mark could also prove a disk *new*, and spare the 50 s after a restart of processes. We use it only
 to accuse: the node may have run on another machine in between.
 
