@@ -20,12 +20,12 @@ and a decision that a later one has overturned is marked **superseded**.
 
 | decision | outcome |
 | --- | --- |
-| [Evaluating a build](evaluator.md) | Each build is evaluated alone, and builds meet only at identities. No graph is stored. |
+| [Evaluating a build](evaluator.md) | Each build is evaluated alone, and builds meet only at identities. No graph is stored. Its holding back of wants is **superseded** by [stating them all](stating-wants.md). |
 | [Who evaluates](who-evaluates.md) | The leader, while followers keep their memory warm. **Superseded** by [evaluating on every scheduler](evaluation-shares.md). |
 | [Evaluating on every scheduler](evaluation-shares.md) | Three schedulers evaluate 2.6 times what the leader alone does, and keep their builds through a failover. Builds are refused by the wait that a newcomer would have. |
 | [Monorepos of other shapes](other-shapes.md) | A reference that many steps share is followed once. Eight million selections take 0.25 s, down from 1.97. |
 | [Many cold builds at once](cold-storm.md) | The leader remembers which steps are absent, and large builds give up their timings. Its memory halved. |
-| [Cheap waiting builds, and storms](waiting-builds.md) | A waiting build holds no page. Scattered edits cost a third as much. Its following is **superseded** by [stating all wants](stating-wants.md). |
+| [Cheap waiting builds, and storms](waiting-builds.md) | A waiting build holds no page. Scattered edits cost a third as much. Its following and its windows are **superseded** by [stating all wants](stating-wants.md). |
 | [Every build states all its wants](stating-wants.md) | A want takes about 100 bytes, so no build follows another or holds wants back. A rebuild wants its longest steps first. |
 | [Large merges](large-merges.md) | Changes are spliced into a large directory, and a chain of merges is merged once. 27 s became 0.7. |
 | [Which step runs first](step-order.md) | The longest remaining path, with durations kept by step name. A rebuild took 5 s in place of 7. |
@@ -79,9 +79,9 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A builder's first sight of a large tree](cold-staging.md) | More directories and threads made it twice as quick, for nearly the same CPU. |
 | [The cost of a step](step-cost.md) | Small inputs are copied, and emptied directories are used again. Trivial steps rose from 1,889 to 2,896 a second. |
 | [Steps that follow a large deletion](freed-inodes.md) | Not mended. On ext4 without a journal, new files can queue on one lock for a minute. |
-| [Keeping a step's copies](kept-copies.md) | Private copies stay, and are reshaped for the next step. A cold build took 21 s in place of 36. |
+| [Keeping a step's copies](kept-copies.md) | Private copies stay, and are reshaped for the next step. A cold build of 16,000 steps took 10 s in place of 14. |
 | [Damage to the local cache](builder-damage.md) | An inotify watch on each directory, checked after the run and before the report. Its slow search for rot is **superseded** by verifying what each step opened. |
-| [Verifying what a step read](verifying-inputs.md) | A checksum of each input that was opened, taken once it is closed. A long step waits 2 ms for it. |
+| [Verifying what a step read](verifying-inputs.md) | A checksum of each input that was opened, taken once it is closed. A long step waits 2 ms for it. Its use of inotify for opens is **superseded** by the next. |
 | [Why the storms got slower](hearing-opens.md) | Listings overflowed inotify's queue, so opens now come through fanotify. A configure step costs its builder 85 ms, down from 455. |
 | [An urgent step beside a burst](urgent-steps.md) | A builder's work takes turns by niceness, and few sandboxes start at once. A small step waits 0.1 s in place of 1 to 2. |
 | [Slow and cut-off builders](slow-builders.md) | A builder says how it fares, and the leader ejects outliers. |
@@ -115,7 +115,7 @@ and a decision that a later one has overturned is marked **superseded**.
 
 | subject | outcome |
 | --- | --- |
-| [A shorter manual, and what stayed hand-written](plain.md) | The manual keeps what a user acts on. The memo cache stays our own, because a library's would not replay a seed. A new reader's review added a way into the code. |
+| [A shorter manual, two reviews, and what stayed hand-written](plain.md) | The manual keeps what a user acts on. The memo cache stays our own, because a library's would not replay a seed. Two reviews could follow a step through the code. Many mechanisms went, but the product grew by a third. |
 | [What others do](prior-art.md) | What Quarry takes from other build systems, and what it leaves. |
 | [Simulating the cluster](simulation.md) | The real decision code runs on a simulated network, disk and clock, and one seed replays a failure. |
 | [The recorded check under partitions](recorded-check.md) | Faults overlap in a private network, and fixed sequences aim at the forks that chance misses. |
@@ -124,5 +124,5 @@ and a decision that a later one has overturned is marked **superseded**.
 | [The load model](load-model.md) | A fake monorepo whose right outputs are known without Quarry, so that every measured run is checked. |
 | [Figures on one machine](one-machine.md) | What the present figures leave open, and those of the second version. |
 | [The baseline](baseline.md) | The figures of the first whole version, before any tuning. |
-| [On 400 and 1,000 machines](scale.md) | The aims for added wait were met on 400 builders, and missed on 1,000. |
+| [On 400 and 1,000 machines](scale.md) | The second version's aims for added wait, 1 s and 2 s, were met on 400 builders and missed on 1,000. Today's are stricter. |
 | [Beside Bazel with Buildbarn, and ninja](peers.md) | Quarry was 3.3 times as fast as Bazel on a cold build. Local ninja won on a chain of steps. |
