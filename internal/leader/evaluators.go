@@ -25,6 +25,8 @@ const (
 	// probation is how long one that has lost its builds is the last choice. If its link is slow, it is well until
 	// it fetches the next recipe, and that holds up the ledger's messages for seconds.
 	probation = 30 * time.Second
+	// Each time that one loses builds on probation, it has twice the patience. All are starved then, or it would have had none.
+	maxRelapses = 4
 )
 
 // An EvaluatorStream is the leader's end of its stream to a scheduler's shard.Shard.
@@ -40,6 +42,7 @@ type Evaluator struct {
 	own         bool
 	trouble     time.Duration
 	probation   time.Duration // that is left
+	relapses    int           // in this probation
 	*connection               // nil between streams
 }
 
@@ -170,7 +173,10 @@ func (l *Leader) isBlind(e *Evaluator) bool {
 func (l *Leader) checkEvaluators() {
 	applied := l.config.Ledger.Position().Facts
 	for _, e := range l.evaluators {
-		if e.probation = max(e.probation-TickInterval, 0); !e.serves() {
+		if e.probation = max(e.probation-TickInterval, 0); e.probation == 0 {
+			e.relapses = 0
+		}
+		if !e.serves() {
 			continue
 		}
 		if e.load.Applied >= e.targetFacts && e.load.Orders >= e.targetOrders {
@@ -181,6 +187,9 @@ func (l *Leader) checkEvaluators() {
 		if !behind && !l.isBlind(e) {
 			e.trouble = max(e.trouble-TickInterval/forgiveness, 0)
 		} else if e.trouble = min(e.trouble+TickInterval, e.patience()); e.trouble == e.patience() && len(e.builds) > 0 {
+			if e.probation > 0 {
+				e.relapses = min(e.relapses+1, maxRelapses)
+			}
 			e.trouble, e.probation = maxTrouble, probation
 			l.dismiss(e)
 			continue
@@ -196,7 +205,7 @@ func (e *Evaluator) patience() time.Duration {
 	for _, b := range e.builds {
 		wants += b.recorded
 	}
-	return maxTrouble + (time.Duration(wants) * troublePerWant).Truncate(TickInterval)
+	return maxTrouble<<e.relapses + (time.Duration(wants) * troublePerWant).Truncate(TickInterval)
 }
 
 // verify tells an evaluator that its receipts were sound. Only a barrier shows that no later leader knew better.
