@@ -48,7 +48,7 @@ type farm struct {
 	retained       []content.Ref
 	slowCache      bool // other builds go on while one fetches or retains
 	fetched, wants int
-	mostWants      int // of one build, past which it is told to wait; 0 is no limit
+	mostWants      int // of one build, past which it is told to wait; 0 is no limit, and -1 allows none
 
 	decoded    map[content.Ref]*content.Directory
 	evaluating time.Duration
@@ -345,7 +345,7 @@ func (b *build) Matches(keys []content.Digest) ([]step.ID, error) {
 	return ids, nil
 }
 
-func (b *build) Full() bool { return b.farm.mostWants > 0 && b.wants > b.farm.mostWants }
+func (b *build) Full() bool { return b.farm.mostWants != 0 && b.wants > max(b.farm.mostWants, 0) }
 
 func (b *build) Want(wants []step.Want) {
 	f := b.farm

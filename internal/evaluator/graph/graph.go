@@ -4,7 +4,7 @@
 // Invariants:
 //   - A step or an output of an opened recipe has one cell, which is untouched, pending (it has
 //     a node) or done (it has a result), in that order. A wanted step may do without its node: see wait.go.
-//   - A pending node is on the agenda, or in line for its identity, or stalled on a fetch, or waits on pending nodes,
+//   - A pending node is on the agenda, or paused, or in line for its identity, or stalled on a fetch, or waits on pending nodes,
 //     or waits on its resolved identity. If only those that wait on nodes are left, they form a cycle.
 //   - Edges are never moved. A waiter names its whole reference, and walks it
 //     again from the start when it is woken.
@@ -97,7 +97,13 @@ type turn struct {
 	values []*content.Node // a stack: what the dependencies of those steps give
 	mounts []content.Mount
 
+	paused       []*node // in the midst of their first visits, the innermost first
 	unidentified unidentified
+
+	// See ahead.go.
+	leads      map[lead]bool
+	early      int // the steps that have gone ahead
+	sendsEarly bool
 
 	platform string // the last whose image was looked up
 	image    content.Digest
@@ -139,13 +145,15 @@ type node struct {
 
 	remaining  time.Duration // see pathToEnd; 0 until asked for
 	unresolved int32         // the references that it still waits for
+	next       int32         // while it is paused: the dependency to go on with
 	far        int32         // those references that wait on a node that is not near
 
 	kind      nodeKind
 	generator bool
 	leading   bool // see generatedPath
 	large     bool // its merge needs more than the usual room
-	visited   bool
+	entered   bool // its first visit has begun
+	visited   bool // and ended
 	listed    bool // in Graph.pending
 	forMerge  bool // its parent has no command, and takes its value whole
 	standIn   bool // for one that was dropped: see wait.go
@@ -207,7 +215,9 @@ func (g *Graph) runsSteps() bool { return g.config.RunsSteps }
 func (g *Graph) Ended() bool { return g.Outputs != nil || g.failures.final }
 
 // Busy says whether Advance has work.
-func (g *Graph) Busy() bool { return len(g.agenda)+g.turn.unidentified.Len() > 0 && !g.Ended() }
+func (g *Graph) Busy() bool { return (g.walking() || g.turn.unidentified.Len() > 0) && !g.Ended() }
+
+func (g *Graph) walking() bool { return len(g.agenda)+len(g.turn.paused) > 0 }
 
 // The work of one turn, which keeps a large build from holding a processor for long.
 const (
@@ -224,11 +234,17 @@ func (g *Graph) hasBudget() bool { return g.turn.budget > 0 && g.merging.bytes <
 // Advance does one turn's work.
 func (g *Graph) Advance() {
 	stalled := len(g.stalls.waiters)
+	g.turn.sendsEarly = false
 	for g.turn.budget, g.merging.bytes = WorkPerTurn, 0; g.hasBudget() && g.Busy(); g.turn.budget-- {
 		switch {
+		case g.hasEarlyWants():
+			g.sendEarly()
+			return
 		case len(g.agenda) > 0 && g.turn.unidentified.Len() < maxUnidentified:
 			g.wake()
-		case len(g.agenda) == 0 && len(g.stalls.waiters) > stalled:
+		case g.walking() && g.turn.unidentified.Len() < maxUnidentified:
+			g.unpause()
+		case !g.walking() && len(g.stalls.waiters) > stalled:
 			return // what is stalled may be more urgent
 		case g.identifyBatch():
 			return // so that its wants leave now

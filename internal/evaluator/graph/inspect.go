@@ -131,14 +131,10 @@ func (g *Graph) describe(in *instance, at position) *Description {
 
 // locate returns a step and holds its page. It finds none if that has to be fetched, and asks for it.
 func (g *Graph) locate(in *instance, name string) (at position, found bool) {
-	at.page = in.pageFor(name)
-	p := g.hold(in, at.page)
-	if p == nil {
+	if at, found = g.find(in, name); in.pages[at.page].Page == nil {
 		g.needFetched(in.pageBlob(at.page))
-		return at, false
 	}
-	index, found := p.Find(name)
-	return position{at.page, uint32(index)}, found
+	return at, found
 }
 
 // A stop is a cell that a reference passes: a step, or an output of a recipe.

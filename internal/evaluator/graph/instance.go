@@ -80,6 +80,7 @@ func (g *Graph) open(w waiter, value content.Node, depth int) *instance {
 	}
 	if g.usage.bytes += int64(instanceBytes + len(in.pages)*pageStateBytes); !first.charged.Swap(true) {
 		g.usage.bytes += first.weigh()
+		g.findLeads(in)
 	}
 	g.instances[value.Digest], g.opened = in, append(g.opened, in)
 	return in
@@ -139,14 +140,11 @@ func (g *Graph) findStep(w waiter, from *pageState, name string) (at position, f
 	if !found {
 		// Dependencies tend to be in the order of their steps.
 		if at = (position{in.last.page, in.last.index + 1}); !g.isAt(in, at, name) {
-			at.page = in.pageFor(name)
-			p := g.hold(in, at.page)
-			if p == nil {
+			if at, found = g.find(in, name); in.pages[at.page].Page == nil {
 				g.stall(w, in.blob) // all that is missing of it, or each level of the graph would take a round trip
 				return at, false
 			}
-			index, found := p.Find(name)
-			if at.index = uint32(index); !found {
+			if !found {
 				g.failReference(w, step.InvalidRecipe, "the sealed recipe has no step %q", name)
 				return at, false
 			}
@@ -159,6 +157,17 @@ func (g *Graph) findStep(w waiter, from *pageState, name string) (at position, f
 		from.targets[w.reference] = 1 + in.pages[at.page].start + int32(at.index)
 	}
 	return at, true
+}
+
+// find returns a step and holds its page, if that is at hand. It returns the page's number in any case.
+func (g *Graph) find(in *instance, name string) (at position, found bool) {
+	at.page = in.pageFor(name)
+	p := g.hold(in, at.page)
+	if p == nil {
+		return at, false
+	}
+	index, found := p.Find(name)
+	return position{at.page, uint32(index)}, found
 }
 
 func (g *Graph) isAt(in *instance, at position, name string) bool {

@@ -18,11 +18,12 @@ type Memo struct {
 	merges      *memo.Table[*Merge]      // by memoKey
 	stored      *memo.Table[*Merge]      // likewise: large ones, without their directories
 	durations   durations
+	consumers   consumers
 	epoch       atomic.Uint64
 }
 
-// A Memo of 1 GiB has places for the durations of a million names.
-const bytesPerDuration = 1 << 10
+// A Memo of 1 GiB has places for the durations and the consumers of a million names.
+const bytesPerName = 1 << 10
 
 // NewMemo returns a Memo that holds about limit bytes at most.
 func NewMemo(limit int64) *Memo {
@@ -34,7 +35,8 @@ func NewMemo(limit int64) *Memo {
 		resolutions: memo.New(limit/4, func(*resolution) int64 { return slotBytes + resolutionBytes }),
 		merges:      memo.New(limit/8, func(m *Merge) int64 { return 2*resolutionBytes + m.bytes }),
 		stored:      memo.New(limit/32, func(*Merge) int64 { return slotBytes + resolutionBytes }),
-		durations:   make(durations, 1+limit/bytesPerDuration),
+		durations:   make(durations, 1+limit/bytesPerName),
+		consumers:   make(consumers, 1+limit/bytesPerName),
 	}
 	m.Doubt()
 	return m

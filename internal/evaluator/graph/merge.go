@@ -50,7 +50,8 @@ func (m *merging) footprint() int64 {
 
 // HasBatch says whether the Needs should be met now. Asks go at once, unless that takes a round trip.
 func (g *Graph) HasBatch() bool {
-	return len(g.agenda) == 0 || g.Ended() || len(g.ToFetch()) > 0 || len(g.Asks) > 0 && len(g.Store) == 0 && len(g.Retain) == 0 && len(g.Searches) == 0 ||
+	return !g.walking() || g.turn.sendsEarly || g.Ended() ||
+		len(g.ToFetch()) > 0 || len(g.Asks) > 0 && len(g.Store) == 0 && len(g.Retain) == 0 && len(g.Searches) == 0 ||
 		len(g.Asks)+len(g.Searches) >= asksPerBatch || g.merging.searched >= mergedBytesPerBatch ||
 		g.runsSteps() && g.merging.unstored >= mergedBytesPerBatch
 }
@@ -121,6 +122,7 @@ func (g *Graph) merge(n *node, page *Page, inputs []*content.Node) (m *Merge, is
 		return m, false
 	}
 	g.turn.budget -= mergeWork
+	g.memo.consumers.record(n)
 	_, _, mounts = detach("", "", mounts) // the directories' names are parts of the paths
 	tree, made, err := content.MergeWithin(g.merging.limit(), mounts, g.working.Directory)
 	if _, missing := errors.AsType[*content.MissingError](err); flattened && err != nil && !missing {

@@ -20,25 +20,31 @@ type Page struct {
 	Sibling content.Ref
 	Added   []content.Node
 
-	visits    []atomic.Pointer[lastVisit]    // by step
-	positions []atomic.Uint64                // by dependency: where the step that it names was
-	selected  []atomic.Pointer[content.Node] // by dependency: what it selected; nil if none selects
-	ref       content.Ref
-	offered   atomic.Bool // to later pages, as their sibling
-	charged   atomic.Bool // a build has counted it as its own
+	visits       []atomic.Pointer[lastVisit]    // by step
+	positions    []atomic.Uint64                // by dependency: where the step that it names was
+	selected     []atomic.Pointer[content.Node] // by dependency: what it selected; nil if none selects
+	ref          content.Ref
+	opensSeveral bool        // generators
+	offered      atomic.Bool // to later pages, as their sibling
+	charged      atomic.Bool // a build has counted it as its own
 }
 
 // NewPage takes a nil root for any page but a recipe's first. It is safe for concurrent use.
 func (w *WorkingSet) NewPage(ref content.Ref, table *recipe.Table, root *recipe.Root) *Page {
 	dependencies, _ := table.Dependencies()
 	p := &Page{ref: ref, Table: table, Root: root, visits: make([]atomic.Pointer[lastVisit], table.Len()), positions: make([]atomic.Uint64, dependencies)}
+	selects, generators := false, 0
 	for dependency := range int32(dependencies) {
-		if table.Selecting(dependency) != nil {
-			p.selected = make([]atomic.Pointer[content.Node], dependencies)
-			break
+		if reference := table.Selecting(dependency); reference != nil {
+			if selects = true; reference.Step != "" && opensRecipe(reference.Selections) {
+				generators++
+			}
 		}
 	}
-	if root == nil {
+	if p.opensSeveral = generators > 1; selects {
+		p.selected = make([]atomic.Pointer[content.Node], dependencies)
+	}
+	if p.hasSiblings() {
 		if last, known := w.memo.siblings.Get(p.siblingKey()); known {
 			p.inherit(last, w.memo)
 		}
@@ -46,12 +52,15 @@ func (w *WorkingSet) NewPage(ref content.Ref, table *recipe.Table, root *recipe.
 	return p
 }
 
+// hasSiblings is false for a recipe of one page, since unrelated ones tend to begin with the same name.
+func (p *Page) hasSiblings() bool { return p.Root == nil || len(p.Root.Pages) > 0 && p.Len() > 0 }
+
 func (p *Page) siblingKey() content.Digest { return content.Sum([]byte(p.Name(0))) }
 
 // offer lets later pages inherit from one that a build has been through. One that
 // has only been loaded may know nothing yet, and would pass that on for as long as builds overlap.
 func (p *Page) offer(memo *Memo) {
-	if p.Root == nil && !p.offered.Load() && !p.offered.Swap(true) {
+	if p.hasSiblings() && !p.offered.Load() && !p.offered.Swap(true) {
 		memo.siblings.Replace(p.siblingKey(), p.ref)
 	}
 }
@@ -72,7 +81,7 @@ func (p *Page) inherit(ref content.Ref, memo *Memo) {
 			}
 		}
 	})
-	if len(added) <= p.Len()/2 {
+	if sibling.Root == nil && len(added) <= p.Len()/2 {
 		p.Sibling, p.Added = ref, added
 	}
 }

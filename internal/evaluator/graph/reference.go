@@ -62,7 +62,7 @@ func (g *Graph) walk(w waiter, reference *recipe.Reference, p *pageState) *conte
 
 // stepOutput takes a nil p unless w is a step's.
 func (g *Graph) stepOutput(w waiter, p *pageState, name, output string, selections []recipe.Selection) *content.Node {
-	in, forMerge := w.node.in, w.node.kind == mergeNode && len(selections) == 0
+	in, forMerge := w.node.in, takesWhole(w.node, selections)
 	var c *cell
 	if p != nil && p.targets[w.reference] > 0 {
 		c = &in.steps[p.targets[w.reference]-1]
@@ -75,8 +75,7 @@ func (g *Graph) stepOutput(w waiter, p *pageState, name, output string, selectio
 		}
 		c = in.cellAt(at)
 		if g.reopen(c, forMerge); c.result == nil || c.result == cellWanted {
-			generator := len(selections) > 0 && len(selections[0].Path) == 0
-			if !g.beginStep(node{parent: w.node, at: at, generator: generator, forMerge: forMerge}) {
+			if !g.beginStep(w.node, at, selections) {
 				return nil
 			}
 		}
@@ -92,8 +91,18 @@ func (g *Graph) stepOutput(w waiter, p *pageState, name, output string, selectio
 	return g.failReference(w, step.NoSuchOutput, "step %q has no output %q", name, output)
 }
 
-// beginStep takes a step whose page is held, with its place and how it is needed. It returns false if the build has failed.
-func (g *Graph) beginStep(n node) bool {
+func opensRecipe(selections []recipe.Selection) bool {
+	return len(selections) > 0 && len(selections[0].Path) == 0
+}
+
+// takesWhole says whether n is a merge that selects nothing of a dependency.
+func takesWhole(n *node, selections []recipe.Selection) bool {
+	return n.kind == mergeNode && len(selections) == 0
+}
+
+// beginStep takes a step whose page is held, and what parent selects of its output. It returns false if the build has failed.
+func (g *Graph) beginStep(parent *node, at position, selections []recipe.Selection) bool {
+	n := node{parent: parent, at: at, generator: opensRecipe(selections), forMerge: takesWhole(parent, selections)}
 	if n.generator && !g.countGenerator(n.parent) {
 		return false
 	}

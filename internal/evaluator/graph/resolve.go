@@ -97,6 +97,7 @@ func (g *Graph) remember(n *node, r *resolution, entry *step.Entry) *Result {
 	result, isNew := r.settle(entry, g.epoch)
 	if isNew {
 		g.memo.durations.record(n.name, entry)
+		g.memo.consumers.record(n)
 	}
 	return result
 }

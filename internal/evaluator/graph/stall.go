@@ -34,7 +34,7 @@ func (g *Graph) needFetched(blob content.Node) {
 // ToFetch returns directories, pages and whole recipes to put in the WorkingSet before Resume.
 // It returns none while more may gather for the same round trip.
 func (g *Graph) ToFetch() []content.Node {
-	if g.stalls.malformed || len(g.agenda) > 0 && g.stalls.misses < missesPerFetch {
+	if g.stalls.malformed || g.walking() && g.stalls.misses < missesPerFetch {
 		return nil
 	}
 	return g.stalls.blobs

@@ -39,9 +39,20 @@ func (g *Graph) visitStep(n *node) {
 		return
 	}
 	t := &g.turn
-	uses, base, first := p.Uses(int(n.at.index)), len(t.values), !n.visited
-	n.visited, t.values = true, slices.Grow(t.values, len(uses))
-	for _, dependency := range uses {
+	uses, base, first, from := p.Uses(int(n.at.index)), len(t.values), !n.visited, int(n.next)
+	if !n.entered {
+		if n.entered = true; g.lookAhead(n, p, uses) {
+			g.pause(n, 0)
+			return
+		}
+	}
+	n.next, t.values = 0, slices.Grow(t.values, len(uses))
+	for i, dependency := range uses[from:] {
+		if first && i > 0 && !g.hasBudget() {
+			g.pause(n, from+i)
+			t.values = t.values[:base]
+			return
+		}
 		var value *content.Node
 		if p.values != nil {
 			value = p.values[dependency]
@@ -57,15 +68,30 @@ func (g *Graph) visitStep(n *node) {
 		}
 		t.values = append(t.values, value)
 	}
+	n.visited = true
 	switch inputs := t.values[base:]; {
 	case n.unresolved > 0:
 		g.considerWaiting(n, len(uses))
+	case from > 0: // it lacks the values from before its pause
+		g.visitStep(n)
 	case n.kind == mergeNode:
 		g.resolveMerge(n, p.Page, inputs)
 	default:
 		g.resolveCommand(n, p.Page, inputs)
 	}
 	t.values = t.values[:base]
+}
+
+// pause sets a first visit aside, or else each dependency that is left would get a node. The rest of the visit counts as a reference that is far.
+func (g *Graph) pause(n *node, next int) {
+	n.next, n.unresolved, n.far = int32(next), n.unresolved+1, n.far+1
+	g.turn.paused = append(g.turn.paused, n)
+}
+
+func (g *Graph) unpause() {
+	n := g.turn.paused[0]
+	g.turn.paused, n.unresolved, n.far = g.turn.paused[1:], n.unresolved-1, n.far-1
+	g.visit(n)
 }
 
 func (g *Graph) visitBuild(n *node) {
