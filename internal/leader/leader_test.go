@@ -180,12 +180,12 @@ func TestAnEvaluatorThatLostItsBuildsIsTheLastChoiceForAWhile(t *testing.T) {
 
 func TestAnEvaluatorThatLosesBuildsOnProbationGetsMoreTime(t *testing.T) {
 	h, follower := busy(t)
-	for round, patience := range []time.Duration{700, 700, 1400, 2800} {
+	for round, patience := range []int{700, 700, 1400, 2800} {
 		follower.deaf = true
 		for i, at := 0, ""; at != "follower"; i++ { // it gets one once the leader has a line
 			at = h.submit(fmt.Sprint(round, "/", i)).Evaluator()
 		}
-		h.wait(patience * time.Millisecond)
+		h.wait(time.Duration(patience) * time.Millisecond)
 		early := follower.hungUp
 		if h.wait(time.Second); early || !follower.hungUp {
 			t.Fatalf("round %d: dismissed after %d ms: %v; a second later: %v", round, patience, early, follower.hungUp)
