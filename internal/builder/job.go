@@ -69,7 +69,7 @@ func (b *builder) work(ctx context.Context, r *runner, j *job, lease *wire.Lease
 	attempt, err := r.Run(ctx, &step.Task{
 		ID: wire.ToDigest(lease.GetId()), Name: string(lease.GetStepName()), Command: step.EncodedCommand(lease.GetCommand()),
 		Image: wire.ToDigest(lease.GetImage()), Inputs: wire.ToMounts(lease.GetInputs()), Rerun: lease.GetRerun(), Nice: int(lease.GetNice()),
-		Generation: lease.GetGeneration(),
+		Generation: lease.GetGeneration(), Sample: wire.ToMounts(lease.GetSample()),
 	}, execute.Hooks{
 		Printed: &j.log,
 		Starting: whileLeased(func() {
@@ -98,6 +98,7 @@ func (b *builder) work(ctx context.Context, r *runner, j *job, lease *wire.Lease
 		select {
 		case again := <-j.reupload:
 			if !again {
+				attempt.StoreSample(r.ctx)
 				return
 			}
 		case <-r.ctx.Done():
@@ -117,7 +118,7 @@ func reportOf(attempt *execute.Attempt, err error, interrupted bool) *wire.Repor
 		success := &wire.Success{
 			Outputs: wire.FromOutputs(attempt.Outputs), Log: wire.FromRef(attempt.Log),
 			Receipts: wire.FromReceipts(attempt.Upload.Receipts), Started: attempt.Started.UnixMicro(),
-			InputFiles: attempt.InputFiles, InputBytes: attempt.InputBytes, Timing: timing,
+			InputFiles: attempt.InputFiles, InputBytes: attempt.InputBytes, Timing: timing, Sample: wire.FromMounts(attempt.Sample),
 		}
 		if seen := attempt.Observed; seen != (execute.Observed{}) {
 			success.Observed, success.Family, success.Fingerprint = wire.FromRef(seen.Record), seen.Family[:], seen.Fingerprint[:]

@@ -136,6 +136,7 @@ func (d *Dispatcher) learnPlacement(a *attempt, success *wire.Success) {
 	}
 	d.placer.Finish(d.describe(t), &a.builder.Builder, a.placed, outcome)
 	if outcome.Generator {
+		d.placer.Offer(t.inputs, wire.ToMounts(success.GetSample()))
 		d.keepWarm(t)
 	}
 }

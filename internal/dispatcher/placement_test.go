@@ -367,3 +367,26 @@ func TestFewBuildersFetchHeavyInputsAtOnce(t *testing.T) {
 		t.Fatalf("%d builders fetched at once, and then %d; want 4 each time", len(first), len(second))
 	}
 }
+
+func TestLeasesOfAGeneratorNameItsFirstSampleForAnHour(t *testing.T) {
+	f := newFarm(t)
+	b := f.addBuilder("only", 1)
+	run := func(name, commit string) (sample string) {
+		f.submit(commit, "u", version(name, commit))
+		lease := f.take(b)
+		report := success(lease, commit)
+		report.GetSuccess().Outputs = wire.FromOutputs([]content.Entry{{Name: "out", Node: content.Node{Kind: content.KindRecipe}}})
+		report.GetSuccess().Sample = wire.FromMounts([]content.Mount{{Path: commit, Node: content.File(content.Empty, false)}})
+		f.send(b, report)
+		f.commit()
+		for _, file := range wire.ToMounts(lease.GetSample()) {
+			sample += file.Path
+		}
+		return sample
+	}
+	got := []string{run("configure", "1"), run("configure", "2"), run("other", "3"), run("configure", "4")}
+	f.pass(time.Hour)
+	if got = append(got, run("configure", "5"), run("configure", "6")); !slices.Equal(got, []string{"", "1", "", "1", "", "5"}) {
+		t.Errorf("the leases had the samples %q", got)
+	}
+}

@@ -38,6 +38,8 @@ type Task struct {
 	Families []content.Digest
 	// Nice is how far the process gives way to others. The lease sets it.
 	Nice int
+	// Sample has the text of a recipe that a step like this has written, or nothing. The lease sets it.
+	Sample []content.Mount
 }
 
 // An Entry is the trace's record of one successful attempt. It is immutable.

@@ -648,7 +648,9 @@ type Lease struct {
 	// A rerun for bytes that may yet turn up, so another result is no conflict.
 	Tentative bool `protobuf:"varint,62,opt,name=tentative,proto3" json:"tentative,omitempty"`
 	// Until it starts, a builder whose link is bad may abort it unasked, since a recall would be slow to arrive.
-	Returnable    bool `protobuf:"varint,90,opt,name=returnable,proto3" json:"returnable,omitempty"`
+	Returnable bool `protobuf:"varint,90,opt,name=returnable,proto3" json:"returnable,omitempty"`
+	// At most one: the text of a recipe that a step like this has written. The builder may seal it while the step runs.
+	Sample        []*NamedNode `protobuf:"bytes,91,rep,name=sample,proto3" json:"sample,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -795,6 +797,13 @@ func (x *Lease) GetReturnable() bool {
 	return false
 }
 
+func (x *Lease) GetSample() []*NamedNode {
+	if x != nil {
+		return x.Sample
+	}
+	return nil
+}
+
 // Every lease ends with one report, which frees any slots that it still holds.
 type Report struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -932,9 +941,11 @@ type Success struct {
 	InputBytes int64                  `protobuf:"varint,7,opt,name=input_bytes,json=inputBytes,proto3" json:"input_bytes,omitempty"`
 	// Workspace steps only: what the run looked at, the family that its result
 	// may serve, and the fingerprint of those looks in its own input tree.
-	Observed      *Ref   `protobuf:"bytes,8,opt,name=observed,proto3" json:"observed,omitempty"`
-	Family        []byte `protobuf:"bytes,9,opt,name=family,proto3" json:"family,omitempty"`
-	Fingerprint   []byte `protobuf:"bytes,10,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	Observed    *Ref   `protobuf:"bytes,8,opt,name=observed,proto3" json:"observed,omitempty"`
+	Family      []byte `protobuf:"bytes,9,opt,name=family,proto3" json:"family,omitempty"`
+	Fingerprint []byte `protobuf:"bytes,10,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	// At most one, and only if the lease had none: a sample for later leases. It is stored after the report, if at all.
+	Sample        []*NamedNode `protobuf:"bytes,11,rep,name=sample,proto3" json:"sample,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1035,6 +1046,13 @@ func (x *Success) GetFamily() []byte {
 func (x *Success) GetFingerprint() []byte {
 	if x != nil {
 		return x.Fingerprint
+	}
+	return nil
+}
+
+func (x *Success) GetSample() []*NamedNode {
+	if x != nil {
+		return x.Sample
 	}
 	return nil
 }
@@ -1277,7 +1295,7 @@ const file_work_proto_rawDesc = "" +
 	"\x04data\x18\x04 \x01(\fR\x04data\"7\n" +
 	"\tLeaseName\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06serial\x18\x02 \x01(\x04R\x06serial\"\xbc\x03\n" +
+	"\x06serial\x18\x02 \x01(\x04R\x06serial\"\xea\x03\n" +
 	"\x05Lease\x12(\n" +
 	"\x04name\x18\x01 \x01(\v2\x14.quarry.v1.LeaseNameR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +
@@ -1299,7 +1317,8 @@ const file_work_proto_rawDesc = "" +
 	"\ttentative\x18> \x01(\bR\ttentative\x12\x1e\n" +
 	"\n" +
 	"returnable\x18Z \x01(\bR\n" +
-	"returnable\"\x88\x02\n" +
+	"returnable\x12,\n" +
+	"\x06sample\x18[ \x03(\v2\x14.quarry.v1.NamedNodeR\x06sample\"\x88\x02\n" +
 	"\x06Report\x12&\n" +
 	"\x05lease\x18\x01 \x01(\v2\x10.quarry.v1.LeaseR\x05lease\x12.\n" +
 	"\asuccess\x18\x02 \x01(\v2\x12.quarry.v1.SuccessH\x00R\asuccess\x12.\n" +
@@ -1307,7 +1326,7 @@ const file_work_proto_rawDesc = "" +
 	"\x05fault\x18\x04 \x01(\v2\x10.quarry.v1.FaultH\x00R\x05fault\x12\x16\n" +
 	"\x06killed\x18\x05 \x01(\bR\x06killed\x12)\n" +
 	"\x06timing\x18F \x01(\v2\x11.quarry.v1.TimingR\x06timingB\t\n" +
-	"\aoutcome\"\xf8\x02\n" +
+	"\aoutcome\"\xa6\x03\n" +
 	"\aSuccess\x12.\n" +
 	"\aoutputs\x18\x01 \x03(\v2\x14.quarry.v1.NamedNodeR\aoutputs\x12 \n" +
 	"\x03log\x18\x02 \x01(\v2\x0e.quarry.v1.RefR\x03log\x12.\n" +
@@ -1321,7 +1340,8 @@ const file_work_proto_rawDesc = "" +
 	"\bobserved\x18\b \x01(\v2\x0e.quarry.v1.RefR\bobserved\x12\x16\n" +
 	"\x06family\x18\t \x01(\fR\x06family\x12 \n" +
 	"\vfingerprint\x18\n" +
-	" \x01(\fR\vfingerprint\"Z\n" +
+	" \x01(\fR\vfingerprint\x12,\n" +
+	"\x06sample\x18\v \x03(\v2\x14.quarry.v1.NamedNodeR\x06sample\"Z\n" +
 	"\x06Timing\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\x03R\x05stage\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x03R\x03run\x12\x12\n" +
@@ -1394,26 +1414,28 @@ var file_work_proto_depIdxs = []int32{
 	7,  // 13: quarry.v1.LogExcerpt.lease:type_name -> quarry.v1.LeaseName
 	7,  // 14: quarry.v1.Lease.name:type_name -> quarry.v1.LeaseName
 	14, // 15: quarry.v1.Lease.inputs:type_name -> quarry.v1.NamedNode
-	8,  // 16: quarry.v1.Report.lease:type_name -> quarry.v1.Lease
-	10, // 17: quarry.v1.Report.success:type_name -> quarry.v1.Success
-	15, // 18: quarry.v1.Report.failure:type_name -> quarry.v1.Failure
-	12, // 19: quarry.v1.Report.fault:type_name -> quarry.v1.Fault
-	11, // 20: quarry.v1.Report.timing:type_name -> quarry.v1.Timing
-	14, // 21: quarry.v1.Success.outputs:type_name -> quarry.v1.NamedNode
-	16, // 22: quarry.v1.Success.log:type_name -> quarry.v1.Ref
-	17, // 23: quarry.v1.Success.receipts:type_name -> quarry.v1.Receipt
-	11, // 24: quarry.v1.Success.timing:type_name -> quarry.v1.Timing
-	16, // 25: quarry.v1.Success.observed:type_name -> quarry.v1.Ref
-	0,  // 26: quarry.v1.Fault.cause:type_name -> quarry.v1.Fault.Cause
-	16, // 27: quarry.v1.Fault.missing:type_name -> quarry.v1.Ref
-	7,  // 28: quarry.v1.Acknowledgement.name:type_name -> quarry.v1.LeaseName
-	1,  // 29: quarry.v1.Dispatch.Work:input_type -> quarry.v1.BuilderMessage
-	4,  // 30: quarry.v1.Dispatch.Work:output_type -> quarry.v1.LeaderMessage
-	30, // [30:31] is the sub-list for method output_type
-	29, // [29:30] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	14, // 16: quarry.v1.Lease.sample:type_name -> quarry.v1.NamedNode
+	8,  // 17: quarry.v1.Report.lease:type_name -> quarry.v1.Lease
+	10, // 18: quarry.v1.Report.success:type_name -> quarry.v1.Success
+	15, // 19: quarry.v1.Report.failure:type_name -> quarry.v1.Failure
+	12, // 20: quarry.v1.Report.fault:type_name -> quarry.v1.Fault
+	11, // 21: quarry.v1.Report.timing:type_name -> quarry.v1.Timing
+	14, // 22: quarry.v1.Success.outputs:type_name -> quarry.v1.NamedNode
+	16, // 23: quarry.v1.Success.log:type_name -> quarry.v1.Ref
+	17, // 24: quarry.v1.Success.receipts:type_name -> quarry.v1.Receipt
+	11, // 25: quarry.v1.Success.timing:type_name -> quarry.v1.Timing
+	16, // 26: quarry.v1.Success.observed:type_name -> quarry.v1.Ref
+	14, // 27: quarry.v1.Success.sample:type_name -> quarry.v1.NamedNode
+	0,  // 28: quarry.v1.Fault.cause:type_name -> quarry.v1.Fault.Cause
+	16, // 29: quarry.v1.Fault.missing:type_name -> quarry.v1.Ref
+	7,  // 30: quarry.v1.Acknowledgement.name:type_name -> quarry.v1.LeaseName
+	1,  // 31: quarry.v1.Dispatch.Work:input_type -> quarry.v1.BuilderMessage
+	4,  // 32: quarry.v1.Dispatch.Work:output_type -> quarry.v1.LeaderMessage
+	32, // [32:33] is the sub-list for method output_type
+	31, // [31:32] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_work_proto_init() }

@@ -29,11 +29,13 @@ type Attempt struct {
 	Started                time.Time
 	Timing                 Timing
 	InputFiles, InputBytes int64
+	Sample                 []content.Mount // one or none: see warmup.go
 
 	executor  *Executor
 	hooks     Hooks
 	stage     *staging.Stage
 	result    *outputs.Result
+	sample    *content.Blob
 	workspace *workspace // nil for an ordinary step
 	lapStart  time.Time
 	noCopies  bool
@@ -96,6 +98,11 @@ func (a *Attempt) run(ctx context.Context, task *step.Task, output *log) error {
 	}
 	a.Timing.Stage = a.lap()
 
+	if len(task.Sample) > 0 {
+		warming, stop := context.WithCancel(ctx)
+		defer stop()
+		go e.warmUp(warming, task.Sample[0], inputs.Root)
+	}
 	err = a.spawn(ctx, task, command, output)
 	a.Timing.Run = a.lap()
 	var verified func() error
@@ -111,7 +118,10 @@ func (a *Attempt) run(ctx context.Context, task *step.Task, output *log) error {
 		verified = a.stage.Verify(a.readable)
 	}
 	if err == nil {
-		a.addLog(output)
+		if a.addLog(output); len(task.Sample) == 0 {
+			a.offerSample()
+		}
+		a.result.LargestRecipe = outputs.RecipeFile{}
 		a.result.Bundle.Fresh, a.result.Bundle.Bulk = true, task.Nice >= bulkNice
 		a.Outputs, a.Timing.Seal = a.result.Outputs, a.lap()
 		call(a.hooks.Storing)

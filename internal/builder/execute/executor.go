@@ -55,6 +55,7 @@ type Config struct {
 type Executor struct {
 	config   Config
 	sealed   *seal.Memory
+	samples  *samples
 	verdicts *memo.Table[bool] // whether an input holds the path of a mount
 	system   []string
 	trees    *trees.Cache
@@ -98,7 +99,7 @@ func Open(config Config) (*Executor, error) {
 	opened := opens.NewWatcher()
 	e := &Executor{
 		config: config, trees: trees.NewCache(config.Store), blobs: cache, sandbox: box, guard: g, opens: opened, starts: newStartQueue(), turns: turns,
-		sealed: seal.NewMemory(), system: system, verdicts: memo.New(verdictMemoryBytes, func(bool) int64 { return verdictBytes }),
+		sealed: seal.NewMemory(), samples: newSamples(), system: system, verdicts: memo.New(verdictMemoryBytes, func(bool) int64 { return verdictBytes }),
 		stager: staging.New(config.Dir, cache, g, opened, turns, config.CacheBytes/bytesPerLayerEntry, min(config.CacheBytes, box.Limits().DiskBytes)/copiesShare),
 	}
 	if err := e.probeOpens(); err != nil {

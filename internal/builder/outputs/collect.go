@@ -34,6 +34,14 @@ type Result struct {
 	Bundle  content.Bundle  // all below Outputs that may not be durable yet
 	Written []blobs.Written // the bundle's files
 	Changes Changes         // only from CollectChanges
+
+	LargestRecipe RecipeFile // of those that the step wrote
+}
+
+// A RecipeFile is a recipe before it is sealed.
+type RecipeFile struct {
+	Path string
+	Text []byte
 }
 
 type collector struct {

@@ -66,7 +66,9 @@ func (c *collector) Read(ctx context.Context, name string) ([]byte, error) {
 		return nil, err
 	}
 	data := make([]byte, info.Size())
-	_, err = io.ReadFull(file, data)
+	if _, err = io.ReadFull(file, data); len(data) > len(c.result.LargestRecipe.Text) {
+		c.result.LargestRecipe = RecipeFile{name, data}
+	}
 	return data, err
 }
 

@@ -32,6 +32,7 @@ type part struct {
 	recent  []*Builder // if it is heavy
 	weight  int64      // as last counted; of a lineage, without its large files
 	warm    *warmSet   // of a heavy lineage
+	sample  *sample    // of a generator's lineage
 }
 
 func (p *Placer) part(key content.Digest) *part {

@@ -38,10 +38,11 @@ func NewMemory() *Memory {
 	}
 }
 
-// forFile returns nil for a file that would not fit, whose copies would only displace all others.
+// MaxRememberedBytes is the size of the largest file that fits a Memory. A larger one's sections would only displace all others.
+const MaxRememberedBytes = sectionMemoryBytes / 4
+
 func (m *Memory) forFile(bytes int) *Memory {
-	const weightPerByte = 4
-	if bytes > sectionMemoryBytes/weightPerByte {
+	if bytes > MaxRememberedBytes {
 		return nil
 	}
 	return m

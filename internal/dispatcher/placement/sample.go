@@ -1,0 +1,31 @@
+package placement
+
+import (
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/content"
+)
+
+// sampleLife is how long a sample is taken to resemble what its generator writes. Then a builder offers another.
+const sampleLife = time.Hour
+
+// A sample is the text of a recipe that a generator has written. Sealing it prepares a builder for the next.
+type sample struct {
+	file    []content.Mount
+	expires time.Duration
+}
+
+// Sample returns the one sample of s's lineage, or none.
+func (p *Placer) Sample(s *Step) []content.Mount {
+	if known := s.lineage.sample; known != nil && p.now < known.expires {
+		return known.file
+	}
+	return nil
+}
+
+// Offer takes what a run of s offers as a sample. The first stays, since every builder would fetch a new one.
+func (p *Placer) Offer(s *Step, file []content.Mount) {
+	if len(file) == 1 && p.Sample(s) == nil {
+		s.lineage.sample = &sample{file, p.now + sampleLife}
+	}
+}
