@@ -96,6 +96,7 @@ func (b *buildCommand) seal(ctx context.Context, source client.Source) (*client.
 		return nil, b.notAccepted(ctx, err)
 	}
 	b.clock.lap("seal")
+	releaseGarbage()
 	if b.outputDir != "" {
 		for _, name := range sealed.Outputs {
 			if err := filetree.CheckName(name); err != nil {

@@ -3,6 +3,7 @@ package cli
 import (
 	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
 	"sync"
 )
 
@@ -19,3 +20,15 @@ var postponeCollection = sync.OnceFunc(func() {
 		debug.SetMemoryLimit(limit)
 	}, struct{}{})
 })
+
+// slowExitBytes take the kernel about 10 ms to free.
+const slowExitBytes = 64 << 20
+
+// releaseGarbage gives a large heap's garbage back while the command waits for the cluster. Otherwise that is
+// done when the process exits, and whoever started it waits.
+func releaseGarbage() {
+	heap := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}
+	if metrics.Read(heap); heap[0].Value.Uint64() > slowExitBytes {
+		go debug.FreeOSMemory()
+	}
+}

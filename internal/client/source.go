@@ -104,17 +104,14 @@ func (s *Sealed) seal(ctx context.Context) error {
 
 func (s *Sealed) sealFrom(ctx context.Context, files seal.Files, bundle *content.Bundle) error {
 	s.bundle, s.sealer = bundle, seal.NewSealer(files, bundle)
-	node, root, err := s.sealer.Seal(ctx, s.source.File)
+	node, outputs, err := s.sealer.Seal(ctx, s.source.File)
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
 	if err != nil {
 		return &InputError{err}
 	}
-	s.recipe, s.Outputs = node.Ref, make([]string, len(root.Outputs))
-	for i, output := range root.Outputs {
-		s.Outputs[i] = output.Name
-	}
+	s.recipe, s.Outputs = node.Ref, outputs
 	if name := s.source.Output; name != nil {
 		if !slices.Contains(s.Outputs, *name) {
 			return inputErrorf("%s has no output %q%s", s.source.File, *name, recipe.Suggest(*name, s.Outputs))

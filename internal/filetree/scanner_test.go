@@ -3,6 +3,7 @@ package filetree_test
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/content/contenttest"
 	"github.com/quarrylabs/quarry/internal/filetree"
+	"github.com/quarrylabs/quarry/internal/recipe"
 	"github.com/quarrylabs/quarry/internal/recipe/seal"
 )
 
@@ -105,7 +107,13 @@ func TestLocalPathsFollowLinks(t *testing.T) {
 		"real/sub/build.json": `{"outputs":{"a":"../f","b":"./link"}}`,
 	})
 	bundle := new(content.Bundle)
-	_, sealed, err := seal.NewSealer(filetree.NewScanner(bundle, filetree.Options{}), bundle).Seal(t.Context(), root+"/build.json")
+	node, _, err := seal.NewSealer(filetree.NewScanner(bundle, filetree.Options{}), bundle).Seal(t.Context(), root+"/build.json")
+	succeed(t, err)
+	reader, err := bundle.Get(node.Digest).Open()
+	succeed(t, err)
+	data, err := io.ReadAll(reader)
+	succeed(t, err)
+	sealed, err := recipe.DecodeRoot(data)
 	succeed(t, err)
 	for _, output := range sealed.Outputs {
 		if output.Reference.Content != fileOf("beside the real one") {

@@ -14,8 +14,8 @@ import (
 )
 
 func (s *Sealer) adopt(file string, data []byte, root *recipe.Root) *sealedFile {
-	sealed := s.addRoot(file, data, root)
-	s.adopted = append(s.adopted, sealed)
+	sealed := s.addRoot(file, data, root, root.Below())
+	sealed.root, s.adopted = root, append(s.adopted, sealed)
 	return sealed
 }
 

@@ -108,11 +108,7 @@ func BenchmarkSealNextCommit(b *testing.B) {
 }
 
 func BenchmarkDecode(b *testing.B) {
-	bundle := new(content.Bundle)
-	_, root, err := NewSealer(anyFiles{monorepo(40_000)}, bundle).Seal(b.Context(), "build.json")
-	if err != nil {
-		b.Fatal(err)
-	}
+	_, root, bundle := mustSeal(b, anyFiles{monorepo(40_000)})
 	var pages [][]byte
 	var size int64
 	for _, page := range root.Pages {

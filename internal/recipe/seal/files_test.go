@@ -52,11 +52,20 @@ func beside(text string) memoryFiles {
 func mustSeal(t testing.TB, files Files) (content.Node, *recipe.Root, *content.Bundle) {
 	t.Helper()
 	bundle := new(content.Bundle)
-	node, root, err := NewSealer(files, bundle).Seal(t.Context(), "build.json")
+	node, _, err := NewSealer(files, bundle).Seal(t.Context(), "build.json")
 	if err != nil {
 		t.Fatal(err)
 	}
-	return node, root, bundle
+	return node, rootOf(t, bundle, node), bundle
+}
+
+func rootOf(t testing.TB, bundle *content.Bundle, node content.Node) *recipe.Root {
+	t.Helper()
+	root, err := recipe.DecodeRoot(blobBytes(t, bundle, node.Ref))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return root
 }
 
 // oneStep returns a recipe whose step s has those fields.

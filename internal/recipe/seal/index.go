@@ -70,6 +70,13 @@ func (x *index) grow() {
 	}
 }
 
+// reserve is reset that makes room for so many keys.
+func (x *index) reserve(keys int) {
+	if x.reset(); 2*keys >= len(x.slots) {
+		*x = newIndex(keys)
+	}
+}
+
 func (x *index) reset() {
 	// Clearing costs as much as the room, which one huge step must not pass on to all after it.
 	const reused = 4096

@@ -19,9 +19,10 @@ import (
 // ends, and callers need to look at err only once.
 type lexer struct {
 	source
-	at   int
-	err  *Error
-	keys []key // of all objects that are open
+	at       int
+	err      *Error
+	keys     []key // of all objects that are open
+	keyIndex index
 
 	counts                   func() *Error // the source's checkCounts, run once for all its lexers
 	memberCount, stringCount int           // the second, in this member
@@ -151,7 +152,7 @@ func (l *lexer) members(what string) iter.Seq[key] {
 				break
 			}
 		}
-		if repeat, first, found := findRepeat(l.keys[base:]); found {
+		if repeat, first, found := l.findRepeat(l.keys[base:]); found {
 			l.abort(l.repeated(repeat, first))
 		}
 		l.keys = l.keys[:base]
@@ -167,19 +168,20 @@ func (l *lexer) key() key {
 	return key{text, at}
 }
 
-// findRepeat takes keys in the order of the file, and may reorder them.
-func findRepeat(keys []key) (repeat key, first place, found bool) {
-	// Among a few keys, comparing all pairs is quickest. Among many, sorting makes repeats neighbours.
-	reach := 8
-	if len(keys) > reach {
-		reach = 1
-		slices.SortFunc(keys, func(a, b key) int { return cmp.Or(strings.Compare(a.text, b.text), cmp.Compare(a.at, b.at)) })
+// findRepeat takes keys in the order of the file, and returns the first that repeats an earlier one.
+func (l *lexer) findRepeat(keys []key) (repeat key, first place, found bool) {
+	const few = 8 // among which comparing all pairs is quickest
+	if len(keys) > few {
+		l.keyIndex.reserve(len(keys))
 	}
 	for i, k := range keys {
-		for _, earlier := range keys[max(0, i-reach):i] {
-			if earlier.text == k.text {
-				return k, earlier.at, true
+		same := func(earlier key) bool { return earlier.text == k.text }
+		if len(keys) <= few {
+			if earlier := slices.IndexFunc(keys[:i], same); earlier >= 0 {
+				return k, keys[earlier].at, true
 			}
+		} else if earlier, known := l.keyIndex.insert(hashOf(k.text), func(j int32) bool { return same(keys[j]) }); known {
+			return k, keys[earlier].at, true
 		}
 	}
 	return key{}, 0, false

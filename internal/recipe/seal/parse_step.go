@@ -181,7 +181,7 @@ func (p *parser) settleOutputs() {
 	for i := range s.Outputs {
 		p.keys = append(p.keys, key{s.Outputs[i].Name, s.outputPlaces[i]})
 	}
-	if repeat, _, found := findRepeat(p.keys[base:]); found {
+	if repeat, _, found := p.findRepeat(p.keys[base:]); found {
 		p.fail(repeat.at, `%q is in both "outputs" and "recipes", which share one namespace`, repeat.text)
 	}
 	p.keys = p.keys[:base]

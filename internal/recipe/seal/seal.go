@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/quarrylabs/quarry/internal/content"
@@ -36,9 +37,10 @@ type Sealer struct {
 }
 
 type sealedFile struct {
-	file string // for messages
-	node content.Node
-	root *recipe.Root
+	file    string // for messages
+	node    content.Node
+	outputs []string
+	root    *recipe.Root // if it was adopted
 }
 
 // NewSealer returns a Sealer that adds what it makes to bundle.
@@ -47,11 +49,11 @@ func NewSealer(files Files, bundle *content.Bundle) *Sealer {
 }
 
 // Seal seals the recipe file at path, and adds the roots and pages of it and of
-// the recipe files that it uses to the bundle. A fault of the recipe is an *Error.
+// the recipe files that it uses to the bundle. It returns the names of its outputs, sorted. A fault of the recipe is an *Error.
 //
 // A file whose bytes are already a sealed recipe is adopted as it is. Those bytes
 // may be forged, so call Verify before an upload vouches for them.
-func (s *Sealer) Seal(ctx context.Context, path string) (content.Node, *recipe.Root, error) {
+func (s *Sealer) Seal(ctx context.Context, path string) (node content.Node, outputs []string, err error) {
 	sealed, err := s.sealFile(ctx, path, path)
 	if fault, ok := errors.AsType[*PathError](err); ok {
 		err = &Error{Failure: fault.failure(), File: path, Message: shorten(fault.Error())}
@@ -59,7 +61,7 @@ func (s *Sealer) Seal(ctx context.Context, path string) (content.Node, *recipe.R
 	if err != nil {
 		return content.Node{}, nil, err
 	}
-	return sealed.node, sealed.root, nil
+	return sealed.node, sealed.outputs, nil
 }
 
 var (
@@ -157,7 +159,7 @@ func (s *Sealer) encode(ctx context.Context, d *draft, runs func() []run) (*seal
 }
 
 func (s *Sealer) writeRoot(file string, outputs []recipe.Output, pages []sealedPage) (*sealedFile, error) {
-	root := &recipe.Root{Outputs: outputs}
+	root := &recipe.Root{Outputs: outputs, First: new(recipe.Page)} // the first page is encoded already
 	for _, page := range pages[1:] {
 		root.Pages = append(root.Pages, page.PageRef)
 		s.bundle.Add(page.blob)
@@ -171,16 +173,15 @@ func (s *Sealer) writeRoot(file string, outputs []recipe.Output, pages []sealedP
 		message := fmt.Sprintf("the outputs and the index of steps may take %d MiB when sealed", recipe.MaxPageBytes>>20)
 		return nil, &Error{Failure: step.LimitExceeded, File: file, Message: message}
 	}
-	// The strings of this root are parts of the source, which a decoded one does not keep alive.
-	root, err = recipe.DecodeRoot(data)
-	if err != nil {
-		return nil, fmt.Errorf("sealing %s: %w", file, err)
-	}
-	return s.addRoot(file, data, root), nil
+	return s.addRoot(file, data, root, append(pages[0].blob.Below(), root.Below()...)), nil
 }
 
-func (s *Sealer) addRoot(file string, data []byte, root *recipe.Root) *sealedFile {
-	blob := treeBlob(data, root.Below(), file)
+func (s *Sealer) addRoot(file string, data []byte, root *recipe.Root, below []content.Ref) *sealedFile {
+	blob := treeBlob(data, below, file)
 	s.bundle.Add(blob)
-	return &sealedFile{file, content.Node{Ref: blob.Ref, Kind: content.KindRecipe}, root}
+	sealed := &sealedFile{file: file, node: content.Node{Ref: blob.Ref, Kind: content.KindRecipe}, outputs: root.OutputNames()}
+	for i, name := range sealed.outputs {
+		sealed.outputs[i] = strings.Clone(name) // or it would keep the whole source alive
+	}
+	return sealed
 }

@@ -170,13 +170,14 @@ func TestSealedBytesAreAdoptedAndVerified(t *testing.T) {
 				t.Fatal(err)
 			}
 			store.Delete(lost)
-			sealer := NewSealer(memoryFiles{"build.json": text, "in": sealed}, new(content.Bundle))
-			got, outer, err := sealer.Seal(t.Context(), "build.json")
+			outer := new(content.Bundle)
+			sealer := NewSealer(memoryFiles{"build.json": text, "in": sealed}, outer)
+			got, _, err := sealer.Seal(t.Context(), "build.json")
 			if err != nil {
 				t.Fatal(err)
 			}
 			if text != sealed {
-				got = outer.Output("o").Content
+				got = rootOf(t, outer, got).Output("o").Content
 			}
 			if got != node {
 				t.Errorf("got %v, want %v", got, node)
@@ -227,7 +228,8 @@ func FuzzSeal(f *testing.F) {
 				}
 			}
 		}
-		node, root, err := NewSealer(beside(text), new(content.Bundle)).Seal(t.Context(), "build.json")
+		bundle := new(content.Bundle)
+		node, _, err := NewSealer(beside(text), bundle).Seal(t.Context(), "build.json")
 		if _, refused := errors.AsType[*Error](err); refused || recipe.IsSealed([]byte(text)) {
 			return
 		}
@@ -235,7 +237,7 @@ func FuzzSeal(f *testing.F) {
 		if err := errors.Join(err, json.Unmarshal([]byte(strings.TrimPrefix(text, "\ufeff")), &value)); err != nil {
 			t.Fatal(err)
 		}
-		for _, s := range root.First.Steps {
+		for _, s := range rootOf(t, bundle, node).First.Steps {
 			if command, err := s.Command.Decode(); s.Command != "" && (err != nil || recipe.CheckCommand(command) != nil) {
 				t.Fatalf("sealed a bad command: %q", s.Command)
 			}
@@ -251,14 +253,14 @@ func FuzzSeal(f *testing.F) {
 func TestPagesOfALargeFileAreWrittenAgainAlike(t *testing.T) {
 	small := monorepo(3000)
 	large := append(slices.Clone(small), strings.Repeat(" ", keptSourceBytes)...)
-	var kept, discarded content.Bundle
+	var kept content.Bundle
 	want, _, err := NewSealer(anyFiles{small}, &kept).Seal(t.Context(), "build.json")
 	if err != nil {
 		t.Fatal(err)
 	}
-	got, root, err := NewSealer(anyFiles{large}, &discarded).Seal(t.Context(), "build.json")
-	if err != nil || got != want || len(root.Pages) < 10 {
-		t.Fatalf("got %v, %v; want %v", got, err, want)
+	got, root, discarded := mustSeal(t, anyFiles{large})
+	if got != want || len(root.Pages) < 10 || !slices.Equal(discarded.Get(got.Digest).Below(), root.Below()) {
+		t.Fatalf("got %v, want %v", got, want)
 	}
 	for _, ref := range root.Pages {
 		page := sealedPage{ref, discarded.Get(ref.Digest)}
