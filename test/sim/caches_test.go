@@ -112,8 +112,16 @@ func loseBytesAndBuildAgain(c *cluster, want step.FailureName) {
 // while a receipt of its old disk still counts.
 func TestLedgerForgetsThatAWipedNodeHasStarted(t *testing.T) {
 	t.Parallel()
-	play(t, 1, usual, func(c *cluster) {
+	// An empty node also waits for its witness to be refilled, so only an old one rests on the barrier alone.
+	for _, how := range []loss{emptied, rolledBackUnseen} {
+		play(t, 1, usual, forgetAStart(how))
+	}
+}
+
+func forgetAStart(how loss) func(*cluster) {
+	return func(c *cluster) {
 		first, twin := c.caches[0], c.caches[1]
+		first.backUp()
 		o, b := c.rollDice()
 		for _, other := range c.caches[1:] {
 			other.setDisk(full)
@@ -133,7 +141,7 @@ func TestLedgerForgetsThatAWipedNodeHasStarted(t *testing.T) {
 		for _, other := range c.caches[1:] {
 			leader.Cut(other.Machine)
 		}
-		first.loseDisk(true)
+		first.lose(how)
 		first.start()
 		c.await("the fact", time.Minute, func() bool {
 			return leader.life.replica.State().Incarnation(first.Name) == first.life.incarnation
@@ -154,7 +162,7 @@ func TestLedgerForgetsThatAWipedNodeHasStarted(t *testing.T) {
 		c.restore()
 		c.expect(o, succeeded)
 		twin.loseDisk(true)
-	})
+	}
 }
 
 // The outputs are random, so a build that took them for lost would fail as nondeterministic.

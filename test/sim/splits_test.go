@@ -1,6 +1,12 @@
 package sim
 
-import "testing"
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quarrylabs/quarry/test/sim/kernel"
+)
 
 func TestStormsOfMovingPartitions(t *testing.T) { runStorms(t, *seedCount/2, splitStorm) }
 
@@ -32,5 +38,40 @@ func TestRemovalInAMovingPartitionLeavesTwoCopies(t *testing.T) {
 		if err := simulate(seed, transcript(), splitStorm); err != nil {
 			t.Errorf("seed %d: %v", seed, err)
 		}
+	}
+}
+
+// A scheduler and a cache node forget a build, with a sign of that, and join two that never heard of it.
+func TestDisksWithASignMakeNoMajority(t *testing.T) {
+	t.Parallel()
+	for _, how := range []loss{emptied, copied, overwritten} {
+		play(t, 1, usual, func(c *cluster) {
+			build := func() { c.expect(c.order(c.workload.around(c.workload.steady, source), false), succeeded) }
+			isolate := func(far []*node) {
+				isFar := func(m *kernel.Machine) bool {
+					return slices.ContainsFunc(far, func(n *node) bool { return n.Machine == m })
+				}
+				c.Heal()
+				c.CutWhere(func(from, to *kernel.Machine) bool { return isFar(from) != isFar(to) })
+			}
+			build()
+			c.wait(time.Second)
+			followers := slices.DeleteFunc(slices.Clone(c.schedulers), func(s *scheduler) bool { return s == c.leader() })
+			behind, victims := []*node{followers[0].node, c.caches[0].node}, []*node{followers[1].node, c.caches[1].node}
+			for _, n := range victims {
+				n.backUp()
+			}
+			isolate(behind)
+			build()
+			isolate(slices.Concat(behind, victims))
+			for _, n := range victims {
+				n.lose(how)
+				n.start()
+			}
+			c.wait(2 * time.Minute)
+			c.demand(c.leader() == nil, "there is a leader, beside disks that were %s", how)
+			c.restore()
+			build()
+		})
 	}
 }

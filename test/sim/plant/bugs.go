@@ -87,7 +87,7 @@ var bugs = []bug{
 	{
 		"an old disk: a rollback in place goes unnoticed", "internal/ledger/provenance/provenance.go",
 		"found = RolledBack", "found = None",
-		movingPartitions,
+		"TestDisksWithASignMakeNoMajority", // too rare in random runs
 	},
 	{
 		"an old disk: a leader that is cut off refills and admits", "internal/ledger/commit/ticket.go",
