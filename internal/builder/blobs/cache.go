@@ -57,6 +57,7 @@ type Cache struct {
 	guard    *guard.Guard
 	turns    *priority.Queue
 	small    *memo.Table[[]byte]
+	fetched  *memo.Table[struct{}] // into small
 	shards   [shardCount]lazyDirectory
 	tempDirs [parallelFetches]lazyDirectory
 	// descriptors is /proc/self/fd, through which a file gets its first name.
@@ -84,6 +85,7 @@ func New(dir string, store content.Store, budget int64, g *guard.Guard, turns *p
 	small := memo.New(smallBudget, func(data []byte) int64 { return int64(len(data)) + smallOverhead })
 	return &Cache{
 		dir: dir, store: store, budget: budget, guard: g, turns: turns, small: small, descriptors: descriptors,
+		fetched: memo.New(rememberedFetches, func(struct{}) int64 { return 1 }),
 		entries: map[Key]*entry{}, rounds: semaphore.NewWeighted(parallelRounds),
 	}, nil
 }
@@ -92,6 +94,8 @@ func New(dir string, store content.Store, budget int64, g *guard.Guard, turns *p
 type Hold struct {
 	cache   *Cache
 	entries map[Key]*entry
+	// small is nil unless the files are only to be copied. It then has the bytes of those that need not be on the disk.
+	small map[content.Ref][]byte
 }
 
 func (c *Cache) hold(keys []Key) *Hold {
@@ -129,8 +133,8 @@ func (h *Hold) claim(own *arrival) (mine []*entry, others map[*arrival]bool) {
 	h.cache.mu.Lock()
 	defer h.cache.mu.Unlock()
 	for _, e := range h.entries {
-		switch {
-		case e.whole:
+		switch _, inMemory := h.small[e.Ref]; {
+		case e.whole || inMemory:
 		case e.arrival == nil:
 			e.arrival = own
 			mine = append(mine, e)

@@ -2,91 +2,81 @@ package blobs
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"io"
-	"slices"
-	"sync"
 
 	"github.com/quarrylabs/quarry/internal/content"
 )
 
-// A small file that is copied stays in memory, where it costs no inode and no reading.
+// A small file that is copied stays in memory, where it costs no inode and no reading. If it
+// has been pushed out of there and must be fetched again, it goes to the disk.
 const (
 	maxSmallBytes = 32 << 10
-	smallBudget   = 8 << 20
+	smallBudget   = 16 << 20
 	smallOverhead = 128 // of an entry in the table
-	// More absent files than this are likely shared headers. They go to the disk, where steps that arrive together share one fetch.
-	maxOwnFetch = 8
+	// rememberedFetches is how many small files are known to have been fetched.
+	rememberedFetches = 64 << 10
 )
 
 // Originals are files that are ready to be copied.
-type Originals struct {
-	hold  *Hold
-	small map[content.Ref][]byte
-}
+type Originals struct{ hold *Hold }
 
 // AcquireOriginals is like Acquire, for files that will not be linked.
 func (c *Cache) AcquireOriginals(ctx context.Context, keys []Key) (*Originals, error) {
-	o := &Originals{small: map[content.Ref][]byte{content.Empty: nil}}
-	var onDisk []Key
-	var absent []Key
+	small := make(map[content.Ref][]byte, len(keys))
+	var others []Key
 	for _, key := range keys {
-		if key.Ref == content.Empty {
-			continue
-		}
-		if data, ok := c.inMemory(key); ok {
-			o.small[key.Ref] = data
-		} else if key.Size > maxSmallBytes || c.has(key) {
-			onDisk = append(onDisk, key)
+		if data, ok := c.inMemory(key.Ref); ok {
+			small[key.Ref] = data
 		} else {
-			absent = append(absent, key)
+			others = append(others, key)
 		}
 	}
-	var refs []content.Ref
-	for _, key := range absent {
-		if len(absent) > maxOwnFetch {
-			onDisk = append(onDisk, key)
-		} else if !slices.Contains(refs, key.Ref) {
-			refs = append(refs, key.Ref)
-		}
-	}
-	o.hold = c.hold(onDisk)
-	var missing Missing
-	err := missing.Absorb(o.hold.fill(ctx))
-	if err == nil && len(refs) > 0 {
-		var mu sync.Mutex
-		err = missing.Absorb(c.store.Fetch(ctx, refs, func(ref content.Ref, data []byte) error {
-			mu.Lock()
-			defer mu.Unlock()
-			o.small[ref] = bytes.Clone(data) // data may be part of a large message
-			c.small.Add(ref.Digest, o.small[ref])
-			return nil
-		}))
-	}
-	if err = cmp.Or(err, missing.Err()); err != nil {
-		o.Release()
+	h := c.hold(others)
+	h.small = small
+	if err := h.fill(ctx); err != nil {
+		h.Release()
 		return nil, err
 	}
-	return o, nil
+	return &Originals{h}, nil
 }
 
-func (c *Cache) inMemory(key Key) ([]byte, bool) {
-	data, ok := c.small.Get(key.Digest)
-	return data, ok && int64(len(data)) == key.Size
+func (c *Cache) inMemory(ref content.Ref) ([]byte, bool) {
+	if ref == content.Empty {
+		return nil, true
+	}
+	data, ok := c.small.Get(ref.Digest)
+	return data, ok && int64(len(data)) == ref.Size
 }
 
-func (c *Cache) has(key Key) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.entries[key] != nil
+// receive takes a claimed file from the store.
+func (h *Hold) receive(ctx context.Context, e *entry, data []byte) error {
+	c := h.cache
+	if _, again := c.fetched.Get(e.Digest); again || h.small == nil || e.Size > maxSmallBytes {
+		return c.writeBytes(ctx, e, data)
+	}
+	c.fetched.Add(e.Digest, struct{}{})
+	data = bytes.Clone(data) // it may be part of a large message
+	c.small.Add(e.Digest, data)
+	return h.recall(ctx, e, data)
+}
+
+// recall takes a claimed file from memory.
+func (h *Hold) recall(ctx context.Context, e *entry, data []byte) error {
+	if h.small == nil {
+		return h.cache.writeBytes(ctx, e, data)
+	}
+	h.cache.mu.Lock()
+	defer h.cache.mu.Unlock()
+	h.small[e.Ref] = data
+	return nil
 }
 
 // Copy writes a file's bytes to w, and returns their checksum.
 func (o *Originals) Copy(key Key, w io.Writer) (sum Checksum, err error) {
-	data, ok := o.small[key.Ref]
+	data, ok := o.hold.small[key.Ref]
 	if !ok {
-		data, ok = o.hold.cache.inMemory(key)
+		data, ok = o.hold.cache.inMemory(key.Ref)
 	}
 	if ok {
 		_, err = io.MultiWriter(&sum, w).Write(data)

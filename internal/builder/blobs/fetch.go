@@ -37,7 +37,10 @@ func (h *Hold) fill(ctx context.Context) error {
 	for {
 		own := &arrival{priority.Of(ctx), make(chan struct{})}
 		mine, others := h.claim(own)
-		err := h.cache.fetch(ctx, mine, &missing)
+		var err error
+		if len(mine) > 0 {
+			err = h.fetch(ctx, mine, &missing)
+		}
 		h.cache.land(mine, own)
 		if err != nil {
 			return err
@@ -45,7 +48,7 @@ func (h *Hold) fill(ctx context.Context) error {
 		if len(others) == 0 {
 			return missing.Err()
 		}
-		// What the others fail to fetch is claimed on the next round.
+		// What the others fail to fetch, or keep in memory, is claimed on the next round.
 		if err := await(ctx, others); err != nil {
 			return err
 		}
@@ -66,43 +69,38 @@ func await(ctx context.Context, arrivals map[*arrival]bool) error {
 	return nil
 }
 
-func (c *Cache) fetch(ctx context.Context, entries []*entry, missing *Missing) error {
-	if len(entries) == 0 {
-		return nil
+func (h *Hold) fetch(ctx context.Context, entries []*entry, missing *Missing) error {
+	batches := cutBatches(entries)
+	if len(batches) == 1 {
+		return missing.Absorb(h.fetchBatch(ctx, batches[0]))
 	}
-	slices.SortFunc(entries, func(a, b *entry) int { return cmp.Compare(a.serial, b.serial) }) // so that batches share no shard
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(priority.Workers(ctx, parallelFetches))
-	var batch []*entry
-	var bytes int64
-	flush := func() {
-		full := batch
-		group.Go(func() error { return missing.Absorb(c.fetchBatch(ctx, full)) })
-		batch, bytes = nil, 0
-	}
-	for _, e := range entries {
-		if e.Size > batchBytes || e.Ref == content.Empty {
-			group.Go(func() error { return missing.Absorb(c.stream(ctx, e)) })
-			continue
-		}
-		if len(batch) == batchFiles || bytes+e.Size > batchBytes {
-			flush()
-		}
-		batch, bytes = append(batch, e), bytes+e.Size
-	}
-	if len(batch) > 0 {
-		flush()
+	for _, batch := range batches {
+		group.Go(func() error { return missing.Absorb(h.fetchBatch(ctx, batch)) })
 	}
 	return group.Wait()
 }
 
-func (c *Cache) stream(ctx context.Context, e *entry) error {
-	return c.write(e, func(w io.Writer) error {
-		if e.Ref == content.Empty {
-			return nil
+// cutBatches groups entries so that batches share no shard. One that streams is a batch alone.
+func cutBatches(entries []*entry) (batches [][]*entry) {
+	slices.SortFunc(entries, func(a, b *entry) int { return cmp.Compare(a.serial, b.serial) })
+	var batch []*entry
+	var bytes int64
+	for _, e := range entries {
+		if e.Size > batchBytes {
+			batches = append(batches, []*entry{e})
+			continue
 		}
-		return c.store.Copy(ctx, e.Ref, turnWriter{ctx, c.turns, w})
-	})
+		if len(batch) == batchFiles || bytes+e.Size > batchBytes {
+			batches, batch, bytes = append(batches, batch), nil, 0
+		}
+		batch, bytes = append(batch, e), bytes+e.Size
+	}
+	if len(batch) > 0 {
+		batches = append(batches, batch)
+	}
+	return batches
 }
 
 // A turnWriter takes a turn for each write.
@@ -117,19 +115,31 @@ func (t turnWriter) Write(data []byte) (int, error) {
 	return t.w.Write(data)
 }
 
-func (c *Cache) fetchBatch(ctx context.Context, batch []*entry) error {
+func (h *Hold) fetchBatch(ctx context.Context, batch []*entry) error {
+	c := h.cache
+	if e := batch[0]; e.Size > batchBytes {
+		return c.write(e, func(w io.Writer) error { return c.store.Copy(ctx, e.Ref, turnWriter{ctx, c.turns, w}) })
+	}
 	twins := make(map[content.Ref][]*entry, len(batch))
 	refs := make([]content.Ref, 0, len(batch))
 	for _, e := range batch {
+		if data, ok := c.inMemory(e.Ref); ok {
+			if err := h.recall(ctx, e, data); err != nil {
+				return err
+			}
+			continue
+		}
 		if twins[e.Ref] == nil {
 			refs = append(refs, e.Ref)
 		}
 		twins[e.Ref] = append(twins[e.Ref], e)
 	}
+	if len(refs) == 0 {
+		return nil
+	}
 	return c.store.Fetch(ctx, refs, func(ref content.Ref, data []byte) error {
-		defer c.turns.Take(ctx).End()
 		for _, e := range twins[ref] {
-			if err := c.write(e, func(w io.Writer) error { _, err := w.Write(data); return err }); err != nil {
+			if err := h.receive(ctx, e, data); err != nil {
 				return err
 			}
 		}

@@ -96,6 +96,11 @@ func (c *Cache) write(e *entry, fill func(io.Writer) error) error {
 	return err
 }
 
+func (c *Cache) writeBytes(ctx context.Context, e *entry, data []byte) error {
+	defer c.turns.Take(ctx).End()
+	return c.write(e, func(w io.Writer) error { _, err := w.Write(data); return err })
+}
+
 // Matches notices a write by anyone else, which moves the time or the size.
 func (k Key) Matches(stat *unix.Stat_t) bool {
 	return stat.Size == k.Size && stat.Mtim == unix.Timespec{Sec: FixedTime} && stat.Mode == unix.S_IFREG|k.Mode()

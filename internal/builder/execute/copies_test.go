@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 
@@ -169,13 +170,53 @@ func TestNoOutcomeComesFromRotInAKeptCopy(t *testing.T) {
 }
 
 func TestKeptCopiesStayWithinTheirBudget(t *testing.T) {
-	const cacheBytes, entries = 64 << 20, 50
-	r := newRig(t, cacheBytes)
-	for shape := range 50 {
-		r.keepCopies(r.mounts(numbered(fmt.Sprint("shape", shape, "-"), entries, entries))...)
+	const cacheBytes, entries, shapes = 320 << 20, 300, 40 // too many entries for one shape to be made from another
+	r, sets := newRig(t, cacheBytes), map[string]bool{}
+	for shape := range shapes {
+		sets[r.keepCopies(r.mounts(numbered(fmt.Sprint("shape", shape, "-"), entries, entries))...)] = true
 	}
-	if kept := len(r.find("b*/u/*")); kept*entries*4096 > cacheBytes/copiesShare {
-		t.Errorf("%d sets of copies are kept", kept)
+	if kept := len(r.find("b*/u/*")); kept*entries*4096 > cacheBytes/copiesShare || len(sets) < shapes/2 {
+		t.Errorf("%d of %d sets of copies are kept", kept, len(sets))
+	}
+}
+
+func TestUnlikeInputsOfOneSizeAreCopiedAndFetchedOnce(t *testing.T) {
+	r := newRig(t, 1<<30)
+	dir := r.keepCopies(r.mounts(numbered("first", 60, 20))...)
+	for round := range 3 {
+		tree := numbered(fmt.Sprint("round", round, "-"), 60, 20)
+		inputs := r.mounts(tree)
+		attempt, err := r.try(shell(": >out", "out"), inputs...)
+		if err != nil || attempt.stage.Upper != dir {
+			t.Fatalf("round %d did not get the last step's copies: %v", round, err)
+		}
+		for _, input := range inputs {
+			r.store.Delete(input.Node.Digest)
+		}
+		large := r.mount("large", numbered("large", 2000, 100)) // needs an overlay, and so links to files that were only in memory
+		if got := r.output(shell("mkdir out; cp -R round* out", "out"), append(inputs, large)...); got != r.expected(tree) {
+			t.Errorf("round %d saw another tree than its inputs", round)
+		}
+	}
+}
+
+func TestCopiedFilesThatOutgrowMemoryAreFetchedTwiceAtMost(t *testing.T) {
+	r, padding := newRig(t, 1<<30), strings.Repeat("x", 30<<10)
+	var steps [][]content.Mount
+	for i := range 30 {
+		tree := numbered(fmt.Sprint("step", i, "-"), 50, 50)
+		for path := range tree {
+			tree[path] += padding
+		}
+		steps = append(steps, r.mounts(tree))
+	}
+	for pass := range 3 {
+		for _, inputs := range steps {
+			r.output(shell(": >out", "out"), inputs...)
+			for i := 0; pass == 1 && i < len(inputs); i++ {
+				r.store.Delete(inputs[i].Node.Digest)
+			}
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package staging
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -20,13 +21,15 @@ const (
 	trustedIdle = time.Second
 	// candidates is how many of the latest sets are compared with a step's inputs.
 	candidates = 32
-	// Inputs deserve kept copies once they resemble recurrences of the last remembered ones.
+	// Inputs deserve a new set once recurrences of the last remembered ones could have served them.
 	recurrences, remembered = 4, 16
 
 	// Effort is counted in entries written. So many bytes take as long as one.
-	bytesPerEffort = 64 << 10
+	bytesPerEffort = 32 << 10
 	slightEffort   = 4
-	blockBytes     = 4096
+	// An overlay costs overlayEffort to mount, fill and clear, and half an effort for each entry that is reached through it.
+	overlayEffort = 128
+	blockBytes    = 4096
 )
 
 // A copyPool holds the free work directories that still have their last step's copies.
@@ -45,8 +48,6 @@ func (s *copyPool) take(inputs *trees.Tree) (start *workDir, worthwhile bool) {
 	if inputs.Weight > maxKeptEntries || inputs.Bytes > maxKeptBytes || room(inputs) >= s.budget/copiesShare {
 		return nil, false
 	}
-	whole := treeEffort(inputs)
-	near := whole/4 + slightEffort
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	recent := s.recent
@@ -54,27 +55,22 @@ func (s *copyPool) take(inputs *trees.Tree) (start *workDir, worthwhile bool) {
 
 	s.wasted = max(0, s.wasted-slightEffort)
 
-	best, least := -1, whole/2+slightEffort+1
+	best, least := -1, int64(math.MaxInt64)
 	for i := len(s.workDirs) - 1; i >= max(0, len(s.workDirs)-candidates) && least > slightEffort; i-- {
-		if n := effort(s.workDirs[i].copies, inputs); n < least {
+		if n, pays := reshaping(s.workDirs[i].copies, inputs); pays && n < least {
 			best, least = i, n
 		}
 	}
-	if least > near {
-		similar := 0
-		for _, other := range recent {
-			if effort(other, inputs) <= near {
-				similar++
-			}
-		}
-		if similar < recurrences {
-			return nil, false
+	if best >= 0 {
+		return s.withdraw(best), true
+	}
+	similar := 0
+	for _, other := range recent {
+		if _, pays := reshaping(other, inputs); pays {
+			similar++
 		}
 	}
-	if best < 0 {
-		return nil, s.wasted == 0
-	}
-	return s.withdraw(best), true
+	return nil, similar >= recurrences && s.wasted == 0
 }
 
 // noteWaste notes copies that served no further. So steps that change their inputs soon get overlays.
@@ -105,10 +101,15 @@ func (s *copyPool) withdraw(i int) *workDir {
 
 func room(tree *trees.Tree) int64 { return tree.Bytes + tree.Weight*blockBytes }
 
-// effort estimates the work of reshaping copies. What is lost counts too, so that a small step spoils no large set of copies.
-func effort(have, want *trees.Tree) int64 {
+// reshaping estimates the effort of turning copies into others, and reports whether that beats an overlay. Their
+// sizes must be alike, since a new file costs more than an overwritten one, and a small step should spoil no large set.
+func reshaping(have, want *trees.Tree) (effort int64, pays bool) {
+	had, wanted := treeEffort(have), treeEffort(want)
+	if max(had, wanted) > min(had, wanted)*3/2+slightEffort {
+		return 0, false
+	}
 	lost, written := difference(have, want)
-	return max(lost, written)
+	return max(lost, written), written <= overlayEffort+want.Weight/2
 }
 
 func difference(have, want *trees.Tree) (lost, written int64) {

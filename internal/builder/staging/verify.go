@@ -25,6 +25,11 @@ import (
 // verifyInterval is how often a running step's closed files are verified.
 const verifyInterval = 100 * time.Millisecond
 
+// untilRoundAfter makes the timers of all steps fall together, so that they share a wake-up and the reading of a file.
+func untilRoundAfter(rest time.Duration) time.Duration {
+	return time.Until(time.Now().Add(rest + verifyInterval).Truncate(verifyInterval))
+}
+
 // inlineBytes is the size of copies up to which reading them costs less than waking a thread.
 const inlineBytes = 128 << 10
 
@@ -127,7 +132,7 @@ func (t *linkTree) verifyAccessed(ctx context.Context, cache *blobs.Cache, ended
 func (st *Stage) verifyMeanwhile() {
 	ctx, cancel := context.WithCancel(priority.With(context.Background(), priority.Background))
 	stopped := make(chan struct{})
-	timer := time.AfterFunc(verifyInterval, func() {
+	timer := time.AfterFunc(untilRoundAfter(verifyInterval/2), func() {
 		defer close(stopped)
 		for ctx.Err() == nil {
 			began := time.Now()
@@ -135,7 +140,7 @@ func (st *Stage) verifyMeanwhile() {
 				_ = t.verifyAccessed(ctx, st.stager.blobs, time.Time{})
 			}
 			select { // a step that keeps opening a large file gets no more than half of a processor for this
-			case <-time.After(max(verifyInterval, time.Since(began))):
+			case <-time.After(untilRoundAfter(time.Since(began))):
 			case <-ctx.Done():
 			}
 		}
