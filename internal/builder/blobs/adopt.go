@@ -3,10 +3,13 @@ package blobs
 import (
 	"io/fs"
 	"slices"
+	"sync"
 	"syscall"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"github.com/quarrylabs/quarry/internal/builder/priority"
 )
 
 // A Written is a file that a step wrote. It had Key's bytes when it looked like Hashed.
@@ -17,44 +20,43 @@ type Written struct {
 	Hashed fs.FileInfo
 }
 
-// Adopt links files into the cache, and resets their modes and times. It may decline any.
-func (c *Cache) Adopt(files []Written) {
-	if len(files) <= batchFiles {
-		c.adoptBatch(files)
-		return
-	}
-	var group errgroup.Group
-	group.SetLimit(parallelFetches)
-	for batch := range slices.Chunk(files, batchFiles) {
-		group.Go(func() error { c.adoptBatch(batch); return nil })
-	}
-	_ = group.Wait()
-}
-
-func (c *Cache) adoptBatch(files []Written) {
+// Adopt starts to link files into the cache, and to reset their modes and times. It may decline any.
+// Whoever needs one meanwhile waits for it. The files must stay where they are until wait has returned.
+func (c *Cache) Adopt(files []Written) (wait func()) {
 	keys := make([]Key, len(files))
 	for i := range files {
 		keys[i] = files[i].Key
 	}
-	h := c.hold(keys)
-	defer h.Release()
-	own := &arrival{done: make(chan struct{})}
+	h, own := c.hold(keys), &arrival{done: make(chan struct{})}
 	mine, _ := h.claim(own)
-	defer c.land(mine, own)
-	wanted := make(map[Key]*entry, len(mine))
-	for _, e := range mine {
-		wanted[e.Key] = e
-	}
-	for _, file := range files {
-		e := wanted[file.Key]
-		if e == nil {
-			continue
+	slices.SortFunc(mine, bySerial)
+	var adopting sync.WaitGroup
+	adopting.Go(func() {
+		defer h.Release()
+		defer c.land(mine, own)
+		sources := make(map[Key]*Written, len(files))
+		for i := range files {
+			sources[files[i].Key] = &files[i]
 		}
-		if file.standardise() && c.makeShard(e) == nil && unix.Link(file.Path, c.path(e)) == nil {
-			c.arrived(e, file.Sum)
-			delete(wanted, file.Key)
+		adopt := func(batch []*entry) {
+			for _, e := range batch {
+				if file := sources[e.Key]; file.standardise() && c.makeShard(e) == nil && unix.Link(file.Path, c.path(e)) == nil {
+					c.arrived(e, file.Sum)
+				}
+			}
 		}
-	}
+		if len(mine) <= batchFiles {
+			adopt(mine)
+			return
+		}
+		var group errgroup.Group
+		group.SetLimit(min(parallelFetches, priority.Processors))
+		for batch := range slices.Chunk(mine, batchFiles) {
+			group.Go(func() error { adopt(batch); return nil })
+		}
+		_ = group.Wait()
+	})
+	return adopting.Wait
 }
 
 // standardise makes the file look like a fetched one, and reports whether it could.

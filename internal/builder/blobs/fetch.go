@@ -82,9 +82,11 @@ func (h *Hold) fetch(ctx context.Context, entries []*entry, missing *Missing) er
 	return group.Wait()
 }
 
+func bySerial(a, b *entry) int { return cmp.Compare(a.serial, b.serial) }
+
 // cutBatches groups entries so that batches share no shard. One that streams is a batch alone.
 func cutBatches(entries []*entry) (batches [][]*entry) {
-	slices.SortFunc(entries, func(a, b *entry) int { return cmp.Compare(a.serial, b.serial) })
+	slices.SortFunc(entries, bySerial)
 	var batch []*entry
 	var bytes int64
 	for _, e := range entries {

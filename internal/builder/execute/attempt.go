@@ -37,6 +37,7 @@ type Attempt struct {
 	result    *outputs.Result
 	sample    *content.Blob
 	workspace *workspace // nil for an ordinary step
+	adopted   func()     // waits until the cache has taken the outputs; nil unless the step succeeded
 	lapStart  time.Time
 	noCopies  bool
 	rerun     bool
@@ -131,7 +132,7 @@ func (a *Attempt) run(ctx context.Context, task *step.Task, output *log) error {
 		a.attachLog(ctx, err, output)
 		return err
 	}
-	e.blobs.Adopt(slices.DeleteFunc(a.result.Written, a.stage.IsCopy))
+	a.adopted = e.blobs.Adopt(slices.DeleteFunc(a.result.Written, a.stage.IsCopy))
 	a.Timing.Store = a.lap()
 	return nil
 }
@@ -304,6 +305,9 @@ func (a *Attempt) Store(ctx context.Context) (err error) {
 
 // Release removes what the step left on disk.
 func (a *Attempt) Release() {
+	if a.adopted != nil {
+		a.adopted()
+	}
 	if a.stage != nil {
 		a.stage.Release()
 	}

@@ -203,7 +203,7 @@ func TestUnlikeInputsOfOneSizeAreCopiedAndFetchedOnce(t *testing.T) {
 func TestCopiedFilesThatOutgrowMemoryAreFetchedTwiceAtMost(t *testing.T) {
 	r, padding := newRig(t, 1<<30), strings.Repeat("x", 30<<10)
 	var steps [][]content.Mount
-	for i := range 30 {
+	for i := range 48 {
 		tree := numbered(fmt.Sprint("step", i, "-"), 50, 50)
 		for path := range tree {
 			tree[path] += padding
