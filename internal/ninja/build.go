@@ -52,7 +52,7 @@ type build struct {
 
 	makers      map[disk.ID][]*task
 	hasMakers   []bool
-	beneath     map[disk.ID][]*task  // the planned tasks that have outputs below each directory, once that is wanted
+	beneath     map[disk.ID][]*task  // the tasks that have outputs below each directory, once that is wanted
 	written     map[disk.ID]bool     // the directories in which some edge has a file
 	aliases     map[uint64][]disk.ID // by inode, the files of edges that have had another name too
 	hasAliases  bool                 // of earlier builds too

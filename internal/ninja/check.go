@@ -43,7 +43,8 @@ func (b *build) readSurroundings() surroundings {
 	_ = unix.Uname(&system) // it fails only for a bad address
 	groups, _ := os.Getgroups()
 	boot := disk.SignSetting("/proc/sys/kernel/random/boot_id") // the machine may have another processor after a start
-	here := fmt.Appendf(nil, "%d %d %q %q %d %d %d %v %s", boot, runtime.NumCPU(), env, b.machine.Env["PWD"], umask, os.Geteuid(), os.Getegid(), groups, system)
+	priority, _ := unix.Getpriority(unix.PRIO_PROCESS, 0)       // a process may ask for its own
+	here := fmt.Appendf(nil, "%d %d %d %q %q %d %d %d %v %s", boot, runtime.NumCPU(), priority, env, b.machine.Env["PWD"], umask, os.Geteuid(), os.Getegid(), groups, system)
 	for _, resource := range []int{unix.RLIMIT_STACK, unix.RLIMIT_AS, unix.RLIMIT_DATA, unix.RLIMIT_FSIZE, unix.RLIMIT_CPU, unix.RLIMIT_CORE, unix.RLIMIT_NOFILE} {
 		var limit unix.Rlimit
 		_ = unix.Getrlimit(resource, &limit) // likewise
@@ -134,6 +135,8 @@ func (b *build) changedLook(t *task, r *state.Record, onlyMade bool) (_ disk.ID,
 			names, _ := disk.ReadNames(b.files.Path(look.File)) // its own look tells if it has gone
 			now = b.signNames(t, look.File, names)
 		case made && (b.isHidden(t, look.File) && !b.files.Stat(look.File).IsDir() || look.Sight == disk.Bytes && !r.Remote && b.isDated(look.File)):
+			return look.File, true
+		case !r.Remote && b.isAbandoned(t, look.File):
 			return look.File, true
 		case look.Sight == disk.Dated && b.files.Stat(look.File).IsDir() && b.written[look.File]:
 			continue

@@ -14,12 +14,17 @@ import (
 	"strings"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/ninja/command"
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
-	"github.com/quarrylabs/quarry/internal/ninja/manifest"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
 )
 
 func (b *build) doubt(id disk.ID) { b.judge(id, state.Doubt{Modified: b.files.Stat(id).Modified}) }
+
+func (b *build) isInDoubt(id disk.ID) bool {
+	doubt, known := b.state.Doubts[b.relative(b.files.Path(id))]
+	return known && !doubt.Source
+}
 
 // judge does nothing if the file has been judged before.
 func (b *build) judge(id disk.ID, doubt state.Doubt) {
@@ -35,10 +40,9 @@ func (b *build) mayWriteLess(output string) bool {
 	if node == nil || node.Producer == nil {
 		return true
 	}
-	edges, err := b.graph.Needed([]*manifest.Node{node})
-	changed := err != nil || slices.ContainsFunc(edges, func(edge *manifest.Edge) bool { return !edge.Phony && b.runner.Outdated(edge, b.logs) })
-	probe := *b.byEdge[slices.Index(b.graph.Edges, node.Producer)] // jobOf keeps its answer, and nothing is planned yet
-	return changed && b.jobOf(&probe) == nil
+	probe := *b.byEdge[node.Producer.ID] // jobOf keeps its answer, and nothing is planned yet
+	return !b.logs.Current(output, probe.command(), probe.RspfileContent()) || b.jobOf(&probe) == nil || b.declarationOf(&probe) != nil ||
+		slices.ContainsFunc(probe.job.Calls, func(call command.Call) bool { return call.Compiler != nil && call.Compiler.IsFortran() })
 }
 
 // recallDoubts takes for a source each file that the user has touched since the last build.
@@ -74,6 +78,14 @@ func (b *build) dateDoubts() {
 	}
 }
 
+// doubtChanged is called before a task first changes a file. One that is newer than the manifest may be its own, from a run that failed under ninja.
+func (b *build) doubtChanged(t *task, id disk.ID) {
+	if b.isScratch(id) && !t.always && len(b.makersOf(id)) == 0 && b.files.Stat(id).IsRegular() && !slices.Contains(bookkeeping, b.files.Name(id)) &&
+		disk.Born(b.files.Path(id)) > b.state.Manifest {
+		b.doubt(id)
+	}
+}
+
 // doubtNewFiles judges the files of a separate build directory that edges have found, and that none makes.
 func (b *build) doubtNewFiles() {
 	ranHere := slices.DeleteFunc(slices.Clone(b.tasks), func(t *task) bool { return t.how == upToDate || t.record == nil || t.record.Remote })
@@ -90,7 +102,8 @@ func (b *build) doubtNewFiles() {
 				continue
 			}
 			modified := b.files.Stat(id).Modified
-			b.judge(id, state.Doubt{Modified: modified, Source: modified <= since || modified > b.state.Unobserved && !mayHaveFailed})
+			ninjas := b.byNinja && b.before.configured < modified && modified < b.before.opened
+			b.judge(id, state.Doubt{Modified: modified, Source: modified <= since && !ninjas || modified > b.state.Unobserved && !mayHaveFailed})
 		}
 	}
 }
@@ -213,6 +226,9 @@ func (b *build) hideDoubtful(ids []disk.ID) (some bool) {
 	for _, id := range ids {
 		name := b.relative(b.files.Path(id))
 		if b.deadMaker(id) != nil || b.state.Leftovers[name].Modified == b.files.Stat(id).Modified || !b.isYoung(id) && !b.state.Doubts[name].Tried {
+			continue
+		}
+		if len(b.makersOf(id)) > 0 && !b.byNinja && !b.state.Doubts[name].Tried { // an edge would write over what may be the user's
 			continue
 		}
 		for _, m := range slices.Clone(b.makersOf(id)) {

@@ -186,6 +186,7 @@ func (b *build) observer(t *task) *local.Observation {
 			b.files.Rescan()
 			id := b.files.Below(disk.Root, path)
 			b.keepOriginal(id)
+			b.doubtChanged(t, id)
 			return b.files.Sign(id, disk.Bytes)
 		},
 	}

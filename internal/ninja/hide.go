@@ -8,6 +8,7 @@ import (
 	"strconv"
 
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
+	"github.com/quarrylabs/quarry/internal/ninja/logs"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
 )
 
@@ -30,27 +31,44 @@ func (b *build) isHidden(t *task, id disk.ID) bool {
 		!slices.ContainsFunc(makers, func(m *task) bool { return b.dependsOn(t, m) })
 }
 
-// isEarlyParent reports whether a directory is there only for the outputs of tasks after t. Ninja makes it when their turn comes.
+// isEarlyParent reports whether a directory is there only for the outputs of tasks that a clean build runs after t, or never. Ninja makes it when their turn comes.
 func (b *build) isEarlyParent(t *task, dir disk.ID) bool {
 	if !t.planned || t.job != nil && t.here == "" || !b.files.Stat(dir).IsDir() || slices.ContainsFunc(b.makersOf(dir), func(m *task) bool { return m != t }) {
 		return false
 	}
 	if b.beneath == nil {
-		b.beneath = map[disk.ID][]*task{}
-		for _, maker := range b.tasks {
-			for _, id := range maker.outputs {
-				for id = b.files.Parent(id); id != b.dir && id != disk.Root; id = b.files.Parent(id) {
-					b.beneath[id] = append(b.beneath[id], maker)
-				}
-			}
-		}
+		b.findBeneath()
 	}
-	if len(b.beneath[dir])+len(b.makersOf(dir)) == 0 || !b.inProject(dir) || !b.isYoung(dir) || slices.ContainsFunc(b.beneath[dir], func(m *task) bool { return !b.dependsOn(m, t) }) ||
+	if len(b.beneath[dir])+len(b.makersOf(dir)) == 0 || !b.inProject(dir) || !b.isYoung(dir) || slices.ContainsFunc(b.beneath[dir], func(m *task) bool { return !b.dependsOn(m, t) && (m.planned || !b.comesLater(m, t)) }) ||
 		len(b.generators) > 0 && len(b.makersOf(dir)) == 0 && disk.Born(b.files.Path(dir)) <= b.state.Manifest {
 		return false
 	}
 	names, _ := disk.ReadNames(b.files.Path(dir)) // one that cannot be read is not ours
 	return len(names)+len(b.beneath[dir]) > 0 && !slices.ContainsFunc(names, func(name string) bool { return !b.isHidden(t, b.files.Child(dir, name)) })
+}
+
+func (b *build) findBeneath() {
+	b.beneath = map[disk.ID][]*task{}
+	add := func(maker *task, id disk.ID) {
+		for id = b.files.Parent(id); id != b.dir && id != disk.Root; id = b.files.Parent(id) {
+			b.beneath[id] = append(b.beneath[id], maker)
+		}
+	}
+	for _, maker := range b.byEdge {
+		for _, id := range maker.outputs {
+			add(maker, id)
+		}
+	}
+	for _, name := range b.logs.Outputs() {
+		if b.graph.Nodes[name] == nil && logs.PathOf(name) == name {
+			add(&task{name: name}, b.locate(name))
+		}
+	}
+}
+
+// isAbandoned reports whether a directory is hidden from t because the edges that it was made for are gone.
+func (b *build) isAbandoned(t *task, dir disk.ID) bool {
+	return b.isEarlyParent(t, dir) && len(b.makersOf(dir)) == 0 && !slices.ContainsFunc(b.beneath[dir], func(m *task) bool { return m.Edge != nil })
 }
 
 // isSettled reports whether a file is a source, or comes from tasks that are done.
@@ -147,7 +165,7 @@ func (b *build) buryDead(t *task) {
 			b.remove(id)
 			b.disown(m, id)
 			b.tryLeftovers()
-		case !m.isUnknown() || b.isScratch(id):
+		case !m.isUnknown() || b.isScratch(id) && !b.isInDoubt(id): // a doubt ends in a failure, which says more
 			advice := "edit it if it is a source now"
 			if m.isUnknown() && len(b.makersOf(b.files.Parent(id))) > 0 {
 				advice = "if it is yours, move it out of the directory that the build made"

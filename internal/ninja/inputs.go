@@ -37,7 +37,7 @@ func (b *build) takeSnapshot(ctx context.Context, offers []*offer) *snapshot.Sna
 	}
 	base := snapshot.New(b.files, func(id disk.ID) bool { return !outputs[id] && b.isSettled(id) })
 	add := func(name string) { b.files.Resolve(b.dir, name, true, base.Add) }
-	records, tools := map[*state.Record]bool{}, map[*trial]bool{}
+	tools := map[*trial]bool{}
 	for _, o := range offers {
 		t := o.task
 		for _, id := range t.outputs {
@@ -50,15 +50,14 @@ func (b *build) takeSnapshot(ctx context.Context, offers []*offer) *snapshot.Sna
 			add(filepath.Dir(name))
 		}
 		for _, trial := range o.all {
-			records[&trial.Record], tools[trial] = true, true
+			tools[trial] = true
 		}
-		records[t.record] = true
 	}
 	for _, dir := range append(slices.Clone(b.mounts), b.dir) {
 		base.Add(dir)
 	}
 	add(b.machine.Env["PWD"])
-	b.addSeen(base, records)
+	guessed = append(guessed, b.addSeen(base, offers, tools)...)
 	b.addConfirmed(ctx, base, offers, b.addGuessed(base, guessed, tools))
 	base.Finish(b.parts())
 	return base
@@ -73,18 +72,32 @@ func (b *build) parts() map[disk.ID]string {
 	return parts
 }
 
-func (b *build) addSeen(base *snapshot.Snapshot, records map[*state.Record]bool) {
-	sights := maps.Clone(b.learnt)
-	for record := range records {
-		if record == nil {
-			continue
+// addSeen adds what the tools read, and what the cluster has had for the offers before. An offer may no longer
+// need the other files of its record, so it returns those as guesses.
+func (b *build) addSeen(base *snapshot.Snapshot, offers []*offer, tools map[*trial]bool) (guesses []predict.Guess) {
+	sights, guessed := maps.Clone(b.learnt), map[disk.ID]bool{}
+	add := func(record *state.Record, o *offer) {
+		take := func(look state.Look) {
+			if id := look.File; o == nil || b.files.Stat(id).IsDir() || record.Remote && b.files.Sign(id, look.Sight) == look.Signature {
+				sights[id] = max(sights[id], look.Sight)
+			} else if !guessed[id] && b.files.Stat(id).Exists() {
+				guessed[id], guesses = true, append(guesses, predict.Guess{Path: b.files.Path(id), Odds: predict.Likely, Doubter: o.compile()})
+			}
 		}
 		for _, look := range record.Found {
-			sights[look.File] = max(sights[look.File], look.Sight)
+			take(look)
 		}
 		for _, id := range record.Missed {
 			base.Add(b.files.Parent(id))
-			base.Add(id)
+			take(state.Look{File: id})
+		}
+	}
+	for tool := range tools {
+		add(&tool.Record, nil)
+	}
+	for _, o := range offers {
+		if o.task.record != nil {
+			add(o.task.record, o)
 		}
 	}
 	for id, sight := range sights {
@@ -92,6 +105,17 @@ func (b *build) addSeen(base *snapshot.Snapshot, records map[*state.Record]bool)
 			base.List(id)
 		}
 	}
+	return guesses
+}
+
+// compile returns an offer's first call that has a source, or nil.
+func (o *offer) compile() *command.Compiler {
+	for _, call := range o.job.Calls {
+		if call.Compiler != nil && len(call.Compiler.Sources) > 0 {
+			return call.Compiler
+		}
+	}
+	return nil
 }
 
 // guess returns the files that the offers' sources and libraries lead to. It needs no lock.
@@ -127,17 +151,17 @@ func (b *build) guess(offers []*offer) []predict.Guess {
 	for input := range whole.Range {
 		name, _ := input.(string)
 		_ = filepath.WalkDir(name+"/.", func(path string, _ fs.DirEntry, _ error) error { // a step that needs what cannot be read runs here
-			found = append(found, predict.Guess{Path: path})
+			found = append(found, predict.Guess{Path: path, Odds: predict.Sure})
 			return nil
 		})
-		found = append(found, predict.Guess{Path: name})
+		found = append(found, predict.Guess{Path: name, Odds: predict.Sure})
 	}
 	return found
 }
 
 // addGuessed adds the tools' own files, those that git would share, and those outside any repository or from the build that
-// a job is sure to look for. Any other may be private. It returns those, each with a compile that may include it, or nil.
-func (b *build) addGuessed(base *snapshot.Snapshot, guessed []predict.Guess, tools map[*trial]bool) map[disk.ID]*command.Compiler {
+// a job is sure to look for. Any other may be private. It returns those, each with the best guess that leads to it.
+func (b *build) addGuessed(base *snapshot.Snapshot, guessed []predict.Guess, tools map[*trial]bool) map[disk.ID]predict.Guess {
 	var own, users []disk.ID
 	for _, value := range b.machine.Env { // $CPATH and its kin put the user's directories among the tools'
 		for _, dir := range filepath.SplitList(value) {
@@ -151,16 +175,16 @@ func (b *build) addGuessed(base *snapshot.Snapshot, guessed []predict.Guess, too
 			}
 		}
 	}
-	withheld, built := map[disk.ID]*command.Compiler{}, func(id disk.ID) bool { return b.isScratch(id) || len(b.makersOf(id)) > 0 }
+	withheld, built := map[disk.ID]predict.Guess{}, func(id disk.ID) bool { return b.isScratch(id) || len(b.makersOf(id)) > 0 }
 	var sources []string
 	for _, guess := range guessed {
 		b.files.Resolve(disk.Root, guess.Path, true, func(id disk.ID) {
-			switch doubter, met := withheld[id]; {
-			case base.Has(id) && b.files.Stat(id).IsDir() || met && doubter == nil:
-			case base.Has(id) || built(id) && guess.Doubter == nil || slices.ContainsFunc(own, func(dir disk.ID) bool { return b.files.Within(id, dir) }):
+			switch best, met := withheld[id]; {
+			case base.Has(id) && b.files.Stat(id).IsDir() || best.Odds >= guess.Odds:
+			case base.Has(id) || built(id) && guess.Odds == predict.Sure || slices.ContainsFunc(own, func(dir disk.ID) bool { return b.files.Within(id, dir) }):
 				base.Add(id)
 			case b.isSettled(id):
-				if withheld[id] = guess.Doubter; !met && !built(id) {
+				if withheld[id] = guess; !met && !built(id) {
 					sources = append(sources, b.files.Path(id))
 				}
 			}
@@ -171,26 +195,27 @@ func (b *build) addGuessed(base *snapshot.Snapshot, guessed []predict.Guess, too
 	if b.await(func() { standings, err = layout.Standings(sources) }); err != nil {
 		b.noteOnce("warning: " + err.Error() + "; files there are sent only once a compile has looked for them, which is slow")
 	}
-	for id, doubter := range withheld {
-		if standing := standings[b.files.Path(id)]; standing == layout.Shared || standing == layout.NoRepository && doubter == nil {
+	for id, guess := range withheld {
+		if standing := standings[b.files.Path(id)]; standing == layout.Shared || standing == layout.NoRepository && guess.Odds == predict.Sure {
 			base.Add(id)
 		}
 	}
-	maps.DeleteFunc(withheld, func(id disk.ID, _ *command.Compiler) bool { return base.Has(id) })
+	maps.DeleteFunc(withheld, func(id disk.ID, _ predict.Guess) bool { return base.Has(id) })
 	return withheld
 }
 
 // addConfirmed runs the preprocessor here for the compiles that may include a withheld file, or that have lacked one, and adds those that it looks for.
-func (b *build) addConfirmed(ctx context.Context, base *snapshot.Snapshot, offers []*offer, withheld map[disk.ID]*command.Compiler) {
-	doubters := map[*command.Compiler]bool{}
-	for id, doubter := range withheld {
-		doubters[doubter], b.withheld[id] = true, true
+func (b *build) addConfirmed(ctx context.Context, base *snapshot.Snapshot, offers []*offer, withheld map[disk.ID]predict.Guess) {
+	doubters := map[*command.Compiler]predict.Odds{}
+	for id, guess := range withheld {
+		doubters[guess.Doubter], b.withheld[id] = max(doubters[guess.Doubter], guess.Odds), true
 	}
 	var commands []local.Command
 	for _, o := range offers {
 		for _, call := range o.job.Calls {
 			// What an earlier run looked at has been added, and is most likely all.
-			if c := call.Compiler; c != nil && len(c.Sources) > 0 && len(withheld) > 0 && (o.task.attempts > 0 || doubters[c] && o.task.record == nil) {
+			c := call.Compiler
+			if c != nil && len(c.Sources) > 0 && len(withheld) > 0 && (o.task.attempts > 0 || doubters[c] == predict.Likely || doubters[c] == predict.Possible && o.task.record == nil) {
 				commands = append(commands, local.Command{Text: c.Preprocessing() + " >/dev/null", Observation: new(local.Observation)})
 			}
 		}

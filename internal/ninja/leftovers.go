@@ -11,7 +11,48 @@ import (
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/ninja/logs"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
+	"github.com/quarrylabs/quarry/internal/step"
 )
+
+// findings are what a command makes of the build directory before it regenerates, which wipes out the evidence.
+type findings struct {
+	opened, configured int64 // what was written between the two is not the generator's
+	logged             bool  // ninja has added to its log since the last build here
+	logLost            bool  // edges have run, and ninja's log has none
+}
+
+// findUnlogged looks for outputs that have neither a record nor a line in the log: their command failed under ninja, or the log was deleted.
+func (p *Project) findUnlogged() {
+	manifest, found := disk.StatOf(p.runner.Path(p.options.File)).Modified, false
+	for _, edge := range p.graph.Edges {
+		if !p.layout.Separate || edge.Phony || p.generators[edge] || p.state.Records[edge.Name()] != nil || !p.logs.Started(edge.Name()).IsZero() {
+			continue
+		}
+		for _, output := range edge.AllOutputs() {
+			name := p.runner.Path(output.Path)
+			if stat := disk.StatOf(name); stat.IsRegular() && filepath.IsLocal(output.Path) && disk.Born(name) > manifest {
+				p.state.Leftovers[output.Path], p.state.Changed, found = state.Leftover{Modified: max(stat.Modified, 1)}, true, true
+			}
+		}
+	}
+	p.before = findings{time.Now().UnixNano(), max(manifest, p.began()), p.byNinja, found && len(p.logs.Outputs()) == 0}
+	if p.byNinja = p.byNinja || found; p.before.logLost {
+		p.before.configured, p.logTime = manifest, p.before.opened
+	}
+}
+
+// redateCopies is for a directory with no records. It may be a copy that gave new times to the undeclared files in the log.
+func (b *build) redateCopies() {
+	for _, name := range b.logs.Outputs() {
+		if logs.PathOf(name) == name || b.logs.IsAnnounced(name) {
+			continue
+		}
+		if id := b.locate(logs.PathOf(name)); b.files.Stat(id).Modified > b.logs.Ended(name).UnixNano() && disk.Born(b.files.Path(id)) > b.logs.Ended(name).UnixNano() {
+			b.logLeftover(id)
+			b.doubt(id)
+		}
+	}
+}
 
 // findLeftovers logs the undeclared files that commands wrote while real ninja ran them, so that they are not taken
 // for sources. Such a file was born, and last written, while one of them ran.
@@ -35,7 +76,7 @@ func (b *build) findLeftovers() {
 	}
 	building = joinSpans(building)
 	var dirs []disk.ID
-	b.walkBuildDir(func(id disk.ID) {
+	visit := func(id disk.ID) {
 		if slices.ContainsFunc(b.makersOf(id), func(m *task) bool { return m.declares(id) }) {
 			return
 		}
@@ -50,7 +91,7 @@ func (b *build) findLeftovers() {
 		// Files' times are coarse. Among sources, one from the first or last moments of a build may as well be the user's.
 		switch {
 		case !whileBuilding(-logs.ClockTick/2) || stat.Changed > b.logTime || during(configuring, born, 0):
-		case b.layout.Separate || known || whileBuilding(logs.ClockTick/2) && !during(generating, born, -logs.ClockTick):
+		case b.isScratch(id) || known || whileBuilding(logs.ClockTick/2) && !during(generating, born, -logs.ClockTick):
 			if !stat.IsDir() {
 				b.logLeftover(id)
 			} else if id != b.dir && !b.written[id] && b.isStray(id) {
@@ -61,7 +102,9 @@ func (b *build) findLeftovers() {
 				return during([]logs.Span{s}, born, -logs.ClockTick) && b.mayWriteLess(s.Output)
 			})})
 		}
-	})
+	}
+	b.walkBuildDir(visit)
+	b.walkSources(commands, visit)
 	for _, dir := range slices.Backward(dirs) { // "mkdir" and "cp -r" must not find it, unless it holds something else too
 		names, _ := disk.ReadNames(b.files.Path(dir))
 		if !slices.ContainsFunc(names, func(name string) bool { return b.logs.Undeclared(b.relative(b.files.Path(dir) + "/" + name)).IsZero() }) {
@@ -71,9 +114,32 @@ func (b *build) findLeftovers() {
 }
 
 func (b *build) walkBuildDir(visit func(disk.ID)) {
-	_ = filepath.WalkDir(b.runner.Dir, func(name string, entry fs.DirEntry, err error) error { // what cannot be read stays a source
-		if err == nil && !slices.Contains(bookkeeping, entry.Name()) && entry.Name() != ".git" {
-			visit(b.files.Below(disk.Root, name))
+	walk(b.runner.Dir, "", func(name string) { visit(b.files.Below(disk.Root, name)) })
+}
+
+// walkSources visits what one of the commands may have written outside the build directory. It leaves out
+// plain compiles, during which the user saves files, and targets that always run, whose purpose may be to write sources.
+func (b *build) walkSources(commands []logs.Span, visit func(disk.ID)) {
+	if step.Within(b.layout.Source, b.runner.Dir) || !b.layout.Holds(b.layout.Source) {
+		return
+	}
+	writers := joinSpans(slices.DeleteFunc(slices.Clone(commands), func(s logs.Span) bool { return s.Made.UnixNano() == 0 || !b.mayWriteLess(s.Output) }))
+	if len(writers) == 0 {
+		return
+	}
+	walk(b.layout.Source, b.runner.Dir, func(name string) {
+		if during(writers, disk.StatOf(name).Changed, -logs.ClockTick/2) {
+			if id := b.files.Below(disk.Root, name); !b.isTracked(id) && b.graph.Nodes[name] == nil {
+				visit(id)
+			}
+		}
+	})
+}
+
+func walk(top, skipped string, visit func(name string)) {
+	_ = filepath.WalkDir(top, func(name string, entry fs.DirEntry, err error) error { // what cannot be read stays a source
+		if err == nil && name != skipped && !slices.Contains(bookkeeping, entry.Name()) && entry.Name() != ".git" {
+			visit(name)
 		} else if entry != nil && entry.IsDir() {
 			return fs.SkipDir
 		}

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/ninja/layout"
 	"github.com/quarrylabs/quarry/internal/ninja/local"
@@ -83,6 +85,7 @@ func (p *Project) manifestEdges() ([]*manifest.Edge, error) {
 
 // regenerate brings the manifest up to date on this machine. It returns an outcome only if an edge fails.
 func (p *Project) regenerate(ctx context.Context, force bool) (*Outcome, error) {
+	force = force || p.sourcesReplaced()
 	for range MaxRegenerations {
 		edges, err := p.manifestEdges()
 		if err != nil {
@@ -99,6 +102,9 @@ func (p *Project) regenerate(ctx context.Context, force bool) (*Outcome, error) 
 			ran = true
 		}
 		if force = false; !ran || slices.Equal(before, p.manifestStats()) {
+			if now, _ := p.generated(); now != p.state.Generated {
+				p.state.Generated, p.state.Changed = now, true
+			}
 			return nil, nil
 		}
 		if err := p.load(); err != nil {
@@ -106,6 +112,35 @@ func (p *Project) regenerate(ctx context.Context, force bool) (*Outcome, error) 
 		}
 	}
 	return nil, &InputError{fmt.Errorf("%s is still out of date after it was regenerated %d times; is the time of one of its inputs in the future?", p.options.File, MaxRegenerations)}
+}
+
+// sourcesReplaced reports whether a source of the generator's has changed, even to a file with an older time, which ninja overlooks.
+func (p *Project) sourcesReplaced() bool {
+	now, touched := p.generated()
+	if now.Manifest == p.state.Generated.Manifest {
+		return now != p.state.Generated
+	}
+	return touched
+}
+
+// generated describes the generator's sources as they are, and reports whether one of the user's got its name or bytes after the manifest did.
+func (p *Project) generated() (now state.Generated, touched bool) {
+	files := p.state.Files
+	files.Rescan()
+	dir := files.Below(disk.Root, p.runner.Dir)
+	made := files.Stat(files.Resolve(dir, p.options.File, true, nil))
+	now.Manifest = made.Modified
+	for edge := range p.generators {
+		names, _ := p.runner.Inputs(edge, p.logs) // without its depfile it runs anyway
+		for _, name := range names {
+			if node := p.graph.Nodes[name]; node == nil || node.Producer == nil || node.Producer.Phony {
+				id := files.Resolve(dir, name, true, nil)
+				now.Sources += xxhash.Sum64(fmt.Append(nil, name, files.Sign(id, disk.Bytes)))
+				touched = touched || files.Stat(id).Changed > made.Changed && (!p.layout.Separate || !files.Within(id, dir))
+			}
+		}
+	}
+	return now, touched
 }
 
 func (p *Project) manifestStats() (stats []disk.Stat) {

@@ -56,6 +56,9 @@ func (b *build) findMakers() {
 		b.state.Manifest, b.state.Configured, b.state.Changed = modified, time.Now().UnixNano(), true
 	}
 	b.recallDoubts()
+	if len(b.state.Records) == 0 {
+		b.redateCopies()
+	}
 	b.removeDeadLinks()
 	b.byEdge = make([]*task, len(b.graph.Edges))
 	alive := make(map[string]bool, len(b.graph.Edges))
@@ -90,7 +93,7 @@ func (b *build) findMakers() {
 		}
 		b.setRecord(&task{name: name}, left)
 	}
-	undisturbed := !b.byNinja && b.state.Manifest <= b.logTime // by ninja and by the generator
+	undisturbed := !b.before.logged && b.state.Manifest <= b.logTime // by ninja and by the generator
 	b.recallLeftovers()
 	b.findLeftovers()
 	b.searchMadeDirs()
@@ -245,8 +248,11 @@ func (b *build) isYoung(id disk.ID) bool {
 	return disk.Born(b.files.Path(id)) >= b.began()-int64(logs.ClockTick)
 }
 
-func (b *build) began() int64 {
-	return disk.Born(b.runner.Path(path.Join(b.graph.BuildDir(), logs.CommandsFile))) - int64(b.logs.Lead())
+func (p *Project) began() int64 {
+	if p.before.logLost {
+		return p.before.configured + int64(logs.ClockTick) + 1 // so that what is as old as the manifest is not young
+	}
+	return disk.Born(p.runner.Path(path.Join(p.graph.BuildDir(), logs.CommandsFile))) - int64(p.logs.Lead())
 }
 
 func (b *build) isTracked(id disk.ID) bool {

@@ -81,14 +81,15 @@ type Project struct {
 	runner  *local.Runner
 
 	graph *manifest.Graph
-	// generators are the edges that write the manifest. They run before all else, and only if ninja would run them.
+	// generators are the edges that write the manifest. They run before all else, if ninja would run them or their sources have changed.
 	generators map[*manifest.Edge]bool
 	layout     *layout.Layout
 	state      *state.State
 	// spans say when real ninja ran commands since the last build here. They and the time are taken before a regeneration.
 	spans   []logs.Span
 	logTime int64
-	byNinja bool // there were any
+	byNinja bool // there were any, or there are outputs that no log has
+	before  findings
 	logs    *logs.Logs
 	onTrial []string // doubtful files that are aside while the generator runs
 }
@@ -119,6 +120,7 @@ func Open(options Options, report Reporter) (*Project, error) {
 // Build brings the manifest and then the targets up to date. If it is interrupted, it cancels what is on the cluster.
 func (p *Project) Build(ctx context.Context, farm *client.Client) (*Outcome, error) {
 	p.putAllBack()
+	p.findUnlogged()
 	var err error
 	for range MaxRegenerations {
 		outcome, failure := p.regenerate(ctx, errors.Is(err, errRegenerate))

@@ -276,6 +276,9 @@ func (v *verifier) verifyFiles(o *offer, r *state.Record) error {
 		if node.Kind != content.KindFile || node.Size == 0 {
 			continue
 		}
+		if v.comparesTimes(look.File, node) {
+			return fmt.Errorf("%s has the compiler compare the times of files", v.files.Path(look.File))
+		}
 		twin, has := v.owners[node.Digest]
 		if v.owners[node.Digest] = look.File; !has {
 			continue
@@ -293,6 +296,23 @@ func (v *verifier) verifyFiles(o *offer, r *state.Record) error {
 		}
 	}
 	return nil
+}
+
+// dependencyPragmas are two, since a pattern that begins with fixed text is found much faster.
+var dependencyPragmas = []*regexp.Regexp{regexp.MustCompile(`GCC[\s\\]+dependency`), regexp.MustCompile(`clang[\s\\]+dependency`)}
+
+// comparesTimes reports whether a file has "#pragma GCC dependency". It spares the system's files and the tools.
+func (v *verifier) comparesTimes(id disk.ID, node content.Node) bool {
+	compares, known := v.timing[node.Digest]
+	if known {
+		return compares
+	}
+	if name := v.files.Path(id); v.inProject(id) || !step.Within(name, "/usr") && !node.Executable {
+		text, err := os.ReadFile(name)
+		compares = err != nil || slices.ContainsFunc(dependencyPragmas, func(pragma *regexp.Regexp) bool { return pragma.Match(text) })
+	}
+	v.timing[node.Digest] = compares
+	return compares
 }
 
 // aboutItself begins the kernel's paths at which the tools that are understood look as they start, whatever their work is.

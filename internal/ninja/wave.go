@@ -38,12 +38,13 @@ type cluster struct {
 	paths     pathIndex
 	searches  map[string][]disk.ID
 	programs  map[string]string
+	timing    map[content.Digest]bool // whether a file has the compiler compare times
 }
 
 func newCluster() cluster {
 	return cluster{
 		learnt: map[disk.ID]disk.Sight{}, withheld: map[disk.ID]bool{}, trials: map[string]*trial{}, responses: map[*task][]response{}, searches: map[string][]disk.ID{},
-		claims: map[*task]map[disk.ID]content.Node{}, progress: map[*round]client.Progress{}, programs: map[string]string{},
+		claims: map[*task]map[disk.ID]content.Node{}, progress: map[*round]client.Progress{}, programs: map[string]string{}, timing: map[content.Digest]bool{},
 	}
 }
 

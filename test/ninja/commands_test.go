@@ -2,6 +2,8 @@ package ninja_test
 
 import (
 	"encoding/json"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -28,6 +30,7 @@ var commands = map[string]func(*testscript.TestScript, bool, []string){
 	"here":       command((*session).ranHere),
 	"await-gate": command((*session).awaitGate),
 	"at-gate":    command((*session).atGate),
+	"serve":      command((*session).serve),
 	"prints":     command((*session).prints),
 }
 
@@ -231,6 +234,13 @@ func (s *session) awaitGate(argv []string) {
 	s.gate.AwaitArrival()
 	s.mustRun(argv...)
 	s.gate.AwaitEmpty()
+}
+
+// "serve" offers the checkout's files at the URL $SERVER.
+func (s *session) serve([]string) {
+	server := httptest.NewServer(http.FileServer(http.Dir(s.root)))
+	s.ts.Defer(server.Close)
+	s.ts.Setenv("SERVER", server.URL)
 }
 
 // "prints TEXT [COMMAND...]" runs a command, by default build/app, which must print that line.

@@ -23,17 +23,25 @@ func (r *Runner) Outdated(edge *manifest.Edge, history *logs.Logs) bool {
 
 // Newest returns the time of an edge's newest input, and whether all of them exist.
 func (r *Runner) Newest(edge *manifest.Edge, history *logs.Logs) (newest time.Time, complete bool) {
-	complete = true
-	include := func(modified time.Time, exists bool) {
+	names, complete := r.Inputs(edge, history)
+	for _, name := range names {
+		modified, exists := r.modified(name)
 		if complete = complete && exists; modified.After(newest) {
 			newest = modified
 		}
 	}
+	return newest, complete
+}
+
+// Inputs returns the files by whose times ninja judges an edge, and whether its depfile could be read.
+func (r *Runner) Inputs(edge *manifest.Edge, history *logs.Logs) (names []string, complete bool) {
+	complete = true
 	for _, input := range slices.Concat(edge.Inputs, edge.Implicit) {
 		if maker := input.Producer; maker != nil && maker.Phony && len(maker.AllInputs()) > 0 {
-			include(r.Newest(maker, history))
+			more, all := r.Inputs(maker, history)
+			names, complete = append(names, more...), complete && all
 		} else {
-			include(r.modified(input.Path))
+			names = append(names, input.Path)
 		}
 	}
 	deps, _ := history.Deps(edge.Name())
@@ -42,10 +50,7 @@ func (r *Runner) Newest(edge *manifest.Edge, history *logs.Logs) (newest time.Ti
 		depfile, _ := manifest.ParseDepfile(data) // a damaged one names nothing
 		deps, complete = depfile.Inputs, complete && err == nil
 	}
-	for _, dep := range deps {
-		include(r.modified(dep))
-	}
-	return newest, complete
+	return append(names, deps...), complete
 }
 
 func (r *Runner) modified(name string) (time.Time, bool) {

@@ -31,9 +31,8 @@ type Scanner struct {
 type entry struct {
 	path   string // whose parents are no links
 	parent *entry
-	found  atomic.Bool
-	sure   atomic.Bool
-	by     *command.Compiler // the first that may use it
+	odds   atomic.Int32
+	by     *command.Compiler // the first with those odds of using it
 
 	listing  sync.Once
 	children map[string]*entry
@@ -47,16 +46,27 @@ type entry struct {
 	includes []include
 }
 
+// Odds say how likely a job is to look for a file.
+type Odds int32
+
+// The odds. No text is read well enough to be sure of an #include: a guard may be defined elsewhere, or the line lie in a string.
+const (
+	Possible Odds = iota + 1 // a condition may skip it
+	Likely
+	Sure
+)
+
 type include struct {
 	name   string
 	beside bool // it is first sought beside the file that names it
-	sure   bool // no condition can skip it
+	odds   Odds
 }
 
 // A Guess is a file or a directory that a job may use.
 type Guess struct {
 	Path string // absolute
-	// Doubter is nil if some job is sure to look for it. Otherwise it is a compile whose preprocessor can tell whether it does.
+	Odds Odds
+	// Doubter is a compile whose preprocessor can tell whether it looks for the file, or nil if some job is sure to.
 	Doubter *command.Compiler
 }
 
@@ -71,7 +81,7 @@ func NewScanner(dir string) *Scanner {
 func (s *Scanner) Found() []Guess {
 	guesses := make([]Guess, len(s.found))
 	for i, e := range s.found {
-		if guesses[i].Path = e.path; !e.sure.Load() {
+		if guesses[i] = (Guess{Path: e.path, Odds: Odds(e.odds.Load())}); guesses[i].Odds < Sure {
 			guesses[i].Doubter = e.by
 		}
 	}
@@ -85,10 +95,10 @@ func (s *Scanner) directory(real string) *entry {
 }
 
 // find returns what a path leads to from dir, or nil, and notes that a job is sure to look for all that it passes.
-func (s *Scanner) find(dir *entry, name string) *entry { return s.guess(dir, name, nil) }
+func (s *Scanner) find(dir *entry, name string) *entry { return s.guess(dir, name, nil, Sure) }
 
-// guess is find for a path that a compile may not come to, unless that is nil.
-func (s *Scanner) guess(dir *entry, name string, by *command.Compiler) *entry {
+// guess is find for a path that a compile may not come to.
+func (s *Scanner) guess(dir *entry, name string, by *command.Compiler, odds Odds) *entry {
 	if path.IsAbs(name) {
 		dir = s.root
 	}
@@ -98,13 +108,13 @@ func (s *Scanner) guess(dir *entry, name string, by *command.Compiler) *entry {
 		case part == "..":
 			dir = s.directory(path.Dir(dir.path))
 		default:
-			dir = s.child(dir, part, by)
+			dir = s.child(dir, part, by, odds)
 		}
 	}
 	return dir
 }
 
-func (s *Scanner) child(dir *entry, name string, by *command.Compiler) *entry {
+func (s *Scanner) child(dir *entry, name string, by *command.Compiler, odds Odds) *entry {
 	dir.listing.Do(func() {
 		file, err := disk.Open(dir.path)
 		if err != nil {
@@ -121,13 +131,8 @@ func (s *Scanner) child(dir *entry, name string, by *command.Compiler) *entry {
 	if e == nil {
 		return nil
 	}
-	if !e.found.Load() && !e.found.Swap(true) {
-		s.mu.Lock()
-		s.found, e.by = append(s.found, e), by
-		s.mu.Unlock()
-	}
-	if by == nil && !e.sure.Load() {
-		e.sure.Store(true)
+	if Odds(e.odds.Load()) < odds {
+		s.raise(e, by, odds)
 	}
 	e.resolving.Do(func() {
 		if e.target = e; e.isDir {
@@ -139,6 +144,19 @@ func (s *Scanner) child(dir *entry, name string, by *command.Compiler) *entry {
 		}
 	})
 	return e.target
+}
+
+func (s *Scanner) raise(e *entry, by *command.Compiler, odds Odds) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	before := Odds(e.odds.Load())
+	if before == 0 {
+		s.found = append(s.found, e)
+	}
+	if before < odds {
+		e.by = by
+		e.odds.Store(int32(odds))
+	}
 }
 
 type purpose struct{ linking, static bool }
@@ -154,7 +172,7 @@ type search struct {
 
 type visit struct {
 	file *entry
-	sure bool
+	odds Odds // the best for what it names
 }
 
 // first reports whether key is new to seen.
@@ -189,11 +207,11 @@ func (s *Scanner) search(kind purpose, dirs []string) *search {
 func (s *Scanner) Compile(c *command.Compiler, system []string) {
 	search := s.search(purpose{}, slices.Concat(c.Includes, system))
 	for _, source := range c.Sources {
-		s.read(c, search, visit{s.find(s.dir, source), true})
+		s.read(c, search, visit{s.find(s.dir, source), Sure})
 	}
 	for _, name := range c.Forced {
-		s.include(c, search, s.dir, include{name, true, true})
-		s.include(c, search, s.dir, include{name + ".gch", true, true})
+		s.include(c, search, s.dir, include{name, true, Sure})
+		s.include(c, search, s.dir, include{name + ".gch", true, Sure})
 	}
 	for _, word := range c.Words {
 		if _, value, _ := strings.Cut(word, "="); strings.HasPrefix(word, "-D") {
@@ -204,24 +222,22 @@ func (s *Scanner) Compile(c *command.Compiler, system []string) {
 	}
 }
 
-// include is sure of a file only if that is beside the one that names it, or the only one of its name on the search path.
+// include keeps the odds of a file only if that is beside the one that names it, or the only one of its name on the search path.
 func (s *Scanner) include(c *command.Compiler, search *search, from *entry, named include) {
-	take := func(dir *entry, sure bool) {
-		if sure {
-			s.find(dir, named.name)
-		}
-		s.read(c, search, visit{s.guess(dir, named.name, c), sure})
-	}
-	if named.beside && s.guess(from, named.name, c) != nil {
-		take(from, named.sure)
-		named.sure = false
+	take := func(dir *entry) { s.read(c, search, visit{s.guess(dir, named.name, c, named.odds), named.odds}) }
+	if named.beside && s.guess(from, named.name, c, Possible) != nil {
+		take(from)
+		named.odds = Possible
 	}
 	if named.beside = false; !first(search, search.names, named) {
 		return
 	}
-	holders := slices.DeleteFunc(slices.Clone(search.dirs), func(dir *entry) bool { return s.guess(dir, named.name, c) == nil })
+	holders := slices.DeleteFunc(slices.Clone(search.dirs), func(dir *entry) bool { return s.guess(dir, named.name, c, Possible) == nil })
+	if len(holders) > 1 {
+		named.odds = Possible
+	}
 	for _, dir := range holders { // all of them, for #include_next
-		take(dir, named.sure && len(holders) == 1)
+		take(dir)
 	}
 }
 
@@ -231,8 +247,11 @@ func (s *Scanner) read(c *command.Compiler, search *search, v visit) {
 		return
 	}
 	file.parsing.Do(func() { file.includes = parseIncludes(head(file.path, maxSourceBytes)) })
+	if !c.IsFortran() { // what looks like one of its statements is none
+		v.odds = min(v.odds, Likely)
+	}
 	for _, named := range file.includes {
-		named.sure = named.sure && v.sure
+		named.odds = min(named.odds, v.odds)
 		s.include(c, search, file.parent, named)
 	}
 }

@@ -63,7 +63,7 @@ func (s *Scanner) seek(search *search, name string) {
 
 // follow adds the files that one of the linker's inputs names.
 func (s *Scanner) follow(search *search, file *entry) {
-	if file == nil || file.isDir || path.Ext(file.path) == ".o" || !first(search, search.visited, visit{file, true}) {
+	if file == nil || file.isDir || path.Ext(file.path) == ".o" || !first(search, search.visited, visit{file, Sure}) {
 		return
 	}
 	file.parsing.Do(func() { file.includes = parseLibrary(file.path) })

@@ -46,7 +46,13 @@ func parseIncludes(text []byte) (includes []include) {
 			isDirective && string(word) == "1", // a preprocessed Fortran source names its original, which the compiler opens
 			bytes.EqualFold(word, []byte("include")):
 			named, ok := quotedName(rest)
-			named.sure = around.none()
+			switch {
+			case !around.none():
+			case around.depth == 0 && (!isDirective || string(word) == "1"): // Fortran's, which no preprocessor follows
+				named.odds = Sure
+			default:
+				named.odds = Likely
+			}
 			add(named, ok)
 		case isDirective && string(word) == "define":
 			_, value := cutWord(bytes.TrimLeft(rest, " \t"))
@@ -82,7 +88,7 @@ func quotedName(text []byte) (include, bool) {
 	if end <= 0 {
 		return include{}, false
 	}
-	return include{name: string(text[1 : 1+end]), beside: text[0] != '<'}, true
+	return include{name: string(text[1 : 1+end]), beside: text[0] != '<', odds: Possible}, true
 }
 
 // headerName reads the value of a macro that an #include may use.

@@ -51,8 +51,16 @@ type Kept struct {
 	Unobserved int64
 	// Manifest is that file's time, and Configured when a build first saw it so. The generator had ended by then.
 	Manifest, Configured int64
+	// Generated is what the generator's sources were when the manifest was last found up to date.
+	Generated Generated
 	// Compacted is how many files there were when those of no record were last dropped.
 	Compacted int
+}
+
+// Generated ties a manifest, by its time, to a hash of the files that it was made from.
+type Generated struct {
+	Manifest int64
+	Sources  uint64
 }
 
 // A Leftover is a file that was taken for an unobserved command's.
