@@ -16,6 +16,8 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/ninja/command"
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
+	"github.com/quarrylabs/quarry/internal/ninja/layout"
+	"github.com/quarrylabs/quarry/internal/ninja/local"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
 )
 
@@ -83,6 +85,44 @@ func (b *build) doubtChanged(t *task, id disk.ID) {
 	if b.isScratch(id) && !t.always && len(b.makersOf(id)) == 0 && b.files.Stat(id).IsRegular() && !slices.Contains(bookkeeping, b.files.Name(id)) &&
 		disk.Born(b.files.Path(id)) > b.state.Manifest {
 		b.doubt(id)
+	}
+}
+
+// doubtIgnored looks among the sources, where a task has left undeclared files, for those of its runs that ninja's log does not date.
+// They are newer than the build directory, git ignores them, and the task has added to them or they end like its own.
+func (b *build) doubtIgnored(t *task, o *local.Observation) {
+	since, endings, suspects := disk.Born(b.runner.Dir), map[disk.ID][]string{}, map[string]disk.ID{}
+	if !b.layout.Separate {
+		since = b.began()
+	}
+	suspect := func(id disk.ID) {
+		if name := b.files.Path(id); b.files.Stat(id).IsRegular() && disk.Born(name) > since {
+			suspects[name] = id
+		}
+	}
+	for _, w := range t.record.Wrote {
+		if t.always || t.declares(w.File) || b.isScratch(w.File) || !b.inProject(w.File) {
+			continue
+		}
+		dir, now := b.files.Parent(w.File), b.files.Stat(w.File)
+		endings[dir] = append(endings[dir], path.Ext(b.files.Name(w.File)))
+		if seen := o.Files[b.files.Path(w.File)]; seen != nil && w.Before != disk.Absent && len(b.makersOf(w.File)) == 1 && seen.First.Inode == now.Inode && seen.First.Size < now.Size {
+			suspect(w.File)
+		}
+	}
+	for dir, own := range endings {
+		names, _ := disk.ReadNames(b.files.Path(dir)) // one that has gone holds nothing
+		for _, name := range names {
+			if id := b.files.Child(dir, name); slices.Contains(own, path.Ext(name)) && b.isStray(id) {
+				suspect(id)
+			}
+		}
+	}
+	standings, _ := layout.Standings(slices.Collect(maps.Keys(suspects))) // where git cannot tell, all count as ignored
+	for name, id := range suspects {
+		if standings[name] == layout.Ignored {
+			b.judge(id, state.Doubt{Modified: b.files.Stat(id).Modified, Tried: len(b.makersOf(id)) == 0})
+		}
 	}
 }
 

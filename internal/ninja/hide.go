@@ -108,8 +108,13 @@ func (b *build) removeDead(id disk.ID) {
 			b.removeDead(b.files.Child(id, name))
 		}
 	}
-	if b.files.Stat(id).IsDir() || b.deadMaker(id) != nil {
+	switch m := b.deadMaker(id); {
+	case b.files.Stat(id).IsDir() || m != nil && !m.isUnknown():
 		b.remove(id)
+	case m != nil: // it may be the user's
+		if aside := b.temporaryName(); b.moveAside(id, aside) {
+			b.aside[id] = aside
+		}
 	}
 }
 

@@ -66,7 +66,7 @@ func (b *build) findLeftovers() {
 			// What came after the manifest may as well be an edge's. If not, a regeneration brings it back.
 			generating = append(generating, span)
 			configuring = append(configuring, logs.Span{Start: span.Start.Add(-logs.ClockTick), End: span.Made.Add(-1)})
-		case !node.Producer.Console() && (!span.Unsure || !node.Producer.Restat()):
+		case !node.Producer.Console() && (!span.Unsure || b.wroteThen(span)):
 			building = append(building, span)
 		}
 	}
@@ -74,7 +74,14 @@ func (b *build) findLeftovers() {
 	if b.spans = nil; len(building) == 0 {
 		return
 	}
-	building = joinSpans(building)
+	// What a command wrote after its output may lie beyond a span that only the output places.
+	lengthened := slices.Clone(building)
+	for i, span := range lengthened {
+		if span.Unsure {
+			lengthened[i].End = span.End.Add(span.End.Sub(span.Start))
+		}
+	}
+	building, lengthened = joinSpans(building), joinSpans(lengthened)
 	var dirs []disk.ID
 	visit := func(id disk.ID) {
 		if slices.ContainsFunc(b.makersOf(id), func(m *task) bool { return m.declares(id) }) {
@@ -85,8 +92,14 @@ func (b *build) findLeftovers() {
 		logged := b.logs.Undeclared(b.relative(name))
 		known := !logged.IsZero() && born <= logged.UnixNano() ||
 			slices.ContainsFunc(b.makersOf(id), func(m *task) bool { return m.leaves(id) && m.record.Write(id).Before == disk.Absent })
+		spans := building
+		if b.isScratch(id) {
+			if spans = lengthened; !stat.IsDir() && stat.Links > 1 { // its birth is that of another name
+				born = stat.Changed
+			}
+		}
 		whileBuilding := func(margin time.Duration) bool {
-			return (known || during(building, born, margin)) && during(building, stat.Changed, margin)
+			return (known || during(spans, born, margin)) && during(spans, stat.Changed, margin)
 		}
 		// Files' times are coarse. Among sources, one from the first or last moments of a build may as well be the user's.
 		switch {
@@ -111,6 +124,12 @@ func (b *build) findLeftovers() {
 			b.logLeftover(dir)
 		}
 	}
+}
+
+// wroteThen reports whether a span's command may have written its output at the time in the log. That may also be an input's time, or one that was copied.
+func (b *build) wroteThen(span logs.Span) bool {
+	stat := b.files.Stat(b.locate(span.Output))
+	return !stat.Exists() || stat.Modified > span.Made.UnixNano() || stat.Modified == span.Made.UnixNano() && during([]logs.Span{span}, stat.Changed, -logs.ClockTick)
 }
 
 func (b *build) walkBuildDir(visit func(disk.ID)) {

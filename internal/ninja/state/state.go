@@ -72,7 +72,7 @@ type Leftover struct {
 // A Doubt is about a file that may be an unobserved command's, the generator's or the user's.
 type Doubt struct {
 	Modified int64 // its time when the last build ended
-	Tried    bool  // the generator has run without it
+	Tried    bool  // the generator has run without it, or need not
 	Slight   bool  // if an edge wrote it, that edge will write undeclared files there again
 	Source   bool  // the doubt is settled
 }
