@@ -16,7 +16,13 @@ The scan for `#include` lines ignores conditions. In a repository, git says whic
 | Send what no condition can skip. For each other file, preprocess the first compile that may reach it, and any that has missed a file | Chosen. |
 
 None of the seven projects is a repository. All their compiles stayed on the cluster. One edge of libgit2, two of GLib and two of systemd went there twice, and no
-second checkout lost a hit. The scan takes a header's guard for no condition, so a header that is skipped because its guard was defined elsewhere still has its includes sent.
+second checkout lost a hit.
+
+That version still trusted the scan where it saw no condition. But a guard may be defined elsewhere, and an `#include` may lie in a raw string or a continued comment.
+Now the scan only chooses which compile to preprocess, and is sure of nothing but Fortran's own statements. A cold build of systemd, outside a repository, preprocesses about 420 sources
+on the user's machine. In a repository only generated and ignored headers need that. A list of more exceptions was not built, since it could not be complete.
+
+An edge's old record was trusted too, so an ignored header's new bytes were sent after its `#include` had gone. A file that has changed since the record is now a guess like any other.
 
 ## A look was not recorded
 
@@ -45,6 +51,7 @@ This is the weak point, and it cannot be closed wholly: such a file differs from
 - What stays in doubt is named. Among the sources the build fails, since hiding the user's file is the worse mistake.
 
 An edge that always runs keeps its undeclared files only until it is seen to change them. One that uses the network never does, so an `ExternalProject` downloads in every build.
+That keeps the rule: with a server on loopback, an unchanged archive ran no other edge, and a changed one gave the new program. It downloads with `URL_HASH` too, which only costs time.
 
 Two findings gave other bytes, with a warning that named the file. In both, ninja left it at the top of the build directory before Quarry first ran there,
 and then failed or had its log compacted. That warning is gone. The options were weighed, and only the last was built:
@@ -59,8 +66,25 @@ and then failed or had its log compacted. That warning is gone. The options were
 The generator's inputs, such as `CMakeCache.txt` and `args.gn`, are never set aside. The old file comes back even if the generator wrote a new one, since the user may have edited it.
 A new file is the user's without asking if ninja has logged nothing and no other edge ran on this machine, since an edge that failed under ninja would still be due.
 
-The first version failed on a source that a test had written within 5 ms of ninja's start, as scripts do. Such a file is now in doubt only if an edge writes undeclared files beside it,
-or the edge that ran then has changed and is no compile or link. One case is left: the edge wrote the file in those milliseconds, and writes none now because of an input that it does not declare.
+The first version failed on a source that a test had written within 5 ms of ninja's start, as scripts do. Such a file is spared only if all that ran then were compiles and links
+with the same commands as now, and no edge writes undeclared files beside it. Sparing it whenever ninja saw no change in the edge was wrong for an undeclared input or a variable.
+So a script that creates an untracked source and starts ninja at once can now meet the failure.
+
+A third search, with random histories of failed, interrupted and cleaned runs of ninja, got other bytes in 15 of 16. The causes:
+
+| cause | now |
+| --- | --- |
+| Only the build directory was searched. | The sources are too, for the times of commands that are no compile or link. So are ignored files beside an edge's own. |
+| CMake has the log rewritten, and then no custom command's line counted. | It counts unless the output shows that the logged time is another file's. |
+| A leftover among the sources had to be younger than the log, which each regeneration makes anew. | It need not be. |
+| A failed command has no line, and a removed edge loses its own. | An output with no line shows that ninja ran. After ninja, the generator must write again what edges meet beside the outputs. That costs one regeneration, once. |
+| A hard link has the birth of its other name, and `cp -r` gives new times. | Both are allowed for. |
+
+These are still signs, and no proof. A file with none is a source by definition. One example is the file that a failed command left among the sources, where git does not ignore it.
+Doubting every untracked file after each run of ninja would close that, but would fail on every new header of the user's, and on all that `FetchContent` fetches.
+
+The same search found that the directory of a removed edge's output stayed in sight, that `#pragma GCC dependency` compares times, and that niceness was no input.
+It also moved an older `CMakeLists.txt` back, which ninja overlooks. The state now holds a hash of the generator's sources.
 
 Three findings were settled by definition and not mended: a file that the generator wrote for an earlier configuration, and what the build of another directory,
 or of a deleted one, left among the sources. Ninja's own `clean` leaves those too.

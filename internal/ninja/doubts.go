@@ -80,6 +80,15 @@ func (b *build) dateDoubts() {
 	}
 }
 
+// doubtRewritten is for when ninja has run. A change to the file of an edge that is gone may be that edge's last work, and not the user's edit.
+func (b *build) doubtRewritten(gone *task) {
+	for _, w := range gone.record.Wrote {
+		if id := w.File; len(b.makersOf(id)) == 1 && !b.made(gone, id) && b.inProject(id) && b.files.Stat(id).Modified <= b.logTime {
+			b.doubt(id)
+		}
+	}
+}
+
 // doubtChanged is called before a task first changes a file. One that is newer than the manifest may be its own, from a run that failed under ninja.
 func (b *build) doubtChanged(t *task, id disk.ID) {
 	if b.isScratch(id) && !t.always && len(b.makersOf(id)) == 0 && b.files.Stat(id).IsRegular() && !slices.Contains(bookkeeping, b.files.Name(id)) &&
@@ -90,7 +99,7 @@ func (b *build) doubtChanged(t *task, id disk.ID) {
 
 // doubtIgnored looks among the sources, where a task has left undeclared files, for those of its runs that ninja's log does not date.
 // They are newer than the build directory, git ignores them, and the task has added to them or they end like its own.
-func (b *build) doubtIgnored(t *task, o *local.Observation) {
+func (b *build) doubtIgnored(t *task, files map[string]*local.Seen) {
 	since, endings, suspects := disk.Born(b.runner.Dir), map[disk.ID][]string{}, map[string]disk.ID{}
 	if !b.layout.Separate {
 		since = b.began()
@@ -106,7 +115,7 @@ func (b *build) doubtIgnored(t *task, o *local.Observation) {
 		}
 		dir, now := b.files.Parent(w.File), b.files.Stat(w.File)
 		endings[dir] = append(endings[dir], path.Ext(b.files.Name(w.File)))
-		if seen := o.Files[b.files.Path(w.File)]; seen != nil && w.Before != disk.Absent && len(b.makersOf(w.File)) == 1 && seen.First.Inode == now.Inode && seen.First.Size < now.Size {
+		if seen := files[b.files.Path(w.File)]; seen != nil && w.Before != disk.Absent && len(b.makersOf(w.File)) == 1 && seen.First.Inode == now.Inode && seen.First.Size < now.Size {
 			suspect(w.File)
 		}
 	}
@@ -142,7 +151,9 @@ func (b *build) doubtNewFiles() {
 				continue
 			}
 			modified := b.files.Stat(id).Modified
-			ninjas := b.byNinja && b.before.configured < modified && modified < b.before.opened
+			// A regeneration drops the lines of edges that are gone, so where edges write, no age clears a file.
+			dir := b.files.Parent(id)
+			ninjas := b.byNinja && modified < b.before.opened && (b.before.configured < modified || len(b.generators) > 0 && (dir == b.dir || b.written[dir]))
 			b.judge(id, state.Doubt{Modified: modified, Source: modified <= since && !ninjas || modified > b.state.Unobserved && !mayHaveFailed})
 		}
 	}

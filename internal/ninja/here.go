@@ -106,7 +106,7 @@ func (b *build) runHere(ctx context.Context, t *task) error {
 		record.Afresh = record.Afresh || astray
 		b.commit(t, record)
 		b.signListings(t, record, o)
-		b.doubtIgnored(t, o)
+		b.doubtIgnored(t, o.Files)
 		switch {
 		case err != nil || ctx.Err() != nil:
 			return cmp.Or(err, ctx.Err())

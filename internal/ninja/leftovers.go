@@ -168,8 +168,8 @@ func walk(top, skipped string, visit func(name string)) {
 
 // searchMadeDirs takes for a leftover whatever else lies in a directory that an edge has made. That needs no log, in
 // which a command that failed has no line. If the generator wrote such a file, a regeneration brings it back.
-func (b *build) searchMadeDirs() {
-	for _, t := range b.byEdge {
+func (b *build) searchMadeDirs(gone []*task) {
+	for _, t := range slices.Concat(b.byEdge, gone) {
 		if t.record == nil || t.record.Remote {
 			continue
 		}
@@ -181,7 +181,7 @@ func (b *build) searchMadeDirs() {
 	}
 }
 
-// searchBeside looks around the undeclared files of an edge that had no record, for what ninja's log cannot date. It reports whether it
+// searchBeside looks around the undeclared files of an edge that had no record or is gone, for what ninja's log cannot date. It reports whether it
 // found a leftover: a file from before ninja's end that is newer than the manifest, or ends like the edge's own.
 func (b *build) searchBeside(t *task) (found bool) {
 	endings, configured := map[disk.ID][]string{}, b.state.Manifest

@@ -70,6 +70,7 @@ func (b *build) findMakers() {
 			alive[t.name] = true
 		}
 	}
+	var gone []*task
 	var named map[disk.ID]bool
 	isLeft := func(id disk.ID) bool {
 		if !b.files.Stat(id).Exists() || len(b.makersOf(id)) > 0 {
@@ -91,12 +92,13 @@ func (b *build) findMakers() {
 		if b.state.Records[name] = left; len(left.Wrote) == 0 {
 			delete(b.state.Records, name)
 		}
-		b.setRecord(&task{name: name}, left)
+		gone = append(gone, &task{name: name})
+		b.setRecord(gone[len(gone)-1], left)
 	}
 	undisturbed := !b.before.logged && b.state.Manifest <= b.logTime // by ninja and by the generator
 	b.recallLeftovers()
 	b.findLeftovers()
-	b.searchMadeDirs()
+	b.searchMadeDirs(gone)
 	for _, name := range slices.Backward(b.logs.Outputs()) { // each file before its directory
 		if b.graph.Nodes[name] != nil {
 			continue
@@ -115,6 +117,13 @@ func (b *build) findMakers() {
 			b.addMaker(id, &task{name: name})
 		} else if !b.files.Stat(id).Exists() {
 			b.logs.DropUndeclared(name)
+		}
+	}
+	if b.byNinja {
+		for _, t := range gone {
+			b.doubtRewritten(t)
+			b.searchBeside(t)
+			b.doubtIgnored(t, nil)
 		}
 	}
 }
@@ -240,7 +249,7 @@ func (b *build) madeByNinja(m *task, id disk.ID) bool {
 	if ended.IsZero() || mayBeEdited && b.files.Stat(id).Modified > ended.UnixNano() {
 		return false
 	}
-	return m.Edge == nil && b.isScratch(id) || b.isYoung(id)
+	return m.isUnknown() || m.Edge == nil && b.isScratch(id) || b.isYoung(id)
 }
 
 // isYoung reports whether a file was created after building began in this directory.
