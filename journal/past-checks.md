@@ -129,3 +129,11 @@ Each run was `chaos run --duration 12m --clients 9 --pause 700ms --builders 3 --
 | 5cb261f | 4102 | 5 | 334 | 2,118 | 0 |
 | 6849264 | 4105 | 3 | 251 | 2,006 | 0 |
 | 6849264 | 4106 | 5 | 273 | 2,435 | 0 |
+
+Three longer runs followed, with `--clients 9 --pause 700ms --builders 3`, each made once. The last two also [judged logs and failed builds](recorded-check.md#logs-and-builds-that-fail). No failure was excused.
+
+| commit | flags | faults | builds | violations |
+| --- | --- | --- | --- | --- |
+| 06838d7 | `--seed 5101 --duration 15m --non-voters 1` | 358 | 2,185 | 0 |
+| 06838d7 | `--seed 5102 --duration 15m --non-voters 1 --schedulers 5 --retention 2m`, beside 178 builds of `ninja.sh` | 308 | 1,954 | 0 |
+| 2dcab20 | `--seed 5103 --duration 12m --caches 5 --lifetime 6m --retention 2m --faults full,kill,pause,wipe,rot,rollback,split,one-way,partial,slow,siege,blackout` | 262 | 2,214 | 0 |

@@ -92,3 +92,22 @@ The third was a wide build for which nobody had waited, which is mended. The jud
 With `--retention 2m --faults siege,slow,kill,wipe --seed 4107`, at 6849264, `siege` found a bug that the default retention time would show only after a day or two.
 A cache node that was cut off from all other nodes, but not from the operator, went on giving receipts of its last period. The ledger refused them, and each of the operator's builds gave up after 60 s.
 I first blamed the cut from the schedulers alone, but with that cut builds went on. At 4435750 the same seed passed, with 101 faults and 2,372 builds.
+
+## Logs, and builds that fail
+
+The manual says that a build keeps the logs of its steps, and what ran for it even if it fails. No successful step of the load printed anything, and only successful builds were fetched.
+Now a witness prints its tag, every log is fetched, and a successful build's `steps` may not change. A failed build's hits are not demanded, since it may have ended before it needed them.
+Two runs with `--retention 2m` met no violation of these.
+
+## When the periods begin again
+
+These ran on a cluster in namespaces, with periods of 2 s and small builds one after another. The builders ran throughout. After each loss the retention time was set to 7 days, so that the new count could not catch up.
+
+| fault, at 06838d7 | builds afterwards |
+| --- | --- |
+| All disks are lost, and `overrule --force` | All 20 succeeded, within 1.4 s. At 1bcf303 the first had no answer in 75 s. |
+| The same for the schedulers alone, with one cache node, or with all but one; or their disks are old copies | All succeeded, within 1.5 s. |
+| One cache node is reached only by users, or by users and builders, for 15 periods | All 156 succeeded, within 0.6 s. |
+| All disks are lost but that of a cache node which only users and builders reach | With the periods left at 2 s, one build took 26 s. |
+
+The last is far beyond the bounds. That node's period is ahead, so writers probably pass over the others until their count catches up, or the cut heals.
