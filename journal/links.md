@@ -104,7 +104,7 @@ Seconds for the slowest build; for the median of the last ten. With no fault a b
 **From 1 Mbit/s down, that still misses the 5 s allowed.** A follower learns that its link is slow only by filling it, and a result is 190 bytes that must reach a majority.
 Compressing the stream of entries might halve those. It was not built.
 
-Counting the bytes at 2dcab20 showed that neither miss is the link's own limit. The machine was busy.
+Counting the bytes showed that neither miss is the link's own limit. The machine was busy.
 
 - With the recipes of 3 MB at 1 Mbit/s, the slowest build took 0.4 to 1.7 s in four runs in which the followers got only the ledger. It took 11 s in one in which both evaluated, and got 1.8 MB each.
 - A build of 2,000 steps took 13.6 s at 500 kbit/s and 20.7 s at 250, about what its bytes need. But a step is 310 to 320 bytes on the wire, of which two digests are 64. An idle follower gets 10 to 15 kB/s.

@@ -123,7 +123,7 @@ Of the next 1,300 seeds, two showed a wait that seemed dead: a wide step had a b
 
 ## Two planted bugs that were no longer caught
 
-`go test` only checks that each bug still has its place. A whole run of `plant` at 2dcab20 caught 38 of 40.
+`go test` only checks that each bug still has its place. A whole run of `plant` caught 39 of 41.
 
 - **A repair before its incarnation is confirmed.** An emptied node also waits for its witness to be refilled, which hid the bug. The scenario now runs with an old disk too.
 - **A rollback in place goes unnoticed.** The storm took until seed 4,890, and `plant` stops at 2,500. A scenario now stages it, for each kind of sign.
