@@ -30,3 +30,4 @@ of them before it ran, and the simulator two more.
 | After clock jumps, nodes refused each other and builds failed with `cache_unavailable`. | Renewals were dated ahead, and a verdict of expiry stuck to its connection. | The recorded check on separate machines; see [credentials](credentials.md). |
 | `steps` failed for a build that had just been cancelled. | It had hit a collected directory, and the listing gave up there. | The recorded check on separate machines. |
 | A dead blob outlived its collection by a period. | Repair was copying it as the horizon passed. | A test of collection, under load. |
+| `quarry ninja` deleted a file that the user had saved in an edge's output directory. No release did. | All else in a directory that an edge made was taken for a leftover, and clearing that directory removed leftovers. | [Review](plain.md#the-closing-review). |

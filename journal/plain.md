@@ -53,15 +53,15 @@ The changelog had two lists of fixes, and did not say how to tell one's version.
 
 **A step could be followed** through the files that the architecture page lists. Of three further changes, the table led to none: what `quarry ninja` removes, how a builder notices damage, and a warning of the dashboard. It has those rows now.
 
-**Reading the changes since 005dc80** covered the cache, the builder, the evaluator and the leader, and parts of sealing, the sandbox, rejoining and `quarry ninja`. It left out the dispatcher's fleet, the split of the replica, and the scheduler's glue.
+**Reading the changes since 005dc80** covered the cache, the builder, the evaluator, the leader and the scheduler, and parts of sealing, the sandbox, rejoining and `quarry ninja`. It left out most of the dispatcher, the split of the replica, and all that came after 06838d7.
 It found no wrong answer, and one way to lose data: `quarry ninja` deleted a file that the user had saved inside a directory which an edge declares as its output, in a separate build directory. The third version had kept it.
-Of 384 mixes of an edge, a layout, a place for the file and an event, each run beside ninja, the 12 with such a directory lost the file.
+Of 384 mixes of an edge, a layout, a place for the file and an event, each run beside ninja, 12 lost the file, all with such a directory. It is now moved aside and put back, and none does.
 
 | looked for | found |
 | --- | --- |
 | Dead code, by `deadcode` and by names that occur once | One method, which only its test called. It is gone. |
 | Runs of six lines that repeat | In the product, only imports, constants and the set-up of commands. |
-| Files over 500 lines | None. The longest has 363. |
+| Files over 500 lines | None. The product's longest has 383. |
 | Words in two senses | *Mark* named eight things outside the cache, and *permit* two. Each has its own name now. High-water marks, fanotify's marks and the plain English word stay. |
 | Checks that had lapsed | The test of an inotify overflow had moved to fanotify with the opens. Both queues have one again. |
 
@@ -69,19 +69,19 @@ Of 384 mixes of an edge, a layout, a place for the file and an event, each run b
 
 The product is `cmd` and `internal`, without tests, their helpers and generated code. A constant counts if its value is written with a number or a duration, so sizes and codes count as well as thresholds.
 
-| | f08a7e6 | 005dc80 | now |
+| | f08a7e6 | 005dc80 | b313a80 |
 | --- | --- | --- | --- |
-| lines of the product | 57,938 | 73,979 | 77,039 |
-| lines of tests and tools | 34,995 | 43,316 | 46,102 |
+| lines of the product | 57,938 | 73,979 | 77,792 |
+| lines of tests and tools | 34,995 | 43,316 | 46,407 |
 | packages | 79 | 95 | 100 |
-| constants | 674 | 878 | 920 |
+| constants | 674 | 878 | 934 |
 | methods of `Replica` | 99 | 96 | 37 |
 | methods of `Dispatcher` | 94 | 108 | 75 |
-| fields and methods of the evaluator's graph | 38 and 60 | 22 and 118 | 22 and 113 |
-| methods of `quarry ninja`'s build | 47 | 157 | 187 |
+| fields and methods of the evaluator's graph | 38 and 60 | 22 and 118 | 22 and 123 |
+| methods of `quarry ninja`'s build | 47 | 157 | 195 |
 | words of the manual | 23,900 | 33,900 | 19,000 |
 
-By git's count, 14,590 lines of the product went and 33,691 came. Of the constants' names, 77 went, some only to be renamed, and 293 came. So the parts are smaller and better named, and the whole is a third larger.
+By git's count, 14,825 lines of the product went and 34,679 came. Of the constants' names, 79 went, some only to be renamed, and 308 came. So the replica and the dispatcher are smaller, the graph and ninja's build have more methods, and the whole is a third larger.
 
 | went | with | in its place |
 | --- | --- | --- |
@@ -91,12 +91,12 @@ By git's count, 14,590 lines of the product went and 33,691 came. Of the constan
 | Timeouts after which a silent cache node's blob was missing | `DoubtTime`, `briefDoubt`, `longSilence` | [Proof, or a tentative rerun](cache-silence.md) |
 | A builder's slow search for rot | `ScrubBytesPerSecond` | [Verifying what a step opened](verifying-inputs.md) |
 | Searching scripts for signs that they are not hermetic | lists of names and patterns | [Only understood commands leave](ninja.md), and the others are observed |
-| Six polling loops | `imagePoll`, `rulePoll`, `turnPoll`, `localLockPoll`, `appliedInterval`, `pollInterval` | Waits for the event |
+| Polling for locks, images, turns and applied facts | `imagePoll`, `rulePoll`, `turnPoll`, `localLockPoll`, `appliedInterval`, `pollInterval` | Waits for the event |
 | A cache node's own table of recent chunks | `maxRecentBytes` | otter |
 | The simulator's copy of the leader's decisions | | `leader`, which both run. The simulator still grew, from 4,086 lines to 4,667. |
 
 Much came with nothing going: evaluation on every scheduler, handing over for a bad link, relays, builders' health, pacing, fetching ahead, referrals of popular chunks, collecting a bucket, and telling ninja's leftovers from sources.
-The last is the hardest code to follow. It is one type of 187 methods, and it is where the lost file was.
+The last is the hardest code to follow. It is one type of 195 methods, and it is where the lost file was.
 
 ## `memo.Table` or a library
 
