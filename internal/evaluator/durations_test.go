@@ -2,6 +2,7 @@ package evaluator_test
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -59,8 +60,8 @@ func TestARebuildWantsItsLongestStepsFirst(t *testing.T) {
 	f.build(underHeader(compiles, "before"))
 
 	b := f.submit(underHeader(compiles, "after"))
-	for len(f.running) == 0 {
-		b.resume()
+	if _, walked := b.firstWants(); walked > compiles/10 {
+		t.Errorf("the first wants left after a walk of %d steps", walked)
 	}
 	for _, r := range f.running {
 		if missing := f.missingBelow(r.Inputs[slices.IndexFunc(r.Inputs, func(m content.Mount) bool { return m.Path == "include" })].Node); missing != nil {
@@ -80,17 +81,21 @@ func BenchmarkCoreHeader(b *testing.B) {
 	f := newFarm(b, 1, hasher)
 	f.losesNothing = true
 	f.build(underHeader(compiles, ""))
+	for _, entry := range f.trace {
+		entry.Recorded = time.Time{}.Add(time.Duration(1700*math.Exp(f.random.NormFloat64())) * time.Millisecond)
+	}
+	f.memo = evaluator.NewMemo(1 << 30)
+	f.build(underHeader(compiles, ""))
 	var first time.Duration
 	for i := 0; b.Loop(); i++ {
 		b.StopTimer()
 		build := f.submit(underHeader(compiles, fmt.Sprint(i)))
 		b.StartTimer()
 		began := time.Now()
-		for f.running = nil; len(f.running) == 0; {
-			build.resume()
-		}
+		f.running = nil
+		build.firstWants()
 		first += time.Since(began)
-		for !build.waiting {
+		for build.resume(); !build.waiting; {
 			f.running = nil
 			build.resume()
 		}

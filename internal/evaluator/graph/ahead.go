@@ -1,22 +1,26 @@
 package graph
 
 import (
+	"cmp"
+	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/quarrylabs/quarry/internal/recipe"
 )
 
-// A walk of 40,000 hits takes tens of milliseconds, and the few steps that must run need not wait for it. So a step first
-// begins those of its dependencies that lead to a change, and its generators, and pauses. Their wants leave, and the walk goes on
-// while they run. This changes only the order: a step is still begun by one that needs it, so a wrong lead runs nothing.
+// A walk of 40,000 steps takes tens of milliseconds, and those that decide when the build ends need not wait for it: the few that
+// have changed, or the longest of a rebuild. So a step first begins those of its dependencies that lead to such a step, and its generators, and
+// pauses. Their wants leave, and the walk goes on while they run. A step is still begun by one that needs it, so a wrong lead runs nothing.
 const (
-	// A recipe with so many changed steps is a rebuild, whose wants leave in the order of their remaining paths.
-	// A merge counts as several, since it tends to be headers.
+	// A recipe with more changed steps is a rebuild. A merge counts as several, since it tends to be headers.
 	maxChanges, changesPerMerge = 512, 32
-	maxEarlyWants               = 256
-	maxLeadDepth                = 32
+	longestLeads                = 3 * firstBatch // two batches
+	// Past maxEarlyWants, or after firstBatch at once, the others leave in the order of their remaining paths.
+	maxEarlyWants = 256
+	maxLeadDepth  = 32
 	// A recipe of fewer pages is walked in no time.
 	leastLeadPages = 8
 )
@@ -34,7 +38,7 @@ func (c consumers) record(n *node) {
 	}
 }
 
-// A lead is a step that has changed, or is thought to need one that has.
+// A lead is a step that should not wait for the walk, or is thought to need one.
 type lead struct {
 	in    *instance
 	place uint32 // in consumers
@@ -45,39 +49,75 @@ func (g *Graph) findLeads(in *instance) {
 	if len(in.pages) < leastLeadPages || !g.runsSteps() {
 		return
 	}
-	c := g.memo.consumers
-	var changed []uint32
-	weight := 0
-	for i := range uint32(len(in.pages)) {
-		p := in.first
-		if i > 0 {
-			p = g.working.Page(in.pageBlob(i))
-		}
-		for index := 0; p != nil && !p.offered.Load() && index < p.Len(); index++ {
-			if p.visits[index].Load() != nil {
-				continue
-			}
-			if changed, weight = append(changed, c.place(p.Name(index))), weight+1; p.Command(index) == "" {
-				weight += changesPerMerge - 1
-			}
-		}
-		if weight > maxChanges {
-			return
+	pages := []*Page{in.first}
+	for i := 1; i < len(in.pages); i++ {
+		if p := g.working.Page(in.pageBlob(uint32(i))); p != nil {
+			pages = append(pages, p)
 		}
 	}
-	t := &g.turn
+	names, spreads := changedSteps(pages)
+	if spreads {
+		names = append(names, g.memo.durations.longest(pages)...)
+	}
+	c, t := g.memo.consumers, &g.turn
 	if t.leads == nil {
 		t.leads = map[lead]bool{}
 	}
-	for _, place := range changed {
-		for depth := 0; depth < maxLeadDepth && !t.leads[lead{in, place}]; depth++ {
-			t.leads[lead{in, place}] = true
-			if place = c[place].Load(); place == 0 {
-				break
-			}
-			place--
+	for _, name := range names {
+		for next, depth := 1+c.place(name), 0; next > 0 && depth < maxLeadDepth && !t.leads[lead{in, next - 1}]; depth++ {
+			t.leads[lead{in, next - 1}], next = true, c[next-1].Load()
 		}
 	}
+}
+
+// changedSteps returns the steps of new pages that no build has seen, unless they are many. It also says whether many may have to run.
+func changedSteps(pages []*Page) (names []string, spreads bool) {
+	weight := 0
+	for _, p := range pages {
+		for i := 0; !p.offered.Load() && i < p.Len(); i++ {
+			if p.visits[i].Load() != nil {
+				continue
+			}
+			if names, weight = append(names, p.Name(i)), weight+1; p.Command(i) == "" {
+				weight, spreads = weight+changesPerMerge-1, true
+			}
+		}
+		if weight > maxChanges {
+			return nil, true
+		}
+	}
+	return names, spreads
+}
+
+// longest returns the steps that took longest last time.
+func (d durations) longest(pages []*Page) (names []string) {
+	type timed struct {
+		name string
+		took time.Duration
+	}
+	var steps []timed
+	var least time.Duration
+	cut := func() {
+		slices.SortStableFunc(steps, func(a, b timed) int { return cmp.Compare(b.took, a.took) })
+		if len(steps) > longestLeads {
+			steps, least = steps[:longestLeads], steps[longestLeads].took
+		}
+	}
+	for _, p := range pages {
+		for i := range p.Len() {
+			if took := d.last(p.Name(i)); took > least {
+				steps = append(steps, timed{p.Name(i), took})
+			}
+		}
+		if len(steps) > 2*longestLeads {
+			cut()
+		}
+	}
+	cut()
+	for _, s := range steps {
+		names = append(names, s.name)
+	}
+	return names
 }
 
 func (g *Graph) isLead(in *instance, name string) bool {
@@ -118,13 +158,15 @@ func (g *Graph) unsent() int { return len(g.Asks) + g.turn.unidentified.Len() }
 // hasEarlyWants says whether looking ahead has found steps that should leave before the walk goes on.
 func (g *Graph) hasEarlyWants() bool {
 	t := &g.turn
-	return len(g.agenda) == 0 && len(t.paused) > 0 && t.paused[0].next == 0 && g.unsent() > 0 && t.early+g.unsent() <= maxEarlyWants
+	return len(g.agenda) == 0 && len(t.paused) > 0 && t.paused[0].next == 0 && g.unsent() > 0 && t.early < maxEarlyWants
 }
 
 func (g *Graph) sendEarly() {
 	t := &g.turn
-	t.early, t.sendsEarly = t.early+g.unsent(), true
-	for t.unidentified.Len() > 0 {
+	if t.early, t.sendsEarly = t.early+g.unsent(), true; g.unsent() >= firstBatch {
+		t.early = maxEarlyWants
+	}
+	for t.unidentified.Len() > 0 && len(g.Asks) < longestLeads && g.hasBudget() {
 		g.identifyBatch()
 	}
 	t.unidentified.batch = 0

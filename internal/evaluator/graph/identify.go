@@ -70,7 +70,7 @@ type identification struct {
 // identify returns nil if n is put off or the build has failed.
 func (g *Graph) identify(n *node, page *Page, inputs []*content.Node) *resolution {
 	index, light := int(n.at.index), g.identifyWork(n, page) < heavyWork
-	if n.large || light && !g.memo.durations.knows(n.name) {
+	if n.large || light && g.memo.durations.last(n.name) == 0 {
 		job := identification{node: n, page: page, inputs: inputs, image: g.turn.image}
 		job.run(g.mount(page, index, inputs), g.merging.limit(), g.working)
 		if job.isNew {

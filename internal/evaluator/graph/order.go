@@ -1,6 +1,7 @@
 package graph
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -34,17 +35,10 @@ func (d durations) record(name string, entry *step.Entry) {
 	}
 }
 
-func (d durations) knows(name string) bool {
+// last returns 0 for a name that is new.
+func (d durations) last(name string) time.Duration {
 	place, _ := d.of(name)
-	return place.Load() != 0
-}
-
-func (d durations) expect(name string) time.Duration {
-	place, _ := d.of(name)
-	if took := place.Load() >> tagBits; took > 0 {
-		return time.Duration(took) * time.Millisecond
-	}
-	return assumedDuration
+	return time.Duration(place.Load()>>tagBits) * time.Millisecond
 }
 
 // What a generator will add is unknown, and nothing of it can start before the generator ends.
@@ -75,7 +69,7 @@ func (g *Graph) pathToEnd(n *node) time.Duration {
 	}
 	for _, n := range slices.Backward(path) {
 		if n.kind == commandNode {
-			remaining += g.memo.durations.expect(n.name)
+			remaining += cmp.Or(g.memo.durations.last(n.name), assumedDuration)
 		}
 		if n.generator {
 			remaining += g.generatedPath(n)
