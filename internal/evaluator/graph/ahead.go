@@ -15,9 +15,10 @@ import (
 // have changed, or the longest of a rebuild. So a step first begins those of its dependencies that lead to such a step, and its generators, and
 // pauses. Their wants leave, and the walk goes on while they run. A step is still begun by one that needs it, so a wrong lead runs nothing.
 const (
-	// A recipe with more changed steps is a rebuild. A merge counts as several, since it tends to be headers.
-	maxChanges, changesPerMerge = 512, 32
-	longestLeads                = 3 * firstBatch // two batches
+	// More changed steps than these are no leads. A merge tends to be headers, which many steps include.
+	maxChanges, maxChangedMerges = 512, 16
+	rebuildDivisor               = 8              // of a recipe's steps
+	longestLeads                 = 3 * firstBatch // two batches
 	// Past maxEarlyWants, or after firstBatch at once, the others leave in the order of their remaining paths.
 	maxEarlyWants = 256
 	maxLeadDepth  = 32
@@ -72,21 +73,25 @@ func (g *Graph) findLeads(in *instance) {
 
 // changedSteps returns the steps of new pages that no build has seen, unless they are many. It also says whether many may have to run.
 func changedSteps(pages []*Page) (names []string, spreads bool) {
-	weight := 0
+	steps, changed, merges := 0, 0, 0
 	for _, p := range pages {
+		steps += p.Len()
 		for i := 0; !p.offered.Load() && i < p.Len(); i++ {
 			if p.visits[i].Load() != nil {
 				continue
 			}
-			if names, weight = append(names, p.Name(i)), weight+1; p.Command(i) == "" {
-				weight, spreads = weight+changesPerMerge-1, true
+			if changed++; p.Command(i) == "" {
+				merges++
+			}
+			if changed <= maxChanges {
+				names = append(names, p.Name(i))
 			}
 		}
-		if weight > maxChanges {
-			return nil, true
-		}
 	}
-	return names, spreads
+	if changed > maxChanges || merges > maxChangedMerges {
+		names = nil
+	}
+	return names, merges > 0 || changed > steps/rebuildDivisor
 }
 
 // longest returns the steps that took longest last time.
