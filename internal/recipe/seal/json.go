@@ -12,7 +12,7 @@ import (
 	"unicode/utf8"
 )
 
-// A lexer reads JSON of a known shape from valid UTF-8. It exists for speed: it
+// A lexer reads JSON of a known shape from text whose encoding its user checks. It exists for speed: it
 // gives strings as parts of the source, and allocates nothing for each token.
 //
 // It keeps its first error and then stands at the end of the text, so every loop

@@ -1,9 +1,11 @@
 package seal
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"sync"
+	"unicode/utf8"
 
 	"github.com/quarrylabs/quarry/internal/recipe"
 )
@@ -32,9 +34,6 @@ type parser struct {
 }
 
 func parse(src source, shares int, memory *Memory) (*draft, *Error) {
-	if err := src.checkEncoding(); err != nil {
-		return nil, err
-	}
 	p := &parser{lexer: lexer{source: src, counts: sync.OnceValue(src.checkCounts)}, memory: memory, draft: draft{source: src, memory: memory}, shares: shares}
 	for field := range p.members(`a recipe: an object with "steps" and "outputs"`) {
 		switch {
@@ -50,8 +49,11 @@ func parse(src source, shares int, memory *Memory) (*draft, *Error) {
 	if int(p.here()) < len(p.text) {
 		p.expected("the end of the file")
 	}
+	if p.err != nil {
+		return nil, cmp.Or(src.checkEncoding(), p.err)
+	}
 	p.draft.spread()
-	return &p.draft, p.err
+	return &p.draft, nil
 }
 
 func (p *parser) unknownField(field key, known []string) {
@@ -117,7 +119,11 @@ func (p *parser) openSection() {
 	p.referenceOf.reset()
 }
 
+// closeSection checks the encoding of new text. That of a remembered section was checked then, and between sections JSON allows only ASCII.
 func (p *parser) closeSection() *section {
+	if !utf8.ValidString(p.text[p.origin:p.at]) {
+		p.fail(p.origin, "the text is not UTF-8")
+	}
 	s := &section{steps: slices.Clone(p.steps), references: slices.Clone(p.references), byName: make([]int32, len(p.steps))}
 	for i := range s.byName {
 		s.byName[i] = int32(i)
