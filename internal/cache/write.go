@@ -75,6 +75,14 @@ func (c *Client) deliver(ctx context.Context, goal quorum.Goal, bundle *content.
 				}
 			}
 			response, err := f.node.Write(ctx, &wire.WriteRequest{Digests: digests, Blobs: pick(blobs, f.Blobs), Once: once, Bulk: bundle.Bulk})
+			if status.Code(err) == codes.InvalidArgument {
+				for _, i := range f.Blobs {
+					if content.RefOf(blobs[i]) != refs[i] {
+						err = sourceError{changed(bundle.Get(refs[i].Digest))}
+						break
+					}
+				}
+			}
 			return written(f, response, err)
 		}
 	}
@@ -92,6 +100,7 @@ func written(f *flight, response *wire.WriteResponse, err error) (answer[struct{
 	}, err
 }
 
+// readSmall leaves the digests to the node, which checks them anyway.
 func readSmall(bundle *content.Bundle, refs []content.Ref) ([][]byte, error) {
 	blobs := make([][]byte, len(refs))
 	for i, ref := range refs {
@@ -106,7 +115,7 @@ func readSmall(bundle *content.Bundle, refs []content.Ref) ([][]byte, error) {
 		if err != nil {
 			return nil, sourceTrouble(blob, err)
 		}
-		if blobs[i] = data[:n]; content.RefOf(blobs[i]) != ref {
+		if blobs[i] = data[:n]; int64(n) != ref.Size {
 			return nil, changed(blob)
 		}
 	}
