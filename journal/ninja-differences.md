@@ -85,6 +85,7 @@ Doubting every untracked file after each run of ninja would close that, but woul
 
 The same search found that the directory of a removed edge's output stayed in sight, that `#pragma GCC dependency` compares times, and that niceness was no input.
 It also moved an older `CMakeLists.txt` back, which ninja overlooks. The state now holds a hash of the generator's sources.
+Where it has none yet, a source that was changed after the manifest counts. That regenerated a copy of systemd for nothing, so a copied manifest is exempt.
 
 Three findings were settled by definition and not mended: a file that the generator wrote for an earlier configuration, and what the build of another directory,
 or of a deleted one, left among the sources. Ninja's own `clean` leaves those too.

@@ -154,6 +154,8 @@ func (b *build) doubtNewFiles() {
 			// A regeneration drops the lines of edges that are gone, so where edges write, no age clears a file.
 			dir := b.files.Parent(id)
 			ninjas := b.byNinja && modified < b.before.opened && (b.before.configured < modified || len(b.generators) > 0 && (dir == b.dir || b.written[dir]))
+			// A first ninja that fails at once leaves no log, and no sign but a file that is newer than the manifest.
+			ninjas = ninjas || mayHaveFailed && len(b.generators) > 0 && modified < b.before.opened && disk.Born(b.files.Path(id)) > b.before.manifest
 			b.judge(id, state.Doubt{Modified: modified, Source: modified <= since && !ninjas || modified > b.state.Unobserved && !mayHaveFailed})
 		}
 	}
@@ -198,7 +200,9 @@ func (b *build) hasUndeclared(dir disk.ID) bool {
 
 // judgeDoubts asks for another build while that may settle a doubt about a file that an edge has met. After that, it fails.
 func (b *build) judgeDoubts() error {
-	b.doubtNewFiles()
+	if b.doubtNewFiles(); b.removeAbandoned() {
+		return errRegenerate
+	}
 	open, within := b.openDoubts(), map[disk.ID][]disk.ID{}
 	for id := range open {
 		within[b.files.Parent(id)] = append(within[b.files.Parent(id)], id)
@@ -242,6 +246,41 @@ func (b *build) judgeDoubts() error {
 		others += "\nthe same holds for " + b.files.Path(id)
 	}
 	return fmt.Errorf("%s looks for %s, which may be left from an earlier build, and which no edge makes now; remove it, or touch it if it is yours%s", met[ids[0]].name, b.files.Path(ids[0]), others)
+}
+
+// removeAbandoned removes the directories of edges that are gone, if an edge on this machine has met them, and reports
+// whether there are any. A regeneration brings back those that are the generator's, and they then stay.
+func (b *build) removeAbandoned() (some bool) {
+	if b.beneath == nil || len(b.generators) == 0 {
+		return false
+	}
+	for dir, makers := range b.beneath {
+		if slices.ContainsFunc(makers, func(m *task) bool { return m.Edge != nil }) || !b.isScratch(dir) || len(b.makersOf(dir)) > 0 || !b.files.Stat(dir).IsDir() {
+			continue
+		}
+		meets := func(t *task) bool {
+			return t.record != nil && !t.record.Remote && !t.mayBeAction() && slices.ContainsFunc(t.record.Found, func(look state.Look) bool {
+				return look.File == dir || look.Sight == disk.Listed && look.File == b.files.Parent(dir)
+			})
+		}
+		if !b.state.Doubts[b.relative(b.files.Path(dir))].Source && b.holdsOnlyDead(dir) && slices.ContainsFunc(b.tasks, meets) {
+			b.judge(dir, state.Doubt{Source: true})
+			b.removeDead(dir)
+			some = true
+		}
+	}
+	return some
+}
+
+func (b *build) holdsOnlyDead(dir disk.ID) bool {
+	names, err := disk.ReadNames(b.files.Path(dir))
+	return err == nil && !slices.ContainsFunc(names, func(name string) bool {
+		id := b.files.Child(dir, name)
+		if b.files.Stat(id).IsDir() {
+			return !b.holdsOnlyDead(id)
+		}
+		return b.deadMaker(id) == nil || b.deadMaker(id).isUnknown()
+	})
 }
 
 // beginTrial moves aside those files that the generator may have written, and reports whether there are any.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
+	"github.com/quarrylabs/quarry/internal/ninja/layout"
 	"github.com/quarrylabs/quarry/internal/ninja/logs"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
 	"github.com/quarrylabs/quarry/internal/step"
@@ -16,6 +17,7 @@ import (
 
 // findings are what a command makes of the build directory before it regenerates, which wipes out the evidence.
 type findings struct {
+	manifest           int64 // that file's time
 	opened, configured int64 // what was written between the two is not the generator's
 	logged             bool  // ninja has added to its log since the last build here
 	logLost            bool  // edges have run, and ninja's log has none
@@ -35,7 +37,7 @@ func (p *Project) findUnlogged() {
 			}
 		}
 	}
-	p.before = findings{time.Now().UnixNano(), max(manifest, p.began()), p.byNinja, found && len(p.logs.Outputs()) == 0}
+	p.before = findings{manifest, time.Now().UnixNano(), max(manifest, p.began()), p.byNinja, found && len(p.logs.Outputs()) == 0}
 	if p.byNinja = p.byNinja || found; p.before.logLost {
 		p.before.configured, p.logTime = manifest, p.before.opened
 	}
@@ -136,23 +138,42 @@ func (b *build) walkBuildDir(visit func(disk.ID)) {
 	walk(b.runner.Dir, "", func(name string) { visit(b.files.Below(disk.Root, name)) })
 }
 
-// walkSources visits what one of the commands may have written outside the build directory. It leaves out
-// plain compiles, during which the user saves files, and targets that always run, whose purpose may be to write sources.
+// walkSources visits what one of the commands may have written outside the build directory. It leaves out plain compiles, during which
+// the user saves files. A target that always runs may be meant to write sources, so it counts only if it is needed now, and for what git ignores.
 func (b *build) walkSources(commands []logs.Span, visit func(disk.ID)) {
 	if step.Within(b.layout.Source, b.runner.Dir) || !b.layout.Holds(b.layout.Source) {
 		return
 	}
-	writers := joinSpans(slices.DeleteFunc(slices.Clone(commands), func(s logs.Span) bool { return s.Made.UnixNano() == 0 || !b.mayWriteLess(s.Output) }))
-	if len(writers) == 0 {
+	var writers, targets []logs.Span
+	needed, _ := b.graph.Needed(b.targets) // the plan will report a cycle
+	for _, span := range commands {
+		switch node := b.graph.Nodes[span.Output]; {
+		case !b.mayWriteLess(span.Output):
+		case span.Made.UnixNano() != 0:
+			writers = append(writers, span)
+		case node != nil && slices.Contains(needed, node.Producer):
+			targets = append(targets, span)
+		}
+	}
+	if writers, targets = joinSpans(writers), joinSpans(targets); len(writers)+len(targets) == 0 {
 		return
 	}
+	var names, ifIgnored []string
 	walk(b.layout.Source, b.runner.Dir, func(name string) {
-		if during(writers, disk.StatOf(name).Changed, -logs.ClockTick/2) {
-			if id := b.files.Below(disk.Root, name); !b.isTracked(id) && b.graph.Nodes[name] == nil {
-				visit(id)
-			}
+		if changed := disk.StatOf(name).Changed; during(writers, changed, -logs.ClockTick/2) {
+			names = append(names, name)
+		} else if during(targets, changed, -logs.ClockTick/2) {
+			ifIgnored = append(ifIgnored, name)
 		}
 	})
+	standings, _ := layout.Standings(ifIgnored) // where git cannot tell, all count as ignored
+	names = append(names, slices.DeleteFunc(ifIgnored, func(name string) bool { return standings[name] != layout.Ignored })...)
+	slices.Sort(names)
+	for _, name := range names {
+		if id := b.files.Below(disk.Root, name); !b.isTracked(id) && b.graph.Nodes[name] == nil {
+			visit(id)
+		}
+	}
 }
 
 func walk(top, skipped string, visit func(name string)) {

@@ -130,6 +130,7 @@ func (p *Project) generated() (now state.Generated, touched bool) {
 	dir := files.Below(disk.Root, p.runner.Dir)
 	made := files.Stat(files.Resolve(dir, p.options.File, true, nil))
 	now.Manifest = made.Modified
+	copied := disk.Born(p.runner.Path(p.options.File)) > made.Modified // with its sources, in no order
 	for edge := range p.generators {
 		names, _ := p.runner.Inputs(edge, p.logs) // without its depfile it runs anyway
 		for _, name := range names {
@@ -140,7 +141,7 @@ func (p *Project) generated() (now state.Generated, touched bool) {
 			}
 		}
 	}
-	return now, touched
+	return now, touched && !copied
 }
 
 func (p *Project) manifestStats() (stats []disk.Stat) {
