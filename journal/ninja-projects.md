@@ -77,6 +77,20 @@ No checkout was a repository, so [the preprocessor](ninja-differences.md) had to
 Cold, that is 2.0 to 2.3 times ninja's, against 2.0 to 2.7 before. The machine was not the same, so no cost in seconds is shown or ruled out,
 though systemd's second checkout took 8.4 s where it had taken 5.4 s.
 
+## After the third search
+
+At b313a80, every compile of all seven ran on the cluster, and the edges on each side and a second checkout's hits were those of the first table. So the rule cost no further hit.
+Whole checkouts had ninja's bytes and modes cold, unchanged, after one edit and in a second checkout, leaving out Python's caches. Cap'n Proto's edited file was `src/capnp/serialize-text.c++`.
+The exception was the first copy of systemd, which Meson regenerated [for nothing](ninja-differences.md). It differed in 13 files, of which those looked at were Meson's own.
+
+Quarry also took over each directory that ninja had built, and none failed. For GLib, Wayland, libxkbcommon and LAPACK it ran the generator again, so five to eight of the generator's files differed.
+
+What is missing:
+
+- Seconds. The machine had ten to twenty runnable processes for each core, so the times say nothing, and the cost of preprocessing more sources outside a repository is not measured.
+- A run on the commits after b313a80, and the projects' own tests.
+- Optional libraries. Only what each project needs in order to configure was unpacked, with gfortran and bison, in a directory outside `/usr`. The counts of edges are as before.
+
 ## On an idle machine
 
 Commit f79b832; 32 EPYC cores; on disk; one builder of 32 slots, with three schedulers and three cache nodes on the same cores.

@@ -90,7 +90,12 @@ func (b *build) doubtRewritten(gone *task) {
 }
 
 // doubtChanged is called before a task first changes a file. One that is newer than the manifest may be its own, from a run that failed under ninja.
+// So may a leftover that has been written since it was found.
 func (b *build) doubtChanged(t *task, id disk.ID) {
+	if makers := b.makersOf(id); b.isScratch(id) && !t.always && !t.declares(id) && len(makers) == 1 && makers[0].isUnknown() && !b.made(makers[0], id) {
+		delete(b.state.Doubts, b.relative(b.files.Path(id)))
+		b.doubt(id)
+	}
 	if b.isScratch(id) && !t.always && len(b.makersOf(id)) == 0 && b.files.Stat(id).IsRegular() && !slices.Contains(bookkeeping, b.files.Name(id)) &&
 		disk.Born(b.files.Path(id)) > b.state.Manifest {
 		b.doubt(id)

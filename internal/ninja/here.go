@@ -95,7 +95,7 @@ func (b *build) runHere(ctx context.Context, t *task) error {
 		b.report.Lap("here")
 		watched(formers)
 		o := cmp.Or(line.Observation, &local.Observation{Unsure: "it is not observed"})
-		if o.Files == nil && !t.Console() {
+		if o.Files == nil && !t.Console() && ctx.Err() == nil {
 			b.noteOnce("warning: some edges cannot be observed here, so they find the files that they wrote last time and did not declare")
 		}
 		record, err := b.recordHere(t, o, formers, run)
