@@ -160,7 +160,7 @@ func (b *build) doubtNewFiles() {
 			dir := b.files.Parent(id)
 			ninjas := b.byNinja && modified < b.before.opened && (b.before.configured < modified || len(b.generators) > 0 && (dir == b.dir || b.written[dir]))
 			// A first ninja that fails at once leaves no log, and no sign but a file that is newer than the manifest.
-			ninjas = ninjas || mayHaveFailed && len(b.generators) > 0 && modified < b.before.opened && disk.Born(b.files.Path(id)) > b.before.manifest
+			ninjas = ninjas || b.before.unbuilt && mayHaveFailed && len(b.generators) > 0 && modified < b.before.opened && disk.Born(b.files.Path(id)) > b.before.manifest
 			b.judge(id, state.Doubt{Modified: modified, Source: modified <= since && !ninjas || modified > b.state.Unobserved && !mayHaveFailed})
 		}
 	}

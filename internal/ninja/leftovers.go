@@ -19,6 +19,7 @@ import (
 type findings struct {
 	manifest           int64 // that file's time
 	opened, configured int64 // what was written between the two is not the generator's
+	unbuilt            bool  // there is no record yet
 	logged             bool  // ninja has added to its log since the last build here
 	logLost            bool  // edges have run, and ninja's log has none
 }
@@ -37,7 +38,7 @@ func (p *Project) findUnlogged() {
 			}
 		}
 	}
-	p.before = findings{manifest, time.Now().UnixNano(), max(manifest, p.began()), p.byNinja, found && len(p.logs.Outputs()) == 0}
+	p.before = findings{manifest, time.Now().UnixNano(), max(manifest, p.began()), len(p.state.Records) == 0, p.byNinja, found && len(p.logs.Outputs()) == 0}
 	if p.byNinja = p.byNinja || found; p.before.logLost {
 		p.before.configured, p.logTime = manifest, p.before.opened
 	}
