@@ -28,6 +28,25 @@ func TestSilenceOfMostBuildersTakesNoStepAway(t *testing.T) {
 	f.wantStarted("s", "t")
 }
 
+func TestAfterSeveralBuildersStalledSilenceMayLastLonger(t *testing.T) {
+	for _, c := range []struct {
+		stalled  int
+		ago      time.Duration
+		patience time.Duration
+	}{{1, tick, 4 * time.Second}, {2, tick, 20 * time.Second}, {2, time.Minute, 4 * time.Second}} {
+		f := newFarm(t)
+		starved := f.addBuilder("starved", 1)
+		f.submit("build", "u", wants("s")...)
+		others := []*builder{f.addBuilder("a", 1), f.addBuilder("b", 1)}
+		f.silence(2*time.Second, others[:c.stalled]...)
+		f.pass(c.ago)
+		f.silence(c.patience-2*tick, starved)
+		f.wantStarted("s")
+		f.silence(tick, starved)
+		f.wantStarted("s", "s")
+	}
+}
+
 func TestLateBuilderGetsWorkLast(t *testing.T) {
 	f := newFarm(t)
 	late, prompt := f.addBuilder("late", 8), f.addBuilder("prompt", 1)

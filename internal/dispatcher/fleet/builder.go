@@ -19,13 +19,14 @@ type Builder[B, P any] struct {
 	// LastLeased orders builders by their latest lease. Occupy must follow a change.
 	LastLeased uint64
 
-	seen       *wire.BuilderSeen // as last proposed
-	expected   bool              // was up under the last leader, and is not back yet
-	departed   bool              // while expected: its connection to this scheduler had closed
-	connection Connection
-	heard      time.Duration
-	late       bool // see lateAfter
-	outbox     *wire.LeaderMessage
+	seen        *wire.BuilderSeen // as last proposed
+	expected    bool              // was up under the last leader, and is not back yet
+	departed    bool              // while expected: its connection to this scheduler had closed
+	connection  Connection
+	heard       time.Duration
+	stallCounts time.Duration // until when its last long silence is a sign of overload
+	late        bool          // see lateAfter
+	outbox      *wire.LeaderMessage
 
 	platform   *Platform[B, P] // nil while it is not connected
 	image      content.Digest
@@ -96,7 +97,7 @@ func (f *Fleet[B, P]) enlist(name string) *Builder[B, P] {
 func (f *Fleet[B, P]) Connect(name string, connection Connection) *Builder[B, P] {
 	b := f.enlist(name)
 	f.hangUp(b)
-	b.connection, f.connections[connection] = connection, b
+	b.connection, b.heard, f.connections[connection] = connection, f.now, b
 	f.arrived(b)
 	return b
 }
@@ -108,10 +109,7 @@ func (f *Fleet[B, P]) Hear(connection Connection, message *wire.BuilderMessage) 
 	if b == nil {
 		return nil
 	}
-	if b.heard = f.now; b.late {
-		b.late = false
-		b.rerank()
-	}
+	f.endSilence(b)
 	f.update(b, message.GetState())
 	for _, serial := range message.GetPrefetched() {
 		f.placer.Prefetched(&b.Builder, serial)

@@ -52,6 +52,7 @@ type Fleet[B, P any] struct {
 	platforms   map[string]*Platform[B, P]
 	rollCall    rollCall
 	cacheDown   bool
+	overloaded  bool          // see overloadPart
 	outageEnds  time.Duration // until when builders may still feel the last outage of the cache
 
 	toWrite    []*Builder[B, P]

@@ -1,6 +1,9 @@
 package fleet
 
-import "time"
+import (
+	"log/slog"
+	"time"
+)
 
 // A builder speaks four times a second. Silence may mean that it is frozen, or only
 // that it, the leader or the network is overloaded. Taking its steps away for
@@ -12,24 +15,50 @@ const (
 	quietAfter = time.Second
 	// silentAfter is the silence after which its steps go to others.
 	silentAfter = 4 * time.Second
+	// While one builder in overloadPart, and at least two, have come back from quietAfter within
+	// stallMemory, silence most likely means overload. Then it may last overloadedSilence.
+	overloadPart      = 4
+	stallMemory       = 30 * time.Second
+	overloadedSilence = 20 * time.Second
 	// reconnectWithin is how long its steps wait for a builder whose stream broke.
 	reconnectWithin = 500 * time.Millisecond
 )
 
-// findLate marks the connected builders that have missed two heartbeats.
+// findLate marks the connected builders that have missed two heartbeats, and judges whether the fleet is overloaded.
 func (f *Fleet[B, P]) findLate() {
+	stalled := 0
 	for _, b := range f.roster {
 		if b.connection != 0 && f.now-b.heard >= lateAfter {
 			b.late = true
 			b.rerank()
 		}
+		if f.now < b.stallCounts {
+			stalled++
+		}
+	}
+	f.overloaded = stalled >= max(2, len(f.connections)/overloadPart)
+}
+
+func (f *Fleet[B, P]) endSilence(b *Builder[B, P]) {
+	if f.now-b.heard >= quietAfter {
+		b.stallCounts = f.now + stallMemory
+	}
+	if b.heard = f.now; b.late {
+		b.late = false
+		b.rerank()
 	}
 }
 
 // isGone reports whether b's steps should go to others.
 func (f *Fleet[B, P]) isGone(b *Builder[B, P]) bool {
-	silence := f.now - b.heard
-	return silence >= silentAfter || b.connection == 0 && silence >= reconnectWithin
+	switch silence := f.now - b.heard; {
+	case b.connection == 0:
+		return silence >= reconnectWithin
+	case f.overloaded:
+		return silence >= overloadedSilence
+	default:
+		return silence >= silentAfter
+	}
 }
 
 func (f *Fleet[B, P]) check(b *Builder[B, P], everySecond bool) {
@@ -40,6 +69,9 @@ func (f *Fleet[B, P]) check(b *Builder[B, P], everySecond bool) {
 	switch {
 	case b.expected || !b.seen.GetUp():
 	case f.isGone(b):
+		if steps := f.employer.Leases(b); steps > 0 {
+			slog.Warn("giving a builder's steps to others", "builder", b.Name, "steps", steps, "silence", f.now-b.heard, "connected", b.connection != 0)
+		}
 		f.hangUp(b)
 		f.employer.Lost(b)
 		f.publish(b, false)
