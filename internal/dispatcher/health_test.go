@@ -47,21 +47,25 @@ func TestOnlyAnImpairedOutlierIsEjected(t *testing.T) {
 	}
 }
 
+// Builders that are slow in quick turns are overloaded, and none is an outlier.
 func TestAStepThatSlowsEachBuilderIsLeftToFinish(t *testing.T) {
-	f := newFarm(t)
-	slow, other := f.addBuilder("a", 1), f.addBuilder("b", 1)
-	f.submit("build", "u", wants("s")...)
-	if len(slow.running) == 0 {
-		slow, other = other, slow
-	}
-	for range 10 {
-		slow.state.Impairment, other.state.Impairment, slow.recalled = "slow", "", nil
-		if f.pass(time.Second); len(slow.recalled) > 0 {
-			f.send(slow, fault(f.take(slow), wire.Fault_CAUSE_ABORTED))
+	for lull, starts := range map[time.Duration][]string{15 * time.Second: {"s", "s", "s", "s"}, 0: {"s", "s"}} {
+		f := newFarm(t)
+		slow, other := f.addBuilder("a", 1), f.addBuilder("b", 1)
+		f.submit("build", "u", wants("s")...)
+		if len(slow.running) == 0 {
 			slow, other = other, slow
 		}
+		for range 8 {
+			slow.state.Impairment, other.state.Impairment, slow.recalled = "slow", "", nil
+			if f.pass(time.Second); len(slow.recalled) > 0 {
+				f.send(slow, fault(f.take(slow), wire.Fault_CAUSE_ABORTED))
+				slow.state.Impairment, slow, other = "", other, slow
+				f.pass(lull)
+			}
+		}
+		f.wantStarted(starts...)
 	}
-	f.wantStarted("s", "s", "s", "s")
 }
 
 func TestAStepIsTakenFromAFullUplinkOnceThatIsQuicker(t *testing.T) {

@@ -47,6 +47,21 @@ func TestAfterSeveralBuildersStalledSilenceMayLastLonger(t *testing.T) {
 	}
 }
 
+func TestBuilderThatHungUpKeepsItsStepsWhileItHasAnotherCallOpen(t *testing.T) {
+	for calling, patience := range map[bool]time.Duration{false: 500 * time.Millisecond, true: 4 * time.Second} {
+		f := newFarm(t)
+		f.Fleet.Calling = func(string) bool { return calling }
+		b := f.addBuilder("b", 1)
+		f.submit("build", "u", wants("s")...)
+		f.addBuilder("other", 1)
+		f.Fleet.Disconnect(b.connection)
+		f.silence(patience-tick, b)
+		f.wantStarted("s")
+		f.silence(tick, b)
+		f.wantStarted("s", "s")
+	}
+}
+
 func TestLateBuilderGetsWorkLast(t *testing.T) {
 	f := newFarm(t)
 	late, prompt := f.addBuilder("late", 8), f.addBuilder("prompt", 1)

@@ -74,6 +74,12 @@ func (c *builderCalls) add(builder string, relayed bool, change int) {
 	c.open[builder] = open
 }
 
+func (c *builderCalls) calling(builder string) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.open[builder].all > 0
+}
+
 // direct counts the builders that use no relay. One that does may have a direct call that has yet to time out.
 func (c *builderCalls) direct() (count int) {
 	c.mu.Lock()

@@ -37,6 +37,7 @@ func startTerm(s *scheduler, number uint64) *term {
 		Name: s.config.Name, Term: number, Ledger: s.ledger.State(), Caches: s.caches,
 		LeaseKey: s.config.LeaseKey, Retention: retention, MaxBuilds: s.config.MaxBuilds, StepsBytes: s.heap / buildsDivisor,
 	}, t)
+	t.leader.Dispatcher.Fleet.Calling = s.builders.calling
 	t.leader.Dispatcher.Fleet.Departed(s.builders.departed())
 	t.post(t.leader.Resume)
 	go t.loop()

@@ -41,6 +41,8 @@ type Message struct {
 // A Fleet is not safe for concurrent use.
 type Fleet[B, P any] struct {
 	Pools []*Pool[B, P]
+	// Calling, if set, reports whether a builder has any other call open at this scheduler.
+	Calling func(name string) bool
 
 	employer Employer[B, P]
 	placer   *placement.Placer

@@ -11,6 +11,8 @@ import (
 const (
 	// outageEcho is how long builders get to notice that the cache is back.
 	outageEcho = 3 * time.Second
+	// slowMemory is how long a builder that was slow still counts as a sign of overload, under which builders are slow by turns.
+	slowMemory = 10 * time.Second
 	// maxRotText bounds what a builder can put in the ledger with a finding of rot.
 	maxRotText = 1024
 	// A builder that faults gets no work for a time that doubles up to longestBackoff.
@@ -23,7 +25,8 @@ type health struct {
 	cutOff      bool
 	slowUploads bool
 	ejected     bool
-	rot         string // the key of the last finding that was proposed
+	slowCounts  time.Duration // until when
+	rot         string        // the key of the last finding that was proposed
 
 	backoff    time.Duration // 0 unless it has faulted since its last good run
 	resting    bool
@@ -92,7 +95,7 @@ func (f *Fleet[B, P]) setEjected(b *Builder[B, P], ejected bool) {
 }
 
 // A poolHealth counts the builders of a pool, with those that are ejected.
-type poolHealth struct{ sound, impaired, widestSound int }
+type poolHealth struct{ sound, latelySlow, impaired, widestSound int }
 
 func (f *Fleet[B, P]) ejectOutliers() {
 	if f.cacheDown {
@@ -109,15 +112,21 @@ func (f *Fleet[B, P]) ejectOutliers() {
 		for i := 0; !counted && i < len(p.Members); i++ {
 			if member := p.Members[i]; member.health.impairment == "" {
 				h.sound, h.widestSound = h.sound+1, max(h.widestSound, member.Slots)
+				if f.now < member.health.slowCounts {
+					h.latelySlow++
+				}
 			}
 		}
-		h.impaired++
+		if h.impaired++; !b.health.cutOff {
+			b.health.slowCounts = f.now + slowMemory
+		}
 		impaired, pools[p] = append(impaired, b), h
 	}
 	for _, b := range impaired {
 		h := pools[f.Pool(b.platform.Name, b.image)]
 		// More slow builders than the square root of all are a sign of overload.
-		slowOutlier := h.impaired*h.impaired <= h.sound+h.impaired && h.widestSound >= b.Slots
+		slow := h.impaired + h.latelySlow
+		slowOutlier := slow*slow <= h.sound+h.impaired && h.widestSound >= b.Slots
 		if f.setEjected(b, f.now >= f.outageEnds && h.sound > 0 && (b.health.cutOff || slowOutlier)); b.health.ejected {
 			f.employer.Recall(b)
 		}

@@ -20,7 +20,8 @@ const (
 	overloadPart      = 4
 	stallMemory       = 30 * time.Second
 	overloadedSilence = 20 * time.Second
-	// reconnectWithin is how long its steps wait for a builder whose stream broke.
+	// reconnectWithin is how long its steps wait for a builder whose stream broke. One that is still Calling has only hung up
+	// on a leader that was too busy to speak, and is as good as silent.
 	reconnectWithin = 500 * time.Millisecond
 )
 
@@ -52,7 +53,7 @@ func (f *Fleet[B, P]) endSilence(b *Builder[B, P]) {
 // isGone reports whether b's steps should go to others.
 func (f *Fleet[B, P]) isGone(b *Builder[B, P]) bool {
 	switch silence := f.now - b.heard; {
-	case b.connection == 0:
+	case b.connection == 0 && (f.Calling == nil || !f.Calling(b.Name)):
 		return silence >= reconnectWithin
 	case f.overloaded:
 		return silence >= overloadedSilence
