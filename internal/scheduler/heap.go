@@ -2,7 +2,11 @@ package scheduler
 
 import (
 	"log/slog"
+	"os"
+	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
+	"sync"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 )
@@ -29,6 +33,30 @@ func limitHeap(setting int64) int64 {
 		}
 	}
 	debug.SetMemoryLimit(int64(limit))
+	boundGarbage()
 	slog.Info("limiting memory", "memory_bytes", limit)
 	return int64(limit)
+}
+
+// Go lets a heap double between collections. A large one may grow only by garbageBytes, or by leastGrowthPercent if that is more.
+const (
+	garbageBytes       = 384 << 20
+	leastGrowthPercent = 25
+)
+
+// boundGarbage sets the collector's pace now and after each collection, unless GOGC does.
+var boundGarbage = sync.OnceFunc(func() {
+	if os.Getenv("GOGC") == "" {
+		setGrowth(100)
+	}
+})
+
+func setGrowth(percent int) {
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(live)
+	wanted := int(min(max(100*garbageBytes/max(live[0].Value.Uint64(), 1), leastGrowthPercent), 100))
+	if wanted != percent { // setting it stops the world
+		debug.SetGCPercent(wanted)
+	}
+	runtime.AddCleanup(new([64]byte), setGrowth, wanted)
 }
