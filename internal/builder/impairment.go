@@ -5,6 +5,8 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"github.com/quarrylabs/quarry/internal/builder/health"
 	"github.com/quarrylabs/quarry/internal/builder/leases"
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -45,8 +47,12 @@ func (b *builder) probe(ctx context.Context, reach func(context.Context) error) 
 func (b *builder) judge(ctx context.Context) {
 	for pause(ctx, health.TickInterval) {
 		verdict := b.monitor.Tick()
-		if b.monitor.InDoubt() {
+		doubtful := b.monitor.InDoubt()
+		if doubtful {
 			signal(b.doubts, struct{}{})
+		}
+		if (doubtful || verdict.Impairment != "") && machineIsOverloaded() {
+			b.monitor.Overloaded()
 		}
 		b.update(func() {
 			if verdict.Impairment != b.verdict.Impairment {
@@ -59,6 +65,16 @@ func (b *builder) judge(ctx context.Context) {
 			b.verdict = verdict
 		})
 	}
+}
+
+func machineIsOverloaded() bool {
+	const threadsPerProcessor = 3
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return false
+	}
+	stat, err := proc.Stat()
+	return err == nil && stat.ProcessesRunning > threadsPerProcessor*uint64(len(stat.CPU))
 }
 
 // recall gives back those of the leases that the impairment holds up, with b.mu held.

@@ -20,6 +20,9 @@ const (
 	doubtfulTicks, overdueTicks = 2, 6
 	// Steps that have started are given up only later, by when every builder has noticed trouble that all share.
 	slowUploadTicks, severeTicks = 9, 14
+	// A machine that is short of processors makes all slow, and a step that is given up runs twice.
+	// So for overloadTicks after that was seen, it takes overloadFactor times as long.
+	overloadTicks, overloadFactor = 40, 8
 
 	// So many probes in a row must be slow. One that takes queuedProbe has waited behind the
 	// builder's own traffic, which tells a slow link from a busy cache.
@@ -61,13 +64,14 @@ type Verdict struct {
 type Monitor struct {
 	moved atomic.Int64
 
-	mu        sync.Mutex
-	tick      int
-	lastEnded int                     // the tick in which a step last did
-	pending   [operations]map[int]int // how many of them began at each tick
-	movedBy   [overdueTicks]int64     // at each of the last ticks
-	probes    [slowProbes]time.Duration
-	probation struct{ length, end int }
+	mu           sync.Mutex
+	tick         int
+	overloadEnds int                     // a tick
+	lastEnded    int                     // the tick in which a step last did
+	pending      [operations]map[int]int // how many of them began at each tick
+	movedBy      [overdueTicks]int64     // at each of the last ticks
+	probes       [slowProbes]time.Duration
+	probation    struct{ length, end int }
 }
 
 // Begin notes an operation, until end is called.
@@ -113,6 +117,13 @@ func (m *Monitor) InDoubt() bool {
 	return max(m.age(Fetch), m.age(Upload)) >= doubtfulTicks
 }
 
+// Overloaded notes that the machine has far more threads to run than processors.
+func (m *Monitor) Overloaded() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.overloadEnds = m.tick + overloadTicks
+}
+
 // GaveBack notes that steps were given up. A link that is only slow can look like a cut, so that counts too.
 func (m *Monitor) GaveBack() {
 	m.mu.Lock()
@@ -141,13 +152,17 @@ func (m *Monitor) Tick() Verdict {
 	if probe >= overdueTicks {
 		quickest = time.Duration(probe) * TickInterval
 	}
+	slowUpload, severe := slowUploadTicks, severeTicks
+	if m.tick < m.overloadEnds {
+		slowUpload, severe = overloadFactor*slowUpload, overloadFactor*severe
+	}
 	switch queued := quickest >= queuedProbe; {
 	case probe >= overdueTicks && rate == 0:
-		return Verdict{Impairment: "it cannot reach the cache", BadLink: true, CutOff: true, Severe: probe >= severeTicks, Uploads: upload >= slowUploadTicks}
+		return Verdict{Impairment: "it cannot reach the cache", BadLink: true, CutOff: true, Severe: probe >= severe, Uploads: upload >= slowUpload}
 	case disk >= overdueTicks:
-		return Verdict{Impairment: "its disk or sandbox is slow to answer", Severe: disk >= severeTicks && m.tick-m.lastEnded >= overdueTicks}
+		return Verdict{Impairment: "its disk or sandbox is slow to answer", Severe: disk >= severe && m.tick-m.lastEnded >= overdueTicks}
 	case upload >= overdueTicks && queued && rate < trickleRate:
-		return Verdict{Impairment: "its link to the cache is slow", BadLink: true, Uploads: upload >= slowUploadTicks}
+		return Verdict{Impairment: "its link to the cache is slow", BadLink: true, Uploads: upload >= slowUpload}
 	case rate < ampleRate && (quickest >= distantProbe || fetch >= overdueTicks && queued):
 		return Verdict{Impairment: "its link to the cache is slow", BadLink: true}
 	case m.tick < m.probation.end:

@@ -76,3 +76,27 @@ func TestBusyDiskCostsNoStartedStep(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOverloadedMachineGivesStartedStepsUpLater(t *testing.T) {
+	for overloaded, want := range map[bool][2]int{false: {9, 14}, true: {72, 112}} {
+		var m Monitor
+		m.Begin(Upload)
+		m.Begin(Probe)
+		var got [2]int
+		for tick := 1; got[1] == 0; tick++ {
+			if overloaded {
+				m.Overloaded()
+			}
+			verdict := m.Tick()
+			if verdict.Uploads && got[0] == 0 {
+				got[0] = tick
+			}
+			if verdict.Severe {
+				got[1] = tick
+			}
+		}
+		if got != want {
+			t.Errorf("overloaded is %v: uploads were slow, and the trouble severe, after %v ticks", overloaded, got)
+		}
+	}
+}
