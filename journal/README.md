@@ -10,7 +10,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | --- | --- |
 | [The form of a sealed recipe](sealed-recipes.md) | Pages, cut by the hash of step names, so that one edit changes a page or two. |
 | [A recipe whole, or in pages](recipe-storage.md) | Both were built. Pages halve a small build's time, and the leader needs 208 MiB in place of about 3 GiB. |
-| [Sealing the next commit's recipe](sealing-again.md) | A builder remembers sections of the last one. 40,000 steps take 10 ms, down from 118. |
+| [Sealing the next commit's recipe](sealing-again.md) | A builder remembers sections of the last one. 40,000 steps take 10 ms, down from 118. A sample prepares a builder for its first. |
 | [Hashing a checkout](scanning.md) | Each thread has its own table of file descriptors, so more threads cost little more CPU. A digest is remembered only if no write can go unseen. |
 | [A recipe that lists every header](repeated-references.md) | Repeated references are kept once, and pages are written again on demand: a quarter of the CPU, and under 1 GiB. |
 | [Following the leader](client.md) | A client listens to every scheduler and believes the highest term. Every call is safe to repeat. |
@@ -27,6 +27,8 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Many cold builds at once](cold-storm.md) | The leader remembers which steps are absent, and large builds give up their timings. Its memory halved. |
 | [Cheap waiting builds, and storms](waiting-builds.md) | A waiting build holds no page. Scattered edits cost a third as much. Its following and its windows are **superseded** by [stating all wants](stating-wants.md). |
 | [Every build states all its wants](stating-wants.md) | A want takes about 100 bytes, so no build follows another or holds wants back. A rebuild wants its longest steps first. |
+| [Wants before the walk](leads.md) | A build walks first towards what has changed, or takes longest. An edit's first want leaves after 1 ms, down from 24 to 38. |
+| [Starved clusters](starved-clusters.md) | Overload looked like a dead or slow builder, and steps ran twice. Signs of overload now lengthen the patience. |
 | [Large merges](large-merges.md) | Changes are spliced into a large directory, and a chain of merges is merged once. 27 s became 0.7. |
 | [Which step runs first](step-order.md) | The longest remaining path, with durations kept by step name. A rebuild took 5 s in place of 7. |
 | [Where a step runs](placement.md) | A step with a large input prefers a builder that has staged one like it. That took 0.6 s off the median build. **Superseded** by [one estimate](one-estimate.md). |

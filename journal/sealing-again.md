@@ -90,3 +90,25 @@ keeps no directory. `go test -bench Merge ./internal/content` on one core, the b
 | 40,000 objects | 22 ms | 17 ms | 12 ms |
 
 What remains is mostly SHA-256 and hexadecimal digits, which the format fixes.
+
+## A builder's first seal
+
+On 1,000 builders of one core, a builder's first seal of a recipe took 0.7 s, and later ones 0.07. A few builds in a hundred meet one, which decides the 99th percentile.
+The profile is flat: parsing 45%, remembering 19%, pages 17%, with page faults throughout.
+
+| option | verdict |
+| --- | --- |
+| Tune it | It would have to be five times as fast. |
+| Fill the memory from a sealed recipe | No. Sections are known by their text, which sealing drops. |
+| Run the generator on spare builders | No. A step runs once. |
+| **Store one text as a sample, and seal that while the generator runs** | Built. |
+
+A builder offers a recipe of 2 MiB or more if its lease named no sample, at most once a minute, and uploads it after its report. The leader keeps the first for an hour.
+Four builders of one core each, and a generator that takes 9 s. Seals in ms, one run:
+
+| | the first build | the next four, on all four builders |
+| --- | --- | --- |
+| before | 268 | 77; 254; 413; 495 |
+| with a sample | 218 | 28; 34; 24; 19 |
+
+A generator that ends sooner than the sample is sealed gains less, or nothing.
