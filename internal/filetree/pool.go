@@ -16,7 +16,7 @@ const maxReaders = 24
 // on: one means nothing to another reader.
 type job func(*reader)
 
-// A pool runs jobs, which may add more, and takes on readers as a backlog forms, unless the machine is overloaded.
+// A pool runs jobs, which may add more, and takes on readers as a backlog forms.
 type pool struct {
 	ctx   context.Context //nolint:containedctx // A pool lasts for one call.
 	stats *StatCache      // may be nil
@@ -25,7 +25,6 @@ type pool struct {
 	changed       sync.Cond
 	jobs          []job
 	readers, busy int
-	load          loadGauge
 }
 
 // runJobs returns once jobs, and all that they add, have run. The caller is the first reader.
@@ -43,7 +42,7 @@ func (c *pool) add(jobs ...job) {
 	for range jobs {
 		c.changed.Signal()
 	}
-	for ; c.readers < c.busy+len(c.jobs) && c.readers < maxReaders && c.readers < runtime.GOMAXPROCS(0) && !c.load.isOverloaded(); c.readers++ {
+	for ; c.readers < c.busy+len(c.jobs) && c.readers < maxReaders && c.readers < runtime.GOMAXPROCS(0); c.readers++ {
 		go func() {
 			ownDescriptorTable()
 			c.work()
