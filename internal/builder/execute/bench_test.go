@@ -77,6 +77,19 @@ func BenchmarkCompileWithSeparateHeaders(b *testing.B) {
 	measure(b, r, func(int) []content.Mount { return slices.Clone(headers) })
 }
 
+// Each step is of another area and module than the last, as on a builder that gets few of a rebuild. None reads its headers, which favours an overlay.
+func BenchmarkCompilesOfUnlikeModules(b *testing.B) {
+	r := newRig(b, 10<<30)
+	shared, areas := r.mounts(numbered("core", 100, 100)), make([][]content.Mount, 16)
+	for i := range areas {
+		areas[i] = r.mounts(numbered(fmt.Sprint("area", i, "/include"), 80, 80))
+	}
+	measure(b, r, func(i int) []content.Mount {
+		own := r.mounts(numbered(fmt.Sprint("area", i%16, "/module", i, "-"), 20, 4))
+		return []content.Mount{{Path: ".", Node: r.stored(slices.Concat(shared, areas[i%16], own)...)}}
+	})
+}
+
 func BenchmarkLinkWith40000Inputs(b *testing.B) {
 	r := newRig(b, 10<<30)
 	objects := r.mounts(numbered("obj/d", 40_000, 100))

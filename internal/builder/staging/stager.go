@@ -6,7 +6,7 @@
 // and the wanted tree, with whiteouts. So a bad guess costs time, and nothing else.
 //
 // A few small inputs are copied instead, and the step gets no overlay. So are inputs
-// of middling size that resemble those of earlier steps: their copies stay in
+// of middling size, if other steps have about as many: their copies stay in
 // a pool, and the next such step pays only for the difference (copypool.go, copies.go).
 // They serve again only if the step left every one untouched (scan.go).
 //
