@@ -82,6 +82,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [The cost of a step](step-cost.md) | Small inputs are copied, and emptied directories are used again. Trivial steps rose from 1,889 to 2,896 a second. |
 | [Steps that follow a large deletion](freed-inodes.md) | Not mended. On ext4 without a journal, new files can queue on one lock for a minute. |
 | [Keeping a step's copies](kept-copies.md) | Private copies stay, and are reshaped for the next step. A cold build of 16,000 steps took 10 s in place of 14. |
+| [Compiles of unlike modules](unlike-compiles.md) | Copies serve whenever reshaping them beats an overlay. A builder that gets few compiles of each module spends 30% less on each. |
 | [Damage to the local cache](builder-damage.md) | An inotify watch on each directory, checked after the run and before the report. Its slow search for rot is **superseded** by verifying what each step opened. |
 | [Verifying what a step read](verifying-inputs.md) | A checksum of each input that was opened, taken once it is closed. A long step waits 2 ms for it. Its use of inotify for opens is **superseded** by the next. |
 | [Why the storms got slower](hearing-opens.md) | Listings overflowed inotify's queue, so opens now come through fanotify. A configure step costs its builder 85 ms, down from 455. |

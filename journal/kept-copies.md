@@ -85,7 +85,7 @@ Chains alone, on a busy machine with a nearly full disk, gave 9.2, 8.7 and 8.8 m
 
 ## The bounds as built
 
-Up to 7 entries of 3 MiB in all are always copied. So are up to 1,024 entries that resemble the inputs of several recent steps. Kept copies serve again only if the step left
+Up to 7 entries of 3 MiB in all are always copied. So are up to 1,024 entries, if the copies of several recent steps would be [cheaper to reshape than an overlay](unlike-compiles.md). Kept copies serve again only if the step left
 the change time of each alone, and all that it added is removed first. Unused ones take at most an eighth of `cache_bytes`, or of `step_disk_bytes` if that is less, and one step's
 take at most a 32nd of that. A change to a copy is taken for the step's own, unless another program listed the work directory meanwhile. Then the step runs again under an overlay.
 A `noatime` mount hides such visits, so there every step gets an overlay.

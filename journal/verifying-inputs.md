@@ -19,6 +19,7 @@ One thread, files in the page cache, the best of three. Each file is opened, exa
 | CRC-32C through a mapping | 449 | 42 |
 
 CRC-32C is in the standard library, and is taken from the bytes in memory when their digest is. It need not resist an attacker, since no step can write to the cache.
+[CRC-32 has since replaced it](unlike-compiles.md#options).
 For small files the choice hardly matters: the system calls are the cost.
 
 ## Which files, and when
