@@ -91,7 +91,7 @@ func (d *Dispatcher) lease(t *task, share *share, b *builder, short bool) *wire.
 	lease := &wire.Lease{
 		Name: a.name.wire(), Id: t.spec.ID[:], Token: d.token(b.Name, a.key, a.families), Slots: int32(a.slots), Rerun: t.rerun, Nice: nice(share),
 		StepName: []byte(t.spec.Name), Command: []byte(t.spec.Command), Image: t.spec.Image[:], Inputs: wire.FromMounts(t.spec.Inputs),
-		Families: wire.FromDigests(a.families), Generation: t.spec.Generation, Returnable: t.recalls == 0, Tentative: t.tentative,
+		Families: wire.FromDigests(a.families), Generation: t.spec.Generation, Returnable: t.recalls == 0, Tentative: t.tentative, GivesWay: d.givesWay(share),
 		Sample: wire.FromMounts(d.placer.Sample(d.describe(t))),
 	}
 	if t.against != (step.ID{}) {

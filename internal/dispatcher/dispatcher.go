@@ -58,6 +58,7 @@ type Dispatcher struct {
 	tasks            map[taskKey]*task
 	waiting, running int // of the tasks
 	builds           map[string]*build
+	largeBuilds      map[string]bool // those of them that have wanted many steps
 	proposals        map[uint64]*attempt
 	orphans          []*task          // adopted from an earlier leader, oldest first
 	audited          map[step.ID]bool // the entries that Audit has taken
@@ -75,7 +76,7 @@ type Dispatcher struct {
 func New(config Config) *Dispatcher {
 	d := &Dispatcher{
 		config: config, signer: hmac.New(sha256.New, config.LeaseKey), meanRun: time.Second,
-		tasks: map[taskKey]*task{}, builds: map[string]*build{}, proposals: map[uint64]*attempt{},
+		tasks: map[taskKey]*task{}, builds: map[string]*build{}, largeBuilds: map[string]bool{}, proposals: map[uint64]*attempt{},
 		placer: placement.New(),
 	}
 	d.Fleet = fleet.New(employer{d}, d.placer, config.Images, config.Roster)

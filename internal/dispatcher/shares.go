@@ -40,6 +40,11 @@ func nice(s *share) int32 {
 	return int32(min(nicePerDoubling*bits.Len(uint(s.Held())/fewSteps), mostNice))
 }
 
+// givesWay reports whether s's steps should leave some processors free. That slows its build, so only small ones are worth it.
+func (d *Dispatcher) givesWay(s *share) bool {
+	return d.largeBuilds[s.Build.id] && len(d.builds) > len(d.largeBuilds)
+}
+
 // A large build starts its longest steps first, so if they filled the pool, no slot would come free for
 // seconds. In a large pool it therefore runs short steps in each builder's last slots. No slot is held
 // idle for this, and none goes to another build: a free one belongs to whoever's turn it is.

@@ -96,6 +96,7 @@ func (d *Dispatcher) DropBuild(id string) {
 		return
 	}
 	delete(d.builds, id)
+	delete(d.largeBuilds, id)
 	b.dropped = true
 	for name := range b.bookings {
 		b.cancelBooking(name)
@@ -142,6 +143,9 @@ func (d *Dispatcher) Want(buildID string, wants []step.Want) {
 		d.join(t, b, want)
 	}
 	b.notePaths(b.tasks[known:])
+	if len(b.tasks) > minClaimsToPace {
+		d.largeBuilds[buildID] = true
+	}
 	for _, s := range b.shares {
 		s.Add(s.Build.claims)
 		s.Build.claims = nil

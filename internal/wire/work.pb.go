@@ -650,7 +650,9 @@ type Lease struct {
 	// Until it starts, a builder whose link is bad may abort it unasked, since a recall would be slow to arrive.
 	Returnable bool `protobuf:"varint,90,opt,name=returnable,proto3" json:"returnable,omitempty"`
 	// At most one: the text of a recipe that a step like this has written. The builder may seal it while the step runs.
-	Sample        []*NamedNode `protobuf:"bytes,91,rep,name=sample,proto3" json:"sample,omitempty"`
+	Sample []*NamedNode `protobuf:"bytes,91,rep,name=sample,proto3" json:"sample,omitempty"`
+	// Small builds are at work, so a step with some niceness should not start on full processors.
+	GivesWay      bool `protobuf:"varint,92,opt,name=gives_way,json=givesWay,proto3" json:"gives_way,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -802,6 +804,13 @@ func (x *Lease) GetSample() []*NamedNode {
 		return x.Sample
 	}
 	return nil
+}
+
+func (x *Lease) GetGivesWay() bool {
+	if x != nil {
+		return x.GivesWay
+	}
+	return false
 }
 
 // Every lease ends with one report, which frees any slots that it still holds.
@@ -1295,7 +1304,7 @@ const file_work_proto_rawDesc = "" +
 	"\x04data\x18\x04 \x01(\fR\x04data\"7\n" +
 	"\tLeaseName\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06serial\x18\x02 \x01(\x04R\x06serial\"\xea\x03\n" +
+	"\x06serial\x18\x02 \x01(\x04R\x06serial\"\x87\x04\n" +
 	"\x05Lease\x12(\n" +
 	"\x04name\x18\x01 \x01(\v2\x14.quarry.v1.LeaseNameR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +
@@ -1318,7 +1327,8 @@ const file_work_proto_rawDesc = "" +
 	"\n" +
 	"returnable\x18Z \x01(\bR\n" +
 	"returnable\x12,\n" +
-	"\x06sample\x18[ \x03(\v2\x14.quarry.v1.NamedNodeR\x06sample\"\x88\x02\n" +
+	"\x06sample\x18[ \x03(\v2\x14.quarry.v1.NamedNodeR\x06sample\x12\x1b\n" +
+	"\tgives_way\x18\\ \x01(\bR\bgivesWay\"\x88\x02\n" +
 	"\x06Report\x12&\n" +
 	"\x05lease\x18\x01 \x01(\v2\x10.quarry.v1.LeaseR\x05lease\x12.\n" +
 	"\asuccess\x18\x02 \x01(\v2\x12.quarry.v1.SuccessH\x00R\asuccess\x12.\n" +

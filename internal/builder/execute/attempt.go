@@ -206,7 +206,7 @@ func (a *Attempt) prepare(ctx context.Context, task *step.Task, command *step.Co
 
 func (a *Attempt) spawn(ctx context.Context, task *step.Task, command *step.Command, output *log) error {
 	e := a.executor
-	started := e.starts.await(ctx, task.Nice, !a.stage.Recent)
+	started := e.starts.await(ctx, task, !a.stage.Recent)
 	if started != nil {
 		defer started()
 		a.Timing.Stage += a.lap()

@@ -4,31 +4,44 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/quarrylabs/quarry/internal/builder/priority"
+	"github.com/quarrylabs/quarry/internal/step"
 )
 
-// A startQueue lets few steps of large builds set up their sandboxes at once. Mounts queue for one lock
-// of the whole machine in order of arrival, so an urgent step would otherwise wait behind them all.
+const (
+	// Mounts queue for one lock of the whole machine in order of arrival, so an urgent step would wait behind all that had begun.
+	startsAtOnce = 2
+	// The kernel has no event for a short run queue. A turn waits only so long for one, since the load may be another program's.
+	roomPoll, roomPatience = time.Millisecond, 50 * time.Millisecond
+)
+
+// A startQueue keeps the starts of large builds' steps from holding up urgent ones. Niceness alone does not:
+// on full processors each wake-up waits for a time slice, and a step needs dozens on its way through the cluster.
 type startQueue struct {
 	turns    *priority.Queue
 	mounting atomic.Int32 // steps that need a mount, and wait or have a turn
+	crowded  func() bool
 }
 
-func newStartQueue() *startQueue {
-	return &startQueue{turns: priority.NewQueue(max(2, priority.Processors/4))}
+func newStartQueue(crowded func() bool) *startQueue {
+	return &startQueue{turns: priority.NewQueue(startsAtOnce), crowded: crowded}
 }
 
 // await returns nil if the step needs no turn, and else a function that ends it.
-// One without a mount needs a turn only beside those with one, since many programs take the lock to list the mounts.
-func (q *startQueue) await(ctx context.Context, nice int, mounts bool) (started func()) {
-	if nice == 0 || !mounts && q.mounting.Load() == 0 {
+// One without a mount needs a turn beside those with one, since many programs take the lock to list the mounts.
+func (q *startQueue) await(ctx context.Context, task *step.Task, mounts bool) (started func()) {
+	if task.Nice == 0 || !task.GivesWay && !mounts && q.mounting.Load() == 0 {
 		return nil
 	}
 	if mounts {
 		q.mounting.Add(1)
 	}
 	turn := q.turns.Take(ctx)
+	for began := time.Now(); task.GivesWay && ctx.Err() == nil && time.Since(began) < roomPatience && q.crowded(); {
+		time.Sleep(roomPoll)
+	}
 	return sync.OnceFunc(func() {
 		if turn.End(); mounts {
 			q.mounting.Add(-1)

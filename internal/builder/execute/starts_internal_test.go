@@ -1,0 +1,38 @@
+package execute
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+func TestOnlyAStepThatGivesWayWaitsForAProcessorAndNotForEver(t *testing.T) {
+	for name, c := range map[string]struct {
+		task          step.Task
+		crowded, want time.Duration
+	}{
+		"urgent":           {step.Task{GivesWay: true}, time.Hour, 0},
+		"with nobody near": {step.Task{Nice: 15}, time.Hour, 0},
+		"with room":        {step.Task{Nice: 15, GivesWay: true}, 0, 0},
+		"until there is":   {step.Task{Nice: 15, GivesWay: true}, 7 * roomPoll, 7 * roomPoll},
+		"without any":      {step.Task{Nice: 15, GivesWay: true}, time.Hour, roomPatience},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			newStartQueue(func() bool { return time.Since(began) < c.crowded }).await(t.Context(), &c.task, true)
+			if waited := time.Since(began); waited != c.want {
+				t.Errorf("%s: it waited %v, want %v", name, waited, c.want)
+			}
+		})
+	}
+}
+
+func TestCrowdingIsReadFromLoadavg(t *testing.T) {
+	for loadavg, want := range map[string]bool{"90.00 80.00 70.00 8/900 77\n": false, "0.10 0.20 0.30 40/900 77\n": true, "": false} {
+		if got := isCrowded(loadavg, 8); got != want {
+			t.Errorf("%q on 8 processors: crowded is %v", loadavg, got)
+		}
+	}
+}

@@ -1,0 +1,46 @@
+# Starting a rebuild's steps on free processors
+
+## The problem
+
+Day was run on one quiet machine of 32 cores, with 8 builders of 256 slots: `load day --steps 8000 --builds 120 --time-scale 0.25 --slots 256`. Small builds added 2.0 to 2.9 s at the median, and 3.9 to 6.2 s at the 99th percentile.
+A throwaway patch logged each step's times at the leader. During a rebuild, a small build's archive of 60 ms spent 320 in its sandbox, and its five hops made up most of the wait.
+
+Samples of the kernel's stacks showed about 50 inits in line for [the mount lock](mount-lock.md), which is handed on one wake-up at a time. Each builder let [a quarter of its processors](urgent-steps.md) start steps at once, and eight builders shared the same 32.
+Storing and committing were also five times slower than on an idle machine, although all the rebuild's processes were niced.
+
+## Options
+
+`load hog --steps 8000 --rate 3 --time-scale 0.25 --slots 256`, with 24 to 28 small builds beside a rebuild whose critical path is 9 s. One run each.
+
+| | small builds' added p50; p99, s | the rebuild, s |
+| --- | --- | --- |
+| 8 starts at once, as it was | 1.60; 2.94 | 11.0 |
+| no niceness | 1.27; 3.25 | 10.1 |
+| time slices of 0.1 ms for inits | 2.48; 3.77 | 12.3 |
+| the same for steps too | 2.32; 4.68 | 12.2 |
+| one start at once | 1.08; 1.70 | 10.6 |
+| two | 0.86; 1.27 | 10.7 |
+| two, with the short slices | 0.75; 1.34 | 9.5 |
+| **two, and only while under 40 threads can run** | 0.37; 0.60 | 13.9 |
+
+A second series varied that bound. Its tails are void: in each run one small build lost 6 to 10 s, which stopped once a builder on full processors was no longer taken for a slow one.
+
+| threads that can run, on 32 cores | no bound | 72 | 48 | 34 |
+| --- | --- | --- | --- | --- |
+| small builds' added p50, s | 1.70 | 1.36 | 0.82 | 0.42 |
+| the rebuild, s | 16.4 | 16.1 | 17.7 | 18.3 |
+
+## The choice
+
+Two starts at once cost nothing, so that always holds. Waiting for a free processor costs the rebuild up to 30%, so the leader asks for it only while a small build is at work. A cold build alone, and a storm of large ones, never wait.
+
+The run queue in `/proc/loadavg` is the whole machine's, so builders that share one need not know of each other. But it also counts other programs, perhaps on other processors. So a turn waits at most 50 ms,
+which still starts 40 steps a second on each builder. One with 32 slots needs 11 for real compiles.
+
+## Wrong guesses
+
+**That niced readers of the lock held it up.** Without niceness the tail was no better.
+
+**That short slices would let a woken holder run at once.** With a long line they made it worse, and with a short one the gain was within the noise.
+
+I first measured this beside other work on the same kernel, on cores of my own. That showed nothing of use: the cores were half idle and the build four times slower, probably since the lock is the whole machine's.
