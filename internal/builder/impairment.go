@@ -5,10 +5,9 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/prometheus/procfs"
-
 	"github.com/quarrylabs/quarry/internal/builder/health"
 	"github.com/quarrylabs/quarry/internal/builder/leases"
+	"github.com/quarrylabs/quarry/internal/builder/priority"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -69,12 +68,7 @@ func (b *builder) judge(ctx context.Context) {
 
 func machineIsOverloaded() bool {
 	const threadsPerProcessor = 3
-	proc, err := procfs.NewDefaultFS()
-	if err != nil {
-		return false
-	}
-	stat, err := proc.Stat()
-	return err == nil && stat.ProcessesRunning > threadsPerProcessor*uint64(len(stat.CPU))
+	return priority.RunQueue() > threadsPerProcessor
 }
 
 // recall gives back those of the leases that the impairment holds up, with b.mu held.

@@ -98,7 +98,7 @@ func Open(config Config) (*Executor, error) {
 	}
 	opened := opens.NewWatcher()
 	e := &Executor{
-		config: config, trees: trees.NewCache(config.Store), blobs: cache, sandbox: box, guard: g, opens: opened, starts: newStartQueue(machineIsCrowded), turns: turns,
+		config: config, trees: trees.NewCache(config.Store), blobs: cache, sandbox: box, guard: g, opens: opened, starts: newStartQueue(priority.RunQueue), turns: turns,
 		sealed: seal.NewMemory(), samples: newSamples(), system: system, verdicts: memo.New(verdictMemoryBytes, func(bool) int64 { return verdictBytes }),
 		stager: staging.New(config.Dir, cache, g, opened, turns, config.CacheBytes/bytesPerLayerEntry, min(config.CacheBytes, box.Limits().DiskBytes)/copiesShare),
 	}

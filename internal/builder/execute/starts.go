@@ -13,6 +13,8 @@ import (
 const (
 	// Mounts queue for one lock of the whole machine in order of arrival, so an urgent step would wait behind all that had begun.
 	startsAtOnce = 2
+	// shortRunQueue is in threads for each processor. With fewer, processors idle.
+	shortRunQueue = 1.25
 	// The kernel has no event for a short run queue. A turn waits only so long for one, since the load may be another program's.
 	roomPoll, roomPatience = time.Millisecond, 50 * time.Millisecond
 )
@@ -22,11 +24,11 @@ const (
 type startQueue struct {
 	turns    *priority.Queue
 	mounting atomic.Int32 // steps that need a mount, and wait or have a turn
-	crowded  func() bool
+	runQueue func() float64
 }
 
-func newStartQueue(crowded func() bool) *startQueue {
-	return &startQueue{turns: priority.NewQueue(startsAtOnce), crowded: crowded}
+func newStartQueue(runQueue func() float64) *startQueue {
+	return &startQueue{turns: priority.NewQueue(startsAtOnce), runQueue: runQueue}
 }
 
 // await returns nil if the step needs no turn, and else a function that ends it.
@@ -39,7 +41,7 @@ func (q *startQueue) await(ctx context.Context, task *step.Task, mounts bool) (s
 		q.mounting.Add(1)
 	}
 	turn := q.turns.Take(ctx)
-	for began := time.Now(); task.GivesWay && ctx.Err() == nil && time.Since(began) < roomPatience && q.crowded(); {
+	for began := time.Now(); task.GivesWay && ctx.Err() == nil && time.Since(began) < roomPatience && q.runQueue() > shortRunQueue; {
 		time.Sleep(roomPoll)
 	}
 	return sync.OnceFunc(func() {

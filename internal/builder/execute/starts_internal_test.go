@@ -21,18 +21,10 @@ func TestOnlyAStepThatGivesWayWaitsForAProcessorAndNotForEver(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			began := time.Now()
-			newStartQueue(func() bool { return time.Since(began) < c.crowded }).await(t.Context(), &c.task, true)
+			newStartQueue(func() float64 { return shortRunQueue + (c.crowded - time.Since(began)).Seconds() }).await(t.Context(), &c.task, true)
 			if waited := time.Since(began); waited != c.want {
 				t.Errorf("%s: it waited %v, want %v", name, waited, c.want)
 			}
 		})
-	}
-}
-
-func TestCrowdingIsReadFromLoadavg(t *testing.T) {
-	for loadavg, want := range map[string]bool{"90.00 80.00 70.00 8/900 77\n": false, "0.10 0.20 0.30 40/900 77\n": true, "": false} {
-		if got := isCrowded(loadavg, 8); got != want {
-			t.Errorf("%q on 8 processors: crowded is %v", loadavg, got)
-		}
 	}
 }
