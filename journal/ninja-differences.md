@@ -68,7 +68,7 @@ A new file is the user's without asking if ninja has logged nothing and no other
 
 The first version failed on a source that a test had written within 5 ms of ninja's start, as scripts do. Such a file is spared only if all that ran then were compiles and links
 with the same commands as now, and no edge writes undeclared files beside it. Sparing it whenever ninja saw no change in the edge was wrong for an undeclared input or a variable.
-So a script that creates an untracked source and starts ninja at once can now meet the failure.
+So a script that creates an untracked source after the manifest, and starts ninja at once, can now meet the failure.
 
 A third search, with random histories of failed, interrupted and cleaned runs of ninja, got other bytes in 15 of 16. The causes:
 

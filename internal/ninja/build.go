@@ -56,6 +56,7 @@ type build struct {
 	written     map[disk.ID]bool     // the directories in which some edge has a file
 	aliases     map[uint64][]disk.ID // by inode, the files of edges that have had another name too
 	hasAliases  bool                 // of earlier builds too
+	created     []string             // by edges on this machine, in this build
 	tracked     map[string]bool
 	aside       map[disk.ID]string
 	temporaries int
@@ -308,6 +309,7 @@ func (b *build) save() error {
 	b.unhide(func(disk.ID) bool { return true })
 	b.dropOriginals()
 	b.dateDoubts()
+	b.logShared()
 	var logsErr error
 	var group sync.WaitGroup
 	group.Go(func() { logsErr = b.logs.Save() })

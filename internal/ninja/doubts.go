@@ -89,17 +89,24 @@ func (b *build) doubtRewritten(gone *task) {
 	}
 }
 
-// doubtChanged is called before a task first changes a file. One that is newer than the manifest may be its own, from a run that failed under ninja.
-// So may a leftover that has been written since it was found.
+// doubtChanged is called before a task first changes a file. One that is newer than the manifest may be its own, from a run that
+// failed under ninja. So may a leftover that has been written since it was found, unless an edge of this build has done that.
 func (b *build) doubtChanged(t *task, id disk.ID) {
-	if makers := b.makersOf(id); b.isScratch(id) && !t.always && !t.declares(id) && len(makers) == 1 && makers[0].isUnknown() && !b.made(makers[0], id) {
+	stat, makers := b.files.Stat(id), b.makersOf(id)
+	switch {
+	case !b.isScratch(id) || t.always || !stat.IsRegular() || stat.Changed >= b.before.opened || slices.Contains(bookkeeping, b.files.Name(id)):
+	case len(makers) == 1 && makers[0].isUnknown() && !b.made(makers[0], id):
 		delete(b.state.Doubts, b.relative(b.files.Path(id)))
 		b.doubt(id)
-	}
-	if b.isScratch(id) && !t.always && len(b.makersOf(id)) == 0 && b.files.Stat(id).IsRegular() && !slices.Contains(bookkeeping, b.files.Name(id)) &&
-		disk.Born(b.files.Path(id)) > b.state.Manifest {
+	case len(makers) == 0 && b.cameBetween(id, b.state.Manifest):
 		b.doubt(id)
 	}
+}
+
+// cameBetween reports whether a file was created after a time, and before this command began. A later one may be that of an edge which is still running.
+func (b *build) cameBetween(id disk.ID, since int64) bool {
+	born := disk.Born(b.files.Path(id))
+	return since < born && born < b.before.opened
 }
 
 // doubtIgnored looks among the sources, where a task has left undeclared files, for those of its runs that ninja's log does not date.
@@ -110,7 +117,7 @@ func (b *build) doubtIgnored(t *task, files map[string]*local.Seen) {
 		since = b.began()
 	}
 	suspect := func(id disk.ID) {
-		if name := b.files.Path(id); b.files.Stat(id).IsRegular() && disk.Born(name) > since {
+		if name := b.files.Path(id); b.files.Stat(id).IsRegular() && b.cameBetween(id, since) {
 			suspects[name] = id
 		}
 	}
@@ -160,7 +167,7 @@ func (b *build) doubtNewFiles() {
 			dir := b.files.Parent(id)
 			ninjas := b.byNinja && modified < b.before.opened && (b.before.configured < modified || len(b.generators) > 0 && (dir == b.dir || b.written[dir]))
 			// A first ninja that fails at once leaves no log, and no sign but a file that is newer than the manifest.
-			ninjas = ninjas || b.before.unbuilt && mayHaveFailed && len(b.generators) > 0 && modified < b.before.opened && disk.Born(b.files.Path(id)) > b.before.manifest
+			ninjas = ninjas || b.before.unbuilt && mayHaveFailed && len(b.generators) > 0 && b.cameBetween(id, b.before.manifest)
 			b.judge(id, state.Doubt{Modified: modified, Source: modified <= since && !ninjas || modified > b.state.Unobserved && !mayHaveFailed})
 		}
 	}

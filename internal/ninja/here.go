@@ -159,6 +159,10 @@ func (b *build) observer(t *task) *local.Observation {
 			return b.hide(t, id)
 		},
 		Creating: func(path string) {
+			b.locked(func() {
+				delete(b.state.Doubts, b.relative(path)) // it shows that it makes the file
+				b.created = append(b.created, path)
+			})
 			if b.layout.Holds(path) && (t.Depfile() == "" || path != b.runner.Path(t.Depfile())) { // its edge sees to that
 				b.locked(func() { b.abort(b.logs.Announce(b.relative(path))) })
 			}

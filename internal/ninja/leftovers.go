@@ -38,7 +38,7 @@ func (p *Project) findUnlogged() {
 			}
 		}
 	}
-	p.before = findings{manifest, time.Now().UnixNano(), max(manifest, p.began()), len(p.state.Records) == 0, p.byNinja, found && len(p.logs.Outputs()) == 0}
+	p.before = findings{manifest, disk.CoarseNow(), max(manifest, p.began()), len(p.state.Records) == 0, p.byNinja, found && len(p.logs.Outputs()) == 0}
 	if p.byNinja = p.byNinja || found; p.before.logLost {
 		p.before.configured, p.logTime = manifest, p.before.opened
 	}
@@ -115,7 +115,7 @@ func (b *build) findLeftovers() {
 			}
 		case b.graph.Nodes[b.relative(name)] == nil && !stat.IsDir() && !b.isTracked(id):
 			b.judge(id, state.Doubt{Modified: stat.Modified, Slight: !slices.ContainsFunc(commands, func(s logs.Span) bool {
-				return during([]logs.Span{s}, born, -logs.ClockTick) && b.mayWriteLess(s.Output)
+				return during([]logs.Span{s}, born, -logs.ClockTick) && !b.precedesManifest(born, s) && b.mayWriteLess(s.Output)
 			})})
 		}
 	}
@@ -127,6 +127,11 @@ func (b *build) findLeftovers() {
 			b.logLeftover(dir)
 		}
 	}
+}
+
+// precedesManifest reports whether a time is no later than that of a manifest which was there when a command began.
+func (b *build) precedesManifest(at int64, command logs.Span) bool {
+	return at <= b.before.manifest && b.before.manifest <= command.Start.Add(logs.ClockTick/2).UnixNano()
 }
 
 // wroteThen reports whether a span's command may have written its output at the time in the log. That may also be an input's time, or one that was copied.

@@ -95,6 +95,19 @@ func (b *build) settle(t *task, ran bool) error {
 	return nil
 }
 
+// logShared logs the undeclared files that one edge has created and another has written too. If the two ran at once, neither's record shows that.
+func (b *build) logShared() {
+	for _, name := range b.created {
+		id := b.files.Below(disk.Root, name)
+		if makers := b.makersOf(id); len(makers) > 1 && b.isScratch(id) && b.files.Stat(id).IsRegular() && !slices.ContainsFunc(makers, func(m *task) bool {
+			return m.declares(id) || m.record.Write(id) == nil || m.record.Write(id).Before == disk.Unknown
+		}) {
+			b.logUndeclared(id)
+		}
+	}
+	b.created = nil
+}
+
 // freshen makes an output no older than its inputs. It spares links, which may lead to somebody else's file.
 func (b *build) freshen(id disk.ID, inputs time.Time) error {
 	if stat := b.files.Stat(id); stat.Modified >= inputs.UnixNano() || !stat.IsDir() && (!stat.IsRegular() || stat.Links > 1) || b.isDated(id) {

@@ -47,8 +47,8 @@ func (s Stat) IsLink() bool { return s.Mode&unix.S_IFMT == unix.S_IFLNK }
 // IsRegular reports whether it is a plain file.
 func (s Stat) IsRegular() bool { return s.Mode&unix.S_IFMT == unix.S_IFREG }
 
-// coarseNow reads the clock that stamps files.
-func coarseNow() int64 {
+// CoarseNow reads the clock that stamps files.
+func CoarseNow() int64 {
 	var now unix.Timespec
 	_ = unix.ClockGettime(unix.CLOCK_REALTIME_COARSE, &now) // it fails only for an unknown clock
 	return now.Nano()

@@ -180,7 +180,7 @@ func (t *Table) lacks(dir ID, name string) bool {
 }
 
 func (t *Table) update(id ID) *found {
-	f, now := &t.files[id], coarseNow()
+	f, now := &t.files[id], CoarseNow()
 	switch stat := StatOf(t.Path(id)); {
 	case !stat.Exists():
 		f.found, f.absentIn = nil, 0
