@@ -35,6 +35,23 @@ So a build is paced only until the step that was taken for its longest has ended
 With it went three changes of placement. Ties between spare builders go to ones far apart in the order of joining. A running heavy step counts a quarter of its staging against the next.
 And light steps go last to builders that keep a generator's tree or are booked for a wide step.
 
+## Figures
+
+Day of about 280 builds, on 1,000 builders that share 50 machines of 8 cores, with 24 cache nodes of 4. One run each, on new machines each time.
+
+| commit | small builds' added p50; p99, s |
+| --- | --- |
+| 005dc80 | 1.79; 5.47 |
+| cefe459: niceness by the slots that a build holds | 1.53; 5.24 |
+| 9d1ec3a: the longest steps first, pacing, these changes of placement, a gate in the builder, and [fewer calls to the cache](cache-calls.md) | 0.84; 2.96 |
+
+So the gain of each part alone is not known. In the last run, larger builds were within their target. The median build still lost 0.19 s in the client, 0.12 s around configure,
+0.13 to 0.36 s before a rebuild's first want, and about 0.04 s at each hop. A builder's first seal of a recipe took 0.7 s.
+
+Its slowest builds showed three more causes, which 489d0cc answers. A hundred builders fetched their last steps' inputs together, and filled the cache nodes for two seconds: they now take turns.
+The leader's disk stalled for 50 ms whenever it passed its rate of operations: the ledger now syncs at most 700 times a second. And a build that overtook another in one rebuild was not paced.
+Neither those changes nor any later one has been measured on a farm, since no machines could be had.
+
 ## Wrong guesses
 
 **That the longest paths went first.** The dispatcher orders its line, but with free slots there is no line: steps started in the order of the evaluator's walk, which took 0.8 s on a quiet machine.

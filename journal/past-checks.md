@@ -137,3 +137,13 @@ Three longer runs followed, with `--clients 9 --pause 700ms --builders 3`, each 
 | 06838d7 | `--seed 5101 --duration 15m --non-voters 1` | 358 | 2,185 | 0 |
 | 06838d7 | `--seed 5102 --duration 15m --non-voters 1 --schedulers 5 --retention 2m`, beside 178 builds of `ninja.sh` | 308 | 1,954 | 0 |
 | 2dcab20 | `--seed 5103 --duration 12m --caches 5 --lifetime 6m --retention 2m --faults full,kill,pause,wipe,rot,rollback,split,one-way,partial,slow,siege,blackout` | 262 | 2,214 | 0 |
+
+On 31 machines at 489d0cc, the cluster of the third version's run had `--lifetime 12m` again. The judge found no violation in 2,340 builds, excused no failure, and all 85 ninja builds equalled ninja's.
+350 clock jumps struck, and 31 planned faults with losses of power and partitions, beside 84 kills, 56 pauses and 24 emptied disks. It was not repeated on later commits, since no machines could be had.
+
+## The simulator's seeds of the fourth version
+
+| commit | new seeds | failures |
+| --- | --- | --- |
+| d872139 | 100,000 of moving partitions | none |
+| 6849264 | 170,000 of all kinds | one, 25020211: [receipts of an old period](retention.md), since mended |
