@@ -24,7 +24,36 @@ func (e *Evaluator) strain() int {
 	return max(max(e.load.Busy, e.starting)/max(e.load.Processors, 1), int(2*e.load.Memory)) + min(e.load.Stalled, 1)
 }
 
-func (e *Evaluator) hasTime() bool { return e.trouble == 0 && e.probation == 0 && e.strain() == 0 }
+func (e *Evaluator) isWell() bool { return e.trouble == 0 && e.probation == 0 }
+
+func (e *Evaluator) hasTime() bool { return e.isWell() && e.strain() == 0 }
+
+// reluctance is the least that a follower costs. Fetching a recipe fills a slow link for seconds, and nothing shows
+// beforehand that a link is slow. So the followers that commits depend on are left alone while others have time.
+func (l *Leader) reluctance(e *Evaluator) int {
+	if len(l.builds) > ownBuilds { // every processor is needed
+		return 0
+	}
+	voters, well, idle, votes := 0, 0, 0, false
+	for _, member := range l.config.Caches.members().Schedulers {
+		if !member.State.Votes() {
+			continue
+		}
+		voters, votes = voters+1, votes || member.Name == e.name
+		if follower := l.evaluator(member.Name); follower != nil && !follower.own && follower.serves() && follower.isWell() {
+			if well++; len(follower.builds) == 0 {
+				idle++
+			}
+		}
+	}
+	switch needed := voters / 2; {
+	case votes && well <= needed:
+		return 5 // after a leader that has time
+	case votes && idle <= needed && len(e.builds) == 0:
+		return 2 // after a follower that has time
+	}
+	return 0
+}
 
 // cost ranks evaluators. On a busy cluster the leader takes a build only when the others have a line, or are on probation.
 func (l *Leader) cost(e *Evaluator) int {
@@ -32,7 +61,7 @@ func (l *Leader) cost(e *Evaluator) int {
 	case e.probation > 0:
 		return 2*e.strain() + 5
 	case !e.own:
-		return 2*e.strain() + 1
+		return max(2*e.strain()+1, l.reluctance(e))
 	case len(l.builds) <= quietBuilds:
 		return 2 * e.strain()
 	}

@@ -41,9 +41,10 @@ type Evaluator struct {
 	name        string
 	own         bool
 	trouble     time.Duration
-	probation   time.Duration // that is left
-	relapses    int           // in this probation
-	*connection               // nil between streams
+	probation   time.Duration  // that is left
+	relapses    int            // in this probation
+	lost        []shard.Handle // the builds that were taken from it on its last stream
+	*connection                // nil between streams
 }
 
 type connection struct {
@@ -69,14 +70,27 @@ type connection struct {
 // ConnectEvaluator takes a new stream to a scheduler, in place of any other. It returns what
 // that scheduler's Shard needs for Connect, besides the term.
 func (l *Leader) ConnectEvaluator(name string, stream EvaluatorStream) (e *Evaluator, index uint64) {
-	at := slices.IndexFunc(l.evaluators, func(e *Evaluator) bool { return e.name == name })
-	if at < 0 {
-		at, l.evaluators = len(l.evaluators), append(l.evaluators, &Evaluator{name: name, own: name == l.config.Name})
+	if e = l.evaluator(name); e == nil {
+		e = &Evaluator{name: name, own: name == l.config.Name}
+		l.evaluators = append(l.evaluators, e)
 	}
-	e = l.evaluators[at]
 	l.dismiss(e)
 	e.connection = &connection{stream: stream, builds: map[shard.Handle]*Build{}}
+	// It says what it holds only once its ledger has caught up, which fetching for those very builds may prevent.
+	for _, handle := range e.lost {
+		if b := l.handles[handle]; b == nil || !b.needsEvaluator() {
+			e.outbox().Dropped = append(e.outbox().Dropped, handle)
+		}
+	}
+	e.lost = nil
 	return e, l.config.Ledger.Position().Facts
+}
+
+func (l *Leader) evaluator(name string) *Evaluator {
+	if at := slices.IndexFunc(l.evaluators, func(e *Evaluator) bool { return e.name == name }); at >= 0 {
+		return l.evaluators[at]
+	}
+	return nil
 }
 
 // DisconnectEvaluator says that a stream has ended.
@@ -102,7 +116,7 @@ func (l *Leader) takeBuilds(e *Evaluator) {
 	}
 	for _, b := range e.sorted() {
 		b.release()
-		l.unassigned = append(l.unassigned, b)
+		l.unassigned, e.lost = append(l.unassigned, b), append(e.lost, b.handle())
 	}
 }
 
@@ -158,7 +172,8 @@ func (l *Leader) adopt(e *Evaluator, holding []shard.Handle) {
 
 // Evaluates reports whether a scheduler is ready for builds.
 func (l *Leader) Evaluates(name string) bool {
-	return slices.ContainsFunc(l.evaluators, func(e *Evaluator) bool { return e.name == name && e.serves() })
+	e := l.evaluator(name)
+	return e != nil && e.serves()
 }
 
 func (e *Evaluator) serves() bool { return e.connection != nil && e.greeted }

@@ -26,13 +26,14 @@ type term struct {
 	proposed []*wire.Fact
 	barriers map[leader.Assurance][]func()
 	peers    []*peer
+	members  cluster.Members
 }
 
 func newTerm(t *testing.T, ledger *state.State) *term {
 	h := &term{t: t, ledger: ledger, barriers: map[leader.Assurance][]func(){}}
 	h.Leader = leader.New(leader.Config{
 		Name: "own", Term: 1, Ledger: ledger, StepsBytes: 1 << 30,
-		Caches: leader.NewCacheWatch(func() cluster.Members { return cluster.Members{} }, func() {}),
+		Caches: leader.NewCacheWatch(func() cluster.Members { return h.members }, func() {}),
 	}, h)
 	h.Resume()
 	return h
