@@ -377,6 +377,7 @@ type LedgerMessage struct {
 	//	*LedgerMessage_Offer
 	//	*LedgerMessage_Want
 	//	*LedgerMessage_Chunk
+	//	*LedgerMessage_Packed
 	Kind          isLedgerMessage_Kind `protobuf_oneof:"kind"`
 	Revision      uint64               `protobuf:"varint,30,opt,name=revision,proto3" json:"revision,omitempty"` // of the sender's list of members
 	Ledger        uint64               `protobuf:"varint,31,opt,name=ledger,proto3" json:"ledger,omitempty"`     // the identity of the sender's ledger, or 0 if it has none
@@ -469,6 +470,15 @@ func (x *LedgerMessage) GetChunk() *CheckpointChunk {
 	return nil
 }
 
+func (x *LedgerMessage) GetPacked() *PackedMessages {
+	if x != nil {
+		if x, ok := x.Kind.(*LedgerMessage_Packed); ok {
+			return x.Packed
+		}
+	}
+	return nil
+}
+
 func (x *LedgerMessage) GetRevision() uint64 {
 	if x != nil {
 		return x.Revision
@@ -528,6 +538,10 @@ type LedgerMessage_Chunk struct {
 	Chunk *CheckpointChunk `protobuf:"bytes,5,opt,name=chunk,proto3,oneof"`
 }
 
+type LedgerMessage_Packed struct {
+	Packed *PackedMessages `protobuf:"bytes,6,opt,name=packed,proto3,oneof"` // only between transports
+}
+
 func (*LedgerMessage_Raft) isLedgerMessage_Kind() {}
 
 func (*LedgerMessage_Standing) isLedgerMessage_Kind() {}
@@ -537,6 +551,61 @@ func (*LedgerMessage_Offer) isLedgerMessage_Kind() {}
 func (*LedgerMessage_Want) isLedgerMessage_Kind() {}
 
 func (*LedgerMessage_Chunk) isLedgerMessage_Kind() {}
+
+func (*LedgerMessage_Packed) isLedgerMessage_Kind() {}
+
+// Several LedgerMessages, each after its length as a varint.
+type PackedMessages struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Count         uint32                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	Data          []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"` // continues the DEFLATE stream of the earlier ones in this call, up to a flush
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PackedMessages) Reset() {
+	*x = PackedMessages{}
+	mi := &file_ledger_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PackedMessages) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PackedMessages) ProtoMessage() {}
+
+func (x *PackedMessages) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PackedMessages.ProtoReflect.Descriptor instead.
+func (*PackedMessages) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *PackedMessages) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *PackedMessages) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
 
 // How well a scheduler is placed to lead.
 type Fitness struct {
@@ -554,7 +623,7 @@ type Fitness struct {
 
 func (x *Fitness) Reset() {
 	*x = Fitness{}
-	mi := &file_ledger_proto_msgTypes[6]
+	mi := &file_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -566,7 +635,7 @@ func (x *Fitness) String() string {
 func (*Fitness) ProtoMessage() {}
 
 func (x *Fitness) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[6]
+	mi := &file_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -579,7 +648,7 @@ func (x *Fitness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fitness.ProtoReflect.Descriptor instead.
 func (*Fitness) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{6}
+	return file_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Fitness) GetLeads() bool {
@@ -641,7 +710,7 @@ type DeliverResponse struct {
 
 func (x *DeliverResponse) Reset() {
 	*x = DeliverResponse{}
-	mi := &file_ledger_proto_msgTypes[7]
+	mi := &file_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -653,7 +722,7 @@ func (x *DeliverResponse) String() string {
 func (*DeliverResponse) ProtoMessage() {}
 
 func (x *DeliverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[7]
+	mi := &file_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -666,7 +735,7 @@ func (x *DeliverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliverResponse.ProtoReflect.Descriptor instead.
 func (*DeliverResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{7}
+	return file_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DeliverResponse) GetMembers() *MemberList {
@@ -704,7 +773,7 @@ type PeerStanding struct {
 
 func (x *PeerStanding) Reset() {
 	*x = PeerStanding{}
-	mi := &file_ledger_proto_msgTypes[8]
+	mi := &file_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -716,7 +785,7 @@ func (x *PeerStanding) String() string {
 func (*PeerStanding) ProtoMessage() {}
 
 func (x *PeerStanding) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[8]
+	mi := &file_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -729,7 +798,7 @@ func (x *PeerStanding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerStanding.ProtoReflect.Descriptor instead.
 func (*PeerStanding) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{8}
+	return file_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PeerStanding) GetIncarnation() uint64 {
@@ -877,7 +946,7 @@ type CheckpointOffer struct {
 
 func (x *CheckpointOffer) Reset() {
 	*x = CheckpointOffer{}
-	mi := &file_ledger_proto_msgTypes[9]
+	mi := &file_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -889,7 +958,7 @@ func (x *CheckpointOffer) String() string {
 func (*CheckpointOffer) ProtoMessage() {}
 
 func (x *CheckpointOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[9]
+	mi := &file_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -902,7 +971,7 @@ func (x *CheckpointOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointOffer.ProtoReflect.Descriptor instead.
 func (*CheckpointOffer) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{9}
+	return file_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CheckpointOffer) GetId() uint64 {
@@ -936,7 +1005,7 @@ type CheckpointFile struct {
 
 func (x *CheckpointFile) Reset() {
 	*x = CheckpointFile{}
-	mi := &file_ledger_proto_msgTypes[10]
+	mi := &file_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -948,7 +1017,7 @@ func (x *CheckpointFile) String() string {
 func (*CheckpointFile) ProtoMessage() {}
 
 func (x *CheckpointFile) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[10]
+	mi := &file_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -961,7 +1030,7 @@ func (x *CheckpointFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointFile.ProtoReflect.Descriptor instead.
 func (*CheckpointFile) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{10}
+	return file_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CheckpointFile) GetName() string {
@@ -990,7 +1059,7 @@ type CheckpointChunk struct {
 
 func (x *CheckpointChunk) Reset() {
 	*x = CheckpointChunk{}
-	mi := &file_ledger_proto_msgTypes[11]
+	mi := &file_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1002,7 +1071,7 @@ func (x *CheckpointChunk) String() string {
 func (*CheckpointChunk) ProtoMessage() {}
 
 func (x *CheckpointChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[11]
+	mi := &file_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1015,7 +1084,7 @@ func (x *CheckpointChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointChunk.ProtoReflect.Descriptor instead.
 func (*CheckpointChunk) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{11}
+	return file_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CheckpointChunk) GetId() uint64 {
@@ -1077,19 +1146,23 @@ const file_ledger_proto_rawDesc = "" +
 	"\bprevious\x18\b \x01(\v2\x16.quarry.v1.LogPositionR\bprevious\x12\x16\n" +
 	"\x06ledger\x18\t \x01(\x04R\x06ledger\x12\x1a\n" +
 	"\brevision\x18\x1e \x01(\x04R\brevision\x12\x16\n" +
-	"\x06spread\x18\x1f \x01(\bR\x06spread\"\x8e\x03\n" +
+	"\x06spread\x18\x1f \x01(\bR\x06spread\"\xc3\x03\n" +
 	"\rLedgerMessage\x12\x14\n" +
 	"\x04raft\x18\x01 \x01(\fH\x00R\x04raft\x125\n" +
 	"\bstanding\x18\x02 \x01(\v2\x17.quarry.v1.PeerStandingH\x00R\bstanding\x122\n" +
 	"\x05offer\x18\x03 \x01(\v2\x1a.quarry.v1.CheckpointOfferH\x00R\x05offer\x120\n" +
 	"\x04want\x18\x04 \x01(\v2\x1a.quarry.v1.CheckpointChunkH\x00R\x04want\x122\n" +
-	"\x05chunk\x18\x05 \x01(\v2\x1a.quarry.v1.CheckpointChunkH\x00R\x05chunk\x12\x1a\n" +
+	"\x05chunk\x18\x05 \x01(\v2\x1a.quarry.v1.CheckpointChunkH\x00R\x05chunk\x123\n" +
+	"\x06packed\x18\x06 \x01(\v2\x19.quarry.v1.PackedMessagesH\x00R\x06packed\x12\x1a\n" +
 	"\brevision\x18\x1e \x01(\x04R\brevision\x12\x16\n" +
 	"\x06ledger\x18\x1f \x01(\x04R\x06ledger\x12\x18\n" +
 	"\afounded\x18  \x01(\bR\afounded\x12\x12\n" +
 	"\x04bulk\x18\x14 \x01(\bR\x04bulk\x12,\n" +
 	"\afitness\x18\x15 \x01(\v2\x12.quarry.v1.FitnessR\afitnessB\x06\n" +
-	"\x04kind\"\xbc\x01\n" +
+	"\x04kind\":\n" +
+	"\x0ePackedMessages\x12\x14\n" +
+	"\x05count\x18\x01 \x01(\rR\x05count\x12\x12\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xbc\x01\n" +
 	"\aFitness\x12\x14\n" +
 	"\x05leads\x18\x01 \x01(\bR\x05leads\x12\x16\n" +
 	"\x06quorum\x18\x02 \x01(\bR\x06quorum\x12\x16\n" +
@@ -1153,7 +1226,7 @@ func file_ledger_proto_rawDescGZIP() []byte {
 	return file_ledger_proto_rawDescData
 }
 
-var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_ledger_proto_goTypes = []any{
 	(*OverruleRequest)(nil), // 0: quarry.v1.OverruleRequest
 	(*RejoinReport)(nil),    // 1: quarry.v1.RejoinReport
@@ -1161,43 +1234,45 @@ var file_ledger_proto_goTypes = []any{
 	(*LogPosition)(nil),     // 3: quarry.v1.LogPosition
 	(*Attestation)(nil),     // 4: quarry.v1.Attestation
 	(*LedgerMessage)(nil),   // 5: quarry.v1.LedgerMessage
-	(*Fitness)(nil),         // 6: quarry.v1.Fitness
-	(*DeliverResponse)(nil), // 7: quarry.v1.DeliverResponse
-	(*PeerStanding)(nil),    // 8: quarry.v1.PeerStanding
-	(*CheckpointOffer)(nil), // 9: quarry.v1.CheckpointOffer
-	(*CheckpointFile)(nil),  // 10: quarry.v1.CheckpointFile
-	(*CheckpointChunk)(nil), // 11: quarry.v1.CheckpointChunk
-	(*Fact)(nil),            // 12: quarry.v1.Fact
-	(*MemberList)(nil),      // 13: quarry.v1.MemberList
+	(*PackedMessages)(nil),  // 6: quarry.v1.PackedMessages
+	(*Fitness)(nil),         // 7: quarry.v1.Fitness
+	(*DeliverResponse)(nil), // 8: quarry.v1.DeliverResponse
+	(*PeerStanding)(nil),    // 9: quarry.v1.PeerStanding
+	(*CheckpointOffer)(nil), // 10: quarry.v1.CheckpointOffer
+	(*CheckpointFile)(nil),  // 11: quarry.v1.CheckpointFile
+	(*CheckpointChunk)(nil), // 12: quarry.v1.CheckpointChunk
+	(*Fact)(nil),            // 13: quarry.v1.Fact
+	(*MemberList)(nil),      // 14: quarry.v1.MemberList
 }
 var file_ledger_proto_depIdxs = []int32{
 	3,  // 0: quarry.v1.RejoinReport.last:type_name -> quarry.v1.LogPosition
 	3,  // 1: quarry.v1.RejoinReport.high_water:type_name -> quarry.v1.LogPosition
-	12, // 2: quarry.v1.FactBatch.facts:type_name -> quarry.v1.Fact
+	13, // 2: quarry.v1.FactBatch.facts:type_name -> quarry.v1.Fact
 	3,  // 3: quarry.v1.Attestation.position:type_name -> quarry.v1.LogPosition
 	3,  // 4: quarry.v1.Attestation.previous:type_name -> quarry.v1.LogPosition
-	8,  // 5: quarry.v1.LedgerMessage.standing:type_name -> quarry.v1.PeerStanding
-	9,  // 6: quarry.v1.LedgerMessage.offer:type_name -> quarry.v1.CheckpointOffer
-	11, // 7: quarry.v1.LedgerMessage.want:type_name -> quarry.v1.CheckpointChunk
-	11, // 8: quarry.v1.LedgerMessage.chunk:type_name -> quarry.v1.CheckpointChunk
-	6,  // 9: quarry.v1.LedgerMessage.fitness:type_name -> quarry.v1.Fitness
-	13, // 10: quarry.v1.DeliverResponse.members:type_name -> quarry.v1.MemberList
-	3,  // 11: quarry.v1.PeerStanding.last:type_name -> quarry.v1.LogPosition
-	3,  // 12: quarry.v1.PeerStanding.seen:type_name -> quarry.v1.LogPosition
-	13, // 13: quarry.v1.PeerStanding.members:type_name -> quarry.v1.MemberList
-	3,  // 14: quarry.v1.CheckpointOffer.last:type_name -> quarry.v1.LogPosition
-	10, // 15: quarry.v1.CheckpointOffer.files:type_name -> quarry.v1.CheckpointFile
-	5,  // 16: quarry.v1.Ledger.Deliver:input_type -> quarry.v1.LedgerMessage
-	4,  // 17: quarry.v1.Witness.Attest:input_type -> quarry.v1.Attestation
-	0,  // 18: quarry.v1.Rejoin.Overrule:input_type -> quarry.v1.OverruleRequest
-	7,  // 19: quarry.v1.Ledger.Deliver:output_type -> quarry.v1.DeliverResponse
-	4,  // 20: quarry.v1.Witness.Attest:output_type -> quarry.v1.Attestation
-	1,  // 21: quarry.v1.Rejoin.Overrule:output_type -> quarry.v1.RejoinReport
-	19, // [19:22] is the sub-list for method output_type
-	16, // [16:19] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	9,  // 5: quarry.v1.LedgerMessage.standing:type_name -> quarry.v1.PeerStanding
+	10, // 6: quarry.v1.LedgerMessage.offer:type_name -> quarry.v1.CheckpointOffer
+	12, // 7: quarry.v1.LedgerMessage.want:type_name -> quarry.v1.CheckpointChunk
+	12, // 8: quarry.v1.LedgerMessage.chunk:type_name -> quarry.v1.CheckpointChunk
+	6,  // 9: quarry.v1.LedgerMessage.packed:type_name -> quarry.v1.PackedMessages
+	7,  // 10: quarry.v1.LedgerMessage.fitness:type_name -> quarry.v1.Fitness
+	14, // 11: quarry.v1.DeliverResponse.members:type_name -> quarry.v1.MemberList
+	3,  // 12: quarry.v1.PeerStanding.last:type_name -> quarry.v1.LogPosition
+	3,  // 13: quarry.v1.PeerStanding.seen:type_name -> quarry.v1.LogPosition
+	14, // 14: quarry.v1.PeerStanding.members:type_name -> quarry.v1.MemberList
+	3,  // 15: quarry.v1.CheckpointOffer.last:type_name -> quarry.v1.LogPosition
+	11, // 16: quarry.v1.CheckpointOffer.files:type_name -> quarry.v1.CheckpointFile
+	5,  // 17: quarry.v1.Ledger.Deliver:input_type -> quarry.v1.LedgerMessage
+	4,  // 18: quarry.v1.Witness.Attest:input_type -> quarry.v1.Attestation
+	0,  // 19: quarry.v1.Rejoin.Overrule:input_type -> quarry.v1.OverruleRequest
+	8,  // 20: quarry.v1.Ledger.Deliver:output_type -> quarry.v1.DeliverResponse
+	4,  // 21: quarry.v1.Witness.Attest:output_type -> quarry.v1.Attestation
+	1,  // 22: quarry.v1.Rejoin.Overrule:output_type -> quarry.v1.RejoinReport
+	20, // [20:23] is the sub-list for method output_type
+	17, // [17:20] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -1213,6 +1288,7 @@ func file_ledger_proto_init() {
 		(*LedgerMessage_Offer)(nil),
 		(*LedgerMessage_Want)(nil),
 		(*LedgerMessage_Chunk)(nil),
+		(*LedgerMessage_Packed)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1220,7 +1296,7 @@ func file_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_proto_rawDesc), len(file_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -55,9 +55,21 @@ func (t *Transport) stream(ctx context.Context, l *lane) {
 		pulses.Stop()
 	}
 	var members lastList
+	var packer packer
+	var link congestion
 	for err == nil {
 		select {
 		case message := <-l.queue:
+			if message.GetBulk() {
+				if hold := link.hold(time.Now(), l.path.RoundTrip); hold > 0 {
+					if len(l.queue) == 0 && len(message.GetRaft()) < packBytes {
+						time.Sleep(hold)
+					}
+					if message, err = packer.pack(message, l.queue); err != nil {
+						return
+					}
+				}
+			}
 			if standing := message.GetStanding(); standing != nil { // it serves as a pulse
 				members.omit(standing)
 				message.Fitness = t.fitness.Load()

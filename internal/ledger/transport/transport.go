@@ -2,6 +2,7 @@
 //
 // Each scheduler is reached by two connections. Entries and checkpoints take the bulk one. Heartbeats,
 // votes, acknowledgements and standings take the prompt one, in order, and never wait behind entries.
+// While packets queue on the way to a scheduler, its entries go in compressed batches.
 package transport
 
 import (
@@ -111,8 +112,9 @@ func (t *Transport) Deliver(stream wire.Ledger_DeliverServer) error {
 	name := rpc.Caller(stream.Context()).Name
 	var self uint64 // this stream's number among the sender's prompt ones
 	var members lastList
+	unpacker := unpacker{receive: stream.Recv}
 	for {
-		message, err := stream.Recv()
+		message, err := unpacker.next()
 		routes := t.routes.Load()
 		k := routes.byName[name]
 		if k == nil {
