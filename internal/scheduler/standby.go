@@ -55,13 +55,20 @@ func (s *scheduler) rehearse(ctx context.Context) {
 	}
 }
 
+func isChoked(roundTrips []time.Duration) bool {
+	return !slices.ContainsFunc(roundTrips, func(trip time.Duration) bool { return trip < chokedRoundTrip })
+}
+
 // rehearseOne returns how long to rest.
 func (s *scheduler) rehearseOne(ctx context.Context, record *wire.Build) time.Duration {
+	if isChoked(s.cacheRoundTrips()) { // as by that build's own results
+		return chokedRest
+	}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	go func() {
 		defer stop()
-		for sleep(ctx, chokedRoundTrip) == nil && slices.ContainsFunc(s.cacheRoundTrips(), func(trip time.Duration) bool { return trip < chokedRoundTrip }) {
+		for sleep(ctx, chokedRoundTrip) == nil && !isChoked(s.cacheRoundTrips()) {
 		}
 	}()
 	began := time.Now()

@@ -48,8 +48,9 @@ func TestPackedMessagesArriveWholeWithoutWaitingForLaterOnes(t *testing.T) {
 				queue <- message
 			}
 			for len(queue) > 0 {
-				message, err := <-queue, error(nil)
+				message := <-queue
 				if rapid.Bool().Draw(t, "packs") {
+					var err error
 					if message, err = sender.pack(message, queue); err != nil {
 						t.Fatal(err)
 					}
