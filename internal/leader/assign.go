@@ -19,9 +19,12 @@ const (
 
 func (b *Build) needsEvaluator() bool { return b.evaluator == nil && !b.finishing }
 
+// busy counts the builds that wait for no builder, and so may be fetching.
+func (e *Evaluator) busy() int { return max(e.load.Busy, e.starting) }
+
 // strain is 0 while an evaluator has a processor and memory to spare.
 func (e *Evaluator) strain() int {
-	return max(max(e.load.Busy, e.starting)/max(e.load.Processors, 1), int(2*e.load.Memory)) + min(e.load.Stalled, 1)
+	return max(e.busy()/max(e.load.Processors, 1), int(2*e.load.Memory)) + min(e.load.Stalled, 1)
 }
 
 func (e *Evaluator) isWell() bool { return e.trouble == 0 && e.probation == 0 }
@@ -41,7 +44,7 @@ func (l *Leader) reluctance(e *Evaluator) int {
 		}
 		voters, votes = voters+1, votes || member.Name == e.name
 		if follower := l.evaluator(member.Name); follower != nil && !follower.own && follower.serves() && follower.isWell() {
-			if well++; len(follower.builds) == 0 {
+			if well++; follower.busy() == 0 {
 				idle++
 			}
 		}
@@ -49,7 +52,7 @@ func (l *Leader) reluctance(e *Evaluator) int {
 	switch needed := voters / 2; {
 	case votes && well <= needed:
 		return 5 // after a leader that has time
-	case votes && idle <= needed && len(e.builds) == 0:
+	case votes && idle <= needed && e.busy() == 0:
 		return 2 // after a follower that has time
 	}
 	return 0
