@@ -41,6 +41,7 @@ type builder struct {
 	dismissed chan struct{}  // the leader has no further use for this process
 	doubts    chan struct{}  // a transfer is slow: probe the cache now
 	monitor   health.Monitor
+	backlog   func() time.Duration // of the connection to the leader
 	tasks     sync.WaitGroup
 	attending atomic.Bool // a leader has spoken on the present stream
 
@@ -86,6 +87,7 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 		version := watcher.Version()
 		return version.Digest, version.Unchanged
 	})
+	b.backlog = link.Backlog
 	go func() {
 		b.awaitDismissal(ctx, leave.Done())
 		cancel()
@@ -108,6 +110,7 @@ func newBuilder(config *cluster.NodeConfig, store content.Store, systemImage fun
 	b := &builder{
 		news: make(chan struct{}, 1), dismissed: make(chan struct{}, 1), doubts: make(chan struct{}, 1),
 		table: leases.NewTable(config.Platform, config.Slots, runtime.NumCPU()), jobs: map[leases.Name]*job{},
+		backlog: func() time.Duration { return 0 },
 	}
 	b.executor = execute.Config{
 		Dir: config.Dir, CacheBytes: config.CacheBytes, Image: systemImage,

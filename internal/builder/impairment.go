@@ -45,7 +45,7 @@ func (b *builder) probe(ctx context.Context, reach func(context.Context) error) 
 // judge keeps the builder's state in step with its monitor, until ctx ends.
 func (b *builder) judge(ctx context.Context) {
 	for pause(ctx, health.TickInterval) {
-		verdict := b.monitor.Tick()
+		verdict := b.monitor.Tick(b.backlog())
 		doubtful := b.monitor.InDoubt()
 		if doubtful {
 			signal(b.doubts, struct{}{})

@@ -38,26 +38,59 @@ func DialPath(credential trust.Credential, member cluster.Member, role trust.Rol
 // plus the likely wait for a lost packet. The kernel acknowledges within 40 ms however busy a process is,
 // so load is not mistaken for a bad link.
 func (p *Path) RoundTrip() (roundTrip time.Duration) {
+	p.inspect(func(s *socket, info *unix.TCPInfo) { roundTrip = s.loss.roundTrip(info) })
+	return roundTrip
+}
+
+// Backlog returns how long what was on its way at an earlier call has gone unacknowledged, though the peer's
+// own data still arrives. It shows a full uplink before the first delayed round trip has ended.
+func (p *Path) Backlog() (backlog time.Duration) {
+	p.inspect(func(s *socket, info *unix.TCPInfo) { backlog = s.acks.backlog(info, time.Now()) })
+	return backlog
+}
+
+// inspect calls read unless there is no connection.
+func (p *Path) inspect(read func(*socket, *unix.TCPInfo)) {
 	s := p.socket.Load()
 	if s == nil {
-		return 0
+		return
 	}
 	if raw, err := s.conn.SyscallConn(); err == nil {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		_ = raw.Control(func(fd uintptr) { // It fails only once the socket is closed.
 			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-				roundTrip = s.loss.roundTrip(info)
+				read(s, info)
 			}
 		})
 	}
-	return roundTrip
 }
 
 type socket struct {
 	conn *net.TCPConn
 	mu   sync.Mutex
 	loss lossMeter
+	acks ackMeter
+}
+
+// An ackMeter times one byte at a time: the first that it has seen waiting.
+type ackMeter struct {
+	acked uint64
+	since time.Time // zero if nothing waited
+}
+
+func (m *ackMeter) backlog(info *unix.TCPInfo, now time.Time) time.Duration {
+	if m.since.IsZero() || info.Bytes_acked != m.acked {
+		m.acked, m.since = info.Bytes_acked, time.Time{}
+		if info.Unacked > 0 || info.Notsent_bytes > 0 {
+			m.since = now
+		}
+		return 0
+	}
+	if waited := now.Sub(m.since); time.Duration(info.Last_data_recv)*time.Millisecond <= waited {
+		return waited
+	}
+	return 0
 }
 
 const (

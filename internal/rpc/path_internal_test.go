@@ -33,3 +33,23 @@ func TestLostPacketsCountAsDelay(t *testing.T) {
 		}
 	}
 }
+
+func TestABacklogIsWhatALivePeerHasNotAcknowledged(t *testing.T) {
+	var meter ackMeter
+	for second, c := range []struct {
+		name string
+		info unix.TCPInfo
+		want time.Duration
+	}{
+		{"idle", unix.TCPInfo{Bytes_acked: 5}, 0},
+		{"just sent", unix.TCPInfo{Bytes_acked: 5, Unacked: 1}, 0},
+		{"the next just sent", unix.TCPInfo{Bytes_acked: 9, Unacked: 1}, 0},
+		{"the peer is silent", unix.TCPInfo{Bytes_acked: 9, Unacked: 1, Last_data_recv: 1200}, 0},
+		{"the peer speaks", unix.TCPInfo{Bytes_acked: 9, Unacked: 2, Last_data_recv: 300}, 2 * time.Second},
+		{"all acknowledged", unix.TCPInfo{Bytes_acked: 20}, 0},
+	} {
+		if got := meter.backlog(&c.info, time.Unix(int64(second), 0)); got != c.want {
+			t.Errorf("%s: got %v", c.name, got)
+		}
+	}
+}

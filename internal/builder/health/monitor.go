@@ -24,6 +24,10 @@ const (
 	// So for overloadTicks after that was seen, it takes overloadFactor times as long.
 	overloadTicks, overloadFactor = 40, 8
 
+	// The uplink is full if a probe and a message to the leader both wait so long. That is said at once, since saying
+	// it takes as long again, and even on an overloaded machine, since it is the kernel that acknowledges the message.
+	fullUplink = doubtfulTicks * TickInterval * 9 / 10 // ticks are not exact
+
 	// So many probes in a row must be slow. One that takes queuedProbe has waited behind the
 	// builder's own traffic, which tells a slow link from a busy cache.
 	slowProbes                = 3
@@ -67,6 +71,7 @@ type Monitor struct {
 	mu           sync.Mutex
 	tick         int
 	overloadEnds int                     // a tick
+	fullUntil    int                     // the tick up to which outputs count as filling the uplink
 	lastEnded    int                     // the tick in which a step last did
 	pending      [operations]map[int]int // how many of them began at each tick
 	movedBy      [overdueTicks]int64     // at each of the last ticks
@@ -138,14 +143,14 @@ func (m *Monitor) GaveBack() {
 	}
 }
 
-// Tick lets time pass.
-func (m *Monitor) Tick() Verdict {
+// Tick lets time pass. backlog is how long the leader's machine has left a message unacknowledged.
+func (m *Monitor) Tick(backlog time.Duration) Verdict {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.tick++
-	moved, earlier := m.moved.Load(), &m.movedBy[m.tick%overdueTicks]
-	rate := (moved - *earlier) * int64(time.Second/TickInterval) / overdueTicks
-	*earlier = moved
+	moved := m.moved.Load()
+	rate, lately := m.rate(moved, overdueTicks), m.rate(moved, doubtfulTicks) // an upload's first megabytes only fill buffers
+	m.movedBy[m.tick%overdueTicks] = moved
 
 	quickest := slices.Min(m.probes[:])
 	probe, disk, fetch, upload := m.age(Probe), m.age(DiskTest), m.age(Fetch), m.age(Upload)
@@ -156,19 +161,29 @@ func (m *Monitor) Tick() Verdict {
 	if m.tick < m.overloadEnds {
 		slowUpload, severe = overloadFactor*slowUpload, overloadFactor*severe
 	}
+	if min(upload, probe) >= doubtfulTicks && backlog >= fullUplink && lately < trickleRate {
+		m.fullUntil = m.tick + overdueTicks
+	}
+	full := m.tick < m.fullUntil && upload > 0
+	uploads := full || upload >= slowUpload
 	switch queued := quickest >= queuedProbe; {
 	case probe >= overdueTicks && rate == 0:
-		return Verdict{Impairment: "it cannot reach the cache", BadLink: true, CutOff: true, Severe: probe >= severe, Uploads: upload >= slowUpload}
+		return Verdict{Impairment: "it cannot reach the cache", BadLink: true, CutOff: true, Severe: probe >= severe, Uploads: uploads}
 	case disk >= overdueTicks:
 		return Verdict{Impairment: "its disk or sandbox is slow to answer", Severe: disk >= severe && m.tick-m.lastEnded >= overdueTicks}
-	case upload >= overdueTicks && queued && rate < trickleRate:
-		return Verdict{Impairment: "its link to the cache is slow", BadLink: true, Uploads: upload >= slowUpload}
+	case full || upload >= overdueTicks && queued && rate < trickleRate:
+		return Verdict{Impairment: "its link to the cache is slow", BadLink: true, Uploads: uploads}
 	case rate < ampleRate && (quickest >= distantProbe || fetch >= overdueTicks && queued):
 		return Verdict{Impairment: "its link to the cache is slow", BadLink: true}
 	case m.tick < m.probation.end:
 		return Verdict{Impairment: "it was slow a moment ago"}
 	}
 	return Verdict{}
+}
+
+// rate returns the bytes a second of the last ticks, up to overdueTicks of them.
+func (m *Monitor) rate(moved int64, ticks int) int64 {
+	return (moved - m.movedBy[(m.tick+overdueTicks-ticks)%overdueTicks]) * int64(time.Second/TickInterval) / int64(ticks)
 }
 
 // age returns the ticks for which the oldest such operation has lasted.

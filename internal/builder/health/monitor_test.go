@@ -41,7 +41,7 @@ func TestVerdicts(t *testing.T) {
 				if c.rate > 0 {
 					m.Moved(c.rate / int(time.Second/TickInterval))
 				}
-				got = m.Tick()
+				got = m.Tick(0)
 			}
 			if got.Impairment != "" {
 				got.Impairment = "x"
@@ -58,7 +58,7 @@ func TestProbationDoublesAndEnds(t *testing.T) {
 	for _, want := range []int{firstProbationTicks, 2 * firstProbationTicks} {
 		m.GaveBack()
 		ticks := 1
-		for m.Tick().Impairment != "" {
+		for m.Tick(0).Impairment != "" {
 			ticks++
 		}
 		if ticks != want {
@@ -71,7 +71,7 @@ func TestBusyDiskCostsNoStartedStep(t *testing.T) {
 	var m Monitor
 	m.Begin(DiskTest)
 	for range 2 * severeTicks {
-		if m.StepEnded(); m.Tick().Severe {
+		if m.StepEnded(); m.Tick(0).Severe {
 			t.Fatal("it gives up its steps, though they keep ending")
 		}
 	}
@@ -87,7 +87,7 @@ func TestAnOverloadedMachineGivesStartedStepsUpLater(t *testing.T) {
 			if overloaded {
 				m.Overloaded()
 			}
-			verdict := m.Tick()
+			verdict := m.Tick(0)
 			if verdict.Uploads && got[0] == 0 {
 				got[0] = tick
 			}
@@ -97,6 +97,35 @@ func TestAnOverloadedMachineGivesStartedStepsUpLater(t *testing.T) {
 		}
 		if got != want {
 			t.Errorf("overloaded is %v: uploads were slow, and the trouble severe, after %v ticks", overloaded, got)
+		}
+	}
+}
+
+func TestAFullUplinkIsToldAtOnceButOnlyOnTwoSigns(t *testing.T) {
+	for name, c := range map[string]struct {
+		waiting []Operation
+		backlog time.Duration
+		moved   int // in each tick
+		want    bool
+	}{
+		"both wait":          {[]Operation{Upload, Probe}, time.Second, 1, true},
+		"the cache is busy":  {[]Operation{Upload, Probe}, 0, 1, false},
+		"the leader is away": {[]Operation{Upload}, time.Second, 1, false},
+		"it sends no output": {[]Operation{Probe}, time.Second, 1, false},
+		"the link is fast":   {[]Operation{Upload, Probe}, time.Second, 10 << 20, false},
+	} {
+		var m Monitor
+		for _, operation := range c.waiting {
+			m.Begin(operation)
+		}
+		m.Moved(12 << 20)
+		for range doubtfulTicks + 1 {
+			m.Moved(c.moved)
+			m.Tick(c.backlog)
+		}
+		// One acknowledgement does not empty the link.
+		if got := m.Tick(0); got.Uploads != c.want || (got.Impairment != "") != c.want {
+			t.Errorf("%s: got %+v", name, got)
 		}
 	}
 }

@@ -52,6 +52,7 @@ type Link struct {
 type contact struct {
 	name    string
 	conn    *grpc.ClientConn
+	path    *rpc.Path // under conn; nil for a detour
 	stop    context.CancelFunc
 	retired atomic.Bool // it was dropped for another way, and not because the link was closed
 	report
@@ -127,11 +128,11 @@ func (l *Link) connect() error {
 		if member.State == cluster.NonVoting || slices.ContainsFunc(l.contacts, func(c *contact) bool { return c.name == member.Name }) {
 			continue
 		}
-		conn, err := rpc.Dial(l.credential, member, trust.RoleScheduler)
+		path, err := rpc.DialPath(l.credential, member, trust.RoleScheduler)
 		if err != nil {
 			return fmt.Errorf("connect to %s: %w", member.Name, err)
 		}
-		l.contacts = append(l.contacts, l.open(&contact{name: member.Name, conn: conn}))
+		l.contacts = append(l.contacts, l.open(&contact{name: member.Name, conn: path.ClientConn, path: path}))
 	}
 	return nil
 }
@@ -156,6 +157,14 @@ func (c *contact) close() {
 
 // Roster returns the roster that the link keeps current.
 func (l *Link) Roster() *cluster.Roster { return l.roster }
+
+// Backlog is that of the direct path to the leader, or 0 if none is in use.
+func (l *Link) Backlog() time.Duration {
+	if reign := l.look().reign; reign != nil && reign.way.path != nil {
+		return reign.way.path.Backlog()
+	}
+	return 0
+}
 
 // Conns returns a connection to each scheduler, by name.
 func (l *Link) Conns() map[string]*grpc.ClientConn {
