@@ -101,13 +101,54 @@ Seconds for the slowest build; for the median of the last ten. With no fault a b
 | 2 at 500 kbit/s | one build of 2,000 steps | 1.1; 0.8 | 1.6; 0.5 | 6.6; 1.7 |
 | 4 at 250 kbit/s | the same | 23 builds had no answer in 40 s | 14.0; 10.5 | 28.6; 23.5 |
 
-**From 1 Mbit/s down, that still misses the 5 s allowed.** A follower learns that its link is slow only by filling it, and a result is 190 bytes that must reach a majority.
-Compressing the stream of entries might halve those. It was not built.
+From 1 Mbit/s down, that missed the 5 s allowed. Counting the bytes showed that the links were not the limit. With only the ledger to carry, the slowest build took 0.4 to 1.7 s at 1 Mbit/s.
+And a step was 310 to 320 bytes on the wire, of which two digests are 64. The next two sections follow from that. Their runs had the disks in memory, since the shared disk's stalls hid all else.
 
-Counting the bytes showed that neither miss is the link's own limit. The machine was busy.
+### Keeping a majority's links clear
 
-- With the recipes of 3 MB at 1 Mbit/s, the slowest build took 0.4 to 1.7 s in four runs in which the followers got only the ledger. It took 11 s in one in which both evaluated, and got 1.8 MB each.
-- A build of 2,000 steps took 13.6 s at 500 kbit/s and 20.7 s at 250, about what its bytes need. But a step is 310 to 320 bytes on the wire, of which two digests are 64. An idle follower gets 10 to 15 kB/s.
+A build that had choked one follower went on to the next. And the first kept fetching: it heard what it had lost only once its ledger had caught up, which the fetch prevented. Now it is told as soon as it reconnects.
+
+| option | outcome |
+| --- | --- |
+| A follower cancels a fetch when its round trips grow | Not built. The first long round trip ends only when the queue has drained, 2 s later. |
+| A follower fetches in growing windows | Not built. It costs fast links round trips, and a link's burst allowance passes the first windows at once. |
+| Only a minority of followers has builds, until it is short of processors | Built, and in the history. It was quicker, but it leaves one follower with all the builds, which a failure then moves. The simulator's test of even shards refused it. |
+| **Only a minority has builds that are being evaluated, and the leader takes over from one in trouble** | Chosen. Builds that rest are spread as before. It does not apply above 64 builds, where every processor is needed. |
+
+Seconds for the slowest of 24 builds, every fourth with a new recipe of 3 MB, with all followers at 1 Mbit/s:
+
+| schedulers | other builds under way | before | a minority has builds | a minority evaluates |
+| --- | --- | --- | --- | --- |
+| 3 | 2 | 10.7; 11.4; 12.6 | 1.2; 1.3; 1.2 | 2.0; 2.3; 2.9 |
+| 5 | 2 | 12.3; 12.3; 13.4 | 2.4; 2.3; 2.4 | 3.3; 3.6; 3.9 |
+| 3 | 70 | 11.7; 12.3; 9.1 | 8.7; 9.2; 9.6 | **10.3; 6.0; 8.5** |
+
+The last row still misses. So may two builds that rest on different followers and get large generated recipes at one moment; that was not tried.
+Rehearsals still run on all followers at once. One of a recipe of 3 MB delayed builds by 2.6 to 3.0 s.
+
+### Fewer bytes on a full link
+
+A step's bytes were largely the headers of its own packets, and text that every result repeats. While the round trip of the connection for entries is 50 ms over its least, entries now gather for up to 50 ms,
+and are compressed against all that the stream has carried. A link that is fast, or only long, does neither. And no rehearsal starts on a link that is still full.
+
+Seconds for a build of 2,000 steps, which takes 3.5 s with no fault, and for the slowest small build beside it:
+
+| both followers | before | after | small, before | small, after |
+| --- | --- | --- | --- | --- |
+| 500 kbit/s | 6.3; 6.6; 6.4 | 6.0; 6.6; 5.9 | 0.8; 1.2; 3.0 | 3.4; 0.7; **5.2** |
+| 250 kbit/s | 16.5; 16.7; 17.0 | **11.3; 11.5; 11.7** | 12.1; 14.5; 15.3 | 4.8; 4.7; 4.9 |
+
+At 500 kbit/s nothing was gained. The slow small builds came in the runs in which both followers got about 150 to 250 kB more, which fits a rehearsal. On a busier machine, the same build once took 24 s both before and after, and 20 s with no fault.
+
+At 250 kbit/s a follower received 650 kB in place of 960, and the build still misses. The digests alone are 128 kB, or 4.1 s at that rate. Idling takes 10 of the link's 31 kB/s, which makes it 6 s.
+So no encoding keeps within 5 s beyond about 1,600 steps, plus what the link's burst allowance passes. Fewer heartbeats, standings and probes would help, but they are what failover is timed by.
+
+`tools/schedload` showed no cost, on a machine too disturbed to reach 35,000 either way. In thousands of steps a second:
+
+| builds | before | after |
+| --- | --- | --- |
+| 3 | 29.7; 26.6; 29.3; 26.9; 28.6; 29.6 | 29.6; 23.8; 26.3; 31.1; 27.6; 29.0 |
+| 8 | 30.3; 20.9; 33.0 | 32.5; 29.1; 25.1 |
 
 ## Back-pressure
 

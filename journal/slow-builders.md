@@ -49,7 +49,20 @@ Builds of six steps with outputs of 2 MB, every 0.6 s, while one builder of thre
 | the leader takes only steps that are storing, on busy cores | 3.6, 4.9 | 5.4, 4.7 |
 | **and young ones too**, on quiet cores | 4.4, 4.3 | **6.0**, 4.5 |
 
-One run still misses. The verdict can be dropped from the full queue like any packet, which may be why; that was not traced.
+One run still missed. The verdict took 2.25 s, because a slow probe alone may be a busy cache's fault. But the kernel of the leader's machine acknowledges however busy that is.
+So if a probe and a message to the leader have both waited for 0.5 s during an upload, and the leader's own messages still arrive, the uplink is full. That verdict came after 0.6 to 1.0 s.
+Stopping the uploads was not built: the verdict would still be behind what is queued, and each connection's kernel buffer holds seconds more.
+
+The same builds, with the disks in memory:
+
+| the queue | before | after |
+| --- | --- | --- |
+| 0.5 s | 2.8, 2.8, 2.7, 2.5 | 3.0, 2.7, 1.1, 1.1 |
+| 1.8 s | 3.8, 4.0, **5.6**, 4.0 | 3.2, 3.1, 2.4, 2.0; later 1.8, 1.9, 2.0, 3.6 |
+| 7 s, where the leader acts on 4 s of silence | 3.8, 3.8, 3.8, 3.9 | 3.8, 3.8, 3.9, 3.9 |
+
+The first version still said nothing for 1.5 s, because the megabytes that an upload reads into buffers counted as a fast link. Its three runs at once, on the shared disk, had builds of 11 to 12 s, which began seconds after the verdict.
+I put that down to the disk, and did not trace it.
 
 ## Out of processes or watches
 
