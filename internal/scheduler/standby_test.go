@@ -3,10 +3,20 @@ package scheduler
 import (
 	"testing"
 	"time"
+
+	"github.com/quarrylabs/quarry/internal/membership/cluster"
+	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 func TestOneSlowCacheNodeIsNoChokedLink(t *testing.T) {
 	if isChoked([]time.Duration{time.Second, time.Millisecond}) || !isChoked([]time.Duration{time.Second, chokedRoundTrip}) {
 		t.Error("a link is choked only if the trips to all cache nodes are long")
+	}
+}
+
+func TestNoRehearsalStartsUnlessACacheNodeAnswersPromptly(t *testing.T) {
+	s := &scheduler{roster: cluster.NewRoster(cluster.Members{})} // it has no shard, so a rehearsal would panic
+	if rest := s.rehearseOne(t.Context(), &wire.Build{}); rest != chokedRest {
+		t.Errorf("it rests for %v", rest)
 	}
 }
