@@ -7,7 +7,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/builder/health"
 	"github.com/quarrylabs/quarry/internal/builder/leases"
-	"github.com/quarrylabs/quarry/internal/builder/priority"
+	"github.com/quarrylabs/quarry/internal/monitor"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -68,7 +68,7 @@ func (b *builder) judge(ctx context.Context) {
 
 func machineIsOverloaded() bool {
 	const threadsPerProcessor = 3
-	return priority.RunQueue() > threadsPerProcessor
+	return monitor.RunQueue() > threadsPerProcessor
 }
 
 // recall gives back those of the leases that the impairment holds up, with b.mu held.

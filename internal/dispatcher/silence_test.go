@@ -62,6 +62,18 @@ func TestBuilderThatHungUpKeepsItsStepsWhileItHasAnotherCallOpen(t *testing.T) {
 	}
 }
 
+func TestAStarvedLeaderWaitsLongerForASilentBuilder(t *testing.T) {
+	f := newFarm(t)
+	silent := f.addBuilder("silent", 1)
+	f.submit("build", "u", wants("s")...)
+	f.addBuilder("other", 1)
+	f.Fleet.Starved()
+	f.silence(20*time.Second-tick, silent)
+	f.wantStarted("s")
+	f.silence(tick, silent)
+	f.wantStarted("s", "s")
+}
+
 func TestLateBuilderGetsWorkLast(t *testing.T) {
 	f := newFarm(t)
 	late, prompt := f.addBuilder("late", 8), f.addBuilder("prompt", 1)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/leader"
+	"github.com/quarrylabs/quarry/internal/monitor"
 	"github.com/quarrylabs/quarry/internal/scheduler/catalog"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -41,6 +42,7 @@ func startTerm(s *scheduler, number uint64) *term {
 	t.leader.Dispatcher.Fleet.Departed(s.builders.departed())
 	t.post(t.leader.Resume)
 	go t.loop()
+	go t.watchLoad()
 	go t.deleteForgotten()
 	go t.employEvaluators()
 	return t
@@ -104,6 +106,17 @@ func receive[T any](ctx context.Context, from <-chan T) (value T, err error) {
 func sleep(ctx context.Context, duration time.Duration) error {
 	_, err := receive(ctx, time.After(duration))
 	return err
+}
+
+// starvingLoad is in runnable threads for each processor. It is more than the slots of a builder on the same machine can make.
+const starvingLoad = 12
+
+func (t *term) watchLoad() {
+	for sleep(t.ctx, time.Second) == nil {
+		if monitor.RunQueue() > starvingLoad {
+			t.post(t.leader.Dispatcher.Fleet.Starved)
+		}
+	}
 }
 
 func (t *term) loop() {

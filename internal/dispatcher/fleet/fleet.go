@@ -48,14 +48,15 @@ type Fleet[B, P any] struct {
 	placer   *placement.Placer
 	now      time.Duration // since the term began
 
-	builders    map[string]*Builder[B, P]
-	roster      []*Builder[B, P] // in order, since maps have none
-	connections map[Connection]*Builder[B, P]
-	platforms   map[string]*Platform[B, P]
-	rollCall    rollCall
-	cacheDown   bool
-	overloaded  bool          // see overloadPart
-	outageEnds  time.Duration // until when builders may still feel the last outage of the cache
+	builders     map[string]*Builder[B, P]
+	roster       []*Builder[B, P] // in order, since maps have none
+	connections  map[Connection]*Builder[B, P]
+	platforms    map[string]*Platform[B, P]
+	rollCall     rollCall
+	cacheDown    bool
+	overloaded   bool // see overloadPart
+	starvedUntil time.Duration
+	outageEnds   time.Duration // until when builders may still feel the last outage of the cache
 
 	toWrite    []*Builder[B, P]
 	toHangUp   []Connection

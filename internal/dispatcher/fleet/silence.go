@@ -37,8 +37,11 @@ func (f *Fleet[B, P]) findLate() {
 			stalled++
 		}
 	}
-	f.overloaded = stalled >= max(2, len(f.connections)/overloadPart)
+	f.overloaded = f.now < f.starvedUntil || stalled >= max(2, len(f.connections)/overloadPart)
 }
+
+// Starved says that the leader's own machine is overloaded. Builders may share it, and the leader may be the silent one.
+func (f *Fleet[B, P]) Starved() { f.starvedUntil = f.now + stallMemory }
 
 func (f *Fleet[B, P]) endSilence(b *Builder[B, P]) {
 	if f.now-b.heard >= quietAfter {

@@ -1,4 +1,4 @@
-package priority
+package monitor
 
 import (
 	"fmt"
@@ -8,7 +8,7 @@ import (
 	"github.com/prometheus/procfs"
 )
 
-// machineProcessors counts all of the machine's, since its run queue does not tell a builder's own apart.
+// machineProcessors counts all of the machine's, since its run queue does not tell a node's own apart.
 var machineProcessors = sync.OnceValue(func() int {
 	var stat procfs.Stat
 	if proc, err := procfs.NewDefaultFS(); err == nil {
