@@ -56,7 +56,7 @@ func TestAStepThatSlowsEachBuilderIsLeftToFinish(t *testing.T) {
 		if len(slow.running) == 0 {
 			slow, other = other, slow
 		}
-		for range 8 {
+		for range 10 {
 			slow.state.Impairment, other.state.Impairment, slow.recalled = "slow", "", nil
 			if f.pass(time.Second); len(slow.recalled) > 0 {
 				f.send(slow, fault(f.take(slow), wire.Fault_CAUSE_ABORTED))

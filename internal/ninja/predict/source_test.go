@@ -20,7 +20,7 @@ func TestWhichIncludesAreLikely(t *testing.T) {
 			t.Errorf("%q names %v", text, found)
 		}
 		for _, named := range found {
-			if (named.odds == Likely) != (named.name == "likely") {
+			if named.odds != map[string]Odds{"likely": Likely, "maybe": Possible, "maybe.h": Possible}[named.name] {
 				t.Errorf("in %q, %+v", text, named)
 			}
 		}
