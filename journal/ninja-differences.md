@@ -89,3 +89,11 @@ Where it has none yet, a source that was changed after the manifest counts. That
 
 Three findings were settled by definition and not mended: a file that the generator wrote for an earlier configuration, and what the build of another directory,
 or of a deleted one, left among the sources. Ninja's own `clean` leaves those too.
+
+## A path or an inode reached an output unseen
+
+A fourth search found results that depend on the checkout, though no output holds its path.
+
+`-ffile-prefix-map=/x/w=.` compares text, so it also rewrites `/x/w-sdk`, and only in the checkout `w`. The builder tied such a result to `w` if the command named the neighbour,
+but `w` still took the results of others. Now a compile with a map is not portable if its command names such a path, or the files sent with it include one. That holds for giving and taking alike.
+Asking whether the neighbour is on the disk would be simpler, but `app` would then share nothing with `app-topic`. A source can also name the path, as in `#line`. That is checked when a result is taken, and the edge then runs locally.

@@ -147,6 +147,11 @@ func (v *verifier) verify(o *offer, result *result) (*state.Record, error) {
 	if err := v.verifyFiles(o, r); err != nil {
 		return nil, err
 	}
+	if !seen.HoldsPath {
+		if err := v.verifyMove(o, r); err != nil {
+			return nil, err
+		}
+	}
 	return r, v.verifySurroundings(o, seen, r)
 }
 

@@ -39,12 +39,14 @@ type cluster struct {
 	searches  map[string][]disk.ID
 	programs  map[string]string
 	timing    map[content.Digest]bool // whether a file has the compiler compare times
+	naming    map[content.Digest]bool // whether a file spells a mount
 }
 
 func newCluster() cluster {
 	return cluster{
 		learnt: map[disk.ID]disk.Sight{}, withheld: map[disk.ID]bool{}, trials: map[string]*trial{}, responses: map[*task][]response{}, searches: map[string][]disk.ID{},
 		claims: map[*task]map[disk.ID]content.Node{}, progress: map[*round]client.Progress{}, programs: map[string]string{}, timing: map[content.Digest]bool{},
+		naming: map[content.Digest]bool{},
 	}
 }
 
@@ -93,6 +95,7 @@ func (b *build) send(ctx context.Context, w *wave) error {
 	}
 	b.report.Lap("try")
 	base := b.takeSnapshot(ctx, offers)
+	b.pinMapped(offers, base)
 	b.report.Lap("scan")
 	if len(rounds) > 1 {
 		b.await(func() { err = base.Upload(ctx, b.farm.Store()) })

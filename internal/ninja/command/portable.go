@@ -103,6 +103,11 @@ func (c *Compiler) mapsWholly(checkout Checkout) bool {
 	})
 }
 
+// MapsPaths reports whether the call is a compile that rewrites paths by how their text begins.
+func (c Call) MapsPaths() bool {
+	return c.Compiler != nil && len(c.Compiler.Sources) > 0 && len(c.Compiler.Mapped) > 0
+}
+
 // IsFortran goes by the first source.
 func (c *Compiler) IsFortran() bool {
 	return HasAnyPrefix(c.Language, "f") || len(c.Sources) > 0 && HasAnyPrefix(path.Ext(c.Sources[0]), ".f", ".F")

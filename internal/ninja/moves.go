@@ -1,0 +1,65 @@
+package ninja
+
+// This file keeps a result to its checkout where a tool treats paths as plain text. No output shows that it has.
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/ninja/command"
+	"github.com/quarrylabs/quarry/internal/ninja/disk"
+	"github.com/quarrylabs/quarry/internal/ninja/snapshot"
+	"github.com/quarrylabs/quarry/internal/ninja/state"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// pinMapped ties to this checkout each offer whose map of /x/w could also rewrite /x/w-sdk. It then neither gives
+// a result to another checkout nor takes one. A step can look only at what base has.
+func (b *build) pinMapped(offers []*offer, base *snapshot.Snapshot) {
+	hasNamesake := slices.ContainsFunc(b.mounts, func(mount disk.ID) bool {
+		return slices.ContainsFunc(base.Children(b.files.Parent(mount)), func(id disk.ID) bool {
+			return id != mount && strings.HasPrefix(b.files.Name(id), b.files.Name(mount))
+		})
+	})
+	spellings := b.translator.Workspace.Spellings()
+	namesNamesake := func(word string) bool { return spellings.HeldBy([]byte(spellings.Generalise(word))) }
+	for _, o := range offers {
+		if slices.ContainsFunc(o.job.Calls, func(call command.Call) bool {
+			return call.MapsPaths() && (hasNamesake || slices.ContainsFunc(call.Compiler.Words, namesNamesake))
+		}) {
+			o.Portability = command.Portability{}
+		}
+	}
+}
+
+// verifyMove judges a result that may have been made in another checkout.
+func (v *verifier) verifyMove(o *offer, r *state.Record) error {
+	if !slices.ContainsFunc(o.job.Calls, command.Call.MapsPaths) {
+		return nil
+	}
+	for _, look := range r.Found {
+		// As in #line. A step that had met that here would have been tied to this checkout.
+		if v.namesCheckout(look.File) {
+			return fmt.Errorf("%s names a path that is mapped only in this checkout", v.files.Path(look.File))
+		}
+	}
+	return nil
+}
+
+// namesCheckout reports whether a file spells a mount. It spares the system's files and the tools.
+func (v *verifier) namesCheckout(id disk.ID) bool {
+	node := v.files.Node(id)
+	names, known := v.naming[node.Digest]
+	if known || node.Kind != content.KindFile {
+		return names
+	}
+	if name := v.files.Path(id); v.inProject(id) || !step.Within(name, "/usr") && !node.Executable {
+		text, err := os.ReadFile(name)
+		names = err != nil || v.translator.Workspace.Spellings().HeldBy(text)
+	}
+	v.naming[node.Digest] = names
+	return names
+}
