@@ -119,6 +119,9 @@ func Open(options Options, report Reporter) (*Project, error) {
 
 // Build brings the manifest and then the targets up to date. If it is interrupted, it cancels what is on the cluster.
 func (p *Project) Build(ctx context.Context, farm *client.Client) (*Outcome, error) {
+	if err := state.IgnoreInGit(p.runner.Dir); err != nil {
+		return nil, err
+	}
 	p.putAllBack()
 	p.findUnlogged()
 	var err error

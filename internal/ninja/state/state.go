@@ -28,6 +28,16 @@ const (
 	checksumBytes = 8
 )
 
+// IgnoreInGit keeps Dir out of "git status", by which an edge may call the checkout dirty.
+func IgnoreInGit(dir string) error {
+	const everything = "*\n"
+	name := path.Join(dir, Dir, ".gitignore")
+	if text, _ := os.ReadFile(name); string(text) == everything {
+		return nil
+	}
+	return errors.Join(os.MkdirAll(path.Dir(name), 0o777), os.WriteFile(name, []byte(everything), 0o666))
+}
+
 // A State is not safe for concurrent use.
 type State struct {
 	Files *disk.Table
