@@ -97,3 +97,6 @@ A fourth search found results that depend on the checkout, though no output hold
 `-ffile-prefix-map=/x/w=.` compares text, so it also rewrites `/x/w-sdk`, and only in the checkout `w`. The builder tied such a result to `w` if the command named the neighbour,
 but `w` still took the results of others. Now a compile with a map is not portable if its command names such a path, or the files sent with it include one. That holds for giving and taking alike.
 Asking whether the neighbour is on the disk would be simpler, but `app` would then share nothing with `app-topic`. A source can also name the path, as in `#line`. That is checked when a result is taken, and the edge then runs locally.
+
+A linker script's pattern, such as `*boot*:*(.text)`, is matched against an input's whole path. A link with `-T` is no longer portable. A script can also come as an input under any name,
+which the command does not show. If a portable link has read one with `SECTIONS`, it runs locally. Judging the patterns was not built: it needs a parser for each linker, and saves one link a checkout.

@@ -5,12 +5,14 @@ package ninja
 import (
 	"fmt"
 	"os"
+	"path"
 	"slices"
 	"strings"
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/ninja/command"
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
+	"github.com/quarrylabs/quarry/internal/ninja/predict"
 	"github.com/quarrylabs/quarry/internal/ninja/snapshot"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
 	"github.com/quarrylabs/quarry/internal/step"
@@ -37,12 +39,13 @@ func (b *build) pinMapped(offers []*offer, base *snapshot.Snapshot) {
 
 // verifyMove judges a result that may have been made in another checkout.
 func (v *verifier) verifyMove(o *offer, r *state.Record) error {
-	if !slices.ContainsFunc(o.job.Calls, command.Call.MapsPaths) {
-		return nil
-	}
+	maps, links := slices.ContainsFunc(o.job.Calls, command.Call.MapsPaths), o.job.Links()
 	for _, look := range r.Found {
+		if links && v.placesSections(look.File) {
+			return fmt.Errorf("%s is a linker script, whose patterns may match the checkout's path", v.files.Path(look.File))
+		}
 		// As in #line. A step that had met that here would have been tied to this checkout.
-		if v.namesCheckout(look.File) {
+		if maps && v.namesCheckout(look.File) {
 			return fmt.Errorf("%s names a path that is mapped only in this checkout", v.files.Path(look.File))
 		}
 	}
@@ -62,4 +65,21 @@ func (v *verifier) namesCheckout(id disk.ID) bool {
 	}
 	v.naming[node.Digest] = names
 	return names
+}
+
+// placesSections finds the scripts that a link meets without -T, among its inputs.
+// It spares the linker's own, whose patterns match only the ends of names.
+func (v *verifier) placesSections(id disk.ID) bool {
+	node := v.files.Node(id)
+	places, known := v.scripts[node.Digest]
+	if known || node.Kind != content.KindFile {
+		return places
+	}
+	name := v.files.Path(id)
+	if !v.inProject(id) && path.Base(path.Dir(name)) == "ldscripts" {
+		return false
+	}
+	places = predict.PlacesSections(name)
+	v.scripts[node.Digest] = places
+	return places
 }

@@ -40,13 +40,14 @@ type cluster struct {
 	programs  map[string]string
 	timing    map[content.Digest]bool // whether a file has the compiler compare times
 	naming    map[content.Digest]bool // whether a file spells a mount
+	scripts   map[content.Digest]bool // whether a file is a linker script that places sections
 }
 
 func newCluster() cluster {
 	return cluster{
 		learnt: map[disk.ID]disk.Sight{}, withheld: map[disk.ID]bool{}, trials: map[string]*trial{}, responses: map[*task][]response{}, searches: map[string][]disk.ID{},
 		claims: map[*task]map[disk.ID]content.Node{}, progress: map[*round]client.Progress{}, programs: map[string]string{}, timing: map[content.Digest]bool{},
-		naming: map[content.Digest]bool{},
+		naming: map[content.Digest]bool{}, scripts: map[content.Digest]bool{},
 	}
 }
 

@@ -160,8 +160,8 @@ func (c *Compiler) valued(flag, value string) error {
 		c.LibraryDirs = append(c.LibraryDirs, value)
 	case "-l":
 		c.Libraries = append(c.Libraries, value)
-	case "-T":
-		c.Inputs = append(c.Inputs, value)
+	case "-T": // a script's patterns are matched against the paths of inputs
+		c.Inputs, c.job.Opaque = append(c.Inputs, value), true
 	case "-o", "-MF":
 		c.job.Writes = append(c.job.Writes, value)
 	case "-x":
@@ -271,7 +271,7 @@ func (c *Compiler) linkerWord(word string) error {
 	case linkerSettings[name]:
 		c.pending = func(string) error { return nil }
 	case linkerFiles[name]:
-		c.pending = collect(&c.Inputs)
+		c.pending, c.job.Opaque = collect(&c.Inputs), c.job.Opaque || name == "T" || name == "script"
 	case name == "L" || name == "rpath" || name == "rpath-link":
 		c.pending = collect(&c.LibraryDirs)
 	case name == "l":

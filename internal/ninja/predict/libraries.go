@@ -3,7 +3,9 @@ package predict
 import (
 	"bytes"
 	"debug/elf"
+	"os"
 	"path"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -99,6 +101,17 @@ func parseLibrary(name string) (named []include) {
 		}
 	}
 	return named
+}
+
+var sectionsCommand = regexp.MustCompile(`SECTIONS\s*(\{|/\*|#)`)
+
+// PlacesSections reports whether one of the linker's inputs may be a script with a SECTIONS command.
+func PlacesSections(name string) bool {
+	if start := head(name, 8); command.HasAnyPrefix(string(start), elf.ELFMAG, "!<arch>\n", "!<thin>\n") {
+		return false
+	}
+	text, err := os.ReadFile(name)
+	return err != nil || sectionsCommand.Match(text)
 }
 
 func parseShared(name string) (named []include) {
