@@ -100,3 +100,6 @@ Asking whether the neighbour is on the disk would be simpler, but `app` would th
 
 A linker script's pattern, such as `*boot*:*(.text)`, is matched against an input's whole path. A link with `-T` is no longer portable. A script can also come as an input under any name,
 which the command does not show. If a portable link has read one with `SECTIONS`, it runs locally. Judging the patterns was not built: it needs a parser for each linker, and saves one link a checkout.
+
+Clang names an OpenMP target region after the device and inode of its source. Every Clang compile with `-fopenmp` now runs locally, since a macro can make the pragma.
+CUDA, HIP and the flags for offloading were never understood, and so already ran there. The hash of a remote edge's surroundings has changed too, so that no output from before these rules stands.

@@ -25,6 +25,9 @@ const maxRuns = 3
 // shellVariables tell only of the way by which the user's shell came to run this program.
 var shellVariables = []string{"_", "OLDPWD", "PWD", "SHLVL"}
 
+// sharingRules rises when results of the cluster that used to be accepted no longer are, so that each edge is judged again.
+const sharingRules = 1
+
 // surroundings are hashes of what a command depends on beside files.
 type surroundings struct {
 	here, remote uint64
@@ -56,7 +59,7 @@ func (b *build) readSurroundings() surroundings {
 			variables[name] = fmt.Sprint(os.LookupEnv(name))
 		}
 	}
-	remote := fmt.Appendf(nil, "%q %q %d %v %v %q", variables, os.Getenv("PATH"), umask, b.machine.Objection, b.machine.KeepsLaunchers, b.declarations)
+	remote := fmt.Appendf(nil, "%d %q %q %d %v %v %q", sharingRules, variables, os.Getenv("PATH"), umask, b.machine.Objection, b.machine.KeepsLaunchers, b.declarations)
 	return surroundings{xxhash.Sum64(here), xxhash.Sum64(remote), uint32(umask)}
 }
 

@@ -37,6 +37,7 @@ var (
 	linkerEndings    = set(".o .obj .lo .os .a .so .ld .lds")
 	sourceLanguages  = set("c c++ objective-c objective-c++ assembler assembler-with-cpp f77 f77-cpp-input f95 f95-cpp-input")
 	errLinkTimeSeed  = errors.New("GCC draws a random seed for -flto")
+	errOffloading    = errors.New("with -fopenmp, Clang may name a symbol after a source's inode")
 	errMixedLanguage = errors.New("it changes its language with -x")
 )
 
@@ -111,6 +112,9 @@ func (c *Compiler) finish() error {
 		return errLinkTimeSeed
 	}
 	if c.Clang && has("-fopenmp") {
+		if len(c.Sources) > 0 { // a macro can make the pragma, so no search of the text would do
+			return errOffloading
+		}
 		c.job.Opaque = true
 	}
 	c.job.Reads = slices.Concat(c.job.Reads, c.Sources, c.Inputs)
