@@ -95,7 +95,7 @@ func (b *build) recordLooks(t *task, r *state.Record, o *local.Observation, own 
 			continue
 		case made && (keepsTimes || b.isDated(id)) && !first.IsDir(), datesDirs && first.IsDir() && seen.Timed && b.hasOwnTime(id):
 			look.Sight = disk.Dated
-		case made:
+		case made, first.IsLink() && !seen.Timed && !seen.Opened && !seen.Changed: // only its target was used
 			look.Sight = disk.Bytes
 		case seen.Opened || seen.Changed:
 			look.Sight = disk.Opened

@@ -24,7 +24,7 @@ const (
 	Bytes    Sight = iota
 	Dated          // the bytes, and the time of the last change to them, or to a directory's names
 	Opened         // the bytes, and all that Examined has
-	Examined       // the owner, and a file's size, extended attributes and that time
+	Examined       // the owner, a file's or a link's time, and a file's size and extended attributes
 	Listed         // a directory's names, of which the caller makes the Signature
 )
 
@@ -53,7 +53,7 @@ func (t *Table) Sign(id ID, sight Sight) Signature {
 			text = binary.LittleEndian.AppendUint64(text, uint64(number))
 		}
 	}
-	if sight == Dated || sight > Dated && f.stat.IsRegular() {
+	if sight == Dated || sight > Dated && (f.stat.IsRegular() || f.stat.IsLink()) {
 		add(f.stat.Modified)
 	}
 	if sight > Dated {
