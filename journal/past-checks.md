@@ -141,6 +141,27 @@ Three longer runs followed, with `--clients 9 --pause 700ms --builders 3`, each 
 On 31 machines at 489d0cc, the cluster of the third version's run had `--lifetime 12m` again. The judge found no violation in 2,340 builds, excused no failure, and all 85 ninja builds equalled ninja's.
 350 clock jumps struck, and 31 planned faults with losses of power and partitions, beside 84 kills, 56 pauses and 24 emptied disks. It was not repeated on later commits, since no machines could be had.
 
+### After the last fixes
+
+Both runs were `chaos run --clients 9 --pause 700ms --builders 3 --non-voters 1` at 96470c6, made once, side by side on a 32-core machine whose load average went from over 100 to about 10.
+
+| flags | faults | builds | violations |
+| --- | --- | --- | --- |
+| `--seed 6101 --duration 30m` | 642 | 6,246 | 0 |
+| `--seed 6102 --duration 14m --schedulers 5 --retention 2m` | 387 | 3,668 | 0 |
+
+```
+PASS violations=0 faults=642 builds=6246 succeeded=4799 failed=1017 cancelled=430 excused=0 digests=17038 files=107823 entries=14111 snapshots=61 conflicts=381 orderings=21714 commands=55751 unreachable=24 gone=0 slowest=1m7.883s
+PASS violations=0 faults=387 builds=3668 succeeded=2791 failed=663 cancelled=214 excused=0 digests=1262 files=37338 entries=9568 snapshots=37 conflicts=237 orderings=12562 commands=28148 unreachable=5 gone=84 slowest=1m5.521s
+```
+
+The 16 fault scenarios and the 34 ninja cases passed at that commit, each in one run. The ninja cases passed again at 46d248d, which changes only `quarry ninja`.
+
+These runs had no full disks, clock jumps or real losses of power. Nor do they show that a step runs once [on a starved machine](starved-clusters.md), since the judge counts executions only before the faults.
+
+[Leads](leads.md) need a recipe of eight pages, and a visit pauses only at a lead or at the end of a turn, so small random recipes meet neither. With an overlay that took three steps in four for leads, and paused at about every third input,
+the evaluator still agreed with the interpreter. Only its three tests of order and memory failed, as they then should.
+
 ## The simulator's seeds of the fourth version
 
 | commit | new seeds | failures |
