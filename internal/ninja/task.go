@@ -7,8 +7,6 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/quarrylabs/quarry/internal/ninja/command"
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/ninja/logs"
@@ -181,36 +179,6 @@ func (b *build) statOf(name string) disk.Stat {
 }
 
 func (b *build) exists(name string) bool { return b.statOf(name).Exists() }
-
-// makeParents makes the directories that a task's outputs go in, before any edge can find them absent.
-// It leaves alone one that is an output itself, or lies in one: that edge expects to make it.
-func (b *build) makeParents(t *task) {
-	for _, output := range t.outputs {
-		var absent []disk.ID
-		for dir := b.files.Parent(output); !b.files.Stat(dir).IsDir(); dir = b.files.Parent(dir) {
-			if absent = append(absent, dir); slices.ContainsFunc(b.makersOf(dir), func(m *task) bool { return m.Edge != nil && m.declares(dir) }) {
-				absent = absent[:0]
-			}
-		}
-		for _, dir := range slices.Backward(absent) {
-			b.removeDead(dir)
-			_ = os.Mkdir(b.files.Path(dir), 0o777) // the edge will say what is wrong
-			b.files.Refresh(dir)
-		}
-		b.renewModes(b.files.Parent(output))
-	}
-}
-
-// renewModes gives the directories that an earlier build made for outputs the mode that they would get now.
-func (b *build) renewModes(dir disk.ID) {
-	for ; dir != b.dir && b.isScratch(dir) && b.machine.Objection == nil; dir = b.files.Parent(dir) {
-		stat := b.files.Stat(dir)
-		if mode := stat.Mode&0o7000 | 0o777&^b.surroundings.umask; stat.IsDir() && stat.Mode&0o7777 != mode && len(b.makersOf(dir)) == 0 && disk.Born(b.files.Path(dir)) >= b.began() {
-			_ = unix.Chmod(b.files.Path(dir), mode) // it is another user's
-			b.files.Refresh(dir)
-		}
-	}
-}
 
 // consider queues a task that has nothing left to wait for.
 func (b *build) consider(t *task) {

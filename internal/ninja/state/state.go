@@ -59,6 +59,8 @@ type Kept struct {
 	// Doubts go by their paths from Dir too. Unobserved is when a build last found that another program had worked there.
 	Doubts     map[string]Doubt
 	Unobserved int64
+	// Parents are the directories that builds made for outputs where the user keeps files too, by their paths from Dir.
+	Parents map[string]Parent
 	// Manifest is that file's time, and Configured when a build first saw it so. The generator had ended by then.
 	Manifest, Configured int64
 	// Generated is what the generator's sources were when the manifest was last found up to date.
@@ -71,6 +73,12 @@ type Kept struct {
 type Generated struct {
 	Manifest int64
 	Sources  uint64
+}
+
+// A Parent is a directory as a build left it.
+type Parent struct {
+	Born int64
+	Mode uint32
 }
 
 // A Leftover is a file that was taken for an unobserved command's.
@@ -91,7 +99,10 @@ type Doubt struct {
 const BeingTried = -1
 
 func newKept(dir string) Kept {
-	return Kept{Dir: dir, Records: map[string]*Record{}, Tools: map[string]*Tool{}, Leftovers: map[string]Leftover{}, Doubts: map[string]Doubt{}}
+	return Kept{
+		Dir: dir, Records: map[string]*Record{}, Tools: map[string]*Tool{},
+		Leftovers: map[string]Leftover{}, Doubts: map[string]Doubt{}, Parents: map[string]Parent{},
+	}
 }
 
 type stored struct {
