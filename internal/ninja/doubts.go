@@ -188,6 +188,14 @@ func (b *build) openDoubts() map[disk.ID]bool {
 	if len(open) == 0 {
 		return open
 	}
+	for id := range b.manifestSources() {
+		delete(open, id)
+	}
+	return open
+}
+
+// manifestSources returns the files without which the manifest cannot be loaded or regenerated.
+func (b *build) manifestSources() map[disk.ID]bool {
 	needed := slices.Clone(b.graph.Files)
 	for edge := range b.generators {
 		depfile, _ := os.ReadFile(b.runner.Path(edge.Depfile())) // most have none
@@ -196,10 +204,11 @@ func (b *build) openDoubts() map[disk.ID]bool {
 			needed = append(needed, input.Path)
 		}
 	}
+	sources := map[disk.ID]bool{}
 	for _, name := range needed {
-		delete(open, b.locate(name))
+		sources[b.locate(name)] = true
 	}
-	return open
+	return sources
 }
 
 func (b *build) hasUndeclared(dir disk.ID) bool {

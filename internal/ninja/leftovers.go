@@ -86,8 +86,9 @@ func (b *build) findLeftovers() {
 	}
 	building, lengthened = joinSpans(building), joinSpans(lengthened)
 	var dirs []disk.ID
+	needed := b.manifestSources() // a generator that ran soon after ninja may have written them within a span
 	visit := func(id disk.ID) {
-		if slices.ContainsFunc(b.makersOf(id), func(m *task) bool { return m.declares(id) }) {
+		if needed[id] || slices.ContainsFunc(b.makersOf(id), func(m *task) bool { return m.declares(id) }) {
 			return
 		}
 		name := b.files.Path(id)
