@@ -92,3 +92,7 @@ Six differences were left. [They and a second search](ninja-differences.md) have
 - The times of outputs and the modes of directories are not compared. Outputs of edges that are gone may stay, as under ninja.
 - A source is never edited while a build runs.
 - The search of the cluster's disks would miss a name in a compressed file.
+
+## The fourth version's seeds
+
+Seeds 1 to 2,000 pass at 05a65f8, and again at daf928a.

@@ -1,9 +1,32 @@
 # Figures on one machine
 
-[Performance](../docs/performance.md) has the present figures. The small workloads ran at 0fa646f, and the storms, `headers` and `in-flight` at 9f56f6f, beside f08a7e6.
-The tables below are those of the second version, with the targets of its time.
+[Performance](../docs/performance.md) has the present figures, which are those of 96470c6 beside 005dc80. The later sections here are those of the second version, with the targets of its time.
 
-## What the present figures leave open
+## The third version, beside the second
+
+The small workloads ran at 0fa646f, and the storms, `headers` and `in-flight` at 9f56f6f, beside f08a7e6, on a host that was short of processors.
+
+| workload | second | third | target |
+| --- | --- | --- | --- |
+| `trivial`, steps a second | 2,275; 5,370; 2,363 | 1,641; 1,910; 1,793 | 4,500: **missed** |
+| `chain --steps 400`, ms a hop | 5.7; 5.5; 5.7 | 6.1; 6.4; 7.04 | 7: **missed** in one run |
+| `listed`: a new client, nothing to run, ms | 173; 184; 162 | 170; 184 | 200: met |
+| a new client, one file changed | 257; 259; 275 | 230; 272 | 300: met |
+| the same checkout, nothing to run | 169; 175; 169 | 181; 209 | |
+| the same checkout, one file changed | 272; 263; 269 | 270; 309 | |
+| `flat`: 4,000 steps that each add a file to one directory, cold, s | 5.4; 5.6; 6.2 | 1.6; 3.1; 2.5 | |
+| `tools/schedload -builds 3`: the scheduler alone, with 1,000 builders that start no process, steps a second | 30,099; 31,694; 25,545 | 35,906; 28,769; 26,293 | 35,000: **missed** in two |
+
+| workload | second | third | target |
+| --- | --- | --- | --- |
+| `warm-storm`, 200 builds: all done in | 12.5 s | 16.4 s | 7 s: **missed** |
+| `cold-storm`, 200 builds: all done in | 47.3 s | 56.2 s | |
+| beyond 1.25 × one cold build, which took 23 s | 18.9 s | 27.9 s | 5 s: **missed** |
+| a scheduler's memory in it | 1,923 MiB | 977 MiB | 2 GiB: met |
+| `headers`: 40,000 steps that list 210 headers each, nothing to run | not measured | 4.5 s | 2 s: **missed** |
+| the client's memory in it | not measured | 1,464 MiB | 1 GiB: **missed** |
+
+## What those left open
 
 - **The storms got slower**, in one run each. Builders and steps used 281 CPU seconds in place of 184 in the warm one, and 1,012 in place of 819 in the cold one. The cause was not traced.
   Schedulers used about as much as before.

@@ -127,3 +127,11 @@ Of the next 1,300 seeds, two showed a wait that seemed dead: a wide step had a b
 
 - **A repair before its incarnation is confirmed.** An emptied node also waits for its witness to be refilled, which hid the bug. The scenario now runs with an old disk too.
 - **A rollback in place goes unnoticed.** The storm took until seed 4,890, and `plant` stops at 2,500. A scenario now stages it, for each kind of sign.
+
+## One seed of 100,000 at 8df9a21
+
+Seeds 30,000,000 to 30,099,999 were divided among all eight kinds of storm. **`-run CollectingStorms -from 30014206 -seeds 3` fails, and still does:** a build has not ended two minutes after the faults.
+
+After a loss of all power, one scheduler and one cache node stay down. The two schedulers look for a node that knows better for 50 s. Their build then reruns its collected steps for 10 s, and the last is unreproducible.
+Its bytes cannot be proved missing, so the build waits the documented 60 s, and fails with `cache_unavailable` 0.5 s after the test's limit. It would have ended within it, but its evaluation began again and repeated that rerun,
+probably for a stale receipt. Neither the limit nor the product was changed.
