@@ -103,3 +103,6 @@ which the command does not show. If a portable link has read one with `SECTIONS`
 
 Clang names an OpenMP target region after the device and inode of its source. Every Clang compile with `-fopenmp` now runs locally, since a macro can make the pragma.
 CUDA, HIP and the flags for offloading were never understood, and so already ran there. The hash of a remote edge's surroundings has changed too, so that no output from before these rules stands.
+
+The same search, of 18 new projects and 68 scenarios, found three differences in the driver. `.quarry` made `git status` dirty, a link's own time was no input, and directories among the sources kept an old umask's mode.
+Those are mended, and the manual's limits have what is left of each kind. No new search has followed these fixes.

@@ -40,3 +40,7 @@ In a smaller storm's profile, no function of the schedulers had more than 8% of 
 ## Wrong guess
 
 I took 160 leases that six builders lost within 4 s for silence. No step ran twice in that run, and in a later one such leases were only missing from the builders' new streams.
+
+## After the last fix
+
+At 96470c6, three cold storms of full size each ran every step once. They took 78.2, 47.7 and 47.5 s. One storm in four had missed the gate before, so three runs are weak evidence.
