@@ -37,6 +37,11 @@ Two starts at once cost nothing, so that always holds. Waiting for a free proces
 The run queue in `/proc/loadavg` is the whole machine's, so builders that share one need not know of each other. But it also counts other programs, perhaps on other processors. So a turn waits at most 50 ms,
 which still starts 40 steps a second on each builder. One with 32 slots needs 11 for real compiles.
 
+## What it did for Day
+
+On the small Day above, with other seeds and with the other changes up to 96470c6, the median fell from 2.0 to 2.9 s to 0.5 to 0.9 s. The 99th percentile hardly moved: from 3.9 to 6.2 s, to 4.1 to 5.1 s.
+The slowest large build went from 7 to 14 s beyond its bound to 13 to 18 s. I did not trace that tail. Small builds that wait for a rebuild's steps are the first suspect, since those steps give way too.
+
 ## Wrong guesses
 
 **That niced readers of the lock held it up.** Without niceness the tail was no better.

@@ -95,4 +95,4 @@ Six differences were left. [They and a second search](ninja-differences.md) have
 
 ## The fourth version's seeds
 
-Seeds 1 to 2,000 pass at 05a65f8, and again at daf928a.
+Seeds 1 to 2,000 pass at 05a65f8, daf928a and ad9201a.

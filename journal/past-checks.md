@@ -168,3 +168,5 @@ the evaluator still agreed with the interpreter. Only its three tests of order a
 | --- | --- | --- |
 | d872139 | 100,000 of moving partitions | none |
 | 6849264 | 170,000 of all kinds | one, 25020211: [receipts of an old period](retention.md), since mended |
+
+After the last changes to `quarry ninja`, at ad9201a, `chaos run --duration 10m --clients 9 --pause 700ms --builders 3 --non-voters 1 --seed 6103` found no violation in 216 faults and 2,559 builds.
