@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"os/exec"
 	"runtime"
 	"slices"
 	"strings"
@@ -17,6 +16,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/sandbox/image"
 	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
+	"github.com/quarrylabs/quarry/internal/testkit"
 )
 
 // observe runs a step that must succeed.
@@ -169,9 +169,7 @@ func TestFollowsLinksOutOfTheSystem(t *testing.T) {
 
 // compiled is a step that runs a C program.
 func (f fixture) compiled(source string) Spec {
-	if _, err := exec.LookPath("cc"); err != nil {
-		f.t.Skip(err)
-	}
+	testkit.Need(f.t, "cc")
 	spec := f.placed("cc -w main.c -o main && ./main", "/p")
 	must(f.t, os.WriteFile(spec.Layers[0]+"/0/main.c", []byte(source), 0o644))
 	return spec

@@ -5,15 +5,12 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/test/harness"
 )
 
 func TestCMakeAsAGenerator(t *testing.T) {
-	for _, program := range []string{"/usr/bin/cc", "/usr/bin/cmake", "/usr/bin/ninja"} {
-		if _, err := os.Stat(program); err != nil {
-			t.Skip("the CMake example needs", program)
-		}
-	}
+	testkit.Need(t, "/usr/bin/cc", "/usr/bin/cmake", "/usr/bin/ninja")
 	w := onShared(t)
 	harness.Check(t, os.CopyFS(w.Dir, os.DirFS(harness.SourcePath(t, "examples/cmake"))))
 	harness.Check(t, os.Symlink(harness.Program(t), w.Path("quarry")))

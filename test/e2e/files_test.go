@@ -5,6 +5,7 @@ import (
 	"os"
 	"testing"
 
+	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/test/harness"
 )
 
@@ -123,9 +124,7 @@ func TestExamples(t *testing.T) {
 	w.Build("generator/build.json", "-o", "result")
 	equal(t, "report", w.Read("result/report"), "granite.txt 8\nmarble.txt 6\nslate.txt 5\n")
 
-	if _, err := os.Stat("/usr/bin/cc"); err != nil {
-		t.Skip("the C example needs /usr/bin/cc")
-	}
+	testkit.Need(t, "/usr/bin/cc")
 	w.Build("hello/build.json", "-o", "result")
 	equal(t, "greeting", w.Shell("result/hello"), "Hello, quarry!\n")
 	w.Shell("echo '/* a comment */' >>hello/greet.c")

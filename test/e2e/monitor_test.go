@@ -12,6 +12,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/test/harness"
 )
 
@@ -72,9 +73,7 @@ func TestAlertsAndTheRunbookNameWhatNodesExport(t *testing.T) {
 }
 
 func TestAlertRulesPassTheirUnitTests(t *testing.T) {
-	if _, err := exec.LookPath("promtool"); err != nil {
-		t.Skip("promtool is not installed")
-	}
+	testkit.Need(t, "promtool")
 	takeTurn(t)
 	for _, args := range [][]string{{"check", "rules", "rules.yml"}, {"test", "rules", "rules_test.yml"}} {
 		command := exec.Command("promtool", args...)

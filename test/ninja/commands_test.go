@@ -10,13 +10,17 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"testing"
 
 	"github.com/rogpeppe/go-internal/testscript"
 
+	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/test/harness"
 )
 
 var commands = map[string]func(*testscript.TestScript, bool, []string){
+	"need":       command((*session).need),
+	"known-bug":  command((*session).knownBug),
 	"project":    command((*session).project),
 	"checkout":   command((*session).newCheckout),
 	"write":      command((*session).write),
@@ -81,6 +85,16 @@ func command(do func(*session, []string)) func(*testscript.TestScript, bool, []s
 		do(s, args)
 	}
 }
+
+// "need NAME" ends the script, as testkit.Lacks does, unless that program or absolute path is there.
+func (s *session) need(args []string) {
+	if _, err := os.Stat(args[0]); err != nil || !filepath.IsAbs(args[0]) {
+		need(s.test.(testing.TB), args[0])
+	}
+}
+
+// "known-bug NAME SYMPTOM", as the first command, marks the script as testkit.KnownBug does.
+func (s *session) knownBug(args []string) { testkit.KnownBug(s.test.(testing.TB), args[0], args[1]) }
 
 // "project NAME [OPTION...]" adds the files of testdata/projects/NAME that the script lacks,
 // and configures. Later commands then work on the directory "build".

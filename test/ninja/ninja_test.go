@@ -24,16 +24,14 @@ package ninja_test
 import (
 	"crypto/rand"
 	"flag"
-	"fmt"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/rogpeppe/go-internal/testscript"
 
+	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/test/harness"
 )
 
@@ -66,6 +64,8 @@ func TestScripts(t *testing.T) {
 	need(t, "ninja", "cc")
 	// Meson uses ccache if it finds it, which overlooks a header that is new on the search path.
 	env := []string{"PATH=" + systemPath, "CCACHE_DISABLE=1", "PROJECTS=" + harness.SourcePath(t, "test/ninja/testdata/projects")}
+	// gdb would write Python's caches under /usr, which changes the system image of every builder on the machine.
+	env = append(env, "PYTHONDONTWRITEBYTECODE=1")
 	if *standIn == "" {
 		cluster := harness.Up(t, "--builders", "2", "--slots", "16")
 		env = append(env, "QUARRY="+harness.Program(t), "QUARRY_CONFIG="+cluster.Config())
@@ -77,7 +77,6 @@ func TestScripts(t *testing.T) {
 			testscript.Run(t, testscript.Params{
 				Dir:                filepath.Join("testdata", group.dir),
 				Cmds:               commands,
-				Condition:          exists,
 				RequireUniqueNames: true,
 				Setup: func(script *testscript.Env) error {
 					script.Vars = append(script.Vars, env...)
@@ -93,24 +92,14 @@ func TestScripts(t *testing.T) {
 	}
 }
 
-// exists is the condition [exists:PATH].
-func exists(condition string) (bool, error) {
-	path, known := strings.CutPrefix(condition, "exists:")
-	if !known {
-		return false, fmt.Errorf("unknown condition %q", condition)
-	}
-	_, err := os.Stat(path)
-	return err == nil, nil
-}
-
-func need(t *testing.T, tools ...string) {
+func need(t testing.TB, tools ...string) {
 	t.Helper()
 	for _, tool := range tools {
 		if !slices.ContainsFunc(filepath.SplitList(systemPath), func(dir string) bool {
 			_, err := exec.LookPath(filepath.Join(dir, tool))
 			return err == nil
 		}) {
-			t.Skipf("%s is not installed in %s", tool, systemPath)
+			testkit.Lacks(t, tool+" in "+systemPath)
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/test/harness"
 )
 
@@ -54,9 +55,7 @@ func TestArchiveIsReproducibleAndRunsABuild(t *testing.T) {
 	}
 
 	t.Run("units", func(t *testing.T) {
-		if _, err := exec.LookPath("systemd-analyze"); err != nil {
-			t.Skip("systemd-analyze is not installed")
-		}
+		testkit.Need(t, "systemd-analyze")
 		complaints := w.Shell(`sed -i "s,/opt/quarry,$PWD/prefix," prefix/lib/systemd/system/*; systemd-analyze verify prefix/lib/systemd/system/* 2>&1`)
 		if strings.Contains(complaints, "quarry") {
 			t.Error(complaints)

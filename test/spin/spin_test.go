@@ -9,6 +9,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"github.com/quarrylabs/quarry/internal/testkit"
 )
 
 var (
@@ -78,11 +80,7 @@ var statistics = regexp.MustCompile(`\d\S* states, stored`)
 func check(t *testing.T, forks bool, runs []run) {
 	t.Helper()
 	t.Parallel()
-	for _, tool := range []string{"spin", "gcc"} {
-		if _, err := exec.LookPath(tool); err != nil {
-			t.Skip(err)
-		}
-	}
+	testkit.Need(t, "spin", "gcc")
 	for _, r := range runs {
 		if r.slow && !*full {
 			continue

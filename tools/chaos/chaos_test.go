@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/tools/chaos/audit"
 	"github.com/quarrylabs/quarry/tools/chaos/network"
 	"github.com/quarrylabs/quarry/tools/chaos/record"
@@ -47,7 +48,7 @@ func mustPass(t *testing.T, flags ...string) string {
 func TestPromisesHoldThroughPartitions(t *testing.T) {
 	probe, err := network.New()
 	if err != nil {
-		t.Skip(err)
+		testkit.Lacks(t, "what a private network needs ("+err.Error()+")")
 	}
 	probe.Close()
 	mustPass(t, "--seed=1", "--duration=25s", "--clients=3", "--pause=400ms", "--builders=2", "--shared-steps=0",

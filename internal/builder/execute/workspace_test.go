@@ -12,6 +12,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/observe"
 	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/testkit"
 )
 
 func inWorkspace(script string) step.Command {
@@ -103,9 +104,7 @@ func TestWorkspaceRecordsRepeatAndLogsMove(t *testing.T) {
 }
 
 func TestWorkspaceRecordOfACompilerRepeats(t *testing.T) {
-	if _, err := os.Stat("/usr/bin/cc"); err != nil {
-		t.Skip("there is no C compiler")
-	}
+	testkit.Need(t, "/usr/bin/cc")
 	r := newRig(t, 1<<30)
 	command := inWorkspace("cc -I. -I/home/ada/code/inc -c ../code/a.c; ar qc lib.a a.o; ranlib lib.a; cc -o app lib.a")
 	tree := files{"s/a.c": "#include <a.h>\nint main(void) { return A; }", "s/inc/a.h": "#define A 0", "b": "/"}

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/quarrylabs/quarry/internal/ninja/manifest"
+	"github.com/quarrylabs/quarry/internal/testkit"
 )
 
 // tree returns a directory, with no link in its path, that holds the files.
@@ -61,9 +62,10 @@ func TestTheProjectsDirectories(t *testing.T) {
 }
 
 func TestStandings(t *testing.T) {
+	testkit.Need(t, "git")
 	top := tree(t, map[string]string{"good/.gitignore": "*.env\n", "broken/.git": "not a repository\n"})
 	if err := exec.CommandContext(t.Context(), "git", "init", "--quiet", top+"/good").Run(); err != nil {
-		t.Skip("git does not work:", err)
+		t.Fatal(err)
 	}
 	got, err := Standings([]string{top + "/good/a.h", top + "/good/a.env", top + "/broken/a.h", top + "/a.env"})
 	if want := (map[string]Standing{top + "/good/a.h": Shared, top + "/good/a.env": Ignored, top + "/broken/a.h": Ignored}); err == nil || !maps.Equal(got, want) {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/ninja/manifest"
+	"github.com/quarrylabs/quarry/internal/testkit"
 )
 
 // These tests take turns with the ninja on the PATH.
@@ -45,7 +46,7 @@ type project struct {
 
 func newProject(t *testing.T, text string) project {
 	if InstalledNinja() == "" {
-		t.Skip("ninja is not installed")
+		testkit.Lacks(t, "ninja")
 	}
 	p := project{t, t.TempDir()}
 	p.write("build.ninja", text)

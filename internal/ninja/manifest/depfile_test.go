@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/quarrylabs/quarry/internal/testkit"
 )
 
 // depfiles holds the inputs of each text, with "|" between them.
@@ -36,7 +38,7 @@ func TestDepfile(t *testing.T) {
 }
 
 func TestNinjaAgreesOnDepfiles(t *testing.T) {
-	need(t, "ninja")
+	testkit.Need(t, "ninja")
 	dir := t.TempDir()
 	for text, inputs := range depfiles {
 		files{"build.ninja": "rule r\n  command = cp text d; touch o\n  depfile = d\n  deps = gcc\nbuild o: r always\nbuild always: phony\n", "text": text}.write(t, dir)

@@ -10,20 +10,13 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/quarrylabs/quarry/internal/testkit"
 )
 
 // These tests compare with the ninja on the PATH.
 
 var randomManifests = flag.Int("manifests", 300, "how many random manifests to compare with ninja")
-
-func need(t *testing.T, programs ...string) {
-	t.Helper()
-	for _, program := range programs {
-		if _, err := exec.LookPath(program); err != nil {
-			t.Skipf("%s is not installed", program)
-		}
-	}
-}
 
 func (f files) write(t *testing.T, dir string) {
 	t.Helper()
@@ -46,7 +39,7 @@ func ninjaCommands(dir string, targets ...string) (string, error) {
 }
 
 func TestNinjaAgreesOnCornerCases(t *testing.T) {
-	need(t, "ninja")
+	testkit.Need(t, "ninja")
 	dir := t.TempDir()
 	for _, c := range validManifests {
 		split(c.text).write(t, dir)
@@ -158,7 +151,7 @@ func (w *writer) damage(text string) string {
 }
 
 func TestNinjaAgreesOnRandomManifests(t *testing.T) {
-	need(t, "ninja")
+	testkit.Need(t, "ninja")
 	dir := t.TempDir()
 	files{"build.ninja": "ninja_required_version = 1.11\n"}.write(t, dir)
 	_, tooOld := ninjaCommands(dir)
@@ -219,7 +212,7 @@ test('app', executable('app', 'main.c', made, link_with: libs, c_args: '-DTEXT="
 		"Meson":                {"meson", "setup", "build"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			need(t, "ninja", "cc", configure[0])
+			testkit.Need(t, "ninja", "cc", configure[0])
 			t.Parallel()
 			command := exec.Command(configure[0], configure[1:]...)
 			command.Dir = t.TempDir()

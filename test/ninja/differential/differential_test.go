@@ -23,6 +23,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/test/harness"
 )
 
@@ -47,11 +48,7 @@ func TestSeeds(t *testing.T) {
 	if _, err := fmt.Sscanf(*seeds, "%d-%d", &first, &last); err != nil || first > last {
 		t.Fatalf("-seeds is %q, not FIRST-LAST", *seeds)
 	}
-	for _, tool := range []string{"ninja", "g++", "clang++", "ld.gold", "git"} {
-		if _, err := exec.LookPath("/usr/bin/" + tool); err != nil {
-			t.Skipf("%s is not installed", tool)
-		}
-	}
+	testkit.Need(t, "/usr/bin/ninja", "/usr/bin/g++", "/usr/bin/clang++", "/usr/bin/ld.gold", "/usr/bin/git")
 	cluster := harness.Up(t, "--schedulers", "1", "--caches", "1", "--builders", "2", "--slots", "8")
 	t.Run("seed", func(t *testing.T) {
 		for seed := first; seed <= last; seed++ {

@@ -8,13 +8,15 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/quarrylabs/quarry/internal/testkit"
 )
 
 // TestCutsDropWhatTheyName shows that the faults strike: a check under cuts that cut nothing would pass too.
 func TestCutsDropWhatTheyName(t *testing.T) {
 	n, err := New()
 	if err != nil {
-		t.Skip(err)
+		testkit.Lacks(t, "what a private network needs ("+err.Error()+")")
 	}
 	defer n.Close()
 	var hosts []*Host

@@ -20,6 +20,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
+	"github.com/quarrylabs/quarry/internal/testkit"
 )
 
 // The server's only bucket, and the keys to it.
@@ -50,7 +51,7 @@ func Start(t testing.TB) *Server {
 	weed, err := exec.LookPath(filepath.Join(caches, "quarry-tools/seaweedfs/bin/weed"))
 	if err != nil {
 		if weed, err = exec.LookPath("weed"); err != nil {
-			t.Skip("skipped: SeaweedFS is not installed; .ci/run installs it")
+			testkit.Lacks(t, "SeaweedFS")
 		}
 	}
 	dir := t.TempDir()
