@@ -26,6 +26,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/rpc/failover"
 	"github.com/quarrylabs/quarry/internal/sandbox"
 	"github.com/quarrylabs/quarry/internal/sandbox/image"
+	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -85,7 +86,7 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 	}
 	b := newBuilder(config, store, func() (content.Digest, func() bool) {
 		version := watcher.Version()
-		return version.Digest, version.Unchanged
+		return step.StampImage(version.Digest), version.Unchanged
 	})
 	b.backlog = link.Backlog
 	go func() {
@@ -137,8 +138,8 @@ func (b *builder) run(ctx context.Context, reachCache, attend func(context.Conte
 
 func (b *builder) noteImage(watcher *image.Watcher) (changed <-chan struct{}) {
 	changed = watcher.Changed()
-	digest, settled := watcher.Current()
-	problem := watcher.Problem()
+	system, settled := watcher.Current()
+	digest, problem := step.StampImage(system), watcher.Problem()
 	b.update(func() {
 		b.table.SetImageProblem(problem)
 		if settled {

@@ -99,8 +99,8 @@ func Families(command EncodedCommand, image content.Digest) (exact, portable con
 	if err != nil {
 		return exact, portable
 	}
-	if c.Workspace.Root != "" { // it never sees the image
-		image = content.Digest{}
+	if c.Workspace.Root != "" { // it never sees the system directories
+		image = withoutSystem(image)
 	}
 	exact = content.Sum(append(append([]byte(exactDomain), image[:]...), command...))
 	if c.Workspace.Portable && len(command)*c.Workspace.Spellings().bytes() <= maxGeneralisingWork {

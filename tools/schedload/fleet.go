@@ -15,6 +15,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
 	"github.com/quarrylabs/quarry/internal/rpc/failover"
+	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -122,7 +123,7 @@ func (f *fleet) work(ctx context.Context, connection *grpc.ClientConn, greet fun
 }
 
 func (f *fleet) report(stream wire.Dispatch_WorkClient, finished chan *wire.Report) {
-	image := content.Sum([]byte("no system"))
+	image := step.StampImage(content.Sum([]byte("no system")))
 	state := &wire.BuilderState{Platform: "default", Image: image[:], Slots: int32(f.slots)}
 	for reports := []*wire.Report(nil); stream.Send(&wire.BuilderMessage{State: state, Reports: reports}) == nil; {
 		reports = nil

@@ -1,0 +1,38 @@
+package step
+
+import "github.com/quarrylabs/quarry/internal/content"
+
+// Behaviour is the version of what a builder shows a step, observes of it, and takes for a sound run.
+// Raise it with any change to those: no result of an earlier version is then a hit. The golden test in
+// builder/execute holds it to what a step sees. It was 0 before there was a stamp.
+const Behaviour = 1
+
+// An image's digest ends with a stamp: this mark, and then the version in one byte.
+const (
+	stampMark = "\xbe\x4a\x71\x0e\x5e\xed\x00"
+	stampAt   = len(content.Digest{}) - len(stampMark) - 1
+)
+
+// StampImage turns the digest of the system directories into the image that a builder announces.
+// A build's record holds its images, so an old build keeps the identities that it had.
+func StampImage(system content.Digest) content.Digest {
+	copy(system[stampAt:], stampMark)
+	system[len(system)-1] = Behaviour
+	return system
+}
+
+// BehaviourOf returns the version of the builders that have an image.
+func BehaviourOf(image content.Digest) int {
+	if string(image[stampAt:len(image)-1]) != stampMark {
+		return 0
+	}
+	return int(image[len(image)-1])
+}
+
+// withoutSystem leaves of an image what matters to a step with its own root: the stamp, if there is one.
+func withoutSystem(image content.Digest) (stamp content.Digest) {
+	if BehaviourOf(image) > 0 {
+		copy(stamp[stampAt:], image[stampAt:])
+	}
+	return stamp
+}
