@@ -56,6 +56,12 @@ func (l *Leader) activate(record *wire.Build, inherited bool) *Build {
 		Record: record, Recording: timeline.NewRecording(time.UnixMicro(record.GetAccepted())), Began: l.host.Now(),
 		unheard: inherited,
 	}
+	if record.GetRequest().GetCheck() {
+		for _, difference := range record.GetDifferences() {
+			failure := difference.Failure()
+			b.failures = append(b.failures, &step.Answer{ID: failure.ID, Failure: failure})
+		}
+	}
 	l.builds[record.GetId()], l.handles[b.handle()] = b, b
 	if inherited {
 		l.unheard++

@@ -2,6 +2,8 @@ package step
 
 import (
 	"fmt"
+	"strings"
+	"unicode/utf8"
 
 	"github.com/quarrylabs/quarry/internal/content"
 )
@@ -42,6 +44,22 @@ type Failure struct {
 	Observed []byte
 	Log      content.Ref // what the step printed; zero if nothing, or if the cache did not take it
 	Builder  string      // of the step's last attempt, if it had one
+}
+
+// MaxLabelBytes bounds a step's name where it is copied only for people to read. The name itself has no bound.
+const MaxLabelBytes = 4 << 10
+
+// Shorten returns a copy of text that has limit bytes at most, and ends in an ellipsis if it was cut.
+func Shorten(text string, limit int) string {
+	if len(text) <= limit {
+		return strings.Clone(text)
+	}
+	const ellipsis = "…"
+	end := limit - len(ellipsis)
+	for least := end - utf8.UTFMax; end > least && !utf8.RuneStart(text[end]); {
+		end--
+	}
+	return text[:end] + ellipsis
 }
 
 // Fail returns a Failure with a formatted message.

@@ -1,5 +1,7 @@
 package wire
 
+import "github.com/quarrylabs/quarry/internal/step"
+
 // The states of a build.
 const (
 	StateAccepted  = "accepted"
@@ -25,6 +27,11 @@ func (b *Build) Summary() *BuildSummary {
 		Id: b.GetId(), Request: b.GetRequest(), State: b.State(), Accepted: b.GetAccepted(), Finished: b.GetFinished(),
 		Progress: result.GetProgress(), Failure: result.GetFailure().GetName(), FailedStep: result.GetFailure().GetStep(),
 	}
+}
+
+// Failure returns what the difference means for a check.
+func (d *Difference) Failure() *step.Failure {
+	return &step.Failure{Name: step.Nondeterministic, Message: "a rerun gave another result", Step: string(d.GetStep()), ID: ToDigest(d.GetId())}
 }
 
 // The reasons for a Wait.

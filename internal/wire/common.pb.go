@@ -510,12 +510,15 @@ func (x *Conflict) GetOrigin() *Origin {
 	return nil
 }
 
-// When a repeated run was made, and for whom. It is for people: nothing is decided by it.
+// When a repeated run was made, and for whom.
 type Origin struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Step          []byte                 `protobuf:"bytes,1,opt,name=step,proto3" json:"step,omitempty"`   // its name, cut short if very long
-	Build         string                 `protobuf:"bytes,2,opt,name=build,proto3" json:"build,omitempty"` // the first that waited for it; empty for an audit
-	Started       int64                  `protobuf:"varint,3,opt,name=started,proto3" json:"started,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Step    []byte                 `protobuf:"bytes,1,opt,name=step,proto3" json:"step,omitempty"`   // its name, cut short if very long
+	Build   string                 `protobuf:"bytes,2,opt,name=build,proto3" json:"build,omitempty"` // the first that waited for it; empty for an audit
+	Started int64                  `protobuf:"varint,3,opt,name=started,proto3" json:"started,omitempty"`
+	// Only of a rerun: all the builds that waited for it, and the identity by which they did.
+	Builds        []string `protobuf:"bytes,4,rep,name=builds,proto3" json:"builds,omitempty"`
+	Id            []byte   `protobuf:"bytes,5,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -571,6 +574,81 @@ func (x *Origin) GetStarted() int64 {
 	return 0
 }
 
+func (x *Origin) GetBuilds() []string {
+	if x != nil {
+		return x.Builds
+	}
+	return nil
+}
+
+func (x *Origin) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+// A Conflict that one of a build's reruns came to. It fails a check, whatever happens later.
+type Difference struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`             // as in Origin
+	Step          []byte                 `protobuf:"bytes,2,opt,name=step,proto3" json:"step,omitempty"`         // likewise
+	Conflict      []byte                 `protobuf:"bytes,3,opt,name=conflict,proto3" json:"conflict,omitempty"` // the entry's id, and then a hash of the rejected outputs
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Difference) Reset() {
+	*x = Difference{}
+	mi := &file_common_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Difference) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Difference) ProtoMessage() {}
+
+func (x *Difference) ProtoReflect() protoreflect.Message {
+	mi := &file_common_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Difference.ProtoReflect.Descriptor instead.
+func (*Difference) Descriptor() ([]byte, []int) {
+	return file_common_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Difference) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *Difference) GetStep() []byte {
+	if x != nil {
+		return x.Step
+	}
+	return nil
+}
+
+func (x *Difference) GetConflict() []byte {
+	if x != nil {
+		return x.Conflict
+	}
+	return nil
+}
+
 // What a user asks for.
 type BuildRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -585,7 +663,7 @@ type BuildRequest struct {
 
 func (x *BuildRequest) Reset() {
 	*x = BuildRequest{}
-	mi := &file_common_proto_msgTypes[7]
+	mi := &file_common_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -597,7 +675,7 @@ func (x *BuildRequest) String() string {
 func (*BuildRequest) ProtoMessage() {}
 
 func (x *BuildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[7]
+	mi := &file_common_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -610,7 +688,7 @@ func (x *BuildRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildRequest.ProtoReflect.Descriptor instead.
 func (*BuildRequest) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{7}
+	return file_common_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *BuildRequest) GetUser() []byte {
@@ -662,7 +740,7 @@ type BuildResult struct {
 
 func (x *BuildResult) Reset() {
 	*x = BuildResult{}
-	mi := &file_common_proto_msgTypes[8]
+	mi := &file_common_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -674,7 +752,7 @@ func (x *BuildResult) String() string {
 func (*BuildResult) ProtoMessage() {}
 
 func (x *BuildResult) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[8]
+	mi := &file_common_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -687,7 +765,7 @@ func (x *BuildResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildResult.ProtoReflect.Descriptor instead.
 func (*BuildResult) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{8}
+	return file_common_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BuildResult) GetOutputs() []*NamedNode {
@@ -738,7 +816,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_common_proto_msgTypes[9]
+	mi := &file_common_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -750,7 +828,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[9]
+	mi := &file_common_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -763,7 +841,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{9}
+	return file_common_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Progress) GetTotal() int64 {
@@ -804,7 +882,7 @@ type PlatformImage struct {
 
 func (x *PlatformImage) Reset() {
 	*x = PlatformImage{}
-	mi := &file_common_proto_msgTypes[10]
+	mi := &file_common_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -816,7 +894,7 @@ func (x *PlatformImage) String() string {
 func (*PlatformImage) ProtoMessage() {}
 
 func (x *PlatformImage) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[10]
+	mi := &file_common_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -829,7 +907,7 @@ func (x *PlatformImage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlatformImage.ProtoReflect.Descriptor instead.
 func (*PlatformImage) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{10}
+	return file_common_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PlatformImage) GetPlatform() string {
@@ -860,13 +938,14 @@ type Build struct {
 	AcceptedPeriod uint32                 `protobuf:"varint,20,opt,name=accepted_period,json=acceptedPeriod,proto3" json:"accepted_period,omitempty"`
 	FinishedPeriod uint32                 `protobuf:"varint,21,opt,name=finished_period,json=finishedPeriod,proto3" json:"finished_period,omitempty"`
 	Timeline       *Ref                   `protobuf:"bytes,70,opt,name=timeline,proto3" json:"timeline,omitempty"` // StoredSpans, from shortly after its end; absent if it ran nothing or they were lost
+	Differences    []*Difference          `protobuf:"bytes,100,rep,name=differences,proto3" json:"differences,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Build) Reset() {
 	*x = Build{}
-	mi := &file_common_proto_msgTypes[11]
+	mi := &file_common_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -878,7 +957,7 @@ func (x *Build) String() string {
 func (*Build) ProtoMessage() {}
 
 func (x *Build) ProtoReflect() protoreflect.Message {
-	mi := &file_common_proto_msgTypes[11]
+	mi := &file_common_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -891,7 +970,7 @@ func (x *Build) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Build.ProtoReflect.Descriptor instead.
 func (*Build) Descriptor() ([]byte, []int) {
-	return file_common_proto_rawDescGZIP(), []int{11}
+	return file_common_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Build) GetId() string {
@@ -971,6 +1050,13 @@ func (x *Build) GetTimeline() *Ref {
 	return nil
 }
 
+func (x *Build) GetDifferences() []*Difference {
+	if x != nil {
+		return x.Differences
+	}
+	return nil
+}
+
 var File_common_proto protoreflect.FileDescriptor
 
 const file_common_proto_rawDesc = "" +
@@ -1019,11 +1105,18 @@ const file_common_proto_rawDesc = "" +
 	"\abuilder\x18\x04 \x01(\tR\abuilder\x12)\n" +
 	"\x10recorded_builder\x18< \x01(\tR\x0frecordedBuilder\x12)\n" +
 	"\x10recorded_started\x18F \x01(\x03R\x0frecordedStarted\x12)\n" +
-	"\x06origin\x18H \x01(\v2\x11.quarry.v1.OriginR\x06origin\"L\n" +
+	"\x06origin\x18H \x01(\v2\x11.quarry.v1.OriginR\x06origin\"t\n" +
 	"\x06Origin\x12\x12\n" +
 	"\x04step\x18\x01 \x01(\fR\x04step\x12\x14\n" +
 	"\x05build\x18\x02 \x01(\tR\x05build\x12\x18\n" +
-	"\astarted\x18\x03 \x01(\x03R\astarted\"\xa7\x01\n" +
+	"\astarted\x18\x03 \x01(\x03R\astarted\x12\x16\n" +
+	"\x06builds\x18\x04 \x03(\tR\x06builds\x12\x0e\n" +
+	"\x02id\x18\x05 \x01(\fR\x02id\"L\n" +
+	"\n" +
+	"Difference\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
+	"\x04step\x18\x02 \x01(\fR\x04step\x12\x1a\n" +
+	"\bconflict\x18\x03 \x01(\fR\bconflict\"\xa7\x01\n" +
 	"\fBuildRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\fR\x04user\x12&\n" +
 	"\x06recipe\x18\x02 \x01(\v2\x0e.quarry.v1.RefR\x06recipe\x12\x1b\n" +
@@ -1045,7 +1138,7 @@ const file_common_proto_rawDesc = "" +
 	"\arunning\x18\x04 \x01(\x03R\arunningJ\x04\bZ\x10[\"A\n" +
 	"\rPlatformImage\x12\x1a\n" +
 	"\bplatform\x18\x01 \x01(\tR\bplatform\x12\x14\n" +
-	"\x05image\x18\x02 \x01(\fR\x05image\"\xb0\x03\n" +
+	"\x05image\x18\x02 \x01(\fR\x05image\"\xe9\x03\n" +
 	"\x05Build\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x121\n" +
 	"\arequest\x18\x02 \x01(\v2\x17.quarry.v1.BuildRequestR\arequest\x120\n" +
@@ -1057,7 +1150,8 @@ const file_common_proto_rawDesc = "" +
 	"\bfinished\x18\b \x01(\x03R\bfinished\x12'\n" +
 	"\x0faccepted_period\x18\x14 \x01(\rR\x0eacceptedPeriod\x12'\n" +
 	"\x0ffinished_period\x18\x15 \x01(\rR\x0efinishedPeriod\x12*\n" +
-	"\btimeline\x18F \x01(\v2\x0e.quarry.v1.RefR\btimelineB,Z*github.com/quarrylabs/quarry/internal/wireb\x06proto3"
+	"\btimeline\x18F \x01(\v2\x0e.quarry.v1.RefR\btimeline\x127\n" +
+	"\vdifferences\x18d \x03(\v2\x15.quarry.v1.DifferenceR\vdifferencesB,Z*github.com/quarrylabs/quarry/internal/wireb\x06proto3"
 
 var (
 	file_common_proto_rawDescOnce sync.Once
@@ -1071,7 +1165,7 @@ func file_common_proto_rawDescGZIP() []byte {
 	return file_common_proto_rawDescData
 }
 
-var file_common_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_common_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_common_proto_goTypes = []any{
 	(*Ref)(nil),           // 0: quarry.v1.Ref
 	(*NamedNode)(nil),     // 1: quarry.v1.NamedNode
@@ -1080,11 +1174,12 @@ var file_common_proto_goTypes = []any{
 	(*TraceEntry)(nil),    // 4: quarry.v1.TraceEntry
 	(*Conflict)(nil),      // 5: quarry.v1.Conflict
 	(*Origin)(nil),        // 6: quarry.v1.Origin
-	(*BuildRequest)(nil),  // 7: quarry.v1.BuildRequest
-	(*BuildResult)(nil),   // 8: quarry.v1.BuildResult
-	(*Progress)(nil),      // 9: quarry.v1.Progress
-	(*PlatformImage)(nil), // 10: quarry.v1.PlatformImage
-	(*Build)(nil),         // 11: quarry.v1.Build
+	(*Difference)(nil),    // 7: quarry.v1.Difference
+	(*BuildRequest)(nil),  // 8: quarry.v1.BuildRequest
+	(*BuildResult)(nil),   // 9: quarry.v1.BuildResult
+	(*Progress)(nil),      // 10: quarry.v1.Progress
+	(*PlatformImage)(nil), // 11: quarry.v1.PlatformImage
+	(*Build)(nil),         // 12: quarry.v1.Build
 }
 var file_common_proto_depIdxs = []int32{
 	0,  // 0: quarry.v1.Failure.log:type_name -> quarry.v1.Ref
@@ -1097,18 +1192,19 @@ var file_common_proto_depIdxs = []int32{
 	0,  // 7: quarry.v1.BuildRequest.recipe:type_name -> quarry.v1.Ref
 	1,  // 8: quarry.v1.BuildResult.outputs:type_name -> quarry.v1.NamedNode
 	3,  // 9: quarry.v1.BuildResult.failure:type_name -> quarry.v1.Failure
-	9,  // 10: quarry.v1.BuildResult.progress:type_name -> quarry.v1.Progress
+	10, // 10: quarry.v1.BuildResult.progress:type_name -> quarry.v1.Progress
 	0,  // 11: quarry.v1.BuildResult.matches:type_name -> quarry.v1.Ref
 	3,  // 12: quarry.v1.BuildResult.later_failures:type_name -> quarry.v1.Failure
-	7,  // 13: quarry.v1.Build.request:type_name -> quarry.v1.BuildRequest
-	10, // 14: quarry.v1.Build.images:type_name -> quarry.v1.PlatformImage
-	8,  // 15: quarry.v1.Build.result:type_name -> quarry.v1.BuildResult
+	8,  // 13: quarry.v1.Build.request:type_name -> quarry.v1.BuildRequest
+	11, // 14: quarry.v1.Build.images:type_name -> quarry.v1.PlatformImage
+	9,  // 15: quarry.v1.Build.result:type_name -> quarry.v1.BuildResult
 	0,  // 16: quarry.v1.Build.timeline:type_name -> quarry.v1.Ref
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	7,  // 17: quarry.v1.Build.differences:type_name -> quarry.v1.Difference
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_common_proto_init() }
@@ -1117,14 +1213,14 @@ func file_common_proto_init() {
 		return
 	}
 	file_common_proto_msgTypes[2].OneofWrappers = []any{}
-	file_common_proto_msgTypes[7].OneofWrappers = []any{}
+	file_common_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_common_proto_rawDesc), len(file_common_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

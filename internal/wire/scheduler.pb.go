@@ -674,6 +674,7 @@ func (x *TraceBatch) GetEntries() []*TraceEntry {
 
 type ConflictsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Build         string                 `protobuf:"bytes,1,opt,name=build,proto3" json:"build,omitempty"` // only those that its runs came to; empty: all
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -706,6 +707,13 @@ func (x *ConflictsRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ConflictsRequest.ProtoReflect.Descriptor instead.
 func (*ConflictsRequest) Descriptor() ([]byte, []int) {
 	return file_scheduler_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ConflictsRequest) GetBuild() string {
+	if x != nil {
+		return x.Build
+	}
+	return ""
 }
 
 type StatusRequest struct {
@@ -981,8 +989,9 @@ const file_scheduler_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\fR\x02id\"=\n" +
 	"\n" +
 	"TraceBatch\x12/\n" +
-	"\aentries\x18\x01 \x03(\v2\x15.quarry.v1.TraceEntryR\aentries\"\x12\n" +
-	"\x10ConflictsRequest\"\x0f\n" +
+	"\aentries\x18\x01 \x03(\v2\x15.quarry.v1.TraceEntryR\aentries\"(\n" +
+	"\x10ConflictsRequest\x12\x14\n" +
+	"\x05build\x18\x01 \x01(\tR\x05build\"\x0f\n" +
 	"\rStatusRequest\"T\n" +
 	"\rClusterStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12+\n" +
