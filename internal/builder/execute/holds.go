@@ -10,6 +10,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/builder/blobs"
 	"github.com/quarrylabs/quarry/internal/builder/trees"
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/memo"
 	"github.com/quarrylabs/quarry/internal/observe"
 	"github.com/quarrylabs/quarry/internal/step"
 )
@@ -21,6 +22,13 @@ const (
 	// The verdicts on about 100,000 inputs are kept.
 	verdictBytes, verdictMemoryBytes = 128, 12 << 20
 )
+
+// verdicts remembers what was found in inputs.
+type verdicts = memo.Table[bool]
+
+func newVerdicts() *verdicts {
+	return memo.New(verdictMemoryBytes, func(bool) int64 { return verdictBytes })
+}
 
 // holdsPath reports whether the path of a mount is in what a portable step made. It also looks in the
 // sources that the step saw: a path that came from there would not move with the mount, as its command's do.
