@@ -53,7 +53,7 @@ var _ content.Store = (*Client)(nil)
 type node struct {
 	wire.CacheClient
 	name       string
-	period     atomic.Uint32 // of its last receipt
+	named      atomic.Pointer[namedPeriod] // in its last receipt
 	connection *grpc.ClientConn
 	suspect    atomic.Bool  // its last request was late, or failed
 	abandoned  atomic.Int64 // the weight of its requests that nobody waits for any more
@@ -91,13 +91,21 @@ func NewPeerClient(credential trust.Credential, peers []cluster.Member, patience
 	return c, err
 }
 
-// hearPeriod takes the period of a node's receipt, and returns the latest that a working node last named.
-// It keeps no maximum, since a cluster that has lost all its disks counts from 0 again.
+// periodLife is how long a receipt has a say in the period.
+const periodLife = 20 * time.Second
+
+type namedPeriod struct {
+	period content.Period
+	at     time.Time
+}
+
+// hearPeriod takes the period of a node's receipt, and returns the latest that any node has lately named, however
+// slow that node is. It keeps no maximum, since a cluster that has lost all its disks counts from 0 again.
 func (c *Client) hearPeriod(from *node, period content.Period) content.Period {
-	from.period.Store(uint32(period))
+	from.named.Store(&namedPeriod{period, time.Now()})
 	for _, n := range c.latest.Load().serving.nodes {
-		if !n.suspect.Load() {
-			period = max(period, content.Period(n.period.Load()))
+		if named := n.named.Load(); named != nil && time.Since(named.at) < periodLife {
+			period = max(period, named.period)
 		}
 	}
 	return period

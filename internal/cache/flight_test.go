@@ -93,3 +93,23 @@ func TestANodeThatHasLostTouchIsPassedOver(t *testing.T) {
 		t.Errorf("once the periods count from 0 again: %v", err)
 	}
 }
+
+func TestALateNodeHasASayInThePeriod(t *testing.T) {
+	c := rpctest.NewCluster(t, 1, 3)
+	client, err := NewClient(c.Credential("ada", trust.RoleUser), c.Caches, time.Minute)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer client.Close()
+	nodes := client.latest.Load().serving.nodes
+	stale, late := nodes[0], nodes[1]
+	client.hearPeriod(late, 7)
+	late.suspect.Store(true)
+	if got := client.hearPeriod(stale, 5); got != 7 {
+		t.Errorf("beside a late node of period 7, the period is %d", got)
+	}
+	late.named.Store(&namedPeriod{7, time.Now().Add(-periodLife)})
+	if got := client.hearPeriod(stale, 0); got != 0 {
+		t.Errorf("a node that has long been silent keeps the period at %d", got)
+	}
+}

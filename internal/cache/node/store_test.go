@@ -83,14 +83,25 @@ func TestSettledTreesAreSkipped(t *testing.T) {
 	}
 
 	sources[7] = []byte("edited")
-	edited, before := newTree(sources...), f.nodes[0].syncs.Load()
+	edited := newTree(sources...)
 	if got := edited.upload(t, client).Trees; len(got) != 2 {
 		t.Errorf("one edit touched %d trees, want 2", len(got))
 	}
-	if syncs := f.nodes[0].syncs.Load() - before; syncs > 1 {
-		t.Errorf("one edit took %d syncs", syncs)
-	}
 	edited.verify(t, client)
+}
+
+// The node is alone, so neither repair nor standing in for a peer adds a sync.
+func TestOneEditTakesOneSync(t *testing.T) {
+	t.Parallel()
+	f, sources := newFarm(t, 1), files(1, 400, 2000)
+	client, base := f.client(patient), newTree(sources...)
+	f.suggestUntilMarked(f.nodes, client, base.upload(t, client), base.refs[400:]...)
+	sources[7] = []byte("edited")
+	before := f.nodes[0].syncs.Load()
+	sent := newTree(sources...).upload(t, client).Sent
+	if syncs := f.nodes[0].syncs.Load() - before; syncs != 1 {
+		t.Errorf("one edit of %d blobs took %d syncs", sent, syncs)
+	}
 }
 
 func TestAFalseClaimMarksOnlyWhatIsWhole(t *testing.T) {
