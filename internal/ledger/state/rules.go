@@ -142,6 +142,7 @@ func (a *application) finish(fact *wire.BuildFinished) Outcome {
 	if build.Result == nil {
 		build.Result = &wire.BuildResult{}
 	}
+	failForDifferences(build)
 	a.noteEnd(build)
 	a.batch.Delete(disk.Key(disk.PrefixUnfinished, build.GetId()))
 	put(a, disk.PrefixFinished, a.builds, build.GetId(), build)
@@ -182,8 +183,9 @@ func (a *application) succeed(fact *wire.StepSucceeded) Outcome {
 
 // flag stores a conflict, once for each distinct rejected result.
 func (a *application) flag(entry, rejected *step.Entry, origin *wire.Origin) {
-	outputs := sumOutputs(rejected.Outputs)
-	key := slices.Concat([]byte{disk.PrefixConflict}, entry.ID[:], outputs[:])
+	name := nameConflict(entry.ID, rejected.Outputs)
+	a.noteDifference(origin, name)
+	key := slices.Concat([]byte{disk.PrefixConflict}, name)
 	stored, err := a.disk.Get(key)
 	a.check(err)
 	if stored != nil || a.conflicts[string(key)] {
