@@ -33,6 +33,7 @@ type attempt struct {
 	name     leaseName
 	key      taskKey
 	families []content.Digest // in which its result may be filed
+	origin   *wire.Origin     // of a rerun, as in its lease
 	task     *task            // nil once nobody waits for it
 	builder  *builder
 	share    *share        // nil until a build wants it, if it was adopted
@@ -93,6 +94,10 @@ func (d *Dispatcher) lease(t *task, share *share, b *builder, short bool) *wire.
 		StepName: []byte(t.spec.Name), Command: []byte(t.spec.Command), Image: t.spec.Image[:], Inputs: wire.FromMounts(t.spec.Inputs),
 		Families: wire.FromDigests(a.families), Generation: t.spec.Generation, Returnable: t.recalls == 0, Tentative: t.tentative, GivesWay: d.givesWay(share),
 		Sample: wire.FromMounts(d.placer.Sample(d.describe(t))),
+	}
+	if t.rerun {
+		a.origin = a.originNow()
+		lease.Origin = a.origin
 	}
 	if t.against != (step.ID{}) {
 		lease.Against = t.spec.Against[:]

@@ -97,7 +97,8 @@ func (d *Dispatcher) record(a *attempt, success *wire.Success) {
 	}
 	result := &wire.StepSucceeded{Entry: entry, Receipts: success.GetReceipts(), Tentative: a.key.tentative}
 	if a.key.rerun || d.config.Hot(id) != nil {
-		result.Origin = a.task.origin(success.GetStarted())
+		result.Origin = a.originNow()
+		result.Origin.Started = success.GetStarted()
 	}
 	if slices.Contains(a.families, wire.ToDigest(success.GetFamily())) {
 		result.Family, result.Fingerprint = success.GetFamily(), success.GetFingerprint()

@@ -40,7 +40,7 @@ func (d *Dispatcher) adopt(b *builder, lease *wire.Lease) *attempt {
 	if !hmac.Equal(lease.GetToken(), d.token(b.Name, key, families)) {
 		return nil
 	}
-	a := &attempt{name: toLeaseName(lease.GetName()), key: key, families: families, builder: b, started: d.now}
+	a := &attempt{name: toLeaseName(lease.GetName()), key: key, families: families, origin: lease.GetOrigin(), builder: b, started: d.now}
 	b.Work.attempts[a.name] = a
 	// A builder that was given up was paused or cut off, which may be why its step fails.
 	lostHere := a.name.term == d.config.Term

@@ -216,18 +216,5 @@ func occupancy(p *pool) string {
 	return busy + "; " + strings.Join(shares, ", ")
 }
 
-// origin says whom a repeated run was for, in case its result becomes a conflict. t may be nil.
-func (t *task) origin(started int64) *wire.Origin {
-	const nameBytes = 1024 // facts must stay small
-	if t == nil || t.spec == nil {
-		return &wire.Origin{Started: started}
-	}
-	origin := &wire.Origin{Started: started, Step: []byte(t.spec.Name[:min(len(t.spec.Name), nameBytes)])}
-	if i := slices.IndexFunc(t.waiters, func(w waiter) bool { return !w.build.dropped }); i >= 0 {
-		origin.Build = t.waiters[i].build.id
-	}
-	return origin
-}
-
 // Inherited says whether an earlier leader accepted the build.
 func (d *Dispatcher) Inherited(buildID string) bool { return d.builds[buildID].inherited }

@@ -652,7 +652,9 @@ type Lease struct {
 	// At most one: the text of a recipe that a step like this has written. The builder may seal it while the step runs.
 	Sample []*NamedNode `protobuf:"bytes,91,rep,name=sample,proto3" json:"sample,omitempty"`
 	// Small builds are at work, so a step with some niceness should not start on full processors.
-	GivesWay      bool `protobuf:"varint,92,opt,name=gives_way,json=givesWay,proto3" json:"gives_way,omitempty"`
+	GivesWay bool `protobuf:"varint,92,opt,name=gives_way,json=givesWay,proto3" json:"gives_way,omitempty"`
+	// Of a rerun. A later leader may have its result before those builds have asked again.
+	Origin        *Origin `protobuf:"bytes,100,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -811,6 +813,13 @@ func (x *Lease) GetGivesWay() bool {
 		return x.GivesWay
 	}
 	return false
+}
+
+func (x *Lease) GetOrigin() *Origin {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
 }
 
 // Every lease ends with one report, which frees any slots that it still holds.
@@ -1304,7 +1313,7 @@ const file_work_proto_rawDesc = "" +
 	"\x04data\x18\x04 \x01(\fR\x04data\"7\n" +
 	"\tLeaseName\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06serial\x18\x02 \x01(\x04R\x06serial\"\x87\x04\n" +
+	"\x06serial\x18\x02 \x01(\x04R\x06serial\"\xb2\x04\n" +
 	"\x05Lease\x12(\n" +
 	"\x04name\x18\x01 \x01(\v2\x14.quarry.v1.LeaseNameR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +
@@ -1328,7 +1337,8 @@ const file_work_proto_rawDesc = "" +
 	"returnable\x18Z \x01(\bR\n" +
 	"returnable\x12,\n" +
 	"\x06sample\x18[ \x03(\v2\x14.quarry.v1.NamedNodeR\x06sample\x12\x1b\n" +
-	"\tgives_way\x18\\ \x01(\bR\bgivesWay\"\x88\x02\n" +
+	"\tgives_way\x18\\ \x01(\bR\bgivesWay\x12)\n" +
+	"\x06origin\x18d \x01(\v2\x11.quarry.v1.OriginR\x06origin\"\x88\x02\n" +
 	"\x06Report\x12&\n" +
 	"\x05lease\x18\x01 \x01(\v2\x10.quarry.v1.LeaseR\x05lease\x12.\n" +
 	"\asuccess\x18\x02 \x01(\v2\x12.quarry.v1.SuccessH\x00R\asuccess\x12.\n" +
@@ -1403,9 +1413,10 @@ var file_work_proto_goTypes = []any{
 	(*Fault)(nil),           // 12: quarry.v1.Fault
 	(*Acknowledgement)(nil), // 13: quarry.v1.Acknowledgement
 	(*NamedNode)(nil),       // 14: quarry.v1.NamedNode
-	(*Failure)(nil),         // 15: quarry.v1.Failure
-	(*Ref)(nil),             // 16: quarry.v1.Ref
-	(*Receipt)(nil),         // 17: quarry.v1.Receipt
+	(*Origin)(nil),          // 15: quarry.v1.Origin
+	(*Failure)(nil),         // 16: quarry.v1.Failure
+	(*Ref)(nil),             // 17: quarry.v1.Ref
+	(*Receipt)(nil),         // 18: quarry.v1.Receipt
 }
 var file_work_proto_depIdxs = []int32{
 	3,  // 0: quarry.v1.BuilderMessage.state:type_name -> quarry.v1.BuilderState
@@ -1425,27 +1436,28 @@ var file_work_proto_depIdxs = []int32{
 	7,  // 14: quarry.v1.Lease.name:type_name -> quarry.v1.LeaseName
 	14, // 15: quarry.v1.Lease.inputs:type_name -> quarry.v1.NamedNode
 	14, // 16: quarry.v1.Lease.sample:type_name -> quarry.v1.NamedNode
-	8,  // 17: quarry.v1.Report.lease:type_name -> quarry.v1.Lease
-	10, // 18: quarry.v1.Report.success:type_name -> quarry.v1.Success
-	15, // 19: quarry.v1.Report.failure:type_name -> quarry.v1.Failure
-	12, // 20: quarry.v1.Report.fault:type_name -> quarry.v1.Fault
-	11, // 21: quarry.v1.Report.timing:type_name -> quarry.v1.Timing
-	14, // 22: quarry.v1.Success.outputs:type_name -> quarry.v1.NamedNode
-	16, // 23: quarry.v1.Success.log:type_name -> quarry.v1.Ref
-	17, // 24: quarry.v1.Success.receipts:type_name -> quarry.v1.Receipt
-	11, // 25: quarry.v1.Success.timing:type_name -> quarry.v1.Timing
-	16, // 26: quarry.v1.Success.observed:type_name -> quarry.v1.Ref
-	14, // 27: quarry.v1.Success.sample:type_name -> quarry.v1.NamedNode
-	0,  // 28: quarry.v1.Fault.cause:type_name -> quarry.v1.Fault.Cause
-	16, // 29: quarry.v1.Fault.missing:type_name -> quarry.v1.Ref
-	7,  // 30: quarry.v1.Acknowledgement.name:type_name -> quarry.v1.LeaseName
-	1,  // 31: quarry.v1.Dispatch.Work:input_type -> quarry.v1.BuilderMessage
-	4,  // 32: quarry.v1.Dispatch.Work:output_type -> quarry.v1.LeaderMessage
-	32, // [32:33] is the sub-list for method output_type
-	31, // [31:32] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	15, // 17: quarry.v1.Lease.origin:type_name -> quarry.v1.Origin
+	8,  // 18: quarry.v1.Report.lease:type_name -> quarry.v1.Lease
+	10, // 19: quarry.v1.Report.success:type_name -> quarry.v1.Success
+	16, // 20: quarry.v1.Report.failure:type_name -> quarry.v1.Failure
+	12, // 21: quarry.v1.Report.fault:type_name -> quarry.v1.Fault
+	11, // 22: quarry.v1.Report.timing:type_name -> quarry.v1.Timing
+	14, // 23: quarry.v1.Success.outputs:type_name -> quarry.v1.NamedNode
+	17, // 24: quarry.v1.Success.log:type_name -> quarry.v1.Ref
+	18, // 25: quarry.v1.Success.receipts:type_name -> quarry.v1.Receipt
+	11, // 26: quarry.v1.Success.timing:type_name -> quarry.v1.Timing
+	17, // 27: quarry.v1.Success.observed:type_name -> quarry.v1.Ref
+	14, // 28: quarry.v1.Success.sample:type_name -> quarry.v1.NamedNode
+	0,  // 29: quarry.v1.Fault.cause:type_name -> quarry.v1.Fault.Cause
+	17, // 30: quarry.v1.Fault.missing:type_name -> quarry.v1.Ref
+	7,  // 31: quarry.v1.Acknowledgement.name:type_name -> quarry.v1.LeaseName
+	1,  // 32: quarry.v1.Dispatch.Work:input_type -> quarry.v1.BuilderMessage
+	4,  // 33: quarry.v1.Dispatch.Work:output_type -> quarry.v1.LeaderMessage
+	33, // [33:34] is the sub-list for method output_type
+	32, // [32:33] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_work_proto_init() }
