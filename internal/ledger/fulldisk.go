@@ -47,6 +47,14 @@ func (fs *patientFS) ReuseForWrite(from, to string, category vfs.DiskWriteCatego
 	return fs.open(func() (vfs.File, error) { return fs.FS.ReuseForWrite(from, to, category) })
 }
 
+func (fs *patientFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := fs.FS.OpenReadWrite(name, category, options...)
+	if err != nil {
+		return nil, err
+	}
+	return overwrittenFile{file, fs}, nil
+}
+
 func (fs *patientFS) Lock(name string) (lock io.Closer, err error) {
 	err = fs.retry(func() error { lock, err = fs.FS.Lock(name); return err })
 	return lock, err
@@ -76,3 +84,14 @@ func (f patientFile) Write(data []byte) (written int, err error) {
 
 // Preallocate does nothing. Pebble would reserve 35 MB for each write-ahead log that it keeps, and sync no faster.
 func (patientFile) Preallocate(_, _ int64) error { return nil }
+
+// An overwrittenFile needs space too, on a file system that copies on write.
+type overwrittenFile struct {
+	vfs.File
+	fs *patientFS
+}
+
+func (f overwrittenFile) WriteAt(data []byte, offset int64) (written int, err error) {
+	err = f.fs.retry(func() error { written, err = f.File.WriteAt(data, offset); return err })
+	return written, err
+}

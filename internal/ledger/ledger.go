@@ -62,6 +62,9 @@ const keptLogBytes = 32 << 20
 // ErrNotLeader means that this node does not lead, or has stopped leading.
 var ErrNotLeader = commit.ErrNotLeader
 
+// ErrUnreliable means that this node's store failed under a reader. See State.Reliably.
+var ErrUnreliable = state.ErrUnreliable
+
 // Policy lets schedulers call one another, and admins overrule them.
 var Policy = rpc.Policy{wire.Ledger_Deliver_FullMethodName: {trust.RoleScheduler}, wire.Rejoin_Overrule_FullMethodName: {trust.RoleAdmin}}
 

@@ -201,7 +201,10 @@ func (s *scheduler) lead(ctx context.Context, call func(context.Context, *term) 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(t.ctx, cancel)()
-	err := call(ctx, t)
+	err := s.ledger.State().Reliably(func() error { return call(ctx, t) })
+	if errors.Is(err, ledger.ErrUnreliable) {
+		return status.Error(codes.Unavailable, err.Error())
+	}
 	if err != nil && (t.ctx.Err() != nil || errors.Is(err, ledger.ErrNotLeader)) {
 		return errNotLeading
 	}

@@ -10,11 +10,12 @@ import (
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/ledger/ledgertest"
 	config "github.com/quarrylabs/quarry/internal/membership/cluster"
+	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/test/sim/kernel"
 )
 
 // image is the system image of every builder.
-var image = content.Sum([]byte("image"))
+var image = step.StampImage(content.Sum([]byte("image")))
 
 // A shape says how a cluster is made.
 type shape struct {

@@ -1,6 +1,6 @@
 // Package disk is the one Pebble database that holds a scheduler's log and state.
 //
-// Whatever survives a crash is a prefix of the committed batches. Anything else
+// Whatever survives a crash is a prefix of the committed batches, with all that were synced. Anything else
 // (a flipped bit, a short or unreadable file, a batch missing from the middle) is
 // reported as ErrDamaged, by the read that meets it and from then on by Failure.
 package disk
@@ -43,8 +43,9 @@ const (
 	// Version 2 added an encoding of trace entries, and the index of observations.
 	// Version 3 added facts in parts, restarted builds, the ends of discarded terms, and the provenance beside it.
 	// Version 4 added the ledger's identity.
+	// Version 5 added the watermark, the differences that a check found, and the image on which a build restarts.
 	// Each only adds to the last, so an earlier store takes the present version with its next commit.
-	formatVersion = 4
+	formatVersion = 5
 	oldestVersion = 1
 	liveDir       = "store"
 	damagedDir    = "damaged"
@@ -53,6 +54,8 @@ const (
 var (
 	// ErrDamaged means that the files are not what was written.
 	ErrDamaged = errors.New("the ledger's files are damaged")
+	// ErrUnreadable means that a read failed through the machine's trouble, such as too many open files.
+	ErrUnreadable = errors.New("the ledger's store cannot be read")
 	// ErrClosed means that the database is closed, or was replaced during a scan.
 	ErrClosed = errors.New("the ledger's store is closed")
 
@@ -67,14 +70,16 @@ func Key(prefix byte, name string) []byte { return append([]byte{prefix}, name..
 
 // A Disk may be read from many goroutines. All else belongs to one.
 type Disk struct {
-	fs       vfs.FS
-	dir      string
-	lock     io.Closer
-	batches  uint64 // committed since the database was created
-	stamped  bool   // the database has the current version
-	wedged   bool   // a commit failed inside Pebble, which may still hold its locks
-	failure  atomic.Pointer[error]
-	openings atomic.Uint64
+	fs        vfs.FS
+	dir       string
+	lock      io.Closer
+	batches   uint64 // committed since the database was created
+	synced    uint64 // of those
+	watermark vfs.File
+	stamped   bool // the database has the current version
+	wedged    bool // a commit failed inside Pebble, which may still hold its locks
+	failure   atomic.Pointer[error]
+	openings  atomic.Uint64
 
 	mu sync.RWMutex // held for writing only to change db
 	db *pebble.DB
@@ -100,26 +105,35 @@ func (d *Disk) Path(name string) string { return d.fs.PathJoin(d.dir, name) }
 
 // Open opens the database, or creates an empty one.
 func (d *Disk) Open() error {
+	d.openings.Add(1) // so that no reader of the last database misses both this and its failure
 	d.failure.Store(nil)
 	db, err := d.openPebble()
 	if err != nil {
-		var errno syscall.Errno
-		if errors.As(err, &errno) && errno != syscall.ENOENT && !IsMediaError(err) {
-			return err // the machine's trouble, such as a full disk
-		}
-		return d.Damaged(err)
+		return d.openError(err)
 	}
 	d.mu.Lock()
 	d.db = db
 	d.openings.Add(1)
 	d.mu.Unlock()
-	if err := d.checkVersion(); err != nil {
+	version, err := d.checkVersion()
+	if err != nil {
 		return err
 	}
-	return d.checkTally()
+	if err := d.checkTally(); err != nil {
+		return err
+	}
+	return d.openWatermark(version)
 }
 
-// Openings counts the calls of Open that gave a database. What is read between two equal counts is from one of them.
+// openError tells damage from the machine's trouble, such as a full disk.
+func (d *Disk) openError(err error) error {
+	if errno, ok := errors.AsType[syscall.Errno](err); ok && errno != syscall.ENOENT && !IsMediaError(err) {
+		return err
+	}
+	return d.Damaged(err)
+}
+
+// Openings rises with each call of Open. What is read between two equal counts is from one database.
 func (d *Disk) Openings() uint64 { return d.openings.Load() }
 
 func (d *Disk) openPebble() (db *pebble.DB, err error) {
@@ -138,13 +152,17 @@ func recoverInto(err *error) {
 	}
 }
 
-func (d *Disk) checkVersion() error {
+// checkVersion returns 0 for a database that has had no commit.
+func (d *Disk) checkVersion() (uint64, error) {
 	version, err := d.Get(versionKey)
 	d.stamped = bytes.Equal(version, []byte{formatVersion})
-	if err != nil || version == nil || len(version) == 1 && CheckVersion(uint64(version[0])) == nil {
-		return err
+	switch {
+	case err != nil || version == nil:
+		return 0, err
+	case len(version) == 1 && CheckVersion(uint64(version[0])) == nil:
+		return uint64(version[0]), nil
 	}
-	return fmt.Errorf("%s has format version %v, and this quarry reads only versions %d to %d", d.dir, version, oldestVersion, formatVersion)
+	return 0, fmt.Errorf("%s has format version %v, and this quarry reads only versions %d to %d", d.dir, version, oldestVersion, formatVersion)
 }
 
 // Damaged records that the files cannot be trusted, and returns an ErrDamaged.
@@ -192,7 +210,20 @@ func (d *Disk) Commit(batch Batch, sync bool) error {
 		d.wedged = true
 		return d.Fail(fmt.Errorf("writing to %s: %w", d.dir, err))
 	}
+	if sync {
+		if err := d.raiseWatermark(); err != nil {
+			return d.Fail(fmt.Errorf("writing to %s: %w", d.dir, err))
+		}
+	}
 	return batch.writes.Close()
+}
+
+// Sync makes all batches durable.
+func (d *Disk) Sync() error {
+	if d.synced == d.batches {
+		return nil
+	}
+	return d.Commit(d.NewBatch(), true)
 }
 
 func commit(writes *pebble.Batch, sync bool) (err error) {
@@ -204,6 +235,9 @@ func commit(writes *pebble.Batch, sync bool) (err error) {
 func (d *Disk) Checkpoint(path string) (err error) {
 	defer recoverInto(&err)
 	if err := d.db.Checkpoint(path, pebble.WithFlushedWAL()); err != nil {
+		return err
+	}
+	if err := d.createWatermark(path); err != nil {
 		return err
 	}
 	// Nothing else reads the write-ahead log, so rot in it would spoil every later checkpoint too.
@@ -259,6 +293,10 @@ func (d *Disk) closePebble() (err error) {
 	defer d.mu.Unlock()
 	db := d.db
 	d.db = nil
+	if d.watermark != nil {
+		_ = d.watermark.Close() // each write to it was synced
+		d.watermark = nil
+	}
 	if db == nil || d.wedged {
 		return nil
 	}

@@ -28,12 +28,13 @@ func (d *Disk) iterate(snapshot *Snapshot, options *pebble.IterOptions, use func
 		view = snapshot.view
 	}
 	iterator, err := view.NewIter(options)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		err = errors.Join(use(iterator), iterator.Close())
 	}
-	err = errors.Join(use(iterator), iterator.Close())
 	if pebble.IsCorruptionError(err) || IsMediaError(err) {
 		err = d.Damaged(err)
+	} else if err != nil {
+		err = fmt.Errorf("%w: %w", ErrUnreadable, err)
 	}
 	return d.db, err
 }

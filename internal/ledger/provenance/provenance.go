@@ -48,8 +48,15 @@ type Machine interface {
 	// Identify returns what differs between a file and any copy of it, or "" if it cannot tell.
 	Identify(path string) string
 	// Remember keeps the node's progress for as long as the machine is up.
-	Remember(progress raftlog.Position)
-	Recall() raftlog.Position
+	Remember(Bookmark)
+	Recall() Bookmark
+}
+
+// A Bookmark says how far a disk has come.
+type Bookmark struct {
+	raftlog.Position
+	// Checked says that the disk was up to date at some time since the machine started, so that it is if it reaches the position.
+	Checked bool
 }
 
 // A HighWater is an entry that is known to be committed.
@@ -76,7 +83,7 @@ type Record struct {
 	machine    Machine
 	held       stored
 	saved      bool // held is what the file says
-	remembered raftlog.Position
+	remembered Bookmark
 }
 
 // Open reads the record in dir. Check comes next.
@@ -122,7 +129,7 @@ func withChecksum(text []byte) []byte {
 
 // Check takes what the data itself shows. The node must not write to its data until this or Save has succeeded.
 func (r *Record) Check(found Doubt, progress raftlog.Position) error {
-	if found == None && progress.Before(r.remembered) {
+	if found == None && progress.Before(r.remembered.Position) {
 		found = RolledBack
 	}
 	if r.held.Doubt == None && found != None {
@@ -159,9 +166,19 @@ func (r *Record) Trust() error {
 
 // Advance notes progress that has been synced. A doubted disk leaves the bookmark of the one before it.
 func (r *Record) Advance(progress raftlog.Position) {
-	if r.held.Doubt == None && progress != r.remembered {
-		r.remembered = progress
-		r.machine.Remember(progress)
+	r.remember(Bookmark{progress, r.remembered.Checked})
+}
+
+// NoteChecked says that the disk is up to date.
+func (r *Record) NoteChecked() { r.remember(Bookmark{r.remembered.Position, true}) }
+
+// Checked reports whether the machine would know if the disk had been rolled back.
+func (r *Record) Checked() bool { return r.held.Doubt == None && r.remembered.Checked }
+
+func (r *Record) remember(bookmark Bookmark) {
+	if r.held.Doubt == None && bookmark != r.remembered {
+		r.remembered = bookmark
+		r.machine.Remember(bookmark)
 	}
 }
 

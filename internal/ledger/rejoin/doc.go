@@ -32,8 +32,9 @@
 //   - From all peers: an answer from every scheduler, and from most witnesses. This is open to a disk in doubt only if the others
 //     are too few to elect a leader. Enough witnesses must then vouch, or else every node must answer, and found.
 //   - By a fence: a majority in touch with no leader, and enough witnesses. They record a new, higher term, so no earlier leader
-//     can confirm through them. This is closed to a disk in doubt.
-//   - Unchecked: a majority above doubt has been in touch for 50 s. This is closed to a disk in doubt.
+//     can confirm through them. This is closed to a disk in doubt. They may have missed what a client was told, so it takes 50 s
+//     of being in touch, unless the disk reaches a bookmark that was left after it had joined, and so cannot have been rolled back.
+//   - Unchecked: a majority above doubt has been in touch for 51 s. This is closed to a disk in doubt.
 //   - Overruled: a majority in touch, and an operator.
 //
 // A scheduler that joined in doubt, without a leader, must join again if it learns of a newer list of members before it has
@@ -61,6 +62,7 @@
 //
 // A leader answers once the fact is committed, and is on every scheduler or known to most witnesses. If most witnesses have been
 // silent for 10 s, the commit is enough to tell of a build's end. It is never enough to accept a build or to change the members.
+// The leader's own disk always shows the fact as applied by then, so that it raises the alarm if another history lacks it.
 //
 // # The one case
 //

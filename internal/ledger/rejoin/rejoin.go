@@ -16,7 +16,7 @@ const (
 	// grace is the wait for the last peer or witness, after which a way without it is tried.
 	grace = 500 * time.Millisecond
 	// patience is how long a majority looks for a node that knows better. Promise 4 allows 60 s.
-	patience = 50 * time.Second
+	patience = 51 * time.Second
 
 	epochBits = 32 // a term is its epoch, then this many bits
 )
@@ -27,9 +27,11 @@ type View struct {
 	// Incarnation is random, and new at each start.
 	Incarnation uint64
 	Doubt       provenance.Doubt
-	Votes       bool
-	Term        uint64
-	Last        raftlog.Position
+	// Checked says that the machine would know if the disk had been rolled back.
+	Checked bool
+	Votes   bool
+	Term    uint64
+	Last    raftlog.Position
 	// Founds says that this node agrees to an election among disks in doubt.
 	Founds bool
 	// HasLeader says that Raft knows of one here.
@@ -186,8 +188,13 @@ func (g *Gate) Decide(v View) {
 		}
 	}
 	// The witnesses also help a node whose position only a peer has that cannot lead.
+	// They do not know what a leader told while it could not reach them, so a disk that may be old looks around first.
+	wait := grace
+	if !v.Checked {
+		wait = patience - 2*grace
+	}
 	switch {
-	case v.Doubt != provenance.None || g.stuck < grace || !v.mayElect():
+	case v.Doubt != provenance.None || g.stuck < wait || !v.mayElect():
 	case g.poll.fenced():
 		slog.Info("not every scheduler answers, so the cache nodes have vouched for the ledger", "term", g.poll.fence, "index", g.highWater.Index)
 		g.join(g.poll.term(), raftlog.Position{})

@@ -42,6 +42,7 @@ type scene struct {
 	founds    bool
 	peers     [2]*wire.PeerStanding
 	witnesses [3]*wire.Attestation
+	rebooted  bool
 }
 
 type (
@@ -53,7 +54,7 @@ const never = 5 * time.Minute
 
 // run returns once the gate supports the node's own log, or at never.
 func (s scene) run() (*Gate, View) {
-	v := View{Doubt: s.doubt, Votes: true, Founds: s.founds}
+	v := View{Doubt: s.doubt, Checked: !s.rebooted, Votes: true, Founds: s.founds}
 	if s.doubt != provenance.Empty {
 		v.Term, v.Last = own.Term, own
 	}
@@ -94,6 +95,7 @@ func TestWhenANodeMayVote(t *testing.T) {
 	}{
 		"all answer":                           {scene{peers: peers{sound, sound}, witnesses: witnesses{restarted, restarted, restarted}}, atOnce, ""},
 		"refilled witnesses stand in":          {scene{peers: peers{sound}, witnesses: witnesses{refilled, refilled}}, byFence, ""},
+		"they may have missed an answer":       {scene{rebooted: true, peers: peers{sound}, witnesses: witnesses{refilled, refilled}}, 50 * time.Second, ""},
 		"one of two witnesses may be old":      {scene{peers: peers{sound}, witnesses: witnesses{refilled, restarted}}, unchecked, ""},
 		"a blank witness vouches for nothing":  {scene{peers: peers{sound}, witnesses: witnesses{refilled, blank}}, unchecked, ""},
 		"no majority is in touch":              {scene{witnesses: witnesses{refilled, refilled, refilled}}, never, "waits for A, B"},
@@ -104,11 +106,11 @@ func TestWhenANodeMayVote(t *testing.T) {
 		"a copy, with a peer away":             {scene{doubt: provenance.Copied, peers: peers{sound}, witnesses: witnesses{refilled, refilled, refilled}}, never, "is a copy"},
 		"a copy, and the others can elect":     {scene{doubt: provenance.Copied, peers: peers{sound, sound}, witnesses: witnesses{refilled, refilled, refilled}}, never, "for a leader"},
 		"a copy, and the others cannot":        {scene{doubt: provenance.Copied, peers: peers{sound, empty}, witnesses: witnesses{refilled, refilled}}, atOnce, ""},
-		"founding":                             {scene{provenance.Empty, true, peers{founding, founding}, witnesses{blank, blank, blank}}, atOnce, ""},
-		"founding without its own permit":      {scene{provenance.Empty, false, peers{founding, founding}, witnesses{blank, blank, blank}}, never, "overrule"},
-		"founding without a peer's permit":     {scene{provenance.Empty, true, peers{founding, empty}, witnesses{blank, blank, blank}}, never, "overrule"},
-		"founding with a witness away":         {scene{provenance.Empty, true, peers{founding, founding}, witnesses{blank, blank}}, never, "waits for z"},
-		"founding beside a witness that knows": {scene{provenance.Empty, true, peers{founding, founding}, witnesses{blank, blank, restarted}}, never, "witnessed entry 10"},
+		"founding":                             {scene{doubt: provenance.Empty, founds: true, peers: peers{founding, founding}, witnesses: witnesses{blank, blank, blank}}, atOnce, ""},
+		"founding without its own permit":      {scene{doubt: provenance.Empty, peers: peers{founding, founding}, witnesses: witnesses{blank, blank, blank}}, never, "overrule"},
+		"founding without a peer's permit":     {scene{doubt: provenance.Empty, founds: true, peers: peers{founding, empty}, witnesses: witnesses{blank, blank, blank}}, never, "overrule"},
+		"founding with a witness away":         {scene{doubt: provenance.Empty, founds: true, peers: peers{founding, founding}, witnesses: witnesses{blank, blank}}, never, "waits for z"},
+		"founding beside a witness that knows": {scene{doubt: provenance.Empty, founds: true, peers: peers{founding, founding}, witnesses: witnesses{blank, blank, restarted}}, never, "witnessed entry 10"},
 	} {
 		g, v := test.run()
 		if v.Now < test.after || v.Now > test.after+grace/2 {

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // forks returns the directories of the other histories that a node keeps, and whether one has a store.
@@ -68,5 +70,45 @@ func TestForkedSchedulerKeepsItsVote(t *testing.T) {
 		g.await("the forked scheduler", forked.synced)
 		g.leaderAmong(g.nodes).record(1)
 		g.converge()
+	}
+}
+
+// toldWithoutWitnesses has a leader tell of a result that only it and one follower know of. It returns that follower's disk from before.
+func toldWithoutWitnesses(t *testing.T) (g *group, leader, second *node, image *vfs.MemFS) {
+	g, leader, second, third := trio(t, longLog)
+	image = second.image()
+	third.side, g.deaf = 1, func(*node, int) bool { return true }
+	g.run(260)
+	leader.record(1)
+	leader.crash()
+	third.side, g.deaf = 0, nil
+	return g, leader, second, image
+}
+
+func TestWitnessesThatMissedAnAnswerCutNoWaitShort(t *testing.T) {
+	g, leader, second, image := toldWithoutWitnesses(t)
+	second.restartOn(image)
+	g.run(20)
+	second.restartProcess() // its first start has left a bookmark, which must not vouch for it
+	g.expectNoLeaderFor(mostOfAMinute, g.others(leader))
+	g.converge()
+}
+
+func TestProcessThatRestartsBesideADeadNodeDoesNotWait(t *testing.T) {
+	g, _, second, _ := toldWithoutWitnesses(t)
+	second.restartProcess()
+	if ticks := g.await("a leader", func() bool { return slices.ContainsFunc(g.nodes, (*node).leads) }); ticks > 100 {
+		t.Errorf("it took %d ticks", ticks)
+	}
+	g.converge()
+}
+
+func TestLeaderThatLostPowerAfterAnAnswerNoticesAFork(t *testing.T) {
+	g, leader, second, image := toldWithoutWitnesses(t)
+	clear(g.confirmed)
+	second.restartOn(image)
+	g.leaderAmong(g.others(leader))
+	if g.converge(); leader.replica.Forks() == 0 {
+		t.Error("the answer was taken back with no alarm")
 	}
 }

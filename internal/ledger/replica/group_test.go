@@ -156,6 +156,14 @@ func (n *node) restartOn(fs *vfs.MemFS) {
 	n.start()
 }
 
+// restartProcess leaves the machine up.
+func (n *node) restartProcess() {
+	machine := n.machine
+	n.crash()
+	n.machine = machine
+	n.start()
+}
+
 // rewrite changes a file of the store.
 func (n *node) rewrite(name string, change func([]byte) []byte) {
 	path := n.fs.PathJoin("/ledger/store", name)

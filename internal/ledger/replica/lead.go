@@ -36,19 +36,20 @@ func Encode(fact *wire.Fact) Proposal {
 // A Lead joins package commit to Raft, for the terms that this node leads.
 type Lead struct {
 	*base
-	term      uint64 // that the observer was told of, or 0
-	proposals commit.Queue
-	barrier   commit.Barrier
-	witnesses *commit.Witnesses
-	tickets   map[uint64]commit.Ticket // for the admission of peers
-	announce  bool                     // the witnesses are to be told of the list's revision at once
+	term        uint64 // that the observer was told of, or 0
+	proposals   commit.Queue
+	barrier     commit.Barrier
+	witnesses   *commit.Witnesses
+	tickets     map[uint64]commit.Ticket // for the admission of peers
+	shown, kept uint64                   // the last entry that a client may be told of, and the last whose application is known to be durable
+	announce    bool                     // the witnesses are to be told of the list's revision at once
 }
 
 // Term returns the term that this node leads, or 0.
 func (l *Lead) Term() uint64 { return l.term }
 
 func (l *Lead) begin(term uint64) {
-	l.term, l.tickets = term, map[uint64]commit.Ticket{}
+	l.term, l.tickets, l.shown, l.kept = term, map[uint64]commit.Ticket{}, 0, 0
 	l.witnesses = commit.NewWitnesses(term, l.group.Members.Witnesses, l.group.Now.Duration(), l.attest)
 	slog.Info("leading the ledger", "term", term)
 	l.env.Lead(term)
@@ -103,6 +104,9 @@ func (l *Lead) Confirm(term uint64, assurance commit.Assurance, done func(error)
 		done(commit.ErrNotLeader)
 		return
 	}
+	if assurance > commit.Led {
+		l.shown = l.store.State.Applied()
+	}
 	l.barrier.Add(assurance, l.store.State.Applied(), l.group.Now.Duration(), done)
 }
 
@@ -142,6 +146,12 @@ func (l *Lead) settleBarriers() {
 		return
 	}
 	applied, now := l.store.Applied(), l.group.Now.Duration()
+	// Raft replaces an entry that is not applied without a word. Only one that is raises the alarm, should the ledger fork.
+	if l.shown > l.kept {
+		if l.kept = applied.Index; l.store.Fail(l.store.Disk.Sync()) {
+			return
+		}
+	}
 	var everywhere uint64
 	if !l.barrier.Idle() {
 		everywhere = l.store.Log.Last().Index

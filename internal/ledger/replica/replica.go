@@ -271,7 +271,9 @@ func (r *Replica) Flush() error {
 	if !r.group.In(r.group.Members) {
 		return ErrRemoved
 	}
-	r.Lead.settleBarriers()
+	if r.Lead.settleBarriers(); r.store.Failed() {
+		return r.recoverFrom(r.store.Disk.Failure())
+	}
 	if list := r.Changes.takeConfirmed(); list != nil {
 		r.enforceConfirmed(list)
 		return r.Flush()

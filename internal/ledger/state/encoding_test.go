@@ -68,13 +68,13 @@ func listTrace(t *testing.T, s *State) (entries []*step.Entry) {
 // A change to this file's contents needs a new format version.
 func TestStoredFormat(t *testing.T) {
 	got := dump(t, sample(t))
-	if want, err := os.ReadFile("testdata/version4.txt"); err != nil || got != string(want) {
+	if want, err := os.ReadFile("testdata/version5.txt"); err != nil || got != string(want) {
 		t.Errorf("%v; the store holds:\n%s", err, got)
 	}
 }
 
 func TestEarlierVersionsAreReadAndAddedTo(t *testing.T) {
-	for _, name := range []string{"version1.txt", "version2.txt", "version3.txt"} {
+	for _, name := range []string{"version1.txt", "version2.txt", "version3.txt", "version4.txt"} {
 		t.Run(name, func(t *testing.T) { readAndAddTo(t, "testdata/"+name) })
 	}
 }
@@ -103,8 +103,8 @@ func readAndAddTo(t *testing.T, path string) {
 	if got, want := listTrace(t, old), listTrace(t, current); len(got) != 3 || !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, want %+v", got, want)
 	}
-	if text := dump(t, old); strings.Count(text, "\nc ") != 1 || !strings.Contains(text, fmt.Sprintf("m %x 04\n", "version")) {
-		t.Errorf("want one conflict, and version 4:\n%s", text)
+	if text := dump(t, old); strings.Count(text, "\nc ") != 1 || !strings.Contains(text, fmt.Sprintf("m %x 05\n", "version")) {
+		t.Errorf("want one conflict, and version 5:\n%s", text)
 	}
 }
 

@@ -1,11 +1,13 @@
 package witness
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/quarrylabs/quarry/internal/ledger/disk"
 	"github.com/quarrylabs/quarry/internal/ledger/ledgertest"
 	"github.com/quarrylabs/quarry/internal/ledger/provenance"
 	"github.com/quarrylabs/quarry/internal/ledger/raftlog"
@@ -105,8 +107,10 @@ func TestSignsOfForgettingAreRemembered(t *testing.T) {
 		"a zeroed slot": func(s *Server, _ *ledgertest.Machine) {
 			overwrite(t, s, (1-s.file.next)*slotSpacing, make([]byte, slotBytes))
 		},
-		"a copy":         func(_ *Server, machine *ledgertest.Machine) { machine.CopyFiles() },
-		"a later record": func(_ *Server, machine *ledgertest.Machine) { machine.Remember(raftlog.Position{Term: 1, Index: 3}) },
+		"a copy": func(_ *Server, machine *ledgertest.Machine) { machine.CopyFiles() },
+		"a later record": func(_ *Server, machine *ledgertest.Machine) {
+			machine.Remember(provenance.Bookmark{Position: raftlog.Position{Term: 1, Index: 3}})
+		},
 	} {
 		fs, machine := vfs.NewMem(), new(ledgertest.Machine)
 		s := openOn(t, fs, machine)
@@ -181,5 +185,38 @@ func TestOnlyALeaderWhoseListIsNoOlderReplacesAnotherLedgersRecord(t *testing.T)
 	}
 	if s = open(t, fs); tell(t, s, record{}) != at(30, 30, 2).under(1) || s.Vouches() {
 		t.Error("the record was not replaced, or is not in doubt")
+	}
+}
+
+func TestNoDamageToTheFileMakesAWitnessVouchForLess(t *testing.T) {
+	image, newest := vfs.NewCrashableMem(), at(2, 2, 9)
+	s := open(t, image)
+	refill(t, s, at(2, 2, 5), incarnation)
+	tell(t, s, newest)
+	sound := make([]byte, slotSpacing+slotBytes)
+	if _, err := s.file.ReadAt(sound, 0); err != nil {
+		t.Fatal(err)
+	}
+	check := func(how string, place int, data []byte) {
+		fs := image.CrashClone(vfs.CrashCloneCfg{})
+		if err := disk.WriteFile(fs, fs.PathJoin(dir, fileName), func(string) ([]byte, error) { return data, nil }); err != nil {
+			t.Fatal(err)
+		}
+		if s := open(t, fs); s.Vouches() && s.file.held != newest {
+			t.Errorf("%s at %d, it vouches for %+v", how, place, s.file.held)
+		}
+	}
+	for offset := range slotBytes {
+		for _, place := range []int{offset, slotSpacing + offset} {
+			for bit := range 8 {
+				flipped := slices.Clone(sound)
+				flipped[place] ^= 1 << bit
+				check("flipped", place, flipped)
+			}
+			zeroed := slices.Clone(sound)
+			clear(zeroed[place : place-offset+slotBytes])
+			check("zeroed", place, zeroed)
+			check("cut", place, slices.Clone(sound[:place]))
+		}
 	}
 }
