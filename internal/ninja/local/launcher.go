@@ -214,7 +214,10 @@ func (o *Observation) watch(socket int) (stop func() error, _ error) {
 	}
 	watched := make(chan error)
 	go func() {
-		unsure, err := tracer.Watch(listener, event, o.see)
+		unsure, err := tracer.Watch(listener, event, func(access tracer.Access, use tracer.Use) bool {
+			o.see(access, use)
+			return o.Barred == ""
+		})
 		if o.doubt(unsure); err != nil {
 			o.abort()
 		}

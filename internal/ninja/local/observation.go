@@ -19,6 +19,8 @@ import (
 type Observation struct {
 	// Hide, if set, is called before the command first meets a file. It reports whether it has taken that away.
 	Hide func(path string) bool
+	// Allow, if set, is called before the command first changes a path. If it refuses, the command is stopped short of that.
+	Allow func(path string, seen *Seen) bool
 	// Sign, if set, is called before the command first changes a file that exists.
 	Sign func(path string) disk.Signature
 	// Creating, if set, is called before it first makes one that does not.
@@ -37,6 +39,8 @@ type Observation struct {
 	Unsure string
 	// Privileged is set if the command was stopped, as it would have run a program that gains rights only when it is not observed.
 	Privileged bool
+	// Barred is the path that Allow refused, or "".
+	Barred string
 
 	abort func()
 }
@@ -48,8 +52,10 @@ type Seen struct {
 	Opened  bool
 	Names   []string // not nil if it was listed
 	Changed bool     // perhaps
-	Before  disk.Signature
-	Origin  string // where it was before the command, if that moved it here
+	// Replaced says that the command has emptied or removed it, and Consulted that it read or moved it before that.
+	Replaced, Consulted bool
+	Before              disk.Signature
+	Origin              string // where it was before the command, if that moved it here
 
 	target string
 }
@@ -63,7 +69,9 @@ func (o *Observation) see(access tracer.Access, use tracer.Use) {
 	}
 	switch seen.Timed = seen.Timed || use == tracer.Stat || use == tracer.Read; access.Kind {
 	case tracer.Look:
-		if seen.Opened = seen.Opened || use == tracer.Read; use == tracer.Write {
+		seen.Replaced = seen.Replaced || use == tracer.Overwrite
+		seen.Consulted = seen.Consulted || use == tracer.Read && !seen.Replaced
+		if seen.Opened = seen.Opened || use == tracer.Read; use == tracer.Write || use == tracer.Overwrite {
 			o.write(at, seen)
 		} else if use == tracer.Connect && seen.First.Exists() && !seen.Changed {
 			o.doubt("it talks to " + at)
@@ -84,6 +92,7 @@ func (o *Observation) see(access tracer.Access, use tracer.Use) {
 			o.change(at, seen)
 		}
 	case tracer.Remove:
+		seen.Replaced = true
 		o.change(at, seen)
 	case tracer.HardLink:
 		seen.Opened = true
@@ -172,7 +181,12 @@ func (o *Observation) meet(at string) *Seen {
 }
 
 func (o *Observation) change(at string, seen *Seen) {
-	if seen.Changed {
+	if seen.Changed || o.Barred != "" {
+		return
+	}
+	if o.Allow != nil && !o.Allow(at, seen) {
+		o.Barred = at
+		o.abort()
 		return
 	}
 	if seen.Changed = true; seen.First.Exists() && o.Sign != nil {
@@ -215,7 +229,9 @@ func (o *Observation) list(dir string, seen *Seen) {
 func (o *Observation) move(from, to string) {
 	_ = filepath.WalkDir(from, func(below string, _ fs.DirEntry, _ error) error { // what cannot be read moves unseen
 		for _, at := range []string{below, to + below[len(from):]} {
-			o.change(at, o.meet(at))
+			seen := o.meet(at)
+			seen.Consulted, seen.Replaced = seen.Consulted || at == below && !seen.Replaced, true
+			o.change(at, seen)
 		}
 		if moved := o.Files[below]; moved.Origin != "" || moved.First.Exists() {
 			o.Files[to+below[len(from):]].Origin = cmp.Or(moved.Origin, below)

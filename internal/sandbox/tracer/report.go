@@ -43,6 +43,7 @@ const (
 	Read
 	Write // may change its bytes, mode or times
 	Connect
+	Overwrite // a Write that keeps none of its bytes
 )
 
 // A Kind says what a step did with a path. Every kind looks Path up.

@@ -35,7 +35,7 @@ type notification struct {
 type response struct {
 	id    uint64
 	_     int64
-	_     int32
+	errno int32 // negated
 	flags uint32
 }
 
@@ -59,9 +59,10 @@ type trace struct {
 	drop       chan struct{} // closed to end them
 	unshielded bool
 
-	watcher func(Access, Use) // nil but for Watch
-	use     Use               // of the held call
-	stop    int               // a descriptor, or -1
+	watcher func(Access, Use) bool // nil but for Watch
+	barred  bool                   // by the watcher
+	use     Use                    // of the held call
+	stop    int                    // a descriptor, or -1
 }
 
 // Trace serves the listener of a Filter until no process is under it, and closes it.
@@ -77,7 +78,8 @@ func Trace(listener int, view View, mustPoll bool) (Report, error) {
 // Watch is Trace for processes that run on this machine as they are, under a WatchFilter. It tells
 // watcher of each access before that happens, and returns once the descriptor stop can be read.
 // What it reports is why it may have missed something, or "". Talking to another machine counts as that.
-func Watch(listener, stop int, watcher func(Access, Use)) (unsure string, _ error) {
+// Once watcher returns false, that call and every later one fails.
+func Watch(listener, stop int, watcher func(Access, Use) bool) (unsure string, _ error) {
 	t := newTrace(listener, View{Bare: true, Own: []string{"/dev/shm"}}, stop)
 	t.watcher = watcher
 	defer t.dropShields()
@@ -140,6 +142,9 @@ func (t *trace) deserted(milliseconds int) bool {
 // release lets the held call go on.
 func (t *trace) release() error {
 	answer := response{id: t.now.id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}
+	if t.barred {
+		answer = response{id: t.now.id, errno: -int32(unix.EPERM)}
+	}
 	for {
 		switch _, _, errno := unix.RawSyscall(unix.SYS_IOCTL, uintptr(t.listener), unix.SECCOMP_IOCTL_NOTIF_SEND, uintptr(unsafe.Pointer(&answer))); errno {
 		case 0, unix.ENOENT: // the caller was killed
@@ -161,7 +166,7 @@ func (t *trace) doubt(reason string) {
 
 func (t *trace) record(access Access) {
 	if t.watcher != nil {
-		t.watcher(access, t.use)
+		t.barred = t.barred || !t.watcher(access, t.use)
 	} else if !t.recorded[access] {
 		t.recorded[access] = true
 		t.add(access)
