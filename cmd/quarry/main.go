@@ -7,11 +7,13 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/cli"
 	"github.com/quarrylabs/quarry/internal/ninja/local"
+	"github.com/quarrylabs/quarry/internal/ninja/offline"
 	"github.com/quarrylabs/quarry/internal/sandbox"
 )
 
 func main() {
 	sandbox.Main()
 	local.Main()
+	offline.Main()
 	os.Exit(cli.Main())
 }

@@ -26,7 +26,19 @@ func TestCMakeAsAGenerator(t *testing.T) {
 	}
 	rebuild(":")
 	equal(t, "output", w.Shell("result/primes"), "The 100th prime is 541.\n")
-	equal(t, "steps after a comment", rebuild("echo '/* a comment */' >>project/sieve.c"), "CMakeFiles/sieve.dir/sieve.c.o configure")
-	equal(t, "steps after an edit", rebuild("sed -i s/100/104/g project/main.c"), "CMakeFiles/primes.dir/main.c.o configure primes")
+	w.Build("build.json", "--check")
+	equal(t, "steps after a comment", rebuild("echo '/* a comment */' >>project/sieve.c"), "CMakeFiles/sieve.dir/sieve.c.o configure |tree")
+	equal(t, "steps after an edit", rebuild("sed -i s/100/104/g project/main.c"), "CMakeFiles/primes.dir/main.c.o configure primes |tree")
 	equal(t, "output", w.Shell("result/primes"), "The 104th prime is 569.\n")
+}
+
+func TestExamplesRepeat(t *testing.T) {
+	testkit.Need(t, "/usr/bin/cc")
+	w := onShared(t)
+	harness.Check(t, os.CopyFS(w.Dir, os.DirFS(harness.SourcePath(t, "examples"))))
+	w.Shell("echo '/* " + w.Salt + " */' | tee -a hello/main.c >>hello/greet.c") // so that TestExamples shares no step that it expects to run
+	for _, example := range []string{"hello/build.json", "generator/build.json"} {
+		w.Build(example)
+		w.Build(example, "--check")
+	}
 }

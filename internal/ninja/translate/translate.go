@@ -21,13 +21,8 @@ const (
 	treeStep     = "|tree"
 	beforePrefix = "|before "
 	edgePrefix   = "|edge "
+	clashPrefix  = "|clash "
 )
-
-// BuildOutput names the build directory among the outputs of a standalone recipe.
-const BuildOutput = "build-directory"
-
-// maxInlineLayers is how many layers a step has before they get a step of their own.
-const maxInlineLayers = 3
 
 // stepTimeout is long, since ninja has none.
 const stepTimeout = "24h"
@@ -43,8 +38,6 @@ type Step struct {
 	Depfile                 string   // only if ninja would not keep it
 	Directories             []string // that it must make first
 	Portability             command.Portability
-
-	layers []string // what it hands on to those that need it
 }
 
 // Name returns the name of the step in the recipe: the edge's own, wherever a step may have that.
@@ -64,6 +57,7 @@ type stepJSON struct {
 	Inputs    map[string]string `json:"inputs,omitempty"`
 	Layers    []string          `json:"layers,omitempty"`
 	Run       []string          `json:"run,omitempty"`
+	Outputs   map[string]string `json:"outputs,omitempty"`
 	Env       map[string]string `json:"env,omitempty"`
 	Platform  string            `json:"platform,omitempty"`
 	Timeout   string            `json:"timeout,omitempty"`
@@ -99,7 +93,7 @@ func output(name string) string { return name + "^" + step.WorkspaceOutput }
 // Results returns a recipe whose one output is a directory of every step's result. Each step
 // must follow those that it needs. base gives the local path of each part of the base.
 func (t *Translator) Results(steps []*Step, base map[string]string) ([]byte, error) {
-	r, results := t.translate(steps, base), &stepJSON{Inputs: map[string]string{}}
+	r, results := t.translate(steps, base, t.arguments), &stepJSON{Inputs: map[string]string{}}
 	for _, s := range steps {
 		if s.Text != "" {
 			results.Inputs[content.Sum([]byte(s.Output)).Hex()[:32]] = output(s.Name())
@@ -109,59 +103,19 @@ func (t *Translator) Results(steps []*Step, base map[string]string) ([]byte, err
 	return json.Marshal(r)
 }
 
-// An Offer is a file that a step leaves.
-type Offer struct {
-	Name string // as the manifest spells it
-	Path string // absolute
-	Step *Step
-}
-
-// Standalone returns a recipe for people and generators. It gives each offer by its name,
-// with "-" for "/", and as BuildOutput the build directory with all that the steps leave in it.
-func (t *Translator) Standalone(steps []*Step, base map[string]string, offers []Offer) ([]byte, error) {
-	r, tree := t.translate(steps, base), &stepJSON{Layers: []string{output(baseStep)}}
-	for _, s := range steps {
-		if s.Text != "" {
-			tree.Layers = append(tree.Layers, output(s.Name()))
-		}
-	}
-	selection := func(name, absolute string) string {
-		inTree, _ := t.Workspace.InTree(absolute)
-		return output(name) + "/" + strings.ReplaceAll(inTree, "^", "^^")
-	}
-	for _, offer := range offers {
-		if name := strings.NewReplacer("/", "-", "^", "-").Replace(offer.Name); recipe.CheckOutputName(name) == nil {
-			r.Outputs[name] = selection(offer.Step.Name(), offer.Path)
-		}
-	}
-	r.Steps[treeStep], r.Outputs[BuildOutput] = tree, selection(treeStep, t.Workspace.Dir)
-	return json.MarshalIndent(r, "", "  ")
-}
-
-func (t *Translator) translate(steps []*Step, base map[string]string) recipeJSON {
+// translate returns the steps without any outputs. A command is given by its step.
+func (t *Translator) translate(steps []*Step, base map[string]string, command func(*Step) []string) recipeJSON {
 	r := recipeJSON{map[string]*stepJSON{baseStep: {Inputs: base}}, map[string]string{}}
 	commands := make([][]string, len(steps))
-	parallel.For(len(steps), func(i int) { commands[i] = t.arguments(steps[i]) })
+	parallel.For(len(steps), func(i int) { commands[i] = command(steps[i]) })
+	layers := newLayering(steps, r.Steps)
 	for i, s := range steps {
-		has := map[string]bool{}
-		for _, need := range s.Needs {
-			for _, layer := range need.layers {
-				if !has[layer] {
-					has[layer], s.layers = true, append(s.layers, layer)
-				}
+		if before := layers.before(i); s.Text != "" {
+			r.Steps[s.Name()] = &stepJSON{
+				Layers: append([]string{output(baseStep)}, before...), Run: commands[i], Env: s.Env, Platform: t.platform, Timeout: stepTimeout,
+				Workspace: &workspaceJSON{t.mounts, t.Workspace.Dir, s.Portability.Possible, t.Workspace.Root},
 			}
 		}
-		if len(s.layers) > maxInlineLayers { // its merge is then remembered whatever the base is
-			r.Steps[beforePrefix+s.Name()], s.layers = &stepJSON{Layers: s.layers}, []string{output(beforePrefix + s.Name())}
-		}
-		if s.Text == "" {
-			continue
-		}
-		r.Steps[s.Name()] = &stepJSON{
-			Layers: append([]string{output(baseStep)}, s.layers...), Run: commands[i], Env: s.Env, Platform: t.platform, Timeout: stepTimeout,
-			Workspace: &workspaceJSON{t.mounts, t.Workspace.Dir, s.Portability.Possible, t.Workspace.Root},
-		}
-		s.layers = append(s.layers, output(s.Name()))
 	}
 	return r
 }

@@ -1,0 +1,165 @@
+package offline
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// The first arguments with which steps run the program.
+const (
+	edgeVerb   = "--as-edge"
+	resultVerb = "--as-result"
+)
+
+// Main does a step's work and exits, if this process is one.
+func Main() {
+	var err error
+	switch args := os.Args[1:]; {
+	case len(args) > 2 && args[0] == edgeVerb:
+		var run Run
+		if err = json.Unmarshal([]byte(args[1]), &run); err == nil {
+			err = run.do(args[2:])
+		}
+	case len(args) == 1 && args[0] == resultVerb:
+		err = makeResult()
+	default:
+		return
+	}
+	if exit, failed := errors.AsType[*exec.ExitError](err); failed {
+		if status := exit.Sys().(syscall.WaitStatus); status.Signaled() {
+			fmt.Fprintln(os.Stderr, status.Signal())
+			os.Exit(128 + int(status.Signal()))
+		}
+		os.Exit(exit.ExitCode())
+	} else if err != nil {
+		fmt.Fprintln(os.Stderr, "quarry:", err)
+		os.Exit(1)
+	}
+	os.Exit(0)
+}
+
+// A Run is what the step of an edge is told. That of a plain edge never reads the plan, and so does not depend on it.
+type Run struct {
+	Name    string
+	Plain   bool     `json:",omitempty"`
+	Outputs []string `json:",omitempty"` // as in its Edge
+	Umask   int      // the generator's
+	Depfile string   `json:",omitempty"` // only if ninja would not keep it
+	// Timeless leaves one time on all files, as a plain edge has.
+	Timeless bool `json:",omitempty"`
+}
+
+// Arguments returns what runs a command as the edge.
+func (r Run) Arguments(command []string) []string {
+	text, _ := json.Marshal(r) // it has no field that can fail
+	return append([]string{PartsDir + "/" + ProgramFile, edgeVerb, string(text)}, command...)
+}
+
+func (r Run) do(command []string) error {
+	if temp := filepath.Join(PartsDir, TempDir); lookAt(temp) != nil {
+		if err := copyTree("/tmp", temp); err != nil {
+			return err
+		}
+	}
+	gone, err := readRemovals(PartsDir)
+	if err == nil {
+		err = remove(gone)
+	}
+	if err != nil {
+		return err
+	}
+	if r.Plain {
+		err = r.executePlain(command)
+	} else {
+		err = r.executeAndNote(command)
+	}
+	for _, path := range gone {
+		if err == nil && lookAt(path) != nil {
+			err = writePart(removalsDir, path, nil)
+		}
+	}
+	return err
+}
+
+func (r Run) execute(command []string) error {
+	process := exec.Command(command[0], command[1:]...)
+	process.Stdout, process.Stderr = os.Stdout, os.Stderr
+	own := syscall.Umask(r.Umask)
+	err := process.Run()
+	if syscall.Umask(own); err == nil && r.Depfile != "" {
+		if err = os.Remove(r.Depfile); errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+	}
+	return err
+}
+
+// executePlain looks only at the outputs, since a plain edge can remove nothing else.
+func (r Run) executePlain(command []string) error {
+	existed := slices.DeleteFunc(slices.Clone(r.Outputs), func(path string) bool { return lookAt(path) == nil })
+	err := r.execute(command)
+	for _, path := range existed {
+		if err == nil && lookAt(path) == nil {
+			err = writePart(removalsDir, path, []byte(path))
+		}
+	}
+	return err
+}
+
+func (r Run) executeAndNote(command []string) error {
+	var plan Plan
+	if err := readJSON(filepath.Join(PartsDir, PlanFile), &plan); err != nil {
+		return err
+	}
+	dir, err := syscall.Getwd()
+	if err != nil {
+		return err
+	}
+	past, err := plan.historyOf(slices.IndexFunc(plan.Edges, func(e Edge) bool { return e.Name == r.Name }))
+	if err != nil {
+		return err
+	}
+	// Asking about a source would have the step run again after each edit to it.
+	ofBuild := func(path Path) bool { return past[path].Path != "" || step.Within(string(path), dir) }
+	if err := errors.Join(plan.removeOwn(func(_, absolute string) string { return absolute }), past.replay(!r.Timeless)); err != nil {
+		return err
+	}
+	before, err := takeSurvey(plan.Mounts, ofBuild)
+	if err != nil {
+		return err
+	}
+	began := time.Now()
+	if err := r.execute(command); err != nil {
+		return err
+	}
+	after, err := takeSurvey(plan.Mounts, func(path Path) bool {
+		was, existed := before[path]
+		return !existed || !was.kind.IsRegular() || was.info != nil
+	})
+	if err != nil {
+		return err
+	}
+	changes, err := after.since(before, began, r.Name)
+	if err != nil {
+		return err
+	}
+	for _, change := range changes {
+		if change.Removed {
+			if err := writePart(removalsDir, string(change.Path), []byte(change.Path)); err != nil {
+				return err
+			}
+		}
+	}
+	notes, _ := json.Marshal(changes) // they have no field that can fail
+	return writePart(notesDir, r.Name, notes)
+}

@@ -1,0 +1,156 @@
+// Package offline is what the steps of a translated recipe run, so that together they leave what ninja would.
+//
+// A layer holds the bytes that a step wrote. Under ninja an edge also finds the removals, modes, times and hard links
+// of those before it. So each step has a second mount, at PartsDir, in which it notes those for the steps that follow.
+// A last step fails if two edges that nothing orders have written one file.
+package offline
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"strconv"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// The second mount, and what it holds.
+const (
+	PartsMount = "parts"
+	PartsDir   = "/.quarry"
+
+	ProgramFile = "quarry"
+	PlanFile    = "plan.json"
+	// TempDir is a copy of the generator's /tmp.
+	TempDir = "tmp"
+
+	notesDir    = "notes"    // a list of changes for each edge that is not plain
+	removalsDir = "removals" // a file for each path that was removed: the path, or nothing once it is back
+)
+
+// LayersDir is the input of the last step that has the layer of each edge, under its Key.
+const LayersDir = "layers"
+
+// A Plan is the graph of a translation.
+type Plan struct {
+	Mounts []step.Place // without PartsMount
+	// Generator is what the generator has done that the steps' inputs do not show.
+	Generator []Change
+	// Own are the files of the translation itself, which ninja's edges would not find.
+	Own   []Path
+	Edges []Edge // each after its Needs
+}
+
+// An Edge is one of the manifest's.
+type Edge struct {
+	Name  string
+	Needs []int `json:",omitempty"`
+	Phony bool  `json:",omitempty"`
+	// Plain says that it only compiles, links or archives. So it neither minds modes and times, nor leaves more than bytes.
+	Plain   bool     `json:",omitempty"`
+	Outputs []string `json:",omitempty"` // absolute; only if it is plain
+}
+
+// Key returns a file name for a text.
+func Key(text string) string { return content.Sum([]byte(text)).Hex()[:32] }
+
+// A Path is absolute. It keeps bytes that are not UTF-8 in JSON.
+type Path string
+
+// MarshalText implements encoding.TextMarshaler.
+func (p Path) MarshalText() ([]byte, error) { return strconv.AppendQuote(nil, string(p)), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (p *Path) UnmarshalText(text []byte) error {
+	plain, err := strconv.Unquote(string(text))
+	*p = Path(plain)
+	return err
+}
+
+func readJSON(file string, value any) error {
+	data, err := os.ReadFile(file)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(data, value)
+}
+
+// removeOwn takes the absolute path at which each of the mounts' paths is found.
+func (p *Plan) removeOwn(locate func(inTree, absolute string) string) error {
+	for _, own := range p.Own {
+		if inTree, held := p.inTree(string(own)); held {
+			if err := os.RemoveAll(locate(inTree, string(own))); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (p *Plan) inTree(absolute string) (string, bool) {
+	return (&step.Workspace{Mounts: p.Mounts}).InTree(absolute)
+}
+
+// ancestors marks the edges that one needs at any remove.
+func (p *Plan) ancestors(edge int) []bool {
+	marked := make([]bool, edge)
+	for i := edge; i >= 0; i-- {
+		if i == edge || marked[i] {
+			for _, need := range p.Edges[i].Needs {
+				marked[need] = true
+			}
+		}
+	}
+	return marked
+}
+
+// An act is what an edge has done to a path.
+type act uint8
+
+const (
+	wrote act = iota
+	removed
+	needsDirectory
+)
+
+// writers finds edges whose order would decide what a path holds, and which have no order.
+type writers struct {
+	*Plan
+	byPath map[Path]*[needsDirectory + 1][]int
+}
+
+func newWriters(plan *Plan) *writers {
+	return &writers{plan, map[Path]*[needsDirectory + 1][]int{}}
+}
+
+// add takes the acts of the edges in the plan's order.
+func (w *writers) add(edge int, acts map[Path]act) error {
+	var ancestors []bool
+	var clash Path
+	var rival int
+	for path, own := range acts {
+		if w.byPath[path] == nil {
+			w.byPath[path] = new([needsDirectory + 1][]int)
+		}
+		for kind, others := range w.byPath[path] {
+			if act(kind) == own && own != wrote {
+				continue
+			}
+			for _, other := range others {
+				if ancestors == nil {
+					ancestors = w.ancestors(edge)
+				}
+				if !ancestors[other] && path > clash { // the same one in each run, and a file before its directory
+					clash, rival = path, other
+				}
+			}
+		}
+		w.byPath[path][own] = append(w.byPath[path][own], edge)
+	}
+	if clash != "" {
+		return fmt.Errorf("the edges %s and %s both change %s, and neither waits for the other; make one depend on the other",
+			w.Edges[rival].Name, w.Edges[edge].Name, clash)
+	}
+	return nil
+}

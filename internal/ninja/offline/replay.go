@@ -1,0 +1,152 @@
+package offline
+
+// This file makes a step's tree what the edges before it have left.
+
+import (
+	"errors"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/builder/blobs"
+)
+
+// readRemovals returns the paths that the layers hold and that are gone, sorted.
+func readRemovals(parts string) (paths []string, _ error) {
+	dir := filepath.Join(parts, removalsDir)
+	entries, err := os.ReadDir(dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	for _, entry := range entries {
+		path, err := os.ReadFile(filepath.Join(dir, entry.Name()))
+		if err != nil {
+			return nil, err
+		}
+		if len(path) > 0 {
+			paths = append(paths, string(path))
+		}
+	}
+	slices.Sort(paths)
+	return paths, nil
+}
+
+func writePart(dir, name string, data []byte) error {
+	dir = filepath.Join(PartsDir, dir)
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join(dir, Key(name)), data, 0o644)
+}
+
+// lookAt returns what is at an absolute path, or nil if that is nothing or can only be reached through a link.
+func lookAt(path string) fs.FileInfo {
+	if dir, err := filepath.EvalSymlinks(filepath.Dir(path)); err != nil || dir != filepath.Dir(path) {
+		return nil
+	}
+	info, _ := os.Lstat(path) // nil says it
+	return info
+}
+
+// remove takes sorted paths. A directory stays if an edge that knew nothing of its removal has put something in it.
+func remove(paths []string) error {
+	for _, path := range slices.Backward(paths) {
+		if lookAt(path) == nil {
+			continue
+		}
+		if err := os.Remove(path); err != nil && !errors.Is(err, syscall.ENOTEMPTY) {
+			return err
+		}
+	}
+	return nil
+}
+
+// A history is the last change of each path. In place of the clock's time, an
+// edge's files have one that is later than all before it, and the same in each run.
+type history map[Path]Change
+
+// historyOf gathers the changes of the generator and of an edge's ancestors.
+func (p *Plan) historyOf(edge int) (history, error) {
+	h, rivals, clocks := history{}, newWriters(p), make([]int64, edge)
+	start := h.add(p.Generator, blobs.FixedTime*int64(time.Second))
+	for i, needed := range p.ancestors(edge) {
+		if !needed {
+			continue
+		}
+		changes, err := p.changesOf(i, PartsDir)
+		if err == nil {
+			err = rivals.add(i, actsOf(changes))
+		}
+		if err != nil {
+			return nil, err
+		}
+		clock := start
+		for _, need := range p.Edges[i].Needs {
+			clock = max(clock, clocks[need])
+		}
+		clocks[i] = h.add(changes, clock)
+	}
+	return h, nil
+}
+
+func (p *Plan) changesOf(edge int, parts string) (changes []Change, err error) {
+	e := &p.Edges[edge]
+	if !e.Plain && !e.Phony {
+		err = readJSON(filepath.Join(parts, notesDir, Key(e.Name)), &changes)
+		return changes, err
+	}
+	for _, output := range e.Outputs {
+		changes = append(changes, Change{Path: Path(output)})
+	}
+	return changes, nil
+}
+
+// add returns the time that it has given to changes, which come after another.
+func (h history) add(changes []Change, after int64) int64 {
+	now := time.Now().UnixNano()
+	for _, change := range changes {
+		if change.Time != nil && *change.Time < now {
+			after = max(after, *change.Time)
+		}
+	}
+	after += int64(time.Second)
+	for _, change := range changes {
+		if change.Time == nil {
+			change.Time = &after
+		}
+		h[change.Path] = change
+	}
+	return after
+}
+
+// replay gives the files their hard links, modes and perhaps times.
+func (h history) replay(times bool) error {
+	firstNames := map[string]string{}
+	for _, path := range slices.Backward(slices.Sorted(maps.Keys(h))) { // a directory may end up closed
+		change, name := h[path], string(path)
+		info := lookAt(name)
+		if change.Removed || info == nil || info.Mode().Type() != change.Mode.Type() || info.Mode()&fs.ModeSymlink != 0 {
+			continue
+		}
+		var errs []error
+		if first, linked := firstNames[change.Inode]; linked {
+			errs = append(errs, os.Remove(name), os.Link(first, name))
+		} else if change.Inode != "" {
+			firstNames[change.Inode] = name
+		}
+		if change.Mode != 0 && change.Mode != info.Mode() {
+			errs = append(errs, os.Chmod(name, change.Mode))
+		}
+		if times && !info.IsDir() {
+			errs = append(errs, os.Chtimes(name, time.Time{}, time.Unix(0, *change.Time)))
+		}
+		if err := errors.Join(errs...); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,64 @@
+package offline
+
+import (
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"strings"
+
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// ResultArguments returns the command of the last step. That is no workspace step, and each mount is one of its outputs.
+func ResultArguments() []string { return []string{PartsMount + "/" + ProgramFile, resultVerb} }
+
+// makeResult checks the order of each path's writers, and carries out the removals.
+func makeResult() error {
+	var plan Plan
+	if err := readJSON(filepath.Join(PartsMount, PlanFile), &plan); err != nil {
+		return err
+	}
+	rivals := newWriters(&plan)
+	for i, edge := range plan.Edges {
+		if edge.Phony {
+			continue
+		}
+		changes, err := plan.changesOf(i, PartsMount)
+		if err != nil {
+			return err
+		}
+		acts := actsOf(changes)
+		for _, mount := range plan.Mounts {
+			if err := addLayer(acts, filepath.Join(step.DefaultDir, LayersDir, Key(edge.Name), mount.Name), mount.Path); err != nil {
+				return err
+			}
+		}
+		if err := rivals.add(i, acts); err != nil {
+			return err
+		}
+	}
+	gone, err := readRemovals(PartsMount)
+	if err != nil {
+		return err
+	}
+	for i, path := range gone {
+		inTree, _ := plan.inTree(path) // it was found in a mount
+		gone[i] = filepath.Join(step.DefaultDir, inTree)
+	}
+	return errors.Join(remove(gone), plan.removeOwn(func(inTree, _ string) string { return inTree }))
+}
+
+// addLayer adds what the part of a layer for one mount holds.
+func addLayer(acts map[Path]act, dir, mount string) error {
+	if lookAt(dir) == nil {
+		return nil
+	}
+	return filepath.WalkDir(dir, func(name string, entry fs.DirEntry, err error) error {
+		if path := Path(mount + strings.TrimPrefix(name, dir)); err == nil && entry.IsDir() {
+			acts[path] = needsDirectory
+		} else {
+			acts[path] = wrote
+		}
+		return err
+	})
+}

@@ -1,0 +1,281 @@
+package ninja
+
+// This file translates a whole build into a recipe that needs no client.
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"unicode/utf8"
+
+	"github.com/quarrylabs/quarry/internal/ninja/manifest"
+	"github.com/quarrylabs/quarry/internal/ninja/offline"
+	"github.com/quarrylabs/quarry/internal/ninja/translate"
+	"github.com/quarrylabs/quarry/internal/sandbox"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// compiledEndings are those of files that are compiled or linked on their own, and so never included.
+var compiledEndings = []string{".c", ".cc", ".cpp", ".cxx", ".o", ".a", ".so"}
+
+// partsEnding makes the name of the directory beside a recipe that holds its plan.
+const partsEnding = ".parts"
+
+// A translation is a build on its way to a recipe.
+type translation struct {
+	*build
+	inStep    bool
+	workspace *step.Workspace
+	env       map[string]string
+	umask     int
+	logged    []string // the outputs that ninja has built, sorted
+
+	plan  offline.Plan
+	steps []*translate.Step // in the plan's order
+	runs  map[*translate.Step]offline.Run
+	index map[*task]int
+}
+
+// WriteRecipe writes the translation of a freshly configured build directory, for a generator step to leave behind. That step's
+// machine is the builders', so every edge is a step, and gets all that the generator has. Elsewhere the steps get the project alone.
+func (p *Project) WriteRecipe(file string) error {
+	dir, err := realDir(filepath.Dir(file))
+	if err != nil {
+		return &InputError{err}
+	}
+	file = filepath.Join(dir, filepath.Base(file))
+	if due, err := p.dueGenerators(); err != nil {
+		return err
+	} else if len(due) > 0 {
+		return &InputError{fmt.Errorf("%s is out of date, and ninja would write it again; configure after the last change to its sources", p.options.File)}
+	}
+	b, err := newBuild(p, nil)
+	if err != nil {
+		return err
+	}
+	x, err := newTranslation(b)
+	if err != nil {
+		return &InputError{err}
+	}
+	b.orderCompiles()
+	for _, t := range b.tasks {
+		if err := x.add(t); err != nil {
+			return &InputError{err}
+		}
+	}
+	offers := x.offers()
+	base, err := x.writeParts(file)
+	if err != nil {
+		return err
+	}
+	x.workspace.Mounts = append(slices.Clone(x.workspace.Mounts), step.Place{Name: offline.PartsMount, Path: offline.PartsDir})
+	recipe, err := translate.New(x.workspace, p.options.Platform).Standalone(x.steps, x.runs, base, offers)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(file, append(recipe, '\n'), 0o666)
+}
+
+func newTranslation(b *build) (*translation, error) {
+	x := &translation{
+		build: b, inStep: offline.InStep(), workspace: b.layout.Workspace(), logged: b.logs.Outputs(),
+		env:  map[string]string{"PYTHONDONTWRITEBYTECODE": "1"}, // edges that share a module would each write its cache
+		runs: map[*translate.Step]offline.Run{}, index: map[*task]int{},
+	}
+	x.umask = syscall.Umask(0)
+	syscall.Umask(x.umask)
+	if x.inStep {
+		x.workspace.Mounts = []step.Place{{Name: "0", Path: step.DefaultDir}}
+	}
+	for _, variable := range os.Environ() {
+		// A user's own environment may hold secrets.
+		if name, value, _ := strings.Cut(variable, "="); x.inStep || b.machine.Env[name] == value && value != "" {
+			x.env[name] = value
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(x.env)) {
+		if !utf8.ValidString(name + "=" + x.env[name]) {
+			return nil, fmt.Errorf("the variable %q is not UTF-8, as all text in a recipe must be", name)
+		}
+	}
+	if !x.holds(b.runner.Dir) {
+		return nil, fmt.Errorf("the build directory %s is outside %s, which is all that a generator can hand on", b.runner.Dir, step.DefaultDir)
+	} else if !utf8.ValidString(b.runner.Dir + b.layout.Source) {
+		return nil, fmt.Errorf("the path %q or %q is not UTF-8, as all text in a recipe must be", b.runner.Dir, b.layout.Source)
+	}
+	x.plan.Mounts = x.workspace.Mounts
+	return x, nil
+}
+
+func (x *translation) holds(absolute string) bool {
+	_, held := x.workspace.InTree(absolute)
+	return held
+}
+
+// orderCompiles has compiles wait for every generated file that they could include, since nobody will verify their steps.
+func (b *build) orderCompiles() {
+	for _, maker := range b.tasks {
+		includable := func(name string) bool { return !slices.Contains(compiledEndings, path.Ext(name)) }
+		if b.runsNothing(maker) || b.jobOf(maker) != nil && !maker.job.Copies || !slices.ContainsFunc(maker.outputNames(), includable) {
+			continue
+		}
+		for _, t := range slices.DeleteFunc(slices.Clone(b.tasks), func(t *task) bool {
+			return t == maker || b.jobOf(t) == nil || !t.job.Compiles() || b.dependsOn(maker, t)
+		}) {
+			b.follow(t, maker)
+		}
+	}
+}
+
+// add puts a task in the plan, after those that it needs.
+func (x *translation) add(t *task) error {
+	if _, added := x.index[t]; added {
+		return nil
+	}
+	s, edge := &translate.Step{Output: t.name}, offline.Edge{Name: t.name}
+	for _, need := range t.allNeeds() {
+		if err := x.add(need); err != nil {
+			return err
+		}
+		s.Needs, edge.Needs = append(s.Needs, x.steps[x.index[need]]), append(edge.Needs, x.index[need])
+	}
+	err := errors.New("its name is not UTF-8, as all text in a recipe must be")
+	if utf8.ValidString(t.name) {
+		err = x.fill(t, s, &edge)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %s cannot be a step of a recipe, since %w", t.Position, t.name, err)
+	}
+	x.index[t], x.steps, x.plan.Edges = len(x.steps), append(x.steps, s), append(x.plan.Edges, edge)
+	return nil
+}
+
+func (x *translation) fill(t *task, s *translate.Step, edge *offline.Edge) error {
+	if edge.Phony = x.runsNothing(t) || t.command() == "" || x.isFreshGenerator(t); edge.Phony {
+		return nil
+	}
+	switch {
+	case t.Dyndep != nil:
+		return errors.New("it has a dyndep file")
+	case t.Console():
+		return errors.New("it is in the console pool")
+	}
+	s.Text, s.Rspfile, s.RspfileContent, s.Env = t.command(), t.Rspfile(), t.RspfileContent(), x.env
+	edge.Plain = x.jobOf(t) != nil && !t.job.Copies && x.umask == sandbox.Umask && x.declarations.Find(t.Rule, t.outputNames()) == nil
+	run := offline.Run{Name: t.name, Plain: edge.Plain, Umask: x.umask, Timeless: hasPrecompiledHeader(t.Edge)}
+	if t.Deps() == "gcc" {
+		run.Depfile = t.Depfile()
+	}
+	texts := []string{s.Text, s.Rspfile, s.RspfileContent, run.Depfile}
+	for _, id := range t.outputs {
+		file, dir := x.files.Path(id), x.files.Path(x.files.Parent(id))
+		if texts = append(texts, file); !x.holds(file) {
+			return fmt.Errorf("it writes %s, outside the project", file)
+		}
+		if dir != x.runner.Dir && !slices.Contains(s.Directories, dir) { // an earlier edge may have removed it
+			s.Directories = append(s.Directories, dir)
+		}
+		if edge.Plain {
+			edge.Outputs = append(edge.Outputs, file)
+		}
+	}
+	if !utf8.ValidString(strings.Join(texts, "\x00")) {
+		return errors.New("its command or a path of its outputs is not UTF-8, as all text in a recipe must be")
+	}
+	for _, name := range t.outputNames() {
+		if _, built := slices.BinarySearch(x.logged, name); built && x.exists(name) {
+			return fmt.Errorf("%s is left from a build, and steps would take it for a source; configure a fresh directory", name)
+		}
+	}
+	run.Outputs = edge.Outputs
+	x.runs[s] = run
+	return nil
+}
+
+// isFreshGenerator reports whether ninja would skip an edge even with no log, as it does a generator whose outputs are new enough.
+func (x *translation) isFreshGenerator(t *task) bool {
+	return t.Generator() && !x.isStale(t)
+}
+
+func (x *translation) isStale(t *task) bool {
+	return t.always || !x.runsNothing(t) && (!t.Generator() || x.runner.Outdated(t.Edge, x.logs)) ||
+		slices.ContainsFunc(slices.Concat(t.Inputs, t.Implicit), func(input *manifest.Node) bool {
+			return input.Producer != nil && x.isStale(x.byEdge[input.Producer.ID])
+		})
+}
+
+// hasPrecompiledHeader reports whether an edge makes or takes a file of Clang's that holds the times of headers, and is refused if they differ.
+func hasPrecompiledHeader(edge *manifest.Edge) bool {
+	return slices.ContainsFunc(slices.Concat(edge.AllOutputs(), edge.AllInputs()), func(node *manifest.Node) bool {
+		return slices.Contains([]string{".pch", ".gch", ".pcm"}, path.Ext(node.Path))
+	})
+}
+
+// offers returns the targets' files, and whatever else in the manifest has the name that one of those gets.
+func (x *translation) offers() (offers []translate.Offer) {
+	offered := map[*manifest.Node]bool{}
+	for _, node := range targetFiles(x.targets) {
+		if node.Producer != nil && !x.byEdge[node.Producer.ID].always && !x.generators[node.Producer] && utf8.ValidString(node.Path) {
+			offered[node], offers = true, append(offers, translate.Offer{Name: node.Path, Path: x.files.Path(x.locate(node.Path))})
+		}
+	}
+	for _, offer := range slices.Clone(offers) {
+		other := x.graph.Nodes[translate.OutputName(offer.Name)]
+		if other == nil || offered[other] {
+			continue
+		}
+		if files := targetFiles([]*manifest.Node{other}); len(files) != 1 || files[0].Path != offer.Name {
+			offers = append(offers, translate.Offer{Name: other.Path})
+		}
+	}
+	return offers
+}
+
+// writeParts writes what the steps need beside the recipe, and returns the local path of each of their inputs.
+func (x *translation) writeParts(file string) (map[string]string, error) {
+	parts := file + partsEnding
+	program, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	if x.inStep {
+		if x.plan.Generator, err = offline.Settle(x.plan.Mounts); err != nil {
+			return nil, err
+		}
+	}
+	x.plan.Own = []offline.Path{offline.Path(file), offline.Path(parts)}
+	hasTemp, err := offline.WriteParts(parts, &x.plan, x.inStep)
+	if err != nil {
+		return nil, err
+	}
+	if x.inStep && !x.holds(program) { // a recipe can name nothing else
+		data, err := os.ReadFile(program)
+		if program = filepath.Join(parts, offline.ProgramFile); err == nil {
+			err = os.WriteFile(program, data, 0o777)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	base := map[string]string{
+		offline.PartsMount + "/" + offline.ProgramFile: program,
+		offline.PartsMount + "/" + offline.PlanFile:    filepath.Join(parts, offline.PlanFile),
+	}
+	if hasTemp {
+		base[offline.PartsMount+"/"+offline.TempDir] = filepath.Join(parts, offline.TempDir)
+	}
+	for _, mount := range x.plan.Mounts {
+		base[mount.Name] = mount.Path
+	}
+	for name, absolute := range base {
+		relative, _ := filepath.Rel(filepath.Dir(file), absolute) // both are absolute
+		base[name] = "./" + strings.ReplaceAll(relative, "^", "^^")
+	}
+	return base, nil
+}

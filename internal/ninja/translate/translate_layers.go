@@ -1,0 +1,76 @@
+package translate
+
+import (
+	"fmt"
+	"math/big"
+	"slices"
+)
+
+// maxInlineLayers is how many layers a step has before they get a step of their own.
+const maxInlineLayers = 3
+
+// A layering lays the outputs of a step's ancestors over each other, each once, and after all that it needs.
+type layering struct {
+	steps  []*Step
+	index  map[*Step]int
+	views  []*view          // of each step so far
+	shared map[string]*view // by needs
+	recipe map[string]*stepJSON
+}
+
+// A view is what lies under the steps that have the same needs.
+type view struct {
+	ancestors big.Int // a bit for each
+	count     int
+	layers    []string
+}
+
+func newLayering(steps []*Step, recipe map[string]*stepJSON) *layering {
+	l := &layering{steps: steps, index: make(map[*Step]int, len(steps)), shared: map[string]*view{"[]": {}}, recipe: recipe}
+	for i, s := range steps {
+		l.index[s] = i
+	}
+	return l
+}
+
+// before returns the layers of each step in turn.
+func (l *layering) before(i int) []string {
+	var needs []int
+	for _, need := range l.steps[i].Needs {
+		needs = append(needs, l.index[need])
+	}
+	slices.Sort(needs)
+	key := fmt.Sprint(needs)
+	if l.shared[key] == nil {
+		l.shared[key] = l.newView(l.steps[i], needs)
+	}
+	l.views = append(l.views, l.shared[key])
+	return l.views[i].layers
+}
+
+// newView builds on the largest view among the needs. No other can be used whole: it would bring back the older state of a file.
+func (l *layering) newView(s *Step, needs []int) *view {
+	largest := l.views[slices.MaxFunc(needs, func(a, b int) int { return l.views[a].count - l.views[b].count })]
+	v := &view{count: largest.count, layers: slices.Clone(largest.layers)}
+	v.ancestors.Set(&largest.ancestors)
+	var added []int
+	for pending := slices.Clone(needs); len(pending) > 0; pending = pending[1:] {
+		if i := pending[0]; v.ancestors.Bit(i) == 0 {
+			v.ancestors.SetBit(&v.ancestors, i, 1)
+			added = append(added, i)
+			for _, need := range l.steps[i].Needs {
+				pending = append(pending, l.index[need])
+			}
+		}
+	}
+	slices.Sort(added)
+	for _, i := range added {
+		if v.count++; l.steps[i].Text != "" {
+			v.layers = append(v.layers, output(l.steps[i].Name()))
+		}
+	}
+	if len(v.layers) > maxInlineLayers { // its merge is then remembered whatever the base is
+		l.recipe[beforePrefix+s.Name()], v.layers = &stepJSON{Layers: v.layers}, []string{output(beforePrefix + s.Name())}
+	}
+	return v
+}

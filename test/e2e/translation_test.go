@@ -1,0 +1,136 @@
+package e2e_test
+
+import (
+	"cmp"
+	"os"
+	"testing"
+
+	"github.com/quarrylabs/quarry/internal/testkit"
+	"github.com/quarrylabs/quarry/test/harness"
+)
+
+// A translated is a project that one step builds with ninja, and another translates.
+type translated struct {
+	// edges end the manifest in p/build. Its rule "sh" runs $c, and "stamp" then touches the output.
+	edges     string
+	files     names
+	configure string // runs first in both steps
+	env       names
+	// output is the one that is selected, and file its path in the build directory. Both default to the whole.
+	output, file string
+	// failure is part of the message with which the translation or its build must fail.
+	failure string
+}
+
+func (c translated) write(t *testing.T, w *harness.Workspace) {
+	testkit.Need(t, "/usr/bin/ninja", "/usr/bin/cc")
+	if c.edges != "" {
+		w.Write("work/p/build/build.ninja", "rule sh\n  command = $c\nrule stamp\n  command = ($c) && touch $out\n"+c.edges+"\n")
+	}
+	for name, text := range c.files {
+		w.Write("work/"+name, text)
+	}
+	harness.Check(t, os.Symlink(harness.Program(t), w.Path("quarry")))
+	given := inputs{".": "./work", "quarry": "./quarry"}
+	w.WriteRecipe("build.json", recipe{
+		Steps: steps{
+			"ninja": {
+				Run:    []string{"sh", "-ec", c.configure + "\nninja -j1 -C p/build; rm -f p/build/.ninja_*"},
+				Inputs: given, Env: c.env, Outputs: names{"out": "p/build" + c.file},
+			},
+			"configure": {
+				Run:    []string{"sh", "-ec", c.configure + "\n./quarry ninja -C p/build --recipe p/build/r.json"},
+				Inputs: given, Env: c.env, Recipes: names{"out": "p/build/r.json"},
+			},
+		},
+		Outputs: names{"ninja": "ninja^out", "quarry": "configure^out^" + cmp.Or(c.output, "build-directory")},
+	})
+}
+
+func (c translated) check(t *testing.T) {
+	w := onShared(t)
+	c.write(t, w)
+	if c.failure != "" {
+		contains(t, "failure", w.BuildFails("step_failed", "build.json^quarry").Failure.Message, c.failure)
+	} else if outputs := w.Build("build.json", "-o", "result").Outputs; outputs["quarry"] != outputs["ninja"] {
+		t.Errorf("the outputs differ from ninja's:\n%s", w.Shell("diff -ra result/ninja result/quarry || :"))
+	}
+}
+
+// chain returns edges that run commands one after another.
+func chain(commands ...string) (edges string) {
+	previous := ""
+	for _, command := range commands {
+		edges += "build s" + previous + "x: stamp"
+		if previous != "" {
+			edges += " s" + previous
+		}
+		edges, previous = edges+"\n  c = "+command+"\n", previous+"x"
+	}
+	return edges
+}
+
+const twoNames = "build tools-dump: sh\n  c = echo top >tools-dump\nbuild tools/dump: sh\n  c = echo below >tools/dump\n"
+
+func TestTranslationLeavesNinjasFiles(t *testing.T) {
+	header := names{"p/a.c": "#include <search.h>\n", "sdk/search.h": "int pinned;\n"}
+	const compile = "build a.o: sh ../a.c\n  c = cc -c ../a.c -o a.o "
+	for name, c := range map[string]translated{
+		"input beside the project": {files: header, edges: compile + "-I/build/sdk"},
+		"generator's /tmp":         {files: header, configure: "mv sdk /tmp", edges: compile + "-I/tmp/sdk"},
+		"variables":                {env: names{"OWN": "given"}, configure: "export LATE=set", edges: chain("echo $$OWN $$LATE >seen")},
+		"umask":                    {configure: "umask 027", edges: "build a: sh\n  c = touch a\nbuild b: sh a\n  c = stat -c %a a >b"},
+		"depfile":                  {files: header, edges: compile + "-MD -MF a.d\n  deps = gcc\n  depfile = a.d"},
+		"sibling's older layer": {edges: "build info: sh\n  c = echo draft >info\nbuild finish: stamp info\n  c = echo final >info\n" +
+			"build a: stamp info\n  c = :\nbuild b: stamp info\n  c = :\nbuild c: stamp info\n  c = :\nbuild tool: stamp a b c\n  c = :\n" +
+			"build packed: sh finish tool\n  c = cp info packed"},
+		"removals": {files: names{"p/source": ""}, edges: chain(
+			"mkdir -p d/e; echo 1 | tee d/key d/back d/e/f; touch d/$$(printf '\\265')", "rm -r d ../source; mkdir d", "echo 1 >d/back", "find .. ! -name '.ninja_*' | sort >/tmp/l; mv /tmp/l list")},
+		"removed header": {
+			files: names{"p/a.c": "#include <search.h>\n", "p/build/search.h": "int stale;\n"},
+			edges: chain("rm search.h") + "build a.o: sh ../a.c || sx\n  c = cc -I. -c ../a.c -o a.o",
+		},
+		"directory that becomes a link": {edges: chain("mkdir d e; touch d/f e/f", "rm -r d; ln -s e d", "ls d/ >list")},
+		"modes": {configure: "touch p/own; chmod 640 p/own", edges: chain(
+			"mkdir -m 700 d; touch d/a b; chmod 600 d/a", "chmod 444 b", "stat -c %a d d/a b ../own >modes")},
+		"times": {files: names{"p/build/copy": "old"}, edges: chain(
+			"echo new >new; touch -d @1200000000 dated", "cp -u new copy; stat -c %Y dated >time")},
+		"hard links":          {edges: chain("echo 1 >a; ln a b", "echo 2 >>a", "cp b c")},
+		"later change":        {output: "app", file: "/app", edges: "build app: sh\n  c = echo app >app\nbuild sign: stamp app\n  c = echo signed >>app\ndefault app sign"},
+		"late byproduct":      {output: "lib", file: "/lib", edges: "build a lib: sh\n  c = touch a\nbuild b: stamp a\n  c = echo lib >lib\ndefault lib b"},
+		"configured output":   {configure: "echo 1 >p/build/version", edges: "build version: sh\n  c = echo 2 >>version"},
+		"fresh generator":     {configure: "echo 1 >p/build/made", edges: "build made: sh\n  c = echo 2 >made\n  generator = 1"},
+		"beside a clash":      {edges: twoNames},
+		"clash":               {edges: twoNames, output: "tools-dump", failure: "tools-dump could mean"},
+		"clash with an alias": {edges: chain(":") + "build a/b: stamp\n  c = :\nbuild a-b: phony sx", output: "a-b", failure: "a-b could mean"},
+		"two writers":         {edges: "build a: stamp\n  c = echo 1 >>index\nbuild b: stamp\n  c = echo 1 >>index", failure: "both change /build/p/build/index"},
+		"two writers and a reader": {
+			edges: "build a: stamp\n  c = echo a >>index\nbuild b: stamp\n  c = echo b >>index\nbuild c: stamp a b\n  c = grep a index && grep b index", failure: "both change /build/p/build/index",
+		},
+		"writer and remover": {
+			files: names{"p/f": "1"}, edges: "build a: stamp\n  c = echo 2 >../f\nbuild b: stamp\n  c = rm ../f", failure: "both change /build/p/f",
+		},
+		"command in Latin-1":  {edges: chain("echo \xb5 >unit"), failure: "sx cannot be a step of a recipe, since its command"},
+		"variable in Latin-1": {configure: `export UNIT=$(printf '\265')`, edges: chain(":"), failure: `"UNIT" is not UTF-8`},
+		"built before":        {configure: "ninja -C p/build", edges: chain(":"), failure: "sx is left from a build"},
+		"stale manifest": {
+			configure: "touch p/in", edges: "build build.ninja: sh ../in\n  c = touch build.ninja\n  generator = 1\n" + chain(":"), failure: "build.ninja is out of date",
+		},
+	} {
+		t.Run(name, c.check)
+	}
+}
+
+func TestTranslatedMesonProjectRepeats(t *testing.T) {
+	testkit.Need(t, "/usr/bin/meson")
+	w := onShared(t)
+	translated{configure: "meson setup p/build p", output: "app", files: names{
+		"p/main.c": "#include \"made.h\"\nint main(void) { return 0; }\n",
+		"p/meson.build": "project('p', 'c')\n" +
+			"made = custom_target(output: 'made.h', command: ['sh', '-c', 'echo \"int $A$B;\"'], capture: true,\n" +
+			"  env: {'A': 'a', 'B': 'b', 'C': '', 'D': '', 'E': '', 'F': '', 'G': ''})\n" +
+			"test('t', executable('app', 'main.c', made))\n",
+	}}.write(t, w)
+	w.Build("build.json^quarry")
+	w.Build("build.json^quarry", "--check")
+}
