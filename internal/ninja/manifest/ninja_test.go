@@ -225,12 +225,25 @@ test('app', executable('app', 'main.c', made, link_with: libs, c_args: '-DTEXT="
 	}
 }
 
-// TestNinjaAgreesOnBuildDirectories compares the directories that are given after -args.
+// TestNinjaAgreesOnBuildDirectories compares the directories that are given after -args, or else those of the sample projects.
 func TestNinjaAgreesOnBuildDirectories(t *testing.T) {
-	if flag.NArg() == 0 {
-		t.Skip("no build directories were given")
+	testkit.Need(t, "ninja")
+	dirs := flag.Args()
+	if len(dirs) == 0 {
+		testkit.Need(t, "cc", "c++", "cmake", "meson")
+		for _, project := range []string{"cmake", "meson"} {
+			configure := exec.Command("sh", "configure")
+			configure.Dir = t.TempDir()
+			if err := os.CopyFS(configure.Dir, os.DirFS("../../../test/ninja/testdata/projects/"+project)); err != nil {
+				t.Fatal(err)
+			}
+			if out, err := configure.CombinedOutput(); err != nil {
+				t.Fatalf("%v: %s", err, out)
+			}
+			dirs = append(dirs, filepath.Join(configure.Dir, "build"))
+		}
 	}
-	for _, dir := range flag.Args() {
+	for _, dir := range dirs {
 		compareWithNinja(t, dir)
 	}
 }
