@@ -95,13 +95,13 @@ func (r *reader) consume(fd int) (content.Node, error) {
 		return content.Node{}, err
 	}
 	if remember {
-		r.pool.stats.remember(&stat, digest)
+		r.pool.stats.remember(fd, &stat, digest)
 	}
-	return fileNode(digest, &stat), nil
+	return fileNode(digest, stat.Size, stat.Mode), nil
 }
 
-func fileNode(digest content.Digest, stat *unix.Stat_t) content.Node {
-	return content.File(content.Ref{Digest: digest, Size: stat.Size}, stat.Mode&unix.S_IXUSR != 0)
+func fileNode(digest content.Digest, size int64, mode uint32) content.Node {
+	return content.File(content.Ref{Digest: digest, Size: size}, mode&unix.S_IXUSR != 0)
 }
 
 func (r *reader) hash(fd int, before *unix.Stat_t) (content.Digest, error) {

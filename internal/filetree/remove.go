@@ -2,14 +2,54 @@ package filetree
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"os"
+	"path/filepath"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/quarrylabs/quarry/internal/content"
 )
 
-// removeAll removes a tree. A pool first unlinks what it can, in parallel.
+// checkNoMount refuses a tree with a mount at or below it, since removing the tree would remove files that live elsewhere.
+func checkNoMount(root *os.Root, name string) error {
+	top, err := root.Open(".")
+	if err != nil {
+		return err
+	}
+	defer func() { _ = top.Close() }()
+	return checkNoMountAt(top, name)
+}
+
+func checkNoMountAt(parent *os.File, name string) error {
+	path := filepath.Join(parent.Name(), name)
+	fd, err := uninterrupted(func() (int, error) {
+		return unix.Openat2(int(parent.Fd()), name, &unix.OpenHow{
+			Flags:   unix.O_RDONLY | unix.O_DIRECTORY | unix.O_NOFOLLOW | unix.O_CLOEXEC,
+			Resolve: unix.RESOLVE_NO_XDEV,
+		})
+	})
+	switch {
+	case errors.Is(err, unix.EXDEV):
+		return fmt.Errorf("something is mounted at %s: unmount it first", path)
+	case errors.Is(err, unix.ENOENT), errors.Is(err, unix.ENOTDIR), errors.Is(err, unix.ELOOP), errors.Is(err, unix.EACCES):
+		return nil // no removal can go below it
+	case err != nil:
+		return &os.PathError{Op: "open", Path: path, Err: err}
+	}
+	dir := os.NewFile(uintptr(fd), path)
+	defer func() { _ = dir.Close() }()
+	entries, err := dir.ReadDir(0)
+	for _, entry := range entries {
+		if err == nil && entry.IsDir() {
+			err = checkNoMountAt(dir, entry.Name())
+		}
+	}
+	return err
+}
+
+// removeAll removes a tree that holds no mount. A pool first unlinks what it can, in parallel.
 // RemoveAll then takes the directories and the rest, and reports any failure.
 func removeAll(root *os.Root, name string) error {
 	if top, err := root.Open("."); err == nil {

@@ -17,10 +17,10 @@ import (
 	"github.com/quarrylabs/quarry/internal/content"
 )
 
-// A stat cache's file is statMagic, records, and an XXH64 of all that.
+// A stat cache's file is statMagic, the id of the boot in which it was written, records, and an XXH64 of all that.
 const (
-	statMagic   = "quarry stat cache 1\n"
-	stampBytes  = 5 * 8 // device, inode, size, mtime and ctime
+	statMagic   = "quarry stat cache 2\n"
+	stampBytes  = 6 * 8 // mount, inode, size, mtime, ctime and device
 	recordBytes = stampBytes + len(content.Digest{})
 
 	// Most checkouts are built once, and remembering a small file costs a tenth of hashing it. So the
@@ -35,11 +35,17 @@ const (
 
 type stamp [stampBytes]byte
 
-func stampOf(stat *unix.Stat_t) (s stamp) {
-	for i, field := range [...]uint64{stat.Dev, stat.Ino, uint64(stat.Size), uint64(stat.Mtim.Nano()), uint64(stat.Ctim.Nano())} {
+// stampAt fills in stat, and returns the stamp of a regular file. Before Linux 6.8 no file has one, since mounts reuse their ids.
+func stampAt(directory int, path string, flags int, stat *unix.Statx_t) (s stamp, has bool) {
+	const needed = unix.STATX_TYPE | unix.STATX_MODE | unix.STATX_INO | unix.STATX_SIZE | unix.STATX_MTIME | unix.STATX_CTIME | unix.STATX_MNT_ID_UNIQUE
+	if unix.Statx(directory, path, flags, needed, stat) != nil || stat.Mask&needed != needed || stat.Mode&unix.S_IFMT != unix.S_IFREG {
+		return s, false
+	}
+	nanos := func(t unix.StatxTimestamp) uint64 { return uint64(t.Sec)*1e9 + uint64(t.Nsec) }
+	for i, field := range [...]uint64{stat.Mnt_id, stat.Ino, stat.Size, nanos(stat.Mtime), nanos(stat.Ctime), unix.Mkdev(stat.Dev_major, stat.Dev_minor)} {
 		binary.LittleEndian.PutUint64(s[8*i:], field)
 	}
-	return s
+	return s, true
 }
 
 // A StatCache remembers the digests of one checkout's files, for as long as their inodes do not change.
@@ -47,8 +53,10 @@ func stampOf(stat *unix.Stat_t) (s stamp) {
 // Invariant: a file is remembered only if any later write must change its ctime. So its file system is a
 // local one that is known to see to that, its ctime lies in an earlier tick of the clock, and no process has
 // it open for writing, since one that has it mapped can write with no trace.
+// It is remembered only while that file system stays mounted: another disk in its place can have equal inodes and times.
 type StatCache struct {
 	file    string
+	header  []byte
 	seen    bool // an earlier scan has left the file
 	records []byte
 	table   index[int32] // of records, counted from 1
@@ -61,15 +69,21 @@ type StatCache struct {
 }
 
 // OpenStatCache reads what is known of the checkout that key names. A damaged file counts as an empty one.
+// It returns nil, which remembers nothing, if one boot cannot be told from another.
 func OpenStatCache(dir, key string) *StatCache {
+	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err != nil {
+		return nil
+	}
 	c := &StatCache{file: filepath.Join(dir, content.Sum([]byte(key)).String()[len("sha256:"):]), began: time.Now()}
+	c.header = append([]byte(statMagic), boot...)
 	data, err := os.ReadFile(c.file)
 	c.seen = err == nil
 	end := len(data) - 8
-	if end < len(statMagic) || !bytes.HasPrefix(data, []byte(statMagic)) || xxhash.Sum64(data[:end]) != binary.LittleEndian.Uint64(data[end:]) {
+	if end < len(c.header) || !bytes.HasPrefix(data, c.header) || xxhash.Sum64(data[:end]) != binary.LittleEndian.Uint64(data[end:]) {
 		return c
 	}
-	c.records = data[len(statMagic):end]
+	c.records = data[len(c.header):end]
 	count := len(c.records) / recordBytes
 	c.table, c.used = newIndex[int32](count), make([]atomic.Bool, count)
 	for i := range count {
@@ -84,16 +98,17 @@ func (c *StatCache) slot(s stamp) *int32 {
 
 // recall returns the file at path if it is as it was remembered.
 func (c *StatCache) recall(directory int, path string, flags int) (node content.Node, found bool) {
-	var stat unix.Stat_t
-	if c == nil || len(c.records) == 0 || unix.Fstatat(directory, path, &stat, flags) != nil || stat.Mode&unix.S_IFMT != unix.S_IFREG {
+	if c == nil || len(c.records) == 0 {
 		return node, false
 	}
-	number := int(*c.slot(stampOf(&stat)))
-	if number == 0 {
+	var stat unix.Statx_t
+	s, has := stampAt(directory, path, flags, &stat)
+	number := int(*c.slot(s))
+	if !has || number == 0 {
 		return node, false
 	}
 	c.used[number-1].Store(true)
-	return fileNode(content.Digest(c.records[(number-1)*recordBytes+stampBytes:]), &stat), true
+	return fileNode(content.Digest(c.records[(number-1)*recordBytes+stampBytes:]), int64(stat.Size), uint32(stat.Mode)), true
 }
 
 // mayRemember is called before an open file is read. Until that is closed, whoever opens it for writing waits.
@@ -126,8 +141,13 @@ func (r *reader) mayRemember(fd int, stat *unix.Stat_t) bool {
 	return err == nil
 }
 
-func (c *StatCache) remember(stat *unix.Stat_t, digest content.Digest) {
-	s := stampOf(stat)
+// remember takes the digest of a file that is still open, and had stat before it was read.
+func (c *StatCache) remember(fd int, before *unix.Stat_t, digest content.Digest) {
+	var stat unix.Statx_t
+	s, has := stampAt(fd, "", unix.AT_EMPTY_PATH, &stat)
+	if !has || stat.Ctime.Sec != before.Ctim.Sec || int64(stat.Ctime.Nsec) != before.Ctim.Nsec {
+		return
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.fresh = append(append(c.fresh, s[:]...), digest[:]...)
@@ -137,6 +157,9 @@ func (c *StatCache) remember(stat *unix.Stat_t, digest content.Digest) {
 func (c *StatCache) Save() error {
 	// Writing a record takes about as long as hashing this many bytes.
 	const bytesPerRecord = 256
+	if c == nil {
+		return nil
+	}
 	worth := 0
 	for record := range slices.Chunk(c.fresh, recordBytes) {
 		worth += largeFileBytes/8 + int(binary.LittleEndian.Uint64(record[16:]))
@@ -144,7 +167,7 @@ func (c *StatCache) Save() error {
 	if c.seen && worth <= bytesPerRecord*len(c.used) {
 		return nil
 	}
-	data := append(make([]byte, 0, len(statMagic)+len(c.records)+len(c.fresh)+8), statMagic...)
+	data := append(make([]byte, 0, len(c.header)+len(c.records)+len(c.fresh)+8), c.header...)
 	for i := range c.used {
 		if c.used[i].Load() {
 			data = append(data, c.records[i*recordBytes:][:recordBytes]...)

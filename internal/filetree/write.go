@@ -1,6 +1,7 @@
 package filetree
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -13,9 +14,19 @@ import (
 	"github.com/quarrylabs/quarry/internal/content"
 )
 
-// Write puts node at path, as WriteAll does.
-func Write(ctx context.Context, store content.Store, node content.Node, path string) error {
-	return WriteAll(ctx, store, []content.Entry{{Name: filepath.Base(path), Node: node}}, filepath.Dir(path))
+// Create puts node at path, as WriteAll does, but replaces nothing: if something is there, the error is an fs.ErrExist.
+func Create(ctx context.Context, store content.Store, node content.Node, path string) error {
+	// The path is not cleaned, since only the kernel knows where "link/.." leads.
+	dir, name := filepath.Split(strings.TrimRight(path, "/"))
+	return write(ctx, store, []content.Entry{{Name: name, Node: node}}, cmp.Or(dir, "."), checkAbsent)
+}
+
+func checkAbsent(root *os.Root, name string) error {
+	_, err := root.Lstat(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return cmp.Or(err, fs.ErrExist)
 }
 
 // WriteAll puts each entry at dir/NAME, and makes dir if need be. A recipe
@@ -23,8 +34,13 @@ func Write(ctx context.Context, store content.Store, node content.Node, path str
 //
 // Whatever was at a name is replaced whole, and only once every entry has been
 // fetched, verified and written beside it: a failure leaves no partial file or
-// tree. No link below dir is followed.
-func WriteAll(ctx context.Context, store content.Store, entries []content.Entry, dir string) (err error) {
+// tree. No link below dir is followed, and nothing is replaced if one of the names holds a mount.
+func WriteAll(ctx context.Context, store content.Store, entries []content.Entry, dir string) error {
+	return write(ctx, store, entries, dir, checkNoMount)
+}
+
+// write asks mayTake about every name at the last moment, before it moves the first into place.
+func write(ctx context.Context, store content.Store, entries []content.Entry, dir string, mayTake func(*os.Root, string) error) (err error) {
 	for _, entry := range entries {
 		if err := CheckName(entry.Name); err != nil {
 			return err
@@ -59,6 +75,11 @@ func WriteAll(ctx context.Context, store content.Store, entries []content.Entry,
 	defer func() { _ = staging.Close() }()
 	if err := unpack(ctx, store, entries, listings, staging); err != nil {
 		return err
+	}
+	for _, entry := range entries {
+		if err := mayTake(root, entry.Name); err != nil {
+			return fmt.Errorf("cannot write %s in %s: %w", entry.Name, dir, err)
+		}
 	}
 	for _, entry := range entries {
 		if err := replace(root, entry.Name, fresh+"/"+entry.Name, old+"/"+entry.Name); err != nil {

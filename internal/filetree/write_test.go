@@ -43,7 +43,7 @@ func (s *treeStore) wantOnly(t *testing.T, dir string, node content.Node) {
 
 func (s *treeStore) mustWrite(t testing.TB, node content.Node, dir string) {
 	t.Helper()
-	if err := filetree.Write(t.Context(), s, node, filepath.Join(dir, "out")); err != nil {
+	if err := filetree.WriteAll(t.Context(), s, []content.Entry{{Name: "out", Node: node}}, dir); err != nil {
 		t.Fatal(err)
 	}
 }
