@@ -44,10 +44,29 @@ func (s *scheduler) revocations() trust.Revocations {
 	return s.gate.Revocations()
 }
 
+// enforceRevocations also has a leader record those that a lost ledger had, and that only the gate still knows.
 func (s *scheduler) enforceRevocations(ctx context.Context) {
 	for sleep(ctx, revocationInterval) == nil {
-		s.revocations()
+		recorded := s.ledger.State().Revocations()
+		s.gate.Learn(recorded)
+		for name, generation := range s.gate.Revocations() {
+			if generation > recorded[name] {
+				attempt, cancel := context.WithTimeout(ctx, revocationInterval)
+				_ = s.lead(attempt, func(ctx context.Context, t *term) error { return t.revoke(ctx, name, generation) }) // the next round tries again
+				cancel()
+				break
+			}
+		}
 	}
+}
+
+func (t *term) revoke(ctx context.Context, name string, generation uint32) error {
+	fact := &wire.Fact{Kind: &wire.Fact_Revoked{Revoked: &wire.Revocation{Name: name, Generation: generation}}}
+	return t.record(ctx, fact, func() bool { return t.ledger.State().Revocations()[name] >= generation })
+}
+
+func isMember(members cluster.Members, name string) bool {
+	return members.Find(trust.RoleScheduler, name) != nil || members.Find(trust.RoleCache, name) != nil
 }
 
 func invalid(err error) error { return status.Error(codes.InvalidArgument, err.Error()) }
@@ -129,7 +148,7 @@ func (t *term) useToken(ctx context.Context, token string, key []byte) error {
 func enlisting(node trust.Identity, address string) func(*cluster.Members) error {
 	return func(members *cluster.Members) error {
 		switch known := members.Find(node.Role, node.Name); {
-		case known == nil && slices.ContainsFunc(slices.Concat(members.Schedulers, members.Caches), func(m cluster.Member) bool { return m.Name == node.Name }):
+		case known == nil && isMember(*members, node.Name):
 			return fmt.Errorf("%q names a member of another role: ask for a token under another name", node.Name)
 		case !node.Role.Serves():
 		case known != nil && (address == "" || address == known.Address):
@@ -174,19 +193,20 @@ func (c credentials) Revoke(ctx context.Context, request *wire.RevokeRequest) (*
 	switch {
 	case name == rpc.Caller(ctx).Name:
 		return nil, status.Errorf(codes.FailedPrecondition, "%q is your own name: revoke it as another admin", name)
-	case members.Find(trust.RoleScheduler, name) != nil || members.Find(trust.RoleCache, name) != nil:
+	case isMember(members, name):
 		return nil, status.Errorf(codes.FailedPrecondition, "%s is a member, which the cluster relies on: remove it first", name)
 	}
-	err := c.s.lead(ctx, func(ctx context.Context, t *term) error {
-		generation := t.revocations()[name] + 1
-		fact := &wire.Fact{Kind: &wire.Fact_Revoked{Revoked: &wire.Revocation{Name: name, Generation: generation}}}
-		return t.record(ctx, fact, func() bool { return t.revocations()[name] >= generation })
-	})
+	err := c.s.lead(ctx, func(ctx context.Context, t *term) error { return t.revoke(ctx, name, t.revocations()[name]+1) })
 	return &wire.RevocationList{Generations: c.s.revocations()}, err
 }
 
 // WatchRevocations implements wire.CredentialsServer.
-func (c credentials) WatchRevocations(_ *wire.WatchRevocationsRequest, stream wire.Credentials_WatchRevocationsServer) error {
+func (c credentials) WatchRevocations(request *wire.WatchRevocationsRequest, stream wire.Credentials_WatchRevocationsServer) error {
+	if rpc.Caller(stream.Context()).Role == trust.RoleCache {
+		heard, members := request.GetHeard(), c.s.roster.Members()
+		maps.DeleteFunc(heard, func(name string, _ uint32) bool { return isMember(members, name) }) // as in Revoke
+		c.s.gate.Learn(heard)
+	}
 	return c.s.lead(stream.Context(), func(ctx context.Context, t *term) error {
 		sent := t.revocations()
 		err := stream.Send(&wire.RevocationList{Generations: sent})

@@ -359,7 +359,9 @@ func (x *RevokeRequest) GetName() string {
 }
 
 type WatchRevocationsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What a cache node has heard before, which outlasts the loss of every scheduler's disk. Any scheduler takes it.
+	Heard         map[string]uint32 `protobuf:"bytes,1,rep,name=heard,proto3" json:"heard,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -392,6 +394,13 @@ func (x *WatchRevocationsRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use WatchRevocationsRequest.ProtoReflect.Descriptor instead.
 func (*WatchRevocationsRequest) Descriptor() ([]byte, []int) {
 	return file_credentials_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *WatchRevocationsRequest) GetHeard() map[string]uint32 {
+	if x != nil {
+		return x.Heard
+	}
+	return nil
 }
 
 type RevocationList struct {
@@ -639,8 +648,13 @@ const file_credentials_proto_rawDesc = "" +
 	"\rauthority_key\x18\x02 \x01(\tR\fauthorityKey\x12/\n" +
 	"\x13credential_lifetime\x18\x03 \x01(\tR\x12credentialLifetime\"#\n" +
 	"\rRevokeRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x19\n" +
-	"\x17WatchRevocationsRequest\"\x9e\x01\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\x98\x01\n" +
+	"\x17WatchRevocationsRequest\x12C\n" +
+	"\x05heard\x18\x01 \x03(\v2-.quarry.v1.WatchRevocationsRequest.HeardEntryR\x05heard\x1a8\n" +
+	"\n" +
+	"HeardEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x9e\x01\n" +
 	"\x0eRevocationList\x12L\n" +
 	"\vgenerations\x18\x01 \x03(\v2*.quarry.v1.RevocationList.GenerationsEntryR\vgenerations\x1a>\n" +
 	"\x10GenerationsEntry\x12\x10\n" +
@@ -681,7 +695,7 @@ func file_credentials_proto_rawDescGZIP() []byte {
 	return file_credentials_proto_rawDescData
 }
 
-var file_credentials_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_credentials_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_credentials_proto_goTypes = []any{
 	(*InviteRequest)(nil),           // 0: quarry.v1.InviteRequest
 	(*JoinRequest)(nil),             // 1: quarry.v1.JoinRequest
@@ -694,30 +708,32 @@ var file_credentials_proto_goTypes = []any{
 	(*Revocation)(nil),              // 8: quarry.v1.Revocation
 	(*TokenUsed)(nil),               // 9: quarry.v1.TokenUsed
 	(*Token)(nil),                   // 10: quarry.v1.Token
-	nil,                             // 11: quarry.v1.RevocationList.GenerationsEntry
-	(*MemberList)(nil),              // 12: quarry.v1.MemberList
-	(*ListedMember)(nil),            // 13: quarry.v1.ListedMember
+	nil,                             // 11: quarry.v1.WatchRevocationsRequest.HeardEntry
+	nil,                             // 12: quarry.v1.RevocationList.GenerationsEntry
+	(*MemberList)(nil),              // 13: quarry.v1.MemberList
+	(*ListedMember)(nil),            // 14: quarry.v1.ListedMember
 }
 var file_credentials_proto_depIdxs = []int32{
-	12, // 0: quarry.v1.Signed.members:type_name -> quarry.v1.MemberList
+	13, // 0: quarry.v1.Signed.members:type_name -> quarry.v1.MemberList
 	4,  // 1: quarry.v1.Signed.secrets:type_name -> quarry.v1.SchedulerSecrets
-	11, // 2: quarry.v1.RevocationList.generations:type_name -> quarry.v1.RevocationList.GenerationsEntry
-	13, // 3: quarry.v1.Token.schedulers:type_name -> quarry.v1.ListedMember
-	0,  // 4: quarry.v1.Credentials.Invite:input_type -> quarry.v1.InviteRequest
-	1,  // 5: quarry.v1.Credentials.Join:input_type -> quarry.v1.JoinRequest
-	2,  // 6: quarry.v1.Credentials.Renew:input_type -> quarry.v1.RenewRequest
-	5,  // 7: quarry.v1.Credentials.Revoke:input_type -> quarry.v1.RevokeRequest
-	6,  // 8: quarry.v1.Credentials.WatchRevocations:input_type -> quarry.v1.WatchRevocationsRequest
-	3,  // 9: quarry.v1.Credentials.Invite:output_type -> quarry.v1.Signed
-	3,  // 10: quarry.v1.Credentials.Join:output_type -> quarry.v1.Signed
-	3,  // 11: quarry.v1.Credentials.Renew:output_type -> quarry.v1.Signed
-	7,  // 12: quarry.v1.Credentials.Revoke:output_type -> quarry.v1.RevocationList
-	7,  // 13: quarry.v1.Credentials.WatchRevocations:output_type -> quarry.v1.RevocationList
-	9,  // [9:14] is the sub-list for method output_type
-	4,  // [4:9] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	11, // 2: quarry.v1.WatchRevocationsRequest.heard:type_name -> quarry.v1.WatchRevocationsRequest.HeardEntry
+	12, // 3: quarry.v1.RevocationList.generations:type_name -> quarry.v1.RevocationList.GenerationsEntry
+	14, // 4: quarry.v1.Token.schedulers:type_name -> quarry.v1.ListedMember
+	0,  // 5: quarry.v1.Credentials.Invite:input_type -> quarry.v1.InviteRequest
+	1,  // 6: quarry.v1.Credentials.Join:input_type -> quarry.v1.JoinRequest
+	2,  // 7: quarry.v1.Credentials.Renew:input_type -> quarry.v1.RenewRequest
+	5,  // 8: quarry.v1.Credentials.Revoke:input_type -> quarry.v1.RevokeRequest
+	6,  // 9: quarry.v1.Credentials.WatchRevocations:input_type -> quarry.v1.WatchRevocationsRequest
+	3,  // 10: quarry.v1.Credentials.Invite:output_type -> quarry.v1.Signed
+	3,  // 11: quarry.v1.Credentials.Join:output_type -> quarry.v1.Signed
+	3,  // 12: quarry.v1.Credentials.Renew:output_type -> quarry.v1.Signed
+	7,  // 13: quarry.v1.Credentials.Revoke:output_type -> quarry.v1.RevocationList
+	7,  // 14: quarry.v1.Credentials.WatchRevocations:output_type -> quarry.v1.RevocationList
+	10, // [10:15] is the sub-list for method output_type
+	5,  // [5:10] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_credentials_proto_init() }
@@ -732,7 +748,7 @@ func file_credentials_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_credentials_proto_rawDesc), len(file_credentials_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
