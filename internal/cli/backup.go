@@ -99,6 +99,9 @@ With no CONFIG it only checks the file. 'quarry up --restore FILE' restores into
 				if err != nil {
 					return usageErrorf("%w", err)
 				}
+				if err := checkSameUser(path, cmp.Or(data, config.Dir)); err != nil {
+					return err
+				}
 				nodes = append(nodes, restore.Node{Role: config.Role, Dir: cmp.Or(data, config.Dir), Cluster: provenance.ClusterOf(config.Credential)})
 			}
 			file, err := restore.Open(command.Context(), args[0])
@@ -114,6 +117,17 @@ With no CONFIG it only checks the file. 'quarry up --restore FILE' restores into
 	c.addFlag(command)
 	command.Flags().StringVar(&data, "data", "", "the node's data `directory`, in place of its file's")
 	return command
+}
+
+// checkSameUser keeps root from restoring for a node that runs as another user: the owner of its directory, or else of its file.
+func checkSameUser(file, dir string) error {
+	if _, err := os.Stat(dir); err == nil {
+		file = dir
+	}
+	if owner, _, other := cluster.OtherOwner(file); other {
+		return usageErrorf("%s belongs to user %d, whose node could not open what root restores: run this as that user", file, owner)
+	}
+	return nil
 }
 
 type backupJSON struct {

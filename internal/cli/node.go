@@ -21,7 +21,9 @@ import (
 	"github.com/quarrylabs/quarry/internal/builder"
 	cachenode "github.com/quarrylabs/quarry/internal/cache/node"
 	"github.com/quarrylabs/quarry/internal/ledger"
+	"github.com/quarrylabs/quarry/internal/ledger/provenance"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
+	"github.com/quarrylabs/quarry/internal/membership/datadir"
 	"github.com/quarrylabs/quarry/internal/membership/enrol"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
 	"github.com/quarrylabs/quarry/internal/monitor"
@@ -100,6 +102,11 @@ func runNode(ctx context.Context, config *cluster.NodeConfig, path string) error
 		return fmt.Errorf(`setting "dir": %w`, err)
 	}
 	defer lock.Close()
+	if err := datadir.Claim(config.Dir, config.Role, provenance.ClusterOf(config.Credential)); errors.Is(err, datadir.ErrForeign) {
+		return usageErrorf(`setting "dir": %w`, err)
+	} else if err != nil {
+		return err
+	}
 	rpc.LogRefusals()
 	if err := enrol.KeepRenewed(ctx, config, path); err != nil {
 		return err

@@ -80,6 +80,9 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 }
 
 func (c *Cluster) start(ctx context.Context, options Options, backup *restore.Backup) error {
+	if err := c.layout.checkOwn(); err != nil {
+		return err
+	}
 	if err := c.layout.checkNoNodeRuns(); err != nil {
 		return err
 	}

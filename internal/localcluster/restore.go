@@ -3,7 +3,11 @@ package localcluster
 import (
 	"context"
 	"os"
+	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/quarrylabs/quarry/internal/cache/disk"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/membership/restore"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
@@ -33,6 +37,14 @@ func (l layout) restore(ctx context.Context, backup *restore.Backup, options Opt
 	for role, count := range map[trust.Role]int{trust.RoleScheduler: shape.Schedulers, trust.RoleCache: shape.Caches} {
 		for i := range count {
 			nodes = append(nodes, restore.Node{Role: role, Dir: l.data(cluster.NodeName(role, i))})
+		}
+	}
+	entries, _ := os.ReadDir(l.data("")) // checkNoNodeRuns has reported any error
+	for _, entry := range entries {
+		dir := l.data(entry.Name())
+		if disk.Exists(vfs.Default, dir) && !slices.Contains(nodes, restore.Node{Role: trust.RoleCache, Dir: dir}) {
+			return usageErrorf("%s holds content, and none of the %d cache nodes would get it: name such directories cache-1, cache-2 and so on, "+
+				"and give their number with --caches", dir, shape.Caches)
 		}
 	}
 	return backup.Into(ctx, nodes)

@@ -10,6 +10,7 @@ import (
 	"reflect"
 	"strings"
 	"sync"
+	"syscall"
 
 	"github.com/google/renameio/v2"
 )
@@ -18,7 +19,7 @@ import (
 const Version = 1
 
 // WriteFile atomically and durably replaces path with value as JSON. Only the
-// owner can read it, since configurations hold keys.
+// owner can read it, since configurations hold keys. So when root replaces a file, that keeps its owner.
 func WriteFile[T any](path string, value T) error {
 	data, err := json.MarshalIndent(value, "", "  ")
 	if err != nil {
@@ -29,11 +30,30 @@ func WriteFile[T any](path string, value T) error {
 		return err
 	}
 	defer dir.Close()
-	err = renameio.WriteFile(path, append(data, '\n'), 0o600, renameio.WithStaticPermissions(0o600), renameio.WithTempDir(dir.Name()))
+	file, err := renameio.NewPendingFile(path, renameio.WithStaticPermissions(0o600), renameio.WithTempDir(dir.Name()))
 	if err != nil {
 		return err
 	}
+	defer func() { _ = file.Cleanup() }()
+	if owner, group, other := OtherOwner(path); other {
+		if err := file.Chown(owner, group); err != nil {
+			return err
+		}
+	}
+	if _, err := file.Write(append(data, '\n')); err != nil {
+		return err
+	}
+	if err := file.CloseAtomicallyReplace(); err != nil {
+		return err
+	}
 	return dir.Sync()
+}
+
+// OtherOwner returns whose a path is, if this process is root's and the path is another user's.
+func OtherOwner(path string) (owner, group int, other bool) {
+	var stat syscall.Stat_t
+	other = os.Geteuid() == 0 && syscall.Stat(path, &stat) == nil && stat.Uid != 0
+	return int(stat.Uid), int(stat.Gid), other
 }
 
 // editing keeps one edit of this process from undoing another.
@@ -123,4 +143,10 @@ func jsonKind(t reflect.Type) string {
 		return "true or false"
 	}
 	return "a string"
+}
+
+// HasField reports whether a file is of this package's form, and has a field of that name.
+func HasField(path, name string) bool {
+	fields, err := ReadFile[map[string]json.RawMessage](path)
+	return err == nil && (*fields)[name] != nil
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/ledger/provenance"
 	"github.com/quarrylabs/quarry/internal/ledger/witness"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
+	"github.com/quarrylabs/quarry/internal/membership/datadir"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
 	"github.com/quarrylabs/quarry/internal/rpc"
 )
@@ -83,6 +84,9 @@ func (b *Backup) Into(ctx context.Context, nodes []Node) error {
 			return Refusal{err}
 		}
 		defer lock.Close()
+		if err := datadir.Check(node.Dir, node.Role); err != nil {
+			return Refusal{err}
+		}
 		if exists, err := disk.Exists(vfs.Default, node.Dir); err != nil {
 			return err
 		} else if exists {

@@ -1,0 +1,92 @@
+package e2e_test
+
+import (
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/quarrylabs/quarry/internal/membership/cluster"
+	"github.com/quarrylabs/quarry/test/harness"
+)
+
+func TestRestoreLeavesOutNoCacheDirectory(t *testing.T) {
+	old, w := onOwn(t, "--schedulers=1", "--caches=2", "--builders=0")
+	w.Quarry("cluster", "backup", "ledger.backup").Expect(t, 0)
+	old.Process().Terminate()
+	w.Shell(`mkdir -p new/data; mv '` + old.Dir + `'/data/cache-* new/data`)
+	up := w.Start("up", "--dir=new", "--restore=ledger.backup", "--schedulers=1", "--caches=1", "--builders=0")
+	harness.Await(t, "up to end, or be ready", func() bool { return up.Exited() || up.Stdout() != "" })
+	up.Terminate().Expect(t, 2, "cache-2 holds content", "--caches")
+	harness.UpIn(t, w.Path("new"), "--restore", w.Path("ledger.backup"), "--schedulers=1", "--caches=2", "--builders=0")
+}
+
+func TestRevocationsOutlastTheLedger(t *testing.T) {
+	c, admin := onOwn(t, "--schedulers=1", "--caches=1", "--builders=0")
+	former := admin.With(joinAs(t, admin, "former", "admin"))
+	admin.Quarry("cluster", "revoke", "former").Expect(t, 0)
+	cache, scheduler := c.Role("cache")[0], c.Role("scheduler")[0]
+	harness.Await(t, "the cache node to hear of it", func() bool { return cluster.HasField(cache.Dir+"/revoked.json", "revoked") })
+	scheduler.Kill(t)
+	scheduler.Wipe(t)
+	scheduler.Restart(t)
+
+	harness.Await(t, "the scheduler to refuse the revoked admin", func() bool { return former.Quarry("cluster", "overrule").Code == 77 })
+	harness.Await(t, "the overrule", func() bool { return admin.Quarry("cluster", "overrule", "--force").Code == 0 })
+	c.AwaitSynced(t)
+	former.Quarry("cluster", "token", "another", "--role=admin").Expect(t, 77, "revoked")
+
+	// Once the new ledger has it, no other copy is needed.
+	harness.Await(t, "the ledger alone to refuse the revoked admin", func() bool {
+		for _, node := range c.Nodes {
+			node.Kill(t)
+		}
+		harness.Check(t, os.Remove(scheduler.Dir+"/revoked.json"))
+		scheduler.Restart(t)
+		harness.Await(t, "the scheduler to answer", func() bool { return admin.Quarry("status").Stdout != "" })
+		if former.Quarry("cluster", "overrule").Code == 77 {
+			return true
+		}
+		cache.Restart(t)
+		c.AwaitSynced(t)
+		return false
+	})
+}
+
+func TestABuilderForgetsTheMembersOfItsLastCluster(t *testing.T) {
+	old, _ := onOwn(t, small()...)
+	old.Process().Terminate()
+	builder := old.Role("builder")[0]
+	late := cluster.NewMembers([]string{unusedAddress(t)}, []string{unusedAddress(t)})
+	late.Revision, late.Schedulers[0].Name = 9, "scheduler-9"
+	cluster.OpenRoster(&cluster.NodeConfig{Dir: builder.Dir}).Learn(late)
+
+	admin := harness.Up(t, "--schedulers=1", "--caches=1", "--builders=0").Workspace(t)
+	admin.Start("node", joinAs(t, admin, "builder-1", "builder"), "--dir", builder.Dir)
+	awaitSynced(t, admin, "builder-1")
+}
+
+func TestRootLeavesANodesFilesToItsUser(t *testing.T) {
+	needRoot(t)
+	_, admin := onOwn(t, "--schedulers=1", "--caches=1", "--builders=0")
+	file := joinAs(t, admin, "b", "builder")
+	harness.Check(t, os.Chown(file, 54321, 54322))
+	admin.Quarry("join", tokenFor(t, admin, "b", "builder"), "--replace", "-o", file).Expect(t, 0)
+	equal(t, "the file's owner", admin.Shell("stat -c %u:%g:%a "+file), "54321:54322:600\n")
+
+	admin.Quarry("cluster", "backup", "ledger.backup").Expect(t, 0)
+	admin.Quarry("cluster", "init", "--dir=new", "--schedulers", unusedAddress(t), "--caches", unusedAddress(t)).Expect(t, 0)
+	admin.Shell("chown 54321 new/config/scheduler-1.json")
+	admin.Quarry("cluster", "restore", "ledger.backup", "new/config/scheduler-1.json").Expect(t, 2, "run this as that user")
+}
+
+func TestTheManualsStepsPutANodesFileInPlace(t *testing.T) {
+	needRoot(t)
+	manual, err := os.ReadFile(harness.SourcePath(t, "docs/install.md"))
+	harness.Check(t, err)
+	commands := strings.Join(regexp.MustCompile(`(?m)^sudo .*install -.*$`).FindAllString(string(manual), -1), "\n")
+	w := harness.NewWorkspace(t)
+	w.Shell("chmod 755 .; umask 077; echo secret >scheduler-1.json\n" + strings.NewReplacer(
+		"sudo -u quarry", "setpriv --reuid 54321 --regid 54321 --clear-groups", "sudo ", "", "/var/lib/quarry", "lib", "quarry", "54321").Replace(commands))
+	equal(t, "what the node can read and write", w.Shell(`setpriv --reuid 54321 --regid 54321 --clear-groups sh -ec 'cat lib/scheduler/node.json; touch lib/scheduler/new'`), "secret\n")
+}

@@ -1,0 +1,119 @@
+package e2e_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/quarrylabs/quarry/internal/testkit"
+	"github.com/quarrylabs/quarry/test/harness"
+)
+
+func TestGetWritesWhereTheKernelWouldAndReplacesNothing(t *testing.T) {
+	w := onShared(t)
+	outputs := w.Build(w.WriteRecipe("build.json", only(shell("mkdir out; echo fetched >out/file", nil)))).Outputs
+	tree := outputs["out"].Digest
+	w.Shell("mkdir -p notes disk/out; echo precious >notes/mine; ln -s disk/out out")
+
+	w.Quarry("get", tree, "-o", "later/../notes").Expect(t, 2, "already exists")
+	w.Quarry("get", tree, "-o", w.Write("plain", "precious")+"/").Expect(t, 2, "already exists")
+	w.Quarry("get", tree, "-o", "out/../notes").Expect(t, 0)
+	w.Quarry("get", tree, "-o", "headers/").Expect(t, 0)
+	equal(t, "the files", w.Shell("grep -r . notes plain disk headers"),
+		"notes/mine:precious\nplain:precious\ndisk/notes/file:fetched\nheaders/file:fetched\n")
+}
+
+func TestGetWritesALink(t *testing.T) {
+	w := onShared(t)
+	link := w.Build(w.WriteRecipe("build.json", only(shell("ln -s ../target out", nil)))).Outputs["out"]
+	w.Quarry("get", link.Digest, "-o", "link", "--as=link").Expect(t, 0)
+	equal(t, "the link", w.Shell("readlink link"), "../target\n")
+}
+
+// unshared runs a script in which $0 is quarry, under unshare with those flags.
+func unshared(t *testing.T, w *harness.Workspace, flags, script string) string {
+	t.Helper()
+	w.Write("mounts.sh", script)
+	return w.Shell(`QUARRY_CONFIG='` + w.Config + `' XDG_CACHE_HOME=$PWD/cache unshare ` + flags + ` sh -ec '. ./mounts.sh' '` + harness.Program(t) + `'`)
+}
+
+func TestAnOutputThatHoldsAMountIsNotReplaced(t *testing.T) {
+	w := onShared(t)
+	w.Build(w.WriteRecipe("build.json", only(shell("mkdir -p out/deep/home", nil))), "-o", "result")
+	w.Write("home/thesis", "precious")
+	said := unshared(t, w, "-rm", `mount --bind home result/out/deep/home; "$0" build build.json -o result 2>&1 || ls result/out/deep/home`)
+	equal(t, "the mounted file", w.Read("home/thesis"), "precious")
+	contains(t, "the refusal", said, "result/out/deep/home: unmount it first\nthesis\n")
+}
+
+func needRoot(t *testing.T) {
+	t.Helper()
+	if os.Geteuid() != 0 {
+		t.Skip("only root can do this")
+	}
+}
+
+func TestASourceOnAnotherDiskWithEqualTimesIsHashedAgain(t *testing.T) {
+	needRoot(t)
+	testkit.Need(t, "mke2fs", "debugfs", "/usr/bin/unshare")
+	w := onShared(t)
+	w.Write("tree/build.json", `{"steps": {}, "outputs": {"data": "./data"}}`)
+	equal(t, "the first lines", unshared(t, w, "-m", `mkdir sources
+		for commit in 1 2; do
+			seq $commit 20000 | head -c 90000 >tree/data
+			mke2fs -q -F -t ext4 -d tree image 8M >&2
+			for time in mtime ctime; do debugfs -w -R "set_inode_field /data $time 20200101000000" image >&2; done
+			mount -o loop,ro image sources
+			"$0" build sources/build.json -o out >&2
+			umount sources
+			head -n 1 out/data
+		done`), "1\n2\n")
+}
+
+func TestUpOverwritesNoFileOfTheUsers(t *testing.T) {
+	takeTurn(t)
+	for _, name := range []string{"client.json", "nodes.json", "targets.json", "local.json", "config/builder-1.json", "logs/cache-1.log"} {
+		w := harness.NewWorkspace(t)
+		w.Write(name, `{"version": 1}`)
+		up := w.Start(append([]string{"up", "--dir=."}, small()...)...)
+		harness.Await(t, "up to end, or be ready", func() bool { return up.Exited() || up.Stdout() != "" })
+		equal(t, name, w.Read(name), `{"version": 1}`)
+		up.Terminate().Expect(t, 2, name, "would be overwritten")
+	}
+}
+
+// Each name is tried that a node has really made, so that none can be added without a guard.
+func TestANodeDestroysNoFileOfTheOperators(t *testing.T) {
+	c, w := onOwn(t, small()...)
+	w.Build(w.WriteRecipe("build.json", only(shell("touch out", nil))))
+	c.Process().Terminate()
+	for _, node := range c.Nodes {
+		names := []string{"incoming/mine", "outgoing/mine", "damaged/mine", "creating/mine", "scratch-notes/mine", "scratch-2024/mine", "members.json", "revoked.json"}
+		made, err := os.ReadDir(node.Dir)
+		harness.Check(t, err)
+		for _, entry := range made {
+			if entry.IsDir() {
+				names = append(names, entry.Name()+"/mine")
+			} else if !strings.HasPrefix(entry.Name(), ".quarry-") {
+				names = append(names, entry.Name())
+			}
+		}
+		for _, name := range names {
+			if strings.HasPrefix(name, "scratch-quarry-") {
+				continue
+			}
+			srv := harness.NewWorkspace(t)
+			srv.Write(name, "only copy")
+			p := srv.Start(append(node.Argv[1:], "--dir", srv.Dir)...)
+			harness.Await(t, node.Name+" to refuse "+name+", or to make its own files", func() bool {
+				own, _ := filepath.Glob(srv.Path(map[string]string{"scheduler": "store/*.log", "cache": "witness/witness", "builder": "scratch-*/blobs"}[node.Role]))
+				return p.Exited() || len(own) > 0
+			})
+			if ended := p.Terminate(); ended.Code != 0 {
+				ended.Expect(t, 2, strings.TrimSuffix(name, "/mine"), "did not make it")
+			}
+			equal(t, node.Name+"'s "+name, srv.Read(name), "only copy")
+		}
+	}
+}
