@@ -52,8 +52,11 @@ func newClusterInitCommand(dir *string) *cobra.Command {
 		Long: `Found a cluster: write its authority, D/config/NAME.json for each node, and
 D/client.json for an admin.
 
-Copy each node's file to its machine and run 'quarry node FILE' there. Keep
-D/authority.json and the schedulers' files secret: they can issue any credential.`,
+Copy each node's file to its machine and run 'quarry node FILE' there. Once all are
+up, any command that is run with D/client.json, such as 'quarry status', spends
+D/permit.json, and the cluster begins.
+
+Keep D/authority.json and the schedulers' files secret: they can issue any credential.`,
 		Example: clusterInitExample,
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -83,7 +86,10 @@ D/authority.json and the schedulers' files secret: they can issue any credential
 			if err != nil {
 				return err
 			}
-			return writeNewConfig(command, filepath.Join(*dir, cluster.ClientFile), admin)
+			if err := writeNewConfig(command, filepath.Join(*dir, cluster.ClientFile), admin); err != nil {
+				return err
+			}
+			return writeNewConfig(command, filepath.Join(*dir, cluster.PermitFile), definition.FoundingPermit())
 		},
 	}
 	flags := command.Flags()

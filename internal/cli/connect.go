@@ -46,6 +46,7 @@ func withClientAt(configPath string, work func(*client.Client) error) error {
 	}
 	defer farm.Close()
 	farm.OnProblem(func(problem string) { _, _ = fmt.Fprintln(os.Stderr, "waiting for a leader.", safe.Text(problem)) })
+	defer offerPermit(farm, config, configPath)()
 	defer keepRenewed(farm, configPath)()
 	return work(farm)
 }

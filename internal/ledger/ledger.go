@@ -65,8 +65,8 @@ var ErrNotLeader = commit.ErrNotLeader
 // ErrUnreliable means that this node's store failed under a reader. See State.Reliably.
 var ErrUnreliable = state.ErrUnreliable
 
-// Policy lets schedulers call one another, and admins overrule them.
-var Policy = rpc.Policy{wire.Ledger_Deliver_FullMethodName: {trust.RoleScheduler}, wire.Rejoin_Overrule_FullMethodName: {trust.RoleAdmin}}
+// Policy lets schedulers call one another, and admins permit and overrule them.
+var Policy = rpc.Policy{wire.Ledger_Deliver_FullMethodName: {trust.RoleScheduler}, wire.Rejoin_ServiceDesc.ServiceName: {trust.RoleAdmin}}
 
 // Config describes one scheduler.
 type Config struct {
@@ -74,9 +74,6 @@ type Config struct {
 	// Roster gives the list of members to start from, and is told of each that comes into force.
 	Roster     *cluster.Roster
 	Credential trust.Credential
-	// Permit is the one in the scheduler's file, and SpendPermit takes it out for good.
-	Permit      cluster.Permit
-	SpendPermit func() error
 	// Reach, if set, is asked several times a second. A leader gives way to a scheduler that is clearly better placed.
 	Reach func() Reach
 }
@@ -131,7 +128,7 @@ func Open(config Config, observer Observer) (*Ledger, error) {
 	var err error
 	l.replica, err = replica.Open(replica.Config{
 		Name: config.Name, Members: config.Roster.Members(), Seed: rand.Uint64(), LogBytes: keptLogBytes,
-		Store: store.Config{FS: &patientFS{timedFS{vfs.Default, l.meter}}, Dir: config.Dir, Machine: l.host, Permit: config.Permit, SpendPermit: config.SpendPermit},
+		Store: store.Config{FS: &patientFS{timedFS{vfs.Default, l.meter}}, Dir: config.Dir, Machine: l.host},
 	}, environment{observer, l.transport, l})
 	if err != nil {
 		l.transport.Close()

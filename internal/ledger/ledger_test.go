@@ -70,6 +70,17 @@ func startGroup(t testing.TB, size int) *group {
 	for i := range size {
 		g.start(i)
 	}
+	var founders []ledgertest.Founder
+	for _, s := range g.schedulers {
+		founders = append(founders, func(request *wire.FoundRequest) *wire.FoundReport {
+			report, _ := s.Rejoin().Found(t.Context(), request)
+			return report
+		})
+	}
+	g.await("the founding", func() bool {
+		ledgertest.Offer(cluster.PermitFound, founders)
+		return slices.ContainsFunc(g.schedulers, func(s *scheduler) bool { return s.term.Load() != 0 })
+	})
 	return g
 }
 
@@ -77,7 +88,7 @@ func startGroup(t testing.TB, size int) *group {
 func (g *group) start(i int) {
 	node := g.cluster.NodeConfig(trust.RoleScheduler, i)
 	s := &scheduler{
-		config: ledger.Config{Name: node.Name, Dir: node.Dir, Roster: cluster.NewRoster(node.Members), Credential: node.Credential, Permit: node.Permit, SpendPermit: node.SpendPermit},
+		config: ledger.Config{Name: node.Name, Dir: node.Dir, Roster: cluster.NewRoster(node.Members), Credential: node.Credential},
 		moved:  make(chan struct{}, 1),
 	}
 	var err error

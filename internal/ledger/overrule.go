@@ -30,3 +30,16 @@ func (s rejoinServer) Overrule(ctx context.Context, request *wire.OverruleReques
 	}
 	return report, nil
 }
+
+// Found implements wire.RejoinServer.
+func (s rejoinServer) Found(ctx context.Context, request *wire.FoundRequest) (*wire.FoundReport, error) {
+	var report *wire.FoundReport
+	err := s.ledger.await(ctx, func(r *replica.Replica) (bool, error) {
+		report = r.Found(request)
+		return true, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return report, nil
+}

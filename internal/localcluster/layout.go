@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quarrylabs/quarry/internal/cache/bucket"
-	"github.com/quarrylabs/quarry/internal/ledger/provenance"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
 )
@@ -135,7 +134,11 @@ func (c *Cluster) found(shape *shape) (*cluster.Definition, error) {
 	if err := errors.Join(c.reserve(members.Schedulers), c.reserve(members.Caches)); err != nil {
 		return nil, err
 	}
-	return cluster.NewDefinition(members)
+	definition, err := cluster.NewDefinition(members)
+	if err != nil {
+		return nil, err
+	}
+	return definition, cluster.WriteFile(c.layout.path(cluster.PermitFile), definition.FoundingPermit())
 }
 
 // reserve keeps each member's address if it is free, and otherwise gives it another.
@@ -177,7 +180,7 @@ func (c *Cluster) writeNodeConfigs(definition *cluster.Definition, shape *shape,
 			config.Dir, config.Monitor = l.data(node.Name), monitors[i]
 			if node.Role == trust.RoleScheduler {
 				config.MaxBuilds, config.Retention = shape.MaxBuilds, shape.Retention
-				config.AuditShare, config.Permit = shape.AuditShare, l.permit(config)
+				config.AuditShare = shape.AuditShare
 			}
 			if node.Role == trust.RoleCache {
 				config.Bucket = shape.Bucket
@@ -190,21 +193,6 @@ func (c *Cluster) writeNodeConfigs(definition *cluster.Definition, shape *shape,
 		})
 	}
 	return configs, group.Wait()
-}
-
-// permit returns what a scheduler's new file is to allow. The directory holds every disk that the cluster
-// has, so they may all have been moved with it. But empty ones found a cluster only until one has been founded.
-func (l layout) permit(issued *cluster.NodeConfig) cluster.Permit {
-	last, err := cluster.ReadFile[cluster.NodeConfig](l.config(issued.Name))
-	if err == nil && last.Permit == cluster.PermitFound {
-		return last.Permit
-	}
-	if errors.Is(err, fs.ErrNotExist) && issued.Permit == cluster.PermitFound {
-		if _, err := os.Stat(filepath.Join(issued.Dir, provenance.File)); err != nil {
-			return issued.Permit
-		}
-	}
-	return cluster.PermitMove
 }
 
 // Operator returns the admin who is named after the user of this process.

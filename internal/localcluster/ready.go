@@ -2,10 +2,15 @@ package localcluster
 
 import (
 	"context"
+	"errors"
+	"io/fs"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc"
 
+	"github.com/quarrylabs/quarry/internal/client"
+	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/rpc/failover"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -20,6 +25,11 @@ func (c *Cluster) awaitReady(ctx context.Context) error {
 		return err
 	}
 	defer link.Close()
+	stop, err := c.offerPermits(ctx, link)
+	if err != nil {
+		return err
+	}
+	defer stop()
 	// An answer grows with the cluster, and the leader is busy admitting builders.
 	pause := 5*time.Millisecond + time.Duration(len(c.processes))*100*time.Microsecond
 	for {
@@ -41,7 +51,9 @@ func (c *Cluster) awaitReady(ctx context.Context) error {
 		switch {
 		case ctx.Err() != nil:
 			return context.Cause(ctx)
-		case err == nil || time.Now().Before(deadline):
+		case err == nil:
+			return c.spendPermit()
+		case time.Now().Before(deadline):
 			return err
 		case len(missing) == 0:
 			c.log.Warn("still waiting for a leader", "logs", c.layout.path("logs"))
@@ -49,6 +61,40 @@ func (c *Cluster) awaitReady(ctx context.Context) error {
 			c.log.Warn("still waiting", "count", len(missing), "first", missing[0], "logs", c.layout.path("logs"))
 		}
 	}
+}
+
+// offerPermits lets the schedulers elect although their disks are in doubt, until stop. The directory holds every
+// disk that the cluster has, so they may all have been moved with it. But empty ones found a cluster only once.
+func (c *Cluster) offerPermits(ctx context.Context, link *failover.Link) (stop func(), err error) {
+	permits := []cluster.Permit{cluster.PermitMove}
+	if holds, err := c.holdsPermit(); err != nil {
+		return nil, UsageError{err}
+	} else if holds {
+		permits = append(permits, cluster.PermitFound)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var offers sync.WaitGroup
+	for _, permit := range permits {
+		// No node outlives this process, so the file can stay until the cluster is ready, in case this start is cut short.
+		offer := &client.Offer{Link: link, Permit: permit, Spend: func() error { return nil }}
+		offers.Go(func() { _ = offer.Keep(ctx) }) // awaitReady says what is missing
+	}
+	return func() { cancel(); offers.Wait() }, nil
+}
+
+func (c *Cluster) holdsPermit() (bool, error) {
+	return cluster.HoldsPermit(string(c.layout), c.client.Credential.Authority)
+}
+
+func (c *Cluster) spendPermit() error {
+	holds, err := c.holdsPermit()
+	if holds {
+		err = cluster.SpendPermit(string(c.layout))
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil // a command was quicker
+	}
+	return err
 }
 
 // missing lists what keeps the cluster from being ready.

@@ -41,6 +41,7 @@ var policy = rpc.Policy{
 	wire.Scheduler_WatchLeader_FullMethodName: {trust.RoleUser, trust.RoleBuilder, trust.RoleCache},
 	wire.Overview_ServiceDesc.ServiceName:     {trust.RoleUser},
 	wire.Remedies_ServiceDesc.ServiceName:     {trust.RoleAdmin},
+	"/quarry.v1.Remedies/Quarantined":         {trust.RoleUser},
 	wire.Dispatch_ServiceDesc.ServiceName:     {trust.RoleBuilder},
 	wire.Evaluation_ServiceDesc.ServiceName:   {trust.RoleScheduler},
 	wire.Changes_ServiceDesc.ServiceName:      {trust.RoleAdmin},
@@ -113,7 +114,6 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 	}
 	s.ledger, err = ledger.Open(ledger.Config{
 		Name: config.Name, Dir: config.Dir, Roster: roster, Credential: config.Credential, Reach: s.reach,
-		Permit: config.Permit, SpendPermit: config.SpendPermit,
 	}, s)
 	if err != nil {
 		return errors.Join(err, listener.Close())

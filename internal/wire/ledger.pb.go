@@ -21,6 +21,126 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type FoundRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Permit        string                 `protobuf:"bytes,1,opt,name=permit,proto3" json:"permit,omitempty"`             // "found" or "move"
+	Incarnation   uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"` // from the last report, so that a late request is no good for a later start
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FoundRequest) Reset() {
+	*x = FoundRequest{}
+	mi := &file_ledger_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FoundRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FoundRequest) ProtoMessage() {}
+
+func (x *FoundRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FoundRequest.ProtoReflect.Descriptor instead.
+func (*FoundRequest) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *FoundRequest) GetPermit() string {
+	if x != nil {
+		return x.Permit
+	}
+	return ""
+}
+
+func (x *FoundRequest) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+type FoundReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation   uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Ready         bool                   `protobuf:"varint,2,opt,name=ready,proto3" json:"ready,omitempty"`   // every scheduler and witness answers it, and the permit covers its disk and theirs
+	Agreed        bool                   `protobuf:"varint,3,opt,name=agreed,proto3" json:"agreed,omitempty"` // it has been given the permit
+	Begun         bool                   `protobuf:"varint,4,opt,name=begun,proto3" json:"begun,omitempty"`   // there is a ledger, so no permit is needed
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FoundReport) Reset() {
+	*x = FoundReport{}
+	mi := &file_ledger_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FoundReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FoundReport) ProtoMessage() {}
+
+func (x *FoundReport) ProtoReflect() protoreflect.Message {
+	mi := &file_ledger_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FoundReport.ProtoReflect.Descriptor instead.
+func (*FoundReport) Descriptor() ([]byte, []int) {
+	return file_ledger_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *FoundReport) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *FoundReport) GetReady() bool {
+	if x != nil {
+		return x.Ready
+	}
+	return false
+}
+
+func (x *FoundReport) GetAgreed() bool {
+	if x != nil {
+		return x.Agreed
+	}
+	return false
+}
+
+func (x *FoundReport) GetBegun() bool {
+	if x != nil {
+		return x.Begun
+	}
+	return false
+}
+
 type OverruleRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Force         bool                   `protobuf:"varint,1,opt,name=force,proto3" json:"force,omitempty"`
@@ -30,7 +150,7 @@ type OverruleRequest struct {
 
 func (x *OverruleRequest) Reset() {
 	*x = OverruleRequest{}
-	mi := &file_ledger_proto_msgTypes[0]
+	mi := &file_ledger_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -42,7 +162,7 @@ func (x *OverruleRequest) String() string {
 func (*OverruleRequest) ProtoMessage() {}
 
 func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[0]
+	mi := &file_ledger_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -55,7 +175,7 @@ func (x *OverruleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverruleRequest.ProtoReflect.Descriptor instead.
 func (*OverruleRequest) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{0}
+	return file_ledger_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *OverruleRequest) GetForce() bool {
@@ -78,7 +198,7 @@ type RejoinReport struct {
 
 func (x *RejoinReport) Reset() {
 	*x = RejoinReport{}
-	mi := &file_ledger_proto_msgTypes[1]
+	mi := &file_ledger_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -90,7 +210,7 @@ func (x *RejoinReport) String() string {
 func (*RejoinReport) ProtoMessage() {}
 
 func (x *RejoinReport) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[1]
+	mi := &file_ledger_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -103,7 +223,7 @@ func (x *RejoinReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RejoinReport.ProtoReflect.Descriptor instead.
 func (*RejoinReport) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{1}
+	return file_ledger_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RejoinReport) GetLed() bool {
@@ -151,7 +271,7 @@ type FactBatch struct {
 
 func (x *FactBatch) Reset() {
 	*x = FactBatch{}
-	mi := &file_ledger_proto_msgTypes[2]
+	mi := &file_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -163,7 +283,7 @@ func (x *FactBatch) String() string {
 func (*FactBatch) ProtoMessage() {}
 
 func (x *FactBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[2]
+	mi := &file_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -176,7 +296,7 @@ func (x *FactBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FactBatch.ProtoReflect.Descriptor instead.
 func (*FactBatch) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{2}
+	return file_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FactBatch) GetFacts() []*Fact {
@@ -197,7 +317,7 @@ type LogPosition struct {
 
 func (x *LogPosition) Reset() {
 	*x = LogPosition{}
-	mi := &file_ledger_proto_msgTypes[3]
+	mi := &file_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -209,7 +329,7 @@ func (x *LogPosition) String() string {
 func (*LogPosition) ProtoMessage() {}
 
 func (x *LogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[3]
+	mi := &file_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -222,7 +342,7 @@ func (x *LogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
 func (*LogPosition) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{3}
+	return file_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LogPosition) GetTerm() uint64 {
@@ -262,7 +382,7 @@ type Attestation struct {
 
 func (x *Attestation) Reset() {
 	*x = Attestation{}
-	mi := &file_ledger_proto_msgTypes[4]
+	mi := &file_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -274,7 +394,7 @@ func (x *Attestation) String() string {
 func (*Attestation) ProtoMessage() {}
 
 func (x *Attestation) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[4]
+	mi := &file_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -287,7 +407,7 @@ func (x *Attestation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attestation.ProtoReflect.Descriptor instead.
 func (*Attestation) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{4}
+	return file_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Attestation) GetTerm() uint64 {
@@ -390,7 +510,7 @@ type LedgerMessage struct {
 
 func (x *LedgerMessage) Reset() {
 	*x = LedgerMessage{}
-	mi := &file_ledger_proto_msgTypes[5]
+	mi := &file_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -402,7 +522,7 @@ func (x *LedgerMessage) String() string {
 func (*LedgerMessage) ProtoMessage() {}
 
 func (x *LedgerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[5]
+	mi := &file_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -415,7 +535,7 @@ func (x *LedgerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerMessage.ProtoReflect.Descriptor instead.
 func (*LedgerMessage) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{5}
+	return file_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LedgerMessage) GetKind() isLedgerMessage_Kind {
@@ -565,7 +685,7 @@ type PackedMessages struct {
 
 func (x *PackedMessages) Reset() {
 	*x = PackedMessages{}
-	mi := &file_ledger_proto_msgTypes[6]
+	mi := &file_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -577,7 +697,7 @@ func (x *PackedMessages) String() string {
 func (*PackedMessages) ProtoMessage() {}
 
 func (x *PackedMessages) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[6]
+	mi := &file_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -590,7 +710,7 @@ func (x *PackedMessages) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PackedMessages.ProtoReflect.Descriptor instead.
 func (*PackedMessages) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{6}
+	return file_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PackedMessages) GetCount() uint32 {
@@ -623,7 +743,7 @@ type Fitness struct {
 
 func (x *Fitness) Reset() {
 	*x = Fitness{}
-	mi := &file_ledger_proto_msgTypes[7]
+	mi := &file_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -635,7 +755,7 @@ func (x *Fitness) String() string {
 func (*Fitness) ProtoMessage() {}
 
 func (x *Fitness) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[7]
+	mi := &file_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -648,7 +768,7 @@ func (x *Fitness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fitness.ProtoReflect.Descriptor instead.
 func (*Fitness) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{7}
+	return file_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Fitness) GetLeads() bool {
@@ -710,7 +830,7 @@ type DeliverResponse struct {
 
 func (x *DeliverResponse) Reset() {
 	*x = DeliverResponse{}
-	mi := &file_ledger_proto_msgTypes[8]
+	mi := &file_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -722,7 +842,7 @@ func (x *DeliverResponse) String() string {
 func (*DeliverResponse) ProtoMessage() {}
 
 func (x *DeliverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[8]
+	mi := &file_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -735,7 +855,7 @@ func (x *DeliverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeliverResponse.ProtoReflect.Descriptor instead.
 func (*DeliverResponse) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{8}
+	return file_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DeliverResponse) GetMembers() *MemberList {
@@ -773,7 +893,7 @@ type PeerStanding struct {
 
 func (x *PeerStanding) Reset() {
 	*x = PeerStanding{}
-	mi := &file_ledger_proto_msgTypes[9]
+	mi := &file_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +905,7 @@ func (x *PeerStanding) String() string {
 func (*PeerStanding) ProtoMessage() {}
 
 func (x *PeerStanding) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[9]
+	mi := &file_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +918,7 @@ func (x *PeerStanding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerStanding.ProtoReflect.Descriptor instead.
 func (*PeerStanding) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{9}
+	return file_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PeerStanding) GetIncarnation() uint64 {
@@ -946,7 +1066,7 @@ type CheckpointOffer struct {
 
 func (x *CheckpointOffer) Reset() {
 	*x = CheckpointOffer{}
-	mi := &file_ledger_proto_msgTypes[10]
+	mi := &file_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -958,7 +1078,7 @@ func (x *CheckpointOffer) String() string {
 func (*CheckpointOffer) ProtoMessage() {}
 
 func (x *CheckpointOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[10]
+	mi := &file_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -971,7 +1091,7 @@ func (x *CheckpointOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointOffer.ProtoReflect.Descriptor instead.
 func (*CheckpointOffer) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{10}
+	return file_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CheckpointOffer) GetId() uint64 {
@@ -1005,7 +1125,7 @@ type CheckpointFile struct {
 
 func (x *CheckpointFile) Reset() {
 	*x = CheckpointFile{}
-	mi := &file_ledger_proto_msgTypes[11]
+	mi := &file_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1017,7 +1137,7 @@ func (x *CheckpointFile) String() string {
 func (*CheckpointFile) ProtoMessage() {}
 
 func (x *CheckpointFile) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[11]
+	mi := &file_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1030,7 +1150,7 @@ func (x *CheckpointFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointFile.ProtoReflect.Descriptor instead.
 func (*CheckpointFile) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{11}
+	return file_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CheckpointFile) GetName() string {
@@ -1059,7 +1179,7 @@ type CheckpointChunk struct {
 
 func (x *CheckpointChunk) Reset() {
 	*x = CheckpointChunk{}
-	mi := &file_ledger_proto_msgTypes[12]
+	mi := &file_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1071,7 +1191,7 @@ func (x *CheckpointChunk) String() string {
 func (*CheckpointChunk) ProtoMessage() {}
 
 func (x *CheckpointChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_ledger_proto_msgTypes[12]
+	mi := &file_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1084,7 +1204,7 @@ func (x *CheckpointChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointChunk.ProtoReflect.Descriptor instead.
 func (*CheckpointChunk) Descriptor() ([]byte, []int) {
-	return file_ledger_proto_rawDescGZIP(), []int{12}
+	return file_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CheckpointChunk) GetId() uint64 {
@@ -1120,7 +1240,15 @@ var File_ledger_proto protoreflect.FileDescriptor
 const file_ledger_proto_rawDesc = "" +
 	"\n" +
 	"\fledger.proto\x12\tquarry.v1\x1a\n" +
-	"fact.proto\x1a\rmembers.proto\"'\n" +
+	"fact.proto\x1a\rmembers.proto\"H\n" +
+	"\fFoundRequest\x12\x16\n" +
+	"\x06permit\x18\x01 \x01(\tR\x06permit\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"s\n" +
+	"\vFoundReport\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
+	"\x05ready\x18\x02 \x01(\bR\x05ready\x12\x16\n" +
+	"\x06agreed\x18\x03 \x01(\bR\x06agreed\x12\x14\n" +
+	"\x05begun\x18\x04 \x01(\bR\x05begun\"'\n" +
 	"\x0fOverruleRequest\x12\x14\n" +
 	"\x05force\x18\x01 \x01(\bR\x05force\"\xb5\x01\n" +
 	"\fRejoinReport\x12\x10\n" +
@@ -1210,9 +1338,10 @@ const file_ledger_proto_rawDesc = "" +
 	"\x06Ledger\x12A\n" +
 	"\aDeliver\x12\x18.quarry.v1.LedgerMessage\x1a\x1a.quarry.v1.DeliverResponse(\x012C\n" +
 	"\aWitness\x128\n" +
-	"\x06Attest\x12\x16.quarry.v1.Attestation\x1a\x16.quarry.v1.Attestation2I\n" +
+	"\x06Attest\x12\x16.quarry.v1.Attestation\x1a\x16.quarry.v1.Attestation2\x83\x01\n" +
 	"\x06Rejoin\x12?\n" +
-	"\bOverrule\x12\x1a.quarry.v1.OverruleRequest\x1a\x17.quarry.v1.RejoinReportB,Z*github.com/quarrylabs/quarry/internal/wireb\x06proto3"
+	"\bOverrule\x12\x1a.quarry.v1.OverruleRequest\x1a\x17.quarry.v1.RejoinReport\x128\n" +
+	"\x05Found\x12\x17.quarry.v1.FoundRequest\x1a\x16.quarry.v1.FoundReportB,Z*github.com/quarrylabs/quarry/internal/wireb\x06proto3"
 
 var (
 	file_ledger_proto_rawDescOnce sync.Once
@@ -1226,50 +1355,54 @@ func file_ledger_proto_rawDescGZIP() []byte {
 	return file_ledger_proto_rawDescData
 }
 
-var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_ledger_proto_goTypes = []any{
-	(*OverruleRequest)(nil), // 0: quarry.v1.OverruleRequest
-	(*RejoinReport)(nil),    // 1: quarry.v1.RejoinReport
-	(*FactBatch)(nil),       // 2: quarry.v1.FactBatch
-	(*LogPosition)(nil),     // 3: quarry.v1.LogPosition
-	(*Attestation)(nil),     // 4: quarry.v1.Attestation
-	(*LedgerMessage)(nil),   // 5: quarry.v1.LedgerMessage
-	(*PackedMessages)(nil),  // 6: quarry.v1.PackedMessages
-	(*Fitness)(nil),         // 7: quarry.v1.Fitness
-	(*DeliverResponse)(nil), // 8: quarry.v1.DeliverResponse
-	(*PeerStanding)(nil),    // 9: quarry.v1.PeerStanding
-	(*CheckpointOffer)(nil), // 10: quarry.v1.CheckpointOffer
-	(*CheckpointFile)(nil),  // 11: quarry.v1.CheckpointFile
-	(*CheckpointChunk)(nil), // 12: quarry.v1.CheckpointChunk
-	(*Fact)(nil),            // 13: quarry.v1.Fact
-	(*MemberList)(nil),      // 14: quarry.v1.MemberList
+	(*FoundRequest)(nil),    // 0: quarry.v1.FoundRequest
+	(*FoundReport)(nil),     // 1: quarry.v1.FoundReport
+	(*OverruleRequest)(nil), // 2: quarry.v1.OverruleRequest
+	(*RejoinReport)(nil),    // 3: quarry.v1.RejoinReport
+	(*FactBatch)(nil),       // 4: quarry.v1.FactBatch
+	(*LogPosition)(nil),     // 5: quarry.v1.LogPosition
+	(*Attestation)(nil),     // 6: quarry.v1.Attestation
+	(*LedgerMessage)(nil),   // 7: quarry.v1.LedgerMessage
+	(*PackedMessages)(nil),  // 8: quarry.v1.PackedMessages
+	(*Fitness)(nil),         // 9: quarry.v1.Fitness
+	(*DeliverResponse)(nil), // 10: quarry.v1.DeliverResponse
+	(*PeerStanding)(nil),    // 11: quarry.v1.PeerStanding
+	(*CheckpointOffer)(nil), // 12: quarry.v1.CheckpointOffer
+	(*CheckpointFile)(nil),  // 13: quarry.v1.CheckpointFile
+	(*CheckpointChunk)(nil), // 14: quarry.v1.CheckpointChunk
+	(*Fact)(nil),            // 15: quarry.v1.Fact
+	(*MemberList)(nil),      // 16: quarry.v1.MemberList
 }
 var file_ledger_proto_depIdxs = []int32{
-	3,  // 0: quarry.v1.RejoinReport.last:type_name -> quarry.v1.LogPosition
-	3,  // 1: quarry.v1.RejoinReport.high_water:type_name -> quarry.v1.LogPosition
-	13, // 2: quarry.v1.FactBatch.facts:type_name -> quarry.v1.Fact
-	3,  // 3: quarry.v1.Attestation.position:type_name -> quarry.v1.LogPosition
-	3,  // 4: quarry.v1.Attestation.previous:type_name -> quarry.v1.LogPosition
-	9,  // 5: quarry.v1.LedgerMessage.standing:type_name -> quarry.v1.PeerStanding
-	10, // 6: quarry.v1.LedgerMessage.offer:type_name -> quarry.v1.CheckpointOffer
-	12, // 7: quarry.v1.LedgerMessage.want:type_name -> quarry.v1.CheckpointChunk
-	12, // 8: quarry.v1.LedgerMessage.chunk:type_name -> quarry.v1.CheckpointChunk
-	6,  // 9: quarry.v1.LedgerMessage.packed:type_name -> quarry.v1.PackedMessages
-	7,  // 10: quarry.v1.LedgerMessage.fitness:type_name -> quarry.v1.Fitness
-	14, // 11: quarry.v1.DeliverResponse.members:type_name -> quarry.v1.MemberList
-	3,  // 12: quarry.v1.PeerStanding.last:type_name -> quarry.v1.LogPosition
-	3,  // 13: quarry.v1.PeerStanding.seen:type_name -> quarry.v1.LogPosition
-	14, // 14: quarry.v1.PeerStanding.members:type_name -> quarry.v1.MemberList
-	3,  // 15: quarry.v1.CheckpointOffer.last:type_name -> quarry.v1.LogPosition
-	11, // 16: quarry.v1.CheckpointOffer.files:type_name -> quarry.v1.CheckpointFile
-	5,  // 17: quarry.v1.Ledger.Deliver:input_type -> quarry.v1.LedgerMessage
-	4,  // 18: quarry.v1.Witness.Attest:input_type -> quarry.v1.Attestation
-	0,  // 19: quarry.v1.Rejoin.Overrule:input_type -> quarry.v1.OverruleRequest
-	8,  // 20: quarry.v1.Ledger.Deliver:output_type -> quarry.v1.DeliverResponse
-	4,  // 21: quarry.v1.Witness.Attest:output_type -> quarry.v1.Attestation
-	1,  // 22: quarry.v1.Rejoin.Overrule:output_type -> quarry.v1.RejoinReport
-	20, // [20:23] is the sub-list for method output_type
-	17, // [17:20] is the sub-list for method input_type
+	5,  // 0: quarry.v1.RejoinReport.last:type_name -> quarry.v1.LogPosition
+	5,  // 1: quarry.v1.RejoinReport.high_water:type_name -> quarry.v1.LogPosition
+	15, // 2: quarry.v1.FactBatch.facts:type_name -> quarry.v1.Fact
+	5,  // 3: quarry.v1.Attestation.position:type_name -> quarry.v1.LogPosition
+	5,  // 4: quarry.v1.Attestation.previous:type_name -> quarry.v1.LogPosition
+	11, // 5: quarry.v1.LedgerMessage.standing:type_name -> quarry.v1.PeerStanding
+	12, // 6: quarry.v1.LedgerMessage.offer:type_name -> quarry.v1.CheckpointOffer
+	14, // 7: quarry.v1.LedgerMessage.want:type_name -> quarry.v1.CheckpointChunk
+	14, // 8: quarry.v1.LedgerMessage.chunk:type_name -> quarry.v1.CheckpointChunk
+	8,  // 9: quarry.v1.LedgerMessage.packed:type_name -> quarry.v1.PackedMessages
+	9,  // 10: quarry.v1.LedgerMessage.fitness:type_name -> quarry.v1.Fitness
+	16, // 11: quarry.v1.DeliverResponse.members:type_name -> quarry.v1.MemberList
+	5,  // 12: quarry.v1.PeerStanding.last:type_name -> quarry.v1.LogPosition
+	5,  // 13: quarry.v1.PeerStanding.seen:type_name -> quarry.v1.LogPosition
+	16, // 14: quarry.v1.PeerStanding.members:type_name -> quarry.v1.MemberList
+	5,  // 15: quarry.v1.CheckpointOffer.last:type_name -> quarry.v1.LogPosition
+	13, // 16: quarry.v1.CheckpointOffer.files:type_name -> quarry.v1.CheckpointFile
+	7,  // 17: quarry.v1.Ledger.Deliver:input_type -> quarry.v1.LedgerMessage
+	6,  // 18: quarry.v1.Witness.Attest:input_type -> quarry.v1.Attestation
+	2,  // 19: quarry.v1.Rejoin.Overrule:input_type -> quarry.v1.OverruleRequest
+	0,  // 20: quarry.v1.Rejoin.Found:input_type -> quarry.v1.FoundRequest
+	10, // 21: quarry.v1.Ledger.Deliver:output_type -> quarry.v1.DeliverResponse
+	6,  // 22: quarry.v1.Witness.Attest:output_type -> quarry.v1.Attestation
+	3,  // 23: quarry.v1.Rejoin.Overrule:output_type -> quarry.v1.RejoinReport
+	1,  // 24: quarry.v1.Rejoin.Found:output_type -> quarry.v1.FoundReport
+	21, // [21:25] is the sub-list for method output_type
+	17, // [17:21] is the sub-list for method input_type
 	17, // [17:17] is the sub-list for extension type_name
 	17, // [17:17] is the sub-list for extension extendee
 	0,  // [0:17] is the sub-list for field type_name
@@ -1282,7 +1415,7 @@ func file_ledger_proto_init() {
 	}
 	file_fact_proto_init()
 	file_members_proto_init()
-	file_ledger_proto_msgTypes[5].OneofWrappers = []any{
+	file_ledger_proto_msgTypes[7].OneofWrappers = []any{
 		(*LedgerMessage_Raft)(nil),
 		(*LedgerMessage_Standing)(nil),
 		(*LedgerMessage_Offer)(nil),
@@ -1296,7 +1429,7 @@ func file_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_ledger_proto_rawDesc), len(file_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

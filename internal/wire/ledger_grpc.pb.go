@@ -229,6 +229,7 @@ var Witness_ServiceDesc = grpc.ServiceDesc{
 
 const (
 	Rejoin_Overrule_FullMethodName = "/quarry.v1.Rejoin/Overrule"
+	Rejoin_Found_FullMethodName    = "/quarry.v1.Rejoin/Found"
 )
 
 // RejoinClient is the client API for Rejoin service.
@@ -239,6 +240,8 @@ const (
 type RejoinClient interface {
 	// Says what the scheduler waits for, and with `force` ends that wait. FAILED_PRECONDITION if it cannot.
 	Overrule(ctx context.Context, in *OverruleRequest, opts ...grpc.CallOption) (*RejoinReport, error)
+	// Says whether a permit would found a ledger now, and with `incarnation` gives it.
+	Found(ctx context.Context, in *FoundRequest, opts ...grpc.CallOption) (*FoundReport, error)
 }
 
 type rejoinClient struct {
@@ -259,6 +262,16 @@ func (c *rejoinClient) Overrule(ctx context.Context, in *OverruleRequest, opts .
 	return out, nil
 }
 
+func (c *rejoinClient) Found(ctx context.Context, in *FoundRequest, opts ...grpc.CallOption) (*FoundReport, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FoundReport)
+	err := c.cc.Invoke(ctx, Rejoin_Found_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // RejoinServer is the server API for Rejoin service.
 // All implementations must embed UnimplementedRejoinServer
 // for forward compatibility.
@@ -267,6 +280,8 @@ func (c *rejoinClient) Overrule(ctx context.Context, in *OverruleRequest, opts .
 type RejoinServer interface {
 	// Says what the scheduler waits for, and with `force` ends that wait. FAILED_PRECONDITION if it cannot.
 	Overrule(context.Context, *OverruleRequest) (*RejoinReport, error)
+	// Says whether a permit would found a ledger now, and with `incarnation` gives it.
+	Found(context.Context, *FoundRequest) (*FoundReport, error)
 	mustEmbedUnimplementedRejoinServer()
 }
 
@@ -279,6 +294,9 @@ type UnimplementedRejoinServer struct{}
 
 func (UnimplementedRejoinServer) Overrule(context.Context, *OverruleRequest) (*RejoinReport, error) {
 	return nil, status.Error(codes.Unimplemented, "method Overrule not implemented")
+}
+func (UnimplementedRejoinServer) Found(context.Context, *FoundRequest) (*FoundReport, error) {
+	return nil, status.Error(codes.Unimplemented, "method Found not implemented")
 }
 func (UnimplementedRejoinServer) mustEmbedUnimplementedRejoinServer() {}
 func (UnimplementedRejoinServer) testEmbeddedByValue()                {}
@@ -319,6 +337,24 @@ func _Rejoin_Overrule_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Rejoin_Found_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FoundRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RejoinServer).Found(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Rejoin_Found_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RejoinServer).Found(ctx, req.(*FoundRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Rejoin_ServiceDesc is the grpc.ServiceDesc for Rejoin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -329,6 +365,10 @@ var Rejoin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Overrule",
 			Handler:    _Rejoin_Overrule_Handler,
+		},
+		{
+			MethodName: "Found",
+			Handler:    _Rejoin_Found_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

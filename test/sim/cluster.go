@@ -78,6 +78,7 @@ func (c *cluster) found(s shape) {
 		c.builders = append(c.builders, newBuilder(c, i))
 	}
 	c.users = newUsers(c)
+	c.offerPermit(config.PermitFound)
 	c.restore()
 	if c.founded != nil {
 		c.founded()

@@ -20,10 +20,9 @@ import (
 
 type scheduler struct {
 	*node
-	id     uint64
-	file   config.Members
-	permit config.Permit // in that file
-	life   *schedulerLife
+	id   uint64
+	file config.Members
+	life *schedulerLife
 }
 
 // A schedulerLife is one process of a scheduler, and its replica's environment.
@@ -45,7 +44,7 @@ type schedulerLife struct {
 }
 
 func newScheduler(c *cluster, member config.Member, file config.Members) *scheduler {
-	s := &scheduler{id: member.ID, file: file, permit: config.PermitFound}
+	s := &scheduler{id: member.ID, file: file}
 	s.node = newNode(c, member.Name, s)
 	c.schedulers, c.everyScheduler = append(c.schedulers, s), append(c.everyScheduler, s)
 	s.life = &schedulerLife{Process: s.Process}
@@ -61,7 +60,7 @@ func (s *scheduler) boot(p *kernel.Process) {
 	var err error
 	l.replica, err = replica.Open(replica.Config{
 		Name: s.Name, Members: s.file, Seed: c.Random.Uint64(), LogBytes: c.shape.logBytes,
-		Store: ledgerstore.Config{FS: s.fs, Dir: "/ledger", Machine: s.machine, Permit: s.permit, SpendPermit: func() error { s.permit = config.NoPermit; return nil }},
+		Store: ledgerstore.Config{FS: s.fs, Dir: "/ledger", Machine: s.machine},
 	}, ledgerEnvironment{l})
 	c.must(err)
 	s.life, p.OnExit = l, l.exit

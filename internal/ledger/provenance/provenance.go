@@ -19,12 +19,14 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/ledger/disk"
 	"github.com/quarrylabs/quarry/internal/ledger/raftlog"
+	"github.com/quarrylabs/quarry/internal/membership/cluster"
 )
 
 // File is the record's name in its directory. It holds JSON, a new line, and a checksum in hex.
 const File = "provenance"
 
-const formatVersion = 1
+// Version 2 added the permit.
+const formatVersion = 2
 
 // A Doubt is a sign that a node has forgotten something. It completes "its disk ...".
 type Doubt string
@@ -66,12 +68,13 @@ type HighWater struct {
 }
 
 type stored struct {
-	Version   int       `json:"version"`
-	Cluster   string    `json:"cluster"`
-	Former    string    `json:"former,omitempty"` // the cluster that it was of before
-	Identity  string    `json:"identity"`         // of this very file
-	Doubt     Doubt     `json:"doubt"`
-	HighWater HighWater `json:"high_water"`
+	Version   int            `json:"version"`
+	Cluster   string         `json:"cluster"`
+	Former    string         `json:"former,omitempty"` // the cluster that it was of before
+	Identity  string         `json:"identity"`         // of this very file
+	Doubt     Doubt          `json:"doubt"`
+	HighWater HighWater      `json:"high_water"`
+	Permit    cluster.Permit `json:"permit,omitempty"`
 }
 
 // A Record is the provenance of one directory. It belongs to one goroutine.
@@ -98,8 +101,8 @@ func Open(files vfs.FS, dir string, machine Machine) (*Record, error) {
 		return nil, err
 	case err != nil, !bytes.Equal(data, withChecksum(text)), json.Unmarshal(text, &r.held) != nil:
 		r.held = stored{Doubt: Damaged}
-	case r.held.Version != formatVersion:
-		return nil, fmt.Errorf("%s has format version %d, and this quarry reads only version %d", path, r.held.Version, formatVersion)
+	case r.held.Version < 1 || r.held.Version > formatVersion:
+		return nil, fmt.Errorf("%s has format version %d, and this quarry reads only up to version %d", path, r.held.Version, formatVersion)
 	case r.held.Doubt == Foreign && r.held.Former == machine.Cluster(): // it was started with the wrong file once
 		r.held.Doubt, r.held.Former = Copied, ""
 	case r.held.Cluster != machine.Cluster():
@@ -108,6 +111,9 @@ func Open(files vfs.FS, dir string, machine Machine) (*Record, error) {
 		r.held.Doubt = Copied
 	default:
 		r.saved = true
+	}
+	if r.held.Permit != cluster.NoPermit && (!r.saved || differ(r.held.Identity, machine.Identify(path))) {
+		r.held.Permit, r.saved = cluster.NoPermit, false // it was given to another cluster, or to the original of this copy
 	}
 	return r, nil
 }
@@ -145,7 +151,23 @@ func (r *Record) Check(found Doubt, progress raftlog.Position) error {
 func (r *Record) Doubt() Doubt { return r.held.Doubt }
 
 // Distrust records a sign that was found while the node ran.
-func (r *Record) Distrust(doubt Doubt) error { return r.Check(doubt, raftlog.Position{}) }
+func (r *Record) Distrust(doubt Doubt) error {
+	r.setPermit(cluster.NoPermit)
+	return r.Check(doubt, raftlog.Position{})
+}
+
+// Permit returns the one that the disk was given while in doubt. It lasts until the disk is trusted.
+func (r *Record) Permit() cluster.Permit { return r.held.Permit }
+
+// Grant records a permit, so that a founding outlasts a loss of power.
+func (r *Record) Grant(permit cluster.Permit) error {
+	r.setPermit(permit)
+	return r.Save()
+}
+
+func (r *Record) setPermit(permit cluster.Permit) {
+	r.held.Permit, r.saved = permit, r.saved && permit == r.held.Permit
+}
 
 // Former returns the cluster that the data was taken over from, if any.
 func (r *Record) Former() string { return r.held.Former }
@@ -156,7 +178,7 @@ func (r *Record) Disown() { r.held, r.saved = stored{Doubt: Empty}, false }
 // Trust ends any doubt. The node has caught up.
 func (r *Record) Trust() error {
 	last := r.held
-	r.held.Doubt, r.saved = None, r.saved && last.Doubt == None
+	r.held.Doubt, r.held.Permit, r.saved = None, cluster.NoPermit, r.saved && last.Doubt == None
 	err := r.Save()
 	if err != nil {
 		r.held = last

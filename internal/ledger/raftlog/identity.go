@@ -22,5 +22,13 @@ func (l *Log) Founded() Identity {
 	return l.Identity()
 }
 
+// Unrelated reports whether this log has applied an entry, and is known not to be of the ledger with that identity.
+func (l *Log) Unrelated(other Identity) bool {
+	if l.identity == 0 && other != 0 && l.At(l.applied).Unrestored() {
+		return l.Lacks(Position{Term: uint64(other), Index: 1}) // an earlier version stored it
+	}
+	return l.Founded().Differs(other)
+}
+
 // Unwritten reports whether a log that ends here has no entry from a leader.
 func (p Position) Unwritten() bool { return p.Index == 0 || p.Restored() }

@@ -49,14 +49,16 @@
 //
 // # Founding
 //
-// Nodes that are all in doubt cannot tell a new cluster from one that has gone on elsewhere. So they elect only if every
-// scheduler has a permit, in its configuration file. It spends that before it acknowledges its first entry. "quarry cluster init"
-// gives the permit to found, and "quarry up" that to go on with disks which were all moved.
+// Nodes that are all in doubt cannot tell a new cluster from one that has gone on elsewhere. So they elect only if every voter
+// has been given a permit. There is one to found, in the operator's directory, and no node's file has it. An admin's command
+// asks whether every scheduler and witness answers and is blank, removes that file, and only then gives the permit to those very
+// starts of the schedulers. Each keeps it on its disk until it is trusted, so a founding outlasts a loss of power. A command
+// that finds a ledger removes the file too. "quarry up" also gives a permit to go on with disks which were all moved.
 //
-// A file can be put back as it was, and an operator can overrule empty disks. So each ledger also has an identity: the term of
-// its first entry, which is random. Every message and attestation carries it. Once a node has applied an entry, it votes for no
-// log of another identity, takes nothing from a node that has applied one, and raises the alarm. It gives its own ledger up, and
-// keeps it as a fork, if the other has a newer list of members, or the same list and a leader.
+// An operator can still overrule empty disks. So each ledger also has an identity: the term of its first entry, which is random.
+// Every message and attestation carries it. Once a node has applied an entry, it votes for no log of another identity, takes
+// nothing from a node that has one, and raises the alarm. It never gives up a ledger that has builds. It gives up one that has
+// none, and keeps it as a fork, if the other has a newer list of members, or the same list and a leader.
 //
 // # Telling a client
 //

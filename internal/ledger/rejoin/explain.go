@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/ledger/provenance"
+	"github.com/quarrylabs/quarry/internal/membership/cluster"
 )
 
 // Silent names the schedulers that are out of touch, and the witnesses that have not answered.
@@ -52,6 +53,9 @@ func (g *Gate) Waiting(v View) string {
 		whom = "a leader"
 		if !v.most(v.Doubt == provenance.None, func(p Peer) bool { return !p.Answer.GetDoubted() }) || last.Max(v.Last).Before(g.highWater.Position) {
 			whom = "a scheduler's own disk to come back, or for 'quarry cluster overrule'"
+		}
+		if g.poll.allDoubted() && v.Doubt != provenance.None && g.Founds(cluster.PermitFound, Disk{Doubt: v.Doubt}) {
+			whom += ", or, if the cluster is new, for any command that is run with the client.json in its directory"
 		}
 	}
 	return why + "; it waits for " + whom

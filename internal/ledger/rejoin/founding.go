@@ -19,13 +19,19 @@ func (g *Gate) Founds(permit cluster.Permit, d Disk) bool {
 		// It has had a leader. If that committed nothing, the founding was cut short, and the others have yet to be let in.
 		return d.Applied.Term != d.Last.Term
 	case permit == cluster.PermitMove:
-		return d.Last.Index > 0
+		return true
 	case permit != cluster.PermitFound || g.revision > 0:
 		return false
 	case d.Doubt == provenance.Empty:
 		return d.Applied.Index == 0 && g.highWater.Index == 0
 	}
 	return d.Doubt == provenance.Restored || d.Doubt == provenance.Foreign
+}
+
+// ReadyToFound reports whether a permit that all the schedulers took now would bring a leader. Disks that were moved must mostly hold a log.
+func (g *Gate) ReadyToFound(permit cluster.Permit, v View) bool {
+	return v.allAnswered() && g.poll.allDoubted() && !g.Outdated() &&
+		(permit != cluster.PermitMove || v.most(v.Last.Index > 0, func(p Peer) bool { return p.last().Index > 0 }))
 }
 
 // firstTerm returns the term in which a new ledger begins, from which it has its identity.

@@ -216,7 +216,7 @@ func (g *Gate) peersSuffice(v View) bool {
 	}
 	// Without witnesses that vouch, this list may be an old one, and the cluster elsewhere. Only permits say that it is not.
 	return g.poll.conclusive() ||
-		g.poll.allDoubted() && v.Founds && !slices.ContainsFunc(v.Peers, func(p Peer) bool { return !p.Answer.GetFounds() })
+		g.poll.allDoubted() && v.Founds && !slices.ContainsFunc(v.Peers, func(p Peer) bool { return p.Votes && !p.Answer.GetFounds() })
 }
 
 // gather returns the highest term that is known to have been reached, and the longest log of a peer that has answered.

@@ -165,14 +165,14 @@ func TestOverruleNeedsAMajorityAndThePresentList(t *testing.T) {
 func TestWhichDisksAPermitCovers(t *testing.T) {
 	g, _ := scene{doubt: provenance.Empty}.run()
 	for d, covering := range map[Disk]string{
-		{Doubt: provenance.Empty}:         "found",
+		{Doubt: provenance.Empty}:         "found move",
 		{provenance.Empty, own, own}:      "move", // it was catching up
 		{provenance.Copied, own, own}:     "move",
 		{provenance.RolledBack, own, own}: "move",
 		{provenance.Foreign, own, own}:    "found move",
 		{provenance.Restored, own, own}:   "found move",
 		{provenance.None, own, own}:       "",
-		{Doubt: provenance.Damaged}:       "",
+		{Doubt: provenance.Damaged}:       "move",
 	} {
 		for _, permit := range []cluster.Permit{cluster.NoPermit, cluster.PermitFound, cluster.PermitMove} {
 			if want := permit != cluster.NoPermit && strings.Contains(covering, string(permit)); g.Founds(permit, d) != want {

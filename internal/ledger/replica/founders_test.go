@@ -2,6 +2,7 @@ package replica_test
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 
@@ -13,9 +14,9 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// emptyWitnesses also gives the schedulers their first files again, so that nothing outside their disks tells of a ledger.
+// emptyWitnesses also gives the operator a copy of the permit, so that nothing outside the schedulers' disks tells of a ledger.
 func (g *group) emptyWitnesses() {
-	g.each(func(n *node) { n.permit = cluster.PermitFound })
+	g.permit = cluster.PermitFound
 	for i := range g.witnesses {
 		g.openWitness(i, vfs.NewMem())
 	}
@@ -85,7 +86,7 @@ func TestEmptyDisksFoundNoSecondLedger(t *testing.T) {
 		g := newGroup(t, size, 1, longLog)
 		g.converge()
 		g.emptyWitnesses()
-		g.nodes[0].permit = cluster.NoPermit // one file that has been used is enough
+		g.permit = cluster.NoPermit
 		g.each(func(n *node) { n.restartOn(vfs.NewCrashableMem()) })
 		g.expectNoLeaderAmong(g.nodes)
 		g.each(func(n *node) { n.expectProblem("quarry cluster overrule") })
@@ -111,16 +112,16 @@ func TestFoundingSurvivesALossOfPowerAtAnyMessage(t *testing.T) {
 			clear(g.leaders)
 			g.converge()
 			g.each(func(n *node) {
-				if n.permit != cluster.NoPermit || n.replica.Forks() > 0 {
-					t.Errorf("after %d messages, %s has the permit %q and %d forks", limit, n.name, n.permit, n.replica.Forks())
+				if g.permit != cluster.NoPermit || n.replica.Forks() > 0 {
+					t.Errorf("after %d messages, the permit is %q, and %s has %d forks", limit, g.permit, n.name, n.replica.Forks())
 				}
 			})
 		}
 	}
 }
 
-// Two of three machines were replaced. The three first ones start from their first files on empty disks, out of reach of the rest.
-func TestSecondLedgerGivesWayToTheOneThatWentOn(t *testing.T) {
+// Two of three machines were replaced. The three first ones start on empty disks, out of reach of the rest, with a copy of the permit.
+func TestSecondLedgerWithoutBuildsGivesWayToTheOneThatWentOn(t *testing.T) {
 	for seed := range uint64(8) { // either ledger may have the higher terms
 		g := newGroup(t, 3, seed, []uint64{shortLog, longLog}[seed%2])
 		g.converge()
@@ -137,12 +138,12 @@ func TestSecondLedgerGivesWayToTheOneThatWentOn(t *testing.T) {
 		g.deaf = func(n *node, witness int) bool { return (n.side == 1) != (witness < 3) }
 		for i, n := range founders {
 			g.openWitness(i, vfs.NewMem())
-			n.side, n.permit = 1, cluster.PermitFound
+			n.side, g.permit = 1, cluster.PermitFound
 			n.restartOn(vfs.NewCrashableMem())
 		}
 		second := g.leaderAmong(founders)
 		for range 100 {
-			second.propose()
+			second.input(func(r *replica.Replica) { r.Lead.Propose(r.Lead.Term(), replica.Encode(new(wire.Fact))) })
 			g.settle()
 		}
 		g.run(20)
@@ -158,20 +159,46 @@ func TestSecondLedgerGivesWayToTheOneThatWentOn(t *testing.T) {
 	}
 }
 
-// A disk of the first ledger turns up after an operator has started afresh.
-func TestLedgersOfOneListAreNotMixed(t *testing.T) {
+// The disks of the first ledger turn up, one by one, after an operator has started afresh.
+func TestLedgerWithBuildsNeverGivesWay(t *testing.T) {
 	for seed := range uint64(4) {
 		g := newGroup(t, 3, seed, longLog)
 		g.converge()
-		late, image := g.nodes[0], g.nodes[0].image()
+		first := maps.Clone(g.confirmed)
+		var images []*vfs.MemFS
+		g.each(func(n *node) { images = append(images, n.image()) })
 		g.emptyWitnesses()
 		g.each(func(n *node) { n.restartOn(vfs.NewCrashableMem()) })
 		clear(g.confirmed)
 		g.converge()
-		late.restartOn(image)
-		g.converge()
-		if _, stored := late.forks(); !stored {
-			t.Errorf("seed %d: the first ledger is gone", seed)
+		second := maps.Clone(g.confirmed)
+		expectKept := func(n *node, confirmed map[int]uint64) {
+			g.confirmed = confirmed
+			if n.expectProblem("two histories"); len(n.lacks()) > 0 {
+				t.Fatalf("seed %d: %s has given up its ledger", seed, n.name)
+			}
 		}
+		for i, n := range g.nodes[:2] {
+			n.restartOn(images[i])
+			g.run(patience + 100)
+			expectKept(n, first)
+			expectKept(g.nodes[2], second)
+		}
+		g.confirmed = first
+		g.nodes[2].restartOn(vfs.NewCrashableMem())
+		g.converge()
+	}
+}
+
+func TestLateOfferIsNoGoodForALaterStart(t *testing.T) {
+	g := newGroup(t, 1, 1, longLog)
+	g.permit = cluster.NoPermit
+	g.run(5)
+	n, request := g.nodes[0], &wire.FoundRequest{Permit: string(cluster.PermitFound)}
+	request.Incarnation = n.replica.Found(request).GetIncarnation()
+	n.restartOn(vfs.NewCrashableMem())
+	g.run(5)
+	if report := n.replica.Found(request); !report.GetReady() || report.GetAgreed() {
+		t.Errorf("the report is %v", report)
 	}
 }

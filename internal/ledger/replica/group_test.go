@@ -41,6 +41,7 @@ type group struct {
 	lists     []cluster.Members // by revision
 	nodes     []*node           // removed ones too
 	witnesses []*witness.Server // nil while down
+	permit    cluster.Permit    // the operator's, which is offered at each tick
 	now       int
 	events    []event
 	unruly    bool // messages are lost, repeated and delayed
@@ -62,7 +63,6 @@ type node struct {
 	id          uint64
 	name        string
 	file        cluster.Members // never updated
-	permit      cluster.Permit
 	fs          *vfs.MemFS
 	machine     ledgertest.Machine
 	fault       errorfs.InjectorFunc // of its disk, or nil
@@ -75,7 +75,7 @@ type node struct {
 
 func newGroup(t *testing.T, size int, seed, logBytes uint64) *group {
 	g := &group{
-		T: t, random: rand.New(rand.NewPCG(seed, 0)), logBytes: logBytes,
+		T: t, random: rand.New(rand.NewPCG(seed, 0)), logBytes: logBytes, permit: cluster.PermitFound,
 		witnesses: make([]*witness.Server, 3), confirmed: map[int]uint64{}, leaders: map[uint64]*node{},
 	}
 	for i := range g.witnesses {
@@ -91,7 +91,7 @@ func newGroup(t *testing.T, size int, seed, logBytes uint64) *group {
 }
 
 func (g *group) addNode(member cluster.Member, file cluster.Members) {
-	g.nodes = append(g.nodes, &node{group: g, id: member.ID, name: member.Name, file: file, permit: cluster.PermitFound, fs: vfs.NewCrashableMem()})
+	g.nodes = append(g.nodes, &node{group: g, id: member.ID, name: member.Name, file: file, fs: vfs.NewCrashableMem()})
 }
 
 func witnessIndex(name string) int {
@@ -133,7 +133,7 @@ func (n *node) start() {
 	var err error
 	n.replica, err = replica.Open(replica.Config{
 		Name: n.name, Members: n.file, Seed: n.random.Uint64(), LogBytes: n.logBytes,
-		Store: store.Config{FS: fs, Dir: "/ledger", Machine: &n.machine, Permit: n.permit, SpendPermit: func() error { n.permit = cluster.NoPermit; return nil }},
+		Store: store.Config{FS: fs, Dir: "/ledger", Machine: &n.machine},
 	}, n)
 	n.must(err)
 }
@@ -279,7 +279,23 @@ func (g *group) run(ticks int) {
 			}
 		}
 		g.settle()
+		g.offerPermit()
 	}
+}
+
+// offerPermit goes to the schedulers of the first list.
+func (g *group) offerPermit() {
+	var founders []ledgertest.Founder
+	for _, n := range g.nodes[:len(g.lists[0].Schedulers)] {
+		founders = append(founders, func(request *wire.FoundRequest) (report *wire.FoundReport) {
+			if !n.paused {
+				n.input(func(r *replica.Replica) { report = r.Found(request) })
+			}
+			return report
+		})
+	}
+	g.permit = ledgertest.Offer(g.permit, founders)
+	g.settle()
 }
 
 // await returns the ticks that it took.

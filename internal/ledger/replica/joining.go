@@ -5,6 +5,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/ledger/group"
 	"github.com/quarrylabs/quarry/internal/ledger/raftlog"
 	"github.com/quarrylabs/quarry/internal/ledger/rejoin"
+	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -31,8 +32,22 @@ func (j *joining) view() rejoin.View {
 	return v
 }
 
-func (j *joining) founds() bool {
-	return j.gate.Founds(j.store.Permit, rejoin.Disk{Doubt: j.store.Origin.Doubt(), Last: j.store.Log.Last(), Applied: j.store.Applied()})
+func (j *joining) founds() bool { return j.covers(j.store.Origin.Permit()) }
+
+func (j *joining) covers(permit cluster.Permit) bool {
+	return j.gate.Founds(permit, rejoin.Disk{Doubt: j.store.Origin.Doubt(), Last: j.store.Log.Last(), Applied: j.store.Applied()})
+}
+
+func (j *joining) found(request *wire.FoundRequest) *wire.FoundReport {
+	permit := cluster.Permit(request.GetPermit())
+	report := &wire.FoundReport{Incarnation: j.incarnation, Begun: j.gate.Joined() || !j.store.Doubted()}
+	report.Ready = !report.Begun && j.covers(permit) && j.gate.ReadyToFound(permit, j.view())
+	if report.Ready && request.GetIncarnation() == j.incarnation && !j.store.Fail(j.store.Origin.Grant(permit)) {
+		j.group.OweStandings()
+		j.decide()
+	}
+	report.Agreed = j.founds() && !j.store.Failed()
+	return report
 }
 
 func (j *joining) mayLead() bool { return j.gate.Supports(j.store.Log.Last(), j.store.Origin.Doubt()) }
@@ -82,7 +97,7 @@ func (j *joining) receiveAdmission(p *group.Peer) {
 func (j *joining) noteSaved() error {
 	if last := j.store.Log.Last(); j.store.Doubted() && j.node.Leader() != 0 && last.Term == j.node.Term() && j.gate.Reached(last) {
 		j.group.OweStandings()
-		if err := j.store.Trust(); err != nil {
+		if err := j.store.Origin.Trust(); err != nil {
 			return err
 		}
 	}

@@ -28,7 +28,7 @@ func (r *Replica) Receive(from uint64, message *wire.LedgerMessage) {
 	case *wire.LedgerMessage_Raft:
 		r.shield.receive(p, kind.Raft, raftlog.Identity(message.GetLedger()))
 	case *wire.LedgerMessage_Offer:
-		if r.joining.gate.Joined() {
+		if r.joining.gate.Joined() && !r.store.Log.Unrelated(raftlog.Identity(message.GetLedger())) {
 			r.catchUp.receiveOffer(from, kind.Offer)
 		}
 	case *wire.LedgerMessage_Want:
@@ -51,19 +51,24 @@ func (r *Replica) meetForeign(standing *wire.PeerStanding) (unrelated bool) {
 	return standing.GetForeign()
 }
 
-// meetLedger reports whether a message is from a scheduler that has another ledger for good. One whose ledger has a
-// newer list, or the same list and a leader, makes this node give up its own: the others cannot count on what it forgot.
+// meetLedger reports whether a message is from a scheduler that has another ledger for good. One whose ledger has a newer
+// list, or the same list and a leader, makes this node give up its own, unless that has builds: only an operator can weigh those.
 func (r *Replica) meetLedger(message *wire.LedgerMessage) (other bool) {
-	if !message.GetFounded() || !r.store.Log.Founded().Differs(raftlog.Identity(message.GetLedger())) {
+	if !message.GetFounded() || !r.store.Log.Unrelated(raftlog.Identity(message.GetLedger())) {
 		return false
 	}
-	switch standing, theirs, own := message.GetStanding(), message.GetRevision(), r.group.Members.Revision; {
-	case standing == nil:
-	case theirs > own || theirs == own && standing.GetLed():
+	standing, theirs, own := message.GetStanding(), message.GetRevision(), r.group.Members.Revision
+	if standing == nil {
+		return true
+	}
+	switch builds, err := r.store.HasBuilds(); {
+	case r.store.Fail(err):
+	case !builds && (theirs > own || theirs == own && standing.GetLed()):
 		r.Learn(standing.GetMembers())
 		r.store.GiveUp("this scheduler's ledger was founded separately from the cluster's")
 	default:
-		r.store.Fail(r.store.Forks.Note(raftlog.Position{Term: message.GetLedger()}, "another scheduler has a ledger that was founded separately"))
+		r.store.Fail(r.store.Forks.Note(raftlog.Position{Term: message.GetLedger()},
+			"another scheduler has a ledger that was founded separately; empty the directories of the schedulers whose ledger is to be given up"))
 	}
 	return true
 }
@@ -84,7 +89,7 @@ func (r *Replica) Attested(witness string, reply *wire.Attestation) {
 	if reply.GetAsker() != r.incarnation || r.store.Failed() {
 		return
 	}
-	if theirs := reply.GetLedger(); r.store.Log.Founded().Differs(raftlog.Identity(theirs)) {
+	if theirs := reply.GetLedger(); r.store.Log.Unrelated(raftlog.Identity(theirs)) {
 		r.store.Fail(r.store.Forks.Note(raftlog.Position{Term: theirs}, witness+" has witnessed a ledger that was founded separately"))
 		reply = &wire.Attestation{Incarnation: reply.GetIncarnation(), Revision: reply.GetRevision(), Doubted: true}
 	}
@@ -103,3 +108,8 @@ func (r *Replica) Attested(witness string, reply *wire.Attestation) {
 
 // Overrule says what this node waits for. With force, it stops waiting.
 func (r *Replica) Overrule(force bool) (*wire.RejoinReport, error) { return r.joining.overrule(force) }
+
+// Found says whether a permit would found a ledger now. It takes one that names this start.
+func (r *Replica) Found(request *wire.FoundRequest) *wire.FoundReport {
+	return r.joining.found(request)
+}

@@ -182,11 +182,27 @@ func TestClusterWhoseDisksWereAllCopiedStartsWithPermits(t *testing.T) {
 		n.start()
 	}
 	g.expectNoLeaderAmong(g.nodes)
-	g.each(func(n *node) {
-		n.crash()
-		n.permit = cluster.PermitMove
-	})
+	g.permit = cluster.PermitMove
 	g.converge()
+}
+
+func TestMovedDisksGoOnOnlyIfMostHoldTheLedger(t *testing.T) {
+	for _, emptied := range []int{1, 2} {
+		g, _, _, _ := trio(t, longLog)
+		g.each((*node).crash)
+		for i, n := range g.nodes {
+			if n.machine.CopyFiles(); i < emptied {
+				n.crashTo(vfs.NewCrashableMem())
+			}
+			g.openWitness(i, vfs.NewMem())
+			n.start()
+		}
+		if g.permit = cluster.PermitMove; emptied == 1 {
+			g.converge()
+		} else {
+			g.expectNoLeaderAmong(g.nodes)
+		}
+	}
 }
 
 func TestMajorityLooksAroundAndThenGoesOnWithoutWitnesses(t *testing.T) {
@@ -328,7 +344,7 @@ func TestWholeClusterTakesItsDisksToNewCredentials(t *testing.T) {
 	g, _, _, _ := trio(t, longLog)
 	g.each((*node).crash)
 	for i, n := range g.nodes {
-		n.machine.Authority, n.permit = "new", cluster.PermitFound
+		n.machine.Authority, g.permit = "new", cluster.PermitFound
 		g.openWitness(i, vfs.NewMem())
 	}
 	g.converge()

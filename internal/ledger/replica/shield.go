@@ -41,7 +41,7 @@ func (s *shield) passes(p *group.Peer, m *raftpb.Message, ledger raftlog.Identit
 	switch gate := s.joining.gate; m.GetType() {
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		candidate := raftlog.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}
-		return !s.store.Log.Founded().Differs(ledger) && gate.Supports(candidate, s.store.Origin.Doubt()) &&
+		return !s.store.Log.Unrelated(ledger) && gate.Supports(candidate, s.store.Origin.Doubt()) &&
 			(m.GetType() == raftpb.MsgPreVote || !gate.MayHaveVoted(m.GetTerm()))
 	case raftpb.MsgHeartbeat:
 		// The leader may count on entries that this node no longer has, or has in an older version.
@@ -51,7 +51,7 @@ func (s *shield) passes(p *group.Peer, m *raftpb.Message, ledger raftlog.Identit
 			m.Commit = nil
 		}
 	case raftpb.MsgApp:
-		return s.checkHistory(p, m)
+		return !s.store.Log.Unrelated(ledger) && s.checkHistory(p, m)
 	case raftpb.MsgAppResp:
 		if m.GetReject() && m.GetTerm() == s.node.Term() && m.GetRejectHint() < s.node.Progress(p.ID).Match {
 			s.node.ResetProgress(p.ID, p.Votes)

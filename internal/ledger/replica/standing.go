@@ -2,6 +2,8 @@ package replica
 
 import (
 	"maps"
+	"slices"
+	"strings"
 
 	"github.com/quarrylabs/quarry/internal/ledger/group"
 	"github.com/quarrylabs/quarry/internal/ledger/provenance"
@@ -95,9 +97,8 @@ func (r *Replica) tickProblem() {
 	if r.Forks() > 0 && r.group.Now%retryTicks == 0 {
 		r.store.Forks.List()
 	}
-	if r.status.problem = r.joining.gate.Waiting(r.joining.view()); r.status.problem == "" {
-		r.status.problem = r.store.Forks.Alarm()
-	}
+	problems := []string{r.store.Forks.Alarm(), r.joining.gate.Waiting(r.joining.view())}
+	r.status.problem = strings.Join(slices.DeleteFunc(problems, func(problem string) bool { return problem == "" }), "; ")
 }
 
 // Synced reports whether this node votes and has caught up with a leader.

@@ -136,6 +136,13 @@ func (s *State) Build(id string) (*wire.Build, error) {
 	return build, nil
 }
 
+// HasBuilds reports whether the ledger holds a build, or an entry that one has left.
+func (s *State) HasBuilds() (has bool, err error) {
+	prefixes := []byte{disk.PrefixUnfinished, disk.PrefixFinished, disk.PrefixTrace}
+	err = s.disk.FindRuns(len(prefixes), 1, 1, func(i int) []byte { return prefixes[i : i+1] }, func(int, []byte) error { has = true; return nil })
+	return has, err
+}
+
 // Unfinished returns the builds that have not ended, oldest first.
 func (s *State) Unfinished() []*wire.Build {
 	s.mu.RLock()

@@ -2,11 +2,9 @@ package store
 
 import (
 	"fmt"
-	"log/slog"
 
 	"github.com/quarrylabs/quarry/internal/ledger/provenance"
 	"github.com/quarrylabs/quarry/internal/ledger/raftlog"
-	"github.com/quarrylabs/quarry/internal/membership/cluster"
 )
 
 // Doubted reports whether the disk shows a sign of having forgotten.
@@ -32,7 +30,6 @@ func (s *Store) CheckOrigin(revision uint64) error {
 	}
 	// A loss of power has erased the bookmark, and the first write may be long in coming.
 	s.Origin.Advance(s.progress().Max(s.Machine.Recall().Position))
-	s.spendPermit()
 	return nil
 }
 
@@ -41,13 +38,6 @@ func (s *Store) CheckSeen(seen raftlog.Position) {
 	if !s.Doubted() && s.reach().Before(seen) {
 		s.Fail(s.Origin.Distrust(provenance.Contradicted))
 	}
-}
-
-// Trust ends the doubt, since the log has caught up.
-func (s *Store) Trust() error {
-	err := s.Origin.Trust()
-	s.spendPermit()
-	return err
 }
 
 // Bookmark has the machine remember what has been saved.
@@ -62,15 +52,4 @@ func (s *Store) progress() raftlog.Position {
 func (s *Store) reach() raftlog.Position {
 	term, _ := s.Log.Vote()
 	return raftlog.Position{Term: term, Index: s.Log.Last().Index}
-}
-
-// spendPermit runs before a disk that is above doubt acknowledges anything.
-func (s *Store) spendPermit() {
-	if s.Permit == cluster.NoPermit || s.Doubted() {
-		return
-	}
-	s.Permit = cluster.NoPermit
-	if err := s.SpendPermit(); err != nil {
-		slog.Warn(`take "permit" out of this scheduler's file, or empty disks could found a second cluster`, "error", err)
-	}
 }

@@ -5,6 +5,8 @@ package store
 import (
 	"errors"
 	"fmt"
+	"math"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
@@ -14,7 +16,6 @@ import (
 	"github.com/quarrylabs/quarry/internal/ledger/provenance"
 	"github.com/quarrylabs/quarry/internal/ledger/raftlog"
 	"github.com/quarrylabs/quarry/internal/ledger/state"
-	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -25,9 +26,6 @@ type Config struct {
 	FS      vfs.FS
 	Dir     string
 	Machine provenance.Machine
-	// Permit is the one in the scheduler's file, and SpendPermit takes it out for good.
-	Permit      cluster.Permit
-	SpendPermit func() error
 }
 
 // A Store belongs to one goroutine, though any may read State.
@@ -107,6 +105,28 @@ func (s *Store) Apply(entries []*raftpb.Entry) ([]state.Outcome, error) {
 	s.State.Reached(last.GetTerm())
 	s.Log.Applied(last.GetIndex())
 	return outcomes, nil
+}
+
+// HasBuilds reports whether the state has builds, or the entries that it has yet to apply may.
+func (s *Store) HasBuilds() (bool, error) {
+	if next, end := s.State.Applied()+1, s.Log.Last().Index+1; next < end {
+		entries, err := s.Log.Entries(next, end, math.MaxUint64)
+		if err != nil {
+			return false, err
+		}
+		for _, entry := range entries {
+			var batch wire.FactBatch
+			if err := proto.Unmarshal(entry.GetData(), &batch); err != nil {
+				return false, s.Disk.Damaged(err)
+			}
+			if slices.ContainsFunc(batch.GetFacts(), func(fact *wire.Fact) bool {
+				return fact.GetBuildAccepted() != nil || fact.GetStepSucceeded() != nil || fact.GetPart() != nil
+			}) {
+				return true, nil
+			}
+		}
+	}
+	return s.State.HasBuilds()
 }
 
 // Install swaps in a checkpoint whose log ends at last, and has load open it. It keeps what it replaces if that is another history.

@@ -79,9 +79,6 @@ func (d *Definition) Node(identity trust.Identity) (*NodeConfig, error) {
 	config := NewNodeConfig(d.Members, credential)
 	if identity.Role == trust.RoleScheduler {
 		config.LeaseKey = d.LeaseKey
-		if d.Revision == 0 {
-			config.Permit = PermitFound
-		}
 		if d.SchedulersSign {
 			config.Authority = &d.Authority
 		}

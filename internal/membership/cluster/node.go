@@ -47,7 +47,7 @@ type NodeConfig struct {
 	AuditShare float64 `json:"audit_share,omitempty"`
 	// LeaseKey is the schedulers' shared secret, with which each can check another's leases.
 	LeaseKey []byte `json:"lease_key,omitempty"`
-	// Permit is in a scheduler's file until it has had a leader.
+	// Permit has no effect. The files of an earlier release have one.
 	Permit Permit `json:"permit,omitempty"`
 
 	// Bucket is where a cache node keeps blobs, if not on its disk. It is the same on all.
@@ -152,8 +152,6 @@ func (c *NodeConfig) Validate() error {
 		return badSetting("retention", errors.New("it has an effect only in the schedulers' files"))
 	case c.AuditShare < 0 || c.AuditShare > 1:
 		return badSetting("audit_share", fmt.Errorf("%v is not between 0 and 1", c.AuditShare))
-	case !slices.Contains([]Permit{NoPermit, PermitFound, PermitMove}, c.Permit):
-		return badSetting("permit", fmt.Errorf("%q is not found or move", c.Permit))
 	case c.MaxBuilds < 0:
 		return badSetting("max_builds", errors.New("it is negative"))
 	case c.MemoryBytes != 0 && c.MemoryBytes < MinMemoryBytes:

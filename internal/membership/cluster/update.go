@@ -41,7 +41,6 @@ func UpdateFile(path, authority string, members Members) (updated bool, err erro
 			if c.Role.Serves() && members.Find(c.Role, c.Name) == nil {
 				return c.Credential.Authority, nil
 			}
-			c.Permit = NoPermit // only a cluster that has had a leader has a newer list
 			return c.Credential.Authority, &c.Members
 		})
 	case (*fields)["credential"] != nil:

@@ -1,0 +1,42 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"github.com/quarrylabs/quarry/internal/client"
+	"github.com/quarrylabs/quarry/internal/membership/cluster"
+	"github.com/quarrylabs/quarry/internal/membership/trust"
+	"github.com/quarrylabs/quarry/internal/safe"
+)
+
+// offerPermit founds the cluster if its permit lies beside an admin's file: now, or at any time until stop has returned.
+func offerPermit(farm *client.Client, config *cluster.ClientConfig, configPath string) (stop func()) {
+	warn := func(err error) {
+		if err != nil {
+			_, _ = fmt.Fprintln(os.Stderr, "quarry: the permit to found the cluster:", safe.Text(err.Error()))
+		}
+	}
+	path, err := filepath.EvalSymlinks(configPath)
+	if err != nil || config.Credential.Identity().Role != trust.RoleAdmin {
+		return func() {} // such as a pipe
+	}
+	dir := filepath.Dir(path)
+	if holds, err := cluster.HoldsPermit(dir, config.Credential.Authority); !holds {
+		warn(err)
+		return func() {}
+	}
+	offer := farm.Offer(func() error { return cluster.SpendPermit(dir) })
+	warn(offer.Try(context.Background()))
+	ctx, cancel := context.WithCancel(context.Background())
+	var offering sync.WaitGroup
+	offering.Go(func() { warn(offer.Keep(ctx)) })
+	return func() {
+		cancel()
+		offering.Wait()
+		warn(offer.Try(context.Background())) // the command may have seen a leader, or have overruled the wait for one
+	}
+}
