@@ -89,11 +89,15 @@ func TestFailoverRepeatsLittleMoreThanTheLeadersShard(t *testing.T) {
 func TestBuildsThatDoNotFitInMemoryTogetherAllEnd(t *testing.T) {
 	tight := roomy
 	tight.buildsBytes = 1
-	play(t, 1, tight, func(c *cluster) {
-		orders := c.inFlight(12, 20*time.Second)
-		c.expectAll(orders)
-		c.demand(c.checker.tally[tallyEvaluations] > len(orders), "no build was evicted")
-	})
+	// Builds end in every run, but only about one in three evicts any.
+	for seed, evicted := uint64(1), false; !evicted; seed++ {
+		play(t, seed, tight, func(c *cluster) {
+			orders := c.inFlight(12, 20*time.Second)
+			c.expectAll(orders)
+			evicted = c.checker.tally[tallyEvaluations] > len(orders)
+			c.demand(evicted || seed < 30, "no build was evicted")
+		})
+	}
 }
 
 // The outcome of a rerun is told only to the evaluation that wanted it.
