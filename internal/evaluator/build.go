@@ -92,7 +92,7 @@ type Build struct {
 	finder  *reuse.Finder
 	keeper  *retain.Keeper
 
-	checked  map[step.ID]bool    // entries that a rerun has confirmed
+	checked  map[step.ID]bool    // identities that have run for a check
 	compared map[step.ID]step.ID // the entries of other identities that reruns are under way for
 }
 
@@ -118,6 +118,9 @@ func (b *Build) Run(ctx context.Context) (Result, error) {
 		result.Matches, err = b.storeMatches(ctx)
 	}
 	failure, failed := errors.AsType[*step.Failure](err)
+	if !failed && errors.Is(err, content.ErrUnavailable) {
+		failure, failed = step.Fail(step.CacheUnavailable, "%v", err), true
+	}
 	if failed && failure.Name != step.CacheUnavailable {
 		b.keeper.AtFailure(ctx)
 		result.Matches, _ = b.storeMatches(ctx) // the failure matters more, and a query can do without
@@ -132,8 +135,6 @@ func (b *Build) Run(ctx context.Context) (Result, error) {
 			failures = append(failures, failure)
 		}
 		result.Failure, result.LaterFailures = failures[0], failures[1:]
-	case errors.Is(err, content.ErrUnavailable):
-		result.Failure = step.Fail(step.CacheUnavailable, "%v", err)
 	case err != nil:
 		return Result{}, err
 	default:
@@ -164,9 +165,7 @@ func (b *Build) turn(ctx context.Context) (done bool, err error) {
 		return false, err
 	}
 	if g.Outputs == nil && (g.Ended() || !g.AwaitsAnswer()) {
-		if len(g.Failures()) == 0 {
-			g.FailCycle()
-		}
+		g.FailCycles()
 		return false, g.Failures()[0]
 	}
 	if upcoming := g.Upcoming(); len(upcoming) > 0 && g.Outputs == nil {
@@ -253,13 +252,13 @@ func (b *Build) meetNeeds(ctx context.Context) error {
 func (b *Build) place(ctx context.Context, asks []*graph.Ask) error {
 	var wants []step.Want
 	for _, ask := range asks {
-		if ask.Entry != nil && b.trusts(ask.Entry) {
+		if ask.Entry != nil && b.trusts(ask.ID, ask.Entry) {
 			b.graph.Hit(ask)
 			continue
 		}
 		want := b.graph.Want(ask)
 		if want.Rerun { // so no other build has its task
-			want.Tentative = !b.mustCheck(ask.Entry) && b.keeper.Presumes()
+			want.Tentative = !b.mustCheck(ask.ID, ask.Entry) && b.keeper.Presumes()
 		}
 		if wants = append(wants, want); want.Against != (step.ID{}) {
 			b.compared[want.ID] = want.Against
@@ -291,7 +290,7 @@ func (b *Build) await(ctx context.Context, stated bool) error {
 		if entry := answer.Entry; entry != nil {
 			b.keeper.Restored(entry.ID)
 			if delete(b.compared, answer.ID); b.request.Check {
-				b.checked[entry.ID] = true
+				b.checked[answer.ID] = true
 			}
 			if entry.Observed != (content.Ref{}) && entry.ID == answer.ID {
 				if workspace := b.graph.Awaited(answer.ID); workspace != nil {
@@ -334,16 +333,17 @@ func (b *Build) storeMatches(ctx context.Context) (content.Ref, error) {
 	return b.finder.StoreMatches(b.graph.Matches(b.compared), b.memo.Graphs.Epoch(), b.store(ctx))
 }
 
-func (b *Build) trusts(entry *step.Entry) bool {
-	return !b.mustCheck(entry) && !b.keeper.IsLost(entry.ID)
+func (b *Build) trusts(id step.ID, entry *step.Entry) bool {
+	return !b.mustCheck(id, entry) && !b.keeper.IsLost(entry.ID)
 }
 
-func (b *Build) mustCheck(entry *step.Entry) bool {
-	return b.request.Check && entry.Index <= b.request.AcceptedIndex && !b.checked[entry.ID]
+// mustCheck goes by the step's own identity: a run for another says nothing of whether the entry fits this one.
+func (b *Build) mustCheck(id step.ID, entry *step.Entry) bool {
+	return b.request.Check && (entry.Index <= b.request.AcceptedIndex || entry.ID != id) && !b.checked[id]
 }
 
 // policy is a Build's graph.Policy.
 type policy struct{ *Build }
 
-func (p policy) Hot(id step.ID) *step.Entry                { return p.world.Hot(id) }
-func (p policy) Accepts(_ step.ID, entry *step.Entry) bool { return p.trusts(entry) }
+func (p policy) Hot(id step.ID) *step.Entry                 { return p.world.Hot(id) }
+func (p policy) Accepts(id step.ID, entry *step.Entry) bool { return p.trusts(id, entry) }

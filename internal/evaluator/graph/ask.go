@@ -115,11 +115,14 @@ func (a *Ask) task() *step.Task {
 	return task
 }
 
-// detach returns copies that keep no page alive. Their texts share one allocation.
+// detach returns copies that keep no page alive. Their texts share one allocation, in which a list of references has its path once.
 func detach(name string, command step.EncodedCommand, mounts []content.Mount) (string, step.EncodedCommand, []content.Mount) {
+	repeats := func(i int) bool { return i > 0 && mounts[i].Path == mounts[i-1].Path }
 	size := len(name) + len(command)
 	for i := range mounts {
-		size += len(mounts[i].Path)
+		if !repeats(i) {
+			size += len(mounts[i].Path)
+		}
 	}
 	var text strings.Builder
 	text.Grow(size)
@@ -129,7 +132,11 @@ func detach(name string, command step.EncodedCommand, mounts []content.Mount) (s
 	}
 	copies := make([]content.Mount, len(mounts))
 	for i := range mounts {
-		copies[i] = content.Mount{Path: clone(mounts[i].Path), Node: mounts[i].Node}
+		if copies[i].Node = mounts[i].Node; repeats(i) {
+			copies[i].Path = copies[i-1].Path
+		} else {
+			copies[i].Path = clone(mounts[i].Path)
+		}
 	}
 	return clone(name), step.EncodedCommand(clone(string(command))), copies
 }

@@ -28,11 +28,19 @@ type pathFinder struct {
 	cells      map[*cell]*link
 	generators map[*instance]*link // no step of a generated recipe can start before it exists
 	references map[*instance][][]knownLink
+	stack      []frame // a chain may have millions of steps
 }
 
 type knownLink struct {
 	*link
 	known bool
+}
+
+// A frame is a cell whose references are being followed.
+type frame struct {
+	stop
+	next   int // of a step's dependencies
+	latest *link
 }
 
 // PathTo returns the chain of steps that held up the step last, and ends with that. Each is the
@@ -44,7 +52,13 @@ func (g *Graph) PathTo(last step.ID, ended map[step.ID]int64) (path []step.ID) {
 		generators: map[*instance]*link{}, references: map[*instance][][]knownLink{},
 	}
 	for i := range g.requested {
-		f.follow(g.opened[0], &g.requested[i])
+		f.stack = append(f.stack, frame{stop: stop{in: g.opened[0], cell: new(cell), output: &g.requested[i]}})
+		for len(f.stack) > 0 {
+			if top := &f.stack[len(f.stack)-1]; f.advance(top) {
+				f.finish(top)
+				f.stack = f.stack[:len(f.stack)-1]
+			}
+		}
 	}
 	for l := f.links[last]; l != nil; l = l.before {
 		path = append(path, l.id)
@@ -53,40 +67,32 @@ func (g *Graph) PathTo(last step.ID, ended map[step.ID]int64) (path []step.ID) {
 	return path
 }
 
-func (f *pathFinder) follow(in *instance, reference *recipe.Reference) (latest *link) {
+// follow returns false if it has put a cell on the stack. Call it again once that is finished.
+func (f *pathFinder) follow(in *instance, reference *recipe.Reference) (latest *link, known bool) {
 	for at := range f.graph.stops(in, reference) {
 		if _, entered := f.generators[at.in]; !entered {
 			f.generators[at.in] = later(latest, f.generators[in])
 		}
-		latest = later(latest, f.visit(at))
-	}
-	return latest
-}
-
-func (f *pathFinder) visit(at stop) *link {
-	latest, visited := f.cells[at.cell]
-	if visited || *at.cell == (cell{}) {
-		return latest
-	}
-	f.cells[at.cell] = nil // which ends a cycle
-	if latest = f.generators[at.in]; at.output != nil {
-		latest = later(latest, f.follow(at.in, at.output))
-	} else {
-		latest = later(latest, f.followInputs(at))
-	}
-	id := f.graph.identity(at.cell)
-	if ended, waited := f.ended[id]; waited {
-		if f.links[id] == nil {
-			f.links[id] = &link{id, ended, latest}
+		found, visited := f.cells[at.cell]
+		if !visited && *at.cell != (cell{}) {
+			f.cells[at.cell] = nil // which ends a cycle
+			f.stack = append(f.stack, frame{stop: at, latest: f.generators[at.in]})
+			return nil, false
 		}
-		latest = later(f.links[id], latest)
+		latest = later(latest, found)
 	}
-	f.cells[at.cell] = latest
-	return latest
+	return latest, true
 }
 
-// followInputs follows each reference of a page once, since thousands of steps may share it.
-func (f *pathFinder) followInputs(at stop) (latest *link) {
+// advance says whether it has followed all of a frame's references. It follows each of a page's once, since thousands of steps may share it.
+func (f *pathFinder) advance(at *frame) (done bool) {
+	if at.output != nil {
+		found, known := f.follow(at.in, at.output)
+		if known {
+			at.latest = later(at.latest, found)
+		}
+		return known
+	}
 	if f.references[at.in] == nil {
 		f.references[at.in] = make([][]knownLink, len(at.in.pages))
 	}
@@ -94,12 +100,25 @@ func (f *pathFinder) followInputs(at stop) (latest *link) {
 	if pages[at.page] == nil {
 		pages[at.page] = make([]knownLink, len(p.targets))
 	}
-	for _, dependency := range p.Uses(int(at.index)) {
-		followed := &pages[at.page][dependency]
+	for uses := p.Uses(int(at.index)); at.next < len(uses); at.next++ {
+		followed := &pages[at.page][uses[at.next]]
 		if !followed.known {
-			*followed = knownLink{f.follow(at.in, p.Dependency(dependency)), true}
+			if followed.link, followed.known = f.follow(at.in, p.Dependency(uses[at.next])); !followed.known {
+				return false
+			}
 		}
-		latest = later(latest, followed.link)
+		at.latest = later(at.latest, followed.link)
 	}
-	return latest
+	return true
+}
+
+func (f *pathFinder) finish(at *frame) {
+	id := f.graph.identity(at.cell)
+	if ended, waited := f.ended[id]; waited {
+		if f.links[id] == nil {
+			f.links[id] = &link{id, ended, at.latest}
+		}
+		at.latest = later(f.links[id], at.latest)
+	}
+	f.cells[at.cell] = at.latest
 }

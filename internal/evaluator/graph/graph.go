@@ -191,9 +191,9 @@ func (g *Graph) Restart() {
 	}
 }
 
-// SetImages restarts the graph on other system images.
+// SetImages restarts the graph on other system images. A failure counts again only if the graph comes to it there.
 func (g *Graph) SetImages(images map[string]content.Digest) {
-	g.config.Images = images
+	g.config.Images, g.failures = images, failures{answered: g.failures.answered}
 	g.Restart()
 }
 

@@ -68,6 +68,21 @@ func (g *Graph) Steps(yield func(Step) bool) {
 	}
 }
 
+// HasPagesOfDone says whether Steps will leave out none that is done.
+func (g *Graph) HasPagesOfDone() bool {
+	for _, in := range g.opened {
+		steps := in.steps
+		for page := len(in.pages) - 1; page >= 0; page-- {
+			start := in.pages[page].start
+			if g.hold(in, uint32(page)) == nil && slices.ContainsFunc(steps[start:], func(c cell) bool { return c.done() != nil }) {
+				return false
+			}
+			steps = steps[:start]
+		}
+	}
+	return true
+}
+
 func (g *Graph) stepAt(in *instance, at position) Step {
 	c := in.cellAt(at)
 	s := Step{Name: in.pages[at.page].Name(int(at.index)), ID: g.identity(c)}
@@ -176,13 +191,14 @@ func (g *Graph) stops(in *instance, reference *recipe.Reference) iter.Seq[stop] 
 
 // source takes a reference whose value is known, so it leads round no cycle.
 func (g *Graph) source(in *instance, reference *recipe.Reference) string {
-	var last stop
-	for last = range g.stops(in, reference) { //nolint:revive // only the last counts
+	last := stop{in: in, output: reference}
+	for last.output != nil {
+		stops := g.stops(last.in, last.output)
+		last = stop{}
+		for last = range stops { //nolint:revive // only the last counts
+		}
 	}
-	switch {
-	case last.output != nil:
-		return g.source(last.in, last.output)
-	case last.in != nil && last.in.pages[last.page].Command(int(last.index)) != "":
+	if last.in != nil && last.in.pages[last.page].Command(int(last.index)) != "" {
 		return last.in.pages[last.page].Name(int(last.index))
 	}
 	return ""

@@ -53,7 +53,7 @@ func (g *Graph) HasBatch() bool {
 	return !g.walking() || g.turn.sendsEarly || g.Ended() ||
 		len(g.ToFetch()) > 0 || len(g.Asks) > 0 && len(g.Store) == 0 && len(g.Retain) == 0 && len(g.Searches) == 0 ||
 		len(g.Asks)+len(g.Searches) >= asksPerBatch || g.merging.searched >= mergedBytesPerBatch ||
-		g.runsSteps() && g.merging.unstored >= mergedBytesPerBatch
+		g.merging.unstored >= mergedBytesPerBatch
 }
 
 // TakeSearches empties Needs.Searches.
@@ -200,8 +200,19 @@ func (g *Graph) StoreMerges(store func([]*content.Blob) error) error {
 			g.memo.stored.Replace(m.key, light)
 		}
 	}
-	g.Store, g.merging.storing, g.merging.unstored, g.working.unstored = nil, nil, 0, nil
+	g.forgetMerges()
 	return nil
+}
+
+// ShedMerges is a query's StoreMerges. The build has stored all that it went on from, so many need not be held.
+func (g *Graph) ShedMerges() {
+	if g.merging.unstored >= mergedBytesPerBatch {
+		g.forgetMerges()
+	}
+}
+
+func (g *Graph) forgetMerges() {
+	g.Store, g.merging.storing, g.merging.unstored, g.working.unstored = nil, nil, 0, nil
 }
 
 // acceptMerge takes the outcome of a merge within the limit. It returns false if n is

@@ -36,7 +36,9 @@ func (g *Graph) resolveAs(n *node, page *Page, visit *lastVisit, tree *Merge) {
 			g.audit(&Ask{ID: r.id, Entry: &result.Entry, page: page, index: index, inputs: visit.inputs, resolution: r})
 		}
 		g.completeCommand(n, r, result)
-	case !g.failures.ids[r.id]:
+	case g.failures.answered[r.id] != nil:
+		g.failRun(n, r.id)
+	default:
 		ask := &Ask{page: page, index: index, inputs: visit.inputs}
 		if r.workspace != nil {
 			if tree == nil {

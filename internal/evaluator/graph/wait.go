@@ -104,12 +104,15 @@ func (g *Graph) Awaited(id step.ID) *Workspace {
 // Answer wakes every node that resolved to the answer's identity. After an
 // answer with neither an entry nor a failure, the graph must be restarted.
 func (g *Graph) Answer(answer *step.Answer) {
+	if answer.Failure != nil {
+		g.failures.noteAnswered(answer)
+	}
 	for n := g.takeWait(answer.ID); n != nil; {
 		next := n.twin
 		switch {
 		case answer.Entry == nil:
 			if answer.Failure != nil && next == nil {
-				g.fail(n, answer.Failure)
+				g.failRun(n, answer.ID)
 			}
 		case n.standIn && n.cell.result != cellWanted: // the step has another node, or had
 			g.agenda = append(g.agenda, n.waiters...)

@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/evaluator"
@@ -55,9 +56,9 @@ func (c *Cache) Ask(ctx context.Context, record *wire.Build, world evaluator.Rea
 	return nil
 }
 
-// keyOf changes when the build ends, and when it gets other images.
+// keyOf changes when the build ends, and when it gets other images. The id alone is used again once a build is forgotten.
 func keyOf(record *wire.Build) content.Digest {
-	text := []byte(record.GetId() + " " + record.State())
+	text := fmt.Appendf(nil, "%s %d %s", record.GetId(), record.GetAcceptedIndex(), record.State())
 	for _, image := range record.GetImages() {
 		text = append(append(text, image.GetPlatform()...), image.GetImage()...)
 	}

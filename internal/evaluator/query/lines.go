@@ -2,6 +2,8 @@ package query
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/quarrylabs/quarry/internal/content"
@@ -39,7 +41,7 @@ type Resolved struct {
 
 func (v *View) line(s graph.Step) Line {
 	line := Line{Name: s.Name, ID: s.ID, How: Unfinished, Entry: s.Entry}
-	switch unresolved := v.failures[step.ID{}]; {
+	switch {
 	case s.Entry != nil && (s.Entry.Index > v.request.AcceptedIndex || v.request.Check && v.succeeded()):
 		line.How = Ran
 	case s.Entry != nil:
@@ -48,8 +50,8 @@ func (v *View) line(s graph.Step) Line {
 		if line.How, line.Failure, line.Entry = Failed, v.failures[s.ID], v.rerun[s.ID]; line.Entry != nil {
 			line.ID = line.Entry.ID
 		}
-	case unresolved != nil && unresolved.Step == s.Name:
-		line.How, line.Failure = Failed, unresolved
+	case s.ID == step.ID{} && v.unresolved[s.Name] != nil:
+		line.How, line.Failure = Failed, v.unresolved[s.Name]
 	}
 	return line
 }
@@ -106,8 +108,10 @@ func (v *View) loadAll(ctx context.Context) error {
 		return err
 	}
 	err := v.loader.Whole(ctx, v.graph.Recipes())
-	if !v.succeeded() {
-		return load.IgnoreMissing(err)
+	if failure, failed := errors.AsType[*step.Failure](err); failed {
+		return fmt.Errorf("%w: %s", ErrIncomplete, failure.Message)
+	} else if !v.succeeded() && load.IgnoreMissing(err) == nil && v.graph.HasPagesOfDone() {
+		return nil
 	}
 	return err
 }

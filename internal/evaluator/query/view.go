@@ -5,6 +5,7 @@ package query
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 
@@ -22,6 +23,7 @@ type Ending struct {
 	Index    uint64          // later entries came too late for it
 	Failures []*step.Failure // none if it succeeded
 	Matches  content.Ref     // see evaluator.Result
+	Done     int             // the steps that it had results for
 }
 
 // SoFar stands for the Ending of a build that has none yet.
@@ -33,7 +35,10 @@ func EndingOf(record *wire.Build) Ending {
 	if result == nil {
 		return SoFar
 	}
-	return Ending{Index: record.GetFinishedIndex(), Failures: wire.ToFailures(result), Matches: wire.ToRef(result.GetMatches())}
+	return Ending{
+		Index: record.GetFinishedIndex(), Failures: wire.ToFailures(result), Matches: wire.ToRef(result.GetMatches()),
+		Done: int(result.GetProgress().GetRan() + result.GetProgress().GetCached()),
+	}
 }
 
 // A View is a build evaluated again. Between questions it holds as little as a
@@ -46,8 +51,10 @@ type View struct {
 	graph      *graph.Graph
 	matches    *reuse.MatchList
 	failures   map[step.ID]*step.Failure
-	rerun      map[step.ID]*step.Entry // the entries of failed steps
+	unresolved map[string]*step.Failure // those without an identity, by step
+	rerun      map[step.ID]*step.Entry  // the entries of failed steps
 	evaluated  bool
+	missing    error // what the evaluation had to go around
 
 	world  evaluator.Reader // of the present question
 	loader *load.Loader
@@ -58,8 +65,11 @@ func NewView(request evaluator.Request, ending Ending, memo *evaluator.Memo, wor
 	config := request.Config(world)
 	v := &View{request: request, ending: ending, memo: memo, quarantine: config.Quarantine}
 	v.failures, v.rerun = map[step.ID]*step.Failure{}, map[step.ID]*step.Entry{}
+	v.unresolved = map[string]*step.Failure{}
 	for _, failure := range ending.Failures {
-		v.failures[failure.ID] = failure
+		if v.failures[failure.ID] = failure; failure.ID == (step.ID{}) {
+			v.unresolved[failure.Step] = failure
+		}
 	}
 	config.Policy = policy{v}
 	v.graph = graph.New(config, memo.Graphs)
@@ -100,13 +110,40 @@ func (v *View) catchUp(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	v.evaluated = true
+	v.evaluated, v.missing = true, nil
 	v.graph.Resume() // what was missing may be back
 	err = v.evaluate(ctx, finder)
-	if _, failed := errors.AsType[*step.Failure](err); failed {
-		return nil // it stopped the build at the same place
+	failure, failed := errors.AsType[*step.Failure](err)
+	switch {
+	case failed && v.endedWith(failure):
+		return nil
+	case failed:
+		return fmt.Errorf("%w: %s", ErrIncomplete, failure.Message)
+	case err != nil:
+		return err
 	}
-	return err
+	return v.checkWhole()
+}
+
+// ErrIncomplete reports that a build could not be followed as far as it came.
+var ErrIncomplete = errors.New("the build's steps cannot all be worked out again")
+
+func (v *View) endedWith(failure *step.Failure) bool {
+	return slices.ContainsFunc(v.ending.Failures, func(own *step.Failure) bool { return own.Name == failure.Name && own.Message == failure.Message })
+}
+
+// checkWhole keeps a part of a build from passing for all of it.
+func (v *View) checkWhole() error {
+	progress := v.graph.Progress()
+	switch failures := v.graph.Failures(); {
+	case v.missing != nil && progress.Ran+progress.Cached < v.ending.Done:
+		return v.missing
+	case !v.succeeded() || v.graph.Outputs != nil:
+		return nil
+	case len(failures) > 0:
+		return fmt.Errorf("%w: %s", ErrIncomplete, failures[0].Message)
+	}
+	return fmt.Errorf("%w: the trace lacks some of their entries", ErrIncomplete)
 }
 
 func (v *View) evaluate(ctx context.Context, finder *reuse.Finder) error {
@@ -126,6 +163,7 @@ func (v *View) evaluate(ctx context.Context, finder *reuse.Finder) error {
 		if err := v.fetch(ctx); err != nil {
 			return err
 		}
+		g.ShedMerges()
 	}
 	return nil
 }
@@ -182,7 +220,7 @@ func (v *View) fetch(ctx context.Context) error {
 	if err != nil && (v.succeeded() || load.IgnoreMissing(err) != nil) {
 		return err
 	}
-	if err == nil || v.loader.Pinned() > pinned {
+	if v.missing = err; err == nil || v.loader.Pinned() > pinned {
 		g.Resume()
 	} else if len(g.Recipes()) == 0 {
 		return err
