@@ -124,7 +124,8 @@ func (s *Sealed) sealFrom(ctx context.Context, files seal.Files, bundle *content
 // upload makes the recipe and its sources durable.
 func (s *Sealed) upload(ctx context.Context, store content.Store) (*content.Upload, error) {
 	for {
-		if err := s.sealer.Verify(ctx, store); err != nil {
+		adopted, err := s.sealer.Retain(ctx, store)
+		if err != nil {
 			if _, unusable := errors.AsType[*seal.Error](err); unusable {
 				return nil, &InputError{err}
 			}
@@ -132,9 +133,11 @@ func (s *Sealed) upload(ctx context.Context, store content.Store) (*content.Uplo
 		}
 		upload, err := store.Upload(ctx, s.bundle, []content.Ref{s.recipe})
 		if err == nil {
-			return upload, nil
-		}
-		if err := s.resealAfter(ctx, err); err != nil {
+			var consistent bool
+			if upload.Receipts, consistent = content.MergeReceipts(append(adopted, upload.Receipts...)); consistent {
+				return upload, nil
+			}
+		} else if err := s.resealAfter(ctx, err); err != nil {
 			return nil, err
 		}
 	}

@@ -81,6 +81,17 @@ func TestCollectedHitIsRerunThoughNoStepReadsIt(t *testing.T) {
 	}
 }
 
+func TestAFailedCheckRetainsWhatItComparedWith(t *testing.T) {
+	text := "recorded"
+	random := &model.Program{Number: 1, Run: func(content.Digest) map[string]*model.Value { return map[string]*model.Value{"out": model.File(text)} }}
+	f, commit := newFarm(t, 1, random), seal(map[string]*model.Step{"random": {Program: random}}, from("random"))
+	f.build(commit, inPeriod(1))
+	text, f.retained = "rejected", nil
+	if result := f.build(commit, inPeriod(7), check); result.Failure == nil || !slices.Contains(f.retained, model.File("recorded").Ref) {
+		t.Errorf("it retained %v (%v)", f.retained, result.Failure)
+	}
+}
+
 func TestCancelledBuildIsListedAroundACollectedHit(t *testing.T) {
 	tree := func(text string) *model.Value {
 		return model.Directory(map[string]*model.Value{"file": model.File(text)})

@@ -86,8 +86,12 @@ func (h Handover) Awaited(name string, acceptLoss bool) string {
 	}
 	for _, member := range h.Members.Caches {
 		if member.Name != name && h.mayHaveLostBlobs(member.Name) {
-			return fmt.Sprintf("%s to come back: %s is down too, or has restarted since, and if that lost its disk, %[1]s may have the only copy of some content (--force goes on)", name, member.Name)
+			return fmt.Sprintf("%s to come back: %s is down too, or has restarted or found damage since, so %[1]s may have the only copy of some content (--force goes on)", name, member.Name)
 		}
+	}
+	// Newcomers have lost nothing, but they may all lack what a lone node held. An intact one has seen to the second copies.
+	if !slices.ContainsFunc(h.Members.Caches, func(m cluster.Member) bool { return h.Report(m.Name).Answer.GetIntact() }) {
+		return name + " to come back: no other node has read all that it holds, so it may have the only copy of some content (--force goes on)"
 	}
 	return h.awaitedHeir(name)
 }
@@ -116,10 +120,10 @@ func (h Handover) awaitedHeir(leaver string) string {
 	return ""
 }
 
-// mayHaveLostBlobs is false of a newcomer, which had nothing to lose.
+// mayHaveLostBlobs is false of a newcomer, which had nothing to lose, unless it has found damage.
 func (h Handover) mayHaveLostBlobs(name string) bool {
 	report := h.Report(name)
-	return report.Dead() && h.Starts(name) > 0 || !report.Answer.GetIntact() && h.restarted(name)
+	return report.Dead() && h.Starts(name) > 0 || !report.Answer.GetIntact() && (h.restarted(name) || report.Answer.GetLosses() > 0)
 }
 
 func (h Handover) restarted(name string) bool { return h.Starts(name) > 1 }

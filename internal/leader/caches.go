@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/ledger/state"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -57,10 +58,17 @@ func (p Probe) Answered(answer *wire.ProbeResponse, waited time.Duration) time.D
 	last := c.reports[p.node]
 	c.reports[p.node] = last.After(answer, min(waited, ProbeTimeout)+probeInterval) // a pause of this process does not count
 	c.mu.Unlock()
-	if last.Answer.GetIntact() != answer.GetIntact() || last.Answer.GetIncarnation() != answer.GetIncarnation() {
+	if last.Answer.GetIntact() != answer.GetIntact() || last.Answer.GetIncarnation() != answer.GetIncarnation() || last.Answer.GetLosses() != answer.GetLosses() {
 		c.doubt()
 	}
-	if p.leader == nil || answer == nil || answer.GetIncarnation() == p.Request.GetRecordedIncarnation() {
+	if p.leader == nil || answer == nil {
+		return probeInterval
+	}
+	if answer.GetPeriod() > p.Request.GetPeriod() { // a new incarnation gives no receipt until the calendar has caught up
+		p.leader.timekeeper.hear(content.Period(answer.GetPeriod()))
+		return eagerProbeInterval
+	}
+	if answer.GetIncarnation() == p.Request.GetRecordedIncarnation() {
 		return probeInterval
 	}
 	p.leader.registrar.Heard(p.node, answer.GetIncarnation())

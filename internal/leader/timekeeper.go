@@ -33,7 +33,13 @@ type timekeeper struct {
 	unrecorded time.Duration
 	proposed   bool
 	horizon    atomic.Uint32
+	heard      atomic.Uint32 // a cache node's period
 }
+
+// hear takes a cache node's period, which the calendar skips to if it is later. So it is after an overrule or a restore, and
+// collection would otherwise stop until the ledger was as old as the content. Skipping costs nothing that was
+// promised, since builds are forgotten by their age. It is safe for concurrent use.
+func (k *timekeeper) hear(period content.Period) { k.heard.Store(uint32(period)) }
 
 // Horizon returns the horizon that cache nodes may be told. It is safe for concurrent use.
 func (k *timekeeper) Horizon() content.Period { return content.Period(k.horizon.Load()) }
@@ -46,7 +52,8 @@ func (k *timekeeper) tick() {
 	if k.proposed {
 		return
 	}
-	if k.unrecorded += TickInterval; k.unrecorded < step {
+	heard := k.heard.Load()
+	if k.unrecorded += TickInterval; k.unrecorded < step && heard <= calendar.Present().GetNumber() {
 		return
 	}
 	fact := &wire.TimePassed{
@@ -55,6 +62,7 @@ func (k *timekeeper) tick() {
 	if fact.GetAge()-calendar.Present().GetBegan() >= period.Microseconds() {
 		fact.Period++
 	}
+	fact.Period = max(fact.GetPeriod(), heard)
 	// One step more, since a user hears of a build's end a little after the ledger.
 	fact.ForgetBefore = fact.GetAge() - (retention + step).Microseconds()
 	k.unrecorded, k.proposed = 0, true

@@ -118,6 +118,8 @@ type ProbeResponse struct {
 	DiskAvailable   int64    `protobuf:"varint,81,opt,name=disk_available,json=diskAvailable,proto3" json:"disk_available,omitempty"`
 	Bucket          bool     `protobuf:"varint,82,opt,name=bucket,proto3" json:"bucket,omitempty"`               // it keeps blobs in a bucket, and not on its disk
 	CutOff          bool     `protobuf:"varint,90,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"` // its bucket cannot be used
+	Losses          uint64   `protobuf:"varint,91,opt,name=losses,proto3" json:"losses,omitempty"`               // grows whenever it finds a blob bad or gone
+	Period          uint32   `protobuf:"varint,92,opt,name=period,proto3" json:"period,omitempty"`               // with which it stamps. It is later than the ledger's if the content is older than the ledger
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -236,6 +238,20 @@ func (x *ProbeResponse) GetCutOff() bool {
 	return false
 }
 
+func (x *ProbeResponse) GetLosses() uint64 {
+	if x != nil {
+		return x.Losses
+	}
+	return 0
+}
+
+func (x *ProbeResponse) GetPeriod() uint32 {
+	if x != nil {
+		return x.Period
+	}
+	return 0
+}
+
 var File_keeper_proto protoreflect.FileDescriptor
 
 const file_keeper_proto_rawDesc = "" +
@@ -247,7 +263,7 @@ const file_keeper_proto_rawDesc = "" +
 	"\ahorizon\x18\x15 \x01(\rR\ahorizon\x12\x1a\n" +
 	"\brevision\x18( \x01(\x04R\brevision\x12\x1f\n" +
 	"\vfirst_start\x182 \x01(\bR\n" +
-	"firstStart\"\xf0\x02\n" +
+	"firstStart\"\xa0\x03\n" +
 	"\rProbeResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06synced\x18\x02 \x01(\bR\x06synced\x12\x12\n" +
@@ -260,7 +276,9 @@ const file_keeper_proto_rawDesc = "" +
 	"\tdisk_size\x18P \x01(\x03R\bdiskSize\x12%\n" +
 	"\x0edisk_available\x18Q \x01(\x03R\rdiskAvailable\x12\x16\n" +
 	"\x06bucket\x18R \x01(\bR\x06bucket\x12\x17\n" +
-	"\acut_off\x18Z \x01(\bR\x06cutOff2I\n" +
+	"\acut_off\x18Z \x01(\bR\x06cutOff\x12\x16\n" +
+	"\x06losses\x18[ \x01(\x04R\x06losses\x12\x16\n" +
+	"\x06period\x18\\ \x01(\rR\x06period2I\n" +
 	"\vCacheKeeper\x12:\n" +
 	"\x05Probe\x12\x17.quarry.v1.ProbeRequest\x1a\x18.quarry.v1.ProbeResponseB,Z*github.com/quarrylabs/quarry/internal/wireb\x06proto3"
 

@@ -116,7 +116,7 @@ func (l *cacheLife) probe(recorded uint64, firstStart bool, period, horizon cont
 		l.self.cluster.checker.diskChanged()
 	}
 	return &wire.ProbeResponse{
-		Incarnation: l.incarnation, Synced: l.synced(), Intact: l.intact(), Full: l.store.Full(),
+		Incarnation: l.incarnation, Synced: l.synced(), Intact: l.intact(), Full: l.store.Full(), Losses: l.store.Losses(), Period: uint32(l.state.Period),
 		Revision: l.members.Revision, Settled: l.state.Settled(), RecoveringPeers: l.state.RecoveringPeers(),
 	}
 }

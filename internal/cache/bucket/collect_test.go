@@ -80,22 +80,28 @@ func TestCollectionOnSeaweedFS(t *testing.T) {
 			t.Errorf("left: %v", keys)
 		}
 	})
-	t.Run("objects of format 1 last as long as the first generation", func(t *testing.T) {
+	t.Run("objects of format 1 are used and left alone", func(t *testing.T) {
 		used, usedData := randomBlob(10)
-		unused, unusedData := randomBlob(10)
+		foreign, foreignData := randomBlob(10)
 		server.PutEmpty("old/format", formatField, unstampedVersion)
 		server.Put("old/blobs/"+used.Digest.Hex(), usedData)
-		server.Put("old/blobs/"+unused.Digest.Hex(), unusedData)
-		server.Put("old/blobs/notes.txt", []byte("not ours"))
+		server.Put("old/blobs/"+foreign.Digest.Hex(), foreignData)
 		s := open(t, server.Settings("old"))
-		check(t, s.Collect(t.Context(), now-1))
-		keep(t, s, used, now)
-		if check(t, s.Collect(t.Context(), now)); read(t, s, unused) == nil {
-			t.Fatal("an object that a build may have needed just before the upgrade is gone")
+		if !keep(t, s, used, now) || !keep(t, s, used, now+1) {
+			t.Fatal("an object of format 1 was not found")
 		}
-		keep(t, s, used, now+1)
-		if check(t, s.Collect(t.Context(), now+1)); read(t, s, unused) != nil || read(t, s, used) == nil || server.Get("old/blobs/notes.txt") == nil {
+		if check(t, s.Collect(t.Context(), now+1)); read(t, s, used) == nil || server.Get("old/blobs/"+foreign.Digest.Hex()) == nil {
 			t.Errorf("left: %v", server.Keys("old/"))
+		}
+	})
+	t.Run("a deleted object is a loss", func(t *testing.T) {
+		s := open(t, server.Settings("loss"))
+		ref, data := randomBlob(10)
+		if check(t, write(t, s, ref, data)); read(t, s, ref) == nil || s.Losses() != 0 {
+			t.Fatalf("%d losses at first", s.Losses())
+		}
+		if server.Delete(s.keyNow(ref)); read(t, s, ref) != nil || s.Losses() == 0 {
+			t.Error("the loss was not counted")
 		}
 	})
 	t.Run("another cluster's objects are used and left alone", func(t *testing.T) {
@@ -104,6 +110,11 @@ func TestCollectionOnSeaweedFS(t *testing.T) {
 		check(t, err)
 		ref, data := randomBlob(chunk.Bytes + 1)
 		check(t, writeIn(t.Context(), theirs, 2, ref, data))
+		for s, want := range map[*Store]content.Period{theirs: 2, ours: 4} {
+			if first, err := s.FirstPeriod(t.Context()); first != want || err != nil {
+				t.Errorf("a gateway starts in period %d, want %d (%v)", first, want, err)
+			}
+		}
 		if check(t, ours.Collect(t.Context(), now)); !keep(t, ours, ref, now) {
 			t.Fatal("their blob was collected by our horizon")
 		}

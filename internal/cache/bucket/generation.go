@@ -22,7 +22,8 @@ type generation struct {
 	period  content.Period
 }
 
-// unstamped stands for the objects of format 1, which are directly under the prefix.
+// unstamped stands for the objects of format 1, which are directly under the prefix. They are
+// never collected: nothing tells them from those of another store that names its objects by their digests.
 var unstamped generation
 
 // An object is one copy of a blob.
@@ -82,6 +83,22 @@ func (s *Store) generations(ctx context.Context) (all []generation, err error) {
 	return append(all, unstamped), err
 }
 
+// FirstPeriod returns the period in which a gateway starts, which the ledger then catches up with. That is the latest that its
+// cluster has stamped. A cluster that has stamped nothing may be restored from another on this prefix. It starts in a period
+// of its own, so that its builds take nothing for stamped that only the other has.
+func (s *Store) FirstPeriod(ctx context.Context) (first content.Period, err error) {
+	ctx, cancel := context.WithTimeout(ctx, checkPatience)
+	defer cancel()
+	all, err := s.generations(ctx)
+	if own := slices.IndexFunc(all, func(g generation) bool { return g.cluster == s.cluster }); own >= 0 {
+		first = all[own].period
+	} else if all[0] != unstamped {
+		first = all[0].period + 2 // its ledger may have been one period ahead of its stamps
+	}
+	s.Hear(first)
+	return first, err
+}
+
 // search calls look with one generation after another for each blob, until it is found.
 // Unless it is to look everywhere, it tries only the likely ones.
 func (s *Store) search(ctx context.Context, digests []content.Digest, everywhere bool, look func(context.Context, int, object) (bool, error)) error {
@@ -105,7 +122,9 @@ func (s *Store) search(ctx context.Context, digests []content.Digest, everywhere
 		err = pass(func(content.Digest) []generation { return all })
 	}
 	if err == nil && slices.Contains(found, false) {
-		err = s.checkFormat(ctx, false)
+		if err = s.checkFormat(ctx, false); err == nil {
+			s.losses.Add(1)
+		}
 	}
 	return err
 }
@@ -117,9 +136,7 @@ func (s *Store) Collect(ctx context.Context, horizon content.Period) error {
 	if err != nil || len(dead) == 0 {
 		return err
 	}
-	// What format 1 left was last needed no later than the first generation began. It goes
-	// before that does, since nothing else would show when that was.
-	for _, g := range slices.Insert(dead, 0, unstamped) {
+	for _, g := range dead {
 		for _, kind := range []string{"marks", "blobs"} {
 			if err := s.writing.do(ctx, func() error { return s.removeAll(ctx, path.Join(s.folder(g), kind)+"/") }); err != nil {
 				return err

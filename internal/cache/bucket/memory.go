@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/maypok86/otter/v2"
@@ -22,6 +23,8 @@ const (
 type memory struct {
 	seen  *otter.Cache[content.Digest, sighting]
 	marks *otter.Cache[content.Stamp, bool] // lately seen in the bucket
+
+	losses atomic.Uint64
 
 	mu sync.Mutex // also makes each change of seen atomic
 	// unsaved marks are not yet in the bucket.
@@ -73,6 +76,7 @@ func (m *memory) suspect(o object) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.lose(o)
+	m.losses.Add(1)
 	defer remember(&m.suspects, o, true)
 	return !m.suspects[o]
 }
@@ -120,6 +124,9 @@ func (m *memory) DamagedCount() int {
 	defer m.mu.Unlock()
 	return len(m.suspects)
 }
+
+// Losses implements storage.Store. A gateway cannot tell a blob that was deleted from one that never was, so it counts every miss.
+func (m *memory) Losses() uint64 { return m.losses.Load() }
 
 // dismiss drops the suspects of a generation that has been collected.
 func (m *memory) dismiss(g generation) {

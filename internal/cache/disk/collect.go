@@ -30,6 +30,8 @@ const (
 
 // Collect deletes the blobs that are stamped before horizon. One call may run at a time.
 func (s *Store) Collect(ctx context.Context, horizon content.Period) error {
+	s.collecting.Lock()
+	defer s.collecting.Unlock()
 	var spent []packID
 	_ = s.withTurn(func() error {
 		s.endPack() // so that a pack holds about one period's blobs, and most of them die together
@@ -92,7 +94,7 @@ func (x *index) expireFrom(position uint64, horizon content.Period, living map[p
 		}
 	}
 	if more = next < x.end(); !more {
-		maps.DeleteFunc(x.damaged, func(_ content.Digest, e entry) bool { return e.stamp < horizon })
+		maps.DeleteFunc(x.damaged, func(_ content.Digest, d damage) bool { return d.stamp < horizon })
 	}
 	return next, more
 }
@@ -153,6 +155,9 @@ func (s *Store) reclaim(id packID, living survivors) error {
 			return err
 		}
 	}
+	if s.mayStillServe(id) {
+		return nil
+	}
 	if err := errors.Join(s.remove(s.summaryPath(id)), s.remove(s.packPath(id))); err != nil {
 		return err
 	}
@@ -160,6 +165,18 @@ func (s *Store) reclaim(id packID, living survivors) error {
 		delete(s.commits.latest, id)
 		return nil
 	})
+}
+
+// mayStillServe reports whether a pack has a blob that could not be read, and that nothing has replaced.
+func (x *index) mayStillServe(id packID) bool {
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	for _, d := range x.damaged {
+		if d.unread && d.pack == id {
+			return true
+		}
+	}
+	return false
 }
 
 // evacuate moves those of the blobs that are still in a pack to the newest one.

@@ -42,6 +42,9 @@ func newCommitter() committer {
 
 // Put returns once the store durably holds a good copy of every blob, with its stamp or a later one.
 func (s *Store) Put(blobs []storage.Blob, priority storage.Priority) error {
+	if err := fastenFor(s, blobs, func(blob storage.Blob) content.Digest { return blob.Digest }); err != nil {
+		return err
+	}
 	fresh, left, err := s.sift(blobs)
 	if err != nil || len(fresh) == 0 {
 		return err
@@ -91,6 +94,9 @@ func (s *Store) Ready() error {
 // Keep durably raises the stamps of those blobs that are held. Sizes then tells which they are.
 // It works on a full store too.
 func (s *Store) Keep(stamps []content.Stamp) error {
+	if err := fastenFor(s, stamps, func(stamp content.Stamp) content.Digest { return stamp.Digest }); err != nil {
+		return err
+	}
 	var later []content.Stamp
 	for _, stamp := range stamps {
 		if stamp.Period == 0 {
@@ -151,7 +157,11 @@ func (s *Store) sift(blobs []storage.Blob) (fresh []storage.Blob, size int64, er
 		if chunk.Large(int64(len(blob.Data))) || content.Sum(blob.Data) != blob.Digest {
 			return nil, 0, storage.ErrMismatch
 		}
-		if good, _ := reader.Verify(blob.Digest); !good || s.stampOf(blob.Digest) < blob.Stamp { // when in doubt, write it again
+		good, err := reader.Verify(blob.Digest)
+		if err != nil {
+			return nil, 0, err
+		}
+		if !good || s.stampOf(blob.Digest) < blob.Stamp {
 			fresh, size = append(fresh, blob), size+recordBytes(blob)
 		}
 	}
@@ -225,6 +235,7 @@ func (s *Store) withTurn(work func() error) error {
 // Tend saves new marks, without a sync, and finds out whether a full disk has
 // room again. Call it now and then.
 func (s *Store) Tend() {
+	_ = s.fasten(func(map[content.Digest]bool) bool { return true }) // or else the next call does
 	s.commits.turn <- struct{}{}
 	defer func() { <-s.commits.turn }()
 	marks, probe := s.takeUnsavedMarks(), s.outOfRoom.Load()

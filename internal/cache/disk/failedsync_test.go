@@ -111,13 +111,14 @@ func TestARestartAfterAFailedSyncVouchesOnlyForWhatIsOnTheDisk(t *testing.T) {
 			t.Fatalf("the writer's next attempt gave %v", err)
 		}
 		vouched := store.List(0, 10)
+		claimed := store.Sizes(vouched.Stamps, false)
 		check(t, store.Close())
 
 		fs.failing = false
 		fs.dropCaches(t)
 		store = start()
 		for i, size := range store.Sizes(vouched.Stamps, false) {
-			if good, _ := store.NewReader().Verify(vouched.Refs[i].Digest); !good || size < 0 {
+			if good, _ := store.NewReader().Verify(vouched.Refs[i].Digest); claimed[i] >= 0 && (!good || size < 0) {
 				t.Errorf("the store vouched for a blob of %d bytes that was not on the disk", vouched.Refs[i].Size)
 			}
 		}

@@ -25,6 +25,13 @@ type entry struct {
 	stale  bool // dropped, or moved further down the log
 }
 
+// A damage is a copy that has left the index.
+type damage struct {
+	entry
+	chunk  int64 // that failed
+	unread bool  // it could not be read, so its bytes may be good
+}
+
 // An index is a log of the blobs held, in the order in which they arrived, were stamped or were marked.
 // So what is not stamped again drifts to the front, where collection cuts it off.
 type index struct {
@@ -34,12 +41,13 @@ type index struct {
 	latest    content.Period // of all stamps
 	seed      maphash.Seed
 	positions map[uint32]uint32 // of each blob's last entry, modulo 2^32, by the key that locate gives
-	damaged   map[content.Digest]entry
+	damaged   map[content.Digest]damage
+	losses    uint64
 	unsaved   []content.Stamp // marks that are not yet in a pack
 }
 
 func newIndex() index {
-	return index{seed: maphash.MakeSeed(), positions: map[uint32]uint32{}, damaged: map[content.Digest]entry{}}
+	return index{seed: maphash.MakeSeed(), positions: map[uint32]uint32{}, damaged: map[content.Digest]damage{}}
 }
 
 // reserve makes room in an empty index, so that filling it copies nothing.
@@ -155,6 +163,30 @@ func (x *index) DamagedCount() int {
 	return len(x.damaged)
 }
 
+// Losses counts the copies that have been dropped.
+func (x *index) Losses() uint64 {
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	return x.losses
+}
+
+func (x *index) damageOf(digest content.Digest) (damage, bool) {
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	d, ok := x.damaged[digest]
+	return d, ok
+}
+
+// takeBack undoes a drop, unless the blob has been written again or collected.
+func (x *index) takeBack(d damage) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	if x.damaged[d.Digest] == d {
+		delete(x.damaged, d.Digest)
+		x.appendLocked(d.entry)
+	}
+}
+
 // WriteOff takes a blob that cannot be repaired off the list of Damaged.
 func (x *index) WriteOff(digest content.Digest) {
 	x.mu.Lock()
@@ -175,7 +207,7 @@ func (x *index) publish(entries ...entry) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	for _, e := range entries {
-		before := x.damaged[e.Digest]
+		before := x.damaged[e.Digest].entry
 		if _, held := x.locate(e.Digest); held != nil {
 			before = *held
 		}
@@ -221,12 +253,13 @@ func (x *index) appendLocked(e entry) {
 }
 
 // drop forgets a bad copy, unless a new one has already replaced it.
-func (x *index) drop(bad entry, cause error) {
+func (x *index) drop(bad entry, chunk int64, cause error) {
 	x.mu.Lock()
 	_, held := x.locate(bad.Digest)
 	ok := held != nil && held.location == bad.location
 	if ok {
-		x.damaged[bad.Digest] = *held
+		x.damaged[bad.Digest] = damage{*held, chunk, !isBad(cause)}
+		x.losses++
 		held.stale = true
 	}
 	x.mu.Unlock()

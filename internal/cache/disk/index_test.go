@@ -41,7 +41,7 @@ func TestBlobsWithOneHashAreToldApart(t *testing.T) {
 	expect(true, false)
 	x.publish(second)
 	expect(true, true)
-	x.drop(first, errors.New("rot"))
+	x.drop(first, 0, errors.New("rot"))
 	expect(false, true)
 	x.Mark(content.Stamps([]content.Digest{first.Digest, second.Digest}, 0))
 	expect(false, true)

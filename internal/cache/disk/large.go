@@ -27,6 +27,11 @@ func (s *Store) PutLarge(ref content.Ref, stamp content.Period, priority storage
 		return fmt.Errorf("%w: a large blob cannot have %d bytes", storage.ErrMismatch, ref.Size)
 	}
 	stamps := []content.Stamp{{Digest: ref.Digest, Period: stamp}}
+	reader := s.NewReader()
+	defer reader.Close()
+	if _, err := reader.VerifyChunk(ref.Digest, 0); err != nil { // which drops a file that is gone or cannot be opened
+		return err
+	}
 	if err := s.Keep(stamps); err != nil || s.Sizes(stamps, false)[0] == ref.Size {
 		return err
 	}

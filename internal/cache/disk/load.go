@@ -20,12 +20,15 @@ const scanWindowBytes = 16 << 10
 
 // A packScan is what one pack holds.
 type packScan struct {
-	entries     []entry
-	marks       []content.Stamp
-	stamps      []content.Stamp
-	lastStampAt uint32
-	readable    bool
-	synced      uint32 // how much of the pack its headers say was synced
+	entries  []entry
+	marks    []content.Stamp
+	stamps   []content.Stamp
+	stampsAt []uint32 // their offsets
+	gaps     bool     // it has bytes that are no record
+	rotten   []entry
+	readable bool
+	loose    bool   // the records past synced could not be made durable
+	synced   uint32 // how much of the pack its headers say was synced
 }
 
 // add notes the record at offset, and reports whether it ends within a pack of that size.
@@ -39,9 +42,15 @@ func (scan *packScan) add(h header, id packID, offset, size int64) bool {
 	case h.kind == markRecord:
 		scan.marks = append(scan.marks, h.stamp())
 	case h.kind == stampRecord:
-		scan.stamps, scan.lastStampAt = append(scan.stamps, h.stamp()), uint32(offset)
+		scan.stamps, scan.stampsAt = append(scan.stamps, h.stamp()), append(scan.stampsAt, uint32(offset))
 	}
 	return true
+}
+
+// syncedStamps counts the stamps that are known to be durable, which come first.
+func (scan *packScan) syncedStamps() int {
+	count, _ := slices.BinarySearch(scan.stampsAt, scan.synced)
+	return count
 }
 
 // load builds the index. What it cannot read is left out, for repair to bring back.
@@ -82,11 +91,31 @@ func (s *Store) load() error {
 	for _, scan := range scans { // oldest first, so that a repaired copy replaces the rotten one
 		s.publish(scan.entries...)
 	}
+	var rotten []entry
+	for _, scan := range scans {
+		for _, e := range scan.rotten {
+			if !s.Has(e.Ref) {
+				s.publish(e)
+				rotten = append(rotten, e)
+			}
+		}
+	}
 	for i, scan := range scans { // afterwards, since collection moves a blob past its stamp
 		s.raise(scan.stamps, false)
-		if id, _ := parsePackName(names[i]); scan.readable {
+		id, _ := parsePackName(names[i])
+		if scan.readable {
 			s.commits.latest[id] = latestOf(scan.stamps)
 		}
+		if scan.gaps {
+			slog.Warn("a pack has records that are torn or rotten", "path", s.packPath(id))
+			s.unsureBefore = max(s.unsureBefore, latestOf(scan.stamps)+1)
+		}
+		if scan.loose {
+			s.loose.add(id, scan)
+		}
+	}
+	for _, e := range rotten {
+		s.drop(e, 0, errChecksum)
 	}
 	for _, scan := range scans {
 		s.Mark(scan.marks)
@@ -94,6 +123,10 @@ func (s *Store) load() error {
 	s.takeUnsavedMarks()
 	return nil
 }
+
+// UnsureBefore returns a period that is later than any stamp which the start may have lost to rot, or 0.
+// Blobs are stamped several at a time, so the pack's other records show how late that may have been.
+func (s *Store) UnsureBefore() content.Period { return s.unsureBefore }
 
 func latestOf(stamps []content.Stamp) (latest content.Period) {
 	for _, stamp := range stamps {
@@ -127,24 +160,21 @@ func (s *Store) scanPack(id packID) (packScan, error) {
 	if !summarized {
 		scan = scanRecords(file, size, id)
 	}
-	// Records past the last known sync may be torn by a loss of power, or, after a
-	// kill or a failed sync, be whole but only in the page cache.
-	unsynced := len(scan.stamps) > 0 && scan.lastStampAt >= scan.synced
+	// Records past the last known sync may be torn by a loss of power, or, after a kill or a failed sync, be whole but
+	// only in the page cache. They may also have been confirmed. So a bad one counts as damage, and a good one is kept.
+	unsynced := scan.syncedStamps() < len(scan.stamps)
 	scan.entries = slices.DeleteFunc(scan.entries, func(e entry) bool {
 		if e.offset < scan.synced {
 			return false
 		}
 		unsynced = true
-		return readPacked(file, e, make([]byte, headerBytes+e.Size)) != nil
-	})
-	if unsynced && s.rewriteTail(id, int64(scan.synced), size) != nil {
-		scan.entries = slices.DeleteFunc(scan.entries, func(e entry) bool { return e.offset >= scan.synced })
-		if scan.lastStampAt >= scan.synced {
-			scan.stamps = nil // the peers have them
-			return scan, nil
+		bad := isBad(readPacked(file, e, make([]byte, headerBytes+e.Size)))
+		if bad {
+			scan.rotten = append(scan.rotten, e)
 		}
-	}
-	scan.readable = true
+		return bad
+	})
+	scan.readable, scan.loose = true, unsynced && s.rewriteTail(id, int64(scan.synced), size) != nil
 	return scan, nil
 }
 
@@ -170,13 +200,13 @@ func scanRecords(file io.ReaderAt, size int64, id packID) (scan packScan) {
 		if len(window) < headerBytes {
 			n, _ := file.ReadAt(buffer, offset)
 			if window = buffer[:n]; n < headerBytes { // an unreadable stretch
-				offset, window = offset+scanWindowBytes, nil
+				offset, window, scan.gaps = offset+scanWindowBytes, nil, true
 				continue
 			}
 		}
 		h, ok := parseHeader(window, id, uint32(offset))
 		skip := headerBytes + int(h.size)
-		if ok {
+		if scan.gaps = scan.gaps || !ok; ok {
 			scan.add(h, id, offset, size)
 		} else if skip = 1 + bytes.IndexByte(window[1:], recordMagic[0]); skip == 0 {
 			skip = len(window)

@@ -5,6 +5,7 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -65,37 +66,55 @@ func (r *Reader) VerifyChunk(digest content.Digest, index int64) (bool, error) {
 	return data != nil, err
 }
 
-// read returns a chunk, inside buffer. It drops a bad copy, and returns nil.
+// read returns a chunk, inside buffer. It drops a copy that is bad or cannot be read, and returns nil.
 func (r *Reader) read(e entry, index int64, buffer *[]byte) ([]byte, error) {
+	data, err := r.try(e, index, buffer)
+	if err == nil || isShortage(err) {
+		return data, err
+	}
+	r.store.drop(e, index, err)
+	if moved, ok := r.store.find(e.Digest); ok && moved.location != e.location { // by collection
+		return r.read(moved, index, buffer)
+	}
+	return nil, nil
+}
+
+func (r *Reader) try(e entry, index int64, buffer *[]byte) (data []byte, err error) {
 	sized := func(length int) []byte {
 		*buffer = slices.Grow((*buffer)[:0], length)[:length]
 		return *buffer
 	}
 	length := chunk.Length(e.Size, index)
-	var data []byte
-	var damage error
 	file, err := r.open(e)
 	switch {
-	case isGone(err):
-		damage = err
 	case err != nil:
-		return nil, err
 	case chunk.Large(e.Size):
 		raw := sized(length + crcBytes)
-		data, damage = raw[:length], readLargeChunk(file, e.Digest, index, raw)
+		data, err = raw[:length], readLargeChunk(file, e.Digest, index, raw)
 		_ = file.Close()
 	default:
 		raw := sized(headerBytes + length)
-		data, damage = raw[headerBytes:], readPacked(file, e, raw)
+		data, err = raw[headerBytes:], readPacked(file, e, raw)
 	}
-	if damage != nil {
-		r.store.drop(e, damage)
-		if moved, ok := r.store.find(e.Digest); ok && moved.location != e.location { // by collection
-			return r.read(moved, index, buffer)
-		}
-		return nil, nil
+	if err != nil {
+		return nil, err
 	}
 	return data, nil
+}
+
+// Recheck tries a copy that could not be read once more, and takes it back if it now can be.
+// It reports whether the blob is back, or may yet come back so.
+func (r *Reader) Recheck(digest content.Digest) (hope bool) {
+	d, ok := r.store.damageOf(digest)
+	if !ok || !d.unread {
+		return !ok
+	}
+	_, err := r.try(d.entry, d.chunk, &r.scratch)
+	if err == nil && r.store.collecting.TryLock() {
+		defer r.store.collecting.Unlock()
+		r.store.takeBack(d)
+	}
+	return !isBad(err)
 }
 
 func (r *Reader) open(e entry) (vfs.File, error) {
@@ -126,3 +145,13 @@ func readPacked(pack io.ReaderAt, e entry, raw []byte) error {
 }
 
 func isGone(err error) bool { return errors.Is(err, fs.ErrNotExist) }
+
+// isBad reports whether an error shows that the bytes are lost. After any other, they may still be there.
+func isBad(err error) bool {
+	return isGone(err) || errors.Is(err, errChecksum) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
+}
+
+// isShortage reports whether an error is the process's, and says nothing of the file.
+func isShortage(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
+}

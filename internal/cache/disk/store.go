@@ -3,9 +3,9 @@
 // read back from those files, so it can never disagree with them for long.
 //
 // Invariants:
-//   - A blob is in the index only after its SHA-256 was checked and its bytes synced.
+//   - A blob is in the index only after its SHA-256 was checked and its bytes synced, but see looseTails.
 //   - No byte is returned unless its checksum matches. A bad copy leaves the index,
-//     and is listed by Damaged until it is written again.
+//     and is listed by Damaged until it is written again. So does one that cannot be read, but its file is kept.
 //   - Records are never overwritten, and a pack is never appended to after an error
 //     or a restart, so a failed write cannot harm an earlier one.
 //   - A blob's stamp is in the index only once it is synced, and never falls. Collect removes
@@ -25,6 +25,8 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/quarrylabs/quarry/internal/content"
 )
 
 const (
@@ -48,14 +50,18 @@ var (
 // A Store is safe for concurrent use.
 type Store struct {
 	index
-	fs        vfs.FS
-	dir       string
-	lock      io.Closer
-	commits   committer
-	bulk      bulkQueue
-	outOfRoom atomic.Bool // a write met ENOSPC, and none has succeeded since
+	fs           vfs.FS
+	dir          string
+	lock         io.Closer
+	commits      committer
+	bulk         bulkQueue
+	loose        looseTails
+	unsureBefore content.Period
+	outOfRoom    atomic.Bool // a write met ENOSPC, and none has succeeded since
 	// naming is held to read from a large blob's rename until it is in the index, and to write for its removal.
 	naming sync.RWMutex
+	// collecting keeps a copy from being taken back once a collection has counted its pack's living blobs.
+	collecting sync.Mutex
 }
 
 // Open reads the store under dir, or makes an empty one.

@@ -27,17 +27,26 @@ func (n *node) noteCopied(refs []content.Ref, stamps content.StampSet) {
 	}
 }
 
-// collect deletes what each new horizon has passed. A node that is catching up waits, unless
-// it needs the room: its peers may have later stamps, and it would only copy those blobs back.
-func (n *node) collect(ctx context.Context) {
+// mayCollect makes a node that is catching up wait, unless it needs the room: its peers may have later stamps, and it
+// would only copy those blobs back. A lone node has nobody to give it back a stamp that has rotted.
+func (n *node) mayCollect(horizon content.Period) bool {
+	if n.store != nil && len(n.roster.Members().Caches) == 1 && horizon < n.store.UnsureBefore() {
+		return false
+	}
+	return n.hasAllBlobs() || n.blobs.Full() || n.cramped.Load()
+}
+
+// collect deletes what each new horizon has passed, from a time on.
+func (n *node) collect(ctx context.Context, from time.Time) {
 	var collected content.Period
 	var again time.Time // zero unless the same horizon needs another try
 	for sleep(ctx, repair.Interval) {
 		_, horizon := n.calendar()
 		due := horizon > collected || n.revived.Load() || !again.IsZero() && time.Now().After(again)
-		if !due || !n.hasAllBlobs() && !n.blobs.Full() {
+		if !due || time.Now().Before(from) || !n.mayCollect(horizon) {
 			continue
 		}
+		n.cramped.Store(false)
 		n.revived.Store(false)
 		err := n.blobs.Collect(ctx, horizon)
 		if collected, again = horizon, (time.Time{}); err != nil || n.blobs.Full() {

@@ -33,12 +33,18 @@ func (r *repairer) copyIn(ctx context.Context, refs []content.Ref, stamps conten
 			small = append(small, ref)
 		}
 	}
+	noteRoom := func(err error) error {
+		if errors.Is(err, disk.ErrFull) {
+			r.cramped.Store(true)
+		}
+		return err
+	}
 	var copies errgroup.Group
 	copies.SetLimit(1 + parallelStreams)
-	copies.Go(func() error { return r.copySmall(ctx, small, stamps) })
+	copies.Go(func() error { return noteRoom(r.copySmall(ctx, small, stamps)) })
 	for _, ref := range large {
 		copies.Go(func() error {
-			return r.store.PutLarge(ref, stamps[ref.Digest], storage.Background, func(w io.Writer) error { return r.peers.Copy(ctx, ref, w) })
+			return noteRoom(r.store.PutLarge(ref, stamps[ref.Digest], storage.Background, func(w io.Writer) error { return r.peers.Copy(ctx, ref, w) }))
 		})
 	}
 	return copies.Wait()

@@ -52,6 +52,7 @@ var policy = rpc.Policy{
 
 type node struct {
 	revived atomic.Bool // see noteCopied
+	cramped atomic.Bool // repair has lacked room since the last collection
 
 	wire.UnimplementedCacheServer
 	wire.UnimplementedCacheKeeperServer
@@ -97,6 +98,12 @@ func Serve(ctx context.Context, config *cluster.NodeConfig, fs vfs.FS, listener 
 	if config.Find(trust.RoleCache, config.Name) == nil {
 		return fmt.Errorf("%s is not among the cluster's cache nodes", config.Name)
 	}
+	host := provenance.OpenHost(config.Credential, config.Dir)
+	defer host.Close()
+	owner, err := claimDirectory(fs, config, host)
+	if err != nil {
+		return err
+	}
 	roster := cluster.OpenRoster(config)
 	link, err := failover.FollowRoster(config.Credential, roster)
 	if err != nil {
@@ -120,6 +127,9 @@ func Serve(ctx context.Context, config *cluster.NodeConfig, fs vfs.FS, listener 
 			return cluster.BadBucket(err)
 		}
 		n.blobs, upkeep = n.bucket, n.bucket.Run
+		if n.state.Period, err = n.bucket.FirstPeriod(ctx); err != nil {
+			return cluster.BadBucket(err)
+		}
 	} else {
 		if n.store, err = disk.Open(fs, config.Dir); err != nil {
 			return err
@@ -127,8 +137,7 @@ func Serve(ctx context.Context, config *cluster.NodeConfig, fs vfs.FS, listener 
 		defer n.store.Close()
 		n.blobs, upkeep, n.state.Period = &diskStore{n.store}, n.tendDisk, n.store.Period()
 	}
-	host := provenance.OpenHost(config.Credential, config.Dir)
-	defer host.Close()
+	owner.save(fs, config.Dir)
 	n.witness, err = witness.Open(fs, fs.PathJoin(config.Dir, witness.Dir), host, n.incarnation)
 	if err != nil {
 		return err
@@ -153,7 +162,7 @@ func Serve(ctx context.Context, config *cluster.NodeConfig, fs vfs.FS, listener 
 	tasks.Go(func() error { return n.compareStores(ctx, config) })
 	tasks.Go(func() error { n.proveSuggestions(ctx); return nil })
 	tasks.Go(func() error { upkeep(ctx); return nil })
-	tasks.Go(func() error { n.collect(ctx); return nil })
+	tasks.Go(func() error { n.collect(ctx, owner.HeldUntil); return nil })
 	tasks.Go(func() error {
 		<-ctx.Done()
 		server.Stop()
@@ -175,7 +184,7 @@ func Serve(ctx context.Context, config *cluster.NodeConfig, fs vfs.FS, listener 
 
 // Probe implements wire.CacheKeeperServer.
 func (n *node) Probe(_ context.Context, request *wire.ProbeRequest) (*wire.ProbeResponse, error) {
-	response := &wire.ProbeResponse{Incarnation: n.incarnation, Full: n.blobs.Full(), Bucket: n.bucket != nil, CutOff: n.cutOff(), WitnessWaits: n.witnessLacks()}
+	response := &wire.ProbeResponse{Incarnation: n.incarnation, Full: n.blobs.Full(), Bucket: n.bucket != nil, CutOff: n.cutOff(), WitnessWaits: n.witnessLacks(), Losses: n.blobs.Losses()}
 	n.update(func(state *repair.State) {
 		state.Hear(content.Period(request.GetPeriod()), content.Period(request.GetHorizon()))
 		if n.bucket != nil {
@@ -187,6 +196,7 @@ func (n *node) Probe(_ context.Context, request *wire.ProbeRequest) (*wire.Probe
 			state.Recorded, state.FirstStart = true, request.GetFirstStart()
 			close(n.recorded)
 		}
+		response.Period = uint32(state.Period)
 		response.Revision, response.Settled, response.RecoveringPeers = n.revision, state.Settled(), state.RecoveringPeers()
 	})
 	if usage, err := n.diskUsage(); err == nil {

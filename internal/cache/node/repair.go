@@ -155,11 +155,13 @@ func (r *repairer) mend(ctx context.Context, damaged []content.Ref) {
 	if r.peers != nil {
 		holders, complete = r.peers.Census(ctx, damaged, nil)
 	}
+	reader := r.store.NewReader()
+	defer reader.Close()
 	var available []content.Ref
 	for i, ref := range damaged {
 		if holders[i] > 0 {
 			available = append(available, ref)
-		} else if complete {
+		} else if !reader.Recheck(ref.Digest) && complete {
 			slog.Error("a blob is lost: no cache node has a good copy", "digest", ref.Digest)
 			r.store.WriteOff(ref.Digest)
 		}

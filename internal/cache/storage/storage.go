@@ -67,4 +67,6 @@ type Store interface {
 	Full() bool
 	// DamagedCount returns how many blobs were found bad, and await a good copy.
 	DamagedCount() int
+	// Losses returns a count that grows whenever a blob that someone may rely on is found bad or gone.
+	Losses() uint64
 }

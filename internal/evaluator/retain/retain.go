@@ -12,6 +12,7 @@
 package retain
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -27,6 +28,7 @@ import (
 type World interface {
 	content.Store
 	load.Sleeper
+	Lookup(ids []step.ID) ([]*step.Entry, error)
 	// Current says whether no cache node has restarted since it gave its receipt.
 	Current(receipts []content.Receipt) bool
 	Sleep(ctx context.Context, duration time.Duration) error
@@ -68,6 +70,9 @@ func NewKeeper(recipe content.Ref, season Season, g *graph.Graph, loader *load.L
 
 // BeforeRun retains what the wants take from hits. If there are many hits, the others can wait until builders have work.
 func (k *Keeper) BeforeRun(ctx context.Context, wants []step.Want) error {
+	if err := k.retainCompared(ctx, wants); err != nil {
+		return err
+	}
 	var missing []content.Ref
 	if k.collect(); len(k.hits) > fewHits {
 		var inputs []content.Node
@@ -84,6 +89,31 @@ func (k *Keeper) BeforeRun(ctx context.Context, wants []step.Want) error {
 		}
 	}
 	return k.Hits(ctx, missing)
+}
+
+// retainCompared keeps what is left of the entries that reruns will be compared with, since a build that fails there lists them.
+func (k *Keeper) retainCompared(ctx context.Context, wants []step.Want) error {
+	var ids []step.ID
+	for _, want := range wants {
+		if id := cmp.Or(want.Against, want.ID); want.Rerun && k.season.Number > 0 && !k.IsLost(id) {
+			ids = append(ids, id)
+		}
+	}
+	if len(ids) == 0 {
+		return nil
+	}
+	entries, err := k.world.Lookup(ids)
+	if err != nil {
+		return err
+	}
+	var roots []content.Node
+	for _, entry := range entries {
+		if entry != nil {
+			roots = appendBlobs(roots, entry, false)
+		}
+	}
+	_, _, err = k.retainTrees(ctx, roots, nil)
+	return err
 }
 
 // Hits retains the entries from before the build. missing has just been looked for, which can take seconds while cache nodes are down.

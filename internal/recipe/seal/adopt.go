@@ -25,13 +25,34 @@ func (s *Sealer) adopt(file string, data []byte, root *recipe.Root) *sealedFile 
 // It skips the recipes in trusted, which the caller knows to be whole: a step's
 // inputs, for example.
 func (s *Sealer) Verify(ctx context.Context, store content.Store, trusted ...content.Ref) error {
+	return s.walkAdopted(ctx, store, trusted, (*closure).checkFiles)
+}
+
+// Retain is Verify that also makes all of that as durable as an upload would, and returns the receipts.
+func (s *Sealer) Retain(ctx context.Context, store content.Store) (receipts []content.Receipt, err error) {
+	err = s.walkAdopted(ctx, store, nil, func(c *closure, ctx context.Context) error {
+		more, missing, err := store.Retain(ctx, slices.Concat(c.trees, c.files))
+		if receipts = append(receipts, more...); err == nil && len(missing) > 0 {
+			return &content.MissingError{Refs: missing}
+		}
+		return err
+	})
+	return receipts, err
+}
+
+// walkAdopted opens the trees below each adopted recipe, and leaves it to finish to look for the files.
+func (s *Sealer) walkAdopted(ctx context.Context, store content.Store, trusted []content.Ref, finish func(*closure, context.Context) error) error {
 	c := closure{store: store, seen: map[part]bool{}}
 	for _, sealed := range s.adopted {
 		if slices.Contains(trusted, sealed.node.Ref) {
 			continue
 		}
+		c.trees, c.files = nil, nil
 		c.addRoot(sealed.root)
 		err := c.walk(ctx)
+		if err == nil && len(c.trees)+len(c.files) > 0 {
+			err = finish(&c, ctx)
+		}
 		if _, missing := errors.AsType[*content.MissingError](err); missing || errors.Is(err, errForged) {
 			message := fmt.Sprintf("the file is already sealed, but the cluster does not hold what it refers to: %v", err)
 			return &Error{Failure: step.InvalidRecipe, File: sealed.file, Message: shorten(message)}
@@ -55,6 +76,7 @@ type part struct {
 type closure struct {
 	store   content.Store
 	seen    map[part]bool
+	trees   []content.Ref
 	files   []content.Ref
 	pending map[content.Ref][]part
 }
@@ -70,7 +92,7 @@ func (c *closure) add(p part) {
 	if c.pending == nil {
 		c.pending = map[content.Ref][]part{}
 	}
-	c.pending[p.Ref] = append(c.pending[p.Ref], p)
+	c.trees, c.pending[p.Ref] = append(c.trees, p.Ref), append(c.pending[p.Ref], p)
 }
 
 // addNode takes the zero Node of a reference to a step too.
@@ -115,7 +137,7 @@ func (c *closure) walk(ctx context.Context) error {
 			return err
 		}
 	}
-	return c.checkFiles(ctx)
+	return nil
 }
 
 func (c *closure) open(p part, data []byte) error {
@@ -149,7 +171,7 @@ func (c *closure) open(p part, data []byte) error {
 
 func (c *closure) checkFiles(ctx context.Context) error {
 	files := c.files
-	if c.files = nil; len(files) == 0 {
+	if len(files) == 0 {
 		return nil
 	}
 	digests := make([]content.Digest, len(files))
