@@ -244,7 +244,12 @@ func (x *translation) writeParts(file string) (map[string]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	if x.inStep {
+	var commands []string
+	for _, s := range x.steps {
+		commands = append(commands, s.Text+"\n"+s.RspfileContent)
+	}
+	if x.plan.SharedTemp = offline.SharedTemp(commands); x.inStep {
+		x.plan.System = offline.DescribeSystem()
 		if x.plan.Generator, err = offline.Settle(x.plan.Mounts); err != nil {
 			return nil, err
 		}

@@ -93,6 +93,7 @@ func TestTranslationLeavesNinjasFiles(t *testing.T) {
 		"directory that becomes a link": {edges: chain("mkdir d e; touch d/f e/f", "rm -r d; ln -s e d", "ls d/ >list")},
 		"modes": {configure: "touch p/own; chmod 640 p/own", edges: chain(
 			"mkdir -m 700 d; touch d/a b; chmod 600 d/a", "chmod 444 b", "stat -c %a d d/a b ../own >modes")},
+		"mode of a source": {files: names{"p/key": ""}, edges: chain("chmod 600 ../key", "stat -c %a ../key >mode")},
 		"times": {files: names{"p/build/copy": "old"}, edges: chain(
 			"echo new >new; touch -d @1200000000 dated", "cp -u new copy; stat -c %Y dated >time")},
 		"hard links":          {edges: chain("echo 1 >a; ln a b", "echo 2 >>a", "cp b c")},
@@ -110,6 +111,7 @@ func TestTranslationLeavesNinjasFiles(t *testing.T) {
 		"writer and remover": {
 			files: names{"p/f": "1"}, edges: "build a: stamp\n  c = echo 2 >../f\nbuild b: stamp\n  c = rm ../f", failure: "both change /build/p/f",
 		},
+		"file left in /tmp":   {edges: chain("echo 1 >/tmp/sum", "echo 2 >>$$HOME/sum; cp ~/sum ."), failure: "leaves /tmp/sum"},
 		"command in Latin-1":  {edges: chain("echo \xb5 >unit"), failure: "sx cannot be a step of a recipe, since its command"},
 		"variable in Latin-1": {configure: `export UNIT=$(printf '\265')`, edges: chain(":"), failure: `"UNIT" is not UTF-8`},
 		"built before":        {configure: "ninja -C p/build", edges: chain(":"), failure: "sx is left from a build"},
@@ -118,6 +120,21 @@ func TestTranslationLeavesNinjasFiles(t *testing.T) {
 		},
 	} {
 		t.Run(name, c.check)
+	}
+}
+
+func TestTranslationGaps(t *testing.T) {
+	for name, c := range map[string]translated{
+		"time in a compile": {
+			files: names{"p/a.c": "char t[] = __TIMESTAMP__;\n"}, configure: "touch -d @1200000000 p/a.c", edges: "build a.o: sh ../a.c\n  c = cc -c ../a.c -o a.o",
+		},
+		"mode of an unnamed source": {files: names{"p/keys/a": ""}, edges: chain("chmod 600 ../keys/*", "stat -c %a ../keys/* >mode")},
+		"unnamed file in tmp":       {files: names{"p/add": "echo 1 >>/tmp/sum; cp /tmp/sum .\n"}, edges: chain("sh ../add", "sh ../add")},
+	} {
+		t.Run(name, func(t *testing.T) {
+			testkit.KnownBug(t, "translation-gaps", "the outputs differ from ninja's")
+			c.check(t)
+		})
 	}
 }
 

@@ -8,7 +8,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -116,6 +118,8 @@ func (r Run) executePlain(command []string) error {
 	return err
 }
 
+var fileName = regexp.MustCompile(`[^\s/'"=<>|&;()]+`)
+
 func (r Run) executeAndNote(command []string) error {
 	var plan Plan
 	if err := readJSON(filepath.Join(PartsDir, PlanFile), &plan); err != nil {
@@ -129,8 +133,14 @@ func (r Run) executeAndNote(command []string) error {
 	if err != nil {
 		return err
 	}
-	// Asking about a source would have the step run again after each edit to it.
-	ofBuild := func(path Path) bool { return past[path].Path != "" || step.Within(string(path), dir) }
+	// Asking about a source has the step run again after each edit to it, so that is kept to those which the command names.
+	named := map[string]bool{}
+	for _, name := range fileName.FindAllString(strings.Join(command, " "), -1) {
+		named[name] = true
+	}
+	ofBuild := func(path Path) bool {
+		return past[path].Path != "" || step.Within(string(path), dir) || named[filepath.Base(string(path))]
+	}
 	if err := errors.Join(plan.removeOwn(func(_, absolute string) string { return absolute }), past.replay(!r.Timeless)); err != nil {
 		return err
 	}
@@ -138,9 +148,13 @@ func (r Run) executeAndNote(command []string) error {
 	if err != nil {
 		return err
 	}
+	absent := slices.DeleteFunc(plan.SharedTemp, func(path string) bool { return lookAt(path) != nil })
 	began := time.Now()
 	if err := r.execute(command); err != nil {
 		return err
+	}
+	if i := slices.IndexFunc(absent, func(path string) bool { return lookAt(path) != nil }); i >= 0 {
+		return fmt.Errorf("the edge leaves %s, which another names, but each step has a /tmp of its own; use the build directory", absent[i])
 	}
 	after, err := takeSurvey(plan.Mounts, func(path Path) bool {
 		was, existed := before[path]

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -25,6 +26,38 @@ func InStep() bool {
 	users, _ := os.ReadFile("/etc/passwd")
 	return host == sandbox.Hostname && os.Getuid() == sandbox.UserID && bytes.Contains(users, []byte("\nbuild:")) && lookAt(step.DefaultDir) != nil
 }
+
+// DescribeSystem returns a digest of the system's release and of the names and sizes of its programs. A step is
+// not told its platform, and this tells most from each other.
+func DescribeSystem() string {
+	text, _ := os.ReadFile("/etc/os-release") // what a system lacks describes it too
+	programs, _ := os.ReadDir("/usr/bin")
+	for _, program := range programs {
+		if info, err := program.Info(); err == nil && !info.IsDir() {
+			text = fmt.Appendln(text, info.Name(), info.Size())
+		}
+	}
+	return Key(string(text))
+}
+
+var tempPath = regexp.MustCompile(`(?:^|[^\w./-]|\s-[A-Za-z]+)(?:/tmp|~|\$\{?(?:HOME|TMPDIR)\}?"?)/([\w.+-]+)`)
+
+// SharedTemp returns the entries of /tmp that more than one of some commands names.
+func SharedTemp(commands []string) (paths []string) {
+	first := map[string]int{}
+	for i, command := range commands {
+		for _, match := range tempPath.FindAllStringSubmatch(command, -1) {
+			if user, named := first[match[1]]; !named {
+				first[match[1]] = i
+			} else if path := "/tmp/" + match[1]; user != i && !isCache(match[1]) && !slices.Contains(paths, path) {
+				paths = append(paths, path)
+			}
+		}
+	}
+	return paths
+}
+
+func isCache(name string) bool { return name == ".cache" || name == ".ccache" }
 
 // unrepeatable matches the logs and private records of CMake, Meson and ninja that differ from one run to the next.
 var unrepeatable = regexp.MustCompile(`/(` +
@@ -121,7 +154,7 @@ func copyTree(to, from string) error {
 	if err != nil {
 		return err
 	}
-	entries = slices.DeleteFunc(entries, func(entry fs.DirEntry) bool { return entry.Name() == ".cache" || entry.Name() == ".ccache" })
+	entries = slices.DeleteFunc(entries, func(entry fs.DirEntry) bool { return isCache(entry.Name()) })
 	if len(entries) == 0 {
 		return nil
 	}

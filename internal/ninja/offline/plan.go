@@ -37,6 +37,10 @@ type Plan struct {
 	Mounts []step.Place // without PartsMount
 	// Generator is what the generator has done that the steps' inputs do not show.
 	Generator []Change
+	// System describes the generator's, if there is one.
+	System string
+	// SharedTemp are the paths in /tmp that several commands name.
+	SharedTemp []string
 	// Own are the files of the translation itself, which ninja's edges would not find.
 	Own   []Path
 	Edges []Edge // each after its Needs

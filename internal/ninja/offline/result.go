@@ -18,6 +18,9 @@ func makeResult() error {
 	if err := readJSON(filepath.Join(PartsMount, PlanFile), &plan); err != nil {
 		return err
 	}
+	if plan.System != "" && plan.System != DescribeSystem() {
+		return errors.New(`the edges ran on another system than the generator; give "quarry ninja" the generator's platform with --platform`)
+	}
 	rivals := newWriters(&plan)
 	for i, edge := range plan.Edges {
 		if edge.Phony {

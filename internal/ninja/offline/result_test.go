@@ -1,0 +1,18 @@
+package offline
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestResultNeedsTheGeneratorsSystem(t *testing.T) {
+	t.Chdir(t.TempDir())
+	for system, same := range map[string]bool{DescribeSystem(): true, Key("another"): false} {
+		if _, err := WriteParts(PartsMount, &Plan{System: system}, false); err != nil {
+			t.Fatal(err)
+		}
+		if err := makeResult(); (err == nil) != same || !same && !strings.Contains(err.Error(), "--platform") {
+			t.Errorf("with the same system %v: %v", same, err)
+		}
+	}
+}
