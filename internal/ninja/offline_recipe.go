@@ -36,10 +36,11 @@ type translation struct {
 	umask     int
 	logged    []string // the outputs that ninja has built, sorted
 
-	plan  offline.Plan
-	steps []*translate.Step // in the plan's order
-	runs  map[*translate.Step]offline.Run
-	index map[*task]int
+	plan   offline.Plan
+	steps  []*translate.Step // in the plan's order
+	runs   map[*translate.Step]offline.Run
+	index  map[*task]int
+	groups map[string]int
 }
 
 // WriteRecipe writes the translation of a freshly configured build directory, for a generator step to leave behind. That step's
@@ -86,8 +87,9 @@ func newTranslation(b *build) (*translation, error) {
 	x := &translation{
 		build: b, inStep: offline.InStep(), workspace: b.layout.Workspace(), logged: b.logs.Outputs(),
 		env:  map[string]string{"PYTHONDONTWRITEBYTECODE": "1"}, // edges that share a module would each write its cache
-		runs: map[*translate.Step]offline.Run{}, index: map[*task]int{},
+		runs: map[*translate.Step]offline.Run{}, index: map[*task]int{}, groups: map[string]int{},
 	}
+	b.machine.Objection = nil // it chooses between this machine and the cluster, and every step has a limit that it objects to
 	x.umask = syscall.Umask(0)
 	syscall.Umask(x.umask)
 	if x.inStep {
@@ -138,13 +140,17 @@ func (x *translation) add(t *task) error {
 	if _, added := x.index[t]; added {
 		return nil
 	}
-	s, edge := &translate.Step{Output: t.name}, offline.Edge{Name: t.name}
+	var needs []int
 	for _, need := range t.allNeeds() {
 		if err := x.add(need); err != nil {
 			return err
 		}
-		s.Needs, edge.Needs = append(s.Needs, x.steps[x.index[need]]), append(edge.Needs, x.index[need])
+		needs = append(needs, x.index[need])
 	}
+	if len(t.learnt) > 1 {
+		needs = append(needs[:len(t.needs):len(t.needs)], x.group(needs[len(t.needs):]))
+	}
+	s, edge := &translate.Step{Output: t.name}, offline.Edge{Name: t.name, Needs: needs}
 	err := errors.New("its name is not UTF-8, as all text in a recipe must be")
 	if utf8.ValidString(t.name) {
 		err = x.fill(t, s, &edge)
@@ -152,8 +158,26 @@ func (x *translation) add(t *task) error {
 	if err != nil {
 		return fmt.Errorf("%s: %s cannot be a step of a recipe, since %w", t.Position, t.name, err)
 	}
-	x.index[t], x.steps, x.plan.Edges = len(x.steps), append(x.steps, s), append(x.plan.Edges, edge)
+	x.index[t] = x.push(s, edge)
 	return nil
+}
+
+// push returns the index that an edge gets in the plan.
+func (x *translation) push(s *translate.Step, edge offline.Edge) int {
+	for _, need := range edge.Needs {
+		s.Needs = append(s.Needs, x.steps[need])
+	}
+	x.steps, x.plan.Edges = append(x.steps, s), append(x.plan.Edges, edge)
+	return len(x.steps) - 1
+}
+
+// group returns a phony edge for the generated files that many compiles wait for alike.
+func (x *translation) group(needs []int) int {
+	name := "|" + offline.Key(fmt.Sprint(needs))
+	if _, known := x.groups[name]; !known {
+		x.groups[name] = x.push(&translate.Step{Output: name}, offline.Edge{Name: name, Needs: needs, Phony: true})
+	}
+	return x.groups[name]
 }
 
 func (x *translation) fill(t *task, s *translate.Step, edge *offline.Edge) error {

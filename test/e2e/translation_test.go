@@ -16,6 +16,7 @@ type translated struct {
 	files     names
 	configure string // runs first in both steps
 	env       names
+	recipe    string // where the translation goes
 	// output is the one that is selected, and file its path in the build directory. Both default to the whole.
 	output, file string
 	// failure is part of the message with which the translation or its build must fail.
@@ -31,7 +32,7 @@ func (c translated) write(t *testing.T, w *harness.Workspace) {
 		w.Write("work/"+name, text)
 	}
 	harness.Check(t, os.Symlink(harness.Program(t), w.Path("quarry")))
-	given := inputs{".": "./work", "quarry": "./quarry"}
+	given, file := inputs{".": "./work", "quarry": "./quarry"}, cmp.Or(c.recipe, "r.json")
 	w.WriteRecipe("build.json", recipe{
 		Steps: steps{
 			"ninja": {
@@ -39,8 +40,8 @@ func (c translated) write(t *testing.T, w *harness.Workspace) {
 				Inputs: given, Env: c.env, Outputs: names{"out": "p/build" + c.file},
 			},
 			"configure": {
-				Run:    []string{"sh", "-ec", c.configure + "\n./quarry ninja -C p/build --recipe p/build/r.json"},
-				Inputs: given, Env: c.env, Recipes: names{"out": "p/build/r.json"},
+				Run:    []string{"sh", "-ec", c.configure + "\n./quarry ninja -C p/build --recipe " + file},
+				Inputs: given, Env: c.env, Recipes: names{"out": file},
 			},
 		},
 		Outputs: names{"ninja": "ninja^out", "quarry": "configure^out^" + cmp.Or(c.output, "build-directory")},
@@ -86,6 +87,10 @@ func TestTranslationLeavesNinjasFiles(t *testing.T) {
 			"build packed: sh finish tool\n  c = cp info packed"},
 		"removals": {files: names{"p/source": ""}, edges: chain(
 			"mkdir -p d/e; echo 1 | tee d/key d/back d/e/f; touch d/$$(printf '\\265')", "rm -r d ../source; mkdir d", "echo 1 >d/back", "find .. ! -name '.ninja_*' | sort >/tmp/l; mv /tmp/l list")},
+		"recipe in the build directory": {recipe: "p/build/r.json", edges: chain("echo * >list")},
+		"header that nothing waits for": {
+			files: header, edges: chain("echo 'int made;' >search.h") + "build b: stamp\n  c = :\nbuild a.o: sh ../a.c\n  c = cc -I. -c ../a.c -o a.o\ndefault sx b a.o",
+		},
 		"removed header": {
 			files: names{"p/a.c": "#include <search.h>\n", "p/build/search.h": "int stale;\n"},
 			edges: chain("rm search.h") + "build a.o: sh ../a.c || sx\n  c = cc -I. -c ../a.c -o a.o",
