@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
@@ -26,6 +27,49 @@ type statusAnswer struct {
 	err    error
 }
 
+// A hearing is what the schedulers have answered. One that was paused, or whose disk hangs, may not know that it was deposed.
+type hearing []statusAnswer
+
+// claim returns the answer of the latest to say that it leads, or nil.
+func (h hearing) claim() (latest *wire.ClusterStatus) {
+	for _, answer := range h {
+		if answer.status.GetLeader() == answer.from && (latest == nil || answer.status.GetTerm() > latest.GetTerm()) {
+			latest = answer.status
+		}
+	}
+	return latest
+}
+
+// following counts the voters that take the named scheduler for the leader.
+func (h hearing) following(leader string, voters []cluster.Member) (count int) {
+	for _, answer := range h {
+		if cmp.Or(answer.status.GetLeader(), answer.status.GetFollows()) == leader && answer.isAmong(voters) {
+			count++
+		}
+	}
+	return count
+}
+
+func (a statusAnswer) isAmong(members []cluster.Member) bool {
+	return slices.ContainsFunc(members, func(member cluster.Member) bool { return member.Name == a.from })
+}
+
+// best returns the latest claim, unless too many voters have left that leader. It returns nil if nobody has answered.
+func (h hearing) best(voters []cluster.Member) *wire.ClusterStatus {
+	claim := h.claim()
+	others := slices.DeleteFunc(slices.Clone(h), func(a statusAnswer) bool { return claim != nil && !a.isAmong(voters) })
+	switch left := len(others) - others.following(claim.GetLeader(), voters); {
+	case claim != nil && 2*left < len(voters):
+		return claim
+	case len(h) == 0:
+		return nil
+	}
+	if at := slices.IndexFunc(h, func(a statusAnswer) bool { return a.status.GetLeader() != a.from }); at >= 0 {
+		return h[at].status
+	}
+	return claim
+}
+
 // Status returns the leader's view of the cluster or, if that does not come in
 // a moment, another scheduler's. It asks all of them at once.
 func (c *Client) Status(ctx context.Context) (*wire.ClusterStatus, error) {
@@ -43,29 +87,22 @@ func (c *Client) Status(ctx context.Context) (*wire.ClusterStatus, error) {
 		}()
 	}
 
-	var best *wire.ClusterStatus
 	var failure error
-	votes := map[string]int{}
-	claims := map[string]*wire.ClusterStatus{}
+	heard, voters := hearing{}, c.link.Roster().Members().Voters()
 	for range len(conns) {
 		answer := <-answers
 		if answer.err != nil {
 			failure = translate(answer.err)
 			continue
 		}
-		if best == nil {
-			best = answer.status
+		if heard = append(heard, answer); len(heard) == 1 {
 			defer time.AfterFunc(leaderGrace, cancel).Stop()
 		}
-		named := answer.status.GetLeader()
-		if named == answer.from {
-			claims[named], best = answer.status, answer.status
-		}
-		// A leader that was just resumed may not know that it was deposed, so its claim needs seconding.
-		if votes[named]++; claims[named] != nil && 2*votes[named] > len(conns) {
-			return claims[named], nil
+		if claim := heard.claim(); claim != nil && 2*heard.following(claim.GetLeader(), voters) > len(voters) {
+			return claim, nil
 		}
 	}
+	best := heard.best(voters)
 	switch {
 	case best != nil:
 		if best.GetLeader() == "" && c.link.Named() {

@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"context"
+	"slices"
 
 	"github.com/quarrylabs/quarry/internal/scheduler/catalog"
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -12,20 +13,19 @@ const buildsPerPage = 1000
 // Builds implements wire.InsightServer.
 func (s *scheduler) Builds(ctx context.Context, request *wire.BuildsRequest) (*wire.BuildsPage, error) {
 	page := &wire.BuildsPage{}
-	return page, s.lead(ctx, func(ctx context.Context, t *term) error {
-		records, err := t.selectBuilds(ctx, request, page)
-		if err == nil {
-			page.Builds, err = t.summarise(ctx, records...)
+	return page, s.lead(ctx, func(ctx context.Context, t *term) (err error) {
+		if page.Builds, page.Next, err = t.selectBuilds(ctx, request); err != nil {
+			return err
 		}
-		return err
+		return t.addProgress(ctx, page.GetBuilds()...)
 	})
 }
 
-// selectBuilds also sets where the next page begins.
-func (t *term) selectBuilds(ctx context.Context, request *wire.BuildsRequest, page *wire.BuildsPage) (records []*wire.Build, err error) {
+// selectBuilds also says where the next page begins. It holds no record, since each may have a large result.
+func (t *term) selectBuilds(ctx context.Context, request *wire.BuildsRequest) (builds []*wire.BuildSummary, next uint64, err error) {
 	if request.GetId() != "" {
 		record, _, err := t.find(ctx, request.GetId())
-		return []*wire.Build{record}, err
+		return []*wire.BuildSummary{record.Summary()}, 0, err
 	}
 	limit := int(request.GetLimit())
 	if limit <= 0 || limit > buildsPerPage {
@@ -35,33 +35,32 @@ func (t *term) selectBuilds(ctx context.Context, request *wire.BuildsRequest, pa
 	if request.User != nil {
 		filter.User = new(string(request.GetUser()))
 	}
+	var last uint64
 	err = t.catalog.Each(filter, func(record *wire.Build) bool {
-		if len(records) == limit {
-			page.Next = records[limit-1].GetAcceptedIndex()
+		if len(builds) == limit {
+			next = last
 			return false
 		}
-		records = append(records, record)
+		builds, last = append(builds, record.Summary()), record.GetAcceptedIndex()
 		return true
 	})
-	return records, err
+	return builds, next, err
 }
 
-// summarise gives unfinished builds their present progress.
-func (t *term) summarise(ctx context.Context, records ...*wire.Build) ([]*wire.BuildSummary, error) {
-	summaries := make([]*wire.BuildSummary, len(records))
-	var unfinished []*wire.BuildSummary
-	for i, record := range records {
-		if summaries[i] = record.Summary(); record.GetResult() == nil {
-			unfinished = append(unfinished, summaries[i])
-		}
-	}
+// addProgress gives unfinished builds their present progress.
+func (t *term) addProgress(ctx context.Context, builds ...*wire.BuildSummary) error {
+	unfinished := slices.DeleteFunc(slices.Clone(builds), func(build *wire.BuildSummary) bool { return build.GetState() != wire.StateAccepted })
 	if len(unfinished) == 0 {
-		return summaries, nil
+		return nil
 	}
-	return ask(ctx, t, func() []*wire.BuildSummary {
-		for _, summary := range unfinished {
-			summary.Progress = t.progress(summary.GetId())
+	progress, err := ask(ctx, t, func() (progress []*wire.Progress) {
+		for _, build := range unfinished {
+			progress = append(progress, t.progress(build.GetId()))
 		}
-		return summaries
+		return progress
 	})
+	for i := range progress {
+		unfinished[i].Progress = progress[i]
+	}
+	return err
 }

@@ -14,7 +14,6 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/evaluator"
-	"github.com/quarrylabs/quarry/internal/evaluator/query"
 	"github.com/quarrylabs/quarry/internal/leader/shard"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -82,16 +81,6 @@ func (t *task) Compute(ctx context.Context, work func()) error {
 	defer t.processors.Release(1)
 	work()
 	return nil
-}
-
-// query lends question the view of a build, as far as that has come. Only a few run at a time, which bounds their memory.
-func (s *scheduler) query(ctx context.Context, record *wire.Build, question func(*query.View) error) error {
-	if err := s.queries.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer s.queries.Release(1)
-	_, err := contain(func() (struct{}, error) { return struct{}{}, s.shard.Query(ctx, s.newTask(), record, question) })
-	return err
 }
 
 // driveShard gives the shard its ticks, and the news of the ledger, until ctx ends.

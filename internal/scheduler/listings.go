@@ -3,16 +3,17 @@ package scheduler
 import (
 	"cmp"
 	"context"
-	"slices"
+	"errors"
+	"iter"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/quarrylabs/quarry/internal/evaluator/query"
+	"github.com/quarrylabs/quarry/internal/ledger/state"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
-
-const linesPerBatch = 1024
 
 // Steps implements wire.SchedulerServer.
 func (s *scheduler) Steps(name *wire.BuildName, stream wire.Scheduler_StepsServer) error {
@@ -28,23 +29,32 @@ func (s *scheduler) Steps(name *wire.BuildName, stream wire.Scheduler_StepsServe
 		if err := t.ledger.Confirm(ctx); err != nil {
 			return err
 		}
+		if err := t.answers.reserve(ctx, stream.Context(), record.GetResult().GetProgress()); err != nil {
+			return err
+		}
 		lines, err := t.list(ctx, record)
 		if err != nil {
 			return err
 		}
-		for lines := range slices.Chunk(lines, linesPerBatch) {
-			batch := &wire.StepsBatch{}
-			for _, line := range lines {
-				batch.Steps = append(batch.Steps, &wire.StepLine{
-					Name: []byte(line.Name), Id: line.ID[:], How: line.How, Entry: wire.FromEntry(line.Entry), Also: wire.FromNames(line.Also),
-				})
-			}
-			if err := stream.Send(batch); err != nil {
+		for batch := range inBatches(toStepLines(lines)) {
+			if err := stream.Send(&wire.StepsBatch{Steps: batch}); err != nil {
 				return err
 			}
 		}
 		return nil
 	})
+}
+
+func toStepLines(lines []query.Line) iter.Seq[*wire.StepLine] {
+	return func(yield func(*wire.StepLine) bool) {
+		for _, line := range lines {
+			if !yield(&wire.StepLine{
+				Name: []byte(line.Name), Id: line.ID[:], How: line.How, Entry: wire.FromEntry(line.Entry), Also: wire.FromNames(line.Also),
+			}) {
+				return
+			}
+		}
+	}
 }
 
 // Trace implements wire.SchedulerServer. It confirms before it reads, so that
@@ -55,26 +65,28 @@ func (s *scheduler) Trace(request *wire.TraceRequest, stream wire.Scheduler_Trac
 		if err := t.ledger.Confirm(ctx); err != nil {
 			return err
 		}
-		batch := &wire.TraceBatch{}
-		flush := func() error {
+		var readErr error
+		entries := func(yield func(*wire.TraceEntry) bool) {
+			readErr = t.eachEntry(request.GetId(), func(entry *step.Entry) error {
+				if !yield(wire.FromEntry(entry)) {
+					return errEnough
+				}
+				return nil
+			})
+		}
+		for batch := range inBatches(entries) {
 			if err := t.ledger.Confirm(ctx); err != nil {
 				return err
 			}
-			defer func() { batch = &wire.TraceBatch{} }()
-			return stream.Send(batch)
-		}
-		err := t.eachEntry(request.GetId(), func(entry *step.Entry) error {
-			if batch.Entries = append(batch.Entries, wire.FromEntry(entry)); len(batch.GetEntries()) < linesPerBatch {
-				return nil
+			if err := stream.Send(&wire.TraceBatch{Entries: batch}); err != nil {
+				return err
 			}
-			return flush()
-		})
-		if err != nil || len(batch.GetEntries()) == 0 {
-			return err
 		}
-		return flush()
+		return readErr
 	})
 }
+
+var errEnough = errors.New("no more entries are wanted")
 
 // eachEntry visits the entry with that id, or every entry if id is empty.
 func (t *term) eachEntry(id []byte, visit func(*step.Entry) error) error {
@@ -89,12 +101,23 @@ func (t *term) eachEntry(id []byte, visit func(*step.Entry) error) error {
 }
 
 // Conflicts implements wire.SchedulerServer.
-func (s *scheduler) Conflicts(_ *wire.ConflictsRequest, stream wire.Scheduler_ConflictsServer) error {
+func (s *scheduler) Conflicts(request *wire.ConflictsRequest, stream wire.Scheduler_ConflictsServer) error {
 	return s.lead(stream.Context(), func(ctx context.Context, t *term) error {
 		if err := t.ledger.Confirm(ctx); err != nil {
 			return err
 		}
+		var build *wire.Build
+		if id := request.GetBuild(); id != "" {
+			var err error
+			if build, err = t.ledger.State().Build(id); err != nil {
+				return err
+			}
+			build = cmp.Or(build, &wire.Build{Id: id}) // conflicts outlast their builds
+		}
 		return t.ledger.State().EachConflict(func(conflict *wire.Conflict) error {
+			if build != nil && !state.CameTo(build, conflict) {
+				return nil
+			}
 			return t.eachEntry(conflict.GetId(), func(recorded *step.Entry) error {
 				conflict.RecordedBuilder, conflict.RecordedStarted = recorded.Builder, recorded.Started.UnixMicro()
 				return stream.Send(conflict)

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/quarrylabs/quarry/internal/evaluator/query"
+	"github.com/quarrylabs/quarry/internal/insight/timeline"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -29,7 +30,11 @@ func (s *scheduler) Search(ctx context.Context, request *wire.SearchRequest) (*w
 					continue
 				}
 				if result.Total++; result.GetTotal() <= stepsPerSearch {
-					result.Steps = append(result.Steps, &wire.StepLine{Name: []byte(line.Name), Id: line.ID[:], How: line.How, Entry: wire.FromEntry(line.Entry)})
+					found := &wire.StepLine{Name: timeline.NameOf(line.Name), Id: line.ID[:], How: line.How}
+					if line.Entry != nil {
+						found.Entry = &wire.TraceEntry{Builder: line.Entry.Builder}
+					}
+					result.Steps = append(result.Steps, found)
 				}
 			}
 			return err

@@ -20,12 +20,13 @@ func (s *scheduler) Status(ctx context.Context, _ *wire.StatusRequest) (*wire.Cl
 
 	var builders []*wire.NodeStatus
 	err := s.lead(ctx, func(ctx context.Context, t *term) (err error) {
-		builders, err = ask(ctx, t, t.leader.Dispatcher.Fleet.Builders)
+		if builders, err = ask(ctx, t, t.leader.Dispatcher.Fleet.Builders); err == nil {
+			cluster.Leader, cluster.Term = s.config.Name, t.number
+		}
 		return err
 	})
-	if err == nil {
-		cluster.Leader = s.config.Name
-	} else {
+	if err != nil {
+		cluster.Follows, _ = s.ledger.Leader()
 		for _, seen := range s.ledger.State().Builders() {
 			builders = append(builders, &wire.NodeStatus{Name: seen.GetName(), Slots: seen.GetSlots(), State: wire.DrainState(seen.GetDraining(), false)})
 		}

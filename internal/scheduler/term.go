@@ -19,18 +19,19 @@ type term struct {
 	end       context.CancelFunc
 	catalog   *catalog.Catalog
 	snapshots *snapshotCache
+	answers   answerRoom
 	applied   broadcast
 	events    *mailbox[func()]
 
 	leader       *leader.Leader
-	unstored     map[string]*endedRecording // by build
+	unstored     map[uint64]*endedRecording // by the index of the build's acceptance
 	logQuestions map[uint64]logQuestion
 }
 
 func startTerm(s *scheduler, number uint64) *term {
 	t := &term{
 		scheduler: s, number: number, catalog: catalog.New(s.ledger.State()), snapshots: newSnapshotCache(), events: newMailbox[func()](),
-		unstored: map[string]*endedRecording{}, logQuestions: map[uint64]logQuestion{},
+		unstored: map[uint64]*endedRecording{}, logQuestions: map[uint64]logQuestion{}, answers: newAnswerRoom(s.heap),
 	}
 	t.ctx, t.end = context.WithCancel(context.Background())
 	retention, _ := s.config.Retention.Duration() // it has been validated

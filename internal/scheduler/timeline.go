@@ -46,9 +46,9 @@ func spansOf(recording *timeline.Recording, running []dispatcher.Running) []*wir
 func (t *term) keepTimings(record *wire.Build, recording *timeline.Recording) {
 	id := record.GetId()
 	ended := &endedRecording{recording, t.leader.Dispatcher.OnBuilders(id), t.leader.Dispatcher.Inherited(id)}
-	t.unstored[id] = ended
+	t.unstored[record.GetAcceptedIndex()] = ended
 	time.AfterFunc(timingsDelay, func() {
-		defer t.post(func() { delete(t.unstored, id) })
+		defer t.post(func() { delete(t.unstored, record.GetAcceptedIndex()) })
 		ctx, cancel := context.WithTimeout(t.ctx, timingsPatience)
 		defer cancel()
 		if err := t.storeTimings(ctx, record, ended); err != nil && t.ctx.Err() == nil {
@@ -82,10 +82,21 @@ func (t *term) storeTimings(ctx context.Context, record *wire.Build, ended *ende
 }
 
 // Timeline implements wire.InsightServer.
-func (s *scheduler) Timeline(ctx context.Context, request *wire.TimelineRequest) (*wire.BuildTimeline, error) {
+func (s *scheduler) Timeline(call context.Context, request *wire.TimelineRequest) (*wire.BuildTimeline, error) {
 	answer := &wire.BuildTimeline{}
-	return answer, s.lead(ctx, func(ctx context.Context, t *term) error {
-		record, active, err := t.find(ctx, request.GetBuild())
+	return answer, s.lead(call, func(ctx context.Context, t *term) error {
+		record, _, err := t.find(ctx, request.GetBuild())
+		if err != nil {
+			return err
+		}
+		summary := record.Summary()
+		if err := t.addProgress(ctx, summary); err != nil {
+			return err
+		}
+		if err := t.answers.reserve(ctx, call, summary.GetProgress()); err != nil {
+			return err
+		}
+		record, active, err := t.find(ctx, request.GetBuild()) // it may have ended during the wait
 		if err != nil {
 			return err
 		}
@@ -108,7 +119,7 @@ func (t *term) finishedTimeline(ctx context.Context, record *wire.Build, answer 
 	clock := timeline.NewRecording(time.UnixMicro(record.GetAccepted()))
 	answer.Now = max(clock.Offset(time.UnixMicro(record.GetFinished())), 0)
 	answer.Stored = record.GetTimeline() != nil
-	timings, err := t.recordedSpans(ctx, record.GetId())
+	timings, err := t.recordedSpans(ctx, record)
 	if err != nil {
 		return err
 	}
@@ -117,21 +128,21 @@ func (t *term) finishedTimeline(ctx context.Context, record *wire.Build, answer 
 		lines, err := view.Steps(ctx)
 		if err == nil {
 			answer.Spans = complete(timings, lines, clock, record)
-			answer.CriticalPath, err = criticalPath(ctx, answer.GetSpans(), view)
+			answer.CriticalPath, err = criticalPath(ctx, answer.GetSpans(), view, record)
 		}
 		return err
 	})
 }
 
 // recordedSpans returns none if they were lost.
-func (t *term) recordedSpans(ctx context.Context, id string) (*wire.StoredSpans, error) {
-	ended, err := ask(ctx, t, func() *endedRecording { return t.unstored[id] })
+func (t *term) recordedSpans(ctx context.Context, record *wire.Build) (*wire.StoredSpans, error) {
+	ended, err := ask(ctx, t, func() *endedRecording { return t.unstored[record.GetAcceptedIndex()] })
 	if ended != nil {
 		return ended.timings(), nil
 	} else if err != nil {
 		return nil, err
 	}
-	record, err := t.ledger.State().Build(id) // afresh, since they may have been stored a moment ago
+	record, err = t.ledger.State().Build(record.GetId()) // afresh, since they may have been stored a moment ago
 	if record.GetTimeline() == nil {
 		return nil, err
 	}
@@ -142,14 +153,6 @@ func (t *term) recordedSpans(ctx context.Context, id string) (*wire.StoredSpans,
 		return nil, err
 	}
 	return timeline.Decode(data)
-}
-
-func (t *term) fetch(ctx context.Context, ref content.Ref) (data []byte, err error) {
-	err = t.store.Fetch(ctx, []content.Ref{ref}, func(_ content.Ref, fetched []byte) error {
-		data = fetched
-		return nil
-	})
-	return data, err
 }
 
 // complete names the spans that were stored, and adds the steps that ran unrecorded, as under another leader.
@@ -163,14 +166,14 @@ func complete(timings *wire.StoredSpans, lines []query.Line, clock *timeline.Rec
 		key := timeline.KeyOf(line.ID[:])
 		switch span := byKey[key]; {
 		case span != nil && span.Name == nil:
-			span.Name, span.Id = []byte(line.Name), slices.Clone(line.ID[:])
+			span.Name, span.Id = timeline.NameOf(line.Name), slices.Clone(line.ID[:])
 		case span != nil, timings.GetWhole():
 		case line.Entry != nil && line.Entry.Index > record.GetAcceptedIndex():
 			byKey[key] = clock.FromEntry(line.Name, line.Entry)
 			spans = append(spans, byKey[key])
 		case line.How == query.Failed:
 			end := clock.Offset(time.UnixMicro(record.GetFinished()))
-			byKey[key] = &wire.Span{Name: []byte(line.Name), Id: slices.Clone(line.ID[:]), State: wire.SpanFailed, Wanted: end, Ended: end, Coarse: true}
+			byKey[key] = &wire.Span{Name: timeline.NameOf(line.Name), Id: slices.Clone(line.ID[:]), State: wire.SpanFailed, Wanted: end, Ended: end, Coarse: true}
 			spans = append(spans, byKey[key])
 		}
 	}
@@ -178,8 +181,8 @@ func complete(timings *wire.StoredSpans, lines []query.Line, clock *timeline.Rec
 	return spans
 }
 
-// criticalPath leads to the step that failed, or else to the last to end.
-func criticalPath(ctx context.Context, spans []*wire.Span, view *query.View) (path []int32, err error) {
+// criticalPath leads to the step whose failure ended the build, or else to the last to end.
+func criticalPath(ctx context.Context, spans []*wire.Span, view *query.View, record *wire.Build) (path []int32, err error) {
 	if len(spans) == 0 {
 		return nil, nil
 	}
@@ -191,7 +194,7 @@ func criticalPath(ctx context.Context, spans []*wire.Span, view *query.View) (pa
 	last := slices.MaxFunc(spans, func(a, b *wire.Span) int {
 		return cmp.Or(cmp.Compare(a.GetEnded(), b.GetEnded()), cmp.Compare(a.GetLeased(), b.GetLeased()))
 	})
-	if failed := slices.IndexFunc(spans, func(span *wire.Span) bool { return span.GetState() == wire.SpanFailed }); failed >= 0 {
+	if failed, some := places[wire.ToDigest(record.GetResult().GetFailure().GetId())]; some && !record.GetRequest().GetKeepGoing() {
 		last = spans[failed]
 	}
 	ids, err := view.PathTo(ctx, wire.ToDigest(last.GetId()), ended)

@@ -25,7 +25,8 @@ func (b *Build) Summary() *BuildSummary {
 	result := b.GetResult()
 	return &BuildSummary{
 		Id: b.GetId(), Request: b.GetRequest(), State: b.State(), Accepted: b.GetAccepted(), Finished: b.GetFinished(),
-		Progress: result.GetProgress(), Failure: result.GetFailure().GetName(), FailedStep: result.GetFailure().GetStep(),
+		Progress: result.GetProgress(), Failure: result.GetFailure().GetName(),
+		FailedStep: []byte(step.Shorten(string(result.GetFailure().GetStep()), step.MaxLabelBytes)),
 	}
 }
 

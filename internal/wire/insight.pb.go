@@ -977,7 +977,7 @@ func (x *SearchRequest) GetText() []byte {
 
 type SearchResult struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Steps         []*StepLine            `protobuf:"bytes,1,rep,name=steps,proto3" json:"steps,omitempty"` // the first few; how may be unfinished
+	Steps         []*StepLine            `protobuf:"bytes,1,rep,name=steps,proto3" json:"steps,omitempty"` // the first few; how may be unfinished, and an entry has only its builder
 	Total         int64                  `protobuf:"varint,2,opt,name=total,proto3" json:"total,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

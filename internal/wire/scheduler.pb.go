@@ -754,8 +754,10 @@ func (*StatusRequest) Descriptor() ([]byte, []int) {
 
 type ClusterStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Leader        string                 `protobuf:"bytes,1,opt,name=leader,proto3" json:"leader,omitempty"`
+	Leader        string                 `protobuf:"bytes,1,opt,name=leader,proto3" json:"leader,omitempty"` // this scheduler, if it believes that it leads
 	Nodes         []*NodeStatus          `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`      // that it leads
+	Follows       string                 `protobuf:"bytes,4,opt,name=follows,proto3" json:"follows,omitempty"` // the leader that it knows of otherwise
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -802,6 +804,20 @@ func (x *ClusterStatus) GetNodes() []*NodeStatus {
 		return x.Nodes
 	}
 	return nil
+}
+
+func (x *ClusterStatus) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetFollows() string {
+	if x != nil {
+		return x.Follows
+	}
+	return ""
 }
 
 type NodeStatus struct {
@@ -992,10 +1008,12 @@ const file_scheduler_proto_rawDesc = "" +
 	"\aentries\x18\x01 \x03(\v2\x15.quarry.v1.TraceEntryR\aentries\"(\n" +
 	"\x10ConflictsRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\"\x0f\n" +
-	"\rStatusRequest\"T\n" +
+	"\rStatusRequest\"\x82\x01\n" +
 	"\rClusterStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12+\n" +
-	"\x05nodes\x18\x02 \x03(\v2\x15.quarry.v1.NodeStatusR\x05nodes\"\xce\x02\n" +
+	"\x05nodes\x18\x02 \x03(\v2\x15.quarry.v1.NodeStatusR\x05nodes\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x18\n" +
+	"\afollows\x18\x04 \x01(\tR\afollows\"\xce\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +

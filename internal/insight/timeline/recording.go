@@ -95,6 +95,9 @@ func (r *Recording) Answered(answers []*step.Answer, now time.Time) {
 	r.answered = append(r.answered, batch)
 }
 
+// NameOf returns a step's name as a span has it.
+func NameOf(name string) []byte { return []byte(step.Shorten(name, step.MaxLabelBytes)) }
+
 // Spans returns the steps in the order in which they were wanted. running has those that are on builders.
 func (r *Recording) Spans(running map[step.ID]*step.Run) (spans []*wire.Span) {
 	r.mu.Lock()
@@ -104,7 +107,7 @@ func (r *Recording) Spans(running map[step.ID]*step.Run) (spans []*wire.Span) {
 	for _, batch := range wants {
 		for i := range batch {
 			if w := &batch[i]; byID[w.id] == nil {
-				span := &wire.Span{Name: []byte(w.name), Id: w.id[:], State: wire.SpanQueued, Wanted: w.at}
+				span := &wire.Span{Name: NameOf(w.name), Id: w.id[:], State: wire.SpanQueued, Wanted: w.at}
 				if run := running[w.id]; run != nil {
 					span.State = wire.SpanRunning
 					r.place(span, run)
@@ -148,7 +151,7 @@ func (r *Recording) conclude(span *wire.Span, answer *answered) {
 func (r *Recording) FromEntry(name string, entry *step.Entry) *wire.Span {
 	started, recorded := r.Offset(entry.Started), r.Offset(entry.Recorded)
 	return &wire.Span{
-		Name: []byte(name), Id: entry.ID[:], State: wire.SpanRan, Builder: entry.Builder,
+		Name: NameOf(name), Id: entry.ID[:], State: wire.SpanRan, Builder: entry.Builder,
 		Wanted: min(started, recorded), Leased: min(started, recorded), Ended: recorded, Coarse: true,
 	}
 }

@@ -1,0 +1,61 @@
+package scheduler
+
+import (
+	"context"
+	"errors"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/evaluator/query"
+	"github.com/quarrylabs/quarry/internal/leader"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// query lends question the view of a build, as far as that has come. Only a few run at a time, which bounds their memory.
+func (s *scheduler) query(ctx context.Context, record *wire.Build, question func(*query.View) error) error {
+	if err := s.queries.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.queries.Release(1)
+	task := s.newTask()
+	task.Store = s.storeForQuestions()
+	_, err := contain(func() (struct{}, error) { return struct{}{}, s.shard.Query(ctx, task, record, question) })
+	return err
+}
+
+func (s *scheduler) fetch(ctx context.Context, ref content.Ref) (data []byte, err error) {
+	err = s.storeForQuestions().Fetch(ctx, []content.Ref{ref}, func(_ content.Ref, fetched []byte) error {
+		data = fetched
+		return nil
+	})
+	return data, err
+}
+
+var errNoCache = errors.New("no cache node answers, and they have the build's recipes and logs: 'quarry status' shows them")
+
+// An impatientStore gives up reading once every cache node is dead. A build waits for their return, but a person wants to be told.
+type impatientStore struct {
+	content.Store
+	allDead func() bool
+}
+
+func (s *scheduler) storeForQuestions() content.Store {
+	return impatientStore{s.store, func() bool { return s.caches.Dead() >= len(s.roster.Members().Caches) }}
+}
+
+func (s impatientStore) Fetch(ctx context.Context, refs []content.Ref, receive func(content.Ref, []byte) error) error {
+	const lookInterval = 5 * leader.TickInterval // long enough for the probes to find a node that has just come back
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	go func() {
+		for sleep(ctx, lookInterval) == nil {
+			if s.allDead() {
+				stop(errNoCache)
+			}
+		}
+	}()
+	err := s.Store.Fetch(ctx, refs, receive)
+	if err != nil && errors.Is(context.Cause(ctx), errNoCache) {
+		return errNoCache
+	}
+	return err
+}
