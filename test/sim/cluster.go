@@ -35,6 +35,7 @@ type cluster struct {
 	*kernel.Kernel
 	shape          shape
 	lists          []config.Members // all that have been in force
+	permit         config.Permit    // the operator's
 	spareCaches    int              // nodes that run from the start, and are not listed
 	founded        func()           // if not nil, called once the cluster is ready
 	schedulers     []*scheduler
@@ -78,7 +79,8 @@ func (c *cluster) found(s shape) {
 		c.builders = append(c.builders, newBuilder(c, i))
 	}
 	c.users = newUsers(c)
-	c.offerPermit(config.PermitFound)
+	c.permit = config.PermitFound
+	c.offerPermit()
 	c.restore()
 	if c.founded != nil {
 		c.founded()

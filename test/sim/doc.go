@@ -7,7 +7,7 @@
 // the sandbox is mirrored here, and each such file names what it mirrors.
 //
 // A step's process is a function of its input tree, from test/model. Admission, credentials, the sandbox, staging, sealing, large
-// blobs, changing images and damage to a scheduler's files are absent.
+// blobs, changing images and damage to a scheduler's tables are absent.
 //
 // # A storm
 //
@@ -52,7 +52,9 @@
 // TestStormsOfMovingPartitions never heals until its end. It makes two to four cuts in a row, each whole, one-way or partial, and
 // up to 67 s long. A scheduler and a cache node share a machine. When the cut moves, machines lose their disks and change sides.
 // Machines that are cut off are replaced, keep running, and may be wiped too. A disk is emptied, copied, or rolled back in place.
-// In storms of short cuts it is also rolled back unseen.
+// In storms of short cuts it is also rolled back unseen. In TestStormsOfRottingLogs a bit flips in a scheduler's write-ahead log instead.
+//
+// TestStormsOfUnmountedVolumes starts schedulers and cache nodes on empty directories, which must found no second ledger.
 //
 // # Collection
 //

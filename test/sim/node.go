@@ -74,6 +74,7 @@ const (
 	emptied          loss = "emptied"
 	copied           loss = "replaced by a copy of its backup"
 	overwritten      loss = "overwritten with its backup while the machine stays up"
+	rotted           loss = "hit by rot in the ledger's write-ahead log"
 	rolledBackUnseen loss = "rolled back unseen"
 )
 
@@ -91,6 +92,8 @@ func (n *node) lose(how loss) {
 	machine, fs := *n.machine, syncedPart(n.backup)
 	if n.lost = true; how == emptied {
 		fs = vfs.NewCrashableMem()
+	} else if how == rotted {
+		fs = n.cluster.rotLog(syncedPart(n.fs))
 	}
 	n.swapDisk(fs)
 	switch how {

@@ -17,6 +17,7 @@ type splitter struct {
 	*nemesis
 	// long lets a cut outlast every timeout. Disks are then never rolled back unseen, which would be the one case.
 	long     bool
+	rot      bool         // strikes schedulers' logs, in place of any other loss
 	far      map[int]bool // by site; the users are near
 	severed  func(from, to *kernel.Machine) bool
 	replaced int
@@ -24,11 +25,16 @@ type splitter struct {
 }
 
 // splitStorm is the random script for partitions that move, with lost disks and replacements inside them.
-func splitStorm(c *cluster) {
+func splitStorm(c *cluster) { split(c, false) }
+
+// rotStorm is a splitStorm of long cuts, in which schedulers' logs rot.
+func rotStorm(c *cluster) { split(c, true) }
+
+func split(c *cluster, rot bool) {
 	shape := randomShape(c)
 	shape.schedulers, c.spareCaches = kernel.Pick(c.Kernel, []int{3, 3, 5}), 2
 	c.found(shape)
-	s := &splitter{nemesis: &nemesis{cluster: c}, long: c.Chance(2), settled: func() bool { return true }}
+	s := &splitter{nemesis: &nemesis{cluster: c}, long: c.Chance(2) || rot, rot: rot, settled: func() bool { return true }}
 	c.checker.outage = s.long
 	c.OnMachine = func(*kernel.Machine) { c.Schedule(0, s.cut) }
 	for phase := range 2 + c.Random.IntN(3) {
@@ -167,6 +173,9 @@ func (s *splitter) loseDisks(number int) {
 // withSign keeps the one case out of a long storm. A machine that has lost power has no bookmark until
 // its scheduler runs above doubt, so a backup that overwrites its disk before then is rolled back unseen.
 func (s *splitter) withSign(n *node, how loss) loss {
+	if s.rot {
+		return rotted
+	}
 	if s.long && how == overwritten && n.machine.Recall().Term == 0 {
 		return copied
 	}

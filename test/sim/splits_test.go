@@ -10,6 +10,10 @@ import (
 
 func TestStormsOfMovingPartitions(t *testing.T) { runStorms(t, *seedCount/2, splitStorm) }
 
+func TestStormsOfRottingLogs(t *testing.T) { runStorms(t, *seedCount/6, rotStorm) }
+
+func TestStormsOfUnmountedVolumes(t *testing.T) { runStorms(t, *seedCount/10, unmountedStorm) }
+
 // In these runs a scheduler with a sound disk has applied an entry that a rollback elsewhere undid,
 // and the majority that is left needs its vote.
 func TestStormsThatNeedAForkedScheduler(t *testing.T) {

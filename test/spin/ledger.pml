@@ -39,7 +39,8 @@
 /*
  * Further faults:
  *   FOUNDING     the run begins before the first leader, and once every node may lose its disk at the same time
- *   FIRST_FILES  a founder that loses its disk gets its first file again, with the permit to found
+ *   PERMIT_COPY  the operator has kept a copy of the permit to found, and goes on offering it
+ *   DESERTED     clients are told without the witnesses, and no old disk waits out the 50 s
  *
  * Rules that must fail:
  *   RELEASED     those of f08a7e6: no disk is ever in doubt, and timeouts end the waits for witnesses
@@ -47,6 +48,8 @@
  *   NO_FENCE     a scheduler only reads the witnesses
  *   ANY_MAJORITY any majority of the witnesses is believed, though one may be old
  *   NO_PERMITS   those of 005dc80: nodes that are all in doubt found a ledger
+ *   FILE_PERMITS those of 7e6c6bb: each founder's file has a permit, which comes back with its first file
+ *   EARLY_FENCE  those of 7e6c6bb: a disk that may be old takes the witnesses' word at once
  *   SAME_TERM    those of 005dc80: every ledger begins in one term, and has no identity
  *   NO_IDENTITY  ledgers begin in random terms, but are not told apart
  *   KEEP_TRUST   a founder that is in doubt keeps its vote under a later list
@@ -146,7 +149,7 @@ typedef Scheduler {
 	bit doubted;
 	bit trusting;          /* it votes although it is doubted */
 	bit old;               /* rolled back unseen, and not caught up */
-	bit permit;            /* to found, in its file */
+	bit permit;            /* to found: it was given one, and keeps it on its disk */
 	bit founded;           /* it has applied an entry */
 	bit committed;         /* a leader's last entry is */
 	byte support;          /* a candidate's votes, or who has acknowledged a leader's last entry */
@@ -170,6 +173,7 @@ Witness w[W];
 byte confirmed; /* the latest entry that a client was told of */
 byte top;       /* the latest that was committed */
 byte newest;    /* revision in force anywhere */
+bit permit;     /* the operator's */
 byte elections, writes, losses, unseen, restarts, cacheLosses, wipes;
 
 /* Scratch. It is zero between steps. */
@@ -187,13 +191,18 @@ byte i, j, k, t, e, mask, set, epoch;
 #endif
 #define AGREE(a, b) (CONTAINS(a, b) || CONTAINS(b, a))
 
-/* First files can found a second ledger. But it commits nothing under the list that went on, and no log is a mix of the two. */
-#ifdef FIRST_FILES
+/* A copy of the permit can found a second ledger. But it commits nothing under the list that went on, and no log is a mix of the two. */
+#ifdef PERMIT_COPY
 #define APART (s[i].revision == 0 && UNRELATED(s[i].last, 1))
-#define PERMIT(n) HAS(FIRST, n)
+#define COPIED true
 #else
 #define APART false
-#define PERMIT(n) s[n].permit
+#define COPIED false
+#endif
+#ifdef FILE_PERMITS
+#define PERMIT(n) HAS(FIRST, n)
+#else
+#define PERMIT(n) false
 #endif
 
 inline confirm() {
@@ -204,7 +213,7 @@ inline confirm() {
 /* Without an unseen rollback a commit is enough, whatever the state of the witnesses. */
 #define WITNESSED(n) (s[n].committed && (MOST(s[n].told, WITNESSES(s[n].revision)) || \
 	(s[n].support & MEMBERS(s[n].revision)) == MEMBERS(s[n].revision) && MOST(s[n].proven, WITNESSES(s[n].revision))))
-#if UNSEEN == 0 && !defined(RELEASED)
+#if UNSEEN == 0 && !defined(RELEASED) || defined(DESERTED)
 #define CONFIRMS(n) s[n].committed
 #else
 #define CONFIRMS(n) WITNESSED(n)
@@ -287,7 +296,7 @@ inline restart() {
 
 inline forget() {
 	restart();
-	s[i].term = 0; s[i].voted = 0; s[i].last = 0; s[i].founded = 0;
+	s[i].term = 0; s[i].voted = 0; s[i].last = 0; s[i].founded = 0; s[i].permit = PERMIT(i);
 #ifdef RELEASED
 	s[i].old = 1
 #else
@@ -375,7 +384,13 @@ inline rejoin() {
 				:: else
 				fi
 			}
-		:: !s[i].doubted -> /* It fences the witnesses, or has looked for long enough. */
+#if defined(DESERTED) && !defined(EARLY_FENCE)
+		:: s[i].old /* It has no bookmark, and waits. */
+		:: !s[i].doubted && !s[i].old ->
+#else
+		:: !s[i].doubted ->
+#endif
+			/* It fences the witnesses, or has looked for long enough. */
 			d_step {
 				conclusive();
 				for (k : 0 .. W - 1) { t = (HAS(set, k) && w[k].term > t -> w[k].term : t) }
@@ -443,8 +458,8 @@ inline exchange() {
 	}
 #endif
 #if CHANGE == 5
-	:: d_step { /* Have it give up another ledger. */
-		STRANGERS && (s[i].revision > s[j].revision || s[i].revision == s[j].revision && s[i].role == LEADER) ->
+	:: d_step { /* Have it give up another ledger. The first has builds, and the second may have none. */
+		STRANGERS && !CONTAINS(s[j].last, 1) && (s[i].revision > s[j].revision || s[i].revision == s[j].revision && s[i].role == LEADER) ->
 		s[j].revision = s[i].revision; i = j;
 		forget()
 	}
@@ -473,6 +488,16 @@ inline exchange() {
 	}
 	:: else
 	fi
+}
+
+/* An admin's command spends the permit, if the first list's nodes are all blank. That some may never get it only holds them back. */
+inline offer() {
+	set = WITNESSES(0);
+	WHICH(w[k].doubted);
+	j = mask == set;
+	for (k : 0 .. VOTERS - 1) { j = j && s[k].doubted && !s[k].joined && s[k].revision == 0 }
+	for (k : 0 .. VOTERS - 1) { s[k].permit = s[k].permit || j }
+	permit = !j || COPIED
 }
 
 /* Leader i calls witness j. */
@@ -516,7 +541,6 @@ inline fault() {
 			:: MINORITY(mask, newest) ->
 				losses++;
 				forget();
-				s[i].permit = PERMIT(i);
 				s[i].revision = (HAS(FIRST, i) -> 0 : (CHANGE == 5 -> 1 : 2 * (i - VOTERS) + 1)) /* that of its file */
 			:: else
 			fi
@@ -621,11 +645,12 @@ init {
 	d_step {
 		entries = 1; ancestors[0] = 1;
 #ifndef RELEASED
-		for (k : 0 .. N - 1) { s[k].doubted = 1; s[k].permit = HAS(FIRST, k) }
+		for (k : 0 .. N - 1) { s[k].doubted = 1; s[k].permit = PERMIT(k) }
+		permit = 1;
 		for (k : 0 .. W - 1) { w[k].doubted = 1 }
 #endif
 #ifndef FOUNDING
-		entries = 2; entryTerm[1] = FIRST_EPOCH + 1; ancestors[1] = 3; confirmed = 1; top = 1;
+		entries = 2; entryTerm[1] = FIRST_EPOCH + 1; ancestors[1] = 3; confirmed = 1; top = 1; permit = COPIED;
 		newest = (CHANGE == 5);
 		for (k : 0 .. N - 1) {
 			if
@@ -676,6 +701,7 @@ end:	do
 			pick(j, 4); pick(k, BIT(W - 2));
 			set = (4 * k + j) & WITNESSES(s[i].revision);
 			rejoin()
+		:: d_step { i == 0 && permit -> offer() }
 		:: FAULTS -> fault()
 		:: FAULTS && i == 0 && cacheLosses < CACHE_LOSSES -> pick(j, W); witnessFault()
 		fi;

@@ -100,6 +100,16 @@ var bugs = []bug{
 		movingPartitions,
 	},
 	{
+		"an old disk: rot in the log passes for a torn write", "internal/ledger/disk/watermark.go",
+		"case d.batches < marked:", "case false:",
+		"TestStormsOfRottingLogs",
+	},
+	{
+		"a second founding: a permit that comes with the node's file", "internal/ledger/replica/joining.go",
+		"j.covers(j.store.Origin.Permit())", "j.covers(cluster.PermitFound)",
+		"TestStormsOfUnmountedVolumes",
+	},
+	{
 		"an acceptance before its commit", "internal/leader/submit.go",
 		"l.submissions[l.serial] = s", "s.reply(Submitted{Verdict: state.Recorded})",
 		storms,
