@@ -15,6 +15,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/cache/bucket"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
+	"github.com/quarrylabs/quarry/internal/rpc"
 )
 
 // A layout is a cluster's absolute directory.
@@ -100,7 +101,7 @@ func (c *Cluster) configure(ctx context.Context, options Options) (*shape, []*cl
 	return shape, configs, err
 }
 
-// loadDefinition returns the definition, with the newest list of members that any node has kept.
+// loadDefinition returns the definition, with the newest list of members and all revocations that any node has kept.
 func (l layout) loadDefinition() (*cluster.Definition, error) {
 	definition, err := cluster.LoadDefinition(l.definition())
 	if err != nil {
@@ -110,6 +111,7 @@ func (l layout) loadDefinition() (*cluster.Definition, error) {
 	entries, _ := os.ReadDir(l.data("")) // checkNoNodeRuns has reported any error
 	for _, entry := range entries {
 		roster.Recall(l.data(entry.Name()))
+		definition.Revoked, _ = definition.Revoked.Merged(rpc.RecallRevocations(l.data(entry.Name())))
 	}
 	definition.Members = roster.Members()
 	return definition, nil

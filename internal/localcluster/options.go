@@ -45,6 +45,8 @@ type Options struct {
 	Bucket cluster.Bucket
 	// Restore is a backup from which to found the cluster, which must be new.
 	Restore string
+	// Unattended makes a start fail that would wait for an operator.
+	Unattended bool
 	// Program is the quarry executable, by default the running one.
 	Program string
 	// Log is told of nodes that are slow to start or have died. It may be nil.

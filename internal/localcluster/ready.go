@@ -1,8 +1,10 @@
 package localcluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"sync"
 	"time"
@@ -19,7 +21,7 @@ import (
 const complaintInterval = 10 * time.Second
 
 // awaitReady returns once a leader reports every node as up and synced.
-func (c *Cluster) awaitReady(ctx context.Context) error {
+func (c *Cluster) awaitReady(ctx context.Context, unattended bool) error {
 	link, err := failover.Follow(c.client.Credential, c.client.Schedulers)
 	if err != nil {
 		return err
@@ -32,7 +34,7 @@ func (c *Cluster) awaitReady(ctx context.Context) error {
 	defer stop()
 	// An answer grows with the cluster, and the leader is busy admitting builders.
 	pause := 5*time.Millisecond + time.Duration(len(c.processes))*100*time.Microsecond
-	for {
+	for stuck := ""; ; {
 		var missing []string
 		attempt, cancel := context.WithTimeout(ctx, complaintInterval)
 		err := link.Do(attempt, 0, func(ctx context.Context, connection *grpc.ClientConn) error {
@@ -56,11 +58,28 @@ func (c *Cluster) awaitReady(ctx context.Context) error {
 		case time.Now().Before(deadline):
 			return err
 		case len(missing) == 0:
-			c.log.Warn("still waiting for a leader", "logs", c.layout.path("logs"))
+			before := stuck
+			if stuck = whyStuck(ctx, link); unattended && stuck != "" && stuck == before {
+				return fmt.Errorf("its data are damaged, or partly deleted (%s): delete that directory to start afresh", stuck)
+			}
+			c.log.Warn("still waiting for a leader", "because", cmp.Or(stuck, "unknown"), "logs", c.layout.path("logs"))
 		default:
 			c.log.Warn("still waiting", "count", len(missing), "first", missing[0], "logs", c.layout.path("logs"))
 		}
 	}
+}
+
+// whyStuck returns why a scheduler holds back although every node answers it, or "".
+func whyStuck(ctx context.Context, link *failover.Link) string {
+	ctx, cancel := context.WithTimeout(ctx, complaintInterval)
+	defer cancel()
+	for name, conn := range link.Conns() {
+		report, _ := wire.NewRejoinClient(conn).Overrule(ctx, &wire.OverruleRequest{}) // a silent one has no reason
+		if report.GetWaiting() != "" && len(report.GetSilent()) == 0 {
+			return name + ": " + report.GetWaiting()
+		}
+	}
+	return ""
 }
 
 // offerPermits lets the schedulers elect although their disks are in doubt, until stop. The directory holds every

@@ -54,18 +54,24 @@ func newGate(credential trust.Credential) *Gate {
 
 // OpenGate returns a node's gate, which keeps its revocations in the node's directory.
 func OpenGate(config *cluster.NodeConfig, roster *cluster.Roster) *Gate {
-	g, path := newGate(config.Credential), filepath.Join(config.Dir, RevocationsFile)
-	stored, err := cluster.ReadFile[storedRevocations](path)
+	g := newGate(config.Credential)
+	g.Learn(RecallRevocations(config.Dir))
+	g.path, g.roster = filepath.Join(config.Dir, RevocationsFile), roster
+	return g
+}
+
+// RecallRevocations returns those that a node has kept in its directory, if any.
+func RecallRevocations(dir string) trust.Revocations {
+	stored, err := cluster.ReadFile[storedRevocations](filepath.Join(dir, RevocationsFile))
 	if err == nil {
 		err = stored.Checksum.Compare(cluster.ChecksumOf(stored.Revoked))
 	}
 	if err == nil {
-		g.Learn(stored.Revoked)
+		return stored.Revoked
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		slog.Warn("ignoring the stored revocations until the ledger tells them again", "error", err)
 	}
-	g.path, g.roster = path, roster
-	return g
+	return nil
 }
 
 // Revocations returns what the gate enforces, which must not be modified.

@@ -90,3 +90,27 @@ func TestTheManualsStepsPutANodesFileInPlace(t *testing.T) {
 		"sudo -u quarry", "setpriv --reuid 54321 --regid 54321 --clear-groups", "sudo ", "", "/var/lib/quarry", "lib", "quarry", "54321").Replace(commands))
 	equal(t, "what the node can read and write", w.Shell(`setpriv --reuid 54321 --regid 54321 --clear-groups sh -ec 'cat lib/scheduler/node.json; touch lib/scheduler/new'`), "secret\n")
 }
+
+func TestALocalBuildSaysThatItsDataAreGone(t *testing.T) {
+	takeTurn(t)
+	w := harness.NewWorkspace(t)
+	file := w.WriteRecipe("build.json", only(shell("touch out", nil)))
+	w.Build("--local", file)
+	w.Shell("rm -r '" + w.Home() + "/.cache/quarry/local/data'")
+	w.Quarry("build", "--local", file).Expect(t, 1, "quarry/local", "delete that directory")
+	w.Shell("rm -r '" + w.Home() + "/.cache/quarry/local'")
+	w.Build("--local", file)
+}
+
+func TestUpResumesAfterItsOwnAdminAndBuilderWereRevoked(t *testing.T) {
+	c, admin := onOwn(t, small()...)
+	other := admin.With(joinAs(t, admin, "another admin", "admin"))
+	other.Quarry("cluster", "revoke", "builder-1").Expect(t, 0)
+	other.Quarry("cluster", "revoke", credentialIn(t, c.Config()).Identity().Name).Expect(t, 0)
+	revoked := admin.With(admin.Path("revoked.json"))
+	admin.Shell("cp '" + c.Config() + "' revoked.json")
+	c.Process().Terminate()
+	c.Resume(t)
+	admin.Build(admin.WriteRecipe("build.json", only(shell("touch out", nil))))
+	revoked.Quarry("builds").Expect(t, 77)
+}

@@ -152,3 +152,6 @@ func (w *Workspace) Cat(output Output) string {
 
 // Digest returns the digest of a file that holds the text.
 func Digest(text string) string { return fmt.Sprintf("sha256:%x", sha256.Sum256([]byte(text))) }
+
+// Home returns the HOME of the workspace's commands.
+func (w *Workspace) Home() string { return w.home }

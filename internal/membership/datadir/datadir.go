@@ -29,7 +29,7 @@ type layout struct {
 
 var layouts = map[trust.Role]layout{
 	trust.RoleScheduler: {
-		names: []string{"store", "damaged", "creating", "incoming", "outgoing", "LOCK", "provenance", "provenance.new"},
+		names: []string{"store", "damaged", "creating", "incoming", "outgoing", "ingest-[0-9]*", "LOCK", "provenance", "provenance.new"},
 		signs: [][]string{{"store/marker.format-version.*"}, {"damaged/marker.format-version.*"}, {"LOCK", "provenance"}},
 	},
 	trust.RoleCache: {
