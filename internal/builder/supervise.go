@@ -15,11 +15,12 @@ import (
 	"github.com/quarrylabs/quarry/internal/builder/execute"
 	"github.com/quarrylabs/quarry/internal/builder/guard"
 	"github.com/quarrylabs/quarry/internal/builder/health"
+	"github.com/quarrylabs/quarry/internal/builder/shortage"
 	"github.com/quarrylabs/quarry/internal/sandbox"
 )
 
 const (
-	runnerPrefix = "scratch-"
+	runnerPrefix = "scratch-quarry-"
 
 	checkInterval = 250 * time.Millisecond
 	// stuckChecks counts intervals, not time, so that a paused process does not seem stuck.
@@ -144,7 +145,7 @@ func (r *runner) close() {
 // suspect takes the builder's own fault in a step. One alone does not make it
 // sick, or one odd step could empty the cache of each builder in turn.
 func (r *runner) suspect(err error) {
-	certain := errors.Is(err, guard.ErrDamaged) || errors.Is(err, execute.ErrDiskFull) ||
+	certain := errors.Is(err, guard.ErrDamaged) || errors.Is(err, shortage.ErrDiskFull) ||
 		errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EIO)
 	if r.faults.Add(1) >= maxFaults || certain {
 		signal(r.sick, err)

@@ -2,6 +2,7 @@ package evaluator
 
 import (
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -16,7 +17,10 @@ func RequestOf(record *wire.Build) Request {
 		request.Target = new(string(target))
 	}
 	for _, image := range record.GetImages() {
-		request.Images[image.GetPlatform()] = wire.ToDigest(image.GetImage())
+		// An unfinished build takes no result of other versions of builders. Without an image it waits for the next.
+		if digest := wire.ToDigest(image.GetImage()); record.GetResult() != nil || step.BehaviourOf(digest) == step.Behaviour {
+			request.Images[image.GetPlatform()] = digest
+		}
 	}
 	return request
 }

@@ -23,7 +23,7 @@ func (s *supervisor) serve(socket *os.File, output int) {
 	if err == nil {
 		var step *plan
 		var mount systemCall
-		step, mount, err = planStep(r, s.limits)
+		step, mount, err = planStep(r)
 		defer step.pins.Unpin()
 		if err == nil {
 			c, err = s.start(step, mount, lastingID(r), r.nice == 0, output)
@@ -46,7 +46,7 @@ func (s *supervisor) serve(socket *os.File, output int) {
 	} else {
 		done = whenReadable(c.socket)
 	}
-	verdict, decided := s.watch(c, done, socket, r.upper)
+	verdict, decided := s.watch(c, done, socket, r)
 	if decided || !c.turn.reaped {
 		c.destroy()
 		if !decided {
@@ -92,9 +92,9 @@ func (s *supervisor) start(step *plan, mount systemCall, lasting fileID, urgent 
 }
 
 // watch waits for init's outcome. If the builder or a limit ends the step first, it returns that verdict.
-func (s *supervisor) watch(c *cell, done <-chan struct{}, socket io.Reader, upper string) (verdict reply, decided bool) {
+func (s *supervisor) watch(c *cell, done <-chan struct{}, socket io.Reader, r *request) (verdict reply, decided bool) {
 	stopped := whenReadable(socket)
-	dog := newWatchdog(s.limits, &s.machine, c.pid, upper)
+	dog := newWatchdog(s.limits, &s.machine, c.pid, r)
 	timer := time.NewTimer(watchInterval)
 	defer timer.Stop()
 	for {
@@ -146,7 +146,7 @@ func (c *cell) outcome(program string, limits Limits) reply {
 	if err := cmp.Or(c.failure(), t.main.failure()); err != nil {
 		return reply{Fault: newFault(err, true)}
 	}
-	written := t.blocks * 512
+	written := max(t.blocks*512, c.newlyWritten())
 	switch status, errno := t.status, t.main.errno; {
 	case t.mountErrno != 0:
 		return reply{Fault: newFault(fmt.Errorf("%s: %w", t.mount.purpose, t.mountErrno), t.mountErrno != unix.ENOSPC)}
@@ -158,9 +158,7 @@ func (c *cell) outcome(program string, limits Limits) reply {
 		return reply{Fault: newFault(fmt.Errorf("load %q: %w", program, errno), false)}
 	case errno != 0:
 		return reply{Exit: Exit{Ending: NotStarted, Reason: strconv.Quote(program) + ": " + errno.Error()}}
-	case status.Signal() == unix.SIGXFSZ:
-		return reply{Exit: limits.PassedDisk()}
-	case status != 0 && c.tmp.space.Blocks > 0 && c.tmp.space.Bfree == 0:
+	case limits.tmpUse(&c.tmp.space) >= limits.MemoryBytes:
 		return reply{Exit: Exit{Ending: LimitPassed, Reason: limits.memory()}}
 	case t.leftovers >= limits.Processes:
 		return reply{Exit: Exit{Ending: LimitPassed, Reason: limits.processes()}}

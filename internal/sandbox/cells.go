@@ -26,12 +26,13 @@ const (
 // undoes the rest (planInit) or ends. A lasting /build is out of sight of all steps but its own.
 type cell struct {
 	*plan
-	pid    int      // init's. It stays valid until destroy.
-	pidfd  *os.File // readable when init has ended
-	socket *os.File // to init
-	build  fileID   // what stays mounted at /build, if anything
-	freed  time.Time
-	expiry *time.Timer
+	pid     int      // init's. It stays valid until destroy.
+	pidfd   *os.File // readable when init has ended
+	socket  *os.File // to init
+	build   fileID   // what stays mounted at /build, if anything
+	freed   time.Time
+	written int64 // by init and the steps so far
+	expiry  *time.Timer
 }
 
 func newCell(limits Limits) (*cell, error) {
@@ -64,6 +65,14 @@ func (c *cell) cue(step *plan, mount systemCall, lasting fileID, output int) err
 		})
 	}
 	return os.NewSyscallError("cue the step's init", err)
+}
+
+// newlyWritten returns the bytes that the cell's processes have written since the last call. Unlike blocks, they count on any file system.
+func (c *cell) newlyWritten() int64 {
+	counts, _ := os.ReadFile(fmt.Sprint("/proc/", c.pid, "/io")) // a kernel may not keep them
+	before := c.written
+	c.written = max(before, field(counts, "wchar"))
+	return c.written - before
 }
 
 // awaitTidy follows init's report, and tells whether the cell is as new again.

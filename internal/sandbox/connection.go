@@ -32,13 +32,18 @@ type connection struct {
 // startSupervisor returns once the supervisor is ready. running counts it until it has ended,
 // and the end of ctx kills it.
 func startSupervisor(ctx context.Context, config Config, running *sync.WaitGroup) (*connection, error) {
+	program, err := copyProgram()
+	if err != nil {
+		return nil, err
+	}
+	defer release(program)
 	pair, err := socketPair(unix.SOCK_SEQPACKET)
 	if err != nil {
 		return nil, err
 	}
 	ours, theirs := os.NewFile(uintptr(pair[0]), "control"), os.NewFile(uintptr(pair[1]), "control")
 	defer release(ours)
-	command := supervisorCommand(theirs)
+	command := supervisorCommand(theirs, program)
 	err = command.Start()
 	release(theirs)
 	if err != nil {
@@ -60,6 +65,9 @@ func startSupervisor(ctx context.Context, config Config, running *sync.WaitGroup
 	if err == nil {
 		_, err = readReply(control)
 	}
+	if err == nil { // no identity covers this program, so no step may run or read it
+		err = program.Chmod(0)
+	}
 	if err != nil {
 		release(control)
 		_ = command.Process.Kill() // it may have ended already
@@ -68,7 +76,7 @@ func startSupervisor(ctx context.Context, config Config, running *sync.WaitGroup
 	return &connection{control: control, process: command.Process}, nil
 }
 
-func supervisorCommand(control *os.File) *exec.Cmd {
+func supervisorCommand(control, program *os.File) *exec.Cmd {
 	// The supervisor is not root in its namespace, so that steps gain nothing
 	// by exec. Its capabilities cross its own exec as ambient ones.
 	var capabilities []uintptr
@@ -76,11 +84,11 @@ func supervisorCommand(control *os.File) *exec.Cmd {
 		capabilities = append(capabilities, capability)
 	}
 	return &exec.Cmd{
-		Path:       "/proc/self/exe",
+		Path:       fmt.Sprint("/proc/self/fd/", programFD),
 		Args:       []string{supervisorName},
 		Env:        []string{"GOMAXPROCS=2", "GORACE=atexit_sleep_ms=0"},
 		Stderr:     os.Stderr,
-		ExtraFiles: []*os.File{control},
+		ExtraFiles: []*os.File{control, program},
 		SysProcAttr: &syscall.SysProcAttr{
 			// Not a session of its own: the kernel may share processors among sessions before it heeds Spec.Nice.
 			Setpgid: true,

@@ -1,9 +1,7 @@
 package sandbox
 
 import (
-	"errors"
 	"io/fs"
-	"os"
 
 	"golang.org/x/sys/unix"
 )
@@ -33,18 +31,13 @@ func IsOpaque(dir string) bool {
 // to read the files below dir, and to list and empty its directories. It
 // follows no link, and keeps the executable bits of files.
 func Unlock(dir string) error {
-	if err := unlockEntry(unix.AT_FDCWD, dir); err != nil {
+	if err := (walker{visit: unlock}).walk(dir); err != nil {
 		return &fs.PathError{Op: "unlock", Path: dir, Err: err}
 	}
 	return nil
 }
 
-// unlockEntry works from descriptors, because a step's tree may be deeper than a path can be long.
-func unlockEntry(parent int, name string) error {
-	var stat unix.Stat_t
-	if err := unix.Fstatat(parent, name, &stat, unix.AT_SYMLINK_NOFOLLOW); err != nil {
-		return err
-	}
+func unlock(parent int, name string, stat *unix.Stat_t) error {
 	var needed uint32
 	switch stat.Mode & unix.S_IFMT {
 	case unix.S_IFDIR:
@@ -52,42 +45,28 @@ func unlockEntry(parent int, name string) error {
 	case unix.S_IFREG:
 		needed = unix.S_IRUSR
 	}
-	if stat.Mode&needed != needed {
-		if err := unix.Fchmodat(parent, name, stat.Mode&^unix.S_IFMT|needed, 0); err != nil {
-			return err
-		}
-	}
-	if stat.Mode&unix.S_IFMT != unix.S_IFDIR {
+	if stat.Mode&needed == needed {
 		return nil
 	}
-	return eachEntry(parent, name, unlockEntry)
-}
-
-// eachEntry calls visit for the entries of the directory name, up to the first error.
-func eachEntry(parent int, name string, visit func(dir int, name string) error) error {
-	fd, err := unix.Openat(parent, name, unix.O_DIRECTORY|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return err
-	}
-	dir := os.NewFile(uintptr(fd), name)
-	defer release(dir)
-	names, err := dir.Readdirnames(0)
-	for i := 0; err == nil && i < len(names); i++ {
-		err = visit(fd, names[i])
-	}
-	return err
+	return unix.Fchmodat(parent, name, stat.Mode&^unix.S_IFMT|needed, 0)
 }
 
 // RemoveAll is os.RemoveAll for a tree that holds a run's Upper or Work,
-// whatever permissions the step and the kernel left there.
+// however deep it is, and whatever permissions the step and the kernel left there.
 func RemoveAll(path string) error {
-	if err := os.RemoveAll(path); !errors.Is(err, fs.ErrPermission) {
-		return err
+	remove := walker{
+		visit: func(parent int, name string, stat *unix.Stat_t) error {
+			if stat.Mode&unix.S_IFMT == unix.S_IFDIR {
+				return unlock(parent, name, stat)
+			}
+			return unix.Unlinkat(parent, name, 0)
+		},
+		leave: func(parent int, name string) error { return unix.Unlinkat(parent, name, unix.AT_REMOVEDIR) },
 	}
-	if err := Unlock(path); err != nil {
-		return err
+	if err := remove.walk(path); err != nil {
+		return &fs.PathError{Op: "remove", Path: path, Err: err}
 	}
-	return os.RemoveAll(path)
+	return nil
 }
 
 // release closes something whose failure to close loses nothing.

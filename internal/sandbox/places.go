@@ -8,7 +8,6 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"unsafe"
 
@@ -60,14 +59,13 @@ type scene struct {
 	*plan
 	places []Place // outer ones first
 	bare   bool
-	limits Limits
 }
 
 // bareRoot is all that a bare step has of stepRoot.
 var bareRoot = []string{"/dev", "/proc", "/tmp"}
 
-func (p *plan) buildScene(places []Place, bare bool, limits Limits) error {
-	s := scene{p, slices.SortedFunc(slices.Values(places), func(a, b Place) int { return cmp.Compare(a.Path, b.Path) }), bare, limits}
+func (p *plan) buildScene(places []Place, bare bool) error {
+	s := scene{p, slices.SortedFunc(slices.Values(places), func(a, b Place) int { return cmp.Compare(a.Path, b.Path) }), bare}
 	s.mountTmpfs("", "mode=755")
 	if err := s.unfold(""); err != nil {
 		return err
@@ -98,7 +96,7 @@ func (s scene) unfold(dir string) error {
 			err = s.copy(name, entry.Type())
 		case name == sharedMemory: // as a link, it would give the place another real path
 			s.add(s.mkdir(sceneRoot + name))
-			s.mountTmpfs(name, "size="+strconv.FormatInt(s.limits.MemoryBytes, 10))
+			s.mountTmpfs(name, tmpOptions)
 		case entry.IsDir():
 			s.add(s.mkdir(sceneRoot + name))
 			err = s.unfold(name)

@@ -31,6 +31,7 @@ import (
 type request struct {
 	overlay   string // mount options, with paths relative to Config.Dir; none without layers
 	upper     string
+	given     int64
 	lasting   bool
 	nice      int
 	observed  bool
@@ -52,7 +53,8 @@ func (r *request) root() string {
 
 func (r *request) send(socket io.Writer) error {
 	head := []string{r.overlay, r.upper, strconv.FormatBool(r.lasting), strconv.Itoa(r.nice), strconv.FormatBool(r.observed), r.dir,
-		strconv.Itoa(len(r.places)), strconv.Itoa(len(r.argv)), strconv.FormatBool(r.console), strconv.FormatBool(r.bare), strconv.FormatBool(r.announced)}
+		strconv.Itoa(len(r.places)), strconv.Itoa(len(r.argv)), strconv.FormatBool(r.console), strconv.FormatBool(r.bare), strconv.FormatBool(r.announced),
+		strconv.FormatInt(r.given, 10)}
 	for _, place := range r.places {
 		head = append(head, place.Name, place.Path, place.Link, strconv.FormatBool(place.File))
 	}
@@ -85,16 +87,17 @@ func readRequest(socket io.Reader) (*request, error) {
 	nice, niceErr := strconv.Atoi(fields[3])
 	places, placesErr := strconv.Atoi(fields[6])
 	arguments, argumentsErr := strconv.Atoi(fields[7])
-	r := &request{overlay: fields[0], upper: fields[1], lasting: fields[2] == "true", nice: nice, observed: fields[4] == "true", dir: fields[5]}
+	given, givenErr := strconv.ParseInt(fields[11], 10, 64)
+	r := &request{given: given, overlay: fields[0], upper: fields[1], lasting: fields[2] == "true", nice: nice, observed: fields[4] == "true", dir: fields[5]}
 	r.console, r.bare, r.announced = fields[8] == "true", fields[9] == "true", fields[10] == "true"
-	for fields = fields[11:]; len(r.places) < places; fields = fields[4:] {
+	for fields = fields[12:]; len(r.places) < places; fields = fields[4:] {
 		r.places = append(r.places, Place{Name: fields[0], Path: fields[1], Link: fields[2], File: fields[3] == "true"})
 	}
 	r.argv, r.env = fields[:arguments], fields[arguments:]
-	return r, errors.Join(niceErr, placesErr, argumentsErr)
+	return r, errors.Join(niceErr, placesErr, argumentsErr, givenErr)
 }
 
-// A reply travels as JSON, but that of a success, for which others wait, as one byte.
+// A reply travels as JSON, but that of a success, for which others wait, as a tag and what it wrote.
 type reply struct {
 	Exit     Exit
 	Stopped  bool // killed at the builder's wish
@@ -112,7 +115,7 @@ func (r reply) send(socket io.Writer) error {
 		}
 	}
 	if r.Exit.Success() {
-		_, err := socket.Write([]byte{successTag})
+		_, err := socket.Write(binary.AppendVarint([]byte{successTag}, r.Exit.Written))
 		return err
 	}
 	return json.NewEncoder(socket).Encode(r)
@@ -129,7 +132,9 @@ func readReply(socket io.Reader) (r reply, err error) {
 		}
 	}
 	if err == nil && first[0] == successTag {
+		_, _ = buffered.Discard(1)
 		r.Exit.Ending = Exited
+		r.Exit.Written, err = binary.ReadVarint(buffered)
 	} else if err == nil {
 		err = json.NewDecoder(buffered).Decode(&r)
 	}
@@ -163,7 +168,7 @@ func (s *Spec) flaw() string {
 }
 
 func newRequest(dir string, spec *Spec) (*request, error) {
-	r := &request{argv: spec.Argv, env: spec.Env, nice: spec.Nice, lasting: spec.Lasting && len(spec.Layers) == 0, console: spec.Console != nil}
+	r := &request{given: spec.Given, argv: spec.Argv, env: spec.Env, nice: spec.Nice, lasting: spec.Lasting && len(spec.Layers) == 0, console: spec.Console != nil}
 	r.observed, r.dir, r.places, r.bare = spec.Observe != nil, cmp.Or(spec.Dir, WorkingDirectory), spec.Places, spec.Bare
 	r.announced = spec.Started != nil && !r.console
 	var paths []string

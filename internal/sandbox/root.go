@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"golang.org/x/sys/unix"
 )
@@ -93,7 +94,11 @@ func cutGrafts(config Config) ([]graft, error) {
 	grafts := []graft{own}
 	// Devices too are read-only: that allows writing to them, and forbids chmod.
 	for _, path := range append(config.System, devices...) {
-		g, err := cut(path, stepRoot+path, unix.MOUNT_ATTR_RDONLY|unix.MOUNT_ATTR_NOSUID)
+		attributes := uint64(unix.MOUNT_ATTR_RDONLY | unix.MOUNT_ATTR_NOSUID)
+		if !slices.Contains(devices, path) {
+			attributes |= unix.MOUNT_ATTR_NODEV
+		}
+		g, err := cut(path, stepRoot+path, attributes)
 		if errors.Is(err, fs.ErrNotExist) {
 			continue
 		}

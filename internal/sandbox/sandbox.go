@@ -68,12 +68,13 @@ func Start(config Config) (*Sandbox, error) {
 	if config.System == nil {
 		config.System = image.SystemPaths()
 	}
-	for _, path := range config.System {
-		if _, err := below(path, config.Dir); err == nil {
-			return nil, fmt.Errorf("the builder's directory %s lies in %s, which every step can read: move it", config.Dir, path)
-		}
+	if err := CheckHidden(config.Dir, config.System); err != nil {
+		return nil, err
 	}
 	if config.Limits, err = config.Limits.withDefaults(dir); err != nil {
+		return nil, err
+	}
+	if config.Reservable, err = config.Limits.reservable(dir); err != nil {
 		return nil, err
 	}
 	s := &Sandbox{dir: dir, config: config}
@@ -172,11 +173,14 @@ func (s *Sandbox) run(ctx context.Context, spec Spec, meanwhile func()) (Exit, e
 	switch cause := context.Cause(running); {
 	case err == nil && !reply.Stopped:
 		// The watchdog never sees a quick step.
-		written := []string{spec.Upper}
+		written, given := []string{spec.Upper}, spec.Given
 		if spec.Written != nil {
 			written = spec.Written()
 		}
-		if limits := s.config.Limits; limits.passesDisk(written...) {
+		if !slices.Contains(written, spec.Upper) {
+			given = 0
+		}
+		if limits := s.config.Limits; limits.diskUse(written...)-given > limits.DiskBytes {
 			return limits.PassedDisk(), nil
 		}
 		return reply.Exit, nil

@@ -9,6 +9,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// tmpOptions never let a write be refused, which a step could pass over. The watchdog bounds what is in /tmp, by ending the step.
+const tmpOptions = "size=64t"
+
 // A plan is a process with its scripts. Its owner unpins it when the process has ended.
 type plan struct {
 	*process
@@ -24,16 +27,16 @@ func planInit(limits Limits, socket int) *plan {
 	stat := func(into *unix.Stat_t) systemCall {
 		return newCall("examine /tmp", unix.SYS_NEWFSTATAT, 0 /* unused: the path is absolute */, tmp, pin(p, into))
 	}
-	newTmp := []systemCall{p.mount("tmpfs", "/tmp", 0, "size="+strconv.FormatInt(limits.MemoryBytes, 10)), stat(&p.tmp.fresh)}
+	newTmp := []systemCall{p.mount("tmpfs", "/tmp", 0, tmpOptions), stat(&p.tmp.fresh)}
 
 	p.add(newCall("keep the supervisor's socket", unix.SYS_DUP3, uintptr(socket), socketFD), closeOthers)
 	p.add(newCall("create namespaces", unix.SYS_UNSHARE, unix.CLONE_NEWNET|unix.CLONE_NEWNS), newIPC)
 	p.add(p.mount("proc", "/proc", unix.MS_NOEXEC, "hidepid=ptraceable"))
 	if kernelIsAtLeast(6, 14) { // before that, pid_max is the whole machine's
-		// A fork bomb outruns the watchdog. Leave room for it to be seen above its limit, and no more.
+		// A fork bomb outruns the watchdog. Leave so much room above its limit that it is seen there before a fork is refused.
 		const reservedPIDs = 300
 		// In a shared /proc, each look-up would pass the entries of all other cells.
-		p.add(p.set(stepRoot+"/proc/sys/kernel/pid_max", 2*limits.Processes+reservedPIDs)...)
+		p.add(p.set(stepRoot+"/proc/sys/kernel/pid_max", limits.Processes+max(limits.Processes, DefaultProcesses)+reservedPIDs)...)
 	}
 	// Read-only, because a root builder's steps own the kernel's settings.
 	p.add(p.mount("proc", "/proc", unix.MS_REMOUNT|unix.MS_BIND|unix.MS_RDONLY|unix.MS_NOEXEC, ""))
@@ -53,7 +56,7 @@ func planInit(limits Limits, socket int) *plan {
 
 // planStep plans a step's main process, and the mount that init makes for it.
 // The plan must be unpinned even after an error.
-func planStep(r *request, limits Limits) (p *plan, mount systemCall, err error) {
+func planStep(r *request) (p *plan, mount systemCall, err error) {
 	p = newPlan(unix.CLONE_VFORK)
 	if r.overlay == "" {
 		mount = p.mount(r.upper, WorkingDirectory, unix.MS_BIND, "")
@@ -61,13 +64,14 @@ func planStep(r *request, limits Limits) (p *plan, mount systemCall, err error) 
 		mount = p.mount("overlay", WorkingDirectory, 0, r.overlay)
 	}
 	if len(r.places) > 0 {
-		if err := p.buildScene(r.places, r.bare, limits); err != nil {
+		if err := p.buildScene(r.places, r.bare); err != nil {
 			return p, mount, err
 		}
 		p.undo = []systemCall{newCall("", unix.SYS_UMOUNT2, p.text(sceneRoot), unix.MNT_DETACH)}
 	}
 	// Leaving a chroot takes a capability, and the kernel gives no user namespace to a process in one.
 	p.add(newCall("enter the root", unix.SYS_CHROOT, p.text(r.root())))
+	p.add(newCall("leave the builder's directory", unix.SYS_CHDIR, p.text("/")))
 	header := &unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}
 	// This comes before a path of the step's choice, which might lead through init's /proc/1/root.
 	p.add(newCall("drop capabilities", unix.SYS_CAPSET, pin(p, header), pin(p, new([2]unix.CapUserData))))

@@ -21,9 +21,10 @@ const moveExtents = 0xc028660f
 
 // restrictSystemCalls puts this process and all that it starts under
 // no_new_privs and a seccomp filter. Inheriting them costs a step nothing.
-func restrictSystemCalls() error {
+func restrictSystemCalls(reservable int64) error {
 	const (
 		number, architecture, firstArgument, secondArgument = 0, 4, 16, 24 // offsets in struct seccomp_data
+		fourthArgument                                      = 40           // its low half
 		x32Calls                                            = 1 << 30
 	)
 	load := func(offset uint32) unix.SockFilter {
@@ -56,7 +57,16 @@ func restrictSystemCalls() error {
 	refuse(unix.SYS_SOCKET, firstArgument, unix.AF_VSOCK, unix.EAFNOSUPPORT) // a virtual machine's way to its host ignores namespaces
 	refuse(unix.SYS_PRLIMIT64, firstArgument, 1, unix.EPERM)                 // a limit on its CPU time would kill init
 	refuse(unix.SYS_IOCTL, secondArgument, moveExtents, unix.ENOTTY)
-	filter = append(filter, allow)
+	jump := func(test uint16, value uint32, ifSo, ifNot uint8) unix.SockFilter {
+		return unix.SockFilter{Code: unix.BPF_JMP | test | unix.BPF_K, K: value, Jt: ifSo, Jf: ifNot}
+	}
+	high, low := uint32(reservable>>32), uint32(reservable)
+	filter = append(filter, // each jump that passes the refusal ends at the last instruction
+		jump(unix.BPF_JEQ, unix.SYS_FALLOCATE, 0, 8),
+		load(secondArgument), jump(unix.BPF_JSET, unix.FALLOC_FL_PUNCH_HOLE, 6, 0),
+		load(fourthArgument+4), jump(unix.BPF_JGT, high, 3, 0), jump(unix.BPF_JEQ, high, 0, 3),
+		load(fourthArgument), jump(unix.BPF_JGT, low, 0, 1),
+		answer(unix.SECCOMP_RET_ERRNO|uint32(unix.EFBIG)), allow)
 
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()

@@ -30,6 +30,8 @@ type Config struct {
 	System []string
 	// Limits bound each step.
 	Limits Limits
+	// Reservable is the most that one fallocate may ask for, since that is faster than any watchdog. Start sets it.
+	Reservable int64
 }
 
 // Limits bound one step. A field that is zero takes its default.
@@ -68,6 +70,13 @@ func (l Limits) withDefaults(dir string) (Limits, error) {
 	return l, nil
 }
 
+// reservable is past the step's limit if the disk can spare that. The step then fails by name, whatever it makes of a refusal.
+func (l Limits) reservable(dir string) (int64, error) {
+	var disk unix.Statfs_t
+	err := unix.Statfs(dir, &disk)
+	return max(l.DiskBytes, int64(disk.Bavail)*disk.Bsize/2), os.NewSyscallError("statfs", err)
+}
+
 // A Spec describes one run. The caller makes its directories, all below
 // Config.Dir, and afterwards removes Upper and Work with RemoveAll.
 type Spec struct {
@@ -89,6 +98,8 @@ type Spec struct {
 	// Written, if set, is called when the step has ended by itself and none of its processes is left.
 	// It returns the paths in Upper that hold all that the step wrote, so that the rest need not be measured.
 	Written func() []string
+	// Given is the room that Upper takes at the start, which is not the step's doing.
+	Given int64
 
 	// Places, if there are any, show top-level directories of the tree at other paths, and /build not at all.
 	Places []Place
@@ -142,7 +153,7 @@ type Exit struct {
 	Code   int
 	Signal syscall.Signal
 	Reason string
-	// Written is what a step that did not succeed wrote to disks, even if it deleted that.
+	// Written is what the step wrote, to pipes too, even if it deleted that.
 	Written int64
 }
 

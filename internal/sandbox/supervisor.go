@@ -18,6 +18,7 @@ import (
 const (
 	supervisorName = "quarry-sandbox"
 	controlFD      = 3
+	programFD      = 4
 	maxConfigBytes = 64 << 10
 )
 
@@ -43,6 +44,7 @@ type supervisor struct {
 }
 
 func supervise() error {
+	closeDescriptors(programFD)
 	socket := os.NewFile(controlFD, "control")
 	defer release(socket)
 	control, err := unixConn(socket)
@@ -106,20 +108,10 @@ func isolate(config Config) error {
 	if err := errors.Join(unix.Sethostname([]byte(Hostname)), unix.Setdomainname([]byte("(none)"))); err != nil {
 		return fmt.Errorf("set the host name: %w", err)
 	}
-	for resource, most := range map[int]uint64{
-		unix.RLIMIT_CORE:  0,
-		unix.RLIMIT_FSIZE: uint64(config.Limits.DiskBytes), // one fallocate is faster than any watchdog
-	} {
-		var limit unix.Rlimit
-		if err := unix.Getrlimit(resource, &limit); err != nil {
-			return os.NewSyscallError("getrlimit", err)
-		}
-		most = min(most, limit.Max)
-		if err := unix.Setrlimit(resource, &unix.Rlimit{Cur: most, Max: most}); err != nil {
-			return os.NewSyscallError("setrlimit", err)
-		}
+	if err := fixLimits(); err != nil {
+		return err
 	}
-	return restrictSystemCalls()
+	return restrictSystemCalls(config.Reservable)
 }
 
 func kernelIsAtLeast(wantMajor, wantMinor int) bool {

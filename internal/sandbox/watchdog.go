@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"slices"
 	"strconv"
 	"time"
 
@@ -30,16 +31,23 @@ type watchdog struct {
 	limits      Limits
 	machine     *machineUse
 	root, upper string
+	tmp         []string // where it can keep files in memory
+	given       int64
 	tasks, disk look
 	used        usage // by the step, at the last looks
 	least       usage // by the machine, since then
 }
 
-func newWatchdog(limits Limits, machine *machineUse, initPID int, upper string) *watchdog {
-	return &watchdog{
-		limits: limits, machine: machine, root: "/proc/" + strconv.Itoa(initPID) + "/root" + stepRoot, upper: upper,
+func newWatchdog(limits Limits, machine *machineUse, initPID int, r *request) *watchdog {
+	cell := "/proc/" + strconv.Itoa(initPID) + "/root"
+	w := &watchdog{
+		limits: limits, machine: machine, root: cell + stepRoot, upper: r.upper, given: r.given, tmp: []string{cell + stepRoot + "/tmp"},
 		disk: look{last: time.Now(), next: time.Now().Add(limits.diskRest())}, least: usage{disk: math.MaxInt64},
 	}
+	if slices.ContainsFunc(r.places, func(p Place) bool { return holds(sharedMemory, p.Path) && p.Path != sharedMemory }) {
+		w.tmp = append(w.tmp, cell+sceneRoot+sharedMemory)
+	}
+	return w
 }
 
 func (l Limits) diskRest() time.Duration {
@@ -53,12 +61,23 @@ func (l Limits) processes() string { return fmt.Sprintf("%d processes and thread
 // PassedDisk returns the Exit of a step that took too much disk.
 func (l Limits) PassedDisk() Exit { return Exit{Ending: LimitPassed, Reason: l.disk()} }
 
-func (l Limits) passesDisk(paths ...string) bool {
-	room, linked := l.DiskBytes, map[uint64]bool{}
-	for _, path := range paths {
-		room -= diskUse(unix.AT_FDCWD, path, linked)
+// tmpUse returns the memory that a tmpfs takes. One that nears its bound on files counts as past the limit, before it refuses any.
+func (l Limits) tmpUse(tmp *unix.Statfs_t) int64 {
+	const bytesPerFile = 1024
+	if tmp.Ffree < tmp.Files/2 {
+		return l.MemoryBytes
 	}
-	return room < 0
+	return int64(tmp.Blocks-tmp.Bfree)*tmp.Bsize + int64(tmp.Files-tmp.Ffree)*bytesPerFile
+}
+
+func (w *watchdog) filesInMemory() (bytes int64) {
+	for _, dir := range w.tmp {
+		var tmp unix.Statfs_t
+		if unix.Statfs(dir, &tmp) == nil && tmp.Type == unix.TMPFS_MAGIC {
+			bytes += w.limits.tmpUse(&tmp)
+		}
+	}
+	return bytes
 }
 
 // inspect names a limit that the step has passed, or returns "". What cannot be read has just ended, and counts as nothing.
@@ -70,7 +89,12 @@ func (w *watchdog) inspect() string {
 	w.least = usage{min(w.least.memory, now.memory), min(w.least.threads, now.threads), min(w.least.disk, now.disk)}
 	near := now.memory == 0 || now.threads == 0 || // the machine does not tell
 		2*(w.used.memory+now.memory-w.least.memory) >= limits.MemoryBytes || 2*(w.used.threads+now.threads-w.least.threads) >= int64(limits.Processes)
-	if !limits.cover(now) && w.tasks.isDue(near, maxRest) {
+	// Past its limit a step must be seen before the kernel refuses it a fork, however costly the look.
+	crowded := w.used.threads+now.threads-w.least.threads > int64(limits.Processes)
+	if w.filesInMemory() >= limits.MemoryBytes {
+		return limits.memory()
+	}
+	if !limits.cover(now) && (crowded || w.tasks.isDue(near, maxRest)) {
 		w.least.memory, w.least.threads = now.memory, now.threads
 		if reason := w.tasks.make(0, w.inspectTasks); reason != "" {
 			return reason
@@ -80,7 +104,7 @@ func (w *watchdog) inspect() string {
 		return ""
 	}
 	return w.disk.make(limits.diskRest(), func() string {
-		if w.used.disk, w.least.disk = diskUse(unix.AT_FDCWD, w.upper, map[uint64]bool{}), now.disk; w.used.disk > limits.DiskBytes {
+		if w.used.disk, w.least.disk = limits.diskUse(w.upper)-w.given, now.disk; w.used.disk > limits.DiskBytes {
 			return limits.disk()
 		}
 		return ""
@@ -103,19 +127,14 @@ func (l *look) make(leastRest time.Duration, measure func() string) string {
 }
 
 func (w *watchdog) inspectTasks() string {
-	var tmp unix.Statfs_t
-	if unix.Statfs(w.root+"/tmp", &tmp) != nil {
-		return ""
-	}
-	files := int64(tmp.Blocks-tmp.Bfree) * tmp.Bsize
-
+	files := w.filesInMemory()
 	var dirs []string
-	_ = eachEntry(unix.AT_FDCWD, w.root+"/proc", func(_ int, name string) error {
-		if pid, err := strconv.Atoi(name); err == nil && pid != 1 {
-			dirs = append(dirs, w.root+"/proc/"+name)
+	entries, _ := os.ReadDir(w.root + "/proc")
+	for _, entry := range entries {
+		if pid, err := strconv.Atoi(entry.Name()); err == nil && pid != 1 {
+			dirs = append(dirs, w.root+"/proc/"+entry.Name())
 		}
-		return nil
-	})
+	}
 	var threads, private, shared int64
 	for i := 0; i < len(dirs) && len(dirs) <= w.limits.Processes; i++ {
 		status, _ := os.ReadFile(dirs[i] + "/status")
@@ -155,20 +174,23 @@ func field(text []byte, name string) int64 {
 	return 0
 }
 
-// diskUse returns the bytes that a tree takes. linked holds the inodes with several names that are counted already.
-func diskUse(parent int, name string, linked map[uint64]bool) int64 {
-	var stat unix.Stat_t
-	if unix.Fstatat(parent, name, &stat, unix.AT_SYMLINK_NOFOLLOW) != nil || linked[stat.Ino] {
-		return 0
-	}
-	total := max(stat.Blocks*512, leastFileBytes)
-	if stat.Mode&unix.S_IFMT == unix.S_IFDIR {
-		_ = eachEntry(parent, name, func(dir int, name string) error {
-			total += diskUse(dir, name, linked)
+// diskUse returns the bytes that some trees take. A file that is longer than the limit counts in full, even if it is sparse.
+func (l Limits) diskUse(paths ...string) (total int64) {
+	counted := map[uint64]bool{} // the inodes with several names
+	measure := walker{visit: func(_ int, _ string, stat *unix.Stat_t) error {
+		if counted[stat.Ino] {
 			return nil
-		})
-	} else if stat.Nlink > 1 {
-		linked[stat.Ino] = true
+		}
+		if total += max(stat.Blocks*512, leastFileBytes); stat.Size > l.DiskBytes {
+			total += min(stat.Size, 2*l.DiskBytes)
+		}
+		if stat.Mode&unix.S_IFMT != unix.S_IFDIR && stat.Nlink > 1 {
+			counted[stat.Ino] = true
+		}
+		return nil
+	}}
+	for _, path := range paths {
+		_ = measure.walk(path) // what the step has just moved is met at the next look
 	}
 	return total
 }

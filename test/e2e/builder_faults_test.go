@@ -47,8 +47,9 @@ func TestDamageUnderARunningStepGivesNoWrongAnswer(t *testing.T) {
 				w.Write(fmt.Sprint("src/f", i), fmt.Sprintln(i))
 				fmt.Fprintln(&want, i)
 			}
+			w.Write("bulk", strings.Repeat("x", 9<<20)) // too large to be copied for one step
 			gate := harness.NewGate(t)
-			id := w.Detach(w.WriteRecipe("build.json", only(shell(gate.Then("cat src/* >out"), inputs{"src": "./src"}))))
+			id := w.Detach(w.WriteRecipe("build.json", only(shell(gate.Then("cat src/* >out"), inputs{"src": "./src", "bulk": "./bulk"}))))
 			gate.AwaitArrival()
 			// The builder may drop the directory while find is in it.
 			w.Shell(fmt.Sprintf("find '%s' %s || true", builder.Dir, harm))

@@ -1,5 +1,5 @@
-// Package blobs is a builder's bounded cache of files, ready to be hard-linked
-// into layers. It never syncs, and never reads what an earlier process left.
+// Package blobs is a builder's bounded cache of files, from which steps get copies.
+// It never syncs, and never reads what an earlier process left.
 //
 // Invariants:
 //   - A file is visible only once it is whole, verified and closed, and has no name while it is written.
@@ -26,7 +26,7 @@ import (
 // blockBytes is the least that a file is taken to occupy. It makes the budget bound inodes too.
 const blockBytes = 16 << 10
 
-// A Key names a cached file. Links share a mode, so the executable bit is part of it.
+// A Key names a cached file. The executable bit is part of it.
 type Key struct {
 	content.Ref
 	Executable bool
@@ -36,17 +36,12 @@ type Key struct {
 func KeyOf(node content.Node) Key { return Key{node.Ref, node.Executable} }
 
 type entry struct {
-	Key
+	File    // its Key is always set, and the rest before whole
 	serial  uint64
 	holds   int
 	idle    *list.Element // set while whole and not held
 	arrival *arrival      // set while it is being written
 	whole   bool
-	sum     Checksum // set before whole
-
-	mu       sync.Mutex // held while it is verified
-	verified time.Time  // when the last read that found it right began
-	clones   int        // further files with its bytes, since a file can have only so many links
 }
 
 // A Cache is safe for concurrent use.
@@ -68,7 +63,8 @@ type Cache struct {
 	mu      sync.Mutex
 	entries map[Key]*entry
 	idle    list.List // least recently used first
-	bytes   int64
+	bytes   int64     // with lent
+	lent    int64
 	serial  uint64
 }
 
@@ -109,7 +105,7 @@ func (c *Cache) hold(keys []Key) *Hold {
 		e := c.entries[key]
 		if e == nil {
 			c.serial++
-			e = &entry{Key: key, serial: c.serial}
+			e = &entry{File: File{Key: key}, serial: c.serial}
 			c.entries[key] = e
 		} else if e.idle != nil {
 			c.idle.Remove(e.idle)
@@ -151,7 +147,7 @@ func (h *Hold) claim(own *arrival) (mine []*entry, others map[*arrival]bool) {
 func (c *Cache) arrived(e *entry, sum Checksum) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	e.whole, e.sum, e.verified = true, sum, time.Now()
+	e.whole, e.location, e.sum, e.verified = true, c.path(e), sum, time.Now()
 	c.bytes += max(e.Size, blockBytes)
 }
 
@@ -186,15 +182,24 @@ func (h *Hold) Release() {
 	c.mu.Unlock()
 	h.entries = nil
 	for _, e := range evicted {
-		for clone := range e.clones + 1 {
-			_ = os.Remove(c.clonePath(e, clone)) // whatever stays goes with the directory, at the next start
-		}
+		_ = os.Remove(e.location) // whatever stays goes with the directory, at the next start
 	}
 }
 
-// Overfull reports whether held files alone pass the budget.
+// Lend counts bytes of copies towards the budget, until giveBack is called.
+func (c *Cache) Lend(bytes int64) (giveBack func()) {
+	add := func(bytes int64) {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.bytes, c.lent = c.bytes+bytes, c.lent+bytes
+	}
+	add(bytes)
+	return func() { add(-bytes) }
+}
+
+// Overfull reports whether copies should go: they leave the cache's own files less than a quarter of the budget, or pass it with those that are held.
 func (c *Cache) Overfull() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.bytes > c.budget && c.idle.Len() == 0
+	return c.lent > c.budget-c.budget/4 || c.bytes > c.budget && c.idle.Len() == 0
 }

@@ -21,7 +21,7 @@ const (
 // Originals are files that are ready to be copied.
 type Originals struct{ hold *Hold }
 
-// AcquireOriginals is like Acquire, for files that will not be linked.
+// AcquireOriginals is like Acquire, for a few files, of which the small ones need not be on the disk.
 func (c *Cache) AcquireOriginals(ctx context.Context, keys []Key) (*Originals, error) {
 	small := make(map[content.Ref][]byte, len(keys))
 	var others []Key
@@ -84,10 +84,10 @@ func (o *Originals) Copy(key Key, w io.Writer) (sum Checksum, err error) {
 	}
 	e := o.hold.entries[key]
 	if key.Size > maxSmallBytes {
-		return e.sum, o.hold.cache.copyTo(e, w)
+		return e.sum, o.hold.cache.copyTo(&e.File, w)
 	}
 	kept := bytes.NewBuffer(make([]byte, 0, key.Size))
-	if err = o.hold.cache.copyTo(e, io.MultiWriter(kept, w)); err == nil { // other slots will want it too
+	if err = o.hold.cache.copyTo(&e.File, io.MultiWriter(kept, w)); err == nil { // other slots will want it too
 		o.hold.cache.small.Add(key.Digest, kept.Bytes())
 	}
 	return e.sum, err

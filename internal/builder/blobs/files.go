@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"strconv"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -106,33 +107,23 @@ func (k Key) Matches(stat *unix.Stat_t) bool {
 	return stat.Size == k.Size && stat.Mtim == unix.Timespec{Sec: FixedTime} && stat.Mode == unix.S_IFREG|k.Mode()
 }
 
-// Link puts a held file at path. Nothing may write to it there.
-func (h *Hold) Link(key Key, path string) error {
+// Copy puts a held file's bytes at path, as a file of their own with one link. Nothing may write to it there. It ends if yield fails.
+func (h *Hold) Copy(key Key, path string, yield func() error) (*File, error) {
 	c, e := h.cache, h.entries[key]
-	source := c.path(e)
-	err := unix.Link(source, path)
-	if errors.Is(err, unix.EMLINK) {
-		source, err = c.linkClone(e, path)
-	}
-	if errors.Is(err, unix.ENOENT) { // the guard allows a cached file to be removed
-		return damaged(source)
-	}
-	return wrap("link", path, err)
+	copied := &File{Key: key, location: path, sum: e.sum, verified: time.Now()}
+	return copied, c.create(path, e, func(w io.Writer) error { return c.copyTo(&e.File, yieldingWriter{w, yield}) })
 }
 
-func (c *Cache) linkClone(e *entry, path string) (source string, err error) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	for {
-		source = c.clonePath(e, e.clones)
-		if err = unix.Link(source, path); !errors.Is(err, unix.EMLINK) {
-			return source, err
-		}
-		if err = c.create(c.clonePath(e, e.clones+1), e, func(w io.Writer) error { return c.read(e, 0, e.verified, w) }); err != nil {
-			return source, err
-		}
-		e.clones++
+type yieldingWriter struct {
+	w     io.Writer
+	yield func() error
+}
+
+func (y yieldingWriter) Write(data []byte) (int, error) {
+	if err := y.yield(); err != nil {
+		return 0, err
 	}
+	return y.w.Write(data)
 }
 
 // Read returns a file's bytes.
@@ -143,7 +134,7 @@ func (c *Cache) Read(ctx context.Context, key Key) ([]byte, error) {
 	}
 	defer h.Release()
 	data := bytes.NewBuffer(make([]byte, 0, key.Size))
-	if err := c.copyTo(h.entries[key], data); err != nil {
+	if err := c.copyTo(&h.entries[key].File, data); err != nil {
 		return nil, err
 	}
 	return data.Bytes(), nil

@@ -22,6 +22,15 @@ func FreezeAccessTimes(dir string) bool {
 	return addFlag(dir, noAccessTime)
 }
 
+// ClearInheritedFlags takes from an empty directory the flags that steps would notice, such as that for names in any case.
+func ClearInheritedFlags(dir string) (err error) {
+	const noticed = 0x40000000 | 0x40 | 0x8 | 0x10000 // FS_CASEFOLD_FL, FS_NODUMP_FL, FS_SYNC_FL, FS_DIRSYNC_FL
+	if flags := Flags(dir); flags&noticed != 0 {
+		withDirectory(dir, func(fd int) { err = unix.IoctlSetPointerInt(fd, unix.FS_IOC_SETFLAGS, int(flags&^noticed)) })
+	}
+	return wrap("clear the flags of", dir, err)
+}
+
 func addFlag(dir string, flag uint32) (added bool) {
 	flags := Flags(dir) | flag
 	withDirectory(dir, func(fd int) { added = unix.IoctlSetPointerInt(fd, unix.FS_IOC_SETFLAGS, int(flags)) == nil })

@@ -40,14 +40,6 @@ func (c *Cache) shardPath(e *entry) string { return c.dir + "/" + strconv.Format
 
 func (c *Cache) path(e *entry) string { return c.shardPath(e) + "/" + strconv.FormatUint(e.serial, 10) }
 
-// clonePath names an entry's file if clone is 0, and else one of its clones.
-func (c *Cache) clonePath(e *entry, clone int) string {
-	if clone == 0 {
-		return c.path(e)
-	}
-	return c.path(e) + "." + strconv.Itoa(clone)
-}
-
 func (c *Cache) makeShard(e *entry) error {
 	_, err := c.shards[e.shard()].ensure(func() (string, error) {
 		path := c.shardPath(e)

@@ -62,83 +62,88 @@ func (c Checksum) Compare(fd int, size int64, w io.Writer) error {
 // costPerWorker is how many bytes are worth another goroutine. A file counts as at least blockBytes.
 const costPerWorker = 2 << 20
 
-// A Use is a held file, and a time after which it was not read.
-type Use struct {
+// A File is a cached file, or a copy of one.
+type File struct {
 	Key
-	Until time.Time
+	location string
+	sum      Checksum
+
+	mu       sync.Mutex // held while it is verified
+	verified time.Time  // when the last read that found it right began
 }
 
-// Verify returns nil only if each file was read after its use, and was right. So steps that end together share the reading.
-func (c *Cache) Verify(ctx context.Context, uses []Use) error {
-	if len(uses) == 0 {
+// Verify returns nil only if each file was read after a time, and was right. So steps that end together share the reading.
+func (c *Cache) Verify(ctx context.Context, files []*File, after time.Time) error {
+	if len(files) == 0 {
 		return nil
 	}
-	entries, cost := make([]*entry, len(uses)), int64(0)
-	c.mu.Lock()
-	for i, use := range uses {
-		entries[i], cost = c.entries[use.Key], cost+max(use.Size, blockBytes)
+	cost := int64(0)
+	for _, f := range files {
+		cost += max(f.Size, blockBytes)
 	}
-	c.mu.Unlock()
 	var taken atomic.Int64
 	work := func() (err error) {
 		turn := c.turns.Take(ctx)
 		defer turn.End()
-		for i := taken.Add(1) - 1; i < int64(len(entries)) && err == nil; i = taken.Add(1) - 1 {
+		for i := taken.Add(1) - 1; i < int64(len(files)) && err == nil; i = taken.Add(1) - 1 {
 			if err = turn.Yield(ctx); err == nil {
-				err = c.verify(entries[i], uses[i].Until)
+				err = c.verify(files[i], after)
 			}
 		}
 		return err
 	}
 	var group errgroup.Group
-	for range min(int(cost/costPerWorker), len(uses)-1, priority.Processors-1) {
+	for range min(int(cost/costPerWorker), len(files)-1, priority.Processors-1) {
 		group.Go(work)
 	}
 	return errors.Join(work(), group.Wait())
 }
 
-func (c *Cache) verify(e *entry, after time.Time) error {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if e.verified.After(after) {
+func (c *Cache) verify(f *File, after time.Time) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.verified.After(after) {
 		return nil
 	}
 	began := time.Now()
-	for clone := range e.clones + 1 {
-		if err := c.read(e, clone, e.verified, io.Discard); err != nil {
-			return err
-		}
+	err := c.read(f, f.verified, io.Discard)
+	if err == nil {
+		f.verified = began
 	}
-	e.verified = began
-	return nil
+	return err
 }
 
 // copyTo passes a file's bytes to w, and fails afterwards if they were wrong.
-func (c *Cache) copyTo(e *entry, w io.Writer) error {
-	e.mu.Lock()
-	verified := e.verified
-	e.mu.Unlock()
-	return c.read(e, 0, verified, w)
+func (c *Cache) copyTo(f *File, w io.Writer) error {
+	f.mu.Lock()
+	verified, began := f.verified, time.Now()
+	f.mu.Unlock()
+	if err := c.read(f, verified, w); err != nil {
+		return err
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.verified = began
+	return nil
 }
 
-func (c *Cache) read(e *entry, clone int, verified time.Time, w io.Writer) error {
-	path := c.clonePath(e, clone)
-	fd, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC|unix.O_NOFOLLOW|unix.O_NOATIME|unix.O_NONBLOCK, 0)
+func (c *Cache) read(f *File, verified time.Time, w io.Writer) error {
+	fd, err := unix.Open(f.location, unix.O_RDONLY|unix.O_CLOEXEC|unix.O_NOFOLLOW|unix.O_NOATIME|unix.O_NONBLOCK, 0)
 	if errors.Is(err, unix.ENOENT) {
-		return damaged(path)
+		return damaged(f.location)
 	} else if err != nil {
-		return wrap("open", path, err)
+		return wrap("open", f.location, err)
 	}
 	defer func() { _ = unix.Close(fd) }()
-	err = e.sum.Compare(fd, e.Size, w)
+	err = f.sum.Compare(fd, f.Size, w)
 	var stat unix.Stat_t
 	switch {
-	case unix.Fstat(fd, &stat) != nil || !e.Matches(&stat):
-		return damaged(path)
+	case unix.Fstat(fd, &stat) != nil || !f.Matches(&stat):
+		return damaged(f.location)
 	case errors.Is(err, ErrMismatch):
-		return c.guard.ReportRot(path, verified)
+		return c.guard.ReportRot(f.location, verified)
 	}
-	return wrap("read", path, err)
+	return wrap("copy", f.location, err)
 }
 
 func damaged(path string) error { return fmt.Errorf("%w: %s", guard.ErrDamaged, path) }

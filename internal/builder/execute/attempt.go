@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/builder/outputs"
@@ -73,7 +72,7 @@ func (e *Executor) Run(ctx context.Context, task *step.Task, hooks Hooks) (*Atte
 	ctx = priority.With(ctx, task.Nice)
 	for noCopies := false; ; noCopies = true {
 		a := &Attempt{executor: e, hooks: hooks, lapStart: time.Now(), rerun: task.Rerun, noCopies: noCopies}
-		if err := a.run(ctx, task, &log{hooks.Printed}); !errors.Is(err, staging.ErrCopyChanged) {
+		if err := a.run(ctx, task, &log{Buffer: hooks.Printed}); !errors.Is(err, staging.ErrCopyChanged) {
 			return a, err
 		}
 		a.Release()
@@ -223,51 +222,29 @@ func (a *Attempt) spawn(ctx context.Context, task *step.Task, command *step.Comm
 	a.Started = time.Now()
 	call(a.hooks.Starting)
 	e.running.Add(1)
-	refusedForks := ownForkRefusals().count()
+	endMeasuring := e.meter.Begin()
 	exit, err := e.sandbox.Run(ctx, spec)
+	found := endMeasuring()
 	e.running.Add(-1)
 	switch {
 	case err != nil:
 		return err
 	case !unchanged():
 		return ErrImageChanged
-	case exit.Code == 128+int(syscall.SIGXFSZ) && output.mentions(syscall.SIGXFSZ.String()): // a shell passed it on
-		return failure(step.LimitExceeded, e.sandbox.Limits().PassedDisk(), output)
-	case exit.Ending == sandbox.LimitPassed:
-		return failure(step.LimitExceeded, exit, output)
-	case ownForkRefusals().count() > refusedForks:
-		return errNoPIDs
 	}
-	switch err := checkRoom(e.config.Dir, e.mostWritten(exit, output, time.Since(a.Started))); {
-	case err != nil || exit.Success():
-		return err
-	case exit.Ending == sandbox.TimedOut:
-		return failure(step.Timeout, exit, output)
-	case wasKilled(exit, output) || couldNotFork(output): // either may be the machine's doing
-		return errors.Join(failure(step.StepFailed, exit, output), ErrKilled)
-	}
-	return failure(step.StepFailed, exit, output)
+	return judge(exit, output, found, e.sandbox.Limits())
 }
 
 func (a *Attempt) spec(command *step.Command) sandbox.Spec {
 	spec := sandbox.Spec{
 		Layers: a.stage.Layers, Upper: a.stage.Upper, Work: a.stage.Work, Lasting: a.stage.Lasting,
-		Mounts: &a.stage.Mounts, Written: a.stage.Written,
+		Mounts: &a.stage.Mounts, Written: a.stage.Written, Given: a.stage.CopiedBytes(),
 		Argv: command.Run, Env: environment(command.Env), Timeout: command.Timeout, Stalled: a.executor.stalled.Load,
 	}
 	if a.workspace != nil {
 		a.workspace.furnish(&spec)
 	}
 	return spec
-}
-
-// wasKilled also knows how a shell and GCC tell of a child's death.
-func wasKilled(exit sandbox.Exit, output *log) bool {
-	return exit.Signal == syscall.SIGKILL || exit.Code == 128+int(syscall.SIGKILL) || output.mentions("killed signal terminated program")
-}
-
-func failure(name step.FailureName, exit sandbox.Exit, output *log) error {
-	return &step.Failure{Name: name, Message: output.explain("the step " + exit.String())}
 }
 
 func environment(own []step.Variable) []string {

@@ -66,7 +66,7 @@ func TestNothingOfAStepStaysInItsCopies(t *testing.T) {
 		"cd hollow; seq -f %0200g 40 | xargs touch; rm 0*; cd ..",
 	} {
 		r.output(shell(mess+"; : >out", "out"), inputs...)
-		r.keepCopies(inputs...) // overlays may come between
+		r.keepCopies(inputs...)
 		if got := r.output(look, inputs...); got != want {
 			t.Fatalf("after %q a step saw\n%swant\n%s", mess, r.bytes(got.Ref), r.bytes(want.Ref))
 		}
@@ -170,13 +170,22 @@ func TestNoOutcomeComesFromRotInAKeptCopy(t *testing.T) {
 }
 
 func TestKeptCopiesStayWithinTheirBudget(t *testing.T) {
-	const cacheBytes, entries, shapes = 320 << 20, 300, 40 // too many entries for one shape to be made from another
-	r, sets := newRig(t, cacheBytes), map[string]bool{}
-	for shape := range shapes {
-		sets[r.keepCopies(r.mounts(numbered(fmt.Sprint("shape", shape, "-"), entries, entries))...)] = true
+	const cacheBytes, entries, steps = 16 << 20, 12, 60
+	r := newRig(t, cacheBytes)
+	inputs := r.mounts(numbered("d", entries, entries))
+	r.keepCopies(inputs...)
+	var attempts []*Attempt // each holds a set of its own
+	for range steps {
+		attempt, err := r.Run(t.Context(), r.taskOf(shell(": >out", "out"), inputs), Hooks{})
+		if attempts = append(attempts, attempt); err != nil {
+			t.Error(err)
+		}
 	}
-	if kept := len(r.find("b*/u/*")); kept*entries*4096 > cacheBytes/copiesShare || len(sets) < shapes/2 {
-		t.Errorf("%d of %d sets of copies are kept", kept, len(sets))
+	for _, attempt := range attempts {
+		attempt.Release()
+	}
+	if kept := len(r.find("b*/u/*")); kept*entries*4096 > cacheBytes/copiesShare || kept < steps/2 {
+		t.Errorf("%d of %d sets of copies are kept", kept, steps)
 	}
 }
 
@@ -193,7 +202,7 @@ func TestUnlikeInputsOfOneSizeAreCopiedAndFetchedOnce(t *testing.T) {
 		for _, input := range inputs {
 			r.store.Delete(input.Node.Digest)
 		}
-		large := r.mount("large", numbered("large", 2000, 100)) // needs an overlay, and so links to files that were only in memory
+		large := r.mount("large", numbered("large", 2000, 100)) // needs an overlay, and so files that were only in memory
 		if got := r.output(shell("mkdir out; cp -R round* out", "out"), append(inputs, large)...); got != r.expected(tree) {
 			t.Errorf("round %d saw another tree than its inputs", round)
 		}
@@ -217,22 +226,5 @@ func TestCopiedFilesThatOutgrowMemoryAreFetchedTwiceAtMost(t *testing.T) {
 				r.store.Delete(inputs[i].Node.Digest)
 			}
 		}
-	}
-}
-
-func TestStepsThatChangeTheirInputsSeldomGetCopies(t *testing.T) {
-	r := newRig(t, 1<<30)
-	inputs, copied := r.mounts(numbered("d", 100, 50)), 0
-	for range 40 {
-		attempt, err := r.try(shell("chmod +x d0/f0; : >out", "out"), inputs...)
-		if err != nil {
-			t.Fatal(err)
-		}
-		if len(attempt.stage.Layers) == 0 {
-			copied++
-		}
-	}
-	if copied > 2 {
-		t.Errorf("the inputs were copied for %d steps", copied)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -57,13 +58,13 @@ func TestNoOutcomeComesFromADamagedInput(t *testing.T) {
 	for place, pattern := range map[string]string{"cache": "blobs/*/*", "layer": "l*/src/d1/f7", "delta": "b*/d/loose"} {
 		for name, harm := range harms {
 			for _, lacks := range []string{"", "inotify", "fanotify", "inotify and fanotify"} {
-				if place == "cache" && name == "remove" {
-					continue // the step's own links are whole
+				if place == "cache" && (name == "remove" || strings.Contains(lacks, "inotify")) {
+					continue // the step's own copies are whole
 				}
 				t.Run(fmt.Sprintf("%s %s without %q", name, place, lacks), func(t *testing.T) {
 					r := newRig(t, 1<<30)
 					r.lose(lacks)
-					inputs := append(r.mounts(files{"loose": "x"}), r.mount("src", numbered("d", 20, 5)))
+					inputs := append(r.mounts(files{"loose": "x"}), r.layered())
 					r.starting = func() {
 						for _, path := range r.find(pattern) {
 							if err := harm(path); err != nil {
@@ -87,9 +88,9 @@ func TestDamageThroughAnotherStepsOutputIsNoticed(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	r.starting = func() { err = flip(r.find("b*/u/out")[0]) }
-	// Beside a tree it is linked. A copy would have been made before the damage.
-	if _, got := r.try(copyInputs, content.Mount{Path: "in", Node: first.Outputs[0].Node}, r.mount("src", numbered("d", 20, 5))); !errors.Is(got, guard.ErrDamaged) {
+	first.adopted()
+	err = flipAndHide(r.find("b*/u/out")[0])
+	if _, got := r.try(copyInputs, content.Mount{Path: "in", Node: first.Outputs[0].Node}, r.layered()); !errors.Is(got, guard.ErrDamaged) {
 		t.Errorf("got %v after %v", got, err)
 	}
 }
@@ -147,9 +148,10 @@ func TestHarmToEveryFileIsNoticedWithAnEmptyCache(t *testing.T) {
 	}
 }
 
-// rot changes a byte of a cached file through a link that nothing watches, and leaves its times as they were.
+// rot changes a byte of a file of a layer, or else of the cache, through a link that nothing watches, and leaves its times as they were.
 func (r *rig) rot(text string) {
-	for _, path := range r.find("blobs/*/*") {
+	layered, _ := filepath.Glob(r.config.Dir + "/l*/src/*/*")
+	for _, path := range append(layered, r.find("blobs/*/*")...) {
 		if data, _ := os.ReadFile(path); string(data) == text {
 			link := r.TempDir() + "/link"
 			if err := errors.Join(os.Link(path, link), flipAndHide(link)); err != nil {
@@ -163,7 +165,7 @@ func (r *rig) rot(text string) {
 
 func TestNoOutcomeComesFromRot(t *testing.T) {
 	layered := func(r *rig) []content.Mount {
-		return append(r.mounts(files{"in": "good"}), r.mount("src", numbered("d", 20, 5)))
+		return append(r.mounts(files{"in": "good"}), r.layered())
 	}
 	for name, c := range map[string]struct {
 		inputs         func(*rig) []content.Mount
@@ -181,7 +183,7 @@ func TestNoOutcomeComesFromRot(t *testing.T) {
 				r := newRig(t, 1<<30)
 				r.lose(lacks)
 				before := time.Now()
-				r.output(shell("printf good >out", "out"), r.mount("src", numbered("d", 20, 5)))
+				r.output(shell("printf good >out", "out"), r.layered())
 				r.rot(c.rotten)
 				_, err := r.try(shell(c.script, "out"), c.inputs(r)...)
 				if rot, found := errors.AsType[*guard.RotError](err); !found || rot.Since.Before(before) {
@@ -192,17 +194,26 @@ func TestNoOutcomeComesFromRot(t *testing.T) {
 	}
 }
 
-func TestRotAfterAnEarlyVerificationIsFound(t *testing.T) {
-	for _, script := range []string{
-		"cat src/d1/f7; sleep 1; cat src/d1/f7 >out",
-		"exec 3<src/d1/f7; cat src/d1/f7; sleep 1; cat <&3 >out",
-	} {
-		r, rotten := newRig(t, 1<<30), make(chan struct{})
-		r.starting = func() { time.AfterFunc(time.Second/2, func() { defer close(rotten); r.rot("d7") }) }
-		attempt, err := r.try(shell(script, "out"), r.mount("src", numbered("d", 20, 5)))
-		if <-rotten; !errors.Is(err, guard.ErrDamaged) && (err != nil || attempt.Outputs[0].Node != r.node("d7")) {
-			t.Errorf("%s: got %v, %v", script, attempt.Outputs, err)
+// The kernel tells of a close only when the last holder of the file lets go, which may be after the step's end.
+func TestRotIsFoundInAFileThatAnotherStepHasClosedAndVerified(t *testing.T) {
+	r := newRig(t, 1<<30)
+	inputs := r.layered()
+	r.output(shell(": >out", "out"), inputs)
+	r.starting = func() {
+		// It stands for the step's own descriptor, and ends with the test.
+		holder := exec.CommandContext(t.Context(), "sh", "-c", `exec 3<"$0"; echo; exec sleep 1000`, r.find("l*/src/d1/f7")[0])
+		opened, err := holder.StdoutPipe()
+		if err = errors.Join(err, holder.Start()); err != nil {
+			t.Fatal(err)
 		}
+		t.Cleanup(func() { _ = holder.Wait() })
+		_, _ = opened.Read(make([]byte, 1))
+		r.starting = nil
+		r.output(shell("cat src/d1/f7 >out", "out"), inputs)
+		r.rot("d7")
+	}
+	if _, err := r.try(shell(": >out", "out"), inputs); !errors.Is(err, guard.ErrDamaged) {
+		t.Errorf("got %v", err)
 	}
 }
 
@@ -211,7 +222,7 @@ func TestOnlyWhatAStepOpenedIsVerified(t *testing.T) {
 	if _, hears := r.opens.Drain(); !hears {
 		t.Skip("the kernel does not tell of opens")
 	}
-	inputs := r.mount("src", numbered("d", 20, 5))
+	inputs := r.layered()
 	r.output(copyInputs, inputs)
 	r.rot("d7")
 	r.output(shell("ls -lR src >/dev/null; cat src/d1/f6 >out", "out"), inputs)
@@ -251,7 +262,7 @@ func TestAnOverflowOfChangesIsNoDamageAndHidesNone(t *testing.T) {
 					harm(r)
 				}
 			}
-			_, err := r.try(shell("cat src/d1/* >out", "out"), r.mount("src", numbered("d", 20, 5)))
+			_, err := r.try(shell("cat src/d1/* >out", "out"), r.layered())
 			if errors.Is(err, guard.ErrDamaged) != (harm != nil) || r.guard.Coverage().Overflows == 0 {
 				t.Errorf("got %v, with %+v", err, r.guard.Coverage())
 			}
@@ -290,7 +301,7 @@ func TestAnOverflowOfOpensIsNoDamageAndHidesNone(t *testing.T) {
 				}
 				close(proceed)
 			}
-			_, err = r.try(shell("cat src/d1/* >out", "out"), r.mount("src", numbered("d", 20, 5)))
+			_, err = r.try(shell("cat src/d1/* >out", "out"), r.layered())
 			if errors.Is(err, guard.ErrDamaged) != (harm != nil) || r.opens.Overflows() == 0 {
 				t.Errorf("got %v, with %d overflows", err, r.opens.Overflows())
 			}

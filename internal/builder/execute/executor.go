@@ -1,11 +1,12 @@
 // Package execute takes a resolved step from its inputs to durable outputs.
 //
 // An error that is a *step.Failure is the step's own doing. Every other error is
-// the farm's. Whatever a run did while the disk was full, the system image was changing
+// the farm's. Whatever a run did while the machine was short of something, the system image was changing
 // or a cached file was damaged is put down to the farm, a success too.
 package execute
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -15,10 +16,10 @@ import (
 	"github.com/quarrylabs/quarry/internal/builder/guard"
 	"github.com/quarrylabs/quarry/internal/builder/opens"
 	"github.com/quarrylabs/quarry/internal/builder/priority"
+	"github.com/quarrylabs/quarry/internal/builder/shortage"
 	"github.com/quarrylabs/quarry/internal/builder/staging"
 	"github.com/quarrylabs/quarry/internal/builder/trees"
 	"github.com/quarrylabs/quarry/internal/content"
-	"github.com/quarrylabs/quarry/internal/memo"
 	"github.com/quarrylabs/quarry/internal/monitor"
 	"github.com/quarrylabs/quarry/internal/recipe/seal"
 	"github.com/quarrylabs/quarry/internal/sandbox"
@@ -30,19 +31,18 @@ import (
 const bytesPerLayerEntry = 16 << 10
 
 // copiesShare bounds the copies that wait for later steps to a part of the cache's budget.
-// A step's copies count towards its limit on disk, so they must be small beside that too.
 const copiesShare = 8
 
 // ErrImageChanged reports a run that may have seen another image than its identity names.
 var ErrImageChanged = errors.New("the system image changed")
 
-// ErrKilled comes with the failure of a step that SIGKILL ended. The sandbox did not
-// send that, and cannot tell whether the step did, or the kernel for lack of memory, or a person.
+// ErrKilled comes with a failure that earns another try: a signal ended the step, or it tells of a shortage. The
+// sandbox cannot tell whether that was the step's doing, or the kernel's, or a person's.
 var ErrKilled = errors.New("a process of the step was killed")
 
 // A Config describes an Executor.
 type Config struct {
-	Dir        string // exists, and is the Executor's alone
+	Dir        string // is empty, and is the Executor's alone
 	CacheBytes int64
 	Limits     sandbox.Limits
 	Store      content.Store
@@ -57,7 +57,7 @@ type Executor struct {
 	config   Config
 	sealed   *seal.Memory
 	samples  *samples
-	verdicts *memo.Table[bool] // whether an input holds the path of a mount
+	verdicts *verdicts // whether an input holds the path of a mount
 	system   []string
 	trees    *trees.Cache
 	blobs    *blobs.Cache
@@ -67,6 +67,7 @@ type Executor struct {
 	starts   *startQueue
 	guard    *guard.Guard
 	opens    *opens.Watcher
+	meter    *shortage.Meter
 
 	running atomic.Int32 // steps in the sandbox
 	stalled atomic.Bool
@@ -79,7 +80,7 @@ func (e SandboxError) Unwrap() error { return e.error }
 
 // Open returns an Executor with an empty cache.
 func Open(config Config) (*Executor, error) {
-	if err := CheckDisk(config.Dir); err != nil {
+	if err := cmp.Or(shortage.CheckDisk(config.Dir), disinherit(config.Dir)); err != nil {
 		return nil, err
 	}
 	g, turns := guard.New(), priority.NewQueue(priority.Processors)
@@ -100,8 +101,9 @@ func Open(config Config) (*Executor, error) {
 	opened := opens.NewWatcher()
 	e := &Executor{
 		config: config, trees: trees.NewCache(config.Store), blobs: cache, sandbox: box, guard: g, opens: opened, starts: newStartQueue(monitor.RunQueue), turns: turns,
-		sealed: seal.NewMemory(), samples: newSamples(), system: system, verdicts: memo.New(verdictMemoryBytes, func(bool) int64 { return verdictBytes }),
-		stager: staging.New(config.Dir, cache, g, opened, turns, config.CacheBytes/bytesPerLayerEntry, min(config.CacheBytes, box.Limits().DiskBytes)/copiesShare),
+		sealed: seal.NewMemory(), samples: newSamples(), system: system, verdicts: newVerdicts(),
+		meter:  shortage.NewMeter(config.Dir),
+		stager: staging.New(config.Dir, cache, g, opened, turns, config.CacheBytes/bytesPerLayerEntry, config.CacheBytes/copiesShare),
 	}
 	if err := e.probeOpens(); err != nil {
 		return nil, errors.Join(err, e.Close())
@@ -149,7 +151,7 @@ func (e *Executor) TestDisk() error {
 	if _, err := e.guard.Check(); err != nil {
 		return err
 	}
-	if err := CheckDisk(e.config.Dir); err != nil {
+	if err := shortage.CheckDisk(e.config.Dir); err != nil {
 		return err
 	}
 	probe := e.config.Dir + "/probe"

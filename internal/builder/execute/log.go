@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/content"
@@ -18,7 +19,10 @@ const MaxMessageBytes = 8 << 10
 const failedLogPatience = time.Second
 
 // A log is a step's standard output and error.
-type log struct{ *steplog.Buffer }
+type log struct {
+	*steplog.Buffer
+	lowered []byte
+}
 
 // explain returns a failure's message, which ends with the step's last output.
 func (l *log) explain(reason string) string {
@@ -28,9 +32,12 @@ func (l *log) explain(reason string) string {
 	return reason
 }
 
-// mentions looks for a phrase, given in lower case.
-func (l *log) mentions(phrase string) bool {
-	return bytes.Contains(bytes.ToLower(l.Bytes()), []byte(phrase))
+// mentions looks for any of some phrases, given in lower case, once the step has ended.
+func (l *log) mentions(phrases ...string) bool {
+	if l.lowered == nil {
+		l.lowered = bytes.ToLower(l.Bytes())
+	}
+	return slices.ContainsFunc(phrases, func(phrase string) bool { return bytes.Contains(l.lowered, []byte(phrase)) })
 }
 
 // addLog puts the log of a step that succeeded beside its outputs.

@@ -28,6 +28,15 @@ func numbered(prefix string, count, perDirectory int) files {
 	return tree
 }
 
+// overlaid makes a tree too large to be copied for a step.
+func overlaid(tree files) files {
+	tree["bulk"] = strings.Repeat("x", 8<<20+1)
+	return tree
+}
+
+// layered is a small tree at src that gets an overlay.
+func (r *rig) layered() content.Mount { return r.mount("src", overlaid(numbered("d", 20, 5))) }
+
 func (r *rig) layers() []string {
 	layers, err := filepath.Glob(r.config.Dir + "/l*")
 	if err != nil {
@@ -63,13 +72,16 @@ func TestAStepSeesExactlyItsInputsAsTheyDrift(t *testing.T) {
 	for name, budget := range map[string]int64{"roomy": 1 << 30, "always evicting": 1} {
 		t.Run(name, func(t *testing.T) {
 			r, random := newRig(t, budget), rand.New(rand.NewPCG(1, 2))
-			groups := []files{{}, {}, {}}
+			groups, bulk := []files{{}, {}, {}}, r.mounts(overlaid(files{}))
 			for i := range 90 { // the groups share their directories
 				groups[i%3][fmt.Sprintf("d%d/g%d-%d/f%d", i/30, i%3, i/15, i)] = fmt.Sprint(i)
 			}
 			for round := range 60 {
 				edit(random, groups[random.IntN(3)])
 				inputs := append(r.mounts(groups[0]), r.mount(".", groups[1]), r.mount("d1", groups[2]))
+				if round%4 != 0 {
+					inputs = append(inputs, bulk...)
+				}
 				if random.IntN(2) == 0 {
 					inputs = append(inputs, r.mount(".", groups[2]))
 				}
@@ -91,7 +103,7 @@ func TestSimilarTreesThatArriveTogetherShareOneBase(t *testing.T) {
 	var group sync.WaitGroup
 	start := make(chan struct{})
 	for i := range 12 {
-		tree := numbered("d", 1000, 50)
+		tree := numbered("d", 1100, 50)
 		tree["d3/f150"] = fmt.Sprint("edit ", i)
 		task := r.taskOf(shell("cat src/d3/f150 >out", "out"), []content.Mount{r.mount("src", tree)})
 		want := r.node(tree["d3/f150"])
@@ -112,7 +124,7 @@ func TestSimilarTreesThatArriveTogetherShareOneBase(t *testing.T) {
 }
 
 func TestADeltaThatKeepsRecurringBecomesABase(t *testing.T) {
-	r, tree := newRig(t, 1<<30), numbered("d", 100, 50)
+	r, tree := newRig(t, 1<<30), overlaid(numbered("d", 100, 50))
 	r.output(shell(": >out", "out"), r.mount("src", tree))
 	for i := range 20 {
 		tree[fmt.Sprint("d0/f", i)] = "edited"
@@ -127,7 +139,7 @@ func TestADeltaThatKeepsRecurringBecomesABase(t *testing.T) {
 }
 
 func TestAKeptDeltaHidesOnlyItsOwnBase(t *testing.T) {
-	r, tree := newRig(t, 1<<30), numbered("d", 100, 50)
+	r, tree := newRig(t, 1<<30), overlaid(numbered("d", 100, 50))
 	r.output(copyInputs, r.mount("src", tree))
 	delete(tree, "d0/f1")
 	tree["d1/f51"] = "edited"
@@ -145,7 +157,7 @@ func TestAKeptDeltaHidesOnlyItsOwnBase(t *testing.T) {
 func TestNothingOfAStepStaysInReusedDirectories(t *testing.T) {
 	r := newRig(t, 1<<30)
 	const look = `find . -printf '%p %y %m %Ts\n' | sort >/tmp/seen; lsattr -d . a a/b >>/tmp/seen 2>&1 || true; mv /tmp/seen a/b/out`
-	for _, inputs := range [][]content.Mount{r.mounts(files{"in/x": "x"}), {r.mount("a", numbered("d", 20, 5))}} {
+	for _, inputs := range [][]content.Mount{r.mounts(files{"in/x": "x"}), {r.mount("a", overlaid(numbered("d", 20, 5)))}} {
 		want := r.output(shell(look, "a/b/out"), inputs...)
 		for i := range 60 { // more than the work directories that take turns
 			mess := []string{"chmod 700 . a/b", "chattr +d . a a/b || true", "mkdir -p x/y; ln -s /tmp x/y/z", "touch . a a/left"}[i%4]
@@ -185,7 +197,7 @@ func TestOddFilesSurviveTwoBuilders(t *testing.T) {
 func TestTimesOwnersAndModesAreFixed(t *testing.T) {
 	r := newRig(t, 1<<30)
 	made := r.output(shell("echo made >out; chmod 500 out", "out"))
-	inputs := append(r.mounts(files{"a/link": "->b", "a/file": "x"}), r.mount("big", numbered("d", 20, 5)), content.Mount{Path: "made", Node: made})
+	inputs := append(r.mounts(files{"a/link": "->b", "a/file": "x"}), r.layered(), content.Mount{Path: "made", Node: made})
 	got := r.output(shell(`find . -printf '%y %m %U:%G %Ts\n' | sort -u >/tmp/seen; mv /tmp/seen o/p/out`, "o/p/out"), inputs...)
 	want := ""
 	for _, kind := range []string{"d 755", "f 644", "f 755", "l 777"} {
@@ -198,7 +210,7 @@ func TestTimesOwnersAndModesAreFixed(t *testing.T) {
 
 func TestAStepCannotSpoilACachedInput(t *testing.T) {
 	r := newRig(t, 1<<30)
-	inputs := append(r.mounts(files{"loose": "x"}), r.mount("src", numbered("d", 20, 5)))
+	inputs := append(r.mounts(files{"loose": "x"}), r.layered())
 	r.output(shell("for f in loose src/d0/f0; do echo bad >>$f; chmod 0 $f; done; rm -r src/d1; : >out", "out"), inputs...)
 	if want, _ := r.merge(inputs); r.output(copyInputs, inputs...) != want {
 		t.Error("the second step saw the first one's writes")
@@ -240,7 +252,7 @@ func TestFreshToolsRunAtOnce(t *testing.T) {
 
 func TestEveryMissingFileIsReported(t *testing.T) {
 	r := newRig(t, 1<<30)
-	inputs := []content.Mount{r.mount("a", numbered("a", 20, 5)), r.mount("b", numbered("b", 20, 5)), {Path: "c", Node: r.node("c")}}
+	inputs := []content.Mount{r.mount("a", numbered("a", 20, 5)), r.mount("b", numbered("b", 20, 5)), {Path: "c", Node: r.node("c")}, r.layered()}
 	for _, lost := range []string{"a3", "a19", "b7", "c"} {
 		r.store.Delete(content.Sum([]byte(lost)))
 	}
@@ -262,13 +274,13 @@ func TestAnOutputServesTheNextStepWithoutAFetch(t *testing.T) {
 }
 
 func TestAPrefetchedTreeStagesANearbyOneWithoutItsFiles(t *testing.T) {
-	r, tree := newRig(t, 1<<30), numbered("d", 1000, 50)
+	r, tree := newRig(t, 1<<30), numbered("d", 1100, 50)
 	if err := r.Prefetch(t.Context(), []content.Mount{r.mount("src", tree)}); err != nil || len(r.layers()) != 1 {
 		t.Fatalf("layers %v, after %v", r.layers(), err)
 	}
 	tree["d3/f150"] = "edited"
 	inputs := r.mount("src", tree)
-	for i := range 1000 {
+	for i := range 1100 {
 		r.store.Delete(content.Sum(fmt.Append(nil, "d", i)))
 	}
 	if got := r.bytes(r.output(shell("cat src/d3/f15[01] >out", "out"), inputs).Ref); string(got) != "editedd151" || len(r.layers()) != 1 {
@@ -293,7 +305,7 @@ func TestAStepSeesExactlyALargeTreeThatDriftsFromItsBase(t *testing.T) {
 		if round%4 == 3 && attempt.Outputs[0].Node != r.freshOutput(shell(look, "out"), inputs) {
 			t.Fatalf("round %d: the step saw another tree than on a new builder", round)
 		}
-		drifted = drifted || len(attempt.stage.Layers) > 2
+		drifted = drifted || len(attempt.stage.Layers) > 3
 	}
 	const mostLayers = 6 // a base, the drift that is kept, and what is being built or removed
 	if !drifted || len(r.layers()) > mostLayers {

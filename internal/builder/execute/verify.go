@@ -25,7 +25,7 @@ func (e *Executor) probeOpens() error {
 	}
 	defer stage.Release()
 	_, err = e.sandbox.Run(ctx, sandbox.Spec{Layers: stage.Layers, Upper: stage.Upper, Work: stage.Work, Mounts: &stage.Mounts, Argv: []string{"./probe"}})
-	if !stage.HeardClose() && e.opens.Close() {
+	if !stage.HeardOpen() && e.opens.Close() {
 		slog.Info("the kernel does not tell which inputs a step opens, so all are verified after each run")
 	}
 	return err

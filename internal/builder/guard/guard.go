@@ -1,7 +1,7 @@
 // Package guard learns from the kernel whether something else changes the directories that steps are given.
 //
 // inotify reports an event only to the directory of the link that was used. So each directory
-// is watched from before it gets a link to a cached file until its last step has ended. The builder
+// is watched from before it gets a file until its last step has ended. The builder
 // itself never writes to a file that has a name there, and lowers a directory's Level before it
 // changes entries. Hence every event is damage, and one read tells whether there was any.
 package guard

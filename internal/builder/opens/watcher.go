@@ -1,7 +1,7 @@
 // Package opens learns from the kernel which files steps open, so that only those need be verified.
 //
 // It uses fanotify, which needs no privilege for this. Unlike inotify it leaves out listings, and joins
-// an open to its close while both wait. So its queue bears many steps that walk a large tree at once.
+// the opens of a file while they wait. So its queue bears many steps that walk a large tree at once.
 package opens
 
 import (
@@ -9,6 +9,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"log/slog"
+	"os"
 	"sync"
 	"time"
 
@@ -16,16 +17,18 @@ import (
 )
 
 const (
-	events = unix.FAN_OPEN | unix.FAN_CLOSE_NOWRITE | unix.FAN_EVENT_ON_CHILD
+	events = unix.FAN_OPEN | unix.FAN_EVENT_ON_CHILD
 	// handleForEvents is AT_HANDLE_FID: name a directory as events do, even on a file system that cannot be exported.
 	handleForEvents = 0x200
 	// drainPause lets events gather. The kernel's queue of 16,384 holds what a million opens a second add meanwhile.
 	drainPause = 10 * time.Millisecond
 )
 
-// A Listener hears that a file of its directory was opened or closed, at or before a time. A file that is
-// mapped is closed when it is unmapped. It must not call the Watcher, or keep name.
-type Listener func(name []byte, closed bool, by time.Time)
+var ownPID = os.Getpid()
+
+// A Listener hears that a file of its directory was opened, at or before a time, and whether
+// by this process. It must not call the Watcher, or keep name.
+type Listener func(name []byte, own bool, by time.Time)
 
 // A Watcher is safe for concurrent use.
 type Watcher struct {
@@ -128,7 +131,7 @@ func (w *Watcher) Drain() (overflows int, hears bool) {
 
 // hear takes a struct fanotify_event_metadata, and the struct fanotify_event_info_fid after it.
 func (w *Watcher) hear(event []byte, now time.Time) {
-	const maskAt, handleLengthAt, handleAt = 8, unix.FAN_EVENT_METADATA_LEN + 12, unix.FAN_EVENT_METADATA_LEN + 20
+	const maskAt, pidAt, handleLengthAt, handleAt = 8, 20, unix.FAN_EVENT_METADATA_LEN + 12, unix.FAN_EVENT_METADATA_LEN + 20
 	mask := binary.NativeEndian.Uint64(event[maskAt:])
 	if mask&unix.FAN_Q_OVERFLOW != 0 || len(event) < handleAt {
 		w.overflows++
@@ -137,7 +140,7 @@ func (w *Watcher) hear(event []byte, now time.Time) {
 	nameAt := handleAt + binary.NativeEndian.Uint32(event[handleLengthAt:])
 	if listener := w.listeners[string(event[handleAt:nameAt])]; listener != nil {
 		name, _, _ := bytes.Cut(event[nameAt:], []byte{0})
-		listener(name, mask&unix.FAN_CLOSE_NOWRITE != 0, now)
+		listener(name, int(binary.NativeEndian.Uint32(event[pidAt:])) == ownPID, now)
 	}
 }
 

@@ -52,6 +52,14 @@ func (c copier) reshape(dir string, have *trees.Tree, snapshots []snapshot, want
 	if err := c.yield(); err != nil {
 		return snapshot{}, err
 	}
+	// How far a directory has grown would tell of its past. So one that may pass a block keeps its names, or starts anew.
+	renamed := len(have.Entries) > 0 && !slices.EqualFunc(have.Entries, want.Entries, sameName)
+	if renamed && (isWide(have) || isWide(want)) {
+		if err := cmp.Or(c.workDir.remove(dir, true), c.workDir.makeDirectory(dir)); err != nil {
+			return snapshot{}, err
+		}
+		have, renamed = trees.Empty, false
+	}
 	sources, surplus := pair(have, want)
 	for _, i := range surplus {
 		if err := c.workDir.remove(dir+"/"+have.Entries[i].Name, have.Children[i] != nil); err != nil {
@@ -81,7 +89,23 @@ func (c copier) reshape(dir string, have *trees.Tree, snapshots []snapshot, want
 			return snapshot{}, err
 		}
 	}
-	return finish(dir, below, nil)
+	finished, err := finish(dir, below, nil)
+	if err == nil && renamed && finished.signature.size > maxSpareBytes {
+		err = errDirectoryChanged
+	}
+	return finished, err
+}
+
+func sameName(a, b content.Entry) bool { return a.Name == b.Name }
+
+// isWide reports whether a directory's entries take most of a block of ext4.
+func isWide(tree *trees.Tree) bool {
+	const entryBytes = 11 // at most, beside its name
+	bytes := 0
+	for i := range tree.Entries {
+		bytes += entryBytes + len(tree.Entries[i].Name)
+	}
+	return bytes > maxSpareBytes*3/4
 }
 
 func (c copier) create(path string, node content.Node, tree *trees.Tree) (snapshot, error) {

@@ -10,13 +10,9 @@ import (
 )
 
 const (
-	// maxKeptEntries bounds one set of kept copies, since each run ends with a look at every entry.
-	maxKeptEntries = 1024
 	// maxKeptSets bounds the sets that no step uses, and copiesShare the part of their budget that one may take.
 	maxKeptSets = 128
 	copiesShare = 32
-	// maxKeptBytes bounds one set too. Each step verifies its own copies, while those under an overlay share that.
-	maxKeptBytes = 8 << 20
 	// Copies that have been idle for longer are verified before a run too, since its step may edit or move them.
 	trustedIdle = time.Second
 	// candidates is how many of the latest sets are compared with a step's inputs.
@@ -27,9 +23,7 @@ const (
 	// Effort is counted in entries written. So many bytes take as long as one.
 	bytesPerEffort = 32 << 10
 	slightEffort   = 4
-	// An overlay costs overlayEffort to mount, fill and clear, and half an effort for each entry that is reached through it.
-	overlayEffort = 128
-	blockBytes    = 4096
+	blockBytes     = 4096
 )
 
 // A copyPool holds the free work directories that still have their last step's copies.
@@ -40,20 +34,17 @@ type copyPool struct {
 	workDirs []*workDir // longest unused first
 	bytes    int64
 	recent   []*trees.Tree // inputs, oldest first
-	wasted   int64         // effort on copies that were lost, which steps work off before more are made
 }
 
-// take reports whether inputs should be copied and the copies kept, and returns the work directory to start from, if any.
+// take reports whether copies of the inputs should be kept, and returns the work directory to start from, if any.
 func (s *copyPool) take(inputs *trees.Tree) (start *workDir, worthwhile bool) {
-	if inputs.Weight > maxKeptEntries || inputs.Bytes > maxKeptBytes || room(inputs) >= s.budget/copiesShare {
+	if room(inputs) >= s.budget/copiesShare {
 		return nil, false
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	recent := s.recent
 	s.recent = append(s.recent[max(0, len(recent)+1-remembered):], inputs)
-
-	s.wasted = max(0, s.wasted-slightEffort)
 
 	best, least := -1, int64(math.MaxInt64)
 	for i := len(s.workDirs) - 1; i >= max(0, len(s.workDirs)-candidates) && least > slightEffort; i-- {
@@ -70,14 +61,7 @@ func (s *copyPool) take(inputs *trees.Tree) (start *workDir, worthwhile bool) {
 			similar++
 		}
 	}
-	return nil, similar >= recurrences && s.wasted == 0
-}
-
-// noteWaste notes copies that served no further. So steps that change their inputs soon get overlays.
-func (s *copyPool) noteWaste(copies *trees.Tree) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.wasted = min(s.wasted+treeEffort(copies), maxKeptEntries)
+	return nil, similar >= recurrences
 }
 
 // add returns the work directories that no longer fit.
@@ -101,7 +85,7 @@ func (s *copyPool) withdraw(i int) *workDir {
 
 func room(tree *trees.Tree) int64 { return tree.Bytes + tree.Weight*blockBytes }
 
-// reshaping estimates the effort of turning copies into others, and reports whether that beats an overlay. Their
+// reshaping estimates the effort of turning copies into others, and reports whether that beats new ones. Their
 // sizes must be alike, since a new file costs more than an overwritten one, and a small step should spoil no large set.
 func reshaping(have, want *trees.Tree) (effort int64, pays bool) {
 	had, wanted := treeEffort(have), treeEffort(want)
@@ -109,7 +93,7 @@ func reshaping(have, want *trees.Tree) (effort int64, pays bool) {
 		return 0, false
 	}
 	lost, written := difference(have, want)
-	return max(lost, written), written <= overlayEffort+want.Weight/2
+	return max(lost, written), true
 }
 
 func difference(have, want *trees.Tree) (lost, written int64) {

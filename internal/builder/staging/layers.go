@@ -29,7 +29,7 @@ type layer struct {
 	dir    string
 	ready  chan struct{}
 	level  *priority.Level // of its building
-	links  *linkTree       // read after ready
+	files  *fileTree       // read after ready
 	err    error           // read after ready
 
 	// Guarded by Stager.mu.
@@ -147,7 +147,11 @@ func (s *Stager) nearest(tree *trees.Tree) (best *layer, changes int64) {
 // build outlives the step that asked, since others may come to wait for the layer.
 func (s *Stager) build(tree *trees.Tree, base *layer, weight int64) *layer {
 	ctx := priority.With(s.ctx, priority.Background)
-	l := &layer{tree: tree, base: base, weight: weight, dir: s.newPath("l"), ready: make(chan struct{}), level: priority.Of(ctx), users: 1}
+	prefix := "l"
+	if tree.Sketch == (trees.Sketch{}) {
+		prefix = "s" // a skeleton
+	}
+	l := &layer{tree: tree, base: base, weight: weight, dir: s.newPath(prefix), ready: make(chan struct{}), level: priority.Of(ctx), users: 1}
 	s.entries += weight
 	if base != nil {
 		s.patched[tree.Ref] = l
@@ -165,7 +169,7 @@ func (s *Stager) build(tree *trees.Tree, base *layer, weight int64) *layer {
 			s.evictOne()
 		}
 		if l.err = makeDirectory(l.dir); l.err == nil {
-			l.links, l.err = s.writeLinks(ctx, l.dir, l.contents(), makeDirectory)
+			l.files, l.err = s.writeTree(ctx, l.dir, l.contents(), makeDirectory)
 		}
 		s.mu.Lock()
 		if l.built = l.err == nil; !l.built {
@@ -237,7 +241,7 @@ func (s *Stager) nextVictim() *layer {
 }
 
 func (s *Stager) remove(l *layer) {
-	l.links.release()
+	l.files.release()
 	_ = os.RemoveAll(l.dir) // whatever stays goes with the Stager's directory
 	if l.base != nil {
 		s.release(l.base)

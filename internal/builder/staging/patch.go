@@ -11,7 +11,8 @@ import (
 // A change is one entry of a layer. With no Kind it is a whiteout.
 type change struct {
 	content.Entry
-	below []change // in a directory
+	below []change   // in a directory
+	file  *inputFile // once a file is written
 }
 
 // A differ computes the layer that turns a stack of trees into a wanted tree.
@@ -61,7 +62,7 @@ func (d *differ) diff(want *trees.Tree, stack []*trees.Tree) []change {
 			present = len(merged) > 0 && len(below) == 0
 		}
 		if !present {
-			changes = append(changes, change{*entry, below})
+			changes = append(changes, change{Entry: *entry, below: below})
 			d.budget--
 		}
 	}

@@ -7,7 +7,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/builder/trees"
 )
 
-// minPrefetchedWeight is the size from which a part's layer is built ahead. A step links fewer entries in a few milliseconds.
+// minPrefetchedWeight is the size from which a part's layer is built ahead. A step writes fewer entries in a few milliseconds.
 const minPrefetchedWeight = 512
 
 // Prefetch fetches the inputs' files and builds the layers that they would need, so that staging inputs like them is quick.

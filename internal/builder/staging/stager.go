@@ -5,15 +5,18 @@
 // delta is exact: the Merkle difference between what those layers show together
 // and the wanted tree, with whiteouts. So a bad guess costs time, and nothing else.
 //
-// A few small inputs are copied instead, and the step gets no overlay. So are inputs
-// of middling size, if other steps have about as many: their copies stay in
-// a pool, and the next such step pays only for the difference (copypool.go, copies.go).
+// Inputs of up to middling size are copied instead, and the step gets no overlay. Such copies stay in
+// a pool, and the next step with similar inputs pays only for the difference (copypool.go, copies.go).
 // They serve again only if the step left every one untouched (scan.go).
+//
+// What a step sees must not tell what ran before it. So the inputs alone choose between copies and
+// an overlay, which differ in how directories look and can be renamed. Either way, each path is a file of its own.
+// An overlay shows the size of a directory's topmost layer, and another link count if only one layer has it.
+// So a skeleton with every directory and no file lies on top of each stack.
 //
 // After a run, what it may have read is compared with checksums (verify.go).
 //
-// Layers hold hard links to cached files, which the overlay never writes. A layer
-// in use is never evicted. Modes are fixed if the umask is sandbox.Umask.
+// A layer in use is never evicted. Modes are fixed if the umask is sandbox.Umask.
 package staging
 
 import (
@@ -37,12 +40,13 @@ import (
 )
 
 const (
-	// minLayerWeight is the number of entries below which linking them costs less than a layer.
+	// minLayerWeight is the number of entries below which writing them costs less than a layer.
 	minLayerWeight = 8
 	// maxLayers bounds the cached layers of one stack: each slows mounting and look-ups.
 	maxLayers = 24
-	// maxCopiedBytes is the size of inputs up to which copying them costs less than an overlay.
-	maxCopiedBytes = 3 << 20
+	// These bound the inputs that are copied, since each run ends with a look at every entry and a reading
+	// of every byte. Steps under an overlay share that. Changing either changes what steps see: see step.Behaviour.
+	maxCopiedEntries, maxCopiedBytes = 1024, 8 << 20
 	// Steps are cleaned up after their slots are free, so any number may be at it. Each that waits in the
 	// kernel holds a thread, and Go ends a program that has 10,000.
 	maxEvictors, maxCleaners = 4, 128
@@ -113,14 +117,15 @@ type Stage struct {
 	Recent      bool           // they have just served another, so the sandbox should still have Upper mounted
 	Mounts      sandbox.Mounts // of the directories: Release waits for them
 
-	stager        *Stager
-	ctx           context.Context // has the step's priority, and never ends
-	workDir       *workDir
-	cached        []*layer  // top first
-	delta         *linkTree // nil if the cached layers show the inputs exactly
-	stopVerifying func()
-	overflows     int         // of the opens, when it began
-	found         *scanResult // set once the run's processes have ended
+	stager    *Stager
+	ctx       context.Context // has the step's priority, and never ends
+	workDir   *workDir
+	cached    []*layer    // top first
+	skeleton  *layer      // nil if the inputs have no directory
+	delta     *fileTree   // nil if the cached layers show the inputs exactly
+	began     time.Time   // before its run
+	overflows int         // of the opens, when it began
+	found     *scanResult // set once the run's processes have ended
 }
 
 // errBadGuess reports that a layer failed over files that the step may not need.
@@ -129,6 +134,9 @@ var errBadGuess = errors.New("a similar layer could not be built")
 // Stage prepares inputs, and creates the directories that parents names, which
 // come after their own parents. A *content.MissingError lists all missing files.
 func (s *Stager) Stage(ctx context.Context, inputs *trees.Inputs, parents []string) (*Stage, error) {
+	if root := inputs.Root; root.Weight > maxCopiedEntries || root.Bytes > maxCopiedBytes || !s.visits.visible {
+		return s.StageBelow(ctx, inputs, parents)
+	}
 	kept, lasting := s.pool.take(inputs.Root)
 	if kept != nil {
 		exposed, err := s.conceal(kept)
@@ -142,7 +150,7 @@ func (s *Stager) Stage(ctx context.Context, inputs *trees.Inputs, parents []stri
 		}
 		stage.Release() // a fault that is not the kept copies' will recur below
 	}
-	return s.stageAnew(ctx, inputs, parents, lasting, lasting || s.shouldCopy(inputs.Root))
+	return s.stageAnew(ctx, inputs, parents, lasting, true)
 }
 
 // StageBelow is Stage that copies nothing, so that the upper directory holds only parents and what the step writes.
@@ -170,9 +178,6 @@ func (s *Stager) stageAnew(ctx context.Context, inputs *trees.Inputs, parents []
 			err = stage.makeParents(parents)
 		}
 		if err == nil {
-			if len(stage.Layers) > 0 {
-				stage.verifyMeanwhile()
-			}
 			return stage, nil
 		}
 		if stage.Release(); !errors.Is(err, errBadGuess) {
@@ -184,12 +189,8 @@ func (s *Stager) stageAnew(ctx context.Context, inputs *trees.Inputs, parents []
 func (s *Stager) newStage(ctx context.Context, b *workDir, lasting bool) *Stage {
 	return &Stage{
 		Upper: b.upper(), Work: b.work(), Lower: trees.Empty, Lasting: lasting,
-		stager: s, ctx: context.WithoutCancel(ctx), workDir: b, stopVerifying: func() {}, overflows: s.opens.Overflows(),
+		stager: s, ctx: context.WithoutCancel(ctx), workDir: b, began: time.Now(), overflows: s.opens.Overflows(),
 	}
-}
-
-func (s *Stager) shouldCopy(root *trees.Tree) bool {
-	return len(root.Entries) == 0 || (root.Weight < minLayerWeight && root.Bytes <= maxCopiedBytes && s.visits.visible)
 }
 
 // stack makes the layers that show the inputs.
@@ -211,13 +212,17 @@ func (st *Stage) stack(ctx context.Context, inputs *trees.Inputs, exactly bool) 
 		}
 		st.cached, stack = slices.Insert(st.cached, 0, l), slices.Insert(stack, 0, l.tree)
 	}
+	if skeleton := inputs.Root.Skeleton(); skeleton.Weight > 0 {
+		st.skeleton = s.acquire(skeleton, true, false)
+		st.Layers = append(st.Layers, st.skeleton.dir)
+	}
 	if err := st.workDir.prepareForLayers(); err != nil {
 		return err
 	}
 	var missing blobs.Missing
 	if changes := patch(st.Lower, stack); len(changes) > 0 {
 		st.Layers = append(st.Layers, st.workDir.delta())
-		if st.delta, err = s.writeLinks(ctx, st.workDir.delta(), changes, st.workDir.makeDirectory); missing.Absorb(err) != nil {
+		if st.delta, err = s.writeTree(ctx, st.workDir.delta(), changes, st.workDir.makeDirectory); missing.Absorb(err) != nil {
 			return err
 		}
 	}
@@ -227,6 +232,11 @@ func (st *Stage) stack(ctx context.Context, inputs *trees.Inputs, exactly bool) 
 		}
 		for ; l != nil; l = l.base {
 			st.Layers = append(st.Layers, l.dir)
+		}
+	}
+	if st.skeleton != nil {
+		if err := st.skeleton.await(ctx); err != nil {
+			return err
 		}
 	}
 	if guessed && missing.Err() != nil {
@@ -254,21 +264,23 @@ func (st *Stage) makeParents(parents []string) error {
 	return nil
 }
 
+// CopiedBytes is about the room that the inputs take in Upper.
+func (st *Stage) CopiedBytes() int64 { return room(st.workDir.copies) }
+
 // Release removes what the step wrote, and frees the layers.
 func (st *Stage) Release() {
 	s := st.stager
-	st.stopVerifying()
 	st.Mounts.Wait()
 	for _, l := range st.cached {
 		s.release(l)
+	}
+	if st.skeleton != nil {
+		s.release(st.skeleton)
 	}
 	st.delta.release()
 	s.cleaners <- struct{}{}
 	defer func() { <-s.cleaners }()
 	if st.found == nil || st.workDir.restore(st.found) != nil {
-		if st.Lasting {
-			s.pool.noteWaste(st.workDir.copies)
-		}
 		s.returnWorkDir(st.workDir, st.Lower != trees.Empty)
 		return
 	}

@@ -1,34 +1,21 @@
 package staging
 
 // Rot stays, so a file that is right after a run was right during it. Nothing that a run
-// reports counts until each input that it may have read has been read again. Layers' files are read
-// once the kernel says that they were closed, so for a long step most of that is done before it ends.
+// reports counts until each input that it may have read has been read again. That waits for
+// the end of the run, since the kernel may tell late of a close.
 
 import (
 	"cmp"
-	"context"
 	"fmt"
-	"maps"
 	"os"
-	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/quarrylabs/quarry/internal/builder/blobs"
 	"github.com/quarrylabs/quarry/internal/builder/guard"
-	"github.com/quarrylabs/quarry/internal/builder/priority"
 	"github.com/quarrylabs/quarry/internal/content"
 )
-
-// verifyInterval is how often a running step's closed files are verified.
-const verifyInterval = 100 * time.Millisecond
-
-// untilRoundAfter makes the timers of all steps fall together, so that they share a wake-up and the reading of a file.
-func untilRoundAfter(rest time.Duration) time.Duration {
-	return time.Until(time.Now().Add(rest + verifyInterval).Truncate(verifyInterval))
-}
 
 // inlineBytes is the size of copies up to which reading them costs less than waking a thread.
 const inlineBytes = 128 << 10
@@ -37,7 +24,6 @@ const inlineBytes = 128 << 10
 // read, and is called only if the kernel has not told which it opened. The function that Verify returns
 // must be called. It gives guard.ErrDamaged or ErrCopyChanged if the run may have seen anything but its inputs.
 func (st *Stage) Verify(readable func() []blobs.Key) (wait func() error) {
-	st.stopVerifying()
 	ended, done := time.Now(), make(chan error, 1)
 	switch copies := st.workDir.copies; {
 	case len(st.Layers) > 0:
@@ -63,13 +49,13 @@ func (st *Stage) Verify(readable func() []blobs.Key) (wait func() error) {
 	}
 }
 
-func (st *Stage) linkTrees() (all []*linkTree) {
+func (st *Stage) fileTrees() (all []*fileTree) {
 	if st.delta != nil {
 		all = append(all, st.delta)
 	}
-	for _, l := range st.cached {
+	for _, l := range append([]*layer{st.skeleton}, st.cached...) {
 		for ; l != nil; l = l.base {
-			all = append(all, l.links)
+			all = append(all, l.files)
 		}
 	}
 	return all
@@ -82,87 +68,45 @@ func (st *Stage) verifyLayers(ended time.Time, readable func() []blobs.Key) erro
 		return err
 	}
 	overflows, hears := s.opens.Drain()
-	heard := hears && overflows == st.overflows
-	for _, t := range st.linkTrees() {
+	mayHaveRead := st.mayHaveOpened
+	if !hears || overflows != st.overflows {
+		keys := map[blobs.Key]bool{}
+		for _, key := range readable() {
+			keys[key] = true
+		}
+		mayHaveRead = func(f *inputFile) bool { return keys[f.Key] }
+	}
+	var files []*blobs.File
+	for _, t := range st.fileTrees() {
 		if err := t.audit(coverage, ended); err != nil {
 			return err
 		}
-		if heard {
-			if err := t.verifyAccessed(st.ctx, s.blobs, ended); err != nil {
-				return err
-			}
-		}
+		files = append(files, t.filesThat(mayHaveRead)...)
 	}
-	if heard {
-		return nil
-	}
-	var uses []blobs.Use
-	for _, key := range readable() {
-		uses = append(uses, blobs.Use{Key: key, Until: ended})
-	}
-	return s.blobs.Verify(st.ctx, uses)
+	return s.blobs.Verify(st.ctx, files, ended)
 }
 
-// verifyAccessed reads the files that steps have closed and, if one has ended, those that are still open too.
-func (t *linkTree) verifyAccessed(ctx context.Context, cache *blobs.Cache, ended time.Time) error {
-	t.mu.Lock()
-	uses := make([]blobs.Use, 0, len(t.unverified))
-	for key, last := range t.unverified {
-		if last.closed {
-			uses = append(uses, blobs.Use{Key: key, Until: last.by})
-		} else if !ended.IsZero() {
-			uses = append(uses, blobs.Use{Key: key, Until: ended})
-		}
-	}
-	t.mu.Unlock()
-	if err := cache.Verify(ctx, uses); err != nil {
-		return err
-	}
+func (st *Stage) mayHaveOpened(f *inputFile) bool { return !f.opened.Before(st.began) }
+
+func (t *fileTree) filesThat(qualify func(*inputFile) bool) (files []*blobs.File) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for _, use := range uses {
-		if t.unverified[use.Key] == (access{closed: true, by: use.Until}) {
-			delete(t.unverified, use.Key)
+	for _, f := range t.files {
+		if qualify(f) {
+			files = append(files, f.File)
 		}
 	}
-	return nil
+	return files
 }
 
-// verifyMeanwhile follows a run until stopVerifying is called. What it finds or leaves, Verify meets again.
-func (st *Stage) verifyMeanwhile() {
-	ctx, cancel := context.WithCancel(priority.With(context.Background(), priority.Background))
-	stopped := make(chan struct{})
-	timer := time.AfterFunc(untilRoundAfter(verifyInterval/2), func() {
-		defer close(stopped)
-		for ctx.Err() == nil {
-			began := time.Now()
-			for _, t := range st.linkTrees() {
-				_ = t.verifyAccessed(ctx, st.stager.blobs, time.Time{})
-			}
-			select { // a step that keeps opening a large file gets no more than half of a processor for this
-			case <-time.After(untilRoundAfter(time.Since(began))):
-			case <-ctx.Done():
-			}
-		}
-	})
-	st.stopVerifying = sync.OnceFunc(func() {
-		if cancel(); !timer.Stop() {
-			<-stopped
-		}
-	})
-}
-
-// HeardClose reports whether the kernel has told that the stage's run closed a file of its delta.
-func (st *Stage) HeardClose() bool {
+// HeardOpen reports whether the kernel has told that the stage's run opened a file of its delta.
+func (st *Stage) HeardOpen() bool {
 	st.stager.opens.Drain()
-	t := st.delta
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return slices.ContainsFunc(slices.Collect(maps.Values(t.unverified)), func(last access) bool { return last.closed })
+	return len(st.delta.filesThat(st.mayHaveOpened)) > 0
 }
 
 // audit looks at every entry if the guard has missed events since the last look. Runs that end together share one.
-func (t *linkTree) audit(now guard.Coverage, ended time.Time) error {
+func (t *fileTree) audit(now guard.Coverage, ended time.Time) error {
 	t.auditing.Lock()
 	defer t.auditing.Unlock()
 	if now.Unbroken(t.audited) || t.auditBegan.After(ended) {

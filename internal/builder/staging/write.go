@@ -26,42 +26,47 @@ const (
 	parallelEntries = 8
 )
 
-// A linkTree is a layer or a delta as it lies on disk: directories of links to cached files, all watched by the guard.
-type linkTree struct {
-	root    string
-	changes []change
-	hold    *blobs.Hold
-	guard   *guard.Guard
+// A fileTree is a layer or a delta as it lies on disk: directories of copies of cached files, all watched by the guard.
+type fileTree struct {
+	root     string
+	changes  []change
+	guard    *guard.Guard
+	giveBack func() // its room in the cache's budget
 
-	mu         sync.Mutex
-	dirs       []linkedDirectory
-	unverified map[blobs.Key]access // the files that steps have opened or closed since they were last verified
+	mu    sync.Mutex
+	dirs  []watchedDirectory
+	files []*inputFile
 
 	auditing   sync.Mutex
 	audited    guard.Coverage // when the tree was last known to be whole
 	auditBegan time.Time      // of the last audit
 }
 
-// An access is the latest that has been heard of a file.
-type access struct {
-	closed bool
-	by     time.Time
+// An inputFile is one file of a fileTree.
+type inputFile struct {
+	*blobs.File
+	opened time.Time // no step has opened it later; guarded by fileTree.mu
 }
 
-type linkedDirectory struct {
+type watchedDirectory struct {
 	path    string
 	changes []change
 	unwatch func() // nil if it has no files
 }
 
-// writeLinks fills the empty directory dir. After an error, dir may hold some of it.
-func (s *Stager) writeLinks(ctx context.Context, dir string, changes []change, mkdir func(string) error) (*linkTree, error) {
-	hold, err := s.blobs.Acquire(ctx, appendFiles(nil, changes))
+// writeTree fills the empty directory dir. After an error, dir may hold some of it.
+func (s *Stager) writeTree(ctx context.Context, dir string, changes []change, mkdir func(string) error) (*fileTree, error) {
+	keys, bytes := appendFiles(nil, changes), int64(0)
+	hold, err := s.blobs.Acquire(ctx, keys)
 	if err != nil {
 		return nil, err
 	}
-	t := &linkTree{root: dir, changes: changes, hold: hold, guard: s.guard, unverified: map[blobs.Key]access{}, audited: s.guard.Coverage()}
-	w := writer{linkTree: t, turns: s.turns, mkdir: mkdir}
+	defer hold.Release()
+	for _, key := range keys {
+		bytes += key.Size + blockBytes
+	}
+	t := &fileTree{root: dir, changes: changes, guard: s.guard, giveBack: s.blobs.Lend(bytes), audited: s.guard.Coverage()}
+	w := writer{fileTree: t, hold: hold, turns: s.turns, mkdir: mkdir}
 	w.group.SetLimit(min(parallelWriters, priority.Processors-1))
 	turn := s.turns.Take(ctx)
 	err = w.fill(ctx, turn, dir, changes)
@@ -85,20 +90,23 @@ func (s *Stager) writeLinks(ctx context.Context, dir string, changes []change, m
 	return t, nil
 }
 
-func (t *linkTree) listener(changes []change) opens.Listener {
-	return func(name []byte, closed bool, by time.Time) {
+func (t *fileTree) listener(changes []change) opens.Listener {
+	return func(name []byte, own bool, by time.Time) {
+		if own { // as for verifying it
+			return
+		}
 		// Changes are sorted by name, but for the whiteouts, which come last.
 		at := sort.Search(len(changes), func(i int) bool { return changes[i].Kind == 0 || changes[i].Name >= string(name) })
 		if at < len(changes) && changes[at].Kind == content.KindFile {
 			t.mu.Lock()
 			defer t.mu.Unlock()
-			t.unverified[blobs.KeyOf(changes[at].Node)] = access{closed, by}
+			changes[at].file.opened = by
 		}
 	}
 }
 
-// release lets the builder remove the directories, and the cache evict the files. t may be nil.
-func (t *linkTree) release() {
+// release lets the builder remove the directories. t may be nil.
+func (t *fileTree) release() {
 	if t == nil {
 		return
 	}
@@ -107,11 +115,12 @@ func (t *linkTree) release() {
 			dir.unwatch()
 		}
 	}
-	t.hold.Release()
+	t.giveBack()
 }
 
 type writer struct {
-	*linkTree
+	*fileTree
+	hold  *blobs.Hold
 	turns *priority.Queue
 	mkdir func(string) error
 	group errgroup.Group
@@ -128,7 +137,7 @@ func (w *writer) fill(ctx context.Context, turn *priority.Turn, dir string, chan
 	}
 	w.guard.Watch(dir, guard.Growing)
 	w.mu.Lock()
-	w.dirs = append(w.dirs, linkedDirectory{path: dir, changes: changes})
+	w.dirs = append(w.dirs, watchedDirectory{path: dir, changes: changes})
 	w.mu.Unlock()
 	for i := range changes {
 		if err := turn.Yield(ctx); err != nil {
@@ -144,7 +153,12 @@ func (w *writer) fill(ctx context.Context, turn *priority.Turn, dir string, chan
 func (w *writer) write(ctx context.Context, turn *priority.Turn, path string, c *change) error {
 	switch c.Kind {
 	case content.KindFile:
-		return w.hold.Link(blobs.KeyOf(c.Node), path)
+		copied, err := w.hold.Copy(blobs.KeyOf(c.Node), path, func() error { return turn.Yield(ctx) })
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		c.file = &inputFile{File: copied}
+		w.files = append(w.files, c.file)
+		return err
 	case content.KindLink:
 		return writeLink(c.Target, path)
 	case content.KindDirectory:

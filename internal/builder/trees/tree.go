@@ -7,6 +7,7 @@ import (
 	"hash/fnv"
 	"math"
 	"strings"
+	"sync"
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/recipe"
@@ -35,7 +36,9 @@ type Tree struct {
 	Bytes    int64
 	Sketch   Sketch
 
-	longestPath int
+	longestPath  int
+	skeletonOnce sync.Once
+	skeleton     *Tree
 }
 
 // Empty is the tree of the empty directory.

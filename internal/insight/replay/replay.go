@@ -96,5 +96,5 @@ func (r *Replay) SameSystem(ctx context.Context) (bool, error) {
 		return false, err
 	}
 	digest, _ := watcher.Current()
-	return digest == r.task.Image, nil
+	return step.StampImage(digest) == r.task.Image, nil
 }

@@ -1,4 +1,4 @@
-package execute
+package shortage
 
 import (
 	"os"
@@ -22,7 +22,7 @@ func TestRefusedForksAreCountedInTheBuildersCgroupsAlone(t *testing.T) {
 	write("system/pids.events", "max 5000\n")
 	write("system/other/pids.events.local", "max 5000\n")
 	write("pids/old/pids.events", "max 300\n")
-	files := openForkRefusals(root, "8:pids:/old\n4:memory:/system/other\n0::/system/quarry\n")
+	files := forkRefusals(root, "8:pids:/old\n4:memory:/system/other\n0::/system/quarry\n")
 	if got := files.count(); got != 321 {
 		t.Errorf("counted %d", got)
 	}

@@ -1,0 +1,70 @@
+package execute
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"syscall"
+
+	"github.com/quarrylabs/quarry/internal/builder/shortage"
+	"github.com/quarrylabs/quarry/internal/sandbox"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// errDoubtful reports a run whose signs of a shortage fit what was measured, although none was seen. It makes no builder sick.
+var errDoubtful = errors.New("the builder may have run short")
+
+// outsideSignals are those with which a person or a daemon ends a process.
+var outsideSignals = []syscall.Signal{syscall.SIGKILL, syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP, syscall.SIGQUIT}
+
+// judge returns nil for a sound success, a *step.Failure for the step's own failure, and any other error for a run that the builder starved.
+func judge(exit sandbox.Exit, output *log, found shortage.Findings, limits sandbox.Limits) error {
+	saysFull := output.mentions(syscall.ENOSPC.Error())
+	// A reservation takes its room at once, or is refused without taking any.
+	reserves := (saysFull || output.mentions(syscall.EFBIG.Error())) && output.mentions("fallocate")
+	switch {
+	case exit.Ending == sandbox.LimitPassed:
+		return failure(step.LimitExceeded, exit, output)
+	case reserves && !saysFull:
+		return failure(step.LimitExceeded, limits.PassedDisk(), output)
+	case errors.Is(found.Shortage, shortage.ErrNoMemory) && !exit.Success(): // it may be the cause itself
+		return errors.Join(ownFailure(exit, output), ErrKilled)
+	case found.Shortage != nil:
+		return found.Shortage
+	case found.Blind && (saysFull || exit.Written > found.FreeBytes) || reserves && found.FreeBytes < limits.DiskBytes:
+		if exit.Success() || exit.Written > found.FreeBytes {
+			return fmt.Errorf("%w of room on its disk, which had %d KiB to spare", errDoubtful, found.FreeBytes>>10)
+		}
+	case exit.Success() && found.FreeProcesses < int64(limits.Processes) && couldNotFork(output):
+		return fmt.Errorf("%w of processes, with %d to spare", errDoubtful, found.FreeProcesses)
+	}
+	switch {
+	case exit.Success():
+		return nil
+	case exit.Ending != sandbox.TimedOut && (saysFull || wasKilled(exit, output) || couldNotFork(output)): // each may be the machine's doing
+		return errors.Join(ownFailure(exit, output), ErrKilled)
+	}
+	return ownFailure(exit, output)
+}
+
+// wasKilled also knows how a shell and GCC tell of a child's death.
+func wasKilled(exit sandbox.Exit, output *log) bool {
+	return slices.Contains(outsideSignals, exit.Signal) || slices.Contains(outsideSignals, syscall.Signal(exit.Code-128)) ||
+		output.mentions("killed signal terminated program", "terminated signal terminated program")
+}
+
+// couldNotFork knows how common programs tell of that.
+func couldNotFork(output *log) bool {
+	return output.mentions("cannot fork", "can't fork", "fork: resource temporarily unavailable", "posix_spawn: resource temporarily unavailable")
+}
+
+func ownFailure(exit sandbox.Exit, output *log) error {
+	if exit.Ending == sandbox.TimedOut {
+		return failure(step.Timeout, exit, output)
+	}
+	return failure(step.StepFailed, exit, output)
+}
+
+func failure(name step.FailureName, exit sandbox.Exit, output *log) error {
+	return &step.Failure{Name: name, Message: output.explain("the step " + exit.String())}
+}

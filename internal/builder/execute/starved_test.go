@@ -1,0 +1,131 @@
+package execute
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"sync"
+	"syscall"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/quarrylabs/quarry/internal/builder/shortage"
+	"github.com/quarrylabs/quarry/internal/insight/steplog"
+	"github.com/quarrylabs/quarry/internal/sandbox"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// onSmallDisk runs the test again in namespaces of its own, with a small tmpfs for its temporary files. It returns nil outside.
+func onSmallDisk(t *testing.T, options string) *rig {
+	const inside = "QUARRY_TEST_SMALL_DISK"
+	if os.Getenv(inside) != "" {
+		if err := unix.Mount("small", os.TempDir(), "tmpfs", 0, options); err != nil {
+			t.Fatal(err)
+		}
+		return newRig(t, 1<<30)
+	}
+	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$", "-test.timeout=5m")
+	child.Env = append(os.Environ(), inside+"=1", "TMPDIR="+t.TempDir())
+	child.SysProcAttr = &syscall.SysProcAttr{
+		Cloneflags:  syscall.CLONE_NEWUSER | syscall.CLONE_NEWNS,
+		UidMappings: []syscall.SysProcIDMap{{HostID: os.Geteuid(), Size: 1}},
+		GidMappings: []syscall.SysProcIDMap{{HostID: os.Getegid(), Size: 1}},
+	}
+	if output, err := child.CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, output)
+	}
+	return nil
+}
+
+func (r *rig) requireFault(script string) {
+	r.Helper()
+	_, err := r.try(shell(script, "out"))
+	if !errors.Is(err, shortage.ErrDiskFull) && !errors.Is(err, errDoubtful) {
+		r.Errorf("%s: got %v", script, err)
+	}
+}
+
+func TestASuccessThatMetAFullDiskIsAFault(t *testing.T) {
+	r := onSmallDisk(t, "size=32m,nr_inodes=2000")
+	if r == nil {
+		return
+	}
+	filler := os.TempDir() + "/filler"
+	if err := os.WriteFile(filler, make([]byte, 28<<20), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	r.requireFault("(head -c 8000000 /dev/zero >part || true; cat part; rm part) | wc -c >out")
+	r.requireFault("(head -c 8000000 /dev/zero >part || true; cat part; rm part) 2>/dev/null | wc -c >out")
+	r.requireFault("mkdir d; (cd d; seq 3000 | xargs touch || true); n=$(ls d | wc -l); rm -r d; echo $n >out")
+	r.output(shell("head -c 1000000 /dev/zero >out", "out"))
+}
+
+type onPrint func()
+
+func (f onPrint) Write(text []byte) (int, error) { f(); return len(text), nil }
+
+func TestAShortageThatANeighbourCausedCountsAfterItHasPassed(t *testing.T) {
+	r := onSmallDisk(t, "size=32m")
+	if r == nil {
+		return
+	}
+	filler := os.TempDir() + "/filler"
+	r.starting = func() { _ = os.WriteFile(filler, make([]byte, 32<<20), 0o600) }
+	// The step goes on only once there is room again.
+	const script = "head -c 100000 /dev/zero >part 2>/dev/null || true; echo tried; until echo >>probe; do sleep 0.01; done 2>/dev/null; wc -c <part >out"
+	makeRoom := onPrint(sync.OnceFunc(func() { _ = os.Remove(filler) }))
+	attempt, err := r.Run(t.Context(), r.taskOf(shell(script, "out"), nil), Hooks{Starting: r.starting, Printed: &steplog.Buffer{Echo: makeRoom}})
+	if attempt.Release(); !errors.Is(err, shortage.ErrDiskFull) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestARunIsJudgedByWhatWasMeasured(t *testing.T) {
+	const (
+		sound, fault, failed, again = "a success", "a fault", "a failure", "a failure with another try"
+		full, noFork                = "cat: write error: No space left on device", "sh: 0: Cannot fork"
+	)
+	limits := sandbox.Limits{DiskBytes: 1 << 30, Processes: 4096}
+	exited := func(code int) sandbox.Exit { return sandbox.Exit{Ending: sandbox.Exited, Code: code} }
+	type findings = shortage.Findings
+	roomy, tight := findings{FreeBytes: 400 << 20, FreeProcesses: 30000}, findings{FreeBytes: 1 << 20, FreeProcesses: 10, Blind: true}
+	for i, c := range []struct {
+		exit  sandbox.Exit
+		log   string
+		found findings
+		want  string
+	}{
+		{exited(0), full + noFork, roomy, sound},
+		{exited(1), full, roomy, again},
+		{exited(1), full, tight, again},
+		{exited(1), "", tight, failed},
+		{exited(0), "", tight, sound},
+		{exited(0), full, tight, fault},
+		{exited(0), noFork, tight, fault},
+		{sandbox.Exit{Ending: sandbox.Exited, Written: 2 << 20}, "", tight, fault},
+		{exited(0), "", findings{Shortage: shortage.ErrNoProcesses}, fault},
+		{exited(0), "", findings{Shortage: shortage.ErrNoMemory}, fault},
+		{exited(1), "", findings{Shortage: shortage.ErrNoMemory}, again},
+		{exited(1), "", findings{Shortage: shortage.ErrDiskFull}, fault},
+		{exited(0), "fallocate: fallocate failed: File too large", roomy, failed},
+		{sandbox.Exit{Ending: sandbox.Signalled, Signal: syscall.SIGTERM}, "", roomy, again},
+		{exited(128 + int(syscall.SIGHUP)), "", roomy, again},
+		{sandbox.Exit{Ending: sandbox.Signalled, Signal: syscall.SIGSEGV}, "", roomy, failed},
+	} {
+		output := &log{Buffer: new(steplog.Buffer)}
+		_, _ = output.Write([]byte(c.log))
+		err, got := judge(c.exit, output, c.found, limits), fault
+		switch _, own := errors.AsType[*step.Failure](err); {
+		case err == nil:
+			got = sound
+		case errors.Is(err, ErrKilled):
+			got = again
+		case own:
+			got = failed
+		}
+		if got != c.want {
+			t.Errorf("case %d is %s (%v), want %s", i, got, err, c.want)
+		}
+	}
+}

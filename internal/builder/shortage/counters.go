@@ -1,0 +1,68 @@
+package shortage
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+)
+
+// A counter is a number that the kernel keeps on one line of each of some files. They stay open.
+type counter struct {
+	files []*os.File
+	line  string // its first word
+}
+
+func (c counter) count() (total int64) {
+	var text [16 << 10]byte
+	for _, file := range c.files {
+		length, _ := file.ReadAt(text[1:], 0) // a file that cannot be read counts nothing
+		text[0] = '\n'
+		_, rest, _ := bytes.Cut(text[:1+length], []byte("\n"+c.line+" "))
+		var n int64
+		_, _ = fmt.Sscan(string(rest[:min(len(rest), 20)]), &n)
+		total += n
+	}
+	return total
+}
+
+// forkRefusals counts the forks that the builder's cgroups have refused.
+func forkRefusals(root, memberships string) counter {
+	// Where there are both, the second also counts the limits of other services below the cgroup.
+	return counter{openInCgroups(root, memberships, "pids", "pids.events.local", "pids.events"), "max"}
+}
+
+// memoryKills counts the processes that the kernel has killed for memory in the builder's
+// nearest cgroup that keeps such a count, or else on the machine.
+func memoryKills(root, memberships string) counter {
+	files := openInCgroups(root, memberships, "memory", "memory.events", "memory.oom_control")
+	if machine, err := os.Open("/proc/vmstat"); err == nil {
+		files = append(files, machine)
+	}
+	for _, outer := range files[min(1, len(files)):] {
+		_ = outer.Close()
+	}
+	return counter{files[:min(1, len(files))], "oom_kill"}
+}
+
+// openInCgroups opens the first of names in each cgroup, from the innermost on. It takes the lines of /proc/PID/cgroup, of either version.
+func openInCgroups(root, memberships, controller string, names ...string) (files []*os.File) {
+	for line := range strings.Lines(memberships) {
+		fields := strings.SplitN(strings.TrimSpace(line), ":", 3)
+		if len(fields) < 3 || fields[1] != "" && !slices.Contains(strings.Split(fields[1], ","), controller) {
+			continue
+		}
+		mount := filepath.Join(root, fields[1])
+		for dir := filepath.Join(mount, fields[2]); strings.HasPrefix(dir, mount); dir = filepath.Dir(dir) {
+			for _, name := range names {
+				if file, err := os.Open(filepath.Join(dir, name)); err == nil {
+					files = append(files, file)
+					break
+				}
+			}
+		}
+	}
+	return files
+}

@@ -1,0 +1,132 @@
+// Package shortage measures whether the machine ran short of anything while a step ran.
+//
+// A step may pass over a write or a fork that was refused, or a child that was killed, and exit with 0. Nothing tells
+// its parent of that. The kernel counts kills for memory, and the forks that a cgroup refuses. Room on the disk and for
+// processes is sampled while any step runs, the more often the less there is, and counts as gone a little before it is.
+package shortage
+
+import (
+	"cmp"
+	"errors"
+	"os"
+	"sync"
+	"time"
+)
+
+const (
+	shortestPause, longestPause = time.Millisecond, 10 * time.Millisecond
+	// A step takes no more than these in a millisecond.
+	fastestBytes, fastestInodes, fastestForks = 4 << 20, 512, 32
+	plenty                                    = 1 << 40
+)
+
+var (
+	// ErrNoProcesses reports that a fork was refused, or nearly, by a limit of the builder's and not of the step's.
+	ErrNoProcesses = errors.New("the builder ran out of processes: see its cgroup's pids.max, ulimit -u, kernel.pid_max and kernel.threads-max")
+	// ErrNoMemory reports a kill for memory beside a run, or in it.
+	ErrNoMemory = errors.New("the kernel killed a process for lack of memory")
+)
+
+// ownCounters are of this process.
+var ownCounters = sync.OnceValues(func() (refusals, kills counter) {
+	const root = "/sys/fs/cgroup"
+	memberships, _ := os.ReadFile("/proc/self/cgroup") // without cgroups there is no such limit
+	return forkRefusals(root, string(memberships)), memoryKills(root, string(memberships))
+})
+
+// A Meter is safe for concurrent use. It is busy only between a Begin and its end.
+type Meter struct {
+	dir             string
+	refusals, kills counter
+	limits          processLimits
+
+	mu       sync.Mutex
+	runs     map[*Findings]bool
+	sampling bool
+	last     sample
+}
+
+// NewMeter returns a Meter for steps that write below dir.
+func NewMeter(dir string) *Meter {
+	m := &Meter{dir: dir, limits: readProcessLimits(), runs: map[*Findings]bool{}}
+	m.refusals, m.kills = ownCounters()
+	return m
+}
+
+// Findings are what was measured during one run.
+type Findings struct {
+	// Shortage is ErrDiskFull, ErrNoProcesses or ErrNoMemory if one was seen, or why the disk could not be measured.
+	Shortage error
+	// FreeBytes is the room on the disk at the start, and FreeProcesses the least for processes.
+	FreeBytes, FreeProcesses int64
+	// Blind says that the disk had so little room that a step could have filled it, unseen, between two samples.
+	Blind bool
+}
+
+// A sample is the room beyond the reserves.
+type sample struct {
+	at                       time.Time
+	bytes, inodes, processes int64
+}
+
+// lasts returns how long the disk's room lasts at least.
+func (s sample) lasts() time.Duration {
+	return time.Duration(min(s.bytes/fastestBytes, s.inodes/fastestInodes)) * time.Millisecond
+}
+
+// Begin follows a run until end is called.
+func (m *Meter) Begin() (end func() Findings) {
+	refusals, kills := m.refusals.count(), m.kills.count()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	shortage := m.measure()
+	found := &Findings{Shortage: shortage, FreeBytes: m.last.bytes, FreeProcesses: m.last.processes}
+	if m.runs[found] = true; !m.sampling {
+		m.sampling = true
+		go m.keepSampling()
+	}
+	return func() Findings {
+		m.mu.Lock()
+		_ = m.measure()
+		delete(m.runs, found)
+		m.mu.Unlock()
+		if m.refusals.count() > refusals {
+			found.Shortage = cmp.Or(found.Shortage, ErrNoProcesses)
+		}
+		if m.kills.count() > kills {
+			found.Shortage = cmp.Or(found.Shortage, ErrNoMemory)
+		}
+		return *found
+	}
+}
+
+func (m *Meter) keepSampling() {
+	for pause := shortestPause; ; {
+		time.Sleep(pause)
+		m.mu.Lock()
+		if m.sampling = len(m.runs) > 0; !m.sampling {
+			m.mu.Unlock()
+			return
+		}
+		_ = m.measure()
+		lasts := min(m.last.lasts(), time.Duration(min(m.last.processes/fastestForks, plenty))*time.Millisecond)
+		pause = max(shortestPause, min(lasts/16, longestPause))
+		m.mu.Unlock()
+	}
+}
+
+// measure takes a sample, with m.mu held, and notes it for every run.
+func (m *Meter) measure() (shortage error) {
+	now := sample{processes: m.limits.room()}
+	if now.bytes, now.inodes, shortage = measureDisk(m.dir); now.processes < 0 {
+		shortage = cmp.Or(shortage, ErrNoProcesses)
+	}
+	now.at = time.Now()
+	blind := now.at.Sub(m.last.at) > min(m.last.lasts(), now.lasts())
+	for found := range m.runs {
+		found.Shortage, found.Blind = cmp.Or(found.Shortage, shortage), found.Blind || blind
+		found.FreeProcesses = min(found.FreeProcesses, now.processes)
+	}
+	m.last = now
+	return shortage
+}

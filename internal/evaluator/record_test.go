@@ -1,0 +1,23 @@
+package evaluator_test
+
+import (
+	"testing"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/evaluator"
+	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+func TestOnlyAFinishedBuildKeepsTheImageOfAnotherBehaviour(t *testing.T) {
+	old := content.Sum([]byte("system"))
+	current := step.StampImage(old)
+	record := &wire.Build{Images: []*wire.PlatformImage{{Platform: "current", Image: current[:]}, {Platform: "old", Image: old[:]}}}
+	if images := evaluator.RequestOf(record).Images; len(images) != 1 || images["current"] != current {
+		t.Errorf("an unfinished build has %v", images)
+	}
+	record.Result = &wire.BuildResult{}
+	if images := evaluator.RequestOf(record).Images; images["old"] != old || images["current"] != current {
+		t.Errorf("a finished build has %v", images)
+	}
+}

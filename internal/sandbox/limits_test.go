@@ -1,0 +1,86 @@
+package sandbox
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Each script passes over a refusal, and cleans up before it ends.
+func TestALimitNeverCutsAResultShort(t *testing.T) {
+	f := start(t, Config{Limits: Limits{MemoryBytes: 4 << 20, DiskBytes: 2 << 20, Processes: 8}})
+	for script, want := range map[string]string{
+		`(head -c 5000000 /dev/zero >/tmp/x) 2>/dev/null; wc -c </tmp/x; rm /tmp/x`:             "5000000",
+		`{ head -c 3000000 /dev/zero >x; } 2>/dev/null; wc -c <x; rm x`:                         "3000000",
+		`{ truncate -s 1T x; } 2>/dev/null; stat -c %s x; rm x`:                                 "1099511627776",
+		`{ fallocate -l 3000000 x; } 2>/dev/null; stat -c %s x; rm x`:                           "3000000",
+		`(for i in $(seq 330); do echo; sleep 0.3 >/dev/null & done; wait) 2>/dev/null | wc -l`: "330",
+	} {
+		spec := f.shell(script)
+		spec.Timeout = time.Minute
+		if exit, output := f.run(spec); exit.Ending != LimitPassed && (!exit.Success() || output != want) {
+			t.Errorf("%s: %v, and printed %q", script, exit, output)
+		}
+	}
+}
+
+func TestOneReservationCannotFillTheDisk(t *testing.T) {
+	f := start(t, Config{})
+	// No call could take any room if it got through: the descriptor is not open for writing.
+	const try = `perl -e 'syscall(%d, 0, %d, 0, %d); print "$!\n"'`
+	for _, c := range []struct {
+		mode, bytes int64
+		want        string
+	}{{0, f.config.Reservable + 1, "File too large"}, {0, 1 << 60, "File too large"}, {0, f.config.Reservable, "Bad file descriptor"}, {3, 1 << 60, "Bad file descriptor"}} {
+		f.expect(f.shell(fmt.Sprintf(try, unix.SYS_FALLOCATE, c.mode, c.bytes)), c.want)
+	}
+}
+
+func init() {
+	roles["nest"] = func(dir string) {
+		s, err := Start(Config{Dir: dir, Limits: Limits{DiskBytes: 2 << 20}})
+		if err != nil {
+			panic(err)
+		}
+		defer release(s)
+		upper := dir + "/upper"
+		fmt.Println(os.Mkdir(upper, 0o755))
+		fmt.Println(s.Run(context.Background(), Spec{Upper: upper, Work: dir, Argv: []string{"/usr/bin/perl", "-e", "mkdir(q(d)) && chdir(q(d)) || die for 1..1000; chmod 0, q(.)"}}))
+		fmt.Println(Unlock(upper), RemoveAll(upper))
+	}
+	roles["limits"] = func(dir string) {
+		s, err := Start(Config{Dir: dir})
+		if err == nil {
+			defer release(s)
+			_, err = s.Run(context.Background(), Spec{Upper: dir, Work: dir, Output: os.Stdout, Argv: []string{"/bin/sh", "-c", "ulimit -s; ulimit -f"}})
+		}
+		fmt.Println(err)
+	}
+}
+
+// under runs a role after a shell command.
+func under(t *testing.T, command, role string) string {
+	output, _ := exec.CommandContext(t.Context(), "sh", "-ec", command+`; exec "$@"`, "sh", self(t), role, t.TempDir()).CombinedOutput()
+	return string(output)
+}
+
+func TestATreeDeeperThanTheDescriptorsIsMeasuredAndRemoved(t *testing.T) {
+	if got := under(t, "ulimit -n 128", "nest"); got != "<nil>\npassed its limit of 2 MiB of disk <nil>\n<nil> <nil>\n" {
+		t.Errorf("%.500s", got)
+	}
+}
+
+func TestTheBuildersUlimitsReachNoStep(t *testing.T) {
+	if got := under(t, "ulimit -S -s 4096; ulimit -S -f 2000000", "limits"); got != "8192\nunlimited\n<nil>\n" {
+		t.Errorf("under soft limits: %s", got)
+	}
+	if got := under(t, "ulimit -f 2000000", "limits"); !strings.Contains(got, "ulimit -f") {
+		t.Errorf("under a hard limit: %s", got)
+	}
+}
