@@ -28,6 +28,8 @@ import (
 	"github.com/quarrylabs/quarry/internal/membership/trust"
 	"github.com/quarrylabs/quarry/internal/monitor"
 	"github.com/quarrylabs/quarry/internal/rpc"
+	"github.com/quarrylabs/quarry/internal/sandbox"
+	"github.com/quarrylabs/quarry/internal/sandbox/image"
 	"github.com/quarrylabs/quarry/internal/scheduler"
 	"github.com/quarrylabs/quarry/internal/version"
 )
@@ -97,6 +99,10 @@ func newLogger(config *cluster.NodeConfig, to io.Writer) *slog.Logger {
 func runNode(ctx context.Context, config *cluster.NodeConfig, path string) error {
 	// A panic would exit with 2, which tells a supervisor that starting again is of no use. This ends it by SIGABRT.
 	debug.SetTraceback("crash")
+	// It holds a credential, and a builder may share the machine and the user with a node of any role.
+	if err := sandbox.CheckHidden(path, image.SystemPaths()); err != nil {
+		return usageErrorf("%w", err)
+	}
 	lock, err := cluster.LockDir(config.Dir)
 	if err != nil {
 		return fmt.Errorf(`setting "dir": %w`, err)
