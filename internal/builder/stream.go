@@ -59,9 +59,8 @@ func (b *builder) converse(ctx context.Context, conn *grpc.ClientConn) error {
 		defer func() { <-spoken }()
 	}
 	for err == nil {
-		var message *wire.LeaderMessage
-		if message, err = stream.Recv(); err == nil {
-			silence.Reset(maxSilence)
+		message := &wire.LeaderMessage{}
+		if err = wire.ReceivePieces(timedStream{stream, silence}, message, func() {}); err == nil {
 			b.attending.Store(true)
 			b.update(func() {
 				b.apply(b.table.Receive(message))
@@ -81,20 +80,32 @@ func (b *builder) converse(ctx context.Context, conn *grpc.ClientConn) error {
 	return context.Cause(ctx)
 }
 
+// A timedStream runs its timer only while it waits for a piece, and so not while a large message is decoded.
+type timedStream struct {
+	wire.Dispatch_WorkClient
+	silence *time.Timer
+}
+
+func (s timedStream) Recv() (*wire.Piece, error) {
+	s.silence.Reset(maxSilence)
+	defer s.silence.Stop()
+	return s.Dispatch_WorkClient.Recv()
+}
+
 // speak batches by itself: news that arrives during one Send goes in the next.
-func (b *builder) speak(ctx context.Context, stream grpc.BidiStreamingClient[wire.BuilderMessage, wire.LeaderMessage]) {
+func (b *builder) speak(ctx context.Context, stream wire.Dispatch_WorkClient) {
 	ticker := time.NewTicker(heartbeat)
 	defer ticker.Stop()
 	for due := true; ; {
 		var message *wire.BuilderMessage
-		b.mu.Lock()
-		if due || b.table.HasNews() || len(b.excerpts) > 0 {
-			message = b.table.Next()
-			message.Rot = b.rot.message()
-			message.Logs, b.excerpts = b.excerpts, nil
-		}
-		b.mu.Unlock()
-		if message != nil && stream.Send(message) != nil {
+		b.update(func() { // which signals any news that is left over
+			if due || b.table.HasNews() || len(b.excerpts) > 0 {
+				message = b.table.Next()
+				message.Rot = b.rot.message()
+				message.Logs, b.excerpts = b.excerpts, nil
+			}
+		})
+		if message != nil && wire.SendInPieces(stream, message) != nil {
 			return // Recv has the reason
 		}
 		select {

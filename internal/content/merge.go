@@ -208,9 +208,10 @@ func (m *merger) makeDirectory(base *Directory, entries []Entry) (Node, error) {
 	return Node{Ref: ref, Kind: KindDirectory}, nil
 }
 
+const plainEntryBytes = 128
+
 // weight counts an entry with a long name or target as several.
 func weight(directory *Directory) int {
-	const plainEntryBytes = 128
 	return max(len(directory.Entries), int(directory.Size/plainEntryBytes))
 }
 
@@ -218,6 +219,9 @@ func (m *merger) pushChildren(c *claim) {
 	if c.rest != "" {
 		name, rest, _ := strings.Cut(c.rest, "/")
 		m.stack = append(m.stack, claim{name: name, rest: rest, node: c.node})
+		if rest == "" {
+			m.work += len(c.node.Target) / plainEntryBytes
+		}
 		return
 	}
 	if c.node.Ref == Empty {

@@ -133,7 +133,7 @@ func (d *Dispatcher) honour(p *pool, b *builder) {
 	if (b.Resting() || !r.task.fits(b)) && len(p.Free) > 0 {
 		chosen = r.task.soonest()
 	}
-	if chosen != nil && !chosen.Resting() && r.task.fits(chosen) {
+	if chosen != nil && !chosen.Resting() && !d.isShyOf(r.task, chosen) && r.task.fits(chosen) {
 		release(p, b)
 		d.lease(r.task, r.share, chosen, false)
 	}

@@ -128,15 +128,25 @@ func (d *Dispatcher) abort(a *attempt) {
 	}
 }
 
-// lose gives up on an attempt whose builder has died or forgotten it.
-func (d *Dispatcher) lose(a *attempt) {
+// hasArrived reports whether the builder has said that it has the lease.
+func (d *Dispatcher) hasArrived(a *attempt) bool {
+	return a.name.term != d.config.Term || a.name.serial <= a.builder.Work.received
+}
+
+// lose gives up on an attempt. A builder that has died may have had no time to say that the lease arrived.
+func (d *Dispatcher) lose(a *attempt, died bool) {
 	delete(a.builder.Work.attempts, a.name)
 	a.occupy(0)
 	if a.proposed {
 		return // the ledger's verdict will settle it
 	}
 	if t := a.detach(); t != nil {
-		t.losses++
+		if died || d.hasArrived(a) {
+			t.losses += count(d.countsAgainst(t, a.builder))
+			t.unreached.count, t.unreached.time = 0, 0
+		} else {
+			d.neverArrived(t, a)
+		}
 		d.retryIfIdle(t)
 	}
 }
@@ -154,7 +164,7 @@ func (d *Dispatcher) dropStuck(b *builder) {
 	for _, a := range stuck {
 		d.Fleet.Blame(b)
 		d.Fleet.Outbox(b).Aborts = append(d.Fleet.Outbox(b).Aborts, a.name.wire())
-		d.lose(a)
+		d.lose(a, true)
 	}
 }
 

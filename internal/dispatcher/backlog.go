@@ -54,7 +54,7 @@ type Backlog struct {
 func (d *Dispatcher) Backlog(user string) Backlog {
 	backlog := Backlog{Steps: d.waiting}
 	var largest *pool
-	for _, p := range d.Fleet.Pools {
+	for _, p := range d.Fleet.Staffed {
 		if largest == nil || p.Slots > largest.Slots {
 			largest = p
 		}

@@ -23,6 +23,7 @@ type builderWork struct {
 	attempts    map[leaseName]*attempt
 	short       int // of the steps that use its slots, those that shortStep chose
 	reservation reservation
+	received    uint64 // the serial of the latest lease of this term that it has
 }
 
 func attemptsOn(b *builder) []*attempt {
@@ -45,7 +46,7 @@ func (d *Dispatcher) Connect(name string, connection fleet.Connection, hello *wi
 	}
 	for _, a := range attemptsOn(b) {
 		if !restated[a.name] {
-			d.lose(a)
+			d.lose(a, !hello.GetReconnected())
 		}
 	}
 	for _, lease := range hello.GetRunning() {
@@ -59,6 +60,9 @@ func (d *Dispatcher) Receive(connection fleet.Connection, message *wire.BuilderM
 	b := d.Fleet.Hear(connection, message)
 	if b == nil {
 		return
+	}
+	if name := message.GetReceived(); name.GetTerm() == d.config.Term {
+		b.Work.received = name.GetSerial()
 	}
 	for _, name := range message.GetStoring() {
 		if a := b.Work.attempts[toLeaseName(name)]; a != nil {
@@ -89,9 +93,9 @@ func (e employer) Left(b *builder, p *pool) {
 	}
 }
 
-func (e employer) Lost(b *builder) {
+func (e employer) Lost(b *builder, died bool) {
 	for _, a := range attemptsOn(b) {
-		e.lose(a)
+		e.lose(a, died)
 	}
 }
 

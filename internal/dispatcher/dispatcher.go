@@ -107,7 +107,7 @@ func (d *Dispatcher) Tick(elapsed time.Duration) {
 func (d *Dispatcher) Flush() Effects {
 	d.Fleet.PublishImages()
 	if d.Fleet.Expected() == 0 {
-		for _, p := range d.Fleet.Pools {
+		for _, p := range d.Fleet.Staffed {
 			d.assign(p)
 			d.yieldAudits(p)
 		}

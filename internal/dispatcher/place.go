@@ -22,8 +22,11 @@ func (d *Dispatcher) describe(t *task) *placement.Step {
 // place returns the builder on which t should run, or which it should reserve, or for
 // which it should wait, as ahead others already do.
 func (d *Dispatcher) place(t *task, s *share, ahead int) (b *builder, wait bool) {
-	if len(t.avoids) > 0 {
-		b = t.elsewhere()
+	if len(t.spoilers) > 0 {
+		if b = t.elsewhere(); b == nil && d.now < t.shyUntil {
+			b = t.leastTried()
+			wait = b != nil && !b.Available()
+		}
 	} else {
 		options := d.options(t)
 		if options.Ahead = ahead; t.awaited != nil {
@@ -58,10 +61,10 @@ func (d *Dispatcher) options(t *task) placement.Options {
 	return options
 }
 
-// elsewhere returns, among the builders with room that a step does not avoid, the best.
+// elsewhere returns, among the builders with room that have not spoiled a step, the best.
 func (t *task) elsewhere() (best *builder) {
 	for _, b := range t.pool.Free {
-		if t.fits(b) && !slices.Contains(t.avoids, b) && (best == nil || b.Before(best)) {
+		if t.fits(b) && !slices.Contains(t.spoilers, b) && (best == nil || b.Before(best)) {
 			best = b
 		}
 	}

@@ -1,6 +1,7 @@
 package dispatcher
 
 import (
+	"strings"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/dispatcher/fleet"
@@ -10,6 +11,9 @@ import (
 
 // NoBuilderAfter is how long a step may wait for a builder that could run it.
 const NoBuilderAfter = 60 * time.Second
+
+// MaxUnknownPlatforms bounds the platforms that no builder has ever had, for which one build may wait.
+const MaxUnknownPlatforms = 256
 
 type pool = fleet.Pool[builderWork, poolWork]
 
@@ -23,6 +27,22 @@ type poolWork struct {
 	parked    []*task       // oldest first
 	reserving []*builder
 	audits    audits
+}
+
+// refusesPlatform reports whether a want is for one unknown platform too many.
+func (d *Dispatcher) refusesPlatform(b *build, want step.Want) bool {
+	platform, _ := want.Command.Placement()
+	if b.unknownPlatforms[platform] || d.Fleet.Knows(platform) {
+		return false
+	}
+	if len(b.unknownPlatforms) == MaxUnknownPlatforms {
+		return true
+	}
+	if b.unknownPlatforms == nil {
+		b.unknownPlatforms = map[string]bool{}
+	}
+	b.unknownPlatforms[strings.Clone(platform)] = true
+	return false
 }
 
 func (d *Dispatcher) unpark(p *pool) {
@@ -63,6 +83,6 @@ func (t *task) whyNoBuilder() *step.Failure {
 	case p.Widest > 0:
 		return step.Fail(step.NoBuilder, "the step needs %d cpus, and the largest builder of platform %q has %d slots", t.cpus, name, p.Widest)
 	default:
-		return step.Fail(step.NoBuilder, "platform %q has had no working builder for %s", name, NoBuilderAfter)
+		return step.Fail(step.NoBuilder, "platform %.200q has had no working builder for %s", name, NoBuilderAfter)
 	}
 }

@@ -52,8 +52,7 @@ func (d *Dispatcher) report(b *builder, report *wire.Report) {
 	case t == nil:
 	case a.doubted:
 		d.retryIfIdle(t)
-	case report.GetKilled() && t.kills < MaxKills-1:
-		t.kills, t.avoids = t.kills+1, append(t.avoids, b)
+	case report.GetKilled() && d.survivesKill(t, b):
 		d.retryIfIdle(t)
 	case t.spec == nil:
 		// Kept for the builds that were waiting under the last leader, until they ask again.
@@ -64,6 +63,11 @@ func (d *Dispatcher) report(b *builder, report *wire.Report) {
 	default:
 		d.conclude(t, step.Answer{Failure: failure})
 	}
+}
+
+func (d *Dispatcher) survivesKill(t *task, b *builder) bool {
+	t.kills += count(d.countsAgainst(t, b))
+	return t.kills < MaxKills
 }
 
 func (d *Dispatcher) acknowledge(b *builder, name leaseName, stale bool) {
@@ -179,10 +183,10 @@ func (d *Dispatcher) fault(a *attempt, t *task, fault *wire.Fault) {
 	default:
 		spoiled, name := &t.losses, step.BuilderLost
 		if stalled {
-			spoiled, name, t.avoids = &t.stalls, step.CacheUnavailable, append(t.avoids, b)
+			spoiled, name = &t.stalls, step.CacheUnavailable
 		}
 		// A builder that was known to be sick says nothing about the step, unless there are no others.
-		*spoiled += count(!a.onSuspect || !slices.ContainsFunc(t.pool.Members, func(b *builder) bool { return !b.Suspect() }))
+		*spoiled += count(d.countsAgainst(t, b) && (!a.onSuspect || !slices.ContainsFunc(t.pool.Members, func(b *builder) bool { return !b.Suspect() })))
 		if *spoiled >= MaxLosses {
 			d.conclude(t, step.Answer{Failure: step.Fail(name, "%d builders in turn could not see this step through; the last said: %s", MaxLosses, fault.GetMessage())})
 		} else {

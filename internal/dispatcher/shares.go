@@ -64,7 +64,7 @@ func (d *Dispatcher) shortStep(s *share, b *builder) *task {
 	}
 	var best claim
 	for c := range s.Short(shortSample, d.serial) {
-		if t := c.Step; t.fits(b) && len(t.avoids) == 0 && (best.Step == nil || c.Remaining < best.Remaining) {
+		if t := c.Step; t.fits(b) && len(t.spoilers) == 0 && (best.Step == nil || c.Remaining < best.Remaining) {
 			best = c
 		}
 	}

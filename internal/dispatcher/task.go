@@ -44,13 +44,13 @@ type task struct {
 	waiters  []waiter        // dropped builds stay in the list
 	needed   int             // waiters that are not dropped
 	attempts []*attempt
-	losses   int           // attempts that their builder did not see through
-	recalls  int           // attempts that their builder gave back
-	kills    int           // attempts that SIGKILL ended
-	stalls   int           // attempts that waited in vain for the cache
-	avoids   []*builder    // where it was killed, or waited
-	failure  *step.Failure // reported before any build had asked again
-	run      *step.Run     // of its latest attempt
+	losses   int // attempts that their builder did not see through
+	recalls  int // attempts that their builder gave back
+	kills    int // attempts that SIGKILL ended
+	stalls   int // attempts that waited in vain for the cache
+	blame
+	failure *step.Failure // reported before any build had asked again
+	run     *step.Run     // of its latest attempt
 }
 
 type waiter struct {
@@ -59,24 +59,25 @@ type waiter struct {
 }
 
 type build struct {
-	id, user   string
-	inherited  bool // accepted under an earlier leader
-	dropped    bool
-	restating  bool // see Restate
-	restarting bool // a BuildRestarted is on its way into the ledger
-	shares     []*share
-	tasks      []*task
-	running    int
-	started    []*task // all that are running, and some that were
-	parked     []*task // see noteParked
-	added      time.Duration
-	inLine     inLine
-	chain      time.Duration                // see Chain
-	slackEnds  time.Duration                // see patience
-	longest    *task                        // whose path gave slackEnds
-	bookings   map[string]placement.Booking // by step name
-	answers    []*step.Answer
-	timing     *wire.Timing // of the steps that were run at its turn
+	id, user         string
+	inherited        bool // accepted under an earlier leader
+	dropped          bool
+	restating        bool // see Restate
+	restarting       bool // a BuildRestarted is on its way into the ledger
+	shares           []*share
+	tasks            []*task
+	running          int
+	started          []*task         // all that are running, and some that were
+	parked           []*task         // see noteParked
+	unknownPlatforms map[string]bool // see refusesPlatform
+	added            time.Duration
+	inLine           inLine
+	chain            time.Duration                // see Chain
+	slackEnds        time.Duration                // see patience
+	longest          *task                        // whose path gave slackEnds
+	bookings         map[string]placement.Booking // by step name
+	answers          []*step.Answer
+	timing           *wire.Timing // of the steps that were run at its turn
 }
 
 // AddBuild admits a build's wants. An inherited build was accepted under an
@@ -129,6 +130,12 @@ func (d *Dispatcher) Want(buildID string, wants []step.Want) {
 				d.answer(b, &step.Answer{ID: want.ID, Entry: entry})
 				continue
 			}
+		}
+		if d.refusesPlatform(b, want) {
+			failure := step.Fail(step.LimitExceeded, "the build's steps name more than %d platforms that no builder has", MaxUnknownPlatforms)
+			failure.ID = want.ID
+			d.answer(b, &step.Answer{ID: want.ID, Failure: failure})
+			continue
 		}
 		if t == nil {
 			t = d.newTask(key)

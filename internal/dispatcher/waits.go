@@ -127,7 +127,7 @@ func (d *Dispatcher) Obstacles(buildID string) (waits []*wire.Wait) {
 		wait.Waited = (d.now - t.since).Microseconds()
 		waits = append(waits, wait)
 	}
-	for _, p := range d.Fleet.Pools {
+	for _, p := range d.Fleet.Staffed {
 		for _, holder := range p.Work.reserving {
 			if r := holder.Work.reservation; r.task.state == reserved && slices.ContainsFunc(r.task.waiters, func(w waiter) bool { return w.build == b }) {
 				wait := r.task.wait(wire.WaitWideStep, "it needs %d slots at once; %s is kept for it, and has %d free", r.slots, holder.Name, holder.Free())

@@ -17,7 +17,9 @@ const (
 	ownBuilds = 64
 )
 
-func (b *Build) needsEvaluator() bool { return b.evaluator == nil && !b.finishing }
+func (l *Leader) needsEvaluator(b *Build) bool {
+	return b.evaluator == nil && !b.finishing && !l.trial.held[b]
+}
 
 // busy counts the builds that wait for no builder, and so may be fetching.
 func (e *Evaluator) busy() int { return max(e.load.Busy, e.starting) }
@@ -78,7 +80,7 @@ func (l *Leader) choose(b *Build, may func(*Evaluator) bool) (best *Evaluator) {
 			continue
 		}
 		if best == nil || cmp.Or(
-			cmp.Compare(e.trouble, best.trouble), cmp.Compare(l.cost(e), l.cost(best)),
+			cmp.Compare(e.trouble, best.trouble), cmp.Compare(e.diedUnder(b), best.diedUnder(b)), cmp.Compare(l.cost(e), l.cost(best)),
 			cmp.Compare(len(e.builds)*best.load.Processors, len(best.builds)*e.load.Processors),
 		) < 0 {
 			best = e
@@ -100,7 +102,7 @@ func (l *Leader) place(b *Build) {
 func (l *Leader) assignWaiting() {
 	for ; len(l.unassigned) > 0; l.unassigned = l.unassigned[1:] {
 		b := l.unassigned[0]
-		if !b.needsEvaluator() {
+		if !l.needsEvaluator(b) {
 			continue
 		}
 		anyFit := !b.homeOnly && slices.ContainsFunc(l.evaluators, func(e *Evaluator) bool { return e.serves() && e.trouble == 0 })
@@ -152,6 +154,7 @@ func (l *Leader) assign(b *Build, e *Evaluator) {
 	if b.assigned {
 		l.Dispatcher.Restate(b.Record.GetId())
 	}
+	l.allow(e)
 	b.evaluator, b.assigned, b.starting, e.builds[b.handle()] = e, true, true, b
 	b.Status = shard.Status{Progress: b.Status.Progress}
 	e.starting++

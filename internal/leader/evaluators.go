@@ -44,6 +44,7 @@ type Evaluator struct {
 	probation   time.Duration  // that is left
 	relapses    int            // in this probation
 	lost        []shard.Handle // the builds that were taken from it on its last stream
+	deaths      [][]shard.Mark // as it last told
 	*connection                // nil between streams
 }
 
@@ -55,6 +56,7 @@ type connection struct {
 	load      shard.Load
 	heard     time.Duration
 	sent      uint64 // orders
+	allowance int64  // as it was last told
 	// At caughtUp it had all the facts and orders of the time before. The targets are those of that moment.
 	caughtUp                  time.Duration
 	targetFacts, targetOrders uint64
@@ -78,7 +80,7 @@ func (l *Leader) ConnectEvaluator(name string, stream EvaluatorStream) (e *Evalu
 	e.connection = &connection{stream: stream, builds: map[shard.Handle]*Build{}}
 	// It says what it holds only once its ledger has caught up, which fetching for those very builds may prevent.
 	for _, handle := range e.lost {
-		if b := l.handles[handle]; b == nil || !b.needsEvaluator() {
+		if b := l.handles[handle]; b == nil || !l.needsEvaluator(b) {
 			e.outbox().Dropped = append(e.outbox().Dropped, handle)
 		}
 	}
@@ -143,10 +145,14 @@ func (l *Leader) Report(e *Evaluator, stream EvaluatorStream, report *shard.Repo
 	}
 	if e.load, e.heard = report.Load, l.now; !e.greeted {
 		e.greeted, e.caughtUp = true, l.now
+		l.hearDeaths(e, report.Deaths)
 		l.adopt(e, report.Holding)
 	}
 	for i := range report.Updates {
 		if b := e.builds[report.Updates[i].Build]; b != nil && !b.finishing {
+			if update := &report.Updates[i]; l.config.AtWork != nil && (len(update.Wants)+len(update.Upcoming) > 0 || update.Result != nil) {
+				l.config.AtWork(shard.MarkOf(b.Record))
+			}
 			l.update(b, &report.Updates[i])
 		}
 		e.taken += len(report.Updates[i].Wants)
@@ -161,7 +167,7 @@ func (l *Leader) Report(e *Evaluator, stream EvaluatorStream, report *shard.Repo
 func (l *Leader) adopt(e *Evaluator, holding []shard.Handle) {
 	blind := l.isBlind(e)
 	for _, handle := range holding {
-		if b := l.handles[handle]; b != nil && b.needsEvaluator() && !blind && (e.own || !b.homeOnly) {
+		if b := l.handles[handle]; b != nil && l.needsEvaluator(b) && !blind && (e.own || !b.homeOnly) {
 			l.assign(b, e)
 			b.started()
 		} else {
@@ -208,6 +214,9 @@ func (l *Leader) checkEvaluators() {
 			e.trouble, e.probation = maxTrouble, probation
 			l.dismiss(e)
 			continue
+		}
+		if e.allowance != 0 {
+			l.allow(e)
 		}
 		if l.verify(e.connection); e.own {
 			l.shed(e)

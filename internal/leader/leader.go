@@ -58,6 +58,8 @@ type Config struct {
 	Retention  time.Duration
 	MaxBuilds  int
 	StepsBytes int64 // the memory for steps that wait
+	// AtWork, if set, hears of each build whose news the leader is about to take.
+	AtWork func(shard.Mark)
 }
 
 // A Leader belongs to one loop, which calls Flush after each batch of other calls.
@@ -79,6 +81,7 @@ type Leader struct {
 
 	evaluators []*Evaluator // in order, since maps have none
 	unassigned []*Build
+	trial      trial
 	builders   map[fleet.Connection]BuilderStream
 
 	gate        *admission.Gate
@@ -118,6 +121,7 @@ func (l *Leader) Tick() {
 	l.Dispatcher.Tick(TickInterval)
 	l.timekeeper.tick()
 	l.checkEvaluators()
+	l.tryNext()
 	l.noteLine()
 }
 

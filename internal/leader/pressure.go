@@ -43,3 +43,10 @@ func (l *Leader) least(measure func(*Evaluator) float64) (least float64) {
 	}
 	return least
 }
+
+// allow tells an evaluator of its part of the memory for steps that wait.
+func (l *Leader) allow(e *Evaluator) {
+	if allowance := l.config.StepsBytes / int64(len(l.evaluators)); allowance != e.allowance {
+		e.allowance, e.outbox().Allowance = allowance, allowance
+	}
+}

@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/evaluator"
@@ -120,8 +119,8 @@ func (s *scheduler) report(ctx context.Context, stream *shardStream, send func(*
 
 // Evaluate implements wire.EvaluationServer.
 func (s *scheduler) Evaluate(call wire.Evaluation_EvaluateServer) error {
-	hello, err := call.Recv()
-	if err != nil {
+	hello := &wire.EvaluatorOrders{}
+	if err := wire.ReceivePieces(call, hello, func() {}); err != nil {
 		return err
 	}
 	ctx, hangUp := context.WithCancel(call.Context())
@@ -133,26 +132,15 @@ func (s *scheduler) Evaluate(call wire.Evaluation_EvaluateServer) error {
 	// Neither Recv nor Send heeds ctx, but both end when this call returns.
 	go func() {
 		defer hangUp()
-		for message, err := call.Recv(); err == nil; message, err = call.Recv() {
+		for message := (&wire.EvaluatorOrders{}); wire.ReceivePieces(call, message, func() {}) == nil; message = (&wire.EvaluatorOrders{}) {
 			s.shard.Receive(stream, shard.ToOrders(message))
 		}
 	}()
 	go func() {
 		defer hangUp()
 		var encoder shard.Encoder
-		_ = s.report(ctx, stream, func(report *shard.Report) error { return sendInPieces(call, encoder.Encode(report)) }) // the leader calls again
+		_ = s.report(ctx, stream, func(report *shard.Report) error { return wire.SendInPieces(call, encoder.Encode(report)) }) // the leader calls again
 	}()
 	<-ctx.Done()
 	return status.Error(codes.Unavailable, "the scheduler gave up on this stream")
-}
-
-func sendInPieces(call wire.Evaluation_EvaluateServer, report *wire.EvaluatorReport) error {
-	data, err := proto.Marshal(report)
-	for ; err == nil && len(data) > pieceBytes; data = data[pieceBytes:] {
-		err = call.Send(&wire.ReportPiece{Data: data[:pieceBytes]})
-	}
-	if err != nil {
-		return err
-	}
-	return call.Send(&wire.ReportPiece{Data: data, Last: true})
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrylabs/quarry/internal/leader"
 	"github.com/quarrylabs/quarry/internal/leader/shard"
@@ -103,15 +102,16 @@ func (t *term) employPeer(ctx context.Context, member cluster.Member) {
 	defer connection.Close()
 	t.employ(ctx, member.Name, func(ctx context.Context, stream *evaluatorStream, index uint64) {
 		call, err := wire.NewEvaluationClient(connection).Evaluate(ctx, grpc.WaitForReady(true))
-		if err != nil || call.Send(&wire.EvaluatorOrders{Term: t.number, Index: index}) != nil {
+		if err != nil || wire.SendInPieces(call, &wire.EvaluatorOrders{Term: t.number, Index: index}) != nil {
 			return
 		}
 		// If a Send fails, so does the next Recv.
-		go stream.outbox.drain(ctx, func(orders *shard.Orders) error { return call.Send(orders.Wire()) })
+		go stream.outbox.drain(ctx, func(orders *shard.Orders) error { return wire.SendInPieces(call, orders.Wire()) })
 		var decoder shard.Decoder
+		underWay := func() { t.post(func() { t.leader.ReportUnderWay(stream.evaluator, stream) }) }
 		for {
-			message, err := stream.receive(call)
-			if err != nil {
+			message := &wire.EvaluatorReport{}
+			if wire.ReceivePieces(call, message, underWay) != nil {
 				return
 			}
 			if report, err := decoder.Decode(message); err != nil || stream.hear(ctx, report) != nil {
@@ -119,18 +119,4 @@ func (t *term) employPeer(ctx context.Context, member cluster.Member) {
 			}
 		}
 	})
-}
-
-func (e *evaluatorStream) receive(call wire.Evaluation_EvaluateClient) (*wire.EvaluatorReport, error) {
-	for data := []byte(nil); ; {
-		piece, err := call.Recv()
-		if err != nil {
-			return nil, err
-		}
-		if data = append(data, piece.GetData()...); piece.GetLast() {
-			message := &wire.EvaluatorReport{}
-			return message, proto.Unmarshal(data, message)
-		}
-		e.term.post(func() { e.term.leader.ReportUnderWay(e.evaluator, e) })
-	}
 }

@@ -22,8 +22,8 @@ func (b *builderStream) HangUp()                          { b.hangUp() }
 // Work implements wire.DispatchServer.
 func (s *scheduler) Work(stream wire.Dispatch_WorkServer) error {
 	return s.lead(stream.Context(), func(ctx context.Context, t *term) error {
-		hello, err := stream.Recv()
-		if err != nil {
+		hello := &wire.BuilderMessage{}
+		if err := wire.ReceivePieces(stream, hello, func() {}); err != nil {
 			return err
 		}
 		ctx, hangUp := context.WithCancel(ctx)
@@ -36,9 +36,10 @@ func (s *scheduler) Work(stream wire.Dispatch_WorkServer) error {
 		// Neither Recv nor Send heeds ctx, but both end when this call returns.
 		go func() {
 			defer hangUp()
+			underWay := func() { t.post(func() { t.leader.Dispatcher.Fleet.HearPiece(connection) }) }
 			for {
-				message, err := stream.Recv()
-				if err != nil {
+				message := &wire.BuilderMessage{}
+				if wire.ReceivePieces(stream, message, underWay) != nil {
 					return
 				}
 				t.post(func() {
@@ -49,7 +50,7 @@ func (s *scheduler) Work(stream wire.Dispatch_WorkServer) error {
 		}()
 		go func() {
 			defer hangUp()
-			b.outbox.drain(ctx, stream.Send)
+			b.outbox.drain(ctx, func(message *wire.LeaderMessage) error { return wire.SendInPieces(stream, message) })
 		}()
 		<-ctx.Done()
 		return status.Error(codes.Unavailable, "the leader gave up on this stream")

@@ -59,10 +59,18 @@ func FromRefs(refs []content.Ref) []*Ref { return convertAll(refs, FromRef) }
 // ToRefs converts Refs.
 func ToRefs(refs []*Ref) []content.Ref { return convertAll(refs, ToRef) }
 
-func fromNode(name string, node content.Node) *NamedNode {
+// targets holds each link target of a list once, since a list may have one link under any number of names.
+type targets map[string][]byte
+
+func (t targets) fromNode(name string, node content.Node) *NamedNode {
+	target, known := t[node.Target]
+	if !known && node.Target != "" {
+		target = []byte(node.Target)
+		t[node.Target] = target
+	}
 	return &NamedNode{
 		Name: []byte(name), Digest: node.Digest[:], Size: node.Size,
-		Kind: uint32(node.Kind), Executable: node.Executable, Target: []byte(node.Target),
+		Kind: uint32(node.Kind), Executable: node.Executable, Target: target,
 	}
 }
 
@@ -75,7 +83,8 @@ func toNode(node *NamedNode) content.Node {
 
 // FromOutputs converts outputs.
 func FromOutputs(outputs []content.Entry) []*NamedNode {
-	return convertAll(outputs, func(e content.Entry) *NamedNode { return fromNode(e.Name, e.Node) })
+	shared := targets{}
+	return convertAll(outputs, func(e content.Entry) *NamedNode { return shared.fromNode(e.Name, e.Node) })
 }
 
 // ToOutputs converts outputs.
@@ -85,7 +94,8 @@ func ToOutputs(outputs []*NamedNode) []content.Entry {
 
 // FromMounts converts inputs.
 func FromMounts(mounts []content.Mount) []*NamedNode {
-	return convertAll(mounts, func(m content.Mount) *NamedNode { return fromNode(m.Path, m.Node) })
+	shared := targets{}
+	return convertAll(mounts, func(m content.Mount) *NamedNode { return shared.fromNode(m.Path, m.Node) })
 }
 
 // ToMounts converts inputs.

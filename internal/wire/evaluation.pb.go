@@ -21,59 +21,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Part of an encoded EvaluatorReport. Each shows that the sender lives, however long the whole takes on a slow link.
-type ReportPiece struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
-	Last          bool                   `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ReportPiece) Reset() {
-	*x = ReportPiece{}
-	mi := &file_evaluation_proto_msgTypes[0]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ReportPiece) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ReportPiece) ProtoMessage() {}
-
-func (x *ReportPiece) ProtoReflect() protoreflect.Message {
-	mi := &file_evaluation_proto_msgTypes[0]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ReportPiece.ProtoReflect.Descriptor instead.
-func (*ReportPiece) Descriptor() ([]byte, []int) {
-	return file_evaluation_proto_rawDescGZIP(), []int{0}
-}
-
-func (x *ReportPiece) GetData() []byte {
-	if x != nil {
-		return x.Data
-	}
-	return nil
-}
-
-func (x *ReportPiece) GetLast() bool {
-	if x != nil {
-		return x.Last
-	}
-	return false
-}
-
 type EvaluatorOrders struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first message has only these two.
@@ -85,13 +32,14 @@ type EvaluatorOrders struct {
 	Assigned      []*Build        `protobuf:"bytes,6,rep,name=assigned,proto3" json:"assigned,omitempty"`
 	Answers       []*SharedAnswer `protobuf:"bytes,7,rep,name=answers,proto3" json:"answers,omitempty"`
 	Taken         uint64          `protobuf:"varint,9,opt,name=taken,proto3" json:"taken,omitempty"`
+	Allowance     int64           `protobuf:"varint,10,opt,name=allowance,proto3" json:"allowance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EvaluatorOrders) Reset() {
 	*x = EvaluatorOrders{}
-	mi := &file_evaluation_proto_msgTypes[1]
+	mi := &file_evaluation_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -103,7 +51,7 @@ func (x *EvaluatorOrders) String() string {
 func (*EvaluatorOrders) ProtoMessage() {}
 
 func (x *EvaluatorOrders) ProtoReflect() protoreflect.Message {
-	mi := &file_evaluation_proto_msgTypes[1]
+	mi := &file_evaluation_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -116,7 +64,7 @@ func (x *EvaluatorOrders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvaluatorOrders.ProtoReflect.Descriptor instead.
 func (*EvaluatorOrders) Descriptor() ([]byte, []int) {
-	return file_evaluation_proto_rawDescGZIP(), []int{1}
+	return file_evaluation_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *EvaluatorOrders) GetTerm() uint64 {
@@ -175,6 +123,13 @@ func (x *EvaluatorOrders) GetTaken() uint64 {
 	return 0
 }
 
+func (x *EvaluatorOrders) GetAllowance() int64 {
+	if x != nil {
+		return x.Allowance
+	}
+	return 0
+}
+
 // An answer, and the builds that it is for.
 type SharedAnswer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -190,7 +145,7 @@ type SharedAnswer struct {
 
 func (x *SharedAnswer) Reset() {
 	*x = SharedAnswer{}
-	mi := &file_evaluation_proto_msgTypes[2]
+	mi := &file_evaluation_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -202,7 +157,7 @@ func (x *SharedAnswer) String() string {
 func (*SharedAnswer) ProtoMessage() {}
 
 func (x *SharedAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_evaluation_proto_msgTypes[2]
+	mi := &file_evaluation_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -215,7 +170,7 @@ func (x *SharedAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SharedAnswer.ProtoReflect.Descriptor instead.
 func (*SharedAnswer) Descriptor() ([]byte, []int) {
-	return file_evaluation_proto_rawDescGZIP(), []int{2}
+	return file_evaluation_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *SharedAnswer) GetBuilds() []uint64 {
@@ -271,13 +226,14 @@ type EvaluatorReport struct {
 	Released      []uint64            `protobuf:"varint,5,rep,packed,name=released,proto3" json:"released,omitempty"`
 	Tasks         []*Task             `protobuf:"bytes,6,rep,name=tasks,proto3" json:"tasks,omitempty"`
 	Updates       []*EvaluationUpdate `protobuf:"bytes,7,rep,name=updates,proto3" json:"updates,omitempty"`
+	Deaths        []*Death            `protobuf:"bytes,8,rep,name=deaths,proto3" json:"deaths,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EvaluatorReport) Reset() {
 	*x = EvaluatorReport{}
-	mi := &file_evaluation_proto_msgTypes[3]
+	mi := &file_evaluation_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -289,7 +245,7 @@ func (x *EvaluatorReport) String() string {
 func (*EvaluatorReport) ProtoMessage() {}
 
 func (x *EvaluatorReport) ProtoReflect() protoreflect.Message {
-	mi := &file_evaluation_proto_msgTypes[3]
+	mi := &file_evaluation_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -302,7 +258,7 @@ func (x *EvaluatorReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvaluatorReport.ProtoReflect.Descriptor instead.
 func (*EvaluatorReport) Descriptor() ([]byte, []int) {
-	return file_evaluation_proto_rawDescGZIP(), []int{3}
+	return file_evaluation_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *EvaluatorReport) GetSerial() uint64 {
@@ -350,6 +306,57 @@ func (x *EvaluatorReport) GetTasks() []*Task {
 func (x *EvaluatorReport) GetUpdates() []*EvaluationUpdate {
 	if x != nil {
 		return x.Updates
+	}
+	return nil
+}
+
+func (x *EvaluatorReport) GetDeaths() []*Death {
+	if x != nil {
+		return x.Deaths
+	}
+	return nil
+}
+
+type Death struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Marks         []uint64               `protobuf:"fixed64,1,rep,packed,name=marks,proto3" json:"marks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Death) Reset() {
+	*x = Death{}
+	mi := &file_evaluation_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Death) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Death) ProtoMessage() {}
+
+func (x *Death) ProtoReflect() protoreflect.Message {
+	mi := &file_evaluation_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Death.ProtoReflect.Descriptor instead.
+func (*Death) Descriptor() ([]byte, []int) {
+	return file_evaluation_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Death) GetMarks() []uint64 {
+	if x != nil {
+		return x.Marks
 	}
 	return nil
 }
@@ -811,10 +818,7 @@ var File_evaluation_proto protoreflect.FileDescriptor
 
 const file_evaluation_proto_rawDesc = "" +
 	"\n" +
-	"\x10evaluation.proto\x12\tquarry.v1\x1a\fcommon.proto\"5\n" +
-	"\vReportPiece\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\bR\x04last\"\xfe\x01\n" +
+	"\x10evaluation.proto\x12\tquarry.v1\x1a\fcommon.proto\x1a\fpieces.proto\"\x9c\x02\n" +
 	"\x0fEvaluatorOrders\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
@@ -823,7 +827,9 @@ const file_evaluation_proto_rawDesc = "" +
 	"\adropped\x18\x05 \x03(\x04R\adropped\x12,\n" +
 	"\bassigned\x18\x06 \x03(\v2\x10.quarry.v1.BuildR\bassigned\x121\n" +
 	"\aanswers\x18\a \x03(\v2\x17.quarry.v1.SharedAnswerR\aanswers\x12\x14\n" +
-	"\x05taken\x18\t \x01(\x04R\x05taken\"\xdc\x01\n" +
+	"\x05taken\x18\t \x01(\x04R\x05taken\x12\x1c\n" +
+	"\tallowance\x18\n" +
+	" \x01(\x03R\tallowance\"\xdc\x01\n" +
 	"\fSharedAnswer\x12\x16\n" +
 	"\x06builds\x18\x01 \x03(\x04R\x06builds\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12+\n" +
@@ -831,7 +837,7 @@ const file_evaluation_proto_rawDesc = "" +
 	"\ventry_index\x18\x04 \x01(\x04R\n" +
 	"entryIndex\x12,\n" +
 	"\afailure\x18\x05 \x01(\v2\x12.quarry.v1.FailureR\afailure\x12(\n" +
-	"\amissing\x18\x06 \x03(\v2\x0e.quarry.v1.RefR\amissing\"\x9b\x02\n" +
+	"\amissing\x18\x06 \x03(\v2\x0e.quarry.v1.RefR\amissing\"\xc5\x02\n" +
 	"\x0fEvaluatorReport\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x18\n" +
 	"\aholding\x18\x02 \x03(\x04R\aholding\x12,\n" +
@@ -839,7 +845,10 @@ const file_evaluation_proto_rawDesc = "" +
 	"\breceipts\x18\x04 \x03(\v2\x12.quarry.v1.ReceiptR\breceipts\x12\x1a\n" +
 	"\breleased\x18\x05 \x03(\x04R\breleased\x12%\n" +
 	"\x05tasks\x18\x06 \x03(\v2\x0f.quarry.v1.TaskR\x05tasks\x125\n" +
-	"\aupdates\x18\a \x03(\v2\x1b.quarry.v1.EvaluationUpdateR\aupdates\"\xe0\x01\n" +
+	"\aupdates\x18\a \x03(\v2\x1b.quarry.v1.EvaluationUpdateR\aupdates\x12(\n" +
+	"\x06deaths\x18\b \x03(\v2\x10.quarry.v1.DeathR\x06deaths\"\x1d\n" +
+	"\x05Death\x12\x14\n" +
+	"\x05marks\x18\x01 \x03(\x06R\x05marks\"\xe0\x01\n" +
 	"\rEvaluatorLoad\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\x04R\aapplied\x12\x1e\n" +
 	"\n" +
@@ -886,10 +895,10 @@ const file_evaluation_proto_rawDesc = "" +
 	"\astalled\x18\a \x01(\bR\astalled\"M\n" +
 	"\fOfferedAudit\x12#\n" +
 	"\x04task\x18\x01 \x01(\v2\x0f.quarry.v1.TaskR\x04task\x12\x18\n" +
-	"\abuilder\x18\x02 \x01(\tR\abuilder2P\n" +
+	"\abuilder\x18\x02 \x01(\tR\abuilder2@\n" +
 	"\n" +
-	"Evaluation\x12B\n" +
-	"\bEvaluate\x12\x1a.quarry.v1.EvaluatorOrders\x1a\x16.quarry.v1.ReportPiece(\x010\x01B,Z*github.com/quarrylabs/quarry/internal/wireb\x06proto3"
+	"Evaluation\x122\n" +
+	"\bEvaluate\x12\x10.quarry.v1.Piece\x1a\x10.quarry.v1.Piece(\x010\x01B,Z*github.com/quarrylabs/quarry/internal/wireb\x06proto3"
 
 var (
 	file_evaluation_proto_rawDescOnce sync.Once
@@ -905,10 +914,10 @@ func file_evaluation_proto_rawDescGZIP() []byte {
 
 var file_evaluation_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_evaluation_proto_goTypes = []any{
-	(*ReportPiece)(nil),      // 0: quarry.v1.ReportPiece
-	(*EvaluatorOrders)(nil),  // 1: quarry.v1.EvaluatorOrders
-	(*SharedAnswer)(nil),     // 2: quarry.v1.SharedAnswer
-	(*EvaluatorReport)(nil),  // 3: quarry.v1.EvaluatorReport
+	(*EvaluatorOrders)(nil),  // 0: quarry.v1.EvaluatorOrders
+	(*SharedAnswer)(nil),     // 1: quarry.v1.SharedAnswer
+	(*EvaluatorReport)(nil),  // 2: quarry.v1.EvaluatorReport
+	(*Death)(nil),            // 3: quarry.v1.Death
 	(*EvaluatorLoad)(nil),    // 4: quarry.v1.EvaluatorLoad
 	(*Task)(nil),             // 5: quarry.v1.Task
 	(*EvaluationUpdate)(nil), // 6: quarry.v1.EvaluationUpdate
@@ -922,10 +931,11 @@ var file_evaluation_proto_goTypes = []any{
 	(*NamedNode)(nil),        // 14: quarry.v1.NamedNode
 	(*BuildResult)(nil),      // 15: quarry.v1.BuildResult
 	(*Progress)(nil),         // 16: quarry.v1.Progress
+	(*Piece)(nil),            // 17: quarry.v1.Piece
 }
 var file_evaluation_proto_depIdxs = []int32{
 	9,  // 0: quarry.v1.EvaluatorOrders.assigned:type_name -> quarry.v1.Build
-	2,  // 1: quarry.v1.EvaluatorOrders.answers:type_name -> quarry.v1.SharedAnswer
+	1,  // 1: quarry.v1.EvaluatorOrders.answers:type_name -> quarry.v1.SharedAnswer
 	10, // 2: quarry.v1.SharedAnswer.entry:type_name -> quarry.v1.TraceEntry
 	11, // 3: quarry.v1.SharedAnswer.failure:type_name -> quarry.v1.Failure
 	12, // 4: quarry.v1.SharedAnswer.missing:type_name -> quarry.v1.Ref
@@ -933,20 +943,21 @@ var file_evaluation_proto_depIdxs = []int32{
 	13, // 6: quarry.v1.EvaluatorReport.receipts:type_name -> quarry.v1.Receipt
 	5,  // 7: quarry.v1.EvaluatorReport.tasks:type_name -> quarry.v1.Task
 	6,  // 8: quarry.v1.EvaluatorReport.updates:type_name -> quarry.v1.EvaluationUpdate
-	14, // 9: quarry.v1.Task.inputs:type_name -> quarry.v1.NamedNode
-	7,  // 10: quarry.v1.EvaluationUpdate.status:type_name -> quarry.v1.EvaluationStatus
-	15, // 11: quarry.v1.EvaluationUpdate.result:type_name -> quarry.v1.BuildResult
-	8,  // 12: quarry.v1.EvaluationUpdate.audits:type_name -> quarry.v1.OfferedAudit
-	5,  // 13: quarry.v1.EvaluationUpdate.upcoming:type_name -> quarry.v1.Task
-	16, // 14: quarry.v1.EvaluationStatus.progress:type_name -> quarry.v1.Progress
-	5,  // 15: quarry.v1.OfferedAudit.task:type_name -> quarry.v1.Task
-	1,  // 16: quarry.v1.Evaluation.Evaluate:input_type -> quarry.v1.EvaluatorOrders
-	0,  // 17: quarry.v1.Evaluation.Evaluate:output_type -> quarry.v1.ReportPiece
-	17, // [17:18] is the sub-list for method output_type
-	16, // [16:17] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	3,  // 9: quarry.v1.EvaluatorReport.deaths:type_name -> quarry.v1.Death
+	14, // 10: quarry.v1.Task.inputs:type_name -> quarry.v1.NamedNode
+	7,  // 11: quarry.v1.EvaluationUpdate.status:type_name -> quarry.v1.EvaluationStatus
+	15, // 12: quarry.v1.EvaluationUpdate.result:type_name -> quarry.v1.BuildResult
+	8,  // 13: quarry.v1.EvaluationUpdate.audits:type_name -> quarry.v1.OfferedAudit
+	5,  // 14: quarry.v1.EvaluationUpdate.upcoming:type_name -> quarry.v1.Task
+	16, // 15: quarry.v1.EvaluationStatus.progress:type_name -> quarry.v1.Progress
+	5,  // 16: quarry.v1.OfferedAudit.task:type_name -> quarry.v1.Task
+	17, // 17: quarry.v1.Evaluation.Evaluate:input_type -> quarry.v1.Piece
+	17, // 18: quarry.v1.Evaluation.Evaluate:output_type -> quarry.v1.Piece
+	18, // [18:19] is the sub-list for method output_type
+	17, // [17:18] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_evaluation_proto_init() }
@@ -955,6 +966,7 @@ func file_evaluation_proto_init() {
 		return
 	}
 	file_common_proto_init()
+	file_pieces_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -28,7 +28,8 @@ const (
 //
 // What the leader calls on the other schedulers. Package leader/shard says what the fields mean.
 type EvaluationClient interface {
-	Evaluate(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[EvaluatorOrders, ReportPiece], error)
+	// The pieces are those of EvaluatorOrders one way, and of EvaluatorReports the other.
+	Evaluate(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Piece, Piece], error)
 }
 
 type evaluationClient struct {
@@ -39,18 +40,18 @@ func NewEvaluationClient(cc grpc.ClientConnInterface) EvaluationClient {
 	return &evaluationClient{cc}
 }
 
-func (c *evaluationClient) Evaluate(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[EvaluatorOrders, ReportPiece], error) {
+func (c *evaluationClient) Evaluate(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Piece, Piece], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Evaluation_ServiceDesc.Streams[0], Evaluation_Evaluate_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	x := &grpc.GenericClientStream[EvaluatorOrders, ReportPiece]{ClientStream: stream}
+	x := &grpc.GenericClientStream[Piece, Piece]{ClientStream: stream}
 	return x, nil
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Evaluation_EvaluateClient = grpc.BidiStreamingClient[EvaluatorOrders, ReportPiece]
+type Evaluation_EvaluateClient = grpc.BidiStreamingClient[Piece, Piece]
 
 // EvaluationServer is the server API for Evaluation service.
 // All implementations must embed UnimplementedEvaluationServer
@@ -58,7 +59,8 @@ type Evaluation_EvaluateClient = grpc.BidiStreamingClient[EvaluatorOrders, Repor
 //
 // What the leader calls on the other schedulers. Package leader/shard says what the fields mean.
 type EvaluationServer interface {
-	Evaluate(grpc.BidiStreamingServer[EvaluatorOrders, ReportPiece]) error
+	// The pieces are those of EvaluatorOrders one way, and of EvaluatorReports the other.
+	Evaluate(grpc.BidiStreamingServer[Piece, Piece]) error
 	mustEmbedUnimplementedEvaluationServer()
 }
 
@@ -69,7 +71,7 @@ type EvaluationServer interface {
 // pointer dereference when methods are called.
 type UnimplementedEvaluationServer struct{}
 
-func (UnimplementedEvaluationServer) Evaluate(grpc.BidiStreamingServer[EvaluatorOrders, ReportPiece]) error {
+func (UnimplementedEvaluationServer) Evaluate(grpc.BidiStreamingServer[Piece, Piece]) error {
 	return status.Error(codes.Unimplemented, "method Evaluate not implemented")
 }
 func (UnimplementedEvaluationServer) mustEmbedUnimplementedEvaluationServer() {}
@@ -94,11 +96,11 @@ func RegisterEvaluationServer(s grpc.ServiceRegistrar, srv EvaluationServer) {
 }
 
 func _Evaluation_Evaluate_Handler(srv interface{}, stream grpc.ServerStream) error {
-	return srv.(EvaluationServer).Evaluate(&grpc.GenericServerStream[EvaluatorOrders, ReportPiece]{ServerStream: stream})
+	return srv.(EvaluationServer).Evaluate(&grpc.GenericServerStream[Piece, Piece]{ServerStream: stream})
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Evaluation_EvaluateServer = grpc.BidiStreamingServer[EvaluatorOrders, ReportPiece]
+type Evaluation_EvaluateServer = grpc.BidiStreamingServer[Piece, Piece]
 
 // Evaluation_ServiceDesc is the grpc.ServiceDesc for Evaluation service.
 // It's only intended for direct use with grpc.RegisterService,

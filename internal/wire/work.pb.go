@@ -83,8 +83,10 @@ type BuilderMessage struct {
 	Running []*Lease               `protobuf:"bytes,2,rep,name=running,proto3" json:"running,omitempty"` // in the first only, without name, command or inputs
 	Reports []*Report              `protobuf:"bytes,3,rep,name=reports,proto3" json:"reports,omitempty"`
 	// These have only their outputs left to store, so their slots are free.
-	Storing []*LeaseName  `protobuf:"bytes,4,rep,name=storing,proto3" json:"storing,omitempty"`
-	Logs    []*LogExcerpt `protobuf:"bytes,70,rep,name=logs,proto3" json:"logs,omitempty"` // one for each that was asked for
+	Storing     []*LeaseName  `protobuf:"bytes,4,rep,name=storing,proto3" json:"storing,omitempty"`
+	Received    *LeaseName    `protobuf:"bytes,5,opt,name=received,proto3" json:"received,omitempty"`        // the latest lease that this process has
+	Reconnected bool          `protobuf:"varint,6,opt,name=reconnected,proto3" json:"reconnected,omitempty"` // in the first only: this process has had a stream before, so a lease that it lacks never arrived
+	Logs        []*LogExcerpt `protobuf:"bytes,70,rep,name=logs,proto3" json:"logs,omitempty"`               // one for each that was asked for
 	// The serials of prefetches that have ended, whether done, failed or dropped. Sent at once.
 	Prefetched    []uint64 `protobuf:"varint,80,rep,packed,name=prefetched,proto3" json:"prefetched,omitempty"`
 	Rot           *Rot     `protobuf:"bytes,90,opt,name=rot,proto3" json:"rot,omitempty"` // the latest that this process has found, in every message from then on
@@ -148,6 +150,20 @@ func (x *BuilderMessage) GetStoring() []*LeaseName {
 		return x.Storing
 	}
 	return nil
+}
+
+func (x *BuilderMessage) GetReceived() *LeaseName {
+	if x != nil {
+		return x.Received
+	}
+	return nil
+}
+
+func (x *BuilderMessage) GetReconnected() bool {
+	if x != nil {
+		return x.Reconnected
+	}
+	return false
 }
 
 func (x *BuilderMessage) GetLogs() []*LogExcerpt {
@@ -1262,12 +1278,14 @@ var File_work_proto protoreflect.FileDescriptor
 const file_work_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"work.proto\x12\tquarry.v1\x1a\fcommon.proto\"\xb5\x02\n" +
+	"work.proto\x12\tquarry.v1\x1a\fcommon.proto\x1a\fpieces.proto\"\x89\x03\n" +
 	"\x0eBuilderMessage\x12-\n" +
 	"\x05state\x18\x01 \x01(\v2\x17.quarry.v1.BuilderStateR\x05state\x12*\n" +
 	"\arunning\x18\x02 \x03(\v2\x10.quarry.v1.LeaseR\arunning\x12+\n" +
 	"\areports\x18\x03 \x03(\v2\x11.quarry.v1.ReportR\areports\x12.\n" +
-	"\astoring\x18\x04 \x03(\v2\x14.quarry.v1.LeaseNameR\astoring\x12)\n" +
+	"\astoring\x18\x04 \x03(\v2\x14.quarry.v1.LeaseNameR\astoring\x120\n" +
+	"\breceived\x18\x05 \x01(\v2\x14.quarry.v1.LeaseNameR\breceived\x12 \n" +
+	"\vreconnected\x18\x06 \x01(\bR\vreconnected\x12)\n" +
 	"\x04logs\x18F \x03(\v2\x15.quarry.v1.LogExcerptR\x04logs\x12\x1e\n" +
 	"\n" +
 	"prefetched\x18P \x03(\x04R\n" +
@@ -1379,9 +1397,9 @@ const file_work_proto_rawDesc = "" +
 	"\x14CAUSE_INPUTS_MISSING\x10\x04\"Q\n" +
 	"\x0fAcknowledgement\x12(\n" +
 	"\x04name\x18\x01 \x01(\v2\x14.quarry.v1.LeaseNameR\x04name\x12\x14\n" +
-	"\x05stale\x18\x02 \x01(\bR\x05stale2K\n" +
-	"\bDispatch\x12?\n" +
-	"\x04Work\x12\x19.quarry.v1.BuilderMessage\x1a\x18.quarry.v1.LeaderMessage(\x010\x01B,Z*github.com/quarrylabs/quarry/internal/wireb\x06proto3"
+	"\x05stale\x18\x02 \x01(\bR\x05stale2:\n" +
+	"\bDispatch\x12.\n" +
+	"\x04Work\x12\x10.quarry.v1.Piece\x1a\x10.quarry.v1.Piece(\x010\x01B,Z*github.com/quarrylabs/quarry/internal/wireb\x06proto3"
 
 var (
 	file_work_proto_rawDescOnce sync.Once
@@ -1417,47 +1435,49 @@ var file_work_proto_goTypes = []any{
 	(*Failure)(nil),         // 16: quarry.v1.Failure
 	(*Ref)(nil),             // 17: quarry.v1.Ref
 	(*Receipt)(nil),         // 18: quarry.v1.Receipt
+	(*Piece)(nil),           // 19: quarry.v1.Piece
 }
 var file_work_proto_depIdxs = []int32{
 	3,  // 0: quarry.v1.BuilderMessage.state:type_name -> quarry.v1.BuilderState
 	8,  // 1: quarry.v1.BuilderMessage.running:type_name -> quarry.v1.Lease
 	9,  // 2: quarry.v1.BuilderMessage.reports:type_name -> quarry.v1.Report
 	7,  // 3: quarry.v1.BuilderMessage.storing:type_name -> quarry.v1.LeaseName
-	6,  // 4: quarry.v1.BuilderMessage.logs:type_name -> quarry.v1.LogExcerpt
-	2,  // 5: quarry.v1.BuilderMessage.rot:type_name -> quarry.v1.Rot
-	8,  // 6: quarry.v1.LeaderMessage.leases:type_name -> quarry.v1.Lease
-	7,  // 7: quarry.v1.LeaderMessage.aborts:type_name -> quarry.v1.LeaseName
-	13, // 8: quarry.v1.LeaderMessage.acknowledgements:type_name -> quarry.v1.Acknowledgement
-	6,  // 9: quarry.v1.LeaderMessage.logs:type_name -> quarry.v1.LogExcerpt
-	5,  // 10: quarry.v1.LeaderMessage.prefetches:type_name -> quarry.v1.Prefetch
-	7,  // 11: quarry.v1.LeaderMessage.recalls:type_name -> quarry.v1.LeaseName
-	14, // 12: quarry.v1.Prefetch.inputs:type_name -> quarry.v1.NamedNode
-	7,  // 13: quarry.v1.LogExcerpt.lease:type_name -> quarry.v1.LeaseName
-	7,  // 14: quarry.v1.Lease.name:type_name -> quarry.v1.LeaseName
-	14, // 15: quarry.v1.Lease.inputs:type_name -> quarry.v1.NamedNode
-	14, // 16: quarry.v1.Lease.sample:type_name -> quarry.v1.NamedNode
-	15, // 17: quarry.v1.Lease.origin:type_name -> quarry.v1.Origin
-	8,  // 18: quarry.v1.Report.lease:type_name -> quarry.v1.Lease
-	10, // 19: quarry.v1.Report.success:type_name -> quarry.v1.Success
-	16, // 20: quarry.v1.Report.failure:type_name -> quarry.v1.Failure
-	12, // 21: quarry.v1.Report.fault:type_name -> quarry.v1.Fault
-	11, // 22: quarry.v1.Report.timing:type_name -> quarry.v1.Timing
-	14, // 23: quarry.v1.Success.outputs:type_name -> quarry.v1.NamedNode
-	17, // 24: quarry.v1.Success.log:type_name -> quarry.v1.Ref
-	18, // 25: quarry.v1.Success.receipts:type_name -> quarry.v1.Receipt
-	11, // 26: quarry.v1.Success.timing:type_name -> quarry.v1.Timing
-	17, // 27: quarry.v1.Success.observed:type_name -> quarry.v1.Ref
-	14, // 28: quarry.v1.Success.sample:type_name -> quarry.v1.NamedNode
-	0,  // 29: quarry.v1.Fault.cause:type_name -> quarry.v1.Fault.Cause
-	17, // 30: quarry.v1.Fault.missing:type_name -> quarry.v1.Ref
-	7,  // 31: quarry.v1.Acknowledgement.name:type_name -> quarry.v1.LeaseName
-	1,  // 32: quarry.v1.Dispatch.Work:input_type -> quarry.v1.BuilderMessage
-	4,  // 33: quarry.v1.Dispatch.Work:output_type -> quarry.v1.LeaderMessage
-	33, // [33:34] is the sub-list for method output_type
-	32, // [32:33] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	7,  // 4: quarry.v1.BuilderMessage.received:type_name -> quarry.v1.LeaseName
+	6,  // 5: quarry.v1.BuilderMessage.logs:type_name -> quarry.v1.LogExcerpt
+	2,  // 6: quarry.v1.BuilderMessage.rot:type_name -> quarry.v1.Rot
+	8,  // 7: quarry.v1.LeaderMessage.leases:type_name -> quarry.v1.Lease
+	7,  // 8: quarry.v1.LeaderMessage.aborts:type_name -> quarry.v1.LeaseName
+	13, // 9: quarry.v1.LeaderMessage.acknowledgements:type_name -> quarry.v1.Acknowledgement
+	6,  // 10: quarry.v1.LeaderMessage.logs:type_name -> quarry.v1.LogExcerpt
+	5,  // 11: quarry.v1.LeaderMessage.prefetches:type_name -> quarry.v1.Prefetch
+	7,  // 12: quarry.v1.LeaderMessage.recalls:type_name -> quarry.v1.LeaseName
+	14, // 13: quarry.v1.Prefetch.inputs:type_name -> quarry.v1.NamedNode
+	7,  // 14: quarry.v1.LogExcerpt.lease:type_name -> quarry.v1.LeaseName
+	7,  // 15: quarry.v1.Lease.name:type_name -> quarry.v1.LeaseName
+	14, // 16: quarry.v1.Lease.inputs:type_name -> quarry.v1.NamedNode
+	14, // 17: quarry.v1.Lease.sample:type_name -> quarry.v1.NamedNode
+	15, // 18: quarry.v1.Lease.origin:type_name -> quarry.v1.Origin
+	8,  // 19: quarry.v1.Report.lease:type_name -> quarry.v1.Lease
+	10, // 20: quarry.v1.Report.success:type_name -> quarry.v1.Success
+	16, // 21: quarry.v1.Report.failure:type_name -> quarry.v1.Failure
+	12, // 22: quarry.v1.Report.fault:type_name -> quarry.v1.Fault
+	11, // 23: quarry.v1.Report.timing:type_name -> quarry.v1.Timing
+	14, // 24: quarry.v1.Success.outputs:type_name -> quarry.v1.NamedNode
+	17, // 25: quarry.v1.Success.log:type_name -> quarry.v1.Ref
+	18, // 26: quarry.v1.Success.receipts:type_name -> quarry.v1.Receipt
+	11, // 27: quarry.v1.Success.timing:type_name -> quarry.v1.Timing
+	17, // 28: quarry.v1.Success.observed:type_name -> quarry.v1.Ref
+	14, // 29: quarry.v1.Success.sample:type_name -> quarry.v1.NamedNode
+	0,  // 30: quarry.v1.Fault.cause:type_name -> quarry.v1.Fault.Cause
+	17, // 31: quarry.v1.Fault.missing:type_name -> quarry.v1.Ref
+	7,  // 32: quarry.v1.Acknowledgement.name:type_name -> quarry.v1.LeaseName
+	19, // 33: quarry.v1.Dispatch.Work:input_type -> quarry.v1.Piece
+	19, // 34: quarry.v1.Dispatch.Work:output_type -> quarry.v1.Piece
+	34, // [34:35] is the sub-list for method output_type
+	33, // [33:34] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_work_proto_init() }
@@ -1466,6 +1486,7 @@ func file_work_proto_init() {
 		return
 	}
 	file_common_proto_init()
+	file_pieces_proto_init()
 	file_work_proto_msgTypes[8].OneofWrappers = []any{
 		(*Report_Success)(nil),
 		(*Report_Failure)(nil),

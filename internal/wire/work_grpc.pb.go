@@ -28,9 +28,9 @@ const (
 //
 // What builders call, on the leader.
 type DispatchClient interface {
-	// One stream a builder. The first message on each stream restates every lease
-	// that is running, and every report that has not been acknowledged.
-	Work(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[BuilderMessage, LeaderMessage], error)
+	// One stream a builder, with the pieces of BuilderMessages one way, and of LeaderMessages the other. The first
+	// message on each stream restates every lease that has not been seen through. Their reports follow it.
+	Work(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Piece, Piece], error)
 }
 
 type dispatchClient struct {
@@ -41,18 +41,18 @@ func NewDispatchClient(cc grpc.ClientConnInterface) DispatchClient {
 	return &dispatchClient{cc}
 }
 
-func (c *dispatchClient) Work(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[BuilderMessage, LeaderMessage], error) {
+func (c *dispatchClient) Work(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Piece, Piece], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Dispatch_ServiceDesc.Streams[0], Dispatch_Work_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	x := &grpc.GenericClientStream[BuilderMessage, LeaderMessage]{ClientStream: stream}
+	x := &grpc.GenericClientStream[Piece, Piece]{ClientStream: stream}
 	return x, nil
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Dispatch_WorkClient = grpc.BidiStreamingClient[BuilderMessage, LeaderMessage]
+type Dispatch_WorkClient = grpc.BidiStreamingClient[Piece, Piece]
 
 // DispatchServer is the server API for Dispatch service.
 // All implementations must embed UnimplementedDispatchServer
@@ -60,9 +60,9 @@ type Dispatch_WorkClient = grpc.BidiStreamingClient[BuilderMessage, LeaderMessag
 //
 // What builders call, on the leader.
 type DispatchServer interface {
-	// One stream a builder. The first message on each stream restates every lease
-	// that is running, and every report that has not been acknowledged.
-	Work(grpc.BidiStreamingServer[BuilderMessage, LeaderMessage]) error
+	// One stream a builder, with the pieces of BuilderMessages one way, and of LeaderMessages the other. The first
+	// message on each stream restates every lease that has not been seen through. Their reports follow it.
+	Work(grpc.BidiStreamingServer[Piece, Piece]) error
 	mustEmbedUnimplementedDispatchServer()
 }
 
@@ -73,7 +73,7 @@ type DispatchServer interface {
 // pointer dereference when methods are called.
 type UnimplementedDispatchServer struct{}
 
-func (UnimplementedDispatchServer) Work(grpc.BidiStreamingServer[BuilderMessage, LeaderMessage]) error {
+func (UnimplementedDispatchServer) Work(grpc.BidiStreamingServer[Piece, Piece]) error {
 	return status.Error(codes.Unimplemented, "method Work not implemented")
 }
 func (UnimplementedDispatchServer) mustEmbedUnimplementedDispatchServer() {}
@@ -98,11 +98,11 @@ func RegisterDispatchServer(s grpc.ServiceRegistrar, srv DispatchServer) {
 }
 
 func _Dispatch_Work_Handler(srv interface{}, stream grpc.ServerStream) error {
-	return srv.(DispatchServer).Work(&grpc.GenericServerStream[BuilderMessage, LeaderMessage]{ServerStream: stream})
+	return srv.(DispatchServer).Work(&grpc.GenericServerStream[Piece, Piece]{ServerStream: stream})
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Dispatch_WorkServer = grpc.BidiStreamingServer[BuilderMessage, LeaderMessage]
+type Dispatch_WorkServer = grpc.BidiStreamingServer[Piece, Piece]
 
 // Dispatch_ServiceDesc is the grpc.ServiceDesc for Dispatch service.
 // It's only intended for direct use with grpc.RegisterService,

@@ -94,7 +94,7 @@ func (l *builderLife) connect() {
 }
 
 func (l *builderLife) speak(due bool) {
-	if l.stream != nil && (due || l.table.HasNews()) {
+	for ; l.stream != nil && (due || l.table.HasNews()); due = false {
 		message, deliver := l.table.Next(), l.deliver
 		l.stream.Send(func() { deliver(message) })
 	}

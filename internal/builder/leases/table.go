@@ -4,8 +4,8 @@
 // Invariants:
 //   - A lease is in the table from its arrival until its report is acknowledged.
 //   - It has at most one report. Only a stale acknowledgement withdraws that.
-//   - The first message after Connect names every lease in the table, as running
-//     or by its report. Losing a stream therefore loses nothing.
+//   - The first message after Connect names every lease in the table, and all
+//     reports follow it. Losing a stream therefore loses nothing.
 //   - Each lease in Effects.Start later appears once in Settle or in Discard.
 package leases
 
@@ -15,8 +15,13 @@ import (
 	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/quarrylabs/quarry/internal/wire"
 )
+
+// A message takes no further report once it has batchBytes of them.
+const batchBytes = 1 << 20
 
 // A Name identifies a lease, across leaders.
 type Name struct{ Term, Serial uint64 }
@@ -50,6 +55,7 @@ type entry struct {
 	stub    *wire.Lease // without step name, command or inputs
 	phase   phase
 	report  *wire.Report
+	bytes   int  // of the report
 	working bool // the runtime holds something for it
 	storing bool // it has given up its slots, and has no report yet
 }
@@ -74,6 +80,8 @@ type Table struct {
 	storing      int    // entries that are
 	vacated      []Name // those of them that the leader has not heard of
 	restate      bool
+	greeted      bool            // some leader, at some time
+	received     *wire.LeaseName // the latest
 	stateChanged bool
 }
 
@@ -110,7 +118,7 @@ func (t *Table) Receive(message *wire.LeaderMessage) Effects {
 
 func (t *Table) take(lease *wire.Lease, effects *Effects) {
 	name := NameOf(lease.GetName())
-	if t.entries[name] != nil {
+	if t.received = lease.GetName(); t.entries[name] != nil {
 		return
 	}
 	e := &entry{stub: &wire.Lease{
@@ -179,6 +187,9 @@ func (t *Table) file(name Name, report *wire.Report) {
 		t.storing--
 	}
 	report.Lease = e.stub
+	if e.bytes = proto.Size(report); e.bytes > wire.MaxResultBytes {
+		report, e.bytes = &wire.Report{Lease: e.stub, Outcome: &wire.Report_Failure{Failure: wire.FromFailure(wire.ResultTooLarge())}}, 0
+	}
 	e.phase, e.report = reported, report
 	t.unsent = append(t.unsent, name)
 }
@@ -260,27 +271,41 @@ func (t *Table) State() *wire.BuilderState {
 
 // Next returns the next message for the current stream.
 func (t *Table) Next() *wire.BuilderMessage {
-	message := &wire.BuilderMessage{State: t.State(), Prefetched: t.prefetched}
-	t.prefetched = nil
+	message := &wire.BuilderMessage{State: t.State(), Prefetched: t.prefetched, Received: t.received}
 	if t.restate {
-		t.unsent, t.vacated = t.names(), t.names()
+		t.greet(message)
+	} else {
+		t.tell(message)
 	}
+	t.prefetched, t.vacated, t.restate, t.stateChanged = nil, t.vacated[:0], false, false
+	return message
+}
+
+// greet leaves the reports out, since the leader counts a builder as up only once it has the whole message.
+func (t *Table) greet(message *wire.BuilderMessage) {
+	message.Reconnected, t.greeted, t.unsent = t.greeted, true, nil
+	for _, name := range t.names() {
+		e := t.entries[name]
+		if message.Running = append(message.Running, e.stub); e.storing || e.phase == reported {
+			message.Storing = append(message.Storing, e.stub.GetName())
+		}
+		if e.phase == reported {
+			t.unsent = append(t.unsent, name)
+		}
+	}
+}
+
+func (t *Table) tell(message *wire.BuilderMessage) {
 	for _, name := range t.vacated {
 		if e := t.entries[name]; e != nil && e.storing {
 			message.Storing = append(message.Storing, e.stub.GetName())
 		}
 	}
-	for _, name := range t.unsent {
-		switch e := t.entries[name]; {
-		case e == nil:
-		case e.phase == reported:
-			message.Reports = append(message.Reports, e.report)
-		case t.restate:
-			message.Running = append(message.Running, e.stub)
+	for bytes := 0; len(t.unsent) > 0 && bytes < batchBytes; t.unsent = t.unsent[1:] {
+		if e := t.entries[t.unsent[0]]; e != nil && e.phase == reported {
+			message.Reports, bytes = append(message.Reports, e.report), bytes+e.bytes
 		}
 	}
-	t.unsent, t.vacated, t.restate, t.stateChanged = t.unsent[:0], t.vacated[:0], false, false
-	return message
 }
 
 func (t *Table) names() []Name { return slices.SortedFunc(maps.Keys(t.entries), Name.compare) }

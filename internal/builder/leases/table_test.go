@@ -143,8 +143,8 @@ func (w *world) reconnect() {
 	clear(w.heard)
 	w.table.Connect()
 	message := w.send()
-	if named := len(message.GetRunning()) + len(message.GetReports()); named != len(w.owed) {
-		w.Fatalf("restated %d of %d leases", named, len(w.owed))
+	if named := len(message.GetRunning()); named != len(w.owed) || len(message.GetReports()) > 0 {
+		w.Fatalf("restated %d of %d leases, with %d reports", named, len(w.owed), len(message.GetReports()))
 	}
 }
 
@@ -210,4 +210,20 @@ func TestEveryLeaseEndsWithOneReportInAnyOrderOfEvents(t *testing.T) {
 			t.Fatalf("owed %v, held %v", w.owed, w.holding)
 		}
 	})
+}
+
+func TestLargeReportsGoOneByOneAndTooLargeOnesNever(t *testing.T) {
+	table := NewTable("default", 3, 1)
+	table.SetImage(image)
+	output := &wire.NamedNode{Target: make([]byte, 4000)}
+	for serial, bytes := range []int{batchBytes, wire.MaxResultBytes, batchBytes} {
+		report := success()
+		report.GetSuccess().Outputs = slices.Repeat([]*wire.NamedNode{output}, bytes/4000+1)
+		table.Receive(grant(uint64(serial)))
+		table.Finish(Name{1, uint64(serial)}, report)
+	}
+	first, second := table.Next().GetReports(), table.Next().GetReports()
+	if len(first) != 1 || len(second) != 2 || second[0].GetFailure().GetName() != "limit_exceeded" || second[1].GetSuccess() == nil {
+		t.Errorf("sent %d reports and then %d, or not two successes around a failure", len(first), len(second))
+	}
 }

@@ -31,7 +31,11 @@ func (c *collector) admitRecipe(ctx context.Context, name string, size int64) er
 	if size > recipe.MaxBytes {
 		return step.Fail(step.LimitExceeded, "the recipe %q is larger than %d MiB", name, recipe.MaxBytes>>20)
 	}
-	for c.recipeBytes += size; c.gatesPassed < len(gates) && c.recipeBytes > gates[c.gatesPassed].bytes; c.gatesPassed++ {
+	// A file's text is held while those that it uses are sealed, and links let one file be read under any number of names.
+	if c.recipeBytes += size; c.recipeBytes > recipe.MaxBytes {
+		return step.Fail(step.LimitExceeded, "with %q, the step's recipe files take more than %d MiB together", name, recipe.MaxBytes>>20)
+	}
+	for ; c.gatesPassed < len(gates) && c.recipeBytes > gates[c.gatesPassed].bytes; c.gatesPassed++ {
 		if err := gates[c.gatesPassed].turns.Acquire(ctx, 1); err != nil {
 			return err
 		}

@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"testing"
+
+	"github.com/quarrylabs/quarry/internal/recipe"
+	"github.com/quarrylabs/quarry/internal/step"
 )
 
 func TestFewStepsAtATimeSealLargeRecipes(t *testing.T) {
@@ -32,6 +35,17 @@ func TestFewStepsAtATimeSealLargeRecipes(t *testing.T) {
 			for j := range holders {
 				holders[j].endTurn()
 			}
+		}
+	}
+}
+
+func TestAStepsRecipeFilesHaveATotal(t *testing.T) {
+	var c collector
+	defer c.endTurn()
+	for i := range 5 {
+		failure, refused := errors.AsType[*step.Failure](c.admitRecipe(t.Context(), "link", recipe.MaxBytes/4))
+		if refused != (i == 4) || refused && failure.Name != step.LimitExceeded {
+			t.Fatalf("file %d: %v", i, failure)
 		}
 	}
 }

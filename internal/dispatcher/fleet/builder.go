@@ -117,6 +117,13 @@ func (f *Fleet[B, P]) Hear(connection Connection, message *wire.BuilderMessage) 
 	return b
 }
 
+// HearPiece takes part of a message as a sign of life.
+func (f *Fleet[B, P]) HearPiece(connection Connection) {
+	if b := f.connections[connection]; b != nil {
+		f.endSilence(b)
+	}
+}
+
 // Conclude takes the rest of a message: a quarantine must cover its reports, and they may have been the builder's last.
 func (f *Fleet[B, P]) Conclude(b *Builder[B, P], message *wire.BuilderMessage) {
 	f.hearHealth(b, message)

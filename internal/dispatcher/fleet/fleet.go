@@ -18,8 +18,8 @@ type Employer[B, P any] interface {
 	Widened(p *Pool[B, P])
 	// Left says that b is in p no longer. Its steps go on.
 	Left(b *Builder[B, P], p *Pool[B, P])
-	// Lost says that b's steps must go to others.
-	Lost(b *Builder[B, P])
+	// Lost says that b's steps must go to others. It has died, or else may only be out of reach.
+	Lost(b *Builder[B, P], died bool)
 	// Recall says that others would serve b's steps better. It repeats at each tick.
 	Recall(b *Builder[B, P])
 	// Inspect comes once a second for each connected builder.
@@ -41,6 +41,8 @@ type Message struct {
 // A Fleet is not safe for concurrent use.
 type Fleet[B, P any] struct {
 	Pools []*Pool[B, P]
+	// Staffed are those of the Pools that have had a member. Recipes decide how many others there are.
+	Staffed []*Pool[B, P]
 	// Calling, if set, reports whether a builder has any other call open at this scheduler.
 	Calling func(name string) bool
 

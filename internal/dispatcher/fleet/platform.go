@@ -28,6 +28,12 @@ func (f *Fleet[B, P]) platform(name string) *Platform[B, P] {
 	return p
 }
 
+// Knows reports whether any builder has ever had an image for a platform.
+func (f *Fleet[B, P]) Knows(platform string) bool {
+	p := f.platforms[platform]
+	return p != nil && p.proposed != (content.Digest{})
+}
+
 // Slots returns those of its working builders, whatever their images.
 func (p *Platform[B, P]) Slots() (total int) {
 	for _, pool := range p.pools {

@@ -16,7 +16,8 @@ type Pool[B, P any] struct {
 	Members []*Builder[B, P]
 	Free    queue.Ranking[*Builder[B, P]] // members that can take a step now
 	Slots   int
-	Widest  int         // the slots of its largest member
+	Widest  int // the slots of its largest member
+	staffed bool
 	sizes   map[int]int // the number of members with so many slots
 }
 
@@ -45,6 +46,9 @@ func (f *Fleet[B, P]) reconsiderPool(b *Builder[B, P]) {
 
 func (f *Fleet[B, P]) joinPool(b *Builder[B, P], p *Pool[B, P]) {
 	b.Pool, p.Members = p, append(p.Members, b)
+	if !p.staffed {
+		p.staffed, f.Staffed = true, append(f.Staffed, p)
+	}
 	p.sizes[b.Slots]++
 	p.Slots += b.Slots
 	if b.rerank(); b.Slots > p.Widest {
@@ -82,5 +86,5 @@ func (f *Fleet[B, P]) dropUnused() {
 			}
 		}
 	}
-	f.Pools = slices.DeleteFunc(f.Pools, unused)
+	f.Pools, f.Staffed = slices.DeleteFunc(f.Pools, unused), slices.DeleteFunc(f.Staffed, unused)
 }

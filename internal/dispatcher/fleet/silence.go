@@ -53,10 +53,14 @@ func (f *Fleet[B, P]) endSilence(b *Builder[B, P]) {
 	}
 }
 
+func (f *Fleet[B, P]) hasHungUp(b *Builder[B, P]) bool {
+	return b.connection == 0 && (f.Calling == nil || !f.Calling(b.Name))
+}
+
 // isGone reports whether b's steps should go to others.
 func (f *Fleet[B, P]) isGone(b *Builder[B, P]) bool {
 	switch silence := f.now - b.heard; {
-	case b.connection == 0 && (f.Calling == nil || !f.Calling(b.Name)):
+	case f.hasHungUp(b):
 		return silence >= reconnectWithin
 	case f.overloaded:
 		return silence >= overloadedSilence
@@ -76,8 +80,9 @@ func (f *Fleet[B, P]) check(b *Builder[B, P], everySecond bool) {
 		if steps := f.employer.Leases(b); steps > 0 {
 			slog.Warn("giving a builder's steps to others", "builder", b.Name, "steps", steps, "silence", f.now-b.heard, "connected", b.connection != 0)
 		}
+		died := f.hasHungUp(b)
 		f.hangUp(b)
-		f.employer.Lost(b)
+		f.employer.Lost(b, died)
 		f.publish(b, false)
 	case b.connection != 0 && everySecond:
 		f.Outbox(b) // a heartbeat

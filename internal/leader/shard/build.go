@@ -15,6 +15,7 @@ const stallTicks = 10
 // A build is what outlasts both its evaluations and the streams.
 type build struct {
 	handle  Handle
+	mark    Mark
 	term    uint64 // of the leader that first assigned it
 	request evaluator.Request
 	dropped bool
@@ -26,6 +27,8 @@ type build struct {
 
 	evaluations uint32           // that it has had
 	wants       step.Table[want] // not yet answered
+	wantsBytes  int64            // that their tasks weigh
+	hintsBytes  int64            // of all that it has announced
 	// early has failures that came before the present evaluation asked, since an earlier one had.
 	early map[step.ID]*step.Answer
 
@@ -71,10 +74,14 @@ func (b *build) status() Status {
 	if len(b.unsent) > 0 {
 		status.Rested = false
 	}
+	if b.blocked && b.account.bytes == 0 {
+		status.Activity = AwaitingMemory
+	}
 	return status
 }
 
 func (s *Shard) start(b *build) {
+	s.noteAtWork(b)
 	e := &Evaluation{shard: s, build: b, request: b.request, memo: s.memo, woken: s.host.Now()}
 	b.evaluation = e
 	b.evaluations++
@@ -99,7 +106,7 @@ func (s *Shard) drop(b *build) {
 		e.task.Stop()
 	}
 	for w := range b.wants.All() {
-		s.release(w.task)
+		s.release(b, w.task)
 	}
 	b.dropped, b.wants, b.outbox = true, step.Table[want]{}, outbox{}
 	delete(s.builds, b.handle)
@@ -115,10 +122,11 @@ func (s *Shard) want(e *Evaluation, wants []step.Want) {
 			e.news.Answers = append(e.news.Answers, answer)
 		} else if known, ok := b.wants.Get(w.ID); ok {
 			b.wants.Put(want{known.task, known.remaining, b.evaluations})
+		} else if failure := s.hold(b, w.Task); failure != nil {
+			e.news.Answers = append(e.news.Answers, &step.Answer{ID: w.ID, Failure: failure})
 		} else {
 			b.wants.Put(want{w.Task, float32(w.Remaining), b.evaluations})
 			b.unsent = append(b.unsent, w)
-			s.hold(w.Task)
 		}
 	}
 	s.noteChanged(b)
@@ -132,13 +140,16 @@ func (s *Shard) answer(b *build, answers []*step.Answer) {
 		}
 		w, wanted := b.wants.Take(answer.ID)
 		if wanted {
-			s.release(w.task)
+			s.release(b, w.task)
 		}
 		if wanted && e != nil && w.by == b.evaluations {
 			e.news.Answers = append(e.news.Answers, answer)
 		} else {
 			b.keepEarly(answer)
 		}
+	}
+	if b.blocked && s.maySend(b) {
+		s.noteChanged(b)
 	}
 	if e != nil { // also without news: it may wait for room
 		s.wake(e)
@@ -160,7 +171,7 @@ func (b *build) keepEarly(answer *step.Answer) {
 
 // restate has all that the build waits for sent on the present stream, the most urgent first.
 func (s *Shard) restate(b *build) {
-	b.outbox = outbox{session: s.session, unsent: make([]step.Want, 0, b.wants.Len())}
+	b.outbox = outbox{session: s.session, account: &account{session: s.session}, unsent: make([]step.Want, 0, b.wants.Len())}
 	for w := range b.wants.All() {
 		b.unsent = append(b.unsent, step.Want{Task: w.task, Remaining: time.Duration(w.remaining)})
 	}

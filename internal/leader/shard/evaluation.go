@@ -53,7 +53,7 @@ func (e *Evaluation) Run(ctx context.Context, runtime Runtime) (evaluator.Result
 
 // Finish takes what Run returned.
 func (e *Evaluation) Finish(result evaluator.Result, err error) {
-	ending := &Update{Result: result.Wire(), Audits: result.Audits}
+	ending := &Update{Result: result.Wire(), Audits: e.shard.affordable(result.Audits)}
 	if err != nil {
 		ending = &Update{Error: err.Error()}
 	}
@@ -77,6 +77,7 @@ func (s *Shard) noteEvaluating(e *Evaluation) { e.build.latest.Evaluating += s.h
 
 func (s *Shard) wake(e *Evaluation) {
 	if e.resting {
+		s.noteAtWork(e.build)
 		e.resting, e.woken = false, s.host.Now()
 		e.doing(Evaluating)
 		s.load.Busy++
@@ -157,7 +158,11 @@ func (w *world) Expect(upcoming []step.Upcoming) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if b.evaluation == w.e && b.session == s.session {
-		b.upcoming = append(b.upcoming, upcoming...)
+		for _, hint := range upcoming {
+			if b.hintsBytes += weigh(&step.Task{Name: hint.Name, Command: hint.Command, Inputs: hint.Inputs}); b.hintsBytes <= s.config.BuildsBytes/extrasDivisor {
+				b.upcoming = append(b.upcoming, hint)
+			}
+		}
 		s.noteChanged(b)
 	}
 }

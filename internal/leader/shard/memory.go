@@ -3,9 +3,7 @@ package shard
 import (
 	"errors"
 	"slices"
-	"unsafe"
 
-	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
@@ -20,11 +18,12 @@ func (s *Shard) isSmall(bytes int64) bool { return bytes <= s.config.BuildsBytes
 var errNoRoom = errors.New("other builds fill the scheduler's memory")
 
 type memory struct {
-	used    int64                // by evaluations
-	wants   int64                // by unanswered wants
-	count   int                  // of those
-	tasks   map[*step.Task]int32 // how many wants have each
-	revived []*build             // they wait for room, in order
+	used      int64 // by evaluations
+	wants     int64 // by unanswered wants
+	count     int   // of those
+	tasks     map[*step.Task]heldTask
+	allowance int64    // of the leader's memory, as it last said
+	revived   []*build // they wait for room, in order
 }
 
 type eviction struct {
@@ -34,49 +33,15 @@ type eviction struct {
 	peak     int64 // the most that it has asked for
 }
 
-// wantBytes is about what each want takes, besides the task that it may share.
-const wantBytes = 40
-
-func weigh(task *step.Task) int64 {
-	const indexBytes = 60
-	return int64(indexBytes + int(unsafe.Sizeof(*task)) + len(task.Name) + len(task.Command) + len(task.Inputs)*int(unsafe.Sizeof(content.Mount{})))
-}
-
-func (s *Shard) hold(task *step.Task) {
-	m := &s.memory
-	m.wants, m.count = m.wants+wantBytes, m.count+1
-	if m.tasks[task]++; m.tasks[task] == 1 {
-		m.wants += weigh(task)
-	}
-}
-
-func (s *Shard) release(task *step.Task) {
-	m := &s.memory
-	m.wants, m.count = m.wants-wantBytes, m.count-1
-	if m.tasks[task]--; m.tasks[task] > 0 {
-		return
-	}
-	delete(m.tasks, task)
-	if m.wants -= weigh(task); s.session != nil {
-		s.session.released = append(s.session.released, task)
-	}
-}
-
-// isFull says whether b must not add to the wants. No eviction frees those, but builders do, whatever evaluations wait for.
-// New builds are refused long before, so this is for accepted ones whose generators turn out to make too much.
-func (s *Shard) isFull(b *build) bool {
-	return s.memory.wants > s.config.BuildsBytes && !s.isSmall(int64(b.wants.Len())*wantBytes)
-}
-
 func (m *memory) charge(e *Evaluation, bytes int64) { m.used, e.bytes = m.used+bytes-e.bytes, bytes }
 
 // pressure counts what eviction cannot free.
-func (m *memory) pressure(limit int64) float64 {
-	bytes := m.wants
-	for _, b := range m.revived {
+func (s *Shard) pressure() float64 {
+	bytes := s.memory.wants
+	for _, b := range s.memory.revived {
 		bytes += b.peak
 	}
-	return float64(bytes) / float64(limit)
+	return max(float64(bytes)/float64(s.config.BuildsBytes), float64(s.memory.wants)/float64(s.memory.allowance))
 }
 
 // occupy lets an evaluation hold that much, or returns errNoRoom.

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"hash/fnv"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/content"
@@ -12,6 +13,16 @@ import (
 // A Handle names a build on a stream. It is the ledger index of the build's acceptance.
 type Handle = uint64
 
+// A Mark names a build in a scheduler's record of its deaths, which may outlast the ledger's history.
+type Mark = uint64
+
+// MarkOf returns a build's.
+func MarkOf(record *wire.Build) Mark {
+	hash := fnv.New64a()
+	_, _ = hash.Write([]byte(record.GetId()))
+	return hash.Sum64() ^ record.GetAcceptedIndex()<<32
+}
+
 // Orders go from the leader to a Shard. Their parts take effect in the order of the fields.
 type Orders struct {
 	// Reset says that the Shard has relied on a receipt that no longer counted.
@@ -19,8 +30,10 @@ type Orders struct {
 	// Verified is the serial of a Report whose receipts were sound.
 	Verified uint64
 	// Taken counts the wants in the Reports that the leader has dealt with since it last said so.
-	Taken   int
-	Dropped []Handle
+	Taken int
+	// Allowance, unless it is 0, is how much of the leader's memory the Shard's wants may take from now on.
+	Allowance int64
+	Dropped   []Handle
 	// Assigned holds builds to evaluate. One that the Shard has already may have other images now.
 	Assigned   []*wire.Build
 	Deliveries []Delivery
@@ -36,6 +49,7 @@ type Delivery struct {
 type Report struct {
 	Serial  uint64
 	Holding []Handle // in a stream's first: the builds that it has from earlier streams
+	Deaths  [][]Mark // in a stream's first: see Config
 	Load    Load
 	// Receipts are all that evaluations have relied on since the last that were verified. They come with every result.
 	Receipts []content.Receipt

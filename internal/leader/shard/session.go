@@ -13,6 +13,7 @@ import (
 const (
 	WantsPerReport = 2048
 	wantsPerTurn   = 256
+	bytesPerWant   = 8 << 10 // a larger one counts as several
 	// The backlog waits here while so many wants are on their way. In the stream it would hold up
 	// small builds, and the signs of life by which the leader lets this scheduler keep its builds.
 	maxUntaken = 4 * WantsPerReport
@@ -28,14 +29,17 @@ type session struct {
 	due         bool // a Report is, even without news
 	// Builds take turns. Those with fresh news go first, so that a small build never waits for a storm of wants.
 	fresh, backlog []*build
-	untaken        int // wants
+	untaken        int   // wants
+	sent           int64 // what the leader holds of its wants
 	released       []*step.Task
 }
 
 // An outbox is what one session has yet to hear of a build.
 type outbox struct {
 	session  *session // on which the build was assigned
+	account  *account
 	queued   bool
+	blocked  bool // its next want waits for room on the leader
 	unsent   []step.Want
 	upcoming []step.Upcoming
 	reported Status
@@ -85,14 +89,14 @@ func (s *Shard) Next(to Stream) *Report {
 	}
 	s.serial++
 	report := &Report{Serial: s.serial, Released: c.released, Load: s.load}
-	report.Load.Applied, report.Load.Orders, report.Load.Memory = s.config.Ledger.Position().Facts, c.orders, s.memory.pressure(s.config.BuildsBytes)
+	report.Load.Applied, report.Load.Orders, report.Load.Memory = s.config.Ledger.Position().Facts, c.orders, s.pressure()
 	if !c.greeted {
-		c.greeted, report.Holding = true, slices.Sorted(maps.Keys(s.builds))
+		c.greeted, report.Holding, report.Deaths = true, slices.Sorted(maps.Keys(s.builds)), s.config.Deaths
 	}
 	// A quarter is kept for the backlog, which fresh news could otherwise starve.
-	room := c.serve(&c.fresh, report, WantsPerReport*3/4)
+	room := s.serve(&c.fresh, report, WantsPerReport*3/4)
 	if c.mayServeBacklog() {
-		c.serve(&c.backlog, report, room+WantsPerReport/4)
+		s.serve(&c.backlog, report, room+WantsPerReport/4)
 	}
 	if c.due || slices.ContainsFunc(report.Updates, func(u Update) bool { return u.Result != nil }) {
 		report.Receipts = slices.SortedFunc(maps.Keys(s.relied), func(a, b content.Receipt) int {
@@ -106,37 +110,31 @@ func (s *Shard) Next(to Stream) *Report {
 func (c *session) mayServeBacklog() bool { return len(c.backlog) > 0 && c.untaken < maxUntaken }
 
 // serve gives the builds of a queue their turns, and returns how much room is left.
-func (c *session) serve(queue *[]*build, report *Report, room int) int {
+func (s *Shard) serve(queue *[]*build, report *Report, room int) int {
+	c := s.session
 	for len(*queue) > 0 && room > 0 {
 		b := (*queue)[0]
 		if (*queue)[0], *queue = nil, (*queue)[1:]; b.dropped {
 			continue
 		}
-		update := b.nextUpdate()
+		update, bytes := s.nextUpdate(b)
 		c.untaken += len(update.Wants)
-		report.Updates, room = append(report.Updates, update), room-1-len(update.Wants)-len(update.Audits)-len(update.Upcoming)
-		if b.queued = len(b.unsent) > 0; b.queued {
+		report.Updates, room = append(report.Updates, update), room-1-max(len(update.Wants), int(bytes/bytesPerWant))-len(update.Audits)-len(update.Upcoming)
+		if b.queued = len(b.unsent) > 0 && !b.blocked; b.queued {
 			c.backlog = append(c.backlog, b)
 		}
 	}
 	return room
 }
 
-func (b *build) nextUpdate() (update Update) {
+func (s *Shard) nextUpdate(b *build) (update Update, bytes int64) {
 	if b.ending != nil {
 		if b.unsent = nil; !b.ended {
 			update, b.ended = *b.ending, true
 		}
 	}
-	turn := min(len(b.unsent), wantsPerTurn)
-	update.Wants = slices.DeleteFunc(b.unsent[:turn:turn], func(w step.Want) bool {
-		current, _ := b.wants.Get(w.ID)
-		return current.task != w.Task
-	})
-	if b.unsent = b.unsent[turn:]; len(b.unsent) == 0 {
-		b.unsent = nil
-	}
+	update.Wants, bytes = s.takeWants(b)
 	update.Upcoming, b.upcoming, b.reported = b.upcoming, nil, b.status()
 	update.Build, update.Status = b.handle, b.reported
-	return update
+	return update, bytes
 }

@@ -36,6 +36,9 @@ type Config struct {
 	BuildsBytes   int64 // for all evaluations together
 	MaxBuildBytes int64 // past which one fails
 	AuditShare    float64
+	// Deaths has, for each of this scheduler's last crashes, the sorted marks that AtWork had just heard of.
+	Deaths [][]Mark
+	AtWork func(Mark) // may be nil
 }
 
 // A Host runs evaluations. None of its methods, nor those of a Task or a Stream, may block or call the Shard.
@@ -86,7 +89,7 @@ type Shard struct {
 // New returns a Shard that has no build.
 func New(config Config, host Host) *Shard {
 	s := &Shard{config: config, host: host, load: Load{Processors: config.Processors}}
-	s.memory.tasks = map[*step.Task]int32{}
+	s.memory.tasks, s.memory.allowance = map[*step.Task]heldTask{}, config.BuildsBytes
 	s.reset()
 	return s
 }
@@ -119,7 +122,7 @@ func (s *Shard) Memo() *evaluator.Memo {
 func (s *Shard) Usage() (builds int, memory float64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return len(s.builds), s.memory.pressure(s.config.BuildsBytes)
+	return len(s.builds), s.pressure()
 }
 
 // Applied says that the ledger's copy has moved.
@@ -179,7 +182,10 @@ func (s *Shard) Tick(deadCaches int) {
 		if b.evicted && b.answered && s.memory.used < s.config.BuildsBytes/2 {
 			s.revive(b)
 		}
-		if b.status() != b.reported {
+		if e := b.evaluation; e != nil && !e.resting {
+			s.noteAtWork(b)
+		}
+		if b.status() != b.reported || b.blocked && s.maySend(b) {
 			s.noteChanged(b)
 		}
 	}
@@ -187,6 +193,12 @@ func (s *Shard) Tick(deadCaches int) {
 	if c := s.session; c != nil && c.open {
 		c.due = true
 		c.stream.Notify()
+	}
+}
+
+func (s *Shard) noteAtWork(b *build) {
+	if s.config.AtWork != nil {
+		s.config.AtWork(b.mark)
 	}
 }
 
@@ -211,6 +223,7 @@ func (s *Shard) Receive(from Stream, orders *Orders) {
 	if orders.Verified != 0 {
 		maps.DeleteFunc(s.relied, func(_ content.Receipt, serial uint64) bool { return serial <= orders.Verified })
 	}
+	s.memory.allowance = cmp.Or(orders.Allowance, s.memory.allowance)
 	if orders.Taken > 0 {
 		s.session.untaken -= orders.Taken
 		from.Notify()
@@ -237,7 +250,7 @@ func (s *Shard) assign(record *wire.Build) {
 	request.AuditShare = s.config.AuditShare
 	b := s.builds[request.AcceptedIndex]
 	if b == nil {
-		b = &build{handle: request.AcceptedIndex, term: s.session.term, request: request}
+		b = &build{handle: request.AcceptedIndex, mark: MarkOf(record), term: s.session.term, request: request}
 		s.builds[b.handle], s.pending = b, append(s.pending, b)
 	}
 	if !maps.Equal(request.Images, b.request.Images) {

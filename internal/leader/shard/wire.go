@@ -12,7 +12,7 @@ import (
 
 // Wire returns the orders as they are sent. An answer for many builds is sent once.
 func (o *Orders) Wire() *wire.EvaluatorOrders {
-	message := &wire.EvaluatorOrders{Reset_: o.Reset, Verified: o.Verified, Taken: uint64(o.Taken), Dropped: o.Dropped, Assigned: o.Assigned}
+	message := &wire.EvaluatorOrders{Reset_: o.Reset, Verified: o.Verified, Taken: uint64(o.Taken), Allowance: o.Allowance, Dropped: o.Dropped, Assigned: o.Assigned}
 	sent := map[*step.Answer]*wire.SharedAnswer{}
 	for _, delivery := range o.Deliveries {
 		for _, answer := range delivery.Answers {
@@ -31,7 +31,7 @@ func (o *Orders) Wire() *wire.EvaluatorOrders {
 
 // ToOrders undoes Wire.
 func ToOrders(message *wire.EvaluatorOrders) *Orders {
-	orders := &Orders{Reset: message.GetReset_(), Verified: message.GetVerified(), Taken: int(message.GetTaken()), Dropped: message.GetDropped(), Assigned: message.GetAssigned()}
+	orders := &Orders{Reset: message.GetReset_(), Verified: message.GetVerified(), Taken: int(message.GetTaken()), Allowance: message.GetAllowance(), Dropped: message.GetDropped(), Assigned: message.GetAssigned()}
 	places := map[Handle]int{}
 	for _, shared := range message.GetAnswers() {
 		answer := &step.Answer{
@@ -66,6 +66,9 @@ func (e *Encoder) Encode(report *Report) *wire.EvaluatorReport {
 			Applied: load.Applied, Orders: load.Orders, Processors: int32(load.Processors), Busy: int32(load.Busy), Stalled: int32(load.Stalled),
 			Queued: int32(load.Queued), Memory: load.Memory, DeadCaches: int32(load.DeadCaches),
 		},
+	}
+	for _, marks := range report.Deaths {
+		message.Deaths = append(message.Deaths, &wire.Death{Marks: marks})
 	}
 	if e.numbers == nil {
 		e.numbers = map[*step.Task]uint64{}
@@ -114,6 +117,9 @@ func (d *Decoder) Decode(message *wire.EvaluatorReport) (*Report, error) {
 	}}
 	for _, receipt := range message.GetReceipts() {
 		report.Receipts = append(report.Receipts, content.Receipt{Node: receipt.GetNode(), Incarnation: receipt.GetIncarnation()})
+	}
+	for _, death := range message.GetDeaths() {
+		report.Deaths = append(report.Deaths, death.GetMarks())
 	}
 	if d.tasks == nil {
 		d.tasks = map[uint64]*step.Task{}

@@ -1,0 +1,94 @@
+package leader_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/leader"
+	"github.com/quarrylabs/quarry/internal/leader/shard"
+	"github.com/quarrylabs/quarry/internal/ledger/state/statetest"
+	"github.com/quarrylabs/quarry/internal/membership/cluster"
+	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+var schedulers = []string{"own", "second", "third"}
+
+// testify connects every scheduler, with its deaths.
+func (h *term) testify(deaths map[string][][]shard.Mark) {
+	for _, name := range schedulers {
+		h.members.Schedulers = append(h.members.Schedulers, cluster.Member{Name: name})
+	}
+	for _, name := range schedulers {
+		p := &peer{term: h}
+		p.evaluator, _ = h.ConnectEvaluator(name, p)
+		p.report(shard.Report{Deaths: deaths[name]})
+		h.peers = append(h.peers, p)
+	}
+}
+
+// Every build that has an evaluator is at work all the time, which makes the cause hardest to find.
+func TestOnlyTheBuildsUnderWhichSchedulersKeepDyingAreEnded(t *testing.T) {
+	for _, c := range []struct {
+		builds     int
+		poisons    []int
+		mostDeaths int
+	}{{1, []int{0}, leader.MaxDeaths}, {5, []int{0}, 5}, {5, []int{2}, 5}, {5, []int{4}, 5}, {6, []int{1, 4}, 10}, {300, []int{111}, 8}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			h := newTerm(t, statetest.New(t))
+			var records []*wire.Build
+			for i := range c.builds {
+				records = append(records, h.submit(fmt.Sprint(i)).Record)
+			}
+			deaths, died := map[string][][]shard.Mark{}, 0
+			// dies lets a term run until a poison has an evaluator.
+			dies := func() (atWork []shard.Mark) {
+				h = newTerm(t, h.ledger)
+				h.testify(deaths)
+				for range 600 {
+					h.wait(time.Second)
+					atWork = nil
+					poisoned := false
+					for i, record := range records {
+						if b := h.Active(record.GetId()); b != nil && b.Evaluator() != "" {
+							atWork, poisoned = append(atWork, shard.MarkOf(record)), poisoned || slices.Contains(c.poisons, i)
+							if !b.Status.Rested {
+								h.peers[slices.Index(schedulers, b.Evaluator())].tell(b, shard.Update{Status: shard.Status{Rested: true}})
+							}
+						}
+					}
+					if poisoned {
+						return slices.Sorted(slices.Values(atWork))
+					}
+				}
+				return nil
+			}
+			for atWork := dies(); atWork != nil; atWork = dies() {
+				name := schedulers[died%len(schedulers)]
+				if deaths[name], died = append(deaths[name], atWork), died+1; died > c.mostDeaths {
+					t.Fatalf("%d deaths", died)
+				}
+			}
+			for i, record := range records {
+				now, err := h.ledger.Build(record.GetId())
+				failure := now.GetResult().GetFailure().GetName()
+				if poison := slices.Contains(c.poisons, i); err != nil || poison && failure != string(step.LimitExceeded) || !poison && (failure != "" || h.Active(record.GetId()).Evaluator() == "") {
+					t.Errorf("build %d has the failure %q, or does not go on: %v", i, failure, err)
+				}
+			}
+		})
+	}
+}
+
+func TestASchedulerThatAloneKeepsDyingEndsNoBuild(t *testing.T) {
+	h := newTerm(t, statetest.New(t))
+	marks := []shard.Mark{shard.MarkOf(h.submit("a").Record)}
+	h = newTerm(t, h.ledger)
+	h.testify(map[string][][]shard.Mark{"own": slices.Repeat([][]shard.Mark{marks}, 10)})
+	h.wait(10 * time.Second)
+	if b := h.Active("a"); b == nil || b.Evaluator() == "" || b.Evaluator() == "own" {
+		t.Errorf("the build has ended, or is not with another scheduler: %+v", b)
+	}
+}
