@@ -49,12 +49,44 @@ func (d *Dispatcher) assign(p *pool) {
 			d.serve(t, s, b)
 		}
 	}
+	passedOver = append(passedOver, d.lendKept(p)...)
 	for _, s := range passedOver {
 		s.PassOver(false)
 	}
 	for _, c := range setAside {
 		c.PutBack()
 	}
+}
+
+// lendKept gives the free slots that are kept for wide steps to users who run on fewer than the wide step's does.
+// The wide step loses nothing by that once its own user runs on the fewest. It returns the builds that it has passed over.
+func (d *Dispatcher) lendKept(p *pool) (passedOver []*share) {
+	for len(passedOver) < maxPassedOver && slices.ContainsFunc(p.Work.reserving, func(b *builder) bool { return b.Free() > 0 }) {
+		s, t := p.Work.queue.Next()
+		if t == nil {
+			break
+		}
+		var lender *builder
+		anyRicher := false
+		for _, b := range p.Work.reserving {
+			if keeper := b.Work.reservation.share.User(); b.Free() > 0 && s.User().Held() < keeper.Held()-keeper.Kept() {
+				if anyRicher = true; t.fits(b) && !b.Resting() && !d.isShyOf(t, b) {
+					lender = b
+				}
+			}
+		}
+		if !anyRicher {
+			break
+		}
+		if lender == nil {
+			passedOver = append(passedOver, s)
+			s.PassOver(true)
+			continue
+		}
+		s.Serve()
+		d.lease(t, s, lender, false)
+	}
+	return passedOver
 }
 
 // serve gives a build its turn on b.
@@ -118,7 +150,7 @@ type reservation struct {
 func (d *Dispatcher) reserve(t *task, share *share, b *builder) {
 	d.setState(t, reserved)
 	b.Work.reservation, b.Pool.Work.reserving = reservation{t, share, t.slotsOn(b)}, append(b.Pool.Work.reserving, b)
-	share.Hold(b.Work.reservation.slots)
+	share.Keep(b.Work.reservation.slots)
 	b.SetReserved(true)
 }
 
@@ -140,7 +172,7 @@ func (d *Dispatcher) honour(p *pool, b *builder) {
 }
 
 func release(p *pool, b *builder) {
-	b.Work.reservation.share.Hold(-b.Work.reservation.slots)
+	b.Work.reservation.share.Keep(-b.Work.reservation.slots)
 	b.Work.reservation = reservation{}
 	p.Work.reserving = slices.DeleteFunc(p.Work.reserving, func(other *builder) bool { return other == b })
 	b.SetReserved(false)

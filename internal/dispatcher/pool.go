@@ -80,8 +80,8 @@ func (d *Dispatcher) failParked(p *pool) {
 func (t *task) whyNoBuilder() *step.Failure {
 	p := t.pool
 	switch name := p.Platform.Name; {
-	case p.Widest > 0:
-		return step.Fail(step.NoBuilder, "the step needs %d cpus, and the largest builder of platform %q has %d slots", t.cpus, name, p.Widest)
+	case p.Platform.Widest() != nil:
+		return step.Fail(step.NoBuilder, "the step needs %d cpus, and the largest builder of platform %q has %d slots", t.cpus, name, p.Platform.Widest().Widest)
 	default:
 		return step.Fail(step.NoBuilder, "platform %.200q has had no working builder for %s", name, NoBuilderAfter)
 	}

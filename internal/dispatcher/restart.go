@@ -1,6 +1,7 @@
 package dispatcher
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -8,29 +9,69 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// strandedAfter lets a builder that has the old image reconnect, since a restart repeats a whole build.
-const strandedAfter = time.Second
+const (
+	// strandedAfter lets a builder that has the old image reconnect, since a restart repeats a whole build.
+	strandedAfter = time.Second
+	// tooWideAfter is the same for a move to an image that new builds do not use.
+	tooWideAfter = 5 * time.Second
+	// MaxRestarts is how often a build may start again on another image, and a step on one builder whose system changed under it.
+	MaxRestarts = 20
+)
 
-// restartStranded proposes to move the builds that wait in vain for an old image to the current one.
-// A build that has all it needs of the old image is left to finish on it.
-func (d *Dispatcher) restartStranded(p *pool) {
-	if len(p.Work.parked) == 0 || p.Image == p.Platform.Image || d.Fleet.Expected() > 0 {
-		return
+// refuge returns the pool on whose image the builds of a parked step should start again, or nil.
+func (d *Dispatcher) refuge(t *task) *pool {
+	platform, waited := t.pool.Platform, d.now-t.since
+	widest := platform.Widest()
+	if widest == nil || waited < strandedAfter {
+		return nil
 	}
-	current := d.Fleet.Pool(p.Platform.Name, p.Platform.Image)
-	if current.Widest == 0 {
+	switch current := d.Fleet.Pool(platform.Name, platform.Image); {
+	case t.cpus <= current.Widest:
+		return current
+	case t.cpus <= widest.Widest && waited >= tooWideAfter:
+		return widest
+	}
+	return nil
+}
+
+// restartStranded proposes to move the builds that wait in vain for an image to one that a large enough builder has.
+// A build that has all it needs of its image is left to finish on it.
+func (d *Dispatcher) restartStranded(p *pool) {
+	if len(p.Work.parked) == 0 || p.Platform.Slots() == p.Slots || d.Fleet.Expected() > 0 {
 		return
 	}
 	for _, t := range p.Work.parked {
-		if t.state != parked || d.now-t.since < strandedAfter || (p.Widest > 0 && t.cpus > current.Widest) {
+		to := d.refuge(t)
+		if t.state != parked || to == nil {
 			continue
 		}
-		for _, w := range t.waiters {
-			if b := w.build; !b.dropped && !b.restarting {
+		for _, w := range slices.Clone(t.waiters) {
+			switch b := w.build; {
+			case b.dropped || b.restarting:
+			case b.restarts[p.Platform.Name] == MaxRestarts:
+				d.withdrawParked(b, func(other *pool) bool { return other == p }, keepsChanging(p))
+			default:
 				b.restarting = true
-				d.propose(&wire.Fact{Kind: &wire.Fact_BuildRestarted{BuildRestarted: &wire.BuildRestarted{Id: b.id, Platform: p.Platform.Name}}})
+				d.propose(&wire.Fact{Kind: &wire.Fact_BuildRestarted{BuildRestarted: &wire.BuildRestarted{Id: b.id, Platform: p.Platform.Name, Image: slices.Clone(to.Image[:])}}})
 			}
 		}
+	}
+}
+
+func keepsChanging(p *pool) *step.Failure {
+	return step.Fail(step.LimitExceeded, "the work has started again %d times, because the system image of platform %q keeps changing; the last change was to %s",
+		MaxRestarts, p.Platform.Name, cmp.Or(p.Platform.LastChange, "which builders are up"))
+}
+
+// imageChanged is for a run that was discarded. The image may come back the same, so that no build starts again.
+func (d *Dispatcher) imageChanged(t *task, b *builder) {
+	if t.discarded == nil {
+		t.discarded = map[*builder]int{}
+	}
+	if t.discarded[b]++; t.discarded[b] > MaxRestarts && t.pool != nil && len(t.attempts) == 0 {
+		d.conclude(t, step.Answer{Failure: keepsChanging(t.pool)})
+	} else {
+		d.retryIfIdle(t)
 	}
 }
 
@@ -44,15 +85,29 @@ func (d *Dispatcher) Restarted(buildID string, image *wire.PlatformImage) {
 	if b.restarting = false; image == nil {
 		return
 	}
-	stranded := func(t *task) bool {
-		return t.state == parked && t.pool.Platform.Name == image.GetPlatform() && t.pool.Image != wire.ToDigest(image.GetImage())
+	if b.restarts == nil {
+		b.restarts = map[string]int{}
 	}
+	b.restarts[image.GetPlatform()]++
+	d.withdrawParked(b, func(p *pool) bool {
+		return p.Platform.Name == image.GetPlatform() && p.Image != wire.ToDigest(image.GetImage())
+	}, nil)
+}
+
+// withdrawParked answers one build's wants that are parked in some pools, with a failure or with nothing.
+func (d *Dispatcher) withdrawParked(b *build, in func(*pool) bool, failure *step.Failure) {
+	stranded := func(t *task) bool { return t.state == parked && in(t.pool) }
 	b.parked, b.inLine.first = slices.DeleteFunc(b.parked, stranded), 0
 	b.tasks = slices.DeleteFunc(b.tasks, func(t *task) bool {
 		if !stranded(t) {
 			return false
 		}
-		d.answer(b, &step.Answer{ID: t.id})
+		answer := &step.Answer{ID: t.id}
+		if failure != nil {
+			answer.Failure = new(*failure)
+			answer.Failure.ID = t.id
+		}
+		d.answer(b, answer)
 		b.inLine.waiting--
 		t.waiters = slices.DeleteFunc(t.waiters, func(w waiter) bool { return w.build == b })
 		if t.needed--; t.needed == 0 {

@@ -170,3 +170,16 @@ func TestWideStepsLeaveSmallBuildersToOthers(t *testing.T) {
 	f.submit("narrow", "w", wants("n1", "n2")...)
 	f.wantStarted("w1", "n1", "n2")
 }
+
+func TestSlotsKeptForAWideStepYieldToAUserWhoHoldsFewer(t *testing.T) {
+	f := newFarm(t)
+	b := f.addBuilder("b", 4)
+	f.submit("long", "a", wants("long")...)
+	f.submit("link", "a", wide("wide", 4))
+	f.submit("own", "a", wants("own")...)
+	f.submit("small", "b", wants("b1", "b2", "b3")...)
+	f.wantStarted("long", "b1")
+	f.succeed(b) // now nobody holds fewer than a
+	f.succeed(b)
+	f.wantStarted("long", "b1", "wide")
+}

@@ -49,8 +49,9 @@ type task struct {
 	kills    int // attempts that SIGKILL ended
 	stalls   int // attempts that waited in vain for the cache
 	blame
-	failure *step.Failure // reported before any build had asked again
-	run     *step.Run     // of its latest attempt
+	discarded map[*builder]int // runs under which the system changed
+	failure   *step.Failure    // reported before any build had asked again
+	run       *step.Run        // of its latest attempt
 }
 
 type waiter struct {
@@ -62,8 +63,9 @@ type build struct {
 	id, user         string
 	inherited        bool // accepted under an earlier leader
 	dropped          bool
-	restating        bool // see Restate
-	restarting       bool // a BuildRestarted is on its way into the ledger
+	restating        bool           // see Restate
+	restarting       bool           // a BuildRestarted is on its way into the ledger
+	restarts         map[string]int // by platform, under this leader
 	shares           []*share
 	tasks            []*task
 	running          int

@@ -152,10 +152,10 @@ func (t *task) wait(reason, format string, args ...any) *wire.Wait {
 }
 
 func (t *task) lack() string {
-	p := t.pool
+	p, widest := t.pool, t.pool.Platform.Widest()
 	switch name := p.Platform.Name; {
-	case p.Widest > 0:
-		return fmt.Sprintf("it needs %d cpus, and the largest builder of platform %q has %d slots", t.cpus, name, p.Widest)
+	case widest != nil && widest.Widest < t.cpus:
+		return fmt.Sprintf("it needs %d cpus, and the largest builder of platform %q has %d slots", t.cpus, name, widest.Widest)
 	case p.Platform.Slots() > 0:
 		return fmt.Sprintf("no builder of platform %q has the system image that this build began with", name)
 	default:

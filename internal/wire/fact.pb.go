@@ -531,11 +531,12 @@ func (x *BuildFinished) GetTime() int64 {
 }
 
 // No builder can go on with the image that an unfinished build has for the platform,
-// so the build starts again on the one that new builds use.
+// so the build starts again on another.
 type BuildRestarted struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Platform      string                 `protobuf:"bytes,2,opt,name=platform,proto3" json:"platform,omitempty"`
+	Image         []byte                 `protobuf:"bytes,3,opt,name=image,proto3" json:"image,omitempty"` // empty for the one that new builds use
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -582,6 +583,13 @@ func (x *BuildRestarted) GetPlatform() string {
 		return x.Platform
 	}
 	return ""
+}
+
+func (x *BuildRestarted) GetImage() []byte {
+	if x != nil {
+		return x.Image
+	}
+	return nil
 }
 
 // Where the timings of a finished build are. They are a convenience, so no receipts vouch for them.
@@ -894,10 +902,11 @@ const file_fact_proto_rawDesc = "" +
 	"\rBuildFinished\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
 	"\x06result\x18\x02 \x01(\v2\x16.quarry.v1.BuildResultR\x06result\x12\x12\n" +
-	"\x04time\x18\x03 \x01(\x03R\x04time\"<\n" +
+	"\x04time\x18\x03 \x01(\x03R\x04time\"R\n" +
 	"\x0eBuildRestarted\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
-	"\bplatform\x18\x02 \x01(\tR\bplatform\"H\n" +
+	"\bplatform\x18\x02 \x01(\tR\bplatform\x12\x14\n" +
+	"\x05image\x18\x03 \x01(\fR\x05image\"H\n" +
 	"\n" +
 	"BuildTimed\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12*\n" +

@@ -256,7 +256,8 @@ type BuilderState struct {
 	Executions int64                  `protobuf:"varint,4,opt,name=executions,proto3" json:"executions,omitempty"`
 	Problem    string                 `protobuf:"bytes,5,opt,name=problem,proto3" json:"problem,omitempty"` // not empty: give it no work
 	Cores      int32                  `protobuf:"varint,6,opt,name=cores,proto3" json:"cores,omitempty"`
-	Leaving    bool                   `protobuf:"varint,40,opt,name=leaving,proto3" json:"leaving,omitempty"` // give it no more work, and dismiss it when it has none
+	LastChange []byte                 `protobuf:"bytes,7,opt,name=last_change,json=lastChange,proto3" json:"last_change,omitempty"` // a path whose change last unsettled the image
+	Leaving    bool                   `protobuf:"varint,40,opt,name=leaving,proto3" json:"leaving,omitempty"`                       // give it no more work, and dismiss it when it has none
 	// Not empty: why it works badly. That may be so for all, so the leader decides whether it gets work.
 	Impairment    string `protobuf:"bytes,90,opt,name=impairment,proto3" json:"impairment,omitempty"`
 	CutOff        bool   `protobuf:"varint,91,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`                // the impairment is that it cannot reach the cache
@@ -335,6 +336,13 @@ func (x *BuilderState) GetCores() int32 {
 		return x.Cores
 	}
 	return 0
+}
+
+func (x *BuilderState) GetLastChange() []byte {
+	if x != nil {
+		return x.LastChange
+	}
+	return nil
 }
 
 func (x *BuilderState) GetLeaving() bool {
@@ -1294,7 +1302,7 @@ const file_work_proto_rawDesc = "" +
 	"\x03Rot\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x10\n" +
 	"\x03age\x18\x02 \x01(\x03R\x03age\x12\x18\n" +
-	"\amessage\x18\x03 \x01(\fR\amessage\"\x9c\x02\n" +
+	"\amessage\x18\x03 \x01(\fR\amessage\"\xbd\x02\n" +
 	"\fBuilderState\x12\x1a\n" +
 	"\bplatform\x18\x01 \x01(\tR\bplatform\x12\x14\n" +
 	"\x05image\x18\x02 \x01(\fR\x05image\x12\x14\n" +
@@ -1303,7 +1311,9 @@ const file_work_proto_rawDesc = "" +
 	"executions\x18\x04 \x01(\x03R\n" +
 	"executions\x12\x18\n" +
 	"\aproblem\x18\x05 \x01(\tR\aproblem\x12\x14\n" +
-	"\x05cores\x18\x06 \x01(\x05R\x05cores\x12\x18\n" +
+	"\x05cores\x18\x06 \x01(\x05R\x05cores\x12\x1f\n" +
+	"\vlast_change\x18\a \x01(\fR\n" +
+	"lastChange\x12\x18\n" +
 	"\aleaving\x18( \x01(\bR\aleaving\x12\x1e\n" +
 	"\n" +
 	"impairment\x18Z \x01(\tR\n" +

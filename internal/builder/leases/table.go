@@ -68,6 +68,7 @@ type Table struct {
 	image        []byte
 	problem      string
 	imageProblem string
+	lastChange   []byte
 	slowUploads  bool
 	executions   int64
 	leaving      bool
@@ -200,6 +201,9 @@ func (t *Table) SetImage(image []byte) {
 	t.image = image
 }
 
+// SetLastChange names a path whose change last unsettled the image.
+func (t *Table) SetLastChange(path string) { t.lastChange = []byte(path) }
+
 // SetImageProblem says why there is no image, or takes nil.
 func (t *Table) SetImageProblem(problem error) {
 	before := t.imageProblem
@@ -265,7 +269,7 @@ func (t *Table) HasNews() bool {
 func (t *Table) State() *wire.BuilderState {
 	return &wire.BuilderState{
 		Platform: t.platform, Image: t.image, Slots: t.slots, Cores: t.cores, Executions: t.executions, Problem: cmp.Or(t.problem, t.imageProblem), Leaving: t.leaving,
-		Impairment: t.impairment, CutOff: t.cutOff, SlowUploads: t.slowUploads,
+		Impairment: t.impairment, CutOff: t.cutOff, SlowUploads: t.slowUploads, LastChange: t.lastChange,
 	}
 }
 

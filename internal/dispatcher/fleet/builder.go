@@ -1,6 +1,8 @@
 package fleet
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -174,10 +176,13 @@ func (f *Fleet[B, P]) update(b *Builder[B, P], state *wire.BuilderState) {
 		b.problem == state.GetProblem() && b.leaving == state.GetLeaving() {
 		return
 	}
+	changed := b.image != image && b.platform != nil
 	f.withdraw(b)
 	b.platform, b.image, b.Slots, b.problem = f.platform(state.GetPlatform()), image, slots, state.GetProblem()
 	b.changed, b.leaving = f.now, state.GetLeaving()
-	b.platform.builders++
+	if b.platform.builders++; changed {
+		b.platform.LastChange = fmt.Sprintf("%.1000s on %s", cmp.Or(string(state.GetLastChange()), "a system directory"), b.Name)
+	}
 	if image == (content.Digest{}) {
 		b.platform.unsettled = append(b.platform.unsettled, b)
 	}

@@ -12,6 +12,8 @@ import (
 type Platform[B, P any] struct {
 	Name  string
 	Image content.Digest // as the ledger has it
+	// LastChange says where a builder's system last changed.
+	LastChange string
 
 	pools     []*Pool[B, P]
 	proposed  content.Digest
@@ -32,6 +34,16 @@ func (f *Fleet[B, P]) platform(name string) *Platform[B, P] {
 func (f *Fleet[B, P]) Knows(platform string) bool {
 	p := f.platforms[platform]
 	return p != nil && p.proposed != (content.Digest{})
+}
+
+// Widest returns the pool that has its largest working builder, or nil.
+func (p *Platform[B, P]) Widest() (widest *Pool[B, P]) {
+	for _, pool := range p.pools {
+		if pool.Widest > 0 && (widest == nil || pool.Widest > widest.Widest) {
+			widest = pool
+		}
+	}
+	return widest
 }
 
 // Slots returns those of its working builders, whatever their images.

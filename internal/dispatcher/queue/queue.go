@@ -50,11 +50,15 @@ type User[S Step, B any] struct {
 	tally
 	Name    string
 	builds  int
+	kept    int
 	waiting Ranking[*Share[S, B]]
 }
 
 // Before implements Ranked.
 func (u *User[S, B]) Before(other *User[S, B]) bool { return u.precedes(&other.tally) }
+
+// Kept returns how many of the slots that the user holds are only kept for it.
+func (u *User[S, B]) Kept() int { return u.kept }
 
 // Open returns a share for one more build of a user.
 func (q *Queue[S, B]) Open(user string, build B) *Share[S, B] {

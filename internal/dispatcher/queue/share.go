@@ -147,6 +147,15 @@ func (s *Share[S, B]) Hold(slots int) {
 	s.rerank()
 }
 
+// Keep is Hold for slots that no step runs on yet.
+func (s *Share[S, B]) Keep(slots int) {
+	s.user.kept += slots
+	s.Hold(slots)
+}
+
+// User returns whose build it is.
+func (s *Share[S, B]) User() *User[S, B] { return s.user }
+
 // PassOver takes the build out of turn, or lets it back.
 func (s *Share[S, B]) PassOver(passedOver bool) {
 	s.passedOver = passedOver

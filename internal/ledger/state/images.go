@@ -32,9 +32,12 @@ func (a *application) setImage(image *wire.PlatformImage) Outcome {
 	return outcome
 }
 
-// restart gives an unfinished build the platform's current image in place of its own.
+// restart gives an unfinished build another image for a platform, by default the current one, in place of its own.
 func (a *application) restart(fact *wire.BuildRestarted) Outcome {
 	build, image := a.build(fact.GetId()), a.images[fact.GetPlatform()]
+	if len(fact.GetImage()) > 0 {
+		image = &wire.PlatformImage{Platform: fact.GetPlatform(), Image: fact.GetImage()}
+	}
 	place, has := findImage(build, fact.GetPlatform())
 	if !has || image == nil || build.GetResult() != nil {
 		return Outcome{Verdict: Unknown}

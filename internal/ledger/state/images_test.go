@@ -11,20 +11,24 @@ func TestARestartMovesOneUnfinishedBuildToTheCurrentImage(t *testing.T) {
 	restarted := func(id, platform string) *wire.Fact {
 		return &wire.Fact{Kind: &wire.Fact_BuildRestarted{BuildRestarted: &wire.BuildRestarted{Id: id, Platform: platform}}}
 	}
+	named := restarted("wide", "linux")
+	named.GetBuildRestarted().Image = []byte("rare")
 	play(t, []turn{
 		{image("linux", "old"), Recorded},
 		{accepted("moved", "ada"), Recorded},
+		{accepted("wide", "ada"), Recorded},
 		{accepted("left", "ada"), Recorded},
 		{accepted("ended", "ada"), Recorded},
 		{finished("ended", step.Cancelled), Recorded},
 		{image("linux", "new"), Recorded},
 		{restarted("moved", "linux"), Recorded},
 		{restarted("moved", "linux"), Repeated},
+		{named, Recorded},
 		{restarted("moved", "arm"), Unknown},
 		{restarted("ended", "linux"), Unknown},
 		{restarted("absent", "linux"), Unknown},
 	}, func(t *testing.T, s *State, _ []Outcome) {
-		for id, want := range map[string]string{"moved": "new", "left": "old", "ended": "old"} {
+		for id, want := range map[string]string{"moved": "new", "wide": "rare", "left": "old", "ended": "old"} {
 			if build, err := s.Build(id); err != nil || string(build.GetImages()[0].GetImage()) != want {
 				t.Errorf("%s: got %v, %v", id, build, err)
 			}
