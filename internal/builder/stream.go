@@ -5,12 +5,16 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/quarrylabs/quarry/internal/rpc"
+	"github.com/quarrylabs/quarry/internal/rpc/failover"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -18,6 +22,13 @@ const (
 	heartbeat = 250 * time.Millisecond
 	// maxSilence is three of the leader's heartbeats.
 	maxSilence = 3 * time.Second
+	// maxBacklog is how long the leader's machine may leave a message unacknowledged while its own arrive.
+	// The builder then breaks the connection, or the leader would take it for starved, and wait.
+	maxBacklog = 3500 * time.Millisecond
+	// receiptWithin is how soon the leader hears that a lease has arrived. Other news often comes first, and carries that.
+	receiptWithin = 20 * time.Millisecond
+	// maxPadding is beyond what a leader asks for.
+	maxPadding = 16 << 20
 	// refusalPause follows the errors that a new leader does not explain.
 	refusalPause = 250 * time.Millisecond
 )
@@ -39,6 +50,13 @@ func stayConnected(ctx context.Context, attend func(context.Context) error) {
 	}
 }
 
+// resetWhenStuck applies maxBacklog until ctx ends.
+func resetWhenStuck(ctx context.Context, link *failover.Link) {
+	for pause(ctx, heartbeat/2) {
+		link.ResetIfStuck(maxBacklog)
+	}
+}
+
 // converse holds one stream. It delivers nothing once it has returned, so the
 // table never hears from two streams at once.
 func (b *builder) converse(ctx context.Context, conn *grpc.ClientConn) error {
@@ -48,13 +66,14 @@ func (b *builder) converse(ctx context.Context, conn *grpc.ClientConn) error {
 	defer silence.Stop()
 	defer b.attending.Store(false)
 
+	owed := &owed{receipt: time.NewTimer(heartbeat), padding: make(chan int32, 1)}
 	stream, err := wire.NewDispatchClient(conn).Work(ctx)
 	if err == nil {
 		b.update(b.table.Connect)
 		spoken := make(chan struct{})
 		go func() {
 			defer close(spoken)
-			b.speak(ctx, stream)
+			b.speak(ctx, stream, owed)
 		}()
 		defer func() { <-spoken }()
 	}
@@ -68,6 +87,12 @@ func (b *builder) converse(ctx context.Context, conn *grpc.ClientConn) error {
 				b.prefetch(ctx, message.GetPrefetches())
 				b.answerLogs(message.GetLogs())
 			})
+			if len(message.GetLeases()) > 0 && !owed.received.Swap(true) {
+				owed.receipt.Reset(receiptWithin)
+			}
+			if message.GetMeasure() > 0 {
+				signal(owed.padding, min(message.GetMeasure(), maxPadding))
+			}
 			if message.GetDismissed() {
 				signal(b.dismissed, struct{}{})
 			}
@@ -92,15 +117,39 @@ func (s timedStream) Recv() (*wire.Piece, error) {
 	return s.Dispatch_WorkClient.Recv()
 }
 
+// owed is what the leader's messages on one stream call for, besides the table's news.
+type owed struct {
+	received atomic.Bool // a lease, since the last message
+	receipt  *time.Timer
+	padding  chan int32
+}
+
+// A trafficMeter keeps the bytes a second of the last heartbeats.
+type trafficMeter struct {
+	bytes int64
+	at    time.Time
+	rates [6]int64
+}
+
+func (m *trafficMeter) sample() {
+	bytes, now := rpc.Traffic(), time.Now()
+	rate := float64(bytes-m.bytes) / max(now.Sub(m.at), heartbeat).Seconds()
+	m.bytes, m.at, m.rates = bytes, now, [6]int64(append(m.rates[1:], int64(rate)))
+}
+
 // speak batches by itself: news that arrives during one Send goes in the next.
-func (b *builder) speak(ctx context.Context, stream wire.Dispatch_WorkClient) {
+func (b *builder) speak(ctx context.Context, stream wire.Dispatch_WorkClient, owed *owed) {
 	ticker := time.NewTicker(heartbeat)
 	defer ticker.Stop()
-	for due := true; ; {
+	var traffic trafficMeter
+	traffic.sample()
+	for due, padding := true, int32(0); ; {
 		var message *wire.BuilderMessage
 		b.update(func() { // which signals any news that is left over
 			if due || b.table.HasNews() || len(b.excerpts) > 0 {
+				owed.received.Store(false)
 				message = b.table.Next()
+				message.State.Traffic, message.Padding, padding = slices.Max(traffic.rates[:]), make([]byte, padding), 0
 				message.Rot = b.rot.message()
 				message.Logs, b.excerpts = b.excerpts, nil
 			}
@@ -111,8 +160,13 @@ func (b *builder) speak(ctx context.Context, stream wire.Dispatch_WorkClient) {
 		select {
 		case <-b.news:
 			due = false
+		case <-owed.receipt.C:
+			due = owed.received.Load()
+		case padding = <-owed.padding:
+			due = true
 		case <-ticker.C:
 			due = true
+			traffic.sample()
 		case <-ctx.Done():
 			return
 		}

@@ -99,14 +99,30 @@ func (e employer) Lost(b *builder, died bool) {
 	}
 }
 
-// Recall leaves the choice to the builder, which alone knows whether a step has started. But if outputs fill its
-// link, its answer would wait behind them. Then the steps that are quicker to run again than to wait for are taken from it.
-func (e employer) Recall(b *builder) {
+// Starving moves the leases that b has not received. What becomes of the others may be for want of a processor.
+func (e employer) Starving(b *builder) {
 	for _, a := range attemptsOn(b) {
+		if t := a.task; t != nil && !a.proposed && !e.hasArrived(a) {
+			e.abort(a)
+			e.retryIfIdle(t)
+		}
+		a.doubted = true
+	}
+}
+
+// Recall leaves the choice to the builder, which alone knows whether a step has started. But if outputs fill its
+// link, its answer would wait behind them. Then the steps that are quicker to run again than to wait for are taken from it,
+// provided that the link is at fault.
+func (e employer) Recall(b *builder) {
+	attempts := attemptsOn(b)
+	wanted := slices.ContainsFunc(attempts, func(a *attempt) bool { return a.task != nil && !a.proposed })
+	uploadsStay := wanted && b.SlowUploads() && !e.Fleet.LinkIsAtFault(b)
+	for _, a := range attempts {
 		storing := cmp.Or(a.storing, e.now)
 		switch t := a.task; {
 		case t == nil || a.proposed || t.recalls >= maxRecalls:
-		case b.SlowUploads() && storing-a.started < max(cheapRerun, e.now-storing):
+		case uploadsStay && a.storing > 0:
+		case !uploadsStay && b.SlowUploads() && storing-a.started < max(cheapRerun, e.now-storing):
 			t.recalls++
 			e.abort(a)
 			e.retryIfIdle(t)

@@ -31,15 +31,16 @@ type farm struct {
 }
 
 type builder struct {
-	name       string
-	state      *wire.BuilderState
-	connection fleet.Connection
-	silent     bool
-	running    []*wire.Lease
-	aborted    []*wire.LeaseName
-	recalled   []*wire.LeaseName
-	prefetches []*wire.Prefetch
-	acks       []*wire.Acknowledgement
+	name          string
+	state         *wire.BuilderState
+	connection    fleet.Connection
+	silent        bool
+	measure, sent int // of the padding that it was asked for
+	running       []*wire.Lease
+	aborted       []*wire.LeaseName
+	recalled      []*wire.LeaseName
+	prefetches    []*wire.Prefetch
+	acks          []*wire.Acknowledgement
 }
 
 func newFarm(t *testing.T) *farm {
@@ -68,6 +69,7 @@ func (f *farm) flush() {
 		for _, lease := range message.Body.GetLeases() {
 			b.running, f.started = append(b.running, lease), append(f.started, string(lease.GetStepName()))
 		}
+		b.measure += int(message.Body.GetMeasure())
 		b.recalled = append(b.recalled, message.Body.GetRecalls()...)
 		b.prefetches = append(b.prefetches, message.Body.GetPrefetches()...)
 		b.aborted, b.acks = append(b.aborted, message.Body.GetAborts()...), append(b.acks, message.Body.GetAcknowledgements()...)

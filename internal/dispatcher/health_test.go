@@ -68,19 +68,46 @@ func TestAStepThatSlowsEachBuilderIsLeftToFinish(t *testing.T) {
 	}
 }
 
-func TestAStepIsTakenFromAFullUplinkOnceThatIsQuicker(t *testing.T) {
-	for ran, wait := range map[time.Duration]time.Duration{time.Second: 0, 20 * time.Second: 20 * time.Second} {
-		f := newFarm(t)
-		slow := f.addBuilder("slow", 1)
-		f.submit("build", "u", wants("s")...)
-		f.addBuilder("sound", 1)
-		f.pass(ran)
-		f.Receive(slow.connection, &wire.BuilderMessage{State: slow.state, Storing: []*wire.LeaseName{slow.running[0].GetName()}})
-		slow.state.Impairment, slow.state.SlowUploads = "slow", true
-		f.pass(wait / 2)
-		f.wantStarted("s")
-		f.pass(wait/2 + time.Second)
-		f.wantStarted("s", "s")
+func TestAStepIsTakenFromAFullUplinkOnceAnotherIsMeasuredToBeQuicker(t *testing.T) {
+	const traffic = 1 << 20
+	for name, c := range map[string]struct {
+		ran, wait time.Duration
+		otherRate int // 0 for one that never answers
+		taken     bool
+	}{
+		"a short step":      {time.Second, 0, 100 * traffic, true},
+		"a long step":       {20 * time.Second, 20 * time.Second, 100 * traffic, true},
+		"equal links":       {time.Second, time.Minute, traffic, false},
+		"a little quicker":  {time.Second, time.Minute, 2 * traffic, false},
+		"merely looks well": {time.Second, time.Minute, 0, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFarm(t)
+			slow := f.addBuilder("slow", 1)
+			f.submit("build", "u", wants("s")...)
+			other := f.addBuilder("other", 1)
+			pass := func(duration time.Duration) {
+				for range duration / tick {
+					if f.pass(tick); other.measure == 0 {
+						continue
+					}
+					if other.sent += c.otherRate / int(time.Second/tick); other.sent >= other.measure {
+						f.Receive(other.connection, &wire.BuilderMessage{State: other.state, Padding: make([]byte, other.measure)})
+						other.measure, other.sent = 0, 0
+					}
+				}
+			}
+			pass(c.ran)
+			f.Receive(slow.connection, &wire.BuilderMessage{State: slow.state, Storing: []*wire.LeaseName{slow.running[0].GetName()}})
+			slow.state.Impairment, slow.state.SlowUploads, slow.state.Traffic = "slow", true, traffic
+			pass(c.wait / 2)
+			f.wantStarted("s")
+			if pass(c.wait/2 + time.Second); c.taken {
+				f.wantStarted("s", "s")
+			} else if f.wantStarted("s"); len(slow.recalled) > 0 {
+				t.Error("the step was recalled")
+			}
+		})
 	}
 }
 

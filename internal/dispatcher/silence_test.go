@@ -3,6 +3,8 @@ package dispatcher_test
 import (
 	"testing"
 	"time"
+
+	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 func TestBuilderThatAloneIsSilentKeepsItsStepsForFourSeconds(t *testing.T) {
@@ -99,6 +101,47 @@ func TestNewLeaderWaitsBrieflyForABuilderThatItSawLeave(t *testing.T) {
 	f.wantStarted("s")
 	f.pass(tick)
 	f.wantStarted("s", "s")
+}
+
+// starve lets time pass in which a builder is silent, and its machine answers probes or does not.
+func (f *farm) starve(b *builder, duration time.Duration, acknowledged bool) {
+	for range duration / (5 * tick) {
+		f.silence(5*tick, b)
+		f.Fleet.Probed(b.connection, acknowledged)
+	}
+}
+
+func TestABuilderWhoseMachineAnswersKeepsTheStepsThatItHas(t *testing.T) {
+	for name, c := range map[string]struct {
+		then     func(*farm, *builder)
+		patience time.Duration
+	}{
+		"it stays silent": {func(*farm, *builder) {}, 35 * time.Second},
+		"it is killed":    {func(f *farm, b *builder) { f.Fleet.Disconnect(b.connection) }, tick},
+		"it is cut off": {func(f *farm, b *builder) {
+			f.starve(b, time.Second, false)
+			f.Fleet.Probed(b.connection, false)
+		}, tick},
+		"its connection times out": {func(f *farm, b *builder) {
+			f.starve(b, 5*time.Second, true)
+			f.Fleet.Disconnect(b.connection)
+		}, 30 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFarm(t)
+			starved := f.addBuilder("starved", 2)
+			f.submit("build", "u", wants("s")...)
+			f.Receive(starved.connection, &wire.BuilderMessage{State: starved.state, Received: starved.running[0].GetName()})
+			f.submit("later", "u", wants("unreceived")...)
+			f.addBuilder("other", 2)
+			f.starve(starved, 5*time.Second, true)
+			c.then(f, starved)
+			f.silence(c.patience-tick, starved)
+			f.wantStarted("s", "unreceived", "unreceived")
+			f.silence(tick, starved)
+			f.wantStarted("s", "unreceived", "unreceived", "s")
+		})
+	}
 }
 
 // silence lets time pass in which those builders say nothing.

@@ -49,12 +49,22 @@ func (p *Path) Backlog() (backlog time.Duration) {
 	return backlog
 }
 
+// Reset breaks the present connection with one small packet, ahead of all that waits on it.
+func (p *Path) Reset() {
+	if s := p.socket.Load(); s != nil { // both fail only once it is closed
+		_ = s.conn.SetLinger(0)
+		_ = s.conn.Close()
+	}
+}
+
 // inspect calls read unless there is no connection.
 func (p *Path) inspect(read func(*socket, *unix.TCPInfo)) {
-	s := p.socket.Load()
-	if s == nil {
-		return
+	if s := p.socket.Load(); s != nil {
+		s.inspect(read)
 	}
+}
+
+func (s *socket) inspect(read func(*socket, *unix.TCPInfo)) {
 	if raw, err := s.conn.SyscallConn(); err == nil {
 		s.mu.Lock()
 		defer s.mu.Unlock()

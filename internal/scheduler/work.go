@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"context"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -33,15 +34,20 @@ func (s *scheduler) Work(stream wire.Dispatch_WorkServer) error {
 		t.post(func() { connection = t.leader.ConnectBuilder(name, b, hello) })
 		defer t.post(func() { t.leader.Dispatcher.Fleet.Disconnect(connection) })
 
+		quiet := time.NewTimer(fleet.QuietAfter)
 		// Neither Recv nor Send heeds ctx, but both end when this call returns.
 		go func() {
 			defer hangUp()
-			underWay := func() { t.post(func() { t.leader.Dispatcher.Fleet.HearPiece(connection) }) }
+			underWay := func() {
+				quiet.Reset(fleet.QuietAfter)
+				t.post(func() { t.leader.Dispatcher.Fleet.HearPiece(connection) })
+			}
 			for {
 				message := &wire.BuilderMessage{}
 				if wire.ReceivePieces(stream, message, underWay) != nil {
 					return
 				}
+				quiet.Reset(fleet.QuietAfter)
 				t.post(func() {
 					t.leader.Dispatcher.Receive(connection, message)
 					t.hearLogs(name, message.GetLogs())
@@ -52,7 +58,38 @@ func (s *scheduler) Work(stream wire.Dispatch_WorkServer) error {
 			defer hangUp()
 			b.outbox.drain(ctx, func(message *wire.LeaderMessage) error { return wire.SendInPieces(stream, message) })
 		}()
-		<-ctx.Done()
+		b.probeWhileQuiet(ctx, quiet, func(acknowledged bool) {
+			acknowledged = acknowledged && !s.builders.usesRelay(name) // or else it was the relay's machine
+			t.post(func() { t.leader.Dispatcher.Fleet.Probed(connection, acknowledged) })
+		})
 		return status.Error(codes.Unavailable, "the leader gave up on this stream")
 	})
+}
+
+// A probe fills packets of any usual size, since a link may drop only large ones. A stopped process's socket has room for a dozen.
+const (
+	probeBytes    = 9000
+	probeInterval = 500 * time.Millisecond
+)
+
+// probeWhileQuiet tells whether a builder's machine acknowledges packets, whenever the timer says that the builder is silent, until ctx ends.
+func (b *builderStream) probeWhileQuiet(ctx context.Context, quiet *time.Timer, tell func(acknowledged bool)) {
+	for {
+		if _, err := receive(ctx, quiet.C); err != nil {
+			return
+		}
+		quiet.Reset(probeInterval)
+		before, _ := rpc.Acknowledged(ctx)
+		b.Send(&wire.LeaderMessage{Padding: make([]byte, probeBytes)})
+		if sleep(ctx, probeInterval) == nil {
+			after, full := rpc.Acknowledged(ctx)
+			tell(full || after >= before+probeBytes)
+		}
+	}
+}
+
+func (c *builderCalls) usesRelay(builder string) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.open[builder].relayed > 0
 }

@@ -86,6 +86,7 @@ type BuilderMessage struct {
 	Storing     []*LeaseName  `protobuf:"bytes,4,rep,name=storing,proto3" json:"storing,omitempty"`
 	Received    *LeaseName    `protobuf:"bytes,5,opt,name=received,proto3" json:"received,omitempty"`        // the latest lease that this process has
 	Reconnected bool          `protobuf:"varint,6,opt,name=reconnected,proto3" json:"reconnected,omitempty"` // in the first only: this process has had a stream before, so a lease that it lacks never arrived
+	Padding     []byte        `protobuf:"bytes,7,opt,name=padding,proto3" json:"padding,omitempty"`          // as much as was asked for
 	Logs        []*LogExcerpt `protobuf:"bytes,70,rep,name=logs,proto3" json:"logs,omitempty"`               // one for each that was asked for
 	// The serials of prefetches that have ended, whether done, failed or dropped. Sent at once.
 	Prefetched    []uint64 `protobuf:"varint,80,rep,packed,name=prefetched,proto3" json:"prefetched,omitempty"`
@@ -164,6 +165,13 @@ func (x *BuilderMessage) GetReconnected() bool {
 		return x.Reconnected
 	}
 	return false
+}
+
+func (x *BuilderMessage) GetPadding() []byte {
+	if x != nil {
+		return x.Padding
+	}
+	return nil
 }
 
 func (x *BuilderMessage) GetLogs() []*LogExcerpt {
@@ -262,6 +270,7 @@ type BuilderState struct {
 	Impairment    string `protobuf:"bytes,90,opt,name=impairment,proto3" json:"impairment,omitempty"`
 	CutOff        bool   `protobuf:"varint,91,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`                // the impairment is that it cannot reach the cache
 	SlowUploads   bool   `protobuf:"varint,92,opt,name=slow_uploads,json=slowUploads,proto3" json:"slow_uploads,omitempty"` // its outputs take long to leave, and so do its messages
+	Traffic       int64  `protobuf:"varint,93,opt,name=traffic,proto3" json:"traffic,omitempty"`                            // the most bytes a second that it has lately sent and received
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -373,6 +382,13 @@ func (x *BuilderState) GetSlowUploads() bool {
 	return false
 }
 
+func (x *BuilderState) GetTraffic() int64 {
+	if x != nil {
+		return x.Traffic
+	}
+	return 0
+}
+
 // An empty one is a heartbeat, sent every second.
 type LeaderMessage struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -387,7 +403,11 @@ type LeaderMessage struct {
 	Logs       []*LogExcerpt `protobuf:"bytes,70,rep,name=logs,proto3" json:"logs,omitempty"`
 	Prefetches []*Prefetch   `protobuf:"bytes,80,rep,name=prefetches,proto3" json:"prefetches,omitempty"`
 	// Others can do these. Abort those that the impairment holds up.
-	Recalls       []*LeaseName `protobuf:"bytes,90,rep,name=recalls,proto3" json:"recalls,omitempty"`
+	Recalls []*LeaseName `protobuf:"bytes,90,rep,name=recalls,proto3" json:"recalls,omitempty"`
+	// Send so much padding at once, by which the leader measures the link.
+	Measure int32 `protobuf:"varint,91,opt,name=measure,proto3" json:"measure,omitempty"`
+	// Makes a message fill whole packets, to see whether a silent builder's machine acknowledges those.
+	Padding       []byte `protobuf:"bytes,92,opt,name=padding,proto3" json:"padding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -467,6 +487,20 @@ func (x *LeaderMessage) GetPrefetches() []*Prefetch {
 func (x *LeaderMessage) GetRecalls() []*LeaseName {
 	if x != nil {
 		return x.Recalls
+	}
+	return nil
+}
+
+func (x *LeaderMessage) GetMeasure() int32 {
+	if x != nil {
+		return x.Measure
+	}
+	return 0
+}
+
+func (x *LeaderMessage) GetPadding() []byte {
+	if x != nil {
+		return x.Padding
 	}
 	return nil
 }
@@ -1286,14 +1320,15 @@ var File_work_proto protoreflect.FileDescriptor
 const file_work_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"work.proto\x12\tquarry.v1\x1a\fcommon.proto\x1a\fpieces.proto\"\x89\x03\n" +
+	"work.proto\x12\tquarry.v1\x1a\fcommon.proto\x1a\fpieces.proto\"\xa3\x03\n" +
 	"\x0eBuilderMessage\x12-\n" +
 	"\x05state\x18\x01 \x01(\v2\x17.quarry.v1.BuilderStateR\x05state\x12*\n" +
 	"\arunning\x18\x02 \x03(\v2\x10.quarry.v1.LeaseR\arunning\x12+\n" +
 	"\areports\x18\x03 \x03(\v2\x11.quarry.v1.ReportR\areports\x12.\n" +
 	"\astoring\x18\x04 \x03(\v2\x14.quarry.v1.LeaseNameR\astoring\x120\n" +
 	"\breceived\x18\x05 \x01(\v2\x14.quarry.v1.LeaseNameR\breceived\x12 \n" +
-	"\vreconnected\x18\x06 \x01(\bR\vreconnected\x12)\n" +
+	"\vreconnected\x18\x06 \x01(\bR\vreconnected\x12\x18\n" +
+	"\apadding\x18\a \x01(\fR\apadding\x12)\n" +
 	"\x04logs\x18F \x03(\v2\x15.quarry.v1.LogExcerptR\x04logs\x12\x1e\n" +
 	"\n" +
 	"prefetched\x18P \x03(\x04R\n" +
@@ -1302,7 +1337,7 @@ const file_work_proto_rawDesc = "" +
 	"\x03Rot\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x10\n" +
 	"\x03age\x18\x02 \x01(\x03R\x03age\x12\x18\n" +
-	"\amessage\x18\x03 \x01(\fR\amessage\"\xbd\x02\n" +
+	"\amessage\x18\x03 \x01(\fR\amessage\"\xd7\x02\n" +
 	"\fBuilderState\x12\x1a\n" +
 	"\bplatform\x18\x01 \x01(\tR\bplatform\x12\x14\n" +
 	"\x05image\x18\x02 \x01(\fR\x05image\x12\x14\n" +
@@ -1319,7 +1354,8 @@ const file_work_proto_rawDesc = "" +
 	"impairment\x18Z \x01(\tR\n" +
 	"impairment\x12\x17\n" +
 	"\acut_off\x18[ \x01(\bR\x06cutOff\x12!\n" +
-	"\fslow_uploads\x18\\ \x01(\bR\vslowUploads\"\xdd\x02\n" +
+	"\fslow_uploads\x18\\ \x01(\bR\vslowUploads\x12\x18\n" +
+	"\atraffic\x18] \x01(\x03R\atraffic\"\x91\x03\n" +
 	"\rLeaderMessage\x12(\n" +
 	"\x06leases\x18\x01 \x03(\v2\x10.quarry.v1.LeaseR\x06leases\x12,\n" +
 	"\x06aborts\x18\x02 \x03(\v2\x14.quarry.v1.LeaseNameR\x06aborts\x12F\n" +
@@ -1329,7 +1365,9 @@ const file_work_proto_rawDesc = "" +
 	"\n" +
 	"prefetches\x18P \x03(\v2\x13.quarry.v1.PrefetchR\n" +
 	"prefetches\x12.\n" +
-	"\arecalls\x18Z \x03(\v2\x14.quarry.v1.LeaseNameR\arecalls\"P\n" +
+	"\arecalls\x18Z \x03(\v2\x14.quarry.v1.LeaseNameR\arecalls\x12\x18\n" +
+	"\ameasure\x18[ \x01(\x05R\ameasure\x12\x18\n" +
+	"\apadding\x18\\ \x01(\fR\apadding\"P\n" +
 	"\bPrefetch\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12,\n" +
 	"\x06inputs\x18\x02 \x03(\v2\x14.quarry.v1.NamedNodeR\x06inputs\"\x80\x01\n" +

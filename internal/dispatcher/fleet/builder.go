@@ -28,7 +28,8 @@ type Builder[B, P any] struct {
 	heard       time.Duration
 	stallCounts time.Duration // until when its last long silence is a sign of overload
 	late        bool          // see lateAfter
-	outbox      *wire.LeaderMessage
+	starvation
+	outbox *wire.LeaderMessage
 
 	platform   *Platform[B, P] // nil while it is not connected
 	image      content.Digest
@@ -100,6 +101,7 @@ func (f *Fleet[B, P]) Connect(name string, connection Connection) *Builder[B, P]
 	b := f.enlist(name)
 	f.hangUp(b)
 	b.connection, b.heard, f.connections[connection] = connection, f.now, b
+	b.probed = f.now // a starved builder may need several streams to come back
 	f.arrived(b)
 	return b
 }
@@ -137,8 +139,9 @@ func (f *Fleet[B, P]) Conclude(b *Builder[B, P], message *wire.BuilderMessage) {
 // Disconnect tells of a stream's end.
 func (f *Fleet[B, P]) Disconnect(connection Connection) {
 	if b := f.connections[connection]; b != nil {
-		f.hangUp(b)
-		b.heard = f.now
+		if f.hangUp(b); !b.starved {
+			b.heard = f.now
+		}
 	}
 }
 

@@ -25,6 +25,9 @@ type health struct {
 	cutOff      bool
 	slowUploads bool
 	ejected     bool
+	traffic     int64 // see wire.BuilderState
+	link        link
+	nextMeasure time.Duration // of another's link, on its account
 	slowCounts  time.Duration // until when
 	rot         string        // the key of the last finding that was proposed
 
@@ -71,6 +74,9 @@ func (f *Fleet[B, P]) CacheDown() bool { return f.cacheDown }
 
 func (f *Fleet[B, P]) hearHealth(b *Builder[B, P], message *wire.BuilderMessage) {
 	state := message.GetState()
+	if b.health.traffic = state.GetTraffic(); len(message.GetPadding()) > 0 {
+		f.hearPadding(b, len(message.GetPadding()))
+	}
 	if b.health.cutOff, b.health.slowUploads = state.GetCutOff(), state.GetSlowUploads(); b.health.impairment != state.GetImpairment() {
 		b.health.impairment = state.GetImpairment()
 		b.rerank()

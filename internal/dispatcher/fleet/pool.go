@@ -36,7 +36,7 @@ func (f *Fleet[B, P]) Pool(platformName string, image content.Digest) *Pool[B, P
 
 // reconsiderPool puts a connected builder in its pool if it is fit for work, and else takes it out.
 func (f *Fleet[B, P]) reconsiderPool(b *Builder[B, P]) {
-	if b.image == (content.Digest{}) || b.problem != "" || b.health.ejected || b.draining || b.leaving {
+	if b.image == (content.Digest{}) || b.problem != "" || b.health.ejected || b.draining || b.leaving || b.absent {
 		f.leavePool(b)
 	} else if b.Pool == nil {
 		f.joinPool(b, f.Pool(b.platform.Name, b.image))

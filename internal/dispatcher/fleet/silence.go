@@ -11,11 +11,11 @@ import (
 const (
 	// lateAfter is the silence after which a builder gets work only when the others are full.
 	lateAfter = 600 * time.Millisecond
-	// quietAfter is the silence after which it shows as down.
-	quietAfter = time.Second
+	// QuietAfter is the silence after which it shows as down.
+	QuietAfter = time.Second
 	// silentAfter is the silence after which its steps go to others.
 	silentAfter = 4 * time.Second
-	// While one builder in overloadPart, and at least two, have come back from quietAfter within
+	// While one builder in overloadPart, and at least two, have come back from QuietAfter within
 	// stallMemory, silence most likely means overload. Then it may last overloadedSilence.
 	overloadPart      = 4
 	stallMemory       = 30 * time.Second
@@ -23,6 +23,14 @@ const (
 	// reconnectWithin is how long its steps wait for a builder whose stream broke. One that is still Calling has only hung up
 	// on a leader that was too busy to speak, and is as good as silent.
 	reconnectWithin = 500 * time.Millisecond
+
+	// A builder is starved if its machine acknowledges probes while it is silent. It then keeps the steps that it has for starvedSilence.
+	starvedSilence = 40 * time.Second
+	// It is starved no longer once so many probes in a row go unacknowledged, or it speaks starvedMemory after the last that did not.
+	lostProbes    = 3
+	starvedMemory = 10 * time.Second
+	// The connection of a starved builder times out, though never before earliestTimeout. One that closes sooner was closed by its machine.
+	earliestTimeout = 6 * time.Second
 )
 
 // findLate marks the connected builders that have missed two heartbeats, and judges whether the fleet is overloaded.
@@ -43,9 +51,39 @@ func (f *Fleet[B, P]) findLate() {
 // Starved says that the leader's own machine is overloaded. Builders may share it, and the leader may be the silent one.
 func (f *Fleet[B, P]) Starved() { f.starvedUntil = f.now + stallMemory }
 
+type starvation struct {
+	starved    bool
+	probed     time.Duration // when its machine last acknowledged
+	lostProbes int
+	absent     bool // from its pool
+}
+
+// Probed says whether the machine of a silent builder has acknowledged large packets.
+func (f *Fleet[B, P]) Probed(connection Connection, acknowledged bool) {
+	switch b := f.connections[connection]; {
+	case b == nil:
+	case acknowledged:
+		b.starved, b.probed, b.lostProbes = true, f.now, 0
+	default:
+		b.lostProbes++
+		b.starved = b.starved && b.lostProbes < lostProbes
+	}
+}
+
+func (f *Fleet[B, P]) setAbsent(b *Builder[B, P], absent bool) {
+	if b.absent != absent {
+		if b.absent = absent; b.platform != nil {
+			f.reconsiderPool(b)
+		}
+	}
+}
+
 func (f *Fleet[B, P]) endSilence(b *Builder[B, P]) {
-	if f.now-b.heard >= quietAfter {
+	f.setAbsent(b, false)
+	if f.now-b.heard >= QuietAfter {
 		b.stallCounts = f.now + stallMemory
+	} else if f.now-b.probed >= starvedMemory {
+		b.starved = false
 	}
 	if b.heard = f.now; b.late {
 		b.late = false
@@ -60,6 +98,8 @@ func (f *Fleet[B, P]) hasHungUp(b *Builder[B, P]) bool {
 // isGone reports whether b's steps should go to others.
 func (f *Fleet[B, P]) isGone(b *Builder[B, P]) bool {
 	switch silence := f.now - b.heard; {
+	case b.starved && (!f.hasHungUp(b) || silence >= earliestTimeout):
+		return silence >= starvedSilence
 	case f.hasHungUp(b):
 		return silence >= reconnectWithin
 	case f.overloaded:
@@ -80,10 +120,14 @@ func (f *Fleet[B, P]) check(b *Builder[B, P], everySecond bool) {
 		if steps := f.employer.Leases(b); steps > 0 {
 			slog.Warn("giving a builder's steps to others", "builder", b.Name, "steps", steps, "silence", f.now-b.heard, "connected", b.connection != 0)
 		}
-		died := f.hasHungUp(b)
+		died := f.hasHungUp(b) && !b.starved
+		b.starvation = starvation{}
 		f.hangUp(b)
 		f.employer.Lost(b, died)
 		f.publish(b, false)
+	case b.starved && !b.absent && f.now-b.heard >= silentAfter:
+		f.setAbsent(b, true)
+		f.employer.Starving(b)
 	case b.connection != 0 && everySecond:
 		f.Outbox(b) // a heartbeat
 		b.rerank()  // placement changes what is promised of it

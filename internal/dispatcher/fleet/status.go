@@ -21,7 +21,7 @@ func (f *Fleet[B, P]) Builders() []*wire.NodeStatus {
 		status := &wire.NodeStatus{
 			Name: b.Name, Slots: int32(b.Slots), Executions: b.executions, State: wire.DrainState(draining, draining && f.unfinished(b) == ""),
 		}
-		if status.Up = b.connection != 0 && f.now-b.heard <= quietAfter; status.GetUp() {
+		if status.Up = b.connection != 0 && f.now-b.heard <= QuietAfter; status.GetUp() {
 			status.Problem = b.whyIdle()
 			status.Platform, status.Busy = []byte(b.platform.Name), int32(b.Used)
 			status.Synced = status.GetProblem() == ""

@@ -166,6 +166,13 @@ func (l *Link) Backlog() time.Duration {
 	return 0
 }
 
+// ResetIfStuck breaks the direct path to the leader if its Backlog is that long.
+func (l *Link) ResetIfStuck(backlog time.Duration) {
+	if reign := l.look().reign; reign != nil && reign.way.path != nil && reign.way.path.Backlog() >= backlog {
+		reign.way.path.Reset()
+	}
+}
+
 // Conns returns a connection to each scheduler, by name.
 func (l *Link) Conns() map[string]*grpc.ClientConn {
 	l.mu.Lock()

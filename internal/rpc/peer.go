@@ -1,0 +1,19 @@
+package rpc
+
+import (
+	"context"
+	"net"
+
+	"golang.org/x/sys/unix"
+)
+
+// Acknowledged returns how many bytes the caller's machine has acknowledged on its connection, and
+// whether it holds all that it has room for. Its kernel does that even if the process does not run.
+func Acknowledged(ctx context.Context) (bytes uint64, full bool) {
+	if tcp, ok := visitorOf(ctx).socket.(*net.TCPConn); ok {
+		(&socket{conn: tcp}).inspect(func(_ *socket, info *unix.TCPInfo) {
+			bytes, full = info.Bytes_acked, info.Snd_wnd < info.Snd_mss && info.Unacked == 0
+		})
+	}
+	return bytes, full
+}
