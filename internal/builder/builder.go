@@ -89,6 +89,7 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 		return step.StampImage(version.Digest), version.Unchanged
 	})
 	b.backlog = link.Backlog
+	go resetWhenStuck(ctx, link)
 	go func() {
 		b.awaitDismissal(ctx, leave.Done())
 		cancel()
@@ -142,10 +143,17 @@ func (b *builder) noteImage(watcher *image.Watcher) (changed <-chan struct{}) {
 	digest, problem := step.StampImage(system), watcher.Problem()
 	b.update(func() {
 		b.table.SetImageProblem(problem)
+		var current []byte
 		if settled {
-			b.table.SetImage(digest[:])
-		} else {
-			b.table.SetImage(nil)
+			current = digest[:]
+		}
+		if !b.table.SetImage(current) {
+			return
+		}
+		for name, j := range b.jobs {
+			if !j.started.IsZero() {
+				b.apply(b.table.Outdate(name))
+			}
 		}
 	})
 	return changed

@@ -32,8 +32,17 @@ func TestMain(m *testing.M) {
 var testImage = content.Sum([]byte("image"))
 
 type leaderStream struct {
-	grpc.BidiStreamingServer[wire.BuilderMessage, wire.LeaderMessage]
+	pieces wire.Dispatch_WorkServer
 	hangUp chan struct{}
+}
+
+func (s leaderStream) Send(message *wire.LeaderMessage) error {
+	return wire.SendInPieces(s.pieces, message)
+}
+
+func (s leaderStream) Recv() (*wire.BuilderMessage, error) {
+	message := &wire.BuilderMessage{}
+	return message, wire.ReceivePieces(s.pieces, message, func() {})
 }
 
 // A farm is a real builder, whose leader and store are the test.
@@ -48,7 +57,7 @@ type farm struct {
 	cut        atomic.Bool // from the cache
 }
 
-func (f *farm) Work(stream grpc.BidiStreamingServer[wire.BuilderMessage, wire.LeaderMessage]) error {
+func (f *farm) Work(stream wire.Dispatch_WorkServer) error {
 	held := leaderStream{stream, make(chan struct{})}
 	f.streams <- held
 	select {
@@ -183,7 +192,7 @@ func TestWorkOutlivesAStream(t *testing.T) {
 	f.lease(2, ": >out")
 	f.report()
 	close(f.stream.hangUp)
-	if first := f.accept(); len(first.GetRunning()) != 1 || len(first.GetReports()) != 1 || first.GetReports()[0].GetSuccess() == nil {
+	if first := f.accept(); len(first.GetRunning()) != 2 || len(first.GetReports()) > 0 || f.report().GetSuccess() == nil {
 		t.Fatalf("restated %v", first)
 	}
 	f.await(func(m *wire.BuilderMessage) bool { return m.GetState().GetExecutions() == 2 })

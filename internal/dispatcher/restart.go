@@ -15,7 +15,7 @@ const (
 	// tooWideAfter is the same for a move to an image that new builds do not use.
 	tooWideAfter = 5 * time.Second
 	// MaxRestarts is how often a build may start again on another image, and a step on one builder whose system changed under it.
-	MaxRestarts = 20
+	MaxRestarts = 32
 )
 
 // refuge returns the pool on whose image the builds of a parked step should start again, or nil.

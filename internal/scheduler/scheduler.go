@@ -25,6 +25,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/membership/trust"
 	"github.com/quarrylabs/quarry/internal/monitor"
 	"github.com/quarrylabs/quarry/internal/rpc"
+	"github.com/quarrylabs/quarry/internal/scheduler/blackbox"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -67,6 +68,7 @@ type scheduler struct {
 	shard   *shard.Shard
 	applied signal // the ledger has applied facts
 	heap    int64
+	box     *blackbox.Box
 	queries *semaphore.Weighted
 	// processors keeps evaluation from starving Raft and the builders' streams.
 	processors *semaphore.Weighted
@@ -118,10 +120,13 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 	if err != nil {
 		return errors.Join(err, listener.Close())
 	}
+	s.box = blackbox.Open(config.Dir, heap)
+	defer s.box.Close()
 	s.gate, s.relay = gate, rpc.NewRelay(roster)
 	s.shard = shard.New(shard.Config{
 		Ledger: s.ledger.State(), Processors: processors, MemoBytes: heap / memoDivisor,
 		BuildsBytes: heap / buildsDivisor, MaxBuildBytes: heap / buildsDivisor, AuditShare: config.AuditShare,
+		Deaths: s.box.Deaths(), AtWork: s.box.Note,
 	}, shardHost{ctx, s})
 	s.revocations()
 	s.ledger.Register(server)

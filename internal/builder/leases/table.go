@@ -57,6 +57,7 @@ type entry struct {
 	report  *wire.Report
 	bytes   int  // of the report
 	working bool // the runtime holds something for it
+	ran     bool // it has only its outputs left to store
 	storing bool // it has given up its slots, and has no report yet
 }
 
@@ -162,7 +163,11 @@ func (t *Table) acknowledge(name Name, stale bool, effects *Effects) {
 // Vacate frees the slots of a lease that has only its outputs left to store. It
 // declines when as many are storing as there are slots, so a slow cache holds work back.
 func (t *Table) Vacate(name Name) {
-	if e := t.entries[name]; e != nil && e.phase == running && !e.storing && t.storing < int(t.slots) {
+	e := t.entries[name]
+	if e == nil {
+		return
+	}
+	if e.ran = true; e.phase == running && !e.storing && t.storing < int(t.slots) {
 		e.storing, t.vacated = true, append(t.vacated, name)
 		t.storing++
 	}
@@ -195,10 +200,19 @@ func (t *Table) file(name Name, report *wire.Report) {
 	t.unsent = append(t.unsent, name)
 }
 
-// SetImage gives the current system image, or nothing while it is changing.
-func (t *Table) SetImage(image []byte) {
-	t.stateChanged = t.stateChanged || !bytes.Equal(image, t.image)
-	t.image = image
+// SetImage gives the current system image, or nothing while it is changing. It reports whether that is news.
+func (t *Table) SetImage(image []byte) (changed bool) {
+	changed = !bytes.Equal(image, t.image)
+	t.image, t.stateChanged = image, t.stateChanged || changed
+	return changed
+}
+
+// Outdate hands back a lease under whose process the system has changed, since its result would be discarded.
+func (t *Table) Outdate(name Name) (effects Effects) {
+	if e := t.entries[name]; e != nil && !e.ran {
+		t.handBack(name, Fault(wire.Fault_CAUSE_IMAGE_CHANGED, "the builder's system changed while the step ran"), &effects)
+	}
+	return effects
 }
 
 // SetLastChange names a path whose change last unsettled the image.

@@ -227,3 +227,15 @@ func TestLargeReportsGoOneByOneAndTooLargeOnesNever(t *testing.T) {
 		t.Errorf("sent %d reports and then %d, or not two successes around a failure", len(first), len(second))
 	}
 }
+
+func TestAChangeOfTheSystemStopsOnlyWhatStillRuns(t *testing.T) {
+	table := NewTable("default", 2, 1)
+	table.SetImage(image)
+	table.Receive(grant(1))
+	table.Receive(grant(2))
+	table.Vacate(Name{1, 2})
+	stopped := slices.Concat(table.Outdate(Name{1, 1}).Discard, table.Outdate(Name{1, 2}).Discard)
+	if reports := table.Next().GetReports(); !slices.Equal(stopped, []Name{{1, 1}}) || len(reports) != 1 || reports[0].GetFault().GetCause() != wire.Fault_CAUSE_IMAGE_CHANGED {
+		t.Errorf("stopped %v, and reported %v", stopped, reports)
+	}
+}
