@@ -14,8 +14,9 @@ import (
 //   - No audit of a pool is running after a Flush that leaves one of its steps waiting.
 //   - No build keeps an audit's inputs from collection, so it expires before they can go.
 const (
-	// MaxWaitingAudits bounds the audits that wait in a pool. Further ones are dropped.
+	// MaxWaitingAudits and maxAuditBytes bound the audits that wait in a pool. Further ones are dropped.
 	MaxWaitingAudits = 1024
+	maxAuditBytes    = 128 << 20
 	// slotsPerAudit bounds those that run. A pool that is smaller runs one at a time.
 	slotsPerAudit = 8
 	// calmBeforeAudit is for how long no step must have waited.
@@ -35,6 +36,7 @@ type audits struct {
 type offeredAudit struct {
 	step.Audit
 	expires content.Period
+	bytes   int64
 }
 
 func (a offeredAudit) entry() step.ID { return cmp.Or(a.Against, a.ID) }
@@ -50,10 +52,14 @@ func (d *Dispatcher) Audit(offered []step.Audit, expires content.Period) {
 		d.audited = map[step.ID]bool{}
 	}
 	for _, each := range offered {
-		audit := offeredAudit{each, expires}
+		audit := offeredAudit{each, expires, each.Weight()}
 		platform, _ := audit.Command.Placement()
 		p, entry := d.Fleet.Pool(platform, audit.Image), audit.entry()
-		if !d.audited[entry] && len(p.Work.audits.waiting) < MaxWaitingAudits {
+		bytes := audit.bytes
+		for i := range p.Work.audits.waiting {
+			bytes += p.Work.audits.waiting[i].bytes
+		}
+		if !d.audited[entry] && len(p.Work.audits.waiting) < MaxWaitingAudits && bytes <= maxAuditBytes {
 			d.audited[entry], p.Work.audits.waiting = true, append(p.Work.audits.waiting, audit)
 		}
 	}

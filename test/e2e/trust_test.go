@@ -152,10 +152,10 @@ func TestBuilderCannotReportAStepThatItWasNotLeased(t *testing.T) {
 		Lease:   &wire.Lease{Name: &wire.LeaseName{Term: 1, Serial: 1}, Id: id[:], Token: id[:]},
 		Outcome: &wire.Report_Success{Success: &wire.Success{}},
 	}
-	harness.Check(t, stream.Send(&wire.BuilderMessage{State: &wire.BuilderState{Platform: "other", Image: id[:], Slots: 1}, Reports: []*wire.Report{report}}))
+	harness.Check(t, wire.SendInPieces(stream, &wire.BuilderMessage{State: &wire.BuilderState{Platform: "other", Image: id[:], Slots: 1}, Reports: []*wire.Report{report}}))
 	for {
-		message, err := stream.Recv()
-		harness.Check(t, err)
+		message := &wire.LeaderMessage{}
+		harness.Check(t, wire.ReceivePieces(stream, message, func() {}))
 		if acknowledgements := message.GetAcknowledgements(); len(acknowledgements) > 0 {
 			equal(t, "the report reached the ledger", acknowledgements[0].GetStale(), false)
 			break

@@ -108,8 +108,8 @@ func (f *fleet) work(ctx context.Context, connection *grpc.ClientConn, greet fun
 	finished := make(chan *wire.Report, f.slots)
 	go f.report(stream, finished)
 	for {
-		message, err := stream.Recv()
-		if err != nil {
+		message := &wire.LeaderMessage{}
+		if err := wire.ReceivePieces(stream, message, func() {}); err != nil {
 			return err
 		}
 		greet()
@@ -125,7 +125,7 @@ func (f *fleet) work(ctx context.Context, connection *grpc.ClientConn, greet fun
 func (f *fleet) report(stream wire.Dispatch_WorkClient, finished chan *wire.Report) {
 	image := step.StampImage(content.Sum([]byte("no system")))
 	state := &wire.BuilderState{Platform: "default", Image: image[:], Slots: int32(f.slots)}
-	for reports := []*wire.Report(nil); stream.Send(&wire.BuilderMessage{State: state, Reports: reports}) == nil; {
+	for reports := []*wire.Report(nil); wire.SendInPieces(stream, &wire.BuilderMessage{State: state, Reports: reports}) == nil; {
 		reports = nil
 		select {
 		case report := <-finished:

@@ -2,9 +2,7 @@ package shard
 
 import (
 	"slices"
-	"unsafe"
 
-	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
@@ -21,19 +19,6 @@ const (
 	// Once wants fill their memory, a build may still have a few, which take the part given by fewWantsDivisor at most.
 	fewWantsDivisor = 1024
 )
-
-func textBytes(task *step.Task) int64 {
-	bytes := len(task.Name) + len(task.Command)
-	for i := range task.Inputs {
-		bytes += len(task.Inputs[i].Path) + len(task.Inputs[i].Node.Target)
-	}
-	return int64(bytes)
-}
-
-func weigh(task *step.Task) int64 {
-	const indexBytes = 80
-	return textBytes(task) + int64(indexBytes+int(unsafe.Sizeof(*task))+len(task.Inputs)*int(unsafe.Sizeof(content.Mount{})))
-}
 
 type heldTask struct {
 	wants int32
@@ -54,7 +39,7 @@ func (s *Shard) hold(b *build, task *step.Task) *step.Failure {
 	m := &s.memory
 	held := m.tasks[task]
 	if held.wants++; held.wants == 1 {
-		if held.bytes = weigh(task); held.bytes > MaxTaskBytes && textBytes(task) > MaxTaskBytes {
+		if held.bytes = task.Weight(); held.bytes > MaxTaskBytes && task.TextBytes() > MaxTaskBytes {
 			failure := step.Fail(step.LimitExceeded, "the step's command, and the paths and link targets of its inputs, take more than %d MiB", MaxTaskBytes>>20)
 			failure.ID = task.ID
 			return failure
@@ -139,7 +124,7 @@ func (s *Shard) takeWants(b *build) (wants []step.Want, bytes int64) {
 func (s *Shard) affordable(audits []step.Audit) (kept []step.Audit) {
 	room := s.config.BuildsBytes / extrasDivisor
 	for _, audit := range audits {
-		if bytes := weigh(audit.Task); bytes <= min(room, MaxTaskBytes) {
+		if bytes := audit.Weight(); bytes <= min(room, MaxTaskBytes) {
 			kept, room = append(kept, audit), room-bytes
 		}
 	}

@@ -11,7 +11,12 @@ import (
 	"time"
 )
 
-func descend(depth int) int { return descend(depth+1) + 1 }
+func descend(depth int) int {
+	if depth == 0 {
+		return 0
+	}
+	return descend(depth-1) + 1
+}
 
 // die ends a scheduler's process in that way, while it works on one build.
 func die(way, dir string) {
@@ -29,7 +34,7 @@ func die(way, dir string) {
 		select {}
 	case "stack overflow":
 		debug.SetMaxStack(1 << 20)
-		descend(0)
+		fmt.Println(descend(1 << 30))
 	case "out of memory":
 		defer runtime.KeepAlive(make([]byte, 2*leastExcess))
 		until(func() bool { return b.read(workFile)[0] == 1 })

@@ -1,0 +1,12 @@
+# Link targets that nothing counted
+
+**How it showed.** A recipe of 9 MB, whose 64 steps each took one link with a target of 4,000 bytes at 8,000 paths, ran each leader out of memory.
+
+**The cause.** An evaluator shares one string among all those inputs, so nothing counted it. But each want that crossed to the leader, each lease and each merged directory had a copy for every path.
+
+**The fix.** A task's weight counts its targets, and so does a merge's limit. A list on its way into a message holds each target once. One step's texts may take 128 MiB.
+Hints and audits carry the same inputs, so they have totals too. The [leader's allowance](leader-allowance.md) bounds the sum.
+
+**Tests.** `TestAStepWithTooManyLinkTargetsFails`, `TestLinkTargetsCountAgainstAMergesLimit` and `TestAListHoldsALinksTargetOnce`. The totals of hints and audits have none.
+
+**Cost.** One pass over each new task's inputs. Not measured.

@@ -1,0 +1,18 @@
+# A starved builder was taken for dead
+
+**How it showed.** Other programs took a builder's processor for 25 s. Nothing had failed, but its step ran twice.
+
+**The cause.** Four seconds of silence meant death.
+
+**The fix.** After 1 s of silence the leader sends 9,000 bytes twice a second, and asks its kernel whether they were acknowledged. If so, the builder keeps the steps that it has received for 40 s.
+gRPC closes such a connection after about 10 s, so a close counts as death only before 6 s.
+
+A link that drops only the builder's large packets also acknowledges the probes. But that builder is awake. When its own message has gone unacknowledged for 3.5 s, it resets the connection, which takes one small packet.
+
+**Test.** `TestABuilderWhoseMachineAnswersKeepsTheStepsThatItHas`. The probes and the reset have no test in the project.
+
+**Cost.** A stopped builder holds its steps for 40 s in place of 4, and so does one that is killed after 6 s of that, or cut off behind a proxy that acknowledges for it.
+A builder confirms each lease within 20 ms, which can be one more message for each. That was not measured.
+
+**What cannot be mended.** From outside, a process that gets no processor and one that hangs for ever are the same. Every build must end, so some silence must count as death, and a step on a builder that is starved for longer runs twice.
+Through a relay it is the relay's machine that acknowledges, so the 4 s remain there.
