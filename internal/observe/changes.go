@@ -38,6 +38,12 @@ func (r *Record) Outline() Outline {
 		}
 		previous = look.Path
 	}
+	for _, path := range r.Temporary {
+		hashes = append(hashes, hashSight(path, shaped))
+		for end := strings.LastIndexByte(path, '/'); end > 0; end = strings.LastIndexByte(path[:end], '/') {
+			hashes = append(hashes, hashSight(path[:end], Node))
+		}
+	}
 	return newOutline(hashes)
 }
 
@@ -118,11 +124,13 @@ func (c *Comparison) compare(path string, depth int, before, after content.Ref) 
 		case len(now) == 0 || len(was) > 0 && was[0].Name < now[0].Name:
 			c.note(path, Names)
 			c.note(prefix+was[0].Name, Node)
+			c.note(Shape(prefix+was[0].Name), shaped)
 			was = was[1:]
 			continue
 		case len(was) == 0 || was[0].Name != now[0].Name:
 			c.note(path, Names)
 			c.note(prefix+now[0].Name, Node)
+			c.note(Shape(prefix+now[0].Name), shaped)
 			now = now[1:]
 			continue
 		case was[0].Node == now[0].Node:

@@ -35,6 +35,9 @@ func Fingerprint(record *Record, root content.Ref, directories content.Directori
 			answers = answers[:0]
 		}
 	}
+	for _, shaped := range record.Temporary {
+		answers = c.appendAlike(answers, shaped)
+	}
 	if len(c.missing) > 0 {
 		return content.Digest{}, &content.MissingError{Refs: c.missing}
 	}

@@ -11,8 +11,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-
-	"github.com/quarrylabs/quarry/internal/step"
 )
 
 // MaxRecordBytes bounds an encoded Record.
@@ -40,26 +38,21 @@ type Record struct {
 	Outside   []string // absolute paths that it looked for, beyond the tree and the system image
 	Programs  []string // absolute paths of the system's programs that it executed
 	Removed   []string // paths in the input tree that it deleted, each with all below it, and that are gone at its end
-	HoldsPath bool     // the result is good only with the mounts at the same paths
-}
-
-// Fits reports whether what the run found to be outside its mounts is outside those of w too.
-// A Record counts for w only if it fits. One that holds its paths is never offered to other mounts, and always fits.
-func (r *Record) Fits(w *step.Workspace) bool {
-	return r.HoldsPath || !slices.ContainsFunc(r.Outside, func(outside string) bool {
-		return slices.ContainsFunc(w.Places(), func(place step.Place) bool {
-			return step.Within(outside, place.Path) || step.Within(place.Path, outside)
-		})
-	})
+	Temporary []string // the Shape of each path in the input tree that it began by creating exclusively, and left nothing at
+	HoldsPath bool     // the result is good only with the mounts at the same paths. It then has neither of the following
+	Avoid     Outline  // its Terms, but for Outside
+	Layout    string   // of its Terms
 }
 
 // The format. A number is a minimal uvarint, a text is a number and that many
 // bytes, and a list is a number and that many members.
 //
-//	record = magic version holds-path list(text(path) sight) list(text) list(text) list(text)
+//	record = magic version holds-path list(text(path) sight) list(text) list(text) list(text) list(text) text(layout) text(avoid)
+//
+// Avoid takes four bytes a member, the highest first. Version 1 ends after the third list of texts.
 const (
 	magic   = "quarry observations\x00"
-	version = 1
+	version = 2
 )
 
 // Encode returns r's encoding.
@@ -72,14 +65,20 @@ func (r *Record) Encode() []byte {
 	for _, look := range r.Looks {
 		out = append(appendText(out, look.Path), byte(look.Sight))
 	}
-	for _, list := range [][]string{r.Outside, r.Programs, r.Removed} {
+	for _, list := range [][]string{r.Outside, r.Programs, r.Removed, r.Temporary} {
 		out = binary.AppendUvarint(out, uint64(len(list)))
 		for _, path := range list {
 			out = appendText(out, path)
 		}
 	}
+	out = binary.AppendUvarint(appendText(out, r.Layout), uint64(hashBytes*len(r.Avoid)))
+	for _, hash := range r.Avoid {
+		out = binary.BigEndian.AppendUint32(out, hash)
+	}
 	return out
 }
+
+const hashBytes = 4
 
 func appendText(out []byte, text string) []byte {
 	return append(binary.AppendUvarint(out, uint64(len(text))), text...)
@@ -88,7 +87,7 @@ func appendText(out []byte, text string) []byte {
 // ErrMalformed reports bytes that are not a Record.
 var ErrMalformed = errors.New("malformed observations")
 
-// Decode accepts exactly what Encode writes for a well-formed Record, so no path
+// Decode accepts exactly what Encode writes, or once wrote, for a well-formed Record, so no path
 // in the result can lead out of the tree. It keeps no reference to data.
 func Decode(data []byte) (*Record, error) {
 	if len(data) > MaxRecordBytes {
@@ -96,8 +95,9 @@ func Decode(data []byte) (*Record, error) {
 	}
 	rest, found := strings.CutPrefix(string(data), magic)
 	d := decoder{rest: rest, bad: !found}
-	if found := d.number(MaxRecordBytes); !d.bad && found != version {
-		return nil, fmt.Errorf("the observations are in format %d, and this version of Quarry reads only format %d", found, version)
+	format := d.number(MaxRecordBytes)
+	if !d.bad && (format < 1 || format > version) {
+		return nil, fmt.Errorf("the observations are in format %d, and this version of Quarry reads only formats 1 to %d", format, version)
 	}
 	r := &Record{HoldsPath: d.number(1) == 1}
 	looks := d.count()
@@ -108,6 +108,9 @@ func Decode(data []byte) (*Record, error) {
 		r.Looks, previous = append(r.Looks, look), look.Path
 	}
 	r.Outside, r.Programs, r.Removed = d.paths(isAbsolute), d.paths(isAbsolute), d.paths(isInTree)
+	if format > 1 {
+		r.Temporary, r.Layout, r.Avoid = d.paths(areNames), strings.Clone(d.text()), d.outline()
+	}
 	if d.bad || d.rest != "" {
 		return nil, ErrMalformed
 	}
@@ -139,10 +142,26 @@ func (d *decoder) count() int {
 	return n
 }
 
-func (d *decoder) path(previous string, valid func(string) bool) string {
+func (d *decoder) text() (text string) {
 	n := d.count()
-	path := d.rest[:n]
-	d.rest, d.bad = d.rest[n:], d.bad || path <= previous || !valid(path)
+	text, d.rest = d.rest[:n], d.rest[n:]
+	return text
+}
+
+func (d *decoder) outline() (hashes Outline) {
+	data := []byte(d.text())
+	for hashes = slices.Grow(hashes, len(data)/hashBytes); len(data) >= hashBytes; data = data[hashBytes:] {
+		hash := binary.BigEndian.Uint32(data)
+		d.bad = d.bad || len(hashes) > 0 && hash <= hashes[len(hashes)-1]
+		hashes = append(hashes, hash)
+	}
+	d.bad = d.bad || len(data) > 0
+	return hashes
+}
+
+func (d *decoder) path(previous string, valid func(string) bool) string {
+	path := d.text()
+	d.bad = d.bad || path <= previous || !valid(path)
 	return path
 }
 

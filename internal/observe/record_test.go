@@ -18,16 +18,21 @@ var sample = &Record{
 func TestGolden(t *testing.T) {
 	const encoded = "quarry observations\x00\x01\x01\x08\x01.\x02\x050/a.c\x01\x070/a.c/x\x01\x050/inc\x01\x060/link\x01\x060/none\x01\x050/run\x01\x011\x03" +
 		"\x01\x06/opt/x\x01\x0b/usr/bin/cc\x01\x051/old"
-	if got := string(sample.Encode()); got != encoded {
-		t.Errorf("encoded as %q", got)
-	}
 	if got := must(Decode([]byte(encoded))); !reflect.DeepEqual(got, sample) {
-		t.Errorf("decoded as %+v", got)
+		t.Errorf("format 1 decoded as %+v", got)
+	}
+	portable := &Record{Looks: []Look{{"0/a.c", Node}}, Temporary: []string{"0/inX"}, Layout: "../s", Avoid: newOutline(appendAvoided(nil, "/opt/x", Node))}
+	const second = "quarry observations\x00\x02\x00\x01\x050/a.c\x01\x00\x00\x00\x01\x050/inX\x04../s\bEs\xcel\xa5\x85\x98\xd6"
+	if got := string(portable.Encode()); got != second || !reflect.DeepEqual(must(Decode([]byte(second))), portable) {
+		t.Errorf("encoded as %q", got)
 	}
 	s := store{}
 	root := s.add(treeOf("0/a.c=a", "0/inc/", "0/link->a.c", "0/run=*r", "1/old=o")).Ref
 	if got := must(Fingerprint(sample, root, s.get)).Hex(); got != "4862397d97d23b8ec80eb6b6b2d695d4e66153f81571f6d4773041400ffe67f9" {
 		t.Errorf("the fingerprint is %s", got)
+	}
+	if got := must(Fingerprint(portable, root, s.get)).Hex(); got != "65be203e49e497ca6fac9aef4d1d71ee5f1f7452b2f7bd6576b16497523557fb" {
+		t.Errorf("the fingerprint with a temporary file is %s", got)
 	}
 }
 
@@ -35,12 +40,13 @@ func TestDecodeRefuses(t *testing.T) {
 	for _, bad := range []Record{
 		{Looks: []Look{{"a", 0}}}, {Looks: []Look{{"a", Whole + 1}}}, {Looks: []Look{{"b", Node}, {"a", Node}}}, {Looks: []Look{{"a//b", Node}}},
 		{Removed: []string{"../a"}}, {Removed: []string{"/a"}}, {Removed: []string{"a", "a"}}, {Outside: []string{"a"}}, {Programs: []string{"/a\x00"}},
+		{Temporary: []string{"."}}, {Avoid: Outline{2, 1}},
 	} {
 		if _, err := Decode(bad.Encode()); err == nil {
 			t.Errorf("accepted %+v", bad)
 		}
 	}
-	if _, err := Decode([]byte(magic + "\x02")); err == nil || !strings.Contains(err.Error(), "format 2") {
+	if _, err := Decode([]byte(magic + "\x03")); err == nil || !strings.Contains(err.Error(), "format 3") {
 		t.Errorf("a later version gave %v", err)
 	}
 }
@@ -51,7 +57,7 @@ func FuzzDecode(f *testing.F) {
 	root := s.add(treeOf("0/a.c=a", "0/inc/", "0/link->a.c")).Ref
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if record, err := Decode(data); err == nil {
-			if must(Fingerprint(record, root, s.get)); !bytes.Equal(record.Encode(), data) {
+			if must(Fingerprint(record, root, s.get)); data[len(magic)] == version && !bytes.Equal(record.Encode(), data) {
 				t.Errorf("%q is not how %+v is encoded", data, record)
 			}
 		}

@@ -6,8 +6,8 @@ package observe
 // input tree allow. The kernel's way is among them, so a Record may hold too much, and never
 // too little. Where that is not certain, the Record is of the whole tree.
 //
-// HoldsPath is evidence, not proof. A portable step vouches for the rest: that it does not measure
-// a mount's path, and examines the parents of a mount only on its way there.
+// HoldsPath and Terms are evidence, not proof. A portable step vouches for the rest: that it does not measure a mount's
+// path or piece it together, and examines the parents of a mount only on its way there.
 
 import (
 	"maps"
@@ -35,8 +35,7 @@ type Resolver struct {
 	System   []string
 	ReadLink func(path string) (string, error)
 	// Gone, if set, reports that the step left nothing at a path of the tree. A file that it made
-	// exclusively, without first looking for it, and that is gone, is then taken to have had a random
-	// name that it would have chosen anew if taken. It is left out, so that records repeat.
+	// exclusively, without first looking for it, and that is gone, is then recorded by its Shape, so that records repeat.
 	Gone func(path string) bool
 }
 
@@ -48,12 +47,12 @@ type resolution struct {
 	workLeft  int
 	creating  bool // the access being resolved is a tracer.Create
 
-	outside, programs map[string]bool
-	holdsPath, unsure bool
+	outside, programs, scratch     map[string]bool
+	holdsPath, holdsLayout, unsure bool
 }
 
 // Resolve takes the mounts and the working directory to have been made if they were absent.
-// It leaves Removed to the caller, and sets HoldsPath only for what the accesses show.
+// It leaves Removed to the caller, and sets HoldsPath and Terms only for what the accesses show.
 // If directories that it needs are not at hand, the error is a *content.MissingError.
 func (r *Resolver) Resolve(report *tracer.Report) (*Record, error) {
 	s := r.start()
@@ -69,6 +68,7 @@ func (r *Resolver) Resolve(report *tracer.Report) (*Record, error) {
 	for s.learnChanges(report.Accesses) {
 	}
 	clear(s.outside)
+	clear(s.scratch)
 	s.root.forgetLooks()
 	s.see(tracer.Access{Kind: tracer.Look, Path: r.Workspace.Dir})
 	for _, mount := range r.Workspace.Mounts {
@@ -89,7 +89,7 @@ func (r *Resolver) start() *resolution {
 	root.parent = root
 	return &resolution{
 		Resolver: r, tree: cursor{directories: r.Directories}, root: root, spellings: r.Workspace.Spellings(),
-		outside: map[string]bool{}, programs: map[string]bool{},
+		outside: map[string]bool{}, programs: map[string]bool{}, scratch: map[string]bool{},
 	}
 }
 
@@ -140,10 +140,12 @@ func (s *spot) forgetLooks() {
 }
 
 func (r *resolution) see(access tracer.Access) {
-	if access.Path == tracer.Processors || r.Workspace.Root != "" && isKernels(access.Path) && !r.Workspace.Above(access.Path) {
+	isKernels := access.Path == tracer.SharedMemory || r.Workspace.Root != "" && isKernels(access.Path)
+	if access.Path == tracer.Processors || isKernels && !r.Workspace.Above(access.Path) {
 		r.outside[access.Path] = true
 		return
 	}
+	r.holdsPath = r.holdsPath || r.mirrorsMount(access.Path)
 	r.creating = access.Kind == tracer.Create
 	r.lookUp(access.Path, access.Follow, func(s *spot) {
 		switch {
@@ -162,6 +164,13 @@ func (r *resolution) see(access tracer.Access) {
 			}
 		})
 	}
+}
+
+// mirrorsMount reports whether a path has a mount's in it further on, as "settings$PWD/file" does.
+func (r *resolution) mirrorsMount(absolute string) bool {
+	return slices.ContainsFunc(r.Workspace.Mounts, func(mount step.Place) bool {
+		return strings.Contains(absolute[1:], mount.Path+"/") || strings.HasSuffix(absolute[1:], mount.Path)
+	})
 }
 
 // isKernels reports whether a path, which the tracer has resolved, is a device's or lies in /proc.
@@ -190,7 +199,39 @@ func (r *resolution) record() *Record {
 		record.Looks = append(slices.DeleteFunc(record.Looks, func(look Look) bool { return look.Path == "." }), Look{".", Whole})
 	}
 	slices.SortFunc(record.Looks, func(a, b Look) int { return strings.Compare(a.Path, b.Path) })
+	slices.Sort(record.Temporary)
+	if record.Temporary = slices.Compact(record.Temporary); r.holdsLayout {
+		record.Layout = layoutOf(r.Workspace)
+	}
+	// Tools search there unasked, so a path into such a mount need not have come from the command.
+	inTools := slices.ContainsFunc(r.Workspace.Mounts, func(mount step.Place) bool { return step.Within(mount.Path, toolsDirectory) })
+	record.Heed(r.Workspace, Finding{Holds: inTools, Avoid: r.seenBeyond(record)})
 	return record
+}
+
+// seenBeyond returns what the step may have seen beyond its mounts, but for the record's Outside.
+func (r *resolution) seenBeyond(record *Record) (avoid []uint32) {
+	for scratch := range r.scratch {
+		avoid = appendAvoided(avoid, scratch, shaped)
+	}
+	if r.Workspace.Root == "" { // looks in the system image are not recorded
+		for _, system := range r.System {
+			avoid = appendAvoided(avoid, system, Node)
+		}
+		return avoid
+	}
+	inRoot := func(inTree string, sight Sight) {
+		if absolute, found := strings.CutPrefix(inTree, r.Workspace.Root); found && path.IsAbs(absolute) {
+			avoid = appendAvoided(avoid, absolute, sight)
+		}
+	}
+	for _, look := range record.Looks {
+		inRoot(look.Path, Node)
+	}
+	for _, temporary := range record.Temporary {
+		inRoot(temporary, shaped)
+	}
+	return avoid
 }
 
 // appendLooks leaves out that s is a directory if a look below it says so.
@@ -203,6 +244,7 @@ func (r *resolution) appendLooks(record *Record, s *spot) {
 	case s.inTree == "" || s.sight == 0 || s.sight == Node && s.zone == zoneScaffold:
 	case s.sight == Node && len(record.Looks) > before:
 	case s.temporary && s.node.Kind == 0 && len(s.links) == 0 && r.Gone != nil && r.Gone(s.inTree):
+		record.Temporary = append(record.Temporary, Shape(s.inTree))
 	default:
 		record.Looks = append(record.Looks, Look{s.inTree, s.sight})
 	}

@@ -66,7 +66,7 @@ func TestRecordsHoldNoMoreThanIsNeeded(t *testing.T) {
 		"0/a.c 1 holds":                 {look("/p/src/../src/a.c")},
 		"0/a.c 0/far 1 holds":           {look("/p/src/far")},
 		"0/far 1":                       {do(tracer.Look, "/p/src/far", "")},
-		"0/cc 1 /etc/alternatives/cc /usr/bin/cc /usr/bin/gcc": {{Kind: tracer.Execute, Follow: true, Path: "/p/src/cc"}},
+		"0/cc 1 /etc/alternatives/cc /usr/bin/cc /usr/bin/gcc holds": {{Kind: tracer.Execute, Follow: true, Path: "/p/src/cc"}},
 		"./** 0/self 1 holds":     {look("/p/src/self/x")},
 		"0 1 /opt/x/y.h /p/other": {look("/opt/x/y.h"), look("/p/other/../src/a.c")},
 		"0 1 /p holds":            {do(tracer.List, "/p", "")},

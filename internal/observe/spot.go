@@ -24,6 +24,7 @@ const (
 const (
 	temporaryDirectory = "/tmp"
 	settingsDirectory  = "/etc"
+	toolsDirectory     = "/usr"
 )
 
 // A spot is an absolute path that passes through no link, and all that may have been there during a run.
@@ -57,14 +58,14 @@ func (s *spot) mayBeMade() bool {
 	return made
 }
 
-// isScratch reports whether s is at or below something that the step made in its private /tmp.
-func (s *spot) isScratch() bool {
-	for at := s; at.zone == zoneOutside; at = at.parent {
+// scratch returns the highest spot, at or above s, that the step made in its private /tmp, or nil.
+func (s *spot) scratch() (top *spot) {
+	for at := s; at.zone == zoneOutside && step.Within(at.path, temporaryDirectory); at = at.parent {
 		if at.made || len(at.links) > 0 {
-			return step.Within(s.path, temporaryDirectory)
+			top = at
 		}
 	}
-	return false
+	return top
 }
 
 func (s *spot) addLink(target string) (added bool) {

@@ -20,7 +20,7 @@ type walk struct {
 	follow bool // a link at the end
 	arrive func(*spot)
 	links  int
-	spelt  bool // its first way out of a mount is a relative spelling of another, which each workspace has its own of
+	spelt  bool // its first way out of a mount is a relative spelling of another, so it holds wherever the layout is the same
 	pinned bool // an absolute link of the input tree led here, so the path is the same in every workspace
 }
 
@@ -49,7 +49,7 @@ func (r *resolution) walk(w walk, at *spot, rest string) {
 			continue
 		case "..":
 			if at.zone == zoneTree && at.parent.zone != zoneTree {
-				r.holdsPath, w.spelt = r.holdsPath || !w.spelt, false
+				r.holdsPath, r.holdsLayout, w.spelt = r.holdsPath || !w.spelt, true, false
 			}
 			at = at.parent
 			continue
@@ -104,6 +104,8 @@ func (r *resolution) followLinks(w walk, s *spot, rest string) {
 		follow(w, target)
 	}
 	if s.node.Kind == content.KindLink {
+		// GCC, for one, goes by whether a file's real path is shorter than the one through the mount.
+		r.holdsPath = r.holdsPath || s.zone == zoneTree && path.IsAbs(s.node.Target) && len(r.Workspace.Mounts) > 0
 		w.pinned = w.pinned || path.IsAbs(s.node.Target)
 		follow(w, s.node.Target)
 	}
@@ -112,10 +114,12 @@ func (r *resolution) followLinks(w walk, s *spot, rest string) {
 // miss notes a path that was sought outside, as far as it is known without what is there.
 func (r *resolution) miss(s *spot, rest string) {
 	rest, _, _ = strings.Cut("/"+rest+"/", "/../")
-	switch sought := path.Join(s.path, rest); {
+	switch sought, scratch := path.Join(s.path, rest), s.scratch(); {
 	case sought == HoldsPathMarker:
 		r.holdsPath = true
-	case !s.isScratch():
+	case scratch != nil:
+		r.scratch[Shape(scratch.path)] = true
+	default:
 		r.outside[sought] = true
 	}
 }

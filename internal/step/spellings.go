@@ -58,6 +58,18 @@ func (s Spellings) Begin(path string) bool {
 	return slices.ContainsFunc(s, func(one spelling) bool { return Within(path, one.text) })
 }
 
+// Relative returns the relative spellings, in the order of Texts.
+func (s Spellings) Relative() []string { return slices.DeleteFunc(s.Texts(), filepath.IsAbs) }
+
+// Blank replaces each spelling that begins a path by a plain name.
+func (s Spellings) Blank(text string) string {
+	blanks := make(Spellings, len(s))
+	for i, one := range s {
+		blanks[i] = spelling{"mount", one.token}
+	}
+	return blanks.Localise(s.Generalise(text))
+}
+
 // Generalise replaces each spelling that begins a path by a token for its mount. Localise undoes it.
 func (s Spellings) Generalise(text string) string {
 	var out strings.Builder

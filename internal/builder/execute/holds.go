@@ -1,11 +1,14 @@
 package execute
 
+// This file searches what a portable step made, and what it saw, for the paths of mounts.
+// A path that came from a file would not move with its mount, as the command's do.
+
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"os"
+	"slices"
 
 	"github.com/quarrylabs/quarry/internal/builder/blobs"
 	"github.com/quarrylabs/quarry/internal/builder/trees"
@@ -15,89 +18,128 @@ import (
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
-const (
-	// maxSourceBytes is the size up to which an input is searched for the paths of mounts.
-	// Larger ones are objects and libraries, which name no file for a tool to open.
-	maxSourceBytes = 1 << 20
-	// The verdicts on about 100,000 inputs are kept.
-	verdictBytes, verdictMemoryBytes = 128, 12 << 20
-)
-
-// verdicts remembers what was found in inputs.
-type verdicts = memo.Table[bool]
+// verdicts remembers what was found in about 100,000 files.
+type verdicts = memo.Table[observe.Finding]
 
 func newVerdicts() *verdicts {
-	return memo.New(verdictMemoryBytes, func(bool) int64 { return verdictBytes })
+	const verdictBytes, hashBytes, memoryBytes = 160, 4, 24 << 20
+	return memo.New(memoryBytes, func(found observe.Finding) int64 { return verdictBytes + hashBytes*int64(len(found.Avoid)) })
 }
 
-// holdsPath reports whether the path of a mount is in what a portable step made. It also looks in the
-// sources that the step saw: a path that came from there would not move with the mount, as its command's do.
-func (a *Attempt) holdsPath(ctx context.Context, command *step.Command, record *observe.Record) (bool, error) {
-	spellings := a.workspace.Spellings()
-	if len(spellings) == 0 {
-		return false, nil
-	}
-	if command.PinsMounts() || namesHold(a.result.Changes.Tree, "", spellings) {
-		return true, nil
-	}
+// A pathSearch gathers the findings for one run.
+type pathSearch struct {
+	*Attempt
+	begin    func(observe.Role) *observe.Search
+	mounts   content.Digest
+	findings []observe.Finding
+	holds    bool // so nothing more need be read
+}
+
+// searchFiles has the record of a portable run heed its outputs, its inputs and the system's files.
+func (a *Attempt) searchFiles(ctx context.Context, image content.Digest, record *observe.Record) error {
+	w := a.workspace
+	s := &pathSearch{Attempt: a, begin: observe.Searches(w.Workspace), mounts: content.Sum(fmt.Appendf(nil, "%q", w.Mounts)), holds: record.HoldsPath}
+	s.searchNames(a.result.Changes.Tree, "")
 	for _, file := range a.result.Written {
-		if holds, err := fileHolds(ctx, file.Path, spellings); holds || err != nil {
-			return holds, err
+		if s.holds || ctx.Err() != nil {
+			break
 		}
+		search := s.begin(observe.Output)
+		if err := copyFile(search, file.Path); err != nil {
+			return err
+		}
+		s.add(search.In(""))
 	}
-	mounts := fmt.Appendf(nil, "%q", spellings)
 	for _, look := range record.Looks {
-		node := a.workspace.inputs.Root.Find(look.Path)
-		if node.Kind != content.KindFile || node.Size > maxSourceBytes {
-			continue
-		}
-		key := content.Sum(append(mounts, node.Digest[:]...))
-		holds, known := a.executor.verdicts.Get(key)
-		if !known {
-			data, err := a.executor.blobs.Read(ctx, blobs.KeyOf(node))
-			if err != nil {
-				return false, err
-			}
-			holds = a.executor.verdicts.Add(key, spellings.HeldBy(data))
-		}
-		if holds {
-			return true, nil
+		if err := s.searchInput(ctx, look.Path); err != nil {
+			return err
 		}
 	}
-	return false, nil
-}
-
-// namesHold looks in the targets of links, and in paths, since a tool may mirror a mount's path as directories.
-func namesHold(tree *trees.Tree, path string, spellings step.Spellings) bool {
-	for i, entry := range tree.Entries {
-		below := path + "/" + entry.Name
-		if spellings.HeldBy([]byte(below+"\x00"+entry.Target)) || (tree.Children[i] != nil && namesHold(tree.Children[i], below, spellings)) {
-			return true
+	for _, path := range w.report.System {
+		if err := s.searchSystem(ctx, image, path); err != nil {
+			return err
 		}
 	}
-	return false
+	record.Heed(w.Workspace, s.findings...)
+	return ctx.Err()
 }
 
-func fileHolds(ctx context.Context, path string, spellings step.Spellings) (bool, error) {
-	const chunkBytes = 64 << 10
+func (s *pathSearch) add(found observe.Finding) {
+	s.findings, s.holds = append(s.findings, found), s.holds || found.Holds
+}
+
+// searchNames looks in the targets of links, and in paths, since a tool may mirror a mount's path as directories.
+func (s *pathSearch) searchNames(tree *trees.Tree, path string) {
+	for i := 0; tree != nil && i < len(tree.Entries) && !s.holds; i++ {
+		below := path + "/" + tree.Entries[i].Name
+		s.add(s.begin(observe.Output).In(below + "\n" + tree.Entries[i].Target))
+		s.searchNames(tree.Children[i], below)
+	}
+}
+
+func (s *pathSearch) searchInput(ctx context.Context, path string) error {
+	node, role := s.workspace.inputs.Root.Find(path), observe.Source
+	if root := s.workspace.Root; root != "" && step.Within(path, root) {
+		role = observe.Tool
+	}
+	if node.Kind == content.KindLink {
+		s.add(s.begin(role).In(node.Target))
+	}
+	if node.Kind != content.KindFile {
+		return nil
+	}
+	return s.search(ctx, role, node.Digest, func(into io.Writer) error {
+		originals, err := s.executor.blobs.AcquireOriginals(ctx, []blobs.Key{blobs.KeyOf(node)})
+		if err != nil {
+			return err
+		}
+		defer originals.Release()
+		_, err = originals.Copy(blobs.KeyOf(node), into)
+		return err
+	})
+}
+
+func (s *pathSearch) searchSystem(ctx context.Context, image content.Digest, path string) error {
+	if !slices.ContainsFunc(s.executor.system, func(dir string) bool { return step.Within(path, dir) }) {
+		return nil // a device, or a file that the sandbox writes
+	}
+	return s.search(ctx, observe.Tool, content.Sum(append(image[:], path...)), func(into io.Writer) error {
+		// Hashes of a private file's text must not reach the cache.
+		const readableByAll = 0o004
+		if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
+			return nil
+		} else if err == nil && info.Mode()&readableByAll != 0 {
+			return copyFile(into, path)
+		}
+		_, err := io.WriteString(into, s.workspace.Mounts[0].Path) // for all that is known, it holds that
+		return err
+	})
+}
+
+// search reads a file, unless it has been searched for these mounts before.
+func (s *pathSearch) search(ctx context.Context, role observe.Role, file content.Digest, read func(into io.Writer) error) error {
+	if s.holds || ctx.Err() != nil {
+		return ctx.Err()
+	}
+	key := content.Sum(slices.Concat(s.mounts[:], file[:], []byte{byte(role)}))
+	found, known := s.executor.verdicts.Get(key)
+	if !known {
+		search := s.begin(role)
+		if err := read(search); err != nil {
+			return err
+		}
+		found = s.executor.verdicts.Add(key, search.In(""))
+	}
+	s.add(found)
+	return nil
+}
+
+func copyFile(into io.Writer, path string) error {
 	file, err := blobs.Open(path, os.O_RDONLY, 0)
 	if err != nil {
-		return false, err
+		return err
 	}
 	defer file.Close()
-	overlap := spellings.Longest()
-	window := make([]byte, overlap+chunkBytes)
-	for ctx.Err() == nil {
-		n, err := io.ReadFull(file, window[overlap:])
-		switch {
-		case spellings.HeldBy(window[:overlap+n]):
-			return true, nil
-		case errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF):
-			return false, nil
-		case err != nil:
-			return false, err
-		}
-		copy(window, window[chunkBytes:])
-	}
-	return false, ctx.Err()
+	_, err = io.Copy(into, file)
+	return err
 }

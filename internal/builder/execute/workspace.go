@@ -91,9 +91,10 @@ func (a *Attempt) observe(ctx context.Context, task *step.Task, command *step.Co
 		return err
 	}
 	exact, portable := step.Families(task.Command, task.Image)
-	record.HoldsPath = record.HoldsPath || portable == content.Digest{}
-	if record.Removed = a.result.Changes.Removed; !record.HoldsPath {
-		if record.HoldsPath, err = a.holdsPath(ctx, command, record); err != nil {
+	record.Heed(w.Workspace, observe.Finding{Holds: portable == content.Digest{}})
+	if record.Removed = a.result.Changes.Removed; !record.HoldsPath && len(w.Mounts) > 0 {
+		record.HeedCommand(command)
+		if err := a.searchFiles(ctx, task.Image, record); err != nil {
 			return err
 		}
 	}

@@ -138,12 +138,13 @@ func TestWorkspaceFailures(t *testing.T) {
 	_ = failure(forged, nil, step.InvalidRecipe)
 }
 
-func TestWorkspaceWithItsOwnRootSeesNothingOfTheBuilder(t *testing.T) {
+// withShell adds to a tree the root "r", which has a shell at /tools/sh.
+func withShell(t *testing.T, tree files) files {
 	self, err := os.ReadFile("/bin/sh")
 	if err != nil {
 		t.Fatal(err)
 	}
-	tree := files{"r/opt/bin/sh": "*" + string(self), "r/tools": "->opt/bin", "r/home/ada/note": "note", "r/tmp/kept/f": "f", "s": "/", "b": "/"}
+	tree["r/opt/bin/sh"], tree["r/tools"] = "*"+string(self), "->opt/bin"
 	listing, err := exec.Command("ldd", "/bin/sh").Output()
 	if err != nil {
 		t.Fatal(err)
@@ -155,6 +156,11 @@ func TestWorkspaceWithItsOwnRootSeesNothingOfTheBuilder(t *testing.T) {
 		}
 		tree["r"+library] = "*" + string(data)
 	}
+	return tree
+}
+
+func TestWorkspaceWithItsOwnRootSeesNothingOfTheBuilder(t *testing.T) {
+	tree := withShell(t, files{"r/home/ada/note": "note", "r/tmp/kept/f": "f", "s": "/", "b": "/"})
 	command := inWorkspace(`test ! -e /usr/bin/env; test ! -e /home/ada/absent; test -f /tmp/kept/f; : >/dev/null; echo /opt/* >o`)
 	command.Run[0], command.Workspace.Root = "/tools/sh", "r"
 	r := newRig(t, 1<<30)

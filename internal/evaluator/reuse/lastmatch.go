@@ -3,7 +3,6 @@ package reuse
 import (
 	"context"
 	"slices"
-	"strings"
 	"sync/atomic"
 
 	"github.com/quarrylabs/quarry/internal/content"
@@ -19,26 +18,19 @@ type lastMatch struct {
 	entry   step.ID
 	record  content.Ref
 	outline observe.Outline
-	outside []string       // of the record
+	terms   observe.Terms  // of the record
 	exact   content.Digest // the family of a command that it is known to fit
 	heldIn  atomic.Pointer[content.Ref]
 }
 
 func (p *lastMatch) weigh() int64 {
-	const ownBytes, hashBytes, textBytes = 350, 4, 24
-	weight := ownBytes + hashBytes*len(p.outline)
-	for _, path := range p.outside {
-		weight += textBytes + len(path)
-	}
-	return int64(weight)
+	const ownBytes, hashBytes = 350, 4
+	return int64(ownBytes + hashBytes*(len(p.outline)+len(p.terms.Avoid)) + len(p.terms.Layout))
 }
 
 // setLastMatch takes a candidate that has proved to hold.
 func (m *Memo) setLastMatch(c candidate, record *loadedRecord) {
-	p := &lastMatch{entry: c.entry.ID, record: c.record, outline: record.outline, exact: c.Families[0]}
-	for _, path := range record.Outside {
-		p.outside = append(p.outside, strings.Clone(path)) // or it would keep the whole record alive
-	}
+	p := &lastMatch{entry: c.entry.ID, record: c.record, outline: record.outline, terms: record.terms, exact: c.Families[0]}
 	p.heldIn.Store(new(c.Tree))
 	m.lastMatches.Replace(c.family, p)
 }
@@ -58,7 +50,7 @@ func (s *searcher) tryLastMatches(ctx context.Context, open []*search) error {
 	for _, search := range open {
 		for _, family := range search.Families {
 			p, _ := s.memo.lastMatches.Get(family)
-			if p == nil || p.exact != search.Families[0] && !fits(p.outside, search.command) {
+			if p == nil || p.exact != search.Families[0] && !fits(p.terms, search.command) {
 				continue
 			}
 			pair := treePair{*p.heldIn.Load(), search.Tree}

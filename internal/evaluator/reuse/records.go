@@ -19,6 +19,7 @@ const (
 type loadedRecord struct {
 	*observe.Record
 	outline observe.Outline
+	terms   observe.Terms
 }
 
 // withRecords calls use with one part of the candidates after another, and those of their records that can be read.
@@ -56,7 +57,7 @@ func (f *Finder) loadRecords(ctx context.Context, refs []content.Ref, records ma
 	var mu sync.Mutex
 	return load.IgnoreMissing(f.world.Fetch(ctx, refs, func(ref content.Ref, data []byte) error {
 		if record, err := observe.Decode(data); err == nil {
-			loaded := &loadedRecord{record, record.Outline()}
+			loaded := &loadedRecord{record, record.Outline(), record.Terms()}
 			mu.Lock()
 			defer mu.Unlock()
 			records[ref] = loaded

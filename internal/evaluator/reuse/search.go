@@ -165,7 +165,7 @@ func (s *searcher) tryIndex(ctx context.Context, open []*search) error {
 // try gives each step the entry of the first of its candidates that has one.
 func (s *searcher) try(ctx context.Context, candidates []candidate, records map[content.Ref]*loadedRecord) error {
 	candidates = slices.DeleteFunc(candidates, func(c candidate) bool {
-		return c.found() || records[c.record] == nil || !fits(records[c.record].Outside, c.command)
+		return c.found() || records[c.record] == nil || !fits(records[c.record].terms, c.command)
 	})
 	keys := make([]content.Digest, len(candidates)) // zero, which names nothing, if a directory is lost
 	err := s.inTrees(ctx, len(candidates), func(i int) (int, []content.Ref) {
@@ -221,13 +221,13 @@ func (s *searcher) filed(keys []step.ID) ([]*step.Entry, error) {
 	return entries, err
 }
 
-// fits says whether paths that a run found outside its mounts are outside those of command too.
-func fits(outside []string, command step.EncodedCommand) bool {
-	if len(outside) == 0 {
+// fits says whether the mounts of command meet the terms of a run.
+func fits(terms observe.Terms, command step.EncodedCommand) bool {
+	if len(terms.Avoid) == 0 && terms.Layout == "" {
 		return true
 	}
 	decoded, err := command.Decode()
-	return err == nil && decoded.Workspace != nil && (&observe.Record{Outside: outside}).Fits(decoded.Workspace)
+	return err == nil && decoded.Workspace != nil && terms.Fits(decoded.Workspace)
 }
 
 // inTrees calls work for each of count items, and again for those that missed directories, once

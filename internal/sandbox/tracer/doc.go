@@ -7,8 +7,7 @@
 //
 // It guards against mistakes, not against a step that changes a path under its own call.
 //
-// It also misses an interpreter that binfmt_misc chooses. A file that the step creates with O_EXCL without looking first, and
-// removes again, is taken to have a random name, and is left out.
+// It also misses an interpreter that binfmt_misc chooses.
 //
 // # When it cannot tell
 //

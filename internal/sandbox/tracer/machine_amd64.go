@@ -5,7 +5,7 @@ import "golang.org/x/sys/unix"
 // oldCalls are those that newer architectures do without.
 var oldCalls = map[int]call{
 	unix.SYS_OPEN:      {form: opening, path: 1, flags: 2},
-	unix.SYS_CREAT:     altering,
+	unix.SYS_CREAT:     altering.with(Overwrite),
 	unix.SYS_STAT:      following.with(Stat),
 	unix.SYS_ACCESS:    following,
 	unix.SYS_CHMOD:     altering,

@@ -9,10 +9,15 @@ const (
 // Processors is the one file of /proc that is reported, since a command that reads it depends on its machine.
 const Processors = "/proc/cpuinfo"
 
+// SharedMemory is reported when a path leads through it, since it is a link to /tmp only while no mount lies in it.
+const SharedMemory = "/dev/shm"
+
 // A Report is all that a step's processes asked of the file system.
 type Report struct {
 	// Accesses are attempts, which may have failed. They are in the order of their first time, and seldom repeat.
 	Accesses []Access
+	// System lists what they found in the system's directories, by paths whose parents are no links.
+	System []string
 	// Unsure says why Accesses may lack something, or is "". The step may then have seen anything.
 	Unsure string
 }

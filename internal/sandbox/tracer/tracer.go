@@ -51,6 +51,7 @@ type trace struct {
 	recorded map[Access]bool
 	settled  map[string]bool  // keys of the look-ups whose repetition tells nothing new
 	entries  map[string]entry // of System
+	found    map[string]bool  // the report's System
 	key      []byte
 	text     [unix.PathMax]byte // from the step's memory
 	target   [unix.PathMax]byte // of a link
@@ -98,7 +99,7 @@ func Release(listener int) error {
 func newTrace(listener int, view View, stop int) *trace {
 	return &trace{
 		View: view, listener: listener, stop: stop, streak: streak{moving: map[uint32]bool{}}, drop: make(chan struct{}),
-		recorded: map[Access]bool{}, settled: map[string]bool{}, entries: map[string]entry{},
+		recorded: map[Access]bool{}, settled: map[string]bool{}, entries: map[string]entry{}, found: map[string]bool{},
 	}
 }
 
@@ -171,6 +172,18 @@ func (t *trace) record(access Access) {
 		t.recorded[access] = true
 		t.add(access)
 	}
+}
+
+// find notes a path of the system that exists.
+func (t *trace) find(path string) {
+	if t.found[path] || t.watcher != nil {
+		return
+	}
+	if t.bytes += len(path); t.bytes > MaxBytes {
+		t.report.Unsure = "it looked at too many paths"
+		return
+	}
+	t.found[path], t.report.System = true, append(t.report.System, path)
 }
 
 // add is record for an access that is known to be new.

@@ -73,9 +73,12 @@ func (t *trace) walk(rest string, follow bool) ending {
 		case inProc:
 		default:
 			found := t.entry(next)
-			if t.Bare && at == "/dev" && (!found.exists || name == "shm") { // the user's machine has more there
+			if t.Bare && at == "/dev" && !found.exists { // the user's machine has more there
 				end.where, end.path = beyond, next
 				return end
+			}
+			if next == SharedMemory {
+				t.record(Access{Kind: Look, Path: next})
 			}
 			// The image decides what its own directories lack, but not what these do.
 			if !found.exists && (at == "" || at == "/etc" || t.leadsToOwn(at)) {
@@ -105,6 +108,9 @@ func (t *trace) walk(rest string, follow bool) ending {
 		end.where, end.path = beyond, at
 	default:
 		end.where, end.path = inSystem, at
+		if !strings.HasPrefix(at, "/proc/") {
+			t.find(at)
+		}
 	}
 	return end
 }
@@ -170,7 +176,7 @@ func (t *trace) procLink(link string, asDirectory bool) ([]byte, region) {
 		return nil, nowhere
 	}
 	target, inside := bytes.CutPrefix(t.target[:n], []byte(t.Root))
-	deleted := bytes.HasSuffix(target, []byte(" (deleted)"))
+	deleted := bytes.HasSuffix(target, []byte(" (deleted)")) && !t.isNamed(link, string(target))
 	switch {
 	case deleted && !asDirectory:
 		return nil, nameless
@@ -182,6 +188,19 @@ func (t *trace) procLink(link string, asDirectory bool) ([]byte, region) {
 	default:
 		return target, beyond
 	}
+}
+
+// isNamed reports whether a link of our /proc leads to what the step has at a path. A real name can end as a deleted file's does.
+func (t *trace) isNamed(link, name string) bool {
+	var open, named unix.Stat_t
+	err := unix.Stat(link, &open)
+	if err == nil {
+		err = unix.Lstat(t.caller()+"/root"+name, &named)
+	}
+	if err != nil && err != unix.ENOENT && err != unix.ENOTDIR {
+		t.doubt("a file that may have been deleted could not be examined: " + err.Error())
+	}
+	return err == nil && open.Dev == named.Dev && open.Ino == named.Ino
 }
 
 // appendAbsolute appends name, after the path of the caller's directory dir if it is relative.

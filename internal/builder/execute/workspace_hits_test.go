@@ -1,0 +1,104 @@
+package execute
+
+import (
+	"cmp"
+	"maps"
+	"strings"
+	"testing"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/observe"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// A rival is a second step, which may take the result of a first.
+type rival struct {
+	script   string // run as a file of the tree, or else
+	line     string // run from the command, with SITE for the way to that mount
+	tree     files
+	added    files  // to the second's tree
+	from, to string // the paths of the mounts "p" and "site", for each, with _ for a space
+	ownRoot  bool
+	wantAHit bool
+}
+
+func (c rival) command(paths string) step.Command {
+	p, site, _ := strings.Cut(cmp.Or(paths, "/home/one/p /home/one/site"), " ")
+	p = strings.ReplaceAll(p, "_", " ")
+	w := &step.Workspace{Mounts: []step.Place{{Name: "p", Path: p}, {Name: "site", Path: site}}, Dir: p, Portable: true}
+	command := step.Command{Run: []string{"sh", "script"}, Workspace: w}
+	if c.line != "" {
+		command.Run = []string{"sh", "-c", strings.ReplaceAll(c.line, "SITE", w.Spellings().Texts()[0])}
+	}
+	if c.ownRoot {
+		command.Run[0], w.Root = "/tools/sh", "r"
+	}
+	return command
+}
+
+// isHit decides as an evaluator does.
+func (c rival) isHit(t *testing.T, r *rig) bool {
+	tree := files{"p/script": c.script, "site/options": "tuned"}
+	if maps.Copy(tree, c.tree); c.ownRoot {
+		withShell(t, tree)
+	}
+	first, record := r.observed(c.command(c.from), tree)
+	maps.Copy(tree, c.added)
+	second := c.command(cmp.Or(c.to, c.from))
+	exact, portable := step.Families(r.taskOf(second, nil).Command, content.Digest{})
+	root := r.stored(r.mounts(tree)...)
+	fingerprint, err := observe.Fingerprint(record, root.Ref, func(ref content.Ref) *content.Directory { return r.directories[ref] })
+	if err != nil {
+		t.Fatal(err)
+	}
+	seen := first.Observed
+	return (seen.Family == exact || seen.Family == portable) && record.Fits(second.Workspace) && fingerprint == seen.Fingerprint
+}
+
+func judgeRivals(t *testing.T, rivals map[string]rival) {
+	r := newRig(t, 1<<30)
+	for name, c := range rivals {
+		if hit := c.isHit(t, r); hit != c.wantAHit {
+			t.Errorf("%s: a hit is %t", name, hit)
+		}
+	}
+}
+
+func TestWorkspaceResultServesNoTreeThatLooksDifferent(t *testing.T) {
+	judgeRivals(t, map[string]rival{
+		"a link that failed":            {script: "ln absent config.h; cat config.h >out; true", added: files{"p/config.h": "own"}},
+		"a file that it made and lost":  {script: "t=$(mktemp -p .); rm $t", added: files{"p/tmp.0123456789": ""}},
+		"a name unlike its temporary's": {script: "t=$(mktemp -p .); rm $t", added: files{"p/tmp.012345678.": ""}, wantAHit: true},
+		"a name that ends in (deleted)": {script: "ls notes* >out", tree: files{"p/notes (deleted)/a": ""}, added: files{"p/notes (deleted)/b": ""}},
+		"a file beside that":            {script: "cd 'notes (deleted)'; cat a >out", tree: files{"p/notes (deleted)/a": ""}, added: files{"p/b": ""}, wantAHit: true},
+		"a way through /dev/shm": {
+			script: "read x </dev/shm/l/text", ownRoot: true, tree: files{"r/tmp/l": "->/opt", "r/opt/text": "old\n"}, added: files{"r/opt/text": "new\n"},
+		},
+	})
+}
+
+func TestPortableResultServesOnlyWherePathsCannotMatter(t *testing.T) {
+	const moved = "/srv/two/p /srv/two/site"
+	filler := strings.Repeat("# filler\n", 1<<17)
+	judgeRivals(t, map[string]rival{
+		"a plain step":                  {script: "cat script >out", to: moved, wantAHit: true},
+		"one with its own root":         {script: "echo >out", ownRoot: true, to: moved, wantAHit: true},
+		"its path in a large source":    {script: filler + "test -e /home/one/p/script", to: moved},
+		"the other's path in a source":  {script: "case $PWD in /srv/two/p) echo >out; esac", to: moved},
+		"and in a large one":            {script: filler + "case $PWD in /srv/two/p) echo >out; esac", to: moved},
+		"and in a binary file":          {script: "cat tool", tree: files{"p/tool": "\x00/srv/two/p\x00"}, to: moved},
+		"a parent of the other's path":  {script: "case $PWD in /srv/*) echo >out; esac", to: moved},
+		"a parent of its own":           {line: "test -d /home/one", to: moved},
+		"its path below a directory":    {script: "cat settings$PWD; true", to: moved},
+		"a link that it makes again":    {script: "ln -sfn $PWD/v2 current", tree: files{"p/current": "->/home/one/p/v2"}, to: moved},
+		"a link out of the mount":       {script: "cat sh >/dev/null", tree: files{"p/sh": "->/bin/sh"}, to: moved},
+		"its path with an escape":       {script: `pwd | sed 's/ /%20/' >out`, from: "/home/o_e/p /home/site", to: "/srv/p /srv/site"},
+		"the way back to another mount": {script: "realpath --relative-to=$(cat where)site . >out", tree: files{"p/where": "../"}, to: "/srv/two/q /srv/two/site"},
+		"a mount over the system":       {script: "test -e /usr/local/include/x.h; true", to: "/home/one/p /usr/local"},
+		"a mount on the default PATH":   {script: "uname >out", from: "/home/one/p /usr/local", to: "/home/one/p /opt/tools"},
+		"a mount over its own root":     {script: "d=opt; test -e /$d/app/x; true", ownRoot: true, to: "/opt/app /home/one/site"},
+		"a mount over its scratch":      {script: "d=work; mkdir $TMPDIR/$d", to: "/tmp/work/p /tmp/work/site"},
+		"dots, to the same layout":      {line: "cat SITE/options >out", to: moved, wantAHit: true},
+		"dots of a script's":            {script: "top=..; cat $top/site/options >out; true", to: "/home/one/p /srv/site"},
+	})
+}

@@ -1,0 +1,196 @@
+package observe
+
+import (
+	"bytes"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+const (
+	searchBytes  = 64 << 10
+	maxPathBytes = 4096
+	// maxAvoided bounds the Terms of a Record. A run that needs more holds its path.
+	maxAvoided = 16 << 10
+	// minBinaryPath is the length of the shortest path that machine code seldom spells by chance.
+	minBinaryPath = 4
+)
+
+// A Role is what a text is to a step.
+type Role uint8
+
+// The roles.
+const (
+	Output Role = iota
+	Source      // it lies in a mount
+	Tool        // it lies in the system image, or in the step's own root
+)
+
+// A Finding is what a text says about the paths of mounts.
+type Finding struct {
+	Holds bool    // it may name one of the run's own
+	Avoid Outline // the absolute paths that it names
+}
+
+// A Search is an io.Writer that reads one text.
+type Search struct {
+	role      Role
+	spellings [][]byte
+	pending   []byte
+	begun     bool
+	binary    bool
+	inert     bool // it is an output, an object or an archive, none of which tells the step what to do
+	holds     bool
+	avoid     []uint32
+}
+
+// Searches returns a function that begins a Search for the mounts of w.
+//
+// Tools escape a space, and most signs, each in its own way. So only the part of a path before those is sought.
+func Searches(w *step.Workspace) func(Role) *Search {
+	var absolute, relative []string
+	for _, mount := range w.Mounts {
+		absolute = append(absolute, plainPart(mount.Path))
+		for _, other := range w.Mounts { // as in a thin archive, or a relative link
+			if way, err := filepath.Rel(other.Path, mount.Path); err == nil && other != mount {
+				// Further directories to climb out of only add to its start.
+				relative = append(relative, plainPart(way[strings.LastIndex(way, "../"):]))
+			}
+		}
+	}
+	slices.Sort(relative)
+	var spellings [][]byte
+	for _, text := range slices.Concat(absolute, slices.Compact(relative)) {
+		spellings = append(spellings, []byte(text))
+	}
+	return func(role Role) *Search {
+		if role == Tool { // "../src" in a compiler tells of its own build
+			return &Search{role: role, spellings: spellings[:len(absolute)]}
+		}
+		return &Search{role: role, spellings: spellings}
+	}
+}
+
+// Write never fails. How the text is divided makes no difference.
+func (s *Search) Write(data []byte) (int, error) {
+	for rest := data; len(rest) > 0 && !s.holds; {
+		n := min(len(rest), searchBytes-len(s.pending))
+		if s.pending, rest = append(s.pending, rest[:n]...), rest[n:]; len(s.pending) < searchBytes {
+			break
+		}
+		end := searchBytes // of the last whole word
+		for end > searchBytes-maxPathBytes && isPlain(s.pending[end-1]) {
+			end--
+		}
+		if isPlain(s.pending[end-1]) {
+			s.read(s.pending)
+		} else {
+			s.read(s.pending[:end])
+		}
+		s.pending = s.pending[:copy(s.pending, s.pending[end-1:])]
+	}
+	return len(data), nil
+}
+
+// In ends the search with the last of the text.
+func (s *Search) In(text string) Finding {
+	_, _ = s.Write([]byte(text))
+	if s.read(s.pending); s.holds {
+		return Finding{Holds: true}
+	}
+	return Finding{Avoid: newOutline(s.avoid)}
+}
+
+func (s *Search) read(text []byte) {
+	if !s.begun {
+		const objectType = 16 // the offset of e_type, which is ET_REL
+		isObject := bytes.HasPrefix(text, []byte("\x7fELF")) && bytes.HasPrefix(text[min(len(text), objectType):], []byte{1, 0})
+		s.begun, s.binary = true, bytes.IndexByte(text, 0) >= 0
+		s.inert = s.role == Output || isObject || bytes.HasPrefix(text, []byte("!<arch>\n"))
+	}
+	s.holds = s.holds || slices.ContainsFunc(s.spellings, func(spelling []byte) bool { return bytes.Contains(text, spelling) })
+	for end := 0; !s.inert && !s.holds; {
+		slash := bytes.IndexByte(text[end:], '/')
+		if slash < 0 {
+			break
+		}
+		slash += end
+		start := slash
+		for start > end && isPlain(text[start-1]) {
+			start--
+		}
+		for end = slash; end < len(text) && isPlain(text[end]); {
+			end++
+		}
+		isString := start > 0 && text[start-1] == 0 && end < len(text) && text[end] == 0
+		if (start == slash || text[start] == '-') && (!s.binary || end-slash >= minBinaryPath || isString) {
+			s.note(string(text[slash:end]))
+		}
+	}
+	if len(s.avoid) > maxAvoided {
+		s.avoid = newOutline(s.avoid)
+		s.holds = s.holds || len(s.avoid) > maxAvoided
+	}
+}
+
+// note takes a word that begins with a slash, perhaps after an option such as -I.
+func (s *Search) note(word string) {
+	if strings.HasPrefix(word, "//") && !strings.HasPrefix(word, "///") { // a comment, or a host
+		return
+	}
+	// Every C library names /dev/shm and /var/tmp, and does not care for what lies in them.
+	sight := onTheWay
+	if s.role == Source && !s.binary {
+		sight = Node
+	}
+	word = path.Clean(word)
+	if s.avoid = appendAvoided(s.avoid, word, sight); strings.HasSuffix(word, ".") { // it may end a sentence
+		s.avoid = appendAvoided(s.avoid, path.Clean(strings.TrimRight(word, ".")), sight)
+	}
+}
+
+func isPlain(b byte) bool {
+	return isAlphanumeric(b) || b == '/' || b == '.' || b == '_' || b == '-' || b == '+'
+}
+
+// plainPart returns the start of a path that every tool spells alike.
+func plainPart(path string) string {
+	end := 0
+	for end < len(path) && isPlain(path[end]) {
+		end++
+	}
+	return path[:end]
+}
+
+// Heed adds to the record of a run in w what its texts say. It holds its path unless its own mounts meet its terms.
+func (r *Record) Heed(w *step.Workspace, findings ...Finding) {
+	avoid := r.Avoid
+	for _, found := range findings {
+		r.HoldsPath, avoid = r.HoldsPath || found.Holds, append(avoid, found.Avoid...)
+	}
+	r.Avoid = newOutline(avoid)
+	if r.HoldsPath = r.HoldsPath || len(r.Avoid) > maxAvoided || !r.Fits(w); r.HoldsPath {
+		r.Avoid, r.Layout = nil, ""
+	}
+}
+
+// HeedCommand is Heed for the words and the variables of a command, in which only the mounts' own paths move.
+func (r *Record) HeedCommand(command *step.Command) {
+	w := command.Workspace
+	texts, spellings := slices.Clone(command.Run), w.Spellings()
+	for _, variable := range command.Env {
+		texts = append(texts, variable.Value)
+	}
+	text := strings.Join(texts, "\n")
+	if slices.ContainsFunc(spellings.Relative(), func(way string) bool { return strings.Contains(text, way) }) {
+		r.Layout = layoutOf(w)
+	}
+	text = spellings.Blank(text)
+	for _, variable := range step.DefaultEnv {
+		text += "\n" + variable.Value
+	}
+	r.Heed(w, Finding{Holds: command.PinsMounts()}, (&Search{role: Source}).In(text))
+}
