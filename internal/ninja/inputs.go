@@ -19,6 +19,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/ninja/predict"
 	"github.com/quarrylabs/quarry/internal/ninja/snapshot"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
+	"github.com/quarrylabs/quarry/internal/step"
 )
 
 // loaderDirs are where a program that the project vouches for is first taken to find its libraries.
@@ -35,7 +36,8 @@ func (b *build) takeSnapshot(ctx context.Context, offers []*offer) *snapshot.Sna
 			outputs[id] = true
 		}
 	}
-	base := snapshot.New(b.files, func(id disk.ID) bool { return !outputs[id] && b.isSettled(id) })
+	// A step that needs something of a .git runs here: the credentials of remotes are kept there.
+	base := snapshot.New(b.files, func(id disk.ID) bool { return !outputs[id] && b.isSettled(id) && !layout.IsGits(b.files.Path(id)) })
 	add := func(name string) { b.files.Resolve(b.dir, name, true, base.Add) }
 	tools := map[*trial]bool{}
 	for _, o := range offers {
@@ -77,10 +79,12 @@ func (b *build) parts() map[disk.ID]string {
 func (b *build) addSeen(base *snapshot.Snapshot, offers []*offer, tools map[*trial]bool) (guesses []predict.Guess) {
 	sights, guessed := maps.Clone(b.learnt), map[disk.ID]bool{}
 	add := func(record *state.Record, o *offer) {
+		roams := o != nil && b.roamsHere(o.task)
 		take := func(look state.Look) {
-			if id := look.File; o == nil || b.files.Stat(id).IsDir() || record.Remote && b.files.Sign(id, look.Sight) == look.Signature {
+			switch id, stat := look.File, b.files.Stat(look.File); {
+			case o == nil || stat.IsDir() && (record.Remote || !roams) || record.Remote && b.files.Sign(id, look.Sight) == look.Signature:
 				sights[id] = max(sights[id], look.Sight)
-			} else if !guessed[id] && b.files.Stat(id).Exists() {
+			case !guessed[id] && stat.Exists():
 				guessed[id], guesses = true, append(guesses, predict.Guess{Path: b.files.Path(id), Odds: predict.Likely, Doubter: o.compile()})
 			}
 		}
@@ -88,7 +92,9 @@ func (b *build) addSeen(base *snapshot.Snapshot, offers []*offer, tools map[*tri
 			take(look)
 		}
 		for _, id := range record.Missed {
-			base.Add(b.files.Parent(id))
+			if record.Remote || !roams {
+				base.Add(b.files.Parent(id))
+			}
 			take(state.Look{File: id})
 		}
 	}
@@ -108,6 +114,9 @@ func (b *build) addSeen(base *snapshot.Snapshot, offers []*offer, tools map[*tri
 	return guesses
 }
 
+// roamsHere reports whether a task's command may look at more on this machine than as a step, since it has the user's home and variables.
+func (b *build) roamsHere(t *task) bool { return b.declarationOf(t) != nil }
+
 // compile returns an offer's first call that has a source, or nil.
 func (o *offer) compile() *command.Compiler {
 	for _, call := range o.job.Calls {
@@ -121,6 +130,9 @@ func (o *offer) compile() *command.Compiler {
 // guess returns the files that the offers' sources and libraries lead to. It needs no lock.
 func (b *build) guess(offers []*offer) []predict.Guess {
 	scanner := predict.NewScanner(b.runner.Dir)
+	for _, o := range offers {
+		scanner.Expect(o.task.outputNames())
+	}
 	var whole sync.Map
 	parallel.For(len(offers), func(i int) {
 		o := offers[i]
@@ -150,31 +162,38 @@ func (b *build) guess(offers []*offer) []predict.Guess {
 	found := scanner.Found()
 	for input := range whole.Range {
 		name, _ := input.(string)
-		_ = filepath.WalkDir(name+"/.", func(path string, _ fs.DirEntry, _ error) error { // a step that needs what cannot be read runs here
-			found = append(found, predict.Guess{Path: path, Odds: predict.Sure})
-			return nil
-		})
-		found = append(found, predict.Guess{Path: name, Odds: predict.Sure})
+		found = append(found, guessWithin(name)...)
 	}
+	return found
+}
+
+// guessWithin returns a declared input and all that lies in it. To name a directory is not to name what git ignores there, or what its links lead to.
+func guessWithin(input string) []predict.Guess {
+	found, odds := []predict.Guess{{Path: input, Odds: predict.Sure}}, predict.Sure
+	if real, err := filepath.EvalSymlinks(input); err == nil {
+		if standings, _ := layout.Standings([]string{real + "/."}); standings[real+"/."] == layout.Shared { // else it is Ignored
+			odds = predict.Possible
+		}
+	}
+	_ = filepath.WalkDir(input+"/.", func(path string, entry fs.DirEntry, err error) error {
+		switch {
+		case err != nil: // a step that needs what cannot be read runs here
+		case entry.Name() == ".git" && entry.IsDir():
+			return fs.SkipDir
+		case entry.Type() == fs.ModeSymlink:
+			found = append(found, predict.Guess{Path: path, Odds: predict.Possible})
+		default:
+			found = append(found, predict.Guess{Path: path, Odds: odds})
+		}
+		return nil
+	})
 	return found
 }
 
 // addGuessed adds the tools' own files, those that git would share, and those outside any repository or from the build that
 // a job is sure to look for. Any other may be private. It returns those, each with the best guess that leads to it.
 func (b *build) addGuessed(base *snapshot.Snapshot, guessed []predict.Guess, tools map[*trial]bool) map[disk.ID]predict.Guess {
-	var own, users []disk.ID
-	for _, value := range b.machine.Env { // $CPATH and its kin put the user's directories among the tools'
-		for _, dir := range filepath.SplitList(value) {
-			users = append(users, b.files.Resolve(b.dir, dir, true, nil))
-		}
-	}
-	for tool := range tools {
-		for _, dir := range slices.Concat(tool.Includes, tool.Libraries) {
-			if id := b.files.Resolve(b.dir, dir, true, nil); !slices.Contains(own, id) && !slices.Contains(users, id) && !b.files.Within(b.dir, id) {
-				own = append(own, id)
-			}
-		}
-	}
+	own := b.toolsDirectories(tools)
 	withheld, built := map[disk.ID]predict.Guess{}, func(id disk.ID) bool { return b.isScratch(id) || len(b.makersOf(id)) > 0 }
 	var sources []string
 	for _, guess := range guessed {
@@ -202,6 +221,34 @@ func (b *build) addGuessed(base *snapshot.Snapshot, guessed []predict.Guess, too
 	}
 	maps.DeleteFunc(withheld, func(id disk.ID, _ predict.Guess) bool { return base.Has(id) })
 	return withheld
+}
+
+// toolsDirectories returns those that the tools search whoever runs them.
+func (b *build) toolsDirectories(tools map[*trial]bool) (own []disk.ID) {
+	var users, usersTrees []disk.ID
+	for name, value := range b.machine.Env { // $CPATH and its kin put the user's directories among the tools'
+		for _, dir := range filepath.SplitList(value) {
+			users = append(users, b.files.Resolve(b.dir, dir, true, nil))
+			if name != "LIBRARY_PATH" && name != "LPATH" {
+				continue
+			}
+			for _, beside := range []string{"", "/../lib", "/../lib32", "/../lib64", "/../libx32"} { // GCC searches these, and below them
+				if id := b.files.Resolve(b.dir, cmp.Or(dir, ".")+beside, true, nil); !step.Within(b.files.Path(id), "/usr") {
+					usersTrees = append(usersTrees, id)
+				}
+			}
+		}
+	}
+	for tool := range tools {
+		for _, dir := range slices.Concat(tool.Includes, tool.Libraries) {
+			id := b.files.Resolve(b.dir, dir, true, nil)
+			isUsers := slices.Contains(users, id) || slices.ContainsFunc(usersTrees, func(tree disk.ID) bool { return b.files.Within(id, tree) })
+			if !slices.Contains(own, id) && !isUsers && !b.files.Within(b.dir, id) {
+				own = append(own, id)
+			}
+		}
+	}
+	return own
 }
 
 // addConfirmed runs the preprocessor here for the compiles that may include a withheld file, or that have lacked one, and adds those that it looks for.
@@ -256,7 +303,18 @@ func (b *build) learnFrom(t *task) {
 		return
 	}
 	b.spurious = true
+	var doubtful []string
 	for _, look := range t.record.Found {
-		b.learn(look.File, look.Sight)
+		if b.roamsHere(t) {
+			doubtful = append(doubtful, b.files.Path(look.File))
+		} else {
+			b.learn(look.File, look.Sight)
+		}
+	}
+	standings, _ := layout.Standings(doubtful) // where git cannot tell, all count as ignored
+	for _, look := range t.record.Found {
+		if b.inProject(look.File) && standings[b.files.Path(look.File)] == layout.Shared {
+			b.learn(look.File, disk.Bytes)
+		}
 	}
 }

@@ -22,6 +22,8 @@ type Compiler struct {
 	Canonical []string
 	// Inputs go to the linker, which is told to search LibraryDirs, for Libraries too.
 	Inputs, LibraryDirs, Libraries []string
+	// RunPaths are where it also seeks what shared libraries need.
+	RunPaths []string
 	// Shaping are the flags that bear on which of the toolchain's own files are used.
 	Shaping []string
 	// Debugs says that it writes debug information, in which it replaces the paths of Mapped.
@@ -276,8 +278,10 @@ func (c *Compiler) linkerWord(word string) error {
 		c.pending = func(string) error { return nil }
 	case linkerFiles[name]:
 		c.pending, c.job.Opaque = collect(&c.Inputs), c.job.Opaque || name == "T" || name == "script"
-	case name == "L" || name == "rpath" || name == "rpath-link":
+	case name == "L":
 		c.pending = collect(&c.LibraryDirs)
+	case name == "rpath" || name == "rpath-link":
+		c.pending = collect(&c.RunPaths)
 	case name == "l":
 		c.pending = func(library string) error { return c.valued("-l", library) }
 	case name == "Map" || name == "dependency-file":

@@ -29,6 +29,9 @@ const (
 	Shared // tracked, or offered to be
 )
 
+// IsGits reports whether an absolute path is a .git, or lies in one. Git neither shares nor lists as ignored what is there.
+func IsGits(name string) bool { return strings.Contains(name+"/", "/.git/") }
+
 // Standings takes absolute paths whose parents are no links. Where git cannot tell, a path is Ignored, and the error says why.
 func Standings(paths []string) (_ map[string]Standing, problem error) {
 	standings := map[string]Standing{}
@@ -48,7 +51,9 @@ func Standings(paths []string) (_ map[string]Standing, problem error) {
 	}
 	byTop := map[string][]string{}
 	for _, name := range paths {
-		if top := topOf(path.Dir(name)); top != "" {
+		if IsGits(name) {
+			standings[name] = Ignored
+		} else if top := topOf(path.Dir(name)); top != "" {
 			byTop[top], standings[name] = append(byTop[top], name), Shared
 		}
 	}

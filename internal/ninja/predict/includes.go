@@ -20,8 +20,9 @@ import (
 type Scanner struct {
 	dir      *entry
 	root     *entry
-	real     sync.Map // entries of directories, by their real paths
-	searches sync.Map // by their directories
+	real     sync.Map        // entries of directories, by their real paths
+	searches sync.Map        // by their directories
+	expected map[string]bool // the last names of files that are yet to be made
 
 	mu    sync.Mutex
 	found []*entry
@@ -66,13 +67,13 @@ type include struct {
 type Guess struct {
 	Path string // absolute
 	Odds Odds
-	// Doubter is a compile whose preprocessor can tell whether it looks for the file, or nil if some job is sure to.
+	// Doubter is a compile whose preprocessor can tell whether it looks for the file, or nil.
 	Doubter *command.Compiler
 }
 
 // NewScanner takes the directory in which jobs run.
 func NewScanner(dir string) *Scanner {
-	s := new(Scanner)
+	s := &Scanner{expected: map[string]bool{}}
 	s.root, s.dir = s.directory("/"), s.directory(dir)
 	return s
 }
@@ -159,12 +160,16 @@ func (s *Scanner) raise(e *entry, by *command.Compiler, odds Odds) {
 	}
 }
 
-type purpose struct{ linking, static bool }
+type purpose struct {
+	linking, static bool
+	told            int // how many of the directories' names the command gives, in order
+}
 
 // A search is a list of directories, and all that jobs with that list have sought.
 type search struct {
 	purpose
 	dirs    []*entry
+	ordered int // how many of them it was told
 	mu      sync.Mutex
 	names   map[include]bool
 	visited map[visit]bool
@@ -192,9 +197,12 @@ func (s *Scanner) search(kind purpose, dirs []string) *search {
 	known, found := s.searches.Load(key)
 	if !found {
 		fresh := &search{purpose: kind, names: map[include]bool{}, visited: map[visit]bool{}}
-		for _, name := range dirs {
+		for i, name := range dirs {
 			if dir := s.find(s.dir, name); dir != nil && !slices.Contains(fresh.dirs, dir) {
 				fresh.dirs = append(fresh.dirs, dir)
+			}
+			if i < kind.told {
+				fresh.ordered = len(fresh.dirs)
 			}
 		}
 		known, _ = s.searches.LoadOrStore(key, fresh)

@@ -20,62 +20,87 @@ func (s *Scanner) Link(c *command.Compiler, system []string) {
 	static := slices.ContainsFunc(c.Words, func(word string) bool {
 		return word == "-static" || word == "-static-pie" || strings.Contains(word, "-Bstatic")
 	})
-	search := s.search(purpose{linking: true, static: static}, slices.Concat(c.LibraryDirs, system))
+	search := s.search(purpose{linking: true, static: static, told: len(c.LibraryDirs)}, slices.Concat(c.LibraryDirs, c.RunPaths, system))
 	for _, input := range c.Inputs {
-		s.follow(search, s.find(s.dir, input))
-		for _, dir := range c.LibraryDirs { // the linker takes $ORIGIN to be where the library is whose needs it seeks
+		s.follow(search, s.find(s.dir, input), Sure)
+		for _, dir := range c.RunPaths { // the linker takes $ORIGIN to be where the library is whose needs it seeks
 			if rest, found := strings.CutPrefix(dir, "$ORIGIN"); found && path.Ext(input) != ".o" {
 				s.find(s.dir, path.Dir(input)+rest)
 			}
 		}
 	}
 	for _, library := range c.Libraries {
-		s.library(search, library)
+		s.library(search, library, Sure)
+	}
+}
+
+// Expect notes files that the jobs will make, and that a linker may find before any that is there now. Call it before the rest.
+func (s *Scanner) Expect(outputs []string) {
+	for _, output := range outputs {
+		s.expected[path.Base(output)] = true
 	}
 }
 
 // Archive adds the members of a file, if that is a thin archive.
 func (s *Scanner) Archive(name string) {
-	s.follow(s.search(purpose{linking: true}, nil), s.find(s.dir, name))
+	s.follow(s.search(purpose{linking: true}, nil), s.find(s.dir, name), Sure)
 }
 
 // Program adds a program, and what the loader needs for it from the directories of system.
 func (s *Scanner) Program(name string, system []string) {
-	s.follow(s.search(purpose{linking: true}, system), s.find(s.dir, name))
+	s.follow(s.search(purpose{linking: true}, system), s.find(s.dir, name), Sure)
 }
 
-func (s *Scanner) library(search *search, name string) {
+func (s *Scanner) library(search *search, name string, odds Odds) {
 	if file, exact := strings.CutPrefix(name, ":"); exact {
-		s.seek(search, file)
-		return
+		s.seek(search, odds, file)
+	} else {
+		s.seek(search, odds, "lib"+name+".so", "lib"+name+".a")
 	}
-	for _, dir := range search.dirs {
-		shared := s.find(dir, "lib"+name+".so")
-		if s.follow(search, shared); shared == nil || search.static {
-			s.follow(search, s.find(dir, "lib"+name+".a"))
+}
+
+// seek adds the files that have one of the names on the search path. The linker opens only the first. So one keeps its odds
+// only if no job makes a namesake, and it is the only one or leads the directories whose order the command gives.
+func (s *Scanner) seek(search *search, odds Odds, names ...string) {
+	type place struct {
+		dir  int
+		name string
+	}
+	var places []place
+	for i, dir := range search.dirs {
+		for _, name := range names {
+			if s.guess(dir, name, nil, Possible) != nil {
+				if places = append(places, place{i, name}); !search.static {
+					break
+				}
+			}
 		}
 	}
-}
-
-func (s *Scanner) seek(search *search, name string) {
-	for _, dir := range search.dirs {
-		s.follow(search, s.find(dir, name))
+	if slices.ContainsFunc(names, func(name string) bool { return s.expected[name] }) {
+		odds = Possible
+	}
+	for _, p := range places {
+		its := Possible
+		if p.dir == places[0].dir && (p.dir < search.ordered || p.dir == places[len(places)-1].dir) {
+			its = odds
+		}
+		s.follow(search, s.guess(search.dirs[p.dir], p.name, nil, its), its)
 	}
 }
 
 // follow adds the files that one of the linker's inputs names.
-func (s *Scanner) follow(search *search, file *entry) {
-	if file == nil || file.isDir || path.Ext(file.path) == ".o" || !first(search, search.visited, visit{file, Sure}) {
+func (s *Scanner) follow(search *search, file *entry, odds Odds) {
+	if file == nil || file.isDir || path.Ext(file.path) == ".o" || !first(search, search.visited, visit{file, odds}) {
 		return
 	}
 	file.parsing.Do(func() { file.includes = parseLibrary(file.path) })
 	for _, named := range file.includes {
 		if library, isFlag := strings.CutPrefix(named.name, "-l"); isFlag {
-			s.library(search, library)
+			s.library(search, library, odds)
 			continue
 		}
-		if s.follow(search, s.find(file.parent, named.name)); !named.beside {
-			s.seek(search, named.name)
+		if s.follow(search, s.guess(file.parent, named.name, nil, odds), odds); !named.beside {
+			s.seek(search, odds, named.name)
 		}
 	}
 }
