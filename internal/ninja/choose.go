@@ -9,6 +9,7 @@ import (
 	"math"
 	"os"
 	"slices"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/quarrylabs/quarry/internal/ninja/command"
@@ -92,8 +93,9 @@ type reader struct {
 
 func (r reader) Program(word string) string {
 	found, made := r.machine.Find(word), false
-	id := r.files.Resolve(r.dir, found, true, func(id disk.ID) { made = made || len(r.makersOf(id)) > 0 && !r.files.Stat(id).IsDir() })
-	if made || !r.files.Stat(id).IsRegular() {
+	isMade := func(id disk.ID) bool { return len(r.makersOf(id)) > 0 && !r.files.Stat(id).IsDir() }
+	id := r.files.Resolve(r.dir, found, true, func(id disk.ID) { made = made || isMade(id) })
+	if made || !strings.Contains(word, "/") && slices.ContainsFunc(r.searchOfPath(word), isMade) || !r.files.Stat(id).IsRegular() {
 		return ""
 	}
 	return r.files.Path(id)

@@ -84,7 +84,7 @@ func (x *pathIndex) number(record *observe.Record) *sighting {
 		return strings.Split(strings.Join(append(paths, ""), "\x00"), "\x00")[:len(paths)]
 	}
 	s.Record = &observe.Record{Outside: clone(record.Outside), Programs: clone(record.Programs), Removed: clone(record.Removed)} // or they would keep all its bytes alive
-	s.HoldsPath = record.HoldsPath
+	s.HoldsPath, s.Temporary = record.HoldsPath, clone(record.Temporary)
 	return s
 }
 

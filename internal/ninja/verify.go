@@ -5,6 +5,7 @@ package ninja
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -18,6 +19,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/ninja/predict"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
+	"github.com/quarrylabs/quarry/internal/observe"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
@@ -37,6 +39,7 @@ type verifier struct {
 	plain  map[disk.ID]disk.Signature // of files that no edge makes, and that were the same for the steps
 	twins  map[[2]disk.ID]bool        // whether it matters which of two files with the same bytes is which
 	owners map[content.Digest]disk.ID // scratch, for one step
+	found  map[[2]string]error        // whether a step's PATH gives another program for a name than the user's
 }
 
 // acceptRound puts in place each result that stands, and releases the other tasks.
@@ -53,7 +56,7 @@ func (b *build) acceptRound(r *round, culprit *offer) error {
 		return err
 	}
 	r.wrote = map[disk.ID]*offer{}
-	v := &verifier{b, r, b.files.Child(disk.Root, "sys"), map[disk.ID]disk.Signature{}, map[[2]disk.ID]bool{}, map[content.Digest]disk.ID{}}
+	v := &verifier{b, r, b.files.Child(disk.Root, "sys"), map[disk.ID]disk.Signature{}, map[[2]disk.ID]bool{}, map[content.Digest]disk.ID{}, map[[2]string]error{}}
 	var unrun []*task
 	for _, o := range r.offers {
 		t, result := o.task, r.results[o]
@@ -140,6 +143,9 @@ func (v *verifier) verify(o *offer, result *result) (*state.Record, error) {
 	}
 	if problem != nil || result.entry == nil {
 		return nil, problem
+	}
+	if err := v.verifyTemporaries(o, result, r); err != nil {
+		return nil, err
 	}
 	if err := v.verifyEffects(o, result); err != nil {
 		return nil, err
@@ -234,6 +240,27 @@ func (v *verifier) verifyListing(o *offer, r *state.Record, dir disk.ID) error {
 		return differenceError{v.files.Path(dir) + "/"}
 	}
 	r.Found = append(r.Found, state.Look{File: dir, Sight: disk.Listed, Signature: v.signNames(o.task, dir, names)})
+	return nil
+}
+
+// verifyTemporaries judges the files that a step made only because their names were free. The tools that are understood draw another name if one is taken.
+func (v *verifier) verifyTemporaries(o *offer, result *result, r *state.Record) error {
+	if v.declarationOf(o.task) == nil {
+		return nil
+	}
+	for _, shaped := range result.seen.Temporary {
+		dir := v.fromTree(path.Dir(shaped))
+		if !v.inProject(dir) { // as in /tmp, which a step has to itself
+			continue
+		}
+		names, _ := disk.ReadNames(v.files.Path(dir)) // the look at it tells if it has gone
+		for _, name := range names {
+			if id := v.files.Child(dir, name); observe.Shape(name) == path.Base(shaped) && v.shown(o, id).Kind == 0 && !v.isOwn(o, result, id) {
+				return fmt.Errorf("it may use %s", v.files.Path(id))
+			}
+		}
+		r.Found = append(r.Found, state.Look{File: dir, Sight: disk.Listed, Signature: v.signNames(o.task, dir, names)})
+	}
 	return nil
 }
 
@@ -341,19 +368,38 @@ func (v *verifier) verifySurroundings(o *offer, seen *sighting, r *state.Record)
 		case sought == command.ClockProbe && understood && o.job.Compiles():
 			return errors.New("it uses the date or the time")
 		case dir != command.PathProbe+"/":
-		case v.searchFor(o, name) != v.machine.Find(name):
-			return fmt.Errorf("it runs %s", v.machine.Find(name))
 		default:
-			for _, id := range v.searchOfPath(name) {
-				if signature := v.files.Sign(id, disk.Bytes); signature == disk.Absent {
-					r.Missed = append(r.Missed, id)
-				} else if !v.files.Stat(id).IsDir() {
-					r.Found = append(r.Found, state.Look{File: id, Signature: signature})
-				}
+			if err := v.verifySearch(o, name, r); err != nil {
+				return err
 			}
 		}
 	}
 	return nil
+}
+
+// verifySearch judges a step's search for a program against the user's PATH as it is now, since an edge may have put one there.
+func (v *verifier) verifySearch(o *offer, name string, r *state.Record) error {
+	ids := v.searchOfPath(name)
+	if slices.ContainsFunc(ids, func(id disk.ID) bool { return !v.files.Stat(id).IsDir() && v.awaitMakersOf(o.task, id) }) {
+		return errUnordered
+	}
+	key := [2]string{o.Env["PATH"], name}
+	if _, known := v.found[key]; !known {
+		now := v.machine.FindNow(name)
+		if v.found[key] = nil; now != v.machine.Find(name) || now != v.searchFor(o, name) {
+			v.found[key] = fmt.Errorf("it runs %s", cmp.Or(now, name))
+		}
+	}
+	for _, id := range ids {
+		if v.wrote[id] != nil && !v.files.Stat(id).IsDir() {
+			return fmt.Errorf("it runs %s", v.files.Path(id))
+		} else if signature := v.files.Sign(id, disk.Bytes); signature == disk.Absent {
+			r.Missed = append(r.Missed, id)
+		} else if !v.files.Stat(id).IsDir() {
+			r.Found = append(r.Found, state.Look{File: id, Signature: signature})
+		}
+	}
+	return v.found[key]
 }
 
 // searchFor returns the program that a step's PATH gives for a name.

@@ -289,6 +289,12 @@ func (b *build) judgePortability(offers []*offer) {
 	parallel.For(len(offers), func(i int) {
 		o := offers[i]
 		hasToolchain := slices.ContainsFunc(o.all, func(trial *trial) bool { return inProject[trial] })
-		o.Portability = o.task.job.Portability(command.Checkout{Mounts: b.layout.Mounts, Holds: holds, HasToolchain: hasToolchain})
+		checkout := command.Checkout{Mounts: b.layout.Mounts, Holds: holds, HasToolchain: hasToolchain, KeepsDepfile: o.Depfile == ""}
+		for _, trial := range o.all {
+			if inProject[trial] {
+				checkout.Canonical = append(checkout.Canonical, trial.Includes...)
+			}
+		}
+		o.Portability = o.task.job.Portability(checkout)
 	})
 }

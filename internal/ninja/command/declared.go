@@ -10,6 +10,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"unicode/utf8"
 )
 
 // DeclarationsFile, at the top of the sources, lists the edges that a project vouches for.
@@ -55,7 +56,7 @@ func ReadDeclarations(source string) (all Declarations, _ error) {
 	return all, nil
 }
 
-// Find returns the first declaration for an edge, or nil.
+// Find returns the first declaration for an edge. It is nil if there is none, or if no recipe could hold the value of one of its variables.
 func (all Declarations) Find(rule string, outputs []string) *Declaration {
 	for i, d := range all {
 		matches := func(output string) bool {
@@ -63,6 +64,9 @@ func (all Declarations) Find(rule string, outputs []string) *Declaration {
 			return matched
 		}
 		if (d.Rule == "" || d.Rule == rule) && (d.Outputs == "" || slices.ContainsFunc(outputs, matches)) {
+			if slices.ContainsFunc(d.Env, func(name string) bool { return !utf8.ValidString(os.Getenv(name)) }) {
+				return nil
+			}
 			return &all[i]
 		}
 	}

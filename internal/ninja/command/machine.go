@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"unicode/utf8"
 
 	"golang.org/x/sys/unix"
 )
@@ -25,11 +26,11 @@ const (
 
 var (
 	// passed are the variables of the tools that are understood. Every step gets them.
-	passed = set(`CPATH C_INCLUDE_PATH CPLUS_INCLUDE_PATH OBJC_INCLUDE_PATH LIBRARY_PATH COMPILER_PATH GCC_EXEC_PREFIX GCC_COLORS GCC_URLS
+	passed = set(`CPATH C_INCLUDE_PATH CPLUS_INCLUDE_PATH OBJC_INCLUDE_PATH LIBRARY_PATH LPATH COMPILER_PATH GCC_EXEC_PREFIX GCC_COLORS GCC_URLS
 		LD_LIBRARY_PATH LD_RUN_PATH LDEMULATION GNUTARGET SOURCE_DATE_EPOCH POSIXLY_CORRECT`)
 	// reserved begin the names of all other variables that the manuals of those tools, and of the loader, give a meaning.
 	reserved = strings.Fields(`GCC_ CCC_ CLANG_ COLLECT_ LD_ LLD_ MOLD_ DEPENDENCIES_OUTPUT SUNPRO_DEPENDENCIES OBJCPLUS_ RC_DEBUG_
-		CC_PRINT_ CC_LOG_ SDKROOT AS_SECURE_ BINUTILS_ ZERO_AR_DATE FORCE_CLANG_`)
+		CC_PRINT_ CC_LOG_ SDKROOT AS_SECURE_ BINUTILS_ ZERO_AR_DATE FORCE_CLANG_ LLVM_OVERRIDE_ GCONV_PATH CXX_MODULE_MAPPER`)
 	// helpers are the programs that a driver or a step's script may seek by name.
 	helpers = []string{"as", "ld", "grep", "sed", "rm"}
 )
@@ -65,7 +66,9 @@ func NewMachine(dir string, environ []string) *Machine {
 		case name == "PATH":
 			m.path = filepath.SplitList(value)
 		case passed[name] || name == "PWD" && value != dir && isSameFile(value, dir): // the shell keeps such a spelling
-			m.Env[name] = value
+			if m.Env[name] = value; !utf8.ValidString(value) { // a recipe is JSON
+				m.Objection = fmt.Errorf("$%s is not UTF-8", name)
+			}
 		case HasAnyPrefix(name, reserved...) && value != "":
 			m.Objection = fmt.Errorf("$%s is set", name)
 		}
@@ -98,11 +101,14 @@ func isSameFile(one, other string) bool {
 	return errA == nil && errB == nil && os.SameFile(a, b)
 }
 
-// Find returns the path by which the user's shell runs a word, or "".
+// FindNow returns the path by which the user's shell runs a word, or "".
+func (m *Machine) FindNow(word string) string { return m.Search(m.path, word) }
+
+// Find is FindNow as of its first use for a word.
 func (m *Machine) Find(word string) string {
 	found, known := m.found.Load(word)
 	if !known {
-		found = m.Search(m.path, word)
+		found = m.FindNow(word)
 		m.found.Store(word, found)
 	}
 	program, _ := found.(string)
@@ -147,7 +153,7 @@ func (m *Machine) Path(j *Job) []string {
 	}
 	dirs := []string{PathProbe}
 	for _, dir := range m.path {
-		if needed[path.Clean(dir)] && path.IsAbs(dir) && !slices.Contains(dirs, dir) {
+		if needed[path.Clean(dir)] && path.IsAbs(dir) && utf8.ValidString(dir) && !slices.Contains(dirs, dir) {
 			dirs = append(dirs, dir)
 		}
 	}

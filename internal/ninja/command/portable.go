@@ -32,6 +32,10 @@ type Checkout struct {
 	Holds func(word string) bool
 	// HasToolchain says that a compiler has headers of its own in them.
 	HasToolchain bool
+	// Canonical are the directories that a compiler searches unasked, as it spells them.
+	Canonical []string
+	// KeepsDepfile says that ninja would leave a depfile of the job's on the disk.
+	KeepsDepfile bool
 }
 
 func (c Checkout) isAbove(dir string) bool {
@@ -43,15 +47,18 @@ func (j *Job) Portability(checkout Checkout) Portability {
 	p := Portability{Possible: !j.Opaque}
 	for _, call := range j.Calls {
 		c := call.Compiler
-		if c != nil && slices.ContainsFunc(slices.Concat(c.Includes, c.LibraryDirs), checkout.isAbove) {
+		if c != nil && slices.ContainsFunc(slices.Concat(c.Includes, c.LibraryDirs, c.RunPaths), checkout.isAbove) {
 			return Portability{} // what is found there by the checkout's name does not move with it
 		}
 		if c == nil || len(c.Sources) == 0 { // the linker and the rest copy a path as it is, or not at all
 			continue
 		}
-		relative := slices.DeleteFunc(slices.Clone(c.Canonical), path.IsAbs)
+		// GCC names a header there by its real path only where that is the shorter, which goes by the length of the checkout's.
+		// The preprocessor shows either name, unless it is mapped, or only in a depfile.
+		relative := slices.DeleteFunc(slices.Concat(c.Canonical, checkout.Canonical), path.IsAbs)
+		measures := len(relative) > 0 && (len(c.Mapped) > 0 || checkout.KeepsDepfile && slices.Contains(c.Words, "-MD"))
 		switch told := checkout.HasToolchain || len(relative) > 0 || slices.ContainsFunc(c.Words, checkout.Holds); {
-		case !c.mapsWholly(checkout) || c.garbles(checkout):
+		case measures || !c.mapsWholly(checkout) || c.garbles(checkout):
 			return Portability{}
 		case !told:
 		case c.Links || len(j.Calls) > 1 || len(c.Sources) > 1 || j.Copies || c.IsFortran():
