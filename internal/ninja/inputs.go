@@ -282,10 +282,11 @@ func (b *build) learn(id disk.ID, sight disk.Sight) { b.learnt[id] = max(b.learn
 
 // learnMissed has later steps get the files that one step lacked. Of several, it may have looked for some only for want
 // of another, and the order is not known. So those that may be private wait until one is missed alone, or is read here.
-func (b *build) learnMissed(missed []disk.ID) {
+// One that git ignores is not sent for a step that only came upon its name in a listing.
+func (b *build) learnMissed(base *snapshot.Snapshot, missed []disk.ID) {
 	var doubtful []string
 	for _, id := range missed {
-		if len(missed) > 1 && !b.files.Stat(id).IsDir() && !b.isScratch(id) && len(b.makersOf(id)) == 0 {
+		if (len(missed) > 1 || base.Has(id)) && !b.files.Stat(id).IsDir() && !b.isScratch(id) && len(b.makersOf(id)) == 0 {
 			doubtful = append(doubtful, b.files.Path(id))
 		}
 	}

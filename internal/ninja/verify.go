@@ -17,6 +17,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/ninja/command"
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
+	"github.com/quarrylabs/quarry/internal/ninja/layout"
 	"github.com/quarrylabs/quarry/internal/ninja/predict"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
 	"github.com/quarrylabs/quarry/internal/observe"
@@ -135,7 +136,10 @@ func (v *verifier) verify(o *offer, result *result) (*state.Record, error) {
 			problem = err
 		}
 	}
-	v.learnMissed(differing)
+	if slices.ContainsFunc(differing, func(id disk.ID) bool { return layout.IsGits(v.files.Path(id)) }) {
+		return nil, errors.New("it uses a .git, which no step gets")
+	}
+	v.learnMissed(v.base, differing)
 	for _, number := range seen.listings {
 		if err := v.verifyListing(o, r, v.paths.ids[number]); problem == nil {
 			problem = err

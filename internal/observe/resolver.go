@@ -140,8 +140,8 @@ func (s *spot) forgetLooks() {
 }
 
 func (r *resolution) see(access tracer.Access) {
-	isKernels := access.Path == tracer.SharedMemory || r.Workspace.Root != "" && isKernels(access.Path)
-	if access.Path == tracer.Processors || isKernels && !r.Workspace.Above(access.Path) {
+	aside := access.Path == tracer.SharedMemory || r.Workspace.Root != "" && isKernels(access.Path)
+	if access.Path == tracer.Processors || aside && !r.Workspace.Above(access.Path) {
 		r.outside[access.Path] = true
 		return
 	}

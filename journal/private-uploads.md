@@ -1,0 +1,17 @@
+# Private files reached the shared cache
+
+**How it showed.** Another user could fetch `~/.netrc`, `.git/config` and a private `libcodec.a` by their digests.
+
+**Causes and fixes.**
+
+| file | cause | now |
+| --- | --- | --- |
+| `~/.netrc` | All that an edge read on the user's machine, after it failed as a step, was sent with later steps. A declared edge has the user's home there. | Of such a run only the project's files that git shares are sent. |
+| `.git/config` | `git check-ignore` does not call `.git` ignored, so it counted as shared. | No step's tree takes anything of a `.git`. An edge that needs it runs on the user's machine. |
+| `libcodec.a` | Every library of a name on the search path counted as sure to be opened. | One is sure only if no edge of the wave makes that name, and it is the only one or the first by `-L`. Others wait until a step looks for them. |
+
+Reading the code found three more: a declared directory sent the files that its links lead to, and the ignored files of a build directory in it; and what GCC searches beside `$LIBRARY_PATH` counted as the compiler's own.
+
+**Tests.** The ninja scripts `private_files_of_declared_edges` and `shadowed_library_stays`.
+
+**Cost.** A link may need a second try. A declared edge that runs `git` never runs on the cluster. Not measured.
