@@ -20,4 +20,4 @@ My first idea was to count every named path as looked at. But each C library nam
 **Tests.** `TestPortableResultServesOnlyWherePathsCannotMatter`, `TestSearchFindsAPathWhereverItLies`, and the ninja scripts `depfile_with_a_space`, `shorter_real_path` and `thin_archive_among_the_sources`.
 
 **Cost.** These hits are given up: between checkouts whose source and build directories lie side by side under other names, if commands use relative paths; from a checkout in `/usr`; and through an absolute link in a checkout.
-A builder reads each file that a portable step saw, the compiler too, once for each set of mount paths. A record and a scheduler's memory of it grow by four bytes for each path. COST
+A builder reads each file that a portable step saw, the compiler too, once for each set of mount paths. A record and a scheduler's memory of it grow by four bytes for each path.
