@@ -36,7 +36,7 @@ func (p *plan) submitToTracer() {
 
 // view describes the root that a step gets.
 func (r *request) view() tracer.View {
-	view := tracer.View{Root: r.root(), System: stepRoot, Own: []string{"/tmp", WorkingDirectory}, Bare: r.bare}
+	view := tracer.View{Root: r.root(), System: stepRoot, Own: []string{"/tmp", WorkingDirectory}, Bare: r.bare, Handlers: !canDropHandlers()}
 	for _, place := range r.places {
 		view.Own = append(view.Own, place.Path)
 	}
@@ -44,6 +44,25 @@ func (r *request) view() tracer.View {
 		view.Own = append(view.Own, sharedMemory)
 	}
 	return view
+}
+
+// canDropHandlers reports whether a user namespace can have a binfmt_misc of its own.
+var canDropHandlers = sync.OnceValue(func() bool { return kernelIsAtLeast(6, 7) })
+
+// dropHandlers gives the supervisor's user namespace a binfmt_misc with no formats, which outlasts its descriptor.
+// The machine's would choose interpreters that are part of no step's identity.
+func dropHandlers() error {
+	if !canDropHandlers() {
+		return nil
+	}
+	fd, err := unix.Fsopen("binfmt_misc", unix.FSOPEN_CLOEXEC)
+	if errors.Is(err, unix.ENODEV) { // this kernel has none
+		return nil
+	} else if err != nil {
+		return os.NewSyscallError("open binfmt_misc", err)
+	}
+	defer closeDescriptors(fd)
+	return os.NewSyscallError("create a binfmt_misc", unix.FsconfigCreate(fd))
 }
 
 // An observation is the tracing of one step.

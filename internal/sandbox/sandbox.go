@@ -31,6 +31,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/sandbox/image"
 	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
 )
@@ -52,8 +53,9 @@ type Sandbox struct {
 	supervisors sync.WaitGroup
 
 	mutex   sync.Mutex
-	current *connection // nil once closed
-	system  []fileID    // of config.System, from just before current started
+	current *connection    // nil once closed
+	system  []fileID       // of config.System, from just before current started
+	mounts  content.Digest // likewise
 }
 
 // Start returns a Sandbox that has proved that it can run a step.
@@ -196,16 +198,20 @@ func (s *Sandbox) run(ctx context.Context, spec Spec, meanwhile func()) (Exit, e
 }
 
 // open begins a call. It first replaces a supervisor that has died, or whose
-// bind mounts hold system files that have been replaced, as an upgrade does
+// bind mounts hold system files that have been replaced or covered, as an upgrade does
 // to /etc/ld.so.cache. The old one finishes its steps.
 func (s *Sandbox) open(console *os.File) (*call, error) {
 	system := identify(s.config.System)
+	mounts, err := image.Mounts(s.config.System)
+	if err != nil {
+		return nil, err
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.closed.Err() != nil {
 		return nil, ErrClosed
 	}
-	if s.current != nil && slices.Equal(system, s.system) {
+	if s.current != nil && slices.Equal(system, s.system) && mounts == s.mounts {
 		if call, err := s.current.open(console); !errors.Is(err, errSupervisorGone) {
 			return call, err
 		}
@@ -217,7 +223,7 @@ func (s *Sandbox) open(console *os.File) (*call, error) {
 	if s.current != nil {
 		s.current.retire()
 	}
-	s.current, s.system = next, system
+	s.current, s.system, s.mounts = next, system, mounts
 	return next.open(console)
 }
 

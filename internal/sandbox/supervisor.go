@@ -102,6 +102,9 @@ func isolate(config Config) error {
 	unix.Umask(Umask)
 	// An ignored signal stays ignored across exec, as under nohup. A handled one is reset.
 	signal.Notify(make(chan os.Signal, 1), unix.SIGHUP, unix.SIGINT, unix.SIGTSTP, unix.SIGTTIN, unix.SIGTTOU)
+	if err := dropHandlers(); err != nil {
+		return err
+	}
 	if err := enterRoot(config); err != nil {
 		return err
 	}

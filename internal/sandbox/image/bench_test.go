@@ -9,9 +9,9 @@ import (
 func BenchmarkSystem(b *testing.B) {
 	remembered := Options{Paths: SystemPaths(), CacheDir: b.TempDir()}
 	scanOnce := func(b *testing.B, options Options) {
-		wire, err := newTripwire()
+		wire, err := newTripwire(footing{})
 		must(b, err)
-		_, err = scan(b.Context(), options, wire)
+		_, _, err = scan(b.Context(), options, wire)
 		must(b, err)
 		b.StopTimer()
 		release(wire.file)

@@ -53,10 +53,10 @@ func (m machine) watch(ctx context.Context) *Watcher {
 }
 
 func (m machine) scan() content.Digest {
-	wire, err := newTripwire()
+	wire, err := newTripwire(footing{})
 	must(m.t, err)
 	defer release(wire.file)
-	digest, err := scan(m.t.Context(), m.options, wire)
+	digest, _, err := scan(m.t.Context(), m.options, wire)
 	must(m.t, err)
 	return digest
 }
@@ -178,8 +178,8 @@ func TestPausedHolderHoldsUpNobody(t *testing.T) {
 func TestMemo(t *testing.T) {
 	m := newMachine(t)
 	truth := m.scan()
-	var stat unix.Stat_t
-	must(t, unix.Stat(m.root+"/usr/bin/cc", &stat))
+	stat, err := examine(unix.AT_FDCWD, m.root+"/usr/bin/cc")
+	must(t, err)
 	plant := func(cutoff time.Time) string {
 		memo := loadMemo(m.options)
 		memo.cutoff = cutoff
@@ -197,7 +197,7 @@ func TestMemo(t *testing.T) {
 	plant(time.Now().Add(time.Hour))
 	data, err := os.ReadFile(path)
 	must(t, err)
-	data[len(memoHeader)+len(stamp{})] ^= 2
+	data[len(data)-2*len(content.Digest{})] ^= 2
 	must(t, os.WriteFile(path, data, 0o600))
 	if m.scan() != truth {
 		t.Error("a damaged memo was used")

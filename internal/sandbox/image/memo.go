@@ -17,23 +17,33 @@ import (
 	"github.com/quarrylabs/quarry/internal/content"
 )
 
-// memoHeader begins a memo's file. Records of a stamp and a digest follow, and then the SHA-256 of all before it.
-const memoHeader = "quarry file hashes 1\n"
+// memoHeader follows the id of a boot in a memo's file. Records of a stamp and a digest follow, and then the SHA-256 of the header and the records.
+const memoHeader = "quarry file hashes 2\n"
 
 // coarsestClock bounds the step of a file system's clock. A file that is younger
 // can change again and keep its ctime, so it is not remembered.
 const coarsestClock = 2 * time.Second
 
-// A stamp is a file's device, inode, size, mtime and ctime. No write keeps a ctime.
-type stamp [5 * 8]byte
+// A stamp is a file's mount, device, inode, size, mtime and ctime. No write keeps a ctime, but another volume may have all the same.
+type stamp [6 * 8]byte
 
 type record [len(stamp{}) + len(content.Digest{})]byte
 
-func stampOf(stat *unix.Stat_t) (s stamp) {
-	for i, field := range [...]uint64{stat.Dev, stat.Ino, uint64(stat.Size), uint64(stat.Mtim.Nano()), uint64(stat.Ctim.Nano())} {
+func nanoseconds(t unix.StatxTimestamp) int64 { return t.Sec*int64(time.Second) + int64(t.Nsec) }
+
+func deviceOf(stat *unix.Statx_t) uint64 { return unix.Mkdev(stat.Dev_major, stat.Dev_minor) }
+
+// stampOf fails if a later volume could not be told from this one.
+func (m *memo) stampOf(stat *unix.Statx_t) (s stamp, ok bool) {
+	// Whatever replaces the memo's own volume replaces the memo too. So its files need no mount, which differs in each container.
+	mount, isOwn := uint64(0), deviceOf(stat) == m.device
+	if !isOwn {
+		mount = uniqueMount(stat)
+	}
+	for i, field := range [...]uint64{mount, deviceOf(stat), stat.Ino, stat.Size, uint64(nanoseconds(stat.Mtime)), uint64(nanoseconds(stat.Ctime))} {
 		binary.LittleEndian.PutUint64(s[8*i:], field)
 	}
-	return s
+	return s, isOwn || mount != 0
 }
 
 // A memo remembers the digests of files from one scan to the next. Losing it costs only time.
@@ -41,6 +51,8 @@ type memo struct {
 	path   string // "" if the user has no cache directory
 	known  map[stamp]content.Digest
 	cutoff time.Time
+	device uint64 // of its file
+	boot   []byte // the ids of mounts start again with the machine, whose disks may have been changed meanwhile
 
 	mutex sync.Mutex
 	next  []byte // the records of the files seen by this scan
@@ -59,11 +71,21 @@ func loadMemo(options Options) *memo {
 	}
 	// Machines may share a home directory, and their inodes mean different files.
 	host, _ := os.Hostname()
-	key := content.Sum([]byte(host + "\x00" + strings.Join(options.Paths, "\x00")))
+	key := content.Sum([]byte(memoHeader + host + "\x00" + strings.Join(options.Paths, "\x00")))
 	m.path = filepath.Join(dir, fmt.Sprintf("image-%x", key[:8]))
 
-	data, err := os.ReadFile(m.path)
-	if err != nil {
+	_ = os.MkdirAll(dir, 0o700) // save reports that
+	if stat, err := examine(unix.AT_FDCWD, dir+"/."); err == nil {
+		m.device = deviceOf(&stat)
+	}
+	var err error
+	if m.boot, err = os.ReadFile("/proc/sys/kernel/random/boot_id"); err != nil {
+		m.path = ""
+		return m
+	}
+	data, _ := os.ReadFile(m.path)
+	data, sameBoot := bytes.CutPrefix(data, m.boot)
+	if !sameBoot {
 		return m
 	}
 	if m.known, err = decodeMemo(data); err != nil {
@@ -94,22 +116,22 @@ func encodeMemo(records []byte) []byte {
 	return append(data, sum[:]...)
 }
 
-func (m *memo) lookUp(stat *unix.Stat_t) (content.Digest, bool) {
-	digest, known := m.known[stampOf(stat)]
-	if known {
-		m.keep(stat, digest, false)
+func (m *memo) lookUp(stat *unix.Statx_t) (content.Digest, bool) {
+	s, ok := m.stampOf(stat)
+	digest, known := m.known[s]
+	if known = known && ok; known {
+		m.keep(s, digest, false)
 	}
 	return digest, known
 }
 
-func (m *memo) add(stat *unix.Stat_t, digest content.Digest) {
-	if time.Unix(stat.Ctim.Unix()).Before(m.cutoff) {
-		m.keep(stat, digest, true)
+func (m *memo) add(stat *unix.Statx_t, digest content.Digest) {
+	if s, ok := m.stampOf(stat); ok && time.Unix(0, nanoseconds(stat.Ctime)).Before(m.cutoff) {
+		m.keep(s, digest, true)
 	}
 }
 
-func (m *memo) keep(stat *unix.Stat_t, digest content.Digest, fresh bool) {
-	s := stampOf(stat)
+func (m *memo) keep(s stamp, digest content.Digest, fresh bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.next = append(append(m.next, s[:]...), digest[:]...)
@@ -121,7 +143,7 @@ func (m *memo) save() {
 	if m.path == "" || !m.grown {
 		return
 	}
-	if err := replaceFile(m.path, encodeMemo(m.next)); err != nil {
+	if err := replaceFile(m.path, append(m.boot, encodeMemo(m.next)...)); err != nil {
 		slog.Warn("cannot remember the system image's hashes, so each scan reads every file", "error", err)
 	}
 }

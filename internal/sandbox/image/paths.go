@@ -1,6 +1,10 @@
 package image
 
-import "path/filepath"
+import (
+	"path/filepath"
+	"slices"
+	"sync"
+)
 
 // systemPatterns name what tools need. The rest of /etc differs between equal
 // machines, and holds secrets.
@@ -10,12 +14,14 @@ var systemPatterns = []string{
 	"/etc/os-release", "/etc/java", "/etc/java-*",
 }
 
-// SystemPaths returns the paths of this machine that steps see by default.
-func SystemPaths() []string {
-	var paths []string
+// SystemPaths returns the paths of this machine that steps see by default. They
+// stay the same while the process lives, so that no step sees one that is not hashed.
+func SystemPaths() []string { return slices.Clone(systemPaths()) }
+
+var systemPaths = sync.OnceValue(func() (paths []string) {
 	for _, pattern := range systemPatterns {
 		matches, _ := filepath.Glob(pattern) // fails only for a malformed pattern
 		paths = append(paths, matches...)
 	}
 	return paths
-}
+})

@@ -13,6 +13,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -40,13 +41,17 @@ type scanner struct {
 	wire    *tripwire
 	memo    *memo
 	helpers chan struct{} // one token for each goroutine at work
+
+	mutex    sync.Mutex
+	newest   string // the path with the latest ctime
+	newestAt int64
 }
 
 var buffers = sync.Pool{New: func() any { return new([256 << 10]byte) }}
 
 // scan sets wire on the paths and returns their digest, which is right as long as wire is intact.
-func scan(ctx context.Context, options Options, wire *tripwire) (content.Digest, error) {
-	s := &scanner{wire, loadMemo(options), make(chan struct{}, runtime.GOMAXPROCS(0))}
+func scan(ctx context.Context, options Options, wire *tripwire) (digest content.Digest, newest string, _ error) {
+	s := &scanner{wire: wire, memo: loadMemo(options), helpers: make(chan struct{}, runtime.GOMAXPROCS(0))}
 	paths := slices.Sorted(slices.Values(options.Paths))
 	for _, path := range paths {
 		// The directories that hold the paths are busy, so one is watched only for a path that is missing.
@@ -56,15 +61,15 @@ func scan(ctx context.Context, options Options, wire *tripwire) (content.Digest,
 			err = wire.set(watched)
 		}
 		if err != nil && !errors.Is(err, fs.ErrPermission) {
-			return content.Digest{}, fmt.Errorf("watch %s: %w", path, err)
+			return content.Digest{}, "", fmt.Errorf("watch %s: %w", path, err)
 		}
 	}
 	digest, err := s.list(ctx, unix.AT_FDCWD, "", paths)
 	if err != nil {
-		return content.Digest{}, fmt.Errorf("read the system image: %w", err)
+		return content.Digest{}, "", fmt.Errorf("read the system image: %w", err)
 	}
 	s.memo.save()
-	return content.Sum(append([]byte(format), digest[:]...)), nil
+	return content.Sum(append([]byte(format), digest[:]...)), s.newest, nil
 }
 
 func isGone(err error) bool { return errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ENOTDIR) }
@@ -75,13 +80,13 @@ func (s *scanner) list(ctx context.Context, dir int, prefix string, names []stri
 	var group errgroup.Group
 	err := ctx.Err()
 	for i := 0; i < len(names) && err == nil; i++ {
-		var stat unix.Stat_t
-		if err = unix.Fstatat(dir, names[i], &stat, unix.AT_SYMLINK_NOFOLLOW); err != nil {
+		var stat unix.Statx_t
+		if stat, err = s.examine(dir, prefix, names[i]); err != nil {
 			entries[i], err = explain(prefix+names[i], err)
 			continue
 		}
 		if digest, known := s.memo.lookUp(&stat); known {
-			entries[i] = entry{stat.Mode, digest}
+			entries[i] = entry{uint32(stat.Mode), digest}
 			continue
 		}
 		err = s.delegate(&group, func() (err error) {
@@ -100,6 +105,26 @@ func (s *scanner) list(ctx context.Context, dir int, prefix string, names []stri
 	return content.Sum(encoding), nil
 }
 
+// examine also watches a file that has other names, since a write through one of them tells its directory nothing.
+func (s *scanner) examine(dir int, prefix, name string) (unix.Statx_t, error) {
+	stat, err := examine(dir, name)
+	if err == nil && stat.Mode&unix.S_IFMT == unix.S_IFREG && stat.Nlink > 1 {
+		if err = s.wire.set(prefix + name); err == nil || errors.Is(err, fs.ErrPermission) {
+			stat, err = examine(dir, name)
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	at := nanoseconds(stat.Ctime)
+	if stat.Mode&unix.S_IFMT == unix.S_IFDIR { // it changes just after a file that is new in it
+		at -= int64(time.Second)
+	}
+	if err == nil && (at > s.newestAt || at == s.newestAt && len(prefix+name) > len(s.newest)) {
+		s.newest, s.newestAt = prefix+name, at
+	}
+	return stat, err
+}
+
 // delegate does work in the group if a helper is free, and otherwise at once.
 func (s *scanner) delegate(group *errgroup.Group, work func() error) error {
 	select {
@@ -114,15 +139,20 @@ func (s *scanner) delegate(group *errgroup.Group, work func() error) error {
 	}
 }
 
-func (s *scanner) read(ctx context.Context, path string, stat unix.Stat_t) (entry, error) {
-	e := entry{mode: stat.Mode}
+func (s *scanner) read(ctx context.Context, path string, stat unix.Statx_t) (entry, error) {
+	e := entry{mode: uint32(stat.Mode)}
 	var err error
 	switch stat.Mode & unix.S_IFMT {
 	case unix.S_IFDIR:
 		e.digest, err = s.readDirectory(ctx, path)
+		if errors.Is(err, fs.ErrPermission) && unix.Access(path, unix.X_OK) == nil {
+			return e, fmt.Errorf("steps could use the files in %s, which this user cannot list: give it the permission to read there, or none", path)
+		}
 	case unix.S_IFREG:
 		if e.digest, err = hashFile(path); err == nil {
 			s.memo.add(&stat, e.digest)
+		} else if errors.Is(err, fs.ErrPermission) && unix.Access(path, unix.X_OK) == nil { // as sudo is on some systems
+			e.digest, err = content.Sum(fmt.Appendf(nil, "a program of %d bytes from %d", stat.Size, nanoseconds(stat.Mtime))), nil
 		}
 	case unix.S_IFLNK:
 		var target string
@@ -142,7 +172,7 @@ func explain(path string, err error) (entry, error) {
 		return entry{mode: absent}, nil
 	case errors.Is(err, fs.ErrPermission):
 		return entry{mode: unreadable}, nil
-	case errors.As(err, new(*fs.PathError)):
+	case errors.As(err, new(*fs.PathError)) || errors.Is(err, errCannotWatch):
 		return entry{}, err
 	default:
 		return entry{}, &fs.PathError{Op: "read", Path: path, Err: err}

@@ -36,26 +36,31 @@ const (
 // A snapshot is the digest that the files have for as long as wire is intact.
 type snapshot struct {
 	digest   content.Digest
+	newest   string // the path that had changed last
 	wire     *tripwire
 	listener *net.UnixListener // nil if the snapshot is not shared
 }
 
 // obtain gets a snapshot from another process, or else scans.
 func obtain(ctx context.Context, options Options) (*snapshot, error) {
-	// Equal paths mean the same files only within one mount namespace.
+	// Equal paths mean the same files only within one mount namespace, and under the same mounts.
 	namespace, err := os.Readlink("/proc/self/ns/mnt")
 	if err != nil {
 		return nil, err
 	}
-	key := content.Sum(fmt.Appendf(nil, "%s %d %s %s", format, os.Geteuid(), namespace, strings.Join(options.Paths, "\x00")))
+	on := footing{paths: options.Paths}
+	if on.mounts, err = Mounts(options.Paths); err != nil {
+		return nil, err
+	}
+	key := content.Sum(fmt.Appendf(nil, "%s %d %s %s %s", format, os.Geteuid(), namespace, on.mounts, strings.Join(options.Paths, "\x00")))
 
 	var listener *net.UnixListener
-	for try := 0; try < meetingPlaces*triesPerPlace && ctx.Err() == nil; try++ {
+	for try := 0; try < meetingPlaces*triesPerPlace && ctx.Err() == nil && on.holds(); try++ {
 		address := &net.UnixAddr{Net: "unix", Name: fmt.Sprintf("@quarry-image-%x-%d", key[:16], try/triesPerPlace)}
 		if listener, err = net.ListenUnix("unix", address); err == nil {
 			break
 		}
-		switch s, err := receive(ctx, address); {
+		switch s, err := receive(ctx, address, on); {
 		case err == nil && s.wire.intact():
 			return s, nil
 		case err == nil:
@@ -67,8 +72,8 @@ func obtain(ctx context.Context, options Options) (*snapshot, error) {
 		}
 	}
 	s := &snapshot{listener: listener}
-	if s.wire, err = newTripwire(); err == nil {
-		s.digest, err = scan(ctx, options, s.wire)
+	if s.wire, err = newTripwire(on); err == nil {
+		s.digest, s.newest, err = scan(ctx, options, s.wire)
 	}
 	if err != nil {
 		s.close()
@@ -109,7 +114,7 @@ func (s *snapshot) serve() {
 			// If this fails, the other side scans for itself.
 			_ = withDescriptor(s.listener, func(listener int) error {
 				return withDescriptor(s.wire.file, func(wire int) error {
-					_, _, err := conn.WriteMsgUnix(s.digest[:], unix.UnixRights(wire, listener), nil)
+					_, _, err := conn.WriteMsgUnix(append(s.digest[:], s.newest...), unix.UnixRights(wire, listener), nil)
 					return err
 				})
 			})
@@ -118,7 +123,7 @@ func (s *snapshot) serve() {
 	}
 }
 
-func receive(ctx context.Context, address *net.UnixAddr) (*snapshot, error) {
+func receive(ctx context.Context, address *net.UnixAddr, on footing) (*snapshot, error) {
 	conn, err := net.DialUnix("unix", nil, address)
 	if err != nil {
 		return nil, err
@@ -130,8 +135,8 @@ func receive(ctx context.Context, address *net.UnixAddr) (*snapshot, error) {
 	}
 
 	s := new(snapshot)
-	rights := make([]byte, unix.CmsgSpace(2*4))
-	length, rightsLength, _, _, err := conn.ReadMsgUnix(s.digest[:], rights)
+	message, rights := make([]byte, len(s.digest)+unix.PathMax), make([]byte, unix.CmsgSpace(2*4))
+	length, rightsLength, _, _, err := conn.ReadMsgUnix(message, rights)
 	if err != nil {
 		return nil, err
 	}
@@ -139,15 +144,16 @@ func receive(ctx context.Context, address *net.UnixAddr) (*snapshot, error) {
 	if messages, _ := unix.ParseSocketControlMessage(rights[:rightsLength]); len(messages) == 1 {
 		fds, _ = unix.ParseUnixRights(&messages[0])
 	}
-	if length != len(s.digest) || len(fds) != 2 {
+	if length < len(s.digest) || len(fds) != 2 {
 		for _, fd := range fds {
 			_ = unix.Close(fd)
 		}
 		return nil, io.ErrUnexpectedEOF
 	}
+	s.digest, s.newest = content.Digest(message), string(message[len(s.digest):length])
 	socket := os.NewFile(uintptr(fds[1]), "listener")
 	defer release(socket)
-	if s.wire, err = adoptTripwire(fds[0]); err != nil {
+	if s.wire, err = adoptTripwire(fds[0], on); err != nil {
 		return nil, err
 	}
 	if listener, err := net.FileListener(socket); err == nil {

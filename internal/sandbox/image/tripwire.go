@@ -5,8 +5,11 @@ import (
 	"fmt"
 	"os"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/quarrylabs/quarry/internal/content"
 )
 
 // changes are the events that can alter the image. A write through a mapping shows only as IN_CLOSE_WRITE.
@@ -15,27 +18,42 @@ const changes = unix.IN_MODIFY | unix.IN_CLOSE_WRITE | unix.IN_ATTRIB | unix.IN_
 
 var errCannotWatch = errors.New("the system directories cannot be watched")
 
-// A tripwire is an inotify instance whose events are never read.
+// mountInterval is how soon a change of the mounts leads to a new scan. No step's result is accepted meanwhile.
+const mountInterval = 500 * time.Millisecond
+
+// A footing is the mounts that some paths have at one moment.
+type footing struct {
+	paths  []string
+	mounts content.Digest
+}
+
+func (f footing) holds() bool {
+	now, err := Mounts(f.paths)
+	return err == nil && now == f.mounts
+}
+
+// A tripwire is an inotify instance whose events are never read. A change of the mounts trips it too.
 type tripwire struct {
+	footing
 	file *os.File
 	raw  syscall.RawConn
 }
 
-func newTripwire() (*tripwire, error) {
+func newTripwire(on footing) (*tripwire, error) {
 	fd, err := unix.InotifyInit1(unix.IN_CLOEXEC | unix.IN_NONBLOCK)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w (see sysctl fs.inotify.max_user_instances)", errCannotWatch, err)
 	}
-	return adoptTripwire(fd)
+	return adoptTripwire(fd, on)
 }
 
-func adoptTripwire(fd int) (*tripwire, error) {
+func adoptTripwire(fd int, on footing) (*tripwire, error) {
 	file := os.NewFile(uintptr(fd), "inotify")
 	raw, err := file.SyscallConn()
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return &tripwire{file, raw}, nil
+	return &tripwire{on, file, raw}, nil
 }
 
 // set extends the tripwire to path and, if that is a directory, to its entries.
@@ -56,12 +74,15 @@ func (t *tripwire) set(path string) error {
 // intact reports whether nothing has changed. A closed tripwire cannot tell, and says no.
 func (t *tripwire) intact() bool {
 	intact := false
-	return t.raw.Control(func(fd uintptr) { intact = isEmpty(fd) }) == nil && intact
+	return t.raw.Control(func(fd uintptr) { intact = isEmpty(fd) }) == nil && intact && t.holds()
 }
 
 // wait returns when the tripwire is tripped or closed.
 func (t *tripwire) wait() {
-	_ = t.raw.Read(func(fd uintptr) bool { return !isEmpty(fd) })
+	for t.intact() {
+		_ = t.file.SetReadDeadline(time.Now().Add(mountInterval)) // it fails only once the file is closed
+		_ = t.raw.Read(func(fd uintptr) bool { return !isEmpty(fd) })
+	}
 }
 
 func isEmpty(fd uintptr) bool {

@@ -6,8 +6,8 @@
 //
 // A snapshot is a digest and a tripwire: an inotify instance, set on each
 // directory before that is read, from which nobody ever reads. The first change
-// leaves it readable for ever. So "is this digest still right?" is one system
-// call with no delay, and any number of processes can share one tripwire
+// leaves it readable for ever. So "is this digest still right?" is two system
+// calls with no delay, and any number of processes can share one tripwire
 // without depending on one another.
 package image
 
@@ -38,6 +38,7 @@ type Watcher struct {
 	mutex   sync.Mutex
 	latest  *snapshot
 	problem error
+	change  string
 	changed chan struct{}
 }
 
@@ -48,7 +49,7 @@ type Version struct {
 }
 
 // Unchanged reports whether the files have been those of Digest ever since the
-// version was taken. A change that was undone still counts. It costs one system call.
+// version was taken. A change that was undone still counts. It costs two system calls.
 func (m Version) Unchanged() bool { return m.wire != nil && m.wire.intact() }
 
 // Watch returns once the files have been read, and follows them until ctx ends.
@@ -88,6 +89,13 @@ func (w *Watcher) Problem() error {
 	return w.problem
 }
 
+// LastChange returns the path that changed most recently, as of the last scan that a change called for, or "".
+func (w *Watcher) LastChange() string {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.change
+}
+
 // Changed returns a channel that is closed when the answer of Current or Problem may have changed. Call it before Current.
 func (w *Watcher) Changed() <-chan struct{} {
 	w.mutex.Lock()
@@ -115,7 +123,13 @@ func (w *Watcher) settle(ctx context.Context, options Options, last *snapshot) *
 			return nil
 		case <-time.After(pause):
 		}
-		switch next, err := obtain(ctx, options); {
+		next, err := obtain(ctx, options)
+		if err == nil {
+			w.mutex.Lock()
+			w.change = next.newest
+			w.mutex.Unlock()
+		}
+		switch {
 		case err == nil && next.wire.intact():
 			return next
 		case err == nil:

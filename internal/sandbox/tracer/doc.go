@@ -7,14 +7,13 @@
 //
 // It guards against mistakes, not against a step that changes a path under its own call.
 //
-// It also misses an interpreter that binfmt_misc chooses.
-//
 // # When it cannot tell
 //
 // The result depends on the whole input tree if the step:
 //
 //   - looks up more than 200,000 distinct paths;
 //   - runs a program that it has deleted or may not read, or looks into a deleted directory;
+//   - runs what is neither a #! script nor this machine's ELF, before Linux 6.7, where binfmt_misc may choose an interpreter;
 //   - passes a bad pointer for a path, uses RESOLVE_IN_ROOT, or tries a call such as mount or chroot;
 //   - moves a directory above a mount;
 //   - uses a directory's descriptor in a process that is not dumpable, unless the builder is root.

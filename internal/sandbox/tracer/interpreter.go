@@ -68,7 +68,27 @@ func (t *trace) interpreterOf(program string) ([]byte, error) {
 	if info, err := file.Stat(); err != nil || !info.Mode().IsRegular() || info.Mode()&0o111 == 0 {
 		return nil, err
 	}
+	if t.Handlers && !isBuiltIn(file) {
+		t.doubt("it ran a program for which binfmt_misc may choose an interpreter")
+	}
 	return interpreter(file)
+}
+
+// isBuiltIn reports whether a program is a script, or is ELF for this machine.
+func isBuiltIn(program io.ReaderAt) bool {
+	const machine = 18                         // the offset of e_machine, in either class
+	head, _ := readUpTo(program, 0, machine+2) // interpreter meets the error too
+	if len(head) < machine+2 || !bytes.HasPrefix(head, []byte(elf.ELFMAG)) {
+		return bytes.HasPrefix(head, []byte("#!"))
+	}
+	found := binary.NativeEndian.Uint16(head[machine:]) // an audit architecture ends with it
+	return found == nativeArchitecture&0xffff || found == narrowArchitecture&0xffff
+}
+
+// hasHandlers reports whether binfmt_misc has a format beside its own two files.
+func hasHandlers() bool {
+	entries, _ := os.ReadDir("/proc/sys/fs/binfmt_misc") // it need not be mounted
+	return len(entries) > 2
 }
 
 // interpreter reads a #! line or an ELF program header, as the kernel does.

@@ -18,6 +18,8 @@ type View struct {
 	Own []string
 	// Bare says that the step has nothing of System but /dev and /proc.
 	Bare bool
+	// Handlers says that binfmt_misc may have formats for the step.
+	Handlers bool
 }
 
 // A notification is the kernel's struct seccomp_notif.
@@ -81,7 +83,7 @@ func Trace(listener int, view View, mustPoll bool) (Report, error) {
 // What it reports is why it may have missed something, or "". Talking to another machine counts as that.
 // Once watcher returns false, that call and every later one fails.
 func Watch(listener, stop int, watcher func(Access, Use) bool) (unsure string, _ error) {
-	t := newTrace(listener, View{Bare: true, Own: []string{"/dev/shm"}}, stop)
+	t := newTrace(listener, View{Bare: true, Own: []string{SharedMemory}, Handlers: hasHandlers()}, stop)
 	t.watcher = watcher
 	defer t.dropShields()
 	report, err := t.serve(true)

@@ -1,0 +1,97 @@
+package image
+
+import (
+	"encoding/binary"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/quarrylabs/quarry/internal/content"
+)
+
+const mountTablePath = "/proc/self/mountinfo"
+
+// A mount is one line of the table.
+type mount struct {
+	point    string
+	identity []byte
+}
+
+// mountTable is read again only when the kernel says that it has changed.
+var mountTable struct {
+	sync.Mutex
+	poll    []unix.PollFd // its own descriptor, since each event is reported once
+	current bool
+	digests map[string]content.Digest // by the paths
+	mounts  []mount
+}
+
+var unescapePoint = strings.NewReplacer(`\040`, " ", `\011`, "\t", `\012`, "\n", `\134`, `\`)
+
+// Mounts returns a digest that changes with any mount above or below one of the paths, of which inotify
+// says nothing. It usually costs one system call.
+func Mounts(paths []string) (content.Digest, error) {
+	t := &mountTable
+	t.Lock()
+	defer t.Unlock()
+	if t.poll == nil {
+		fd, err := unix.Open(mountTablePath, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+		if err != nil {
+			return content.Digest{}, fmt.Errorf("open %s: %w", mountTablePath, err)
+		}
+		t.poll = []unix.PollFd{{Fd: int32(fd), Events: unix.POLLPRI}}
+	}
+	if events, err := unix.Poll(t.poll, 0); events != 0 || err != nil || !t.current {
+		t.mounts, err = readMounts()
+		if t.current, t.digests = err == nil, map[string]content.Digest{}; err != nil {
+			return content.Digest{}, err
+		}
+	}
+	key := strings.Join(paths, "\x00")
+	if _, known := t.digests[key]; !known {
+		t.digests[key] = identifyMounts(t.mounts, paths)
+	}
+	return t.digests[key], nil
+}
+
+func readMounts() (mounts []mount, _ error) {
+	table, err := os.ReadFile(mountTablePath)
+	for line := range strings.Lines(string(table)) {
+		const pointField = 4 // after the ids, the device and the root. Options may change freely
+		if fields := strings.SplitN(line, " ", pointField+2); len(fields) > pointField {
+			mounts = append(mounts, mount{unescapePoint.Replace(fields[pointField]), fmt.Appendf(nil, "%q", fields[:pointField+1])})
+		}
+	}
+	return mounts, err
+}
+
+func identifyMounts(mounts []mount, paths []string) content.Digest {
+	within := func(path, dir string) bool { return strings.HasPrefix(path+"/", strings.TrimSuffix(dir, "/")+"/") }
+	var identities []byte
+	for _, m := range mounts {
+		if slices.ContainsFunc(paths, func(path string) bool { return within(path, m.point) || within(m.point, path) }) {
+			// The table's ids are used again at once.
+			stat, _ := examine(unix.AT_FDCWD, m.point) // a point that cannot be reached shows steps nothing
+			identities = binary.LittleEndian.AppendUint64(append(identities, m.identity...), uniqueMount(&stat))
+		}
+	}
+	return content.Sum(identities)
+}
+
+// examine follows no link.
+func examine(dir int, name string) (stat unix.Statx_t, err error) {
+	err = unix.Statx(dir, name, unix.AT_SYMLINK_NOFOLLOW|unix.AT_NO_AUTOMOUNT, unix.STATX_BASIC_STATS|unix.STATX_MNT_ID_UNIQUE, &stat)
+	return stat, err
+}
+
+// uniqueMount returns an id that no other mount has until the machine restarts. It is zero before Linux 6.8.
+func uniqueMount(stat *unix.Statx_t) uint64 {
+	if stat.Mask&unix.STATX_MNT_ID_UNIQUE == 0 {
+		return 0
+	}
+	return stat.Mnt_id
+}
