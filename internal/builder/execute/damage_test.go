@@ -210,7 +210,10 @@ func TestRotIsFoundInAFileThatAnotherStepHasClosedAndVerified(t *testing.T) {
 		_, _ = opened.Read(make([]byte, 1))
 		r.starting = nil
 		r.output(shell("cat src/d1/f7 >out", "out"), inputs)
-		r.rot("d7")
+		link := t.TempDir() + "/link" // nothing hears of an open by this name
+		if err := errors.Join(os.Link(r.find("l*/src/d1/f7")[0], link), flipAndHide(link)); err != nil {
+			t.Fatal(err)
+		}
 	}
 	if _, err := r.try(shell(": >out", "out"), inputs); !errors.Is(err, guard.ErrDamaged) {
 		t.Errorf("got %v", err)

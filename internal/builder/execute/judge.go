@@ -19,7 +19,7 @@ var outsideSignals = []syscall.Signal{syscall.SIGKILL, syscall.SIGTERM, syscall.
 
 // judge returns nil for a sound success, a *step.Failure for the step's own failure, and any other error for a run that the builder starved.
 func judge(exit sandbox.Exit, output *log, found shortage.Findings, limits sandbox.Limits) error {
-	saysFull := output.mentions(syscall.ENOSPC.Error())
+	saysFull := output.mentions(syscall.ENOSPC.Error(), syscall.EDQUOT.Error())
 	// A reservation takes its room at once, or is refused without taking any.
 	reserves := (saysFull || output.mentions(syscall.EFBIG.Error())) && output.mentions("fallocate")
 	switch {

@@ -79,7 +79,7 @@ func TestAStepSeesExactlyItsInputsAsTheyDrift(t *testing.T) {
 			for round := range 60 {
 				edit(random, groups[random.IntN(3)])
 				inputs := append(r.mounts(groups[0]), r.mount(".", groups[1]), r.mount("d1", groups[2]))
-				if round%4 != 0 {
+				if round%2 != 0 {
 					inputs = append(inputs, bulk...)
 				}
 				if random.IntN(2) == 0 {

@@ -108,9 +108,10 @@ func (m *Meter) keepSampling() {
 			m.mu.Unlock()
 			return
 		}
+		began := time.Now()
 		_ = m.measure()
 		lasts := min(m.last.lasts(), time.Duration(min(m.last.processes/fastestForks, plenty))*time.Millisecond)
-		pause = max(shortestPause, min(lasts/16, longestPause))
+		pause = max(shortestPause, min(max(lasts/16, 2*time.Since(began)), longestPause)) // counting a user's threads is slow
 		m.mu.Unlock()
 	}
 }

@@ -1,0 +1,95 @@
+package execute
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"syscall"
+	"testing"
+
+	"github.com/quarrylabs/quarry/internal/insight/steplog"
+	"github.com/quarrylabs/quarry/internal/testkit"
+)
+
+// meddled runs a script, and calls meddle when that first prints. It returns the output, or nothing if the run did not count.
+func (r *rig) meddled(script string, meddle func()) string {
+	hooks := Hooks{Printed: &steplog.Buffer{Echo: onPrint(sync.OnceFunc(meddle))}}
+	attempt, err := r.Run(r.Context(), r.taskOf(shell(script, "out"), nil), hooks)
+	if attempt.Release(); err != nil {
+		return ""
+	}
+	return string(r.bytes(attempt.Outputs[0].Ref))
+}
+
+// workingIn returns the process of that name whose working directory is dir, or 0.
+func workingIn(dir, name string) int {
+	want, _ := os.Stat(dir)
+	processes, _ := filepath.Glob("/proc/[0-9]*")
+	for _, process := range processes {
+		if cwd, err := os.Stat(process + "/cwd"); err == nil && os.SameFile(cwd, want) {
+			if command, _ := os.ReadFile(process + "/comm"); string(command) == name+"\n" {
+				pid, _ := strconv.Atoi(filepath.Base(process))
+				return pid
+			}
+		}
+	}
+	return 0
+}
+
+func TestAChildThatIsKilledFromOutsideSpoilsTheRun(t *testing.T) {
+	testkit.KnownBug(t, "killed-children", "a result without its last line")
+	r := newRig(t, 1<<30)
+	got := r.meddled(`perl -e '$| = 1; print "first\n"; warn "ready\n"; sleep 50; print "last\n"' | cat >out`, func() {
+		for _, dir := range r.find("b*/u") {
+			if pid := workingIn(dir, "perl"); pid > 0 {
+				_ = syscall.Kill(pid, syscall.SIGKILL)
+			}
+		}
+	})
+	if got == "first\n" {
+		t.Error("a result without its last line was taken")
+	}
+}
+
+func TestRotInAFileThatTheStepWroteSpoilsTheRun(t *testing.T) {
+	testkit.KnownBug(t, "unverified-files", "a result of rotten bytes")
+	r := newRig(t, 1<<30)
+	got := r.meddled("printf good >part; echo ready; until [ -e go ]; do sleep 0.01; done; cat part >out", func() {
+		part := r.find("b*/u/part")[0]
+		if err := errors.Join(flipAndHide(part), os.WriteFile(filepath.Dir(part)+"/go", nil, 0o644)); err != nil {
+			t.Error(err)
+		}
+	})
+	if got == "!ood" {
+		t.Error("a result of rotten bytes was taken")
+	}
+}
+
+func TestASilentlyRefusedReservationSpoilsTheRun(t *testing.T) {
+	testkit.KnownBug(t, "unseen-refusals", "a result that the builder's bound decided")
+	r := newRig(t, 1<<30)
+	var disk syscall.Statfs_t
+	if err := syscall.Statfs(r.config.Dir, &disk); err != nil {
+		t.Fatal(err)
+	}
+	script := fmt.Sprintf("fallocate -l %d part 2>/dev/null || true; wc -c <part >out; rm part", int64(disk.Blocks)*disk.Bsize)
+	if got := r.meddled(script, func() {}); got == "0\n" {
+		t.Error("a result that the builder's bound decided was taken")
+	}
+}
+
+func TestDirectoriesLookAlikeUnderAnOverlay(t *testing.T) {
+	testkit.KnownBug(t, "directories-by-staging", "one identity had two results")
+	r := newRig(t, 1<<30)
+	r.needCopies()
+	inputs := r.mounts(files{"src/twin/a": "a"})
+	command := printing("echo more >>src/twin/a; " + lookAtDirectories)
+	usual := r.output(command, inputs...)
+	r.starting = func() { r.find("*") } // so the step runs again, under an overlay
+	if r.output(command, inputs...) != usual {
+		t.Error("one identity had two results")
+	}
+}
