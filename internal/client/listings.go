@@ -41,10 +41,15 @@ func (c *Client) Steps(ctx context.Context, id string) (steps []Step, err error)
 }
 
 // Conflicts lists the rejected results. The whole list comes from one leader.
-func (c *Client) Conflicts(ctx context.Context) (conflicts []step.Conflict, err error) {
+func (c *Client) Conflicts(ctx context.Context) ([]step.Conflict, error) {
+	return c.ConflictsOf(ctx, "")
+}
+
+// ConflictsOf lists those that a build's runs came to, also if another build's did first. No build stands for all.
+func (c *Client) ConflictsOf(ctx context.Context, build string) (conflicts []step.Conflict, err error) {
 	err = c.ask(ctx, func(ctx context.Context, scheduler wire.SchedulerClient) error {
 		conflicts = nil
-		return drain(ctx, scheduler.Conflicts, &wire.ConflictsRequest{}, func(conflict *wire.Conflict) error {
+		return drain(ctx, scheduler.Conflicts, &wire.ConflictsRequest{Build: build}, func(conflict *wire.Conflict) error {
 			var rejectedAt time.Time
 			if origin := conflict.GetOrigin(); origin != nil {
 				rejectedAt = time.UnixMicro(origin.GetStarted())

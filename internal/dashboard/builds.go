@@ -3,9 +3,14 @@ package dashboard
 import (
 	"context"
 	"net/http"
+	"slices"
 	"strconv"
+	"strings"
+	"sync"
 
 	"github.com/quarrylabs/quarry/internal/client"
+	"github.com/quarrylabs/quarry/internal/safe"
+	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -14,6 +19,21 @@ const buildsPerPage = 50
 type buildsFilter struct {
 	User, State string
 	before      uint64
+}
+
+// toField spells a name for a text field, which drops line ends, and for links. A name that needs it is quoted as in Go.
+func toField(name string) string {
+	if safe.Name(name) != name || strings.HasPrefix(name, `"`) {
+		return strconv.Quote(name)
+	}
+	return name
+}
+
+func fromField(text string) string {
+	if name, err := strconv.Unquote(text); err == nil && text[0] == '"' {
+		return name
+	}
+	return text
 }
 
 func (f buildsFilter) request() *wire.BuildsRequest {
@@ -35,7 +55,7 @@ type buildsView struct {
 }
 
 func (d *Dashboard) builds(r *http.Request, now *health) (buildsView, error) {
-	filter := buildsFilter{User: r.FormValue("user"), State: r.FormValue("state")}
+	filter := buildsFilter{User: fromField(r.FormValue("user")), State: r.FormValue("state")}
 	filter.before, _ = strconv.ParseUint(r.FormValue("before"), 10, 64) // or else from the newest
 	builds, err := d.ask.builds(filter)
 	return buildsView{builds, filter, total(now.snapshot)}, err
@@ -61,12 +81,25 @@ func (d *Dashboard) stage(r *http.Request) (buildStage, error) {
 
 type buildView struct {
 	buildState
-	Failure *failureView
+	Failures excerpt[*failureView]
+	Failed   int64
 }
 
 func (d *Dashboard) build(r *http.Request, _ *health) (view buildView, err error) {
-	if view.buildState, err = d.ask.build(r.PathValue("id")); err == nil && view.Result != nil {
-		view.Failure = d.failure(r.PathValue("id"), view.Result.Failure)
+	id := r.PathValue("id")
+	if view.buildState, err = d.ask.build(id); err != nil || view.Result == nil || view.Result.Failure == nil {
+		return view, err
 	}
-	return view, err
+	shown := first(maxFailureRows, slices.Concat([]*step.Failure{view.Result.Failure}, view.Result.LaterFailures))
+	view.Failures = excerpt[*failureView]{make([]*failureView, len(shown.Rows)), shown.More}
+	view.Failed = int64(len(shown.Rows)) + shown.More
+	var logs sync.WaitGroup // so that a silent cache is waited for once
+	for i, failure := range shown.Rows {
+		logs.Go(func() {
+			view.Failures.Rows[i] = d.failure(id, failure)
+			view.Failures.Rows[i].Place = i
+		})
+	}
+	logs.Wait()
+	return view, nil
 }

@@ -14,6 +14,7 @@ const (
 	maxQueueRows    = 500
 	maxBuilderRows  = 100
 	maxOutputRows   = 20
+	maxFailureRows  = 20
 	maxConflictRows = 100
 )
 
@@ -29,12 +30,15 @@ func total(snapshot *wire.ClusterSnapshot) totals {
 		t.Builds += queue.GetBuilds()
 	}
 	for _, node := range snapshot.GetStatus().GetNodes() {
-		if node.GetRole() == string(trust.RoleBuilder) && healthy(node) {
+		if node.GetRole() == string(trust.RoleBuilder) && takesWork(node) {
 			t.Builders, t.Slots, t.Busy = t.Builders+1, t.Slots+int64(node.GetSlots()), t.Busy+int64(node.GetBusy())
 		}
 	}
 	return t
 }
+
+// takesWork is false for a builder that an operator drains.
+func takesWork(builder *wire.NodeStatus) bool { return healthy(builder) && builder.GetState() == "" }
 
 // ofRole puts short names first, so that builder-9 comes before builder-10.
 func ofRole(status *wire.ClusterStatus, role trust.Role) []*wire.NodeStatus {
@@ -68,6 +72,7 @@ type builderView struct {
 	*wire.NodeStatus
 	Slots, Busy int64
 	Shade       int64 // from 0 for idle to 4 for full
+	TakesWork   bool
 }
 
 type buildersView struct {
@@ -82,7 +87,7 @@ func builders(r *http.Request, now *health) (buildersView, error) {
 	var well, unwell []builderView
 	for _, node := range ofRole(now.status, trust.RoleBuilder) {
 		slots, busy := max(int64(node.GetSlots()), 1), int64(node.GetBusy())
-		builder := builderView{node, slots, busy, min((4*busy+slots-1)/slots, 4)}
+		builder := builderView{node, slots, busy, min((4*busy+slots-1)/slots, 4), takesWork(node)}
 		view.All = append(view.All, builder)
 		switch {
 		case view.Name != "" && view.Name != node.GetName():

@@ -51,6 +51,7 @@ func loadFirstError(ctx context.Context, farm *client.Client, log content.Ref) (
 type failureView struct {
 	*step.Failure
 	Build      string
+	Place      int    // among its build's
 	Reason     string // the message's first line, such as the exit code
 	Output     string // the rest, which is the end of the log
 	FirstError logExcerpt

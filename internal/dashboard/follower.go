@@ -29,16 +29,19 @@ type stepName struct{ build, step string }
 type follower struct {
 	stop  context.CancelFunc
 	heard chan struct{} // closed at the leader's first word
+	hear  func()
 
-	mu    sync.Mutex
-	text  steplog.Buffer
-	state logState
+	mu      sync.Mutex
+	text    steplog.Buffer
+	state   logState
+	failing bool // its note is an error
 }
 
 // A logState is what a follower knows beside the text. It changes only when the step does.
 type logState struct {
 	Stream  string `json:"stream"` // names the follower, within whose text offsets count
 	Builder string `json:"-"`
+	Waits   bool   `json:"-"`    // for a builder, perhaps after it has lost one
 	Note    string `json:"note"` // why no text comes
 	Long    bool   `json:"long"` // the cluster does not keep all of it
 	Ended   bool   `json:"ended"`
@@ -56,8 +59,9 @@ func (d *Dashboard) follow(step stepName) *follower {
 	f, _ := d.followers.ComputeIfAbsent(step, func() (*follower, bool) {
 		ctx, stop := context.WithCancel(context.Background())
 		f := &follower{stop: stop, heard: make(chan struct{}), text: steplog.Buffer{Limit: followerBytes}, state: logState{Stream: rand.Text()}}
+		f.hear = sync.OnceFunc(func() { close(f.heard) })
 		go func() {
-			if err := f.run(ctx, d.farm, step); err != nil && ctx.Err() == nil {
+			if err := f.persist(ctx, d.farm, step); err != nil && ctx.Err() == nil {
 				d.followers.Invalidate(step) // the next poll tries again
 			}
 		}()
@@ -66,26 +70,49 @@ func (d *Dashboard) follow(step stepName) *follower {
 	return f
 }
 
+// persist is run that shows why no log comes, and tries again, for as long as it has no text to repeat.
+func (f *follower) persist(ctx context.Context, farm *client.Client, step stepName) error {
+	for {
+		err := f.run(ctx, farm, step)
+		if tail := f.after("", 0); err == nil || tail.Next > 0 {
+			return err
+		}
+		f.mu.Lock()
+		f.state.Note, f.state.Builder, f.failing = explain(err), "", true
+		f.mu.Unlock()
+		select {
+		case <-ctx.Done():
+			return err
+		case <-time.After(briefLife):
+		}
+	}
+}
+
 // run returns an error only if another try may do better.
 func (f *follower) run(ctx context.Context, farm *client.Client, step stepName) error {
 	printed := safe.Stream{Emit: func(text string) error {
 		_, err := f.text.Write([]byte(safe.Plain(text)))
 		return err
 	}}
-	received, hear := 0, sync.OnceFunc(func() { close(f.heard) })
-	defer hear()
+	received := 0
+	defer f.hear()
 	err := farm.Log(ctx, step.build, step.step, true, func(piece *wire.LogPiece) error {
-		defer hear()
+		defer f.hear()
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		if builder := name(piece.GetBuilder()); builder != "" {
-			if f.state.Builder != "" {
+			if f.state.Builder != "" && piece.GetEarlier() {
+				_, _ = printed.Write([]byte("\n[The rerun has ended. What follows is the log of the first run, on " + builder + ".]\n")) // a Buffer takes everything
+			} else if f.state.Builder != "" {
 				_, _ = printed.Write([]byte("\n[The step started again, on " + builder + ".]\n")) // a Buffer takes everything
 			}
 			f.state.Builder = builder
 		}
 		received += len(piece.GetData())
-		f.state.Note, f.state.Long = name(string(piece.GetNote())), received > steplog.MaxBytes
+		// A piece that only names a builder leaves the cause of an earlier try on show.
+		if f.state.Waits, f.state.Long = piece.GetWaits(), received > steplog.MaxBytes; piece.GetBuilder() == "" || !f.failing {
+			f.state.Note, f.failing = name(string(piece.GetNote())), false
+		}
 		_, err := printed.Write(piece.GetData())
 		return err
 	})
@@ -96,6 +123,8 @@ func (f *follower) run(ctx context.Context, farm *client.Client, step stepName) 
 	defer f.mu.Unlock()
 	if f.state.Ended = true; err != nil {
 		f.state.Note = explain(err)
+	} else if f.failing {
+		f.state.Note = ""
 	}
 	return printed.Close()
 }

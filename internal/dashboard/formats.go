@@ -19,6 +19,7 @@ func formats() template.FuncMap {
 	return template.FuncMap{
 		"name":      name,
 		"bytes":     func(text []byte) string { return string(text) },
+		"field":     toField,
 		"text":      safe.Plain,
 		"number":    number,
 		"size":      size,

@@ -19,6 +19,9 @@ const (
 	// workPatience is for what the leader must evaluate a build for.
 	workPatience = client.Patience
 
+	// requestPatience bounds how long a request holds one of the browser's few connections. Its question goes on, for the next poll.
+	requestPatience = 2*lookPatience + time.Second
+
 	// An answer serves for briefLife, or for lifePerCost times as long as it took, up to longLife.
 	// So an open page keeps at most a tenth of one of the leader's processors busy.
 	briefLife   = time.Second
@@ -26,7 +29,10 @@ const (
 	longLife    = 30 * time.Second
 )
 
-var errNoAnswer = errors.New("the leader does not answer")
+var (
+	errNoAnswer = errors.New("the leader does not answer")
+	errWorking  = errors.New("the leader is still working on the answer")
+)
 
 // questions are all that pages ask of the cluster, but for logs. What they return must not be changed.
 type questions struct {
@@ -37,7 +43,7 @@ type questions struct {
 	search     question[search, *wire.SearchResult]
 	step       question[stepStage, *wire.ResolvedStep]
 	firstError question[content.Ref, logExcerpt]
-	conflicts  question[struct{}, []step.Conflict]
+	conflicts  question[string, []step.Conflict] // by build, or ""
 }
 
 // A buildStage is part of a key, so that what was said of a running build does not outlive its end.
@@ -66,7 +72,7 @@ func newQuestions(farm *client.Client) questions {
 			return farm.Resolve(ctx, s.build, s.step)
 		}),
 		firstError: share(lookPatience, long, func(ctx context.Context, log content.Ref) (logExcerpt, error) { return loadFirstError(ctx, farm, log) }),
-		conflicts:  share(2*lookPatience, byCost, func(ctx context.Context, _ struct{}) ([]step.Conflict, error) { return farm.Conflicts(ctx) }),
+		conflicts:  share(2*lookPatience, byCost, farm.ConflictsOf),
 	}
 }
 
@@ -104,7 +110,17 @@ func share[Key comparable, Value any](
 	})
 	return func(key Key) (Value, error) {
 		// Not the request's context: a tab that closes must not fail the others.
-		got, _ := answers.Get(context.Background(), key, load) // load puts its error in the answer
-		return got.value, got.err
+		done := make(chan answer, 1)
+		go func() {
+			got, _ := answers.Get(context.Background(), key, load) // load puts its error in the answer
+			done <- got
+		}()
+		select {
+		case got := <-done:
+			return got.value, got.err
+		case <-time.After(requestPatience):
+			var none Value
+			return none, errWorking
+		}
 	}
 }

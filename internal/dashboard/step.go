@@ -39,6 +39,7 @@ type stepView struct {
 	Entry   *step.Entry
 	Failure *failureView
 	Command string // that prints its log
+	Checked bool   // Entry is of the run that the build compares with
 	Final   bool   // the page will not change
 }
 
@@ -61,22 +62,25 @@ func (d *Dashboard) step(r *http.Request, _ *health) (stepView, error) {
 	view.Name = cmp.Or(r.FormValue("name"), string(found.GetName()))
 	view.ID, view.Entry = wire.ToDigest(found.GetId()).String(), wire.ToEntry(found.GetEntry())
 	view.Command = "quarry logs " + found.GetBuild().GetId() + " " + cmp.Or(shellWord(asked.step), shortID(found.GetId()))
-	checking := found.GetBuild().GetRequest().GetCheck() && !build.ended
+	view.Checked = found.GetChecked()
 	switch view.Failure = d.failure(asked.build, wire.ToFailure(found.GetFailure())); {
 	case view.Failure != nil:
 		view.State, view.Builder = "failed", view.Failure.Builder
-	case log.Builder != "" && !log.Ended && !build.ended && (view.Entry == nil || checking):
-		view.State, view.Builder = "running", log.Builder
-	case view.Entry != nil && checking:
-		view.State, view.Detail, view.Builder = "recorded", "An earlier run exited with code 0. This build is a check, and compares a new run with it.", view.Entry.Builder
-	case view.Entry != nil && found.GetHow() == "cached":
+	case found.GetHow() == "unfinished" && build.ended:
+		view.State, view.Detail, view.Entry = "stopped", "The build ended before this step did.", nil
+	case found.GetHow() == "unfinished" && log.Builder != "" && !log.Waits && !log.Ended:
+		view.State, view.Builder, view.Entry = "running", log.Builder, nil
+	case found.GetHow() == "unfinished":
+		view.State, view.Detail, view.Entry = "waiting", "It is not on a builder. The build's page says why.", nil
+	case found.GetHow() == "cached" && view.Checked:
+		view.State, view.Detail = "recorded", "The check ended, and no rerun of this step is known to have. This is the log of the first run."
+	case found.GetHow() == "cached":
 		view.State, view.Detail, view.Builder = "cached", "An earlier run exited with code 0, and this is its log.", view.Entry.Builder
-	case view.Entry != nil:
-		view.State, view.Detail, view.Builder = "succeeded", "It exited with code 0.", view.Entry.Builder
-	case build.ended:
-		view.State, view.Detail = "stopped", "The build ended before this step did."
+	case view.Checked:
+		view.State, view.Builder = "succeeded", found.GetRerun().GetBuilder()
+		view.Detail = "It ran again, and gave the recorded result. Only the log of the first run is kept."
 	default:
-		view.State, view.Detail = "waiting", "It is not on a builder. The build's page says why."
+		view.State, view.Detail, view.Builder = "succeeded", "It exited with code 0.", view.Entry.Builder
 	}
 	return view, nil
 }

@@ -46,6 +46,9 @@ func (b *Build) Evaluator() string {
 	return b.evaluator.name
 }
 
+// Failures returns the answers by which its steps have failed so far. They may be read off the loop.
+func (b *Build) Failures() []*step.Answer { return slices.Clip(b.failures) }
+
 func (b *Build) handle() shard.Handle { return b.Record.GetAcceptedIndex() }
 
 // Active returns an unfinished build, or nil.

@@ -43,7 +43,7 @@ func (s *scheduler) Compare(ctx context.Context, request *wire.CompareRequest) (
 		if err != nil {
 			return err
 		}
-		search := &search{term: t, step: found, accepted: record.GetAcceptedIndex(), inputs: map[content.Mount]bool{}, seen: map[searched]bool{}, distance: math.MaxInt}
+		search := &search{term: t, step: found.Resolved, accepted: record.GetAcceptedIndex(), inputs: map[content.Mount]bool{}, seen: map[searched]bool{}, distance: math.MaxInt}
 		for _, input := range found.Inputs {
 			search.inputs[input] = true
 		}
@@ -58,7 +58,7 @@ func (s *scheduler) Compare(ctx context.Context, request *wire.CompareRequest) (
 			own.User = new(string(record.GetRequest().GetUser()))
 			err = errors.Join(search.among(ctx, own), search.among(ctx, everyone))
 		}
-		answer.Step, answer.Earlier, answer.Searched = toResolvedStep(record, found), search.nearest, int32(len(search.seen))
+		answer.Step, answer.Earlier, answer.Searched = toResolvedStep(record, found.Resolved), search.nearest, int32(len(search.seen))
 		return err
 	})
 }

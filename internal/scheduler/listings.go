@@ -36,6 +36,15 @@ func (s *scheduler) Steps(name *wire.BuildName, stream wire.Scheduler_StepsServe
 		if err != nil {
 			return err
 		}
+		if record.State() == wire.StateFailed {
+			outcomes, err := t.outcomesOf(ctx, record, nil)
+			if err != nil {
+				return err
+			}
+			for i := range lines {
+				outcomes.correct(&lines[i])
+			}
+		}
 		for batch := range inBatches(toStepLines(lines)) {
 			if err := stream.Send(&wire.StepsBatch{Steps: batch}); err != nil {
 				return err

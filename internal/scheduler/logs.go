@@ -80,16 +80,16 @@ func (r *logReader) advance(ctx context.Context) (done bool, err error) {
 		return true, err
 	}
 	for relayed := false; unfinished; {
-		running, err := r.relay(ctx, record.GetId(), found.ID)
+		running, err := r.relay(ctx, record.GetId(), found.runID)
 		switch relayed = relayed || running; {
 		case err != nil || running && !r.request.GetFollow():
 			return true, err
 		case !relayed && found.How != query.Unfinished:
-			return true, r.sendStored(ctx, found)
+			return true, r.sendStored(ctx, record, found.Resolved)
 		case !running && (relayed || time.Now().After(again)):
 			return false, nil
-		case !running && r.attempt == "":
-			err = r.note("the step is not on a builder; 'quarry why' says what it waits for")
+		case !running:
+			err = r.note(notOnBuilder)
 		}
 		if err != nil || !r.request.GetFollow() {
 			return true, err
@@ -98,15 +98,23 @@ func (r *logReader) advance(ctx context.Context) (done bool, err error) {
 			return true, err
 		}
 	}
-	return true, r.sendStored(ctx, found)
+	return true, r.sendStored(ctx, record, found.Resolved)
 }
 
+const (
+	notOnBuilder = "the step is not on a builder; 'quarry why' says what it waits for"
+	startedAgain = "the step started again, on "
+	// firstRun stands for the attempt that made the entry which a check compares with.
+	firstRun = "first"
+)
+
+// note holds until the next piece. The empty text takes the last one back.
 func (r *logReader) note(text string) error {
 	if r.noted == text {
 		return nil
 	}
 	r.noted = text
-	return r.stream.Send(&wire.LogPiece{Note: []byte(text), Attempt: r.attempt, Offset: r.offset})
+	return r.stream.Send(&wire.LogPiece{Note: []byte(text), Attempt: r.attempt, Offset: r.offset, Waits: text == notOnBuilder})
 }
 
 func (r *logReader) send(data []byte) error {
@@ -126,7 +134,16 @@ func (r *logReader) begin(attempt, builder string) error {
 		return err
 	}
 	r.noted = ""
-	return r.note("the step started again, on " + builder)
+	return r.note(startedAgain + builder)
+}
+
+func (r *logReader) beginFirstRun(builder string) error {
+	if r.attempt == firstRun {
+		return nil
+	}
+	r.attempt, r.offset = firstRun, 0
+	note := "a check keeps no log of a rerun. This is the log of the first run, on " + builder
+	return r.stream.Send(&wire.LogPiece{Builder: builder, Earlier: true, Note: []byte(note), Attempt: r.attempt})
 }
 
 // relay sends what a running step has printed so far, or as much as is kept of any log.
@@ -149,6 +166,11 @@ func (r *logReader) relay(ctx context.Context, build string, id step.ID) (runnin
 		excerpt := r.askBuilder(ctx, at.builder, at.lease)
 		if excerpt == nil {
 			return true, r.note(at.builder + " does not answer")
+		}
+		if !strings.HasPrefix(r.noted, startedAgain) {
+			if err := r.note(""); err != nil {
+				return true, err
+			}
 		}
 		data := excerpt.GetData()
 		if len(data) == 0 {
@@ -181,7 +203,7 @@ func (r *logReader) askBuilder(ctx context.Context, builder string, lease *wire.
 	return excerpt
 }
 
-func (r *logReader) sendStored(ctx context.Context, found *query.Resolved) error {
+func (r *logReader) sendStored(ctx context.Context, record *wire.Build, found *query.Resolved) error {
 	failure := wire.FromFailure(found.Failure)
 	switch {
 	case found.How == query.Unfinished:
@@ -191,7 +213,11 @@ func (r *logReader) sendStored(ctx context.Context, found *query.Resolved) error
 	case found.How == query.Failed:
 		return r.sendRest(ctx, wire.ToRef(failure.GetLog()), nil)
 	}
-	if builder, _, _ := strings.Cut(r.attempt, " "); builder != found.Entry.Builder {
+	if builder, _, _ := strings.Cut(r.attempt, " "); isChecked(record, &found.Line) {
+		if err := r.beginFirstRun(found.Entry.Builder); err != nil {
+			return err
+		}
+	} else if builder != found.Entry.Builder {
 		if err := r.begin(found.Entry.Builder, found.Entry.Builder); err != nil {
 			return err
 		}

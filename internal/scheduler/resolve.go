@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/evaluator/query"
 	"github.com/quarrylabs/quarry/internal/recipe"
+	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -17,18 +18,36 @@ import (
 func (s *scheduler) Resolve(ctx context.Context, request *wire.StepRequest) (answer *wire.ResolvedStep, err error) {
 	err = s.lead(ctx, func(ctx context.Context, t *term) error {
 		record, found, err := t.resolve(ctx, request, false)
-		answer = toResolvedStep(record, found)
+		if found != nil {
+			answer = toResolvedStep(record, found.Resolved)
+			answer.Rerun = found.rerun
+		}
 		return err
 	})
 	return answer, err
 }
 
+// A resolved step is as its build has seen it.
+type resolved struct {
+	*query.Resolved
+	runID step.ID    // see outcomes
+	rerun *wire.Span // likewise
+}
+
 // resolve returns the build even if it has no such step, which is codes.NotFound.
 // A caller that will wait for the step is spared a search of an unfinished build for a similar name.
-func (t *term) resolve(ctx context.Context, request *wire.StepRequest, waits bool) (*wire.Build, *query.Resolved, error) {
-	record, _, err := t.find(ctx, request.GetBuild())
+func (t *term) resolve(ctx context.Context, request *wire.StepRequest, waits bool) (*wire.Build, *resolved, error) {
+	record, active, err := t.find(ctx, request.GetBuild())
 	if err != nil {
 		return nil, nil, err
+	}
+	outcomes, err := t.outcomesOf(ctx, record, active)
+	if err != nil {
+		return nil, nil, err
+	}
+	hasID := func(line query.Line, text string) bool {
+		return startsID(text, line.ID) || startsID(text, outcomes.runID(&line)) ||
+			line.Failure != nil && startsID(text, line.Failure.ID)
 	}
 	asked := string(request.GetStep())
 	var found []*query.Resolved
@@ -59,15 +78,21 @@ func (t *term) resolve(ctx context.Context, request *wire.StepRequest, waits boo
 	case len(others) > 0 && len(asked) < len("sha256:")+shortestID:
 		return record, nil, status.Errorf(codes.InvalidArgument, "give at least %d digits of a step's id", shortestID)
 	}
+	for _, r := range found {
+		outcomes.correct(&r.Line)
+	}
 	chosen, err := choose(found)
-	return record, chosen, err
+	if err != nil {
+		return record, nil, err
+	}
+	return record, &resolved{chosen, outcomes.runID(&chosen.Line), outcomes.rerun(&chosen.Line)}, nil
 }
 
 // shortestID makes it unlikely that two steps of a build begin alike.
 const shortestID = 12
 
-func hasID(line query.Line, text string) bool {
-	return strings.HasPrefix(text, "sha256:") && strings.HasPrefix(line.ID.String(), text)
+func startsID(text string, id step.ID) bool {
+	return strings.HasPrefix(text, "sha256:") && strings.HasPrefix(id.String(), text)
 }
 
 // choose takes, of the steps of one name, the one that a person is likely to mean.
@@ -90,13 +115,9 @@ func choose(found []*query.Resolved) (*query.Resolved, error) {
 }
 
 func toResolvedStep(record *wire.Build, r *query.Resolved) *wire.ResolvedStep {
-	if r == nil {
-		return nil
-	}
-	resolved := &wire.ResolvedStep{
+	return &wire.ResolvedStep{
 		Build: record.Summary(), Name: []byte(r.Name), Id: r.ID[:], How: r.How, Command: []byte(r.Command), Image: r.Image[:],
 		Inputs: wire.FromMounts(r.Inputs), Sources: wire.FromNames(r.Sources), Entry: wire.FromEntry(r.Entry),
+		Failure: wire.FromFailure(r.Failure), Checked: isChecked(record, &r.Line),
 	}
-	resolved.Failure = wire.FromFailure(r.Failure)
-	return resolved
 }

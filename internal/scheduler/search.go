@@ -23,6 +23,10 @@ func (s *scheduler) Search(ctx context.Context, request *wire.SearchRequest) (*w
 		if err != nil {
 			return err
 		}
+		outcomes, err := t.outcomesOf(ctx, record, active)
+		if err != nil {
+			return err
+		}
 		return t.query(ctx, record, func(view *query.View) error {
 			lines, err := view.Steps(ctx)
 			for _, line := range lines {
@@ -30,6 +34,7 @@ func (s *scheduler) Search(ctx context.Context, request *wire.SearchRequest) (*w
 					continue
 				}
 				if result.Total++; result.GetTotal() <= stepsPerSearch {
+					outcomes.correct(&line)
 					found := &wire.StepLine{Name: timeline.NameOf(line.Name), Id: line.ID[:], How: line.How}
 					if line.Entry != nil {
 						found.Entry = &wire.TraceEntry{Builder: line.Entry.Builder}

@@ -808,17 +808,20 @@ func (x *StepRequest) GetStep() []byte {
 }
 
 type ResolvedStep struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Build         *BuildSummary          `protobuf:"bytes,1,opt,name=build,proto3" json:"build,omitempty"`
-	Name          []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Id            []byte                 `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`   // of its entry, if it has one
-	How           string                 `protobuf:"bytes,4,opt,name=how,proto3" json:"how,omitempty"` // ran, cached, failed or unfinished
-	Command       []byte                 `protobuf:"bytes,5,opt,name=command,proto3" json:"command,omitempty"`
-	Image         []byte                 `protobuf:"bytes,6,opt,name=image,proto3" json:"image,omitempty"`
-	Inputs        []*NamedNode           `protobuf:"bytes,7,rep,name=inputs,proto3" json:"inputs,omitempty"`
-	Sources       [][]byte               `protobuf:"bytes,8,rep,name=sources,proto3" json:"sources,omitempty"` // for each input, the step that made it, if one did
-	Entry         *TraceEntry            `protobuf:"bytes,9,opt,name=entry,proto3" json:"entry,omitempty"`
-	Failure       *Failure               `protobuf:"bytes,10,opt,name=failure,proto3" json:"failure,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Build   *BuildSummary          `protobuf:"bytes,1,opt,name=build,proto3" json:"build,omitempty"`
+	Name    []byte                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Id      []byte                 `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`   // of its entry, if it has one
+	How     string                 `protobuf:"bytes,4,opt,name=how,proto3" json:"how,omitempty"` // ran, cached, failed or unfinished
+	Command []byte                 `protobuf:"bytes,5,opt,name=command,proto3" json:"command,omitempty"`
+	Image   []byte                 `protobuf:"bytes,6,opt,name=image,proto3" json:"image,omitempty"`
+	Inputs  []*NamedNode           `protobuf:"bytes,7,rep,name=inputs,proto3" json:"inputs,omitempty"`
+	Sources [][]byte               `protobuf:"bytes,8,rep,name=sources,proto3" json:"sources,omitempty"` // for each input, the step that made it, if one did
+	Entry   *TraceEntry            `protobuf:"bytes,9,opt,name=entry,proto3" json:"entry,omitempty"`
+	Failure *Failure               `protobuf:"bytes,10,opt,name=failure,proto3" json:"failure,omitempty"`
+	// Of a check: the entry is an earlier run's. rerun is this build's own, if the leader knows of one.
+	Checked       bool  `protobuf:"varint,11,opt,name=checked,proto3" json:"checked,omitempty"`
+	Rerun         *Span `protobuf:"bytes,12,opt,name=rerun,proto3" json:"rerun,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -919,6 +922,20 @@ func (x *ResolvedStep) GetEntry() *TraceEntry {
 func (x *ResolvedStep) GetFailure() *Failure {
 	if x != nil {
 		return x.Failure
+	}
+	return nil
+}
+
+func (x *ResolvedStep) GetChecked() bool {
+	if x != nil {
+		return x.Checked
+	}
+	return false
+}
+
+func (x *ResolvedStep) GetRerun() *Span {
+	if x != nil {
+		return x.Rerun
 	}
 	return nil
 }
@@ -1211,10 +1228,12 @@ func (x *LogRequest) GetAttempt() string {
 type LogPiece struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
-	Offset        int64                  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`  // of the end of data, in all that the attempt printed
-	Note          []byte                 `protobuf:"bytes,3,opt,name=note,proto3" json:"note,omitempty"`       // for people, about the log
-	Attempt       string                 `protobuf:"bytes,4,opt,name=attempt,proto3" json:"attempt,omitempty"` // changes when the step starts again
-	Builder       string                 `protobuf:"bytes,5,opt,name=builder,proto3" json:"builder,omitempty"` // only in a piece that says where an attempt runs
+	Offset        int64                  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`   // of the end of data, in all that the attempt printed
+	Note          []byte                 `protobuf:"bytes,3,opt,name=note,proto3" json:"note,omitempty"`        // for people, about the log
+	Attempt       string                 `protobuf:"bytes,4,opt,name=attempt,proto3" json:"attempt,omitempty"`  // changes when the step starts again
+	Builder       string                 `protobuf:"bytes,5,opt,name=builder,proto3" json:"builder,omitempty"`  // only in a piece that says where an attempt runs
+	Waits         bool                   `protobuf:"varint,6,opt,name=waits,proto3" json:"waits,omitempty"`     // the step is on no builder
+	Earlier       bool                   `protobuf:"varint,7,opt,name=earlier,proto3" json:"earlier,omitempty"` // with builder: what follows is the log of the run that a check compares with
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1282,6 +1301,20 @@ func (x *LogPiece) GetBuilder() string {
 		return x.Builder
 	}
 	return ""
+}
+
+func (x *LogPiece) GetWaits() bool {
+	if x != nil {
+		return x.Waits
+	}
+	return false
+}
+
+func (x *LogPiece) GetEarlier() bool {
+	if x != nil {
+		return x.Earlier
+	}
+	return false
 }
 
 var File_insight_proto protoreflect.FileDescriptor
@@ -1354,7 +1387,7 @@ const file_insight_proto_rawDesc = "" +
 	"\x05whole\x18\x02 \x01(\bR\x05whole\"7\n" +
 	"\vStepRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x12\n" +
-	"\x04step\x18\x02 \x01(\fR\x04step\"\xc6\x02\n" +
+	"\x04step\x18\x02 \x01(\fR\x04step\"\x87\x03\n" +
 	"\fResolvedStep\x12-\n" +
 	"\x05build\x18\x01 \x01(\v2\x17.quarry.v1.BuildSummaryR\x05build\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x0e\n" +
@@ -1366,7 +1399,9 @@ const file_insight_proto_rawDesc = "" +
 	"\asources\x18\b \x03(\fR\asources\x12+\n" +
 	"\x05entry\x18\t \x01(\v2\x15.quarry.v1.TraceEntryR\x05entry\x12,\n" +
 	"\afailure\x18\n" +
-	" \x01(\v2\x12.quarry.v1.FailureR\afailure\"9\n" +
+	" \x01(\v2\x12.quarry.v1.FailureR\afailure\x12\x18\n" +
+	"\achecked\x18\v \x01(\bR\achecked\x12%\n" +
+	"\x05rerun\x18\f \x01(\v2\x0f.quarry.v1.SpanR\x05rerun\"9\n" +
 	"\rSearchRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\fR\x04text\"O\n" +
@@ -1386,13 +1421,15 @@ const file_insight_proto_rawDesc = "" +
 	"\x04step\x18\x01 \x01(\v2\x16.quarry.v1.StepRequestR\x04step\x12\x16\n" +
 	"\x06follow\x18\x02 \x01(\bR\x06follow\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x03R\x06offset\x12\x18\n" +
-	"\aattempt\x18\x04 \x01(\tR\aattempt\"~\n" +
+	"\aattempt\x18\x04 \x01(\tR\aattempt\"\xae\x01\n" +
 	"\bLogPiece\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x12\n" +
 	"\x04note\x18\x03 \x01(\fR\x04note\x12\x18\n" +
 	"\aattempt\x18\x04 \x01(\tR\aattempt\x12\x18\n" +
-	"\abuilder\x18\x05 \x01(\tR\abuilder2\xaa\x03\n" +
+	"\abuilder\x18\x05 \x01(\tR\abuilder\x12\x14\n" +
+	"\x05waits\x18\x06 \x01(\bR\x05waits\x12\x18\n" +
+	"\aearlier\x18\a \x01(\bR\aearlier2\xaa\x03\n" +
 	"\aInsight\x129\n" +
 	"\x06Builds\x12\x18.quarry.v1.BuildsRequest\x1a\x15.quarry.v1.BuildsPage\x127\n" +
 	"\x05Waits\x12\x17.quarry.v1.WaitsRequest\x1a\x15.quarry.v1.BuildWaits\x12@\n" +
@@ -1456,30 +1493,31 @@ var file_insight_proto_depIdxs = []int32{
 	21, // 10: quarry.v1.ResolvedStep.inputs:type_name -> quarry.v1.NamedNode
 	22, // 11: quarry.v1.ResolvedStep.entry:type_name -> quarry.v1.TraceEntry
 	23, // 12: quarry.v1.ResolvedStep.failure:type_name -> quarry.v1.Failure
-	24, // 13: quarry.v1.SearchResult.steps:type_name -> quarry.v1.StepLine
-	10, // 14: quarry.v1.CompareRequest.step:type_name -> quarry.v1.StepRequest
-	11, // 15: quarry.v1.Comparison.step:type_name -> quarry.v1.ResolvedStep
-	11, // 16: quarry.v1.Comparison.earlier:type_name -> quarry.v1.ResolvedStep
-	10, // 17: quarry.v1.LogRequest.step:type_name -> quarry.v1.StepRequest
-	0,  // 18: quarry.v1.Insight.Builds:input_type -> quarry.v1.BuildsRequest
-	3,  // 19: quarry.v1.Insight.Waits:input_type -> quarry.v1.WaitsRequest
-	6,  // 20: quarry.v1.Insight.Timeline:input_type -> quarry.v1.TimelineRequest
-	10, // 21: quarry.v1.Insight.Resolve:input_type -> quarry.v1.StepRequest
-	12, // 22: quarry.v1.Insight.Search:input_type -> quarry.v1.SearchRequest
-	14, // 23: quarry.v1.Insight.Compare:input_type -> quarry.v1.CompareRequest
-	16, // 24: quarry.v1.Insight.Log:input_type -> quarry.v1.LogRequest
-	1,  // 25: quarry.v1.Insight.Builds:output_type -> quarry.v1.BuildsPage
-	4,  // 26: quarry.v1.Insight.Waits:output_type -> quarry.v1.BuildWaits
-	7,  // 27: quarry.v1.Insight.Timeline:output_type -> quarry.v1.BuildTimeline
-	11, // 28: quarry.v1.Insight.Resolve:output_type -> quarry.v1.ResolvedStep
-	13, // 29: quarry.v1.Insight.Search:output_type -> quarry.v1.SearchResult
-	15, // 30: quarry.v1.Insight.Compare:output_type -> quarry.v1.Comparison
-	17, // 31: quarry.v1.Insight.Log:output_type -> quarry.v1.LogPiece
-	25, // [25:32] is the sub-list for method output_type
-	18, // [18:25] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	8,  // 13: quarry.v1.ResolvedStep.rerun:type_name -> quarry.v1.Span
+	24, // 14: quarry.v1.SearchResult.steps:type_name -> quarry.v1.StepLine
+	10, // 15: quarry.v1.CompareRequest.step:type_name -> quarry.v1.StepRequest
+	11, // 16: quarry.v1.Comparison.step:type_name -> quarry.v1.ResolvedStep
+	11, // 17: quarry.v1.Comparison.earlier:type_name -> quarry.v1.ResolvedStep
+	10, // 18: quarry.v1.LogRequest.step:type_name -> quarry.v1.StepRequest
+	0,  // 19: quarry.v1.Insight.Builds:input_type -> quarry.v1.BuildsRequest
+	3,  // 20: quarry.v1.Insight.Waits:input_type -> quarry.v1.WaitsRequest
+	6,  // 21: quarry.v1.Insight.Timeline:input_type -> quarry.v1.TimelineRequest
+	10, // 22: quarry.v1.Insight.Resolve:input_type -> quarry.v1.StepRequest
+	12, // 23: quarry.v1.Insight.Search:input_type -> quarry.v1.SearchRequest
+	14, // 24: quarry.v1.Insight.Compare:input_type -> quarry.v1.CompareRequest
+	16, // 25: quarry.v1.Insight.Log:input_type -> quarry.v1.LogRequest
+	1,  // 26: quarry.v1.Insight.Builds:output_type -> quarry.v1.BuildsPage
+	4,  // 27: quarry.v1.Insight.Waits:output_type -> quarry.v1.BuildWaits
+	7,  // 28: quarry.v1.Insight.Timeline:output_type -> quarry.v1.BuildTimeline
+	11, // 29: quarry.v1.Insight.Resolve:output_type -> quarry.v1.ResolvedStep
+	13, // 30: quarry.v1.Insight.Search:output_type -> quarry.v1.SearchResult
+	15, // 31: quarry.v1.Insight.Compare:output_type -> quarry.v1.Comparison
+	17, // 32: quarry.v1.Insight.Log:output_type -> quarry.v1.LogPiece
+	26, // [26:33] is the sub-list for method output_type
+	19, // [19:26] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_insight_proto_init() }

@@ -154,3 +154,12 @@ func TestBuildsAreListedNewestFirst(t *testing.T) {
 	}
 	w.Quarry("builds", "--state=done").Expect(t, 2, "succeeded")
 }
+
+func TestWhyBlamesOnlyWhatAFailedRunLookedAt(t *testing.T) {
+	w := onShared(t)
+	w.Shell("mkdir -p src/late; echo bad >src/late/config")
+	file := w.WriteRecipe("build.json", inCheckout("/home/ada/p", `grep good ../late/config >copy`))
+	failed := w.BuildFails("step_failed", file).ID
+	w.Shell("echo new >src/late/unrelated; echo good >src/late/config")
+	equal(t, "the reason", whyAgain(t, w, w.Build(file).ID, "only", "--against", failed), "differs\nobservation /home/ada/p/late/config changed looked at it")
+}

@@ -72,6 +72,7 @@ async function updatePage() {
   } catch (error) {
     if (error.status === 404) location.reload();
     else if (!failed) throw error;
+    else document.getElementById('error').textContent = error.message;
   }
   return interval();
 }

@@ -53,7 +53,7 @@ func Compare(ctx context.Context, store content.Store, before, after *wire.Resol
 	if err != nil {
 		return nil, err
 	}
-	record, err := observations(ctx, store, wire.ToRef(before.GetEntry().GetObserved()))
+	record, err := observations(ctx, store, before)
 	if err != nil {
 		return nil, err
 	}
@@ -87,7 +87,12 @@ func asSeen(workspace *step.Workspace, inTree string) string {
 	return inTree
 }
 
-func observations(ctx context.Context, store content.Store, ref content.Ref) (record *observe.Record, err error) {
+// observations returns what a workspace step looked at, whether it succeeded or failed, or nil.
+func observations(ctx context.Context, store content.Store, run *wire.ResolvedStep) (record *observe.Record, err error) {
+	if encoded := run.GetFailure().GetObserved(); len(encoded) > 0 {
+		return observe.Decode(encoded)
+	}
+	ref := wire.ToRef(run.GetEntry().GetObserved())
 	if ref == (content.Ref{}) {
 		return nil, nil
 	}
