@@ -56,7 +56,7 @@ func (l *Ledger) view() succession.View {
 		if !peer.State.Votes() {
 			continue
 		}
-		if view.Voters++; peer.Up || peer.Name == l.name {
+		if view.Voters++; peer.Up && !peer.Stuck || peer.Name == l.name {
 			roundTrips = append(roundTrips, peer.RoundTrip)
 		}
 		if peer.Fitness != nil {

@@ -122,7 +122,7 @@ func (e environment) Suspect() { signal(e.ledger.suspect) }
 func Open(config Config, observer Observer) (*Ledger, error) {
 	l := &Ledger{name: config.Name, reach: config.Reach, meter: commit.NewMeter(), roster: config.Roster, inbox: newInbox(), suspect: make(chan struct{}, 1)}
 	l.leader.Store(&knownLeader{replaced: make(chan struct{})})
-	l.transport = transport.New(transport.Config{Name: config.Name, Roster: config.Roster, Credential: config.Credential, Post: l.inbox.post})
+	l.transport = transport.New(transport.Config{Name: config.Name, Roster: config.Roster, Credential: config.Credential, Post: l.inbox.post, Receive: l.inbox.receive})
 	l.host = provenance.OpenHost(config.Credential, config.Dir)
 	l.problems.Store(new(map[string]string))
 	var err error

@@ -878,7 +878,7 @@ type PeerStanding struct {
 	Synced        bool                   `protobuf:"varint,8,opt,name=synced,proto3" json:"synced,omitempty"`
 	Joined        bool                   `protobuf:"varint,9,opt,name=joined,proto3" json:"joined,omitempty"`    // it takes part in Raft
 	Doubted       bool                   `protobuf:"varint,10,opt,name=doubted,proto3" json:"doubted,omitempty"` // its disk shows signs of having forgotten, and it has not caught up
-	Led           bool                   `protobuf:"varint,11,opt,name=led,proto3" json:"led,omitempty"`         // it follows a leader, or leads a majority that has joined
+	Led           bool                   `protobuf:"varint,11,opt,name=led,proto3" json:"led,omitempty"`         // it follows a leader, or leads a majority that is synced
 	Admits        uint64                 `protobuf:"fixed64,13,opt,name=admits,proto3" json:"admits,omitempty"`  // from a leader: the receiver's incarnation, once the others have committed an entry without it
 	Seen          *LogPosition           `protobuf:"bytes,14,opt,name=seen,proto3" json:"seen,omitempty"`        // the progress that the receiver reported before it last restarted
 	Problem       string                 `protobuf:"bytes,15,opt,name=problem,proto3" json:"problem,omitempty"`  // for status
@@ -1168,11 +1168,14 @@ func (x *CheckpointFile) GetSize() int64 {
 }
 
 type CheckpointChunk struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	File          uint32                 `protobuf:"varint,2,opt,name=file,proto3" json:"file,omitempty"`
-	Offset        int64                  `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
-	Data          []byte                 `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Id     uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	File   uint32                 `protobuf:"varint,2,opt,name=file,proto3" json:"file,omitempty"`
+	Offset int64                  `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	Data   []byte                 `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	// The next two are in a want.
+	Size          int64 `protobuf:"varint,5,opt,name=size,proto3" json:"size,omitempty"`       // the most bytes to send
+	Refused       bool  `protobuf:"varint,6,opt,name=refused,proto3" json:"refused,omitempty"` // the whole checkpoint has arrived, and is of no use
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1233,6 +1236,20 @@ func (x *CheckpointChunk) GetData() []byte {
 		return x.Data
 	}
 	return nil
+}
+
+func (x *CheckpointChunk) GetSize() int64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *CheckpointChunk) GetRefused() bool {
+	if x != nil {
+		return x.Refused
+	}
+	return false
 }
 
 var File_ledger_proto protoreflect.FileDescriptor
@@ -1329,12 +1346,14 @@ const file_ledger_proto_rawDesc = "" +
 	"\x05files\x18\x03 \x03(\v2\x19.quarry.v1.CheckpointFileR\x05files\"8\n" +
 	"\x0eCheckpointFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x03R\x04size\"a\n" +
+	"\x04size\x18\x02 \x01(\x03R\x04size\"\x8f\x01\n" +
 	"\x0fCheckpointChunk\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\rR\x04file\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x03R\x06offset\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data2K\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\x12\x12\n" +
+	"\x04size\x18\x05 \x01(\x03R\x04size\x12\x18\n" +
+	"\arefused\x18\x06 \x01(\bR\arefused2K\n" +
 	"\x06Ledger\x12A\n" +
 	"\aDeliver\x12\x18.quarry.v1.LedgerMessage\x1a\x1a.quarry.v1.DeliverResponse(\x012C\n" +
 	"\aWitness\x128\n" +

@@ -19,6 +19,7 @@ type Network struct {
 	mu      sync.Mutex
 	changed *sync.Cond
 	cut     map[[2]string]bool
+	narrow  map[[2]string]bool
 	rates   map[string]int       // bytes a second, by receiver
 	free    map[string]time.Time // when each receiver's link has carried what it was given
 }
@@ -28,7 +29,7 @@ func UpOnNetwork(t testing.TB, flags ...string) (*Cluster, *Network) {
 	t.Helper()
 	c := Up(t, flags...)
 	c.up.Terminate().Expect(t, 0)
-	n := &Network{cut: map[[2]string]bool{}, rates: map[string]int{}, free: map[string]time.Time{}}
+	n := &Network{cut: map[[2]string]bool{}, narrow: map[[2]string]bool{}, rates: map[string]int{}, free: map[string]time.Time{}}
 	n.changed = sync.NewCond(&n.mu)
 	t.Cleanup(n.Heal)
 	n.reroute(t, Client, c.Config())
@@ -96,7 +97,7 @@ func (n *Network) carry(from, to string, source, sink net.Conn) {
 // pass waits for as long as a link is cut, and then for the bytes to cross it.
 func (n *Network) pass(from, to string, bytes int) {
 	n.mu.Lock()
-	for n.cut[[2]string{from, to}] {
+	for link := [2]string{from, to}; n.cut[link] || n.narrow[link] && bytes > smallPacket; {
 		n.changed.Wait()
 	}
 	wait := max(time.Until(n.free[to]), 0)
@@ -117,6 +118,17 @@ func (n *Network) Cut(name string, others ...string) {
 	}
 }
 
+const smallPacket = 1400
+
+// Narrow stops each connection from one node to others at its first large packet.
+func (n *Network) Narrow(name string, others ...string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, other := range others {
+		n.narrow[[2]string{name, other}] = true
+	}
+}
+
 // Throttle limits what a node receives.
 func (n *Network) Throttle(name string, bytesPerSecond int) {
 	n.mu.Lock()
@@ -129,6 +141,7 @@ func (n *Network) Heal() {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	clear(n.cut)
+	clear(n.narrow)
 	clear(n.rates)
 	n.changed.Broadcast()
 }

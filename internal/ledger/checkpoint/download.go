@@ -12,10 +12,21 @@ type Download struct {
 	Disk *disk.Disk
 	Send func(to uint64, message *wire.LedgerMessage)
 
-	sink  *Sink
-	from  uint64
-	moved bool // a chunk has arrived since the offer was last repeated
+	sink     *Sink
+	from, id uint64 // the leader, and its offer
+	size     int64  // of the chunk to ask for
+	// The offer is repeated at intervals, which serve as a clock.
+	waited, patience int
 }
+
+// A chunk that is asked for again may only be late, and both copies then fill the link. So the size
+// of chunks follows what arrives in an interval, and each repeat waits twice as long as the last.
+const (
+	leastChunkBytes = 4 << 10
+	firstChunkBytes = 64 << 10
+	leastPatience   = 2
+	mostPatience    = 32
+)
 
 // Accept begins to fetch what a leader offers. A repeated offer makes up for a lost chunk.
 func (d *Download) Accept(from uint64, offer *wire.CheckpointOffer) {
@@ -28,20 +39,29 @@ func (d *Download) Accept(from uint64, offer *wire.CheckpointOffer) {
 			return
 		}
 		slog.Info("fetching the ledger from the leader", "files", len(offer.GetFiles()))
-		d.sink, d.from, d.moved = sink, from, false
+		d.sink, d.from, d.id, d.size, d.patience = sink, from, offer.GetId(), firstChunkBytes, leastPatience
 		d.ask()
-	case d.moved:
-		d.moved = false
+	case d.waited+1 < d.patience:
+		d.waited++
 	default:
+		d.size, d.patience = max(d.size/2, leastChunkBytes), min(2*d.patience, mostPatience)
 		d.ask()
 	}
 }
 
 func (d *Download) ask() {
 	if want := d.sink.Want(); want != nil {
-		d.Send(d.from, &wire.LedgerMessage{Kind: &wire.LedgerMessage_Want{Want: want}})
+		want.Size, d.waited = d.size, 0
+		d.send(want)
 	}
 }
+
+func (d *Download) send(want *wire.CheckpointChunk) {
+	d.Send(d.from, &wire.LedgerMessage{Kind: &wire.LedgerMessage_Want{Want: want}})
+}
+
+// Refuse has the leader withdraw the checkpoint that Take last gave.
+func (d *Download) Refuse() { d.send(&wire.CheckpointChunk{Id: d.id, Refused: true}) }
 
 // Receive takes a chunk, and asks for the next.
 func (d *Download) Receive(chunk *wire.CheckpointChunk) {
@@ -53,7 +73,10 @@ func (d *Download) Receive(chunk *wire.CheckpointChunk) {
 		d.Drop()
 		return
 	}
-	d.moved = true
+	if d.waited == 0 && d.patience == leastPatience && int64(len(chunk.GetData())) == d.size {
+		d.size = min(2*d.size, chunkBytes)
+	}
+	d.patience = leastPatience
 	d.ask()
 }
 

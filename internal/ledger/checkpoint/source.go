@@ -17,17 +17,15 @@ const (
 	outgoingDir = "outgoing"
 	incomingDir = "incoming"
 	chunkBytes  = 2 << 20
-	// A receiver that asks for the end this often cannot open what it gets.
-	maxCopies = 4
 )
 
 // A Source is a checkpoint that is on offer.
 type Source struct {
 	Offer *wire.CheckpointOffer
 
-	disk   *disk.Disk
-	dir    string
-	copies int
+	disk    *disk.Disk
+	dir     string
+	checked int // how many of the files have been read through
 }
 
 func dirOf(d *disk.Disk, parent string, id uint64) string {
@@ -68,24 +66,29 @@ func (s *Source) take() error {
 
 // Read returns the chunk that a Sink wants. After an error the Source is of no more use.
 func (s *Source) Read(want *wire.CheckpointChunk) (*wire.CheckpointChunk, error) {
+	if want.GetRefused() {
+		return nil, errors.New("the follower cannot use it")
+	}
 	files := s.Offer.GetFiles()
 	if int(want.GetFile()) >= len(files) || want.GetOffset() < 0 || want.GetOffset() > files[want.GetFile()].GetSize() {
 		return nil, fmt.Errorf("the checkpoint has no byte %d in file %d", want.GetOffset(), want.GetFile())
 	}
-	if int(want.GetFile()) == len(files)-1 {
-		if s.copies++; s.copies > maxCopies {
-			return nil, errors.New("the checkpoint was copied several times, to no effect")
-		}
-	}
 	offered := files[want.GetFile()]
+	path := s.disk.FS().PathJoin(s.dir, offered.GetName())
+	if int(want.GetFile()) >= s.checked { // or rot here would spread to the follower
+		if err := s.disk.CheckShared(path); err != nil {
+			return nil, err
+		}
+		s.checked = int(want.GetFile()) + 1
+	}
 	chunk := &wire.CheckpointChunk{
 		Id: want.GetId(), File: want.GetFile(), Offset: want.GetOffset(),
-		Data: make([]byte, min(chunkBytes, offered.GetSize()-want.GetOffset())),
+		Data: make([]byte, min(chunkBytes, max(want.GetSize(), 1), offered.GetSize()-want.GetOffset())),
 	}
 	if len(chunk.Data) == 0 {
 		return chunk, nil
 	}
-	file, err := s.disk.FS().Open(s.disk.FS().PathJoin(s.dir, offered.GetName()))
+	file, err := s.disk.FS().Open(path)
 	if err != nil {
 		return nil, err
 	}

@@ -72,6 +72,7 @@ func Key(prefix byte, name string) []byte { return append([]byte{prefix}, name..
 type Disk struct {
 	fs        vfs.FS
 	dir       string
+	live      string // the database's own directory
 	lock      io.Closer
 	batches   uint64 // committed since the database was created
 	synced    uint64 // of those
@@ -94,7 +95,11 @@ func Lock(fs vfs.FS, dir string) (*Disk, error) {
 	if err != nil {
 		return nil, fmt.Errorf("locking %s: %w", dir, err)
 	}
-	return &Disk{fs: fs, dir: dir, lock: lock}, nil
+	d := &Disk{fs: fs, dir: dir, live: fs.PathJoin(dir, liveDir), lock: lock}
+	if err := d.finishReplacing(); err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return d, nil
 }
 
 // FS returns the file system.
@@ -138,7 +143,7 @@ func (d *Disk) Openings() uint64 { return d.openings.Load() }
 
 func (d *Disk) openPebble() (db *pebble.DB, err error) {
 	defer recoverInto(&err)
-	return pebble.Open(d.Path(liveDir), d.options())
+	return pebble.Open(d.live, d.options())
 }
 
 // recoverInto turns Pebble's panics, which is how it reports a failed write, into an error.
@@ -231,31 +236,6 @@ func commit(writes *pebble.Batch, sync bool) (err error) {
 	return writes.Commit(&pebble.WriteOptions{Sync: sync})
 }
 
-// Checkpoint writes a copy of the database, mostly hard links, to a new directory.
-func (d *Disk) Checkpoint(path string) (err error) {
-	defer recoverInto(&err)
-	if err := d.db.Checkpoint(path, pebble.WithFlushedWAL()); err != nil {
-		return err
-	}
-	if err := d.createWatermark(path); err != nil {
-		return err
-	}
-	// Nothing else reads the write-ahead log, so rot in it would spoil every later checkpoint too.
-	_, err = d.db.AsyncFlush()
-	return err
-}
-
-// Replace closes the database, sets it aside, and puts a checkpoint in its place. Open comes next.
-func (d *Disk) Replace(checkpoint string) error {
-	if err := d.SetAside(); err != nil {
-		return err
-	}
-	if err := d.fs.Rename(checkpoint, d.Path(liveDir)); err != nil {
-		return err
-	}
-	return SyncDir(d.fs, d.dir)
-}
-
 // DropAside deletes the database that was last set aside.
 func (d *Disk) DropAside() error { return d.fs.RemoveAll(d.Path(damagedDir)) }
 
@@ -273,7 +253,7 @@ func (d *Disk) SetAside() error {
 	if err := d.fs.RemoveAll(d.Path(damagedDir)); err != nil {
 		return err
 	}
-	if err := d.fs.Rename(d.Path(liveDir), d.Path(damagedDir)); err != nil {
+	if err := d.fs.Rename(d.live, d.Path(damagedDir)); err != nil {
 		return err
 	}
 	return SyncDir(d.fs, d.dir)

@@ -118,3 +118,20 @@ func TestFullDiskDuringOpenIsNotDamage(t *testing.T) {
 		}
 	}
 }
+
+// A process that is killed as it opens the database leaves nothing for the next to replay.
+func TestCheckpointOfADatabaseThatHadNothingToReplayIsWhole(t *testing.T) {
+	memory := vfs.NewMem()
+	d := open(t, memory)
+	must(t, errors.Join(write(d, "kept"), d.db.Flush(), d.closePebble()))
+	names, err := memory.List(d.live)
+	must(t, err)
+	for _, name := range names {
+		if filepath.Ext(name) == ".log" {
+			must(t, memory.Remove(memory.PathJoin(d.live, name)))
+		}
+	}
+	must(t, reopen(t, d))
+	must(t, d.Checkpoint("/copy"))
+	must(t, d.Examine("/copy", func(*Disk) error { return nil }))
+}

@@ -88,7 +88,7 @@ func Create(files vfs.FS, dir string, fill func(*Disk) error) (err error) {
 	if err := errors.Join(err, d.Close()); err != nil {
 		return err
 	}
-	if err := files.Rename(d.Path(liveDir), files.PathJoin(dir, liveDir)); err != nil {
+	if err := files.Rename(d.live, files.PathJoin(dir, liveDir)); err != nil {
 		return err
 	}
 	return SyncDir(files, dir)

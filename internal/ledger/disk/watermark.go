@@ -34,12 +34,12 @@ func (d *Disk) createWatermark(dir string) error {
 
 // openWatermark checks a database that Pebble has just opened, and has thereby made durable.
 func (d *Disk) openWatermark(version uint64) (err error) {
-	path := d.fs.PathJoin(d.Path(liveDir), watermarkFile)
+	path := d.fs.PathJoin(d.live, watermarkFile)
 	if _, err := d.fs.Stat(path); errors.Is(err, fs.ErrNotExist) {
 		if version >= watermarkVersion {
 			return d.Damaged(err)
 		}
-		if err := d.createWatermark(d.Path(liveDir)); err != nil {
+		if err := d.createWatermark(d.live); err != nil {
 			return err
 		}
 	}

@@ -106,7 +106,7 @@ func Open(files vfs.FS, dir string, machine Machine) (*Record, error) {
 	case r.held.Doubt == Foreign && r.held.Former == machine.Cluster(): // it was started with the wrong file once
 		r.held.Doubt, r.held.Former = Copied, ""
 	case r.held.Cluster != machine.Cluster():
-		r.held.Doubt, r.held.Former = Foreign, r.held.Cluster
+		r.held.Doubt, r.held.Former, r.held.HighWater = Foreign, r.held.Cluster, HighWater{} // that was the other cluster's word
 	case r.held.Doubt == None && differ(r.held.Identity, machine.Identify(path)):
 		r.held.Doubt = Copied
 	default:

@@ -2,6 +2,7 @@ package rejoin
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -247,8 +248,14 @@ func epochAfter(term, random uint64) uint64 {
 func (g *Gate) Overrule(v View) error {
 	heard := g.highWater
 	g.highWater = provenance.HighWater{}
-	term, last, sound := g.gather(v)
+	term, _, sound := g.gather(v)
+	_, last, _ := g.gather(v.among(func(p Peer) bool { return p.inTouch() && p.Votes }))
 	g.highWater = heard
+	longest := last
+	if v.Votes {
+		longest = last.Max(v.Last)
+	}
+	keeper := slices.IndexFunc(v.Peers, func(p Peer) bool { return p.inTouch() && !p.Votes && longest.Before(p.last()) })
 	switch {
 	case v.HasLeader:
 		return nil
@@ -258,6 +265,9 @@ func (g *Gate) Overrule(v View) error {
 		return errors.New("it holds a backup, and another scheduler holds the ledger: empty its directory")
 	case !v.most(true, Peer.inTouch):
 		return errors.New("it reaches no majority of the schedulers: start more of them, if need be with empty directories")
+	case keeper >= 0:
+		return fmt.Errorf("%s has the longest ledger, and no vote: stop it and a voter, copy its directory over that voter's, and start both; "+
+			"or leave it stopped, to give up what only it has", v.Peers[keeper].Name)
 	}
 	g.overruled = g.nextEpoch(max(term, heard.Term))
 	slog.Warn("an operator has overruled the wait", "longest_log", last.Max(v.Last).Index, "witnessed", heard.Index, "silent", g.Silent(v))
@@ -269,6 +279,12 @@ func (g *Gate) Overrule(v View) error {
 func (p Peer) last() raftlog.Position { return raftlog.PositionOf(p.Answer.GetLast()) }
 
 func (p Peer) inTouch() bool { return p.Heard && p.Answer != nil }
+
+// among returns the view without the peers that fail a test.
+func (v View) among(test func(Peer) bool) View {
+	v.Peers = slices.DeleteFunc(slices.Clone(v.Peers), func(p Peer) bool { return !test(p) })
+	return v
+}
 
 func (v View) allAnswered() bool {
 	return !slices.ContainsFunc(v.Peers, func(p Peer) bool { return !p.inTouch() })

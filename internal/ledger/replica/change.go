@@ -7,6 +7,8 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/ledger/commit"
 	"github.com/quarrylabs/quarry/internal/ledger/election"
+	"github.com/quarrylabs/quarry/internal/ledger/group"
+	"github.com/quarrylabs/quarry/internal/ledger/raftnode"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -28,6 +30,8 @@ type Changes struct {
 // A progress lasts for one term.
 type progress struct {
 	proposed   uint64 // the last revision that this leader proposed
+	asking     bool   // the voters, whether they are still there
+	asked      raftnode.Tick
 	confirming bool
 	confirmed  *wire.MemberList // to be put in force at the end of the flush
 	spare      string           // a cache node that answers, and could be a witness
@@ -40,7 +44,7 @@ func (c *Changes) noteAnswer(cache string) {
 }
 
 var (
-	// ErrChanging means that an earlier change has yet to settle, or that the lead is being handed over.
+	// ErrChanging means that an earlier change has yet to settle, that the lead is being handed over, or that the voters have yet to answer.
 	ErrChanging = errors.New("another change of members is under way")
 	// ErrUnsafe refuses a list most of whose voters or witnesses are not ready.
 	ErrUnsafe = errors.New("the cluster would be left without a majority")
@@ -69,10 +73,23 @@ func (c *Changes) Propose(next cluster.Members) error {
 	case !c.group.In(next):
 		c.election.HandOver()
 		return ErrChanging
+	case len(next.Voters()) != len(c.group.Members.Voters()) && !c.mostAnswer(next):
+		return ErrChanging
 	}
-	c.proposed = next.Revision
+	c.proposed, c.asking = next.Revision, false
 	c.lead.Propose(c.lead.term, Encode(&wire.Fact{Kind: &wire.Fact_MembersChanged{MembersChanged: wire.FromMembers(next)}}))
 	return nil
+}
+
+// mostAnswer reports whether most of a list's voters have answered a question that its proposal raised. One that was heard lately may be gone.
+func (c *Changes) mostAnswer(next cluster.Members) bool {
+	g := c.group
+	if !c.asking || g.Now-c.asked > group.Silence {
+		c.asking, c.asked = true, g.Now
+		g.Question++
+		g.OweStandings()
+	}
+	return g.Most(next, func(p *group.Peer) bool { return g.Fit(p) && p.Standing.GetAnswer() == g.Question })
 }
 
 func (c *Changes) tick() {

@@ -46,6 +46,10 @@ func (n *node) offer(edit func(*cluster.Members) error) error {
 	if err == nil {
 		n.input(func(r *replica.Replica) { err = r.Changes.Propose(next) })
 	}
+	if errors.Is(err, replica.ErrChanging) && len(next.Voters()) != len(n.replica.Members().Voters()) {
+		n.settle() // for the voters' answers
+		n.input(func(r *replica.Replica) { err = r.Changes.Propose(next) })
+	}
 	return err
 }
 

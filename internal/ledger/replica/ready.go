@@ -1,8 +1,13 @@
 package replica
 
 import (
+	"errors"
+	"log/slog"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/quarrylabs/quarry/internal/ledger/disk"
 )
 
 // advance does all that Raft asks for. Afterwards its log is on disk, and all that is committed is applied.
@@ -82,7 +87,14 @@ func (r *Replica) apply(entries []*raftpb.Entry) error {
 // installDownload swaps in a checkpoint that has arrived whole.
 func (r *Replica) installDownload() {
 	dir, last, from := r.catchUp.take()
-	if dir == "" || r.store.Fail(r.store.Install(dir, last, r.load)) {
+	if dir == "" {
+		return
+	}
+	if err := r.store.Install(dir, last, r.load); errors.Is(err, disk.ErrBadCheckpoint) {
+		slog.Warn("asking the leader for another checkpoint", "error", err)
+		r.catchUp.download.Refuse()
+		return
+	} else if r.store.Fail(err) {
 		return
 	}
 	r.shield.forkedIn = 0

@@ -40,7 +40,7 @@ func (r *Replica) standing() *wire.PeerStanding {
 	g, term, origin := r.group, r.node.Term(), r.store.Origin
 	leads, led := r.node.Leader() == g.ID, false
 	if leads {
-		led = g.Most(g.Members, func(p *group.Peer) bool { return g.Hears(p) && p.Standing.GetJoined() })
+		led = g.Most(g.Members, func(p *group.Peer) bool { return g.Hears(p) && p.Standing.GetSynced() })
 	} else if leader := g.Find(r.node.Leader()); leader != nil {
 		led = leader.Standing.GetLed() || !leader.Standing.GetLeads() // its word may be yet to come
 	}

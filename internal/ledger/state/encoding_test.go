@@ -140,7 +140,8 @@ func TestEntriesAreNotReadWithAnotherStoresPhrases(t *testing.T) {
 	s := sample(t)
 	must(t, s.disk.Checkpoint("/copy"))
 	err := s.EachEntry(func(*step.Entry) error {
-		must(t, s.disk.Replace("/copy"))
+		must(t, s.disk.Examine("/copy", func(*disk.Disk) error { return nil }))
+		must(t, s.disk.Replace())
 		must(t, s.disk.Open())
 		s.hot.clear()
 		if _, err := s.Lookup([]step.ID{ledgertest.Step(1)}); !errors.Is(err, disk.ErrClosed) {

@@ -54,10 +54,14 @@ func Lock(config Config) (*Store, error) {
 
 // Load opens the database, and returns the list of members that it holds.
 func (s *Store) Load() (*wire.MemberList, error) {
-	err := s.Disk.Open()
-	if err == nil {
-		err = s.State.Load()
+	if err := s.Disk.Open(); err != nil {
+		return nil, err
 	}
+	return s.read()
+}
+
+func (s *Store) read() (*wire.MemberList, error) {
+	err := s.State.Load()
 	if err == nil {
 		s.Log, err = raftlog.Load(s.Disk, s.State.Applied())
 	}
@@ -130,21 +134,38 @@ func (s *Store) HasBuilds() (bool, error) {
 }
 
 // Install swaps in a checkpoint whose log ends at last, and has load open it. It keeps what it replaces if that is another history.
+// After disk.ErrBadCheckpoint the store is as it was.
 func (s *Store) Install(dir string, last raftlog.Position, load func() error) error {
-	applied := s.Applied()
-	if err := s.Disk.Replace(dir); err != nil {
+	applied, forked := s.Applied(), false
+	err := s.Disk.Examine(dir, func(d *disk.Disk) error {
+		candidate := &Store{Disk: d, State: state.New(d)}
+		if _, err := candidate.read(); err != nil {
+			return err
+		}
+		if candidate.Log.Last() != last {
+			return fmt.Errorf("it ends at entry %d, not %d", candidate.Log.Last().Index, last.Index)
+		}
+		forked = candidate.Log.Lacks(applied)
+		return nil
+	})
+	if err != nil {
 		return err
 	}
-	if err := load(); err != nil {
+	retire := s.Disk.DropAside
+	if forked { // the alarm comes first, so that no crash hides it
+		evidence, err := s.Forks.note(applied, "this scheduler applied an entry that the leader lacks")
+		if err != nil {
+			return err
+		}
+		retire = func() error { return s.Disk.KeepAside(evidence) }
+	}
+	if err := s.Disk.Replace(); err != nil {
 		return err
 	}
-	if s.Log.Last() != last {
-		return s.Disk.Damaged(fmt.Errorf("a checkpoint ends at entry %d, not %d", s.Log.Last().Index, last.Index))
+	if err := retire(); err != nil {
+		return err
 	}
-	if s.Log.Lacks(applied) {
-		return s.Forks.keep(&forkError{applied, "this scheduler applied an entry that the leader lacks"})
-	}
-	return s.Disk.DropAside()
+	return load()
 }
 
 // Fail records an error, if there is one, after which the store must not be used.

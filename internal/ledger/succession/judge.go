@@ -38,7 +38,7 @@ const (
 // Fitness says how well one scheduler is placed.
 type Fitness struct {
 	Leads    bool
-	Quorum   bool // it hears most voters
+	Quorum   bool // it hears most voters, and its entries get through to them
 	Caches   int  // the cache nodes that answer it
 	Builders int  // those that reach it with no relay
 	Relayed  int  // the builders that reach the leader through it
@@ -66,7 +66,7 @@ type Reason string
 
 // The reasons, gravest first.
 const (
-	NoQuorum   Reason = "it does not hear most schedulers"
+	NoQuorum   Reason = "it does not reach most schedulers"
 	NoCaches   Reason = "it does not reach the cache nodes"
 	NoBuilders Reason = "most builders do not reach it"
 	SlowLink   Reason = "its link is slow, or loses packets"

@@ -3,6 +3,7 @@ package transport
 import (
 	"cmp"
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/ledger/replica"
@@ -20,6 +21,7 @@ type lane struct {
 	path   *rpc.Path
 	queue  chan *wire.LedgerMessage
 	prompt bool
+	opened atomic.Pointer[time.Time] // its latest stream
 }
 
 // send drops the message if the queue is full.
@@ -49,6 +51,7 @@ func (t *Transport) stream(ctx context.Context, l *lane) {
 	if err != nil {
 		return
 	}
+	l.opened.Store(new(time.Now()))
 	pulses := time.NewTicker(pulseInterval)
 	defer pulses.Stop()
 	if !l.prompt {

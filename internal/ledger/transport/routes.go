@@ -42,6 +42,14 @@ func (k *link) hear(message *wire.LedgerMessage) {
 	}
 }
 
+// reopenedFor is how long a bulk connection is suspect after it alone has had to be opened again.
+const reopenedFor = 4 * time.Second
+
+// stuck reports whether entries do not get through to a scheduler. Behind a proxy TCP sees nothing wrong, and the connection only times out.
+func (k *link) stuck() bool {
+	return k.bulk.path.Stuck() || within(&k.bulk.opened, reopenedFor) && !within(&k.prompt.opened, 2*reopenedFor)
+}
+
 // Enforce implements replica.Environment.
 func (t *Transport) Enforce(members cluster.Members) {
 	t.config.Roster.Learn(members)

@@ -39,6 +39,8 @@ type Config struct {
 	Credential trust.Credential
 	// Post queues a call for the replica's goroutine, and reports whether that still runs.
 	Post func(func(*replica.Replica)) bool
+	// Receive is Post for a scheduler's message, which it may drop.
+	Receive func(from uint64, message *wire.LedgerMessage) bool
 }
 
 // A Transport is one scheduler's end. It is safe for concurrent use.
@@ -141,7 +143,7 @@ func (t *Transport) Deliver(stream wire.Ledger_DeliverServer) error {
 			}
 			k.hear(message)
 		}
-		if !t.config.Post(func(r *replica.Replica) { r.Receive(from, message) }) {
+		if !t.config.Receive(from, message) {
 			return status.Error(codes.Unavailable, "the ledger has stopped")
 		}
 	}
@@ -151,6 +153,7 @@ func (t *Transport) Deliver(stream wire.Ledger_DeliverServer) error {
 type Peer struct {
 	cluster.Member
 	Up, Synced bool
+	Stuck      bool // entries do not get through to it
 	Fitness    *wire.Fitness
 	RoundTrip  time.Duration // the network's part
 }
@@ -162,7 +165,7 @@ func (t *Transport) Peers() []Peer {
 	for i, member := range routes.members.Schedulers {
 		peers[i].Member = member
 		if k := routes.byID[member.ID]; k != nil && within(&k.heard, upInterval) {
-			peers[i] = Peer{Member: member, Up: true, Synced: k.synced.Load(), Fitness: k.fitness.Load(), RoundTrip: k.prompt.path.RoundTrip()}
+			peers[i] = Peer{Member: member, Up: true, Synced: k.synced.Load(), Stuck: k.stuck(), Fitness: k.fitness.Load(), RoundTrip: k.prompt.path.RoundTrip()}
 		}
 	}
 	return peers
