@@ -9,6 +9,8 @@ gRPC closes such a connection after about 10 s, so a close counts as death only 
 
 A link that drops only the builder's large packets also acknowledges the probes. But that builder is awake. When its own message has gone unacknowledged for 3.5 s, it resets the connection, which takes one small packet.
 
+**What failed.** At first that builder then kept its step for good. A handshake fits in small packets, and so did the hello once it had no reports, so it came back every few seconds. The hello is now padded too.
+
 **Test.** `TestABuilderWhoseMachineAnswersKeepsTheStepsThatItHas`. The probes and the reset have no test in the project.
 
 **Cost.** A stopped builder holds its steps for 40 s in place of 4, and so does one that is killed after 6 s of that, or cut off behind a proxy that acknowledges for it.

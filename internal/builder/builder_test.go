@@ -192,7 +192,7 @@ func TestWorkOutlivesAStream(t *testing.T) {
 	f.lease(2, ": >out")
 	f.report()
 	close(f.stream.hangUp)
-	if first := f.accept(); len(first.GetRunning()) != 2 || len(first.GetReports()) > 0 || f.report().GetSuccess() == nil {
+	if first := f.accept(); len(first.GetRunning()) != 2 || len(first.GetReports()) > 0 || len(first.GetPadding()) < wire.PacketBytes || f.report().GetSuccess() == nil {
 		t.Fatalf("restated %v", first)
 	}
 	f.await(func(m *wire.BuilderMessage) bool { return m.GetState().GetExecutions() == 2 })

@@ -143,7 +143,8 @@ func (b *builder) speak(ctx context.Context, stream wire.Dispatch_WorkClient, ow
 	defer ticker.Stop()
 	var traffic trafficMeter
 	traffic.sample()
-	for due, padding := true, int32(0); ; {
+	// The first message is padded, or a builder that can send only small ones would keep its steps by calling again and again.
+	for due, padding := true, int32(wire.PacketBytes); ; {
 		var message *wire.BuilderMessage
 		b.update(func() { // which signals any news that is left over
 			if due || b.table.HasNews() || len(b.excerpts) > 0 {

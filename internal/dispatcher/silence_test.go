@@ -118,12 +118,18 @@ func TestABuilderWhoseMachineAnswersKeepsTheStepsThatItHas(t *testing.T) {
 	}{
 		"it stays silent": {func(*farm, *builder) {}, 35 * time.Second},
 		"it is killed":    {func(f *farm, b *builder) { f.Fleet.Disconnect(b.connection) }, tick},
+		"it resets its connection, and calls again": {func(f *farm, b *builder) {
+			f.Fleet.Calling = func(string) bool { return true }
+			f.Fleet.Severed(b.connection)
+			f.Fleet.Disconnect(b.connection)
+		}, tick},
 		"it is cut off": {func(f *farm, b *builder) {
 			f.starve(b, time.Second, false)
 			f.Fleet.Probed(b.connection, false)
 		}, tick},
 		"its connection times out": {func(f *farm, b *builder) {
 			f.starve(b, 5*time.Second, true)
+			f.Fleet.Severed(b.connection)
 			f.Fleet.Disconnect(b.connection)
 		}, 30 * time.Second},
 	} {

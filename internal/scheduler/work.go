@@ -62,15 +62,15 @@ func (s *scheduler) Work(stream wire.Dispatch_WorkServer) error {
 			acknowledged = acknowledged && !s.builders.usesRelay(name) // or else it was the relay's machine
 			t.post(func() { t.leader.Dispatcher.Fleet.Probed(connection, acknowledged) })
 		})
+		if rpc.IsClosed(ctx) {
+			t.post(func() { t.leader.Dispatcher.Fleet.Severed(connection) })
+		}
 		return status.Error(codes.Unavailable, "the leader gave up on this stream")
 	})
 }
 
-// A probe fills packets of any usual size, since a link may drop only large ones. A stopped process's socket has room for a dozen.
-const (
-	probeBytes    = 9000
-	probeInterval = 500 * time.Millisecond
-)
+// probeInterval leaves a stopped process's socket with room for the probes of several seconds.
+const probeInterval = 500 * time.Millisecond
 
 // probeWhileQuiet tells whether a builder's machine acknowledges packets, whenever the timer says that the builder is silent, until ctx ends.
 func (b *builderStream) probeWhileQuiet(ctx context.Context, quiet *time.Timer, tell func(acknowledged bool)) {
@@ -80,10 +80,10 @@ func (b *builderStream) probeWhileQuiet(ctx context.Context, quiet *time.Timer, 
 		}
 		quiet.Reset(probeInterval)
 		before, _ := rpc.Acknowledged(ctx)
-		b.Send(&wire.LeaderMessage{Padding: make([]byte, probeBytes)})
+		b.Send(&wire.LeaderMessage{Padding: make([]byte, wire.PacketBytes)})
 		if sleep(ctx, probeInterval) == nil {
 			after, full := rpc.Acknowledged(ctx)
-			tell(full || after >= before+probeBytes)
+			tell(full || after >= before+wire.PacketBytes)
 		}
 	}
 }

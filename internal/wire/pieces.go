@@ -7,6 +7,9 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
+// PacketBytes fill a packet of any usual size. A link may drop only such packets.
+const PacketBytes = 9000
+
 const (
 	// pieceBytes take half a second on a link of 256 kbit/s.
 	pieceBytes = 16 << 10

@@ -86,7 +86,7 @@ type BuilderMessage struct {
 	Storing     []*LeaseName  `protobuf:"bytes,4,rep,name=storing,proto3" json:"storing,omitempty"`
 	Received    *LeaseName    `protobuf:"bytes,5,opt,name=received,proto3" json:"received,omitempty"`        // the latest lease that this process has
 	Reconnected bool          `protobuf:"varint,6,opt,name=reconnected,proto3" json:"reconnected,omitempty"` // in the first only: this process has had a stream before, so a lease that it lacks never arrived
-	Padding     []byte        `protobuf:"bytes,7,opt,name=padding,proto3" json:"padding,omitempty"`          // as much as was asked for
+	Padding     []byte        `protobuf:"bytes,7,opt,name=padding,proto3" json:"padding,omitempty"`          // as much as was asked for, or in the first enough to fill whole packets
 	Logs        []*LogExcerpt `protobuf:"bytes,70,rep,name=logs,proto3" json:"logs,omitempty"`               // one for each that was asked for
 	// The serials of prefetches that have ended, whether done, failed or dropped. Sent at once.
 	Prefetched    []uint64 `protobuf:"varint,80,rep,packed,name=prefetched,proto3" json:"prefetched,omitempty"`

@@ -139,7 +139,7 @@ func (f *Fleet[B, P]) Conclude(b *Builder[B, P], message *wire.BuilderMessage) {
 // Disconnect tells of a stream's end.
 func (f *Fleet[B, P]) Disconnect(connection Connection) {
 	if b := f.connections[connection]; b != nil {
-		if f.hangUp(b); !b.starved {
+		if f.hangUp(b); !b.starved && f.now-b.heard < stuckSilence {
 			b.heard = f.now
 		}
 	}

@@ -74,7 +74,7 @@ func (f *Fleet[B, P]) CacheDown() bool { return f.cacheDown }
 
 func (f *Fleet[B, P]) hearHealth(b *Builder[B, P], message *wire.BuilderMessage) {
 	state := message.GetState()
-	if b.health.traffic = state.GetTraffic(); len(message.GetPadding()) > 0 {
+	if b.health.traffic = state.GetTraffic(); len(message.GetPadding()) >= leastPadding {
 		f.hearPadding(b, len(message.GetPadding()))
 	}
 	if b.health.cutOff, b.health.slowUploads = state.GetCutOff(), state.GetSlowUploads(); b.health.impairment != state.GetImpairment() {

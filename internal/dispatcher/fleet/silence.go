@@ -23,6 +23,8 @@ const (
 	// reconnectWithin is how long its steps wait for a builder whose stream broke. One that is still Calling has only hung up
 	// on a leader that was too busy to speak, and is as good as silent.
 	reconnectWithin = 500 * time.Millisecond
+	// After a silence of stuckSilence, a broken stream earns no more time.
+	stuckSilence = 3 * time.Second
 
 	// A builder is starved if its machine acknowledges probes while it is silent. It then keeps the steps that it has for starvedSilence.
 	starvedSilence = 40 * time.Second
@@ -67,6 +69,13 @@ func (f *Fleet[B, P]) Probed(connection Connection, acknowledged bool) {
 	default:
 		b.lostProbes++
 		b.starved = b.starved && b.lostProbes < lostProbes
+	}
+}
+
+// Severed says, before Disconnect, that the connection under a stream has ended too.
+func (f *Fleet[B, P]) Severed(connection Connection) {
+	if b := f.connections[connection]; b != nil && f.now-b.heard < earliestTimeout {
+		b.starved = false
 	}
 }
 
