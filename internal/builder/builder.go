@@ -143,6 +143,7 @@ func (b *builder) noteImage(watcher *image.Watcher) (changed <-chan struct{}) {
 	digest, problem := step.StampImage(system), watcher.Problem()
 	b.update(func() {
 		b.table.SetImageProblem(problem)
+		b.table.SetLastChange(watcher.LastChange())
 		var current []byte
 		if settled {
 			current = digest[:]
