@@ -19,12 +19,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc"
-
 	"github.com/quarrylabs/quarry/internal/cache/quorum"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
+	"github.com/quarrylabs/quarry/internal/rpc"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -54,7 +53,9 @@ type node struct {
 	wire.CacheClient
 	name       string
 	named      atomic.Pointer[namedPeriod] // in its last receipt
-	connection *grpc.ClientConn
+	connection *rpc.Path
+	made       time.Time
+	pulse      pulse
 	suspect    atomic.Bool  // its last request was late, or failed
 	abandoned  atomic.Int64 // the weight of its requests that nobody waits for any more
 	paces      [quorum.Find + 1]pace

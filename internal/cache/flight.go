@@ -38,6 +38,7 @@ type flight struct {
 	node   *node
 	goal   quorum.Goal
 	retry  bool // the round's last request to node failed
+	timely bool // the round had not yet lost patience when it began
 	weight int64
 	cancel context.CancelFunc
 	ended  context.Context
@@ -47,15 +48,13 @@ type flight struct {
 	grace   time.Duration // before it can be overdue
 	start   time.Time
 	movedAt atomic.Int64  // since start
-	sent    atomic.Int64  // bytes of a stream
 	longest time.Duration // of a stream's past silences
 }
 
 // moved notes that a stream has sent more bytes.
-func (f *flight) moved(bytes int) {
+func (f *flight) moved() {
 	now := time.Now()
 	f.longest = max(f.longest, f.silence(now))
-	f.sent.Add(int64(bytes))
 	f.movedAt.Store(int64(now.Sub(f.start)))
 	f.pace.moved(now)
 }

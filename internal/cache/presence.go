@@ -15,8 +15,8 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// censusTime is how long Census waits for a node.
-const censusTime = time.Second
+// censusTime is the lull after which Census does without a node.
+const censusTime = 2 * time.Second
 
 // Sizes implements content.Store.
 func (c *Client) Sizes(ctx context.Context, digests []content.Digest) ([]int64, error) {
@@ -119,17 +119,29 @@ func (c *Client) Reachable(ctx context.Context) error {
 	return nil
 }
 
+// List reads on in a node's log, and gives up after a lull of patience. Only a cache node may call it.
+func (c *Client) List(ctx context.Context, name string, request *wire.ListRequest, patience time.Duration) (*wire.ListResponse, error) {
+	nodes := c.latest.Load().all.nodes
+	i := slices.IndexFunc(nodes, func(n *node) bool { return n.name == name })
+	if i < 0 {
+		return nil, errOutdated
+	}
+	ctx, cancel := nodes[i].whileMoving(ctx, patience)
+	defer cancel()
+	return wire.NewCachePeerClient(nodes[i].connection).List(ctx, request)
+}
+
 // Census asks every node once, and returns how many hold each blob with its stamp
 // or a later one, and whether all answered. stamps may be nil.
 func (c *Client) Census(ctx context.Context, refs []content.Ref, stamps content.StampSet) (holders []int, complete bool) {
-	ctx, cancel := context.WithTimeout(ctx, censusTime)
-	defer cancel()
 	digests, periods := wire.PackStamps(stamps.Of(refs))
 	nodes := c.latest.Load().all.nodes
 	answers := make([][]int64, len(nodes))
 	var calls sync.WaitGroup
 	for i, n := range nodes {
 		calls.Go(func() {
+			ctx, cancel := n.whileMoving(ctx, censusTime)
+			defer cancel()
 			response, _ := n.Has(ctx, &wire.HasRequest{Digests: digests, Stamps: periods})
 			answers[i] = response.GetSizes()
 		})

@@ -20,7 +20,7 @@ import (
 const (
 	// readAhead is how many chunks of one large blob are on their way at a time.
 	readAhead = 6
-	// relayPatience is how long a reader that was referred to another node waits before it goes back.
+	// relayPatience is the lull after which a reader that was referred to another node goes back.
 	relayPatience = 2 * time.Second
 )
 
@@ -97,7 +97,7 @@ func (c *Client) readChunks(ctx context.Context, refs []content.Ref, index int64
 func (c *Client) readReferred(ctx context.Context, owner *node, request *wire.ReadRequest) (*wire.ReadResponse, error) {
 	nodes := c.latest.Load().serving.nodes
 	if relay := nodes[rand.IntN(len(nodes))]; !relay.suspect.Load() {
-		ctx, cancel := context.WithTimeout(ctx, relayPatience)
+		ctx, cancel := relay.whileMoving(ctx, relayPatience)
 		defer cancel()
 		if response, _ := relay.Read(ctx, request); len(response.GetChunks()) == 1 && len(response.GetChunks()[0]) > 0 {
 			return response, nil

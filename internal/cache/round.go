@@ -24,6 +24,8 @@ const (
 	maxRetryDelay = 500 * time.Millisecond
 	// widenTime is how long a round goes without an answer before it supposes one more node to be out.
 	widenTime = 4 * time.Second
+	// leastProofWait lets a reader ask twice more.
+	leastProofWait = 2 * widenTime
 )
 
 var (
@@ -83,10 +85,11 @@ type round[T any] struct {
 	landings chan landing[T]
 	over     chan struct{}
 
-	failures   []error       // each node's latest
-	furthest   []int64       // the most that a stream to each node has sent: only more is progress
-	idle       time.Duration // since the last progress
-	quiet      time.Duration // since the last progress, answer or widening
+	failures   []error         // each node's latest
+	longest    []time.Duration // that a request to each node has lasted
+	moving     bool            // a timely request is getting on
+	idle       time.Duration   // since the last progress
+	quiet      time.Duration   // since the last progress, answer or widening
 	retryDelay time.Duration
 	sinceRetry time.Duration
 }
@@ -97,9 +100,12 @@ func (q question[T]) pursueIn(ctx context.Context, c *Client, v *view) ([]outcom
 		question: q, group: g, client: c, view: v, state: quorum.NewRound(q.goal, g.table, q.refs, c.spread+q.turn),
 		outcomes: make([]outcome[T], len(q.refs)), flights: map[*flight]bool{},
 		landings: make(chan landing[T]), over: make(chan struct{}),
-		failures: make([]error, len(g.nodes)), furthest: make([]int64, len(g.nodes)), retryDelay: minRetryDelay,
+		failures: make([]error, len(g.nodes)), longest: make([]time.Duration, len(g.nodes)), retryDelay: minRetryDelay,
 	}
 	r.state.Presumption = content.PresumptionOf(ctx)
+	if content.AwaitsProof(ctx) {
+		r.idle = g.waitedFor(c.patience)
+	}
 	for _, suspect := range g.suspects() {
 		r.state.Slow(suspect)
 	}
@@ -126,13 +132,16 @@ func (r *round[T]) run(ctx context.Context) error {
 		if r.state.Decided() {
 			return nil
 		}
-		if r.client.patience > 0 && r.idle >= r.client.patience {
+		if r.impatient() && !r.moving {
 			return fmt.Errorf("%w: no progress for %v: %w", content.ErrUnavailable, r.client.patience, r.explain())
 		}
 		select {
 		case landing := <-r.landings:
 			if err := r.land(landing); err != nil {
 				return err
+			}
+			if r.full() && refusesWhenFull(ctx) {
+				return fmt.Errorf("%w: %w", ErrFull, r.explain())
 			}
 		case <-timer.C:
 			if r.troubled() && r.client.outdates(r.view) {
@@ -150,8 +159,21 @@ func (r *round[T]) run(ctx context.Context) error {
 	return ctx.Err()
 }
 
+func (r *round[T]) impatient() bool { return r.client.patience > 0 && r.idle >= r.client.patience }
+
+// full reports whether too few nodes have room for a write.
+func (r *round[T]) full() bool {
+	room := len(r.nodes)
+	for _, failure := range r.failures {
+		if status.Code(failure) == codes.ResourceExhausted {
+			room--
+		}
+	}
+	return room < r.view.copies()
+}
+
 func (r *round[T]) launch(request quorum.Request) {
-	f := &flight{Request: request, node: r.nodes[request.Node], weight: baseWeight, start: time.Now(), retry: r.failures[request.Node] != nil}
+	f := &flight{Request: request, node: r.nodes[request.Node], weight: baseWeight, start: time.Now(), retry: r.failures[request.Node] != nil, timely: !r.impatient()}
 	if r.weight != nil {
 		for _, blob := range request.Blobs {
 			f.weight += r.weight(r.refs[blob])
@@ -192,7 +214,7 @@ func (r *round[T]) launch(request quorum.Request) {
 func (r *round[T]) land(l landing[T]) error {
 	f := l.flight
 	delete(r.flights, f)
-	r.failures[f.Node] = l.err
+	r.failures[f.Node], r.longest[f.Node] = l.err, max(r.longest[f.Node], time.Since(f.start))
 	if l.err != nil {
 		r.state.Fail(f.Request)
 		return r.hopeless(l.err)
@@ -240,11 +262,15 @@ func (r *round[T]) advance(tick time.Duration) {
 		r.quiet = 0
 		r.state.Widen()
 	}
-	r.idle += tick
+	r.idle, r.moving = r.idle+tick, false
 	now, standIns := time.Now(), r.state.Overdue()
 	for f := range r.flights {
-		if sent := f.sent.Load(); sent > r.furthest[f.Node] {
-			r.furthest[f.Node], r.idle, r.quiet = sent, 0, 0
+		if age := now.Sub(f.start); age >= pulseAfter {
+			lull := f.node.lull()
+			r.quiet, r.moving = min(r.quiet, lull), r.moving || f.timely && lull < briefLull
+			if age > 2*r.longest[f.Node] { // a request that fails over and over makes no progress, however busy it is
+				r.idle = min(r.idle, lull)
+			}
 		}
 		if f.overdue(now, standIns) {
 			f.node.suspect.Store(true)
@@ -261,11 +287,14 @@ func (r *round[T]) advance(tick time.Duration) {
 // explain says what is wrong with each node.
 func (r *round[T]) explain() error {
 	for f := range r.flights {
-		if r.failures[f.Node] == nil {
+		if r.failures[f.Node] == nil && (r.longest[f.Node] == 0 || time.Since(f.start) >= pulseAfter) { // not one that has answered, and was only just asked again
 			r.failures[f.Node] = errors.New("no answer")
 		}
 	}
 	var causes []error
+	if r.goal == quorum.Find && r.state.Doubtful() {
+		causes = append(causes, errors.New("the nodes that answer lack a blob, but cannot rule out that a silent one has it"))
+	}
 	for i, failure := range r.failures {
 		if failure != nil {
 			causes = append(causes, fmt.Errorf("%s: %w", r.nodes[i].name, failure))
@@ -293,4 +322,14 @@ func pick[T any](all []T, indexes []int) []T {
 		picked[i] = all[index]
 	}
 	return picked
+}
+
+// waitedFor returns how much of a wait for proof is over already, since a node has been down for as long as this client has known it.
+func (g group) waitedFor(patience time.Duration) (waited time.Duration) {
+	for _, n := range g.nodes {
+		if !n.connection.Reached() {
+			waited = max(waited, min(time.Since(n.made), patience-leastProofWait))
+		}
+	}
+	return waited
 }

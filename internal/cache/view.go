@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/quarrylabs/quarry/internal/cache/placement"
 	"github.com/quarrylabs/quarry/internal/cache/quorum"
@@ -94,7 +95,7 @@ func (c *Client) connect(member cluster.Member) (*node, error) {
 		return nil, err
 	}
 	connection.Connect() // the handshake overlaps the caller's hashing
-	n := &node{CacheClient: wire.NewCacheClient(connection), name: member.Name, connection: connection, streams: make(chan struct{}, streamsPerNode)}
+	n := &node{CacheClient: wire.NewCacheClient(connection), name: member.Name, connection: connection, made: time.Now(), streams: make(chan struct{}, streamsPerNode)}
 	c.connected[member.Name] = n
 	return n, nil
 }

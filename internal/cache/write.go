@@ -29,6 +29,18 @@ const (
 // errGateways ends a round that wrote to several nodes.
 var errGateways = sourceError{chunk.ErrWriteOnce}
 
+// ErrFull reports that too few nodes have room. Only calls under RefusedWhenFull give it: others wait for room.
+var ErrFull = errors.New("the cache is full")
+
+type refusalKey struct{}
+
+// RefusedWhenFull returns a context for calls that give up at once, with ErrFull, if too few nodes have room.
+func RefusedWhenFull(ctx context.Context) context.Context {
+	return context.WithValue(ctx, refusalKey{}, true)
+}
+
+func refusesWhenFull(ctx context.Context) bool { return ctx.Value(refusalKey{}) != nil }
+
 // write makes one batch durable. Two gateways would only get in each other's way in their
 // bucket, so one writes, and the receipts come from a quorum that finds the blobs there.
 func (c *Client) write(ctx context.Context, bundle *content.Bundle, refs []content.Ref, receipts *receipts) error {
@@ -151,7 +163,7 @@ func stream(ctx context.Context, f *flight, blob *content.Blob, first *wire.Writ
 
 // sendBytes returns only the errors of reading blob.
 func sendBytes(call wire.Cache_WriteLargeClient, f *flight, blob *content.Blob) error {
-	f.moved(0)
+	f.moved()
 	reader, err := blob.Open()
 	if err != nil {
 		return err
@@ -163,7 +175,7 @@ func sendBytes(call wire.Cache_WriteLargeClient, f *flight, blob *content.Blob) 
 		if err != nil || n == 0 || call.Send(&wire.WriteLargeRequest{Data: data[:n]}) != nil {
 			return err
 		}
-		f.moved(n)
+		f.moved()
 	}
 }
 

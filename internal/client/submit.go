@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	mathrand "math/rand/v2"
 	"time"
@@ -11,12 +12,20 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/quarrylabs/quarry/internal/cache"
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// stalePause is added to the wait after each submission whose receipts were stale.
-const stalePause = 50 * time.Millisecond
+const (
+	// stalePause is added to the wait after each submission whose receipts were stale.
+	stalePause = 50 * time.Millisecond
+	// staleRepeats is how often such a submission is repeated at least, however long each takes.
+	staleRepeats = 3
+	// fullRetryAfter is the wait for a cache that has no room for the sources.
+	fullRetryAfter = 30 * time.Second
+)
 
 // Options are the choices of one submission.
 type Options struct {
@@ -88,8 +97,10 @@ type submission struct {
 
 func (s *submission) run(ctx context.Context) error {
 	for {
-		response, err := s.offer(ctx)
-		if err != nil {
+		response, err := s.offer(cache.RefusedWhenFull(ctx))
+		if errors.Is(err, cache.ErrFull) {
+			response = &wire.SubmitResponse{RetryAfterS: int32(fullRetryAfter.Seconds()), Reason: cache.ErrFull.Error()}
+		} else if err != nil {
 			return err
 		}
 		if s.id = response.GetId(); s.id != "" {
@@ -111,8 +122,9 @@ func (s *submission) run(ctx context.Context) error {
 
 // offer gets the build accepted or refused, uploading again while its receipts are stale.
 func (s *submission) offer(ctx context.Context) (response *wire.SubmitResponse, err error) {
-	var waited time.Duration
+	var past staleness
 	for pause := time.Duration(0); ; pause += stalePause {
+		began := time.Now()
 		if s.upload == nil {
 			if s.upload, err = s.sealed.upload(ctx, s.client.store); err != nil {
 				return nil, err
@@ -121,17 +133,41 @@ func (s *submission) offer(ctx context.Context) (response *wire.SubmitResponse, 
 				s.options.Uploaded()
 			}
 		}
+		took := time.Since(began)
 		if response, err = s.send(ctx); status.Code(err) != codes.Aborted {
 			return response, err
 		}
-		if waited += pause; waited > Patience {
-			return nil, fmt.Errorf("%w: %s", content.ErrUnavailable, status.Convert(err).Message())
+		if err := past.note(s.upload.Sent, took, pause, status.Convert(err).Message()); err != nil {
+			return nil, err
 		}
 		s.upload = nil
 		if err := sleep(ctx, pause); err != nil {
 			return nil, err
 		}
 	}
+}
+
+// A staleness is what one offer's stale uploads have come to.
+type staleness struct {
+	uploads   int
+	firstSent int
+	repeating time.Duration
+}
+
+// note takes one more, and returns an error if another would be of no use.
+func (s *staleness) note(sent int, took, pause time.Duration, message string) error {
+	if s.uploads++; s.uploads == 1 {
+		s.firstSent = sent
+		return nil
+	}
+	if took >= cluster.MinRetention && 2*sent > s.firstSent {
+		return fmt.Errorf("%w: the upload takes %v, and its first files were collected before it ended: it needs a longer retention time, or a faster link",
+			content.ErrUnavailable, took.Round(time.Second))
+	}
+	if s.repeating += took + pause; s.uploads > staleRepeats && s.repeating > Patience {
+		return fmt.Errorf("%w: %s", content.ErrUnavailable, message)
+	}
+	return nil
 }
 
 func (s *submission) send(ctx context.Context) (response *wire.SubmitResponse, err error) {

@@ -47,15 +47,18 @@ func Dial(credential trust.Credential, member cluster.Member, role trust.Role) (
 // Checking them as often as others would take more packets than the builds do.
 const seldomPingInterval = 20 * time.Second
 
-// DialIdle is Dial for a caller that has other nodes to turn to, and so need not hear of a cut before it calls.
-func DialIdle(credential trust.Credential, member cluster.Member, role trust.Role) (*grpc.ClientConn, error) {
-	return dial(credential, trust.Identity{Name: member.Name, Role: role}, func(ctx context.Context) (net.Conn, error) {
+// DialIdle is DialPath for a caller that has other nodes to turn to, and so need not hear of a cut before it calls.
+func DialIdle(credential trust.Credential, member cluster.Member, role trust.Role) (p *Path, err error) {
+	p = &Path{}
+	p.ClientConn, err = dial(credential, trust.Identity{Name: member.Name, Role: role}, func(ctx context.Context) (net.Conn, error) {
 		conn, err := DialContext(ctx, "tcp", member.Address)
 		if tcp, ok := conn.(*net.TCPConn); ok {
 			_ = tcp.SetKeepAlivePeriod(seldomPingInterval + silenceLimit) // a failure costs only packets
+			p.socket.Store(&socket{conn: tcp})
 		}
 		return conn, err
 	})
+	return p, err
 }
 
 // PingSeldom is the option for the servers of such callers.

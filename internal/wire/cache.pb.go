@@ -21,6 +21,86 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type PulseRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PulseRequest) Reset() {
+	*x = PulseRequest{}
+	mi := &file_cache_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PulseRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PulseRequest) ProtoMessage() {}
+
+func (x *PulseRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cache_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PulseRequest.ProtoReflect.Descriptor instead.
+func (*PulseRequest) Descriptor() ([]byte, []int) {
+	return file_cache_proto_rawDescGZIP(), []int{0}
+}
+
+type PulseResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stalled       int64                  `protobuf:"varint,1,opt,name=stalled,proto3" json:"stalled,omitempty"` // in microseconds: the longest that the node has got no further with one of the connection's calls
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PulseResponse) Reset() {
+	*x = PulseResponse{}
+	mi := &file_cache_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PulseResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PulseResponse) ProtoMessage() {}
+
+func (x *PulseResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cache_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PulseResponse.ProtoReflect.Descriptor instead.
+func (*PulseResponse) Descriptor() ([]byte, []int) {
+	return file_cache_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *PulseResponse) GetStalled() int64 {
+	if x != nil {
+		return x.Stalled
+	}
+	return 0
+}
+
 type LocateRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -29,7 +109,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_cache_proto_msgTypes[0]
+	mi := &file_cache_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -41,7 +121,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[0]
+	mi := &file_cache_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -54,7 +134,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_cache_proto_rawDescGZIP(), []int{0}
+	return file_cache_proto_rawDescGZIP(), []int{2}
 }
 
 type LocateResponse struct {
@@ -66,7 +146,7 @@ type LocateResponse struct {
 
 func (x *LocateResponse) Reset() {
 	*x = LocateResponse{}
-	mi := &file_cache_proto_msgTypes[1]
+	mi := &file_cache_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -78,7 +158,7 @@ func (x *LocateResponse) String() string {
 func (*LocateResponse) ProtoMessage() {}
 
 func (x *LocateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[1]
+	mi := &file_cache_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -91,7 +171,7 @@ func (x *LocateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateResponse.ProtoReflect.Descriptor instead.
 func (*LocateResponse) Descriptor() ([]byte, []int) {
-	return file_cache_proto_rawDescGZIP(), []int{1}
+	return file_cache_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LocateResponse) GetBucket() string {
@@ -116,7 +196,7 @@ type HasRequest struct {
 
 func (x *HasRequest) Reset() {
 	*x = HasRequest{}
-	mi := &file_cache_proto_msgTypes[2]
+	mi := &file_cache_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -128,7 +208,7 @@ func (x *HasRequest) String() string {
 func (*HasRequest) ProtoMessage() {}
 
 func (x *HasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[2]
+	mi := &file_cache_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -141,7 +221,7 @@ func (x *HasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HasRequest.ProtoReflect.Descriptor instead.
 func (*HasRequest) Descriptor() ([]byte, []int) {
-	return file_cache_proto_rawDescGZIP(), []int{2}
+	return file_cache_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *HasRequest) GetDigests() []byte {
@@ -198,7 +278,7 @@ type HasResponse struct {
 
 func (x *HasResponse) Reset() {
 	*x = HasResponse{}
-	mi := &file_cache_proto_msgTypes[3]
+	mi := &file_cache_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -210,7 +290,7 @@ func (x *HasResponse) String() string {
 func (*HasResponse) ProtoMessage() {}
 
 func (x *HasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[3]
+	mi := &file_cache_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -223,7 +303,7 @@ func (x *HasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HasResponse.ProtoReflect.Descriptor instead.
 func (*HasResponse) Descriptor() ([]byte, []int) {
-	return file_cache_proto_rawDescGZIP(), []int{3}
+	return file_cache_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *HasResponse) GetSizes() []int64 {
@@ -267,7 +347,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_cache_proto_msgTypes[4]
+	mi := &file_cache_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -279,7 +359,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[4]
+	mi := &file_cache_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -292,7 +372,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_cache_proto_rawDescGZIP(), []int{4}
+	return file_cache_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReadRequest) GetDigests() []byte {
@@ -341,7 +421,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_cache_proto_msgTypes[5]
+	mi := &file_cache_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -353,7 +433,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[5]
+	mi := &file_cache_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -366,7 +446,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_cache_proto_rawDescGZIP(), []int{5}
+	return file_cache_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReadResponse) GetChunks() [][]byte {
@@ -402,7 +482,7 @@ type WriteRequest struct {
 
 func (x *WriteRequest) Reset() {
 	*x = WriteRequest{}
-	mi := &file_cache_proto_msgTypes[6]
+	mi := &file_cache_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -414,7 +494,7 @@ func (x *WriteRequest) String() string {
 func (*WriteRequest) ProtoMessage() {}
 
 func (x *WriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[6]
+	mi := &file_cache_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -427,7 +507,7 @@ func (x *WriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteRequest.ProtoReflect.Descriptor instead.
 func (*WriteRequest) Descriptor() ([]byte, []int) {
-	return file_cache_proto_rawDescGZIP(), []int{6}
+	return file_cache_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WriteRequest) GetDigests() []byte {
@@ -471,7 +551,7 @@ type WriteLargeRequest struct {
 
 func (x *WriteLargeRequest) Reset() {
 	*x = WriteLargeRequest{}
-	mi := &file_cache_proto_msgTypes[7]
+	mi := &file_cache_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -483,7 +563,7 @@ func (x *WriteLargeRequest) String() string {
 func (*WriteLargeRequest) ProtoMessage() {}
 
 func (x *WriteLargeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[7]
+	mi := &file_cache_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -496,7 +576,7 @@ func (x *WriteLargeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteLargeRequest.ProtoReflect.Descriptor instead.
 func (*WriteLargeRequest) Descriptor() ([]byte, []int) {
-	return file_cache_proto_rawDescGZIP(), []int{7}
+	return file_cache_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WriteLargeRequest) GetDigest() []byte {
@@ -544,7 +624,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_cache_proto_msgTypes[8]
+	mi := &file_cache_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -556,7 +636,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[8]
+	mi := &file_cache_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -569,7 +649,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_cache_proto_rawDescGZIP(), []int{8}
+	return file_cache_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WriteResponse) GetIncarnation() uint64 {
@@ -595,7 +675,7 @@ type SuggestRequest struct {
 
 func (x *SuggestRequest) Reset() {
 	*x = SuggestRequest{}
-	mi := &file_cache_proto_msgTypes[9]
+	mi := &file_cache_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -607,7 +687,7 @@ func (x *SuggestRequest) String() string {
 func (*SuggestRequest) ProtoMessage() {}
 
 func (x *SuggestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[9]
+	mi := &file_cache_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -620,7 +700,7 @@ func (x *SuggestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuggestRequest.ProtoReflect.Descriptor instead.
 func (*SuggestRequest) Descriptor() ([]byte, []int) {
-	return file_cache_proto_rawDescGZIP(), []int{9}
+	return file_cache_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SuggestRequest) GetDigests() []byte {
@@ -638,7 +718,7 @@ type SuggestResponse struct {
 
 func (x *SuggestResponse) Reset() {
 	*x = SuggestResponse{}
-	mi := &file_cache_proto_msgTypes[10]
+	mi := &file_cache_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -650,7 +730,7 @@ func (x *SuggestResponse) String() string {
 func (*SuggestResponse) ProtoMessage() {}
 
 func (x *SuggestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[10]
+	mi := &file_cache_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -663,7 +743,7 @@ func (x *SuggestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuggestResponse.ProtoReflect.Descriptor instead.
 func (*SuggestResponse) Descriptor() ([]byte, []int) {
-	return file_cache_proto_rawDescGZIP(), []int{10}
+	return file_cache_proto_rawDescGZIP(), []int{12}
 }
 
 type MarkRequest struct {
@@ -676,7 +756,7 @@ type MarkRequest struct {
 
 func (x *MarkRequest) Reset() {
 	*x = MarkRequest{}
-	mi := &file_cache_proto_msgTypes[11]
+	mi := &file_cache_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -688,7 +768,7 @@ func (x *MarkRequest) String() string {
 func (*MarkRequest) ProtoMessage() {}
 
 func (x *MarkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[11]
+	mi := &file_cache_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -701,7 +781,7 @@ func (x *MarkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkRequest.ProtoReflect.Descriptor instead.
 func (*MarkRequest) Descriptor() ([]byte, []int) {
-	return file_cache_proto_rawDescGZIP(), []int{11}
+	return file_cache_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MarkRequest) GetDigests() []byte {
@@ -726,7 +806,7 @@ type MarkResponse struct {
 
 func (x *MarkResponse) Reset() {
 	*x = MarkResponse{}
-	mi := &file_cache_proto_msgTypes[12]
+	mi := &file_cache_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +818,7 @@ func (x *MarkResponse) String() string {
 func (*MarkResponse) ProtoMessage() {}
 
 func (x *MarkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[12]
+	mi := &file_cache_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +831,7 @@ func (x *MarkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkResponse.ProtoReflect.Descriptor instead.
 func (*MarkResponse) Descriptor() ([]byte, []int) {
-	return file_cache_proto_rawDescGZIP(), []int{12}
+	return file_cache_proto_rawDescGZIP(), []int{14}
 }
 
 type ListRequest struct {
@@ -766,7 +846,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_cache_proto_msgTypes[13]
+	mi := &file_cache_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -778,7 +858,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[13]
+	mi := &file_cache_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -791,7 +871,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_cache_proto_rawDescGZIP(), []int{13}
+	return file_cache_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListRequest) GetIncarnation() uint64 {
@@ -825,7 +905,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_cache_proto_msgTypes[14]
+	mi := &file_cache_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +917,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[14]
+	mi := &file_cache_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +930,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_cache_proto_rawDescGZIP(), []int{14}
+	return file_cache_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListResponse) GetIncarnation() uint64 {
@@ -920,7 +1000,10 @@ var File_cache_proto protoreflect.FileDescriptor
 
 const file_cache_proto_rawDesc = "" +
 	"\n" +
-	"\vcache.proto\x12\tquarry.v1\"\x0f\n" +
+	"\vcache.proto\x12\tquarry.v1\"\x0e\n" +
+	"\fPulseRequest\")\n" +
+	"\rPulseResponse\x12\x18\n" +
+	"\astalled\x18\x01 \x01(\x03R\astalled\"\x0f\n" +
 	"\rLocateRequest\"(\n" +
 	"\x0eLocateResponse\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\"\xa6\x01\n" +
@@ -980,14 +1063,15 @@ const file_cache_proto_rawDesc = "" +
 	"\x06marked\x18\x06 \x03(\bR\x06marked\x12\x16\n" +
 	"\x06stamps\x18\x14 \x03(\rR\x06stamps\x12\x16\n" +
 	"\x06period\x18\x15 \x01(\rR\x06period\x12\x16\n" +
-	"\x06intact\x18\x16 \x01(\bR\x06intact2\xbc\x02\n" +
+	"\x06intact\x18\x16 \x01(\bR\x06intact2\xfc\x02\n" +
 	"\x05Cache\x124\n" +
 	"\x03Has\x12\x15.quarry.v1.HasRequest\x1a\x16.quarry.v1.HasResponse\x127\n" +
 	"\x04Read\x12\x16.quarry.v1.ReadRequest\x1a\x17.quarry.v1.ReadResponse\x12:\n" +
 	"\x05Write\x12\x17.quarry.v1.WriteRequest\x1a\x18.quarry.v1.WriteResponse\x12F\n" +
 	"\n" +
 	"WriteLarge\x12\x1c.quarry.v1.WriteLargeRequest\x1a\x18.quarry.v1.WriteResponse(\x01\x12@\n" +
-	"\aSuggest\x12\x19.quarry.v1.SuggestRequest\x1a\x1a.quarry.v1.SuggestResponse2\xbc\x01\n" +
+	"\aSuggest\x12\x19.quarry.v1.SuggestRequest\x1a\x1a.quarry.v1.SuggestResponse\x12>\n" +
+	"\x05Pulse\x12\x17.quarry.v1.PulseRequest\x1a\x18.quarry.v1.PulseResponse(\x010\x012\xbc\x01\n" +
 	"\tCachePeer\x127\n" +
 	"\x04List\x12\x16.quarry.v1.ListRequest\x1a\x17.quarry.v1.ListResponse\x12=\n" +
 	"\x06Locate\x12\x18.quarry.v1.LocateRequest\x1a\x19.quarry.v1.LocateResponse\x127\n" +
@@ -1005,43 +1089,47 @@ func file_cache_proto_rawDescGZIP() []byte {
 	return file_cache_proto_rawDescData
 }
 
-var file_cache_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_cache_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_cache_proto_goTypes = []any{
-	(*LocateRequest)(nil),     // 0: quarry.v1.LocateRequest
-	(*LocateResponse)(nil),    // 1: quarry.v1.LocateResponse
-	(*HasRequest)(nil),        // 2: quarry.v1.HasRequest
-	(*HasResponse)(nil),       // 3: quarry.v1.HasResponse
-	(*ReadRequest)(nil),       // 4: quarry.v1.ReadRequest
-	(*ReadResponse)(nil),      // 5: quarry.v1.ReadResponse
-	(*WriteRequest)(nil),      // 6: quarry.v1.WriteRequest
-	(*WriteLargeRequest)(nil), // 7: quarry.v1.WriteLargeRequest
-	(*WriteResponse)(nil),     // 8: quarry.v1.WriteResponse
-	(*SuggestRequest)(nil),    // 9: quarry.v1.SuggestRequest
-	(*SuggestResponse)(nil),   // 10: quarry.v1.SuggestResponse
-	(*MarkRequest)(nil),       // 11: quarry.v1.MarkRequest
-	(*MarkResponse)(nil),      // 12: quarry.v1.MarkResponse
-	(*ListRequest)(nil),       // 13: quarry.v1.ListRequest
-	(*ListResponse)(nil),      // 14: quarry.v1.ListResponse
+	(*PulseRequest)(nil),      // 0: quarry.v1.PulseRequest
+	(*PulseResponse)(nil),     // 1: quarry.v1.PulseResponse
+	(*LocateRequest)(nil),     // 2: quarry.v1.LocateRequest
+	(*LocateResponse)(nil),    // 3: quarry.v1.LocateResponse
+	(*HasRequest)(nil),        // 4: quarry.v1.HasRequest
+	(*HasResponse)(nil),       // 5: quarry.v1.HasResponse
+	(*ReadRequest)(nil),       // 6: quarry.v1.ReadRequest
+	(*ReadResponse)(nil),      // 7: quarry.v1.ReadResponse
+	(*WriteRequest)(nil),      // 8: quarry.v1.WriteRequest
+	(*WriteLargeRequest)(nil), // 9: quarry.v1.WriteLargeRequest
+	(*WriteResponse)(nil),     // 10: quarry.v1.WriteResponse
+	(*SuggestRequest)(nil),    // 11: quarry.v1.SuggestRequest
+	(*SuggestResponse)(nil),   // 12: quarry.v1.SuggestResponse
+	(*MarkRequest)(nil),       // 13: quarry.v1.MarkRequest
+	(*MarkResponse)(nil),      // 14: quarry.v1.MarkResponse
+	(*ListRequest)(nil),       // 15: quarry.v1.ListRequest
+	(*ListResponse)(nil),      // 16: quarry.v1.ListResponse
 }
 var file_cache_proto_depIdxs = []int32{
-	2,  // 0: quarry.v1.Cache.Has:input_type -> quarry.v1.HasRequest
-	4,  // 1: quarry.v1.Cache.Read:input_type -> quarry.v1.ReadRequest
-	6,  // 2: quarry.v1.Cache.Write:input_type -> quarry.v1.WriteRequest
-	7,  // 3: quarry.v1.Cache.WriteLarge:input_type -> quarry.v1.WriteLargeRequest
-	9,  // 4: quarry.v1.Cache.Suggest:input_type -> quarry.v1.SuggestRequest
-	13, // 5: quarry.v1.CachePeer.List:input_type -> quarry.v1.ListRequest
-	0,  // 6: quarry.v1.CachePeer.Locate:input_type -> quarry.v1.LocateRequest
-	11, // 7: quarry.v1.CachePeer.Mark:input_type -> quarry.v1.MarkRequest
-	3,  // 8: quarry.v1.Cache.Has:output_type -> quarry.v1.HasResponse
-	5,  // 9: quarry.v1.Cache.Read:output_type -> quarry.v1.ReadResponse
-	8,  // 10: quarry.v1.Cache.Write:output_type -> quarry.v1.WriteResponse
-	8,  // 11: quarry.v1.Cache.WriteLarge:output_type -> quarry.v1.WriteResponse
-	10, // 12: quarry.v1.Cache.Suggest:output_type -> quarry.v1.SuggestResponse
-	14, // 13: quarry.v1.CachePeer.List:output_type -> quarry.v1.ListResponse
-	1,  // 14: quarry.v1.CachePeer.Locate:output_type -> quarry.v1.LocateResponse
-	12, // 15: quarry.v1.CachePeer.Mark:output_type -> quarry.v1.MarkResponse
-	8,  // [8:16] is the sub-list for method output_type
-	0,  // [0:8] is the sub-list for method input_type
+	4,  // 0: quarry.v1.Cache.Has:input_type -> quarry.v1.HasRequest
+	6,  // 1: quarry.v1.Cache.Read:input_type -> quarry.v1.ReadRequest
+	8,  // 2: quarry.v1.Cache.Write:input_type -> quarry.v1.WriteRequest
+	9,  // 3: quarry.v1.Cache.WriteLarge:input_type -> quarry.v1.WriteLargeRequest
+	11, // 4: quarry.v1.Cache.Suggest:input_type -> quarry.v1.SuggestRequest
+	0,  // 5: quarry.v1.Cache.Pulse:input_type -> quarry.v1.PulseRequest
+	15, // 6: quarry.v1.CachePeer.List:input_type -> quarry.v1.ListRequest
+	2,  // 7: quarry.v1.CachePeer.Locate:input_type -> quarry.v1.LocateRequest
+	13, // 8: quarry.v1.CachePeer.Mark:input_type -> quarry.v1.MarkRequest
+	5,  // 9: quarry.v1.Cache.Has:output_type -> quarry.v1.HasResponse
+	7,  // 10: quarry.v1.Cache.Read:output_type -> quarry.v1.ReadResponse
+	10, // 11: quarry.v1.Cache.Write:output_type -> quarry.v1.WriteResponse
+	10, // 12: quarry.v1.Cache.WriteLarge:output_type -> quarry.v1.WriteResponse
+	12, // 13: quarry.v1.Cache.Suggest:output_type -> quarry.v1.SuggestResponse
+	1,  // 14: quarry.v1.Cache.Pulse:output_type -> quarry.v1.PulseResponse
+	16, // 15: quarry.v1.CachePeer.List:output_type -> quarry.v1.ListResponse
+	3,  // 16: quarry.v1.CachePeer.Locate:output_type -> quarry.v1.LocateResponse
+	14, // 17: quarry.v1.CachePeer.Mark:output_type -> quarry.v1.MarkResponse
+	9,  // [9:18] is the sub-list for method output_type
+	0,  // [0:9] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name
@@ -1058,7 +1146,7 @@ func file_cache_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cache_proto_rawDesc), len(file_cache_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

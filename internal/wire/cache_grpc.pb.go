@@ -24,6 +24,7 @@ const (
 	Cache_Write_FullMethodName      = "/quarry.v1.Cache/Write"
 	Cache_WriteLarge_FullMethodName = "/quarry.v1.Cache/WriteLarge"
 	Cache_Suggest_FullMethodName    = "/quarry.v1.Cache/Suggest"
+	Cache_Pulse_FullMethodName      = "/quarry.v1.Cache/Pulse"
 )
 
 // CacheClient is the client API for Cache service.
@@ -44,6 +45,9 @@ type CacheClient interface {
 	WriteLarge(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[WriteLargeRequest, WriteResponse], error)
 	// Suggests that trees are whole. The node marks them later, if it can prove that.
 	Suggest(ctx context.Context, in *SuggestRequest, opts ...grpc.CallOption) (*SuggestResponse, error)
+	// Open while a connection has slow calls. Each side sends by its own clock, so that the
+	// other hears of it even if the link is full in one direction.
+	Pulse(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[PulseRequest, PulseResponse], error)
 }
 
 type cacheClient struct {
@@ -107,6 +111,19 @@ func (c *cacheClient) Suggest(ctx context.Context, in *SuggestRequest, opts ...g
 	return out, nil
 }
 
+func (c *cacheClient) Pulse(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[PulseRequest, PulseResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Cache_ServiceDesc.Streams[1], Cache_Pulse_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[PulseRequest, PulseResponse]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Cache_PulseClient = grpc.BidiStreamingClient[PulseRequest, PulseResponse]
+
 // CacheServer is the server API for Cache service.
 // All implementations must embed UnimplementedCacheServer
 // for forward compatibility.
@@ -125,6 +142,9 @@ type CacheServer interface {
 	WriteLarge(grpc.ClientStreamingServer[WriteLargeRequest, WriteResponse]) error
 	// Suggests that trees are whole. The node marks them later, if it can prove that.
 	Suggest(context.Context, *SuggestRequest) (*SuggestResponse, error)
+	// Open while a connection has slow calls. Each side sends by its own clock, so that the
+	// other hears of it even if the link is full in one direction.
+	Pulse(grpc.BidiStreamingServer[PulseRequest, PulseResponse]) error
 	mustEmbedUnimplementedCacheServer()
 }
 
@@ -149,6 +169,9 @@ func (UnimplementedCacheServer) WriteLarge(grpc.ClientStreamingServer[WriteLarge
 }
 func (UnimplementedCacheServer) Suggest(context.Context, *SuggestRequest) (*SuggestResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Suggest not implemented")
+}
+func (UnimplementedCacheServer) Pulse(grpc.BidiStreamingServer[PulseRequest, PulseResponse]) error {
+	return status.Error(codes.Unimplemented, "method Pulse not implemented")
 }
 func (UnimplementedCacheServer) mustEmbedUnimplementedCacheServer() {}
 func (UnimplementedCacheServer) testEmbeddedByValue()               {}
@@ -250,6 +273,13 @@ func _Cache_Suggest_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Cache_Pulse_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(CacheServer).Pulse(&grpc.GenericServerStream[PulseRequest, PulseResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Cache_PulseServer = grpc.BidiStreamingServer[PulseRequest, PulseResponse]
+
 // Cache_ServiceDesc is the grpc.ServiceDesc for Cache service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -278,6 +308,12 @@ var Cache_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "WriteLarge",
 			Handler:       _Cache_WriteLarge_Handler,
+			ClientStreams: true,
+		},
+		{
+			StreamName:    "Pulse",
+			Handler:       _Cache_Pulse_Handler,
+			ServerStreams: true,
 			ClientStreams: true,
 		},
 	},

@@ -73,6 +73,20 @@ func TestCollectedHitIsRerunBesideADeadAndARestartedCacheNode(t *testing.T) {
 	})
 }
 
+func TestARerunThatDiffersIsFlaggedOnceTheWaitForProofIsOver(t *testing.T) {
+	t.Parallel()
+	play(t, 1, collecting(), func(c *cluster) {
+		dice := c.workload.around(c.workload.dice, source)
+		c.expect(c.order(dice, false), succeeded)
+		c.awaitEmptyCaches()
+		c.caches[0].kill()
+		c.caches[1].kill()
+		c.caches[1].start()
+		c.expect(c.order(dice, false), step.Nondeterministic)
+		c.demand(c.checker.tally[tallyTentative] == 1, "%d reruns were tentative", c.checker.tally[tallyTentative])
+	})
+}
+
 func TestWhatIsHitInEveryRetentionTimeNeverRunsAgain(t *testing.T) {
 	t.Parallel()
 	play(t, 1, collecting(), func(c *cluster) {

@@ -14,8 +14,8 @@ import (
 	"github.com/quarrylabs/quarry/internal/content"
 )
 
-// maxCopyBytes is the most that Amazon S3 copies in one request.
-const maxCopyBytes = 5 << 30
+// maxCopyBytes takes a bucket some seconds. Not all give a sign of life until a copy is done.
+const maxCopyBytes = 128 << 20
 
 // Ask implements storage.Store.
 func (s *Store) Ask(ctx context.Context, question storage.Question) ([]int64, error) {
@@ -116,16 +116,7 @@ func (s *Store) renew(ctx context.Context, from object, size int64, period conte
 		return size, s.writeSmall(ctx, storage.Blob{Digest: from.digest, Data: data, Stamp: period})
 	}
 	to := object{s.generationOf(period), from.digest}
-	source := minio.CopySrcOptions{Bucket: s.place.Name, Object: s.blobKey(from)}
-	target := minio.CopyDestOptions{Bucket: s.place.Name, Object: s.blobKey(to)}
-	copying := s.writing.do(ctx, func() (err error) {
-		if objectLength(size) > maxCopyBytes {
-			_, err = s.s3.ComposeObject(ctx, target, source)
-		} else {
-			_, err = s.s3.Client.CopyObject(ctx, target, source)
-		}
-		return err
-	})
+	copying := s.copy(ctx, s.blobKey(from), s.blobKey(to), objectLength(size))
 	// A copy can fail after the status of its answer was sent, and servers differ in how they report a missing source.
 	if copied, err := s.size(ctx, to, false); copied == size || err != nil {
 		return copied, err
@@ -133,5 +124,30 @@ func (s *Store) renew(ctx context.Context, from object, size int64, period conte
 	if left, err := s.size(ctx, from, false); left < 0 {
 		return -1, err
 	}
-	return -1, cmp.Or(copying, fmt.Errorf("the bucket does not show %s, which it has just copied", target.Object))
+	return -1, cmp.Or(copying, fmt.Errorf("the bucket does not show %s, which it has just copied", s.blobKey(to)))
+}
+
+func (s *Store) copy(ctx context.Context, from, to string, length int64) error {
+	bucket := s.place.Name
+	if length <= s.copyBytes {
+		return s.writing.do(ctx, func() error {
+			_, err := s.s3.Client.CopyObject(ctx, minio.CopyDestOptions{Bucket: bucket, Object: to}, minio.CopySrcOptions{Bucket: bucket, Object: from})
+			return err
+		})
+	}
+	u := &upload{store: s, ctx: ctx, key: to}
+	var err error
+	for start := int64(0); start < length && err == nil; start += s.copyBytes {
+		err = u.addPart(func(number int) (string, error) {
+			part, err := s.s3.CopyObjectPart(ctx, bucket, from, bucket, to, u.id, number, start, min(s.copyBytes, length-start), nil)
+			return part.ETag, err
+		})
+	}
+	if err == nil {
+		err = u.complete()
+	}
+	if err != nil {
+		u.abort()
+	}
+	return err
 }

@@ -94,6 +94,16 @@ func TestCollectionOnSeaweedFS(t *testing.T) {
 			t.Errorf("left: %v", server.Keys("old/"))
 		}
 	})
+	t.Run("a long copy goes in parts", func(t *testing.T) {
+		s := open(t, server.Settings("parts"))
+		s.copyBytes = 3 * chunk.Bytes
+		ref, data := randomBlob(7 * chunk.Bytes)
+		check(t, writeIn(t.Context(), s, now-1, ref, data))
+		kept := keep(t, s, ref, now)
+		if check(t, s.Collect(t.Context(), now)); !kept || !bytes.Equal(read(t, s, ref), data) {
+			t.Errorf("kept: %t, and left: %v", kept, server.Keys("parts/"))
+		}
+	})
 	t.Run("a deleted object is a loss", func(t *testing.T) {
 		s := open(t, server.Settings("loss"))
 		ref, data := randomBlob(10)

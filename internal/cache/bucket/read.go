@@ -2,6 +2,7 @@ package bucket
 
 import (
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 
@@ -26,6 +27,42 @@ func (s *Store) Read(ctx context.Context, refs []content.Ref, index int64) ([][]
 	})
 }
 
+// rotTries is how often an answer must break off at the same byte to show that the bucket cannot read the object.
+// Some tell of a failed checksum in no other way. One that breaks off once says nothing.
+const rotTries = 4
+
+// get returns nil if the answer has another length, or the bucket cannot read the object.
+func (s *Store) get(ctx context.Context, o object, options minio.GetObjectOptions, length int64) (frame []byte, err error) {
+	for cutAt, cuts, tries := 0, 0, 0; tries < rotTries; tries++ {
+		err = s.reading.do(ctx, func() error {
+			body, info, _, err := s.s3.GetObject(ctx, s.place.Name, s.blobKey(o), options)
+			if err != nil {
+				return err
+			}
+			defer body.Close()
+			if frame = nil; info.Size != length {
+				return nil
+			}
+			frame = make([]byte, length)
+			n, err := io.ReadFull(body, frame)
+			if errors.Is(err, io.ErrUnexpectedEOF) {
+				if n != cutAt {
+					cutAt, cuts = n, 0
+				}
+				cuts++
+			}
+			return err
+		})
+		if !errors.Is(err, io.ErrUnexpectedEOF) {
+			break
+		}
+		if cuts >= rotTries {
+			return nil, nil
+		}
+	}
+	return frame, err
+}
+
 // chunk returns nil if the object is missing or bad.
 func (s *Store) chunk(ctx context.Context, o object, size, index int64) ([]byte, error) {
 	length := int64(chunk.Length(size, index))
@@ -39,19 +76,7 @@ func (s *Store) chunk(ctx context.Context, o object, size, index int64) ([]byte,
 			return nil, err
 		}
 	}
-	var frame []byte
-	err := s.reading.do(ctx, func() error {
-		body, info, _, err := s.s3.GetObject(ctx, s.place.Name, s.blobKey(o), options)
-		if err != nil {
-			return err
-		}
-		defer body.Close()
-		if frame = nil; info.Size == length {
-			frame = make([]byte, length)
-			_, err = io.ReadFull(body, frame) // an answer that is cut short says nothing of the object
-		}
-		return err
-	})
+	frame, err := s.get(ctx, o, options, length)
 	switch {
 	case isAbsent(err):
 		s.saw(o, -1, false)

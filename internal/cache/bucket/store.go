@@ -59,6 +59,7 @@ type Store struct {
 	reading, writing *throttle // a bucket limits each by itself
 	place            cluster.BucketPlace
 	cluster          string
+	copyBytes        int64              // of one request
 	period           atomic.Uint32      // the latest that it has heard of, as a guess of where blobs are
 	writes           singleflight.Group // of small blobs, by key
 	unhealthy        atomic.Bool
@@ -89,10 +90,10 @@ func Open(ctx context.Context, settings cluster.Bucket, authority string) (*Stor
 		return rpc.DialContext(ctx, network, address) // which passes over a silent name server
 	}
 	transport.MaxConnsPerHost, transport.MaxIdleConnsPerHost = 2*maxWindow, 2*maxWindow
-	s := &Store{place: place, reading: newThrottle(), writing: newThrottle(), cluster: content.Sum([]byte(strings.TrimSpace(authority))).Hex()[:clusterDigits]}
+	s := &Store{place: place, copyBytes: maxCopyBytes, reading: newThrottle(), writing: newThrottle(), cluster: content.Sum([]byte(strings.TrimSpace(authority))).Hex()[:clusterDigits]}
 	s.seen, s.marks = newRecent[content.Digest, sighting](), newRecent[content.Stamp, bool]()
 	s.s3, err = minio.NewCore(place.Host, &minio.Options{
-		Creds: keys, Secure: place.Secure, Transport: transport, MaxRetries: 1, // the throttle repeats requests
+		Creds: keys, Secure: place.Secure, Transport: watchedTransport{transport, s}, MaxRetries: 1, // the throttle repeats requests
 		Region: cmp.Or(settings.Region, os.Getenv("AWS_REGION"), defaultRegion),
 	})
 	if err == nil {

@@ -9,6 +9,8 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"golang.org/x/sync/semaphore"
+
+	"github.com/quarrylabs/quarry/internal/cache/storage"
 )
 
 const (
@@ -69,6 +71,7 @@ func (t *throttle) attempt(ctx context.Context, request func() error) (again boo
 	}
 	pause := t.note(isRefusal(err))
 	if pause == 0 {
+		storage.ProgressOf(ctx).Note()
 		return false, err
 	}
 	select {
@@ -93,6 +96,13 @@ func (t *throttle) note(refused bool) time.Duration {
 	t.window = max(t.window/narrowing, minWindow)
 	pause := min(max(time.Since(t.refusing)/2, minPause), maxPause)
 	return pause/2 + rand.N(pause/2)
+}
+
+// refusesAll reports whether the latest answer was a refusal.
+func (t *throttle) refusesAll() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return !t.refusing.IsZero()
 }
 
 // release gives back a slot, and as many of the withheld ones as the window allows.

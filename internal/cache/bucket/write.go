@@ -118,17 +118,28 @@ func (u *upload) Write(data []byte) (int, error) {
 }
 
 func (u *upload) sendPart() error {
-	s3, bucket := u.store.s3, u.store.place.Name
-	number, options := len(u.sent)+1, minio.PutObjectPartOptions{Sha256Hex: content.Sum(u.part).Hex(), DisableContentSha256: true}
+	options := minio.PutObjectPartOptions{Sha256Hex: content.Sum(u.part).Hex(), DisableContentSha256: true}
+	err := u.addPart(func(number int) (string, error) {
+		part, err := u.store.s3.PutObjectPart(u.ctx, u.store.place.Name, u.key, u.id, number, bytes.NewReader(u.part), int64(len(u.part)), options)
+		return part.ETag, err
+	})
+	if err == nil {
+		u.part = u.part[:0]
+	}
+	return err
+}
+
+// addPart begins the multipart upload if need be, and has put make its next part.
+func (u *upload) addPart(put func(number int) (etag string, err error)) error {
 	return u.store.writing.do(u.ctx, func() (err error) {
 		if u.id == "" {
-			if u.id, err = s3.NewMultipartUpload(u.ctx, bucket, u.key, minio.PutObjectOptions{}); err != nil {
+			if u.id, err = u.store.s3.NewMultipartUpload(u.ctx, u.store.place.Name, u.key, minio.PutObjectOptions{}); err != nil {
 				return err
 			}
 		}
-		part, err := s3.PutObjectPart(u.ctx, bucket, u.key, u.id, number, bytes.NewReader(u.part), int64(len(u.part)), options)
-		if err == nil {
-			u.sent, u.part = append(u.sent, minio.CompletePart{PartNumber: number, ETag: part.ETag}), u.part[:0]
+		part := minio.CompletePart{PartNumber: len(u.sent) + 1}
+		if part.ETag, err = put(part.PartNumber); err == nil {
+			u.sent = append(u.sent, part)
 		}
 		return err
 	})
@@ -144,6 +155,10 @@ func (u *upload) finish() error {
 	if err := u.sendPart(); err != nil {
 		return err
 	}
+	return u.complete()
+}
+
+func (u *upload) complete() error {
 	return u.store.writing.do(u.ctx, func() error {
 		_, err := u.store.s3.CompleteMultipartUpload(u.ctx, u.store.place.Name, u.key, u.id, u.sent, minio.PutObjectOptions{})
 		return err

@@ -3,6 +3,7 @@ package chunk
 import (
 	"context"
 	"strconv"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
@@ -15,6 +16,9 @@ const (
 	// unannouncedBytes is what a write counts for if it names no size.
 	unannouncedBytes = 128 << 10
 )
+
+// PulseInterval is the time between the messages of a Pulse.
+const PulseInterval = 500 * time.Millisecond
 
 // Announce puts a write's size in its header, so that a node can turn it away unread.
 func Announce(ctx context.Context, sizes []int64) context.Context {

@@ -14,7 +14,7 @@ import (
 )
 
 func TestWaitingWritersSendNoBytes(t *testing.T) {
-	const clients, each = 12, 8
+	const clients, each = 32, 3
 	f, data := newFarm(t, 1), noise(1, chunk.Bytes+1)
 	m := f.nodes[0]
 	m.diskStuck.Store(true)

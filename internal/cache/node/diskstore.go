@@ -28,14 +28,18 @@ func (s *diskStore) Verify(ctx context.Context, blobs []content.Stamp) error {
 	reader := s.NewReader()
 	defer reader.Close()
 	for _, blob := range blobs {
-		if _, err := reader.Verify(blob.Digest); err != nil || ctx.Err() != nil {
-			return errors.Join(err, ctx.Err())
+		for index, good := int64(0), true; good; index++ {
+			var err error
+			if good, err = reader.VerifyChunk(blob.Digest, index); err != nil || ctx.Err() != nil {
+				return errors.Join(err, ctx.Err())
+			}
+			storage.ProgressOf(ctx).Note()
 		}
 	}
 	return nil
 }
 
-func (s *diskStore) Read(_ context.Context, refs []content.Ref, index int64) (chunks [][]byte, err error) {
+func (s *diskStore) Read(ctx context.Context, refs []content.Ref, index int64) (chunks [][]byte, err error) {
 	reader := s.NewReader()
 	defer reader.Close()
 	chunks = make([][]byte, len(refs))
@@ -43,6 +47,7 @@ func (s *diskStore) Read(_ context.Context, refs []content.Ref, index int64) (ch
 		if chunks[i], err = reader.Chunk(ref, index); err != nil {
 			return nil, err
 		}
+		storage.ProgressOf(ctx).Note()
 	}
 	return chunks, nil
 }

@@ -43,6 +43,7 @@ type machine struct {
 	stop    func()
 
 	paused     atomic.Bool // it reads nothing from its sockets
+	slow       atomic.Bool // its connections carry slowRate
 	diskFull   atomic.Bool
 	diskStuck  atomic.Bool // no large blob's file can be created
 	largeBegun atomic.Int64
@@ -220,6 +221,9 @@ type pausableListener struct {
 
 func (l pausableListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
+	if err == nil && l.machine.slow.Load() {
+		err = conn.(*net.TCPConn).SetReadBuffer(4 * slowPiece) // a slow link holds little
+	}
 	return pausableConn{conn, l.machine}, err
 }
 
@@ -229,7 +233,11 @@ type pausableConn struct {
 }
 
 func (c pausableConn) Read(buffer []byte) (int, error) {
+	if c.machine.slow.Load() {
+		buffer = buffer[:min(len(buffer), slowPiece)]
+	}
 	n, err := c.Conn.Read(buffer)
+	c.delay(n)
 	for c.machine.paused.Load() {
 		time.Sleep(time.Millisecond)
 	}
@@ -239,7 +247,17 @@ func (c pausableConn) Read(buffer []byte) (int, error) {
 
 func (c pausableConn) Write(data []byte) (int, error) {
 	c.machine.sent.Add(int64(len(data)))
+	c.delay(len(data))
 	return c.Conn.Write(data)
+}
+
+// A slow link carries a chunk in eight seconds.
+const slowRate, slowPiece = 256 << 10, 16 << 10
+
+func (c pausableConn) delay(bytes int) {
+	if c.machine.slow.Load() {
+		time.Sleep(time.Duration(bytes) * time.Second / slowRate)
+	}
 }
 
 // A tree is a bundle with a root.

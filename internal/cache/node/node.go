@@ -69,8 +69,8 @@ type node struct {
 	vouches       atomic.Bool // the witness has said so, and need not be asked again while it syncs
 	diskUsage     func() (vfs.DiskUsage, error)
 	incarnation   uint64
-	recorded      chan struct{}         // closed once the ledger has incarnation
-	streams       chan struct{}         // a slot for each large blob being written
+	recorded      chan struct{} // closed once the ledger has incarnation
+	streams       *streams
 	suggestions   chan []content.Digest // of trees to mark
 
 	mu       sync.Mutex
@@ -111,7 +111,7 @@ func Serve(ctx context.Context, config *cluster.NodeConfig, fs vfs.FS, listener 
 	}
 	defer link.Close()
 	n := &node{
-		incarnation: max(rand.Uint64(), 1), recorded: make(chan struct{}), streams: make(chan struct{}, MaxStreams), roster: roster, name: config.Name,
+		incarnation: max(rand.Uint64(), 1), recorded: make(chan struct{}), streams: newStreams(), roster: roster, name: config.Name,
 		held: newSharedChunks(), relayed: newSharedChunks(),
 		suggestions: make(chan []content.Digest, suggestionBacklog),
 		diskUsage:   func() (vfs.DiskUsage, error) { return fs.GetDiskUsage(config.Dir) },
@@ -144,7 +144,7 @@ func Serve(ctx context.Context, config *cluster.NodeConfig, fs vfs.FS, listener 
 	}
 	defer n.witness.Close()
 	calls, counting := countCalls()
-	options := append(slices.Concat(boundTransit(), boundUnsent(MaxUnsentBytes)), counting, rpc.PingSeldom(), grpc.ForceServerCodecV2(sharingCodec{encoding.GetCodecV2(proto.Name)}))
+	options := append(slices.Concat(boundTransit(), boundUnsent(MaxUnsentBytes), watchCalls()), counting, rpc.PingSeldom(), grpc.ForceServerCodecV2(sharingCodec{encoding.GetCodecV2(proto.Name)}))
 	gate := rpc.OpenGate(config, roster)
 	server, err := gate.NewServer(options, policy, witness.Policy)
 	if err != nil {

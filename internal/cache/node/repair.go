@@ -13,12 +13,11 @@ import (
 	"github.com/quarrylabs/quarry/internal/cache/repair"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
-	"github.com/quarrylabs/quarry/internal/rpc"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 const (
-	// listPatience is well under repair.MaxLag, so a paused peer is found
+	// Both bound a lull, not a transfer. listPatience is well under repair.MaxLag, so a paused peer is found
 	// unreachable before it makes this node look behind.
 	listPatience = 2 * time.Second
 	copyPatience = 5 * time.Second
@@ -49,23 +48,14 @@ func (n *node) repair(ctx context.Context, credential trust.Credential, plan rep
 		}
 		defer r.heirs.Close()
 	}
-	logs := make([]wire.CachePeerClient, len(peers))
-	for i, peer := range peers {
-		connection, err := rpc.Dial(credential, peer, trust.RoleCache)
-		if err != nil {
-			return err
-		}
-		defer func() { go connection.Close() }() // gRPC waits seconds to take leave of a paused node
-		logs[i] = wire.NewCachePeerClient(connection)
-	}
 	select {
 	case <-n.recorded:
 	case <-ctx.Done():
 		return nil
 	}
 	var followers sync.WaitGroup
-	for i, log := range logs {
-		followers.Go(func() { r.follow(ctx, i, log) })
+	for i := range peers {
+		followers.Go(func() { r.follow(ctx, i) })
 	}
 	for sleep(ctx, repair.Interval) {
 		for damaged := range slices.Chunk(n.store.Damaged(), pageBlobs) {
@@ -76,7 +66,7 @@ func (n *node) repair(ctx context.Context, credential trust.Credential, plan rep
 	return nil
 }
 
-func (r *repairer) follow(ctx context.Context, peer int, log wire.CachePeerClient) {
+func (r *repairer) follow(ctx context.Context, peer int) {
 	task := new(repair.Follower).Next()
 	report := func(event func(*repair.Follower, time.Time)) {
 		r.update(func(state *repair.State) {
@@ -86,7 +76,7 @@ func (r *repairer) follow(ctx context.Context, peer int, log wire.CachePeerClien
 	}
 	for failing := false; sleep(ctx, time.Until(task.At)); {
 		if task.Page == nil {
-			if page, ok := r.list(ctx, log, task.Cursor); ok {
+			if page, ok := r.list(ctx, r.plan.Peers[peer].Name, task.Cursor); ok {
 				report(func(f *repair.Follower, now time.Time) { f.Listed(now, page) })
 			} else {
 				report((*repair.Follower).ListFailed)
@@ -106,18 +96,16 @@ func (r *repairer) follow(ctx context.Context, peer int, log wire.CachePeerClien
 	}
 }
 
-func (n *node) list(ctx context.Context, log wire.CachePeerClient, cursor repair.Cursor) (*repair.Page, bool) {
-	ctx, cancel := context.WithTimeout(ctx, listPatience)
-	defer cancel()
-	response, err := log.List(ctx, &wire.ListRequest{Incarnation: cursor.Incarnation, Position: cursor.Position})
+func (r *repairer) list(ctx context.Context, peer string, cursor repair.Cursor) (*repair.Page, bool) {
+	response, err := r.peers.List(ctx, peer, &wire.ListRequest{Incarnation: cursor.Incarnation, Position: cursor.Position}, listPatience)
 	refs, ok := wire.UnpackRefs(response.GetDigests(), response.GetSizes())
 	stamps, stamped := wire.UnpackStamps(response.GetDigests(), response.GetStamps())
 	if err != nil || !ok || !stamped || len(response.GetMarked()) != len(refs) {
 		return nil, false
 	}
 	// So a node that no scheduler can reach still gives receipts that count.
-	n.update(func(state *repair.State) { state.Hear(content.Period(response.GetPeriod()), 0) })
-	_, horizon := n.calendar()
+	r.update(func(state *repair.State) { state.Hear(content.Period(response.GetPeriod()), 0) })
+	_, horizon := r.calendar()
 	page := repair.NewPage(refs, stamps, response.GetMarked(), horizon)
 	page.Next, page.More = repair.Cursor{Incarnation: response.GetIncarnation(), Position: response.GetNext()}, response.GetMore()
 	page.Intact = response.GetIntact()

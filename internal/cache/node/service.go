@@ -18,10 +18,6 @@ import (
 )
 
 const (
-	// MaxStreams bounds the large blobs that a node receives at a time, each of which
-	// may fill a stream's window and two chunks. Further writers wait, and send nothing.
-	MaxStreams = 64
-
 	pageBlobs = 16384
 	// recordingWait is how long a call that needs a receipt waits for the first good probe.
 	recordingWait = time.Second
@@ -137,13 +133,20 @@ func (n *node) WriteLarge(stream grpc.ClientStreamingServer[wire.WriteLargeReque
 	if err := n.awaitRecording(stream.Context()); err != nil {
 		return err
 	}
-	select {
-	case n.streams <- struct{}{}:
-		defer func() { <-n.streams }()
-	case <-stream.Context().Done():
-		return toStatus(stream.Context().Err())
+	ctx, end := watch(stream.Context())
+	defer end()
+	release, err := n.streams.take(ctx)
+	if err != nil {
+		return toStatus(err)
 	}
-	message, err := stream.Recv()
+	defer release()
+	progress := storage.ProgressOf(ctx)
+	receive := func() (*wire.WriteLargeRequest, error) {
+		progress.AwaitCaller()
+		defer progress.Note()
+		return stream.Recv()
+	}
+	message, err := receive()
 	if err != nil {
 		return err
 	}
@@ -152,12 +155,12 @@ func (n *node) WriteLarge(stream grpc.ClientStreamingServer[wire.WriteLargeReque
 	}
 	period, _ := n.calendar()
 	ref := content.Ref{Digest: wire.ToDigest(message.GetDigest()), Size: message.GetSize()}
-	err = n.blobs.WriteLarge(stream.Context(), ref, period, priorityOf(message.GetBulk()), func(w io.Writer) (err error) {
+	err = n.blobs.WriteLarge(ctx, ref, period, priorityOf(message.GetBulk()), func(w io.Writer) (err error) {
 		for err = stream.SendHeader(chunk.GoAhead()); err == nil; {
 			if _, err := w.Write(message.GetData()); err != nil {
 				return err
 			}
-			message, err = stream.Recv()
+			message, err = receive()
 		}
 		if errors.Is(err, io.EOF) {
 			return nil

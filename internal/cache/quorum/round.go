@@ -199,6 +199,16 @@ func (r *Round) Overdue() (count int) {
 	return count
 }
 
+// Doubtful reports whether a blob is undecided that some node, which is not intact, lacks.
+func (r *Round) Doubtful() bool {
+	for blob := range r.blobs() {
+		if count, _ := r.tally(blob); count[Unsure] > 0 && !r.decided(blob) {
+			return true
+		}
+	}
+	return false
+}
+
 // Owners returns the nodes that are first in a blob's line.
 func (r *Round) Owners(blob int) []int {
 	return r.orders[blob*len(r.health):][:min(placement.Owners, len(r.health))]

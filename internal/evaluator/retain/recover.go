@@ -2,6 +2,7 @@ package retain
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -19,10 +20,11 @@ const (
 //
 // While one cache node is silent and another has restarted, nothing can be proved missing. Making bytes again needs no
 // proof, but failing for them does. So a build may presume, and its reruns are then tentative. If that gets it
-// nowhere, it waits for each blob to turn up or be proved missing.
+// nowhere, it waits for each blob to turn up or be proved missing. If that wait is in vain, its next reruns count.
 type losses struct {
 	presumption content.Presumption
 	presumed    []content.Ref
+	resigned    bool                   // it has waited for proof in vain
 	lost        map[step.ID]bool       // entries whose outputs must be made again
 	recoveries  map[content.Digest]int // by the step or the blob that was held up
 	reobserved  map[step.ID]bool       // entries that were rerun because their observations were gone
@@ -35,7 +37,7 @@ func (l *losses) prepare() {
 }
 
 // Presumes says whether some of what the build takes for lost may yet turn up.
-func (l *losses) Presumes() bool { return l.presumption.Made.Load() }
+func (l *losses) Presumes() bool { return l.presumption.Made.Load() && !l.resigned }
 
 // Context returns the context for the build's calls to the cache.
 func (l *losses) Context(ctx context.Context) context.Context {
@@ -49,6 +51,7 @@ func (l *losses) noteMissing(refs []content.Ref) {
 }
 
 // AwaitProof restarts the graph, and returns once all that was presumed missing has turned up or is proved so.
+// If the cache gives up first, the steps run once more, so that a result which differs is flagged and fails the build.
 func (k *Keeper) AwaitProof(ctx context.Context) error {
 	presumed := k.presumed
 	k.presumption.Made.Store(false)
@@ -59,7 +62,10 @@ func (k *Keeper) AwaitProof(ctx context.Context) error {
 	if err := k.loader.Occupy(ctx); err != nil {
 		return err
 	}
-	_, err := k.absent(content.WithPresumption(ctx, nil), presumed)
+	_, err := k.absent(content.AwaitingProof(ctx), presumed)
+	if errors.Is(err, content.ErrUnavailable) {
+		k.resigned, err = true, nil
+	}
 	return err
 }
 

@@ -1,0 +1,91 @@
+package bucket
+
+import (
+	"bytes"
+	"net/http"
+	"net/http/httptest"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/cache/storage"
+	"github.com/quarrylabs/quarry/internal/membership/cluster"
+)
+
+// openOn returns a store on a bucket that has no folders, and leaves requests for blobs to a handler.
+func openOn(t *testing.T, blobs http.HandlerFunc) *Store {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Last-Modified", "Mon, 02 Jan 2006 15:04:05 GMT")
+		w.Header().Set("X-Amz-Meta-"+formatField, formatVersion)
+		switch {
+		case strings.Contains(r.URL.Path, "/blobs/"):
+			blobs(w, r)
+		case r.URL.Query().Has("list-type"):
+			_, _ = w.Write([]byte("<ListBucketResult></ListBucketResult>"))
+		default:
+			w.Header().Set("Content-Length", "0")
+		}
+	}))
+	t.Cleanup(server.Close)
+	t.Setenv("AWS_ACCESS_KEY_ID", "tester")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "any")
+	return open(t, cluster.Bucket{URL: server.URL + "/builds"})
+}
+
+// shownProgress repeats sign until the call has got further, and reports whether it did.
+func shownProgress(progress *storage.Progress, sign func()) bool {
+	time.Sleep(10 * time.Millisecond)
+	for began := time.Now(); time.Since(began) < 30*time.Second; time.Sleep(time.Millisecond) {
+		sign()
+		if since := time.Since(began); progress.Stalled() < since {
+			return true
+		}
+	}
+	return false
+}
+
+func TestTheBlanksOfALongCopyAreProgress(t *testing.T) {
+	ctx, progress := storage.WithProgress(t.Context())
+	var shown atomic.Bool
+	s := openOn(t, func(w http.ResponseWriter, _ *http.Request) {
+		shown.Store(shownProgress(progress, func() {
+			_, _ = w.Write([]byte(" "))
+			w.(http.Flusher).Flush()
+		}))
+		_, _ = w.Write([]byte("<CopyObjectResult></CopyObjectResult>"))
+	})
+	if check(t, s.copy(ctx, "blobs/from", "blobs/to", 1)); !shown.Load() {
+		t.Error("the call seemed stalled until the copy was done")
+	}
+}
+
+func TestAMissIsProgress(t *testing.T) {
+	s := openOn(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNotFound) })
+	ctx, progress := storage.WithProgress(t.Context())
+	if !shownProgress(progress, func() { _, _ = s.length(ctx, "blobs/absent") }) {
+		t.Error("the call seemed stalled")
+	}
+}
+
+func TestAnObjectThatTheBucketCannotReadIsReplaced(t *testing.T) {
+	ref, data := randomBlob(100)
+	var cuts atomic.Int64 // of the next answers
+	s := openOn(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPut {
+			cuts.Store(0)
+		} else if w.Header().Set("Content-Length", strconv.Itoa(len(data))); r.Method == http.MethodGet && cuts.Add(-1) < 0 {
+			_, _ = w.Write(data)
+		}
+	})
+	if cuts.Store(rotTries - 1); !bytes.Equal(read(t, s, ref), data) {
+		t.Fatal("a few answers that were cut short made it missing")
+	}
+	if cuts.Store(1 << 20); read(t, s, ref) != nil || holds(t, s, ref, storage.Question{}) {
+		t.Fatal("it still counts")
+	}
+	if check(t, write(t, s, ref, data)); !bytes.Equal(read(t, s, ref), data) {
+		t.Error("it was not replaced")
+	}
+}

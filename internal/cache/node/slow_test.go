@@ -1,0 +1,133 @@
+package node_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/quarrylabs/quarry/internal/cache"
+	"github.com/quarrylabs/quarry/internal/cache/chunk"
+	"github.com/quarrylabs/quarry/internal/cache/node"
+	"github.com/quarrylabs/quarry/internal/content"
+)
+
+// hasty is less than a slow link takes for one piece of any transfer here.
+const hasty = 5 * time.Second
+
+// The transfers mostly sleep, so they run at once, whatever the number of processors.
+func TestNoTimeoutEndsATransferThatMoves(t *testing.T) {
+	t.Parallel()
+	upload := func(t *testing.T, f *farm, tr tree) {
+		f.nodes[0].slow.Store(true)
+		tr.upload(t, f.client(hasty))
+	}
+	download := func(t *testing.T, f *farm, tr tree) {
+		tr.upload(t, f.client(patient))
+		f.nodes[0].slow.Store(true)
+		check(t, f.client(hasty).Fetch(t.Context(), tr.refs, func(content.Ref, []byte) error { return nil }))
+	}
+	repair := func(t *testing.T, f *farm, tr tree) {
+		tr.upload(t, f.client(patient))
+		f.nodes[1].wipe()
+		f.nodes[0].slow.Store(true)
+		f.nodes[1].awaitSynced()
+		f.nodes[1].awaitHolds(tr.refs...)
+	}
+	batch, large := files(1, 8, chunk.Bytes/8), files(2, 1, chunk.Bytes+1)
+	var transfers sync.WaitGroup
+	defer transfers.Wait()
+	for name, c := range map[string]struct {
+		nodes int
+		files [][]byte
+		do    func(*testing.T, *farm, tree)
+	}{
+		"writing a batch": {1, batch, upload}, "writing a stream": {1, large, upload},
+		"reading a batch": {1, batch, download}, "reading a chunk": {1, large, download},
+		"repairing a batch": {2, batch, repair}, "repairing a chunk": {2, large, repair},
+		"listing a log": {2, files(3, 16_000, 3), repair},
+	} {
+		transfers.Go(func() { t.Run(name, func(t *testing.T) { c.do(t, newFarm(t, c.nodes), newTree(c.files...)) }) })
+	}
+}
+
+func TestANodeThatAnswersButGetsNoFurtherIsGivenUp(t *testing.T) {
+	t.Parallel()
+	f, tr := newFarm(t, 1), newTree(noise(1, chunk.Bytes+1))
+	f.nodes[0].diskStuck.Store(true)
+	ctx, cancel := context.WithTimeout(t.Context(), patient)
+	defer cancel()
+	if _, err := f.client(2*time.Second).Upload(ctx, tr.bundle, []content.Ref{tr.root}); !errors.Is(err, content.ErrUnavailable) {
+		t.Errorf("got %v", err)
+	}
+}
+
+// dawdle has clients begin streams whose bytes come only once finish is called.
+func dawdle(t *testing.T, f *farm, clients, each int) (finish func()) {
+	data, ready := noise(1, chunk.Bytes+1), make(chan struct{})
+	blob := content.BytesBlob(data)
+	blob.Open = func() (io.ReadCloser, error) {
+		<-ready
+		return io.NopCloser(bytes.NewReader(data)), nil
+	}
+	var bundle content.Bundle
+	bundle.Add(blob)
+	ctx, cancel := context.WithCancel(t.Context())
+	var writers errgroup.Group
+	for range clients {
+		client := f.client(0)
+		for range each {
+			writers.Go(func() error {
+				_, err := client.Upload(ctx, &bundle, []content.Ref{blob.Ref})
+				return err
+			})
+		}
+	}
+	finish = sync.OnceFunc(func() { cancel(); close(ready); _ = writers.Wait() })
+	t.Cleanup(finish)
+	return finish
+}
+
+func TestAFewSlowUploadersLeaveSlotsForOthers(t *testing.T) {
+	t.Parallel()
+	const clients, each = 8, 8
+	f, tr := newFarm(t, 1), newTree(noise(2, chunk.Bytes+1))
+	dawdle(t, f, clients, each)
+	eventually(t, "they have their slots", func() bool { return f.nodes[0].largeBegun.Load() >= node.MaxStreams/2+clients })
+	time.Sleep(time.Second) // in which they would take the rest
+	ctx, cancel := context.WithTimeout(t.Context(), patient)
+	defer cancel()
+	_, err := f.client(patient).Upload(ctx, tr.bundle, []content.Ref{tr.root})
+	check(t, err)
+}
+
+func TestWaitingInLineBehindSlowUploadersIsProgress(t *testing.T) {
+	t.Parallel()
+	f := newFarm(t, 1)
+	finish := dawdle(t, f, node.MaxStreams/2, 2)
+	eventually(t, "every slot is taken", func() bool { return f.nodes[0].largeBegun.Load() >= node.MaxStreams })
+	defer time.AfterFunc(hasty+2*time.Second, finish).Stop()
+	newTree(noise(2, chunk.Bytes+1)).upload(t, f.client(hasty))
+}
+
+func TestAFullCacheRefusesAtOnceOnlyThoseWhoAskForThat(t *testing.T) {
+	t.Parallel()
+	f, tr := newFarm(t, 3), newTree(noise(1, 100))
+	ctx, roots := cache.RefusedWhenFull(t.Context()), []content.Ref{tr.root}
+	f.nodes[0].diskFull.Store(true)
+	_, err := f.client(patient).Upload(ctx, tr.bundle, roots)
+	check(t, err)
+
+	f.nodes[1].diskFull.Store(true)
+	tr = newTree(noise(2, 100))
+	if _, err := f.client(patient).Upload(ctx, tr.bundle, []content.Ref{tr.root}); !errors.Is(err, cache.ErrFull) {
+		t.Errorf("with two nodes full: %v", err)
+	}
+	defer time.AfterFunc(time.Second, func() { f.nodes[1].diskFull.Store(false) }).Stop()
+	tr.upload(t, f.client(patient))
+}
