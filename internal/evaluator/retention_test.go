@@ -3,6 +3,7 @@ package evaluator_test
 import (
 	"context"
 	"slices"
+	"strconv"
 	"testing"
 
 	"github.com/quarrylabs/quarry/internal/content"
@@ -89,6 +90,27 @@ func TestAFailedCheckRetainsWhatItComparedWith(t *testing.T) {
 	text, f.retained = "rejected", nil
 	if result := f.build(commit, inPeriod(7), check); result.Failure == nil || !slices.Contains(f.retained, model.File("recorded").Ref) {
 		t.Errorf("it retained %v (%v)", f.retained, result.Failure)
+	}
+}
+
+func TestAFailedBuildRetainsAllThatItLists(t *testing.T) {
+	text := "recorded"
+	random := &model.Program{Number: 1, Run: func(content.Digest) map[string]*model.Value { return map[string]*model.Value{"out": model.File(text)} }}
+	steps := map[string]*model.Step{"random": {Program: random}, "0": {Program: hasher}}
+	const chain = 20
+	for i := range chain {
+		steps[strconv.Itoa(i+1)] = &model.Step{Program: hasher, Inputs: []model.Input{{Path: "in", Reference: from(strconv.Itoa(i))}}}
+	}
+	steps["last"] = &model.Step{Program: hasher, Inputs: []model.Input{{Path: "a", Reference: from("random")}, {Path: "b", Reference: from(strconv.Itoa(chain))}}}
+	f, commit := newFarm(t, 1, random, hasher), seal(steps, from("last"))
+	f.build(commit, inPeriod(1))
+	text, f.retained = "rejected", nil
+	b := f.submit(commit, inPeriod(7), check)
+	f.finish()
+	for _, line := range b.steps() {
+		if line.Entry != nil && !slices.Contains(f.retained, line.Entry.Outputs[0].Ref) {
+			t.Fatalf("it lists the output of %s, which it did not retain", line.Name)
+		}
 	}
 }
 

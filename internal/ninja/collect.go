@@ -145,14 +145,14 @@ func (b *build) collect(ctx context.Context, r *round) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return b.listFiles(ctx, r) })
 	group.Go(func() error {
-		return b.fetchIfKept(ctx, logs, func(data []byte, results []*result) {
+		return fetchIfKept(ctx, b.farm.Store(), logs, func(data []byte, results []*result) {
 			for _, result := range results {
 				result.output = spellings.Localise(string(data))
 			}
 		})
 	})
 	group.Go(func() error {
-		return b.fetchIfKept(ctx, records, func(data []byte, results []*result) {
+		return fetchIfKept(ctx, b.farm.Store(), records, func(data []byte, results []*result) {
 			if record, err := observe.Decode(data); err == nil {
 				seen := b.paths.number(record)
 				for _, result := range results {
@@ -164,10 +164,10 @@ func (b *build) collect(ctx context.Context, r *round) error {
 	return group.Wait()
 }
 
-// fetchIfKept fetches blobs that are not rebuilt if the cache loses them.
-func (b *build) fetchIfKept(ctx context.Context, wanted map[content.Ref][]*result, receive func([]byte, []*result)) error {
+// fetchIfKept fetches blobs that are not rebuilt if the cache loses them. So it waits for no proof that they are gone.
+func fetchIfKept(ctx context.Context, store content.Store, wanted map[content.Ref][]*result, receive func([]byte, []*result)) error {
 	refs := slices.DeleteFunc(slices.Collect(maps.Keys(wanted)), func(ref content.Ref) bool { return ref.Size == 0 })
-	err := b.farm.Store().Fetch(ctx, refs, func(ref content.Ref, data []byte) error {
+	err := store.Fetch(content.WithPresumption(ctx, new(content.Presumption)), refs, func(ref content.Ref, data []byte) error {
 		receive(data, wanted[ref])
 		return nil
 	})

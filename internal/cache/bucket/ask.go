@@ -34,6 +34,9 @@ func (s *Store) Ask(ctx context.Context, question storage.Question) ([]int64, er
 		size, err := s.size(ctx, o, false)
 		if period := question.Blobs[asked[i]].Period; size >= 0 && question.Keep && !s.keeps(o.generation, period) {
 			size, err = s.renew(ctx, o, size, period)
+		} else if size >= 0 && o.generation != unstamped && o.cluster != s.cluster {
+			// A build from before a restore may be about to report it, and the other cluster may delete it at any time.
+			_, _ = s.renew(ctx, o, size, content.Period(s.period.Load())) // a reader does without
 		}
 		sizes[asked[i]] = size
 		return size >= 0, err

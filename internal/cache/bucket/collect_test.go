@@ -128,7 +128,11 @@ func TestCollectionOnSeaweedFS(t *testing.T) {
 		if check(t, ours.Collect(t.Context(), now)); !keep(t, ours, ref, now) {
 			t.Fatal("their blob was collected by our horizon")
 		}
-		if check(t, theirs.Collect(t.Context(), 100)); !bytes.Equal(read(t, ours, ref), data) {
+		seen, seenData := randomBlob(10)
+		if check(t, writeIn(t.Context(), theirs, 2, seen, seenData)); !holds(t, ours, seen, storage.Question{}) {
+			t.Fatal("their blob was not found")
+		}
+		if check(t, theirs.Collect(t.Context(), 100)); !bytes.Equal(read(t, ours, ref), data) || read(t, ours, seen) == nil {
 			t.Fatal("our copy was collected by their horizon")
 		}
 	})
