@@ -130,8 +130,8 @@ Of the next 1,300 seeds, two showed a wait that seemed dead: a wide step had a b
 
 ## One seed of 100,000 at 8df9a21
 
-Seeds 30,000,000 to 30,099,999 were divided among all eight kinds of storm. **`-run CollectingStorms -from 30014206 -seeds 3` fails, and still does:** a build has not ended two minutes after the faults.
+Seeds 30,000,000 to 30,099,999 were divided among all eight kinds of storm. **`-run CollectingStorms -from 30014206 -seeds 3` failed:** a build has not ended two minutes after the faults.
 
 After a loss of all power, one scheduler and one cache node stay down. The two schedulers look for a node that knows better for 50 s. Their build then reruns its collected steps for 10 s, and the last is unreproducible.
 Its bytes cannot be proved missing, so the build waits the documented 60 s, and fails with `cache_unavailable` 0.5 s after the test's limit. It would have ended within it, but its evaluation began again and repeated that rerun,
-probably for a stale receipt. Neither the limit nor the product was changed.
+because the leader [took the wait for a stall](unflagged-reruns.md).

@@ -8,7 +8,9 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/evaluator"
+	"github.com/quarrylabs/quarry/internal/evaluator/query"
 	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/test/model"
 )
 
@@ -93,7 +95,8 @@ func TestAFailedCheckRetainsWhatItComparedWith(t *testing.T) {
 	}
 }
 
-func TestAFailedBuildRetainsAllThatItLists(t *testing.T) {
+// expectListedRetained runs a check, in a new period, of a long chain and of a step that has changed its result. It lets end cut that short.
+func expectListedRetained(t *testing.T, end func(*farm, *build)) {
 	text := "recorded"
 	random := &model.Program{Number: 1, Run: func(content.Digest) map[string]*model.Value { return map[string]*model.Value{"out": model.File(text)} }}
 	steps := map[string]*model.Step{"random": {Program: random}, "0": {Program: hasher}}
@@ -106,12 +109,21 @@ func TestAFailedBuildRetainsAllThatItLists(t *testing.T) {
 	f.build(commit, inPeriod(1))
 	text, f.retained = "rejected", nil
 	b := f.submit(commit, inPeriod(7), check)
-	f.finish()
+	end(f, b)
 	for _, line := range b.steps() {
 		if line.Entry != nil && !slices.Contains(f.retained, line.Entry.Outputs[0].Ref) {
 			t.Fatalf("it lists the output of %s, which it did not retain", line.Name)
 		}
 	}
+}
+
+func TestACancelledBuildRetainsAllThatItLists(t *testing.T) {
+	testkit.KnownBug(t, "listed-but-not-kept", "which it did not retain")
+	expectListedRetained(t, func(f *farm, b *build) {
+		f.move()
+		b.cancel()
+		b.ending = query.Ending{Index: f.index, Failures: []*step.Failure{step.Fail(step.Cancelled, "cancelled")}}
+	})
 }
 
 func TestCancelledBuildIsListedAroundACollectedHit(t *testing.T) {

@@ -1,0 +1,65 @@
+package evaluator
+
+import (
+	"context"
+	"slices"
+
+	"github.com/quarrylabs/quarry/internal/evaluator/graph"
+	"github.com/quarrylabs/quarry/internal/evaluator/load"
+	"github.com/quarrylabs/quarry/internal/evaluator/retain"
+	"github.com/quarrylabs/quarry/internal/evaluator/reuse"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// retainListed keeps the hits that a failed check never came to, since it waited for the reruns before them. A query
+// lists those, so this walks the graph as a query does. It runs nothing, and gives up quietly: the failure matters more.
+func (b *Build) retainListed(ctx context.Context, failure *step.Failure) {
+	season := b.memo.retained.SeasonOf(b.request.Period, b.request.AcceptedIndex)
+	if !b.request.Check || season.Number == 0 || failure.Name == step.LimitExceeded {
+		return
+	}
+	passes := hitsOnly{b.world, map[step.ID]bool{failure.ID: true}}
+	for _, other := range b.graph.Failures() {
+		passes.failed[other.ID] = true
+	}
+	config := b.request.Config(b.world)
+	config.Season, config.Policy = season.Number, passes
+	g := graph.New(config, b.memo.Graphs)
+	defer g.Close()
+	loader := load.New(g, &b.memo.Fetches, b.world)
+	finder := reuse.NewFinder(config.Quarantine, loader, b.memo.Matches, b.world)
+	keeper := retain.NewKeeper(b.request.Recipe, season, g, loader, b.memo.retained, b.world)
+	defer keeper.AtFailure(ctx)
+	for ctx := keeper.Context(ctx); g.Busy(); {
+		if b.world.Compute(ctx, g.Advance) != nil || loader.Occupy(ctx) != nil {
+			return
+		}
+		if !g.HasBatch() {
+			continue
+		}
+		if g.LookUp(b.world.Lookup) != nil || len(g.Searches) > 0 && finder.Search(ctx, g.Searches, reuse.Present) != nil {
+			return
+		}
+		asks := slices.Concat(g.Asks, g.TakeSearches())
+		g.Asks = nil
+		for _, ask := range asks {
+			if ask.Entry != nil && passes.Accepts(ask.ID, ask.Entry) {
+				g.Hit(ask)
+			}
+		}
+		if blobs := g.ToFetch(); len(blobs) > 0 {
+			if loader.Whole(ctx, blobs) != nil {
+				return
+			}
+			g.Resume()
+		}
+	}
+}
+
+// hitsOnly is the graph.Policy that takes every entry, but for those of failed steps.
+type hitsOnly struct {
+	Reader
+	failed map[step.ID]bool
+}
+
+func (p hitsOnly) Accepts(id step.ID, _ *step.Entry) bool { return !p.failed[id] }
