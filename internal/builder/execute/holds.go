@@ -45,7 +45,7 @@ func (a *Attempt) searchFiles(ctx context.Context, image content.Digest, record 
 			break
 		}
 		search := s.begin(observe.Output)
-		if err := copyFile(search, file.Path); err != nil {
+		if err := copyFile(search, file.Path, openOwn); err != nil {
 			return err
 		}
 		s.add(search.In(""))
@@ -109,7 +109,7 @@ func (s *pathSearch) searchSystem(ctx context.Context, image content.Digest, pat
 		if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
 			return nil
 		} else if err == nil && info.Mode()&readableByAll != 0 {
-			return copyFile(into, path)
+			return copyFile(into, path, os.Open)
 		}
 		_, err := io.WriteString(into, s.workspace.Mounts[0].Path) // for all that is known, it holds that
 		return err
@@ -134,8 +134,11 @@ func (s *pathSearch) search(ctx context.Context, role observe.Role, file content
 	return nil
 }
 
-func copyFile(into io.Writer, path string) error {
-	file, err := blobs.Open(path, os.O_RDONLY, 0)
+// openOwn keeps a file's access time, which only its owner may ask.
+func openOwn(path string) (*os.File, error) { return blobs.Open(path, os.O_RDONLY, 0) }
+
+func copyFile(into io.Writer, path string, open func(string) (*os.File, error)) error {
+	file, err := open(path)
 	if err != nil {
 		return err
 	}
