@@ -83,7 +83,7 @@ func TestARerunThatDiffersIsFlaggedOnceTheWaitForProofIsOver(t *testing.T) {
 		c.caches[1].kill()
 		c.caches[1].start()
 		c.expect(c.order(dice, false), step.Nondeterministic)
-		c.demand(c.checker.tally[tallyTentative] > 0, "%d reruns were tentative", c.checker.tally[tallyTentative])
+		c.demand(c.checker.tally[tallyTentative] == 1, "%d reruns were tentative", c.checker.tally[tallyTentative])
 	})
 }
 

@@ -254,7 +254,9 @@ func (w *world) Upload(ctx context.Context, bundle *content.Bundle, roots []cont
 }
 
 func (w *world) Sizes(ctx context.Context, digests []content.Digest) ([]int64, error) {
-	w.e.doing(CheckingCache)
+	if w.e.doing(CheckingCache); content.AwaitsProof(ctx) { // no stall: another scheduler would repeat the reruns, and wait as long
+		w.e.doing(PausedForCache)
+	}
 	defer w.e.doing(Evaluating)
 	return w.Runtime.Sizes(ctx, digests)
 }
