@@ -5,6 +5,7 @@
 **Cause.** The signs of a shortage were read only after a failure, and only at its end. And some limits refused a call, which a step can pass over and its parent never learns of.
 
 **Fix.** A step's own limits now end it, and refuse nothing. `/tmp` has no bound of its own, there is no `RLIMIT_FSIZE`, and the PID namespace has room for at least 4,096 processes past the limit. So a step either gets the true result or is seen past its limit.
+Only that `ulimit` had bounded a deleted file that is still open, so the watchdog now counts those (`TestADeletedFileThatIsStillOpenCountsTowardsTheLimit`).
 
 The machine's limits are measured for every run (`builder/shortage`), and `builder/execute/judge.go` decides:
 

@@ -84,3 +84,15 @@ func TestTheBuildersUlimitsReachNoStep(t *testing.T) {
 		t.Errorf("under a hard limit: %s", got)
 	}
 }
+
+func TestADeletedFileThatIsStillOpenCountsTowardsTheLimit(t *testing.T) {
+	f := start(t, Config{Limits: Limits{DiskBytes: 2 << 20}})
+	for _, layers := range [][]string{nil, {f.layer(nil)}} {
+		spec := f.shell("exec 3>x; rm x; head -c 3000000 /dev/zero >&3; sleep 1000", layers...)
+		spec.Timeout = time.Minute
+		if exit, output := f.run(spec); exit != f.Limits().PassedDisk() {
+			t.Errorf("with %d layers, the step %v: %s", len(layers), exit, output)
+		}
+	}
+	f.expect(f.shell("exec 3>/tmp/x; rm /tmp/x; head -c 3000000 /dev/zero >&3; sleep 0.5"), "")
+}

@@ -104,7 +104,7 @@ func (w *watchdog) inspect() string {
 		return ""
 	}
 	return w.disk.make(limits.diskRest(), func() string {
-		if w.used.disk, w.least.disk = limits.diskUse(w.upper)-w.given, now.disk; w.used.disk > limits.DiskBytes {
+		if w.used.disk, w.least.disk = limits.diskUse(w.upper)+w.deletedFiles()-w.given, now.disk; w.used.disk > limits.DiskBytes {
 			return limits.disk()
 		}
 		return ""
@@ -126,15 +126,38 @@ func (l *look) make(leastRest time.Duration, measure func() string) string {
 	return reason
 }
 
-func (w *watchdog) inspectTasks() string {
-	files := w.filesInMemory()
-	var dirs []string
+// processes lists the step's directories in its /proc.
+func (w *watchdog) processes() (dirs []string) {
 	entries, _ := os.ReadDir(w.root + "/proc")
 	for _, entry := range entries {
 		if pid, err := strconv.Atoi(entry.Name()); err == nil && pid != 1 {
 			dirs = append(dirs, w.root+"/proc/"+entry.Name())
 		}
 	}
+	return dirs
+}
+
+// deletedFiles returns the bytes of the files on the disk that the step holds open, and that have no name.
+func (w *watchdog) deletedFiles() (bytes int64) {
+	var build unix.Stat_t
+	if unix.Stat(w.root+WorkingDirectory, &build) != nil {
+		return 0
+	}
+	counted := map[uint64]bool{}
+	for _, process := range w.processes() {
+		descriptors, _ := os.ReadDir(process + "/fd")
+		for _, fd := range descriptors {
+			var file unix.Stat_t
+			if unix.Stat(process+"/fd/"+fd.Name(), &file) == nil && file.Dev == build.Dev && file.Nlink == 0 && !counted[file.Ino] {
+				bytes, counted[file.Ino] = bytes+file.Blocks*512, true
+			}
+		}
+	}
+	return bytes
+}
+
+func (w *watchdog) inspectTasks() string {
+	files, dirs := w.filesInMemory(), w.processes()
 	var threads, private, shared int64
 	for i := 0; i < len(dirs) && len(dirs) <= w.limits.Processes; i++ {
 		status, _ := os.ReadFile(dirs[i] + "/status")
