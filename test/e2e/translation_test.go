@@ -104,7 +104,7 @@ func TestTranslationLeavesNinjasFiles(t *testing.T) {
 		"hard links":          {edges: chain("echo 1 >a; ln a b", "echo 2 >>a", "cp b c")},
 		"later change":        {output: "app", file: "/app", edges: "build app: sh\n  c = echo app >app\nbuild sign: stamp app\n  c = echo signed >>app\ndefault app sign"},
 		"late byproduct":      {output: "lib", file: "/lib", edges: "build a lib: sh\n  c = touch a\nbuild b: stamp a\n  c = echo lib >lib\ndefault lib b"},
-		"configured output":   {configure: "echo 1 >p/build/version", edges: "build version: sh\n  c = echo 2 >>version"},
+		"configured output":   {configure: "touch p/in; echo 1 >p/build/version", edges: "build version: sh ../in\n  c = echo 2 >>version"},
 		"fresh generator":     {configure: "echo 1 >p/build/made", edges: "build made: sh\n  c = echo 2 >made\n  generator = 1"},
 		"beside a clash":      {edges: twoNames},
 		"clash":               {edges: twoNames, output: "tools-dump", failure: "tools-dump could mean"},
