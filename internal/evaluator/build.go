@@ -123,6 +123,7 @@ func (b *Build) Run(ctx context.Context) (Result, error) {
 	}
 	if failed && failure.Name != step.CacheUnavailable {
 		b.keeper.AtFailure(ctx)
+		b.retainListed(ctx, failure)
 		result.Matches, _ = b.storeMatches(ctx) // the failure matters more, and a query can do without
 	}
 	progress := b.graph.Progress()
