@@ -50,22 +50,28 @@ func (p *Project) load() (err error) {
 	}
 	p.generators = map[*manifest.Edge]bool{}
 	if node := p.graph.Node(p.options.File); node != nil {
-		p.findGenerators(node, true)
+		p.findGenerators(node)
 	}
 	p.report.Lap("load")
 	return nil
 }
 
 // findGenerators takes the edge that makes a node, also by way of phony ones, and the generators that it needs.
-func (p *Project) findGenerators(node *manifest.Node, isManifest bool) {
-	edge := node.Producer
-	if edge == nil || !edge.Phony && !isManifest && !edge.Generator() {
-		return
+func (p *Project) findGenerators(node *manifest.Node) {
+	type need struct {
+		*manifest.Node
+		isManifest bool
 	}
-	if _, seen := p.generators[edge]; !seen {
+	for open := []need{{node, true}}; len(open) > 0; {
+		next := open[len(open)-1]
+		open = open[:len(open)-1]
+		edge := next.Producer
+		if _, seen := p.generators[edge]; seen || edge == nil || !edge.Phony && !next.isManifest && !edge.Generator() {
+			continue
+		}
 		p.generators[edge] = true
-		for _, input := range edge.AllInputs() {
-			p.findGenerators(input, isManifest && edge.Phony)
+		for _, input := range slices.Backward(edge.AllInputs()) {
+			open = append(open, need{input, next.isManifest && edge.Phony})
 		}
 	}
 }

@@ -84,15 +84,19 @@ func (g *Graph) Commands(targets []*Node) ([]string, error) {
 	return commands, nil
 }
 
+// MaxChain bounds the edges of which each needs the next, since much follows them by recursion.
+const MaxChain = 100_000
+
 // sorter lists edges depth first, in the order of their inputs.
 type sorter struct {
 	entered, done []bool  // by Edge.ID
+	chains        []int32 // likewise: the longest that ends there
 	trail         []*Node // the outputs by which the unfinished edges were entered
 	sorted        []*Edge
 }
 
 func (g *Graph) newSorter() *sorter {
-	return &sorter{entered: make([]bool, len(g.Edges)), done: make([]bool, len(g.Edges))}
+	return &sorter{entered: make([]bool, len(g.Edges)), done: make([]bool, len(g.Edges)), chains: make([]int32, len(g.Edges))}
 }
 
 func (s *sorter) visit(nodes []*Node) error {
@@ -107,15 +111,30 @@ func (s *sorter) visit(nodes []*Node) error {
 		s.entered[edge.ID] = true
 		s.trail = append(s.trail, node)
 		for _, inputs := range [...][]*Node{edge.Inputs, edge.Implicit, edge.OrderOnly} {
+			if len(s.trail) > MaxChain {
+				return tooLong(node)
+			}
 			if err := s.visit(inputs); err != nil {
 				return err
 			}
+			for _, input := range inputs {
+				if input.Producer != nil {
+					s.chains[edge.ID] = max(s.chains[edge.ID], s.chains[input.Producer.ID])
+				}
+			}
+		}
+		if s.chains[edge.ID]++; s.chains[edge.ID] > MaxChain {
+			return tooLong(node)
 		}
 		s.trail = s.trail[:len(s.trail)-1]
 		s.done[edge.ID] = true
 		s.sorted = append(s.sorted, edge)
 	}
 	return nil
+}
+
+func tooLong(node *Node) error {
+	return node.Producer.Position.errorf("%s is in a chain of more than %d edges, of which each needs the next", node.Path, MaxChain)
 }
 
 // cycle describes the cycle that was closed by reaching node.
