@@ -19,7 +19,7 @@ import (
 	"github.com/quarrylabs/quarry/test/model"
 )
 
-var image = content.Sum([]byte("image"))
+var image = step.StampImage(content.Sum([]byte("image")))
 
 // A farm stands in for all but the evaluator. Builds are coroutines, and a seed
 // picks the order in which they go on and in which steps finish.
