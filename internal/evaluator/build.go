@@ -31,11 +31,11 @@ type Request struct {
 	AuditShare    float64                   // of its hits, to offer in Result.Audits
 }
 
-// Config returns the part of a graph's configuration that the request and the ledger fix.
+// Config returns the part of a graph's configuration that the request, the ledger and the settings fix.
 func (r *Request) Config(world Reader) graph.Config {
 	return graph.Config{
 		Recipe: r.Recipe, Target: r.Target, Check: r.Check, KeepGoing: r.KeepGoing, AcceptedIndex: r.AcceptedIndex,
-		Images: r.Images, Quarantine: world.Quarantine(r.AcceptedIndex),
+		Images: r.Images, Quarantine: world.Quarantine(r.AcceptedIndex), Room: world.Room(),
 	}
 }
 
@@ -231,6 +231,7 @@ func (b *Build) meetNeeds(ctx context.Context) error {
 		return err
 	}
 	if len(g.Searches) > 0 {
+		g.ShedDirectories()
 		if err := b.finder.Search(ctx, g.Searches, reuse.Present); err != nil {
 			return err
 		}

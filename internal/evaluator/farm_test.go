@@ -45,6 +45,7 @@ type farm struct {
 	filed   []content.Digest // the key of each run
 	asked   int              // families
 
+	room           int64 // 0: that of a scheduler with the default settings
 	retained       []content.Ref
 	slowCache      bool // other builds go on while one fetches or retains
 	fetched, wants int
@@ -310,6 +311,8 @@ func (b *build) Occupy(_ context.Context, bytes int64) error {
 	b.holds, b.occupied = bytes, max(b.occupied, bytes)
 	return nil
 }
+
+func (b *build) Room() int64 { return cmp.Or(b.farm.room, 4<<30) }
 
 func (b *build) Quarantine(before uint64) *step.Quarantine { return b.farm.quarantine.Before(before) }
 

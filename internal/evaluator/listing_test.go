@@ -1,7 +1,6 @@
 package evaluator_test
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"runtime/debug"
@@ -15,22 +14,9 @@ import (
 )
 
 // view returns a new one of a build that has ended.
-func (b *build) view(world evaluator.Reader) *query.View {
+func (b *build) view() *query.View {
 	b.yield = func(struct{}) bool { return true }
-	return query.NewView(b.request, b.ending, b.farm.memo, world)
-}
-
-// cramped is a scheduler with little memory.
-type cramped struct {
-	*build
-	limit int64
-}
-
-func (c cramped) Occupy(_ context.Context, bytes int64) error {
-	if bytes > c.limit {
-		return step.Fail(step.LimitExceeded, "no memory")
-	}
-	return nil
+	return query.NewView(b.request, b.ending, b.farm.memo, b)
 }
 
 func TestAListingIsWholeOrAnError(t *testing.T) {
@@ -48,20 +34,25 @@ func TestAListingIsWholeOrAnError(t *testing.T) {
 	}
 	steps["all"] = all
 	f := newFarm(t, 1, hasher)
+	f.room, f.memo = 100<<20, evaluator.NewMemo(50<<20)
 	b := f.submit(seal(steps, from("all")))
 	f.finish()
 
-	f.forget()
-	if lines, err := b.view(cramped{b, 100 << 20}).List(t.Context()); err != nil || len(lines) != compiles {
-		t.Errorf("with room for a batch of merges: %d lines, %v", len(lines), err)
+	for _, when := range []string{"after the build", "after a failover"} {
+		b.occupied = 0
+		if lines, err := b.view().List(t.Context()); err != nil || len(lines) != compiles || b.occupied > f.room {
+			t.Errorf("%s: %d lines in %d bytes, %v", when, len(lines), b.occupied, err)
+		}
+		f.forget()
 	}
-	f.forget()
-	if lines, err := b.view(cramped{b, 1 << 20}).List(t.Context()); !errors.Is(err, query.ErrIncomplete) {
-		t.Errorf("without: %d lines, %v", len(lines), err)
+	f.room = 100 << 10
+	if lines, err := b.view().List(t.Context()); !errors.Is(err, query.ErrIncomplete) {
+		t.Errorf("with too little memory: %d lines, %v", len(lines), err)
 	}
 	clear(f.trace)
+	f.room = 0
 	f.forget()
-	if lines, err := b.view(b).List(t.Context()); !errors.Is(err, query.ErrIncomplete) {
+	if lines, err := b.view().List(t.Context()); !errors.Is(err, query.ErrIncomplete) {
 		t.Errorf("without the entries: %d lines, %v", len(lines), err)
 	}
 }
@@ -76,7 +67,7 @@ func TestAFailedBuildIsNotListedAroundWhatItPassed(t *testing.T) {
 	b.ending = query.EndingOf(&wire.Build{Result: b.result.Wire(), FinishedIndex: b.ending.Index})
 	f.store.Delete(inner.Digest)
 	f.forget()
-	if lines, err := b.view(b).List(t.Context()); err == nil {
+	if lines, err := b.view().List(t.Context()); err == nil {
 		t.Fatalf("got %d of 2 lines, and no error", len(lines))
 	}
 }
@@ -118,7 +109,7 @@ func TestThePathOfALongChainNeedsNoStack(t *testing.T) {
 		}
 	}
 	defer debug.SetMaxStack(debug.SetMaxStack(8 << 20))
-	if path, err := b.view(b).PathTo(t.Context(), last.ID, ended); err != nil || len(path) != length {
+	if path, err := b.view().PathTo(t.Context(), last.ID, ended); err != nil || len(path) != length {
 		t.Fatalf("got %d steps, %v", len(path), err)
 	}
 }

@@ -11,8 +11,11 @@ import (
 // A chain of merges that each add a little to a large tree would make, hash and store that tree once for each link. So a large
 // merge that another merge needs is deferred: its value stands for its mounts, which the last of the chain merges all at once.
 //
-// That gains nothing if other steps need the links too, and it cannot say which link has a conflict. In either
-// case the graph turns eager for good. It then begins a deferred step again when it next needs it.
+// A deferred step is begun again if another kind of step needs it. Deferring gains nothing if that holds for most links,
+// and it cannot say which link has a conflict. In either case the graph turns eager for good, and begins again each that it needs.
+
+// flattenings is how often the mounts of all deferred merges may be put in their places, before the graph turns eager.
+const flattenings = 8
 
 // deferMerge completes n without merging, and returns false if n must be merged.
 func (g *Graph) deferMerge(n *node, page *Page, inputs []*content.Node) bool {
@@ -38,6 +41,7 @@ func (g *Graph) deferMerge(n *node, page *Page, inputs []*content.Node) bool {
 	}
 	_, _, mounts = detach("", "", mounts)
 	value := content.Node{Ref: content.Ref{Size: int64(len(m.deferred))}, Kind: kindDeferred}
+	m.credit += flattenings * len(mounts)
 	m.deferred, g.usage.bytes = append(m.deferred, mounts), g.usage.bytes+int64(resolutionBytes+mountBytes*len(mounts))
 	g.complete(n, valueResult(recipe.MergedOutput, value))
 	return true
@@ -51,7 +55,7 @@ func isDeferred(value *content.Node) bool { return value.Kind == kindDeferred }
 // reopen makes a deferred step's cell untouched, unless a merge may take its value as it is.
 func (g *Graph) reopen(c *cell, forMerge bool) {
 	if len(g.merging.deferred) > 0 && c.result != nil && isDeferred(&c.result.output[0].Node) && (g.merging.eager || !forMerge) {
-		g.merging.eager, c.result = true, nil
+		c.result = nil
 	}
 }
 
@@ -72,7 +76,8 @@ func (g *Graph) flatten(mounts []content.Mount) (flat []content.Mount, ok bool) 
 		}
 	}
 	g.turn.budget -= len(flat)
-	return flat, true
+	g.merging.credit -= len(flat) + len(seen)
+	return flat, g.merging.credit >= -smallMergeEntries
 }
 
 // turnEager has n visited again.

@@ -33,6 +33,7 @@ type Config struct {
 	AuditShare    float64
 	Season        uint64 // results that were retained in an earlier one go to Needs.Retain
 	Policy        Policy
+	Room          int64 // the memory that one build may take: see limits.go
 	// RunsSteps is false for a query, which goes on beside a failure.
 	RunsSteps bool
 }
@@ -316,6 +317,7 @@ func (g *Graph) await(c *cell, w waiter) *Result {
 }
 
 func (g *Graph) complete(n *node, result *Result) {
+	g.working.used = true
 	if n.listed || len(n.waiters) > 0 {
 		g.noteNear(n)
 		g.agenda = append(g.agenda, n.waiters...)

@@ -28,6 +28,8 @@ const (
 	maxStepWork        = WorkPerTurn / 256
 	workPerWorker      = 2048
 	maxWorkers         = 16
+	// identifiedBytesPerTurn is for each worker.
+	identifiedBytesPerTurn = 2 * mergedBytesPerTurn
 )
 
 // unidentified is a heap of steps whose inputs are known.
@@ -134,23 +136,39 @@ func (g *Graph) identifyBatch() (full bool) {
 		full = len(jobs) == size || work >= WorkPerTurn
 	}
 	u.batch, g.turn.budget = len(jobs), g.turn.budget-work
-	var taken atomic.Int64
-	inParallel(min(1+work/workPerWorker, runtime.GOMAXPROCS(0), maxWorkers), func() {
-		var mounts []content.Mount
-		for i := taken.Add(1) - 1; i < int64(len(jobs)); i = taken.Add(1) - 1 {
-			job := jobs[i]
-			mounts = job.page.AppendMounts(mounts[:0], int(job.node.at.index), job.inputs)
-			job.run(mounts, smallMergeEntries, g.working)
-		}
-	})
-	for _, job := range jobs {
+	done := g.runJobs(jobs, min(1+work/workPerWorker, runtime.GOMAXPROCS(0), maxWorkers))
+	for _, job := range jobs[done:] {
+		heap.Push(u, job)
+	}
+	for _, job := range jobs[:done] {
 		if n := job.node; errors.Is(job.err, content.ErrMergeTooLarge) {
 			n.large, g.agenda = true, append(g.agenda, waiter{node: n, reference: wholeNode})
 		} else if r := g.conclude(job); r != nil {
 			g.resolveAs(n, job.page, job.page.noteVisit(n.at.index, r, job.inputs), nil)
 		}
 	}
-	return full
+	return full || done < len(jobs)
+}
+
+// runJobs returns how many it has run. What a merge costs is known only afterwards, so each worker stops once it has done a turn's worth.
+func (g *Graph) runJobs(jobs []*identification, workers int) (done int) {
+	var taken atomic.Int64
+	inParallel(workers, func() {
+		var mounts []content.Mount
+		for bytes := int64(0); bytes < identifiedBytesPerTurn; {
+			i := int(taken.Add(1)) - 1
+			if i >= len(jobs) {
+				return
+			}
+			job := jobs[i]
+			mounts = job.page.AppendMounts(mounts[:0], int(job.node.at.index), job.inputs)
+			job.run(mounts, smallMergeEntries, g.working)
+			if bytes += job.madeBytes; errors.Is(job.err, content.ErrMergeTooLarge) {
+				bytes += mergedBytesPerTurn
+			}
+		}
+	})
+	return min(int(taken.Load()), len(jobs))
 }
 
 // inParallel passes a worker's panic on to the caller, who may contain it.

@@ -8,12 +8,17 @@ import (
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
-// Limits on one build, so that no recipe can exhaust a scheduler.
+// Limits on one build, so that no recipe can exhaust a scheduler. Whether a build is within them must
+// not depend on what is cached or remembered, or on the order of the walk. So none goes by Footprint.
 const (
 	MaxNesting      = 100             // recipes reached through one another
 	MaxRecipes      = 200_000         // distinct recipes, and also the generators that it needs
 	MaxSteps        = recipe.MaxSteps // and outputs, in all of its recipes
-	MaxContentBytes = 1 << 30         // its sealed recipes, and the directories that are opened or merged for it
+	MaxContentBytes = 1 << 30         // its sealed recipes, and the merged directories that other than merges take
+	// MaxMergedBytes bounds all that is merged for steps without a command, of which much is deferred as a rule.
+	MaxMergedBytes = 8 * MaxContentBytes
+	// roomPerStep is what each step and output of a recipe counts against Config.Room, beside its text.
+	roomPerStep = 500
 )
 
 // Generators that branch would take minutes to reach MaxRecipes, so few recipes may lie deep.
@@ -27,7 +32,8 @@ const (
 type usage struct {
 	steps, generators, deepRecipes int
 	deepestGenerator               int
-	content                        int64
+	content, merged                int64
+	recipes                        int64 // against Config.Room
 
 	bytes       int64 // of its instances, and of the shared things that it was the first to need
 	targets     int
@@ -90,7 +96,10 @@ func (g *Graph) admit(n *node, ref content.Ref, root *recipe.Root, depth int) bo
 		for i := range root.Pages {
 			bytes += root.Pages[i].Size
 		}
-		return g.spend(n, bytes)
+		if u.recipes += bytes + int64(instanceBytes+roomPerStep*(root.Steps+len(root.Outputs))); u.recipes <= g.config.Room {
+			return g.spend(n, bytes)
+		}
+		g.fail(n, g.noRoom())
 	}
 	return false
 }
@@ -107,13 +116,62 @@ func (g *Graph) countGenerator(parent *node) bool {
 // spend counts bytes against MaxContentBytes, and fails the build past it.
 func (g *Graph) spend(n *node, bytes int64) bool {
 	if g.usage.content += bytes; g.usage.content > MaxContentBytes {
-		g.fail(n, TooMuchContent())
+		g.fail(n, tooMuchContent())
 		return false
 	}
 	return true
 }
 
-// TooMuchContent is the failure of a build that is past MaxContentBytes.
-func TooMuchContent() *step.Failure {
+// spendMerge counts a merge that has been made. If only merges take it, another walk might
+// have deferred it, so it counts against MaxContentBytes only once something else does.
+func (g *Graph) spendMerge(n *node, bytes int64) bool {
+	m := &g.merging
+	if g.usage.merged += bytes; g.usage.merged > MaxMergedBytes {
+		g.fail(n, step.Fail(step.LimitExceeded, "the build's merged directory listings take more than %d GiB", MaxMergedBytes>>30))
+		return false
+	}
+	if !n.forMerge {
+		return g.spend(n, bytes)
+	}
+	if bytes > 0 {
+		if m.unspent == nil {
+			m.unspent = map[*cell]int64{}
+		}
+		m.unspent[n.cell], g.usage.bytes = bytes, g.usage.bytes+waitBytes
+	}
+	return true
+}
+
+// spendTaken is for a cell that n takes, other than whole into a merge.
+func (g *Graph) spendTaken(n *node, c *cell) bool {
+	bytes, unspent := g.merging.unspent[c]
+	if !unspent {
+		return true
+	}
+	delete(g.merging.unspent, c)
+	return g.spend(n, bytes)
+}
+
+// Fetching counts a blob that is about to be fetched and held. It fails the build only for recipes
+// that admit would refuse, and for directories that are needed all at once: see Graph.ToFetch.
+func (g *Graph) Fetching(size int64, isDirectory bool) error {
+	held, room := &g.working.otherBytes, g.config.Room
+	if isDirectory {
+		held, room = &g.working.directoryBytes, room/parsedPerEncodedByte
+	}
+	switch *held += min(size, MaxContentBytes+1); {
+	case *held > MaxContentBytes:
+		return tooMuchContent()
+	case *held > room:
+		return g.noRoom()
+	}
+	return nil
+}
+
+func (g *Graph) noRoom() *step.Failure {
+	return step.Fail(step.LimitExceeded, "evaluating the build takes more than the %d MiB that the scheduler's memory_bytes allow it", g.config.Room>>20)
+}
+
+func tooMuchContent() *step.Failure {
 	return step.Fail(step.LimitExceeded, "the build's recipes and directory listings take more than %d MiB", MaxContentBytes>>20)
 }

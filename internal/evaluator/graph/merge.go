@@ -28,7 +28,9 @@ type merging struct {
 	searched int64             // bytes, merged for searches that are yet to be placed
 	unstored int64             // bytes
 	deferred [][]content.Mount // see deferred.go
+	credit   int               // mounts that may yet be flattened
 	eager    bool
+	unspent  map[*cell]int64 // see spendMerge
 	storing  map[*Merge]struct{}
 }
 
@@ -51,7 +53,7 @@ func (m *merging) footprint() int64 {
 // HasBatch says whether the Needs should be met now. Asks go at once, unless that takes a round trip.
 func (g *Graph) HasBatch() bool {
 	return !g.walking() || g.turn.sendsEarly || g.Ended() ||
-		len(g.ToFetch()) > 0 || len(g.Asks) > 0 && len(g.Store) == 0 && len(g.Retain) == 0 && len(g.Searches) == 0 ||
+		g.stalls.isDue(true) || len(g.Asks) > 0 && len(g.Store) == 0 && len(g.Retain) == 0 && len(g.Searches) == 0 ||
 		len(g.Asks)+len(g.Searches) >= asksPerBatch || g.merging.searched >= mergedBytesPerBatch ||
 		g.merging.unstored >= mergedBytesPerBatch
 }
@@ -84,7 +86,7 @@ func (g *Graph) resolveMerge(n *node, page *Page, inputs []*content.Node) {
 			page.noteVisit(n.at.index, &resolution{merge: m}, inputs)
 		}
 	}
-	if g.spend(n, m.bytes) {
+	if g.spendMerge(n, m.bytes) {
 		g.needStored(m)
 		g.complete(n, m.result)
 	}
@@ -149,6 +151,9 @@ func (g *Graph) needStored(m *Merge) {
 	}
 	g.merging.storing[m], g.Store = struct{}{}, append(g.Store, m)
 	g.merging.unstored += m.bytes
+	if g.merging.unstored >= mergedBytesPerBatch { // which ends the turn, also if they were only remembered
+		g.merging.bytes = mergedBytesPerTurn
+	}
 	for _, directory := range m.made {
 		g.working.unstored[directory.Digest] = g.working.Offer(directory)
 	}
@@ -219,9 +224,10 @@ func (g *Graph) forgetMerges() {
 // put off or the build has failed.
 func (g *Graph) acceptMerge(n *node, madeBytes int64, err error) bool {
 	m, w := &g.merging, waiter{node: n, reference: wholeNode}
-	if room := m.limit(); errors.Is(err, content.ErrMergeTooLarge) && room < content.MaxMergeEntries {
+	most := int(min(g.config.Room/content.MergeBytesPerEntry, content.MaxMergeEntries))
+	if room := m.limit(); errors.Is(err, content.ErrMergeTooLarge) && room < most {
 		// n comes first in the next turn, by when the scheduler has granted the memory.
-		m.room, m.bytes = min(4*room, content.MaxMergeEntries), mergedBytesPerTurn
+		m.room, m.bytes = min(4*room, most), mergedBytesPerTurn
 		g.agenda = append(g.agenda, w)
 		return false
 	}
@@ -240,6 +246,8 @@ func (g *Graph) acceptMerge(n *node, madeBytes int64, err error) bool {
 		if g.stalls.misses += len(missing.Refs); g.stalls.misses >= missesPerFetch {
 			m.bytes = mergedBytesPerTurn
 		}
+	} else if errors.Is(err, content.ErrMergeTooLarge) && most < content.MaxMergeEntries {
+		g.fail(n, g.noRoom())
 	} else if errors.Is(err, content.ErrMergeTooLarge) {
 		g.fail(n, step.Fail(step.LimitExceeded, "%v", err))
 	} else {

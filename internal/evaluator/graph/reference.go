@@ -82,7 +82,7 @@ func (g *Graph) stepOutput(w waiter, p *pageState, name, output string, selectio
 	}
 	w.plain = len(selections) == 0
 	result := g.await(c, w)
-	if result == nil {
+	if result == nil || !forMerge && len(g.merging.unspent) > 0 && !g.spendTaken(w.node, c) {
 		return nil
 	}
 	if value := content.Find(result.Entry.Outputs, output); value != nil {

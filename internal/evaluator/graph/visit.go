@@ -62,7 +62,8 @@ func (g *Graph) visitStep(n *node) {
 				n.unresolved++
 				value = underWay
 			}
-			if p.values != nil && !isDeferred(value) {
+			// Another kind of step must follow it too, if it is a merge that has not been paid for.
+			if p.values != nil && !isDeferred(value) && (n.kind != mergeNode || value == underWay || len(g.merging.unspent) == 0) {
 				p.values[dependency] = value
 			}
 		}

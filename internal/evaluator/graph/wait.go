@@ -28,7 +28,7 @@ func (g *Graph) awaitIdentity(n *node, r *resolution, ask *Ask) {
 		g.waiting++
 		w.resolution = r
 	}
-	n.twin, n.awaited = g.twins(w), r
+	n.twin, n.awaited, g.working.used = g.twins(w), r, true
 	g.turn.budget -= WorkPerTurn / asksPerBatch
 	if w.node, w.cell = n, nil; !asked {
 		if ask.ID, ask.node, ask.resolution = r.id, n, r; r.workspace != nil {

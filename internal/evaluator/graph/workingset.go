@@ -13,14 +13,19 @@ type WorkingSet struct {
 	pages       map[content.Digest]*Page
 	unstored    map[content.Digest]*content.Directory // merged, and so not to be fetched
 
-	Fetched int64 // encoded bytes, since the last release
-	Other   int64 // bytes of memory that the driver holds besides
+	// Encoded bytes that were fetched since they were last released.
+	directoryBytes, otherBytes int64
+	used                       bool // a step has got its result or its identity since then
+
+	Other int64 // bytes of memory that the driver holds besides
 }
 
 // parsedPerEncodedByte is about how much larger content is in memory, at most, than in the cache.
 const parsedPerEncodedByte = 3
 
-func (w *WorkingSet) bytes() int64 { return w.Fetched*parsedPerEncodedByte + w.Other }
+func (w *WorkingSet) bytes() int64 {
+	return (w.directoryBytes+w.otherBytes)*parsedPerEncodedByte + w.Other
+}
 
 var emptyDirectory = content.NewDirectory(nil)
 
@@ -97,4 +102,9 @@ func (w *WorkingSet) pinPage(digest content.Digest, page *Page) {
 func (w *WorkingSet) Pinned() int { return len(w.directories) + len(w.pages) }
 
 // Release lets go of all that is pinned.
-func (w *WorkingSet) Release() { w.directories, w.pages, w.Fetched = nil, nil, 0 }
+func (w *WorkingSet) Release() {
+	w.releaseDirectories()
+	w.pages, w.otherBytes = nil, 0
+}
+
+func (w *WorkingSet) releaseDirectories() { w.directories, w.directoryBytes, w.used = nil, 0, false }

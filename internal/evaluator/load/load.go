@@ -20,6 +20,8 @@ type World interface {
 	Fetch(ctx context.Context, refs []content.Ref, receive func(content.Ref, []byte) error) error
 	// Occupy says how much memory the build holds in all, or is about to. It returns an error if there is no room.
 	Occupy(ctx context.Context, bytes int64) error
+	// Room is the memory that a build's limits go by.
+	Room() int64
 }
 
 // A Loader serves one graph.
@@ -127,7 +129,8 @@ func (l *Loader) fetchBatch(ctx context.Context, b *batch) error {
 			release(ref.Digest)
 		}
 	}()
-	return l.Fetch(ctx, b.refs, func(ref content.Ref, data []byte) error {
+	isDirectory := func(ref content.Ref) bool { return b.kinds[ref][0] == content.KindDirectory }
+	return l.fetch(ctx, b.refs, isDirectory, func(ref content.Ref, data []byte) error {
 		for _, kind := range b.kinds[ref] {
 			directory, page, err := l.decode(kind, ref, data)
 			if err != nil {
@@ -164,12 +167,16 @@ func (l *Loader) decode(kind content.Kind, ref content.Ref, data []byte) (direct
 
 // Fetch checks the sizes against the build's limit and the scheduler's memory before it asks for a byte.
 func (l *Loader) Fetch(ctx context.Context, refs []content.Ref, receive func(content.Ref, []byte) error) error {
+	return l.fetch(ctx, refs, func(content.Ref) bool { return false }, receive)
+}
+
+func (l *Loader) fetch(ctx context.Context, refs []content.Ref, isDirectory func(content.Ref) bool, receive func(content.Ref, []byte) error) error {
 	if len(refs) == 0 {
 		return nil
 	}
 	for _, ref := range refs {
-		if l.Fetched += min(ref.Size, graph.MaxContentBytes); l.Fetched >= graph.MaxContentBytes {
-			return graph.TooMuchContent()
+		if err := l.graph.Fetching(ref.Size, isDirectory(ref)); err != nil {
+			return err
 		}
 	}
 	if err := l.Occupy(ctx); err != nil {

@@ -135,9 +135,13 @@ func (v *View) endedWith(failure *step.Failure) bool {
 // checkWhole keeps a part of a build from passing for all of it.
 func (v *View) checkWhole() error {
 	progress := v.graph.Progress()
-	switch failures := v.graph.Failures(); {
-	case v.missing != nil && progress.Ran+progress.Cached < v.ending.Done:
+	short, failures := progress.Ran+progress.Cached < v.ending.Done, v.graph.Failures()
+	limit := slices.IndexFunc(failures, func(f *step.Failure) bool { return f.Name == step.LimitExceeded && !v.endedWith(f) })
+	switch {
+	case short && v.missing != nil:
 		return v.missing
+	case short && limit >= 0:
+		return fmt.Errorf("%w: %s", ErrIncomplete, failures[limit].Message)
 	case !v.succeeded() || v.graph.Outputs != nil:
 		return nil
 	case len(failures) > 0:

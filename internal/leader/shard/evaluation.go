@@ -214,11 +214,11 @@ func (w *world) Await(ctx context.Context, progress evaluator.Progress, stated b
 	}
 }
 
+// Room implements load.World.
+func (w *world) Room() int64 { return w.e.shard.config.MaxBuildBytes }
+
 func (w *world) Occupy(_ context.Context, bytes int64) error {
 	e, s := w.e, w.e.shard
-	if limit := s.config.MaxBuildBytes; bytes > limit {
-		return step.Fail(step.LimitExceeded, "evaluating the build takes more than the %d MiB that the scheduler's memory_bytes allow it", limit>>20)
-	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if e.build == nil || e.build.evaluation != e {

@@ -1,0 +1,143 @@
+package evaluator_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/evaluator"
+	"github.com/quarrylabs/quarry/internal/evaluator/graph"
+	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/testkit"
+	"github.com/quarrylabs/quarry/test/model"
+)
+
+// endings builds a commit cold, again, and once more on a scheduler that remembers nothing.
+func (f *farm) endings(commit *model.Value) (failures []*step.Failure) {
+	failures = append(failures, f.build(commit).Failure, f.build(commit).Failure)
+	f.forget()
+	return append(failures, f.build(commit).Failure)
+}
+
+func directoryOf(files int, prefix string) model.Input {
+	entries, empty := map[string]*model.Value{}, model.File("")
+	for i := range files {
+		entries[fmt.Sprint(prefix, i)] = empty
+	}
+	return model.Input{Path: ".", Reference: model.Reference{Local: model.Directory(entries)}}
+}
+
+// A cold build opens these recipes one at a time, and rests in between. A build of hits opens all at once.
+func TestTheLimitOfMemoryGoesByTheRecipes(t *testing.T) {
+	const stages, stageBytes = 12, 1 << 20
+	programs, steps := []*model.Program{hasher}, map[string]*model.Step{}
+	for i := range stages {
+		made := seal(map[string]*model.Step{"used": {Program: hasher, Inputs: []model.Input{source(fmt.Sprint(i))}}, strings.Repeat("x", stageBytes): {}}, from("used"))
+		programs = append(programs, &model.Program{Number: 1 + i, Run: func(content.Digest) map[string]*model.Value { return map[string]*model.Value{"out": made} }})
+		if steps[fmt.Sprint(i)] = (&model.Step{Program: programs[1+i]}); i > 0 {
+			steps[fmt.Sprint(i)].Inputs = []model.Input{{Path: "before", Reference: from(fmt.Sprint(i-1), "^out")}}
+		}
+	}
+	for room, fits := range map[int64]bool{(stages + 1) * stageBytes: true, (stages - 1) * stageBytes: false} {
+		f := newFarm(t, 1, programs...)
+		f.room = room
+		for i, failure := range f.endings(seal(steps, from(fmt.Sprint(stages-1), "^out"))) {
+			if (failure == nil) != fits || !fits && failure.Name != step.LimitExceeded {
+				t.Errorf("in %d MiB, build %d: %v", room>>20, i, failure)
+			}
+		}
+	}
+}
+
+func TestHitsThatOpenManyDirectoriesDoSoInParts(t *testing.T) {
+	steps := map[string]*model.Step{}
+	for i := range 100 {
+		tree := directoryOf(1000, fmt.Sprint(i, "-"))
+		tree.Selections = []string{fmt.Sprint("/", i, "-0")}
+		steps[fmt.Sprint(i)] = &model.Step{Program: hasher, Inputs: []model.Input{{Path: fmt.Sprint(i), Reference: tree.Reference}}}
+	}
+	mergeAll(steps, "all")
+	f := newFarm(t, 1, hasher)
+	f.room, f.memo = 4<<20, evaluator.NewMemo(0)
+	for range 2 {
+		b := f.submit(seal(steps, from("all")))
+		if f.finish(); b.result.Failure != nil || b.occupied > f.room {
+			t.Fatalf("got %v in %d bytes", b.result.Failure, b.occupied)
+		}
+	}
+}
+
+// Only a build of hits comes to the compile before it has walked the chain.
+func TestAChainOfMergesIsDeferredWhateverElseIsNot(t *testing.T) {
+	const links = 4000 // whose directories would be past the limit on a build's content
+	include := directoryOf(10_000, "")
+	steps := map[string]*model.Step{
+		"config":  {Program: hasher},
+		"headers": {Inputs: []model.Input{include, {Path: "config.h", Reference: from("config")}}},
+		"compile": {Program: hasher, Inputs: []model.Input{{Path: "include", Reference: from("headers")}}},
+		"package": {Inputs: []model.Input{{Path: "a", Reference: from("headers")}, {Path: "b", Reference: from("compile")}}},
+		"link0":   {Inputs: []model.Input{include}},
+	}
+	for i := 1; i < links; i++ {
+		added := source("")
+		added.Path = fmt.Sprint("added", i)
+		steps[fmt.Sprint("link", i)] = &model.Step{Inputs: []model.Input{{Path: ".", Reference: from(fmt.Sprint("link", i-1))}, added}}
+	}
+	commit := (&model.Recipe{Steps: steps, Outputs: map[string]model.Reference{"package": from("package"), "sdk": from(fmt.Sprint("link", links-1))}}).Seal(pageSteps)
+	if failures := newFarm(t, 1, hasher).endings(commit); slices.ContainsFunc(failures, func(f *step.Failure) bool { return f != nil }) {
+		t.Fatalf("got %v", failures)
+	}
+}
+
+// turns notes the most steps that one turn has come to want.
+type turns struct {
+	*build
+	most int
+}
+
+func (t *turns) Compute(_ context.Context, work func()) error { work(); return nil }
+func (t *turns) Want(wants []step.Want)                       { t.most = max(t.most, len(wants)) }
+
+func (t *turns) Await(context.Context, evaluator.Progress, bool) (evaluator.News, error) {
+	return evaluator.News{}, context.Canceled
+}
+
+func TestATurnTakesFewLargeMerges(t *testing.T) {
+	const steps, workers = 130, 16
+	tree, recipe := directoryOf(10_000, strings.Repeat("n", 240)), map[string]*model.Step{} // a listing of nearly 3 MB
+	for i := range steps {
+		recipe[fmt.Sprint(i)] = &model.Step{Program: hasher, Inputs: []model.Input{tree, source(fmt.Sprint(i))}}
+	}
+	mergeAll(recipe, "all")
+	f := newFarm(t, 1, hasher)
+	world := &turns{build: f.submit(seal(recipe, from("all")))}
+	_, _ = evaluator.NewBuild(world.request, f.memo, world).Run(t.Context()) // up to its first wait
+	if world.most == 0 || world.most > 3*workers {
+		t.Fatalf("one turn merged for %d steps", world.most)
+	}
+}
+
+// A recipe is reached both from a generator and by a chain that is one level too deep.
+func TestNestingDoesNotDependOnTheOrderOfTheWalk(t *testing.T) {
+	testkit.KnownBug(t, "nesting-by-first-route", "the order of the routes decides")
+	shared := seal(map[string]*model.Step{"s": {Program: hasher}}, from("s"))
+	through := func(recipe *model.Value) model.Reference {
+		return model.Reference{Local: recipe, Selections: []string{"^out"}}
+	}
+	deep := shared
+	for range graph.MaxNesting {
+		deep = seal(nil, through(deep))
+	}
+	generator := &model.Program{Number: 1, Run: func(content.Digest) map[string]*model.Value { return map[string]*model.Value{"out": shared} }}
+	steps := map[string]*model.Step{"generator": {Program: generator}}
+	commit := (&model.Recipe{Steps: steps, Outputs: map[string]model.Reference{"a": from("generator", "^out"), "b": through(deep)}}).Seal(pageSteps)
+	f := newFarm(t, 1, hasher, generator)
+	cold := f.build(commit).Failure
+	f.build(seal(steps, from("generator")))
+	if cached := f.build(commit).Failure; (cold == nil) != (cached == nil) {
+		t.Fatalf("the order of the routes decides: %v, and with the generator cached %v", cold, cached)
+	}
+}
