@@ -23,20 +23,8 @@ func (g *Graph) deferMerge(n *node, page *Page, inputs []*content.Node) bool {
 	if m.eager || !n.forMerge {
 		return false
 	}
-	var bytes int64
 	mounts := g.mount(page, int(n.at.index), inputs)
-	for _, mount := range mounts {
-		isDirectory := mount.Node.Kind == content.KindDirectory || mount.Node.Kind == kindDeferred
-		if mount.Path == content.LayerPath || mount.Path == "." && !isDirectory {
-			return false
-		}
-		if mount.Node.Kind == kindDeferred {
-			bytes += keptBytes
-		} else if isDirectory {
-			bytes += mount.Node.Size
-		}
-	}
-	if bytes < keptBytes {
+	if !m.isDeferrable(mounts) {
 		return false
 	}
 	_, _, mounts = detach("", "", mounts)
@@ -45,6 +33,23 @@ func (g *Graph) deferMerge(n *node, page *Page, inputs []*content.Node) bool {
 	m.deferred, g.usage.bytes = append(m.deferred, mounts), g.usage.bytes+int64(resolutionBytes+mountBytes*len(mounts))
 	g.complete(n, valueResult(recipe.MergedOutput, value))
 	return true
+}
+
+// isDeferrable says the same whether or not the merges among the mounts were deferred.
+func (m *merging) isDeferrable(mounts []content.Mount) bool {
+	var bytes int64
+	for _, mount := range mounts {
+		isDirectory := mount.Node.Kind == content.KindDirectory || mount.Node.Kind == kindDeferred
+		switch {
+		case mount.Path == content.LayerPath || mount.Path == "." && !isDirectory:
+			return false
+		case mount.Node.Kind == kindDeferred || isDirectory && m.deferrable[mount.Node.Digest]:
+			bytes += keptBytes
+		case isDirectory:
+			bytes += mount.Node.Size
+		}
+	}
+	return bytes >= keptBytes
 }
 
 // kindDeferred marks the value of a deferred merge, whose Size is its place in merging.deferred. It never leaves the graph.

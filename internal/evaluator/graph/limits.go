@@ -14,9 +14,9 @@ const (
 	MaxNesting      = 100             // recipes reached through one another
 	MaxRecipes      = 200_000         // distinct recipes, and also the generators that it needs
 	MaxSteps        = recipe.MaxSteps // and outputs, in all of its recipes
-	MaxContentBytes = 1 << 30         // its sealed recipes, and the merged directories that other than merges take
+	MaxContentBytes = 1 << 30         // its sealed recipes, and merged directories: see spendMerge
 	// MaxMergedBytes bounds all that is merged for steps without a command, of which much is deferred as a rule.
-	MaxMergedBytes = 8 * MaxContentBytes
+	MaxMergedBytes = 2 * MaxContentBytes
 	// roomPerStep is what each step and output of a recipe counts against Config.Room, beside its text.
 	roomPerStep = 500
 )
@@ -122,23 +122,25 @@ func (g *Graph) spend(n *node, bytes int64) bool {
 	return true
 }
 
-// spendMerge counts a merge that has been made. If only merges take it, another walk might
-// have deferred it, so it counts against MaxContentBytes only once something else does.
-func (g *Graph) spendMerge(n *node, bytes int64) bool {
+// spendMerge counts a merge that has been made. If another walk might have deferred
+// it, it counts against MaxContentBytes only once something other than a merge takes it.
+func (g *Graph) spendMerge(n *node, made *Merge, mounts []content.Mount) bool {
 	m := &g.merging
-	if g.usage.merged += bytes; g.usage.merged > MaxMergedBytes {
+	if g.usage.merged += made.bytes; g.usage.merged > MaxMergedBytes {
 		g.fail(n, step.Fail(step.LimitExceeded, "the build's merged directory listings take more than %d GiB", MaxMergedBytes>>30))
 		return false
 	}
+	if !m.isDeferrable(mounts) {
+		return g.spend(n, made.bytes)
+	}
+	if m.deferrable == nil {
+		m.deferrable, m.unspent = map[content.Digest]bool{}, map[*cell]int64{}
+	}
+	m.deferrable[made.result.output[0].Digest], g.usage.bytes = true, g.usage.bytes+takenBytes
 	if !n.forMerge {
-		return g.spend(n, bytes)
+		return g.spend(n, made.bytes)
 	}
-	if bytes > 0 {
-		if m.unspent == nil {
-			m.unspent = map[*cell]int64{}
-		}
-		m.unspent[n.cell], g.usage.bytes = bytes, g.usage.bytes+waitBytes
-	}
+	m.unspent[n.cell] = made.bytes
 	return true
 }
 

@@ -22,16 +22,17 @@ type Merge struct {
 
 // merging is the state of one graph's merges.
 type merging struct {
-	room     int               // the entries that the next merge may visit, if it is not a small one
-	bytes    int64             // merged in this turn
-	last     int64             // bytes of the last merge for an identity
-	searched int64             // bytes, merged for searches that are yet to be placed
-	unstored int64             // bytes
-	deferred [][]content.Mount // see deferred.go
-	credit   int               // mounts that may yet be flattened
-	eager    bool
-	unspent  map[*cell]int64 // see spendMerge
-	storing  map[*Merge]struct{}
+	room       int               // the entries that the next merge may visit, if it is not a small one
+	bytes      int64             // merged in this turn
+	last       int64             // bytes of the last merge for an identity
+	searched   int64             // bytes, merged for searches that are yet to be placed
+	unstored   int64             // bytes
+	deferred   [][]content.Mount // see deferred.go
+	credit     int               // mounts that may yet be flattened
+	eager      bool
+	deferrable map[content.Digest]bool // the trees of merges that were made all the same
+	unspent    map[*cell]int64         // see spendMerge
+	storing    map[*Merge]struct{}
 }
 
 // A few small directories can merge into huge ones, so a turn's merging is bounded.
@@ -86,7 +87,7 @@ func (g *Graph) resolveMerge(n *node, page *Page, inputs []*content.Node) {
 			page.noteVisit(n.at.index, &resolution{merge: m}, inputs)
 		}
 	}
-	if g.spendMerge(n, m.bytes) {
+	if g.spendMerge(n, m, g.mount(page, int(n.at.index), inputs)) {
 		g.needStored(m)
 		g.complete(n, m.result)
 	}
