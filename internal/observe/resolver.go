@@ -221,7 +221,7 @@ func (r *resolution) seenBeyond(record *Record) (avoid []uint32) {
 		return avoid
 	}
 	inRoot := func(inTree string, sight Sight) {
-		if absolute, found := strings.CutPrefix(inTree, r.Workspace.Root); found && path.IsAbs(absolute) {
+		if absolute, found := rooted(r.Workspace, inTree); found {
 			avoid = appendAvoided(avoid, absolute, sight)
 		}
 	}

@@ -164,33 +164,3 @@ func plainPart(path string) string {
 	}
 	return path[:end]
 }
-
-// Heed adds to the record of a run in w what its texts say. It holds its path unless its own mounts meet its terms.
-func (r *Record) Heed(w *step.Workspace, findings ...Finding) {
-	avoid := r.Avoid
-	for _, found := range findings {
-		r.HoldsPath, avoid = r.HoldsPath || found.Holds, append(avoid, found.Avoid...)
-	}
-	r.Avoid = newOutline(avoid)
-	if r.HoldsPath = r.HoldsPath || len(r.Avoid) > maxAvoided || !r.Fits(w); r.HoldsPath {
-		r.Avoid, r.Layout = nil, ""
-	}
-}
-
-// HeedCommand is Heed for the words and the variables of a command, in which only the mounts' own paths move.
-func (r *Record) HeedCommand(command *step.Command) {
-	w := command.Workspace
-	texts, spellings := slices.Clone(command.Run), w.Spellings()
-	for _, variable := range command.Env {
-		texts = append(texts, variable.Value)
-	}
-	text := strings.Join(texts, "\n")
-	if slices.ContainsFunc(spellings.Relative(), func(way string) bool { return strings.Contains(text, way) }) {
-		r.Layout = layoutOf(w)
-	}
-	text = spellings.Blank(text)
-	for _, variable := range step.DefaultEnv {
-		text += "\n" + variable.Value
-	}
-	r.Heed(w, Finding{Holds: command.PinsMounts()}, (&Search{role: Source}).In(text))
-}

@@ -35,10 +35,10 @@ type pathSearch struct {
 	holds    bool // so nothing more need be read
 }
 
-// searchFiles has the record of a portable run heed its outputs, its inputs and the system's files.
-func (a *Attempt) searchFiles(ctx context.Context, image content.Digest, record *observe.Record) error {
+// searchTexts has the record of a portable run heed its command, its outputs, its inputs and the system's files.
+func (a *Attempt) searchTexts(ctx context.Context, image content.Digest, command *step.Command, record *observe.Record) error {
 	w := a.workspace
-	s := &pathSearch{Attempt: a, begin: observe.Searches(w.Workspace), mounts: content.Sum(fmt.Appendf(nil, "%q", w.Mounts)), holds: record.HoldsPath}
+	s := &pathSearch{Attempt: a, begin: observe.Searches(w.Workspace), mounts: content.Sum(fmt.Appendf(nil, "%q", w.Mounts))}
 	s.searchNames(a.result.Changes.Tree, "")
 	for _, file := range a.result.Written {
 		if s.holds || ctx.Err() != nil {
@@ -60,7 +60,7 @@ func (a *Attempt) searchFiles(ctx context.Context, image content.Digest, record 
 			return err
 		}
 	}
-	record.Heed(w.Workspace, s.findings...)
+	record.HeedTexts(command, s.findings)
 	return ctx.Err()
 }
 

@@ -93,8 +93,7 @@ func (a *Attempt) observe(ctx context.Context, task *step.Task, command *step.Co
 	exact, portable := step.Families(task.Command, task.Image)
 	record.Heed(w.Workspace, observe.Finding{Holds: portable == content.Digest{}})
 	if record.Removed = a.result.Changes.Removed; !record.HoldsPath && len(w.Mounts) > 0 {
-		record.HeedCommand(command)
-		if err := a.searchFiles(ctx, task.Image, record); err != nil {
+		if err := a.searchTexts(ctx, task.Image, command, record); err != nil {
 			return err
 		}
 	}

@@ -99,6 +99,9 @@ func TestPortableResultServesOnlyWherePathsCannotMatter(t *testing.T) {
 		"a mount over its own root":     {script: "d=opt; test -e /$d/app/x; true", ownRoot: true, to: "/opt/app /home/one/site"},
 		"a mount over its scratch":      {script: "d=work; mkdir $TMPDIR/$d", to: "/tmp/work/p /tmp/work/site"},
 		"dots, to the same layout":      {line: "cat SITE/options >out", to: moved, wantAHit: true},
+		"a mount found from $PWD":       {script: `cat "${PWD%/*}"/s"ite"/options >out`, to: "/home/one/p /srv/site"},
+		"and one not found":             {script: `cat "${PWD%/*}"/s"ite"/options >out; true`, from: "/home/one/p /opt/elsewhere", to: moved},
+		"a neighbour that it names":     {script: "cat /home/one/sdk/a.h; true", to: moved, wantAHit: true},
 		"dots of a script's":            {script: "top=..; cat $top/site/options >out; true", to: "/home/one/p /srv/site"},
 	})
 }
