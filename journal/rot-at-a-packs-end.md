@@ -4,7 +4,7 @@
 
 **Cause.** A start silently dropped a bad record in a pack's last group, and any record with a bad header. With peers that loses nothing, because every start is in doubt until it has read their logs. But nobody was told, and a lone node would collect a sound blob whose stamp had rotted.
 
-**Fix.** A bad blob at a pack's end counts as damage: it is replaced, or reported as lost. Bytes that are no record are logged, and a lone node then collects nothing until the horizon has passed that pack's stamps. `TestRotAtTheEndOfAPackIsDamage` and `TestALoneNodeCollectsNothingWhoseStampMayHaveRotted` show it.
+**Fix.** A bad blob at a pack's end counts as damage: it is replaced, or reported as lost. Bytes that are no record are logged, and a lone node then collects nothing until the horizon has passed that pack's stamps. While it has a pack that its start could not open, it collects nothing at all. `TestRotAtTheEndOfAPackIsDamage` and `TestALoneNodeCollectsNothingWhoseStampMayHaveRotted` show it.
 
 **Cost.** After a loss of power, a blob that was never confirmed may be logged as lost, and a lone node may not collect for one retention time.
 

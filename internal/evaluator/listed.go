@@ -53,6 +53,7 @@ func (b *Build) retainListed(ctx context.Context, failure *step.Failure) {
 			}
 			g.Resume()
 		}
+		g.ShedMerges()
 	}
 }
 

@@ -117,6 +117,10 @@ func expectListedRetained(t *testing.T, end func(*farm, *build)) {
 	}
 }
 
+func TestAFailedCheckRetainsAllThatItLists(t *testing.T) {
+	expectListedRetained(t, func(f *farm, _ *build) { f.finish() })
+}
+
 func TestACancelledBuildRetainsAllThatItLists(t *testing.T) {
 	testkit.KnownBug(t, "listed-but-not-kept", "which it did not retain")
 	expectListedRetained(t, func(f *farm, b *build) {

@@ -99,3 +99,13 @@ func TestRotAtTheEndOfAPackIsDamage(t *testing.T) {
 		t.Errorf("after rot in the last stamp, those before %d are unsure", s.UnsureBefore())
 	}
 }
+
+func TestAPackThatAStartCannotOpenMayHaveAnyStamp(t *testing.T) {
+	fs, errno := failing(vfs.NewMem(), errorfs.OpOpen)
+	s := open(t, fs)
+	check(t, putIn(s, 7, noise(1, chunk.Bytes+1)))
+	check(t, s.Close())
+	if errno.Store(uintptr(syscall.EIO)); open(t, fs).UnsureBefore() <= 7 {
+		t.Error("a lone node would collect the blob, whose stamp is in that pack")
+	}
+}

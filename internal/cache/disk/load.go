@@ -102,9 +102,11 @@ func (s *Store) load() error {
 	}
 	for i, scan := range scans { // afterwards, since collection moves a blob past its stamp
 		s.raise(scan.stamps, false)
-		id, _ := parsePackName(names[i])
+		id, isPack := parsePackName(names[i])
 		if scan.readable {
 			s.commits.latest[id] = latestOf(scan.stamps)
+		} else if isPack {
+			s.unsureBefore = math.MaxUint32 // it may have any stamp
 		}
 		if scan.gaps {
 			slog.Warn("a pack has records that are torn or rotten", "path", s.packPath(id))
@@ -124,8 +126,8 @@ func (s *Store) load() error {
 	return nil
 }
 
-// UnsureBefore returns a period that is later than any stamp which the start may have lost to rot, or 0.
-// Blobs are stamped several at a time, so the pack's other records show how late that may have been.
+// UnsureBefore returns a period that is later than any stamp which the start could not read, or 0.
+// Blobs are stamped several at a time, so a pack's other records show how late a rotten one may have been.
 func (s *Store) UnsureBefore() content.Period { return s.unsureBefore }
 
 func latestOf(stamps []content.Stamp) (latest content.Period) {
