@@ -12,6 +12,8 @@
 
 Reading the code found three more: a declared directory sent the files that its links lead to, and the ignored files of a build directory in it; and what GCC searches beside `$LIBRARY_PATH` counted as the compiler's own.
 
+The script for these then failed now and then, and had found another. A file that a step had merely listed was sent whole as soon as any guess in the same wave named it. A listed name now counts for nothing, and neither does a step's look at an ignored file that it found by listing.
+
 **Tests.** The ninja scripts `private_files_of_declared_edges` and `shadowed_library_stays`.
 
 **Cost.** A link may need a second try. A declared edge that runs `git` never runs on the cluster. Not measured.

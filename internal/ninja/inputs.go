@@ -199,8 +199,8 @@ func (b *build) addGuessed(base *snapshot.Snapshot, guessed []predict.Guess, too
 	for _, guess := range guessed {
 		b.files.Resolve(disk.Root, guess.Path, true, func(id disk.ID) {
 			switch best, met := withheld[id]; {
-			case base.Has(id) && b.files.Stat(id).IsDir() || best.Odds >= guess.Odds:
-			case base.Has(id) || built(id) && guess.Odds == predict.Sure || slices.ContainsFunc(own, func(dir disk.ID) bool { return b.files.Within(id, dir) }):
+			case base.Sends(id) || best.Odds >= guess.Odds:
+			case built(id) && guess.Odds == predict.Sure || slices.ContainsFunc(own, func(dir disk.ID) bool { return b.files.Within(id, dir) }):
 				base.Add(id)
 			case b.isSettled(id):
 				if withheld[id] = guess; !met && !built(id) {
@@ -219,7 +219,7 @@ func (b *build) addGuessed(base *snapshot.Snapshot, guessed []predict.Guess, too
 			base.Add(id)
 		}
 	}
-	maps.DeleteFunc(withheld, func(id disk.ID, _ predict.Guess) bool { return base.Has(id) })
+	maps.DeleteFunc(withheld, func(id disk.ID, _ predict.Guess) bool { return base.Sends(id) })
 	return withheld
 }
 

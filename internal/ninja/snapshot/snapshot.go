@@ -116,6 +116,9 @@ func (s *Snapshot) Has(id disk.ID) bool {
 	return added
 }
 
+// Sends reports whether a file has been added for more than its name. Call it before Finish.
+func (s *Snapshot) Sends(id disk.ID) bool { return s.Has(id) && s.nodes[id] != placeholder }
+
 // Node returns what steps find at id, as disk.Table.Node does.
 func (s *Snapshot) Node(id disk.ID) content.Node { return s.nodes[id] }
 
