@@ -175,6 +175,9 @@ type search struct {
 	visited map[visit]bool
 }
 
+// maxChain bounds the files of which each names the next, and so the stack. What lies beyond is not predicted.
+const maxChain = 10_000
+
 type visit struct {
 	file *entry
 	odds Odds // the best for what it names
@@ -215,24 +218,24 @@ func (s *Scanner) search(kind purpose, dirs []string) *search {
 func (s *Scanner) Compile(c *command.Compiler, system []string) {
 	search := s.search(purpose{}, slices.Concat(c.Includes, system))
 	for _, source := range c.Sources {
-		s.read(c, search, visit{s.find(s.dir, source), Sure})
+		s.read(c, search, 0, visit{s.find(s.dir, source), Sure})
 	}
 	for _, name := range c.Forced {
-		s.include(c, search, s.dir, include{name, true, Sure})
-		s.include(c, search, s.dir, include{name + ".gch", true, Sure})
+		s.include(c, search, 0, s.dir, include{name, true, Sure})
+		s.include(c, search, 0, s.dir, include{name + ".gch", true, Sure})
 	}
 	for _, word := range c.Words {
 		if _, value, _ := strings.Cut(word, "="); strings.HasPrefix(word, "-D") {
 			if named, ok := headerName([]byte(value)); ok {
-				s.include(c, search, s.dir, named)
+				s.include(c, search, 0, s.dir, named)
 			}
 		}
 	}
 }
 
 // include keeps the odds of a file only if that is beside the one that names it, or the only one of its name on the search path.
-func (s *Scanner) include(c *command.Compiler, search *search, from *entry, named include) {
-	take := func(dir *entry) { s.read(c, search, visit{s.guess(dir, named.name, c, named.odds), named.odds}) }
+func (s *Scanner) include(c *command.Compiler, search *search, depth int, from *entry, named include) {
+	take := func(dir *entry) { s.read(c, search, depth, visit{s.guess(dir, named.name, c, named.odds), named.odds}) }
 	if named.beside && s.guess(from, named.name, c, Possible) != nil {
 		take(from)
 		named.odds = Possible
@@ -249,9 +252,9 @@ func (s *Scanner) include(c *command.Compiler, search *search, from *entry, name
 	}
 }
 
-func (s *Scanner) read(c *command.Compiler, search *search, v visit) {
+func (s *Scanner) read(c *command.Compiler, search *search, depth int, v visit) {
 	file := v.file
-	if file == nil || file.isDir || !first(search, search.visited, v) {
+	if file == nil || file.isDir || depth > maxChain || !first(search, search.visited, v) {
 		return
 	}
 	file.parsing.Do(func() { file.includes = parseIncludes(head(file.path, maxSourceBytes)) })
@@ -260,6 +263,6 @@ func (s *Scanner) read(c *command.Compiler, search *search, v visit) {
 	}
 	for _, named := range file.includes {
 		named.odds = min(named.odds, v.odds)
-		s.include(c, search, file.parent, named)
+		s.include(c, search, depth+1, file.parent, named)
 	}
 }

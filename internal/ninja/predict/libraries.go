@@ -22,7 +22,7 @@ func (s *Scanner) Link(c *command.Compiler, system []string) {
 	})
 	search := s.search(purpose{linking: true, static: static, told: len(c.LibraryDirs)}, slices.Concat(c.LibraryDirs, c.RunPaths, system))
 	for _, input := range c.Inputs {
-		s.follow(search, s.find(s.dir, input), Sure)
+		s.follow(search, 0, s.find(s.dir, input), Sure)
 		for _, dir := range c.RunPaths { // the linker takes $ORIGIN to be where the library is whose needs it seeks
 			if rest, found := strings.CutPrefix(dir, "$ORIGIN"); found && path.Ext(input) != ".o" {
 				s.find(s.dir, path.Dir(input)+rest)
@@ -30,7 +30,7 @@ func (s *Scanner) Link(c *command.Compiler, system []string) {
 		}
 	}
 	for _, library := range c.Libraries {
-		s.library(search, library, Sure)
+		s.library(search, 0, library, Sure)
 	}
 }
 
@@ -43,25 +43,25 @@ func (s *Scanner) Expect(outputs []string) {
 
 // Archive adds the members of a file, if that is a thin archive.
 func (s *Scanner) Archive(name string) {
-	s.follow(s.search(purpose{linking: true}, nil), s.find(s.dir, name), Sure)
+	s.follow(s.search(purpose{linking: true}, nil), 0, s.find(s.dir, name), Sure)
 }
 
 // Program adds a program, and what the loader needs for it from the directories of system.
 func (s *Scanner) Program(name string, system []string) {
-	s.follow(s.search(purpose{linking: true}, system), s.find(s.dir, name), Sure)
+	s.follow(s.search(purpose{linking: true}, system), 0, s.find(s.dir, name), Sure)
 }
 
-func (s *Scanner) library(search *search, name string, odds Odds) {
+func (s *Scanner) library(search *search, depth int, name string, odds Odds) {
 	if file, exact := strings.CutPrefix(name, ":"); exact {
-		s.seek(search, odds, file)
+		s.seek(search, depth, odds, file)
 	} else {
-		s.seek(search, odds, "lib"+name+".so", "lib"+name+".a")
+		s.seek(search, depth, odds, "lib"+name+".so", "lib"+name+".a")
 	}
 }
 
 // seek adds the files that have one of the names on the search path. The linker opens only the first. So one keeps its odds
 // only if no job makes a namesake, and it is the only one or leads the directories whose order the command gives.
-func (s *Scanner) seek(search *search, odds Odds, names ...string) {
+func (s *Scanner) seek(search *search, depth int, odds Odds, names ...string) {
 	type place struct {
 		dir  int
 		name string
@@ -84,23 +84,23 @@ func (s *Scanner) seek(search *search, odds Odds, names ...string) {
 		if p.dir == places[0].dir && (p.dir < search.ordered || p.dir == places[len(places)-1].dir) {
 			its = odds
 		}
-		s.follow(search, s.guess(search.dirs[p.dir], p.name, nil, its), its)
+		s.follow(search, depth, s.guess(search.dirs[p.dir], p.name, nil, its), its)
 	}
 }
 
 // follow adds the files that one of the linker's inputs names.
-func (s *Scanner) follow(search *search, file *entry, odds Odds) {
-	if file == nil || file.isDir || path.Ext(file.path) == ".o" || !first(search, search.visited, visit{file, odds}) {
+func (s *Scanner) follow(search *search, depth int, file *entry, odds Odds) {
+	if file == nil || file.isDir || depth > maxChain || path.Ext(file.path) == ".o" || !first(search, search.visited, visit{file, odds}) {
 		return
 	}
 	file.parsing.Do(func() { file.includes = parseLibrary(file.path) })
 	for _, named := range file.includes {
 		if library, isFlag := strings.CutPrefix(named.name, "-l"); isFlag {
-			s.library(search, library, odds)
+			s.library(search, depth+1, library, odds)
 			continue
 		}
-		if s.follow(search, s.guess(file.parent, named.name, nil, odds), odds); !named.beside {
-			s.seek(search, odds, named.name)
+		if s.follow(search, depth+1, s.guess(file.parent, named.name, nil, odds), odds); !named.beside {
+			s.seek(search, depth+1, odds, named.name)
 		}
 	}
 }
