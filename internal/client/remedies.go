@@ -5,9 +5,11 @@ import (
 	"crypto/rand"
 	"errors"
 	"io"
+	"slices"
 
 	"google.golang.org/grpc"
 
+	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -46,6 +48,35 @@ func (c *Client) Quarantines(ctx context.Context) (reports []*wire.QuarantineRep
 		return err
 	})
 	return reports, err
+}
+
+// Quarantined returns those of the entries that are in quarantine, and a name for the newest rule, which is "" if there is none.
+// If that is the one given as checked, it looks no further.
+func (c *Client) Quarantined(ctx context.Context, checked string, ids []step.ID) (newest string, held []step.ID, err error) {
+	const stepsPerCall = 10_000
+	ask := func(ids []step.ID) (response *wire.QuarantinedResponse, err error) {
+		request := new(wire.QuarantinedRequest)
+		for i := range ids {
+			request.Steps = append(request.Steps, ids[i][:])
+		}
+		err = c.askRemedies(ctx, func(ctx context.Context, remedies wire.RemediesClient) error {
+			response, err = remedies.Quarantined(ctx, request)
+			return err
+		})
+		return response, err
+	}
+	first, err := ask(nil)
+	if newest = first.GetNewest(); err != nil || newest == checked || newest == "" {
+		return newest, nil, err
+	}
+	for some := range slices.Chunk(ids, stepsPerCall) {
+		response, err := ask(some)
+		if err != nil {
+			return "", nil, err
+		}
+		held = append(held, wire.ToDigests(response.GetSteps())...)
+	}
+	return newest, held, nil
 }
 
 // Backup writes a backup of the ledger to what begin returns. The whole of it comes from

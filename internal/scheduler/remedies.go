@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"math"
 	"slices"
@@ -112,6 +113,31 @@ func (r *remedies) Quarantines(_ *wire.QuarantinesRequest, stream wire.Remedies_
 		}
 		return err
 	})
+}
+
+// Quarantined implements wire.RemediesServer.
+func (r *remedies) Quarantined(ctx context.Context, request *wire.QuarantinedRequest) (response *wire.QuarantinedResponse, err error) {
+	if len(request.GetSteps()) > MaxRuleSteps {
+		return nil, status.Errorf(codes.InvalidArgument, "one call may ask about %d steps at most", MaxRuleSteps)
+	}
+	err = r.scheduler.lead(ctx, func(ctx context.Context, t *term) error {
+		if err := t.ledger.Confirm(ctx); err != nil {
+			return err
+		}
+		response = new(wire.QuarantinedResponse)
+		if rules := t.ledger.State().Rules(); len(rules) > 0 {
+			response.Newest = fmt.Sprint(rules[len(rules)-1].GetIndex(), "@", rules[len(rules)-1].GetTime())
+		}
+		quarantine := t.ledger.State().Quarantine(math.MaxUint64)
+		entries, err := t.ledger.State().Lookup(wire.ToDigests(request.GetSteps()))
+		for _, entry := range entries {
+			if quarantine.Holds(entry) {
+				response.Steps = append(response.Steps, entry.ID[:])
+			}
+		}
+		return err
+	})
+	return response, err
 }
 
 // count says how many entries each rule covers. Rules by builder that it has not met share one scan of the trace.
