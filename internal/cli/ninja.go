@@ -6,8 +6,11 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"os/signal"
 	"runtime"
+	"strconv"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -65,6 +68,11 @@ Ctrl-C cancels the build.`,
 
 func (n *ninjaCommand) run(command *cobra.Command, targets []string) error {
 	ctx := command.Context()
+	if !signal.Ignored(syscall.SIGHUP) { // closing the terminal is an interruption, unless under nohup
+		var stop func()
+		ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP)
+		defer stop()
+	}
 	switch {
 	case n.json && (n.dryRun || n.recipe != "" || command.Flags().Changed("tool") || command.Flags().Changed("version")):
 		return usageErrorf("--json prints a build, so it cannot go with -n, -t, --version or --recipe")
@@ -97,7 +105,7 @@ func (n *ninjaCommand) run(command *cobra.Command, targets []string) error {
 			return err
 		}
 		defer func() { _, _ = lock.Truncate(0), lock.Close() }()
-		if _, err := lock.WriteAt(fmt.Appendf(nil, "%-10d", os.Getpid()), 0); err != nil {
+		if _, err := lock.WriteAt(fmt.Appendf(nil, "%-80s", describeProcess(strconv.Itoa(os.Getpid()))), 0); err != nil {
 			return err
 		}
 	}

@@ -4,6 +4,7 @@ package cli
 // is no build of the project, and this file leaves that to the real one.
 
 import (
+	"bytes"
 	"debug/elf"
 	"fmt"
 	"io"
@@ -111,5 +112,16 @@ func printCommands(out io.Writer, dir, file string, names []string) error {
 // isLockedByCaller reports whether this command was started by an edge of the one that holds a lock, as "meson test" does. That one waits meanwhile.
 func isLockedByCaller(lockFile string) bool {
 	text, _ := os.ReadFile(lockFile) // without one, nobody holds it
-	return slices.Contains(slices.Collect(local.Ancestors), strings.TrimSpace(string(text)))
+	return slices.ContainsFunc(slices.Collect(local.Ancestors), func(pid string) bool { return describeProcess(pid) == strings.TrimSpace(string(text)) })
+}
+
+// describeProcess tells a process from one that has had its id, or has that in a container.
+func describeProcess(pid string) string {
+	const startField = 19 // after the name
+	space, _ := os.Readlink("/proc/self/ns/pid")
+	stat, _ := os.ReadFile("/proc/" + pid + "/stat") // one that has ended holds no lock
+	if fields := strings.Fields(string(stat[bytes.LastIndexByte(stat, ')')+1:])); len(fields) > startField {
+		return pid + " " + space + " " + fields[startField]
+	}
+	return pid + " " + space
 }

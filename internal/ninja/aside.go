@@ -1,8 +1,10 @@
 package ninja
 
-// A file that may be the user's is never removed, only moved aside. A link beside it says where it belongs, in case the build is killed.
+// This file keeps the files that are out of their places, such that they come back after any crash.
 
 import (
+	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path"
@@ -10,61 +12,174 @@ import (
 	"strconv"
 	"strings"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
 )
 
-const originSuffix = ".origin"
+const (
+	journalName  = "journal-1"
+	intentFormat = "%t %q %q\n"
+	// originSuffix ends the name of a link by which earlier releases said where a file belongs.
+	originSuffix = ".origin"
+)
+
+// An intent is to take a file from its place.
+type intent struct {
+	precious bool   // it may be the user's
+	origin   string // from the build directory
+	aside    string // where it waits, or "" if it is not kept
+}
+
+// A shelf is a directory on the build directory's disk, for files that wait, and a journal of where they belong.
+type shelf struct {
+	dir  string
+	used int
+}
 
 func (p *Project) workDir() string { return path.Join(p.runner.Dir, state.Dir, "work") }
 
-func (b *build) temporaryDir() string { return path.Join(b.workDir(), strconv.Itoa(os.Getpid())) }
+func (p *Project) displacedDir() string { return path.Join(p.runner.Dir, state.Dir, "displaced") }
 
-// temporaryName returns an unused path on the build directory's disk.
-func (b *build) temporaryName() string {
-	if b.temporaries++; b.temporaries == 1 {
-		_ = os.MkdirAll(b.temporaryDir(), 0o777) // its use will fail
+func (s *shelf) newName() string {
+	if s.used++; s.used == 1 {
+		_ = os.MkdirAll(s.dir, 0o777) // its use will fail
 	}
-	return b.temporaryDir() + "/" + strconv.Itoa(b.temporaries)
+	return s.dir + "/" + strconv.Itoa(s.used)
 }
 
-func (b *build) moveAside(id disk.ID, aside string) bool {
-	defer b.files.Rescan()
-	return os.Symlink(b.relative(b.files.Path(id)), aside+originSuffix) == nil && os.Rename(b.files.Path(id), aside) == nil
+func (b *build) temporaryName() string { return b.shelf.newName() }
+
+// note adds to the journal. What may be the user's must outlast a loss of power too.
+func (s *shelf) note(in intent) error {
+	if s.used == 0 {
+		s.newName()
+	}
+	journal, err := os.OpenFile(path.Join(s.dir, journalName), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o666)
+	if err != nil {
+		return err
+	}
+	// It begins a line of its own, since a full disk may have cut the last one short.
+	if _, err = fmt.Fprintf(journal, "\n"+intentFormat, in.precious, in.origin, strings.TrimPrefix(in.aside, s.dir+"/")); err == nil && in.precious {
+		err = journal.Sync()
+	}
+	return errors.Join(err, journal.Close())
 }
 
-// putBack moves all that has found no successor to where it was.
-func putBack(aside, origin string) {
-	if now := disk.StatOf(origin); !now.Exists() && disk.StatOf(aside).Exists() {
-		_ = os.MkdirAll(path.Dir(origin), 0o777)
-		_ = os.Rename(aside, origin) // an edge has put a file in its directory's place
-	} else if now.IsDir() && disk.StatOf(aside).IsDir() {
-		names, _ := disk.ReadNames(aside) // it was read before it was moved
-		for _, name := range names {
-			putBack(aside+"/"+name, origin+"/"+name)
+func (s *shelf) intents() (intents []intent, _ error) {
+	links, _ := fs.Glob(os.DirFS(s.dir), "*"+originSuffix) // the pattern is valid
+	for _, link := range links {
+		origin, err := os.Readlink(path.Join(s.dir, link))
+		if err != nil {
+			return nil, err
+		}
+		intents = append(intents, intent{true, origin, path.Join(s.dir, strings.TrimSuffix(link, originSuffix))})
+	}
+	journal, err := os.ReadFile(path.Join(s.dir, journalName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	for line := range strings.Lines(string(journal)) {
+		var in intent
+		if _, err := fmt.Sscanf(line, intentFormat, &in.precious, &in.origin, &in.aside); err == nil && in.aside != "" { // one that was cut short was not acted on
+			in.aside = path.Join(s.dir, in.aside)
+			intents = append(intents, in)
 		}
 	}
+	return intents, nil
+}
+
+// empty puts back all that is on a shelf. It removes that only if nothing can be lost with it.
+func (p *Project) empty(s *shelf) error {
+	intents, err := s.intents()
+	for _, in := range intents {
+		err = errors.Join(err, p.putBack(in))
+	}
+	if err != nil {
+		return fmt.Errorf("files that were set aside in %s cannot be put back: %w", s.dir, err)
+	}
+	s.used = 0
+	return os.RemoveAll(s.dir)
 }
 
 // putAllBack undoes the moves of a build that was killed, or that ended for a regeneration.
-func (p *Project) putAllBack() {
-	links, _ := fs.Glob(os.DirFS(p.workDir()), "*/*"+originSuffix) // the pattern is valid
-	for _, link := range links {
-		link = path.Join(p.workDir(), link)
-		if origin, err := os.Readlink(link); err == nil {
-			putBack(strings.TrimSuffix(link, originSuffix), p.runner.Path(origin))
+func (p *Project) putAllBack() error {
+	names, err := disk.ReadNames(p.workDir())
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, name := range names {
+		err = errors.Join(err, p.empty(&shelf{dir: path.Join(p.workDir(), name)}))
+	}
+	p.trial.used = 0
+	return err
+}
+
+// putBack returns a file to its place. If that is taken, one that may be the user's is displaced.
+func (p *Project) putBack(in intent) (err error) {
+	origin := p.runner.Path(in.origin)
+	switch aside, now := disk.StatOf(in.aside), disk.StatOf(origin); {
+	case !aside.Exists():
+		return nil
+	case aside.IsDir() && (now.IsDir() || now.Exists() && in.precious):
+		names, err := disk.ReadNames(in.aside)
+		for _, name := range names {
+			err = errors.Join(err, p.putBack(intent{in.precious, in.origin + "/" + name, in.aside + "/" + name}))
+		}
+		return err
+	case !now.Exists():
+		err = os.MkdirAll(path.Dir(origin), 0o777)
+		if err == nil {
+			return move(in.aside, origin)
+		} else if !errors.Is(err, unix.ENOTDIR) && !errors.Is(err, fs.ErrExist) { // or else a file has its directory's place
+			return err
 		}
 	}
-	_ = os.RemoveAll(p.workDir()) // it only takes room
+	if files := disk.New(); in.precious && files.Sign(files.Below(disk.Root, in.aside), disk.Bytes) != files.Sign(files.Below(disk.Root, origin), disk.Bytes) {
+		p.noteOnce("files that earlier builds seem to have left have lost their places to new ones, and are kept in " + p.displacedDir())
+		return p.displace(in)
+	}
+	return os.RemoveAll(in.aside)
+}
+
+// displace keeps for good a file that may be the user's, and cannot stay where it was.
+func (p *Project) displace(in intent) (err error) {
+	if p.displaced == "" {
+		if err := os.MkdirAll(p.displacedDir(), 0o777); err != nil {
+			return err
+		}
+		if p.displaced, err = os.MkdirTemp(p.displacedDir(), ""); err != nil {
+			return err
+		}
+	}
+	to := p.displaced + path.Clean("/"+in.origin)
+	if os.MkdirAll(path.Dir(to), 0o777) != nil || disk.StatOf(to).Exists() { // by an earlier file of that name
+		if p.displaced, err = os.MkdirTemp(p.displacedDir(), ""); err != nil {
+			return err
+		}
+		to = p.displaced + path.Clean("/"+in.origin)
+	}
+	return errors.Join(os.MkdirAll(path.Dir(to), 0o777), os.Rename(in.aside, to))
+}
+
+// move renames, or copies what is no directory to another disk.
+func move(from, to string) error {
+	err := os.Rename(from, to)
+	if errors.Is(err, unix.EXDEV) && !disk.StatOf(from).IsDir() {
+		if err = copyFile(from, path.Join(path.Dir(to), state.Dir+"-"+path.Base(from)), to); err == nil {
+			return os.Remove(from)
+		}
+	}
+	return err
 }
 
 // unhide puts back what is chosen of the files that were hidden from edges.
 func (b *build) unhide(chosen func(disk.ID) bool) {
-	for id, aside := range b.aside {
+	for id, in := range b.aside {
 		if chosen(id) {
 			delete(b.aside, id)
-			putBack(aside, b.files.Path(id))
-			_ = os.Remove(aside + originSuffix)
+			b.abort(b.putBack(in))
 			b.files.Rescan()
 		}
 	}

@@ -1,16 +1,20 @@
 package ninja
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
+	"path"
 	"slices"
+	"strconv"
 	"sync"
 
 	"github.com/quarrylabs/quarry/internal/client"
 	"github.com/quarrylabs/quarry/internal/ninja/command"
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
+	"github.com/quarrylabs/quarry/internal/ninja/layout"
 	"github.com/quarrylabs/quarry/internal/ninja/manifest"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
 	"github.com/quarrylabs/quarry/internal/ninja/translate"
@@ -50,16 +54,19 @@ type build struct {
 	dyndeps   map[*manifest.Node]disk.Signature
 	spelt     []disk.ID // by index in the state's spellings; 0 until it is wanted
 
-	makers      map[disk.ID][]*task
-	hasMakers   []bool
-	beneath     map[disk.ID][]*task  // the tasks that have outputs below each directory, once that is wanted
-	written     map[disk.ID]bool     // the directories in which some edge has a file
-	aliases     map[uint64][]disk.ID // by inode, the files of edges that have had another name too
-	hasAliases  bool                 // of earlier builds too
-	created     []string             // by edges on this machine, in this build
-	tracked     map[string]bool
-	aside       map[disk.ID]string
-	temporaries int
+	makers     map[disk.ID][]*task
+	hasMakers  []bool
+	beneath    map[disk.ID][]*task   // the tasks that have outputs below each directory, once that is wanted
+	written    map[disk.ID]bool      // the directories in which some edge has a file
+	aliases    map[uint64][]disk.ID  // by inode, the files of edges that have had another name too
+	hasAliases bool                  // of earlier builds too
+	created    map[disk.ID]bool      // by edges on this machine, in this build
+	tidied     map[disk.ID][]disk.ID // by directory, the files that edges have removed
+	mourned    []disk.ID             // files of edges that are gone, which tasks have missed
+	index      layout.Index
+	shelf      shelf
+	aside      map[disk.ID]intent
+	stuck      map[disk.ID]bool // they could not be hidden
 
 	ready, forCluster, forHere, forConsole []*task
 	going, goingHere, waves, ranInPass     int
@@ -72,7 +79,7 @@ type build struct {
 	stopRounds context.CancelFunc
 	failures   []failure
 	reported   int
-	noted      map[string]bool
+	refusals   []error
 }
 
 type failure struct {
@@ -84,7 +91,8 @@ func newBuild(p *Project, farm *client.Client) (b *build, err error) {
 	b = &build{
 		Project: p, farm: farm, files: p.state.Files, machine: command.NewMachine(p.runner.Dir, os.Environ()), cluster: newCluster(),
 		ancestors: map[*task][]bool{}, dyndeps: map[*manifest.Node]disk.Signature{}, makers: map[disk.ID][]*task{},
-		written: map[disk.ID]bool{}, aliases: map[uint64][]disk.ID{}, aside: map[disk.ID]string{}, pools: map[string]int{}, noted: map[string]bool{},
+		written: map[disk.ID]bool{}, aliases: map[uint64][]disk.ID{}, aside: map[disk.ID]intent{}, pools: map[string]int{},
+		created: map[disk.ID]bool{}, tidied: map[disk.ID][]disk.ID{}, stuck: map[disk.ID]bool{}, shelf: shelf{dir: path.Join(p.workDir(), strconv.Itoa(os.Getpid()))},
 	}
 	if b.declarations, err = command.ReadDeclarations(p.layout.Source); err != nil {
 		return nil, &InputError{err}
@@ -100,6 +108,7 @@ func newBuild(p *Project, farm *client.Client) (b *build, err error) {
 	if b.targets, err = p.graph.Targets(p.options.Targets); err != nil {
 		return nil, &InputError{err}
 	}
+	b.cancel = func() {}
 	b.findMakers()
 	return b, b.plan(b.targets)
 }
@@ -128,11 +137,13 @@ func (b *build) run(ctx context.Context) error {
 		case b.going > 0:
 			b.wake.Wait()
 		case b.stopped():
-			return b.err
+			return errors.Join(b.err, errors.Join(b.refusals...))
 		case b.passAgain:
 			b.beginPass()
 		case len(b.forConsole) > 0: // it may run tests, or ninja, which should find nothing to do
-			b.abort(b.save())
+			if b.abort(b.save()); !slices.ContainsFunc(b.tasks, func(t *task) bool { return t.phase != done && !t.action && !t.Phony }) {
+				b.abort(b.judgeDoubts()) // an action has no second turn
+			}
 			b.goHere(work, b.forConsole[0])
 			b.forConsole = b.forConsole[1:]
 		default:
@@ -180,12 +191,29 @@ func (b *build) examine(t *task) error {
 	switch {
 	case b.awaitMakers(t):
 		b.release(t)
-	case !b.isDue(t):
+	case b.hadTurn[t.name] != nil:
+		b.fail(t, b.hadTurn[t.name], "")
+	case b.isDue(t):
+		return b.prepare(t)
+	case t.isHeld():
+		return b.holdBack(t, cmp.Or(t.record, new(state.Record)), t.whyHeld(), disk.Root)
+	default:
 		settled := t.checked && b.ranInPass == 0
 		if b.finish(t); !settled {
 			return b.settle(t, false)
 		}
-	case b.rewind(t, true):
+	}
+	return nil
+}
+
+// prepare dispatches a task that is due, unless it needs a file as it was before.
+func (b *build) prepare(t *task) error {
+	switch must, lost := b.rewind(t, true); {
+	case lost != disk.Root && !t.isHeld() && !b.isAsked(t):
+		return b.holdBack(t, t.record, "it needs "+b.files.Path(lost)+" as it was at first", disk.Root)
+	case lost != disk.Root && !t.isHeld():
+		b.refuse(t, fmt.Errorf("%s needs %s as it was at first, and the edge that makes that cannot run again; remove that edge's output to have it run", t.name, b.files.Path(lost)))
+	case must:
 		t.phase, b.passAgain = parked, true
 	default:
 		b.dispatch(t)
@@ -199,6 +227,9 @@ func (b *build) dispatch(t *task) {
 		b.explain(t, "is out of date, since "+b.change(t))
 	}
 	b.makeParents(t) // an earlier edge may have removed one
+	if b.jobOf(t) != nil {
+		t.here = cmp.Or(t.here, b.obstacle(t, t.outputs))
+	}
 	switch {
 	case t.Console():
 		b.forConsole = append(b.forConsole, t)
@@ -238,6 +269,20 @@ func (b *build) commit(t *task, record *state.Record) {
 		b.passAgain = b.passAgain || b.ranInPass > 1 || !same
 	}
 	b.state.Changed = b.state.Changed || !same || record.Command != t.record.Command || !b.looksHold(t, t.record, false)
+	if t.record != nil {
+		for _, w := range t.record.Wrote {
+			if record.Write(w.File) == nil && record.Command != 0 && !b.files.Stat(w.File).Exists() {
+				b.unchain(t, w)
+			}
+		}
+		b.state.Changed = b.state.Changed || record.Held != t.record.Held || record.Entry != t.record.Entry
+	}
+	for _, w := range record.Wrote {
+		if stat := b.files.Stat(w.File); record.Command != 0 && !b.isScratch(w.File) && !t.declares(w.File) && b.inProject(w.File) && stat.IsRegular() && !record.Keeps {
+			name := b.relative(b.files.Path(w.File))
+			b.state.Times[name], b.state.Changed = stat.Modified, b.state.Changed || b.state.Times[name] != stat.Modified
+		}
+	}
 	b.setRecord(t, record)
 	b.state.Records[t.name] = record
 	t.runs, t.forced = t.runs+1, false
@@ -246,12 +291,19 @@ func (b *build) commit(t *task, record *state.Record) {
 			b.abort(errReload)
 		}
 	}
-	b.buryDead(t)
+	for _, id := range record.Missed {
+		if makers := b.makersOf(id); len(makers) > 0 && makers[0].Edge == nil {
+			b.mourned = append(b.mourned, id)
+		}
+	}
+	if b.goingHere == 0 {
+		b.buryDead()
+	}
 }
 
 // succeed ends a task that has run and been committed.
 func (b *build) succeed(t *task, how how, output string) error {
-	if b.rewind(t, false) {
+	if must, _ := b.rewind(t, false); must && !t.isHeld() {
 		t.phase, t.forced, b.passAgain = parked, true, true
 		return nil
 	}
@@ -261,7 +313,7 @@ func (b *build) succeed(t *task, how how, output string) error {
 }
 
 func (b *build) stopped() bool {
-	return b.err != nil || b.options.Failures > 0 && len(b.failures) >= b.options.Failures
+	return b.err != nil || len(b.refusals) > 0 || b.options.Failures > 0 && len(b.failures) >= b.options.Failures
 }
 
 // abort ends the build for an error that is no edge's. It does nothing for nil.
@@ -296,10 +348,10 @@ func (b *build) explain(t *task, what string) {
 	}
 }
 
-func (b *build) noteOnce(text string) {
-	if !b.noted[text] {
-		b.noted[text] = true
-		b.report.Note(text)
+func (p *Project) noteOnce(text string) {
+	if !p.noted[text] {
+		p.noted[text] = true
+		p.report.Note(text)
 	}
 }
 
@@ -314,8 +366,8 @@ func (b *build) save() error {
 	var group sync.WaitGroup
 	group.Go(func() { logsErr = b.logs.Save() })
 	err := b.state.Save()
-	if group.Wait(); b.temporaries > 0 {
-		b.temporaries, err = 0, errors.Join(err, os.RemoveAll(b.temporaryDir()))
+	if group.Wait(); b.shelf.used > 0 {
+		err = errors.Join(err, b.empty(&b.shelf))
 	}
 	return errors.Join(err, logsErr)
 }

@@ -4,6 +4,7 @@ package ninja
 // and each file that it wrote is as it left it. Files that later edges have changed count as they were before.
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"maps"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
+	"github.com/quarrylabs/quarry/internal/step"
 )
 
 // maxRuns bounds how often one build runs an edge whose inputs other edges keep changing.
@@ -59,7 +61,7 @@ func (b *build) readSurroundings() surroundings {
 			variables[name] = fmt.Sprint(os.LookupEnv(name))
 		}
 	}
-	remote := fmt.Appendf(nil, "%d %q %q %d %v %v %q", sharingRules, variables, os.Getenv("PATH"), umask, b.machine.Objection, b.machine.KeepsLaunchers, b.declarations)
+	remote := fmt.Appendf(nil, "%d %d %q %q %d %v %v %q", step.Behaviour, sharingRules, variables, os.Getenv("PATH"), umask, b.machine.Objection, b.machine.KeepsLaunchers, b.declarations)
 	return surroundings{xxhash.Sum64(here), xxhash.Sum64(remote), uint32(umask)}
 }
 
@@ -77,8 +79,10 @@ func (b *build) hashCommand(t *task, remote bool) uint64 {
 
 // isDue reports whether a task must run.
 func (b *build) isDue(t *task) bool {
-	switch {
-	case t.runs >= maxRuns || t.runs > 0 && t.Console():
+	switch _, hadTurn := b.hadTurn[t.name]; {
+	case t.isHeld():
+		return !hadTurn && t.runs == 0 && b.isAsked(t)
+	case !t.mayRunAgain():
 		return false
 	case t.forced || t.record == nil:
 		return true
@@ -86,6 +90,10 @@ func (b *build) isDue(t *task) bool {
 		return true
 	}
 	return !b.holds(t)
+}
+
+func (t *task) mayRunAgain() bool {
+	return !t.isHeld() && t.runs < maxRuns && (t.runs == 0 || !t.Console())
 }
 
 // isVolatile spares an edge whose output is written by a later one, as ninja does.
@@ -137,7 +145,7 @@ func (b *build) changedLook(t *task, r *state.Record, onlyMade bool) (_ disk.ID,
 		case look.Sight == disk.Listed:
 			names, _ := disk.ReadNames(b.files.Path(look.File)) // its own look tells if it has gone
 			now = b.signNames(t, look.File, names)
-		case made && (b.isHidden(t, look.File) && !b.files.Stat(look.File).IsDir() || look.Sight == disk.Bytes && !r.Remote && b.isDated(look.File)):
+		case made && (b.isHidden(t, look.File) && !b.files.Stat(look.File).IsDir() && (r.Remote || b.mayHide(look.File)) || look.Sight == disk.Bytes && !r.Remote && b.isDated(look.File)):
 			return look.File, true
 		case !r.Remote && b.isAbandoned(t, look.File):
 			return look.File, true
@@ -210,6 +218,13 @@ func (b *build) undoIf(id disk.ID, wanted disk.Signature, chosen func(*task) boo
 // signNames returns the signature of a directory's names, without those that t cannot count on finding in a clean build.
 func (b *build) signNames(t *task, dir disk.ID, names []string) disk.Signature {
 	var text []byte
+	tidied := b.tidiedAfter(t, dir)
+	for id := range tidied {
+		names = append(slices.Clip(names), b.files.Name(id))
+	}
+	if len(tidied) > 0 {
+		names = slices.Compact(slices.Sorted(slices.Values(names)))
+	}
 	for _, name := range names {
 		id := b.files.Child(dir, name)
 		makers := b.makersOf(id)
@@ -217,11 +232,30 @@ func (b *build) signNames(t *task, dir disk.ID, names []string) disk.Signature {
 			!slices.ContainsFunc(makers, func(m *task) bool { return b.dependsOn(t, m) }) && !b.mayBeGenerated(id) {
 			continue
 		}
-		if stat := b.files.Stat(id); stat.Exists() {
-			text = binary.AppendUvarint(append(append(text, name...), 0), uint64(stat.Mode&unix.S_IFMT))
+		if kind := cmp.Or(b.files.Stat(id).Mode&unix.S_IFMT, tidied[id]); kind != 0 {
+			text = binary.AppendUvarint(append(append(text, name...), 0), uint64(kind))
 		}
 	}
 	return disk.Signature(xxhash.Sum64(text))
+}
+
+// tidiedAfter returns the kind of each file that t can count on finding in a directory, and that a later task has removed.
+func (b *build) tidiedAfter(t *task, dir disk.ID) (kinds map[disk.ID]uint32) {
+	for _, id := range b.tidied[dir] {
+		makers := b.makersOf(id)
+		if b.files.Stat(id).Exists() || slices.ContainsFunc(makers, func(m *task) bool { return m.leaves(id) }) && !slices.ContainsFunc(makers, func(m *task) bool { return b.dependsOn(t, m) && m.leaves(id) }) {
+			continue
+		}
+		for _, m := range makers {
+			if w := m.record.Write(id); w != nil && w.Kind != 0 && w.Before != disk.Absent && b.dependsOn(m, t) {
+				if kinds == nil {
+					kinds = map[disk.ID]uint32{}
+				}
+				kinds[id] = uint32(w.Kind)
+			}
+		}
+	}
+	return kinds
 }
 
 // awaitMakers has a task wait for those that write what its record names, and reports whether any of them is not done.
@@ -252,12 +286,12 @@ func (b *build) awaitMakersOf(t *task, id disk.ID) (waits bool) {
 }
 
 // rewind reports whether a task needs a file as it was before a later task changed it, or before it did so itself.
-// The task that made the file then runs again in the next pass, or else the original is put back.
-func (b *build) rewind(t *task, itself bool) (must bool) {
-	if t.record == nil {
-		return false
+// The task that made the file then runs again in the next pass, or else the original is put back. If it cannot, the file is lost.
+func (b *build) rewind(t *task, itself bool) (must bool, lost disk.ID) {
+	if t.record == nil || t.isHeld() && t.runs > 0 {
+		return false, disk.Root
 	}
-	t.record.Files(func(id *disk.ID) {
+	visit := func(id *disk.ID) {
 		makers := b.makersOf(*id)
 		if len(makers) == 0 || len(makers) == 1 && makers[0].record.Write(*id) == nil || b.files.Stat(*id).IsDir() {
 			return
@@ -265,19 +299,30 @@ func (b *build) rewind(t *task, itself bool) (must bool) {
 		now := b.files.Sign(*id, disk.Bytes)
 		changed := slices.ContainsFunc(makers, func(m *task) bool {
 			w := m.record.Write(*id)
-			return w != nil && w.After == now && w.Before != disk.Absent && (m == t && itself || b.dependsOn(m, t))
+			return w != nil && w.After == now && w.Before != disk.Absent && (m == t && itself || b.dependsOn(m, t)) && !b.keeps(m, *id)
 		})
 		for _, m := range makers {
 			switch w := m.record.Write(*id); {
-			case !changed || w == nil || m.runs >= maxRuns || !b.isFirstMaker(m, *id):
+			case !changed || w == nil || b.keeps(m, *id) || !b.isFirstMaker(m, *id):
 			case !b.dependsOn(t, m):
-				must = (m == t && itself || b.dependsOn(m, t)) && b.restoreOriginal(m, *id) || must
-			case w.After != now:
+				must = m.runs < maxRuns && (m == t && itself || b.dependsOn(m, t)) && b.restoreOriginal(m, *id) || must
+			case w.After == now || !b.inProject(*id) && !m.declares(*id) || b.isCache(*id):
+			case m.mayRunAgain():
 				m.forced, must = true, true
+			default:
+				lost = *id
 			}
 		}
-	})
-	return must
+	}
+	t.record.Files(visit)
+	for _, look := range t.record.Found {
+		if look.Sight == disk.Listed {
+			for id := range b.tidiedAfter(t, look.File) {
+				visit(&id)
+			}
+		}
+	}
+	return must, lost
 }
 
 func (b *build) isFirstMaker(t *task, id disk.ID) bool {

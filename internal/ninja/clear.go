@@ -1,13 +1,23 @@
 package ninja
 
-// This file removes what an edge made last time, before it runs again.
+// This file takes away what an edge made last time, before it runs again.
 
 import (
 	"os"
 	"slices"
 
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
+	"github.com/quarrylabs/quarry/internal/ninja/state"
 )
+
+// A former is a file that a task made in an earlier run.
+type former struct {
+	stat      disk.Stat
+	signature disk.Signature
+	unsure    bool
+	kept      bool // at first, although it could be taken
+	stays     bool // since it may not be
+}
 
 // products returns the files that are there only because a task has run, each before its directory.
 func (b *build) products(t *task) []disk.ID {
@@ -22,49 +32,60 @@ func (b *build) products(t *task) []disk.ID {
 	return slices.DeleteFunc(slices.Compact(ids), func(id disk.ID) bool { return !b.made(t, id) })
 }
 
-// clear removes what earlier runs of a task made, as a clean build would not have it, and returns what that was.
+// clear takes what it may of a task's products, as a clean build would not have them.
 // An edge that runs only because it always does first keeps its undeclared files: they may be a whole build of its own.
-func (b *build) clear(t *task) map[disk.ID]former {
-	formers, unchanged := map[disk.ID]former{}, !t.forced && b.holds(t) && !t.record.Afresh
-	products := b.products(t)
-	var taken []disk.ID // directories in which the user now keeps files too
+func (a *attempt) clear() error {
+	t := a.task
+	unchanged, products := !t.forced && !t.Console() && a.holds(t) && !t.record.Afresh && !t.isHeld(), a.products(t)
+	var shared []disk.ID // directories in which the user now keeps files too
 	for _, id := range products {
-		stat := b.files.Stat(id)
-		if formers[id] = (former{stat, b.files.Sign(id, disk.Bytes), unchanged && !t.declares(id)}); stat.IsDir() && !b.isScratch(id) && !t.declares(id) && b.holdsSource(id) {
-			taken = append(taken, id)
+		stat := a.files.Stat(id)
+		a.formers[id] = former{stat: stat, signature: a.files.Sign(id, disk.Bytes), unsure: a.originOf(t, id) == suspected}
+		if stat.IsDir() && !a.isScratch(id) && !t.declares(id) && a.files.Within(id, a.dir) && a.holdsSource(id) {
+			shared = append(shared, id)
 		}
 	}
+	a.doubtEdited()
 	products = slices.DeleteFunc(products, func(id disk.ID) bool {
-		return !t.declares(id) && (unchanged || slices.ContainsFunc(taken, func(dir disk.ID) bool { return b.files.Within(id, dir) }))
+		old := a.formers[id]
+		old.stays = a.plain || !t.declares(id) && slices.ContainsFunc(shared, func(dir disk.ID) bool { return a.files.Within(id, dir) }) ||
+			(!old.stat.IsDir() || !a.isScratch(id)) && a.rightTo(id) == leave
+		old.kept = !old.stays && unchanged && !t.declares(id)
+		a.formers[id] = old
+		return old.stays || old.kept
 	})
 	for _, id := range products {
-		if stat := b.files.Stat(id); stat.IsDir() && stat.Mode&0o700 != 0o700 {
-			_ = os.Chmod(b.files.Path(id), os.FileMode(stat.Mode).Perm()|0o700) // or else the edge meets what is left
+		if stat := a.files.Stat(id); stat.IsDir() && stat.Mode&0o700 != 0o700 {
+			_ = os.Chmod(a.files.Path(id), os.FileMode(stat.Mode).Perm()|0o700) // or else the edge meets what is left
 		}
 	}
 	for _, id := range products {
-		if b.files.Stat(id).IsDir() && t.declares(id) && t.record.Write(id) == nil {
-			b.removeYoung(id)
+		if stat := a.formers[id].stat; stat.IsDir() {
+			a.remove(id)
+			a.dirs[id] = stat.Mode
+		} else if in, err := a.take(id, setAside, byItsOrigin); err != nil {
+			return err
+		} else if !in.precious {
+			a.lent[id] = in
 		}
-		b.remove(id)
 	}
 	for _, id := range t.outputs {
-		if b.files.Stat(id).IsDir() && b.holdsDead(id) {
-			b.removeDead(id)
+		if a.files.Stat(id).IsDir() && a.holdsDead(id) && !a.plain && !t.action {
+			a.removeDead(id)
 		}
 	}
-	return formers
+	return nil
 }
 
-// removeYoung empties a directory that real ninja has filled.
-func (b *build) removeYoung(dir disk.ID) {
-	names, _ := disk.ReadNames(b.files.Path(dir)) // a file has none
-	for _, name := range names {
-		if id := b.files.Child(dir, name); len(b.makersOf(id)) == 0 && b.isYoung(id) && (b.isScratch(id) || !b.isTracked(id)) {
-			if b.files.Stat(id).IsDir() {
-				b.removeYoung(id)
-			}
-			b.remove(id)
+// doubtEdited is for a task that may have failed under ninja, which logs no failure. A change to one of its files may then be its own.
+func (a *attempt) doubtEdited() {
+	t := a.task
+	if !a.asked || t.record == nil || t.isHeld() || t.always {
+		return
+	}
+	for _, w := range t.record.Wrote {
+		if stat := a.files.Stat(w.File); w.Before == disk.Absent && stat.IsRegular() && a.isScratch(w.File) && !a.made(t, w.File) && !a.writeHolds(t, w) {
+			a.judge(w.File, state.Doubt{Modified: stat.Modified, Stays: true})
 		}
 	}
 }

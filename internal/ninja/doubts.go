@@ -5,12 +5,12 @@ package ninja
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
 	"path"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -22,6 +22,11 @@ import (
 )
 
 func (b *build) doubt(id disk.ID) { b.judge(id, state.Doubt{Modified: b.files.Stat(id).Modified}) }
+
+// redoubt is for a file that an edge has built on, and that no build may set aside.
+func (b *build) redoubt(id disk.ID) {
+	b.state.Doubts[b.relative(b.files.Path(id))], b.state.Changed = state.Doubt{Modified: b.files.Stat(id).Modified, Stays: true}, true
+}
 
 func (b *build) isInDoubt(id disk.ID) bool {
 	doubt, known := b.state.Doubts[b.relative(b.files.Path(id))]
@@ -52,6 +57,9 @@ func (b *build) recallDoubts() {
 	if b.byNinja || b.state.Unobserved < b.state.Configured {
 		b.state.Unobserved, b.state.Changed = time.Now().UnixNano(), true
 	}
+	if b.before.logged {
+		b.state.NinjaEnded = b.logTime
+	}
 	for name, doubt := range b.state.Doubts {
 		if stat := b.statOf(name); !stat.Exists() {
 			delete(b.state.Doubts, name)
@@ -69,7 +77,7 @@ func (b *build) dateDoubts() {
 	for name, doubt := range b.state.Doubts {
 		id := b.locate(name)
 		switch modified := b.files.Stat(id).Modified; {
-		case doubt.Source:
+		case doubt.Source || modified == 0: // it is on trial
 		case slices.ContainsFunc(b.makersOf(id), func(m *task) bool { return !m.isUnknown() && b.made(m, id) }):
 			delete(b.state.Doubts, name)
 			b.state.Changed = true
@@ -94,7 +102,7 @@ func (b *build) doubtRewritten(gone *task) {
 func (b *build) doubtChanged(t *task, id disk.ID) {
 	stat, makers := b.files.Stat(id), b.makersOf(id)
 	switch {
-	case !b.isScratch(id) || t.always || !stat.IsRegular() || stat.Changed >= b.before.opened || slices.Contains(bookkeeping, b.files.Name(id)):
+	case !b.isScratch(id) || t.always || t.action || !stat.IsRegular() || stat.Changed >= b.before.opened || slices.Contains(bookkeeping, b.files.Name(id)):
 	case len(makers) == 1 && makers[0].isUnknown() && !b.made(makers[0], id):
 		delete(b.state.Doubts, b.relative(b.files.Path(id)))
 		b.doubt(id)
@@ -122,7 +130,7 @@ func (b *build) doubtIgnored(t *task, files map[string]*local.Seen) {
 		}
 	}
 	for _, w := range t.record.Wrote {
-		if t.always || t.declares(w.File) || b.isScratch(w.File) || !b.inProject(w.File) {
+		if t.always || t.declares(w.File) || b.isScratch(w.File) || b.isCache(w.File) || !b.inProject(w.File) {
 			continue
 		}
 		dir, now := b.files.Parent(w.File), b.files.Stat(w.File)
@@ -152,7 +160,7 @@ func (b *build) doubtNewFiles() {
 	ranHere := slices.DeleteFunc(slices.Clone(b.tasks), func(t *task) bool { return t.how == upToDate || t.record == nil || t.record.Remote })
 	since := max(b.state.Manifest, b.began())
 	for _, t := range b.tasks {
-		if t.record == nil || t.how == upToDate {
+		if t.record == nil || t.how == upToDate || t.action {
 			continue
 		}
 		// An edge that failed under ninja has no line in its log, but is still due.
@@ -177,7 +185,7 @@ func (b *build) doubtNewFiles() {
 func (b *build) openDoubts() map[disk.ID]bool {
 	open := map[disk.ID]bool{}
 	for name, doubt := range b.state.Doubts {
-		if id := b.locate(name); !doubt.Source && b.files.Stat(id).Exists() && !b.files.Stat(id).IsDir() && !b.isTracked(id) {
+		if id := b.locate(name); !doubt.Source && b.files.Stat(id).Exists() && !b.files.Stat(id).IsDir() && !b.isInGit(id) && !b.isTracked(id) {
 			if node := cmp.Or(b.graph.Nodes[name], b.graph.Nodes[b.files.Path(id)]); node == nil || node.Producer != nil {
 				if !doubt.Slight || b.deadMaker(id) != nil || b.hasUndeclared(b.files.Parent(id)) {
 					open[id] = true
@@ -229,7 +237,7 @@ func (b *build) judgeDoubts() error {
 		within[b.files.Parent(id)] = append(within[b.files.Parent(id)], id)
 	}
 	for id := range b.makers {
-		if m := b.deadMaker(id); m != nil && m.isUnknown() && !b.isScratch(id) {
+		if m := b.deadMaker(id); m != nil && !b.files.Stat(id).IsDir() && !b.mayHide(id) {
 			open[id] = true
 		}
 	}
@@ -256,7 +264,7 @@ func (b *build) judgeDoubts() error {
 	ids := slices.Sorted(maps.Keys(met))
 	switch {
 	case len(ids) == 0:
-		return nil
+		return b.judgeUnhidden()
 	case b.beginTrial(ids):
 		return errRegenerate
 	case b.hideDoubtful(ids):
@@ -267,6 +275,24 @@ func (b *build) judgeDoubts() error {
 		others += "\nthe same holds for " + b.files.Path(id)
 	}
 	return fmt.Errorf("%s looks for %s, which may be left from an earlier build, and which no edge makes now; remove it, or touch it if it is yours%s", met[ids[0]].name, b.files.Path(ids[0]), others)
+}
+
+// judgeUnhidden fails if an edge has met a file that a clean build would not have had then, and that could not be kept from it.
+func (b *build) judgeUnhidden() error {
+	lock := b.files.Below(b.dir, state.Dir+"/lock")
+	for _, t := range b.tasks {
+		if t.record == nil || t.record.Remote || t.action || t.phase != done && t.phase != failed {
+			continue
+		}
+		for _, look := range t.record.Found {
+			if id := look.File; len(b.makersOf(id)) > 0 && !b.files.Stat(id).IsDir() && b.isHidden(t, id) && !b.mayHide(id) {
+				return fmt.Errorf("%s looks at %s, which a clean build would not have at that point; remove it, or touch it if it is yours", t.name, b.files.Path(id))
+			} else if id == lock && (look.Sight == disk.Opened || look.Sight == disk.Bytes) {
+				return fmt.Errorf("%s reads the files in %s, which a clean build would not have; have it leave that directory out", t.name, b.files.Path(b.files.Parent(id)))
+			}
+		}
+	}
+	return nil
 }
 
 // removeAbandoned removes the directories of edges that are gone, if an edge on this machine has met them, and reports
@@ -280,7 +306,7 @@ func (b *build) removeAbandoned() (some bool) {
 			continue
 		}
 		meets := func(t *task) bool {
-			return t.record != nil && !t.record.Remote && !t.mayBeAction() && slices.ContainsFunc(t.record.Found, func(look state.Look) bool {
+			return t.record != nil && !t.record.Remote && !b.mayBeAction(t) && slices.ContainsFunc(t.record.Found, func(look state.Look) bool {
 				return look.File == dir || look.Sight == disk.Listed && look.File == b.files.Parent(dir)
 			})
 		}
@@ -309,34 +335,40 @@ func (b *build) beginTrial(ids []disk.ID) bool {
 	for _, id := range ids {
 		name := b.relative(b.files.Path(id))
 		doubt := b.state.Doubts[name]
-		if doubt.Tried || len(b.generators) == 0 || !b.isScratch(id) || min(doubt.Modified, disk.Born(b.files.Path(id))) > b.state.Configured {
+		if doubt.Tried || doubt.Stays || len(b.generators) == 0 || !b.isScratch(id) || min(doubt.Modified, disk.Born(b.files.Path(id))) > b.state.Configured {
 			continue
 		}
 		doubt.Tried = true
 		b.state.Doubts[name], b.state.Changed = doubt, true
-		_ = os.MkdirAll(b.workDir()+"/regenerating", 0o777) // or else the move fails
-		if b.moveAside(id, path.Join(b.workDir(), "regenerating", strconv.Itoa(int(id)))) {
-			b.onTrial = append(b.onTrial, name)
-		}
+		b.putOnTrial(id)
 	}
 	return len(b.onTrial) > 0
 }
 
-// endTrial takes for sources the files that the generator has written again. It makes way for the old ones, which the user may have edited.
-func (p *Project) endTrial() {
-	for _, name := range p.onTrial {
-		if os.Remove(p.runner.Path(name)) == nil {
-			p.state.Doubts[name], p.state.Changed = state.Doubt{Source: true}, true
+// putOnTrial sets a file aside until the generator has run. One that cannot be moved is found by the generator, and stays in doubt.
+func (b *build) putOnTrial(id disk.ID) {
+	if in, err := b.take(id, onTrial, byItsOrigin); err == nil {
+		b.onTrial = append(b.onTrial, in)
+	}
+}
+
+// endTrial takes for sources the files that the generator has written again. They make way for the old ones, which the user may have edited.
+func (p *Project) endTrial() (err error) {
+	for _, in := range p.onTrial {
+		if name := p.runner.Path(in.origin); disk.StatOf(name).Exists() {
+			p.adopt(in.origin)
+			err = errors.Join(err, os.Rename(in.aside, name))
 		}
 	}
 	p.onTrial = nil
+	return err
 }
 
 // hideDoubtful takes files for leftovers, so that an edge can show that it makes them. It reports whether any is new.
 func (b *build) hideDoubtful(ids []disk.ID) (some bool) {
 	for _, id := range ids {
 		name := b.relative(b.files.Path(id))
-		if b.deadMaker(id) != nil || b.state.Leftovers[name].Modified == b.files.Stat(id).Modified || !b.isYoung(id) && !b.state.Doubts[name].Tried {
+		if !b.isScratch(id) || b.state.Doubts[name].Stays || b.deadMaker(id) != nil || b.state.Leftovers[name].Modified == b.files.Stat(id).Modified || !b.isYoung(id) && !b.state.Doubts[name].Tried {
 			continue
 		}
 		if len(b.makersOf(id)) > 0 && !b.byNinja && !b.state.Doubts[name].Tried { // an edge would write over what may be the user's

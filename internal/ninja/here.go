@@ -3,6 +3,7 @@ package ninja
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -41,6 +42,7 @@ func (b *build) goHere(ctx context.Context, t *task) {
 			b.pools[t.Pool]--
 			if b.goingHere--; b.goingHere == 0 {
 				b.unhide(func(disk.ID) bool { return true })
+				b.buryDead()
 			}
 		}()
 		if b.stopped() {
@@ -57,13 +59,6 @@ func (b *build) releaseFollowers(t *task) {
 	t.followers = nil
 }
 
-// A former is a file that a task made in an earlier run.
-type former struct {
-	stat      disk.Stat
-	signature disk.Signature
-	kept      bool // although nothing but the task's own work is in it
-}
-
 func (b *build) runHere(ctx context.Context, t *task) error {
 	b.jobOf(t)
 	b.explain(t, "runs on this machine, since "+t.here)
@@ -73,46 +68,58 @@ func (b *build) runHere(ctx context.Context, t *task) error {
 	if t.Console() {
 		b.show(t, ranHere, Event{})
 	}
-	line := local.Command{Text: t.command()}
-	if !b.machine.KeepsLaunchers {
-		line.Text = command.WithoutLaunchers(line.Text)
-	}
-	observed := !t.Console() || !t.always // such a one may call on sudo, and nothing would come of observing it
-	for {
-		if line.Observation = nil; observed {
-			line.Observation = b.observer(t)
+	// An action in the console pool may call on sudo, and nothing would come of observing it.
+	observed := !t.action || !t.Console() || !t.always
+	observed = observed && (t.record == nil || !t.record.Privileged || b.viewOf(t).newCommand)
+	for plain := false; ; {
+		a, isFirst := b.newAttempt(t, plain), t.record == nil
+		if !observed && !a.asked {
+			return a.giveUp("it cannot be observed", disk.Root)
 		}
-		if err := b.logs.Forget(t.outputNames()...); err != nil {
-			return err
+		run, err := a.run(ctx, observed)
+		if err != nil {
+			return errors.Join(err, a.undo())
 		}
-		watched, isFirst := func(map[disk.ID]former) {}, t.record == nil
-		if !observed && t.Console() {
-			watched = b.watchConsole(t)
+		if barred := b.files.Below(disk.Root, a.seen.Barred); a.seen.Barred != "" && a.isContested(barred) {
+			if err := a.undo(); err != nil {
+				return err
+			}
+			b.clearOfSuspicion(barred)
+			continue
 		}
-		formers := b.clear(t)
-		var run local.Run
-		b.await(func() { run = b.runner.RunEdge(ctx, t.Edge, line) })
-		b.report.Lap("here")
-		watched(formers)
-		o := cmp.Or(line.Observation, &local.Observation{Unsure: "it is not observed"})
-		if o.Files == nil && !t.Console() && ctx.Err() == nil {
-			b.noteOnce("warning: some edges cannot be observed here, so they find the files that they wrote last time and did not declare")
+		switch stopped := a.seen.Barred != "" || a.seen.Privileged; {
+		case !a.asked:
+			if over, err := a.judgeRerun(ctx, run); over || err != nil {
+				return err
+			}
+		case stopped && !a.isFinal():
+			if err := cmp.Or(a.undo(), b.err, ctx.Err()); err != nil {
+				return err
+			}
+			observed, plain = !a.seen.Privileged, !a.seen.Privileged
+			t.privileged = a.seen.Privileged
+			b.explain(t, "runs again as it would under ninja, since it was stopped short of "+cmp.Or(a.seen.Barred, "a program that gains rights"))
+			continue
 		}
-		record, err := b.recordHere(t, o, formers, run)
+		record, err := a.record(run)
 		if run.Err != nil || ctx.Err() != nil {
 			record.Command = 0
 		}
-		astray := b.builtOnKept(t, record, formers)
-		record.Afresh = record.Afresh || astray
-		b.commit(t, record)
-		b.signListings(t, record, o)
-		b.doubtIgnored(t, o.Files)
-		switch {
+		astray := b.builtOnKept(t, record, a.formers)
+		record.Afresh, t.failedAsked = record.Afresh || astray, a.asked && (record.Command == 0 || astray)
+		a.commit(record)
+		switch err = errors.Join(err, a.confirm()); {
 		case err != nil || ctx.Err() != nil:
 			return cmp.Or(err, ctx.Err())
-		case o.Privileged:
-			observed = false
-		case astray || isFirst && b.searchBeside(t) && !b.looksHold(t, record, false):
+		case a.seen.Privileged && len(a.sources)+len(a.fresh) == 0:
+			observed, t.privileged = false, true
+		case a.seen.Privileged:
+			b.refuse(t, fmt.Errorf("%s was stopped halfway, at a program that gains rights only when it is not observed; the next build runs it unobserved", t.name))
+			return nil
+		case astray && t.isHeld():
+			b.refuse(t, fmt.Errorf("%s went on from the files of an earlier run, and must not run twice, since %s; the next build runs it without them", t.name, record.Held))
+			return nil
+		case astray || isFirst && !t.isHeld() && b.searchBeside(t) && !b.looksHold(t, record, false):
 			b.explain(t, "runs again from nothing, since it went on from the files of an earlier run")
 		case run.Err != nil:
 			return b.failHere(t, run)
@@ -123,11 +130,71 @@ func (b *build) runHere(ctx context.Context, t *task) error {
 	}
 }
 
+// run returns an error only if the command could not be tried.
+func (a *attempt) run(ctx context.Context, observed bool) (run local.Run, _ error) {
+	t := a.task
+	line := local.Command{Text: t.command()}
+	if !a.machine.KeepsLaunchers {
+		line.Text = command.WithoutLaunchers(line.Text)
+	}
+	if a.seen = (&local.Observation{Unsure: "it is not observed"}); observed {
+		a.seen = a.observer()
+		line.Observation = a.seen
+	} else {
+		a.hideDead(t)
+	}
+	if err := cmp.Or(a.forget(t, a.asked), a.clear()); err != nil {
+		return run, err
+	}
+	began := disk.CoarseNow()
+	a.await(func() { run = a.runner.RunEdge(ctx, t.Edge, line) })
+	a.report.Lap("here")
+	if a.files.Rescan(); a.seen.Files == nil && t.action {
+		a.adoptSince(began)
+	} else if a.seen.Unsure == local.Unobservable {
+		a.noteOnce("warning: edges cannot be observed here, so scripts run only when ninja would, and find the files that they wrote last time and did not declare")
+	}
+	return run, nil
+}
+
+// judgeRerun undoes a run that ninja would have skipped, unless it has succeeded and done no harm. It reports whether that ends the task's turn.
+func (a *attempt) judgeRerun(ctx context.Context, run local.Run) (over bool, _ error) {
+	t, why := a.task, ""
+	barred, repeats := a.repeatsChange()
+	switch {
+	case a.seen.Barred != "":
+		barred, why = a.files.Below(disk.Root, a.seen.Barred), "it would change "+a.seen.Barred
+	case a.seen.Privileged || a.seen.Required && a.seen.Unsure == local.Unobservable:
+		why = "it cannot be observed"
+	case repeats:
+		why = "it would add to " + a.files.Path(barred)
+	case run.Err == nil && ctx.Err() == nil:
+		return false, nil
+	}
+	looks := *cmp.Or(t.record, new(state.Record))
+	looks.Command, looks.Remote, looks.Found, looks.Missed = 0, false, nil, nil
+	a.recordLooks(t, &looks, a.seen, a.isOwn)
+	if err := cmp.Or(a.undo(), a.remember(t), a.err, ctx.Err()); err != nil {
+		return true, err
+	}
+	if own, met := a.metOwnWork(); why == "" && met {
+		if _, differs := a.findConflict(t, a.heldRecord(), own); !differs {
+			barred, why = own, "it fails once it has written "+a.files.Path(own)
+			a.report.Note("warning: " + t.name + " is left as ninja built it, since " + why)
+		}
+	}
+	if why != "" {
+		return true, a.giveUp(why, barred)
+	}
+	a.build.commit(t, &looks)
+	return true, a.failHere(t, run)
+}
+
 // builtOnKept reports whether a task found undeclared files of its last run, and then failed or left others than those.
 func (b *build) builtOnKept(t *task, record *state.Record, formers map[disk.ID]former) bool {
 	kept, differs := false, record.Command == 0
 	for id, old := range formers {
-		kept, differs = kept || old.kept, differs || b.files.Sign(id, disk.Bytes) != old.signature
+		kept, differs = kept || old.kept, differs || !old.stays && b.files.Sign(id, disk.Bytes) != old.signature
 	}
 	return kept && (differs || slices.ContainsFunc(record.Wrote, func(w state.Write) bool { return b.inProject(w.File) && t.record.Write(w.File) == nil }))
 }
@@ -140,17 +207,27 @@ func (b *build) succeedHere(t *task, run local.Run) error {
 			return nil
 		}
 	}
+	if t.isHeld() {
+		b.hadTurn[t.name] = nil
+	}
 	return b.succeed(t, ranHere, run.Output)
 }
 
 // observer returns an observation that keeps from a task what it would not find in a clean build.
-func (b *build) observer(t *task) *local.Observation {
+func (a *attempt) observer() *local.Observation {
+	b, t := a.build, a.task
 	return &local.Observation{
+		Required: !a.asked && t.job == nil,
+		Allow: func(path string) bool {
+			b.mu.Lock()
+			defer b.mu.Unlock()
+			return a.allow(path)
+		},
 		Hide: func(path string) bool {
 			b.mu.Lock()
 			defer b.mu.Unlock()
 			id := b.files.Below(disk.Root, path)
-			if !b.inProject(id) && len(b.makersOf(id)) == 0 {
+			if a.plain || !b.inProject(id) && len(b.makersOf(id)) == 0 {
 				return false
 			}
 			for _, alias := range b.aliasesOf(id) {
@@ -161,9 +238,9 @@ func (b *build) observer(t *task) *local.Observation {
 		Creating: func(path string) {
 			b.locked(func() {
 				delete(b.state.Doubts, b.relative(path)) // it shows that it makes the file
-				b.created = append(b.created, path)
+				b.created[b.files.Below(disk.Root, path)] = true
 			})
-			if b.layout.Holds(path) && (t.Depfile() == "" || path != b.runner.Path(t.Depfile())) { // its edge sees to that
+			if !t.action && b.layout.Holds(path) && (t.Depfile() == "" || path != b.runner.Path(t.Depfile())) { // its edge sees to that
 				b.locked(func() { b.abort(b.logs.Announce(b.relative(path))) })
 			}
 		},
@@ -199,7 +276,7 @@ func (b *build) observer(t *task) *local.Observation {
 
 // failHere fails a task, unless it may have run too early.
 func (b *build) failHere(t *task, run local.Run) error {
-	if t.runs < maxRuns && !t.Console() {
+	if t.runs < maxRuns && !t.Console() && !t.isHeld() {
 		planned, err := b.planMakers(t)
 		if err != nil {
 			return err
@@ -210,7 +287,10 @@ func (b *build) failHere(t *task, run local.Run) error {
 			return nil
 		}
 	}
-	b.fail(t, failureHere(t.Edge, run.Output, run.Err), run.Output)
+	cause := failureHere(t.Edge, run.Output, run.Err)
+	if b.fail(t, cause, run.Output); t.isHeld() {
+		b.hadTurn[t.name] = cause
+	}
 	return nil
 }
 

@@ -3,9 +3,8 @@ package ninja
 // This file keeps from each edge the files that it would not meet in a clean build.
 
 import (
-	"os"
+	"maps"
 	"slices"
-	"strconv"
 
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/ninja/logs"
@@ -18,7 +17,7 @@ func (b *build) comesLater(m, t *task) bool {
 	case m == t || b.dependsOn(t, m):
 		return false
 	case !m.planned:
-		return m.Edge == nil || !t.mayBeAction()
+		return m.Edge == nil || !b.mayBeAction(t)
 	}
 	// Either order would do for the two, and a program may share its name with a header such as <version>.
 	return b.dependsOn(m, t) || b.jobOf(m) != nil && m.job.Links() && b.jobOf(t) != nil && !t.job.Links() && t.job.Compiles()
@@ -89,15 +88,30 @@ func (b *build) hide(t *task, id disk.ID) bool {
 	if !mayGo(id) {
 		return false
 	}
-	if stat := b.files.Stat(id); !stat.IsDir() && stat.Links > 1 && b.deadMaker(id) == nil { // aside, it would still count as a link
-		b.remove(id)
-	} else if aside := b.temporaryName(); b.moveAside(id, aside) {
-		b.aside[id] = aside
-	} else if !stat.IsDir() && b.deadMaker(id) == nil { // it is on another disk, and can be made again
-		b.remove(id)
+	stat, fate := b.files.Stat(id), setAside
+	if !stat.IsDir() && stat.Links > 1 && b.deadMaker(id) == nil { // aside, it would still count as a link
+		fate = removed
+	}
+	in, err := b.take(id, fate, byItsOrigin)
+	if err != nil {
+		b.stuck[id] = true
+	} else if in.aside != "" {
+		b.aside[id] = in
 	}
 	b.files.Rescan()
-	return !b.files.Stat(id).Exists()
+	return err == nil
+}
+
+// mayHide reports whether a file can be kept from an edge on this machine.
+func (b *build) mayHide(id disk.ID) bool { return !b.stuck[id] && b.rightTo(id) != leave }
+
+// hideDead is for a command that is not observed, and so may meet any file. It spares the suspects that the generator or an action may have written.
+func (b *build) hideDead(t *task) {
+	for _, id := range slices.Sorted(maps.Keys(b.makers)) { // each directory before its files
+		if m := b.deadMaker(id); m != nil && (!m.isUnknown() || b.files.Stat(id).Modified > b.state.Manifest && len(b.state.Leftovers[b.relative(b.files.Path(id))].Edges) > 0) {
+			b.hide(t, id)
+		}
+	}
 }
 
 // removeDead clears a path of what edges that are gone have left there.
@@ -108,13 +122,8 @@ func (b *build) removeDead(id disk.ID) {
 			b.removeDead(b.files.Child(id, name))
 		}
 	}
-	switch m := b.deadMaker(id); {
-	case b.files.Stat(id).IsDir() || m != nil && !m.isUnknown():
+	if b.files.Stat(id).IsDir() || b.deadMaker(id) != nil {
 		b.remove(id)
-	case m != nil: // it may be the user's
-		if aside := b.temporaryName(); b.moveAside(id, aside) {
-			b.aside[id] = aside
-		}
 	}
 }
 
@@ -127,12 +136,6 @@ func (b *build) deadMaker(id disk.ID) *task {
 	return nil
 }
 
-// remove leaves a directory that is not empty, and a file that it may not remove, for the edge to deal with.
-func (b *build) remove(id disk.ID) {
-	_ = os.Remove(b.files.Path(id))
-	b.files.Refresh(id)
-}
-
 // mayBeGenerated reports whether only a regeneration can tell a leftover from a new file of the generator's. An edge that meets one brings that about.
 func (b *build) mayBeGenerated(id disk.ID) bool {
 	m := b.deadMaker(id)
@@ -140,28 +143,23 @@ func (b *build) mayBeGenerated(id disk.ID) bool {
 		b.files.Stat(id).Modified <= b.state.Configured && b.state.Leftovers[b.relative(b.files.Path(id))].Tried != b.state.Manifest
 }
 
-// tryLeftovers has the generator run without all such files. They may be the user's, so those that it does not write come back.
+// tryLeftovers has the generator run without all such files.
 func (b *build) tryLeftovers() {
-	b.unhide(func(disk.ID) bool { return true })
 	for id := range b.makers {
 		if !b.mayBeGenerated(id) {
 			continue
 		}
-		b.state.Leftovers[b.relative(b.files.Path(id))], b.state.Changed = state.Leftover{Modified: b.files.Stat(id).Modified, Tried: state.BeingTried}, true
-		_ = os.MkdirAll(b.workDir()+"/regenerating", 0o777) // or else the move fails, and the generator finds the file
-		b.moveAside(id, b.workDir()+"/regenerating/"+strconv.Itoa(int(id)))
+		name := b.relative(b.files.Path(id))
+		b.state.Leftovers[name], b.state.Changed = state.Leftover{Modified: b.files.Stat(id).Modified, Tried: state.BeingTried, Edges: b.state.Leftovers[name].Edges}, true
+		b.putOnTrial(id)
 	}
 	b.abort(errRegenerate)
 }
 
-// buryDead deals with files of edges that are gone, which a task has looked for. The generator may
-// write such a file now, and have left it alone because it had the right bytes.
-func (b *build) buryDead(t *task) {
-	for _, id := range t.record.Missed {
-		if len(b.makersOf(id)) == 0 {
-			continue
-		}
-		b.unhide(func(hidden disk.ID) bool { return hidden == id && b.makers[id][0].Edge == nil })
+// buryDead deals with files of edges that are gone, which tasks have looked for. The generator may write such a
+// file now, and have left it alone because it had the right bytes. No edge may be running on this machine.
+func (b *build) buryDead() {
+	for _, id := range b.mourned {
 		switch m := b.deadMaker(id); {
 		case m == nil || b.files.Stat(id).IsDir():
 		case b.mayBeGenerated(id):
@@ -170,7 +168,7 @@ func (b *build) buryDead(t *task) {
 			b.remove(id)
 			b.disown(m, id)
 			b.tryLeftovers()
-		case !m.isUnknown() || b.isScratch(id) && !b.isInDoubt(id): // a doubt ends in a failure, which says more
+		case b.rightTo(id) != leave && !b.isInDoubt(id): // the others end in a failure, which says more
 			advice := "edit it if it is a source now"
 			if m.isUnknown() && len(b.makersOf(b.files.Parent(id))) > 0 {
 				advice = "if it is yours, move it out of the directory that the build made"
@@ -178,4 +176,5 @@ func (b *build) buryDead(t *task) {
 			b.noteOnce("warning: " + b.files.Path(id) + " is ignored, since it was left by an earlier build, and no edge makes it; " + advice)
 		}
 	}
+	b.mourned = nil
 }

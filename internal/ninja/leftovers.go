@@ -1,6 +1,6 @@
 package ninja
 
-// Nobody observes real ninja's commands, or those that always run in the console pool. This file finds what they leave undeclared.
+// Nobody observes real ninja's commands, or actions in the console pool. This file finds what they leave undeclared.
 
 import (
 	"io/fs"
@@ -50,7 +50,7 @@ func (b *build) redateCopies() {
 		if logs.PathOf(name) == name || b.logs.IsAnnounced(name) {
 			continue
 		}
-		if id := b.locate(logs.PathOf(name)); b.files.Stat(id).Modified > b.logs.Ended(name).UnixNano() && disk.Born(b.files.Path(id)) > b.logs.Ended(name).UnixNano() {
+		if id := b.locate(logs.PathOf(name)); b.isScratch(id) && b.files.Stat(id).Modified > b.logs.Ended(name).UnixNano() && disk.Born(b.files.Path(id)) > b.logs.Ended(name).UnixNano() {
 			b.logLeftover(id)
 			b.doubt(id)
 		}
@@ -60,7 +60,7 @@ func (b *build) redateCopies() {
 // findLeftovers logs the undeclared files that commands wrote while real ninja ran them, so that they are not taken
 // for sources. Such a file was born, and last written, while one of them ran.
 func (b *build) findLeftovers() {
-	var generating, configuring, building []logs.Span
+	var generating, configuring, building, acting []logs.Span
 	for _, span := range b.spans {
 		switch node := b.graph.Nodes[span.Output]; {
 		case node == nil || node.Producer == nil:
@@ -69,12 +69,14 @@ func (b *build) findLeftovers() {
 			// What came after the manifest may as well be an edge's. If not, a regeneration brings it back.
 			generating = append(generating, span)
 			configuring = append(configuring, logs.Span{Start: span.Start.Add(-logs.ClockTick), End: span.Made.Add(-1)})
+		case b.isAction(b.byEdge[node.Producer.ID], span.Made.UnixNano() == 0):
+			acting = append(acting, span)
 		case !node.Producer.Console() && (!span.Unsure || b.wroteThen(span)):
 			building = append(building, span)
 		}
 	}
 	commands := slices.Clone(building)
-	if b.spans = nil; len(building) == 0 {
+	if b.spans = nil; len(building)+len(acting) == 0 {
 		return
 	}
 	// What a command wrote after its output may lie beyond a span that only the output places.
@@ -88,7 +90,7 @@ func (b *build) findLeftovers() {
 	var dirs []disk.ID
 	needed := b.manifestSources() // a generator that ran soon after ninja may have written them within a span
 	visit := func(id disk.ID) {
-		if needed[id] || slices.ContainsFunc(b.makersOf(id), func(m *task) bool { return m.declares(id) }) {
+		if needed[id] || b.isAdopted(id) || slices.ContainsFunc(b.makersOf(id), func(m *task) bool { return m.declares(id) }) {
 			return
 		}
 		name := b.files.Path(id)
@@ -107,14 +109,20 @@ func (b *build) findLeftovers() {
 		}
 		// Files' times are coarse. Among sources, one from the first or last moments of a build may as well be the user's.
 		switch {
+		case len(b.makersOf(id)) == 0 && !b.written[id] && id != b.dir && during(acting, stat.Changed, -logs.ClockTick/2) && !during(building, stat.Changed, 0) && (!stat.IsDir() || during(acting, born, -logs.ClockTick/2)):
+			b.adopt(b.relative(name))
+		case stat.IsDir() && b.written[id] && len(b.makersOf(id)) == 0 && whileBuilding(-logs.ClockTick) && b.isYoung(id): // ninja made it for outputs
+			b.noteParent(id)
 		case !whileBuilding(-logs.ClockTick/2) || stat.Changed > b.logTime || during(configuring, born, 0):
 		case b.isScratch(id) || known || whileBuilding(logs.ClockTick/2) && !during(generating, born, -logs.ClockTick):
 			if !stat.IsDir() {
-				b.logLeftover(id)
+				if b.logLeftover(id); !during(acting, stat.Changed, 0) {
+					b.attribute(id, commands)
+				}
 			} else if id != b.dir && !b.written[id] && b.isStray(id) {
 				dirs = append(dirs, id)
 			}
-		case b.graph.Nodes[b.relative(name)] == nil && !stat.IsDir() && !b.isTracked(id):
+		case b.graph.Nodes[b.relative(name)] == nil && !stat.IsDir() && !b.isTracked(id) && !b.isCache(id):
 			b.judge(id, state.Doubt{Modified: stat.Modified, Slight: !slices.ContainsFunc(commands, func(s logs.Span) bool {
 				return during([]logs.Span{s}, born, -logs.ClockTick) && !b.precedesManifest(born, s) && b.mayWriteLess(s.Output)
 			})})
@@ -128,6 +136,21 @@ func (b *build) findLeftovers() {
 			b.logLeftover(dir)
 		}
 	}
+}
+
+// attribute notes which commands were running when a leftover was created or last changed.
+func (b *build) attribute(id disk.ID, commands []logs.Span) {
+	name := b.files.Path(id)
+	left, born, changed := b.state.Leftovers[b.relative(name)], disk.Born(name), b.files.Stat(id).Changed
+	for _, span := range commands {
+		if one := []logs.Span{span}; during(one, born, -logs.ClockTick) || during(one, changed, -logs.ClockTick) {
+			if node := b.graph.Nodes[span.Output]; node != nil && node.Producer != nil {
+				span.Output = node.Producer.Name()
+			}
+			left.Edges = append(left.Edges, span.Output)
+		}
+	}
+	b.state.Leftovers[b.relative(name)] = left
 }
 
 // precedesManifest reports whether a time is no later than that of a manifest which was there when a command began.
@@ -198,7 +221,12 @@ func walk(top, skipped string, visit func(name string)) {
 // which a command that failed has no line. If the generator wrote such a file, a regeneration brings it back.
 func (b *build) searchMadeDirs(gone []*task) {
 	for _, t := range slices.Concat(b.byEdge, gone) {
-		if t.record == nil || t.record.Remote {
+		for _, id := range t.outputs {
+			if t.record.Write(id) == nil && b.isScratch(id) && b.files.Stat(id).IsDir() && b.made(t, id) {
+				b.logStrays(id)
+			}
+		}
+		if t.record == nil || t.record.Remote || t.record.Keeps {
 			continue
 		}
 		for _, w := range t.record.Wrote {
@@ -240,7 +268,7 @@ func (b *build) searchBeside(t *task) (found bool) {
 
 // isStray reports whether no edge makes or names a file, and it has not been judged since it was last written, unless by the generator.
 func (b *build) isStray(id disk.ID) bool {
-	if len(b.makersOf(id)) > 0 {
+	if len(b.makersOf(id)) > 0 || b.isAdopted(id) || b.files.Name(id) == ".git" || b.state.Doubts[b.relative(b.files.Path(id))].Stays {
 		return false
 	}
 	name, stat := b.files.Path(id), b.files.Stat(id)
@@ -262,38 +290,32 @@ func (b *build) logStrays(dir disk.ID) (all bool) {
 	return all
 }
 
-// watchConsole stands in for observing a task that runs alone. It returns a function to call after the run, which adds to
-// formers what has appeared in the build directory. The user may have saved some of that, so the next run only has it moved aside.
-func (b *build) watchConsole(t *task) func(formers map[disk.ID]former) {
-	moved := map[disk.ID]string{}
-	for _, id := range b.products(t) {
-		if !t.declares(id) && !b.files.Stat(id).IsDir() {
-			if aside := b.temporaryName(); b.moveAside(id, aside) {
-				moved[id] = aside
-			}
+// adoptSince stands in for observing an action. All that is new in the build directory is its own or the user's, and so a source.
+func (b *build) adoptSince(began int64) {
+	b.walkBuildDir(func(id disk.ID) {
+		stat := b.files.Stat(id)
+		if _, aside := b.aside[id]; (stat.Changed >= began && !stat.IsDir() || disk.Born(b.files.Path(id)) >= began) && !aside && !b.written[id] &&
+			!slices.ContainsFunc(b.makersOf(id), func(m *task) bool { return !m.isUnknown() }) {
+			b.adopt(b.relative(b.files.Path(id)))
+			b.forgetSuspect(id)
+		}
+	})
+}
+
+func (b *build) forgetSuspect(id disk.ID) {
+	for _, m := range slices.Clone(b.makersOf(id)) {
+		if m.isUnknown() {
+			b.disown(m, id)
+			b.logs.DropUndeclared(m.name)
 		}
 	}
-	before, manifests := map[disk.ID]bool{}, b.manifestStats()
-	b.walkBuildDir(func(id disk.ID) { before[id] = true })
-	return func(formers map[disk.ID]former) {
-		regenerated := !slices.Equal(manifests, b.manifestStats())
-		b.walkBuildDir(func(id disk.ID) {
-			switch {
-			case regenerated || before[id] || slices.ContainsFunc(b.makersOf(id), func(m *task) bool { return m.declares(id) }):
-			case b.layout.Separate:
-				formers[id] = former{}
-			default:
-				b.doubt(id)
-			}
-		})
-		for id, aside := range moved {
-			if !disk.StatOf(b.files.Path(id)).Exists() {
-				putBack(aside, b.files.Path(id))
-				b.files.Rescan()
-				b.addMaker(id, &task{name: b.logLeftover(id)})
-			}
-		}
-	}
+	delete(b.state.Leftovers, b.relative(b.files.Path(id)))
+}
+
+// clearOfSuspicion leaves a file where it is from now on. It is only in doubt.
+func (b *build) clearOfSuspicion(id disk.ID) {
+	b.forgetSuspect(id)
+	b.redoubt(id)
 }
 
 // logUndeclared names a file from the build directory, so that the entry holds if the checkout is moved.
@@ -314,9 +336,9 @@ func (b *build) recallLeftovers() {
 			left.Tried = b.state.Manifest
 			b.state.Leftovers[name], b.state.Changed = left, true
 		}
-		if id := b.locate(name); !b.files.Stat(id).Exists() || len(b.makersOf(id)) > 0 {
+		if id := b.locate(name); !b.files.Stat(id).Exists() || len(b.makersOf(id)) > 0 && left.Modified != b.files.Stat(id).Modified {
 			delete(b.state.Leftovers, name)
-		} else if b.logs.Undeclared(name).IsZero() {
+		} else if b.logs.Undeclared(name).IsZero() && len(b.makersOf(id)) == 0 {
 			b.logs.RecordUndeclared(name, time.Unix(0, left.Modified))
 		}
 	}

@@ -91,6 +91,9 @@ func (p *Project) manifestEdges() ([]*manifest.Edge, error) {
 
 // regenerate brings the manifest up to date on this machine. It returns an outcome only if an edge fails.
 func (p *Project) regenerate(ctx context.Context, force bool) (*Outcome, error) {
+	if _, err := p.manifestEdges(); err != nil { // all else would follow a cycle for ever
+		return nil, err
+	}
 	force = force || p.sourcesReplaced()
 	for range MaxRegenerations {
 		edges, err := p.manifestEdges()

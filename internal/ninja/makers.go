@@ -1,8 +1,9 @@
 package ninja
 
-// A clean build starts with sources alone, and the disk also has what earlier builds left. This file tells the two apart.
+// This file finds the edges that each file comes from, also those that are gone.
 
 import (
+	"maps"
 	"os"
 	"path"
 	"slices"
@@ -70,10 +71,15 @@ func (b *build) findMakers() {
 			alive[t.name] = true
 		}
 	}
+	for _, t := range b.byEdge {
+		t.action = b.isAction(t, t.record != nil && t.record.Volatile == unwritten)
+		b.judgeOld(t)
+	}
+	maps.DeleteFunc(b.state.Times, func(name string, _ int64) bool { return !b.files.Stat(b.locate(name)).Exists() })
 	var gone []*task
 	var named map[disk.ID]bool
 	isLeft := func(id disk.ID) bool {
-		if !b.files.Stat(id).Exists() || len(b.makersOf(id)) > 0 {
+		if !b.files.Stat(id).Exists() || len(b.makersOf(id)) > 0 || b.isAdopted(id) {
 			return false
 		}
 		if named == nil {
@@ -85,9 +91,13 @@ func (b *build) findMakers() {
 		if alive[name] {
 			continue
 		}
+		b.judgeOld(&task{name: name, record: record})
 		left := &state.Record{Wrote: slices.DeleteFunc(slices.Clone(record.Wrote), func(w state.Write) bool { return !isLeft(w.File) || w.Before != disk.Absent })}
 		if alive[name] { // in another manifest
 			continue
+		}
+		for _, w := range record.Wrote {
+			b.unchain(nil, w)
 		}
 		if b.state.Records[name] = left; len(left.Wrote) == 0 {
 			delete(b.state.Records, name)
@@ -106,7 +116,7 @@ func (b *build) findMakers() {
 		id := b.locate(logs.PathOf(name))
 		if b.logs.IsAnnounced(name) { // by a build that was killed
 			if undisturbed && b.farm != nil && b.isScratch(id) && isLeft(id) {
-				b.remove(id)
+				b.evict(id)
 			}
 			if b.logs.DropUndeclared(name); !b.files.Stat(id).Exists() {
 				continue
@@ -128,6 +138,14 @@ func (b *build) findMakers() {
 	}
 }
 
+// evict takes a file away for good. One that the user may have edited is displaced.
+func (b *build) evict(id disk.ID) {
+	b.remove(id)
+	if in, aside := b.aside[id]; aside && b.displace(in) == nil { // or else it comes back
+		delete(b.aside, id)
+	}
+}
+
 // removeDeadLinks removes a link whose edge is gone, if the path of an output would now lead through it.
 func (b *build) removeDeadLinks() {
 	for _, name := range b.logs.Outputs() {
@@ -135,8 +153,11 @@ func (b *build) removeDeadLinks() {
 			continue
 		}
 		for _, node := range b.graph.Nodes {
-			if node.Producer != nil && strings.HasPrefix(node.Path, name+"/") && b.files.Within(b.locate(name), b.dir) && !b.isTracked(b.locate(name)) {
-				b.remove(b.locate(name))
+			if node.Producer != nil && strings.HasPrefix(node.Path, name+"/") && b.files.Within(b.locate(name), b.dir) {
+				id, gone := b.locate(name), &task{name: name, record: b.state.Records[name]}
+				b.addMaker(id, gone)
+				b.evict(id)
+				b.disown(gone, id)
 				b.files.Rescan()
 				break
 			}
@@ -193,6 +214,9 @@ func (b *build) setRecord(t *task, record *state.Record) {
 			}
 		}
 		b.addMaker(w.File, t)
+		if dir := b.files.Parent(w.File); w.Kind != 0 && !slices.Contains(b.tidied[dir], w.File) {
+			b.tidied[dir] = append(b.tidied[dir], w.File)
+		}
 	}
 }
 
@@ -204,69 +228,18 @@ func (b *build) disown(m *task, id disk.ID) {
 	}
 }
 
-func (b *build) inProject(id disk.ID) bool {
-	return slices.ContainsFunc(b.mounts, func(mount disk.ID) bool { return b.files.Within(id, mount) })
-}
-
-// isScratch reports whether a file lies where the user keeps none.
-func (b *build) isScratch(id disk.ID) bool { return b.layout.Separate && b.files.Within(id, b.dir) }
-
-// made reports whether a file is there only because m has run. Whatever may be the user's own is not.
-func (b *build) made(m *task, id disk.ID) bool {
-	stat, scratch, declared := b.files.Stat(id), b.isScratch(id), m.declares(id)
-	if !stat.Exists() || !scratch && (!b.inProject(id) && (!declared || stat.IsDir()) || b.isTracked(id)) {
-		return false
+// unchain takes a write out of the line of edges that have changed one file in turn. Its neighbours must then run again.
+func (b *build) unchain(t *task, w state.Write) {
+	if w.Before == w.After || w.After == disk.Absent || w.Before == disk.Unknown || !b.inProject(w.File) || b.files.Stat(w.File).IsDir() {
+		return
 	}
-	w := m.record.Write(id)
-	switch {
-	case slices.ContainsFunc(b.makersOf(id), func(other *task) bool { return other != m && other.leaves(id) && b.dependsOn(m, other) }):
-		return false
-	case w == nil && declared && scratch && !stat.IsDir():
-		return b.isYoung(id) || disk.Born(b.files.Path(id)) >= b.state.Manifest // or else the generator wrote it
-	case w == nil:
-	case w.Before != disk.Absent || !scratch && !m.planned && m.record.Volatile != "": // such a target is run to update sources
-		return false
-	case b.undoIf(id, w.After, func(other *task) bool { return other != m }) == w.After || m.Edge != nil && (scratch || declared && b.files.Within(id, b.dir)):
-		return true
-	}
-	if m.Edge != nil && b.logs.Undeclared(b.relative(b.files.Path(id))).UnixNano() == stat.Modified {
-		return true
-	}
-	return (declared || m.Edge == nil) && b.madeByNinja(m, id)
-}
-
-// madeByNinja goes by ninja's log, and by whether the file is younger than that.
-func (b *build) madeByNinja(m *task, id disk.ID) bool {
-	ended := b.logs.Ended(m.name)
-	if m.Edge != nil {
-		for _, output := range m.AllOutputs() {
-			if b.locate(output.Path) == id {
-				ended = b.logs.Ended(output.Path)
-			}
+	for _, m := range b.makersOf(w.File) {
+		switch theirs := m.record.Write(w.File); {
+		case m == t || m.Edge == nil || theirs == nil || m.isHeld():
+		case theirs.Before == w.After:
+			theirs.Before, m.record.Command, b.state.Changed = w.Before, 0, true
+		case theirs.After == w.Before && b.files.Sign(w.File, disk.Bytes) == w.After:
+			theirs.After, m.record.Command, b.state.Changed = w.After, 0, true
 		}
 	}
-	mayBeEdited := m.Edge == nil || !b.files.Within(id, b.dir)
-	if ended.IsZero() || mayBeEdited && b.files.Stat(id).Modified > ended.UnixNano() {
-		return false
-	}
-	return m.isUnknown() || m.Edge == nil && b.isScratch(id) || b.isYoung(id)
-}
-
-// isYoung reports whether a file was created after building began in this directory.
-func (b *build) isYoung(id disk.ID) bool {
-	return disk.Born(b.files.Path(id)) >= b.began()-int64(logs.ClockTick)
-}
-
-func (p *Project) began() int64 {
-	if p.before.logLost {
-		return p.before.configured + int64(logs.ClockTick) + 1 // so that what is as old as the manifest is not young
-	}
-	return disk.Born(p.runner.Path(path.Join(p.graph.BuildDir(), logs.CommandsFile))) - int64(p.logs.Lead())
-}
-
-func (b *build) isTracked(id disk.ID) bool {
-	if b.tracked == nil {
-		b.tracked = b.layout.Tracked()
-	}
-	return len(b.tracked) > 0 && b.tracked[b.files.Path(id)]
 }

@@ -86,12 +86,17 @@ type Project struct {
 	layout     *layout.Layout
 	state      *state.State
 	// spans say when real ninja ran commands since the last build here. They and the time are taken before a regeneration.
-	spans   []logs.Span
-	logTime int64
-	byNinja bool // there were any, or there are outputs that no log has
-	before  findings
-	logs    *logs.Logs
-	onTrial []string // doubtful files that are aside while the generator runs
+	spans     []logs.Span
+	logTime   int64
+	byNinja   bool // there were any, or there are outputs that no log has
+	before    findings
+	logs      *logs.Logs
+	trial     shelf
+	onTrial   []intent // doubtful files that are aside while the generator runs
+	displaced string   // this command's directory for such files, once it has one
+	// hadTurn has the edges that run only once, and have: with their failure, or nil.
+	hadTurn map[string]*step.Failure
+	noted   map[string]bool
 }
 
 // LockFile returns the file that a command must hold a lock on while it changes a build directory.
@@ -114,6 +119,7 @@ func Open(options Options, report Reporter) (*Project, error) {
 		return nil, &InputError{err}
 	}
 	p := &Project{options: options, report: report, runner: &local.Runner{Dir: dir, Stdin: options.Stdin, Stdout: options.Stdout, Stderr: options.Stderr}}
+	p.trial.dir, p.hadTurn, p.noted = filepath.Join(p.workDir(), "regenerating"), map[string]*step.Failure{}, map[string]bool{}
 	return p, p.load()
 }
 
@@ -122,13 +128,20 @@ func (p *Project) Build(ctx context.Context, farm *client.Client) (*Outcome, err
 	if err := state.IgnoreInGit(p.runner.Dir); err != nil {
 		return nil, err
 	}
-	p.putAllBack()
+	if err := p.putAllBack(); err != nil {
+		return nil, err
+	}
 	p.findUnlogged()
-	var err error
+	if len(p.logs.Outputs()) > 0 && p.state.Began == 0 { // a regeneration makes the log anew
+		p.state.Began, p.state.Changed = p.began(), true
+	}
+	err := p.dropQuarantined(ctx, farm)
+	if err != nil {
+		return nil, err
+	}
 	for range MaxRegenerations {
 		outcome, failure := p.regenerate(ctx, errors.Is(err, errRegenerate))
-		p.endTrial()
-		if p.putAllBack(); outcome != nil || failure != nil {
+		if failure = errors.Join(failure, p.endTrial(), p.putAllBack()); outcome != nil || failure != nil {
 			return outcome, failure
 		}
 		if err := p.logs.Save(); err != nil { // it must be older than all that is built
@@ -136,7 +149,7 @@ func (p *Project) Build(ctx context.Context, farm *client.Client) (*Outcome, err
 		}
 		var b *build
 		if b, err = newBuild(p, farm); err != nil {
-			return nil, err
+			return nil, errors.Join(err, p.putAllBack())
 		}
 		if err := p.logs.Save(); err != nil { // with what ninja was found to have left, in case this build is killed
 			return nil, err
@@ -149,6 +162,9 @@ func (p *Project) Build(ctx context.Context, farm *client.Client) (*Outcome, err
 		} else if err == nil {
 			if err = b.judgeDoubts(); b.state.Changed {
 				err = errors.Join(err, b.logs.Save(), b.state.Save())
+			}
+			if b.shelf.used > 0 {
+				err = errors.Join(err, b.empty(&b.shelf))
 			}
 		}
 		if outcome := b.outcome(); err == nil && outcome.Failure == nil && p.options.Describe {

@@ -38,8 +38,13 @@ func (b *build) restoreOriginal(m *task, id disk.ID) bool {
 	if w == nil || w.Before == disk.Absent || w.Before == b.files.Sign(id, disk.Bytes) || !b.isScratch(id) {
 		return false
 	}
+	original := path.Join(b.originalsDir(), originalName(w.Before))
+	if !disk.StatOf(original).Exists() || b.isInGit(id) || b.isTracked(id) {
+		return false
+	}
 	defer b.files.Rescan()
-	return copyFile(path.Join(b.originalsDir(), originalName(w.Before)), b.temporaryName(), b.files.Path(id)) == nil
+	_, err := b.take(id, replaced, toUndoARun)
+	return err == nil && copyFile(original, b.temporaryName(), b.files.Path(id)) == nil
 }
 
 // dropOriginals removes those that no record needs.
@@ -65,6 +70,9 @@ func (b *build) dropOriginals() {
 
 // copyFile keeps a file's mode and time. The copy is made at via, on the same disk as to, so that it appears whole.
 func copyFile(from, via, to string) error {
+	if target, err := os.Readlink(from); err == nil {
+		return errors.Join(os.Symlink(target, via), os.Rename(via, to))
+	}
 	source, err := disk.Open(from)
 	if err != nil {
 		return err

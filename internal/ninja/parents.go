@@ -15,7 +15,11 @@ import (
 // makeParents makes the directories that a task's outputs go in, before any edge can find them absent.
 // It leaves alone one that is an output itself, or lies in one: that edge expects to make it.
 func (b *build) makeParents(t *task) {
-	for _, output := range t.outputs {
+	outputs := t.outputs
+	if t.Deps() != "" && t.Depfile() != "" {
+		outputs = append(slices.Clip(outputs), b.locate(t.Depfile()))
+	}
+	for _, output := range outputs {
 		var absent []disk.ID
 		for dir := b.files.Parent(output); !b.files.Stat(dir).IsDir(); dir = b.files.Parent(dir) {
 			if absent = append(absent, dir); slices.ContainsFunc(b.makersOf(dir), func(m *task) bool { return m.Edge != nil && m.declares(dir) }) {

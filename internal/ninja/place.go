@@ -3,10 +3,7 @@ package ninja
 import (
 	"errors"
 	"os"
-	"path"
 	"slices"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
@@ -17,7 +14,23 @@ import (
 // place puts on the disk what a verified step made, and removes what its edge made before and does no longer.
 func (v *verifier) place(o *offer, result *result, record *state.Record) error {
 	t := o.task
+	var ids []disk.ID
+	for _, f := range result.files {
+		if f.staged != "" {
+			ids = append(ids, f.id)
+		}
+	}
+	if t.here = v.obstacle(t, ids); t.here != "" {
+		v.release(t)
+		return nil
+	}
+	if o.job.Copies && !v.isAsked(t) { // an edge that must not run twice may depend on its stamp
+		if err := v.forget(t, false); err != nil {
+			return err
+		}
+	}
 	products := v.products(t)
+	record.Entry = result.entry.ID
 	for _, id := range products {
 		if !slices.ContainsFunc(result.files, func(f file) bool { return f.id == id }) {
 			v.remove(id)
@@ -28,7 +41,7 @@ func (v *verifier) place(o *offer, result *result, record *state.Record) error {
 		if !slices.Contains(products, f.id) && !v.isScratch(f.id) && !t.declares(f.id) {
 			w.Before = v.files.Sign(f.id, disk.Bytes)
 		}
-		if err := v.put(f); err != nil {
+		if err := v.put(t, f); err != nil {
 			return err
 		}
 		w.After = v.files.Sign(f.id, disk.Bytes)
@@ -39,11 +52,16 @@ func (v *verifier) place(o *offer, result *result, record *state.Record) error {
 	}
 	for _, name := range []string{o.Rspfile, o.Depfile} { // a run that failed leaves them
 		if name != "" && v.files.Stat(v.locate(name)).IsRegular() {
-			v.remove(v.locate(name))
+			_, _ = v.take(v.locate(name), removed, asNinjaWould) // it only takes room
 		}
 	}
 	record.Deps = v.spellDeps(result.deps)
 	v.commit(t, record)
+	for _, id := range products {
+		if len(v.makersOf(id)) == 0 && v.files.Stat(id).Exists() {
+			v.addMaker(id, &task{name: v.logLeftover(id)})
+		}
+	}
 	if v.options.Submit.Check && v.declarationOf(t) != nil {
 		v.claims[t] = map[disk.ID]content.Node{}
 		for _, f := range result.files {
@@ -68,32 +86,38 @@ func (b *build) readDepfile(t *task) []string {
 	return depfile.Inputs
 }
 
+// obstacle says why a step's files may not take the places of those that are there, or is "". On this machine, the command can be stopped in time.
+func (b *build) obstacle(t *task, ids []disk.ID) string {
+	for _, id := range ids {
+		if stat := b.files.Stat(id); stat.Exists() && !stat.IsDir() && b.rightTo(id) == leave && (!t.declares(id) || !b.isAsked(t)) {
+			return b.files.Path(id) + " may be a source too"
+		}
+	}
+	return ""
+}
+
 // put makes a file appear whole.
-func (b *build) put(f file) (err error) {
+func (b *build) put(t *task, f file) (err error) {
 	to := b.files.Path(f.id)
+	if !t.declares(f.id) && (f.staged != "" || !b.files.Stat(f.id).Exists()) {
+		err = b.logs.Announce(b.relative(to))
+	}
+	if err == nil && f.staged != "" && b.files.Stat(f.id).Exists() {
+		if _, err = b.take(f.id, replaced, byItsOrigin); errors.Is(err, errMayBeUsers) && t.declares(f.id) && b.isAsked(t) {
+			_, err = b.take(f.id, replaced, asNinjaWould)
+		}
+	}
 	switch {
+	case err != nil:
 	case f.node.Kind == content.KindDirectory:
 		err = os.MkdirAll(to, 0o777)
 	case f.staged == "":
 		return nil
 	default:
-		if err = unix.Rename(f.staged, to); errors.Is(err, unix.EXDEV) {
-			err = moveAcross(f, to)
-		} else if err != nil {
-			err = &os.PathError{Op: "write", Path: to, Err: err}
-		}
+		err = move(f.staged, to)
 	}
 	if err == nil {
 		b.files.Wrote(f.id, f.node)
 	}
 	return err
-}
-
-// moveAcross moves a staged file to another disk.
-func moveAcross(f file, to string) error {
-	beside := path.Join(path.Dir(to), state.Dir+"-"+path.Base(f.staged))
-	if f.node.Kind == content.KindLink {
-		return errors.Join(os.Symlink(f.node.Target, beside), os.Rename(beside, to))
-	}
-	return copyFile(f.staged, beside, to)
 }

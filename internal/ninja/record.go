@@ -5,54 +5,187 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/quarrylabs/quarry/internal/ninja/command"
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
+	"github.com/quarrylabs/quarry/internal/ninja/layout"
 	"github.com/quarrylabs/quarry/internal/ninja/local"
 	"github.com/quarrylabs/quarry/internal/ninja/logs"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
 )
 
-// recordHere turns what a task was seen to do into its record.
-func (b *build) recordHere(t *task, o *local.Observation, formers map[disk.ID]former, run local.Run) (*state.Record, error) {
-	b.files.Rescan()
-	r := &state.Record{Command: b.hashCommand(t, false), Volatile: o.Unsure, Afresh: o.Unsure != "", Settings: o.Settings, Deps: b.spellDeps(run.Deps)}
+func (a *attempt) isOwn(id disk.ID) bool {
+	_, own := a.formers[id]
+	return own || a.task.declares(id)
+}
+
+// record turns what the command was seen to do into its task's record.
+func (a *attempt) record(run local.Run) (*state.Record, error) {
+	t, o := a.task, a.seen
+	r := &state.Record{Command: a.hashCommand(t, false), Volatile: o.Unsure, Afresh: o.Unsure != "", Settings: o.Settings, Deps: a.spellDeps(run.Deps)}
 	if t.lasting {
 		r.Here = t.here
 	}
 	if t.Deps() == "" && t.Depfile() != "" {
-		r.Deps = b.spellDeps(b.readDepfile(t))
+		r.Deps = a.spellDeps(a.readDepfile(t))
 	}
 	r.Afresh = r.Afresh || t.record != nil && t.record.Afresh && t.record.Command == r.Command
-	before := b.recordLooks(t, r, o, func(id disk.ID) bool {
-		_, own := formers[id]
-		return own || t.declares(id)
-	})
+	r.Privileged = o.Privileged || t.privileged || o.Files == nil && t.record != nil && t.record.Privileged
+	if a.lacksOutput(t) && (run.Err == nil && (r.Volatile == "" || !a.statOf(t.name).Exists()) || run.Err != nil && t.record != nil && t.record.Volatile == unwritten) {
+		r.Volatile = unwritten
+	}
+	a.claimSuspects()
+	before := a.recordLooks(t, r, o, a.isOwn)
 	for id := range before {
-		if len(b.makersOf(id)) > 0 && b.makers[id][0].Edge == nil && !disk.StatOf(b.aside[id]).IsDir() { // it has taken the place of a leftover, if only for a while
-			delete(b.aside, id)
+		seen, w := o.Files[a.files.Path(id)], t.record.Write(id)
+		if a.suspect[id] && seen.Replaced {
+			delete(a.state.Doubts, a.relative(a.files.Path(id)))
+		}
+		switch moved := a.files.Below(disk.Root, seen.Origin); {
+		case seen.Origin != "" && moved != id && (a.sources[moved] || a.suspect[moved]) && (!a.isScratch(moved) || len(a.makersOf(moved)) > 0):
+			before[id] = disk.Unknown // it is the only copy, and so never counts as made
+		case seen.Replaced && !seen.Consulted && (a.suspect[id] || w != nil && w.Before == disk.Absent && !a.keeps(t, id)):
+			before[id] = disk.Absent // nothing is left of what was there
 		}
 	}
-	for id := range formers {
-		if before[id] != disk.Unknown {
-			before[id] = disk.Absent
-		}
-	}
+	unsure := a.recordFormers(r, before)
 	for _, id := range t.outputs {
-		if _, changed := before[id]; !changed {
+		if _, changed := before[id]; !changed && !a.formers[id].stays {
 			before[id] = disk.Absent
-			if seen := o.Files[b.files.Path(id)]; seen != nil && seen.First.Exists() || o.Files == nil && !b.isScratch(id) {
-				before[id] = b.files.Sign(id, disk.Bytes)
+			if seen := o.Files[a.files.Path(id)]; seen != nil && seen.First.Exists() || o.Files != nil && !a.fresh[id] && o.Unsure == "" || o.Files == nil && !a.isScratch(id) {
+				before[id] = a.files.Sign(id, disk.Bytes)
 			}
 		}
 	}
 	if t.Rspfile() != "" {
-		rspfile := b.locate(t.Rspfile())
+		rspfile := a.locate(t.Rspfile())
 		r.Found = slices.DeleteFunc(r.Found, func(look state.Look) bool { return look.File == rspfile })
 	}
-	if run.Err == nil && b.lacksOutput(t) && (r.Volatile == "" || !b.statOf(t.name).Exists()) {
-		r.Volatile = unwritten
+	err := a.recordWrites(r, before, unsure, run.Began)
+	t.action = a.isAction(t, r.Volatile == unwritten)
+	a.judgeWrites(t, r, func(w state.Write) bool {
+		seen := o.Files[a.files.Path(w.File)]
+		return a.sources[w.File] && !a.isInDoubt(w.File) && (!t.declares(w.File) || !seen.Replaced || seen.Consulted)
+	})
+	return r, err
+}
+
+// claimSuspects takes for the task's own the files that it has met, and seems to have left under ninja.
+func (a *attempt) claimSuspects() {
+	for path, seen := range a.seen.Files {
+		id := a.files.Below(disk.Root, path)
+		if _, own := a.formers[id]; own || a.task.job != nil || !seen.First.IsRegular() && !seen.First.IsLink() || seen.Changed || !a.isSuspect(id) {
+			continue
+		}
+		// The log does not date a command that writes no output.
+		undated := a.task.always && !a.task.action && seen.Opened && (len(a.makersOf(id)) == 0 || len(a.state.Leftovers[a.relative(path)].Edges) > 0)
+		if undated || a.wroteUnderNinja(a.task, id) {
+			a.formers[id] = former{stat: seen.First, signature: a.files.Sign(id, disk.Bytes), unsure: true, stays: true}
+		}
 	}
-	return r, b.recordWrites(t, r, before, formers, run.Began)
+}
+
+// recordFormers settles which files of the last run are still the task's own, and returns those that nobody saw it create.
+// A clean build would not have had those that stayed in place, so one that the command has built on is in doubt.
+func (a *attempt) recordFormers(r *state.Record, before map[disk.ID]disk.Signature) (unsure map[disk.ID]bool) {
+	t, unsure := a.task, map[disk.ID]bool{}
+	var met, rewrote bool
+	for id, old := range a.formers {
+		seen := a.seen.Files[a.files.Path(id)]
+		met = met || old.stays && seen != nil && !t.declares(id)
+	}
+	for id := range before {
+		rewrote = rewrote || !a.isScratch(id) && !t.declares(id) && !a.isCache(id) && a.files.Stat(id).IsRegular() && a.inProject(id)
+	}
+	skipped, stale := a.skippedLooks(r)
+	carried := false
+	for id, old := range a.formers {
+		seen, now := a.seen.Files[a.files.Path(id)], a.files.Sign(id, disk.Bytes)
+		switch {
+		case before[id] == disk.Unknown:
+		case !old.stays || now == disk.Absent:
+			before[id] = disk.Absent
+		case seen != nil && seen.Changed && now != old.signature && !old.stat.IsDir():
+			if !seen.Replaced || seen.Consulted && t.declares(id) && !t.Restat() {
+				a.redoubt(id)
+			} else if !seen.Consulted || !old.unsure {
+				before[id] = disk.Absent
+			}
+		case seen != nil && seen.Changed || old.stat.IsDir() || t.declares(id) || a.seen.Files == nil:
+			before[id], unsure[id] = disk.Absent, old.unsure && (seen == nil || !seen.Replaced || seen.Consulted)
+		case seen == nil && (!met || rewrote): // it no longer makes it
+		case stale:
+			a.redoubt(id)
+			r.Found = append(r.Found, state.Look{File: id, Signature: now})
+		default:
+			before[id], unsure[id], carried = disk.Absent, old.unsure, true
+		}
+	}
+	if carried {
+		r.Found = append(r.Found, skipped...)
+	}
+	for id, seen := range before { // it has added to what it may have left under ninja
+		if s := a.seen.Files[a.files.Path(id)]; a.suspect[id] && seen != disk.Absent && !s.Replaced && seen != a.files.Sign(id, disk.Bytes) {
+			a.redoubt(id)
+		}
+	}
+	return unsure
+}
+
+// skippedLooks returns the sources that the task read last time and not now, as it would not if it found its work done.
+// It reports whether that work is out of date.
+func (a *attempt) skippedLooks(r *state.Record) (skipped []state.Look, stale bool) {
+	t := a.task
+	if t.record == nil || t.record.Old {
+		return nil, false
+	}
+	for _, look := range t.record.Found {
+		seen := a.seen.Files[a.files.Path(look.File)]
+		if look.Sight != disk.Listed && look.Sight != disk.Examined && a.inProject(look.File) && a.isWatched(r, look.File) && a.files.Stat(look.File).IsRegular() && (seen == nil || !seen.Opened) {
+			skipped = append(skipped, look)
+		}
+	}
+	return skipped, t.runs == 0 && a.viewOf(t).newCommand && !t.always || !a.looksHold(t, &state.Record{Found: skipped}, false)
+}
+
+// commit is the build's, with what only a run on this machine can add.
+func (a *attempt) commit(r *state.Record) {
+	t := a.task
+	a.build.commit(t, r)
+	a.signListings(t, r, a.seen)
+	a.noteListed(r)
+	a.adoptWrites(t, r)
+	for id := range a.formers {
+		if _, aside := a.aside[id]; r.Write(id) == nil && len(a.makersOf(id)) == 0 && !a.isInDoubt(id) && (aside || a.files.Stat(id).Exists()) {
+			a.unhide(func(hidden disk.ID) bool { return hidden == id })
+			a.addMaker(id, &task{name: a.logLeftover(id)})
+		}
+	}
+	if slices.ContainsFunc(r.Wrote, func(w state.Write) bool { return a.isInGit(w.File) && !a.isCache(w.File) }) {
+		a.index = layout.Index{}
+	}
+	if failed := r.Command == 0; r.Held != "" {
+		if a.pin(t, r); failed {
+			r.Command = 0
+		}
+	} else if !t.action {
+		a.doubtIgnored(t, a.seen.Files)
+	}
+}
+
+// noteListed adds a look at each file in a listing that a clean build would not have had there. Among the sources, what
+// another target has left is no reason to fail a command that only passes its name.
+func (a *attempt) noteListed(r *state.Record) {
+	for path, seen := range a.seen.Files {
+		for _, name := range seen.Names {
+			id := a.files.Child(a.files.Below(disk.Root, path), name)
+			if len(a.makersOf(id)) > 0 && r.Write(id) == nil && !a.files.Stat(id).IsDir() && a.isHidden(a.task, id) &&
+				(a.mayHide(id) || slices.ContainsFunc(a.makersOf(id), func(m *task) bool { return m.Edge == nil || m.planned })) {
+				r.Found = append(r.Found, state.Look{File: id, Signature: a.files.Sign(id, disk.Bytes)})
+			}
+		}
+	}
 }
 
 // recordLooks fills in what an observed command found and missed, but for its own files. It returns how those that it changed were before.
@@ -82,14 +215,11 @@ func (b *build) recordLooks(t *task, r *state.Record, o *local.Observation, own 
 		switch {
 		case seen.Changed && (first != now || own(id)):
 			before[id] = seen.Before
-			if seen.Origin != "" && b.isUsers(b.files.Below(disk.Root, seen.Origin)) {
-				before[id] = disk.Unknown // it is the only copy, and so never counts as made
-			}
 			continue
 		case own(id):
 			continue
 		case !first.Exists():
-			if parent := ids[b.files.Parent(id)]; parent == nil || !parent.Changed || parent.First.Exists() {
+			if parent := ids[b.files.Parent(id)]; parent == nil || !parent.Changed || parent.First.Exists() || !b.isScratch(id) && b.inProject(id) && b.files.Stat(b.files.Parent(id)).IsDir() {
 				r.Missed = append(r.Missed, id)
 			}
 			continue
@@ -108,8 +238,6 @@ func (b *build) recordLooks(t *task, r *state.Record, o *local.Observation, own 
 	return before
 }
 
-func (b *build) isUsers(id disk.ID) bool { return !b.isScratch(id) && len(b.makersOf(id)) == 0 }
-
 // signListings must follow the commit, since a task's own files are no part of a listing. Nor are those that come and go in /tmp.
 func (b *build) signListings(t *task, r *state.Record, o *local.Observation) {
 	for path, seen := range o.Files {
@@ -120,20 +248,25 @@ func (b *build) signListings(t *task, r *state.Record, o *local.Observation) {
 }
 
 // recordWrites fills in what a task left. A file that came back equal gets its old time, wherever ninja can bear that.
-func (b *build) recordWrites(t *task, r *state.Record, before map[disk.ID]disk.Signature, formers map[disk.ID]former, began time.Time) (err error) {
+func (a *attempt) recordWrites(r *state.Record, before map[disk.ID]disk.Signature, unsure map[disk.ID]bool, began time.Time) (err error) {
+	t := a.task
 	for id, was := range before {
-		w, stat := state.Write{File: id, Before: was, After: b.files.Sign(id, disk.Bytes)}, b.files.Stat(id)
+		w, stat := state.Write{File: id, Unsure: unsure[id], Before: was, After: a.files.Sign(id, disk.Bytes)}, a.files.Stat(id)
 		if w.Before == disk.Absent && w.After == disk.Absent && !t.declares(id) {
 			continue
 		}
-		old := formers[id]
+		if seen := a.seen.Files[a.files.Path(id)]; seen != nil && w.After == disk.Absent {
+			w.Kind = uint16(seen.First.Mode & unix.S_IFMT)
+		}
+		old := a.formers[id]
 		if w.Dated = stat.IsRegular() && (stat.Modified < began.Add(-logs.ClockTick).UnixNano() || stat.Modified > time.Now().UnixNano()); old.stat == stat {
 			w.Dated = t.record.Write(id) != nil && t.record.Write(id).Dated
 		}
 		r.Wrote = append(r.Wrote, w)
-		if old.signature == w.After && !w.Dated && stat.IsRegular() && stat.Links == 1 && stat.Modified != old.stat.Modified && (t.Restat() || !t.declares(id)) {
-			err = cmp.Or(err, b.setTime(id, time.Unix(0, old.stat.Modified)))
+		if old.signature == w.After && !w.Dated && stat.IsRegular() && stat.Links == 1 && stat.Modified != old.stat.Modified && (t.Restat() || !t.declares(id) || !a.asked) {
+			err = cmp.Or(err, a.setTime(id, time.Unix(0, old.stat.Modified)))
 		}
 	}
+	r.SortWrites()
 	return err
 }

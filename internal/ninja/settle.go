@@ -59,6 +59,15 @@ func (b *build) settle(t *task, ran bool) error {
 	if now := time.Now(); newest.After(now) {
 		newest = now
 	}
+	// An edit since it was judged must not pass for one that it has read.
+	if !ran && b.logs.Started(t.name).Before(newest) && !t.isHeld() && !b.looksHold(t, t.record, false) {
+		return nil
+	}
+	defer func() {
+		if stamp := b.stampOf(t); stamp != t.record.Stamp {
+			t.record.Stamp, b.state.Changed = stamp, b.state.Changed || !t.always
+		}
+	}()
 	run := logs.Run{Command: t.command(), RspfileContent: t.RspfileContent(), Started: newest, HasDeps: t.Deps() != ""}
 	known := !ran
 	for _, output := range t.AllOutputs() {
@@ -88,7 +97,7 @@ func (b *build) settle(t *task, ran bool) error {
 	for _, w := range t.record.Wrote { // for when the state is lost
 		makers := b.makersOf(w.File)
 		if !slices.ContainsFunc(makers, func(m *task) bool { return m.declares(w.File) }) && !b.files.Stat(w.File).IsDir() &&
-			(b.isScratch(w.File) || !t.mayBeAction()) && slices.ContainsFunc(makers, func(m *task) bool { return b.made(m, w.File) }) {
+			slices.ContainsFunc(makers, func(m *task) bool { return b.made(m, w.File) }) {
 			b.logUndeclared(w.File)
 		}
 	}
@@ -97,15 +106,14 @@ func (b *build) settle(t *task, ran bool) error {
 
 // logShared logs the undeclared files that one edge has created and another has written too. If the two ran at once, neither's record shows that.
 func (b *build) logShared() {
-	for _, name := range b.created {
-		id := b.files.Below(disk.Root, name)
+	for id := range b.created {
 		if makers := b.makersOf(id); len(makers) > 1 && b.isScratch(id) && b.files.Stat(id).IsRegular() && !slices.ContainsFunc(makers, func(m *task) bool {
 			return m.declares(id) || m.record.Write(id) == nil || m.record.Write(id).Before == disk.Unknown
 		}) {
 			b.logUndeclared(id)
 		}
 	}
-	b.created = nil
+	clear(b.created)
 }
 
 // freshen makes an output no older than its inputs. It spares links, which may lead to somebody else's file.

@@ -21,19 +21,24 @@ type task struct {
 	outputs        []disk.ID // those that it declares, and a depfile that stays
 	record         *state.Record
 
-	planned bool // the targets need it
-	index   int  // in build.tasks
-	always  bool // ninja runs it, or for a phony edge what depends on it, in every build
-	needs   []*task
-	learnt  []*task // further needs, whose files it was seen to use
-	users   []*task // perhaps more than once, and perhaps no longer
+	planned     bool // the targets need it
+	index       int  // in build.tasks
+	always      bool // ninja runs it, or for a phony edge what depends on it, in every build
+	alwaysKnown bool
+	action      bool  // see isAction
+	view        *view // once it is wanted
+	needs       []*task
+	learnt      []*task // further needs, whose files it was seen to use
+	users       []*task // perhaps more than once, and perhaps no longer
 
-	phase     phase
-	satisfied int // how many of needs are known to be done
-	forced    bool
-	checked   bool  // it has been done in this build, so only what other edges did since can make it due
-	runs      int   // in this build, that were accepted or were here
-	newest    int64 // for a phony edge, the time that its outputs have for ninja
+	phase       phase
+	satisfied   int // how many of needs are known to be done
+	forced      bool
+	checked     bool  // it has been done in this build, so only what other edges did since can make it due
+	runs        int   // in this build, that were accepted or were here
+	failedAsked bool  // ninja would have run it too, and it has yet to succeed
+	privileged  bool  // it has been stopped at a program that gains rights
+	newest      int64 // for a phony edge, the time that its outputs have for ninja
 
 	text    string       // of its command, once that is wanted
 	job     *command.Job // if the command is understood, once that has been asked
@@ -80,8 +85,8 @@ func (t *task) command() string {
 const unwritten = "it leaves an output unwritten"
 
 // mayBeAction reports whether a task may be one such as "clean" or "test", which is meant for what earlier builds have left.
-func (t *task) mayBeAction() bool {
-	return t.always || t.job == nil && (t.record == nil || t.record.Volatile == unwritten)
+func (b *build) mayBeAction(t *task) bool {
+	return t.action || t.Edge != nil && t.job == nil && t.record == nil && b.isAction(t, true)
 }
 
 // isUnknown reports whether a task only stands for whichever command left an undeclared file.
@@ -148,8 +153,9 @@ func (b *build) plan(nodes []*manifest.Node) error {
 // connect gives a task the needs that the graph now has for it.
 func (b *build) connect(t *task) error {
 	t.needs, t.satisfied = t.needs[:0], 0
-	t.always = t.Phony && len(t.AllInputs()) == 0 && !b.exists(t.name) || isCMakeTarget(t.Edge)
-	for i, input := range t.AllInputs() {
+	b.isAlways(t)
+	b.viewOf(t)
+	for _, input := range t.AllInputs() {
 		if input.Producer == nil {
 			if !b.exists(input.Path) {
 				return &InputError{fmt.Errorf("%s: %q, needed by %q, is missing, and no edge makes it", t.Position, input.Path, t.name)}
@@ -158,7 +164,6 @@ func (b *build) connect(t *task) error {
 		}
 		need := b.byEdge[input.Producer.ID]
 		t.needs, need.users = append(t.needs, need), append(need.users, t)
-		t.always = t.always || need.Phony && need.always && i < len(t.Inputs)+len(t.Implicit)
 	}
 	clear(b.ancestors)
 	return nil
@@ -250,6 +255,7 @@ func (b *build) loadDyndep(file *manifest.Node) error {
 	var outputs []*manifest.Node
 	for _, edge := range file.Consumers {
 		if t := b.byEdge[edge.ID]; edge.Dyndep == file {
+			t.view = nil // it has more outputs now
 			if b.declare(t); t.planned {
 				changed, outputs = append(changed, t), append(outputs, edge.AllOutputs()...)
 			}

@@ -9,6 +9,7 @@
 //   - language, habits: The manifest language, ninja's options, failures and bad input.
 //   - machine: The user's environment, network, limits, modes and system files, and what may leave the machine.
 //   - edits: Only what changed runs. Outputs are disturbed, and ninja and Quarry take turns in one directory.
+//   - rules: The user's files and actions, which come before a clean build, and edges that share files.
 //   - unlisted: Inputs that the manifest does not list. Each case runs with absolute and with relative source paths.
 //   - checkouts: A second checkout, and the ways in which its path reaches an output.
 //   - cmake, meson: A small project of each kind.
@@ -53,6 +54,7 @@ var groups = []struct {
 	{name: "habits", dir: "habits"},
 	{name: "machine", dir: "machine"},
 	{name: "edits", dir: "edits"},
+	{name: "rules", dir: "rules", tools: []string{"cmake", "git"}},
 	{name: "unlisted", dir: "unlisted"},
 	{name: "relative", dir: "unlisted", relative: true},
 	{name: "checkouts", dir: "checkouts"},

@@ -24,7 +24,7 @@ const (
 	Bytes    Sight = iota
 	Dated          // the bytes, and the time of the last change to them, or to a directory's names
 	Opened         // the bytes, and all that Examined has
-	Examined       // the owner, a file's or a link's time, and a file's size and extended attributes
+	Examined       // the owner, a file's or a link's time, and a file's size, inode and extended attributes
 	Listed         // a directory's names, of which the caller makes the Signature
 )
 
@@ -63,7 +63,7 @@ func (t *Table) Sign(id ID, sight Sight) Signature {
 		if !f.hasAttributes {
 			f.attributes, f.hasAttributes = hashAttributes(t.Path(id)), true
 		}
-		add(f.stat.Size, f.attributes)
+		add(f.stat.Size, f.attributes, int64(f.stat.Inode))
 	}
 	return Signature(xxhash.Sum64(text))
 }

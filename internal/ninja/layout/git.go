@@ -9,16 +9,6 @@ import (
 	"strings"
 )
 
-// Tracked returns the absolute paths of the files that git tracks in the source directory. Without a repository there are none.
-func (l *Layout) Tracked() map[string]bool {
-	tracked := map[string]bool{}
-	names, _ := git(l.Source, "", "ls-files", "-z")
-	for _, name := range names {
-		tracked[l.Source+"/"+name] = true
-	}
-	return tracked
-}
-
 // A Standing is what git makes of a file.
 type Standing uint8
 

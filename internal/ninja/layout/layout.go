@@ -1,10 +1,10 @@
 // Package layout finds the directories of the project that a build directory belongs to.
 //
 // They are what may move: a step's result can serve a checkout that has them at other paths.
-// They are also the only places where a build ever removes or replaces a file.
 package layout
 
 import (
+	"os"
 	"path"
 	"path/filepath"
 	"slices"
@@ -25,7 +25,7 @@ type Layout struct {
 }
 
 // New takes the source directory from what CMake or Meson has recorded in the build directory.
-// For another manifest, it is the directory that holds both that and the sources.
+// For another manifest, it is the directory that holds both that and the sources, short of the user's home.
 func New(build string, graph *manifest.Graph) *Layout {
 	l := &Layout{Build: build}
 	if source, err := filepath.EvalSymlinks(recordedSource(build)); err == nil && path.IsAbs(source) {
@@ -46,6 +46,7 @@ func New(build string, graph *manifest.Graph) *Layout {
 
 func (l *Layout) surround(graph *manifest.Graph) {
 	l.Source = l.Build
+	home, _ := filepath.EvalSymlinks(os.Getenv("HOME")) // without one, nothing is too wide
 	seen, inside, outside := map[string]bool{}, false, false
 	for _, edge := range graph.Edges {
 		for _, input := range edge.Inputs {
@@ -67,7 +68,9 @@ func (l *Layout) surround(graph *manifest.Graph) {
 			if step.Within(dir, l.Build) {
 				inside = true
 			} else if recipe.CheckMountPath(common) == nil {
-				l.Source, outside = common, true
+				if outside = true; !path.IsAbs(home) || !step.Within(home, common) {
+					l.Source = common
+				}
 			}
 		}
 	}

@@ -26,7 +26,8 @@ import (
 
 const (
 	launcherName = "quarry-launcher"
-	launcherFD   = 3 // its socket, on which it sends the listener, and then how the shell ended
+	requiredFlag = "-required" // as its first argument
+	launcherFD   = 3           // its socket, on which it sends the listener, and then how the shell ended
 )
 
 // Main must come first in a program that observes commands. It returns unless this process is a launcher.
@@ -62,6 +63,10 @@ func Ancestors(yield func(pid string) bool) {
 
 func launch(argv []string) error {
 	unix.CloseOnExec(launcherFD)
+	required := argv[0] == requiredFlag
+	if required {
+		argv = argv[1:]
+	}
 	if err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0); err != nil {
 		return err
 	}
@@ -90,6 +95,8 @@ func launch(argv []string) error {
 	}
 	if err := unix.Sendmsg(launcherFD, []byte{0}, rights, nil, unix.MSG_NOSIGNAL); err != nil {
 		return err
+	} else if required && listener < 0 {
+		return errors.New(Unobservable)
 	}
 	go func() {
 		for _, err := unix.Read(launcherFD, make([]byte, 1)); err == unix.EINTR; { // it returns when the client has left
@@ -170,6 +177,9 @@ func runObserved(process *exec.Cmd, o *Observation, started, drain func()) error
 	}
 	socket, theirs := pair[0], os.NewFile(uintptr(pair[1]), "launcher")
 	defer unix.Close(socket)
+	if o.Required {
+		process.Args = append([]string{requiredFlag}, process.Args...)
+	}
 	process.Path, process.Args, process.ExtraFiles = "/proc/self/exe", append([]string{launcherName}, process.Args...), []*os.File{theirs}
 	err = errors.Join(process.Start(), theirs.Close())
 	if started(); err != nil {
@@ -205,7 +215,7 @@ func runObserved(process *exec.Cmd, o *Observation, started, drain func()) error
 func (o *Observation) watch(socket int) (stop func() error, _ error) {
 	_, listener, err := receive(socket)
 	if listener < 0 {
-		o.doubt("this machine does not let it be observed")
+		o.doubt(Unobservable)
 		return func() error { return nil }, err
 	}
 	event, err := unix.Eventfd(0, unix.EFD_CLOEXEC)

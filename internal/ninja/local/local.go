@@ -137,6 +137,11 @@ func (r *Runner) prepare(edge *manifest.Edge) error {
 			return err
 		}
 	}
+	if depfile := edge.Depfile(); depfile != "" {
+		if err := os.MkdirAll(path.Dir(r.Path(depfile)), 0o777); err != nil {
+			return err
+		}
+	}
 	if rspfile := edge.Rspfile(); rspfile != "" {
 		return os.WriteFile(r.Path(rspfile), []byte(edge.RspfileContent()), 0o666)
 	}

@@ -20,7 +20,7 @@ type Observation struct {
 	// Hide, if set, is called before the command first meets a file. It reports whether it has taken that away.
 	Hide func(path string) bool
 	// Allow, if set, is called before the command first changes a path. If it refuses, the command is stopped short of that.
-	Allow func(path string, seen *Seen) bool
+	Allow func(path string) bool
 	// Sign, if set, is called before the command first changes a file that exists.
 	Sign func(path string) disk.Signature
 	// Creating, if set, is called before it first makes one that does not.
@@ -29,6 +29,9 @@ type Observation struct {
 	Linking func(from, to string)
 	// Aliases, if set, returns the other names of a file that it is about to write.
 	Aliases func(path string) []string
+
+	// Required keeps the command from starting where it cannot be observed. Unsure is then Unobservable.
+	Required bool
 
 	// Files go by absolute paths whose parents are no links.
 	Files    map[string]*Seen
@@ -44,6 +47,9 @@ type Observation struct {
 
 	abort func()
 }
+
+// Unobservable is what Unsure says if the kernel refuses.
+const Unobservable = "this machine does not let it be observed"
 
 // Seen is what became of one path.
 type Seen struct {
@@ -184,7 +190,7 @@ func (o *Observation) change(at string, seen *Seen) {
 	if seen.Changed || o.Barred != "" {
 		return
 	}
-	if o.Allow != nil && !o.Allow(at, seen) {
+	if o.Allow != nil && !o.Allow(at) {
 		o.Barred = at
 		o.abort()
 		return

@@ -109,7 +109,13 @@ func (l *Logs) Ended(output string) time.Time {
 	if l.commands.version == commandsOfNinja110 || PathOf(output) != output { // it logs the output's own time
 		return time.Unix(0, entry.mtime)
 	}
-	return time.Unix(0, entry.mtime).Add(time.Duration(entry.endMillis-entry.startMillis+1) * time.Millisecond)
+	return time.Unix(0, entry.mtime).Add(l.Took(output))
+}
+
+// Took returns how long the last command that ninja ran for an output took.
+func (l *Logs) Took(output string) time.Duration {
+	entry := l.commands.entries[output]
+	return time.Duration(entry.endMillis-entry.startMillis+1) * time.Millisecond
 }
 
 // Lead returns how long the first build had been running when ninja created its log.
@@ -137,6 +143,32 @@ func (l *Logs) Forget(outputs ...string) error {
 		return nil
 	}
 	return l.append(lines)
+}
+
+// Pause is Forget for outputs that ninja would leave alone. The log still tells this program so, even after a crash.
+func (l *Logs) Pause(command, rspfileContent string, started time.Time, outputs ...string) error {
+	return l.setAndAppend(^l.commands.hash(command, rspfileContent), started, outputs)
+}
+
+// Resume takes back a Pause, for outputs that are as they were.
+func (l *Logs) Resume(command, rspfileContent string, started time.Time, outputs ...string) error {
+	return l.setAndAppend(l.commands.hash(command, rspfileContent), started, outputs)
+}
+
+// Paused reports whether the log said that this command made the output, until a Pause.
+func (l *Logs) Paused(output, command, rspfileContent string) bool {
+	return l.commands.entries[output].hash == ^l.commands.hash(command, rspfileContent)
+}
+
+func (l *Logs) setAndAppend(hash uint64, started time.Time, outputs []string) error {
+	var lines []byte
+	for _, output := range outputs {
+		if _, known := l.commands.entries[output]; known {
+			l.commands.set(output, timestamp(started), hash)
+			lines = l.commands.appendLine(lines, output)
+		}
+	}
+	return l.append(l.commands.appendLine(lines, endEntry))
 }
 
 func (l *Logs) append(lines []byte) error {

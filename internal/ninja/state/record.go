@@ -5,12 +5,14 @@ import (
 	"slices"
 
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
+	"github.com/quarrylabs/quarry/internal/step"
 )
 
 // A Record is what the last run of an edge looked at and left, here or on the cluster.
 type Record struct {
 	Command uint64 // a hash of the command and its surroundings; 0 if it failed
 	Remote  bool
+	Entry   step.ID // of the trace, if it is Remote
 
 	Found  disk.Packed[Look]
 	Missed disk.Packed[disk.ID]
@@ -26,6 +28,18 @@ type Record struct {
 	Afresh bool
 	// Here says why the cluster's result for this command was of no use, or is "".
 	Here string
+	// Privileged says that it runs a program which gains rights only when it is not observed.
+	Privileged bool
+
+	// Held says why it runs only when ninja would, or is "".
+	Held string
+	// Keeps says that the files which it wrote are sources.
+	Keeps bool
+	// Stamp is the time that ninja had for its outputs when this was last found right, or when a build last refused to run it.
+	Stamp   int64
+	Refused bool
+	// Old says that an earlier release wrote this. Those did not judge Held or Keeps.
+	Old bool
 }
 
 // A Look is at something that was there.
@@ -38,7 +52,9 @@ type Look struct {
 // A Write is a change to a file. Both signatures are of its disk.Bytes.
 type Write struct {
 	File          disk.ID
-	Dated         bool // the edge gave it a time of its own choice, which is then part of what it made
+	Dated         bool   // the edge gave it a time of its own choice, which is then part of what it made
+	Unsure        bool   // nobody saw the edge create it
+	Kind          uint16 // the S_IFMT bits of a file that it removed
 	Before, After disk.Signature
 }
 

@@ -21,10 +21,10 @@ import (
 // Dir is the directory, in a build directory, that holds all that is Quarry's own.
 const Dir = ".quarry"
 
-// The file is the header, a stored as a gob, and an XXH64 of both.
+// The file is the header, a stored as a gob, and an XXH64 of both. Any change to what it holds takes a new header: see releases.go.
 const (
 	file          = Dir + "/state"
-	header        = "quarry ninja state 3\n"
+	header        = "quarry ninja state 4\n"
 	checksumBytes = 8
 )
 
@@ -61,6 +61,12 @@ type Kept struct {
 	Unobserved int64
 	// Parents are the directories that builds made for outputs where the user keeps files too, by their paths from Dir.
 	Parents map[string]Parent
+	// Times are those with which edges left undeclared files where the user keeps files too, by their paths from Dir.
+	Times map[string]int64
+	// Began is when building began in Dir, and NinjaEnded when ninja last added to its log.
+	Began, NinjaEnded int64
+	// Quarantine names the newest of the cluster's rules that no record's entry falls under.
+	Quarantine string
 	// Manifest is that file's time, and Configured when a build first saw it so. The generator had ended by then.
 	Manifest, Configured int64
 	// Generated is what the generator's sources were when the manifest was last found up to date.
@@ -83,8 +89,9 @@ type Parent struct {
 
 // A Leftover is a file that was taken for an unobserved command's.
 type Leftover struct {
-	Modified int64 // its time then
-	Tried    int64 // the time of the manifest, if the generator has written that and not the file; or BeingTried
+	Modified int64    // its time then
+	Tried    int64    // the time of the manifest, if the generator has written that and not the file; or BeingTried
+	Edges    []string // that ninja was running when it was written
 }
 
 // A Doubt is about a file that may be an unobserved command's, the generator's or the user's.
@@ -93,6 +100,8 @@ type Doubt struct {
 	Tried    bool  // the generator has run without it, or need not
 	Slight   bool  // if an edge wrote it, that edge will write undeclared files there again
 	Source   bool  // the doubt is settled
+	Kept     bool  // and for good, since the user has asked for the file
+	Stays    bool  // it is too likely to be the user's to be set aside
 }
 
 // BeingTried stands in for the time of a manifest that is about to be regenerated.
@@ -101,7 +110,7 @@ const BeingTried = -1
 func newKept(dir string) Kept {
 	return Kept{
 		Dir: dir, Records: map[string]*Record{}, Tools: map[string]*Tool{},
-		Leftovers: map[string]Leftover{}, Doubts: map[string]Doubt{}, Parents: map[string]Parent{},
+		Leftovers: map[string]Leftover{}, Doubts: map[string]Doubt{}, Parents: map[string]Parent{}, Times: map[string]int64{},
 	}
 }
 
@@ -149,10 +158,10 @@ func read(name string, into *stored) error {
 	switch end := len(data) - checksumBytes; {
 	case end < len(header) || binary.LittleEndian.Uint64(data[end:]) != xxhash.Sum64(data[:end]):
 		return fmt.Errorf("%s is damaged", name)
-	case !bytes.HasPrefix(data, []byte(header)):
+	case formats[string(data[:len(header)])] == nil:
 		return fmt.Errorf("%s is from another version of Quarry", name)
 	default:
-		return gob.NewDecoder(bytes.NewReader(data[len(header):end])).Decode(into)
+		return formats[string(data[:len(header)])](gob.NewDecoder(bytes.NewReader(data[len(header):end])), into)
 	}
 }
 

@@ -1,0 +1,216 @@
+package ninja
+
+// Quarry runs edges that ninja would skip, and takes files from those that it would run. Either could make a command
+// destroy what it would have spared. So it is stopped short of that, and all that it had done is undone.
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"os"
+	"slices"
+
+	"github.com/quarrylabs/quarry/internal/ninja/disk"
+	"github.com/quarrylabs/quarry/internal/ninja/local"
+	"github.com/quarrylabs/quarry/internal/ninja/state"
+)
+
+// An attempt is one run of a task's command on this machine.
+type attempt struct {
+	*build
+	task  *task
+	seen  *local.Observation
+	asked bool // ninja would run it too
+	plain bool // it gets the disk as ninja would leave it
+
+	formers map[disk.ID]former
+	lent    map[disk.ID]intent // its own files, and copies of those that it has changed
+	dirs    map[disk.ID]uint32 // the modes of those that have been removed
+	fresh   map[disk.ID]bool   // the files that it has created
+	sources map[disk.ID]bool   // that it has changed, which cannot be undone
+	changed map[disk.ID]bool   // in place, once they had been copied
+	suspect map[disk.ID]bool   // of those that it has changed
+}
+
+func (b *build) newAttempt(t *task, plain bool) *attempt {
+	return &attempt{
+		build: b, task: t, asked: b.isAsked(t), plain: plain, formers: map[disk.ID]former{}, lent: map[disk.ID]intent{}, dirs: map[disk.ID]uint32{},
+		fresh: map[disk.ID]bool{}, sources: map[disk.ID]bool{}, changed: map[disk.ID]bool{}, suspect: map[disk.ID]bool{},
+	}
+}
+
+// isFinal reports whether nothing that the command does will be undone.
+func (a *attempt) isFinal() bool { return a.asked && (a.plain || a.task.action || len(a.sources) > 0) }
+
+// allow is called before the command first changes a path.
+func (a *attempt) allow(path string) bool {
+	a.files.Rescan()
+	id := a.files.Below(disk.Root, path)
+	stat := a.files.Stat(id)
+	a.suspect[id] = a.isSuspect(id)
+	switch {
+	case !stat.Exists():
+		if !a.isFinal() && a.isContested(id) {
+			return false
+		}
+		a.fresh[id] = true
+	case stat.IsDir():
+		a.dirs[id] = stat.Mode
+	case !stat.IsRegular() && !stat.IsLink() || a.isCache(id) && !a.task.declares(id):
+	case !a.mayChange(id):
+		if !a.asked || !a.isFinal() && a.isMisled() {
+			return false
+		}
+		a.sources[id] = true
+	case !a.isFinal():
+		ground := toUndoARun
+		if a.isScratch(id) {
+			ground = byItsOrigin
+		}
+		in, err := a.take(id, copied, ground)
+		if a.abort(err); err != nil {
+			return false
+		}
+		a.lent[id], a.changed[id] = in, true
+	}
+	return true
+}
+
+// mayChange reports whether a file is certain to hold nothing of the user's, or will be kept if it does.
+func (a *attempt) mayChange(id disk.ID) bool {
+	t, makers, now := a.task, a.makersOf(id), a.files.Sign(id, disk.Bytes)
+	switch {
+	case a.isInGit(id) || a.isTracked(id):
+		return false
+	case a.created[id] && !a.isAdopted(id) && !slices.ContainsFunc(makers, func(m *task) bool { return a.keeps(m, id) }),
+		slices.ContainsFunc(makers, func(m *task) bool { return a.originOf(m, id) == built }):
+		return true
+	}
+	return a.isScratch(id) && (t.declares(id) || a.wroteUnderNinja(t, id) || slices.ContainsFunc(makers, func(m *task) bool {
+		w := m.record.Write(id)
+		return w != nil && (m == t && w.Before == now || w.After == now && w.Before != disk.Unknown && !a.keeps(m, id))
+	}))
+}
+
+// isContested reports whether a file that is hidden as a leftover, and that the command is about to make anew, appeared while ninja ran other edges.
+func (a *attempt) isContested(id disk.ID) bool {
+	in := a.aside[id]
+	edges := a.state.Leftovers[in.origin].Edges
+	return in.precious && len(edges) > 0 && !disk.StatOf(in.aside).IsDir() && a.task.job == nil && !slices.ContainsFunc(edges, func(name string) bool {
+		node := a.graph.Nodes[name]
+		if node == nil || node.Producer == nil {
+			return true
+		}
+		other := a.byEdge[node.Producer.ID]
+		return other == a.task || a.dependsOn(other, a.task)
+	})
+}
+
+// isMisled reports whether the command has looked in vain for a file that it would have found under ninja.
+func (a *attempt) isMisled() bool {
+	missed := func(id disk.ID) bool {
+		seen, dir := a.seen.Files[a.files.Path(id)], a.seen.Files[a.files.Path(a.files.Parent(id))]
+		return !a.changed[id] && (seen != nil && !seen.First.Exists() && (seen.Timed || !seen.Changed) || dir != nil && dir.Names != nil)
+	}
+	return slices.ContainsFunc(slices.Collect(maps.Keys(a.lent)), missed) || slices.ContainsFunc(slices.Collect(maps.Keys(a.aside)), missed) ||
+		slices.ContainsFunc(slices.Collect(maps.Keys(a.dirs)), missed)
+}
+
+// repeatsChange returns a file that stays among the sources, and that the command has changed once more for no reason.
+func (a *attempt) repeatsChange() (_ disk.ID, found bool) {
+	for id, old := range a.formers {
+		seen := a.seen.Files[a.files.Path(id)]
+		if old.stays && seen != nil && seen.Changed && old.stat.IsRegular() && a.files.Sign(id, disk.Bytes) != old.signature &&
+			(!seen.Replaced || seen.Consulted && a.looksHold(a.task, cmp.Or(a.task.record, new(state.Record)), false)) {
+			return id, true
+		}
+	}
+	return disk.Root, false
+}
+
+// metOwnWork returns a file that the command wrote under ninja, and has now found or missed. That may be why it has failed.
+func (a *attempt) metOwnWork() (_ disk.ID, found bool) {
+	for path, seen := range a.seen.Files {
+		id := a.files.Below(disk.Root, path)
+		if !seen.Changed && a.inProject(id) && !a.isCache(id) && a.wroteUnderNinja(a.task, id) && (a.files.Stat(id).IsRegular() && !a.task.declares(id) || a.formers[id].stays) &&
+			!slices.ContainsFunc(a.makersOf(id), func(m *task) bool { return m != a.task && m.Edge != nil && !a.isHeldOrKeeps(m) }) {
+			return id, true
+		}
+	}
+	return disk.Root, false
+}
+
+func (b *build) isHeldOrKeeps(m *task) bool { return m.isHeld() || m.record != nil && m.record.Keeps }
+
+// undo leaves the disk as it was before the attempt.
+func (a *attempt) undo() (err error) {
+	a.files.Rescan()
+	written := slices.Sorted(maps.Keys(a.fresh))
+	slices.Reverse(written) // each file before its directory
+	for _, id := range slices.Concat(slices.Collect(maps.Keys(a.changed)), written) {
+		if a.files.Stat(id).Exists() && !a.holdsAny(id) && (!a.isCache(id) || a.isInGit(id) || a.inProject(id)) {
+			_, failure := a.take(id, removed, toUndoARun)
+			err = errors.Join(err, failure)
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(a.dirs)) {
+		_ = os.Mkdir(a.files.Path(id), os.FileMode(a.dirs[id]).Perm()) // most are still there
+	}
+	for _, in := range a.lent {
+		err = errors.Join(err, a.putBack(in))
+	}
+	a.unhide(func(id disk.ID) bool {
+		_, own := a.formers[id]
+		return own || a.seen.Files[a.files.Path(id)] != nil
+	})
+	a.files.Rescan()
+	return err
+}
+
+// confirm lets go of what was kept for undoing.
+func (a *attempt) confirm() (err error) {
+	for id, in := range a.lent {
+		if !in.precious {
+			err = errors.Join(err, os.Remove(in.aside))
+		} else if a.files.Sign(a.files.Below(disk.Root, in.aside), disk.Bytes) == a.files.Sign(id, disk.Bytes) || a.task.record.Write(id) != nil {
+			err = errors.Join(err, os.Remove(in.aside)) // see keepOriginal
+		} else {
+			err = errors.Join(err, a.displace(in))
+		}
+	}
+	return err
+}
+
+// giveUp ends a task that ninja would skip, once its attempt has been undone. What it seems to have left under ninja is its own from now on.
+func (a *attempt) giveUp(why string, barred disk.ID) error {
+	r := a.heldRecord()
+	ids := slices.Collect(maps.Keys(a.makers))
+	for name := range a.state.Doubts {
+		ids = append(ids, a.locate(name))
+	}
+	slices.Sort(ids)
+	for _, id := range slices.Compact(ids) {
+		if a.task.record.Write(id) == nil && a.isSuspect(id) && (id == barred || a.wroteUnderNinja(a.task, id)) {
+			r.Wrote = append(r.Wrote, state.Write{File: id, Unsure: true, After: a.files.Sign(id, disk.Bytes)})
+		}
+	}
+	r.SortWrites()
+	return a.holdBack(a.task, r, why, barred)
+}
+
+// heldRecord returns a copy of the task's record. One that tells of no success gets the looks that the attempt had come to.
+func (a *attempt) heldRecord() *state.Record {
+	r := *cmp.Or(a.task.record, new(state.Record))
+	if r.Wrote = slices.Clone(r.Wrote); r.Command != 0 || r.Remote {
+		return &r
+	}
+	r.Found, r.Missed = nil, nil
+	for path, seen := range a.seen.Files {
+		if id := a.files.Below(disk.Root, path); seen.Opened && !seen.Changed && a.files.Stat(id).IsRegular() {
+			r.Found = append(r.Found, state.Look{File: id, Signature: disk.Unknown})
+		}
+	}
+	deps, _ := a.logs.Deps(a.task.name) // or else ninja would run it
+	r.Deps = a.spellDeps(slices.Clone(deps))
+	return &r
+}

@@ -1,0 +1,202 @@
+package ninja
+
+// Some edges cannot run twice without harm. They run only when ninja would, and where a clean build would then differ, the build fails.
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/quarrylabs/quarry/internal/ninja/disk"
+	"github.com/quarrylabs/quarry/internal/ninja/state"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// isHeld reports whether a task runs only when ninja would, and once.
+func (t *task) isHeld() bool { return t.action || t.record != nil && t.record.Held != "" }
+
+// judgeWrites fills in Held and Keeps. isSource says whether a file was one before the run.
+func (b *build) judgeWrites(t *task, r *state.Record, isSource func(state.Write) bool) {
+	for _, w := range r.Wrote {
+		inGit := b.isInGit(w.File)
+		if w.Before == w.After || b.isCache(w.File) || !inGit && (w.Before == disk.Absent || b.files.Stat(w.File).IsDir() || !isSource(w) || b.isScratch(w.File) && !b.isKept(w.File)) {
+			continue
+		}
+		// What it wrote beside a repository is a checkout. What it wrote in place of a source may be the only copy.
+		r.Held, r.Keeps = cmp.Or(r.Held, "it changes "+b.files.Path(w.File)), r.Keeps || inGit || w.After == disk.Absent || !b.layout.Separate
+	}
+	r.Keeps = r.Keeps || t.action
+}
+
+// isKept reports whether a file in a separate build directory is no less the user's for that.
+func (b *build) isKept(id disk.ID) bool {
+	return b.isTracked(id) || slices.ContainsFunc(b.makersOf(id), func(m *task) bool { return b.keeps(m, id) && !m.declares(id) })
+}
+
+// adoptWrites keeps the files of a record that says so, also once the edge no longer writes them, or is gone.
+func (b *build) adoptWrites(t *task, r *state.Record) {
+	for _, w := range r.Wrote {
+		if r.Keeps && w.After != disk.Absent && b.inProject(w.File) && !b.isInGit(w.File) && (t.action || !t.declares(w.File)) &&
+			!slices.ContainsFunc(b.makersOf(w.File), func(m *task) bool { return m != t && m.declares(w.File) }) {
+			b.adopt(b.relative(b.files.Path(w.File)))
+		}
+	}
+}
+
+// judgeOld does for a record of an earlier release what a run does for a new one.
+func (b *build) judgeOld(t *task) {
+	if r := t.record; r != nil && r.Old && !r.Remote && r.Held == "" && !r.Keeps {
+		b.judgeWrites(t, r, func(w state.Write) bool {
+			return (len(b.makersOf(w.File)) == 1 || b.isKept(w.File)) && !t.declares(w.File) && b.inProject(w.File)
+		})
+		if r.Keeps = r.Keeps || t.Edge == nil && r.Volatile == unwritten; r.Held != "" {
+			r.Stamp = -1 // its looks tell more than bytes, so only times can be compared
+		}
+		b.adoptWrites(t, r)
+	}
+}
+
+// holdBack ends a task that ninja would skip, and that must not run again. It may have been stopped short of the file barred.
+func (b *build) holdBack(t *task, r *state.Record, why string, barred disk.ID) error {
+	_, hadTurn := b.hadTurn[t.name]
+	if t.forced = false; t.always || t.action && hadTurn {
+		b.finish(t)
+		return nil
+	}
+	if err := b.rememberIfForgotten(t); err != nil {
+		return err
+	}
+	if id, differs := b.findConflict(t, r, barred); differs {
+		if t.record == nil {
+			b.setRecord(t, new(state.Record))
+			b.state.Records[t.name] = t.record
+		}
+		t.record.Stamp, t.record.Refused, b.state.Changed = b.stampOf(t), true, true
+		b.refuse(t, fmt.Errorf("%s has changed since %s was built, but ninja would not run that edge again, and %s; remove %[2]s to have it run, or touch that to go on without",
+			b.files.Path(id), t.name, why))
+		return nil
+	}
+	if r.Held == "" && !t.action {
+		b.explain(t, "runs only when ninja would, since "+why)
+		r.Held, b.state.Changed = why, true
+	}
+	b.pin(t, r)
+	b.setRecord(t, r)
+	b.state.Records[t.name] = r
+	b.finish(t)
+	return b.settle(t, false)
+}
+
+func (b *build) rememberIfForgotten(t *task) error {
+	if t.runs > 0 || b.logs.Current(t.name, t.command(), t.RspfileContent()) {
+		return nil
+	}
+	return b.remember(t)
+}
+
+// stampOf changes whenever ninja runs a task, or the user touches one of its outputs.
+func (b *build) stampOf(t *task) (stamp int64) {
+	if started := b.logs.Started(t.name); !started.IsZero() {
+		stamp = started.UnixNano()
+	}
+	for _, output := range t.AllOutputs() {
+		stamp = max(stamp, b.statOf(output.Path).Modified)
+	}
+	return stamp
+}
+
+// findConflict returns a file for which a clean build would differ from a task's last run.
+func (b *build) findConflict(t *task, r *state.Record, barred disk.ID) (_ disk.ID, found bool) {
+	stamp := b.stampOf(t)
+	current := r.Stamp == stamp && r.Command != 0 // or else ninja has run it since, and only times can tell
+	switch {
+	case r.Refused && r.Stamp != stamp:
+		return disk.Root, false
+	case r.Remote && r.Command == 0: // its entry is in quarantine
+		return t.outputs[0], true
+	}
+	for _, id := range t.outputs {
+		w := r.Write(id)
+		if t.runs == 0 && b.files.Stat(id).IsRegular() && b.files.Stat(id).Modified > max(b.windowOf(t).to, b.state.NinjaEnded) && (w == nil && id == barred || w != nil && !b.writeHolds(t, *w)) {
+			return id, true
+		}
+	}
+	for _, w := range r.Wrote {
+		reverted := w.Before != disk.Absent && w.Before != w.After && b.files.Sign(w.File, disk.Bytes) == w.Before && !b.isInGit(w.File)
+		if current && !b.writeHolds(t, w) && !b.isCache(w.File) && (reverted || w.File == barred || b.isScratch(w.File) && !b.keeps(t, w.File)) {
+			return w.File, true
+		}
+	}
+	for _, look := range r.Found {
+		switch stat := b.files.Stat(look.File); {
+		case !b.isWatched(r, look.File) || look.Sight == disk.Examined || look.Signature == disk.Unknown && t.runs > 0 || !current && look.File == barred:
+		case !current && (stat.IsDir() || stat.Modified <= stamp || look.Signature == disk.Unknown && len(b.makersOf(look.File)) > 0):
+		case !b.looksHold(t, &state.Record{Found: []state.Look{look}}, false):
+			return look.File, true
+		}
+	}
+	for _, id := range r.Missed {
+		if b.isWatched(r, id) && (current || b.files.Stat(id).Modified > stamp) && !b.looksHold(t, &state.Record{Missed: []disk.ID{id}}, false) {
+			return id, true
+		}
+	}
+	return disk.Root, false
+}
+
+// isWatched reports whether a change to a file that a held edge has looked at is worth a failure. The
+// system's files and the user's settings are not, nor are those in a directory of the edge's own.
+func (b *build) isWatched(r *state.Record, id disk.ID) bool {
+	if r.Write(id) != nil || r.Keeps && r.Write(b.files.Parent(id)) != nil || b.isInGit(id) || b.isCache(id) {
+		return false
+	}
+	name := b.files.Path(id)
+	return b.inProject(id) || b.files.Stat(id).IsRegular() && !strings.Contains(name, "/.") &&
+		!slices.ContainsFunc([]string{"/usr", "/etc", "/opt", "/var", "/run", "/nix"}, func(dir string) bool { return step.Within(name, dir) })
+}
+
+// pin makes a held task's record say what is there now, and no more of a file than its bytes.
+func (b *build) pin(t *task, r *state.Record) {
+	was := *r
+	r.Found = slices.DeleteFunc(slices.Clone(r.Found), func(look state.Look) bool { return !b.isWatched(r, look.File) || look.Sight == disk.Examined })
+	for i, look := range r.Found {
+		switch {
+		case look.Signature == disk.Unknown && t.runs > 0: // it changed during the run
+		case look.Sight == disk.Listed:
+			names, _ := disk.ReadNames(b.files.Path(look.File)) // its own look tells if it has gone
+			r.Found[i].Signature = b.signNames(t, look.File, names)
+		case look.Sight != disk.Bytes || !b.looksHold(t, &state.Record{Found: r.Found[i : i+1]}, false):
+			r.Found[i] = state.Look{File: look.File, Signature: b.files.Sign(look.File, disk.Bytes)}
+			if b.isDated(look.File) {
+				r.Found[i] = state.Look{File: look.File, Sight: disk.Dated, Signature: b.files.Sign(look.File, disk.Dated)}
+			}
+		}
+	}
+	r.Missed = slices.DeleteFunc(slices.Clone(r.Missed), func(id disk.ID) bool {
+		return !b.isWatched(r, id) || !b.looksHold(t, &state.Record{Missed: []disk.ID{id}}, false)
+	})
+	r.Wrote = slices.Clone(r.Wrote)
+	for i, w := range r.Wrote {
+		if !b.writeHolds(t, w) {
+			origin := b.originOf(t, w.File)
+			if r.Wrote[i].After, r.Wrote[i].Unsure = b.files.Sign(w.File, disk.Bytes), origin == suspected; origin == source {
+				r.Wrote[i].Before = disk.Unknown
+			}
+		}
+	}
+	r.Command, r.Refused = cmp.Or(r.Command, 1), false
+	b.state.Changed = b.state.Changed || was.Refused || was.Command == 0 || !slices.Equal(was.Found, r.Found) || !slices.Equal(was.Missed, r.Missed) || !slices.Equal(was.Wrote, r.Wrote)
+}
+
+// refuse fails a task for a reason that is no fault of its command. What is running may end.
+func (b *build) refuse(t *task, why error) {
+	t.phase, b.refusals = failed, append(b.refusals, why)
+	b.stopRounds()
+}
+
+func (t *task) whyHeld() string {
+	if t.record == nil || t.record.Held == "" {
+		return "it is a target in the console pool"
+	}
+	return t.record.Held
+}
