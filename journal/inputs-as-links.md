@@ -4,7 +4,7 @@
 
 **Cause.** Layers held hard links to the cached files.
 
-**Fix.** A layer holds a copy for each path, checked against the cached file's checksum as it is made. Each copy is verified on its own after a run that opened it. Layers count towards `cache_bytes`, and idle ones go once they take three quarters of it.
+**Fix.** A layer holds a copy for each path, checked against the cached file's checksum as it is made. Each copy is verified on its own after a run that opened it. Layers count towards `cache_bytes`, and idle ones go once they take three quarters of it, or 256 MiB more than twice the cached files.
 An overlay's data-only layers would spare the bytes, but I know of no way to use them without privileges on the oldest kernel that we support.
 
 **Tests.** `TestEachInputIsAFileOfItsOwn`, and the seeded `TestAStepSeesTheSameWhateverRanBefore`, in `builder/execute`. Both fail without the fix.
@@ -19,4 +19,6 @@ An overlay's data-only layers would spare the bytes, but I know of no way to use
 | staging a link of 330 files of 1 MiB, all but one prefetched | 1.3; 2.0 | 3.5; 3.2 |
 | a whole compile with 200 headers | 2.2; 3.4 | 2.7; 3.3 |
 
-**Wrong guess.** Verifying a copy opens it in a watched directory, so the builder heard its own opens, and every later step would have verified the file again. It now ignores them.
+**Wrong guesses.** That few layers would hold the same bytes. In the tests of `quarry ninja` one builder soon had 22 copies of the compiler, and the run passed 7 GiB. So up to 16 files of 1 MiB or more get a layer each, which all stacks share.
+
+Verifying a copy opens it in a watched directory, so the builder heard its own opens, and every later step would have verified the file again. It now ignores them.

@@ -197,9 +197,11 @@ func (c *Cache) Lend(bytes int64) (giveBack func()) {
 	return func() { add(-bytes) }
 }
 
-// Overfull reports whether copies should go: they leave the cache's own files less than a quarter of the budget, or pass it with those that are held.
+// Overfull reports whether copies should go: they are far more than the cache's own files, leave
+// those less than a quarter of the budget, or pass it together with those that are held.
 func (c *Cache) Overfull() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.lent > c.budget-c.budget/4 || c.bytes > c.budget && c.idle.Len() == 0
+	const fewBytes = 256 << 20
+	return c.lent > min(fewBytes+2*(c.bytes-c.lent), c.budget-c.budget/4) || c.bytes > c.budget && c.idle.Len() == 0
 }

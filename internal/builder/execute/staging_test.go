@@ -20,6 +20,8 @@ import (
 // copyInputs writes, as its output, all that the step sees.
 var copyInputs = shell("cp -a /build /tmp/copy; mv /tmp/copy copy", "copy")
 
+var copyAllButBulk = shell("mkdir /tmp/copy; find . -mindepth 1 -maxdepth 1 ! -name bulk -exec cp -at /tmp/copy {} +; mv /tmp/copy copy", "copy")
+
 func numbered(prefix string, count, perDirectory int) files {
 	tree := files{}
 	for i := range count {
@@ -42,7 +44,10 @@ func (r *rig) layers() []string {
 	if err != nil {
 		r.Fatal(err)
 	}
-	return layers
+	return slices.DeleteFunc(layers, func(layer string) bool { // a large file has one of its own
+		bulk, _ := filepath.Glob(layer + "/src/bulk")
+		return len(bulk) > 0
+	})
 }
 
 // edit changes one random path, also from a directory to a file and back.
@@ -79,14 +84,15 @@ func TestAStepSeesExactlyItsInputsAsTheyDrift(t *testing.T) {
 			for round := range 60 {
 				edit(random, groups[random.IntN(3)])
 				inputs := append(r.mounts(groups[0]), r.mount(".", groups[1]), r.mount("d1", groups[2]))
-				if round%2 != 0 {
-					inputs = append(inputs, bulk...)
-				}
 				if random.IntN(2) == 0 {
 					inputs = append(inputs, r.mount(".", groups[2]))
 				}
+				want, _ := r.merge(inputs)
+				if round%4 != 0 {
+					inputs = append(inputs, bulk...)
+				}
 				for range 1 + round%2 { // a delta that is wanted twice becomes a layer
-					if want, _ := r.merge(inputs); r.output(copyInputs, inputs...) != want {
+					if r.output(copyAllButBulk, inputs...) != want {
 						t.Fatalf("round %d: the step saw another tree than its inputs", round)
 					}
 				}
@@ -323,4 +329,19 @@ func (r *rig) freshOutput(command step.Command, inputs ...content.Mount) content
 	}
 	defer executor.Close()
 	return (&rig{TB: r.TB, Executor: executor, store: r.store, directories: r.directories}).output(command, inputs...)
+}
+
+func TestALargeFileIsCopiedOnceForAllTreesThatHoldIt(t *testing.T) {
+	r := newRig(t, 1<<30)
+	for i := range 4 {
+		tree := overlaid(numbered(fmt.Sprint("unlike", i, "-"), 10*i, 5))
+		tree["deep/er/twin"] = tree["bulk"]
+		inputs := r.mount("src", tree)
+		if want, _ := r.merge([]content.Mount{inputs}); r.output(copyInputs, inputs) != want {
+			t.Errorf("step %d saw another tree than its inputs", i)
+		}
+	}
+	if copies := append(r.find("l*/src/bulk"), r.find("l*/src/deep/er/twin")...); len(copies) != 2 {
+		t.Errorf("copies: %v", copies)
+	}
 }

@@ -17,6 +17,8 @@ const (
 	maxDeltaShare = 3
 	// bucketLayers is how many layers are remembered for one value of a sketch.
 	bucketLayers = 4
+	// Up to maxLargeFiles files of at least minLargeBytes get a layer each.
+	maxLargeFiles, minLargeBytes = 16, 1 << 20
 )
 
 // A layer is a tree on disk, and never changes once ready is closed. One with a base
@@ -248,9 +250,25 @@ func (s *Stager) remove(l *layer) {
 	}
 }
 
-// split chooses the parts of the inputs that deserve a layer, each as a tree
-// from the root: the heaviest mounted directories, and all the rest together.
+// split chooses the parts of the inputs that deserve a layer, each as a tree from the root. If
+// there are few large files, each is a part, so that a compiler is not copied for every tree that holds it.
 func split(inputs *trees.Inputs) ([]*trees.Tree, error) {
+	parts, err := splitMounts(inputs)
+	if err != nil {
+		return nil, err
+	}
+	for size := int64(minLargeBytes); ; size *= 4 {
+		if large, few := inputs.Root.Large(size, maxLargeFiles); few {
+			for i, part := range parts {
+				parts[i] = part.Without(size)
+			}
+			return append(parts, large...), nil
+		}
+	}
+}
+
+// splitMounts returns the heaviest mounted directories, and all the rest together.
+func splitMounts(inputs *trees.Inputs) ([]*trees.Tree, error) {
 	if inputs.Root.Weight < minLayerWeight {
 		return nil, nil
 	}

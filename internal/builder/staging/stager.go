@@ -42,7 +42,7 @@ import (
 const (
 	// minLayerWeight is the number of entries below which writing them costs less than a layer.
 	minLayerWeight = 8
-	// maxLayers bounds the cached layers of one stack: each slows mounting and look-ups.
+	// maxLayers bounds the layers of one stack's mounts: each slows mounting and look-ups.
 	maxLayers = 24
 	// These bound the inputs that are copied, since each run ends with a look at every entry and a reading
 	// of every byte. Steps under an overlay share that. Changing either changes what steps see: see step.Behaviour.
