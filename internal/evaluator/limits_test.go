@@ -3,6 +3,7 @@ package evaluator_test
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -106,7 +107,8 @@ func (t *turns) Await(context.Context, evaluator.Progress, bool) (evaluator.News
 }
 
 func TestATurnTakesFewLargeMerges(t *testing.T) {
-	const steps, workers = 130, 16
+	const steps = 20
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))                                         // each worker has a turn's worth
 	tree, recipe := directoryOf(10_000, strings.Repeat("n", 240)), map[string]*model.Step{} // a listing of nearly 3 MB
 	for i := range steps {
 		recipe[fmt.Sprint(i)] = &model.Step{Program: hasher, Inputs: []model.Input{tree, source(fmt.Sprint(i))}}
@@ -115,7 +117,7 @@ func TestATurnTakesFewLargeMerges(t *testing.T) {
 	f := newFarm(t, 1, hasher)
 	world := &turns{build: f.submit(seal(recipe, from("all")))}
 	_, _ = evaluator.NewBuild(world.request, f.memo, world).Run(t.Context()) // up to its first wait
-	if world.most == 0 || world.most > 3*workers {
+	if world.most == 0 || world.most > 4 {
 		t.Fatalf("one turn merged for %d steps", world.most)
 	}
 }

@@ -68,7 +68,7 @@ func TestAStepWhoseBuilderIsLostWaits(t *testing.T) {
 	builder.Restart(t)
 	b.await("#state", "running")
 	b.await("#log", "started again")
-	b.expect("!document.querySelector('#following').textContent.includes('does not answer')")
+	b.awaitTrue("!document.querySelector('#following').textContent.includes('does not answer')")
 }
 
 // oneOfTwoTests has two recipes with a step called test. The second runs script.
@@ -135,7 +135,7 @@ func TestAStepOfACheckShowsItsOwnRun(t *testing.T) {
 	b.open(stepPage(root, id, "steady"))
 	b.await("#state", "running")
 	b.await("#log", "\n")
-	if b.text("#log") == firstLog || b.text("#following") != "following" {
+	if b.await("#following", "following"); b.text("#log") == firstLog {
 		t.Errorf("the rerun shows %q, and the first run printed %q", b.text("#printed"), firstLog)
 	}
 	gate.Open()
