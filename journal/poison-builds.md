@@ -12,7 +12,7 @@ The leader tries the suspects in groups, and ends the one that alone explains th
 | A fact before each evaluation | Not built. It costs a commit, and still does not say why a process died. |
 | Blame all builds that were at work | Not built. A busy cluster always has others at work. |
 
-**Tests.** `TestOnlyADeathOfTheProcessesOwnIsRecorded` ends real processes in seven ways. `TestOnlyTheBuildsUnderWhichSchedulersKeepDyingAreEnded` has up to 300 builds, and two causes at once. Both test new code, so neither was run without it.
+**Tests.** `TestOnlyADeathOfTheProcessesOwnIsRecorded` ends real processes in seven ways. `TestOnlyTheBuildsUnderWhichSchedulersKeepDyingAreEnded` has up to 300 builds, and two causes at once.
 No test of the project joins the two. One run by script did: three schedulers under `RLIMIT_DATA` of 700 MiB, five kills of the leader from outside, four sound builds, and one of 300,000 steps.
 That one failed after 3 deaths and 12 s, and each other step ran once.
 

@@ -4,17 +4,20 @@
 
 **The cause.** Four seconds of silence meant death.
 
-**The fix.** After 1 s of silence the leader sends 9,000 bytes twice a second, and asks its kernel whether they were acknowledged. If so, the builder keeps the steps that it has received for 40 s.
+**The fix.** After 1 s of silence the leader sends 9,000 bytes twice a second, and asks its kernel whether they were acknowledged. If so, the builder keeps its steps for 40 s, and its complaints about its link recall none.
 gRPC closes such a connection after about 10 s, so a close counts as death only before 6 s.
 
 A link that drops only the builder's large packets also acknowledges the probes. But that builder is awake. When its own message has gone unacknowledged for 3.5 s, it resets the connection, which takes one small packet.
 
 **What failed.** At first that builder then kept its step for good. A handshake fits in small packets, and so did the hello once it had no reports, so it came back every few seconds. The hello is now padded too.
 
-**Test.** `TestABuilderWhoseMachineAnswersKeepsTheStepsThatItHas`. The probes and the reset have no test in the project.
+**A wrong guess.** That leases which the builder had not confirmed could move after 4 s. It can start a process before its word leaves, or on waking, before it reads the abort.
+With that rule, and with recalls, one run under starvation made 992 entries in 996 runs. Which of the two was the cause is not known.
+
+**Tests.** `TestABuilderWhoseMachineAnswersKeepsTheStepsThatItHas` and `TestAStarvedBuilderThatBlamesItsLinkKeepsItsSteps`. The probes and the reset have no test in the project.
 
 **Cost.** A stopped builder holds its steps for 40 s in place of 4, and so does one that is killed after 6 s of that, or cut off behind a proxy that acknowledges for it.
-A builder confirms each lease within 20 ms, which can be one more message for each. That was not measured.
+That includes the steps that it was sent after it stopped.
 
 **What cannot be mended.** From outside, a process that gets no processor and one that hangs for ever are the same. Every build must end, so some silence must count as death, and a step on a builder that is starved for longer runs twice.
 Through a relay it is the relay's machine that acknowledges, so the 4 s remain there.

@@ -6,7 +6,6 @@ import (
 	"io"
 	"log/slog"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -25,8 +24,6 @@ const (
 	// maxBacklog is how long the leader's machine may leave a message unacknowledged while its own arrive.
 	// The builder then breaks the connection, or the leader would take it for starved, and wait.
 	maxBacklog = 3500 * time.Millisecond
-	// receiptWithin is how soon the leader hears that a lease has arrived. Other news often comes first, and carries that.
-	receiptWithin = 20 * time.Millisecond
 	// maxPadding is beyond what a leader asks for.
 	maxPadding = 16 << 20
 	// refusalPause follows the errors that a new leader does not explain.
@@ -66,14 +63,14 @@ func (b *builder) converse(ctx context.Context, conn *grpc.ClientConn) error {
 	defer silence.Stop()
 	defer b.attending.Store(false)
 
-	owed := &owed{receipt: time.NewTimer(heartbeat), padding: make(chan int32, 1)}
+	measures := make(chan int32, 1)
 	stream, err := wire.NewDispatchClient(conn).Work(ctx)
 	if err == nil {
 		b.update(b.table.Connect)
 		spoken := make(chan struct{})
 		go func() {
 			defer close(spoken)
-			b.speak(ctx, stream, owed)
+			b.speak(ctx, stream, measures)
 		}()
 		defer func() { <-spoken }()
 	}
@@ -87,11 +84,8 @@ func (b *builder) converse(ctx context.Context, conn *grpc.ClientConn) error {
 				b.prefetch(ctx, message.GetPrefetches())
 				b.answerLogs(message.GetLogs())
 			})
-			if len(message.GetLeases()) > 0 && !owed.received.Swap(true) {
-				owed.receipt.Reset(receiptWithin)
-			}
 			if message.GetMeasure() > 0 {
-				signal(owed.padding, min(message.GetMeasure(), maxPadding))
+				signal(measures, min(message.GetMeasure(), maxPadding))
 			}
 			if message.GetDismissed() {
 				signal(b.dismissed, struct{}{})
@@ -117,13 +111,6 @@ func (s timedStream) Recv() (*wire.Piece, error) {
 	return s.Dispatch_WorkClient.Recv()
 }
 
-// owed is what the leader's messages on one stream call for, besides the table's news.
-type owed struct {
-	received atomic.Bool // a lease, since the last message
-	receipt  *time.Timer
-	padding  chan int32
-}
-
 // A trafficMeter keeps the bytes a second of the last heartbeats.
 type trafficMeter struct {
 	bytes int64
@@ -138,7 +125,7 @@ func (m *trafficMeter) sample() {
 }
 
 // speak batches by itself: news that arrives during one Send goes in the next.
-func (b *builder) speak(ctx context.Context, stream wire.Dispatch_WorkClient, owed *owed) {
+func (b *builder) speak(ctx context.Context, stream wire.Dispatch_WorkClient, measures <-chan int32) {
 	ticker := time.NewTicker(heartbeat)
 	defer ticker.Stop()
 	var traffic trafficMeter
@@ -148,7 +135,6 @@ func (b *builder) speak(ctx context.Context, stream wire.Dispatch_WorkClient, ow
 		var message *wire.BuilderMessage
 		b.update(func() { // which signals any news that is left over
 			if due || b.table.HasNews() || len(b.excerpts) > 0 {
-				owed.received.Store(false)
 				message = b.table.Next()
 				message.State.Traffic, message.Padding, padding = slices.Max(traffic.rates[:]), make([]byte, padding), 0
 				message.Rot = b.rot.message()
@@ -161,9 +147,7 @@ func (b *builder) speak(ctx context.Context, stream wire.Dispatch_WorkClient, ow
 		select {
 		case <-b.news:
 			due = false
-		case <-owed.receipt.C:
-			due = owed.received.Load()
-		case padding = <-owed.padding:
+		case padding = <-measures:
 			due = true
 		case <-ticker.C:
 			due = true

@@ -99,13 +99,10 @@ func (e employer) Lost(b *builder, died bool) {
 	}
 }
 
-// Starving moves the leases that b has not received. What becomes of the others may be for want of a processor.
+// Starving takes nothing from b, which may start a step before it can say that it has the lease.
+// But a step that fails there may do so for want of a processor.
 func (e employer) Starving(b *builder) {
-	for _, a := range attemptsOn(b) {
-		if t := a.task; t != nil && !a.proposed && !e.hasArrived(a) {
-			e.abort(a)
-			e.retryIfIdle(t)
-		}
+	for _, a := range b.Work.attempts {
 		a.doubted = true
 	}
 }

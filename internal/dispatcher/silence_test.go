@@ -138,15 +138,30 @@ func TestABuilderWhoseMachineAnswersKeepsTheStepsThatItHas(t *testing.T) {
 			starved := f.addBuilder("starved", 2)
 			f.submit("build", "u", wants("s")...)
 			f.Receive(starved.connection, &wire.BuilderMessage{State: starved.state, Received: starved.running[0].GetName()})
-			f.submit("later", "u", wants("unreceived")...)
+			f.submit("later", "u", wants("unconfirmed")...)
 			f.addBuilder("other", 2)
 			f.starve(starved, 5*time.Second, true)
 			c.then(f, starved)
 			f.silence(c.patience-tick, starved)
-			f.wantStarted("s", "unreceived", "unreceived")
+			f.wantStarted("s", "unconfirmed")
 			f.silence(tick, starved)
-			f.wantStarted("s", "unreceived", "unreceived", "s")
+			f.wantStarted("s", "unconfirmed", "s", "unconfirmed")
 		})
+	}
+}
+
+func TestAStarvedBuilderThatBlamesItsLinkKeepsItsSteps(t *testing.T) {
+	f := newFarm(t)
+	starved := f.addBuilder("starved", 1)
+	f.submit("build", "u", wants("s")...)
+	f.addBuilder("other", 1)
+	f.starve(starved, 2*time.Second, true)
+	starved.state.Impairment, starved.state.CutOff, starved.state.SlowUploads = "cut off", true, true
+	if f.pass(5 * time.Second); len(starved.recalled)+len(starved.aborted) > 0 {
+		t.Fatal("it was asked for its step")
+	}
+	if f.pass(10 * time.Second); len(starved.recalled)+len(starved.aborted) == 0 {
+		t.Fatal("it keeps its step, though it has long had a processor")
 	}
 }
 

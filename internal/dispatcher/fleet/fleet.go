@@ -20,7 +20,7 @@ type Employer[B, P any] interface {
 	Left(b *Builder[B, P], p *Pool[B, P])
 	// Lost says that b's steps must go to others. It has died, or else may only be out of reach.
 	Lost(b *Builder[B, P], died bool)
-	// Starving says that b has long been silent, and keeps only the steps that it may have started.
+	// Starving says that b has long been silent, though its machine is not.
 	Starving(b *Builder[B, P])
 	// Recall says that others would serve b's steps better. It repeats at each tick.
 	Recall(b *Builder[B, P])

@@ -8,6 +8,7 @@ import (
 
 // A builder says when it is slow or cannot reach the cache, but cannot know whether the others fare better.
 // So it only gets work last, unless it is an outlier. Then it is ejected from its pool, and its steps are recalled.
+// But to a builder that is starved, every link seems slow.
 const (
 	// outageEcho is how long builders get to notice that the cache is back.
 	outageEcho = 3 * time.Second
@@ -133,7 +134,7 @@ func (f *Fleet[B, P]) ejectOutliers() {
 		// More slow builders than the square root of all are a sign of overload.
 		slow := h.impaired + h.latelySlow
 		slowOutlier := slow*slow <= h.sound+h.impaired && h.widestSound >= b.Slots
-		if f.setEjected(b, f.now >= f.outageEnds && h.sound > 0 && (b.health.cutOff || slowOutlier)); b.health.ejected {
+		if f.setEjected(b, f.now >= f.outageEnds && h.sound > 0 && (b.health.cutOff || slowOutlier)); b.health.ejected && !b.starved {
 			f.employer.Recall(b)
 		}
 	}
