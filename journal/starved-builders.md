@@ -12,12 +12,15 @@ A link that drops only the builder's large packets also acknowledges the probes.
 **What failed.** At first that builder then kept its step for good. A handshake fits in small packets, and so did the hello once it had no reports, so it came back every few seconds. The hello is now padded too.
 
 **A wrong guess.** That leases which the builder had not confirmed could move after 4 s. It can start a process before its word leaves, or on waking, before it reads the abort.
-With that rule, and with recalls, one run under starvation made 992 entries in 996 runs. Which of the two was the cause is not known.
+Under starvation, that rule aborted eight leases that the builder did have. No double run was traced to it: those that were traced came of a program that listed the builder's scratch directory.
 
 **Tests.** `TestABuilderWhoseMachineAnswersKeepsTheStepsThatItHas` and `TestAStarvedBuilderThatBlamesItsLinkKeepsItsSteps`. The probes and the reset have no test in the project.
 
 **Cost.** A stopped builder holds its steps for 40 s in place of 4, and so does one that is killed after 6 s of that, or cut off behind a proxy that acknowledges for it.
 That includes the steps that it was sent after it stopped.
+
+**Runs by script.** A step of 2 s whose builder's large packets were dropped ended after 8.3 and 8.6 s, against 7.8 and 8.1 s before. One more run took 24 s, since the leader judged its machine overloaded, and then waits 20 s.
+Three cold storms of 20 builds and 6,000 steps, on 4 cores, ran each step once. None of full size was completed.
 
 **What cannot be mended.** From outside, a process that gets no processor and one that hangs for ever are the same. Every build must end, so some silence must count as death, and a step on a builder that is starved for longer runs twice.
 Through a relay it is the relay's machine that acknowledges, so the 4 s remain there.
