@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"maps"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"sync"
 
@@ -36,8 +37,7 @@ func (b *build) takeSnapshot(ctx context.Context, offers []*offer) *snapshot.Sna
 			outputs[id] = true
 		}
 	}
-	// A step that needs something of a .git runs here: the credentials of remotes are kept there.
-	base := snapshot.New(b.files, func(id disk.ID) bool { return !outputs[id] && b.isSettled(id) && !layout.IsGits(b.files.Path(id)) })
+	base := snapshot.New(b.files, func(id disk.ID) bool { return !outputs[id] && b.isSettled(id) })
 	add := func(name string) { b.files.Resolve(b.dir, name, true, base.Add) }
 	tools := map[*trial]bool{}
 	for _, o := range offers {
@@ -79,10 +79,9 @@ func (b *build) parts() map[disk.ID]string {
 func (b *build) addSeen(base *snapshot.Snapshot, offers []*offer, tools map[*trial]bool) (guesses []predict.Guess) {
 	sights, guessed := maps.Clone(b.learnt), map[disk.ID]bool{}
 	add := func(record *state.Record, o *offer) {
-		roams := o != nil && b.roamsHere(o.task)
 		take := func(look state.Look) {
 			switch id, stat := look.File, b.files.Stat(look.File); {
-			case o == nil || stat.IsDir() && (record.Remote || !roams) || record.Remote && b.files.Sign(id, look.Sight) == look.Signature:
+			case o == nil || stat.IsDir() || record.Remote && b.files.Sign(id, look.Sight) == look.Signature:
 				sights[id] = max(sights[id], look.Sight)
 			case !guessed[id] && stat.Exists():
 				guessed[id], guesses = true, append(guesses, predict.Guess{Path: b.files.Path(id), Odds: predict.Likely, Doubter: o.compile()})
@@ -92,19 +91,25 @@ func (b *build) addSeen(base *snapshot.Snapshot, offers []*offer, tools map[*tri
 			take(look)
 		}
 		for _, id := range record.Missed {
-			if record.Remote || !roams {
-				base.Add(b.files.Parent(id))
-			}
+			base.Add(b.files.Parent(id))
 			take(state.Look{File: id})
 		}
 	}
 	for tool := range tools {
 		add(&tool.Record, nil)
 	}
+	var roamed []state.Look
 	for _, o := range offers {
-		if o.task.record != nil {
-			add(o.task.record, o)
+		switch record := o.task.record; {
+		case record == nil:
+		case !record.Remote && b.roamsHere(o.task):
+			roamed = append(roamed, record.Found...)
+		default:
+			add(record, o)
 		}
+	}
+	for _, look := range b.public(roamed) {
+		sights[look.File] = max(sights[look.File], look.Sight)
 	}
 	for id, sight := range sights {
 		if base.Add(id); sight == disk.Listed {
@@ -116,6 +121,34 @@ func (b *build) addSeen(base *snapshot.Snapshot, offers []*offer, tools map[*tri
 
 // roamsHere reports whether a task's command may look at more on this machine than as a step, since it has the user's home and variables.
 func (b *build) roamsHere(t *task) bool { return b.declarationOf(t) != nil }
+
+// installed matches the paths of the system's programs and of what they load. Its settings may hold credentials.
+var installed = regexp.MustCompile(`^(/usr(/local)?)?/(s?bin|lib[^/]*|share)(/|$)`)
+
+// public returns those looks of a run on this machine whose files may be sent although no step has asked for them:
+// the project's that git shares, and the system's that every user may read.
+func (b *build) public(looks []state.Look) []state.Look {
+	var projects []string
+	for _, look := range looks {
+		if b.inProject(look.File) {
+			projects = append(projects, b.files.Path(look.File))
+		}
+	}
+	standings, _ := layout.Standings(projects) // where git cannot tell, all count as ignored
+	return slices.DeleteFunc(slices.Clone(looks), func(look state.Look) bool {
+		name := b.files.Path(look.File)
+		if b.inProject(look.File) {
+			return standings[name] != layout.Shared
+		}
+		const readableByAll = 0o004
+		for id := look.File; id != disk.Root; id = b.files.Parent(id) {
+			if b.files.Stat(id).Mode&readableByAll == 0 {
+				return true
+			}
+		}
+		return !installed.MatchString(name)
+	})
+}
 
 // compile returns an offer's first call that has a source, or nil.
 func (o *offer) compile() *command.Compiler {
@@ -169,13 +202,13 @@ func (b *build) guess(offers []*offer) []predict.Guess {
 
 // guessWithin returns a declared input and all that lies in it. To name a directory is not to name what git ignores there, or what its links lead to.
 func guessWithin(input string) []predict.Guess {
-	found, odds := []predict.Guess{{Path: input, Odds: predict.Sure}}, predict.Sure
-	if real, err := filepath.EvalSymlinks(input); err == nil {
-		if standings, _ := layout.Standings([]string{real + "/."}); standings[real+"/."] == layout.Shared { // else it is Ignored
-			odds = predict.Possible
-		}
+	found := []predict.Guess{{Path: input, Odds: predict.Sure}}
+	top, err := filepath.EvalSymlinks(input)
+	if err != nil {
+		return found
 	}
-	_ = filepath.WalkDir(input+"/.", func(path string, entry fs.DirEntry, err error) error {
+	var names []string
+	_ = filepath.WalkDir(top+"/.", func(path string, entry fs.DirEntry, err error) error {
 		switch {
 		case err != nil: // a step that needs what cannot be read runs here
 		case entry.Name() == ".git" && entry.IsDir():
@@ -183,15 +216,21 @@ func guessWithin(input string) []predict.Guess {
 		case entry.Type() == fs.ModeSymlink:
 			found = append(found, predict.Guess{Path: path, Odds: predict.Possible})
 		default:
-			found = append(found, predict.Guess{Path: path, Odds: odds})
+			names = append(names, path)
 		}
 		return nil
 	})
+	standings, _ := layout.Standings(names) // where git cannot tell, all count as ignored
+	for _, name := range names {
+		if standings[name] != layout.Ignored || standings[top+"/."] == layout.Ignored {
+			found = append(found, predict.Guess{Path: name, Odds: predict.Sure})
+		}
+	}
 	return found
 }
 
-// addGuessed adds the tools' own files, those that git would share, and those outside any repository or from the build that
-// a job is sure to look for. Any other may be private. It returns those, each with the best guess that leads to it.
+// addGuessed adds the tools' own files, the project's that git would share, and those that a job is sure to look for, unless they
+// are sources that git ignores. Any other may be private, also if it lies in a repository, as a home may. It returns those, each with the best guess that leads to it.
 func (b *build) addGuessed(base *snapshot.Snapshot, guessed []predict.Guess, tools map[*trial]bool) map[disk.ID]predict.Guess {
 	own := b.toolsDirectories(tools)
 	withheld, built := map[disk.ID]predict.Guess{}, func(id disk.ID) bool { return b.isScratch(id) || len(b.makersOf(id)) > 0 }
@@ -215,7 +254,7 @@ func (b *build) addGuessed(base *snapshot.Snapshot, guessed []predict.Guess, too
 		b.noteOnce("warning: " + err.Error() + "; files there are sent only once a compile has looked for them, which is slow")
 	}
 	for id, guess := range withheld {
-		if standing := standings[b.files.Path(id)]; standing == layout.Shared || standing == layout.NoRepository && guess.Odds == predict.Sure {
+		if standing := standings[b.files.Path(id)]; standing == layout.Shared && b.inProject(id) || standing != layout.Ignored && guess.Odds == predict.Sure {
 			base.Add(id)
 		}
 	}
@@ -304,18 +343,11 @@ func (b *build) learnFrom(t *task) {
 		return
 	}
 	b.spurious = true
-	var doubtful []string
-	for _, look := range t.record.Found {
-		if b.roamsHere(t) {
-			doubtful = append(doubtful, b.files.Path(look.File))
-		} else {
-			b.learn(look.File, look.Sight)
-		}
+	looks := t.record.Found
+	if b.roamsHere(t) {
+		looks = b.public(looks)
 	}
-	standings, _ := layout.Standings(doubtful) // where git cannot tell, all count as ignored
-	for _, look := range t.record.Found {
-		if b.inProject(look.File) && standings[b.files.Path(look.File)] == layout.Shared {
-			b.learn(look.File, disk.Bytes)
-		}
+	for _, look := range looks {
+		b.learn(look.File, look.Sight)
 	}
 }

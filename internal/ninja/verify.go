@@ -27,6 +27,8 @@ import (
 // errUnordered says that a step must wait for a task that it does not depend on in the manifest.
 var errUnordered = errors.New("it uses a file that another edge makes")
 
+var errUsesGit = errors.New("it uses a .git, which no step gets")
+
 // A differenceError names a file that was not the same for a step as it is here.
 type differenceError struct{ path string }
 
@@ -137,7 +139,7 @@ func (v *verifier) verify(o *offer, result *result) (*state.Record, error) {
 		}
 	}
 	if slices.ContainsFunc(differing, func(id disk.ID) bool { return layout.IsGits(v.files.Path(id)) }) {
-		return nil, errors.New("it uses a .git, which no step gets")
+		return nil, errUsesGit
 	}
 	v.learnMissed(v.base, differing)
 	for _, number := range seen.listings {
@@ -236,6 +238,9 @@ func (v *verifier) verifyListing(o *offer, r *state.Record, dir disk.ID) error {
 	same := !slices.ContainsFunc(v.base.Children(dir), func(id disk.ID) bool { return !v.files.Stat(id).Exists() || v.isHidden(o.task, id) })
 	for _, name := range names {
 		if id := v.files.Child(dir, name); v.shown(o, id).Kind == 0 && v.isSettled(id) && !slices.Contains(bookkeeping, name) {
+			if layout.IsGits(v.files.Path(dir)) || name == ".git" && v.files.Stat(id).IsLink() {
+				return errUsesGit
+			}
 			same = false
 		}
 	}

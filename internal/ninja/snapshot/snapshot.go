@@ -11,6 +11,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/client"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
+	"github.com/quarrylabs/quarry/internal/ninja/layout"
 )
 
 // A Snapshot is filled by Add and List, and is immutable and safe for concurrent use after Finish.
@@ -33,8 +34,9 @@ func New(files *disk.Table, visible func(disk.ID) bool) *Snapshot {
 }
 
 // Add puts in a file, a link or a directory with nothing in it, if there is one.
+// Of a .git, where the credentials of remotes are kept, a Snapshot takes at most the name.
 func (s *Snapshot) Add(id disk.ID) {
-	if node, added := s.nodes[id]; (!added || node.Kind == content.KindFile) && s.name(id) {
+	if node, added := s.nodes[id]; (!added || node.Kind == content.KindFile) && (s.files.Stat(id).IsDir() || !layout.IsGits(s.files.Path(id))) && s.name(id) {
 		s.nodes[id], s.wanted = content.Node{}, append(s.wanted, id)
 	}
 }
@@ -57,7 +59,7 @@ func (s *Snapshot) name(id disk.ID) bool {
 	if _, added := s.nodes[id]; added {
 		return true
 	}
-	if stat := s.files.Stat(id); !stat.IsRegular() && !stat.IsDir() && !stat.IsLink() || !s.visible(id) {
+	if stat := s.files.Stat(id); !stat.IsRegular() && !stat.IsDir() && !stat.IsLink() || !s.visible(id) || layout.IsGits(s.files.Path(s.files.Parent(id))) {
 		return false
 	}
 	for ; id != disk.Root; id = s.files.Parent(id) {
