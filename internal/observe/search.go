@@ -126,7 +126,8 @@ func (s *Search) read(text []byte) {
 			end++
 		}
 		isString := start > 0 && text[start-1] == 0 && end < len(text) && text[end] == 0
-		if (start == slash || text[start] == '-') && (!s.binary || end-slash >= minBinaryPath || isString) {
+		afterLetter := !s.binary && start+1 == slash && isAlphanumeric(text[start]) // the x of a shell's test, or the n of an escape
+		if (start == slash || text[start] == '-' || afterLetter) && (!s.binary || end-slash >= minBinaryPath || isString) {
 			s.note(string(text[slash:end]))
 		}
 	}

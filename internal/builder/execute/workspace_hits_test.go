@@ -85,6 +85,7 @@ func TestPortableResultServesOnlyWherePathsCannotMatter(t *testing.T) {
 		"one with its own root":         {script: "echo >out", ownRoot: true, to: moved, wantAHit: true},
 		"its path in a large source":    {script: filler + "test -e /home/one/p/script", to: moved},
 		"the other's path in a source":  {script: "case $PWD in /srv/two/p) echo >out; esac", to: moved},
+		"and after a guard":             {script: `test "x$PWD" != "x/srv/two/p" || echo >out`, to: moved},
 		"and in a large one":            {script: filler + "case $PWD in /srv/two/p) echo >out; esac", to: moved},
 		"and in a binary file":          {script: "cat tool", tree: files{"p/tool": "\x00/srv/two/p\x00"}, to: moved},
 		"a parent of the other's path":  {script: "case $PWD in /srv/*) echo >out; esac", to: moved},
