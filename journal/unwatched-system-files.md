@@ -7,6 +7,6 @@ Before Linux 6.7 there is a third way: a step gets the machine's `binfmt_misc` f
 
 **Cause.** inotify tells a directory only of what is done through it. Making the link tells only the file's own watches.
 
-**Why it is not fixed.** A watch on every file would take nine times as many: 150,000 on a machine with compilers, each of which pins an inode. A scan on a timer leaves the time in between. fanotify on the whole file system needs root.
+**Why it is not fixed.** A watch on every file would take nine times as many: 150,000 on a machine with compilers, each of which pins an inode. That is more than the kernel gives one user by default on a small machine. A scan on a timer leaves the time in between. fanotify on the whole file system needs root.
 
 **Test.** `TestAWriteThroughANameMadeAfterTheScanIsNoticed`.

@@ -88,7 +88,7 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 		version := watcher.Version()
 		return step.StampImage(version.Digest), version.Unchanged
 	})
-	b.backlog = link.Backlog
+	b.backlog, b.executor.Scanned = link.Backlog, watcher.Version
 	go resetWhenStuck(ctx, link)
 	go func() {
 		b.awaitDismissal(ctx, leave.Done())

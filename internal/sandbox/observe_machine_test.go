@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"syscall"
@@ -11,8 +12,8 @@ import (
 	"github.com/quarrylabs/quarry/internal/sandbox/image"
 )
 
-// onOwnMachine runs the test again as the root of new namespaces, which can have other mounts and formats. It reports whether this is that run.
-func onOwnMachine(t *testing.T) bool {
+// onOwnMachine runs the test again as a user of new namespaces, whose root can have other mounts and formats. It reports whether this is that run.
+func onOwnMachine(t *testing.T, user int) bool {
 	const mark = "QUARRY_TEST_IN_NAMESPACE"
 	if os.Getenv(mark) != "" {
 		return true
@@ -21,8 +22,8 @@ func onOwnMachine(t *testing.T) bool {
 	again.Env = append(os.Environ(), mark+"=1")
 	again.SysProcAttr = &syscall.SysProcAttr{
 		Cloneflags:  unix.CLONE_NEWUSER | unix.CLONE_NEWNS,
-		UidMappings: []syscall.SysProcIDMap{{HostID: os.Geteuid(), Size: 1}},
-		GidMappings: []syscall.SysProcIDMap{{HostID: os.Getegid(), Size: 1}},
+		UidMappings: []syscall.SysProcIDMap{{ContainerID: user, HostID: os.Geteuid(), Size: 1}},
+		GidMappings: []syscall.SysProcIDMap{{ContainerID: user, HostID: os.Getegid(), Size: 1}},
 	}
 	if output, err := again.CombinedOutput(); err != nil {
 		t.Errorf("%v: %s", err, output)
@@ -36,7 +37,7 @@ func TestTheMachinesFormatsDoNotReachAStep(t *testing.T) {
 	} else if err == nil {
 		closeDescriptors(fd)
 	}
-	if !onOwnMachine(t) {
+	if !onOwnMachine(t, 0) {
 		return
 	}
 	formats := t.TempDir()
@@ -52,7 +53,7 @@ func TestTheMachinesFormatsDoNotReachAStep(t *testing.T) {
 }
 
 func TestAStepSeesTheMountsThatTheImageHashes(t *testing.T) {
-	if !onOwnMachine(t) {
+	if !onOwnMachine(t, 0) {
 		return
 	}
 	system, err := os.MkdirTemp("/var/tmp", "system")
@@ -64,4 +65,28 @@ func TestAStepSeesTheMountsThatTheImageHashes(t *testing.T) {
 	defer func() { must(t, unix.Unmount(system+"/tools", unix.MNT_DETACH)) }()
 	must(t, os.WriteFile(system+"/tools/version", []byte("new"), 0o644))
 	f.expect(f.shell("cat "+system+"/tools/version"), "new")
+}
+
+func TestAStepCannotEnterWhatTheImageCannotList(t *testing.T) {
+	if !onOwnMachine(t, 1) {
+		return
+	}
+	system, err := os.MkdirTemp("/var/tmp", "system")
+	must(t, err)
+	defer func() { must(t, RemoveAll(system)) }()
+	dir := system + "/vendor"
+	install := func() {
+		must(t, errors.Join(RemoveAll(dir), os.Mkdir(dir, 0o311), os.WriteFile(dir+"/version", []byte("seen"), 0o644)))
+	}
+	install()
+	watcher, err := image.Watch(t.Context(), image.Options{Paths: []string{system}, CacheDir: t.TempDir()})
+	must(t, err)
+	f := start(t, Config{System: append(image.SystemPaths(), system), Image: watcher.Version})
+	script := "chmod 755 " + dir + " 2>/dev/null; cat " + dir + "/version 2>/dev/null || printf closed"
+	f.expect(f.shell(script), "closed")
+	install()
+	for changed := watcher.Changed(); !watcher.Version().Unchanged(); changed = watcher.Changed() {
+		<-changed
+	}
+	f.expect(f.shell(script), "closed")
 }

@@ -67,6 +67,12 @@ func enterRoot(config Config) error {
 			return fmt.Errorf("mount %s: %w", g.path, err)
 		}
 	}
+	for _, dir := range config.Covered {
+		err := unix.Mount("cover", root+stepRoot+string(dir), "tmpfs", unix.MS_RDONLY|unix.MS_NOSUID|unix.MS_NODEV, "mode=0")
+		if err != nil && !errors.Is(err, fs.ErrNotExist) { // then the image has changed
+			return fmt.Errorf("cover %s: %w", dir, err)
+		}
+	}
 	// The kernel lets steps mount a proc only while a whole one is in view.
 	if err := unix.Mount("proc", root+"/proc", "proc", unix.MS_NOSUID|unix.MS_NODEV|unix.MS_NOEXEC, ""); err != nil {
 		return fmt.Errorf("mount /proc: %w", err)

@@ -31,7 +31,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/sandbox/image"
 	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
 )
@@ -53,9 +52,10 @@ type Sandbox struct {
 	supervisors sync.WaitGroup
 
 	mutex   sync.Mutex
-	current *connection    // nil once closed
-	system  []fileID       // of config.System, from just before current started
-	mounts  content.Digest // likewise
+	current *connection     // nil once closed
+	system  []fileID        // of config.System, from just before current started
+	mounts  image.MountView // likewise
+	covers  image.Version   // whose unlisted directories current has covered, if it has any
 }
 
 // Start returns a Sandbox that has proved that it can run a step.
@@ -211,19 +211,29 @@ func (s *Sandbox) open(console *os.File) (*call, error) {
 	if s.closed.Err() != nil {
 		return nil, ErrClosed
 	}
-	if s.current != nil && slices.Equal(system, s.system) && mounts == s.mounts {
+	var covers image.Version // a cover goes with its directory, so each version needs its own
+	if s.config.Image != nil {
+		if covers = s.config.Image(); len(covers.Unlisted()) == 0 {
+			covers = image.Version{}
+		}
+	}
+	if s.current != nil && slices.Equal(system, s.system) && mounts == s.mounts && covers == s.covers {
 		if call, err := s.current.open(console); !errors.Is(err, errSupervisorGone) {
 			return call, err
 		}
 	}
-	next, err := startSupervisor(s.killed, s.config, &s.supervisors)
+	config := s.config
+	for _, dir := range covers.Unlisted() {
+		config.Covered = append(config.Covered, []byte(dir))
+	}
+	next, err := startSupervisor(s.killed, config, &s.supervisors)
 	if err != nil {
 		return nil, err
 	}
 	if s.current != nil {
 		s.current.retire()
 	}
-	s.current, s.system, s.mounts = next, system, mounts
+	s.current, s.system, s.mounts, s.covers = next, system, mounts, covers
 	return next.open(console)
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"golang.org/x/sys/unix"
 
+	"github.com/quarrylabs/quarry/internal/sandbox/image"
 	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
 )
 
@@ -28,6 +29,10 @@ type Config struct {
 	Dir string
 	// System lists the host's paths that steps see, read-only. Nil means image.SystemPaths().
 	System []string
+	// Image, if set, returns the latest image of System. Steps cannot enter the directories that it could not list.
+	Image func() image.Version `json:"-"`
+	// Covered are those directories, for the supervisor. The Sandbox sets it.
+	Covered [][]byte
 	// Limits bound each step.
 	Limits Limits
 	// Reservable is the most that one fallocate may ask for, since that is faster than any watchdog. Start sets it.

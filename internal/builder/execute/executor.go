@@ -48,6 +48,8 @@ type Config struct {
 	Store      content.Store
 	// Image returns the system image, and a test of whether it has stayed so since.
 	Image func() (image content.Digest, unchanged func() bool)
+	// Scanned, if set, is the sandbox's Config.Image.
+	Scanned func() image.Version
 	// Sending, if set, hears of the bytes of outputs as uploads read them.
 	Sending func(bytes int)
 }
@@ -93,7 +95,7 @@ func Open(config Config) (*Executor, error) {
 		return nil, err
 	}
 	system := image.SystemPaths()
-	box, err := sandbox.Start(sandbox.Config{Dir: config.Dir, System: system, Limits: config.Limits})
+	box, err := sandbox.Start(sandbox.Config{Dir: config.Dir, System: system, Image: config.Scanned, Limits: config.Limits})
 	if err != nil {
 		g.Close()
 		return nil, SandboxError{err}

@@ -11,7 +11,7 @@ func BenchmarkSystem(b *testing.B) {
 	scanOnce := func(b *testing.B, options Options) {
 		wire, err := newTripwire(footing{})
 		must(b, err)
-		_, _, err = scan(b.Context(), options, wire)
+		_, err = scan(b.Context(), options, wire)
 		must(b, err)
 		b.StopTimer()
 		release(wire.file)

@@ -1,8 +1,10 @@
 package image
 
 import (
+	"errors"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -60,6 +62,20 @@ func TestANewMountIsANewImage(t *testing.T) {
 	}
 }
 
+func TestAMountThatASandboxSawCountsOnceItIsGone(t *testing.T) {
+	if !inNamespace(t, 0) {
+		return
+	}
+	m := newMachine(t)
+	before, err := Mounts(m.options.Paths)
+	must(t, errors.Join(err, unix.Mount("none", m.root+"/usr/lib", "tmpfs", 0, "")))
+	_, err = Mounts(m.options.Paths)
+	must(t, errors.Join(err, unix.Unmount(m.root+"/usr/lib", unix.MNT_DETACH)))
+	if (footing{m.options.Paths, before}).holds() {
+		t.Error("the mount was forgotten")
+	}
+}
+
 func TestHashesDoNotOutlastAMount(t *testing.T) {
 	if !inNamespace(t, 0) {
 		return
@@ -93,10 +109,12 @@ func TestWhatCannotBeReadButCanBeUsed(t *testing.T) {
 	dir := m.root + "/usr/lib/deep"
 	defer func() { must(t, os.Chmod(dir, 0o755)) }()
 	must(t, os.Chmod(dir, 0))
-	m.scan()
+	closed := m.scan()
 	must(t, os.Chmod(dir, 0o311))
-	if _, err := Watch(t.Context(), m.options); err == nil || !strings.Contains(err.Error(), dir) {
-		t.Errorf("a directory that can be entered and not listed gave %v", err)
+	for range 2 { // the second is handed the first's snapshot
+		if version := m.watch(t.Context()).Version(); version.Digest != closed || !slices.Equal(version.Unlisted(), []string{dir}) {
+			t.Errorf("a directory that can be entered and not listed gave %v and %q, and a closed one %v", version.Digest, version.Unlisted(), closed)
+		}
 	}
 }
 

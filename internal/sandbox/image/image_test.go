@@ -56,9 +56,9 @@ func (m machine) scan() content.Digest {
 	wire, err := newTripwire(footing{})
 	must(m.t, err)
 	defer release(wire.file)
-	digest, _, err := scan(m.t.Context(), m.options, wire)
+	found, err := scan(m.t.Context(), m.options, wire)
 	must(m.t, err)
-	return digest
+	return found.digest
 }
 
 func settled(w *Watcher) content.Digest {

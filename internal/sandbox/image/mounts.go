@@ -26,36 +26,47 @@ var mountTable struct {
 	sync.Mutex
 	poll    []unix.PollFd // its own descriptor, since each event is reported once
 	current bool
-	digests map[string]content.Digest // by the paths
+	views   map[string]MountView // by the paths, joined by NUL
 	mounts  []mount
+}
+
+// A MountView stands for the mounts of some paths. Two are equal only if this process has seen no others in between.
+type MountView struct {
+	digest  content.Digest // the same in every process
+	changes int
 }
 
 var unescapePoint = strings.NewReplacer(`\040`, " ", `\011`, "\t", `\012`, "\n", `\134`, `\`)
 
-// Mounts returns a digest that changes with any mount above or below one of the paths, of which inotify
+// Mounts returns a view that changes with any mount above or below one of the paths, of which inotify
 // says nothing. It usually costs one system call.
-func Mounts(paths []string) (content.Digest, error) {
+func Mounts(paths []string) (MountView, error) {
 	t := &mountTable
 	t.Lock()
 	defer t.Unlock()
 	if t.poll == nil {
 		fd, err := unix.Open(mountTablePath, unix.O_RDONLY|unix.O_CLOEXEC, 0)
 		if err != nil {
-			return content.Digest{}, fmt.Errorf("open %s: %w", mountTablePath, err)
+			return MountView{}, fmt.Errorf("open %s: %w", mountTablePath, err)
 		}
-		t.poll = []unix.PollFd{{Fd: int32(fd), Events: unix.POLLPRI}}
+		t.poll, t.views = []unix.PollFd{{Fd: int32(fd), Events: unix.POLLPRI}}, map[string]MountView{}
 	}
 	if events, err := unix.Poll(t.poll, 0); events != 0 || err != nil || !t.current {
 		t.mounts, err = readMounts()
-		if t.current, t.digests = err == nil, map[string]content.Digest{}; err != nil {
-			return content.Digest{}, err
+		if t.current = err == nil; err != nil {
+			return MountView{}, err
+		}
+		for key, view := range t.views {
+			if now := identifyMounts(t.mounts, strings.Split(key, "\x00")); now != view.digest {
+				t.views[key] = MountView{now, view.changes + 1}
+			}
 		}
 	}
 	key := strings.Join(paths, "\x00")
-	if _, known := t.digests[key]; !known {
-		t.digests[key] = identifyMounts(t.mounts, paths)
+	if _, known := t.views[key]; !known {
+		t.views[key] = MountView{digest: identifyMounts(t.mounts, paths)}
 	}
-	return t.digests[key], nil
+	return t.views[key], nil
 }
 
 func readMounts() (mounts []mount, _ error) {

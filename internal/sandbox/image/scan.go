@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -45,12 +46,20 @@ type scanner struct {
 	mutex    sync.Mutex
 	newest   string // the path with the latest ctime
 	newestAt int64
+	unlisted []string
 }
 
 var buffers = sync.Pool{New: func() any { return new([256 << 10]byte) }}
 
-// scan sets wire on the paths and returns their digest, which is right as long as wire is intact.
-func scan(ctx context.Context, options Options, wire *tripwire) (digest content.Digest, newest string, _ error) {
+// A survey is what a scan finds.
+type survey struct {
+	digest   content.Digest
+	newest   string // the path that had changed last
+	unlisted string // the directories that may be entered and not listed, each followed by NUL
+}
+
+// scan sets wire on the paths and returns their survey, which is right as long as wire is intact.
+func scan(ctx context.Context, options Options, wire *tripwire) (survey, error) {
 	s := &scanner{wire: wire, memo: loadMemo(options), helpers: make(chan struct{}, runtime.GOMAXPROCS(0))}
 	paths := slices.Sorted(slices.Values(options.Paths))
 	for _, path := range paths {
@@ -61,15 +70,15 @@ func scan(ctx context.Context, options Options, wire *tripwire) (digest content.
 			err = wire.set(watched)
 		}
 		if err != nil && !errors.Is(err, fs.ErrPermission) {
-			return content.Digest{}, "", fmt.Errorf("watch %s: %w", path, err)
+			return survey{}, fmt.Errorf("watch %s: %w", path, err)
 		}
 	}
 	digest, err := s.list(ctx, unix.AT_FDCWD, "", paths)
 	if err != nil {
-		return content.Digest{}, "", fmt.Errorf("read the system image: %w", err)
+		return survey{}, fmt.Errorf("read the system image: %w", err)
 	}
 	s.memo.save()
-	return content.Sum(append([]byte(format), digest[:]...)), s.newest, nil
+	return survey{content.Sum(append([]byte(format), digest[:]...)), s.newest, strings.Join(s.unlisted, "")}, nil
 }
 
 func isGone(err error) bool { return errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ENOTDIR) }
@@ -146,7 +155,9 @@ func (s *scanner) read(ctx context.Context, path string, stat unix.Statx_t) (ent
 	case unix.S_IFDIR:
 		e.digest, err = s.readDirectory(ctx, path)
 		if errors.Is(err, fs.ErrPermission) && unix.Access(path, unix.X_OK) == nil {
-			return e, fmt.Errorf("steps could use the files in %s, which this user cannot list: give it the permission to read there, or none", path)
+			s.mutex.Lock()
+			s.unlisted = append(s.unlisted, path+"\x00")
+			s.mutex.Unlock()
 		}
 	case unix.S_IFREG:
 		if e.digest, err = hashFile(path); err == nil {

@@ -31,12 +31,13 @@ const (
 	triesPerPlace = 8
 	// scanPatience is how long to wait for a scan by another process, which may be paused.
 	scanPatience = 15 * time.Second
+	// maxSurveyBytes bounds what is handed on. With a larger survey, each process scans for itself.
+	maxSurveyBytes = 32 << 10
 )
 
 // A snapshot is the digest that the files have for as long as wire is intact.
 type snapshot struct {
-	digest   content.Digest
-	newest   string // the path that had changed last
+	survey
 	wire     *tripwire
 	listener *net.UnixListener // nil if the snapshot is not shared
 }
@@ -52,7 +53,7 @@ func obtain(ctx context.Context, options Options) (*snapshot, error) {
 	if on.mounts, err = Mounts(options.Paths); err != nil {
 		return nil, err
 	}
-	key := content.Sum(fmt.Appendf(nil, "%s %d %s %s %s", format, os.Geteuid(), namespace, on.mounts, strings.Join(options.Paths, "\x00")))
+	key := content.Sum(fmt.Appendf(nil, "%s %d %s %s %s", format, os.Geteuid(), namespace, on.mounts.digest, strings.Join(options.Paths, "\x00")))
 
 	var listener *net.UnixListener
 	for try := 0; try < meetingPlaces*triesPerPlace && ctx.Err() == nil && on.holds(); try++ {
@@ -73,7 +74,7 @@ func obtain(ctx context.Context, options Options) (*snapshot, error) {
 	}
 	s := &snapshot{listener: listener}
 	if s.wire, err = newTripwire(on); err == nil {
-		s.digest, s.newest, err = scan(ctx, options, s.wire)
+		s.survey, err = scan(ctx, options, s.wire)
 	}
 	if err != nil {
 		s.close()
@@ -114,7 +115,7 @@ func (s *snapshot) serve() {
 			// If this fails, the other side scans for itself.
 			_ = withDescriptor(s.listener, func(listener int) error {
 				return withDescriptor(s.wire.file, func(wire int) error {
-					_, _, err := conn.WriteMsgUnix(append(s.digest[:], s.newest...), unix.UnixRights(wire, listener), nil)
+					_, _, err := conn.WriteMsgUnix(append(s.digest[:], s.newest+"\x00"+s.unlisted+"\n"...), unix.UnixRights(wire, listener), nil)
 					return err
 				})
 			})
@@ -135,7 +136,7 @@ func receive(ctx context.Context, address *net.UnixAddr, on footing) (*snapshot,
 	}
 
 	s := new(snapshot)
-	message, rights := make([]byte, len(s.digest)+unix.PathMax), make([]byte, unix.CmsgSpace(2*4))
+	message, rights := make([]byte, maxSurveyBytes), make([]byte, unix.CmsgSpace(2*4))
 	length, rightsLength, _, _, err := conn.ReadMsgUnix(message, rights)
 	if err != nil {
 		return nil, err
@@ -144,13 +145,15 @@ func receive(ctx context.Context, address *net.UnixAddr, on footing) (*snapshot,
 	if messages, _ := unix.ParseSocketControlMessage(rights[:rightsLength]); len(messages) == 1 {
 		fds, _ = unix.ParseUnixRights(&messages[0])
 	}
-	if length < len(s.digest) || len(fds) != 2 {
+	newest, rest, _ := strings.Cut(string(message[min(length, len(s.digest)):length]), "\x00")
+	unlisted, whole := strings.CutSuffix(rest, "\n")
+	if !whole || length == len(message) || len(fds) != 2 {
 		for _, fd := range fds {
 			_ = unix.Close(fd)
 		}
 		return nil, io.ErrUnexpectedEOF
 	}
-	s.digest, s.newest = content.Digest(message), string(message[len(s.digest):length])
+	s.survey = survey{content.Digest(message), newest, unlisted}
 	socket := os.NewFile(uintptr(fds[1]), "listener")
 	defer release(socket)
 	if s.wire, err = adoptTripwire(fds[0], on); err != nil {

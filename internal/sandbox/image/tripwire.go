@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/quarrylabs/quarry/internal/content"
 )
 
 // changes are the events that can alter the image. A write through a mapping shows only as IN_CLOSE_WRITE.
@@ -24,7 +22,7 @@ const mountInterval = 500 * time.Millisecond
 // A footing is the mounts that some paths have at one moment.
 type footing struct {
 	paths  []string
-	mounts content.Digest
+	mounts MountView
 }
 
 func (f footing) holds() bool {

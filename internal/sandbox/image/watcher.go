@@ -15,6 +15,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"strings"
 	"sync"
 	"time"
 
@@ -44,8 +45,14 @@ type Watcher struct {
 
 // A Version is the image at one moment. Take one before a step starts.
 type Version struct {
-	Digest content.Digest
-	wire   *tripwire
+	Digest   content.Digest
+	wire     *tripwire
+	unlisted string
+}
+
+// Unlisted returns the directories that this user may enter and not list. Digest takes them for closed, so steps must find them so.
+func (m Version) Unlisted() []string {
+	return strings.FieldsFunc(m.unlisted, func(r rune) bool { return r == 0 })
 }
 
 // Unchanged reports whether the files have been those of Digest ever since the
@@ -79,7 +86,7 @@ func (w *Watcher) Current() (content.Digest, bool) {
 func (w *Watcher) Version() Version {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return Version{w.latest.digest, w.latest.wire}
+	return Version{w.latest.digest, w.latest.wire, w.latest.unlisted}
 }
 
 // Problem returns why the last try to read the files failed, or nil.
