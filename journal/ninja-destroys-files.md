@@ -31,3 +31,7 @@ Also `aside_test.go` and `layout/index_test.go`.
 - Ninja's log does not always date an output. If a `restat` edge leaves one output alone, all are logged with an input's time.
 
 **What is left.** If Quarry is killed during a rerun and real ninja builds next, ninja runs that edge.
+
+**Random search.** `TestUsersWork`, beside the differential test, has a user edit, add and track files between builds by both tools, some of them killed, and compares with what ninja keeps. It found four faults in this fix:
+another edge could hide the marker from one that was run again with all files in place (that one now runs alone),
+a file that was born while ninja ran its edge passed for the edge's after an edit, an action's file was hidden from it if other edges had run at the same time, and a failure's advice did not always help.

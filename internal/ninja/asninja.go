@@ -81,7 +81,8 @@ func (b *build) isAsked(t *task) bool {
 	if t.runs > 0 {
 		return t.failedAsked
 	}
-	return b.verdictOn(t, map[*task]*verdict{}).runs
+	// An action that alters nothing follows an input that only Quarry has made anew, as it would in ninja's next build.
+	return b.verdictOn(t, map[*task]*verdict{}).runs || t.action && (t.record == nil || t.record.Held == "") && b.newestInput(t) > b.viewOf(t).logged
 }
 
 func (b *build) verdictOn(t *task, open map[*task]*verdict) *verdict {

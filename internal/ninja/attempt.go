@@ -86,7 +86,7 @@ func (a *attempt) mayChange(id disk.ID) bool {
 		slices.ContainsFunc(makers, func(m *task) bool { return a.originOf(m, id) == built }):
 		return true
 	}
-	return a.isScratch(id) && (t.declares(id) || a.wroteUnderNinja(t, id) || slices.ContainsFunc(makers, func(m *task) bool {
+	return a.isScratch(id) && (t.declares(id) || a.ranThen(t, id, a.files.Stat(id).Modified) || slices.ContainsFunc(makers, func(m *task) bool {
 		w := m.record.Write(id)
 		return w != nil && (m == t && w.Before == now || w.After == now && w.Before != disk.Unknown && !a.keeps(m, id))
 	}))
@@ -172,10 +172,13 @@ func (a *attempt) confirm() (err error) {
 	for id, in := range a.lent {
 		if !in.precious {
 			err = errors.Join(err, os.Remove(in.aside))
-		} else if a.files.Sign(a.files.Below(disk.Root, in.aside), disk.Bytes) == a.files.Sign(id, disk.Bytes) || a.task.record.Write(id) != nil {
-			err = errors.Join(err, os.Remove(in.aside)) // see keepOriginal
-		} else {
+			continue
+		}
+		was := a.files.Sign(a.files.Below(disk.Root, in.aside), disk.Bytes)
+		if w := a.task.record.Write(id); was != a.files.Sign(id, disk.Bytes) && (w == nil || w.Before != was) { // or else see keepOriginal
 			err = errors.Join(err, a.displace(in))
+		} else {
+			err = errors.Join(err, os.Remove(in.aside))
 		}
 	}
 	return err
@@ -190,12 +193,25 @@ func (a *attempt) giveUp(why string, barred disk.ID) error {
 	}
 	slices.Sort(ids)
 	for _, id := range slices.Compact(ids) {
-		if a.task.record.Write(id) == nil && a.isSuspect(id) && (id == barred || a.wroteUnderNinja(a.task, id)) {
+		if a.task.record.Write(id) == nil && a.isSuspect(id) && (id == barred || a.wroteUnderNinja(a.task, id) && !a.mayBeActions(id)) {
 			r.Wrote = append(r.Wrote, state.Write{File: id, Unsure: true, After: a.files.Sign(id, disk.Bytes)})
 		}
 	}
 	r.SortWrites()
 	return a.holdBack(a.task, r, why, barred)
+}
+
+// reclaim takes for a suspect again a file that a held edge was given, and that may as well be this task's.
+func (a *attempt) reclaim(id disk.ID) {
+	makers := a.makersOf(id)
+	if len(makers) != 1 || makers[0] == a.task || a.task.job != nil || a.dependsOn(a.task, makers[0]) {
+		return
+	}
+	if m, name := makers[0], a.relative(a.files.Path(id)); m.record.Write(id) != nil && m.record.Write(id).Unsure && a.made(m, id) && a.wroteUnderNinja(a.task, id) {
+		a.disown(m, id)
+		a.addMaker(id, &task{name: a.logUndeclared(id)})
+		a.state.Leftovers[name] = state.Leftover{Modified: a.files.Stat(id).Modified, Edges: []string{m.name, a.task.name}}
+	}
 }
 
 // heldRecord returns a copy of the task's record. One that tells of no success gets the looks that the attempt had come to.
@@ -210,7 +226,5 @@ func (a *attempt) heldRecord() *state.Record {
 			r.Found = append(r.Found, state.Look{File: id, Signature: disk.Unknown})
 		}
 	}
-	deps, _ := a.logs.Deps(a.task.name) // or else ninja would run it
-	r.Deps = a.spellDeps(slices.Clone(deps))
 	return &r
 }

@@ -38,6 +38,9 @@ type build struct {
 	mu   sync.Mutex
 	wake *sync.Cond // at the end of anything that was going on
 
+	// alone is held by the edges that run here, and by one alone if no file may be hidden from it.
+	alone sync.RWMutex
+
 	files        *disk.Table
 	dir          disk.ID
 	mounts       []disk.ID

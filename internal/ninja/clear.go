@@ -45,7 +45,7 @@ func (a *attempt) clear() error {
 			shared = append(shared, id)
 		}
 	}
-	a.doubtEdited()
+	a.judgeEdited()
 	products = slices.DeleteFunc(products, func(id disk.ID) bool {
 		old := a.formers[id]
 		old.stays = a.plain || !t.declares(id) && slices.ContainsFunc(shared, func(dir disk.ID) bool { return a.files.Within(id, dir) }) ||
@@ -77,14 +77,19 @@ func (a *attempt) clear() error {
 	return nil
 }
 
-// doubtEdited is for a task that may have failed under ninja, which logs no failure. A change to one of its files may then be its own.
-func (a *attempt) doubtEdited() {
+// judgeEdited takes a file that has changed since the task made it for the user's. But if ninja would
+// run the task, the change may be that of a failure under ninja, which is not logged.
+func (a *attempt) judgeEdited() {
 	t := a.task
-	if !a.asked || t.record == nil || t.isHeld() || t.always {
+	if t.record == nil || t.isHeld() || t.always {
 		return
 	}
 	for _, w := range t.record.Wrote {
-		if stat := a.files.Stat(w.File); w.Before == disk.Absent && stat.IsRegular() && a.isScratch(w.File) && !a.made(t, w.File) && !a.writeHolds(t, w) {
+		switch stat := a.files.Stat(w.File); {
+		case w.Before != disk.Absent || !stat.IsRegular() || !a.isScratch(w.File) || t.declares(w.File) || a.made(t, w.File) || a.writeHolds(t, w) || a.created[w.File]:
+		case !a.asked && t.runs == 0 && stat.Modified > a.state.NinjaEnded:
+			a.adopt(a.relative(a.files.Path(w.File)))
+		default:
 			a.judge(w.File, state.Doubt{Modified: stat.Modified, Stays: true})
 		}
 	}

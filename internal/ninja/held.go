@@ -67,23 +67,28 @@ func (b *build) holdBack(t *task, r *state.Record, why string, barred disk.ID) e
 	if err := b.rememberIfForgotten(t); err != nil {
 		return err
 	}
+	if deps, known := b.logs.Deps(t.name); known && t.Deps() != "" { // ninja may have run it last
+		r.Deps = b.spellDeps(slices.Clone(deps))
+	}
 	if id, differs := b.findConflict(t, r, barred); differs {
 		if t.record == nil {
 			b.setRecord(t, new(state.Record))
 			b.state.Records[t.name] = t.record
 		}
+		err := b.log(t, r, b.newestFor(t, r), false) // or else an input that this build has made anew would have the next one run it
 		t.record.Stamp, t.record.Refused, b.state.Changed = b.stampOf(t), true, true
 		b.refuse(t, fmt.Errorf("%s has changed since %s was built, but ninja would not run that edge again, and %s; remove %[2]s to have it run, or touch that to go on without",
 			b.files.Path(id), t.name, why))
-		return nil
+		return err
 	}
 	if r.Held == "" && !t.action {
 		b.explain(t, "runs only when ninja would, since "+why)
 		r.Held, b.state.Changed = why, true
 	}
-	b.pin(t, r)
-	b.setRecord(t, r)
-	b.state.Records[t.name] = r
+	pinned := *r
+	b.pin(t, &pinned)
+	b.setRecord(t, &pinned)
+	b.state.Records[t.name] = &pinned
 	b.finish(t)
 	return b.settle(t, false)
 }
@@ -124,7 +129,7 @@ func (b *build) findConflict(t *task, r *state.Record, barred disk.ID) (_ disk.I
 	}
 	for _, w := range r.Wrote {
 		reverted := w.Before != disk.Absent && w.Before != w.After && b.files.Sign(w.File, disk.Bytes) == w.Before && !b.isInGit(w.File)
-		if current && !b.writeHolds(t, w) && !b.isCache(w.File) && (reverted || w.File == barred || b.isScratch(w.File) && !b.keeps(t, w.File)) {
+		if current && !w.Unsure && !b.writeHolds(t, w) && !b.isCache(w.File) && (reverted || w.File == barred || b.isScratch(w.File) && !b.keeps(t, w.File)) {
 			return w.File, true
 		}
 	}
@@ -158,7 +163,9 @@ func (b *build) isWatched(r *state.Record, id disk.ID) bool {
 // pin makes a held task's record say what is there now, and no more of a file than its bytes.
 func (b *build) pin(t *task, r *state.Record) {
 	was := *r
-	r.Found = slices.DeleteFunc(slices.Clone(r.Found), func(look state.Look) bool { return !b.isWatched(r, look.File) || look.Sight == disk.Examined })
+	r.Found = slices.DeleteFunc(slices.Clone(r.Found), func(look state.Look) bool {
+		return !b.isWatched(r, look.File) || look.Sight == disk.Examined || t.runs == 0 && b.isHidden(t, look.File)
+	})
 	for i, look := range r.Found {
 		switch {
 		case look.Signature == disk.Unknown && t.runs > 0: // it changed during the run
@@ -175,15 +182,20 @@ func (b *build) pin(t *task, r *state.Record) {
 	r.Missed = slices.DeleteFunc(slices.Clone(r.Missed), func(id disk.ID) bool {
 		return !b.isWatched(r, id) || !b.looksHold(t, &state.Record{Missed: []disk.ID{id}}, false)
 	})
-	r.Wrote = slices.Clone(r.Wrote)
-	for i, w := range r.Wrote {
+	var wrote []state.Write
+	for _, w := range r.Wrote {
 		if !b.writeHolds(t, w) {
 			origin := b.originOf(t, w.File)
-			if r.Wrote[i].After, r.Wrote[i].Unsure = b.files.Sign(w.File, disk.Bytes), origin == suspected; origin == source {
-				r.Wrote[i].Before = disk.Unknown
+			if !t.declares(w.File) && (origin == source || w.Unsure) {
+				continue
+			}
+			if w.After, w.Unsure = b.files.Sign(w.File, disk.Bytes), origin == suspected; origin == source {
+				w.Before = disk.Unknown
 			}
 		}
+		wrote = append(wrote, w)
 	}
+	r.Wrote = wrote
 	r.Command, r.Refused = cmp.Or(r.Command, 1), false
 	b.state.Changed = b.state.Changed || was.Refused || was.Command == 0 || !slices.Equal(was.Found, r.Found) || !slices.Equal(was.Missed, r.Missed) || !slices.Equal(was.Wrote, r.Wrote)
 }

@@ -71,6 +71,11 @@ func (b *build) runHere(ctx context.Context, t *task) error {
 	// An action in the console pool may call on sudo, and nothing would come of observing it.
 	observed := !t.action || !t.Console() || !t.always
 	observed = observed && (t.record == nil || !t.record.Privileged || b.viewOf(t).newCommand)
+	if !b.alone.TryRLock() {
+		b.await(b.alone.RLock)
+	}
+	unlock := b.alone.RUnlock
+	defer func() { unlock() }()
 	for plain := false; ; {
 		a, isFirst := b.newAttempt(t, plain), t.record == nil
 		if !observed && !a.asked {
@@ -96,8 +101,12 @@ func (b *build) runHere(ctx context.Context, t *task) error {
 			if err := cmp.Or(a.undo(), b.err, ctx.Err()); err != nil {
 				return err
 			}
-			observed, plain = !a.seen.Privileged, !a.seen.Privileged
-			t.privileged = a.seen.Privileged
+			if t.privileged, observed = a.seen.Privileged, !a.seen.Privileged; observed {
+				unlock()
+				b.await(b.alone.Lock)
+				unlock, plain = b.alone.Unlock, true
+				b.unhide(func(disk.ID) bool { return true })
+			}
 			b.explain(t, "runs again as it would under ninja, since it was stopped short of "+cmp.Or(a.seen.Barred, "a program that gains rights"))
 			continue
 		}
@@ -230,6 +239,7 @@ func (a *attempt) observer() *local.Observation {
 			if a.plain || !b.inProject(id) && len(b.makersOf(id)) == 0 {
 				return false
 			}
+			a.reclaim(id)
 			for _, alias := range b.aliasesOf(id) {
 				b.hide(t, alias)
 			}

@@ -26,8 +26,19 @@ func (b *build) comesLater(m, t *task) bool {
 // isHidden reports whether a file is there that t would not find in a clean build.
 func (b *build) isHidden(t *task, id disk.ID) bool {
 	makers := b.makersOf(id)
+	if t.action && b.mayBeActions(id) {
+		return false
+	}
 	return b.isEarlyParent(t, id) || slices.ContainsFunc(makers, func(m *task) bool { return b.comesLater(m, t) && b.made(m, id) }) &&
 		!slices.ContainsFunc(makers, func(m *task) bool { return b.dependsOn(t, m) })
+}
+
+// mayBeActions reports whether a suspect appeared while ninja ran an action, beside other edges. Actions may keep it.
+func (b *build) mayBeActions(id disk.ID) bool {
+	return b.isSuspect(id) && slices.ContainsFunc(b.state.Leftovers[b.relative(b.files.Path(id))].Edges, func(name string) bool {
+		node := b.graph.Nodes[name]
+		return node != nil && node.Producer != nil && b.isAction(b.byEdge[node.Producer.ID], !b.exists(name))
+	})
 }
 
 // isEarlyParent reports whether a directory is there only for the outputs of tasks that a clean build runs after t, or never. Ninja makes it when their turn comes.
@@ -105,7 +116,7 @@ func (b *build) hide(t *task, id disk.ID) bool {
 // mayHide reports whether a file can be kept from an edge on this machine.
 func (b *build) mayHide(id disk.ID) bool { return !b.stuck[id] && b.rightTo(id) != leave }
 
-// hideDead is for a command that is not observed, and so may meet any file. It spares the suspects that the generator or an action may have written.
+// hideDead is for a command that is not observed, and so may meet any file. It spares the suspects that the generator may have written.
 func (b *build) hideDead(t *task) {
 	for _, id := range slices.Sorted(maps.Keys(b.makers)) { // each directory before its files
 		if m := b.deadMaker(id); m != nil && (!m.isUnknown() || b.files.Stat(id).Modified > b.state.Manifest && len(b.state.Leftovers[b.relative(b.files.Path(id))].Edges) > 0) {

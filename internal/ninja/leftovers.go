@@ -116,9 +116,8 @@ func (b *build) findLeftovers() {
 		case !whileBuilding(-logs.ClockTick/2) || stat.Changed > b.logTime || during(configuring, born, 0):
 		case b.isScratch(id) || known || whileBuilding(logs.ClockTick/2) && !during(generating, born, -logs.ClockTick):
 			if !stat.IsDir() {
-				if b.logLeftover(id); !during(acting, stat.Changed, 0) {
-					b.attribute(id, commands)
-				}
+				b.logLeftover(id)
+				b.attribute(id, slices.Concat(commands, acting))
 			} else if id != b.dir && !b.written[id] && b.isStray(id) {
 				dirs = append(dirs, id)
 			}

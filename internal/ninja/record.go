@@ -75,7 +75,7 @@ func (a *attempt) record(run local.Run) (*state.Record, error) {
 func (a *attempt) claimSuspects() {
 	for path, seen := range a.seen.Files {
 		id := a.files.Below(disk.Root, path)
-		if _, own := a.formers[id]; own || a.task.job != nil || !seen.First.IsRegular() && !seen.First.IsLink() || seen.Changed || !a.isSuspect(id) {
+		if _, own := a.formers[id]; own || a.task.job != nil || !seen.First.IsRegular() && !seen.First.IsLink() || seen.Changed || !a.isSuspect(id) || a.mayBeActions(id) && !a.task.action {
 			continue
 		}
 		// The log does not date a command that writes no output.
@@ -166,8 +166,9 @@ func (a *attempt) commit(r *state.Record) {
 		a.index = layout.Index{}
 	}
 	if failed := r.Command == 0; r.Held != "" {
-		if a.pin(t, r); failed {
-			r.Command = 0
+		pinned := *r
+		if a.pin(t, &pinned); !failed {
+			r.Found, r.Missed = pinned.Found, pinned.Missed
 		}
 	} else if !t.action {
 		a.doubtIgnored(t, a.seen.Files)

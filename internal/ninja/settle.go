@@ -27,9 +27,9 @@ func (b *build) newestInput(t *task) (newest int64) {
 	return newest
 }
 
-func (b *build) newestDep(t *task) (newest int64) {
+func (b *build) newestDep(r *state.Record) (newest int64) {
 	b.spelt = append(b.spelt, make([]disk.ID, len(b.state.Spellings)-len(b.spelt))...)
-	for _, dep := range t.record.Deps {
+	for _, dep := range r.Deps {
 		if b.spelt[dep] == disk.Root {
 			b.spelt[dep] = b.files.Resolve(b.dir, b.state.Spellings[dep], true, nil)
 		}
@@ -54,24 +54,30 @@ func (b *build) settle(t *task, ran bool) error {
 	if slices.ContainsFunc(t.record.Found, func(look state.Look) bool { return look.Signature == disk.Unknown }) {
 		return nil // an input changed while it ran, so it stays forgotten
 	}
-	newest, restat := time.Unix(0, max(b.newestInput(t), b.newestDep(t))), t.Restat()
-	// An output that was dated ahead would hide later edits. Ninja builds such an edge every time.
-	if now := time.Now(); newest.After(now) {
-		newest = now
-	}
 	// An edit since it was judged must not pass for one that it has read.
-	if !ran && b.logs.Started(t.name).Before(newest) && !t.isHeld() && !b.looksHold(t, t.record, false) {
+	newest := b.newestFor(t, t.record)
+	if !ran && !t.isHeld() && b.logs.Started(t.name).Before(newest) && !b.looksHold(t, t.record, false) {
 		return nil
 	}
-	defer func() {
-		if stamp := b.stampOf(t); stamp != t.record.Stamp {
-			t.record.Stamp, b.state.Changed = stamp, b.state.Changed || !t.always
-		}
-	}()
+	err := b.log(t, t.record, newest, ran)
+	if stamp := b.stampOf(t); stamp != t.record.Stamp {
+		t.record.Stamp, b.state.Changed = stamp, b.state.Changed || !t.always
+	}
+	return err
+}
+
+// newestFor returns the time of the newest file by which ninja judges a task.
+func (b *build) newestFor(t *task, r *state.Record) time.Time {
+	// An output that was dated ahead would hide later edits. Ninja builds such an edge every time.
+	return time.Unix(0, min(max(b.newestInput(t), b.newestDep(r)), time.Now().UnixNano()))
+}
+
+// log has ninja leave a task's outputs alone.
+func (b *build) log(t *task, r *state.Record, newest time.Time, ran bool) error {
 	run := logs.Run{Command: t.command(), RspfileContent: t.RspfileContent(), Started: newest, HasDeps: t.Deps() != ""}
 	known := !ran
 	for _, output := range t.AllOutputs() {
-		if !restat {
+		if !t.Restat() {
 			if err := b.freshen(b.locate(output.Path), newest); err != nil {
 				return err
 			}
@@ -90,11 +96,11 @@ func (b *build) settle(t *task, ran bool) error {
 	if known && !b.logs.Started(t.name).After(run.Started) {
 		return nil
 	}
-	for _, dep := range t.record.Deps {
+	for _, dep := range r.Deps {
 		run.Deps = append(run.Deps, b.state.Spellings[dep])
 	}
 	b.logs.Record(run)
-	for _, w := range t.record.Wrote { // for when the state is lost
+	for _, w := range r.Wrote { // for when the state is lost
 		makers := b.makersOf(w.File)
 		if !slices.ContainsFunc(makers, func(m *task) bool { return m.declares(w.File) }) && !b.files.Stat(w.File).IsDir() &&
 			slices.ContainsFunc(makers, func(m *task) bool { return b.made(m, w.File) }) {

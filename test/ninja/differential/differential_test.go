@@ -2,6 +2,7 @@
 //
 // A seed gives a project and a few turns. In each, a checkout is edited and then built by one of the
 // two tools. What Quarry leaves must equal a clean build by ninja at the same path, in bytes and modes.
+// TestUsersWork has projects that write among the sources, and a user who works everywhere.
 // To run other seeds than the usual few:
 //
 //	go test ./test/ninja/differential -seeds 1-2000 -parallel 8 -timeout 0
@@ -43,11 +44,15 @@ func ownSecret(seed uint64) string { return fmt.Sprintln("#error the secret of s
 
 func TestMain(m *testing.M) { harness.Main(m) }
 
-func TestSeeds(t *testing.T) {
-	var first, last uint64
+func seedRange(t *testing.T) (first, last uint64) {
 	if _, err := fmt.Sscanf(*seeds, "%d-%d", &first, &last); err != nil || first > last {
 		t.Fatalf("-seeds is %q, not FIRST-LAST", *seeds)
 	}
+	return first, last
+}
+
+func TestSeeds(t *testing.T) {
+	first, last := seedRange(t)
 	testkit.Need(t, "/usr/bin/ninja", "/usr/bin/g++", "/usr/bin/clang++", "/usr/bin/ld.gold", "/usr/bin/git")
 	cluster := harness.Up(t, "--schedulers", "1", "--caches", "1", "--builders", "2", "--slots", "8")
 	t.Run("seed", func(t *testing.T) {
@@ -108,8 +113,6 @@ func (u turn) precedes(next turn) bool { return next.before == u.project }
 func play(u user, turns []turn) {
 	t := u.t
 	references := references(u, turns)
-	// made has the paths of all clean builds so far. Like ninja, Quarry may leave those of earlier ones.
-	made := tree{}
 	// settled says of a checkout that its last build was Quarry's, and succeeded.
 	settled := map[string]bool{}
 	for i, turn := range turns {
@@ -119,10 +122,8 @@ func play(u user, turns []turn) {
 		if turn.before == nil && p.fixed("repository", 4) > 0 {
 			harness.Check(t, exec.Command("git", "init", "--quiet", "--template=", filepath.Join(p.root, "src")).Run())
 		}
-		maps.Copy(made, want.clean.files)
 		if turn.byNinja {
 			got := u.ninja(p)
-			maps.Copy(made, got.files)
 			if settled[p.root] {
 				checkNinjasWork(t, turn.before, got, want.incremental)
 			}
@@ -130,6 +131,7 @@ func play(u user, turns []turn) {
 			continue
 		}
 		inflict(t, turn, want.clean.files)
+		before := readTree(t, p)
 		if turn.interrupt != 0 {
 			u.interrupted(p, turn.interrupt, turn.lines)
 		}
@@ -138,7 +140,7 @@ func play(u user, turns []turn) {
 			checkFailure(t, p, got)
 			continue
 		}
-		checkFiles(t, got, want.clean.files, made)
+		checkFiles(t, got, want.clean.files, before)
 		checkNothingIsLeftToDo(u, p, got, want.again, p.fixed(fmt.Sprint("who follows turn ", i), 3))
 	}
 }
@@ -181,15 +183,16 @@ func checkFailure(t *testing.T, p *project, got outcome) {
 	}
 }
 
-func checkFiles(t *testing.T, got outcome, clean, made tree) {
+// checkFiles lets a file of an earlier build stay, as ninja does, but only as it was.
+func checkFiles(t *testing.T, got outcome, clean, before tree) {
 	t.Helper()
 	if got.code != 0 {
 		t.Fatalf("ninja succeeds, but Quarry exits with %d\n%s", got.code, got.output)
 	}
 	wrong := differences(got.files, clean)
-	for name := range got.files {
-		if _, ok := made[name]; !ok {
-			wrong = append(wrong, name+" is in no build by ninja")
+	for name, now := range got.files {
+		if _, ok := clean[name]; !ok && now != before[name] {
+			wrong = append(wrong, name+" is in no clean build, and was not there like that before")
 		}
 	}
 	if len(wrong) > 0 {
