@@ -1,6 +1,6 @@
 # Journal
 
-Each file records one design decision: the problem, the options with their figures, the choice, and the wrong guesses.
+Each file records one design decision: the problem, the options with their figures, the choice, and the wrong guesses. Those in the last sections each record a bug.
 A file tells how things stood when it was written. The [manual](../README.md#manual) describes the product as it is now,
 and a decision that a later one has overturned is marked **superseded**.
 
@@ -28,7 +28,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Cheap waiting builds, and storms](waiting-builds.md) | A waiting build holds no page. Scattered edits cost a third as much. Its following and its windows are **superseded** by [stating all wants](stating-wants.md). |
 | [Every build states all its wants](stating-wants.md) | A want takes about 100 bytes, so no build follows another or holds wants back. A rebuild wants its longest steps first. |
 | [Wants before the walk](leads.md) | A build walks first towards what has changed, or takes longest. An edit's first want leaves after 1 ms, down from 24 to 38. |
-| [Starved clusters](starved-clusters.md) | Overload looked like a dead or slow builder, and steps ran twice. Signs of overload now lengthen the patience. |
+| [Starved clusters](starved-clusters.md) | Overload looked like a dead or slow builder, and steps ran twice. Signs of overload now lengthen the patience. See also [starved builders](starved-builders.md). |
 | [Large merges](large-merges.md) | Changes are spliced into a large directory, and a chain of merges is merged once. 27 s became 0.7. |
 | [Which step runs first](step-order.md) | The longest remaining path, with durations kept by step name. A rebuild took 5 s in place of 7. |
 | [Where a step runs](placement.md) | A step with a large input prefers a builder that has staged one like it. That took 0.6 s off the median build. **Superseded** by [one estimate](one-estimate.md). |
@@ -47,7 +47,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Rejoining with an empty, old or damaged disk](ledger-rejoin.md) | Every start distrusts the disk, and checks it against the peers or the witnesses. Its timeouts are **superseded** by the next. |
 | [Disks that may be old, without timeouts](old-disks.md) | A disk with a sign of forgetting has no vote until a leader has committed an entry without it. Spin checks the protocol. |
 | [A fork must not cost a vote](hung-storms.md) | A scheduler that holds another history keeps its store until the leader's checkpoint replaces it. |
-| [A ledger is founded once](founding.md) | Disks that are all in doubt elect only with one-use permits from their files, and a random first term tells ledgers apart. |
+| [A ledger is founded once](founding.md) | Disks that are all in doubt elect only with one-use permits from their files, and a random first term tells ledgers apart. The permits in files are **superseded** by [a single one](single-permit.md). |
 | [Changing the schedulers and witnesses](membership.md) | The list of members is a fact that spreads by gossip. Raft's own configuration entries are not used. |
 | [Leaving a bad entry behind](quarantine.md) | A rule gives the step a new identity in later builds. No entry changes. |
 | [Cut and slow links](links.md) | Followers relay bytes, a leader gives way to one that is better placed, and large facts travel in parts. |
@@ -74,17 +74,17 @@ and a decision that a later one has overturned is marked **superseded**.
 | decision | outcome |
 | --- | --- |
 | [Starting a step](sandbox-start.md) | A cloned process runs a prepared list of system calls. No helper program is started. |
-| [Bounding a step](sandbox-limits.md) | A watchdog, backed by the kernel's cheap limits. It needs no cgroup. |
+| [Bounding a step](sandbox-limits.md) | A watchdog, backed by the kernel's cheap limits. It needs no cgroup. Its use of the kernel's limits is **superseded** by [measuring every run](starved-successes.md). |
 | [The machine's one mount lock](mount-lock.md) | A sandbox's init process stays for the next step. Trivial steps rose from about 4,000 to 5,800 a second. |
 | [The system image](system-image.md) | Contents are hashed, and a machine's builders share one inotify instance to hear of changes. |
-| [Staging inputs](staging.md) | Cached layers, under a private layer that holds the exact difference. |
+| [Staging inputs](staging.md) | Cached layers, under a private layer that holds the exact difference. Its links are **superseded** by [copies](inputs-as-links.md). |
 | [A builder's first sight of a large tree](cold-staging.md) | More directories and threads made it twice as quick, for nearly the same CPU. |
 | [The cost of a step](step-cost.md) | Small inputs are copied, and emptied directories are used again. Trivial steps rose from 1,889 to 2,896 a second. |
 | [Steps that follow a large deletion](freed-inodes.md) | Not mended. On ext4 without a journal, new files can queue on one lock for a minute. |
-| [Keeping a step's copies](kept-copies.md) | Private copies stay, and are reshaped for the next step. A cold build of 16,000 steps took 10 s in place of 14. |
+| [Keeping a step's copies](kept-copies.md) | Private copies stay, and are reshaped for the next step. A cold build of 16,000 steps took 10 s in place of 14. When copies are made is **superseded** by [a choice by the inputs alone](builders-past.md). |
 | [Compiles of unlike modules](unlike-compiles.md) | Copies serve whenever reshaping them beats an overlay. A builder that gets few compiles of each module spends 30% less on each. |
 | [Damage to the local cache](builder-damage.md) | An inotify watch on each directory, checked after the run and before the report. Its slow search for rot is **superseded** by verifying what each step opened. |
-| [Verifying what a step read](verifying-inputs.md) | A checksum of each input that was opened, taken once it is closed. A long step waits 2 ms for it. Its use of inotify for opens is **superseded** by the next. |
+| [Verifying what a step read](verifying-inputs.md) | A checksum of each input that was opened, taken once it is closed. A long step waits 2 ms for it. Its use of inotify for opens is **superseded** by the next. So is verifying at a close, by [verifying after the run](late-closes.md). |
 | [Why the storms got slower](hearing-opens.md) | Listings overflowed inotify's queue, so opens now come through fanotify. A configure step costs its builder 85 ms, down from 455. |
 | [An urgent step beside a burst](urgent-steps.md) | A builder's work takes turns by niceness, and few sandboxes start at once. A small step waits 0.1 s in place of 1 to 2. |
 | [Starting on free processors](free-processors.md) | Two sandboxes start at once, and beside small builds only while the run queue is short. Beside a rebuild, those added 0.4 s in place of 1.6, and it took 30% longer. |
@@ -130,3 +130,123 @@ and a decision that a later one has overturned is marked **superseded**.
 | [The baseline](baseline.md) | The figures of the first whole version, before any tuning. |
 | [On 400 and 1,000 machines](scale.md) | The second version's aims for added wait, 1 s and 2 s, were met on 400 builders and missed on 1,000. Today's are stricter. |
 | [Beside Bazel with Buildbarn, and ninja](peers.md) | Quarry was 3.3 times as fast as Bazel on a cold build. Local ninja won on a chain of steps. |
+
+## Bugs in results
+
+| bug | cause or cure |
+| --- | --- |
+| [Equal inputs were one file](inputs-as-links.md) | Layers hold a copy for each path. |
+| [A starved run was recorded](starved-successes.md) | A step's limits end it and refuse nothing, and the machine's are measured for every run. |
+| [A step could reach its builder](step-reaches-builder.md) | The supervisor runs from a sealed copy, and a node refuses a file that steps could read. |
+| [Wrong entries outlived their fixes](behaviour-version.md) | The version of the builder's behaviour is stamped on the image, so old builds stay readable. |
+| [The builder's past reached results](builders-past.md) | The inputs alone choose the way of staging, and a skeleton of directories tops each overlay. |
+| [Endless nesting](deep-trees.md) | One walk, with one descriptor, measures and removes. |
+| [A close that was reported late](late-closes.md) | Inputs are verified only after a run. |
+| [Open: a child killed from outside](killed-children.md) | Only its parent learns of it. |
+| [Open: refusals without a trace](unseen-refusals.md) | Quotas, open files, overcommit and a huge `fallocate` are not measured. |
+| [Open: rot in files that are not inputs](unverified-files.md) | They have no checksum while a step runs. |
+| [Open: directories by way of staging](directories-by-staging.md) | A few steps get an overlay in place of copies. |
+| [A temporary name was left out of a record](temporary-names.md) | Nothing shows that a name was random, so it is recorded by its shape. |
+| [Two looks that the tracer missed](missed-looks.md) | A name that ends in ` (deleted)`, and a way through `/dev/shm`. |
+| [A portable result was checked only against the run that made it](portable-results.md) | A record now sets terms for the mounts of the step that takes it. |
+| [Private files reached the shared cache](private-uploads.md) | Seven ways in which `quarry ninja` sent what no step needed. |
+| [A step had other tools than the user's shell](tools-of-a-step.md) | A remembered search of the `PATH`, `LPATH`, and bytes that JSON cannot hold. |
+| [The system image missed what steps saw](blind-spots-of-the-image.md) | Mounts, swapped volumes, unlistable directories, hard links and `binfmt_misc`. |
+| [A system file can change where no watch sees it](unwatched-system-files.md) | Open: a hard link made after the scan, or a network file system. |
+| [Declared edges no longer reached the cluster](declared-edges-stayed-here.md) | Keeping private files back had also kept back the name `.git` and the system's libraries. |
+| [A builder refused to start beside sshd](unlistable-directory.md) | A directory that cannot be listed is covered, not refused. |
+
+## Bugs in `quarry ninja`
+
+| bug | cause or cure |
+| --- | --- |
+| [`quarry ninja` destroyed files of the user's](ninja-destroys-files.md) | One function with a journal now takes every file, and a harmful rerun is stopped and undone. |
+| [`quarry ninja` made changes twice](ninja-changes-twice.md) | Actions and edges that alter sources run only when ninja would, and what actions write is a source. |
+| [A build directory kept quarantined results](ninja-keeps-quarantined-results.md) | Records name their entries, and the state has a new version that reads the old ones. |
+| [Stale files, and edges that share a file](ninja-stale-files.md) | Twelve silent differences from a clean build, each with its cause. |
+| [A busy loop, a stack overflow and a skipped lock](ninja-loops-and-locks.md) | Four small faults of `quarry ninja`. |
+| [A file that a failed ninja left among the sources](ninja-failure-leaves-a-source.md) | Open: nothing tells it from a new file of the user's. |
+| [A file of an earlier configuration](file-of-an-earlier-configuration.md) | Open: the generator is not observed. |
+| [An edge can build on its own undeclared file](edge-builds-on-its-own-file.md) | Open: reading and rewriting looks like comparing. |
+| [A translation's steps lacked what the generator had](translation-inputs.md) | Steps now get all of `/build`, `/tmp` and the environment. |
+| [Layers gave other files than ninja](translation-layers.md) | Layers are ordered, removals, modes and times are replayed, and unordered writers fail. |
+| [A translation offered the wrong file](translation-offers.md) | Files come from the final tree, and shared names fail. |
+| [Generators that run CMake or Meson did not repeat](translation-repeats.md) | Their logs and random records are no longer sealed. |
+| [What a translation's steps still do not hand on](translation-gaps.md) | Open: times in compiles, modes of unnamed sources, unnamed files in `/tmp`. |
+
+## Bugs in the ledger and the cache
+
+| bug | cause or cure |
+| --- | --- |
+| [One flipped bit lost accepted builds](ledger-rot.md) | Pebble took rot for a torn write, so a watermark now says what was durable. |
+| [A second founding](single-permit.md) | The permit left the nodes' files for the operator's directory, and a ledger with builds never gives way. |
+| [The two guards of the one exception](answers-without-witnesses.md) | Witnesses cut the 50 s short for answers that they had missed, and a fork could raise no alarm. |
+| [Rot on the leader made `wait` exit with 1](store-errors.md) | A store's error reached the client as an answer. |
+| [A bad checkpoint wiped a sound follower](bad-checkpoint.md) | Pebble copied an empty manifest, and the follower swapped it in unseen. |
+| [Catching up never ended at 10 Mbit/s](slow-checkpoint.md) | Chunks were asked for again faster than they could arrive. |
+| [A leader whose large packets were dropped](large-packets.md) | Heartbeats passed for a working link. |
+| [Six ways to have no leader beside a connected majority](stuck-beside-a-majority.md) | Small faults in rejoining, overruling and removing. |
+| [Followers behind 32 kbit/s cost the leader](slow-followers.md) | Open: idle traffic alone fills such a link. |
+| [A late cache node had no say in the period](late-nodes-period.md) | A near node that had lost touch outvoted slower sound ones. |
+| [`remove` discarded the only copy](removing-the-only-copy.md) | Newcomers have lost nothing, but may never have had it. |
+| [Builds succeeded with an output that could not be fetched](unreported-losses.md) | Nodes now count their losses for the schedulers. |
+| [A start on a full disk forgot confirmed stamps](stamps-on-a-full-disk.md) | What cannot be written again is kept, without receipts. |
+| [Rot in a pack was taken for a torn end](rot-at-a-packs-end.md) | It is damage, and holds back a lone node's collection. |
+| [A file that could not be opened counted as a good copy](unopenable-copies.md) | It is replaced, and never given up. |
+| [Collection deleted what builds relied on](unstamped-sources.md) | Sealed recipes and failed checks stamped nothing. |
+| [A new ledger and old content disagreed about the period](calendar-catches-up.md) | The calendar skips to the cache's period. |
+| [Collection deleted objects of the bucket's owner](foreign-objects.md) | Only a cluster's own folders go. |
+| [A cache node collected another cluster's disk](another-clusters-disk.md) | A directory names its cluster, and whether it has served a bucket. |
+| [A nearly full cache node neither collected nor synced](nearly-full-node.md) | Each waited for the other. |
+| [A slow transfer was taken for a dead one](slow-transfers.md) | Calls end for a lull, never for their length. |
+| [A rotten object in the bucket was never replaced](bucket-rot.md) | An answer that always breaks off at one byte shows rot. |
+| [A differing rerun beside a silent cache node was not flagged](unflagged-reruns.md) | After the wait, the step runs once more, and counts. |
+| [Three wrong endings around the cache](cache-endings.md) | A full cache, a collected log, and an upload that outlasts the retention time. |
+| [Open: a build that was cut short lists outputs that it did not keep](listed-but-not-kept.md) | A cancel ends the evaluation before it has stamped what a query lists. |
+
+## Bugs in scheduling and reports
+
+| bug | cause or cure |
+| --- | --- |
+| [A build that kills each leader](poison-builds.md) | Schedulers keep a record of their own crashes, and the leader finds the build that explains them. |
+| [Link targets that nothing counted](link-targets.md) | One shared string became a copy for each path. |
+| [A storm of wants that overfilled the leader](leader-allowance.md) | Each shard gets a part of the leader's memory. |
+| [A generator's recipe files had no total](recipe-total.md) | Hard links made one file count for nothing 400 times. |
+| [A platform for each step](unknown-platforms.md) | The leader's work grew with the platforms that a recipe named. |
+| [A large message counted as silence](large-messages.md) | Streams carry pieces, and the hello has no reports. |
+| [One bad builder used up a step's tries](bad-builders.md) | A repeat on one builder does not count while another is untried. |
+| [Images that kept a build from ending](changing-images.md) | Restarts have a bound, and can go to a large builder's image. |
+| [Kept slots that never yielded](kept-slots.md) | They go to a user who holds fewer. |
+| [A starved builder was taken for dead](starved-builders.md) | The leader asks whether the machine acknowledges packets. |
+| [An upload was taken to a link that was no quicker](measured-links.md) | The other link is measured first. |
+| [A check forgot a difference](check-differences.md) | The ledger notes each differing rerun in the builds that waited for it. |
+| [Lists of steps](listings.md) | A list is whole or an error, and is sent in batches that fit. |
+| [Large failures](large-failures.md) | Names in failures are cut and counted, so a result always fits in a fact. |
+| [Recursions](recursions.md) | Each recursion whose depth a user decides is a loop or has a bound. |
+| [Many timelines](many-timelines.md) | Answers about whole builds wait for memory. |
+| [Keeping going](keep-going.md) | Every kind of failure is reported once, for the build's last images. |
+| [A deposed leader](deposed-leader.md) | Status goes by terms and followers, and `why` by a failed run's observations. |
+| [Limits by the recipe](limits-by-the-recipe.md) | Memory and content are counted the same whatever is cached. |
+| [Merges in a turn](merges-in-a-turn.md) | A turn ends by what its merges made. |
+| [Steps on pages and in logs](step-pages.md) | The leader adds what the ledger does not know of a step. |
+| [Nesting by the first route](nesting-by-first-route.md) | Open: a recipe's depth is that of the first route to it. |
+
+## Bugs in commands and tests
+
+| bug | cause or cure |
+| --- | --- |
+| [`get` replaced a directory](get-overwrites.md) | It checked one path, and wrote another. |
+| [`get` wrote a link as a file](get-links.md) | A digest does not say what it is. |
+| [`-o` deleted through a mount](output-through-mount.md) | An old output that holds one is not replaced. |
+| [A digest from another disk](digests-across-disks.md) | Digests are remembered within one mount. |
+| [`up` overwrote a user's key](up-overwrites.md) | It refuses files that it did not write. |
+| [A node deleted an operator's directories](node-deletes.md) | A directory is marked before its names are used. |
+| [`up --restore` left out content](restore-drops-caches.md) | It refuses while a directory would go unused. |
+| [Revoked credentials came back](revocations-after-overrule.md) | Cache nodes tell the schedulers. |
+| [A builder kept its last cluster's members](builder-keeps-old-members.md) | Its mark names the cluster. |
+| [Commands under sudo locked a node out](root-takes-nodes-files.md) | Root keeps a file's owner. |
+| [A step of the installation failed](install-step.md) | It opened a private file as another user. |
+| [`--local` hung](local-hangs.md) | It waited for an operator. |
+| [`up` after a revocation](up-after-revocation.md) | It issued void credentials. |
+| [The tests changed the system image](suite-changes-image.md) | gdb wrote under `/usr`, and tests skipped unseen. |
+| [Open: a rollback that nobody sees](unseen-rollback.md) | No design can tell it from a restart. |
