@@ -13,4 +13,4 @@ A check now goes by each step's own identity. It also runs a step that matches a
 
 **Cost.** Two stored messages gain fields, and old rows need no change. A check runs more workspace steps. Not measured.
 
-**Left.** A check that joins another's rerun after its lease is not named in it. If the leader then dies, and the result comes before that check asks again, it makes a rerun of its own and goes by that.
+A check that [joins another's rerun late](late-joiner.md) needed more.

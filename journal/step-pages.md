@@ -13,4 +13,4 @@ A question gives up once every cache node is dead, and no question holds a brows
 
 **Cost.** Each question about a check's step goes through all its spans. Not measured.
 
-**Left.** A failover loses timings. A check's step that was rerun before it then shows as waiting until it is rerun or the build ends, and as cached if the check fails.
+**Left.** [A failover loses which steps a check has rerun](reruns-after-failover.md).

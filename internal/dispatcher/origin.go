@@ -3,6 +3,8 @@ package dispatcher
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -27,4 +29,37 @@ func (a *attempt) originNow() *wire.Origin {
 		origin.Builds, origin.Id = slices.Compact(builds), slices.Clone(a.key.id[:])
 	}
 	return origin
+}
+
+// joiners returns the builds that wait for a rerun, and that origin does not name.
+func (a *attempt) joiners(origin *wire.Origin) []string {
+	if !a.key.rerun {
+		return nil
+	}
+	named := slices.Sorted(slices.Values(origin.GetBuilds()))
+	return slices.DeleteFunc(a.originNow().GetBuilds(), func(build string) bool {
+		_, found := slices.BinarySearch(named, build)
+		return found
+	})
+}
+
+// tellJoiners completes the origin that the builder has, so that the next leader knows whom a difference fails.
+func (d *Dispatcher) tellJoiners(a *attempt, known *wire.Origin) {
+	if builds := a.joiners(known); len(builds) > 0 {
+		outbox := d.Fleet.Outbox(a.builder)
+		a.origin, outbox.Joiners = a.originNow(), append(outbox.Joiners, &wire.Joiners{Name: a.name.wire(), Builds: builds})
+	}
+}
+
+// recordForJoiners proposes a differing result again if builds have joined while it was on its way. None may hear of it before the ledger does.
+func (d *Dispatcher) recordForJoiners(a *attempt, fact *wire.Fact, entry *step.Entry) bool {
+	result := fact.GetStepSucceeded()
+	if entry == nil || a.key.tentative || len(a.joiners(result.GetOrigin())) == 0 ||
+		slices.Equal(entry.Outputs, wire.ToOutputs(result.GetEntry().GetOutputs())) {
+		return false
+	}
+	result = proto.CloneOf(result)
+	result.Origin.Builds = a.originNow().GetBuilds()
+	d.proposeResult(a, result)
+	return true
 }

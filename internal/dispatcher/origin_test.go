@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -29,4 +30,51 @@ func TestARerunNamesAllItsBuilds(t *testing.T) {
 	f.connect(b)
 	f.send(b, report)
 	wantOrigin("first")
+}
+
+func TestABuilderHearsWhoJoinsItsRerun(t *testing.T) {
+	f := newFarm(t)
+	b := f.addBuilder("b", 1)
+	rerun := wide("s", 1)
+	rerun.Rerun = true
+	wantTold := func(builds ...string) {
+		t.Helper()
+		var told []string
+		for _, message := range f.Flush().Messages {
+			for _, joiners := range message.Body.GetJoiners() {
+				told = append(told, joiners.GetBuilds()...)
+			}
+		}
+		if !slices.Equal(told, builds) {
+			t.Fatalf("told of %v, want %v", told, builds)
+		}
+	}
+	f.submit("first", "u", rerun)
+	for _, build := range []string{"second", "third"} {
+		f.AddBuild(build, "u", false)
+		f.Want(build, []step.Want{rerun})
+		wantTold(build)
+	}
+	f.Connect(b.name, b.connection+1, &wire.BuilderMessage{State: b.state, Running: b.running}) // the old stream lost both
+	wantTold("second", "third")
+}
+
+func TestNoBuildHearsOfADifferenceThatTheLedgerLacksForIt(t *testing.T) {
+	f := newFarm(t)
+	b := f.addBuilder("b", 1)
+	rerun := wide("s", 1)
+	f.submit("maker", "u", rerun)
+	f.succeed(b)
+	rerun.Rerun = true
+	f.submit("first", "u", rerun)
+	f.send(b, success(f.take(b), "y"))
+	f.submit("late", "u", rerun)
+	f.commit()
+	f.wantAnswers("late")
+	if len(f.results) != 1 || !slices.Equal(f.results[0].GetStepSucceeded().GetOrigin().GetBuilds(), []string{"first", "late"}) {
+		t.Fatalf("proposed %v", f.results)
+	}
+	f.commit()
+	f.wantAnswers("first", step.Nondeterministic)
+	f.wantAnswers("late", step.Nondeterministic)
 }

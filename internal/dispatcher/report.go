@@ -92,8 +92,6 @@ func (d *Dispatcher) learn(a *attempt, success *wire.Success) {
 
 // record proposes a result. Its time of recording is for the proposer to stamp.
 func (d *Dispatcher) record(a *attempt, success *wire.Success) {
-	proposal := d.nextSerial()
-	a.proposed, d.proposals[proposal] = true, a
 	id := cmp.Or(a.key.against, a.key.id) // so the ledger compares a rerun, and makes no second entry of it
 	entry := &wire.TraceEntry{
 		Id: id[:], Outputs: success.GetOutputs(), Log: success.GetLog(), Observed: success.GetObserved(),
@@ -107,6 +105,12 @@ func (d *Dispatcher) record(a *attempt, success *wire.Success) {
 	if slices.Contains(a.families, wire.ToDigest(success.GetFamily())) {
 		result.Family, result.Fingerprint = success.GetFamily(), success.GetFingerprint()
 	}
+	d.proposeResult(a, result)
+}
+
+func (d *Dispatcher) proposeResult(a *attempt, result *wire.StepSucceeded) {
+	proposal := d.nextSerial()
+	a.proposed, d.proposals[proposal] = true, a
 	d.propose(&wire.Fact{Proposal: proposal, Kind: &wire.Fact_StepSucceeded{StepSucceeded: result}})
 }
 
@@ -119,6 +123,9 @@ func (d *Dispatcher) Applied(fact *wire.Fact, entry *step.Entry) {
 	}
 	delete(d.proposals, fact.GetProposal())
 	d.commits.current++
+	if d.recordForJoiners(a, fact, entry) {
+		return
+	}
 	a.proposed = false
 	known := a.builder.Work.attempts[a.name] == a
 	if known {

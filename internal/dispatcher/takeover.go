@@ -29,6 +29,8 @@ func (d *Dispatcher) restate(b *builder, lease *wire.Lease) {
 	}
 	if a.task == nil {
 		d.abort(a) // again, in case the last stream lost the message
+	} else {
+		d.tellJoiners(a, lease.GetOrigin())
 	}
 }
 

@@ -185,6 +185,9 @@ func (d *Dispatcher) join(t *task, b *build, want step.Want) {
 	t.needed++
 	t.failure = nil
 	b.tasks = append(b.tasks, t)
+	for _, a := range t.attempts {
+		d.tellJoiners(a, a.origin)
+	}
 	switch t.state {
 	case queued:
 		in := b.shareIn(t.pool).Build

@@ -73,7 +73,7 @@ func (x Fault_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Fault_Cause.Descriptor instead.
 func (Fault_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{11, 0}
+	return file_work_proto_rawDescGZIP(), []int{12, 0}
 }
 
 // Sent whenever there is news, and at least every 300 ms.
@@ -407,7 +407,8 @@ type LeaderMessage struct {
 	// Send so much padding at once, by which the leader measures the link.
 	Measure int32 `protobuf:"varint,91,opt,name=measure,proto3" json:"measure,omitempty"`
 	// Makes a message fill whole packets, to see whether a silent builder's machine acknowledges those.
-	Padding       []byte `protobuf:"bytes,92,opt,name=padding,proto3" json:"padding,omitempty"`
+	Padding       []byte     `protobuf:"bytes,92,opt,name=padding,proto3" json:"padding,omitempty"`
+	Joiners       []*Joiners `protobuf:"bytes,93,rep,name=joiners,proto3" json:"joiners,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -505,6 +506,66 @@ func (x *LeaderMessage) GetPadding() []byte {
 	return nil
 }
 
+func (x *LeaderMessage) GetJoiners() []*Joiners {
+	if x != nil {
+		return x.Joiners
+	}
+	return nil
+}
+
+// Builds that have come to wait for a rerun since its lease. The builder adds them to the lease's origin.
+type Joiners struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          *LeaseName             `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Builds        []string               `protobuf:"bytes,2,rep,name=builds,proto3" json:"builds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Joiners) Reset() {
+	*x = Joiners{}
+	mi := &file_work_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Joiners) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Joiners) ProtoMessage() {}
+
+func (x *Joiners) ProtoReflect() protoreflect.Message {
+	mi := &file_work_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Joiners.ProtoReflect.Descriptor instead.
+func (*Joiners) Descriptor() ([]byte, []int) {
+	return file_work_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Joiners) GetName() *LeaseName {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *Joiners) GetBuilds() []string {
+	if x != nil {
+		return x.Builds
+	}
+	return nil
+}
+
 // Inputs that a coming lease will probably have, or nearly. The builder fetches and
 // prepares them in the background. It is only advice, and ends with its stream.
 type Prefetch struct {
@@ -517,7 +578,7 @@ type Prefetch struct {
 
 func (x *Prefetch) Reset() {
 	*x = Prefetch{}
-	mi := &file_work_proto_msgTypes[4]
+	mi := &file_work_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -529,7 +590,7 @@ func (x *Prefetch) String() string {
 func (*Prefetch) ProtoMessage() {}
 
 func (x *Prefetch) ProtoReflect() protoreflect.Message {
-	mi := &file_work_proto_msgTypes[4]
+	mi := &file_work_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -542,7 +603,7 @@ func (x *Prefetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prefetch.ProtoReflect.Descriptor instead.
 func (*Prefetch) Descriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{4}
+	return file_work_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Prefetch) GetSerial() uint64 {
@@ -571,7 +632,7 @@ type LogExcerpt struct {
 
 func (x *LogExcerpt) Reset() {
 	*x = LogExcerpt{}
-	mi := &file_work_proto_msgTypes[5]
+	mi := &file_work_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -583,7 +644,7 @@ func (x *LogExcerpt) String() string {
 func (*LogExcerpt) ProtoMessage() {}
 
 func (x *LogExcerpt) ProtoReflect() protoreflect.Message {
-	mi := &file_work_proto_msgTypes[5]
+	mi := &file_work_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -596,7 +657,7 @@ func (x *LogExcerpt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogExcerpt.ProtoReflect.Descriptor instead.
 func (*LogExcerpt) Descriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{5}
+	return file_work_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LogExcerpt) GetQuestion() uint64 {
@@ -638,7 +699,7 @@ type LeaseName struct {
 
 func (x *LeaseName) Reset() {
 	*x = LeaseName{}
-	mi := &file_work_proto_msgTypes[6]
+	mi := &file_work_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -650,7 +711,7 @@ func (x *LeaseName) String() string {
 func (*LeaseName) ProtoMessage() {}
 
 func (x *LeaseName) ProtoReflect() protoreflect.Message {
-	mi := &file_work_proto_msgTypes[6]
+	mi := &file_work_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -663,7 +724,7 @@ func (x *LeaseName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseName.ProtoReflect.Descriptor instead.
 func (*LeaseName) Descriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{6}
+	return file_work_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LeaseName) GetTerm() uint64 {
@@ -719,7 +780,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_work_proto_msgTypes[7]
+	mi := &file_work_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -731,7 +792,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_work_proto_msgTypes[7]
+	mi := &file_work_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -744,7 +805,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{7}
+	return file_work_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Lease) GetName() *LeaseName {
@@ -899,7 +960,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_work_proto_msgTypes[8]
+	mi := &file_work_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +972,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_work_proto_msgTypes[8]
+	mi := &file_work_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +985,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{8}
+	return file_work_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Report) GetLease() *Lease {
@@ -1028,7 +1089,7 @@ type Success struct {
 
 func (x *Success) Reset() {
 	*x = Success{}
-	mi := &file_work_proto_msgTypes[9]
+	mi := &file_work_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1040,7 +1101,7 @@ func (x *Success) String() string {
 func (*Success) ProtoMessage() {}
 
 func (x *Success) ProtoReflect() protoreflect.Message {
-	mi := &file_work_proto_msgTypes[9]
+	mi := &file_work_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1053,7 +1114,7 @@ func (x *Success) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Success.ProtoReflect.Descriptor instead.
 func (*Success) Descriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{9}
+	return file_work_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Success) GetOutputs() []*NamedNode {
@@ -1146,7 +1207,7 @@ type Timing struct {
 
 func (x *Timing) Reset() {
 	*x = Timing{}
-	mi := &file_work_proto_msgTypes[10]
+	mi := &file_work_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1158,7 +1219,7 @@ func (x *Timing) String() string {
 func (*Timing) ProtoMessage() {}
 
 func (x *Timing) ProtoReflect() protoreflect.Message {
-	mi := &file_work_proto_msgTypes[10]
+	mi := &file_work_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1171,7 +1232,7 @@ func (x *Timing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timing.ProtoReflect.Descriptor instead.
 func (*Timing) Descriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{10}
+	return file_work_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Timing) GetStage() int64 {
@@ -1213,7 +1274,7 @@ type Fault struct {
 
 func (x *Fault) Reset() {
 	*x = Fault{}
-	mi := &file_work_proto_msgTypes[11]
+	mi := &file_work_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1225,7 +1286,7 @@ func (x *Fault) String() string {
 func (*Fault) ProtoMessage() {}
 
 func (x *Fault) ProtoReflect() protoreflect.Message {
-	mi := &file_work_proto_msgTypes[11]
+	mi := &file_work_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1238,7 +1299,7 @@ func (x *Fault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fault.ProtoReflect.Descriptor instead.
 func (*Fault) Descriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{11}
+	return file_work_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Fault) GetCause() Fault_Cause {
@@ -1273,7 +1334,7 @@ type Acknowledgement struct {
 
 func (x *Acknowledgement) Reset() {
 	*x = Acknowledgement{}
-	mi := &file_work_proto_msgTypes[12]
+	mi := &file_work_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1285,7 +1346,7 @@ func (x *Acknowledgement) String() string {
 func (*Acknowledgement) ProtoMessage() {}
 
 func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_work_proto_msgTypes[12]
+	mi := &file_work_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1298,7 +1359,7 @@ func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acknowledgement.ProtoReflect.Descriptor instead.
 func (*Acknowledgement) Descriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{12}
+	return file_work_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Acknowledgement) GetName() *LeaseName {
@@ -1355,7 +1416,7 @@ const file_work_proto_rawDesc = "" +
 	"impairment\x12\x17\n" +
 	"\acut_off\x18[ \x01(\bR\x06cutOff\x12!\n" +
 	"\fslow_uploads\x18\\ \x01(\bR\vslowUploads\x12\x18\n" +
-	"\atraffic\x18] \x01(\x03R\atraffic\"\x91\x03\n" +
+	"\atraffic\x18] \x01(\x03R\atraffic\"\xbf\x03\n" +
 	"\rLeaderMessage\x12(\n" +
 	"\x06leases\x18\x01 \x03(\v2\x10.quarry.v1.LeaseR\x06leases\x12,\n" +
 	"\x06aborts\x18\x02 \x03(\v2\x14.quarry.v1.LeaseNameR\x06aborts\x12F\n" +
@@ -1367,7 +1428,11 @@ const file_work_proto_rawDesc = "" +
 	"prefetches\x12.\n" +
 	"\arecalls\x18Z \x03(\v2\x14.quarry.v1.LeaseNameR\arecalls\x12\x18\n" +
 	"\ameasure\x18[ \x01(\x05R\ameasure\x12\x18\n" +
-	"\apadding\x18\\ \x01(\fR\apadding\"P\n" +
+	"\apadding\x18\\ \x01(\fR\apadding\x12,\n" +
+	"\ajoiners\x18] \x03(\v2\x12.quarry.v1.JoinersR\ajoiners\"K\n" +
+	"\aJoiners\x12(\n" +
+	"\x04name\x18\x01 \x01(\v2\x14.quarry.v1.LeaseNameR\x04name\x12\x16\n" +
+	"\x06builds\x18\x02 \x03(\tR\x06builds\"P\n" +
 	"\bPrefetch\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12,\n" +
 	"\x06inputs\x18\x02 \x03(\v2\x14.quarry.v1.NamedNodeR\x06inputs\"\x80\x01\n" +
@@ -1462,70 +1527,73 @@ func file_work_proto_rawDescGZIP() []byte {
 }
 
 var file_work_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_work_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_work_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_work_proto_goTypes = []any{
 	(Fault_Cause)(0),        // 0: quarry.v1.Fault.Cause
 	(*BuilderMessage)(nil),  // 1: quarry.v1.BuilderMessage
 	(*Rot)(nil),             // 2: quarry.v1.Rot
 	(*BuilderState)(nil),    // 3: quarry.v1.BuilderState
 	(*LeaderMessage)(nil),   // 4: quarry.v1.LeaderMessage
-	(*Prefetch)(nil),        // 5: quarry.v1.Prefetch
-	(*LogExcerpt)(nil),      // 6: quarry.v1.LogExcerpt
-	(*LeaseName)(nil),       // 7: quarry.v1.LeaseName
-	(*Lease)(nil),           // 8: quarry.v1.Lease
-	(*Report)(nil),          // 9: quarry.v1.Report
-	(*Success)(nil),         // 10: quarry.v1.Success
-	(*Timing)(nil),          // 11: quarry.v1.Timing
-	(*Fault)(nil),           // 12: quarry.v1.Fault
-	(*Acknowledgement)(nil), // 13: quarry.v1.Acknowledgement
-	(*NamedNode)(nil),       // 14: quarry.v1.NamedNode
-	(*Origin)(nil),          // 15: quarry.v1.Origin
-	(*Failure)(nil),         // 16: quarry.v1.Failure
-	(*Ref)(nil),             // 17: quarry.v1.Ref
-	(*Receipt)(nil),         // 18: quarry.v1.Receipt
-	(*Piece)(nil),           // 19: quarry.v1.Piece
+	(*Joiners)(nil),         // 5: quarry.v1.Joiners
+	(*Prefetch)(nil),        // 6: quarry.v1.Prefetch
+	(*LogExcerpt)(nil),      // 7: quarry.v1.LogExcerpt
+	(*LeaseName)(nil),       // 8: quarry.v1.LeaseName
+	(*Lease)(nil),           // 9: quarry.v1.Lease
+	(*Report)(nil),          // 10: quarry.v1.Report
+	(*Success)(nil),         // 11: quarry.v1.Success
+	(*Timing)(nil),          // 12: quarry.v1.Timing
+	(*Fault)(nil),           // 13: quarry.v1.Fault
+	(*Acknowledgement)(nil), // 14: quarry.v1.Acknowledgement
+	(*NamedNode)(nil),       // 15: quarry.v1.NamedNode
+	(*Origin)(nil),          // 16: quarry.v1.Origin
+	(*Failure)(nil),         // 17: quarry.v1.Failure
+	(*Ref)(nil),             // 18: quarry.v1.Ref
+	(*Receipt)(nil),         // 19: quarry.v1.Receipt
+	(*Piece)(nil),           // 20: quarry.v1.Piece
 }
 var file_work_proto_depIdxs = []int32{
 	3,  // 0: quarry.v1.BuilderMessage.state:type_name -> quarry.v1.BuilderState
-	8,  // 1: quarry.v1.BuilderMessage.running:type_name -> quarry.v1.Lease
-	9,  // 2: quarry.v1.BuilderMessage.reports:type_name -> quarry.v1.Report
-	7,  // 3: quarry.v1.BuilderMessage.storing:type_name -> quarry.v1.LeaseName
-	7,  // 4: quarry.v1.BuilderMessage.received:type_name -> quarry.v1.LeaseName
-	6,  // 5: quarry.v1.BuilderMessage.logs:type_name -> quarry.v1.LogExcerpt
+	9,  // 1: quarry.v1.BuilderMessage.running:type_name -> quarry.v1.Lease
+	10, // 2: quarry.v1.BuilderMessage.reports:type_name -> quarry.v1.Report
+	8,  // 3: quarry.v1.BuilderMessage.storing:type_name -> quarry.v1.LeaseName
+	8,  // 4: quarry.v1.BuilderMessage.received:type_name -> quarry.v1.LeaseName
+	7,  // 5: quarry.v1.BuilderMessage.logs:type_name -> quarry.v1.LogExcerpt
 	2,  // 6: quarry.v1.BuilderMessage.rot:type_name -> quarry.v1.Rot
-	8,  // 7: quarry.v1.LeaderMessage.leases:type_name -> quarry.v1.Lease
-	7,  // 8: quarry.v1.LeaderMessage.aborts:type_name -> quarry.v1.LeaseName
-	13, // 9: quarry.v1.LeaderMessage.acknowledgements:type_name -> quarry.v1.Acknowledgement
-	6,  // 10: quarry.v1.LeaderMessage.logs:type_name -> quarry.v1.LogExcerpt
-	5,  // 11: quarry.v1.LeaderMessage.prefetches:type_name -> quarry.v1.Prefetch
-	7,  // 12: quarry.v1.LeaderMessage.recalls:type_name -> quarry.v1.LeaseName
-	14, // 13: quarry.v1.Prefetch.inputs:type_name -> quarry.v1.NamedNode
-	7,  // 14: quarry.v1.LogExcerpt.lease:type_name -> quarry.v1.LeaseName
-	7,  // 15: quarry.v1.Lease.name:type_name -> quarry.v1.LeaseName
-	14, // 16: quarry.v1.Lease.inputs:type_name -> quarry.v1.NamedNode
-	14, // 17: quarry.v1.Lease.sample:type_name -> quarry.v1.NamedNode
-	15, // 18: quarry.v1.Lease.origin:type_name -> quarry.v1.Origin
-	8,  // 19: quarry.v1.Report.lease:type_name -> quarry.v1.Lease
-	10, // 20: quarry.v1.Report.success:type_name -> quarry.v1.Success
-	16, // 21: quarry.v1.Report.failure:type_name -> quarry.v1.Failure
-	12, // 22: quarry.v1.Report.fault:type_name -> quarry.v1.Fault
-	11, // 23: quarry.v1.Report.timing:type_name -> quarry.v1.Timing
-	14, // 24: quarry.v1.Success.outputs:type_name -> quarry.v1.NamedNode
-	17, // 25: quarry.v1.Success.log:type_name -> quarry.v1.Ref
-	18, // 26: quarry.v1.Success.receipts:type_name -> quarry.v1.Receipt
-	11, // 27: quarry.v1.Success.timing:type_name -> quarry.v1.Timing
-	17, // 28: quarry.v1.Success.observed:type_name -> quarry.v1.Ref
-	14, // 29: quarry.v1.Success.sample:type_name -> quarry.v1.NamedNode
-	0,  // 30: quarry.v1.Fault.cause:type_name -> quarry.v1.Fault.Cause
-	17, // 31: quarry.v1.Fault.missing:type_name -> quarry.v1.Ref
-	7,  // 32: quarry.v1.Acknowledgement.name:type_name -> quarry.v1.LeaseName
-	19, // 33: quarry.v1.Dispatch.Work:input_type -> quarry.v1.Piece
-	19, // 34: quarry.v1.Dispatch.Work:output_type -> quarry.v1.Piece
-	34, // [34:35] is the sub-list for method output_type
-	33, // [33:34] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	9,  // 7: quarry.v1.LeaderMessage.leases:type_name -> quarry.v1.Lease
+	8,  // 8: quarry.v1.LeaderMessage.aborts:type_name -> quarry.v1.LeaseName
+	14, // 9: quarry.v1.LeaderMessage.acknowledgements:type_name -> quarry.v1.Acknowledgement
+	7,  // 10: quarry.v1.LeaderMessage.logs:type_name -> quarry.v1.LogExcerpt
+	6,  // 11: quarry.v1.LeaderMessage.prefetches:type_name -> quarry.v1.Prefetch
+	8,  // 12: quarry.v1.LeaderMessage.recalls:type_name -> quarry.v1.LeaseName
+	5,  // 13: quarry.v1.LeaderMessage.joiners:type_name -> quarry.v1.Joiners
+	8,  // 14: quarry.v1.Joiners.name:type_name -> quarry.v1.LeaseName
+	15, // 15: quarry.v1.Prefetch.inputs:type_name -> quarry.v1.NamedNode
+	8,  // 16: quarry.v1.LogExcerpt.lease:type_name -> quarry.v1.LeaseName
+	8,  // 17: quarry.v1.Lease.name:type_name -> quarry.v1.LeaseName
+	15, // 18: quarry.v1.Lease.inputs:type_name -> quarry.v1.NamedNode
+	15, // 19: quarry.v1.Lease.sample:type_name -> quarry.v1.NamedNode
+	16, // 20: quarry.v1.Lease.origin:type_name -> quarry.v1.Origin
+	9,  // 21: quarry.v1.Report.lease:type_name -> quarry.v1.Lease
+	11, // 22: quarry.v1.Report.success:type_name -> quarry.v1.Success
+	17, // 23: quarry.v1.Report.failure:type_name -> quarry.v1.Failure
+	13, // 24: quarry.v1.Report.fault:type_name -> quarry.v1.Fault
+	12, // 25: quarry.v1.Report.timing:type_name -> quarry.v1.Timing
+	15, // 26: quarry.v1.Success.outputs:type_name -> quarry.v1.NamedNode
+	18, // 27: quarry.v1.Success.log:type_name -> quarry.v1.Ref
+	19, // 28: quarry.v1.Success.receipts:type_name -> quarry.v1.Receipt
+	12, // 29: quarry.v1.Success.timing:type_name -> quarry.v1.Timing
+	18, // 30: quarry.v1.Success.observed:type_name -> quarry.v1.Ref
+	15, // 31: quarry.v1.Success.sample:type_name -> quarry.v1.NamedNode
+	0,  // 32: quarry.v1.Fault.cause:type_name -> quarry.v1.Fault.Cause
+	18, // 33: quarry.v1.Fault.missing:type_name -> quarry.v1.Ref
+	8,  // 34: quarry.v1.Acknowledgement.name:type_name -> quarry.v1.LeaseName
+	20, // 35: quarry.v1.Dispatch.Work:input_type -> quarry.v1.Piece
+	20, // 36: quarry.v1.Dispatch.Work:output_type -> quarry.v1.Piece
+	36, // [36:37] is the sub-list for method output_type
+	35, // [35:36] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_work_proto_init() }
@@ -1535,7 +1603,7 @@ func file_work_proto_init() {
 	}
 	file_common_proto_init()
 	file_pieces_proto_init()
-	file_work_proto_msgTypes[8].OneofWrappers = []any{
+	file_work_proto_msgTypes[9].OneofWrappers = []any{
 		(*Report_Success)(nil),
 		(*Report_Failure)(nil),
 		(*Report_Fault)(nil),
@@ -1546,7 +1614,7 @@ func file_work_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_work_proto_rawDesc), len(file_work_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -61,6 +61,16 @@ type entry struct {
 	storing bool // it has given up its slots, and has no report yet
 }
 
+// join makes copies, since the stub and the report may be on their way.
+func (e *entry) join(builds []string) {
+	e.stub = proto.CloneOf(e.stub)
+	proto.Merge(e.stub, &wire.Lease{Origin: &wire.Origin{Builds: builds}})
+	if e.report != nil {
+		e.report = proto.CloneOf(e.report)
+		e.report.Lease = e.stub
+	}
+}
+
 // A Table holds one builder's leases and unacknowledged reports.
 type Table struct {
 	platform     string
@@ -108,6 +118,11 @@ func (t *Table) Receive(message *wire.LeaderMessage) Effects {
 	}
 	for _, lease := range message.GetLeases() {
 		t.take(lease, &effects)
+	}
+	for _, joiners := range message.GetJoiners() {
+		if e := t.entries[NameOf(joiners.GetName())]; e != nil {
+			e.join(joiners.GetBuilds())
+		}
 	}
 	for _, abort := range message.GetAborts() {
 		if e := t.entries[NameOf(abort)]; e != nil && e.phase == running {
