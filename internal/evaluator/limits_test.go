@@ -71,6 +71,17 @@ func TestHitsThatOpenManyDirectoriesDoSoInParts(t *testing.T) {
 	}
 }
 
+// addChain adds merges that each add a file to a tree, and returns the last.
+func addChain(steps map[string]*model.Step, tree model.Input, links int) model.Reference {
+	steps["link0"] = &model.Step{Inputs: []model.Input{tree}}
+	for i := 1; i < links; i++ {
+		added := source("")
+		added.Path = fmt.Sprint("added", i)
+		steps[fmt.Sprint("link", i)] = &model.Step{Inputs: []model.Input{{Path: ".", Reference: from(fmt.Sprint("link", i-1))}, added}}
+	}
+	return from(fmt.Sprint("link", links-1))
+}
+
 // Only a build of hits comes to the compile before it has walked the chain.
 func TestAChainOfMergesIsDeferredWhateverElseIsNot(t *testing.T) {
 	const links = 4000 // whose directories would be past the limit on a build's content
@@ -80,14 +91,8 @@ func TestAChainOfMergesIsDeferredWhateverElseIsNot(t *testing.T) {
 		"headers": {Inputs: []model.Input{include, {Path: "config.h", Reference: from("config")}}},
 		"compile": {Program: hasher, Inputs: []model.Input{{Path: "include", Reference: from("headers")}}},
 		"package": {Inputs: []model.Input{{Path: "a", Reference: from("headers")}, {Path: "b", Reference: from("compile")}}},
-		"link0":   {Inputs: []model.Input{include}},
 	}
-	for i := 1; i < links; i++ {
-		added := source("")
-		added.Path = fmt.Sprint("added", i)
-		steps[fmt.Sprint("link", i)] = &model.Step{Inputs: []model.Input{{Path: ".", Reference: from(fmt.Sprint("link", i-1))}, added}}
-	}
-	commit := (&model.Recipe{Steps: steps, Outputs: map[string]model.Reference{"package": from("package"), "sdk": from(fmt.Sprint("link", links-1))}}).Seal(pageSteps)
+	commit := (&model.Recipe{Steps: steps, Outputs: map[string]model.Reference{"package": from("package"), "sdk": addChain(steps, include, links)}}).Seal(pageSteps)
 	if failures := newFarm(t, 1, hasher).endings(commit); slices.ContainsFunc(failures, func(f *step.Failure) bool { return f != nil }) {
 		t.Fatalf("got %v", failures)
 	}
@@ -141,5 +146,64 @@ func TestNestingDoesNotDependOnTheOrderOfTheWalk(t *testing.T) {
 	f.build(seal(steps, from("generator")))
 	if cached := f.build(commit).Failure; (cold == nil) != (cached == nil) {
 		t.Fatalf("the order of the routes decides: %v, and with the generator cached %v", cold, cached)
+	}
+}
+
+func TestTheDirectoriesOfOneStepCountWhetherOrNotTheyAreRemembered(t *testing.T) {
+	testkit.KnownBug(t, "directories-at-once", "what is remembered decides")
+	f := newFarm(t, 1, hasher)
+	f.room = 1 << 20
+	all := &model.Step{Program: hasher}
+	for i := range 20 {
+		tree := directoryOf(100, fmt.Sprint(i, strings.Repeat("n", 200)))
+		all.Inputs = append(all.Inputs, tree)
+		f.build(seal(map[string]*model.Step{"one": {Program: hasher, Inputs: []model.Input{tree, source("")}}}, from("one")))
+	}
+	if failures := f.endings(seal(map[string]*model.Step{"all": all}, from("all"))); (failures[0] == nil) != (failures[2] == nil) {
+		t.Fatalf("what is remembered decides: %v", failures)
+	}
+}
+
+// discarding is a scheduler whose cache takes no memory.
+type discarding struct{ *build }
+
+func (discarding) Upload(context.Context, *content.Bundle, []content.Ref) (*content.Upload, error) {
+	return &content.Upload{}, nil
+}
+
+func TestMergesCountWhateverWasWalkedBefore(t *testing.T) {
+	testkit.KnownBug(t, "merges-by-the-walk", "the order of the walk decides")
+	const links = 800
+	large := directoryOf(10_000, strings.Repeat("n", 240)) // a listing of nearly 3 MB
+	steps := map[string]*model.Step{"config": {Program: hasher}}
+	sdk := addChain(steps, large, links)
+	// A conflict ends deferring. Only a build of hits comes to it before it has walked the chain.
+	steps["headers"] = &model.Step{Inputs: []model.Input{large, source("one")}}
+	steps["clash"] = &model.Step{Inputs: []model.Input{{Path: ".", Reference: from("headers")}, {Path: "source", Reference: from("config")}}}
+	commit := (&model.Recipe{Steps: steps, Outputs: map[string]model.Reference{"clash": from("clash"), "sdk": sdk}}).Seal(pageSteps)
+	f := newFarm(t, 1, hasher)
+	f.memo = evaluator.NewMemo(64 << 20)
+	keepGoing := func(r *evaluator.Request) { r.KeepGoing = true }
+	cold := f.build(commit, keepGoing)
+	hits := f.submit(commit, keepGoing)
+	hits.yield = func(struct{}) bool { return true }
+	result, err := evaluator.NewBuild(hits.request, f.memo, discarding{hits}).Run(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if cold.Failure.Name != result.Failure.Name {
+		t.Fatalf("the order of the walk decides: %v, and with hits %v", cold.Failure, result.Failure)
+	}
+}
+
+func TestKeepingGoingReportsAConflictInADeferredMerge(t *testing.T) {
+	testkit.KnownBug(t, "conflict-in-a-deferred-merge", "the conflict is not reported")
+	result := newFarm(t, 1, failing).build(seal(map[string]*model.Step{
+		"broken":  {Program: failing},
+		"clash":   {Inputs: []model.Input{directoryOf(1000, ""), source("one"), source("other")}},
+		"package": {Inputs: []model.Input{{Path: "a", Reference: from("broken")}, {Path: "b", Reference: from("clash")}}},
+	}, from("package")), func(r *evaluator.Request) { r.KeepGoing = true })
+	if len(result.LaterFailures) != 1 {
+		t.Fatalf("the conflict is not reported beside %v", result.Failure)
 	}
 }

@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"runtime/debug"
+	"strings"
 	"testing"
 
+	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/evaluator"
 	"github.com/quarrylabs/quarry/internal/evaluator/query"
 	"github.com/quarrylabs/quarry/internal/step"
@@ -140,5 +142,29 @@ func (b *build) record() *wire.Build {
 	return &wire.Build{
 		Id: "nightly", Request: &wire.BuildRequest{Recipe: wire.FromRef(b.request.Recipe)}, AcceptedIndex: b.request.AcceptedIndex,
 		Images: []*wire.PlatformImage{{Platform: step.DefaultPlatform, Image: image[:]}}, Result: b.result.Wire(), FinishedIndex: b.ending.Index,
+	}
+}
+
+// A cold build gets on with the small recipe while the generator runs. A query comes to both at once.
+func TestABuildThatEndedAtALimitIsListedWholeOrNotAtAll(t *testing.T) {
+	large := seal(map[string]*model.Step{"used": {Program: hasher}, strings.Repeat("x", 1<<20): {}}, from("used"))
+	generator := &model.Program{Number: 1, Run: func(content.Digest) map[string]*model.Value { return map[string]*model.Value{"out": large} }}
+	small := model.Reference{Local: seal(map[string]*model.Step{"small": {Program: hasher}}, from("small")), Selections: []string{"^out"}}
+	commit := (&model.Recipe{
+		Steps:   map[string]*model.Step{"generator": {Program: generator}},
+		Outputs: map[string]model.Reference{"a": from("generator", "^out"), "b": small},
+	}).Seal(pageSteps)
+	for seed := range uint64(8) {
+		f := newFarm(t, seed, hasher, generator)
+		f.room = 1 << 19
+		b := f.submit(commit)
+		f.finish()
+		b.ending = query.EndingOf(&wire.Build{Result: b.result.Wire(), FinishedIndex: b.ending.Index})
+		for range 2 {
+			if lines, err := b.view().List(t.Context()); len(lines) < b.ending.Done && !errors.Is(err, query.ErrIncomplete) {
+				t.Errorf("seed %d: got %d of %d lines, and %v", seed, len(lines), b.ending.Done, err)
+			}
+			f.forget()
+		}
 	}
 }

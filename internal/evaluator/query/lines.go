@@ -106,6 +106,8 @@ func (v *View) PathTo(ctx context.Context, last step.ID, ended map[step.ID]int64
 func (v *View) loadAll(ctx context.Context) error {
 	if err := v.catchUp(ctx); err != nil {
 		return err
+	} else if v.atLimit && v.isShort() {
+		return fmt.Errorf("%w: some lie beyond the limit that ended it", ErrIncomplete)
 	}
 	err := v.loader.Whole(ctx, v.graph.Recipes())
 	if failure, failed := errors.AsType[*step.Failure](err); failed {

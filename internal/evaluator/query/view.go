@@ -55,6 +55,7 @@ type View struct {
 	rerun      map[step.ID]*step.Entry  // the entries of failed steps
 	evaluated  bool
 	missing    error // what the evaluation had to go around
+	atLimit    bool  // it came to one, perhaps sooner than the build did
 
 	world  evaluator.Reader // of the present question
 	loader *load.Loader
@@ -114,6 +115,7 @@ func (v *View) catchUp(ctx context.Context) (err error) {
 	v.graph.Resume() // what was missing may be back
 	err = v.evaluate(ctx, finder)
 	failure, failed := errors.AsType[*step.Failure](err)
+	v.atLimit = failed || slices.ContainsFunc(v.graph.Failures(), func(f *step.Failure) bool { return f.Name == step.LimitExceeded })
 	switch {
 	case failed && v.endedWith(failure):
 		return nil
@@ -132,10 +134,14 @@ func (v *View) endedWith(failure *step.Failure) bool {
 	return slices.ContainsFunc(v.ending.Failures, func(own *step.Failure) bool { return own.Name == failure.Name && own.Message == failure.Message })
 }
 
+func (v *View) isShort() bool {
+	progress := v.graph.Progress()
+	return progress.Ran+progress.Cached < v.ending.Done
+}
+
 // checkWhole keeps a part of a build from passing for all of it.
 func (v *View) checkWhole() error {
-	progress := v.graph.Progress()
-	short, failures := progress.Ran+progress.Cached < v.ending.Done, v.graph.Failures()
+	short, failures := v.isShort(), v.graph.Failures()
 	limit := slices.IndexFunc(failures, func(f *step.Failure) bool { return f.Name == step.LimitExceeded && !v.endedWith(f) })
 	switch {
 	case short && v.missing != nil:
