@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -53,7 +52,7 @@ func (b *builder) openFirstRunner(ctx context.Context) (*runner, error) {
 	leftovers, _ := os.ReadDir(b.executor.Dir) // openRunner reports a bad directory
 	go func() {
 		for _, entry := range leftovers {
-			if strings.HasPrefix(entry.Name(), runnerPrefix) {
+			if isLeftover(b.executor.Dir, entry) {
 				remove(b.executor.Dir + "/" + entry.Name())
 			}
 		}
