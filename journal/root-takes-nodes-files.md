@@ -4,7 +4,7 @@
 
 **Cause.** A file is replaced by a new one, which belongs to whoever writes it.
 
-**Fix.** When root replaces a file, the new one gets the old one's owner. `restore` makes a whole tree, so it refuses, and says to run it as the node's user.
+**Fix.** When root replaces a file, the new one gets the old one's owner and group. A file of root's that another group could read stays readable by it. `restore` makes a whole tree, so it refuses, and says to run it as the node's user.
 
 **Test.** `TestRootLeavesANodesFilesToItsUser`.
 

@@ -124,7 +124,7 @@ func checkSameUser(file, dir string) error {
 	if _, err := os.Stat(dir); err == nil {
 		file = dir
 	}
-	if owner, _, other := cluster.OtherOwner(file); other {
+	if owner, other := cluster.OtherOwner(file); other {
 		return usageErrorf("%s belongs to user %d, whose node could not open what root restores: run this as that user", file, owner)
 	}
 	return nil

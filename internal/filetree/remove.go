@@ -40,10 +40,10 @@ func checkNoMountAt(parent *os.File, name string) error {
 	}
 	dir := os.NewFile(uintptr(fd), path)
 	defer func() { _ = dir.Close() }()
-	entries, err := dir.ReadDir(0)
+	entries, err := dir.Readdirnames(0)
 	for _, entry := range entries {
-		if err == nil && entry.IsDir() {
-			err = checkNoMountAt(dir, entry.Name())
+		if err == nil { // a file can be mounted too
+			err = checkNoMountAt(dir, entry)
 		}
 	}
 	return err

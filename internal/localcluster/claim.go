@@ -7,9 +7,9 @@ import (
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
 )
 
-// overwritten are the patterns of the files that each start writes.
+// overwritten are the patterns of the files that a start writes.
 var overwritten = []string{
-	"local.json", cluster.ClientFile, "nodes.json", "targets.json",
+	"local.json", cluster.ClientFile, cluster.PermitFile, "nodes.json", "targets.json",
 	"config/scheduler-*.json", "config/cache-*.json", "config/builder-*.json",
 	"logs/scheduler-*.log*", "logs/cache-*.log*", "logs/builder-*.log*",
 }

@@ -70,8 +70,9 @@ func (c *Cluster) configure(ctx context.Context, options Options) (*shape, []*cl
 			return nil, nil, usageErrorf("bucket: %w", err)
 		}
 	}
+	isNew := errors.Is(err, fs.ErrNotExist)
 	switch {
-	case errors.Is(err, fs.ErrNotExist):
+	case isNew:
 		definition, err = c.found(shape)
 	case err != nil:
 		err = UsageError{err}
@@ -87,6 +88,11 @@ func (c *Cluster) configure(ctx context.Context, options Options) (*shape, []*cl
 	// The shape goes first, so that no crash leaves a definition that looks foreign.
 	if err := cluster.WriteFile(c.layout.shape(), shape); err != nil {
 		return nil, nil, err
+	}
+	if isNew {
+		if err := cluster.WriteFile(c.layout.path(cluster.PermitFile), definition.FoundingPermit()); err != nil {
+			return nil, nil, err
+		}
 	}
 	if err := cluster.WriteFile(c.layout.definition(), definition); err != nil {
 		return nil, nil, err
@@ -136,11 +142,7 @@ func (c *Cluster) found(shape *shape) (*cluster.Definition, error) {
 	if err := errors.Join(c.reserve(members.Schedulers), c.reserve(members.Caches)); err != nil {
 		return nil, err
 	}
-	definition, err := cluster.NewDefinition(members)
-	if err != nil {
-		return nil, err
-	}
-	return definition, cluster.WriteFile(c.layout.path(cluster.PermitFile), definition.FoundingPermit())
+	return cluster.NewDefinition(members)
 }
 
 // reserve keeps each member's address if it is free, and otherwise gives it another.

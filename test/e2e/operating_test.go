@@ -73,6 +73,9 @@ func TestRootLeavesANodesFilesToItsUser(t *testing.T) {
 	harness.Check(t, os.Chown(file, 54321, 54322))
 	admin.Quarry("join", tokenFor(t, admin, "b", "builder"), "--replace", "-o", file).Expect(t, 0)
 	equal(t, "the file's owner", admin.Shell("stat -c %u:%g:%a "+file), "54321:54322:600\n")
+	admin.Shell("chown 0:54322 " + file + "; chmod 644 " + file)
+	admin.Quarry("join", tokenFor(t, admin, "b", "builder"), "--replace", "-o", file).Expect(t, 0)
+	equal(t, "a file that the node reads as one of its group", admin.Shell("stat -c %u:%g:%a "+file), "0:54322:640\n")
 
 	admin.Quarry("cluster", "backup", "ledger.backup").Expect(t, 0)
 	admin.Quarry("cluster", "init", "--dir=new", "--schedulers", unusedAddress(t), "--caches", unusedAddress(t)).Expect(t, 0)

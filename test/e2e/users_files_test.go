@@ -47,6 +47,14 @@ func TestAnOutputThatHoldsAMountIsNotReplaced(t *testing.T) {
 	contains(t, "the refusal", said, "result/out/deep/home: unmount it first\nthesis\n")
 }
 
+func TestAnOutputThatHoldsAMountedFileIsNotReplaced(t *testing.T) {
+	w := onShared(t)
+	w.Build(w.WriteRecipe("build.json", only(shell("mkdir out; touch out/settings", nil))), "-o", "result")
+	w.Write("mine", "precious")
+	said := unshared(t, w, "-rm", `mount --bind mine result/out/settings; "$0" build build.json -o result 2>&1 || cat result/out/settings`)
+	contains(t, "the refusal", said, "result/out/settings: unmount it first\nprecious")
+}
+
 func needRoot(t *testing.T) {
 	t.Helper()
 	if os.Geteuid() != 0 {
@@ -73,7 +81,7 @@ func TestASourceOnAnotherDiskWithEqualTimesIsHashedAgain(t *testing.T) {
 
 func TestUpOverwritesNoFileOfTheUsers(t *testing.T) {
 	takeTurn(t)
-	for _, name := range []string{"client.json", "nodes.json", "targets.json", "local.json", "config/builder-1.json", "logs/cache-1.log"} {
+	for _, name := range []string{"client.json", "nodes.json", "targets.json", "local.json", "permit.json", "config/builder-1.json", "logs/cache-1.log"} {
 		w := harness.NewWorkspace(t)
 		w.Write(name, `{"version": 1}`)
 		up := w.Start(append([]string{"up", "--dir=."}, small()...)...)
@@ -89,7 +97,10 @@ func TestANodeDestroysNoFileOfTheOperators(t *testing.T) {
 	w.Build(w.WriteRecipe("build.json", only(shell("touch out", nil))))
 	c.Process().Terminate()
 	for _, node := range c.Nodes {
-		names := []string{"incoming/mine", "outgoing/mine", "damaged/mine", "creating/mine", "scratch-notes/mine", "scratch-2024/mine", "members.json", "revoked.json"}
+		names := []string{
+			"incoming/mine", "outgoing/mine", "damaged/mine", "creating/mine", "checkpoint-examined/mine", "checkpoint-passed/mine",
+			"scratch-notes/mine", "scratch-2024/mine", "members.json", "revoked.json",
+		}
 		made, err := os.ReadDir(node.Dir)
 		harness.Check(t, err)
 		for _, entry := range made {

@@ -19,7 +19,7 @@ import (
 const Version = 1
 
 // WriteFile atomically and durably replaces path with value as JSON. Only the
-// owner can read it, since configurations hold keys. So when root replaces a file, that keeps its owner.
+// owner can read it, since configurations hold keys. But see keepReaders.
 func WriteFile[T any](path string, value T) error {
 	data, err := json.MarshalIndent(value, "", "  ")
 	if err != nil {
@@ -35,10 +35,8 @@ func WriteFile[T any](path string, value T) error {
 		return err
 	}
 	defer func() { _ = file.Cleanup() }()
-	if owner, group, other := OtherOwner(path); other {
-		if err := file.Chown(owner, group); err != nil {
-			return err
-		}
+	if err := keepReaders(path, file.File); err != nil {
+		return err
 	}
 	if _, err := file.Write(append(data, '\n')); err != nil {
 		return err
@@ -49,11 +47,23 @@ func WriteFile[T any](path string, value T) error {
 	return dir.Sync()
 }
 
+// keepReaders leaves a file that root replaces to the user or group that it was given to.
+func keepReaders(path string, replacement *os.File) error {
+	var stat syscall.Stat_t
+	if given := os.Geteuid() == 0 && syscall.Stat(path, &stat) == nil && stat.Uid|stat.Gid != 0; !given {
+		return nil
+	}
+	if err := replacement.Chown(int(stat.Uid), int(stat.Gid)); err != nil || stat.Uid != 0 {
+		return err
+	}
+	return replacement.Chmod(os.FileMode(0o600 | stat.Mode&syscall.S_IRGRP))
+}
+
 // OtherOwner returns whose a path is, if this process is root's and the path is another user's.
-func OtherOwner(path string) (owner, group int, other bool) {
+func OtherOwner(path string) (owner int, other bool) {
 	var stat syscall.Stat_t
 	other = os.Geteuid() == 0 && syscall.Stat(path, &stat) == nil && stat.Uid != 0
-	return int(stat.Uid), int(stat.Gid), other
+	return int(stat.Uid), other
 }
 
 // editing keeps one edit of this process from undoing another.
