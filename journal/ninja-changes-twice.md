@@ -14,3 +14,4 @@ That script, `edits/killed_while_a_file_is_aside` and `unlisted/left_by_ninja_am
 
 **Wrong guesses.** `git describe --dirty` and Python rewrite files that they did not create, so caches had to be exempt. A file in a separate build directory can be a source too, if a clone there tracks it:
 a real `ExternalProject` with a patch showed that. A target that writes `version.h` among the sources has no time in ninja's log, so it claims a suspected file by opening it.
+Setting that file's mode, as `configure_file` does, at first spoilt the claim, and a real project was now and then refused after several builds by ninja (`rules/version_header_after_ninja`, which meets that only with the right timing).

@@ -75,12 +75,13 @@ func (a *attempt) record(run local.Run) (*state.Record, error) {
 func (a *attempt) claimSuspects() {
 	for path, seen := range a.seen.Files {
 		id := a.files.Below(disk.Root, path)
-		if _, own := a.formers[id]; own || a.task.job != nil || !seen.First.IsRegular() && !seen.First.IsLink() || seen.Changed || !a.isSuspect(id) || a.mayBeActions(id) && !a.task.action {
+		if _, own := a.formers[id]; own || a.task.job != nil || !seen.First.IsRegular() && !seen.First.IsLink() || !a.isSuspect(id) ||
+			seen.Changed && seen.Before != a.files.Sign(id, disk.Bytes) {
 			continue
 		}
 		// The log does not date a command that writes no output.
 		undated := a.task.always && !a.task.action && seen.Opened && (len(a.makersOf(id)) == 0 || len(a.state.Leftovers[a.relative(path)].Edges) > 0)
-		if undated || a.wroteUnderNinja(a.task, id) {
+		if undated || a.wroteUnderNinja(a.task, id) && (a.task.action || !a.mayBeActions(id)) {
 			a.formers[id] = former{stat: seen.First, signature: a.files.Sign(id, disk.Bytes), unsure: true, stays: true}
 		}
 	}
