@@ -59,8 +59,8 @@ func (c *Client) Quarantined(ctx context.Context, checked string, ids []step.ID)
 		for i := range ids {
 			request.Steps = append(request.Steps, ids[i][:])
 		}
-		err = c.askRemedies(ctx, func(ctx context.Context, remedies wire.RemediesClient) error {
-			response, err = remedies.Quarantined(ctx, request)
+		err = c.inquire(ctx, func(ctx context.Context, insight wire.InsightClient) error {
+			response, err = insight.Quarantined(ctx, request)
 			return err
 		})
 		return response, err

@@ -115,12 +115,12 @@ func (r *remedies) Quarantines(_ *wire.QuarantinesRequest, stream wire.Remedies_
 	})
 }
 
-// Quarantined implements wire.RemediesServer.
-func (r *remedies) Quarantined(ctx context.Context, request *wire.QuarantinedRequest) (response *wire.QuarantinedResponse, err error) {
+// Quarantined implements wire.InsightServer.
+func (s *scheduler) Quarantined(ctx context.Context, request *wire.QuarantinedRequest) (response *wire.QuarantinedResponse, err error) {
 	if len(request.GetSteps()) > MaxRuleSteps {
 		return nil, status.Errorf(codes.InvalidArgument, "one call may ask about %d steps at most", MaxRuleSteps)
 	}
-	err = r.scheduler.lead(ctx, func(ctx context.Context, t *term) error {
+	err = s.lead(ctx, func(ctx context.Context, t *term) error {
 		if err := t.ledger.Confirm(ctx); err != nil {
 			return err
 		}

@@ -42,7 +42,6 @@ var policy = rpc.Policy{
 	wire.Scheduler_WatchLeader_FullMethodName: {trust.RoleUser, trust.RoleBuilder, trust.RoleCache},
 	wire.Overview_ServiceDesc.ServiceName:     {trust.RoleUser},
 	wire.Remedies_ServiceDesc.ServiceName:     {trust.RoleAdmin},
-	"/quarry.v1.Remedies/Quarantined":         {trust.RoleUser},
 	wire.Dispatch_ServiceDesc.ServiceName:     {trust.RoleBuilder},
 	wire.Evaluation_ServiceDesc.ServiceName:   {trust.RoleScheduler},
 	wire.Changes_ServiceDesc.ServiceName:      {trust.RoleAdmin},

@@ -21,6 +21,103 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type QuarantinedRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Steps         [][]byte               `protobuf:"bytes,1,rep,name=steps,proto3" json:"steps,omitempty"` // as many as a rule may name
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QuarantinedRequest) Reset() {
+	*x = QuarantinedRequest{}
+	mi := &file_insight_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QuarantinedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QuarantinedRequest) ProtoMessage() {}
+
+func (x *QuarantinedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_insight_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QuarantinedRequest.ProtoReflect.Descriptor instead.
+func (*QuarantinedRequest) Descriptor() ([]byte, []int) {
+	return file_insight_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *QuarantinedRequest) GetSteps() [][]byte {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
+}
+
+type QuarantinedResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It changes with every rule, and is empty if there is none.
+	Newest        string   `protobuf:"bytes,1,opt,name=newest,proto3" json:"newest,omitempty"`
+	Steps         [][]byte `protobuf:"bytes,2,rep,name=steps,proto3" json:"steps,omitempty"` // of those in the request
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QuarantinedResponse) Reset() {
+	*x = QuarantinedResponse{}
+	mi := &file_insight_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QuarantinedResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QuarantinedResponse) ProtoMessage() {}
+
+func (x *QuarantinedResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_insight_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QuarantinedResponse.ProtoReflect.Descriptor instead.
+func (*QuarantinedResponse) Descriptor() ([]byte, []int) {
+	return file_insight_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *QuarantinedResponse) GetNewest() string {
+	if x != nil {
+		return x.Newest
+	}
+	return ""
+}
+
+func (x *QuarantinedResponse) GetSteps() [][]byte {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
+}
+
 type BuildsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	User          []byte                 `protobuf:"bytes,1,opt,name=user,proto3,oneof" json:"user,omitempty"`
@@ -34,7 +131,7 @@ type BuildsRequest struct {
 
 func (x *BuildsRequest) Reset() {
 	*x = BuildsRequest{}
-	mi := &file_insight_proto_msgTypes[0]
+	mi := &file_insight_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -46,7 +143,7 @@ func (x *BuildsRequest) String() string {
 func (*BuildsRequest) ProtoMessage() {}
 
 func (x *BuildsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_insight_proto_msgTypes[0]
+	mi := &file_insight_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -59,7 +156,7 @@ func (x *BuildsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildsRequest.ProtoReflect.Descriptor instead.
 func (*BuildsRequest) Descriptor() ([]byte, []int) {
-	return file_insight_proto_rawDescGZIP(), []int{0}
+	return file_insight_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *BuildsRequest) GetUser() []byte {
@@ -107,7 +204,7 @@ type BuildsPage struct {
 
 func (x *BuildsPage) Reset() {
 	*x = BuildsPage{}
-	mi := &file_insight_proto_msgTypes[1]
+	mi := &file_insight_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -119,7 +216,7 @@ func (x *BuildsPage) String() string {
 func (*BuildsPage) ProtoMessage() {}
 
 func (x *BuildsPage) ProtoReflect() protoreflect.Message {
-	mi := &file_insight_proto_msgTypes[1]
+	mi := &file_insight_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -132,7 +229,7 @@ func (x *BuildsPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildsPage.ProtoReflect.Descriptor instead.
 func (*BuildsPage) Descriptor() ([]byte, []int) {
-	return file_insight_proto_rawDescGZIP(), []int{1}
+	return file_insight_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *BuildsPage) GetBuilds() []*BuildSummary {
@@ -165,7 +262,7 @@ type BuildSummary struct {
 
 func (x *BuildSummary) Reset() {
 	*x = BuildSummary{}
-	mi := &file_insight_proto_msgTypes[2]
+	mi := &file_insight_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -177,7 +274,7 @@ func (x *BuildSummary) String() string {
 func (*BuildSummary) ProtoMessage() {}
 
 func (x *BuildSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_insight_proto_msgTypes[2]
+	mi := &file_insight_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -190,7 +287,7 @@ func (x *BuildSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildSummary.ProtoReflect.Descriptor instead.
 func (*BuildSummary) Descriptor() ([]byte, []int) {
-	return file_insight_proto_rawDescGZIP(), []int{2}
+	return file_insight_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BuildSummary) GetId() string {
@@ -258,7 +355,7 @@ type WaitsRequest struct {
 
 func (x *WaitsRequest) Reset() {
 	*x = WaitsRequest{}
-	mi := &file_insight_proto_msgTypes[3]
+	mi := &file_insight_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -270,7 +367,7 @@ func (x *WaitsRequest) String() string {
 func (*WaitsRequest) ProtoMessage() {}
 
 func (x *WaitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_insight_proto_msgTypes[3]
+	mi := &file_insight_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -283,7 +380,7 @@ func (x *WaitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitsRequest.ProtoReflect.Descriptor instead.
 func (*WaitsRequest) Descriptor() ([]byte, []int) {
-	return file_insight_proto_rawDescGZIP(), []int{3}
+	return file_insight_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *WaitsRequest) GetBuild() string {
@@ -306,7 +403,7 @@ type BuildWaits struct {
 
 func (x *BuildWaits) Reset() {
 	*x = BuildWaits{}
-	mi := &file_insight_proto_msgTypes[4]
+	mi := &file_insight_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -318,7 +415,7 @@ func (x *BuildWaits) String() string {
 func (*BuildWaits) ProtoMessage() {}
 
 func (x *BuildWaits) ProtoReflect() protoreflect.Message {
-	mi := &file_insight_proto_msgTypes[4]
+	mi := &file_insight_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -331,7 +428,7 @@ func (x *BuildWaits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildWaits.ProtoReflect.Descriptor instead.
 func (*BuildWaits) Descriptor() ([]byte, []int) {
-	return file_insight_proto_rawDescGZIP(), []int{4}
+	return file_insight_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BuildWaits) GetBuild() *BuildSummary {
@@ -379,7 +476,7 @@ type Wait struct {
 
 func (x *Wait) Reset() {
 	*x = Wait{}
-	mi := &file_insight_proto_msgTypes[5]
+	mi := &file_insight_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -391,7 +488,7 @@ func (x *Wait) String() string {
 func (*Wait) ProtoMessage() {}
 
 func (x *Wait) ProtoReflect() protoreflect.Message {
-	mi := &file_insight_proto_msgTypes[5]
+	mi := &file_insight_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -404,7 +501,7 @@ func (x *Wait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wait.ProtoReflect.Descriptor instead.
 func (*Wait) Descriptor() ([]byte, []int) {
-	return file_insight_proto_rawDescGZIP(), []int{5}
+	return file_insight_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Wait) GetReason() string {
@@ -472,7 +569,7 @@ type TimelineRequest struct {
 
 func (x *TimelineRequest) Reset() {
 	*x = TimelineRequest{}
-	mi := &file_insight_proto_msgTypes[6]
+	mi := &file_insight_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -484,7 +581,7 @@ func (x *TimelineRequest) String() string {
 func (*TimelineRequest) ProtoMessage() {}
 
 func (x *TimelineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_insight_proto_msgTypes[6]
+	mi := &file_insight_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -497,7 +594,7 @@ func (x *TimelineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimelineRequest.ProtoReflect.Descriptor instead.
 func (*TimelineRequest) Descriptor() ([]byte, []int) {
-	return file_insight_proto_rawDescGZIP(), []int{6}
+	return file_insight_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TimelineRequest) GetBuild() string {
@@ -520,7 +617,7 @@ type BuildTimeline struct {
 
 func (x *BuildTimeline) Reset() {
 	*x = BuildTimeline{}
-	mi := &file_insight_proto_msgTypes[7]
+	mi := &file_insight_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -532,7 +629,7 @@ func (x *BuildTimeline) String() string {
 func (*BuildTimeline) ProtoMessage() {}
 
 func (x *BuildTimeline) ProtoReflect() protoreflect.Message {
-	mi := &file_insight_proto_msgTypes[7]
+	mi := &file_insight_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -545,7 +642,7 @@ func (x *BuildTimeline) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildTimeline.ProtoReflect.Descriptor instead.
 func (*BuildTimeline) Descriptor() ([]byte, []int) {
-	return file_insight_proto_rawDescGZIP(), []int{7}
+	return file_insight_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BuildTimeline) GetBuild() *BuildSummary {
@@ -603,7 +700,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_insight_proto_msgTypes[8]
+	mi := &file_insight_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -615,7 +712,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_insight_proto_msgTypes[8]
+	mi := &file_insight_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -628,7 +725,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_insight_proto_rawDescGZIP(), []int{8}
+	return file_insight_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Span) GetName() []byte {
@@ -713,7 +810,7 @@ type StoredSpans struct {
 
 func (x *StoredSpans) Reset() {
 	*x = StoredSpans{}
-	mi := &file_insight_proto_msgTypes[9]
+	mi := &file_insight_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -725,7 +822,7 @@ func (x *StoredSpans) String() string {
 func (*StoredSpans) ProtoMessage() {}
 
 func (x *StoredSpans) ProtoReflect() protoreflect.Message {
-	mi := &file_insight_proto_msgTypes[9]
+	mi := &file_insight_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -738,7 +835,7 @@ func (x *StoredSpans) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredSpans.ProtoReflect.Descriptor instead.
 func (*StoredSpans) Descriptor() ([]byte, []int) {
-	return file_insight_proto_rawDescGZIP(), []int{9}
+	return file_insight_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StoredSpans) GetSpans() []*Span {
@@ -765,7 +862,7 @@ type StepRequest struct {
 
 func (x *StepRequest) Reset() {
 	*x = StepRequest{}
-	mi := &file_insight_proto_msgTypes[10]
+	mi := &file_insight_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -777,7 +874,7 @@ func (x *StepRequest) String() string {
 func (*StepRequest) ProtoMessage() {}
 
 func (x *StepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_insight_proto_msgTypes[10]
+	mi := &file_insight_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -790,7 +887,7 @@ func (x *StepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepRequest.ProtoReflect.Descriptor instead.
 func (*StepRequest) Descriptor() ([]byte, []int) {
-	return file_insight_proto_rawDescGZIP(), []int{10}
+	return file_insight_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StepRequest) GetBuild() string {
@@ -828,7 +925,7 @@ type ResolvedStep struct {
 
 func (x *ResolvedStep) Reset() {
 	*x = ResolvedStep{}
-	mi := &file_insight_proto_msgTypes[11]
+	mi := &file_insight_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -840,7 +937,7 @@ func (x *ResolvedStep) String() string {
 func (*ResolvedStep) ProtoMessage() {}
 
 func (x *ResolvedStep) ProtoReflect() protoreflect.Message {
-	mi := &file_insight_proto_msgTypes[11]
+	mi := &file_insight_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -853,7 +950,7 @@ func (x *ResolvedStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolvedStep.ProtoReflect.Descriptor instead.
 func (*ResolvedStep) Descriptor() ([]byte, []int) {
-	return file_insight_proto_rawDescGZIP(), []int{11}
+	return file_insight_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ResolvedStep) GetBuild() *BuildSummary {
@@ -950,7 +1047,7 @@ type SearchRequest struct {
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_insight_proto_msgTypes[12]
+	mi := &file_insight_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -962,7 +1059,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_insight_proto_msgTypes[12]
+	mi := &file_insight_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -975,7 +1072,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_insight_proto_rawDescGZIP(), []int{12}
+	return file_insight_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SearchRequest) GetBuild() string {
@@ -1002,7 +1099,7 @@ type SearchResult struct {
 
 func (x *SearchResult) Reset() {
 	*x = SearchResult{}
-	mi := &file_insight_proto_msgTypes[13]
+	mi := &file_insight_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1014,7 +1111,7 @@ func (x *SearchResult) String() string {
 func (*SearchResult) ProtoMessage() {}
 
 func (x *SearchResult) ProtoReflect() protoreflect.Message {
-	mi := &file_insight_proto_msgTypes[13]
+	mi := &file_insight_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1027,7 +1124,7 @@ func (x *SearchResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResult.ProtoReflect.Descriptor instead.
 func (*SearchResult) Descriptor() ([]byte, []int) {
-	return file_insight_proto_rawDescGZIP(), []int{13}
+	return file_insight_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SearchResult) GetSteps() []*StepLine {
@@ -1054,7 +1151,7 @@ type CompareRequest struct {
 
 func (x *CompareRequest) Reset() {
 	*x = CompareRequest{}
-	mi := &file_insight_proto_msgTypes[14]
+	mi := &file_insight_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1066,7 +1163,7 @@ func (x *CompareRequest) String() string {
 func (*CompareRequest) ProtoMessage() {}
 
 func (x *CompareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_insight_proto_msgTypes[14]
+	mi := &file_insight_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1079,7 +1176,7 @@ func (x *CompareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareRequest.ProtoReflect.Descriptor instead.
 func (*CompareRequest) Descriptor() ([]byte, []int) {
-	return file_insight_proto_rawDescGZIP(), []int{14}
+	return file_insight_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CompareRequest) GetStep() *StepRequest {
@@ -1107,7 +1204,7 @@ type Comparison struct {
 
 func (x *Comparison) Reset() {
 	*x = Comparison{}
-	mi := &file_insight_proto_msgTypes[15]
+	mi := &file_insight_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1119,7 +1216,7 @@ func (x *Comparison) String() string {
 func (*Comparison) ProtoMessage() {}
 
 func (x *Comparison) ProtoReflect() protoreflect.Message {
-	mi := &file_insight_proto_msgTypes[15]
+	mi := &file_insight_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1132,7 +1229,7 @@ func (x *Comparison) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Comparison.ProtoReflect.Descriptor instead.
 func (*Comparison) Descriptor() ([]byte, []int) {
-	return file_insight_proto_rawDescGZIP(), []int{15}
+	return file_insight_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Comparison) GetStep() *ResolvedStep {
@@ -1169,7 +1266,7 @@ type LogRequest struct {
 
 func (x *LogRequest) Reset() {
 	*x = LogRequest{}
-	mi := &file_insight_proto_msgTypes[16]
+	mi := &file_insight_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1181,7 +1278,7 @@ func (x *LogRequest) String() string {
 func (*LogRequest) ProtoMessage() {}
 
 func (x *LogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_insight_proto_msgTypes[16]
+	mi := &file_insight_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1194,7 +1291,7 @@ func (x *LogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRequest.ProtoReflect.Descriptor instead.
 func (*LogRequest) Descriptor() ([]byte, []int) {
-	return file_insight_proto_rawDescGZIP(), []int{16}
+	return file_insight_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LogRequest) GetStep() *StepRequest {
@@ -1240,7 +1337,7 @@ type LogPiece struct {
 
 func (x *LogPiece) Reset() {
 	*x = LogPiece{}
-	mi := &file_insight_proto_msgTypes[17]
+	mi := &file_insight_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1252,7 +1349,7 @@ func (x *LogPiece) String() string {
 func (*LogPiece) ProtoMessage() {}
 
 func (x *LogPiece) ProtoReflect() protoreflect.Message {
-	mi := &file_insight_proto_msgTypes[17]
+	mi := &file_insight_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1265,7 +1362,7 @@ func (x *LogPiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPiece.ProtoReflect.Descriptor instead.
 func (*LogPiece) Descriptor() ([]byte, []int) {
-	return file_insight_proto_rawDescGZIP(), []int{17}
+	return file_insight_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LogPiece) GetData() []byte {
@@ -1322,7 +1419,12 @@ var File_insight_proto protoreflect.FileDescriptor
 const file_insight_proto_rawDesc = "" +
 	"\n" +
 	"\rinsight.proto\x12\tquarry.v1\x1a\fcommon.proto\x1a\x0fscheduler.proto\x1a\n" +
-	"work.proto\"\x85\x01\n" +
+	"work.proto\"*\n" +
+	"\x12QuarantinedRequest\x12\x14\n" +
+	"\x05steps\x18\x01 \x03(\fR\x05steps\"C\n" +
+	"\x13QuarantinedResponse\x12\x16\n" +
+	"\x06newest\x18\x01 \x01(\tR\x06newest\x12\x14\n" +
+	"\x05steps\x18\x02 \x03(\fR\x05steps\"\x85\x01\n" +
 	"\rBuildsRequest\x12\x17\n" +
 	"\x04user\x18\x01 \x01(\fH\x00R\x04user\x88\x01\x01\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x14\n" +
@@ -1429,7 +1531,7 @@ const file_insight_proto_rawDesc = "" +
 	"\aattempt\x18\x04 \x01(\tR\aattempt\x12\x18\n" +
 	"\abuilder\x18\x05 \x01(\tR\abuilder\x12\x14\n" +
 	"\x05waits\x18\x06 \x01(\bR\x05waits\x12\x18\n" +
-	"\aearlier\x18\a \x01(\bR\aearlier2\xaa\x03\n" +
+	"\aearlier\x18\a \x01(\bR\aearlier2\xf8\x03\n" +
 	"\aInsight\x129\n" +
 	"\x06Builds\x12\x18.quarry.v1.BuildsRequest\x1a\x15.quarry.v1.BuildsPage\x127\n" +
 	"\x05Waits\x12\x17.quarry.v1.WaitsRequest\x1a\x15.quarry.v1.BuildWaits\x12@\n" +
@@ -1437,7 +1539,8 @@ const file_insight_proto_rawDesc = "" +
 	"\aResolve\x12\x16.quarry.v1.StepRequest\x1a\x17.quarry.v1.ResolvedStep\x12;\n" +
 	"\x06Search\x12\x18.quarry.v1.SearchRequest\x1a\x17.quarry.v1.SearchResult\x12;\n" +
 	"\aCompare\x12\x19.quarry.v1.CompareRequest\x1a\x15.quarry.v1.Comparison\x123\n" +
-	"\x03Log\x12\x15.quarry.v1.LogRequest\x1a\x13.quarry.v1.LogPiece0\x01B,Z*github.com/quarrylabs/quarry/internal/wireb\x06proto3"
+	"\x03Log\x12\x15.quarry.v1.LogRequest\x1a\x13.quarry.v1.LogPiece0\x01\x12L\n" +
+	"\vQuarantined\x12\x1d.quarry.v1.QuarantinedRequest\x1a\x1e.quarry.v1.QuarantinedResponseB,Z*github.com/quarrylabs/quarry/internal/wireb\x06proto3"
 
 var (
 	file_insight_proto_rawDescOnce sync.Once
@@ -1451,70 +1554,74 @@ func file_insight_proto_rawDescGZIP() []byte {
 	return file_insight_proto_rawDescData
 }
 
-var file_insight_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_insight_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_insight_proto_goTypes = []any{
-	(*BuildsRequest)(nil),   // 0: quarry.v1.BuildsRequest
-	(*BuildsPage)(nil),      // 1: quarry.v1.BuildsPage
-	(*BuildSummary)(nil),    // 2: quarry.v1.BuildSummary
-	(*WaitsRequest)(nil),    // 3: quarry.v1.WaitsRequest
-	(*BuildWaits)(nil),      // 4: quarry.v1.BuildWaits
-	(*Wait)(nil),            // 5: quarry.v1.Wait
-	(*TimelineRequest)(nil), // 6: quarry.v1.TimelineRequest
-	(*BuildTimeline)(nil),   // 7: quarry.v1.BuildTimeline
-	(*Span)(nil),            // 8: quarry.v1.Span
-	(*StoredSpans)(nil),     // 9: quarry.v1.StoredSpans
-	(*StepRequest)(nil),     // 10: quarry.v1.StepRequest
-	(*ResolvedStep)(nil),    // 11: quarry.v1.ResolvedStep
-	(*SearchRequest)(nil),   // 12: quarry.v1.SearchRequest
-	(*SearchResult)(nil),    // 13: quarry.v1.SearchResult
-	(*CompareRequest)(nil),  // 14: quarry.v1.CompareRequest
-	(*Comparison)(nil),      // 15: quarry.v1.Comparison
-	(*LogRequest)(nil),      // 16: quarry.v1.LogRequest
-	(*LogPiece)(nil),        // 17: quarry.v1.LogPiece
-	(*BuildRequest)(nil),    // 18: quarry.v1.BuildRequest
-	(*Progress)(nil),        // 19: quarry.v1.Progress
-	(*Timing)(nil),          // 20: quarry.v1.Timing
-	(*NamedNode)(nil),       // 21: quarry.v1.NamedNode
-	(*TraceEntry)(nil),      // 22: quarry.v1.TraceEntry
-	(*Failure)(nil),         // 23: quarry.v1.Failure
-	(*StepLine)(nil),        // 24: quarry.v1.StepLine
+	(*QuarantinedRequest)(nil),  // 0: quarry.v1.QuarantinedRequest
+	(*QuarantinedResponse)(nil), // 1: quarry.v1.QuarantinedResponse
+	(*BuildsRequest)(nil),       // 2: quarry.v1.BuildsRequest
+	(*BuildsPage)(nil),          // 3: quarry.v1.BuildsPage
+	(*BuildSummary)(nil),        // 4: quarry.v1.BuildSummary
+	(*WaitsRequest)(nil),        // 5: quarry.v1.WaitsRequest
+	(*BuildWaits)(nil),          // 6: quarry.v1.BuildWaits
+	(*Wait)(nil),                // 7: quarry.v1.Wait
+	(*TimelineRequest)(nil),     // 8: quarry.v1.TimelineRequest
+	(*BuildTimeline)(nil),       // 9: quarry.v1.BuildTimeline
+	(*Span)(nil),                // 10: quarry.v1.Span
+	(*StoredSpans)(nil),         // 11: quarry.v1.StoredSpans
+	(*StepRequest)(nil),         // 12: quarry.v1.StepRequest
+	(*ResolvedStep)(nil),        // 13: quarry.v1.ResolvedStep
+	(*SearchRequest)(nil),       // 14: quarry.v1.SearchRequest
+	(*SearchResult)(nil),        // 15: quarry.v1.SearchResult
+	(*CompareRequest)(nil),      // 16: quarry.v1.CompareRequest
+	(*Comparison)(nil),          // 17: quarry.v1.Comparison
+	(*LogRequest)(nil),          // 18: quarry.v1.LogRequest
+	(*LogPiece)(nil),            // 19: quarry.v1.LogPiece
+	(*BuildRequest)(nil),        // 20: quarry.v1.BuildRequest
+	(*Progress)(nil),            // 21: quarry.v1.Progress
+	(*Timing)(nil),              // 22: quarry.v1.Timing
+	(*NamedNode)(nil),           // 23: quarry.v1.NamedNode
+	(*TraceEntry)(nil),          // 24: quarry.v1.TraceEntry
+	(*Failure)(nil),             // 25: quarry.v1.Failure
+	(*StepLine)(nil),            // 26: quarry.v1.StepLine
 }
 var file_insight_proto_depIdxs = []int32{
-	2,  // 0: quarry.v1.BuildsPage.builds:type_name -> quarry.v1.BuildSummary
-	18, // 1: quarry.v1.BuildSummary.request:type_name -> quarry.v1.BuildRequest
-	19, // 2: quarry.v1.BuildSummary.progress:type_name -> quarry.v1.Progress
-	2,  // 3: quarry.v1.BuildWaits.build:type_name -> quarry.v1.BuildSummary
-	5,  // 4: quarry.v1.BuildWaits.waits:type_name -> quarry.v1.Wait
-	2,  // 5: quarry.v1.BuildTimeline.build:type_name -> quarry.v1.BuildSummary
-	8,  // 6: quarry.v1.BuildTimeline.spans:type_name -> quarry.v1.Span
-	20, // 7: quarry.v1.Span.timing:type_name -> quarry.v1.Timing
-	8,  // 8: quarry.v1.StoredSpans.spans:type_name -> quarry.v1.Span
-	2,  // 9: quarry.v1.ResolvedStep.build:type_name -> quarry.v1.BuildSummary
-	21, // 10: quarry.v1.ResolvedStep.inputs:type_name -> quarry.v1.NamedNode
-	22, // 11: quarry.v1.ResolvedStep.entry:type_name -> quarry.v1.TraceEntry
-	23, // 12: quarry.v1.ResolvedStep.failure:type_name -> quarry.v1.Failure
-	8,  // 13: quarry.v1.ResolvedStep.rerun:type_name -> quarry.v1.Span
-	24, // 14: quarry.v1.SearchResult.steps:type_name -> quarry.v1.StepLine
-	10, // 15: quarry.v1.CompareRequest.step:type_name -> quarry.v1.StepRequest
-	11, // 16: quarry.v1.Comparison.step:type_name -> quarry.v1.ResolvedStep
-	11, // 17: quarry.v1.Comparison.earlier:type_name -> quarry.v1.ResolvedStep
-	10, // 18: quarry.v1.LogRequest.step:type_name -> quarry.v1.StepRequest
-	0,  // 19: quarry.v1.Insight.Builds:input_type -> quarry.v1.BuildsRequest
-	3,  // 20: quarry.v1.Insight.Waits:input_type -> quarry.v1.WaitsRequest
-	6,  // 21: quarry.v1.Insight.Timeline:input_type -> quarry.v1.TimelineRequest
-	10, // 22: quarry.v1.Insight.Resolve:input_type -> quarry.v1.StepRequest
-	12, // 23: quarry.v1.Insight.Search:input_type -> quarry.v1.SearchRequest
-	14, // 24: quarry.v1.Insight.Compare:input_type -> quarry.v1.CompareRequest
-	16, // 25: quarry.v1.Insight.Log:input_type -> quarry.v1.LogRequest
-	1,  // 26: quarry.v1.Insight.Builds:output_type -> quarry.v1.BuildsPage
-	4,  // 27: quarry.v1.Insight.Waits:output_type -> quarry.v1.BuildWaits
-	7,  // 28: quarry.v1.Insight.Timeline:output_type -> quarry.v1.BuildTimeline
-	11, // 29: quarry.v1.Insight.Resolve:output_type -> quarry.v1.ResolvedStep
-	13, // 30: quarry.v1.Insight.Search:output_type -> quarry.v1.SearchResult
-	15, // 31: quarry.v1.Insight.Compare:output_type -> quarry.v1.Comparison
-	17, // 32: quarry.v1.Insight.Log:output_type -> quarry.v1.LogPiece
-	26, // [26:33] is the sub-list for method output_type
-	19, // [19:26] is the sub-list for method input_type
+	4,  // 0: quarry.v1.BuildsPage.builds:type_name -> quarry.v1.BuildSummary
+	20, // 1: quarry.v1.BuildSummary.request:type_name -> quarry.v1.BuildRequest
+	21, // 2: quarry.v1.BuildSummary.progress:type_name -> quarry.v1.Progress
+	4,  // 3: quarry.v1.BuildWaits.build:type_name -> quarry.v1.BuildSummary
+	7,  // 4: quarry.v1.BuildWaits.waits:type_name -> quarry.v1.Wait
+	4,  // 5: quarry.v1.BuildTimeline.build:type_name -> quarry.v1.BuildSummary
+	10, // 6: quarry.v1.BuildTimeline.spans:type_name -> quarry.v1.Span
+	22, // 7: quarry.v1.Span.timing:type_name -> quarry.v1.Timing
+	10, // 8: quarry.v1.StoredSpans.spans:type_name -> quarry.v1.Span
+	4,  // 9: quarry.v1.ResolvedStep.build:type_name -> quarry.v1.BuildSummary
+	23, // 10: quarry.v1.ResolvedStep.inputs:type_name -> quarry.v1.NamedNode
+	24, // 11: quarry.v1.ResolvedStep.entry:type_name -> quarry.v1.TraceEntry
+	25, // 12: quarry.v1.ResolvedStep.failure:type_name -> quarry.v1.Failure
+	10, // 13: quarry.v1.ResolvedStep.rerun:type_name -> quarry.v1.Span
+	26, // 14: quarry.v1.SearchResult.steps:type_name -> quarry.v1.StepLine
+	12, // 15: quarry.v1.CompareRequest.step:type_name -> quarry.v1.StepRequest
+	13, // 16: quarry.v1.Comparison.step:type_name -> quarry.v1.ResolvedStep
+	13, // 17: quarry.v1.Comparison.earlier:type_name -> quarry.v1.ResolvedStep
+	12, // 18: quarry.v1.LogRequest.step:type_name -> quarry.v1.StepRequest
+	2,  // 19: quarry.v1.Insight.Builds:input_type -> quarry.v1.BuildsRequest
+	5,  // 20: quarry.v1.Insight.Waits:input_type -> quarry.v1.WaitsRequest
+	8,  // 21: quarry.v1.Insight.Timeline:input_type -> quarry.v1.TimelineRequest
+	12, // 22: quarry.v1.Insight.Resolve:input_type -> quarry.v1.StepRequest
+	14, // 23: quarry.v1.Insight.Search:input_type -> quarry.v1.SearchRequest
+	16, // 24: quarry.v1.Insight.Compare:input_type -> quarry.v1.CompareRequest
+	18, // 25: quarry.v1.Insight.Log:input_type -> quarry.v1.LogRequest
+	0,  // 26: quarry.v1.Insight.Quarantined:input_type -> quarry.v1.QuarantinedRequest
+	3,  // 27: quarry.v1.Insight.Builds:output_type -> quarry.v1.BuildsPage
+	6,  // 28: quarry.v1.Insight.Waits:output_type -> quarry.v1.BuildWaits
+	9,  // 29: quarry.v1.Insight.Timeline:output_type -> quarry.v1.BuildTimeline
+	13, // 30: quarry.v1.Insight.Resolve:output_type -> quarry.v1.ResolvedStep
+	15, // 31: quarry.v1.Insight.Search:output_type -> quarry.v1.SearchResult
+	17, // 32: quarry.v1.Insight.Compare:output_type -> quarry.v1.Comparison
+	19, // 33: quarry.v1.Insight.Log:output_type -> quarry.v1.LogPiece
+	1,  // 34: quarry.v1.Insight.Quarantined:output_type -> quarry.v1.QuarantinedResponse
+	27, // [27:35] is the sub-list for method output_type
+	19, // [19:27] is the sub-list for method input_type
 	19, // [19:19] is the sub-list for extension type_name
 	19, // [19:19] is the sub-list for extension extendee
 	0,  // [0:19] is the sub-list for field type_name
@@ -1528,14 +1635,14 @@ func file_insight_proto_init() {
 	file_common_proto_init()
 	file_scheduler_proto_init()
 	file_work_proto_init()
-	file_insight_proto_msgTypes[0].OneofWrappers = []any{}
+	file_insight_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_insight_proto_rawDesc), len(file_insight_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

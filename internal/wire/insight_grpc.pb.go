@@ -19,13 +19,14 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Insight_Builds_FullMethodName   = "/quarry.v1.Insight/Builds"
-	Insight_Waits_FullMethodName    = "/quarry.v1.Insight/Waits"
-	Insight_Timeline_FullMethodName = "/quarry.v1.Insight/Timeline"
-	Insight_Resolve_FullMethodName  = "/quarry.v1.Insight/Resolve"
-	Insight_Search_FullMethodName   = "/quarry.v1.Insight/Search"
-	Insight_Compare_FullMethodName  = "/quarry.v1.Insight/Compare"
-	Insight_Log_FullMethodName      = "/quarry.v1.Insight/Log"
+	Insight_Builds_FullMethodName      = "/quarry.v1.Insight/Builds"
+	Insight_Waits_FullMethodName       = "/quarry.v1.Insight/Waits"
+	Insight_Timeline_FullMethodName    = "/quarry.v1.Insight/Timeline"
+	Insight_Resolve_FullMethodName     = "/quarry.v1.Insight/Resolve"
+	Insight_Search_FullMethodName      = "/quarry.v1.Insight/Search"
+	Insight_Compare_FullMethodName     = "/quarry.v1.Insight/Compare"
+	Insight_Log_FullMethodName         = "/quarry.v1.Insight/Log"
+	Insight_Quarantined_FullMethodName = "/quarry.v1.Insight/Quarantined"
 )
 
 // InsightClient is the client API for Insight service.
@@ -49,6 +50,8 @@ type InsightClient interface {
 	Compare(ctx context.Context, in *CompareRequest, opts ...grpc.CallOption) (*Comparison, error)
 	// What a step has printed, with a workspace's own paths.
 	Log(ctx context.Context, in *LogRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[LogPiece], error)
+	// Which of some entries are in quarantine.
+	Quarantined(ctx context.Context, in *QuarantinedRequest, opts ...grpc.CallOption) (*QuarantinedResponse, error)
 }
 
 type insightClient struct {
@@ -138,6 +141,16 @@ func (c *insightClient) Log(ctx context.Context, in *LogRequest, opts ...grpc.Ca
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Insight_LogClient = grpc.ServerStreamingClient[LogPiece]
 
+func (c *insightClient) Quarantined(ctx context.Context, in *QuarantinedRequest, opts ...grpc.CallOption) (*QuarantinedResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(QuarantinedResponse)
+	err := c.cc.Invoke(ctx, Insight_Quarantined_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // InsightServer is the server API for Insight service.
 // All implementations must embed UnimplementedInsightServer
 // for forward compatibility.
@@ -159,6 +172,8 @@ type InsightServer interface {
 	Compare(context.Context, *CompareRequest) (*Comparison, error)
 	// What a step has printed, with a workspace's own paths.
 	Log(*LogRequest, grpc.ServerStreamingServer[LogPiece]) error
+	// Which of some entries are in quarantine.
+	Quarantined(context.Context, *QuarantinedRequest) (*QuarantinedResponse, error)
 	mustEmbedUnimplementedInsightServer()
 }
 
@@ -189,6 +204,9 @@ func (UnimplementedInsightServer) Compare(context.Context, *CompareRequest) (*Co
 }
 func (UnimplementedInsightServer) Log(*LogRequest, grpc.ServerStreamingServer[LogPiece]) error {
 	return status.Error(codes.Unimplemented, "method Log not implemented")
+}
+func (UnimplementedInsightServer) Quarantined(context.Context, *QuarantinedRequest) (*QuarantinedResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Quarantined not implemented")
 }
 func (UnimplementedInsightServer) mustEmbedUnimplementedInsightServer() {}
 func (UnimplementedInsightServer) testEmbeddedByValue()                 {}
@@ -330,6 +348,24 @@ func _Insight_Log_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Insight_LogServer = grpc.ServerStreamingServer[LogPiece]
 
+func _Insight_Quarantined_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(QuarantinedRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(InsightServer).Quarantined(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Insight_Quarantined_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(InsightServer).Quarantined(ctx, req.(*QuarantinedRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Insight_ServiceDesc is the grpc.ServiceDesc for Insight service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -360,6 +396,10 @@ var Insight_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Compare",
 			Handler:    _Insight_Compare_Handler,
+		},
+		{
+			MethodName: "Quarantined",
+			Handler:    _Insight_Quarantined_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

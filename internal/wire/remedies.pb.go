@@ -274,103 +274,6 @@ func (*QuarantinesRequest) Descriptor() ([]byte, []int) {
 	return file_remedies_proto_rawDescGZIP(), []int{3}
 }
 
-type QuarantinedRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Steps         [][]byte               `protobuf:"bytes,1,rep,name=steps,proto3" json:"steps,omitempty"` // as many as a rule may name
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *QuarantinedRequest) Reset() {
-	*x = QuarantinedRequest{}
-	mi := &file_remedies_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *QuarantinedRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*QuarantinedRequest) ProtoMessage() {}
-
-func (x *QuarantinedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remedies_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use QuarantinedRequest.ProtoReflect.Descriptor instead.
-func (*QuarantinedRequest) Descriptor() ([]byte, []int) {
-	return file_remedies_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *QuarantinedRequest) GetSteps() [][]byte {
-	if x != nil {
-		return x.Steps
-	}
-	return nil
-}
-
-type QuarantinedResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// It changes with every rule, and is empty if there is none.
-	Newest        string   `protobuf:"bytes,1,opt,name=newest,proto3" json:"newest,omitempty"`
-	Steps         [][]byte `protobuf:"bytes,2,rep,name=steps,proto3" json:"steps,omitempty"` // of those in the request
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *QuarantinedResponse) Reset() {
-	*x = QuarantinedResponse{}
-	mi := &file_remedies_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *QuarantinedResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*QuarantinedResponse) ProtoMessage() {}
-
-func (x *QuarantinedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_remedies_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use QuarantinedResponse.ProtoReflect.Descriptor instead.
-func (*QuarantinedResponse) Descriptor() ([]byte, []int) {
-	return file_remedies_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *QuarantinedResponse) GetNewest() string {
-	if x != nil {
-		return x.Newest
-	}
-	return ""
-}
-
-func (x *QuarantinedResponse) GetSteps() [][]byte {
-	if x != nil {
-		return x.Steps
-	}
-	return nil
-}
-
 type BackupRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -379,7 +282,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_remedies_proto_msgTypes[6]
+	mi := &file_remedies_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -391,7 +294,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remedies_proto_msgTypes[6]
+	mi := &file_remedies_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -404,7 +307,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_remedies_proto_rawDescGZIP(), []int{6}
+	return file_remedies_proto_rawDescGZIP(), []int{4}
 }
 
 type BackupPiece struct {
@@ -416,7 +319,7 @@ type BackupPiece struct {
 
 func (x *BackupPiece) Reset() {
 	*x = BackupPiece{}
-	mi := &file_remedies_proto_msgTypes[7]
+	mi := &file_remedies_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -428,7 +331,7 @@ func (x *BackupPiece) String() string {
 func (*BackupPiece) ProtoMessage() {}
 
 func (x *BackupPiece) ProtoReflect() protoreflect.Message {
-	mi := &file_remedies_proto_msgTypes[7]
+	mi := &file_remedies_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -441,7 +344,7 @@ func (x *BackupPiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPiece.ProtoReflect.Descriptor instead.
 func (*BackupPiece) Descriptor() ([]byte, []int) {
-	return file_remedies_proto_rawDescGZIP(), []int{7}
+	return file_remedies_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *BackupPiece) GetData() []byte {
@@ -474,20 +377,14 @@ const file_remedies_proto_rawDesc = "" +
 	"\x10QuarantineReport\x12-\n" +
 	"\x04rule\x18\x01 \x01(\v2\x19.quarry.v1.QuarantineRuleR\x04rule\x12\x18\n" +
 	"\aentries\x18\x02 \x01(\x03R\aentries\"\x14\n" +
-	"\x12QuarantinesRequest\"*\n" +
-	"\x12QuarantinedRequest\x12\x14\n" +
-	"\x05steps\x18\x01 \x03(\fR\x05steps\"C\n" +
-	"\x13QuarantinedResponse\x12\x16\n" +
-	"\x06newest\x18\x01 \x01(\tR\x06newest\x12\x14\n" +
-	"\x05steps\x18\x02 \x03(\fR\x05steps\"\x0f\n" +
+	"\x12QuarantinesRequest\"\x0f\n" +
 	"\rBackupRequest\"!\n" +
 	"\vBackupPiece\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data2\xac\x02\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data2\xde\x01\n" +
 	"\bRemedies\x12G\n" +
 	"\n" +
 	"Quarantine\x12\x1c.quarry.v1.QuarantineRequest\x1a\x1b.quarry.v1.QuarantineReport\x12K\n" +
-	"\vQuarantines\x12\x1d.quarry.v1.QuarantinesRequest\x1a\x1b.quarry.v1.QuarantineReport0\x01\x12L\n" +
-	"\vQuarantined\x12\x1d.quarry.v1.QuarantinedRequest\x1a\x1e.quarry.v1.QuarantinedResponse\x12<\n" +
+	"\vQuarantines\x12\x1d.quarry.v1.QuarantinesRequest\x1a\x1b.quarry.v1.QuarantineReport0\x01\x12<\n" +
 	"\x06Backup\x12\x18.quarry.v1.BackupRequest\x1a\x16.quarry.v1.BackupPiece0\x01B,Z*github.com/quarrylabs/quarry/internal/wireb\x06proto3"
 
 var (
@@ -502,30 +399,26 @@ func file_remedies_proto_rawDescGZIP() []byte {
 	return file_remedies_proto_rawDescData
 }
 
-var file_remedies_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_remedies_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_remedies_proto_goTypes = []any{
-	(*QuarantineRule)(nil),      // 0: quarry.v1.QuarantineRule
-	(*QuarantineRequest)(nil),   // 1: quarry.v1.QuarantineRequest
-	(*QuarantineReport)(nil),    // 2: quarry.v1.QuarantineReport
-	(*QuarantinesRequest)(nil),  // 3: quarry.v1.QuarantinesRequest
-	(*QuarantinedRequest)(nil),  // 4: quarry.v1.QuarantinedRequest
-	(*QuarantinedResponse)(nil), // 5: quarry.v1.QuarantinedResponse
-	(*BackupRequest)(nil),       // 6: quarry.v1.BackupRequest
-	(*BackupPiece)(nil),         // 7: quarry.v1.BackupPiece
+	(*QuarantineRule)(nil),     // 0: quarry.v1.QuarantineRule
+	(*QuarantineRequest)(nil),  // 1: quarry.v1.QuarantineRequest
+	(*QuarantineReport)(nil),   // 2: quarry.v1.QuarantineReport
+	(*QuarantinesRequest)(nil), // 3: quarry.v1.QuarantinesRequest
+	(*BackupRequest)(nil),      // 4: quarry.v1.BackupRequest
+	(*BackupPiece)(nil),        // 5: quarry.v1.BackupPiece
 }
 var file_remedies_proto_depIdxs = []int32{
 	0, // 0: quarry.v1.QuarantineRequest.rule:type_name -> quarry.v1.QuarantineRule
 	0, // 1: quarry.v1.QuarantineReport.rule:type_name -> quarry.v1.QuarantineRule
 	1, // 2: quarry.v1.Remedies.Quarantine:input_type -> quarry.v1.QuarantineRequest
 	3, // 3: quarry.v1.Remedies.Quarantines:input_type -> quarry.v1.QuarantinesRequest
-	4, // 4: quarry.v1.Remedies.Quarantined:input_type -> quarry.v1.QuarantinedRequest
-	6, // 5: quarry.v1.Remedies.Backup:input_type -> quarry.v1.BackupRequest
-	2, // 6: quarry.v1.Remedies.Quarantine:output_type -> quarry.v1.QuarantineReport
-	2, // 7: quarry.v1.Remedies.Quarantines:output_type -> quarry.v1.QuarantineReport
-	5, // 8: quarry.v1.Remedies.Quarantined:output_type -> quarry.v1.QuarantinedResponse
-	7, // 9: quarry.v1.Remedies.Backup:output_type -> quarry.v1.BackupPiece
-	6, // [6:10] is the sub-list for method output_type
-	2, // [2:6] is the sub-list for method input_type
+	4, // 4: quarry.v1.Remedies.Backup:input_type -> quarry.v1.BackupRequest
+	2, // 5: quarry.v1.Remedies.Quarantine:output_type -> quarry.v1.QuarantineReport
+	2, // 6: quarry.v1.Remedies.Quarantines:output_type -> quarry.v1.QuarantineReport
+	5, // 7: quarry.v1.Remedies.Backup:output_type -> quarry.v1.BackupPiece
+	5, // [5:8] is the sub-list for method output_type
+	2, // [2:5] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name
 	2, // [2:2] is the sub-list for extension extendee
 	0, // [0:2] is the sub-list for field type_name
@@ -543,7 +436,7 @@ func file_remedies_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_remedies_proto_rawDesc), len(file_remedies_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -21,7 +21,6 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Remedies_Quarantine_FullMethodName  = "/quarry.v1.Remedies/Quarantine"
 	Remedies_Quarantines_FullMethodName = "/quarry.v1.Remedies/Quarantines"
-	Remedies_Quarantined_FullMethodName = "/quarry.v1.Remedies/Quarantined"
 	Remedies_Backup_FullMethodName      = "/quarry.v1.Remedies/Backup"
 )
 
@@ -35,8 +34,6 @@ type RemediesClient interface {
 	Quarantine(ctx context.Context, in *QuarantineRequest, opts ...grpc.CallOption) (*QuarantineReport, error)
 	// Oldest first.
 	Quarantines(ctx context.Context, in *QuarantinesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[QuarantineReport], error)
-	// Which of some entries are in quarantine. Users may call this one.
-	Quarantined(ctx context.Context, in *QuarantinedRequest, opts ...grpc.CallOption) (*QuarantinedResponse, error)
 	// The pieces, joined, are a backup file.
 	Backup(ctx context.Context, in *BackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BackupPiece], error)
 }
@@ -78,16 +75,6 @@ func (c *remediesClient) Quarantines(ctx context.Context, in *QuarantinesRequest
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Remedies_QuarantinesClient = grpc.ServerStreamingClient[QuarantineReport]
 
-func (c *remediesClient) Quarantined(ctx context.Context, in *QuarantinedRequest, opts ...grpc.CallOption) (*QuarantinedResponse, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(QuarantinedResponse)
-	err := c.cc.Invoke(ctx, Remedies_Quarantined_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
 func (c *remediesClient) Backup(ctx context.Context, in *BackupRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BackupPiece], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Remedies_ServiceDesc.Streams[1], Remedies_Backup_FullMethodName, cOpts...)
@@ -117,8 +104,6 @@ type RemediesServer interface {
 	Quarantine(context.Context, *QuarantineRequest) (*QuarantineReport, error)
 	// Oldest first.
 	Quarantines(*QuarantinesRequest, grpc.ServerStreamingServer[QuarantineReport]) error
-	// Which of some entries are in quarantine. Users may call this one.
-	Quarantined(context.Context, *QuarantinedRequest) (*QuarantinedResponse, error)
 	// The pieces, joined, are a backup file.
 	Backup(*BackupRequest, grpc.ServerStreamingServer[BackupPiece]) error
 	mustEmbedUnimplementedRemediesServer()
@@ -136,9 +121,6 @@ func (UnimplementedRemediesServer) Quarantine(context.Context, *QuarantineReques
 }
 func (UnimplementedRemediesServer) Quarantines(*QuarantinesRequest, grpc.ServerStreamingServer[QuarantineReport]) error {
 	return status.Error(codes.Unimplemented, "method Quarantines not implemented")
-}
-func (UnimplementedRemediesServer) Quarantined(context.Context, *QuarantinedRequest) (*QuarantinedResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method Quarantined not implemented")
 }
 func (UnimplementedRemediesServer) Backup(*BackupRequest, grpc.ServerStreamingServer[BackupPiece]) error {
 	return status.Error(codes.Unimplemented, "method Backup not implemented")
@@ -193,24 +175,6 @@ func _Remedies_Quarantines_Handler(srv interface{}, stream grpc.ServerStream) er
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Remedies_QuarantinesServer = grpc.ServerStreamingServer[QuarantineReport]
 
-func _Remedies_Quarantined_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(QuarantinedRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(RemediesServer).Quarantined(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Remedies_Quarantined_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(RemediesServer).Quarantined(ctx, req.(*QuarantinedRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
 func _Remedies_Backup_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(BackupRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -232,10 +196,6 @@ var Remedies_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Quarantine",
 			Handler:    _Remedies_Quarantine_Handler,
-		},
-		{
-			MethodName: "Quarantined",
-			Handler:    _Remedies_Quarantined_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{
