@@ -14,7 +14,7 @@ A link that drops only the builder's large packets also acknowledges the probes.
 **A wrong guess.** That leases which the builder had not confirmed could move after 4 s. It can start a process before its word leaves, or on waking, before it reads the abort.
 Under starvation, that rule aborted eight leases that the builder did have. No double run was traced to it: those that were traced came of a program that listed the builder's scratch directory.
 
-**Tests.** `TestABuilderWhoseMachineAnswersKeepsTheStepsThatItHas` and `TestAStarvedBuilderThatBlamesItsLinkKeepsItsSteps`. The probes and the reset have no test in the project.
+**Tests.** `TestABuilderWhoseMachineAnswersKeepsTheStepsThatItHas` and `TestAStarvedBuilderThatBlamesItsLinkKeepsItsSteps`. `TestProbesTellAStoppedProcessFromALinkThatDropsPackets` and `TestAConnectionThatDropsLargePacketsIsReset` use real sockets.
 
 **Cost.** A stopped builder holds its steps for 40 s in place of 4, and so does one that is killed after 6 s of that, or cut off behind a proxy that acknowledges for it.
 That includes the steps that it was sent after it stopped.

@@ -1,9 +1,12 @@
 package dispatcher_test
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
@@ -82,4 +85,18 @@ func TestExpiredAuditsEndAndCanBeOfferedAgain(t *testing.T) {
 	f.succeed(b)
 	f.pass(time.Second)
 	f.wantStarted("a", "b", "a")
+}
+
+func TestWaitingAuditsHaveATotal(t *testing.T) {
+	f := newFarm(t)
+	b := f.addBuilder("maker", 1)
+	inputs := slices.Repeat([]content.Mount{{Path: "link", Node: content.Link(strings.Repeat("x", 4000))}}, 12_000) // two fit
+	for _, want := range wants("a", "b", "c") {
+		want.Rerun, want.Inputs = true, inputs
+		f.Audit([]step.Audit{{Task: want.Task, Builder: "maker"}}, auditsExpire)
+	}
+	for f.pass(2 * time.Second); len(b.running) > 0; f.pass(2 * time.Second) {
+		f.succeed(b)
+	}
+	f.wantStarted("a", "b")
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/evaluator"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
@@ -52,5 +53,33 @@ func TestAStepWithTooManyLinkTargetsFails(t *testing.T) {
 	_, e := h.wantLinks("a", 1, MaxTaskBytes/4000+1)
 	if answers := e.news.Answers; len(h.wanted()) > 0 || len(answers) != 1 || answers[0].Failure.Name != step.LimitExceeded {
 		t.Errorf("it was sent to the leader, or answered with %v", answers)
+	}
+}
+
+func TestABuildsHintsAndAuditsHaveATotal(t *testing.T) {
+	const offered, stepBytes = 100, 250 * 4000
+	h := newHost(t)
+	h.begin("a", 0)
+	e, room := h.started[0], int(h.config.BuildsBytes/extrasDivisor)
+	task := &step.Task{Inputs: slices.Repeat([]content.Mount{{Path: "link", Node: content.Link(strings.Repeat("x", 4000))}}, 250)}
+	sent := map[string]int{}
+	take := func() {
+		for report := h.Next(h.stream); report != nil; report = h.Next(h.stream) {
+			for _, update := range report.Updates {
+				sent["hints"] += len(update.Upcoming) * stepBytes
+				sent["audits"] += len(update.Audits) * stepBytes
+			}
+		}
+	}
+	for range offered {
+		(&world{e: e}).Expect([]step.Upcoming{{Inputs: task.Inputs}})
+		take()
+	}
+	e.Finish(evaluator.Result{Audits: slices.Repeat([]step.Audit{{Task: task}}, offered)}, nil)
+	take()
+	for _, what := range []string{"hints", "audits"} {
+		if sent[what] > room || sent[what] < room/2 {
+			t.Errorf("the leader got %d bytes of %s, with room for %d", sent[what], what, room)
+		}
 	}
 }
