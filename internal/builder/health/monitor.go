@@ -39,8 +39,8 @@ const (
 	minFileBytes = 16 << 10
 
 	// A builder that has given steps back has nothing left to be slow at. So it stays
-	// impaired for a time, which doubles while that recurs.
-	firstProbationTicks, maxProbationTicks = 40, 1200
+	// impaired for a time, which doubles while that recurs within relapseTicks.
+	firstProbationTicks, maxProbationTicks, relapseTicks = 40, 320, 1200
 )
 
 // An Operation is something that a builder waits for.
@@ -135,7 +135,7 @@ func (m *Monitor) GaveBack() {
 	defer m.mu.Unlock()
 	switch p := &m.probation; {
 	case m.tick < p.end:
-	case p.length == 0 || m.tick > p.end+maxProbationTicks:
+	case p.length == 0 || m.tick > p.end+relapseTicks:
 		p.length, p.end = firstProbationTicks, m.tick+firstProbationTicks
 	default:
 		p.length = min(2*p.length, maxProbationTicks)

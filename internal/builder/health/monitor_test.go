@@ -67,6 +67,18 @@ func TestProbationDoublesAndEnds(t *testing.T) {
 	}
 }
 
+func TestABuilderThatWasOftenSlowIsSoonWellAgain(t *testing.T) {
+	var m Monitor
+	for range 10 {
+		m.GaveBack()
+		for waited := TickInterval; m.Tick(0).Impairment != ""; waited += TickInterval {
+			if waited > 90*time.Second {
+				t.Fatal("it is still impaired")
+			}
+		}
+	}
+}
+
 func TestBusyDiskCostsNoStartedStep(t *testing.T) {
 	var m Monitor
 	m.Begin(DiskTest)
