@@ -73,6 +73,7 @@ func (d *Dispatcher) isShyOf(t *task, b *builder) bool {
 
 // neverArrived says nothing about a step. But if no lease gets through, the step has no builder.
 func (d *Dispatcher) neverArrived(t *task, a *attempt) {
+	d.Fleet.DoubtLink(a.builder)
 	u := &t.unreached
 	u.count, u.time = u.count+1, u.time+d.now-a.started
 	if d.countsAgainst(t, a.builder) && u.count >= MaxLosses && u.time > NoBuilderAfter && len(t.attempts) == 0 {

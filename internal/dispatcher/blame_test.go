@@ -22,11 +22,8 @@ var waysToSpoil = map[step.FailureName]func(*farm, *builder){
 	},
 	step.CacheUnavailable: func(f *farm, b *builder) { f.send(b, fault(f.take(b), wire.Fault_CAUSE_CACHE_UNAVAILABLE)) },
 	step.NoBuilder: func(f *farm, b *builder) { // the lease never arrives
-		f.pass(3 * time.Second)
-		f.streams++
-		b.connection, b.running = f.streams, nil
-		f.Connect(b.name, b.connection, &wire.BuilderMessage{State: b.state, Reconnected: true})
-		f.flush()
+		f.missLeases(b)
+		f.sendPadding(b)
 	},
 }
 
@@ -115,4 +112,34 @@ func TestABuildWaitsForFewUnknownPlatforms(t *testing.T) {
 	f.submit("build", "u", append(all, wide("known", 1))...)
 	f.succeed(b)
 	f.wantAnswers("build", step.LimitExceeded, "entry")
+}
+
+func TestABuilderThatMissedALeaseGetsNoMoreUntilLargePacketsReachIt(t *testing.T) {
+	f := newFarm(t)
+	f.addBuilder("busy", 1)
+	f.submit("long", "u", wants("long")...)
+	deaf := f.addBuilder("deaf", 1)
+	f.submit("build", "u", wants("s")...)
+	for range 10 {
+		deaf.measure = 0
+		f.missLeases(deaf)
+	}
+	f.wantStarted("long", "s")
+	f.sendPadding(deaf)
+	f.wantStarted("long", "s", "s")
+}
+
+// missLeases has a builder hang up and call again, without what it was sent.
+func (f *farm) missLeases(b *builder) {
+	f.pass(3 * time.Second)
+	f.streams++
+	b.connection, b.running = f.streams, nil
+	f.Connect(b.name, b.connection, &wire.BuilderMessage{State: b.state, Reconnected: true, Padding: make([]byte, wire.PacketBytes)})
+	f.flush()
+}
+
+func (f *farm) sendPadding(b *builder) {
+	f.Receive(b.connection, &wire.BuilderMessage{State: b.state, Padding: make([]byte, b.measure)})
+	b.measure = 0
+	f.flush()
 }

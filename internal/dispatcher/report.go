@@ -51,6 +51,7 @@ func (d *Dispatcher) report(b *builder, report *wire.Report) {
 		d.fault(a, t, report.GetFault())
 	case t == nil:
 	case a.doubted:
+		t.losses += count(d.countsAgainst(t, b)) // or a step that stalls each builder would go round for ever
 		d.retryIfIdle(t)
 	case report.GetKilled() && d.survivesKill(t, b):
 		d.retryIfIdle(t)

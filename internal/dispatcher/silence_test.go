@@ -4,6 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/dispatcher"
+	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -172,4 +175,38 @@ func (f *farm) silence(duration time.Duration, builders ...*builder) {
 		defer func() { b.silent = false }()
 	}
 	f.pass(duration)
+}
+
+func TestAStepThatStallsItsBuilderAndFailsEachTimeEnds(t *testing.T) {
+	for name, stall := range map[string]func(*farm, *builder){
+		"it keeps the step": func(f *farm, b *builder) { f.starve(b, 5*time.Second, true) },
+		"it is given up": func(f *farm, b *builder) {
+			f.starve(b, 41*time.Second, true)
+			f.connect(b)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFarm(t)
+			b := f.addBuilder("b", 1)
+			f.submit("build", "u", wants("s")...)
+			for range dispatcher.MaxLosses {
+				f.wantAnswers("build")
+				f.Receive(b.connection, &wire.BuilderMessage{State: b.state, Received: b.running[0].GetName()})
+				stall(f, b)
+				f.send(b, failure(f.take(b)))
+			}
+			f.wantAnswers("build", step.BuilderLost)
+		})
+	}
+}
+
+func TestACutLinkCostsNoMoreOnAnOverloadedMachine(t *testing.T) {
+	testkit.KnownBug(t, "links-under-overload", `started ["s"], want ["s" "s"]`)
+	f := newFarm(t)
+	cut := f.addBuilder("cut", 1)
+	f.submit("build", "u", wants("s")...)
+	f.addBuilder("other", 1)
+	f.Fleet.Starved()
+	f.starve(cut, 5*time.Second, false)
+	f.wantStarted("s", "s")
 }

@@ -112,6 +112,11 @@ func (l *builderLife) receive(message *wire.LeaderMessage) {
 		})
 	}
 	l.apply(l.table.Receive(message))
+	if deliver := l.deliver; message.GetMeasure() > 0 && l.stream != nil {
+		answer := l.table.Next()
+		answer.Padding = make([]byte, message.GetMeasure())
+		l.stream.Send(func() { deliver(answer) })
+	}
 }
 
 func (l *builderLife) setProblem(problem string) {

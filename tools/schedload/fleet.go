@@ -105,14 +105,15 @@ func (f *fleet) work(ctx context.Context, connection *grpc.ClientConn, greet fun
 	if err != nil {
 		return err
 	}
-	finished := make(chan *wire.Report, f.slots)
-	go f.report(stream, finished)
+	finished, measure := make(chan *wire.Report, f.slots), new(atomic.Int32)
+	go f.report(stream, finished, measure)
 	for {
 		message := &wire.LeaderMessage{}
 		if err := wire.ReceivePieces(stream, message, func() {}); err != nil {
 			return err
 		}
 		greet()
+		measure.Add(message.GetMeasure())
 		f.leased.Add(int64(len(message.GetLeases())))
 		for _, lease := range message.GetLeases() {
 			lease.StepName, lease.Command, lease.Inputs = nil, nil, nil
@@ -122,10 +123,10 @@ func (f *fleet) work(ctx context.Context, connection *grpc.ClientConn, greet fun
 	}
 }
 
-func (f *fleet) report(stream wire.Dispatch_WorkClient, finished chan *wire.Report) {
+func (f *fleet) report(stream wire.Dispatch_WorkClient, finished chan *wire.Report, measure *atomic.Int32) {
 	image := step.StampImage(content.Sum([]byte("no system")))
 	state := &wire.BuilderState{Platform: "default", Image: image[:], Slots: int32(f.slots)}
-	for reports := []*wire.Report(nil); wire.SendInPieces(stream, &wire.BuilderMessage{State: state, Reports: reports}) == nil; {
+	for reports := []*wire.Report(nil); wire.SendInPieces(stream, &wire.BuilderMessage{State: state, Reports: reports, Padding: make([]byte, measure.Swap(0))}) == nil; {
 		reports = nil
 		select {
 		case report := <-finished:

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -78,10 +79,16 @@ func (f *Fleet[B, P]) hearHealth(b *Builder[B, P], message *wire.BuilderMessage)
 	if b.health.traffic = state.GetTraffic(); len(message.GetPadding()) >= leastPadding {
 		f.hearPadding(b, len(message.GetPadding()))
 	}
-	if b.health.cutOff, b.health.slowUploads = state.GetCutOff(), state.GetSlowUploads(); b.health.impairment != state.GetImpairment() {
-		b.health.impairment = state.GetImpairment()
+	impairment, doubted := state.GetImpairment(), f.tryLink(b, len(message.GetPadding()))
+	if doubted {
+		impairment = cmp.Or(impairment, "a step that it was sent did not arrive")
+	}
+	if b.health.cutOff, b.health.slowUploads = state.GetCutOff() || doubted, state.GetSlowUploads(); b.health.impairment != impairment {
+		b.health.impairment = impairment
 		b.rerank()
-		f.setEjected(b, b.health.ejected && b.health.impairment != "")
+		if f.setEjected(b, b.health.ejected && impairment != ""); doubted {
+			f.ejectOutliers() // before it is sent the same step again
+		}
 	}
 	if rot := message.GetRot(); rot != nil && rot.GetKey() != b.health.rot && len(rot.GetKey()) <= maxRotText {
 		b.health.rot = rot.GetKey()

@@ -1,6 +1,10 @@
 package fleet
 
-import "time"
+import (
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/wire"
+)
 
 // A builder that uploads on a slow link says so, and one that is idle on the same kind of link says nothing.
 // So before a step's upload is given up, the leader times some padding from a builder that looks sound.
@@ -27,6 +31,8 @@ type link struct {
 	rate       int64 // at least
 	countsTill time.Duration
 	restsUntil time.Duration
+	doubted    bool
+	triedOn    Connection // while it is doubted
 }
 
 func (f *Fleet[B, P]) hearPadding(b *Builder[B, P], bytes int) {
@@ -58,4 +64,21 @@ func (f *Fleet[B, P]) LinkIsAtFault(b *Builder[B, P]) bool {
 		f.Outbox(next).Measure = int32(min(max(paddingSeconds*traffic, leastPadding), mostPadding))
 	}
 	return false
+}
+
+// DoubtLink says that a lease has not reached b. Heartbeats and handshakes pass a link that drops large packets,
+// so b counts as cut off until such packets have gone both ways.
+func (f *Fleet[B, P]) DoubtLink(b *Builder[B, P]) {
+	b.health.link.doubted, b.health.link.triedOn = true, 0
+}
+
+// tryLink reports whether b's link is still in doubt after a message with so much padding.
+func (f *Fleet[B, P]) tryLink(b *Builder[B, P], padding int) (doubted bool) {
+	const answerBytes = wire.PacketBytes + 1 // more than a hello has
+	l := &b.health.link
+	if l.doubted = l.doubted && padding < answerBytes; l.doubted && l.triedOn != b.connection {
+		outbox := f.Outbox(b)
+		l.triedOn, outbox.Padding, outbox.Measure = b.connection, make([]byte, wire.PacketBytes), answerBytes
+	}
+	return l.doubted
 }
