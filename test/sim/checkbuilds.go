@@ -12,15 +12,6 @@ import (
 	"github.com/quarrylabs/quarry/test/model"
 )
 
-func (k *checker) leased(leases []*wire.Lease) {
-	for _, lease := range leases {
-		k.leases[wire.ToDigest(lease.GetId())]++
-		if lease.GetAudit() {
-			k.tally["audits"]++
-		}
-	}
-}
-
 func (k *checker) stepStarts(lease *wire.Lease, tree content.Digest) {
 	id := wire.ToDigest(lease.GetId())
 	if k.starts[id]++; step.Identify(step.EncodedCommand(lease.GetCommand()), tree, image) != id {
@@ -84,7 +75,7 @@ func (k *checker) excuses(record *wire.Build, want model.Expectation, failure *s
 	case step.Nondeterministic:
 		return k.rollsDice(failure.ID, needed) && (record.GetRequest().GetCheck() || k.bytesLost || k.mayHaveExpired(record, k.trace[failure.ID]))
 	case step.BuilderLost:
-		return needed != nil && k.leases[failure.ID] >= dispatcher.MaxLosses
+		return needed != nil && k.losses(failure.ID) >= dispatcher.MaxLosses
 	case step.NoBuilder:
 		return k.outage
 	case step.CacheUnavailable:

@@ -50,7 +50,7 @@ type checker struct {
 	recipes   map[content.Ref]*model.Value
 	cancelled map[string]bool
 	attempts  map[step.ID][]map[string]*model.Value // what each run made
-	leases    map[step.ID]int
+	leases    map[step.ID][]*leaseFate
 	starts    map[step.ID]int
 	idleSince map[*leader.Build]time.Duration
 
@@ -74,7 +74,7 @@ func newChecker(c *cluster) *checker {
 	return &checker{
 		cluster: c, tally: map[string]int{}, trace: map[step.ID]*step.Entry{}, builds: map[string]*wire.Build{},
 		recipes: map[content.Ref]*model.Value{}, cancelled: map[string]bool{},
-		attempts: map[step.ID][]map[string]*model.Value{}, leases: map[step.ID]int{}, starts: map[step.ID]int{}, idleSince: map[*leader.Build]time.Duration{},
+		attempts: map[step.ID][]map[string]*model.Value{}, leases: map[step.ID][]*leaseFate{}, starts: map[step.ID]int{}, idleSince: map[*leader.Build]time.Duration{},
 		below: map[content.Ref]func() []content.Ref{}, promised: map[content.Ref]rule{}, claims: map[string]*claim{}, fastestPace: 1, rerunInVain: map[step.ID]bool{},
 	}
 }

@@ -42,8 +42,13 @@ type workStream struct {
 }
 
 func (s *workStream) Send(message *wire.LeaderMessage) {
-	s.builder.cluster.checker.leased(message.GetLeases())
-	s.end.Send(func() { s.builder.receive(message) })
+	fates := s.builder.cluster.checker.leased(s, message.GetLeases())
+	s.end.Send(func() {
+		for _, fate := range fates {
+			fate.arrived = true
+		}
+		s.builder.receive(message)
+	})
 }
 
 func (s *workStream) HangUp() { s.end.Close() }
@@ -167,6 +172,7 @@ func (t *term) receive(stream *workStream, message *wire.BuilderMessage) {
 	case t.ended:
 		stream.HangUp()
 	case stream.greeted:
+		t.cluster.checker.reported(stream, message.GetReports())
 		t.post(func() { t.leader.Dispatcher.Receive(stream.connection, message) })
 	default:
 		stream.greeted = true
