@@ -18,5 +18,7 @@ That one failed after 3 deaths and 12 s, and each other step ran once.
 
 **Cost.** A look at the heap every 20 ms, and a small write when the builds at work change. Not measured.
 
-**What it misses.** A kernel's kill of a scheduler that is within `memory_bytes` looks like an operator's. A scheduler that hangs leaves no record. A cause that acts over 40 s after its build's start, or long after that was last at work,
+A second run struck the leader with eleven signals, a pause and four full disks, under one sound build. No death was recorded.
+
+**What it misses.** It can [blame a bystander](bystanders-of-crashes.md). A kernel's kill of a scheduler that is within `memory_bytes` [looks like an operator's](unrecorded-deaths.md). A scheduler that hangs leaves no record. A cause that acts over 40 s after its build's start, or long after that was last at work,
 may never be alone. A builder's report that kills a leader is sent again even once its build has ended.

@@ -11,6 +11,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/ledger/state/statetest"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -90,5 +91,19 @@ func TestASchedulerThatAloneKeepsDyingEndsNoBuild(t *testing.T) {
 	h.wait(10 * time.Second)
 	if b := h.Active("a"); b == nil || b.Evaluator() == "" || b.Evaluator() == "own" {
 		t.Errorf("the build has ended, or is not with another scheduler: %+v", b)
+	}
+}
+
+func TestABuildThatWasOnlyBesideThreeOthersCrashesGoesOn(t *testing.T) {
+	testkit.KnownBug(t, "bystanders-of-crashes", "the sound build has ended")
+	h := newTerm(t, statetest.New(t))
+	sound, deaths := shard.MarkOf(h.submit("sound").Record), map[string][][]shard.Mark{}
+	for _, name := range schedulers {
+		deaths[name] = [][]shard.Mark{slices.Sorted(slices.Values([]shard.Mark{sound, shard.MarkOf(h.submit("poison of " + name).Record)}))}
+	}
+	h = newTerm(t, h.ledger)
+	h.testify(deaths)
+	if h.wait(time.Minute); h.Active("sound") == nil {
+		t.Error("the sound build has ended")
 	}
 }

@@ -9,6 +9,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/quarrylabs/quarry/internal/testkit"
 )
 
 func descend(depth int) int {
@@ -71,5 +73,22 @@ func TestOnlyADeathOfTheProcessesOwnIsRecorded(t *testing.T) {
 				t.Errorf("%s: recorded %v, want %s", way, b.Deaths(), want)
 			}
 		}
+	}
+}
+
+// The end of the watch stands for the kernel's kill, on a machine that has no more memory than the limit.
+func TestADeathAtTheMemoryLimitIsRecorded(t *testing.T) {
+	testkit.KnownBug(t, "unrecorded-deaths", "no death is recorded")
+	const limit = 64 << 20
+	dir := t.TempDir()
+	b := Open(dir, limit)
+	defer runtime.KeepAlive(make([]byte, limit))
+	for b.Note(7); len(b.read(workFile)) < 16; b.Note(7) {
+		time.Sleep(lookInterval)
+	}
+	b.stop()
+	next := Open(dir, limit)
+	if next.Close(); len(next.Deaths()) == 0 {
+		t.Error("no death is recorded")
 	}
 }
