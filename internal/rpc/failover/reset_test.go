@@ -19,7 +19,7 @@ import (
 func TestAConnectionThatDropsLargePacketsIsReset(t *testing.T) {
 	t.Parallel()
 	c := failovertest.Start(t, wire.UnimplementedSchedulerServer{})
-	leader := &c.Config.Members.Schedulers[0]
+	leader := &c.Config.Schedulers[0]
 	path := rpctest.NewWire(t, leader.Address)
 	leader.Address = path.Address
 	link := follow(t, c, c.Config.Credential)

@@ -19,8 +19,8 @@ type Wire struct {
 
 // An End is the socket that faces one side of a Wire.
 type End struct {
-	// Ended gets the error that ended the reading, which is nil after an orderly close.
-	Ended chan error
+	// Ended is closed when the connection has ended.
+	Ended chan struct{}
 
 	t       testing.TB
 	reading sync.Mutex
@@ -35,7 +35,7 @@ func NewWire(t testing.TB, server string) *Wire {
 	far, err := net.Dial("tcp", server)
 	check(t, err)
 	t.Cleanup(func() { _, _ = listener.Close(), far.Close() })
-	newEnd := func() *End { return &End{t: t, Ended: make(chan error, 1), ready: make(chan struct{})} }
+	newEnd := func() *End { return &End{t: t, Ended: make(chan struct{}), ready: make(chan struct{})} }
 	w := &Wire{Address: listener.Addr().String(), Caller: newEnd(), Server: newEnd()}
 	go func() {
 		if near, err := listener.Accept(); err == nil { // or else the test has ended
@@ -50,8 +50,8 @@ func NewWire(t testing.TB, server string) *Wire {
 func (e *End) carry(from, to net.Conn) {
 	e.socket, _ = from.(*net.TCPConn)
 	close(e.ready)
-	_, err := io.Copy(gatedWriter{e, to}, from)
-	e.Ended <- err
+	_, _ = io.Copy(gatedWriter{e, to}, from) // any end is the same
+	close(e.Ended)
 }
 
 type gatedWriter struct {
