@@ -16,10 +16,9 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
+// Both bound a lull, not a transfer.
 const (
-	// Both bound a lull, not a transfer. listPatience is well under repair.MaxLag, so a paused peer is found
-	// unreachable before it makes this node look behind.
-	listPatience = 2 * time.Second
+	listPatience = repair.ListPatience
 	copyPatience = 5 * time.Second
 )
 

@@ -28,6 +28,8 @@ const (
 	Interval = 200 * time.Millisecond
 	// MaxLag is how far a synced node may be behind a peer that answers.
 	MaxLag = 5 * time.Second
+	// ListPatience is well under MaxLag, so a peer that is paused, or behind a slow link, shows as that before it makes this node look behind.
+	ListPatience = 2 * time.Second
 
 	// Every node follows every other, so with many the pause is longer: the fuller pages then share requests and syncs.
 	pausePerPeer, maxPause = 30 * time.Millisecond, MaxLag / 5
@@ -85,6 +87,7 @@ type Follower struct {
 	swept       bool      // and under the present plan
 	currentAt   time.Time // the node has all that the peer had at this time
 	unreachable bool
+	slow        bool // its last page took longer than ListPatience
 	peerIntact  bool // at currentAt
 }
 
@@ -93,8 +96,14 @@ func (f *Follower) Next() Task {
 	return Task{At: f.due, Cursor: f.cursor, Page: f.page, FirstScan: !f.swept}
 }
 
+func (f *Follower) overdue(now time.Time) bool { return f.page == nil && now.Sub(f.due) > ListPatience }
+
+// hindered reports whether it is the peer's fault if the node is behind its log.
+func (f *Follower) hindered(now time.Time) bool { return f.unreachable || f.slow || f.overdue(now) }
+
 // Listed takes the page that the peer returned.
 func (f *Follower) Listed(now time.Time, page *Page) {
+	f.slow = f.overdue(now)
 	f.page, f.listedAt, f.unreachable, f.due = page, now, false, now
 	if f.swept && !page.More && now.Sub(f.currentAt) < MaxLag {
 		f.due = now.Add(max(Interval, f.pause))

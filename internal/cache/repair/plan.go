@@ -50,7 +50,7 @@ func (s *State) Adopt(now time.Time, plan Plan) {
 	whole := s.Recorded && !slices.ContainsFunc(s.Followers, func(f Follower) bool { return !f.scanned })
 	followers := make([]Follower, len(plan.Peers))
 	for i, peer := range plan.Peers {
-		followers[i] = Follower{pause: min(time.Duration(len(plan.Peers))*pausePerPeer, maxPause), scanned: whole, currentAt: now, peerIntact: whole}
+		followers[i] = Follower{pause: min(time.Duration(len(plan.Peers))*pausePerPeer, maxPause), due: now, scanned: whole, currentAt: now, peerIntact: whole}
 		if last := slices.IndexFunc(s.Plan.Peers, func(m cluster.Member) bool { return m.Name == peer.Name }); last >= 0 {
 			followers[i].scanned, followers[i].peerIntact = s.Followers[last].scanned, s.Followers[last].peerIntact
 		}

@@ -36,7 +36,7 @@ func (s *State) Intact(damaged int) bool {
 // Synced reports whether the node holds all that it should.
 func (s *State) Synced(now time.Time, damaged int) bool {
 	current := func(f *Follower) bool { return !f.unreachable && f.scanned && now.Sub(f.currentAt) < MaxLag }
-	return s.Intact(damaged) && s.covered(current) && s.all(func(f *Follower) bool { return f.unreachable || current(f) })
+	return s.Intact(damaged) && s.covered(current) && s.all(func(f *Follower) bool { return f.hindered(now) || current(f) })
 }
 
 func (s *State) all(holds func(*Follower) bool) bool {

@@ -45,6 +45,35 @@ func TestSyncedFollowsThePeersLog(t *testing.T) {
 	expect("the peer is down", true, 9)
 }
 
+func TestOnePeersSlowLinkLeavesTheOthersSynced(t *testing.T) {
+	state := repair.State{Recorded: true, Inspected: true, Followers: make([]repair.Follower, 2)}
+	sound, slow, now := &state.Followers[0], &state.Followers[1], time.Unix(1000, 0)
+	read := func(f *repair.Follower, more bool) {
+		f.Listed(now, &repair.Page{Intact: true, More: more})
+		f.Pulled(now)
+	}
+	// In each second, the sound peer's log is read to its end.
+	expect := func(when string, seconds int, synced bool) {
+		t.Helper()
+		for range seconds {
+			now = now.Add(time.Second)
+			if read(sound, false); state.Synced(now, 0) != synced {
+				t.Fatalf("%s: synced is not %v", when, synced)
+			}
+		}
+	}
+	read(slow, false)
+	expect("a page is on its way", 30, true)
+	read(slow, true)
+	expect("the next is on its way", 30, true)
+	if state.Synced(now.Add(repair.MaxLag), 0) {
+		t.Error("synced, though both peers are slow")
+	}
+	read(slow, true)
+	slow.Listed(now, &repair.Page{Intact: true})
+	expect("a page came at once, and is not copied", 30, false)
+}
+
 func TestWhatPeersOutOfReachMean(t *testing.T) {
 	now := time.Unix(1000, 0)
 	read := func(intact bool) (f repair.Follower) {
