@@ -2,15 +2,18 @@ package bucket
 
 import (
 	"bytes"
+	"context"
 	"net/http"
 	"net/http/httptest"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/cache/storage"
+	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
 )
 
@@ -87,5 +90,35 @@ func TestAnObjectThatTheBucketCannotReadIsReplaced(t *testing.T) {
 	}
 	if check(t, write(t, s, ref, data)); !bytes.Equal(read(t, s, ref), data) {
 		t.Error("it was not replaced")
+	}
+}
+
+func TestARequestThatIsAlwaysRefusedIsNoProgressThoughOthersSucceed(t *testing.T) {
+	ref, data := randomBlob(100)
+	for name, call := range map[string]func(context.Context, *Store){
+		"read":  func(ctx context.Context, s *Store) { _, _ = s.Read(ctx, []content.Ref{ref}, 0) },
+		"write": func(ctx context.Context, s *Store) { _ = writeIn(ctx, s, 0, ref, data) },
+	} {
+		ctx, end := context.WithCancel(t.Context())
+		ctx, progress := storage.WithProgress(ctx)
+		var s atomic.Pointer[Store]
+		var mu sync.Mutex
+		var arrivals []time.Time
+		s.Store(openOn(t, func(w http.ResponseWriter, _ *http.Request) {
+			mu.Lock()
+			defer mu.Unlock()
+			if arrivals = append(arrivals, time.Now()); len(arrivals) == 10 {
+				if lull := time.Since(arrivals[6]); progress.Stalled() < lull {
+					t.Errorf("a %s still counts as moving", name)
+				}
+				end()
+			}
+			_ = s.Load().checkFormat(t.Context(), true) // as the check of its health does
+			http.Error(w, "<Error><Code>InternalError</Code></Error>", http.StatusInternalServerError)
+		}))
+		if call(ctx, s.Load()); ctx.Err() == nil {
+			t.Errorf("the %s was not repeated", name)
+		}
+		end()
 	}
 }

@@ -93,7 +93,7 @@ func Open(ctx context.Context, settings cluster.Bucket, authority string) (*Stor
 	s := &Store{place: place, copyBytes: maxCopyBytes, reading: newThrottle(), writing: newThrottle(), cluster: content.Sum([]byte(strings.TrimSpace(authority))).Hex()[:clusterDigits]}
 	s.seen, s.marks = newRecent[content.Digest, sighting](), newRecent[content.Stamp, bool]()
 	s.s3, err = minio.NewCore(place.Host, &minio.Options{
-		Creds: keys, Secure: place.Secure, Transport: watchedTransport{transport, s}, MaxRetries: 1, // the throttle repeats requests
+		Creds: keys, Secure: place.Secure, Transport: watchedTransport{transport}, MaxRetries: 1, // the throttle repeats requests
 		Region: cmp.Or(settings.Region, os.Getenv("AWS_REGION"), defaultRegion),
 	})
 	if err == nil {

@@ -74,6 +74,7 @@ func (t *throttle) attempt(ctx context.Context, request func() error) (again boo
 		storage.ProgressOf(ctx).Note()
 		return false, err
 	}
+	storage.ProgressOf(ctx).NoteRefusal()
 	select {
 	case <-time.After(pause):
 		return true, err
@@ -96,13 +97,6 @@ func (t *throttle) note(refused bool) time.Duration {
 	t.window = max(t.window/narrowing, minWindow)
 	pause := min(max(time.Since(t.refusing)/2, minPause), maxPause)
 	return pause/2 + rand.N(pause/2)
-}
-
-// refusesAll reports whether the latest answer was a refusal.
-func (t *throttle) refusesAll() bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return !t.refusing.IsZero()
 }
 
 // release gives back a slot, and as many of the withheld ones as the window allows.

@@ -10,7 +10,12 @@ import (
 type Progress struct {
 	began time.Time
 	last  atomic.Int64 // since began; -1 while the call waits for its caller
+	// refusals counts the call's requests that have been refused since the last Note.
+	refusals atomic.Int64
 }
+
+// fewRefusals in a row happen to a request that will succeed.
+const fewRefusals = 3
 
 type progressKey struct{}
 
@@ -29,7 +34,22 @@ func ProgressOf(ctx context.Context) *Progress {
 // Note says that the call has got further.
 func (p *Progress) Note() {
 	if p != nil {
+		p.refusals.Store(0)
+		p.NoteBytes()
+	}
+}
+
+// NoteBytes says that bytes of a request, or of its answer, have moved. One that is refused over and over gets no further by that.
+func (p *Progress) NoteBytes() {
+	if p != nil && p.refusals.Load() < fewRefusals {
 		p.last.Store(int64(time.Since(p.began)))
+	}
+}
+
+// NoteRefusal says that one of the call's requests must be repeated.
+func (p *Progress) NoteRefusal() {
+	if p != nil {
+		p.refusals.Add(1)
 	}
 }
 
