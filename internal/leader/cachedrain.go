@@ -3,6 +3,7 @@ package leader
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/cache/placement"
@@ -52,6 +53,16 @@ func (h Handover) MayDrain(name string) error {
 		return fmt.Errorf("only %d other cache nodes are up and have room, and the cluster needs %d to survive the loss of one", len(others), MinCaches)
 	}
 	return nil
+}
+
+// AwaitedWitnesses says which witnesses a change of members waits for, or "" if most are up.
+func (h Handover) AwaitedWitnesses() string {
+	witnesses := h.Members.Explicit().Witnesses
+	dead := slices.DeleteFunc(slices.Clone(witnesses), func(name string) bool { return !h.Report(name).Dead() })
+	if 2*len(dead) < len(witnesses) {
+		return ""
+	}
+	return fmt.Sprintf("most of the %d witnesses to be up: start %s, on an empty directory if its disk is lost", len(witnesses), strings.Join(dead, " or "))
 }
 
 // Awaited says what must happen before a draining node can go, or "" if nothing.

@@ -3,6 +3,7 @@ package scheduler
 import (
 	"context"
 	"errors"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -13,7 +14,11 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-const waitingForLedger = "the ledger to record the change"
+const (
+	waitingForLedger = "the ledger to record the change"
+	// changeTurn is how long a call waits for the ledger before it says that the witnesses are the cause.
+	changeTurn = 2 * time.Second
+)
 
 // changes serves the admins' commands that bring nodes in and take them out. It keeps
 // no state: each call works out the next move from the ledger and the nodes.
@@ -25,12 +30,38 @@ type changes struct {
 // Change implements wire.ChangesServer.
 func (c changes) Change(ctx context.Context, request *wire.ChangeRequest) (response *wire.ChangeResponse, err error) {
 	err = c.lead(ctx, func(ctx context.Context, t *term) error {
-		if response, err = t.change(ctx, request); err != nil || response.GetWaitingFor() != "" {
-			return err
+		turn, end := t.untilDeserted(ctx)
+		defer end()
+		if response, err = t.change(turn, request); err == nil && response.GetWaitingFor() == "" {
+			err = t.ledger.Confirm(turn)
 		}
-		return t.ledger.Confirm(ctx)
+		if awaited, deserted := errors.AsType[desertion](context.Cause(turn)); deserted && err != nil {
+			response, err = &wire.ChangeResponse{WaitingFor: string(awaited)}, nil
+		}
+		return err
 	})
 	return response, err
+}
+
+// A desertion says which witnesses a change waits for.
+type desertion string
+
+func (d desertion) Error() string { return string(d) }
+
+// untilDeserted returns a context that ends, with a desertion, if too few witnesses are up after some changeTurn.
+func (s *scheduler) untilDeserted(ctx context.Context) (context.Context, func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	go func() {
+		for ticks := time.Tick(changeTurn); ; {
+			if _, err := receive(ctx, ticks); err != nil {
+				return
+			}
+			if awaited := s.handover(s.roster.Members()).AwaitedWitnesses(); awaited != "" {
+				cancel(desertion(awaited))
+			}
+		}
+	}()
+	return ctx, func() { cancel(nil) }
 }
 
 // Members implements wire.ChangesServer.

@@ -182,3 +182,19 @@ func TestTwoDeadCacheNodesAreRemovedOnlyByForce(t *testing.T) {
 	}
 	w.Build(w.WriteRecipe("build.json", only(shell(random, nil))))
 }
+
+func TestARemovalSaysThatItWaitsForDeadWitnesses(t *testing.T) {
+	cluster, w := onOwn(t, "--schedulers=1", "--caches=4", "--builders=0")
+	caches := cluster.Role("cache")
+	for _, node := range caches[:2] {
+		node.Kill(t)
+		cluster.AwaitDown(t, node)
+	}
+	removal := w.Start("cluster", "remove", "--force", caches[0].Name)
+	harness.Await(t, "advice", func() bool {
+		return strings.Contains(removal.Stderr(), "start cache-1 or cache-2, on an empty directory")
+	})
+	caches[1].Wipe(t)
+	caches[1].Restart(t)
+	removal.Wait().Expect(t, 0)
+}
