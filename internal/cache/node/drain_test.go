@@ -1,0 +1,61 @@
+package node_test
+
+import (
+	"testing"
+
+	"github.com/quarrylabs/quarry/internal/membership/cluster"
+)
+
+// drain restarts every node under a list in which the first few are draining. None is recorded, so none repairs.
+func (f *farm) drain(leavers int) {
+	members := f.nodes[0].config.Explicit()
+	members.Revision++
+	for i := range leavers {
+		members.Caches[i].State = cluster.Leaving
+	}
+	for _, m := range f.nodes {
+		m.stop()
+		m.config.Members = members
+	}
+	for _, m := range f.nodes {
+		m.start()
+		eventually(f.t, "the node has the list", func() bool { return m.probe(0).GetRevision() == members.Revision })
+	}
+}
+
+func TestADrainingNodeIsDoneOnlyOnceTwoThatStayHaveAllThatItHolds(t *testing.T) {
+	t.Parallel()
+	const nodes, now = 4, 5
+	data := []byte("held by the first node")
+	for name, c := range map[string]struct {
+		leavers int
+		stamps  map[int]uint32 // of the other nodes' copies
+		done    bool
+	}{
+		"no other copy":             {leavers: 1},
+		"one other copy":            {leavers: 1, stamps: map[int]uint32{3: now}},
+		"one is on a draining node": {leavers: 2, stamps: map[int]uint32{1: now, 3: now}},
+		"one has an earlier stamp":  {leavers: 1, stamps: map[int]uint32{2: now - 1, 3: now}},
+		"two copies":                {leavers: 1, stamps: map[int]uint32{2: now, 3: now}, done: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFarm(t, nodes)
+			leaver := f.nodes[0]
+			f.stop()
+			leaver.putAlone(data, now)
+			for i, stamp := range c.stamps {
+				f.nodes[i].putAlone(data, stamp)
+			}
+			f.drain(c.leavers)
+			done := func() bool { return leaver.probe(0).GetSettled() }
+			if !c.done {
+				never(t, "it is done", done)
+				for _, heir := range f.nodes[c.leavers:] {
+					heir.record()
+				}
+			}
+			eventually(t, "it is done", done)
+		})
+	}
+}
