@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/quarrylabs/quarry/internal/cache/bucket/buckettest"
+	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/test/harness"
 )
 
@@ -35,6 +36,30 @@ func TestBucketIsCollectedByRetention(t *testing.T) {
 	})
 	equal(t, "its bytes", harness.Digest(w.Cat(kept)), kept.Digest)
 	w.Quarry("cat", unused.Digest).Expect(t, 1)
+}
+
+func TestARestoredClusterCopiesWhatAnUnfinishedBuildHadMade(t *testing.T) {
+	t.Parallel()
+	testkit.KnownBug(t, "restored-intermediates", "only the old cluster has")
+	server, gate := buckettest.Start(t), harness.NewGate(t)
+	old := harness.Up(t, bucketFlags(server, "farm", small()...)...)
+	w := old.Workspace(t)
+	id := w.Detach(w.WriteRecipe("build.json", recipe{
+		Steps:   steps{"first": shell("echo between >out", nil), "last": shell(gate.Then("cat in in >out"), inputs{"in": "first^out"})},
+		Outputs: names{"out": "last^out"},
+	}))
+	gate.AwaitArrival()
+	w.Quarry("cluster", "backup", "ledger.backup").Expect(t, 0)
+	old.Process().Terminate()
+	between := harness.Digest("between\n")
+	theirs := objectsOf(server, between)
+	gate.AwaitEmpty()
+
+	w = w.With(harness.Up(t, bucketFlags(server, "farm", small("--restore", w.Path("ledger.backup"))...)...).Config())
+	gate.Open()
+	if w.Wait(id); slices.Equal(objectsOf(server, between), theirs) {
+		t.Errorf("only the old cluster has the first step's output: %v", theirs)
+	}
 }
 
 func TestBucketAsTheCache(t *testing.T) {
