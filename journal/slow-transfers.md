@@ -16,4 +16,4 @@ A request that fails over and over must still end. So a repeat counts as progres
 
 **Rejected.** Counting the connection's bytes alone: other calls' traffic would keep a call to a stuck disk alive for ever.
 
-**Limit.** gRPC drops a connection from which nothing has come for 15 s. The pulse prevents that, if its first message can pass the 100 KB that may be queued before it: from about 60 kbit/s for each node. Not measured.
+**Later.** This missed [deep queues](pulse-behind-a-queue.md) and [small writes](crowded-transit.md), and caused [an endless call](endless-refusals.md) and [unsynced peers](slow-peer.md).

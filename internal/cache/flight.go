@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/cache/quorum"
+	"github.com/quarrylabs/quarry/internal/content"
 )
 
 const (
@@ -49,6 +50,15 @@ type flight struct {
 	start   time.Time
 	movedAt atomic.Int64  // since start
 	longest time.Duration // of a stream's past silences
+}
+
+// mayClog reports whether the request needs a pulse ahead of it. A repeat does, since many small ones may have clogged the link.
+func (f *flight) mayClog() bool {
+	bytes := int64(len(f.Blobs) * len(content.Digest{}))
+	if f.goal != quorum.Find { // a read's weight comes the other way
+		bytes += f.weight - baseWeight
+	}
+	return bytes > cloggingBytes || f.retry
 }
 
 // moved notes that a stream has sent more bytes.

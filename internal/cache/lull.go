@@ -2,6 +2,7 @@ package cache
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -17,29 +18,48 @@ const (
 	pulseAfter = 500 * time.Millisecond
 	// briefLull is one that a sound link may have.
 	briefLull = 3 * time.Second
+	// A pulse is opened ahead of a request of more than cloggingBytes. Behind it, the pulse would not reach the node for
+	// as long as the link needs for all that it has queued, and gRPC drops a connection from which nothing comes.
+	cloggingBytes = 128 << 10
 )
 
 // A pulse is a node's running word on this client's calls.
 type pulse struct {
-	open    atomic.Bool
+	mu     sync.Mutex
+	opened chan struct{} // nil while there is none
+
 	wanted  atomic.Bool  // since the last message
 	stalled atomic.Int64 // a time.Duration
 }
 
 // lull returns how long a call to the node may have got no further. The node's pulse lasts for as long as this is asked.
 func (n *node) lull() time.Duration {
-	if n.pulse.wanted.Store(true); !n.pulse.open.Swap(true) {
-		go n.takePulse()
-	}
+	n.keepPulse()
 	return max(n.connection.Silence(), time.Duration(n.pulse.stalled.Load()))
 }
 
-func (n *node) takePulse() {
-	defer n.pulse.open.Store(false)
+// keepPulse makes the pulse last a little longer. opened is closed once it is in line for the link, or has failed.
+func (n *node) keepPulse() (opened <-chan struct{}) {
+	n.pulse.wanted.Store(true)
+	n.pulse.mu.Lock()
+	defer n.pulse.mu.Unlock()
+	if n.pulse.opened == nil {
+		n.pulse.opened = make(chan struct{})
+		go n.takePulse(n.pulse.opened)
+	}
+	return n.pulse.opened
+}
+
+func (n *node) takePulse(opened chan<- struct{}) {
+	defer func() {
+		n.pulse.mu.Lock()
+		defer n.pulse.mu.Unlock()
+		n.pulse.opened = nil
+	}()
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	call, err := n.Pulse(ctx)
-	if err == nil {
+	if close(opened); err == nil {
 		go func() {
 			for ticks := time.Tick(chunk.PulseInterval); n.pulse.wanted.Swap(false); <-ticks {
 				if call.Send(&wire.PulseRequest{}) != nil {

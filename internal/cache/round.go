@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/quarrylabs/quarry/internal/cache/chunk"
 	"github.com/quarrylabs/quarry/internal/cache/quorum"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/rpc"
@@ -195,6 +196,12 @@ func (r *round[T]) launch(request quorum.Request) {
 		defer f.cancel()
 		l := landing[T]{flight: f, err: errBackedUp}
 		if f.node.abandoned.Load() < maxAbandoned {
+			if f.mayClog() {
+				select {
+				case <-f.node.keepPulse():
+				case <-f.ended.Done():
+				}
+			}
 			l.answer, l.err = r.ask(f.ended, f)
 		}
 		if l.err == nil && len(l.answer.replies) != len(f.Blobs) {
@@ -215,6 +222,9 @@ func (r *round[T]) land(l landing[T]) error {
 	f := l.flight
 	delete(r.flights, f)
 	r.failures[f.Node], r.longest[f.Node] = l.err, max(r.longest[f.Node], time.Since(f.start))
+	if errors.Is(l.err, chunk.ErrTransitFull) { // it waits in line, and a writer that gets no further gives up its place
+		r.idle = 0
+	}
 	if l.err != nil {
 		r.state.Fail(f.Request)
 		return r.hopeless(l.err)
@@ -271,6 +281,8 @@ func (r *round[T]) advance(tick time.Duration) {
 			if age > 2*r.longest[f.Node] { // a request that fails over and over makes no progress, however busy it is
 				r.idle = min(r.idle, lull)
 			}
+		} else if f.mayClog() {
+			f.node.keepPulse()
 		}
 		if f.overdue(now, standIns) {
 			f.node.suspect.Store(true)

@@ -49,3 +49,6 @@ func Announced(header metadata.MD) int64 {
 
 // ErrWriteOnce is how a gateway to a bucket refuses a write that goes to other nodes too.
 var ErrWriteOnce = status.Error(codes.FailedPrecondition, "the cache nodes share a bucket: write to one of them")
+
+// ErrTransitFull is how a node turns a write away unread, while the bytes of others are on their way to it.
+var ErrTransitFull = status.Error(codes.Unavailable, "this cache node has too many writes in transit")

@@ -5,8 +5,6 @@ import (
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 	"google.golang.org/grpc/tap"
 
 	"github.com/quarrylabs/quarry/internal/cache/chunk"
@@ -20,8 +18,6 @@ const (
 	MaxTransitBytes = 1 << 30
 )
 
-var errTransitFull = status.Error(codes.Unavailable, "this cache node has too many writes in transit")
-
 // boundTransit turns writes away at their header: by the time of a handler or
 // an interceptor, gRPC has the whole message in memory. Clients try again.
 func boundTransit() []grpc.ServerOption {
@@ -32,7 +28,7 @@ func boundTransit() []grpc.ServerOption {
 		}
 		size := min(chunk.Announced(call.Header), MaxRequestBytes)
 		if !room.TryAcquire(size) {
-			return ctx, errTransitFull
+			return ctx, chunk.ErrTransitFull
 		}
 		context.AfterFunc(ctx, func() { room.Release(size) })
 		return ctx, nil
