@@ -28,6 +28,15 @@ func (f *farm) stop() {
 	}
 }
 
+func (f *farm) start() {
+	for _, m := range f.nodes {
+		m.start()
+	}
+	for _, m := range f.nodes {
+		m.awaitSynced()
+	}
+}
+
 // putAlone writes a small blob to the disk of a node that is stopped.
 func (m *machine) putAlone(data []byte, stamp uint32) {
 	store, err := disk.Open(m.fs, m.config.Dir)
@@ -51,6 +60,8 @@ func TestRepairRenewsStampsAndMovesNoBytesForThat(t *testing.T) {
 	t.Parallel()
 	f, tr := newFarm(t, 2), newTree(noise(1, chunk.Bytes/2), noise(2, chunk.Bytes+1))
 	tr.upload(t, f.client(patient))
+	f.stop() // and with that any copying that the upload has set off
+	f.start()
 	stamper, follower := f.nodes[0], f.nodes[1]
 	sent := stamper.sent.Load()
 	stamper.tell(5, 0)
@@ -80,8 +91,9 @@ func TestRepairBringsBackNothingThatTheHorizonHasPassed(t *testing.T) {
 	t.Parallel()
 	f, dead := newFarm(t, 2), newTree(noise(1, chunk.Bytes/2))
 	dead.upload(t, f.client(patient))
-	m, sent := f.nodes[1], f.nodes[0].sent.Load()
+	m := f.nodes[1]
 	m.wipe()
+	sent := f.nodes[0].sent.Load()
 	m.tell(6, 5)
 	m.awaitSynced()
 	if moved := f.nodes[0].sent.Load() - sent; moved >= dead.root.Size {
@@ -128,14 +140,18 @@ func TestACopyOnADrainingNodeIsNoReasonToLeaveABlobWithOneOther(t *testing.T) {
 
 func TestDamageIsNotWrittenOffWhileAPeerIsSilent(t *testing.T) {
 	t.Parallel()
-	f, tr := newFarm(t, 2), newTree(noise(1, 10_000))
-	tr.upload(t, f.client(patient))
+	f, data := newFarm(t, 2), noise(1, 10_000)
+	f.stop()
+	for _, m := range f.nodes {
+		m.putAlone(data, 0)
+	}
+	f.start()
 	m := f.nodes[0]
 	f.nodes[1].stop()
-	if m.rot(0.5); m.holds(false, tr.root) {
+	if m.rot(0.5); m.holds(false, content.RefOf(data)) {
 		t.Fatal("the rot was not found")
 	}
 	never(t, "it is intact", func() bool { return m.record().GetIntact() })
 	f.nodes[1].start()
-	m.awaitHolds(tr.root)
+	m.awaitHolds(content.RefOf(data))
 }
