@@ -16,14 +16,17 @@ import (
 func TestAReaderWithAnOldListNeverCallsABlobMissingWrongly(t *testing.T) {
 	f := newFarm(t, 7)
 	// Three nodes are the blob's owners and one has stood in, so three others never get it.
-	blob := content.BytesBlob([]byte("only on the new nodes"))
-	_, err := f.nodes[0].put([]byte("only on the new nodes"))
-	check(t, err)
+	// It needs both copies: a reader need not wait for a late node that would have the only one.
+	data := []byte("only on the new nodes")
+	blob := content.BytesBlob(data)
+	order := ordered(f, blob.Digest)
+	for _, index := range order[2:4] {
+		_, err := f.nodes[index].put(data)
+		check(t, err)
+	}
 	var old cluster.Members
-	for _, index := range ordered(f, blob.Digest)[3:] {
-		if index != 0 && len(old.Caches) < 3 {
-			old.Caches = append(old.Caches, f.Caches[index])
-		}
+	for _, index := range order[4:] {
+		old.Caches = append(old.Caches, f.Caches[index])
 	}
 	roster, noLeader := cluster.NewRoster(old), errors.New("no leader")
 	verdict := noLeader
