@@ -2,7 +2,10 @@ package e2e_test
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"path/filepath"
 	"reflect"
 	"slices"
@@ -30,6 +33,7 @@ func TestResumeWhatAReleaseStored(t *testing.T) {
 			farm := harness.UpIn(t, w.Path("cluster"))
 			w = w.With(farm.Config())
 			expectStored(t, w)
+			expectUnfinishedToEnd(t, w)
 
 			// Entries of this version join the old ones, and both reach nodes that have lost their disks.
 			fresh := w.Build(w.WriteRecipe("fresh.json", only(shell(random+" # fresh", nil))))
@@ -102,6 +106,15 @@ func expectStored(t *testing.T, w *harness.Workspace) {
 		}
 	}
 	expectLines[harness.Conflict](t, w, "conflicts.jsonl", w.JSON(0, "conflicts"))
+}
+
+// expectUnfinishedToEnd checks that a build which the release had only accepted now succeeds. Early archives have none.
+func expectUnfinishedToEnd(t *testing.T, w *harness.Workspace) {
+	if _, err := os.Stat(w.Path("unfinished.json")); errors.Is(err, fs.ErrNotExist) {
+		return
+	}
+	w.JSON(0, "wait", readJSON[harness.Build](t, w, "unfinished.json").ID, "-o", "finished")
+	equal(t, "the unfinished build's output", w.Read("finished/out"), strings.Repeat("only the cache has this\n", 2))
 }
 
 // expectLines checks that a command printed each line of a file, and returns those.

@@ -58,11 +58,15 @@ build conflict 1 --check src/random.json
 build cancelled 1 src/endless.json
 "$quarry" trace --all --json >trace.jsonl
 "$quarry" conflicts --json >conflicts.jsonl
+# Without builders, the last build cannot end.
+jq '.[] | select(.role == "builder").pid' cluster/nodes.json | xargs kill -KILL
+mkdir -p last/tree && cp src/inner.json last && echo "only the cache has this" >last/tree/file
+"$quarry" build --detach --json --user=ada --key=unfinished last/inner.json >unfinished.json
 down
 
 for file in cluster/{authority,client}.json cluster/config/*.json; do
 	jq 'if .credential then .credential = {} | del(.authority) else .authority = {} end | if .dir then .dir = "../data/" + .name else . end' "$file" >edited
 	cat edited >"$file"
 done
-tar -czf "$archive" --owner=0 --group=0 --numeric-owner --sort=name src builds outputs trace.jsonl conflicts.jsonl \
+tar -czf "$archive" --owner=0 --group=0 --numeric-owner --sort=name src builds outputs trace.jsonl conflicts.jsonl unfinished.json \
 	cluster/{authority,client,local}.json cluster/config cluster/data/{scheduler,cache}-*
