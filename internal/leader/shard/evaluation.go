@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
@@ -46,9 +47,21 @@ type Evaluation struct {
 	reran    bool  // it has wanted reruns, whose outcomes cannot be derived again
 }
 
+// unreadablePause is the time between two evaluations of a build, if the first could not read the ledger's copy.
+const unreadablePause = time.Second
+
 // Run evaluates the build.
 func (e *Evaluation) Run(ctx context.Context, runtime Runtime) (evaluator.Result, error) {
-	return evaluator.NewBuild(e.request, e.memo, &world{runtime, e.shard.config.Ledger, e}).Run(ctx)
+	ledger := e.shard.config.Ledger
+	result, err := evaluator.NewBuild(e.request, e.memo, &world{runtime, ledger, e}).Run(ctx)
+	if err != nil {
+		err = ledger.Reliably(func() error { return err })
+	}
+	if errors.Is(err, state.ErrUnreliable) {
+		e.doing(AwaitingLedger) // a stall, so the leader moves the build if this lasts
+		err = cmp.Or(runtime.Sleep(ctx, unreadablePause), err)
+	}
+	return result, err
 }
 
 // Finish takes what Run returned.
@@ -64,7 +77,7 @@ func (e *Evaluation) Finish(result evaluator.Result, err error) {
 		return
 	}
 	s.noteEvaluating(e)
-	if s.detach(b); errors.Is(err, errNoRoom) {
+	if s.detach(b); errors.Is(err, errNoRoom) || errors.Is(err, state.ErrUnreliable) {
 		s.revive(b)
 	} else {
 		b.ending, b.latest.Progress, b.latest.Rested = ending, result.Progress, err == nil
