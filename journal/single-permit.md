@@ -19,5 +19,5 @@ A ledger that has builds never gives way, not even to a newer list. That include
 **Cost.** A new cluster begins at the operator's first command, not by itself. If that command dies between removing the file and reaching every scheduler, it takes `overrule`.
 A scheduler that holds another ledger with builds stays out until an operator empties its directory.
 
-**Limits.** A copy of the operator's directory from before the founding holds a permit that works, if every node is blank again.
+**Limits.** An image of the operator's disk from before the founding holds a permit that works, if every node is blank again. [A copy of its files](permit-copy.md) does not.
 A log of an earlier version that no longer knows its first term, or that came from a backup, cannot be told apart, and gives way as a fork does.

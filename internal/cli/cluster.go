@@ -54,7 +54,7 @@ D/client.json for an admin.
 
 Copy each node's file to its machine and run 'quarry node FILE' there. Once all are
 up, any command that is run with D/client.json, such as 'quarry status', spends
-D/permit.json, and the cluster begins.
+D/permit.json, and the cluster begins. A copy of D cannot do that.
 
 Keep D/authority.json and the schedulers' files secret: they can issue any credential.`,
 		Example: clusterInitExample,
@@ -89,7 +89,11 @@ Keep D/authority.json and the schedulers' files secret: they can issue any crede
 			if err := writeNewConfig(command, filepath.Join(*dir, cluster.ClientFile), admin); err != nil {
 				return err
 			}
-			return writeNewConfig(command, filepath.Join(*dir, cluster.PermitFile), definition.FoundingPermit())
+			permit, path := definition.FoundingPermit(), filepath.Join(*dir, cluster.PermitFile)
+			if err := writeNewConfig(command, path, permit); err != nil {
+				return err
+			}
+			return permit.Pin(path)
 		},
 	}
 	flags := command.Flags()

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -25,11 +26,18 @@ func offerPermit(farm *client.Client, config *cluster.ClientConfig, configPath s
 		return func() {} // such as a pipe
 	}
 	dir := filepath.Dir(path)
-	if holds, err := cluster.HoldsPermit(dir, config.Credential.Authority); !holds {
+	offer := farm.Offer(func() error { return cluster.SpendPermit(dir) })
+	switch holds, err := cluster.HoldsPermit(dir, config.Credential.Authority); {
+	case errors.Is(err, cluster.ErrCopiedPermit):
+		offer.Permit = cluster.NoPermit // it is only removed, if there is a ledger
+		if warn(offer.Try(context.Background())); !offer.Ended() {
+			warn(err)
+		}
+		return func() {}
+	case !holds:
 		warn(err)
 		return func() {}
 	}
-	offer := farm.Offer(func() error { return cluster.SpendPermit(dir) })
 	warn(offer.Try(context.Background()))
 	ctx, cancel := context.WithCancel(context.Background())
 	var offering sync.WaitGroup

@@ -41,6 +41,9 @@ func (c *Client) Offer(spend func() error) *Offer {
 	return &Offer{Link: c.link, Permit: cluster.PermitFound, Spend: spend}
 }
 
+// Ended reports whether Try has nothing more to do.
+func (o *Offer) Ended() bool { return o.ended }
+
 // Keep tries until the offer or ctx has ended.
 func (o *Offer) Keep(ctx context.Context) (err error) {
 	for !o.ended && ctx.Err() == nil {

@@ -2,8 +2,10 @@ package e2e_test
 
 import (
 	"os"
+	"strings"
 	"testing"
 
+	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/test/harness"
 )
 
@@ -33,6 +35,7 @@ func TestClusterIsFoundedOnlyOnce(t *testing.T) {
 	w.Write("file", w.Salt)
 	file := w.WriteRecipe("build.json", recipe{Outputs: names{"out": "./file"}})
 
+	w.Shell("cp -a farm backup")
 	stop := boot("volumes")
 	awaitStandstill(user)
 	build := admin.Build(file)
@@ -43,8 +46,20 @@ func TestClusterIsFoundedOnlyOnce(t *testing.T) {
 
 	stop = boot("unmounted")
 	awaitStandstill(admin)
+	if cluster.Identify(w.Path("farm/client.json")) != "" { // else this file system cannot tell a copy
+		w.Shell("cp -aT backup farm")
+		awaitStandstill(admin)
+		if said := admin.Quarry("status").Stderr; !strings.Contains(said, "it is a copy") {
+			t.Errorf("with a permit that was put back, it said %q", said)
+		}
+	}
 	stop()
 
 	defer boot("volumes")()
 	sameOutputs(t, user.Wait(build.ID).Outputs, build.Outputs)
+	harness.Await(t, "the copy of the permit to be removed", func() bool {
+		admin.Status()
+		_, err := os.Stat(w.Path("farm/permit.json"))
+		return os.IsNotExist(err)
+	})
 }

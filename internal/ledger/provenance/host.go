@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/quarrylabs/quarry/internal/ledger/raftlog"
+	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
 )
 
@@ -99,16 +100,8 @@ func prune(path string) {
 // Cluster implements Machine.
 func (h *Host) Cluster() string { return h.cluster }
 
-// Identify implements Machine. A copy may be given a freed inode, but not its time of birth.
-// File systems that keep no such time often make up their inodes too, so there it says nothing.
-func (*Host) Identify(path string) string {
-	var info unix.Statx_t
-	const wanted = unix.STATX_INO | unix.STATX_BTIME
-	if err := unix.Statx(unix.AT_FDCWD, path, 0, wanted, &info); err != nil || info.Mask&wanted != wanted {
-		return ""
-	}
-	return fmt.Sprintf("inode %d, born %d.%09d", info.Ino, info.Btime.Sec, info.Btime.Nsec)
-}
+// Identify implements Machine.
+func (*Host) Identify(path string) string { return cluster.Identify(path) }
 
 // Remember implements Machine. After a failure there is no bookmark, since an earlier one could pass an old disk.
 func (h *Host) Remember(b Bookmark) {

@@ -50,7 +50,7 @@
 // # Founding
 //
 // Nodes that are all in doubt cannot tell a new cluster from one that has gone on elsewhere. So they elect only if every voter
-// has been given a permit. There is one to found, in the operator's directory, and no node's file has it. An admin's command
+// has been given a permit. There is one to found, in the operator's directory, and no copy of it works. An admin's command
 // asks whether every scheduler and witness answers and is blank, removes that file, and only then gives the permit to those very
 // starts of the schedulers. Each keeps it on its disk until it is trusted, so a founding outlasts a loss of power. A command
 // that finds a ledger removes the file too. "quarry up" also gives a permit to go on with disks which were all moved.

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"encoding/json"
 	"errors"
 	"io/fs"
 	"os"
@@ -27,6 +28,22 @@ type FoundingPermit struct {
 	Version int `json:"version"`
 	// Authority is the certificate of the cluster that may be founded.
 	Authority string `json:"authority"`
+	// Identity is of the file itself, if no copy of it may found the cluster.
+	Identity string `json:"identity,omitempty"`
+}
+
+// ErrCopiedPermit means that the original may have been spent.
+var ErrCopiedPermit = errors.New("it is a copy, so it founds nothing: if the cluster has never run, use the directory that 'quarry cluster init' wrote, " +
+	"or start all nodes and run 'quarry cluster overrule --force'")
+
+// Pin writes the permit over its file in place, in a form that no copy can use.
+func (p *FoundingPermit) Pin(path string) error {
+	p.Identity = Identify(path)
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_TRUNC, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(json.NewEncoder(file).Encode(p), file.Sync(), file.Close())
 }
 
 // FoundingPermit returns the permit of a new cluster.
@@ -36,11 +53,18 @@ func (d *Definition) FoundingPermit() *FoundingPermit {
 
 // HoldsPermit reports whether a directory has the permit to found the cluster of an authority.
 func HoldsPermit(dir, authority string) (bool, error) {
-	permit, err := ReadFile[FoundingPermit](filepath.Join(dir, PermitFile))
+	path := filepath.Join(dir, PermitFile)
+	permit, err := ReadFile[FoundingPermit](path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	}
-	return err == nil && permit.Authority == authority, err
+	if err != nil || permit.Authority != authority {
+		return false, err
+	}
+	if permit.Identity != "" && permit.Identity != Identify(path) {
+		return false, ErrCopiedPermit
+	}
+	return true, nil
 }
 
 // SpendPermit removes a directory's permit for good. It succeeds for one caller, and gives any other fs.ErrNotExist.
