@@ -95,8 +95,14 @@ func (c *Cluster) offerPermits(ctx context.Context, link *failover.Link) (stop f
 	var offers sync.WaitGroup
 	for _, permit := range permits {
 		// No node outlives this process, so the file can stay until the cluster is ready, in case this start is cut short.
-		offer := &client.Offer{Link: link, Permit: permit, Spend: func() error { return nil }}
-		offers.Go(func() { _ = offer.Keep(ctx) }) // awaitReady says what is missing
+		offers.Go(func() {
+			// For the same reason, an offer that was cut short can be made again. awaitReady says what is missing.
+			for ctx.Err() == nil {
+				if offer := (client.Offer{Link: link, Permit: permit, Spend: func() error { return nil }}); offer.Keep(ctx) == nil {
+					return
+				}
+			}
+		})
 	}
 	return func() { cancel(); offers.Wait() }, nil
 }
