@@ -21,7 +21,8 @@ type splitter struct {
 	far      map[int]bool // by site; the users are near
 	severed  func(from, to *kernel.Machine) bool
 	replaced int
-	settled  func() bool // whether the last replacement is complete
+	starved  time.Duration // for how long, in all, the cuts were beyond the bounds
+	settled  func() bool   // whether the last replacement is complete
 }
 
 // splitStorm is the random script for partitions that move, with lost disks and replacements inside them.
@@ -35,7 +36,7 @@ func split(c *cluster, rot bool) {
 	shape.schedulers, c.spareCaches = kernel.Pick(c.Kernel, []int{3, 3, 5}), 2
 	c.found(shape)
 	s := &splitter{nemesis: &nemesis{cluster: c}, long: c.Chance(2) || rot, rot: rot, settled: func() bool { return true }}
-	c.checker.outage = s.long
+	s.watchBounds()
 	c.OnMachine = func(*kernel.Machine) { c.Schedule(0, s.cut) }
 	for phase := range 2 + c.Random.IntN(3) {
 		s.backUp()
@@ -48,6 +49,22 @@ func split(c *cluster, rot bool) {
 	c.restore()
 	c.await("the replacement", 2*time.Minute, s.settled)
 	c.conclude()
+}
+
+// watchBounds excuses failures once a leader has been cut off from the builders, or two cache nodes have been
+// out of their reach or lost, for about as long as a builder waits.
+func (s *splitter) watchBounds() {
+	const look = time.Second
+	away := slices.DeleteFunc(slices.Clone(s.caches), func(n *cacheNode) bool { return !n.listed() || !n.lost && !s.isFar(n.Machine) })
+	if leader := s.leader(); len(away) > 1 || leader != nil && s.isFar(leader.Machine) {
+		s.starved += look
+	}
+	if s.starved >= builderPatience-2*look {
+		s.checker.outage = true
+		s.checker.tally["runs with an outage"]++
+	} else if !s.over {
+		s.Schedule(look, s.watchBounds)
+	}
 }
 
 // site returns the nodes of a site, be they members or not.

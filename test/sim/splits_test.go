@@ -14,8 +14,8 @@ func TestStormsOfRottingLogs(t *testing.T) { runStorms(t, *seedCount/6, rotStorm
 
 func TestStormsOfUnmountedVolumes(t *testing.T) { runStorms(t, *seedCount/10, unmountedStorm) }
 
-// In these runs a scheduler with a sound disk has applied an entry that a rollback elsewhere undid,
-// and the majority that is left needs its vote.
+// These seeds once left a majority that needed the vote of a forked scheduler. Any change can lead a seed
+// elsewhere, so TestForkedSchedulerKeepsItsVote in package replica stages that.
 func TestStormsThatNeedAForkedScheduler(t *testing.T) {
 	seeds := []uint64{1000608, 1031289, 1040862, 1100670, 1112670, 1220587, 1231463, 1231849, 1240759, 1251419}
 	eachSeed(t, 0, uint64(len(seeds)), func(i uint64) error {
@@ -26,7 +26,7 @@ func TestStormsThatNeedAForkedScheduler(t *testing.T) {
 	})
 }
 
-// Each of these seeds once forked the ledger. journal/old-disks.md says how.
+// Each of these seeds once forked the ledger. journal/old-disks.md says how, and founders_test.go in package replica stages each cause.
 func TestMovingPartitionsThatOnceForked(t *testing.T) {
 	for _, seed := range []uint64{1051904, 1111922, 1121146, 1121690, 1170871, 1220445} {
 		if err := simulate(seed, transcript(), splitStorm); err != nil {
@@ -35,7 +35,8 @@ func TestMovingPartitionsThatOnceForked(t *testing.T) {
 	}
 }
 
-// With these seeds, a wiped cache node gets its blobs back from a draining one that nobody else can reach.
+// With these seeds, a wiped cache node once got its blobs back from a draining one that nobody else could reach.
+// TestASilentNodeIsNotRemovedUntilWhatAWipedOneRecoveredHasSpread stages that.
 func TestRemovalInAMovingPartitionLeavesTwoCopies(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []uint64{1161934, 1190177} {

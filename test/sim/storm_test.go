@@ -54,7 +54,8 @@ func eachSeed(t *testing.T, first, count uint64, run func(seed uint64) error) {
 
 func TestStorms(t *testing.T) { runStorms(t, *seedCount, storm) }
 
-// With this seed, a build's first parked step fails seconds before its last, which must still be shown as a wait.
+// With this seed, a build's first parked step once failed seconds before its last, which must still be shown as a wait.
+// TestParkedStepIsShownOnceAnEarlierOneHasFailed in package dispatcher stages that.
 func TestStormInWhichParkedStepsFailInTurn(t *testing.T) {
 	if err := simulate(2131923, transcript(), storm); err != nil {
 		t.Error(err)

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/quarrylabs/quarry/internal/testkit"
 )
 
 // forks returns the directories of the other histories that a node keeps, and whether one has a store.
@@ -92,6 +94,28 @@ func TestWitnessesThatMissedAnAnswerCutNoWaitShort(t *testing.T) {
 	second.restartProcess() // its first start has left a bookmark, which must not vouch for it
 	g.expectNoLeaderFor(mostOfAMinute, g.others(leader))
 	g.converge()
+}
+
+// The scheduler's disk was elsewhere when it acknowledged the result, so its first machine's bookmark knows nothing of that.
+func TestSchedulerThatReturnsRolledBackToItsFormerMachineLooksAround(t *testing.T) {
+	testkit.KnownBug(t, "moved-scheduler", "its former machine vouched for it")
+	g, leader, second, third := trio(t, longLog)
+	image, former := second.image(), second.machine
+	second.restartOn(second.image())
+	g.await("the scheduler on its next machine", second.synced)
+	third.side, g.deaf = 1, func(*node, int) bool { return true }
+	g.run(260)
+	leader.record(1)
+	clear(g.confirmed)
+	leader.crash()
+	third.side, g.deaf = 0, nil
+	third.restartProcess() // it forgets what it saw of the other
+	second.crashTo(image)
+	second.machine = former
+	second.start()
+	if g.run(mostOfAMinute); slices.ContainsFunc(g.nodes, (*node).leads) {
+		t.Error("there was a leader within 50 s: its former machine vouched for it")
+	}
 }
 
 func TestProcessThatRestartsBesideADeadNodeDoesNotWait(t *testing.T) {

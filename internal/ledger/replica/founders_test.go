@@ -202,3 +202,23 @@ func TestLateOfferIsNoGoodForALaterStart(t *testing.T) {
 		t.Errorf("the report is %v", report)
 	}
 }
+
+// The signing key is replaced, and the schedulers that have the last builds start before their volumes are mounted.
+func TestNewKeyFoundsNothingUntilTheVolumesAreThere(t *testing.T) {
+	g, leader, second, third := trio(t, longLog)
+	third.crash()
+	leader.record(3)
+	volumes := []*vfs.MemFS{leader.image(), second.image()}
+	g.each(func(n *node) {
+		n.crash()
+		n.machine.Authority = "new"
+	})
+	g.emptyWitnesses()
+	leader.restartOn(vfs.NewCrashableMem())
+	second.restartOn(vfs.NewCrashableMem())
+	third.start()
+	g.expectNoLeaderAmong(g.nodes)
+	leader.restartOn(volumes[0])
+	second.restartOn(volumes[1])
+	g.converge()
+}
