@@ -1,12 +1,15 @@
 # What a translation's steps still do not hand on
 
-Open. In three cases `quarry ninja --recipe` leaves other files than ninja would in that step, and does not notice. `TestTranslationGaps` in `test/e2e` shows each.
+Open. In these cases `quarry ninja --recipe` can leave other files than ninja would in that step, and does not notice. `TestTranslationGaps` in `test/e2e` shows each row.
 
 | case | why |
 | --- | --- |
-| A compile sees one time on all files. That matters to `__TIMESTAMP__`, and to GCC's `#pragma once` in two equal headers. | Setting a file's time makes a step depend on it, so every compile would depend on every generated file. |
-| An edge changes the mode or time of a source whose name is not in its command, as by `chmod 600 ../keys/*`. Later edges see the new bytes and executable bit alone. | Asking about every source would run each such edge after every edit. |
-| An edge leaves a file in `/tmp` for another, and at most one of their commands names it. | Each step has its own `/tmp`. Tools leave files with random names there, so handing it on would keep steps from repeating. |
+| All files that one edge writes have one time for later edges, so `cp -u` or `make` there cannot tell which is newer. | The real order depends on the clock's ticks, so noting it would keep the edge from repeating. |
+| Those times lie in 2000, before the system's files. So an `ExternalProject` runs CMake a second time, and its `build.ninja` differs in a few lines. | With real times, an edge that packs an earlier edge's files would not repeat. |
+| Two edges that nothing orders link one file, or one links it and one changes its mode. A later change through one name misses the others. | Each edge names the file for itself. Refusing such edges would stop builds that never change it. |
+| An edge leaves something in `/tmp` under a name that the project does not spell out, or in a dot directory of the home. | Tools leave random names and dated state there, so handing it on would keep edges from repeating. |
+| The generator's `ulimit` does not reach edges, nor do extended attributes (no test). | Limits also depend on the builder, so recording them would keep the generator from repeating. |
 
-The builder knows all that a step changed without asking about each file. If it wrote the notes, and staged files with their times, the first two would close.
-`TestRecipeSeeds` keeps clear of the first: its generators date no file that a compile reads.
+Two more have no test. A `__TIMESTAMP__` that is pasted together misses the times of an edge that dates over 100 files. Outside a step, a header that is itself a link out of the project is absent.
+
+An edge that does not repeat under ninja does not here either. `--check` fails on GCC's precompiled headers, and on an `ExternalProject`, whose own CMake and ninja write logs.

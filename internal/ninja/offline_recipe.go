@@ -3,6 +3,7 @@ package ninja
 // This file translates a whole build into a recipe that needs no client.
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -14,6 +15,7 @@ import (
 	"syscall"
 	"unicode/utf8"
 
+	"github.com/quarrylabs/quarry/internal/ninja/local"
 	"github.com/quarrylabs/quarry/internal/ninja/manifest"
 	"github.com/quarrylabs/quarry/internal/ninja/offline"
 	"github.com/quarrylabs/quarry/internal/ninja/translate"
@@ -41,6 +43,8 @@ type translation struct {
 	runs   map[*translate.Step]offline.Run
 	index  map[*task]int
 	groups map[string]int
+
+	searched map[string]bool // the directories that commands search, as they spell them
 }
 
 // WriteRecipe writes the translation of a freshly configured build directory, for a generator step to leave behind. That step's
@@ -51,10 +55,8 @@ func (p *Project) WriteRecipe(file string) error {
 		return &InputError{err}
 	}
 	file = filepath.Join(dir, filepath.Base(file))
-	if due, err := p.dueGenerators(); err != nil {
+	if err := p.checkManifest(); err != nil {
 		return err
-	} else if len(due) > 0 {
-		return &InputError{fmt.Errorf("%s is out of date, and ninja would write it again; configure after the last change to its sources", p.options.File)}
 	}
 	b, err := newBuild(p, nil)
 	if err != nil {
@@ -83,11 +85,35 @@ func (p *Project) WriteRecipe(file string) error {
 	return os.WriteFile(file, append(recipe, '\n'), 0o666)
 }
 
+// checkManifest returns an error if ninja would write the manifest again. As ninja would,
+// it runs the edges that may leave it as it is, such as the one by which CMake checks its globs.
+func (p *Project) checkManifest() error {
+	edges, err := p.manifestEdges()
+	if err != nil {
+		return err
+	}
+	before := p.manifestStats()
+	for _, edge := range edges {
+		if !p.generators[edge] || !p.runner.Outdated(edge, p.logs) {
+			continue
+		}
+		if edge.Restat() {
+			if run := p.runner.RunEdge(context.Background(), edge, local.Command{Text: edge.Command()}); run.Err != nil {
+				return fmt.Errorf("%s: cannot check %s: %w\n%s", edge.Position, p.options.File, run.Err, run.Output)
+			}
+		}
+		if !edge.Restat() || !slices.Equal(before, p.manifestStats()) {
+			return &InputError{fmt.Errorf("%s is out of date, and ninja would write it again; configure after the last change to its sources", p.options.File)}
+		}
+	}
+	return nil
+}
+
 func newTranslation(b *build) (*translation, error) {
 	x := &translation{
 		build: b, inStep: offline.InStep(), workspace: b.layout.Workspace(), logged: b.logs.Outputs(),
 		env:  map[string]string{"PYTHONDONTWRITEBYTECODE": "1"}, // edges that share a module would each write its cache
-		runs: map[*translate.Step]offline.Run{}, index: map[*task]int{}, groups: map[string]int{},
+		runs: map[*translate.Step]offline.Run{}, index: map[*task]int{}, groups: map[string]int{}, searched: map[string]bool{},
 	}
 	b.machine.Objection = nil // it chooses between this machine and the cluster, and every step has a limit that it objects to
 	x.umask = syscall.Umask(0)
@@ -111,8 +137,10 @@ func newTranslation(b *build) (*translation, error) {
 	} else if !utf8.ValidString(b.runner.Dir + b.layout.Source) {
 		return nil, fmt.Errorf("the path %q or %q is not UTF-8, as all text in a recipe must be", b.runner.Dir, b.layout.Source)
 	}
-	x.plan.Mounts = x.workspace.Mounts
-	return x, nil
+	if x.plan.Mounts = x.workspace.Mounts; x.inStep {
+		return x, nil
+	}
+	return x, x.checkSearchPaths()
 }
 
 func (x *translation) holds(absolute string) bool {
@@ -192,6 +220,12 @@ func (x *translation) fill(t *task, s *translate.Step, edge *offline.Edge) error
 	}
 	s.Text, s.Rspfile, s.RspfileContent, s.Env = t.command(), t.Rspfile(), t.RspfileContent(), x.env
 	edge.Plain = x.jobOf(t) != nil && !t.job.Copies && x.umask == sandbox.Umask && x.declarations.Find(t.Rule, t.outputNames()) == nil
+	if !x.inStep {
+		if err := x.checkSearches(s.Text + "\n" + s.RspfileContent); err != nil {
+			return err
+		}
+	}
+	edge.Plain = edge.Plain && !slices.ContainsFunc(t.outputNames(), x.exists) // it may keep their modes
 	run := offline.Run{Name: t.name, Plain: edge.Plain, Umask: x.umask, Timeless: hasPrecompiledHeader(t.Edge)}
 	if t.Deps() == "gcc" {
 		run.Depfile = t.Depfile()
@@ -272,14 +306,19 @@ func (x *translation) writeParts(file string) (map[string]string, error) {
 	for _, s := range x.steps {
 		commands = append(commands, s.Text+"\n"+s.RspfileContent)
 	}
-	if x.plan.SharedTemp = offline.SharedTemp(commands); x.inStep {
-		x.plan.System = offline.DescribeSystem()
-		if x.plan.Generator, err = offline.Settle(x.plan.Mounts); err != nil {
-			return nil, err
-		}
+	x.plan.SharedTemp, x.plan.Own = offline.SharedTemp(commands), []offline.Path{offline.Path(file), offline.Path(parts)}
+	if x.inStep {
+		x.plan.System, err = offline.DescribeSystem(), offline.Settle(x.plan.Mounts)
 	}
-	x.plan.Own = []offline.Path{offline.Path(file), offline.Path(parts)}
-	hasTemp, err := offline.WriteParts(parts, &x.plan, x.inStep)
+	if err == nil {
+		err = x.plan.FindTimeMacro(commands)
+	}
+	if err == nil && x.inStep {
+		err = x.plan.NoteGenerator(parts, commands)
+	}
+	if err == nil {
+		err = x.plan.Write(parts)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -296,8 +335,10 @@ func (x *translation) writeParts(file string) (map[string]string, error) {
 		offline.PartsMount + "/" + offline.ProgramFile: program,
 		offline.PartsMount + "/" + offline.PlanFile:    filepath.Join(parts, offline.PlanFile),
 	}
-	if hasTemp {
-		base[offline.PartsMount+"/"+offline.TempDir] = filepath.Join(parts, offline.TempDir)
+	for _, name := range []string{offline.TempDir, offline.DatesDir} {
+		if x.inStep && x.exists(filepath.Join(parts, name)) {
+			base[offline.PartsMount+"/"+name] = filepath.Join(parts, name)
+		}
 	}
 	for _, mount := range x.plan.Mounts {
 		base[mount.Name] = mount.Path

@@ -2,8 +2,10 @@ package e2e_test
 
 import (
 	"cmp"
+	"fmt"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/test/harness"
@@ -128,18 +130,116 @@ func TestTranslationLeavesNinjasFiles(t *testing.T) {
 	}
 }
 
+func TestTranslationHandsOnMoreThanBytes(t *testing.T) {
+	const compile = "build a.o: sh ../a.c || sx\n  c = cc -I. -c ../a.c -o a.o"
+	stamped := names{"p/a.c": "char t[] = __TIMESTAMP__;\n"}
+	twins := names{"p/a.h": "#pragma once\n1,\n", "p/a.c": "int a[] = {\n#include \"a.h\"\n#include <a.h>\n};\n"}
+	adder := names{"p/add": "echo 1 >>/tmp/sum; cp /tmp/sum .\n"}
+	for name, c := range map[string]translated{
+		"generator's time in a compile": {files: stamped, configure: "touch -d @1200000000 p/a.c", edges: chain(":") + compile},
+		"many times in a compile": {
+			files: stamped, configure: "(cd p; touch -d @1200000000 a.c $(seq 200))", edges: chain(":") + compile,
+		},
+		"edge's time in a compile":     {files: stamped, edges: chain("touch -d @1200000000 ../a.c") + compile},
+		"generator's copy of a header": {files: twins, configure: "cp p/a.h p/build", edges: chain(":") + compile},
+		"edge's copy of a header":      {files: twins, edges: chain("cp ../*.h .") + compile},
+		"mode of an unnamed source":    {files: names{"p/keys/a": ""}, edges: chain("chmod 600 ../keys/*", "stat -c %a ../keys/* >mode")},
+		"time of an unnamed source":    {files: names{"p/a": ""}, edges: chain("touch -d @1200000000 ../?", "stat -c %Y ../? >time")},
+		"recent date": {
+			configure: fmt.Sprint("touch -d @", time.Now().Add(-time.Hour).Unix(), " p/f"), edges: chain("stat -c %Y ../f >time"),
+		},
+		"dated directory and link": {edges: chain("mkdir d; touch d/f; ln -s f d/l; touch -hd @1200000000 d/f d/l d", "stat -c %Y d d/l >time")},
+		"mode of an output":        {configure: "touch p/build/a; chmod 600 p/build/a", edges: "build a: sh\n  c = touch a\nbuild b: sh a\n  c = stat -c %a a >b"},
+		"link to an earlier file":  {edges: chain("echo 1 >a", "ln a b", "ln b c", "rm a; echo 1 >a", "echo 2 >>c")},
+		"background process":       {edges: chain("(sleep .3; echo 1 >late) & :", "cp late copy")},
+		"unnamed file in tmp":      {files: adder, edges: chain("sh ../add", "sh ../add")},
+		"file removed from tmp":    {configure: "touch /tmp/flag", files: names{"p/drop": "rm /tmp/flag\n"}, edges: chain("sh ../drop", "ls /tmp >list")},
+		"input changed in tmp": {
+			configure: "mv p/f /tmp", files: names{"p/f": "1", "p/edit": "printf 2 >/tmp/$(echo f)\n"}, edges: chain("sh ../edit", "cp /tmp/f ."),
+		},
+		"two writers in tmp":   {files: adder, edges: "build a: stamp\n  c = sh ../add; rm sum\nbuild b: stamp\n  c = sh ../add; rm sum", failure: "both change /tmp/sum"},
+		"lock in tmp":          {files: names{"p/lock": "flock /tmp/lock true\n"}, edges: "build a: stamp\n  c = sh ../lock\nbuild b: stamp\n  c = sh ../lock"},
+		"settings in the home": {edges: chain("git config --global user.name Ada", "git config user.name >name")},
+		"mode and time in tmp": {configure: "touch -d @1000 /tmp/key; chmod 600 /tmp/key", edges: chain("stat -c '%a %Y' /tmp/key >mode")},
+		"header in the home's cache": {
+			files: names{"p/a.c": "#include <search.h>\n"}, configure: "mkdir -p ~/.cache/sdk; echo 'int pinned;' >~/.cache/sdk/search.h",
+			edges: chain(":") + compile + " -I/tmp/.cache/sdk",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			testkit.Need(t, "/usr/bin/git", "/usr/bin/flock")
+			c.check(t)
+		})
+	}
+}
+
 func TestTranslationGaps(t *testing.T) {
 	for name, c := range map[string]translated{
-		"time in a compile": {
-			files: names{"p/a.c": "char t[] = __TIMESTAMP__;\n"}, configure: "touch -d @1200000000 p/a.c", edges: "build a.o: sh ../a.c\n  c = cc -c ../a.c -o a.o",
+		"order of one edge's times": {edges: chain("echo old >out; sleep .1; echo new >in", "cp -u in out")},
+		"time beside the system's":  {edges: chain("touch a", "find /usr/bin/cc -newer a >newer")},
+		"links of unordered edges": {
+			edges: chain("echo 1 >a") + "build b: sh sx\n  c = ln a b\nbuild c: sh sx\n  c = ln a c\nbuild d: stamp b c\n  c = echo 2 >>b",
 		},
-		"mode of an unnamed source": {files: names{"p/keys/a": ""}, edges: chain("chmod 600 ../keys/*", "stat -c %a ../keys/* >mode")},
-		"unnamed file in tmp":       {files: names{"p/add": "echo 1 >>/tmp/sum; cp /tmp/sum .\n"}, edges: chain("sh ../add", "sh ../add")},
+		"dot directory in the home": {files: names{"p/add": "mkdir -p ~/.tool; echo 1 >>~/.tool/sum; cp ~/.tool/sum .\n"}, edges: chain("sh ../add", "sh ../add")},
+		"generator's limit":         {configure: "ulimit -s 4321", edges: chain("ulimit -s >limit")},
 	} {
 		t.Run(name, func(t *testing.T) {
 			testkit.KnownBug(t, "translation-gaps", "the outputs differ from ninja's")
 			c.check(t)
 		})
+	}
+}
+
+func TestTranslationsRepeat(t *testing.T) {
+	const cmake = "cmake -S p -B p/build -G Ninja"
+	project := names{
+		"p/main.c":         "int main(void) { return 0; }\n",
+		"p/CMakeLists.txt": "cmake_minimum_required(VERSION 3.20)\nproject(p C)\nfile(GLOB sources CONFIGURE_DEPENDS *.c)\nadd_executable(app ${sources})\n",
+	}
+	for name, c := range map[string]translated{
+		"CMake with globs and -g": {files: project, configure: "CFLAGS=-g " + cmake, output: "app", file: "/app"},
+		"scratch files":           {configure: "echo 1 >$(mktemp)", edges: chain("echo 1 | tee $$(mktemp) >$$(mktemp -t own.XXXXXX)", ":")},
+	} {
+		t.Run(name, func(t *testing.T) {
+			testkit.Need(t, "/usr/bin/cmake")
+			w := onShared(t)
+			c.write(t, w)
+			outputs := w.Build("build.json").Outputs
+			equal(t, "output", outputs["quarry"], outputs["ninja"])
+			w.Build("build.json^quarry", "--check")
+		})
+	}
+	t.Run("glob that is out of date", func(t *testing.T) {
+		testkit.Need(t, "/usr/bin/cmake")
+		translated{files: project, configure: cmake + "; sleep .1; touch p/late.c", failure: "build.ninja is out of date"}.check(t)
+	})
+}
+
+func TestTranslationOutsideAStepLacksNoDirectory(t *testing.T) {
+	testkit.Need(t, "/usr/bin/cc")
+	w := onShared(t)
+	w.Write("p/a.c", "#include <search.h>\n")
+	w.Write("my sdk/search.h", "int pinned;\n")
+	w.Write("sdk/search.h", "int pinned;\n")
+	harness.Check(t, os.Symlink("../sdk", w.Path("p/link")))
+	for _, c := range []struct{ env, flags, refused string }{
+		{"", "--sysroot=/ -I. -I/usr/include -I../absent -DP=" + w.Path("sdk"), ""},
+		{"", "-I../sdk", "sdk"},
+		{"", "-isystem " + w.Path("sdk"), "sdk"},
+		{"", "'-I../my sdk'", "my sdk"},
+		{"", `-I"../my sdk"`, "my sdk"},
+		{"", "-Wl,-L,../sdk", "sdk"},
+		{"", "-Ilink", "sdk"},
+		{"CPATH=../sdk", "", "sdk"},
+	} {
+		w.Write("p/build.ninja", "rule cc\n  command = cc "+c.flags+" -c $in -o $out\nbuild a.o: cc a.c\n")
+		said := w.Shell(c.env + " '" + harness.Program(t) + "' ninja -C p --recipe r.json 2>&1 || echo exit $?")
+		if c.refused == "" {
+			equal(t, c.flags, said, "")
+		} else {
+			contains(t, c.env+c.flags, said, "/"+c.refused+", which is outside the project")
+			contains(t, c.env+c.flags, said, "exit 2")
+		}
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"os/exec"
@@ -57,7 +58,7 @@ type Run struct {
 	Outputs []string `json:",omitempty"` // as in its Edge
 	Umask   int      // the generator's
 	Depfile string   `json:",omitempty"` // only if ninja would not keep it
-	// Timeless leaves one time on all files, as a plain edge has.
+	// Timeless leaves the times as a plain edge has them.
 	Timeless bool `json:",omitempty"`
 }
 
@@ -68,14 +69,17 @@ func (r Run) Arguments(command []string) []string {
 }
 
 func (r Run) do(command []string) error {
-	if temp := filepath.Join(PartsDir, TempDir); lookAt(temp) != nil {
-		if err := copyTree("/tmp", temp); err != nil {
+	if kept := filepath.Join(PartsDir, TempDir); lookAt(kept) != nil {
+		if err := os.CopyFS(temp, os.DirFS(kept)); err != nil {
 			return err
 		}
 	}
 	gone, err := readRemovals(PartsDir)
 	if err == nil {
 		err = remove(gone)
+	}
+	if err == nil && (r.Plain || r.Timeless) {
+		err = replayDates()
 	}
 	if err != nil {
 		return err
@@ -95,7 +99,8 @@ func (r Run) do(command []string) error {
 
 func (r Run) execute(command []string) error {
 	process := exec.Command(command[0], command[1:]...)
-	process.Stdout, process.Stderr = os.Stdout, os.Stderr
+	piped := struct{ io.Writer }{os.Stdout} // so that, like ninja, it waits for all processes that could still print
+	process.Stdout, process.Stderr = piped, piped
 	own := syscall.Umask(r.Umask)
 	err := process.Run()
 	if syscall.Umask(own); err == nil && r.Depfile != "" {
@@ -121,6 +126,7 @@ func (r Run) executePlain(command []string) error {
 var fileName = regexp.MustCompile(`[^\s/'"=<>|&;()]+`)
 
 func (r Run) executeAndNote(command []string) error {
+	began := time.Now()
 	var plan Plan
 	if err := readJSON(filepath.Join(PartsDir, PlanFile), &plan); err != nil {
 		return err
@@ -144,22 +150,32 @@ func (r Run) executeAndNote(command []string) error {
 	if err := errors.Join(plan.removeOwn(func(_, absolute string) string { return absolute }), past.replay(!r.Timeless)); err != nil {
 		return err
 	}
-	before, err := takeSurvey(plan.Mounts, ofBuild)
+	inTemp, err := chooseTemp(plan.Mounts, nil, func(string, fs.DirEntry) (bool, bool) { return true, false })
+	if err != nil {
+		return err
+	}
+	// Else the first file written here would change every directory above.
+	if err := os.Chmod(dir, lookAt(dir).Mode()); err != nil {
+		return err
+	}
+	before, err := takeSurvey(slices.Concat(plan.Mounts, inTemp), ofBuild)
+	if err == nil {
+		err = before.awaitTick()
+	}
 	if err != nil {
 		return err
 	}
 	absent := slices.DeleteFunc(plan.SharedTemp, func(path string) bool { return lookAt(path) != nil })
-	began := time.Now()
 	if err := r.execute(command); err != nil {
 		return err
 	}
 	if i := slices.IndexFunc(absent, func(path string) bool { return lookAt(path) != nil }); i >= 0 {
 		return fmt.Errorf("the edge leaves %s, which another names, but each step has a /tmp of its own; use the build directory", absent[i])
 	}
-	after, err := takeSurvey(plan.Mounts, func(path Path) bool {
-		was, existed := before[path]
-		return !existed || !was.kind.IsRegular() || was.info != nil
-	})
+	if inTemp, err = edgesTemp(plan.Mounts, command, before); err != nil {
+		return err
+	}
+	after, err := before.again(slices.Concat(plan.Mounts, inTemp))
 	if err != nil {
 		return err
 	}
@@ -174,6 +190,9 @@ func (r Run) executeAndNote(command []string) error {
 			}
 		}
 	}
+	inTemp = slices.DeleteFunc(inTemp, func(entry step.Place) bool {
+		return !slices.ContainsFunc(changes, func(change Change) bool { return step.Within(string(change.Path), entry.Path) })
+	})
 	notes, _ := json.Marshal(changes) // they have no field that can fail
-	return writePart(notesDir, r.Name, notes)
+	return errors.Join(keepTemp(PartsDir, inTemp), plan.noteDates(PartsDir, changes, after), writePart(notesDir, r.Name, notes))
 }

@@ -12,8 +12,11 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/quarrylabs/quarry/internal/builder/blobs"
 	"github.com/quarrylabs/quarry/internal/sandbox"
@@ -40,45 +43,24 @@ func DescribeSystem() string {
 	return Key(string(text))
 }
 
-var tempPath = regexp.MustCompile(`(?:^|[^\w./-]|\s-[A-Za-z]+)(?:/tmp|~|\$\{?(?:HOME|TMPDIR)\}?"?)/([\w.+-]+)`)
-
-// SharedTemp returns the entries of /tmp that more than one of some commands names.
-func SharedTemp(commands []string) (paths []string) {
-	first := map[string]int{}
-	for i, command := range commands {
-		for _, match := range tempPath.FindAllStringSubmatch(command, -1) {
-			if user, named := first[match[1]]; !named {
-				first[match[1]] = i
-			} else if path := "/tmp/" + match[1]; user != i && !isCache(match[1]) && !slices.Contains(paths, path) {
-				paths = append(paths, path)
-			}
-		}
-	}
-	return paths
-}
-
-func isCache(name string) bool { return name == ".cache" || name == ".ccache" }
-
 // unrepeatable matches the logs and private records of CMake, Meson and ninja that differ from one run to the next.
 var unrepeatable = regexp.MustCompile(`/(` +
-	`CMakeFiles/(CMakeOutput\.log|CMakeError\.log|CMakeConfigureLog\.yaml|CMakeScratch|_CMakeLTOTest-\w+)|` +
+	`CMakeFiles/(CMakeOutput\.log|CMakeError\.log|CMakeConfigureLog\.yaml|CMakeScratch|_CMakeLTOTest-\w+|[^/]+/CMakeDetermineCompilerABI_\w+\.bin)|` +
 	`\.ninja_(log|deps)|meson-logs/meson-log\.txt|meson-info/intro-(tests|benchmarks)\.json|__CMake_build/cmake_trace\.txt|` +
 	`meson-private/((build|install|meson_test_setup|meson_benchmark_setup)\.dat(\.prev)?|__CMake_compiler_info__|cmake_[^/]+/)` +
 	`)/?$`)
 
 var pickledCommand = regexp.MustCompile(`/meson-private/meson_exe_[^/]+\.dat$`)
 
-// Settle makes what the generator has written the same in each run, and returns what sealing will not keep of it.
-// It leaves the generator's inputs alone.
-func Settle(mounts []step.Place) ([]Change, error) {
-	all := func(Path) bool { return true }
-	found, err := takeSurvey(mounts, all)
+// Settle makes what the generator has written the same in each run. It leaves the generator's inputs alone.
+func Settle(mounts []step.Place) error {
+	found, err := takeSurvey(mounts, everything)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	for path, seen := range found {
 		switch name := string(path); {
-		case seen.info == nil || seen.info.ModTime().Unix() == blobs.FixedTime: // a link or an input
+		case seen.kind&fs.ModeSymlink != 0 || seen.info.ModTime().Unix() == blobs.FixedTime: // a link or an input
 		case strings.HasSuffix(name, "/meson-private/coredata.dat"): // the manifest depends on it, and may be translated again
 			err = errors.Join(os.Truncate(name, 0), os.Chtimes(name, time.Time{}, seen.info.ModTime()))
 		case unrepeatable.MatchString(name) || seen.kind.IsDir() && unrepeatable.MatchString(name+"/"):
@@ -87,26 +69,63 @@ func Settle(mounts []step.Place) ([]Change, error) {
 			err = sortPickledNames(name)
 		}
 		if err != nil {
-			return nil, err
+			return err
 		}
 	}
-	if found, err = takeSurvey(mounts, all); err != nil {
-		return nil, err
+	return nil
+}
+
+// NoteGenerator adds to the plan, and to the parts in a directory, what sealing will not keep of the generator's work.
+func (p *Plan) NoteGenerator(parts string, commands []string) error {
+	began, err := stepBegan()
+	if err != nil {
+		return err
+	}
+	inTemp, err := generatorsTemp(p.Mounts, commands)
+	if err != nil {
+		return err
+	}
+	found, err := takeSurvey(slices.Concat(p.Mounts, inTemp), everything)
+	if err != nil {
+		return err
 	}
 	staged := survey{}
 	for path, seen := range found {
-		if seen.info == nil || isAsStaged(seen.info) {
+		if _, mounted := p.inTree(string(path)); mounted && isAsStaged(seen.info) {
 			staged[path] = seen
 		}
 	}
-	const longestRun = 24 * time.Hour
-	return found.since(staged, time.Now().Add(-longestRun), "")
+	if p.Generator, err = found.since(staged, began, ""); err != nil {
+		return err
+	}
+	return errors.Join(keepTemp(parts, inTemp), p.noteDates(parts, p.Generator, found))
 }
 
-// isAsStaged reports whether a step would find a file or directory just so.
-func isAsStaged(info fs.FileInfo) bool {
-	mode := info.Mode()
-	return mode == fs.ModeDir|0o755 || (mode == 0o644 || mode == 0o755) && info.ModTime().Equal(time.Unix(blobs.FixedTime, 0))
+// FindTimeMacro notes whether a compile could ask for the time of a source.
+func (p *Plan) FindTimeMacro(commands []string) error {
+	found, err := findSpelled(p.Mounts, commands, timeMacro)
+	p.UsesTimeMacro = len(found) > 0
+	return err
+}
+
+// stepBegan returns when the first process of this step started.
+func stepBegan() (time.Time, error) {
+	const ticksPerSecond = 100 // in /proc, on every kernel
+	var uptime unix.Timespec
+	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &uptime); err != nil {
+		return time.Time{}, err
+	}
+	for process := "self"; ; {
+		stat, err := os.ReadFile("/proc/" + process + "/stat")
+		if err != nil {
+			return time.Time{}, err
+		}
+		fields := strings.Fields(string(stat[bytes.LastIndexByte(stat, ')')+1:])) // from the third of proc_pid_stat(5)
+		if process = fields[4-3]; process == "0" || process == "1" {
+			started, err := strconv.ParseInt(fields[22-3], 10, 64)
+			return time.Now().Add(time.Duration(started)*(time.Second/ticksPerSecond) - time.Duration(uptime.Nano())), err
+		}
+	}
 }
 
 // sortPickledNames orders the set of variables' names in a command that Meson has pickled, which Python writes
@@ -133,48 +152,8 @@ func sortPickledNames(file string) error {
 	return nil
 }
 
-// WriteParts writes the plan into a directory. With temp it adds a copy of /tmp, and reports whether that holds anything.
-func WriteParts(dir string, plan *Plan, temp bool) (hasTemp bool, err error) {
-	data, err := json.Marshal(plan)
-	if err == nil {
-		err = os.MkdirAll(dir, 0o777)
-	}
-	if err == nil && temp {
-		err = copyTree(filepath.Join(dir, TempDir), "/tmp")
-	}
-	if err != nil {
-		return false, err
-	}
-	return temp && lookAt(filepath.Join(dir, TempDir)) != nil, os.WriteFile(filepath.Join(dir, PlanFile), data, 0o666)
-}
-
-// copyTree copies a step's /tmp, which is also its home, without the caches of tools. It makes no directory for nothing.
-func copyTree(to, from string) error {
-	entries, err := os.ReadDir(from)
-	if err != nil {
-		return err
-	}
-	entries = slices.DeleteFunc(entries, func(entry fs.DirEntry) bool { return isCache(entry.Name()) })
-	if len(entries) == 0 {
-		return nil
-	}
-	return os.CopyFS(to, topped{os.DirFS(from).(linkFS), entries})
-}
-
-type linkFS interface {
-	fs.ReadDirFS
-	fs.ReadLinkFS
-}
-
-// topped is a file system with only some of the entries at its top.
-type topped struct {
-	linkFS
-	top []fs.DirEntry
-}
-
-func (t topped) ReadDir(name string) ([]fs.DirEntry, error) {
-	if name == "." {
-		return t.top, nil
-	}
-	return t.linkFS.ReadDir(name)
+// Write puts the plan among the parts in a directory.
+func (p *Plan) Write(parts string) error {
+	data, _ := json.Marshal(p) // it has no field that can fail
+	return errors.Join(os.MkdirAll(parts, 0o777), os.WriteFile(filepath.Join(parts, PlanFile), data, 0o666))
 }

@@ -22,8 +22,10 @@ const (
 
 	ProgramFile = "quarry"
 	PlanFile    = "plan.json"
-	// TempDir is a copy of the generator's /tmp.
+	// TempDir is a copy of what the generator and the edges have handed on in /tmp.
 	TempDir = "tmp"
+	// DatesDir has a Change for each file whose time a compile could notice.
+	DatesDir = "dates"
 
 	notesDir    = "notes"    // a list of changes for each edge that is not plain
 	removalsDir = "removals" // a file for each path that was removed: the path, or nothing once it is back
@@ -41,6 +43,8 @@ type Plan struct {
 	System string
 	// SharedTemp are the paths in /tmp that several commands name.
 	SharedTemp []string
+	// UsesTimeMacro says that a compile could ask for the time of a source.
+	UsesTimeMacro bool
 	// Own are the files of the translation itself, which ninja's edges would not find.
 	Own   []Path
 	Edges []Edge // each after its Needs

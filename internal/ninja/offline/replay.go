@@ -3,6 +3,7 @@ package offline
 // This file makes a step's tree what the edges before it have left.
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"maps"
@@ -11,6 +12,8 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/quarrylabs/quarry/internal/builder/blobs"
 )
@@ -118,6 +121,9 @@ func (h history) add(changes []Change, after int64) int64 {
 		if change.Time == nil {
 			change.Time = &after
 		}
+		if was := h[change.Path]; change.KeepsMode && was.Mode.Type() == change.Mode.Type() {
+			change.Mode = cmp.Or(was.Mode, change.Mode)
+		}
 		h[change.Path] = change
 	}
 	return after
@@ -129,7 +135,7 @@ func (h history) replay(times bool) error {
 	for _, path := range slices.Backward(slices.Sorted(maps.Keys(h))) { // a directory may end up closed
 		change, name := h[path], string(path)
 		info := lookAt(name)
-		if change.Removed || info == nil || info.Mode().Type() != change.Mode.Type() || info.Mode()&fs.ModeSymlink != 0 {
+		if change.Removed || info == nil || info.Mode().Type() != change.Mode.Type() {
 			continue
 		}
 		var errs []error
@@ -141,8 +147,8 @@ func (h history) replay(times bool) error {
 		if change.Mode != 0 && change.Mode != info.Mode() {
 			errs = append(errs, os.Chmod(name, change.Mode))
 		}
-		if times && !info.IsDir() {
-			errs = append(errs, os.Chtimes(name, time.Time{}, time.Unix(0, *change.Time)))
+		if times {
+			errs = append(errs, unix.UtimesNanoAt(unix.AT_FDCWD, name, []unix.Timespec{{Nsec: unix.UTIME_OMIT}, unix.NsecToTimespec(*change.Time)}, unix.AT_SYMLINK_NOFOLLOW))
 		}
 		if err := errors.Join(errs...); err != nil {
 			return err

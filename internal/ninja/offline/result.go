@@ -44,11 +44,13 @@ func makeResult() error {
 	if err != nil {
 		return err
 	}
-	for i, path := range gone {
-		inTree, _ := plan.inTree(path) // it was found in a mount
-		gone[i] = filepath.Join(step.DefaultDir, inTree)
+	var here []string
+	for _, path := range gone {
+		if inTree, held := plan.inTree(path); held {
+			here = append(here, filepath.Join(step.DefaultDir, inTree))
+		}
 	}
-	return errors.Join(remove(gone), plan.removeOwn(func(inTree, _ string) string { return inTree }))
+	return errors.Join(remove(here), plan.removeOwn(func(inTree, _ string) string { return inTree }))
 }
 
 // addLayer adds what the part of a layer for one mount holds.

@@ -8,7 +8,7 @@ import (
 func TestResultNeedsTheGeneratorsSystem(t *testing.T) {
 	t.Chdir(t.TempDir())
 	for system, same := range map[string]bool{DescribeSystem(): true, Key("another"): false} {
-		if _, err := WriteParts(PartsMount, &Plan{System: system}, false); err != nil {
+		if err := (&Plan{System: system}).Write(PartsMount); err != nil {
 			t.Fatal(err)
 		}
 		if err := makeResult(); (err == nil) != same || !same && !strings.Contains(err.Error(), "--platform") {

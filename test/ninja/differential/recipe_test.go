@@ -86,7 +86,7 @@ func writeSteps(w *harness.Workspace, p *project, targets []string) string {
 		if f.link == "" && f.mode != 0o644 && f.mode != 0o755 {
 			script += fmt.Sprintf("chmod %o %s\n", f.mode, name)
 		}
-		if !f.time.IsZero() && path.Ext(name) == "" { // a compile sees one time on all files, so none that it reads gets another
+		if !f.time.IsZero() {
 			script += fmt.Sprintf("touch -d @%d %s\n", f.time.Unix(), name)
 		}
 	}

@@ -1,0 +1,117 @@
+package offline
+
+// This file gives compiles the times that they can notice. A step depends on each file whose time it sets, so all others keep the one that they are staged with.
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/builder/blobs"
+)
+
+// timeMacro is the time of a source, to a compiler.
+const timeMacro = "__TIMESTAMP__"
+
+// fewDates is how many chosen times of one edge compiles get even if no text has timeMacro, which may be pasted together.
+// An unpacked archive has more, and each compile would copy them all.
+const fewDates = 100
+
+func isDated(change Change) bool {
+	return change.Mode.IsRegular() && change.Time != nil && *change.Time != blobs.FixedTime*int64(time.Second)
+}
+
+// noteDates records among the parts the time of each changed file that a compile could notice.
+func (p *Plan) noteDates(parts string, changes []Change, now survey) error {
+	dir := filepath.Join(parts, DatesDir)
+	dated := slices.DeleteFunc(slices.Clone(changes), func(change Change) bool { return !isDated(change) })
+	var twins twinFinder
+	for _, change := range changes {
+		if change.Removed || !change.Mode.IsRegular() {
+			continue
+		}
+		note := filepath.Join(dir, Key(string(change.Path)))
+		matters := isDated(change) && (p.UsesTimeMacro || len(dated) <= fewDates) || lookAt(note) != nil
+		if !matters {
+			var err error
+			if matters, err = twins.has(change.Path, now); err != nil {
+				return err
+			}
+		}
+		if !matters {
+			continue
+		}
+		if change.Time == nil {
+			change.Time = new((blobs.FixedTime + 1) * int64(time.Second))
+		}
+		data, _ := json.Marshal(Change{Path: change.Path, Time: change.Time}) // it has no field that can fail
+		if err := errors.Join(os.MkdirAll(dir, 0o755), os.WriteFile(note, data, 0o644)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// replayDates gives the files the times that are noted for compiles.
+func replayDates() error {
+	notes, err := os.ReadDir(filepath.Join(PartsDir, DatesDir))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	dated := history{}
+	for _, note := range notes {
+		var change Change
+		if err := readJSON(filepath.Join(PartsDir, DatesDir, note.Name()), &change); err != nil {
+			return err
+		}
+		dated[change.Path] = change
+	}
+	return errors.Join(err, dated.replay(true))
+}
+
+// A twinFinder finds headers with #pragma once, or its _Pragma, that equal another. GCC takes two such for one if their times are equal too.
+type twinFinder struct {
+	byName map[string][]Path
+	bySize map[int64][]Path // only those that have been asked about
+}
+
+func (f *twinFinder) has(path Path, now survey) (bool, error) {
+	if missing, err := lacks(string(path), []string{"ragma", "once"}); err != nil || len(missing) > 0 {
+		return false, ignoreClosed(err)
+	}
+	if f.byName == nil {
+		f.byName, f.bySize = map[string][]Path{}, map[int64][]Path{}
+		for other, seen := range now {
+			if name := filepath.Base(string(other)); seen.kind.IsRegular() && seen.info == nil {
+				f.byName[name] = append(f.byName[name], other)
+			} else if seen.kind.IsRegular() {
+				f.bySize[seen.info.Size()] = append(f.bySize[seen.info.Size()], other)
+			}
+		}
+	}
+	text, err := os.ReadFile(string(path))
+	found := false
+	for _, others := range [][]Path{f.bySize[int64(len(text))], f.byName[filepath.Base(string(path))]} {
+		for _, other := range others {
+			if other != path && !found && err == nil {
+				var twin []byte
+				twin, err = os.ReadFile(string(other))
+				found, err = bytes.Equal(twin, text), ignoreClosed(err)
+			}
+		}
+	}
+	return found, err
+}
+
+// ignoreClosed drops the error of a file that no compiler could read either.
+func ignoreClosed(err error) error {
+	if errors.Is(err, fs.ErrPermission) {
+		return nil
+	}
+	return err
+}
