@@ -99,9 +99,11 @@ func newLogger(config *cluster.NodeConfig, to io.Writer) *slog.Logger {
 func runNode(ctx context.Context, config *cluster.NodeConfig, path string) error {
 	// A panic would exit with 2, which tells a supervisor that starting again is of no use. This ends it by SIGABRT.
 	debug.SetTraceback("crash")
-	// It holds a credential, and a builder may share the machine and the user with a node of any role.
-	if err := sandbox.CheckHidden(path, image.SystemPaths()); err != nil {
-		return usageErrorf("%w", err)
+	// They hold credentials, and a builder may share the machine and the user with a node of any role.
+	for _, secret := range []string{path, cmp.Or(config.Bucket.CredentialsFile, path)} {
+		if err := sandbox.CheckHidden(secret, image.SystemPaths()); err != nil {
+			return usageErrorf("%w", err)
+		}
 	}
 	lock, err := cluster.LockDir(config.Dir)
 	if err != nil {
@@ -118,7 +120,7 @@ func runNode(ctx context.Context, config *cluster.NodeConfig, path string) error
 		return err
 	}
 	if config.Pprof != "" {
-		listener, err := net.Listen("tcp", config.Pprof)
+		listener, err := cluster.Listen(config.Pprof)
 		if err != nil {
 			return listenError(fmt.Errorf(`setting "pprof": %w`, err))
 		}

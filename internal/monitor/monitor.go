@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -55,7 +54,7 @@ func Start(config *cluster.NodeConfig) (*Monitor, error) {
 	if config.Monitor == "" {
 		return m, nil
 	}
-	listener, err := net.Listen("tcp", config.Monitor)
+	listener, err := cluster.Listen(config.Monitor)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrAddress, err)
 	}

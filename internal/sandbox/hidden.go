@@ -1,7 +1,9 @@
 package sandbox
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"path"
 	"path/filepath"
 	"slices"
@@ -18,7 +20,9 @@ func CheckHidden(name string, system []string) error {
 	if err == nil {
 		name, err = filepath.EvalSymlinks(name)
 	}
-	if err != nil {
+	if errors.Is(err, fs.ErrNotExist) { // as for the pipe behind /dev/stdin
+		return nil
+	} else if err != nil {
 		return err
 	}
 	mounts, err := procfs.GetMounts()

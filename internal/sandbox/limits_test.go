@@ -34,10 +34,11 @@ func TestOneReservationCannotFillTheDisk(t *testing.T) {
 	f := start(t, Config{})
 	// No call could take any room if it got through: the descriptor is not open for writing.
 	const try = `perl -e 'syscall(%d, 0, %d, 0, %d); print "$!\n"'`
+	const refused = "No buffer space available"
 	for _, c := range []struct {
 		mode, bytes int64
 		want        string
-	}{{0, f.config.Reservable + 1, "File too large"}, {0, 1 << 60, "File too large"}, {0, f.config.Reservable, "Bad file descriptor"}, {3, 1 << 60, "Bad file descriptor"}} {
+	}{{0, f.config.Reservable + 1, refused}, {0, 1 << 60, refused}, {0, f.config.Reservable, "Bad file descriptor"}, {3, 1 << 60, "Bad file descriptor"}} {
 		f.expect(f.shell(fmt.Sprintf(try, unix.SYS_FALLOCATE, c.mode, c.bytes)), c.want)
 	}
 }

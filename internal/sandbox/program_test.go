@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -37,6 +38,14 @@ func TestAFileThatStepsCouldReadIsRefused(t *testing.T) {
 			t.Errorf("%s: %v", path, err)
 		}
 	}
+}
+
+func TestAPipeIsHiddenFromSteps(t *testing.T) {
+	pipe, other, err := os.Pipe()
+	must(t, err)
+	defer release(pipe)
+	defer release(other)
+	must(t, CheckHidden(fmt.Sprint("/dev/fd/", pipe.Fd()), []string{"/usr"}))
 }
 
 func TestBindMountsGiveAFileOtherPaths(t *testing.T) {

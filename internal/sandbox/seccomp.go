@@ -19,6 +19,9 @@ var unconfinedCalls = []uint32{
 // moveExtents is EXT4_IOC_MOVE_EXT, which changes a file's bytes and none of its times.
 const moveExtents = 0xc028660f
 
+// ErrUnreservable is the error of an fallocate of more than Config.Reservable. Neither a disk nor a step's own ulimit gives that call this one.
+const ErrUnreservable = unix.ENOBUFS
+
 // restrictSystemCalls puts this process and all that it starts under
 // no_new_privs and a seccomp filter. Inheriting them costs a step nothing.
 func restrictSystemCalls(reservable int64) error {
@@ -66,7 +69,7 @@ func restrictSystemCalls(reservable int64) error {
 		load(secondArgument), jump(unix.BPF_JSET, unix.FALLOC_FL_PUNCH_HOLE, 6, 0),
 		load(fourthArgument+4), jump(unix.BPF_JGT, high, 3, 0), jump(unix.BPF_JEQ, high, 0, 3),
 		load(fourthArgument), jump(unix.BPF_JGT, low, 0, 1),
-		answer(unix.SECCOMP_RET_ERRNO|uint32(unix.EFBIG)), allow)
+		answer(unix.SECCOMP_RET_ERRNO|uint32(ErrUnreservable)), allow)
 
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()

@@ -105,7 +105,7 @@ func TestAKeptCopyNeverEntersTheCache(t *testing.T) {
 	r.keepCopies(inputs...)
 	made := r.output(shell(":", "d"), inputs...)
 	r.output(shell("echo bad >d/in; : >out", "out"), inputs...)
-	inputs = []content.Mount{{Path: "d", Node: made}, r.mount("src", numbered("d", 20, 5))}
+	inputs = []content.Mount{{Path: "d", Node: made}, r.layered()}
 	if got := r.bytes(r.output(shell("cp d/in out", "out"), inputs...).Ref); string(got) != "good" {
 		t.Errorf("got %q", got)
 	}

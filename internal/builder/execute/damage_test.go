@@ -15,6 +15,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/builder/guard"
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/insight/steplog"
 )
 
 func (r *rig) find(pattern string) []string {
@@ -49,12 +50,13 @@ func flipAndHide(path string) error {
 	return errors.Join(unix.Stat(path, &before), flip(path), unix.UtimesNano(path, []unix.Timespec{before.Atim, before.Mtim}))
 }
 
+var harms = map[string]func(string) error{
+	"flip": flip, "flip and hide": flipAndHide, "remove": os.Remove,
+	"truncate": func(path string) error { return os.Truncate(path, 0) },
+	"chmod":    func(path string) error { return os.Chmod(path, 0o755) },
+}
+
 func TestNoOutcomeComesFromADamagedInput(t *testing.T) {
-	harms := map[string]func(string) error{
-		"flip": flip, "flip and hide": flipAndHide, "remove": os.Remove,
-		"truncate": func(path string) error { return os.Truncate(path, 0) },
-		"chmod":    func(path string) error { return os.Chmod(path, 0o755) },
-	}
 	for place, pattern := range map[string]string{"cache": "blobs/*/*", "layer": "l*/src/d1/f7", "delta": "b*/d/loose"} {
 		for name, harm := range harms {
 			for _, lacks := range []string{"", "inotify", "fanotify", "inotify and fanotify"} {
@@ -81,6 +83,32 @@ func TestNoOutcomeComesFromADamagedInput(t *testing.T) {
 	}
 }
 
+// Without inotify nothing hears of harm to a cached file. The step's copy is whole, and no later copy may be wrong.
+func TestUnheardDamageToTheCacheReachesNoStep(t *testing.T) {
+	for name, harm := range harms {
+		for _, lacks := range []string{"inotify", "inotify and fanotify"} {
+			t.Run(fmt.Sprintf("%s without %q", name, lacks), func(t *testing.T) {
+				r := newRig(t, 1<<30)
+				r.lose(lacks)
+				inputs := append(r.mounts(files{"loose": "x"}), r.layered())
+				r.starting = sync.OnceFunc(func() {
+					for _, path := range r.find("blobs/*/*") {
+						if err := harm(path); err != nil {
+							t.Error(err)
+						}
+					}
+				})
+				for range 2 { // each has a delta of its own
+					attempt, err := r.try(shell("test ! -x loose; cat loose src/d1/f7 >out", "out"), inputs...)
+					if !errors.Is(err, guard.ErrDamaged) && (err != nil || attempt.Outputs[0].Node != r.node("xd7")) {
+						t.Errorf("got %v, %v", attempt.Outputs, err)
+					}
+				}
+			})
+		}
+	}
+}
+
 func TestDamageThroughAnotherStepsOutputIsNoticed(t *testing.T) {
 	r := newRig(t, 1<<30)
 	first, err := r.Run(t.Context(), r.taskOf(shell("echo made >out", "out"), nil), Hooks{Starting: r.starting})
@@ -92,6 +120,21 @@ func TestDamageThroughAnotherStepsOutputIsNoticed(t *testing.T) {
 	err = flipAndHide(r.find("b*/u/out")[0])
 	if _, got := r.try(copyInputs, content.Mount{Path: "in", Node: first.Outputs[0].Node}, r.layered()); !errors.Is(got, guard.ErrDamaged) {
 		t.Errorf("got %v after %v", got, err)
+	}
+}
+
+func TestAnotherStepsOutputSharesNoBytesWithAStagedInput(t *testing.T) {
+	r := newRig(t, 1<<30)
+	first, err := r.Run(t.Context(), r.taskOf(shell("echo made >out", "out"), nil), Hooks{})
+	defer first.Release()
+	if err != nil {
+		t.Fatal(err)
+	}
+	made := first.Outputs[0].Node
+	r.starting = func() { err = flip(r.find("b*/u/out")[0]) }
+	attempt, got := r.try(shell("cat in >out", "out"), content.Mount{Path: "in", Node: made}, r.layered())
+	if err != nil || !errors.Is(got, guard.ErrDamaged) && (got != nil || attempt.Outputs[0].Node != made) {
+		t.Errorf("got %v and %v after %v", attempt.Outputs, got, err)
 	}
 }
 
@@ -190,6 +233,21 @@ func TestNoOutcomeComesFromRot(t *testing.T) {
 					t.Errorf("got %v", err)
 				}
 			})
+		}
+	}
+}
+
+func TestRotBetweenTwoReadsIsFound(t *testing.T) {
+	const pause = "cat src/d1/f7; until [ $(ls rotten) ]; do sleep 0.01; done; "
+	for _, script := range []string{pause + "cat src/d1/f7 >out", "exec 3<src/d1/f7; " + pause + "cat <&3 >out"} {
+		r := newRig(t, 1<<30)
+		rot := onPrint(sync.OnceFunc(func() {
+			r.rot("d7")
+			_ = os.WriteFile(r.find("b*/u/rotten")[0]+"/now", nil, 0o644) // or else the step times out
+		}))
+		attempt, err := r.Run(t.Context(), r.taskOf(shell("mkdir rotten; "+script, "out"), []content.Mount{r.layered()}), Hooks{Printed: &steplog.Buffer{Echo: rot}})
+		if attempt.Release(); !errors.Is(err, guard.ErrDamaged) {
+			t.Errorf("%s: got %v, %v", script, attempt.Outputs, err)
 		}
 	}
 }

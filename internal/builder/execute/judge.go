@@ -21,11 +21,11 @@ var outsideSignals = []syscall.Signal{syscall.SIGKILL, syscall.SIGTERM, syscall.
 func judge(exit sandbox.Exit, output *log, found shortage.Findings, limits sandbox.Limits) error {
 	saysFull := output.mentions(syscall.ENOSPC.Error(), syscall.EDQUOT.Error())
 	// A reservation takes its room at once, or is refused without taking any.
-	reserves := (saysFull || output.mentions(syscall.EFBIG.Error())) && output.mentions("fallocate")
+	reserves := output.blamesFallocate(syscall.ENOSPC) || output.blamesFallocate(syscall.EDQUOT)
 	switch {
 	case exit.Ending == sandbox.LimitPassed:
 		return failure(step.LimitExceeded, exit, output)
-	case reserves && !saysFull:
+	case output.blamesFallocate(sandbox.ErrUnreservable):
 		return failure(step.LimitExceeded, limits.PassedDisk(), output)
 	case errors.Is(found.Shortage, shortage.ErrNoMemory) && !exit.Success(): // it may be the cause itself
 		return errors.Join(ownFailure(exit, output), ErrKilled)

@@ -93,3 +93,13 @@ func TestDirectoriesLookAlikeUnderAnOverlay(t *testing.T) {
 		t.Error("one identity had two results")
 	}
 }
+
+func TestAVisitorWhoOnlyLooksRunsNoStepTwice(t *testing.T) {
+	testkit.KnownBug(t, "visitors-rerun-steps", "a step ran twice")
+	r, runs := newRig(t, 1<<30), 0
+	r.needCopies()
+	r.starting = func() { runs++; r.find("*") }
+	if r.output(shell("cp in out; echo more >>in", "out"), r.mounts(files{"in": "good"})...); runs > 1 {
+		t.Error("a step ran twice")
+	}
+}

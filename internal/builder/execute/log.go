@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"regexp"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/content"
@@ -38,6 +40,11 @@ func (l *log) mentions(phrases ...string) bool {
 		l.lowered = bytes.ToLower(l.Bytes())
 	}
 	return slices.ContainsFunc(phrases, func(phrase string) bool { return bytes.Contains(l.lowered, []byte(phrase)) })
+}
+
+// blamesFallocate reports whether the log puts an error down to that call: on its own line, or as a traceback does.
+func (l *log) blamesFallocate(errno syscall.Errno) bool {
+	return l.mentions(errno.Error()) && regexp.MustCompile(`fallocate(\(.*\n(.*\n)?)?.*`+errno.Error()).Match(l.lowered)
 }
 
 // addLog puts the log of a step that succeeded beside its outputs.

@@ -61,6 +61,15 @@ func TestASuccessThatMetAFullDiskIsAFault(t *testing.T) {
 	r.output(shell("head -c 1000000 /dev/zero >out", "out"))
 }
 
+func TestOnlyTheBuildersRefusalOfAReservationFailsAStep(t *testing.T) {
+	r := newRig(t, 1<<30)
+	r.output(shell(`(trap '' XFSZ; ulimit -f 1; fallocate -l 1M part) || : >out`, "out"))
+	_, err := r.try(shell("fallocate -l 1P part || : >out", "out"))
+	if failure, ok := errors.AsType[*step.Failure](err); !ok || failure.Name != step.LimitExceeded {
+		t.Errorf("got %v", err)
+	}
+}
+
 type onPrint func()
 
 func (f onPrint) Write(text []byte) (int, error) { f(); return len(text), nil }
@@ -108,7 +117,11 @@ func TestARunIsJudgedByWhatWasMeasured(t *testing.T) {
 		{exited(0), "", findings{Shortage: shortage.ErrNoMemory}, fault},
 		{exited(1), "", findings{Shortage: shortage.ErrNoMemory}, again},
 		{exited(1), "", findings{Shortage: shortage.ErrDiskFull}, fault},
-		{exited(0), "fallocate: fallocate failed: File too large", roomy, failed},
+		{exited(0), "fallocate: fallocate failed: No buffer space available", roomy, failed},
+		{exited(0), "checking for fallocate... yes\nsend: No buffer space available", roomy, sound},
+		{exited(0), "fallocate: fallocate failed: No space left on device", roomy, fault},
+		{exited(0), "    os.posix_fallocate(fd, 0, n)\n    ~~~^^^\nOSError: [Errno 28] No space left on device", roomy, fault},
+		{exited(0), "checking for fallocate... yes\n" + full, roomy, sound},
 		{sandbox.Exit{Ending: sandbox.Signalled, Signal: syscall.SIGTERM}, "", roomy, again},
 		{exited(128 + int(syscall.SIGHUP)), "", roomy, again},
 		{sandbox.Exit{Ending: sandbox.Signalled, Signal: syscall.SIGSEGV}, "", roomy, failed},
