@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"slices"
 	"strconv"
@@ -165,6 +166,16 @@ func (c *cell) outcome(program string, limits Limits) reply {
 	case status.Signaled():
 		return reply{Exit: Exit{Ending: Signalled, Signal: status.Signal(), Written: written}}
 	default:
-		return reply{Exit: Exit{Ending: Exited, Code: status.ExitStatus(), Written: written}}
+		return reply{Exit: Exit{Ending: Exited, Code: status.ExitStatus(), Written: written, Forks: t.forks()}}
 	}
+}
+
+// forks is the last process id, less those of init and main. It is unbounded if init could not read that.
+func (t *turn) forks() int64 {
+	var unused string
+	var last int64
+	if _, err := fmt.Sscan(string(t.loadavg[:]), &unused, &unused, &unused, &unused, &last); err != nil {
+		return math.MaxInt64
+	}
+	return last - 2
 }

@@ -47,6 +47,7 @@ type process struct {
 	// For an init:
 	receive systemCall   // waits for a cue
 	message unix.Msghdr  // of receive
+	count   []systemCall // fills in the turn's loadavg
 	tidying []systemCall // leaves the cell as new, but for /tmp and /build
 	unmount systemCall   // of /build
 	tmp     tmpMount
@@ -67,8 +68,9 @@ type turn struct {
 	mountErrno, cloneErrno syscall.Errno
 	reaped                 bool // status is main's, and no other process is left
 	status                 syscall.WaitStatus
-	leftovers              int   // processes that outlived main
-	blocks                 int64 // written by all of them
+	leftovers              int      // processes that outlived main
+	blocks                 int64    // written by all of them
+	loadavg                [80]byte // the cell's, which ends with its last process id
 }
 
 // A tmpMount is a cell's /tmp. It serves the next step only if the last one left no mark on it.
@@ -192,6 +194,7 @@ func (t *turn) run() bool {
 //go:nosplit
 //go:norace
 func (p *process) finishTurn() bool {
+	_ = succeeds(p.count)
 	untouched := succeeds(p.tmp.inspect) && p.tmp.untouched()
 	lasts, undo := p.turn.lasts, p.turn.main.undo
 	p.turn.reaped = true

@@ -43,6 +43,15 @@ func TestOneReservationCannotFillTheDisk(t *testing.T) {
 	}
 }
 
+func TestEachStepsForksAreCounted(t *testing.T) {
+	f := start(t, Config{})
+	for _, want := range []int64{20, 0, 3, 0} {
+		if exit, output := f.run(f.shell(fmt.Sprintf("i=0; while [ $i -lt %d ]; do (:); i=$((i+1)); done", want))); !exit.Success() || exit.Forks != want {
+			t.Errorf("after %d forks: %#v %s", want, exit, output)
+		}
+	}
+}
+
 func init() {
 	roles["nest"] = func(dir string) {
 		s, err := Start(Config{Dir: dir, Limits: Limits{DiskBytes: 2 << 20}})

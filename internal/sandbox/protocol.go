@@ -115,7 +115,7 @@ func (r reply) send(socket io.Writer) error {
 		}
 	}
 	if r.Exit.Success() {
-		_, err := socket.Write(binary.AppendVarint([]byte{successTag}, r.Exit.Written))
+		_, err := socket.Write(binary.AppendVarint(binary.AppendVarint([]byte{successTag}, r.Exit.Written), r.Exit.Forks))
 		return err
 	}
 	return json.NewEncoder(socket).Encode(r)
@@ -134,7 +134,9 @@ func readReply(socket io.Reader) (r reply, err error) {
 	if err == nil && first[0] == successTag {
 		_, _ = buffered.Discard(1)
 		r.Exit.Ending = Exited
-		r.Exit.Written, err = binary.ReadVarint(buffered)
+		if r.Exit.Written, err = binary.ReadVarint(buffered); err == nil {
+			r.Exit.Forks, err = binary.ReadVarint(buffered)
+		}
 	} else if err == nil {
 		err = json.NewDecoder(buffered).Decode(&r)
 	}

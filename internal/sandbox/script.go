@@ -47,6 +47,8 @@ func planInit(limits Limits, socket int) *plan {
 	p.receive = newCall("", unix.SYS_RECVMSG, socketFD, pin(p, &p.message))
 
 	p.unmount = newCall("", unix.SYS_UMOUNT2, p.text(stepRoot+WorkingDirectory), unix.MNT_DETACH)
+	const afterOutputs = socketFD + 3 // tidying closes it
+	p.count = []systemCall{p.open("/proc/loadavg", unix.O_RDONLY), newCall("", unix.SYS_READ, afterOutputs, pin(p, &p.turn.loadavg), uintptr(len(p.turn.loadavg)))}
 	p.tidying = append([]systemCall{closeOthers, newIPC}, p.set("/proc/sys/kernel/ns_last_pid", 1)...) // so that every step is process 2
 	p.tmp.exactTimes = kernelIsAtLeast(6, 13)
 	p.tmp.inspect = []systemCall{newCall("", unix.SYS_STATFS, tmp, pin(p, &p.tmp.space)), stat(&p.tmp.now)}

@@ -160,6 +160,8 @@ type Exit struct {
 	Reason string
 	// Written is what the step wrote, to pipes too, even if it deleted that.
 	Written int64
+	// Forks is how many processes and threads it started. The count begins again near 300 when the process ids are used up.
+	Forks int64
 }
 
 // Success reports whether the step exited with 0.

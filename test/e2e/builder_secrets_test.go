@@ -17,3 +17,10 @@ func TestANodeRefusesAFileThatStepsCouldRead(t *testing.T) {
 	contains(t, "the node's words", said, "every step could read")
 	contains(t, "the node's words", said, "exit 2")
 }
+
+func TestACacheNodeRefusesBucketKeysThatStepsCouldRead(t *testing.T) {
+	cluster, w := onOwn(t, small()...)
+	const bucket = `"bucket": {"url": "http://127.0.0.1:1/b", "credentials_file": "/usr/bin/env"},`
+	said := w.Shell(fmt.Sprintf(`sed '1s|{|{%s|' '%s/config/cache-1.json' >node.json; '%s' node node.json 2>&1 || true`, bucket, cluster.Dir, harness.Program(t)))
+	contains(t, "the node's words", said, "every step could read /usr/bin/env")
+}

@@ -35,8 +35,8 @@ func judge(exit sandbox.Exit, output *log, found shortage.Findings, limits sandb
 		if exit.Success() || exit.Written > found.FreeBytes {
 			return fmt.Errorf("%w of room on its disk, which had %d KiB to spare", errDoubtful, found.FreeBytes>>10)
 		}
-	case exit.Success() && found.FreeProcesses < int64(limits.Processes) && couldNotFork(output):
-		return fmt.Errorf("%w of processes, with %d to spare", errDoubtful, found.FreeProcesses)
+	case exit.Success() && found.Burst > 0 && (exit.Forks >= found.Burst || couldNotFork(output)):
+		return fmt.Errorf("%w of processes, with %d to spare", errDoubtful, found.Burst)
 	}
 	switch {
 	case exit.Success():

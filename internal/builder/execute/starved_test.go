@@ -98,7 +98,7 @@ func TestARunIsJudgedByWhatWasMeasured(t *testing.T) {
 	limits := sandbox.Limits{DiskBytes: 1 << 30, Processes: 4096}
 	exited := func(code int) sandbox.Exit { return sandbox.Exit{Ending: sandbox.Exited, Code: code} }
 	type findings = shortage.Findings
-	roomy, tight := findings{FreeBytes: 400 << 20, FreeProcesses: 30000}, findings{FreeBytes: 1 << 20, FreeProcesses: 10, Blind: true}
+	roomy, tight := findings{FreeBytes: 400 << 20}, findings{FreeBytes: 1 << 20, Burst: 10, Blind: true}
 	for i, c := range []struct {
 		exit  sandbox.Exit
 		log   string
@@ -113,6 +113,9 @@ func TestARunIsJudgedByWhatWasMeasured(t *testing.T) {
 		{exited(0), full, tight, fault},
 		{exited(0), noFork, tight, fault},
 		{sandbox.Exit{Ending: sandbox.Exited, Written: 2 << 20}, "", tight, fault},
+		{sandbox.Exit{Ending: sandbox.Exited, Forks: 9}, "", tight, sound},
+		{sandbox.Exit{Ending: sandbox.Exited, Forks: 10}, "", tight, fault},
+		{sandbox.Exit{Ending: sandbox.Exited, Forks: 100000}, "", roomy, sound},
 		{exited(0), "", findings{Shortage: shortage.ErrNoProcesses}, fault},
 		{exited(0), "", findings{Shortage: shortage.ErrNoMemory}, fault},
 		{exited(1), "", findings{Shortage: shortage.ErrNoMemory}, again},

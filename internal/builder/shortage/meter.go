@@ -17,7 +17,9 @@ const (
 	shortestPause, longestPause = time.Millisecond, 10 * time.Millisecond
 	// A step takes no more than these in a millisecond.
 	fastestBytes, fastestInodes, fastestForks = 4 << 20, 512, 32
-	plenty                                    = 1 << 40
+	// fewProcesses is more than a step can have at once by default.
+	fewProcesses = 9000
+	plenty       = 1 << 40
 )
 
 var (
@@ -39,6 +41,7 @@ type Meter struct {
 	dir             string
 	refusals, kills counter
 	limits          processLimits
+	forks           func() int64
 
 	mu       sync.Mutex
 	runs     map[*Findings]bool
@@ -48,7 +51,7 @@ type Meter struct {
 
 // NewMeter returns a Meter for steps that write below dir.
 func NewMeter(dir string) *Meter {
-	m := &Meter{dir: dir, limits: readProcessLimits(), runs: map[*Findings]bool{}}
+	m := &Meter{dir: dir, limits: readProcessLimits(), forks: machineForks, runs: map[*Findings]bool{}}
 	m.refusals, m.kills = ownCounters()
 	return m
 }
@@ -57,16 +60,19 @@ func NewMeter(dir string) *Meter {
 type Findings struct {
 	// Shortage is ErrDiskFull, ErrNoProcesses or ErrNoMemory if one was seen, or why the disk could not be measured.
 	Shortage error
-	// FreeBytes is the room on the disk at the start, and FreeProcesses the least for processes.
-	FreeBytes, FreeProcesses int64
+	// FreeBytes is the room on the disk at the start.
+	FreeBytes int64
 	// Blind says that the disk had so little room that a step could have filled it, unseen, between two samples.
 	Blind bool
+	// Burst, unless it is zero, is the fewest forks that could have used up the room for processes unseen: the machine made that many between two samples.
+	Burst int64
 }
 
 // A sample is the room beyond the reserves.
 type sample struct {
 	at                       time.Time
 	bytes, inodes, processes int64
+	forks                    int64 // the machine's so far, or zero if there was too much room to count them
 }
 
 // lasts returns how long the disk's room lasts at least.
@@ -80,7 +86,7 @@ func (m *Meter) Begin() (end func() Findings) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	shortage := m.measure()
-	found := &Findings{Shortage: shortage, FreeBytes: m.last.bytes, FreeProcesses: m.last.processes}
+	found := &Findings{Shortage: shortage, FreeBytes: m.last.bytes}
 	if m.runs[found] = true; !m.sampling {
 		m.sampling = true
 		go m.keepSampling()
@@ -118,15 +124,22 @@ func (m *Meter) keepSampling() {
 
 // measure takes a sample, with m.mu held, and notes it for every run.
 func (m *Meter) measure() (shortage error) {
-	now := sample{processes: m.limits.room()}
+	var now sample
+	if m.last.processes < fewProcesses {
+		now.forks = m.forks()
+	}
+	now.processes = m.limits.room()
 	if now.bytes, now.inodes, shortage = measureDisk(m.dir); now.processes < 0 {
 		shortage = cmp.Or(shortage, ErrNoProcesses)
 	}
 	now.at = time.Now()
 	blind := now.at.Sub(m.last.at) > min(m.last.lasts(), now.lasts())
+	burst := max(m.last.processes, 1)
 	for found := range m.runs {
 		found.Shortage, found.Blind = cmp.Or(found.Shortage, shortage), found.Blind || blind
-		found.FreeProcesses = min(found.FreeProcesses, now.processes)
+		if m.last.forks > 0 && now.forks-m.last.forks >= burst {
+			found.Burst = min(cmp.Or(found.Burst, burst), burst)
+		}
 	}
 	m.last = now
 	return shortage

@@ -45,3 +45,17 @@ func TestALimitOnProcessesCountsAfterTheShortageHasPassed(t *testing.T) {
 		}
 	}
 }
+
+func TestForksBetweenTwoSamplesCountIfTheyCouldHaveUsedUpTheRoom(t *testing.T) {
+	if machineForks() == 0 {
+		t.Error("the machine's forks are not counted")
+	}
+	for pace, want := range map[int64]bool{0: false, fewProcesses: true} {
+		m, forks := NewMeter(t.TempDir()), int64(1)
+		m.limits = processLimits{fewProcesses, math.MaxInt64}
+		m.forks = func() int64 { forks += pace; return forks }
+		if found := m.Begin()(); found.Burst > 0 != want {
+			t.Errorf("with %d forks between samples: %+v", pace, found)
+		}
+	}
+}

@@ -43,10 +43,18 @@ func (l processLimits) room() int64 {
 	var all int64
 	_, _ = fmt.Sscan(string(rest), &all)
 	own := all
-	if own >= usable(l.user) { // only then is it worth counting
+	if own >= usable(l.user)/2 { // only then is it worth counting
 		own = threadsOf(uint32(os.Getuid()))
 	}
 	return min(usable(l.machine)-all, usable(l.user)-own)
+}
+
+// machineForks returns how many processes and threads the machine has ever started.
+func machineForks() (forks int64) {
+	text, _ := os.ReadFile("/proc/stat")
+	_, rest, _ := bytes.Cut(text, []byte("\nprocesses "))
+	_, _ = fmt.Sscan(string(rest), &forks)
+	return forks
 }
 
 func threadsOf(user uint32) (threads int64) {
