@@ -17,3 +17,6 @@
 Copies no longer count towards `step_disk_bytes`. An overlay for every step would have been simpler, but would have undone [kept copies](kept-copies.md).
 
 [Some differences remain](directories-by-staging.md).
+
+**Why a builder under a hard `ulimit` does not start.** It could work if it knew which runs had met the limit. But a refused `mmap` or `ftruncate` leaves no trace outside the process, and only a child's parent hears of its `SIGXFSZ` or `SIGXCPU`.
+The builder's own process is under the same limits too, and a cgroup bounds it without any of this.

@@ -13,7 +13,7 @@ The machine's limits are measured for every run (`builder/shortage`), and `build
 | --- | --- |
 | space and inodes | `statfs` at both ends, and every 1 to 10 ms between, against a reserve |
 | the same, between two samples | whether the room could have gone in that time, and the step says so or wrote that much |
-| processes | the cgroups' counts of refusals, and samples of the machine's and the user's threads |
+| processes | the cgroups' counts of refusals, samples of the machine's and the user's threads, and [the forks between two samples](fork-bursts.md) |
 | memory | the count of kills in the builder's cgroup, or else on the machine |
 
 Words alone only earn a failed step another try. So does death by SIGTERM, SIGINT, SIGHUP or SIGQUIT, which used to count as the step's own.
