@@ -30,12 +30,17 @@ type attempt struct {
 	sources map[disk.ID]bool   // that it has changed, which cannot be undone
 	changed map[disk.ID]bool   // in place, once they had been copied
 	suspect map[disk.ID]bool   // of those that it has changed
+
+	leftByTask map[disk.ID]bool           // those of the suspects that appeared while ninja ran it
+	reread     map[disk.ID]disk.Signature // its old files that it has read and written anew, as they were
+	probed     []disk.ID                  // that the run before this one has just written
 }
 
 func (b *build) newAttempt(t *task, plain bool) *attempt {
 	return &attempt{
 		build: b, task: t, asked: b.isAsked(t), plain: plain, formers: map[disk.ID]former{}, lent: map[disk.ID]intent{}, dirs: map[disk.ID]uint32{},
 		fresh: map[disk.ID]bool{}, sources: map[disk.ID]bool{}, changed: map[disk.ID]bool{}, suspect: map[disk.ID]bool{},
+		leftByTask: map[disk.ID]bool{}, reread: map[disk.ID]disk.Signature{},
 	}
 }
 
@@ -48,15 +53,16 @@ func (a *attempt) allow(path string) bool {
 	id := a.files.Below(disk.Root, path)
 	stat := a.files.Stat(id)
 	a.suspect[id] = a.isSuspect(id)
+	a.leftByTask[id] = a.suspect[id] && a.wroteUnderNinja(a.task, id)
 	switch {
 	case !stat.Exists():
-		if !a.isFinal() && a.isContested(id) {
+		if !a.isFinal() && a.isContested(id) || !a.asked && a.addsToRepository(id) {
 			return false
 		}
 		a.fresh[id] = true
 	case stat.IsDir():
 		a.dirs[id] = stat.Mode
-	case !stat.IsRegular() && !stat.IsLink() || a.isCache(id) && !a.task.declares(id):
+	case !stat.IsRegular() && !stat.IsLink() || a.isCache(id) && !a.task.declares(id) && !a.isTracked(id):
 	case !a.mayChange(id):
 		if !a.asked || !a.isFinal() && a.isMisled() {
 			return false
@@ -76,13 +82,32 @@ func (a *attempt) allow(path string) bool {
 	return true
 }
 
+// addsToRepository reports whether a new file is an object, a reference or the like, in a repository that was there before the command.
+func (a *attempt) addsToRepository(id disk.ID) bool {
+	if !a.isInGit(id) || a.isCache(id) {
+		return false
+	}
+	for a.files.Name(id) != ".git" {
+		id = a.files.Parent(id)
+	}
+	return !a.fresh[id] && a.files.Stat(id).Exists()
+}
+
+// needsWatching reports whether the command could do harm, if it ran on this disk with nobody to stop it.
+func (a *attempt) needsWatching() bool {
+	t := a.task
+	edited := slices.DeleteFunc(slices.Clone(t.outputs), func(id disk.ID) bool { return t.record.Write(id) != nil && a.writeHolds(t, *t.record.Write(id)) })
+	return !a.isFinal() && (t.job == nil || a.obstacle(t, edited) != "")
+}
+
 // mayChange reports whether a file is certain to hold nothing of the user's, or will be kept if it does.
 func (a *attempt) mayChange(id disk.ID) bool {
 	t, makers, now := a.task, a.makersOf(id), a.files.Sign(id, disk.Bytes)
 	switch {
 	case a.isInGit(id) || a.isTracked(id):
 		return false
-	case a.created[id] && !a.isAdopted(id) && !slices.ContainsFunc(makers, func(m *task) bool { return a.keeps(m, id) }),
+	case slices.Contains(a.probed, id),
+		a.created[id] && !a.isAdopted(id) && !slices.ContainsFunc(makers, func(m *task) bool { return a.keeps(m, id) }),
 		slices.ContainsFunc(makers, func(m *task) bool { return a.originOf(m, id) == built }):
 		return true
 	}
@@ -201,10 +226,11 @@ func (a *attempt) giveUp(why string, barred disk.ID) error {
 	return a.holdBack(a.task, r, why, barred)
 }
 
-// reclaim takes for a suspect again a file that a held edge was given, and that may as well be this task's.
-func (a *attempt) reclaim(id disk.ID) {
+// reclaim takes for a suspect again a file that another edge was given, and that may as well be this task's.
+// A name in a listing is a weaker sign than the look by which an edge that still runs has claimed the file.
+func (a *attempt) reclaim(id disk.ID, listed bool) {
 	makers := a.makersOf(id)
-	if len(makers) != 1 || makers[0] == a.task || a.task.job != nil || a.dependsOn(a.task, makers[0]) {
+	if len(makers) != 1 || makers[0] == a.task || makers[0].probing || listed && !makers[0].isHeld() && !a.mayHide(id) || a.task.job != nil || a.dependsOn(a.task, makers[0]) {
 		return
 	}
 	if m, name := makers[0], a.relative(a.files.Path(id)); m.record.Write(id) != nil && m.record.Write(id).Unsure && a.made(m, id) && a.wroteUnderNinja(a.task, id) {

@@ -63,7 +63,7 @@ func (a *attempt) clear() error {
 		if stat := a.formers[id].stat; stat.IsDir() {
 			a.remove(id)
 			a.dirs[id] = stat.Mode
-		} else if in, err := a.take(id, setAside, byItsOrigin); err != nil {
+		} else if in, err := a.lend(id); err != nil {
 			return err
 		} else if !in.precious {
 			a.lent[id] = in
@@ -75,6 +75,19 @@ func (a *attempt) clear() error {
 		}
 	}
 	return nil
+}
+
+// lend takes a file away so that it can be put back. Of a hard link it keeps a copy, since the link would still count from the shelf.
+func (a *attempt) lend(id disk.ID) (intent, error) {
+	if stat := a.files.Stat(id); !stat.IsRegular() || stat.Links < 2 || a.rightTo(id) != dispose {
+		return a.take(id, setAside, byItsOrigin)
+	}
+	in, err := a.take(id, copied, byItsOrigin)
+	if err == nil {
+		_, err = a.take(id, removed, byItsOrigin)
+		a.files.Rescan()
+	}
+	return in, err
 }
 
 // judgeEdited takes a file that has changed since the task made it for the user's. But if ninja would

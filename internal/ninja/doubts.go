@@ -352,15 +352,17 @@ func (b *build) putOnTrial(id disk.ID) {
 	}
 }
 
-// endTrial takes for sources the files that the generator has written again. They make way for the old ones, which the user may have edited.
-func (p *Project) endTrial() (err error) {
-	for _, in := range p.onTrial {
-		if name := p.runner.Path(in.origin); disk.StatOf(name).Exists() {
-			p.adopt(in.origin)
-			err = errors.Join(err, os.Rename(in.aside, name))
+// endTrial takes for sources the files that the generator has written again. They make way for the old ones, which the user
+// may have edited, and which leave the shelf first.
+func (b *build) endTrial() (err error) {
+	for _, in := range b.onTrial {
+		if b.files.Rescan(); b.statOf(in.origin).Exists() {
+			b.adopt(in.origin)
+			_, failure := b.take(b.locate(in.origin), onTrial, justWritten)
+			err = errors.Join(err, failure)
 		}
 	}
-	p.onTrial = nil
+	b.onTrial = nil
 	return err
 }
 

@@ -76,7 +76,7 @@ func (b *build) runHere(ctx context.Context, t *task) error {
 	}
 	unlock := b.alone.RUnlock
 	defer func() { unlock() }()
-	for plain := false; ; {
+	for plain := !observed && !t.action; ; {
 		a, isFirst := b.newAttempt(t, plain), t.record == nil
 		if !observed && !a.asked {
 			return a.giveUp("it cannot be observed", disk.Root)
@@ -92,22 +92,23 @@ func (b *build) runHere(ctx context.Context, t *task) error {
 			b.clearOfSuspicion(barred)
 			continue
 		}
-		switch stopped := a.seen.Barred != "" || a.seen.Privileged; {
+		switch stopped := a.seen.Barred != "" && !a.isFinal() || a.lacksWatcher(); {
 		case !a.asked:
 			if over, err := a.judgeRerun(ctx, run); over || err != nil {
 				return err
 			}
-		case stopped && !a.isFinal():
+		case stopped && len(a.sources) == 0:
 			if err := cmp.Or(a.undo(), b.err, ctx.Err()); err != nil {
 				return err
 			}
-			if t.privileged, observed = a.seen.Privileged, !a.seen.Privileged; observed {
+			why := "it cannot be observed"
+			if t.privileged, observed, plain = a.seen.Privileged, !a.seen.Privileged, true; a.seen.Barred != "" {
 				unlock()
 				b.await(b.alone.Lock)
-				unlock, plain = b.alone.Unlock, true
+				unlock, why = b.alone.Unlock, "it was stopped short of "+a.seen.Barred
 				b.unhide(func(disk.ID) bool { return true })
 			}
-			b.explain(t, "runs again as it would under ninja, since it was stopped short of "+cmp.Or(a.seen.Barred, "a program that gains rights"))
+			b.explain(t, "runs again as it would under ninja, since "+why)
 			continue
 		}
 		record, err := a.record(run)
@@ -117,11 +118,10 @@ func (b *build) runHere(ctx context.Context, t *task) error {
 		astray := b.builtOnKept(t, record, a.formers)
 		record.Afresh, t.failedAsked = record.Afresh || astray, a.asked && (record.Command == 0 || astray)
 		a.commit(record)
-		switch err = errors.Join(err, a.confirm()); {
+		err = errors.Join(err, a.confirm())
+		switch err = errors.Join(err, a.judgeReread(ctx, err == nil && record.Command != 0 && !astray)); {
 		case err != nil || ctx.Err() != nil:
 			return cmp.Or(err, ctx.Err())
-		case a.seen.Privileged && len(a.sources)+len(a.fresh) == 0:
-			observed, t.privileged = false, true
 		case a.seen.Privileged:
 			b.refuse(t, fmt.Errorf("%s was stopped halfway, at a program that gains rights only when it is not observed; the next build runs it unobserved", t.name))
 			return nil
@@ -161,9 +161,14 @@ func (a *attempt) run(ctx context.Context, observed bool) (run local.Run, _ erro
 	if a.files.Rescan(); a.seen.Files == nil && t.action {
 		a.adoptSince(began)
 	} else if a.seen.Unsure == local.Unobservable {
-		a.noteOnce("warning: edges cannot be observed here, so scripts run only when ninja would, and find the files that they wrote last time and did not declare")
+		a.noteOnce("warning: edges cannot be observed here, so scripts run only when ninja would, and find the files that they wrote last time")
 	}
 	return run, nil
+}
+
+// lacksWatcher reports whether the command was stopped, or never started, because it cannot be observed.
+func (a *attempt) lacksWatcher() bool {
+	return a.seen.Privileged || a.seen.Required && a.seen.Unsure == local.Unobservable
 }
 
 // judgeRerun undoes a run that ninja would have skipped, unless it has succeeded and done no harm. It reports whether that ends the task's turn.
@@ -173,7 +178,7 @@ func (a *attempt) judgeRerun(ctx context.Context, run local.Run) (over bool, _ e
 	switch {
 	case a.seen.Barred != "":
 		barred, why = a.files.Below(disk.Root, a.seen.Barred), "it would change "+a.seen.Barred
-	case a.seen.Privileged || a.seen.Required && a.seen.Unsure == local.Unobservable:
+	case a.lacksWatcher():
 		why = "it cannot be observed"
 	case repeats:
 		why = "it would add to " + a.files.Path(barred)
@@ -219,31 +224,35 @@ func (b *build) succeedHere(t *task, run local.Run) error {
 	if t.isHeld() {
 		b.hadTurn[t.name] = nil
 	}
-	return b.succeed(t, ranHere, run.Output)
+	if err := b.succeed(t, ranHere, run.Output); err != nil || !t.isHeld() || t.always {
+		return err
+	}
+	// After a kill, neither it nor an edge before it may seem due.
+	return errors.Join(b.logs.Checkpoint(), b.state.Save())
 }
 
 // observer returns an observation that keeps from a task what it would not find in a clean build.
 func (a *attempt) observer() *local.Observation {
 	b, t := a.build, a.task
 	return &local.Observation{
-		Required: !a.asked && t.job == nil,
+		Required: a.needsWatching(),
 		Allow: func(path string) bool {
 			b.mu.Lock()
 			defer b.mu.Unlock()
 			return a.allow(path)
 		},
-		Hide: func(path string) bool {
+		Hide: func(path string, listed bool) bool {
 			b.mu.Lock()
 			defer b.mu.Unlock()
 			id := b.files.Below(disk.Root, path)
 			if a.plain || !b.inProject(id) && len(b.makersOf(id)) == 0 {
 				return false
 			}
-			a.reclaim(id)
+			a.reclaim(id, listed)
 			for _, alias := range b.aliasesOf(id) {
 				b.hide(t, alias)
 			}
-			return b.hide(t, id)
+			return b.hide(t, id) || !disk.StatOf(path).Exists() // another edge may have had it hidden just now
 		},
 		Creating: func(path string) {
 			b.locked(func() {

@@ -139,15 +139,18 @@ func (p *Project) Build(ctx context.Context, farm *client.Client) (*Outcome, err
 	if err != nil {
 		return nil, err
 	}
+	var b *build
 	for range MaxRegenerations {
 		outcome, failure := p.regenerate(ctx, errors.Is(err, errRegenerate))
-		if failure = errors.Join(failure, p.endTrial(), p.putAllBack()); outcome != nil || failure != nil {
+		if b != nil {
+			failure = errors.Join(failure, b.endTrial())
+		}
+		if failure = errors.Join(failure, p.putAllBack()); outcome != nil || failure != nil {
 			return outcome, failure
 		}
 		if err := p.logs.Save(); err != nil { // it must be older than all that is built
 			return nil, err
 		}
-		var b *build
 		if b, err = newBuild(p, farm); err != nil {
 			return nil, errors.Join(err, p.putAllBack())
 		}

@@ -37,7 +37,8 @@ type ground uint8
 const (
 	byItsOrigin ground = iota
 	asNinjaWould
-	toUndoARun // which was seen to create it, or to change it once it had been copied
+	toUndoARun  // which was seen to create it, or to change it once it had been copied
+	justWritten // by a command of this build; it is only borrowed
 )
 
 var errMayBeUsers = errors.New("it may be yours")
@@ -45,8 +46,11 @@ var errMayBeUsers = errors.New("it may be yours")
 // take clears a path if it may, and writes that down first. A file that can only be borrowed is set aside, whatever its fate.
 func (b *build) take(id disk.ID, fate fate, ground ground) (in intent, err error) {
 	name, right, shelf := b.files.Path(id), dispose, &b.shelf
-	if ground == byItsOrigin {
+	switch ground {
+	case byItsOrigin:
 		right = b.rightTo(id)
+	case justWritten:
+		right = borrow
 	}
 	if right == leave {
 		return intent{}, fmt.Errorf("%s must stay: %w", name, errMayBeUsers)

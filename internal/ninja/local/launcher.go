@@ -226,7 +226,7 @@ func (o *Observation) watch(socket int) (stop func() error, _ error) {
 	go func() {
 		unsure, err := tracer.Watch(listener, event, func(access tracer.Access, use tracer.Use) bool {
 			o.see(access, use)
-			return o.Barred == ""
+			return o.Barred == "" && !o.Privileged
 		})
 		if o.doubt(unsure); err != nil {
 			o.abort()

@@ -17,8 +17,8 @@ import (
 
 // An Observation is what one command looked at. Each call that takes a path waits until that has been noted.
 type Observation struct {
-	// Hide, if set, is called before the command first meets a file. It reports whether it has taken that away.
-	Hide func(path string) bool
+	// Hide, if set, is called before the command first meets a file, or its name in a listing. It reports whether it has taken that away.
+	Hide func(path string, listed bool) bool
 	// Allow, if set, is called before the command first changes a path. If it refuses, the command is stopped short of that.
 	Allow func(path string) bool
 	// Sign, if set, is called before the command first changes a file that exists.
@@ -175,7 +175,7 @@ func (o *Observation) meet(at string) *Seen {
 	seen := o.Files[at]
 	if seen == nil {
 		seen = new(Seen)
-		if seen.First, seen.target = inspect(at); seen.First.Exists() && o.Hide != nil && o.Hide(at) {
+		if seen.First, seen.target = inspect(at); seen.First.Exists() && o.Hide != nil && o.Hide(at, false) {
 			*seen = Seen{}
 		}
 		if o.Files == nil {
@@ -224,7 +224,7 @@ func (o *Observation) list(dir string, seen *Seen) {
 	names, _ := disk.ReadNames(dir) // the command will fail likewise
 	seen.Names = []string{}
 	for _, name := range names {
-		if entry := path.Join(dir, name); o.Files[entry] != nil || o.Hide == nil || !o.Hide(entry) {
+		if entry := path.Join(dir, name); o.Files[entry] != nil || o.Hide == nil || !o.Hide(entry, true) {
 			seen.Names = append(seen.Names, name)
 		} else {
 			o.Files[entry] = new(Seen)

@@ -208,6 +208,20 @@ func (l *Logs) Save() error {
 	return l.write(CommandsFile, &l.commands.changed, l.commands.encode)
 }
 
+// Checkpoint puts on the disk what has been recorded so far. Unlike Save, it may be called while commands are running.
+func (l *Logs) Checkpoint() error {
+	if err := l.write(DepsFile, &l.deps.changed, l.deps.encode); err != nil {
+		return err
+	}
+	var lines []byte
+	for _, output := range l.Outputs() {
+		if PathOf(output) == output && output != endEntry {
+			lines = l.commands.appendLine(lines, output)
+		}
+	}
+	return l.append(l.commands.appendLine(lines, endEntry))
+}
+
 // write replaces a log's bytes. It keeps the file, whose birth tells when building began. Like ninja, it syncs nothing.
 func (l *Logs) write(name string, changed *bool, encode func() []byte) error {
 	if !*changed {

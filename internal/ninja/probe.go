@@ -1,0 +1,86 @@
+package ninja
+
+// An edge's undeclared file among the sources stays in place when the edge runs. One that reads it and then writes it afresh
+// may only have compared, as configure_file does, or may have built on the old bytes. Runs that are undone tell which.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/quarrylabs/quarry/internal/ninja/disk"
+	"github.com/quarrylabs/quarry/internal/ninja/state"
+)
+
+// claimReread takes for the task's own, until judgeReread has decided, the files of an earlier run that it has read and written anew.
+func (a *attempt) claimReread(before map[disk.ID]disk.Signature, unsure map[disk.ID]bool) {
+	for id, was := range before {
+		seen, old := a.seen.Files[a.files.Path(id)], a.formers[id]
+		if a.task.action || a.task.Console() || a.task.declares(id) || !old.stays && !a.leftByTask[id] || was == disk.Unknown ||
+			seen == nil || !seen.Replaced || !seen.Consulted || !seen.First.IsRegular() || !a.files.Stat(id).IsRegular() || seen.Before == a.files.Sign(id, disk.Bytes) {
+			continue
+		}
+		a.reread[id], before[id], unsure[id] = seen.Before, disk.Absent, was != disk.Absent
+	}
+}
+
+// judgeReread follows the commit. A file that the task builds on is in doubt, and one that it cannot be shown to make is a source that it has altered.
+func (a *attempt) judgeReread(ctx context.Context, mayProbe bool) (err error) {
+	t, ids := a.task, slices.Sorted(maps.Keys(a.reread))
+	if len(ids) == 0 {
+		return nil
+	}
+	t.probing = true
+	defer func() { t.probing = false }()
+	var without, with, again map[disk.ID]disk.Signature
+	isOwn := func(id disk.ID) bool { return without[id] == t.record.Write(id).After }
+	if mayProbe && !t.isHeld() {
+		a.explain(t, "is tried without the files that it has read and written again")
+		without, err = a.probe(ctx, t, ids, true)
+	}
+	// The clock may have made a difference. It has not, if a run with the files differs from two equal ones around it.
+	if err == nil && without != nil && slices.ContainsFunc(ids, func(id disk.ID) bool { return !isOwn(id) }) {
+		if with, err = a.probe(ctx, t, ids, false); err == nil && with != nil {
+			again, err = a.probe(ctx, t, ids, true)
+		}
+	}
+	for _, id := range ids {
+		switch w := t.record.Write(id); {
+		case isOwn(id):
+			w.Unsure = false
+		case again != nil && without[id] != disk.Absent && without[id] == again[id] && without[id] != with[id]:
+			w.Before, w.Unsure = a.reread[id], false
+			a.redoubt(id)
+		case w.Unsure:
+			w.Before, w.Unsure = a.reread[id], false
+			a.judgeWrites(t, t.record, func(other state.Write) bool { return other.File == id && a.sources[id] })
+			a.adoptWrites(t, t.record)
+		}
+	}
+	a.state.Changed = true
+	return err
+}
+
+// probe runs a task's command under guard, and undoes that. It returns what the files then held, or nil if the command failed.
+func (b *build) probe(ctx context.Context, t *task, ids []disk.ID, without bool) (left map[disk.ID]disk.Signature, _ error) {
+	defer b.unhide(func(id disk.ID) bool { return slices.Contains(ids, id) })
+	for _, id := range ids {
+		if !without {
+			break
+		} else if _, err := b.take(id, setAside, justWritten); err != nil {
+			return nil, err
+		}
+	}
+	a := b.newAttempt(t, false)
+	a.asked, a.probed = false, ids
+	run, err := a.run(ctx, true)
+	if err == nil && run.Err == nil && a.seen.Barred == "" {
+		left = map[disk.ID]disk.Signature{}
+		for _, id := range ids {
+			left[id] = b.files.Sign(id, disk.Bytes)
+		}
+	}
+	return left, cmp.Or(errors.Join(err, a.undo()), ctx.Err())
+}
