@@ -9,7 +9,6 @@ Seven places removed or moved files. And an edge that ninja would skip was rerun
 **Fix.**
 
 - `origin.go` says whether a file is a source, suspected or built. `take.go` says what may be done with it, and writes each removal, replacement and move in a journal first.
-  The one move outside it is the return of a file that `take` set aside for a regeneration, over the generator's new one.
 - A file that is set aside is never dropped. If its name is taken, it goes to `.quarry/displaced`. If it cannot go back, the build fails and the shelf stays.
 - `asninja.go` works out whether ninja would run an edge. If not, the tracer bars the first call that would change a file that may be the user's, and `attempt.go` undoes the rest.
   The edge's line in ninja's log is paused, not forgotten, so that after a kill Quarry still knows that the run was not owed.
@@ -30,7 +29,7 @@ Also `aside_test.go` and `layout/index_test.go`.
 - Remembering when building began for all files made the generator's directories look like an edge's after a regeneration. It is now used only outside a separate build directory.
 - Ninja's log does not always date an output. If a `restat` edge leaves one output alone, all are logged with an input's time.
 
-**What is left.** If Quarry is killed during a rerun and real ninja builds next, ninja runs that edge.
+**What is left.** If Quarry is killed during a rerun and real ninja builds next, [ninja runs that edge](ninja-after-a-killed-rerun.md).
 
 **Random search.** `TestUsersWork`, beside the differential test, has a user edit, add and track files between builds by both tools, some of them killed, and compares with what ninja keeps. It found four faults in this fix:
 another edge could hide the marker from one that was run again with all files in place (that one now runs alone),
