@@ -118,7 +118,7 @@ func TestTranslationLeavesNinjasFiles(t *testing.T) {
 		"writer and remover": {
 			files: names{"p/f": "1"}, edges: "build a: stamp\n  c = echo 2 >../f\nbuild b: stamp\n  c = rm ../f", failure: "both change /build/p/f",
 		},
-		"file left in /tmp":   {edges: chain("echo 1 >/tmp/sum", "echo 2 >>$$HOME/sum; cp ~/sum ."), failure: "leaves /tmp/sum"},
+		"file left in /tmp":   {edges: chain("echo 1 >/tmp/sum", "echo 2 >>$$HOME/sum; cp ~/sum .")},
 		"command in Latin-1":  {edges: chain("echo \xb5 >unit"), failure: "sx cannot be a step of a recipe, since its command"},
 		"variable in Latin-1": {configure: `export UNIT=$(printf '\265')`, edges: chain(":"), failure: `"UNIT" is not UTF-8`},
 		"built before":        {configure: "ninja -C p/build", edges: chain(":"), failure: "sx is left from a build"},
@@ -159,6 +159,8 @@ func TestTranslationHandsOnMoreThanBytes(t *testing.T) {
 		},
 		"two writers in tmp":   {files: adder, edges: "build a: stamp\n  c = sh ../add; rm sum\nbuild b: stamp\n  c = sh ../add; rm sum", failure: "both change /tmp/sum"},
 		"lock in tmp":          {files: names{"p/lock": "flock /tmp/lock true\n"}, edges: "build a: stamp\n  c = sh ../lock\nbuild b: stamp\n  c = sh ../lock"},
+		"named lock in tmp":    {edges: "build a: stamp\n  c = flock /tmp/lock true\nbuild b: stamp\n  c = flock /tmp/lock true"},
+		"named dot directory":  {edges: chain("mkdir ~/.tool; echo 1 >~/.tool/sum", "cp ~/.tool/sum .")},
 		"settings in the home": {edges: chain("git config --global user.name Ada", "git config user.name >name")},
 		"mode and time in tmp": {configure: "touch -d @1000 /tmp/key; chmod 600 /tmp/key", edges: chain("stat -c '%a %Y' /tmp/key >mode")},
 		"header in the home's cache": {
@@ -174,6 +176,7 @@ func TestTranslationHandsOnMoreThanBytes(t *testing.T) {
 }
 
 func TestTranslationGaps(t *testing.T) {
+	testkit.KnownBug(t, "translation-gaps", "the outputs differ from ninja's")
 	for name, c := range map[string]translated{
 		"order of one edge's times": {edges: chain("echo old >out; sleep .1; echo new >in", "cp -u in out")},
 		"time beside the system's":  {edges: chain("touch a", "find /usr/bin/cc -newer a >newer")},
@@ -183,10 +186,7 @@ func TestTranslationGaps(t *testing.T) {
 		"dot directory in the home": {files: names{"p/add": "mkdir -p ~/.tool; echo 1 >>~/.tool/sum; cp ~/.tool/sum .\n"}, edges: chain("sh ../add", "sh ../add")},
 		"generator's limit":         {configure: "ulimit -s 4321", edges: chain("ulimit -s >limit")},
 	} {
-		t.Run(name, func(t *testing.T) {
-			testkit.KnownBug(t, "translation-gaps", "the outputs differ from ninja's")
-			c.check(t)
-		})
+		t.Run(name, c.check)
 	}
 }
 

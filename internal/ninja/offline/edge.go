@@ -165,14 +165,10 @@ func (r Run) executeAndNote(command []string) error {
 	if err != nil {
 		return err
 	}
-	absent := slices.DeleteFunc(plan.SharedTemp, func(path string) bool { return lookAt(path) != nil })
 	if err := r.execute(command); err != nil {
 		return err
 	}
-	if i := slices.IndexFunc(absent, func(path string) bool { return lookAt(path) != nil }); i >= 0 {
-		return fmt.Errorf("the edge leaves %s, which another names, but each step has a /tmp of its own; use the build directory", absent[i])
-	}
-	if inTemp, err = edgesTemp(plan.Mounts, command, before); err != nil {
+	if inTemp, err = plan.edgesTemp(command, before); err != nil {
 		return err
 	}
 	after, err := before.again(slices.Concat(plan.Mounts, inTemp))

@@ -91,11 +91,11 @@ func generatorsTemp(mounts []step.Place, texts []string) ([]step.Place, error) {
 }
 
 // edgesTemp returns what an edge hands on, given what it found. Tools keep their own state in the home's dot directories.
-func edgesTemp(mounts []step.Place, command []string, found survey) ([]step.Place, error) {
-	return chooseTemp(mounts, command, func(name string, entry fs.DirEntry) (bool, bool) {
+func (p *Plan) edgesTemp(command []string, found survey) ([]step.Place, error) {
+	return chooseTemp(p.Mounts, command, func(name string, entry fs.DirEntry) (bool, bool) {
 		_, existed := found[Path(temp+"/"+name)]
 		switch dotted := name[0] == '.'; {
-		case existed:
+		case existed || slices.Contains(p.SharedTemp, temp+"/"+name):
 			return true, false
 		case scratch.MatchString(name), strings.HasPrefix(name, ".cache/"), strings.HasPrefix(name, "hsperfdata_"), dotted && entry.IsDir():
 			return false, false
