@@ -155,6 +155,10 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A system file can change where no watch sees it](unwatched-system-files.md) | Open: a hard link made after the scan, or a network file system. |
 | [Declared edges no longer reached the cluster](declared-edges-stayed-here.md) | Keeping private files back had also kept back the name `.git` and the system's libraries. |
 | [A builder refused to start beside sshd](unlistable-directory.md) | A directory that cannot be listed is covered, not refused. |
+| [A burst of forks between two samples](fork-bursts.md) | The machine's forks and the step's own bound what can have happened unseen. |
+| [Two words failed a sound step](refusals-by-their-words.md) | The sandbox refuses a reservation with an error that nothing else gives. |
+| [A successor found its port taken](successor-finds-port-taken.md) | A node waits for its ports as for its directory. |
+| [Open: a visitor makes a step run twice](visitors-rerun-steps.md) | The builder cannot tell who changed a copy. |
 
 ## Bugs in `quarry ninja`
 
@@ -172,7 +176,9 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Layers gave other files than ninja](translation-layers.md) | Layers are ordered, removals, modes and times are replayed, and unordered writers fail. |
 | [A translation offered the wrong file](translation-offers.md) | Files come from the final tree, and shared names fail. |
 | [Generators that run CMake or Meson did not repeat](translation-repeats.md) | Their logs and random records are no longer sealed. |
-| [What a translation's steps still do not hand on](translation-gaps.md) | Open: times in compiles, modes of unnamed sources, unnamed files in `/tmp`. |
+| [What a translation's steps still do not hand on](translation-gaps.md) | Open: the order of one edge's times, links of unordered edges, unnamed files in `/tmp`, limits. |
+| [A translation's steps missed times, modes, links and files in /tmp](translation-more-than-bytes.md) | Nine silent differences from ninja, each with its cause. |
+| [Ordinary CMake projects were refused, or did not repeat](translation-ordinary-projects.md) | `CONFIGURE_DEPENDS`, `-g` in `CFLAGS`, locks and scratch files work. |
 
 ## Bugs in the ledger and the cache
 
@@ -203,6 +209,14 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A differing rerun beside a silent cache node was not flagged](unflagged-reruns.md) | After the wait, the step runs once more, and counts. |
 | [Three wrong endings around the cache](cache-endings.md) | A full cache, a collected log, and an upload that outlasts the retention time. |
 | [Open: a build that was cut short lists outputs that it did not keep](listed-but-not-kept.md) | A cancel ends the evaluation before it has stamped what a query lists. |
+| [A call for an object that the bucket always refuses never ended](endless-refusals.md) | Its repeats passed for progress. |
+| [One slow link made every cache node unsynced](slow-peer.md) | A slow peer is excused like one out of reach. |
+| [A pulse waited behind the upload that it was to watch](pulse-behind-a-queue.md) | It now goes first. |
+| [Small writes timed out behind slow uploaders](crowded-transit.md) | Being turned away for that is waiting in line. |
+| [Removing two dead cache nodes hung without a word](dead-witnesses.md) | It needs most of the witnesses, and now says so. |
+| [Draining and repair had no direct tests](drain-and-repair-tests.md) | Twelve planted bugs now each fail one. |
+| [A test demanded more of one copy than the cache promises](one-copy-test.md) | A reader need not wait for the late holder of a blob that was never durable. |
+| [Open: a restored build leaves its earlier outputs in the old cluster's folders](restored-intermediates.md) | Nothing tells it that its steps' receipts were another cluster's. |
 
 ## Bugs in scheduling and reports
 
@@ -230,6 +244,20 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Merges in a turn](merges-in-a-turn.md) | A turn ends by what its merges made. |
 | [Steps on pages and in logs](step-pages.md) | The leader adds what the ledger does not know of a step. |
 | [Nesting by the first route](nesting-by-first-route.md) | Open: a recipe's depth is that of the first route to it. |
+| [A step that stalled its builder and then failed ran for ever](doubted-failures.md) | A failure that is not believed counts as a lost builder. |
+| [A builder that no lease could reach kept getting them](undelivered-leases.md) | It must first answer a padded message. |
+| [A healed builder stayed out for minutes](long-probation.md) | Its rest ends at 80 s. |
+| [The simulator excused `builder_lost` after any five leases](simulated-losses.md) | It follows what became of each. |
+| [The guard against crashes can end a sound build](bystanders-of-crashes.md) | Open: a build that was only beside three crashes is blamed for them. |
+| [A kill for lack of memory within `memory_bytes` leaves no record](unrecorded-deaths.md) | Open: it looks like an operator's kill. |
+| [On an overloaded machine, a fault of one link costs more than 5 s](links-under-overload.md) | Open: the patience for slow processes also covers bad links. |
+| [A check that joined late](late-joiner.md) | The builder hears who joins its rerun, so the next leader knows whom a difference fails. |
+| [Listing past a limit](listing-past-a-limit.md) | A query that meets a limit sooner than the build did gives an error. |
+| [A released builder's scratch](released-scratch.md) | It is known by its layout, and deleted. |
+| [Merges by the walk](merges-by-the-walk.md) | Open: what is walked after deferring ends counts against the 2 GiB. |
+| [Directories at once](directories-at-once.md) | Open: only fetched listings count against their bound. |
+| [A conflict in a deferred merge](conflict-in-a-deferred-merge.md) | Open: `--keep-going` can leave it out. |
+| [Reruns after a failover](reruns-after-failover.md) | Open: a failed check lists an earlier leader's reruns as cached. |
 
 ## Bugs in commands and tests
 

@@ -11,4 +11,4 @@ What an operator puts under one of those names after the mark is there is still 
 
 **Test.** `TestANodeDestroysNoFileOfTheOperators`, which tries each name that running nodes have made.
 
-**Cost.** The `scratch-*` of a released builder that was killed stays until someone deletes it.
+**Cost.** None. A released builder's directory is [known by its layout](released-scratch.md).

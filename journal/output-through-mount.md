@@ -7,6 +7,6 @@
 **Fix.** Before anything is replaced, each old tree is walked with `RESOLVE_NO_XDEV`, which also stops at a bind mount of the same file system. A mount fails the command, and all outputs stay as they were.
 A removal that merely stopped at the mount would have lost nothing either, but would have left the mount under a scratch name.
 
-**Test.** `TestAnOutputThatHoldsAMountIsNotReplaced`.
+**Test.** `TestAnOutputThatHoldsAMountIsNotReplaced` and `TestAnOutputThatHoldsAMountedFileIsNotReplaced`. The first fix overlooked mounted files.
 
-**Cost.** One more listing of each directory of an old output. Not measured.
+**Cost.** One more listing of each directory of an old output, and one call for each file. Not measured.

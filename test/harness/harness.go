@@ -34,7 +34,7 @@ func Main(m *testing.M) {
 	if shared != nil {
 		_ = shared.up.Terminate()
 	}
-	if code == 0 {
+	if code == 0 || os.Getenv("QUARRY_SHOW_BUGS") != "" { // the test of a known bug fails in every run
 		_ = removeTree(scratch)
 	} else {
 		fmt.Println("The program and the shared cluster's logs are in", scratch)
