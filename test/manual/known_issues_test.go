@@ -1,0 +1,41 @@
+package manual
+
+import (
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+var (
+	knownBugMark = regexp.MustCompile(`(?m)testkit\.KnownBug\(\w+, "([^"]+)"|^known-bug (\S+)`)
+	journalLink  = regexp.MustCompile(`\(journal/([^)]+)\.md\)`)
+)
+
+func TestKnownIssuesAreTheTestsThatAreExpectedToFail(t *testing.T) {
+	tree := sourceTree(t)
+	marked, listed := map[string]bool{}, map[string]bool{}
+	for _, dir := range []string{"internal", "test", "tools"} {
+		for _, file := range append(filesUnder(t, tree, dir, ".go"), filesUnder(t, tree, dir, ".txtar")...) {
+			for _, mark := range knownBugMark.FindAllStringSubmatch(read(t, tree, file), -1) {
+				marked[mark[1]+mark[2]] = true
+			}
+		}
+	}
+	_, section, _ := strings.Cut(read(t, tree, "README.md"), "\n## Known issues\n")
+	section, _, _ = strings.Cut(section, "\n## ")
+	for _, link := range journalLink.FindAllStringSubmatch(section, -1) {
+		listed[link[1]] = true
+	}
+	for _, name := range slices.Sorted(maps.Keys(marked)) {
+		if !listed[name] {
+			t.Errorf("a test shows %s, but the README's known issues have no link to journal/%[1]s.md", name)
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(listed)) {
+		if !marked[name] {
+			t.Errorf("the README's known issues list %s, but no test is marked with it", name)
+		}
+	}
+}
