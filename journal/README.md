@@ -171,7 +171,6 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A busy loop, a stack overflow and a skipped lock](ninja-loops-and-locks.md) | Four small faults of `quarry ninja`. |
 | [A file that a failed ninja left among the sources](ninja-failure-leaves-a-source.md) | Open: nothing tells it from a new file of the user's. |
 | [A file of an earlier configuration](file-of-an-earlier-configuration.md) | Open: the generator is not observed. |
-| [An edge can build on its own undeclared file](edge-builds-on-its-own-file.md) | Open: reading and rewriting looks like comparing. |
 | [A translation's steps lacked what the generator had](translation-inputs.md) | Steps now get all of `/build`, `/tmp` and the environment. |
 | [Layers gave other files than ninja](translation-layers.md) | Layers are ordered, removals, modes and times are replayed, and unordered writers fail. |
 | [A translation offered the wrong file](translation-offers.md) | Files come from the final tree, and shared names fail. |
@@ -179,6 +178,15 @@ and a decision that a later one has overturned is marked **superseded**.
 | [What a translation's steps still do not hand on](translation-gaps.md) | Open: the order of one edge's times, links of unordered edges, unnamed files in `/tmp`, limits. |
 | [A translation's steps missed times, modes, links and files in /tmp](translation-more-than-bytes.md) | Nine silent differences from ninja, each with its cause. |
 | [Ordinary CMake projects were refused, or did not repeat](translation-ordinary-projects.md) | `CONFIGURE_DEPENDS`, `-g` in `CFLAGS`, locks and scratch files work. |
+| [An edge built on its own undeclared file](edge-builds-on-its-own-file.md) | A run without the file, which is undone, tells building on it from comparing. |
+| [A kill had an edge change a source twice](ninja-kill-repeats-a-change.md) | The log is written as soon as such an edge has ended. |
+| [Edges that cannot be observed destroyed files](ninja-unobserved-edges.md) | They now get the disk as ninja would leave it. Open: they may build on their old files. |
+| [A rerun overwrote what git keeps](ninja-rerun-reaches-git.md) | Tracked caches and repositories are guarded. |
+| [A project that compares its headers was refused](ninja-refuses-compared-headers.md) | A listing took another edge's claim, and a rewritten header passed for a source. |
+| [Two edges met one leftover at once](ninja-races-on-a-leftover.md) | A race hung a build, and a hard link counted from the shelf. |
+| [A regeneration is not guarded](regeneration-is-not-guarded.md) | Open: the generator is not observed. |
+| [Real ninja after a killed rerun](ninja-after-a-killed-rerun.md) | Open: only Quarry undoes the rerun. |
+| [Three small differences from a clean build](ninja-small-differences.md) | Open: a status time, a directory's mode, and the name `.quarry`. |
 
 ## Bugs in the ledger and the cache
 
@@ -217,6 +225,11 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Draining and repair had no direct tests](drain-and-repair-tests.md) | Twelve planted bugs now each fail one. |
 | [A test demanded more of one copy than the cache promises](one-copy-test.md) | A reader need not wait for the late holder of a blob that was never durable. |
 | [Open: a restored build leaves its earlier outputs in the old cluster's folders](restored-intermediates.md) | Nothing tells it that its steps' receipts were another cluster's. |
+| [A ledger that could not be read for a moment failed builds](unreadable-ledger.md) | A store's error ended an evaluation, and so the build. |
+| [A copy of the permit founded a second ledger](permit-copy.md) | The permit now names its own inode. |
+| [`quarry up` offered its permit only once](up-offers-once.md) | A stall of 10 s during the founding left it waiting for ever. |
+| [A scheduler that returns rolled back to its former machine](moved-scheduler.md) | Open: that machine's bookmark lets it skip the 50 s. |
+| [Gaps in the ledger's tests](ledger-test-gaps.md) | Barriers that no test ran, seeds that no longer replay, and an excuse for half the runs. |
 
 ## Bugs in scheduling and reports
 
