@@ -20,6 +20,24 @@ type unlockedFS struct{ vfs.FS }
 
 func (unlockedFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
 
+// A clonableFS keeps a clone, which holds mu, from the two calls of MemFS that take its lock twice, and would deadlock.
+type clonableFS struct {
+	*vfs.MemFS
+	mu *sync.Mutex
+}
+
+func (fs clonableFS) Link(from, to string) error {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	return fs.MemFS.Link(from, to)
+}
+
+func (fs clonableFS) ReuseForWrite(from, to string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	return fs.MemFS.ReuseForWrite(from, to, category)
+}
+
 // A process is killed between a write and its sync. The next takes over the store, and the machine loses power at any point of that.
 func TestLossOfPowerAtAnyPointOfAStartIsNoDamage(t *testing.T) {
 	for _, version := range []byte{watermarkVersion - 1, formatVersion} {
@@ -42,7 +60,7 @@ func TestLossOfPowerAtAnyPointOfAStartIsNoDamage(t *testing.T) {
 		var mu sync.Mutex
 		var last atomic.Int64
 		images, random := map[*vfs.MemFS]int64{}, rand.New(rand.NewPCG(1, 1)) // with the last write that was acknowledged
-		d = open(t, unlockedFS{errorfs.Wrap(memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		d = open(t, unlockedFS{errorfs.Wrap(clonableFS{memory, &mu}, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 				mu.Lock()
 				defer mu.Unlock()
