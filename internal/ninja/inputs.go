@@ -123,7 +123,7 @@ func (b *build) addSeen(base *snapshot.Snapshot, offers []*offer, tools map[*tri
 func (b *build) roamsHere(t *task) bool { return b.declarationOf(t) != nil }
 
 // installed matches the paths of the system's programs and of what they load. Its settings may hold credentials.
-var installed = regexp.MustCompile(`^(/usr(/local)?)?/(s?bin|lib[^/]*|share)(/|$)`)
+var installed = regexp.MustCompile(`^(/usr(/local)?/(s?bin|lib[^/]*|share)|/s?bin|/lib(x?32|64)?)(/|$)`)
 
 // public returns those looks of a run on this machine whose files may be sent although no step has asked for them:
 // the project's that git shares, and the system's that every user may read.
