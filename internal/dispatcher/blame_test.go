@@ -76,6 +76,27 @@ func TestAStepThatEveryBuilderSpoilsFails(t *testing.T) {
 	}
 }
 
+func TestAStepFailsIfLargePacketsReachNoBuilder(t *testing.T) {
+	for builders := 1; builders <= 3; builders++ {
+		t.Run(fmt.Sprint(builders), func(t *testing.T) {
+			f := newFarm(t)
+			for i := range builders {
+				f.addBuilder(fmt.Sprint(i), 1)
+			}
+			f.submit("build", "u", wants("s")...)
+			for range 100 {
+				for _, b := range f.builders {
+					if len(b.running) > 0 {
+						f.missLeases(b)
+					}
+				}
+				f.pass(time.Second)
+			}
+			f.wantAnswers("build", step.NoBuilder)
+		})
+	}
+}
+
 func TestLeasesThatNeverArriveAreNoLosses(t *testing.T) {
 	f := newFarm(t)
 	b := f.addBuilder("b", 1)
