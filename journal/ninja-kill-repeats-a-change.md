@@ -10,4 +10,10 @@
 
 **Cost.** One write of the logs and the state for each such edge. Not measured.
 
-**What is left.** A kill between the command's end and that write repeats the change, as it does under ninja. So does one in the moment in which the log is rewritten in place.
+**What is left.** A kill between the command's end and that write repeats the change, as it does under ninja.
+
+## A kill emptied the log
+
+Seed 92040 of `TestUsersWork` now and then lost a user's files after a kill: the next build found every edge due, and ran their `rm -rf`. The log was truncated before it was written again, which fits; the empty file itself was not caught.
+It is now overwritten in one call, and cut afterwards (`TestTheLogIsNeverEmptyWhileItIsSaved`). It cannot be replaced by a rename, since its birth tells when building began.
+A kill within that call can still lose a few lines of a long log. `.ninja_deps` is still truncated first, so a kill can make the edges with `deps` due.

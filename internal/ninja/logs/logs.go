@@ -7,6 +7,7 @@
 package logs
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -231,7 +232,28 @@ func (l *Logs) write(name string, changed *bool, encode func() []byte) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o777); err != nil {
 		return err
 	}
-	err := os.WriteFile(path, encode(), 0o666)
+	var err error
+	if name == CommandsFile {
+		err = overwriteLines(path, encode())
+	} else {
+		err = os.WriteFile(path, encode(), 0o666)
+	}
 	*changed = err != nil
 	return err
+}
+
+// overwriteLines never empties the file, since every edge would then be due after a kill. Empty lines cover the old end until that is cut off.
+func overwriteLines(path string, lines []byte) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o666)
+	if err != nil {
+		return err
+	}
+	info, err := file.Stat()
+	if err == nil {
+		_, err = file.Write(append(lines, bytes.Repeat([]byte{'\n'}, max(int(info.Size())-len(lines), 0))...))
+	}
+	if err == nil {
+		err = file.Truncate(int64(len(lines)))
+	}
+	return errors.Join(err, file.Close())
 }
