@@ -9,3 +9,6 @@
 **Test.** `test/ninja/testdata/rules/rerun_spares_what_git_keeps.txtar`. **Cost.** An edge that rewrites a tracked cache runs only when ninja would.
 
 **What is left.** The index stays exempt, since `git status` rewrites it. So a command that changes nothing else, such as `git read-tree`, is not stopped. That was not tried.
+
+**A stopped git spun for ever.** That script left a `git add` at full speed: its handler of SIGTERM could no longer reset itself, and raised the signal again. What is left of a stopped command is now killed,
+unless it is in the console pool, which has no process group. No test asserts that.

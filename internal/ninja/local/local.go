@@ -110,6 +110,10 @@ func (r *Runner) Run(ctx context.Context, command Command) Run {
 	if command.Observation != nil {
 		command.Observation.abort = cancel
 		err = runObserved(process, command.Observation, started, drain)
+		if o := command.Observation; (o.Barred != "" || o.Privileged) && !command.Console {
+			// Its calls now fail, so a handler that restores SIGTERM and raises it again, as git's does, never ends.
+			_ = syscall.Kill(-process.Process.Pid, syscall.SIGKILL) // most have ended
+		}
 	} else {
 		err = process.Start()
 		if started(); err == nil {
