@@ -10,3 +10,6 @@ Hints and audits carry the same inputs, so they have totals too. The [leader's a
 **Tests.** `TestAStepWithTooManyLinkTargetsFails`, `TestLinkTargetsCountAgainstAMergesLimit` and `TestAListHoldsALinksTargetOnce`. The totals of hints and audits have none.
 
 **Cost.** One pass over each new task's inputs. Not measured.
+
+**What is left.** The schedulers bear such a build, but a builder makes and removes each long link anew for every step, at one block of its disk each.
+On two cores, 1,500 steps of 500 such links took about 2 minutes, most of it in `symlinkat` and `unlinkat`.
