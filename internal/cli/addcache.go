@@ -55,6 +55,8 @@ In a directory of 'quarry up' the address may be left out. After an interruption
 		}),
 	}
 	c.addFlag(command)
+	// Lists a node whose key never left its machine. Off, since a new node otherwise needs a file. Turn it on after
+	// that node has joined with a token. The gain is unmeasured; see journal/credentials.md.
 	command.Flags().BoolVar(&joined, "joined", false, "write no file: the node has one from 'quarry join'")
 	return command
 }

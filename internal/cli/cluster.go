@@ -101,6 +101,9 @@ Keep D/authority.json and the schedulers' files secret: they can issue any crede
 	flags.StringSliceVar(&caches, "caches", nil, "the cache nodes' `addresses`: 3 or more survive a loss")
 	flags.Uint16Var(&builders, "builders", localcluster.DefaultBuilders, "the `number` of builders' files")
 	flags.Var((*durationValue)(&lifetime), "lifetime", "how long a credential lasts if it is not renewed")
+	// A stolen scheduler's file can then sign no credential. Off, since tokens and renewals need the key on the
+	// schedulers. Turn it on where a signing key may not be on a server. The gain is unmeasured; see
+	// journal/credentials.md.
 	flags.BoolVar(&offline, "offline-authority", false, "keep the signing key off the schedulers: no tokens, and credentials last 30 years")
 	command.MarkFlagsMutuallyExclusive("lifetime", "offline-authority")
 	cobra.CheckErr(errors.Join(command.MarkFlagRequired("schedulers"), command.MarkFlagRequired("caches")))
@@ -155,6 +158,8 @@ func newAddUserCommand(dir *string) *cobra.Command {
 			return writeNewConfig(command, filepath.Join(*dir, "users", url.PathEscape(identity.Name)+".json"), config)
 		},
 	}
+	// Lets the holder run the cluster and act for others. Off, since an engineer needs neither. Turn it on for
+	// operators, and for a service that builds for others. The gain is unmeasured; see journal/credentials.md.
 	command.Flags().BoolVar(&admin, "admin", false, "allow --user, and cancelling the builds of others")
 	return command
 }

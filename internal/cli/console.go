@@ -30,6 +30,8 @@ type console struct {
 
 // addFlag gives the command its --json.
 func (c *console) addFlag(command *cobra.Command) {
+	// Gives output that a program can read. Off, since people read text more easily. Turn it on in scripts.
+	// Unmeasured; no journal entry.
 	command.Flags().BoolVar(&c.json, "json", false, "print only JSON on standard output")
 }
 

@@ -66,6 +66,8 @@ With - for TOKEN it is read from standard input, where other users cannot see it
 	c.addFlag(command)
 	flags := command.Flags()
 	flags.StringVarP(&options.path, "output", "o", "", "the `file` to write (default: NAME.json for a node, client.json for a user)")
+	// Keeps a file's settings under a new credential. Off, so that a mistyped path loses no credential. Turn it on
+	// when one has expired. Unmeasured; no journal entry.
 	flags.BoolVar(&options.replace, "replace", false, "put the credential in a file that exists, and keep its settings")
 	flags.StringVar(&options.address, "address", "", "the `HOST:PORT` at which the others reach a new scheduler or cache node")
 	flags.StringVar(&options.platform, "platform", "", "a builder's `platform` (default \""+cluster.DefaultPlatform+"\")")

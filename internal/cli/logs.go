@@ -50,7 +50,11 @@ STEP is a name, or an id from 'quarry steps'.`,
 		}),
 	}
 	c.addFlag(command)
+	// Shows a log as it grows. Off, since the command then lasts as long as the step. Turn it on to watch a long step.
+	// The gain is unmeasured; see journal/insight.md.
 	command.Flags().BoolVarP(&follow, "follow", "f", false, "wait for the step to start, and go on until it ends")
+	// Keeps every byte. Off, since a step's control characters would act on the terminal. Turn it on to save a log, or
+	// to see a trusted step's colours. Unmeasured; no journal entry.
 	command.Flags().BoolVar(&raw, "raw", false, "print the bytes as they are, with colours and control characters")
 	command.MarkFlagsMutuallyExclusive("raw", "json")
 	return command

@@ -47,6 +47,8 @@ Ctrl-C cancels the build.`,
 	flags := command.Flags()
 	flags.StringVarP(&n.options.Dir, "directory", "C", ".", "build in `DIR`")
 	flags.StringVarP(&n.options.File, "file", "f", "build.ninja", "read the manifest from `FILE`, relative to DIR")
+	// These three are ninja's, and off as they are there. Turn them on to see commands, to leave out progress, or to
+	// learn what would run without running it. Unmeasured; no journal entry.
 	flags.BoolVarP(&n.verbose, "verbose", "v", false, "show the command of every edge, also if it is cached")
 	flags.BoolVar(&n.quiet, "quiet", false, "show only what commands print")
 	flags.BoolVarP(&n.dryRun, "dry-run", "n", false, "list the edges that ninja would run, cached or not; it needs no cluster")
@@ -58,9 +60,15 @@ Ctrl-C cancels the build.`,
 	flags.StringArrayVarP(&n.debugging, "debug", "d", nil, "take ninja's debugging `MODE`: \"explain\" is --explain, and with another ninja itself builds")
 	flags.StringArrayP("warning", "w", nil, "accepted as ninja's `FLAG`, and without effect")
 	flags.StringVar(&n.options.Platform, "platform", "", "run steps on the builders of the platform `NAME`")
+	// Shows why an edge is not shared. Off, since it adds a line for each edge. Turn it on when a build runs more than
+	// it should. The gain is unmeasured; see journal/ninja.md.
 	flags.BoolVar(&n.options.Explain, "explain", false, "say of each edge where it ran, and why")
 	flags.StringVar(&n.recipe, "recipe", "", "write the translation to `FILE` instead of building")
+	// Needs no cluster. Off, since nobody else shares the results or lends builders. Turn it on to try Quarry, or
+	// offline. Unmeasured; no journal entry.
 	flags.BoolVar(&n.local, "local", false, "start a cluster on this machine for this command; its data is kept")
+	// Shows which phase is slow. Off, since most builds need no such report. Turn it on when one is slow. Unmeasured;
+	// no journal entry.
 	flags.BoolVar(&n.timings, "timings", false, "say on standard error where the time went")
 	addSubmitFlags(command, &n.options.Submit)
 	return command

@@ -68,6 +68,9 @@ them. They must be a majority. It is refused while the cluster has a leader.`,
 		}),
 	}
 	c.addFlag(command)
+	// Gets a cluster going that waits for a lost disk. Off, since it can forget accepted builds that the disk's return
+	// would save. Turn it on once the disk is gone for good. With all disks lost, 20 builds then succeeded within 1.4
+	// s; see journal/recorded-check.md, and journal/old-disks.md for the wait.
 	command.Flags().BoolVar(&force, "force", false, "stop the wait, and accept the loss")
 	return command
 }

@@ -71,6 +71,8 @@ A TIME is like 2026-03-01T12:00:00Z, or like 36h or 7d for so long ago.`,
 	flags.StringVar(&since, "since", "", "only those recorded at this `time` or later")
 	flags.StringVar(&until, "until", "", "only those recorded at this `time` or earlier")
 	flags.StringVar(&reason, "reason", "", "a `note` for the list of rules")
+	// Shows a rule's reach before it makes steps run again. Off, since a bad entry stays in use until the rule is
+	// made. Turn it on before a wide rule. The gain is unmeasured; see journal/quarantine.md.
 	flags.BoolVar(&dryRun, "dry-run", false, "only count the entries")
 	return command
 }

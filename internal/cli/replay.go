@@ -55,6 +55,8 @@ STEP is a name, or an id from 'quarry steps'.`,
 		return c.replayCommand(ctx, r, resolved)
 	})
 	c.addFlag(command)
+	// Lets a user look around among a step's inputs. Off, since a replay should repeat the step. Turn it on when the
+	// log does not explain a failure. Unmeasured; no journal entry.
 	command.Flags().BoolVar(&shell, "shell", false, "run a shell in place of the step's command")
 	command.MarkFlagsMutuallyExclusive("shell", "json")
 	return command

@@ -49,6 +49,9 @@ In a directory of 'quarry up' the address may be left out. After an interruption
 			return c.changeSchedulers(ctx, farm, *dir, request, "active")
 		}),
 	}
+	// Adds room for evaluating without a node that commits wait for: three such beside three voters gave 1.1 to 1.3
+	// times the builds a second. Off, since such a scheduler adds no safety and cannot replace a voter. Turn it on
+	// when builds often wait for a scheduler's processors or memory. See journal/evaluation-shares.md.
 	command.Flags().BoolVar(&noVote, "no-vote", false, "only evaluate builds: never vote or lead")
 	c.addFlag(command)
 	return command

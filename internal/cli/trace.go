@@ -46,6 +46,8 @@ func newTraceCommand() *cobra.Command {
 		}),
 	}
 	c.addFlag(command)
+	// Gives the whole trace. Off, since that only grows. Turn it on to export or compare it. Unmeasured; no journal
+	// entry.
 	command.Flags().BoolVar(&all, "all", false, "print every entry")
 	return command
 }

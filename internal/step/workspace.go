@@ -29,9 +29,13 @@ const maxGeneralisingWork = 64 << 20
 // A Workspace makes a step see its input tree at chosen paths, and has the builder
 // record what it looked at, so that its result can serve for other trees too.
 type Workspace struct {
-	Mounts   []Place // sorted by name; none lies in another
-	Dir      string  // the working directory: absolute, clean, and in one of Places
-	Portable bool    // the result may serve at other mount paths, unless it is seen to hold them
+	Mounts []Place // sorted by name; none lies in another
+	Dir    string  // the working directory: absolute, clean, and in one of Places
+	// Portable lets checkouts at other paths share a run: in a second checkout of GLib, 146 of 1,431 edges ran. It is
+	// off unless a recipe asks, since a path that was hashed or compressed cannot be seen, and would give a wrong hit.
+	// Turn it on for commands known to do neither. See journal/portable-results.md, and journal/ninja-projects.md for
+	// the figure.
+	Portable bool // the result may serve at other mount paths, unless it is seen to hold them
 	// Root, if set, names the top-level directory of the input tree that appears at /, in place of the system image.
 	Root string
 }

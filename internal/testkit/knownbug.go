@@ -11,6 +11,8 @@ import (
 )
 
 // showBugs names the variable under which the tests of known bugs run as plain tests, and so fail.
+// It shows a bug's whole output, and is off so that the suite passes. Set it while mending one. Unmeasured; no journal
+// entry.
 const showBugs = "QUARRY_SHOW_BUGS"
 
 // KnownBug marks a test as expected to fail. The bug is described in journal/NAME.md, to which

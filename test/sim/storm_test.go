@@ -19,7 +19,9 @@ import (
 var (
 	firstSeed = flag.Uint64("from", 0, "the first seed of the random runs")
 	seedCount = flag.Uint64("seeds", 60, "how many random runs to make")
-	narrate   = flag.Bool("transcript", false, "print all that happens")
+	// Shows how a seed fails. Off, since the output is long. Turn it on for one seed. The gain is unmeasured; see
+	// journal/simulation.md.
+	narrate = flag.Bool("transcript", false, "print all that happens")
 )
 
 func TestMain(m *testing.M) {

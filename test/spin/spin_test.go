@@ -14,6 +14,8 @@ import (
 )
 
 var (
+	// Checks larger models. Off, since a run can take minutes and 8 GB. Turn it on after a change to the model, or to
+	// the protocol for old disks. The gain is unmeasured; see journal/old-disks.md.
 	full   = flag.Bool("full", false, "also make the runs that take minutes")
 	memory = flag.Int("memory", 8000, "the most `MiB` for one run; see also -parallel")
 )

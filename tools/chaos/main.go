@@ -123,6 +123,8 @@ func clusterFlags(builders, slots int) flagGroup {
 
 func faultFlags(f *pflag.FlagSet, s *settings) {
 	f.StringSliceVar(&s.faults, "faults", nil, fmt.Sprintf("the kinds of fault, of %v (default: all but %s)", faults.Kinds(false), faults.FullDisk))
+	// Needs no root. Off, since it leaves out every fault of links. Turn it on where no private network can be made.
+	// The gain is unmeasured; see journal/recorded-check.md.
 	f.BoolVar(&s.loopback, "loopback", false, "run without a private network, and so without root or faults of links")
 	f.IntVar(&s.nonVoters, "non-voters", 0, "how many schedulers without a vote to add")
 	f.IntVar(&s.sharedSteps, "shared-steps", 1500, "how many steps several builds share before the faults, each of which must run once")

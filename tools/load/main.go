@@ -67,6 +67,8 @@ that, it starts one for the length of the run. The last line is the headline fig
 	flags.StringVar(&o.tool, "tool", "", "the fake toolchain (default: go build ./tools/faketool)")
 	flags.StringVar(&o.parent, "dir", "", "where to make the scratch directory (default: TMPDIR)")
 	flags.StringVar(&o.ninja, "ninja", "", "a ninja program, to time beside each build of trivial, chain and listed")
+	// Keeps the evidence. Off, since a run leaves all of a cluster's data. Turn it on to look into a failure.
+	// Unmeasured; no journal entry.
 	flags.BoolVar(&o.keep, "keep", false, "keep the scratch directory, with the cluster's logs")
 	flags.Uint64Var(&o.settings.Seed, "seed", 0, "seed of the repository and the arrivals (default: a new one)")
 	flags.Float64Var(&o.settings.TimeScale, "time-scale", 0.02, "multiplies the durations of steps; at 1 the median compile takes 1.7 s")
@@ -103,6 +105,8 @@ func newWorkloadCommand(w workload, o *options) *cobra.Command {
 		flags.StringSliceVar(&s.faults, "fault", nil, "faults to cause, a second apart: "+faultNames())
 		flags.DurationVar(&s.faultAfter, "fault-after", 0, "when to cause the first (default: half way through the arrivals, at least 2s)")
 		flags.StringVar(&s.nodesFile, "nodes", "", "nodes.json of the QUARRY_CONFIG cluster, if it is on this machine: allows faults and usage figures")
+		// Lets a run pass whose steps rightly ran twice. Off, since it would hide steps that wrongly did. Turn it on
+		// beside faults or other work. Unmeasured; no journal entry.
 		flags.BoolVar(&s.disturbed, "disturbed", false, "other work or faults reach the cluster meanwhile: print the executions, but do not gate on them")
 		flags.StringVar(&s.firstDriver, "drivers", "", "to share the builds among several machines, run the same command on each, with this HOST:PORT of member 0")
 		flags.IntVar(&s.members, "members", 1, "machines that share the builds")
@@ -115,6 +119,8 @@ func newWorkloadCommand(w workload, o *options) *cobra.Command {
 	}
 	if s.lag > 0 {
 		flags.IntVar(&s.lag, "lag", s.lag, "a commit lands on the trunk this many commits after it is built; 1 is a straight line")
+		// Shows what watching costs a cluster. Off, so that runs stay comparable. Turn it on after a change to the
+		// dashboard or the queries. The gain is unmeasured; see journal/dashboard-tabs.md.
 		flags.BoolVar(&s.onlookers, "onlookers", false, "meanwhile keep dashboards open, and call why and logs 100 times a second")
 		flags.Float64Var(&s.packageScale, "package-scale", 1, "multiplies the inputs of the last step; at 1 they are 1 MiB for each 120 steps")
 	}

@@ -31,19 +31,28 @@ type NodeConfig struct {
 	// Dir holds the node's data. It may be empty or absent.
 	Dir string `json:"dir"`
 	// Pprof is a loopback address at which to serve Go's profiles, if set.
+	// They show where a node's time and memory go. Off, since every local user can read them. Set it while looking
+	// into a slow node. Unmeasured; no journal entry.
 	Pprof string `json:"pprof,omitempty"`
 	// Monitor is an address at which to serve metrics and health endpoints, if set.
+	// Alerts need them. Off, since they take a port and ask for no credential. Set it on every node of a cluster that
+	// people rely on. The gain is unmeasured; see journal/watching.md.
 	Monitor string `json:"monitor,omitempty"`
 	// LogFormat is "json", or else empty or "text".
 	LogFormat string `json:"log_format,omitempty"`
 
 	// MaxBuilds makes a scheduler refuse builds while so many are unfinished, unless it is 0.
+	// It keeps a queue short. Off, since admission already refuses by measured load, and at 20,000 builds. Set it
+	// where an early refusal is better than a long wait. The gain is unmeasured; see journal/evaluation-shares.md.
 	MaxBuilds int `json:"max_builds,omitempty"`
 	// MemoryBytes bounds a scheduler's heap. With 0 it follows from the machine.
 	MemoryBytes int64 `json:"memory_bytes,omitempty"`
 	// Retention counts while this scheduler leads. Without it, the last leader's does.
 	Retention Retention `json:"retention,omitempty"`
 	// AuditShare is the part of the hits, from 0 to 1, that a scheduler has rerun on spare slots.
+	// Audits find wrong entries, whose steps would never run again. Off, since each costs a run, and a conflict helps
+	// only if someone reads it. Set it, say to 0.01, where builders have idle time and conflicts are watched. The gain
+	// is unmeasured; see journal/quarantine.md.
 	AuditShare float64 `json:"audit_share,omitempty"`
 	// LeaseKey is the schedulers' shared secret, with which each can check another's leases.
 	LeaseKey []byte `json:"lease_key,omitempty"`
@@ -51,6 +60,8 @@ type NodeConfig struct {
 	Permit Permit `json:"permit,omitempty"`
 
 	// Bucket is where a cache node keeps blobs, if not on its disk. It is the same on all.
+	// It leaves no cache disks to look after. Off, since a cold build took 1.7 times as long on one, and a warm storm
+	// 3.2 times. Set it where the upkeep matters more than speed. See journal/s3.md.
 	Bucket Bucket `json:"bucket,omitzero"`
 
 	// Slots is how many steps of one CPU a builder runs at once.
