@@ -111,3 +111,14 @@ These ran on a cluster in namespaces, with periods of 2 s and small builds one a
 | All disks are lost but that of a cache node which only users and builders reach | With the periods left at 2 s, one build took 26 s. |
 
 The last is far beyond the bounds. That node's period is ahead, so writers probably pass over the others until their count catches up, or the cut heals.
+
+## Faults taken from bugs
+
+Searches by hand found bugs that no fault here could reach, so each kind became a fault: rot near the end of a log, a pack or a witness file (`rot-log`, `rot-pack`, `rot-witness`, `decay`),
+slow links under a large transfer (`crawl`), a builder that keeps crashing (`crashloop`), and disks that fill for a moment (`brim`).
+The short run in `go test` names the kinds that it had before, so its seed gives the same faults.
+
+The judge excused `builder_lost` after any five faults of builders. It now counts only the times at which a builder can have been lost under one step, and leaves out repeats on one builder beside a sound one.
+`TestBuilderLostIsExcusedOnlyIfFiveCanHaveDiedUnderOneStep` has the cases.
+
+One run of 5 minutes on 3 cores, with only these kinds and `kill`, had 73 faults and 873 builds. No promise was broken, and nothing was excused.

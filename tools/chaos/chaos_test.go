@@ -58,7 +58,8 @@ func TestPromisesHoldThroughPartitions(t *testing.T) {
 // TestPromisesHoldThroughFaults is a short run that needs no privileges. Its record is then doctored in one way after
 // another, and the judge must notice each.
 func TestPromisesHoldThroughFaults(t *testing.T) {
-	dir := mustPass(t, "--loopback", "--seed=1", "--duration=20s", "--clients=4", "--shared-steps=30")
+	dir := mustPass(t, "--loopback", "--seed=1", "--duration=20s", "--clients=4", "--shared-steps=30",
+		"--faults=amnesia,blackout,flip,kill,pause,relapse,rollback,rot,truncate,wipe")
 	t.Run("clock jumps", func(t *testing.T) { testClockJumps(t, filepath.Join(dir, "record.jsonl")) })
 	t.Run("outages", func(t *testing.T) { testOutages(t, filepath.Join(dir, "record.jsonl")) })
 	for _, forgery := range forgeries {

@@ -122,7 +122,7 @@ func clusterFlags(builders, slots int) flagGroup {
 }
 
 func faultFlags(f *pflag.FlagSet, s *settings) {
-	f.StringSliceVar(&s.faults, "faults", nil, fmt.Sprintf("the kinds of fault, of %v (default: all but %s)", faults.Kinds(false), faults.FullDisk))
+	f.StringSliceVar(&s.faults, "faults", nil, fmt.Sprintf("the kinds of fault, of %v (default: all but %v)", faults.Kinds(false), faults.Mounting))
 	// Needs no root. Off, since it leaves out every fault of links. Turn it on where no private network can be made.
 	// The gain is unmeasured; see journal/recorded-check.md.
 	f.BoolVar(&s.loopback, "loopback", false, "run without a private network, and so without root or faults of links")

@@ -116,7 +116,7 @@ func (s settings) run(ctx context.Context) (*audit.Verdict, error) {
 		}
 	}
 	if s.faults == nil {
-		s.faults = slices.DeleteFunc(kinds, func(kind string) bool { return kind == faults.FullDisk })
+		s.faults = slices.DeleteFunc(kinds, func(kind string) bool { return slices.Contains(faults.Mounting, kind) })
 	}
 	if s.shape.Schedulers < 3 || s.shape.Caches < 3 || s.shape.Builders < 2 {
 		return nil, errors.New("to survive a fault, a cluster needs 3 schedulers, 3 caches and 2 builders")

@@ -23,7 +23,8 @@
 //   - Promise 4. Every accepted build ends. Check: Each id is waited for. A command that outlasts --patience (3 minutes) has hung.
 //   - A connected majority is enough. Check: While a minority is cut off, new builds must succeed within 60 s.
 //   - Faults within the bounds fail no build, and nor does another build's failure or cancellation. Check: Each build ends as its
-//     recipe calls for. excused counts the two exceptions: builder_lost after five faults that could strike its builders, and
+//     recipe calls for. excused counts the two exceptions: builder_lost once builders were killed, paused, cut off or out of
+//     room at five times during the build, not counting repeats on one while a sound one had suffered less; and
 //     no_builder or cache_unavailable after an unbroken minute of the build in which the faults left no builder, or two cache
 //     nodes lost, in reach of a majority.
 //   - An identity runs once, and a cancellation stops no step that another build needs. Check: Before the faults, eight builds share

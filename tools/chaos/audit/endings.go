@@ -54,7 +54,7 @@ func (v *Verdict) ending(h *history, b *build) {
 		if b.cancelled.IsZero() || b.cancelled.After(b.end.End) {
 			v.Broke(record.BuildsEnd, "build %s of %+v was cancelled by nobody", b.id, b.job)
 		}
-	case failure.Name == "builder_lost" && h.builderDeaths(b) >= 5,
+	case failure.Name == "builder_lost" && h.mostDeaths(b.submitted, b.end.End) >= 5,
 		h.longOutage(shortOf[failure.Name], b.submitted, b.end.End):
 		v.Failed++
 		v.Excused++
@@ -86,13 +86,22 @@ func (h *history) longOutage(role string, from, to time.Time) bool {
 	})
 }
 
-// builderDeaths counts the recorded faults that struck builders while b was unfinished.
-func (h *history) builderDeaths(b *build) (n int) {
-	for _, e := range h.events {
-		if e.Op == record.OpFault && (e.Subject == "builder" || e.Subject == "all") &&
-			e.End.After(b.submitted) && e.Start.Before(b.end.End) {
-			n++
+// mostDeaths is the most builders that can have been lost under one step during a span, and have counted against it.
+// A step is on one builder at a time, so mishaps of one instant are one. And a repeat on one builder does not count
+// while a sound one has been tried less, which is surely so if that has had fewer mishaps.
+func (h *history) mostDeaths(from, to time.Time) int {
+	instants, total := map[int64]bool{}, 0
+	suffered, counted := map[string]int{}, map[string]int{}
+	for _, e := range h.mishaps {
+		if e.End.Before(from) || e.Start.After(to) {
+			continue
 		}
+		instants[e.Start.UnixNano()] = true
+		if !slices.ContainsFunc(e.Args, func(sound string) bool { return suffered[sound] < counted[e.Subject] }) {
+			counted[e.Subject]++
+			total++
+		}
+		suffered[e.Subject]++
 	}
-	return n
+	return min(total, len(instants))
 }

@@ -14,6 +14,7 @@ type history struct {
 	events  []record.Event // by their ends
 	builds  map[string]*build
 	outages []record.Event
+	mishaps []record.Event
 	// underWay is, for each recipe, from its first submission to its first success. All its entries were made then.
 	underWay map[string]span
 	gone     int // questions that came after the retention time, and found nothing
@@ -38,6 +39,9 @@ func replay(events []record.Event) *history {
 	for _, e := range h.events {
 		if e.Op == record.OpOutage {
 			h.outages = append(h.outages, e)
+		}
+		if e.Op == record.OpMishap {
+			h.mishaps = append(h.mishaps, e)
 		}
 		id := e.Subject
 		if e.Op == record.OpBuild && e.Job != nil {

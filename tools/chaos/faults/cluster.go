@@ -24,6 +24,8 @@ type Cluster struct {
 	Operator record.Site   // no fault strikes its links
 	Users    []record.Site // where the load comes from
 
+	slots int // of all builders
+
 	up *exec.Cmd // on loopback
 
 	program, dir string
@@ -44,7 +46,7 @@ func Up(program, dir string, shape Shape) (*Cluster, error) {
 		flags = append(flags, fmt.Sprint("--retention=", shape.Retention))
 	}
 	site := record.Site{Config: filepath.Join(dir, "client.json")}
-	c := &Cluster{Operator: site, Users: []record.Site{site}}
+	c := &Cluster{Operator: site, Users: []record.Site{site}, slots: shape.Builders * shape.Slots}
 	c.up = exec.Command(program, append([]string{"up", "--dir", dir}, flags...)...)
 	c.up.SysProcAttr = detached(nil)
 	c.up.Stderr = os.Stderr

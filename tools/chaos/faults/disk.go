@@ -143,17 +143,19 @@ func (n *Node) onSmallDisk(act func() error) error {
 		n.mirror(transit, n.Dir), empty(transit), n.start())
 }
 
-// fill takes all the room on the file system of dir, with a file that has no name. Closing it gives the room back.
-func fill(dir string) (*os.File, error) {
-	ballast, err := os.OpenFile(dir, os.O_WRONLY|unix.O_TMPFILE, 0o600)
+// fillFor takes all the room on the node's disk for so long, with a file that has no name.
+func (n *Node) fillFor(length time.Duration) error {
+	ballast, err := os.OpenFile(n.Dir, os.O_WRONLY|unix.O_TMPFILE, 0o600)
 	if err != nil {
-		return nil, err
+		return err
 	}
+	n.blows.Add(1)
 	for block := make([]byte, 1<<20); err == nil; {
 		_, err = ballast.Write(block)
 	}
 	if !errors.Is(err, syscall.ENOSPC) {
-		return nil, errors.Join(err, ballast.Close())
+		return errors.Join(err, ballast.Close())
 	}
-	return ballast, nil
+	time.Sleep(length)
+	return ballast.Close()
 }

@@ -14,14 +14,20 @@
 //   - kill, pause: Kills and restarts a node; stops it for 3 to 9 s.
 //   - wipe, rollback: Restarts it with an empty directory; with an earlier one, as a copy or written into the same files.
 //   - flip, truncate, rot: Damages its files while it is down; flips bits while it runs.
+//   - rot-log, rot-pack, rot-witness: Flips a bit or zeroes a sector, mostly near the end of a scheduler's log, of a cache node's
+//     newest pack, or of its witness file.
 //   - relapse: Wipes it, and kills it twice more while it recovers.
-//   - full: Moves it to a tmpfs, and fills that. This one must be asked for.
+//   - full, brim: Moves it to a tmpfs, and fills that for seconds; or for moments, under steps that pass over failed writes.
+//     These two must be asked for.
 //   - replace: Adds a scheduler, a cache node or both, and removes the old one, which is alive, or dead and returns.
 //
 // The other rounds are fixed sequences that chance would rarely find.
 //
 //   - blackout: Kills all nodes at once, and at times wipes the leader and a cache node too.
 //   - amnesia: A bare majority commits entries. One of it returns with an empty or old disk while the others are paused.
+//   - decay: The same, but it returns with rot in its log.
+//   - crashloop: Kills one builder again and again, while long steps keep the others busy.
+//   - crawl: Limits the nodes of a role to between 8 and 40 Mbit/s, until a build with large files and many outputs has ended.
 //   - siege: Cuts off a minority for over a minute, wipes some of it meanwhile, and restarts another cache node.
 //   - moving, moving-old: Cuts off a minority, which falls behind. Others then join it with empty disks for up to 80 s, or with
 //     old ones for 25 s, so that it looks like a majority.

@@ -32,7 +32,7 @@ func Found(program, dir string, shape Shape) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Cluster{program: program, dir: dir, network: net, named: map[string]int{}, settings: map[string]any{}}
+	c := &Cluster{program: program, dir: dir, network: net, slots: shape.Builders * shape.Slots, named: map[string]int{}, settings: map[string]any{}}
 	if shape.Retention > 0 {
 		c.settings["retention"] = shape.Retention.String()
 	}

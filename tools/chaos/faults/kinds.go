@@ -6,10 +6,13 @@ import (
 	"os"
 	"slices"
 	"syscall"
+	"time"
+
+	"github.com/quarrylabs/quarry/tools/chaos/workload"
 )
 
-// FullDisk is the one kind of fault that mounts something, a tmpfs.
-const FullDisk = "full"
+// Mounting are the kinds of fault that mount something, a tmpfs.
+var Mounting = []string{"brim", "full"}
 
 const rollback = "rollback"
 
@@ -17,22 +20,29 @@ const rollback = "rollback"
 var nodeFaults = map[string]struct {
 	act  func(*strike) error
 	loss bool
+	only string // the role that it strikes, if not all
 }{
-	"kill":     {act: func(s *strike) error { return s.restart(func() error { return nil }) }},
-	"pause":    {act: (*strike).pause},
-	"wipe":     {(*strike).wipe, true},
-	rollback:   {(*strike).rollBack, true},
-	"flip":     {func(s *strike) error { return s.restart(func() error { return s.damage(flipBits) }) }, true},
-	"truncate": {func(s *strike) error { return s.restart(func() error { return s.damage(cutShort) }) }, true},
-	"rot":      {(*strike).rot, true},
-	"relapse":  {(*strike).relapse, true},
-	FullDisk:   {(*strike).fullDisk, true},
+	"kill":        {act: func(s *strike) error { return s.restart(func() error { return nil }) }},
+	"pause":       {act: (*strike).pause},
+	"wipe":        {act: (*strike).wipe, loss: true},
+	rollback:      {act: (*strike).rollBack, loss: true},
+	"flip":        {act: func(s *strike) error { return s.restart(func() error { return s.damage(flipBits) }) }, loss: true},
+	"truncate":    {act: func(s *strike) error { return s.restart(func() error { return s.damage(cutShort) }) }, loss: true},
+	"rot":         {act: (*strike).rot, loss: true},
+	"rot-log":     {act: rotOf(logFiles), loss: true, only: scheduler},
+	"rot-pack":    {act: rotOf(packFiles), loss: true, only: cache},
+	"rot-witness": {act: rotOf(witnessFiles), loss: true, only: cache},
+	"relapse":     {act: (*strike).relapse, loss: true},
+	"full":        {act: (*strike).fullDisk, loss: true},
+	"brim":        {act: (*strike).brim, loss: true},
 }
 
 // clusterFaults are fixed sequences that begin with a whole cluster, and need no private network.
 var clusterFaults = map[string]func(*strike) error{
-	"blackout": (*strike).blackout,
-	"amnesia":  (*strike).amnesia,
+	"blackout":  (*strike).blackout,
+	"amnesia":   func(s *strike) error { return s.amnesia(s.emptyOrOld) },
+	"decay":     func(s *strike) error { return s.amnesia(s.rottenLog) },
+	"crashloop": (*strike).crashLoop,
 }
 
 // restart kills the victim, and does something to its disk before it starts again.
@@ -109,15 +119,38 @@ func (s *strike) relapse() error {
 func (s *strike) fullDisk() error {
 	return s.victim.onSmallDisk(func() error {
 		s.hold(1000, 2000)
-		ballast, err := fill(s.victim.Dir)
-		if err != nil {
-			return err
-		}
-		s.hold(3000, 6000)
-		err = ballast.Close()
+		err := s.victim.fillFor(s.between(3000, 6000))
 		s.hold(1000, 2000)
 		return err
 	})
+}
+
+// brim fills the victim's disk for a moment, again and again, while steps run that pass over a failed write.
+func (s *strike) brim() error {
+	return s.victim.onSmallDisk(func() error {
+		s.hold(1000, 2000)
+		err := s.offer(workload.Careless, s.cluster.slots)
+		for range 4 + s.rng.IntN(8) {
+			s.hold(100, 700)
+			err = errors.Join(err, s.victim.fillFor(s.between(1, 150)))
+		}
+		s.hold(2000, 3000) // for the steps to end
+		return err
+	})
+}
+
+// crashLoop kills one builder again and again, while long steps keep all others busy. It is then the only one with a
+// free slot for the steps that it has lost, and none of them may fail for that.
+func (s *strike) crashLoop() error {
+	s.victim = s.nodes(s.rng, builder)[0]
+	s.note(s.victim.Name)
+	err := s.offer(workload.Long, s.cluster.slots)
+	for end := time.Now().Add(workload.LongSeconds * time.Second); err == nil && time.Now().Before(end); {
+		s.hold(500, 1500)
+		s.victim.kill()
+		err = s.victim.start()
+	}
+	return err
 }
 
 // blackout kills every node at once, and at times once more as they come back. Half of the time, one scheduler and
@@ -146,22 +179,18 @@ func (s *strike) blackout() (err error) {
 	return err
 }
 
-// amnesia has a bare majority commit entries. One of it then returns with an empty or old disk while the others are
+// amnesia has a bare majority commit entries. One of it then returns with a disk that lacks them while the others are
 // paused, and meets the schedulers that never saw those entries. If together they elect a leader, the entries are lost.
-func (s *strike) amnesia() error {
+func (s *strike) amnesia(prepare func() (forget func() error, err error)) error {
 	followers := slices.DeleteFunc(s.cluster.withRole(scheduler), func(n *Node) bool { return n == s.leader })
 	s.rng.Shuffle(len(followers), func(i, j int) { followers[i], followers[j] = followers[j], followers[i] })
 	behind := followers[:len(followers)/2]
 	holders := append([]*Node{s.leader}, followers[len(behind):]...)
 	s.victim = pick(s.rng, holders)
-	forget, how := func() error { return empty(s.victim.Dir) }, "wiped "
-	if s.rng.IntN(2) == 0 {
-		if err := s.victim.saveDisk(); err != nil {
-			return err
-		}
-		forget, how = func() error { return s.restoreDisk(s.victim) }, "rolled back "
+	forget, err := prepare()
+	if err != nil {
+		return err
 	}
-	s.details = append(s.details, how+s.victim.Name)
 
 	// Those behind are dead and not paused, or they would find the entries in their sockets.
 	for _, n := range behind {
@@ -172,10 +201,24 @@ func (s *strike) amnesia() error {
 		n.signal(syscall.SIGSTOP)
 		defer n.signal(syscall.SIGCONT)
 	}
-	err := s.restart(forget)
+	err = s.restart(forget)
 	for _, n := range behind {
 		err = errors.Join(err, n.start())
 	}
 	s.hold(5000, 8000)
 	return err
+}
+
+func (s *strike) emptyOrOld() (forget func() error, err error) {
+	if s.rng.IntN(2) == 0 {
+		s.note("rolled back " + s.victim.Name)
+		return func() error { return s.restoreDisk(s.victim) }, s.victim.saveDisk()
+	}
+	s.note("wiped " + s.victim.Name)
+	return func() error { return empty(s.victim.Dir) }, nil
+}
+
+func (s *strike) rottenLog() (forget func() error, err error) {
+	s.note(s.victim.Name)
+	return func() error { return s.spoil(logFiles) }, nil
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/tools/chaos/network"
+	"github.com/quarrylabs/quarry/tools/chaos/workload"
 )
 
 // linkFaults harm the network until the strike's end. They leave their cuts for the next to replace.
@@ -115,17 +116,37 @@ func (s *strike) lossy() error {
 }
 
 // slow throttles the uplinks or downlinks of one to three hosts, the first often the leader. The last cut stays.
-func (s *strike) slow() (err error) {
+func (s *strike) slow() error {
 	victims := shuffled(s.rng, s.everyone())[:1+s.rng.IntN(3)]
 	if leader := s.lastLeader().host; s.rng.IntN(2) == 0 && !slices.Contains(victims, leader) {
 		victims[0] = leader
 	}
+	return s.throttled(victims, []int{1, 4, 20}, func() error {
+		time.Sleep(time.Until(s.end))
+		return nil
+	})
+}
+
+// crawl throttles the nodes of one role, or one of them, until a build with large files and a large result has ended.
+// A transfer that starts again whenever it is slow never ends, and the build then hangs.
+func (s *strike) crawl() error {
+	victims := hostsOf(s.nodes(s.rng, pick(s.rng, []string{scheduler, cache, builder}))...)
+	if s.rng.IntN(3) == 0 {
+		victims = victims[:1]
+	}
+	return s.throttled(victims, []int{8, 20, 40}, func() error {
+		_, err := s.client.Submit(s.ctx, ownJob(workload.Heavy, 0))
+		return err
+	})
+}
+
+// throttled acts while each victim sends or receives at one of some rates, in Mbit/s.
+func (s *strike) throttled(victims hosts, rates []int, act func() error) (err error) {
 	for _, h := range victims {
-		way, mbits := pick(s.rng, []string{"up", "down"}), pick(s.rng, []int{1, 4, 20})
+		way, mbits := pick(s.rng, []string{"up", "down"}), pick(s.rng, rates)
 		s.note(fmt.Sprintf("%s=%dmbit-%s", h.Name, mbits, way))
 		undo, failed := s.cluster.network.Throttle(h, way == "up", mbits)
 		defer func() { err = errors.Join(err, failed, undo()) }()
 	}
-	time.Sleep(time.Until(s.end))
-	return nil
+	return act()
 }

@@ -35,7 +35,8 @@ type Node struct {
 	pidfd int                     // signals go through it, so that none can reach a later owner of PID
 	fate  func() *os.ProcessState // how the process ended; nil while it is a child of quarry up
 
-	alive, paused atomic.Bool // as far as the faults go
+	alive, paused atomic.Bool  // as far as the faults go
+	blows         atomic.Int64 // how often it was killed, or its disk filled
 }
 
 // detached ties a child's life to this process alone. In the session of a shell, a paused node is sent SIGHUP
@@ -46,8 +47,8 @@ func detached(pidfd *int) *syscall.SysProcAttr {
 
 // signal does nothing to a node that is dead.
 func (n *Node) signal(s syscall.Signal) {
-	if n.paused.Store(s == syscall.SIGSTOP); s == syscall.SIGKILL {
-		n.alive.Store(false)
+	if n.paused.Store(s == syscall.SIGSTOP); s == syscall.SIGKILL && n.alive.Swap(false) {
+		n.blows.Add(1)
 	}
 	_ = unix.PidfdSendSignal(n.pidfd, s, nil, 0)
 }

@@ -1,7 +1,6 @@
 package faults
 
 import (
-	cryptorand "crypto/rand"
 	"errors"
 	"os"
 	"slices"
@@ -21,6 +20,7 @@ const (
 // partitions are fixed sequences that begin with a whole cluster. Most outlast every timeout in the manual.
 var partitions = map[string]func(*strike) error{
 	"siege":      (*strike).siege,
+	"crawl":      (*strike).crawl,
 	"moving":     func(s *strike) error { return s.moving(false) },
 	"moving-old": func(s *strike) error { return s.moving(true) },
 	usurpation:   (*strike).usurp,
@@ -50,8 +50,7 @@ func (s *strike) isolate(nodes []*Node) error {
 
 // progress demands that a new build succeeds, under a cut that leaves a majority connected.
 func (s *strike) progress() error {
-	run := cryptorand.Text()[:8]
-	e, err := s.client.Submit(s.ctx, workload.Job{Run: run, Shape: workload.Nap, User: "operator", Key: run})
+	e, err := s.client.Submit(s.ctx, ownJob(workload.Nap, 0))
 	if err == nil && (e.Exit != 0 || e.Took() > connectedFor) {
 		s.problem(record.BuildsEnd, "with a majority connected (%v), a build took %s and gave exit %d: %s%s",
 			s.details, e.Took(), e.Exit, e.Stdout, e.Stderr)

@@ -1,7 +1,9 @@
 package faults
 
 import (
+	"cmp"
 	"context"
+	cryptorand "crypto/rand"
 	"errors"
 	"log/slog"
 	"maps"
@@ -13,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quarrylabs/quarry/tools/chaos/record"
+	"github.com/quarrylabs/quarry/tools/chaos/workload"
 )
 
 // stormLength is the longest that a storm's cuts last. It is well within the minute for which a node with an old
@@ -52,6 +55,7 @@ func (s Schedule) Run(ctx context.Context, length time.Duration) (recovered bool
 	watching, stop := context.WithCancel(ctx)
 	var watcher sync.WaitGroup
 	watcher.Go(func() { d.recordOutages(watching) })
+	watcher.Go(func() { d.recordMishaps(watching) })
 	defer watcher.Wait()
 	defer stop()
 	err = d.run(rand.New(rand.NewPCG(s.Seed, 0)), time.Now().Add(length))
@@ -169,8 +173,9 @@ func (d *director) storm(rng *rand.Rand, first string) (overlap bool, err error)
 	}
 	roles := append(slices.Repeat([]string{scheduler}, d.most[scheduler]), cache, builder, nonVoter)
 	for _, role := range roles {
-		if rng := fork(rng); len(ofNodes) > 0 {
-			group.Go(func() error { return d.harmNodes(rng, role, first, ofNodes, end) })
+		kinds := slices.DeleteFunc(slices.Clone(ofNodes), func(kind string) bool { return cmp.Or(nodeFaults[kind].only, role) != role })
+		if rng := fork(rng); len(kinds) > 0 {
+			group.Go(func() error { return d.harmNodes(rng, role, first, kinds, end) })
 		}
 	}
 	return overlap, group.Wait()
@@ -238,6 +243,20 @@ func (s *strike) record(kind, role string, act func(*strike) error) error {
 	e.End, e.Args = time.Now(), append(e.Args, s.details...)
 	s.client.Log.Add(e)
 	slog.Info("fault", "what", e.Args, "leader", leader.Name, "lasted", e.Took().Round(time.Millisecond))
+	return err
+}
+
+// ownJob is a build that shares no step with any other.
+func ownJob(shape workload.Shape, revision int) workload.Job {
+	run := cryptorand.Text()[:8]
+	return workload.Job{Run: run, Shape: shape, Revision: revision, User: "operator", Key: run}
+}
+
+// offer submits a build of so many steps for the fault to meet, and leaves its end to the check.
+func (s *strike) offer(shape workload.Shape, steps int) error {
+	job := ownJob(shape, steps)
+	job.Detach = true
+	_, err := s.client.Submit(s.ctx, job)
 	return err
 }
 

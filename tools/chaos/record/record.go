@@ -31,6 +31,7 @@ const (
 	OpStatus    Op = "status"
 	OpCluster   Op = "cluster"
 	OpOutage    Op = "outage"  // a stretch of faults beyond the bounds: Subject is the role that was short
+	OpMishap    Op = "mishap"  // the faults may have cost the builder Subject its steps, while the builders in Args were sound
 	OpFault     Op = "fault"   // Args names it, and Subject is the role of its victim
 	OpProblem   Op = "problem" // what the faults saw break: Subject is the Promise, and Stderr the evidence
 )

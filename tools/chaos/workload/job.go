@@ -29,11 +29,14 @@ type Shape string
 
 // The shapes.
 const (
-	Tree    Shape = "tree"    // deterministic: compiles and a link below three generators
-	Witness Shape = "witness" // random outputs, and a compiler that logs when it started and what it saw
-	Nap     Shape = "nap"     // one step that holds a slot for NapSeconds
-	Bulk    Shape = "bulk"    // one step with an output of up to 3 MB
-	Fan     Shape = "fan"     // Revision steps that can all start at once, and one that joins their outputs
+	Tree     Shape = "tree"     // deterministic: compiles and a link below three generators
+	Witness  Shape = "witness"  // random outputs, and a compiler that logs when it started and what it saw
+	Nap      Shape = "nap"      // one step that holds a slot for NapSeconds
+	Bulk     Shape = "bulk"     // one step with an output of up to 3 MB
+	Fan      Shape = "fan"      // Revision steps that can all start at once, and one that joins their outputs
+	Long     Shape = "long"     // a Fan whose steps each hold a slot for LongSeconds
+	Careless Shape = "careless" // a Fan whose steps write for seconds, and exit with 0 whatever became of the writes
+	Heavy    Shape = "heavy"    // one step with a large source, a large output and many small ones
 )
 
 // Job is one submission. Jobs of one Run and Shape with near Revisions share steps.
@@ -102,7 +105,13 @@ func (j Job) plan() (r recipe, sources table) {
 	case Bulk:
 		r, sources = j.bulky()
 	case Fan:
-		r, sources = j.fan()
+		r, sources = j.fan("cat in >out")
+	case Long:
+		r, sources = j.fan(fmt.Sprintf("sleep %d; cat in >out", LongSeconds))
+	case Careless:
+		r, sources = j.fan(carelessScript)
+	case Heavy:
+		r, sources = j.heavy()
 	default:
 		r, sources = j.nap()
 	}
@@ -140,8 +149,12 @@ func (j Job) Expected(got map[string]File) (files map[string]File, steps int) {
 		return j.witnessFiles(got), witnessSteps
 	case Bulk:
 		return map[string]File{"out": regular(strings.Repeat(j.Name()+"\n", j.bulkLines()))}, 1
-	case Fan:
+	case Fan, Long:
 		return map[string]File{"out": regular(strings.Repeat(j.Name(), j.Revision))}, j.Revision + 1
+	case Careless:
+		return map[string]File{"out": regular(strings.Repeat(j.carelessOutput(), j.Revision))}, j.Revision + 1
+	case Heavy:
+		return map[string]File{"out": regular(j.heavyOutput())}, 1
 	default:
 		return map[string]File{"out": regular(j.Name())}, 1
 	}
@@ -171,12 +184,12 @@ func (j Job) bulky() (recipe, table) {
 	return r, sources
 }
 
-func (j Job) fan() (recipe, table) {
+func (j Job) fan(script string) (recipe, table) {
 	out := table{"out": "out"}
 	r := recipe{Steps: map[string]step{"join": {Inputs: table{}, Run: shell("cat in/* >out"), Outputs: out}}, Outputs: table{"out": "join^out"}}
 	for i := range j.Revision {
 		name := fmt.Sprint(i)
-		r.Steps[name] = step{Inputs: table{"in": "./in"}, Run: shell("cat in >out", name), Outputs: out}
+		r.Steps[name] = step{Inputs: table{"in": "./in"}, Run: shell(script, name), Outputs: out}
 		r.Steps["join"].Inputs["in/"+name] = name + "^out"
 	}
 	return r, table{"in": j.Name()}
