@@ -72,6 +72,7 @@ func (p *Project) WriteRecipe(file string) error {
 			return &InputError{err}
 		}
 	}
+	x.markPackers()
 	offers := x.offers()
 	base, err := x.writeParts(file)
 	if err != nil {
@@ -227,6 +228,9 @@ func (x *translation) fill(t *task, s *translate.Step, edge *offline.Edge) error
 	}
 	edge.Plain = edge.Plain && !slices.ContainsFunc(t.outputNames(), x.exists) // it may keep their modes
 	run := offline.Run{Name: t.name, Plain: edge.Plain, Umask: x.umask, Timeless: hasPrecompiledHeader(t.Edge)}
+	if x.inStep {
+		run.Limits = sandbox.ChangedLimits()
+	}
 	if t.Deps() == "gcc" {
 		run.Depfile = t.Depfile()
 	}
@@ -254,6 +258,22 @@ func (x *translation) fill(t *task, s *translate.Step, edge *offline.Edge) error
 	run.Outputs = edge.Outputs
 	x.runs[s] = run
 	return nil
+}
+
+// markPackers has the edges repeat that only make an archive. Its times are not the clock's, so no later edge may be able to unpack it.
+func (x *translation) markPackers() {
+	exposed := make([]bool, len(x.steps))
+	for i, edge := range slices.Backward(x.plan.Edges) {
+		s := x.steps[i]
+		packs, harmless := offline.OnlyPacks(s.Text)
+		if run, runs := x.runs[s]; runs {
+			run.Packs = packs && !exposed[i]
+			x.runs[s] = run
+		}
+		for _, need := range edge.Needs {
+			exposed[need] = exposed[need] || exposed[i] || !edge.Phony && !edge.Plain && !harmless
+		}
+	}
 }
 
 // isFreshGenerator reports whether ninja would skip an edge even with no log, as it does a generator whose outputs are new enough.

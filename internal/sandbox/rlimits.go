@@ -10,14 +10,15 @@ import (
 // fixedLimits are the same for every step. One that only refuses a call would let a step go on, and leave a short result.
 var fixedLimits = []struct {
 	resource int
-	flag     byte // of ulimit
+	flag     byte   // of ulimit
+	unit     uint64 // of that flag, in POSIX's shell
 	soft     uint64
 }{
-	{unix.RLIMIT_AS, 'v', unix.RLIM_INFINITY},
-	{unix.RLIMIT_DATA, 'd', unix.RLIM_INFINITY},
-	{unix.RLIMIT_FSIZE, 'f', unix.RLIM_INFINITY},
-	{unix.RLIMIT_CPU, 't', unix.RLIM_INFINITY},
-	{unix.RLIMIT_STACK, 's', 8 << 20},
+	{unix.RLIMIT_AS, 'v', 1024, unix.RLIM_INFINITY},
+	{unix.RLIMIT_DATA, 'd', 1024, unix.RLIM_INFINITY},
+	{unix.RLIMIT_FSIZE, 'f', 512, unix.RLIM_INFINITY},
+	{unix.RLIMIT_CPU, 't', 1, unix.RLIM_INFINITY},
+	{unix.RLIMIT_STACK, 's', 1024, 8 << 20},
 }
 
 func fixLimits() error {
@@ -34,4 +35,23 @@ func fixLimits() error {
 		}
 	}
 	return os.NewSyscallError("setrlimit", unix.Setrlimit(unix.RLIMIT_CORE, &unix.Rlimit{}))
+}
+
+// ChangedLimits returns the commands by which a shell in another step gets the fixed limits as this process has them.
+func ChangedLimits() (commands []string) {
+	for _, fixed := range fixedLimits {
+		var limit unix.Rlimit
+		if unix.Getrlimit(fixed.resource, &limit) != nil || limit.Cur == fixed.soft {
+			continue
+		}
+		which, value := "-S ", "unlimited"
+		if limit.Cur == limit.Max {
+			which = ""
+		}
+		if limit.Cur != unix.RLIM_INFINITY {
+			value = fmt.Sprint(limit.Cur / fixed.unit)
+		}
+		commands = append(commands, fmt.Sprintf("ulimit %s-%c %s", which, fixed.flag, value))
+	}
+	return commands
 }

@@ -175,16 +175,50 @@ func TestTranslationHandsOnMoreThanBytes(t *testing.T) {
 	}
 }
 
+func TestTranslatedEdgesCompareTimes(t *testing.T) {
+	const clamp = "tar cf a.tar --clamp-mtime --mtime="
+	for name, c := range map[string]translated{
+		"with the system's": {edges: chain("touch a", "find /usr/bin/cc -newer a >newer")},
+		"with a date":       {edges: chain("touch a", clamp+"2020-01-01 a")},
+		"with a fresh date": {env: names{"SOURCE_DATE_EPOCH": fmt.Sprint(time.Now().Unix() - 1)}, edges: chain("touch a", ":", ":", clamp+"@$$SOURCE_DATE_EPOCH a")},
+		"after a copy":      {edges: chain("echo old >a", "sleep .1; echo new >b", "cp -p a c", "cp -u b c; cp -u a b")},
+		"after unpacking": {
+			configure: "echo old >p/build/b", edges: chain("sleep 1.1; echo new >a") +
+				"build a.tar: sh sx\n  c = tar cf a.tar a\nbuild use: stamp a.tar\n  c = tar xf a.tar; rm a.tar; cp -u a b",
+		},
+	} {
+		t.Run(name, c.check)
+	}
+}
+
+func TestTranslationHandsOnLinksAndSettings(t *testing.T) {
+	const sibling = "build b: sh sx\n  c = ln a b\nbuild d: stamp b c\n  c = echo 2 >>b\nbuild c: stamp sx\n  c = "
+	attribute := names{ // a file system may have none
+		"p/set": "import os, sys\ntry: os.setxattr(sys.argv[1], 'user.mark', b'1')\nexcept OSError: pass\n",
+		"p/get": "import os\nprint(os.listxattr('a'), os.listxattr('../get'))\n",
+	}
+	for name, c := range map[string]translated{
+		"links of unordered edges":  {edges: chain("echo 1 >a") + sibling + "ln a e"},
+		"link beside a new mode":    {edges: chain("echo 1 >a") + sibling + "chmod 600 a", failure: "both change /build/p/build/a"},
+		"link beside a new time":    {edges: chain("echo 1 >a") + sibling + "touch a", failure: "both change /build/p/build/a"},
+		"link in place of its like": {edges: chain("echo 1 | tee a >b", "ln -f a b", "echo 2 >>a")},
+		"dot directory in the home": {files: names{"p/add": "mkdir -p ~/.tool; echo 1 >>~/.tool/sum; cp ~/.tool/sum .\n"}, edges: chain("sh ../add", "sh ../add")},
+		"generator's limits":        {configure: "ulimit -s 4321; ulimit -S -f 4000000", edges: chain("(ulimit -s; ulimit -Hs; ulimit -f; ulimit -Hf) >limits")},
+		"extended attributes":       {files: attribute, configure: "python3 p/set p/get", edges: chain("touch a", "python3 ../set a", "python3 ../get >seen")},
+	} {
+		t.Run(name, func(t *testing.T) {
+			testkit.Need(t, "/usr/bin/python3")
+			c.check(t)
+		})
+	}
+}
+
 func TestTranslationGaps(t *testing.T) {
 	testkit.KnownBug(t, "translation-gaps", "the outputs differ from ninja's")
 	for name, c := range map[string]translated{
 		"order of one edge's times": {edges: chain("echo old >out; sleep .1; echo new >in", "cp -u in out")},
-		"time beside the system's":  {edges: chain("touch a", "find /usr/bin/cc -newer a >newer")},
-		"links of unordered edges": {
-			edges: chain("echo 1 >a") + "build b: sh sx\n  c = ln a b\nbuild c: sh sx\n  c = ln a c\nbuild d: stamp b c\n  c = echo 2 >>b",
-		},
-		"dot directory in the home": {files: names{"p/add": "mkdir -p ~/.tool; echo 1 >>~/.tool/sum; cp ~/.tool/sum .\n"}, edges: chain("sh ../add", "sh ../add")},
-		"generator's limit":         {configure: "ulimit -s 4321", edges: chain("ulimit -s >limit")},
+		"unnamed directory in tmp":  {edges: chain("mkdir ~/$$(echo .)tool", "ls -A ~ >list")},
+		"limit on open files":       {configure: "ulimit -n 321", edges: chain("ulimit -n >limit")},
 	} {
 		t.Run(name, c.check)
 	}
@@ -209,6 +243,13 @@ func TestTranslationsRepeat(t *testing.T) {
 			w.Build("build.json^quarry", "--check")
 		})
 	}
+	t.Run("archive", func(t *testing.T) {
+		w := onShared(t)
+		translated{edges: chain("echo 1 >a") + "build a.tgz: sh sx\n  c = tar czf a.tgz a\nbuild sum: sh a.tgz\n  c = sha256sum a.tgz >sum"}.write(t, w)
+		w.Build("build.json^quarry")
+		time.Sleep(time.Second) // so that the clock's times would differ
+		w.Build("build.json^quarry", "--check")
+	})
 	t.Run("glob that is out of date", func(t *testing.T) {
 		testkit.Need(t, "/usr/bin/cmake")
 		translated{files: project, configure: cmake + "; sleep .1; touch p/late.c", failure: "build.ninja is out of date"}.check(t)

@@ -3,6 +3,7 @@ package offline
 // This file finds what a command has done beyond writing bytes.
 
 import (
+	"cmp"
 	"fmt"
 	"io/fs"
 	"maps"
@@ -23,14 +24,20 @@ type Change struct {
 	Path    Path
 	Removed bool        `json:",omitempty"`
 	Mode    fs.FileMode `json:",omitempty"`
-	// Time is in nanoseconds, unless it is the clock's.
-	Time *int64 `json:",omitempty"`
+	// Time is a date that was chosen, and Tick one that was kept or copied from an earlier edge's file. With neither, it is the clock's.
+	Time       *int64     `json:",omitempty"`
+	Tick       int64      `json:",omitempty"`
+	Attributes attributes `json:",omitempty"`
 	// Inode is the same for files that are hard links to each other.
 	Inode string `json:",omitempty"`
 	// KeepsMode says that the mode is as it was found, and so yields to that of an edge with which this one has no order.
 	KeepsMode bool `json:",omitempty"`
 	// Written says that the file is sure to be new or different.
 	Written bool `json:",omitempty"`
+	// Linked says that the file is as it was found, but for its other names.
+	Linked bool `json:",omitempty"`
+
+	author string // in a history
 }
 
 // A sight is an entry of a directory. A step depends on the bytes of each file that it asks about, so info may be nil.
@@ -75,11 +82,11 @@ func takeSurvey(mounts []step.Place, wanted func(Path) bool) (survey, error) {
 
 func changeTime(info fs.FileInfo) int64 { return info.Sys().(*syscall.Stat_t).Ctim.Nano() }
 
-// awaitTick returns once any change to a directory would give it another change time.
+// awaitTick returns once any change to what was asked about would give it another change time.
 func (s survey) awaitTick() error {
 	var newest int64
 	for _, seen := range s {
-		if seen.kind.IsDir() {
+		if seen.info != nil {
 			newest = max(newest, changeTime(seen.info))
 		}
 	}
@@ -116,9 +123,17 @@ func hasOtherNames(info fs.FileInfo) bool {
 	return info.Mode().IsRegular() && info.Sys().(*syscall.Stat_t).Nlink > 1
 }
 
-// since returns the sorted changes of a command that began at a time. The author makes its inodes differ from others'.
-func (s survey) since(before survey, began time.Time, author string) ([]Change, error) {
-	changes, linked := map[Path]Change{}, false
+// A turn is what a command, or the generator, started from.
+type turn struct {
+	author string // makes its inodes differ from others'
+	before survey
+	past   history
+	clock  clock
+}
+
+// since returns the sorted changes of a turn.
+func (s survey) since(t turn) ([]Change, error) {
+	changes, linked, before := map[Path]Change{}, false, t.before
 	for path := range before {
 		if _, kept := s[path]; !kept {
 			changes[path] = Change{Path: path, Removed: true}
@@ -126,25 +141,33 @@ func (s survey) since(before survey, began time.Time, author string) ([]Change, 
 	}
 	for path, now := range s {
 		was, existed := before[path]
-		switch isNew := !existed || was.kind != now.kind; {
-		case now.kind&^(fs.ModeDir|fs.ModeSymlink) != 0:
+		isNew := !existed || was.kind != now.kind
+		if now.kind&^(fs.ModeDir|fs.ModeSymlink) != 0 {
 			return nil, fmt.Errorf("%s is a pipe or a socket, which no step can hand on", path)
-		case now.info == nil || !isNew && was.info == nil && isAsStaged(now.info):
-		case now.kind.IsDir():
-			if isNew || was.info.Mode() != now.info.Mode() || !was.info.ModTime().Equal(now.info.ModTime()) {
-				changes[path] = fileChange(path, now.info, began)
-			}
-		case isNew || was.info == nil || was.info.Mode() != now.info.Mode() || was.info.Size() != now.info.Size() || !was.info.ModTime().Equal(now.info.ModTime()):
-			change := fileChange(path, now.info, began)
-			change.Written = isNew || was.info != nil && (was.info.Size() != now.info.Size() || was.info.Mode() != now.info.Mode())
-			if isNew && now.info.Size() == 0 && filepath.Dir(string(path)) == temp { // a lock, which any number may take
-				change.Written = false
-			}
+		} else if now.info == nil || !isNew && was.info != nil && changeTime(was.info) == changeTime(now.info) {
+			continue
+		}
+		change, err := t.fileChange(path, now.info)
+		if err != nil {
+			return nil, err
+		}
+		var same bool
+		if !isNew && was.info == nil {
+			same = isAsStaged(now.info)
+		} else if !isNew {
+			resized := !now.kind.IsDir() && was.info.Size() != now.info.Size()
+			same = !resized && was.info.Mode() == now.info.Mode() && was.info.ModTime().Equal(now.info.ModTime())
+			change.Written = !now.kind.IsDir() && (resized || was.info.Mode() != now.info.Mode())
+			linked = linked || hasOtherNames(now.info) && !os.SameFile(was.info, now.info) // as after ln -f of its like
+		} else if isLock := now.info.Size() == 0 && filepath.Dir(string(path)) == temp; !now.kind.IsDir() && !isLock { // any number may take a lock
+			change.Written = true
+		}
+		if !same || !slices.Equal(change.Attributes, t.past[path].Attributes) {
 			changes[path], linked = change, linked || hasOtherNames(now.info)
 		}
 	}
 	if linked {
-		if err := s.addLinks(changes, began, author); err != nil {
+		if err := s.addLinks(changes, t); err != nil {
 			return nil, err
 		}
 	}
@@ -157,17 +180,15 @@ func (s survey) since(before survey, began time.Time, author string) ([]Change, 
 	return sorted, nil
 }
 
-func fileChange(path Path, info fs.FileInfo, began time.Time) Change {
-	const slack = 2 * time.Second // files get their times from a coarser clock
-	change := Change{Path: path, Mode: info.Mode()}
-	if modified := info.ModTime(); modified.Before(began.Add(-slack)) || time.Until(modified) > slack {
-		change.Time = new(modified.UnixNano())
-	}
-	return change
+func (t turn) fileChange(path Path, info fs.FileInfo) (change Change, err error) {
+	change = Change{Path: path, Mode: info.Mode()}
+	t.clock.read(&change, info.ModTime())
+	change.Attributes, err = readAttributes(path, info)
+	return change, err
 }
 
-// addLinks adds every other name of the changed files.
-func (s survey) addLinks(changes map[Path]Change, began time.Time, author string) error {
+// addLinks adds every other name of the changed files, and the names that now share a file.
+func (s survey) addLinks(changes map[Path]Change, t turn) error {
 	// An overlay gives two names of one file different inode numbers. So each gets a time of access, and the last of each file's stays.
 	var names []Path
 	for _, path := range slices.Sorted(maps.Keys(s)) {
@@ -188,15 +209,30 @@ func (s survey) addLinks(changes map[Path]Change, began time.Time, author string
 		if err != nil {
 			return err
 		}
+		change, err := t.fileChange(path, info)
+		if err != nil {
+			return err
+		}
 		last := info.Sys().(*syscall.Stat_t).Atim.Sec
-		files[last] = append(files[last], fileChange(path, info, began))
+		files[last] = append(files[last], change)
 	}
 	for _, file := range files {
-		if slices.ContainsFunc(file, func(name Change) bool { return changes[name.Path].Path != "" }) {
-			for _, name := range file {
-				name.Inode, name.Written = Key(author+"\x00"+string(file[0].Path)), changes[name.Path].Written
-				changes[name.Path] = name
+		// A file that was only given another name keeps its inode, so edges that know nothing of each other agree on it.
+		var found []string
+		for i, name := range file {
+			if file[i].Linked = changes[name.Path].Path == ""; file[i].Linked {
+				found = append(found, cmp.Or(t.past[name.Path].Inode, Key("found\x00"+t.past[name.Path].author+"\x00"+string(name.Path))))
 			}
+		}
+		inode, untouched := Key(t.author+"\x00"+string(file[0].Path)), len(found) == len(file)
+		if found = slices.Compact(found); len(found) == 1 && untouched {
+			continue
+		} else if len(found) == 1 {
+			inode = found[0]
+		}
+		for _, name := range file {
+			name.Inode, name.Written = inode, changes[name.Path].Written
+			changes[name.Path] = name
 		}
 	}
 	return nil
@@ -210,6 +246,10 @@ func actsOf(changes []Change) map[Path]act {
 			acts[change.Path] = removed
 		} else if change.Written {
 			acts[change.Path] = wrote
+		} else if change.Linked {
+			acts[change.Path] = linked
+		} else if change.Mode.IsRegular() {
+			acts[change.Path] = touched
 		}
 	}
 	return acts

@@ -10,9 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"time"
-
-	"github.com/quarrylabs/quarry/internal/builder/blobs"
 )
 
 // timeMacro is the time of a source, to a compiler.
@@ -23,7 +20,7 @@ const timeMacro = "__TIMESTAMP__"
 const fewDates = 100
 
 func isDated(change Change) bool {
-	return change.Mode.IsRegular() && change.Time != nil && *change.Time != blobs.FixedTime*int64(time.Second)
+	return change.Mode.IsRegular() && change.Time != nil && *change.Time != stagedTime
 }
 
 // noteDates records among the parts the time of each changed file that a compile could notice.
@@ -47,7 +44,7 @@ func (p *Plan) noteDates(parts string, changes []Change, now survey) error {
 			continue
 		}
 		if change.Time == nil {
-			change.Time = new((blobs.FixedTime + 1) * int64(time.Second))
+			change.Time = new(stagedTime + tick)
 		}
 		data, _ := json.Marshal(Change{Path: change.Path, Time: change.Time}) // it has no field that can fail
 		if err := errors.Join(os.MkdirAll(dir, 0o755), os.WriteFile(note, data, 0o644)); err != nil {
@@ -71,7 +68,7 @@ func replayDates() error {
 		}
 		dated[change.Path] = change
 	}
-	return errors.Join(err, dated.replay(true))
+	return errors.Join(err, dated.replay(&clock{}))
 }
 
 // A twinFinder finds headers with #pragma once, or its _Pragma, that equal another. GCC takes two such for one if their times are equal too.

@@ -13,7 +13,6 @@ import (
 	"slices"
 	"strings"
 	"syscall"
-	"time"
 
 	"github.com/quarrylabs/quarry/internal/step"
 )
@@ -60,6 +59,10 @@ type Run struct {
 	Depfile string   `json:",omitempty"` // only if ninja would not keep it
 	// Timeless leaves the times as a plain edge has them.
 	Timeless bool `json:",omitempty"`
+	// Packs gives the files of earlier edges the same times in each run, so that an archive of them repeats.
+	Packs bool `json:",omitempty"`
+	// Limits are commands of the shell that set the generator's.
+	Limits []string `json:",omitempty"`
 }
 
 // Arguments returns what runs a command as the edge.
@@ -98,6 +101,9 @@ func (r Run) do(command []string) error {
 }
 
 func (r Run) execute(command []string) error {
+	if len(r.Limits) > 0 {
+		command = append([]string{"/bin/sh", "-ec", strings.Join(r.Limits, "; ") + `; exec "$@"`, "sh"}, command...)
+	}
 	process := exec.Command(command[0], command[1:]...)
 	piped := struct{ io.Writer }{os.Stdout} // so that, like ninja, it waits for all processes that could still print
 	process.Stdout, process.Stderr = piped, piped
@@ -126,7 +132,6 @@ func (r Run) executePlain(command []string) error {
 var fileName = regexp.MustCompile(`[^\s/'"=<>|&;()]+`)
 
 func (r Run) executeAndNote(command []string) error {
-	began := time.Now()
 	var plan Plan
 	if err := readJSON(filepath.Join(PartsDir, PlanFile), &plan); err != nil {
 		return err
@@ -147,7 +152,14 @@ func (r Run) executeAndNote(command []string) error {
 	ofBuild := func(path Path) bool {
 		return past[path].Path != "" || step.Within(string(path), dir) || named[filepath.Base(string(path))]
 	}
-	if err := errors.Join(plan.removeOwn(func(_, absolute string) string { return absolute }), past.replay(!r.Timeless)); err != nil {
+	now := turn{author: r.Name, past: past, clock: past.fixedClock()}
+	times := &now.clock
+	if r.Timeless {
+		times = nil
+	} else if !r.Packs {
+		now.clock = past.recentClock()
+	}
+	if err := errors.Join(plan.removeOwn(func(_, absolute string) string { return absolute }), past.replay(times)); err != nil {
 		return err
 	}
 	inTemp, err := chooseTemp(plan.Mounts, nil, func(string, fs.DirEntry) (bool, bool) { return true, false })
@@ -168,14 +180,15 @@ func (r Run) executeAndNote(command []string) error {
 	if err := r.execute(command); err != nil {
 		return err
 	}
-	if inTemp, err = plan.edgesTemp(command, before); err != nil {
+	if inTemp, err = plan.edgesTemp(command, named, before); err != nil {
 		return err
 	}
 	after, err := before.again(slices.Concat(plan.Mounts, inTemp))
 	if err != nil {
 		return err
 	}
-	changes, err := after.since(before, began, r.Name)
+	now.before = before
+	changes, err := after.since(now)
 	if err != nil {
 		return err
 	}

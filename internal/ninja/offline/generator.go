@@ -92,10 +92,10 @@ func (p *Plan) NoteGenerator(parts string, commands []string) error {
 	staged := survey{}
 	for path, seen := range found {
 		if _, mounted := p.inTree(string(path)); mounted && isAsStaged(seen.info) {
-			staged[path] = seen
+			staged[path] = sight{kind: seen.kind}
 		}
 	}
-	if p.Generator, err = found.since(staged, began, ""); err != nil {
+	if p.Generator, err = found.since(turn{before: staged, clock: clock{began: began.UnixNano()}}); err != nil {
 		return err
 	}
 	return errors.Join(keepTemp(parts, inTemp), p.noteDates(parts, p.Generator, found))

@@ -119,8 +119,18 @@ type act uint8
 const (
 	wrote act = iota
 	removed
+	linked
+	touched // it may have changed only the time
 	needsDirectory
 )
+
+// clashes reports whether the order of two acts matters.
+func (a act) clashes(other act) bool {
+	if a == touched || other == touched {
+		return a == linked || other == linked
+	}
+	return a != other || a == wrote
+}
 
 // writers finds edges whose order would decide what a path holds, and which have no order.
 type writers struct {
@@ -142,7 +152,7 @@ func (w *writers) add(edge int, acts map[Path]act) error {
 			w.byPath[path] = new([needsDirectory + 1][]int)
 		}
 		for kind, others := range w.byPath[path] {
-			if act(kind) == own && own != wrote {
+			if !own.clashes(act(kind)) {
 				continue
 			}
 			for _, other := range others {

@@ -11,11 +11,8 @@ import (
 	"path/filepath"
 	"slices"
 	"syscall"
-	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/quarrylabs/quarry/internal/builder/blobs"
 )
 
 // readRemovals returns the paths that the layers hold and that are gone, sorted.
@@ -68,14 +65,13 @@ func remove(paths []string) error {
 	return nil
 }
 
-// A history is the last change of each path. In place of the clock's time, an
-// edge's files have one that is later than all before it, and the same in each run.
+// A history is the last change of each path. In place of the clock's time, an edge's files have a tick that is later than all before it.
 type history map[Path]Change
 
 // historyOf gathers the changes of the generator and of an edge's ancestors.
 func (p *Plan) historyOf(edge int) (history, error) {
 	h, rivals, clocks := history{}, newWriters(p), make([]int64, edge)
-	start := h.add(p.Generator, blobs.FixedTime*int64(time.Second))
+	start := h.add(p.Generator, 0, "")
 	for i, needed := range p.ancestors(edge) {
 		if !needed {
 			continue
@@ -91,7 +87,7 @@ func (p *Plan) historyOf(edge int) (history, error) {
 		for _, need := range p.Edges[i].Needs {
 			clock = max(clock, clocks[need])
 		}
-		clocks[i] = h.add(changes, clock)
+		clocks[i] = h.add(changes, clock, p.Edges[i].Name)
 	}
 	return h, nil
 }
@@ -108,18 +104,14 @@ func (p *Plan) changesOf(edge int, parts string) (changes []Change, err error) {
 	return changes, nil
 }
 
-// add returns the time that it has given to changes, which come after another.
-func (h history) add(changes []Change, after int64) int64 {
-	now := time.Now().UnixNano()
-	for _, change := range changes {
-		if change.Time != nil && *change.Time < now {
-			after = max(after, *change.Time)
-		}
+// add returns the tick that it has given to changes, which come after another.
+func (h history) add(changes []Change, after int64, author string) int64 {
+	if len(changes) > 0 {
+		after += tick
 	}
-	after += int64(time.Second)
 	for _, change := range changes {
-		if change.Time == nil {
-			change.Time = &after
+		if change.author = author; change.Time == nil && change.Tick == 0 {
+			change.Tick = after
 		}
 		if was := h[change.Path]; change.KeepsMode && was.Mode.Type() == change.Mode.Type() {
 			change.Mode = cmp.Or(was.Mode, change.Mode)
@@ -129,8 +121,8 @@ func (h history) add(changes []Change, after int64) int64 {
 	return after
 }
 
-// replay gives the files their hard links, modes and perhaps times.
-func (h history) replay(times bool) error {
+// replay gives the files their hard links, extended attributes and modes, and their times if there is a clock.
+func (h history) replay(c *clock) error {
 	firstNames := map[string]string{}
 	for _, path := range slices.Backward(slices.Sorted(maps.Keys(h))) { // a directory may end up closed
 		change, name := h[path], string(path)
@@ -141,14 +133,14 @@ func (h history) replay(times bool) error {
 		var errs []error
 		if first, linked := firstNames[change.Inode]; linked {
 			errs = append(errs, os.Remove(name), os.Link(first, name))
-		} else if change.Inode != "" {
+		} else if errs = append(errs, change.Attributes.write(name)); change.Inode != "" {
 			firstNames[change.Inode] = name
 		}
 		if change.Mode != 0 && change.Mode != info.Mode() {
 			errs = append(errs, os.Chmod(name, change.Mode))
 		}
-		if times {
-			errs = append(errs, unix.UtimesNanoAt(unix.AT_FDCWD, name, []unix.Timespec{{Nsec: unix.UTIME_OMIT}, unix.NsecToTimespec(*change.Time)}, unix.AT_SYMLINK_NOFOLLOW))
+		if c != nil {
+			errs = append(errs, unix.UtimesNanoAt(unix.AT_FDCWD, name, []unix.Timespec{{Nsec: unix.UTIME_OMIT}, unix.NsecToTimespec(c.timeOf(change))}, unix.AT_SYMLINK_NOFOLLOW))
 		}
 		if err := errors.Join(errs...); err != nil {
 			return err

@@ -90,19 +90,41 @@ func generatorsTemp(mounts []step.Place, texts []string) ([]step.Place, error) {
 	})
 }
 
-// edgesTemp returns what an edge hands on, given what it found. Tools keep their own state in the home's dot directories.
-func (p *Plan) edgesTemp(command []string, found survey) ([]step.Place, error) {
+// edgesTemp returns what an edge hands on, given the files that its command names and what it found.
+// Tools keep their own state in the home's dot directories, so only those go on that the edge itself spells out.
+func (p *Plan) edgesTemp(command []string, named map[string]bool, found survey) ([]step.Place, error) {
 	return chooseTemp(p.Mounts, command, func(name string, entry fs.DirEntry) (bool, bool) {
 		_, existed := found[Path(temp+"/"+name)]
 		switch dotted := name[0] == '.'; {
 		case existed || slices.Contains(p.SharedTemp, temp+"/"+name):
 			return true, false
-		case scratch.MatchString(name), strings.HasPrefix(name, ".cache/"), strings.HasPrefix(name, "hsperfdata_"), dotted && entry.IsDir():
+		case scratch.MatchString(name), strings.HasPrefix(name, ".cache/"), strings.HasPrefix(name, "hsperfdata_"):
 			return false, false
+		case dotted && entry.IsDir():
+			return spellsInHome(name, command, named, found), false
 		default:
 			return true, !dotted
 		}
 	})
+}
+
+// spellsInHome reports whether a command, or a script that it names, has the path of an entry of the home.
+func spellsInHome(entry string, command []string, named map[string]bool, found survey) bool {
+	var paths []string
+	for _, home := range []string{temp, "~", "HOME", "HOME}", `HOME"`, `HOME}"`} {
+		paths = append(paths, home+"/"+entry)
+	}
+	if text := strings.Join(command, " "); slices.ContainsFunc(paths, func(path string) bool { return strings.Contains(text, path) }) {
+		return true
+	}
+	for path, seen := range found {
+		if seen.kind.IsRegular() && named[filepath.Base(string(path))] {
+			if missing, err := lacks(string(path), slices.Clone(paths)); err == nil && len(missing) < len(paths) { // the command may have removed it
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // copyEntry puts a copy of a file, a link or a tree in place of what is at a path.

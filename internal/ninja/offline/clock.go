@@ -1,0 +1,73 @@
+package offline
+
+// This file gives times to the files that got theirs from the clock. Notes must be the same in each run, so
+// they have ticks, which only order the edges. A step turns those into the last moments before its command.
+
+import (
+	"os"
+	"strconv"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/builder/blobs"
+)
+
+// tick parts an edge's files from those before them, also for tools that compare whole seconds.
+const tick = int64(time.Second)
+
+const stagedTime = blobs.FixedTime * int64(time.Second)
+
+// A clock places ticks in time. All its fields are in nanoseconds.
+type clock struct {
+	start int64 // of tick 0; a whole second
+	last  int64 // the highest tick that files have
+	began int64 // when the command did
+}
+
+// fixedClock has the same times in each run.
+func (h history) fixedClock() clock {
+	c := clock{start: stagedTime, began: time.Now().UnixNano()}
+	for _, change := range h {
+		c.last = max(c.last, change.Tick)
+	}
+	return c
+}
+
+// recentClock has times after all dates that have passed, such as those of the system's files. If the build names a date of the last moments, it waits.
+func (h history) recentClock() clock {
+	c := h.fixedClock()
+	length := (c.last/tick + 2) * tick
+	c.start = c.began/tick*tick - length
+	await := func(date int64) {
+		if date <= c.began {
+			c.start = max(c.start, date/tick*tick)
+		}
+	}
+	for _, change := range h {
+		if change.Time != nil {
+			await(*change.Time)
+		}
+	}
+	if epoch, err := strconv.ParseInt(os.Getenv("SOURCE_DATE_EPOCH"), 10, 33); err == nil {
+		await(epoch * tick)
+	}
+	time.Sleep(time.Duration(c.start + length - c.began))
+	c.began = time.Now().UnixNano()
+	return c
+}
+
+func (c clock) timeOf(change Change) int64 {
+	if change.Time != nil {
+		return *change.Time
+	}
+	return c.start + change.Tick
+}
+
+// read gives a change the time of its file: a tick that the command has kept or copied, a date that it has chosen, or neither.
+func (c clock) read(change *Change, modified time.Time) {
+	const slack = 2 * time.Second // files get their times from a coarser clock
+	if since := modified.Sub(time.Unix(0, c.start)); since >= time.Duration(tick) && since <= time.Duration(c.last) {
+		change.Tick = int64(since)
+	} else if modified.Before(time.Unix(0, c.began).Add(-slack)) || time.Until(modified) > slack {
+		change.Time = new(modified.UnixNano())
+	}
+}
