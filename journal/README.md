@@ -175,7 +175,8 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Layers gave other files than ninja](translation-layers.md) | Layers are ordered, removals, modes and times are replayed, and unordered writers fail. |
 | [A translation offered the wrong file](translation-offers.md) | Files come from the final tree, and shared names fail. |
 | [Generators that run CMake or Meson did not repeat](translation-repeats.md) | Their logs and random records are no longer sealed. |
-| [What a translation's steps still do not hand on](translation-gaps.md) | Open: the order of one edge's times, links of unordered edges, unnamed files in `/tmp`, limits. |
+| [What a translation's steps still do not hand on](translation-gaps.md) | Open: the order of one edge's times, unnamed files in `/tmp`, two limits. |
+| [Translated edges found times in 2000, and missed links and limits](translation-times-links-limits.md) | Times are recent, and links, limits and attributes are handed on or refused. |
 | [A translation's steps missed times, modes, links and files in /tmp](translation-more-than-bytes.md) | Nine silent differences from ninja, each with its cause. |
 | [Ordinary CMake projects were refused, or did not repeat](translation-ordinary-projects.md) | `CONFIGURE_DEPENDS`, `-g` in `CFLAGS`, locks and scratch files work. |
 | [An edge built on its own undeclared file](edge-builds-on-its-own-file.md) | A run without the file, which is undone, tells building on it from comparing. |

@@ -21,4 +21,4 @@ The differential passed seeds 50001 to 51000, two projects each. lz4 gave ninja'
 **Cost.** Each step starts `quarry` once, about 14 ms outside the sandbox, and runs again after an upgrade of it. An edge that is no compile, link or archive also runs again when a file is added or removed anywhere,
 or when a file of the generator's or of an edge before it changes. In a build among the sources it does so after any edit. Setting times copies those files into its sandbox. None of that is measured on a large project.
 
-[Three gaps](translation-gaps.md) remain.
+[Some gaps](translation-gaps.md) remain.
