@@ -29,7 +29,7 @@ type credentialJSON struct {
 
 type revokedJSON struct {
 	Name  string `json:"name"`
-	Times uint32 `json:"times"`
+	Times uint64 `json:"times"`
 }
 
 func newTokenCommand() *cobra.Command {
@@ -86,7 +86,7 @@ A scheduler or cache node must be removed first. A later token for NAME works.`,
 				return err
 			}
 			if c.json {
-				c.printJSON(revokedJSON{args[0], revoked[args[0]]})
+				c.printJSON(revokedJSON{args[0], revoked.Times(args[0])})
 			} else {
 				c.printRow("Every credential issued so far to " + args[0] + " is revoked.")
 			}
@@ -111,9 +111,9 @@ func newRevokedCommand(dir *string) *cobra.Command {
 			}
 			for _, name := range slices.Sorted(maps.Keys(revoked)) {
 				if c.json {
-					c.printJSON(revokedJSON{name, revoked[name]})
+					c.printJSON(revokedJSON{name, revoked.Times(name)})
 				} else {
-					c.printRow(name, count(int64(revoked[name]), "time"))
+					c.printRow(name, count(int64(revoked.Times(name)), "time"))
 				}
 			}
 			return noteInDefinition(*dir, farm, revoked)

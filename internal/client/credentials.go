@@ -52,7 +52,7 @@ func (c *Client) Revoke(ctx context.Context, name string) (revoked trust.Revocat
 	return revoked, err
 }
 
-// Revocations returns how often each name has been revoked.
+// Revocations returns the names that have been revoked, with their generations.
 func (c *Client) Revocations(ctx context.Context) (revoked trust.Revocations, err error) {
 	err = askCredentials(c.link)(ctx, func(ctx context.Context, leader wire.CredentialsClient) error {
 		stream, err := leader.WatchRevocations(ctx, &wire.WatchRevocationsRequest{})

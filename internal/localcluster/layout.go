@@ -114,10 +114,11 @@ func (l layout) loadDefinition() (*cluster.Definition, error) {
 		return nil, err
 	}
 	roster := cluster.NewRoster(definition.Members)
+	authority := trust.Credential{Authority: definition.Authority.Certificate}.AuthorityID()
 	entries, _ := os.ReadDir(l.data("")) // checkNoNodeRuns has reported any error
 	for _, entry := range entries {
 		roster.Recall(l.data(entry.Name()))
-		definition.Revoked, _ = definition.Revoked.Merged(rpc.RecallRevocations(l.data(entry.Name())))
+		definition.Revoked, _ = definition.Revoked.Merged(rpc.RecallRevocations(l.data(entry.Name()), authority))
 	}
 	definition.Members = roster.Members()
 	return definition, nil

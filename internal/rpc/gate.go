@@ -27,9 +27,11 @@ import (
 const RevocationsFile = "revoked.json"
 
 type storedRevocations struct {
-	Version  int               `json:"version"`
-	Revoked  trust.Revocations `json:"revoked"`
-	Checksum cluster.Checksum  `json:"checksum,omitzero"`
+	Version int `json:"version"`
+	// Authority is the signing key whose credentials are meant. The fourth version named none.
+	Authority string            `json:"authority,omitempty"`
+	Revoked   trust.Revocations `json:"revoked"`
+	Checksum  cluster.Checksum  `json:"checksum,omitzero"`
 }
 
 // A Gate decides whom a node serves at all. It is safe for concurrent use.
@@ -55,20 +57,20 @@ func newGate(credential trust.Credential) *Gate {
 // OpenGate returns a node's gate, which keeps its revocations in the node's directory.
 func OpenGate(config *cluster.NodeConfig, roster *cluster.Roster) *Gate {
 	g := newGate(config.Credential)
-	g.Learn(RecallRevocations(config.Dir))
 	g.path, g.roster = filepath.Join(config.Dir, RevocationsFile), roster
+	g.Learn(RecallRevocations(config.Dir, config.Credential.AuthorityID()))
 	return g
 }
 
-// RecallRevocations returns those that a node has kept in its directory, if any.
-func RecallRevocations(dir string) trust.Revocations {
+// RecallRevocations returns those that a node has kept in its directory for a signing key, if any.
+func RecallRevocations(dir, authority string) trust.Revocations {
 	stored, err := cluster.ReadFile[storedRevocations](filepath.Join(dir, RevocationsFile))
 	if err == nil {
 		err = stored.Checksum.Compare(cluster.ChecksumOf(stored.Revoked))
 	}
-	if err == nil {
+	if err == nil && cmp.Or(stored.Authority, authority) == authority {
 		return stored.Revoked
-	} else if !errors.Is(err, fs.ErrNotExist) {
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		slog.Warn("ignoring the stored revocations until the ledger tells them again", "error", err)
 	}
 	return nil
@@ -93,7 +95,7 @@ func (g *Gate) Learn(news trust.Revocations) {
 		}
 	}
 	if g.path != "" {
-		if err := cluster.WriteFile(g.path, storedRevocations{cluster.Version, revoked, cluster.ChecksumOf(revoked)}); err != nil {
+		if err := cluster.WriteFile(g.path, storedRevocations{cluster.Version, g.credential.AuthorityID(), revoked, cluster.ChecksumOf(revoked)}); err != nil {
 			slog.Warn("cannot store the revocations", "error", err) // the ledger tells them again at the next start
 		}
 	}

@@ -40,16 +40,21 @@ type credentials struct {
 
 // revocations returns the ledger's revocations, which the gate enforces by then.
 func (s *scheduler) revocations() trust.Revocations {
-	s.gate.Learn(s.ledger.State().Revocations())
+	s.gate.Learn(s.ledger.State().Revocations("")) // those of the fourth version, until they are recorded again
+	s.gate.Learn(s.recordedRevocations())
 	return s.gate.Revocations()
+}
+
+// recordedRevocations leaves out those of an earlier signing key, which would void this key's first credentials.
+func (s *scheduler) recordedRevocations() trust.Revocations {
+	return s.ledger.State().Revocations(s.config.Credential.AuthorityID())
 }
 
 // enforceRevocations also has a leader record those that a lost ledger had, and that only the gate still knows.
 func (s *scheduler) enforceRevocations(ctx context.Context) {
 	for sleep(ctx, revocationInterval) == nil {
-		recorded := s.ledger.State().Revocations()
-		s.gate.Learn(recorded)
-		for name, generation := range s.gate.Revocations() {
+		enforced, recorded := s.revocations(), s.recordedRevocations()
+		for name, generation := range enforced {
 			if generation > recorded[name] {
 				attempt, cancel := context.WithTimeout(ctx, revocationInterval)
 				_ = s.lead(attempt, func(ctx context.Context, t *term) error { return t.revoke(ctx, name, generation) }) // the next round tries again
@@ -60,9 +65,10 @@ func (s *scheduler) enforceRevocations(ctx context.Context) {
 	}
 }
 
-func (t *term) revoke(ctx context.Context, name string, generation uint32) error {
-	fact := &wire.Fact{Kind: &wire.Fact_Revoked{Revoked: &wire.Revocation{Name: name, Generation: generation}}}
-	return t.record(ctx, fact, func() bool { return t.ledger.State().Revocations()[name] >= generation })
+func (t *term) revoke(ctx context.Context, name string, generation uint64) error {
+	revocation := &wire.Revocation{Name: name, Generation: generation, Authority: t.config.Credential.AuthorityID()}
+	fact := &wire.Fact{Kind: &wire.Fact_Revoked{Revoked: revocation}}
+	return t.record(ctx, fact, func() bool { return t.recordedRevocations()[name] >= generation })
 }
 
 func isMember(members cluster.Members, name string) bool {
@@ -196,7 +202,9 @@ func (c credentials) Revoke(ctx context.Context, request *wire.RevokeRequest) (*
 	case isMember(members, name):
 		return nil, status.Errorf(codes.FailedPrecondition, "%s is a member, which the cluster relies on: remove it first", name)
 	}
-	err := c.s.lead(ctx, func(ctx context.Context, t *term) error { return t.revoke(ctx, name, t.revocations()[name]+1) })
+	err := c.s.lead(ctx, func(ctx context.Context, t *term) error {
+		return t.revoke(ctx, name, t.revocations().Next(name, time.Now()))
+	})
 	return &wire.RevocationList{Generations: c.s.revocations()}, err
 }
 
@@ -204,7 +212,7 @@ func (c credentials) Revoke(ctx context.Context, request *wire.RevokeRequest) (*
 func (c credentials) WatchRevocations(request *wire.WatchRevocationsRequest, stream wire.Credentials_WatchRevocationsServer) error {
 	if rpc.Caller(stream.Context()).Role == trust.RoleCache {
 		heard, members := request.GetHeard(), c.s.roster.Members()
-		maps.DeleteFunc(heard, func(name string, _ uint32) bool { return isMember(members, name) }) // as in Revoke
+		maps.DeleteFunc(heard, func(name string, _ uint64) bool { return isMember(members, name) }) // as in Revoke
 		c.s.gate.Learn(heard)
 	}
 	return c.s.lead(stream.Context(), func(ctx context.Context, t *term) error {

@@ -361,7 +361,7 @@ func (x *RevokeRequest) GetName() string {
 type WatchRevocationsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// What a cache node has heard before, which outlasts the loss of every scheduler's disk. Any scheduler takes it.
-	Heard         map[string]uint32 `protobuf:"bytes,1,rep,name=heard,proto3" json:"heard,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Heard         map[string]uint64 `protobuf:"bytes,1,rep,name=heard,proto3" json:"heard,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -396,7 +396,7 @@ func (*WatchRevocationsRequest) Descriptor() ([]byte, []int) {
 	return file_credentials_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *WatchRevocationsRequest) GetHeard() map[string]uint32 {
+func (x *WatchRevocationsRequest) GetHeard() map[string]uint64 {
 	if x != nil {
 		return x.Heard
 	}
@@ -405,7 +405,7 @@ func (x *WatchRevocationsRequest) GetHeard() map[string]uint32 {
 
 type RevocationList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Generations   map[string]uint32      `protobuf:"bytes,1,rep,name=generations,proto3" json:"generations,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Generations   map[string]uint64      `protobuf:"bytes,1,rep,name=generations,proto3" json:"generations,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -440,7 +440,7 @@ func (*RevocationList) Descriptor() ([]byte, []int) {
 	return file_credentials_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *RevocationList) GetGenerations() map[string]uint32 {
+func (x *RevocationList) GetGenerations() map[string]uint64 {
 	if x != nil {
 		return x.Generations
 	}
@@ -449,9 +449,11 @@ func (x *RevocationList) GetGenerations() map[string]uint32 {
 
 // Voids the name's credentials of every earlier generation.
 type Revocation struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Generation    uint32                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Name       string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Generation uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The signing key whose credentials are meant. The fourth version named none.
+	Authority     string `protobuf:"bytes,3,opt,name=authority,proto3" json:"authority,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -493,11 +495,18 @@ func (x *Revocation) GetName() string {
 	return ""
 }
 
-func (x *Revocation) GetGeneration() uint32 {
+func (x *Revocation) GetGeneration() uint64 {
 	if x != nil {
 		return x.Generation
 	}
 	return 0
+}
+
+func (x *Revocation) GetAuthority() string {
+	if x != nil {
+		return x.Authority
+	}
+	return ""
 }
 
 // The first key to be recorded for a token is the only one that it gets signed.
@@ -654,18 +663,19 @@ const file_credentials_proto_rawDesc = "" +
 	"\n" +
 	"HeardEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x9e\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x9e\x01\n" +
 	"\x0eRevocationList\x12L\n" +
 	"\vgenerations\x18\x01 \x03(\v2*.quarry.v1.RevocationList.GenerationsEntryR\vgenerations\x1a>\n" +
 	"\x10GenerationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"@\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"^\n" +
 	"\n" +
 	"Revocation\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1e\n" +
 	"\n" +
-	"generation\x18\x02 \x01(\rR\n" +
-	"generation\"3\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\x12\x1c\n" +
+	"\tauthority\x18\x03 \x01(\tR\tauthority\"3\n" +
 	"\tTokenUsed\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\"\x94\x01\n" +

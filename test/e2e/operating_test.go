@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/test/harness"
@@ -116,4 +117,55 @@ func TestUpResumesAfterItsOwnAdminAndBuilderWereRevoked(t *testing.T) {
 	c.Resume(t)
 	admin.Build(admin.WriteRecipe("build.json", only(shell("touch out", nil))))
 	revoked.Quarry("builds").Expect(t, 77)
+}
+
+func TestARevocationHoldsAfterEveryRecordOfEarlierOnesIsLost(t *testing.T) {
+	c, admin := onOwn(t, "--schedulers=1", "--caches=1", "--builders=0")
+	admin.Quarry("cluster", "revoke", "ada").Expect(t, 0)
+	revoked := time.Now().Unix()
+	ada := admin.With(joinAs(t, admin, "ada", "admin"))
+	for _, node := range c.Nodes {
+		node.Kill(t)
+		node.Wipe(t)
+	}
+	for _, node := range c.Nodes {
+		node.Restart(t)
+	}
+	harness.Await(t, "the overrule", func() bool { return admin.Quarry("cluster", "overrule", "--force").Code == 0 })
+	c.AwaitSynced(t)
+	harness.Await(t, "the next second", func() bool { return time.Now().Unix() > revoked })
+	ada.Quarry("builds").Expect(t, 0)
+	admin.Quarry("cluster", "revoke", "ada").Expect(t, 0)
+	ada.Quarry("builds").Expect(t, 77, "revoked")
+	admin.With(joinAs(t, admin, "ada", "user")).Quarry("builds").Expect(t, 0)
+}
+
+func TestANewSigningKeyLeavesTheOldOnesRevocationsBehind(t *testing.T) {
+	takeTurn(t)
+	w := harness.NewWorkspace(t)
+	scheduler, cache := freeAddresses(t, 1), freeAddresses(t, 1)
+	found := func(dir string) (admin *harness.Workspace, nodes []*harness.Process) {
+		w.Quarry("cluster", "init", "--dir", dir, "--builders=0", "--schedulers", scheduler, "--caches", cache).Expect(t, 0)
+		for _, name := range []string{"scheduler-1", "cache-1"} {
+			nodes = append(nodes, w.Start("node", dir+"/config/"+name+".json", "--dir", w.Path(name)))
+		}
+		admin = w.With(w.Path(dir + "/client.json"))
+		harness.Await(t, "a leader", func() bool {
+			result := admin.Quarry("status")
+			if result.Code == 77 {
+				t.Fatal(result.Stderr)
+			}
+			return result.Code == 0
+		})
+		return admin, nodes
+	}
+	admin, nodes := found("old")
+	admin.With(joinAs(t, admin, "other", "admin")).Quarry("cluster", "revoke", credentialIn(t, admin.Config).Identity().Name).Expect(t, 0)
+	harness.Await(t, "the cache node to hear of it", func() bool { return cluster.HasField(w.Path("cache-1/revoked.json"), "revoked") })
+	for _, node := range nodes {
+		node.Terminate()
+	}
+	admin, _ = found("new")
+	admin.Build(admin.WriteRecipe("build.json", harness.Recipe{Outputs: map[string]string{"out": "./build.json"}}))
+	equal(t, "the revocations", admin.Quarry("cluster", "revoked", "--json").Expect(t, 0).Stdout, "")
 }

@@ -8,13 +8,15 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// Revocations returns how often each name has been revoked.
-func (s *State) Revocations() trust.Revocations {
+// Revocations returns those that were recorded for one signing key.
+func (s *State) Revocations(authority string) trust.Revocations {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	revocations := make(trust.Revocations, len(s.revocations))
 	for name, revocation := range s.revocations {
-		revocations[name] = revocation.GetGeneration()
+		if revocation.GetAuthority() == authority {
+			revocations[name] = revocation.GetGeneration()
+		}
 	}
 	return revocations
 }
@@ -27,7 +29,7 @@ func (s *State) TokenKey(token string) []byte {
 }
 
 func (a *application) revoke(fact *wire.Revocation) Outcome {
-	if fact.GetGeneration() <= a.revocations[fact.GetName()].GetGeneration() {
+	if last := a.revocations[fact.GetName()]; fact.GetAuthority() == last.GetAuthority() && fact.GetGeneration() <= last.GetGeneration() {
 		return Outcome{Verdict: Repeated}
 	}
 	return put(a, disk.PrefixRevocation, a.revocations, fact.GetName(), fact)

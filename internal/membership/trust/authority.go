@@ -54,16 +54,16 @@ func NewAuthority() (*Authority, error) {
 // A Grant is what a certificate says of its holder.
 type Grant struct {
 	Identity
-	// Generation counts the revocations of the name before the holder first had a credential.
-	Generation uint32
+	// Generation is that of the name when the holder first had a credential: see Revocations.
+	Generation uint64
 	// InvitedAs is the role that a holder of RoleInvited may take.
 	InvitedAs Role
 }
 
 // GrantOf returns what a certificate says. It verifies nothing.
 func GrantOf(certificate *x509.Certificate) Grant {
-	generation, _ := strconv.ParseUint(certificate.Subject.SerialNumber, 10, 32) // the first has no number
-	grant := Grant{Identity: IdentityOf(certificate), Generation: uint32(generation)}
+	generation, _ := strconv.ParseUint(certificate.Subject.SerialNumber, 10, 64) // the first has no number
+	grant := Grant{Identity: IdentityOf(certificate), Generation: generation}
 	if roles := certificate.Subject.Organization; len(roles) == 1 {
 		grant.InvitedAs = Role(roles[0])
 	}
@@ -141,7 +141,7 @@ func sign(issuer tls.Certificate, grant Grant, key ed25519.PublicKey, dates Date
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
 	if grant.Generation > 0 {
-		template.Subject.SerialNumber = strconv.FormatUint(uint64(grant.Generation), 10)
+		template.Subject.SerialNumber = strconv.FormatUint(grant.Generation, 10)
 	}
 	if !dates.Passed.Equal(dates.Issued) {
 		template.Subject.Locality = []string{strconv.FormatInt(dates.Passed.Unix(), 10)}

@@ -1,11 +1,13 @@
 package trust
 
 import (
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"time"
 )
@@ -34,6 +36,11 @@ func (c Credential) Grant() Grant {
 		return Grant{}
 	}
 	return GrantOf(certificate)
+}
+
+// AuthorityID tells signing keys apart.
+func (c Credential) AuthorityID() string {
+	return fmt.Sprintf("%x", sha256.Sum256([]byte(strings.TrimSpace(c.Authority))))
 }
 
 // IdentityOf returns whom a certificate names.

@@ -3,12 +3,24 @@ package trust
 import (
 	"fmt"
 	"maps"
+	"time"
 )
 
-// Revocations counts how often each name has been revoked. A credential of an earlier
-// generation than its name's count is void, whatever its role. Counts only rise, so lists
-// merge in any order, and no clock is involved.
-type Revocations map[string]uint32
+// Revocations holds the generation that each name's last revocation began. A credential of an earlier one is void,
+// whatever its role. Generations only rise, so lists merge in any order, and no clock is needed to judge a credential.
+type Revocations map[string]uint64
+
+// A generation's low bits count the name's revocations. The others hold the second of the last, so that a cluster
+// which has lost every record of the earlier ones still passes their generations.
+const countBits = 16
+
+// Next returns the generation that voids all credentials of a name so far.
+func (r Revocations) Next(name string, now time.Time) uint64 {
+	return max(r[name], uint64(max(now.Unix(), 0))<<countBits|r.Times(name)) + 1
+}
+
+// Times returns how often a name is known to have been revoked.
+func (r Revocations) Times(name string) uint64 { return r[name] & (1<<countBits - 1) }
 
 // Check returns an error if the grant has been revoked.
 func (r Revocations) Check(grant Grant) error {
@@ -18,18 +30,18 @@ func (r Revocations) Check(grant Grant) error {
 	return nil
 }
 
-// Merged returns the higher count of each name, and whether any is higher than in r. It leaves r as it is.
+// Merged returns the higher generation of each name, and whether any is higher than in r. It leaves r as it is.
 func (r Revocations) Merged(news Revocations) (merged Revocations, changed bool) {
 	merged = r
-	for name, count := range news {
-		if count <= r[name] {
+	for name, generation := range news {
+		if generation <= r[name] {
 			continue
 		}
 		if !changed {
 			merged, changed = Revocations{}, true
 			maps.Copy(merged, r)
 		}
-		merged[name] = count
+		merged[name] = generation
 	}
 	return merged, changed
 }
