@@ -13,8 +13,8 @@ import (
 const (
 	sizeHeader    = "quarry-bytes"
 	goAheadHeader = "quarry-go-ahead"
-	// unannouncedBytes is what a write counts for if it names no size.
-	unannouncedBytes = 128 << 10
+	// UnannouncedBytes is what a write counts for if it names no size.
+	UnannouncedBytes = 128 << 10
 )
 
 // PulseInterval is the time between the messages of a Pulse.
@@ -26,7 +26,7 @@ func Announce(ctx context.Context, sizes []int64) context.Context {
 	for _, size := range sizes {
 		total += size
 	}
-	if total <= unannouncedBytes {
+	if total <= UnannouncedBytes {
 		return ctx
 	}
 	return metadata.AppendToOutgoingContext(ctx, sizeHeader, strconv.FormatInt(total, 10))
@@ -44,7 +44,7 @@ func Announced(header metadata.MD) int64 {
 	for _, text := range header[sizeHeader] {
 		size, _ = strconv.ParseInt(text, 10, 64) // nonsense counts as no announcement
 	}
-	return max(size, unannouncedBytes)
+	return max(size, UnannouncedBytes)
 }
 
 // ErrWriteOnce is how a gateway to a bucket refuses a write that goes to other nodes too.

@@ -17,6 +17,8 @@ import (
 type caller struct {
 	first chan struct{} // held by its stream that may take any slot
 
+	inTransit int64 // bytes of its small writes; the transit's lock guards it
+
 	mu    sync.Mutex
 	calls map[*storage.Progress]bool
 }

@@ -2,8 +2,8 @@ package node
 
 import (
 	"context"
+	"sync"
 
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/tap"
 
@@ -18,20 +18,45 @@ const (
 	MaxTransitBytes = 1 << 30
 )
 
+// A transit is the room for small writes that are on their way.
+type transit struct {
+	mu   sync.Mutex
+	used int64
+}
+
 // boundTransit turns writes away at their header: by the time of a handler or
 // an interceptor, gRPC has the whole message in memory. Clients try again.
 func boundTransit() []grpc.ServerOption {
-	room := semaphore.NewWeighted(MaxTransitBytes)
-	admit := func(ctx context.Context, call *tap.Info) (context.Context, error) {
-		if call.FullMethodName != wire.Cache_Write_FullMethodName {
-			return ctx, nil
-		}
-		size := min(chunk.Announced(call.Header), MaxRequestBytes)
-		if !room.TryAcquire(size) {
-			return ctx, chunk.ErrTransitFull
-		}
-		context.AfterFunc(ctx, func() { room.Release(size) })
+	return []grpc.ServerOption{grpc.InTapHandle(new(transit).admit), grpc.MaxRecvMsgSize(MaxRequestBytes)}
+}
+
+func (t *transit) admit(ctx context.Context, call *tap.Info) (context.Context, error) {
+	if call.FullMethodName != wire.Cache_Write_FullMethodName {
 		return ctx, nil
 	}
-	return []grpc.ServerOption{grpc.InTapHandle(admit), grpc.MaxRecvMsgSize(MaxRequestBytes)}
+	c, size := callerOf(ctx), min(chunk.Announced(call.Header), MaxRequestBytes)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.used+size > transitLimit(size, c.inTransit) {
+		return ctx, chunk.ErrTransitFull
+	}
+	t.used, c.inTransit = t.used+size, c.inTransit+size
+	context.AfterFunc(ctx, func() {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.used, c.inTransit = t.used-size, c.inTransit-size
+	})
+	return ctx, nil
+}
+
+// transitLimit is how far a write may fill the room, if its connection holds so much already. Slow uploaders
+// refill at once what they free, so they must leave some for each other connection, and the last for writes of a few files.
+func transitLimit(size, held int64) int64 {
+	switch {
+	case size <= chunk.UnannouncedBytes:
+		return MaxTransitBytes
+	case held == 0:
+		return MaxTransitBytes * 7 / 8
+	}
+	return MaxTransitBytes / 2
 }
