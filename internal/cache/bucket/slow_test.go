@@ -3,6 +3,7 @@ package bucket
 import (
 	"bytes"
 	"context"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"strconv"
@@ -62,6 +63,48 @@ func TestTheBlanksOfALongCopyAreProgress(t *testing.T) {
 	if check(t, s.copy(ctx, "blobs/from", "blobs/to", 1)); !shown.Load() {
 		t.Error("the call seemed stalled until the copy was done")
 	}
+}
+
+func TestTheBytesOfASlowReadAreProgress(t *testing.T) {
+	ref, data := randomBlob(100_000)
+	ctx, progress := storage.WithProgress(t.Context())
+	var shown atomic.Bool
+	s := openOn(t, func(w http.ResponseWriter, r *http.Request) {
+		if w.Header().Set("Content-Length", strconv.Itoa(len(data))); r.Method != http.MethodGet {
+			return
+		}
+		w.(http.Flusher).Flush()
+		left := data
+		trickle := func() {
+			_, _ = w.Write(left[:1])
+			left = left[1:]
+			w.(http.Flusher).Flush()
+		}
+		shown.Store(shownProgress(progress, trickle) && shownProgress(progress, trickle))
+		_, _ = w.Write(left)
+	})
+	chunks, err := s.Read(ctx, []content.Ref{ref}, 0)
+	if check(t, err); !shown.Load() || !bytes.Equal(chunks[0], data) {
+		t.Errorf("it read %d bytes, and showed progress meanwhile: %t", len(chunks[0]), shown.Load())
+	}
+}
+
+// A link stands in for sockets, whose buffers would take a part at once.
+type link func(*http.Request) (*http.Response, error)
+
+func (l link) RoundTrip(request *http.Request) (*http.Response, error) { return l(request) }
+
+func TestTheBytesOfASlowWriteAreProgress(t *testing.T) {
+	ctx, progress := storage.WithProgress(t.Context())
+	request := httptest.NewRequestWithContext(ctx, http.MethodPut, "/builds/blobs/any", bytes.NewReader(make([]byte, partBytes)))
+	response, err := watchedTransport{link(func(r *http.Request) (*http.Response, error) {
+		if !shownProgress(progress, func() { _, _ = io.CopyN(io.Discard, r.Body, 1) }) {
+			t.Error("the call seemed stalled until the bucket had it all")
+		}
+		return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, nil
+	})}.RoundTrip(request)
+	check(t, err)
+	check(t, response.Body.Close())
 }
 
 func TestAMissIsProgress(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/cache"
 	"github.com/quarrylabs/quarry/internal/cache/chunk"
 	"github.com/quarrylabs/quarry/internal/cache/node"
+	"github.com/quarrylabs/quarry/internal/cache/placement"
 	"github.com/quarrylabs/quarry/internal/content"
 )
 
@@ -39,6 +40,28 @@ func TestNoTimeoutEndsATransferThatMoves(t *testing.T) {
 		f.nodes[1].awaitSynced()
 		f.nodes[1].awaitHolds(tr.refs...)
 	}
+	popular := noise(4, chunk.Bytes*3/4)
+	relay := func(t *testing.T, f *farm, tr tree) {
+		tr.upload(t, f.client(patient))
+		var names []string
+		for _, member := range f.Caches {
+			names = append(names, member.Name)
+		}
+		order := placement.New(names).AppendOrder(nil, content.Sum(popular))
+		f.nodes[order[0]].awaitHolds(content.RefOf(popular))
+		for _, i := range order[1:placement.Owners] { // or they would stand in
+			f.nodes[i].stop()
+		}
+		for _, i := range order[placement.Owners:] {
+			f.nodes[i].slow.Store(true)
+		}
+		client := f.client(hasty)
+		var reads errgroup.Group
+		for range 24 { // an owner refers the last 8 to any node
+			reads.Go(func() error { return client.Copy(t.Context(), content.RefOf(popular), io.Discard) })
+		}
+		check(t, reads.Wait())
+	}
 	batch, large := files(1, 8, chunk.Bytes/8), files(2, 1, chunk.Bytes+1)
 	var transfers sync.WaitGroup
 	defer transfers.Wait()
@@ -50,7 +73,7 @@ func TestNoTimeoutEndsATransferThatMoves(t *testing.T) {
 		"writing a batch": {1, batch, upload}, "writing a stream": {1, large, upload},
 		"reading a batch": {1, batch, download}, "reading a chunk": {1, large, download},
 		"repairing a batch": {2, batch, repair}, "repairing a chunk": {2, large, repair},
-		"listing a log": {2, files(3, 16_000, 3), repair},
+		"listing a log": {2, files(3, 16_000, 3), repair}, "relaying a chunk": {6, [][]byte{popular}, relay},
 	} {
 		transfers.Go(func() { t.Run(name, func(t *testing.T) { c.do(t, newFarm(t, c.nodes), newTree(c.files...)) }) })
 	}
