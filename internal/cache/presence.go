@@ -131,10 +131,13 @@ func (c *Client) List(ctx context.Context, name string, request *wire.ListReques
 	return wire.NewCachePeerClient(nodes[i].connection).List(ctx, request)
 }
 
-// Census asks every node once, and returns how many hold each blob with its stamp
-// or a later one, and whether all answered. stamps may be nil.
+// Census asks every node once, and returns how many durably hold each blob with its stamp
+// or a later one, and whether all answered. With nil stamps, any copy counts that can be read.
 func (c *Client) Census(ctx context.Context, refs []content.Ref, stamps content.StampSet) (holders []int, complete bool) {
 	digests, periods := wire.PackStamps(stamps.Of(refs))
+	if stamps == nil {
+		periods = nil
+	}
 	nodes := c.latest.Load().all.nodes
 	answers := make([][]int64, len(nodes))
 	var calls sync.WaitGroup

@@ -145,7 +145,11 @@ func (l *cacheLife) has(refs []content.Ref, receipt, marked bool) holding {
 	if receipt && !marked && l.store.Keep(asked) != nil {
 		answer.refused = true
 	}
-	answer.sizes = l.store.Sizes(asked, marked)
+	if receipt {
+		answer.sizes = l.store.Sizes(asked, marked)
+	} else {
+		answer.sizes = l.store.ReadableSizes(asked, marked)
+	}
 	return answer
 }
 

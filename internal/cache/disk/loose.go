@@ -10,7 +10,7 @@ import (
 
 // looseTails are the ends of packs that a start could not make durable, as on a full disk. Their records may have
 // been confirmed, so they are in the index, for readers and against collection. But they may be only in the
-// page cache, so their blobs get no receipt until they have been written again.
+// page cache, so their blobs get no receipt, and count in no census, until they have been written again.
 type looseTails struct {
 	some    atomic.Bool
 	mu      sync.Mutex
@@ -71,14 +71,19 @@ func fastenFor[T any](s *Store, items []T, digest func(T) content.Digest) error 
 	})
 }
 
-// Sizes is the index's, but a question about a stamp counts no blob of a loose tail.
+// ReadableSizes is Sizes with the blobs of loose tails, for an asker who only wants their bytes.
+func (s *Store) ReadableSizes(asked []content.Stamp, onlyMarked bool) []int64 {
+	return s.index.Sizes(asked, onlyMarked)
+}
+
+// Sizes is the index's, but counts no blob of a loose tail.
 func (s *Store) Sizes(asked []content.Stamp, onlyMarked bool) []int64 {
 	sizes := s.index.Sizes(asked, onlyMarked)
 	if l := &s.loose; l.some.Load() {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		for i, blob := range asked {
-			if blob.Period > 0 && l.digests[blob.Digest] {
+			if l.digests[blob.Digest] {
 				sizes[i] = -1
 			}
 		}

@@ -16,6 +16,9 @@ import (
 type diskStore struct{ *disk.Store }
 
 func (s *diskStore) Ask(ctx context.Context, question storage.Question) ([]int64, error) {
+	if question.Reading {
+		return s.ReadableSizes(question.Blobs, question.Marked), nil
+	}
 	if question.Keep {
 		if err := s.Keep(question.Blobs); err != nil {
 			return nil, err

@@ -3,6 +3,11 @@ package node_test
 import (
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/quarrylabs/quarry/internal/cache/disk"
+	"github.com/quarrylabs/quarry/internal/cache/storage"
+	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
 )
 
@@ -58,4 +63,27 @@ func TestADrainingNodeIsDoneOnlyOnceTwoThatStayHaveAllThatItHolds(t *testing.T) 
 			eventually(t, "it is done", done)
 		})
 	}
+}
+
+func TestADrainCountsNoCopyThatMayNotBeOnTheDisk(t *testing.T) {
+	t.Parallel()
+	f, data := newFarm(t, 3), []byte("at the end of a pack, in period 0")
+	leaver, heir := f.nodes[0], f.nodes[1]
+	f.stop()
+	leaver.putAlone(data, 0)
+	f.nodes[2].putAlone(data, 0)
+	store, err := disk.Open(heir.fs, heir.config.Dir)
+	check(t, err)
+	check(t, store.Put([]storage.Blob{{Digest: content.Sum(data), Data: data}}, storage.Foreground))
+	heir.fs = heir.fs.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{}) // before a later record says that this one was synced
+	check(t, store.Close())
+	heir.diskFull.Store(true) // so its start cannot write the pack's end again
+	f.drain(1)
+	done := func() bool { return leaver.probe(0).GetSettled() }
+	never(t, "it is done", done)
+	if !heir.holds(false, content.RefOf(data)) {
+		t.Error("a reader is not told of the copy")
+	}
+	heir.diskFull.Store(false)
+	eventually(t, "it is done", done)
 }

@@ -58,7 +58,10 @@ func (n *node) Has(ctx context.Context, request *wire.HasRequest) (*wire.HasResp
 		}
 	}
 	response := &wire.HasResponse{}
-	question := storage.Question{Blobs: asked, Marked: request.GetMarked(), Uploading: request.GetUploading()}
+	question := storage.Question{
+		Blobs: asked, Marked: request.GetMarked(), Uploading: request.GetUploading(),
+		Reading: !request.GetReceipt() && len(request.GetStamps()) == 0,
+	}
 	if request.GetReceipt() {
 		if err := n.awaitRecording(ctx); err != nil {
 			return nil, err

@@ -40,6 +40,8 @@ type Question struct {
 	Keep bool
 	// Marked counts only trees that are marked as whole.
 	Marked bool
+	// Reading says that the asker only wants the bytes, so a copy counts though it may not outlast a loss of power.
+	Reading bool
 	// Uploading says that the asker has the bytes, so a wrong no costs only a write.
 	Uploading bool
 }
