@@ -6,7 +6,7 @@
 
 **Fix.** A probe's answer has the node's period, and the leader skips the calendar to it before it lets that node give receipts. Builds are forgotten by age, so skipping shortens nothing. A gateway starts at its cluster's latest folder, or past those of the others if it has none. It also copies a blob that it is asked about and finds only in another cluster's folder, for the builds that were unfinished at the backup. `TestTheCalendarCatchesUpWithTheCacheBeforeANodeGivesReceipts` and `TestCollectionOnSeaweedFS` show it.
 
-**Limit.** Such an unfinished build keeps its outputs so, but [not the files in between](restored-intermediates.md).
+**Later.** That kept such a build's outputs, but not [the files in between](restored-intermediates.md).
 
 **Cost.** One listing at a gateway's start.
 

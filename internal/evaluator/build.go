@@ -27,6 +27,7 @@ type Request struct {
 	KeepGoing     bool                      // with all that does not depend on a failure
 	AcceptedIndex uint64                    // entries after this one were run while the build waited
 	Period        content.Period            // of its acceptance
+	Restored      bool                      // it was accepted by another cluster
 	Images        map[string]content.Digest // by platform
 	AuditShare    float64                   // of its hits, to offer in Result.Audits
 }
@@ -99,7 +100,7 @@ type Build struct {
 // NewBuild returns a Build that has done nothing yet.
 func NewBuild(request Request, memo *Memo, world World) *Build {
 	b := &Build{request: request, memo: memo, world: world, checked: map[step.ID]bool{}, compared: map[step.ID]step.ID{}}
-	config, season := request.Config(world), memo.retained.SeasonOf(request.Period, request.AcceptedIndex)
+	config, season := request.Config(world), memo.seasonOf(&request)
 	config.AuditShare, config.Season, config.Policy, config.RunsSteps = request.AuditShare, season.Number, policy{b}, true
 	b.graph = graph.New(config, memo.Graphs)
 	b.loader = load.New(b.graph, &memo.Fetches, world)

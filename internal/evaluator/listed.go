@@ -14,7 +14,7 @@ import (
 // retainListed keeps the hits that a failed check never came to, since it waited for the reruns before them. A query
 // lists those, so this walks the graph as a query does. It runs nothing, and gives up quietly: the failure matters more.
 func (b *Build) retainListed(ctx context.Context, failure *step.Failure) {
-	season := b.memo.retained.SeasonOf(b.request.Period, b.request.AcceptedIndex)
+	season := b.memo.seasonOf(&b.request)
 	if !b.request.Check || season.Number == 0 || failure.Name == step.LimitExceeded {
 		return
 	}

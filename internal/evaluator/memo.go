@@ -1,10 +1,14 @@
 package evaluator
 
 import (
+	"context"
+
+	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/evaluator/graph"
 	"github.com/quarrylabs/quarry/internal/evaluator/load"
 	"github.com/quarrylabs/quarry/internal/evaluator/retain"
 	"github.com/quarrylabs/quarry/internal/evaluator/reuse"
+	"github.com/quarrylabs/quarry/internal/step"
 )
 
 // A Memo is the memo cache that a scheduler's builds and queries share. It is
@@ -25,3 +29,18 @@ func NewMemo(limit int64) *Memo {
 // DoubtCache makes nothing that was learnt about the cache or the trace count
 // until it is seen again. Call it whenever the cache may have lost something.
 func (m *Memo) DoubtCache() { m.Graphs.Doubt() }
+
+func (m *Memo) seasonOf(request *Request) retain.Season {
+	if request.Restored {
+		return retain.WarySeason(request.Period)
+	}
+	return m.retained.SeasonOf(request.Period, request.AcceptedIndex)
+}
+
+// RetainEntries keeps what entries refer to for as long as a build that has ended, and returns what is no longer whole.
+func (m *Memo) RetainEntries(ctx context.Context, request *Request, entries []*step.Entry, loader *load.Loader, world retain.World) (gone map[content.Ref]bool, err error) {
+	if request.Period == 0 && !request.Restored {
+		return nil, nil
+	}
+	return retain.NewKeeper(request.Recipe, retain.WarySeason(request.Period), nil, loader, m.retained, world).Entries(ctx, entries)
+}

@@ -10,7 +10,6 @@ import (
 	"github.com/quarrylabs/quarry/internal/evaluator"
 	"github.com/quarrylabs/quarry/internal/evaluator/query"
 	"github.com/quarrylabs/quarry/internal/step"
-	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/test/model"
 )
 
@@ -122,12 +121,58 @@ func TestAFailedCheckRetainsAllThatItLists(t *testing.T) {
 }
 
 func TestACancelledBuildRetainsAllThatItLists(t *testing.T) {
-	testkit.KnownBug(t, "listed-but-not-kept", "which it did not retain")
 	expectListedRetained(t, func(f *farm, b *build) {
 		f.move()
 		b.cancel()
 		b.ending = query.Ending{Index: f.index, Failures: []*step.Failure{step.Fail(step.Cancelled, "cancelled")}}
 	})
+}
+
+func TestACancelledBuildListsNoHitThatWasCollectedBeforeAnyoneAsked(t *testing.T) {
+	maker := func(number int, text string) *model.Program {
+		return &model.Program{Number: number, Run: func(content.Digest) map[string]*model.Value { return map[string]*model.Value{"out": model.File(text)} }}
+	}
+	gone, kept := maker(1, "gone"), maker(2, "kept")
+	f, commit := newFarm(t, 1, hasher, gone, kept), seal(map[string]*model.Step{
+		"gone": {Program: gone}, "kept": {Program: kept},
+		"last": {Program: hasher, Inputs: []model.Input{{Path: "a", Reference: from("gone")}, {Path: "b", Reference: from("kept")}}},
+	}, from("last"))
+	f.build(commit, inPeriod(1))
+	b := f.submit(commit, inPeriod(7))
+	b.cancel()
+	b.ending = query.Ending{Index: f.index, Failures: []*step.Failure{step.Fail(step.Cancelled, "cancelled")}}
+	f.store.Delete(model.File("gone").Digest)
+	var names []string
+	for _, line := range b.steps() {
+		names = append(names, line.Name)
+	}
+	if slices.Sort(names); !slices.Equal(names, []string{"kept", "last"}) {
+		t.Errorf("listed %q", names)
+	}
+}
+
+func TestARestoredBuildMakesNoLaterOneTrustAnotherClustersReceipts(t *testing.T) {
+	const width = 100
+	for _, period := range []content.Period{0, 3} {
+		f := newFarm(t, 1, hasher)
+		old := f.submit(wide(width, ""), inPeriod(period))
+		f.finish()
+		f.memo, f.retained = evaluator.NewMemo(1<<20), nil
+		restored := func(r *evaluator.Request) {
+			r.Restored, r.Period, r.AcceptedIndex = true, period, old.request.AcceptedIndex
+		}
+		f.build(seal(map[string]*model.Step{"other": {Program: hasher}}, from("other")), restored)
+		f.build(wide(width, ""), func(r *evaluator.Request) {
+			if r.Period = period; period == 0 { // a bucket's new cluster skips that period, so only a restored build has it
+				restored(r)
+			}
+		})
+		for _, line := range old.steps() {
+			if !slices.Contains(f.retained, line.Entry.Outputs[0].Ref) {
+				t.Fatalf("in period %d, the output of %s was not retained", period, line.Name)
+			}
+		}
+	}
 }
 
 func TestCancelledBuildIsListedAroundACollectedHit(t *testing.T) {

@@ -937,7 +937,8 @@ type Build struct {
 	Finished       int64                  `protobuf:"varint,8,opt,name=finished,proto3" json:"finished,omitempty"`
 	AcceptedPeriod uint32                 `protobuf:"varint,20,opt,name=accepted_period,json=acceptedPeriod,proto3" json:"accepted_period,omitempty"`
 	FinishedPeriod uint32                 `protobuf:"varint,21,opt,name=finished_period,json=finishedPeriod,proto3" json:"finished_period,omitempty"`
-	Timeline       *Ref                   `protobuf:"bytes,70,opt,name=timeline,proto3" json:"timeline,omitempty"` // StoredSpans, from shortly after its end; absent if it ran nothing or they were lost
+	Restored       bool                   `protobuf:"varint,22,opt,name=restored,proto3" json:"restored,omitempty"` // it was unfinished in a backup that this cluster began from
+	Timeline       *Ref                   `protobuf:"bytes,70,opt,name=timeline,proto3" json:"timeline,omitempty"`  // StoredSpans, from shortly after its end; absent if it ran nothing or they were lost
 	Differences    []*Difference          `protobuf:"bytes,100,rep,name=differences,proto3" json:"differences,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -1043,6 +1044,13 @@ func (x *Build) GetFinishedPeriod() uint32 {
 	return 0
 }
 
+func (x *Build) GetRestored() bool {
+	if x != nil {
+		return x.Restored
+	}
+	return false
+}
+
 func (x *Build) GetTimeline() *Ref {
 	if x != nil {
 		return x.Timeline
@@ -1138,7 +1146,7 @@ const file_common_proto_rawDesc = "" +
 	"\arunning\x18\x04 \x01(\x03R\arunningJ\x04\bZ\x10[\"A\n" +
 	"\rPlatformImage\x12\x1a\n" +
 	"\bplatform\x18\x01 \x01(\tR\bplatform\x12\x14\n" +
-	"\x05image\x18\x02 \x01(\fR\x05image\"\xe9\x03\n" +
+	"\x05image\x18\x02 \x01(\fR\x05image\"\x85\x04\n" +
 	"\x05Build\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x121\n" +
 	"\arequest\x18\x02 \x01(\v2\x17.quarry.v1.BuildRequestR\arequest\x120\n" +
@@ -1149,7 +1157,8 @@ const file_common_proto_rawDesc = "" +
 	"\x0efinished_index\x18\a \x01(\x04R\rfinishedIndex\x12\x1a\n" +
 	"\bfinished\x18\b \x01(\x03R\bfinished\x12'\n" +
 	"\x0faccepted_period\x18\x14 \x01(\rR\x0eacceptedPeriod\x12'\n" +
-	"\x0ffinished_period\x18\x15 \x01(\rR\x0efinishedPeriod\x12*\n" +
+	"\x0ffinished_period\x18\x15 \x01(\rR\x0efinishedPeriod\x12\x1a\n" +
+	"\brestored\x18\x16 \x01(\bR\brestored\x12*\n" +
 	"\btimeline\x18F \x01(\v2\x0e.quarry.v1.RefR\btimeline\x127\n" +
 	"\vdifferences\x18d \x03(\v2\x15.quarry.v1.DifferenceR\vdifferencesB,Z*github.com/quarrylabs/quarry/internal/wireb\x06proto3"
 

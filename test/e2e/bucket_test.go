@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/quarrylabs/quarry/internal/cache/bucket/buckettest"
-	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/test/harness"
 )
 
@@ -40,7 +39,6 @@ func TestBucketIsCollectedByRetention(t *testing.T) {
 
 func TestARestoredClusterCopiesWhatAnUnfinishedBuildHadMade(t *testing.T) {
 	t.Parallel()
-	testkit.KnownBug(t, "restored-intermediates", "only the old cluster has")
 	server, gate := buckettest.Start(t), harness.NewGate(t)
 	old := harness.Up(t, bucketFlags(server, "farm", small()...)...)
 	w := old.Workspace(t)

@@ -28,7 +28,7 @@ func NewCache(limit int64, shared *evaluator.Memo) *Cache {
 }
 
 // Ask lends question the view of a build, as the ledger's record has it.
-func (c *Cache) Ask(ctx context.Context, record *wire.Build, world evaluator.Reader, question func(*View) error) error {
+func (c *Cache) Ask(ctx context.Context, record *wire.Build, world World, question func(*View) error) error {
 	const slotBytes = 1 << 10
 	request, ending, key := evaluator.RequestOf(record), EndingOf(record), keyOf(record)
 	fresh := &slot{view: make(chan *View, 1), bytes: slotBytes}

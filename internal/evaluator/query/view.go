@@ -1,5 +1,5 @@
 // Package query answers questions about the steps of a build. They are stored nowhere: it evaluates
-// the build again, against the trace as it was at the build's end. It runs and stores nothing.
+// the build again, against the trace as it was at the build's end. It runs nothing, and stores only stamps.
 package query
 
 import (
@@ -13,10 +13,17 @@ import (
 	"github.com/quarrylabs/quarry/internal/evaluator"
 	"github.com/quarrylabs/quarry/internal/evaluator/graph"
 	"github.com/quarrylabs/quarry/internal/evaluator/load"
+	"github.com/quarrylabs/quarry/internal/evaluator/retain"
 	"github.com/quarrylabs/quarry/internal/evaluator/reuse"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
+
+// A World is what a View waits for.
+type World interface {
+	evaluator.Reader
+	retain.World
+}
 
 // An Ending says where a build stopped.
 type Ending struct {
@@ -57,12 +64,12 @@ type View struct {
 	missing    error // what the evaluation had to go around
 	atLimit    bool  // it came to one, perhaps sooner than the build did
 
-	world  evaluator.Reader // of the present question
+	world  World // of the present question
 	loader *load.Loader
 }
 
 // NewView returns a View that has done nothing yet.
-func NewView(request evaluator.Request, ending Ending, memo *evaluator.Memo, world evaluator.Reader) *View {
+func NewView(request evaluator.Request, ending Ending, memo *evaluator.Memo, world World) *View {
 	config := request.Config(world)
 	v := &View{request: request, ending: ending, memo: memo, quarantine: config.Quarantine}
 	v.failures, v.rerun = map[step.ID]*step.Failure{}, map[step.ID]*step.Entry{}
@@ -78,7 +85,7 @@ func NewView(request evaluator.Request, ending Ending, memo *evaluator.Memo, wor
 	return v
 }
 
-func (v *View) use(world evaluator.Reader) {
+func (v *View) use(world World) {
 	v.world, v.loader = world, load.New(v.graph, &v.memo.Fetches, world)
 }
 

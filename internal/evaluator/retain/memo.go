@@ -1,6 +1,7 @@
 package retain
 
 import (
+	"math"
 	"sync"
 
 	"github.com/quarrylabs/quarry/internal/content"
@@ -48,6 +49,12 @@ func (m *Memo) SeasonOf(period content.Period, accepted uint64) Season {
 		m.graphs.Doubt()
 	}
 	return Season{Number: uint64(period), period: period, accepted: accepted, fresh: min(m.began, accepted)}
+}
+
+// WarySeason is for a build that another cluster may have accepted. It takes no step's receipts on trust, since those may
+// be that cluster's, and so it must not tell a Memo when its period began. Stamps of period 0 serve period 1 too.
+func WarySeason(period content.Period) Season {
+	return Season{Number: uint64(max(period, 1)), period: period, fresh: math.MaxUint64}
 }
 
 func (m *Memo) latestPeriod() content.Period {

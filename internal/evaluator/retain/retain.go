@@ -106,14 +106,20 @@ func (k *Keeper) retainCompared(ctx context.Context, wants []step.Want) error {
 	if err != nil {
 		return err
 	}
+	_, err = k.Entries(ctx, entries)
+	return err
+}
+
+// Entries keeps what is left of entries, of which some may be nil, and returns what is no longer whole. It needs no graph.
+func (k *Keeper) Entries(ctx context.Context, entries []*step.Entry) (gone map[content.Ref]bool, err error) {
 	var roots []content.Node
 	for _, entry := range entries {
 		if entry != nil {
 			roots = appendBlobs(roots, entry, false)
 		}
 	}
-	_, _, err = k.retainTrees(ctx, roots, nil)
-	return err
+	gone, _, err = k.retainTrees(ctx, roots, nil)
+	return gone, err
 }
 
 // Hits retains the entries from before the build. missing has just been looked for, which can take seconds while cache nodes are down.

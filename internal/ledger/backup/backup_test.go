@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrylabs/quarry/internal/ledger/backup"
 	"github.com/quarrylabs/quarry/internal/ledger/disk"
@@ -83,7 +84,13 @@ func write(s *state.State, meddle func()) ([]byte, error) {
 
 func TestBackupIsOfOneMomentAndOfNoCluster(t *testing.T) {
 	const entries = 50_000
-	s, _ := filled(t, entries)
+	s, d := filled(t, entries)
+	// This mark is all that a restore changes. With it, the two backups below must be equal byte for byte.
+	marked, err := proto.Marshal(markedBuild(s))
+	must(t, err)
+	batch := d.NewBatch()
+	batch.Set(disk.Key(disk.PrefixUnfinished, "unfinished"), marked)
+	must(t, d.Commit(batch, false))
 	next := entries
 	file, err := write(s, func() {
 		apply(t, s, ledgertest.Result(next, "x"))
@@ -110,6 +117,23 @@ func TestBackupIsOfOneMomentAndOfNoCluster(t *testing.T) {
 	}
 	if outcome := apply(t, restored, ledgertest.Result(entries, "x"))[0]; outcome.Index <= entries || outcome.Verdict != state.Recorded {
 		t.Errorf("the next fact gave %+v", outcome)
+	}
+}
+
+func markedBuild(s *state.State) *wire.Build {
+	build := proto.CloneOf(s.Unfinished()[0])
+	build.Restored = true
+	return build
+}
+
+func TestARestoreMarksTheUnfinishedBuilds(t *testing.T) {
+	s, _ := filled(t, 2)
+	file, err := write(s, func() {})
+	must(t, err)
+	files := vfs.NewMem()
+	must(t, backup.Restore(files, "dir", bytes.NewReader(file)))
+	if restored, _ := open(t, files); !proto.Equal(restored.Unfinished()[0], markedBuild(s)) {
+		t.Errorf("the restored ledger has %v", restored.Unfinished())
 	}
 }
 

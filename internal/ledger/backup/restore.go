@@ -4,6 +4,7 @@ import (
 	"io"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrylabs/quarry/internal/ledger/disk"
 	"github.com/quarrylabs/quarry/internal/ledger/raftlog"
@@ -37,6 +38,24 @@ func Restore(files vfs.FS, dir string, from io.Reader) error {
 		if err := restored.Load(); err != nil {
 			return err
 		}
+		if err := markUnfinished(d, restored); err != nil {
+			return err
+		}
 		return raftlog.BeginRestored(d, restored.Applied())
 	})
+}
+
+// markUnfinished tells each build that goes on here that its receipts so far were another cluster's.
+func markUnfinished(d *disk.Disk, restored *state.State) error {
+	batch := d.NewBatch()
+	for _, build := range restored.Unfinished() {
+		build = proto.CloneOf(build)
+		build.Restored = true
+		value, err := proto.Marshal(build)
+		if err != nil {
+			return err
+		}
+		batch.Set(disk.Key(disk.PrefixUnfinished, build.GetId()), value)
+	}
+	return d.Commit(batch, false)
 }
