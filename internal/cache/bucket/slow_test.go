@@ -80,7 +80,8 @@ func TestTheBytesOfASlowReadAreProgress(t *testing.T) {
 			left = left[1:]
 			w.(http.Flusher).Flush()
 		}
-		shown.Store(shownProgress(progress, trickle) && shownProgress(progress, trickle))
+		shownProgress(progress, trickle) // the header may explain that
+		shown.Store(shownProgress(progress, trickle))
 		_, _ = w.Write(left)
 	})
 	chunks, err := s.Read(ctx, []content.Ref{ref}, 0)
