@@ -217,7 +217,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A rotten object in the bucket was never replaced](bucket-rot.md) | An answer that always breaks off at one byte shows rot. |
 | [A differing rerun beside a silent cache node was not flagged](unflagged-reruns.md) | After the wait, the step runs once more, and counts. |
 | [Three wrong endings around the cache](cache-endings.md) | A full cache, a collected log, and an upload that outlasts the retention time. |
-| [Open: a build that was cut short lists outputs that it did not keep](listed-but-not-kept.md) | A cancel ends the evaluation before it has stamped what a query lists. |
+| [A build that was cut short listed outputs that it did not keep](listed-but-not-kept.md) | `steps` now stamps what it lists. |
 | [A call for an object that the bucket always refuses never ended](endless-refusals.md) | Its repeats passed for progress. |
 | [One slow link made every cache node unsynced](slow-peer.md) | A slow peer is excused like one out of reach. |
 | [A pulse waited behind the upload that it was to watch](pulse-behind-a-queue.md) | It now goes first. |
@@ -225,7 +225,9 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Removing two dead cache nodes hung without a word](dead-witnesses.md) | It needs most of the witnesses, and now says so. |
 | [Draining and repair had no direct tests](drain-and-repair-tests.md) | Twelve planted bugs now each fail one. |
 | [A test demanded more of one copy than the cache promises](one-copy-test.md) | A reader need not wait for the late holder of a blob that was never durable. |
-| [Open: a restored build leaves its earlier outputs in the old cluster's folders](restored-intermediates.md) | Nothing tells it that its steps' receipts were another cluster's. |
+| [A restored build left its earlier outputs in the old cluster's folders](restored-intermediates.md) | A restore marks it, and it then trusts no step's receipts. |
+| [A drain counted a copy that might not be on the disk](loose-copies-in-a-census.md) | A census in period 0 looked like a reader's question. |
+| [Slow uploaders could keep a small write waiting for ever](starved-small-writes.md) | Part of the room is kept for other connections. |
 | [A ledger that could not be read for a moment failed builds](unreadable-ledger.md) | A store's error ended an evaluation, and so the build. |
 | [A copy of the permit founded a second ledger](permit-copy.md) | The permit now names its own inode. |
 | [`quarry up` offered its permit only once](up-offers-once.md) | A stall of 10 s during the founding left it waiting for ever. |
