@@ -52,7 +52,8 @@ type builder struct {
 	runner      *runner            // nil only while the table has a problem
 	excerpts    []*wire.LogExcerpt // that the leader has asked for, and not been sent
 	verdict     health.Verdict
-	rot         *rot // the latest that it has found
+	rot         *rot         // the latest that it has found
+	doubt       *image.Doubt // the latest that it has taken for rot
 	prefetching int
 }
 
@@ -141,6 +142,7 @@ func (b *builder) noteImage(watcher *image.Watcher) (changed <-chan struct{}) {
 	changed = watcher.Changed()
 	system, settled := watcher.Current()
 	digest, problem := step.StampImage(system), watcher.Problem()
+	b.noteDoubt(watcher.Doubt())
 	b.update(func() {
 		b.table.SetImageProblem(problem)
 		b.table.SetLastChange(watcher.LastChange())

@@ -20,6 +20,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/content/contenttest"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/sandbox"
+	"github.com/quarrylabs/quarry/internal/sandbox/image"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -50,6 +51,7 @@ type farm struct {
 	wire.UnimplementedDispatchServer
 	contenttest.Store
 	t          *testing.T
+	builder    *builder
 	streams    chan leaderStream
 	stream     leaderStream
 	uploads    atomic.Int32
@@ -99,6 +101,7 @@ func startFarm(t *testing.T, dir string) *farm {
 	b := newBuilder(&cluster.NodeConfig{Dir: dir, Platform: "default", Slots: 2, CacheBytes: 1 << 30}, f,
 		func() (content.Digest, func() bool) { return testImage, func() bool { return true } })
 	b.table.SetImage(testImage[:])
+	f.builder = b
 	ended := make(chan error)
 	go func() {
 		ended <- b.run(t.Context(), f.reach, func(ctx context.Context) error { return b.converse(ctx, conn) })
@@ -266,6 +269,12 @@ func TestAPrefetchedInputNeedsNoCacheLater(t *testing.T) {
 	if f.lease(1, "grep source in >out", input); f.report().GetSuccess() == nil {
 		t.Error("the step did not run")
 	}
+}
+
+func TestADoubtOfTheImageIsReportedAsRot(t *testing.T) {
+	f := startFarm(t, t.TempDir())
+	f.builder.noteDoubt(&image.Doubt{Since: time.Now().Add(-time.Hour)})
+	f.await(func(m *wire.BuilderMessage) bool { return m.GetRot().GetAge() >= time.Hour.Microseconds() })
 }
 
 func TestMissingInputsAreNamed(t *testing.T) {

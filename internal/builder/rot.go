@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/builder/guard"
+	"github.com/quarrylabs/quarry/internal/sandbox/image"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -25,6 +26,15 @@ func (b *builder) noteRot(err error) {
 	b.update(func() {
 		if b.rot == nil || b.rot.RotError != found {
 			b.rot = &rot{found, rand.Text()}
+		}
+	})
+}
+
+// noteDoubt takes a new doubt of the system image, which may be nil, for rot.
+func (b *builder) noteDoubt(doubt *image.Doubt) {
+	b.update(func() {
+		if b.doubt != doubt {
+			b.doubt, b.rot = doubt, &rot{&guard.RotError{Path: "a system file", Since: doubt.Since}, rand.Text()}
 		}
 	})
 }

@@ -14,7 +14,7 @@ func BenchmarkSystem(b *testing.B) {
 		_, err = scan(b.Context(), options, wire)
 		must(b, err)
 		b.StopTimer()
-		release(wire.file)
+		wire.close()
 		b.StartTimer()
 	}
 	scanOnce(b, remembered)

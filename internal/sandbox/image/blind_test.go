@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/quarrylabs/quarry/internal/content"
-	"github.com/quarrylabs/quarry/internal/testkit"
 )
 
 // inNamespace runs the test again as a user of a new namespace, with mounts of its own. It reports whether this is that run.
@@ -71,7 +70,7 @@ func TestAMountThatASandboxSawCountsOnceItIsGone(t *testing.T) {
 	must(t, errors.Join(err, unix.Mount("none", m.root+"/usr/lib", "tmpfs", 0, "")))
 	_, err = Mounts(m.options.Paths)
 	must(t, errors.Join(err, unix.Unmount(m.root+"/usr/lib", unix.MNT_DETACH)))
-	if (footing{m.options.Paths, before}).holds() {
+	if (footing{paths: m.options.Paths, mounts: before}).holds() {
 		t.Error("the mount was forgotten")
 	}
 }
@@ -130,7 +129,6 @@ func TestAWriteThroughAnotherNameIsNoticed(t *testing.T) {
 }
 
 func TestAWriteThroughANameMadeAfterTheScanIsNoticed(t *testing.T) {
-	testkit.KnownBug(t, "unwatched-system-files", "the write was missed")
 	m := newMachine(t)
 	m.write("home/note", "")
 	version := m.watch(t.Context()).Version()

@@ -55,7 +55,7 @@ func (m machine) watch(ctx context.Context) *Watcher {
 func (m machine) scan() content.Digest {
 	wire, err := newTripwire(footing{})
 	must(m.t, err)
-	defer release(wire.file)
+	defer wire.close()
 	found, err := scan(m.t.Context(), m.options, wire)
 	must(m.t, err)
 	return found.digest

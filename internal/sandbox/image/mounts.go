@@ -80,8 +80,11 @@ func readMounts() (mounts []mount, _ error) {
 	return mounts, err
 }
 
+func within(path, dir string) bool {
+	return strings.HasPrefix(path+"/", strings.TrimSuffix(dir, "/")+"/")
+}
+
 func identifyMounts(mounts []mount, paths []string) content.Digest {
-	within := func(path, dir string) bool { return strings.HasPrefix(path+"/", strings.TrimSuffix(dir, "/")+"/") }
 	var identities []byte
 	for _, m := range mounts {
 		if slices.ContainsFunc(paths, func(path string) bool { return within(path, m.point) || within(m.point, path) }) {
@@ -93,9 +96,9 @@ func identifyMounts(mounts []mount, paths []string) content.Digest {
 	return content.Sum(identities)
 }
 
-// examine follows no link.
+// examine follows no link, and has a network file system ask its server.
 func examine(dir int, name string) (stat unix.Statx_t, err error) {
-	err = unix.Statx(dir, name, unix.AT_SYMLINK_NOFOLLOW|unix.AT_NO_AUTOMOUNT, unix.STATX_BASIC_STATS|unix.STATX_MNT_ID_UNIQUE, &stat)
+	err = unix.Statx(dir, name, unix.AT_SYMLINK_NOFOLLOW|unix.AT_NO_AUTOMOUNT|unix.AT_STATX_FORCE_SYNC, unix.STATX_BASIC_STATS|unix.STATX_MNT_ID_UNIQUE, &stat)
 	return stat, err
 }
 

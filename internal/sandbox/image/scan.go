@@ -39,30 +39,34 @@ type entry struct {
 }
 
 type scanner struct {
-	wire    *tripwire
-	memo    *memo
+	wire    *tripwire     // nil if nothing is to be watched
+	memo    *memo         // nil if sizes and times are to stand for bytes
 	helpers chan struct{} // one token for each goroutine at work
 
 	mutex    sync.Mutex
 	newest   string // the path with the latest ctime
 	newestAt int64
 	unlisted []string
+	lone     map[uint64][]loneFile // by mount
+}
+
+func newScanner(wire *tripwire, hashes *memo) *scanner {
+	return &scanner{wire: wire, memo: hashes, helpers: make(chan struct{}, runtime.GOMAXPROCS(0)), lone: map[uint64][]loneFile{}}
 }
 
 var buffers = sync.Pool{New: func() any { return new([256 << 10]byte) }}
 
 // A survey is what a scan finds.
 type survey struct {
-	digest   content.Digest
-	newest   string // the path that had changed last
-	unlisted string // the directories that may be entered and not listed, each followed by NUL
+	digest    content.Digest
+	newest    string // the path that had changed last
+	unlisted  string // the directories that may be entered and not listed, each followed by NUL
+	unwatched bool   // some files have no watch of their own
 }
 
 // scan sets wire on the paths and returns their survey, which is right as long as wire is intact.
 func scan(ctx context.Context, options Options, wire *tripwire) (survey, error) {
-	s := &scanner{wire: wire, memo: loadMemo(options), helpers: make(chan struct{}, runtime.GOMAXPROCS(0))}
-	paths := slices.Sorted(slices.Values(options.Paths))
-	for _, path := range paths {
+	for _, path := range options.Paths {
 		// The directories that hold the paths are busy, so one is watched only for a path that is missing.
 		err := wire.set(path)
 		for watched := path; isGone(err); {
@@ -73,12 +77,22 @@ func scan(ctx context.Context, options Options, wire *tripwire) (survey, error) 
 			return survey{}, fmt.Errorf("watch %s: %w", path, err)
 		}
 	}
-	digest, err := s.list(ctx, unix.AT_FDCWD, "", paths)
+	if err := wire.remote.note(ctx); err != nil {
+		return survey{}, fmt.Errorf("read the system image: %w", err)
+	}
+	s := newScanner(wire, loadMemo(options))
+	found, err := s.survey(ctx, options.Paths)
+	found.unwatched = err == nil && !wire.watchFiles(s.lone) // last, so that no directory goes without
+	return found, err
+}
+
+func (s *scanner) survey(ctx context.Context, paths []string) (survey, error) {
+	digest, err := s.list(ctx, unix.AT_FDCWD, "", slices.Sorted(slices.Values(paths)))
 	if err != nil {
 		return survey{}, fmt.Errorf("read the system image: %w", err)
 	}
 	s.memo.save()
-	return survey{content.Sum(append([]byte(format), digest[:]...)), s.newest, strings.Join(s.unlisted, "")}, nil
+	return survey{digest: content.Sum(append([]byte(format), digest[:]...)), newest: s.newest, unlisted: strings.Join(s.unlisted, "")}, nil
 }
 
 func isGone(err error) bool { return errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ENOTDIR) }
@@ -94,7 +108,7 @@ func (s *scanner) list(ctx context.Context, dir int, prefix string, names []stri
 			entries[i], err = explain(prefix+names[i], err)
 			continue
 		}
-		if digest, known := s.memo.lookUp(&stat); known {
+		if digest, known := s.recall(&stat); known {
 			entries[i] = entry{uint32(stat.Mode), digest}
 			continue
 		}
@@ -114,16 +128,30 @@ func (s *scanner) list(ctx context.Context, dir int, prefix string, names []stri
 	return content.Sum(encoding), nil
 }
 
-// examine also watches a file that has other names, since a write through one of them tells its directory nothing.
+// recall spares reading a file.
+func (s *scanner) recall(stat *unix.Statx_t) (digest content.Digest, known bool) {
+	if s.memo != nil {
+		return s.memo.lookUp(stat)
+	}
+	// Not every remote file system keeps the number of an inode.
+	return content.Sum(fmt.Append(nil, stat.Size, nanoseconds(stat.Mtime), nanoseconds(stat.Ctime))), stat.Mode&unix.S_IFMT == unix.S_IFREG
+}
+
+// examine also watches a file that has other names, since a write through one of them tells its directory nothing. It notes the other files.
 func (s *scanner) examine(dir int, prefix, name string) (unix.Statx_t, error) {
 	stat, err := examine(dir, name)
-	if err == nil && stat.Mode&unix.S_IFMT == unix.S_IFREG && stat.Nlink > 1 {
+	toWatch := err == nil && stat.Mode&unix.S_IFMT == unix.S_IFREG && s.wire != nil
+	lone := toWatch && stat.Nlink == 1
+	if toWatch && !lone {
 		if err = s.wire.set(prefix + name); err == nil || errors.Is(err, fs.ErrPermission) {
 			stat, err = examine(dir, name)
 		}
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if lone {
+		s.lone[stat.Mnt_id] = append(s.lone[stat.Mnt_id], loneFile{prefix + name, stat.Ctime})
+	}
 	at := nanoseconds(stat.Ctime)
 	if stat.Mode&unix.S_IFMT == unix.S_IFDIR { // it changes just after a file that is new in it
 		at -= int64(time.Second)

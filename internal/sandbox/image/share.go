@@ -11,6 +11,7 @@ package image
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -33,6 +34,8 @@ const (
 	scanPatience = 15 * time.Second
 	// maxSurveyBytes bounds what is handed on. With a larger survey, each process scans for itself.
 	maxSurveyBytes = 32 << 10
+	// exchange names what is handed on, so that other releases meet elsewhere.
+	exchange = "exchange 2"
 )
 
 // A snapshot is the digest that the files have for as long as wire is intact.
@@ -53,7 +56,10 @@ func obtain(ctx context.Context, options Options) (*snapshot, error) {
 	if on.mounts, err = Mounts(options.Paths); err != nil {
 		return nil, err
 	}
-	key := content.Sum(fmt.Appendf(nil, "%s %d %s %s %s", format, os.Geteuid(), namespace, on.mounts.digest, strings.Join(options.Paths, "\x00")))
+	if on.roots, err = remoteRoots(options.Paths); err != nil {
+		return nil, err
+	}
+	key := content.Sum(fmt.Appendf(nil, "%s %s %d %s %s %s", format, exchange, os.Geteuid(), namespace, on.mounts.digest, strings.Join(options.Paths, "\x00")))
 
 	var listener *net.UnixListener
 	for try := 0; try < meetingPlaces*triesPerPlace && ctx.Err() == nil && on.holds(); try++ {
@@ -84,7 +90,7 @@ func obtain(ctx context.Context, options Options) (*snapshot, error) {
 }
 
 // hold hands the snapshot to all who ask, until it is out of date or ctx ends. Then it closes it.
-func (s *snapshot) hold(ctx context.Context) {
+func (s *snapshot) hold(ctx context.Context) (refuted bool) {
 	if s.listener != nil {
 		go s.serve()
 	}
@@ -93,7 +99,8 @@ func (s *snapshot) hold(ctx context.Context) {
 	if s.listener != nil && ctx.Err() == nil {
 		_ = withDescriptor(s.listener, func(fd int) error { return unix.Shutdown(fd, unix.SHUT_RDWR) })
 	}
-	s.close()
+	defer s.close()
+	return s.wire.refuted()
 }
 
 func (s *snapshot) close() {
@@ -101,7 +108,7 @@ func (s *snapshot) close() {
 		release(s.listener)
 	}
 	if s.wire != nil {
-		release(s.wire.file)
+		s.wire.close()
 	}
 }
 
@@ -115,13 +122,26 @@ func (s *snapshot) serve() {
 			// If this fails, the other side scans for itself.
 			_ = withDescriptor(s.listener, func(listener int) error {
 				return withDescriptor(s.wire.file, func(wire int) error {
-					_, _, err := conn.WriteMsgUnix(append(s.digest[:], s.newest+"\x00"+s.unlisted+"\n"...), unix.UnixRights(wire, listener), nil)
-					return err
+					return withDescriptor(s.wire.claims, func(claims int) error {
+						_, _, err := conn.WriteMsgUnix(s.encode(), unix.UnixRights(wire, claims, listener), nil)
+						return err
+					})
 				})
 			})
 		}
 		release(conn)
 	}
+}
+
+// A header is the part of a handed snapshot that has a fixed size. The paths follow it.
+type header struct {
+	Digest, Stamps content.Digest
+	Unwatched      bool
+}
+
+func (s *snapshot) encode() []byte {
+	message, _ := binary.Append(nil, binary.LittleEndian, header{s.digest, s.wire.remote.stamps, s.unwatched}) // fails only for other types
+	return append(message, s.newest+"\x00"+s.unlisted+"\n"...)
 }
 
 func receive(ctx context.Context, address *net.UnixAddr, on footing) (*snapshot, error) {
@@ -136,7 +156,7 @@ func receive(ctx context.Context, address *net.UnixAddr, on footing) (*snapshot,
 	}
 
 	s := new(snapshot)
-	message, rights := make([]byte, maxSurveyBytes), make([]byte, unix.CmsgSpace(2*4))
+	message, rights := make([]byte, maxSurveyBytes), make([]byte, unix.CmsgSpace(3*4))
 	length, rightsLength, _, _, err := conn.ReadMsgUnix(message, rights)
 	if err != nil {
 		return nil, err
@@ -145,20 +165,23 @@ func receive(ctx context.Context, address *net.UnixAddr, on footing) (*snapshot,
 	if messages, _ := unix.ParseSocketControlMessage(rights[:rightsLength]); len(messages) == 1 {
 		fds, _ = unix.ParseUnixRights(&messages[0])
 	}
-	newest, rest, _ := strings.Cut(string(message[min(length, len(s.digest)):length]), "\x00")
+	var fixed header
+	fixedLength, err := binary.Decode(message[:length], binary.LittleEndian, &fixed)
+	newest, rest, _ := strings.Cut(string(message[fixedLength:length]), "\x00")
 	unlisted, whole := strings.CutSuffix(rest, "\n")
-	if !whole || length == len(message) || len(fds) != 2 {
+	if err != nil || !whole || length == len(message) || len(fds) != 3 {
 		for _, fd := range fds {
 			_ = unix.Close(fd)
 		}
 		return nil, io.ErrUnexpectedEOF
 	}
-	s.survey = survey{content.Digest(message), newest, unlisted}
-	socket := os.NewFile(uintptr(fds[1]), "listener")
+	s.survey = survey{fixed.Digest, newest, unlisted, fixed.Unwatched}
+	socket := os.NewFile(uintptr(fds[2]), "listener")
 	defer release(socket)
-	if s.wire, err = adoptTripwire(fds[0], on); err != nil {
+	if s.wire, err = adoptTripwire(fds[0], fds[1], on); err != nil {
 		return nil, err
 	}
+	s.wire.remote.stamps = fixed.Stamps
 	if listener, err := net.FileListener(socket); err == nil {
 		s.listener, _ = listener.(*net.UnixListener)
 	}

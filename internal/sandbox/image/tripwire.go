@@ -23,6 +23,7 @@ const mountInterval = 500 * time.Millisecond
 type footing struct {
 	paths  []string
 	mounts MountView
+	roots  []string // see remoteRoots
 }
 
 func (f footing) holds() bool {
@@ -30,11 +31,13 @@ func (f footing) holds() bool {
 	return err == nil && now == f.mounts
 }
 
-// A tripwire is an inotify instance whose events are never read. A change of the mounts trips it too.
+// A tripwire is an inotify instance whose events are never read. A change of the mounts or of a remote file trips it too.
 type tripwire struct {
 	footing
-	file *os.File
-	raw  syscall.RawConn
+	file   *os.File
+	raw    syscall.RawConn
+	claims *os.File // see claimsPath
+	remote remoteFiles
 }
 
 func newTripwire(on footing) (*tripwire, error) {
@@ -42,20 +45,33 @@ func newTripwire(on footing) (*tripwire, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w (see sysctl fs.inotify.max_user_instances)", errCannotWatch, err)
 	}
-	return adoptTripwire(fd, on)
-}
-
-func adoptTripwire(fd int, on footing) (*tripwire, error) {
-	file := os.NewFile(uintptr(fd), "inotify")
-	raw, err := file.SyscallConn()
+	claims, err := unix.Open(claimsPath, unix.O_WRONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
-		return nil, errors.Join(err, file.Close())
+		return nil, errors.Join(fmt.Errorf("open %s: %w", claimsPath, err), unix.Close(fd))
 	}
-	return &tripwire{on, file, raw}, nil
+	return adoptTripwire(fd, claims, on)
 }
 
-// set extends the tripwire to path and, if that is a directory, to its entries.
+func adoptTripwire(fd, claims int, on footing) (_ *tripwire, err error) {
+	t := &tripwire{footing: on, file: os.NewFile(uintptr(fd), "inotify"), claims: os.NewFile(uintptr(claims), claimsPath)}
+	t.remote.roots = on.roots
+	if t.raw, err = t.file.SyscallConn(); err != nil {
+		t.close()
+		return nil, err
+	}
+	return t, nil
+}
+
+func (t *tripwire) close() {
+	release(t.file)
+	release(t.claims)
+}
+
+// set extends the tripwire to path and, if that is a directory, to its entries. t may be nil.
 func (t *tripwire) set(path string) error {
+	if t == nil {
+		return nil
+	}
 	var err error
 	if closed := t.raw.Control(func(fd uintptr) {
 		// One event is all that matters, so each watch may go after its first.
@@ -69,15 +85,48 @@ func (t *tripwire) set(path string) error {
 	return err
 }
 
+// trip ends the first watch, which is an event. If that fails, the watch has had its event, or the tripwire is closed.
+func (t *tripwire) trip() {
+	_ = t.raw.Control(func(fd uintptr) { _, _ = unix.InotifyRmWatch(int(fd), 1) })
+}
+
+// refutedFlag means nothing to inotify, and all who hold the tripwire share its flags.
+const refutedFlag = unix.O_APPEND
+
+// refute is trip for a change that may be old.
+func (t *tripwire) refute() {
+	_ = t.raw.Control(func(fd uintptr) { _, _ = unix.FcntlInt(fd, unix.F_SETFL, unix.O_NONBLOCK|refutedFlag) })
+	t.trip()
+}
+
+func (t *tripwire) refuted() (refuted bool) {
+	_ = t.raw.Control(func(fd uintptr) {
+		flags, err := unix.FcntlInt(fd, unix.F_GETFL, 0)
+		refuted = err == nil && flags&refutedFlag != 0
+	})
+	return refuted
+}
+
 // intact reports whether nothing has changed. A closed tripwire cannot tell, and says no.
 func (t *tripwire) intact() bool {
-	intact := false
-	return t.raw.Control(func(fd uintptr) { intact = isEmpty(fd) }) == nil && intact && t.holds()
+	if t.quiet() && t.remote.same() {
+		return true
+	}
+	if len(t.roots) > 0 {
+		t.trip()
+	}
+	return false
+}
+
+// quiet is intact without a look at the remote files.
+func (t *tripwire) quiet() bool {
+	empty := false
+	return t.raw.Control(func(fd uintptr) { empty = isEmpty(fd) }) == nil && empty && t.holds()
 }
 
 // wait returns when the tripwire is tripped or closed.
 func (t *tripwire) wait() {
-	for t.intact() {
+	for t.quiet() {
 		_ = t.file.SetReadDeadline(time.Now().Add(mountInterval)) // it fails only once the file is closed
 		_ = t.raw.Read(func(fd uintptr) bool { return !isEmpty(fd) })
 	}

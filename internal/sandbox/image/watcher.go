@@ -8,7 +8,7 @@
 // directory before that is read, from which nobody ever reads. The first change
 // leaves it readable for ever. So "is this digest still right?" is two system
 // calls with no delay, and any number of processes can share one tripwire
-// without depending on one another.
+// without depending on one another. What it cannot hear is in links.go, remote.go and reread.go.
 package image
 
 import (
@@ -41,6 +41,9 @@ type Watcher struct {
 	problem error
 	change  string
 	changed chan struct{}
+
+	verified time.Time // see Doubt.Since
+	doubt    *Doubt
 }
 
 // A Version is the image at one moment. Take one before a step starts.
@@ -56,7 +59,7 @@ func (m Version) Unlisted() []string {
 }
 
 // Unchanged reports whether the files have been those of Digest ever since the
-// version was taken. A change that was undone still counts. It costs two system calls.
+// version was taken. A change that was undone still counts. It costs two system calls, and a look at each remote file.
 func (m Version) Unchanged() bool { return m.wire != nil && m.wire.intact() }
 
 // Watch returns once the files have been read, and follows them until ctx ends.
@@ -71,8 +74,9 @@ func Watch(ctx context.Context, options Options) (*Watcher, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	w := &Watcher{latest: first, problem: err, changed: make(chan struct{})}
+	w := &Watcher{latest: first, problem: err, changed: make(chan struct{}), verified: time.Now()}
 	go w.follow(ctx, options, first)
+	go w.keepRereading(ctx, options)
 	return w, nil
 }
 
@@ -113,7 +117,14 @@ func (w *Watcher) Changed() <-chan struct{} {
 func (w *Watcher) follow(ctx context.Context, options Options, current *snapshot) {
 	for current != nil {
 		if current.wire != nil {
-			current.hold(ctx)
+			if current.unwatched {
+				slog.Warn("some system files have no watch, so a write through a new hard link is found only afterwards", "raise", "fs.inotify.max_user_watches")
+			}
+			if current.hold(ctx) {
+				w.mutex.Lock()
+				w.doubt = &Doubt{w.verified}
+				w.mutex.Unlock()
+			}
 			w.announce(current, nil)
 		}
 		if current = w.settle(ctx, options, current); current != nil {

@@ -1,0 +1,71 @@
+package image
+
+// Rot trips no wire, and nor does a write through a new name of a file that has no watch.
+// So the files are read again from time to time, and what ran since they were last right is doubted.
+
+import (
+	"context"
+	"log/slog"
+	"time"
+)
+
+const (
+	// remoteInterval is how soon an idle builder finds a change of its remote files.
+	remoteInterval = 10 * time.Second
+	// unwatchedInterval is how often the times of all files are compared, if some have no watch.
+	unwatchedInterval = time.Minute
+	// rotInterval is how often all bytes are.
+	rotInterval = time.Hour
+)
+
+// A Doubt says that the files were found to differ from an image that had seemed to hold.
+type Doubt struct {
+	Since time.Time // when all were last found right, or else the Watcher's start
+}
+
+// Doubt returns the latest, or nil. A new one closes Changed.
+func (w *Watcher) Doubt() *Doubt {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.doubt
+}
+
+func (w *Watcher) keepRereading(ctx context.Context, options Options) {
+	ticker := time.NewTicker(remoteInterval)
+	defer ticker.Stop()
+	for looked := time.Now(); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		w.mutex.Lock()
+		current, allBytes := w.latest, time.Since(w.verified) >= rotInterval
+		w.mutex.Unlock()
+		if current.wire != nil && current.wire.intact() && (allBytes || current.unwatched) && time.Since(looked) >= unwatchedInterval {
+			w.reread(ctx, options, current, allBytes)
+			looked = time.Now()
+		}
+	}
+}
+
+// reread refutes a snapshot if the files give another digest.
+func (w *Watcher) reread(ctx context.Context, options Options, current *snapshot, allBytes bool) {
+	began, hashes := time.Now(), loadMemo(options)
+	if allBytes {
+		hashes.known = nil
+	}
+	s := newScanner(nil, hashes)
+	s.helpers = nil // one processor, beside the steps
+	switch found, err := s.survey(ctx, options.Paths); {
+	case ctx.Err() != nil || !current.wire.intact():
+	case err != nil:
+		slog.Warn("cannot read the system image again", "error", err)
+	case found.digest != current.digest:
+		current.wire.refute()
+	case allBytes:
+		w.mutex.Lock()
+		w.verified = began
+		w.mutex.Unlock()
+	}
+}

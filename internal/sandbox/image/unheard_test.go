@@ -1,0 +1,164 @@
+package image
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/testkit"
+)
+
+// serve shows the directory "server" at usr/lib, through an overlay. As on a network file system, no watch hears of a write to the original.
+func (m machine) serve() {
+	m.write("server/deep/libc", "lib")
+	m.write("other/note", "")
+	must(m.t, unix.Mount("none", m.root+"/usr/lib", "overlay", 0, fmt.Sprintf("lowerdir=%[1]s/server:%[1]s/other", m.root)))
+	m.t.Cleanup(func() { must(m.t, unix.Unmount(m.root+"/usr/lib", unix.MNT_DETACH)) })
+}
+
+func TestAWriteFromAnotherMachineIsNoticed(t *testing.T) {
+	if !inNamespace(t, 0) {
+		return
+	}
+	localTypes = slices.DeleteFunc(localTypes, func(kind uint32) bool { return kind == unix.OVERLAYFS_SUPER_MAGIC })
+	m := newMachine(t)
+	m.serve()
+	maker, sharer := m.watch(t.Context()), m.watch(t.Context())
+	before := sharer.Version()
+	if !before.Unchanged() || !maker.Version().Unchanged() {
+		t.Fatal("the image does not settle")
+	}
+	if m.write("server/deep/libc", "new"); before.Unchanged() {
+		t.Error("the write was missed")
+	}
+	if now := settled(maker); now == before.Digest || now != m.scan() || maker.Doubt() != nil {
+		t.Errorf("the digest went from %v to %v, with the doubt %v", before.Digest, now, maker.Doubt())
+	}
+}
+
+// rotten returns two watchers of one snapshot, one of whose files has since got other bytes with no sign.
+func rotten(t *testing.T) (m machine, watchers []*Watcher) {
+	m = newMachine(t)
+	m.serve()
+	watchers = []*Watcher{m.watch(t.Context()), m.watch(t.Context())}
+	watchers[0].reread(t.Context(), m.options, watchers[0].latest, true)
+	if !watchers[0].Version().Unchanged() {
+		t.Fatal("a sound image was refuted")
+	}
+	m.write("server/deep/libc", "rot")
+	stat, err := examine(unix.AT_FDCWD, m.root+"/usr/lib/deep/libc")
+	must(t, err)
+	memo := loadMemo(m.options)
+	memo.cutoff = time.Now().Add(time.Hour)
+	memo.add(&stat, content.Sum([]byte("lib"))) // as if its times had stayed
+	memo.save()
+	return m, watchers
+}
+
+func TestRereadingFindsRot(t *testing.T) {
+	if !inNamespace(t, 0) {
+		return
+	}
+	start := time.Now()
+	m, watchers := rotten(t)
+	before, rotted := watchers[0].Version(), time.Now()
+	time.Sleep(coarsestClock) // only then is its new hash remembered
+	if watchers[0].reread(t.Context(), m.options, watchers[0].latest, true); before.Unchanged() {
+		t.Fatal("the rot was missed")
+	}
+	for _, w := range watchers {
+		if settled(w) == before.Digest {
+			t.Error("the image has its old digest")
+		}
+		if doubt := w.Doubt(); doubt == nil || doubt.Since.Before(start) || doubt.Since.After(rotted) {
+			t.Errorf("the doubt is %v", doubt)
+		}
+	}
+}
+
+func TestRotInASystemFileIsNoticedAtOnce(t *testing.T) {
+	testkit.KnownBug(t, "unverified-files", "the rot was missed")
+	if !inNamespace(t, 0) {
+		return
+	}
+	if _, watchers := rotten(t); watchers[0].Version().Unchanged() {
+		t.Error("the rot was missed")
+	}
+}
+
+func limitWatches(t *testing.T, limit int) {
+	must(t, os.WriteFile("/proc/sys/user/max_inotify_watches", fmt.Append(nil, limit), 0))
+}
+
+func (m machine) fill(files int) {
+	for i := range files {
+		m.write(fmt.Sprint("usr/share/", i), "")
+	}
+}
+
+// shortOfWatches returns a watcher that could not watch every file, and then changes one through a new name.
+func shortOfWatches(t *testing.T) (machine, *Watcher) {
+	m := newMachine(t)
+	m.fill(watchesPerClaim)
+	m.write("home/note", "")
+	limitWatches(t, 100)
+	w := m.watch(t.Context())
+	must(t, errors.Join(w.Problem(), os.Link(m.root+"/usr/bin/cc", m.root+"/home/cc")))
+	m.write("home/cc", "two")
+	return m, w
+}
+
+func TestWithFewWatchesAWriteThroughANewNameIsFoundAfterwards(t *testing.T) {
+	if !inNamespace(t, 0) {
+		return
+	}
+	m, w := shortOfWatches(t)
+	before := w.Version()
+	if !w.latest.unwatched {
+		t.Fatal("nothing will be read again")
+	}
+	if w.reread(t.Context(), m.options, w.latest, false); before.Unchanged() || settled(w) == before.Digest || w.Doubt() == nil {
+		t.Error("the write was missed")
+	}
+}
+
+func TestWithFewWatchesAWriteThroughANewNameIsNoticedAtOnce(t *testing.T) {
+	testkit.KnownBug(t, "unwatched-system-files", "the write was missed")
+	if !inNamespace(t, 0) {
+		return
+	}
+	if _, w := shortOfWatches(t); w.Version().Unchanged() {
+		t.Error("the write was missed")
+	}
+}
+
+func TestFilesTakeAtMostHalfOfTheWatches(t *testing.T) {
+	if !inNamespace(t, 0) {
+		return
+	}
+	m := newMachine(t)
+	m.fill(2 * watchesPerClaim)
+	m.write("claims", "")
+	must(t, unix.Mount(m.root+"/claims", claimsPath, "", unix.MS_BIND, "")) // the machine's builders have the real one
+	defer func() { must(t, unix.Unmount(claimsPath, unix.MNT_DETACH)) }()
+	limitWatches(t, 6*watchesPerClaim)
+	try := func(want bool) *tripwire {
+		t.Helper()
+		wire, err := newTripwire(footing{})
+		must(t, err)
+		if found, err := scan(t.Context(), m.options, wire); err != nil || found.unwatched == want {
+			t.Fatalf("got %v, and unwatched is %v", err, found.unwatched)
+		}
+		return wire
+	}
+	first := try(true)
+	defer try(false).close()
+	first.close()
+	try(true).close()
+}
