@@ -70,14 +70,10 @@ func (e *Executor) Run(ctx context.Context, task *step.Task, hooks Hooks) (*Atte
 		hooks.Printed = new(steplog.Buffer)
 	}
 	ctx = priority.With(ctx, task.Nice)
-	for noCopies := false; ; noCopies = true {
+	return despiteVisitors(func(noCopies bool) (*Attempt, error) {
 		a := &Attempt{executor: e, hooks: hooks, lapStart: time.Now(), rerun: task.Rerun, noCopies: noCopies}
-		if err := a.run(ctx, task, &log{Buffer: hooks.Printed}); !errors.Is(err, staging.ErrCopyChanged) {
-			return a, err
-		}
-		a.Release()
-		hooks.Printed.Reset()
-	}
+		return a, a.run(ctx, task, &log{Buffer: hooks.Printed})
+	})
 }
 
 func (a *Attempt) lap() time.Duration {

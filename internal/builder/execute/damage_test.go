@@ -152,10 +152,6 @@ func TestAStepWhoseCopyWasDamagedRunsAgain(t *testing.T) {
 
 func TestWritingToACopyCostsOneRunAndOnlyDuringAVisit(t *testing.T) {
 	r := newRig(t, 1<<30)
-	var disk unix.Statfs_t
-	if err := unix.Statfs(r.config.Dir, &disk); err != nil || disk.Flags&(unix.ST_NOATIME|unix.ST_NODIRATIME) != 0 {
-		t.Skip("this file system does not tell of visits")
-	}
 	runs := 0
 	r.starting = func() { runs++ }
 	try := func(script string, want int) {

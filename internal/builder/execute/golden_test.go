@@ -40,17 +40,9 @@ func (r *rig) view() string {
 	return view.String()
 }
 
-func (r *rig) needCopies() {
-	var disk unix.Statfs_t
-	if err := unix.Statfs(r.config.Dir, &disk); err != nil || disk.Flags&(unix.ST_NOATIME|unix.ST_NODIRATIME) != 0 {
-		r.Skip("on this file system every step gets an overlay")
-	}
-}
-
 // A released version's file never changes: results that were made under it would go on being hits.
 func TestWhatAStepSeesHasItsVersion(t *testing.T) {
 	r := newRig(t, 1<<30)
-	r.needCopies()
 	golden := fmt.Sprintf("testdata/behaviour-%d.txt", step.Behaviour)
 	want, err := os.ReadFile(golden)
 	if got := r.view(); got != string(want) {

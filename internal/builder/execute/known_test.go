@@ -10,6 +10,8 @@ import (
 	"syscall"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/quarrylabs/quarry/internal/insight/steplog"
 	"github.com/quarrylabs/quarry/internal/testkit"
 )
@@ -81,15 +83,16 @@ func TestASilentlyRefusedReservationSpoilsTheRun(t *testing.T) {
 	}
 }
 
-func TestDirectoriesLookAlikeUnderAnOverlay(t *testing.T) {
+func TestDirectoriesLookAlikeOnEveryFileSystem(t *testing.T) {
 	testkit.KnownBug(t, "directories-by-staging", "one identity had two results")
-	r := newRig(t, 1<<30)
-	r.needCopies()
-	inputs := r.mounts(files{"src/twin/a": "a"})
-	command := printing("echo more >>src/twin/a; " + lookAtDirectories)
-	usual := r.output(command, inputs...)
-	r.starting = func() { r.find("*") } // so the step runs again, under an overlay
-	if r.output(command, inputs...) != usual {
+	var disk syscall.Statfs_t
+	if err := syscall.Statfs(os.TempDir(), &disk); err != nil || disk.Type == unix.TMPFS_MAGIC {
+		t.Skip("it takes another file system than tmpfs")
+	}
+	const script = "mkdir d; touch d/a d/b d/c; { stat -c '%s %h' d; ls -U d; } >out"
+	var usual string
+	t.Run("on the disk", func(t *testing.T) { usual = newRig(t, 1<<30).meddled(script, func() {}) })
+	if r := onSmallDisk(t, "size=64m"); r != nil && r.meddled(script, func() {}) != usual {
 		t.Error("one identity had two results")
 	}
 }
@@ -97,7 +100,6 @@ func TestDirectoriesLookAlikeUnderAnOverlay(t *testing.T) {
 func TestAVisitorWhoOnlyLooksRunsNoStepTwice(t *testing.T) {
 	testkit.KnownBug(t, "visitors-rerun-steps", "a step ran twice")
 	r, runs := newRig(t, 1<<30), 0
-	r.needCopies()
 	r.starting = func() { runs++; r.find("*") }
 	if r.output(shell("cp in out; echo more >>in", "out"), r.mounts(files{"in": "good"})...); runs > 1 {
 		t.Error("a step ran twice")

@@ -60,7 +60,7 @@ type Stager struct {
 	opens      *opens.Watcher
 	turns      *priority.Queue
 	maxEntries int64
-	visits     *visits         // to dir; where they are invisible, nothing is copied
+	visits     *visits         // to dir
 	exactTimes bool            // every change to a copy moves its change time
 	ctx        context.Context // of the layers being built
 	cancel     context.CancelFunc
@@ -99,6 +99,7 @@ func New(dir string, cache *blobs.Cache, g *guard.Guard, opened *opens.Watcher, 
 func (s *Stager) Close() {
 	s.cancel()
 	s.background.Wait()
+	s.visits.close()
 	for _, b := range s.pool.workDirs {
 		b.mappings.sweep()
 	}
@@ -134,7 +135,7 @@ var errBadGuess = errors.New("a similar layer could not be built")
 // Stage prepares inputs, and creates the directories that parents names, which
 // come after their own parents. A *content.MissingError lists all missing files.
 func (s *Stager) Stage(ctx context.Context, inputs *trees.Inputs, parents []string) (*Stage, error) {
-	if root := inputs.Root; root.Weight > maxCopiedEntries || root.Bytes > maxCopiedBytes || !s.visits.visible {
+	if root := inputs.Root; root.Weight > maxCopiedEntries || root.Bytes > maxCopiedBytes {
 		return s.StageBelow(ctx, inputs, parents)
 	}
 	kept, lasting := s.pool.take(inputs.Root)

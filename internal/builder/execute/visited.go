@@ -1,0 +1,32 @@
+package execute
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/quarrylabs/quarry/internal/builder/staging"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// despiteVisitors runs a step, and again if another program may have changed its copies of the inputs.
+//
+// Under an overlay no such doubt arises, but directories look different there, and cannot be renamed.
+// So that run can only confirm the doubted one. If it does not, the step gets copies once more.
+func despiteVisitors(run func(noCopies bool) (*Attempt, error)) (*Attempt, error) {
+	doubted, err := run(false)
+	if !errors.Is(err, staging.ErrCopyChanged) {
+		return doubted, err
+	}
+	doubted.discard()
+	witness, err := run(true)
+	if _, failed := errors.AsType[*step.Failure](err); err != nil && !failed || slices.Equal(witness.Outputs, doubted.Outputs) {
+		return witness, err
+	}
+	witness.discard()
+	return run(false)
+}
+
+func (a *Attempt) discard() {
+	a.Release()
+	a.hooks.Printed.Reset()
+}
