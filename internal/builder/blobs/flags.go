@@ -4,8 +4,9 @@ import "golang.org/x/sys/unix"
 
 // Flags returns what chattr has set on a directory, or zero on a file system without such flags.
 func Flags(dir string) (flags uint32) {
+	const indexed = 0x1000 // FS_INDEX_FL, which ext4 itself sets on a directory of several blocks
 	withDirectory(dir, func(fd int) { flags, _ = unix.IoctlGetUint32(fd, unix.FS_IOC_GETFLAGS) })
-	return flags
+	return flags &^ indexed
 }
 
 // SpreadChildren asks ext4 to put dir's subdirectories in different block groups.

@@ -228,3 +228,23 @@ func TestCopiedFilesThatOutgrowMemoryAreFetchedTwiceAtMost(t *testing.T) {
 		}
 	}
 }
+
+func TestCopiesInADirectoryOfSeveralBlocksAreKept(t *testing.T) {
+	r, links := newRig(t, 1<<30), files{}
+	r.keepCopies(r.mounts(headers())...)
+	for i := range 400 { // two blocks of ext4, each with room for the output
+		links[fmt.Sprint(i)] = "->target"
+	}
+	inputs, last := r.mounts(links), ""
+	for range 12 {
+		attempt, err := r.try(shell(": >out", "out"), inputs...)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if attempt.stage.Upper == last {
+			return
+		}
+		last = attempt.stage.Upper
+	}
+	t.Error("each step got new copies")
+}
