@@ -20,4 +20,4 @@ Keying every hash by its mount would have made each new container read all of `/
 
 **Cost.** The first scan after a boot reads every file. Before Linux 6.8 every scan does, on volumes other than the cache directory's. Each step costs a few more calls of `poll`. A step that relied on `binfmt_misc` must name its emulator. Not measured.
 
-**Still open:** [files that no watch covers](unwatched-system-files.md).
+Files that no watch covered have [an entry of their own](unwatched-system-files.md).

@@ -9,17 +9,37 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/quarrylabs/quarry/internal/builder/staging"
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/step"
 )
 
 const changeAndLook = "echo more >>src/twin/a; " + lookAtDirectories
+
+// visitedIn returns a step's output, with a visit to so many of its runs. Any program on the machine may
+// add a visit of its own, so a step that is handed back is tried again, as a leader would have it.
+func (r *rig) visitedIn(runs int, command step.Command, inputs []content.Mount) content.Node {
+	r.Helper()
+	for tries := 1; ; tries++ {
+		left := runs
+		r.starting = func() {
+			if left--; left >= 0 {
+				r.find("*")
+			}
+		}
+		if attempt, err := r.try(command, inputs...); err == nil {
+			return attempt.Outputs[0].Node
+		} else if !errors.Is(err, staging.ErrCopyChanged) || tries == 5 {
+			r.Fatal(err)
+		}
+	}
+}
 
 func TestAVisitorChangesNoOutcome(t *testing.T) {
 	for _, script := range []string{changeAndLook, `echo more >>src/twin/a; perl -e 'rename "src/twin", "moved" or die'; `} {
 		r := newRig(t, 1<<30)
 		inputs := r.mounts(files{"src/twin/a": "a"})
-		usual := r.output(printing(script), inputs...)
-		r.starting = sync.OnceFunc(func() { r.find("*") })
-		if got := r.output(printing(script), inputs...); got != usual {
+		usual := r.visitedIn(0, printing(script), inputs)
+		if got := r.visitedIn(1, printing(script), inputs); got != usual {
 			t.Errorf("after a visit the step saw\n%swant\n%s", r.bytes(got.Ref), r.bytes(usual.Ref))
 		}
 		r.starting = func() { r.find("*") }
