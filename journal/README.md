@@ -144,15 +144,15 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A close that was reported late](late-closes.md) | Inputs are verified only after a run. |
 | [Open: a child killed from outside](killed-children.md) | Only its parent learns of it. |
 | [Open: refusals without a trace](unseen-refusals.md) | Quotas, open files, overcommit and a huge `fallocate` are not measured. |
-| [Open: rot in files that are not inputs](unverified-files.md) | They have no checksum while a step runs. |
-| [Open: directories by way of staging](directories-by-staging.md) | A few steps get an overlay in place of copies. |
+| [Open: rot in files that are not inputs](unverified-files.md) | A step's own have no checksum. The system's are read again every hour. |
+| [Directories by way of staging](directories-by-staging.md) | An overlay only confirms a run with copies. Open: disks differ. |
 | [A temporary name was left out of a record](temporary-names.md) | Nothing shows that a name was random, so it is recorded by its shape. |
 | [Two looks that the tracer missed](missed-looks.md) | A name that ends in ` (deleted)`, and a way through `/dev/shm`. |
 | [A portable result was checked only against the run that made it](portable-results.md) | A record now sets terms for the mounts of the step that takes it. |
 | [Private files reached the shared cache](private-uploads.md) | Seven ways in which `quarry ninja` sent what no step needed. |
 | [A step had other tools than the user's shell](tools-of-a-step.md) | A remembered search of the `PATH`, `LPATH`, and bytes that JSON cannot hold. |
 | [The system image missed what steps saw](blind-spots-of-the-image.md) | Mounts, swapped volumes, unlistable directories, hard links and `binfmt_misc`. |
-| [A system file can change where no watch sees it](unwatched-system-files.md) | Open: a hard link made after the scan, or a network file system. |
+| [A system file changed where no watch saw it](unwatched-system-files.md) | Each file has a watch, and remote ones are compared. Open where watches are too few. |
 | [Declared edges no longer reached the cluster](declared-edges-stayed-here.md) | Keeping private files back had also kept back the name `.git` and the system's libraries. |
 | [A builder refused to start beside sshd](unlistable-directory.md) | A directory that cannot be listed is covered, not refused. |
 | [A burst of forks between two samples](fork-bursts.md) | The machine's forks and the step's own bound what can have happened unseen. |

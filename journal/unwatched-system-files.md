@@ -25,7 +25,7 @@ Comparing 8,900 files through bindfs took 0.4 s, twice for each step. Steps that
 ## Still open
 
 With too few watches, a wrong result can serve for up to a minute before its quarantine, and stays if the builder stops first. The builder's log warns of that state, and a higher limit ends it.
-Comparing all times after each step would close the gap, at about 0.5 s of processor time a step. I did not build that: four builders in separate namespaces of one large machine already pass the limit, and steps would then take a hundred times as long.
+Comparing all times after each step would close the gap, at about 0.5 s of processor time a step. I did not build that: four builders in separate namespaces of one large machine already pass the limit, and a short step would then take a hundred times as long.
 `TestWithFewWatchesAWriteThroughANewNameIsNoticedAtOnce` shows it.
 
 Before Linux 6.7 a step also gets the machine's `binfmt_misc` formats, which are no part of the image. An overlay counts as local, though its layers may not be.
