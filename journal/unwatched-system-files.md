@@ -17,6 +17,9 @@ A write from another machine, to a network file system, was missed likewise.
 
 Files take at most half of `fs.inotify.max_user_watches`, so that directories and the guard keep theirs. Builders in separate namespaces count that half by locking bytes of `/dev/full`. `/dev/null` would not do, since programs lock their standard output.
 
+**A bug of the fix.** A builder gave up its watches before it told the leader of a change. That now took long enough for one step to come back 32 times, and fail with `limit_exceeded`.
+It tells first, and also with any step that it hands back for a change. `TestUpgradingTheBuildersRestartsABuildOnTheNewImage` showed it.
+
 **Tests.** `TestAWriteThroughANameMadeAfterTheScanIsNoticed`, and `unheard_test.go` in `sandbox/image`. There an overlay stands for the network. The fix was also tried on bindfs with a 60 s cache of attributes, but not on NFS.
 
 **Cost.** On three cores with 135,000 files, a scan with remembered hashes takes 1.1 s in place of 0.5, and giving up the watches 0.2 s. Each watch pins an inode. Making a hard link to a system file now discards the running steps.

@@ -43,8 +43,11 @@ type builder struct {
 	doubts    chan struct{}  // a transfer is slow: probe the cache now
 	monitor   health.Monitor
 	backlog   func() time.Duration // of the connection to the leader
-	tasks     sync.WaitGroup
-	attending atomic.Bool // a leader has spoken on the present stream
+	// refreshImage brings the table's image up to date, without waiting to be told of a change.
+	refreshImage func()
+	noting       sync.Mutex // held from reading the image until the table has it
+	tasks        sync.WaitGroup
+	attending    atomic.Bool // a leader has spoken on the present stream
 
 	mu          sync.Mutex
 	table       *leases.Table
@@ -90,6 +93,7 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 		return step.StampImage(version.Digest), version.Unchanged
 	})
 	b.backlog, b.executor.Scanned = link.Backlog, watcher.Version
+	b.refreshImage = func() { b.noteImage(watcher) }
 	go resetWhenStuck(ctx, link)
 	go func() {
 		b.awaitDismissal(ctx, leave.Done())
@@ -113,7 +117,7 @@ func newBuilder(config *cluster.NodeConfig, store content.Store, systemImage fun
 	b := &builder{
 		news: make(chan struct{}, 1), dismissed: make(chan struct{}, 1), doubts: make(chan struct{}, 1),
 		table: leases.NewTable(config.Platform, config.Slots, runtime.NumCPU()), jobs: map[leases.Name]*job{},
-		backlog: func() time.Duration { return 0 },
+		backlog: func() time.Duration { return 0 }, refreshImage: func() {},
 	}
 	b.executor = execute.Config{
 		Dir: config.Dir, CacheBytes: config.CacheBytes, Image: systemImage,
@@ -139,6 +143,8 @@ func (b *builder) run(ctx context.Context, reachCache, attend func(context.Conte
 }
 
 func (b *builder) noteImage(watcher *image.Watcher) (changed <-chan struct{}) {
+	b.noting.Lock()
+	defer b.noting.Unlock()
 	changed = watcher.Changed()
 	system, settled := watcher.Current()
 	digest, problem := step.StampImage(system), watcher.Problem()

@@ -89,8 +89,8 @@ func obtain(ctx context.Context, options Options) (*snapshot, error) {
 	return s, nil
 }
 
-// hold hands the snapshot to all who ask, until it is out of date or ctx ends. Then it closes it.
-func (s *snapshot) hold(ctx context.Context) (refuted bool) {
+// hold hands the snapshot to all who ask, until it is out of date or ctx ends.
+func (s *snapshot) hold(ctx context.Context) {
 	if s.listener != nil {
 		go s.serve()
 	}
@@ -99,8 +99,6 @@ func (s *snapshot) hold(ctx context.Context) (refuted bool) {
 	if s.listener != nil && ctx.Err() == nil {
 		_ = withDescriptor(s.listener, func(fd int) error { return unix.Shutdown(fd, unix.SHUT_RDWR) })
 	}
-	defer s.close()
-	return s.wire.refuted()
 }
 
 func (s *snapshot) close() {

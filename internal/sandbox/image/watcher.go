@@ -120,12 +120,13 @@ func (w *Watcher) follow(ctx context.Context, options Options, current *snapshot
 			if current.unwatched {
 				slog.Warn("some system files have no watch, so a write through a new hard link is found only afterwards", "raise", "fs.inotify.max_user_watches")
 			}
-			if current.hold(ctx) {
+			if current.hold(ctx); current.wire.refuted() {
 				w.mutex.Lock()
 				w.doubt = &Doubt{w.verified}
 				w.mutex.Unlock()
 			}
 			w.announce(current, nil)
+			current.close() // afterwards, since giving up many watches is slow
 		}
 		if current = w.settle(ctx, options, current); current != nil {
 			w.announce(current, nil)
