@@ -11,6 +11,8 @@ import (
 	"path/filepath"
 	"strings"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/quarrylabs/quarry/internal/content"
 )
 
@@ -18,7 +20,7 @@ import (
 func Create(ctx context.Context, store content.Store, node content.Node, path string) error {
 	// The path is not cleaned, since only the kernel knows where "link/.." leads.
 	dir, name := filepath.Split(strings.TrimRight(path, "/"))
-	return write(ctx, store, []content.Entry{{Name: name, Node: node}}, cmp.Or(dir, "."), checkAbsent)
+	return write(ctx, store, []content.Entry{{Name: name, Node: node}}, cmp.Or(dir, "."), checkAbsent, syncFile)
 }
 
 func checkAbsent(root *os.Root, name string) error {
@@ -34,13 +36,22 @@ func checkAbsent(root *os.Root, name string) error {
 //
 // Whatever was at a name is replaced whole, and only once every entry has been
 // fetched, verified and written beside it: a failure leaves no partial file or
-// tree. No link below dir is followed, and nothing is replaced if one of the names holds a mount.
+// tree, and nor does a loss of power. No link below dir is followed, and nothing is replaced
+// if one of the names holds a mount.
 func WriteAll(ctx context.Context, store content.Store, entries []content.Entry, dir string) error {
-	return write(ctx, store, entries, dir, checkNoMount)
+	return write(ctx, store, entries, dir, checkNoMount, syncFile)
+}
+
+// WriteUnsynced is WriteAll for a caller that checks the files again after a loss of power, which can leave them short.
+func WriteUnsynced(ctx context.Context, store content.Store, entries []content.Entry, dir string) error {
+	return write(ctx, store, entries, dir, checkNoMount, func(int) error { return nil })
 }
 
 // write asks mayTake about every name at the last moment, before it moves the first into place.
-func write(ctx context.Context, store content.Store, entries []content.Entry, dir string, mayTake func(*os.Root, string) error) (err error) {
+// It gives sync each file's descriptor once that is written.
+func write(
+	ctx context.Context, store content.Store, entries []content.Entry, dir string, mayTake func(*os.Root, string) error, sync func(fd int) error,
+) (err error) {
 	for _, entry := range entries {
 		if err := CheckName(entry.Name); err != nil {
 			return err
@@ -73,7 +84,7 @@ func write(ctx context.Context, store content.Store, entries []content.Entry, di
 		return err
 	}
 	defer func() { _ = staging.Close() }()
-	if err := unpack(ctx, store, entries, listings, staging); err != nil {
+	if err := unpack(ctx, store, entries, listings, staging, sync); err != nil {
 		return err
 	}
 	for _, entry := range entries {
@@ -87,6 +98,11 @@ func write(ctx context.Context, store content.Store, entries []content.Entry, di
 		}
 	}
 	return nil
+}
+
+func syncFile(fd int) error {
+	_, err := uninterrupted(func() (int, error) { return 0, unix.Fsync(fd) })
+	return err
 }
 
 // CheckName refuses a name that cannot be that of one entry in a directory.

@@ -39,7 +39,7 @@ func (u *unpacker) writeSmall(ctx context.Context, refs []content.Ref) error {
 		group.Go(func() error {
 			ownDescriptorTable()
 			for file := range backlog {
-				if err := file.create(topFD); err != nil {
+				if err := file.create(topFD, u.sync); err != nil {
 					return &fs.PathError{Op: "write", Path: file.path, Err: err}
 				}
 				room.Release(int64(len(file.data)))
@@ -66,7 +66,7 @@ func (u *unpacker) writeSmall(ctx context.Context, refs []content.Ref) error {
 	return group.Wait()
 }
 
-func (f smallFile) create(top int) error {
+func (f smallFile) create(top int, sync func(fd int) error) error {
 	fd, err := createBelow(top, f.path, f.mode)
 	if err != nil {
 		return err
@@ -76,7 +76,7 @@ func (f smallFile) create(top int) error {
 		n, err = uninterrupted(func() (int, error) { return unix.Write(fd, rest) })
 		rest = rest[max(n, 0):]
 	}
-	return errors.Join(err, unix.Close(fd))
+	return errors.Join(err, sync(fd), unix.Close(fd))
 }
 
 // createBelow creates a file at a path of any length. Its directories are an

@@ -25,6 +25,7 @@ type unpacker struct {
 	root     *os.Root
 	listings listings
 	files    map[content.Ref][]destination
+	sync     func(fd int) error
 }
 
 type destination struct {
@@ -39,8 +40,8 @@ type listing struct {
 }
 
 // unpack makes the directories and links, a level at a time, and then fetches each distinct file once.
-func unpack(ctx context.Context, store content.Store, entries []content.Entry, known listings, root *os.Root) (err error) {
-	u := unpacker{store: store, root: root, listings: known, files: map[content.Ref][]destination{}}
+func unpack(ctx context.Context, store content.Store, entries []content.Entry, known listings, root *os.Root, sync func(int) error) (err error) {
+	u := unpacker{store: store, root: root, listings: known, files: map[content.Ref][]destination{}, sync: sync}
 	for level := []listing{{".", entries}}; len(level) > 0; {
 		if level, err = u.layOut(level); err != nil || ctx.Err() != nil {
 			return cmp.Or(err, ctx.Err())
@@ -117,5 +118,5 @@ func (u *unpacker) create(to destination, fill func(*os.File) error) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(fill(file), file.Close())
+	return errors.Join(fill(file), u.sync(int(file.Fd())), file.Close())
 }

@@ -241,7 +241,7 @@ func (b *build) download(ctx context.Context, r *round) (err error) {
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	if len(entries) > 0 {
-		group.Go(func() error { return filetree.WriteAll(ctx, b.farm.Store(), entries, staging) })
+		group.Go(func() error { return filetree.WriteUnsynced(ctx, b.farm.Store(), entries, staging) })
 	}
 	group.Go(func() error {
 		return b.farm.Store().Fetch(ctx, slices.Collect(maps.Keys(depfiles)), func(ref content.Ref, data []byte) error {

@@ -128,3 +128,23 @@ func TestANodeDestroysNoFileOfTheOperators(t *testing.T) {
 		}
 	}
 }
+
+// A copy of the disk's image is what a loss of power leaves. Syncing a directory commits the renames, and no file's data.
+func TestOutputsAreWholeAfterTheClientLosesPower(t *testing.T) {
+	needRoot(t)
+	testkit.Need(t, "mke2fs", "/usr/bin/unshare")
+	w := onShared(t)
+	recipe := w.WriteRecipe("build.json", only(shell("mkdir out; echo small >out/small; seq 1000000 | tee out/large >out/twin", nil)))
+	tree := w.Build(recipe, "-o", "sound").Outputs["out"].Digest
+	equal(t, "the differences", unshared(t, w, "-m", `mkdir disk
+		mke2fs -q -F -t ext4 image 64M >&2
+		mount -o loop image disk
+		"$0" build build.json -o disk/result >&2
+		"$0" get `+tree+` -o disk/got >&2
+		sync disk disk/result
+		cp image crashed
+		umount disk
+		mount -o loop crashed disk
+		diff -rq sound disk/result || true
+		diff -rq sound/out disk/got || true`), "")
+}
