@@ -295,3 +295,4 @@ and a decision that a later one has overturned is marked **superseded**.
 | [The tests changed the system image](suite-changes-image.md) | gdb wrote under `/usr`, and tests skipped unseen. |
 | [Open: a rollback that nobody sees](unseen-rollback.md) | No design can tell it from a restart. |
 | [A test wrote its depfile to `/d`](depfile-at-the-root.md) | A dash is part of a variable's name. |
+| [`-o` left empty files after a loss of power](outputs-after-power-loss.md) | Each file is synced before the renames. |
