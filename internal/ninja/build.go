@@ -90,28 +90,35 @@ type failure struct {
 	position manifest.Position
 }
 
-func newBuild(p *Project, farm *client.Client) (b *build, err error) {
-	b = &build{
-		Project: p, farm: farm, files: p.state.Files, machine: command.NewMachine(p.runner.Dir, os.Environ()), cluster: newCluster(),
+// onDisk returns a build with no tasks. It can tell where a file lies, and take it.
+func (p *Project) onDisk() *build {
+	b := &build{
+		Project: p, files: p.state.Files, cancel: func() {},
 		ancestors: map[*task][]bool{}, dyndeps: map[*manifest.Node]disk.Signature{}, makers: map[disk.ID][]*task{},
 		written: map[disk.ID]bool{}, aliases: map[uint64][]disk.ID{}, aside: map[disk.ID]intent{}, pools: map[string]int{},
 		created: map[disk.ID]bool{}, tidied: map[disk.ID][]disk.ID{}, stuck: map[disk.ID]bool{}, shelf: shelf{dir: path.Join(p.workDir(), strconv.Itoa(os.Getpid()))},
 	}
-	if b.declarations, err = command.ReadDeclarations(p.layout.Source); err != nil {
-		return nil, &InputError{err}
-	}
 	b.files.Rescan()
-	b.wake, b.dir, b.surroundings = sync.NewCond(&b.mu), b.files.Below(disk.Root, p.runner.Dir), b.readSurroundings()
+	b.dir = b.files.Below(disk.Root, p.runner.Dir)
 	for _, mount := range p.layout.Mounts {
 		b.mounts = append(b.mounts, b.files.Below(disk.Root, mount))
 	}
+	return b
+}
+
+func newBuild(p *Project, farm *client.Client) (b *build, err error) {
+	b = p.onDisk()
+	b.farm, b.machine, b.cluster = farm, command.NewMachine(p.runner.Dir, os.Environ()), newCluster()
+	if b.declarations, err = command.ReadDeclarations(p.layout.Source); err != nil {
+		return nil, &InputError{err}
+	}
+	b.wake, b.surroundings = sync.NewCond(&b.mu), b.readSurroundings()
 	workspace := p.layout.Workspace()
 	workspace.Root = rootPart
 	b.translator = translate.New(workspace, p.options.Platform)
 	if b.targets, err = p.graph.Targets(p.options.Targets); err != nil {
 		return nil, &InputError{err}
 	}
-	b.cancel = func() {}
 	b.findMakers()
 	return b, b.plan(b.targets)
 }

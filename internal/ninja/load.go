@@ -1,6 +1,7 @@
 package ninja
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -94,7 +95,8 @@ func (p *Project) regenerate(ctx context.Context, force bool) (*Outcome, error) 
 	if _, err := p.manifestEdges(); err != nil { // all else would follow a cycle for ever
 		return nil, err
 	}
-	force = force || p.sourcesReplaced()
+	replaced, guarded := p.sourcesReplaced(), false
+	force = force || replaced
 	for range MaxRegenerations {
 		edges, err := p.manifestEdges()
 		if err != nil {
@@ -102,11 +104,16 @@ func (p *Project) regenerate(ctx context.Context, force bool) (*Outcome, error) 
 		}
 		before, ran := p.manifestStats(), false
 		for _, edge := range edges {
-			if !p.runner.Outdated(edge, p.logs) && (!force || !p.generators[edge]) {
+			outdated := p.runner.Outdated(edge, p.logs)
+			if !outdated && (!force || !p.generators[edge]) {
 				continue
 			}
-			if outcome, err := p.runGenerator(ctx, edge); outcome != nil || err != nil {
+			guarded = guarded || !outdated // what follows from such a run is not ninja's wish either
+			outcome, spared, err := p.runGenerator(ctx, edge, guarded)
+			if outcome != nil || err != nil {
 				return outcome, err
+			} else if replaced && len(spared) > 0 { // with the same sources, it has nothing new to write
+				return nil, p.refuseRegeneration(spared)
 			}
 			ran = true
 		}
@@ -161,19 +168,24 @@ func (p *Project) manifestStats() (stats []disk.Stat) {
 	return stats
 }
 
-func (p *Project) runGenerator(ctx context.Context, edge *manifest.Edge) (_ *Outcome, err error) {
+func (p *Project) runGenerator(ctx context.Context, edge *manifest.Edge, guarded bool) (_ *Outcome, spared []string, err error) {
 	started, _ := p.runner.Newest(edge, p.logs)
 	p.report.Edge(Event{Edge: edge, Total: 1, Ran: true})
-	run := p.runner.RunEdge(ctx, edge, local.Command{Text: edge.Command()})
-	if ctx.Err() != nil {
-		return nil, ctx.Err()
+	var run local.Run
+	if guarded {
+		run, spared, err = p.runGuarded(ctx, edge)
+	} else {
+		run = p.runner.RunEdge(ctx, edge, local.Command{Text: edge.Command()})
+	}
+	if err = cmp.Or(err, ctx.Err()); err != nil {
+		return nil, nil, err
 	}
 	if p.report.Edge(Event{Edge: edge, Done: 1, Total: 1, Output: run.Output, Failed: run.Err != nil}); run.Err != nil {
-		return &Outcome{Failure: failureHere(edge, run.Output, run.Err), Position: edge.Position}, nil
+		return &Outcome{Failure: failureHere(edge, run.Output, run.Err), Position: edge.Position}, nil, nil
 	}
 	// Generators run ninja's tools on the logs.
 	if p.logs, err = logs.Open(p.runner.Path(p.graph.BuildDir()), logs.InstalledNinja); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	record := logs.Run{Command: edge.Command(), RspfileContent: edge.RspfileContent(), Started: started, HasDeps: run.Deps != nil, Deps: run.Deps}
 	for _, output := range edge.AllOutputs() {
@@ -183,5 +195,5 @@ func (p *Project) runGenerator(ctx context.Context, edge *manifest.Edge) (_ *Out
 		}
 	}
 	p.logs.Record(record)
-	return nil, p.logs.Save()
+	return nil, spared, p.logs.Save()
 }

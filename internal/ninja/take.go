@@ -38,7 +38,7 @@ const (
 	byItsOrigin ground = iota
 	asNinjaWould
 	toUndoARun  // which was seen to create it, or to change it once it had been copied
-	justWritten // by a command of this build; it is only borrowed
+	justWritten // by a command of this build, or about to be; it is only borrowed
 )
 
 var errMayBeUsers = errors.New("it may be yours")
