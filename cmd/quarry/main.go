@@ -6,14 +6,14 @@ import (
 	"os"
 
 	"github.com/quarrylabs/quarry/internal/cli"
-	"github.com/quarrylabs/quarry/internal/ninja/local"
+	"github.com/quarrylabs/quarry/internal/ninja"
 	"github.com/quarrylabs/quarry/internal/ninja/offline"
 	"github.com/quarrylabs/quarry/internal/sandbox"
 )
 
 func main() {
 	sandbox.Main()
-	local.Main()
+	ninja.Main()
 	offline.Main()
 	os.Exit(cli.Main())
 }

@@ -112,6 +112,7 @@ func (n *ninjaCommand) run(command *cobra.Command, targets []string) error {
 		if err != nil {
 			return err
 		}
+		n.options.Lock = lock
 		defer func() { _, _ = lock.Truncate(0), lock.Close() }()
 		if _, err := lock.WriteAt(fmt.Appendf(nil, "%-80s", describeProcess(strconv.Itoa(os.Getpid()))), 0); err != nil {
 			return err

@@ -60,8 +60,9 @@ func (a *attempt) allow(path string) bool {
 			return false
 		}
 		a.fresh[id] = true
+		a.noteWritten(id)
 	case stat.IsDir():
-		a.dirs[id] = stat.Mode
+		a.noteDir(id, stat.Mode)
 	case !stat.IsRegular() && !stat.IsLink() || a.isCache(id) && !a.task.declares(id) && !a.isTracked(id):
 	case !a.mayChange(id):
 		if !a.asked || !a.isFinal() && a.isMisled() {
@@ -78,8 +79,41 @@ func (a *attempt) allow(path string) bool {
 			return false
 		}
 		a.lent[id], a.changed[id] = in, true
+		a.noteWritten(id)
 	}
 	return true
+}
+
+// owe tells the warden of a run that ninja would skip. Any other is due again after a kill.
+func (a *attempt) owe(d debt) {
+	if !a.asked {
+		a.warden.tell(notice{Edge: a.task.name, Debt: d})
+	}
+}
+
+func (a *attempt) noteWritten(id disk.ID) {
+	if a.isUndone(id) {
+		a.owe(debt{Wrote: []string{a.files.Path(id)}})
+	}
+}
+
+func (a *attempt) noteDir(id disk.ID, mode uint32) {
+	a.dirs[id] = mode
+	a.owe(debt{Dirs: map[string]uint32{a.files.Path(id): mode}})
+}
+
+// isUndone spares the caches that other programs share.
+func (a *attempt) isUndone(id disk.ID) bool {
+	return !a.isCache(id) || a.isInGit(id) || a.inProject(id)
+}
+
+// pausedLine returns nil unless the log is to vouch for the task again once this run is undone.
+func (a *attempt) pausedLine() *pausedLine {
+	t := a.task
+	if a.asked || a.loggedTime(t).UnixNano() == 0 {
+		return nil
+	}
+	return &pausedLine{a.runner.Path(a.graph.BuildDir()), t.command(), t.RspfileContent(), a.loggedTime(t), t.outputNames()}
 }
 
 // addsToRepository reports whether a new file is an object, a reference or the like, in a repository that was there before the command.
@@ -173,7 +207,7 @@ func (a *attempt) undo() (err error) {
 	written := slices.Sorted(maps.Keys(a.fresh))
 	slices.Reverse(written) // each file before its directory
 	for _, id := range slices.Concat(slices.Collect(maps.Keys(a.changed)), written) {
-		if a.files.Stat(id).Exists() && !a.holdsAny(id) && (!a.isCache(id) || a.isInGit(id) || a.inProject(id)) {
+		if a.files.Stat(id).Exists() && !a.holdsAny(id) && a.isUndone(id) {
 			_, failure := a.take(id, removed, toUndoARun)
 			err = errors.Join(err, failure)
 		}
@@ -181,6 +215,7 @@ func (a *attempt) undo() (err error) {
 	for _, id := range slices.Sorted(maps.Keys(a.dirs)) {
 		_ = os.Mkdir(a.files.Path(id), os.FileMode(a.dirs[id]).Perm()) // most are still there
 	}
+	a.warden.tell(notice{Edge: a.task.name, Clear: true, Debt: debt{Line: a.pausedLine()}}) // it must not remove what comes back
 	for _, in := range a.lent {
 		err = errors.Join(err, a.putBack(in))
 	}
@@ -188,12 +223,16 @@ func (a *attempt) undo() (err error) {
 		_, own := a.formers[id]
 		return own || a.seen.Files[a.files.Path(id)] != nil
 	})
-	a.files.Rescan()
+	if a.files.Rescan(); err == nil && !a.asked {
+		err = a.remember(a.task)
+	}
+	a.warden.tell(notice{Edge: a.task.name, Clear: true})
 	return err
 }
 
 // confirm lets go of what was kept for undoing.
 func (a *attempt) confirm() (err error) {
+	a.warden.tell(notice{Edge: a.task.name, Clear: true})
 	for id, in := range a.lent {
 		if !in.precious {
 			err = errors.Join(err, os.Remove(in.aside))

@@ -319,7 +319,11 @@ func (b *build) succeed(t *task, how how, output string) error {
 	}
 	b.show(t, how, Event{Output: output})
 	b.finish(t)
-	return b.settle(t, true)
+	paused := b.logs.Paused(t.name, t.command(), t.RspfileContent())
+	if err := b.settle(t, true); err != nil || !paused || !b.logs.Current(t.name, t.command(), t.RspfileContent()) {
+		return err
+	}
+	return b.remember(t) // or else a kill would leave it due for ninja
 }
 
 func (b *build) stopped() bool {

@@ -61,8 +61,8 @@ func (a *attempt) clear() error {
 	}
 	for _, id := range products {
 		if stat := a.formers[id].stat; stat.IsDir() {
+			a.noteDir(id, stat.Mode)
 			a.remove(id)
-			a.dirs[id] = stat.Mode
 		} else if in, err := a.lend(id); err != nil {
 			return err
 		} else if !in.precious {

@@ -152,6 +152,10 @@ func (a *attempt) run(ctx context.Context, observed bool) (run local.Run, _ erro
 	} else {
 		a.hideDead(t)
 	}
+	if err := a.startWarden(); err != nil {
+		return run, err
+	}
+	a.warden.tell(notice{Edge: t.name, Clear: true, Debt: debt{Line: a.pausedLine()}})
 	if err := cmp.Or(a.forget(t, a.asked), a.clear()); err != nil {
 		return run, err
 	}
@@ -188,7 +192,7 @@ func (a *attempt) judgeRerun(ctx context.Context, run local.Run) (over bool, _ e
 	looks := *cmp.Or(t.record, new(state.Record))
 	looks.Command, looks.Remote, looks.Found, looks.Missed = 0, false, nil, nil
 	a.recordLooks(t, &looks, a.seen, a.isOwn)
-	if err := cmp.Or(a.undo(), a.remember(t), a.err, ctx.Err()); err != nil {
+	if err := cmp.Or(a.undo(), a.err, ctx.Err()); err != nil {
 		return true, err
 	}
 	if own, met := a.metOwnWork(); why == "" && met {
@@ -236,6 +240,7 @@ func (a *attempt) observer() *local.Observation {
 	b, t := a.build, a.task
 	return &local.Observation{
 		Required: a.needsWatching(),
+		Started:  func(group int) { b.locked(func() { a.owe(debt{Group: group}) }) },
 		Allow: func(path string) bool {
 			b.mu.Lock()
 			defer b.mu.Unlock()

@@ -33,6 +33,8 @@ type Options struct {
 	Explain   bool   // say why each edge that runs on this machine does
 	Describe  bool   // give the Outcome its Outputs, and an ID even if no step was needed
 	Submit    client.Options
+	// Lock is the open LockFile, if this process holds the lock.
+	Lock *os.File
 	// Progress, if set, follows what is on the cluster.
 	Progress func(client.Progress)
 
@@ -91,6 +93,7 @@ type Project struct {
 	byNinja   bool // there were any, or there are outputs that no log has
 	before    findings
 	logs      *logs.Logs
+	warden    warden
 	trial     shelf
 	onTrial   []intent // doubtful files that are aside while the generator runs
 	displaced string   // this command's directory for such files, once it has one
@@ -131,6 +134,7 @@ func (p *Project) Build(ctx context.Context, farm *client.Client) (*Outcome, err
 	if err := p.putAllBack(); err != nil {
 		return nil, err
 	}
+	defer p.warden.dismiss()
 	p.findUnlogged()
 	if len(p.logs.Outputs()) > 0 && p.state.Began == 0 { // a regeneration makes the log anew
 		p.state.Began, p.state.Changed = p.began(), true

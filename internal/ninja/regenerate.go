@@ -43,7 +43,10 @@ func (p *Project) runGuarded(ctx context.Context, edge *manifest.Edge) (_ local.
 			g.outputs = append(g.outputs, g.locate(name))
 		}
 	}
-	seen := &local.Observation{Required: true, Allow: g.allow}
+	if err := g.startWarden(); err != nil {
+		return local.Run{}, nil, err
+	}
+	seen := &local.Observation{Required: true, Allow: g.allow, Started: func(group int) { g.warden.tell(notice{Debt: debt{Group: group}}) }}
 	run := p.runner.RunEdge(ctx, edge, local.Command{Text: edge.Command(), Observation: seen})
 	spared, err := g.restore()
 	if seen.Privileged || seen.Unsure == local.Unobservable {
@@ -68,10 +71,13 @@ func (g *regeneration) allow(name string) bool {
 		g.users[id] = !inside || stat.Changed > g.ended || g.isAdopted(id)
 	}
 	in, err := g.take(id, copied, justWritten)
-	if g.abort(err); err == nil {
-		g.copies[id] = in
+	if g.abort(err); err != nil {
+		return false
 	}
-	return err == nil
+	if g.copies[id] = in; g.users[id] {
+		g.warden.tell(notice{Debt: debt{Wrote: []string{name}}})
+	}
+	return true
 }
 
 // isEdgesWork reports whether a file is a declared output in a separate build directory, or as an edge has left it.
@@ -89,6 +95,7 @@ func (g *regeneration) isEdgesWork(id disk.ID) bool {
 
 // restore puts back the user's files. The old bytes of any other are displaced, since an edit just after the generator's run looks like its work.
 func (g *regeneration) restore() (spared []string, err error) {
+	g.warden.tell(notice{Clear: true})
 	g.files.Rescan()
 	for _, id := range slices.Sorted(maps.Keys(g.copies)) {
 		switch in := g.copies[id]; {

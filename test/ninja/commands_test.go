@@ -2,6 +2,7 @@ package ninja_test
 
 import (
 	"encoding/json"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -10,6 +11,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/rogpeppe/go-internal/testscript"
@@ -33,6 +35,7 @@ var commands = map[string]func(*testscript.TestScript, bool, []string){
 	"ran":        command((*session).ran),
 	"here":       command((*session).ranHere),
 	"await-gate": command((*session).awaitGate),
+	"crash":      command((*session).crash),
 	"at-gate":    command((*session).atGate),
 	"serve":      command((*session).serve),
 	"prints":     command((*session).prints),
@@ -248,6 +251,22 @@ func (s *session) awaitGate(argv []string) {
 	s.gate.AwaitArrival()
 	s.mustRun(argv...)
 	s.gate.AwaitEmpty()
+}
+
+// "crash COMMAND..." is await-gate, but first kills the build's warden, as a loss of power would. The next build must then recover.
+func (s *session) crash(argv []string) {
+	s.gate.AwaitArrival()
+	root, err := filepath.EvalSymlinks(s.root)
+	s.ts.Check(err)
+	lines, _ := filepath.Glob("/proc/[0-9]*/cmdline") // The pattern is valid.
+	for _, name := range lines {
+		if line, _ := os.ReadFile(name); strings.HasPrefix(string(line), "quarry-warden\x00"+root) {
+			pid, err := strconv.Atoi(filepath.Base(filepath.Dir(name)))
+			s.ts.Check(errors.Join(err, syscall.Kill(pid, syscall.SIGKILL)))
+			harness.AwaitDeath(s.test.(testing.TB), pid)
+		}
+	}
+	s.awaitGate(argv)
 }
 
 // "serve" offers the checkout's files at the URL $SERVER.

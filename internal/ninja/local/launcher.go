@@ -185,6 +185,9 @@ func runObserved(process *exec.Cmd, o *Observation, started, drain func()) error
 	if started(); err != nil {
 		return err
 	}
+	if o.Started != nil {
+		o.Started(process.Process.Pid)
+	}
 	ended := make(chan error, 1)
 	go func() { ended <- process.Wait() }()
 	stop, err := o.watch(socket)

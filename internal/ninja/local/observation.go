@@ -29,6 +29,8 @@ type Observation struct {
 	Linking func(from, to string)
 	// Aliases, if set, returns the other names of a file that it is about to write.
 	Aliases func(path string) []string
+	// Started, if set, is called before all those, with the group that its processes have outside the console pool.
+	Started func(group int)
 
 	// Required keeps the command from starting where it cannot be observed. Unsure is then Unobservable.
 	Required bool
