@@ -66,10 +66,13 @@ type build struct {
 	created    map[disk.ID]bool      // by edges on this machine, in this build
 	tidied     map[disk.ID][]disk.ID // by directory, the files that edges have removed
 	mourned    []disk.ID             // files of edges that are gone, which tasks have missed
-	index      layout.Index
-	shelf      shelf
-	aside      map[disk.ID]intent
-	stuck      map[disk.ID]bool // they could not be hidden
+	// firstWritten has by their names the files that scripts have written in this build, and not in their last runs.
+	firstWritten map[string][]disk.ID
+	mentions     map[string]int // see timesNamed
+	index        layout.Index
+	shelf        shelf
+	aside        map[disk.ID]intent
+	stuck        map[disk.ID]bool // they could not be hidden
 
 	ready, forCluster, forHere, forConsole []*task
 	going, goingHere, waves, ranInPass     int
@@ -93,7 +96,7 @@ type failure struct {
 // onDisk returns a build with no tasks. It can tell where a file lies, and take it.
 func (p *Project) onDisk() *build {
 	b := &build{
-		Project: p, files: p.state.Files, cancel: func() {},
+		Project: p, files: p.state.Files, cancel: func() {}, firstWritten: map[string][]disk.ID{},
 		ancestors: map[*task][]bool{}, dyndeps: map[*manifest.Node]disk.Signature{}, makers: map[disk.ID][]*task{},
 		written: map[disk.ID]bool{}, aliases: map[uint64][]disk.ID{}, aside: map[disk.ID]intent{}, pools: map[string]int{},
 		created: map[disk.ID]bool{}, tidied: map[disk.ID][]disk.ID{}, stuck: map[disk.ID]bool{}, shelf: shelf{dir: path.Join(p.workDir(), strconv.Itoa(os.Getpid()))},

@@ -170,6 +170,7 @@ func (b *build) doubtNewFiles() {
 			if !b.isScratch(id) || !b.files.Stat(id).IsRegular() || slices.Contains(bookkeeping, b.files.Name(id)) || len(b.makersOf(id)) > 0 && b.makersOf(id)[0].Edge != nil || b.deadMaker(id) != nil {
 				continue
 			}
+			b.noteConfigured(id)
 			modified := b.files.Stat(id).Modified
 			// A regeneration drops the lines of edges that are gone, so where edges write, no age clears a file.
 			dir := b.files.Parent(id)
@@ -229,6 +230,7 @@ func (b *build) hasUndeclared(dir disk.ID) bool {
 
 // judgeDoubts asks for another build while that may settle a doubt about a file that an edge has met. After that, it fails.
 func (b *build) judgeDoubts() error {
+	b.doubtNamesakes()
 	if b.doubtNewFiles(); b.removeAbandoned() {
 		return errRegenerate
 	}

@@ -55,6 +55,7 @@ func (b *build) declare(t *task) {
 func (b *build) findMakers() {
 	if modified := b.statOf(b.options.File).Modified; modified != b.state.Manifest {
 		b.state.Manifest, b.state.Configured, b.state.Changed = modified, time.Now().UnixNano(), true
+		b.doubtUnnamed()
 	}
 	b.recallDoubts()
 	if len(b.state.Records) == 0 {

@@ -154,6 +154,7 @@ func (a *attempt) skippedLooks(r *state.Record) (skipped []state.Look, stale boo
 // commit is the build's, with what only a run on this machine can add.
 func (a *attempt) commit(r *state.Record) {
 	t := a.task
+	a.noteFirstWrites(r)
 	a.build.commit(t, r)
 	a.signListings(t, r, a.seen)
 	a.noteListed(r)

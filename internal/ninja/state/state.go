@@ -63,6 +63,8 @@ type Kept struct {
 	Parents map[string]Parent
 	// Times are those with which edges left undeclared files where the user keeps files too, by their paths from Dir.
 	Times map[string]int64
+	// Named are the files that edges use and that may be the generator's, by their paths from Dir.
+	Named map[string]Named
 	// Began is when building began in Dir, and NinjaEnded when ninja last added to its log.
 	Began, NinjaEnded int64
 	// Quarantine names the newest of the cluster's rules that no record's entry falls under.
@@ -79,6 +81,12 @@ type Kept struct {
 type Generated struct {
 	Manifest int64
 	Sources  uint64
+}
+
+// Named is how a file stood after the last regeneration.
+type Named struct {
+	Written int64 // the later of its birth and its time
+	Times   int   // that the generator's sources name it
 }
 
 // A Parent is a directory as a build left it.
@@ -111,6 +119,7 @@ func newKept(dir string) Kept {
 	return Kept{
 		Dir: dir, Records: map[string]*Record{}, Tools: map[string]*Tool{},
 		Leftovers: map[string]Leftover{}, Doubts: map[string]Doubt{}, Parents: map[string]Parent{}, Times: map[string]int64{},
+		Named: map[string]Named{},
 	}
 }
 

@@ -1,0 +1,112 @@
+package ninja
+
+// No log tells when the generator stops writing a file, or what a command wrote before it failed under ninja.
+// This file puts such files in doubt by what has changed since, and doubts.go settles that.
+
+import (
+	"os"
+	"path"
+	"slices"
+	"strings"
+	"unicode"
+
+	"github.com/quarrylabs/quarry/internal/ninja/disk"
+	"github.com/quarrylabs/quarry/internal/ninja/state"
+)
+
+// noteConfigured is called with a file of a separate build directory that an edge has found, and that none makes.
+// It spares what FetchContent has unpacked, which no regeneration would bring back.
+func (b *build) noteConfigured(id disk.ID) {
+	name := b.relative(b.files.Path(id))
+	if _, known := b.state.Named[name]; !known && len(b.generators) > 0 && b.files.Stat(id).Modified <= b.state.Configured && !b.isAdopted(id) &&
+		!b.hasAbove(id, func(name string) bool { return strings.HasSuffix(name, "-src") }) {
+		b.state.Named[name], b.state.Changed = b.asNamed(id), true
+	}
+}
+
+func (b *build) asNamed(id disk.ID) state.Named {
+	return state.Named{Written: max(b.files.Stat(id).Modified, disk.Born(b.files.Path(id))), Times: b.timesNamed(id)}
+}
+
+// doubtUnnamed follows a regeneration. It doubts the untouched files that the generator's sources name less often than they did.
+// That the generator has not looked at one would tell nothing, since it also keeps what it has fetched or found out.
+func (b *build) doubtUnnamed() {
+	for name, was := range b.state.Named {
+		id := b.locate(name)
+		now := b.asNamed(id)
+		if b.state.Named[name] = now; !b.files.Stat(id).IsRegular() {
+			delete(b.state.Named, name)
+		} else if now.Written == was.Written && now.Times < was.Times {
+			b.state.Doubts[name] = state.Doubt{Modified: b.files.Stat(id).Modified}
+		}
+	}
+}
+
+// timesNamed counts a file's name in the paths and the text of the generator's sources, but for comments. "a.h.in" names "a.h" too.
+func (b *build) timesNamed(id disk.ID) int {
+	if b.mentions != nil {
+		return b.mentions[b.files.Name(id)]
+	}
+	b.mentions = map[string]int{}
+	for edge := range b.generators {
+		sources, _ := b.runner.Inputs(edge, b.logs) // without its depfile it has just run
+		for _, source := range sources {
+			if !b.inProject(b.locate(source)) || !b.statOf(source).IsRegular() { // CMake reads some of its own modules only once
+				continue
+			}
+			text, _ := os.ReadFile(b.runner.Path(source)) // the generator has read it
+			for line := range strings.Lines(path.Base(source) + "\n" + string(text)) {
+				line, _, _ = strings.Cut(line, "#")
+				for word := range strings.FieldsFuncSeq(line, endsName) {
+					for b.mentions[word]++; strings.Contains(word, "."); b.mentions[word]++ {
+						word = word[:strings.LastIndexByte(word, '.')]
+					}
+				}
+			}
+		}
+	}
+	return b.mentions[b.files.Name(id)]
+}
+
+func endsName(r rune) bool {
+	return !unicode.IsLetter(r) && !unicode.IsDigit(r) && !strings.ContainsRune("._+-", r)
+}
+
+// doubtNamesakes finds where a command may have written a file before it was mended: an edge has read
+// an untracked file among the sources, in place of one with that name which an edge before it has just begun to write.
+func (b *build) doubtNamesakes() {
+	if len(b.firstWritten) == 0 {
+		return
+	}
+	since := min(disk.Born(b.runner.Path(b.options.File)), b.before.manifest)
+	for _, t := range b.tasks {
+		if t.record == nil || t.how == upToDate {
+			continue
+		}
+		for _, look := range t.record.Found {
+			old := look.File
+			wasMoved := func(id disk.ID) bool {
+				return !hasFound(t, id) && slices.ContainsFunc(b.makersOf(id), func(m *task) bool {
+					return m.Edge != nil && b.dependsOn(t, m) && !hasFound(m, old) && b.files.Stat(old).Modified <= max(b.newestInput(m), b.state.Manifest)
+				})
+			}
+			if written := b.firstWritten[b.files.Name(old)]; len(written) > 0 && b.inProject(old) && !b.isScratch(old) && b.files.Stat(old).IsRegular() &&
+				b.cameBetween(old, since) && b.isStray(old) && !b.isCache(old) && slices.ContainsFunc(written, wasMoved) && !b.isTracked(old) {
+				b.doubt(old)
+			}
+		}
+	}
+}
+
+func hasFound(t *task, id disk.ID) bool {
+	return t.record != nil && slices.ContainsFunc(t.record.Found, func(look state.Look) bool { return look.File == id })
+}
+
+// noteFirstWrites precedes the commit of a run on this machine.
+func (a *attempt) noteFirstWrites(r *state.Record) {
+	for _, w := range r.Wrote {
+		if name := a.files.Name(w.File); a.task.job == nil && w.Before == disk.Absent && a.task.record.Write(w.File) == nil && a.files.Stat(w.File).IsRegular() {
+			a.firstWritten[name] = append(a.firstWritten[name], w.File)
+		}
+	}
+}
