@@ -102,7 +102,7 @@ func (b *build) verdictOn(t *task, open map[*task]*verdict) *verdict {
 		deps, known := b.logs.Deps(t.name)
 		names, found.runs = append(names, deps...), !known
 	} else if t.Depfile() != "" {
-		names, found.runs = append(names, b.readDepfile(t)...), !b.exists(t.Depfile())
+		names, found.runs = append(names, b.readDepfile(t)...), !b.exists(t.Depfile()) || b.sharesDepfile(t) // ninja finds another's there
 	}
 	for i := 0; i < len(names) && !found.runs; i++ {
 		modified, changes := b.inputForNinja(names[i], open)

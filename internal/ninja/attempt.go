@@ -6,6 +6,7 @@ package ninja
 import (
 	"cmp"
 	"errors"
+	"io/fs"
 	"maps"
 	"os"
 	"slices"
@@ -75,7 +76,9 @@ func (a *attempt) allow(path string) bool {
 			ground = byItsOrigin
 		}
 		in, err := a.take(id, copied, ground)
-		if a.abort(err); err != nil {
+		if errors.Is(err, fs.ErrNotExist) && !disk.StatOf(path).Exists() { // another edge has just removed it
+			return a.allow(path)
+		} else if a.abort(err); err != nil {
 			return false
 		}
 		a.lent[id], a.changed[id] = in, true

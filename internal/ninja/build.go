@@ -77,6 +77,7 @@ type build struct {
 	ready, forCluster, forHere, forConsole []*task
 	going, goingHere, waves, ranInPass     int
 	pools                                  map[string]int
+	depfiles                               map[disk.ID]bool // of the edges that run here; those that share one take turns
 	passAgain                              bool
 
 	cluster
@@ -98,7 +99,7 @@ func (p *Project) onDisk() *build {
 	b := &build{
 		Project: p, files: p.state.Files, cancel: func() {}, firstWritten: map[string][]disk.ID{},
 		ancestors: map[*task][]bool{}, dyndeps: map[*manifest.Node]disk.Signature{}, makers: map[disk.ID][]*task{},
-		written: map[disk.ID]bool{}, aliases: map[uint64][]disk.ID{}, aside: map[disk.ID]intent{}, pools: map[string]int{},
+		written: map[disk.ID]bool{}, aliases: map[uint64][]disk.ID{}, aside: map[disk.ID]intent{}, pools: map[string]int{}, depfiles: map[disk.ID]bool{},
 		created: map[disk.ID]bool{}, tidied: map[disk.ID][]disk.ID{}, stuck: map[disk.ID]bool{}, shelf: shelf{dir: path.Join(p.workDir(), strconv.Itoa(os.Getpid()))},
 	}
 	b.files.Rescan()

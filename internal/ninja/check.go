@@ -178,7 +178,7 @@ func (b *build) isDated(id disk.ID) bool {
 }
 
 func (b *build) writeHolds(t *task, w state.Write) bool {
-	if b.undo(t, w.File, w.After) == w.After {
+	if b.undo(t, w.File, w.After) == w.After || b.sharesDepfile(t) && w.File == b.locate(t.Depfile()) && b.files.Stat(w.File).Exists() {
 		return true
 	}
 	// Edges may share a file outside the project, such as a cache's, in no order.
@@ -187,6 +187,15 @@ func (b *build) writeHolds(t *task, w state.Write) bool {
 		other := m.record.Write(w.File)
 		return other != nil && other.After == now
 	}))
+}
+
+// sharesDepfile reports whether a task has a depfile that stays, and that another edge writes too. Whose it is in the end is left to chance.
+func (b *build) sharesDepfile(t *task) bool {
+	if t.Edge == nil || t.Deps() != "" || t.Depfile() == "" {
+		return false
+	}
+	id := b.locate(t.Depfile())
+	return slices.ContainsFunc(b.makersOf(id), func(m *task) bool { return m != t && m.Edge != nil && m.Depfile() == t.Depfile() })
 }
 
 // undo takes back the changes that tasks after t have made to a file, until that is as wanted or there are no more.

@@ -24,7 +24,7 @@ func (b *build) startHere(ctx context.Context) {
 			t.here, t.mayReturn = "", false
 			b.releaseFollowers(t)
 			b.release(t)
-		case b.goingHere >= b.options.Jobs || depth > 0 && b.pools[t.Pool] >= depth:
+		case b.goingHere >= b.options.Jobs || depth > 0 && b.pools[t.Pool] >= depth || t.Depfile() != "" && b.depfiles[b.locate(t.Depfile())]:
 			return false
 		default:
 			b.goHere(ctx, t)
@@ -36,10 +36,13 @@ func (b *build) startHere(ctx context.Context) {
 func (b *build) goHere(ctx context.Context, t *task) {
 	b.goingHere++
 	b.pools[t.Pool]++
+	depfile := b.locate(t.Depfile())
+	b.depfiles[depfile] = true
 	b.spawn(func() error {
 		defer func() {
 			b.releaseFollowers(t)
 			b.pools[t.Pool]--
+			delete(b.depfiles, depfile)
 			if b.goingHere--; b.goingHere == 0 {
 				b.unhide(func(disk.ID) bool { return true })
 				b.buryDead()
