@@ -22,6 +22,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/quarrylabs/quarry/internal/testkit"
@@ -114,7 +115,7 @@ func play(u user, turns []turn) {
 	t := u.t
 	references := references(u, turns)
 	// settled says of a checkout that its last build was Quarry's, and succeeded.
-	settled := map[string]bool{}
+	settled, histories := map[string]bool{}, map[string]*history{}
 	for i, turn := range turns {
 		t.Logf("turn %d: %v", i, turn)
 		p, want := turn.project, references[i]
@@ -122,8 +123,15 @@ func play(u user, turns []turn) {
 		if turn.before == nil && p.fixed("repository", 4) > 0 {
 			harness.Check(t, exec.Command("git", "init", "--quiet", "--template=", filepath.Join(p.root, "src")).Run())
 		}
+		if turn.before == nil {
+			histories[p.root] = &history{unseen: map[string]bool{}}
+		}
+		past := histories[p.root]
+		past.projects = append(past.projects, p)
 		if turn.byNinja {
+			before := readTree(t, p)
 			got := u.ninja(p)
+			past.noteUnseen(before, got.files)
 			if settled[p.root] {
 				checkNinjasWork(t, turn.before, got, want.incremental)
 			}
@@ -132,15 +140,20 @@ func play(u user, turns []turn) {
 		}
 		inflict(t, turn, want.clean.files)
 		before := readTree(t, p)
+		if turn.damage == removeState {
+			past.noteUnseen(nil, before)
+		}
 		if turn.interrupt != 0 {
-			u.interrupted(p, turn.interrupt, turn.lines)
+			if first := u.interrupted(p, turn.interrupt, turn.lines); turn.interrupt == syscall.SIGKILL {
+				past.noteUnseen(before, first.files)
+			}
 		}
 		got := u.quarry(p)
 		if settled[p.root] = want.clean.code == 0; !settled[p.root] {
 			checkFailure(t, p, got)
 			continue
 		}
-		checkFiles(t, got, want.clean.files, before)
+		checkFiles(t, got, want.clean.files, before, past)
 		checkNothingIsLeftToDo(u, p, got, want.again, p.fixed(fmt.Sprint("who follows turn ", i), 3))
 	}
 }
@@ -183,8 +196,8 @@ func checkFailure(t *testing.T, p *project, got outcome) {
 	}
 }
 
-// checkFiles lets a file of an earlier build stay, as ninja does, but only as it was.
-func checkFiles(t *testing.T, got outcome, clean, before tree) {
+// checkFiles lets a file of an earlier build stay only as it was, and only where the manual does.
+func checkFiles(t *testing.T, got outcome, clean, before tree, past *history) {
 	t.Helper()
 	if got.code != 0 {
 		t.Fatalf("ninja succeeds, but Quarry exits with %d\n%s", got.code, got.output)
@@ -193,6 +206,8 @@ func checkFiles(t *testing.T, got outcome, clean, before tree) {
 	for name, now := range got.files {
 		if _, ok := clean[name]; !ok && now != before[name] {
 			wrong = append(wrong, name+" is in no clean build, and was not there like that before")
+		} else if !ok && !past.mayStay(name, got.files) {
+			wrong = append(wrong, name+" is in no clean build, and should have gone when its edge ran again")
 		}
 	}
 	if len(wrong) > 0 {
