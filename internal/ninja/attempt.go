@@ -34,6 +34,7 @@ type attempt struct {
 
 	leftByTask map[disk.ID]bool           // those of the suspects that appeared while ninja ran it
 	reread     map[disk.ID]disk.Signature // its old files that it has read and written anew, as they were
+	grown      map[disk.ID]disk.Signature // its old outputs that it has added to unobserved, likewise
 	probed     []disk.ID                  // that the run before this one has just written
 }
 
@@ -41,7 +42,7 @@ func (b *build) newAttempt(t *task, plain bool) *attempt {
 	return &attempt{
 		build: b, task: t, asked: b.isAsked(t), plain: plain, formers: map[disk.ID]former{}, lent: map[disk.ID]intent{}, dirs: map[disk.ID]uint32{},
 		fresh: map[disk.ID]bool{}, sources: map[disk.ID]bool{}, changed: map[disk.ID]bool{}, suspect: map[disk.ID]bool{},
-		leftByTask: map[disk.ID]bool{}, reread: map[disk.ID]disk.Signature{},
+		grown: map[disk.ID]disk.Signature{}, leftByTask: map[disk.ID]bool{}, reread: map[disk.ID]disk.Signature{},
 	}
 }
 

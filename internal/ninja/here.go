@@ -162,6 +162,7 @@ func (a *attempt) run(ctx context.Context, observed bool) (run local.Run, _ erro
 	if err := cmp.Or(a.forget(t, a.asked), a.clear()); err != nil {
 		return run, err
 	}
+	defer a.watchGrowth()()
 	began := disk.CoarseNow()
 	a.await(func() { run = a.runner.RunEdge(ctx, t.Edge, line) })
 	a.report.Lap("here")

@@ -51,6 +51,10 @@ func (a *attempt) record(run local.Run) (*state.Record, error) {
 	}
 	unsure := a.recordFormers(r, before)
 	a.claimReread(before, unsure)
+	for id, was := range a.grown {
+		before[id] = was
+		a.redoubt(id)
+	}
 	for _, id := range t.outputs {
 		if _, changed := before[id]; !changed && !a.formers[id].stays {
 			before[id] = disk.Absent
