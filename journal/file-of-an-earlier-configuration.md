@@ -1,7 +1,20 @@
-# A file of an earlier configuration is taken for a source
+# A file of an earlier configuration was taken for a source
 
-**Open.** A project stops configuring a header into the build directory. The old one stays, and still shadows another. A fresh directory would not have it, and `quarry ninja` says nothing.
+**How it showed.** A project stopped configuring a header into the build directory. The old one stayed, and still shadowed another. A fresh directory would not have had it, and `quarry ninja` said nothing.
 
-**Cause.** The generator is not observed, and also runs without Quarry. Observing it would not be enough: it keeps files that it does not look at again, such as the results of its checks and what `FetchContent` has fetched.
+**Found by.** The search that opened the round.
 
-**Test.** `test/ninja/testdata/rules/file_of_an_earlier_configuration.txtar`. No fix was tried. One would be to configure a second directory, and to compare the files that edges use.
+**Cause.** The generator also runs without Quarry, and lists none of what it writes.
+
+**Fix.** For each such file that an edge uses, the state counts how often the project's build files and templates name it (`abandoned.go`). If a regeneration lowers the count and leaves the file untouched, it is in doubt.
+The generator then runs without it. If it does not come back and an edge looks for it, the build fails and names it.
+
+**Tests.** `file_of_an_earlier_configuration`, in `test/ninja/testdata/rules` and `meson`.
+
+**Cost.** One more regeneration when a count falls. A file that is configured only once, behind a cache variable, is refused until it is touched. Not measured.
+
+**Rejected.** Doubting all that the generator has not looked at again. It also keeps the results of its checks and what it has fetched, so ordinary projects would be refused.
+Configuring a second directory needs the user's first command and environment, which CMake does not keep, and would repeat its downloads and its writes among the sources.
+
+**Open.** The file is still a source if no build by Quarry used it while it was configured (`rules/file_of_an_unseen_configuration`), if the count stays, as for a computed name or a `file(WRITE)` behind an option,
+or if the build directory is not separate.

@@ -1,7 +1,19 @@
-# Real ninja runs an edge whose rerun was killed
+# Real ninja ran an edge whose rerun was killed
 
-**Open.** Quarry reruns an edge that ninja would skip, and is killed. If real ninja builds next, it runs that edge, with nothing to stop it from overwriting the user's edit. If Quarry builds next, all is well.
+**How it showed.** Quarry reran an edge that ninja would skip, and was killed. Real ninja then ran that edge, with nothing to stop it from overwriting the user's edit. It also ran those whose reruns had already ended.
 
-**Cause.** The edge's outputs are aside during the rerun, and its line in ninja's log is paused, since ninja must not trust what may be half written. Only Quarry puts them back.
+**Found by.** A review of the fix for [destroyed files](ninja-destroys-files.md).
 
-**Test.** `test/ninja/testdata/rules/ninja_after_a_killed_rerun.txtar`. No fix was tried. One would be to have the launcher, which outlives the client, undo the run.
+**Cause.** The edge's outputs are aside during the rerun, and its line in ninja's log is paused, since ninja must not trust what may be half written. Only the next Quarry put them back, and lines were restored only when the build ended.
+
+**Fix.** A second process, the warden (`warden.go`), is told of each file before the command writes it. Once its pipe closes, it waits for the command to die, removes those files, puts back all that was aside and restores the line.
+It shares the directory's lock, so the next Quarry waits for it. A rerun that has succeeded restores its line at once.
+
+**Test.** `test/ninja/testdata/rules/ninja_after_a_killed_rerun.txtar`. The older scripts with a kill now kill the warden too, so that they still try the next build's recovery.
+
+**Cost.** One more process in a build that runs an edge on the user's machine. A build of one such edge took 44 ms, against 39 ms (mean of 60, on 4 shared cores).
+
+**Rejected.** Having the launcher undo the run. It is not there while the outputs are being taken or put back.
+
+**Open.** If the warden dies too, as with a loss of power or a killed container, or ninja starts before it has finished, ninja still runs the edge (`rules/ninja_after_a_crash`).
+With no process left, the log must say either that a half-written output is good or that the edge is due. Only running the edge on a private copy of the disk would avoid that, and it would no longer run as the user's commands do.

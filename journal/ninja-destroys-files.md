@@ -29,7 +29,7 @@ Also `aside_test.go` and `layout/index_test.go`.
 - Remembering when building began for all files made the generator's directories look like an edge's after a regeneration. It is now used only outside a separate build directory.
 - Ninja's log does not always date an output. If a `restat` edge leaves one output alone, all are logged with an input's time.
 
-**What is left.** If Quarry is killed during a rerun and real ninja builds next, [ninja runs that edge](ninja-after-a-killed-rerun.md).
+**What is left.** If Quarry and its warden are killed during a rerun and real ninja builds next, [ninja runs that edge](ninja-after-a-killed-rerun.md).
 
 **Random search.** `TestUsersWork`, beside the differential test, has a user edit, add and track files between builds by both tools, some of them killed, and compares with what ninja keeps. It found four faults in this fix:
 another edge could hide the marker from one that was run again with all files in place (that one now runs alone),

@@ -1,8 +1,16 @@
-# A file that a failed ninja left among the sources is taken for a source
+# A file that a failed ninja left among the sources was taken for a source
 
-**Open.** Under real ninja, a script writes an undeclared header among the sources, and fails. It is mended to write none there. `quarry ninja` then compiles with the old header, and says nothing.
+**How it showed.** Under real ninja, a script wrote an undeclared header among the sources, and failed. It was mended to write that in the build directory. `quarry ninja` then compiled with the old header, and said nothing.
 
-**Cause.** Ninja logs no failure. All that is known of the file is that it is untracked and newer than the build directory, and so is every header that a user has just created.
-Failing for those would refuse ordinary projects. It is caught only if git ignores it and it lies beside a like file of the edge's.
+**Found by.** The search that opened the round.
 
-**Test.** `test/ninja/testdata/rules/left_among_the_sources_by_a_failed_ninja.txtar`. No fix was tried.
+**Cause.** Ninja logs no failure. All that is known of the file is that it is untracked and newer than the manifest, and so is every header that a user has just created.
+
+**Fix.** Such a file is in doubt if an edge reads it in place of one with the same name, which an edge before it has just begun to write without reading the first (`doubtNamesakes`). The build fails and names it.
+
+**Test.** `test/ninja/testdata/rules/moved_after_a_failed_ninja.txtar`.
+
+**Cost.** A new, untracked file of the user's that shadows a generated one must be touched once. The time is not measured.
+
+**Open.** If the script now writes no such file at all, the old one is a source (`rules/left_among_the_sources_by_a_failed_ninja`), unless git ignores it and it lies beside a like file of the edge's.
+No fix is possible there. A user who writes that file by hand and then edits the script leaves the same disk, and for that user the file is a source. Failing for both would refuse every new header.

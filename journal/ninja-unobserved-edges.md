@@ -11,6 +11,15 @@ have skipped it, and overwrote an edit. An action that made a file and then came
 
 **Cost.** Where the kernel refuses, each script costs one more start of the launcher. Not measured.
 
-**Open.** Such an edge finds its old outputs, so one that adds to them differs from a clean build unnoticed, as it does under ninja (`rules/unobserved_edge_adds_to_its_output`).
-Emptying them instead would make `test -e out || generate` leave an empty file.
+## One that added to its output went unnoticed
+
+**Found by.** A review of the fix above.
+
+**Fix.** Such an edge finds its old outputs. If one has grown, still begins with its old bytes and was never emptied, the build fails and names it (`growth.go`).
+A private mapping of its first page tells the last, since Linux drops that when the file is truncated. The bytes alone would also blame `cat in > out` once `in` has grown.
+
+**Test.** `rules/unobserved_edge_adds_to_its_output`. **Cost.** One more read of an output that has grown. Not measured.
+
+**Open.** An edge that keeps its old output, or reads it and writes it anew, still differs from a clean build unnoticed, as it does under ninja (`rules/unobserved_edge_keeps_its_output`).
+Unobserved, the first looks like `cmp -s in out || cp in out`. Removing the output arms `test -e out || rm -rf ext`, and emptying it makes `test -e out || generate` leave an empty file.
 A command that alters a source before it first comes to a setuid program fails and says so, and the next build alters the source again.
