@@ -169,8 +169,8 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A build directory kept quarantined results](ninja-keeps-quarantined-results.md) | Records name their entries, and the state has a new version that reads the old ones. |
 | [Stale files, and edges that share a file](ninja-stale-files.md) | Twelve silent differences from a clean build, each with its cause. |
 | [A busy loop, a stack overflow and a skipped lock](ninja-loops-and-locks.md) | Four small faults of `quarry ninja`. |
-| [A file that a failed ninja left among the sources](ninja-failure-leaves-a-source.md) | Open: nothing tells it from a new file of the user's. |
-| [A file of an earlier configuration](file-of-an-earlier-configuration.md) | Open: the generator is not observed. |
+| [A file that a failed ninja left among the sources](ninja-failure-leaves-a-source.md) | It is caught if it shadows the new one. Open: nothing else tells it from a file of the user's. |
+| [A file of an earlier configuration](file-of-an-earlier-configuration.md) | It is in doubt once the build files name it less often. Open: configurations that Quarry never saw. |
 | [A translation's steps lacked what the generator had](translation-inputs.md) | Steps now get all of `/build`, `/tmp` and the environment. |
 | [Layers gave other files than ninja](translation-layers.md) | Layers are ordered, removals, modes and times are replayed, and unordered writers fail. |
 | [A translation offered the wrong file](translation-offers.md) | Files come from the final tree, and shared names fail. |
@@ -185,8 +185,9 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A rerun overwrote what git keeps](ninja-rerun-reaches-git.md) | Tracked caches and repositories are guarded. |
 | [A project that compares its headers was refused](ninja-refuses-compared-headers.md) | A listing took another edge's claim, and a rewritten header passed for a source. |
 | [Two edges met one leftover at once](ninja-races-on-a-leftover.md) | A race hung a build, and a hard link counted from the shelf. |
-| [A regeneration is not guarded](regeneration-is-not-guarded.md) | Open: the generator is not observed. |
-| [Real ninja after a killed rerun](ninja-after-a-killed-rerun.md) | Open: only Quarry undoes the rerun. |
+| [A regeneration overwrote an edit](regeneration-is-not-guarded.md) | One that ninja would skip is observed, and the user's files are put back. |
+| [Real ninja after a killed rerun](ninja-after-a-killed-rerun.md) | A second process undoes the rerun. Open: a loss of power. |
+| [Edges that shared a depfile failed](shared-depfile.md) | They now take turns. |
 | [Three small differences from a clean build](ninja-small-differences.md) | Open: a status time, a directory's mode, and the name `.quarry`. |
 
 ## Bugs in the ledger and the cache
