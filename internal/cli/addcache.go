@@ -119,7 +119,7 @@ func writeMemberFile(dir string, members cluster.Members, identity trust.Identit
 		config.Dir = filepath.Join("..", config.Dir) // where 'quarry up' will look for it
 	}
 	for _, peer := range members.Caches {
-		if file, err := cluster.ReadFile[cluster.NodeConfig](cluster.NodeFile(dir, peer.Name)); err == nil {
+		if file, err := cluster.ReadFile[cluster.NodeConfig](cluster.NodeFile(dir, peer.Name)); err == nil && identity.Role == trust.RoleCache {
 			config.Bucket = file.Bucket
 			break
 		}

@@ -115,6 +115,12 @@ func runNode(ctx context.Context, config *cluster.NodeConfig, path string) error
 	} else if err != nil {
 		return err
 	}
+	go func() {
+		if err := datadir.AwaitLoss(ctx, config.Dir, config.Role); err != nil {
+			slog.Error("stopping at once", "cause", err)
+			os.Exit(1) // whatever it confirmed while it stopped would be lost
+		}
+	}()
 	rpc.LogRefusals()
 	if err := enrol.KeepRenewed(ctx, config, path); err != nil {
 		return err

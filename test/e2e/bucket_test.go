@@ -137,3 +137,11 @@ func TestUnreachableBucketIsCacheUnavailable(t *testing.T) {
 	w.WaitFails("cache_unavailable", id)
 	fetching.Wait().Expect(t, 69)
 }
+
+func TestASchedulerIsAddedBesideABucket(t *testing.T) {
+	takeTurn(t)
+	cluster := harness.Up(t, bucketFlags(buckettest.Start(t), "farm", small()...)...)
+	w := cluster.Workspace(t)
+	addScheduler(t, cluster, w, "scheduler-2")
+	equal(t, "text", textOf(w, only(shell("echo fine >out", nil))), "fine\n")
+}

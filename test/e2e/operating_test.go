@@ -2,6 +2,7 @@ package e2e_test
 
 import (
 	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -168,4 +169,23 @@ func TestANewSigningKeyLeavesTheOldOnesRevocationsBehind(t *testing.T) {
 	admin, _ = found("new")
 	admin.Build(admin.WriteRecipe("build.json", harness.Recipe{Outputs: map[string]string{"out": "./build.json"}}))
 	equal(t, "the revocations", admin.Quarry("cluster", "revoked", "--json").Expect(t, 0).Stdout, "")
+}
+
+func TestANodeWhoseDataGoWhileItRunsStops(t *testing.T) {
+	for _, c := range []struct{ role, name string }{
+		{"scheduler", ""}, {"scheduler", "store"}, {"cache", ""}, {"cache", "blobs-v2"}, {"cache", "witness"},
+	} {
+		t.Run(c.role+"/"+c.name, func(t *testing.T) {
+			farm, w := onOwn(t, "--builders=1")
+			built := w.Build(w.WriteRecipe("build.json", only(shell("sleep 1; echo kept >out", nil))))
+			node := farm.Role(c.role)[0]
+			harness.Check(t, os.Rename(filepath.Join(node.Dir, c.name), w.Path("gone")))
+			harness.AwaitDeath(t, node.PID)
+			farm.AwaitDown(t, node)
+			node.Restart(t)
+			farm.AwaitSynced(t)
+			w.Wait(built.ID, "-o", "result")
+			equal(t, "the output", w.Read("result/out"), "kept\n")
+		})
+	}
 }

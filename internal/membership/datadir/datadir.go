@@ -1,4 +1,4 @@
-// Package datadir decides whether a node may take a directory for its data.
+// Package datadir decides whether a node may take a directory for its data, and notices when a running node loses it.
 //
 // A node deletes and overwrites a few names there as it sees fit. It may do so once the directory bears its role's mark.
 // It gets that if none of the names is taken, or if a release that made no marks has kept such a node's data in it.
@@ -25,6 +25,10 @@ var ErrForeign = errors.New("a node needs that name for itself, and did not make
 type layout struct {
 	names []string   // what the node may delete or overwrite
 	signs [][]string // the directory is an unmarked node's if all of one list match
+
+	// These are plain names.
+	lasting []string // what the node makes once, and never replaces
+	ledger  []string // once there is a database, it has one of these names
 }
 
 var layouts = map[trust.Role]layout{
@@ -33,11 +37,14 @@ var layouts = map[trust.Role]layout{
 			"store", "damaged", "creating", "incoming", "outgoing", "checkpoint-examined", "checkpoint-passed", "ingest-[0-9]*",
 			"LOCK", "provenance", "provenance.new", "blackbox-[0-9]*",
 		},
-		signs: [][]string{{"store/marker.format-version.*"}, {"damaged/marker.format-version.*"}, {"LOCK", "provenance"}},
+		signs:   [][]string{{"store/marker.format-version.*"}, {"damaged/marker.format-version.*"}, {"LOCK", "provenance"}},
+		lasting: []string{"LOCK"},
+		ledger:  []string{"store", "damaged"},
 	},
 	trust.RoleCache: {
-		names: []string{"blobs-v*", "blobs.lock", "witness"},
-		signs: [][]string{{"blobs-v*/packs"}, {"witness/witness"}},
+		names:   []string{"blobs-v*", "blobs.lock", "witness"},
+		signs:   [][]string{{"blobs-v*/packs"}, {"witness/witness"}},
+		lasting: []string{"blobs.lock", "blobs-v2/packs", "blobs-v2/large", "witness"},
 	},
 }
 

@@ -1,0 +1,81 @@
+package datadir
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/quarrylabs/quarry/internal/membership/trust"
+)
+
+const watchInterval = 100 * time.Millisecond
+
+// AwaitLoss returns an error once a running node's data have been deleted, moved or hidden by a mount, or nil when ctx
+// ends. Writes to open files succeed after that, and keep nothing, so the node itself would not notice.
+func AwaitLoss(ctx context.Context, dir string, role trust.Role) error {
+	w := watch{dir: dir, layout: layouts[role], held: map[string]*os.File{}}
+	defer w.close()
+	for tick := time.Tick(watchInterval); ; {
+		if name := w.lost(); name != "" {
+			return fmt.Errorf("%s was deleted or replaced while the node ran: start the node again, and it catches up", filepath.Join(dir, name))
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-tick:
+		}
+	}
+}
+
+type watch struct {
+	dir string
+	layout
+	held      map[string]*os.File // open, so that no other file gets the inode's number
+	hadLedger bool
+}
+
+// lost returns a name that is gone. Another error, such as a lack of descriptors, proves nothing.
+func (w *watch) lost() string {
+	for _, name := range w.lasting {
+		path := filepath.Join(w.dir, name)
+		if file := w.held[name]; file != nil {
+			if isElsewhere(file, path) {
+				return name
+			}
+		} else if file, err := os.OpenFile(path, unix.O_PATH, 0); err == nil { // closing any other kind would release the node's lock
+			w.held[name] = file
+		}
+	}
+	exists := func(name string) bool {
+		_, err := os.Stat(filepath.Join(w.dir, name))
+		return !errors.Is(err, fs.ErrNotExist)
+	}
+	if slices.ContainsFunc(slices.Repeat(w.ledger, 2), exists) { // twice, since the database may move meanwhile
+		w.hadLedger = true
+	} else if w.hadLedger {
+		return w.ledger[0]
+	}
+	return ""
+}
+
+func isElsewhere(file *os.File, path string) bool {
+	named, err := os.Stat(path)
+	if err != nil {
+		return errors.Is(err, fs.ErrNotExist)
+	}
+	held, err := file.Stat()
+	return err == nil && !os.SameFile(held, named)
+}
+
+func (w *watch) close() {
+	for _, file := range w.held {
+		_ = file.Close() // nothing was written
+	}
+}
