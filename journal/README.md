@@ -234,6 +234,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [`quarry up` offered its permit only once](up-offers-once.md) | A stall of 10 s during the founding left it waiting for ever. |
 | [A scheduler that returns rolled back to its former machine](moved-scheduler.md) | Open: that machine's bookmark lets it skip the 50 s. |
 | [Gaps in the ledger's tests](ledger-test-gaps.md) | Barriers that no test ran, seeds that no longer replay, and an excuse for half the runs. |
+| [An emptied node stayed synced](emptied-while-running.md) | It looks for its files, and exits. |
 
 ## Bugs in scheduling and reports
 
@@ -297,3 +298,6 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Open: a rollback that nobody sees](unseen-rollback.md) | No design can tell it from a restart. |
 | [A test wrote its depfile to `/d`](depfile-at-the-root.md) | A dash is part of a variable's name. |
 | [`-o` left empty files after a loss of power](outputs-after-power-loss.md) | Each file is synced before the renames. |
+| [`revoke` voided nothing after a loss of all disks](revoking-again.md) | A generation holds the time. |
+| [A new signing key locked its admin out](revocations-under-a-new-key.md) | A revocation names its key. |
+| [`add-scheduler` failed on a bucket](scheduler-beside-a-bucket.md) | It copied a cache node's setting. |
