@@ -45,21 +45,32 @@ var narrowCalls = map[uint32]uint32{
 	21: unknownCall, 61: unknownCall, 102: unknownCall, 217: unknownCall, 342: unknownCall, 359: unknownCall, 425: unknownCall,
 }
 
-// restartHeldCall has a thread that is about to take a signal repeat the call that this interrupted,
-// if it is one that only the filter made wait. It fails only if the thread has been killed.
-func restartHeldCall(thread int) {
-	const restartIfAsked, restartAlways = -512, -513 // the kernel's ERESTARTSYS and ERESTARTNOINTR
+// canMend says that a tracer can undo what a signal does to a call. Nothing is put under ptrace without that.
+const canMend = true
+
+// narrowSegment holds the code of a 32-bit program.
+const narrowSegment = 0x23
+
+// restartCall has a thread that is about to take a signal repeat the call that this interrupted, if only the filter made that wait.
+// So too if it has no handler: only under ptrace does such a signal interrupt anything. It fails only if the thread has been killed.
+func restartCall(thread int, held func(*call) bool) {
 	var registers unix.PtraceRegs
-	if unix.PtraceGetRegs(thread, &registers) != nil || int64(registers.Rax) != restartIfAsked {
+	if unix.PtraceGetRegs(thread, &registers) != nil {
 		return
 	}
-	const narrowSegment = 0x23
-	number, held := uint32(registers.Orig_rax), true
+	number, known := uint32(registers.Orig_rax), true
 	if registers.Cs == narrowSegment {
-		number, held = narrowCalls[number]
+		number, known = narrowCalls[number]
 	}
-	if held && number <= newestCall && calls[number].uninterruptible() {
-		registers.Rax = 1<<64 + restartAlways
-		_ = unix.PtraceSetRegs(thread, &registers)
+	switch errno := -int64(registers.Rax); {
+	case !known || number > newestCall:
+		return
+	case errno == restartIfAsked && held(&calls[number]) && calls[number].uninterruptible():
+		registers.Rax = 1<<64 - restartAlways
+	case errno == int64(unix.EINTR) && number != unix.SYS_CLOSE:
+		registers.Rax = 1<<64 - restartIfUnhandled
+	default:
+		return
 	}
+	_ = unix.PtraceSetRegs(thread, &registers)
 }

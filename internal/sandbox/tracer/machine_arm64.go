@@ -9,5 +9,11 @@ var (
 	narrowCalls map[uint32]uint32
 )
 
-// restartHeldCall can do nothing here: the kernel has decided before a tracer hears of the signal.
-func restartHeldCall(int) {}
+// canMend is false here: the kernel has decided what an interrupted call returns before a tracer hears of the signal.
+const canMend = false
+
+func restartCall(int, func(*call) bool) {}
+
+type transfers map[int]struct{}
+
+func (transfers) carryOn(int, unix.WaitStatus, bool) bool { return false }

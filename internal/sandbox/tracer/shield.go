@@ -24,6 +24,8 @@ var unshielded = []unix.Signal{
 	unix.SIGHUP, unix.SIGINT, unix.SIGQUIT, unix.SIGTERM, unix.SIGXCPU,
 }
 
+func isWatched(c *call) bool { return c.form != 0 }
+
 // uninterruptible tells the held calls from which programs expect no EINTR.
 func (c *call) uninterruptible() bool {
 	return c.form != 0 && c.form != messaging && c.form != messagingMany && (c.form != addressing || c.kind == Create)
@@ -32,7 +34,7 @@ func (c *call) uninterruptible() bool {
 // examineHandler looks at a held rt_sigaction.
 func (t *trace) examineHandler() {
 	const ignore, restart = 1, 0x10000000 // SIG_IGN and SA_RESTART
-	if t.unshielded || slices.Contains(unshielded, unix.Signal(t.argument(1))) {
+	if !canMend || t.unshielded || slices.Contains(unshielded, unix.Signal(t.argument(1))) {
 		return
 	}
 	var action [16]byte
@@ -120,37 +122,22 @@ func serveShield(thread int, seized chan<- struct{}, options int, await func() b
 		}
 	}
 	close(seized)
+	cut := transfers{}
 	for {
 		// These options match all that this thread traces, and no child of the caller that ends with SIGCHLD.
 		var status unix.WaitStatus
 		stopped, err := unix.Wait4(-1, &status, unix.WCLONE|unix.WNOTHREAD|options, nil)
-		if err != nil && err != unix.EINTR || err == nil && stopped == 0 && !await() {
+		switch {
+		case err == unix.EINTR:
+		case err != nil:
 			return
-		} else if err == nil && stopped != 0 && status.Stopped() {
-			resume(stopped, status)
+		case stopped == 0 && !await():
+			cut.abandon()
+			return
+		case !status.Stopped():
+			delete(cut, stopped)
+		default:
+			cut.resume(stopped, status, isWatched, status>>16 == unix.PTRACE_EVENT_EXEC) // its handlers are gone
 		}
 	}
-}
-
-func seize(thread int) bool {
-	return ptrace(unix.PTRACE_SEIZE, thread, unix.PTRACE_O_TRACECLONE|unix.PTRACE_O_TRACEFORK|unix.PTRACE_O_TRACEVFORK|unix.PTRACE_O_TRACEEXEC)
-}
-
-func resume(thread int, status unix.WaitStatus) {
-	switch event, signal := int(status>>16), status.StopSignal(); {
-	case event == 0:
-		restartHeldCall(thread)
-		ptrace(unix.PTRACE_CONT, thread, uintptr(signal))
-	case event == unix.PTRACE_EVENT_EXEC: // its handlers are gone
-		ptrace(unix.PTRACE_DETACH, thread, 0)
-	case event == unix.PTRACE_EVENT_STOP && signal != unix.SIGTRAP: // it stays stopped until SIGCONT
-		ptrace(unix.PTRACE_LISTEN, thread, 0)
-	default:
-		ptrace(unix.PTRACE_CONT, thread, 0)
-	}
-}
-
-func ptrace(request, thread int, data uintptr) bool {
-	_, _, errno := unix.Syscall6(unix.SYS_PTRACE, uintptr(request), uintptr(thread), 0, data, 0, 0)
-	return errno == 0
 }

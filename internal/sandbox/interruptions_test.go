@@ -1,0 +1,69 @@
+package sandbox
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
+	"github.com/quarrylabs/quarry/internal/testkit"
+)
+
+// bothWays runs a test on a plain step and on an observed one.
+func bothWays(t *testing.T, f fixture, script string, test func(*testing.T, fixture, Spec)) {
+	for _, report := range []*tracer.Report{nil, {}} {
+		t.Run(fmt.Sprint("observed=", report != nil), func(t *testing.T) {
+			f := fixture{f.Sandbox, t}
+			spec := f.shell(script)
+			spec.Observe = report
+			test(t, f, spec)
+		})
+	}
+}
+
+// disturbed is for a Python program with a handler, which puts it under ptrace. One child ends
+// while the program waits in its call, and only then does another let that call go on.
+const disturbed = `
+import ctypes, os, signal, socket, sys
+signal.signal(signal.SIGALRM, lambda *_: None)
+data, parent = os.urandom(3000000), os.getpid()
+near, far = socket.socketpair()
+def until(pid, states):
+    while open(f"/proc/{pid}/stat").read().split(") ")[1][0] not in states: pass
+def disturb(before, after):
+    first = os.fork()
+    if not first:
+        before(); until(parent, "S"); os._exit(0)
+    if not os.fork():
+        near.close(); until(first, "Z"); until(parent, "S"); after(); os._exit(0)
+def arrived(): far.recv(1, socket.MSG_PEEK)
+def compare(): print(far.makefile("rb").read() == data, flush=True)
+def sent(count):
+    near.shutdown(socket.SHUT_WR); os.wait(); os.wait(); print(count)
+`
+
+func TestASignalThatIsIgnoredCutsNoCallShort(t *testing.T) {
+	testkit.Need(t, "python3")
+	f := start(t, Config{})
+	const parts = "[data[:7], b'', data[7:1000000], data[1000000:]]"
+	for program, want := range map[string]string{
+		"disturb(arrived, compare); sent(os.write(near.fileno(), data))":           "True\n3000000",
+		"disturb(arrived, compare); sent(os.writev(near.fileno(), " + parts + "))": "True\n3000000",
+		"disturb(arrived, compare); sent(near.send(data))":                         "True\n3000000",
+		"disturb(arrived, compare); sent(near.sendmsg(" + parts + "))":             "True\n3000000",
+
+		"f = open('f', 'wb+'); f.write(data); f.flush(); disturb(arrived, compare); sent(os.sendfile(near.fileno(), f.fileno(), 0, 1 << 30))": "True\n3000000",
+
+		"far.send(b'a'); disturb(int, lambda: far.send(b'b')); print(near.recv(2, socket.MSG_WAITALL))": "b'ab'",
+
+		// Python itself would repeat this call.
+		"signal.pthread_sigmask(signal.SIG_BLOCK, [10]); disturb(int, lambda: os.kill(parent, 10)); print(ctypes.CDLL(None).sigwaitinfo((ctypes.c_long * 16)(1 << 9), None))": "10",
+
+		// A signal with a handler still ends the call, with the right count.
+		"disturb(arrived, lambda: os.kill(parent, signal.SIGALRM)); n = near.send(data); near.close(); print(0 < n < len(data) and far.makefile('rb').read() == data[:n])": "True",
+	} {
+		bothWays(t, f, "", func(_ *testing.T, f fixture, spec Spec) {
+			spec.Argv = []string{"python3", "-c", disturbed + program}
+			f.expect(spec, want)
+		})
+	}
+}
