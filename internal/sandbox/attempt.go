@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
 )
 
 // serve runs one step and answers the builder. It closes both descriptors.
@@ -21,10 +23,12 @@ func (s *supervisor) serve(socket *os.File, output int) {
 
 	r, err := readRequest(socket)
 	var c *cell
+	var traced tracer.Step
 	if err == nil {
+		traced = s.tracing(r)
 		var step *plan
 		var mount systemCall
-		step, mount, err = planStep(r)
+		step, mount, err = planStep(r, traced)
 		defer step.pins.Unpin()
 		if err == nil {
 			c, err = s.start(step, mount, lastingID(r), r.nice == 0, output)
@@ -41,8 +45,8 @@ func (s *supervisor) serve(socket *os.File, output int) {
 
 	var seen *observation
 	var done <-chan struct{}
-	if r.observed {
-		seen = s.observe(c, r.view())
+	if traced.Filter() != nil {
+		seen = s.observe(c, traced)
 		done = seen.reported
 	} else {
 		done = whenReadable(c.socket)
@@ -53,11 +57,11 @@ func (s *supervisor) serve(socket *os.File, output int) {
 		if !decided {
 			verdict = c.outcome(r.argv[0], s.limits)
 		}
-		answer(seen.complete(verdict))
+		answer(seen.complete(verdict, s.limits))
 		return
 	}
 	verdict = c.outcome(r.argv[0], s.limits)
-	answer(seen.complete(verdict))
+	answer(seen.complete(verdict, s.limits))
 	if c.awaitTidy() && verdict.Exit.Ending == Exited && c.turn.leftovers == 0 {
 		s.idle.add(c)
 	} else {

@@ -14,23 +14,38 @@ import (
 	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
 )
 
-// An observed step's main process puts itself under the tracer's filter, and sends the listener
+// A step's main process puts itself under the tracer's filter, and sends the listener
 // over init's socket. The supervisor serves it, out of the step's sight.
 
+func (s *supervisor) tracing(r *request) tracer.Step {
+	return tracer.Step{View: r.view(), Mode: tracer.Mode{Observed: r.observed, Escorted: s.canEscort && !r.unescorted}, Reservable: s.reservable}
+}
+
+func (p *plan) installFilter(filter []unix.SockFilter, flags uintptr) {
+	p.add(newCall("install a seccomp filter", unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, flags|unix.SECCOMP_FILTER_FLAG_SPEC_ALLOW,
+		pin(p, &unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]})))
+}
+
 // submitToTracer plans that, for a process that holds only the socket and its output.
-func (p *plan) submitToTracer() {
+func (p *plan) submitToTracer(step tracer.Step) {
+	if !step.Escorted {
+		p.installFilter(reservationFilter(step.Reservable), 0)
+	}
+	if step.Filter() == nil {
+		return
+	}
 	const listener = 3
-	flags := uintptr(unix.SECCOMP_FILTER_FLAG_NEW_LISTENER | unix.SECCOMP_FILTER_FLAG_SPEC_ALLOW)
+	flags := uintptr(unix.SECCOMP_FILTER_FLAG_NEW_LISTENER)
 	if kernelIsAtLeast(5, 19) {
 		flags |= unix.SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV
 	}
-	filter, rights := tracer.Filter(), unix.UnixRights(listener)
+	rights := unix.UnixRights(listener)
 	message := &unix.Msghdr{Iov: &unix.Iovec{Base: new(byte), Len: 1}, Iovlen: 1, Control: &rights[0], Controllen: uint64(len(rights))}
+	p.installFilter(step.Filter(), flags)
 	p.add(
-		newCall("install the tracer's filter", unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, flags,
-			pin(p, &unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]})),
 		newCall("hand over the listener", unix.SYS_SENDMSG, socketFD, pin(p, message), tracer.Pass<<32|unix.MSG_NOSIGNAL),
 		newCall("close the listener", unix.SYS_CLOSE, listener),
+		newCall("wait for the escort", unix.SYS_PRCTL, unix.PR_SET_PDEATHSIG, 0), // it is held, and changes nothing
 	)
 }
 
@@ -69,13 +84,15 @@ func dropHandlers() error {
 type observation struct {
 	reported chan struct{} // closed at init's report, or its end
 	traced   sync.WaitGroup
+	wanted   bool // the report
 	report   tracer.Report
+	conduct  tracer.Conduct
 	err      error
 }
 
 // observe takes the place of whenReadable(c.socket).
-func (s *supervisor) observe(c *cell, view tracer.View) *observation {
-	o := &observation{reported: make(chan struct{})}
+func (s *supervisor) observe(c *cell, step tracer.Step) *observation {
+	o := &observation{reported: make(chan struct{}), wanted: step.Observed}
 	o.traced.Go(func() {
 		listener, err := receiveListener(c.socket)
 		if o.err = err; listener < 0 {
@@ -87,7 +104,7 @@ func (s *supervisor) observe(c *cell, view tracer.View) *observation {
 			close(o.reported)
 		}()
 		defer s.tracers.enter()()
-		o.report, o.err = tracer.Trace(listener, view, !kernelIsAtLeast(6, 11))
+		o.report, o.conduct, o.err = tracer.Trace(listener, step, !kernelIsAtLeast(6, 11))
 	})
 	return o
 }
@@ -114,17 +131,27 @@ func receiveListener(socket *os.File) (int, error) {
 	return fds[0], nil
 }
 
-// complete adds the report to the verdict on a step that has no process left. A nil observation adds nothing.
-func (o *observation) complete(verdict reply) reply {
+// complete adds what the tracer found to the verdict on a step that has no process left. A nil observation adds nothing.
+func (o *observation) complete(verdict reply, limits Limits) reply {
 	if o == nil {
 		return verdict
 	}
-	o.traced.Wait()
-	var encoded bytes.Buffer
-	if err := errors.Join(o.err, gob.NewEncoder(&encoded).Encode(o.report)); err != nil {
-		return reply{Fault: newFault(err, false)}
+	if o.traced.Wait(); o.wanted && o.err == nil {
+		var encoded bytes.Buffer
+		o.err = gob.NewEncoder(&encoded).Encode(o.report)
+		verdict.Observed = encoded.Bytes()
 	}
-	verdict.Observed = encoded.Bytes()
+	switch exit := &verdict.Exit; {
+	case o.err != nil:
+		return reply{Fault: newFault(o.err, false)}
+	case o.conduct.Hindered:
+		return reply{Hindered: true}
+	case exit.Ending != Exited && exit.Ending != Signalled: // the builder killed it
+	case o.conduct.Unreservable:
+		*exit = limits.PassedDisk()
+	default:
+		exit.Intruder, exit.Unmet = o.conduct.Intruder, o.conduct.Unmet
+	}
 	return verdict
 }
 
@@ -147,7 +174,7 @@ func (t *tracers) enter() (leave func()) {
 	defer t.mutex.Unlock()
 	if t.running++; t.running > t.room {
 		t.room = 2 * t.running
-		runtime.GOMAXPROCS(2 + 2*t.room) // each may have a shield
+		runtime.GOMAXPROCS(2 + 2*t.room) // each may have an escort
 		if t.ballast == nil {
 			t.ballast = make([]byte, 64<<20)
 		}

@@ -29,18 +29,19 @@ import (
 
 // A request travels as its length, and then its fields with a NUL between them.
 type request struct {
-	overlay   string // mount options, with paths relative to Config.Dir; none without layers
-	upper     string
-	given     int64
-	lasting   bool
-	nice      int
-	observed  bool
-	console   bool
-	announced bool // a byte goes before the output, when the sandbox is set up
-	dir       string
-	places    []Place
-	bare      bool
-	argv, env []string
+	overlay    string // mount options, with paths relative to Config.Dir; none without layers
+	upper      string
+	given      int64
+	lasting    bool
+	nice       int
+	observed   bool
+	unescorted bool
+	console    bool
+	announced  bool // a byte goes before the output, when the sandbox is set up
+	dir        string
+	places     []Place
+	bare       bool
+	argv, env  []string
 }
 
 // root is where the supervisor has the step's root.
@@ -54,7 +55,7 @@ func (r *request) root() string {
 func (r *request) send(socket io.Writer) error {
 	head := []string{r.overlay, r.upper, strconv.FormatBool(r.lasting), strconv.Itoa(r.nice), strconv.FormatBool(r.observed), r.dir,
 		strconv.Itoa(len(r.places)), strconv.Itoa(len(r.argv)), strconv.FormatBool(r.console), strconv.FormatBool(r.bare), strconv.FormatBool(r.announced),
-		strconv.FormatInt(r.given, 10)}
+		strconv.FormatInt(r.given, 10), strconv.FormatBool(r.unescorted)}
 	for _, place := range r.places {
 		head = append(head, place.Name, place.Path, place.Link, strconv.FormatBool(place.File))
 	}
@@ -90,17 +91,19 @@ func readRequest(socket io.Reader) (*request, error) {
 	given, givenErr := strconv.ParseInt(fields[11], 10, 64)
 	r := &request{given: given, overlay: fields[0], upper: fields[1], lasting: fields[2] == "true", nice: nice, observed: fields[4] == "true", dir: fields[5]}
 	r.console, r.bare, r.announced = fields[8] == "true", fields[9] == "true", fields[10] == "true"
-	for fields = fields[12:]; len(r.places) < places; fields = fields[4:] {
+	r.unescorted = fields[12] == "true"
+	for fields = fields[13:]; len(r.places) < places; fields = fields[4:] {
 		r.places = append(r.places, Place{Name: fields[0], Path: fields[1], Link: fields[2], File: fields[3] == "true"})
 	}
 	r.argv, r.env = fields[:arguments], fields[arguments:]
 	return r, errors.Join(niceErr, placesErr, argumentsErr, givenErr)
 }
 
-// A reply travels as JSON, but that of a success, for which others wait, as a tag and what it wrote.
+// A reply travels as JSON, but that of a plain success, for which others wait, as a tag and what it wrote.
 type reply struct {
 	Exit     Exit
 	Stopped  bool // killed at the builder's wish
+	Hindered bool // see ErrHindered
 	Fault    *fault
 	Observed []byte `json:"-"` // an encoded tracer.Report, if the step was observed and got a cell
 }
@@ -114,7 +117,7 @@ func (r reply) send(socket io.Writer) error {
 			return err
 		}
 	}
-	if r.Exit.Success() {
+	if r.Exit == (Exit{Ending: Exited, Written: r.Exit.Written, Forks: r.Exit.Forks}) {
 		_, err := socket.Write(binary.AppendVarint(binary.AppendVarint([]byte{successTag}, r.Exit.Written), r.Exit.Forks))
 		return err
 	}
@@ -172,6 +175,7 @@ func (s *Spec) flaw() string {
 func newRequest(dir string, spec *Spec) (*request, error) {
 	r := &request{given: spec.Given, argv: spec.Argv, env: spec.Env, nice: spec.Nice, lasting: spec.Lasting && len(spec.Layers) == 0, console: spec.Console != nil}
 	r.observed, r.dir, r.places, r.bare = spec.Observe != nil, cmp.Or(spec.Dir, WorkingDirectory), spec.Places, spec.Bare
+	r.unescorted = spec.Unescorted || spec.Console != nil
 	r.announced = spec.Started != nil && !r.console
 	var paths []string
 	for i, path := range append([]string{spec.Upper, spec.Work}, spec.Layers...) {

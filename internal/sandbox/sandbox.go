@@ -11,7 +11,7 @@
 // Three kinds of process take part:
 //
 //	builder         Sandbox.Run              sandbox.go, connection.go
-//	└─ supervisor   one, long-lived          supervisor.go, root.go, attempt.go
+//	└─ supervisor   one, and their tracer    supervisor.go, root.go, attempt.go, observe.go
 //	   └─ init      one a cell, its PID 1    cells.go, script.go, init.go
 //	      └─ step
 //
@@ -57,6 +57,9 @@ type Sandbox struct {
 	mounts  image.MountView // likewise
 	covers  image.Version   // whose unlisted directories current has covered, if it has any
 }
+
+// ErrHindered reports a step that must run again, with its directories as new, and Unescorted.
+var ErrHindered = errors.New("the step asks for a seccomp listener of its own")
 
 // Start returns a Sandbox that has proved that it can run a step.
 func Start(config Config) (*Sandbox, error) {
@@ -173,6 +176,8 @@ func (s *Sandbox) run(ctx context.Context, spec Spec, meanwhile func()) (Exit, e
 		err = reply.decodeObserved(spec.Observe)
 	}
 	switch cause := context.Cause(running); {
+	case reply.Hindered:
+		return Exit{}, ErrHindered
 	case err == nil && !reply.Stopped:
 		// The watchdog never sees a quick step.
 		written, given := []string{spec.Upper}, spec.Given

@@ -6,6 +6,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
 )
 
 // unconfinedCalls reach what the namespaces do not divide. They fail as on a
@@ -19,29 +21,44 @@ var unconfinedCalls = []uint32{
 // moveExtents is EXT4_IOC_MOVE_EXT, which changes a file's bytes and none of its times.
 const moveExtents = 0xc028660f
 
-// ErrUnreservable is the error of an fallocate of more than Config.Reservable. Neither a disk nor a step's own ulimit gives that call this one.
-const ErrUnreservable = unix.ENOBUFS
+// ErrUnreservable is the error of an fallocate of more than Config.Reservable.
+const ErrUnreservable = tracer.ErrUnreservable
+
+const number, architecture, firstArgument, secondArgument, fourthArgument = 0, 4, 16, 24, 40 // offsets in struct seccomp_data
+
+func load(offset uint32) unix.SockFilter {
+	return unix.SockFilter{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: offset}
+}
+
+func answer(action uint32) unix.SockFilter {
+	return unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: action}
+}
+
+// reservationFilter bounds the fallocate of a step that has no escort to do that.
+func reservationFilter(reservable int64) []unix.SockFilter {
+	jump := func(test uint16, value uint32, ifSo, ifNot uint8) unix.SockFilter {
+		return unix.SockFilter{Code: unix.BPF_JMP | test | unix.BPF_K, K: value, Jt: ifSo, Jf: ifNot}
+	}
+	high, low := uint32(reservable>>32), uint32(reservable)
+	return []unix.SockFilter{ // each jump that passes the refusal ends at the last instruction
+		load(number), jump(unix.BPF_JEQ, unix.SYS_FALLOCATE, 0, 8),
+		load(secondArgument), jump(unix.BPF_JSET, unix.FALLOC_FL_PUNCH_HOLE, 6, 0),
+		load(fourthArgument + 4), jump(unix.BPF_JGT, high, 3, 0), jump(unix.BPF_JEQ, high, 0, 3),
+		load(fourthArgument), jump(unix.BPF_JGT, low, 0, 1),
+		answer(unix.SECCOMP_RET_ERRNO | uint32(ErrUnreservable)), answer(unix.SECCOMP_RET_ALLOW),
+	}
+}
 
 // restrictSystemCalls puts this process and all that it starts under
 // no_new_privs and a seccomp filter. Inheriting them costs a step nothing.
-func restrictSystemCalls(reservable int64) error {
-	const (
-		number, architecture, firstArgument, secondArgument = 0, 4, 16, 24 // offsets in struct seccomp_data
-		fourthArgument                                      = 40           // its low half
-		x32Calls                                            = 1 << 30
-	)
-	load := func(offset uint32) unix.SockFilter {
-		return unix.SockFilter{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: offset}
-	}
+func restrictSystemCalls() error {
+	const x32Calls = 1 << 30
 	// These two guard the one instruction after them.
 	when := func(test uint16, value uint32) unix.SockFilter {
 		return unix.SockFilter{Code: unix.BPF_JMP | test | unix.BPF_K, K: value, Jf: 1}
 	}
 	unless := func(value uint32) unix.SockFilter {
 		return unix.SockFilter{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: value, Jt: 1}
-	}
-	answer := func(action uint32) unix.SockFilter {
-		return unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: action}
 	}
 	absent, allow := answer(unix.SECCOMP_RET_ERRNO|uint32(unix.ENOSYS)), answer(unix.SECCOMP_RET_ALLOW)
 
@@ -60,16 +77,7 @@ func restrictSystemCalls(reservable int64) error {
 	refuse(unix.SYS_SOCKET, firstArgument, unix.AF_VSOCK, unix.EAFNOSUPPORT) // a virtual machine's way to its host ignores namespaces
 	refuse(unix.SYS_PRLIMIT64, firstArgument, 1, unix.EPERM)                 // a limit on its CPU time would kill init
 	refuse(unix.SYS_IOCTL, secondArgument, moveExtents, unix.ENOTTY)
-	jump := func(test uint16, value uint32, ifSo, ifNot uint8) unix.SockFilter {
-		return unix.SockFilter{Code: unix.BPF_JMP | test | unix.BPF_K, K: value, Jt: ifSo, Jf: ifNot}
-	}
-	high, low := uint32(reservable>>32), uint32(reservable)
-	filter = append(filter, // each jump that passes the refusal ends at the last instruction
-		jump(unix.BPF_JEQ, unix.SYS_FALLOCATE, 0, 8),
-		load(secondArgument), jump(unix.BPF_JSET, unix.FALLOC_FL_PUNCH_HOLE, 6, 0),
-		load(fourthArgument+4), jump(unix.BPF_JGT, high, 3, 0), jump(unix.BPF_JEQ, high, 0, 3),
-		load(fourthArgument), jump(unix.BPF_JGT, low, 0, 1),
-		answer(unix.SECCOMP_RET_ERRNO|uint32(ErrUnreservable)), allow)
+	filter = append(filter, allow)
 
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()

@@ -13,6 +13,8 @@ import (
 	"sync"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
 )
 
 const (
@@ -37,10 +39,12 @@ func Main() {
 
 // A supervisor is PID 1 of a namespace that holds every step, so none outlives it.
 type supervisor struct {
-	limits  Limits
-	machine machineUse
-	idle    idleCells
-	tracers tracers
+	limits     Limits
+	reservable int64
+	canEscort  bool
+	machine    machineUse
+	idle       idleCells
+	tracers    tracers
 }
 
 func supervise() error {
@@ -62,7 +66,7 @@ func supervise() error {
 		return err
 	}
 
-	s := &supervisor{limits: config.Limits}
+	s := &supervisor{limits: config.Limits, reservable: config.Reservable, canEscort: tracer.CanEscort()}
 	var steps sync.WaitGroup
 	for {
 		fds, err := receiveDescriptors(control)
@@ -114,7 +118,7 @@ func isolate(config Config) error {
 	if err := fixLimits(); err != nil {
 		return err
 	}
-	return restrictSystemCalls(config.Reservable)
+	return restrictSystemCalls()
 }
 
 func kernelIsAtLeast(wantMajor, wantMinor int) bool {

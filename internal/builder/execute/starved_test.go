@@ -58,6 +58,7 @@ func TestASuccessThatMetAFullDiskIsAFault(t *testing.T) {
 	r.requireFault("(head -c 8000000 /dev/zero >part || true; cat part; rm part) | wc -c >out")
 	r.requireFault("(head -c 8000000 /dev/zero >part || true; cat part; rm part) 2>/dev/null | wc -c >out")
 	r.requireFault("mkdir d; (cd d; seq 3000 | xargs touch || true); n=$(ls d | wc -l); rm -r d; echo $n >out")
+	r.requireFault("fallocate -l 8M part 2>/dev/null || true; n=$(wc -c <part); rm part; echo $n >out")
 	r.output(shell("head -c 1000000 /dev/zero >out", "out"))
 }
 
@@ -124,6 +125,9 @@ func TestARunIsJudgedByWhatWasMeasured(t *testing.T) {
 		{exited(0), "checking for fallocate... yes\nsend: No buffer space available", roomy, sound},
 		{exited(0), "fallocate: fallocate failed: No space left on device", roomy, fault},
 		{exited(0), "    os.posix_fallocate(fd, 0, n)\n    ~~~^^^\nOSError: [Errno 28] No space left on device", roomy, fault},
+		{sandbox.Exit{Ending: sandbox.Exited, Code: 1, Unmet: true}, "", roomy, fault},
+		{sandbox.Exit{Ending: sandbox.Exited, Intruder: syscall.SIGTERM}, "", roomy, fault},
+		{sandbox.Exit{Ending: sandbox.Exited, Code: 1, Intruder: syscall.SIGUSR1}, "", roomy, again},
 		{exited(0), "checking for fallocate... yes\n" + full, roomy, sound},
 		{sandbox.Exit{Ending: sandbox.Signalled, Signal: syscall.SIGTERM}, "", roomy, again},
 		{exited(128 + int(syscall.SIGHUP)), "", roomy, again},

@@ -24,7 +24,7 @@ var unshielded = []unix.Signal{
 	unix.SIGHUP, unix.SIGINT, unix.SIGQUIT, unix.SIGTERM, unix.SIGXCPU,
 }
 
-func isWatched(c *call) bool { return c.form != 0 }
+const restartFlag = 0x10000000 // SA_RESTART
 
 // uninterruptible tells the held calls from which programs expect no EINTR.
 func (c *call) uninterruptible() bool {
@@ -33,8 +33,8 @@ func (c *call) uninterruptible() bool {
 
 // examineHandler looks at a held rt_sigaction.
 func (t *trace) examineHandler() {
-	const ignore, restart = 1, 0x10000000 // SIG_IGN and SA_RESTART
-	if !canMend || t.unshielded || slices.Contains(unshielded, unix.Signal(t.argument(1))) {
+	const ignore = 1 // SIG_IGN
+	if !canMend || t.unshielded || slices.Contains(unshielded, unix.Signal(t.argument(1))) || t.escort != nil && t.escort.has(int(t.now.thread)) {
 		return
 	}
 	var action [16]byte
@@ -45,16 +45,18 @@ func (t *trace) examineHandler() {
 	if t.now.architecture == narrowArchitecture {
 		handler, flags = uint64(uint32(handler)), handler>>32
 	}
-	if handler > ignore && flags&restart == 0 {
+	if handler > ignore && flags&restartFlag == 0 {
 		thread, seized := int(t.now.thread), make(chan struct{})
 		t.shields.Go(func() { t.shield(thread, seized) })
 		<-seized
 	}
 }
 
-// examineDebugger makes way for a watched process that would trace another, as LeakSanitizer does.
+// examineDebugger makes way for a process that would trace another, as LeakSanitizer does.
 func (t *trace) examineDebugger() {
-	if t.watcher != nil {
+	if t.escort != nil {
+		t.makeWay()
+	} else {
 		t.dropShields()
 	}
 }

@@ -111,10 +111,6 @@ func rest(thread int, r unix.PtraceRegs) (_ unix.PtraceRegs, short bool) {
 	return r, short
 }
 
-func descriptorOf(thread int, fd uint64) string {
-	return "/proc/" + strconv.Itoa(thread) + "/fd/" + strconv.Itoa(int(int32(fd)))
-}
-
 func isStream(socket string) bool {
 	var name [32]byte
 	_, _ = unix.Getxattr(socket, "system.sockprotoname", name[:])
