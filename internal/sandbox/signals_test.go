@@ -100,6 +100,13 @@ func TestAStepsOwnSignalsAreNoIntruders(t *testing.T) {
 	}
 }
 
+func TestAProcessThatAStepStopsLooksStopped(t *testing.T) {
+	f := start(t, Config{})
+	spec := f.shell(`sleep 1000 & kill -STOP $!; until grep -q '^State:.T' /proc/$!/status; do :; done`)
+	spec.Timeout = time.Minute
+	f.expect(spec, "")
+}
+
 func TestATimeoutIsNoIntruder(t *testing.T) {
 	f := start(t, Config{})
 	spec := f.shell("sleep 100 | cat")

@@ -23,14 +23,18 @@ const everyone target = -1
 
 // noteSignal looks at the signal that a stopped thread is about to take.
 func (e *escort) noteSignal(thread int, signal unix.Signal) {
-	if slices.Contains(idleSignals, signal) {
+	if signal != unix.SIGSTOP && slices.Contains(idleSignals, signal) {
 		return
 	}
 	const user, queue, tkill = 0, -1, -6 // SI_USER, SI_QUEUE and SI_TKILL
 	var info signalInfo
 	_, _, errno := unix.Syscall6(unix.SYS_PTRACE, unix.PTRACE_GETSIGINFO, uintptr(thread), 0, uintptr(unsafe.Pointer(&info)), 0, 0)
-	if errno == 0 && (info.code == user || info.code == queue || info.code == tkill) && info.pid == 0 {
+	switch outside := info.pid == 0; {
+	case errno != 0 || info.code != user && info.code != queue && info.code != tkill:
+	case outside && signal != unix.SIGSTOP:
 		e.conduct.Intruder = signal
+	case !outside && signal == unix.SIGSTOP && !e.Observed: // the sender may wait for the state T, and under ptrace it would be t
+		e.leaving[thread] = true
 	}
 }
 
