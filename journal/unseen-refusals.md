@@ -1,11 +1,24 @@
-# Open: refusals that leave no trace
+# Refusals that leave no trace
+
+**How it showed.** A step passed over a refused `fallocate`, printed nothing of it, and its result was recorded. That call takes its room faster than any watchdog looks, or fails without taking any.
+
+**Found by.** A review of the fix for [starved runs](starved-successes.md).
+
+**Fix.** The [escort](killed-children.md) holds each `fallocate`. One of more than both `step_disk_bytes` and half of what was free at the builder's start is refused, and the step fails with `limit_exceeded`. If the disk lacks the room for a smaller one, the run is discarded.
+Under strict overcommit the kernel refuses memory and counts nothing, so a builder does not start there, as under a hard `ulimit -v`.
+
+**Tests.** `TestASilentlyRefusedReservationSpoilsTheRun`, `TestASuccessThatMetAFullDiskIsAFault` and `TestStrictOvercommitIsRefused` fail without the fix.
+
+**Cost.** That of the escort. A machine with `vm.overcommit_memory` at 2 must change it.
+
+## Still open
 
 A step that passes over one of these errors and exits with 0 is recorded:
 
-- An `fallocate` of more than both `step_disk_bytes` and half of what was free at the builder's start. It fails with `ENOBUFS`, so that it cannot fill the disk. A smaller one may fail for want of room without taking any. Either is caught only if the log names the call and the error.
-- A user's disk quota, the limit on open files, and strict overcommit. The builder measures none of them.
+- A user's disk quota, the limit on open files, and an I/O error on a file that is not an input.
 - A [shortage](starved-successes.md) that a neighbour causes and ends between two samples, unless room was already short and the log tells of it. The same goes for inodes that the step itself uses up and frees in that time, and for a [burst of forks](fork-bursts.md) that several steps share.
+- A refused `fallocate` in a step without an escort, unless the log names the call and the error.
 
-A seccomp listener could end the step in place of refusing `fallocate`. But a process can have only one, and the tracer needs it.
+Seccomp sees a call only before it is made. To see what each returns, the escort would have to stop twice at every one. A quota could be sampled with `quotactl_fd`, like the disk's room. That is untried, since the kernel at hand supports no format of quotas.
 
-`TestASilentlyRefusedReservationSpoilsTheRun` shows the first.
+`TestARefusedDescriptorSpoilsTheRun` shows the limit on open files.

@@ -111,3 +111,11 @@ func TestADeletedFileThatIsStillOpenCountsTowardsTheLimit(t *testing.T) {
 	}
 	f.expect(f.shell("exec 3>/tmp/x; rm /tmp/x; head -c 3000000 /dev/zero >&3; sleep 0.5"), "")
 }
+
+func TestStrictOvercommitIsRefused(t *testing.T) {
+	const script = `echo 2 >"$2/mode"; mount --bind "$2/mode" /proc/sys/vm/overcommit_memory; exec "$1" limits "$2"`
+	output, _ := exec.CommandContext(t.Context(), "unshare", "-rm", "sh", "-ec", script, "sh", self(t), t.TempDir()).CombinedOutput()
+	if !strings.Contains(string(output), "set vm.overcommit_memory") {
+		t.Errorf("got %s", output)
+	}
+}

@@ -73,7 +73,7 @@ func Start(config Config) (*Sandbox, error) {
 	if config.System == nil {
 		config.System = image.SystemPaths()
 	}
-	if err := CheckHidden(config.Dir, config.System); err != nil {
+	if err := errors.Join(CheckHidden(config.Dir, config.System), checkOvercommit()); err != nil {
 		return nil, err
 	}
 	if config.Limits, err = config.Limits.withDefaults(dir); err != nil {

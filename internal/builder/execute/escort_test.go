@@ -1,0 +1,52 @@
+package execute
+
+import (
+	"fmt"
+	"syscall"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/quarrylabs/quarry/internal/testkit"
+)
+
+// meddledWithPerl calls meddle with the id of the script's perl, which must be the first to print.
+func (r *rig) meddledWithPerl(script string, meddle func(pid int)) string {
+	return r.meddled(script, func() {
+		for _, dir := range r.find("b*/u") {
+			if pid := workingIn(dir, "perl"); pid > 0 {
+				meddle(pid)
+			}
+		}
+	})
+}
+
+func TestAChildWithATimeLimitThatIsKilledFromOutsideSpoilsTheRun(t *testing.T) {
+	testkit.KnownBug(t, "killed-children", "a result without its last line")
+	const script = `ulimit -t 1000; perl -e '$| = 1; print "first\n"; warn "ready\n"; sleep 50; print "last\n"' | cat >out`
+	if newRig(t, 1<<30).meddledWithPerl(script, func(pid int) { _ = syscall.Kill(pid, syscall.SIGKILL) }) == "first\n" {
+		t.Error("a result without its last line was taken")
+	}
+}
+
+func TestARefusedDescriptorSpoilsTheRun(t *testing.T) {
+	testkit.KnownBug(t, "unseen-refusals", "a result that a limit on open files decided")
+	const script = `perl -e '$SIG{URG} = sub { $go = 1 }; warn "ready\n"; sleep 1 until $go; print 0 + grep { open $f[$_], "/dev/null" } 1..100' >out`
+	got := newRig(t, 1<<30).meddledWithPerl(script, func(pid int) {
+		_ = unix.Prlimit(pid, unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: 32, Max: 32}, nil) // as if it had the builder's
+		_ = syscall.Kill(pid, syscall.SIGURG)
+	})
+	if got != "" && got != "100" {
+		t.Error("a result that a limit on open files decided was taken")
+	}
+}
+
+func TestAStepCanHaveASeccompListenerOfItsOwn(t *testing.T) {
+	r := newRig(t, 1<<30)
+	script := fmt.Sprintf(`test ! -e mark; touch mark; perl -e '$allow = pack "SCCL", %d, 0, 0, %d; $program = pack "S x6 P", 1, $allow;
+		print syscall(%d, %d, %d, $program) > 0 ? "listening" : $!' >out`,
+		unix.BPF_RET, unix.SECCOMP_RET_ALLOW, unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, unix.SECCOMP_FILTER_FLAG_NEW_LISTENER)
+	if got := r.bytes(r.output(shell(script, "out")).Ref); string(got) != "listening" {
+		t.Errorf("got %q", got)
+	}
+}
