@@ -24,7 +24,7 @@ func finish(t *testing.T, w *harness.Workspace, gate *harness.Gate, id string) h
 	client := w.Start("wait", "--json", id)
 	harness.Await(t, "the build to end", func() bool {
 		for _, pid := range gate.Waiting() {
-			_ = syscall.Kill(pid, syscall.SIGTERM) // it may have gone with its builder's sandbox
+			_ = harness.Release(pid) // it may have gone with its builder's sandbox
 		}
 		return client.Exited()
 	})

@@ -2,7 +2,6 @@ package e2e_test
 
 import (
 	"strings"
-	"syscall"
 	"testing"
 
 	"github.com/quarrylabs/quarry/internal/testkit"
@@ -16,14 +15,14 @@ func finishThrough(t *testing.T, w *harness.Workspace, id string, gates ...*harn
 	harness.Await(t, "the build's end", func() bool {
 		for _, gate := range gates {
 			for _, pid := range gate.Waiting() {
-				_ = syscall.Kill(pid, syscall.SIGTERM) // it may just have ended
+				_ = harness.ReleaseOtherwise(pid) // it may just have ended
 			}
 		}
 		return waiting.Exited()
 	})
 }
 
-// signalled makes a step's output the signal that ended its wait, so one rerun can differ and any further one agree.
+// signalled makes a step's output the status with which its wait ended, so one rerun can differ and any further one agree.
 func signalled(gate *harness.Gate) string {
 	return strings.Replace(gate.Command(), "|| true", "|| echo $? >out", 1)
 }
@@ -49,7 +48,7 @@ func TestACheckKeepsItsDifferenceAcrossAFailover(t *testing.T) {
 			if slow.AwaitArrival(); !leaderSeesIt {
 				leader.Kill(t)
 			}
-			harness.Check(t, syscall.Kill(rerun, syscall.SIGKILL))
+			harness.Check(t, harness.Release(rerun))
 			if harness.AwaitDeath(t, rerun); leaderSeesIt {
 				harness.Await(t, "the conflict", func() bool { return w.JSON(0, "conflicts").Stdout != "" })
 				leader.Kill(t)
@@ -82,7 +81,7 @@ func TestACheckThatJoinsARerunKeepsItsDifferenceAcrossAFailover(t *testing.T) {
 	later.AwaitArrival() // so the builder has heard all that came before
 	leader := c.Leader(t)
 	leader.Kill(t)
-	harness.Check(t, syscall.Kill(rerun, syscall.SIGKILL))
+	harness.Check(t, harness.Release(rerun))
 	harness.AwaitDeath(t, rerun)
 	leader.Restart(t)
 	harness.Await(t, "the conflict, before either check asks again", func() bool { return w.JSON(0, "conflicts").Stdout != "" })

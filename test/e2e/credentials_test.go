@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"net"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -152,7 +151,7 @@ func TestRevocationReachesEveryNodeAndOutlastsRestarts(t *testing.T) {
 	finisher := admin.Start("wait", id)
 	harness.Await(t, "the build to end elsewhere", func() bool {
 		for _, pid := range gate.Waiting() {
-			_ = syscall.Kill(pid, syscall.SIGKILL) // the killed builder's step may just have died
+			_ = harness.Release(pid) // the killed builder's step may just have died
 		}
 		return finisher.Exited()
 	})
@@ -220,7 +219,7 @@ func TestCredentialsAreRenewedWhileBuildsRun(t *testing.T) {
 	build()
 	harness.Await(t, "the first build to end", func() bool {
 		for _, pid := range gate.Waiting() {
-			_ = syscall.Kill(pid, syscall.SIGKILL) // it may just have ended
+			_ = harness.Release(pid) // it may just have ended
 		}
 		return waiting.Exited()
 	})

@@ -2,7 +2,6 @@ package e2e_test
 
 import (
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -38,7 +37,7 @@ func fallible(gate *harness.Gate) string {
 func mislead(t *testing.T, gate *harness.Gate) {
 	t.Helper()
 	pid := gate.AwaitArrival()
-	harness.Check(t, syscall.Kill(pid, syscall.SIGTERM))
+	harness.Check(t, harness.ReleaseOtherwise(pid))
 	harness.AwaitDeath(t, pid)
 }
 

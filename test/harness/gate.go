@@ -3,13 +3,15 @@ package harness
 import (
 	"fmt"
 	"math/rand/v2"
+	"strconv"
 	"syscall"
 	"testing"
 )
 
 // A Gate holds a step until the test lets it go on. A step shares no file or
 // socket with the test, so it waits in a sleep of a duration that is its alone,
-// and the test finds that process and ends it.
+// and the test finds that process. A kill from outside would spoil the run, so
+// the test sends news to the sleep's shell, which exits and takes the sleep along.
 type Gate struct {
 	t        testing.TB
 	duration string
@@ -21,7 +23,9 @@ func NewGate(t testing.TB) *Gate {
 }
 
 // Command returns the shell command that waits at the gate. It always succeeds.
-func (g *Gate) Command() string { return "(sleep " + g.duration + " || true) 2>/dev/null" }
+func (g *Gate) Command() string {
+	return `( (trap "exit 137" URG; trap "exit 143" WINCH; setpriv --pdeathsig KILL sleep ` + g.duration + ` & wait) || true) 2>/dev/null`
+}
 
 // Then returns a script that waits at the gate and then runs the rest.
 func (g *Gate) Then(script string) string { return g.Command() + "; " + script }
@@ -47,8 +51,24 @@ func (g *Gate) AwaitEmpty() {
 func (g *Gate) Open() {
 	g.t.Helper()
 	pid := g.AwaitArrival()
-	Check(g.t, syscall.Kill(pid, syscall.SIGKILL))
+	Check(g.t, Release(pid))
 	AwaitDeath(g.t, pid)
+}
+
+// Release ends the wait of a process at a gate, with the status 137.
+func Release(pid int) error { return signalParent(pid, syscall.SIGURG) }
+
+// ReleaseOtherwise ends it with the status 143.
+func ReleaseOtherwise(pid int) error { return signalParent(pid, syscall.SIGWINCH) }
+
+func signalParent(pid int, signal syscall.Signal) error {
+	const place = 1
+	if fields := stat(pid); len(fields) > place {
+		if parent, _ := strconv.Atoi(fields[place]); parent > 1 {
+			return syscall.Kill(parent, signal)
+		}
+	}
+	return syscall.ESRCH
 }
 
 // AwaitDeath returns once a process has ended.
