@@ -21,11 +21,29 @@ func (r *rig) meddledWithPerl(script string, meddle func(pid int)) string {
 	})
 }
 
+func TestAChildThatIsKilledFromOutsideSpoilsTheRun(t *testing.T) { killChild(t, "") }
+
 func TestAChildWithATimeLimitThatIsKilledFromOutsideSpoilsTheRun(t *testing.T) {
 	testkit.KnownBug(t, "killed-children", "a result without its last line")
-	const script = `ulimit -t 1000; perl -e '$| = 1; print "first\n"; warn "ready\n"; sleep 50; print "last\n"' | cat >out`
-	if newRig(t, 1<<30).meddledWithPerl(script, func(pid int) { _ = syscall.Kill(pid, syscall.SIGKILL) }) == "first\n" {
+	killChild(t, "ulimit -t 1000; ")
+}
+
+func killChild(t *testing.T, before string) {
+	const script = `perl -e '$| = 1; print "first\n"; warn "ready\n"; sleep 50; print "last\n"' | cat >out`
+	if newRig(t, 1<<30).meddledWithPerl(before+script, func(pid int) { _ = syscall.Kill(pid, syscall.SIGKILL) }) == "first\n" {
 		t.Error("a result without its last line was taken")
+	}
+}
+
+func TestASilentlyRefusedReservationSpoilsTheRun(t *testing.T) {
+	r := newRig(t, 1<<30)
+	var disk syscall.Statfs_t
+	if err := syscall.Statfs(r.config.Dir, &disk); err != nil {
+		t.Fatal(err)
+	}
+	script := fmt.Sprintf("fallocate -l %d part 2>/dev/null || true; wc -c <part >out; rm part", int64(disk.Blocks)*disk.Bsize)
+	if got := r.meddled(script, func() {}); got == "0\n" {
+		t.Error("a result that the builder's bound decided was taken")
 	}
 }
 

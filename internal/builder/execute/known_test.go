@@ -2,7 +2,6 @@ package execute
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -41,21 +40,6 @@ func workingIn(dir, name string) int {
 	return 0
 }
 
-func TestAChildThatIsKilledFromOutsideSpoilsTheRun(t *testing.T) {
-	testkit.KnownBug(t, "killed-children", "a result without its last line")
-	r := newRig(t, 1<<30)
-	got := r.meddled(`perl -e '$| = 1; print "first\n"; warn "ready\n"; sleep 50; print "last\n"' | cat >out`, func() {
-		for _, dir := range r.find("b*/u") {
-			if pid := workingIn(dir, "perl"); pid > 0 {
-				_ = syscall.Kill(pid, syscall.SIGKILL)
-			}
-		}
-	})
-	if got == "first\n" {
-		t.Error("a result without its last line was taken")
-	}
-}
-
 func TestRotInAFileThatTheStepWroteSpoilsTheRun(t *testing.T) {
 	testkit.KnownBug(t, "unverified-files", "a result of rotten bytes")
 	r := newRig(t, 1<<30)
@@ -67,19 +51,6 @@ func TestRotInAFileThatTheStepWroteSpoilsTheRun(t *testing.T) {
 	})
 	if got == "!ood" {
 		t.Error("a result of rotten bytes was taken")
-	}
-}
-
-func TestASilentlyRefusedReservationSpoilsTheRun(t *testing.T) {
-	testkit.KnownBug(t, "unseen-refusals", "a result that the builder's bound decided")
-	r := newRig(t, 1<<30)
-	var disk syscall.Statfs_t
-	if err := syscall.Statfs(r.config.Dir, &disk); err != nil {
-		t.Fatal(err)
-	}
-	script := fmt.Sprintf("fallocate -l %d part 2>/dev/null || true; wc -c <part >out; rm part", int64(disk.Blocks)*disk.Bsize)
-	if got := r.meddled(script, func() {}); got == "0\n" {
-		t.Error("a result that the builder's bound decided was taken")
 	}
 }
 
