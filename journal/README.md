@@ -142,8 +142,9 @@ and a decision that a later one has overturned is marked **superseded**.
 | [The builder's past reached results](builders-past.md) | The inputs alone choose the way of staging, and a skeleton of directories tops each overlay. |
 | [Endless nesting](deep-trees.md) | One walk, with one descriptor, measures and removes. |
 | [A close that was reported late](late-closes.md) | Inputs are verified only after a run. |
-| [Open: a child killed from outside](killed-children.md) | Only its parent learns of it. |
-| [Open: refusals without a trace](unseen-refusals.md) | Quotas, open files, overcommit and a huge `fallocate` are not measured. |
+| [A child killed from outside](killed-children.md) | Steps run under `ptrace`. Open: the processes that cannot. |
+| [An ignored signal cut a write short](cut-transfers.md) | The tracer has the thread finish its call. |
+| [Refusals without a trace](unseen-refusals.md) | Each `fallocate` is seen, and strict overcommit is refused. Open: quotas, open files and passing I/O errors. |
 | [Open: rot in files that are not inputs](unverified-files.md) | A step's own have no checksum. The system's are read again every hour. |
 | [Directories by way of staging](directories-by-staging.md) | An overlay only confirms a run with copies. Open: disks differ. |
 | [A temporary name was left out of a record](temporary-names.md) | Nothing shows that a name was random, so it is recorded by its shape. |
