@@ -145,6 +145,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A child killed from outside](killed-children.md) | Steps run under `ptrace`. Open: the processes that cannot. |
 | [An ignored signal cut a write short](cut-transfers.md) | The tracer has the thread finish its call. |
 | [Refusals without a trace](unseen-refusals.md) | Each `fallocate` is seen, and strict overcommit is refused. Open: quotas, open files and passing I/O errors. |
+| [A disk turned read-only under a step](read-only-disk.md) | A run counts only if the disk takes a change afterwards. |
 | [Open: rot in files that are not inputs](unverified-files.md) | A step's own have no checksum. The system's are read again every hour. |
 | [Directories by way of staging](directories-by-staging.md) | An overlay only confirms a run with copies. Open: disks differ. |
 | [A temporary name was left out of a record](temporary-names.md) | Nothing shows that a name was random, so it is recorded by its shape. |

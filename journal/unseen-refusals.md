@@ -15,7 +15,7 @@ Under strict overcommit the kernel refuses memory and counts nothing, so a build
 
 A step that passes over one of these errors and exits with 0 is recorded:
 
-- A user's disk quota, the limit on open files, and an I/O error on a file that is not an input.
+- A user's disk quota, the limit on open files, and an I/O error that [leaves the file system writable](read-only-disk.md).
 - A [shortage](starved-successes.md) that a neighbour causes and ends between two samples, unless room was already short and the log tells of it. The same goes for inodes that the step itself uses up and frees in that time, and for a [burst of forks](fork-bursts.md) that several steps share.
 - A refused `fallocate` in a step without an escort, unless the log names the call and the error.
 

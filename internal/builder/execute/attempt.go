@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"time"
 
@@ -233,6 +234,10 @@ func (a *Attempt) spawn(ctx context.Context, task *step.Task, command *step.Comm
 		return err
 	case !unchanged():
 		return ErrImageChanged
+	}
+	// A file system that meets an error refuses all changes until it is mounted again, and the step may have passed over that.
+	if err := os.Chtimes(e.config.Dir, time.Time{}, time.Now()); err != nil && found.Shortage == nil {
+		return fmt.Errorf("the builder's disk takes no more writes: %w", err)
 	}
 	return judge(exit, output, found, e.sandbox.Limits())
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -146,6 +147,27 @@ func TestARunIsJudgedByWhatWasMeasured(t *testing.T) {
 		}
 		if got != c.want {
 			t.Errorf("case %d is %s (%v), want %s", i, got, err, c.want)
+		}
+	}
+}
+
+func TestARunCountsForNothingIfTheDiskTurnedReadOnly(t *testing.T) {
+	r := onSmallDisk(t, "size=32m")
+	if r == nil {
+		return
+	}
+	remount := func(flags uintptr) {
+		for unix.Mount("", os.TempDir(), "", unix.MS_REMOUNT|flags, "") == unix.EBUSY { // while a file is being written or removed
+			time.Sleep(time.Millisecond)
+		}
+	}
+	for _, ending := range []string{"|| true", ""} {
+		script := "echo first >out; echo ready; while [ -w . ]; do sleep 0.01; done; echo last >>out " + ending
+		spoil := onPrint(sync.OnceFunc(func() { remount(unix.MS_RDONLY) }))
+		attempt, err := r.Run(t.Context(), r.taskOf(shell(script, "out"), nil), Hooks{Printed: &steplog.Buffer{Echo: spoil}})
+		remount(0)
+		if attempt.Release(); !errors.Is(err, unix.EROFS) {
+			t.Errorf("%s: got %v", script, err)
 		}
 	}
 }
