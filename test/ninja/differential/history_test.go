@@ -32,6 +32,11 @@ func (h *history) mayStay(name string, files tree) bool {
 		}
 	}
 	for _, earlier := range h.projects {
+		for source := range earlier.files { // the user has emptied its directory
+			if strings.HasPrefix(source, path.Join(earlier.build, name)+"/") && !strings.HasPrefix(source, earlier.build+"/") && files[name].mode.IsDir() {
+				return true
+			}
+		}
 		for _, match := range edgeLine.FindAllStringSubmatch(earlier.manifest.String(), -1) {
 			// An edge's depfile and side outputs are named after its output, whose directory stays too.
 			output := match[1]
