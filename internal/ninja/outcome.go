@@ -43,6 +43,8 @@ func targetFiles(targets []*manifest.Node) (files []*manifest.Node) {
 // edges on this machine stay here. It sees to it that each digest can be fetched.
 func (b *build) describe(ctx context.Context, outcome *Outcome) (err error) {
 	earlier, none := snapshot.New(b.files, func(disk.ID) bool { return true }), true
+	var links []content.Ref
+	texts := new(content.Bundle)
 	for _, node := range targetFiles(b.targets) {
 		if node.Producer == nil {
 			continue
@@ -51,13 +53,22 @@ func (b *build) describe(ctx context.Context, outcome *Outcome) (err error) {
 		if w := t.record.Write(id); w == nil || !t.record.Remote || w.After != b.files.Sign(id, disk.Bytes) || b.files.Stat(id).IsDir() {
 			continue
 		}
-		if outcome.Outputs = append(outcome.Outputs, content.Entry{Name: node.Path, Node: b.files.Node(id)}); t.how == upToDate {
+		made := b.files.Node(id)
+		if outcome.Outputs = append(outcome.Outputs, content.Entry{Name: node.Path, Node: made}); made.Kind == content.KindLink {
+			texts.Add(content.BytesBlob([]byte(made.Target))) // in a directory, a link has no blob
+			links = append(links, made.Ref)
+		} else if t.how == upToDate {
 			earlier.Add(id)
 			none = false
 		}
 	}
 	if earlier.Finish(b.parts()); !none {
 		if err := earlier.Upload(ctx, b.farm.Store()); err != nil {
+			return err
+		}
+	}
+	if len(links) > 0 {
+		if _, err := b.farm.Store().Upload(ctx, texts, links); err != nil {
 			return err
 		}
 	}
