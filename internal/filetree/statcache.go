@@ -111,6 +111,11 @@ func (c *StatCache) recall(directory int, path string, flags int) (node content.
 	return fileNode(content.Digest(c.records[(number-1)*recordBytes+stampBytes:]), int64(stat.Size), uint32(stat.Mode)), true
 }
 
+// DatesEveryWrite reports whether a file system is known to change a file's ctime for any writer that opens it later.
+func DatesEveryWrite(system *unix.Statfs_t) bool {
+	return slices.Contains([]int64{unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC}, system.Type)
+}
+
 // mayRemember is called before an open file is read. Until that is closed, whoever opens it for writing waits.
 func (r *reader) mayRemember(fd int, stat *unix.Stat_t) bool {
 	c := r.pool.stats
@@ -131,8 +136,7 @@ func (r *reader) mayRemember(fd int, stat *unix.Stat_t) bool {
 	}
 	if r.device != stat.Dev {
 		var system unix.Statfs_t
-		r.device, r.deviceIsLocal = stat.Dev, unix.Fstatfs(fd, &system) == nil &&
-			slices.Contains([]int64{unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC}, system.Type)
+		r.device, r.deviceIsLocal = stat.Dev, unix.Fstatfs(fd, &system) == nil && DatesEveryWrite(&system)
 	}
 	if !r.deviceIsLocal {
 		return false

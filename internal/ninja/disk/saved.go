@@ -33,6 +33,8 @@ type Saved struct {
 	Parents Packed[ID]
 	Absent  Packed[bool] // from its parent as Found has that
 	Found   Packed[savedFile]
+	Mounts  Packed[uint64] // of each in Found
+	Boot    Signature      // in which those ids hold; Absent in the state of an earlier release
 }
 
 type savedFile struct {
@@ -46,14 +48,15 @@ type savedFile struct {
 func (t *Table) Save() Saved {
 	var names strings.Builder
 	t.effort = 0
-	s := Saved{Parents: make([]ID, len(t.files)), Absent: make([]bool, len(t.files))}
+	s := Saved{Parents: make([]ID, len(t.files)), Absent: make([]bool, len(t.files)), Boot: Boot()}
 	for id := range t.files {
 		f := &t.files[id]
 		names.WriteString(f.name)
 		names.WriteByte('/')
 		parent := t.files[f.parent].found
 		s.Parents[id], s.Absent[id] = f.parent, f.found == nil && parent != nil && f.absentIn == parent.version
-		if f.found != nil && !f.racy {
+		if f.found != nil && !f.racy && f.lasting {
+			s.Mounts = append(s.Mounts, f.mount)
 			s.Found = append(s.Found, savedFile{ID(id), f.node.Kind == content.KindFile && f.node.Size == f.stat.Size, f.stat, f.node.Digest})
 		}
 	}
@@ -65,7 +68,7 @@ func (t *Table) Save() Saved {
 // and renamed gives the new ID of each.
 func (s *Saved) Load(keep []bool) (_ *Table, renamed []ID) {
 	const savedVersion = 1
-	t := &Table{files: make([]file, 0, len(s.Parents)), children: make(map[child]ID, len(s.Parents)), epoch: 1, versions: savedVersion}
+	t := &Table{files: make([]file, 0, len(s.Parents)), children: make(map[child]ID, len(s.Parents)), epoch: 1, versions: savedVersion, trusted: map[uint64]bool{}}
 	for id := len(keep) - 1; id >= 0; id-- {
 		keep[s.Parents[id]] = keep[s.Parents[id]] || keep[id] || id == 0
 	}
@@ -82,9 +85,12 @@ func (s *Saved) Load(keep []bool) (_ *Table, renamed []ID) {
 		renamed[id] = ID(len(t.files))
 		t.files, t.children[f.child] = append(t.files, f), renamed[id]
 	}
-	for _, saved := range s.Found {
+	if s.Boot == Absent || s.Boot != Boot() {
+		return t, renamed
+	}
+	for i, saved := range s.Found {
 		if keep == nil || keep[saved.id] {
-			f := &found{stat: saved.stat, hashed: saved.hashed, version: savedVersion}
+			f := &found{stat: saved.stat, mount: s.Mounts[i], lasting: true, hashed: saved.hashed, version: savedVersion}
 			if t.files[renamed[saved.id]].found = f; saved.hashed {
 				f.node = content.File(content.Ref{Digest: saved.digest, Size: saved.stat.Size}, saved.stat.Mode&0o100 != 0)
 			}

@@ -26,6 +26,7 @@ const (
 	Opened         // the bytes, and all that Examined has
 	Examined       // the owner, a file's or a link's time, and a file's size, inode and extended attributes
 	Listed         // a directory's names, of which the caller makes the Signature
+	Glanced        // as Bytes, of a file that was only Examined, by an edge for which times do not count
 )
 
 // A Signature is a hash of a Sight of a file.
@@ -39,6 +40,9 @@ func (t *Table) Sign(id ID, sight Sight) Signature {
 	f := t.examine(id)
 	if f == nil {
 		return Absent
+	}
+	if sight == Glanced {
+		sight = Bytes
 	}
 	var scratch [96]byte
 	text := binary.LittleEndian.AppendUint32(scratch[:0], f.stat.Mode)
@@ -80,6 +84,9 @@ func SignSetting(path string) Signature {
 	return Signature(xxhash.Sum64(text[:max(n, 0)]))
 }
 
+// Boot returns a Signature that changes whenever the machine starts.
+func Boot() Signature { return SignSetting("/proc/sys/kernel/random/boot_id") }
+
 func hashAttributes(path string) int64 {
 	size, _ := unix.Llistxattr(path, nil) // a file system may have none
 	if size <= 0 {
@@ -102,26 +109,40 @@ func (t *Table) Node(id ID) content.Node {
 		return content.Node{}
 	}
 	if !f.hashed {
-		f.node, f.hashed, t.effort = read(t.Path(id), f.stat), true, t.effort+lookEffort+f.stat.Size
+		f.hashed = true
+		f.read(t.Path(id))
+		t.effort += f.effort()
 	}
 	return f.node
+}
+
+// effort is what a later build is spared if f is saved.
+func (f *found) effort() int64 {
+	if !f.lasting {
+		return 0
+	}
+	return lookEffort + f.stat.Size
 }
 
 // Hash reads on all processors those of the files whose Node is not known.
 func (t *Table) Hash(ids []ID) {
 	var group errgroup.Group
+	var read []*found
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for _, id := range ids {
 		if f := t.examine(id); f != nil && !f.hashed && f.stat.IsRegular() {
 			path := t.Path(id)
-			f.hashed, t.effort = true, t.effort+lookEffort+f.stat.Size
+			f.hashed, read = true, append(read, f)
 			group.Go(func() error {
-				f.node = read(path, f.stat)
+				f.read(path)
 				return nil
 			})
 		}
 	}
 	_ = group.Wait()
+	for _, f := range read {
+		t.effort += f.effort()
+	}
 }
 
 // Wrote takes the caller's word for the content that it has just put at id.
@@ -129,36 +150,40 @@ func (t *Table) Wrote(id ID, node content.Node) {
 	if t.Refresh(id); t.files[id].found != nil && node.Kind == content.KindFile {
 		f := t.files[id].found
 		f.node, f.hashed, f.racy = node, true, false
+		file, err := Open(t.Path(id))
+		if f.lasting = f.lasting && err == nil && !mayHaveWriter(file); err == nil {
+			file.Close()
+		}
 	}
 }
 
 var buffers = sync.Pool{New: func() any { return new([128 << 10]byte) }}
 
-func read(path string, stat Stat) content.Node {
+func (f *found) read(path string) {
 	switch {
-	case stat.IsDir():
-		return content.Node{Kind: content.KindDirectory}
-	case stat.IsLink():
+	case f.stat.IsDir():
+		f.node = content.Node{Kind: content.KindDirectory}
+	case f.stat.IsLink():
 		if target, err := os.Readlink(path); err == nil {
-			return content.Link(target)
+			f.node = content.Link(target)
 		}
-	case stat.IsRegular():
-		if ref, err := hashFile(path); err == nil {
-			return content.File(ref, stat.Mode&0o100 != 0)
+	case f.stat.IsRegular():
+		file, err := Open(path)
+		if err != nil {
+			return
+		}
+		defer file.Close()
+		f.lasting = f.lasting && !mayHaveWriter(file)
+		if ref, err := hashFile(file); err == nil {
+			f.node = content.File(ref, f.stat.Mode&0o100 != 0)
 		}
 	}
-	return content.Node{}
 }
 
 // Open opens a file for reading, and does not wait if it has become a pipe.
 func Open(path string) (*os.File, error) { return os.OpenFile(path, os.O_RDONLY|unix.O_NONBLOCK, 0) }
 
-func hashFile(path string) (content.Ref, error) {
-	file, err := Open(path)
-	if err != nil {
-		return content.Ref{}, err
-	}
-	defer file.Close()
+func hashFile(file *os.File) (content.Ref, error) {
 	buffer, _ := buffers.Get().(*[128 << 10]byte)
 	defer buffers.Put(buffer)
 	hash := sha256.New()

@@ -1,6 +1,8 @@
 package disk
 
 import (
+	"errors"
+	"os"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -15,15 +17,37 @@ type Stat struct {
 
 // StatOf follows no link at the end of the path.
 func StatOf(path string) Stat {
-	var raw unix.Stat_t
-	err := unix.Lstat(path, &raw)
-	for err == unix.EINTR {
-		err = unix.Lstat(path, &raw)
+	stat, _ := statOnMount(path)
+	return stat
+}
+
+// statOnMount also returns an id that no other mount has had since the boot. That is 0 before Linux 6.8.
+func statOnMount(path string) (_ Stat, mount uint64) {
+	var raw unix.Statx_t
+	err := error(unix.EINTR)
+	for errors.Is(err, unix.EINTR) {
+		err = unix.Statx(unix.AT_FDCWD, path, unix.AT_SYMLINK_NOFOLLOW|unix.AT_NO_AUTOMOUNT, unix.STATX_BASIC_STATS|unix.STATX_MNT_ID_UNIQUE, &raw)
 	}
 	if err != nil {
-		return Stat{}
+		return Stat{}, 0
 	}
-	return Stat{raw.Mode, uint32(raw.Nlink), raw.Uid, raw.Gid, raw.Ino ^ raw.Dev<<40, raw.Size, raw.Mtim.Nano(), raw.Ctim.Nano()}
+	if raw.Mask&unix.STATX_MNT_ID_UNIQUE != 0 {
+		mount = raw.Mnt_id
+	}
+	inode := raw.Ino ^ unix.Mkdev(raw.Dev_major, raw.Dev_minor)<<40
+	return Stat{uint32(raw.Mode), raw.Nlink, raw.Uid, raw.Gid, inode, int64(raw.Size), nanos(raw.Mtime), nanos(raw.Ctime)}, mount
+}
+
+func nanos(t unix.StatxTimestamp) int64 { return time.Unix(t.Sec, int64(t.Nsec)).UnixNano() }
+
+// mayHaveWriter is false only if no process has a file open for writing. One that has it mapped can write with no trace.
+// Only the file's owner can ask.
+func mayHaveWriter(file *os.File) bool {
+	_, err := unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_RDLCK)
+	if err == nil {
+		_, err = unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_UNLCK) // a later writer changes the ctime
+	}
+	return err != nil
 }
 
 // Born returns when a file was created, or 0 if its file system does not say.
@@ -32,7 +56,7 @@ func Born(path string) int64 {
 	if unix.Statx(unix.AT_FDCWD, path, unix.AT_SYMLINK_NOFOLLOW, unix.STATX_BTIME, &raw) != nil || raw.Mask&unix.STATX_BTIME == 0 {
 		return 0
 	}
-	return time.Unix(raw.Btime.Sec, int64(raw.Btime.Nsec)).UnixNano()
+	return nanos(raw.Btime)
 }
 
 // Exists reports whether there was a file of any kind.

@@ -2,7 +2,8 @@
 //
 // A Table answers from memory until [Table.Rescan], and then asks the disk again, once for each
 // path that is wanted. It hashes a file again only if its inode, size or times have changed, and
-// looks for an absent file again only if its directory has.
+// looks for an absent file again only if its directory has. What it saves for a later build keeps
+// the invariant of [filetree.StatCache].
 package disk
 
 import (
@@ -13,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/filetree"
 )
 
 // An ID stands for an absolute path whose parents are no links.
@@ -37,6 +39,8 @@ type Table struct {
 	epoch    uint32 // counts the rescans
 	effort   int64
 	versions uint32 // counts the states in which directories have been
+
+	trusted map[uint64]bool // by mount: its files' times tell of every change
 }
 
 type child struct {
@@ -53,7 +57,9 @@ type file struct {
 
 type found struct {
 	stat    Stat
+	mount   uint64
 	racy    bool // it may change again and keep its stat
+	lasting bool // a later build may go by its stat
 	hashed  bool
 	node    content.Node // no Kind if it is no content, or cannot be read
 	version uint32
@@ -67,7 +73,7 @@ type found struct {
 
 // New returns an empty Table.
 func New() *Table {
-	return &Table{files: make([]file, 1), children: map[child]ID{}, epoch: 1, versions: 1}
+	return &Table{files: make([]file, 1), children: map[child]ID{}, epoch: 1, versions: 1, trusted: map[uint64]bool{}}
 }
 
 // Len returns a number that is above every ID.
@@ -159,8 +165,9 @@ func (t *Table) examine(id ID) *found {
 		f.found, f.absentIn = nil, 0
 	case f.found == nil && f.absentIn == parent.version:
 	case f.found == nil && t.lacks(f.parent, f.name) || t.update(id) == nil:
-		f.absentIn = parent.version
-		t.effort += lookEffort
+		if f.absentIn = parent.version; parent.lasting {
+			t.effort += lookEffort
+		}
 	}
 	return f.found
 }
@@ -181,14 +188,25 @@ func (t *Table) lacks(dir ID, name string) bool {
 
 func (t *Table) update(id ID) *found {
 	f, now := &t.files[id], CoarseNow()
-	switch stat := StatOf(t.Path(id)); {
+	switch stat, mount := statOnMount(t.Path(id)); {
 	case !stat.Exists():
 		f.found, f.absentIn = nil, 0
-	case f.found == nil || f.stat != stat || f.racy:
+	case f.found == nil || f.stat != stat || f.mount != mount || f.racy:
 		t.versions++
-		f.found = &found{stat: stat, racy: stat.isRacy(now), version: t.versions}
+		f.found = &found{stat: stat, mount: mount, racy: stat.isRacy(now), lasting: !stat.IsLink() && t.trusts(mount, id), version: t.versions}
 	}
 	return f.found
+}
+
+// trusts takes a mount, and a file on it that is no link.
+func (t *Table) trusts(mount uint64, id ID) bool {
+	trusted, known := t.trusted[mount]
+	if !known && mount != 0 {
+		var system unix.Statfs_t
+		trusted = unix.Statfs(t.Path(id), &system) == nil && filetree.DatesEveryWrite(&system)
+		t.trusted[mount] = trusted
+	}
+	return trusted
 }
 
 // Resolve follows a path from dir as the kernel does, and calls visit, if that is set, with all that
