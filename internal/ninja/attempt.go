@@ -291,8 +291,15 @@ func (a *attempt) heldRecord() *state.Record {
 	}
 	r.Found, r.Missed = nil, nil
 	for path, seen := range a.seen.Files {
-		if id := a.files.Below(disk.Root, path); seen.Opened && !seen.Changed && a.files.Stat(id).IsRegular() {
+		switch id := a.files.Below(disk.Root, path); {
+		case seen.Changed:
+		case !a.files.Stat(id).Exists():
+			r.Missed = append(r.Missed, id)
+		case !a.files.Stat(id).IsRegular():
+		case seen.Opened:
 			r.Found = append(r.Found, state.Look{File: id, Signature: disk.Unknown})
+		case seen.First.Exists() && len(a.makersOf(id)) == 0:
+			r.Found = append(r.Found, state.Look{File: id, Sight: disk.Examined, Signature: disk.Unknown})
 		}
 	}
 	return &r

@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
@@ -86,7 +85,7 @@ func (b *build) holdBack(t *task, r *state.Record, why string, barred disk.ID) e
 		r.Held, b.state.Changed = why, true
 	}
 	pinned := *r
-	b.pin(t, &pinned)
+	b.pin(t, &pinned, false)
 	b.setRecord(t, &pinned)
 	b.state.Records[t.name] = &pinned
 	b.finish(t)
@@ -135,7 +134,7 @@ func (b *build) findConflict(t *task, r *state.Record, barred disk.ID) (_ disk.I
 	}
 	for _, look := range r.Found {
 		switch stat := b.files.Stat(look.File); {
-		case !b.isWatched(r, look.File) || look.Sight == disk.Examined || look.Signature == disk.Unknown && t.runs > 0 || !current && look.File == barred:
+		case !b.isHeeded(r, look) || look.Signature == disk.Unknown && t.runs > 0 || !current && look.File == barred:
 		case !current && (stat.IsDir() || stat.Modified <= stamp || look.Signature == disk.Unknown && len(b.makersOf(look.File)) > 0):
 		case !b.looksHold(t, &state.Record{Found: []state.Look{look}}, false):
 			return look.File, true
@@ -155,23 +154,35 @@ func (b *build) isWatched(r *state.Record, id disk.ID) bool {
 	if r.Write(id) != nil || r.Keeps && r.Write(b.files.Parent(id)) != nil || b.isInGit(id) || b.isCache(id) {
 		return false
 	}
-	name := b.files.Path(id)
-	return b.inProject(id) || b.files.Stat(id).IsRegular() && !strings.Contains(name, "/.") &&
-		!slices.ContainsFunc([]string{"/usr", "/etc", "/opt", "/var", "/run", "/nix"}, func(dir string) bool { return step.Within(name, dir) })
+	return b.inCheckout(id) || !b.layout.IsSurroundings(b.files.Path(id))
+}
+
+// isHeeded is isWatched for a look. Beyond the checkout, only a directory's names count, since programs pass by many that come and go.
+func (b *build) isHeeded(r *state.Record, look state.Look) bool {
+	stat := b.files.Stat(look.File)
+	return b.isWatched(r, look.File) && (look.Sight == disk.Listed || !stat.Exists() || stat.IsRegular() || stat.IsLink() || b.inCheckout(look.File))
+}
+
+func (b *build) inCheckout(id disk.ID) bool {
+	return b.inProject(id) || step.Within(b.files.Path(id), b.layout.Checkout)
 }
 
 // pin makes a held task's record say what is there now, and no more of a file than its bytes.
-func (b *build) pin(t *task, r *state.Record) {
+// If the task has just run, names that have come or gone meanwhile remain changes.
+func (b *build) pin(t *task, r *state.Record, justRan bool) {
 	was := *r
 	r.Found = slices.DeleteFunc(slices.Clone(r.Found), func(look state.Look) bool {
-		return !b.isWatched(r, look.File) || look.Sight == disk.Examined || t.runs == 0 && b.isHidden(t, look.File)
+		return !b.isHeeded(r, look) || look.Sight == disk.Examined && t.always || t.runs == 0 && b.isHidden(t, look.File)
 	})
 	for i, look := range r.Found {
 		switch {
 		case look.Signature == disk.Unknown && t.runs > 0: // it changed during the run
+		case look.Sight == disk.Listed && justRan:
 		case look.Sight == disk.Listed:
 			names, _ := disk.ReadNames(b.files.Path(look.File)) // its own look tells if it has gone
 			r.Found[i].Signature = b.signNames(t, look.File, names)
+		case (look.Sight == disk.Examined || look.Sight == disk.Glanced) && b.files.Stat(look.File).IsRegular():
+			r.Found[i] = state.Look{File: look.File, Sight: disk.Glanced, Signature: b.files.Sign(look.File, disk.Glanced)}
 		case look.Sight != disk.Bytes || !b.looksHold(t, &state.Record{Found: r.Found[i : i+1]}, false):
 			r.Found[i] = state.Look{File: look.File, Signature: b.files.Sign(look.File, disk.Bytes)}
 			if b.isDated(look.File) {
@@ -180,7 +191,7 @@ func (b *build) pin(t *task, r *state.Record) {
 		}
 	}
 	r.Missed = slices.DeleteFunc(slices.Clone(r.Missed), func(id disk.ID) bool {
-		return !b.isWatched(r, id) || !b.looksHold(t, &state.Record{Missed: []disk.ID{id}}, false)
+		return !b.isWatched(r, id) || !justRan && !b.looksHold(t, &state.Record{Missed: []disk.ID{id}}, false)
 	})
 	var wrote []state.Write
 	for _, w := range r.Wrote {

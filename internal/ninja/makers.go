@@ -74,13 +74,20 @@ func (b *build) findMakers() {
 	}
 	for _, t := range b.byEdge {
 		t.action = b.isAction(t, t.record != nil && t.record.Volatile == unwritten)
+		if r := t.record; r != nil && !t.action && r.Keeps && r.Held == "" { // it was an action, whose record leaves out the system's files
+			r.Command = 0
+		}
 		b.judgeOld(t)
+		b.forgetRemovals(t)
 	}
 	maps.DeleteFunc(b.state.Times, func(name string, _ int64) bool { return !b.files.Stat(b.locate(name)).Exists() })
 	var gone []*task
 	var named map[disk.ID]bool
 	isLeft := func(id disk.ID) bool {
-		if !b.files.Stat(id).Exists() || len(b.makersOf(id)) > 0 || b.isAdopted(id) {
+		if !b.files.Stat(id).Exists() || b.isAdopted(id) ||
+			slices.ContainsFunc(b.makersOf(id), func(m *task) bool {
+				return m.record.Write(id) == nil || m.declares(id) || b.accountsFor(m.record, *m.record.Write(id))
+			}) {
 			return false
 		}
 		if named == nil {
@@ -139,6 +146,24 @@ func (b *build) findMakers() {
 	}
 }
 
+// accountsFor reports whether a write may be why a file is there. A removal is not, nor is an action's write that has since been replaced.
+func (b *build) accountsFor(r *state.Record, w state.Write) bool {
+	return w.After != disk.Absent && (!r.Keeps || w.Before != w.After && w.After == b.files.Sign(w.File, disk.Bytes))
+}
+
+// forgetRemovals ends the tie between an action such as "clean" and the files that it removed, once those are back.
+func (b *build) forgetRemovals(t *task) {
+	if !t.action || t.record == nil || !t.always && t.record.Volatile != unwritten {
+		return
+	}
+	r := *t.record
+	r.Wrote = slices.DeleteFunc(slices.Clone(r.Wrote), func(w state.Write) bool { return w.After == disk.Absent && b.files.Stat(w.File).Exists() })
+	if len(r.Wrote) < len(t.record.Wrote) {
+		b.setRecord(t, &r)
+		b.state.Records[t.name], b.state.Changed = &r, true
+	}
+}
+
 // evict takes a file away for good. One that the user may have edited is displaced.
 func (b *build) evict(id disk.ID) {
 	b.remove(id)
@@ -188,7 +213,7 @@ func (b *build) namedFiles(alive map[string]bool) map[disk.ID]bool {
 			if record := b.state.Records[edge.Name()]; record != nil && !alive[edge.Name()] {
 				alive[edge.Name()] = true
 				for _, w := range record.Wrote {
-					named[w.File] = true
+					named[w.File] = named[w.File] || b.accountsFor(record, w)
 				}
 			}
 		}

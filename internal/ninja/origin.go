@@ -10,6 +10,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/ninja/logs"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
+	"github.com/quarrylabs/quarry/internal/step"
 )
 
 // An origin is how a file came to be there, as far as one edge is concerned.
@@ -166,11 +167,11 @@ func (b *build) isInGit(id disk.ID) bool {
 	return b.hasAbove(id, func(name string) bool { return name == ".git" })
 }
 
-// hasAbove reports whether the name of a file, or of one of its directories within the project, is chosen.
+// hasAbove reports whether the name of a file, or of one of its directories within the project or its checkout, is chosen.
 func (b *build) hasAbove(id disk.ID, chosen func(name string) bool) bool {
-	for ; id != disk.Root && !slices.Contains(b.mounts, id); id = b.files.Parent(id) {
-		if chosen(b.files.Name(id)) {
-			return true
+	for at := id; at != disk.Root && !slices.Contains(b.mounts, at); at = b.files.Parent(at) {
+		if chosen(b.files.Name(at)) {
+			return !step.Within(b.layout.Checkout, b.files.Path(at)) || !b.inCheckout(id)
 		}
 	}
 	return false

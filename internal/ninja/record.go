@@ -148,7 +148,7 @@ func (a *attempt) skippedLooks(r *state.Record) (skipped []state.Look, stale boo
 	}
 	for _, look := range t.record.Found {
 		seen := a.seen.Files[a.files.Path(look.File)]
-		if look.Sight != disk.Listed && look.Sight != disk.Examined && a.inProject(look.File) && a.isWatched(r, look.File) && a.files.Stat(look.File).IsRegular() && (seen == nil || !seen.Opened) {
+		if look.Sight != disk.Listed && look.Sight != disk.Examined && look.Sight != disk.Glanced && a.inProject(look.File) && a.isWatched(r, look.File) && a.files.Stat(look.File).IsRegular() && (seen == nil || !seen.Opened) {
 			skipped = append(skipped, look)
 		}
 	}
@@ -172,9 +172,9 @@ func (a *attempt) commit(r *state.Record) {
 	if slices.ContainsFunc(r.Wrote, func(w state.Write) bool { return a.isInGit(w.File) && !a.isCache(w.File) }) {
 		a.index = layout.Index{}
 	}
-	if failed := r.Command == 0; r.Held != "" {
+	if failed := r.Command == 0; r.Held != "" || t.action && !t.always && r.Volatile != unwritten {
 		pinned := *r
-		if a.pin(t, &pinned); !failed {
+		if a.pin(t, &pinned, true); !failed {
 			r.Found, r.Missed = pinned.Found, pinned.Missed
 		}
 	} else if !t.action {

@@ -22,17 +22,25 @@ type Layout struct {
 	Mounts []string
 	// Separate says that the build directory holds none of the user's own files.
 	Separate bool
+	// Checkout is the outermost repository around Source, short of the user's home, or else Source.
+	Checkout string
+
+	home string // or ""
 }
 
 // New takes the source directory from what CMake or Meson has recorded in the build directory.
 // For another manifest, it is the directory that holds both that and the sources, short of the user's home.
 func New(build string, graph *manifest.Graph) *Layout {
 	l := &Layout{Build: build}
+	if home, err := filepath.EvalSymlinks(os.Getenv("HOME")); err == nil && path.IsAbs(home) {
+		l.home = home
+	}
 	if source, err := filepath.EvalSymlinks(recordedSource(build)); err == nil && path.IsAbs(source) {
 		l.Source, l.Separate = source, !step.Within(source, build)
 	} else {
 		l.surround(graph)
 	}
+	l.findCheckout()
 	switch {
 	case recipe.CheckMountPath(l.Source) != nil || step.Within(l.Source, build):
 		l.Mounts = []string{build}
@@ -46,7 +54,6 @@ func New(build string, graph *manifest.Graph) *Layout {
 
 func (l *Layout) surround(graph *manifest.Graph) {
 	l.Source = l.Build
-	home, _ := filepath.EvalSymlinks(os.Getenv("HOME")) // without one, nothing is too wide
 	seen, inside, outside := map[string]bool{}, false, false
 	for _, edge := range graph.Edges {
 		for _, input := range edge.Inputs {
@@ -68,7 +75,7 @@ func (l *Layout) surround(graph *manifest.Graph) {
 			if step.Within(dir, l.Build) {
 				inside = true
 			} else if recipe.CheckMountPath(common) == nil {
-				if outside = true; !path.IsAbs(home) || !step.Within(home, common) {
+				if outside = true; !l.holdsHome(common) {
 					l.Source = common
 				}
 			}

@@ -42,12 +42,12 @@ func TestTheProjectsDirectories(t *testing.T) {
 		name, inputs string
 		want         Layout
 	}{
-		{"CMake's, through a link", "", Layout{top + "/cmake", src, []string{src, top + "/cmake"}, true}},
-		{"Meson's, inside", "", Layout{src + "/meson", src, []string{src}, true}},
-		{"beside the sources", "../lib/b.c", Layout{src + "/out", src, []string{src}, true}},
-		{"with a source of its own", "../a.c own.c", Layout{src + "/out", src, []string{src}, false}},
-		{"among the sources", "a.c", Layout{src, src, []string{src}, false}},
-		{"with an input of the system's", "a.c /etc/passwd", Layout{src, src, []string{src}, false}},
+		{"CMake's, through a link", "", Layout{top + "/cmake", src, []string{src, top + "/cmake"}, true, "", ""}},
+		{"Meson's, inside", "", Layout{src + "/meson", src, []string{src}, true, "", ""}},
+		{"beside the sources", "../lib/b.c", Layout{src + "/out", src, []string{src}, true, "", ""}},
+		{"with a source of its own", "../a.c own.c", Layout{src + "/out", src, []string{src}, false, "", ""}},
+		{"among the sources", "a.c", Layout{src, src, []string{src}, false, "", ""}},
+		{"with an input of the system's", "a.c /etc/passwd", Layout{src, src, []string{src}, false, "", ""}},
 	} {
 		graph, err := manifest.Load("build.ninja", func(string) ([]byte, error) {
 			return []byte("rule run\n  command = true\nbuild a: run " + c.inputs + "\n"), nil
@@ -55,7 +55,8 @@ func TestTheProjectsDirectories(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if got := New(c.want.Build, graph); !reflect.DeepEqual(*got, c.want) {
+		got := New(c.want.Build, graph)
+		if got.Checkout, got.home = "", ""; !reflect.DeepEqual(*got, c.want) {
 			t.Errorf("%s: got %+v, want %+v", c.name, *got, c.want)
 		}
 	}
