@@ -303,3 +303,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [`revoke` voided nothing after a loss of all disks](revoking-again.md) | A generation holds the time. |
 | [A new signing key locked its admin out](revocations-under-a-new-key.md) | A revocation names its key. |
 | [`add-scheduler` failed on a bucket](scheduler-beside-a-bucket.md) | It copied a cache node's setting. |
+| [`clean` made sources of outputs](clean-makes-sources.md) | A removal counted as making. |
+| [A held edge forgot some looks](held-edge-looks.md) | Files that it only asked about, and those beside the project. |
+| [`quarry ninja` trusted a stat](ninja-trusts-a-stat.md) | Another disk or a mapping hid an edit. |
+| [A link's digest could not be fetched](ninja-link-digest.md) | Nobody stored its target's name. |
