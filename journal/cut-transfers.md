@@ -13,6 +13,6 @@ That covers `write`, `writev`, `send`, `sendmsg`, `sendfile`, `copy_file_range`,
 
 **Cost.** Two stops for each part of a transfer that was cut, unmeasured. A wait that is repeated, such as `epoll_wait`, begins its timeout again.
 
-**What it misses.** Other transfers, such as `splice` and `recvmsg`, and those of 32-bit programs under `quarry ninja`. And one thread may be woken while another takes the signal, so that the tracer never sees the first. A program that passes over a short count can then lose bytes.
+**What it misses.** Other transfers, such as `splice` and `recvmsg`, and those of 32-bit programs under `quarry ninja`. A transfer also ends short if the tracer has to let go of its thread for a debugger. And one thread may be woken while another takes the signal, so that the tracer never sees the first. A program that passes over a short count can then lose bytes.
 
-**Wrong guess.** That the last of these ruled `ptrace` out. A Python program that started 3,000 children from four threads had 9 to 13 short writes in about 900 under it. But it had 53 in one run without, since the C library blocks signals while it starts a child or a thread, and the kernel then keeps SIGCHLD too. Such a program must check its counts anywhere.
+**Wrong guess.** That this race between threads ruled `ptrace` out. A Python program that started 3,000 children from four threads had 9 to 13 short writes in about 900 under it. But it had 53 in one run without, since the C library blocks signals while it starts a child or a thread, and the kernel then keeps SIGCHLD too. Such a program must check its counts anywhere.

@@ -8,6 +8,6 @@
 
 **Fix.** After each run the builder sets its directory's time, which takes no room. If that fails, the run is a fault of the builder's, whatever its outcome.
 
-**Test.** `TestARunCountsForNothingIfTheDiskTurnedReadOnly` fails without the fix. Both forms of the tester's case pass, on a loop device with `remount,abort`.
+**Test.** `TestARunCountsForNothingIfTheDiskTurnedReadOnly` fails without the fix. Both forms of the tester's case pass, on a loop device with ext4 and `remount,abort`, and with XFS that is shut down.
 
 **Cost.** One call for each step, unmeasured. An I/O error that leaves the file system writable is [still unseen](unseen-refusals.md#still-open).
