@@ -51,7 +51,7 @@ func (v *view) copies() int { return min(placement.Quorum, len(v.serving.nodes))
 
 // view returns the view of the roster's list.
 func (c *Client) view() (*view, error) {
-	members := c.roster.Members().Caches
+	members := c.roster.Members().HoldingCaches()
 	if v := c.latest.Load(); v != nil && slices.Equal(v.members, members) {
 		return v, nil
 	}
@@ -60,7 +60,7 @@ func (c *Client) view() (*view, error) {
 	if err := c.alive.Err(); err != nil {
 		return nil, errClosed
 	}
-	members = c.roster.Members().Caches
+	members = c.roster.Members().HoldingCaches()
 	if v := c.latest.Load(); v != nil && slices.Equal(v.members, members) {
 		return v, nil
 	}
@@ -84,7 +84,9 @@ func (c *Client) view() (*view, error) {
 }
 
 // outdates reports whether there is a newer view than v.
-func (c *Client) outdates(v *view) bool { return !slices.Equal(v.members, c.roster.Members().Caches) }
+func (c *Client) outdates(v *view) bool {
+	return !slices.Equal(v.members, c.roster.Members().HoldingCaches())
+}
 
 func (c *Client) connect(member cluster.Member) (*node, error) {
 	if n := c.connected[member.Name]; n != nil {

@@ -71,6 +71,7 @@ func (h Handover) AwaitedWitnesses() string {
 // owners. That covers a dead node, unless a blob's second copy went too. A node that is up also
 // vouches for its own blobs, since the others pass over a draining node that they cannot reach.
 func (h Handover) Awaited(name string, acceptLoss bool) string {
+	h.Members.Caches = h.Members.HoldingCaches()
 	for _, member := range h.Members.Caches {
 		switch report := h.Report(member.Name); {
 		case report.Dead() && member.State != cluster.Leaving:

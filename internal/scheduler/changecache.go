@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc/status"
 
@@ -59,12 +60,12 @@ func (t *term) addCache(ctx context.Context, members cluster.Members, newcomer c
 func (t *term) changeCache(ctx context.Context, members cluster.Members, request *wire.ChangeRequest) (waitingFor string, err error) {
 	name, action := request.GetName(), request.GetAction()
 	var edit func(*cluster.Members)
-	switch handover, draining := t.handover(members), members.Find(trust.RoleCache, name).State == cluster.Leaving; {
-	case action == wire.ChangeRequest_ACTION_UNDRAIN && !draining:
+	switch handover, state := t.handover(members), members.Find(trust.RoleCache, name).State; {
+	case action == wire.ChangeRequest_ACTION_UNDRAIN && state == cluster.Serving, action == wire.ChangeRequest_ACTION_DRAIN && state == cluster.Drained:
 		return "", nil
 	case action == wire.ChangeRequest_ACTION_UNDRAIN:
 		edit = func(m *cluster.Members) { m.Find(trust.RoleCache, name).State = cluster.Serving }
-	case !draining:
+	case state == cluster.Serving:
 		if undecided := t.caches.Undecided(); undecided != "" {
 			return undecided + " to answer", nil
 		}
@@ -72,8 +73,21 @@ func (t *term) changeCache(ctx context.Context, members cluster.Members, request
 			return "", refusef("%v", err)
 		}
 		edit = func(m *cluster.Members) { m.Find(trust.RoleCache, name).State = cluster.Leaving }
+	case state == cluster.Drained:
+		edit = func(m *cluster.Members) { m.Remove(name) }
+	case action == wire.ChangeRequest_ACTION_DRAIN:
+		if waitingFor = handover.Awaited(name, false); waitingFor != "" {
+			if request.GetForce() { // this records nothing, so the node's copies still count if it comes back
+				waitingFor = handover.Awaited(name, true)
+			}
+			return waitingFor, nil
+		}
+		edit = func(m *cluster.Members) {
+			m.Find(trust.RoleCache, name).State = cluster.Drained
+			m.Witnesses = slices.DeleteFunc(m.Witnesses, func(witness string) bool { return witness == name })
+		}
 	default:
-		if waitingFor = handover.Awaited(name, request.GetForce()); waitingFor != "" || action == wire.ChangeRequest_ACTION_DRAIN {
+		if waitingFor = handover.Awaited(name, request.GetForce()); waitingFor != "" {
 			return waitingFor, nil
 		}
 		edit = func(m *cluster.Members) { m.Remove(name) }
@@ -87,14 +101,24 @@ func (t *term) changeCache(ctx context.Context, members cluster.Members, request
 	return waitingForLedger, err
 }
 
+// finishDrains records the end of each drain, though its command may have been interrupted.
+func (t *term) finishDrains() {
+	for sleep(t.ctx, time.Second) == nil {
+		members := t.roster.Members()
+		for _, member := range members.Caches {
+			if member.State == cluster.Leaving {
+				// It changes nothing unless this list is still the ledger's. After an error, the next turn tries again.
+				_, _ = t.changeCache(t.ctx, members, &wire.ChangeRequest{Name: member.Name, Action: wire.ChangeRequest_ACTION_DRAIN})
+			}
+		}
+	}
+}
+
 func (s *scheduler) cacheStatuses() (nodes []*wire.NodeStatus) {
-	handover := s.handover(s.roster.Members())
-	for _, member := range handover.Members.Caches {
+	for _, member := range s.roster.Members().Caches {
 		answer := s.caches.Report(member.Name).Answer
 		node := &wire.NodeStatus{Name: member.Name, Role: string(trust.RoleCache), Up: answer != nil, Synced: answer.GetSynced()}
-		if member.State == cluster.Leaving {
-			node.State = wire.DrainState(true, handover.Awaited(member.Name, false) == "")
-		}
+		node.State = wire.DrainState(member.State != cluster.Serving, member.State == cluster.Drained)
 		node.DiskSize, node.DiskAvailable = answer.GetDiskSize(), answer.GetDiskAvailable()
 		node.Bucket = answer.GetBucket()
 		if answer.GetFull() {

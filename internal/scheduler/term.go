@@ -46,6 +46,7 @@ func startTerm(s *scheduler, number uint64) *term {
 	go t.loop()
 	go t.watchLoad()
 	go t.deleteForgotten()
+	go t.finishDrains()
 	go t.employEvaluators()
 	return t
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -160,6 +161,42 @@ func TestAClusterResumesInTheMiddleOfAChange(t *testing.T) {
 	equal(t, "cache nodes", len(cluster.Role("cache")), 3)
 	cluster.Role("cache")[0].Kill(t)
 	w.Cat(output)
+	w.Build(w.WriteRecipe("build.json", only(shell("echo again >out", nil))))
+}
+
+func TestDrainedCacheNodesCanBeStoppedAtNoCost(t *testing.T) {
+	cluster, w := onOwn(t, "--schedulers=1", "--caches=5", "--builders=1")
+	caches := cluster.Role("cache")
+	output := w.Build(w.WriteRecipe("build.json", only(shell(random, nil)))).Outputs["out"]
+	equal(t, "drain", change(t, w, "drain", caches[0].Name), "drained")
+	interrupted := w.Start("cluster", "drain", caches[1].Name)
+	harness.Await(t, "the drain to begin", func() bool { return w.Status().Node(caches[1].Name).State != "" })
+	interrupted.Terminate()
+	awaitState(t, w, caches[1], "drained")
+
+	// The third is the one loss that the others must bear. A change then needs both that are left, and no drained witness.
+	for _, node := range caches[:3] {
+		node.Kill(t)
+		cluster.AwaitDown(t, node)
+	}
+	w.Cat(output)
+	w.Quarry("cat", harness.Digest("never stored")).Expect(t, 1)
+	equal(t, "a stopped node", w.Status().Node(caches[0].Name).State, "drained")
+	equal(t, "remove", change(t, w, "remove", caches[0].Name), "removed")
+	caches[2].Wipe(t)
+	caches[2].Restart(t)
+	harness.Await(t, "the wiped node to be synced", func() bool { return w.Status().Node(caches[2].Name).Synced })
+
+	caches[1].Restart(t)
+	equal(t, "undrain", change(t, w, "undrain", caches[1].Name), "active")
+	harness.Await(t, "the node to be a synced witness again", func() bool {
+		type member struct {
+			Name    string
+			Witness bool
+		}
+		list := harness.Decode[struct{ Members []member }](t, w.Quarry("cluster", "members", "--json").Expect(t, 0))
+		return slices.Contains(list.Members, member{caches[1].Name, true}) && w.Status().Node(caches[1].Name).Synced
+	})
 	w.Build(w.WriteRecipe("build.json", only(shell("echo again >out", nil))))
 }
 

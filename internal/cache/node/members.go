@@ -23,7 +23,7 @@ func (n *node) followMembers(ctx context.Context, config *cluster.NodeConfig) er
 		if slices.Contains(members.Retired, config.Name) {
 			return errRemoved
 		}
-		plan := repair.NewPlan(members.Caches, config.Name)
+		plan := repair.NewPlan(members.HoldingCaches(), config.Name)
 		if n.bucket != nil {
 			plan.Peers = nil // they have nothing that it lacks
 		}

@@ -20,7 +20,7 @@ type Plan struct {
 	self  int
 }
 
-// NewPlan returns the part of the node with that name.
+// NewPlan returns the part of the node with that name, among caches that are not drained.
 func NewPlan(caches []cluster.Member, name string) Plan {
 	var p Plan
 	var serving []string

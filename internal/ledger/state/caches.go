@@ -13,7 +13,7 @@ import (
 // so that the others' next scan of its log finds all that was ever accepted on its word.
 func serves(list *wire.MemberList, cache string) bool {
 	return list == nil || slices.ContainsFunc(list.GetCaches(), func(member *wire.ListedMember) bool {
-		return member.GetName() == cache && member.GetState() != string(cluster.Leaving)
+		return member.GetName() == cache && member.GetState() == string(cluster.Serving)
 	})
 }
 

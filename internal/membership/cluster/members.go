@@ -25,10 +25,12 @@ type Member struct {
 type MemberState string
 
 // The states of a member. A scheduler has no vote while it is Joining. A NonVoting one never gets one, and only evaluates builds.
+// A cache node is Leaving until the others hold all that it does. Once Drained, it counts for as little as a removed one, but may come back.
 const (
 	Serving   MemberState = ""
 	Joining   MemberState = "joining"
 	Leaving   MemberState = "leaving"
+	Drained   MemberState = "drained"
 	NonVoting MemberState = "non-voting"
 )
 
