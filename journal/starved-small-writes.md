@@ -4,8 +4,10 @@
 
 **Found by.** A reading of that fix, and then a test.
 
-**Fix.** A connection that has writes under way may fill the room only to a half. One that has none may fill it to seven eighths, and the rest is for writes of at most 128 KiB. `TestSlowUploadersLeaveRoomInTransitForOthers` shows it.
+**Fix.** A connection that has writes under way may fill the room only to a half. One that has none may fill it to seven eighths, and the rest is for writes of at most 128 KiB. No connection holds more than half. `TestSlowUploadersLeaveRoomInTransitForOthers` shows it.
 
 **Cost.** A few busy connections get 512 MiB of a node, not 1 GiB. Not measured. The line still has no order, so a batch can wait long behind about 50 or more slow uploaders.
 
 **A wrong guess.** A slow relay of a popular chunk was suspected of failing its readers. It costs them only time, as the case "relaying a chunk" of `TestNoTimeoutEndsATransferThatMoves` shows. Referring a read only once did not cure that, and was dropped.
+
+**What failed.** The first form let a connection that held its half go on into the part for small writes. `TestCacheBoundsWritesInTransit` then waited in vain for a refusal.

@@ -50,10 +50,10 @@ func (t *transit) admit(ctx context.Context, call *tap.Info) (context.Context, e
 }
 
 // transitLimit is how far a write may fill the room, if its connection holds so much already. Slow uploaders
-// refill at once what they free, so they must leave some for each other connection, and the last for writes of a few files.
+// refill at once what they free, so they must leave some for each other connection, and the last for others' writes of a few files.
 func transitLimit(size, held int64) int64 {
 	switch {
-	case size <= chunk.UnannouncedBytes:
+	case size <= chunk.UnannouncedBytes && held < MaxTransitBytes/2:
 		return MaxTransitBytes
 	case held == 0:
 		return MaxTransitBytes * 7 / 8

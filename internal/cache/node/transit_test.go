@@ -32,8 +32,13 @@ func TestWaitingBehindSmallWritesInTransitIsProgress(t *testing.T) {
 	f := newFarm(t, 1)
 	slow, finish := context.WithCancel(t.Context())
 	defer finish()
-	if err := crowd(slow, t, f, chunk.UnannouncedBytes); !errors.Is(err, chunk.ErrTransitFull) {
-		t.Fatalf("one more write gave %v", err)
+	for range 2 { // each gets half of the room
+		if err := crowd(slow, t, f, chunk.UnannouncedBytes); !errors.Is(err, chunk.ErrTransitFull) {
+			t.Fatalf("one more write gave %v", err)
+		}
+	}
+	if _, err := f.nodes[0].put([]byte("from a third")); !errors.Is(err, chunk.ErrTransitFull) {
+		t.Fatalf("another connection's write gave %v", err)
 	}
 	defer time.AfterFunc(hasty+2*time.Second, finish).Stop()
 	newTree(noise(1, 100)).upload(t, f.client(hasty))
