@@ -229,6 +229,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Draining and repair had no direct tests](drain-and-repair-tests.md) | Twelve planted bugs now each fail one. |
 | [A test demanded more of one copy than the cache promises](one-copy-test.md) | A reader need not wait for the late holder of a blob that was never durable. |
 | [A restored build left its earlier outputs in the old cluster's folders](restored-intermediates.md) | A restore marks it, and it then trusts no step's receipts. |
+| [Stopping drained cache nodes failed builds](drained-nodes-still-needed.md) | The list of members now records that a drain is complete. |
 | [A drain counted a copy that might not be on the disk](loose-copies-in-a-census.md) | A census in period 0 looked like a reader's question. |
 | [Slow uploaders could keep a small write waiting for ever](starved-small-writes.md) | Part of the room is kept for other connections. |
 | [A ledger that could not be read for a moment failed builds](unreadable-ledger.md) | A store's error ended an evaluation, and so the build. |
