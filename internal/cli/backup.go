@@ -102,7 +102,9 @@ With no CONFIG it only checks the file. 'quarry up --restore FILE' restores into
 				if err := checkSameUser(path, cmp.Or(data, config.Dir)); err != nil {
 					return err
 				}
-				nodes = append(nodes, restore.Node{Role: config.Role, Dir: cmp.Or(data, config.Dir), Cluster: provenance.ClusterOf(config.Credential)})
+				nodes = append(nodes, restore.Node{
+					Role: config.Role, Dir: cmp.Or(data, config.Dir), Cluster: provenance.ClusterOf(config.Credential), Bucket: config.Bucket != cluster.Bucket{},
+				})
 			}
 			file, err := restore.Open(command.Context(), args[0])
 			if err == nil {

@@ -123,7 +123,7 @@ func (c *Cluster) start(ctx context.Context, options Options, backup *restore.Ba
 	if err := c.layout.writeNodes(listed, options.Monitored); err != nil {
 		return err
 	}
-	if err := c.awaitReady(ctx, options.Unattended); err != nil {
+	if err := c.awaitReady(ctx, options.Unattended, shape.Bucket != cluster.Bucket{}); err != nil {
 		return err
 	}
 	c.serving.Store(true)

@@ -21,13 +21,13 @@ import (
 const complaintInterval = 10 * time.Second
 
 // awaitReady returns once a leader reports every node as up and synced.
-func (c *Cluster) awaitReady(ctx context.Context, unattended bool) error {
+func (c *Cluster) awaitReady(ctx context.Context, unattended, onBucket bool) error {
 	link, err := failover.Follow(c.client.Credential, c.client.Schedulers)
 	if err != nil {
 		return err
 	}
 	defer link.Close()
-	stop, err := c.offerPermits(ctx, link)
+	stop, err := c.offerPermits(ctx, link, onBucket)
 	if err != nil {
 		return err
 	}
@@ -63,6 +63,10 @@ func (c *Cluster) awaitReady(ctx context.Context, unattended bool) error {
 				return fmt.Errorf("its data are damaged, or partly deleted (%s): delete that directory to start afresh", stuck)
 			}
 			c.log.Warn("still waiting for a leader", "because", cmp.Or(stuck, "unknown"), "logs", c.layout.path("logs"))
+			if onBucket && stuck != "" {
+				c.log.Warn("a copy of this directory shares the original's bucket, and would delete its blobs: " +
+					"run 'quarry cluster overrule --force' only if the original will never run again")
+			}
 		default:
 			c.log.Warn("still waiting", "count", len(missing), "first", missing[0], "logs", c.layout.path("logs"))
 		}
@@ -84,8 +88,12 @@ func whyStuck(ctx context.Context, link *failover.Link) string {
 
 // offerPermits lets the schedulers elect although their disks are in doubt, until stop. The directory holds every
 // disk that the cluster has, so they may all have been moved with it. But empty ones found a cluster only once.
-func (c *Cluster) offerPermits(ctx context.Context, link *failover.Link) (stop func(), err error) {
-	permits := []cluster.Permit{cluster.PermitMove}
+// A bucket is not in the directory, and a copy would collect it under the original.
+func (c *Cluster) offerPermits(ctx context.Context, link *failover.Link, onBucket bool) (stop func(), err error) {
+	var permits []cluster.Permit
+	if !onBucket {
+		permits = append(permits, cluster.PermitMove)
+	}
 	if holds, err := c.holdsPermit(); err != nil {
 		return nil, UsageError{err}
 	} else if holds {

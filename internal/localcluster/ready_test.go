@@ -49,7 +49,7 @@ func TestOfferThatWasCutShortIsMadeAgain(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer link.Close()
-	stop, err := c.offerPermits(t.Context(), link)
+	stop, err := c.offerPermits(t.Context(), link, false)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -33,16 +33,17 @@ func (l layout) restore(ctx context.Context, backup *restore.Backup, options Opt
 	if err != nil {
 		return err
 	}
+	onBucket := shape.Bucket != cluster.Bucket{}
 	var nodes []restore.Node
 	for role, count := range map[trust.Role]int{trust.RoleScheduler: shape.Schedulers, trust.RoleCache: shape.Caches} {
 		for i := range count {
-			nodes = append(nodes, restore.Node{Role: role, Dir: l.data(cluster.NodeName(role, i))})
+			nodes = append(nodes, restore.Node{Role: role, Dir: l.data(cluster.NodeName(role, i)), Bucket: onBucket})
 		}
 	}
 	entries, _ := os.ReadDir(l.data("")) // checkNoNodeRuns has reported any error
 	for _, entry := range entries {
 		dir := l.data(entry.Name())
-		if disk.Exists(vfs.Default, dir) && !slices.Contains(nodes, restore.Node{Role: trust.RoleCache, Dir: dir}) {
+		if disk.Exists(vfs.Default, dir) && !slices.Contains(nodes, restore.Node{Role: trust.RoleCache, Dir: dir, Bucket: onBucket}) {
 			return usageErrorf("%s holds content, and none of the %d cache nodes would get it: name such directories cache-1, cache-2 and so on, "+
 				"and give their number with --caches", dir, shape.Caches)
 		}

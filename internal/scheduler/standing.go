@@ -19,7 +19,7 @@ func (s *scheduler) WatchLeader(request *wire.WatchLeaderRequest, stream wire.Sc
 		s.builders.add(caller.Name, request.GetRelayed(), 1)
 		defer s.builders.add(caller.Name, request.GetRelayed(), -1)
 	}
-	for revision := request.GetRevision(); ; {
+	for revision := uint64(0); ; {
 		t, changed := s.standing()
 		leader, replaced := s.ledger.Leader()
 		standing := &wire.Standing{}

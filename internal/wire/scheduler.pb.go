@@ -23,8 +23,7 @@ const (
 
 type WatchLeaderRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Revision      uint64                 `protobuf:"varint,30,opt,name=revision,proto3" json:"revision,omitempty"` // of the caller's list of members
-	Relayed       bool                   `protobuf:"varint,1,opt,name=relayed,proto3" json:"relayed,omitempty"`    // the call comes through another scheduler
+	Relayed       bool                   `protobuf:"varint,1,opt,name=relayed,proto3" json:"relayed,omitempty"` // the call comes through another scheduler
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -57,13 +56,6 @@ func (x *WatchLeaderRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use WatchLeaderRequest.ProtoReflect.Descriptor instead.
 func (*WatchLeaderRequest) Descriptor() ([]byte, []int) {
 	return file_scheduler_proto_rawDescGZIP(), []int{0}
-}
-
-func (x *WatchLeaderRequest) GetRevision() uint64 {
-	if x != nil {
-		return x.Revision
-	}
-	return 0
 }
 
 func (x *WatchLeaderRequest) GetRelayed() bool {
@@ -964,10 +956,9 @@ var File_scheduler_proto protoreflect.FileDescriptor
 
 const file_scheduler_proto_rawDesc = "" +
 	"\n" +
-	"\x0fscheduler.proto\x12\tquarry.v1\x1a\fcommon.proto\x1a\rmembers.proto\"J\n" +
-	"\x12WatchLeaderRequest\x12\x1a\n" +
-	"\brevision\x18\x1e \x01(\x04R\brevision\x12\x18\n" +
-	"\arelayed\x18\x01 \x01(\bR\arelayed\"\x9b\x01\n" +
+	"\x0fscheduler.proto\x12\tquarry.v1\x1a\fcommon.proto\x1a\rmembers.proto\"4\n" +
+	"\x12WatchLeaderRequest\x12\x18\n" +
+	"\arelayed\x18\x01 \x01(\bR\arelayedJ\x04\b\x1e\x10\x1f\"\x9b\x01\n" +
 	"\bStanding\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x16\n" +

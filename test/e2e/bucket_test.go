@@ -145,3 +145,23 @@ func TestASchedulerIsAddedBesideABucket(t *testing.T) {
 	addScheduler(t, cluster, w, "scheduler-2")
 	equal(t, "text", textOf(w, only(shell("echo fine >out", nil))), "fine\n")
 }
+
+func TestACopyOrARestoreTakesNoBucketForGranted(t *testing.T) {
+	takeTurn(t)
+	original := harness.Up(t, bucketFlags(buckettest.Start(t), "farm", small()...)...)
+	w := original.Workspace(t)
+	w.Quarry("cluster", "backup", "ledger.backup").Expect(t, 0)
+	original.Process().Terminate()
+	w.Shell("cp -a '" + original.Dir + "' copy; mkdir -p new/data; cp -a copy/data/cache-1 new/data")
+
+	up := w.Start(append([]string{"up", "--dir=new", "--restore=ledger.backup"}, small()...)...)
+	harness.Await(t, "up to end, or be ready", func() bool { return up.Exited() || up.Stdout() != "" })
+	up.Terminate().Expect(t, 2, "name that bucket")
+
+	up = w.Start("up", "--dir=copy")
+	harness.Await(t, "up to warn, or be ready", func() bool { return strings.Contains(up.Stderr(), "shares the original's bucket") || up.Stdout() != "" })
+	equal(t, "what up says before an overrule", up.Stdout(), "")
+	harness.Await(t, "the overrule", func() bool { return w.With("copy/client.json").Quarry("cluster", "overrule", "--force").Code == 0 })
+	harness.Await(t, "up to be ready", func() bool { return up.Stdout() != "" })
+	up.Terminate()
+}

@@ -49,14 +49,18 @@ func claimDirectory(files vfs.FS, config *cluster.NodeConfig, machine provenance
 		next.Addresses = append(next.Addresses, member.Address)
 	}
 	slices.Sort(next.Addresses)
+	if !next.Bucket {
+		if err := CheckHoldsBlobs(files, config.Dir); err != nil {
+			return nil, err
+		}
+	}
 	dir := files.PathJoin(config.Dir, witness.Dir)
 	last, err := readOwner(files, files.PathJoin(dir, ownerFile))
 	switch {
 	case err != nil:
 		return nil, err
 	case last == nil:
-		_, unused := files.Stat(dir)
-		last = &owner{Bucket: unused == nil && !disk.Exists(files, config.Dir)}
+		last = &owner{}
 		if origin, err := provenance.Open(files, dir, machine); err != nil {
 			return nil, err
 		} else if origin.Doubt() == provenance.Foreign {
@@ -69,12 +73,26 @@ func claimDirectory(files vfs.FS, config *cluster.NodeConfig, machine provenance
 		return nil, fmt.Errorf("%s belongs to another cluster, at %v: give this node its own directory, or bring that content along with 'quarry cluster restore'",
 			config.Dir, last.Addresses)
 	}
-	if last.Bucket && !next.Bucket {
-		return nil, cluster.BadBucket(fmt.Errorf("%s has served one, and holds no blobs: name that bucket, or give this node an empty directory", config.Dir))
-	}
 	next.Checksum = cluster.ChecksumOf(next)
 	next.saved = next.Checksum == last.Checksum
 	return next, nil
+}
+
+// CheckHoldsBlobs returns an error if a directory has served a bucket, and so would pass for an empty cache without it.
+func CheckHoldsBlobs(files vfs.FS, nodeDir string) error {
+	dir := files.PathJoin(nodeDir, witness.Dir)
+	last, err := readOwner(files, files.PathJoin(dir, ownerFile))
+	if err != nil {
+		return err
+	}
+	if last == nil {
+		_, unused := files.Stat(dir)
+		last = &owner{Bucket: unused == nil && !disk.Exists(files, nodeDir)}
+	}
+	if last.Bucket {
+		return cluster.BadBucket(fmt.Errorf("%s has served one, and holds no blobs: name that bucket, or give this node an empty directory", nodeDir))
+	}
+	return nil
 }
 
 // readOwner returns nil for a file that is absent or damaged.

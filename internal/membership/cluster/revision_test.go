@@ -105,3 +105,23 @@ func TestUpdateFileChangesOnlyTheList(t *testing.T) {
 		}
 	}
 }
+
+func TestRosterHearsOfAMoveAtTheSameRevision(t *testing.T) {
+	list, _ := after(founders(), join("a"))
+	config := &NodeConfig{Dir: t.TempDir(), Members: founders()}
+	OpenRoster(config).Learn(list)
+	moved := list.Explicit()
+	moved.Schedulers[0].Address, moved.Find(trust.RoleScheduler, "a").Address = "unheeded:1", "moved:1"
+	OpenRoster(config).Hear(moved)
+	roster := OpenRoster(config)
+	members, outdated := roster.Current()
+	if members.Find(trust.RoleScheduler, "a").Address != "moved:1" || members.Schedulers[0].Address != "s1:1" {
+		t.Errorf("it has %+v", members)
+	}
+	roster.Hear(moved)
+	select {
+	case <-outdated:
+		t.Error("the same list counts as news")
+	default:
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"github.com/quarrylabs/quarry/internal/membership/trust"
@@ -72,10 +73,16 @@ func (r *Roster) Members() Members {
 }
 
 // Learn takes a list, if it is newer.
-func (r *Roster) Learn(members Members) {
+func (r *Roster) Learn(members Members) { r.take(members, false) }
+
+// Hear is Learn for a running scheduler's list, whose addresses count at an equal revision too, since a move makes no new one.
+func (r *Roster) Hear(members Members) { r.take(members, members.Revision > 0) }
+
+func (r *Roster) take(members Members, moves bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if members.Revision <= r.members.Revision {
+	same := members.Revision == r.members.Revision
+	if members.Revision < r.members.Revision || same && !moves {
 		return
 	}
 	members = members.Explicit()
@@ -85,6 +92,9 @@ func (r *Roster) Learn(members Members) {
 				member.Address = known.Address
 			}
 		}
+	}
+	if same && slices.Equal(members.Schedulers, r.members.Schedulers) && slices.Equal(members.Caches, r.members.Caches) {
+		return
 	}
 	if r.path != "" {
 		if err := WriteFile(r.path, storedRoster{Version, members, ChecksumOf(members)}); err != nil {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	cachenode "github.com/quarrylabs/quarry/internal/cache/node"
 	"github.com/quarrylabs/quarry/internal/ledger/backup"
 	"github.com/quarrylabs/quarry/internal/ledger/disk"
 	"github.com/quarrylabs/quarry/internal/ledger/provenance"
@@ -66,6 +67,8 @@ type Node struct {
 	Dir  string
 	// Cluster names the new cluster, if that exists yet.
 	Cluster string
+	// Bucket is whether a cache node is to keep its blobs in one.
+	Bucket bool
 }
 
 // Into gives each scheduler the backup's ledger. A cache node may have the directory of one
@@ -86,6 +89,11 @@ func (b *Backup) Into(ctx context.Context, nodes []Node) error {
 		defer lock.Close()
 		if err := datadir.Check(node.Dir, node.Role); err != nil {
 			return Refusal{err}
+		}
+		if node.Role == trust.RoleCache && !node.Bucket {
+			if err := cachenode.CheckHoldsBlobs(vfs.Default, node.Dir); err != nil {
+				return Refusal{err}
+			}
 		}
 		if exists, err := disk.Exists(vfs.Default, node.Dir); err != nil {
 			return err

@@ -199,11 +199,11 @@ func (l *Link) Close() {
 func (l *Link) watch(ctx context.Context, c *contact) {
 	conn := c.conn
 	for ctx.Err() == nil {
-		stream, err := wire.NewSchedulerClient(conn).WatchLeader(ctx, &wire.WatchLeaderRequest{Revision: l.roster.Members().Revision, Relayed: c.relay != nil})
+		stream, err := wire.NewSchedulerClient(conn).WatchLeader(ctx, &wire.WatchLeaderRequest{Relayed: c.relay != nil})
 		for err == nil {
 			var standing *wire.Standing
 			if standing, err = stream.Recv(); err == nil {
-				l.roster.Learn(wire.ToMembers(standing.GetMembers()))
+				l.roster.Hear(wire.ToMembers(standing.GetMembers()))
 				l.record(c, report{standing: standing})
 			}
 		}
