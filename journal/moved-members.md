@@ -6,9 +6,9 @@
 
 **Cause.** A move makes no new revision of the list, and a node took only newer lists.
 
-**Fix.** A scheduler sends its list on each new connection, and its addresses count at an equal revision too. An address in a node's own file still wins.
+**Fix.** A scheduler sends its list on each new connection, and its addresses count at an equal revision too. An address in a node's own file still wins. Connections follow the address: the first attempt left them keyed by name alone, and changed nothing.
 The schedulers themselves have nobody to hear it from, so their files must name the member, as the manual now says.
 
-**Test.** `TestRosterHearsOfAMoveAtTheSameRevision`.
+**Tests.** `TestABuilderFindsAMovedCacheNodeThatItsFileDoesNotName` and `TestRosterHearsOfAMoveAtTheSameRevision`.
 
 **Cost.** One list of members for each connection to a scheduler, once the members have ever changed.

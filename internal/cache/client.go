@@ -52,6 +52,7 @@ var _ content.Store = (*Client)(nil)
 type node struct {
 	wire.CacheClient
 	name       string
+	address    string
 	named      atomic.Pointer[namedPeriod] // in its last receipt
 	connection *rpc.Path
 	made       time.Time

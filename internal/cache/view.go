@@ -89,15 +89,17 @@ func (c *Client) outdates(v *view) bool {
 }
 
 func (c *Client) connect(member cluster.Member) (*node, error) {
-	if n := c.connected[member.Name]; n != nil {
+	if n := c.connected[member.Name]; n != nil && n.address == member.Address {
 		return n, nil
+	} else if n != nil {
+		go n.connection.Close()
 	}
 	connection, err := rpc.DialIdle(c.credential, member, trust.RoleCache)
 	if err != nil {
 		return nil, err
 	}
 	connection.Connect() // the handshake overlaps the caller's hashing
-	n := &node{CacheClient: wire.NewCacheClient(connection), name: member.Name, connection: connection, made: time.Now(), streams: make(chan struct{}, streamsPerNode)}
+	n := &node{CacheClient: wire.NewCacheClient(connection), name: member.Name, address: member.Address, connection: connection, made: time.Now(), streams: make(chan struct{}, streamsPerNode)}
 	c.connected[member.Name] = n
 	return n, nil
 }

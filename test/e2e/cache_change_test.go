@@ -235,3 +235,21 @@ func TestARemovalSaysThatItWaitsForDeadWitnesses(t *testing.T) {
 	caches[1].Restart(t)
 	removal.Wait().Expect(t, 0)
 }
+
+func TestABuilderFindsAMovedCacheNodeThatItsFileDoesNotName(t *testing.T) {
+	cluster, w := onOwn(t, "--schedulers=1", "--caches=1", "--builders=0")
+	w.Start("node", joinAs(t, w, "early", "builder"))
+	added := addCache(t, cluster, w, "cache-2")
+	equal(t, "before the move", textOf(w, only(shell("echo before >out", nil))), "before\n")
+
+	nodes := slices.Concat(cluster.Nodes, []*harness.Node{added})
+	for _, node := range nodes {
+		node.Kill(t)
+	}
+	old := definitionOf(t, cluster).Caches[1].Address
+	w.Shell("cd '" + cluster.Dir + "'; sed -i 's/" + old + `"/` + unusedAddress(t) + `"/' client.json config/*.json`)
+	for _, node := range nodes {
+		node.Restart(t)
+	}
+	equal(t, "after the move", textOf(w, only(shell("echo after >out", nil))), "after\n")
+}

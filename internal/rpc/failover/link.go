@@ -51,6 +51,7 @@ type Link struct {
 // A contact is the way to one scheduler.
 type contact struct {
 	name    string
+	address string // of path
 	conn    *grpc.ClientConn
 	path    *rpc.Path // under conn; nil for a detour
 	stop    context.CancelFunc
@@ -98,7 +99,7 @@ func Follow(credential trust.Credential, schedulers []cluster.Member) (*Link, er
 }
 
 // FollowRoster starts to connect to the roster's schedulers, and returns at once. It passes
-// every newer list that they tell of to the roster, and then follows that list's schedulers.
+// every list that they tell of to the roster, and then follows that list's schedulers.
 func FollowRoster(credential trust.Credential, roster *cluster.Roster) (*Link, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	l := &Link{credential: credential, roster: roster, stop: stop, view: view{outdated: make(chan struct{})}}
@@ -117,7 +118,8 @@ func FollowRoster(credential trust.Credential, roster *cluster.Roster) (*Link, e
 func (l *Link) connect() error {
 	members := l.roster.Members()
 	l.contacts = slices.DeleteFunc(l.contacts, func(c *contact) bool {
-		gone := members.Find(trust.RoleScheduler, c.name) == nil
+		member := members.Find(trust.RoleScheduler, c.name)
+		gone := member == nil || member.Address != c.address
 		if gone {
 			c.drop()
 		}
@@ -132,7 +134,7 @@ func (l *Link) connect() error {
 		if err != nil {
 			return fmt.Errorf("connect to %s: %w", member.Name, err)
 		}
-		l.contacts = append(l.contacts, l.open(&contact{name: member.Name, conn: path.ClientConn, path: path}))
+		l.contacts = append(l.contacts, l.open(&contact{name: member.Name, address: member.Address, conn: path.ClientConn, path: path}))
 	}
 	return nil
 }
