@@ -308,3 +308,6 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A held edge forgot some looks](held-edge-looks.md) | Files that it only asked about, and those beside the project. |
 | [`quarry ninja` trusted a stat](ninja-trusts-a-stat.md) | Another disk or a mapping hid an edit. |
 | [A link's digest could not be fetched](ninja-link-digest.md) | Nobody stored its target's name. |
+| [A copy collected the original's bucket](copy-collects-the-bucket.md) | With a bucket, `up` lets no copy elect by itself. |
+| [A restore dropped the bucket](restore-drops-the-bucket.md) | It set aside the record that guards against that. |
+| [A moved member stayed at its old address](moved-members.md) | A move makes no new revision. |
