@@ -311,3 +311,5 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A copy collected the original's bucket](copy-collects-the-bucket.md) | With a bucket, `up` lets no copy elect by itself. |
 | [A restore dropped the bucket](restore-drops-the-bucket.md) | It set aside the record that guards against that. |
 | [A moved member stayed at its old address](moved-members.md) | A move makes no new revision. |
+| [A killed `restore` blocked its repeat](killed-restore.md) | It never marked the directory. |
+| [One more node did not end a full cache](advice-for-a-full-cache.md) | The manual's advice was wrong. |

@@ -189,3 +189,13 @@ func TestANodeWhoseDataGoWhileItRunsStops(t *testing.T) {
 		})
 	}
 }
+
+func TestARestoreIsRepeatedOverWhatAKilledOneLeft(t *testing.T) {
+	_, w := onOwn(t, small()...)
+	w.Quarry("cluster", "backup", "ledger.backup").Expect(t, 0)
+	w.Quarry("cluster", "init", "--dir=new", "--schedulers", unusedAddress(t), "--caches", unusedAddress(t)).Expect(t, 0)
+	restore := []string{"cluster", "restore", "ledger.backup", "new/config/scheduler-1.json", "--data=restored"}
+	w.Quarry(restore...).Expect(t, 0)
+	w.Shell("cd restored; mkdir creating; mv store creating") // as before its last rename
+	w.Quarry(restore...).Expect(t, 0)
+}

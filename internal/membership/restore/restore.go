@@ -102,7 +102,10 @@ func (b *Backup) Into(ctx context.Context, nodes []Node) error {
 		}
 	}
 	for _, node := range nodes {
-		err := setAsideCluster(node.Dir)
+		err := datadir.Claim(node.Dir, node.Role, node.Cluster) // so that what a kill leaves is known to be Quarry's
+		if err == nil {
+			err = setAsideCluster(node.Dir)
+		}
 		if err == nil && node.Role == trust.RoleScheduler {
 			err = b.read(ctx, func(file io.Reader) error { return backup.Restore(vfs.Default, node.Dir, file) })
 		}
