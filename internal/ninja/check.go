@@ -47,8 +47,8 @@ func (b *build) readSurroundings() surroundings {
 	var system unix.Utsname
 	_ = unix.Uname(&system) // it fails only for a bad address
 	groups, _ := os.Getgroups()
-	boot := disk.SignSetting("/proc/sys/kernel/random/boot_id") // the machine may have another processor after a start
-	priority, _ := unix.Getpriority(unix.PRIO_PROCESS, 0)       // a process may ask for its own
+	boot := disk.Boot()                                   // the machine may have another processor after a start
+	priority, _ := unix.Getpriority(unix.PRIO_PROCESS, 0) // a process may ask for its own
 	here := fmt.Appendf(nil, "%d %d %d %q %q %d %d %d %v %s", boot, runtime.NumCPU(), priority, env, b.machine.Env["PWD"], umask, os.Geteuid(), os.Getegid(), groups, system)
 	for _, resource := range []int{unix.RLIMIT_STACK, unix.RLIMIT_AS, unix.RLIMIT_DATA, unix.RLIMIT_FSIZE, unix.RLIMIT_CPU, unix.RLIMIT_CORE, unix.RLIMIT_NOFILE} {
 		var limit unix.Rlimit
@@ -117,7 +117,7 @@ func (b *build) change(t *task) string {
 	case !t.checked && r.Command != b.hashCommand(t, r.Remote):
 		return "its command or its environment has changed"
 	}
-	if id, changed := b.changedLook(t, r, t.checked); changed {
+	if id, changed := b.changedLook(t, b.standingLooks(t), t.checked); changed {
 		return b.files.Path(id) + " has changed"
 	}
 	for name, signature := range r.Settings {
@@ -154,7 +154,7 @@ func (b *build) changedLook(t *task, r *state.Record, onlyMade bool) (_ disk.ID,
 		default:
 			now = b.sign(t, look.File, look.Sight)
 		}
-		if now != look.Signature && b.undo(t, look.File, look.Signature) != look.Signature {
+		if now != look.Signature && b.undoIf(look.File, look.Signature, func(m *task) bool { return b.dependsOn(m, t) && (t.isHeld() || !b.altersSource(m, look.File)) }) != look.Signature {
 			return look.File, true
 		}
 	}

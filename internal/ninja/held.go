@@ -92,6 +92,61 @@ func (b *build) holdBack(t *task, r *state.Record, why string, barred disk.ID) e
 	return b.settle(t, false)
 }
 
+// altersSource reports whether what m has written in a file is what the next clean build starts from.
+func (b *build) altersSource(m *task, id disk.ID) bool {
+	return m.isHeld() && !slices.ContainsFunc(b.makersOf(id), func(other *task) bool {
+		w := other.record.Write(id)
+		return other.declares(id) || w != nil && w.Before == disk.Absent && !b.keeps(other, id)
+	})
+}
+
+// standingLooks leaves out a task's looks at what a held edge after it has changed in this build. Those are for the next one.
+func (b *build) standingLooks(t *task) *state.Record {
+	if len(b.hadTurn) == 0 {
+		return t.record
+	}
+	changed := func(id disk.ID) bool {
+		return slices.ContainsFunc(b.makersOf(id), func(m *task) bool {
+			_, hadTurn := b.hadTurn[m.name]
+			return hadTurn && m.Edge != nil && m.record.Write(id) != nil && b.dependsOn(m, t) && b.altersSource(m, id)
+		})
+	}
+	return &state.Record{
+		Remote: t.record.Remote,
+		Missed: slices.DeleteFunc(slices.Clone(t.record.Missed), changed),
+		Found: slices.DeleteFunc(slices.Clone(t.record.Found), func(look state.Look) bool {
+			if look.Sight != disk.Listed {
+				return changed(look.File)
+			}
+			names, _ := disk.ReadNames(b.files.Path(look.File)) // its own look tells if it has gone
+			return slices.ContainsFunc(b.tidied[look.File], changed) || slices.ContainsFunc(names, func(name string) bool { return changed(b.files.Child(look.File, name)) })
+		}),
+	}
+}
+
+// carryChanges has an action's record lead back to another edge's file as that edge left it, however often the action has changed it since.
+func (b *build) carryChanges(t *task, r *state.Record) {
+	if !t.action || t.record == nil {
+		return
+	}
+	var untouched []state.Write
+	for _, old := range t.record.Wrote {
+		if old.Before == old.After || old.After == disk.Absent || t.declares(old.File) || b.altersSource(t, old.File) {
+			continue
+		}
+		now := b.files.Sign(old.File, disk.Bytes)
+		switch w := r.Write(old.File); {
+		case slices.ContainsFunc(b.makersOf(old.File), func(m *task) bool { return m != t && m.leaves(old.File) && m.record.Write(old.File).After == old.After }):
+		case w != nil && w.Before == old.After:
+			w.Before = old.Before
+		case w == nil && now == old.After:
+			untouched = append(untouched, old)
+		}
+	}
+	r.Wrote = append(r.Wrote, untouched...)
+	r.SortWrites()
+}
+
 func (b *build) rememberIfForgotten(t *task) error {
 	if t.runs > 0 || b.logs.Current(t.name, t.command(), t.RspfileContent()) {
 		return nil

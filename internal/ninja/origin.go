@@ -57,7 +57,7 @@ func (b *build) traceOrigin(m *task, id disk.ID) origin {
 	case w != nil && w.Before != disk.Absent:
 		return source
 	case declared && scratch && !stat.IsDir():
-		if w != nil || b.isYoung(id) || disk.Born(b.files.Path(id)) >= b.state.Manifest { // or else the generator wrote it
+		if w != nil || b.isYoung(id) || disk.Born(b.files.Path(id)) >= b.state.Manifest || b.outlivedLog(m, id) { // or else the generator wrote it
 			return built
 		}
 		return source
@@ -144,6 +144,13 @@ func (b *build) isYoung(id disk.ID) bool {
 		began = min(began, b.state.Began)
 	}
 	return disk.Born(b.files.Path(id)) >= began-int64(logs.ClockTick)
+}
+
+// outlivedLog reports whether a file was created under a log of ninja's that a regeneration has since made anew.
+func (b *build) outlivedLog(m *task, id disk.ID) bool {
+	born := disk.Born(b.files.Path(id))
+	return m.Edge != nil && born != 0 && b.windowOf(m).to != 0 && b.before.unbuilt && b.state.Began != 0 &&
+		b.state.Began-int64(logs.ClockTick) <= born && born <= b.before.opened
 }
 
 func (p *Project) began() int64 {
