@@ -313,3 +313,6 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A moved member stayed at its old address](moved-members.md) | A move makes no new revision. |
 | [A killed `restore` blocked its repeat](killed-restore.md) | It never marked the directory. |
 | [One more node did not end a full cache](advice-for-a-full-cache.md) | The manual's advice was wrong. |
+| [Edges before an action](edges-before-an-action.md) | They ran again after it, or missed its change of a source. |
+| [A regeneration made sources of outputs](regeneration-adopts-outputs.md) | It makes ninja's log anew. |
+| [Open: a held edge can miss an edit](held-edge-unseen-inputs.md) | Nobody saw what it reads. |
