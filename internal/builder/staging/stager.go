@@ -67,6 +67,7 @@ type Stager struct {
 	background sync.WaitGroup
 	serial     atomic.Uint64
 	pool       copyPool
+	sentinels  sentinelNames
 	evictors   chan struct{} // holds a token for each
 	cleaners   chan struct{} // likewise
 
@@ -146,7 +147,7 @@ func (s *Stager) Stage(ctx context.Context, inputs *trees.Inputs, parents []stri
 		if stage.Recent = time.Since(kept.verified) <= trustedIdle; err == nil && !stage.Recent {
 			err = stage.verifyCopies()
 		}
-		if err == nil && (!exposed || kept.scan().isEmpty()) && stage.copy(ctx, inputs.Root) == nil && stage.makeParents(parents) == nil {
+		if err == nil && (!exposed || kept.scan().isEmpty()) && stage.copy(ctx, inputs.Root) == nil && stage.finish(parents) == nil {
 			return stage, nil
 		}
 		stage.Release() // a fault that is not the kept copies' will recur below
@@ -176,7 +177,7 @@ func (s *Stager) stageAnew(ctx context.Context, inputs *trees.Inputs, parents []
 			err = stage.stack(ctx, inputs, exactly)
 		}
 		if err == nil {
-			err = stage.makeParents(parents)
+			err = stage.finish(parents)
 		}
 		if err == nil {
 			return stage, nil
@@ -244,6 +245,14 @@ func (st *Stage) stack(ctx context.Context, inputs *trees.Inputs, exactly bool) 
 		return errBadGuess
 	}
 	return missing.Err()
+}
+
+// finish follows the staging of the inputs.
+func (st *Stage) finish(parents []string) error {
+	if err := st.makeParents(parents); err != nil {
+		return err
+	}
+	return st.stager.postSentinel(st.workDir)
 }
 
 // makeParents puts the outputs' parents in the upper directory, where they spare

@@ -45,7 +45,7 @@ func (st *Stage) Verify(readable func() []blobs.Key) (wait func() error) {
 		if found != nil {
 			st.found = nil
 		}
-		return cmp.Or(damage, found)
+		return cmp.Or(damage, st.workDir.checkSentinel(), found)
 	}
 }
 

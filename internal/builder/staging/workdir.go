@@ -23,16 +23,19 @@ const (
 	maxSpares = 32
 	// maxSpareBytes is the size of a directory that has never grown.
 	maxSpareBytes = 4096
+
+	upperName = "u"
 )
 
 // A workDir holds the directories of one run at a time. It keeps those that a run
 // has used, and renames them into place for the next, because freeing a
 // directory's block can mean waiting for the disk to discard it.
 type workDir struct {
-	dir     string
-	flags   uint32 // of a new directory
-	visits  uint64 // that had been counted when it got its name
-	layered bool   // delta and work exist
+	dir      string
+	flags    uint32 // of a new directory
+	visits   uint64 // that had been counted when it got its name
+	sentinel sentinel
+	layered  bool // delta and work exist
 
 	copies   *trees.Tree // what upper holds copies of
 	snapshot snapshot    // of upper
@@ -44,7 +47,7 @@ type workDir struct {
 	spares int // named by the numbers below this one
 }
 
-func (b *workDir) upper() string      { return b.dir + "/u" }
+func (b *workDir) upper() string      { return b.dir + "/" + upperName }
 func (b *workDir) delta() string      { return b.dir + "/d" }
 func (b *workDir) work() string       { return b.dir + "/w" }
 func (b *workDir) spare(i int) string { return b.dir + "/" + strconv.Itoa(i) }
@@ -55,6 +58,9 @@ func (s *Stager) newWorkDir() (*workDir, error) {
 		return nil, err
 	}
 	blobs.FreezeAccessTimes(b.dir)
+	if err := s.plantSentinel(b); err != nil {
+		return nil, err
+	}
 	if err := makeDirectory(b.upper()); err != nil {
 		return nil, err
 	}
