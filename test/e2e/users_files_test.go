@@ -95,7 +95,7 @@ func TestUpOverwritesNoFileOfTheUsers(t *testing.T) {
 func TestANodeDestroysNoFileOfTheOperators(t *testing.T) {
 	c, w := onOwn(t, small()...)
 	w.Build(w.WriteRecipe("build.json", only(shell("touch out", nil))))
-	c.Process().Terminate()
+	c.Dismiss(t)
 	for _, node := range c.Nodes {
 		names := []string{
 			"incoming/mine", "outgoing/mine", "damaged/mine", "creating/mine", "checkpoint-examined/mine", "checkpoint-passed/mine",

@@ -2,6 +2,7 @@ package harness
 
 import (
 	"encoding/json"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -74,6 +75,19 @@ func UpIn(t testing.TB, dir string, flags ...string) *Cluster {
 func (c *Cluster) Resume(t testing.TB, flags ...string) {
 	t.Helper()
 	c.start(t, flags...)
+}
+
+// Dismiss stops the cluster, for a test that starts its nodes itself. It keeps other tests off their ports, as "quarry up" did.
+func (c *Cluster) Dismiss(t testing.TB) {
+	t.Helper()
+	c.up.Terminate().Expect(t, 0)
+	for _, node := range c.Nodes {
+		for _, address := range append([]string{node.Monitor}, node.Listen...) {
+			claim, err := net.ListenPacket("udp", address)
+			Check(t, err)
+			t.Cleanup(func() { _ = claim.Close() })
+		}
+	}
 }
 
 func (c *Cluster) start(t testing.TB, flags ...string) {

@@ -28,8 +28,7 @@ type Network struct {
 func UpOnNetwork(t testing.TB, flags ...string) (*Cluster, *Network) {
 	t.Helper()
 	c := Up(t, flags...)
-	c.up.Terminate().Expect(t, 0)
-	c.reservePorts(t)
+	c.Dismiss(t)
 	n := &Network{cut: map[[2]string]bool{}, narrow: map[[2]string]bool{}, rates: map[string]int{}, free: map[string]time.Time{}}
 	n.changed = sync.NewCond(&n.mu)
 	t.Cleanup(n.Heal)
@@ -40,17 +39,6 @@ func UpOnNetwork(t testing.TB, flags ...string) (*Cluster, *Network) {
 	}
 	c.AwaitSynced(t)
 	return c, n
-}
-
-// reservePorts keeps other tests' clusters off the nodes' ports, as "quarry up" did while it ran.
-func (c *Cluster) reservePorts(t testing.TB) {
-	for _, node := range c.Nodes {
-		for _, address := range append([]string{node.Monitor}, node.Listen...) {
-			claim, err := net.ListenPacket("udp", address)
-			Check(t, err)
-			t.Cleanup(func() { _ = claim.Close() })
-		}
-	}
 }
 
 func (n *Network) reroute(t testing.TB, from, path string) {
