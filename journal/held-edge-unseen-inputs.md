@@ -1,6 +1,6 @@
-# Open: an edge that runs only when ninja would can miss an edit
+# Partly open: an edge that runs only when ninja would can miss an edit
 
-**How it shows.** The edge keeps a stale output, and the build succeeds, after an edit of a source that the manifest does not list, if:
+**How it showed.** The edge kept a stale output, and the build succeeded, after an edit of a source that the manifest does not list, if:
 
 1. it is a final edge in the console pool, and real ninja ran it last;
 2. real ninja ran it last, and it reads that source after it has altered another;
@@ -10,9 +10,13 @@ The tester also saw it miss a removed file and an added one after ninja had run 
 
 **Found by.** A tester of the clients.
 
-**Cause.** In 1 and 2 nobody has seen what the edge reads: Quarry does not run it, or stops it at its first change of a source. In 3 the record has a write and no look, and does not say that the edge read the file.
+**Cause.** In 1 and 2 nobody has seen what the edge reads: Quarry does not run it, or stops it at its first change of a source. In 3 the record had a write and no look.
 
-**What is left to try.** No fix has been attempted. For 3, a write could note that the file was read, but then every edit of a patched source fails the build.
-For 1 and 2, such a record could count every tracked file as read, at the price of a failure after any edit.
+**Fix.** For 3, the record has a look at each source that the edge read and then wrote, as it left that.
 
-**Tests.** `rules/held_edge_built_by_ninja` and `rules/held_edge_rewrites_its_input`, which are marked as known bugs.
+**Still open.** All that follows a run by real ninja. To see the looks, Quarry would have to run an edge that the second rule forbids it to run.
+Such a record could count every tracked file as read. That was not tried, since any edit after a build by ninja would then fail the build of an ordinary project.
+
+**Tests.** `rules/held_edge_rewrites_its_input`; `rules/held_edge_built_by_ninja` is marked as a known bug.
+
+**Cost.** An edit of a source that such an edge has patched fails the build, unless the manifest lists that source, until the edge's output is removed or touched.

@@ -10,4 +10,7 @@
 
 **Test.** `cmake/regenerated_on_taking_over`.
 
-**Cost.** None. If CMake is run by hand between ninja's build and Quarry's first, the old log is gone before Quarry sees it, and the fix does not apply.
+**Cost.** None.
+
+**Still open.** If CMake is run by hand between ninja's build and Quarry's first, the old log is gone before Quarry sees it. `cmake/configured_by_hand_on_taking_over` is marked as a known bug.
+What is left to try is to compare the output's birth with the time at which the log says that its command ran. CMake resets those times too, so that could take a file of the generator's for an edge's.

@@ -189,7 +189,7 @@ func (b *build) findConflict(t *task, r *state.Record, barred disk.ID) (_ disk.I
 	}
 	for _, look := range r.Found {
 		switch stat := b.files.Stat(look.File); {
-		case !b.isHeeded(r, look) || look.Signature == disk.Unknown && t.runs > 0 || !current && look.File == barred:
+		case !b.isHeeded(r, look) || look.Signature == disk.Unknown && t.runs > 0 || !current && (look.File == barred || look.Sight == disk.Rewritten):
 		case !current && (stat.IsDir() || stat.Modified <= stamp || look.Signature == disk.Unknown && len(b.makersOf(look.File)) > 0):
 		case !b.looksHold(t, &state.Record{Found: []state.Look{look}}, false):
 			return look.File, true
@@ -215,7 +215,7 @@ func (b *build) isWatched(r *state.Record, id disk.ID) bool {
 // isHeeded is isWatched for a look. Beyond the checkout, only a directory's names count, since programs pass by many that come and go.
 func (b *build) isHeeded(r *state.Record, look state.Look) bool {
 	stat := b.files.Stat(look.File)
-	return b.isWatched(r, look.File) && (look.Sight == disk.Listed || !stat.Exists() || stat.IsRegular() || stat.IsLink() || b.inCheckout(look.File))
+	return look.Sight == disk.Rewritten || b.isWatched(r, look.File) && (look.Sight == disk.Listed || !stat.Exists() || stat.IsRegular() || stat.IsLink() || b.inCheckout(look.File))
 }
 
 func (b *build) inCheckout(id disk.ID) bool {
@@ -233,6 +233,10 @@ func (b *build) pin(t *task, r *state.Record, justRan bool) {
 		switch {
 		case look.Signature == disk.Unknown && t.runs > 0: // it changed during the run
 		case look.Sight == disk.Listed && justRan:
+		case look.Sight == disk.Rewritten:
+			if !b.looksHold(t, &state.Record{Found: r.Found[i : i+1]}, false) {
+				r.Found[i].Signature = b.files.Sign(look.File, look.Sight)
+			}
 		case look.Sight == disk.Listed:
 			names, _ := disk.ReadNames(b.files.Path(look.File)) // its own look tells if it has gone
 			r.Found[i].Signature = b.signNames(t, look.File, names)

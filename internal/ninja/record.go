@@ -148,7 +148,7 @@ func (a *attempt) skippedLooks(r *state.Record) (skipped []state.Look, stale boo
 	}
 	for _, look := range t.record.Found {
 		seen := a.seen.Files[a.files.Path(look.File)]
-		if look.Sight != disk.Listed && look.Sight != disk.Examined && look.Sight != disk.Glanced && a.inProject(look.File) && a.isWatched(r, look.File) && a.files.Stat(look.File).IsRegular() && (seen == nil || !seen.Opened) {
+		if look.Sight != disk.Listed && look.Sight != disk.Examined && look.Sight != disk.Glanced && look.Sight != disk.Rewritten && a.inProject(look.File) && a.isWatched(r, look.File) && a.files.Stat(look.File).IsRegular() && (seen == nil || !seen.Opened) {
 			skipped = append(skipped, look)
 		}
 	}
@@ -174,12 +174,23 @@ func (a *attempt) commit(r *state.Record) {
 		a.index = layout.Index{}
 	}
 	if failed := r.Command == 0; r.Held != "" || t.action && !t.always && r.Volatile != unwritten {
+		a.noteRewritten(r)
 		pinned := *r
 		if a.pin(t, &pinned, true); !failed {
 			r.Found, r.Missed = pinned.Found, pinned.Missed
 		}
 	} else if !t.action {
 		a.doubtIgnored(t, a.seen.Files)
+	}
+}
+
+// noteRewritten adds a look at each source that a held task has read and then written, such as a lock file.
+func (a *attempt) noteRewritten(r *state.Record) {
+	for _, w := range r.Wrote {
+		if seen := a.seen.Files[a.files.Path(w.File)]; r.Command != 0 && seen != nil && seen.Consulted && seen.First.IsRegular() && w.After != disk.Absent &&
+			a.inCheckout(w.File) && !a.isScratch(w.File) && !a.isInGit(w.File) && !a.isCache(w.File) && w.Before != disk.Absent && a.altersSource(a.task, w.File) {
+			r.Found = append(r.Found, state.Look{File: w.File, Sight: disk.Rewritten, Signature: w.After})
+		}
 	}
 }
 

@@ -21,12 +21,13 @@ type Sight uint32
 
 // The sights.
 const (
-	Bytes    Sight = iota
-	Dated          // the bytes, and the time of the last change to them, or to a directory's names
-	Opened         // the bytes, and all that Examined has
-	Examined       // the owner, a file's or a link's time, and a file's size, inode and extended attributes
-	Listed         // a directory's names, of which the caller makes the Signature
-	Glanced        // as Bytes, of a file that was only Examined, by an edge for which times do not count
+	Bytes     Sight = iota
+	Dated           // the bytes, and the time of the last change to them, or to a directory's names
+	Opened          // the bytes, and all that Examined has
+	Examined        // the owner, a file's or a link's time, and a file's size, inode and extended attributes
+	Listed          // a directory's names, of which the caller makes the Signature
+	Glanced         // as Bytes, of a file that was only Examined, by an edge for which times do not count
+	Rewritten       // as Bytes, of a source as an edge left it that had read it
 )
 
 // A Signature is a hash of a Sight of a file.
@@ -41,7 +42,7 @@ func (t *Table) Sign(id ID, sight Sight) Signature {
 	if f == nil {
 		return Absent
 	}
-	if sight == Glanced {
+	if sight == Glanced || sight == Rewritten {
 		sight = Bytes
 	}
 	var scratch [96]byte
