@@ -316,5 +316,5 @@ and a decision that a later one has overturned is marked **superseded**.
 | [One more node did not end a full cache](advice-for-a-full-cache.md) | The manual's advice was wrong. |
 | [Edges before an action](edges-before-an-action.md) | They ran again after it, or missed its change of a source. |
 | [A regeneration made sources of outputs](regeneration-adopts-outputs.md) | It makes ninja's log anew. |
-| [Open: a held edge can miss an edit](held-edge-unseen-inputs.md) | Nobody saw what it reads. |
+| [Partly open: a held edge can miss an edit](held-edge-unseen-inputs.md) | Nobody saw what it reads. |
 | [A test's node found its port taken](ports-of-a-test-network.md) | The claims ended with `up`. |
