@@ -49,7 +49,7 @@ func (d *Dispatcher) restartStranded(p *pool) {
 			switch b := w.build; {
 			case b.dropped || b.restarting:
 			case b.restarts[p.Platform.Name] == MaxRestarts:
-				d.withdrawParked(b, func(other *pool) bool { return other == p }, keepsChanging(p))
+				d.withdraw(b, func(t *task) bool { return t.state == parked && t.pool == p }, keepsChanging(p))
 			default:
 				b.restarting = true
 				d.propose(&wire.Fact{Kind: &wire.Fact_BuildRestarted{BuildRestarted: &wire.BuildRestarted{Id: b.id, Platform: p.Platform.Name, Image: slices.Clone(to.Image[:])}}})
@@ -76,7 +76,7 @@ func (d *Dispatcher) imageChanged(t *task, b *builder) {
 }
 
 // Restarted tells of an applied BuildRestarted fact, of which the build's evaluator has been told. The build's
-// wants that are parked for another image get an empty answer. image is nil if the fact took no effect.
+// wants for another image get an empty answer. image is nil if the fact took no effect.
 func (d *Dispatcher) Restarted(buildID string, image *wire.PlatformImage) {
 	b := d.builds[buildID]
 	if b == nil {
@@ -89,17 +89,23 @@ func (d *Dispatcher) Restarted(buildID string, image *wire.PlatformImage) {
 		b.restarts = map[string]int{}
 	}
 	b.restarts[image.GetPlatform()]++
-	d.withdrawParked(b, func(p *pool) bool {
+	old := func(p *pool) bool {
 		return p.Platform.Name == image.GetPlatform() && p.Image != wire.ToDigest(image.GetImage())
-	}, nil)
+	}
+	d.withdraw(b, func(t *task) bool { return t.state != ended && old(t.pool) }, nil)
+	b.shares = slices.DeleteFunc(b.shares, func(s *share) bool {
+		if old(s.Build.pool) {
+			s.Close()
+		}
+		return old(s.Build.pool)
+	})
 }
 
-// withdrawParked answers one build's wants that are parked in some pools, with a failure or with nothing.
-func (d *Dispatcher) withdrawParked(b *build, in func(*pool) bool, failure *step.Failure) {
-	stranded := func(t *task) bool { return t.state == parked && in(t.pool) }
-	b.parked, b.inLine.first = slices.DeleteFunc(b.parked, stranded), 0
+// withdraw answers some of one build's wants with a failure or with nothing, and stops the steps that no other needs.
+func (d *Dispatcher) withdraw(b *build, chosen func(*task) bool, failure *step.Failure) {
+	b.parked, b.started, b.inLine.first = slices.DeleteFunc(b.parked, chosen), slices.DeleteFunc(b.started, chosen), 0
 	b.tasks = slices.DeleteFunc(b.tasks, func(t *task) bool {
-		if !stranded(t) {
+		if !chosen(t) {
 			return false
 		}
 		answer := &step.Answer{ID: t.id}
@@ -108,9 +114,10 @@ func (d *Dispatcher) withdrawParked(b *build, in func(*pool) bool, failure *step
 			answer.Failure.ID = t.id
 		}
 		d.answer(b, answer)
-		b.inLine.waiting--
+		b.inLine.waiting -= count(t.state.waiting())
+		b.running -= count(t.state == running)
 		t.waiters = slices.DeleteFunc(t.waiters, func(w waiter) bool { return w.build == b })
-		if t.needed--; t.needed == 0 {
+		if t.needed--; t.needed == 0 && !d.keepForUnheard(t) {
 			d.end(t)
 		}
 		return true

@@ -77,3 +77,45 @@ func TestAWideStepMovesItsBuildToTheImageOfALargeBuilder(t *testing.T) {
 		t.Fatalf("proposed %v", f.results)
 	}
 }
+
+func TestARestartStopsTheOldImagesStepsThatNoOtherBuildNeeds(t *testing.T) {
+	f, upgraded := newFarm(t), step.ID{1}
+	old := f.addBuilder("old", 2)
+	f.submit("moves", "u", wants("own", "shared")...)
+	f.submit("stays", "v", wants("shared", "shared in line")...)
+	f.Want("moves", wants("shared in line", "own in line"))
+	f.Restarted("moves", &wire.PlatformImage{Platform: step.DefaultPlatform, Image: upgraded[:]})
+	f.flush()
+	f.wantAnswers("moves", "missing", "missing", "missing", "missing")
+	if len(old.aborted) != 1 || f.Running("moves") != 0 || len(f.OnBuilders("moves")) != 0 || len(f.Obstacles("moves")) != 0 {
+		t.Fatalf("aborted %v; the build still has %v and %v", old.aborted, f.OnBuilders("moves"), f.Obstacles("moves"))
+	}
+	for len(old.running) > 0 {
+		f.succeed(old)
+	}
+	if len(f.started) != 3 || f.started[2] != "shared in line" || f.Queues().GetWaiting() != 0 {
+		t.Errorf("started %q, with the queues %v", f.started, f.Queues())
+	}
+	f.wantAnswers("stays", "entry", "entry")
+	f.wantAnswers("moves")
+}
+
+func TestABuildLeavesTheImageOfABuilderThatIsCutOff(t *testing.T) {
+	for name, c := range map[string]struct{ cutOff, otherCutOff, moves bool }{
+		"cut off": {cutOff: true, moves: true}, "only slow": {}, "both cut off": {cutOff: true, otherCutOff: true},
+	} {
+		f, upgraded := newFarm(t), step.ID{1}
+		large, other := f.addBuilder("large", 4), f.addBuilder("other", 2)
+		other.state.Image = upgraded[:]
+		large.state.Impairment, large.state.CutOff = "trouble", c.cutOff
+		if c.otherCutOff {
+			other.state.Impairment, other.state.CutOff = "trouble", true
+		}
+		f.pass(time.Second)
+		f.submit("build", "u", wants("s")...)
+		f.pass(5 * time.Second)
+		if moved := len(f.results) == 1 && wire.ToDigest(f.results[0].GetBuildRestarted().GetImage()) == upgraded; moved != c.moves || (len(f.started) == 0) != c.moves {
+			t.Errorf("%s: proposed %v, and started %q", name, f.results, f.started)
+		}
+	}
+}

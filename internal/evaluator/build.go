@@ -51,6 +51,8 @@ type Result struct {
 	Progress      Progress
 	Matches       content.Ref  // a durable reuse.MatchList, if a workspace step took another identity's entry
 	Audits        []step.Audit // if it succeeded
+	// GaveUp says that its last failure is only that this World could not use the cache. Another may.
+	GaveUp bool
 }
 
 // News is what has happened since a build last looked.
@@ -120,7 +122,7 @@ func (b *Build) Run(ctx context.Context) (Result, error) {
 	}
 	failure, failed := errors.AsType[*step.Failure](err)
 	if !failed && errors.Is(err, content.ErrUnavailable) {
-		failure, failed = step.Fail(step.CacheUnavailable, "%v", err), true
+		failure, failed, result.GaveUp = step.Fail(step.CacheUnavailable, "%v", err), true, true
 	}
 	if failed && failure.Name != step.CacheUnavailable {
 		b.keeper.AtFailure(ctx)

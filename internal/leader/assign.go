@@ -80,7 +80,8 @@ func (l *Leader) choose(b *Build, may func(*Evaluator) bool) (best *Evaluator) {
 			continue
 		}
 		if best == nil || cmp.Or(
-			cmp.Compare(e.trouble, best.trouble), cmp.Compare(e.diedUnder(b), best.diedUnder(b)), cmp.Compare(l.cost(e), l.cost(best)),
+			cmp.Compare(b.gaveUp.by[e], b.gaveUp.by[best]), cmp.Compare(e.trouble, best.trouble),
+			cmp.Compare(e.diedUnder(b), best.diedUnder(b)), cmp.Compare(l.cost(e), l.cost(best)),
 			cmp.Compare(len(e.builds)*best.load.Processors, len(best.builds)*e.load.Processors),
 		) < 0 {
 			best = e
@@ -123,7 +124,7 @@ func (l *Leader) relieve(b *Build) {
 		return
 	}
 	if e := l.choose(b, func(e *Evaluator) bool {
-		return e != b.evaluator && e.hasTime()
+		return e != b.evaluator && e.hasTime() && b.gaveUp.by[e] == 0
 	}); e != nil {
 		b.release()
 		b.moved = true
@@ -141,7 +142,9 @@ func (l *Leader) shed(own *Evaluator) {
 			continue
 		}
 		// Half of the processors stay free for new builds.
-		e := l.choose(b, func(e *Evaluator) bool { return !e.own && e.hasTime() && 2*e.starting < e.load.Processors })
+		e := l.choose(b, func(e *Evaluator) bool {
+			return !e.own && e.hasTime() && b.gaveUp.by[e] == 0 && 2*e.starting < e.load.Processors
+		})
 		if e == nil || len(own.builds) <= ownBuilds {
 			return
 		}

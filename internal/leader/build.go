@@ -28,6 +28,7 @@ type Build struct {
 	assigned  bool       // at some time
 	moved     bool       // away from an evaluator that had stalled
 	homeOnly  bool       // another scheduler could not evaluate it
+	gaveUp    gaveUp
 	unheard   bool
 	finishing bool // its result is on the way into the ledger
 	recorded  int
@@ -120,6 +121,11 @@ func (l *Leader) update(b *Build, update *shard.Update) {
 		l.heard(b)
 	}
 	switch {
+	case update.GaveUp && !l.acceptGivingUp(b):
+		b.evaluator.probation = probation
+		b.release()
+		b.moved = true
+		l.place(b)
 	case update.Result != nil:
 		l.finish(b, update.Result)
 		l.Dispatcher.Audit(update.Audits, l.config.Ledger.Period()+auditPeriods)

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -140,9 +141,17 @@ func (f *Fleet[B, P]) ejectOutliers() {
 		h := pools[f.Pool(b.platform.Name, b.image)]
 		// More slow builders than the square root of all are a sign of overload.
 		slow := h.impaired + h.latelySlow
-		slowOutlier := slow*slow <= h.sound+h.impaired && h.widestSound >= b.Slots
-		if f.setEjected(b, f.now >= f.outageEnds && h.sound > 0 && (b.health.cutOff || slowOutlier)); b.health.ejected && !b.starved {
+		slowOutlier := h.sound > 0 && slow*slow <= h.sound+h.impaired && h.widestSound >= b.Slots
+		// Starting again on another image costs more than a slow builder does, and less than one that gets nothing done.
+		outlier := slowOutlier || b.health.cutOff && (h.sound > 0 || b.platform.hasSoundBuilder())
+		if f.setEjected(b, f.now >= f.outageEnds && outlier); b.health.ejected && !b.starved {
 			f.employer.Recall(b)
 		}
 	}
+}
+
+func (p *Platform[B, P]) hasSoundBuilder() bool {
+	return slices.ContainsFunc(p.pools, func(pool *Pool[B, P]) bool {
+		return slices.ContainsFunc(pool.Members, func(b *Builder[B, P]) bool { return !b.Impaired() })
+	})
 }

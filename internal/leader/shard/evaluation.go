@@ -66,7 +66,7 @@ func (e *Evaluation) Run(ctx context.Context, runtime Runtime) (evaluator.Result
 
 // Finish takes what Run returned.
 func (e *Evaluation) Finish(result evaluator.Result, err error) {
-	ending := &Update{Result: result.Wire(), Audits: e.shard.affordable(result.Audits)}
+	ending := &Update{Result: result.Wire(), GaveUp: result.GaveUp, Audits: e.shard.affordable(result.Audits)}
 	if err != nil {
 		ending = &Update{Error: err.Error()}
 	}

@@ -77,6 +77,7 @@ type Update struct {
 	Wants    []step.Want
 	Upcoming []step.Upcoming // never restated
 	Result   *wire.BuildResult
+	GaveUp   bool // see evaluator.Result
 	Audits   []step.Audit
 	Error    string // why this scheduler could come to no result
 }

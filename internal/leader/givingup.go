@@ -1,0 +1,35 @@
+package leader
+
+import "log/slog"
+
+// gaveUp counts the evaluations of a build that could not use the cache, since it last got any further.
+type gaveUp struct {
+	by    map[*Evaluator]int
+	times int
+	done  int // the most steps that any had behind it
+}
+
+// acceptGivingUp notes that a build's evaluator could not use the cache, and reports whether the build must end for that.
+// The fault may be that scheduler's alone, and may be over. So it takes as many tries as make a majority, each on another
+// scheduler if there is one, unless the leader sees for itself that the cache is down.
+func (l *Leader) acceptGivingUp(b *Build) bool {
+	if own := l.evaluator(l.config.Name); !l.config.Caches.Writable() && own != nil && own.serves() && !l.isBlind(own) {
+		return true
+	}
+	g := &b.gaveUp
+	if done := b.Status.Progress.Ran + b.Status.Progress.Cached; g.by == nil || done > g.done {
+		*g = gaveUp{by: map[*Evaluator]int{}, done: done}
+	}
+	g.by[b.evaluator]++
+	voters := 0
+	for _, member := range l.config.Caches.members().Schedulers {
+		if member.State.Votes() {
+			voters++
+		}
+	}
+	if g.times++; g.times > voters/2 {
+		return true
+	}
+	slog.Warn("a scheduler could not use the cache, so its build is evaluated again", "scheduler", b.evaluator.name, "build", b.Record.GetId())
+	return false
+}

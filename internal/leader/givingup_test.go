@@ -1,0 +1,59 @@
+package leader_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/quarrylabs/quarry/internal/evaluator"
+	"github.com/quarrylabs/quarry/internal/leader"
+	"github.com/quarrylabs/quarry/internal/leader/shard"
+	"github.com/quarrylabs/quarry/internal/ledger/state/statetest"
+	"github.com/quarrylabs/quarry/internal/membership/cluster"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// giveUp speaks for the build's evaluator, and returns its name.
+func (h *term) giveUp(b *leader.Build, ran int) string {
+	name, result := b.Evaluator(), evaluator.Result{Failure: step.Fail(step.CacheUnavailable, "no progress")}
+	h.peers[slices.Index(schedulers, name)].tell(b, shard.Update{Result: result.Wire(), GaveUp: true, Status: shard.Status{Progress: evaluator.Progress{Ran: ran}}})
+	return name
+}
+
+func TestABuildFailsForTheCacheOnlyOnceAMajorityHasGivenUpAtOnePlace(t *testing.T) {
+	h := newTerm(t, statetest.New(t))
+	h.testify(nil)
+	b := h.submit("a")
+	for ran := range 5 {
+		if last := h.giveUp(b, ran); h.Active("a") == nil || b.Evaluator() == last || b.Evaluator() == "" {
+			t.Fatalf("after %s gave up, the build has the result %v, and is with %q", last, b.Record.GetResult(), b.Evaluator())
+		}
+	}
+	if h.giveUp(b, 0); b.Record.GetResult().GetFailure().GetName() != string(step.CacheUnavailable) {
+		t.Errorf("the result is %v", b.Record.GetResult())
+	}
+}
+
+func TestANewLeaderDoesNotTakeAnOldGivingUpFromTheFirstToSpeak(t *testing.T) {
+	h := newTerm(t, statetest.New(t))
+	handle := h.submit("a").Record.GetAcceptedIndex()
+	h = newTerm(t, h.ledger)
+	for _, name := range schedulers {
+		h.members.Schedulers = append(h.members.Schedulers, cluster.Member{Name: name})
+	}
+	result := evaluator.Result{Failure: step.Fail(step.CacheUnavailable, "no progress")}
+	follower := h.connect("second", handle)
+	follower.tell(h.Active("a"), shard.Update{Result: result.Wire(), GaveUp: true})
+	if last := follower.orders[len(follower.orders)-1]; h.Active("a") == nil || len(last.Dropped) != 1 || len(last.Assigned) != 1 {
+		t.Errorf("the build has ended, or is not begun afresh: %+v", last)
+	}
+}
+
+func TestOneGivingUpIsEnoughWhileTheCacheIsDown(t *testing.T) {
+	h := newTerm(t, statetest.New(t))
+	h.testify(nil)
+	b := h.submit("a")
+	h.members.Caches = []cluster.Member{{Name: "silent"}}
+	if h.giveUp(b, 0); h.Active("a") != nil {
+		t.Error("the build goes on")
+	}
+}
