@@ -18,7 +18,7 @@ const (
 )
 
 func (l *Leader) needsEvaluator(b *Build) bool {
-	return b.evaluator == nil && !b.finishing && !l.trial.held[b]
+	return b.evaluator == nil && !b.finishing && !l.trial.holds(b)
 }
 
 // busy counts the builds that wait for no builder, and so may be fetching.
@@ -92,6 +92,9 @@ func (l *Leader) choose(b *Build, may func(*Evaluator) bool) (best *Evaluator) {
 
 // place gives a build an evaluator at once, if there is any.
 func (l *Leader) place(b *Build) {
+	if l.trial.holds(b) {
+		return
+	}
 	if e := l.choose(b, func(*Evaluator) bool { return true }); e != nil {
 		l.assign(b, e)
 	} else {

@@ -55,8 +55,9 @@ type connection struct {
 	resetting bool // it is to start afresh, and hang up
 	load      shard.Load
 	heard     time.Duration
-	sent      uint64 // orders
-	allowance int64  // as it was last told
+	sent      uint64     // orders
+	allowance int64      // as it was last told
+	accused   shard.Mark // likewise
 	// At caughtUp it had all the facts and orders of the time before. The targets are those of that moment.
 	caughtUp                  time.Duration
 	targetFacts, targetOrders uint64
@@ -150,8 +151,8 @@ func (l *Leader) Report(e *Evaluator, stream EvaluatorStream, report *shard.Repo
 	}
 	for i := range report.Updates {
 		if b := e.builds[report.Updates[i].Build]; b != nil && !b.finishing {
-			if update := &report.Updates[i]; l.config.AtWork != nil && (len(update.Wants)+len(update.Upcoming) > 0 || update.Result != nil) {
-				l.config.AtWork(shard.MarkOf(b.Record))
+			if update := &report.Updates[i]; len(update.Wants)+len(update.Upcoming) > 0 || update.Result != nil {
+				shard.NoteAtWork(l.config.AtWork, shard.MarkOf(b.Record), l.trial.accused)
 			}
 			l.update(b, &report.Updates[i])
 		}
@@ -266,8 +267,9 @@ func (c *connection) deliver(b *Build, answers []*step.Answer) {
 	c.outbox().Deliveries = append(c.outbox().Deliveries, shard.Delivery{Build: b.handle(), Answers: answers})
 }
 
-func (c *connection) flush() {
-	if c != nil && c.orders != nil {
+func (c *connection) flush(accused shard.Mark) {
+	if c != nil && (c.orders != nil || c.accused != accused) {
+		c.accused, c.outbox().Accused = accused, accused
 		c.stream.Send(c.orders)
 		c.orders, c.sent = nil, c.sent+1
 	}

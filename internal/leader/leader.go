@@ -154,7 +154,7 @@ func (l *Leader) Flush() {
 		l.builds[delivery.Build].deliver(delivery.Answers, now)
 	}
 	for _, e := range l.evaluators {
-		e.flush()
+		e.flush(l.trial.accused)
 	}
 	l.admitSettled()
 }

@@ -12,33 +12,44 @@ import (
 
 // An accepted build outlives every scheduler, so one that crashes them would do so for ever. Each scheduler tells
 // of its own deaths, and of the builds that it was working on at each: see package blackbox. A build that was at
-// work in two is a suspect. Suspects are tried a few at a time, while the others wait and their steps run on, until
-// one has been the only suspect at work in so many deaths that it must be their cause.
+// work in two is a suspect. Suspects are tried a few at a time, while the others wait and their steps run on.
+//
+// Being at work in a death proves nothing, since a busy cluster always has such builds. So only deaths in which
+// no other build was at work count against one, and one of those must have followed the start of its turn.
 const (
 	suspectDeaths = 2
-	// MaxDeaths is how many deaths end a build, if in aloneDeaths of them it was the only suspect.
-	MaxDeaths   = 3
-	aloneDeaths = 2
+	// MaxDeaths is the fewest deaths that end a build. From so many on, all other builds wait while the first suspect has its turn.
+	MaxDeaths = 3
 	// trialParts is the most groups in which suspects are tried. A death narrows them down to one group.
 	trialParts = 16
-	// A group's turn outlasts a black box's memory of the group before. It doubles with each further death.
-	shortestTurn = 5 * time.Second
-	longestTurn  = 40 * time.Second
+	// A group's turn outlasts a black box's memory of the group before. It doubles with each further death, up to longestTurn.
+	// It goes on while they have not come to rest, up to a patience that doubles likewise.
+	shortestTurn     = 5 * time.Second
+	longestTurn      = 40 * time.Second
+	shortestPatience = 40 * time.Second
+	maxDoublings     = 8
 )
 
 type death struct {
 	scheduler string
 	marks     []shard.Mark
+	inTurn    bool // of one of them
 }
 
 type trial struct {
-	deaths []death    // that no culprit explains
-	groups [][]*Build // that wait for their turn
-	held   map[*Build]bool
-	tried  []*Build
-	turn   time.Duration
-	began  time.Duration // the turn of those that are tried
+	deaths         []death    // that no culprit explains
+	groups         [][]*Build // that wait for their turn
+	held           map[*Build]bool
+	alone          *Build // all others are held until its turn has ended
+	tried          []*Build
+	turn, patience time.Duration
+	began          time.Duration // the turn of those that are tried
+	// accused is the last build to be tried by itself, for one patience. It may take that long to do harm.
+	accused      shard.Mark
+	accusedUntil time.Duration
 }
+
+func (t *trial) holds(b *Build) bool { return t.held[b] || t.alone != nil && t.alone != b }
 
 // hearDeaths takes what a scheduler says at the start of each stream.
 func (l *Leader) hearDeaths(e *Evaluator, deaths [][]shard.Mark) {
@@ -46,11 +57,15 @@ func (l *Leader) hearDeaths(e *Evaluator, deaths [][]shard.Mark) {
 		return
 	}
 	e.deaths = deaths
-	waiting := slices.Concat(l.trial.groups...)
+	l.releaseHeld()
 	l.trial = trial{held: map[*Build]bool{}}
 	for _, witness := range l.evaluators {
 		for _, marks := range witness.deaths {
-			l.trial.deaths = append(l.trial.deaths, death{witness.name, marks})
+			inTurn := len(marks) > 0 && marks[0] == shard.InTurn
+			if inTurn {
+				marks = marks[1:]
+			}
+			l.trial.deaths = append(l.trial.deaths, death{witness.name, marks, inTurn})
 		}
 	}
 	builds := map[shard.Mark]*Build{}
@@ -68,9 +83,22 @@ func (l *Leader) hearDeaths(e *Evaluator, deaths [][]shard.Mark) {
 			l.fail(b, step.Fail(step.LimitExceeded, "schedulers crashed or ran out of memory %d times while they worked on this build, and no other build explains that", deaths))
 		}
 	}
-	l.unassigned = append(l.unassigned, waiting...)
 	l.holdSuspects(builds)
 }
+
+// releaseHeld puts in line all that are held. Those that still are when they come first stay without an evaluator.
+func (l *Leader) releaseHeld() {
+	var held []*Build
+	for _, b := range l.builds {
+		if l.trial.holds(b) {
+			held = append(held, b)
+		}
+	}
+	slices.SortFunc(held, byAge)
+	l.unassigned = append(l.unassigned, held...)
+}
+
+func byAge(a, b *Build) int { return cmp.Compare(a.handle(), b.handle()) }
 
 func (t *trial) counts() map[shard.Mark]int {
 	counts := map[shard.Mark]int{}
@@ -85,16 +113,15 @@ func (t *trial) counts() map[shard.Mark]int {
 // culprit returns a build that must end, or has, and its deaths; or else 0 deaths.
 // A scheduler that alone keeps dying is itself at fault, unless there is no other.
 func (l *Leader) culprit() (shard.Mark, int) {
-	counts, alone := l.trial.counts(), map[shard.Mark]int{}
-	for _, d := range l.trial.deaths {
-		suspects := slices.DeleteFunc(slices.Clone(d.marks), func(mark shard.Mark) bool { return counts[mark] < suspectDeaths })
-		if len(suspects) != 1 {
+	counts, deaths := l.trial.counts(), l.trial.deaths
+	for _, d := range deaths {
+		if !d.inTurn || len(d.marks) != 1 || counts[d.marks[0]] < MaxDeaths {
 			continue
 		}
-		mark := suspects[0]
-		elsewhere := slices.ContainsFunc(l.trial.deaths, func(other death) bool { return other.scheduler != d.scheduler && slices.Contains(other.marks, mark) })
-		if alone[mark]++; alone[mark] >= aloneDeaths && counts[mark] >= MaxDeaths && (elsewhere || len(l.config.Caches.members().Schedulers) <= 1) {
-			return mark, counts[mark]
+		if len(l.config.Caches.members().Schedulers) <= 1 || slices.ContainsFunc(deaths, func(other death) bool {
+			return other.scheduler != d.scheduler && slices.Equal(other.marks, d.marks)
+		}) {
+			return d.marks[0], counts[d.marks[0]]
 		}
 	}
 	return 0, 0
@@ -117,14 +144,28 @@ func (l *Leader) holdSuspects(builds map[shard.Mark]*Build) {
 			last = append(last, b)
 		}
 	}
-	byAge := func(a, b *Build) int { return cmp.Compare(a.handle(), b.handle()) }
 	slices.SortFunc(last, byAge)
 	// Those that were tried before the cause may have been at work still. So after each death, the order turns round.
 	if slices.SortFunc(first, byAge); most%2 == 0 {
 		slices.Reverse(first)
 	}
 	t.groups = append(slices.Collect(slices.Chunk(first, (len(first)+trialParts-1)/trialParts)), last)
-	t.turn = min(shortestTurn<<min(most-suspectDeaths, 8), longestTurn)
+	doublings := min(most-suspectDeaths, maxDoublings)
+	t.turn, t.patience = min(shortestTurn<<doublings, longestTurn), shortestPatience<<doublings
+	if len(first) == 1 && most >= MaxDeaths {
+		t.alone = first[0]
+		for _, e := range l.evaluators {
+			if e.connection != nil {
+				for _, b := range e.sorted() {
+					b.release()
+				}
+			}
+		}
+		// If it is sound, it must keep out of the next death, or the other suspects would never overtake it.
+		if slices.ContainsFunc(last, func(b *Build) bool { return counts[shard.MarkOf(b.Record)] >= suspectDeaths }) {
+			t.groups = [][]*Build{first, nil, last, first}
+		}
+	}
 	for _, b := range slices.Concat(first, last) {
 		b.release()
 		t.held[b] = true
@@ -136,17 +177,30 @@ func (l *Leader) holdSuspects(builds map[shard.Mark]*Build) {
 // tryNext gives the next group its turn, once the last has done no harm.
 func (l *Leader) tryNext() {
 	t := &l.trial
+	if l.now >= t.accusedUntil {
+		t.accused = 0
+	}
 	if len(t.groups) == 0 || l.now-t.began < t.turn {
 		return
 	}
-	if l.now-t.began < longestTurn && slices.ContainsFunc(t.tried, func(b *Build) bool { return b.starting }) {
+	if l.now-t.began < t.patience && slices.ContainsFunc(t.tried, func(b *Build) bool { return b.starting }) {
 		return
+	}
+	if t.alone != nil && t.tried != nil {
+		l.releaseHeld()
+		if len(t.groups) > 1 { // it has a second turn
+			t.alone.release()
+			t.held[t.alone] = true
+		}
+		t.alone = nil
 	}
 	t.tried, t.groups, t.began = t.groups[0], t.groups[1:], l.now
 	for _, b := range t.tried {
 		delete(t.held, b)
 	}
-	l.unassigned = append(l.unassigned, t.tried...)
+	if l.unassigned = append(l.unassigned, t.tried...); len(t.tried) == 1 {
+		t.accused, t.accusedUntil = shard.MarkOf(t.tried[0].Record), l.now+t.patience
+	}
 }
 
 // diedUnder counts the deaths of a scheduler in which a build was at work.

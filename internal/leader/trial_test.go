@@ -11,7 +11,6 @@ import (
 	"github.com/quarrylabs/quarry/internal/ledger/state/statetest"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/step"
-	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -28,6 +27,19 @@ func (h *term) testify(deaths map[string][][]shard.Mark) {
 		p.report(shard.Report{Deaths: deaths[name]})
 		h.peers = append(h.peers, p)
 	}
+}
+
+// blackBox returns what a scheduler would leave, if it died with these builds at work.
+func (h *term) blackBox(atWork []shard.Mark) (marks []shard.Mark) {
+	orders := h.peers[0].orders
+	for _, mark := range atWork {
+		accused := shard.Mark(0)
+		if len(orders) > 0 {
+			accused = orders[len(orders)-1].Accused
+		}
+		shard.NoteAtWork(func(mark shard.Mark) { marks = append(marks, mark) }, mark, accused)
+	}
+	return slices.Sorted(slices.Values(marks))
 }
 
 // Every build that has an evaluator is at work all the time, which makes the cause hardest to find.
@@ -61,7 +73,7 @@ func TestOnlyTheBuildsUnderWhichSchedulersKeepDyingAreEnded(t *testing.T) {
 						}
 					}
 					if poisoned {
-						return slices.Sorted(slices.Values(atWork))
+						return h.blackBox(atWork)
 					}
 				}
 				return nil
@@ -95,7 +107,6 @@ func TestASchedulerThatAloneKeepsDyingEndsNoBuild(t *testing.T) {
 }
 
 func TestABuildThatWasOnlyBesideThreeOthersCrashesGoesOn(t *testing.T) {
-	testkit.KnownBug(t, "bystanders-of-crashes", "the sound build has ended")
 	h := newTerm(t, statetest.New(t))
 	sound, deaths := shard.MarkOf(h.submit("sound").Record), map[string][][]shard.Mark{}
 	for _, name := range schedulers {
@@ -103,7 +114,48 @@ func TestABuildThatWasOnlyBesideThreeOthersCrashesGoesOn(t *testing.T) {
 	}
 	h = newTerm(t, h.ledger)
 	h.testify(deaths)
-	if h.wait(time.Minute); h.Active("sound") == nil {
-		t.Error("the sound build has ended")
+	h.wait(3 * time.Minute)
+	for _, id := range []string{"sound", "poison of own", "poison of second", "poison of third"} {
+		if b := h.Active(id); b == nil || b.Evaluator() == "" {
+			t.Errorf("build %q has ended, or is still held", id)
+		}
+	}
+}
+
+// Each death would otherwise have a new build in it, and none would prove anything.
+func TestNewBuildsWaitWhileTheOneSuspectHasItsTurn(t *testing.T) {
+	for _, poison := range []bool{false, true} {
+		h := newTerm(t, statetest.New(t))
+		mark, deaths := shard.MarkOf(h.submit("suspect").Record), map[string][][]shard.Mark{}
+		var newcomers []string
+		for died := 0; ; died++ {
+			if died > leader.MaxDeaths+2 {
+				t.Fatalf("%d deaths", died)
+			}
+			h = newTerm(t, h.ledger)
+			h.testify(deaths)
+			newcomers = append(newcomers, fmt.Sprint("newcomer ", died))
+			h.submit(newcomers[died])
+			for h.wait(time.Second); h.Active("suspect") != nil && h.Active("suspect").Evaluator() == ""; {
+				h.wait(time.Second)
+			}
+			if h.Active("suspect") == nil || !poison && died == leader.MaxDeaths {
+				break
+			}
+			atWork := []shard.Mark{mark}
+			if b := h.Active(newcomers[died]); b.Evaluator() != "" {
+				atWork = append(atWork, shard.MarkOf(b.Record))
+			}
+			name := schedulers[died%len(schedulers)]
+			deaths[name] = append(deaths[name], h.blackBox(atWork))
+		}
+		if h.wait(3 * time.Minute); (h.Active("suspect") == nil) != poison {
+			t.Errorf("poison is %v, and the suspect is %+v", poison, h.Active("suspect"))
+		}
+		for _, id := range newcomers {
+			if b := h.Active(id); b == nil || b.Evaluator() == "" {
+				t.Errorf("poison is %v, and %s has ended or is still held", poison, id)
+			}
+		}
 	}
 }

@@ -41,7 +41,9 @@ func (l *Leader) Waits(b *Build) *wire.BuildWaits {
 	if !l.config.Caches.Writable() {
 		answer.Waits = append(answer.Waits, &wire.Wait{Reason: wire.WaitCache, Message: []byte("too few cache nodes take writes; 'quarry status' shows which")})
 	}
-	if b.Status.Activity != shard.Resting || b.evaluator == nil {
+	if l.trial.holds(b) {
+		answer.Waits = append(answer.Waits, &wire.Wait{Reason: wire.WaitScheduler, Message: []byte("schedulers have crashed, and it waits while builds are tried in turn to find the cause")})
+	} else if b.Status.Activity != shard.Resting || b.evaluator == nil {
 		answer.Waits = append(answer.Waits, b.wait(b.Status.Activity))
 	}
 	answer.Waits = append(answer.Waits, l.Dispatcher.Obstacles(id)...)

@@ -33,6 +33,7 @@ type EvaluatorOrders struct {
 	Answers       []*SharedAnswer `protobuf:"bytes,7,rep,name=answers,proto3" json:"answers,omitempty"`
 	Taken         uint64          `protobuf:"varint,9,opt,name=taken,proto3" json:"taken,omitempty"`
 	Allowance     int64           `protobuf:"varint,10,opt,name=allowance,proto3" json:"allowance,omitempty"`
+	Accused       uint64          `protobuf:"fixed64,11,opt,name=accused,proto3" json:"accused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -126,6 +127,13 @@ func (x *EvaluatorOrders) GetTaken() uint64 {
 func (x *EvaluatorOrders) GetAllowance() int64 {
 	if x != nil {
 		return x.Allowance
+	}
+	return 0
+}
+
+func (x *EvaluatorOrders) GetAccused() uint64 {
+	if x != nil {
+		return x.Accused
 	}
 	return 0
 }
@@ -826,7 +834,7 @@ var File_evaluation_proto protoreflect.FileDescriptor
 
 const file_evaluation_proto_rawDesc = "" +
 	"\n" +
-	"\x10evaluation.proto\x12\tquarry.v1\x1a\fcommon.proto\x1a\fpieces.proto\"\x9c\x02\n" +
+	"\x10evaluation.proto\x12\tquarry.v1\x1a\fcommon.proto\x1a\fpieces.proto\"\xb6\x02\n" +
 	"\x0fEvaluatorOrders\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
@@ -837,7 +845,8 @@ const file_evaluation_proto_rawDesc = "" +
 	"\aanswers\x18\a \x03(\v2\x17.quarry.v1.SharedAnswerR\aanswers\x12\x14\n" +
 	"\x05taken\x18\t \x01(\x04R\x05taken\x12\x1c\n" +
 	"\tallowance\x18\n" +
-	" \x01(\x03R\tallowance\"\xdc\x01\n" +
+	" \x01(\x03R\tallowance\x12\x18\n" +
+	"\aaccused\x18\v \x01(\x06R\aaccused\"\xdc\x01\n" +
 	"\fSharedAnswer\x12\x16\n" +
 	"\x06builds\x18\x01 \x03(\x04R\x06builds\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12+\n" +

@@ -23,6 +23,19 @@ func MarkOf(record *wire.Build) Mark {
 	return hash.Sum64() ^ record.GetAcceptedIndex()<<32
 }
 
+// InTurn is noted beside the mark of a build that is at work while it is accused.
+const InTurn Mark = 0
+
+// NoteAtWork tells atWork, which may be nil, of a build.
+func NoteAtWork(atWork func(Mark), mark, accused Mark) {
+	if atWork == nil {
+		return
+	}
+	if atWork(mark); mark == accused {
+		atWork(InTurn)
+	}
+}
+
 // Orders go from the leader to a Shard. Their parts take effect in the order of the fields.
 type Orders struct {
 	// Reset says that the Shard has relied on a receipt that no longer counted.
@@ -33,7 +46,9 @@ type Orders struct {
 	Taken int
 	// Allowance, unless it is 0, is how much of the leader's memory the Shard's wants may take from now on.
 	Allowance int64
-	Dropped   []Handle
+	// Accused, in all Orders, is the build that has just had its turn in a trial, or 0.
+	Accused Mark
+	Dropped []Handle
 	// Assigned holds builds to evaluate. One that the Shard has already may have other images now.
 	Assigned   []*wire.Build
 	Deliveries []Delivery

@@ -79,6 +79,7 @@ type Shard struct {
 	session *session // nil between streams
 	memory  memory
 	load    Load
+	accused Mark
 
 	serial uint64 // of the last Report
 	// relied has the first Report that follows the last use of each receipt.
@@ -196,11 +197,7 @@ func (s *Shard) Tick(deadCaches int) {
 	}
 }
 
-func (s *Shard) noteAtWork(b *build) {
-	if s.config.AtWork != nil {
-		s.config.AtWork(b.mark)
-	}
-}
+func (s *Shard) noteAtWork(b *build) { NoteAtWork(s.config.AtWork, b.mark, s.accused) }
 
 func count(condition bool) int {
 	if condition {
@@ -223,7 +220,7 @@ func (s *Shard) Receive(from Stream, orders *Orders) {
 	if orders.Verified != 0 {
 		maps.DeleteFunc(s.relied, func(_ content.Receipt, serial uint64) bool { return serial <= orders.Verified })
 	}
-	s.memory.allowance = cmp.Or(orders.Allowance, s.memory.allowance)
+	s.memory.allowance, s.accused = cmp.Or(orders.Allowance, s.memory.allowance), orders.Accused
 	if orders.Taken > 0 {
 		s.session.untaken -= orders.Taken
 		from.Notify()

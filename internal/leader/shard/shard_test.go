@@ -161,3 +161,28 @@ func TestASmallBuildDoesNotWaitForALargeOnesWants(t *testing.T) {
 		t.Errorf("it came after %d others", slices.Index(got, "small0"))
 	}
 }
+
+func TestTheBlackBoxHearsThatAnAccusedBuildIsAtWork(t *testing.T) {
+	for _, accuses := range []bool{false, true} {
+		h := newHost(t)
+		var noted []Mark
+		h.config.AtWork = func(mark Mark) { noted = append(noted, mark) }
+		record := h.accept("a")
+		orders := &Orders{Assigned: []*wire.Build{record}}
+		if accuses {
+			orders.Accused = MarkOf(record)
+		}
+		if h.Receive(h.stream, ToOrders(orders.Wire())); !slices.Contains(noted, MarkOf(record)) || slices.Contains(noted, InTurn) != accuses {
+			t.Errorf("accused is %v, and it noted %v", accuses, noted)
+		}
+	}
+}
+
+func TestTheLeaderHearsThatAnEvaluationGaveUp(t *testing.T) {
+	h := newHost(t)
+	h.begin("a", 0)
+	h.started[0].Finish(evaluator.Result{Failure: step.Fail(step.CacheUnavailable, "no progress"), GaveUp: true}, nil)
+	if report, err := new(Decoder).Decode(new(Encoder).Encode(h.Next(h.stream))); err != nil || !report.Updates[0].GaveUp {
+		t.Errorf("got %+v: %v", report, err)
+	}
+}

@@ -1,8 +1,8 @@
 // Package blackbox lets a scheduler find out at its start whether its last process died of its own
 // doing, and which builds that was working on.
 //
-// A death is the process's own if Go crashed it, or if it was far past its memory when it vanished, since the
-// kernel's kill looks like any other. Every other kill, and every signal from outside, leaves no record.
+// A death is the process's own if Go crashed it, other than in the ledger's store, or if it ran out of memory: see plight.
+// Every other kill, and every signal from outside, leaves no record.
 //
 // The files are only evidence. They need outlast only the process, so nothing is synced, and one that
 // cannot be read or written costs a further death at worst.
@@ -19,7 +19,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime/debug"
-	"runtime/metrics"
 	"slices"
 	"sync"
 	"time"
@@ -30,15 +29,13 @@ const (
 	folder = "blackbox-1"
 
 	crashFile  = "crash"  // Go's last words
-	workFile   = "work"   // 1 or 0 for whether memory is far past its limit, and then marks, all of 8 bytes
+	workFile   = "work"   // a plight, and then marks, all of 8 bytes
 	deathsFile = "deaths" // JSON
 
 	keptDeaths = 16
 	// A build counts as worked on for one or two periods.
 	period       = 2 * time.Second
 	lookInterval = 20 * time.Millisecond
-	// Memory is far past its limit by a tenth, or by leastExcess if that is more.
-	leastExcess = 128 << 20
 )
 
 // A Box is safe for concurrent use.
@@ -54,18 +51,21 @@ type Box struct {
 	writing sync.Mutex
 	work    *os.File
 	written []byte
-	over    bool
+	plight  plight
 }
 
 // Open reads what the last process left under a scheduler's directory, and begins this one's record.
-func Open(dir string, memoryLimit int64) *Box {
+func Open(dir string, memoryLimit int64) *Box { return open(dir, memoryLimit, "/") }
+
+func open(dir string, memoryLimit int64, k kernel) *Box {
 	b := &Box{dir: filepath.Join(dir, folder), current: map[uint64]bool{}}
-	if err := errors.Join(b.investigate(), b.begin()); err != nil {
+	if err := errors.Join(b.investigate(k), b.begin()); err != nil {
 		slog.Warn("a crash of this scheduler may leave no record of its builds", "error", err)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	var watching sync.WaitGroup
-	watching.Go(func() { b.watch(ctx, uint64(memoryLimit+max(memoryLimit/10, leastExcess))) })
+	memory := newGauge(k, memoryLimit)
+	watching.Go(func() { b.watch(ctx, memory) })
 	b.stop = func() { cancel(); watching.Wait() }
 	return b
 }
@@ -75,7 +75,7 @@ func (b *Box) read(name string) []byte {
 	return data
 }
 
-func (b *Box) investigate() error {
+func (b *Box) investigate(k kernel) error {
 	if json.Unmarshal(b.read(deathsFile), &b.deaths) != nil {
 		b.deaths = nil
 	}
@@ -83,15 +83,22 @@ func (b *Box) investigate() error {
 	for work := b.read(workFile); len(work) >= 8; work = work[8:] {
 		words = append(words, binary.LittleEndian.Uint64(work))
 	}
-	// Go's words begin with a signal's name only if it did not raise that itself.
-	crash := b.read(crashFile)
-	if b.died = len(words) > 0 && words[0] == 1 || len(crash) > 0 && !bytes.HasPrefix(crash, []byte("SIG")); !b.died || len(words) < 2 {
+	if b.died = len(words) > 0 && plight(words[0]).wasFatal(k) || isOwnCrash(b.read(crashFile)); !b.died || len(words) < 2 {
 		return nil
 	}
 	slog.Warn("the last process crashed or ran out of memory", "builds", len(words)-1)
 	b.deaths = append(b.deaths[max(len(b.deaths)+1-keptDeaths, 0):], slices.Compact(slices.Sorted(slices.Values(words[1:]))))
 	data, err := json.Marshal(b.deaths)
 	return errors.Join(err, os.WriteFile(filepath.Join(b.dir, deathsFile), data, 0o600))
+}
+
+// isOwnCrash takes Go's last words. They begin with a signal's name only if Go did not raise that itself, and
+// their first stack is that of the goroutine that panicked. The store panics for its disk, whatever builds there are.
+func isOwnCrash(words []byte) bool {
+	_, stacks, _ := bytes.Cut(words, []byte("\n\ngoroutine "))
+	first, _, _ := bytes.Cut(stacks, []byte("\n\n"))
+	inStore := bytes.HasPrefix(words, []byte("panic: ")) && bytes.Contains(first, []byte("\ngithub.com/cockroachdb/pebble"))
+	return len(words) > 0 && !bytes.HasPrefix(words, []byte("SIG")) && !inStore
 }
 
 func (b *Box) begin() (err error) {
@@ -134,8 +141,7 @@ func (b *Box) write(data []byte, same int) {
 	b.written = data
 }
 
-func (b *Box) watch(ctx context.Context, tooMuch uint64) {
-	samples := []metrics.Sample{{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
+func (b *Box) watch(ctx context.Context, memory *gauge) {
 	began, saved := time.Now(), -1
 	for ticks := time.Tick(lookInterval); ; {
 		select {
@@ -143,16 +149,15 @@ func (b *Box) watch(ctx context.Context, tooMuch uint64) {
 			return
 		case <-ticks:
 		}
-		metrics.Read(samples)
-		over := samples[0].Value.Uint64()-samples[1].Value.Uint64() > tooMuch
+		plight := memory.read()
 		b.mu.Lock()
-		if time.Since(began) >= period && !over { // what filled the memory may be at rest by now
+		if time.Since(began) >= period && plight != farPast { // what filled the memory may be at rest by now
 			b.current, b.before, began, saved = map[uint64]bool{}, b.current, time.Now(), -1
 		}
 		noted := len(b.current)
 		b.mu.Unlock()
-		if noted != saved || over != b.over {
-			saved, b.over = noted, over
+		if noted != saved || plight != b.plight {
+			saved, b.plight = noted, plight
 			b.save()
 		}
 	}
@@ -165,10 +170,7 @@ func (b *Box) save() {
 	marks := slices.AppendSeq(slices.Collect(maps.Keys(b.before)), maps.Keys(b.current))
 	b.mu.Unlock()
 	slices.Sort(marks)
-	data := make([]byte, 8, 8+8*len(marks))
-	if b.over {
-		data[0] = 1
-	}
+	data := binary.LittleEndian.AppendUint64(make([]byte, 0, 8+8*len(marks)), uint64(b.plight))
 	for _, mark := range slices.Compact(marks) {
 		data = binary.LittleEndian.AppendUint64(data, mark)
 	}

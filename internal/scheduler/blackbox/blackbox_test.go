@@ -1,16 +1,18 @@
 package blackbox
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"runtime"
 	"runtime/debug"
 	"syscall"
 	"testing"
 	"time"
 
-	"github.com/quarrylabs/quarry/internal/testkit"
+	"github.com/cockroachdb/pebble/v2"
 )
 
 func descend(depth int) int {
@@ -33,6 +35,9 @@ func die(way, dir string) {
 	switch way {
 	case "panic":
 		go panic("poison")
+		select {}
+	case "panic of the store":
+		go func() { _ = new(pebble.DB).Close() }()
 		select {}
 	case "stack overflow":
 		debug.SetMaxStack(1 << 20)
@@ -57,7 +62,7 @@ func TestOnlyADeathOfTheProcessesOwnIsRecorded(t *testing.T) {
 	}
 	for way, want := range map[string]string{
 		"panic": "[[7] [7]]", "stack overflow": "[[7] [7]]", "out of memory": "[[7] [7]]",
-		"SIGKILL": "[]", "SIGQUIT": "[]", "SIGSEGV": "[]", "orderly end": "[]",
+		"SIGKILL": "[]", "SIGQUIT": "[]", "SIGSEGV": "[]", "orderly end": "[]", "panic of the store": "[]",
 	} {
 		dir := t.TempDir()
 		for range 2 {
@@ -76,19 +81,51 @@ func TestOnlyADeathOfTheProcessesOwnIsRecorded(t *testing.T) {
 	}
 }
 
-// The end of the watch stands for the kernel's kill, on a machine that has no more memory than the limit.
-func TestADeathAtTheMemoryLimitIsRecorded(t *testing.T) {
-	testkit.KnownBug(t, "unrecorded-deaths", "no death is recorded")
-	const limit = 64 << 20
-	dir := t.TempDir()
-	b := Open(dir, limit)
-	defer runtime.KeepAlive(make([]byte, limit))
-	for b.Note(7); len(b.read(workFile)) < 16; b.Note(7) {
-		time.Sleep(lookInterval)
-	}
-	b.stop()
-	next := Open(dir, limit)
-	if next.Close(); len(next.Deaths()) == 0 {
-		t.Error("no death is recorded")
+// The end of the watch stands for a kill, and files for the kernel.
+func TestADeathWithinTheMemoryLimitCountsOnlyIfTheKernelKilledForWhatTheProcessHeld(t *testing.T) {
+	const held, little, plenty = 2 * leastGrowth, "1000", "1000000000000"
+	for name, c := range map[string]struct {
+		files map[string]string
+		short bool
+	}{
+		"a full machine": {map[string]string{"proc/meminfo": "MemTotal: 9 kB\nMemAvailable:   " + little + " kB\n"}, true},
+		"a full cgroup above its own": {map[string]string{
+			"proc/1/cgroup": "0::/a/b\n", "sys/fs/cgroup/a/b/memory.max": "max\n",
+			"sys/fs/cgroup/a/memory.max": plenty, "sys/fs/cgroup/a/memory.stat": "anon " + plenty + "\n",
+		}, true},
+		"a small cgroup of the first version": {map[string]string{"proc/1/cgroup": "4:memory:/a\n0::/\n", "sys/fs/cgroup/memory/a/memory.limit_in_bytes": little}, true},
+		"a cgroup that is full of cached files": {map[string]string{
+			"proc/1/cgroup": "0::/\n", "sys/fs/cgroup/memory.max": plenty, "sys/fs/cgroup/memory.stat": "anon " + little + "\nfile " + plenty + "\n",
+		}, false},
+	} {
+		for _, kills := range []int{3, 4} {
+			dir, root := t.TempDir(), t.TempDir()
+			show := func(path, text string) {
+				path = filepath.Join(root, path)
+				if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, []byte(text), 0o600)); err != nil {
+					t.Fatal(err)
+				}
+			}
+			show("proc/vmstat", "pgfault 7\noom_kill 3\n")
+			for path, text := range c.files {
+				show(path, text)
+			}
+			if err := os.Symlink("1", filepath.Join(root, "proc/self")); err != nil {
+				t.Fatal(err)
+			}
+			debug.FreeOSMemory()
+			b := open(dir, 1<<40, kernel(root))
+			memory := make([]byte, held)
+			for b.Note(7); len(b.read(workFile)) < 16 || c.short && b.read(workFile)[0] == 0; b.Note(7) {
+				time.Sleep(lookInterval)
+			}
+			b.stop()
+			runtime.KeepAlive(memory)
+			show("proc/vmstat", fmt.Sprintf("pgfault 8\noom_kill %d\n", kills))
+			next := open(dir, 1<<40, kernel(root))
+			if next.Close(); (len(next.Deaths()) > 0) != (c.short && kills > 3) {
+				t.Errorf("%s, after %d kills by the kernel: recorded %v", name, kills-3, next.Deaths())
+			}
+		}
 	}
 }
