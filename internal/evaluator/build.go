@@ -169,6 +169,9 @@ func (b *Build) turn(ctx context.Context) (done bool, err error) {
 		return false, err
 	}
 	if g.Outputs == nil && (g.Ended() || !g.AwaitsAnswer()) {
+		if g.MakeUntaken() {
+			return false, nil
+		}
 		g.FailCycles()
 		return false, g.Failures()[0]
 	}

@@ -197,7 +197,6 @@ func TestMergesCountWhateverWasWalkedBefore(t *testing.T) {
 }
 
 func TestKeepingGoingReportsAConflictInADeferredMerge(t *testing.T) {
-	testkit.KnownBug(t, "conflict-in-a-deferred-merge", "the conflict is not reported")
 	result := newFarm(t, 1, failing).build(seal(map[string]*model.Step{
 		"broken":  {Program: failing},
 		"clash":   {Inputs: []model.Input{directoryOf(1000, ""), source("one"), source("other")}},
@@ -205,5 +204,25 @@ func TestKeepingGoingReportsAConflictInADeferredMerge(t *testing.T) {
 	}, from("package")), func(r *evaluator.Request) { r.KeepGoing = true })
 	if len(result.LaterFailures) != 1 {
 		t.Fatalf("the conflict is not reported beside %v", result.Failure)
+	}
+}
+
+// Link by link, the sound chain would be past the bound on merges.
+func TestKeepingGoingMakesOnlyTheEndOfAChainThatNothingTook(t *testing.T) {
+	for _, clashes := range []bool{false, true} {
+		steps, want := map[string]*model.Step{"broken": {Program: failing}}, "[step_failed broken]"
+		last := addChain(steps, directoryOf(10_000, strings.Repeat("n", 240)), 800)
+		if clashes {
+			steps["link1"].Inputs, want = append(steps["link1"].Inputs, source("one"), source("other")), "[step_failed broken input_conflict link1]"
+		}
+		steps["package"] = &model.Step{Inputs: []model.Input{{Path: "a", Reference: from("broken")}, {Path: "b", Reference: last}}}
+		result := newFarm(t, 1, failing).build(seal(steps, from("package")), func(r *evaluator.Request) { r.KeepGoing = true })
+		var got []string
+		for _, failure := range append([]*step.Failure{result.Failure}, result.LaterFailures...) {
+			got = append(got, string(failure.Name), failure.Step)
+		}
+		if fmt.Sprint(got) != want {
+			t.Errorf("got %v, want %s", got, want)
+		}
 	}
 }

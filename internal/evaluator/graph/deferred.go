@@ -17,10 +17,45 @@ import (
 // flattenings is how often the mounts of all deferred merges may be put in their places, before the graph turns eager.
 const flattenings = 8
 
+type deferred struct {
+	mounts []content.Mount
+	step   culprit
+	taken  bool // by a merge that is deferred or made, or begun again: a conflict of its own shows either way
+}
+
+func (m *merging) noteTaken(inputs []*content.Node) {
+	for _, input := range inputs {
+		if isDeferred(input) {
+			m.deferred[input.Size].taken = true
+		}
+	}
+}
+
+// MakeUntaken is for a build that has kept going as far as it can. If it has deferred merges that nothing came to take,
+// it restarts the graph to make those, since they may have conflicts, and returns true.
+func (g *Graph) MakeUntaken() (restarted bool) {
+	f := &g.failures
+	if !g.config.KeepGoing || g.Ended() {
+		return false
+	}
+	for _, d := range g.merging.deferred {
+		if !d.taken {
+			if f.undeferred == nil {
+				f.undeferred = map[culprit]bool{}
+			}
+			f.undeferred[d.step], restarted = true, true
+		}
+	}
+	if restarted {
+		g.Restart()
+	}
+	return restarted
+}
+
 // deferMerge completes n without merging, and returns false if n must be merged.
 func (g *Graph) deferMerge(n *node, page *Page, inputs []*content.Node) bool {
 	m := &g.merging
-	if m.eager || !n.forMerge {
+	if m.eager || !n.forMerge || g.failures.undeferred[n.culprit()] {
 		return false
 	}
 	mounts := g.mount(page, int(n.at.index), inputs)
@@ -30,7 +65,8 @@ func (g *Graph) deferMerge(n *node, page *Page, inputs []*content.Node) bool {
 	_, _, mounts = detach("", "", mounts)
 	value := content.Node{Ref: content.Ref{Size: int64(len(m.deferred))}, Kind: kindDeferred}
 	m.credit += flattenings * len(mounts)
-	m.deferred, g.usage.bytes = append(m.deferred, mounts), g.usage.bytes+int64(resolutionBytes+mountBytes*len(mounts))
+	m.deferred, g.usage.bytes = append(m.deferred, deferred{mounts: mounts, step: n.culprit()}), g.usage.bytes+int64(resolutionBytes+mountBytes*len(mounts))
+	m.noteTaken(inputs)
 	g.complete(n, valueResult(recipe.MergedOutput, value))
 	return true
 }
@@ -60,7 +96,7 @@ func isDeferred(value *content.Node) bool { return value.Kind == kindDeferred }
 // reopen makes a deferred step's cell untouched, unless a merge may take its value as it is.
 func (g *Graph) reopen(c *cell, forMerge bool) {
 	if len(g.merging.deferred) > 0 && c.result != nil && isDeferred(&c.result.output[0].Node) && (g.merging.eager || !forMerge) {
-		c.result = nil
+		g.merging.deferred[c.result.output[0].Size].taken, c.result = true, nil
 	}
 }
 
@@ -75,7 +111,7 @@ func (g *Graph) flatten(mounts []content.Mount) (flat []content.Mount, ok bool) 
 			return nil, false
 		case !seen[mount]:
 			seen[mount] = true
-			for _, inner := range g.merging.deferred[mount.Node.Size] {
+			for _, inner := range g.merging.deferred[mount.Node.Size].mounts {
 				open = append(open, content.Mount{Path: path.Join(mount.Path, inner.Path), Node: inner.Node})
 			}
 		}

@@ -26,6 +26,8 @@ type failures struct {
 	listed   map[culprit]bool
 	bytes    int // of list
 	final    bool
+	// undeferred has the merges that are made only to find their conflicts: see MakeUntaken.
+	undeferred map[culprit]bool
 }
 
 // A culprit has one failure at most. It is an identity, or else a node, in a form that outlasts a restart.
@@ -34,6 +36,8 @@ type culprit struct {
 	at     position
 	kind   nodeKind
 }
+
+func (n *node) culprit() culprit { return culprit{n.in.blob.Digest, n.at, n.kind} }
 
 // Failures returns the build's failures so far. It has ended if Ended says so, or if no step AwaitsAnswer.
 func (g *Graph) Failures() []*step.Failure { return g.failures.list }
@@ -55,7 +59,7 @@ func (g *Graph) failRun(n *node, id step.ID) {
 func (g *Graph) fail(n *node, failure *step.Failure) {
 	var blamed culprit
 	if n != nil {
-		blamed = culprit{n.in.blob.Digest, n.at, n.kind}
+		blamed = n.culprit()
 	}
 	if g.listFailure(n, blamed, failure); failure.Name == step.LimitExceeded {
 		g.failures.final = g.runsSteps()

@@ -22,13 +22,13 @@ type Merge struct {
 
 // merging is the state of one graph's merges.
 type merging struct {
-	room       int               // the entries that the next merge may visit, if it is not a small one
-	bytes      int64             // merged in this turn
-	last       int64             // bytes of the last merge for an identity
-	searched   int64             // bytes, merged for searches that are yet to be placed
-	unstored   int64             // bytes
-	deferred   [][]content.Mount // see deferred.go
-	credit     int               // mounts that may yet be flattened
+	room       int        // the entries that the next merge may visit, if it is not a small one
+	bytes      int64      // merged in this turn
+	last       int64      // bytes of the last merge for an identity
+	searched   int64      // bytes, merged for searches that are yet to be placed
+	unstored   int64      // bytes
+	deferred   []deferred // see deferred.go
+	credit     int        // mounts that may yet be flattened
 	eager      bool
 	deferrable map[content.Digest]bool // the trees of merges that were made all the same
 	unspent    map[*cell]int64         // see spendMerge
@@ -82,6 +82,7 @@ func (g *Graph) resolveMerge(n *node, page *Page, inputs []*content.Node) {
 		if m, _ = g.merge(n, page, inputs); m == nil {
 			return
 		}
+		g.merging.noteTaken(inputs)
 		// A page may keep a merge alive only if that is about the page's own weight.
 		if m.heldBytes() <= pinnedBytesPerInput*int64(len(g.turn.mounts)) && !slices.ContainsFunc(inputs, isDeferred) {
 			page.noteVisit(n.at.index, &resolution{merge: m}, inputs)
