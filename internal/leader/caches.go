@@ -120,6 +120,17 @@ func (c *CacheWatch) Writable() bool {
 	})
 }
 
+// isFailing reports whether the cache takes no writes, or has lost more than the one node that it can do without.
+func (c *CacheWatch) isFailing() bool {
+	lost := 0
+	for _, member := range c.members().ServingCaches() {
+		if !c.Report(member.Name).Answer.GetIntact() {
+			lost++
+		}
+	}
+	return lost > 1 || !c.Writable()
+}
+
 // Full reports whether too few nodes have room.
 func (c *CacheWatch) Full() bool {
 	return !c.enough(func(answer *wire.ProbeResponse) bool { return !answer.GetFull() })

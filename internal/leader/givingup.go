@@ -11,9 +11,9 @@ type gaveUp struct {
 
 // acceptGivingUp notes that a build's evaluator could not use the cache, and reports whether the build must end for that.
 // The fault may be that scheduler's alone, and may be over. So it takes as many tries as make a majority, each on another
-// scheduler if there is one, unless the leader sees for itself that the cache is down.
+// scheduler if there is one, unless the leader sees for itself that the cache is at fault.
 func (l *Leader) acceptGivingUp(b *Build) bool {
-	if own := l.evaluator(l.config.Name); !l.config.Caches.Writable() && own != nil && own.serves() && !l.isBlind(own) {
+	if own := l.evaluator(l.config.Name); l.config.Caches.isFailing() && own != nil && own.serves() && !l.isBlind(own) {
 		return true
 	}
 	g := &b.gaveUp

@@ -1,6 +1,7 @@
 package leader_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/ledger/state/statetest"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 // giveUp speaks for the build's evaluator, and returns its name.
@@ -48,12 +50,25 @@ func TestANewLeaderDoesNotTakeAnOldGivingUpFromTheFirstToSpeak(t *testing.T) {
 	}
 }
 
-func TestOneGivingUpIsEnoughWhileTheCacheIsDown(t *testing.T) {
-	h := newTerm(t, statetest.New(t))
-	h.testify(nil)
-	b := h.submit("a")
-	h.members.Caches = []cluster.Member{{Name: "silent"}}
-	if h.giveUp(b, 0); h.Active("a") != nil {
-		t.Error("the build goes on")
+func TestOneGivingUpIsEnoughOnlyIfTheCacheIsAtFault(t *testing.T) {
+	sound, emptied := &wire.ProbeResponse{Intact: true}, &wire.ProbeResponse{}
+	for name, c := range map[string]struct {
+		answers []*wire.ProbeResponse
+		ends    bool
+	}{
+		"its only node is silent":    {[]*wire.ProbeResponse{nil}, true},
+		"one is silent":              {[]*wire.ProbeResponse{nil, sound, sound}, false},
+		"one is silent, one emptied": {[]*wire.ProbeResponse{nil, emptied, sound}, true},
+	} {
+		h := newTerm(t, statetest.New(t))
+		h.testify(nil)
+		b := h.submit("a")
+		for i, answer := range c.answers {
+			h.members.Caches = append(h.members.Caches, cluster.Member{Name: fmt.Sprint(i)})
+			h.caches.Probe(fmt.Sprint(i), h.ledger, nil).Answered(answer, 0)
+		}
+		if h.giveUp(b, 0); (h.Active("a") == nil) != c.ends {
+			t.Errorf("%s: the result is %v", name, b.Record.GetResult())
+		}
 	}
 }

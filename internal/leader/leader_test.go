@@ -27,13 +27,15 @@ type term struct {
 	barriers map[leader.Assurance][]func()
 	peers    []*peer
 	members  cluster.Members
+	caches   *leader.CacheWatch
 }
 
 func newTerm(t *testing.T, ledger *state.State) *term {
 	h := &term{t: t, ledger: ledger, barriers: map[leader.Assurance][]func(){}}
+	h.caches = leader.NewCacheWatch(func() cluster.Members { return h.members }, func() {})
 	h.Leader = leader.New(leader.Config{
 		Name: "own", Term: 1, Ledger: ledger, StepsBytes: 1 << 30,
-		Caches: leader.NewCacheWatch(func() cluster.Members { return h.members }, func() {}),
+		Caches: h.caches,
 	}, h)
 	h.Resume()
 	return h
