@@ -29,8 +29,9 @@ type build struct {
 	wants       step.Table[want] // not yet answered
 	wantsBytes  int64            // that their tasks weigh
 	hintsBytes  int64            // of all that it has announced
-	// early has failures that came before the present evaluation asked, since an earlier one had.
-	early map[step.ID]*step.Answer
+	// failed has the answers that were failures, or a new evaluation would run those steps again. Any other
+	// answer can be had again for nothing, and an evaluation that wants a rerun is not evicted.
+	failed map[step.ID]*step.Answer
 
 	eviction
 	outbox
@@ -94,9 +95,6 @@ func (s *Shard) detach(b *build) {
 	e := b.evaluation
 	s.memory.charge(e, 0)
 	s.load.Busy -= count(!e.resting)
-	for _, answer := range e.news.Answers {
-		b.keepEarly(answer)
-	}
 	b.evaluation, e.news = nil, evaluator.News{}
 }
 
@@ -117,8 +115,7 @@ func (s *Shard) want(e *Evaluation, wants []step.Want) {
 	b := e.build
 	for _, w := range wants {
 		e.reran = e.reran || w.Rerun
-		if answer, ok := b.early[w.ID]; ok {
-			delete(b.early, w.ID)
+		if answer, ok := b.failed[w.ID]; ok {
 			e.news.Answers = append(e.news.Answers, answer)
 		} else if known, ok := b.wants.Get(w.ID); ok {
 			b.wants.Put(want{known.task, known.remaining, b.evaluations})
@@ -133,7 +130,7 @@ func (s *Shard) want(e *Evaluation, wants []step.Want) {
 }
 
 func (s *Shard) answer(b *build, answers []*step.Answer) {
-	e := b.evaluation
+	e, anyFailed := b.evaluation, false
 	for _, answer := range answers {
 		if entry := answer.Entry; entry != nil && (s.told == nil || entry.Index > s.told.Index) {
 			s.told = entry
@@ -144,8 +141,9 @@ func (s *Shard) answer(b *build, answers []*step.Answer) {
 		}
 		if wanted && e != nil && w.by == b.evaluations {
 			e.news.Answers = append(e.news.Answers, answer)
-		} else {
-			b.keepEarly(answer)
+		}
+		if answer.Failure != nil {
+			b.failed[answer.ID], anyFailed = answer, true
 		}
 	}
 	if b.blocked && s.maySend(b) {
@@ -153,20 +151,9 @@ func (s *Shard) answer(b *build, answers []*step.Answer) {
 	}
 	if e != nil { // also without news: it may wait for room
 		s.wake(e)
-	} else if b.answered = b.evicted; b.evicted && (b.wants.Len() == 0 || len(b.early) > 0) {
+	} else if b.answered = b.evicted; b.evicted && (b.wants.Len() == 0 || anyFailed) {
 		s.revive(b)
 	}
-}
-
-// keepEarly keeps only failures: an evaluation that wants a rerun is not evicted, and any other answer can be had again for nothing.
-func (b *build) keepEarly(answer *step.Answer) {
-	if answer.Failure == nil {
-		return
-	}
-	if b.early == nil {
-		b.early = map[step.ID]*step.Answer{}
-	}
-	b.early[answer.ID] = answer
 }
 
 // restate has all that the build waits for sent on the present stream, the most urgent first.

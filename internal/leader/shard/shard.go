@@ -247,7 +247,7 @@ func (s *Shard) assign(record *wire.Build) {
 	request.AuditShare = s.config.AuditShare
 	b := s.builds[request.AcceptedIndex]
 	if b == nil {
-		b = &build{handle: request.AcceptedIndex, mark: MarkOf(record), term: s.session.term, request: request}
+		b = &build{handle: request.AcceptedIndex, mark: MarkOf(record), term: s.session.term, request: request, failed: map[step.ID]*step.Answer{}}
 		s.builds[b.handle], s.pending = b, append(s.pending, b)
 	}
 	if !maps.Equal(request.Images, b.request.Images) {

@@ -186,3 +186,20 @@ func TestTheLeaderHearsThatAnEvaluationGaveUp(t *testing.T) {
 		t.Errorf("got %+v: %v", report, err)
 	}
 }
+
+func TestAFailedStepIsNotWantedAgainAfterAnEviction(t *testing.T) {
+	h := newHost(t)
+	record, wants := h.begin("a", 1)
+	h.wanted()
+	failed := &step.Answer{ID: wants[0].ID, Failure: step.Fail(step.StepFailed, "no")}
+	h.Receive(h.stream, &Orders{Deliveries: []Delivery{{record.GetAcceptedIndex(), []*step.Answer{failed}}}})
+	for i := range 3 {
+		if news, _ := h.takeNews(h.started[i], evaluator.Progress{}, true); !slices.Equal(news.Answers, []*step.Answer{failed}) {
+			t.Fatalf("evaluation %d heard %v", i, news.Answers)
+		}
+		h.started[i].Finish(evaluator.Result{}, errNoRoom)
+		if (&world{e: h.started[i+1]}).Want(slices.Clone(wants)); len(h.wanted()) > 0 {
+			t.Fatalf("evaluation %d wants the step again", i+1)
+		}
+	}
+}
