@@ -270,15 +270,20 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A builder that no lease could reach kept getting them](undelivered-leases.md) | It must first answer a padded message. |
 | [A healed builder stayed out for minutes](long-probation.md) | Its rest ends at 80 s. |
 | [The simulator excused `builder_lost` after any five leases](simulated-losses.md) | It follows what became of each. |
-| [The guard against crashes can end a sound build](bystanders-of-crashes.md) | Open: a build that was only beside three crashes is blamed for them. |
-| [A kill for lack of memory within `memory_bytes` leaves no record](unrecorded-deaths.md) | Open: it looks like an operator's kill. |
+| [The guard against crashes could end a sound build](bystanders-of-crashes.md) | A verdict takes a death in the build's own turn, with no other build at work. |
+| [A kill for lack of memory within `memory_bytes` left no record](unrecorded-deaths.md) | It counts if the scheduler held more than was left, and the kernel has killed since. |
 | [On an overloaded machine, a fault of one link costs more than 5 s](links-under-overload.md) | Open: the patience for slow processes also covers bad links. |
 | [A check that joined late](late-joiner.md) | The builder hears who joins its rerun, so the next leader knows whom a difference fails. |
 | [Listing past a limit](listing-past-a-limit.md) | A query that meets a limit sooner than the build did gives an error. |
 | [A released builder's scratch](released-scratch.md) | It is known by its layout, and deleted. |
 | [Merges by the walk](merges-by-the-walk.md) | Open: what is walked after deferring ends counts against the 2 GiB. |
 | [Directories at once](directories-at-once.md) | Open: only fetched listings count against their bound. |
-| [A conflict in a deferred merge](conflict-in-a-deferred-merge.md) | Open: `--keep-going` can leave it out. |
+| [A conflict in a deferred merge](conflict-in-a-deferred-merge.md) | `--keep-going` makes the merges that nothing took. |
+| [One scheduler's `cache_unavailable`](one-scheduler-gives-up.md) | Another scheduler tries before the build fails. |
+| [A builder that was cut off kept its image current](cut-off-image.md) | A sound builder of any image counts against it. |
+| [Steps for an old image ran on](old-image-steps.md) | A restart withdraws them all. |
+| [One change of an image counted as 32](one-image-change.md) | The leader hears of the change before it gets the steps back. |
+| [An evicted build forgot its failures](evicted-failures.md) | They outlast the evaluation. |
 | [Reruns after a failover](reruns-after-failover.md) | Open: a failed check lists an earlier leader's reruns as cached. |
 
 ## Bugs in commands and tests

@@ -20,5 +20,5 @@ That one failed after 3 deaths and 12 s, and each other step ran once.
 
 A second run struck the leader with eleven signals, a pause and four full disks, under one sound build. No death was recorded.
 
-**What it misses.** It can [blame a bystander](bystanders-of-crashes.md). A kernel's kill of a scheduler that is within `memory_bytes` [looks like an operator's](unrecorded-deaths.md). A scheduler that hangs leaves no record. A cause that acts over 40 s after its build's start, or long after that was last at work,
+**What it misses.** At first it could [blame a bystander](bystanders-of-crashes.md), and [overlook a kill by the kernel](unrecorded-deaths.md). A scheduler that hangs leaves no record. A cause that acts over 40 s after its build's start, or long after that was last at work,
 may never be alone. A builder's report that kills a leader is sent again even once its build has ended.
