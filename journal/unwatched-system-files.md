@@ -13,22 +13,29 @@ A write from another machine, to a network file system, was missed likewise.
 | --- | --- |
 | through a new name | Every file has a watch of its own. |
 | on a file system that is not known to be local | The names, sizes and times of its files are compared before and after each step, and every 10 s. |
-| through a new name, where watches are too few | The times of all files are compared every minute. A difference [quarantines](unverified-files.md) what the builder recorded meanwhile. |
+| through a new name, where watches are too few | The names, sizes and times of all files are compared after each step, before its result counts, and every minute. |
 
-Files take at most half of `fs.inotify.max_user_watches`, so that directories and the guard keep theirs. Builders in separate namespaces count that half by locking bytes of `/dev/full`. `/dev/null` would not do, since programs lock their standard output.
+The first fix compared only every minute, and quarantined afterwards. A wrong result could serve meanwhile.
+A check before the step would add nothing, since no write restores a status time. A fanotify mark on the whole file system needs privilege, and a check of only the opened files would miss a size or a mode that a step looked at.
+
+**Leaving watches to others.** Files take at most half of `fs.inotify.max_user_watches`. Builders in separate namespaces count that half by locking bytes of `/dev/full`. `/dev/null` would not do, since programs lock their standard output.
+A builder that found the half taken tries again every 10 s, and running steps go on when it succeeds.
+
+A review of the fix found that files could still take every watch. Those with several names were not counted. Nor were other programs, or containers with their own `/dev/full`, and a builder that met the limit kept what it had got.
+Now all files count, and a builder tries whether 32,768 more watches can be had, or as many as it has files. If not, it gives back those of the files, and compares until the image next changes.
+The kernel does not say how many are free, so that try can use them up for a moment.
 
 **A bug of the fix.** A builder gave up its watches before it told the leader of a change. That now took long enough for one step to come back 32 times, and fail with `limit_exceeded`.
 It tells first, and also with any step that it hands back for a change. `TestUpgradingTheBuildersRestartsABuildOnTheNewImage` showed it.
 
-**Tests.** `TestAWriteThroughANameMadeAfterTheScanIsNoticed`, and `unheard_test.go` in `sandbox/image`. There an overlay stands for the network. The fix was also tried on bindfs with a 60 s cache of attributes, but not on NFS.
+**Tests.** `TestAWriteThroughANameMadeAfterTheScanIsNoticed`, `links_test.go` and `unheard_test.go` in `sandbox/image`. In the last an overlay stands for the network. The fix was also tried on bindfs with a 60 s cache of attributes, but not on NFS.
 
-**Cost.** On three cores with 135,000 files, a scan with remembered hashes takes 1.1 s in place of 0.5, and giving up the watches 0.2 s. Each watch pins an inode. Making a hard link to a system file now discards the running steps.
-Comparing 8,900 files through bindfs took 0.4 s, twice for each step. Steps that wait together share that. The comparison of each minute takes 0.7 s of one core.
+**Cost.** On three cores with 135,000 files, a scan with remembered hashes takes 1.3 s in place of 0.5, and giving up the watches 0.2 s. Each watch pins an inode. Making a hard link to a system file now discards the running steps.
+Comparing 8,900 files through bindfs took 0.4 s, twice for each step. Steps that wait together share that. Without watches for the files, each comparison takes 0.5 s (`BenchmarkUnwatched`).
 
-## Still open
+## Limits
 
-With too few watches, a wrong result can serve for up to a minute before its quarantine, and stays if the builder stops first. The builder's log warns of that state, and a higher limit ends it.
-Comparing all times after each step would close the gap, at about 0.5 s of processor time a step. I did not build that: four builders in separate namespaces of one large machine already pass the limit, and a short step would then take a hundred times as long.
-`TestWithFewWatchesAWriteThroughANewNameIsNoticedAtOnce` shows it.
+An idle builder without those watches offers its old image for up to a minute, so builds can still get the results that were right for that image.
+A write through a mapping that was already dirty moves no time. Without a watch, only the [hourly reading](unverified-files.md) finds it.
 
 Before Linux 6.7 a step also gets the machine's `binfmt_misc` formats, which are no part of the image. An overlay counts as local, though its layers may not be.

@@ -90,6 +90,9 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 	}
 	b := newBuilder(config, store, func() (content.Digest, func() bool) {
 		version := watcher.Version()
+		if !version.Settled() {
+			return content.Digest{}, version.Unchanged // which is no task's image
+		}
 		return step.StampImage(version.Digest), version.Unchanged
 	})
 	b.backlog, b.executor.Scanned = link.Backlog, watcher.Version

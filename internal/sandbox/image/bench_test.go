@@ -3,6 +3,7 @@ package image
 import (
 	"context"
 	"testing"
+	"time"
 )
 
 // BenchmarkSystem measures the three ways in which a builder learns this machine's image.
@@ -38,4 +39,15 @@ func BenchmarkSystem(b *testing.B) {
 			cancel()
 		}
 	})
+}
+
+// BenchmarkUnwatched measures what each step costs a builder whose files have no watches.
+func BenchmarkUnwatched(b *testing.B) {
+	all := stampedFiles{roots: SystemPaths()}
+	must(b, all.note(b.Context()))
+	for b.Loop() {
+		if !all.sameSince(time.Now()) {
+			b.Fatal("the system files changed")
+		}
+	}
 }

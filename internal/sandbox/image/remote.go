@@ -4,14 +4,9 @@ package image
 // write, the times of all files are compared whenever somebody asks whether the image still holds.
 
 import (
-	"context"
 	"slices"
-	"sync"
-	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/quarrylabs/quarry/internal/content"
 )
 
 const zfsMagic = 0x2fc12fc1
@@ -36,46 +31,4 @@ func remoteRoots(paths []string) ([]string, error) {
 		var disk unix.Statfs_t
 		return unix.Statfs(path, &disk) != nil || slices.Contains(localTypes, uint32(disk.Type)) // what cannot be reached shows steps nothing
 	}), err
-}
-
-// remoteFiles are the part of an image that can change with no event.
-type remoteFiles struct {
-	roots  []string
-	stamps content.Digest // of their names, modes, sizes and times, from before they were read
-
-	mutex    sync.Mutex
-	compared time.Time // when the last look that found them the same began
-}
-
-// note takes the stamps. It returns once any further write would move a time.
-func (r *remoteFiles) note(ctx context.Context) (err error) {
-	s := newScanner(nil, nil)
-	if r.stamps, err = s.list(ctx, unix.AT_FDCWD, "", r.roots); err != nil {
-		return err
-	}
-	select {
-	case <-time.After(min(coarsestClock, time.Until(time.Unix(0, s.newestAt).Add(coarsestClock)))):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
-// same reports whether the stamps were still the same after the call began. Callers that wait together share one look.
-func (r *remoteFiles) same() bool {
-	if len(r.roots) == 0 {
-		return true
-	}
-	asked := time.Now()
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.compared.After(asked) {
-		return true
-	}
-	began := time.Now()
-	if now, err := newScanner(nil, nil).list(context.Background(), unix.AT_FDCWD, "", r.roots); err != nil || now != r.stamps {
-		return false
-	}
-	r.compared = began
-	return true
 }

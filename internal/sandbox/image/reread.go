@@ -1,7 +1,6 @@
 package image
 
-// Rot trips no wire, and nor does a write through a new name of a file that has no watch.
-// So the files are read again from time to time, and what ran since they were last right is doubted.
+// Rot trips no wire. So the files are read again from time to time, and what ran since they were last right is doubted.
 
 import (
 	"context"
@@ -12,9 +11,9 @@ import (
 const (
 	// remoteInterval is how soon an idle builder finds a change of its remote files.
 	remoteInterval = 10 * time.Second
-	// unwatchedInterval is how often the times of all files are compared, if some have no watch.
+	// unwatchedInterval is how soon it finds one of a file that has no watch.
 	unwatchedInterval = time.Minute
-	// rotInterval is how often all bytes are.
+	// rotInterval is how often all bytes are compared.
 	rotInterval = time.Hour
 )
 
@@ -40,30 +39,31 @@ func (w *Watcher) keepRereading(ctx context.Context, options Options) {
 		case <-ticker.C:
 		}
 		w.mutex.Lock()
-		current, allBytes := w.latest, time.Since(w.verified) >= rotInterval
+		current, due := w.latest, time.Since(w.verified) >= rotInterval
 		w.mutex.Unlock()
-		if current.wire != nil && current.wire.intact() && (allBytes || current.unwatched) && time.Since(looked) >= unwatchedInterval {
-			w.reread(ctx, options, current, allBytes)
+		if current.wire == nil || !current.wire.intactSince(time.Now().Add(-unwatchedInterval)) {
+			continue
+		}
+		if current.wire.coverLate(ctx); due && time.Since(looked) >= time.Minute {
+			w.reread(ctx, options, current)
 			looked = time.Now()
 		}
 	}
 }
 
 // reread refutes a snapshot if the files give another digest.
-func (w *Watcher) reread(ctx context.Context, options Options, current *snapshot, allBytes bool) {
+func (w *Watcher) reread(ctx context.Context, options Options, current *snapshot) {
 	began, hashes := time.Now(), loadMemo(options)
-	if allBytes {
-		hashes.known = nil
-	}
+	hashes.known = nil
 	s := newScanner(nil, hashes)
 	s.helpers = nil // one processor, beside the steps
 	switch found, err := s.survey(ctx, options.Paths); {
-	case ctx.Err() != nil || !current.wire.intact():
+	case ctx.Err() != nil || !current.wire.intactSince(time.Now()):
 	case err != nil:
 		slog.Warn("cannot read the system image again", "error", err)
 	case found.digest != current.digest:
 		current.wire.refute()
-	case allBytes:
+	default:
 		w.mutex.Lock()
 		w.verified = began
 		w.mutex.Unlock()

@@ -43,25 +43,27 @@ type scanner struct {
 	memo    *memo         // nil if sizes and times are to stand for bytes
 	helpers chan struct{} // one token for each goroutine at work
 
+	watchFiles bool // as well as directories
+
 	mutex    sync.Mutex
 	newest   string // the path with the latest ctime
 	newestAt int64
 	unlisted []string
-	lone     map[uint64][]loneFile // by mount
+	files    int64    // the regular ones
+	sample   []string // of those that got a watch; see spareWatches
 }
 
 func newScanner(wire *tripwire, hashes *memo) *scanner {
-	return &scanner{wire: wire, memo: hashes, helpers: make(chan struct{}, runtime.GOMAXPROCS(0)), lone: map[uint64][]loneFile{}}
+	return &scanner{wire: wire, memo: hashes, helpers: make(chan struct{}, runtime.GOMAXPROCS(0))}
 }
 
 var buffers = sync.Pool{New: func() any { return new([256 << 10]byte) }}
 
 // A survey is what a scan finds.
 type survey struct {
-	digest    content.Digest
-	newest    string // the path that had changed last
-	unlisted  string // the directories that may be entered and not listed, each followed by NUL
-	unwatched bool   // some files have no watch of their own
+	digest   content.Digest
+	newest   string // the path that had changed last
+	unlisted string // the directories that may be entered and not listed, each followed by NUL
 }
 
 // scan sets wire on the paths and returns their survey, which is right as long as wire is intact.
@@ -77,12 +79,19 @@ func scan(ctx context.Context, options Options, wire *tripwire) (survey, error) 
 			return survey{}, fmt.Errorf("watch %s: %w", path, err)
 		}
 	}
-	if err := wire.remote.note(ctx); err != nil {
+	if err := errors.Join(wire.remote.note(ctx), wire.all.note(ctx)); err != nil {
 		return survey{}, fmt.Errorf("read the system image: %w", err)
 	}
+	covering := wire.claim()
+	if wire.remote.age(ctx); !covering {
+		wire.all.age(ctx)
+	}
 	s := newScanner(wire, loadMemo(options))
+	s.watchFiles = covering
 	found, err := s.survey(ctx, options.Paths)
-	found.unwatched = err == nil && !wire.watchFiles(s.lone) // last, so that no directory goes without
+	if err == nil && covering {
+		err = wire.markCovered(s.sample)
+	}
 	return found, err
 }
 
@@ -137,20 +146,21 @@ func (s *scanner) recall(stat *unix.Statx_t) (digest content.Digest, known bool)
 	return content.Sum(fmt.Append(nil, stat.Size, nanoseconds(stat.Mtime), nanoseconds(stat.Ctime))), stat.Mode&unix.S_IFMT == unix.S_IFREG
 }
 
-// examine also watches a file that has other names, since a write through one of them tells its directory nothing. It notes the other files.
+// examine also counts a regular file, and may watch it.
 func (s *scanner) examine(dir int, prefix, name string) (unix.Statx_t, error) {
 	stat, err := examine(dir, name)
-	toWatch := err == nil && stat.Mode&unix.S_IFMT == unix.S_IFREG && s.wire != nil
-	lone := toWatch && stat.Nlink == 1
-	if toWatch && !lone {
+	regular := err == nil && stat.Mode&unix.S_IFMT == unix.S_IFREG
+	if regular && s.watchFiles {
 		if err = s.wire.set(prefix + name); err == nil || errors.Is(err, fs.ErrPermission) {
 			stat, err = examine(dir, name)
 		}
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if lone {
-		s.lone[stat.Mnt_id] = append(s.lone[stat.Mnt_id], loneFile{prefix + name, stat.Ctime})
+	if regular {
+		if s.files++; s.watchFiles && len(s.sample) < spareWatches {
+			s.sample = append(s.sample, prefix+name)
+		}
 	}
 	at := nanoseconds(stat.Ctime)
 	if stat.Mode&unix.S_IFMT == unix.S_IFDIR { // it changes just after a file that is new in it

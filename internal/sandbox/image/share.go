@@ -35,7 +35,7 @@ const (
 	// maxSurveyBytes bounds what is handed on. With a larger survey, each process scans for itself.
 	maxSurveyBytes = 32 << 10
 	// exchange names what is handed on, so that other releases meet elsewhere.
-	exchange = "exchange 2"
+	exchange = "exchange 3"
 )
 
 // A snapshot is the digest that the files have for as long as wire is intact.
@@ -79,8 +79,15 @@ func obtain(ctx context.Context, options Options) (*snapshot, error) {
 		}
 	}
 	s := &snapshot{listener: listener}
-	if s.wire, err = newTripwire(on); err == nil {
-		s.survey, err = scan(ctx, options, s.wire)
+	for _, crowded := range []bool{false, true} {
+		if s.wire, err = newTripwire(on); err != nil {
+			break
+		}
+		s.wire.crowded = crowded
+		if s.survey, err = scan(ctx, options, s.wire); !errors.Is(err, errCannotWatch) {
+			break
+		}
+		s.wire.close() // which gives back all watches: the directories alone may yet get theirs
 	}
 	if err != nil {
 		s.close()
@@ -133,12 +140,14 @@ func (s *snapshot) serve() {
 
 // A header is the part of a handed snapshot that has a fixed size. The paths follow it.
 type header struct {
-	Digest, Stamps content.Digest
-	Unwatched      bool
+	Digest, RemoteStamps, AllStamps content.Digest
+	Files                           int64
+	Crowded                         bool
 }
 
 func (s *snapshot) encode() []byte {
-	message, _ := binary.Append(nil, binary.LittleEndian, header{s.digest, s.wire.remote.stamps, s.unwatched}) // fails only for other types
+	fixed := header{s.digest, s.wire.remote.stamps, s.wire.all.stamps, s.wire.all.count, s.wire.crowded}
+	message, _ := binary.Append(nil, binary.LittleEndian, fixed) // fails only for other types
 	return append(message, s.newest+"\x00"+s.unlisted+"\n"...)
 }
 
@@ -173,13 +182,13 @@ func receive(ctx context.Context, address *net.UnixAddr, on footing) (*snapshot,
 		}
 		return nil, io.ErrUnexpectedEOF
 	}
-	s.survey = survey{fixed.Digest, newest, unlisted, fixed.Unwatched}
+	s.survey = survey{fixed.Digest, newest, unlisted}
 	socket := os.NewFile(uintptr(fds[2]), "listener")
 	defer release(socket)
 	if s.wire, err = adoptTripwire(fds[0], fds[1], on); err != nil {
 		return nil, err
 	}
-	s.wire.remote.stamps = fixed.Stamps
+	s.wire.remote.stamps, s.wire.all.stamps, s.wire.all.count, s.wire.crowded = fixed.RemoteStamps, fixed.AllStamps, fixed.Files, fixed.Crowded
 	if listener, err := net.FileListener(socket); err == nil {
 		s.listener, _ = listener.(*net.UnixListener)
 	}

@@ -37,7 +37,10 @@ type tripwire struct {
 	file   *os.File
 	raw    syscall.RawConn
 	claims *os.File // see claimsPath
-	remote remoteFiles
+	remote stampedFiles
+
+	all     stampedFiles // these count only while the tripwire is not covered
+	crowded bool         // the kernel has refused the files their watches
 }
 
 func newTripwire(on footing) (*tripwire, error) {
@@ -54,7 +57,7 @@ func newTripwire(on footing) (*tripwire, error) {
 
 func adoptTripwire(fd, claims int, on footing) (_ *tripwire, err error) {
 	t := &tripwire{footing: on, file: os.NewFile(uintptr(fd), "inotify"), claims: os.NewFile(uintptr(claims), claimsPath)}
-	t.remote.roots = on.roots
+	t.remote.roots, t.all.roots = on.roots, on.paths
 	if t.raw, err = t.file.SyscallConn(); err != nil {
 		t.close()
 		return nil, err
@@ -95,27 +98,45 @@ const refutedFlag = unix.O_APPEND
 
 // refute is trip for a change that may be old.
 func (t *tripwire) refute() {
-	_ = t.raw.Control(func(fd uintptr) { _, _ = unix.FcntlInt(fd, unix.F_SETFL, unix.O_NONBLOCK|refutedFlag) })
+	_ = setFlags(t.file, unix.O_NONBLOCK|refutedFlag) // it fails only once the file is closed
 	t.trip()
 }
 
-func (t *tripwire) refuted() (refuted bool) {
-	_ = t.raw.Control(func(fd uintptr) {
-		flags, err := unix.FcntlInt(fd, unix.F_GETFL, 0)
-		refuted = err == nil && flags&refutedFlag != 0
+func (t *tripwire) refuted() bool { return hasFlag(t.file, refutedFlag) }
+
+func setFlags(file *os.File, flags int) error {
+	return withDescriptor(file, func(fd int) error {
+		_, err := unix.FcntlInt(uintptr(fd), unix.F_SETFL, flags)
+		return err
 	})
-	return refuted
 }
 
-// intact reports whether nothing has changed. A closed tripwire cannot tell, and says no.
+func hasFlag(file *os.File, flag int) bool {
+	var flags int
+	err := withDescriptor(file, func(fd int) (err error) {
+		flags, err = unix.FcntlInt(uintptr(fd), unix.F_GETFL, 0)
+		return err
+	})
+	return err == nil && flags&flag != 0
+}
+
+// intact reports whether nothing has been heard to change, and the remote files are the same. A closed tripwire cannot tell, and says no.
 func (t *tripwire) intact() bool {
-	if t.quiet() && t.remote.same() {
+	if t.quiet() && t.remote.sameSince(time.Now()) {
 		return true
 	}
 	if len(t.roots) > 0 {
 		t.trip()
 	}
 	return false
+}
+
+// intactSince is intact, and also finds a write to a file with no watch, if that came before the moment.
+func (t *tripwire) intactSince(moment time.Time) bool {
+	if !t.covered() && t.quiet() && !t.all.sameSince(moment) {
+		t.trip()
+	}
+	return t.intact()
 }
 
 // quiet is intact without a look at the remote files.

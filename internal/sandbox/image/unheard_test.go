@@ -1,9 +1,7 @@
 package image
 
 import (
-	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"testing"
 	"time"
@@ -47,7 +45,7 @@ func rotten(t *testing.T) (m machine, watchers []*Watcher) {
 	m = newMachine(t)
 	m.serve()
 	watchers = []*Watcher{m.watch(t.Context()), m.watch(t.Context())}
-	watchers[0].reread(t.Context(), m.options, watchers[0].latest, true)
+	watchers[0].reread(t.Context(), m.options, watchers[0].latest)
 	if !watchers[0].Version().Unchanged() {
 		t.Fatal("a sound image was refuted")
 	}
@@ -69,7 +67,7 @@ func TestRereadingFindsRot(t *testing.T) {
 	m, watchers := rotten(t)
 	before, rotted := watchers[0].Version(), time.Now()
 	time.Sleep(coarsestClock) // only then is its new hash remembered
-	if watchers[0].reread(t.Context(), m.options, watchers[0].latest, true); before.Unchanged() {
+	if watchers[0].reread(t.Context(), m.options, watchers[0].latest); before.Unchanged() {
 		t.Fatal("the rot was missed")
 	}
 	for _, w := range watchers {
@@ -90,75 +88,4 @@ func TestRotInASystemFileIsNoticedAtOnce(t *testing.T) {
 	if _, watchers := rotten(t); watchers[0].Version().Unchanged() {
 		t.Error("the rot was missed")
 	}
-}
-
-func limitWatches(t *testing.T, limit int) {
-	must(t, os.WriteFile("/proc/sys/user/max_inotify_watches", fmt.Append(nil, limit), 0))
-}
-
-func (m machine) fill(files int) {
-	for i := range files {
-		m.write(fmt.Sprint("usr/share/", i), "")
-	}
-}
-
-// shortOfWatches returns a watcher that could not watch every file, and then changes one through a new name.
-func shortOfWatches(t *testing.T) (machine, *Watcher) {
-	m := newMachine(t)
-	m.fill(watchesPerClaim)
-	m.write("home/note", "")
-	limitWatches(t, 100)
-	w := m.watch(t.Context())
-	must(t, errors.Join(w.Problem(), os.Link(m.root+"/usr/bin/cc", m.root+"/home/cc")))
-	m.write("home/cc", "two")
-	return m, w
-}
-
-func TestWithFewWatchesAWriteThroughANewNameIsFoundAfterwards(t *testing.T) {
-	if !inNamespace(t, 0) {
-		return
-	}
-	m, w := shortOfWatches(t)
-	before := w.Version()
-	if !w.latest.unwatched {
-		t.Fatal("nothing will be read again")
-	}
-	if w.reread(t.Context(), m.options, w.latest, false); before.Unchanged() || settled(w) == before.Digest || w.Doubt() == nil {
-		t.Error("the write was missed")
-	}
-}
-
-func TestWithFewWatchesAWriteThroughANewNameIsNoticedAtOnce(t *testing.T) {
-	testkit.KnownBug(t, "unwatched-system-files", "the write was missed")
-	if !inNamespace(t, 0) {
-		return
-	}
-	if _, w := shortOfWatches(t); w.Version().Unchanged() {
-		t.Error("the write was missed")
-	}
-}
-
-func TestFilesTakeAtMostHalfOfTheWatches(t *testing.T) {
-	if !inNamespace(t, 0) {
-		return
-	}
-	m := newMachine(t)
-	m.fill(2 * watchesPerClaim)
-	m.write("claims", "")
-	must(t, unix.Mount(m.root+"/claims", claimsPath, "", unix.MS_BIND, "")) // the machine's builders have the real one
-	defer func() { must(t, unix.Unmount(claimsPath, unix.MNT_DETACH)) }()
-	limitWatches(t, 6*watchesPerClaim)
-	try := func(want bool) *tripwire {
-		t.Helper()
-		wire, err := newTripwire(footing{})
-		must(t, err)
-		if found, err := scan(t.Context(), m.options, wire); err != nil || found.unwatched == want {
-			t.Fatalf("got %v, and unwatched is %v", err, found.unwatched)
-		}
-		return wire
-	}
-	first := try(true)
-	defer try(false).close()
-	first.close()
-	try(true).close()
 }

@@ -59,8 +59,11 @@ func (m Version) Unlisted() []string {
 }
 
 // Unchanged reports whether the files have been those of Digest ever since the
-// version was taken. A change that was undone still counts. It costs two system calls, and a look at each remote file.
-func (m Version) Unchanged() bool { return m.wire != nil && m.wire.intact() }
+// version was taken. A change that was undone still counts. It costs a few system calls, and a look at each file that is remote or has no watch.
+func (m Version) Unchanged() bool { return m.wire != nil && m.wire.intactSince(time.Now()) }
+
+// Settled is Unchanged without the look at files that have no watch. It will do before a step, since Unchanged follows.
+func (m Version) Settled() bool { return m.wire != nil && m.wire.intact() }
 
 // Watch returns once the files have been read, and follows them until ctx ends.
 // After that the image is never settled. If the kernel has too few watches to give, that is its Problem, and it keeps trying.
@@ -80,10 +83,10 @@ func Watch(ctx context.Context, options Options) (*Watcher, error) {
 	return w, nil
 }
 
-// Current returns the latest digest, and whether it is settled: still that of the files.
+// Current returns the latest digest, and whether it is settled: no change is known.
 func (w *Watcher) Current() (content.Digest, bool) {
 	version := w.Version()
-	return version.Digest, version.Unchanged()
+	return version.Digest, version.Settled()
 }
 
 // Version returns the latest image. If that is not settled, the version's Unchanged is false already.
@@ -117,8 +120,8 @@ func (w *Watcher) Changed() <-chan struct{} {
 func (w *Watcher) follow(ctx context.Context, options Options, current *snapshot) {
 	for current != nil {
 		if current.wire != nil {
-			if current.unwatched {
-				slog.Warn("some system files have no watch, so a write through a new hard link is found only afterwards", "raise", "fs.inotify.max_user_watches")
+			if !current.wire.covered() {
+				slog.Warn("the system files have no watches, so each step waits for a look at all of them", "raise", "fs.inotify.max_user_watches")
 			}
 			if current.hold(ctx); current.wire.refuted() {
 				w.mutex.Lock()
