@@ -155,7 +155,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A step had other tools than the user's shell](tools-of-a-step.md) | A remembered search of the `PATH`, `LPATH`, and bytes that JSON cannot hold. |
 | [The system image missed what steps saw](blind-spots-of-the-image.md) | Mounts, swapped volumes, unlistable directories, hard links and `binfmt_misc`. |
 | [Emptying a builder's directory cut outputs short](emptied-under-steps.md) | Each work directory has a file that `rm` meets first. |
-| [A system file changed where no watch saw it](unwatched-system-files.md) | Each file has a watch, and remote ones are compared. Open where watches are too few. |
+| [A system file changed where no watch saw it](unwatched-system-files.md) | Each file has a watch, or is compared after each step. |
 | [Declared edges no longer reached the cluster](declared-edges-stayed-here.md) | Keeping private files back had also kept back the name `.git` and the system's libraries. |
 | [A builder refused to start beside sshd](unlistable-directory.md) | A directory that cannot be listed is covered, not refused. |
 | [A burst of forks between two samples](fork-bursts.md) | The machine's forks and the step's own bound what can have happened unseen. |
