@@ -12,8 +12,6 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
 )
 
 // serve runs one step and answers the builder. It closes both descriptors.
@@ -23,12 +21,12 @@ func (s *supervisor) serve(socket *os.File, output int) {
 
 	r, err := readRequest(socket)
 	var c *cell
-	var traced tracer.Step
+	var filter stepFilter
 	if err == nil {
-		traced = s.tracing(r)
+		filter = s.filterFor(r)
 		var step *plan
 		var mount systemCall
-		step, mount, err = planStep(r, traced)
+		step, mount, err = planStep(r, filter)
 		defer step.pins.Unpin()
 		if err == nil {
 			c, err = s.start(step, mount, lastingID(r), r.nice == 0, output)
@@ -45,8 +43,8 @@ func (s *supervisor) serve(socket *os.File, output int) {
 
 	var seen *observation
 	var done <-chan struct{}
-	if traced.Filter() != nil {
-		seen = s.observe(c, traced)
+	if filter.listens {
+		seen = s.observe(c, r)
 		done = seen.reported
 	} else {
 		done = whenReadable(c.socket)

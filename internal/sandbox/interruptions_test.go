@@ -67,3 +67,13 @@ func TestASignalThatIsIgnoredCutsNoCallShort(t *testing.T) {
 		})
 	}
 }
+
+const cutReceipt = "far.send(b'a'); disturb(int, lambda: far.send(b'b')); print(near.recvmsg(2, 0, socket.MSG_WAITALL)[0])"
+
+func TestAnOrdinaryStepIsWokenByNoIgnoredSignal(t *testing.T) {
+	testkit.Need(t, "python3")
+	f := start(t, Config{})
+	spec := f.shell("")
+	spec.Argv = []string{"python3", "-c", disturbed + cutReceipt}
+	f.expect(spec, "b'ab'")
+}

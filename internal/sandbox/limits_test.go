@@ -43,7 +43,7 @@ func TestOneReservationCannotFillTheDisk(t *testing.T) {
 		if exit, output := f.run(spec); output != c.want || c.want == refused && exit != f.Limits().PassedDisk() || c.want != refused && !exit.Success() {
 			t.Errorf("%q %v and printed %s", spec.Argv, exit, output)
 		}
-		spec.Unescorted = true
+		spec.Unheld = true
 		f.expect(spec, c.want)
 	}
 }

@@ -17,8 +17,26 @@ import (
 // A step's main process puts itself under the tracer's filter, and sends the listener
 // over init's socket. The supervisor serves it, out of the step's sight.
 
-func (s *supervisor) tracing(r *request) tracer.Step {
-	return tracer.Step{View: r.view(), Mode: tracer.Mode{Observed: r.observed, Escorted: s.canEscort && !r.unescorted}, Reservable: s.reservable}
+// A stepFilter is the seccomp program of one step.
+type stepFilter struct {
+	program []unix.SockFilter
+	listens bool
+}
+
+// filterFor holds as few calls of an ordinary step as it can, since a signal makes a held call fail with EINTR.
+func (s *supervisor) filterFor(r *request) stepFilter {
+	allow := []unix.SockFilter{answer(unix.SECCOMP_RET_ALLOW)}
+	if !r.observed && (r.unheld || !s.canListen) {
+		return stepFilter{program: slices.Concat(onReservation(s.reservable, unix.SECCOMP_RET_ERRNO|uint32(ErrUnreservable)), allow)}
+	}
+	// A smaller fallocate is refused only if most of the room goes while the step runs.
+	var disk unix.Statfs_t
+	_ = unix.Statfs(r.upper, &disk) // or else all are held
+	large := onReservation(min(s.reservable, int64(disk.Bavail)*disk.Bsize/8), unix.SECCOMP_RET_USER_NOTIF)
+	if r.observed {
+		return stepFilter{slices.Concat(large, tracer.Filter()), true}
+	}
+	return stepFilter{slices.Concat(large, holdListeners, allow), true}
 }
 
 func (p *plan) installFilter(filter []unix.SockFilter, flags uintptr) {
@@ -27,11 +45,9 @@ func (p *plan) installFilter(filter []unix.SockFilter, flags uintptr) {
 }
 
 // submitToTracer plans that, for a process that holds only the socket and its output.
-func (p *plan) submitToTracer(step tracer.Step) {
-	if !step.Escorted {
-		p.installFilter(reservationFilter(step.Reservable), 0)
-	}
-	if step.Filter() == nil {
+func (p *plan) submitToTracer(filter stepFilter) {
+	if !filter.listens {
+		p.installFilter(filter.program, 0)
 		return
 	}
 	const listener = 3
@@ -41,11 +57,10 @@ func (p *plan) submitToTracer(step tracer.Step) {
 	}
 	rights := unix.UnixRights(listener)
 	message := &unix.Msghdr{Iov: &unix.Iovec{Base: new(byte), Len: 1}, Iovlen: 1, Control: &rights[0], Controllen: uint64(len(rights))}
-	p.installFilter(step.Filter(), flags)
+	p.installFilter(filter.program, flags)
 	p.add(
 		newCall("hand over the listener", unix.SYS_SENDMSG, socketFD, pin(p, message), tracer.Pass<<32|unix.MSG_NOSIGNAL),
 		newCall("close the listener", unix.SYS_CLOSE, listener),
-		newCall("wait for the escort", unix.SYS_PRCTL, unix.PR_SET_PDEATHSIG, 0), // it is held, and changes nothing
 	)
 }
 
@@ -91,8 +106,9 @@ type observation struct {
 }
 
 // observe takes the place of whenReadable(c.socket).
-func (s *supervisor) observe(c *cell, step tracer.Step) *observation {
-	o := &observation{reported: make(chan struct{}), wanted: step.Observed}
+func (s *supervisor) observe(c *cell, r *request) *observation {
+	o := &observation{reported: make(chan struct{}), wanted: r.observed}
+	step := tracer.Step{View: r.view(), Reservable: s.reservable, End: func() { _ = unix.Kill(c.pid, unix.SIGKILL) }}
 	o.traced.Go(func() {
 		listener, err := receiveListener(c.socket)
 		if o.err = err; listener < 0 {
@@ -150,7 +166,7 @@ func (o *observation) complete(verdict reply, limits Limits) reply {
 	case o.conduct.Unreservable:
 		*exit = limits.PassedDisk()
 	default:
-		exit.Intruder, exit.Unmet = o.conduct.Intruder, o.conduct.Unmet
+		exit.Unmet = o.conduct.Unmet
 	}
 	return verdict
 }
@@ -174,7 +190,7 @@ func (t *tracers) enter() (leave func()) {
 	defer t.mutex.Unlock()
 	if t.running++; t.running > t.room {
 		t.room = 2 * t.running
-		runtime.GOMAXPROCS(2 + 2*t.room) // each may have an escort
+		runtime.GOMAXPROCS(2 + 2*t.room) // each may have a shield
 		if t.ballast == nil {
 			t.ballast = make([]byte, 64<<20)
 		}

@@ -29,19 +29,19 @@ import (
 
 // A request travels as its length, and then its fields with a NUL between them.
 type request struct {
-	overlay    string // mount options, with paths relative to Config.Dir; none without layers
-	upper      string
-	given      int64
-	lasting    bool
-	nice       int
-	observed   bool
-	unescorted bool
-	console    bool
-	announced  bool // a byte goes before the output, when the sandbox is set up
-	dir        string
-	places     []Place
-	bare       bool
-	argv, env  []string
+	overlay   string // mount options, with paths relative to Config.Dir; none without layers
+	upper     string
+	given     int64
+	lasting   bool
+	nice      int
+	observed  bool
+	unheld    bool
+	console   bool
+	announced bool // a byte goes before the output, when the sandbox is set up
+	dir       string
+	places    []Place
+	bare      bool
+	argv, env []string
 }
 
 // root is where the supervisor has the step's root.
@@ -55,7 +55,7 @@ func (r *request) root() string {
 func (r *request) send(socket io.Writer) error {
 	head := []string{r.overlay, r.upper, strconv.FormatBool(r.lasting), strconv.Itoa(r.nice), strconv.FormatBool(r.observed), r.dir,
 		strconv.Itoa(len(r.places)), strconv.Itoa(len(r.argv)), strconv.FormatBool(r.console), strconv.FormatBool(r.bare), strconv.FormatBool(r.announced),
-		strconv.FormatInt(r.given, 10), strconv.FormatBool(r.unescorted)}
+		strconv.FormatInt(r.given, 10), strconv.FormatBool(r.unheld)}
 	for _, place := range r.places {
 		head = append(head, place.Name, place.Path, place.Link, strconv.FormatBool(place.File))
 	}
@@ -91,7 +91,7 @@ func readRequest(socket io.Reader) (*request, error) {
 	given, givenErr := strconv.ParseInt(fields[11], 10, 64)
 	r := &request{given: given, overlay: fields[0], upper: fields[1], lasting: fields[2] == "true", nice: nice, observed: fields[4] == "true", dir: fields[5]}
 	r.console, r.bare, r.announced = fields[8] == "true", fields[9] == "true", fields[10] == "true"
-	r.unescorted = fields[12] == "true"
+	r.unheld = fields[12] == "true"
 	for fields = fields[13:]; len(r.places) < places; fields = fields[4:] {
 		r.places = append(r.places, Place{Name: fields[0], Path: fields[1], Link: fields[2], File: fields[3] == "true"})
 	}
@@ -175,7 +175,7 @@ func (s *Spec) flaw() string {
 func newRequest(dir string, spec *Spec) (*request, error) {
 	r := &request{given: spec.Given, argv: spec.Argv, env: spec.Env, nice: spec.Nice, lasting: spec.Lasting && len(spec.Layers) == 0, console: spec.Console != nil}
 	r.observed, r.dir, r.places, r.bare = spec.Observe != nil, cmp.Or(spec.Dir, WorkingDirectory), spec.Places, spec.Bare
-	r.unescorted = spec.Unescorted || spec.Console != nil
+	r.unheld = spec.Unheld || spec.Console != nil
 	r.announced = spec.Started != nil && !r.console
 	var paths []string
 	for i, path := range append([]string{spec.Upper, spec.Work}, spec.Layers...) {

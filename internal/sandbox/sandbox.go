@@ -58,7 +58,7 @@ type Sandbox struct {
 	covers  image.Version   // whose unlisted directories current has covered, if it has any
 }
 
-// ErrHindered reports a step that must run again, with its directories as new, and Unescorted.
+// ErrHindered reports a step that must run again, with its directories as new, and Unheld.
 var ErrHindered = errors.New("the step asks for a seccomp listener of its own")
 
 // Start returns a Sandbox that has proved that it can run a step.

@@ -7,8 +7,6 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
 )
 
 // tmpOptions never let a write be refused, which a step could pass over. The watchdog bounds what is in /tmp, by ending the step.
@@ -60,7 +58,7 @@ func planInit(limits Limits, socket int) *plan {
 
 // planStep plans a step's main process, and the mount that init makes for it.
 // The plan must be unpinned even after an error.
-func planStep(r *request, traced tracer.Step) (p *plan, mount systemCall, err error) {
+func planStep(r *request, filter stepFilter) (p *plan, mount systemCall, err error) {
 	p = newPlan(unix.CLONE_VFORK)
 	if r.overlay == "" {
 		mount = p.mount(r.upper, WorkingDirectory, unix.MS_BIND, "")
@@ -79,7 +77,7 @@ func planStep(r *request, traced tracer.Step) (p *plan, mount systemCall, err er
 	header := &unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}
 	// This comes before a path of the step's choice, which might lead through init's /proc/1/root.
 	p.add(newCall("drop capabilities", unix.SYS_CAPSET, pin(p, header), pin(p, new([2]unix.CapUserData))))
-	p.submitToTracer(traced)
+	p.submitToTracer(filter)
 	enter := newCall("enter "+strconv.Quote(r.dir), unix.SYS_CHDIR, p.text(r.dir))
 	enter.ownFault = r.dir != WorkingDirectory || len(r.places) > 0
 	p.add(newCall("close the supervisor's socket", unix.SYS_CLOSE, socketFD))

@@ -34,19 +34,29 @@ func answer(action uint32) unix.SockFilter {
 	return unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K, K: action}
 }
 
-// reservationFilter bounds the fallocate of a step that has no escort to do that.
-func reservationFilter(reservable int64) []unix.SockFilter {
-	jump := func(test uint16, value uint32, ifSo, ifNot uint8) unix.SockFilter {
-		return unix.SockFilter{Code: unix.BPF_JMP | test | unix.BPF_K, K: value, Jt: ifSo, Jf: ifNot}
-	}
-	high, low := uint32(reservable>>32), uint32(reservable)
-	return []unix.SockFilter{ // each jump that passes the refusal ends at the last instruction
+func jump(test uint16, value uint32, ifSo, ifNot uint8) unix.SockFilter {
+	return unix.SockFilter{Code: unix.BPF_JMP | test | unix.BPF_K, K: value, Jt: ifSo, Jf: ifNot}
+}
+
+// The next two are parts of a filter. Each call that they do not answer goes on to what follows them.
+
+// onReservation answers an fallocate of more than so many bytes.
+func onReservation(bytes int64, action uint32) []unix.SockFilter {
+	high, low := uint32(bytes>>32), uint32(bytes)
+	return []unix.SockFilter{
 		load(number), jump(unix.BPF_JEQ, unix.SYS_FALLOCATE, 0, 8),
 		load(secondArgument), jump(unix.BPF_JSET, unix.FALLOC_FL_PUNCH_HOLE, 6, 0),
 		load(fourthArgument + 4), jump(unix.BPF_JGT, high, 3, 0), jump(unix.BPF_JEQ, high, 0, 3),
 		load(fourthArgument), jump(unix.BPF_JGT, low, 0, 1),
-		answer(unix.SECCOMP_RET_ERRNO | uint32(ErrUnreservable)), answer(unix.SECCOMP_RET_ALLOW),
+		answer(action),
 	}
+}
+
+// holdListeners holds a request for a listener, of which a process can have only one.
+var holdListeners = []unix.SockFilter{
+	load(number), jump(unix.BPF_JEQ, unix.SYS_SECCOMP, 0, 3),
+	load(secondArgument), jump(unix.BPF_JSET, unix.SECCOMP_FILTER_FLAG_NEW_LISTENER, 0, 1),
+	answer(unix.SECCOMP_RET_USER_NOTIF),
 }
 
 // restrictSystemCalls puts this process and all that it starts under

@@ -114,8 +114,8 @@ type Spec struct {
 	Dir string
 	// Observe, if set, is filled in by Run with what the step looked at, however it ended.
 	Observe *tracer.Report
-	// Unescorted is for a step that gave ErrHindered. Its Exit has no Intruder and no Unmet. Nor has that of a step with a Console.
-	Unescorted bool
+	// Unheld is for a step that gave ErrHindered. Its Exit has no Unmet. Nor has that of a step with a Console.
+	Unheld bool
 
 	Argv    []string
 	Env     []string      // NAME=value: the whole environment
@@ -164,8 +164,6 @@ type Exit struct {
 	Written int64
 	// Forks is how many processes and threads it started. The count begins again near 300 when the process ids are used up.
 	Forks int64
-	// Intruder is a signal that one of its processes got from outside the step, or zero.
-	Intruder syscall.Signal
 	// Unmet says that it asked fallocate for more room than the disk had.
 	Unmet bool
 }

@@ -41,7 +41,7 @@ func Main() {
 type supervisor struct {
 	limits     Limits
 	reservable int64
-	canEscort  bool
+	canListen  bool
 	machine    machineUse
 	idle       idleCells
 	tracers    tracers
@@ -66,7 +66,7 @@ func supervise() error {
 		return err
 	}
 
-	s := &supervisor{limits: config.Limits, reservable: config.Reservable, canEscort: tracer.CanEscort()}
+	s := &supervisor{limits: config.Limits, reservable: config.Reservable, canListen: tracer.CanListen()}
 	var steps sync.WaitGroup
 	for {
 		fds, err := receiveDescriptors(control)

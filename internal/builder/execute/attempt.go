@@ -31,17 +31,17 @@ type Attempt struct {
 	InputFiles, InputBytes int64
 	Sample                 []content.Mount // one or none: see warmup.go
 
-	executor   *Executor
-	hooks      Hooks
-	stage      *staging.Stage
-	result     *outputs.Result
-	sample     *content.Blob
-	workspace  *workspace // nil for an ordinary step
-	adopted    func()     // waits until the cache has taken the outputs; nil unless the step succeeded
-	lapStart   time.Time
-	noCopies   bool
-	rerun      bool
-	unescorted bool
+	executor  *Executor
+	hooks     Hooks
+	stage     *staging.Stage
+	result    *outputs.Result
+	sample    *content.Blob
+	workspace *workspace // nil for an ordinary step
+	adopted   func()     // waits until the cache has taken the outputs; nil unless the step succeeded
+	lapStart  time.Time
+	noCopies  bool
+	rerun     bool
+	unheld    bool
 }
 
 // Timing says where an attempt's time went.
@@ -73,8 +73,8 @@ func (e *Executor) Run(ctx context.Context, task *step.Task, hooks Hooks) (*Atte
 	}
 	ctx = priority.With(ctx, task.Nice)
 	return despiteVisitors(func(noCopies bool) (*Attempt, error) {
-		for unescorted := false; ; unescorted = true {
-			a := &Attempt{executor: e, hooks: hooks, lapStart: time.Now(), rerun: task.Rerun, noCopies: noCopies, unescorted: unescorted}
+		for unheld := false; ; unheld = true {
+			a := &Attempt{executor: e, hooks: hooks, lapStart: time.Now(), rerun: task.Rerun, noCopies: noCopies, unheld: unheld}
 			if err := a.run(ctx, task, &log{Buffer: hooks.Printed}); !errors.Is(err, sandbox.ErrHindered) {
 				return a, err
 			}
@@ -221,7 +221,7 @@ func (a *Attempt) spawn(ctx context.Context, task *step.Task, command *step.Comm
 		return err
 	}
 	spec := a.spec(command)
-	spec.Nice, spec.Output, spec.Started, spec.Unescorted = task.Nice, output, started, a.unescorted
+	spec.Nice, spec.Output, spec.Started, spec.Unheld = task.Nice, output, started, a.unheld
 	a.Started = time.Now()
 	call(a.hooks.Starting)
 	e.running.Add(1)

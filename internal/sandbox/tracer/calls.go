@@ -31,11 +31,6 @@ type call struct {
 	moves bool
 	// use is Write if it changes a file's bytes, mode or times.
 	use Use
-	// only, if it is none of values, makes the call of no interest.
-	only   argument
-	values []uint32
-	// victim is whom it kills.
-	victim argument
 }
 
 // A form is a way to read a call.
@@ -55,24 +50,9 @@ const (
 	messaging                     // path is a struct msghdr
 	messagingMany                 // path is an array of struct mmsghdr, and the next argument its length
 	handling                      // rt_sigaction: see shield
+	debugging                     // ptrace: see shield
 	obscure                       // takes a path, but has no use in a build, or needs a capability
-
-	// These are held for an escort, also if the step is not observed.
-	debugging           // ptrace: see debuggers.go
-	killing             // victim is as kill takes it
-	killingByDescriptor // victim is a pidfd
-	orphaning           // PR_SET_PDEATHSIG
-	timing              // timer_create
-	reserving           // fallocate
-	filtering           // seccomp
 )
-
-func (c *call) isEscorts() bool { return c.form >= debugging }
-
-// kills is a call that sends a signal.
-func kills(f form, victim, signal argument) call {
-	return call{form: f, victim: victim, only: signal, values: []uint32{uint32(unix.SIGKILL)}}
-}
 
 var (
 	following    = call{form: plain, kind: Look, path: 1, follow: true}
@@ -93,7 +73,7 @@ func (c call) with(use Use) call {
 	return c
 }
 
-// calls holds, by number, each system call that takes a path, lists a directory or concerns the escort. Those
+// calls holds, by number, each system call that takes a path or lists a directory. Those
 // that take only a descriptor and change no mode tell nothing that its opening did not. No step has io_uring.
 var calls = withOldCalls([newestCall + 1]call{
 	unix.SYS_OPENAT:  {form: opening, dir: 1, path: 2, flags: 3},
@@ -152,18 +132,7 @@ var calls = withOldCalls([newestCall + 1]call{
 	unix.SYS_SENDMMSG: {form: messagingMany, path: 2},
 
 	unix.SYS_RT_SIGACTION: {form: handling, needs: 2},
-
-	unix.SYS_PTRACE:            {form: debugging, only: 1, values: []uint32{unix.PTRACE_TRACEME, unix.PTRACE_ATTACH, unix.PTRACE_SEIZE}},
-	unix.SYS_KILL:              kills(killing, 1, 2),
-	unix.SYS_TKILL:             kills(killing, 1, 2),
-	unix.SYS_TGKILL:            kills(killing, 1, 3),
-	unix.SYS_RT_SIGQUEUEINFO:   kills(killing, 1, 2),
-	unix.SYS_RT_TGSIGQUEUEINFO: kills(killing, 1, 3),
-	unix.SYS_PIDFD_SEND_SIGNAL: kills(killingByDescriptor, 1, 2),
-	unix.SYS_PRCTL:             {form: orphaning, only: 1, values: []uint32{unix.PR_SET_PDEATHSIG}},
-	unix.SYS_TIMER_CREATE:      {form: timing, needs: 2},
-	unix.SYS_SECCOMP:           {form: filtering, needs: 3},
-	unix.SYS_FALLOCATE:         {form: reserving},
+	unix.SYS_PTRACE:       {form: debugging},
 
 	unix.SYS_ACCT:              {form: obscure},
 	unix.SYS_BPF:               {form: obscure},

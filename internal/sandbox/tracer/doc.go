@@ -1,4 +1,4 @@
-// Package tracer records every path that a step's processes look up, and learns of signals that they get from outside.
+// Package tracer records every path that a step's processes look up.
 //
 // A seccomp filter holds each call that takes a path or lists a directory, until
 // Trace has read its arguments and let it go on. The filter is inherited and cannot be
@@ -25,16 +25,9 @@
 //     /usr/src, the system's entries stay in view.
 //   - A rename or a hard link from one mount to another fails with EXDEV.
 //   - System calls numbered above 471 fail with ENOSYS, and the step cannot install a seccomp listener of its own.
-//   - A signal with a handler does not interrupt the open of a named pipe, unless it is a request to end, such as SIGINT or SIGTERM.
-//   - Such a request can cause EINTR in any open.
-//
-// # The escort
-//
-// A step, observed or not, is also under ptrace, to tell whether a signal came from outside it: see escort.go. A thread that
-// a debugger asks for is let go. A signal that is ignored still wakes a thread under ptrace, so the call that this ends is
-// repeated or finished. That is not done for splice, recvmsg and the like, nor if another thread takes the signal first.
-//
-// Without an escort, as under Watch, only a process that handles a signal such as SIGCHLD or SIGALRM without SA_RESTART is
-// under ptrace, until its next exec, so that observing it causes no EINTR. A handler for a request to end gets no such care.
-// On arm64 nothing is under ptrace, and any handler can cause EINTR.
+//   - A process that handles a signal such as SIGCHLD or SIGALRM without SA_RESTART is put under ptrace until its next exec, so
+//     that observing it causes no EINTR. A debugger or LeakSanitizer then cannot attach to it, and a signal does not interrupt
+//     its open of a named pipe.
+//   - A handler for a request to end, such as SIGINT or SIGTERM, gets no such care, and can cause EINTR. On arm64, any handler
+//     can.
 package tracer

@@ -13,7 +13,7 @@ import (
 // examine records what the held call is about to look at.
 func (t *trace) examine() {
 	c := t.heldCall()
-	if t.follow(c); t.report.Unsure != "" && t.watcher == nil && c.form != handling && !c.isEscorts() {
+	if t.follow(c); t.report.Unsure != "" && t.watcher == nil && c.form != handling {
 		return
 	}
 	t.use = c.use
@@ -51,12 +51,6 @@ func (t *trace) examine() {
 		t.examineHandler()
 	case debugging:
 		t.examineDebugger()
-	case killing, killingByDescriptor, orphaning, timing:
-		t.examineKill(c)
-	case filtering:
-		t.examineFilter()
-	case reserving:
-		t.examineReservation()
 	case obscure:
 		t.doubt(fmt.Sprintf("it made system call %d", t.now.number))
 	}

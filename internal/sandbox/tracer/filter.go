@@ -11,26 +11,8 @@ import (
 const Pass = 0x71756172
 
 // Filter returns the seccomp program for Trace. Another filter must keep out foreign architectures.
-// It is nil if the step needs no tracer.
-func (m Mode) Filter() []unix.SockFilter { return filters()[m] }
-
-var filters = sync.OnceValue(func() map[Mode][]unix.SockFilter {
-	escorted, observed, both := Mode{Escorted: true}, Mode{Observed: true}, Mode{Escorted: true, Observed: true}
-	return map[Mode][]unix.SockFilter{
-		escorted: nativeFilter(escorted.holds, allow),
-		// Calls that are newer than this package fail with ENOSYS, since they may take paths.
-		observed: nativeFilter(observed.holds, absent), both: nativeFilter(both.holds, absent),
-	}
-})
-
-func (m Mode) holds(c *call) bool {
-	if c.isEscorts() {
-		return m.Escorted
-	}
-	return m.Observed && c.form != 0
-}
-
-func isWatched(c *call) bool { return c.form != 0 && (!c.isEscorts() || c.form == debugging) }
+// Calls that are newer than this package fail with ENOSYS, since they may take paths.
+var Filter = sync.OnceValue(func() []unix.SockFilter { return nativeFilter(absent) })
 
 var (
 	allow, hold = answer(unix.SECCOMP_RET_ALLOW), answer(unix.SECCOMP_RET_USER_NOTIF)
@@ -47,13 +29,13 @@ func WatchFilter() []unix.SockFilter {
 		foreign = append(foreign, unix.SockFilter{Code: equal, K: number, Jf: 1}, hold)
 	}
 	foreign = append(foreign, allow)
-	return slices.Concat([]unix.SockFilter{load(architecture), {Code: equal, K: nativeArchitecture, Jt: uint8(len(foreign))}}, foreign, nativeFilter(isWatched, hold))
+	return slices.Concat([]unix.SockFilter{load(architecture), {Code: equal, K: nativeArchitecture, Jt: uint8(len(foreign))}}, foreign, nativeFilter(hold))
 }
 
-func nativeFilter(holds func(*call) bool, unknown unix.SockFilter) []unix.SockFilter {
+func nativeFilter(unknown unix.SockFilter) []unix.SockFilter {
 	var spans []span
 	for number := range uint32(newestCall + 1) {
-		if code := verdict(number, holds); number == 0 || !slices.Equal(code, spans[len(spans)-1].code) {
+		if code := verdict(number); number == 0 || !slices.Equal(code, spans[len(spans)-1].code) {
 			spans = append(spans, span{number, code})
 		}
 	}
@@ -81,19 +63,13 @@ func search(spans []span) []unix.SockFilter {
 	return slices.Concat([]unix.SockFilter{skip}, lower, search(spans[middle:]))
 }
 
-func verdict(number uint32, holds func(*call) bool) []unix.SockFilter {
+func verdict(number uint32) []unix.SockFilter {
 	low := func(a argument) uint32 { return 16 + 8*uint32(a-1) } // in struct seccomp_data, on a little-endian machine
 	switch c := calls[number]; {
 	case number == unix.SYS_IO_URING_SETUP: // a ring opens files unseen, and programs do without one
 		return []unix.SockFilter{absent}
-	case !holds(&c):
+	case c.form == 0:
 		return []unix.SockFilter{allow}
-	case c.only != 0:
-		code := []unix.SockFilter{load(low(c.only))}
-		for i, value := range c.values {
-			code = append(code, unix.SockFilter{Code: equal, K: value, Jt: uint8(len(c.values) - i)})
-		}
-		return append(code, allow, hold)
 	case c.pass != 0:
 		return []unix.SockFilter{load(low(c.pass) + 4), {Code: equal, K: Pass, Jf: 1}, allow, hold}
 	case c.needs != 0:

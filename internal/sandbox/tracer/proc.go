@@ -22,11 +22,6 @@ func (f procFile) last(name string) string {
 	return line[strings.LastIndexAny(line, " \t")+1:]
 }
 
-func (f procFile) number(name string) int {
-	n, _ := strconv.Atoi(f.last(name))
-	return n
-}
-
 func descriptorOf(thread int, fd uint64) string {
 	return "/proc/" + strconv.Itoa(thread) + "/fd/" + strconv.Itoa(int(int32(fd)))
 }

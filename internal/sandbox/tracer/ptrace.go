@@ -10,7 +10,7 @@ const callStop = unix.SIGTRAP | 0x80
 
 func seize(thread int) bool {
 	const forks = unix.PTRACE_O_TRACECLONE | unix.PTRACE_O_TRACEFORK | unix.PTRACE_O_TRACEVFORK
-	return ptrace(unix.PTRACE_SEIZE, thread, forks|unix.PTRACE_O_TRACEEXEC|unix.PTRACE_O_TRACESYSGOOD)
+	return ptrace(unix.PTRACE_SEIZE, thread, forks|unix.PTRACE_O_TRACEEXEC|unix.PTRACE_O_TRACEEXIT|unix.PTRACE_O_TRACESYSGOOD)
 }
 
 // pendingSignal returns the signal that a stopped thread is about to take, or zero.

@@ -24,7 +24,7 @@ var unshielded = []unix.Signal{
 	unix.SIGHUP, unix.SIGINT, unix.SIGQUIT, unix.SIGTERM, unix.SIGXCPU,
 }
 
-const restartFlag = 0x10000000 // SA_RESTART
+func isWatched(c *call) bool { return c.form != 0 }
 
 // uninterruptible tells the held calls from which programs expect no EINTR.
 func (c *call) uninterruptible() bool {
@@ -33,8 +33,8 @@ func (c *call) uninterruptible() bool {
 
 // examineHandler looks at a held rt_sigaction.
 func (t *trace) examineHandler() {
-	const ignore = 1 // SIG_IGN
-	if !canMend || t.unshielded || slices.Contains(unshielded, unix.Signal(t.argument(1))) || t.escort != nil && t.escort.has(int(t.now.thread)) {
+	const ignore, restart = 1, 0x10000000 // SIG_IGN and SA_RESTART
+	if !canMend || t.unshielded || slices.Contains(unshielded, unix.Signal(t.argument(1))) {
 		return
 	}
 	var action [16]byte
@@ -45,18 +45,16 @@ func (t *trace) examineHandler() {
 	if t.now.architecture == narrowArchitecture {
 		handler, flags = uint64(uint32(handler)), handler>>32
 	}
-	if handler > ignore && flags&restartFlag == 0 {
+	if handler > ignore && flags&restart == 0 {
 		thread, seized := int(t.now.thread), make(chan struct{})
 		t.shields.Go(func() { t.shield(thread, seized) })
 		<-seized
 	}
 }
 
-// examineDebugger makes way for a process that would trace another, as LeakSanitizer does.
+// examineDebugger makes way for a watched process that would trace another, as LeakSanitizer does.
 func (t *trace) examineDebugger() {
-	if t.escort != nil {
-		t.makeWay()
-	} else {
+	if t.watcher != nil {
 		t.dropShields()
 	}
 }
@@ -139,7 +137,8 @@ func serveShield(thread int, seized chan<- struct{}, options int, await func() b
 		case !status.Stopped():
 			delete(cut, stopped)
 		default:
-			cut.resume(stopped, status, isWatched, status>>16 == unix.PTRACE_EVENT_EXEC) // its handlers are gone
+			// An exec ends its handlers. And its parent could not reap it at once if it died under ptrace, although a pidfd would say so.
+			cut.resume(stopped, status, isWatched, status>>16 == unix.PTRACE_EVENT_EXEC || status>>16 == unix.PTRACE_EVENT_EXIT)
 		}
 	}
 }

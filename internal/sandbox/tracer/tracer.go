@@ -22,28 +22,13 @@ type View struct {
 	Handlers bool
 }
 
-// A Mode says what the tracer does for a step.
-type Mode struct {
-	// Without Observed the Report is empty, and without Escorted the Conduct is.
-	Observed, Escorted bool
-}
-
 // A Step says how to trace one.
 type Step struct {
 	View
-	Mode
-	// Reservable is the most that an escort lets one fallocate ask for.
+	// Reservable is the most that one fallocate may ask for.
 	Reservable int64
-}
-
-// A Conduct is what befell a step, and what it asked for, of which its exit code need not tell.
-type Conduct struct {
-	// Intruder is a signal that one of its processes got from outside the step, or zero.
-	Intruder unix.Signal
-	// Unmet says that it asked fallocate for more room than the disk had, and Unreservable for more than it may.
-	Unmet, Unreservable bool
-	// Hindered says that it was ended because it can only run without an escort.
-	Hindered bool
+	// End kills the step.
+	End func()
 }
 
 // A notification is the kernel's struct seccomp_notif.
@@ -86,10 +71,9 @@ type trace struct {
 	drop       chan struct{} // closed to end them
 	unshielded bool
 
-	escort   *escort    // nil if it has none
-	refusal  unix.Errno // of the held call, if it must fail
-	deferred bool       // the held call is left to one of answers
-	answers  sync.WaitGroup
+	step    Step // zero but for Trace
+	conduct Conduct
+	refusal unix.Errno // of the held call, if it must fail
 
 	watcher func(Access, Use) bool // nil but for Watch
 	barred  bool                   // by the watcher
@@ -100,19 +84,13 @@ type trace struct {
 // Trace serves the listener of a Filter until no process is under it, and closes it.
 // mustPoll is for kernels before 6.11, which leave a receiver waiting at that point.
 //
-// It keeps two threads, and as many of GOMAXPROCS, busy. The caller must be allowed to ptrace the step.
-// With an escort, the step's first process must make a held call before it starts another.
+// It keeps a thread and one of GOMAXPROCS busy. The caller must be allowed to ptrace the step.
 func Trace(listener int, step Step, mustPoll bool) (Report, Conduct, error) {
 	t := newTrace(listener, step.View, -1)
-	if step.Escorted {
-		t.escort = &escort{Step: step, tasks: map[int]int{}, leaving: map[int]bool{}, doomed: map[target]bool{}, cut: transfers{}}
-	}
+	t.step = step
 	defer t.shields.Wait()
 	report, err := t.serve(mustPoll)
-	if t.escort == nil {
-		return report, Conduct{}, err
-	}
-	return report, t.escort.end(), err
+	return report, t.conduct, err
 }
 
 // Watch is Trace for processes that run on this machine as they are, under a WatchFilter. It tells
@@ -146,7 +124,6 @@ func (t *trace) serve(mustPoll bool) (Report, error) {
 	listener := t.listener
 	defer t.streak.end()
 	defer unix.Close(listener)
-	defer t.answers.Wait()
 	// Step and tracer take turns on one processor, which spares waking another. Kernels before 6.6 refuse.
 	_ = unix.IoctlSetInt(listener, unix.SECCOMP_IOCTL_NOTIF_SET_FLAGS, unix.SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP)
 	for {
@@ -157,14 +134,10 @@ func (t *trace) serve(mustPoll bool) (Report, error) {
 		_, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(listener), unix.SECCOMP_IOCTL_NOTIF_RECV, uintptr(unsafe.Pointer(&t.now)))
 		switch {
 		case errno == 0:
-			if t.escort != nil && t.escort.main == 0 {
-				t.escort.begin(int(t.now.thread))
+			if t.refusal = 0; !t.examineConduct() {
+				t.examine()
 			}
-			t.refusal, t.deferred = 0, false
-			if t.examine(); t.deferred {
-				continue
-			}
-			if err := send(listener, t.answer()); err != nil {
+			if err := t.release(); err != nil {
 				return Report{}, err
 			}
 		case errno != unix.ENOENT && errno != unix.EINTR: // ENOENT: the caller has given up, or all have ended
@@ -186,21 +159,16 @@ func (t *trace) deserted(milliseconds int) bool {
 	}
 }
 
-// answer lets the held call go on, unless it must fail.
-func (t *trace) answer() response {
-	switch {
-	case t.barred:
-		return response{id: t.now.id, errno: -int32(unix.EPERM)}
-	case t.refusal != 0:
-		return response{id: t.now.id, errno: -int32(t.refusal)}
-	default:
-		return response{id: t.now.id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}
+// release lets the held call go on.
+func (t *trace) release() error {
+	answer := response{id: t.now.id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}
+	if t.barred {
+		answer = response{id: t.now.id, errno: -int32(unix.EPERM)}
+	} else if t.refusal != 0 {
+		answer = response{id: t.now.id, errno: -int32(t.refusal)}
 	}
-}
-
-func send(listener int, answer response) error {
 	for {
-		switch _, _, errno := unix.RawSyscall(unix.SYS_IOCTL, uintptr(listener), unix.SECCOMP_IOCTL_NOTIF_SEND, uintptr(unsafe.Pointer(&answer))); errno {
+		switch _, _, errno := unix.RawSyscall(unix.SYS_IOCTL, uintptr(t.listener), unix.SECCOMP_IOCTL_NOTIF_SEND, uintptr(unsafe.Pointer(&answer))); errno {
 		case 0, unix.ENOENT: // the caller was killed
 			return nil
 		case unix.EINTR:

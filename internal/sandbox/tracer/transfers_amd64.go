@@ -24,14 +24,18 @@ type transfer struct {
 func (ts transfers) carryOn(thread int, status unix.WaitStatus, leaving bool) bool {
 	t, signal := ts[thread], status.StopSignal()
 	delete(ts, thread)
-	if status>>16 == unix.PTRACE_EVENT_EXEC { // the id may have been another thread's
+	if status>>16 == unix.PTRACE_EVENT_EXEC || status>>16 == unix.PTRACE_EVENT_EXIT { // at an exec the id may have been another thread's
 		return false
 	}
 	var now unix.PtraceRegs
 	if unix.PtraceGetRegs(thread, &now) != nil {
 		return false
 	}
-	more := status>>16 == 0 && signal != unix.SIGPIPE && signal != unix.SIGXFSZ // these two tell why it ended
+	continued := status>>16 == unix.PTRACE_EVENT_STOP && signal == unix.SIGTRAP // SIGCONT wakes each thread
+	if continued {
+		signal = unix.SIGCONT
+	}
+	more := (status>>16 == 0 || continued) && signal != unix.SIGPIPE && signal != unix.SIGXFSZ // these two tell why it ended
 	switch result := int64(now.Rax); {
 	case t == nil:
 		t = &transfer{asked: now}

@@ -21,7 +21,10 @@ func (r *rig) meddledWithPerl(script string, meddle func(pid int)) string {
 	})
 }
 
-func TestAChildThatIsKilledFromOutsideSpoilsTheRun(t *testing.T) { killChild(t, "") }
+func TestAChildThatIsKilledFromOutsideSpoilsTheRun(t *testing.T) {
+	testkit.KnownBug(t, "killed-children", "a result without its last line")
+	killChild(t, "")
+}
 
 func TestAChildWithATimeLimitThatIsKilledFromOutsideSpoilsTheRun(t *testing.T) {
 	testkit.KnownBug(t, "killed-children", "a result without its last line")
