@@ -385,7 +385,7 @@ inline rejoin() {
 				fi
 			}
 #if defined(DESERTED) && !defined(EARLY_FENCE)
-		:: s[i].old /* It has no bookmark, and waits. */
+		:: s[i].old /* It waits. */
 		:: !s[i].doubted && !s[i].old ->
 #else
 		:: !s[i].doubted ->

@@ -25,8 +25,6 @@ const (
 	memoryDir = "/dev/shm"
 	// A bookmark says how far a disk has come: a position, and then the path of its node's directory.
 	positionBytes = 16
-	// checkedBit, in the position's index, stands for Bookmark.Checked.
-	checkedBit = 1 << 63
 	// bookmarkLife is how long a bookmark is kept for a directory that is gone. It may only be unmounted, to be rolled back.
 	bookmarkLife = 24 * time.Hour
 )
@@ -103,24 +101,18 @@ func (h *Host) Cluster() string { return h.cluster }
 // Identify implements Machine.
 func (*Host) Identify(path string) string { return cluster.Identify(path) }
 
-// Remember implements Machine. After a failure there is no bookmark, since an earlier one could pass an old disk.
-func (h *Host) Remember(b Bookmark) {
-	if b.Checked {
-		b.Index |= checkedBit
-	}
-	if _, err := h.bookmark.WriteAt(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, b.Term), b.Index), 0); err != nil {
-		_ = h.bookmark.Truncate(0)
-	}
+// Remember implements Machine. A failure leaves an earlier bookmark, which accuses nobody wrongly.
+func (h *Host) Remember(progress raftlog.Position) {
+	_, _ = h.bookmark.WriteAt(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, progress.Term), progress.Index), 0)
 }
 
 // Recall implements Machine.
-func (h *Host) Recall() Bookmark {
+func (h *Host) Recall() raftlog.Position {
 	var data [positionBytes]byte
 	if _, err := h.bookmark.ReadAt(data[:], 0); err != nil {
-		return Bookmark{}
+		return raftlog.Position{}
 	}
-	term, index := binary.BigEndian.Uint64(data[:]), binary.BigEndian.Uint64(data[8:])
-	return Bookmark{raftlog.Position{Term: term, Index: index &^ checkedBit}, index&checkedBit != 0}
+	return raftlog.Position{Term: binary.BigEndian.Uint64(data[:]), Index: binary.BigEndian.Uint64(data[8:])}
 }
 
 // Close leaves the bookmark for the node's next start.

@@ -10,7 +10,7 @@ import (
 )
 
 func TestOnlyTheBookmarksOfNodesThatAreLongGoneArePruned(t *testing.T) {
-	bookmarks, position := filepath.Join(t.TempDir(), "bookmarks"), Bookmark{raftlog.Position{Term: 2, Index: 7}, true}
+	bookmarks, position := filepath.Join(t.TempDir(), "bookmarks"), raftlog.Position{Term: 2, Index: 7}
 	open := func(name, dataDir string) *Host {
 		bookmark, err := openBookmark(filepath.Join(bookmarks, name), dataDir)
 		if err != nil {

@@ -54,12 +54,8 @@ type Machine interface {
 	Recall() Bookmark
 }
 
-// A Bookmark says how far a disk has come.
-type Bookmark struct {
-	raftlog.Position
-	// Checked says that the disk was up to date at some time since the machine started, so that it is if it reaches the position.
-	Checked bool
-}
+// A Bookmark says how far a disk has come. It can show that a disk is old, but never that it is not: that may have been on another machine since.
+type Bookmark = raftlog.Position
 
 // A HighWater is an entry that is known to be committed.
 type HighWater struct {
@@ -135,7 +131,7 @@ func withChecksum(text []byte) []byte {
 
 // Check takes what the data itself shows. The node must not write to its data until this or Save has succeeded.
 func (r *Record) Check(found Doubt, progress raftlog.Position) error {
-	if found == None && progress.Before(r.remembered.Position) {
+	if found == None && progress.Before(r.remembered) {
 		found = RolledBack
 	}
 	if r.held.Doubt == None && found != None {
@@ -188,19 +184,9 @@ func (r *Record) Trust() error {
 
 // Advance notes progress that has been synced. A doubted disk leaves the bookmark of the one before it.
 func (r *Record) Advance(progress raftlog.Position) {
-	r.remember(Bookmark{progress, r.remembered.Checked})
-}
-
-// NoteChecked says that the disk is up to date.
-func (r *Record) NoteChecked() { r.remember(Bookmark{r.remembered.Position, true}) }
-
-// Checked reports whether the machine would know if the disk had been rolled back.
-func (r *Record) Checked() bool { return r.held.Doubt == None && r.remembered.Checked }
-
-func (r *Record) remember(bookmark Bookmark) {
-	if r.held.Doubt == None && bookmark != r.remembered {
-		r.remembered = bookmark
-		r.machine.Remember(bookmark)
+	if r.held.Doubt == None && progress != r.remembered {
+		r.remembered = progress
+		r.machine.Remember(progress)
 	}
 }
 

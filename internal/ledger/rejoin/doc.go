@@ -33,7 +33,7 @@
 //     are too few to elect a leader. Enough witnesses must then vouch, or else every node must answer, and found.
 //   - By a fence: a majority in touch with no leader, and enough witnesses. They record a new, higher term, so no earlier leader
 //     can confirm through them. This is closed to a disk in doubt. They may have missed what a client was told, so it takes 50 s
-//     of being in touch, unless the disk reaches a bookmark that was left after it had joined, and so cannot have been rolled back.
+//     of being in touch. A bookmark that the disk reaches shortens nothing, since the disk may have been on another machine since.
 //   - Unchecked: a majority above doubt has been in touch for 51 s. This is closed to a disk in doubt.
 //   - Overruled: a majority in touch, and an operator.
 //

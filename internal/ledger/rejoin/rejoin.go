@@ -28,11 +28,9 @@ type View struct {
 	// Incarnation is random, and new at each start.
 	Incarnation uint64
 	Doubt       provenance.Doubt
-	// Checked says that the machine would know if the disk had been rolled back.
-	Checked bool
-	Votes   bool
-	Term    uint64
-	Last    raftlog.Position
+	Votes       bool
+	Term        uint64
+	Last        raftlog.Position
 	// Founds says that this node agrees to an election among disks in doubt.
 	Founds bool
 	// HasLeader says that Raft knows of one here.
@@ -189,13 +187,9 @@ func (g *Gate) Decide(v View) {
 		}
 	}
 	// The witnesses also help a node whose position only a peer has that cannot lead.
-	// They do not know what a leader told while it could not reach them, so a disk that may be old looks around first.
-	wait := grace
-	if !v.Checked {
-		wait = patience - 2*grace
-	}
+	// They do not know what a leader told while it could not reach them, and any disk may be old, so it looks around first.
 	switch {
-	case v.Doubt != provenance.None || g.stuck < wait || !v.mayElect():
+	case v.Doubt != provenance.None || g.stuck < patience-2*grace || !v.mayElect():
 	case g.poll.fenced():
 		slog.Info("not every scheduler answers, so the cache nodes have vouched for the ledger", "term", g.poll.fence, "index", g.highWater.Index)
 		g.join(g.poll.term(), raftlog.Position{})

@@ -42,7 +42,6 @@ type scene struct {
 	founds    bool
 	peers     [2]*wire.PeerStanding
 	witnesses [3]*wire.Attestation
-	rebooted  bool
 }
 
 type (
@@ -54,7 +53,7 @@ const never = 5 * time.Minute
 
 // run returns once the gate supports the node's own log, or at never.
 func (s scene) run() (*Gate, View) {
-	v := View{Doubt: s.doubt, Checked: !s.rebooted, Votes: true, Founds: s.founds}
+	v := View{Doubt: s.doubt, Votes: true, Founds: s.founds}
 	if s.doubt != provenance.Empty {
 		v.Term, v.Last = own.Term, own
 	}
@@ -87,7 +86,7 @@ func (s scene) run() (*Gate, View) {
 }
 
 func TestWhenANodeMayVote(t *testing.T) {
-	const atOnce, byFence, unchecked = 0, grace, patience
+	const atOnce, byFence, unchecked = 0, 50 * time.Second, patience
 	for name, test := range map[string]struct {
 		scene
 		after   time.Duration
@@ -95,7 +94,6 @@ func TestWhenANodeMayVote(t *testing.T) {
 	}{
 		"all answer":                           {scene{peers: peers{sound, sound}, witnesses: witnesses{restarted, restarted, restarted}}, atOnce, ""},
 		"refilled witnesses stand in":          {scene{peers: peers{sound}, witnesses: witnesses{refilled, refilled}}, byFence, ""},
-		"they may have missed an answer":       {scene{rebooted: true, peers: peers{sound}, witnesses: witnesses{refilled, refilled}}, 50 * time.Second, ""},
 		"one of two witnesses may be old":      {scene{peers: peers{sound}, witnesses: witnesses{refilled, restarted}}, unchecked, ""},
 		"a blank witness vouches for nothing":  {scene{peers: peers{sound}, witnesses: witnesses{refilled, blank}}, unchecked, ""},
 		"no majority is in touch":              {scene{witnesses: witnesses{refilled, refilled, refilled}}, never, "waits for A, B"},

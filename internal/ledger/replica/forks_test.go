@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/quarrylabs/quarry/internal/testkit"
 )
 
 // forks returns the directories of the other histories that a node keeps, and whether one has a store.
@@ -98,7 +96,6 @@ func TestWitnessesThatMissedAnAnswerCutNoWaitShort(t *testing.T) {
 
 // The scheduler's disk was elsewhere when it acknowledged the result, so its first machine's bookmark knows nothing of that.
 func TestSchedulerThatReturnsRolledBackToItsFormerMachineLooksAround(t *testing.T) {
-	testkit.KnownBug(t, "moved-scheduler", "its former machine vouched for it")
 	g, leader, second, third := trio(t, longLog)
 	image, former := second.image(), second.machine
 	second.restartOn(second.image())
@@ -118,11 +115,12 @@ func TestSchedulerThatReturnsRolledBackToItsFormerMachineLooksAround(t *testing.
 	}
 }
 
-func TestProcessThatRestartsBesideADeadNodeDoesNotWait(t *testing.T) {
-	g, _, second, _ := toldWithoutWitnesses(t)
+func TestProcessThatRestartsBesideADeadNodeLeadsWithinAMinute(t *testing.T) {
+	g, leader, second, _ := toldWithoutWitnesses(t)
 	second.restartProcess()
+	g.expectNoLeaderFor(mostOfAMinute, g.others(leader))
 	if ticks := g.await("a leader", func() bool { return slices.ContainsFunc(g.nodes, (*node).leads) }); ticks > 100 {
-		t.Errorf("it took %d ticks", ticks)
+		t.Errorf("it took %d ticks more", ticks)
 	}
 	g.converge()
 }

@@ -19,7 +19,7 @@ type joining struct {
 func (j *joining) view() rejoin.View {
 	status := j.node.BasicStatus()
 	v := rejoin.View{
-		Now: j.group.Now.Duration(), Incarnation: j.incarnation, Doubt: j.store.Origin.Doubt(), Checked: j.store.Origin.Checked(), Votes: j.group.Votes(),
+		Now: j.group.Now.Duration(), Incarnation: j.incarnation, Doubt: j.store.Origin.Doubt(), Votes: j.group.Votes(),
 		Term: status.GetTerm(), Last: j.store.Log.Last(), HasLeader: status.Lead != 0, Founds: j.founds(),
 	}
 	for _, p := range j.group.Peers {
@@ -101,9 +101,7 @@ func (j *joining) noteSaved() error {
 			return err
 		}
 	}
-	if j.store.Bookmark(); j.mayLead() {
-		j.store.Origin.NoteChecked()
-	}
+	j.store.Bookmark()
 	return nil
 }
 

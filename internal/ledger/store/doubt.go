@@ -29,7 +29,7 @@ func (s *Store) CheckOrigin(revision uint64) error {
 		return err
 	}
 	// A loss of power has erased the bookmark, and the first write may be long in coming.
-	s.Origin.Advance(s.progress().Max(s.Machine.Recall().Position))
+	s.Origin.Advance(s.progress().Max(s.Machine.Recall()))
 	return nil
 }
 

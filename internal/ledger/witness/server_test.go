@@ -109,7 +109,7 @@ func TestSignsOfForgettingAreRemembered(t *testing.T) {
 		},
 		"a copy": func(_ *Server, machine *ledgertest.Machine) { machine.CopyFiles() },
 		"a later record": func(_ *Server, machine *ledgertest.Machine) {
-			machine.Remember(provenance.Bookmark{Position: raftlog.Position{Term: 1, Index: 3}})
+			machine.Remember(raftlog.Position{Term: 1, Index: 3})
 		},
 	} {
 		fs, machine := vfs.NewMem(), new(ledgertest.Machine)
