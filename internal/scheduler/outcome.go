@@ -11,7 +11,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// outcomes are what became of a build's runs, where the ledger does not tell:
+// outcomes are what became of a build's runs, where the trace does not tell:
 // the failures of a build that goes on, and the reruns of a check.
 type outcomes struct {
 	record   *wire.Build
@@ -25,7 +25,7 @@ type outcomes struct {
 func (t *term) outcomesOf(ctx context.Context, record *wire.Build, active *leader.Build) (*outcomes, error) {
 	o := &outcomes{record: record, failures: map[step.ID]*step.Failure{}, reruns: map[timeline.Key]*wire.Span{}, unsettled: map[string]*wire.Span{}}
 	check := record.GetRequest().GetCheck()
-	var spans []*wire.Span
+	var spans, agreed []*wire.Span
 	if active != nil {
 		type seen struct {
 			failures []*step.Answer
@@ -52,11 +52,20 @@ func (t *term) outcomesOf(ctx context.Context, record *wire.Build, active *leade
 			return nil, err
 		}
 		spans = timings.GetSpans()
+		if agreed, err = t.ledger.State().AgreedReruns(record); err != nil {
+			return nil, err
+		}
 	}
 	for _, span := range spans {
 		if o.reruns[timeline.KeyOf(span.GetId())] = span; span.GetState() != wire.SpanRan {
 			o.unsettled[string(span.GetName())] = span
 		}
+	}
+	for _, span := range agreed { // the timings have only the last leader's
+		if key := timeline.KeyOf(span.GetId()); o.reruns[key].GetState() != wire.SpanRan {
+			o.reruns[key] = span
+		}
+		delete(o.unsettled, string(timeline.NameOf(string(span.GetName()))))
 	}
 	return o, nil
 }

@@ -4,7 +4,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/test/harness"
 )
 
@@ -90,7 +89,6 @@ func TestACheckThatJoinsARerunKeepsItsDifferenceAcrossAFailover(t *testing.T) {
 }
 
 func TestACheckShowsWhatItReranBeforeAFailover(t *testing.T) {
-	testkit.KnownBug(t, "reruns-after-failover", `the rerun step is listed as "cached"`)
 	c, w := onOwn(t, "--schedulers=1", "--caches=1", "--builders=1")
 	gate := harness.NewGate(t)
 	first := shell("touch out", nil)

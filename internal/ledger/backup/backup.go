@@ -40,7 +40,7 @@ var kept = [][]byte{
 	disk.MetaKey("applied"),
 	// Blobs' stamps and builds' ages count in its periods.
 	disk.MetaKey("calendar"),
-	{disk.PrefixQuarantine}, {disk.PrefixTrace},
+	{disk.PrefixQuarantine}, {disk.PrefixRerun}, {disk.PrefixTrace},
 }
 
 var clusterKey = disk.MetaKey("cluster")

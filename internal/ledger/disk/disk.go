@@ -35,6 +35,7 @@ const (
 	PrefixMeta          = 'm' // name
 	PrefixIncarnation   = 'n' // cache node
 	PrefixQuarantine    = 'q' // the rule's key
+	PrefixRerun         = 'r' // the index at which a check was accepted, step id
 	PrefixTrace         = 't' // step id
 	PrefixBuilder       = 'w' // builder
 )
@@ -43,7 +44,7 @@ const (
 	// Version 2 added an encoding of trace entries, and the index of observations.
 	// Version 3 added facts in parts, restarted builds, the ends of discarded terms, and the provenance beside it.
 	// Version 4 added the ledger's identity.
-	// Version 5 added the watermark, the differences that a check found, and the image on which a build restarts.
+	// Version 5 added the watermark, the differences and agreements that a check found, and the image on which a build restarts.
 	// Each only adds to the last, so an earlier store takes the present version with its next commit.
 	formatVersion = 5
 	oldestVersion = 1

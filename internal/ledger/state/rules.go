@@ -121,6 +121,7 @@ func (a *application) accept(fact *wire.BuildAccepted) Outcome {
 	case build != nil:
 		return Outcome{Verdict: Repeated, Build: build}
 	}
+	a.dropForgottenReruns(fact.GetId())
 	build := &wire.Build{
 		Id: fact.GetId(), Request: fact.GetRequest(), Images: sortedValues(a.images),
 		AcceptedIndex: a.facts, Accepted: fact.GetTime(), AcceptedPeriod: uint32(a.Period()),
@@ -142,7 +143,9 @@ func (a *application) finish(fact *wire.BuildFinished) Outcome {
 	if build.Result == nil {
 		build.Result = &wire.BuildResult{}
 	}
-	failForDifferences(build)
+	if failForDifferences(build); build.GetResult().GetFailure() == nil {
+		a.dropReruns(build)
+	}
 	a.noteEnd(build)
 	a.batch.Delete(disk.Key(disk.PrefixUnfinished, build.GetId()))
 	put(a, disk.PrefixFinished, a.builds, build.GetId(), build)
@@ -166,6 +169,7 @@ func (a *application) succeed(fact *wire.StepSucceeded) Outcome {
 		// Even for an equal result: it may be a rerun whose purpose is to restore lost bytes.
 		return Outcome{Verdict: Stale, Entry: entry}
 	case entry != nil:
+		a.noteAgreement(fact.GetOrigin(), result)
 		return Outcome{Verdict: Repeated, Entry: entry}
 	}
 	result.Index = a.facts

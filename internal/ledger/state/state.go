@@ -118,22 +118,25 @@ func (s *State) Snapshot() (*disk.Snapshot, error) { return s.disk.Snapshot() }
 
 // Build returns a build's record, or nil if there is none or it is forgotten.
 func (s *State) Build(id string) (*wire.Build, error) {
-	s.mu.RLock()
-	build := s.builds[id]
-	s.mu.RUnlock()
-	if build == nil {
-		value, err := s.disk.Get(disk.Key(disk.PrefixFinished, id))
-		if value == nil {
-			return nil, err
-		}
-		if build, err = decodeRecord[wire.Build](s.disk, value); err != nil {
-			return nil, err
-		}
-	}
+	build, err := s.storedBuild(id)
 	if s.isForgotten(build) {
 		return nil, nil
 	}
-	return build, nil
+	return build, err
+}
+
+func (s *State) storedBuild(id string) (*wire.Build, error) {
+	s.mu.RLock()
+	build := s.builds[id]
+	s.mu.RUnlock()
+	if build != nil {
+		return build, nil
+	}
+	value, err := s.disk.Get(disk.Key(disk.PrefixFinished, id))
+	if value == nil {
+		return nil, err
+	}
+	return decodeRecord[wire.Build](s.disk, value)
 }
 
 // HasBuilds reports whether the ledger holds a build, or an entry that one has left.
