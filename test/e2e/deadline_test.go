@@ -63,6 +63,7 @@ func TestWaitGivesUpAfterAMinuteWithoutALeader(t *testing.T) {
 	build.Wait().Expect(t, 69)
 
 	cluster.Role("scheduler")[0].Restart(t)
+	cluster.Leader(t) // it first looks for the third
 	again := w.Detach(file, "--key=again")
 	gate.Open()
 	sameOutputs(t, w.Wait(again).Outputs, w.Wait(id).Outputs)

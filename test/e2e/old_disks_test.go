@@ -27,10 +27,12 @@ func TestOldDiskWaitsUntilAnOperatorOverrulesIt(t *testing.T) {
 			c, w := onOwn(t, "--builders=1")
 			holder, old, stale := c.Role("scheduler")[0], c.Role("scheduler")[1], c.Role("scheduler")[2]
 			w.Quarry("cluster", "overrule").Expect(t, 2, "nothing to overrule")
-			stale.Kill(t)
 			old.Kill(t)
+			c.AwaitDown(t, old)
 			w.Shell(fmt.Sprintf("cp -a '%s' image", old.Dir))
 			old.Restart(t)
+			c.AwaitSynced(t)
+			stale.Kill(t)
 			lost := w.Build(w.WriteRecipe("build.json", only(shell(random, nil))))
 			holder.Kill(t)
 			old.Kill(t)
