@@ -1,10 +1,16 @@
-# A failover loses which steps a check has rerun (open)
+# A failover lost which steps a check had rerun
 
-**How it shows.** A check reruns a step, which agrees. The leader changes, and the check fails or is cancelled before it has rerun that step again. `steps` and the dashboard then say `cached`, not `ran`.
-The check's verdict is right, since the ledger keeps [each difference](check-differences.md).
+**How it showed.** A check reran a step, which agreed. The leader changed, and the check failed or was cancelled before it had rerun that step again. `steps` and the dashboard then said `cached`, not `ran`.
+The check's verdict was right, since the ledger keeps [each difference](check-differences.md).
 
-**Cause.** A rerun that agrees leaves nothing in the ledger. Only the leader's timings have it, and those are stored when the build ends.
+**Found by.** The work on [the pages of steps](step-pages.md).
 
-**Why it is open.** The ledger would need a row for each step of each check, and a rule to forget those.
+**Cause.** A rerun that agreed left nothing in the ledger. Only the leader's timings had it, and those are stored when the build ends.
 
-**Test.** `TestACheckShowsWhatItReranBeforeAFailover`.
+**Fix.** The result of a rerun already names the builds that wait for it. If it agrees, the ledger keeps a row for each check among them, and the answers about an ended check read those beside the timings.
+The rows go when the check succeeds, since it has then rerun every step, or when it is forgotten. Backups hold them.
+
+**Tests.** `TestACheckShowsWhatItReranBeforeAFailover` and `TestAFailedCheckKeepsItsAgreedRerunsUntilItIsForgotten`.
+
+**Cost.** A new kind of row in version 5 of the store: about 90 bytes and the step's name, for each rerun of a check that runs or has failed. No more traffic. The time is not measured.
+A check that joins a rerun whose result is already on its way into the ledger gets no row for it. That run had ended before the check waited.
