@@ -236,7 +236,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A ledger that could not be read for a moment failed builds](unreadable-ledger.md) | A store's error ended an evaluation, and so the build. |
 | [A copy of the permit founded a second ledger](permit-copy.md) | The permit now names its own inode. |
 | [`quarry up` offered its permit only once](up-offers-once.md) | A stall of 10 s during the founding left it waiting for ever. |
-| [A scheduler that returns rolled back to its former machine](moved-scheduler.md) | Open: that machine's bookmark lets it skip the 50 s. |
+| [A scheduler that returns rolled back to its former machine](moved-scheduler.md) | That machine's bookmark let it skip the 50 s. Now no restart does. |
 | [Gaps in the ledger's tests](ledger-test-gaps.md) | Barriers that no test ran, seeds that no longer replay, and an excuse for half the runs. |
 | [An emptied node stayed synced](emptied-while-running.md) | It looks for its files, and exits. |
 
@@ -284,7 +284,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Steps for an old image ran on](old-image-steps.md) | A restart withdraws them all. |
 | [One change of an image counted as 32](one-image-change.md) | The leader hears of the change before it gets the steps back. |
 | [An evicted build forgot its failures](evicted-failures.md) | They outlast the evaluation. |
-| [Reruns after a failover](reruns-after-failover.md) | Open: a failed check lists an earlier leader's reruns as cached. |
+| [Reruns after a failover](reruns-after-failover.md) | A failed check listed an earlier leader's reruns as cached. |
 
 ## Bugs in commands and tests
 

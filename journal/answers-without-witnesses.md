@@ -18,4 +18,4 @@ Never showing an entry without the witnesses would not have been enough: a build
 **Cost.** If a scheduler's machine reboots while another is away, and the rest have no leader, there is none for 50 s. That took about a second. A restart of the process alone is as quick as before, unless it also loses `/dev/shm`, as in a new container.
 An answer takes one more pair of syncs on the leader, shared by all that wait. That is not measured.
 
-**Limit.** A bookmark misleads if its scheduler has since run on another machine, and returns with a disk that was rolled back to no earlier than the bookmark. Then only the witnesses guard it: see [moved-scheduler.md](moved-scheduler.md).
+**Since then.** A bookmark misled if its scheduler had run on another machine in between. So [every restart now looks around](moved-scheduler.md), and the shortcut is gone.

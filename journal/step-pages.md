@@ -13,4 +13,4 @@ A question gives up once every cache node is dead, and no question holds a brows
 
 **Cost.** Each question about a check's step goes through all its spans. Not measured.
 
-**Left.** [A failover loses which steps a check has rerun](reruns-after-failover.md).
+[The reruns before a failover](reruns-after-failover.md) needed more.
