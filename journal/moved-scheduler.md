@@ -9,7 +9,7 @@
 
 The two then elected a leader within seconds, where the manual promises 50 s of looking around.
 
-**Found by.** A review of [the fix](answers-without-witnesses.md) that brought in those 50 s.
+**Found by.** The work on tests of [the fix](answers-without-witnesses.md) that brought in those 50 s.
 
 **Cause.** The first machine's bookmark said that the disk was up to date, and the disk reached it. So the witnesses stood in for the old leader at once.
 

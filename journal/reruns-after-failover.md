@@ -3,7 +3,7 @@
 **How it showed.** A check reran a step, which agreed. The leader changed, and the check failed or was cancelled before it had rerun that step again. `steps` and the dashboard then said `cached`, not `ran`.
 The check's verdict was right, since the ledger keeps [each difference](check-differences.md).
 
-**Found by.** The work on [the pages of steps](step-pages.md).
+**Found by.** The work on [checks that join a rerun late](late-joiner.md).
 
 **Cause.** A rerun that agreed left nothing in the ledger. Only the leader's timings had it, and those are stored when the build ends.
 
