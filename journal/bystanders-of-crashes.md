@@ -12,6 +12,7 @@ So that such deaths can happen on a busy cluster, all other builds wait while th
 
 **Tests.** `TestABuildThatWasOnlyBesideThreeOthersCrashesGoesOn`, `TestNewBuildsWaitWhileTheOneSuspectHasItsTurn` and `TestTheBlackBoxHearsThatAnAccusedBuildIsAtWork`.
 The model of a black box in `TestOnlyTheBuildsUnderWhichSchedulersKeepDyingAreEnded` now notes turns too. Its bounds on deaths are as they were.
+One run by script had three schedulers under `RLIMIT_DATA` of 700 MiB, a build of 300,000 steps, and a new small build each second. The large one failed after 5 deaths and 28 s, and all 32 others succeeded.
 
 **Cost.** After three deaths with one build in common, no other build is evaluated for 15 s, or for 85 s if the suspect does not come to rest. Further deaths lengthen both. Running steps go on. Orders have one more field.
 
