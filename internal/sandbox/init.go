@@ -42,6 +42,7 @@ type process struct {
 	clone  cloneArgs
 
 	programs []systemCall // main: an execve for each place where the program may be
+	rename   systemCall   // main: what init does before it starts that
 	undo     []systemCall // main: what init does afterwards, to take back its script
 
 	// For an init:
@@ -163,6 +164,7 @@ func (p *process) mountBuild() bool {
 //go:nosplit
 //go:norace
 func (t *turn) run() bool {
+	_ = t.main.rename.make()
 	main := clone(&t.main.clone, t.main, runMain)
 	if main < 0 {
 		t.cloneErrno = syscall.Errno(-main)

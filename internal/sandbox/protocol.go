@@ -30,6 +30,7 @@ import (
 // A request travels as its length, and then its fields with a NUL between them.
 type request struct {
 	overlay   string // mount options, with paths relative to Config.Dir; none without layers
+	name      string // which init takes: see intruders
 	upper     string
 	given     int64
 	lasting   bool
@@ -55,7 +56,7 @@ func (r *request) root() string {
 func (r *request) send(socket io.Writer) error {
 	head := []string{r.overlay, r.upper, strconv.FormatBool(r.lasting), strconv.Itoa(r.nice), strconv.FormatBool(r.observed), r.dir,
 		strconv.Itoa(len(r.places)), strconv.Itoa(len(r.argv)), strconv.FormatBool(r.console), strconv.FormatBool(r.bare), strconv.FormatBool(r.announced),
-		strconv.FormatInt(r.given, 10), strconv.FormatBool(r.unheld)}
+		strconv.FormatInt(r.given, 10), strconv.FormatBool(r.unheld), r.name}
 	for _, place := range r.places {
 		head = append(head, place.Name, place.Path, place.Link, strconv.FormatBool(place.File))
 	}
@@ -91,8 +92,8 @@ func readRequest(socket io.Reader) (*request, error) {
 	given, givenErr := strconv.ParseInt(fields[11], 10, 64)
 	r := &request{given: given, overlay: fields[0], upper: fields[1], lasting: fields[2] == "true", nice: nice, observed: fields[4] == "true", dir: fields[5]}
 	r.console, r.bare, r.announced = fields[8] == "true", fields[9] == "true", fields[10] == "true"
-	r.unheld = fields[12] == "true"
-	for fields = fields[13:]; len(r.places) < places; fields = fields[4:] {
+	r.unheld, r.name = fields[12] == "true", fields[13]
+	for fields = fields[14:]; len(r.places) < places; fields = fields[4:] {
 		r.places = append(r.places, Place{Name: fields[0], Path: fields[1], Link: fields[2], File: fields[3] == "true"})
 	}
 	r.argv, r.env = fields[:arguments], fields[arguments:]

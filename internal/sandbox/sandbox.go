@@ -32,6 +32,7 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/sandbox/image"
+	"github.com/quarrylabs/quarry/internal/sandbox/intruders"
 	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
 )
 
@@ -44,6 +45,9 @@ var errTimeout = errors.New("the step timed out")
 type Sandbox struct {
 	dir    string // Config.Dir, made absolute
 	config Config // as the supervisor gets it: defaults filled in, Dir without links
+
+	intruders *intruders.Watcher
+	deaf      error // why that is nil
 
 	closed      context.Context
 	markClosed  context.CancelCauseFunc
@@ -83,6 +87,7 @@ func Start(config Config) (*Sandbox, error) {
 		return nil, err
 	}
 	s := &Sandbox{dir: dir, config: config}
+	s.intruders, s.deaf = intruders.Open()
 	s.closed, s.markClosed = context.WithCancelCause(context.Background())
 	s.killed, s.markKilled = context.WithCancel(context.Background())
 	defer time.AfterFunc(2*patience, s.Kill).Stop()
@@ -96,6 +101,9 @@ func Start(config Config) (*Sandbox, error) {
 // Limits returns the bounds on each step, with the defaults filled in.
 func (s *Sandbox) Limits() Limits { return s.config.Limits }
 
+// Deaf says why no Exit has an Intruder here, or is nil.
+func (s *Sandbox) Deaf() error { return s.deaf }
+
 // probe goes through all of a run, up to a program that does not exist.
 func (s *Sandbox) probe() error {
 	dir, err := os.MkdirTemp(s.dir, "probe")
@@ -104,7 +112,7 @@ func (s *Sandbox) probe() error {
 	}
 	spec := Spec{Layers: []string{dir + "/layer"}, Upper: dir + "/upper", Work: dir + "/work", Argv: []string{"./absent"}}
 	if err = errors.Join(os.Mkdir(spec.Layers[0], 0o755), os.Mkdir(spec.Upper, 0o755), os.Mkdir(spec.Work, 0o755)); err == nil {
-		_, err = s.run(context.Background(), spec, func() {})
+		_, err = s.run(context.Background(), spec, "", func() {})
 	}
 	return errors.Join(err, RemoveAll(dir))
 }
@@ -112,7 +120,12 @@ func (s *Sandbox) probe() error {
 // Run runs one step, and returns when none of its processes is left. An error
 // is never the step's doing: it is a fault of this machine, or the end of ctx.
 func (s *Sandbox) Run(ctx context.Context, spec Spec) (Exit, error) {
-	return s.run(ctx, spec, s.prepare)
+	watched := s.intruders.Begin()
+	exit, err := s.run(ctx, spec, watched.Name, s.prepare)
+	if intruder := s.intruders.End(watched); err == nil && (exit.Ending == Exited || exit.Ending == Signalled) {
+		exit.Intruder = intruder
+	}
+	return exit, err
 }
 
 // prepare opens the next step's call.
@@ -133,7 +146,7 @@ func (s *Sandbox) Ping() {
 }
 
 // run calls meanwhile once the step is under way.
-func (s *Sandbox) run(ctx context.Context, spec Spec, meanwhile func()) (Exit, error) {
+func (s *Sandbox) run(ctx context.Context, spec Spec, name string, meanwhile func()) (Exit, error) {
 	if spec.Observe != nil {
 		*spec.Observe = tracer.Report{Unsure: "it was not started"}
 	}
@@ -144,8 +157,8 @@ func (s *Sandbox) run(ctx context.Context, spec Spec, meanwhile func()) (Exit, e
 	if err != nil {
 		return Exit{}, err
 	}
-	if err := ctx.Err(); err != nil {
-		return Exit{}, err
+	if request.name = name; ctx.Err() != nil {
+		return Exit{}, ctx.Err()
 	}
 	running, stop := context.WithCancelCause(ctx)
 	defer stop(nil)

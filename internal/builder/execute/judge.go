@@ -14,6 +14,9 @@ import (
 // errDoubtful reports a run whose signs of a shortage fit what was measured, although none was seen. It makes no builder sick.
 var errDoubtful = errors.New("the builder may have run short")
 
+// errIntruder reports a success that a person or a daemon may have cut short.
+var errIntruder = errors.New("a process of the step got a signal from outside")
+
 // outsideSignals are those with which a person or a daemon ends a process.
 var outsideSignals = []syscall.Signal{syscall.SIGKILL, syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP, syscall.SIGQUIT}
 
@@ -31,6 +34,8 @@ func judge(exit sandbox.Exit, output *log, found shortage.Findings, limits sandb
 		return errors.Join(ownFailure(exit, output), ErrKilled)
 	case found.Shortage != nil:
 		return found.Shortage
+	case exit.Intruder != 0 && exit.Success():
+		return fmt.Errorf("%w: %d (%v)", errIntruder, int(exit.Intruder), exit.Intruder)
 	case exit.Unmet:
 		return fmt.Errorf("%w of room on its disk, of which the step asked for more than was free", errDoubtful)
 	case found.Blind && (saysFull || exit.Written > found.FreeBytes) || reserves && found.FreeBytes < limits.DiskBytes:
@@ -43,7 +48,7 @@ func judge(exit sandbox.Exit, output *log, found shortage.Findings, limits sandb
 	switch {
 	case exit.Success():
 		return nil
-	case exit.Ending != sandbox.TimedOut && (saysFull || wasKilled(exit, output) || couldNotFork(output)): // each may be the machine's doing
+	case exit.Intruder != 0 || exit.Ending != sandbox.TimedOut && (saysFull || wasKilled(exit, output) || couldNotFork(output)): // each may be the machine's doing
 		return errors.Join(ownFailure(exit, output), ErrKilled)
 	}
 	return ownFailure(exit, output)

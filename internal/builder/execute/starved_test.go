@@ -127,6 +127,8 @@ func TestARunIsJudgedByWhatWasMeasured(t *testing.T) {
 		{exited(0), "fallocate: fallocate failed: No space left on device", roomy, fault},
 		{exited(0), "    os.posix_fallocate(fd, 0, n)\n    ~~~^^^\nOSError: [Errno 28] No space left on device", roomy, fault},
 		{sandbox.Exit{Ending: sandbox.Exited, Code: 1, Unmet: true}, "", roomy, fault},
+		{sandbox.Exit{Ending: sandbox.Exited, Intruder: syscall.SIGTERM}, "", roomy, fault},
+		{sandbox.Exit{Ending: sandbox.Exited, Code: 1, Intruder: syscall.SIGUSR1}, "", roomy, again},
 		{exited(0), "checking for fallocate... yes\n" + full, roomy, sound},
 		{sandbox.Exit{Ending: sandbox.Signalled, Signal: syscall.SIGTERM}, "", roomy, again},
 		{exited(128 + int(syscall.SIGHUP)), "", roomy, again},
