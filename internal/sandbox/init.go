@@ -42,7 +42,7 @@ type process struct {
 	clone  cloneArgs
 
 	programs []systemCall // main: an execve for each place where the program may be
-	rename   systemCall   // main: what init does before it starts that
+	rename   systemCall   // main: init makes it before it starts that, and before it kills what is left: see intruders
 	undo     []systemCall // main: what init does afterwards, to take back its script
 
 	// For an init:
@@ -185,6 +185,7 @@ func (t *turn) run() bool {
 			t.status, main = status, 0
 			// Killing everyone walks all of the machine's processes, so first see whether anyone is left.
 			if _, _, errno := syscall.RawSyscall6(unix.SYS_WAIT4, everyone, 0, unix.WALL|unix.WNOHANG, 0, 0, 0); errno != unix.ECHILD {
+				_ = t.main.rename.make()
 				_, _, _ = syscall.RawSyscall6(unix.SYS_KILL, everyone, uintptr(unix.SIGKILL), 0, 0, 0, 0)
 			}
 		}

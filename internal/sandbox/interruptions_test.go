@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"fmt"
+	"runtime"
 	"testing"
 
 	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
@@ -55,6 +56,9 @@ func TestASignalThatIsIgnoredCutsNoCallShort(t *testing.T) {
 
 		"far.send(b'a'); disturb(int, lambda: far.send(b'b')); print(near.recv(2, socket.MSG_WAITALL))": "b'ab'",
 
+		// A SIGCONT that nobody needs wakes each thread that is under ptrace.
+		"disturb(lambda: (arrived(), os.kill(parent, signal.SIGCONT)), compare); sent(os.write(near.fileno(), data))": "True\n3000000",
+
 		// Python itself would repeat this call.
 		"signal.pthread_sigmask(signal.SIG_BLOCK, [10]); disturb(int, lambda: os.kill(parent, 10)); print(ctypes.CDLL(None).sigwaitinfo((ctypes.c_long * 16)(1 << 9), None))": "10",
 
@@ -75,5 +79,17 @@ func TestAnOrdinaryStepIsWokenByNoIgnoredSignal(t *testing.T) {
 	f := start(t, Config{})
 	spec := f.shell("")
 	spec.Argv = []string{"python3", "-c", disturbed + cutReceipt}
+	f.expect(spec, "b'ab'")
+}
+
+func TestAnObservedStepIsWokenByNoIgnoredSignal(t *testing.T) {
+	testkit.KnownBug(t, "cut-transfers", "b'a'")
+	testkit.Need(t, "python3")
+	if runtime.GOARCH != "amd64" {
+		t.Skip("nothing is put under ptrace here")
+	}
+	f := start(t, Config{})
+	spec := f.shell("")
+	spec.Argv, spec.Observe = []string{"python3", "-c", disturbed + cutReceipt}, new(tracer.Report)
 	f.expect(spec, "b'ab'")
 }

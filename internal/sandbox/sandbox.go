@@ -47,7 +47,6 @@ type Sandbox struct {
 	config Config // as the supervisor gets it: defaults filled in, Dir without links
 
 	intruders *intruders.Watcher
-	deaf      error // why that is nil
 
 	closed      context.Context
 	markClosed  context.CancelCauseFunc
@@ -87,7 +86,7 @@ func Start(config Config) (*Sandbox, error) {
 		return nil, err
 	}
 	s := &Sandbox{dir: dir, config: config}
-	s.intruders, s.deaf = intruders.Open()
+	s.intruders, _ = intruders.Open() // the builder tells of that
 	s.closed, s.markClosed = context.WithCancelCause(context.Background())
 	s.killed, s.markKilled = context.WithCancel(context.Background())
 	defer time.AfterFunc(2*patience, s.Kill).Stop()
@@ -100,9 +99,6 @@ func Start(config Config) (*Sandbox, error) {
 
 // Limits returns the bounds on each step, with the defaults filled in.
 func (s *Sandbox) Limits() Limits { return s.config.Limits }
-
-// Deaf says why no Exit has an Intruder here, or is nil.
-func (s *Sandbox) Deaf() error { return s.deaf }
 
 // probe goes through all of a run, up to a program that does not exist.
 func (s *Sandbox) probe() error {
@@ -122,8 +118,8 @@ func (s *Sandbox) probe() error {
 func (s *Sandbox) Run(ctx context.Context, spec Spec) (Exit, error) {
 	watched := s.intruders.Begin()
 	exit, err := s.run(ctx, spec, watched.Name, s.prepare)
-	if intruder := s.intruders.End(watched); err == nil && (exit.Ending == Exited || exit.Ending == Signalled) {
-		exit.Intruder = intruder
+	if found := s.intruders.End(watched); err == nil && (exit.Ending == Exited || exit.Ending == Signalled) {
+		exit.Intruder, exit.Suspect = found.Intruder, found.Suspect
 	}
 	return exit, err
 }

@@ -1,7 +1,6 @@
 package sandbox
 
 import (
-	"cmp"
 	"runtime"
 	"strconv"
 	"strings"
@@ -61,7 +60,7 @@ func planInit(limits Limits, socket int) *plan {
 // The plan must be unpinned even after an error.
 func planStep(r *request, filter stepFilter) (p *plan, mount systemCall, err error) {
 	p = newPlan(unix.CLONE_VFORK)
-	p.rename = newCall("", unix.SYS_PRCTL, unix.PR_SET_NAME, p.text(cmp.Or(r.name, "step")))
+	p.rename = newCall("", unix.SYS_PRCTL, unix.PR_SET_NAME, p.text(r.name))
 	if r.overlay == "" {
 		mount = p.mount(r.upper, WorkingDirectory, unix.MS_BIND, "")
 	} else {

@@ -10,6 +10,9 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/quarrylabs/quarry/internal/sandbox/intruders"
+	"github.com/quarrylabs/quarry/internal/sandbox/intruders/intruderstest"
 )
 
 // An intruder sends a signal to the process named victim, once the step has printed.
@@ -37,8 +40,8 @@ func (i *intruder) Write(text []byte) (int, error) {
 
 func TestASignalFromOutsideIsToldOf(t *testing.T) {
 	f := start(t, Config{})
-	if f.Deaf() != nil {
-		t.Skip(f.Deaf())
+	if _, err := intruders.Open(); err != nil {
+		t.Skip(err)
 	}
 	const wait = `$0 = "victim"; warn "ready\n"; sleep 1 while 1`
 	for _, c := range []struct {
@@ -54,10 +57,16 @@ func TestASignalFromOutsideIsToldOf(t *testing.T) {
 		{syscall.SIGKILL, `{ sleep 100 & kill -9 $!; wait; timeout -s KILL 0.01 sleep 100; } 2>/dev/null; perl -e '` + wait + `' | cat`},
 		{syscall.SIGKILL, `perl -Mthreads -e 'threads->create(sub { system $^X, "-e", q{` + wait + `} })->join'`},
 	} {
-		bothWays(t, f, c.script, func(t *testing.T, f fixture, spec Spec) {
-			spec.Output = &intruder{dir: spec.Upper, signal: c.signal}
-			if exit, err := f.Run(context.Background(), spec); err != nil || !exit.Success() || exit.Intruder != c.signal {
-				t.Errorf("%s: %#v, %v", c.script, exit, err)
+		bothWays(t, f, "", func(t *testing.T, f fixture, spec Spec) {
+			exit := intruderstest.WithoutLapse(func() Exit {
+				fresh := f.shell(c.script)
+				fresh.Observe, fresh.Output = spec.Observe, &intruder{dir: fresh.Upper, signal: c.signal}
+				exit, err := f.Run(context.Background(), fresh)
+				must(t, err)
+				return exit
+			})
+			if !exit.Success() || exit.Intruder != c.signal {
+				t.Errorf("%s: %#v", c.script, exit)
 			}
 		})
 	}
@@ -79,7 +88,7 @@ func TestAStepsOwnSignalsAreNoIntruders(t *testing.T) {
 	layer := f.layer(map[string]string{"test": string(program)})
 	for _, script := range []string{
 		`timeout 0.01 sleep 100; timeout -s KILL 0.01 sleep 100; timeout --foreground -s KILL 0.01 sleep 100`,
-		`for i in $(seq 40); do sleep 100 & all="$all $!"; true & done; kill -9 $all || exit 1; wait`, // each SIGCHLD may meet a held kill
+		`for i in $(seq 40); do sleep 100 & all="$all $!"; true & done; kill -9 $all || exit 1; wait`,
 		`setsid -w sh -c 'sleep 100 & kill -9 0'`,
 		`sleep 100 & kill -9 -1; wait`,
 		`sleep 100 & sleep 100 &`,
@@ -92,9 +101,15 @@ func TestAStepsOwnSignalsAreNoIntruders(t *testing.T) {
 		fmt.Sprintf(`perl -e '$event = pack "Qii x48", 0, 9, 0; $id = "1234"; $time = pack "Q4", 0, 0, 0, 1;
 			syscall(%d, 1, $event, $id); syscall(%d, unpack("i", $id), 0, $time, 0); sleep 100'; [ $? = 137 ] || exit 1`, syscall.SYS_TIMER_CREATE, syscall.SYS_TIMER_SETTIME),
 	} {
-		bothWays(t, f, script+"\ntrue", func(t *testing.T, f fixture, spec Spec) {
-			spec.Layers = []string{layer}
-			if exit, output := f.run(spec); !exit.Success() || exit.Intruder != 0 {
+		bothWays(t, f, "", func(t *testing.T, f fixture, spec Spec) {
+			var output string
+			exit := intruderstest.WithoutLapse(func() (exit Exit) {
+				fresh := f.shell(script + "\ntrue")
+				fresh.Observe, fresh.Layers = spec.Observe, []string{layer}
+				exit, output = f.run(fresh)
+				return exit
+			})
+			if !exit.Success() || exit.Intruder != 0 {
 				t.Errorf("%s: %#v\n%s", script, exit, output)
 			}
 		})

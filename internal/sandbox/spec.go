@@ -164,8 +164,10 @@ type Exit struct {
 	Written int64
 	// Forks is how many processes and threads it started. The count begins again near 300 when the process ids are used up.
 	Forks int64
-	// Intruder is a signal that one of its processes got from outside the step, or zero. But see Sandbox.Deaf.
+	// Intruder is a signal that one of its processes got from outside the step, or zero.
 	Intruder syscall.Signal
+	// Suspect says that one was killed, perhaps by the step itself. It takes the place of Intruder where senders are unknown.
+	Suspect bool
 	// Unmet says that it asked fallocate for more room than the disk had.
 	Unmet bool
 }

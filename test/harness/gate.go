@@ -11,7 +11,8 @@ import (
 // A Gate holds a step until the test lets it go on. A step shares no file or
 // socket with the test, so it waits in a sleep of a duration that is its alone,
 // and the test finds that process. A kill from outside would spoil the run, so
-// the test sends news to the sleep's shell, which exits and takes the sleep along.
+// the test sends news to the sleep's shell, which exits and takes the sleep along,
+// by a signal that no builder suspects.
 type Gate struct {
 	t        testing.TB
 	duration string
@@ -24,7 +25,7 @@ func NewGate(t testing.TB) *Gate {
 
 // Command returns the shell command that waits at the gate. It always succeeds.
 func (g *Gate) Command() string {
-	return `( (trap "exit 137" URG; trap "exit 143" WINCH; setpriv --pdeathsig KILL sleep ` + g.duration + ` & wait) || true) 2>/dev/null`
+	return `( (trap "exit 137" URG; trap "exit 143" WINCH; setpriv --pdeathsig ALRM sleep ` + g.duration + ` & wait) || true) 2>/dev/null`
 }
 
 // Then returns a script that waits at the gate and then runs the rest.

@@ -42,6 +42,8 @@ type Attempt struct {
 	noCopies  bool
 	rerun     bool
 	unheld    bool
+	suspect   bool              // see kills.go
+	suspects  [][]content.Entry // the outputs of such runs before it
 }
 
 // Timing says where an attempt's time went.
@@ -73,9 +75,16 @@ func (e *Executor) Run(ctx context.Context, task *step.Task, hooks Hooks) (*Atte
 	}
 	ctx = priority.With(ctx, task.Nice)
 	return despiteVisitors(func(noCopies bool) (*Attempt, error) {
-		for unheld := false; ; unheld = true {
-			a := &Attempt{executor: e, hooks: hooks, lapStart: time.Now(), rerun: task.Rerun, noCopies: noCopies, unheld: unheld}
-			if err := a.run(ctx, task, &log{Buffer: hooks.Printed}); !errors.Is(err, sandbox.ErrHindered) {
+		var unheld bool
+		var suspects [][]content.Entry
+		for {
+			a := &Attempt{executor: e, hooks: hooks, lapStart: time.Now(), rerun: task.Rerun, noCopies: noCopies, unheld: unheld, suspects: suspects}
+			switch err := a.run(ctx, task, &log{Buffer: hooks.Printed}); {
+			case errors.Is(err, sandbox.ErrHindered):
+				unheld = true
+			case errors.Is(err, errSuspect):
+				suspects = append(suspects, a.result.Outputs)
+			default:
 				return a, err
 			}
 			a.discard()
@@ -116,6 +125,9 @@ func (a *Attempt) run(ctx context.Context, task *step.Task, output *log) error {
 		err = a.collect(ctx, task, inputs, command, output)
 	} else {
 		a.attachRecord(err)
+	}
+	if err == nil && !a.cleared() {
+		err = errSuspect
 	}
 	if verified == nil {
 		verified = a.stage.Verify(a.readable)
@@ -239,6 +251,7 @@ func (a *Attempt) spawn(ctx context.Context, task *step.Task, command *step.Comm
 	if err := os.Chtimes(e.config.Dir, time.Time{}, time.Now()); err != nil && found.Shortage == nil {
 		return fmt.Errorf("the builder's disk takes no more writes: %w", err)
 	}
+	a.suspect = exit.Suspect
 	return judge(exit, output, found, e.sandbox.Limits())
 }
 

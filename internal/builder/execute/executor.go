@@ -100,6 +100,7 @@ func Open(config Config) (*Executor, error) {
 		g.Close()
 		return nil, SandboxError{err}
 	}
+	warnOfKills()
 	opened := opens.NewWatcher()
 	e := &Executor{
 		config: config, trees: trees.NewCache(config.Store), blobs: cache, sandbox: box, guard: g, opens: opened, starts: newStartQueue(monitor.RunQueue), turns: turns,

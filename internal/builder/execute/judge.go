@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/builder/shortage"
 	"github.com/quarrylabs/quarry/internal/sandbox"
+	"github.com/quarrylabs/quarry/internal/sandbox/intruders"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
@@ -16,9 +17,6 @@ var errDoubtful = errors.New("the builder may have run short")
 
 // errIntruder reports a success that a person or a daemon may have cut short.
 var errIntruder = errors.New("a process of the step got a signal from outside")
-
-// outsideSignals are those with which a person or a daemon ends a process.
-var outsideSignals = []syscall.Signal{syscall.SIGKILL, syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP, syscall.SIGQUIT}
 
 // judge returns nil for a sound success, a *step.Failure for the step's own failure, and any other error for a run that the builder starved.
 func judge(exit sandbox.Exit, output *log, found shortage.Findings, limits sandbox.Limits) error {
@@ -56,7 +54,7 @@ func judge(exit sandbox.Exit, output *log, found shortage.Findings, limits sandb
 
 // wasKilled also knows how a shell and GCC tell of a child's death.
 func wasKilled(exit sandbox.Exit, output *log) bool {
-	return slices.Contains(outsideSignals, exit.Signal) || slices.Contains(outsideSignals, syscall.Signal(exit.Code-128)) ||
+	return slices.Contains(intruders.Ending, exit.Signal) || slices.Contains(intruders.Ending, syscall.Signal(exit.Code-128)) ||
 		output.mentions("killed signal terminated program", "terminated signal terminated program")
 }
 

@@ -21,23 +21,6 @@ func (r *rig) meddledWithPerl(script string, meddle func(pid int)) string {
 	})
 }
 
-func TestAChildThatIsKilledFromOutsideSpoilsTheRun(t *testing.T) {
-	testkit.KnownBug(t, "killed-children", "a result without its last line")
-	killChild(t, "")
-}
-
-func TestAChildWithATimeLimitThatIsKilledFromOutsideSpoilsTheRun(t *testing.T) {
-	testkit.KnownBug(t, "killed-children", "a result without its last line")
-	killChild(t, "ulimit -t 1000; ")
-}
-
-func killChild(t *testing.T, before string) {
-	const script = `perl -e '$| = 1; print "first\n"; warn "ready\n"; sleep 50; print "last\n"' | cat >out`
-	if newRig(t, 1<<30).meddledWithPerl(before+script, func(pid int) { _ = syscall.Kill(pid, syscall.SIGKILL) }) == "first\n" {
-		t.Error("a result without its last line was taken")
-	}
-}
-
 func TestASilentlyRefusedReservationSpoilsTheRun(t *testing.T) {
 	r := newRig(t, 1<<30)
 	var disk syscall.Statfs_t

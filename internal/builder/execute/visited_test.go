@@ -11,6 +11,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/builder/staging"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/testkit"
 )
 
 const changeAndLook = "echo more >>src/twin/a; " + lookAtDirectories
@@ -71,4 +72,17 @@ func TestADiskWithoutAccessTimesShowsStepsTheSame(t *testing.T) {
 	if got := r.bytes(r.output(shell("cat in >out", "out"), r.mounts(files{"in": "good"})...).Ref); string(got) != "good" {
 		t.Errorf("after damage to a copy, got %q", got)
 	}
+}
+
+func TestAStepThatNeverRepeatsSucceedsDespiteSteadyVisits(t *testing.T) {
+	r := newRig(t, 1<<30)
+	r.starting = func() { r.find("*") }
+	r.output(shell("chmod +x in; head -c 16 /dev/urandom >out", "out"), r.mounts(files{"in": "good"})...)
+}
+
+func TestAStepThatRenamesAnInputSucceedsDespiteSteadyVisits(t *testing.T) {
+	testkit.KnownBug(t, "visitors-rerun-steps", staging.ErrCopyChanged.Error())
+	r := newRig(t, 1<<30)
+	r.starting = func() { r.find("*") }
+	r.output(shell(`echo more >>src/a; perl -e 'rename "src", "moved" or die' >out`, "out"), r.mounts(files{"src/a": "a"})...)
 }

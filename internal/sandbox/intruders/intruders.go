@@ -1,19 +1,19 @@
 // Package intruders learns of signals that a step's processes get from outside it, in a way that the step cannot feel.
 //
-// The kernel's tracepoints tell of each signal that a process sends, with its sender, and of each fork. They name threads
-// by the machine's own ids, which a builder in a container does not know. So a step's init takes a name that is its alone,
-// which a third tracepoint tells of, and the step is all that descends from that.
+// The kernel's tracepoints tell of each signal that a process sends, and who sends it. They take privileges.
+// Without those, its proc connector tells which signal ended a process, but not whose that was.
+//
+// Both name threads by the machine's own ids, which the sandbox does not know. So a step's init takes a name
+// that is its alone. They tell of that and of each fork, and the step is all that descends from that init.
 package intruders
 
 import (
-	"cmp"
 	"crypto/rand"
+	"errors"
 	"slices"
 	"sync"
 	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 // NameBytes is the length of a Run's name, which is the most that the kernel keeps.
@@ -21,69 +21,126 @@ const NameBytes = 15
 
 const namePrefix = "step-"
 
-// A ring holds about 2,000 forks, and no processor makes those in this time.
-const drainInterval = 20 * time.Millisecond
+// The kernel keeps about 2,000 events for each processor's tracepoints, and at least 500 for the connector.
+const drainInterval = 10 * time.Millisecond
 
-// A Watcher follows the steps of this process.
+// exitPatience bounds the wait for news of a step's last exits, which the kernel sends after it has told their parents.
+const exitPatience = 5 * time.Second
+
+// Ending are the signals with which a person or a daemon ends a process.
+var Ending = []syscall.Signal{syscall.SIGKILL, syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP, syscall.SIGQUIT}
+
+type kind int
+
+const (
+	renamed kind = iota
+	forked
+	signalled
+	exited
+	lost
+)
+
+// An event is what a thread did.
+type event struct {
+	kind          kind
+	time          uint64
+	thread, other int32 // other is its child, or whom it sent a signal
+	name          string
+	signal        syscall.Signal
+}
+
+// A source appends the events since its last call to an empty slice, each after its causes.
+type source interface{ read([]event) []event }
+
+// A Watcher follows the steps of this process. A nil one learns nothing.
 type Watcher struct {
+	source source
+	exact  bool
+
 	mutex   sync.Mutex
-	source  *tracepoints
 	events  []event
 	runs    map[string]*Run
 	threads map[int32]*Run // some have ended. The fork that reuses an id corrects that
 	timer   *time.Timer
+	lapses  int
 }
 
-// A Run is one step. Its init must take Name before it starts a process.
+// A Run is one step. Its init must take Name before it starts the step, and again before it kills what that leaves behind.
 type Run struct {
 	Name     string
 	init     int32
 	threads  map[int32]bool
-	intruder syscall.Signal
+	living   int // as far as the connector has told
+	sweeping bool
+	lossy    bool
+	found    Findings
 }
 
-// Open returns this process's Watcher. That takes root, or else CAP_PERFMON and a readable /sys/kernel/tracing.
+// Findings are zero if nothing happened.
+type Findings struct {
+	// Intruder is a signal that one of the step's processes got from outside.
+	Intruder syscall.Signal
+	// Suspect says that one died of an Ending signal, which may have been the step's own.
+	Suspect bool
+}
+
+// Open returns this process's Watcher. An error says why it is not exact, or is nil.
 var Open = sync.OnceValues(func() (*Watcher, error) {
-	source, err := openTracepoints()
-	if err != nil {
-		return nil, err
+	w := &Watcher{runs: map[string]*Run{}, threads: map[int32]*Run{}}
+	var inexact, deaf error
+	if w.source, inexact = openTracepoints(); inexact == nil {
+		w.exact = true
+	} else if w.source, deaf = openConnector(); deaf != nil {
+		return nil, errors.Join(inexact, deaf)
 	}
-	w := &Watcher{source: source, runs: map[string]*Run{}, threads: map[int32]*Run{}}
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
 	w.timer = time.AfterFunc(drainInterval, w.tick)
-	return w, nil
+	return w, inexact
 })
 
-// Begin is for a step that is about to start. With a nil Watcher the Run has no name.
+// Begin is for a step that is about to start.
 func (w *Watcher) Begin() *Run {
-	if w == nil {
-		return new(Run)
-	}
 	r := &Run{Name: (namePrefix + rand.Text())[:NameBytes], threads: map[int32]bool{}}
+	if w == nil {
+		return r
+	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if len(w.runs) == 0 {
-		w.drain() // the rings have been left to fill
+		w.drain() // the kernel's room has been left to fill
 		w.timer.Reset(drainInterval)
 	}
 	w.runs[r.Name] = r
 	return r
 }
 
-// End returns a signal that one of the step's processes got from outside, or zero.
-func (w *Watcher) End(r *Run) syscall.Signal {
+// End is for a step that has no process left.
+func (w *Watcher) End(r *Run) Findings {
+	if w == nil {
+		return Findings{}
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	deadline := time.Now().Add(exitPatience)
+	for w.drain(); !w.exact && r.living > 0 && !r.lossy && time.Now().Before(deadline); w.drain() {
+		w.mutex.Unlock()
+		time.Sleep(100 * time.Microsecond)
+		w.mutex.Lock()
+	}
+	delete(w.runs, r.Name)
+	for thread := range r.threads {
+		delete(w.threads, thread)
+	}
+	return r.found
+}
+
+// Lapses grows whenever the kernel drops events while a step runs, for want of room. Its Findings may then be wrong.
+func (w *Watcher) Lapses() int {
 	if w == nil {
 		return 0
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.drain()
-	delete(w.runs, r.Name)
-	for thread := range r.threads {
-		delete(w.threads, thread)
-	}
-	return r.intruder
+	return w.lapses
 }
 
 func (w *Watcher) tick() {
@@ -95,26 +152,41 @@ func (w *Watcher) tick() {
 	}
 }
 
-// drain leaves what happens meanwhile for the next time, since its cause may be in a ring that has been read already.
 func (w *Watcher) drain() {
-	var now unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &now) // it cannot fail
-	w.events = w.source.read(w.events[:0], uint64(now.Nano()))
-	slices.SortStableFunc(w.events, func(a, b event) int { return cmp.Compare(a.time, b.time) })
+	w.events = w.source.read(w.events[:0])
 	for _, e := range w.events {
-		switch e.kind {
-		case renamed:
-			if r := w.runs[e.name]; r != nil && r.init == 0 {
-				r.init = e.thread
-				w.assign(e.thread, r)
-			}
-		case forked:
-			w.assign(e.other, w.threads[e.thread])
-		case signalled:
-			// The builder ends a step by killing its init, and notices if anyone else does.
-			if r := w.threads[e.other]; r != nil && r != w.threads[e.thread] && e.other != r.init {
-				r.intruder = e.signal
-			}
+		w.apply(e)
+	}
+}
+
+func (w *Watcher) apply(e event) {
+	switch r := w.threads[e.thread]; e.kind {
+	case renamed:
+		if named := w.runs[e.name]; named != nil && named.init == 0 {
+			named.init = e.thread
+			w.assign(e.thread, named)
+		} else if named != nil {
+			named.sweeping = true
+		}
+	case forked:
+		if w.assign(e.other, r); r != nil {
+			r.living++
+		}
+	case signalled:
+		// The builder ends a step by killing its init, and notices if anyone else does.
+		if victim := w.threads[e.other]; victim != nil && victim != r && e.other != victim.init {
+			victim.found.Intruder = e.signal
+		}
+	case exited:
+		if r != nil && e.thread != r.init {
+			r.living--
+			swept := r.sweeping && e.signal == syscall.SIGKILL
+			r.found.Suspect = r.found.Suspect || !swept && slices.Contains(Ending, e.signal)
+		}
+	case lost:
+		for _, r := range w.runs {
+			r.lossy = true
+			w.lapses++
 		}
 	}
 }

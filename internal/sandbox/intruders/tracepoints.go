@@ -1,11 +1,13 @@
 package intruders
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
 	"regexp"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"syscall"
@@ -13,23 +15,6 @@ import (
 
 	"golang.org/x/sys/unix"
 )
-
-type kind int
-
-const (
-	renamed kind = iota
-	forked
-	signalled
-)
-
-// An event is what a thread did.
-type event struct {
-	kind          kind
-	time          uint64
-	thread, other int32 // other is its child, or whom it sent a signal
-	name          string
-	signal        syscall.Signal
-}
 
 // signalFilter lets through what kill, sigqueue and tgkill send (the codes 0, -1 and -6), unless it is ignored (the result 1).
 // The signals from SIGCHLD to SIGURG, and SIGWINCH, only pause a process or tell it news.
@@ -59,7 +44,7 @@ type tracepoints struct {
 	record      []byte
 }
 
-const ringBytes = 128 << 10
+const ringBytes, largestRecord = 128 << 10, 256
 
 func openTracepoints() (*tracepoints, error) {
 	t := new(tracepoints)
@@ -67,7 +52,7 @@ func openTracepoints() (*tracepoints, error) {
 	for cpu := 0; err == nil; cpu++ {
 		if err = t.listen(cpu); errors.Is(err, unix.ENODEV) { // it is offline
 			err = nil
-		} else if errors.Is(err, unix.EINVAL) && len(t.rings) > 0 && len(t.descriptors)%len(wanted) == 0 { // there are no more
+		} else if errors.Is(err, unix.EINVAL) && len(t.rings) > 0 { // there are no more
 			return t, nil
 		}
 	}
@@ -158,14 +143,19 @@ func (t *tracepoints) listen(cpu int) error {
 	return nil
 }
 
-// read appends the events up to a time, and takes them out of the rings.
-func (t *tracepoints) read(events []event, until uint64) []event {
-	const sizeAt, timeAt, rawAt = 6, 8, 20 // in a record
+// read leaves what happens meanwhile for the next time, since its cause may be in a ring that has been read already.
+func (t *tracepoints) read(events []event) []event {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &now) // it cannot fail
+	const sizeAt, timeAt, rawAt = 6, 8, 20            // in a record
 	order := binary.NativeEndian
 	for _, ring := range t.rings {
 		page, data := (*unix.PerfEventMmapPage)(unsafe.Pointer(&ring[0])), ring[len(ring)-ringBytes:]
-		tail := page.Data_tail
-		for head := atomic.LoadUint64(&page.Data_head); tail < head; tail += uint64(len(t.record)) {
+		tail, head := page.Data_tail, atomic.LoadUint64(&page.Data_head)
+		if head-tail > ringBytes-largestRecord {
+			events = append(events, event{kind: lost})
+		}
+		for ; tail < head; tail += uint64(len(t.record)) {
 			rest := data[tail%ringBytes:] // records are aligned to 8 bytes, so no header wraps round
 			size := int(order.Uint16(rest[sizeAt:]))
 			t.record = append(append(t.record[:0], rest[:min(size, len(rest))]...), data[:max(size-len(rest), 0)]...)
@@ -173,13 +163,14 @@ func (t *tracepoints) read(events []event, until uint64) []event {
 				continue
 			}
 			time := order.Uint64(t.record[timeAt:])
-			if time > until {
+			if time > uint64(now.Nano()) {
 				break
 			}
 			events = append(events, t.decode(t.record[rawAt:], time))
 		}
 		atomic.StoreUint64(&page.Data_tail, tail)
 	}
+	slices.SortStableFunc(events, func(a, b event) int { return cmp.Compare(a.time, b.time) })
 	return events
 }
 

@@ -1,0 +1,27 @@
+package execute
+
+import (
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+
+	"github.com/quarrylabs/quarry/internal/sandbox/intruders"
+)
+
+// errSuspect reports a success in which a process was killed, on a builder that cannot tell by whom.
+var errSuspect = errors.New("a process of the step was killed, perhaps from outside")
+
+// cleared reports whether a success counts. A suspect one must agree with the run before it.
+// The third counts anyway, since a step may both kill its own children and never repeat its outputs.
+func (a *Attempt) cleared() bool {
+	return !a.suspect || len(a.suspects) == 2 || len(a.suspects) == 1 && slices.Equal(a.suspects[0], a.result.Outputs)
+}
+
+var warnOfKills = sync.OnceFunc(func() {
+	if watcher, err := intruders.Open(); watcher == nil {
+		slog.Warn("this builder cannot notice if a step's child is killed from outside", "reason", err)
+	} else if err != nil {
+		slog.Info("this builder cannot tell who kills a step's child, and runs such a step again", "reason", err)
+	}
+})
