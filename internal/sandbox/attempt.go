@@ -58,7 +58,9 @@ func (s *supervisor) serve(socket *os.File, output int) {
 		answer(seen.complete(verdict, s.limits))
 		return
 	}
-	verdict = c.outcome(r.argv[0], s.limits)
+	if verdict = c.outcome(r.argv[0], s.limits); verdict.Exit.Ending == Exited && c.wasStopped() {
+		verdict.Exit.Intruder = unix.SIGSTOP // whoever paused the builder's processes took the step's along
+	}
 	answer(seen.complete(verdict, s.limits))
 	if c.awaitTidy() && verdict.Exit.Ending == Exited && c.turn.leftovers == 0 {
 		s.idle.add(c)

@@ -58,6 +58,7 @@ func (c *cell) cue(step *plan, mount systemCall, lasting fileID, output int) err
 	c.turn.mounts = !c.turn.lasts || c.build != lasting
 	c.turn.unmountsFirst = c.turn.mounts && c.build != fileID{}
 	c.build = lasting
+	c.wasStopped() // that was before this step
 	raw, err := c.socket.SyscallConn()
 	if err == nil {
 		_ = raw.Control(func(fd uintptr) { // only destroy closes it
@@ -65,6 +66,12 @@ func (c *cell) cue(step *plan, mount systemCall, lasting fileID, output int) err
 		})
 	}
 	return os.NewSyscallError("cue the step's init", err)
+}
+
+// wasStopped reports whether init has been stopped since the last call, which no step can do to it.
+func (c *cell) wasStopped() bool {
+	var news unix.Siginfo
+	return unix.Waitid(unix.P_PID, c.pid, &news, unix.WSTOPPED|unix.WCONTINUED|unix.WNOHANG, nil) == nil && news.Signo != 0
 }
 
 // newlyWritten returns the bytes that the cell's processes have written since the last call. Unlike blocks, they count on any file system.

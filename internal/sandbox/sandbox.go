@@ -118,9 +118,11 @@ func (s *Sandbox) probe() error {
 func (s *Sandbox) Run(ctx context.Context, spec Spec) (Exit, error) {
 	watched := s.intruders.Begin()
 	exit, err := s.run(ctx, spec, watched.Name, s.prepare)
-	if found := s.intruders.End(watched); err == nil && (exit.Ending == Exited || exit.Ending == Signalled) {
-		exit.Intruder, exit.Suspect = found.Intruder, found.Suspect
+	found, ended := s.intruders.End(watched), err == nil && (exit.Ending == Exited || exit.Ending == Signalled)
+	if ended && s.intruders.Exact() {
+		exit.Intruder = found.Intruder
 	}
+	exit.Suspect = ended && found.Suspect
 	return exit, err
 }
 

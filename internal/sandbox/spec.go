@@ -165,6 +165,7 @@ type Exit struct {
 	// Forks is how many processes and threads it started. The count begins again near 300 when the process ids are used up.
 	Forks int64
 	// Intruder is a signal that one of its processes got from outside the step, or zero.
+	// Where senders are unknown it tells only of a pause that reached init too.
 	Intruder syscall.Signal
 	// Suspect says that one was killed, perhaps by the step itself. It takes the place of Intruder where senders are unknown.
 	Suspect bool

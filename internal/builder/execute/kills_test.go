@@ -1,11 +1,14 @@
 package execute
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/quarrylabs/quarry/internal/insight/steplog"
 	"github.com/quarrylabs/quarry/internal/sandbox/intruders"
@@ -103,5 +106,59 @@ func TestAnUnprivilegedBuilderIsNotMisledByTwoKills(t *testing.T) {
 	testkit.KnownBug(t, "killed-children", "a result without its last line")
 	if withoutTracepoints(t) && killed(t, "", 2) == "first\n" {
 		t.Error("a result without its last line was taken")
+	}
+}
+
+// statusOf returns the first word of a line of a process's status.
+func statusOf(pid int, name string) (word string) {
+	text, _ := os.ReadFile(fmt.Sprint("/proc/", pid, "/status"))
+	_, rest, _ := strings.Cut(string(text), "\n"+name+":")
+	_, _ = fmt.Sscan(rest, &word)
+	return word
+}
+
+// paused stops and continues a step, its init and the supervisor, while the step waits in a write. It returns how much that wrote.
+func paused(t *testing.T) string {
+	const script = `exec perl -e 'pipe R, W; $SIG{URG} = sub { $go = 1 };
+		if (!fork) { $0 = "reader"; close W; sysread R, $all, 1; warn "ready\n"; sleep 1 until $go; local $/; $all = <R>; exit }
+		print syswrite W, "x" x 1000000' >out`
+	r := newRig(t, 1<<30)
+	await := func(pid int, state string) {
+		for now := statusOf(pid, "State"); now != state && now != ""; now = statusOf(pid, "State") {
+			time.Sleep(time.Millisecond)
+		}
+	}
+	return r.meddled(script, func() {
+		dir := r.find("b*/u")[0]
+		reader, line := workingIn(dir, "reader"), []int{workingIn(dir, "perl")}
+		for range 2 {
+			parent, _ := strconv.Atoi(statusOf(line[0], "PPid"))
+			line = append([]int{parent}, line...)
+		}
+		if reader <= 0 || line[0] <= 1 || line[0] == os.Getpid() {
+			t.Errorf("found the processes %d and %v", reader, line)
+			return
+		}
+		await(line[2], "S")
+		for _, pid := range line {
+			_ = syscall.Kill(pid, syscall.SIGSTOP)
+			await(pid, "T")
+		}
+		for _, pid := range line {
+			_ = syscall.Kill(pid, syscall.SIGCONT)
+		}
+		_ = syscall.Kill(reader, syscall.SIGURG)
+	})
+}
+
+func TestAPauseSpoilsTheRun(t *testing.T) {
+	if got := intruderstest.WithoutLapse(func() string { return paused(t) }); got != "" && got != "1000000" {
+		t.Errorf("a write of %s bytes was taken", got)
+	}
+}
+
+func TestAPauseSpoilsTheRunOfAnUnprivilegedBuilder(t *testing.T) {
+	if withoutTracepoints(t) {
+		TestAPauseSpoilsTheRun(t)
 	}
 }

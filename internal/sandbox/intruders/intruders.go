@@ -97,6 +97,9 @@ var Open = sync.OnceValues(func() (*Watcher, error) {
 	return w, inexact
 })
 
+// Exact reports whether Findings tell of Intruders.
+func (w *Watcher) Exact() bool { return w != nil && w.exact }
+
 // Begin is for a step that is about to start.
 func (w *Watcher) Begin() *Run {
 	r := &Run{Name: (namePrefix + rand.Text())[:NameBytes], threads: map[int32]bool{}}

@@ -17,9 +17,9 @@ import (
 )
 
 // signalFilter lets through what kill, sigqueue and tgkill send (the codes 0, -1 and -6), unless it is ignored (the result 1).
-// The signals from SIGCHLD to SIGURG, and SIGWINCH, only pause a process or tell it news.
-var signalFilter = fmt.Sprintf("(code == 0 || code == -1 || code == -6) && result != 1 && (sig < %d || sig > %d) && sig != %d",
-	unix.SIGCHLD, unix.SIGURG, unix.SIGWINCH)
+// Four signals only tell a process news. One that stops it counts, since that cuts a write short.
+var signalFilter = fmt.Sprintf("(code == 0 || code == -1 || code == -6) && result != 1 && sig != %d && sig != %d && sig != %d && sig != %d",
+	unix.SIGCHLD, unix.SIGCONT, unix.SIGURG, unix.SIGWINCH)
 
 var wanted = [...]struct {
 	path, filter string
