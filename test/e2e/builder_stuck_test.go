@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/quarrylabs/quarry/internal/sandbox/intruders"
 	"github.com/quarrylabs/quarry/test/harness"
 )
 
@@ -45,6 +46,9 @@ func TestAStoppedSupervisorIsReplacedAndNoStepTimesOut(t *testing.T) {
 }
 
 func TestAStoppedInitHoldsNoStepUp(t *testing.T) {
+	if _, err := intruders.Open(); err != nil {
+		t.Skipf("a builder here takes a stopped init for a stopped step: %v", err)
+	}
 	builder, w := alone(t)
 	gate := harness.NewGate(t)
 	id := w.Detach(w.WriteRecipe("build.json", only(shell(gate.Then("touch out"), nil))))
