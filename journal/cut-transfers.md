@@ -2,7 +2,7 @@
 
 **How it showed.** In a workspace step, `python3 -u` with a handler for SIGALRM printed 65,537 of a million bytes into a pipe, and exited with 0. One of its children had ended meanwhile. Outside a step it prints them all.
 
-**Found by.** A review of the [escort](killed-children.md), which would have done that to every step.
+**Found by.** A review of [tracing every step](traced-steps.md). A tester then found the ways with threads and with SIGCONT.
 
 **Cause.** Such a handler puts an observed process under `ptrace`. The kernel drops a signal that is ignored, such as SIGCHLD, unless the process has a tracer. Then it wakes the thread, whose call returns what it has done so far, or `EINTR`.
 
@@ -13,6 +13,16 @@ That covers `write`, `writev`, `send`, `sendmsg`, `sendfile`, `copy_file_range`,
 
 **Cost.** Two stops for each part of a transfer that was cut, unmeasured. A wait that is repeated, such as `epoll_wait`, begins its timeout again.
 
-**What it misses.** Other transfers, such as `splice` and `recvmsg`, and those of 32-bit programs under `quarry ninja`. A transfer also ends short if the tracer has to let go of its thread for a debugger. And one thread may be woken while another takes the signal, so that the tracer never sees the first. A program that passes over a short count can then lose bytes.
+**Wrong guess.** That a program with threads and children loses bytes anywhere, and so must check its counts. One that starts its children first loses none outside a step.
 
-**Wrong guess.** That this race between threads ruled `ptrace` out. A Python program that started 3,000 children from four threads had 9 to 13 short writes in about 900 under it. But it had 53 in one run without, since the C library blocks signals while it starts a child or a thread, and the kernel then keeps SIGCHLD too. Such a program must check its counts anywhere.
+## Still open
+
+In a process of an observed step that has such a handler, an ignored signal:
+
+- cuts other transfers short, such as `splice` and `recvmsg`, and those of 32-bit programs under `quarry ninja`;
+- cuts a transfer short if it wakes one thread while another takes it;
+- makes a wait such as `epoll_wait` begin its timeout again, or fail with `EINTR`.
+
+Without the tracer, a signal that is handled would make `stat` or `open` fail with `EINTR`, which every shell would meet.
+
+`TestAnObservedStepIsWokenByNoIgnoredSignal` shows the first.

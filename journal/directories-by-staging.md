@@ -6,11 +6,11 @@ Under an overlay a directory has one link and another size, and renaming one of 
 **Found by.** A review of the fix for the builder's past.
 
 **Fix.** On a `noatime` disk an inotify watch tells of visits, and steps get copies as elsewhere. A run under an overlay now only confirms the doubted one: it counts if both gave the same outputs, or both failed.
-Otherwise the step gets copies a third time. If that run is doubted too, the builder hands the step back.
+Otherwise the step gets copies a third time. If that run is doubted too, a second run under an overlay counts if it differs from the first, since such a step has no one result. If they agree, the builder hands the step back.
 
-**Tests.** `TestAVisitorChangesNoOutcome` and `TestADiskWithoutAccessTimesShowsStepsTheSame`.
+**Tests.** `TestAVisitorChangesNoOutcome`, `TestAStepThatNeverRepeatsSucceedsDespiteSteadyVisits` and `TestADiskWithoutAccessTimesShowsStepsTheSame`.
 
-**Cost.** A step whose copy was damaged runs three times, not two. One that changes its inputs, gives other outputs each time, and is visited in every run now ends with `builder_lost`. Not measured.
+**Cost.** A step whose copy was damaged runs three times, not two. One that changes its inputs, acts otherwise under an overlay, and is visited in every run now ends with `builder_lost`. Not measured.
 
 ## Still open
 

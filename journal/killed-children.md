@@ -4,34 +4,31 @@
 
 **Found by.** The search that opened the round.
 
-**Cause.** Only a process's parent or tracer learns how it died. Kills by the kernel for memory are [counted](starved-successes.md), and no others are.
+**Cause.** Only a process's parent is told how it died. Kills by the kernel for memory are [counted](starved-successes.md), and no others were.
 
-**Fix.** The supervisor escorts each step with `ptrace` (`sandbox/tracer/escort.go`). A signal names its sender, whose id is zero if that is outside the step. SIGKILL does not, so a seccomp filter holds each call that sends it, and notes whom the step itself kills.
-After a signal from outside, a success is discarded, and a failure gets another try. Signals that only pause a process or tell it news do not count.
+**Fix.** The builder listens to the kernel, which no step can feel (`sandbox/intruders`). Each step's init takes a name of its own, and the step is all that descends from it.
 
-| a step that | still works, because |
-| --- | --- |
-| uses gdb, strace or LeakSanitizer | the escort lets go of each thread that they ask for |
-| stops a process, and waits for the state `T` | the escort lets go of that too, unless the step is observed |
-| installs a seccomp listener, of which a process can have only one | it is ended, and runs again without an escort |
-| waits in a call when a child ends | the call is [repeated or finished](cut-transfers.md) |
+| builder | listens to | and then |
+| --- | --- | --- |
+| root, or with `CAP_PERFMON` and a readable `/sys/kernel/tracing` | the tracepoint `signal_generate`, which names sender and receiver | discards a success after a signal from outside, and gives a failure another try. SIGCHLD, SIGCONT, SIGURG and SIGWINCH do not count. |
+| any other, from Linux 6.6 and outside containers | the proc connector, which tells the signal that ended a process | runs a successful step again if SIGKILL, SIGTERM, SIGINT, SIGHUP or SIGQUIT ended one of its processes. The second run counts if it has no such death, or the same outputs. Otherwise a third does. |
 
-**Tests.** `TestAChildThatIsKilledFromOutsideSpoilsTheRun` fails without the fix. `TestASignalFromOutsideIsToldOf`, `TestAStepsOwnSignalsAreNoIntruders`, `TestDebuggersAndSanitizersWorkInAStep` and `TestAStepCanHaveASeccompListenerOfItsOwn` cover new code.
-I also ran Go, Java, Node, make, Python's pools, AddressSanitizer and ThreadSanitizer with and without an escort. The kills came from the tests, and not from a real earlyoom.
+**Tests.** `TestAChildThatIsKilledFromOutsideSpoilsTheRun` fails without the fix. `TestASignalFromOutsideIsToldOf`, `TestAStepsOwnSignalsAreNoIntruders` and `TestAnUnprivilegedBuilderRunsAStepAgainAfterAKill` cover new code.
+The kills came from the tests, and not from a real earlyoom. `CAP_PERFMON` without root is untested.
 
-**Cost.** On three cores of a busy machine, `BenchmarkLatency/bare` went from 1.2 to 1.8 ms a step, and a loop of 2,000 `/bin/true` from 1.4 to 1.9 s. Each running step takes two threads of the supervisor.
-A step with a listener of its own starts twice. A step that has the kernel send SIGKILL by `F_SETSIG`, or as a child's exit signal, looks killed from outside on every run, and fails.
+**Cost.** With the connector, a step that kills a child of its own, as `timeout` and Python's pools do, runs twice with no fault, and three times if its outputs vary. A wrong result is worse, so that stays.
+The tracepoints take three descriptors and 128 KiB for each processor, and a builder that is the last to use them took 0.4 s longer to exit. Each builder hears of every fork on its machine; that cost is unmeasured.
 
-**What failed.** The first escort made `python3 -u` print 65,537 of a million bytes, with no fault at all, and took every timeout for a kill from outside.
-I did not build the other ways. The proc connector serves only the machine's first namespaces, and names no sender. Comparing with a second run would run each step twice that kills a child of its own.
+**What failed.** The first fix put every step under `ptrace`, and [gave wrong results with no fault](traced-steps.md).
+Seccomp could tell a step's own kills apart by holding them, but a held `kill` can fail with `EINTR`. Process accounting and taskstats take root too, and name no sender, so I did not build them.
 
 ## Still open
 
 A kill from outside goes unnoticed:
 
-- in a step without an escort: on arm64, with `kernel.yama.ptrace_scope` at 3, under a builder that is being traced or whose container has a seccomp listener, and in the second run above;
-- in a process that the escort has let go, and in what that starts;
-- for SIGKILL, in a process with a hard `ulimit -t`, at which the kernel sends the same signal, or one that the step has itself named for SIGKILL: by its id or group, by `kill -9 -1`, by a timer, or for its parent's death;
-- for other signals, in a process that takes them by `sigwait` or `signalfd`, which no tracer hears of.
+- by a builder with neither source, which logs a warning when it starts;
+- with the connector, if the process handles the signal, if another signal than those five ends it, if the second run is cut in the same way, or in a third run;
+- with the connector, if the kernel tells of a SIGKILL only after the step has ended and left other processes behind;
+- if the kernel drops events because the builder reads none for too long. It keeps about 2,000 for each processor's tracepoints, and what `net.core.rmem_max` allows for the connector. Discarding those runs too would repeat steps whenever a machine is very busy.
 
-`TestAChildWithATimeLimitThatIsKilledFromOutsideSpoilsTheRun` shows the third.
+`TestAnUnprivilegedBuilderIsNotMisledByTwoKills` shows the second.

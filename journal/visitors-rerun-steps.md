@@ -6,4 +6,4 @@ The kernel tells who wrote a file only to a privileged listener. Trusting the ch
 Nor can the builder hide the copies: whatever is on its disk has a path, which root may follow.
 An overlay for every step would close this. But no step could then rename an input directory, and kept copies make a cold build 1.4 times as fast.
 
-`TestAVisitorWhoOnlyLooksRunsNoStepTwice` shows it.
+`TestAVisitorWhoOnlyLooksRunsNoStepTwice` shows it. If every run is visited, a step that acts otherwise under an overlay ends with `builder_lost`, as `TestAStepThatRenamesAnInputSucceedsDespiteSteadyVisits` shows.

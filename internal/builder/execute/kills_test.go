@@ -117,8 +117,8 @@ func statusOf(pid int, name string) (word string) {
 	return word
 }
 
-// paused stops and continues a step, its init and the supervisor, while the step waits in a write. It returns how much that wrote.
-func paused(t *testing.T) string {
+// paused stops and continues a step and so many of its ancestors, which are init and the supervisor, while the step waits in a write. It returns how much that wrote.
+func paused(t *testing.T, ancestors int) string {
 	const script = `exec perl -e 'pipe R, W; $SIG{URG} = sub { $go = 1 };
 		if (!fork) { $0 = "reader"; close W; sysread R, $all, 1; warn "ready\n"; sleep 1 until $go; local $/; $all = <R>; exit }
 		print syswrite W, "x" x 1000000' >out`
@@ -131,7 +131,7 @@ func paused(t *testing.T) string {
 	return r.meddled(script, func() {
 		dir := r.find("b*/u")[0]
 		reader, line := workingIn(dir, "reader"), []int{workingIn(dir, "perl")}
-		for range 2 {
+		for range ancestors {
 			parent, _ := strconv.Atoi(statusOf(line[0], "PPid"))
 			line = append([]int{parent}, line...)
 		}
@@ -139,7 +139,7 @@ func paused(t *testing.T) string {
 			t.Errorf("found the processes %d and %v", reader, line)
 			return
 		}
-		await(line[2], "S")
+		await(line[ancestors], "S")
 		for _, pid := range line {
 			_ = syscall.Kill(pid, syscall.SIGSTOP)
 			await(pid, "T")
@@ -152,7 +152,7 @@ func paused(t *testing.T) string {
 }
 
 func TestAPauseSpoilsTheRun(t *testing.T) {
-	if got := intruderstest.WithoutLapse(func() string { return paused(t) }); got != "" && got != "1000000" {
+	if got := intruderstest.WithoutLapse(func() string { return paused(t, 2) }); got != "" && got != "1000000" {
 		t.Errorf("a write of %s bytes was taken", got)
 	}
 }
@@ -160,5 +160,15 @@ func TestAPauseSpoilsTheRun(t *testing.T) {
 func TestAPauseSpoilsTheRunOfAnUnprivilegedBuilder(t *testing.T) {
 	if withoutTracepoints(t) {
 		TestAPauseSpoilsTheRun(t)
+	}
+}
+
+func TestAPauseOfOneProcessSpoilsTheRunOfAnUnprivilegedBuilder(t *testing.T) {
+	testkit.KnownBug(t, "paused-steps", "a short write was taken")
+	if !withoutTracepoints(t) {
+		return
+	}
+	if got := paused(t, 0); got != "" && got != "1000000" {
+		t.Error("a short write was taken")
 	}
 }
