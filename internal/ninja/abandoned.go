@@ -42,7 +42,8 @@ func (b *build) doubtUnnamed() {
 	}
 }
 
-// timesNamed counts a file's name in the paths and the text of the generator's sources, but for comments. "a.h.in" names "a.h" too.
+// timesNamed counts a file's name in the paths and the text of the generator's sources, but for comments and the paths of
+// other sources. "a.h.in" names "a.h" too.
 func (b *build) timesNamed(id disk.ID) int {
 	if b.mentions != nil {
 		return b.mentions[b.files.Name(id)]
@@ -55,9 +56,10 @@ func (b *build) timesNamed(id disk.ID) int {
 				continue
 			}
 			text, _ := os.ReadFile(b.runner.Path(source)) // the generator has read it
-			for line := range strings.Lines(path.Base(source) + "\n" + string(text)) {
+			own := path.Base(source) + "\n"
+			for line := range strings.Lines(own + string(text)) {
 				line, _, _ = strings.Cut(line, "#")
-				for word := range strings.FieldsFuncSeq(line, endsName) {
+				for _, word := range b.namesIn(line, path.Dir(source), line == own) {
 					for b.mentions[word]++; strings.Contains(word, "."); b.mentions[word]++ {
 						word = word[:strings.LastIndexByte(word, '.')]
 					}
@@ -68,8 +70,18 @@ func (b *build) timesNamed(id disk.ID) int {
 	return b.mentions[b.files.Name(id)]
 }
 
-func endsName(r rune) bool {
-	return !unicode.IsLetter(r) && !unicode.IsDigit(r) && !strings.ContainsRune("._+-", r)
+// namesIn returns the last part of each path in a line. Unless all are wanted, it leaves out those that lead from dir to a source.
+func (b *build) namesIn(line, dir string, all bool) (names []string) {
+	for word := range strings.FieldsFuncSeq(strings.ReplaceAll(line, "SOURCE_DIR}/", " "), endsPath) {
+		if all || path.IsAbs(word) || !strings.Contains(word, ".") || !disk.StatOf(b.runner.Path(path.Join(dir, word))).IsRegular() || b.isScratch(b.locate(dir)) {
+			names = append(names, path.Base(word))
+		}
+	}
+	return names
+}
+
+func endsPath(r rune) bool {
+	return !unicode.IsLetter(r) && !unicode.IsDigit(r) && !strings.ContainsRune("._+-/", r)
 }
 
 // doubtNamesakes finds where a command may have written a file before it was mended: an edge has read

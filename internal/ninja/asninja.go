@@ -17,7 +17,8 @@ type view struct {
 	logged     int64   // 0 unless the log vouches for its command
 	newCommand bool    // the log has another
 	window     window
-	verdict    *verdict // once it cannot change
+	shared     *manifest.Depfile // what was in a depfile that other edges write too
+	verdict    *verdict          // once it cannot change
 }
 
 // A window is about when an edge's command last ran. It is zero if that is not logged.
@@ -51,6 +52,9 @@ func (b *build) viewOf(t *task) *view {
 	}
 	t.view = new(view)
 	v, vouched := t.view, !t.Phony
+	if b.sharesDepfile(t) {
+		v.shared = new(b.parseDepfile(t))
+	}
 	for _, name := range t.outputNames() {
 		var modified int64
 		if stat := b.statOf(name); stat.Exists() {
@@ -101,8 +105,10 @@ func (b *build) verdictOn(t *task, open map[*task]*verdict) *verdict {
 	if t.Deps() != "" {
 		deps, known := b.logs.Deps(t.name)
 		names, found.runs = append(names, deps...), !known
+	} else if v.shared != nil { // ninja runs it if that is another's
+		names, found.runs = append(names, v.shared.Inputs...), len(v.shared.Outputs) == 0 || manifest.Canonical(v.shared.Outputs[0]) != t.name
 	} else if t.Depfile() != "" {
-		names, found.runs = append(names, b.readDepfile(t)...), !b.exists(t.Depfile()) || b.sharesDepfile(t) // ninja finds another's there
+		names, found.runs = append(names, b.readDepfile(t)...), !b.exists(t.Depfile())
 	}
 	for i := 0; i < len(names) && !found.runs; i++ {
 		modified, changes := b.inputForNinja(names[i], open)

@@ -111,6 +111,22 @@ func (b *build) doubtChanged(t *task, id disk.ID) {
 	}
 }
 
+// doubtUpdated is for a task that has built on an output from before its record. Ninja's log is made anew with the manifest, so
+// only a trial tells whether that was the generator's file or its own.
+func (a *attempt) doubtUpdated(r *state.Record) {
+	t := a.task
+	if len(a.generators) == 0 || t.always || t.action || a.windowOf(t).to == 0 {
+		return
+	}
+	for _, id := range t.outputs {
+		w, old, seen := r.Write(id), t.record.Write(id), a.seen.Files[a.files.Path(id)]
+		if w != nil && w.Before != disk.Absent && w.Before != w.After && (old == nil || old.Before == old.After) && a.isScratch(id) && len(a.makersOf(id)) == 1 &&
+			seen != nil && seen.First.IsRegular() && (!seen.Replaced || seen.Consulted) {
+			a.doubt(id)
+		}
+	}
+}
+
 // cameBetween reports whether a file was created after a time, and before this command began. A later one may be that of an edge which is still running.
 func (b *build) cameBetween(id disk.ID, since int64) bool {
 	born := disk.Born(b.files.Path(id))
@@ -356,16 +372,19 @@ func (b *build) putOnTrial(id disk.ID) {
 
 // endTrial takes for sources the files that the generator has written again. They make way for the old ones, which the user
 // may have edited, and which leave the shelf first.
-func (b *build) endTrial() (err error) {
+// It reports whether the manifest has been made without a file in doubt which the one before it had.
+func (b *build) endTrial() (missed bool, err error) {
 	for _, in := range b.onTrial {
 		if b.files.Rescan(); b.statOf(in.origin).Exists() {
 			b.adopt(in.origin)
 			_, failure := b.take(b.locate(in.origin), onTrial, justWritten)
 			err = errors.Join(err, failure)
+		} else if doubt := b.state.Doubts[in.origin]; doubt.Tried && !doubt.Source && doubt.Modified <= b.state.Manifest && b.graph.Nodes[in.origin] == nil {
+			missed = true
 		}
 	}
 	b.onTrial = nil
-	return err
+	return missed, err
 }
 
 // hideDoubtful takes files for leftovers, so that an edge can show that it makes them. It reports whether any is new.

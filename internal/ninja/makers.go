@@ -78,7 +78,9 @@ func (b *build) findMakers() {
 			r.Command = 0
 		}
 		b.judgeOld(t)
-		b.forgetRemovals(t)
+		if b.forgetRemovals(t); b.sharesDepfile(t) {
+			b.viewOf(t) // before another edge writes that
+		}
 	}
 	maps.DeleteFunc(b.state.Times, func(name string, _ int64) bool { return !b.files.Stat(b.locate(name)).Exists() })
 	var gone []*task

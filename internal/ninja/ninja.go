@@ -146,10 +146,15 @@ func (p *Project) Build(ctx context.Context, farm *client.Client) (*Outcome, err
 	var b *build
 	for range MaxRegenerations {
 		outcome, failure := p.regenerate(ctx, errors.Is(err, errRegenerate))
+		missed := false
 		if b != nil {
-			failure = errors.Join(failure, b.endTrial())
+			missed, err = b.endTrial()
+			failure = errors.Join(failure, err)
 		}
-		if failure = errors.Join(failure, p.putAllBack()); outcome != nil || failure != nil {
+		if failure = errors.Join(failure, p.putAllBack()); missed && outcome == nil && failure == nil {
+			outcome, failure = p.regenerate(ctx, true)
+		}
+		if outcome != nil || failure != nil {
 			return outcome, failure
 		}
 		if err := p.logs.Save(); err != nil { // it must be older than all that is built

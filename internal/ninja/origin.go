@@ -60,6 +60,9 @@ func (b *build) traceOrigin(m *task, id disk.ID) origin {
 		if w != nil || b.isYoung(id) || disk.Born(b.files.Path(id)) >= b.state.Manifest || b.outlivedLog(m, id) { // or else the generator wrote it
 			return built
 		}
+		if doubt := b.state.Doubts[b.relative(b.files.Path(id))]; doubt.Tried && !doubt.Source { // see doubtUpdated
+			return suspected
+		}
 		return source
 	case w != nil && m.record.Old && declared && !b.isYoung(id): // an output that an edge had not touched used to count as made
 		return source

@@ -80,10 +80,12 @@ func (v *verifier) place(o *offer, result *result, record *state.Record) error {
 }
 
 // readDepfile returns nothing for a missing or damaged depfile, which ninja will see for itself.
-func (b *build) readDepfile(t *task) []string {
+func (b *build) readDepfile(t *task) []string { return b.parseDepfile(t).Inputs }
+
+func (b *build) parseDepfile(t *task) manifest.Depfile {
 	text, _ := os.ReadFile(b.runner.Path(t.Depfile()))
 	depfile, _ := manifest.ParseDepfile(text)
-	return depfile.Inputs
+	return depfile
 }
 
 // obstacle says why a step's files may not take the places of those that are there, or is "". On this machine, the command can be stopped in time.

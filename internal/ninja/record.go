@@ -159,6 +159,7 @@ func (a *attempt) skippedLooks(r *state.Record) (skipped []state.Look, stale boo
 func (a *attempt) commit(r *state.Record) {
 	t := a.task
 	a.noteFirstWrites(r)
+	a.doubtUpdated(r)
 	a.carryChanges(t, r)
 	a.build.commit(t, r)
 	a.signListings(t, r, a.seen)

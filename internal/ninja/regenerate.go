@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
+	"github.com/quarrylabs/quarry/internal/ninja/layout"
 	"github.com/quarrylabs/quarry/internal/ninja/local"
 	"github.com/quarrylabs/quarry/internal/ninja/manifest"
 )
@@ -27,6 +28,7 @@ type regeneration struct {
 	ended   int64     // when the generator had last ended
 	copies  map[disk.ID]intent
 	users   map[disk.ID]bool // those of the copies that may hold the user's work
+	fresh   []disk.ID        // the files that it has created
 }
 
 // runGuarded also returns the files that the generator would have overwritten.
@@ -61,6 +63,9 @@ func (g *regeneration) allow(name string) bool {
 	id := g.files.Below(disk.Root, name)
 	stat, inside := g.files.Stat(id), g.files.Within(id, g.dir)
 	switch {
+	case !stat.Exists():
+		g.fresh = append(g.fresh, id)
+		return true
 	case !stat.IsRegular() && !stat.IsLink() || slices.Contains(g.outputs, id):
 		return true
 	case g.isInGit(id) || g.isTracked(id):
@@ -97,6 +102,10 @@ func (g *regeneration) isEdgesWork(id disk.ID) bool {
 func (g *regeneration) restore() (spared []string, err error) {
 	g.warden.tell(notice{Clear: true})
 	g.files.Rescan()
+	g.index = layout.Index{}
+	checkedOut := slices.DeleteFunc(g.fresh, func(id disk.ID) bool {
+		return !g.files.Stat(id).Exists() || g.files.Stat(id).IsDir() || !g.isTracked(id)
+	})
 	for _, id := range slices.Sorted(maps.Keys(g.copies)) {
 		switch in := g.copies[id]; {
 		case g.files.Sign(g.files.Below(disk.Root, in.aside), disk.Bytes) == g.files.Sign(id, disk.Bytes):
@@ -118,6 +127,13 @@ func (g *regeneration) restore() (spared []string, err error) {
 		}
 	}
 	g.files.Rescan()
+	g.index = layout.Index{}
+	for _, id := range checkedOut {
+		if !g.isTracked(id) { // its repository is back at a commit that lacks it
+			_, failure := g.take(id, removed, toUndoARun)
+			err = errors.Join(err, failure)
+		}
+	}
 	return spared, errors.Join(err, g.empty(&g.shelf))
 }
 
@@ -125,10 +141,13 @@ func (g *regeneration) restore() (spared []string, err error) {
 func (p *Project) refuseRegeneration(spared []string) error {
 	now, _ := p.generated()
 	p.state.Generated.Manifest, p.state.Generated.Sources, p.state.Changed = now.Manifest, 0, true
-	var others string
+	others, advice := "", "remove that file, or run the generator yourself"
+	if slices.ContainsFunc(spared, layout.IsGits) {
+		advice = "run the generator yourself"
+	}
 	for _, name := range spared[1:] {
 		others += "\nthe same holds for " + name
 	}
-	return errors.Join(fmt.Errorf("a source of %s has changed, but ninja would not run the generator, and that would overwrite %s; remove that file, or run the generator yourself%s",
-		p.options.File, spared[0], others), p.state.Save())
+	return errors.Join(fmt.Errorf("a source of %s has changed, but ninja would not run the generator, and that would overwrite %s; %s%s",
+		p.options.File, spared[0], advice, others), p.state.Save())
 }

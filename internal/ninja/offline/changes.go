@@ -157,6 +157,7 @@ func (s survey) since(t turn) ([]Change, error) {
 		} else if !isNew {
 			resized := !now.kind.IsDir() && was.info.Size() != now.info.Size()
 			same = !resized && was.info.Mode() == now.info.Mode() && was.info.ModTime().Equal(now.info.ModTime())
+			same = same && (!hasOtherNames(was.info) || os.SameFile(was.info, now.info)) // or else a copy has broken the link
 			change.Written = !now.kind.IsDir() && (resized || was.info.Mode() != now.info.Mode())
 			linked = linked || hasOtherNames(now.info) && !os.SameFile(was.info, now.info) // as after ln -f of its like
 		} else if isLock := now.info.Size() == 0 && filepath.Dir(string(path)) == temp; !now.kind.IsDir() && !isLock { // any number may take a lock
