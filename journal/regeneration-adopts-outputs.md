@@ -7,10 +7,8 @@
 **Cause.** An output counts as built if it is younger than ninja's log, and CMake makes that log anew.
 
 **Fix.** In a directory with no records, a logged output is also compared with the log as it was before the regeneration.
+That did not help if CMake had run earlier. So an output from before the record, on which its command builds, is also put in doubt. If the generator does not write it again, the edge runs without it.
 
-**Test.** `cmake/regenerated_on_taking_over`.
+**Tests.** `regenerated_on_taking_over`, `configured_by_hand_on_taking_over` and `configured_output_on_taking_over`, in `cmake`.
 
-**Cost.** None.
-
-**Still open.** If CMake is run by hand between ninja's build and Quarry's first, the old log is gone before Quarry sees it. `cmake/configured_by_hand_on_taking_over` is marked as a known bug.
-What is left to try is to compare the output's birth with the time at which the log says that its command ran. CMake resets those times too, so that could take a file of the generator's for an edge's.
+**Cost.** One more regeneration and run when Quarry first meets such an edge; unmeasured. The old bytes go to `.quarry/displaced`.

@@ -317,6 +317,9 @@ func (b *build) commit(t *task, record *state.Record) {
 
 // succeed ends a task that has run and been committed.
 func (b *build) succeed(t *task, how how, output string) error {
+	if err := b.noteOldTimes(t); err != nil {
+		return err
+	}
 	if must, _ := b.rewind(t, false); must && !t.isHeld() {
 		t.phase, t.forced, b.passAgain = parked, true, true
 		return nil

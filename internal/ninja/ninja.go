@@ -99,7 +99,9 @@ type Project struct {
 	displaced string   // this command's directory for such files, once it has one
 	// hadTurn has the edges that run only once, and have: with their failure, or nil.
 	hadTurn map[string]*step.Failure
-	noted   map[string]bool
+	// oldTimes are those of the outputs that runs which ninja would have skipped have changed, by path.
+	oldTimes map[string]int64
+	noted    map[string]bool
 }
 
 // LockFile returns the file that a command must hold a lock on while it changes a build directory.
@@ -135,6 +137,7 @@ func (p *Project) Build(ctx context.Context, farm *client.Client) (*Outcome, err
 		return nil, err
 	}
 	defer p.warden.dismiss()
+	p.oldTimes = map[string]int64{}
 	p.findUnlogged()
 	if len(p.logs.Outputs()) > 0 && p.state.Began == 0 { // a regeneration makes the log anew
 		p.state.Began, p.state.Changed = p.began(), true
@@ -167,7 +170,10 @@ func (p *Project) Build(ctx context.Context, farm *client.Client) (*Outcome, err
 			return nil, err
 		}
 		p.report.Lap("plan")
-		err = b.run(ctx)
+		if err = b.run(ctx); ctx.Err() != nil {
+			err = errors.Join(err, restoreTimes(p.oldTimes))
+			b.files.Rescan()
+		}
 		p.report.Lap("check")
 		if saveErr := b.save(); saveErr != nil {
 			return nil, errors.Join(err, saveErr)

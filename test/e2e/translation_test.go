@@ -201,6 +201,7 @@ func TestTranslationHandsOnLinksAndSettings(t *testing.T) {
 		"links of unordered edges":  {edges: chain("echo 1 >a") + sibling + "ln a e"},
 		"link beside a new mode":    {edges: chain("echo 1 >a") + sibling + "chmod 600 a", failure: "both change /build/p/build/a"},
 		"link beside a new time":    {edges: chain("echo 1 >a") + sibling + "touch a", failure: "both change /build/p/build/a"},
+		"equal copy breaks a link":  {edges: chain("echo 1 >a; ln a b", "cp -p b t; mv t b", "echo 2 >>a")},
 		"link in place of its like": {edges: chain("echo 1 | tee a >b", "ln -f a b", "echo 2 >>a")},
 		"dot directory in the home": {files: names{"p/add": "mkdir -p ~/.tool; echo 1 >>~/.tool/sum; cp ~/.tool/sum .\n"}, edges: chain("sh ../add", "sh ../add")},
 		"generator's limits":        {configure: "ulimit -s 4321; ulimit -S -f 4000000", edges: chain("(ulimit -s; ulimit -Hs; ulimit -f; ulimit -Hf) >limits")},
@@ -216,9 +217,10 @@ func TestTranslationHandsOnLinksAndSettings(t *testing.T) {
 func TestTranslationGaps(t *testing.T) {
 	testkit.KnownBug(t, "translation-gaps", "the outputs differ from ninja's")
 	for name, c := range map[string]translated{
-		"order of one edge's times": {edges: chain("echo old >out; sleep .1; echo new >in", "cp -u in out")},
-		"unnamed directory in tmp":  {edges: chain("mkdir ~/$$(echo .)tool", "ls -A ~ >list")},
-		"limit on open files":       {configure: "ulimit -n 321", edges: chain("ulimit -n >limit")},
+		"order of one edge's times":     {edges: chain("echo old >out; sleep .1; echo new >in", "cp -u in out")},
+		"time noted by an earlier edge": {edges: chain("touch a", "tar cf a.tar a; sleep 6", "tar uf a.tar a; tar tf a.tar >list; rm a.tar")},
+		"unnamed directory in tmp":      {edges: chain("mkdir ~/$$(echo .)tool", "ls -A ~ >list")},
+		"limit on open files":           {configure: "ulimit -n 321", edges: chain("ulimit -n >limit")},
 	} {
 		t.Run(name, c.check)
 	}

@@ -1,0 +1,13 @@
+# A build that was cut short left later edges due for ninja
+
+**How it showed.** Quarry ran an edge again for an unlisted input, got other bytes, and was interrupted or killed. The next build, by Quarry or ninja, ran the edge after it with no guard, and that overwrote the user's edit.
+
+**Found by.** A review of the fixes to `quarry ninja`.
+
+**Cause.** The new output had a new time, so ninja would now run what depends on it.
+
+**Fix.** When a build is cut short, the outputs of runs that ninja would have skipped get their old times back, from the build or its warden. Quarry goes by bytes, and still runs the later edges, under guard.
+
+**Tests.** `rules/killed_after_a_rerun_made_other_bytes` and its `interrupted_` twin.
+
+**Cost.** Real ninja does not finish such a build: it overlooks the unlisted change, as it would have alone. A build that ends by itself leaves the new times, so edges that it did not reach are then due, as after any build of some targets.
