@@ -190,6 +190,7 @@ func (b *build) findConflict(t *task, r *state.Record, barred disk.ID) (_ disk.I
 	for _, look := range r.Found {
 		switch stat := b.files.Stat(look.File); {
 		case !b.isHeeded(r, look) || look.Signature == disk.Unknown && t.runs > 0 || !current && (look.File == barred || look.Sight == disk.Rewritten):
+		case look.Sight == disk.Rewritten && b.isAsAnEdgeLeftIt(look.File):
 		case !current && (stat.IsDir() || stat.Modified <= stamp || look.Signature == disk.Unknown && len(b.makersOf(look.File)) > 0):
 		case !b.looksHold(t, &state.Record{Found: []state.Look{look}}, false):
 			return look.File, true
@@ -201,6 +202,10 @@ func (b *build) findConflict(t *task, r *state.Record, barred disk.ID) (_ disk.I
 		}
 	}
 	return disk.Root, false
+}
+
+func (b *build) isAsAnEdgeLeftIt(id disk.ID) bool {
+	return slices.ContainsFunc(b.makersOf(id), func(m *task) bool { return m.leaves(id) && m.record.Write(id).After == b.files.Sign(id, disk.Bytes) })
 }
 
 // isWatched reports whether a change to a file that a held edge has looked at is worth a failure. The

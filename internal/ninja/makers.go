@@ -95,7 +95,8 @@ func (b *build) findMakers() {
 		if named == nil {
 			named = b.namedFiles(alive)
 		}
-		return !named[id]
+		_, isNamed := named[id]
+		return !isNamed
 	}
 	for name, record := range b.state.Records {
 		if alive[name] {
@@ -114,6 +115,11 @@ func (b *build) findMakers() {
 		}
 		gone = append(gone, &task{name: name})
 		b.setRecord(gone[len(gone)-1], left)
+	}
+	for _, name := range slices.Sorted(maps.Keys(alive)) {
+		if node := b.graph.Nodes[name]; named != nil && (node == nil || node.Producer == nil) {
+			b.enterForeign(name, named)
+		}
 	}
 	undisturbed := !b.before.logged && b.state.Manifest <= b.logTime // by ninja and by the generator
 	b.recallLeftovers()
@@ -145,6 +151,16 @@ func (b *build) findMakers() {
 			b.searchBeside(t)
 			b.doubtIgnored(t, nil)
 		}
+	}
+}
+
+// enterForeign takes an edge of another manifest for one that is gone, as far as its undeclared files in a separate build directory go.
+// Its record stays as it is.
+func (b *build) enterForeign(name string, declared map[disk.ID]bool) {
+	if r := b.state.Records[name]; r != nil && !r.Keeps {
+		b.setRecord(&task{name: name}, &state.Record{Wrote: slices.DeleteFunc(slices.Clone(r.Wrote), func(w state.Write) bool {
+			return declared[w.File] || w.Before != disk.Absent || !b.isScratch(w.File) || len(b.makersOf(w.File)) > 0 || b.isAdopted(w.File) || !b.files.Stat(w.File).IsRegular()
+		})})
 	}
 }
 
@@ -193,7 +209,8 @@ func (b *build) removeDeadLinks() {
 	}
 }
 
-// namedFiles returns what the manifest names, and what the edges of other manifests in the build directory make. It adds those edges to alive.
+// namedFiles returns what the manifest names, and what the edges of other manifests in the build directory make: with false, if that is undeclared.
+// It adds those edges to alive.
 func (b *build) namedFiles(alive map[string]bool) map[disk.ID]bool {
 	named := map[disk.ID]bool{}
 	for name := range b.graph.Nodes {
@@ -215,7 +232,9 @@ func (b *build) namedFiles(alive map[string]bool) map[disk.ID]bool {
 			if record := b.state.Records[edge.Name()]; record != nil && !alive[edge.Name()] {
 				alive[edge.Name()] = true
 				for _, w := range record.Wrote {
-					named[w.File] = named[w.File] || b.accountsFor(record, w)
+					if !named[w.File] && b.accountsFor(record, w) {
+						named[w.File] = false
+					}
 				}
 			}
 		}
