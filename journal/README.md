@@ -325,3 +325,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A regeneration made sources of outputs](regeneration-adopts-outputs.md) | It makes ninja's log anew. |
 | [Partly open: a held edge can miss an edit](held-edge-unseen-inputs.md) | Nobody saw what it reads. |
 | [A test's node found its port taken](ports-of-a-test-network.md) | The claims ended with `up`. |
+| [A build that was cut short unguarded later edges](interrupted-rerun-unguards.md) | New times made them due for ninja. |
+| [Three fixes to `quarry ninja` had faults](ninja-fixes-reviewed.md) | A trial's manifest, a shared depfile and a clone. |
+| [A second configuration was refused](configurations-share-a-file.md) | Another manifest's edges were no makers. |
+| [A broken hard link came back](translation-broken-link.md) | An equal copy counted as no change. |
