@@ -2,7 +2,9 @@ package node
 
 import (
 	"context"
+	"slices"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/tap"
@@ -22,7 +24,18 @@ const (
 type transit struct {
 	mu   sync.Mutex
 	used int64
+	line []place // in the order of first refusal
 }
+
+// A place keeps room for a connection that was turned away while it held none, for as long as it keeps trying.
+type place struct {
+	caller *caller
+	size   int64
+	tried  time.Time
+}
+
+// placePatience is well above the pause between a client's tries.
+const placePatience = 5 * time.Second
 
 // boundTransit turns writes away at their header: by the time of a handler or
 // an interceptor, gRPC has the whole message in memory. Clients try again.
@@ -35,18 +48,43 @@ func (t *transit) admit(ctx context.Context, call *tap.Info) (context.Context, e
 		return ctx, nil
 	}
 	c, size := callerOf(ctx), min(chunk.Announced(call.Header), MaxRequestBytes)
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.used+size > transitLimit(size, c.inTransit) {
+	if !t.take(c, size, time.Now()) {
 		return ctx, chunk.ErrTransitFull
 	}
-	t.used, c.inTransit = t.used+size, c.inTransit+size
-	context.AfterFunc(ctx, func() {
-		t.mu.Lock()
-		defer t.mu.Unlock()
-		t.used, c.inTransit = t.used-size, c.inTransit-size
-	})
+	context.AfterFunc(ctx, func() { t.free(c, size) })
 	return ctx, nil
+}
+
+func (t *transit) take(c *caller, size int64, now time.Time) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	needed := t.used + size
+	if size > chunk.UnannouncedBytes { // the smallest have room of their own
+		t.line = slices.DeleteFunc(t.line, func(p place) bool { return now.Sub(p.tried) > placePatience })
+		at := 0
+		for ; at < len(t.line) && t.line[at].caller != c; at++ {
+			needed += t.line[at].size
+		}
+		switch fits, waits := needed <= transitLimit(size, c.inTransit), at < len(t.line); {
+		case waits && fits:
+			t.line = slices.Delete(t.line, at, at+1)
+		case waits:
+			t.line[at] = place{c, size, now}
+		case !fits && c.inTransit == 0:
+			t.line = append(t.line, place{c, size, now})
+		}
+	}
+	if needed > transitLimit(size, c.inTransit) {
+		return false
+	}
+	t.used, c.inTransit = t.used+size, c.inTransit+size
+	return true
+}
+
+func (t *transit) free(c *caller, size int64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.used, c.inTransit = t.used-size, c.inTransit-size
 }
 
 // transitLimit is how far a write may fill the room, if its connection holds so much already. Slow uploaders
