@@ -9,7 +9,6 @@ import (
 	"path/filepath"
 	"reflect"
 	"strings"
-	"sync"
 	"syscall"
 
 	"github.com/google/renameio/v2"
@@ -67,16 +66,18 @@ func OtherOwner(path string) (owner int, other bool) {
 }
 
 // editing keeps one edit of this process from undoing another.
-var editing sync.Mutex
-
 // EditFile reads a file again and replaces it, so that it keeps the changes made since the process started.
+// Edits take turns, also between processes.
 func EditFile[T any](path string, edit func(*T) error) error {
-	editing.Lock()
-	defer editing.Unlock()
 	path, err := filepath.EvalSymlinks(path)
 	if err != nil {
 		return err
 	}
+	lock, err := lockToReplace(path)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
 	value, err := ReadFile[T](path)
 	if err != nil {
 		return err

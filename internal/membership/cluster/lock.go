@@ -54,3 +54,32 @@ func Lock(ctx context.Context, file *os.File, waiting func()) error {
 	}
 	return nil
 }
+
+// editPatience is how long an edit waits for another, whose process may be paused.
+const editPatience = time.Minute
+
+// lockToReplace locks the file that has the path, though the last holder may have given that to a new one.
+func lockToReplace(path string) (*os.File, error) {
+	ctx, cancel := context.WithTimeoutCause(context.Background(), editPatience, fmt.Errorf("another process is changing %s", path))
+	defer cancel()
+	for {
+		file, err := os.OpenFile(path, os.O_RDWR, 0) // as NFS demands for a lock
+		if err != nil {
+			file, err = os.Open(path) // a read-only file can be replaced too
+		}
+		if err != nil {
+			return nil, err
+		}
+		if err := Lock(ctx, file, func() {}); err != nil {
+			return nil, err
+		}
+		held, heldErr := file.Stat()
+		named, err := os.Stat(path)
+		if err = errors.Join(heldErr, err); err == nil && os.SameFile(held, named) {
+			return file, nil
+		}
+		if err := errors.Join(err, file.Close()); err != nil {
+			return nil, err
+		}
+	}
+}

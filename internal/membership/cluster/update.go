@@ -49,20 +49,24 @@ func UpdateFile(path, authority string, members Members) (updated bool, err erro
 	return update(path, authority, members, func(c *Definition) (string, *Members) { return c.Authority.Certificate, &c.Members })
 }
 
+var errCurrent = errors.New("the file needs no change")
+
 func update[T any](path, authority string, members Members, parts func(*T) (authority string, list *Members)) (bool, error) {
-	file, err := ReadFile[T](path)
-	if err != nil {
-		return false, err
-	}
-	its, list := parts(file)
-	switch {
-	case its != authority:
-		return false, fmt.Errorf("%s: %w", path, ErrOtherCluster)
-	case list == nil || list.Revision >= members.Revision:
+	err := EditFile(path, func(file *T) error {
+		its, list := parts(file)
+		switch {
+		case its != authority:
+			return fmt.Errorf("%s: %w", path, ErrOtherCluster)
+		case list == nil || list.Revision >= members.Revision:
+			return errCurrent
+		}
+		roster := NewRoster(*list)
+		roster.Learn(members)
+		*list = roster.Members()
+		return nil
+	})
+	if errors.Is(err, errCurrent) {
 		return false, nil
 	}
-	roster := NewRoster(*list)
-	roster.Learn(members)
-	*list = roster.Members()
-	return true, WriteFile(path, file)
+	return err == nil, err
 }
