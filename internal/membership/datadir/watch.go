@@ -39,6 +39,7 @@ type watch struct {
 	layout
 	held      map[string]*os.File // open, so that no other file gets the inode's number
 	hadLedger bool
+	forks     int // before the ledger was last seen
 }
 
 // lost returns a name that is gone. Another error, such as a lack of descriptors, proves nothing.
@@ -57,12 +58,21 @@ func (w *watch) lost() string {
 		_, err := os.Stat(filepath.Join(w.dir, name))
 		return !errors.Is(err, fs.ErrNotExist)
 	}
-	if slices.ContainsFunc(slices.Repeat(w.ledger, 2), exists) { // twice, since the database may move meanwhile
-		w.hadLedger = true
-	} else if w.hadLedger {
+	if forks := w.countForks(); slices.ContainsFunc(slices.Repeat(w.ledger, 2), exists) { // twice, since the database may move meanwhile
+		w.hadLedger, w.forks = true, forks
+	} else if w.hadLedger && w.countForks() <= w.forks { // or else the node has given it up, and is making a new one
 		return w.ledger[0]
 	}
 	return ""
+}
+
+// countForks returns how many ledgers of other histories the node keeps.
+func (w *watch) countForks() int {
+	if w.ledger == nil {
+		return 0
+	}
+	found, _ := fs.Glob(os.DirFS(w.dir), "fork-*/"+w.ledger[0]) // it fails only for a bad pattern
+	return len(found)
 }
 
 func isElsewhere(file *os.File, path string) bool {
