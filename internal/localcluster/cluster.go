@@ -97,6 +97,7 @@ func (c *Cluster) start(ctx context.Context, options Options, backup *restore.Ba
 	if err != nil {
 		return err
 	}
+	c.layout.endRestore()
 
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)

@@ -2,12 +2,15 @@ package localcluster
 
 import (
 	"context"
+	"errors"
+	"io/fs"
 	"os"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/quarrylabs/quarry/internal/cache/disk"
+	ledgerdisk "github.com/quarrylabs/quarry/internal/ledger/disk"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/membership/restore"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
@@ -26,8 +29,9 @@ func (l layout) openBackup(ctx context.Context, path string) (backup *restore.Ba
 
 // restore comes before the cluster is founded, so that one which is only partly restored does not count as made.
 func (l layout) restore(ctx context.Context, backup *restore.Backup, options Options) error {
-	if backup == nil {
-		return nil
+	interrupted, err := l.checkInterruptedRestore(backup)
+	if backup == nil || err != nil {
+		return err
 	}
 	shape, _, err := loadShape(l.shape(), options, nil)
 	if err != nil {
@@ -48,5 +52,43 @@ func (l layout) restore(ctx context.Context, backup *restore.Backup, options Opt
 				"and give their number with --caches", dir, shape.Caches)
 		}
 	}
+	nodes = slices.DeleteFunc(nodes, func(node restore.Node) bool {
+		done, _ := ledgerdisk.Exists(vfs.Default, node.Dir) // Into reports any error
+		return interrupted && done && node.Role == trust.RoleScheduler
+	})
+	backup.Beginning = func() error {
+		return cluster.WriteFile(l.path(restoringFile), restoring{cluster.Version, backup.Digest.String()})
+	}
 	return backup.Into(ctx, nodes)
+}
+
+// restoringFile is there from the first change that a restore makes until the cluster is founded.
+const restoringFile = "restoring.json"
+
+type restoring struct {
+	Version int    `json:"version"`
+	Backup  string `json:"backup"` // its digest
+}
+
+// checkInterruptedRestore lets only the same backup finish a restore. backup may be nil.
+func (l layout) checkInterruptedRestore(backup *restore.Backup) (interrupted bool, err error) {
+	if _, err := os.Lstat(l.definition()); err == nil {
+		return false, nil
+	}
+	switch begun, err := cluster.ReadFile[restoring](l.path(restoringFile)); {
+	case errors.Is(err, fs.ErrNotExist):
+		return false, nil
+	case err != nil:
+		return false, UsageError{err}
+	case backup == nil || begun.Backup != backup.Digest.String():
+		return true, usageErrorf("a restore into %s was interrupted: repeat it with --restore and the same backup (%s), or use another directory", string(l), begun.Backup)
+	}
+	return true, nil
+}
+
+// endRestore follows the founding. A file of that name that is not Quarry's stays.
+func (l layout) endRestore() {
+	if _, err := cluster.ReadFile[restoring](l.path(restoringFile)); err == nil {
+		_ = os.Remove(l.path(restoringFile)) // it means nothing once there is a definition
+	}
 }

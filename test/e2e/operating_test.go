@@ -1,6 +1,8 @@
 package e2e_test
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -21,6 +23,26 @@ func TestRestoreLeavesOutNoCacheDirectory(t *testing.T) {
 	harness.Await(t, "up to end, or be ready", func() bool { return up.Exited() || up.Stdout() != "" })
 	up.Terminate().Expect(t, 2, "cache-2 holds content", "--caches")
 	harness.UpIn(t, w.Path("new"), "--restore", w.Path("ledger.backup"), "--schedulers=1", "--caches=2", "--builders=0")
+}
+
+func TestAnInterruptedRestoreIsFinishedAndNotForgotten(t *testing.T) {
+	old, w := onOwn(t, small()...)
+	w.Quarry("cluster", "backup", "early.backup").Expect(t, 0)
+	id := w.Build(w.WriteRecipe("build.json", only(shell("touch out", nil)))).ID
+	w.Quarry("cluster", "backup", "ledger.backup").Expect(t, 0)
+	old.Process().Terminate()
+	// A bucket is tried only after the ledgers are in place.
+	bucket := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusForbidden) }))
+	defer bucket.Close()
+	keys := w.Path(w.Write("keys", "[default]\naws_access_key_id=nobody\naws_secret_access_key=wrong\n"))
+	w.Quarry("up", "--dir=new", "--restore=ledger.backup", "--bucket", bucket.URL+"/typo", "--bucket-credentials", keys).Expect(t, 2, "bucket")
+	w.Shell("rm -r new/data/scheduler-2 new/data/scheduler-3") // as if it had been killed after the first
+	for _, flags := range [][]string{nil, {"--restore=early.backup"}} {
+		up := w.Start(append([]string{"up", "--dir=new", "--builders=0"}, flags...)...)
+		harness.Await(t, "up to end, or be ready", func() bool { return up.Exited() || up.Stdout() != "" })
+		up.Terminate().Expect(t, 2, "was interrupted")
+	}
+	harness.UpIn(t, w.Path("new"), "--restore", w.Path("ledger.backup"), "--builders=0").Workspace(t).Quarry("wait", id).Expect(t, 0)
 }
 
 func TestRevocationsOutlastTheLedger(t *testing.T) {

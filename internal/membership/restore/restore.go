@@ -4,6 +4,7 @@ package restore
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -14,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	cachenode "github.com/quarrylabs/quarry/internal/cache/node"
+	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/ledger/backup"
 	"github.com/quarrylabs/quarry/internal/ledger/disk"
 	"github.com/quarrylabs/quarry/internal/ledger/provenance"
@@ -32,14 +34,19 @@ func (r Refusal) Unwrap() error { return r.error }
 // A Backup is a file that has been found whole.
 type Backup struct {
 	backup.Summary
-	path string
+	Digest content.Digest // of the file
+	// Beginning, if set, is called when Into has refused nothing, before it changes anything.
+	Beginning func() error
+	path      string
 }
 
 // Open reads a backup to its end.
 func Open(ctx context.Context, path string) (*Backup, error) {
 	b := &Backup{path: path}
 	err := b.read(ctx, func(file io.Reader) (err error) {
-		b.Summary, err = backup.Verify(file)
+		hash := sha256.New()
+		b.Summary, err = backup.Verify(io.TeeReader(file, hash))
+		b.Digest = content.Digest(hash.Sum(nil))
 		return err
 	})
 	if err != nil {
@@ -99,6 +106,11 @@ func (b *Backup) Into(ctx context.Context, nodes []Node) error {
 			return err
 		} else if exists {
 			return Refusal{fmt.Errorf("%s already holds a ledger, and a restore overwrites none: use an empty directory", node.Dir)}
+		}
+	}
+	if b.Beginning != nil {
+		if err := b.Beginning(); err != nil {
+			return err
 		}
 	}
 	for _, node := range nodes {
