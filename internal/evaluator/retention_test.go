@@ -128,7 +128,7 @@ func TestACancelledBuildRetainsAllThatItLists(t *testing.T) {
 	})
 }
 
-func TestACancelledBuildListsNoHitThatWasCollectedBeforeAnyoneAsked(t *testing.T) {
+func TestACancelledBuildListsTheSameWhateverWasCollected(t *testing.T) {
 	maker := func(number int, text string) *model.Program {
 		return &model.Program{Number: number, Run: func(content.Digest) map[string]*model.Value { return map[string]*model.Value{"out": model.File(text)} }}
 	}
@@ -146,8 +146,8 @@ func TestACancelledBuildListsNoHitThatWasCollectedBeforeAnyoneAsked(t *testing.T
 	for _, line := range b.steps() {
 		names = append(names, line.Name)
 	}
-	if slices.Sort(names); !slices.Equal(names, []string{"kept", "last"}) {
-		t.Errorf("listed %q", names)
+	if slices.Sort(names); !slices.Equal(names, []string{"gone", "kept", "last"}) || !slices.Contains(f.retained, model.File("kept").Ref) {
+		t.Errorf("it listed %q, and retained %v", names, f.retained)
 	}
 }
 

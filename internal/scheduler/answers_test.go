@@ -48,10 +48,25 @@ func (silentStore) Fetch(ctx context.Context, _ []content.Ref, _ func(content.Re
 	return ctx.Err()
 }
 
+func (silentStore) Retain(ctx context.Context, _ []content.Ref) ([]content.Receipt, []content.Ref, error) {
+	<-ctx.Done()
+	return nil, nil, ctx.Err()
+}
+
+func TestAQuestionNamesACacheThatCannotStamp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		looks := 0
+		store := impatientStore{silentStore{}, nil, func() bool { looks++; return looks%2 == 0 || looks > 100 }}
+		if _, _, err := store.Retain(t.Context(), nil); !errors.Is(err, errNoStamps) || looks < 100 {
+			t.Fatalf("got %v after %d looks", err, looks)
+		}
+	})
+}
+
 func TestAQuestionNamesADeadCache(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		looks := 0
-		store := impatientStore{silentStore{}, func() bool { looks++; return looks > 3 }}
+		store := impatientStore{silentStore{}, func() bool { looks++; return looks > 3 }, nil}
 		if err := store.Fetch(t.Context(), nil, nil); !errors.Is(err, errNoCache) || looks != 4 {
 			t.Fatalf("got %v after %d looks", err, looks)
 		}

@@ -3,6 +3,7 @@ package scheduler
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/evaluator/query"
@@ -30,32 +31,56 @@ func (s *scheduler) fetch(ctx context.Context, ref content.Ref) (data []byte, er
 	return data, err
 }
 
-var errNoCache = errors.New("no cache node answers, and they have the build's recipes and logs: 'quarry status' shows them")
+var (
+	errNoCache  = errors.New("no cache node answers, and they have the build's recipes and logs: 'quarry status' shows them")
+	errNoStamps = errors.New("too few cache nodes work to keep what this build lists: 'quarry status' shows them")
+)
 
-// An impatientStore gives up reading once every cache node is dead. A build waits for their return, but a person wants to be told.
+// An impatientStore gives up once the cache cannot do what is asked. A build waits for its return, but a person wants to be told.
 type impatientStore struct {
 	content.Store
-	allDead func() bool
+	allDead    func() bool
+	unwritable func() bool
 }
 
 func (s *scheduler) storeForQuestions() content.Store {
-	return impatientStore{s.store, func() bool { return s.caches.Dead() >= len(s.roster.Members().Caches) }}
+	return impatientStore{s.store, func() bool { return s.caches.Dead() >= len(s.roster.Members().Caches) }, func() bool { return !s.caches.Writable() }}
 }
 
 func (s impatientStore) Fetch(ctx context.Context, refs []content.Ref, receive func(content.Ref, []byte) error) error {
+	return giveUpWhen(ctx, s.allDead, errNoCache, func(ctx context.Context) error { return s.Store.Fetch(ctx, refs, receive) })
+}
+
+func (s impatientStore) Retain(ctx context.Context, refs []content.Ref) (receipts []content.Receipt, missing []content.Ref, err error) {
+	const patience = 10 * time.Second // one failed probe makes a node count as unwritable
+	writable := time.Now()
+	hopeless := func() bool {
+		if !s.unwritable() {
+			writable = time.Now()
+		}
+		return time.Since(writable) > patience
+	}
+	err = giveUpWhen(ctx, hopeless, errNoStamps, func(ctx context.Context) (err error) {
+		receipts, missing, err = s.Store.Retain(ctx, refs)
+		return err
+	})
+	return receipts, missing, err
+}
+
+func giveUpWhen(ctx context.Context, hopeless func() bool, reason error, call func(context.Context) error) error {
 	const lookInterval = 5 * leader.TickInterval // long enough for the probes to find a node that has just come back
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	go func() {
 		for sleep(ctx, lookInterval) == nil {
-			if s.allDead() {
-				stop(errNoCache)
+			if hopeless() {
+				stop(reason)
 			}
 		}
 	}()
-	err := s.Store.Fetch(ctx, refs, receive)
-	if err != nil && errors.Is(context.Cause(ctx), errNoCache) {
-		return errNoCache
+	err := call(ctx)
+	if err != nil && errors.Is(context.Cause(ctx), reason) {
+		return reason
 	}
 	return err
 }

@@ -144,22 +144,19 @@ func (v *View) List(ctx context.Context) ([]Line, error) {
 	return v.retain(ctx, lines)
 }
 
-// retain keeps what the lines name, since a build that was cut short may not have come to all of
-// its hits. One that has been collected meanwhile was of no use to the build, and is left out.
+// retain keeps what there still is of what the lines name, since a build that was cut short may not have come to all of its hits.
 func (v *View) retain(ctx context.Context, lines []Line) ([]Line, error) {
 	entries := make([]*step.Entry, len(lines))
 	for i := range lines {
 		entries[i] = lines[i].Entry
 	}
-	gone, err := v.memo.RetainEntries(ctx, &v.request, entries, v.loader, v.world)
+	err := v.memo.RetainEntries(ctx, &v.request, entries, v.loader, v.world)
 	if failure, failed := errors.AsType[*step.Failure](err); failed {
 		return nil, fmt.Errorf("%w: %s", ErrIncomplete, failure.Message)
 	} else if err != nil {
 		return nil, err
 	}
-	return slices.DeleteFunc(lines, func(line Line) bool {
-		return line.How == Cached && slices.ContainsFunc(line.Entry.Outputs, func(output content.Entry) bool { return gone[output.Ref] })
-	}), nil
+	return lines, nil
 }
 
 // join adds another step with the same ID. One that failed names the line.
