@@ -34,6 +34,17 @@ func (r CacheReport) After(answer *wire.ProbeResponse, elapsed time.Duration) Ca
 // Dead reports whether the node has not answered for seconds.
 func (r CacheReport) Dead() bool { return r.silence >= deadAfter }
 
+// AwaitedShare says what a node that lacks part of its share is waited for to do.
+func (r CacheReport) AwaitedShare(name string) string {
+	switch {
+	case r.Answer.GetFull():
+		return name + " to have room for its share: its disk is full"
+	case r.Answer.GetLacksRoom():
+		return name + " to have room for its share: its disk is nearly full"
+	}
+	return name + " to copy its share"
+}
+
 // A Handover decides when cache nodes may leave.
 type Handover struct {
 	Members cluster.Members
@@ -72,6 +83,11 @@ func (h Handover) AwaitedWitnesses() string {
 // vouches for its own blobs, since the others pass over a draining node that they cannot reach.
 func (h Handover) Awaited(name string, acceptLoss bool) string {
 	h.Members.Caches = h.Members.HoldingCaches()
+	for _, member := range h.Members.ServingCaches() { // first, since the leaver waits for such a node too
+		if report := h.Report(member.Name); !h.settled(member.Name) && (report.Answer.GetFull() || report.Answer.GetLacksRoom()) {
+			return report.AwaitedShare(member.Name)
+		}
+	}
 	for _, member := range h.Members.Caches {
 		switch report := h.Report(member.Name); {
 		case report.Dead() && member.State != cluster.Leaving:
@@ -81,10 +97,8 @@ func (h Handover) Awaited(name string, acceptLoss bool) string {
 			return member.Name + " to answer"
 		case member.State == cluster.Leaving:
 			return "the others to have two copies of all that " + member.Name + " holds"
-		case report.Answer.GetFull():
-			return member.Name + " to have room for its share: its disk is full"
 		default:
-			return member.Name + " to copy its share"
+			return report.AwaitedShare(member.Name)
 		}
 	}
 	if witnesses := h.Members.Witnesses; len(witnesses) <= MinCaches && slices.Contains(witnesses, name) {

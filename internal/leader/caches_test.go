@@ -38,6 +38,18 @@ func TestADeadCacheNodeGoesOnlyWithProofFromThoseThatStay(t *testing.T) {
 	}
 }
 
+func TestARemovalSaysThatANodeLacksRoom(t *testing.T) {
+	handover := leader.Handover{
+		Members: cluster.Members{Caches: []cluster.Member{{Name: "a", State: cluster.Leaving}, {Name: "b"}, {Name: "c"}}},
+		Report: func(name string) leader.CacheReport {
+			return leader.CacheReport{Answer: &wire.ProbeResponse{Settled: name == "b", LacksRoom: name == "c"}}
+		},
+	}
+	if awaited := handover.Awaited("a", false); !strings.HasPrefix(awaited, "c to have room") {
+		t.Errorf("it waits for %q", awaited)
+	}
+}
+
 func TestALossThatANodeFindsReachesTheScheduler(t *testing.T) {
 	doubts, ledger := 0, statetest.New(t)
 	watch := leader.NewCacheWatch(func() cluster.Members { return cluster.Members{} }, func() { doubts++ })

@@ -30,7 +30,7 @@ func (t *term) addCache(ctx context.Context, members cluster.Members, newcomer c
 		if answer := t.caches.Report(known.Name).Answer; answer.GetSynced() || answer != nil && anyDead {
 			return "", nil
 		}
-		return known.Name + " to copy its share", nil
+		return t.caches.Report(known.Name).AwaitedShare(known.Name), nil
 	}
 	add := func(m *cluster.Members) error {
 		if m.Find(trust.RoleCache, newcomer.Name) == nil {
@@ -49,8 +49,16 @@ func (t *term) addCache(ctx context.Context, members cluster.Members, newcomer c
 		return "", err
 	}
 	defer connection.Close()
-	if _, err := probe(ctx, connection, &wire.ProbeRequest{}); err != nil {
+	its, err := probe(ctx, connection, &wire.ProbeRequest{})
+	if err != nil {
 		return fmt.Sprintf("%s to be started at %s (%s)", newcomer.Name, newcomer.Address, status.Convert(err).Message()), nil
+	}
+	for _, member := range members.Caches {
+		if theirs := t.caches.Report(member.Name).Answer; theirs != nil {
+			if err := cluster.CheckSameBucket(member.Name, theirs.GetBucketPath(), newcomer.Name, its.GetBucketPath()); err != nil {
+				return "", refusef("%v", err)
+			}
+		}
 	}
 	_, err = t.ledger.ChangeMembers(ctx, add)
 	return waitingForLedger, err
@@ -123,6 +131,8 @@ func (s *scheduler) cacheStatuses() (nodes []*wire.NodeStatus) {
 		node.Bucket = answer.GetBucket()
 		if answer.GetFull() {
 			node.Problem = "its disk is full"
+		} else if answer.GetLacksRoom() && !answer.GetSynced() {
+			node.Problem = "its disk has no room for its share"
 		} else if answer.GetCutOff() {
 			node.Problem = "it cannot use its bucket"
 		} else if leader, _ := s.ledger.Leader(); leader == "" && answer.GetWitnessWaits() {

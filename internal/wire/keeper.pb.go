@@ -116,10 +116,12 @@ type ProbeResponse struct {
 	RecoveringPeers []string `protobuf:"bytes,42,rep,name=recovering_peers,json=recoveringPeers,proto3" json:"recovering_peers,omitempty"` // those that were not intact when it last read their logs
 	DiskSize        int64    `protobuf:"varint,80,opt,name=disk_size,json=diskSize,proto3" json:"disk_size,omitempty"`
 	DiskAvailable   int64    `protobuf:"varint,81,opt,name=disk_available,json=diskAvailable,proto3" json:"disk_available,omitempty"`
-	Bucket          bool     `protobuf:"varint,82,opt,name=bucket,proto3" json:"bucket,omitempty"`               // it keeps blobs in a bucket, and not on its disk
-	CutOff          bool     `protobuf:"varint,90,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"` // its bucket cannot be used
-	Losses          uint64   `protobuf:"varint,91,opt,name=losses,proto3" json:"losses,omitempty"`               // grows whenever it finds a blob bad or gone
-	Period          uint32   `protobuf:"varint,92,opt,name=period,proto3" json:"period,omitempty"`               // with which it stamps. It is later than the ledger's if the content is older than the ledger
+	Bucket          bool     `protobuf:"varint,82,opt,name=bucket,proto3" json:"bucket,omitempty"`                          // it keeps blobs in a bucket, and not on its disk
+	BucketPath      string   `protobuf:"bytes,83,opt,name=bucket_path,json=bucketPath,proto3" json:"bucket_path,omitempty"` // as in LocateResponse
+	LacksRoom       bool     `protobuf:"varint,84,opt,name=lacks_room,json=lacksRoom,proto3" json:"lacks_room,omitempty"`   // for something that it should copy, though it may take smaller writes
+	CutOff          bool     `protobuf:"varint,90,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`            // its bucket cannot be used
+	Losses          uint64   `protobuf:"varint,91,opt,name=losses,proto3" json:"losses,omitempty"`                          // grows whenever it finds a blob bad or gone
+	Period          uint32   `protobuf:"varint,92,opt,name=period,proto3" json:"period,omitempty"`                          // with which it stamps. It is later than the ledger's if the content is older than the ledger
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -231,6 +233,20 @@ func (x *ProbeResponse) GetBucket() bool {
 	return false
 }
 
+func (x *ProbeResponse) GetBucketPath() string {
+	if x != nil {
+		return x.BucketPath
+	}
+	return ""
+}
+
+func (x *ProbeResponse) GetLacksRoom() bool {
+	if x != nil {
+		return x.LacksRoom
+	}
+	return false
+}
+
 func (x *ProbeResponse) GetCutOff() bool {
 	if x != nil {
 		return x.CutOff
@@ -263,7 +279,7 @@ const file_keeper_proto_rawDesc = "" +
 	"\ahorizon\x18\x15 \x01(\rR\ahorizon\x12\x1a\n" +
 	"\brevision\x18( \x01(\x04R\brevision\x12\x1f\n" +
 	"\vfirst_start\x182 \x01(\bR\n" +
-	"firstStart\"\xa0\x03\n" +
+	"firstStart\"\xe0\x03\n" +
 	"\rProbeResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06synced\x18\x02 \x01(\bR\x06synced\x12\x12\n" +
@@ -275,7 +291,11 @@ const file_keeper_proto_rawDesc = "" +
 	"\x10recovering_peers\x18* \x03(\tR\x0frecoveringPeers\x12\x1b\n" +
 	"\tdisk_size\x18P \x01(\x03R\bdiskSize\x12%\n" +
 	"\x0edisk_available\x18Q \x01(\x03R\rdiskAvailable\x12\x16\n" +
-	"\x06bucket\x18R \x01(\bR\x06bucket\x12\x17\n" +
+	"\x06bucket\x18R \x01(\bR\x06bucket\x12\x1f\n" +
+	"\vbucket_path\x18S \x01(\tR\n" +
+	"bucketPath\x12\x1d\n" +
+	"\n" +
+	"lacks_room\x18T \x01(\bR\tlacksRoom\x12\x17\n" +
 	"\acut_off\x18Z \x01(\bR\x06cutOff\x12\x16\n" +
 	"\x06losses\x18[ \x01(\x04R\x06losses\x12\x16\n" +
 	"\x06period\x18\\ \x01(\rR\x06period2I\n" +

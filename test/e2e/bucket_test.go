@@ -1,11 +1,14 @@
 package e2e_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/quarrylabs/quarry/internal/cache/bucket/buckettest"
 	"github.com/quarrylabs/quarry/test/harness"
@@ -110,14 +113,51 @@ func TestBadBucketSettingsAreNamed(t *testing.T) {
 	cluster := harness.UpIn(t, dir, bucketFlags(server, "farm", "--schedulers=1", "--builders=0")...)
 	node := cluster.Role("cache")[0]
 	node.Kill(t)
-	file := filepath.Join(dir, "config", node.Name+".json")
-	settings, err := os.ReadFile(file)
-	harness.Check(t, err)
-	harness.Check(t, os.WriteFile(file, []byte(strings.Replace(string(settings), "/builds/farm", "/builds/other", 1)), 0o600))
+	swapBucket(t, filepath.Join(dir, "config", node.Name+".json"))
 	node.Restart(t).Wait().Expect(t, 1, `setting "bucket": all cache nodes need the same`)
 
 	cluster.Process().Terminate()
 	w.Quarry(bucketFlags(server, "other", "up", "--dir", dir)...).Expect(t, 2, "cannot move")
+}
+
+// swapBucket gives a cache node another prefix in its file.
+func swapBucket(t *testing.T, file string) {
+	settings, err := os.ReadFile(file)
+	harness.Check(t, err)
+	harness.Check(t, os.WriteFile(file, []byte(strings.Replace(string(settings), "/builds/farm", "/builds/other", 1)), 0o600))
+}
+
+func TestANodeWithAnotherBucketStopsThoughItsPeersAnswerLate(t *testing.T) {
+	takeTurn(t)
+	cluster := harness.Up(t, bucketFlags(buckettest.Start(t), "farm", "--schedulers=1", "--builders=0")...)
+	caches := cluster.Role("cache")
+	caches[0].Kill(t)
+	swapBucket(t, filepath.Join(cluster.Dir, "config", caches[0].Name+".json"))
+	signal := func(sent syscall.Signal) {
+		for _, peer := range caches[1:] {
+			harness.Check(t, syscall.Kill(peer.PID, sent))
+		}
+	}
+	signal(syscall.SIGSTOP)
+	wrong := caches[0].Restart(t)
+	time.Sleep(5 * time.Second) // past its first question, unless the machine is slow
+	signal(syscall.SIGCONT)
+	harness.Await(t, "the node to stop", wrong.Exited)
+	wrong.Wait().Expect(t, 1, `setting "bucket": all cache nodes need the same`)
+}
+
+func TestAddCacheRefusesANodeWithAnotherBucket(t *testing.T) {
+	takeTurn(t)
+	cluster := harness.Up(t, bucketFlags(buckettest.Start(t), "farm", "--schedulers=1", "--caches=1", "--builders=0")...)
+	w := cluster.Workspace(t)
+	adding := w.Start("cluster", "add-cache", "--dir", cluster.Dir, "cache-2")
+	file := filepath.Join(cluster.Dir, "config", "cache-2.json")
+	harness.Await(t, "the node's file", func() bool { _, err := os.Stat(file); return err == nil || adding.Exited() })
+	swapBucket(t, file)
+	// Its file has an old address for its peer, so it cannot find out by itself.
+	w.Shell(fmt.Sprintf(`sed -i 's/"%s"/"%s"/' '%s'`, cluster.Role("cache")[0].Listen[0], unusedAddress(t), file))
+	(&harness.Node{Name: "cache-2", Role: "cache", Argv: []string{harness.Program(t), "node", file}}).Restart(t)
+	adding.Wait().Expect(t, 2, "all cache nodes need the same")
 }
 
 func TestUnreachableBucketIsCacheUnavailable(t *testing.T) {

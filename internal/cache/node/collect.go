@@ -36,6 +36,12 @@ func (n *node) mayCollect(horizon content.Period) bool {
 	return n.hasAllBlobs() || n.blobs.Full() || n.cramped.Load()
 }
 
+// lacksRoom reports whether repair has lately been refused room. It tries again sooner than that.
+func (n *node) lacksRoom() bool {
+	at := n.crampedAt.Load()
+	return at != nil && time.Since(*at) < collectionRest
+}
+
 // collect deletes what each new horizon has passed, from a time on.
 func (n *node) collect(ctx context.Context, from time.Time) {
 	var collected content.Period

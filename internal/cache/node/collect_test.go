@@ -40,6 +40,7 @@ func TestANodeWithNoRoomToCatchUpCollects(t *testing.T) {
 	f.tell(5, 0)
 	live.upload(t, client)
 	eventually(t, "it is behind", func() bool { return !m.record().GetSynced() })
+	eventually(t, "it says that it lacks room", func() bool { return m.record().GetLacksRoom() })
 	f.tell(5, 4)
 	m.awaitHolds(live.root)
 	m.awaitSynced()

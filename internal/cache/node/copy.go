@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -36,6 +37,7 @@ func (r *repairer) copyIn(ctx context.Context, refs []content.Ref, stamps conten
 	noteRoom := func(err error) error {
 		if errors.Is(err, disk.ErrFull) {
 			r.cramped.Store(true)
+			r.crampedAt.Store(new(time.Now()))
 		}
 		return err
 	}

@@ -1,9 +1,10 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"fmt"
+	"slices"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
@@ -39,15 +40,23 @@ func (n *node) Locate(context.Context, *wire.LocateRequest) (*wire.LocateRespons
 }
 
 // compareStores stops a node that has just started, if a running peer keeps blobs elsewhere.
-// Neither would repair the other, and both would claim to be synced.
+// Neither would repair the other, and both would claim to be synced. It asks until a peer has agreed,
+// and no longer, so that a wrong newcomer does not stop the nodes that are right.
 func (n *node) compareStores(ctx context.Context, config *cluster.NodeConfig) error {
+	for {
+		peers := slices.DeleteFunc(slices.Clone(n.roster.Members().Caches), func(peer cluster.Member) bool { return peer.Name == config.Name })
+		if agreed, err := n.askForStores(ctx, config, peers); agreed || err != nil || len(peers) == 0 || !sleep(ctx, listPatience) {
+			return err
+		}
+	}
+}
+
+func (n *node) askForStores(ctx context.Context, config *cluster.NodeConfig, peers []cluster.Member) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, listPatience)
 	defer cancel()
+	var agreed atomic.Bool
 	questions, ctx := errgroup.WithContext(ctx)
-	for _, peer := range n.roster.Members().Caches {
-		if peer.Name == config.Name {
-			continue
-		}
+	for _, peer := range peers {
 		questions.Go(func() error {
 			connection, err := rpc.Dial(config.Credential, peer, trust.RoleCache)
 			if err != nil {
@@ -55,12 +64,13 @@ func (n *node) compareStores(ctx context.Context, config *cluster.NodeConfig) er
 			}
 			defer func() { go connection.Close() }() // gRPC waits seconds to take leave of a paused node
 			theirs, _ := wire.NewCachePeerClient(connection).Locate(ctx, &wire.LocateRequest{}, grpc.WaitForReady(true))
-			if theirs == nil || theirs.GetBucket() == n.bucketPath() {
+			if theirs == nil {
 				return nil
 			}
-			return cluster.BadBucket(fmt.Errorf("all cache nodes need the same, but %s has %s and this one has %s",
-				peer.Name, cmp.Or(theirs.GetBucket(), "none"), cmp.Or(n.bucketPath(), "none")))
+			agreed.Store(true) // unless there is an error
+			return cluster.CheckSameBucket(peer.Name, theirs.GetBucket(), "this one", n.bucketPath())
 		})
 	}
-	return questions.Wait()
+	err := questions.Wait()
+	return agreed.Load(), err
 }

@@ -51,8 +51,9 @@ var policy = rpc.Policy{
 }
 
 type node struct {
-	revived atomic.Bool // see noteCopied
-	cramped atomic.Bool // repair has lacked room since the last collection
+	revived   atomic.Bool               // see noteCopied
+	cramped   atomic.Bool               // repair has lacked room since the last collection
+	crampedAt atomic.Pointer[time.Time] // when it last did
 
 	wire.UnimplementedCacheServer
 	wire.UnimplementedCacheKeeperServer
@@ -202,6 +203,7 @@ func (n *node) Probe(_ context.Context, request *wire.ProbeRequest) (*wire.Probe
 	if usage, err := n.diskUsage(); err == nil {
 		response.DiskSize, response.DiskAvailable = int64(usage.TotalBytes), int64(usage.AvailBytes)
 	}
+	response.BucketPath, response.LacksRoom = n.bucketPath(), n.lacksRoom()
 	response.Synced, response.Intact = n.synced(), n.intact()
 	return response, nil
 }

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/url"
@@ -50,6 +51,14 @@ func (b Bucket) Place() (BucketPlace, error) {
 
 // BadBucket names the setting in an error that only using the bucket could show.
 func BadBucket(err error) error { return badSetting("bucket", err) }
+
+// CheckSameBucket compares the paths of two cache nodes' buckets. A node without one has "".
+func CheckSameBucket(node, path, other, otherPath string) error {
+	if path == otherPath {
+		return nil
+	}
+	return BadBucket(fmt.Errorf("all cache nodes need the same, but %s has %s and %s has %s", node, cmp.Or(path, "none"), other, cmp.Or(otherPath, "none")))
+}
 
 func (c *NodeConfig) validateBucket() error {
 	if c.Bucket == (Bucket{}) {
