@@ -92,7 +92,7 @@ func (n *cacheNode) boot(p *kernel.Process) {
 		state: repair.State{Inspected: true, Period: n.store.Period()},
 	}
 	l.members = n.cluster.lists[0]
-	l.state.Adopt(l.Monotonic(), repair.NewPlan(l.members.Caches, n.Name))
+	l.state.Adopt(l.Monotonic(), repair.NewPlan(l.members.HoldingCaches(), n.Name))
 	n.life = l
 }
 

@@ -57,7 +57,7 @@ func (n *cacheNode) listed() bool { return n.cluster.members().Find(trust.RoleCa
 func (l *cacheLife) learn(members config.Members) {
 	if last := l.members; members.Revision > last.Revision {
 		if l.members = members; !repair.SameCaches(last, members) {
-			l.state.Adopt(l.Monotonic(), repair.NewPlan(members.Caches, l.Name))
+			l.state.Adopt(l.Monotonic(), repair.NewPlan(members.HoldingCaches(), l.Name))
 			if l.plans++; l.state.Recorded {
 				l.startRepair()
 			}
@@ -107,12 +107,28 @@ func setCacheState(name string, state config.MemberState) change {
 	}
 }
 
-func removeCache(name string) change {
+// finishDrain makes a leaving node a drained one, which may then be switched off.
+func finishDrain(name string) change {
 	return func(h leader.Handover, next *config.Members) bool {
-		if next.Find(trust.RoleCache, name) == nil {
+		member := next.Find(trust.RoleCache, name)
+		if member.State == config.Drained {
 			return true
 		}
 		if h.Awaited(name, false) == "" {
+			member.State = config.Drained
+			next.Witnesses = slices.DeleteFunc(next.Witnesses, func(witness string) bool { return witness == name })
+		}
+		return false
+	}
+}
+
+func removeCache(name string) change {
+	return func(h leader.Handover, next *config.Members) bool {
+		member := next.Find(trust.RoleCache, name)
+		if member == nil {
+			return true
+		}
+		if member.State == config.Drained || h.Awaited(name, false) == "" {
 			next.Remove(name)
 		}
 		return false

@@ -32,6 +32,30 @@ func TestAWitnessIsReplacedBeforeItGoes(t *testing.T) {
 	}
 }
 
+// Each of the first cache nodes, which are the witnesses, is drained in a storm, and then put back to use or removed.
+func TestStormsOfDrainedCaches(t *testing.T) {
+	runStorms(t, *seedCount/6, func(c *cluster) {
+		c.spareCaches = 3
+		var finished func() bool
+		c.founded = func() {
+			var changes []change
+			for i := range c.spareCaches {
+				name := config.NodeName(trust.RoleCache, i)
+				end := setCacheState(name, config.Serving)
+				if c.Chance(3) {
+					end = removeCache(name)
+				}
+				changes = append(changes, addCache(c.shape.caches+i), setCacheState(name, config.Leaving), finishDrain(name), end)
+			}
+			finished = c.operate(changes...)
+		}
+		storm(c)
+		c.restore()
+		c.await("the changes", time.Minute, finished)
+		c.conclude()
+	})
+}
+
 func whileCachesChange(script func(*cluster)) func(*cluster) {
 	return func(c *cluster) {
 		c.spareCaches = 3

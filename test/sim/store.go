@@ -77,7 +77,7 @@ func (s *store) pursue(ctx context.Context, goal quorum.Goal, refs []content.Ref
 		switch {
 		case s.partial:
 		case goal == quorum.Find:
-			s.nodes, s.table = s.cluster.group(s.members.Caches)
+			s.nodes, s.table = s.cluster.group(s.members.HoldingCaches())
 		default:
 			s.nodes, s.table = s.cluster.group(s.members.ServingCaches())
 		}

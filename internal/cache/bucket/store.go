@@ -87,7 +87,11 @@ func Open(ctx context.Context, settings cluster.Bucket, authority string) (*Stor
 	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 		ctx, cancel := context.WithTimeout(ctx, transport.TLSHandshakeTimeout)
 		defer cancel()
-		return rpc.DialContext(ctx, network, address) // which passes over a silent name server
+		conn, err := rpc.DialContext(ctx, network, address) // which passes over a silent name server
+		if err == nil {
+			boundUnsent(conn)
+		}
+		return conn, err
 	}
 	transport.MaxConnsPerHost, transport.MaxIdleConnsPerHost = 2*maxWindow, 2*maxWindow
 	s := &Store{place: place, copyBytes: maxCopyBytes, reading: newThrottle(), writing: newThrottle(), cluster: content.Sum([]byte(strings.TrimSpace(authority))).Hex()[:clusterDigits]}
