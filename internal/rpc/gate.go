@@ -145,7 +145,7 @@ type gatedTransport struct {
 }
 
 func (t gatedTransport) ServerHandshake(socket net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	limitUnsent(socket)
+	LimitUnsent(socket)
 	conn, info, err := t.TransportCredentials.ServerHandshake(socket)
 	if err != nil {
 		return nil, nil, err

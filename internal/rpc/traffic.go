@@ -31,7 +31,7 @@ type countedTransport struct {
 }
 
 func (t countedTransport) ClientHandshake(ctx context.Context, authority string, socket net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	limitUnsent(socket)
+	LimitUnsent(socket)
 	conn, info, err := t.TransportCredentials.ClientHandshake(ctx, authority, socket)
 	if err != nil {
 		return nil, nil, err
@@ -43,7 +43,8 @@ func (t countedTransport) ClientHandshake(ctx context.Context, authority string,
 // which a small call must wait behind, and which still cross the link after their call is cancelled.
 const maxUnsent = 64 << 10
 
-func limitUnsent(socket net.Conn) {
+// LimitUnsent applies maxUnsent to a socket.
+func LimitUnsent(socket net.Conn) {
 	if tcp, ok := socket.(*net.TCPConn); ok {
 		if raw, err := tcp.SyscallConn(); err == nil { // a failure costs only time
 			_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsent) })

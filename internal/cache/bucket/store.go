@@ -89,7 +89,7 @@ func Open(ctx context.Context, settings cluster.Bucket, authority string) (*Stor
 		defer cancel()
 		conn, err := rpc.DialContext(ctx, network, address) // which passes over a silent name server
 		if err == nil {
-			boundUnsent(conn)
+			rpc.LimitUnsent(conn) // or else megabytes would leave with no sign of progress
 		}
 		return conn, err
 	}
