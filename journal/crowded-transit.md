@@ -4,4 +4,4 @@
 
 **Fix.** That refusal counts as waiting in line. `TestWaitingBehindSmallWritesInTransitIsProgress` shows it.
 
-**Cost.** The line has no order: those who wait try again every 0.5 s at most.
+**Cost.** Those who wait try again every 0.5 s at most. [Their order](starved-small-writes.md) came later.

@@ -14,3 +14,6 @@ That also covers a directory that is moved, or hidden by a mount. Single files t
 **Test.** `TestANodeWhoseDataGoWhileItRunsStops`.
 
 **Cost.** Up to eight `stat` calls each time. A data directory can no longer be renamed under a running node.
+
+**A bug of the fix.** A scheduler that gave up another history's ledger had no database for a moment, took that for a deletion, and exited. A tester of the fix found it, with syncs of 50 ms.
+A ledger that has just appeared under `fork-*` now excuses that. `TestALedgerThatIsGivenUpIsNotLost` shows it. It costs a listing of the directory at each look.

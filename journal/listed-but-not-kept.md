@@ -6,8 +6,11 @@
 
 **Cause.** No list of a build's steps is stored. A query evaluates it again, as far as the trace allows, and a cancel ends the evaluation before it can stamp that much.
 
-**Fix.** `steps` of a build that did not succeed stamps all that it lists, before it answers. It leaves out a hit whose outputs are gone by then. So whatever has once been listed is kept for as long as the build, however that ended. `TestACancelledBuildRetainsAllThatItLists` and `TestACancelledBuildListsNoHitThatWasCollectedBeforeAnyoneAsked` show it.
+**Fix.** `steps` of a build that did not succeed stamps all that it lists, before it answers. So whatever is there when it is first listed is kept for as long as the build, however that ended. `TestACancelledBuildRetainsAllThatItLists` and `TestACancelledBuildListsTheSameWhateverWasCollected` show it.
 
-**Cost.** After the first period, such a listing needs a cache that can stamp, and gives an error without one. It takes as long as the first build of a period spends on stamps, unless the leader knows them already. Not measured. The list can depend on when it is first asked for, and a hit is also left out if the cache has lost it to more faults than it can bear.
+**Two bugs of the fix,** which a tester of it found. It left out a hit whose outputs were gone, so the line appeared once another build had made them again. Now the line is always there.
+And it waited without end for a cache that could not stamp, until the client blamed the leader. Now it names the cache after 10 s: `TestAQuestionNamesACacheThatCannotStamp`.
+
+**Cost.** After the first period, such a listing needs a cache that can stamp, and gives an error without one. It takes as long as the first build of a period spends on stamps, unless the leader knows them already. Not measured. A hit that the build never came to can be listed though its outputs were collected before anyone asked.
 
 **Rejected.** Walking the graph at a cancel: a cancel would wait for the cache and for the very build that it is to stop, and a walk after the end would not survive a failover. Recording how far the build came: its evaluator may be dead.
