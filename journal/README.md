@@ -329,3 +329,8 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Three fixes to `quarry ninja` had faults](ninja-fixes-reviewed.md) | A trial's manifest, a shared depfile and a clone. |
 | [A second configuration was refused](configurations-share-a-file.md) | Another manifest's edges were no makers. |
 | [A broken hard link came back](translation-broken-link.md) | An equal copy counted as no change. |
+| [A cache node with the wrong bucket could stay in service](wrong-bucket-unnoticed.md) | It asks until a peer agrees, and `add-cache` compares too. |
+| [`remove` did not say that a node lacked room](no-room-for-its-share.md) | A node tells when its repair is refused room. |
+| [`update-files` could undo a renewal](update-undoes-a-renewal.md) | Edits lock the file. |
+| [An interrupted `up --restore` could not be repeated](interrupted-restore.md) | A file records that it has begun. |
+| [A slow write to a bucket seemed stalled](slow-bucket-writes.md) | The kernel held what seemed sent. |
