@@ -93,3 +93,26 @@ func TestAnObservedStepIsWokenByNoIgnoredSignal(t *testing.T) {
 	spec.Argv, spec.Observe = []string{"python3", "-c", disturbed + cutReceipt}, new(tracer.Report)
 	f.expect(spec, "b'ab'")
 }
+
+// Without its fix this fails in most runs, since it takes a race.
+func TestASignalThatAnotherThreadTakesCutsNoWriteShort(t *testing.T) {
+	testkit.Need(t, "python3")
+	const program = `
+import os, signal, subprocess, threading
+signal.signal(signal.SIGALRM, print)
+counts = set()
+for i in range(25):
+    (r, w), (far, near) = os.pipe(), os.pipe()
+    children = [subprocess.Popen(["cat"], stdin=r) for i in range(40)]
+    thread = threading.Thread(target=lambda: (counts.add(os.write(near, bytes(200000))), os.close(near)))
+    thread.start()
+    os.read(far, 1); os.close(w)
+    for child in children: child.wait()
+    while os.read(far, 1 << 16): pass
+    thread.join()
+print(counts)`
+	bothWays(t, start(t, Config{}), "", func(_ *testing.T, f fixture, spec Spec) {
+		spec.Argv = []string{"python3", "-c", program}
+		f.expect(spec, "{200000}")
+	})
+}
