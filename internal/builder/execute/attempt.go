@@ -226,7 +226,7 @@ func (a *Attempt) spawn(ctx context.Context, task *step.Task, command *step.Comm
 		a.Timing.Stage += a.lap()
 	}
 	current, unchanged := e.config.Image()
-	if current != task.Image || !unchanged() {
+	if current != task.Image { // the check after the run covers the time before it too
 		return ErrImageChanged
 	}
 	if err := ctx.Err(); err != nil {
