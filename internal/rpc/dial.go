@@ -29,8 +29,7 @@ const (
 	streamWindow     = 8 << 20
 	connectionWindow = 32 << 20
 
-	// A peer that leaves a packet or a ping unanswered for this long is dropped.
-	silenceLimit = 5 * time.Second
+	serverPingInterval = 5 * time.Second
 	// gRPC lets a client ping no more often than this.
 	clientPingInterval = 10 * time.Second
 )
@@ -62,9 +61,9 @@ func DialIdle(credential trust.Credential, member cluster.Member, role trust.Rol
 }
 
 // PingSeldom is the option for the servers of such callers.
-func PingSeldom() grpc.ServerOption {
-	return grpc.KeepaliveParams(keepalive.ServerParameters{Time: seldomPingInterval, Timeout: silenceLimit})
-}
+func PingSeldom() grpc.ServerOption { return pingSeldom{} }
+
+type pingSeldom struct{ grpc.EmptyServerOption }
 
 func dial(credential trust.Credential, peer trust.Identity, open func(context.Context) (net.Conn, error)) (*grpc.ClientConn, error) {
 	config, err := credential.ClientTLS(peer)
@@ -73,15 +72,19 @@ func dial(credential trust.Credential, peer trust.Identity, open func(context.Co
 	}
 	demandVersionCheck(config, peer)
 	return grpc.NewClient("passthrough:///"+peer.Name,
-		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return open(ctx) }),
+		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
+			ctx, cancel := context.WithTimeout(ctx, silenceLimit)
+			defer cancel()
+			return open(ctx)
+		}),
 		grpc.WithTransportCredentials(countedTransport{credentials.NewTLS(config)}),
 		grpc.WithUserAgent(userAgent(credential)),
 		grpc.WithAuthority(config.ServerName),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: 10 * time.Millisecond, Multiplier: 1.5, Jitter: 0.2, MaxDelay: 250 * time.Millisecond},
-			MinConnectTimeout: silenceLimit,
+			MinConnectTimeout: 2 * longestSilence,
 		}),
-		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: clientPingInterval, Timeout: silenceLimit}),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: clientPingInterval, Timeout: longestSilence}),
 		grpc.WithIdleTimeout(0),
 		grpc.WithStaticStreamWindowSize(streamWindow),
 		grpc.WithStaticConnWindowSize(connectionWindow),

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
@@ -141,11 +142,14 @@ func (v *visitor) check(ctx context.Context) error {
 // A gatedTransport is TLS that tells a gate of its connections.
 type gatedTransport struct {
 	credentials.TransportCredentials
-	gate *Gate
+	gate         *Gate
+	pingInterval time.Duration
 }
 
 func (t gatedTransport) ServerHandshake(socket net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	LimitUnsent(socket)
+	under := socketOf(socket)
+	_ = socket.SetDeadline(time.Now().Add(2 * silenceOn(under))) // gRPC lifts it after the greeting
 	conn, info, err := t.TransportCredentials.ServerHandshake(socket)
 	if err != nil {
 		return nil, nil, err
@@ -155,7 +159,7 @@ func (t gatedTransport) ServerHandshake(socket net.Conn) (net.Conn, credentials.
 	certificate := v.State.PeerCertificates[0]
 	v.grant, v.expired = trust.GrantOf(certificate), t.gate.credential.CheckPeerExpiry(certificate, false) != nil
 	t.gate.visitors.Store(v, nil)
-	return visitorConn{countedConn{conn}, v}, v, nil
+	return visitorConn{&patientConn{Conn: countedConn{conn}, socket: under, pingInterval: t.pingInterval}, v}, v, nil
 }
 
 type visitorConn struct {

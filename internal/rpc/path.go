@@ -65,15 +65,13 @@ func (p *Path) inspect(read func(*socket, *unix.TCPInfo)) {
 }
 
 func (s *socket) inspect(read func(*socket, *unix.TCPInfo)) {
-	if raw, err := s.conn.SyscallConn(); err == nil {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		_ = raw.Control(func(fd uintptr) { // It fails only once the socket is closed.
-			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-				read(s, info)
-			}
-		})
-	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.control(func(fd int) {
+		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			read(s, info)
+		}
+	})
 }
 
 type socket struct {

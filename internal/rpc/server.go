@@ -39,13 +39,16 @@ func (g *Gate) NewServer(options []grpc.ServerOption, policies ...Policy) (*grpc
 			granted[key] = append(granted[key], roles...)
 		}
 	}
+	pingInterval := serverPingInterval
+	if slices.Contains(options, PingSeldom()) {
+		pingInterval = seldomPingInterval
+	}
 	return grpc.NewServer(append([]grpc.ServerOption{
-		grpc.Creds(gatedTransport{credentials.NewTLS(config), g}),
+		grpc.Creds(gatedTransport{credentials.NewTLS(config), g, pingInterval}),
 		grpc.UnaryInterceptor(granted.unary),
 		grpc.StreamInterceptor(granted.stream),
 		grpc.NumStreamWorkers(streamWorkers),
-		grpc.ConnectionTimeout(2 * silenceLimit),
-		grpc.KeepaliveParams(keepalive.ServerParameters{Time: silenceLimit, Timeout: silenceLimit}),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: pingInterval, Timeout: longestSilence}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: clientPingInterval / 2, PermitWithoutStream: true}),
 		grpc.StaticStreamWindowSize(streamWindow),
 		grpc.StaticConnWindowSize(connectionWindow),

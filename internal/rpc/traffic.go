@@ -32,11 +32,14 @@ type countedTransport struct {
 
 func (t countedTransport) ClientHandshake(ctx context.Context, authority string, socket net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	LimitUnsent(socket)
+	under := socketOf(socket)
+	ctx, cancel := context.WithTimeout(ctx, silenceOn(under))
+	defer cancel()
 	conn, info, err := t.TransportCredentials.ClientHandshake(ctx, authority, socket)
 	if err != nil {
 		return nil, nil, err
 	}
-	return countedConn{conn}, info, nil
+	return &patientConn{Conn: countedConn{conn}, socket: under, pingInterval: clientPingInterval, probeAfter: probeAfter(under)}, info, nil
 }
 
 // maxUnsent bounds what the kernel holds for a link that is full. Left alone it takes megabytes,
@@ -45,9 +48,7 @@ const maxUnsent = 64 << 10
 
 // LimitUnsent applies maxUnsent to a socket.
 func LimitUnsent(socket net.Conn) {
-	if tcp, ok := socket.(*net.TCPConn); ok {
-		if raw, err := tcp.SyscallConn(); err == nil { // a failure costs only time
-			_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsent) })
-		}
+	if s := socketOf(socket); s != nil {
+		s.set(unix.TCP_NOTSENT_LOWAT, maxUnsent)
 	}
 }

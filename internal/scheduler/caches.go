@@ -43,6 +43,13 @@ func (s *scheduler) watchCaches(ctx context.Context) error {
 	}
 }
 
+// Over a link whose round trip exceeds fullLink, a follower waits probeSpacing round trips between probes, to leave room for the ledger.
+const (
+	fullLink             = leader.ProbeTimeout / 2
+	probeSpacing         = 8
+	longestProbeInterval = 10 * time.Second
+)
+
 func probe(ctx context.Context, connection grpc.ClientConnInterface, request *wire.ProbeRequest) (*wire.ProbeResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, leader.ProbeTimeout)
 	defer cancel()
@@ -67,6 +74,9 @@ func (s *scheduler) watchCache(ctx context.Context, member cluster.Member) error
 		next, began := s.caches.Probe(member.Name, s.ledger.State(), leading), time.Now()
 		answer, _ := probe(ctx, connection, next.Request) // nil if it fails
 		interval := next.Answered(answer, time.Since(began))
+		if roundTrip := connection.RoundTrip(); t == nil && roundTrip > fullLink {
+			interval = min(probeSpacing*roundTrip, longestProbeInterval)
+		}
 		select {
 		case <-time.After(interval):
 		case <-changed:

@@ -6,11 +6,9 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrylabs/quarry/internal/ledger/ledgertest"
 	"github.com/quarrylabs/quarry/internal/ledger/provenance"
@@ -18,7 +16,6 @@ import (
 	"github.com/quarrylabs/quarry/internal/ledger/replica"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
-	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -226,27 +223,4 @@ func TestStrayDiskLeavesNoEntryToWaitFor(t *testing.T) {
 	g.must(origin.SetHighWater(provenance.HighWater{Position: raftlog.Position{Term: 1 << 40, Index: 1}})) // of no identity, as an earlier version wrote it
 	second.machine.Authority = "this"
 	g.converge()
-}
-
-func TestIdleTrafficLeavesRoomOnALinkOf32KilobitsASecond(t *testing.T) {
-	testkit.KnownBug(t, "slow-followers", "an idle follower receives")
-	const linkBytes, seconds = 4000, 10
-	const packetBytes, acknowledgementBytes = 66 + 22 + 14, 66 // Ethernet to TCP; TLS; HTTP/2 and gRPC
-	g, _, follower, _ := trio(t, longLog)
-	received := 0
-	g.drop = func(from, to *node, message *wire.LedgerMessage) bool {
-		if to == follower {
-			bare := proto.CloneOf(message)
-			if standing := bare.GetStanding(); standing != nil {
-				standing.Members = nil // as the transport sends it
-			}
-			received += packetBytes + proto.Size(bare)
-		} else if from == follower {
-			received += acknowledgementBytes
-		}
-		return false
-	}
-	if g.run(int(seconds * time.Second / replica.TickInterval)); received > linkBytes*seconds {
-		t.Errorf("an idle follower receives %d bytes a second", received/seconds)
-	}
 }

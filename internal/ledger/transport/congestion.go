@@ -7,8 +7,11 @@ const (
 	queueing = 50 * time.Millisecond
 	// Packing empties the queue, so it goes on for a while after the last sign of one.
 	congestedFor = 5 * time.Second
-	// A packet's headers are longer than a packed result, so entries wait this long for company.
-	longestHold, shortestHold = 50 * time.Millisecond, time.Millisecond
+	// A packet's headers are longer than a packed result, or heartbeat, so messages wait for company: half as long
+	// as they would in the link's queue, within these bounds. The longest is half of the silence that a peer bears.
+	longestHold, shortestHold = 300 * time.Millisecond, time.Millisecond
+	// A link with a round trip above longestLink is taken for full, even if it has never been seen empty.
+	longestLink = 400 * time.Millisecond
 	// sampleInterval keeps a fast link from paying a system call for each message.
 	sampleInterval = 50 * time.Millisecond
 )
@@ -19,11 +22,11 @@ type congestion struct {
 	sampled, until time.Time
 }
 
-// hold returns how long entries should gather before they are packed, or 0 if they should go as they are.
+// hold returns how long messages should gather before they are packed, or 0 if they should go as they are.
 func (c *congestion) hold(now time.Time, roundTrip func() time.Duration) time.Duration {
 	if now.Sub(c.sampled) >= sampleInterval {
 		if c.sampled, c.latest = now, roundTrip(); c.least == 0 || 0 < c.latest && c.latest < c.least {
-			c.least = c.latest
+			c.least = min(c.latest, longestLink)
 		}
 		if c.latest-c.least >= queueing {
 			c.until = now.Add(congestedFor)

@@ -21,6 +21,7 @@ type lane struct {
 	path   *rpc.Path
 	queue  chan *wire.LedgerMessage
 	prompt bool
+	link   congestion
 	opened atomic.Pointer[time.Time] // its latest stream
 }
 
@@ -52,43 +53,63 @@ func (t *Transport) stream(ctx context.Context, l *lane) {
 		return
 	}
 	l.opened.Store(new(time.Now()))
+	if t.feed(ctx, l, l.path.RoundTrip, stream.Send); ctx.Err() != nil {
+		return
+	}
+	if farewell, err := stream.CloseAndRecv(); err == nil {
+		t.config.Post(func(r *replica.Replica) { r.Learn(farewell.GetMembers()) })
+	}
+}
+
+// feed sends a lane's messages and pulses on one stream, until that fails or ctx ends.
+func (t *Transport) feed(ctx context.Context, l *lane, roundTrip func() time.Duration, send func(*wire.LedgerMessage) error) {
 	pulses := time.NewTicker(pulseInterval)
 	defer pulses.Stop()
 	if !l.prompt {
 		pulses.Stop()
 	}
 	var members lastList
-	var packer packer
-	var link congestion
-	for err == nil {
-		select {
-		case message := <-l.queue:
-			if message.GetBulk() {
-				if hold := link.hold(time.Now(), l.path.RoundTrip); hold > 0 {
-					if len(l.queue) == 0 && len(message.GetRaft()) < packBytes {
-						time.Sleep(hold)
-					}
-					if message, err = packer.pack(message, l.queue); err != nil {
-						return
-					}
-				}
+	complete := func(message *wire.LedgerMessage) {
+		if standing := message.GetStanding(); standing != nil { // it serves as a pulse
+			members.omit(standing)
+			message.Fitness = t.fitness.Load()
+			pulses.Reset(pulseInterval)
+		}
+	}
+	packer := packer{complete: complete}
+	for sent := (time.Time{}); ; sent = time.Now() {
+		message := t.next(ctx, l, pulses.C)
+		if message == nil {
+			return
+		}
+		var err error
+		if hold := l.link.hold(time.Now(), roundTrip); hold == 0 || message.GetChunk() != nil {
+			complete(message)
+		} else {
+			if len(message.GetRaft()) < packBytes && (l.prompt || len(l.queue) == 0) {
+				time.Sleep(hold - time.Since(sent))
 			}
-			if standing := message.GetStanding(); standing != nil { // it serves as a pulse
-				members.omit(standing)
-				message.Fitness = t.fitness.Load()
-				pulses.Reset(pulseInterval)
-			}
-			err = stream.Send(message)
-		case <-pulses.C:
-			if !t.Stalled() {
-				err = stream.Send(&wire.LedgerMessage{Fitness: t.fitness.Load()})
-			}
-		case <-ctx.Done():
+			message, err = packer.pack(message, l.queue)
+		}
+		if err != nil || send(message) != nil {
 			return
 		}
 	}
-	if farewell, err := stream.CloseAndRecv(); err == nil {
-		t.config.Post(func(r *replica.Replica) { r.Learn(farewell.GetMembers()) })
+}
+
+// next returns a lane's next message or pulse, or nil once ctx ends.
+func (t *Transport) next(ctx context.Context, l *lane, pulses <-chan time.Time) *wire.LedgerMessage {
+	for {
+		select {
+		case message := <-l.queue:
+			return message
+		case <-pulses:
+			if !t.Stalled() {
+				return &wire.LedgerMessage{Fitness: t.fitness.Load()}
+			}
+		case <-ctx.Done():
+			return nil
+		}
 	}
 }
 

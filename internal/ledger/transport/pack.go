@@ -21,6 +21,7 @@ const (
 
 // A packer compresses messages for one stream, each against the earlier ones. Its zero value is ready.
 type packer struct {
+	complete func(*wire.LedgerMessage) // if set, it sees each message first
 	deflated bytes.Buffer
 	deflater *flate.Writer
 }
@@ -34,6 +35,9 @@ func (p *packer) pack(first *wire.LedgerMessage, queue <-chan *wire.LedgerMessag
 	}
 	packed := &wire.PackedMessages{}
 	for message, total := first, 0; ; message = <-queue {
+		if p.complete != nil {
+			p.complete(message)
+		}
 		size, err := protodelim.MarshalTo(p.deflater, message)
 		if err != nil {
 			return nil, err

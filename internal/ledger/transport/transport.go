@@ -2,7 +2,7 @@
 //
 // Each scheduler is reached by two connections. Entries and checkpoints take the bulk one. Heartbeats,
 // votes, acknowledgements and standings take the prompt one, in order, and never wait behind entries.
-// While packets queue on the way to a scheduler, its entries go in compressed batches.
+// While packets queue on the way to a scheduler, its messages go in compressed batches.
 package transport
 
 import (
