@@ -98,9 +98,9 @@ func (c *patientConn) measure(now time.Time) {
 		c.socket.set(unix.TCP_USER_TIMEOUT, int(limit.Milliseconds()))
 	}
 	if c.socket != nil && c.probeAfter > 0 { // the probes alone could fill a narrow link
-		stretch, usual := limit/silenceLimit, dialer.KeepAliveConfig
-		c.socket.set(unix.TCP_KEEPIDLE, int(max(c.probeAfter, stretch*usual.Idle).Seconds()))
-		c.socket.set(unix.TCP_KEEPINTVL, int((stretch * usual.Interval).Seconds()))
+		stretch, usual := float64(limit/silenceLimit), dialer.KeepAliveConfig
+		c.socket.set(unix.TCP_KEEPIDLE, int(max(c.probeAfter.Seconds(), stretch*usual.Idle.Seconds())))
+		c.socket.set(unix.TCP_KEEPINTVL, int(stretch*usual.Interval.Seconds()))
 	}
 }
 
