@@ -207,7 +207,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Catching up never ended at 10 Mbit/s](slow-checkpoint.md) | Chunks were asked for again faster than they could arrive. |
 | [A leader whose large packets were dropped](large-packets.md) | Heartbeats passed for a working link. |
 | [Six ways to have no leader beside a connected majority](stuck-beside-a-majority.md) | Small faults in rejoining, overruling and removing. |
-| [Followers behind 32 kbit/s cost the leader](slow-followers.md) | Open: idle traffic alone fills such a link. |
+| [Followers behind 32 kbit/s cost the leader](slow-followers.md) | Idle traffic alone filled such a link. Messages now gather, and the limit of silence follows the round trip. |
 | [A late cache node had no say in the period](late-nodes-period.md) | A near node that had lost touch outvoted slower sound ones. |
 | [`remove` discarded the only copy](removing-the-only-copy.md) | Newcomers have lost nothing, but may never have had it. |
 | [Builds succeeded with an output that could not be fetched](unreported-losses.md) | Nodes now count their losses for the schedulers. |
