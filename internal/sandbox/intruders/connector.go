@@ -10,7 +10,7 @@ import (
 )
 
 // A connector is a socket on which the kernel tells of each fork, new name and exit of the machine.
-// From Linux 6.6 any user may listen, but only in the machine's first namespaces.
+// It needs Linux 6.6 and the machine's first namespaces. Some kernels ask for CAP_NET_ADMIN too.
 type connector int
 
 // The kernel's PROC_EVENT_FORK, PROC_EVENT_COMM and PROC_EVENT_EXIT, and CN_IDX_PROC, which is also CN_VAL_PROC.

@@ -1,7 +1,7 @@
 // Package intruders learns of signals that a step's processes get from outside it, in a way that the step cannot feel.
 //
 // The kernel's tracepoints tell of each signal that a process sends, and who sends it. They take privileges.
-// Without those, its proc connector tells which signal ended a process, but not whose that was.
+// Without those, its proc connector may tell which signal ended a process, but not whose that was.
 //
 // Both name threads by the machine's own ids, which the sandbox does not know. So a step's init takes a name
 // that is its alone. They tell of that and of each fork, and the step is all that descends from that init.
