@@ -29,6 +29,7 @@ type Build struct {
 	moved     bool       // away from an evaluator that had stalled
 	homeOnly  bool       // another scheduler could not evaluate it
 	gaveUp    gaveUp
+	inherited bool // from an earlier term
 	unheard   bool
 	finishing bool // its result is on the way into the ledger
 	recorded  int
@@ -58,7 +59,7 @@ func (l *Leader) Active(id string) *Build { return l.builds[id] }
 func (l *Leader) activate(record *wire.Build, inherited bool) *Build {
 	b := &Build{
 		Record: record, Recording: timeline.NewRecording(time.UnixMicro(record.GetAccepted())), Began: l.host.Now(),
-		unheard: inherited,
+		unheard: inherited, inherited: inherited,
 	}
 	if record.GetRequest().GetCheck() {
 		for _, difference := range record.GetDifferences() {

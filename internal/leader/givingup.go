@@ -1,6 +1,13 @@
 package leader
 
-import "log/slog"
+import (
+	"log/slog"
+	"time"
+)
+
+// youngTerm is half of an evaluation's patience with the cache. One that gives up earlier in a term has mostly
+// waited without a leader, and so for cache nodes that none could take back.
+const youngTerm = 30 * time.Second
 
 // gaveUp counts the evaluations of a build that could not use the cache, since it last got any further.
 type gaveUp struct {
@@ -13,6 +20,9 @@ type gaveUp struct {
 // The fault may be that scheduler's alone, and may be over. So it takes as many tries as make a majority, each on another
 // scheduler if there is one, unless the leader sees for itself that the cache is at fault.
 func (l *Leader) acceptGivingUp(b *Build) bool {
+	if b.inherited && l.now < youngTerm {
+		return false
+	}
 	if own := l.evaluator(l.config.Name); l.config.Caches.isFailing() && own != nil && own.serves() && !l.isBlind(own) {
 		return true
 	}

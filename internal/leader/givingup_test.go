@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/quarrylabs/quarry/internal/evaluator"
 	"github.com/quarrylabs/quarry/internal/leader"
@@ -70,5 +71,25 @@ func TestOneGivingUpIsEnoughOnlyIfTheCacheIsAtFault(t *testing.T) {
 		if h.giveUp(b, 0); (h.Active("a") == nil) != c.ends {
 			t.Errorf("%s: the result is %v", name, b.Record.GetResult())
 		}
+	}
+}
+
+func TestAGivingUpEarlyInATermCountsForNothing(t *testing.T) {
+	h := newTerm(t, statetest.New(t))
+	h.submit("a")
+	h = newTerm(t, h.ledger)
+	h.testify(nil)
+	h.members.Caches = []cluster.Member{{Name: "silent"}}
+	h.caches.Probe("silent", h.ledger, nil).Answered(nil, 0)
+	h.settle()
+	b := h.Active("a")
+	for range 3 {
+		if h.giveUp(b, 0); h.Active("a") == nil {
+			t.Fatalf("the result is %v", b.Record.GetResult())
+		}
+	}
+	h.wait(time.Minute)
+	if h.giveUp(b, 0); b.Record.GetResult().GetFailure().GetName() != string(step.CacheUnavailable) {
+		t.Errorf("a minute later, the result is %v", b.Record.GetResult())
 	}
 }
