@@ -223,7 +223,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A rotten object in the bucket was never replaced](bucket-rot.md) | An answer that always breaks off at one byte shows rot. |
 | [A differing rerun beside a silent cache node was not flagged](unflagged-reruns.md) | After the wait, the step runs once more, and counts. |
 | [Three wrong endings around the cache](cache-endings.md) | A full cache, a collected log, and an upload that outlasts the retention time. |
-| [A build that was cut short listed outputs that it did not keep](listed-but-not-kept.md) | `steps` now stamps what it lists. |
+| [A build that was cut short listed outputs that it did not keep](listed-but-not-kept.md) | `steps` now stamps what it lists. Open for what is collected before that. |
 | [A call for an object that the bucket always refuses never ended](endless-refusals.md) | Its repeats passed for progress. |
 | [One slow link made every cache node unsynced](slow-peer.md) | A slow peer is excused like one out of reach. |
 | [A pulse waited behind the upload that it was to watch](pulse-behind-a-queue.md) | It now goes first. |
@@ -287,6 +287,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [One change of an image counted as 32](one-image-change.md) | The leader hears of the change before it gets the steps back. |
 | [An evicted build forgot its failures](evicted-failures.md) | They outlast the evaluation. |
 | [Reruns after a failover](reruns-after-failover.md) | A failed check listed an earlier leader's reruns as cached. |
+| [A new leader took an old giving up as final](giving-up-without-a-leader.md) | One early in a term counts for nothing. |
 
 ## Bugs in commands and tests
 

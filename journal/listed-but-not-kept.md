@@ -11,6 +11,8 @@
 **Two bugs of the fix,** which a tester of it found. It left out a hit whose outputs were gone, so the line appeared once another build had made them again. Now the line is always there.
 And it waited without end for a cache that could not stamp, until the client blamed the leader. Now it names the cache after 10 s: `TestAQuestionNamesACacheThatCannotStamp`.
 
-**Cost.** After the first period, such a listing needs a cache that can stamp, and gives an error without one. It takes as long as the first build of a period spends on stamps, unless the leader knows them already. Not measured. A hit that the build never came to can be listed though its outputs were collected before anyone asked.
+**Cost.** After the first period, such a listing needs a cache that can stamp, and gives an error without one. It takes as long as the first build of a period spends on stamps, unless the leader knows them already. Not measured.
+
+**Still open.** A hit that the build never came to can be listed though its outputs were collected before anyone asked. `TestACancelledBuildKeepsItsHitsBeforeAnyoneListsThem` is marked as a known bug.
 
 **Rejected.** Walking the graph at a cancel: a cancel would wait for the cache and for the very build that it is to stop, and a walk after the end would not survive a failover. Recording how far the build came: its evaluator may be dead.

@@ -10,6 +10,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/evaluator"
 	"github.com/quarrylabs/quarry/internal/evaluator/query"
 	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/test/model"
 )
 
@@ -216,5 +217,21 @@ func BenchmarkAllHitsByPeriod(b *testing.B) {
 				}
 			}
 		})
+	}
+}
+
+func TestACancelledBuildKeepsItsHitsBeforeAnyoneListsThem(t *testing.T) {
+	testkit.KnownBug(t, "listed-but-not-kept", "lists an output that is gone")
+	f := newFarm(t, 1, hasher)
+	f.build(wide(3, ""), inPeriod(1))
+	f.retained = nil
+	b := f.submit(wide(3, ""), inPeriod(7))
+	b.cancel()
+	b.ending = query.Ending{Index: f.index, Failures: []*step.Failure{step.Fail(step.Cancelled, "cancelled")}}
+	kept := slices.Clone(f.retained) // all else may be collected now
+	for _, line := range b.steps() {
+		if !slices.Contains(kept, line.Entry.Outputs[0].Ref) {
+			t.Errorf("for %s, it lists an output that is gone", line.Name)
+		}
 	}
 }
