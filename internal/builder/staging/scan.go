@@ -20,17 +20,17 @@ import (
 type signature struct {
 	inode, size, attributes uint64
 	mode                    uint16
-	changed                 unix.StatxTimestamp
+	born, changed           unix.StatxTimestamp
 }
 
 func signatureOf(path string) (signature, error) { return signatureAt(unix.AT_FDCWD, path) }
 
 func signatureAt(dir int, name string) (signature, error) {
 	var stat unix.Statx_t
-	if err := unix.Statx(dir, name, unix.AT_SYMLINK_NOFOLLOW|unix.AT_EMPTY_PATH, unix.STATX_BASIC_STATS, &stat); err != nil {
+	if err := unix.Statx(dir, name, unix.AT_SYMLINK_NOFOLLOW|unix.AT_EMPTY_PATH, unix.STATX_BASIC_STATS|unix.STATX_BTIME, &stat); err != nil {
 		return signature{}, &fs.PathError{Op: "examine", Path: name, Err: err}
 	}
-	return signature{stat.Ino, stat.Size, stat.Attributes, stat.Mode, stat.Ctime}, nil
+	return signature{stat.Ino, stat.Size, stat.Attributes, stat.Mode, stat.Btime, stat.Ctime}, nil
 }
 
 // canKeepCopies makes and removes a directory, to learn whether a copy there can serve two steps unseen.

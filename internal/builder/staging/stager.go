@@ -127,6 +127,7 @@ type Stage struct {
 	delta     *fileTree   // nil if the cached layers show the inputs exactly
 	began     time.Time   // before its run
 	overflows int         // of the opens, when it began
+	solitude  *solitude   // nil without copies
 	found     *scanResult // set once the run's processes have ended
 }
 
@@ -252,6 +253,9 @@ func (st *Stage) finish(parents []string) error {
 	if err := st.makeParents(parents); err != nil {
 		return err
 	}
+	if b := st.workDir; len(b.copies.Entries) > 0 {
+		st.solitude = st.stager.visits.follow(b.visits)
+	}
 	return st.stager.postSentinel(st.workDir)
 }
 
@@ -280,6 +284,7 @@ func (st *Stage) CopiedBytes() int64 { return room(st.workDir.copies) }
 // Release removes what the step wrote, and frees the layers.
 func (st *Stage) Release() {
 	s := st.stager
+	st.solitude.end()
 	st.Mounts.Wait()
 	for _, l := range st.cached {
 		s.release(l)
