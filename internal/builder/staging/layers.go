@@ -151,7 +151,7 @@ func (s *Stager) build(tree *trees.Tree, base *layer, weight int64) *layer {
 	ctx := priority.With(s.ctx, priority.Background)
 	prefix := "l"
 	if tree.Sketch == (trees.Sketch{}) {
-		prefix = "s" // a skeleton
+		prefix = "s" // a skeleton or an index
 	}
 	l := &layer{tree: tree, base: base, weight: weight, dir: s.newPath(prefix), ready: make(chan struct{}), level: priority.Of(ctx), users: 1}
 	s.entries += weight

@@ -12,7 +12,7 @@
 // What a step sees must not tell what ran before it. So the inputs alone choose between copies and
 // an overlay, which differ in how directories look and can be renamed. Either way, each path is a file of its own.
 // An overlay shows the size of a directory's topmost layer, and another link count if only one layer has it.
-// So a skeleton with every directory and no file lies on top of each stack.
+// So a skeleton with every directory and no file lies on top of each stack. An index at its bottom settles the order of listings (order.go).
 //
 // After a run, what it may have read is compared with checksums (verify.go).
 //
@@ -124,6 +124,7 @@ type Stage struct {
 	workDir   *workDir
 	cached    []*layer    // top first
 	skeleton  *layer      // nil if the inputs have no directory
+	index     *layer      // nil if the lowest layer of each directory has all its names
 	delta     *fileTree   // nil if the cached layers show the inputs exactly
 	began     time.Time   // before its run
 	overflows int         // of the opens, when it began
@@ -131,8 +132,8 @@ type Stage struct {
 	found     *scanResult // set once the run's processes have ended
 }
 
-// errBadGuess reports that a layer failed over files that the step may not need.
-var errBadGuess = errors.New("a similar layer could not be built")
+// errBadGuess reports that a layer failed over files that the step may not need, or would hide the index.
+var errBadGuess = errors.New("a similar layer cannot serve")
 
 // Stage prepares inputs, and creates the directories that parents names, which
 // come after their own parents. A *content.MissingError lists all missing files.
@@ -183,7 +184,7 @@ func (s *Stager) stageAnew(ctx context.Context, inputs *trees.Inputs, parents []
 		if err == nil {
 			return stage, nil
 		}
-		if stage.Release(); !errors.Is(err, errBadGuess) {
+		if stage.Release(); exactly || !errors.Is(err, errBadGuess) {
 			return nil, err
 		}
 	}
@@ -245,7 +246,10 @@ func (st *Stage) stack(ctx context.Context, inputs *trees.Inputs, exactly bool) 
 	if guessed && missing.Err() != nil {
 		return errBadGuess
 	}
-	return missing.Err()
+	if err := missing.Err(); err != nil {
+		return err
+	}
+	return st.addIndex(ctx)
 }
 
 // finish follows the staging of the inputs.
@@ -289,8 +293,10 @@ func (st *Stage) Release() {
 	for _, l := range st.cached {
 		s.release(l)
 	}
-	if st.skeleton != nil {
-		s.release(st.skeleton)
+	for _, l := range []*layer{st.skeleton, st.index} {
+		if l != nil {
+			s.release(l)
+		}
 	}
 	st.delta.release()
 	s.cleaners <- struct{}{}

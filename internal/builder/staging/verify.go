@@ -49,12 +49,23 @@ func (st *Stage) Verify(readable func() []blobs.Key) (wait func() error) {
 	}
 }
 
-func (st *Stage) fileTrees() (all []*fileTree) {
+// contents returns the layers that hold the inputs, top first.
+func (st *Stage) contents() (all []*fileTree) {
 	if st.delta != nil {
 		all = append(all, st.delta)
 	}
-	for _, l := range append([]*layer{st.skeleton}, st.cached...) {
+	for _, l := range st.cached {
 		for ; l != nil; l = l.base {
+			all = append(all, l.files)
+		}
+	}
+	return all
+}
+
+func (st *Stage) fileTrees() []*fileTree {
+	all := st.contents()
+	for _, l := range []*layer{st.skeleton, st.index} {
+		if l != nil {
 			all = append(all, l.files)
 		}
 	}

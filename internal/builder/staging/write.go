@@ -4,7 +4,6 @@ import (
 	"context"
 	"os"
 	"slices"
-	"sort"
 	"sync"
 	"time"
 
@@ -95,12 +94,10 @@ func (t *fileTree) listener(changes []change) opens.Listener {
 		if own { // as for verifying it
 			return
 		}
-		// Changes are sorted by name, but for the whiteouts, which come last.
-		at := sort.Search(len(changes), func(i int) bool { return changes[i].Kind == 0 || changes[i].Name >= string(name) })
-		if at < len(changes) && changes[at].Kind == content.KindFile {
+		if c := lookUp(changes, string(name)); c != nil && c.Kind == content.KindFile {
 			t.mu.Lock()
 			defer t.mu.Unlock()
-			changes[at].file.opened = by
+			c.file.opened = by
 		}
 	}
 }
