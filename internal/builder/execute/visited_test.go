@@ -3,6 +3,7 @@ package execute
 import (
 	"errors"
 	"os"
+	"strings"
 	"sync"
 	"testing"
 
@@ -44,8 +45,9 @@ func TestAVisitorChangesNoOutcome(t *testing.T) {
 			t.Errorf("after a visit the step saw\n%swant\n%s", r.bytes(got.Ref), r.bytes(usual.Ref))
 		}
 		r.starting = func() { r.find("*") }
-		if _, err := r.try(printing(script), inputs...); !errors.Is(err, staging.ErrCopyChanged) {
-			t.Errorf("with a visit to every run, got %v", err)
+		// That it may be handed back is a known bug, which the tests below show.
+		if got, err := r.try(printing(script), inputs...); !errors.Is(err, staging.ErrCopyChanged) && (err != nil || got.Outputs[0].Node != usual) {
+			t.Errorf("with a visit to every run, got %v, %v", got.Outputs, err)
 		}
 	}
 }
@@ -85,4 +87,25 @@ func TestAStepThatRenamesAnInputSucceedsDespiteSteadyVisits(t *testing.T) {
 	r := newRig(t, 1<<30)
 	r.starting = func() { r.find("*") }
 	r.output(shell(`echo more >>src/a; perl -e 'rename "src", "moved" or die' >out`, "out"), r.mounts(files{"src/a": "a"})...)
+}
+
+func TestSteadyVisitsChangeNoOutcome(t *testing.T) {
+	testkit.KnownBug(t, "visitors-rerun-steps", staging.ErrCopyChanged.Error())
+	r := newRig(t, 1<<30)
+	inputs := r.mounts(files{"src/twin/a": "a"})
+	usual := r.visitedIn(0, printing(changeAndLook), inputs)
+	r.starting = func() { r.find("*") }
+	if r.output(printing(changeAndLook), inputs...) != usual {
+		t.Error("one identity had two results")
+	}
+}
+
+func TestSteadyVisitsShowAStepThatNeverRepeatsItsUsualDirectories(t *testing.T) {
+	testkit.KnownBug(t, "visitors-rerun-steps", "only an overlay gave")
+	r := newRig(t, 1<<30)
+	r.starting = func() { r.find("*") }
+	got := r.output(printing("head -c 16 /dev/urandom | od; "+changeAndLook), r.mounts(files{"src/twin/a": "a"})...)
+	if !strings.Contains(string(r.bytes(got.Ref)), "renamed") {
+		t.Error("a result counted that only an overlay gave")
+	}
 }
