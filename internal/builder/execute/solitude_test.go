@@ -39,13 +39,15 @@ func TestAChangeBeforeTheFirstVisitIsTheStepsOwn(t *testing.T) {
 		"chmod +x in", "echo more >>in", "sed -i s/o/0/ in", "mv in moved", "rm src/a",
 		`echo more >>src/a; perl -e 'rename "src", "moved" or die'`,
 	} {
-		r := newRig(t, 1<<30)
-		// Nothing shows when the builder has asked for visits, and another program may pay one too soon.
-		for pause := 100 * time.Millisecond; !r.visitedLater(change, "date +%N >out", pause, func(string) error { return nil }); pause += pause / 2 {
-			if pause > 10*time.Second {
-				t.Fatalf("after %q, the first run never counted", change)
+		t.Run(change, func(t *testing.T) {
+			r := newRig(t, 1<<30)
+			// Nothing shows when the builder has asked for visits, and another program may pay one too soon.
+			for pause := 100 * time.Millisecond; !r.visitedLater(change, "date +%N >out", pause, func(string) error { return nil }); pause += pause / 2 {
+				if pause > 10*time.Second {
+					t.Fatal("the first run never counted")
+				}
 			}
-		}
+		})
 	}
 }
 
@@ -54,10 +56,12 @@ func TestAnEarlyChangeHidesNoLaterDamage(t *testing.T) {
 		for _, c := range []struct{ change, victim string }{
 			{"chmod 700 in", "in"}, {"chmod +x in", "src/a"}, {"sed -i s/o/0/ in", "in"}, {"mv src moved", "moved/a"}, {"rm src/b", "src/a"},
 		} {
-			damage := func(upper string) error { return harm(upper + "/" + c.victim) }
-			if newRig(t, 1<<30).visitedLater(c.change, ": >out", 100*time.Millisecond, damage) {
-				t.Errorf("after %q, a run counted despite %q of %s", c.change, name, c.victim)
-			}
+			t.Run(c.change+", then "+name+" "+c.victim, func(t *testing.T) {
+				damage := func(upper string) error { return harm(upper + "/" + c.victim) }
+				if newRig(t, 1<<30).visitedLater(c.change, ": >out", 100*time.Millisecond, damage) {
+					t.Error("the damaged run counted")
+				}
+			})
 		}
 	}
 }
