@@ -149,7 +149,8 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Refusals without a trace](unseen-refusals.md) | Each `fallocate` is seen, and strict overcommit is refused. Open: quotas, open files and passing I/O errors. |
 | [A disk turned read-only under a step](read-only-disk.md) | A run counts only if the disk takes a change afterwards. |
 | [Open: rot in files that are not inputs](unverified-files.md) | A step's own have no checksum. The system's are read again every hour. |
-| [Directories by way of staging](directories-by-staging.md) | An overlay only confirms a run with copies. Open: disks differ. |
+| [Directories by way of staging](directories-by-staging.md) | An overlay only confirms a run with copies. Open: disks differ, and sorting listings failed. |
+| [Listings told of earlier steps](order-of-layers.md) | An index at the bottom of an overlay. |
 | [A temporary name was left out of a record](temporary-names.md) | Nothing shows that a name was random, so it is recorded by its shape. |
 | [Two looks that the tracer missed](missed-looks.md) | A name that ends in ` (deleted)`, and a way through `/dev/shm`. |
 | [A portable result was checked only against the run that made it](portable-results.md) | A record now sets terms for the mounts of the step that takes it. |
@@ -163,7 +164,8 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A burst of forks between two samples](fork-bursts.md) | The machine's forks and the step's own bound what can have happened unseen. |
 | [Two words failed a sound step](refusals-by-their-words.md) | The sandbox refuses a reservation with an error that nothing else gives. |
 | [A successor found its port taken](successor-finds-port-taken.md) | A node waits for its ports as for its directory. |
-| [Open: a visitor makes a step run twice](visitors-rerun-steps.md) | The builder cannot tell who changed a copy. |
+| [A monitor's `du` failed a sound build](du-fails-a-build.md) | A change from before the first visit is the step's own. |
+| [Open: a visitor makes a step run twice](visitors-rerun-steps.md) | The builder cannot tell who changed a copy after a visit. |
 
 ## Bugs in `quarry ninja`
 

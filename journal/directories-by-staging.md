@@ -10,11 +10,28 @@ Otherwise the step gets copies a third time. If that run is doubted too, a secon
 
 **Tests.** `TestAVisitorChangesNoOutcome`, `TestAStepThatNeverRepeatsSucceedsDespiteSteadyVisits` and `TestADiskWithoutAccessTimesShowsStepsTheSame`.
 
-**Cost.** A step whose copy was damaged runs three times, not two. One that changes its inputs, acts otherwise under an overlay, and is visited in every run now ends with `builder_lost`. Not measured.
+**Cost.** A step whose copy was damaged runs three times, not two. Steady visits [failed sound builds](du-fails-a-build.md), and [still can](visitors-rerun-steps.md). Not measured.
 
 ## Still open
 
-A directory's size and link count differ between file systems, and the order of its listing between disks too, since each ext4 hashes names with a seed of its own. Under an overlay the order also follows the stack of layers.
+A directory's size and link count differ between file systems, and the order of its listing between disks too, since each ext4 hashes names with a seed of its own. On one ext4 disk the order [is settled](order-of-layers.md).
+`TestDirectoriesLookAlikeOnEveryFileSystem` shows what is left.
 
-A bottom layer in memory could fix the order of the inputs' directories. But those that a step makes are the disk's own, and the kernel answers `stat` and `getdents` from there.
-Closing that takes a file system of our own, a stop of every step at each such call, or all of `/build` in memory. None was built. `TestDirectoriesLookAlikeOnEveryFileSystem` shows it.
+**The attempt.** The step's seccomp listener held each `getdents64`, and answered it in the order of names. Listings came out sorted, and a worse bug came with them.
+A signal with a handler ends a held call with `EINTR`, which no local disk gives, and programs take that for the end of the directory.
+
+| in a directory of three files | with the listener, two runs | without |
+| --- | --- | --- |
+| wrong results of 3,000 `d/*` in dash, each after two background jobs | 48 and 54, with no error | 0 |
+| `InterruptedError` in 20,000 `os.listdir`, under a timer of 1 ms | 64 and 98 | 0 |
+
+`SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV` was on, but covers only the wait after the listener has taken the call. So the attempt was dropped. Size and link count would need every `stat` held as well.
+
+| other way | why not |
+| --- | --- |
+| Repeat the call by ptrace | Tracing every step changed what steps do, and was undone. |
+| A preloaded library | It misses static programs, and Go's. |
+| All of `/build` in memory | A step may write more than the machine has memory. |
+| The disk's order as part of the identity | No two builders would share a result. |
+| One `hash_seed` for all disks | It works: two new ext4 images listed eight names alike with one seed, and differently without. But only the operator can make a disk. |
+| A FUSE file system for `/build` | Left to try. Builders would need `/dev/fuse`, and every read and write would pass through it. |
