@@ -290,6 +290,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [An evicted build forgot its failures](evicted-failures.md) | They outlast the evaluation. |
 | [Reruns after a failover](reruns-after-failover.md) | A failed check listed an earlier leader's reruns as cached. |
 | [A new leader took an old giving up as final](giving-up-without-a-leader.md) | One early in a term counts for nothing. |
+| [A failover shortened a check's message](difference-after-a-failover.md) | The record holds it. |
 
 ## Bugs in commands and tests
 

@@ -2,9 +2,7 @@ package dispatcher
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -161,14 +159,7 @@ func compare(entry *step.Entry, outputs []content.Entry) step.Answer {
 	if slices.Equal(entry.Outputs, outputs) {
 		return step.Answer{Entry: entry}
 	}
-	var differences []string
-	for _, recorded := range entry.Outputs {
-		if got := content.Find(outputs, recorded.Name); got != nil && *got != recorded.Node {
-			differences = append(differences, fmt.Sprintf("output %q is %s, and the trace has %s", recorded.Name, got.Digest, recorded.Digest))
-		}
-	}
-	const shown = 5
-	return step.Answer{Failure: step.Fail(step.Nondeterministic, "a rerun gave another result: %s", strings.Join(differences[:min(len(differences), shown)], "; "))}
+	return step.Answer{Failure: step.Fail(step.Nondeterministic, "%s", entry.DescribeDifference(outputs))}
 }
 
 // fault deals with an attempt that the farm spoiled. t is nil if nobody waits for it.

@@ -97,7 +97,7 @@ func TestOnlyTheBuildsUnderWhichSchedulersKeepDyingAreEnded(t *testing.T) {
 
 func TestASchedulerThatAloneKeepsDyingEndsNoBuild(t *testing.T) {
 	h := newTerm(t, statetest.New(t))
-	marks := []shard.Mark{shard.MarkOf(h.submit("a").Record)}
+	marks := []shard.Mark{shard.InTurn, shard.MarkOf(h.submit("a").Record)}
 	h = newTerm(t, h.ledger)
 	h.testify(map[string][][]shard.Mark{"own": slices.Repeat([][]shard.Mark{marks}, 10)})
 	h.wait(10 * time.Second)
@@ -156,6 +156,25 @@ func TestNewBuildsWaitWhileTheOneSuspectHasItsTurn(t *testing.T) {
 			if b := h.Active(id); b == nil || b.Evaluator() == "" {
 				t.Errorf("poison is %v, and %s has ended or is still held", poison, id)
 			}
+		}
+	}
+}
+
+func TestABuildIsEndedOnlyAfterEnoughDeathsAndOneInItsTurn(t *testing.T) {
+	for name, c := range map[string]struct {
+		deaths       int
+		inTurn, ends bool
+	}{"guilty": {leader.MaxDeaths, true, true}, "too few": {leader.MaxDeaths - 1, true, false}, "never in its turn": {leader.MaxDeaths, false, false}} {
+		h := newTerm(t, statetest.New(t))
+		mark := shard.MarkOf(h.submit("a").Record)
+		last := []shard.Mark{mark}
+		if c.inTurn {
+			last = []shard.Mark{shard.InTurn, mark}
+		}
+		h = newTerm(t, h.ledger)
+		h.testify(map[string][][]shard.Mark{schedulers[0]: slices.Repeat([][]shard.Mark{{mark}}, c.deaths-1), schedulers[1]: {last}})
+		if h.settle(); (h.Active("a") == nil) != c.ends {
+			t.Errorf("%s: the build is %+v", name, h.Active("a"))
 		}
 	}
 }

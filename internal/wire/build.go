@@ -1,6 +1,10 @@
 package wire
 
-import "github.com/quarrylabs/quarry/internal/step"
+import (
+	"cmp"
+
+	"github.com/quarrylabs/quarry/internal/step"
+)
 
 // The states of a build.
 const (
@@ -32,7 +36,7 @@ func (b *Build) Summary() *BuildSummary {
 
 // Failure returns what the difference means for a check.
 func (d *Difference) Failure() *step.Failure {
-	return &step.Failure{Name: step.Nondeterministic, Message: "a rerun gave another result", Step: string(d.GetStep()), ID: ToDigest(d.GetId())}
+	return &step.Failure{Name: step.Nondeterministic, Message: cmp.Or(d.GetMessage(), step.RerunDiffers), Step: string(d.GetStep()), ID: ToDigest(d.GetId())}
 }
 
 // The reasons for a Wait.

@@ -594,6 +594,7 @@ type Difference struct {
 	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`             // as in Origin
 	Step          []byte                 `protobuf:"bytes,2,opt,name=step,proto3" json:"step,omitempty"`         // likewise
 	Conflict      []byte                 `protobuf:"bytes,3,opt,name=conflict,proto3" json:"conflict,omitempty"` // the entry's id, and then a hash of the rejected outputs
+	Message       string                 `protobuf:"bytes,4,opt,name=message,proto3" json:"message,omitempty"`   // which outputs differ; only a build's first differences have one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -647,6 +648,13 @@ func (x *Difference) GetConflict() []byte {
 		return x.Conflict
 	}
 	return nil
+}
+
+func (x *Difference) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
 }
 
 // What a user asks for.
@@ -1119,12 +1127,13 @@ const file_common_proto_rawDesc = "" +
 	"\x05build\x18\x02 \x01(\tR\x05build\x12\x18\n" +
 	"\astarted\x18\x03 \x01(\x03R\astarted\x12\x16\n" +
 	"\x06builds\x18\x04 \x03(\tR\x06builds\x12\x0e\n" +
-	"\x02id\x18\x05 \x01(\fR\x02id\"L\n" +
+	"\x02id\x18\x05 \x01(\fR\x02id\"f\n" +
 	"\n" +
 	"Difference\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\fR\x04step\x12\x1a\n" +
-	"\bconflict\x18\x03 \x01(\fR\bconflict\"\xa7\x01\n" +
+	"\bconflict\x18\x03 \x01(\fR\bconflict\x12\x18\n" +
+	"\amessage\x18\x04 \x01(\tR\amessage\"\xa7\x01\n" +
 	"\fBuildRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\fR\x04user\x12&\n" +
 	"\x06recipe\x18\x02 \x01(\v2\x0e.quarry.v1.RefR\x06recipe\x12\x1b\n" +

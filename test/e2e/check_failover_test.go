@@ -85,7 +85,7 @@ func TestACheckThatJoinsARerunKeepsItsDifferenceAcrossAFailover(t *testing.T) {
 	leader.Restart(t)
 	harness.Await(t, "the conflict, before either check asks again", func() bool { return w.JSON(0, "conflicts").Stdout != "" })
 	finishThrough(t, w, joiner, before, flaky)
-	w.WaitFails("nondeterministic", joiner)
+	contains(t, "the message", w.WaitFails("nondeterministic", joiner).Failure.Message, `output "out" is sha256:`)
 }
 
 func TestACheckShowsWhatItReranBeforeAFailover(t *testing.T) {

@@ -14,8 +14,12 @@ import (
 
 // A rerun's outcome cannot be derived again, and the next may agree with the trace. So a build's record holds its differences.
 
-// maxDifferences is as many failures as a build reports.
-const maxDifferences = 1000
+const (
+	// maxDifferences is as many failures as a build reports.
+	maxDifferences = 1000
+	// maxDescribed keeps the record small, which is written again for each difference.
+	maxDescribed = 100
+)
 
 func nameConflict(entry step.ID, rejected []content.Entry) []byte {
 	outputs := sumOutputs(rejected)
@@ -23,13 +27,18 @@ func nameConflict(entry step.ID, rejected []content.Entry) []byte {
 }
 
 // noteDifference tells the builds that waited for a rerun of its conflict, which another may have come to before.
-func (a *application) noteDifference(origin *wire.Origin, conflict []byte) {
-	difference := &wire.Difference{Id: origin.GetId(), Step: origin.GetStep(), Conflict: conflict}
+func (a *application) noteDifference(origin *wire.Origin, conflict []byte, message string) {
 	for _, id := range origin.GetBuilds() {
 		build := a.build(id)
-		known := slices.ContainsFunc(build.GetDifferences(), func(d *wire.Difference) bool { return proto.Equal(d, difference) })
+		known := slices.ContainsFunc(build.GetDifferences(), func(d *wire.Difference) bool {
+			return bytes.Equal(d.GetId(), origin.GetId()) && bytes.Equal(d.GetStep(), origin.GetStep()) && bytes.Equal(d.GetConflict(), conflict)
+		})
 		if build == nil || build.GetResult() != nil || known || len(build.GetDifferences()) >= maxDifferences {
 			continue
+		}
+		difference := &wire.Difference{Id: origin.GetId(), Step: origin.GetStep(), Conflict: conflict}
+		if len(build.GetDifferences()) < maxDescribed {
+			difference.Message = message
 		}
 		build = proto.CloneOf(build)
 		build.Differences = append(build.Differences, difference)

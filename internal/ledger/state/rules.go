@@ -188,7 +188,7 @@ func (a *application) succeed(fact *wire.StepSucceeded) Outcome {
 // flag stores a conflict, once for each distinct rejected result.
 func (a *application) flag(entry, rejected *step.Entry, origin *wire.Origin) {
 	name := nameConflict(entry.ID, rejected.Outputs)
-	a.noteDifference(origin, name)
+	a.noteDifference(origin, name, entry.DescribeDifference(rejected.Outputs))
 	key := slices.Concat([]byte{disk.PrefixConflict}, name)
 	stored, err := a.disk.Get(key)
 	a.check(err)
