@@ -235,3 +235,24 @@ func TestACancelledBuildKeepsItsHitsBeforeAnyoneListsThem(t *testing.T) {
 		}
 	}
 }
+
+func TestACancelledBuildListsTheSameOnceACollectedDirectoryIsBack(t *testing.T) {
+	testkit.KnownBug(t, "steps-grow-later", "and later")
+	tree := model.Directory(map[string]*model.Value{"a": model.File("a")})
+	maker := &model.Program{Number: 1, Run: func(content.Digest) map[string]*model.Value { return map[string]*model.Value{"out": tree} }}
+	f, commit := newFarm(t, 1, hasher, maker), seal(map[string]*model.Step{
+		"hit": {Program: maker}, "use": {Program: hasher, Inputs: []model.Input{{Path: "a", Reference: from("hit", "/a")}}},
+	}, from("use"))
+	f.build(commit)
+	b := f.submit(commit)
+	b.cancel()
+	b.ending = query.Ending{Index: f.index, Failures: []*step.Failure{step.Fail(step.Cancelled, "cancelled")}}
+	listing, _ := f.store.Get(tree.Digest)
+	f.store.Delete(tree.Digest)
+	f.memo = evaluator.NewMemo(1 << 20)
+	first := len(b.steps())
+	f.store.Put(listing)
+	if later := len(b.steps()); later != first {
+		t.Errorf("it listed %d steps, and later %d", first, later)
+	}
+}

@@ -161,7 +161,7 @@ func (l *Ledger) loop(ctx context.Context) error {
 	// A ticker drops ticks, so a node that was starved or paused does not blame its leader for the silence.
 	ticker := time.NewTicker(replica.TickInterval)
 	defer ticker.Stop()
-	for {
+	for due := time.Now().Add(replica.TickInterval); ; {
 		began := time.Now()
 		if err := l.replica.Flush(); err != nil {
 			return fmt.Errorf("the ledger has stopped: %w", err)
@@ -176,6 +176,11 @@ func (l *Ledger) loop(ctx context.Context) error {
 		case <-ticker.C:
 			l.transport.Ticked()
 			l.inbox.deliver(l.replica)
+			if lag := time.Since(due); lag >= replica.TickInterval { // some were dropped
+				l.replica.Lag(lag)
+				due = due.Add(lag)
+			}
+			due = due.Add(replica.TickInterval)
 			l.replica.Tick()
 			l.problems.Store(new(l.replica.Problems()))
 			l.forks.Store(int64(l.replica.Forks()))

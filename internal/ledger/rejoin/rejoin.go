@@ -201,6 +201,14 @@ func (g *Gate) Decide(v View) {
 	}
 }
 
+// Lag counts time that passed beside the ticks, so that a busy machine too ends its look around within the minute.
+// The last of that time, in which the witnesses are asked, is left to the ticks.
+func (g *Gate) Lag(lag time.Duration) {
+	if g.stuck > 0 {
+		g.stuck = max(g.stuck, min(g.stuck+lag, patience-2*grace))
+	}
+}
+
 // peersSuffice reports whether the answers of all the peers may be taken for all that there is to know.
 func (g *Gate) peersSuffice(v View) bool {
 	if v.Doubt == provenance.None {

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -373,4 +374,24 @@ func TestDiskOfAnotherClusterIsGivenUpOrRefused(t *testing.T) {
 	if _, err := replica.Open(config, source); err == nil || !strings.Contains(err.Error(), "another cluster") {
 		t.Errorf("with that cluster's later list of members, it opened with %v", err)
 	}
+}
+
+func TestABusyNodeCountsDroppedTicksWhileItLooksAroundButNoPause(t *testing.T) {
+	g, leader, second, _ := toldWithoutWitnesses(t)
+	second.restartProcess()
+	lag := func(by time.Duration) {
+		for _, n := range g.others(leader) {
+			n.input(func(r *replica.Replica) { r.Lag(by) })
+		}
+	}
+	g.expectNoLeaderFor(20, g.others(leader))
+	lag(time.Hour)
+	for range (mostOfAMinute - 40) / 4 {
+		g.expectNoLeaderFor(1, g.others(leader))
+		lag(3 * replica.TickInterval)
+	}
+	if ticks := g.await("a leader", func() bool { return slices.ContainsFunc(g.nodes, (*node).leads) }); ticks > 100 {
+		t.Errorf("it took %d ticks more", ticks)
+	}
+	g.converge()
 }

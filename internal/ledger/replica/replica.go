@@ -27,6 +27,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"time"
 
 	"go.etcd.io/raft/v3"
 
@@ -259,6 +260,12 @@ func (r *Replica) Tick() {
 	r.Changes.tick()
 	r.catchUp.tick()
 }
+
+// maxLag is the most of one delay that counts. A node that was paused for longer has not been looking around.
+const maxLag = time.Second
+
+// Lag tells how much later than TickInterval after the last a tick comes. Only the wait for silent peers counts that.
+func (r *Replica) Lag(lag time.Duration) { r.joining.gate.Lag(min(lag, maxLag)) }
 
 // Flush does the work that inputs have left. After an error, only Close may be called.
 func (r *Replica) Flush() error {
