@@ -243,6 +243,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A scheduler that returns rolled back to its former machine](moved-scheduler.md) | That machine's bookmark let it skip the 50 s. Now no restart does. |
 | [Gaps in the ledger's tests](ledger-test-gaps.md) | Barriers that no test ran, seeds that no longer replay, and an excuse for half the runs. |
 | [An emptied node stayed synced](emptied-while-running.md) | It looks for its files, and exits. |
+| [The look around passed the minute under load](look-around-under-load.md) | It counts dropped ticks too. |
 
 ## Bugs in scheduling and reports
 
@@ -291,6 +292,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Reruns after a failover](reruns-after-failover.md) | A failed check listed an earlier leader's reruns as cached. |
 | [A new leader took an old giving up as final](giving-up-without-a-leader.md) | One early in a term counts for nothing. |
 | [A failover shortened a check's message](difference-after-a-failover.md) | The record holds it. |
+| [`steps` can gain lines later](steps-grow-later.md) | Open: nothing records where a build stopped. |
 
 ## Bugs in commands and tests
 
