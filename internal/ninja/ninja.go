@@ -169,9 +169,12 @@ func (p *Project) Build(ctx context.Context, farm *client.Client) (*Outcome, err
 		if err := p.logs.Save(); err != nil { // with what ninja was found to have left, in case this build is killed
 			return nil, err
 		}
+		if err := b.renewTimes(); err != nil {
+			return nil, err
+		}
 		p.report.Lap("plan")
 		if err = b.run(ctx); ctx.Err() != nil {
-			err = errors.Join(err, restoreTimes(p.oldTimes))
+			err = errors.Join(err, p.restoreTimes(p.oldTimes))
 			b.files.Rescan()
 		}
 		p.report.Lap("check")

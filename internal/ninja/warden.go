@@ -153,46 +153,13 @@ func (p *Project) payDebts(debts map[string]*debt, shelves []string) (err error)
 		err = errors.Join(err, p.empty(&shelf{dir: dir}))
 	}
 	for _, d := range debts {
-		err = errors.Join(err, restoreTimes(d.Times))
+		err = errors.Join(err, p.restoreTimes(d.Times))
 	}
 	for _, d := range debts {
 		if line := d.Line; line != nil && err == nil {
 			if p.logs, err = logs.Open(line.Dir, logs.InstalledNinja); err == nil {
 				err = p.logs.Resume(line.Command, line.RspfileContent, line.Started, line.Outputs...)
 			}
-		}
-	}
-	return err
-}
-
-// noteOldTimes follows a run. If ninja would have skipped that, and the build is then cut short, the outputs get their
-// old times back. Or else the edges after it would be due, and run with no guard. Quarry goes by the bytes, and still runs them.
-func (b *build) noteOldTimes(t *task) error {
-	asked, times := b.verdictOn(t, map[*task]*verdict{}).runs, map[string]int64{}
-	for i, name := range t.outputNames() {
-		id, was := b.locate(name), b.viewOf(t).times[i]
-		stat, name := b.files.Stat(id), b.files.Path(id)
-		switch _, known := b.oldTimes[name]; {
-		case known && asked:
-			times[name] = 0
-		case !known && !asked && stat.IsRegular() && stat.Links == 1 && stat.Modified > was && !b.isDated(id):
-			times[name] = was
-		}
-	}
-	if len(times) == 0 {
-		return nil
-	}
-	maps.Copy(b.oldTimes, times)
-	err := b.startWarden()
-	b.warden.tell(notice{Edge: "|times", Debt: debt{Times: times}}) // no edge has that name
-	return err
-}
-
-// restoreTimes leaves alone a file whose time is 0.
-func restoreTimes(times map[string]int64) (err error) {
-	for name, modified := range times {
-		if modified != 0 && disk.StatOf(name).IsRegular() {
-			err = errors.Join(err, os.Chtimes(name, time.Time{}, time.Unix(0, modified)))
 		}
 	}
 	return err
