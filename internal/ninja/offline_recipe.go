@@ -218,6 +218,8 @@ func (x *translation) fill(t *task, s *translate.Step, edge *offline.Edge) error
 		return errors.New("it has a dyndep file")
 	case t.Console():
 		return errors.New("it is in the console pool")
+	case offline.UpdatesArchive(t.command()):
+		return errors.New("it updates an archive by the times of files, which differ from step to step; have tar create the archive or append to it")
 	}
 	s.Text, s.Rspfile, s.RspfileContent, s.Env = t.command(), t.Rspfile(), t.RspfileContent(), x.env
 	edge.Plain = x.jobOf(t) != nil && !t.job.Copies && x.umask == sandbox.Umask && x.declarations.Find(t.Rule, t.outputNames()) == nil

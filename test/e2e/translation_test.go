@@ -121,6 +121,7 @@ func TestTranslationLeavesNinjasFiles(t *testing.T) {
 		"file left in /tmp":   {edges: chain("echo 1 >/tmp/sum", "echo 2 >>$$HOME/sum; cp ~/sum .")},
 		"command in Latin-1":  {edges: chain("echo \xb5 >unit"), failure: "sx cannot be a step of a recipe, since its command"},
 		"variable in Latin-1": {configure: `export UNIT=$(printf '\265')`, edges: chain(":"), failure: `"UNIT" is not UTF-8`},
+		"updated archive":     {edges: chain("touch a", "tar cf a.tar a", "tar uf a.tar a"), failure: "since it updates an archive"},
 		"built before":        {configure: "ninja -C p/build", edges: chain(":"), failure: "sx is left from a build"},
 		"stale manifest": {
 			configure: "touch p/in", edges: "build build.ninja: sh ../in\n  c = touch build.ninja\n  generator = 1\n" + chain(":"), failure: "build.ninja is out of date",
@@ -218,7 +219,7 @@ func TestTranslationGaps(t *testing.T) {
 	testkit.KnownBug(t, "translation-gaps", "the outputs differ from ninja's")
 	for name, c := range map[string]translated{
 		"order of one edge's times":     {edges: chain("echo old >out; sleep .1; echo new >in", "cp -u in out")},
-		"time noted by an earlier edge": {edges: chain("touch a", "tar cf a.tar a; sleep 6", "tar uf a.tar a; tar tf a.tar >list; rm a.tar")},
+		"time noted by an earlier edge": {files: names{"p/update": "tar uf a.tar a"}, edges: chain("touch a", "tar cf a.tar a; sleep 6", "sh ../update; tar tf a.tar >list; rm a.tar")},
 		"unnamed directory in tmp":      {edges: chain("mkdir ~/$$(echo .)tool", "ls -A ~ >list")},
 		"limit on open files":           {configure: "ulimit -n 321", edges: chain("ulimit -n >limit")},
 	} {

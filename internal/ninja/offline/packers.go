@@ -14,7 +14,11 @@ var (
 	// comparingFlag matches the flags by which tar, zip and gzip may compare times, unpack them or run a program.
 	comparingFlag = regexp.MustCompile(`^(--(newer|after|clamp|keep-newer|listed|update|dif|compare|extract|get|filesync|freshen|from-date|before-date|decompress|uncompress|use-compress|checkpoint)|-[A-Za-z]*[INgudxS]|-tt?$)`)
 	tarCreates    = regexp.MustCompile(`^(--create|-?[achjJvzf]*c[achjJvzf]*)$`)
+	tarUpdates    = regexp.MustCompile(`(^|[\s;&|(/])tar\s+(-?[afhjJvz]*u[afhjJvz]*|([^;&|]*\s)?(-[ahjJvz]*u[afhjJvz]*|--update))\s`)
 )
+
+// UpdatesArchive reports whether a command itself calls "tar u", which would add unchanged files again.
+func UpdatesArchive(text string) bool { return tarUpdates.MatchString(text) }
 
 // OnlyPacks reports whether a command is sure to neither compare nor unpack times, and whether it then makes an archive.
 func OnlyPacks(text string) (packs, harmless bool) {
