@@ -190,7 +190,6 @@ func (b *build) findConflict(t *task, r *state.Record, barred disk.ID) (_ disk.I
 	for _, look := range r.Found {
 		switch stat := b.files.Stat(look.File); {
 		case !b.isHeeded(r, look) || look.Signature == disk.Unknown && t.runs > 0 || !current && (look.File == barred || look.Sight == disk.Rewritten):
-		case look.Sight == disk.Rewritten && b.isAsAnEdgeLeftIt(look.File):
 		case !current && (stat.IsDir() || stat.Modified <= stamp || look.Signature == disk.Unknown && len(b.makersOf(look.File)) > 0):
 		case !b.looksHold(t, &state.Record{Found: []state.Look{look}}, false):
 			return look.File, true
@@ -204,8 +203,23 @@ func (b *build) findConflict(t *task, r *state.Record, barred disk.ID) (_ disk.I
 	return disk.Root, false
 }
 
-func (b *build) isAsAnEdgeLeftIt(id disk.ID) bool {
-	return slices.ContainsFunc(b.makersOf(id), func(m *task) bool { return m.leaves(id) && m.record.Write(id).After == b.files.Sign(id, disk.Bytes) })
+// carryRewrites keeps what a run has done to a source from passing for an edit with the other edges that rewrite it.
+// An edit that came before the run remains one.
+func (b *build) carryRewrites(r *state.Record) {
+	if r.Held == "" {
+		return
+	}
+	for name, other := range b.state.Records {
+		if other.Held == "" {
+			continue
+		}
+		_, hadTurn := b.hadTurn[name] // the two may have run at once
+		for i, look := range other.Found {
+			if w := r.Write(look.File); look.Sight == disk.Rewritten && w != nil && (hadTurn || w.Before == look.Signature) {
+				other.Found[i].Signature, b.state.Changed = w.After, true
+			}
+		}
+	}
 }
 
 // isWatched reports whether a change to a file that a held edge has looked at is worth a failure. The

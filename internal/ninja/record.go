@@ -162,6 +162,7 @@ func (a *attempt) commit(r *state.Record) {
 	a.doubtUpdated(r)
 	a.carryChanges(t, r)
 	a.build.commit(t, r)
+	a.carryRewrites(r)
 	a.signListings(t, r, a.seen)
 	a.noteListed(r)
 	a.adoptWrites(t, r)

@@ -259,12 +259,17 @@ func (s *session) crash(argv []string) {
 	root, err := filepath.EvalSymlinks(s.root)
 	s.ts.Check(err)
 	lines, _ := filepath.Glob("/proc/[0-9]*/cmdline") // The pattern is valid.
+	killed := false
 	for _, name := range lines {
 		if line, _ := os.ReadFile(name); strings.HasPrefix(string(line), "quarry-warden\x00"+root) {
 			pid, err := strconv.Atoi(filepath.Base(filepath.Dir(name)))
 			s.ts.Check(errors.Join(err, syscall.Kill(pid, syscall.SIGKILL)))
 			harness.AwaitDeath(s.test.(testing.TB), pid)
+			killed = true
 		}
+	}
+	if !killed {
+		s.ts.Fatalf("the build has no warden")
 	}
 	s.awaitGate(argv)
 }
