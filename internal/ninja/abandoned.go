@@ -43,41 +43,55 @@ func (b *build) doubtUnnamed() {
 }
 
 // timesNamed counts a file's name in the paths and the text of the generator's sources, but for comments and the paths of
-// other sources. "a.h.in" names "a.h" too.
-func (b *build) timesNamed(id disk.ID) int {
-	if b.mentions != nil {
-		return b.mentions[b.files.Name(id)]
+// sources of which it is no copy. "a.h.in" names "a.h" too.
+func (b *build) timesNamed(id disk.ID) (times int) {
+	if b.mentions == nil {
+		b.findMentions()
 	}
-	b.mentions = map[string]int{}
+	for source, count := range b.mentions[b.files.Name(id)] {
+		if source == disk.Root || b.files.Sign(source, disk.Bytes) == b.files.Sign(id, disk.Bytes) {
+			times += count
+		}
+	}
+	return times
+}
+
+func (b *build) findMentions() {
+	b.mentions = map[string]map[disk.ID]int{}
+	mention := func(word string, source disk.ID) {
+		for name := path.Base(word); name != ""; name = name[:max(strings.LastIndexByte(name, '.'), 0)] {
+			if b.mentions[name] == nil {
+				b.mentions[name] = map[disk.ID]int{}
+			}
+			b.mentions[name][source]++
+		}
+	}
 	for edge := range b.generators {
 		sources, _ := b.runner.Inputs(edge, b.logs) // without its depfile it has just run
 		for _, source := range sources {
 			if !b.inProject(b.locate(source)) || !b.statOf(source).IsRegular() { // CMake reads some of its own modules only once
 				continue
 			}
+			for word := range strings.FieldsFuncSeq(path.Base(source), endsPath) {
+				mention(word, disk.Root)
+			}
 			text, _ := os.ReadFile(b.runner.Path(source)) // the generator has read it
-			own := path.Base(source) + "\n"
-			for line := range strings.Lines(own + string(text)) {
+			for line := range strings.Lines(string(text)) {
 				line, _, _ = strings.Cut(line, "#")
-				for _, word := range b.namesIn(line, path.Dir(source), line == own) {
-					for b.mentions[word]++; strings.Contains(word, "."); b.mentions[word]++ {
-						word = word[:strings.LastIndexByte(word, '.')]
-					}
+				for word := range strings.FieldsFuncSeq(strings.ReplaceAll(line, "SOURCE_DIR}/", " "), endsPath) {
+					mention(word, b.sourceAt(path.Dir(source), word))
 				}
 			}
 		}
 	}
-	return b.mentions[b.files.Name(id)]
 }
 
-// namesIn returns the last part of each path in a line. Unless all are wanted, it leaves out those that lead from dir to a source.
-func (b *build) namesIn(line, dir string, all bool) (names []string) {
-	for word := range strings.FieldsFuncSeq(strings.ReplaceAll(line, "SOURCE_DIR}/", " "), endsPath) {
-		if all || path.IsAbs(word) || !strings.Contains(word, ".") || !disk.StatOf(b.runner.Path(path.Join(dir, word))).IsRegular() || b.isScratch(b.locate(dir)) {
-			names = append(names, path.Base(word))
-		}
+// sourceAt returns the source to which a word leads from dir, or the root.
+func (b *build) sourceAt(dir, word string) disk.ID {
+	if path.IsAbs(word) || !strings.Contains(word, ".") || !disk.StatOf(b.runner.Path(path.Join(dir, word))).IsRegular() || b.isScratch(b.locate(dir)) {
+		return disk.Root
 	}
-	return names
+	return b.locate(path.Join(dir, word))
 }
 
 func endsPath(r rune) bool {

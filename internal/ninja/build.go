@@ -68,7 +68,7 @@ type build struct {
 	mourned    []disk.ID             // files of edges that are gone, which tasks have missed
 	// firstWritten has by their names the files that scripts have written in this build, and not in their last runs.
 	firstWritten map[string][]disk.ID
-	mentions     map[string]int // see timesNamed
+	mentions     map[string]map[disk.ID]int // by name, and by the source that it leads to; see timesNamed
 	index        layout.Index
 	shelf        shelf
 	aside        map[disk.ID]intent
