@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
@@ -223,12 +224,12 @@ func (b *build) carryRewrites(r *state.Record) {
 }
 
 // isWatched reports whether a change to a file that a held edge has looked at is worth a failure. The
-// system's files and the user's settings are not, nor are those in a directory of the edge's own.
+// system's files and the user's settings are not, nor are those in a directory of the edge's own, or in a bare repository.
 func (b *build) isWatched(r *state.Record, id disk.ID) bool {
 	if r.Write(id) != nil || r.Keeps && r.Write(b.files.Parent(id)) != nil || b.isInGit(id) || b.isCache(id) {
 		return false
 	}
-	return b.inCheckout(id) || !b.layout.IsSurroundings(b.files.Path(id))
+	return b.inCheckout(id) || !b.layout.IsSurroundings(b.files.Path(id)) && !strings.Contains(b.files.Path(id)+"/", ".git/")
 }
 
 // isHeeded is isWatched for a look. Beyond the checkout, only a directory's names count, since programs pass by many that come and go.
