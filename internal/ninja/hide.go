@@ -16,6 +16,8 @@ func (b *build) comesLater(m, t *task) bool {
 	switch {
 	case m == t || b.dependsOn(t, m):
 		return false
+	case m.foreign:
+		return !t.action
 	case !m.planned:
 		return m.Edge == nil || !b.mayBeAction(t)
 	}
@@ -140,7 +142,7 @@ func (b *build) removeDead(id disk.ID) {
 
 func (b *build) deadMaker(id disk.ID) *task {
 	for _, m := range b.makersOf(id) {
-		if m.Edge == nil && b.made(m, id) {
+		if m.Edge == nil && !m.foreign && b.made(m, id) {
 			return m
 		}
 	}

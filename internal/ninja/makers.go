@@ -154,11 +154,11 @@ func (b *build) findMakers() {
 	}
 }
 
-// enterForeign takes an edge of another manifest for one that is gone, as far as its undeclared files in a separate build directory go.
+// enterForeign takes an edge of another manifest for one that the targets do not need, as far as its undeclared files in a separate build directory go.
 // Its record stays as it is.
 func (b *build) enterForeign(name string, declared map[disk.ID]bool) {
 	if r := b.state.Records[name]; r != nil && !r.Keeps {
-		b.setRecord(&task{name: name}, &state.Record{Wrote: slices.DeleteFunc(slices.Clone(r.Wrote), func(w state.Write) bool {
+		b.setRecord(&task{name: name, foreign: true}, &state.Record{Wrote: slices.DeleteFunc(slices.Clone(r.Wrote), func(w state.Write) bool {
 			return declared[w.File] || w.Before != disk.Absent || !b.isScratch(w.File) || len(b.makersOf(w.File)) > 0 || b.isAdopted(w.File) || !b.files.Stat(w.File).IsRegular()
 		})})
 	}

@@ -20,6 +20,7 @@ type task struct {
 	name           string
 	outputs        []disk.ID // those that it declares, and a depfile that stays
 	record         *state.Record
+	foreign        bool // it has no Edge, since that is in another manifest
 
 	planned     bool // the targets need it
 	index       int  // in build.tasks
