@@ -6,8 +6,8 @@
 
 **Cause.** The records of another manifest's edges were kept, but those edges were no makers. Their files were neither hidden nor known.
 
-**Fix.** Their undeclared files in a separate build directory are treated like those of edges that are gone.
+**Fix.** Their undeclared files in a separate build directory are kept from this configuration's edges. At first they were treated like those of edges that are gone, [and removed](other-configuration-loses-files.md).
 
 **Test.** `cmake/configurations_share_a_file`.
 
-**Cost.** A change of configuration may regenerate once, and reruns the edges whose file the other has replaced; unmeasured.
+**Cost.** A change of configuration reruns the edges whose file the other has replaced; unmeasured.

@@ -10,4 +10,4 @@
 
 **Tests.** `rules/killed_after_a_rerun_made_other_bytes` and its `interrupted_` twin.
 
-**Cost.** Real ninja does not finish such a build: it overlooks the unlisted change, as it would have alone. A build that ends by itself leaves the new times, so edges that it did not reach are then due, as after any build of some targets.
+**Cost.** Real ninja does not finish such a build: it overlooks the unlisted change, as it would have alone. A build that ends by itself [leaves the new times](unreached-edges-are-due.md). At first the old times [stayed for good](old-times-skip-install.md).

@@ -8,4 +8,4 @@
 | An edge that shares a depfile overwrote an edit. | Every such edge counted as one that ninja would run, so nothing guarded it. | That holds only if the depfile was another edge's when the build began. | `shared_depfile_spares_an_edit` |
 | After a refused regeneration, CMake failed in a clone of FetchContent's. | The clone went back to its commit, but kept the files that were new in the other. | Those are removed too, and the message no longer offers to remove git's files. | `refused_regeneration_leaves_a_clone_whole` |
 
-**Cost.** One more regeneration after a trial that a file fails; unmeasured. A file that the generator only copies under its own name from beside a build file is no longer doubted when that stops.
+**Cost.** One more regeneration after a trial that a file fails; unmeasured. Leaving out the paths of sources [overlooked copies](dropped-copy-stays.md).
