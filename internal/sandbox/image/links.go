@@ -1,7 +1,8 @@
 package image
 
 // A write tells only the file and the directory of the name that was used, and a file can get another name at any
-// time. So every file has a watch of its own, if the machine can spare that many. Otherwise all times are compared after each step.
+// time. So every file has a watch of its own, if the machine can spare that many. Otherwise all times are compared after each step,
+// unless an ear (see ear.go) rules out a change.
 
 import (
 	"context"

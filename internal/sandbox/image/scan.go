@@ -44,6 +44,7 @@ type scanner struct {
 	helpers chan struct{} // one token for each goroutine at work
 
 	watchFiles bool // as well as directories
+	ear        *ear // nil if nothing is to be enrolled
 
 	mutex    sync.Mutex
 	newest   string // the path with the latest ctime
@@ -87,8 +88,11 @@ func scan(ctx context.Context, options Options, wire *tripwire) (survey, error) 
 		wire.all.age(ctx)
 	}
 	s := newScanner(wire, loadMemo(options))
-	s.watchFiles = covering
+	if s.watchFiles = covering; !covering {
+		s.ear = wire.all.ear
+	}
 	found, err := s.survey(ctx, options.Paths)
+	wire.all.enrolled = err == nil && !covering
 	if err == nil && covering {
 		err = wire.markCovered(s.sample)
 	}
@@ -148,6 +152,7 @@ func (s *scanner) recall(stat *unix.Statx_t) (digest content.Digest, known bool)
 
 // examine also counts a regular file, and may watch it.
 func (s *scanner) examine(dir int, prefix, name string) (unix.Statx_t, error) {
+	s.ear.enrol(dir, name) // first, so that a change is either seen or heard
 	stat, err := examine(dir, name)
 	regular := err == nil && stat.Mode&unix.S_IFMT == unix.S_IFREG
 	if regular && s.watchFiles {

@@ -19,6 +19,8 @@ type stampedFiles struct {
 
 	mutex    sync.Mutex
 	compared time.Time // when the last look that found them the same began
+	ear      *ear      // nil where no event can be expected
+	enrolled bool      // the ear knows every file, and all that it told of has been looked into
 }
 
 // note takes the stamps.
@@ -48,7 +50,15 @@ func (f *stampedFiles) sameSince(moment time.Time) bool {
 		return true
 	}
 	began := time.Now()
-	if now, err := newScanner(nil, nil).list(context.Background(), unix.AT_FDCWD, "", f.roots); err != nil || now != f.stamps {
+	if f.ear != nil && f.ear.silent() && f.enrolled {
+		return true
+	}
+	s := newScanner(nil, nil)
+	if !f.enrolled {
+		s.ear = f.ear
+	}
+	now, err := s.list(context.Background(), unix.AT_FDCWD, "", f.roots)
+	if f.enrolled = err == nil && now == f.stamps; !f.enrolled {
 		return false
 	}
 	f.compared = began

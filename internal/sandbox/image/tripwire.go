@@ -58,6 +58,7 @@ func newTripwire(on footing) (*tripwire, error) {
 func adoptTripwire(fd, claims int, on footing) (_ *tripwire, err error) {
 	t := &tripwire{footing: on, file: os.NewFile(uintptr(fd), "inotify"), claims: os.NewFile(uintptr(claims), claimsPath)}
 	t.remote.roots, t.all.roots = on.roots, on.paths
+	t.all.ear = new(ear)
 	if t.raw, err = t.file.SyscallConn(); err != nil {
 		t.close()
 		return nil, err
@@ -68,6 +69,7 @@ func adoptTripwire(fd, claims int, on footing) (_ *tripwire, err error) {
 func (t *tripwire) close() {
 	release(t.file)
 	release(t.claims)
+	t.all.ear.close()
 }
 
 // set extends the tripwire to path and, if that is a directory, to its entries. t may be nil.
@@ -133,7 +135,9 @@ func (t *tripwire) intact() bool {
 
 // intactSince is intact, and also finds a write to a file with no watch, if that came before the moment.
 func (t *tripwire) intactSince(moment time.Time) bool {
-	if !t.covered() && t.quiet() && !t.all.sameSince(moment) {
+	if t.covered() {
+		t.all.ear.close()
+	} else if t.quiet() && !t.all.sameSince(moment) {
 		t.trip()
 	}
 	return t.intact()

@@ -59,7 +59,7 @@ func (m Version) Unlisted() []string {
 }
 
 // Unchanged reports whether the files have been those of Digest ever since the
-// version was taken. A change that was undone still counts. It costs a few system calls, and a look at each file that is remote or has no watch.
+// version was taken. A change that was undone still counts. It costs a few system calls, and a look at each file that is remote, or has neither a watch nor an ear.
 func (m Version) Unchanged() bool { return m.wire != nil && m.wire.intactSince(time.Now()) }
 
 // Settled is Unchanged without the look at files that have no watch. It will do before a step, since Unchanged follows.
@@ -121,7 +121,7 @@ func (w *Watcher) follow(ctx context.Context, options Options, current *snapshot
 	for current != nil {
 		if current.wire != nil {
 			if !current.wire.covered() {
-				slog.Warn("the system files have no watches, so each step waits for a look at all of them", "raise", "fs.inotify.max_user_watches")
+				slog.Warn("the system files have no watches, so each step waits for a look at all of them, unless fanotify may mark their file systems", "raise", "fs.inotify.max_user_watches")
 			}
 			if current.hold(ctx); current.wire.refuted() {
 				w.mutex.Lock()
