@@ -43,11 +43,19 @@ func BenchmarkSystem(b *testing.B) {
 
 // BenchmarkUnwatched measures what each step costs a builder whose files have no watches.
 func BenchmarkUnwatched(b *testing.B) {
-	all := stampedFiles{roots: SystemPaths()}
-	must(b, all.note(b.Context()))
-	for b.Loop() {
-		if !all.sameSince(time.Now()) {
-			b.Fatal("the system files changed")
-		}
+	for name, e := range map[string]*ear{"compared": nil, "heard": new(ear)} {
+		b.Run(name, func(b *testing.B) {
+			all := stampedFiles{roots: SystemPaths(), ear: e}
+			if e != nil {
+				defer e.close()
+			}
+			must(b, all.note(b.Context()))
+			all.sameSince(time.Now()) // enrols the files
+			for b.Loop() {
+				if !all.sameSince(time.Now()) {
+					b.Fatal("the system files changed")
+				}
+			}
+		})
 	}
 }

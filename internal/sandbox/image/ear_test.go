@@ -70,7 +70,7 @@ func TestAnEarHearsAWriteThroughAnyName(t *testing.T) {
 			wires := m.listening()
 			change()
 			for i, wire := range wires {
-				if wire.intactSince(time.Now()) || wire.intactSince(time.Now()) {
+				if wire.intactSince(time.Now()) || wire.all.sameSince(time.Now()) {
 					t.Errorf("builder %d missed the change", i)
 				}
 			}

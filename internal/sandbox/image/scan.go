@@ -127,6 +127,9 @@ func (s *scanner) list(ctx context.Context, dir int, prefix string, names []stri
 		}
 		err = s.delegate(&group, func() (err error) {
 			entries[i], err = s.read(ctx, prefix+names[i], stat)
+			if s.memo == nil { // only the times of a directory or a link show a change that was undone
+				entries[i].digest = content.Sum(fmt.Append(nil, entries[i].digest, hashTimes(&stat)))
+			}
 			return err
 		})
 	}
@@ -146,8 +149,12 @@ func (s *scanner) recall(stat *unix.Statx_t) (digest content.Digest, known bool)
 	if s.memo != nil {
 		return s.memo.lookUp(stat)
 	}
-	// Not every remote file system keeps the number of an inode.
-	return content.Sum(fmt.Append(nil, stat.Size, nanoseconds(stat.Mtime), nanoseconds(stat.Ctime))), stat.Mode&unix.S_IFMT == unix.S_IFREG
+	return hashTimes(stat), stat.Mode&unix.S_IFMT == unix.S_IFREG
+}
+
+// hashTimes leaves out the number of the inode, which not every remote file system keeps.
+func hashTimes(stat *unix.Statx_t) content.Digest {
+	return content.Sum(fmt.Append(nil, stat.Size, nanoseconds(stat.Mtime), nanoseconds(stat.Ctime)))
 }
 
 // examine also counts a regular file, and may watch it.
@@ -168,7 +175,7 @@ func (s *scanner) examine(dir int, prefix, name string) (unix.Statx_t, error) {
 		}
 	}
 	at := nanoseconds(stat.Ctime)
-	if stat.Mode&unix.S_IFMT == unix.S_IFDIR { // it changes just after a file that is new in it
+	if s.memo != nil && stat.Mode&unix.S_IFMT == unix.S_IFDIR { // it changes just after a file that is new in it
 		at -= int64(time.Second)
 	}
 	if err == nil && (at > s.newestAt || at == s.newestAt && len(prefix+name) > len(s.newest)) {

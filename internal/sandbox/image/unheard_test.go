@@ -2,6 +2,7 @@ package image
 
 import (
 	"fmt"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -87,5 +88,22 @@ func TestRotInASystemFileIsNoticedAtOnce(t *testing.T) {
 	}
 	if _, watchers := rotten(t); watchers[0].Version().Unchanged() {
 		t.Error("the rot was missed")
+	}
+}
+
+func TestAChangeFromAnotherMachineCountsOnceItIsUndone(t *testing.T) {
+	if !inNamespace(t, 0) {
+		return
+	}
+	localTypes = slices.DeleteFunc(localTypes, func(kind uint32) bool { return kind == unix.OVERLAYFS_SUPER_MAGIC })
+	m := newMachine(t)
+	m.serve()
+	before := m.watch(t.Context()).Version()
+	if !before.Unchanged() {
+		t.Fatal("the image does not settle")
+	}
+	must(t, os.Symlink("libc", m.root+"/server/deep/current"))
+	if must(t, os.Remove(m.root+"/server/deep/current")); before.Unchanged() {
+		t.Error("the change was missed")
 	}
 }
