@@ -340,7 +340,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [`update-files` could undo a renewal](update-undoes-a-renewal.md) | Edits lock the file. |
 | [An interrupted `up --restore` could not be repeated](interrupted-restore.md) | A file records that it has begun. |
 | [A slow write to a bucket seemed stalled](slow-bucket-writes.md) | The kernel held what seemed sent. |
-| [After an interrupted build, `install` kept the old program](old-times-skip-install.md) | New bytes kept an old time. |
+| [Partly open: after an interrupted build, `install` kept the old program](old-times-skip-install.md) | New bytes kept an old time. |
 | [Open: a build of some targets leaves later edges due for ninja](unreached-edges-are-due.md) | They then run with no guard. |
 | [Open: builds that rewrite one source refuse each other](rewritten-by-another-build.md) | The change passes for an edit. |
 | [A header that CMake no longer copied stayed](dropped-copy-stays.md) | Only its source's path named it. |

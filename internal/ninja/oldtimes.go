@@ -10,6 +10,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
@@ -63,6 +64,7 @@ func (p *Project) restoreTimes(times map[string]int64) error {
 }
 
 // renewTimes takes back restoreTimes, once this build knows what ninja would do. Or else an install that goes by times would skip the new bytes.
+// Outputs that the targets do not need are left to a later build.
 func (b *build) renewTimes() error {
 	list, err := os.ReadFile(b.oldTimesFile())
 	if errors.Is(err, fs.ErrNotExist) {
@@ -77,19 +79,19 @@ func (b *build) renewTimes() error {
 		return !stat.IsRegular() || stat.Modified != modified
 	})
 	err = b.oweTimes(times)
+	var needed []disk.ID
 	for name := range times {
 		id := b.files.Below(disk.Root, name)
-		for _, m := range b.makersOf(id) {
-			if m.Edge != nil {
-				b.viewOf(m)
-			}
+		if i := slices.IndexFunc(b.makersOf(id), func(m *task) bool { return m.planned && m.declares(id) }); i >= 0 {
+			b.viewOf(b.makersOf(id)[i])
+			needed = append(needed, id)
 		}
 	}
 	now := time.Now()
-	for name := range times {
-		err = errors.Join(err, b.setTime(b.files.Below(disk.Root, name), now))
+	for _, id := range needed {
+		err = errors.Join(err, b.setTime(id, now))
 	}
-	if err != nil {
+	if err != nil || len(needed) < len(times) {
 		return err
 	}
 	return os.Remove(b.oldTimesFile())
