@@ -2,7 +2,10 @@ package leader
 
 import (
 	"log/slog"
+	"slices"
 	"time"
+
+	"github.com/quarrylabs/quarry/internal/membership/cluster"
 )
 
 // youngTerm is half of an evaluation's patience with the cache. One that gives up earlier in a term has mostly
@@ -18,7 +21,8 @@ type gaveUp struct {
 
 // acceptGivingUp notes that a build's evaluator could not use the cache, and reports whether the build must end for that.
 // The fault may be that scheduler's alone, and may be over. So it takes as many tries as make a majority, each on another
-// scheduler if there is one, unless the leader sees for itself that the cache is at fault.
+// scheduler if there is one, unless the leader sees for itself that the cache is at fault. A scheduler without a vote
+// is no part of a majority, so its tries count only from the second, when no other was left to try.
 func (l *Leader) acceptGivingUp(b *Build) bool {
 	if b.inherited && l.now < youngTerm {
 		return false
@@ -31,13 +35,11 @@ func (l *Leader) acceptGivingUp(b *Build) bool {
 		*g = gaveUp{by: map[*Evaluator]int{}, done: done}
 	}
 	g.by[b.evaluator]++
-	voters := 0
-	for _, member := range l.config.Caches.members().Schedulers {
-		if member.State.Votes() {
-			voters++
-		}
+	voters := l.config.Caches.members().Voters()
+	if g.by[b.evaluator] > 1 || slices.ContainsFunc(voters, func(m cluster.Member) bool { return m.Name == b.evaluator.name }) {
+		g.times++
 	}
-	if g.times++; g.times > voters/2 {
+	if g.times > len(voters)/2 {
 		return true
 	}
 	slog.Warn("a scheduler could not use the cache, so its build is evaluated again", "scheduler", b.evaluator.name, "build", b.Record.GetId())

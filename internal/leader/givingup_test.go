@@ -93,3 +93,44 @@ func TestAGivingUpEarlyInATermCountsForNothing(t *testing.T) {
 		t.Errorf("a minute later, the result is %v", b.Record.GetResult())
 	}
 }
+
+func TestALeaderThatAloneMissesTheCacheDoesNotBlameIt(t *testing.T) {
+	for othersMiss, ends := range []bool{false, true} {
+		h := newTerm(t, statetest.New(t))
+		h.testify(nil)
+		b := h.submit("a")
+		h.expectAt(b, "own")
+		h.members.Caches = []cluster.Member{{Name: "silent"}}
+		h.caches.Probe("silent", h.ledger, nil).Answered(nil, 0)
+		h.peers[0].dead = 1
+		for _, p := range h.peers[1:] {
+			p.dead = othersMiss
+			p.report(shard.Report{})
+		}
+		if h.giveUp(b, 0); (h.Active("a") == nil) != ends {
+			t.Errorf("the others miss %d cache nodes, and the result is %v", othersMiss, b.Record.GetResult())
+		}
+	}
+}
+
+func TestANonVotersGivingUpCountsOnlyOnceNoOtherIsLeftToTry(t *testing.T) {
+	for _, voterServes := range []bool{true, false} {
+		h := newTerm(t, statetest.New(t))
+		h.members.Schedulers = []cluster.Member{{Name: "own"}, {Name: "second", State: cluster.NonVoting}}
+		own := h.connect("own")
+		h.connect("second")
+		h.DisconnectEvaluator(own.evaluator, own)
+		b, next := h.submit("a"), "second"
+		if h.expectAt(b, "second"); voterServes {
+			own, next = h.connect("own"), "own"
+			h.peers[0] = own
+		}
+		if h.giveUp(b, 0); h.Active("a") == nil {
+			t.Fatalf("after the non-voter alone gave up, the result is %v", b.Record.GetResult())
+		}
+		h.expectAt(b, next)
+		if h.giveUp(b, 0); b.Record.GetResult().GetFailure().GetName() != string(step.CacheUnavailable) {
+			t.Errorf("after %s gave up next, the result is %v", next, b.Record.GetResult())
+		}
+	}
+}

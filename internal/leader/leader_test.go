@@ -111,6 +111,7 @@ type peer struct {
 	orders    []*shard.Orders
 	deaf      bool
 	hungUp    bool
+	dead      int // cache nodes that it does not reach
 }
 
 func (h *term) connect(name string, holding ...shard.Handle) *peer {
@@ -130,7 +131,7 @@ func (p *peer) Send(orders *shard.Orders) {
 }
 
 func (p *peer) report(report shard.Report) {
-	report.Load = shard.Load{Applied: p.term.ledger.Position().Facts, Orders: uint64(len(p.orders)), Processors: processors}
+	report.Load = shard.Load{Applied: p.term.ledger.Position().Facts, Orders: uint64(len(p.orders)), Processors: processors, DeadCaches: p.dead}
 	p.term.Report(p.evaluator, p, &report)
 }
 

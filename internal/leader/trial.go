@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/leader/shard"
+	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
@@ -111,14 +112,15 @@ func (t *trial) counts() map[shard.Mark]int {
 }
 
 // culprit returns a build that must end, or has, and its deaths; or else 0 deaths.
-// A scheduler that alone keeps dying is itself at fault, unless there is no other.
+// A scheduler that alone keeps dying is itself at fault, unless it is the only voter: the others may be stopped for good.
 func (l *Leader) culprit() (shard.Mark, int) {
 	counts, deaths := l.trial.counts(), l.trial.deaths
 	for _, d := range deaths {
 		if !d.inTurn || len(d.marks) != 1 || counts[d.marks[0]] < MaxDeaths {
 			continue
 		}
-		if len(l.config.Caches.members().Schedulers) <= 1 || slices.ContainsFunc(deaths, func(other death) bool {
+		otherVoter := slices.ContainsFunc(l.config.Caches.members().Voters(), func(m cluster.Member) bool { return m.Name != d.scheduler })
+		if !otherVoter || slices.ContainsFunc(deaths, func(other death) bool {
 			return other.scheduler != d.scheduler && slices.Equal(other.marks, d.marks)
 		}) {
 			return d.marks[0], counts[d.marks[0]]

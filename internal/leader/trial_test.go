@@ -178,3 +178,20 @@ func TestABuildIsEndedOnlyAfterEnoughDeathsAndOneInItsTurn(t *testing.T) {
 		}
 	}
 }
+
+func TestTheDeathsOfTheOnlyVoterEndABuildButNotThoseOfANonVoter(t *testing.T) {
+	for dying, ends := range map[string]bool{"own": true, "second": false} {
+		h := newTerm(t, statetest.New(t))
+		marks := []shard.Mark{shard.InTurn, shard.MarkOf(h.submit("a").Record)}
+		h = newTerm(t, h.ledger)
+		h.members.Schedulers = []cluster.Member{{Name: "own"}, {Name: "second", State: cluster.NonVoting}}
+		p := &peer{term: h}
+		p.evaluator, _ = h.ConnectEvaluator(dying, p)
+		p.report(shard.Report{Deaths: slices.Repeat([][]shard.Mark{marks}, leader.MaxDeaths)})
+		h.settle()
+		record, err := h.ledger.Build("a")
+		if failure := record.GetResult().GetFailure().GetName(); err != nil || (failure == string(step.LimitExceeded)) != ends {
+			t.Errorf("after the deaths of %s, the failure is %q: %v", dying, failure, err)
+		}
+	}
+}

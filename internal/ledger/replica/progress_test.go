@@ -224,3 +224,24 @@ func TestStrayDiskLeavesNoEntryToWaitFor(t *testing.T) {
 	second.machine.Authority = "this"
 	g.converge()
 }
+
+func TestAStoppedNonVoterDelaysARestartOfAllVotersByLessThanAMinute(t *testing.T) {
+	g, _, _, _ := trio(t, longLog)
+	voters := slices.Clone(g.nodes)
+	g.change(func(m *cluster.Members) error {
+		err := ledgertest.AddScheduler(3)(m)
+		m.Find(trust.RoleScheduler, "scheduler-4").State = cluster.NonVoting
+		return err
+	})
+	g.converge()
+	g.each((*node).crash)
+	g.events = nil
+	for _, n := range voters {
+		n.start()
+	}
+	g.expectNoLeaderFor(mostOfAMinute, voters) // it may hold what they forgot
+	if ticks := g.await("a leader", func() bool { return slices.ContainsFunc(voters, (*node).leads) }); mostOfAMinute+ticks > patience {
+		t.Errorf("it took %d ticks", mostOfAMinute+ticks)
+	}
+	g.converge()
+}
