@@ -67,6 +67,13 @@ func TestWaitGivesUpAfterAMinuteWithoutALeader(t *testing.T) {
 	again := w.Detach(file, "--key=again")
 	gate.Open()
 	sameOutputs(t, w.Wait(again).Outputs, w.Wait(id).Outputs)
+
+	// With none to look for, a leader comes within the minute of a client that began without one.
+	cluster.Role("scheduler")[0].Kill(t)
+	for _, node := range cluster.Role("scheduler")[:2] {
+		node.Restart(t)
+	}
+	equal(t, "build", w.Detach(file, "--key=again"), again)
 }
 
 func TestCacheUnavailable(t *testing.T) {

@@ -129,3 +129,19 @@ func TestADeathWithinTheMemoryLimitCountsOnlyIfTheKernelKilledForWhatTheProcessH
 		}
 	}
 }
+
+func TestAProcessThatHasHardlyGrownIsNotBlamedForAFullMachine(t *testing.T) {
+	root := t.TempDir()
+	if err := errors.Join(os.Mkdir(filepath.Join(root, "proc"), 0o700), os.WriteFile(filepath.Join(root, "proc/meminfo"), []byte("MemAvailable: 1 kB\n"), 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	for grown, want := range map[int]plight{16 << 20: ample, 128 << 20: short} {
+		debug.FreeOSMemory()
+		g := newGauge(kernel(root), 1<<40)
+		memory := make([]byte, grown)
+		if got := g.read(); got != want {
+			t.Errorf("after it grew by %d MiB, its plight is %d, want %d", grown>>20, got, want)
+		}
+		runtime.KeepAlive(memory)
+	}
+}
