@@ -17,10 +17,30 @@ The queue then outlasted the 5 s after which a connection was dropped, and the n
 Gathering and the moving limit, with no spacing of probes, still lost the leader.
 
 **Tests.** `TestIdleTrafficLeavesRoomOnALinkOf32KilobitsASecond`, `TestTheSilenceToBearFollowsTheRoundTrip` and `TestASilentPeerIsDroppedFiveSecondsAfterAPingIsDue`.
-The first counted what the replica sends. It now counts what leaves the transport, for two peers, and allows half the bytes. The spacing of probes has no test but the scenario, which needs real packets.
+The first counted what the replica sends. For a while it fed the transport made-up messages, and a second reader found that it would miss a replica that sends more.
+It now passes three real replicas' messages through the transport, allows half the bytes, and also bounds their number, which packing would hide. It measures 1,300 bytes a second. The spacing of probes has no test but the scenario, which needs real packets.
 
 With those, the scenario took 53 to 62 s in three runs. In four more, the builder lacked inotify watches, and each step took a second: two of those missed the 150 s.
 In one of the two the leader stepped down, and led again after 13 s. So such a link can still cost an election.
 
 **Cost.** A cut of a link that was already slow takes up to 30 s to notice. On a full link a message waits up to 0.3 s, not 0.05 s, and a follower's news of the cache nodes can be 10 s old.
 Each write sets and clears a timer. That is not measured.
+
+## Still open: a leader behind such a link
+
+**How it shows.** Both followers receive 32 kbit/s (`tbf`, burst 4k, latency 2 s), a build of two small steps is accepted, and the fast leader is killed. The build had not ended after 120 s in 3 of 4 runs, and later in 2 of 3, all on a busy machine.
+Most terms last 10 to 40 s, with 10 to 18 s between them. In two runs whose links then recovered, all results were there within 5 s.
+With the fast leader left alive, 2 of 3 builds ended within 6 s, one of them after two elections. In the third run the submission got no answer in 40 s.
+
+**Found by.** A tester of schedulers.
+
+**Cause, as far as it is known.** The fix spares only followers. In the two runs whose queues were looked at, one link stayed full, with 11 kB waiting, which is 3 s, and had dropped over 600 packets. The other had dropped under 50.
+The full one is presumably the leader's, which also takes the traffic of builders and clients, and the answers to probes at their full rate. The traffic was not broken down by connection.
+Leaders stepped down with "quorum is not active", which takes 5 s without word from the follower. They also took the builder for lost, and gave its step up.
+
+**What failed.** Spacing the leader's probes too: 2 of 3 builds ended, after 19 and 59 s, which is within the spread without it. In the third run the link stayed full, the leader kept its place for 73 s, and the build failed with `no_builder` though its builder was up.
+Nothing in that failure seems to need the change, so it can probably happen without it. It also shows that a leader which only bears a longer silence would not be enough. Neither change was kept.
+
+**Left to try.** Find what fills the leader's link, and slow that down. Builders' redials and handshakes are the first guess.
+
+**Test.** `TestALeaderBehindAFullLinkKeepsItsPlace` is expected to fail. It delivers all messages to a leader in order, every 12 s. That stall is assumed, not measured. It shows the stepping down, but neither what fills the link nor the `no_builder`.

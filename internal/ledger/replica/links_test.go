@@ -10,6 +10,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/ledger/ledgertest"
 	"github.com/quarrylabs/quarry/internal/ledger/replica"
 	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -157,6 +158,29 @@ func TestSlowFollowersDoNotDeposeTheLeader(t *testing.T) {
 	if leader.replica.Lead.Term() != term {
 		t.Error("the leader lost its place")
 	}
+}
+
+// Builders and clients fill the link of whoever leads. It drops packets, and TCP then delivers all, in order, but after a stall.
+func TestALeaderBehindAFullLinkKeepsItsPlace(t *testing.T) {
+	testkit.KnownBug(t, "slow-followers", "the leader stepped down")
+	const stallTicks = int(12 * time.Second / replica.TickInterval)
+	g, fast, _, _ := trio(t, longLog)
+	fast.crash()
+	leader := g.leaderAmong(g.nodes)
+	g.drop = func(from, to *node, message *wire.LedgerMessage) bool {
+		if to == leader {
+			g.events = append(g.events, event{(g.now/stallTicks + 1) * stallTicks, func() {
+				to.input(func(r *replica.Replica) { to.deliver(r, from, message) })
+			}})
+		}
+		return to == leader
+	}
+	for tick := range patience {
+		if g.run(1); !leader.leads() {
+			t.Fatalf("the leader stepped down after %d ticks, though no message was lost", tick)
+		}
+	}
+	g.converge()
 }
 
 func TestAHandOverThatFailsReleasesTheProposals(t *testing.T) {
