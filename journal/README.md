@@ -347,3 +347,4 @@ and a decision that a later one has overturned is marked **superseded**.
 | [One configuration removed the other's files](other-configuration-loses-files.md) | Its edges passed for gone. |
 | [A push to a repository on disk failed builds](push-to-a-bare-repository.md) | Its files passed for sources. |
 | [A translated `tar u` added files again](translated-tar-update.md) | It is refused. |
+| [Non-voters were counted as voters](non-voters-counted.md) | One could fail a sound build, or keep a crashing one from ending. |
