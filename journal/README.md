@@ -348,3 +348,4 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A push to a repository on disk failed builds](push-to-a-bare-repository.md) | Its files passed for sources. |
 | [A translated `tar u` added files again](translated-tar-update.md) | It is refused. |
 | [Non-voters were counted as voters](non-voters-counted.md) | One could fail a sound build, or keep a crashing one from ending. |
+| [Open: a second configuration fails on a patched project](configurations-patch-one-project.md) | The patched file passes for a leftover. |
