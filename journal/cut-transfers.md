@@ -8,11 +8,10 @@
 
 **Fix.** If the signal has no handler, the tracer repeats a call that did nothing. It has the thread make a transfer again for the rest, and returns the sum (`sandbox/tracer/transfers_amd64.go`).
 That covers `write`, `writev`, `send`, `sendmsg`, `sendfile`, `copy_file_range`, `getrandom`, `recv` with `MSG_WAITALL`, and reads of `/dev/zero` and `/dev/urandom`. On arm64 a tracer can mend no call, so nothing is put under `ptrace` there.
-One thread may be woken while another takes the signal, and so never stop. Hence, in such a process with both threads and children, every thread stops at the end of each call (`siblings.go`).
 
-**Tests.** `TestASignalThatIsIgnoredCutsNoCallShort` and `TestASignalThatAnotherThreadTakesCutsNoWriteShort` fail without the fix. They do not cover `copy_file_range`, `getrandom` and the devices.
+**Test.** `TestASignalThatIsIgnoredCutsNoCallShort` fails without the fix. It does not cover `copy_file_range`, `getrandom` and the devices.
 
-**Cost.** Two stops for each part of a transfer that was cut, and for every call of a process with such a handler, threads and children. Both are unmeasured. A wait that is repeated, such as `epoll_wait`, begins its timeout again.
+**Cost.** Two stops for each part of a transfer that was cut, unmeasured. A wait that is repeated, such as `epoll_wait`, begins its timeout again.
 
 **Wrong guess.** That a program with threads and children loses bytes anywhere, and so must check its counts. One that starts its children first loses none outside a step.
 
@@ -21,9 +20,21 @@ One thread may be woken while another takes the signal, and so never stop. Hence
 In a process of an observed step that has such a handler, an ignored signal:
 
 - cuts other transfers short, such as `splice` and `recvmsg`, and those of 32-bit programs under `quarry ninja`;
-- cuts `sendfile` or `copy_file_range` short if it wakes one thread while another takes it;
+- cuts any transfer short, a plain `write` included, if it wakes one thread while another takes it. The woken thread never stops, so the tracer cannot finish its call. A tester saw 65,537 of a million bytes recorded;
 - makes a wait such as `epoll_wait` begin its timeout again, or fail with `EINTR`.
 
 Without the tracer, a signal that is handled would make `stat` or `open` fail with `EINTR`, which every shell would meet.
 
-`TestAnObservedStepIsWokenByNoIgnoredSignal` shows the first.
+`TestAnObservedStepIsWokenByNoIgnoredSignal` shows the first. `TestASignalThatAnotherThreadTakesCutsNoObservedWriteShort` shows the second, and skips if it misses the race.
+
+## An attempt that was undone
+
+Commit 38504fd closed the race for most calls. In such a process with both threads and children, it stopped every thread at the end of each call, and finished any short transfer there. A tester of that fix found that it did harm to the same kind of process, with no race at all:
+
+| What it did | Result |
+| --- | --- |
+| It interrupted the threads when the first child started, to make them stop at calls. | That cut `recvmsg` short, and `write` too if SIGCONT had a handler. The wrong bytes were recorded. |
+| It saw no signal, so it took any short transfer on a socket for a cut one. | A `recv` went on past its `SO_RCVTIMEO`. A `send` to a peer that had closed was repeated, and raised SIGPIPE. |
+| It stopped twice for each call. | A thread pool that pipes data through 300 `cat`s took 43 s, against 1.4 s, on a loaded machine. Three million calls passed a timeout of 60 s. |
+
+That was worse than the bug. At the end of a call, the tracer cannot tell a transfer that a signal cut from one that is rightly short.

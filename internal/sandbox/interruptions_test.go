@@ -94,14 +94,13 @@ func TestAnObservedStepIsWokenByNoIgnoredSignal(t *testing.T) {
 	f.expect(spec, "b'ab'")
 }
 
-// Without its fix this fails in most runs, since it takes a race.
-func TestASignalThatAnotherThreadTakesCutsNoWriteShort(t *testing.T) {
-	testkit.Need(t, "python3")
-	const program = `
-import os, signal, subprocess, threading
+// siblingWrites has a thread write while children end, for as many rounds as its argument says or until a write is short.
+// It prints whether one was.
+const siblingWrites = `
+import os, signal, subprocess, sys, threading
 signal.signal(signal.SIGALRM, print)
-counts = set()
-for i in range(25):
+counts = {200000}
+for i in range(int(sys.argv[1])):
     (r, w), (far, near) = os.pipe(), os.pipe()
     children = [subprocess.Popen(["cat"], stdin=r) for i in range(40)]
     thread = threading.Thread(target=lambda: (counts.add(os.write(near, bytes(200000))), os.close(near)))
@@ -110,9 +109,25 @@ for i in range(25):
     for child in children: child.wait()
     while os.read(far, 1 << 16): pass
     thread.join()
-print(counts)`
-	bothWays(t, start(t, Config{}), "", func(_ *testing.T, f fixture, spec Spec) {
-		spec.Argv = []string{"python3", "-c", program}
-		f.expect(spec, "{200000}")
-	})
+    if len(counts) > 1: break
+print("cut short" if len(counts) > 1 else "whole")`
+
+func TestASignalThatAnotherThreadTakesCutsNoOrdinaryWriteShort(t *testing.T) {
+	testkit.Need(t, "python3")
+	f := start(t, Config{})
+	spec := f.shell("")
+	spec.Argv = []string{"python3", "-c", siblingWrites, "25"}
+	f.expect(spec, "whole")
+}
+
+func TestASignalThatAnotherThreadTakesCutsNoObservedWriteShort(t *testing.T) {
+	testkit.KnownBug(t, "cut-transfers", "a write was cut short")
+	testkit.Need(t, "python3")
+	f := start(t, Config{})
+	spec := f.shell("")
+	spec.Argv, spec.Observe = []string{"python3", "-c", siblingWrites, "300"}, new(tracer.Report)
+	if exit, output := f.run(spec); !exit.Success() || output != "whole" {
+		t.Fatalf("it %v, and says that a write was %s", exit, output)
+	}
+	t.Skip("the bug takes a race, so a run without it proves nothing")
 }

@@ -22,13 +22,13 @@ func pendingSignal(status unix.WaitStatus) unix.Signal {
 }
 
 // resume ends a stop, so that the thread notices neither ptrace nor the calls that are held. It reports whether it has left the thread.
-func (ts transfers) resume(thread int, status unix.WaitStatus, held func(*call) bool, stepped, leaving bool) (left bool) {
+func (ts transfers) resume(thread int, status unix.WaitStatus, held func(*call) bool, leaving bool) (left bool) {
 	signal := uintptr(pendingSignal(status))
 	if ts.carryOn(thread, status, leaving) {
 		ptrace(unix.PTRACE_SYSCALL, thread, signal)
 		return false
 	}
-	if signal != 0 || status>>16 == unix.PTRACE_EVENT_STOP && status.StopSignal() == unix.SIGTRAP { // or SIGCONT, or the tracer, woke it
+	if signal != 0 {
 		restartCall(thread, held)
 	}
 	switch {
@@ -36,8 +36,6 @@ func (ts transfers) resume(thread int, status unix.WaitStatus, held func(*call) 
 		return ptrace(unix.PTRACE_DETACH, thread, signal)
 	case status>>16 == unix.PTRACE_EVENT_STOP && status.StopSignal() != unix.SIGTRAP: // it stays stopped until SIGCONT
 		ptrace(unix.PTRACE_LISTEN, thread, 0)
-	case stepped:
-		ptrace(unix.PTRACE_SYSCALL, thread, signal)
 	default:
 		ptrace(unix.PTRACE_CONT, thread, signal)
 	}
@@ -56,7 +54,7 @@ func (ts transfers) abandon() {
 		case err != nil:
 			return
 		case status.Stopped():
-			ts.resume(thread, status, isWatched, false, true)
+			ts.resume(thread, status, isWatched, true)
 		default:
 			delete(ts, thread)
 		}

@@ -113,7 +113,6 @@ func onDoomedThread(do func()) {
 
 // serveShield calls await whenever it would block with WNOHANG among its options, and ends if that says false.
 func serveShield(thread int, seized chan<- struct{}, options int, await func() bool) {
-	cut, stepped := transfers{}, siblings{}
 	if seize(thread) { // or else it has a shield already
 		others, _ := os.ReadDir("/proc/" + strconv.Itoa(thread) + "/task") // fails if it has been killed
 		for _, other := range others {
@@ -121,9 +120,9 @@ func serveShield(thread int, seized chan<- struct{}, options int, await func() b
 				seize(id)
 			}
 		}
-		stepped.review(thread)
 	}
 	close(seized)
+	cut := transfers{}
 	for {
 		// These options match all that this thread traces, and no child of the caller that ends with SIGCHLD.
 		var status unix.WaitStatus
@@ -137,11 +136,9 @@ func serveShield(thread int, seized chan<- struct{}, options int, await func() b
 			return
 		case !status.Stopped():
 			delete(cut, stopped)
-			delete(stepped, stopped)
 		default:
-			stepped.note(stopped, status)
 			// An exec ends its handlers. And its parent could not reap it at once if it died under ptrace, although a pidfd would say so.
-			cut.resume(stopped, status, isWatched, stepped[stopped], status>>16 == unix.PTRACE_EVENT_EXEC || status>>16 == unix.PTRACE_EVENT_EXIT)
+			cut.resume(stopped, status, isWatched, status>>16 == unix.PTRACE_EVENT_EXEC || status>>16 == unix.PTRACE_EVENT_EXIT)
 		}
 	}
 }

@@ -37,8 +37,6 @@ func (ts transfers) carryOn(thread int, status unix.WaitStatus, leaving bool) bo
 	}
 	more := (status>>16 == 0 || continued) && signal != unix.SIGPIPE && signal != unix.SIGXFSZ // these two tell why it ended
 	switch result := int64(now.Rax); {
-	case t == nil && signal == callStop && !onlySignalsCut(thread, now): // see siblings.go
-		return false
 	case t == nil:
 		t = &transfer{asked: now}
 	case signal == callStop && !t.entered:
@@ -59,15 +57,6 @@ func (ts transfers) carryOn(thread int, status unix.WaitStatus, leaving bool) bo
 		_ = unix.PtraceSetRegs(thread, &t.asked) // it fails only if the thread has been killed
 	}
 	return false
-}
-
-// onlySignalsCut reports whether a call has ended short of its length, and is one that can be continued although no signal was seen.
-func onlySignalsCut(thread int, r unix.PtraceRegs) bool {
-	if _, short := rest(thread, r); !short || r.Orig_rax == unix.SYS_SENDFILE || r.Orig_rax == unix.SYS_COPY_FILE_RANGE {
-		return false
-	}
-	var file unix.Stat_t // going on with a regular one could raise SIGXFSZ
-	return r.Orig_rax == unix.SYS_GETRANDOM || unix.Stat(descriptorOf(thread, r.Rdi), &file) == nil && file.Mode&unix.S_IFMT != unix.S_IFREG
 }
 
 func catches(thread int, signal unix.Signal) bool {
