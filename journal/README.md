@@ -145,7 +145,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A child killed from outside](killed-children.md) | Builders listen to tracepoints, or else run the step again. Open: some kills on unprivileged builders. |
 | [Traced steps gave wrong results](traced-steps.md) | Ordinary steps do not run under `ptrace`. |
 | [A pause cut a write short](paused-steps.md) | A run that was stopped is discarded. Open: the freezer. |
-| [An ignored signal cut a write short](cut-transfers.md) | The tracer has the thread finish its call. Open: some calls. |
+| [An ignored signal cut a write short](cut-transfers.md) | The tracer has the thread finish its call. Open: some calls, and a race between threads, whose fix was undone. |
 | [Refusals without a trace](unseen-refusals.md) | Each `fallocate` is seen, and strict overcommit is refused. Open: quotas, open files and passing I/O errors. |
 | [A disk turned read-only under a step](read-only-disk.md) | A run counts only if the disk takes a change afterwards. |
 | [Open: rot in files that are not inputs](unverified-files.md) | A step's own have no checksum. The system's are read again every hour. |
