@@ -43,7 +43,7 @@ FILE may be a sealed recipe, as -o and 'quarry cat' write one, if the cluster st
 	// a script that waits later. Unmeasured; no journal entry.
 	flags.BoolVar(&b.detach, "detach", false, "return once the build is accepted")
 	// Needs no cluster. Off, since nobody else shares the results or lends builders. Turn it on to try Quarry, or
-	// offline. Unmeasured; no journal entry.
+	// offline. The gain is unmeasured; see journal/local-cluster.md and journal/local-hangs.md.
 	flags.BoolVar(&b.local, "local", false, "start a cluster on this machine for this command; its data is kept")
 	flags.StringVar(&b.options.Key, "key", "", "repeating `KEY` gives the same build instead of a new one")
 	// Reports many failures in one build. Off, since a build that is bound to fail then holds slots, and ends later.

@@ -82,6 +82,7 @@ func newNodeCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&listen, "listen", "", "the `address` to bind, in place of the file's")
 	flags.StringVar(&dir, "dir", "", "the data `directory`, in place of the file's")
+	// These two are off by default: see Pprof and Monitor in cluster.NodeConfig for what they gain, and when to set them.
 	flags.StringVar(&pprof, "pprof", "", "a loopback `address` for Go's profiles (default $QUARRY_PPROF)")
 	flags.StringVar(&monitorAddress, "monitor", "", "the `address` for /metrics, /live and /ready, in place of the file's")
 	flags.StringVar(&logFormat, "log-format", "", "the log's `format`, text or json (default $QUARRY_LOG_FORMAT, or text)")

@@ -50,6 +50,7 @@ To add or remove a scheduler or cache node, see 'quarry cluster'.`,
 	for _, count := range counts {
 		flags.IntVar(count.value, count.name, count.initial, count.usage)
 	}
+	// --max-builds, --audit-share and --bucket are off by default: see cluster.NodeConfig for what they gain, and when to set them.
 	auditShare := flags.Float64("audit-share", 0, "the `part` of the hits, from 0 to 1, to rerun on spare slots")
 	flags.StringVar(&options.Restore, "restore", "", "found the cluster from this `backup` of another")
 	flags.StringVar(&options.Bucket.URL, "bucket", "", "keep the cache in the S3 bucket at this `URL`: https://HOST/BUCKET[/PREFIX]")

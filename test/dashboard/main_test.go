@@ -142,7 +142,8 @@ func (b browser) awaitChange(selector string) {
 }
 
 // look checks that the page fits a phone, a split screen and a laptop. If QUARRY_SCREENSHOTS
-// names a directory, it leaves a picture of each there.
+// names a directory, it leaves a picture of each there. That shows what a test cannot judge, and is off since
+// nothing reads the pictures. Set it after a change to the pages. Unmeasured; no journal entry.
 func (b browser) look(name string) {
 	b.t.Helper()
 	for _, width := range []int64{400, 640, 1280} {

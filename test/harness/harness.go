@@ -72,6 +72,8 @@ var program = sync.OnceValues(func() (string, error) {
 })
 
 // Program returns the path of quarry, which it builds once, unless QUARRY_PROGRAM names one.
+// That tries another version, and is off so that the tests judge this tree. Set it to see a new test fail without its
+// fix. Unmeasured; no journal entry.
 func Program(t testing.TB) string {
 	t.Helper()
 	path, err := program()
