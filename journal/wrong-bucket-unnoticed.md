@@ -9,6 +9,9 @@
 **Fix.** A node asks until one peer has agreed. It then stops asking, so that a wrong newcomer stops no sound node. `add-cache` compares the newcomer with every node that answers.
 `TestANodeWithAnotherBucketStopsThoughItsPeersAnswerLate` and `TestAddCacheRefusesANodeWithAnotherBucket` show it.
 
+A tester of that fix gave two nodes the same wrong bucket while the third was away. They agreed with each other, and all three showed as synced.
+Now no node is synced while another answers with a different bucket, and `status` says why: `TestCacheNodesWithDifferentBucketsAreNotSynced`.
+
 **Cost.** A field in each probe's answer, and a question every 4 s from a node that has met no peer yet. If two such nodes differ, both may stop. Not measured.
 
-**Limits.** A wrong node serves for as long as it can reach no peer. Only the bucket's name and prefix are compared, since one service may have several addresses.
+**Limits.** A wrong node serves for as long as it can reach no peer that is right, or has met one that is wrong alike. Only the bucket's name and prefix are compared, since one service may have several addresses.

@@ -85,6 +85,11 @@ type buildView struct {
 	Failed   int64
 }
 
+// Final says that the page will not change any more.
+func (v buildView) Final() bool {
+	return v.Result != nil && !slices.ContainsFunc(v.Failures.Rows, func(f *failureView) bool { return f.Pending })
+}
+
 func (d *Dashboard) build(r *http.Request, _ *health) (view buildView, err error) {
 	id := r.PathValue("id")
 	if view.buildState, err = d.ask.build(id); err != nil || view.Result == nil || view.Result.Failure == nil {

@@ -2,6 +2,7 @@ package dashboard
 
 import (
 	"context"
+	"errors"
 	"regexp"
 	"strings"
 	"sync"
@@ -55,6 +56,7 @@ type failureView struct {
 	Reason     string // the message's first line, such as the exit code
 	Output     string // the rest, which is the end of the log
 	FirstError logExcerpt
+	Pending    bool // the cache has yet to give the log, so the page must ask again
 }
 
 // failure returns nil for nil.
@@ -65,7 +67,9 @@ func (d *Dashboard) failure(build string, failure *step.Failure) *failureView {
 	view := &failureView{Failure: failure, Build: build}
 	view.Reason, view.Output, _ = strings.Cut(safe.Plain(failure.Message), "\n")
 	if failure.Log.Size > 0 {
-		view.FirstError, _ = d.ask.firstError(failure.Log) // without the cache, the page still has the end of the log
+		var err error
+		view.FirstError, err = d.ask.firstError(failure.Log) // without the cache, the page still has the end of the log
+		view.Pending = errors.Is(err, errNoAnswer) || errors.Is(err, errWorking)
 	}
 	return view
 }

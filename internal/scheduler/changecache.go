@@ -122,6 +122,16 @@ func (t *term) finishDrains() {
 	}
 }
 
+// cacheWithAnotherBucket names a node that keeps its blobs elsewhere, or none. Which of the two is wrong cannot be told.
+func (s *scheduler) cacheWithAnotherBucket(answer *wire.ProbeResponse) string {
+	for _, member := range s.roster.Members().Caches {
+		if theirs := s.caches.Report(member.Name).Answer; answer != nil && theirs != nil && theirs.GetBucketPath() != answer.GetBucketPath() {
+			return member.Name
+		}
+	}
+	return ""
+}
+
 func (s *scheduler) cacheStatuses() (nodes []*wire.NodeStatus) {
 	for _, member := range s.roster.Members().Caches {
 		answer := s.caches.Report(member.Name).Answer
@@ -129,7 +139,9 @@ func (s *scheduler) cacheStatuses() (nodes []*wire.NodeStatus) {
 		node.State = wire.DrainState(member.State != cluster.Serving, member.State == cluster.Drained)
 		node.DiskSize, node.DiskAvailable = answer.GetDiskSize(), answer.GetDiskAvailable()
 		node.Bucket = answer.GetBucket()
-		if answer.GetFull() {
+		if other := s.cacheWithAnotherBucket(answer); other != "" {
+			node.Synced, node.Problem = false, `its "bucket" is not that of `+other+", and all cache nodes need the same"
+		} else if answer.GetFull() {
 			node.Problem = "its disk is full"
 		} else if answer.GetLacksRoom() && !answer.GetSynced() {
 			node.Problem = "its disk has no room for its share"

@@ -5,6 +5,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -179,4 +180,18 @@ func TestAConflictLeadsToItsBuildAndBack(t *testing.T) {
 	b.expect("document.querySelectorAll('#conflicts .card').length == 1")
 	b.click("#conflicts a")
 	b.await("#result", "nondeterministic", c.Rejected, "The conflict")
+}
+
+func TestTheFirstErrorAppearsOnceASilentCacheAnswers(t *testing.T) {
+	t.Parallel()
+	b, cluster := startBrowser(t), harness.Up(t, "--schedulers=1", "--caches=1", "--builders=1")
+	w := cluster.Workspace(t)
+	root := serve(t, w)
+	id := w.BuildFails("step_failed", w.WriteRecipe("build.json", compile(15_000))).ID
+	cache := cluster.Role("cache")[0]
+	cache.Signal(t, syscall.SIGSTOP)
+	b.open(root + "builds/" + id)
+	b.await("#failure > pre", "the last one")
+	cache.Signal(t, syscall.SIGCONT)
+	b.await("#failure > pre", "a.c:1:5: error: the first one")
 }

@@ -205,3 +205,22 @@ func TestACopyOrARestoreTakesNoBucketForGranted(t *testing.T) {
 	harness.Await(t, "up to be ready", func() bool { return up.Stdout() != "" })
 	up.Terminate()
 }
+
+func TestCacheNodesWithDifferentBucketsAreNotSynced(t *testing.T) {
+	takeTurn(t)
+	cluster := harness.Up(t, bucketFlags(buckettest.Start(t), "farm", "--schedulers=1", "--builders=0")...)
+	w, caches := cluster.Workspace(t), cluster.Role("cache")
+	caches[0].Signal(t, syscall.SIGSTOP)
+	for _, node := range caches[1:] {
+		node.Kill(t)
+		swapBucket(t, filepath.Join(cluster.Dir, "config", node.Name+".json"))
+	}
+	wrong := []*harness.Process{caches[1].Restart(t), caches[2].Restart(t)}
+	time.Sleep(6 * time.Second) // so that they agree with each other, unless the machine is slow
+	caches[0].Signal(t, syscall.SIGCONT)
+	harness.Await(t, "one side to stop, or status to tell", func() bool {
+		node := w.Status().Node(caches[0].Name)
+		stopped := wrong[0].Exited() && wrong[1].Exited() || !harness.Alive(caches[0].PID) // if it had met no peer yet
+		return stopped || !node.Synced && strings.Contains(node.Problem, "need the same")
+	})
+}
