@@ -293,6 +293,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A new leader took an old giving up as final](giving-up-without-a-leader.md) | One early in a term counts for nothing. |
 | [A failover shortened a check's message](difference-after-a-failover.md) | The record holds it. |
 | [`steps` can gain lines later](steps-grow-later.md) | Open: nothing records where a build stopped. |
+| [A page never showed the first error](first-error-never-came.md) | It asks again. |
 
 ## Bugs in commands and tests
 
