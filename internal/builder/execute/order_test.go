@@ -12,11 +12,15 @@ import (
 	"github.com/quarrylabs/quarry/internal/content"
 )
 
-func TestTheOrderOfListingsTellsNothingOfEarlierSteps(t *testing.T) {
+func needExt4(t *testing.T) {
 	var disk unix.Statfs_t
 	if err := unix.Statfs(os.TempDir(), &disk); err != nil || disk.Type != unix.EXT4_SUPER_MAGIC {
 		t.Skip("it takes ext4")
 	}
+}
+
+func TestTheOrderOfListingsTellsNothingOfEarlierSteps(t *testing.T) {
+	needExt4(t)
 	list := printing("find src; ")
 	for seed := range uint64(4) {
 		r, random := newRig(t, 1<<30), rand.New(rand.NewPCG(seed, 23))
@@ -41,5 +45,24 @@ func TestTheOrderOfListingsTellsNothingOfEarlierSteps(t *testing.T) {
 			}
 			tree[fmt.Sprint("new", round)] = "x"
 		}
+	}
+}
+
+func TestTheOrderOfListingsTellsNothingOfNamesThatEarlierStepsHad(t *testing.T) {
+	needExt4(t)
+	tree := numbered("d", 60, 6)
+	earlier, script := maps.Clone(tree), ""
+	for i := range 6 {
+		name := fmt.Sprint("made", i)
+		earlier[name], script = "checked in", script+": >src/"+name+"; "
+	}
+	list := printing(script + "ls -U src; ")
+	fresh, used := newRig(t, 1<<30), newRig(t, 1<<30)
+	run := func(r *rig, tree files) string {
+		return string(r.bytes(r.output(list, append(r.mounts(overlaid(files{})), r.mount("src", tree))...).Ref))
+	}
+	run(used, earlier)
+	if got, want := run(used, tree), run(fresh, tree); got != want {
+		t.Errorf("the step saw\n%swant\n%s", got, want)
 	}
 }

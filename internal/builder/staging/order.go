@@ -1,8 +1,8 @@
 package staging
 
 // An overlay lists a directory in the order of its lowest layer, and the names that this lacks after those.
-// Which layers serve depends on earlier steps. So wherever the lowest lacks a name, an index at the
-// bottom of the stack has them all. Its entries are links that the layers above hide.
+// Which layers serve depends on earlier steps. So wherever the lowest lacks a name, or has another that the step may create,
+// an index at the bottom of the stack has just the right ones. Its entries are links that the layers above hide.
 
 import (
 	"context"
@@ -18,7 +18,7 @@ func index(want *trees.Tree, stack [][]change, covered bool) (*trees.Tree, error
 	if len(stack) < 2 {
 		return nil, nil
 	}
-	needed, t := false, &trees.Tree{Children: make([]*trees.Tree, len(want.Entries))}
+	needed, t := len(stack[len(stack)-1]) > len(want.Entries), &trees.Tree{Children: make([]*trees.Tree, len(want.Entries))}
 	for i := range want.Entries {
 		var merged [][]change
 		stopped := false
