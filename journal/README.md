@@ -165,6 +165,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Two words failed a sound step](refusals-by-their-words.md) | The sandbox refuses a reservation with an error that nothing else gives. |
 | [A successor found its port taken](successor-finds-port-taken.md) | A node waits for its ports as for its directory. |
 | [A monitor's `du` failed a sound build](du-fails-a-build.md) | A change from before the first visit is the step's own. |
+| [A cleaner removed a moved input](moved-input-removed.md) | After a visit, a copy that has left its place is in doubt. |
 | [Open: a visitor makes a step run twice](visitors-rerun-steps.md) | The builder cannot tell who changed a copy after a visit. |
 
 ## Bugs in `quarry ninja`

@@ -1,13 +1,14 @@
 # Open: a program that only looks can make a step run twice
 
-A step with few inputs gets [copies](kept-copies.md), and may change them. [What changed before any visit](du-fails-a-build.md) is its own doing. But once `du` or a backup has listed the builder's scratch directory, the builder cannot tell whose change it was. So it runs the step again, under an overlay, although nothing failed, and [again](directories-by-staging.md) if the two runs differ.
+A step with few inputs gets [copies](kept-copies.md), and may change them. [What changed in place before any visit](du-fails-a-build.md) is its own doing. But once `du` or a backup has listed the builder's scratch directory, the builder cannot tell whose change it was. So it runs the step again, under an overlay, although nothing failed, and [again](directories-by-staging.md) if the two runs differ.
 
 The kernel tells who wrote a file only to a privileged listener. Trusting the change would let damage from outside into the trace.
 Nor can the builder hide the copies: whatever is on its disk has a path, which root may follow. A private tmpfs has none, but would put all that the step writes in memory, and has directories of another look.
 An overlay for every step would close this. But no step could then rename an input directory, and kept copies make a cold build 1.4 times as fast.
 Left to try: a FUSE file system for `/build`, which would know the step's changes from others'.
 
-`TestAVisitorWhoOnlyLooksRunsNoStepTwice` shows it. It is worse for a step that acts otherwise under an overlay, if every run is visited before its change:
+`TestAVisitorWhoOnlyLooksRunsNoStepTwice` shows it. A copy that the step moved, replaced or removed [is in doubt](moved-input-removed.md) even if the visit came later, as `TestAMoveBeforeTheFirstVisitIsTheStepsOwn` shows.
+It is worse for a step that acts otherwise under an overlay, if every run is in doubt:
 
 | the step | what happens | shown by |
 | --- | --- | --- |

@@ -4,8 +4,6 @@ package staging
 // keeps asking whether it has. No program can set a change time, so one from before the last "no" is the step's doing.
 
 import (
-	"io/fs"
-	"path/filepath"
 	"sync"
 	"time"
 
@@ -64,57 +62,18 @@ func (s *solitude) end() int64 {
 	return s.until - int64(clockSlack)
 }
 
-// A fileID tells a file from a later one with its inode, if the file system keeps times of birth.
-type fileID struct {
-	inode uint64
-	born  unix.StatxTimestamp
-}
-
-func (s signature) id() fileID { return fileID{s.inode, s.born} }
-
-// A census is all that an upper directory holds after a run.
-type census struct {
-	limit  int64
-	byPath map[string]signature
-	paths  map[fileID]string
-}
-
-// changedOnlyBefore reports whether all that became of the copies, wherever they are now, happened before limit.
-func (b *workDir) changedOnlyBefore(limit int64) bool {
-	if limit <= 0 {
+// changedOnlyBefore reports whether every copy is still in its place, and none has changed since limit.
+// A copy that has left its place may have met with anything afterwards.
+func changedOnlyBefore(limit int64, path string, tree *trees.Tree, was *snapshot) bool {
+	now, err := signatureOf(path)
+	if err != nil || now.inode != was.signature.inode || now.born != was.signature.born {
 		return false
 	}
-	c := census{limit, map[string]signature{}, map[fileID]string{}}
-	err := filepath.WalkDir(b.upper(), func(path string, _ fs.DirEntry, err error) error {
-		if err != nil {
-			return err
-		}
-		now, err := signatureOf(path)
-		c.byPath[path], c.paths[now.id()] = now, path
-		return err
-	})
-	return err == nil && c.paths[b.snapshot.signature.id()] == b.upper() && c.settled(b.upper(), b.copies, &b.snapshot)
-}
-
-// early is false for a path that is not there, and for a time that may have been cut to whole seconds.
-func (c census) early(path string) bool {
-	changed := c.byPath[path].changed
-	return changed.Nsec != 0 && time.Unix(changed.Sec, int64(changed.Nsec)).UnixNano() < c.limit
-}
-
-// settled checks the entries of an input directory that is now at dir, or that was removed early if dir is "".
-func (c census) settled(dir string, tree *trees.Tree, r *snapshot) bool {
+	if tree == nil { // a time without nanoseconds may have been cut to whole seconds
+		return now == was.signature || now.changed.Nsec != 0 && time.Unix(now.changed.Sec, int64(now.changed.Nsec)).UnixNano() < limit
+	}
 	for i, child := range tree.Children {
-		was := &r.below[i]
-		home, path := dir+"/"+tree.Entries[i].Name, c.paths[was.signature.id()]
-		if path != home && dir != "" {
-			// Moving an entry sets its own time and its directory's. One that takes its name does so no earlier.
-			_, replaced := c.byPath[home]
-			if replaced && !c.early(home) || !replaced && !c.early(path) && !c.early(dir) {
-				return false
-			}
-		}
-		if child != nil && !c.settled(path, child, was) || child == nil && path != "" && c.byPath[path] != was.signature && !c.early(path) {
+		if !changedOnlyBefore(limit, path+"/"+tree.Entries[i].Name, child, &was.below[i]) {
 			return false
 		}
 	}

@@ -3,7 +3,7 @@ package staging
 // Another program's change to a copy looks like the step's own doing. It takes going through
 // the Stager's directory, which the builder itself never lists. So such a change counts only if
 // that access time has moved, and a work directory that a visitor may have seen gets a new name before its next step.
-// What changed before the first visit is the step's doing all the same (solitude.go).
+// What changed in place before the first visit is the step's doing all the same (solitude.go).
 // A disk that keeps no access times has an inotify watch in their place.
 
 import (
@@ -106,5 +106,6 @@ func (s *Stager) conceal(b *workDir) (exposed bool, err error) {
 
 func (st *Stage) changedDuringVisit() bool {
 	b := st.workDir
-	return len(b.copies.Entries) > 0 && b.visits != st.stager.visits.count() && b.scan().spoiled && !b.changedOnlyBefore(st.solitude.end())
+	return len(b.copies.Entries) > 0 && b.visits != st.stager.visits.count() && b.scan().spoiled &&
+		!changedOnlyBefore(st.solitude.end(), b.upper(), b.copies, &b.snapshot)
 }
