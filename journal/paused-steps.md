@@ -6,7 +6,7 @@
 
 **Cause.** A stop ends a waiting `write`, which returns what it has done so far. A program without handlers may never check that.
 
-**Fix.** A success is discarded if a process of the step was stopped from outside. A builder that [has the tracepoints](killed-children.md) sees each such signal. Any other asks whether the step's init was stopped, which no step can do to it.
+**Fix.** A success is discarded if a process of the step was stopped from outside. A builder that [has the tracepoints](killed-children.md) sees each such signal. Any other, and one that has [lost events](lost-forks.md), asks whether the step's init was stopped, which no step can do to it.
 
 **Tests.** `TestAPauseSpoilsTheRun` and `TestAPauseSpoilsTheRunOfAnUnprivilegedBuilder` fail without the fix.
 

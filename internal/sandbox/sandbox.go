@@ -24,6 +24,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -119,7 +120,9 @@ func (s *Sandbox) Run(ctx context.Context, spec Spec) (Exit, error) {
 	watched := s.intruders.Begin()
 	exit, err := s.run(ctx, spec, watched.Name, s.prepare)
 	found, ended := s.intruders.End(watched), err == nil && (exit.Ending == Exited || exit.Ending == Signalled)
-	if ended && s.intruders.Exact() {
+	if found.Lossy && exit.Intruder != 0 { // init was stopped, and the step's own stop may be among what was lost
+		slog.Info("the kernel dropped events, so a stopped init is taken for a stopped step")
+	} else if ended && s.intruders.Exact() {
 		exit.Intruder = found.Intruder
 	}
 	exit.Suspect = ended && found.Suspect

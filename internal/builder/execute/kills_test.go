@@ -1,11 +1,13 @@
 package execute
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -46,7 +48,7 @@ func killed(t *testing.T, before string, runs int) string {
 func tryKilling(t *testing.T, before string, runs int) string {
 	const script = `perl -e '$| = 1; $SIG{URG} = sub { $go = 1 }; print "first\n"; warn "ready\n"; sleep 1 until $go; print "last\n"' 2>&3 | cat >out`
 	r := newRig(t, 1<<30)
-	printed := &steplog.Buffer{Echo: onPrint(func() {
+	return r.outputUnlessIntruded(t, "exec 3>&2 2>/dev/null; "+before+script, func() {
 		for _, dir := range r.find("b*/u") {
 			if pid := workingIn(dir, "perl"); pid > 0 && runs > 0 {
 				runs--
@@ -55,9 +57,16 @@ func tryKilling(t *testing.T, before string, runs int) string {
 				_ = syscall.Kill(pid, syscall.SIGURG)
 			}
 		}
-	})}
-	attempt, err := r.Run(r.Context(), r.taskOf(shell("exec 3>&2 2>/dev/null; "+before+script, "out"), nil), Hooks{Printed: printed})
+	})
+}
+
+// outputUnlessIntruded calls meddle whenever the step prints. It returns nothing if a signal from outside spoiled the run.
+func (r *rig) outputUnlessIntruded(t *testing.T, script string, meddle func()) string {
+	attempt, err := r.Run(r.Context(), r.taskOf(shell(script, "out"), nil), Hooks{Printed: &steplog.Buffer{Echo: onPrint(meddle)}})
 	if attempt.Release(); err != nil {
+		if !errors.Is(err, errIntruder) {
+			t.Errorf("the run was spoiled for another reason: %v", err)
+		}
 		return ""
 	}
 	return string(r.bytes(attempt.Outputs[0].Ref))
@@ -128,7 +137,7 @@ func paused(t *testing.T, ancestors int) string {
 			time.Sleep(time.Millisecond)
 		}
 	}
-	return r.meddled(script, func() {
+	pause := func() {
 		dir := r.find("b*/u")[0]
 		reader, line := workingIn(dir, "reader"), []int{workingIn(dir, "perl")}
 		for range ancestors {
@@ -148,7 +157,8 @@ func paused(t *testing.T, ancestors int) string {
 			_ = syscall.Kill(pid, syscall.SIGCONT)
 		}
 		_ = syscall.Kill(reader, syscall.SIGURG)
-	})
+	}
+	return r.outputUnlessIntruded(t, script, sync.OnceFunc(pause))
 }
 
 func TestAPauseSpoilsTheRun(t *testing.T) {

@@ -72,7 +72,6 @@ type Run struct {
 	threads  map[int32]bool
 	living   int // as far as the connector has told
 	sweeping bool
-	lossy    bool
 	found    Findings
 }
 
@@ -80,8 +79,10 @@ type Run struct {
 type Findings struct {
 	// Intruder is a signal that one of the step's processes got from outside.
 	Intruder syscall.Signal
-	// Suspect says that one died of an Ending signal, which may have been the step's own.
+	// Suspect says that one died of an Ending signal, or got any signal in a Lossy run, which may have been the step's own.
 	Suspect bool
+	// Lossy says that the kernel dropped events meanwhile.
+	Lossy bool
 }
 
 // Open returns this process's Watcher. An error says why it is not exact, or is nil.
@@ -124,7 +125,7 @@ func (w *Watcher) End(r *Run) Findings {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	deadline := time.Now().Add(exitPatience)
-	for w.drain(); !w.exact && r.living > 0 && !r.lossy && time.Now().Before(deadline); w.drain() {
+	for w.drain(); !w.exact && r.living > 0 && !r.found.Lossy && time.Now().Before(deadline); w.drain() {
 		w.mutex.Unlock()
 		time.Sleep(100 * time.Microsecond)
 		w.mutex.Lock()
@@ -178,7 +179,11 @@ func (w *Watcher) apply(e event) {
 	case signalled:
 		// The builder ends a step by killing its init, and notices if anyone else does.
 		if victim := w.threads[e.other]; victim != nil && victim != r && e.other != victim.init {
-			victim.found.Intruder = e.signal
+			if victim.found.Lossy { // the fork that made the sender may be among what was lost
+				victim.found.Suspect = true
+			} else {
+				victim.found.Intruder = e.signal
+			}
 		}
 	case exited:
 		if r != nil && e.thread != r.init {
@@ -188,7 +193,7 @@ func (w *Watcher) apply(e event) {
 		}
 	case lost:
 		for _, r := range w.runs {
-			r.lossy = true
+			r.found.Lossy = true
 			w.lapses++
 		}
 	}

@@ -152,9 +152,7 @@ func (t *tracepoints) read(events []event) []event {
 	for _, ring := range t.rings {
 		page, data := (*unix.PerfEventMmapPage)(unsafe.Pointer(&ring[0])), ring[len(ring)-ringBytes:]
 		tail, head := page.Data_tail, atomic.LoadUint64(&page.Data_head)
-		if head-tail > ringBytes-largestRecord {
-			events = append(events, event{kind: lost})
-		}
+		oldTail := tail
 		for ; tail < head; tail += uint64(len(t.record)) {
 			rest := data[tail%ringBytes:] // records are aligned to 8 bytes, so no header wraps round
 			size := int(order.Uint16(rest[sizeAt:]))
@@ -169,6 +167,9 @@ func (t *tracepoints) read(events []event) []event {
 			events = append(events, t.decode(t.record[rawAt:], time))
 		}
 		atomic.StoreUint64(&page.Data_tail, tail)
+		if atomic.LoadUint64(&page.Data_head)-oldTail > ringBytes-largestRecord { // it may have filled while it was read
+			events = append(events, event{kind: lost})
+		}
 	}
 	slices.SortStableFunc(events, func(a, b event) int { return cmp.Compare(a.time, b.time) })
 	return events
