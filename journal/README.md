@@ -143,6 +143,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Endless nesting](deep-trees.md) | One walk, with one descriptor, measures and removes. |
 | [A close that was reported late](late-closes.md) | Inputs are verified only after a run. |
 | [A child killed from outside](killed-children.md) | Builders listen to tracepoints, or else run the step again. Open: some kills on unprivileged builders. |
+| [A step's own signals were taken for intruders](lost-forks.md) | After lost events, an unknown sender only makes a run suspect. |
 | [Traced steps gave wrong results](traced-steps.md) | Ordinary steps do not run under `ptrace`. |
 | [A pause cut a write short](paused-steps.md) | A run that was stopped is discarded. Open: the freezer. |
 | [An ignored signal cut a write short](cut-transfers.md) | The tracer has the thread finish its call. Open: some calls, and a race between threads, whose fix was undone. |
