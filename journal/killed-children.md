@@ -30,6 +30,6 @@ A kill from outside goes unnoticed:
 - by a builder with neither source, which logs a warning when it starts. An ordinary user under Linux 7.3 is one, so there the builder's systemd unit needs a capability added;
 - with the connector, if the process handles the signal, if another signal than those five ends it, if the second run is cut in the same way, or in a third run;
 - with the connector, if the kernel tells of a SIGKILL only after the step has ended and left other processes behind;
-- if the kernel drops events because the builder reads none for too long. It keeps about 2,000 for each processor's tracepoints, and what `net.core.rmem_max` allows for the connector. Discarding those runs too would repeat steps whenever a machine is very busy.
+- if the kernel drops events because the builder reads none for too long. It keeps about 2,000 for each processor's tracepoints, and what `net.core.rmem_max` allows for the connector. Discarding those runs too would repeat steps whenever a machine is very busy. For the rest of such a run, it [cannot tell whose a signal is](lost-forks.md), and so misses one that cuts two runs alike or hits the third.
 
 `TestAnUnprivilegedBuilderIsNotMisledByTwoKills` shows the second.
