@@ -10,6 +10,9 @@
 
 **Still open.** Until Quarry has built again, real ninja and `cmake --install` keep the old program, as they would have without Quarry. One time serves both ninja and the install: a new one has ninja run the later edges with no guard. That lost edits, which is worse, so the old times stay.
 
+A tester of that fix found two cases in which Quarry's own next build renews nothing. Times are renewed once, before a dyndep file can add edges to the plan. And the list holds absolute names, which a renamed checkout no longer has.
+Renewing whenever an edge is planned, and names relative to the build directory, are still to be tried. `install_through_a_dyndep_after_an_interrupted_rerun` is marked as a known bug.
+
 **Tests.** In `rules`: `install_after_an_interrupted_rerun`, `install_after_a_killed_rerun` and `other_target_after_an_interrupted_rerun`; `install_by_hand_after_an_interrupted_rerun` is marked as a known bug.
 
 **Cost.** One more file to look for in each build; unmeasured.
