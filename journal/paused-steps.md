@@ -17,3 +17,5 @@
 A pause goes unnoticed if a cgroup's freezer makes it, as `docker pause` does, or a debugger from outside. Neither sends a signal, and I tried neither. Without the tracepoints, so does a stop that leaves init out.
 
 `TestAPauseOfOneProcessSpoilsTheRunOfAnUnprivilegedBuilder` shows the last.
+
+**A flaw of the tests.** They looked for the step in the builder's first work directory, which may be an idle one, and so failed about once in six under load. A second reader found that. They now search all.

@@ -7,7 +7,7 @@ import (
 	"os/exec"
 	"strconv"
 	"strings"
-	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -137,9 +137,20 @@ func paused(t *testing.T, ancestors int) string {
 			time.Sleep(time.Millisecond)
 		}
 	}
+	var once atomic.Bool
 	pause := func() {
-		dir := r.find("b*/u")[0]
-		reader, line := workingIn(dir, "reader"), []int{workingIn(dir, "perl")}
+		reader, line := 0, []int{0}
+		for _, dir := range r.find("b*/u") { // some are idle
+			if pid := workingIn(dir, "reader"); pid > 0 {
+				reader, line[0] = pid, workingIn(dir, "perl")
+			}
+		}
+		if once.Swap(true) { // a builder that had lost events runs the step again
+			if reader > 0 {
+				_ = syscall.Kill(reader, syscall.SIGURG)
+			}
+			return
+		}
 		for range ancestors {
 			parent, _ := strconv.Atoi(statusOf(line[0], "PPid"))
 			line = append([]int{parent}, line...)
@@ -158,7 +169,7 @@ func paused(t *testing.T, ancestors int) string {
 		}
 		_ = syscall.Kill(reader, syscall.SIGURG)
 	}
-	return r.outputUnlessIntruded(t, script, sync.OnceFunc(pause))
+	return r.outputUnlessIntruded(t, script, pause)
 }
 
 func TestAPauseSpoilsTheRun(t *testing.T) {
