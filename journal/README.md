@@ -168,6 +168,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A monitor's `du` failed a sound build](du-fails-a-build.md) | A change from before the first visit is the step's own. |
 | [A cleaner removed a moved input](moved-input-removed.md) | After a visit, a copy that has left its place is in doubt. |
 | [Open: a visitor makes a step run twice](visitors-rerun-steps.md) | The builder cannot tell who changed a copy after a visit. |
+| [Another program adds a file under a step](visitors-add-files.md) | Open: a directory does not say who changed it. |
 
 ## Bugs in `quarry ninja`
 
@@ -246,6 +247,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Gaps in the ledger's tests](ledger-test-gaps.md) | Barriers that no test ran, seeds that no longer replay, and an excuse for half the runs. |
 | [An emptied node stayed synced](emptied-while-running.md) | It looks for its files, and exits. |
 | [The look around passed the minute under load](look-around-under-load.md) | It counts dropped ticks too. |
+| [A leader behind a slow link stays](slow-leader-stays.md) | Open: giving way needs news over that link. |
 
 ## Bugs in scheduling and reports
 

@@ -109,3 +109,17 @@ func TestSteadyVisitsShowAStepThatNeverRepeatsItsUsualDirectories(t *testing.T) 
 		t.Error("a result counted that only an overlay gave")
 	}
 }
+
+func TestAFileThatAVisitorAddsReachesNoResult(t *testing.T) {
+	testkit.KnownBug(t, "visitors-add-files", "a result that lists the visitor's file")
+	r := newRig(t, 1<<30)
+	r.starting = sync.OnceFunc(func() {
+		if err := os.WriteFile(r.find("b*/u/src")[0]+"/stray", nil, 0o644); err != nil {
+			t.Error(err)
+		}
+	})
+	got, err := r.try(shell("ls src >out", "out"), r.mounts(files{"src/a": "a"})...)
+	if err == nil && string(r.bytes(got.Outputs[0].Ref)) != "a\n" {
+		t.Error("a result that lists the visitor's file was taken")
+	}
+}

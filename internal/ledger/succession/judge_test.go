@@ -3,6 +3,8 @@ package succession
 import (
 	"testing"
 	"time"
+
+	"github.com/quarrylabs/quarry/internal/testkit"
 )
 
 var sound = Fitness{Quorum: true, Caches: 3, Builders: 10, Delay: time.Millisecond}
@@ -199,4 +201,21 @@ func TestALinkThatIsFullOfTheLeadsWorkIsNotABadOne(t *testing.T) {
 			t.Errorf("%s: the reason is %q, want %q", name, got, test.want)
 		}
 	}
+}
+
+func TestALeaderGoesOnGivingWayOnceItsLinkCarriesNoMoreNews(t *testing.T) {
+	testkit.KnownBug(t, "slow-leader-stays", "it neither offered the lead again nor resigned")
+	var j Judge
+	view := leading(delayed(2000), sound)
+	view.Voters = 3 // the other follower has not been heard
+	if heir, _ := j.run(view, 100); heir == 0 {
+		t.Fatal("it never gave way")
+	}
+	view.Peers = nil
+	for range 100 {
+		if heir, _ := j.Tick(view); heir != 0 || j.Resigns(view) {
+			return
+		}
+	}
+	t.Error("it neither offered the lead again nor resigned")
 }
