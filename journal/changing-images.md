@@ -12,3 +12,6 @@ A step that has been too wide for its pool for 5 s moves its build to the image 
 **What failed.** With a bound of 20, that build had not ended after 150 s, since each run went on to its end and was then discarded. A builder now stops such a run when the change is seen.
 
 **Cost.** A step that is being sealed at that moment runs again, though its result was sound. The count is the leader's, so a failover begins it anew.
+
+**On a busy machine.** Since [every system file is watched](unwatched-system-files.md), each new start takes longer there. The build above ends after 104 s on a quiet machine, as it did before. With a load over 100 on 32 cores, it had not ended after 150 s in two runs, with 30 and 17 starts made.
+The slower scan is the likely cause, and was not proved. A bound on the time spent in new starts is still to be tried.
