@@ -298,6 +298,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A failover shortened a check's message](difference-after-a-failover.md) | The record holds it. |
 | [`steps` can gain lines later](steps-grow-later.md) | Open: nothing records where a build stopped. |
 | [A page never showed the first error](first-error-never-came.md) | It asks again. |
+| [A failed step lost its log](log-of-a-failure-lost.md) | The cache had one second to take it. |
 
 ## Bugs in commands and tests
 

@@ -2,7 +2,7 @@
 
 **How it showed.** `TestALongColouredLog` failed once under load. The page had the end of the log, and never the first error.
 
-**Found by.** A run of the whole suite.
+**Found by.** Reading, after that failure, which more likely had [another cause](log-of-a-failure-lost.md).
 
 **Cause.** The dashboard waits 4 s for the log, and then does without. The page of a finished build did not ask again.
 

@@ -21,7 +21,7 @@ func TestABuildOutlastsARollbackThatNobodySees(t *testing.T) {
 	inCluster("mv data image; cp -a image data")
 	id := w.Build(w.WriteRecipe("build.json", only(shell("touch out", nil)))).ID
 	// A loss of power takes the machine's memory of how far each disk had come.
-	inCluster(`rm -r data; mv image data; grep -slZF "$PWD/data/" /dev/shm/quarry-$(id -u)/* | xargs -0 rm`)
+	inCluster(`rm -r data; mv image data; grep -rslZF "$PWD/data/" /dev/shm/quarry-$(id -u) | xargs -0 rm`)
 	if result := w.Quarry("wait", id); result.Code == 2 {
 		t.Fatalf("an accepted build was forgotten: %s", result.Stderr)
 	}

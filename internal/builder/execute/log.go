@@ -17,8 +17,11 @@ import (
 // MaxMessageBytes bounds what a failure's message holds of the end of a step's output.
 const MaxMessageBytes = 8 << 10
 
-// failedLogPatience is how long the news of a failure waits for the cache to take its log.
-const failedLogPatience = time.Second
+// The news of a failure waits so long for the cache to take its log, and a second more for each failedLogRate bytes.
+const (
+	failedLogPatience = 4 * time.Second
+	failedLogRate     = 256 << 10
+)
 
 // A log is a step's standard output and error.
 type log struct {
@@ -68,7 +71,7 @@ func (a *Attempt) attachLog(ctx context.Context, err error, output *log) {
 	if !failed || len(text) == 0 {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, failedLogPatience)
+	ctx, cancel := context.WithTimeout(ctx, failedLogPatience+time.Duration(len(text))*time.Second/failedLogRate)
 	defer cancel()
 	blob, bundle := content.BytesBlob(text), new(content.Bundle)
 	bundle.Add(blob)
