@@ -132,9 +132,8 @@ func noteInDefinition(dir string, farm *client.Client, revoked trust.Revocations
 		if err != nil || definition.Authority.Certificate != farm.Credential().Authority {
 			continue
 		}
-		var changed bool
-		if definition.Revoked, changed = definition.Revoked.Merged(revoked); changed {
-			return cluster.WriteFile(path, definition)
+		if _, changed := definition.Revoked.Merged(revoked); changed {
+			return cluster.NoteRevocations(path, definition.Authority.Certificate, revoked)
 		}
 	}
 	return nil

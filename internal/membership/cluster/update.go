@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"github.com/quarrylabs/quarry/internal/membership/trust"
 )
 
 // ErrOtherCluster reports a file whose authority is not the expected one.
@@ -47,6 +49,17 @@ func UpdateFile(path, authority string, members Members) (updated bool, err erro
 		return update(path, authority, members, func(c *ClientConfig) (string, *Members) { return c.Credential.Authority, &c.Members })
 	}
 	return update(path, authority, members, func(c *Definition) (string, *Members) { return c.Authority.Certificate, &c.Members })
+}
+
+// NoteRevocations adds revocations to a definition's file. All else stays.
+func NoteRevocations(path, authority string, revoked trust.Revocations) error {
+	return EditFile(path, func(definition *Definition) error {
+		if definition.Authority.Certificate != authority {
+			return fmt.Errorf("%s: %w", path, ErrOtherCluster)
+		}
+		definition.Revoked, _ = definition.Revoked.Merged(revoked)
+		return nil
+	})
 }
 
 var errCurrent = errors.New("the file needs no change")
