@@ -17,6 +17,9 @@ import (
 // Version is the version of the configuration files that this program reads and writes.
 const Version = 1
 
+// ErrLaterVersion reports a file whose version is above Version.
+var ErrLaterVersion = errors.New("a later release wrote it")
+
 // WriteFile atomically and durably replaces path with value as JSON. Only the
 // owner can read it, since configurations hold keys. But see keepReaders.
 func WriteFile[T any](path string, value T) error {
@@ -65,7 +68,6 @@ func OtherOwner(path string) (owner int, other bool) {
 	return int(stat.Uid), other
 }
 
-// editing keeps one edit of this process from undoing another.
 // EditFile reads a file again and replaces it, so that it keeps the changes made since the process started.
 // Edits take turns, also between processes.
 func EditFile[T any](path string, edit func(*T) error) error {
@@ -114,7 +116,11 @@ func decode[T any](data []byte) (*T, error) {
 		return nil, explain(data, err)
 	}
 	if header.Version != Version {
-		return nil, badSetting("version", fmt.Errorf("it is %d, and this program reads only version %d", header.Version, Version))
+		err := fmt.Errorf("it is %d, and this program reads only version %d", header.Version, Version)
+		if header.Version > Version {
+			err = fmt.Errorf("%w: %w", err, ErrLaterVersion)
+		}
+		return nil, badSetting("version", err)
 	}
 	value := new(T)
 	decoder := json.NewDecoder(bytes.NewReader(data))

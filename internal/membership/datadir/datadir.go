@@ -82,8 +82,21 @@ func Claim(dir string, role trust.Role, clusterName string) error {
 	return nil
 }
 
-// Check returns an ErrForeign if a node of that role could destroy something in dir that is not its own.
+// Check returns an ErrForeign if a node of that role could destroy something in dir that is not its own,
+// and a cluster.ErrLaterVersion for a file that it would take for damaged, and replace.
 func Check(dir string, role trust.Role) error {
+	if err := checkOwner(dir, role); err != nil {
+		return err
+	}
+	for _, path := range []string{markPath(dir, role), filepath.Join(dir, cluster.RosterFile), filepath.Join(dir, rpc.RevocationsFile)} {
+		if _, err := cluster.ReadFile[struct{}](path); errors.Is(err, cluster.ErrLaterVersion) {
+			return fmt.Errorf("%w: run that release, or delete the file if none has run here", err)
+		}
+	}
+	return nil
+}
+
+func checkOwner(dir string, role trust.Role) error {
 	if _, err := os.Lstat(markPath(dir, role)); err == nil {
 		return nil
 	}

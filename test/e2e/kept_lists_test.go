@@ -1,0 +1,46 @@
+package e2e_test
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/membership/cluster"
+	"github.com/quarrylabs/quarry/test/harness"
+)
+
+func TestARevocationAndAnotherEditOfTheDefinitionKeepEachOthersChange(t *testing.T) {
+	c, admin := onOwn(t, "--schedulers=1", "--caches=1", "--builders=0")
+	path := filepath.Join(c.Dir, cluster.AuthorityFile)
+	var revoke *harness.Process
+	harness.Check(t, cluster.EditFile(path, func(definition *cluster.Definition) error {
+		revoke = admin.Start("cluster", "revoke", "ada")
+		harness.Await(t, "the revocation", func() bool { return cluster.HasField(c.Role("cache")[0].Dir+"/revoked.json", "revoked") })
+		time.Sleep(300 * time.Millisecond) // for a command that does not wait its turn
+		definition.SchedulersSign = false
+		return nil
+	}))
+	revoke.Wait().Expect(t, 0)
+	definition, err := cluster.ReadFile[cluster.Definition](path)
+	harness.Check(t, err)
+	equal(t, "the revocations", definition.Revoked.Times("ada"), 1)
+	equal(t, "the setting that the other edit turned off", definition.SchedulersSign, false)
+}
+
+func TestANodeRefusesTheListsOfALaterRelease(t *testing.T) {
+	c, _ := onOwn(t, "--schedulers=1", "--caches=1", "--builders=1")
+	c.Dismiss(t)
+	const later = `{"version": 2, "entries": ["ada"]}`
+	for _, node := range c.Nodes {
+		for _, name := range []string{"revoked.json", "members.json", ".quarry-" + node.Role} {
+			dir := harness.NewWorkspace(t)
+			dir.Write(".quarry-"+node.Role, "")
+			dir.Write(name, later)
+			p := dir.Start(append(node.Argv[1:], "--dir", dir.Dir)...)
+			harness.Await(t, node.Name+" to refuse "+name+", or to start", func() bool { return p.Exited() || strings.Contains(p.Stderr(), "msg=starting") })
+			p.Terminate().Expect(t, 2, name, "a later release")
+			equal(t, node.Name+"'s "+name, dir.Read(name), later)
+		}
+	}
+}
