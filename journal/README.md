@@ -248,6 +248,8 @@ and a decision that a later one has overturned is marked **superseded**.
 | [An emptied node stayed synced](emptied-while-running.md) | It looks for its files, and exits. |
 | [The look around passed the minute under load](look-around-under-load.md) | It counts dropped ticks too. |
 | [A leader behind a slow link stays](slow-leader-stays.md) | Open: giving way needs news over that link. |
+| [A revocation could undo another edit of `authority.json`](revocation-undid-an-edit.md) | It takes the lock too. |
+| [A later release's revocations passed for damage](lists-of-a-later-release.md) | The node refuses to start. |
 
 ## Bugs in scheduling and reports
 
