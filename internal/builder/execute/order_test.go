@@ -66,3 +66,19 @@ func TestTheOrderOfListingsTellsNothingOfNamesThatEarlierStepsHad(t *testing.T) 
 		t.Errorf("the step saw\n%swant\n%s", got, want)
 	}
 }
+
+func TestLayersMayPutADirectoryInPlaceOfAFile(t *testing.T) {
+	r := newRig(t, 1<<30)
+	base, one := overlaid(numbered("other", 40, 10)), files{}
+	base["d"] = "a file"
+	for i := range 20 {
+		one[fmt.Sprint("d/a", i)] = "a"
+	}
+	var layers []content.Mount
+	for _, tree := range []files{base, one, {"d/b": "b"}} {
+		layers = append(layers, r.mount(content.LayerPath, tree))
+	}
+	if got := r.bytes(r.output(shell("cat d/a1 d/b >out", "out"), layers...).Ref); string(got) != "ab" {
+		t.Errorf("got %q", got)
+	}
+}

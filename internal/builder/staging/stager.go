@@ -204,7 +204,9 @@ func (st *Stage) stack(ctx context.Context, inputs *trees.Inputs, exactly bool) 
 	if err != nil {
 		return err
 	}
-	st.Lower = inputs.Root
+	if st.Lower = inputs.Root; exactly { // one of the mounts might hide the index too
+		parts = []*trees.Tree{inputs.Root}
+	}
 	var stack []*trees.Tree
 	guessed := false
 	for i, part := range parts { // from the bottom up
