@@ -57,6 +57,7 @@ type farm struct {
 	uploads    atomic.Int32
 	returnable bool        // of its leases
 	cut        atomic.Bool // from the cache
+	outdated   atomic.Bool // its image
 }
 
 func (f *farm) Work(stream wire.Dispatch_WorkServer) error {
@@ -99,7 +100,7 @@ func startFarm(t *testing.T, dir string) *farm {
 		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) }))
 	f.check(err)
 	b := newBuilder(&cluster.NodeConfig{Dir: dir, Platform: "default", Slots: 2, CacheBytes: 1 << 30}, f,
-		func() (content.Digest, func() bool) { return testImage, func() bool { return true } })
+		func() (content.Digest, func() bool) { return testImage, func() bool { return !f.outdated.Load() } })
 	b.table.SetImage(testImage[:])
 	f.builder = b
 	ended := make(chan error)
@@ -275,6 +276,36 @@ func TestADoubtOfTheImageIsReportedAsRot(t *testing.T) {
 	f := startFarm(t, t.TempDir())
 	f.builder.noteDoubt(&image.Doubt{Since: time.Now().Add(-time.Hour)})
 	f.await(func(m *wire.BuilderMessage) bool { return m.GetRot().GetAge() >= time.Hour.Microseconds() })
+}
+
+func TestNoSuccessFromBeforeRotFollowsTheNewsOfIt(t *testing.T) {
+	f := startFarm(t, t.TempDir())
+	name := f.lease(1, ": >out")
+	f.report()
+	f.builder.noteDoubt(&image.Doubt{Since: time.Now().Add(-time.Hour)})
+	close(f.stream.hangUp)
+	if hello := f.accept(); hello.GetRot() != nil {
+		t.Fatal("the rot came before the success")
+	}
+	if next := f.await(func(m *wire.BuilderMessage) bool { return m.GetRot() != nil }); len(next.GetReports()) != 1 {
+		t.Fatalf("the rot came with %v", next.GetReports())
+	}
+	f.acknowledge(name, true)
+	f.requireFault(wire.Fault_CAUSE_ABORTED)
+	f.acknowledge(name, false)
+	f.requireWorking()
+}
+
+func TestTheLeaderHearsOfAChangedImageWithTheStepThatMetIt(t *testing.T) {
+	f := startFarm(t, t.TempDir())
+	b := f.builder
+	b.update(func() { b.refreshImage = func() { b.update(func() { b.table.SetImage(nil) }) } })
+	f.outdated.Store(true) // and no watcher has told the builder yet
+	f.lease(1, ": >out")
+	message := f.await(func(m *wire.BuilderMessage) bool { return len(m.GetReports()) > 0 })
+	if message.GetReports()[0].GetFault().GetCause() != wire.Fault_CAUSE_IMAGE_CHANGED || len(message.GetState().GetImage()) > 0 {
+		t.Errorf("it reported %v with the image %x", message.GetReports(), message.GetState().GetImage())
+	}
 }
 
 func TestMissingInputsAreNamed(t *testing.T) {

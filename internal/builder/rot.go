@@ -11,7 +11,7 @@ import (
 )
 
 // A rot is a finding that the leader must hear of, to quarantine what the builder made meanwhile.
-// Every later message repeats it, so no failover loses it.
+// Every later message repeats it, once the stream has carried the successes that it must cover. So no failover loses it.
 type rot struct {
 	*guard.RotError
 	key string
@@ -25,7 +25,7 @@ func (b *builder) noteRot(err error) {
 	}
 	b.update(func() {
 		if b.rot == nil || b.rot.RotError != found {
-			b.rot = &rot{found, rand.Text()}
+			b.setRot(found)
 		}
 	})
 }
@@ -34,13 +34,22 @@ func (b *builder) noteRot(err error) {
 func (b *builder) noteDoubt(doubt *image.Doubt) {
 	b.update(func() {
 		if b.doubt != doubt {
-			b.doubt, b.rot = doubt, &rot{&guard.RotError{Path: "a system file", Since: doubt.Since}, rand.Text()}
+			b.doubt = doubt
+			b.setRot(&guard.RotError{Path: "a system file", Since: doubt.Since})
 		}
 	})
 }
 
-func (r *rot) message() *wire.Rot {
-	if r == nil {
+// setRot needs b.mu.
+func (b *builder) setRot(found *guard.RotError) {
+	b.rot = &rot{found, rand.Text()}
+	b.table.Doubt()
+}
+
+// rotMessage needs b.mu, and is for the message that the table has just given.
+func (b *builder) rotMessage() *wire.Rot {
+	r := b.rot
+	if r == nil || b.table.OwesDoubted() {
 		return nil
 	}
 	return &wire.Rot{Key: r.key, Age: time.Since(r.Since).Microseconds(), Message: []byte(r.Error())}
