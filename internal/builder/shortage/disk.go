@@ -26,9 +26,20 @@ func CheckDisk(dir string) error {
 
 // measureDisk returns what is free beyond the reserve.
 func measureDisk(dir string) (bytes, inodes int64, err error) {
+	return measureUnder(ownQuotas(dir), dir)
+}
+
+func measureUnder(quotas []quota, dir string) (bytes, inodes int64, err error) {
 	var stat unix.Statfs_t
 	if err := unix.Statfs(dir, &stat); err != nil {
 		return 0, 0, fmt.Errorf("examine the disk of %s: %w", dir, err)
+	}
+	under := ""
+	for _, q := range quotas {
+		whole := stat
+		if q.shrink(&stat); stat != whole {
+			under = " under a quota"
+		}
 	}
 	free, total := int64(stat.Bavail)*stat.Bsize, int64(stat.Blocks)*stat.Bsize
 	bytes, inodes = free-min(reserveBytes, total/reserveShare), plenty
@@ -36,7 +47,7 @@ func measureDisk(dir string) (bytes, inodes int64, err error) {
 		inodes = int64(min(stat.Ffree, plenty)) - int64(max(fewestInodes, min(reserveInodes, stat.Files/reserveShare)))
 	}
 	if bytes < 0 || inodes < 0 {
-		err = fmt.Errorf("%w: %s had %d KiB and %d inodes left", ErrDiskFull, dir, free>>10, stat.Ffree)
+		err = fmt.Errorf("%w: %s had %d KiB and %d inodes left%s", ErrDiskFull, dir, free>>10, stat.Ffree, under)
 	}
 	return bytes, inodes, err
 }

@@ -1,8 +1,9 @@
 // Package shortage measures whether the machine ran short of anything while a step ran.
 //
 // A step may pass over a write or a fork that was refused, or a child that was killed, and exit with 0. Nothing tells
-// its parent of that. The kernel counts kills for memory, and the forks that a cgroup refuses. Room on the disk and for
-// processes is sampled while any step runs, the more often the less there is, and counts as gone a little before it is.
+// its parent of that. The kernel counts kills for memory, the forks that a cgroup refuses, and a file system's errors.
+// Room on the disk and for processes is sampled while any step runs, the more often the less there is,
+// and counts as gone a little before it is.
 package shortage
 
 import (
@@ -38,10 +39,10 @@ var ownCounters = sync.OnceValues(func() (refusals, kills counter) {
 
 // A Meter is safe for concurrent use. It is busy only between a Begin and its end.
 type Meter struct {
-	dir             string
-	refusals, kills counter
-	limits          processLimits
-	forks           func() int64
+	dir               string
+	refusals, kills   counter
+	limits            processLimits
+	forks, diskErrors func() int64
 
 	mu       sync.Mutex
 	runs     map[*Findings]bool
@@ -51,14 +52,14 @@ type Meter struct {
 
 // NewMeter returns a Meter for steps that write below dir.
 func NewMeter(dir string) *Meter {
-	m := &Meter{dir: dir, limits: readProcessLimits(), forks: machineForks, runs: map[*Findings]bool{}}
+	m := &Meter{dir: dir, limits: readProcessLimits(), forks: machineForks, diskErrors: diskErrors(dir), runs: map[*Findings]bool{}}
 	m.refusals, m.kills = ownCounters()
 	return m
 }
 
 // Findings are what was measured during one run.
 type Findings struct {
-	// Shortage is ErrDiskFull, ErrNoProcesses or ErrNoMemory if one was seen, or why the disk could not be measured.
+	// Shortage is ErrDiskFull, ErrNoProcesses, ErrDiskError or ErrNoMemory if one was seen, or why the disk could not be measured.
 	Shortage error
 	// FreeBytes is the room on the disk at the start.
 	FreeBytes int64
@@ -82,7 +83,7 @@ func (s sample) lasts() time.Duration {
 
 // Begin follows a run until end is called.
 func (m *Meter) Begin() (end func() Findings) {
-	refusals, kills := m.refusals.count(), m.kills.count()
+	refusals, kills, diskErrors := m.refusals.count(), m.kills.count(), m.diskErrors()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	shortage := m.measure()
@@ -98,6 +99,9 @@ func (m *Meter) Begin() (end func() Findings) {
 		m.mu.Unlock()
 		if m.refusals.count() > refusals {
 			found.Shortage = cmp.Or(found.Shortage, ErrNoProcesses)
+		}
+		if m.diskErrors() > diskErrors {
+			found.Shortage = cmp.Or(found.Shortage, ErrDiskError)
 		}
 		if m.kills.count() > kills {
 			found.Shortage = cmp.Or(found.Shortage, ErrNoMemory)
