@@ -8,9 +8,15 @@ import (
 	"time"
 )
 
-const (
+// A test shortens these.
+var (
 	// remoteInterval is how soon an idle builder finds a change of its remote files.
 	remoteInterval = 10 * time.Second
+	// retryInterval follows a reading that came to no verdict.
+	retryInterval = time.Minute
+)
+
+const (
 	// unwatchedInterval is how soon it finds one of a file that has no watch.
 	unwatchedInterval = time.Minute
 	// rotInterval is how often all bytes are compared.
@@ -44,7 +50,7 @@ func (w *Watcher) keepRereading(ctx context.Context, options Options) {
 		if current.wire == nil || !current.wire.intactSince(time.Now().Add(-unwatchedInterval)) {
 			continue
 		}
-		if current.wire.coverLate(ctx); due && time.Since(looked) >= time.Minute {
+		if current.wire.coverLate(ctx); due && time.Since(looked) >= retryInterval {
 			w.reread(ctx, options, current)
 			looked = time.Now()
 		}

@@ -81,6 +81,26 @@ func TestRereadingFindsRot(t *testing.T) {
 	}
 }
 
+func TestTheFilesAreReadAgainOnceThatIsDue(t *testing.T) {
+	if !inNamespace(t, 0) {
+		return
+	}
+	remoteInterval, retryInterval = time.Millisecond, time.Millisecond // in this process alone
+	_, watchers := rotten(t)
+	w := watchers[0]
+	changed := w.Changed()
+	w.mutex.Lock()
+	w.verified = w.verified.Add(-rotInterval)
+	w.mutex.Unlock()
+	select {
+	case <-changed:
+	case <-time.After(time.Minute):
+	}
+	if w.Doubt() == nil {
+		t.Error("the rot was missed")
+	}
+}
+
 func TestRotInASystemFileIsNoticedAtOnce(t *testing.T) {
 	testkit.KnownBug(t, "unverified-files", "the rot was missed")
 	if !inNamespace(t, 0) {

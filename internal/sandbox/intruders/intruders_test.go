@@ -1,9 +1,14 @@
 package intruders
 
 import (
+	"encoding/binary"
+	"os"
 	"syscall"
 	"testing"
 	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // A script is a source that tells its events once.
@@ -33,6 +38,24 @@ func TestAStrangerIsOnlySuspectOnceEventsWereLost(t *testing.T) {
 		*source = append(script{{kind: renamed, thread: first, name: r.Name}, {kind: forked, thread: first, other: child}}, c.events...)
 		if got := w.End(r); got != c.want {
 			t.Errorf("%s: found %+v, want %+v", name, got, c.want)
+		}
+	}
+}
+
+func TestARingThatFillsWhileItIsReadHasLostEvents(t *testing.T) {
+	const sampleBytes = 64
+	for meanwhile, want := range map[uint64]bool{sampleBytes: false, ringBytes - sampleBytes: true} {
+		ring := make([]byte, os.Getpagesize()+ringBytes)
+		page, first := (*unix.PerfEventMmapPage)(unsafe.Pointer(&ring[0])), ring[os.Getpagesize():]
+		binary.NativeEndian.PutUint32(first, unix.PERF_RECORD_SAMPLE)
+		binary.NativeEndian.PutUint16(first[6:], sampleBytes)
+		page.Data_head = sampleBytes
+		filled := new(tracepoints).consume(ring, func([]byte) bool {
+			page.Data_head += meanwhile
+			return true
+		})
+		if filled != want || page.Data_tail != sampleBytes {
+			t.Errorf("with %d more bytes, filled is %v and the tail is at %d", meanwhile, filled, page.Data_tail)
 		}
 	}
 }

@@ -147,32 +147,41 @@ func (t *tracepoints) listen(cpu int) error {
 func (t *tracepoints) read(events []event) []event {
 	var now unix.Timespec
 	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &now) // it cannot fail
-	const sizeAt, timeAt, rawAt = 6, 8, 20            // in a record
-	order := binary.NativeEndian
+	const timeAt, rawAt = 8, 20                       // in a sample
 	for _, ring := range t.rings {
-		page, data := (*unix.PerfEventMmapPage)(unsafe.Pointer(&ring[0])), ring[len(ring)-ringBytes:]
-		tail, head := page.Data_tail, atomic.LoadUint64(&page.Data_head)
-		oldTail := tail
-		for ; tail < head; tail += uint64(len(t.record)) {
-			rest := data[tail%ringBytes:] // records are aligned to 8 bytes, so no header wraps round
-			size := int(order.Uint16(rest[sizeAt:]))
-			t.record = append(append(t.record[:0], rest[:min(size, len(rest))]...), data[:max(size-len(rest), 0)]...)
-			if order.Uint32(t.record) != unix.PERF_RECORD_SAMPLE {
-				continue
-			}
-			time := order.Uint64(t.record[timeAt:])
+		filled := t.consume(ring, func(sample []byte) bool {
+			time := binary.NativeEndian.Uint64(sample[timeAt:])
 			if time > uint64(now.Nano()) {
-				break
+				return false
 			}
-			events = append(events, t.decode(t.record[rawAt:], time))
-		}
-		atomic.StoreUint64(&page.Data_tail, tail)
-		if atomic.LoadUint64(&page.Data_head)-oldTail > ringBytes-largestRecord { // it may have filled while it was read
+			events = append(events, t.decode(sample[rawAt:], time))
+			return true
+		})
+		if filled {
 			events = append(events, event{kind: lost})
 		}
 	}
 	slices.SortStableFunc(events, func(a, b event) int { return cmp.Compare(a.time, b.time) })
 	return events
+}
+
+// consume removes a ring's samples until take declines one. It reports whether the ring was full, if only meanwhile.
+func (t *tracepoints) consume(ring []byte, take func(sample []byte) bool) (filled bool) {
+	const sizeAt = 6 // in a record
+	order := binary.NativeEndian
+	page, data := (*unix.PerfEventMmapPage)(unsafe.Pointer(&ring[0])), ring[len(ring)-ringBytes:]
+	tail, head := page.Data_tail, atomic.LoadUint64(&page.Data_head)
+	oldTail := tail
+	for ; tail < head; tail += uint64(len(t.record)) {
+		rest := data[tail%ringBytes:] // records are aligned to 8 bytes, so no header wraps round
+		size := int(order.Uint16(rest[sizeAt:]))
+		t.record = append(append(t.record[:0], rest[:min(size, len(rest))]...), data[:max(size-len(rest), 0)]...)
+		if order.Uint32(t.record) == unix.PERF_RECORD_SAMPLE && !take(t.record) {
+			break
+		}
+	}
+	atomic.StoreUint64(&page.Data_tail, tail)
+	return atomic.LoadUint64(&page.Data_head)-oldTail > ringBytes-largestRecord
 }
 
 func (t *tracepoints) decode(raw []byte, time uint64) event {
