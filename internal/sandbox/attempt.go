@@ -22,8 +22,9 @@ func (s *supervisor) serve(socket *os.File, output int) {
 	r, err := readRequest(socket)
 	var c *cell
 	var filter stepFilter
+	var pauses int
 	if err == nil {
-		filter = s.filterFor(r)
+		filter, pauses = s.filterFor(r), s.pauses.count()
 		var step *plan
 		var mount systemCall
 		step, mount, err = planStep(r, filter)
@@ -49,7 +50,9 @@ func (s *supervisor) serve(socket *os.File, output int) {
 	} else {
 		done = whenReadable(c.socket)
 	}
+	endCensus := takeCensus(c.pid)
 	verdict, decided := s.watch(c, done, socket, r)
+	found := endCensus()
 	if decided || !c.turn.reaped {
 		c.destroy()
 		if !decided {
@@ -58,8 +61,12 @@ func (s *supervisor) serve(socket *os.File, output int) {
 		answer(seen.complete(verdict, s.limits))
 		return
 	}
-	if verdict = c.outcome(r.argv[0], s.limits); verdict.Exit.Ending == Exited && c.wasStopped() {
-		verdict.Exit.Intruder = unix.SIGSTOP // whoever paused the builder's processes took the step's along
+	if verdict = c.outcome(r.argv[0], s.limits); verdict.Exit.Ending == Exited {
+		if c.wasStopped() {
+			verdict.Exit.Intruder = unix.SIGSTOP // whoever paused the builder's processes took the step's along
+		}
+		verdict.Exit.Paused = found.debugged || s.pauses.count() != pauses
+		verdict.Exit.Suspect = found.suspect || found.killed > c.turn.swept
 	}
 	answer(seen.complete(verdict, s.limits))
 	if c.awaitTidy() && verdict.Exit.Ending == Exited && c.turn.leftovers == 0 {

@@ -70,7 +70,8 @@ type turn struct {
 	reaped                 bool // status is main's, and no other process is left
 	status                 syscall.WaitStatus
 	leftovers              int      // processes that outlived main
-	blocks                 int64    // written by all of them
+	swept                  int      // those of them that died of SIGKILL
+	blocks                 int64    // written by all processes
 	loadavg                [80]byte // the cell's, which ends with its last process id
 }
 
@@ -180,7 +181,9 @@ func (t *turn) run() bool {
 		}
 		t.blocks += usage.Oublock
 		if errno == 0 && main == 0 {
-			t.leftovers++
+			if t.leftovers++; status == syscall.WaitStatus(unix.SIGKILL) {
+				t.swept++
+			}
 		} else if errno == 0 && int(pid) == main {
 			t.status, main = status, 0
 			// Killing everyone walks all of the machine's processes, so first see whether anyone is left.

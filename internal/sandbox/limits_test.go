@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/quarrylabs/quarry/internal/testkit"
 )
 
 // Each script passes over a refusal, and cleans up before it ends.
@@ -46,6 +48,18 @@ func TestOneReservationCannotFillTheDisk(t *testing.T) {
 		spec.Unheld = true
 		f.expect(spec, c.want)
 	}
+}
+
+func TestMemoryThatAChildBorrowsCountsOnce(t *testing.T) {
+	testkit.Need(t, "python3")
+	f := start(t, Config{Limits: Limits{MemoryBytes: 100 << 20}})
+	// The child of posix_spawn waits at the pipe, before its exec.
+	spec := f.shell(`mkfifo pipe; (until [ -e held ]; do sleep 0.01; done; sleep 3; echo >pipe) & exec python3 -c '
+import os
+held = b"x" * (60 << 20)
+open("held", "w")
+os.posix_spawn("/bin/true", ["true"], {}, file_actions=[(os.POSIX_SPAWN_OPEN, 0, "pipe", os.O_RDONLY, 0)])'`)
+	f.expect(spec, "")
 }
 
 func TestEachStepsForksAreCounted(t *testing.T) {

@@ -21,6 +21,7 @@
 package sandbox
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -119,14 +120,22 @@ func (s *Sandbox) probe() error {
 func (s *Sandbox) Run(ctx context.Context, spec Spec) (Exit, error) {
 	watched := s.intruders.Begin()
 	exit, err := s.run(ctx, spec, watched.Name, s.prepare)
-	found, ended := s.intruders.End(watched), err == nil && (exit.Ending == Exited || exit.Ending == Signalled)
-	if found.Lossy && exit.Intruder != 0 { // init was stopped, and the step's own stop may be among what was lost
-		slog.Info("the kernel dropped events, so a stopped init is taken for a stopped step")
-	} else if ended && s.intruders.Exact() {
-		exit.Intruder = found.Intruder
+	found := s.intruders.End(watched)
+	if err == nil && (exit.Ending == Exited || exit.Ending == Signalled) {
+		exit = exit.with(found, s.intruders.Exact())
 	}
-	exit.Suspect = ended && found.Suspect
 	return exit, err
+}
+
+// with adds what the kernel told to what the supervisor saw. Where that names every sender, it settles whose a signal was.
+func (e Exit) with(found intruders.Findings, exact bool) Exit {
+	if exact && !found.Lossy {
+		e.Intruder, e.Suspect = 0, false
+	} else if exact && e.Intruder != 0 { // the step's own stop may be among what was lost
+		slog.Info("the kernel dropped events, so a stopped init is taken for a stopped step")
+	}
+	e.Intruder, e.Suspect = cmp.Or(e.Intruder, found.Intruder), e.Suspect || found.Suspect
+	return e
 }
 
 // prepare opens the next step's call.

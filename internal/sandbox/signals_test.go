@@ -19,6 +19,7 @@ import (
 type intruder struct {
 	dir    string
 	signal syscall.Signal
+	first  func(pid int) // if set, is called before that
 	sent   bool
 }
 
@@ -32,6 +33,9 @@ func (i *intruder) Write(text []byte) (int, error) {
 		}
 		if cwd, err := os.Stat(process + "/cwd"); err == nil && os.SameFile(cwd, want) {
 			pid, _ := strconv.Atoi(filepath.Base(process))
+			if i.first != nil {
+				i.first(pid)
+			}
 			i.sent = syscall.Kill(pid, i.signal) == nil
 		}
 	}
@@ -129,5 +133,17 @@ func TestATimeoutIsNoIntruder(t *testing.T) {
 	spec.Timeout = 100 * time.Millisecond
 	if exit, output := f.run(spec); exit != (Exit{Ending: TimedOut}) {
 		t.Errorf("%#v\n%s", exit, output)
+	}
+}
+
+func TestWhatTheSupervisorSawCountsUnlessEverySenderIsKnown(t *testing.T) {
+	saw := Exit{Ending: Exited, Intruder: syscall.SIGSTOP, Suspect: true}
+	for _, c := range []struct {
+		exact, lossy bool
+		want         Exit
+	}{{false, false, saw}, {true, true, saw}, {true, false, Exit{Ending: Exited}}} {
+		if got := saw.with(intruders.Findings{Lossy: c.lossy}, c.exact); got != c.want {
+			t.Errorf("exact %v, lossy %v: %#v", c.exact, c.lossy, got)
+		}
 	}
 }

@@ -167,7 +167,9 @@ type Exit struct {
 	// Intruder is a signal that one of its processes got from outside the step, or zero.
 	// Where senders are unknown it tells only of a pause that reached init too.
 	Intruder syscall.Signal
-	// Suspect says that one was killed or signalled, perhaps by the step itself. It takes the place of Intruder where senders are unknown.
+	// Paused says that a freezer, a debugger or the like held it up from outside.
+	Paused bool
+	// Suspect says that one was killed, stopped or signalled, perhaps by the step itself. It takes the place of Intruder where senders are unknown.
 	Suspect bool
 	// Unmet says that it asked fallocate for more room than the disk had.
 	Unmet bool

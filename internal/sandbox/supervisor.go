@@ -45,6 +45,7 @@ type supervisor struct {
 	machine    machineUse
 	idle       idleCells
 	tracers    tracers
+	pauses     *pauseCounter
 }
 
 func supervise() error {
@@ -59,14 +60,18 @@ func supervise() error {
 	if err := json.NewDecoder(bufio.NewReaderSize(control, maxConfigBytes)).Decode(&config); err != nil {
 		return err
 	}
-	if err := isolate(config); err != nil {
+	pauses, err := newPauseCounter()
+	if err == nil {
+		err = isolate(config)
+	}
+	if err != nil {
 		return json.NewEncoder(control).Encode(reply{Fault: newFault(err, true)})
 	}
 	if err := json.NewEncoder(control).Encode(reply{}); err != nil {
 		return err
 	}
 
-	s := &supervisor{limits: config.Limits, reservable: config.Reservable, canListen: tracer.CanListen()}
+	s := &supervisor{limits: config.Limits, reservable: config.Reservable, canListen: tracer.CanListen(), pauses: pauses}
 	var steps sync.WaitGroup
 	for {
 		fds, err := receiveDescriptors(control)

@@ -30,6 +30,7 @@ const (
 type watchdog struct {
 	limits      Limits
 	machine     *machineUse
+	init        int
 	root, upper string
 	tmp         []string // where it can keep files in memory
 	given       int64
@@ -41,7 +42,7 @@ type watchdog struct {
 func newWatchdog(limits Limits, machine *machineUse, initPID int, r *request) *watchdog {
 	cell := "/proc/" + strconv.Itoa(initPID) + "/root"
 	w := &watchdog{
-		limits: limits, machine: machine, root: cell + stepRoot, upper: r.upper, given: r.given, tmp: []string{cell + stepRoot + "/tmp"},
+		limits: limits, machine: machine, init: initPID, root: cell + stepRoot, upper: r.upper, given: r.given, tmp: []string{cell + stepRoot + "/tmp"},
 		disk: look{last: time.Now(), next: time.Now().Add(limits.diskRest())}, least: usage{disk: math.MaxInt64},
 	}
 	if slices.ContainsFunc(r.places, func(p Place) bool { return holds(sharedMemory, p.Path) && p.Path != sharedMemory }) {
@@ -128,13 +129,21 @@ func (l *look) make(leastRest time.Duration, measure func() string) string {
 
 // processes lists the step's directories in its /proc.
 func (w *watchdog) processes() (dirs []string) {
-	entries, _ := os.ReadDir(w.root + "/proc")
-	for _, entry := range entries {
-		if pid, err := strconv.Atoi(entry.Name()); err == nil && pid != 1 {
-			dirs = append(dirs, w.root+"/proc/"+entry.Name())
-		}
+	for _, pid := range processesIn(w.root) {
+		dirs = append(dirs, w.root+"/proc/"+strconv.Itoa(pid))
 	}
 	return dirs
+}
+
+// processesIn returns the ids by which a step with that root knows its processes.
+func processesIn(root string) (pids []int) {
+	entries, _ := os.ReadDir(root + "/proc")
+	for _, entry := range entries {
+		if pid, err := strconv.Atoi(entry.Name()); err == nil && pid != 1 {
+			pids = append(pids, pid)
+		}
+	}
+	return pids
 }
 
 // deletedFiles returns the bytes of the files on the disk that the step holds open, and that have no name.
@@ -176,7 +185,7 @@ func (w *watchdog) inspectTasks() string {
 	}
 	// Resident sizes count a page once for each fork that shares it. The exact figure is slower.
 	private, shared = 0, 0
-	for _, dir := range dirs {
+	for _, dir := range addressSpaces(w.init) {
 		rollup, _ := os.ReadFile(dir + "/smaps_rollup")
 		private += field(rollup, "Pss_Anon") << 10
 		shared += field(rollup, "Pss_Shmem") << 10
@@ -185,6 +194,24 @@ func (w *watchdog) inspectTasks() string {
 		return w.limits.memory()
 	}
 	return ""
+}
+
+// addressSpaces lists the supervisor's /proc directories of the processes under an init, but for those
+// that use their parent's memory, as after vfork. The kernel shows all of that in both.
+func addressSpaces(initPID int) (dirs []string) {
+	const kcmpVM = 1
+	own, _ := os.Readlink("/proc/" + strconv.Itoa(initPID) + "/ns/pid")
+	for _, pid := range processesIn("") {
+		dir := "/proc/" + strconv.Itoa(pid)
+		if namespace, _ := os.Readlink(dir + "/ns/pid"); namespace != own || pid == initPID {
+			continue
+		}
+		status, _ := os.ReadFile(dir + "/status")
+		if order, _, errno := unix.Syscall(unix.SYS_KCMP, uintptr(pid), uintptr(field(status, "PPid")), kcmpVM); errno != 0 || order != 0 {
+			dirs = append(dirs, dir)
+		}
+	}
+	return dirs
 }
 
 // field returns the number on a line such as "RssAnon:  12 kB", or 0.

@@ -18,6 +18,9 @@ var errDoubtful = errors.New("the builder may have run short")
 // errIntruder reports a success that a person or a daemon may have cut short.
 var errIntruder = errors.New("a process of the step got a signal from outside")
 
+// errPaused is errIntruder for a pause that no signal made.
+var errPaused = errors.New("the step was paused from outside, which can cut a write short")
+
 // judge returns nil for a sound success, a *step.Failure for the step's own failure, and any other error for a run that the builder starved.
 func judge(exit sandbox.Exit, output *log, found shortage.Findings, limits sandbox.Limits) error {
 	saysFull := output.mentions(syscall.ENOSPC.Error(), syscall.EDQUOT.Error())
@@ -34,6 +37,8 @@ func judge(exit sandbox.Exit, output *log, found shortage.Findings, limits sandb
 		return found.Shortage
 	case exit.Intruder != 0 && exit.Success():
 		return fmt.Errorf("%w: %d (%v)", errIntruder, int(exit.Intruder), exit.Intruder)
+	case exit.Paused && exit.Success():
+		return errPaused
 	case exit.Unmet:
 		return fmt.Errorf("%w of room on its disk, of which the step asked for more than was free", errDoubtful)
 	case found.Blind && (saysFull || exit.Written > found.FreeBytes) || reserves && found.FreeBytes < limits.DiskBytes:
@@ -46,7 +51,7 @@ func judge(exit sandbox.Exit, output *log, found shortage.Findings, limits sandb
 	switch {
 	case exit.Success():
 		return nil
-	case exit.Intruder != 0 || exit.Ending != sandbox.TimedOut && (saysFull || wasKilled(exit, output) || couldNotFork(output)): // each may be the machine's doing
+	case exit.Intruder != 0 || exit.Paused || exit.Ending != sandbox.TimedOut && (saysFull || wasKilled(exit, output) || couldNotFork(output)): // each may be the machine's doing
 		return errors.Join(ownFailure(exit, output), ErrKilled)
 	}
 	return ownFailure(exit, output)

@@ -9,8 +9,8 @@ import (
 	"github.com/quarrylabs/quarry/internal/sandbox/intruders"
 )
 
-// errSuspect reports a success in which a process was killed, on a builder that cannot tell by whom.
-var errSuspect = errors.New("a process of the step was killed, perhaps from outside")
+// errSuspect reports a success in which a process was killed or stopped, on a builder that cannot tell by whom.
+var errSuspect = errors.New("a process of the step was killed or stopped, perhaps from outside")
 
 // cleared reports whether a success counts. A suspect one must agree with the run before it.
 // The third counts anyway, since a step may both kill its own children and never repeat its outputs.
@@ -20,7 +20,7 @@ func (a *Attempt) cleared() bool {
 
 var warnOfKills = sync.OnceFunc(func() {
 	if watcher, err := intruders.Open(); watcher == nil {
-		slog.Warn("this builder cannot notice if a step's child is killed from outside", "reason", err)
+		slog.Warn("this builder can miss a kill of a step's child from outside, and misses all before Linux 6.15", "reason", err)
 	} else if err != nil {
 		slog.Info("this builder cannot tell who kills a step's child, and runs such a step again", "reason", err)
 	}

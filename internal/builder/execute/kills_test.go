@@ -12,7 +12,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/builder/shortage"
 	"github.com/quarrylabs/quarry/internal/insight/steplog"
+	"github.com/quarrylabs/quarry/internal/sandbox"
 	"github.com/quarrylabs/quarry/internal/sandbox/intruders"
 	"github.com/quarrylabs/quarry/internal/sandbox/intruders/intruderstest"
 	"github.com/quarrylabs/quarry/internal/testkit"
@@ -64,7 +66,7 @@ func tryKilling(t *testing.T, before string, runs int) string {
 func (r *rig) outputUnlessIntruded(t *testing.T, script string, meddle func()) string {
 	attempt, err := r.Run(r.Context(), r.taskOf(shell(script, "out"), nil), Hooks{Printed: &steplog.Buffer{Echo: onPrint(meddle)}})
 	if attempt.Release(); err != nil {
-		if !errors.Is(err, errIntruder) {
+		if !errors.Is(err, errIntruder) && !errors.Is(err, errPaused) {
 			t.Errorf("the run was spoiled for another reason: %v", err)
 		}
 		return ""
@@ -184,12 +186,22 @@ func TestAPauseSpoilsTheRunOfAnUnprivilegedBuilder(t *testing.T) {
 	}
 }
 
-func TestAPauseOfOneProcessSpoilsTheRunOfAnUnprivilegedBuilder(t *testing.T) {
+func TestABriefPauseOfOneProcessSpoilsTheRunOfAnUnprivilegedBuilder(t *testing.T) {
 	testkit.KnownBug(t, "paused-steps", "a short write was taken")
 	if !withoutTracepoints(t) {
 		return
 	}
 	if got := paused(t, 0); got != "" && got != "1000000" {
-		t.Error("a short write was taken")
+		t.Fatal("a short write was taken")
+	}
+	t.Skip("the supervisor happened to look during the pause")
+}
+
+func TestAFrozenRunIsNeverTheStepsAlone(t *testing.T) {
+	for code, want := range []error{errPaused, ErrKilled} {
+		exit := sandbox.Exit{Ending: sandbox.Exited, Code: code, Paused: true}
+		if got := judge(exit, &log{Buffer: new(steplog.Buffer)}, shortage.Findings{}, sandbox.Limits{}); !errors.Is(got, want) {
+			t.Errorf("with the code %d, got %v", code, got)
+		}
 	}
 }

@@ -1,0 +1,152 @@
+package sandbox
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// withoutPrivileges returns a Sandbox to which the kernel tells nothing.
+func withoutPrivileges(t *testing.T) fixture {
+	if !kernelIsAtLeast(6, 15) {
+		t.Skip("a pidfd does not tell how its process ended")
+	}
+	f := start(t, Config{})
+	f.intruders = nil
+	return f
+}
+
+// waitingVictim ends at SIGURG, which never counts as an intruder.
+const waitingVictim = `perl -e '$0 = "victim"; $SIG{URG} = sub { exit }; warn "ready\n"; sleep 1 while 1' | cat`
+
+// meddled runs a script, and calls meddle with its victim.
+func (f fixture) meddled(script string, meddle func(pid int)) Exit {
+	spec := f.shell(script)
+	spec.Output = &intruder{dir: spec.Upper, signal: syscall.SIGURG, first: meddle}
+	exit, err := f.Run(context.Background(), spec)
+	if must(f.t, err); !exit.Success() {
+		f.t.Fatalf("%s %v", script, exit)
+	}
+	return exit
+}
+
+// await gives up after a minute, for the test to fail by what follows.
+func await(condition func() bool) {
+	for deadline := time.Now().Add(time.Minute); !condition() && time.Now().Before(deadline); {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+// holding returns a test of whether a file has the text.
+func holding(text string) func(path string) bool {
+	return func(path string) bool {
+		all, _ := os.ReadFile(path)
+		return strings.Contains(string(all), text)
+	}
+}
+
+func TestAKillIsSuspectWithoutPrivileges(t *testing.T) {
+	f := withoutPrivileges(t)
+	for _, script := range []string{waitingVictim, "sleep 100 & sleep 100 & " + waitingVictim} {
+		for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGTERM} {
+			exit := f.meddled(script, func(pid int) {
+				await(func() bool { // until the supervisor has a pidfd of it
+					descriptors, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fdinfo/*", f.current.process.Pid))
+					return slices.ContainsFunc(descriptors, holding(fmt.Sprintf("\nPid:\t%d\n", pid)))
+				})
+				_ = syscall.Kill(pid, signal) // or else the run is not suspect
+			})
+			if !exit.Suspect {
+				t.Errorf("%s, %v: %#v", script, signal, exit)
+			}
+		}
+	}
+}
+
+func TestOrdinaryDeathsAreNotSuspectWithoutPrivileges(t *testing.T) {
+	f := withoutPrivileges(t)
+	for _, script := range []string{
+		`sleep 100 & sleep 100 & sleep 0.3`,
+		`yes | sleep 0.3; sh -c 'sleep 0.3; exit 9'; sh -c 'sleep 0.3; kill -ABRT $$'; true`,
+		`perl -Mthreads -e 'threads->create(sub { sleep 100 }); threads->create(sub { select $_, $_, $_, 0.3; exec "sleep", 0.3 })->join'`,
+	} {
+		bothWays(t, f, script, func(t *testing.T, f fixture, spec Spec) {
+			if exit, output := f.run(spec); !exit.Success() || exit.Suspect || exit.Paused {
+				t.Errorf("%s: %#v\n%s", script, exit, output)
+			}
+		})
+	}
+}
+
+// noticesALongPause tries longer and longer ones, since nothing shows when the supervisor has looked.
+func noticesALongPause(t *testing.T, noticed func(length time.Duration) bool) {
+	for length := 50 * time.Millisecond; !noticed(length); length *= 2 {
+		if length > 20*time.Second {
+			t.Fatal("the pause was missed")
+		}
+	}
+}
+
+func TestAStopIsSuspectWithoutPrivileges(t *testing.T) {
+	f := withoutPrivileges(t)
+	noticesALongPause(t, func(length time.Duration) bool {
+		return f.meddled(waitingVictim, func(pid int) {
+			must(t, syscall.Kill(pid, syscall.SIGSTOP))
+			time.Sleep(length)
+			must(t, syscall.Kill(pid, syscall.SIGCONT))
+		}).Suspect
+	})
+}
+
+func TestADebuggerFromOutsideIsAPause(t *testing.T) {
+	f := withoutPrivileges(t)
+	runtime.LockOSThread() // a tracer is a thread
+	defer runtime.UnlockOSThread()
+	noticesALongPause(t, func(length time.Duration) bool {
+		return f.meddled(waitingVictim, func(pid int) {
+			if err := unix.PtraceSeize(pid); err != nil {
+				t.Skip(err)
+			}
+			must(t, unix.PtraceInterrupt(pid))
+			for err := error(unix.EINTR); errors.Is(err, unix.EINTR); {
+				_, err = unix.Wait4(pid, nil, unix.WALL, nil)
+			}
+			time.Sleep(length)
+			must(t, unix.PtraceDetach(pid))
+		}).Paused
+	})
+}
+
+// A stop wakes the supervisor's threads as a freezer does, and takes no cgroup.
+func TestAPauseOfTheSupervisorIsTheSteps(t *testing.T) {
+	f := start(t, Config{})
+	supervisor := f.current.process
+	if exit := f.meddled(waitingVictim, func(int) {
+		threads := func() []string {
+			found, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/syscall", supervisor.Pid))
+			return found
+		}
+		await(func() bool { return slices.ContainsFunc(threads(), holding(" 0x1 0xffffffffffffffff ")) }) // the counter waits
+		must(t, supervisor.Signal(syscall.SIGSTOP))
+		var news unix.Siginfo
+		for unix.Waitid(unix.P_PID, supervisor.Pid, &news, unix.WSTOPPED|unix.WNOWAIT, nil) == unix.EINTR {
+			continue
+		}
+		must(t, supervisor.Signal(syscall.SIGCONT))
+	}); !exit.Paused {
+		t.Errorf("%#v", exit)
+	}
+	if exit := f.meddled(waitingVictim, func(int) {}); exit.Paused {
+		t.Error("the pause counted for the next step too")
+	}
+}
