@@ -145,13 +145,16 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A child killed from outside](killed-children.md) | Builders listen to tracepoints, or else run the step again. Open: some kills on unprivileged builders. |
 | [A step's own signals were taken for intruders](lost-forks.md) | After lost events, an unknown sender only makes a run suspect. |
 | [Traced steps gave wrong results](traced-steps.md) | Ordinary steps do not run under `ptrace`. |
-| [A pause cut a write short](paused-steps.md) | A run that was stopped is discarded. Open: the freezer. |
+| [A pause cut a write short](paused-steps.md) | A run that was stopped or frozen is discarded. Open: brief pauses of one process. |
 | [An ignored signal cut a write short](cut-transfers.md) | The tracer has the thread finish its call. Open: some calls, and a race between threads, whose fix was undone. |
-| [Refusals without a trace](unseen-refusals.md) | Each `fallocate` is seen, and strict overcommit is refused. Open: quotas, open files and passing I/O errors. |
+| [Refusals without a trace](unseen-refusals.md) | Each `fallocate` is seen, quotas and counted errors are measured, and strict overcommit is refused. Open: open files and other I/O errors. |
 | [A disk turned read-only under a step](read-only-disk.md) | A run counts only if the disk takes a change afterwards. |
 | [Open: rot in files that are not inputs](unverified-files.md) | A step's own have no checksum. The system's are read again every hour. |
 | [Directories by way of staging](directories-by-staging.md) | An overlay only confirms a run with copies. Open: disks differ, and sorting listings failed. |
 | [Listings told of earlier steps](order-of-layers.md) | An index at the bottom of an overlay. |
+| [A directory laid over a file ended in `builder_lost`](layer-over-a-file.md) | The second try has one layer. |
+| [A quarantine for rot missed waiting results](rot-before-reports.md) | The news follows them. |
+| [Borrowed memory counted twice](borrowed-memory.md) | A child of `vfork` is left out. |
 | [A temporary name was left out of a record](temporary-names.md) | Nothing shows that a name was random, so it is recorded by its shape. |
 | [Two looks that the tracer missed](missed-looks.md) | A name that ends in ` (deleted)`, and a way through `/dev/shm`. |
 | [A portable result was checked only against the run that made it](portable-results.md) | A record now sets terms for the mounts of the step that takes it. |

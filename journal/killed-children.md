@@ -12,12 +12,14 @@
 | --- | --- | --- |
 | root, or with `CAP_PERFMON` and a readable `/sys/kernel/tracing` | the tracepoint `signal_generate`, which names sender and receiver | discards a success after a signal from outside, and gives a failure another try. SIGCHLD, SIGCONT, SIGURG and SIGWINCH do not count. |
 | any other that the kernel allows, from Linux 6.6 and outside containers | the proc connector, which tells the signal that ended a process | runs a successful step again if SIGKILL, SIGTERM, SIGINT, SIGHUP or SIGQUIT ended one of its processes. The second run counts if it has no such death, or the same outputs. Otherwise a third does. |
+| any, from Linux 6.15 | nothing. The supervisor looks for a step's processes every 10 to 100 ms, and keeps a pidfd of each, which tells afterwards how it ended (`sandbox/census.go`) | does as in the second row. A builder of the first row heeds this only in a run that lost events. |
 
 **Tests.** `TestAChildThatIsKilledFromOutsideSpoilsTheRun` fails without the fix. `TestASignalFromOutsideIsToldOf`, `TestAStepsOwnSignalsAreNoIntruders` and `TestAnUnprivilegedBuilderRunsAStepAgainAfterAKill` cover new code.
 The kills came from the tests, and not from a real earlyoom. `CAP_PERFMON` without root is untested.
+`TestAKillIsSuspectWithoutPrivileges` fails without the third row. A builder with no source recorded a killed pipeline's first line before it, and both lines after it.
 
-**Cost.** With the connector, a step that kills a child of its own, as `timeout` and Python's pools do, runs twice with no fault, and three times if its outputs vary. A wrong result is worse, so that stays.
-The tracepoints take three descriptors and 128 KiB for each processor, and a builder that is the last to use them took 0.4 s longer to exit. Each builder hears of every fork on its machine; that cost is unmeasured.
+**Cost.** Without the tracepoints, a step that kills a child of its own, as `timeout` and Python's pools do, runs twice with no fault, and three times if its outputs vary. A wrong result is worse, so that stays.
+The tracepoints take three descriptors and 128 KiB for each processor, and a builder that is the last to use them took 0.4 s longer to exit. Each builder hears of every fork on its machine; that cost is unmeasured, as is that of the supervisor's looks, which aim at 0.5% of a core for each step.
 
 **What failed.** The first fix put every step under `ptrace`, and [gave wrong results with no fault](traced-steps.md).
 I expected the connector to serve any user from Linux 6.6. Under Linux 7.3 it refused an ordinary one with `EPERM`, so its tests keep `CAP_NET_ADMIN`, and no kernel was tried that asks for less.
@@ -27,9 +29,10 @@ Seccomp could tell a step's own kills apart by holding them, but a held `kill` c
 
 A kill from outside goes unnoticed:
 
-- by a builder with neither source, which logs a warning when it starts. An ordinary user under Linux 7.3 is one, so there the builder's systemd unit needs a capability added;
-- with the connector, if the process handles the signal, if another signal than those five ends it, if the second run is cut in the same way, or in a third run;
-- with the connector, if the kernel tells of a SIGKILL only after the step has ended and left other processes behind;
-- if the kernel drops events because the builder reads none for too long. It keeps about 2,000 for each processor's tracepoints, and what `net.core.rmem_max` allows for the connector. Discarding those runs too would repeat steps whenever a machine is very busy. For the rest of such a run, it [cannot tell whose a signal is](lost-forks.md), and so misses one that cuts two runs alike or hits the third.
+- by a builder with neither source, before Linux 6.15. From then on, if the process is gone before the supervisor's next look, or if pidfds already take a quarter of its descriptors;
+- without the tracepoints, if the process handles the signal, if another signal than those five ends it, if the second run is cut in the same way, or in a third run;
+- without the tracepoints, if a SIGKILL cannot be told from those that end what the step left behind;
+- with the tracepoints in the same ways, in a run for which the kernel [dropped events](lost-forks.md). It keeps about 2,000 for each processor, and what `net.core.rmem_max` allows for the connector. Discarding those runs would repeat steps whenever a machine is very busy.
 
 `TestAnUnprivilegedBuilderIsNotMisledByTwoKills` shows the second.
+Only the receiver of a signal, its tracer and a privileged listener learn the sender. Tracing and holding calls both gave wrong results, so without a capability in the builder's unit no fix is left to try.

@@ -8,6 +8,6 @@
 
 **Fix.** Once a run has lost events, a signal from an unknown sender makes it only suspect: a success is repeated until one run is not suspect or two agree, and no fault is counted. Such a run also falls back on asking [whether its init was stopped](paused-steps.md), since the stop of the step may have been dropped. A ring is checked for loss after it has been read, since it can fill meanwhile.
 
-**Test.** `TestAStrangerIsOnlySuspectOnceEventsWereLost` fails without the fix. Its events are scripted, since a flood of real ones would disturb every other test's builders. No test forces the fallback on init, or a ring that fills while it is read.
+**Test.** `TestAStrangerIsOnlySuspectOnceEventsWereLost` fails without the fix. Its events are scripted, since a flood of real ones would disturb every other test's builders. `TestWhatTheSupervisorSawCountsUnlessEverySenderIsKnown` covers the fallback on init, and `TestARingThatFillsWhileItIsReadHasLostEvents` the check for loss.
 
 **Cost.** The tester's step now succeeds, but runs twice. In a run that lost events, a real signal from outside gets only the care of a builder without tracepoints: it is missed if it cuts two runs alike, or hits the third, and a step that fails of it may get no other try.

@@ -8,6 +8,6 @@
 
 **The fix.** The builder brings its state up to date before it reports such a step, and the leader takes a message's state before its reports.
 
-**Test.** `TestUpgradingTheBuildersRestartsABuildOnTheNewImage` showed it, though only now and then. None of the tester's next 29 builds failed, which alone is too few to prove the fix.
+**Tests.** `TestTheLeaderHearsOfAChangedImageWithTheStepThatMetIt` fails without the fix. `TestUpgradingTheBuildersRestartsABuildOnTheNewImage` showed it, though only now and then. None of the tester's next 29 builds failed, which alone is too few to prove the fix.
 
 **Cost.** None known.

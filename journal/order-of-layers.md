@@ -7,7 +7,7 @@
 **Cause.** An overlay lists the names of a directory's lowest layer first, and then the others.
 
 **Fix.** Wherever the lowest layer lacks a name or has one too many, an index at the bottom of the stack has all of that directory's names, as links that the layers above hide. It is cached like any layer.
-If a stale file in a similar layer would hide the index, the step gets exact layers. On ext4 the inputs are now listed as their copies would be.
+If a stale file in a similar layer would hide the index, the step gets its whole tree as one layer. On ext4 the inputs are now listed as their copies would be.
 At first a name too many got no index. A review found that a step which created that name saw it listed in its old place.
 
 **Tests.** `TestTheOrderOfListingsTellsNothingOfEarlierSteps`, `TestTheOrderOfListingsTellsNothingOfNamesThatEarlierStepsHad` and `TestAStackThatWouldHideItsIndexIsABadGuess`.

@@ -8,14 +8,19 @@
 
 **Fix.** A success is discarded if a process of the step was stopped from outside. A builder that [has the tracepoints](killed-children.md) sees each such signal. Any other, and one that has [lost events](lost-forks.md), asks whether the step's init was stopped, which no step can do to it.
 
-**Tests.** `TestAPauseSpoilsTheRun` and `TestAPauseSpoilsTheRunOfAnUnprivilegedBuilder` fail without the fix.
+From Linux 6.11 the supervisor also [looks at each process](killed-children.md). One that is stopped makes the run suspect, as a kill does, and one that a debugger from outside holds spoils it.
+A cgroup's freezer, as under `docker pause`, sends no signal. But it ends an `epoll_wait` with `EINTR`, so the supervisor keeps a thread in one, with all signals blocked, and counts those (`sandbox/pauses.go`).
 
-**Cost.** Each such pause counts as a fault of the builder. Without the tracepoints, so does one that reaches init and not the step.
+**Tests.** `TestAPauseSpoilsTheRun`, `TestAPauseSpoilsTheRunOfAnUnprivilegedBuilder`, `TestAStopIsSuspectWithoutPrivileges`, `TestADebuggerFromOutsideIsAPause` and `TestAPauseOfTheSupervisorIsTheSteps` fail without the fix.
+The last uses SIGSTOP. It also passed once with the freezer of each version of cgroups, which no test in the suite uses.
+
+**Cost.** Each such pause counts as a fault of the builder. So does one that reaches only the supervisor or, without the tracepoints, only init. Without them, a step that stops a process of its own may run twice. Each step wakes the counting thread twice, which is unmeasured.
 
 ## Still open
 
-A pause goes unnoticed if a cgroup's freezer makes it, as `docker pause` does, or a debugger from outside. Neither sends a signal, and I tried neither. Without the tracepoints, so does a stop that leaves init out.
+A pause goes unnoticed if it falls between two looks, or the kernel is older than 6.11, and either a debugger makes it, as `strace -p` does, or it leaves init out on a builder without the tracepoints. Such a builder also misses a stop that cuts two runs alike.
+So does any builder miss a freezer for which somebody moved a step's process to another cgroup.
 
-`TestAPauseOfOneProcessSpoilsTheRunOfAnUnprivilegedBuilder` shows the last.
+`TestABriefPauseOfOneProcessSpoilsTheRunOfAnUnprivilegedBuilder` shows a brief stop. The kernel tells of one only to the process's parent, its tracer and a privileged listener, and keeps no count. [Tracing failed](traced-steps.md), so no fix is left to try.
 
 **A flaw of the tests.** They looked for the step in the builder's first work directory, which may be an idle one, and so failed about once in six under load. A second reader found that. They now search all.

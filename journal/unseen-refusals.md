@@ -6,19 +6,22 @@
 
 **Fix.** A seccomp filter holds each `fallocate` of more than an eighth of what was free at the step's start. One of more than both `step_disk_bytes` and half of what was free at the builder's start is refused, and the step fails with `limit_exceeded`. If the disk lacks the room for a smaller one, the run is discarded.
 Under strict overcommit the kernel refuses memory and counts nothing, so a builder does not start there, as under a hard `ulimit -v`.
+From Linux 5.14, the quotas of the builder's user and group are sampled with the disk's room. A run is discarded if ext4 or Btrfs counted an error meanwhile.
 
-**Tests.** `TestASilentlyRefusedReservationSpoilsTheRun`, `TestASuccessThatMetAFullDiskIsAFault` and `TestStrictOvercommitIsRefused` fail without the fix.
+**Tests.** `TestASilentlyRefusedReservationSpoilsTheRun`, `TestASuccessThatMetAFullDiskIsAFault`, `TestStrictOvercommitIsRefused`, `TestADiskIsFullAtItsQuota` and `TestAnErrorOfTheFileSystemSpoilsTheRunsThatItOverlaps` fail without the fix.
+The kernel at hand supports no format of quotas, so that test supplies the figures, and the call itself was checked only by `strace`.
+Btrfs was tried once: a byte of a step's file was changed in the disk's image. `cat part | wc -c` recorded 0 before the fix, and 100000 from a second run after it.
 
-**Cost.** A held call can fail with `EINTR`. A process can have only one seccomp listener, so a step that installs its own is ended, and starts again with no call held. A machine with `vm.overcommit_memory` at 2 must change it.
+**Cost.** A held call can fail with `EINTR`. A process can have only one seccomp listener, so a step that installs its own is ended, and starts again with no call held. A machine with `vm.overcommit_memory` at 2 must change it. A soft quota counts as a hard one. Each sample takes four more system calls, which is unmeasured.
 
 ## Still open
 
 A step that passes over one of these errors and exits with 0 is recorded:
 
-- A user's disk quota, the limit on open files, and an I/O error that [leaves the file system writable](read-only-disk.md).
+- The limit on open files, a quota group of Btrfs, and an I/O error that [leaves the file system writable](read-only-disk.md) and is not counted in time, such as a failed read of data on ext4 or XFS.
 - A [shortage](starved-successes.md) that a neighbour causes and ends between two samples, unless room was already short and the log tells of it. The same goes for inodes that the step itself uses up and frees in that time, and for a [burst of forks](fork-bursts.md) that several steps share.
 - A refused `fallocate` that was not held, unless the log names the call and the error.
 
-Seccomp sees a call only before it is made. To see what each returns, a tracer would have to stop twice at every one. A quota could be sampled with `quotactl_fd`, like the disk's room. That is untried, since the kernel at hand supports no format of quotas.
+Seccomp sees a call only before it is made. To see what each returns, a tracer would have to stop twice at every one, and [tracing gave wrong results](traced-steps.md).
 
 `TestARefusedDescriptorSpoilsTheRun` shows the limit on open files.

@@ -11,7 +11,7 @@ They were hashed only when they were seen to change. So a rotten compiler made r
 **Fix.** Each builder reads all of them again every hour. If the digest differs although no change was heard, every builder that shares the scan discards its running steps and takes the new digest.
 Each also has the leader quarantine what it recorded since it last found the files right, or else since it started.
 
-**Tests.** `TestRereadingFindsRot` and `TestADoubtOfTheImageIsReportedAsRot`. The timer has none.
+**Tests.** `TestRereadingFindsRot`, `TestTheFilesAreReadAgainOnceThatIsDue` and `TestADoubtOfTheImageIsReportedAsRot`.
 
 **Cost.** 6 to 9 s of one core an hour for each builder, with 5.5 GB in the page cache.
 

@@ -1,0 +1,17 @@
+# A quarantine for rot missed results that waited for a leader
+
+**How it showed.** A builder held a success while it was cut off, and then found rot. The rule covered no entry, and later builds took the wrong bytes.
+
+**Found by.** A tester of faults.
+
+**Cause.** A rule covers only what the ledger had before it. A stream's first message told of the rot, and the reports followed.
+
+**Fix.** News of rot waits until the stream has carried every success from before it. A lease of that time that would succeed later, as after stale receipts, is handed back.
+
+**Test.** `TestNoSuccessFromBeforeRotFollowsTheNewsOfIt` fails without the fix.
+
+**Cost.** One more message before the rule.
+
+**Wrong guess.** That the builder could turn the successes that it holds into faults. A leader that is recording one would ignore the fault, and might wait for ever for fresh receipts.
+
+**Limit.** A builder that dies before it reaches a leader forgets the rot, as if it had [never found it](unverified-files.md).
