@@ -50,6 +50,9 @@ func (d *Dispatcher) unpark(p *pool) {
 	p.Work.parked = nil
 	for _, t := range waiting {
 		if t.state == parked && t.cpus <= p.Widest {
+			if t.discarded != nil {
+				t.delays.add(p.Platform.ChangedFile, d.now-t.since)
+			}
 			d.enqueue(t)
 		} else if t.state == parked {
 			p.Work.parked = append(p.Work.parked, t)
@@ -82,6 +85,8 @@ func (t *task) whyNoBuilder() *step.Failure {
 	switch name := p.Platform.Name; {
 	case p.Platform.Widest() != nil:
 		return step.Fail(step.NoBuilder, "the step needs %d cpus, and the largest builder of platform %q has %d slots", t.cpus, name, p.Platform.Widest().Widest)
+	case p.Platform.Rereading():
+		return step.Fail(step.NoBuilder, "platform %.200q has had no working builder for %s, since its system image has not settled; the last change was to %s", name, NoBuilderAfter, p.Platform.LastChange)
 	default:
 		return step.Fail(step.NoBuilder, "platform %.200q has had no working builder for %s", name, NoBuilderAfter)
 	}

@@ -1,6 +1,7 @@
 package dispatcher_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -61,6 +62,81 @@ func TestABuildEndsIfItsImageKeepsChanging(t *testing.T) {
 		if f.wantAnswers("build", step.LimitExceeded); !strings.Contains(answers[0].Failure.Message, "/usr/local/log on b") {
 			t.Errorf("the message is %q", answers[0].Failure.Message)
 		}
+	}
+}
+
+// changeSlowly has the only builder's system change under a step, and take a time to be read. It returns whether the build went on.
+func (f *farm) changeSlowly(b *builder, file string, image step.ID, reading time.Duration) bool {
+	b.state.Image = nil
+	f.send(b, fault(f.take(b), wire.Fault_CAUSE_IMAGE_CHANGED))
+	if f.pass(reading); len(f.answers["build"]) > 0 {
+		return false
+	}
+	b.state.Image, b.state.LastChange = image[:], []byte(file)
+	if f.pass(2 * tick); len(f.results) > 0 {
+		f.Restarted("build", &wire.PlatformImage{Platform: step.DefaultPlatform, Image: f.results[0].GetBuildRestarted().GetImage()})
+		want := wide(fmt.Sprint(image), 1)
+		want.Image, f.results = image, nil
+		f.Want("build", []step.Want{want})
+		f.flush()
+		f.wantAnswers("build", "missing")
+	}
+	return true
+}
+
+func TestAFileThatKeepsChangingDelaysABuildForAMinuteButAnUpgradeMayTakeLonger(t *testing.T) {
+	for name, c := range map[string]struct {
+		upgrade, comesBack bool
+		reading            time.Duration
+		starts             int
+	}{
+		"a log":                      {reading: 14 * time.Second, starts: 4},
+		"a file that is touched":     {comesBack: true, reading: 14 * time.Second, starts: 4},
+		"a log, read very slowly":    {reading: 50 * time.Second, starts: 2},
+		"an upgrade":                 {upgrade: true, reading: 50 * time.Second, starts: dispatcher.MaxRestarts},
+		"an upgrade to equal copies": {upgrade: true, comesBack: true, reading: 50 * time.Second, starts: dispatcher.MaxRestarts},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, want := newFarm(t), wide("s", 1)
+			b := f.addBuilder("b", 1)
+			f.submit("build", "u", want)
+			for i := range c.starts {
+				file, image := "/usr/local/log", want.Image
+				if c.upgrade {
+					file = fmt.Sprint("/usr/lib/", i)
+				}
+				if !c.comesBack {
+					image = step.ID{byte(i + 1)}
+				}
+				if !f.changeSlowly(b, file, image, c.reading) {
+					t.Fatalf("the build ended after %d new starts", i)
+				}
+			}
+			if c.upgrade {
+				f.succeed(b)
+				f.wantAnswers("build", "entry")
+				return
+			}
+			f.changeSlowly(b, "/usr/local/log", step.ID{0xff}, c.reading)
+			answers := f.answers["build"]
+			if f.wantAnswers("build", step.LimitExceeded); !strings.Contains(answers[0].Failure.Message, "/usr/local/log on b") {
+				t.Errorf("the message is %q", answers[0].Failure.Message)
+			}
+		})
+	}
+}
+
+func TestAnImageThatNeverSettlesIsNamedInTheFailure(t *testing.T) {
+	f := newFarm(t)
+	b := f.addBuilder("b", 1)
+	f.submit("build", "u", wants("s")...)
+	b.state.Image = nil
+	f.send(b, fault(f.take(b), wire.Fault_CAUSE_IMAGE_CHANGED))
+	b.state.LastChange = []byte("/usr/local/log")
+	f.pass(dispatcher.NoBuilderAfter + time.Second)
+	answers := f.answers["build"]
+	if f.wantAnswers("build", step.NoBuilder); !strings.Contains(answers[0].Failure.Message, "/usr/local/log on b") {
+		t.Errorf("the message is %q", answers[0].Failure.Message)
 	}
 }
 

@@ -50,6 +50,7 @@ type task struct {
 	stalls   int // attempts that waited in vain for the cache
 	blame
 	discarded map[*builder]int // runs under which the system changed
+	delays    delays           // since the first of those, while its image stayed or came back
 	failure   *step.Failure    // reported before any build had asked again
 	run       *step.Run        // of its latest attempt
 }
@@ -66,6 +67,8 @@ type build struct {
 	restating        bool           // see Restate
 	restarting       bool           // a BuildRestarted is on its way into the ledger
 	restarts         map[string]int // by platform, under this leader
+	stranded         time.Duration  // how long it had waited when the latest was proposed
+	delays           delays
 	shares           []*share
 	tasks            []*task
 	running          int

@@ -31,14 +31,15 @@ type Builder[B, P any] struct {
 	starvation
 	outbox *wire.LeaderMessage
 
-	platform   *Platform[B, P] // nil while it is not connected
-	image      content.Digest
-	changed    time.Duration // when its state last did
-	executions int64
-	problem    string
-	health     health
-	leaving    bool // by its own wish, for as long as its process lives
-	draining   bool // by an admin's, until that is undone
+	platform    *Platform[B, P] // nil while it is not connected
+	image       content.Digest
+	changed     time.Duration // when its state last did
+	changedFile string
+	executions  int64
+	problem     string
+	health      health
+	leaving     bool // by its own wish, for as long as its process lives
+	draining    bool // by an admin's, until that is undone
 
 	rank     int
 	room     int // as of its last ranking
@@ -175,17 +176,18 @@ func (f *Fleet[B, P]) update(b *Builder[B, P], state *wire.BuilderState) {
 	}
 	b.executions, b.Cores = state.GetExecutions(), max(int(state.GetCores()), 1)
 	image, slots := wire.ToDigest(state.GetImage()), max(int(state.GetSlots()), 1)
+	if file := string(state.GetLastChange()); b.platform != nil && (b.image != image || image == (content.Digest{}) && file != b.changedFile) {
+		b.changedFile, b.platform.ChangedFile = file, file
+		b.platform.LastChange = fmt.Sprintf("%.1000s on %s", cmp.Or(file, "a system directory"), b.Name)
+	}
 	if b.platform != nil && b.platform.Name == state.GetPlatform() && b.image == image && b.Slots == slots &&
 		b.problem == state.GetProblem() && b.leaving == state.GetLeaving() {
 		return
 	}
-	changed := b.image != image && b.platform != nil
 	f.withdraw(b)
 	b.platform, b.image, b.Slots, b.problem = f.platform(state.GetPlatform()), image, slots, state.GetProblem()
 	b.changed, b.leaving = f.now, state.GetLeaving()
-	if b.platform.builders++; changed {
-		b.platform.LastChange = fmt.Sprintf("%.1000s on %s", cmp.Or(string(state.GetLastChange()), "a system directory"), b.Name)
-	}
+	b.platform.builders++
 	if image == (content.Digest{}) {
 		b.platform.unsettled = append(b.platform.unsettled, b)
 	}

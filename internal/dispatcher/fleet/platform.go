@@ -12,8 +12,8 @@ import (
 type Platform[B, P any] struct {
 	Name  string
 	Image content.Digest // as the ledger has it
-	// LastChange says where a builder's system last changed.
-	LastChange string
+	// LastChange says where a builder's system last changed. ChangedFile is its path alone, or "".
+	LastChange, ChangedFile string
 
 	pools     []*Pool[B, P]
 	proposed  content.Digest
@@ -52,6 +52,11 @@ func (p *Platform[B, P]) Slots() (total int) {
 		total += pool.Slots
 	}
 	return total
+}
+
+// Rereading reports whether a builder is reading its system again after a change.
+func (p *Platform[B, P]) Rereading() bool {
+	return p.LastChange != "" && slices.ContainsFunc(p.unsettled, func(b *Builder[B, P]) bool { return b.problem == "" })
 }
 
 func (f *Fleet[B, P]) reconsiderImage(p *Platform[B, P]) {

@@ -110,7 +110,7 @@ func (w *Watcher) LastChange() string {
 	return w.change
 }
 
-// Changed returns a channel that is closed when the answer of Current or Problem may have changed. Call it before Current.
+// Changed returns a channel that is closed when the answer of Current, Problem or LastChange may have changed. Call it before Current.
 func (w *Watcher) Changed() <-chan struct{} {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -155,6 +155,7 @@ func (w *Watcher) settle(ctx context.Context, options Options, last *snapshot) *
 		case err == nil && next.wire.intact():
 			return next
 		case err == nil:
+			w.announce(last, nil) // so that LastChange is heard of, though the image may never settle
 			next.close()
 		case ctx.Err() == nil:
 			slog.Warn("cannot read the system image", "error", err)
