@@ -58,8 +58,8 @@ func (s *scheduler) Work(stream wire.Dispatch_WorkServer) error {
 			defer hangUp()
 			b.outbox.drain(ctx, func(message *wire.LeaderMessage) error { return wire.SendInPieces(stream, message) })
 		}()
+		// A relay's machine answers for the builder's, but closes the connection if that leaves packets unacknowledged for 5 s.
 		b.probeWhileQuiet(ctx, quiet, func(acknowledged bool) {
-			acknowledged = acknowledged && !s.builders.usesRelay(name) // or else it was the relay's machine
 			t.post(func() { t.leader.Dispatcher.Fleet.Probed(connection, acknowledged) })
 		})
 		if rpc.IsClosed(ctx) {
@@ -86,10 +86,4 @@ func (b *builderStream) probeWhileQuiet(ctx context.Context, quiet *time.Timer, 
 			tell(full || after >= before+wire.PacketBytes)
 		}
 	}
-}
-
-func (c *builderCalls) usesRelay(builder string) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.open[builder].relayed > 0
 }

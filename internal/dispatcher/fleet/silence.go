@@ -73,8 +73,9 @@ func (f *Fleet[B, P]) Probed(connection Connection, acknowledged bool) {
 }
 
 // Severed says, before Disconnect, that the connection under a stream has ended too.
+// One that ends before stuckSilence was not given up for lost packets: the builder has found another way, or has died and hung up.
 func (f *Fleet[B, P]) Severed(connection Connection) {
-	if b := f.connections[connection]; b != nil && f.now-b.heard < earliestTimeout {
+	if b := f.connections[connection]; b != nil && f.now-b.heard >= stuckSilence && f.now-b.heard < earliestTimeout {
 		b.starved = false
 	}
 }
