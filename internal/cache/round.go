@@ -27,6 +27,8 @@ const (
 	widenTime = 4 * time.Second
 	// leastProofWait lets a reader ask twice more.
 	leastProofWait = 2 * widenTime
+	// hastyPatience is how long a call in haste bears links on which nothing moves.
+	hastyPatience = 3500 * time.Millisecond
 )
 
 var (
@@ -88,9 +90,11 @@ type round[T any] struct {
 
 	failures   []error         // each node's latest
 	longest    []time.Duration // that a request to each node has lasted
-	moving     bool            // a timely request is getting on
-	idle       time.Duration   // since the last progress
-	quiet      time.Duration   // since the last progress, answer or widening
+	hasty      bool
+	moving     bool          // a timely request is getting on
+	idle       time.Duration // since the last progress
+	unheard    time.Duration // since the last progress, or sign of life from a node at work
+	quiet      time.Duration // since the last progress, answer or widening
 	retryDelay time.Duration
 	sinceRetry time.Duration
 }
@@ -103,7 +107,7 @@ func (q question[T]) pursueIn(ctx context.Context, c *Client, v *view) ([]outcom
 		landings: make(chan landing[T]), over: make(chan struct{}),
 		failures: make([]error, len(g.nodes)), longest: make([]time.Duration, len(g.nodes)), retryDelay: minRetryDelay,
 	}
-	r.state.Presumption = content.PresumptionOf(ctx)
+	r.state.Presumption, r.hasty = content.PresumptionOf(ctx), content.IsInHaste(ctx)
 	if content.AwaitsProof(ctx) {
 		r.idle = g.waitedFor(c.patience)
 	}
@@ -135,6 +139,9 @@ func (r *round[T]) run(ctx context.Context) error {
 		}
 		if r.impatient() && !r.moving {
 			return fmt.Errorf("%w: no progress for %v: %w", content.ErrUnavailable, r.client.patience, r.explain())
+		}
+		if r.hasty && r.unheard >= hastyPatience {
+			return fmt.Errorf("%w: out of reach for %v: %w", content.ErrUnavailable, hastyPatience, r.explain())
 		}
 		select {
 		case landing := <-r.landings:
@@ -223,7 +230,7 @@ func (r *round[T]) land(l landing[T]) error {
 	delete(r.flights, f)
 	r.failures[f.Node], r.longest[f.Node] = l.err, max(r.longest[f.Node], time.Since(f.start))
 	if errors.Is(l.err, chunk.ErrTransitFull) { // it waits in line, and a writer that gets no further gives up its place
-		r.idle = 0
+		r.idle, r.unheard = 0, 0
 	}
 	if l.err != nil {
 		r.state.Fail(f.Request)
@@ -233,7 +240,7 @@ func (r *round[T]) land(l landing[T]) error {
 	relied := false
 	for i, blob := range f.Blobs {
 		if r.state.Answer(f.Node, blob, l.answer.replies[i]) {
-			relied, r.idle, r.outcomes[blob].held = true, 0, r.state.Held(blob)
+			relied, r.idle, r.unheard, r.outcomes[blob].held = true, 0, 0, r.state.Held(blob)
 			if l.answer.values != nil {
 				r.outcomes[blob].value = l.answer.values[i]
 			}
@@ -272,7 +279,7 @@ func (r *round[T]) advance(tick time.Duration) {
 		r.quiet = 0
 		r.state.Widen()
 	}
-	r.idle, r.moving = r.idle+tick, false
+	r.idle, r.unheard, r.moving = r.idle+tick, r.unheard+tick, false
 	now, standIns := time.Now(), r.state.Overdue()
 	for f := range r.flights {
 		if age := now.Sub(f.start); age >= pulseAfter {
@@ -280,6 +287,9 @@ func (r *round[T]) advance(tick time.Duration) {
 			r.quiet, r.moving = min(r.quiet, lull), r.moving || f.timely && lull < briefLull
 			if age > 2*r.longest[f.Node] { // a request that fails over and over makes no progress, however busy it is
 				r.idle = min(r.idle, lull)
+				if path := f.node.connection; r.hasty && !path.Stuck() {
+					r.unheard = min(r.unheard, max(path.Silence(), path.Backlog()))
+				}
 			}
 		} else if f.mayClog() {
 			f.node.keepPulse()

@@ -7,7 +7,6 @@ import (
 	"regexp"
 	"slices"
 	"syscall"
-	"time"
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/insight/steplog"
@@ -16,12 +15,6 @@ import (
 
 // MaxMessageBytes bounds what a failure's message holds of the end of a step's output.
 const MaxMessageBytes = 8 << 10
-
-// The news of a failure waits so long for the cache to take its log, and a second more for each failedLogRate bytes.
-const (
-	failedLogPatience = 4 * time.Second
-	failedLogRate     = 256 << 10
-)
 
 // A log is a step's standard output and error.
 type log struct {
@@ -64,18 +57,16 @@ func (a *Attempt) addLog(output *log) {
 	a.Log = blob.Ref
 }
 
-// attachLog stores the log of a step that failed, if it can.
+// attachLog stores the log of a step that failed, if it can. The news of the failure waits for that.
 func (a *Attempt) attachLog(ctx context.Context, err error, output *log) {
 	failure, failed := errors.AsType[*step.Failure](err)
 	text := output.Bytes()
 	if !failed || len(text) == 0 {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, failedLogPatience+time.Duration(len(text))*time.Second/failedLogRate)
-	defer cancel()
 	blob, bundle := content.BytesBlob(text), new(content.Bundle)
 	bundle.Add(blob)
-	if _, err := a.executor.config.Store.Upload(ctx, bundle, []content.Ref{blob.Ref}); err == nil {
+	if _, err := a.executor.config.Store.Upload(content.InHaste(ctx), bundle, []content.Ref{blob.Ref}); err == nil {
 		failure.Log = blob.Ref
 	}
 }

@@ -4,17 +4,16 @@ import (
 	"context"
 	"errors"
 	"testing"
-	"time"
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
-// A slowStore refuses an upload that is not given two seconds.
+// A slowStore refuses an upload that has a deadline, or that would wait long for a cut link.
 type slowStore struct{ content.Store }
 
 func (s slowStore) Upload(ctx context.Context, bundle *content.Bundle, roots []content.Ref) (*content.Upload, error) {
-	if deadline, set := ctx.Deadline(); set && time.Until(deadline) < 2*time.Second {
+	if _, set := ctx.Deadline(); set || !content.IsInHaste(ctx) {
 		return nil, context.DeadlineExceeded
 	}
 	return s.Store.Upload(ctx, bundle, roots)
