@@ -6,7 +6,6 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/dispatcher"
 	"github.com/quarrylabs/quarry/internal/step"
-	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -201,7 +200,6 @@ func TestAStepThatStallsItsBuilderAndFailsEachTimeEnds(t *testing.T) {
 }
 
 func TestACutLinkCostsNoMoreOnAnOverloadedMachine(t *testing.T) {
-	testkit.KnownBug(t, "links-under-overload", `started ["s"], want ["s" "s"]`)
 	f := newFarm(t)
 	cut := f.addBuilder("cut", 1)
 	f.submit("build", "u", wants("s")...)
@@ -209,4 +207,43 @@ func TestACutLinkCostsNoMoreOnAnOverloadedMachine(t *testing.T) {
 	f.Fleet.Starved()
 	f.starve(cut, 5*time.Second, false)
 	f.wantStarted("s", "s")
+}
+
+func TestAResetForLostPacketsCostsNoMoreOnAnOverloadedMachine(t *testing.T) {
+	f := newFarm(t)
+	f.Fleet.Calling = func(string) bool { return true }
+	cut := f.addBuilder("cut", 1)
+	f.submit("build", "u", wants("s")...)
+	f.addBuilder("other", 1)
+	f.Fleet.Starved()
+	f.starve(cut, 3500*time.Millisecond, true)
+	f.Fleet.Severed(cut.connection)
+	f.Fleet.Disconnect(cut.connection)
+	f.silence(time.Second, cut)
+	f.wantStarted("s", "s")
+}
+
+func TestLostProbesAreForgottenOnceTheBuilderSpeaks(t *testing.T) {
+	f := newFarm(t)
+	b := f.addBuilder("b", 1)
+	f.submit("build", "u", wants("s")...)
+	f.addBuilder("other", 1)
+	f.Fleet.Starved()
+	f.starve(b, 2*time.Second, false)
+	f.pass(time.Second)
+	f.silence(19*time.Second, b)
+	f.wantStarted("s")
+}
+
+func TestAStarvedBuilderThatClosesADetourKeepsItsSteps(t *testing.T) {
+	f := newFarm(t)
+	f.Fleet.Calling = func(string) bool { return true }
+	starved := f.addBuilder("starved", 1)
+	f.submit("build", "u", wants("s")...)
+	f.addBuilder("other", 1)
+	f.starve(starved, 2*time.Second, true)
+	f.Fleet.Severed(starved.connection)
+	f.Fleet.Disconnect(starved.connection)
+	f.silence(30*time.Second, starved)
+	f.wantStarted("s")
 }

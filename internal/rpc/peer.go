@@ -16,6 +16,12 @@ func Acknowledged(ctx context.Context) (bytes uint64, full bool) {
 	return bytes, full
 }
 
+// IsResending reports whether the kernel has waited in vain for the caller's machine to acknowledge the oldest packet on its way.
+func IsResending(ctx context.Context) (resending bool) {
+	inspectCaller(ctx, func(info *unix.TCPInfo) { resending = info.Retransmits > 0 })
+	return resending
+}
+
 // IsClosed reports whether the caller's connection has ended, and not only its call.
 func IsClosed(ctx context.Context) bool {
 	closed := true

@@ -73,6 +73,7 @@ func (s *scheduler) Work(stream wire.Dispatch_WorkServer) error {
 const probeInterval = 500 * time.Millisecond
 
 // probeWhileQuiet tells whether a builder's machine acknowledges packets, whenever the timer says that the builder is silent, until ctx ends.
+// It tells nothing of a probe that may not have left, as when this process is starved.
 func (b *builderStream) probeWhileQuiet(ctx context.Context, quiet *time.Timer, tell func(acknowledged bool)) {
 	for {
 		if _, err := receive(ctx, quiet.C); err != nil {
@@ -82,8 +83,11 @@ func (b *builderStream) probeWhileQuiet(ctx context.Context, quiet *time.Timer, 
 		before, _ := rpc.Acknowledged(ctx)
 		b.Send(&wire.LeaderMessage{Padding: make([]byte, wire.PacketBytes)})
 		if sleep(ctx, probeInterval) == nil {
-			after, full := rpc.Acknowledged(ctx)
-			tell(full || after >= before+wire.PacketBytes)
+			if after, full := rpc.Acknowledged(ctx); full || after >= before+wire.PacketBytes {
+				tell(true)
+			} else if rpc.IsResending(ctx) {
+				tell(false)
+			}
 		}
 	}
 }

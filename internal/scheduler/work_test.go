@@ -80,3 +80,11 @@ func TestAnOpenConnectionIsToldFromAClosedOne(t *testing.T) {
 		t.Error("a closed connection counts as open")
 	}
 }
+
+func TestAProbeThatHasNotLeftIsNotLost(t *testing.T) {
+	stream, _ := connectBuilder(t)
+	ctx, stop := context.WithTimeout(stream.Context(), 4*probeInterval)
+	defer stop()
+	b := &builderStream{outbox: newMailbox[*wire.LeaderMessage]()} // which nothing drains
+	b.probeWhileQuiet(ctx, time.NewTimer(0), func(acknowledged bool) { t.Errorf("it was told that acknowledged is %t", acknowledged) })
+}

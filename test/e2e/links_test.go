@@ -3,11 +3,13 @@ package e2e_test
 import (
 	"fmt"
 	"net/http"
+	"os"
 	"regexp"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/quarrylabs/quarry/test/harness"
 )
@@ -63,6 +65,26 @@ func TestBuilderIsServedThroughAFollower(t *testing.T) {
 	gate.Open()
 	w.Wait(id)
 	equal(t, "the builder", w.Steps(id)[0].Builder, builder.Name)
+}
+
+func TestAStoppedBuilderKeepsItsStepsBehindAFollower(t *testing.T) {
+	c, network, w := onNetwork(t, "--builders=3", "--slots=1")
+	gate, leader, builder := harness.NewGate(t), c.Leader(t), c.Role("builder")[0]
+	network.Cut(leader.Name, builder.Name)
+	for i := range 3 {
+		w.Detach(w.WriteRecipe("build.json", only(shell(gate.Then(fmt.Sprint("echo ", i, " >out")), nil))))
+	}
+	harness.Await(t, "a step on every builder", func() bool { return len(gate.Waiting()) >= 3 })
+	before, err := os.ReadFile(leader.Log)
+	harness.Check(t, err)
+	builder.Signal(t, syscall.SIGSTOP)
+	time.Sleep(6 * time.Second) // over the 4 s of a machine that does not answer, and far below the 40 of one that does
+	after, err := os.ReadFile(leader.Log)
+	builder.Signal(t, syscall.SIGCONT)
+	harness.Check(t, err)
+	if line := regexp.MustCompile(`steps to others" builder=` + builder.Name + ` .*connected=true`).Find(after[len(before):]); line != nil {
+		t.Errorf("the leader logged %s", line)
+	}
 }
 
 func TestManyOutputsCrossSlowLinks(t *testing.T) {

@@ -47,17 +47,18 @@ func (f *Fleet[B, P]) findLate() {
 			stalled++
 		}
 	}
-	f.overloaded = f.now < f.starvedUntil || stalled >= max(2, len(f.connections)/overloadPart)
+	f.overloaded = stalled >= max(2, len(f.connections)/overloadPart)
 }
 
 // Starved says that the leader's own machine is overloaded. Builders may share it, and the leader may be the silent one.
+// That explains no lost packets, since kernels acknowledge whatever the load.
 func (f *Fleet[B, P]) Starved() { f.starvedUntil = f.now + stallMemory }
 
 type starvation struct {
 	starved    bool
 	probed     time.Duration // when its machine last acknowledged
-	lostProbes int
-	absent     bool // from its pool
+	lostProbes int           // since then, or since it last spoke
+	absent     bool          // from its pool
 }
 
 // Probed says whether the machine of a silent builder has acknowledged large packets.
@@ -76,7 +77,7 @@ func (f *Fleet[B, P]) Probed(connection Connection, acknowledged bool) {
 // One that ends before stuckSilence was not given up for lost packets: the builder has found another way, or has died and hung up.
 func (f *Fleet[B, P]) Severed(connection Connection) {
 	if b := f.connections[connection]; b != nil && f.now-b.heard >= stuckSilence && f.now-b.heard < earliestTimeout {
-		b.starved = false
+		b.starved, b.lostProbes = false, lostProbes
 	}
 }
 
@@ -90,6 +91,7 @@ func (f *Fleet[B, P]) setAbsent(b *Builder[B, P], absent bool) {
 
 func (f *Fleet[B, P]) endSilence(b *Builder[B, P]) {
 	f.setAbsent(b, false)
+	b.lostProbes = 0
 	if f.now-b.heard >= QuietAfter {
 		b.stallCounts = f.now + stallMemory
 	} else if f.now-b.probed >= starvedMemory {
@@ -112,7 +114,7 @@ func (f *Fleet[B, P]) isGone(b *Builder[B, P]) bool {
 		return silence >= starvedSilence
 	case f.hasHungUp(b):
 		return silence >= reconnectWithin
-	case f.overloaded:
+	case f.overloaded, f.now < f.starvedUntil && b.lostProbes < lostProbes:
 		return silence >= overloadedSilence
 	default:
 		return silence >= silentAfter
