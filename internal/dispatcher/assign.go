@@ -103,11 +103,11 @@ func (d *Dispatcher) serve(t *task, s *share, b *builder) {
 }
 
 // aloneAfterLosses is when a step begins to get whole builders, so that if it
-// is what kills them, its neighbours are not blamed.
+// is what kills them, its neighbours are not blamed. Kills count too, since its neighbours may be what takes the memory.
 const aloneAfterLosses = 2
 
 func (t *task) slotsOn(b *builder) int {
-	if t.losses >= aloneAfterLosses {
+	if t.losses+t.kills >= aloneAfterLosses {
 		return max(b.Slots, t.cpus)
 	}
 	return t.cpus

@@ -53,6 +53,28 @@ func TestKilledStepIsTriedElsewhereBeforeItFails(t *testing.T) {
 	f.wantAnswers("build", step.StepFailed)
 }
 
+func TestAKilledStepHasABuilderToItselfForItsLastTry(t *testing.T) {
+	f := newFarm(t)
+	b := f.addBuilder("b", 2)
+	f.submit("build", "ada", wants("link")...)
+	for try := range dispatcher.MaxKills - 1 {
+		if try == 1 {
+			f.submit("neighbours", "bob", wants("n1", "n2", "n3")...)
+		}
+		report := failure(f.take(b))
+		report.Killed = true
+		f.send(b, report)
+	}
+	for len(b.running) > 0 && string(b.running[0].GetStepName()) != "link" {
+		f.succeed(b)
+	}
+	if len(b.running) != 1 || b.running[0].GetSlots() != 2 {
+		t.Fatalf("the builder runs %v", b.running)
+	}
+	f.succeed(b)
+	f.wantAnswers("build", "entry")
+}
+
 func TestBuilderThatStaysAwayIsNoLongerListed(t *testing.T) {
 	f := newFarm(t)
 	f.addBuilder("stays", 1)
