@@ -97,7 +97,7 @@ func (d *Dispatcher) Tick(elapsed time.Duration) {
 	d.Fleet.Tick(elapsed)
 	for _, p := range d.Fleet.Pools {
 		d.restartStranded(p)
-		d.failDelayed(p)
+		d.awaitRereading(p, elapsed)
 		d.failParked(p)
 		d.startAudits(p)
 	}

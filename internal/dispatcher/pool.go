@@ -25,6 +25,7 @@ type poolWork struct {
 	line      line
 	nextStart time.Duration // of a step that has slack
 	parked    []*task       // oldest first
+	delays    delays        // since it last had none parked
 	reserving []*builder
 	audits    audits
 }
@@ -51,12 +52,15 @@ func (d *Dispatcher) unpark(p *pool) {
 	for _, t := range waiting {
 		if t.state == parked && t.cpus <= p.Widest {
 			if t.discarded != nil {
-				t.delays.add(p.Platform.ChangedFile, d.now-t.since)
+				t.delays.add(p.Work.delays.upTo(d.now - t.since))
 			}
 			d.enqueue(t)
 		} else if t.state == parked {
 			p.Work.parked = append(p.Work.parked, t)
 		}
+	}
+	if len(p.Work.parked) == 0 {
+		p.Work.delays = delays{}
 	}
 }
 
@@ -71,12 +75,19 @@ func (d *Dispatcher) park(t *task) {
 
 // failParked waits one tick more than NoBuilderAfter, since a step is parked at the time of the tick before.
 func (d *Dispatcher) failParked(p *pool) {
+	var excused []*task
 	for len(p.Work.parked) > 0 && (p.Work.parked[0].state != parked || d.now-p.Work.parked[0].since > NoBuilderAfter) {
 		t := p.Work.parked[0]
-		p.Work.parked = p.Work.parked[1:]
-		if t.state == parked {
+		switch p.Work.parked = p.Work.parked[1:]; {
+		case t.state != parked:
+		case d.now-t.excused <= NoBuilderAfter:
+			excused = append(excused, t)
+		default:
 			d.conclude(t, step.Answer{Failure: t.whyNoBuilder()})
 		}
+	}
+	if excused != nil {
+		p.Work.parked = append(excused, p.Work.parked...)
 	}
 }
 
@@ -85,8 +96,6 @@ func (t *task) whyNoBuilder() *step.Failure {
 	switch name := p.Platform.Name; {
 	case p.Platform.Widest() != nil:
 		return step.Fail(step.NoBuilder, "the step needs %d cpus, and the largest builder of platform %q has %d slots", t.cpus, name, p.Platform.Widest().Widest)
-	case p.Platform.Rereading():
-		return step.Fail(step.NoBuilder, "platform %.200q has had no working builder for %s, since its system image has not settled; the last change was to %s", name, NoBuilderAfter, p.Platform.LastChange)
 	default:
 		return step.Fail(step.NoBuilder, "platform %.200q has had no working builder for %s", name, NoBuilderAfter)
 	}

@@ -16,29 +16,7 @@ const (
 	tooWideAfter = 5 * time.Second
 	// MaxRestarts is how often a build may start again on another image, and a step on one builder whose system changed under it.
 	MaxRestarts = 32
-	// MaxDelayByFile is how long those starts may wait in all for builders to read their system, after changes of one file.
-	// On a busy machine few readings end before the next change, so MaxRestarts alone could take half an hour.
-	// An upgrade changes one file after another, and so may take longer.
-	MaxDelayByFile = 60 * time.Second
 )
-
-// delays holds how long each new start has waited for a builder, by the file that had changed last.
-type delays map[string][]time.Duration
-
-func (d *delays) add(file string, waited time.Duration) {
-	if *d == nil {
-		*d = delays{}
-	}
-	(*d)[file] = append((*d)[file], waited)
-}
-
-// exhausted puts a wait that still lasts down to a file only if that has changed more than once.
-func (d delays) exhausted(file string, waiting time.Duration) bool {
-	for _, waited := range d[file] {
-		waiting += waited
-	}
-	return file != "" && len(d[file]) > 1 && waiting >= MaxDelayByFile
-}
 
 // refuge returns the pool on whose image the builds of a parked step should start again, or nil.
 func (d *Dispatcher) refuge(t *task) *pool {
@@ -73,39 +51,8 @@ func (d *Dispatcher) restartStranded(p *pool) {
 			case b.restarts[p.Platform.Name] == MaxRestarts:
 				d.withdraw(b, func(t *task) bool { return t.state == parked && t.pool == p }, keepsChanging(p))
 			default:
-				b.restarting, b.stranded = true, d.waited(b, t)
+				b.restarting, b.stranded = true, p.Work.delays.upTo(d.waited(b, t))
 				d.propose(&wire.Fact{Kind: &wire.Fact_BuildRestarted{BuildRestarted: &wire.BuildRestarted{Id: b.id, Platform: p.Platform.Name, Image: slices.Clone(to.Image[:])}}})
-			}
-		}
-	}
-}
-
-// waited returns for how long a parked step has held up b.
-func (d *Dispatcher) waited(b *build, t *task) time.Duration { return d.now - max(t.since, b.added) }
-
-// failDelayed applies MaxDelayByFile.
-func (d *Dispatcher) failDelayed(p *pool) {
-	if len(p.Work.parked) == 0 || !p.Platform.Rereading() {
-		return
-	}
-	file, widest := p.Platform.ChangedFile, 0
-	if working := p.Platform.Widest(); working != nil {
-		widest = working.Widest
-	}
-	failure := func() *step.Failure {
-		return step.Fail(step.LimitExceeded, "new starts of the work have waited %s for builders to read their system, because the system image of platform %q keeps changing; the last change was to %s",
-			MaxDelayByFile, p.Platform.Name, p.Platform.LastChange)
-	}
-	for _, t := range p.Work.parked {
-		if t.state != parked || t.cpus <= widest {
-			continue
-		}
-		if t.delays.exhausted(file, d.now-t.since) {
-			d.conclude(t, step.Answer{Failure: failure()})
-		}
-		for _, w := range slices.Clone(t.waiters) {
-			if b := w.build; !b.dropped && !b.restarting && b.delays.exhausted(file, d.waited(b, t)) {
-				d.withdraw(b, func(t *task) bool { return t.state == parked && t.pool == p }, failure())
 			}
 		}
 	}
@@ -142,7 +89,7 @@ func (d *Dispatcher) Restarted(buildID string, image *wire.PlatformImage) {
 		b.restarts = map[string]int{}
 	}
 	b.restarts[image.GetPlatform()]++
-	b.delays.add(d.Fleet.Pool(image.GetPlatform(), wire.ToDigest(image.GetImage())).Platform.ChangedFile, b.stranded)
+	b.delays.add(b.stranded)
 	old := func(p *pool) bool {
 		return p.Platform.Name == image.GetPlatform() && p.Image != wire.ToDigest(image.GetImage())
 	}

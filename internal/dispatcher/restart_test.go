@@ -90,8 +90,8 @@ func TestAFileThatKeepsChangingDelaysABuildForAMinuteButAnUpgradeMayTakeLonger(t
 		reading            time.Duration
 		starts             int
 	}{
-		"a log":                      {reading: 14 * time.Second, starts: 4},
-		"a file that is touched":     {comesBack: true, reading: 14 * time.Second, starts: 4},
+		"a log":                      {reading: 14 * time.Second, starts: 5},
+		"a file that is touched":     {comesBack: true, reading: 14 * time.Second, starts: 5},
 		"a log, read very slowly":    {reading: 50 * time.Second, starts: 2},
 		"an upgrade":                 {upgrade: true, reading: 50 * time.Second, starts: dispatcher.MaxRestarts},
 		"an upgrade to equal copies": {upgrade: true, comesBack: true, reading: 50 * time.Second, starts: dispatcher.MaxRestarts},
@@ -126,18 +126,43 @@ func TestAFileThatKeepsChangingDelaysABuildForAMinuteButAnUpgradeMayTakeLonger(t
 	}
 }
 
-func TestAnImageThatNeverSettlesIsNamedInTheFailure(t *testing.T) {
+func TestStepsWaitForAnImageThatDoesNotSettleButNotForEver(t *testing.T) {
+	for name, c := range map[string]struct {
+		files    int
+		patience time.Duration
+	}{"a log": {1, dispatcher.MaxDelayByFile}, "two logs": {2, 2 * dispatcher.MaxDelayByFile}, "new files": {1 << 30, dispatcher.MaxDelay}} {
+		t.Run(name, func(t *testing.T) {
+			f := newFarm(t)
+			b := f.addBuilder("b", 1)
+			f.submit("build", "u", wants("s")...)
+			b.state.Image = nil
+			f.send(b, fault(f.take(b), wire.Fault_CAUSE_IMAGE_CHANGED))
+			f.submit("too wide", "u", wide("wide", 2))
+			for i := range int(c.patience/time.Second) + 2 {
+				if i == int(c.patience/time.Second)-2 {
+					f.wantAnswers("build")
+				}
+				b.state.LastChange = fmt.Append(nil, "/usr/local/log", i%c.files)
+				f.pass(time.Second)
+			}
+			f.wantAnswers("too wide", step.NoBuilder)
+			answers := f.answers["build"]
+			if f.wantAnswers("build", step.LimitExceeded); !strings.Contains(answers[0].Failure.Message, "/usr/local/log") {
+				t.Errorf("the message is %q", answers[0].Failure.Message)
+			}
+		})
+	}
+}
+
+func TestABuildOutlastsAnUpgradeOfSeveralMinutes(t *testing.T) {
 	f := newFarm(t)
 	b := f.addBuilder("b", 1)
 	f.submit("build", "u", wants("s")...)
-	b.state.Image = nil
-	f.send(b, fault(f.take(b), wire.Fault_CAUSE_IMAGE_CHANGED))
-	b.state.LastChange = []byte("/usr/local/log")
-	f.pass(dispatcher.NoBuilderAfter + time.Second)
-	answers := f.answers["build"]
-	if f.wantAnswers("build", step.NoBuilder); !strings.Contains(answers[0].Failure.Message, "/usr/local/log on b") {
-		t.Errorf("the message is %q", answers[0].Failure.Message)
+	if !f.changeSlowly(b, "/usr/lib/last", step.ID{1}, 5*time.Minute) {
+		t.Fatalf("the build got %v", f.answers["build"][0].Failure)
 	}
+	f.succeed(b)
+	f.wantAnswers("build", "entry")
 }
 
 func TestAWideStepMovesItsBuildToTheImageOfALargeBuilder(t *testing.T) {

@@ -39,6 +39,7 @@ type task struct {
 
 	state    taskState
 	since    time.Duration   // when it was parked, set aside or adopted
+	excused  time.Duration   // when it last waited for a builder that was reading its system
 	inputs   *placement.Step // see describe
 	awaited  *builder        // for whose slot it was set aside, since that one has its inputs
 	waiters  []waiter        // dropped builds stay in the list
@@ -67,8 +68,8 @@ type build struct {
 	restating        bool           // see Restate
 	restarting       bool           // a BuildRestarted is on its way into the ledger
 	restarts         map[string]int // by platform, under this leader
-	stranded         time.Duration  // how long it had waited when the latest was proposed
-	delays           delays
+	stranded         delays         // of the wait that it ends
+	delays           delays         // before its new starts
 	shares           []*share
 	tasks            []*task
 	running          int

@@ -122,8 +122,11 @@ func (d *Dispatcher) Obstacles(buildID string) (waits []*wire.Wait) {
 	}
 	b.refreshParked()
 	for _, t := range b.parked {
-		left := (NoBuilderAfter - (d.now - t.since)).Round(time.Second)
+		left := (NoBuilderAfter - (d.now - max(t.since, t.excused))).Round(time.Second)
 		wait := t.wait(wire.WaitNoBuilder, "%s; the build fails in %s unless one joins", t.lack(), left)
+		if platform := t.pool.Platform; t.excused == d.now && t.cpus <= platform.WidestRereading() {
+			wait = t.wait(wire.WaitNoBuilder, "the builders of platform %q are reading their system, after a change to %s", platform.Name, cmp.Or(platform.LastChange, "a system directory"))
+		}
 		wait.Waited = (d.now - t.since).Microseconds()
 		waits = append(waits, wait)
 	}

@@ -54,9 +54,14 @@ func (p *Platform[B, P]) Slots() (total int) {
 	return total
 }
 
-// Rereading reports whether a builder is reading its system again after a change.
-func (p *Platform[B, P]) Rereading() bool {
-	return p.LastChange != "" && slices.ContainsFunc(p.unsettled, func(b *Builder[B, P]) bool { return b.problem == "" })
+// WidestRereading returns the slots of the largest builder that will work once it has read its system again, or 0.
+func (p *Platform[B, P]) WidestRereading() (slots int) {
+	for _, b := range p.unsettled {
+		if b.problem == "" && !b.draining && !b.leaving {
+			slots = max(slots, b.Slots)
+		}
+	}
+	return slots
 }
 
 func (f *Fleet[B, P]) reconsiderImage(p *Platform[B, P]) {

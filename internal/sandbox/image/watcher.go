@@ -28,6 +28,9 @@ const (
 	longestPause  = 2 * time.Second
 )
 
+// Once an image has lasted for changeMemory, the change that made it is no likely cause of the next.
+const changeMemory = time.Minute
+
 // Options say what to watch. The zero value is right for a builder.
 type Options struct {
 	Paths    []string // absolute; nil means SystemPaths()
@@ -123,11 +126,16 @@ func (w *Watcher) follow(ctx context.Context, options Options, current *snapshot
 			if !current.wire.covered() {
 				slog.Warn("the system files have no watches, so each step waits for a look at all of them, unless fanotify may mark their file systems", "raise", "fs.inotify.max_user_watches")
 			}
-			if current.hold(ctx); current.wire.refuted() {
-				w.mutex.Lock()
+			settled := time.Now()
+			current.hold(ctx)
+			w.mutex.Lock()
+			if current.wire.refuted() {
 				w.doubt = &Doubt{w.verified}
-				w.mutex.Unlock()
 			}
+			if time.Since(settled) >= changeMemory {
+				w.change = ""
+			}
+			w.mutex.Unlock()
 			w.announce(current, nil)
 			current.close() // afterwards, since giving up many watches is slow
 		}
