@@ -51,7 +51,9 @@ func (b *builder) judge(ctx context.Context) {
 			signal(b.doubts, struct{}{})
 		}
 		if (doubtful || verdict.Impairment != "") && machineIsOverloaded() {
-			b.monitor.Overloaded()
+			if b.monitor.Overloaded(); b.losesPackets() {
+				b.monitor.LostPackets()
+			}
 		}
 		b.update(func() {
 			if verdict.Impairment != b.verdict.Impairment {

@@ -3,7 +3,6 @@ package e2e_test
 import (
 	"fmt"
 	"net/http"
-	"os"
 	"regexp"
 	"slices"
 	"strings"
@@ -75,14 +74,12 @@ func TestAStoppedBuilderKeepsItsStepsBehindAFollower(t *testing.T) {
 		w.Detach(w.WriteRecipe("build.json", only(shell(gate.Then(fmt.Sprint("echo ", i, " >out")), nil))))
 	}
 	harness.Await(t, "a step on every builder", func() bool { return len(gate.Waiting()) >= 3 })
-	before, err := os.ReadFile(leader.Log)
-	harness.Check(t, err)
+	before := leader.Restarted.Stderr()
 	builder.Signal(t, syscall.SIGSTOP)
 	time.Sleep(6 * time.Second) // over the 4 s of a machine that does not answer, and far below the 40 of one that does
-	after, err := os.ReadFile(leader.Log)
+	after := leader.Restarted.Stderr()
 	builder.Signal(t, syscall.SIGCONT)
-	harness.Check(t, err)
-	if line := regexp.MustCompile(`steps to others" builder=` + builder.Name + ` .*connected=true`).Find(after[len(before):]); line != nil {
+	if line := regexp.MustCompile(`steps to others" builder=` + builder.Name + ` .*connected=true`).FindString(after[len(before):]); line != "" {
 		t.Errorf("the leader logged %s", line)
 	}
 }

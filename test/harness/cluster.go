@@ -23,6 +23,7 @@ type Cluster struct {
 // A Node is an entry of nodes.json. PID follows restarts.
 type Node struct {
 	Name, Role, Dir, Log, Monitor string
+	Restarted                     *Process `json:"-"` // from the last Restart. It does not write to Log
 	PID                           int
 	Listen, Argv                  []string
 }
@@ -195,7 +196,7 @@ func (n *Node) Wipe(t testing.TB) {
 func (n *Node) Restart(t testing.TB) *Process {
 	t.Helper()
 	p := start(t, "/", nil, n.Argv...)
-	n.PID = p.PID()
+	n.PID, n.Restarted = p.PID(), p
 	t.Cleanup(func() {
 		if result := p.Terminate(); t.Failed() {
 			t.Logf("%s, restarted, exited with %d:\n%.3000s", n.Name, result.Code, result.Stderr)

@@ -113,6 +113,22 @@ func TestAnOverloadedMachineGivesStartedStepsUpLater(t *testing.T) {
 	}
 }
 
+func TestOverloadDoesNotExcuseLostPackets(t *testing.T) {
+	var m Monitor
+	m.Begin(Upload)
+	m.Begin(Probe)
+	var verdict Verdict
+	for tick := range severeTicks {
+		if m.Overloaded(); tick == overdueTicks { // once, since the connection is soon dropped
+			m.LostPackets()
+		}
+		verdict = m.Tick(0)
+	}
+	if !verdict.Severe || !verdict.Uploads {
+		t.Errorf("the verdict is %+v", verdict)
+	}
+}
+
 func TestAFullUplinkIsToldAtOnceButOnlyOnTwoSigns(t *testing.T) {
 	for name, c := range map[string]struct {
 		waiting []Operation
