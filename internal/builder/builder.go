@@ -37,13 +37,13 @@ const cachePatience = 30 * time.Second
 const minThreads = 3
 
 type builder struct {
-	executor     execute.Config // Dir is the parent of each runner's directory
-	news         chan struct{}  // the table may have a message to send
-	dismissed    chan struct{}  // the leader has no further use for this process
-	doubts       chan struct{}  // a transfer is slow: probe the cache now
-	monitor      health.Monitor
-	backlog      func() time.Duration // of the connection to the leader
-	losesPackets func() bool          // on the way to the cache
+	executor   execute.Config // Dir is the parent of each runner's directory
+	news       chan struct{}  // the table may have a message to send
+	dismissed  chan struct{}  // the leader has no further use for this process
+	doubts     chan struct{}  // a transfer is slow: probe the cache now
+	monitor    health.Monitor
+	backlog    func() time.Duration // of the connection to the leader
+	hasBadLink func() bool          // to the cache
 	// refreshImage brings the table's image up to date, without waiting to be told of a change.
 	refreshImage func()
 	noting       sync.Mutex // held from reading the image until the table has it
@@ -96,7 +96,7 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 		}
 		return step.StampImage(version.Digest), version.Unchanged
 	})
-	b.backlog, b.losesPackets, b.executor.Scanned = link.Backlog, store.LosesPackets, watcher.Version
+	b.backlog, b.hasBadLink, b.executor.Scanned = link.Backlog, store.HasBadLink, watcher.Version
 	b.refreshImage = func() { b.noteImage(watcher) }
 	go resetWhenStuck(ctx, link)
 	go func() {
@@ -121,7 +121,7 @@ func newBuilder(config *cluster.NodeConfig, store content.Store, systemImage fun
 	b := &builder{
 		news: make(chan struct{}, 1), dismissed: make(chan struct{}, 1), doubts: make(chan struct{}, 1),
 		table: leases.NewTable(config.Platform, config.Slots, runtime.NumCPU()), jobs: map[leases.Name]*job{},
-		backlog: func() time.Duration { return 0 }, losesPackets: func() bool { return false }, refreshImage: func() {},
+		backlog: func() time.Duration { return 0 }, hasBadLink: func() bool { return false }, refreshImage: func() {},
 	}
 	b.executor = execute.Config{
 		Dir: config.Dir, CacheBytes: config.CacheBytes, Image: systemImage,

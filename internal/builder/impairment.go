@@ -51,8 +51,8 @@ func (b *builder) judge(ctx context.Context) {
 			signal(b.doubts, struct{}{})
 		}
 		if (doubtful || verdict.Impairment != "") && machineIsOverloaded() {
-			if b.monitor.Overloaded(); b.losesPackets() {
-				b.monitor.LostPackets()
+			if b.monitor.Overloaded(); b.hasBadLink() {
+				b.monitor.SawBadLink()
 			}
 		}
 		b.update(func() {

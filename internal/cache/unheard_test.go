@@ -31,6 +31,24 @@ func (sluggish) Pulse(stream grpc.BidiStreamingServer[wire.PulseRequest, wire.Pu
 	return err
 }
 
+func reachSluggish(ctx context.Context, t *testing.T) (*Client, *rpctest.Wire) {
+	cluster := rpctest.NewCluster(t, 1, 1)
+	member := cluster.Caches[0]
+	cluster.Serve(member, trust.RoleCache, rpc.Policy{wire.Cache_ServiceDesc.ServiceName: {trust.RoleUser}},
+		func(s *grpc.Server) { wire.RegisterCacheServer(s, sluggish{}) })
+	link := rpctest.NewWire(t, member.Address)
+	cluster.Caches[0].Address = link.Address
+	client, err := NewClient(cluster.Credential("ada", trust.RoleUser), cluster.Caches, 0) // which never gives up
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { client.Close() })
+	if err := client.Reachable(ctx); err != nil {
+		t.Fatal(err)
+	}
+	return client, link
+}
+
 func TestACallInHasteWaitsForASlowNodeButNotForOneOutOfReach(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
@@ -43,22 +61,9 @@ func TestACallInHasteWaitsForASlowNodeButNotForOneOutOfReach(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			cluster := rpctest.NewCluster(t, 1, 1)
-			member := cluster.Caches[0]
-			cluster.Serve(member, trust.RoleCache, rpc.Policy{wire.Cache_ServiceDesc.ServiceName: {trust.RoleUser}},
-				func(s *grpc.Server) { wire.RegisterCacheServer(s, sluggish{}) })
-			link := rpctest.NewWire(t, member.Address)
-			cluster.Caches[0].Address = link.Address
-			client, err := NewClient(cluster.Credential("ada", trust.RoleUser), cluster.Caches, 0) // which never gives up
-			if err != nil {
-				t.Fatal(err)
-			}
-			defer client.Close()
 			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 			defer cancel()
-			if err := client.Reachable(ctx); err != nil {
-				t.Fatal(err)
-			}
+			client, link := reachSluggish(ctx, t)
 			c.fault(link)
 			blob, bundle := content.BytesBlob(make([]byte, 10_000)), new(content.Bundle)
 			bundle.Add(blob)
@@ -67,4 +72,20 @@ func TestACallInHasteWaitsForASlowNodeButNotForOneOutOfReach(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestALinkThatDropsPacketsIsBad(t *testing.T) {
+	t.Parallel()
+	// The kernel's word lasts only until the connection is dropped, so a test that was starved meanwhile tries again.
+	for range 10 {
+		client, link := reachSluggish(t.Context(), t)
+		link.Caller.DropOver(0)
+		go func() { _ = client.Reachable(t.Context()) }()
+		for range 100 {
+			if time.Sleep(100 * time.Millisecond); client.HasBadLink() {
+				return
+			}
+		}
+	}
+	t.Error("the link never counted as bad")
 }

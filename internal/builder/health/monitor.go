@@ -21,7 +21,7 @@ const (
 	// Steps that have started are given up only later, by when every builder has noticed trouble that all share.
 	slowUploadTicks, severeTicks = 9, 14
 	// A machine that is short of processors makes all slow, and a step that is given up runs twice.
-	// So for overloadTicks after that was seen, it takes overloadFactor times as long, unless packets were lost in that time.
+	// So for overloadTicks after that was seen, it takes overloadFactor times as long, unless the kernel has seen a bad link in that time.
 	overloadTicks, overloadFactor = 40, 8
 
 	// The uplink is full if a probe and a message to the leader both wait so long. That is said at once, since saying
@@ -71,7 +71,7 @@ type Monitor struct {
 	mu           sync.Mutex
 	tick         int
 	overloadEnds int                     // a tick
-	lossEnds     int                     // the same for lost packets
+	badLinkEnds  int                     // the same for a bad link
 	fullUntil    int                     // the tick up to which outputs count as filling the uplink
 	lastEnded    int                     // the tick in which a step last did
 	pending      [operations]map[int]int // how many of them began at each tick
@@ -130,11 +130,11 @@ func (m *Monitor) Overloaded() {
 	m.overloadEnds = m.tick + overloadTicks
 }
 
-// LostPackets notes that the kernel's packets to the cache go unacknowledged, which no overload explains.
-func (m *Monitor) LostPackets() {
+// SawBadLink notes that the kernel's packets to the cache are lost or held up, which no overload explains.
+func (m *Monitor) SawBadLink() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.lossEnds = m.tick + overloadTicks
+	m.badLinkEnds = m.tick + overloadTicks
 }
 
 // GaveBack notes that steps were given up. A link that is only slow can look like a cut, so that counts too.
@@ -166,7 +166,7 @@ func (m *Monitor) Tick(backlog time.Duration) Verdict {
 		quickest = time.Duration(probe) * TickInterval
 	}
 	slowUpload, severe := slowUploadTicks, severeTicks
-	if m.tick < m.overloadEnds && m.tick >= m.lossEnds {
+	if m.tick < m.overloadEnds && m.tick >= m.badLinkEnds {
 		slowUpload, severe = overloadFactor*slowUpload, overloadFactor*severe
 	}
 	if min(upload, probe) >= doubtfulTicks && backlog >= fullUplink && lately < trickleRate {

@@ -120,7 +120,7 @@ func TestOverloadDoesNotExcuseLostPackets(t *testing.T) {
 	var verdict Verdict
 	for tick := range severeTicks {
 		if m.Overloaded(); tick == overdueTicks { // once, since the connection is soon dropped
-			m.LostPackets()
+			m.SawBadLink()
 		}
 		verdict = m.Tick(0)
 	}
