@@ -265,7 +265,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A platform for each step](unknown-platforms.md) | The leader's work grew with the platforms that a recipe named. |
 | [A large message counted as silence](large-messages.md) | Streams carry pieces, and the hello has no reports. |
 | [One bad builder used up a step's tries](bad-builders.md) | A repeat on one builder does not count while another is untried. |
-| [Images that kept a build from ending](changing-images.md) | Restarts have a bound, and can go to a large builder's image. |
+| [Images that kept a build from ending](changing-images.md) | Restarts have bounds on their number and their waiting, and can go to a large builder's image. |
 | [Kept slots that never yielded](kept-slots.md) | They go to a user who holds fewer. |
 | [A starved builder was taken for dead](starved-builders.md) | The leader asks whether the machine acknowledges packets. |
 | [An upload was taken to a link that was no quicker](measured-links.md) | The other link is measured first. |
@@ -286,7 +286,8 @@ and a decision that a later one has overturned is marked **superseded**.
 | [The simulator excused `builder_lost` after any five leases](simulated-losses.md) | It follows what became of each. |
 | [The guard against crashes could end a sound build](bystanders-of-crashes.md) | A verdict takes a death in the build's own turn, with no other build at work. |
 | [A kill for lack of memory within `memory_bytes` left no record](unrecorded-deaths.md) | It counts if the scheduler held more than was left, and the kernel has killed since. |
-| [On an overloaded machine, a fault of one link costs more than 5 s](links-under-overload.md) | Open: the patience for slow processes also covers bad links. |
+| [On an overloaded machine, a fault of one link cost more than 5 s](links-under-overload.md) | Overload does not excuse what the kernel sees of a link. |
+| [Neighbours got a step killed three times](killed-by-neighbours.md) | Its last try has a builder to itself. |
 | [A check that joined late](late-joiner.md) | The builder hears who joins its rerun, so the next leader knows whom a difference fails. |
 | [Listing past a limit](listing-past-a-limit.md) | A query that meets a limit sooner than the build did gives an error. |
 | [A released builder's scratch](released-scratch.md) | It is known by its layout, and deleted. |
@@ -303,7 +304,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A failover shortened a check's message](difference-after-a-failover.md) | The record holds it. |
 | [`steps` can gain lines later](steps-grow-later.md) | Open: nothing records where a build stopped. |
 | [A page never showed the first error](first-error-never-came.md) | It asks again. |
-| [A failed step lost its log](log-of-a-failure-lost.md) | The cache had one second to take it. |
+| [A failed step lost its log](log-of-a-failure-lost.md) | The builder waits while the upload moves, and briefly on a cut link. |
 
 ## Bugs in commands and tests
 

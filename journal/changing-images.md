@@ -13,5 +13,22 @@ A step that has been too wide for its pool for 5 s moves its build to the image 
 
 **Cost.** A step that is being sealed at that moment runs again, though its result was sound. The count is the leader's, so a failover begins it anew.
 
-**On a busy machine.** Since [every system file is watched](unwatched-system-files.md), each new start takes longer there. The build above ends after 104 s on a quiet machine, as it did before. With a load over 100 on 32 cores, it had not ended after 150 s in two runs, with 30 and 17 starts made.
-The slower scan is the likely cause, and was not proved. A bound on the time spent in new starts is still to be tried.
+## The time between starts had no bound
+
+**How it showed.** Under load, the build above had not ended after 150 s, with 9 to 30 starts made. And an upgrade of over 60 s on all builders failed builds with `no_builder`.
+
+**Found by.** A rerun of the known cases under load, and a tester of upgrades.
+
+**Cause.** A reading of the system counts only if nothing changed during it. A builder without [watches for its files](unwatched-system-files.md) lets the newest change age for 2 s, and then took 1.1 to 1.6 s to read.
+That is more than the 3 s between changes, so only 2 of 20 readings settled. Each of the 32 starts could wait for up to 60 s, and a wait beyond that was taken for the lack of a builder.
+
+**Wrong guess.** That each start had become a little slower. Most changes led to no start at all, and a quicker reading would only have moved the problem to a quicker log.
+
+**Fix.** Waiting for a builder that is reading does not count towards `no_builder`. It is added up over a build's starts, and over one step's discarded runs, and put down to the file that had changed last.
+One file may cost 60 s, and all together 30 minutes. Time alone cannot tell a log from an upgrade, but an upgrade changes one file after another. The builder now names the file after a spoiled reading too.
+
+**Tests.** `TestAFileThatKeepsChangingDelaysABuildForAMinuteButAnUpgradeMayTakeLonger`, `TestStepsWaitForAnImageThatDoesNotSettleButNotForEver` and `TestABuildOutlastsAnUpgradeOfSeveralMinutes`.
+With a load over 200 on 32 cores, the build above ended after 86 s, the cluster's start included. An upgrade of 80 s failed no build.
+
+**Cost.** A service that keeps making new files there now holds a build for up to 30 minutes, where `no_builder` could end it after one. `quarry why` names the file meanwhile.
+A single reading of over 60 s still fails a build, if it follows another reading within a minute. A failover begins the sums anew.

@@ -23,4 +23,19 @@ That includes the steps that it was sent after it stopped.
 Three cold storms of 20 builds and 6,000 steps, on 4 cores, ran each step once. None of full size was completed.
 
 **What cannot be mended.** From outside, a process that gets no processor and one that hangs for ever are the same. Every build must end, so some silence must count as death, and a step on a builder that is starved for longer runs twice.
-Through a relay it is the relay's machine that acknowledges, so the 4 s remain there.
+
+## Behind a relay
+
+**How it showed.** Under starvation, 3 of 1,650 steps ran twice. The leader took them after 4 s, when one starvation closely followed another.
+
+**Found by.** The check of the promises.
+
+**Cause.** Through a relay it is the relay's machine that acknowledges, so the leader ignored the probes of any builder that had a detour open. But a detour needs no bad link: a builder opens one if it hears a follower and not the leader, as it may on waking.
+A script opened one by two brief cuts, healed the link, and stopped the builder. With added logging, the probes were acknowledged and ignored, and the step ran twice. Starvation alone opened no detour in one logged run of the check, so that part is inferred.
+
+**Fix.** The relay's acknowledgements count. If the builder's machine is gone, the relay's own connection times out after 5 s, and it closes the leader's.
+Also, a connection that closes within 3 s of the builder's last word no longer ends its standing as starved, since that is how it leaves a detour. A dead builder is told by having no call open.
+
+**Tests.** `TestAStoppedBuilderKeepsItsStepsBehindAFollower` and `TestAStarvedBuilderThatClosesADetourKeepsItsSteps`. The script's step now runs once.
+
+**Cost.** When a builder behind a relay was cut from that too, its step moved after 6.0 s in place of 4. If the close comes after 6 s of silence, or the relay is stopped, it takes 40 s. Either needs a second fault.

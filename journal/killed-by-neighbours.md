@@ -1,0 +1,13 @@
+# Neighbours got a step killed three times
+
+**How it showed.** A daemon killed the largest process whenever a builder's steps together held too much memory. That was the same link step each time, and its build failed with `step_failed`. Alone, it succeeded.
+
+**Found by.** A tester of builders' faults.
+
+**Cause.** A step got a whole builder after two lost runs, but runs that a kill ended did not count towards that.
+
+**Fix.** They do, so the last of its three tries has no neighbours.
+
+**Test.** `TestAKilledStepHasABuilderToItselfForItsLastTry`. In the tester's scenario both users' builds now succeed.
+
+**Cost.** The last try waits for a builder to empty, also if the step kills itself. That is unmeasured.
