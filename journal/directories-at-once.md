@@ -1,9 +1,21 @@
-# The bound on directories that are held at once goes by what is remembered (open)
+# The bound on directories that are held at once went by what was remembered
 
-**How it shows.** One step merges directories whose listings are past a ninth of `memory_bytes`, or 1 GiB. The build passes on a scheduler that remembers them, and fails with `limit_exceeded` on one that must fetch them.
+**How it showed.** A build needed directories whose listings were past a ninth of `memory_bytes`, or 1 GiB. It passed on a scheduler that remembered them, and failed with `limit_exceeded` on one that had to fetch them.
 
-**Cause.** Only fetched listings are counted. One batch of workspace searches, and one recovery of lost bytes, are counted in the same way.
+**Found by.** The work on [limits that go by the recipe](limits-by-the-recipe.md), which left it open.
 
-**Why it is open.** A remembered identity or merge opens no directory. It would have to carry the size of all that it once opened, and searches and recoveries would have to work in parts.
+**Cause.** All that had been fetched counted, for whatever step. So did one batch of workspace searches, and all the trees that were retained or recovered together.
 
-**Test.** `TestTheDirectoriesOfOneStepCountWhetherOrNotTheyAreRemembered`.
+**Fix.** Only one merge, or one reference, can be past the bound, and each is measured whether or not its directories are remembered. Everything else takes turns:
+
+| what does not fit | now |
+| --- | --- |
+| the merges and references of many steps | One is served alone. A step keeps what its references have selected, and lets go of their directories. |
+| trees to retain or recover | They are opened in parts. |
+| a batch of searches | It is halved. A single search that does not fit is a miss, so its step runs. |
+
+**Tests.** `TestTheDirectoriesOfOneStepCountWhetherOrNotTheyAreRemembered`, and each case of `TestDirectoriesThatDoNotFitAtOnceAreTakenInParts`.
+
+**Cost.** Such a build takes more round trips to the cache, where it used to fail. Not measured.
+
+A single listing that is larger than the bound still fails the build that has to open it. That takes a `memory_bytes` below 1.2 GiB, since no listing is over 128 MiB.

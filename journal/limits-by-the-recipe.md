@@ -13,4 +13,4 @@ A merge that any walk might defer counts only when something other than a merge 
 
 **Cost.** On a scheduler with little memory, a build with many large recipes that passed only when cold now always fails. With the default of 12 GiB the other limits come first. A remembered merge now has its mounts listed. Not measured.
 
-**Left.** [The bound on all merges](merges-by-the-walk.md), [that on directories held at once](directories-at-once.md) and [nesting](nesting-by-first-route.md) are open.
+**Left.** [The bound on merges](merges-by-the-walk.md) is partly open. [That on directories held at once](directories-at-once.md) and [nesting](nesting-by-first-route.md) were mended later.

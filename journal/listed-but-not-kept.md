@@ -13,6 +13,9 @@ And it waited without end for a cache that could not stamp, until the client bla
 
 **Cost.** After the first period, such a listing needs a cache that can stamp, and gives an error without one. It takes as long as the first build of a period spends on stamps, unless the leader knows them already. Not measured.
 
-**Still open.** A hit that the build never came to can be listed though its outputs were collected before anyone asked. `TestACancelledBuildKeepsItsHitsBeforeAnyoneListsThem` is marked as a known bug.
+**A bad reference.** A build that fails on one now walks the rest of its hits, and stamps them before it ends: `TestABuildWithABadReferenceKeepsItsHitsBeforeAnyoneListsThem`. That delays its failure by one walk, which is not measured.
+
+**Still open.** A hit that a cancelled build never came to can be listed though its outputs were collected before anyone asked. `TestACancelledBuildKeepsItsHitsBeforeAnyoneListsThem` is marked as a known bug.
 
 **Rejected.** Walking the graph at a cancel: a cancel would wait for the cache and for the very build that it is to stop, and a walk after the end would not survive a failover. Recording how far the build came: its evaluator may be dead.
+Leaving out a hit that is gone was tried, and undone as told above. No walk can keep a hit that was collected before the build began, so what is left needs [a record of the list](steps-grow-later.md).

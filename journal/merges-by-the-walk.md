@@ -1,10 +1,17 @@
-# The bound on all merges goes by the walk (open)
+# The bound on merges goes by the walk (partly open)
 
-**How it shows.** A build has a long chain of large merges, and an input conflict elsewhere. Cold, it fails with `input_conflict`. With its steps cached, it fails with `limit_exceeded`.
+**How it showed.** A build had a long chain of large merges, and an input conflict elsewhere. Cold, it failed with `input_conflict`. With its steps cached, it failed with `limit_exceeded`.
 
-**Cause.** A chain is deferred, and so costs one merge. A conflict ends deferring for the whole build, and so does flattening too much. What is walked after that is merged link by link, and counts against the 2 GiB.
-By reading, the second way can also fail a build that succeeds in another order.
+**Found by.** The work on [limits that go by the recipe](limits-by-the-recipe.md), which left it open.
 
-**Why it is open.** What a deferred link would take is known only by merging it, which is what deferring saves. It takes a chain whose links' listings come to over 2 GiB.
+**Cause.** A chain is deferred, and so costs one merge. A conflict ended deferring for the whole build, and so did a layer, or flattening too much. What was walked after that was merged link by link, and counted against a limit of 2 GiB.
 
-**Test.** `TestMergesCountWhateverWasWalkedBefore`.
+**Fix.** That limit is gone. Once a build has merged 2 GiB that it could have deferred, it defers again, and blames a conflict on the end of its chain. A merge with layers has its own inputs made, and ends no deferring.
+`TestMergesCountWhateverWasWalkedBefore` fails without the fix.
+
+**Cost.** What a merge with layers takes now counts against the 1 GiB, as if a command took it. Speed is not measured.
+
+**Still open.** The end of a chain counts against the 1 GiB with all the listings that it makes. Deferred, those include the subdirectories that earlier links would have made. Link by link, they do not.
+So a build whose merges make over 1 GiB of listings can still pass in one order and fail in another. `TestNestedMergesCountWhateverWasWalkedBefore` is marked as a known bug.
+
+What a deferred link would make is known only by merging it, which is what deferring saves. Counting only the top listing would be the same in every order, but would bound nothing below it.

@@ -7,6 +7,11 @@ Once another build has made the output again, `steps` of the first lists the ste
 
 **Cause.** No list is stored. A query evaluates the build as far as the cache allows at that time, and nothing records where the build stopped.
 
-**Not yet tried.** Refusing the list while such a blob is missing would hide the steps of every build that failed for that very blob. Recording the missing blobs with the build's end needs its evaluator, which a cancel does not wait for.
+**Tried.** Refusing the list while such a blob is missing. Two lists then never differ, but the steps that did run are hidden, perhaps for good, and `TestCancelledBuildIsListedAroundACollectedHit` fails. It was undone.
+
+**No fix fits the present store.** Take two cancelled builds. The blob is back when each is asked, and only the first was also asked while it was gone. The ledger and the cache hold the same for both.
+The first must keep its short list, and the second may have gone past that blob, and must list what it needed there. Only a record tells them apart.
+
+**Left to try.** A fact in the ledger that names the stored list, written when it is first asked for. That needs a new version of the store and the protocol, and so a stop of every cluster.
 
 **Test.** `TestACancelledBuildListsTheSameOnceACollectedDirectoryIsBack`, marked as a known bug.

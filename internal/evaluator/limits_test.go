@@ -11,6 +11,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/evaluator"
 	"github.com/quarrylabs/quarry/internal/evaluator/graph"
+	"github.com/quarrylabs/quarry/internal/observe"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/test/model"
@@ -127,13 +128,48 @@ func TestATurnTakesFewLargeMerges(t *testing.T) {
 	}
 }
 
+func through(recipe *model.Value) model.Reference {
+	return model.Reference{Local: recipe, Selections: []string{"^out"}}
+}
+
+// Each recipe leads to the one before, and the build's own leads to all.
+func TestNestingGoesByTheLongestRoute(t *testing.T) {
+	for length, fits := range map[int]bool{graph.MaxNesting: true, graph.MaxNesting + 1: false} {
+		for _, order := range []int{1, -1} {
+			outputs, last := map[string]model.Reference{}, seal(map[string]*model.Step{"s": {Program: hasher}}, from("s"))
+			for i := range length {
+				outputs[fmt.Sprint(5000+order*i)], last = through(last), seal(nil, through(last))
+			}
+			failure := newFarm(t, 1, hasher).build((&model.Recipe{Outputs: outputs}).Seal(pageSteps)).Failure
+			if (failure == nil) != fits || !fits && failure.Name != step.LimitExceeded {
+				t.Errorf("%d recipes in order %d: %v", length, order, failure)
+			}
+		}
+	}
+}
+
+// One output of a generated recipe leads back to another, by way of a chain. That is no cycle.
+func TestRecipesThatLeadToEachOtherAreNotNestedWithoutEnd(t *testing.T) {
+	var first *model.Value
+	generator := &model.Program{Number: 1, Run: func(content.Digest) map[string]*model.Value {
+		last := seal(nil, model.Reference{Local: first, Selections: []string{"^leaf"}})
+		for range 2 * graph.DeepNesting {
+			last = seal(nil, through(last))
+		}
+		return map[string]*model.Value{"out": last}
+	}}
+	first = (&model.Recipe{
+		Steps:   map[string]*model.Step{"generator": {Program: generator}, "leaf": {Program: hasher}},
+		Outputs: map[string]model.Reference{"out": from("generator", "^out"), "leaf": from("leaf")},
+	}).Seal(pageSteps)
+	if failure := newFarm(t, 1, hasher, generator).build(first).Failure; failure != nil {
+		t.Fatal(failure)
+	}
+}
+
 // A recipe is reached both from a generator and by a chain that is one level too deep.
 func TestNestingDoesNotDependOnTheOrderOfTheWalk(t *testing.T) {
-	testkit.KnownBug(t, "nesting-by-first-route", "the order of the routes decides")
 	shared := seal(map[string]*model.Step{"s": {Program: hasher}}, from("s"))
-	through := func(recipe *model.Value) model.Reference {
-		return model.Reference{Local: recipe, Selections: []string{"^out"}}
-	}
 	deep := shared
 	for range graph.MaxNesting {
 		deep = seal(nil, through(deep))
@@ -144,13 +180,12 @@ func TestNestingDoesNotDependOnTheOrderOfTheWalk(t *testing.T) {
 	f := newFarm(t, 1, hasher, generator)
 	cold := f.build(commit).Failure
 	f.build(seal(steps, from("generator")))
-	if cached := f.build(commit).Failure; (cold == nil) != (cached == nil) {
+	if cached := f.build(commit).Failure; cold == nil || cached == nil || cold.Name != step.LimitExceeded || cached.Name != step.LimitExceeded {
 		t.Fatalf("the order of the routes decides: %v, and with the generator cached %v", cold, cached)
 	}
 }
 
 func TestTheDirectoriesOfOneStepCountWhetherOrNotTheyAreRemembered(t *testing.T) {
-	testkit.KnownBug(t, "directories-at-once", "what is remembered decides")
 	f := newFarm(t, 1, hasher)
 	f.room = 1 << 20
 	all := &model.Step{Program: hasher}
@@ -164,6 +199,73 @@ func TestTheDirectoriesOfOneStepCountWhetherOrNotTheyAreRemembered(t *testing.T)
 	}
 }
 
+// Each case needs far more directories than fit at once, but no merge or reference does.
+func TestDirectoriesThatDoNotFitAtOnceAreTakenInParts(t *testing.T) {
+	const levels, count = 12, 20
+	// A tower has a listing of over 20 kB at each level.
+	tower := func(name string, levels int) model.Reference {
+		var below *model.Value
+		for level := range levels {
+			entries := map[string]*model.Value{}
+			for i := range 80 {
+				entries[fmt.Sprint(name, level, i, strings.Repeat("n", 220))] = model.File("")
+			}
+			if entries["below"] = below; below == nil {
+				entries["below"] = model.File("")
+			}
+			below = model.Directory(entries)
+		}
+		return model.Reference{Local: below}
+	}
+	bottom := strings.Repeat("/below", levels)
+	looker := &model.Program{Number: 1, Workspace: &step.Workspace{Dir: step.DefaultDir}, Work: func(run *model.Sighting) *model.Value {
+		return model.At("copy", model.File(run.Look(bottom[1:], observe.Node)))
+	}}
+	maker := &model.Program{Number: 2, Run: func(tree content.Digest) map[string]*model.Value {
+		return map[string]*model.Value{"out": tower(tree.Hex()[:8], levels).Local}
+	}}
+	for name, newStep := range map[string]func(name string) *model.Step{
+		"merges": func(name string) *model.Step {
+			return &model.Step{Program: hasher, Inputs: []model.Input{
+				{Path: ".", Reference: tower(name, levels)}, {Path: bottom[1:len(bottom)-len("below")] + "added", Reference: source("").Reference},
+			}}
+		},
+		"references": func(name string) *model.Step {
+			s := &model.Step{Program: hasher}
+			for _, path := range []string{"a", "b", "c"} {
+				reference := tower(name+path, levels)
+				reference.Selections = []string{bottom}
+				s.Inputs = append(s.Inputs, model.Input{Path: path, Reference: reference})
+			}
+			return s
+		},
+		"searches": func(name string) *model.Step {
+			return &model.Step{Program: looker, Inputs: []model.Input{{Path: ".", Reference: tower(name, levels)}}}
+		},
+		"outputs": func(name string) *model.Step { return &model.Step{Program: maker, Inputs: []model.Input{source(name)}} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFarm(t, 1, hasher, looker, maker)
+			f.room = 1 << 20
+			for round, memo := range []int64{1 << 30, 0} {
+				steps := map[string]*model.Step{}
+				for i := range count {
+					steps[fmt.Sprint(i)] = newStep(fmt.Sprint(round, "-", i, "-"))
+				}
+				mergeAll(steps, "all")
+				f.memo = evaluator.NewMemo(memo)
+				b := f.submit(seal(steps, from("all")), inPeriod(content.Period(1+round)))
+				if f.finish(); b.result.Failure != nil || b.occupied > 2*f.room {
+					t.Fatalf("got %v in %d bytes", b.result.Failure, b.occupied)
+				}
+				if name == "searches" && round > 0 && b.result.Progress.Ran > 0 {
+					t.Errorf("%d steps ran although an entry matched", b.result.Progress.Ran)
+				}
+			}
+		})
+	}
+}
+
 // discarding is a scheduler whose cache takes no memory.
 type discarding struct{ *build }
 
@@ -172,7 +274,6 @@ func (discarding) Upload(context.Context, *content.Bundle, []content.Ref) (*cont
 }
 
 func TestMergesCountWhateverWasWalkedBefore(t *testing.T) {
-	testkit.KnownBug(t, "merges-by-the-walk", "the order of the walk decides")
 	const links = 800
 	large := directoryOf(10_000, strings.Repeat("n", 240)) // a listing of nearly 3 MB
 	steps := map[string]*model.Step{"config": {Program: hasher}}
@@ -193,6 +294,56 @@ func TestMergesCountWhateverWasWalkedBefore(t *testing.T) {
 	}
 	if cold.Failure.Name != result.Failure.Name {
 		t.Fatalf("the order of the walk decides: %v, and with hits %v", cold.Failure, result.Failure)
+	}
+}
+
+// meetsLimitBesideAConflict builds outputs cold, and then with hits. A conflict ends deferring, and only the second comes to it first.
+func meetsLimitBesideAConflict(t *testing.T, large model.Input, steps map[string]*model.Step, outputs map[string]model.Reference) (met [2]bool) {
+	steps["config"] = &model.Step{Program: hasher}
+	steps["headers"] = &model.Step{Inputs: []model.Input{large, source("one")}}
+	steps["clash"] = &model.Step{Inputs: []model.Input{{Path: ".", Reference: from("headers")}, {Path: "source", Reference: from("config")}}}
+	outputs["clash"] = from("clash")
+	commit := (&model.Recipe{Steps: steps, Outputs: outputs}).Seal(pageSteps)
+	f := newFarm(t, 1, hasher)
+	f.memo = evaluator.NewMemo(64 << 20)
+	for i := range met {
+		b := f.submit(commit, func(r *evaluator.Request) { r.KeepGoing = true })
+		b.yield = func(struct{}) bool {
+			for len(f.running) > 0 {
+				f.complete(0)
+			}
+			return true
+		}
+		result, err := evaluator.NewBuild(b.request, f.memo, discarding{b}).Run(t.Context())
+		if err != nil {
+			t.Fatal(err)
+		}
+		failures := append(result.LaterFailures, result.Failure)
+		met[i] = slices.ContainsFunc(failures, func(f *step.Failure) bool { return f.Name == step.LimitExceeded })
+		if !met[i] && (len(failures) > 1 || result.Failure.Name != step.InputConflict) {
+			t.Fatalf("got %v", failures)
+		}
+		f.builds, f.memo = nil, evaluator.NewMemo(64<<20)
+		f.build(seal(steps, from("clash"))) // so that the conflict waits for no run, and no fetch
+	}
+	return met
+}
+
+// In each of many short chains, a link has the one before as a subdirectory.
+func TestNestedMergesCountWhateverWasWalkedBefore(t *testing.T) {
+	testkit.KnownBug(t, "merges-by-the-walk", "the order of the walk decides")
+	large := directoryOf(10_000, strings.Repeat("n", 240))
+	steps, outputs := map[string]*model.Step{}, map[string]model.Reference{}
+	for chain := range 100 {
+		inner := source(fmt.Sprint(chain))
+		for link := range 5 {
+			name := fmt.Sprint(chain, "-", link)
+			steps[name], inner = &model.Step{Inputs: []model.Input{large, inner}}, model.Input{Path: "inner", Reference: from(name)}
+		}
+		outputs[fmt.Sprint("sdk", chain)] = inner.Reference
+	}
+	if met := meetsLimitBesideAConflict(t, large, steps, outputs); met[0] != met[1] {
+		t.Fatalf("the order of the walk decides: cold and with hits, the limit is met: %v", met)
 	}
 }
 

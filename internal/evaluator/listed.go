@@ -11,11 +11,11 @@ import (
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
-// retainListed keeps the hits that a failed check never came to, since it waited for the reruns before them. A query
-// lists those, so this walks the graph as a query does. It runs nothing, and gives up quietly: the failure matters more.
+// retainListed keeps the hits that a failed build never came to: a check waited for the reruns before them, and a bad reference
+// ends the walk itself. A query lists those, so this walks the graph as a query does. It runs nothing, and gives up quietly: the failure matters more.
 func (b *Build) retainListed(ctx context.Context, failure *step.Failure) {
 	season := b.memo.seasonOf(&b.request)
-	if !b.request.Check || season.Number == 0 || failure.Name == step.LimitExceeded {
+	if !b.request.Check && failure.ID != (step.ID{}) || season.Number == 0 || failure.Name == step.LimitExceeded {
 		return
 	}
 	passes := hitsOnly{b.world, map[step.ID]bool{failure.ID: true}}

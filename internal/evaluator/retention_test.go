@@ -121,6 +121,22 @@ func TestAFailedCheckRetainsAllThatItLists(t *testing.T) {
 	expectListedRetained(t, func(f *farm, _ *build) { f.finish() })
 }
 
+func TestABuildWithABadReferenceKeepsItsHitsBeforeAnyoneListsThem(t *testing.T) {
+	f, steps := newFarm(t, 1, hasher), map[string]*model.Step{"hit": {Program: hasher}}
+	f.build(seal(steps, from("hit")), inPeriod(1))
+	f.retained = nil
+	bad := model.Reference{Local: model.File("no recipe"), Selections: []string{"/absent"}}
+	f.forget()
+	f.cold = true
+	b := f.submit((&model.Recipe{Steps: steps, Outputs: map[string]model.Reference{"bad": bad, "hit": from("hit")}}).Seal(pageSteps), inPeriod(7))
+	f.finish()
+	wantFailure(t, *b.result, step.NoSuchPath, "")
+	kept := slices.Clone(f.retained) // all else may be collected now
+	if lines := b.steps(); len(lines) != 1 || !slices.Contains(kept, lines[0].Entry.Outputs[0].Ref) {
+		t.Errorf("it lists %v, and had kept %v", lines, kept)
+	}
+}
+
 func TestACancelledBuildRetainsAllThatItLists(t *testing.T) {
 	expectListedRetained(t, func(f *farm, b *build) {
 		f.move()

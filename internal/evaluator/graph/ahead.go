@@ -149,7 +149,8 @@ func (g *Graph) lookAhead(n *node, p *pageState, uses []int32) (pause bool) {
 			continue
 		}
 		if isLead := leads && g.isLead(n.in, name); isLead || opensRecipe(selections) {
-			if at, atHand := g.find(n.in, name); atHand && n.in.cellAt(at).result == nil && g.beginStep(n, at, selections) {
+			if at, atHand := g.find(n.in, name); atHand && n.in.cellAt(at).result == nil {
+				g.beginStep(n, at, selections)
 				pause = pause || isLead
 			}
 		}

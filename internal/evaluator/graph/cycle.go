@@ -9,6 +9,9 @@ import (
 
 // FailCycles names the cycles among the pending nodes, which must have nothing else to wait for. Of those that overlap, it names one.
 func (g *Graph) FailCycles() {
+	if !g.failures.final && !g.checkNesting() {
+		return
+	}
 	s := cycleSearch{graph: g, places: map[*node]int{}}
 	for _, in := range g.opened {
 		for _, cells := range [...][]cell{in.outputs, in.steps} {

@@ -12,7 +12,15 @@ import (
 // merge that another merge needs is deferred: its value stands for its mounts, which the last of the chain merges all at once.
 //
 // A deferred step is begun again if another kind of step needs it. Deferring gains nothing if that holds for most links,
-// and it cannot say which link has a conflict. In either case the graph turns eager for good, and begins again each that it needs.
+// and it cannot say which link has a conflict. In either case the graph turns eager, and begins again each that it needs.
+// When it turns depends on the order of the walk. So what it merges for that reason fails no build: past a bound, it defers again for good.
+
+// maxNeedlessBytes bounds the listings of the merges that are made though they could be deferred.
+const maxNeedlessBytes = 2 * MaxContentBytes
+
+func (m *merging) mustDefer() bool { return m.needless > maxNeedlessBytes }
+
+func (m *merging) isEager() bool { return m.eager && !m.mustDefer() }
 
 // flattenings is how often the mounts of all deferred merges may be put in their places, before the graph turns eager.
 const flattenings = 8
@@ -35,7 +43,7 @@ func (m *merging) noteTaken(inputs []*content.Node) {
 // it restarts the graph to make those, since they may have conflicts, and returns true.
 func (g *Graph) MakeUntaken() (restarted bool) {
 	f := &g.failures
-	if !g.config.KeepGoing || g.Ended() {
+	if !g.config.KeepGoing || g.Ended() || g.merging.mustDefer() {
 		return false
 	}
 	for _, d := range g.merging.deferred {
@@ -55,7 +63,7 @@ func (g *Graph) MakeUntaken() (restarted bool) {
 // deferMerge completes n without merging, and returns false if n must be merged.
 func (g *Graph) deferMerge(n *node, page *Page, inputs []*content.Node) bool {
 	m := &g.merging
-	if m.eager || !n.forMerge || g.failures.undeferred[n.culprit()] {
+	if m.isEager() || !n.forMerge || g.failures.undeferred[n.culprit()] && !m.mustDefer() {
 		return false
 	}
 	mounts := g.mount(page, int(n.at.index), inputs)
@@ -68,6 +76,16 @@ func (g *Graph) deferMerge(n *node, page *Page, inputs []*content.Node) bool {
 	m.deferred, g.usage.bytes = append(m.deferred, deferred{mounts: mounts, step: n.culprit()}), g.usage.bytes+int64(resolutionBytes+mountBytes*len(mounts))
 	m.noteTaken(inputs)
 	g.complete(n, valueResult(recipe.MergedOutput, value))
+	return true
+}
+
+// awaitsLayers has a merge with layers visited again, as one that takes no deferred merge: a layer cannot be flattened.
+func (g *Graph) awaitsLayers(n *node, page *Page, inputs []*content.Node) bool {
+	isLayer := func(mount content.Mount) bool { return mount.Path == content.LayerPath }
+	if m := &g.merging; n.needsMade || len(m.deferred)+len(m.unspent) == 0 || !slices.ContainsFunc(g.mount(page, int(n.at.index), inputs), isLayer) {
+		return false
+	}
+	n.needsMade, g.agenda = true, append(g.agenda, waiter{node: n, reference: wholeNode})
 	return true
 }
 
@@ -95,7 +113,7 @@ func isDeferred(value *content.Node) bool { return value.Kind == kindDeferred }
 
 // reopen makes a deferred step's cell untouched, unless a merge may take its value as it is.
 func (g *Graph) reopen(c *cell, forMerge bool) {
-	if len(g.merging.deferred) > 0 && c.result != nil && isDeferred(&c.result.output[0].Node) && (g.merging.eager || !forMerge) {
+	if len(g.merging.deferred) > 0 && c.result != nil && isDeferred(&c.result.output[0].Node) && (g.merging.isEager() || !forMerge) {
 		g.merging.deferred[c.result.output[0].Size].taken, c.result = true, nil
 	}
 }
@@ -107,7 +125,7 @@ func (g *Graph) flatten(mounts []content.Mount) (flat []content.Mount, ok bool) 
 		switch mount := open[0]; {
 		case mount.Node.Kind != kindDeferred:
 			flat = append(flat, mount)
-		case mount.Path == content.LayerPath || len(mount.Path) > recipe.MaxPathBytes || len(seen)+len(flat)+len(open) > 2*smallMergeEntries:
+		case len(mount.Path) > recipe.MaxPathBytes || len(seen)+len(flat)+len(open) > 2*smallMergeEntries:
 			return nil, false
 		case !seen[mount]:
 			seen[mount] = true
@@ -118,7 +136,7 @@ func (g *Graph) flatten(mounts []content.Mount) (flat []content.Mount, ok bool) 
 	}
 	g.turn.budget -= len(flat)
 	g.merging.credit -= len(flat) + len(seen)
-	return flat, g.merging.credit >= -smallMergeEntries
+	return flat, g.merging.credit >= -smallMergeEntries || g.merging.mustDefer()
 }
 
 // turnEager has n visited again.

@@ -157,6 +157,7 @@ type node struct {
 	visited   bool // and ended
 	listed    bool // in Graph.pending
 	forMerge  bool // its parent has no command, and takes its value whole
+	needsMade bool // it is a merge that cannot take deferred ones
 	standIn   bool // for one that was dropped: see wait.go
 	near      bool // see upcoming.go
 }

@@ -74,7 +74,7 @@ func (g *Graph) identify(n *node, page *Page, inputs []*content.Node) *resolutio
 	index, light := int(n.at.index), g.identifyWork(n, page) < heavyWork
 	if n.large || light && g.memo.durations.last(n.name) == 0 {
 		job := identification{node: n, page: page, inputs: inputs, image: g.turn.image}
-		job.run(g.mount(page, index, inputs), g.merging.limit(), g.working)
+		job.run(g.mount(page, index, inputs), g.mergeLimit(), g.working)
 		if job.isNew {
 			g.turn.budget -= mergeWork
 		}
@@ -162,7 +162,7 @@ func (g *Graph) runJobs(jobs []*identification, workers int) (done int) {
 			}
 			job := jobs[i]
 			mounts = job.page.AppendMounts(mounts[:0], int(job.node.at.index), job.inputs)
-			job.run(mounts, smallMergeEntries, g.working)
+			job.run(mounts, g.smallLimit(), g.working)
 			if bytes += job.madeBytes; errors.Is(job.err, content.ErrMergeTooLarge) {
 				bytes += mergedBytesPerTurn
 			}

@@ -17,13 +17,14 @@ type instance struct {
 	steps, outputs []cell
 	pages          []pageState
 	last           position // of the step that was last searched for
-	depth          int
+	depth          int      // by the first route to it
+	leadsTo        []*instance
 }
 
 // A pageState is what one build knows of a page.
 type pageState struct {
 	*Page                   // nil unless it is held
-	values  []*content.Node // by dependency, once known; nil unless the page is held and repetitive
+	values  []*content.Node // by dependency, once known; nil unless the page is held, and repetitive or slow to select from
 	targets []int32         // by dependency, once known: 1 + the place in instance.steps of the step that it names
 	start   int32           // the number of steps before the page
 	pending int32           // its nodes, for whose sake targets outlasts a rest
@@ -55,10 +56,11 @@ func (in *instance) findOutput(name string) (index int, found bool) {
 	return sort.Find(len(outputs), func(i int) int { return strings.Compare(name, outputs[i].Name) })
 }
 
-// open returns the build's one instance of a recipe that is reached from depth.
+// open returns the build's one instance of a recipe that another leads to.
 // If it returns nil, w is stalled or the build has failed.
-func (g *Graph) open(w waiter, value content.Node, depth int) *instance {
+func (g *Graph) open(w waiter, value content.Node, from *instance) *instance {
 	if in := g.instances[value.Digest]; in != nil {
+		g.noteRoute(from, in)
 		return in
 	}
 	first := g.working.Page(value)
@@ -67,11 +69,11 @@ func (g *Graph) open(w waiter, value content.Node, depth int) *instance {
 		return nil
 	}
 	root := first.Root
-	if !g.admit(w.node, value.Ref, root, depth) {
+	if !g.admit(w.node, value.Ref, root, from.depth) {
 		return nil
 	}
 	in := &instance{
-		blob: value, root: root, first: first, depth: depth + 1,
+		blob: value, root: root, first: first, depth: from.depth + 1,
 		steps: make([]cell, root.Steps), outputs: make([]cell, len(root.Outputs)), pages: make([]pageState, 1+len(root.Pages)),
 	}
 	for i, start := 1, first.Len(); i < len(in.pages); i++ {
@@ -83,6 +85,7 @@ func (g *Graph) open(w waiter, value content.Node, depth int) *instance {
 		g.findLeads(in)
 	}
 	g.instances[value.Digest], g.opened = in, append(g.opened, in)
+	g.noteRoute(from, in)
 	return in
 }
 
@@ -110,13 +113,19 @@ func (g *Graph) hold(in *instance, page uint32) *pageState {
 		g.usage.targets += dependencies
 	}
 	if uses > 2*dependencies {
-		p.values = make([]*content.Node, dependencies)
+		p.keepValues()
 	}
 	if !p.entered {
 		p.entered = true
 		p.prefetch()
 	}
 	return p
+}
+
+func (p *pageState) keepValues() {
+	if p.values == nil {
+		p.values = make([]*content.Node, len(p.targets))
+	}
 }
 
 // pageOf holds the page of w's step. If it returns nil, w is stalled.

@@ -15,8 +15,6 @@ const (
 	MaxRecipes      = 200_000         // distinct recipes, and also the generators that it needs
 	MaxSteps        = recipe.MaxSteps // and outputs, in all of its recipes
 	MaxContentBytes = 1 << 30         // its sealed recipes, and merged directories: see spendMerge
-	// MaxMergedBytes bounds all that is merged for steps without a command, of which much is deferred as a rule.
-	MaxMergedBytes = 2 * MaxContentBytes
 	// roomPerStep is what each step and output of a recipe counts against Config.Room, beside its text.
 	roomPerStep = 500
 )
@@ -30,10 +28,12 @@ const (
 
 // usage is what counts against the limits, and the scheduler's memory.
 type usage struct {
-	steps, generators, deepRecipes int
-	deepestGenerator               int
-	content, merged                int64
-	recipes                        int64 // against Config.Room
+	steps, deepRecipes int
+	generators         map[*cell]bool
+	routes             map[route]bool
+	deepestGenerator   int
+	content            int64
+	recipes            int64 // against Config.Room
 
 	bytes       int64 // of its instances, and of the shared things that it was the first to need
 	targets     int
@@ -57,7 +57,7 @@ const (
 func (g *Graph) Footprint() int64 {
 	u := &g.usage
 	return u.bytes + int64(g.failures.bytes) + g.working.bytes() + g.merging.footprint() +
-		int64(u.steps*cellBytes+4*u.targets+len(g.pending)*nodeBytes+g.waits.Len()*waitBytes+len(g.matches.taken)*takenBytes)
+		int64(u.steps*cellBytes+4*u.targets+len(u.generators)*waitBytes+len(g.pending)*nodeBytes+g.waits.Len()*waitBytes+len(g.matches.taken)*takenBytes)
 }
 
 // Rest lets go of all that can be fetched again. The graph must not be busy, or have asks.
@@ -79,16 +79,12 @@ func (g *Graph) Rest() {
 // admit counts a recipe that is reached from depth, and fails the build if that is past a limit.
 func (g *Graph) admit(n *node, ref content.Ref, root *recipe.Root, depth int) bool {
 	u := &g.usage
-	if u.steps += root.Steps + len(root.Outputs); depth > DeepNesting {
-		u.deepRecipes++
-	}
-	switch {
-	case depth > MaxNesting:
-		g.fail(n, step.Fail(step.LimitExceeded, "recipes and generators nest more than %d deep", MaxNesting))
+	u.steps += root.Steps + len(root.Outputs)
+	switch tooDeep := countDepth(depth, &u.deepRecipes); {
+	case tooDeep != nil:
+		g.fail(n, tooDeep)
 	case len(g.opened) >= MaxRecipes:
 		g.fail(n, step.Fail(step.LimitExceeded, "the build has more than %d recipes", MaxRecipes))
-	case u.deepRecipes > MaxDeepRecipes:
-		g.fail(n, step.Fail(step.LimitExceeded, "the build has more than %d recipes that nest more than %d deep", MaxDeepRecipes, DeepNesting))
 	case u.steps > MaxSteps:
 		g.fail(n, step.Fail(step.LimitExceeded, "the build's recipes have more than %d steps and outputs", MaxSteps))
 	default:
@@ -105,8 +101,12 @@ func (g *Graph) admit(n *node, ref content.Ref, root *recipe.Root, depth int) bo
 }
 
 // countGenerator fails the build once it needs too many, which is long before they have run if they branch widely.
-func (g *Graph) countGenerator(parent *node) bool {
-	if g.usage.generators++; g.usage.generators > MaxRecipes {
+func (g *Graph) countGenerator(parent *node, c *cell) bool {
+	u := &g.usage
+	if u.generators == nil {
+		u.generators = map[*cell]bool{}
+	}
+	if u.generators[c] = true; len(u.generators) > MaxRecipes {
 		g.fail(parent, step.Fail(step.LimitExceeded, "the build needs more than %d generators", MaxRecipes))
 		return false
 	}
@@ -126,10 +126,6 @@ func (g *Graph) spend(n *node, bytes int64) bool {
 // it, it counts against MaxContentBytes only once something other than a merge takes it.
 func (g *Graph) spendMerge(n *node, made *Merge, mounts []content.Mount) bool {
 	m := &g.merging
-	if g.usage.merged += made.bytes; g.usage.merged > MaxMergedBytes {
-		g.fail(n, step.Fail(step.LimitExceeded, "the build's merged directory listings take more than %d GiB", MaxMergedBytes>>30))
-		return false
-	}
 	if !m.isDeferrable(mounts) {
 		return g.spend(n, made.bytes)
 	}
@@ -140,7 +136,7 @@ func (g *Graph) spendMerge(n *node, made *Merge, mounts []content.Mount) bool {
 	if !n.forMerge {
 		return g.spend(n, made.bytes)
 	}
-	m.unspent[n.cell] = made.bytes
+	m.unspent[n.cell], m.needless = made.bytes, m.needless+made.bytes
 	return true
 }
 
@@ -155,11 +151,11 @@ func (g *Graph) spendTaken(n *node, c *cell) bool {
 }
 
 // Fetching counts a blob that is about to be fetched and held. It fails the build only for recipes
-// that admit would refuse, and for directories that are needed all at once: see Graph.ToFetch.
+// that admit would refuse, and for directories that one merge would be refused for: see Graph.ToFetch.
 func (g *Graph) Fetching(size int64, isDirectory bool) error {
 	held, room := &g.working.otherBytes, g.config.Room
 	if isDirectory {
-		held, room = &g.working.directoryBytes, room/parsedPerEncodedByte
+		held, room = &g.working.directoryBytes, g.directoryRoom()
 	}
 	switch *held += min(size, MaxContentBytes+1); {
 	case *held > MaxContentBytes:
@@ -168,6 +164,11 @@ func (g *Graph) Fetching(size int64, isDirectory bool) error {
 		return g.noRoom()
 	}
 	return nil
+}
+
+// directoryRoom is how many encoded bytes of directories the graph may fetch and hold.
+func (g *Graph) directoryRoom() int64 {
+	return min(g.config.Room/parsedPerEncodedByte, MaxContentBytes)
 }
 
 func (g *Graph) noRoom() *step.Failure {

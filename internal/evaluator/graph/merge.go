@@ -30,6 +30,7 @@ type merging struct {
 	deferred   []deferred // see deferred.go
 	credit     int        // mounts that may yet be flattened
 	eager      bool
+	needless   int64                   // bytes, merged though that could have been deferred
 	deferrable map[content.Digest]bool // the trees of merges that were made all the same
 	unspent    map[*cell]int64         // see spendMerge
 	storing    map[*Merge]struct{}
@@ -45,7 +46,14 @@ const (
 	asksPerBatch = 2048
 )
 
-func (m *merging) limit() int { return max(m.room, smallMergeEntries) }
+// mostEntries bounds any merge, and thereby the directories that it opens: they fit in directoryRoom.
+func (g *Graph) mostEntries() int {
+	return int(min(g.config.Room/content.MergeBytesPerEntry, content.MaxMergeEntries))
+}
+
+func (g *Graph) smallLimit() int { return min(smallMergeEntries, g.mostEntries()) }
+
+func (g *Graph) mergeLimit() int { return max(g.merging.room, g.smallLimit()) }
 
 func (m *merging) footprint() int64 {
 	return int64(m.room*content.MergeBytesPerEntry) + (m.searched+m.unstored)*parsedPerEncodedByte
@@ -73,6 +81,9 @@ const keptBytes = 16 << 10
 // resolveMerge finishes a step that has no command.
 func (g *Graph) resolveMerge(n *node, page *Page, inputs []*content.Node) {
 	const pinnedBytesPerInput = 256
+	if g.awaitsLayers(n, page, inputs) {
+		return
+	}
 	var m *Merge
 	if visit := page.visits[n.at.index].Load(); visit.had(inputs) && g.serves(visit.resolution.merge) {
 		m = visit.resolution.merge
@@ -114,6 +125,7 @@ func (g *Graph) merge(n *node, page *Page, inputs []*content.Node) (m *Merge, is
 	if flattened {
 		var ok bool
 		if mounts, ok = g.flatten(mounts); !ok {
+			n.needsMade = g.merging.mustDefer()
 			g.turnEager(n)
 			return nil, false
 		}
@@ -128,8 +140,8 @@ func (g *Graph) merge(n *node, page *Page, inputs []*content.Node) (m *Merge, is
 	g.turn.budget -= mergeWork
 	g.memo.consumers.record(n)
 	_, _, mounts = detach("", "", mounts) // the directories' names are parts of the paths
-	tree, made, err := content.MergeWithin(g.merging.limit(), mounts, g.working.Directory)
-	if _, missing := errors.AsType[*content.MissingError](err); flattened && err != nil && !missing {
+	tree, made, err := content.MergeWithin(g.mergeLimit(), mounts, g.working.Directory)
+	if _, missing := errors.AsType[*content.MissingError](err); flattened && err != nil && !missing && !g.merging.mustDefer() {
 		g.turnEager(n)
 		return nil, false
 	}
@@ -226,8 +238,8 @@ func (g *Graph) forgetMerges() {
 // put off or the build has failed.
 func (g *Graph) acceptMerge(n *node, madeBytes int64, err error) bool {
 	m, w := &g.merging, waiter{node: n, reference: wholeNode}
-	most := int(min(g.config.Room/content.MergeBytesPerEntry, content.MaxMergeEntries))
-	if room := m.limit(); errors.Is(err, content.ErrMergeTooLarge) && room < most {
+	most := g.mostEntries()
+	if room := g.mergeLimit(); errors.Is(err, content.ErrMergeTooLarge) && room < most {
 		// n comes first in the next turn, by when the scheduler has granted the memory.
 		m.room, m.bytes = min(4*room, most), mergedBytesPerTurn
 		g.agenda = append(g.agenda, w)
@@ -241,10 +253,7 @@ func (g *Graph) acceptMerge(n *node, madeBytes int64, err error) bool {
 		return true
 	}
 	if missing, ok := errors.AsType[*content.MissingError](err); ok {
-		for _, ref := range missing.Refs {
-			g.needFetched(content.Node{Ref: ref, Kind: content.KindDirectory})
-		}
-		g.stalls.waiters = append(g.stalls.waiters, w)
+		g.stallOnDirectories(w, missing.Refs...)
 		if g.stalls.misses += len(missing.Refs); g.stalls.misses >= missesPerFetch {
 			m.bytes = mergedBytesPerTurn
 		}

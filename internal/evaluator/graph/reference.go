@@ -37,10 +37,14 @@ func (g *Graph) followInput(w waiter, p *pageState) *content.Node {
 		name, output := p.Source(w.reference)
 		return g.stepOutput(w, p, name, output, nil)
 	}
-	if value := g.walk(w, reference, p); value != nil {
-		return p.keep(w.reference, value)
+	value := g.walk(w, reference, p)
+	if value == nil {
+		return nil
 	}
-	return nil
+	if value = p.keep(w.reference, value); p.values != nil {
+		p.values[w.reference] = value
+	}
+	return value
 }
 
 func (g *Graph) walk(w waiter, reference *recipe.Reference, p *pageState) *content.Node {
@@ -48,13 +52,12 @@ func (g *Graph) walk(w waiter, reference *recipe.Reference, p *pageState) *conte
 	if reference.Step != "" {
 		value = g.stepOutput(w, p, reference.Step, reference.Output, reference.Selections)
 	}
-	depth := w.node.in.depth
+	in := w.node.in
 	for i := 0; value != nil && i < len(reference.Selections); i++ {
 		if selection := &reference.Selections[i]; len(selection.Path) > 0 {
 			value = g.selectPath(w, value, selection.Path)
 		} else {
-			value = g.selectOutput(w, value, selection.Output, depth)
-			depth++
+			value, in = g.selectOutput(w, value, selection.Output, in)
 		}
 	}
 	return value
@@ -75,10 +78,11 @@ func (g *Graph) stepOutput(w waiter, p *pageState, name, output string, selectio
 		}
 		c = in.cellAt(at)
 		if g.reopen(c, forMerge); c.result == nil || c.result == cellWanted {
-			if !g.beginStep(w.node, at, selections) {
-				return nil
-			}
+			g.beginStep(w.node, at, selections)
 		}
+	}
+	if opensRecipe(selections) && !g.countGenerator(w.node, c) {
+		return nil
 	}
 	w.plain = len(selections) == 0
 	result := g.await(c, w)
@@ -97,15 +101,12 @@ func opensRecipe(selections []recipe.Selection) bool {
 
 // takesWhole says whether n is a merge that selects nothing of a dependency.
 func takesWhole(n *node, selections []recipe.Selection) bool {
-	return n.kind == mergeNode && len(selections) == 0
+	return n.kind == mergeNode && !n.needsMade && len(selections) == 0
 }
 
-// beginStep takes a step whose page is held, and what parent selects of its output. It returns false if the build has failed.
-func (g *Graph) beginStep(parent *node, at position, selections []recipe.Selection) bool {
+// beginStep takes a step whose page is held, and what parent selects of its output.
+func (g *Graph) beginStep(parent *node, at position, selections []recipe.Selection) {
 	n := node{parent: parent, at: at, generator: opensRecipe(selections), forMerge: takesWhole(parent, selections)}
-	if n.generator && !g.countGenerator(n.parent) {
-		return false
-	}
 	n.in = n.parent.in
 	p, index := &n.in.pages[n.at.page], int(n.at.index)
 	if n.cell, n.name, n.kind = n.in.cellAt(n.at), p.Name(index), mergeNode; p.Command(index) != "" {
@@ -117,39 +118,47 @@ func (g *Graph) beginStep(parent *node, at position, selections []recipe.Selecti
 		n.leading, g.usage.deepestGenerator = true, n.in.depth
 	}
 	g.begin(&n)
-	return true
 }
 
-func (g *Graph) selectOutput(w waiter, from *content.Node, name string, depth int) *content.Node {
+// selectOutput takes the recipe through which w has come, and also returns the one that it opens.
+func (g *Graph) selectOutput(w waiter, from *content.Node, name string, through *instance) (*content.Node, *instance) {
 	if from.Kind != content.KindRecipe {
-		return g.failReference(w, step.NotARecipe, "^%s is applied to a %s, not a recipe", name, from.Kind)
+		return g.failReference(w, step.NotARecipe, "^%s is applied to a %s, not a recipe", name, from.Kind), nil
 	}
-	in := g.open(w, *from, depth)
+	in := g.open(w, *from, through)
 	if in == nil {
-		return nil
+		return nil, nil
 	}
 	index, found := in.findOutput(name)
 	if !found {
-		return g.failReference(w, step.NoSuchOutput, "the recipe has no output %q%s", name, g.suggest(name, in.root.OutputNames))
+		return g.failReference(w, step.NoSuchOutput, "the recipe has no output %q%s", name, g.suggest(name, in.root.OutputNames)), nil
 	}
 	c := &in.outputs[index]
 	if c.result == nil {
 		g.begin(&node{in: in, cell: c, name: name, at: position{index: uint32(index)}, parent: w.node, kind: outputNode})
 	}
 	if result := g.await(c, w); result != nil {
-		return &result.Entry.Outputs[0].Node
+		return &result.Entry.Outputs[0].Node, in
 	}
-	return nil
+	return nil, nil
 }
 
 func (g *Graph) selectPath(w waiter, value *content.Node, path []string) *content.Node {
+	room := g.directoryRoom()
 	for _, name := range path {
 		if value.Kind != content.KindDirectory {
 			return g.failReference(w, step.NoSuchPath, "%q is looked for in a %s, not a directory", name, value.Kind)
 		}
+		if room -= value.Size; room < 0 {
+			g.fail(w.node, g.noRoom())
+			return nil
+		}
 		directory := g.working.Directory(value.Ref)
 		if directory == nil {
-			g.stall(w, *value)
+			if n := w.node; n.isStep() { // so that the step need not hold the directories of all its references at once
+				n.in.pages[n.at.page].keepValues()
+			}
+			g.stallOnDirectories(w, value.Ref)
 			return nil
 		}
 		if value = content.Find(directory.Entries, name); value == nil {

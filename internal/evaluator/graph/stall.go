@@ -10,10 +10,23 @@ import (
 type stalls struct {
 	waiters   []waiter
 	blobs     []content.Node
+	lacks     []lack
 	listed    map[content.Node]struct{}
 	misses    int  // of directories by merges
 	partly    bool // ToFetch has left some out
 	malformed bool // a page was at hand and of no use, so fetching it again would never end
+}
+
+// A seeker is a waiter in a form that no later node can have.
+type seeker struct {
+	cell      *cell
+	reference int32
+}
+
+// A lack is the directories that one merge, or one reference, waits for.
+type lack struct {
+	seeker
+	refs []content.Ref
 }
 
 // A merge that misses a directory is done again, so little of such work may pile up.
@@ -23,6 +36,13 @@ const missesPerFetch = 128 << 10
 func (g *Graph) stall(w waiter, blob content.Node) {
 	g.needFetched(blob)
 	g.stalls.waiters = append(g.stalls.waiters, w)
+}
+
+func (g *Graph) stallOnDirectories(w waiter, refs ...content.Ref) {
+	for _, ref := range refs {
+		g.needFetched(content.Node{Ref: ref, Kind: content.KindDirectory})
+	}
+	g.stalls.waiters, g.stalls.lacks = append(g.stalls.waiters, w), append(g.stalls.lacks, lack{seeker{w.node.cell, w.reference}, refs})
 }
 
 func (g *Graph) needFetched(blob content.Node) {
@@ -50,6 +70,11 @@ func (g *Graph) ToFetch() []content.Node {
 	if !s.isDue(g.walking()) {
 		return nil
 	}
+	if solo := g.working.soloist; solo != nil {
+		if i := slices.IndexFunc(s.lacks, func(l lack) bool { return l.seeker == *solo }); i >= 0 {
+			return g.serveAlone(&s.lacks[i])
+		}
+	}
 	g.ShedDirectories()
 	var blobs []content.Node
 	room := g.config.Room / fetchDivisor
@@ -60,14 +85,41 @@ func (g *Graph) ToFetch() []content.Node {
 			blobs, room = append(blobs, blob), room-blob.Size
 		}
 	}
+	if g.Fitting(blobs) < len(blobs) {
+		g.working.ReleaseDirectories()
+		return g.serveAlone(&s.lacks[0])
+	}
 	s.partly = len(blobs) < len(s.blobs)
 	return blobs
+}
+
+// serveAlone is for when the waiters do not all fit. One at a time does, unless it is past a limit whatever is remembered.
+func (g *Graph) serveAlone(l *lack) (blobs []content.Node) {
+	g.working.soloist, g.stalls.partly = &l.seeker, true
+	for _, ref := range l.refs {
+		blobs = append(blobs, content.Node{Ref: ref, Kind: content.KindDirectory})
+	}
+	return blobs
+}
+
+// Fitting returns how many of blobs, from the first on, may be fetched beside the directories that are held. Ask it before each fetch but those of ToFetch.
+func (g *Graph) Fitting(blobs []content.Node) int {
+	g.working.soloist = nil
+	room, counted := g.directoryRoom()-g.working.directoryBytes, map[content.Digest]bool{}
+	for i, blob := range blobs {
+		if blob.Kind == content.KindDirectory && !counted[blob.Digest] {
+			if counted[blob.Digest], room = true, room-blob.Size; room < 0 {
+				return i
+			}
+		}
+	}
+	return len(blobs)
 }
 
 // ShedDirectories lets go of the directories if they are many. It waits until some have served, so that one step can gather all that it needs.
 func (g *Graph) ShedDirectories() {
 	if w := g.working; w.used && w.directoryBytes > g.config.Room/heldDivisor {
-		w.releaseDirectories()
+		w.ReleaseDirectories()
 	}
 }
 

@@ -97,7 +97,7 @@ func (g *Graph) unpause() {
 
 func (g *Graph) visitBuild(n *node) {
 	root := content.Node{Ref: g.config.Recipe, Kind: content.KindRecipe}
-	in := g.open(waiter{node: n, reference: wholeNode}, root, 0)
+	in := g.open(waiter{node: n, reference: wholeNode}, root, n.in)
 	if in == nil {
 		return
 	}
@@ -118,7 +118,7 @@ func (g *Graph) visitBuild(n *node) {
 			n.unresolved++
 		}
 	}
-	if n.unresolved == 0 {
+	if n.unresolved == 0 && g.checkNesting() {
 		g.Outputs = outputs
 	}
 }

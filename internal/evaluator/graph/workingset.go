@@ -15,7 +15,8 @@ type WorkingSet struct {
 
 	// Encoded bytes that were fetched since they were last released.
 	directoryBytes, otherBytes int64
-	used                       bool // a step has got its result or its identity since then
+	used                       bool    // a step has got its result or its identity since then
+	soloist                    *seeker // if all those directories were fetched for it
 
 	Other int64 // bytes of memory that the driver holds besides
 }
@@ -103,8 +104,11 @@ func (w *WorkingSet) Pinned() int { return len(w.directories) + len(w.pages) }
 
 // Release lets go of all that is pinned.
 func (w *WorkingSet) Release() {
-	w.releaseDirectories()
+	w.ReleaseDirectories()
 	w.pages, w.otherBytes = nil, 0
 }
 
-func (w *WorkingSet) releaseDirectories() { w.directories, w.directoryBytes, w.used = nil, 0, false }
+// ReleaseDirectories lets go of the directories alone.
+func (w *WorkingSet) ReleaseDirectories() {
+	w.directories, w.directoryBytes, w.used, w.soloist = nil, 0, false, nil
+}

@@ -93,6 +93,9 @@ func (l *Loader) Blobs(ctx context.Context, blobs []content.Node) error {
 	return joinMissing(first, l.fetchBatch(ctx, rest))
 }
 
+// Fitting is the graph's.
+func (l *Loader) Fitting(blobs []content.Node) int { return l.graph.Fitting(blobs) }
+
 // A batch is the blobs of one round trip.
 type batch struct {
 	refs    []content.Ref

@@ -108,8 +108,13 @@ func (k *Keeper) explore(ctx context.Context, roots []content.Node, w walk) (*cl
 		reach(root, -1)
 	}
 	for len(level) > 0 && len(c.refs) <= w.most {
-		trees := level
-		level = nil
+		count := k.loader.Fitting(level)
+		if count < len(level) {
+			k.loader.ReleaseDirectories()
+			count = max(1, k.loader.Fitting(level))
+		}
+		trees := level[:count]
+		level = level[count:]
 		if err := load.IgnoreMissing(k.loader.Blobs(ctx, trees)); err != nil {
 			return nil, err
 		}

@@ -237,7 +237,16 @@ func (s *searcher) inTrees(ctx context.Context, count int, work func(item int) (
 	for i := range items {
 		items[i] = i
 	}
-	for len(items) > 0 {
+	return s.inParts(ctx, items, false, work)
+}
+
+// inParts takes each half of the items alone if their directories do not all fit. To a single one, those that do not are as if lost.
+func (s *searcher) inParts(ctx context.Context, items []int, alone bool, work func(item int) (cost int, missing []content.Ref)) error {
+	if alone {
+		s.loader.ReleaseDirectories()
+		clear(s.asked)
+	}
+	for single := alone && len(items) == 1; len(items) > 0; {
 		var again []int
 		var wanted []content.Node
 		turn := func() {
@@ -256,6 +265,14 @@ func (s *searcher) inTrees(ctx context.Context, count int, work func(item int) (
 			if err := s.world.Compute(ctx, turn); err != nil {
 				return err
 			}
+		}
+		if crowded := s.loader.Fitting(wanted) < len(wanted); crowded && single {
+			return nil
+		} else if crowded {
+			if err := s.inParts(ctx, again[:len(again)/2], true, work); err != nil {
+				return err
+			}
+			return s.inParts(ctx, again[len(again)/2:], true, work)
 		}
 		for _, directory := range wanted {
 			s.asked[directory.Ref] = true
