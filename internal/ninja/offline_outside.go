@@ -4,7 +4,9 @@ package ninja
 
 import (
 	"fmt"
+	"io/fs"
 	"maps"
+	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -52,9 +54,62 @@ func (x *translation) checkDirectories(dirs []string) error {
 			continue
 		}
 		x.searched[dir] = true
-		found, err := filepath.EvalSymlinks(x.runner.Path(dir))
-		if err == nil && found != "/" && !x.holds(found) && !slices.ContainsFunc(image.SystemPaths(), func(system string) bool { return step.Within(found, system) }) {
-			return fmt.Errorf("%s, which is outside the project, so no step would find it; translate in a generator step that has it as an input", found)
+		if err := x.checkWay(x.runner.Path(dir)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkWay returns an error if an absolute path leads somewhere here, and nowhere in a step.
+func (x *translation) checkWay(absolute string) error {
+	found, err := filepath.EvalSymlinks(absolute)
+	if err != nil || found == "/" {
+		return nil //nolint:nilerr // ninja's tools pass over it too
+	}
+	const advice = "which is outside the project, so no step would find it; translate in a generator step that has it as an input"
+	given := slices.Concat(x.layout.Mounts, image.SystemPaths())
+	isGiven := func(name string) bool {
+		return slices.ContainsFunc(given, func(dir string) bool { return step.Within(name, dir) })
+	}
+	if !isGiven(found) {
+		return fmt.Errorf("%s, %s", found, advice)
+	}
+	for at, rest := "/", strings.Split(absolute, "/"); len(rest) > 0; {
+		next := filepath.Join(at, rest[0])
+		if !isGiven(next) && next != "/" && !slices.ContainsFunc(given, func(dir string) bool { return step.Within(dir, next) }) {
+			return fmt.Errorf("%s by way of %s, %s", found, next, advice)
+		}
+		if target, err := os.Readlink(next); err != nil {
+			at, rest = next, rest[1:]
+		} else if rest = append(strings.Split(target, "/"), rest[1:]...); filepath.IsAbs(target) {
+			at = "/"
+		}
+	}
+	return nil
+}
+
+// searchedFile matches the names of headers and libraries.
+var searchedFile = regexp.MustCompile(`\.(h|hh|hpp|hxx|inc|a|so)$`)
+
+// checkLinks returns an error if a link in the project leads out of it to a header or a library, or to a directory of them.
+func (x *translation) checkLinks() error {
+	for _, mount := range x.layout.Mounts {
+		err := filepath.WalkDir(mount, func(name string, entry fs.DirEntry, err error) error {
+			if err != nil || entry.Type()&fs.ModeSymlink == 0 {
+				return nil //nolint:nilerr // sealing names what cannot be read
+			}
+			inside, _ := os.ReadDir(name) // nothing, unless it leads to a directory
+			if !slices.ContainsFunc(append(inside, entry), func(file fs.DirEntry) bool { return searchedFile.MatchString(file.Name()) }) {
+				return nil
+			}
+			if err := x.checkWay(name); err != nil {
+				return fmt.Errorf("the link %s leads to %w", name, err)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
 		}
 	}
 	return nil

@@ -36,6 +36,7 @@ type translation struct {
 	workspace *step.Workspace
 	env       map[string]string
 	umask     int
+	limits    []string // see offline.Run
 	logged    []string // the outputs that ninja has built, sorted
 
 	plan   offline.Plan
@@ -139,9 +140,11 @@ func newTranslation(b *build) (*translation, error) {
 		return nil, fmt.Errorf("the path %q or %q is not UTF-8, as all text in a recipe must be", b.runner.Dir, b.layout.Source)
 	}
 	if x.plan.Mounts = x.workspace.Mounts; x.inStep {
-		return x, nil
+		var err error
+		x.limits, err = offline.GeneratorsLimits()
+		return x, err
 	}
-	return x, x.checkSearchPaths()
+	return x, errors.Join(x.checkSearchPaths(), x.checkLinks())
 }
 
 func (x *translation) holds(absolute string) bool {
@@ -229,10 +232,7 @@ func (x *translation) fill(t *task, s *translate.Step, edge *offline.Edge) error
 		}
 	}
 	edge.Plain = edge.Plain && !slices.ContainsFunc(t.outputNames(), x.exists) // it may keep their modes
-	run := offline.Run{Name: t.name, Plain: edge.Plain, Umask: x.umask, Timeless: hasPrecompiledHeader(t.Edge)}
-	if x.inStep {
-		run.Limits = sandbox.ChangedLimits()
-	}
+	run := offline.Run{Name: t.name, Plain: edge.Plain, Umask: x.umask, Limits: x.limits, Timeless: hasPrecompiledHeader(t.Edge)}
 	if t.Deps() == "gcc" {
 		run.Depfile = t.Depfile()
 	}

@@ -192,6 +192,24 @@ func TestTranslatedEdgesCompareTimes(t *testing.T) {
 	}
 }
 
+func TestTranslatedFilesKeepTimesThatWereWrittenDown(t *testing.T) {
+	const pause = "sleep 4" // longer than a step's ticks reach back
+	update := names{"p/update": "tar uf a.tar a b; tar tf a.tar >list; rm a.tar"}
+	nested := names{
+		"p/a.c":              "int a;\n",
+		"p/build/n/in.ninja": "rule cc\n  command = cc -MD -MF a.d -c ../a.c -o a.o && echo ran >>../runs\n  deps = gcc\n  depfile = a.d\nbuild a.o: cc ../a.c\n",
+	}
+	const build = "ninja -C n -f in.ninja"
+	for name, c := range map[string]translated{
+		"by tar":           {files: update, edges: chain("touch a", "touch b; tar cf a.tar a b", pause, "sh ../update")},
+		"by the generator": {files: update, configure: "(cd p/build; touch a b; tar cf a.tar a b)", edges: chain(pause, "sh ../update")},
+		"before a change":  {files: update, edges: chain("touch a b", "tar cf a.tar a b", "sleep 2; echo 1 >b", "sh ../update")},
+		"by ninja":         {files: nested, edges: chain("cp ../a.c .", build, pause, build+"; rm n/.ninja_*")},
+	} {
+		t.Run(name, c.check)
+	}
+}
+
 func TestTranslationHandsOnLinksAndSettings(t *testing.T) {
 	const sibling = "build b: sh sx\n  c = ln a b\nbuild d: stamp b c\n  c = echo 2 >>b\nbuild c: stamp sx\n  c = "
 	attribute := names{ // a file system may have none
@@ -206,6 +224,11 @@ func TestTranslationHandsOnLinksAndSettings(t *testing.T) {
 		"link in place of its like": {edges: chain("echo 1 | tee a >b", "ln -f a b", "echo 2 >>a")},
 		"dot directory in the home": {files: names{"p/add": "mkdir -p ~/.tool; echo 1 >>~/.tool/sum; cp ~/.tool/sum .\n"}, edges: chain("sh ../add", "sh ../add")},
 		"generator's limits":        {configure: "ulimit -s 4321; ulimit -S -f 4000000", edges: chain("(ulimit -s; ulimit -Hs; ulimit -f; ulimit -Hf) >limits")},
+		"low limits":                {configure: "ulimit -n 321; ulimit -S -u 4000 || ulimit -S -p 4000", edges: chain("grep -e files -e proc /proc/self/limits >limits")},
+		"soft limit on open files":  {configure: "ulimit -S -n 4094", edges: chain("(ulimit -n; ulimit -Hn) >limits")},
+		"generator's link":          {files: names{"p/a": "old"}, configure: "ln p/a p/build/b", edges: chain("echo new >../a; cp b c")},
+		"longer through a link":     {edges: chain("echo 1 >a; ln a b", "echo longer >a; cp b c; echo longer still >b; cp a d")},
+		"links that tools can tell": {edges: chain("mkdir d; echo 1 >d/a; ln d/a d/b", "test d/a -ef d/b; cp -a d e; echo 2 >e/a")},
 		"extended attributes":       {files: attribute, configure: "python3 p/set p/get", edges: chain("touch a", "python3 ../set a", "python3 ../get >seen")},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -219,9 +242,9 @@ func TestTranslationGaps(t *testing.T) {
 	testkit.KnownBug(t, "translation-gaps", "the outputs differ from ninja's")
 	for name, c := range map[string]translated{
 		"order of one edge's times":     {edges: chain("echo old >out; sleep .1; echo new >in", "cp -u in out")},
-		"time noted by an earlier edge": {files: names{"p/update": "tar uf a.tar a"}, edges: chain("touch a", "tar cf a.tar a; sleep 6", "sh ../update; tar tf a.tar >list; rm a.tar")},
+		"time noted by an earlier edge": {edges: chain("touch a", "stat -c %Y a >time; sleep 6", "stat -c %Y a | cmp -s - time || touch new; rm time")},
 		"unnamed directory in tmp":      {edges: chain("mkdir ~/$$(echo .)tool", "ls -A ~ >list")},
-		"limit on open files":           {configure: "ulimit -n 321", edges: chain("ulimit -n >limit")},
+		"limit on open files":           {configure: "ulimit -n 4096", edges: chain("ulimit -n >limit")},
 	} {
 		t.Run(name, c.check)
 	}
@@ -265,7 +288,15 @@ func TestTranslationOutsideAStepLacksNoDirectory(t *testing.T) {
 	w.Write("p/a.c", "#include <search.h>\n")
 	w.Write("my sdk/search.h", "int pinned;\n")
 	w.Write("sdk/search.h", "int pinned;\n")
-	harness.Check(t, os.Symlink("../sdk", w.Path("p/link")))
+	w.Write("plain/notes", "")
+	w.Write("p/inner/notes", "")
+	harness.Check(t, os.Symlink("../plain", w.Path("p/link")))
+	harness.Check(t, os.Symlink("p/inner", w.Path("way")))
+	harness.Check(t, os.Symlink("/usr/include/stdio.h", w.Path("p/system.h")))
+	translate := func(env, flags string) string {
+		w.Write("p/build.ninja", "rule cc\n  command = cc "+flags+" -c $in -o $out\nbuild a.o: cc a.c\n")
+		return w.Shell(env + " '" + harness.Program(t) + "' ninja -C p --recipe r.json 2>&1 || echo exit $?")
+	}
 	for _, c := range []struct{ env, flags, refused string }{
 		{"", "--sysroot=/ -I. -I/usr/include -I../absent -DP=" + w.Path("sdk"), ""},
 		{"", "-I../sdk", "sdk"},
@@ -273,17 +304,24 @@ func TestTranslationOutsideAStepLacksNoDirectory(t *testing.T) {
 		{"", "'-I../my sdk'", "my sdk"},
 		{"", `-I"../my sdk"`, "my sdk"},
 		{"", "-Wl,-L,../sdk", "sdk"},
-		{"", "-Ilink", "sdk"},
+		{"", "-Ilink", "plain"},
+		{"", "-I../way", "way"},
+		{"", "-I../plain/../p/inner", "plain"},
+		{"", "-I../p/inner -L/lib", ""},
 		{"CPATH=../sdk", "", "sdk"},
 	} {
-		w.Write("p/build.ninja", "rule cc\n  command = cc "+c.flags+" -c $in -o $out\nbuild a.o: cc a.c\n")
-		said := w.Shell(c.env + " '" + harness.Program(t) + "' ninja -C p --recipe r.json 2>&1 || echo exit $?")
+		said := translate(c.env, c.flags)
 		if c.refused == "" {
 			equal(t, c.flags, said, "")
 		} else {
 			contains(t, c.env+c.flags, said, "/"+c.refused+", which is outside the project")
 			contains(t, c.env+c.flags, said, "exit 2")
 		}
+	}
+	for link, target := range map[string]string{"search.h": "../sdk/search.h", "sdk": "../sdk"} {
+		harness.Check(t, os.Symlink(target, w.Path("p/"+link)))
+		contains(t, link, translate("", "-I."), "p/"+link+" leads to ")
+		harness.Check(t, os.Remove(w.Path("p/"+link)))
 	}
 }
 

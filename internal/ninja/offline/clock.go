@@ -4,6 +4,8 @@ package offline
 // they have ticks, which only order the edges. A step turns those into the last moments before its command.
 
 import (
+	"cmp"
+	"fmt"
 	"os"
 	"strconv"
 	"time"
@@ -13,6 +15,9 @@ import (
 
 // tick parts an edge's files from those before them, also for tools that compare whole seconds.
 const tick = int64(time.Second)
+
+// maxSkew is how long an edge waits for its clock to reach that of an earlier one.
+const maxSkew = time.Minute
 
 const stagedTime = blobs.FixedTime * int64(time.Second)
 
@@ -33,7 +38,7 @@ func (h history) fixedClock() clock {
 }
 
 // recentClock has times after all dates that have passed, such as those of the system's files. If the build names a date of the last moments, it waits.
-func (h history) recentClock() clock {
+func (h history) recentClock() (clock, error) {
 	c := h.fixedClock()
 	length := (c.last/tick + 2) * tick
 	c.start = c.began/tick*tick - length
@@ -45,6 +50,10 @@ func (h history) recentClock() clock {
 	for _, change := range h {
 		if change.Time != nil {
 			await(*change.Time)
+		} else if ahead := time.Duration(change.Clock - c.began); ahead > maxSkew {
+			return c, fmt.Errorf("an earlier edge ran on a builder whose clock is %s ahead of this one's", ahead.Round(time.Second))
+		} else if change.Clock != 0 { // so that the next tick is later
+			c.start = max(c.start, (change.Clock-change.Tick)/tick*tick)
 		}
 	}
 	if epoch, err := strconv.ParseInt(os.Getenv("SOURCE_DATE_EPOCH"), 10, 33); err == nil {
@@ -52,14 +61,14 @@ func (h history) recentClock() clock {
 	}
 	time.Sleep(time.Duration(c.start + length - c.began))
 	c.began = time.Now().UnixNano()
-	return c
+	return c, nil
 }
 
 func (c clock) timeOf(change Change) int64 {
 	if change.Time != nil {
 		return *change.Time
 	}
-	return c.start + change.Tick
+	return cmp.Or(change.Clock, c.start+change.Tick)
 }
 
 // read gives a change the time of its file: a tick that the command has kept or copied, a date that it has chosen, or neither.

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/quarrylabs/quarry/internal/step"
 )
@@ -157,7 +158,9 @@ func (r Run) executeAndNote(command []string) error {
 	if r.Timeless {
 		times = nil
 	} else if !r.Packs {
-		now.clock = past.recentClock()
+		if now.clock, err = past.recentClock(); err != nil {
+			return err
+		}
 	}
 	if err := errors.Join(plan.removeOwn(func(_, absolute string) string { return absolute }), past.replay(times)); err != nil {
 		return err
@@ -202,6 +205,10 @@ func (r Run) executeAndNote(command []string) error {
 	inTemp = slices.DeleteFunc(inTemp, func(entry step.Place) bool {
 		return !slices.ContainsFunc(changes, func(change Change) bool { return step.Within(string(change.Path), entry.Path) })
 	})
-	notes, _ := json.Marshal(changes) // they have no field that can fail
-	return errors.Join(keepTemp(PartsDir, inTemp), plan.noteDates(PartsDir, changes, after), writePart(notesDir, r.Name, notes))
+	noted := notes{Changes: changes}
+	if !r.Timeless && !r.Packs && keepClock(changes, time.Unix(0, now.clock.start)) {
+		noted.Start = now.clock.start
+	}
+	text, _ := json.Marshal(noted) // they have no field that can fail
+	return errors.Join(keepTemp(PartsDir, inTemp), plan.noteDates(PartsDir, changes, after), writePart(notesDir, r.Name, text))
 }

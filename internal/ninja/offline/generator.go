@@ -91,13 +91,14 @@ func (p *Plan) NoteGenerator(parts string, commands []string) error {
 	}
 	staged := survey{}
 	for path, seen := range found {
-		if _, mounted := p.inTree(string(path)); mounted && isAsStaged(seen.info) {
+		if _, mounted := p.inTree(string(path)); mounted && isAsStaged(seen.info) && !hasOtherNames(seen.info) {
 			staged[path] = sight{kind: seen.kind}
 		}
 	}
 	if p.Generator, err = found.since(turn{before: staged, clock: clock{began: began.UnixNano()}}); err != nil {
 		return err
 	}
+	keepClock(p.Generator, began.Add(-time.Second)) // an archive has whole seconds
 	return errors.Join(keepTemp(parts, inTemp), p.noteDates(parts, p.Generator, found))
 }
 

@@ -27,7 +27,7 @@ const (
 	// DatesDir has a Change for each file whose time a compile could notice.
 	DatesDir = "dates"
 
-	notesDir    = "notes"    // a list of changes for each edge that is not plain
+	notesDir    = "notes"    // those of each edge that is not plain
 	removalsDir = "removals" // a file for each path that was removed: the path, or nothing once it is back
 )
 

@@ -5,6 +5,7 @@ package offline
 import (
 	"cmp"
 	"errors"
+	"io"
 	"io/fs"
 	"maps"
 	"os"
@@ -68,50 +69,74 @@ func remove(paths []string) error {
 // A history is the last change of each path. In place of the clock's time, an edge's files have a tick that is later than all before it.
 type history map[Path]Change
 
+// notes are what an edge tells those after it.
+type notes struct {
+	Changes []Change
+	// Start is that of its clock, if it has written times down. The files that it found must then keep theirs.
+	Start int64 `json:",omitempty"`
+}
+
 // historyOf gathers the changes of the generator and of an edge's ancestors.
 func (p *Plan) historyOf(edge int) (history, error) {
+	ancestors, noted, first := p.ancestors(edge), make([]notes, edge), int64(0)
+	for i, needed := range ancestors {
+		if needed {
+			var err error
+			if noted[i], err = p.notesOf(i, PartsDir); err != nil {
+				return nil, err
+			}
+		}
+	}
+	for i := range slices.Backward(noted) {
+		for _, need := range p.Edges[i].Needs {
+			noted[need].Start = earlier(noted[need].Start, noted[i].Start)
+		}
+		first = earlier(first, noted[i].Start)
+	}
 	h, rivals, clocks := history{}, newWriters(p), make([]int64, edge)
-	start := h.add(p.Generator, 0, "")
-	for i, needed := range p.ancestors(edge) {
+	start := h.add(notes{p.Generator, first}, 0, "")
+	for i, needed := range ancestors {
 		if !needed {
 			continue
 		}
-		changes, err := p.changesOf(i, PartsDir)
-		if err == nil {
-			err = rivals.add(i, actsOf(changes))
-		}
-		if err != nil {
+		if err := rivals.add(i, actsOf(noted[i].Changes)); err != nil {
 			return nil, err
 		}
 		clock := start
 		for _, need := range p.Edges[i].Needs {
 			clock = max(clock, clocks[need])
 		}
-		clocks[i] = h.add(changes, clock, p.Edges[i].Name)
+		clocks[i] = h.add(noted[i], clock, p.Edges[i].Name)
 	}
 	return h, nil
 }
 
-func (p *Plan) changesOf(edge int, parts string) (changes []Change, err error) {
+// earlier takes 0 for no time.
+func earlier(a, b int64) int64 { return min(cmp.Or(a, b), cmp.Or(b, a)) }
+
+func (p *Plan) notesOf(edge int, parts string) (noted notes, err error) {
 	e := &p.Edges[edge]
 	if !e.Plain && !e.Phony {
-		err = readJSON(filepath.Join(parts, notesDir, Key(e.Name)), &changes)
-		return changes, err
+		err = readJSON(filepath.Join(parts, notesDir, Key(e.Name)), &noted)
+		return noted, err
 	}
 	for _, output := range e.Outputs {
-		changes = append(changes, Change{Path: Path(output)})
+		noted.Changes = append(noted.Changes, Change{Path: Path(output)})
 	}
-	return changes, nil
+	return noted, nil
 }
 
 // add returns the tick that it has given to changes, which come after another.
-func (h history) add(changes []Change, after int64, author string) int64 {
-	if len(changes) > 0 {
+func (h history) add(noted notes, after int64, author string) int64 {
+	if len(noted.Changes) > 0 {
 		after += tick
 	}
-	for _, change := range changes {
+	for _, change := range noted.Changes {
 		if change.author = author; change.Time == nil && change.Tick == 0 {
 			change.Tick = after
+		}
+		if noted.Start != 0 && change.Clock == 0 {
+			change.Clock = noted.Start + change.Tick
 		}
 		if was := h[change.Path]; change.KeepsMode && was.Mode.Type() == change.Mode.Type() {
 			change.Mode = cmp.Or(was.Mode, change.Mode)
@@ -119,6 +144,25 @@ func (h history) add(changes []Change, after int64, author string) int64 {
 		h[change.Path] = change
 	}
 	return after
+}
+
+// rewrite puts a new file in the place of an input. An overlay keeps a size for each name of an input, so a change
+// through one name would reach cp through another only in part. All names of a new file share theirs.
+func rewrite(name string, mode fs.FileMode) error {
+	old, err := os.Open(name)
+	if err != nil {
+		return err
+	}
+	defer old.Close()
+	if err := os.Remove(name); err != nil {
+		return err
+	}
+	file, err := os.Create(name)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(file, old)
+	return errors.Join(err, file.Chmod(mode), file.Close())
 }
 
 // replay gives the files their hard links, extended attributes and modes, and their times if there is a clock.
@@ -133,8 +177,11 @@ func (h history) replay(c *clock) error {
 		var errs []error
 		if first, linked := firstNames[change.Inode]; linked {
 			errs = append(errs, os.Remove(name), os.Link(first, name))
-		} else if errs = append(errs, change.Attributes.write(name)); change.Inode != "" {
-			firstNames[change.Inode] = name
+		} else {
+			if change.Inode != "" {
+				firstNames[change.Inode], errs = name, append(errs, rewrite(name, info.Mode()))
+			}
+			errs = append(errs, change.Attributes.write(name))
 		}
 		if change.Mode != 0 && change.Mode != info.Mode() {
 			errs = append(errs, os.Chmod(name, change.Mode))

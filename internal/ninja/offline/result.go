@@ -26,11 +26,11 @@ func makeResult() error {
 		if edge.Phony {
 			continue
 		}
-		changes, err := plan.changesOf(i, PartsMount)
+		noted, err := plan.notesOf(i, PartsMount)
 		if err != nil {
 			return err
 		}
-		acts := actsOf(changes)
+		acts := actsOf(noted.Changes)
 		for _, mount := range plan.Mounts {
 			if err := addLayer(acts, filepath.Join(step.DefaultDir, LayersDir, Key(edge.Name), mount.Name), mount.Path); err != nil {
 				return err
