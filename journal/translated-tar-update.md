@@ -6,7 +6,7 @@
 
 **Cause.** Each step places the times of built files just before its own start.
 
-**Fix.** The translation refuses an edge whose command calls `tar u`. A call in a script is [still a gap](translation-gaps.md). The recent times stay, since with fixed ones `tar --clamp-mtime` and comparisons with the system's files were wrong.
+**Fix.** The translation refuses an edge whose command calls `tar u`. A call in a script [was mended later](translated-noted-times.md). The recent times stay, since with fixed ones `tar --clamp-mtime` and comparisons with the system's files were wrong.
 
 **Tests.** `TestTranslationLeavesNinjasFiles/updated_archive` and `TestUpdatesArchive`.
 

@@ -4,14 +4,16 @@ Open. In these cases `quarry ninja --recipe` can leave other files than ninja wo
 
 **Found by.** A review of the fixes to the translation.
 
-| case | why |
-| --- | --- |
-| All files that one edge or the generator writes have one time for later edges, so `cp -u` or `make` there cannot tell which is newer. | The real order depends on the clock's ticks: `sh -c 'echo >a; touch b'` gave both one time in 420 of 500 runs. Noting it would keep ordinary edges from repeating. Refusing would stop every nested `make`. |
-| An edge notes a file's time, and a later one compares it, as `tar u` or a nested ninja does. It finds another time. | Each step places the times just before its own start. They must be recent for comparisons with the system's files, and a step that repeats cannot be told the clock of an earlier one. Fixed times in 2000 suited `tar u`, but failed those comparisons and a nested ninja too, so they were not brought back. An edge whose own command calls `tar u` [is refused](translated-tar-update.md); one that does so in a script is not. |
-| An edge leaves something in `/tmp` under a name that the project does not spell out. For a dot directory, that is a path which is in neither its command nor a script that the command names. | Tools leave random names and dated state there, so handing it on would keep edges from repeating, and refusing would stop those tools. |
-| The generator's `ulimit -n` and `ulimit -u` do not reach edges. | Every step has its builder's, so recording them would keep the generator from repeating. |
+A step can tell a later one only what is in its output, and that must be the same in each run. Otherwise `--check` fails, and so does every build once the output has been collected. Each gap is a fact that differs between runs.
 
-Two more have no test. A `__TIMESTAMP__` that is pasted together misses the times of an edge that dates over 100 files. Outside a step, a header that is itself a link out of the project is absent.
+| case | what was tried |
+| --- | --- |
+| All files that one edge or the generator writes have one time for later edges, so `cp -u` or `make` there cannot tell which is newer. | Noting the order of their times. Which files share a tick of the clock varies, and `--check` of a CMake project with one source failed in 3 of 5 runs. Noting only pauses of 50 ms failed in 2 of 5, and on Meson. Refusing would stop every nested `make`. |
+| An edge writes a file's time down, other than in a plain tar archive or a log of ninja's, and a later one compares it. It finds another time. | [Those two are mended](translated-noted-times.md). A time in any other form cannot be told from other numbers. Fixed times in 2000 suit this case, but [are wrong beside any date](translation-times-links-limits.md) that has passed since. |
+| An edge leaves something in `/tmp` under a name that the project does not spell out. For a dot directory, that is a path which is in neither its command nor a script that the command names. | Handing on all of `/tmp`. An edge that calls `mktemp` then did not repeat. Refusing would stop the tools that keep state in the home. |
+| The generator sets `ulimit -n` or `ulimit -u` to 4,096 or more, other than by lowering only the soft limit on open files. Edges have their builder's. | [Lower limits are handed on](translated-low-limits.md). A higher one could be the builder's own, which must not reach the recipe. A step can neither see its init in `/proc` nor ask for its limits. |
+
+One more has no test. A `__TIMESTAMP__` that is pasted together misses the times of an edge that dates over 100 files.
 
 **Left to try.** The order of an edge's system calls repeats where its clock does not, unless it works in parallel. The sandbox would have to report that order.
 

@@ -1,0 +1,13 @@
+# Outside a step, a search by way of a link took another header
+
+**How it showed.** `-I` named a directory of the project through a link outside it. Or a header in the project was itself a link out of it. `quarry ninja --recipe` accepted both, and the compiler took the next header of that name.
+
+**Found by.** A tester of the clients, and a review of the translation.
+
+**Cause.** The translation judged only where a searched directory ends.
+
+**Fix.** Every directory and link on the way must be one that steps have. A link that leads out of the project is refused if it is named like a header or a library, or leads to a directory that holds one.
+
+**Test.** `TestTranslationOutsideAStepLacksNoDirectory`.
+
+**Cost.** One more walk of the project, not measured. Such a link is refused even if nothing includes it. Links of other names are still passed over, since checkouts have many that no compiler reads.
