@@ -188,7 +188,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Layers gave other files than ninja](translation-layers.md) | Layers are ordered, removals, modes and times are replayed, and unordered writers fail. |
 | [A translation offered the wrong file](translation-offers.md) | Files come from the final tree, and shared names fail. |
 | [Generators that run CMake or Meson did not repeat](translation-repeats.md) | Their logs and random records are no longer sealed. |
-| [What a translation's steps still do not hand on](translation-gaps.md) | Open: the order of one edge's times, unnamed files in `/tmp`, two limits. |
+| [What a translation's steps still do not hand on](translation-gaps.md) | Open: the order of one edge's times, times that a script notes, unnamed files in `/tmp`, high limits. |
 | [Translated edges found times in 2000, and missed links and limits](translation-times-links-limits.md) | Times are recent, and links, limits and attributes are handed on or refused. |
 | [A translation's steps missed times, modes, links and files in /tmp](translation-more-than-bytes.md) | Nine silent differences from ninja, each with its cause. |
 | [Ordinary CMake projects were refused, or did not repeat](translation-ordinary-projects.md) | `CONFIGURE_DEPENDS`, `-g` in `CFLAGS`, locks and scratch files work. |
@@ -279,7 +279,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Limits by the recipe](limits-by-the-recipe.md) | Memory and content are counted the same whatever is cached. |
 | [Merges in a turn](merges-in-a-turn.md) | A turn ends by what its merges made. |
 | [Steps on pages and in logs](step-pages.md) | The leader adds what the ledger does not know of a step. |
-| [Nesting by the first route](nesting-by-first-route.md) | Open: a recipe's depth is that of the first route to it. |
+| [Nesting went by the first route](nesting-by-first-route.md) | The longest route now counts. |
 | [A step that stalled its builder and then failed ran for ever](doubted-failures.md) | A failure that is not believed counts as a lost builder. |
 | [A builder that no lease could reach kept getting them](undelivered-leases.md) | It must first answer a padded message. |
 | [A healed builder stayed out for minutes](long-probation.md) | Its rest ends at 80 s. |
@@ -291,8 +291,8 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A check that joined late](late-joiner.md) | The builder hears who joins its rerun, so the next leader knows whom a difference fails. |
 | [Listing past a limit](listing-past-a-limit.md) | A query that meets a limit sooner than the build did gives an error. |
 | [A released builder's scratch](released-scratch.md) | It is known by its layout, and deleted. |
-| [Merges by the walk](merges-by-the-walk.md) | Open: what is walked after deferring ends counts against the 2 GiB. |
-| [Directories at once](directories-at-once.md) | Open: only fetched listings count against their bound. |
+| [Merges by the walk](merges-by-the-walk.md) | What could have been deferred fails no build. Open for the subdirectories that a chain makes. |
+| [Directories at once](directories-at-once.md) | Only one merge or reference can be past the bound. The rest take turns. |
 | [A conflict in a deferred merge](conflict-in-a-deferred-merge.md) | `--keep-going` makes the merges that nothing took. |
 | [One scheduler's `cache_unavailable`](one-scheduler-gives-up.md) | Another scheduler tries before the build fails. |
 | [A builder that was cut off kept its image current](cut-off-image.md) | A sound builder of any image counts against it. |
@@ -361,3 +361,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A translated `tar u` added files again](translated-tar-update.md) | It is refused. |
 | [Non-voters were counted as voters](non-voters-counted.md) | One could fail a sound build, or keep a crashing one from ending. |
 | [Open: a second configuration fails on a patched project](configurations-patch-one-project.md) | The patched file passes for a leftover. |
+| [A nested ninja or `tar u` took unchanged files for new](translated-noted-times.md) | Files keep the times that were written down. |
+| [Translated edges missed two limits](translated-low-limits.md) | Low limits on open files and processes are handed on. |
+| [Translated hard links were none, or half](translated-hard-links.md) | An overlay tells the names of an input apart. |
+| [A search by way of a link took another header](translated-search-by-a-link.md) | Outside a step, the translation refuses it. |
