@@ -44,6 +44,7 @@ type machine struct {
 
 	paused     atomic.Bool // it reads nothing from its sockets
 	slow       atomic.Bool // its connections carry slowRate
+	crawls     atomic.Bool // or, as well, an eighth of that
 	diskFull   atomic.Bool
 	diskStuck  atomic.Bool // no large blob's file can be created
 	largeBegun atomic.Int64
@@ -255,6 +256,9 @@ func (c pausableConn) Write(data []byte) (int, error) {
 const slowRate, slowPiece = 256 << 10, 16 << 10
 
 func (c pausableConn) delay(bytes int) {
+	if c.machine.crawls.Load() {
+		bytes *= 8
+	}
 	if c.machine.slow.Load() {
 		time.Sleep(time.Duration(bytes) * time.Second / slowRate)
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -62,6 +63,36 @@ func TestNoTimeoutEndsATransferThatMoves(t *testing.T) {
 		}
 		check(t, reads.Wait())
 	}
+	// A question names 8,192 blobs at most, so only a slower link makes it last.
+	ask := func(question func(*testing.T, *cache.Client, tree)) func(*testing.T, *farm, tree) {
+		return func(t *testing.T, f *farm, tr tree) {
+			tr.upload(t, f.client(patient))
+			f.nodes[0].crawls.Store(true)
+			f.nodes[0].slow.Store(true)
+			question(t, f.client(hasty), tr)
+		}
+	}
+	stamp := ask(func(t *testing.T, client *cache.Client, tr tree) {
+		if _, missing, err := client.Retain(t.Context(), tr.refs); err != nil || len(missing) > 0 {
+			t.Errorf("%d are missing, and the error is %v", len(missing), err)
+		}
+	})
+	count := ask(func(t *testing.T, client *cache.Client, tr tree) {
+		eventually(t, "the node's answer is waited for", func() bool { // a busy machine can cause a lull, and a node then asks again
+			holders, complete := client.Census(t.Context(), tr.refs, nil)
+			return complete && !slices.Contains(holders, 0)
+		})
+	})
+	find := ask(func(t *testing.T, client *cache.Client, tr tree) {
+		var digests []content.Digest
+		for _, ref := range tr.refs {
+			digests = append(digests, ref.Digest)
+		}
+		if sizes, err := client.Sizes(t.Context(), digests); err != nil || slices.Contains(sizes, -1) {
+			t.Errorf("not all were found, and the error is %v", err)
+		}
+	})
+	many := files(5, 8000, 8)
 	batch, large := files(1, 8, chunk.Bytes/8), files(2, 1, chunk.Bytes+1)
 	var transfers sync.WaitGroup
 	defer transfers.Wait()
@@ -74,6 +105,7 @@ func TestNoTimeoutEndsATransferThatMoves(t *testing.T) {
 		"reading a batch": {1, batch, download}, "reading a chunk": {1, large, download},
 		"repairing a batch": {2, batch, repair}, "repairing a chunk": {2, large, repair},
 		"listing a log": {2, files(3, 16_000, 3), repair}, "relaying a chunk": {6, [][]byte{popular}, relay},
+		"stamping": {1, many, stamp}, "counting copies": {1, many, count}, "asking for sizes": {1, many, find},
 	} {
 		transfers.Go(func() { t.Run(name, func(t *testing.T) { c.do(t, newFarm(t, c.nodes), newTree(c.files...)) }) })
 	}
