@@ -14,6 +14,7 @@ import (
 // A view is what ninja's log and the disk said of an edge before this build changed either.
 type view struct {
 	times      []int64 // of its outputs; 0 for one that is missing
+	alone      []int64 // what those would be, had only ninja built
 	logged     int64   // 0 unless the log vouches for its command
 	newCommand bool    // the log has another
 	window     window
@@ -60,10 +61,13 @@ func (b *build) viewOf(t *task) *view {
 		if stat := b.statOf(name); stat.Exists() {
 			modified = max(stat.Modified, 1)
 		}
-		if v.times = append(v.times, modified); t.Phony {
+		started, alone := b.logs.Started(name), b.timeAlone(name, modified)
+		if !t.Phony && !started.IsZero() && alone > started.UnixNano() && b.logs.Paused(name, t.command(), t.RspfileContent()) {
+			alone = min(alone, started.UnixNano()) // the machine died during its rerun
+		}
+		if v.times, v.alone = append(v.times, modified), append(v.alone, alone); t.Phony {
 			continue
 		}
-		started := b.logs.Started(name)
 		if started.IsZero() {
 			vouched = false
 			continue
@@ -101,15 +105,8 @@ func (b *build) verdictOn(t *task, open map[*task]*verdict) *verdict {
 	if found.runs {
 		return found
 	}
-	names := paths(slices.Concat(t.Inputs, t.Implicit))
-	if t.Deps() != "" {
-		deps, known := b.logs.Deps(t.name)
-		names, found.runs = append(names, deps...), !known
-	} else if v.shared != nil { // ninja runs it if that is another's
-		names, found.runs = append(names, v.shared.Inputs...), len(v.shared.Outputs) == 0 || manifest.Canonical(v.shared.Outputs[0]) != t.name
-	} else if t.Depfile() != "" {
-		names, found.runs = append(names, b.readDepfile(t)...), !b.exists(t.Depfile())
-	}
+	names, unknown := b.inputsForNinja(t)
+	found.runs = unknown
 	for i := 0; i < len(names) && !found.runs; i++ {
 		modified, changes := b.inputForNinja(names[i], open)
 		found.runs, found.newest = changes, max(found.newest, modified)
@@ -120,6 +117,21 @@ func (b *build) verdictOn(t *task, open map[*task]*verdict) *verdict {
 	return found
 }
 
+// inputsForNinja returns the files by whose times ninja judges a task. It runs one whose depfile is unknown.
+func (b *build) inputsForNinja(t *task) (names []string, unknown bool) {
+	names = paths(slices.Concat(t.Inputs, t.Implicit))
+	switch shared := b.viewOf(t).shared; {
+	case t.Deps() != "":
+		deps, known := b.logs.Deps(t.name)
+		return append(names, deps...), !known
+	case shared != nil: // ninja runs it if that is another's
+		return append(names, shared.Inputs...), len(shared.Outputs) == 0 || manifest.Canonical(shared.Outputs[0]) != t.name
+	case t.Depfile() != "":
+		return append(names, b.readDepfile(t)...), !b.exists(t.Depfile())
+	}
+	return names, false
+}
+
 // inputForNinja returns the time that an input had, and whether ninja would have changed or missed it.
 func (b *build) inputForNinja(name string, open map[*task]*verdict) (modified int64, changes bool) {
 	node, now := b.graph.Nodes[name], b.statOf(name)
@@ -127,12 +139,12 @@ func (b *build) inputForNinja(name string, open map[*task]*verdict) (modified in
 		return now.Modified, !now.Exists()
 	}
 	maker := b.byEdge[node.Producer.ID]
-	its, was := b.verdictOn(maker, open), b.viewOf(maker).times[slices.Index(maker.AllOutputs(), node)]
+	its, v, i := b.verdictOn(maker, open), b.viewOf(maker), slices.Index(maker.AllOutputs(), node)
 	if maker.Phony {
-		return max(was, its.newest), its.runs
+		return max(v.alone[i], its.newest), its.runs
 	}
 	// An output that comes back equal gets its old time, but a stamp is there to be touched.
-	return was, its.runs && (!maker.Restat() || now.Modified != was || now.Size == 0)
+	return v.alone[i], its.runs && (!maker.Restat() || now.Modified != v.times[i] || now.Size == 0)
 }
 
 // isAlways reports whether ninja runs an edge, or for a phony one what depends on it, in every build.

@@ -317,7 +317,7 @@ func (b *build) commit(t *task, record *state.Record) {
 
 // succeed ends a task that has run and been committed.
 func (b *build) succeed(t *task, how how, output string) error {
-	if err := b.noteOldTimes(t); err != nil {
+	if err := b.noteRemade(t); err != nil {
 		return err
 	}
 	if must, _ := b.rewind(t, false); must && !t.isHeld() {

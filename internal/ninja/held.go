@@ -75,11 +75,10 @@ func (b *build) holdBack(t *task, r *state.Record, why string, barred disk.ID) e
 			b.setRecord(t, new(state.Record))
 			b.state.Records[t.name] = t.record
 		}
-		err := b.log(t, r, b.newestFor(t, r), false) // or else an input that this build has made anew would have the next one run it
 		t.record.Stamp, t.record.Refused, b.state.Changed = b.stampOf(t), true, true
 		b.refuse(t, fmt.Errorf("%s has changed since %s was built, but ninja would not run that edge again, and %s; remove %[2]s to have it run, or touch that to go on without",
 			b.files.Path(id), t.name, why))
-		return err
+		return nil
 	}
 	if r.Held == "" && !t.action {
 		b.explain(t, "runs only when ninja would, since "+why)

@@ -216,15 +216,7 @@ func (b *build) namedFiles(alive map[string]bool) map[disk.ID]bool {
 	for name := range b.graph.Nodes {
 		named[b.locate(name)] = true
 	}
-	names, _ := disk.ReadNames(b.runner.Dir) // the manifest has just been read from there
-	for _, name := range names {
-		if path.Ext(name) != ".ninja" || slices.ContainsFunc(b.graph.Files, func(file string) bool { return b.locate(file) == b.locate(name) }) {
-			continue
-		}
-		other, err := manifest.Load(name, func(name string) ([]byte, error) { return os.ReadFile(b.runner.Path(name)) })
-		if err != nil { // it is only a part of one
-			continue
-		}
+	for _, other := range b.otherManifests() {
 		for _, edge := range other.Edges {
 			for _, output := range edge.AllOutputs() {
 				named[b.locate(output.Path)] = true
@@ -240,6 +232,20 @@ func (b *build) namedFiles(alive map[string]bool) map[disk.ID]bool {
 		}
 	}
 	return named
+}
+
+// otherManifests loads those that share the build directory, as the configurations of Ninja Multi-Config do.
+func (b *build) otherManifests() (others []*manifest.Graph) {
+	names, _ := disk.ReadNames(b.runner.Dir) // the manifest has just been read from there
+	for _, name := range names {
+		if path.Ext(name) != ".ninja" || slices.ContainsFunc(b.graph.Files, func(file string) bool { return b.locate(file) == b.locate(name) }) {
+			continue
+		}
+		if other, err := manifest.Load(name, func(name string) ([]byte, error) { return os.ReadFile(b.runner.Path(name)) }); err == nil { // or else it is only a part of one
+			others = append(others, other)
+		}
+	}
+	return others
 }
 
 // setRecord replaces what is known of a task's last run. The record may be nil.

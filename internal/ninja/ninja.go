@@ -99,9 +99,8 @@ type Project struct {
 	displaced string   // this command's directory for such files, once it has one
 	// hadTurn has the edges that run only once, and have: with their failure, or nil.
 	hadTurn map[string]*step.Failure
-	// oldTimes are those of the outputs that runs which ninja would have skipped have changed, by path.
-	oldTimes map[string]int64
-	noted    map[string]bool
+	shifts  map[dated]shift // nil until a build has loaded them
+	noted   map[string]bool
 }
 
 // LockFile returns the file that a command must hold a lock on while it changes a build directory.
@@ -129,7 +128,7 @@ func Open(options Options, report Reporter) (*Project, error) {
 }
 
 // Build brings the manifest and then the targets up to date. If it is interrupted, it cancels what is on the cluster.
-func (p *Project) Build(ctx context.Context, farm *client.Client) (*Outcome, error) {
+func (p *Project) Build(ctx context.Context, farm *client.Client) (_ *Outcome, err error) {
 	if err := state.IgnoreInGit(p.runner.Dir); err != nil {
 		return nil, err
 	}
@@ -137,16 +136,20 @@ func (p *Project) Build(ctx context.Context, farm *client.Client) (*Outcome, err
 		return nil, err
 	}
 	defer p.warden.dismiss()
-	p.oldTimes = map[string]int64{}
+	var b *build
+	defer func() {
+		if failure := p.carryTimes(b); failure != nil {
+			err = errors.Join(err, failure)
+		}
+	}()
 	p.findUnlogged()
 	if len(p.logs.Outputs()) > 0 && p.state.Began == 0 { // a regeneration makes the log anew
 		p.state.Began, p.state.Changed = p.began(), true
 	}
-	err := p.dropQuarantined(ctx, farm)
+	err = p.dropQuarantined(ctx, farm)
 	if err != nil {
 		return nil, err
 	}
-	var b *build
 	for range MaxRegenerations {
 		outcome, failure := p.regenerate(ctx, errors.Is(err, errRegenerate))
 		missed := false
@@ -160,6 +163,9 @@ func (p *Project) Build(ctx context.Context, farm *client.Client) (*Outcome, err
 		if outcome != nil || failure != nil {
 			return outcome, failure
 		}
+		if err := p.onDisk().loadShifts(); err != nil {
+			return nil, err
+		}
 		if err := p.logs.Save(); err != nil { // it must be older than all that is built
 			return nil, err
 		}
@@ -169,14 +175,8 @@ func (p *Project) Build(ctx context.Context, farm *client.Client) (*Outcome, err
 		if err := p.logs.Save(); err != nil { // with what ninja was found to have left, in case this build is killed
 			return nil, err
 		}
-		if err := b.renewTimes(); err != nil {
-			return nil, err
-		}
 		p.report.Lap("plan")
-		if err = b.run(ctx); ctx.Err() != nil {
-			err = errors.Join(err, p.restoreTimes(p.oldTimes))
-			b.files.Rescan()
-		}
+		err = b.run(ctx)
 		p.report.Lap("check")
 		if saveErr := b.save(); saveErr != nil {
 			return nil, errors.Join(err, saveErr)

@@ -55,11 +55,11 @@ func (b *build) settle(t *task, ran bool) error {
 		return nil // an input changed while it ran, so it stays forgotten
 	}
 	// An edit since it was judged must not pass for one that it has read.
-	newest := b.newestFor(t, t.record)
+	newest := b.newestFor(t)
 	if !ran && !t.isHeld() && b.logs.Started(t.name).Before(newest) && !b.looksHold(t, t.record, false) {
 		return nil
 	}
-	err := b.log(t, t.record, newest, ran)
+	err := b.log(t, newest, ran)
 	if stamp := b.stampOf(t); stamp != t.record.Stamp {
 		t.record.Stamp, b.state.Changed = stamp, b.state.Changed || !t.always
 	}
@@ -67,13 +67,14 @@ func (b *build) settle(t *task, ran bool) error {
 }
 
 // newestFor returns the time of the newest file by which ninja judges a task.
-func (b *build) newestFor(t *task, r *state.Record) time.Time {
+func (b *build) newestFor(t *task) time.Time {
 	// An output that was dated ahead would hide later edits. Ninja builds such an edge every time.
-	return time.Unix(0, min(max(b.newestInput(t), b.newestDep(r)), time.Now().UnixNano()))
+	return time.Unix(0, min(max(b.newestInput(t), b.newestDep(t.record)), time.Now().UnixNano()))
 }
 
 // log has ninja leave a task's outputs alone.
-func (b *build) log(t *task, r *state.Record, newest time.Time, ran bool) error {
+func (b *build) log(t *task, newest time.Time, ran bool) error {
+	r := t.record
 	run := logs.Run{Command: t.command(), RspfileContent: t.RspfileContent(), Started: newest, HasDeps: t.Deps() != ""}
 	known := !ran
 	for _, output := range t.AllOutputs() {
@@ -91,6 +92,9 @@ func (b *build) log(t *task, r *state.Record, newest time.Time, ran bool) error 
 		}
 		known = known && b.logs.Current(output.Path, run.Command, run.RspfileContent) && !b.logs.Started(output.Path).Before(newest) &&
 			(!run.HasDeps || b.logs.HasDeps(output.Path, modified))
+	}
+	if err := b.noteRemade(t); err != nil {
+		return err
 	}
 	// An output that is a link has its source's time, which may have gone back.
 	if known && !b.logs.Started(t.name).After(run.Started) {

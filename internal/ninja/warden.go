@@ -37,7 +37,6 @@ type debt struct {
 	Wrote []string          // files that it has created, or changed once they had been copied
 	Dirs  map[string]uint32 // the modes of those that may have been removed
 	Line  *pausedLine
-	Times map[string]int64 // see noteOldTimes
 }
 
 // A pausedLine is what ninja's log said of an edge.
@@ -66,7 +65,7 @@ func (b *build) startWarden() error {
 		return nil
 	}
 	process := &exec.Cmd{
-		Path: "/proc/self/exe", Args: []string{wardenName, b.runner.Dir, b.shelf.dir, b.trial.dir}, Dir: "/",
+		Path: "/proc/self/exe", Args: []string{wardenName, b.runner.Dir, b.options.File, b.shelf.dir, b.trial.dir}, Dir: "/",
 		Stderr: os.Stderr, ExtraFiles: []*os.File{b.options.Lock}, SysProcAttr: &syscall.SysProcAttr{Setsid: true},
 	}
 	pipe, err := process.StdinPipe()
@@ -100,7 +99,11 @@ func Main() {
 	}
 	signal.Ignore(syscall.SIGPIPE, syscall.SIGHUP, syscall.SIGINT, syscall.SIGTERM)
 	p := &Project{runner: &local.Runner{Dir: os.Args[1]}, report: wardenReporter{}, noted: map[string]bool{}}
-	if err := p.payDebts(readDebts(os.Stdin), os.Args[2:]); err != nil {
+	err := p.payDebts(readDebts(os.Stdin), os.Args[3:])
+	if err == nil {
+		err = carryAfterKill(Options{Dir: os.Args[1], File: os.Args[2]})
+	}
+	if err != nil {
 		p.report.Note(err.Error())
 		os.Exit(1)
 	}
@@ -111,6 +114,21 @@ type wardenReporter struct{ Reporter }
 
 func (wardenReporter) Note(text string) { fmt.Fprintln(os.Stderr, "quarry:", text) }
 
+func (wardenReporter) Lap(string) {}
+
+func carryAfterKill(options Options) error {
+	shifts, err := readShifts(options.Dir)
+	if len(shifts) == 0 {
+		return err
+	}
+	p, err := Open(options, wardenReporter{})
+	if err != nil {
+		return err
+	}
+	p.shifts = shifts
+	return p.carryTimes(nil)
+}
+
 // readDebts drops a notice that was cut short, which the build has not acted on.
 func readDebts(pipe io.Reader) map[string]*debt {
 	debts := map[string]*debt{}
@@ -120,12 +138,11 @@ func readDebts(pipe io.Reader) map[string]*debt {
 			return debts
 		}
 		if n.Clear || debts[n.Edge] == nil {
-			debts[n.Edge] = &debt{Dirs: map[string]uint32{}, Times: map[string]int64{}, Line: n.Debt.Line}
+			debts[n.Edge] = &debt{Dirs: map[string]uint32{}, Line: n.Debt.Line}
 		}
 		d := debts[n.Edge]
 		d.Group, d.Wrote = max(d.Group, n.Debt.Group), append(d.Wrote, n.Debt.Wrote...)
 		maps.Copy(d.Dirs, n.Debt.Dirs)
-		maps.Copy(d.Times, n.Debt.Times)
 	}
 }
 
@@ -151,9 +168,6 @@ func (p *Project) payDebts(debts map[string]*debt, shelves []string) (err error)
 	}
 	for _, dir := range shelves {
 		err = errors.Join(err, p.empty(&shelf{dir: dir}))
-	}
-	for _, d := range debts {
-		err = errors.Join(err, p.restoreTimes(d.Times))
 	}
 	for _, d := range debts {
 		if line := d.Line; line != nil && err == nil {

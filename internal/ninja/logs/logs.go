@@ -156,6 +156,18 @@ func (l *Logs) Resume(command, rspfileContent string, started time.Time, outputs
 	return l.setAndAppend(l.commands.hash(command, rspfileContent), started, outputs)
 }
 
+// Redate changes only the time of an output's entry.
+func (l *Logs) Redate(output string, started time.Time) {
+	l.commands.set(output, timestamp(started), l.commands.entries[output].hash)
+}
+
+// RedateDeps has the log of dependencies vouch for an output that has a new time.
+func (l *Logs) RedateDeps(output string, modified time.Time) {
+	if deps, known := l.Deps(output); known {
+		l.deps.set(output, timestamp(modified), deps)
+	}
+}
+
 // Paused reports whether the log said that this command made the output, until a Pause.
 func (l *Logs) Paused(output, command, rspfileContent string) bool {
 	return l.commands.entries[output].hash == ^l.commands.hash(command, rspfileContent)
