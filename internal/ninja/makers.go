@@ -116,10 +116,11 @@ func (b *build) findMakers() {
 		gone = append(gone, &task{name: name})
 		b.setRecord(gone[len(gone)-1], left)
 	}
-	for _, name := range slices.Sorted(maps.Keys(alive)) {
-		if node := b.graph.Nodes[name]; named != nil && (node == nil || node.Producer == nil) {
-			b.enterForeign(name, named)
-		}
+	if named != nil {
+		b.enterForeign(slices.DeleteFunc(slices.Sorted(maps.Keys(alive)), func(name string) bool {
+			node, r := b.graph.Nodes[name], b.state.Records[name]
+			return node != nil && node.Producer != nil || r == nil || r.Keeps
+		}), named)
 	}
 	undisturbed := !b.before.logged && b.state.Manifest <= b.logTime // by ninja and by the generator
 	b.recallLeftovers()
@@ -154,13 +155,28 @@ func (b *build) findMakers() {
 	}
 }
 
-// enterForeign takes an edge of another manifest for one that the targets do not need, as far as its undeclared files in a separate build directory go.
-// Its record stays as it is.
-func (b *build) enterForeign(name string, declared map[disk.ID]bool) {
-	if r := b.state.Records[name]; r != nil && !r.Keeps {
-		b.setRecord(&task{name: name, foreign: true}, &state.Record{Wrote: slices.DeleteFunc(slices.Clone(r.Wrote), func(w state.Write) bool {
-			return declared[w.File] || w.Before != disk.Absent || !b.isScratch(w.File) || len(b.makersOf(w.File)) > 0 || b.isAdopted(w.File) || !b.files.Stat(w.File).IsRegular()
-		})})
+// enterForeign takes the edges of other manifests for ones that the targets do not need, as far as their undeclared files in a separate build directory go.
+// A file that one has created and another has since patched or replaced counts as the first one's. Their records stay as they are.
+func (b *build) enterForeign(names []string, declared map[disk.ID]bool) {
+	latest := map[disk.ID]disk.Signature{}
+	for _, name := range names {
+		for _, w := range b.state.Records[name].Wrote {
+			if w.Before != disk.Unknown && w.Before != w.After && b.isScratch(w.File) && !declared[w.File] && w.After == b.files.Sign(w.File, disk.Bytes) {
+				latest[w.File] = w.After
+			}
+		}
+	}
+	for _, name := range names {
+		own := new(state.Record)
+		for _, w := range b.state.Records[name].Wrote {
+			if !declared[w.File] && w.Before == disk.Absent && b.isScratch(w.File) && len(b.makersOf(w.File)) == 0 && !b.isAdopted(w.File) && b.files.Stat(w.File).IsRegular() {
+				if after, is := latest[w.File]; is {
+					w.After = after
+				}
+				own.Wrote = append(own.Wrote, w)
+			}
+		}
+		b.setRecord(&task{name: name, foreign: true}, own)
 	}
 }
 
