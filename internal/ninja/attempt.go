@@ -217,7 +217,9 @@ func (a *attempt) undo() (err error) {
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(a.dirs)) {
-		_ = os.Mkdir(a.files.Path(id), os.FileMode(a.dirs[id]).Perm()) // most are still there
+		if os.Mkdir(a.files.Path(id), os.FileMode(a.dirs[id]).Perm()) == nil { // most are still there
+			a.keepOwner(id, a.formers[id].stat, false)
+		}
 	}
 	a.warden.tell(notice{Edge: a.task.name, Clear: true, Debt: debt{Line: a.pausedLine()}}) // it must not remove what comes back
 	for _, in := range a.lent {

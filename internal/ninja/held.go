@@ -191,7 +191,7 @@ func (b *build) findConflict(t *task, r *state.Record, barred disk.ID) (_ disk.I
 		switch stat := b.files.Stat(look.File); {
 		case !b.isHeeded(r, look) || look.Signature == disk.Unknown && t.runs > 0 || !current && (look.File == barred || look.Sight == disk.Rewritten):
 		case !current && (stat.IsDir() || stat.Modified <= stamp || look.Signature == disk.Unknown && len(b.makersOf(look.File)) > 0):
-		case !b.looksHold(t, &state.Record{Found: []state.Look{look}}, false):
+		case !b.looksHold(t, &state.Record{Found: []state.Look{look}}, false) && (look.Sight != disk.Rewritten || !b.onlyRewritten(look)):
 			return look.File, true
 		}
 	}
@@ -228,7 +228,18 @@ func (b *build) isWatched(r *state.Record, id disk.ID) bool {
 	if r.Write(id) != nil || r.Keeps && r.Write(b.files.Parent(id)) != nil || b.isInGit(id) || b.isCache(id) {
 		return false
 	}
-	return b.inCheckout(id) || !b.layout.IsSurroundings(b.files.Path(id)) && !strings.Contains(b.files.Path(id)+"/", ".git/")
+	return b.inCheckout(id) || !b.layout.IsSurroundings(b.files.Path(id)) && !b.isInBareRepository(id)
+}
+
+// isInBareRepository knows one by its name, or by what git demands of it.
+func (b *build) isInBareRepository(id disk.ID) bool {
+	has := func(name string) disk.Stat { return b.files.Stat(b.files.Child(id, name)) }
+	for ; id != disk.Root; id = b.files.Parent(id) {
+		if strings.HasSuffix(b.files.Name(id), ".git") || b.files.Stat(id).IsDir() && has("HEAD").IsRegular() && has("objects").IsDir() && has("refs").IsDir() {
+			return true
+		}
+	}
+	return false
 }
 
 // isHeeded is isWatched for a look. Beyond the checkout, only a directory's names count, since programs pass by many that come and go.

@@ -168,7 +168,7 @@ func (a *attempt) run(ctx context.Context, observed bool) (run local.Run, _ erro
 	a.report.Lap("here")
 	if a.files.Rescan(); a.seen.Files == nil && t.action {
 		a.adoptSince(began)
-	} else if a.seen.Unsure == local.Unobservable {
+	} else if a.seen.Unsure == local.Unobservable && ctx.Err() == nil {
 		a.noteOnce("warning: edges cannot be observed here, so scripts run only when ninja would, and find the files that they wrote last time")
 	}
 	return run, nil

@@ -136,6 +136,7 @@ func (p *Project) Build(ctx context.Context, farm *client.Client) (_ *Outcome, e
 		return nil, err
 	}
 	defer p.warden.dismiss()
+	defer p.returnRecords()
 	var b *build
 	defer func() {
 		if failure := p.carryTimes(b); failure != nil {

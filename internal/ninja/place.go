@@ -100,7 +100,7 @@ func (b *build) obstacle(t *task, ids []disk.ID) string {
 
 // put makes a file appear whole.
 func (b *build) put(t *task, f file) (err error) {
-	to := b.files.Path(f.id)
+	to, was := b.files.Path(f.id), b.files.Stat(f.id)
 	if !t.declares(f.id) && (f.staged != "" || !b.files.Stat(f.id).Exists()) {
 		err = b.logs.Announce(b.relative(to))
 	}
@@ -119,6 +119,7 @@ func (b *build) put(t *task, f file) (err error) {
 		err = move(f.staged, to)
 	}
 	if err == nil {
+		b.keepOwner(f.id, was, true)
 		b.files.Wrote(f.id, f.node)
 	}
 	return err

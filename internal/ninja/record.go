@@ -35,6 +35,7 @@ func (a *attempt) record(run local.Run) (*state.Record, error) {
 	if a.lacksOutput(t) && (run.Err == nil && (r.Volatile == "" || !a.statOf(t.name).Exists()) || run.Err != nil && t.record != nil && t.record.Volatile == unwritten) {
 		r.Volatile = unwritten
 	}
+	a.keepOwners()
 	a.claimSuspects()
 	before := a.recordLooks(t, r, o, a.isOwn)
 	for id := range before {
@@ -192,6 +193,7 @@ func (a *attempt) noteRewritten(r *state.Record) {
 		if seen := a.seen.Files[a.files.Path(w.File)]; r.Command != 0 && seen != nil && seen.Consulted && seen.First.IsRegular() && w.After != disk.Absent &&
 			a.inCheckout(w.File) && !a.isScratch(w.File) && !a.isInGit(w.File) && !a.isCache(w.File) && w.Before != disk.Absent && a.altersSource(a.task, w.File) {
 			r.Found = append(r.Found, state.Look{File: w.File, Sight: disk.Rewritten, Signature: w.After})
+			a.shareRewrite(w)
 		}
 	}
 }

@@ -25,6 +25,8 @@ package ninja_test
 import (
 	"crypto/rand"
 	"flag"
+	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -80,6 +82,7 @@ func TestScripts(t *testing.T) {
 				Dir:                filepath.Join("testdata", group.dir),
 				Cmds:               commands,
 				RequireUniqueNames: true,
+				Condition:          condition,
 				Setup: func(script *testscript.Env) error {
 					script.Vars = append(script.Vars, env...)
 					// Every compile has this flag, so cases share no results, and LTO repeats itself.
@@ -92,6 +95,14 @@ func TestScripts(t *testing.T) {
 			})
 		})
 	}
+}
+
+// condition knows "[root]".
+func condition(name string) (bool, error) {
+	if name != "root" {
+		return false, fmt.Errorf("unknown condition %q", name)
+	}
+	return os.Geteuid() == 0, nil
 }
 
 func need(t testing.TB, tools ...string) {
