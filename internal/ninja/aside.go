@@ -16,6 +16,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
+	"github.com/quarrylabs/quarry/internal/sandbox"
 )
 
 const (
@@ -100,7 +101,7 @@ func (p *Project) empty(s *shelf) error {
 		return fmt.Errorf("files that were set aside in %s cannot be put back: %w", s.dir, err)
 	}
 	s.used = 0
-	return os.RemoveAll(s.dir)
+	return removeAll(s.dir)
 }
 
 // putAllBack undoes the moves of a build that was killed, or that ended for a regeneration.
@@ -129,9 +130,9 @@ func (p *Project) putBack(in intent) (err error) {
 		}
 		return err
 	case !now.Exists():
-		err = os.MkdirAll(path.Dir(origin), 0o777)
+		err = despiteModes(func() error { return os.MkdirAll(path.Dir(origin), 0o777) }, path.Dir(origin))
 		if err == nil {
-			return move(in.aside, origin)
+			return moveDespiteModes(in.aside, origin)
 		} else if !errors.Is(err, unix.ENOTDIR) && !errors.Is(err, fs.ErrExist) { // or else a file has its directory's place
 			return err
 		}
@@ -140,7 +141,16 @@ func (p *Project) putBack(in intent) (err error) {
 		p.noteOnce("files that earlier builds seem to have left have lost their places to new ones, and are kept in " + p.displacedDir())
 		return p.displace(in)
 	}
-	return os.RemoveAll(in.aside)
+	return despiteModes(func() error { return removeAll(in.aside) }, path.Dir(in.aside))
+}
+
+// removeAll is for what is on a shelf, which may hold read-only directories.
+func removeAll(name string) error {
+	err := os.RemoveAll(name)
+	if errors.Is(err, unix.EACCES) {
+		return sandbox.RemoveAll(name)
+	}
+	return err
 }
 
 // displace keeps for good a file that may be the user's, and cannot stay where it was.
@@ -160,7 +170,36 @@ func (p *Project) displace(in intent) (err error) {
 		}
 		to = p.displaced + path.Clean("/"+in.origin)
 	}
-	return errors.Join(os.MkdirAll(path.Dir(to), 0o777), os.Rename(in.aside, to))
+	return errors.Join(os.MkdirAll(path.Dir(to), 0o777), moveDespiteModes(in.aside, to))
+}
+
+// despiteModes makes a change even if an edge has made one of the directories read-only, or the one that it would be made in.
+func despiteModes(change func() error, dirs ...string) error {
+	err := change()
+	if !errors.Is(err, unix.EACCES) {
+		return err
+	}
+	for _, name := range dirs {
+		for !disk.StatOf(name).Exists() && name != "/" {
+			name = path.Dir(name)
+		}
+		mode := disk.StatOf(name).Mode & 0o7777
+		if dir, err := unix.Open(name, unix.O_RDONLY|unix.O_DIRECTORY|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0); err == nil {
+			defer unix.Close(dir)
+			if mode&0o700 != 0o700 && unix.Fchmod(dir, mode|0o700) == nil {
+				defer func() { _ = unix.Fchmod(dir, mode) }() // it has just worked, and follows the directory if that has moved
+			}
+		}
+	}
+	return change()
+}
+
+func removeDespiteMode(name string) error {
+	return despiteModes(func() error { return os.Remove(name) }, path.Dir(name))
+}
+
+func moveDespiteModes(from, to string) error {
+	return despiteModes(func() error { return move(from, to) }, from, path.Dir(from), path.Dir(to))
 }
 
 // move renames, or copies what is no directory to another disk.

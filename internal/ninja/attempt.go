@@ -9,7 +9,10 @@ import (
 	"io/fs"
 	"maps"
 	"os"
+	"path"
 	"slices"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/ninja/local"
@@ -102,6 +105,9 @@ func (a *attempt) noteWritten(id disk.ID) {
 }
 
 func (a *attempt) noteDir(id disk.ID, mode uint32) {
+	if _, known := a.dirs[id]; known {
+		return
+	}
 	a.dirs[id] = mode
 	a.owe(debt{Dirs: map[string]uint32{a.files.Path(id): mode}})
 }
@@ -217,7 +223,7 @@ func (a *attempt) undo() (err error) {
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(a.dirs)) {
-		if os.Mkdir(a.files.Path(id), os.FileMode(a.dirs[id]).Perm()) == nil { // most are still there
+		if restoreDir(a.files.Path(id), a.dirs[id]) {
 			a.keepOwner(id, a.formers[id].stat, false)
 		}
 	}
@@ -234,6 +240,15 @@ func (a *attempt) undo() (err error) {
 	}
 	a.warden.tell(notice{Edge: a.task.name, Clear: true})
 	return err
+}
+
+// restoreDir gives a directory its old mode, and reports whether it had to make it.
+func restoreDir(name string, mode uint32) (made bool) {
+	made = despiteModes(func() error { return os.Mkdir(name, 0o700) }, path.Dir(name)) == nil // most are still there
+	if now := disk.StatOf(name); now.IsDir() && now.Mode != mode {
+		_ = unix.Chmod(name, mode&0o7777) // it is another user's
+	}
+	return made
 }
 
 // confirm lets go of what was kept for undoing.

@@ -57,7 +57,8 @@ func (b *build) traceOrigin(m *task, id disk.ID) origin {
 	case w != nil && w.Before != disk.Absent:
 		return source
 	case declared && scratch && !stat.IsDir():
-		if w != nil || b.isYoung(id) || disk.Born(b.files.Path(id)) >= b.state.Manifest || b.outlivedLog(m, id) { // or else the generator wrote it
+		// Any other is the generator's. A hard link's birth is that of another name.
+		if w != nil || b.isYoung(id) || disk.Born(b.files.Path(id)) >= b.state.Manifest || b.outlivedLog(m, id) || stat.Links > 1 && b.windowOf(m).to != 0 {
 			return built
 		}
 		if doubt := b.state.Doubts[b.relative(b.files.Path(id))]; doubt.Tried && !doubt.Source { // see doubtUpdated

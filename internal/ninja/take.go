@@ -66,8 +66,11 @@ func (b *build) take(id disk.ID, fate fate, ground ground) (in intent, err error
 	case fate == copied:
 		err = copyFile(name, shelf.newName(), in.aside)
 	case in.aside != "":
-		err = move(name, in.aside)
+		err = moveDespiteModes(name, in.aside)
 		b.files.Rescan()
+	case fate == removed && ground == toUndoARun:
+		err = removeDespiteMode(name)
+		b.files.Refresh(id)
 	case fate == removed:
 		err = os.Remove(name)
 		b.files.Refresh(id)

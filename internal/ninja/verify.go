@@ -196,6 +196,8 @@ func (v *verifier) verifyLook(o *offer, result *result, r *state.Record, id disk
 		switch {
 		case shown.Kind == 0 && (id == v.sysfs || v.isOwn(o, result, id)):
 			return nil
+		case v.files.Refused(id): // the step found nothing, where the command gets an error
+			return fmt.Errorf("%s cannot be looked at", v.files.Path(id))
 		case made && v.awaitMakersOf(t, id):
 			return errUnordered
 		case !made || !v.isHidden(t, id) || shown.Kind == content.KindDirectory:

@@ -158,12 +158,12 @@ func (p *Project) payDebts(debts map[string]*debt, shelves []string) (err error)
 	}
 	for _, d := range debts {
 		for _, name := range slices.Backward(slices.Sorted(slices.Values(d.Wrote))) { // each file before its directory
-			if failure := os.Remove(name); failure != nil && disk.StatOf(name).Exists() && !disk.StatOf(name).IsDir() {
+			if failure := removeDespiteMode(name); failure != nil && disk.StatOf(name).Exists() && !disk.StatOf(name).IsDir() {
 				err = errors.Join(err, failure)
 			}
 		}
 		for _, name := range slices.Sorted(maps.Keys(d.Dirs)) {
-			_ = os.Mkdir(name, os.FileMode(d.Dirs[name]).Perm()) // most are still there
+			restoreDir(name, d.Dirs[name])
 		}
 	}
 	for _, dir := range shelves {

@@ -17,25 +17,25 @@ type Stat struct {
 
 // StatOf follows no link at the end of the path.
 func StatOf(path string) Stat {
-	stat, _ := statOnMount(path)
+	stat, _, _ := statOnMount(path)
 	return stat
 }
 
 // statOnMount also returns an id that no other mount has had since the boot. That is 0 before Linux 6.8.
-func statOnMount(path string) (_ Stat, mount uint64) {
+func statOnMount(path string) (_ Stat, mount uint64, _ error) {
 	var raw unix.Statx_t
 	err := error(unix.EINTR)
 	for errors.Is(err, unix.EINTR) {
 		err = unix.Statx(unix.AT_FDCWD, path, unix.AT_SYMLINK_NOFOLLOW|unix.AT_NO_AUTOMOUNT, unix.STATX_BASIC_STATS|unix.STATX_MNT_ID_UNIQUE, &raw)
 	}
 	if err != nil {
-		return Stat{}, 0
+		return Stat{}, 0, err
 	}
 	if raw.Mask&unix.STATX_MNT_ID_UNIQUE != 0 {
 		mount = raw.Mnt_id
 	}
 	inode := raw.Ino ^ unix.Mkdev(raw.Dev_major, raw.Dev_minor)<<40
-	return Stat{uint32(raw.Mode), raw.Nlink, raw.Uid, raw.Gid, inode, int64(raw.Size), nanos(raw.Mtime), nanos(raw.Ctime)}, mount
+	return Stat{uint32(raw.Mode), raw.Nlink, raw.Uid, raw.Gid, inode, int64(raw.Size), nanos(raw.Mtime), nanos(raw.Ctime)}, mount, nil
 }
 
 func nanos(t unix.StatxTimestamp) int64 { return time.Unix(t.Sec, int64(t.Nsec)).UnixNano() }

@@ -7,6 +7,7 @@
 package disk
 
 import (
+	"errors"
 	"os"
 	"slices"
 	"strings"
@@ -52,6 +53,7 @@ type file struct {
 	child
 	epoch    uint32 // in which it was last examined
 	absentIn uint32 // the version of its parent that lacked it
+	refused  bool   // it counts as absent only because the look at it failed, as in a directory that the user may not enter
 	*found          // nil if it is absent
 }
 
@@ -143,6 +145,9 @@ func (t *Table) Stat(id ID) Stat {
 	return Stat{}
 }
 
+// Refused reports whether nobody can tell if there is a file at id. Its Stat is then that of no file.
+func (t *Table) Refused(id ID) bool { return t.examine(id) == nil && t.files[id].refused }
+
 // Refresh is Rescan for one file that the caller has just changed.
 func (t *Table) Refresh(id ID) {
 	t.files[id].epoch = t.epoch
@@ -162,9 +167,9 @@ func (t *Table) examine(id ID) *found {
 	}
 	switch parent := t.examine(f.parent); {
 	case parent == nil || !parent.stat.IsDir():
-		f.found, f.absentIn = nil, 0
+		f.found, f.absentIn, f.refused = nil, 0, parent == nil && t.files[f.parent].refused
 	case f.found == nil && f.absentIn == parent.version:
-	case f.found == nil && t.lacks(f.parent, f.name) || t.update(id) == nil:
+	case f.found == nil && !f.refused && t.lacks(f.parent, f.name) || t.update(id) == nil && !f.refused:
 		if f.absentIn = parent.version; parent.lasting {
 			t.effort += lookEffort
 		}
@@ -188,7 +193,9 @@ func (t *Table) lacks(dir ID, name string) bool {
 
 func (t *Table) update(id ID) *found {
 	f, now := &t.files[id], CoarseNow()
-	switch stat, mount := statOnMount(t.Path(id)); {
+	stat, mount, err := statOnMount(t.Path(id))
+	f.refused = err != nil && !errors.Is(err, unix.ENOENT) && !errors.Is(err, unix.ENOTDIR) && !errors.Is(err, unix.ENAMETOOLONG)
+	switch {
 	case !stat.Exists():
 		f.found, f.absentIn = nil, 0
 	case f.found == nil || f.stat != stat || f.mount != mount || f.racy:
