@@ -1,11 +1,11 @@
-# Open: a second configuration fails on a patched `ExternalProject`
+# A second configuration failed on a patched `ExternalProject`
 
-**How it shows.** With Ninja Multi-Config, a program links the byproduct of an `ExternalProject` that has a `PATCH_COMMAND`. Debug builds. Release then fails, and calls the patched file a leftover. Real ninja builds both.
+**How it showed.** With Ninja Multi-Config, a program links the byproduct of an `ExternalProject` that has a `PATCH_COMMAND`. Debug built. Release then failed, and called the patched file a leftover. Real ninja builds both.
 
 **Found by.** A review of [the fix for shared files](configurations-share-a-file.md). The bug is older than that fix.
 
-**Cause.** Not traced in the code. By `--explain`, Release builds fully, and the patched file is then put in doubt. The edge that unpacks it is held back, since it would change that file, and the patch runs again on its own result.
+**Cause.** Of another configuration's records, only the write that created a file was used. The patched file no longer matched that, so it passed for edited.
 
-**Left to try.** Following the file through both configurations' records. No fix was attempted. A build directory for each configuration shares no such file.
+**Fix.** Such a file is the build's if it is as any edge of another configuration left it (`enterForeign`). At first only patches counted, and a third configuration failed on a file that the second had replaced.
 
-**Test.** `cmake/configurations_patch_one_project` is marked as a known bug.
+**Test.** `cmake/configurations_patch_one_project`. **Cost.** The other configurations' undeclared files are hashed; unmeasured.

@@ -6,8 +6,8 @@
 
 **Cause.** The new output had a new time, so ninja would now run what depends on it.
 
-**Fix.** When a build is cut short, the outputs of runs that ninja would have skipped get their old times back, from the build or its warden. Quarry goes by bytes, and still runs the later edges, under guard.
+**Fix.** At first, the outputs of runs that ninja would have skipped got their old times back when a build was cut short. That [misled installs](old-times-skip-install.md), and [another fix](unreached-edges-are-due.md) has replaced it.
 
 **Tests.** `rules/killed_after_a_rerun_made_other_bytes` and its `interrupted_` twin.
 
-**Cost.** Real ninja does not finish such a build: it overlooks the unlisted change, as it would have alone. A build that ends by itself [leaves the new times](unreached-edges-are-due.md). At first the old times [stayed for good](old-times-skip-install.md).
+**Cost.** Real ninja does not finish such a build: it overlooks the unlisted change, as it would have alone.

@@ -15,5 +15,5 @@ It shares the directory's lock, so the next Quarry waits for it. A rerun that ha
 
 **Rejected.** Having the launcher undo the run. It is not there while the outputs are being taken or put back.
 
-**Open.** If the warden dies too, as with a loss of power or a killed container, or ninja starts before it has finished, ninja still runs the edge (`rules/ninja_after_a_crash`).
+**Open.** If the warden dies too, as with a loss of power or a killed container, or ninja starts before it has finished, ninja still runs the edge (`rules/ninja_after_a_crash`), and those after [the reruns that had ended](unreached-edges-are-due.md).
 With no process left, the log must say either that a half-written output is good or that the edge is due. Only running the edge on a private copy of the disk would avoid that, and it would no longer run as the user's commands do.

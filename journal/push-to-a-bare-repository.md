@@ -6,8 +6,8 @@
 
 **Cause.** Listings beyond the checkout had come to count, and only a directory named `.git` was known to be git's.
 
-**Fix.** Beyond the checkout, nothing under a name that ends in `.git` counts for such an edge.
+**Fix.** Beyond the checkout, nothing under a name that ends in `.git` counts for such an edge, nor in a directory that has `HEAD`, `objects` and `refs`.
 
-**Test.** `rules/clone_of_a_bare_repository`.
+**Tests.** `rules/clone_of_a_bare_repository` and its `_by_any_name` twin.
 
-**Cost.** An edge that only clones from there misses a push, as it does one to a server. A bare repository with another name still counts as sources, so a push there fails the build until the edge's output is touched.
+**Cost.** An edge that only clones from there misses a push, as it does one to a server.
