@@ -352,15 +352,20 @@ and a decision that a later one has overturned is marked **superseded**.
 | [`update-files` could undo a renewal](update-undoes-a-renewal.md) | Edits lock the file. |
 | [An interrupted `up --restore` could not be repeated](interrupted-restore.md) | A file records that it has begun. |
 | [A slow write to a bucket seemed stalled](slow-bucket-writes.md) | The kernel held what seemed sent. |
-| [Partly open: after an interrupted build, `install` kept the old program](old-times-skip-install.md) | New bytes kept an old time. |
-| [Open: a build of some targets leaves later edges due for ninja](unreached-edges-are-due.md) | They then run with no guard. |
-| [Open: builds that rewrite one source refuse each other](rewritten-by-another-build.md) | The change passes for an edit. |
+| [After an interrupted build, `install` kept the old program](old-times-skip-install.md) | New bytes kept an old time. |
+| [A build of some targets left later edges due for ninja](unreached-edges-are-due.md) | They then ran with no guard. |
+| [Partly open: builds that rewrite one source refused each other](rewritten-by-another-build.md) | The change passes for an edit. |
 | [A header that CMake no longer copied stayed](dropped-copy-stays.md) | Only its source's path named it. |
 | [One configuration removed the other's files](other-configuration-loses-files.md) | Its edges passed for gone. |
 | [A push to a repository on disk failed builds](push-to-a-bare-repository.md) | Its files passed for sources. |
 | [A translated `tar u` added files again](translated-tar-update.md) | It is refused. |
 | [Non-voters were counted as voters](non-voters-counted.md) | One could fail a sound build, or keep a crashing one from ending. |
-| [Open: a second configuration fails on a patched project](configurations-patch-one-project.md) | The patched file passes for a leftover. |
+| [A second configuration failed on a patched project](configurations-patch-one-project.md) | The patched file passed for a leftover. |
+| [The build after a refusal overwrote the edit](second-build-forgets-a-refusal.md) | The refusal's line in ninja's log dated the edit. |
+| [An install as root left a directory that the user could not use](install-as-root.md) | Reruns made its files root's. |
+| [A directory that the user may not enter counted as empty](closed-directory-counts-as-empty.md) | Every failed look counted as absence. |
+| [A read-only directory broke the undo](undo-in-read-only-directories.md) | Only root could move its files. |
+| [A hard link passed for the generator's file](hard-link-passes-for-the-generators.md) | It has its source's birth. |
 | [A nested ninja or `tar u` took unchanged files for new](translated-noted-times.md) | Files keep the times that were written down. |
 | [Translated edges missed two limits](translated-low-limits.md) | Low limits on open files and processes are handed on. |
 | [Translated hard links were none, or half](translated-hard-links.md) | An overlay tells the names of an input apart. |
