@@ -74,7 +74,7 @@ func (b *builder) work(ctx context.Context, r *runner, j *job, lease *wire.Lease
 		Printed: &j.log,
 		Starting: whileLeased(func() {
 			j.started = time.Now()
-			b.table.CountExecution()
+			b.table.CountExecution(name)
 		}),
 		Storing: whileLeased(func() {
 			b.monitor.StepEnded()

@@ -39,6 +39,7 @@ type attempt struct {
 	share    *share        // nil until a build wants it, if it was adopted
 	slots    int           // 0 once it is storing or has reported
 	started  time.Duration // or when it was aborted
+	repeated time.Duration // when its builder last began the step again, with a whole timeout
 	storing  time.Duration // since when, if it has said so
 
 	placed    placement.Run
@@ -169,7 +170,7 @@ func (d *Dispatcher) dropStuck(b *builder) {
 }
 
 func (a *attempt) isStuck(now time.Duration) bool {
-	overdue := now - a.started - stuckAfter
+	overdue := now - max(a.started, a.repeated) - stuckAfter
 	if overdue <= 0 || a.proposed {
 		return false
 	}

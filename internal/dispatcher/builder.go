@@ -52,17 +52,26 @@ func (d *Dispatcher) Connect(name string, connection fleet.Connection, hello *wi
 	for _, lease := range hello.GetRunning() {
 		d.restate(b, lease)
 	}
-	d.Receive(connection, hello)
+	d.receive(connection, hello, nil)
 }
 
 // Receive takes a later message.
 func (d *Dispatcher) Receive(connection fleet.Connection, message *wire.BuilderMessage) {
+	d.receive(connection, message, message.GetRunning())
+}
+
+func (d *Dispatcher) receive(connection fleet.Connection, message *wire.BuilderMessage, repeated []*wire.Lease) {
 	b := d.Fleet.Hear(connection, message)
 	if b == nil {
 		return
 	}
 	if name := message.GetReceived(); name.GetTerm() == d.config.Term {
 		b.Work.received = name.GetSerial()
+	}
+	for _, lease := range repeated {
+		if a := b.Work.attempts[toLeaseName(lease.GetName())]; a != nil {
+			a.repeated = d.now
+		}
 	}
 	for _, name := range message.GetStoring() {
 		if a := b.Work.attempts[toLeaseName(name)]; a != nil {

@@ -216,6 +216,22 @@ func TestStuckBuilderLosesItsStep(t *testing.T) {
 	f.wantAnswers("build", "entry")
 }
 
+func TestEachRunUnderOneLeaseHasItsOwnTimeButAHelloGivesNone(t *testing.T) {
+	f := newFarm(t)
+	b := f.addBuilder("b", 1)
+	f.submit("build", "u", wants("s")...)
+	f.addBuilder("other", 1)
+	for range 3 {
+		f.pass(9 * time.Minute)
+		f.Receive(b.connection, &wire.BuilderMessage{State: b.state, Running: b.running})
+	}
+	f.pass(9 * time.Minute)
+	f.wantStarted("s")
+	f.connect(b)
+	f.pass(3 * time.Minute)
+	f.wantStarted("s", "s")
+}
+
 func TestCacheOutageFailsByName(t *testing.T) {
 	f := newFarm(t)
 	b := f.addBuilder("b", 1)

@@ -80,7 +80,7 @@ func (Fault_Cause) EnumDescriptor() ([]byte, []int) {
 type BuilderMessage struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	State   *BuilderState          `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`     // in every message
-	Running []*Lease               `protobuf:"bytes,2,rep,name=running,proto3" json:"running,omitempty"` // in the first only, without name, command or inputs
+	Running []*Lease               `protobuf:"bytes,2,rep,name=running,proto3" json:"running,omitempty"` // without name, command or inputs: all in the first, and later those whose step has begun another run
 	Reports []*Report              `protobuf:"bytes,3,rep,name=reports,proto3" json:"reports,omitempty"`
 	// These have only their outputs left to store, so their slots are free.
 	Storing     []*LeaseName  `protobuf:"bytes,4,rep,name=storing,proto3" json:"storing,omitempty"`

@@ -57,6 +57,7 @@ type entry struct {
 	report  *wire.Report
 	bytes   int  // of the report
 	working bool // the runtime holds something for it
+	started bool
 	ran     bool // it has only its outputs left to store
 	storing bool // it has given up its slots, and has no report yet
 	doubted bool // it was here when rot was found
@@ -92,6 +93,7 @@ type Table struct {
 	unsent       []Name
 	storing      int    // entries that are
 	vacated      []Name // those of them that the leader has not heard of
+	repeated     []Name // those whose step has begun another run, unknown to the leader
 	restate      bool
 	greeted      bool            // some leader, at some time
 	received     *wire.LeaseName // the latest
@@ -302,7 +304,15 @@ func (t *Table) Leave() { t.leaving, t.stateChanged = true, true }
 func (t *Table) Empty() bool { return len(t.entries) == 0 }
 
 // CountExecution notes that a step's process is starting.
-func (t *Table) CountExecution() { t.executions++ }
+func (t *Table) CountExecution(name Name) {
+	t.executions++
+	if e := t.entries[name]; e != nil {
+		if e.started {
+			t.repeated = append(t.repeated, name)
+		}
+		e.started = true
+	}
+}
 
 // HasNews reports whether a message should go now, ahead of the next heartbeat.
 // A free slot is not worth one while most are free.
@@ -345,6 +355,12 @@ func (t *Table) greet(message *wire.BuilderMessage) {
 }
 
 func (t *Table) tell(message *wire.BuilderMessage) {
+	for _, name := range t.repeated {
+		if e := t.entries[name]; e != nil {
+			message.Running = append(message.Running, e.stub)
+		}
+	}
+	t.repeated = nil
 	for _, name := range t.vacated {
 		if e := t.entries[name]; e != nil && e.storing {
 			message.Storing = append(message.Storing, e.stub.GetName())

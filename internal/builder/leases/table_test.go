@@ -239,3 +239,15 @@ func TestAChangeOfTheSystemStopsOnlyWhatStillRuns(t *testing.T) {
 		t.Errorf("stopped %v, and reported %v", stopped, reports)
 	}
 }
+
+func TestTheLeaderHearsOfEachFurtherRunUnderALease(t *testing.T) {
+	table := NewTable("default", 1, 1)
+	table.SetImage(image)
+	table.Receive(grant(1))
+	for run, want := range []int{0, 1, 1} {
+		table.CountExecution(Name{1, 1})
+		if got := len(table.Next().GetRunning()) + len(table.Next().GetRunning()); got != want {
+			t.Errorf("it was told of run %d %d times", run+1, got)
+		}
+	}
+}
