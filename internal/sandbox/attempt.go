@@ -62,6 +62,7 @@ func (s *supervisor) serve(socket *os.File, output int) {
 		return
 	}
 	if verdict = c.outcome(r.argv[0], s.limits); verdict.Exit.Ending == Exited {
+		verdict.Exit.Unheld = !filter.listens
 		if c.wasStopped() {
 			verdict.Exit.Intruder = unix.SIGSTOP // whoever paused the builder's processes took the step's along
 		}

@@ -46,7 +46,9 @@ func TestOneReservationCannotFillTheDisk(t *testing.T) {
 			t.Errorf("%q %v and printed %s", spec.Argv, exit, output)
 		}
 		spec.Unheld = true
-		f.expect(spec, c.want)
+		if exit, output := f.run(spec); !exit.Success() || !exit.Unheld || output != c.want {
+			t.Errorf("unheld, %q gave %#v and printed %s", spec.Argv, exit, output)
+		}
 	}
 }
 

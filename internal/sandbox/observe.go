@@ -26,17 +26,21 @@ type stepFilter struct {
 // filterFor holds as few calls of an ordinary step as it can, since a signal makes a held call fail with EINTR.
 func (s *supervisor) filterFor(r *request) stepFilter {
 	allow := []unix.SockFilter{answer(unix.SECCOMP_RET_ALLOW)}
+	var first []unix.SockFilter
+	if r.overlay != "" {
+		first = refuseCopyRange
+	}
 	if !r.observed && (r.unheld || !s.canListen) {
-		return stepFilter{program: slices.Concat(onReservation(s.reservable, unix.SECCOMP_RET_ERRNO|uint32(ErrUnreservable)), allow)}
+		return stepFilter{program: slices.Concat(first, onReservation(s.reservable, unix.SECCOMP_RET_ERRNO|uint32(ErrUnreservable)), allow)}
 	}
 	// A smaller fallocate is refused only if most of the room goes while the step runs.
 	var disk unix.Statfs_t
 	_ = unix.Statfs(r.upper, &disk) // or else all are held
 	large := onReservation(min(s.reservable, int64(disk.Bavail)*disk.Bsize/8), unix.SECCOMP_RET_USER_NOTIF)
 	if r.observed {
-		return stepFilter{slices.Concat(large, tracer.Filter()), true}
+		return stepFilter{slices.Concat(first, large, tracer.Filter()), true}
 	}
-	return stepFilter{slices.Concat(large, holdListeners, allow), true}
+	return stepFilter{slices.Concat(first, large, holdListeners, allow), true}
 }
 
 func (p *plan) installFilter(filter []unix.SockFilter, flags uintptr) {

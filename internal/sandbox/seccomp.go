@@ -38,7 +38,7 @@ func jump(test uint16, value uint32, ifSo, ifNot uint8) unix.SockFilter {
 	return unix.SockFilter{Code: unix.BPF_JMP | test | unix.BPF_K, K: value, Jt: ifSo, Jf: ifNot}
 }
 
-// The next two are parts of a filter. Each call that they do not answer goes on to what follows them.
+// The next three are parts of a filter. Each call that they do not answer goes on to what follows them.
 
 // onReservation answers an fallocate of more than so many bytes.
 func onReservation(bytes int64, action uint32) []unix.SockFilter {
@@ -57,6 +57,13 @@ var holdListeners = []unix.SockFilter{
 	load(number), jump(unix.BPF_JEQ, unix.SYS_SECCOMP, 0, 3),
 	load(secondArgument), jump(unix.BPF_JSET, unix.SECCOMP_FILTER_FLAG_NEW_LISTENER, 0, 1),
 	answer(unix.SECCOMP_RET_USER_NOTIF),
+}
+
+// refuseCopyRange has programs copy as they do between file systems. An overlay keeps one size for an
+// input and another for a hard link that the step makes to it, and copy_file_range would stop at the stale one.
+var refuseCopyRange = []unix.SockFilter{
+	load(number), jump(unix.BPF_JEQ, unix.SYS_COPY_FILE_RANGE, 0, 1),
+	answer(unix.SECCOMP_RET_ERRNO | uint32(unix.EXDEV)),
 }
 
 // restrictSystemCalls puts this process and all that it starts under

@@ -173,6 +173,8 @@ type Exit struct {
 	Suspect bool
 	// Unmet says that it asked fallocate for more room than the disk had.
 	Unmet bool
+	// Unheld says that none of its calls was held, so Unmet tells nothing.
+	Unheld bool
 }
 
 // Success reports whether the step exited with 0.

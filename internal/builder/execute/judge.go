@@ -24,12 +24,13 @@ var errPaused = errors.New("the step was paused from outside, which can cut a wr
 // judge returns nil for a sound success, a *step.Failure for the step's own failure, and any other error for a run that the builder starved.
 func judge(exit sandbox.Exit, output *log, found shortage.Findings, limits sandbox.Limits) error {
 	saysFull := output.mentions(syscall.ENOSPC.Error(), syscall.EDQUOT.Error())
-	// A reservation takes its room at once, or is refused without taking any. Of a step whose calls are not held, only the log tells.
-	reserves := output.blamesFallocate(syscall.ENOSPC) || output.blamesFallocate(syscall.EDQUOT)
+	// A reservation takes its room at once, or is refused without taking any. Of a call that was not held, only the log tells.
+	// The small ones never are, but none is refused before most of the room has gone.
+	reserves := (exit.Unheld || found.LeastFreeBytes < found.FreeBytes/2) && (output.blamesFallocate(syscall.ENOSPC) || output.blamesFallocate(syscall.EDQUOT))
 	switch {
 	case exit.Ending == sandbox.LimitPassed:
 		return failure(step.LimitExceeded, exit, output)
-	case output.blamesFallocate(sandbox.ErrUnreservable):
+	case exit.Unheld && output.blamesFallocate(sandbox.ErrUnreservable):
 		return failure(step.LimitExceeded, limits.PassedDisk(), output)
 	case errors.Is(found.Shortage, shortage.ErrNoMemory) && !exit.Success(): // it may be the cause itself
 		return errors.Join(ownFailure(exit, output), ErrKilled)

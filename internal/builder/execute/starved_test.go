@@ -100,7 +100,8 @@ func TestARunIsJudgedByWhatWasMeasured(t *testing.T) {
 	limits := sandbox.Limits{DiskBytes: 1 << 30, Processes: 4096}
 	exited := func(code int) sandbox.Exit { return sandbox.Exit{Ending: sandbox.Exited, Code: code} }
 	type findings = shortage.Findings
-	roomy, tight := findings{FreeBytes: 400 << 20}, findings{FreeBytes: 1 << 20, Burst: 10, Blind: true}
+	unheld := sandbox.Exit{Ending: sandbox.Exited, Unheld: true}
+	roomy, tight := findings{FreeBytes: 400 << 20, LeastFreeBytes: 390 << 20}, findings{FreeBytes: 1 << 20, Burst: 10, Blind: true}
 	for i, c := range []struct {
 		exit  sandbox.Exit
 		log   string
@@ -122,14 +123,17 @@ func TestARunIsJudgedByWhatWasMeasured(t *testing.T) {
 		{exited(0), "", findings{Shortage: shortage.ErrNoMemory}, fault},
 		{exited(1), "", findings{Shortage: shortage.ErrNoMemory}, again},
 		{exited(1), "", findings{Shortage: shortage.ErrDiskFull}, fault},
-		{exited(0), "fallocate: fallocate failed: No buffer space available", roomy, failed},
-		{exited(0), "checking for fallocate... yes\nsend: No buffer space available", roomy, sound},
-		{exited(0), "fallocate: fallocate failed: No space left on device", roomy, fault},
-		{exited(0), "    os.posix_fallocate(fd, 0, n)\n    ~~~^^^\nOSError: [Errno 28] No space left on device", roomy, fault},
+		{unheld, "fallocate: fallocate failed: No buffer space available", roomy, failed},
+		{exited(0), "ok 2 - fallocate reports No buffer space available", roomy, sound},
+		{exited(0), "ok 3 - fallocate reports No space left on device", roomy, sound},
+		{exited(0), "fallocate: fallocate failed: No space left on device", findings{FreeBytes: 400 << 20, LeastFreeBytes: 40 << 20}, fault},
+		{unheld, "checking for fallocate... yes\nsend: No buffer space available", roomy, sound},
+		{unheld, "fallocate: fallocate failed: No space left on device", roomy, fault},
+		{unheld, "    os.posix_fallocate(fd, 0, n)\n    ~~~^^^\nOSError: [Errno 28] No space left on device", roomy, fault},
 		{sandbox.Exit{Ending: sandbox.Exited, Code: 1, Unmet: true}, "", roomy, fault},
 		{sandbox.Exit{Ending: sandbox.Exited, Intruder: syscall.SIGTERM}, "", roomy, fault},
 		{sandbox.Exit{Ending: sandbox.Exited, Code: 1, Intruder: syscall.SIGUSR1}, "", roomy, again},
-		{exited(0), "checking for fallocate... yes\n" + full, roomy, sound},
+		{unheld, "checking for fallocate... yes\n" + full, roomy, sound},
 		{sandbox.Exit{Ending: sandbox.Signalled, Signal: syscall.SIGTERM}, "", roomy, again},
 		{exited(128 + int(syscall.SIGHUP)), "", roomy, again},
 		{sandbox.Exit{Ending: sandbox.Signalled, Signal: syscall.SIGSEGV}, "", roomy, failed},

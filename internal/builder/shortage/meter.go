@@ -61,8 +61,8 @@ func NewMeter(dir string) *Meter {
 type Findings struct {
 	// Shortage is ErrDiskFull, ErrNoProcesses, ErrDiskError or ErrNoMemory if one was seen, or why the disk could not be measured.
 	Shortage error
-	// FreeBytes is the room on the disk at the start.
-	FreeBytes int64
+	// FreeBytes is the room on the disk at the start, and LeastFreeBytes the least that was seen.
+	FreeBytes, LeastFreeBytes int64
 	// Blind says that the disk had so little room that a step could have filled it, unseen, between two samples.
 	Blind bool
 	// Burst, unless it is zero, is the fewest forks that could have used up the room for processes unseen: the machine made that many between two samples.
@@ -87,7 +87,7 @@ func (m *Meter) Begin() (end func() Findings) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	shortage := m.measure()
-	found := &Findings{Shortage: shortage, FreeBytes: m.last.bytes}
+	found := &Findings{Shortage: shortage, FreeBytes: m.last.bytes, LeastFreeBytes: m.last.bytes}
 	if m.runs[found] = true; !m.sampling {
 		m.sampling = true
 		go m.keepSampling()
@@ -141,6 +141,7 @@ func (m *Meter) measure() (shortage error) {
 	burst := max(m.last.processes, 1)
 	for found := range m.runs {
 		found.Shortage, found.Blind = cmp.Or(found.Shortage, shortage), found.Blind || blind
+		found.LeastFreeBytes = min(found.LeastFreeBytes, now.bytes)
 		if m.last.forks > 0 && now.forks-m.last.forks >= burst {
 			found.Burst = min(cmp.Or(found.Burst, burst), burst)
 		}

@@ -1,0 +1,25 @@
+package execute
+
+import (
+	"testing"
+
+	"github.com/quarrylabs/quarry/internal/testkit"
+)
+
+func TestALinkToAnInputIsCopiedWhole(t *testing.T) {
+	r := newRig(t, 1<<30)
+	const script = "ln a b; echo longer >a; cp b c; echo longer still >b; cp a out"
+	if got := r.bytes(r.output(shell(script, "out"), r.mounts(overlaid(files{"a": "1"}))...).Ref); string(got) != "longer still\n" {
+		t.Errorf("got %q", got)
+	}
+	r.observed(inWorkspace(script+"; cmp a out"), files{"b/a": "1", "s": "/"})
+}
+
+func TestALinkToAnInputSharesItsLocks(t *testing.T) {
+	testkit.KnownBug(t, "links-to-inputs", "each name has a lock of its own")
+	r := newRig(t, 1<<30)
+	const script = "exec 3<a; ln a b; flock 3; flock -n b echo taken >out || true"
+	if got := r.bytes(r.output(shell(script, "out"), r.mounts(overlaid(files{"a": "1"}))...).Ref); len(got) > 0 {
+		t.Error("each name has a lock of its own")
+	}
+}
