@@ -170,7 +170,7 @@ func (o *observation) complete(verdict reply, limits Limits) reply {
 	case o.conduct.Unreservable:
 		*exit = limits.PassedDisk()
 	default:
-		exit.Unmet = o.conduct.Unmet
+		exit.Unmet, exit.Woken = o.conduct.Unmet, o.conduct.Woken
 	}
 	return verdict
 }

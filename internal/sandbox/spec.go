@@ -173,6 +173,8 @@ type Exit struct {
 	Suspect bool
 	// Unmet says that it asked fallocate for more room than the disk had.
 	Unmet bool
+	// Woken says that observing it may have cut one of its transfers short.
+	Woken bool
 	// Unheld says that none of its calls was held, so Unmet tells nothing.
 	Unheld bool
 }

@@ -44,6 +44,9 @@ type Attempt struct {
 	unheld    bool
 	suspect   bool              // see kills.go
 	suspects  [][]content.Entry // the outputs of such runs before it
+
+	woken       bool     // see woken.go
+	observedRun *Attempt // such a run before it
 }
 
 // Timing says where an attempt's time went.
@@ -77,11 +80,15 @@ func (e *Executor) Run(ctx context.Context, task *step.Task, hooks Hooks) (*Atte
 	return despiteVisitors(func(noCopies bool) (*Attempt, error) {
 		var unheld bool
 		var suspects [][]content.Entry
+		var observedRun *Attempt
 		for {
 			a := &Attempt{executor: e, hooks: hooks, lapStart: time.Now(), rerun: task.Rerun, noCopies: noCopies, unheld: unheld, suspects: suspects}
+			a.observedRun = observedRun
 			switch err := a.run(ctx, task, &log{Buffer: hooks.Printed}); {
 			case errors.Is(err, sandbox.ErrHindered):
 				unheld = true
+			case errors.Is(err, errWoken):
+				observedRun = a
 			case errors.Is(err, errSuspect):
 				suspects = append(suspects, a.result.Outputs)
 			default:
@@ -126,7 +133,9 @@ func (a *Attempt) run(ctx context.Context, task *step.Task, output *log) error {
 	} else {
 		a.attachRecord(err)
 	}
-	if err == nil && !a.cleared() {
+	if err == nil && a.woken {
+		err = errWoken
+	} else if err == nil && !a.cleared() {
 		err = errSuspect
 	}
 	if verified == nil {
@@ -161,6 +170,7 @@ func (a *Attempt) collect(ctx context.Context, task *step.Task, inputs *trees.In
 		if a.result, err = outputs.CollectChanges(ctx, source); err != nil {
 			return err
 		}
+		a.checkBorrowedReport()
 		return a.observe(ctx, task, command)
 	}
 	a.result, err = outputs.Collect(ctx, source, command.Outputs)
@@ -251,7 +261,7 @@ func (a *Attempt) spawn(ctx context.Context, task *step.Task, command *step.Comm
 	if err := os.Chtimes(e.config.Dir, time.Time{}, time.Now()); err != nil && found.Shortage == nil {
 		return fmt.Errorf("the builder's disk takes no more writes: %w", err)
 	}
-	a.suspect = exit.Suspect
+	a.suspect, a.woken = exit.Suspect, exit.Woken
 	return judge(exit, output, found, e.sandbox.Limits())
 }
 
@@ -263,6 +273,9 @@ func (a *Attempt) spec(command *step.Command) sandbox.Spec {
 	}
 	if a.workspace != nil {
 		a.workspace.furnish(&spec)
+	}
+	if a.observedRun != nil {
+		spec.Observe, a.workspace.report = nil, a.observedRun.workspace.report
 	}
 	return spec
 }

@@ -17,3 +17,5 @@ func restartCall(int, func(*call) bool) {}
 type transfers map[int]struct{}
 
 func (transfers) carryOn(int, unix.WaitStatus, bool) bool { return false }
+
+func endsUnmendable(int) bool { return false }

@@ -18,6 +18,8 @@ type Conduct struct {
 	Unmet, Unreservable bool
 	// Hindered says that it was ended because it wants a listener of its own.
 	Hindered bool
+	// Woken says that a signal which it ignores may have cut a transfer short, in a way that the tracer cannot mend.
+	Woken bool
 }
 
 // CanListen reports whether steps can have a listener here. The caller must be under no_new_privs.

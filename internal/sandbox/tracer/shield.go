@@ -24,6 +24,9 @@ var unshielded = []unix.Signal{
 	unix.SIGHUP, unix.SIGINT, unix.SIGQUIT, unix.SIGTERM, unix.SIGXCPU,
 }
 
+// javaWakeUp is the signal with which a Java runtime interrupts its own transfers. So it expects short ones.
+const javaWakeUp = unix.Signal(62)
+
 func isWatched(c *call) bool { return c.form != 0 }
 
 // uninterruptible tells the held calls from which programs expect no EINTR.
@@ -73,7 +76,7 @@ func (t *trace) shield(thread int, seized chan<- struct{}) {
 	if t.watcher == nil {
 		runtime.LockOSThread() // a tracer is a thread
 		defer runtime.UnlockOSThread()
-		serveShield(thread, seized, 0, nil)
+		t.serveShield(thread, seized, 0, nil)
 		return
 	}
 	// Only the end of a thread frees all that it traces at once, so this one must be able to hear of t.drop.
@@ -81,7 +84,7 @@ func (t *trace) shield(thread int, seized chan<- struct{}) {
 	signal.Notify(stops, unix.SIGCHLD)
 	defer signal.Stop(stops)
 	onDoomedThread(func() {
-		serveShield(thread, seized, unix.WNOHANG, func() bool {
+		t.serveShield(thread, seized, unix.WNOHANG, func() bool {
 			select {
 			case <-stops:
 				return true
@@ -90,6 +93,22 @@ func (t *trace) shield(thread int, seized chan<- struct{}) {
 			}
 		})
 	})
+}
+
+// ignores reports whether a signal, which may be zero, would not have reached a thread but for ptrace.
+// SIGPIPE and SIGXFSZ do not count, since they follow the end of the thread's own call.
+func ignores(thread int, signal unix.Signal) bool {
+	if signal == 0 || signal == unix.SIGPIPE || signal == unix.SIGXFSZ {
+		return false
+	}
+	byDefault := signal == unix.SIGCHLD || signal == unix.SIGURG || signal == unix.SIGWINCH || signal == unix.SIGCONT
+	return byDefault && !hasSignal(thread, "SigCgt", signal) || hasSignal(thread, "SigIgn", signal)
+}
+
+// hasSignal looks at one of the sets in a thread's status.
+func hasSignal(thread int, set string, signal unix.Signal) bool {
+	signals, _ := strconv.ParseUint(readProc(thread, "status").last(set), 16, 64)
+	return signals>>(signal-1)&1 != 0
 }
 
 // onDoomedThread calls do on a thread of its own, and returns once the kernel is done with that.
@@ -112,12 +131,14 @@ func onDoomedThread(do func()) {
 }
 
 // serveShield calls await whenever it would block with WNOHANG among its options, and ends if that says false.
-func serveShield(thread int, seized chan<- struct{}, options int, await func() bool) {
+func (t *trace) serveShield(thread int, seized chan<- struct{}, options int, await func() bool) {
+	threaded := false
 	if seize(thread) { // or else it has a shield already
 		others, _ := os.ReadDir("/proc/" + strconv.Itoa(thread) + "/task") // fails if it has been killed
 		for _, other := range others {
 			if id, err := strconv.Atoi(other.Name()); err == nil && id != thread {
 				seize(id)
+				threaded = true
 			}
 		}
 	}
@@ -137,6 +158,12 @@ func serveShield(thread int, seized chan<- struct{}, options int, await func() b
 		case !status.Stopped():
 			delete(cut, stopped)
 		default:
+			// The kernel may wake one thread for a signal, and let another take it. The first then never stops.
+			if threaded = threaded || status>>16 == unix.PTRACE_EVENT_CLONE; ignores(stopped, pendingSignal(status)) && (threaded || endsUnmendable(stopped)) {
+				if !hasSignal(stopped, "SigCgt", javaWakeUp) {
+					t.woken.Store(true)
+				}
+			}
 			// An exec ends its handlers. And its parent could not reap it at once if it died under ptrace, although a pidfd would say so.
 			cut.resume(stopped, status, isWatched, status>>16 == unix.PTRACE_EVENT_EXEC || status>>16 == unix.PTRACE_EVENT_EXIT)
 		}

@@ -3,6 +3,7 @@ package tracer
 import (
 	"os"
 	"sync"
+	"sync/atomic"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -70,6 +71,7 @@ type trace struct {
 	shields    sync.WaitGroup
 	drop       chan struct{} // closed to end them
 	unshielded bool
+	woken      atomic.Bool // see Conduct
 
 	step    Step // zero but for Trace
 	conduct Conduct
@@ -88,8 +90,9 @@ type trace struct {
 func Trace(listener int, step Step, mustPoll bool) (Report, Conduct, error) {
 	t := newTrace(listener, step.View, -1)
 	t.step = step
-	defer t.shields.Wait()
 	report, err := t.serve(mustPoll)
+	t.shields.Wait()
+	t.conduct.Woken = t.woken.Load()
 	return report, t.conduct, err
 }
 

@@ -1,7 +1,6 @@
 package tracer
 
 import (
-	"strconv"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -48,7 +47,7 @@ func (ts transfers) carryOn(thread int, status unix.WaitStatus, leaving bool) bo
 		t.asked.Rax += uint64(max(result, 0))
 		more = result > 0 || result == -restartIfAsked || result == -int64(unix.EINTR)
 	}
-	if next, short := rest(thread, t.asked); short && more && !leaving && (signal == callStop || !catches(thread, signal)) {
+	if next, short := rest(thread, t.asked); short && more && !leaving && (signal == callStop || !hasSignal(thread, "SigCgt", signal)) {
 		next.Rax, next.Orig_rax, next.Rip = next.Orig_rax, ^uint64(0), next.Rip-2 // back to the instruction
 		t.entered, ts[thread] = false, t
 		return unix.PtraceSetRegs(thread, &next) == nil
@@ -59,9 +58,17 @@ func (ts transfers) carryOn(thread int, status unix.WaitStatus, leaving bool) bo
 	return false
 }
 
-func catches(thread int, signal unix.Signal) bool {
-	handled, _ := strconv.ParseUint(readProc(thread, "status").last("SigCgt"), 16, 64)
-	return handled>>(signal-1)&1 != 0
+// endsUnmendable reports whether a stopped thread has just made part or all of a transfer that rest does not know.
+func endsUnmendable(thread int) bool {
+	var r unix.PtraceRegs
+	if unix.PtraceGetRegs(thread, &r) != nil || int64(r.Rax) <= 0 {
+		return false
+	}
+	switch r.Orig_rax {
+	case unix.SYS_SPLICE, unix.SYS_VMSPLICE, unix.SYS_TEE, unix.SYS_RECVMSG, unix.SYS_RECVMMSG, unix.SYS_SENDMMSG, unix.SYS_PWRITEV2:
+		return true
+	}
+	return false
 }
 
 // rest returns the call that does the next part of what one has left, if that would not have ended early by itself.

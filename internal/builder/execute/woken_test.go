@@ -1,0 +1,66 @@
+package execute
+
+import (
+	"runtime"
+	"slices"
+	"testing"
+
+	"github.com/quarrylabs/quarry/internal/observe"
+	"github.com/quarrylabs/quarry/internal/testkit"
+)
+
+// cutReceipt has one child end while it waits for two bytes, and another then send the second.
+const cutReceipt = `
+near, far = socket.socketpair()
+parent = os.getpid()
+def until(pid, state):
+    while open(f"/proc/{pid}/stat").read().split(") ")[1][0] != state: pass
+far.send(b"a")
+first = os.fork()
+if not first:
+    while select.select([near], [], [], 0)[0]: pass
+    until(parent, "S"); os._exit(0)
+if not os.fork():
+    until(first, "Z"); until(parent, "S"); far.send(b"b"); os._exit(0)
+os.write(1, near.recvmsg(2, 0, socket.MSG_WAITALL)[0])`
+
+func TestAStepThatObservingMayHaveCutShortRunsAgainUnobserved(t *testing.T) {
+	testkit.Need(t, "python3")
+	if runtime.GOARCH != "amd64" {
+		t.Skip("nothing is put under ptrace here")
+	}
+	const (
+		handler = "signal.signal(signal.SIGALRM, print)\n"
+		thread  = "threading.Thread(target=int).start()\n"
+		child   = "subprocess.run('true')\n"
+	)
+	run := func(r *rig, program string) (*Attempt, *observe.Record) {
+		program = "import os, select, signal, socket, subprocess, threading\n" + program
+		return r.observed(inWorkspace("python3 - <../code/program >out"), files{"s/program": program, "s/unread": "", "b": "/"})
+	}
+	r := newRig(t, 1<<30)
+	if attempt, _ := run(r, handler+cutReceipt); attempt.Outputs[0].Node != r.expected(files{"b/out": "ab"}) {
+		t.Error("a short transfer was taken")
+	}
+	for _, c := range []struct {
+		program string
+		runs    int
+		precise bool
+	}{
+		{handler + thread + child + "os.write(1, os.urandom(16))", 2, false},
+		{handler + thread + child, 2, true},
+		{handler + child, 1, true},
+		{handler + thread, 1, true},
+		{thread + child, 1, true},
+		{"signal.signal(signal.SIGRTMAX - 2, print)\n" + thread + child, 1, true}, // as Java does
+		{handler + "signal.signal(signal.SIGCHLD, lambda *_: None)\n" + thread + child, 1, true},
+	} {
+		runs := 0
+		r.starting = func() { runs++ }
+		_, record := run(r, c.program)
+		precise := !slices.ContainsFunc(record.Looks, func(look observe.Look) bool { return look.Path == "." && look.Sight == observe.Whole })
+		if runs != c.runs || precise != c.precise {
+			t.Errorf("%s\nran %d times, and looked at %v", c.program, runs, record.Looks)
+		}
+	}
+}
