@@ -278,6 +278,23 @@ func TestADoubtOfTheImageIsReportedAsRot(t *testing.T) {
 	f.await(func(m *wire.BuilderMessage) bool { return m.GetRot().GetAge() >= time.Hour.Microseconds() })
 }
 
+func TestARestartedBuilderTellsOfTheRotThatItFound(t *testing.T) {
+	dir, key := t.TempDir(), ""
+	t.Run("before", func(t *testing.T) {
+		f := startFarm(t, dir)
+		f.builder.noteDoubt(&image.Doubt{Since: time.Now().Add(-time.Hour)})
+		f.await(func(*wire.BuilderMessage) bool {
+			_, err := os.Stat(dir + rotFile)
+			return err == nil
+		})
+		key = f.await(func(m *wire.BuilderMessage) bool { return m.GetRot() != nil }).GetRot().GetKey()
+	})
+	rot := startFarm(t, dir).await(func(*wire.BuilderMessage) bool { return true }).GetRot()
+	if rot.GetKey() != key || rot.GetAge() < (59*time.Minute).Microseconds() {
+		t.Errorf("after the key %q, it tells of %v", key, rot)
+	}
+}
+
 func TestNoSuccessFromBeforeRotFollowsTheNewsOfIt(t *testing.T) {
 	f := startFarm(t, t.TempDir())
 	name := f.lease(1, ": >out")

@@ -1,20 +1,31 @@
 package builder
 
 import (
+	"cmp"
 	"crypto/rand"
+	"encoding/json"
 	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
 	"time"
+
+	"github.com/google/renameio/v2"
 
 	"github.com/quarrylabs/quarry/internal/builder/guard"
 	"github.com/quarrylabs/quarry/internal/sandbox/image"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
+// rotFile, in the builder's directory, holds its latest rot. The number is that of its format.
+const rotFile = "/quarry-rot-1.json"
+
 // A rot is a finding that the leader must hear of, to quarantine what the builder made meanwhile.
-// Every later message repeats it, once the stream has carried the successes that it must cover. So no failover loses it.
+// Every later message repeats it, once the stream has carried the successes that it must cover, and so
+// does the builder after a restart. The ledger ignores a key that it has.
 type rot struct {
 	*guard.RotError
-	key string
+	Key string
 }
 
 // noteRot keeps err if it tells of new rot.
@@ -40,10 +51,32 @@ func (b *builder) noteDoubt(doubt *image.Doubt) {
 	})
 }
 
-// setRot needs b.mu.
+// setRot needs b.mu. It does not wait for the disk, which may hang.
 func (b *builder) setRot(found *guard.RotError) {
-	b.rot = &rot{found, rand.Text()}
+	r := &rot{found, rand.Text()}
+	b.rot = r
 	b.table.Doubt()
+	b.tasks.Go(func() {
+		if err := r.save(b.executor.Dir + rotFile); err != nil {
+			slog.Warn("a restart would forget the rot", "error", err)
+		}
+	})
+}
+
+// recallRot takes up what an earlier process found, which may have reached no leader.
+func (b *builder) recallRot() {
+	var r rot
+	if text, err := os.ReadFile(b.executor.Dir + rotFile); err == nil && json.Unmarshal(text, &r) == nil && r.RotError != nil {
+		b.update(func() { b.rot = cmp.Or(b.rot, &r) })
+	}
+}
+
+func (r *rot) save(path string) error {
+	text, err := json.Marshal(r)
+	if err != nil {
+		return err
+	}
+	return renameio.WriteFile(path, text, 0o600, renameio.WithTempDir(filepath.Dir(path)))
 }
 
 // rotMessage needs b.mu, and is for the message that the table has just given.
@@ -52,5 +85,5 @@ func (b *builder) rotMessage() *wire.Rot {
 	if r == nil || b.table.OwesDoubted() {
 		return nil
 	}
-	return &wire.Rot{Key: r.key, Age: time.Since(r.Since).Microseconds(), Message: []byte(r.Error())}
+	return &wire.Rot{Key: r.Key, Age: time.Since(r.Since).Microseconds(), Message: []byte(r.Error())}
 }
