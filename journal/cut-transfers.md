@@ -15,17 +15,29 @@ That covers `write`, `writev`, `send`, `sendmsg`, `sendfile`, `copy_file_range`,
 
 **Wrong guess.** That a program with threads and children loses bytes anywhere, and so must check its counts. One that starts its children first loses none outside a step.
 
+## A run without the tracer
+
+The tracer cannot finish `splice`, `recvmsg` and the like, nor any call whose thread was woken for a signal that another took. But it sees each ignored signal.
+If one ends such a call, or reaches a traced process that has had threads, a workspace step that succeeded runs again unobserved, and that run counts (`builder/execute/woken.go`).
+If both runs left the same, what the first looked at stands for it. Otherwise the result depends on all inputs.
+
+**Test.** `TestAStepThatObservingMayHaveCutShortRunsAgainUnobserved` fails without the fix.
+
+**Cost.** Such a step runs twice with no fault. Clang, GCC, CMake, Meson, Git, Python's pools, Node and gdb each ran once.
+Java ran twice, and is now left out: it interrupts its own transfers with a signal, and so expects short ones. Rust's tools were not tried.
+
 ## Still open
 
-In a process of an observed step that has such a handler, an ignored signal:
+An edge that `quarry ninja` runs on the user's machine has changed real files, and cannot simply run again. In a process of one that has such a handler, an ignored signal:
 
-- cuts other transfers short, such as `splice` and `recvmsg`, and those of 32-bit programs under `quarry ninja`;
-- cuts any transfer short, a plain `write` included, if it wakes one thread while another takes it. The woken thread never stops, so the tracer cannot finish its call. A tester saw 65,537 of a million bytes recorded;
-- makes a wait such as `epoll_wait` begin its timeout again, or fail with `EINTR`.
+- cuts other transfers short, such as `splice` and `recvmsg`, and those of 32-bit programs;
+- cuts any transfer short, a plain `write` included, if it wakes one thread while another takes it.
 
-Without the tracer, a signal that is handled would make `stat` or `open` fail with `EINTR`, which every shell would meet.
+That reaches the build directory, but not the trace. In a workspace step too, a wait such as `epoll_wait` begins its timeout again, a cut can fail the step, and native code in a Java process is not covered.
 
-`TestAnObservedStepIsWokenByNoIgnoredSignal` shows the first. `TestASignalThatAnotherThreadTakesCutsNoObservedWriteShort` shows the second, and skips if it misses the race.
+Without the tracer, a signal that is handled would make `stat` or `open` fail with `EINTR`, which every shell would meet. With it, mending the race failed, as below. No fix is left to try.
+
+`TestAnObservedStepIsWokenByNoIgnoredSignal` shows the first. `TestASignalThatAnotherThreadTakesCutsNoObservedWriteShort` shows the second, and skips if it misses the race. Both look at one run under the tracer.
 
 ## An attempt that was undone
 

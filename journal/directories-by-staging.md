@@ -34,4 +34,7 @@ A signal with a handler ends a held call with `EINTR`, which no local disk gives
 | All of `/build` in memory | A step may write more than the machine has memory. |
 | The disk's order as part of the identity | No two builders would share a result. |
 | One `hash_seed` for all disks | It works: two new ext4 images listed eight names alike with one seed, and differently without. But only the operator can make a disk. |
-| A FUSE file system for `/build` | Left to try. Builders would need `/dev/fuse`, and every read and write would pass through it. |
+
+**The second attempt.** A prototype outside the builder showed a directory through go-fuse 2.12's loopback, in a user namespace. Listings came out sorted, sizes and link counts were fixed, and the timer caused no `EINTR`.
+But an open file that had been removed gave `ENOENT`, and a tree deeper than 4,096 bytes gave `ENAMETOOLONG`. Both work on the disk. Copying the kernel's headers twice, adding them to Git and removing them took 8.9 s against 0.8 s, in one run.
+Mending that takes a whole file system of our own under every step, where each flaw would be a new wrong result. That was not built, and no other fix is left to try.

@@ -7,11 +7,12 @@
 **Cause.** A rule covers only what the ledger had before it. A stream's first message told of the rot, and the reports followed.
 
 **Fix.** News of rot waits until the stream has carried every success from before it. A lease of that time that would succeed later, as after stale receipts, is handed back.
+The same tester then restarted the builder before it reached a leader, and the rule was lost. So the latest finding is also kept in `quarry-rot-1.json` in its directory, and told again at each start.
 
-**Test.** `TestNoSuccessFromBeforeRotFollowsTheNewsOfIt` fails without the fix.
+**Tests.** `TestNoSuccessFromBeforeRotFollowsTheNewsOfIt` and `TestARestartedBuilderTellsOfTheRotThatItFound` fail without the fix.
 
 **Cost.** One more message before the rule.
 
 **Wrong guess.** That the builder could turn the successes that it holds into faults. A leader that is recording one would ignore the fault, and might wait for ever for fresh receipts.
 
-**Limit.** A builder that dies before it reaches a leader forgets the rot, as if it had [never found it](unverified-files.md).
+**Limit.** A builder that loses its disk too before it reaches a leader forgets the rot, as if it had [never found it](unverified-files.md).

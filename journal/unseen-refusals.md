@@ -20,7 +20,7 @@ A step that passes over one of these errors and exits with 0 is recorded:
 
 - The limit on open files, a quota group of Btrfs, and an I/O error that [leaves the file system writable](read-only-disk.md) and is not counted in time, such as a failed read of data on ext4 or XFS.
 - A [shortage](starved-successes.md) that a neighbour causes and ends between two samples, unless room was already short and the log tells of it. The same goes for inodes that the step itself uses up and frees in that time, and for a [burst of forks](fork-bursts.md) that several steps share.
-- A refused `fallocate` that was not held, unless the log names the call and the error.
+- A refused `fallocate` that was not held, unless [the log names the call and the error](log-names-fallocate.md).
 
 Seccomp sees a call only before it is made. To see what each returns, a tracer would have to stop twice at every one, and [tracing gave wrong results](traced-steps.md).
 

@@ -6,6 +6,16 @@
 
 **Cause.** A step may change its own directories, and a directory does not say who changed it. Since [early changes count as the step's own](visitors-rerun-steps.md), this is also missed in a step that changed an input, which a visit used to send round again.
 
-**Not yet tried.** fanotify names the process behind each change, though only to a privileged builder. Until then, let no other program write in a builder's directory.
+**What was tried.** A builder's directory has mode 700, so a visitor is root or the builder's own user. Each way to hide from those, or to name them, was tried by hand under Linux 7.3.
+
+| way | what happened |
+| --- | --- |
+| A directory that may not be listed | Root's `du` lists it all the same, and its owner's `rm -r` of the data directory fails. |
+| Cover it in the sandbox's mount namespace | Every other program still sees it. |
+| A file system with no path | An ordinary user may not mount an ext4 image. In a private tmpfs, a file could still be added through `/proc/PID/cwd`. |
+| fanotify, to name the writer | Without privileges it gives 0 for every process but the listener. |
+| FUSE, which is told the writer | It [failed ordinary programs](directories-by-staging.md#still-open), and its own files have paths again. |
+
+Discarding each visited run would let a monitor's `du` [fail sound builds](du-fails-a-build.md). So without a capability in the builder's unit no fix is left to try, short of a whole file system of our own. Let no other program write in a builder's directory.
 
 **Test.** `TestAFileThatAVisitorAddsReachesNoResult`, marked as a known bug.

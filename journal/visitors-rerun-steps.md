@@ -5,7 +5,7 @@ A step with few inputs gets [copies](kept-copies.md), and may change them. [What
 The kernel tells who wrote a file only to a privileged listener. Trusting the change would let damage from outside into the trace.
 Nor can the builder hide the copies: whatever is on its disk has a path, which root may follow. A private tmpfs has none, but would put all that the step writes in memory, and has directories of another look.
 An overlay for every step would close this. But no step could then rename an input directory, and kept copies make a cold build 1.4 times as fast.
-Left to try: a FUSE file system for `/build`, which would know the step's changes from others'.
+[Five ways to hide the copies or to name the writer](visitors-add-files.md) failed, FUSE among them. No fix is left to try, short of a whole file system of our own.
 
 `TestAVisitorWhoOnlyLooksRunsNoStepTwice` shows it. A copy that the step moved, replaced or removed [is in doubt](moved-input-removed.md) even if the visit came later, as `TestAMoveBeforeTheFirstVisitIsTheStepsOwn` shows.
 It is worse for a step that acts otherwise under an overlay, if every run is in doubt:

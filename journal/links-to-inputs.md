@@ -1,0 +1,20 @@
+# A hard link to an input was copied short
+
+**How it showed.** In a workspace step with the input `a`, `ln a b; echo longer >a; cp b c; echo longer still >b; cp a d` left 7 bytes in `d`, and that was recorded.
+
+**Found by.** A test of translated edges.
+
+**Cause.** An overlay knows an input by its lower file, and a new link by the upper one. It joins the two only with `CAP_DAC_READ_SEARCH` on the machine. So it keeps two inodes, each with its own size, and `copy_file_range` stops at the stale one.
+
+**Fix.** Under an overlay that call fails with `EXDEV`, as it does between file systems, and programs then read and write.
+
+**Test.** `TestALinkToAnInputIsCopiedWhole` fails without the fix.
+
+**Cost.** Such copies share no blocks on Btrfs or XFS, and a program with no other way fails. `cp`, `cat`, `install`, CMake and Python copied as before. Unmeasured.
+
+## Still open
+
+The two names have different inode numbers and separate locks, and a `chmod` of one may not give access through the other. `TestALinkToAnInputSharesItsLocks` shows it.
+
+A second link on each lower file would join them, but steps would see that link, which was [a worse bug](equal-inputs.md).
+Left to try: have the kernel forget the input's inode after each `link` of an observed step, by reconfiguring the overlay. That would miss a file that is open, and steps that are not observed.
