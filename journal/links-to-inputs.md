@@ -16,5 +16,6 @@
 
 The two names have different inode numbers and separate locks, and a `chmod` of one may not give access through the other. `TestALinkToAnInputSharesItsLocks` shows it.
 
-A second link on each lower file would join them, but steps would see that link, which was [a worse bug](equal-inputs.md).
-Left to try: have the kernel forget the input's inode after each `link` of an observed step, by reconfiguring the overlay. That would miss a file that is open, and steps that are not observed.
+A second link on each lower file would join them, but steps would see that link, which was [a worse bug](inputs-as-links.md).
+Reconfiguring the overlay after a `link` makes the kernel forget unused inodes, and was tried by hand. It joined the names, but not those of an open file.
+It also gave another input, which had been written to, a new inode number, and would do so at any moment under programs that compare those. No fix is left to try.
