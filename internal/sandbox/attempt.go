@@ -67,7 +67,7 @@ func (s *supervisor) serve(socket *os.File, output int) {
 			verdict.Exit.Intruder = unix.SIGSTOP // whoever paused the builder's processes took the step's along
 		}
 		verdict.Exit.Paused = found.debugged || s.pauses.count() != pauses
-		verdict.Exit.Suspect = found.suspect || found.killed > c.turn.swept
+		verdict.Exit.Suspect = found.suspect || slices.ContainsFunc(found.killed, func(pid int) bool { return !c.turn.swept.has(pid) })
 	}
 	answer(seen.complete(verdict, s.limits))
 	if c.awaitTidy() && verdict.Exit.Ending == Exited && c.turn.leftovers == 0 {

@@ -33,16 +33,18 @@ var pidfdRoom = sync.OnceValue(func() chan struct{} {
 // A census follows the processes of one step.
 type census struct {
 	init   int
-	pidfds map[int]int // by the supervisor's ids of their processes
+	living map[int]member // by the supervisor's ids
 
-	killed   int  // by SIGKILL
-	suspect  bool // one was stopped, or died of another of intruders.Ending
-	debugged bool // one was stopped by a tracer from outside the sandbox
+	killed   []int // by SIGKILL, with the step's own ids
+	suspect  bool  // one was stopped, or died of another of intruders.Ending
+	debugged bool  // one was stopped by a tracer from outside the sandbox
 }
+
+type member struct{ pidfd, inner int }
 
 // takeCensus follows the step under an init until end is called.
 func takeCensus(initPID int) (end func() *census) {
-	c := &census{init: initPID, pidfds: map[int]int{}}
+	c := &census{init: initPID, living: map[int]member{}}
 	var mutex sync.Mutex
 	var timer *time.Timer // nil once it has ended
 	mutex.Lock()
@@ -63,7 +65,7 @@ func takeCensus(initPID int) (end func() *census) {
 		timer.Stop()
 		timer = nil
 		c.noteDeaths()
-		for pid := range c.pidfds {
+		for pid := range c.living {
 			c.forget(pid)
 		}
 		return c
@@ -83,7 +85,7 @@ func (c *census) look() {
 		if errno != 0 {
 			continue
 		}
-		c.follow(int(pid))
+		c.follow(int(pid), inner)
 		status, _ := os.ReadFile("/proc/" + strconv.Itoa(int(pid)) + "/status")
 		c.suspect = c.suspect || bytes.Contains(status, []byte("\nState:\tT"))
 		// A tracer from outside the supervisor's namespace has no id here.
@@ -91,14 +93,14 @@ func (c *census) look() {
 	}
 }
 
-func (c *census) follow(pid int) {
-	if _, known := c.pidfds[pid]; known {
+func (c *census) follow(pid, inner int) {
+	if _, known := c.living[pid]; known {
 		return
 	}
 	select {
 	case pidfdRoom() <- struct{}{}:
 		if pidfd, err := unix.PidfdOpen(pid, 0); err == nil {
-			c.pidfds[pid] = pidfd
+			c.living[pid] = member{pidfd, inner}
 		} else {
 			<-pidfdRoom()
 		}
@@ -107,20 +109,20 @@ func (c *census) follow(pid int) {
 }
 
 func (c *census) forget(pid int) {
-	closeDescriptors(c.pidfds[pid])
-	delete(c.pidfds, pid)
+	closeDescriptors(c.living[pid].pidfd)
+	delete(c.living, pid)
 	<-pidfdRoom()
 }
 
 // noteDeaths forgets the processes that have been reaped.
 func (c *census) noteDeaths() {
-	for pid, pidfd := range c.pidfds {
+	for pid, process := range c.living {
 		info := unix.PidfdInfo{Mask: unix.PIDFD_INFO_EXIT}
-		if unix.IoctlPidfdInfo(pidfd, &info) != nil || info.Mask&unix.PIDFD_INFO_EXIT == 0 {
+		if unix.IoctlPidfdInfo(process.pidfd, &info) != nil || info.Mask&unix.PIDFD_INFO_EXIT == 0 {
 			continue
 		}
 		if signal := syscall.WaitStatus(info.Exit_code).Signal(); signal == unix.SIGKILL {
-			c.killed++
+			c.killed = append(c.killed, process.inner)
 		} else if slices.Contains(intruders.Ending, signal) {
 			c.suspect = true
 		}

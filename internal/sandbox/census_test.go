@@ -57,7 +57,11 @@ func holding(text string) func(path string) bool {
 
 func TestAKillIsSuspectWithoutPrivileges(t *testing.T) {
 	f := withoutPrivileges(t)
-	for _, script := range []string{waitingVictim, "sleep 100 & sleep 100 & " + waitingVictim} {
+	for _, script := range []string{
+		waitingVictim, "sleep 100 & sleep 100 & " + waitingVictim, waitingVictim + "; sleep 100 & sleep 100 &",
+		// Nobody reaps it.
+		`sleep 100 & exec perl -e 'if (!($child = fork)) { $0 = "victim"; warn "ready\n"; sleep 100 } select $_, $_, $_, 0.01 until qx(cat /proc/$child/stat) =~ /\) Z/'`,
+	} {
 		for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGTERM} {
 			exit := f.meddled(script, func(pid int) {
 				await(func() bool { // until the supervisor has a pidfd of it

@@ -70,10 +70,15 @@ type turn struct {
 	reaped                 bool // status is main's, and no other process is left
 	status                 syscall.WaitStatus
 	leftovers              int      // processes that outlived main
-	swept                  int      // those of them that died of SIGKILL
+	swept                  pidSet   // those of them that init killed
 	blocks                 int64    // written by all processes
 	loadavg                [80]byte // the cell's, which ends with its last process id
 }
+
+// A pidSet holds ids of a cell's processes. It confuses those that are a multiple of its size apart.
+type pidSet [1 << 10]bool
+
+func (s *pidSet) has(pid int) bool { return s[pid%len(s)] }
 
 // A tmpMount is a cell's /tmp. It serves the next step only if the last one left no mark on it.
 type tmpMount struct {
@@ -171,26 +176,27 @@ func (t *turn) run() bool {
 		t.cloneErrno = syscall.Errno(-main)
 		return false
 	}
-	const everyone = ^uintptr(0)
-	for {
+	const everyone, mostUnreaped = ^uintptr(0), 1 << 10
+	for options, sweeping := uintptr(unix.WALL), false; ; {
 		var status syscall.WaitStatus
 		var usage unix.Rusage
-		pid, _, errno := syscall.RawSyscall6(unix.SYS_WAIT4, everyone, uintptr(unsafe.Pointer(&status)), unix.WALL, uintptr(unsafe.Pointer(&usage)), 0, 0)
-		if errno == unix.ECHILD {
-			return true
-		}
+		pid, _, errno := syscall.RawSyscall6(unix.SYS_WAIT4, everyone, uintptr(unsafe.Pointer(&status)), options, uintptr(unsafe.Pointer(&usage)), 0, 0)
 		t.blocks += usage.Oublock
-		if errno == 0 && main == 0 {
-			if t.leftovers++; status == syscall.WaitStatus(unix.SIGKILL) {
-				t.swept++
-			}
-		} else if errno == 0 && int(pid) == main {
-			t.status, main = status, 0
-			// Killing everyone walks all of the machine's processes, so first see whether anyone is left.
-			if _, _, errno := syscall.RawSyscall6(unix.SYS_WAIT4, everyone, 0, unix.WALL|unix.WNOHANG, 0, 0, 0); errno != unix.ECHILD {
-				_ = t.main.rename.make()
-				_, _, _ = syscall.RawSyscall6(unix.SYS_KILL, everyone, uintptr(unix.SIGKILL), 0, 0, 0, 0)
-			}
+		switch {
+		case errno == unix.ECHILD:
+			return true
+		case errno != 0:
+		case pid != 0 && int(pid) == main:
+			// Killing everyone walks all of the machine's processes, so first see whether anyone is left alive.
+			t.status, main, options = status, 0, unix.WALL|unix.WNOHANG
+		case pid != 0 && main == 0:
+			t.leftovers++
+			t.swept[pid%uintptr(len(t.swept))] = sweeping
+		}
+		if options&unix.WNOHANG != 0 && (pid == 0 || t.leftovers > mostUnreaped) {
+			options, sweeping = unix.WALL, true
+			_ = t.main.rename.make()
+			_, _, _ = syscall.RawSyscall6(unix.SYS_KILL, everyone, uintptr(unix.SIGKILL), 0, 0, 0, 0)
 		}
 	}
 }

@@ -64,6 +64,23 @@ os.posix_spawn("/bin/true", ["true"], {}, file_actions=[(os.POSIX_SPAWN_OPEN, 0,
 	f.expect(spec, "")
 }
 
+func TestMemoryCountsAfterTheFirstThreadHasEnded(t *testing.T) {
+	testkit.Need(t, "python3")
+	f := start(t, Config{Limits: Limits{MemoryBytes: 50 << 20}})
+	spec := f.spec("python3", "-c", `
+import ctypes, threading, time
+def hold():
+    while ") Z" not in open("/proc/self/stat").read(): time.sleep(0.01)
+    held = b"x" * (100 << 20)
+    time.sleep(1000)
+threading.Thread(target=hold).start()
+ctypes.CDLL(None).pthread_exit(None)`)
+	spec.Timeout = time.Minute
+	if exit, output := f.run(spec); exit.Ending != LimitPassed {
+		t.Errorf("it %v\n%s", exit, output)
+	}
+}
+
 func TestEachStepsForksAreCounted(t *testing.T) {
 	f := start(t, Config{})
 	for _, want := range []int64{20, 0, 3, 0} {

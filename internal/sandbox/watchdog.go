@@ -2,9 +2,12 @@ package sandbox
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"io/fs"
 	"math"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"time"
@@ -130,9 +133,20 @@ func (l *look) make(leastRest time.Duration, measure func() string) string {
 // processes lists the step's directories in its /proc.
 func (w *watchdog) processes() (dirs []string) {
 	for _, pid := range processesIn(w.root) {
-		dirs = append(dirs, w.root+"/proc/"+strconv.Itoa(pid))
+		dirs = append(dirs, livingThread(w.root+"/proc/"+strconv.Itoa(pid)))
 	}
 	return dirs
+}
+
+// livingThread returns a process's directory or, once its first thread has ended and that shows no memory or files, another thread's.
+func livingThread(dir string) string {
+	if _, err := os.Readlink(dir + "/cwd"); errors.Is(err, fs.ErrNotExist) {
+		if threads, _ := os.ReadDir(dir + "/task"); len(threads) > 1 {
+			other := slices.IndexFunc(threads, func(thread fs.DirEntry) bool { return thread.Name() != filepath.Base(dir) })
+			return dir + "/task/" + threads[other].Name()
+		}
+	}
+	return dir
 }
 
 // processesIn returns the ids by which a step with that root knows its processes.
@@ -208,7 +222,7 @@ func addressSpaces(initPID int) (dirs []string) {
 		}
 		status, _ := os.ReadFile(dir + "/status")
 		if order, _, errno := unix.Syscall(unix.SYS_KCMP, uintptr(pid), uintptr(field(status, "PPid")), kcmpVM); errno != 0 || order != 0 {
-			dirs = append(dirs, dir)
+			dirs = append(dirs, livingThread(dir))
 		}
 	}
 	return dirs

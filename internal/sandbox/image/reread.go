@@ -3,9 +3,12 @@ package image
 // Rot trips no wire. So the files are read again from time to time, and what ran since they were last right is doubted.
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // A test shortens these.
@@ -25,7 +28,13 @@ const (
 
 // A Doubt says that the files were found to differ from an image that had seemed to hold.
 type Doubt struct {
-	Since time.Time // when all were last found right, or else the Watcher's start
+	Since time.Time // when all were last found right, or else the machine's start, since the hashes may be as old
+}
+
+func bootTime() time.Time {
+	var up unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &up) // it cannot fail
+	return time.Now().Add(-time.Duration(up.Nano()))
 }
 
 // Doubt returns the latest, or nil. A new one closes Changed.
@@ -45,7 +54,7 @@ func (w *Watcher) keepRereading(ctx context.Context, options Options) {
 		case <-ticker.C:
 		}
 		w.mutex.Lock()
-		current, due := w.latest, time.Since(w.verified) >= rotInterval
+		current, due := w.latest, time.Since(cmp.Or(w.verified, w.began)) >= rotInterval
 		w.mutex.Unlock()
 		if current.wire == nil || !current.wire.intactSince(time.Now().Add(-unwatchedInterval)) {
 			continue

@@ -24,7 +24,14 @@ import (
 
 // format begins every image. It changes with the encoding below, and with
 // whatever else the sandbox shows to steps.
-const format = "quarry image 1\n"
+//
+// Nothing counts the files that a step is refused, so builders with different limits must share no result.
+// Limits from systemd's default upwards count as one.
+var format = func() string {
+	var files unix.Rlimit
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &files) // it fails only for a bad argument
+	return fmt.Sprintf("quarry image 2\n%d open files\n", min(files.Max, 512<<10))
+}()
 
 // Stand-ins for a mode, which is never zero or one.
 const (

@@ -3,6 +3,7 @@ package image
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"slices"
 	"testing"
 	"time"
@@ -71,11 +72,12 @@ func TestRereadingFindsRot(t *testing.T) {
 	if watchers[0].reread(t.Context(), m.options, watchers[0].latest); before.Unchanged() {
 		t.Fatal("the rot was missed")
 	}
-	for _, w := range watchers {
+	for i, w := range watchers {
 		if settled(w) == before.Digest {
 			t.Error("the image has its old digest")
 		}
-		if doubt := w.Doubt(); doubt == nil || doubt.Since.Before(start) || doubt.Since.After(rotted) {
+		// The second has never read the files itself, so an earlier process may have run steps under its digest.
+		if doubt := w.Doubt(); doubt == nil || doubt.Since.Before(start) != (i == 1) || doubt.Since.After(rotted) {
 			t.Errorf("the doubt is %v", doubt)
 		}
 	}
@@ -125,5 +127,24 @@ func TestAChangeFromAnotherMachineCountsOnceItIsUndone(t *testing.T) {
 	must(t, os.Symlink("libc", m.root+"/server/deep/current"))
 	if must(t, os.Remove(m.root+"/server/deep/current")); before.Unchanged() {
 		t.Error("the change was missed")
+	}
+}
+
+func TestALowLimitOnOpenFilesIsAnotherImage(t *testing.T) {
+	const mark = "QUARRY_TEST_PRINT_DIGEST"
+	if os.Getenv(mark) != "" {
+		fmt.Println(machine{t: t, options: Options{Paths: []string{os.Getenv(mark)}, CacheDir: t.TempDir()}}.scan())
+		return
+	}
+	dir := t.TempDir()
+	under := func(limit string) string {
+		again := exec.CommandContext(t.Context(), "sh", "-ec", "ulimit "+limit+`; exec "$@"`, "sh", os.Args[0], "-test.run=^"+t.Name()+"$")
+		again.Env = append(os.Environ(), mark+"="+dir)
+		output, err := again.Output()
+		must(t, err)
+		return string(output)
+	}
+	if low := under("-n 500"); low == under("-n 600") || low != under("-n 500; ulimit -S -n 400") {
+		t.Error("the image does not follow the hard limit alone")
 	}
 }

@@ -12,6 +12,7 @@
 package image
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -45,7 +46,8 @@ type Watcher struct {
 	change  string
 	changed chan struct{}
 
-	verified time.Time // see Doubt.Since
+	began    time.Time
+	verified time.Time // when all files were last read and found right, if ever
 	doubt    *Doubt
 }
 
@@ -80,7 +82,7 @@ func Watch(ctx context.Context, options Options) (*Watcher, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	w := &Watcher{latest: first, problem: err, changed: make(chan struct{}), verified: time.Now()}
+	w := &Watcher{latest: first, problem: err, changed: make(chan struct{}), began: time.Now()}
 	go w.follow(ctx, options, first)
 	go w.keepRereading(ctx, options)
 	return w, nil
@@ -130,7 +132,7 @@ func (w *Watcher) follow(ctx context.Context, options Options, current *snapshot
 			current.hold(ctx)
 			w.mutex.Lock()
 			if current.wire.refuted() {
-				w.doubt = &Doubt{w.verified}
+				w.doubt = &Doubt{cmp.Or(w.verified, bootTime())}
 			}
 			if time.Since(settled) >= changeMemory {
 				w.change = ""
