@@ -146,8 +146,8 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A step's own signals were taken for intruders](lost-forks.md) | After lost events, an unknown sender only makes a run suspect. |
 | [Traced steps gave wrong results](traced-steps.md) | Ordinary steps do not run under `ptrace`. |
 | [A pause cut a write short](paused-steps.md) | A run that was stopped or frozen is discarded. Open: brief pauses of one process. |
-| [An ignored signal cut a write short](cut-transfers.md) | The tracer has the thread finish its call. Open: some calls, and a race between threads, whose fix was undone. |
-| [Refusals without a trace](unseen-refusals.md) | Each `fallocate` is seen, quotas and counted errors are measured, and strict overcommit is refused. Open: open files and other I/O errors. |
+| [An ignored signal cut a write short](cut-transfers.md) | The tracer has the thread finish its call. Or else the step runs again unobserved. Open: local edges. |
+| [Refusals without a trace](unseen-refusals.md) | Each `fallocate` is seen, quotas and counted errors are measured, and strict overcommit is refused. Open: other I/O errors. |
 | [A disk turned read-only under a step](read-only-disk.md) | A run counts only if the disk takes a change afterwards. |
 | [Open: rot in files that are not inputs](unverified-files.md) | A step's own have no checksum. The system's are read again every hour. |
 | [Directories by way of staging](directories-by-staging.md) | An overlay only confirms a run with copies. Open: disks differ, and sorting listings failed. |
@@ -155,6 +155,9 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A directory laid over a file ended in `builder_lost`](layer-over-a-file.md) | The second try has one layer. |
 | [A quarantine for rot missed waiting results](rot-before-reports.md) | The news follows them. |
 | [Borrowed memory counted twice](borrowed-memory.md) | A child of `vfork` is left out. |
+| [Memory after the first thread](memory-after-the-first-thread.md) | Another thread is measured. |
+| [A line of its log failed a sound step](log-names-fallocate.md) | The log counts only where calls are not held. |
+| [A hard link to an input was copied short](links-to-inputs.md) | An overlay refuses `copy_file_range`. Open: the names are still two inodes. |
 | [A temporary name was left out of a record](temporary-names.md) | Nothing shows that a name was random, so it is recorded by its shape. |
 | [Two looks that the tracer missed](missed-looks.md) | A name that ends in ` (deleted)`, and a way through `/dev/shm`. |
 | [A portable result was checked only against the run that made it](portable-results.md) | A record now sets terms for the mounts of the step that takes it. |

@@ -7,6 +7,7 @@
 **Fix.** A seccomp filter holds each `fallocate` of more than an eighth of what was free at the step's start. One of more than both `step_disk_bytes` and half of what was free at the builder's start is refused, and the step fails with `limit_exceeded`. If the disk lacks the room for a smaller one, the run is discarded.
 Under strict overcommit the kernel refuses memory and counts nothing, so a builder does not start there, as under a hard `ulimit -v`.
 From Linux 5.14, the quotas of the builder's user and group are sampled with the disk's room. A run is discarded if ext4 or Btrfs counted an error meanwhile.
+The hard limit on open files is part of the system image, up to 524,288, so a builder with a low one shares no result with others. `TestALowLimitOnOpenFilesIsAnotherImage` fails without that.
 
 **Tests.** `TestASilentlyRefusedReservationSpoilsTheRun`, `TestASuccessThatMetAFullDiskIsAFault`, `TestStrictOvercommitIsRefused`, `TestADiskIsFullAtItsQuota` and `TestAnErrorOfTheFileSystemSpoilsTheRunsThatItOverlaps` fail without the fix.
 The kernel at hand supports no format of quotas, so that test supplies the figures, and the call itself was checked only by `strace`.
@@ -18,10 +19,12 @@ Btrfs was tried once: a byte of a step's file was changed in the disk's image. `
 
 A step that passes over one of these errors and exits with 0 is recorded:
 
-- The limit on open files, a quota group of Btrfs, and an I/O error that [leaves the file system writable](read-only-disk.md) and is not counted in time, such as a failed read of data on ext4 or XFS.
+- The limit on open files, if the step has its own `root` and so ignores the image, or the limit is above 524,288. The whole machine's limit on them.
+- A quota group of Btrfs, and an I/O error that [leaves the file system writable](read-only-disk.md) and is not counted in time, such as a failed read of data on ext4 or XFS.
 - A [shortage](starved-successes.md) that a neighbour causes and ends between two samples, unless room was already short and the log tells of it. The same goes for inodes that the step itself uses up and frees in that time, and for a [burst of forks](fork-bursts.md) that several steps share.
 - A refused `fallocate` that was not held, unless [the log names the call and the error](log-names-fallocate.md).
 
 Seccomp sees a call only before it is made. To see what each returns, a tracer would have to stop twice at every one, and [tracing gave wrong results](traced-steps.md).
+One limit on open files for all steps would have to be 4,096, the kernel's default, or else refuse such builders. Under it, `paste` of 5,000 files into a pipe gave a wrong count where it had given the right one. No fix is left to try.
 
-`TestARefusedDescriptorSpoilsTheRun` shows the limit on open files.
+`TestARefusedDescriptorSpoilsTheRun` shows that a refused descriptor goes unseen.

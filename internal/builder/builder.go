@@ -2,8 +2,8 @@
 //
 // The protocol's rules are in package leases, and running one step is in package
 // execute. This package joins them to the leader's stream, the system image and
-// the machine's health. A builder keeps nothing that matters on its disk: it
-// never syncs, and starts with an empty cache.
+// the machine's health. A builder keeps nothing that matters on its disk
+// but a finding of rot, and starts with an empty cache.
 package builder
 
 import (
