@@ -46,9 +46,19 @@ func (s *scheduler) watchCaches(ctx context.Context) error {
 // Over a link whose round trip exceeds fullLink, a follower waits probeSpacing round trips between probes, to leave room for the ledger.
 const (
 	fullLink             = leader.ProbeTimeout / 2
+	emptyLink            = 50 * time.Millisecond
 	probeSpacing         = 8
 	longestProbeInterval = 10 * time.Second
 )
+
+// followersPause returns the least time from a follower's probe to its next. A prompt answer overrules the kernel's
+// round trip, which only traffic brings down: with pauses, a link that has recovered would pass for slow for minutes.
+func followersPause(roundTrip, took time.Duration, answered bool) time.Duration {
+	if roundTrip <= fullLink || answered && took < emptyLink {
+		return 0
+	}
+	return min(probeSpacing*roundTrip, longestProbeInterval)
+}
 
 func probe(ctx context.Context, connection grpc.ClientConnInterface, request *wire.ProbeRequest) (*wire.ProbeResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, leader.ProbeTimeout)
@@ -73,9 +83,10 @@ func (s *scheduler) watchCache(ctx context.Context, member cluster.Member) error
 		}
 		next, began := s.caches.Probe(member.Name, s.ledger.State(), leading), time.Now()
 		answer, _ := probe(ctx, connection, next.Request) // nil if it fails
-		interval := next.Answered(answer, time.Since(began))
-		if roundTrip := connection.RoundTrip(); t == nil && roundTrip > fullLink {
-			interval = min(probeSpacing*roundTrip, longestProbeInterval)
+		took := time.Since(began)
+		interval := next.Answered(answer, took)
+		if t == nil {
+			interval = max(interval, followersPause(connection.RoundTrip(), took, answer != nil))
 		}
 		select {
 		case <-time.After(interval):

@@ -7,6 +7,7 @@ package succession
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 )
@@ -19,6 +20,10 @@ const (
 	patience = 12
 	// resignTicks is how long a hand-over may take, if the others could do without one.
 	resignTicks = 4
+	// loneResignTicks is how long it may take if the others could hold an election, but only a minority is better placed.
+	loneResignTicks = 10
+	// newsTicks is how long a peer's last word stands, since a bad link also holds up the next.
+	newsTicks = 50
 	// A scheduler is slow from a CacheDelay of slowDelay on. Another is better placed if both its delays are
 	// at most a slowFactor-th. All probe the cache nodes alike, so neither busy ones nor slow followers single one out.
 	slowDelay  = 20 * time.Millisecond
@@ -74,8 +79,9 @@ const (
 
 // A Judge belongs to one scheduler, and gets a Tick whether or not that leads. Its zero value is ready.
 type Judge struct {
+	news    map[uint64]news // of each peer that was heard lately
 	better  map[uint64]int  // the ticks for which each peer has been better placed
-	rivals  map[uint64]bool // the peers that were better placed when last heard
+	rivals  []Peer          // those that are better placed by their last word
 	offered int             // the ticks since it first gave way to one of those
 	leader  uint64          // the last peer that led
 	link    throughput
@@ -86,25 +92,33 @@ type Judge struct {
 	led, relief, memory, slow, load int
 }
 
+type news struct {
+	Peer
+	age int // in ticks
+}
+
 // Tick returns the scheduler to give way to, or 0.
 func (j *Judge) Tick(view View) (heir uint64, reason Reason) {
 	j.link.note(view.Traffic, view.Own)
 	j.noteLoad(view)
+	j.noteNews(view.Peers)
+	j.rivals = nil
 	if stays := !view.Own.Leads || j.load > 0 && j.slow > 0; stays || j.better == nil {
-		j.better, j.rivals, j.offered = map[uint64]int{}, map[uint64]bool{}, 0
+		j.better, j.offered = map[uint64]int{}, 0
 		if stays {
 			return 0, ""
 		}
 	}
-	// A bad link also holds up the peers' news, so one that is not heard keeps its count.
-	for _, peer := range slices.SortedFunc(slices.Values(view.Peers), bestFirst) {
+	for _, peer := range slices.SortedFunc(maps.Values(j.news), bestFirst) {
 		why := compare(view, peer.Fitness)
 		if why == "" || !peer.Synced || why == SlowLink && j.link.busy() {
 			delete(j.better, peer.ID)
-			delete(j.rivals, peer.ID)
 			continue
 		}
-		j.rivals[peer.ID] = true
+		j.rivals = append(j.rivals, peer.Peer)
+		if peer.age > 0 && j.offered == 0 {
+			continue // it may be dead, so old news alone begin nothing
+		}
 		if j.better[peer.ID]++; heir == 0 && j.better[peer.ID] >= patience {
 			heir, reason = peer.ID, why
 		}
@@ -121,9 +135,28 @@ func (j *Judge) Tick(view View) (heir uint64, reason Reason) {
 }
 
 // Resigns reports, after a Tick, whether the leader should step down and leave the others to hold an election.
-// A hand-over needs the very link that is bad, and a majority that is better placed does not.
+// A hand-over needs the very link that is bad, and a majority of the others does not.
 func (j *Judge) Resigns(view View) bool {
-	return j.offered > resignTicks && 2*len(j.rivals) > view.Voters
+	if j.offered > resignTicks && 2*len(j.rivals) > view.Voters {
+		return true
+	}
+	// Slow followers hold up a hand-over too, so only the cache nodes can show that the fault is the leader's.
+	return j.offered > loneResignTicks && 2*len(j.news) > view.Voters && slices.ContainsFunc(j.rivals, func(rival Peer) bool {
+		return lacksCaches(view.Own, rival.Fitness, view.Caches) || slower(view.Own, rival.Fitness)
+	})
+}
+
+func (j *Judge) noteNews(peers []Peer) {
+	kept := map[uint64]news{}
+	for id, last := range j.news {
+		if last.age++; last.age <= newsTicks {
+			kept[id] = last
+		}
+	}
+	for _, peer := range peers {
+		kept[peer.ID] = news{Peer: peer}
+	}
+	j.news = kept
 }
 
 func (j *Judge) noteLoad(view View) {
@@ -142,7 +175,8 @@ func (j *Judge) noteLoad(view View) {
 		}
 	}
 	if view.Own.Leads && view.Own.Delay >= slowDelay {
-		if j.slow = recentTicks; j.relief > 0 {
+		// The trip to the followers alone proves nothing: the last leader is one of them, and a busy one acknowledges late.
+		if j.slow = recentTicks; j.relief > 0 && (view.Own.CacheDelay >= slowDelay || view.Own.Caches == 0) {
 			j.load = loadTicks
 		}
 	}
@@ -187,6 +221,6 @@ func slower(a, b Fitness) bool {
 	return a.CacheDelay >= max(slowDelay, slowFactor*b.CacheDelay) && a.Delay >= slowFactor*b.Delay
 }
 
-func bestFirst(a, b Peer) int {
-	return cmp.Or(cmp.Compare(b.Caches, a.Caches), cmp.Compare(b.Relayed, a.Relayed), cmp.Compare(a.Delay, b.Delay))
+func bestFirst(a, b news) int {
+	return cmp.Or(cmp.Compare(b.Caches, a.Caches), cmp.Compare(b.Relayed, a.Relayed), cmp.Compare(a.Delay, b.Delay), cmp.Compare(a.ID, b.ID))
 }

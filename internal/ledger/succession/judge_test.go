@@ -3,8 +3,6 @@ package succession
 import (
 	"testing"
 	"time"
-
-	"github.com/quarrylabs/quarry/internal/testkit"
 )
 
 var sound = Fitness{Quorum: true, Caches: 3, Builders: 10, Delay: time.Millisecond}
@@ -148,6 +146,18 @@ func TestSlownessThatComesWithTheLeadIsNotPassedOn(t *testing.T) {
 	}
 }
 
+func TestLateFollowersDoNotMakeANewLeaderStayWhenItsOwnLinkFails(t *testing.T) {
+	slowLeader := delayed(200)
+	slowLeader.Leads = true
+	var j Judge
+	j.Tick(View{Own: sound, Caches: 3, Peers: []Peer{{1, true, slowLeader}}})
+	j.Tick(leading(but(func(f *Fitness) { f.Delay = 40 * time.Millisecond }), delayed(200), sound))
+	j.run(leading(sound, sound, sound), 2*recentTicks)
+	if heir, _ := j.run(leading(delayed(200), sound, sound), patience); heir == 0 {
+		t.Error("kept the lead")
+	}
+}
+
 func TestOnlyALeadersSlownessMakesFollowersPatient(t *testing.T) {
 	var j Judge
 	leader := sound
@@ -204,7 +214,6 @@ func TestALinkThatIsFullOfTheLeadsWorkIsNotABadOne(t *testing.T) {
 }
 
 func TestALeaderGoesOnGivingWayOnceItsLinkCarriesNoMoreNews(t *testing.T) {
-	testkit.KnownBug(t, "slow-leader-stays", "it neither offered the lead again nor resigned")
 	var j Judge
 	view := leading(delayed(2000), sound)
 	view.Voters = 3 // the other follower has not been heard
@@ -218,4 +227,66 @@ func TestALeaderGoesOnGivingWayOnceItsLinkCarriesNoMoreNews(t *testing.T) {
 		}
 	}
 	t.Error("it neither offered the lead again nor resigned")
+}
+
+// resigns reports whether the leader resigns within so many ticks.
+func (j *Judge) resigns(view View, ticks int) bool {
+	for range ticks {
+		if j.Tick(view); j.Resigns(view) {
+			return true
+		}
+	}
+	return false
+}
+
+func TestResignsForOneRivalOnlyIfItsOwnLinkIsBadAndTheOthersCanElect(t *testing.T) {
+	oneIsDead := leading(caches(0), sound)
+	oneIsDead.Voters = 3
+	for name, test := range map[string]struct {
+		view View
+		want bool
+	}{
+		"the other's link was slow just now": {leading(caches(0), sound, delayed(2000)), true},
+		"a slow link":                        {leading(delayed(200), sound, delayed(200)), true},
+		"the other is dead":                  {oneIsDead, false},
+		"the followers are the slow ones":    {leading(but(func(f *Fitness) { f.Quorum = false }), delayed(400), delayed(2000)), false},
+		"nobody is better placed":            {leading(caches(0), caches(0), caches(0)), false},
+	} {
+		var j Judge
+		if j.resigns(test.view, patience+loneResignTicks-1) {
+			t.Errorf("%s: resigned before a hand-over had its time", name)
+		}
+		if got := j.resigns(test.view, 1000); got != test.want {
+			t.Errorf("%s: resigns is %v", name, got)
+		}
+	}
+}
+
+func TestAPeerThatTheBadLinkSilencesCountsByItsLastWord(t *testing.T) {
+	var j Judge
+	j.Tick(leading(sound, sound, sound))
+	view := leading(caches(0), sound)
+	view.Voters = 3
+	if !j.resigns(view, patience+resignTicks) {
+		t.Error("kept the lead")
+	}
+}
+
+func TestOldNewsAloneUnseatNobody(t *testing.T) {
+	for name, test := range map[string]struct {
+		before, own Fitness
+	}{
+		"all fall silent":          {sound, but(func(f *Fitness) { f.Quorum, f.Caches = false, 0 })},
+		"it recovers after offers": {caches(0), sound},
+	} {
+		var j Judge
+		j.run(leading(test.before, sound, sound), patience)
+		view := leading(test.own)
+		view.Voters = 3
+		for range 1000 {
+			if heir, _ := j.Tick(view); heir != 0 || j.Resigns(view) {
+				t.Fatalf("%s: gave up the lead", name)
+			}
+		}
+	}
 }
