@@ -66,6 +66,7 @@ type Gate struct {
 	ticked     time.Duration
 	leaderless time.Duration // for how long
 	stuck      time.Duration // for how long a majority was in touch, and this node could neither follow nor lead
+	looking    bool          // that was so at the last tick
 }
 
 // New returns a closed gate. highWater is from the last start. call asks a witness, and must not block.
@@ -151,11 +152,12 @@ func (g *Gate) Note(witness string, reply *wire.Attestation) {
 func (g *Gate) Tick(v View) {
 	elapsed := v.Now - g.ticked
 	g.ticked, g.leaderless = v.Now, g.leaderless+elapsed
+	g.looking = !v.HasLeader && !g.Supports(v.Last, v.Doubt) && v.Doubt == provenance.None && v.mayElect()
 	switch {
 	case v.HasLeader:
 		g.leaderless, g.stuck = 0, 0
 		g.poll.endFence()
-	case !g.Supports(v.Last, v.Doubt) && v.Doubt == provenance.None && v.mayElect():
+	case g.looking:
 		g.stuck += elapsed
 	}
 	// A node that never stopped asks too: it may be the only one that reaches a witness which knows better.
@@ -204,7 +206,7 @@ func (g *Gate) Decide(v View) {
 // Lag counts time that passed beside the ticks, so that a busy machine too ends its look around within the minute.
 // The last of that time, in which the witnesses are asked, is left to the ticks.
 func (g *Gate) Lag(lag time.Duration) {
-	if g.stuck > 0 {
+	if g.looking {
 		g.stuck = max(g.stuck, min(g.stuck+lag, patience-2*grace))
 	}
 }

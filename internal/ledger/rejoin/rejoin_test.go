@@ -182,3 +182,26 @@ func TestWhichDisksAPermitCovers(t *testing.T) {
 		t.Error("a later list founds")
 	}
 }
+
+func TestDroppedTicksDoNotCountWhileTheMajorityIsLost(t *testing.T) {
+	const tick = 50 * time.Millisecond
+	g := New(provenance.HighWater{}, rand.New(rand.NewPCG(1, 1)), 0, func(string, *wire.Attestation) {})
+	g.Arrange(0, []string{"x", "y", "z"}, provenance.None, 0)
+	v := View{Votes: true, Term: own.Term, Last: own, Peers: []Peer{{Name: "A", Votes: true, Answer: sound}, {Name: "B", Votes: true}}}
+	run := func(inTouch bool, span, lag time.Duration) {
+		v.Peers[0].Heard = inTouch
+		for end := v.Now + span; v.Now < end; v.Now += tick {
+			g.Tick(v)
+			g.Decide(v)
+			g.Lag(lag)
+		}
+	}
+	run(true, time.Second, 0)
+	run(false, time.Minute, tick)
+	if run(true, patience-2*time.Second, 0); g.Joined() {
+		t.Error("it went on before a majority had been in touch for long enough")
+	}
+	if run(true, 2*time.Second, 0); !g.Joined() {
+		t.Error("it did not go on")
+	}
+}
