@@ -111,7 +111,7 @@ func runNode(ctx context.Context, config *cluster.NodeConfig, path string) error
 		return fmt.Errorf(`setting "dir": %w`, err)
 	}
 	defer lock.Close()
-	if err := datadir.Claim(config.Dir, config.Role, provenance.ClusterOf(config.Credential)); errors.Is(err, datadir.ErrForeign) || errors.Is(err, cluster.ErrLaterVersion) {
+	if err := datadir.Claim(config.Dir, config.Role, provenance.ClusterOf(config.Credential)); datadir.Refused(err) {
 		return usageErrorf(`setting "dir": %w`, err)
 	} else if err != nil {
 		return err

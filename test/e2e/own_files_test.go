@@ -44,3 +44,32 @@ func TestANodeRefusesTheListsOfALaterRelease(t *testing.T) {
 		}
 	}
 }
+
+func TestACopyOfHardLinksIsNotRunAtTheOriginalsExpense(t *testing.T) {
+	c, w := onOwn(t, small()...)
+	if cluster.Identify(c.Config()) == "" {
+		t.Skip("this file system cannot tell a copy")
+	}
+	built := w.Build(w.WriteRecipe("build.json", only(shell(random, nil))))
+	c.Process().Terminate()
+	w.Shell("cp -al '" + c.Dir + "' copy")
+	for _, args := range [][]string{
+		{"up", "--dir=copy"},
+		{"node", "copy/config/scheduler-1.json", "--dir=copy/data/scheduler-1"},
+		{"node", "copy/config/cache-1.json", "--dir=copy/data/cache-1"},
+	} {
+		p := w.Start(args...)
+		harness.Await(t, "a refusal, or a start", func() bool { return p.Exited() || p.Stdout() != "" || strings.Contains(p.Stderr(), "msg=starting") })
+		if ended := p.Terminate(); ended.Code == 0 || !strings.Contains(ended.Stderr, "hard links") {
+			t.Errorf("%s exited with %d, and said %q", args, ended.Code, ended.Stderr)
+		}
+	}
+
+	// The original runs beside the copy, and the copy once it is all that is left.
+	c.Resume(t)
+	sameOutputs(t, w.Wait(built.ID).Outputs, built.Outputs)
+	c.Process().Terminate()
+	w.Shell("cp -al '" + c.Dir + "' moved && rm -r copy '" + c.Dir + "'")
+	moved := harness.UpIn(t, w.Path("moved"))
+	sameOutputs(t, w.With(moved.Config()).Wait(built.ID).Outputs, built.Outputs)
+}

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 )
 
 // A Permit lets schedulers whose disks are all in doubt elect a leader. An admin's command gives it to them.
@@ -74,8 +75,19 @@ func SpendPermit(dir string) error {
 		return err
 	}
 	defer handle.Close()
-	if err := os.Remove(filepath.Join(dir, PermitFile)); err != nil {
+	path := filepath.Join(dir, PermitFile)
+	file, unwritable := os.OpenFile(path, os.O_WRONLY, 0)
+	if unwritable == nil {
+		defer file.Close()
+	}
+	if err := os.Remove(path); err != nil {
 		return err
+	}
+	var stat syscall.Stat_t
+	if unwritable == nil && syscall.Fstat(int(file.Fd()), &stat) == nil && stat.Nlink > 0 { // a copy made of hard links holds this very file
+		if err := errors.Join(file.Truncate(0), json.NewEncoder(file).Encode(FoundingPermit{Version: Version}), file.Sync()); err != nil {
+			return err
+		}
 	}
 	return handle.Sync()
 }

@@ -21,6 +21,14 @@ import (
 // ErrForeign reports a file that a node would destroy, and that is not known to be Quarry's.
 var ErrForeign = errors.New("a node needs that name for itself, and did not make it: move it away, or use an empty directory")
 
+// ErrLinked reports a copy made of hard links. A node changes some files in place, and so would change the original's.
+var ErrLinked = errors.New("its files are hard links to another directory's, which a node here would damage: use a copy made with 'cp -a'")
+
+// Refused reports whether an error of Check's will stay until an operator acts.
+func Refused(err error) bool {
+	return errors.Is(err, ErrForeign) || errors.Is(err, ErrLinked) || errors.Is(err, cluster.ErrLaterVersion)
+}
+
 // A layout has patterns for fs.Glob.
 type layout struct {
 	names []string   // what the node may delete or overwrite
@@ -83,10 +91,13 @@ func Claim(dir string, role trust.Role, clusterName string) error {
 }
 
 // Check returns an ErrForeign if a node of that role could destroy something in dir that is not its own,
-// and a cluster.ErrLaterVersion for a file that it would take for damaged, and replace.
+// an ErrLinked if it could do so elsewhere, and a cluster.ErrLaterVersion for a file that it would take for damaged, and replace.
 func Check(dir string, role trust.Role) error {
 	if err := checkOwner(dir, role); err != nil {
 		return err
+	}
+	if role.Serves() && cluster.LinkedIn(markPath(dir, role)) {
+		return fmt.Errorf("%s: %w", dir, ErrLinked)
 	}
 	for _, path := range []string{markPath(dir, role), filepath.Join(dir, cluster.RosterFile), filepath.Join(dir, rpc.RevocationsFile)} {
 		if _, err := cluster.ReadFile[struct{}](path); errors.Is(err, cluster.ErrLaterVersion) {
