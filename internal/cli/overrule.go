@@ -39,6 +39,9 @@ them. They must be a majority. It is refused while the cluster has a leader.`,
 		Args: exactly(),
 		RunE: c.runWithClient(func(ctx context.Context, farm *client.Client, _ []string) error {
 			reports, err := farm.Overrule(ctx, false)
+			if err == nil && force {
+				reports, err = farm.Relist(ctx)
+			}
 			if err != nil {
 				return err
 			}

@@ -20,10 +20,12 @@ type rejoinServer struct {
 func (s rejoinServer) Overrule(ctx context.Context, request *wire.OverruleRequest) (*wire.RejoinReport, error) {
 	var report *wire.RejoinReport
 	err := s.ledger.await(ctx, func(r *replica.Replica) (done bool, err error) {
+		outdated := request.GetRelist() && r.Relist()
 		if report, err = r.Overrule(request.GetForce()); err != nil {
-			err = status.Error(codes.FailedPrecondition, err.Error())
+			return true, status.Error(codes.FailedPrecondition, err.Error())
 		}
-		return true, err
+		report.Outdated = outdated
+		return true, nil
 	})
 	if err != nil {
 		return nil, err

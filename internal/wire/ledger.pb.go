@@ -144,6 +144,7 @@ func (x *FoundReport) GetBegun() bool {
 type OverruleRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Force         bool                   `protobuf:"varint,1,opt,name=force,proto3" json:"force,omitempty"`
+	Relist        bool                   `protobuf:"varint,2,opt,name=relist,proto3" json:"relist,omitempty"` // it is first to take the cache nodes' list of members, if its own is outdated
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -185,6 +186,13 @@ func (x *OverruleRequest) GetForce() bool {
 	return false
 }
 
+func (x *OverruleRequest) GetRelist() bool {
+	if x != nil {
+		return x.Relist
+	}
+	return false
+}
+
 type RejoinReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Led           bool                   `protobuf:"varint,1,opt,name=led,proto3" json:"led,omitempty"`                             // it follows a leader, or is one
@@ -192,6 +200,7 @@ type RejoinReport struct {
 	Last          *LogPosition           `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`                            // of its log
 	HighWater     *LogPosition           `protobuf:"bytes,4,opt,name=high_water,json=highWater,proto3" json:"high_water,omitempty"` // the latest entry that it knows to have been committed
 	Silent        []string               `protobuf:"bytes,5,rep,name=silent,proto3" json:"silent,omitempty"`                        // the schedulers and witnesses that do not answer it
+	Outdated      bool                   `protobuf:"varint,6,opt,name=outdated,proto3" json:"outdated,omitempty"`                   // with relist: a witness knew of a newer list of members
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -259,6 +268,13 @@ func (x *RejoinReport) GetSilent() []string {
 		return x.Silent
 	}
 	return nil
+}
+
+func (x *RejoinReport) GetOutdated() bool {
+	if x != nil {
+		return x.Outdated
+	}
+	return false
 }
 
 // The payload of one log entry.
@@ -374,8 +390,9 @@ type Attestation struct {
 	// The identity of the caller's ledger, or 0 if it is not sure of one. In a reply, that which the witness held before the request.
 	Ledger uint64 `protobuf:"varint,9,opt,name=ledger,proto3" json:"ledger,omitempty"`
 	// Of the caller's list of members. In a reply, the highest that the witness has recorded.
-	Revision      uint64 `protobuf:"varint,30,opt,name=revision,proto3" json:"revision,omitempty"`
-	Spread        bool   `protobuf:"varint,31,opt,name=spread,proto3" json:"spread,omitempty"` // most schedulers have that list, so the witness is to record its revision
+	Revision      uint64      `protobuf:"varint,30,opt,name=revision,proto3" json:"revision,omitempty"`
+	Spread        bool        `protobuf:"varint,31,opt,name=spread,proto3" json:"spread,omitempty"`  // most schedulers have that list, so the witness is to record its revision
+	Members       *MemberList `protobuf:"bytes,32,opt,name=members,proto3" json:"members,omitempty"` // in a reply, the cache node's list, if the witness has recorded a later revision than the caller's
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -485,6 +502,13 @@ func (x *Attestation) GetSpread() bool {
 		return x.Spread
 	}
 	return false
+}
+
+func (x *Attestation) GetMembers() *MemberList {
+	if x != nil {
+		return x.Members
+	}
+	return nil
 }
 
 // A message with no kind only says that its sender is alive.
@@ -1265,21 +1289,23 @@ const file_ledger_proto_rawDesc = "" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12\x16\n" +
 	"\x06agreed\x18\x03 \x01(\bR\x06agreed\x12\x14\n" +
-	"\x05begun\x18\x04 \x01(\bR\x05begun\"'\n" +
+	"\x05begun\x18\x04 \x01(\bR\x05begun\"?\n" +
 	"\x0fOverruleRequest\x12\x14\n" +
-	"\x05force\x18\x01 \x01(\bR\x05force\"\xb5\x01\n" +
+	"\x05force\x18\x01 \x01(\bR\x05force\x12\x16\n" +
+	"\x06relist\x18\x02 \x01(\bR\x06relist\"\xd1\x01\n" +
 	"\fRejoinReport\x12\x10\n" +
 	"\x03led\x18\x01 \x01(\bR\x03led\x12\x18\n" +
 	"\awaiting\x18\x02 \x01(\tR\awaiting\x12*\n" +
 	"\x04last\x18\x03 \x01(\v2\x16.quarry.v1.LogPositionR\x04last\x125\n" +
 	"\n" +
 	"high_water\x18\x04 \x01(\v2\x16.quarry.v1.LogPositionR\thighWater\x12\x16\n" +
-	"\x06silent\x18\x05 \x03(\tR\x06silent\"2\n" +
+	"\x06silent\x18\x05 \x03(\tR\x06silent\x12\x1a\n" +
+	"\boutdated\x18\x06 \x01(\bR\boutdated\"2\n" +
 	"\tFactBatch\x12%\n" +
 	"\x05facts\x18\x01 \x03(\v2\x0f.quarry.v1.FactR\x05facts\"7\n" +
 	"\vLogPosition\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xdd\x02\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\x8e\x03\n" +
 	"\vAttestation\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x122\n" +
 	"\bposition\x18\x02 \x01(\v2\x16.quarry.v1.LogPositionR\bposition\x12\x14\n" +
@@ -1291,7 +1317,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\bprevious\x18\b \x01(\v2\x16.quarry.v1.LogPositionR\bprevious\x12\x16\n" +
 	"\x06ledger\x18\t \x01(\x04R\x06ledger\x12\x1a\n" +
 	"\brevision\x18\x1e \x01(\x04R\brevision\x12\x16\n" +
-	"\x06spread\x18\x1f \x01(\bR\x06spread\"\xc3\x03\n" +
+	"\x06spread\x18\x1f \x01(\bR\x06spread\x12/\n" +
+	"\amembers\x18  \x01(\v2\x15.quarry.v1.MemberListR\amembers\"\xc3\x03\n" +
 	"\rLedgerMessage\x12\x14\n" +
 	"\x04raft\x18\x01 \x01(\fH\x00R\x04raft\x125\n" +
 	"\bstanding\x18\x02 \x01(\v2\x17.quarry.v1.PeerStandingH\x00R\bstanding\x122\n" +
@@ -1400,31 +1427,32 @@ var file_ledger_proto_depIdxs = []int32{
 	15, // 2: quarry.v1.FactBatch.facts:type_name -> quarry.v1.Fact
 	5,  // 3: quarry.v1.Attestation.position:type_name -> quarry.v1.LogPosition
 	5,  // 4: quarry.v1.Attestation.previous:type_name -> quarry.v1.LogPosition
-	11, // 5: quarry.v1.LedgerMessage.standing:type_name -> quarry.v1.PeerStanding
-	12, // 6: quarry.v1.LedgerMessage.offer:type_name -> quarry.v1.CheckpointOffer
-	14, // 7: quarry.v1.LedgerMessage.want:type_name -> quarry.v1.CheckpointChunk
-	14, // 8: quarry.v1.LedgerMessage.chunk:type_name -> quarry.v1.CheckpointChunk
-	8,  // 9: quarry.v1.LedgerMessage.packed:type_name -> quarry.v1.PackedMessages
-	9,  // 10: quarry.v1.LedgerMessage.fitness:type_name -> quarry.v1.Fitness
-	16, // 11: quarry.v1.DeliverResponse.members:type_name -> quarry.v1.MemberList
-	5,  // 12: quarry.v1.PeerStanding.last:type_name -> quarry.v1.LogPosition
-	5,  // 13: quarry.v1.PeerStanding.seen:type_name -> quarry.v1.LogPosition
-	16, // 14: quarry.v1.PeerStanding.members:type_name -> quarry.v1.MemberList
-	5,  // 15: quarry.v1.CheckpointOffer.last:type_name -> quarry.v1.LogPosition
-	13, // 16: quarry.v1.CheckpointOffer.files:type_name -> quarry.v1.CheckpointFile
-	7,  // 17: quarry.v1.Ledger.Deliver:input_type -> quarry.v1.LedgerMessage
-	6,  // 18: quarry.v1.Witness.Attest:input_type -> quarry.v1.Attestation
-	2,  // 19: quarry.v1.Rejoin.Overrule:input_type -> quarry.v1.OverruleRequest
-	0,  // 20: quarry.v1.Rejoin.Found:input_type -> quarry.v1.FoundRequest
-	10, // 21: quarry.v1.Ledger.Deliver:output_type -> quarry.v1.DeliverResponse
-	6,  // 22: quarry.v1.Witness.Attest:output_type -> quarry.v1.Attestation
-	3,  // 23: quarry.v1.Rejoin.Overrule:output_type -> quarry.v1.RejoinReport
-	1,  // 24: quarry.v1.Rejoin.Found:output_type -> quarry.v1.FoundReport
-	21, // [21:25] is the sub-list for method output_type
-	17, // [17:21] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	16, // 5: quarry.v1.Attestation.members:type_name -> quarry.v1.MemberList
+	11, // 6: quarry.v1.LedgerMessage.standing:type_name -> quarry.v1.PeerStanding
+	12, // 7: quarry.v1.LedgerMessage.offer:type_name -> quarry.v1.CheckpointOffer
+	14, // 8: quarry.v1.LedgerMessage.want:type_name -> quarry.v1.CheckpointChunk
+	14, // 9: quarry.v1.LedgerMessage.chunk:type_name -> quarry.v1.CheckpointChunk
+	8,  // 10: quarry.v1.LedgerMessage.packed:type_name -> quarry.v1.PackedMessages
+	9,  // 11: quarry.v1.LedgerMessage.fitness:type_name -> quarry.v1.Fitness
+	16, // 12: quarry.v1.DeliverResponse.members:type_name -> quarry.v1.MemberList
+	5,  // 13: quarry.v1.PeerStanding.last:type_name -> quarry.v1.LogPosition
+	5,  // 14: quarry.v1.PeerStanding.seen:type_name -> quarry.v1.LogPosition
+	16, // 15: quarry.v1.PeerStanding.members:type_name -> quarry.v1.MemberList
+	5,  // 16: quarry.v1.CheckpointOffer.last:type_name -> quarry.v1.LogPosition
+	13, // 17: quarry.v1.CheckpointOffer.files:type_name -> quarry.v1.CheckpointFile
+	7,  // 18: quarry.v1.Ledger.Deliver:input_type -> quarry.v1.LedgerMessage
+	6,  // 19: quarry.v1.Witness.Attest:input_type -> quarry.v1.Attestation
+	2,  // 20: quarry.v1.Rejoin.Overrule:input_type -> quarry.v1.OverruleRequest
+	0,  // 21: quarry.v1.Rejoin.Found:input_type -> quarry.v1.FoundRequest
+	10, // 22: quarry.v1.Ledger.Deliver:output_type -> quarry.v1.DeliverResponse
+	6,  // 23: quarry.v1.Witness.Attest:output_type -> quarry.v1.Attestation
+	3,  // 24: quarry.v1.Rejoin.Overrule:output_type -> quarry.v1.RejoinReport
+	1,  // 25: quarry.v1.Rejoin.Found:output_type -> quarry.v1.FoundReport
+	22, // [22:26] is the sub-list for method output_type
+	18, // [18:22] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }

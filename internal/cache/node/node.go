@@ -154,6 +154,7 @@ func Serve(ctx context.Context, config *cluster.NodeConfig, fs vfs.FS, listener 
 	wire.RegisterCacheServer(server, n)
 	wire.RegisterCacheKeeperServer(server, n)
 	wire.RegisterCachePeerServer(server, n)
+	n.witness.Members = roster.Members
 	n.witness.Register(server)
 	watched.Watch(n, calls)
 

@@ -35,7 +35,7 @@ func (g *Gate) Waiting(v View) string {
 	switch {
 	case g.Outdated():
 		why = "the cache nodes know of a newer list of members"
-		whom = "a scheduler that has that list"
+		whom = "a scheduler that has that list, or for 'quarry cluster overrule'"
 	case last.Max(v.Last).Before(g.highWater.Position):
 		why = fmt.Sprintf("a cache node has witnessed entry %d of the ledger, which no scheduler in reach has", g.highWater.Index)
 	case v.Doubt != provenance.None:

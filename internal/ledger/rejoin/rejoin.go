@@ -102,7 +102,7 @@ func (g *Gate) Belong(ledger raftlog.Identity) {
 	}
 }
 
-// Outdated reports whether a witness knows of a newer list of members. Only a scheduler can give it.
+// Outdated reports whether a witness knows of a newer list of members. Only a scheduler can give it, short of an overrule.
 func (g *Gate) Outdated() bool { return g.newest > g.revision }
 
 // Reached reports whether the node has joined, and a log is long enough for its vote.
@@ -264,7 +264,7 @@ func (g *Gate) Overrule(v View) error {
 	case v.HasLeader:
 		return nil
 	case g.Outdated():
-		return errors.New("its list of members is outdated: start it with a file that has the present one")
+		return errors.New("its list of members is outdated, and no cache node in reach has given the present one: start more of them, or use a file that has it")
 	case !sound:
 		return errors.New("it holds a backup, and another scheduler holds the ledger: empty its directory")
 	case !v.most(true, Peer.inTouch):

@@ -76,9 +76,13 @@ func (c *Changes) Propose(next cluster.Members) error {
 	case len(next.Voters()) != len(c.group.Members.Voters()) && !c.mostAnswer(next):
 		return ErrChanging
 	}
-	c.proposed, c.asking = next.Revision, false
-	c.lead.Propose(c.lead.term, Encode(&wire.Fact{Kind: &wire.Fact_MembersChanged{MembersChanged: wire.FromMembers(next)}}))
+	c.record(next)
 	return nil
+}
+
+func (c *Changes) record(list cluster.Members) {
+	c.proposed, c.asking = list.Revision, false
+	c.lead.Propose(c.lead.term, Encode(&wire.Fact{Kind: &wire.Fact_MembersChanged{MembersChanged: wire.FromMembers(list)}}))
 }
 
 // mostAnswer reports whether most of a list's voters have answered a question that its proposal raised. One that was heard lately may be gone.
@@ -97,6 +101,8 @@ func (c *Changes) tick() {
 	case c.lead.term == 0:
 	case decided.GetRevision() > c.group.Members.Revision:
 		c.confirmList(decided)
+	case decided.GetRevision() < c.group.Members.Revision && c.proposed < c.group.Members.Revision:
+		c.record(c.group.Members) // an overrule has given that fact up, and receipts are judged by it
 	case c.Settled():
 		c.promote()
 	case c.group.Spread():

@@ -93,6 +93,9 @@ func (r *Replica) Attested(witness string, reply *wire.Attestation) {
 		r.store.Fail(r.store.Forks.Note(raftlog.Position{Term: theirs}, witness+" has witnessed a ledger that was founded separately"))
 		reply = &wire.Attestation{Incarnation: reply.GetIncarnation(), Revision: reply.GetRevision(), Doubted: true}
 	}
+	if list := reply.GetMembers(); list.GetRevision() > r.witnessed.GetRevision() {
+		r.witnessed = list
+	}
 	switch r.joining.gate.Note(witness, reply); {
 	case r.joining.gate.Outdated():
 		if r.node.BasicStatus().RaftState != raft.StateFollower {
@@ -108,6 +111,15 @@ func (r *Replica) Attested(witness string, reply *wire.Attestation) {
 
 // Overrule says what this node waits for. With force, it stops waiting.
 func (r *Replica) Overrule(force bool) (*wire.RejoinReport, error) { return r.joining.overrule(force) }
+
+// Relist takes the newest list that a witness has told of, and reports whether this node's was outdated.
+// Only an operator has it do so, before an overrule: while a scheduler that has that list may return, so may its ledger.
+func (r *Replica) Relist() (outdated bool) {
+	if outdated = r.joining.gate.Outdated(); outdated {
+		r.Learn(r.witnessed)
+	}
+	return outdated
+}
 
 // Found says whether a permit would found a ledger now. It takes one that names this start.
 func (r *Replica) Found(request *wire.FoundRequest) *wire.FoundReport {

@@ -119,6 +119,8 @@ type Replica struct {
 	shield   *shield
 	catchUp  *catchUp
 	status   status
+
+	witnessed *wire.MemberList // the newest list that a witness has told of
 }
 
 // Open starts a replica from whatever its directory holds.

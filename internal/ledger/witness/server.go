@@ -24,6 +24,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/ledger/disk"
 	"github.com/quarrylabs/quarry/internal/ledger/provenance"
 	"github.com/quarrylabs/quarry/internal/ledger/raftlog"
+	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
 	"github.com/quarrylabs/quarry/internal/rpc"
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -38,6 +39,9 @@ var Policy = rpc.Policy{wire.Witness_Attest_FullMethodName: {trust.RoleScheduler
 // A Server is one witness.
 type Server struct {
 	wire.UnimplementedWitnessServer
+
+	// Members, if set, returns the newest list that the node has heard of.
+	Members func() cluster.Members
 
 	incarnation uint64
 
@@ -106,10 +110,14 @@ func (s *Server) Attest(_ context.Context, told *wire.Attestation) (*wire.Attest
 		}
 	}
 	held := s.file.held
-	return &wire.Attestation{
+	reply := &wire.Attestation{
 		Term: held.term, Position: held.position.Wire(), Revision: held.revision, Previous: previous.position.Wire(), Ledger: uint64(previous.ledger),
 		Asker: told.GetAsker(), Incarnation: s.incarnation, Doubted: s.provenance.Doubt() != provenance.None, Refilled: s.refilled,
-	}, nil
+	}
+	if s.Members != nil && held.revision > told.GetRevision() {
+		reply.Members = wire.FromMembers(s.Members())
+	}
+	return reply, nil
 }
 
 func (s *Server) write(told *wire.Attestation) error {
