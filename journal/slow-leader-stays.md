@@ -1,12 +1,22 @@
-# A leader behind a slow link can fail to give way (open)
+# A leader behind a slow link failed to give way
 
-**How it shows.** The link into the leader became slow for 30 s. The leader offered the lead three times, and then neither tried again nor resigned. A small build took 34 s in place of 1, and nothing was lost.
-That was one of three such faults in a run, on a machine with a load of 150. In the other two the leader resigned after 2.5 s.
+**How it showed.** The link into the leader became slow for 30 s. The leader offered the lead three times, and then neither tried again nor resigned. A small build took 34 s in place of 1, and nothing was lost.
+One follower's link had been slow until a second before.
 
-**Found by.** The recorded check of the promises.
+**Found by.** The recorded check of the promises. A tester later met the first cause below by itself.
 
-**Likely cause,** from the code, and not proved. Each new offer needs fresh news from the heir, and resigning needs news from most followers. Both must come in over the slow link. The leader's own heartbeats still get out, so nobody calls an election.
+**Causes.** A log of the leader's view at each tick, under one such fault after another, showed the first two. The third was the first guess, from the code, and a test of the judge alone shows it.
 
-**Not yet tried.** Resigning after failed offers even if only one follower is known to be better placed. It must not unseat a leader whose followers are the slow ones.
+| cause | fix |
+| --- | --- |
+| A follower on a full link [spaces its probes](slow-followers.md) by the kernel's round trip, which only those probes bring down. So it passed for slow for over 30 s after its link had recovered. | A prompt answer ends the spacing. |
+| A new leader that turns slow soon after its predecessor stays for ten minutes, since the work must have come with the lead. One late acknowledgement from a follower counted as that. | Only its trip to the cache nodes counts. |
+| Each offer needed fresh news from the heir, and resigning needed news from most followers, all over the slow link. | A peer's last word stands for 5 s. After 1 s of offers the leader resigns for a single rival, if the cache nodes show that its own link is at fault, and enough others were heard to hold an election. |
 
-**Test.** `TestALeaderGoesOnGivingWayOnceItsLinkCarriesNoMoreNews`, marked as a known bug, shows that cause in the judge alone.
+**Rejected.** Resigning for any one rival. Beside a dead follower, the slow leader's vote is needed, and its longer log can win it the lead again and again. Slow followers also hold up a hand-over.
+
+**Tests.** `TestAFollowerSpacesItsProbesOnlyWhileItsLinkIsFull`, `TestLateFollowersDoNotMakeANewLeaderStayWhenItsOwnLinkFails`, `TestALeaderGoesOnGivingWayOnceItsLinkCarriesNoMoreNews`,
+`TestAPeerThatTheBadLinkSilencesCountsByItsLastWord`, `TestResignsForOneRivalOnlyIfItsOwnLinkIsBadAndTheOthersCanElect` and `TestOldNewsAloneUnseatNobody`. The simulator does not run this judge.
+
+**Cost.** A follower that has just died counts for 5 s more, so a slow leader may resign once in vain, which leaves no leader for 4.6 s.
+A follower still needs up to 15 s to pass for sound after its link has recovered. A leader that turned slow 1.3 s after both followers had recovered gave way after 6.2 s, on busy cores.
