@@ -1,6 +1,7 @@
 package e2e_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -62,8 +63,12 @@ func TestWaitGivesUpAfterAMinuteWithoutALeader(t *testing.T) {
 	notBefore(t, start)
 	build.Wait().Expect(t, 69)
 
+	// The minute runs from when a majority is in touch, and the look for the third must end within it.
 	cluster.Role("scheduler")[0].Restart(t)
-	cluster.Leader(t) // it first looks for the third
+	harness.Await(t, "the scheduler to have opened its disk, and met the other", func() bool {
+		status := w.Status()
+		return status.Leader != "" || strings.Contains(status.Node(cluster.Role("scheduler")[0].Name).Problem, "in case its disk is an old one")
+	})
 	again := w.Detach(file, "--key=again")
 	gate.Open()
 	sameOutputs(t, w.Wait(again).Outputs, w.Wait(id).Outputs)
