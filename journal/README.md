@@ -253,9 +253,13 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Gaps in the ledger's tests](ledger-test-gaps.md) | Barriers that no test ran, seeds that no longer replay, and an excuse for half the runs. |
 | [An emptied node stayed synced](emptied-while-running.md) | It looks for its files, and exits. |
 | [The look around passed the minute under load](look-around-under-load.md) | It counts dropped ticks too. |
-| [A leader behind a slow link stays](slow-leader-stays.md) | Open: giving way needs news over that link. |
+| [A leader behind a slow link stayed](slow-leader-stays.md) | Recovered followers passed for slow, and giving way needed news over that link. |
 | [A revocation could undo another edit of `authority.json`](revocation-undid-an-edit.md) | It takes the lock too. |
 | [A later release's revocations passed for damage](lists-of-a-later-release.md) | The node refuses to start. |
+| [The look around went on without a majority](lag-without-a-majority.md) | Dropped ticks count only while one is in touch. |
+| [A copy of hard links destroyed the original's ledger](copy-of-hard-links.md) | A node refuses to run on it. |
+| [`overrule` lacked the present members](overrule-without-the-list.md) | The cache nodes give the list. |
+| [No build was accepted after an overrule](overrule-kept-an-old-list.md) | The leader records the list in force again. |
 
 ## Bugs in scheduling and reports
 
