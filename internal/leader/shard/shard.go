@@ -39,6 +39,8 @@ type Config struct {
 	// Deaths has, for each of this scheduler's last crashes, the sorted marks that AtWork had just heard of.
 	Deaths [][]Mark
 	AtWork func(Mark) // may be nil
+	// Foreign says whether a build's receipts so far may be for another cluster's copies. It may be nil.
+	Foreign func(*wire.Build) bool
 }
 
 // A Host runs evaluations. None of its methods, nor those of a Task or a Stream, may block or call the Shard.
@@ -244,7 +246,7 @@ func (s *Shard) Receive(from Stream, orders *Orders) {
 
 func (s *Shard) assign(record *wire.Build) {
 	request := evaluator.RequestOf(record)
-	request.AuditShare = s.config.AuditShare
+	request.AuditShare, request.Restored = s.config.AuditShare, request.Restored || s.config.Foreign != nil && s.config.Foreign(record)
 	b := s.builds[request.AcceptedIndex]
 	if b == nil {
 		b = &build{handle: request.AcceptedIndex, mark: MarkOf(record), term: s.session.term, request: request, failed: map[step.ID]*step.Answer{}}
