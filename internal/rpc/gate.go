@@ -43,7 +43,7 @@ type Gate struct {
 	credential trust.Credential
 	self       trust.Identity
 	roster     *cluster.Roster
-	path       string // where the revocations are kept, if anywhere
+	keeper     cluster.Keeper[storedRevocations]
 	revoked    atomic.Pointer[trust.Revocations]
 	learning   sync.Mutex
 	visitors   sync.Map // the set of *visitor with open connections
@@ -58,7 +58,7 @@ func newGate(credential trust.Credential) *Gate {
 // OpenGate returns a node's gate, which keeps its revocations in the node's directory.
 func OpenGate(config *cluster.NodeConfig, roster *cluster.Roster) *Gate {
 	g := newGate(config.Credential)
-	g.path, g.roster = filepath.Join(config.Dir, RevocationsFile), roster
+	g.keeper.Path, g.roster = filepath.Join(config.Dir, RevocationsFile), roster
 	g.Learn(RecallRevocations(config.Dir, config.Credential.AuthorityID()))
 	return g
 }
@@ -95,11 +95,7 @@ func (g *Gate) Learn(news trust.Revocations) {
 			_ = v.socket.Close() // it may just have closed by itself
 		}
 	}
-	if g.path != "" {
-		if err := cluster.WriteFile(g.path, storedRevocations{cluster.Version, g.credential.AuthorityID(), revoked, cluster.ChecksumOf(revoked)}); err != nil {
-			slog.Warn("cannot store the revocations", "error", err) // the ledger tells them again at the next start
-		}
-	}
+	g.keeper.Keep(storedRevocations{cluster.Version, g.credential.AuthorityID(), revoked, cluster.ChecksumOf(revoked)})
 }
 
 // Admit returns an error if a verified certificate is revoked or is proved to have expired by now.

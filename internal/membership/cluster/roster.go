@@ -26,7 +26,8 @@ type storedRoster struct {
 // so a member can be moved, or be reached by another route, by editing files.
 type Roster struct {
 	configured Members
-	path       string // where it is kept, if anywhere
+	keeper     Keeper[storedRoster]
+	taking     sync.Mutex // for writers, so that readers need not wait for the disk
 
 	mu       sync.Mutex
 	members  Members
@@ -42,7 +43,7 @@ func NewRoster(configured Members) *Roster {
 func OpenRoster(config *NodeConfig) *Roster {
 	r := NewRoster(config.Members)
 	r.Recall(config.Dir)
-	r.path = filepath.Join(config.Dir, RosterFile)
+	r.keeper.Path = filepath.Join(config.Dir, RosterFile)
 	return r
 }
 
@@ -79,8 +80,8 @@ func (r *Roster) Learn(members Members) { r.take(members, false) }
 func (r *Roster) Hear(members Members) { r.take(members, members.Revision > 0) }
 
 func (r *Roster) take(members Members, moves bool) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
+	r.taking.Lock()
+	defer r.taking.Unlock()
 	same := members.Revision == r.members.Revision
 	if members.Revision < r.members.Revision || same && !moves {
 		return
@@ -96,11 +97,9 @@ func (r *Roster) take(members Members, moves bool) {
 	if same && slices.Equal(members.Schedulers, r.members.Schedulers) && slices.Equal(members.Caches, r.members.Caches) {
 		return
 	}
-	if r.path != "" {
-		if err := WriteFile(r.path, storedRoster{Version, members, ChecksumOf(members)}); err != nil {
-			slog.Warn("cannot store the list of members", "error", err) // the schedulers tell it again at the next start
-		}
-	}
+	r.keeper.Keep(storedRoster{Version, members, ChecksumOf(members)})
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	close(r.outdated)
 	r.members, r.outdated = members, make(chan struct{})
 }
