@@ -95,6 +95,8 @@ func (h Handover) Awaited(name string, acceptLoss bool) string {
 		case report.Dead() || h.settled(member.Name):
 		case report.Answer == nil:
 			return member.Name + " to answer"
+		case acceptLoss && member.State == cluster.Leaving && report.Answer.GetRevision() < h.Members.Revision:
+			// Its disk may hang, and then it would never vouch. It is not down, so the others have still read its log.
 		case member.State == cluster.Leaving:
 			return "the others to have two copies of all that " + member.Name + " holds"
 		default:

@@ -38,6 +38,23 @@ func TestADeadCacheNodeGoesOnlyWithProofFromThoseThatStay(t *testing.T) {
 	}
 }
 
+func TestANodeThatNeverTakesUpItsDrainGoesByForce(t *testing.T) {
+	for revision, waits := range map[uint64]bool{1: false, 2: true} {
+		handover := leader.Handover{
+			Members: cluster.Members{Revision: 2, Caches: []cluster.Member{{Name: "a", State: cluster.Leaving}, {Name: "b"}, {Name: "c"}}},
+			Report: func(name string) leader.CacheReport {
+				if name == "a" {
+					return leader.CacheReport{Answer: &wire.ProbeResponse{Revision: revision}}
+				}
+				return leader.CacheReport{Answer: &wire.ProbeResponse{Revision: 2, Settled: true}}
+			},
+		}
+		if forced := handover.Awaited("a", true); (forced != "") != waits || handover.Awaited("a", false) == "" {
+			t.Errorf("at revision %d, by force, it waits for %q", revision, forced)
+		}
+	}
+}
+
 func TestARemovalSaysThatANodeLacksRoom(t *testing.T) {
 	handover := leader.Handover{
 		Members: cluster.Members{Caches: []cluster.Member{{Name: "a", State: cluster.Leaving}, {Name: "b"}, {Name: "c"}}},

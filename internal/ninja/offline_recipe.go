@@ -15,6 +15,7 @@ import (
 	"syscall"
 	"unicode/utf8"
 
+	"github.com/quarrylabs/quarry/internal/ninja/command"
 	"github.com/quarrylabs/quarry/internal/ninja/local"
 	"github.com/quarrylabs/quarry/internal/ninja/manifest"
 	"github.com/quarrylabs/quarry/internal/ninja/offline"
@@ -46,6 +47,7 @@ type translation struct {
 	groups map[string]int
 
 	searched map[string]bool // the directories that commands search, as they spell them
+	scripts  map[string]bool // by program
 }
 
 // WriteRecipe writes the translation of a freshly configured build directory, for a generator step to leave behind. That step's
@@ -115,7 +117,7 @@ func newTranslation(b *build) (*translation, error) {
 	x := &translation{
 		build: b, inStep: offline.InStep(), workspace: b.layout.Workspace(), logged: b.logs.Outputs(),
 		env:  map[string]string{"PYTHONDONTWRITEBYTECODE": "1"}, // edges that share a module would each write its cache
-		runs: map[*translate.Step]offline.Run{}, index: map[*task]int{}, groups: map[string]int{}, searched: map[string]bool{},
+		runs: map[*translate.Step]offline.Run{}, index: map[*task]int{}, groups: map[string]int{}, searched: map[string]bool{}, scripts: map[string]bool{},
 	}
 	b.machine.Objection = nil // it chooses between this machine and the cluster, and every step has a limit that it objects to
 	x.umask = syscall.Umask(0)
@@ -232,6 +234,7 @@ func (x *translation) fill(t *task, s *translate.Step, edge *offline.Edge) error
 		}
 	}
 	edge.Plain = edge.Plain && !slices.ContainsFunc(t.outputNames(), x.exists) // it may keep their modes
+	edge.Plain = edge.Plain && !x.runsScript(t)
 	run := offline.Run{Name: t.name, Plain: edge.Plain, Umask: x.umask, Limits: x.limits, Timeless: hasPrecompiledHeader(t.Edge)}
 	if t.Deps() == "gcc" {
 		run.Depfile = t.Depfile()
@@ -260,6 +263,25 @@ func (x *translation) fill(t *task, s *translate.Step, edge *offline.Edge) error
 	run.Outputs = edge.Outputs
 	x.runs[s] = run
 	return nil
+}
+
+// runsScript reports whether a job's compiler or archiver is a script, which may do more than its name says.
+func (x *translation) runsScript(t *task) bool {
+	return slices.ContainsFunc(t.job.Calls, func(call command.Call) bool {
+		if call.Tool == command.Builtin {
+			return false
+		}
+		program := reader{x.build, t}.Program(call.Words[0])
+		if _, known := x.scripts[program]; !known {
+			var start [2]byte
+			if file, err := os.Open(program); err == nil { // a script that cannot be read cannot run
+				_, _ = file.Read(start[:])
+				_ = file.Close()
+			}
+			x.scripts[program] = string(start[:]) == "#!"
+		}
+		return x.scripts[program]
+	})
 }
 
 // markPackers has the edges repeat that only make an archive. Its times are not the clock's, so no later edge may be able to unpack it.

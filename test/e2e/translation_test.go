@@ -152,9 +152,13 @@ func TestTranslationHandsOnMoreThanBytes(t *testing.T) {
 		"dated directory and link": {edges: chain("mkdir d; touch d/f; ln -s f d/l; touch -hd @1200000000 d/f d/l d", "stat -c %Y d d/l >time")},
 		"mode of an output":        {configure: "touch p/build/a; chmod 600 p/build/a", edges: "build a: sh\n  c = touch a\nbuild b: sh a\n  c = stat -c %a a >b"},
 		"link to an earlier file":  {edges: chain("echo 1 >a", "ln a b", "ln b c", "rm a; echo 1 >a", "echo 2 >>c")},
-		"background process":       {edges: chain("(sleep .3; echo 1 >late) & :", "cp late copy")},
-		"unnamed file in tmp":      {files: adder, edges: chain("sh ../add", "sh ../add")},
-		"file removed from tmp":    {configure: "touch /tmp/flag", files: names{"p/drop": "rm /tmp/flag\n"}, edges: chain("sh ../drop", "ls /tmp >list")},
+		"compiler that is a script": {
+			files: names{"p/a.c": "", "p/old": "", "p/my-gcc": "#!/bin/sh\ncc \"$@\" && chmod 600 a.o && rm ../old\n"}, configure: "chmod +x p/my-gcc",
+			edges: "build a.o: sh ../a.c\n  c = ../my-gcc -c ../a.c -o a.o\nbuild seen: sh a.o\n  c = (stat -c %a a.o; ls ..) >seen",
+		},
+		"background process":    {edges: chain("(sleep .3; echo 1 >late) & :", "cp late copy")},
+		"unnamed file in tmp":   {files: adder, edges: chain("sh ../add", "sh ../add")},
+		"file removed from tmp": {configure: "touch /tmp/flag", files: names{"p/drop": "rm /tmp/flag\n"}, edges: chain("sh ../drop", "ls /tmp >list")},
 		"input changed in tmp": {
 			configure: "mv p/f /tmp", files: names{"p/f": "1", "p/edit": "printf 2 >/tmp/$(echo f)\n"}, edges: chain("sh ../edit", "cp /tmp/f ."),
 		},
