@@ -8,6 +8,9 @@
 
 **Fix.** Every directory and link on the way must be one that steps have. A link that leads out of the project is refused if it is named like a header or a library, or leads to a directory that holds one.
 
+**Other spellings.** The tester then named such a directory in a response file, by a variable in the command, after `cd`, with an escaped space and by a long flag. Those are now read. A compiler's flags that the shell computes, as from `pkg-config`, are refused.
+
 **Test.** `TestTranslationOutsideAStepLacksNoDirectory`.
 
 **Cost.** One more walk of the project, not measured. Such a link is refused even if nothing includes it. Links of other names are still passed over, since checkouts have many that no compiler reads.
+What a script or a generated response file searches [cannot be told](translation-gaps.md).

@@ -3,6 +3,7 @@ package ninja
 // This file refuses a translation outside a step whose tools would search a directory that its steps lack.
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
@@ -12,35 +13,91 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/quarrylabs/quarry/internal/ninja/command"
 	"github.com/quarrylabs/quarry/internal/sandbox/image"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
-// searchFlag matches a flag that has a tool search a directory, and pass over it if it is absent.
-var searchFlag = regexp.MustCompile(`(?:^|[\s,'"])(?:-[ILB],?|-i(?:system|quote|dirafter|sysroot)|--sysroot=?|--gcc-toolchain=|--include-directory=|--library-path=|-rpath-link[=,]?)` +
-	`(?:'([^']*)'|"([^"]*)"|\s+'([^']*)'|\s+"([^"]*)"|\s*([^\s,'";&|)]+))`)
+// shellWord matches one word, in one of three groups.
+const shellWord = `(?:'([^']*)'|"([^"]*)"|((?:\\.|[^\s,'";&|)\\])+))`
 
-// checkSearches returns an error if a command searches a directory that exists here and not in a step.
+var (
+	// searchFlag matches a flag that has a tool search a directory, and pass over it if it is absent.
+	searchFlag = regexp.MustCompile(`(?:^|[\s,'"])(?:-[ILB],?|-i(?:system|quote|dirafter|sysroot)|--(?:sysroot|gcc-toolchain|include-directory(?:-after)?|library-path)=?|-rpath-link[=,]?)\s*` + shellWord)
+	// searchVariable matches one that a command sets for itself.
+	searchVariable = regexp.MustCompile(`(?:^|\s)(?:CPATH|LIBRARY_PATH|COMPILER_PATH|\w+_INCLUDE_PATH)=` + shellWord)
+	responseFile   = regexp.MustCompile(`(?:^|[\s,])@` + shellWord)
+	changeOfDir    = regexp.MustCompile(`^[\s(]*cd\s+` + shellWord)
+	endOfCall      = regexp.MustCompile(`&&|\|\||;`)
+	computedWord   = regexp.MustCompile("\\s(\\$\\(|`)")
+	escaped        = regexp.MustCompile(`\\(.)`)
+)
+
+func wordOf(match []string) string {
+	return match[1] + match[2] + escaped.ReplaceAllString(match[3], "$1")
+}
+
+// checkSearches returns an error if a command searches a directory that exists here and not in a step, or if that cannot be told.
 func (x *translation) checkSearches(text string) error {
-	for _, match := range searchFlag.FindAllStringSubmatch(text, -1) {
-		dirs := []string{strings.Join(match[1:], "")}
-		if quote := match[0][:1]; quote == `"` || quote == "'" { // as Meson quotes a whole word
-			_, rest, _ := strings.Cut(text, match[0])
-			tail, _, _ := strings.Cut(rest, quote)
-			dirs = append(dirs, dirs[0]+tail)
-		}
-		if err := x.checkDirectories(dirs); err != nil {
+	dir := x.runner.Dir
+	for _, call := range endOfCall.Split(text, -1) {
+		if match := changeOfDir.FindStringSubmatch(call); match != nil {
+			dir = below(dir, wordOf(match))
+		} else if at := computedWord.FindStringIndex(call); at != nil && runsCompiler(call[:at[0]]) {
+			return errors.New("the shell computes a compiler's flags, which may name directories that steps lack; translate in a generator step")
+		} else if err := x.checkFlags(dir, call, map[string]bool{}); err != nil {
 			return fmt.Errorf("it searches %w", err)
 		}
 	}
 	return nil
 }
 
+// runsCompiler takes the start of a call.
+func runsCompiler(text string) bool {
+	words := strings.Fields(command.WithoutLaunchers(text))
+	program := slices.IndexFunc(words, func(word string) bool { return !strings.Contains(word, "=") })
+	return program >= 0 && command.IsDriver(words[program])
+}
+
+// below keeps each .., since a link may come before it.
+func below(dir, name string) string {
+	if filepath.IsAbs(name) {
+		return name
+	}
+	return dir + "/" + name
+}
+
+// checkFlags takes a call or a response file, and the response files that it has read.
+func (x *translation) checkFlags(dir, text string, read map[string]bool) error {
+	var dirs []string
+	for _, match := range searchFlag.FindAllStringSubmatch(text, -1) {
+		dirs = append(dirs, wordOf(match))
+		if quote := match[0][:1]; quote == `"` || quote == "'" { // as Meson quotes a whole word
+			_, rest, _ := strings.Cut(text, match[0])
+			tail, _, _ := strings.Cut(rest, quote)
+			dirs = append(dirs, wordOf(match)+tail)
+		}
+	}
+	for _, match := range searchVariable.FindAllStringSubmatch(text, -1) {
+		dirs = append(dirs, filepath.SplitList(wordOf(match))...)
+	}
+	for _, match := range responseFile.FindAllStringSubmatch(text, -1) {
+		if name := below(dir, wordOf(match)); !read[name] {
+			read[name] = true
+			flags, _ := os.ReadFile(name) // one that the build has yet to make cannot be judged
+			if err := x.checkFlags(dir, string(flags), read); err != nil {
+				return err
+			}
+		}
+	}
+	return x.checkDirectories(dir, dirs)
+}
+
 // checkSearchPaths does the same for the variables that steps get.
 func (x *translation) checkSearchPaths() error {
 	for _, name := range slices.Sorted(maps.Keys(x.env)) {
 		if strings.HasSuffix(name, "PATH") && name != "LD_RUN_PATH" {
-			if err := x.checkDirectories(filepath.SplitList(x.env[name])); err != nil {
+			if err := x.checkDirectories(x.runner.Dir, filepath.SplitList(x.env[name])); err != nil {
 				return fmt.Errorf("$%s has tools search %w", name, err)
 			}
 		}
@@ -48,13 +105,13 @@ func (x *translation) checkSearchPaths() error {
 	return nil
 }
 
-func (x *translation) checkDirectories(dirs []string) error {
+func (x *translation) checkDirectories(from string, dirs []string) error {
 	for _, dir := range dirs {
-		if x.searched[dir] {
+		if dir = below(from, dir); x.searched[dir] {
 			continue
 		}
 		x.searched[dir] = true
-		if err := x.checkWay(x.runner.Path(dir)); err != nil {
+		if err := x.checkWay(dir); err != nil {
 			return err
 		}
 	}

@@ -293,7 +293,7 @@ func TestTranslationOutsideAStepLacksNoDirectory(t *testing.T) {
 	w.Write("my sdk/search.h", "int pinned;\n")
 	w.Write("sdk/search.h", "int pinned;\n")
 	w.Write("plain/notes", "")
-	w.Write("p/inner/notes", "")
+	w.Write("p/inner/flags", "@inner/flags\n-I../sdk\n")
 	harness.Check(t, os.Symlink("../plain", w.Path("p/link")))
 	harness.Check(t, os.Symlink("p/inner", w.Path("way")))
 	harness.Check(t, os.Symlink("/usr/include/stdio.h", w.Path("p/system.h")))
@@ -313,6 +313,12 @@ func TestTranslationOutsideAStepLacksNoDirectory(t *testing.T) {
 		{"", "-I../plain/../p/inner", "plain"},
 		{"", "-I../p/inner -L/lib", ""},
 		{"CPATH=../sdk", "", "sdk"},
+		{"", "@inner/flags", "sdk"},
+		{"", `-I../my\ sdk`, "my sdk"},
+		{"", "--include-directory ../sdk", "sdk"},
+		{"", "--version; CPATH=.:../sdk cc", "sdk"},
+		{"", "--version && cd inner && cc -I../../sdk", "sdk"},
+		{"", "--version && cd inner && cc -I.. -DV=$$(date) @absent", ""},
 	} {
 		said := translate(c.env, c.flags)
 		if c.refused == "" {
@@ -322,6 +328,7 @@ func TestTranslationOutsideAStepLacksNoDirectory(t *testing.T) {
 			contains(t, c.env+c.flags, said, "exit 2")
 		}
 	}
+	contains(t, "computed flags", translate("", "$$(cat inner/flags)"), "the shell computes a compiler's flags")
 	for link, target := range map[string]string{"search.h": "../sdk/search.h", "sdk": "../sdk"} {
 		harness.Check(t, os.Symlink(target, w.Path("p/"+link)))
 		contains(t, link, translate("", "-I."), "p/"+link+" leads to ")
