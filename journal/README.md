@@ -378,3 +378,6 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Translated edges missed two limits](translated-low-limits.md) | Low limits on open files and processes are handed on. |
 | [Translated hard links were none, or half](translated-hard-links.md) | An overlay tells the names of an input apart. |
 | [A search by way of a link took another header](translated-search-by-a-link.md) | Outside a step, the translation refuses it. |
+| [A script passed for a plain compiler](translated-compiler-script.md) | Its removals and modes are now handed on. |
+| [A new key left a build's files in the old folders](new-key-leans-on-old-folders.md) | On a bucket, a build that outlasts a restart stamps all that it uses. |
+| [A hung disk deafened a node](hung-disk-deafens-a-node.md) | It hears of revocations, and goes by force. |

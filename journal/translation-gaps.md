@@ -13,7 +13,8 @@ A step can tell a later one only what is in its output, and that must be the sam
 | An edge leaves something in `/tmp` under a name that the project does not spell out. For a dot directory, that is a path which is in neither its command nor a script that the command names. | Handing on all of `/tmp`. An edge that calls `mktemp` then did not repeat. Refusing would stop the tools that keep state in the home. |
 | The generator sets `ulimit -n` or `ulimit -u` to 4,096 or more, other than by lowering only the soft limit on open files. Edges have their builder's. | [Lower limits are handed on](translated-low-limits.md). A higher one could be the builder's own, which must not reach the recipe. A step can neither see its init in `/proc` nor ask for its limits. |
 
-Two more have no test. A `__TIMESTAMP__` that is pasted together misses the times of an edge that dates over 100 files. Outside a step, a directory beyond the project is absent if only a script or a generated response file names it.
+Outside a step, a directory beyond the project is absent if only a script or a generated response file names it: `TestTranslationOutsideAStepMindsAScriptsSearch`. Only running the script would tell.
+One more has no test. A `__TIMESTAMP__` that is pasted together misses the times of an edge that dates over 100 files.
 
 **Left to try.** The order of an edge's system calls repeats where its clock does not, unless it works in parallel. The sandbox would have to report that order.
 

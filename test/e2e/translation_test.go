@@ -254,6 +254,17 @@ func TestTranslationGaps(t *testing.T) {
 	}
 }
 
+func TestTranslationOutsideAStepMindsAScriptsSearch(t *testing.T) {
+	testkit.KnownBug(t, "translation-gaps", "it was accepted")
+	w := harness.NewWorkspace(t)
+	w.Write("sdk/search.h", "int pinned;\n")
+	w.Write("p/compile", "echo '#include <search.h>' | cc -I../sdk -xc -c - -o a.o\n")
+	w.Write("p/build.ninja", "rule sh\n  command = sh compile\nbuild a.o: sh\n")
+	if w.Quarry("ninja", "-C", "p", "--recipe", "r.json").Code == 0 {
+		t.Error("it was accepted, though steps lack the directory")
+	}
+}
+
 func TestTranslationsRepeat(t *testing.T) {
 	const cmake = "cmake -S p -B p/build -G Ninja"
 	project := names{
