@@ -42,6 +42,10 @@ type attempt struct {
 	repeated time.Duration // when its builder last began the step again, with a whole timeout
 	storing  time.Duration // since when, if it has said so
 
+	refused      *content.Period // the oldest of the receipts that were last refused
+	firstRefused time.Duration
+	outdatings   int // see outdated
+
 	placed    placement.Run
 	short     bool // chosen by shortStep
 	proposed  bool // its result is on the way into the ledger

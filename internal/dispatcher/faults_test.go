@@ -184,6 +184,37 @@ func TestStaleReceiptsAreReportedAgain(t *testing.T) {
 	f.wantStarted("s")
 }
 
+func TestOutputsThatAlwaysOutlastTheirReceiptsEndTheBuild(t *testing.T) {
+	for _, c := range []struct {
+		periods int // that each try takes
+		takes   time.Duration
+		fails   bool
+	}{{0, time.Minute, false}, {1, time.Minute, false}, {2, time.Second, false}, {2, 15 * time.Second, true}} {
+		f := newFarm(t)
+		b := f.addBuilder("b", 1)
+		f.submit("build", "u", wants("s")...)
+		report := success(f.take(b), "x")
+		for try := range dispatcher.MaxOutdated + 1 {
+			f.wantAnswers("build")
+			f.pass(c.takes)
+			report.GetSuccess().Receipts = []*wire.Receipt{{Period: new(uint32(10 + try*c.periods))}}
+			f.send(b, report)
+			f.Applied(f.results[0], nil)
+			f.results = nil
+			f.flush()
+		}
+		if c.fails {
+			if f.wantAnswers("build", step.CacheUnavailable); b.acks[len(b.acks)-1].GetStale() {
+				t.Error("the builder was told to store them again")
+			}
+			continue
+		}
+		f.send(b, report)
+		f.commit()
+		f.wantAnswers("build", "entry")
+	}
+}
+
 func TestSickBuilderIsNeverBlamedOnAStep(t *testing.T) {
 	f := newFarm(t)
 	healthy := f.addBuilder("healthy", 1)

@@ -127,10 +127,11 @@ func (d *Dispatcher) Applied(fact *wire.Fact, entry *step.Entry) {
 	}
 	a.proposed = false
 	known := a.builder.Work.attempts[a.name] == a
+	hopeless := entry == nil && a.outdated(fact.GetStepSucceeded().GetReceipts(), d.now)
 	if known {
-		d.acknowledge(a.builder, a.name, entry == nil)
+		d.acknowledge(a.builder, a.name, entry == nil && !hopeless)
 	}
-	if entry == nil && known {
+	if entry == nil && known && !hopeless {
 		return // the builder uploads and reports again
 	}
 	if known {
@@ -138,7 +139,10 @@ func (d *Dispatcher) Applied(fact *wire.Fact, entry *step.Entry) {
 	}
 	t := a.detach()
 	if entry == nil {
-		if t != nil {
+		if t != nil && hopeless && t.spec != nil && len(t.attempts) == 0 {
+			d.conclude(t, step.Answer{Failure: step.Fail(step.CacheUnavailable,
+				"%d times, storing the step's outputs took so long that the first might have been collected; the retention time is too short for this cache", a.outdatings)})
+		} else if t != nil {
 			d.retryIfIdle(t)
 		}
 		return
@@ -153,6 +157,28 @@ func (d *Dispatcher) Applied(fact *wire.Fact, entry *step.Entry) {
 	if t != nil && t.rerun {
 		d.conclude(t, compare(entry, wire.ToOutputs(fact.GetStepSucceeded().GetEntry().GetOutputs())))
 	}
+}
+
+// Storing a step's outputs may take too long for their receipts to count MaxOutdated times, and for outdatedPatience, in which a fault may pass.
+const (
+	MaxOutdated      = 4
+	outdatedPatience = 60 * time.Second
+)
+
+// outdated takes receipts that were refused, and reports whether that has happened too often for their age.
+// Then each try is younger than the last by more than receipts last. Other refusals pass, and their tries are quick.
+func (a *attempt) outdated(receipts []*wire.Receipt, now time.Duration) bool {
+	if len(receipts) == 0 {
+		return false
+	}
+	oldest := content.Period(slices.MinFunc(receipts, func(a, b *wire.Receipt) int { return cmp.Compare(a.GetPeriod(), b.GetPeriod()) }).GetPeriod())
+	if a.refused == nil {
+		a.firstRefused = now
+	} else if *a.refused < oldest.Oldest() {
+		a.outdatings++
+	}
+	a.refused = &oldest
+	return a.outdatings >= MaxOutdated && now-a.firstRefused >= outdatedPatience
 }
 
 func compare(entry *step.Entry, outputs []content.Entry) step.Answer {
