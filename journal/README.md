@@ -295,6 +295,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A kill for lack of memory within `memory_bytes` left no record](unrecorded-deaths.md) | It counts if the scheduler held more than was left, and the kernel has killed since. |
 | [On an overloaded machine, a fault of one link cost more than 5 s](links-under-overload.md) | Overload does not excuse what the kernel sees of a link. |
 | [A step that its builder repeated looked stuck](repeats-look-stuck.md) | The builder tells of each further run. |
+| [Outputs outlasted their receipts for ever](outdated-receipts.md) | The build ends after five such tries. |
 | [Neighbours got a step killed three times](killed-by-neighbours.md) | Its last try has a builder to itself. |
 | [A check that joined late](late-joiner.md) | The builder hears who joins its rerun, so the next leader knows whom a difference fails. |
 | [Listing past a limit](listing-past-a-limit.md) | A query that meets a limit sooner than the build did gives an error. |
