@@ -318,7 +318,7 @@ func meetsLimitBesideAConflict(t *testing.T, large model.Input, steps map[string
 		if err != nil {
 			t.Fatal(err)
 		}
-		failures := append(result.LaterFailures, result.Failure)
+		failures := slices.Concat(result.LaterFailures, []*step.Failure{result.Failure})
 		met[i] = slices.ContainsFunc(failures, func(f *step.Failure) bool { return f.Name == step.LimitExceeded })
 		if !met[i] && (len(failures) > 1 || result.Failure.Name != step.InputConflict) {
 			t.Fatalf("got %v", failures)
