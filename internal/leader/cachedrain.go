@@ -58,10 +58,13 @@ func (h Handover) MayDrain(name string) error {
 	if len(others) < MinCaches {
 		return fmt.Errorf("without %s the cluster would have %d cache nodes, and it needs %d to survive the loss of one: add another first", name, len(others), MinCaches)
 	}
-	working := func(name string) bool { answer := h.Report(name).Answer; return answer != nil && !answer.GetFull() }
+	working := func(name string) bool {
+		answer := h.Report(name).Answer
+		return answer != nil && !answer.GetFull() && !answer.GetCutOff() && !answer.GetWritesFail()
+	}
 	others = slices.DeleteFunc(others, func(m cluster.Member) bool { return !working(m.Name) })
 	if working(name) && len(others) < MinCaches {
-		return fmt.Errorf("only %d other cache nodes are up and have room, and the cluster needs %d to survive the loss of one", len(others), MinCaches)
+		return fmt.Errorf("only %d other cache nodes are up, can write and have room, and the cluster needs %d to survive the loss of one", len(others), MinCaches)
 	}
 	return nil
 }

@@ -55,6 +55,26 @@ func TestANodeThatNeverTakesUpItsDrainGoesByForce(t *testing.T) {
 	}
 }
 
+func TestADrainCountsOnlyNodesThatCanStore(t *testing.T) {
+	for name, answer := range map[string]*wire.ProbeResponse{"sound": {}, "cut off": {CutOff: true}, "failing": {WritesFail: true}} {
+		handover := leader.Handover{
+			Members: cluster.Members{Caches: []cluster.Member{{Name: "a"}, {Name: "b"}, {Name: "c"}, {Name: "d"}}},
+			Report: func(node string) leader.CacheReport {
+				if node == "b" {
+					return leader.CacheReport{Answer: answer}
+				}
+				return leader.CacheReport{Answer: &wire.ProbeResponse{}}
+			},
+		}
+		if err := handover.MayDrain("a"); (err == nil) != (name == "sound") {
+			t.Errorf("beside a node that is %s: %v", name, err)
+		}
+		if err := handover.MayDrain("b"); err != nil {
+			t.Errorf("for the node that is %s: %v", name, err)
+		}
+	}
+}
+
 func TestARemovalSaysThatANodeLacksRoom(t *testing.T) {
 	handover := leader.Handover{
 		Members: cluster.Members{Caches: []cluster.Member{{Name: "a", State: cluster.Leaving}, {Name: "b"}, {Name: "c"}}},

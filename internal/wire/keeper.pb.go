@@ -116,12 +116,13 @@ type ProbeResponse struct {
 	RecoveringPeers []string `protobuf:"bytes,42,rep,name=recovering_peers,json=recoveringPeers,proto3" json:"recovering_peers,omitempty"` // those that were not intact when it last read their logs
 	DiskSize        int64    `protobuf:"varint,80,opt,name=disk_size,json=diskSize,proto3" json:"disk_size,omitempty"`
 	DiskAvailable   int64    `protobuf:"varint,81,opt,name=disk_available,json=diskAvailable,proto3" json:"disk_available,omitempty"`
-	Bucket          bool     `protobuf:"varint,82,opt,name=bucket,proto3" json:"bucket,omitempty"`                          // it keeps blobs in a bucket, and not on its disk
-	BucketPath      string   `protobuf:"bytes,83,opt,name=bucket_path,json=bucketPath,proto3" json:"bucket_path,omitempty"` // as in LocateResponse
-	LacksRoom       bool     `protobuf:"varint,84,opt,name=lacks_room,json=lacksRoom,proto3" json:"lacks_room,omitempty"`   // for something that it should copy, though it may take smaller writes
-	CutOff          bool     `protobuf:"varint,90,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`            // its bucket cannot be used
-	Losses          uint64   `protobuf:"varint,91,opt,name=losses,proto3" json:"losses,omitempty"`                          // grows whenever it finds a blob bad or gone
-	Period          uint32   `protobuf:"varint,92,opt,name=period,proto3" json:"period,omitempty"`                          // with which it stamps. It is later than the ledger's if the content is older than the ledger
+	Bucket          bool     `protobuf:"varint,82,opt,name=bucket,proto3" json:"bucket,omitempty"`                           // it keeps blobs in a bucket, and not on its disk
+	BucketPath      string   `protobuf:"bytes,83,opt,name=bucket_path,json=bucketPath,proto3" json:"bucket_path,omitempty"`  // as in LocateResponse
+	LacksRoom       bool     `protobuf:"varint,84,opt,name=lacks_room,json=lacksRoom,proto3" json:"lacks_room,omitempty"`    // for something that it should copy, though it may take smaller writes
+	CutOff          bool     `protobuf:"varint,90,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`             // its bucket cannot be used
+	Losses          uint64   `protobuf:"varint,91,opt,name=losses,proto3" json:"losses,omitempty"`                           // grows whenever it finds a blob bad or gone
+	WritesFail      bool     `protobuf:"varint,93,opt,name=writes_fail,json=writesFail,proto3" json:"writes_fail,omitempty"` // its last write to its disk met an error of the disk
+	Period          uint32   `protobuf:"varint,92,opt,name=period,proto3" json:"period,omitempty"`                           // with which it stamps. It is later than the ledger's if the content is older than the ledger
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -261,6 +262,13 @@ func (x *ProbeResponse) GetLosses() uint64 {
 	return 0
 }
 
+func (x *ProbeResponse) GetWritesFail() bool {
+	if x != nil {
+		return x.WritesFail
+	}
+	return false
+}
+
 func (x *ProbeResponse) GetPeriod() uint32 {
 	if x != nil {
 		return x.Period
@@ -279,7 +287,7 @@ const file_keeper_proto_rawDesc = "" +
 	"\ahorizon\x18\x15 \x01(\rR\ahorizon\x12\x1a\n" +
 	"\brevision\x18( \x01(\x04R\brevision\x12\x1f\n" +
 	"\vfirst_start\x182 \x01(\bR\n" +
-	"firstStart\"\xe0\x03\n" +
+	"firstStart\"\x81\x04\n" +
 	"\rProbeResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06synced\x18\x02 \x01(\bR\x06synced\x12\x12\n" +
@@ -297,7 +305,9 @@ const file_keeper_proto_rawDesc = "" +
 	"\n" +
 	"lacks_room\x18T \x01(\bR\tlacksRoom\x12\x17\n" +
 	"\acut_off\x18Z \x01(\bR\x06cutOff\x12\x16\n" +
-	"\x06losses\x18[ \x01(\x04R\x06losses\x12\x16\n" +
+	"\x06losses\x18[ \x01(\x04R\x06losses\x12\x1f\n" +
+	"\vwrites_fail\x18] \x01(\bR\n" +
+	"writesFail\x12\x16\n" +
 	"\x06period\x18\\ \x01(\rR\x06period2I\n" +
 	"\vCacheKeeper\x12:\n" +
 	"\x05Probe\x12\x17.quarry.v1.ProbeRequest\x1a\x18.quarry.v1.ProbeResponseB,Z*github.com/quarrylabs/quarry/internal/wireb\x06proto3"

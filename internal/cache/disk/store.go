@@ -58,6 +58,7 @@ type Store struct {
 	loose        looseTails
 	unsureBefore content.Period
 	outOfRoom    atomic.Bool // a write met ENOSPC, and none has succeeded since
+	failing      atomic.Bool
 	// naming is held to read from a large blob's rename until it is in the index, and to write for its removal.
 	naming sync.RWMutex
 	// collecting keeps a copy from being taken back once a collection has counted its pack's living blobs.
@@ -104,6 +105,9 @@ func (s *Store) Close() error {
 // Full reports whether writes are being refused for lack of room.
 func (s *Store) Full() bool { return s.outOfRoom.Load() || !s.hasRoom(0) }
 
+// Failing reports whether the last write met an error of the disk.
+func (s *Store) Failing() bool { return s.failing.Load() }
+
 func (s *Store) hasRoom(size int64) bool {
 	usage, err := s.fs.GetDiskUsage(s.dir)
 	return err != nil || usage.AvailBytes >= uint64(size)+min(maxReserveBytes, usage.TotalBytes/reserveShare)
@@ -114,6 +118,9 @@ func (s *Store) noteWrite(err error) error {
 	switch {
 	case err == nil:
 		s.outOfRoom.Store(false)
+		s.failing.Store(false)
+	case errors.Is(err, syscall.EIO), errors.Is(err, syscall.EROFS):
+		s.failing.Store(true)
 	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT):
 		s.outOfRoom.Store(true)
 		return fmt.Errorf("%w: %w", ErrFull, err)

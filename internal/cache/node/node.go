@@ -205,6 +205,7 @@ func (n *node) Probe(_ context.Context, request *wire.ProbeRequest) (*wire.Probe
 		response.DiskSize, response.DiskAvailable = int64(usage.TotalBytes), int64(usage.AvailBytes)
 	}
 	response.BucketPath, response.LacksRoom = n.bucketPath(), n.lacksRoom()
+	response.WritesFail = n.store != nil && n.store.Failing()
 	response.Synced, response.Intact = n.synced(), n.intact()
 	return response, nil
 }
