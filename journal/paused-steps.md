@@ -8,7 +8,7 @@
 
 **Fix.** A success is discarded if a process of the step was stopped from outside. A builder that [has the tracepoints](killed-children.md) sees each such signal. Any other, and one that has [lost events](lost-forks.md), asks whether the step's init was stopped, which no step can do to it.
 
-From Linux 6.11 the supervisor also [looks at each process](killed-children.md). One that is stopped makes the run suspect, as a kill does, and one that a debugger from outside holds spoils it.
+From Linux 6.11 the supervisor also [looks at each process](killed-children.md). One that is stopped makes the run suspect, as a kill does, and one that a debugger from outside holds at two looks spoils it. One look could meet a tracer of the step's own that is just letting go.
 A cgroup's freezer, as under `docker pause`, sends no signal. But it ends an `epoll_wait` with `EINTR`, so the supervisor keeps a thread in one, with all signals blocked, and counts those (`sandbox/pauses.go`).
 
 **Tests.** `TestAPauseSpoilsTheRun`, `TestAPauseSpoilsTheRunOfAnUnprivilegedBuilder`, `TestAStopIsSuspectWithoutPrivileges`, `TestADebuggerFromOutsideIsAPause` and `TestAPauseOfTheSupervisorIsTheSteps` fail without the fix.
@@ -18,7 +18,7 @@ The last uses SIGSTOP. It also passed once with the freezer of each version of c
 
 ## Still open
 
-A pause goes unnoticed if it falls between two looks, or the kernel is older than 6.11, and either a debugger makes it, as `strace -p` does, or it leaves init out on a builder without the tracepoints. Such a builder also misses a stop that cuts two runs alike.
+A pause goes unnoticed if it is too brief for those looks, or the kernel is older than 6.11, and either a debugger makes it, as `strace -p` does, or it leaves init out on a builder without the tracepoints. Such a builder also misses a stop that cuts two runs alike.
 So does any builder miss a freezer for which somebody moved a step's process to another cgroup.
 
 `TestABriefPauseOfOneProcessSpoilsTheRunOfAnUnprivilegedBuilder` shows a brief stop. The kernel tells of one only to the process's parent, its tracer and a privileged listener, and keeps no count. [Tracing failed](traced-steps.md), so no fix is left to try.

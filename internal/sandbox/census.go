@@ -34,10 +34,11 @@ var pidfdRoom = sync.OnceValue(func() chan struct{} {
 type census struct {
 	init   int
 	living map[int]member // by the supervisor's ids
+	held   []int          // at the last look, by a tracer with no id
 
 	killed   []int // by SIGKILL, with the step's own ids
 	suspect  bool  // one was stopped, or died of another of intruders.Ending
-	debugged bool  // one was stopped by a tracer from outside the sandbox
+	debugged bool  // one was stopped by a tracer from outside the sandbox, at two looks in a row
 }
 
 type member struct{ pidfd, inner int }
@@ -80,6 +81,8 @@ func (c *census) look() {
 		return
 	}
 	defer closeDescriptors(namespace)
+	heldBefore := c.held
+	c.held = nil
 	for _, inner := range processesIn(init + "/root" + stepRoot) {
 		pid, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(namespace), unix.NS_GET_TGID_FROM_PIDNS, uintptr(inner)) // from Linux 6.11
 		if errno != 0 {
@@ -88,8 +91,10 @@ func (c *census) look() {
 		c.follow(int(pid), inner)
 		status, _ := os.ReadFile("/proc/" + strconv.Itoa(int(pid)) + "/status")
 		c.suspect = c.suspect || bytes.Contains(status, []byte("\nState:\tT"))
-		// A tracer from outside the supervisor's namespace has no id here.
-		c.debugged = c.debugged || bytes.Contains(status, []byte("\nState:\tt")) && field(status, "TracerPid") == 0
+		// A tracer from outside the supervisor's namespace has no id here. For an instant, nor has one that is letting go.
+		if bytes.Contains(status, []byte("\nState:\tt")) && field(status, "TracerPid") == 0 {
+			c.debugged, c.held = c.debugged || slices.Contains(heldBefore, inner), append(c.held, inner)
+		}
 	}
 }
 
