@@ -14,7 +14,7 @@
 
 ## Still open
 
-The two names have different inode numbers and separate locks, and a `chmod` of one may not give access through the other. `TestALinkToAnInputSharesItsLocks` shows it.
+The two names have different inode numbers and separate locks, and a `chmod` of one may not give access through the other. A tester found that `ln a b; cp b a` empties both and exits with 0, where `cp` would refuse. `TestALinkToAnInputSharesItsLocks` shows it.
 
 A second link on each lower file would join them, but steps would see that link, which was [a worse bug](inputs-as-links.md).
 Reconfiguring the overlay after a `link` makes the kernel forget unused inodes, and was tried by hand. It joined the names, but not those of an open file.
