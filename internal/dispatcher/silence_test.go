@@ -6,6 +6,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/dispatcher"
 	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -246,4 +247,31 @@ func TestAStarvedBuilderThatClosesADetourKeepsItsSteps(t *testing.T) {
 	f.Fleet.Disconnect(starved.connection)
 	f.silence(30*time.Second, starved)
 	f.wantStarted("s")
+}
+
+func TestAStarvedBuilderGetsWorkLastUntilItHasRecovered(t *testing.T) {
+	f := newFarm(t)
+	starved, prompt := f.addBuilder("starved", 8), f.addBuilder("prompt", 1)
+	f.starve(starved, 2*time.Second, true)
+	f.pass(time.Second)
+	f.submit("build", "u", wants("s")...)
+	f.succeed(prompt)
+	f.pass(10 * time.Second)
+	f.submit("next", "v", wants("t")...)
+	f.succeed(starved)
+}
+
+func TestABuildDoesNotWaitForMinutesOnAStarvedBuilder(t *testing.T) {
+	testkit.KnownBug(t, "starved-builder-holds-builds", "the build still waits")
+	f := newFarm(t)
+	starved := f.addBuilder("starved", 1)
+	f.submit("build", "u", wants("s")...)
+	other := f.addBuilder("other", 1)
+	for range 30 {
+		f.starve(starved, 3*time.Second, true)
+		f.pass(tick)
+	}
+	if len(other.running) == 0 {
+		t.Error("the build still waits, beside a free builder")
+	}
 }

@@ -5,8 +5,21 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/test/harness"
 )
+
+func awaitCollection(t *testing.T, cluster *harness.Cluster) {
+	t.Helper()
+	harness.Await(t, "every blob to leave the disks", func() bool {
+		for _, node := range cluster.Role("cache") {
+			if files, err := filepath.Glob(filepath.Join(node.Dir, "blobs-v*", "[lp]*", "*")); err != nil || len(files) > 0 {
+				return false
+			}
+		}
+		return true
+	})
+}
 
 func TestOldBuildsAreCollectedAndTheirHitsRerun(t *testing.T) {
 	t.Parallel()
@@ -20,14 +33,7 @@ func TestOldBuildsAreCollectedAndTheirHitsRerun(t *testing.T) {
 	other := w.WriteRecipe("other.json", harness.Only(harness.Shell("printf other >out", nil)))
 	w.Build(other)
 
-	harness.Await(t, "every blob to leave the disks", func() bool {
-		for _, node := range cluster.Role("cache") {
-			if files, err := filepath.Glob(filepath.Join(node.Dir, "blobs-v*", "[lp]*", "*")); err != nil || len(files) > 0 {
-				return false
-			}
-		}
-		return true
-	})
+	awaitCollection(t, cluster)
 	w.Quarry("wait", first.ID).Expect(t, 2)
 
 	again := w.Build(steady, "-o", "out")
@@ -43,6 +49,19 @@ func TestOldBuildsAreCollectedAndTheirHitsRerun(t *testing.T) {
 	caches[1].Restart(t)
 	if w.Build(other, "-o", "out"); w.Read("out/out") != "other" {
 		t.Errorf("the rerun beside a dead and a restarted cache node gave %q", w.Read("out/out"))
+	}
+}
+
+func TestAStepThatIsRerunAfterCollectionHasALog(t *testing.T) {
+	t.Parallel()
+	testkit.KnownBug(t, "rerun-has-no-log", "the rerun has no log")
+	cluster := harness.Up(t, "--retention", "5s", "--schedulers=1", "--caches=1", "--builders=1")
+	w := cluster.Workspace(t)
+	file := w.WriteRecipe("build.json", recipe{Steps: steps{"s": shell("date +%s%N; echo same >out", nil)}, Outputs: names{"out": "s^out"}})
+	w.Build(file)
+	awaitCollection(t, cluster)
+	if result := w.Quarry("logs", w.Build(file).ID, "s"); result.Code != 0 {
+		t.Errorf("the rerun has no log: %s", result.Stderr)
 	}
 }
 

@@ -97,7 +97,7 @@ func (f *Fleet[B, P]) endSilence(b *Builder[B, P]) {
 	} else if f.now-b.probed >= starvedMemory {
 		b.starved = false
 	}
-	if b.heard = f.now; b.late {
+	if b.heard = f.now; b.late && !b.starved { // a word between two stalls is no recovery
 		b.late = false
 		b.rerank()
 	}
