@@ -32,6 +32,8 @@ type progress struct {
 	proposed   uint64 // the last revision that this leader proposed
 	asking     bool   // the voters, whether they are still there
 	asked      raftnode.Tick
+	trial      uint64 // an entry that they must have stored
+	tried      raftnode.Tick
 	confirming bool
 	confirmed  *wire.MemberList // to be put in force at the end of the flush
 	spare      string           // a cache node that answers, and could be a witness
@@ -85,15 +87,22 @@ func (c *Changes) record(list cluster.Members) {
 	c.lead.Propose(c.lead.term, Encode(&wire.Fact{Kind: &wire.Fact_MembersChanged{MembersChanged: wire.FromMembers(list)}}))
 }
 
-// mostAnswer reports whether most of a list's voters have answered a question that its proposal raised. One that was heard lately may be gone.
+// mostAnswer reports whether most of a list's voters have answered a question that its proposal raised, and stored an entry since.
+// One that was heard lately may be gone, and one that has had nothing to write may have a dead disk.
 func (c *Changes) mostAnswer(next cluster.Members) bool {
 	g := c.group
+	if !c.asking || g.Now-c.tried > quorumTicks {
+		c.trial, c.tried = c.store.Log.Last().Index+1, g.Now
+		_ = c.node.Propose(nil) // dropped during a hand-over, and then tried again
+	}
 	if !c.asking || g.Now-c.asked > group.Silence {
 		c.asking, c.asked = true, g.Now
 		g.Question++
 		g.OweStandings()
 	}
-	return g.Most(next, func(p *group.Peer) bool { return g.Fit(p) && p.Standing.GetAnswer() == g.Question })
+	return g.Most(next, func(p *group.Peer) bool {
+		return g.Fit(p) && p.Standing.GetAnswer() == g.Question && c.node.Progress(p.ID).Match >= c.trial
+	})
 }
 
 func (c *Changes) tick() {

@@ -214,6 +214,21 @@ func TestNoVoterIsRemovedBesideOneThatHasJustFallenSilent(t *testing.T) {
 	leader.record(1)
 }
 
+// Such a one answers, and passes for synced for as long as the ledger is idle.
+func TestNoVoterIsRemovedBesideOneThatCanStoreNothing(t *testing.T) {
+	g, leader, stuck, leaving := trio(t, longLog)
+	g.run(40)
+	g.drop = func(_, to *node, message *wire.LedgerMessage) bool { return to == stuck && message.GetBulk() }
+	g.await("a refusal", func() bool {
+		err := leader.offer(ledgertest.Remove(leaving.name))
+		if err == nil {
+			t.Fatal("the removal was proposed")
+		}
+		return errors.Is(err, replica.ErrUnsafe)
+	})
+	leader.record(1)
+}
+
 func TestStrayDiskLeavesNoEntryToWaitFor(t *testing.T) {
 	_, source, _, _ := trio(t, longLog)
 	g, _, second, _ := trio(t, longLog)
