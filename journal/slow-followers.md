@@ -35,12 +35,15 @@ With the fast leader left alive, 2 of 3 builds ended within 6 s, one of them aft
 **Found by.** A tester of schedulers.
 
 **Cause, as far as it is known.** The fix spares only followers. In the two runs whose queues were looked at, one link stayed full, with 11 kB waiting, which is 3 s, and had dropped over 600 packets. The other had dropped under 50.
-The full one is presumably the leader's, which also takes the traffic of builders and clients, and the answers to probes at their full rate. The traffic was not broken down by connection.
+The full one is presumably the leader's, which also takes the traffic of builders and clients, and the answers to probes at their full rate.
+In two later runs, counters by sender showed what the full link delivered each second, of 4,000 bytes: 1,400 to 2,400 from the three cache nodes, 550 to 1,250 from the other scheduler, 250 to 1,450 from the one builder,
+and up to 400 each from the client and the dead leader's host. The builder opened at most three connections in 10 s. The follower's link carried as much from the cache nodes, with a short queue.
 Leaders stepped down with "quorum is not active", which takes 5 s without word from the follower. They also took the builder for lost, and gave its step up.
 
 **What failed.** Spacing the leader's probes too: 2 of 3 builds ended, after 19 and 59 s, which is within the spread without it. In the third run the link stayed full, the leader kept its place for 73 s, and the build failed with `no_builder` though its builder was up.
 Nothing in that failure seems to need the change, so it can probably happen without it. It also shows that a leader which only bears a longer silence would not be enough. Neither change was kept.
 
-**Left to try.** Find what fills the leader's link, and slow that down. Builders' redials and handshakes are the first guess.
+**Left to try.** The cache nodes' answers to probes and to calls of the witnesses take half of the link, so space both, and at the same time let the leader bear a silence that follows its round trip.
+Up to 29 packets in 10 s opened connections between the two schedulers, for a reason that is not known.
 
 **Test.** `TestALeaderBehindAFullLinkKeepsItsPlace` is expected to fail. It delivers all messages to a leader in order, every 12 s. That stall is assumed, not measured. It shows the stepping down, but neither what fills the link nor the `no_builder`.
