@@ -260,6 +260,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A copy of hard links destroyed the original's ledger](copy-of-hard-links.md) | A node refuses to run on it. |
 | [`overrule` lacked the present members](overrule-without-the-list.md) | The cache nodes give the list. |
 | [No build was accepted after an overrule](overrule-kept-an-old-list.md) | The leader records the list in force again. |
+| [A scheduler was removed beside a dead disk](removal-beside-a-dead-disk.md) | The voters must first store an entry. |
 
 ## Bugs in scheduling and reports
 
