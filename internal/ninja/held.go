@@ -279,6 +279,9 @@ func (b *build) pin(t *task, r *state.Record, justRan bool) {
 			}
 		}
 	}
+	if r.Command <= 1 && r.Held != "" { // no run of it has been seen to its end
+		b.lookAtInputs(t, r)
+	}
 	r.Missed = slices.DeleteFunc(slices.Clone(r.Missed), func(id disk.ID) bool {
 		return !b.isWatched(r, id) || !justRan && !b.looksHold(t, &state.Record{Missed: []disk.ID{id}}, false)
 	})
@@ -298,6 +301,22 @@ func (b *build) pin(t *task, r *state.Record, justRan bool) {
 	r.Wrote = wrote
 	r.Command, r.Refused = cmp.Or(r.Command, 1), false
 	b.state.Changed = b.state.Changed || was.Refused || was.Command == 0 || !slices.Equal(was.Found, r.Found) || !slices.Equal(was.Missed, r.Missed) || !slices.Equal(was.Wrote, r.Wrote)
+}
+
+// lookAtInputs stands in for the looks that nobody saw, with those at the listed inputs that other edges make.
+// Quarry may make one anew when ninja would not.
+func (b *build) lookAtInputs(t *task, r *state.Record) {
+	seen := map[disk.ID]bool{}
+	r.Files(func(id *disk.ID) { seen[*id] = true })
+	for open := slices.Concat(t.Inputs, t.Implicit); len(open) > 0; open = open[1:] {
+		switch maker, id := open[0].Producer, b.files.Resolve(b.dir, open[0].Path, true, nil); {
+		case maker == nil || b.generators[maker] || seen[id]:
+		case maker.Phony:
+			seen[id], open = true, append(append(open, maker.Inputs...), maker.Implicit...)
+		case b.files.Stat(id).IsRegular():
+			seen[id], r.Found = true, append(r.Found, state.Look{File: id, Signature: b.files.Sign(id, disk.Bytes)})
+		}
+	}
 }
 
 // refuse fails a task for a reason that is no fault of its command. What is running may end.

@@ -24,10 +24,8 @@ func (v *verifier) place(o *offer, result *result, record *state.Record) error {
 		v.release(t)
 		return nil
 	}
-	if o.job.Copies && !v.isAsked(t) { // an edge that must not run twice may depend on its stamp
-		if err := v.forget(t, false); err != nil {
-			return err
-		}
+	if err := v.forget(t, v.isAsked(t)); err != nil {
+		return err
 	}
 	products := v.products(t)
 	record.Entry = result.entry.ID

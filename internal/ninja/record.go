@@ -64,6 +64,9 @@ func (a *attempt) record(run local.Run) (*state.Record, error) {
 			}
 		}
 	}
+	if o.Files == nil && !t.action {
+		a.lookAtInputs(t, r)
+	}
 	if t.Rspfile() != "" {
 		rspfile := a.locate(t.Rspfile())
 		r.Found = slices.DeleteFunc(r.Found, func(look state.Look) bool { return look.File == rspfile })

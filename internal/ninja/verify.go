@@ -49,15 +49,6 @@ type verifier struct {
 func (b *build) acceptRound(r *round, culprit *offer) error {
 	b.files.Rescan()
 	b.identifyPaths()
-	var outputs []string
-	for o, result := range r.results {
-		if result.entry != nil {
-			outputs = append(outputs, o.task.outputNames()...)
-		}
-	}
-	if err := b.logs.Forget(outputs...); err != nil {
-		return err
-	}
 	r.wrote = map[disk.ID]*offer{}
 	v := &verifier{b, r, b.files.Child(disk.Root, "sys"), map[disk.ID]disk.Signature{}, map[[2]disk.ID]bool{}, map[content.Digest]disk.ID{}, map[[2]string]error{}}
 	var unrun []*task
