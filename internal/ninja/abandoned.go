@@ -4,6 +4,7 @@ package ninja
 // This file puts such files in doubt by what has changed since, and doubts.go settles that.
 
 import (
+	"cmp"
 	"os"
 	"path"
 	"slices"
@@ -104,7 +105,11 @@ func (b *build) doubtNamesakes() {
 	if len(b.firstWritten) == 0 {
 		return
 	}
-	since := min(disk.Born(b.runner.Path(b.options.File)), b.before.manifest)
+	since := min(cmp.Or(disk.Born(b.runner.Path(b.options.File)), b.before.manifest), b.before.manifest)
+	isNew := func(id disk.ID) bool { // its last change stands in for a birth that is not kept
+		born := cmp.Or(disk.Born(b.files.Path(id)), b.files.Stat(id).Modified)
+		return since < born && born < b.before.opened
+	}
 	for _, t := range b.tasks {
 		if t.record == nil || t.how == upToDate {
 			continue
@@ -117,7 +122,7 @@ func (b *build) doubtNamesakes() {
 				})
 			}
 			if written := b.firstWritten[b.files.Name(old)]; len(written) > 0 && b.inProject(old) && !b.isScratch(old) && b.files.Stat(old).IsRegular() &&
-				b.cameBetween(old, since) && b.isStray(old) && !b.isCache(old) && slices.ContainsFunc(written, wasMoved) && !b.isTracked(old) {
+				isNew(old) && b.isStray(old) && !b.isCache(old) && slices.ContainsFunc(written, wasMoved) && !b.isTracked(old) {
 				b.doubt(old)
 			}
 		}
