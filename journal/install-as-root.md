@@ -10,6 +10,6 @@
 
 **Rejected.** Overlooking root's environment. An edge that uses it would differ from a clean build unnoticed.
 
-**Test.** `rules/root_in_a_users_directory`.
+**Tests.** `rules/root_in_a_users_directory` and `rules/root_killed_in_a_users_directory`. At first the warden still made directories as root's.
 
-**Cost.** The edges still run once as root, and again in the user's next build. If root's build is killed, the files of the edges that were running, and of `.quarry`, can stay root's until root builds again.
+**Cost.** The edges still run once as root, and again in the user's next build. If root's build is killed, an edge that ninja would have run too can leave files of root's, as under ninja. So can any edge if the warden dies as well.

@@ -103,7 +103,7 @@ func Main() {
 	if err == nil {
 		err = carryAfterKill(Options{Dir: os.Args[1], File: os.Args[2]})
 	}
-	if err != nil {
+	if p.returnRecords(); err != nil {
 		p.report.Note(err.Error())
 		os.Exit(1)
 	}
@@ -163,7 +163,9 @@ func (p *Project) payDebts(debts map[string]*debt, shelves []string) (err error)
 			}
 		}
 		for _, name := range slices.Sorted(maps.Keys(d.Dirs)) {
-			restoreDir(name, d.Dirs[name])
+			if restoreDir(name, d.Dirs[name]) {
+				giveTo(name, disk.StatOf(p.runner.Dir))
+			}
 		}
 	}
 	for _, dir := range shelves {
