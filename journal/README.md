@@ -377,6 +377,9 @@ and a decision that a later one has overturned is marked **superseded**.
 | [An install as root left a directory that the user could not use](install-as-root.md) | Reruns made its files root's. |
 | [A directory that the user may not enter counted as empty](closed-directory-counts-as-empty.md) | Every failed look counted as absence. |
 | [A read-only directory broke the undo](undo-in-read-only-directories.md) | Only root could move its files. |
+| [A held edge missed a change of a listed input](held-edge-remade-input.md) | Nobody had seen it read that. |
+| [A rejected result left its edge due for ninja](rejected-result-unguards.md) | A whole round was taken out of the log. |
+| [Partly open: without times of birth, ninja's files pass for sources](no-times-of-birth.md) | The main sign is missing. |
 | [A hard link passed for the generator's file](hard-link-passes-for-the-generators.md) | It has its source's birth. |
 | [A nested ninja or `tar u` took unchanged files for new](translated-noted-times.md) | Files keep the times that were written down. |
 | [Translated edges missed two limits](translated-low-limits.md) | Low limits on open files and processes are handed on. |
