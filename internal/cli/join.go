@@ -2,13 +2,13 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sys/unix"
 
 	"github.com/quarrylabs/quarry/internal/client"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
@@ -16,7 +16,10 @@ import (
 	"github.com/quarrylabs/quarry/internal/membership/trust"
 )
 
-const maxTokenBytes = 64 << 10
+const (
+	maxTokenBytes = 64 << 10
+	trialBytes    = 32 << 10 // more than a node's file takes
+)
 
 type joinOptions struct {
 	path, address, platform string
@@ -109,10 +112,20 @@ func (o *joinOptions) prepare(holder trust.Identity) error {
 		return fmt.Errorf("%s already exists: give --replace, or another file with -o", o.path)
 	}
 	dir := filepath.Dir(o.path)
-	if err := cmp.Or(os.MkdirAll(dir, 0o700), unix.Access(dir, unix.W_OK)); err != nil {
+	if err := cmp.Or(os.MkdirAll(dir, 0o700), tryWriting(dir)); err != nil {
 		return fmt.Errorf("cannot write in %s: %w", dir, err)
 	}
 	return nil
+}
+
+// tryWriting finds a full disk or a quota too, which a look at the permissions would not.
+func tryWriting(dir string) error {
+	file, err := os.CreateTemp(dir, ".quarry-join-")
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(make([]byte, trialBytes))
+	return errors.Join(cmp.Or(err, file.Sync()), file.Close(), os.Remove(file.Name()))
 }
 
 func (o *joinOptions) checkReplaceable(holder trust.Identity) error {

@@ -73,3 +73,12 @@ func TestACopyOfHardLinksIsNotRunAtTheOriginalsExpense(t *testing.T) {
 	moved := harness.UpIn(t, w.Path("moved"))
 	sameOutputs(t, w.With(moved.Config()).Wait(built.ID).Outputs, built.Outputs)
 }
+
+func TestAJoinThatCannotWriteItsFileKeepsTheToken(t *testing.T) {
+	_, admin := onOwn(t, "--schedulers=1", "--caches=1", "--builders=0")
+	token, machine := tokenFor(t, admin, "ada", "user"), harness.NewWorkspace(t)
+	said := machine.Shell("ulimit -f 0; ! '" + harness.Program(t) + "' join '" + token + "' -o home/client.json 2>&1")
+	contains(t, "the refusal", said, "file too large")
+	equal(t, "what it left", machine.Shell("ls -A home"), "")
+	machine.Quarry("join", token, "-o", "home/client.json").Expect(t, 0)
+}
