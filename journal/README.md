@@ -388,3 +388,4 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A script passed for a plain compiler](translated-compiler-script.md) | Its removals and modes are now handed on. |
 | [A new key left a build's files in the old folders](new-key-leans-on-old-folders.md) | On a bucket, a build that outlasts a restart stamps all that it uses. |
 | [A hung disk deafened a node](hung-disk-deafens-a-node.md) | It hears of revocations, and goes by force. |
+| [`join` on a full disk spent the token](join-on-a-full-disk.md) | It tries a write first. |
