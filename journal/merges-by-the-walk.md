@@ -6,10 +6,12 @@
 
 **Cause.** A chain is deferred, and so costs one merge. A conflict ended deferring for the whole build, and so did a layer, or flattening too much. What was walked after that was merged link by link, and counted against a limit of 2 GiB.
 
-**Fix.** That limit is gone. Once a build has merged 2 GiB that it could have deferred, it defers again, and blames a conflict on the end of its chain. A merge with layers has its own inputs made, and ends no deferring.
+**Fix.** That limit is gone. Once a build has merged 2 GiB that it could have deferred, it defers again, and blames a conflict on the end of its chain. A merge that then cannot be flattened, as for a layer, has its inputs made, and those count against the 1 GiB.
 `TestMergesCountWhateverWasWalkedBefore` fails without the fix.
 
-**Cost.** What a merge with layers takes now counts against the 1 GiB, as if a command took it. Speed is not measured.
+**Cost.** Not measured.
+
+**A bug of the fix,** which a tester of it found. At first the inputs of every merge with layers counted, in any order. That failed a build that the fifth version passed, so it was undone. `TestTheInputsOfAMergeWithLayersDoNotCount` shows it.
 
 **Still open.** The end of a chain counts against the 1 GiB with all the listings that it makes. Deferred, those include the subdirectories that earlier links would have made. Link by link, they do not.
 So a build whose merges make over 1 GiB of listings can still pass in one order and fail in another. `TestNestedMergesCountWhateverWasWalkedBefore` is marked as a known bug.

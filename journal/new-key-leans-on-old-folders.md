@@ -8,7 +8,7 @@
 
 **Fix.** A new key takes a restart. So a scheduler treats each build that is older than its own process like a restored one, unless a cache node has said that it has no bucket.
 
-**Tests.** `TestABuildOnABucketThatIsOlderThanTheProcessIsForeign` and `TestAForeignBuildIsEvaluatedLikeARestoredOne`. `TestARestoredClusterCopiesWhatAnUnfinishedBuildHadMade` shows what such a build does.
+**Tests.** `TestANewSigningKeyCopiesWhatAnUnfinishedBuildHadMade` in `test/e2e`, `TestABuildOnABucketThatIsOlderThanTheProcessIsForeign` and `TestAForeignBuildIsEvaluatedLikeARestoredOne`.
 
 **Cost.** On a bucket, or before any cache node has answered, a build that outlasts a scheduler's restart stamps each step's files once more. Not measured. It relies on the schedulers' clocks agreeing to within the time that the cluster was stopped.
 

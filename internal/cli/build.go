@@ -114,6 +114,9 @@ func (b *buildCommand) seal(ctx context.Context, source client.Source) (*client.
 				return nil, usageErrorf("-o cannot write every output: %w", err)
 			}
 		}
+		if err := sealed.CheckSave(b.outputDir); err != nil {
+			return nil, err
+		}
 	}
 	return sealed, nil
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/client"
 	"github.com/quarrylabs/quarry/internal/localcluster"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
+	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 const localCancelPatience = 3 * time.Second
@@ -35,7 +36,23 @@ func withLocalCluster(ctx context.Context, console *console, work func(*client.C
 		return fmt.Errorf("start a local cluster in %s: %w", dir, orInterrupted(ctx, err))
 	}
 	defer farm.Stop()
-	return withClientAt(farm.ClientConfig(), work)
+	return withClientAt(farm.ClientConfig(), func(own *client.Client) error {
+		if err := cancelAbandoned(ctx, own); err != nil {
+			return fmt.Errorf("cancel the builds of earlier commands with --local: %w", orInterrupted(ctx, err))
+		}
+		return work(own)
+	})
+}
+
+// cancelAbandoned ends the builds of commands that were killed. Commands take turns, so nobody waits for those.
+func cancelAbandoned(ctx context.Context, farm *client.Client) error {
+	page, err := farm.Builds(ctx, &wire.BuildsRequest{State: wire.StateAccepted})
+	for _, build := range page.GetBuilds() {
+		if err == nil {
+			_, err = farm.Cancel(ctx, build.GetId())
+		}
+	}
+	return err
 }
 
 // awaitLock locks a file until it is closed. If it must wait, it calls waiting once.
@@ -50,13 +67,12 @@ func awaitLock(ctx context.Context, path string, waiting func()) (*os.File, erro
 	return file, orInterrupted(ctx, cluster.Lock(ctx, file, waiting))
 }
 
-// cancelLocal ends a build that nobody will wait for, which would otherwise
-// resume with the next local cluster.
+// cancelLocal ends a build that nobody will wait for, so that its steps stop now.
 func cancelLocal(ctx context.Context, farm *client.Client, id string, cause error) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), localCancelPatience)
 	defer cancel()
 	if _, err := farm.Cancel(ctx, id); err != nil {
-		return fmt.Errorf("%w; the build stops with its cluster, and resumes with the next --local build", cause)
+		return fmt.Errorf("%w; the build stops with its cluster, and the next --local build cancels it", cause)
 	}
 	return fmt.Errorf("%w; the build is cancelled, and the steps that finished are kept", cause)
 }

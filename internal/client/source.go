@@ -57,6 +57,7 @@ type Sealed struct {
 	recipe  content.Ref
 	bundle  *content.Bundle
 	sealer  *seal.Sealer
+	files   *notingFiles // nil after SealFrom
 	reseals int
 }
 
@@ -95,7 +96,8 @@ func (s *Sealed) seal(ctx context.Context) error {
 	if file, err := filepath.Abs(s.source.File); err == nil && noCache == nil {
 		options.Stats = filetree.OpenStatCache(filepath.Join(cache, "quarry", "stat"), file)
 	}
-	err := s.sealFrom(ctx, filetree.NewScanner(bundle, options), bundle)
+	s.files = &notingFiles{Files: filetree.NewScanner(bundle, options)}
+	err := s.sealFrom(ctx, s.files, bundle)
 	if err == nil && options.Stats != nil {
 		_ = options.Stats.Save() // without it, the next build only hashes more
 	}

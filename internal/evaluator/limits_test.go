@@ -329,6 +329,26 @@ func meetsLimitBesideAConflict(t *testing.T, large model.Input, steps map[string
 	return met
 }
 
+// The results of the layered merges are within the limit on content, but not together with their inputs.
+func TestTheInputsOfAMergeWithLayersDoNotCount(t *testing.T) {
+	large, steps := directoryOf(10_000, strings.Repeat("n", 240)), map[string]*model.Step{}
+	outputs := map[string]model.Reference{"absent": from("0", "/absent")} // so that it verifies nothing that was discarded
+	for i := range 220 {
+		name, layer := fmt.Sprint(i), directoryOf(1, "layer")
+		layer.Path = content.LayerPath
+		steps[name+" inner"] = &model.Step{Inputs: []model.Input{large, source(name)}}
+		steps[name], outputs[name] = &model.Step{Inputs: []model.Input{{Path: ".", Reference: from(name + " inner")}, layer}}, from(name)
+	}
+	f := newFarm(t, 1)
+	f.memo = evaluator.NewMemo(64 << 20)
+	b := f.submit((&model.Recipe{Steps: steps, Outputs: outputs}).Seal(pageSteps), func(r *evaluator.Request) { r.KeepGoing = true })
+	b.yield = func(struct{}) bool { return true }
+	result, err := evaluator.NewBuild(b.request, f.memo, discarding{b}).Run(t.Context())
+	if err != nil || result.Failure.Name != step.NoSuchPath || len(result.LaterFailures) > 0 {
+		t.Fatalf("got %v and %v, with the error %v", result.Failure, result.LaterFailures, err)
+	}
+}
+
 // In each of many short chains, a link has the one before as a subdirectory.
 func TestNestedMergesCountWhateverWasWalkedBefore(t *testing.T) {
 	testkit.KnownBug(t, "merges-by-the-walk", "the order of the walk decides")

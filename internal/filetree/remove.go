@@ -13,16 +13,21 @@ import (
 )
 
 // checkNoMount refuses a tree with a mount at or below it, since removing the tree would remove files that live elsewhere.
-func checkNoMount(root *os.Root, name string) error {
+func checkNoMount(root *os.Root, name string) error { return checkTree(root, name, false) }
+
+// checkRemovable also refuses a tree with a directory that may not be changed, which would stop a replacement halfway.
+func checkRemovable(root *os.Root, name string) error { return checkTree(root, name, true) }
+
+func checkTree(root *os.Root, name string, modes bool) error {
 	top, err := root.Open(".")
 	if err != nil {
 		return err
 	}
 	defer func() { _ = top.Close() }()
-	return checkNoMountAt(top, name)
+	return checkTreeAt(top, name, modes)
 }
 
-func checkNoMountAt(parent *os.File, name string) error {
+func checkTreeAt(parent *os.File, name string, modes bool) error {
 	path := filepath.Join(parent.Name(), name)
 	fd, err := uninterrupted(func() (int, error) {
 		return unix.Openat2(int(parent.Fd()), name, &unix.OpenHow{
@@ -30,6 +35,9 @@ func checkNoMountAt(parent *os.File, name string) error {
 			Resolve: unix.RESOLVE_NO_XDEV,
 		})
 	})
+	if modes && errors.Is(err, unix.EACCES) {
+		return closedDirectory(path)
+	}
 	switch {
 	case errors.Is(err, unix.EXDEV):
 		return fmt.Errorf("something is mounted at %s: unmount it first", path)
@@ -40,13 +48,20 @@ func checkNoMountAt(parent *os.File, name string) error {
 	}
 	dir := os.NewFile(uintptr(fd), path)
 	defer func() { _ = dir.Close() }()
+	if modes && errors.Is(unix.Faccessat2(int(parent.Fd()), name, unix.W_OK|unix.X_OK, unix.AT_EACCESS), unix.EACCES) {
+		return closedDirectory(path)
+	}
 	entries, err := dir.Readdirnames(0)
 	for _, entry := range entries {
 		if err == nil { // a file can be mounted too
-			err = checkNoMountAt(dir, entry)
+			err = checkTreeAt(dir, entry, modes)
 		}
 	}
 	return err
+}
+
+func closedDirectory(path string) error {
+	return fmt.Errorf("you may not change the directory %s: make it writable, or remove it", path)
 }
 
 // removeAll removes a tree that holds no mount. A pool first unlinks what it can, in parallel.

@@ -37,9 +37,9 @@ func checkAbsent(root *os.Root, name string) error {
 // Whatever was at a name is replaced whole, and only once every entry has been
 // fetched, verified and written beside it: a failure leaves no partial file or
 // tree, and nor does a loss of power. No link below dir is followed, and nothing is replaced
-// if one of the names holds a mount.
+// if one of the names holds a mount, or a directory that may not be changed.
 func WriteAll(ctx context.Context, store content.Store, entries []content.Entry, dir string) error {
-	return write(ctx, store, entries, dir, checkNoMount, syncFile)
+	return write(ctx, store, entries, dir, checkRemovable, syncFile)
 }
 
 // WriteUnsynced is WriteAll for a caller that checks the files again after a loss of power, which can leave them short.

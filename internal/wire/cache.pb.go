@@ -840,6 +840,7 @@ type ListRequest struct {
 	// list starts at the beginning.
 	Incarnation   uint64 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Position      uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	WithUnread    bool   `protobuf:"varint,3,opt,name=with_unread,json=withUnread,proto3" json:"with_unread,omitempty"` // also the copies that cannot be read for now, which may be the only ones
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -886,6 +887,13 @@ func (x *ListRequest) GetPosition() uint64 {
 		return x.Position
 	}
 	return 0
+}
+
+func (x *ListRequest) GetWithUnread() bool {
+	if x != nil {
+		return x.WithUnread
+	}
+	return false
 }
 
 type ListResponse struct {
@@ -1050,10 +1058,12 @@ const file_cache_proto_rawDesc = "" +
 	"\vMarkRequest\x12\x18\n" +
 	"\adigests\x18\x01 \x01(\fR\adigests\x12\x16\n" +
 	"\x06period\x18\x02 \x01(\rR\x06period\"\x0e\n" +
-	"\fMarkResponse\"K\n" +
+	"\fMarkResponse\"l\n" +
 	"\vListRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\"\xe8\x01\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1f\n" +
+	"\vwith_unread\x18\x03 \x01(\bR\n" +
+	"withUnread\"\xe8\x01\n" +
 	"\fListResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x12\n" +

@@ -63,6 +63,43 @@ func TestARestoredClusterCopiesWhatAnUnfinishedBuildHadMade(t *testing.T) {
 	}
 }
 
+func TestANewSigningKeyCopiesWhatAnUnfinishedBuildHadMade(t *testing.T) {
+	t.Parallel()
+	server, gate, w := buckettest.Start(t), harness.NewGate(t), harness.NewWorkspace(t)
+	scheduler, cache := freeAddresses(t, 1), freeAddresses(t, 1)
+	found := func(dir string) (admin *harness.Workspace, nodes []*harness.Process) {
+		w.Quarry("cluster", "init", "--dir", dir, "--builders=1", "--schedulers", scheduler, "--caches", cache).Expect(t, 0)
+		setField(t, w, dir+"/config/cache-1.json", "bucket", server.Settings("farm"))
+		for _, name := range []string{"cache-1", "scheduler-1", "builder-1"} {
+			nodes = append(nodes, w.Start("node", dir+"/config/"+name+".json", "--dir", w.Path(name)))
+		}
+		admin = w.With(w.Path(dir + "/client.json"))
+		harness.Await(t, "a leader", func() bool { // asking is what founds the ledger
+			result := admin.Quarry("status", "--json")
+			return result.Code == 0 && harness.Decode[struct{ Leader string }](t, result).Leader != ""
+		})
+		return admin, nodes
+	}
+	admin, nodes := found("old")
+	id := admin.Detach(admin.WriteRecipe("build.json", recipe{
+		Steps:   steps{"first": shell("echo between >out", nil), "last": shell(gate.Then("cat in in >out"), inputs{"in": "first^out"})},
+		Outputs: names{"out": "last^out"},
+	}))
+	gate.AwaitArrival()
+	for _, node := range nodes {
+		node.Terminate()
+	}
+	between := harness.Digest("between\n")
+	theirs := objectsOf(server, between)
+	gate.AwaitEmpty()
+
+	admin, _ = found("new")
+	gate.Open()
+	if admin.Wait(id); slices.Equal(objectsOf(server, between), theirs) {
+		t.Errorf("only the old key's folders have the first step's output: %v", theirs)
+	}
+}
+
 func TestBucketAsTheCache(t *testing.T) {
 	takeTurn(t)
 	server := buckettest.Start(t)

@@ -55,6 +55,38 @@ func TestAnOutputThatHoldsAMountedFileIsNotReplaced(t *testing.T) {
 	contains(t, "the refusal", said, "result/out/settings: unmount it first\nprecious")
 }
 
+func TestNoOutputIsReplacedIfOneHoldsAReadOnlyDirectory(t *testing.T) {
+	w := onShared(t)
+	for _, text := range []string{"old", "new"} {
+		s := shell("mkdir -p b/c; echo "+text+" | tee a >b/c/f", nil)
+		s.Outputs = names{"a": "a", "b": "b"}
+		w.WriteRecipe(text+".json", recipe{Steps: steps{"s": s}, Outputs: names{"a": "s^a", "b": "s^b"}})
+	}
+	w.Build("old.json", "-o", "result")
+	for _, dir := range []string{"result/b", "result/b/c"} {
+		said := unshared(t, w, "--map-user=1000", `chmod a-w `+dir+`; "$0" build new.json -o result 2>&1 || cat result/a result/b/c/f
+			chmod -R u+w result; ls -A result`)
+		contains(t, "the refusal", said, dir+": make it writable, or remove it\nold\nold\na\nb\n")
+	}
+}
+
+func TestNoOutputReplacesADirectoryOfSources(t *testing.T) {
+	w := onShared(t)
+	w.Write("app/main.c", "precious")
+	w.Shell("ln -s . here; ln -s app link")
+	for _, source := range []string{"./app", "./app/main.c", "./link/main.c", "./"} {
+		file := w.WriteRecipe("build.json", recipe{Steps: steps{"s": shell("touch out", inputs{"in": source})}, Outputs: names{"app": "s^out"}})
+		for _, dir := range []string{".", "here"} {
+			w.Quarry("build", file, "-o", dir).Expect(t, 2, "which holds sources of this build")
+		}
+	}
+	w.Quarry("build", w.WriteRecipe("app/build.json", recipe{Outputs: names{"app": "../build.json"}}), "-o", ".").Expect(t, 2, "holds sources")
+	equal(t, "the source", w.Read("app/main.c"), "precious")
+	for range 2 { // an earlier output is no source, though it lies in one
+		w.Build(w.WriteRecipe("app/build.json", recipe{Outputs: names{"copy": "./"}}), "-o", "app/out")
+	}
+}
+
 func needRoot(t *testing.T) {
 	t.Helper()
 	if os.Geteuid() != 0 {

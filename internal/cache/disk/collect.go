@@ -86,7 +86,7 @@ func (x *index) expireFrom(position uint64, horizon content.Period, living map[p
 	for next = min(position+entriesPerTurn, x.end()); position < next; position++ {
 		e := &x.log[position-x.first]
 		if e.stale = e.stale || e.stamp < horizon; e.stale {
-			if position == x.first {
+			if position == x.first && (e.stamp < horizon || !x.isUnread(e)) {
 				x.cutFirst()
 			}
 		} else if pack, counted := living[e.pack]; counted && !chunk.Large(e.Size) {

@@ -131,12 +131,25 @@ type Listing struct {
 }
 
 // List returns up to limit blobs from a position on. Positions last until Close.
-func (x *index) List(position uint64, limit int) Listing {
+func (x *index) List(position uint64, limit int) Listing { return x.list(position, limit, false) }
+
+// ListWithUnread also lists the copies that were dropped since they cannot be read for now.
+// It is for those who must account for every blob, since such a copy may be the only one.
+func (x *index) ListWithUnread(position uint64, limit int) Listing {
+	return x.list(position, limit, true)
+}
+
+func (x *index) isUnread(e *entry) bool {
+	d := x.damaged[e.Digest]
+	return d.unread && d.location == e.location && d.stamp == e.stamp
+}
+
+func (x *index) list(position uint64, limit int, withUnread bool) Listing {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
 	listing := Listing{End: x.end()}
 	for listing.Next = min(max(position, x.first), listing.End); listing.Next < listing.End && len(listing.Refs) < limit; listing.Next++ {
-		if e := &x.log[listing.Next-x.first]; !e.stale {
+		if e := &x.log[listing.Next-x.first]; !e.stale || withUnread && x.isUnread(e) {
 			listing.Refs, listing.Marked = append(listing.Refs, e.Ref), append(listing.Marked, e.marked)
 			listing.Stamps = append(listing.Stamps, content.Stamp{Digest: e.Digest, Period: e.stamp})
 		}

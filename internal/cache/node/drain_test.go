@@ -87,3 +87,47 @@ func TestADrainCountsNoCopyThatMayNotBeOnTheDisk(t *testing.T) {
 	heir.diskFull.Store(false)
 	eventually(t, "it is done", done)
 }
+
+// withUnreadOnlyCopy starts a farm, of which so many nodes drain. The first alone has a blob, and has found that it cannot read it.
+func withUnreadOnlyCopy(t *testing.T, leavers int) (*farm, content.Ref) {
+	f, data := newFarm(t, 3), []byte("the only copy")
+	f.stop()
+	f.nodes[0].putAlone(data, 0)
+	f.drain(leavers)
+	f.nodes[0].probe(0) // its peers copy nothing until they are recorded
+	f.nodes[0].unreadable.Store(true)
+	eventually(t, "it drops the copy", func() bool {
+		return !f.nodes[0].holds(false, content.RefOf(data)) && f.nodes[0].probe(0).GetLosses() > 0
+	})
+	return f, content.RefOf(data)
+}
+
+func TestADrainWaitsForAnOnlyCopyThatCannotBeReadForNow(t *testing.T) {
+	t.Parallel()
+	f, ref := withUnreadOnlyCopy(t, 1)
+	done := func() bool {
+		for _, heir := range f.nodes[1:] {
+			heir.record()
+		}
+		return f.nodes[0].record().GetSettled()
+	}
+	never(t, "it is done", done)
+	f.nodes[0].unreadable.Store(false)
+	eventually(t, "it is done", done)
+	f.nodes[1].awaitHolds(ref)
+}
+
+func TestANodeIsNotIntactWithoutAPeersOnlyCopyThatCannotBeRead(t *testing.T) {
+	t.Parallel()
+	f, ref := withUnreadOnlyCopy(t, 0)
+	intact := func() bool {
+		f.nodes[0].record()
+		f.nodes[2].record()
+		return f.nodes[1].record().GetIntact()
+	}
+	never(t, "it is intact", intact)
+	f.nodes[0].unreadable.Store(false)
+	if eventually(t, "it is intact", intact); !f.nodes[1].holds(false, ref) {
+		t.Error("it is intact, and lacks the blob")
+	}
+}

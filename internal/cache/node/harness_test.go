@@ -46,6 +46,7 @@ type machine struct {
 	slow       atomic.Bool // its connections carry slowRate
 	crawls     atomic.Bool // or, as well, an eighth of that
 	diskFull   atomic.Bool
+	unreadable atomic.Bool // its packs cannot be read
 	diskStuck  atomic.Bool // no large blob's file can be created
 	largeBegun atomic.Int64
 	syncs      atomic.Int64
@@ -123,6 +124,9 @@ func (m *machine) start() {
 			for m.largeBegun.Add(1); m.diskStuck.Load(); {
 				time.Sleep(time.Millisecond)
 			}
+		}
+		if m.unreadable.Load() && op.Kind == errorfs.OpFileReadAt && !strings.Contains(op.Path, "witness") {
+			return syscall.EIO
 		}
 		if m.diskFull.Load() && (op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt) {
 			return syscall.ENOSPC

@@ -75,7 +75,7 @@ func (n *node) vacate(ctx context.Context, config *cluster.NodeConfig, plan repa
 	}
 	defer heirs.Close()
 	for position, done := uint64(0), false; ctx.Err() == nil; {
-		listing := n.store.List(position, pageBlobs)
+		listing := n.store.ListWithUnread(position, pageBlobs)
 		_, horizon := n.calendar()
 		page := repair.NewPage(listing.Refs, listing.Stamps, listing.Marked, horizon)
 		endangered := page.Refs

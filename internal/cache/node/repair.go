@@ -75,7 +75,7 @@ func (r *repairer) follow(ctx context.Context, peer int) {
 	}
 	for failing := false; sleep(ctx, time.Until(task.At)); {
 		if task.Page == nil {
-			if page, ok := r.list(ctx, r.plan.Peers[peer].Name, task.Cursor); ok {
+			if page, ok := r.list(ctx, r.plan.Peers[peer].Name, task); ok {
 				report(func(f *repair.Follower, now time.Time) { f.Listed(now, page) })
 			} else {
 				report((*repair.Follower).ListFailed)
@@ -95,8 +95,10 @@ func (r *repairer) follow(ctx context.Context, peer int) {
 	}
 }
 
-func (r *repairer) list(ctx context.Context, peer string, cursor repair.Cursor) (*repair.Page, bool) {
-	response, err := r.peers.List(ctx, peer, &wire.ListRequest{Incarnation: cursor.Incarnation, Position: cursor.Position}, listPatience)
+func (r *repairer) list(ctx context.Context, peer string, task repair.Task) (*repair.Page, bool) {
+	// Only a first scan vouches for what the peer had. A later one need not be held up by a copy that nobody can read.
+	request := &wire.ListRequest{Incarnation: task.Cursor.Incarnation, Position: task.Cursor.Position, WithUnread: task.FirstScan}
+	response, err := r.peers.List(ctx, peer, request, listPatience)
 	refs, ok := wire.UnpackRefs(response.GetDigests(), response.GetSizes())
 	stamps, stamped := wire.UnpackStamps(response.GetDigests(), response.GetStamps())
 	if err != nil || !ok || !stamped || len(response.GetMarked()) != len(refs) {

@@ -193,7 +193,11 @@ func (n *node) List(_ context.Context, request *wire.ListRequest) (*wire.ListRes
 		position = request.GetPosition()
 	}
 	intact := n.intact() // first, so that the log has all that made it so
-	listing := n.store.List(position, pageBlobs)
+	list := n.store.List
+	if request.GetWithUnread() {
+		list = n.store.ListWithUnread
+	}
+	listing := list(position, pageBlobs)
 	digests, sizes := wire.PackRefs(listing.Refs)
 	_, stamps := wire.PackStamps(listing.Stamps)
 	period, _ := n.calendar()

@@ -79,16 +79,6 @@ func (g *Graph) deferMerge(n *node, page *Page, inputs []*content.Node) bool {
 	return true
 }
 
-// awaitsLayers has a merge with layers visited again, as one that takes no deferred merge: a layer cannot be flattened.
-func (g *Graph) awaitsLayers(n *node, page *Page, inputs []*content.Node) bool {
-	isLayer := func(mount content.Mount) bool { return mount.Path == content.LayerPath }
-	if m := &g.merging; n.needsMade || len(m.deferred)+len(m.unspent) == 0 || !slices.ContainsFunc(g.mount(page, int(n.at.index), inputs), isLayer) {
-		return false
-	}
-	n.needsMade, g.agenda = true, append(g.agenda, waiter{node: n, reference: wholeNode})
-	return true
-}
-
 // isDeferrable says the same whether or not the merges among the mounts were deferred.
 func (m *merging) isDeferrable(mounts []content.Mount) bool {
 	var bytes int64
@@ -125,7 +115,7 @@ func (g *Graph) flatten(mounts []content.Mount) (flat []content.Mount, ok bool) 
 		switch mount := open[0]; {
 		case mount.Node.Kind != kindDeferred:
 			flat = append(flat, mount)
-		case len(mount.Path) > recipe.MaxPathBytes || len(seen)+len(flat)+len(open) > 2*smallMergeEntries:
+		case mount.Path == content.LayerPath || len(mount.Path) > recipe.MaxPathBytes || len(seen)+len(flat)+len(open) > 2*smallMergeEntries:
 			return nil, false
 		case !seen[mount]:
 			seen[mount] = true

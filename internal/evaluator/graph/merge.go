@@ -81,9 +81,6 @@ const keptBytes = 16 << 10
 // resolveMerge finishes a step that has no command.
 func (g *Graph) resolveMerge(n *node, page *Page, inputs []*content.Node) {
 	const pinnedBytesPerInput = 256
-	if g.awaitsLayers(n, page, inputs) {
-		return
-	}
 	var m *Merge
 	if visit := page.visits[n.at.index].Load(); visit.had(inputs) && g.serves(visit.resolution.merge) {
 		m = visit.resolution.merge

@@ -1,0 +1,14 @@
+# A node that could not read its only copies was removed, and they were lost
+
+**How it showed.** One cache node lost its disk, and another's gave errors until it was mounted again. The first soon showed as synced without the blobs that only those two had, and `cat` called them missing. `remove` of the second, without `--force`, succeeded at once.
+
+**Found by.** A tester of operations.
+
+**Cause.** A copy that cannot be read left the node's log, though [its bytes may be good](unopenable-copies.md). Its peers' first scans and its own drain went by that log.
+
+**Fix.** Those two now see such a copy. A peer is not intact, and a drain not done, until the blob has been copied from somewhere. Later scans still pass over it.
+
+**Tests.** `TestADrainWaitsForAnOnlyCopyThatCannotBeReadForNow` and `TestANodeIsNotIntactWithoutAPeersOnlyCopyThatCannotBeRead`.
+
+**Cost.** One more field in a request for a log. While a node cannot read a blob that no other has, peers that start are not synced, and changes of the cache nodes wait, even with `--force`. That lasts until the disk is mended, the blob is written again or expires, or the node is stopped and removed by force.
+A node that restarts on such a disk knows only the blobs that it can still list.
