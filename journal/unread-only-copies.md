@@ -12,3 +12,5 @@
 
 **Cost.** One more field in a request for a log. While a node cannot read a blob that no other has, peers that start are not synced, and changes of the cache nodes wait, even with `--force`. That lasts until the disk is mended, the blob is written again or expires, or the node is stopped and removed by force.
 A node that restarts on such a disk knows only the blobs that it can still list.
+
+**Still open.** Meanwhile every node answers that it lacks the blob, so `cat` exits with 1 and not 69, and a build makes it again. No byte is lost by that. A node would have to answer that it cannot tell, which readers have no word for. `TestAnOnlyCopyThatCannotBeReadIsNotCalledMissing` is marked as a known bug.

@@ -9,6 +9,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/cache/storage"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
+	"github.com/quarrylabs/quarry/internal/testkit"
 )
 
 // drain restarts every node under a list in which the first few are draining. None is recorded, so none repairs.
@@ -129,5 +130,14 @@ func TestANodeIsNotIntactWithoutAPeersOnlyCopyThatCannotBeRead(t *testing.T) {
 	f.nodes[0].unreadable.Store(false)
 	if eventually(t, "it is intact", intact); !f.nodes[1].holds(false, ref) {
 		t.Error("it is intact, and lacks the blob")
+	}
+}
+
+func TestAnOnlyCopyThatCannotBeReadIsNotCalledMissing(t *testing.T) {
+	t.Parallel()
+	testkit.KnownBug(t, "unread-only-copies", "it is called missing")
+	f, ref := withUnreadOnlyCopy(t, 0)
+	if sizes, err := f.client(hasty).Sizes(t.Context(), []content.Digest{ref.Digest}); err == nil && sizes[0] < 0 {
+		t.Error("it is called missing")
 	}
 }
