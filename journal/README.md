@@ -389,3 +389,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A new key left a build's files in the old folders](new-key-leans-on-old-folders.md) | On a bucket, a build that outlasts a restart stamps all that it uses. |
 | [A hung disk deafened a node](hung-disk-deafens-a-node.md) | It hears of revocations, and goes by force. |
 | [`join` on a full disk spent the token](join-on-a-full-disk.md) | It tries a write first. |
+| [Unreadable only copies were lost in a removal](unread-only-copies.md) | First scans and drains wait for them. Open: `cat` calls them missing. |
+| [A drain counted nodes that could not write](drain-beside-useless-nodes.md) | It is refused. |
+| [`-o` deleted sources, or stopped halfway](outputs-over-sources.md) | It refuses first. |
+| [A killed `--local` build ran again](abandoned-local-builds.md) | The next command cancels it. |
