@@ -11,7 +11,7 @@ The queue then outlasted the 5 s after which a connection was dropped, and the n
 
 - On a full link, heartbeats and standings gather for up to 0.3 s and go in one compressed packet, as entries did. The replica's clock is unchanged.
 - A connection bears a silence of eight of TCP's timeouts, from 5 to 30 s. gRPC's limits are fixed, so they are now 30 s, and a deadline for reads enforces the shorter one. TCP's probes spread out in proportion.
-- Beyond a round trip of 0.4 s, a follower probes a cache node every eighth round trip, and at least every 10 s.
+- Beyond a round trip of 0.4 s, a follower probes a cache node every eighth round trip, and at least every 4 s.
 
 **What failed.** Ticking the replica an eighth as often kept the leader for 100 s, but stretched the 50 s that promise 4 rests on. A fixed limit of 30 s made every node six times slower to notice a cut.
 Gathering and the moving limit, with no spacing of probes, still lost the leader.
@@ -23,7 +23,7 @@ It now passes three real replicas' messages through the transport, allows half t
 With those, the scenario took 53 to 62 s in three runs. In four more, the builder lacked inotify watches, and each step took a second: two of those missed the 150 s.
 In one of the two the leader stepped down, and led again after 13 s. So such a link can still cost an election.
 
-**Cost.** A cut of a link that was already slow takes up to 30 s to notice. On a full link a message waits up to 0.3 s, not 0.05 s, and a follower's news of the cache nodes can be 10 s old.
+**Cost.** A cut of a link that was already slow takes up to 30 s to notice. On a full link a message waits up to 0.3 s, not 0.05 s, and a follower's news of the cache nodes can be 5 s old.
 Each write sets and clears a timer. That is not measured.
 
 ## Still open: a leader behind such a link

@@ -9,7 +9,7 @@ One follower's link had been slow until a second before.
 
 | cause | fix |
 | --- | --- |
-| A follower on a full link [spaces its probes](slow-followers.md) by the kernel's round trip, which only those probes bring down. So it passed for slow for over 30 s after its link had recovered. | A prompt answer ends the spacing. |
+| A follower on a full link [spaces its probes](slow-followers.md) by the kernel's round trip, which only those probes bring down. So it passed for slow for over 30 s after its link had recovered. | A prompt answer ends the spacing, and probes then follow within 20 ms until the round trip has come down. The longest pause is 4 s, and not 10. |
 | A new leader that turns slow soon after its predecessor stays for ten minutes, since the work must have come with the lead. One late acknowledgement from a follower counted as that. | Only its trip to the cache nodes counts. |
 | Each offer needed fresh news from the heir, and resigning needed news from most followers, all over the slow link. | A peer's last word stands for 5 s. After 1 s of offers the leader resigns for a single rival, if the cache nodes show that its own link is at fault, and enough others were heard to hold an election. |
 
@@ -19,4 +19,5 @@ One follower's link had been slow until a second before.
 `TestAPeerThatTheBadLinkSilencesCountsByItsLastWord`, `TestResignsForOneRivalOnlyIfItsOwnLinkIsBadAndTheOthersCanElect` and `TestOldNewsAloneUnseatNobody`. The simulator does not run this judge.
 
 **Cost.** A follower that has just died counts for 5 s more, so a slow leader may resign once in vain, which leaves no leader for 4.6 s.
-A follower still needs up to 15 s to pass for sound after its link has recovered. A leader that turned slow 1.3 s after both followers had recovered gave way after 6.2 s, on busy cores.
+A follower on an overfull link probes twice as often, and one on a lossy link more often too. The scenario of followers at 32 kbit/s still took 51 to 63 s in three runs.
+A leader that turned slow 1.3 s after both followers had recovered gave way after 3.4 to 5.0 s in six runs, against 2 to 3 s beside sound ones. Only ending the spacing had left that at 5 to 8 s.

@@ -45,19 +45,23 @@ func (s *scheduler) watchCaches(ctx context.Context) error {
 
 // Over a link whose round trip exceeds fullLink, a follower waits probeSpacing round trips between probes, to leave room for the ledger.
 const (
-	fullLink             = leader.ProbeTimeout / 2
-	emptyLink            = 50 * time.Millisecond
-	probeSpacing         = 8
-	longestProbeInterval = 10 * time.Second
+	fullLink              = leader.ProbeTimeout / 2
+	emptyLink             = 50 * time.Millisecond
+	probeSpacing          = 8
+	longestProbeInterval  = 4 * time.Second
+	recoveryProbeInterval = 20 * time.Millisecond
 )
 
-// followersPause returns the least time from a follower's probe to its next. A prompt answer overrules the kernel's
-// round trip, which only traffic brings down: with pauses, a link that has recovered would pass for slow for minutes.
-func followersPause(roundTrip, took time.Duration, answered bool) time.Duration {
-	if roundTrip <= fullLink || answered && took < emptyLink {
-		return 0
+// followersPause returns the time from a follower's probe to its next. A prompt answer overrules the kernel's round trip,
+// which only traffic brings down. Until that has come down, a link that has recovered passes for slow.
+func followersPause(usual, roundTrip, took time.Duration, answered bool) time.Duration {
+	switch {
+	case answered && took < emptyLink && roundTrip > emptyLink:
+		return min(usual, recoveryProbeInterval)
+	case roundTrip > fullLink:
+		return min(probeSpacing*roundTrip, longestProbeInterval)
 	}
-	return min(probeSpacing*roundTrip, longestProbeInterval)
+	return usual
 }
 
 func probe(ctx context.Context, connection grpc.ClientConnInterface, request *wire.ProbeRequest) (*wire.ProbeResponse, error) {
@@ -86,7 +90,7 @@ func (s *scheduler) watchCache(ctx context.Context, member cluster.Member) error
 		took := time.Since(began)
 		interval := next.Answered(answer, took)
 		if t == nil {
-			interval = max(interval, followersPause(connection.RoundTrip(), took, answer != nil))
+			interval = followersPause(interval, connection.RoundTrip(), took, answer != nil)
 		}
 		select {
 		case <-time.After(interval):
