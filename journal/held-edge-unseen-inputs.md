@@ -20,7 +20,7 @@ Counting every tracked file as read by such an edge was tried. It caught 1 and 2
 
 **Tests.** `rules/held_edge_rewrites_its_input`; `rules/held_edge_built_by_ninja` is marked as a known bug.
 
-**Cost.** An edit of a source that such an edge has patched fails the build, unless the manifest lists that source, until the edge's output is removed or touched. So does [a change by real ninja](rewritten-by-another-build.md).
+**Cost.** An edit of a source that such an edge has patched fails the build, unless the manifest lists that source, until the edge's output is removed or touched. So does [a change by another build](rewritten-by-another-build.md).
 
 **A script that met this by chance.** `held_edge_only_asks_about_a_file` created a file just before it ran ninja, and failed once in the suite. By hand, 149 of 600 runs failed, all with the file at most 4 ms older than the edge.
 Ninja's log cannot tell such a file from one that the edge left, so Quarry does not hold the edge to it. The script now waits 0.1 s, and demands the same as before.

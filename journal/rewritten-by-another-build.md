@@ -1,15 +1,14 @@
-# Partly open: builds that rewrite one source refused each other
+# Open: builds that rewrite one source refuse each other
 
-**How it showed.** An edge reads and rewrites a source, as one that raises a build number does. After a build in another directory, the build failed and named that file.
+**How it shows.** An edge reads and rewrites a source, as one that raises a build number does. After a build in another directory, or a run of another such edge by real ninja, the build fails and names that file. Touching the edge's output lets it go on.
 
 **Found by.** A review of [the fix for an edited lock file](held-edge-unseen-inputs.md), which caused it.
 
-**Cause.** The file does not tell an edge's write from the user's edit, and each directory knew only its own records.
+**Cause.** Quarry did not see the write, and the file does not tell it from the user's edit. Each directory has its own records, and knows of no other.
 
-**Fix.** For each such file, `~/.cache/quarry/rewrites-1` has the versions that edges have made, one from the other, since anybody else changed it (`rewrites.go`). A change passes if it lies wholly on that line.
+**Tried.** The user's cache listed the versions that edges of any directory had made, one from the other, and such a change passed. A review of that fix had Debug and Release each patch their name into one header.
+The Release program then printed "Debug", and the build succeeded. A counter cannot be told from such a patch, and a clean build would differ for both, so the fix was undone.
 
-**Still open.** A run by real ninja is not observed, and one by a user with another cache is not known. It may have rewritten an edit, so the build fails until the edge's output is touched. Letting it pass would leave a stale output, which is worse.
+**Why the refusal stays.** Without it, an edit of such a file leaves a stale output and the build succeeds, which is worse.
 
-**Tests.** `rules/two_directories_rewrite_one_source`; `rules/ninja_elsewhere_rewrites_a_source` is marked as a known bug.
-
-**Cost.** One small file for each such source, which grows by 9 bytes with each change. The time is unmeasured.
+**Tests.** `rules/two_directories_patch_one_source`; `rules/two_directories_rewrite_one_source` is marked as a known bug.

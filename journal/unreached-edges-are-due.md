@@ -13,9 +13,12 @@ The next build takes the carried times back before it judges anything. Left in p
 
 **Tried.** Giving the outputs their old times at the end of every build. After a successful build of a program, `cmake --install` then kept the old one.
 
+**Three gaps that a review found.** An undeclared header that a depfile names is now listed too. The output of a restat edge is dated as well as its line, since a regeneration copies the one to the other.
+And another user's file, which cannot be dated, gives a warning; at first it failed the build.
+
 **Rejected.** Carrying the time to every later edge. Ninja would then not finish an ordinary project's compiles and links, though it can do no harm there.
 
-**Tests.** In `rules`: `some_targets_then_all`, `some_targets_then_ninja`, `some_targets_then_another_manifest`, `failed_after_a_rerun_made_other_bytes`, `killed_after_a_compile_made_other_bytes` and `crash_during_a_rerun_then_quarry`.
+**Tests.** In `rules`: `some_targets_then_all`, `some_targets_then_ninja`, `some_targets_then_another_manifest`, `failed_after_a_rerun_made_other_bytes`, `killed_after_a_compile_made_other_bytes`, `rerun_writes_an_undeclared_header`, `some_targets_then_a_regeneration`, `some_targets_and_anothers_file` and `crash_during_a_rerun_then_quarry`.
 
 **Cost.** Real ninja leaves the carried edges stale, as it would have alone. While such times are listed, each build loads the directory's other manifests once more. Unmeasured.
 

@@ -136,7 +136,7 @@ func (b *build) inputsForNinja(t *task) (names []string, unknown bool) {
 func (b *build) inputForNinja(name string, open map[*task]*verdict) (modified int64, changes bool) {
 	node, now := b.graph.Nodes[name], b.statOf(name)
 	if node == nil || node.Producer == nil || b.generators[node.Producer] {
-		return now.Modified, !now.Exists()
+		return b.timeAlone(name, now.Modified), !now.Exists()
 	}
 	maker := b.byEdge[node.Producer.ID]
 	its, v, i := b.verdictOn(maker, open), b.viewOf(maker), slices.Index(maker.AllOutputs(), node)

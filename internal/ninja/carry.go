@@ -5,6 +5,7 @@ package ninja
 
 import (
 	"errors"
+	"io/fs"
 	"os"
 	"slices"
 	"time"
@@ -113,19 +114,30 @@ func (c *carrier) carry(t *task) (err error) {
 		if t.Phony || err != nil {
 			break
 		}
-		id := c.locate(name)
-		if stat := c.files.Stat(id); !t.Restat() && stat.Modified < t.newest && (stat.IsDir() || stat.IsRegular() && stat.Links == 1) {
+		// Ninja goes by the log alone for a restat edge, but Meson and CMake have it copy the files' times there.
+		id, logged := c.locate(name), c.logs.Started(name).UnixNano()
+		if stat := c.files.Stat(id); (!t.Restat() || logged < t.newest) && stat.Modified < t.newest && (stat.IsDir() || stat.IsRegular() && stat.Links == 1) {
 			if err = c.noteShift(dated{carriedFile, c.relative(c.files.Path(id))}, shift{stat.Modified, t.newest}); err == nil {
-				err = c.setTime(id, time.Unix(0, t.newest))
+				err = c.redate(id, t.newest)
 			}
 		}
 		if now := c.statOf(name).Modified; c.timeAlone(name, now) != now { // a killed build has not logged that of a remade one
 			c.logs.RedateDeps(name, time.Unix(0, now))
 		}
-		if logged := c.logs.Started(name).UnixNano(); logged < t.newest {
+		if logged < t.newest {
 			err = errors.Join(err, c.noteShift(dated{carriedLine, name}, shift{logged, t.newest}))
 			c.logs.Redate(name, time.Unix(0, t.newest))
 		}
+	}
+	return err
+}
+
+// redate only warns of another user's file, which the targets may not even need.
+func (b *build) redate(id disk.ID, modified int64) error {
+	err := b.setTime(id, time.Unix(0, modified))
+	if errors.Is(err, fs.ErrPermission) {
+		b.noteOnce("warning: the time of " + b.files.Path(id) + " cannot be set, so ninja may run edges that it would have skipped; build them with Quarry first")
+		return nil
 	}
 	return err
 }
@@ -135,7 +147,7 @@ func (b *build) takeBackCarried() (err error) {
 	for thing, s := range b.shifts {
 		switch {
 		case thing.kind == carriedFile && b.files.Stat(b.locate(thing.name)).Modified == s.now:
-			err = errors.Join(err, b.setTime(b.locate(thing.name), time.Unix(0, s.was)))
+			err = errors.Join(err, b.redate(b.locate(thing.name), s.was))
 		case thing.kind == carriedLine && b.logs.Started(thing.name).Equal(time.Unix(0, s.now)):
 			b.logs.Redate(thing.name, time.Unix(0, s.was))
 		}

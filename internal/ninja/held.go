@@ -191,7 +191,7 @@ func (b *build) findConflict(t *task, r *state.Record, barred disk.ID) (_ disk.I
 		switch stat := b.files.Stat(look.File); {
 		case !b.isHeeded(r, look) || look.Signature == disk.Unknown && t.runs > 0 || !current && (look.File == barred || look.Sight == disk.Rewritten):
 		case !current && (stat.IsDir() || stat.Modified <= stamp || look.Signature == disk.Unknown && len(b.makersOf(look.File)) > 0):
-		case !b.looksHold(t, &state.Record{Found: []state.Look{look}}, false) && (look.Sight != disk.Rewritten || !b.onlyRewritten(look)):
+		case !b.looksHold(t, &state.Record{Found: []state.Look{look}}, false):
 			return look.File, true
 		}
 	}

@@ -99,7 +99,9 @@ type Project struct {
 	displaced string   // this command's directory for such files, once it has one
 	// hadTurn has the edges that run only once, and have: with their failure, or nil.
 	hadTurn map[string]*step.Failure
-	shifts  map[dated]shift // nil until a build has loaded them
+	shifts  map[dated]shift  // nil until a build has loaded them
+	shifted map[int64]bool   // has at least the times that those have now
+	owners  map[string]owner // by path, for giveBack
 	noted   map[string]bool
 }
 
@@ -136,7 +138,8 @@ func (p *Project) Build(ctx context.Context, farm *client.Client) (_ *Outcome, e
 		return nil, err
 	}
 	defer p.warden.dismiss()
-	defer p.returnRecords()
+	p.owners = map[string]owner{}
+	defer p.giveBack()
 	var b *build
 	defer func() {
 		if failure := p.carryTimes(b); failure != nil {

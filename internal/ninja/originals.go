@@ -87,6 +87,6 @@ func copyFile(from, via, to string) error {
 	if err = errors.Join(err, copied.Chmod(os.FileMode(stat.Mode).Perm()), copied.Close(), os.Chtimes(via, time.Time{}, time.Unix(0, stat.Modified))); err != nil {
 		return errors.Join(err, os.Remove(via))
 	}
-	giveTo(via, stat)
+	ownerOf(stat).give(via)
 	return os.Rename(via, to)
 }

@@ -1,6 +1,7 @@
 package ninja
 
-// Root may build in a user's directory, as for an install. What ninja would have left alone, or written in place, must stay the user's.
+// Root may build in a user's directory, as for an install. What ninja would have left alone must be the user's again afterwards.
+// Until then, edges find the owners of a clean build.
 
 import (
 	"io/fs"
@@ -8,45 +9,37 @@ import (
 	"path"
 	"path/filepath"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
 )
 
-// giveTo has a file of root's belong to the owner of another, if root runs this and that is somebody else.
-func giveTo(name string, like disk.Stat) {
-	if os.Geteuid() != 0 || !like.Exists() || like.User == 0 {
-		return
-	}
-	if now := disk.StatOf(name); now.Exists() && now.User == 0 && (now.IsDir() || now.Links == 1) {
-		_ = os.Lchown(name, int(like.User), int(like.Group)) // the file system may have no such user
-		if now.IsRegular() && now.Mode&0o6000 != 0 {
-			_ = unix.Chmod(name, now.Mode&0o7777) // a new owner clears those bits
-		}
+// An owner is that of a file.
+type owner struct{ User, Group uint32 }
+
+func ownerOf(stat disk.Stat) owner { return owner{stat.User, stat.Group} }
+
+// give changes a file's owner, if this process is root and the file is root's. It spares one that would lend its owner's rights.
+func (o owner) give(name string) {
+	if now := disk.StatOf(name); o.User != 0 && now.Exists() && now.User == 0 && os.Geteuid() == 0 && (now.IsDir() || now.Mode&0o6000 == 0) {
+		_ = os.Lchown(name, int(o.User), int(o.Group)) // the file system may have no such user
 	}
 }
 
-// keepOwner follows a write by a task. was is the file that Quarry took from there, if any.
-func (b *build) keepOwner(id disk.ID, was disk.Stat, asked bool) {
+// keepOwner follows a task's write. was is the file that Quarry took from there, if any.
+// A directory is given back in more cases than a file, since the user could not empty one of root's.
+func (b *build) keepOwner(t *task, id disk.ID, was disk.Stat) {
 	dir := b.files.Stat(b.dir)
 	if dir.User == 0 || os.Geteuid() != 0 {
 		return
 	}
-	if !was.Exists() && !asked && b.inProject(id) {
+	name := b.files.Path(id)
+	isDir, asked := disk.StatOf(name).IsDir(), b.verdictOn(t, map[*task]*verdict{}).runs
+	if !was.Exists() && isDir && !asked && b.inProject(id) {
 		was = dir
 	}
-	giveTo(b.files.Path(id), was)
-	b.files.Refresh(id)
-}
-
-// returnRecords gives Quarry's own files to the owner of the build directory.
-func (p *Project) returnRecords() {
-	if dir := disk.StatOf(p.runner.Dir); os.Geteuid() == 0 && dir.User != 0 {
-		_ = filepath.WalkDir(path.Join(p.runner.Dir, state.Dir), func(name string, _ fs.DirEntry, _ error) error { // it passes over errors
-			giveTo(name, dir)
-			return nil
-		})
+	if was.User != 0 && (isDir || !asked) && b.startWarden() == nil {
+		b.owners[name] = ownerOf(was)
+		b.warden.tell(notice{Edge: "|owners", Debt: debt{Owners: map[string]owner{name: ownerOf(was)}}}) // no edge has that name
 	}
 }
 
@@ -54,12 +47,33 @@ func (p *Project) returnRecords() {
 func (a *attempt) keepOwners() {
 	for id := range a.fresh {
 		if _, former := a.formers[id]; !former {
-			a.keepOwner(id, disk.Stat{}, a.asked)
+			a.keepOwner(a.task, id, disk.Stat{})
 		}
 	}
 	for id, old := range a.formers {
 		if !old.stays {
-			a.keepOwner(id, old.stat, a.asked)
+			a.keepOwner(a.task, id, old.stat)
 		}
+	}
+}
+
+// giveBack comes last in a build, or follows its death. It spares a file that also has a name which was not the user's.
+func (p *Project) giveBack() {
+	names := map[uint64]uint32{} // by inode
+	for name := range p.owners {
+		names[disk.StatOf(name).Inode]++
+	}
+	for name, o := range p.owners {
+		if stat := disk.StatOf(name); stat.IsDir() || stat.Links == names[stat.Inode] {
+			o.give(name)
+		}
+	}
+	if dir := disk.StatOf(p.runner.Dir); os.Geteuid() == 0 && dir.User != 0 {
+		_ = filepath.WalkDir(path.Join(p.runner.Dir, state.Dir), func(name string, _ fs.DirEntry, _ error) error { // it passes over errors
+			if stat := disk.StatOf(name); stat.IsDir() || stat.Links == 1 {
+				ownerOf(dir).give(name)
+			}
+			return nil
+		})
 	}
 }

@@ -117,7 +117,7 @@ func (b *build) put(t *task, f file) (err error) {
 		err = move(f.staged, to)
 	}
 	if err == nil {
-		b.keepOwner(f.id, was, true)
+		b.keepOwner(t, f.id, was)
 		b.files.Wrote(f.id, f.node)
 	}
 	return err

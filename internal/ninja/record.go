@@ -196,7 +196,6 @@ func (a *attempt) noteRewritten(r *state.Record) {
 		if seen := a.seen.Files[a.files.Path(w.File)]; r.Command != 0 && seen != nil && seen.Consulted && seen.First.IsRegular() && w.After != disk.Absent &&
 			a.inCheckout(w.File) && !a.isScratch(w.File) && !a.isInGit(w.File) && !a.isCache(w.File) && w.Before != disk.Absent && a.altersSource(a.task, w.File) {
 			r.Found = append(r.Found, state.Look{File: w.File, Sight: disk.Rewritten, Signature: w.After})
-			a.shareRewrite(w)
 		}
 	}
 }
@@ -293,6 +292,7 @@ func (a *attempt) recordWrites(r *state.Record, before map[disk.ID]disk.Signatur
 		if old.signature == w.After && !w.Dated && stat.IsRegular() && stat.Links == 1 && stat.Modified != old.stat.Modified && (t.Restat() || !t.declares(id) || !a.asked) {
 			err = cmp.Or(err, a.setTime(id, time.Unix(0, old.stat.Modified)))
 		}
+		err = cmp.Or(err, a.noteUndeclaredRemade(id))
 	}
 	r.SortWrites()
 	return err

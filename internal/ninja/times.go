@@ -15,6 +15,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
 )
 
@@ -58,12 +59,19 @@ func readShifts(dir string) (map[dated]shift, error) {
 	return shifts, nil
 }
 
+func (p *Project) setShifts(shifts map[dated]shift) {
+	p.shifts, p.shifted = shifts, map[int64]bool{}
+	for _, s := range shifts {
+		p.shifted[s.now] = true
+	}
+}
+
 // noteShift is on the disk when it returns.
 func (p *Project) noteShift(thing dated, s shift) error {
 	if p.shifts[thing] == s {
 		return nil
 	}
-	p.shifts[thing] = s
+	p.shifts[thing], p.shifted[s.now] = s, true
 	file, err := os.OpenFile(p.runner.Path(timesFile), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o666)
 	if err != nil {
 		return err
@@ -73,10 +81,12 @@ func (p *Project) noteShift(thing dated, s shift) error {
 }
 
 // loadShifts keeps those that still count, and takes back what was carried.
-func (b *build) loadShifts() (err error) {
-	if b.shifts, err = readShifts(b.runner.Dir); err != nil {
+func (b *build) loadShifts() error {
+	shifts, err := readShifts(b.runner.Dir)
+	if err != nil {
 		return err
 	}
+	b.setShifts(shifts)
 	if err := b.renewOldTimes(); err != nil || len(b.shifts) == 0 {
 		return err
 	}
@@ -121,12 +131,12 @@ func (b *build) renewOldTimes() error {
 	return os.Remove(b.runner.Path(oldTimesFile))
 }
 
-// timeAlone returns the time that an output would have, had only ninja built.
-func (b *build) timeAlone(output string, modified int64) int64 {
-	if len(b.shifts) == 0 {
+// timeAlone returns the time that a file would have, had only ninja built.
+func (b *build) timeAlone(file string, modified int64) int64 {
+	if !b.shifted[modified] {
 		return modified
 	}
-	name := b.relative(b.files.Path(b.files.Resolve(b.dir, output, true, nil)))
+	name := b.relative(b.files.Path(b.files.Resolve(b.dir, file, true, nil)))
 	for _, kind := range []rune{carriedFile, remadeFile} {
 		if s, known := b.shifts[dated{kind, name}]; known && s.now == modified {
 			modified = s.was
@@ -150,6 +160,16 @@ func (b *build) noteRemade(t *task) (err error) {
 		err = errors.Join(err, b.startWarden(), b.noteShift(dated{remadeFile, b.relative(b.files.Path(id))}, shift{v.alone[i], stat.Modified}))
 	}
 	return err
+}
+
+// noteUndeclaredRemade is noteRemade for a file that the manifest does not know, but a depfile may.
+func (a *attempt) noteUndeclaredRemade(id disk.ID) error {
+	was, now := a.formers[id].stat, a.files.Stat(id)
+	if a.asked || a.task.declares(id) || !was.IsRegular() || !now.IsRegular() || now.Modified <= was.Modified {
+		return nil
+	}
+	name := a.relative(a.files.Path(id))
+	return a.noteShift(dated{remadeFile, name}, shift{a.timeAlone(name, was.Modified), now.Modified})
 }
 
 // latestRemade returns 0 if no output has been.

@@ -29,12 +29,13 @@ func TestOldTimesOfTheFifthVersionAreRenewed(t *testing.T) {
 	}
 	p, err := Open(Options{Dir: dir, File: "build.ninja"}, silence{})
 	check(err, os.Chtimes(output, old, old))
-	p.shifts = map[dated]shift{}
+	p.setShifts(map[dated]shift{})
 
 	check(p.onDisk().renewOldTimes())
 
-	p.shifts, err = readShifts(dir)
+	shifts, err := readShifts(dir)
 	check(err)
+	p.setShifts(shifts)
 	now := disk.StatOf(output).Modified
 	if alone := p.onDisk().timeAlone("out", now); now <= old.UnixNano() || alone != old.UnixNano() {
 		t.Errorf("its time is %d, and would be %d under ninja alone; it was %d", now, alone, old.UnixNano())

@@ -33,10 +33,11 @@ const (
 
 // A debt is what it takes to undo one run, beyond emptying the shelves.
 type debt struct {
-	Group int               // of its processes
-	Wrote []string          // files that it has created, or changed once they had been copied
-	Dirs  map[string]uint32 // the modes of those that may have been removed
-	Line  *pausedLine
+	Group  int               // of its processes
+	Wrote  []string          // files that it has created, or changed once they had been copied
+	Dirs   map[string]uint32 // the modes of those that may have been removed
+	Line   *pausedLine
+	Owners map[string]owner // see keepOwner
 }
 
 // A pausedLine is what ninja's log said of an edge.
@@ -98,12 +99,12 @@ func Main() {
 		return
 	}
 	signal.Ignore(syscall.SIGPIPE, syscall.SIGHUP, syscall.SIGINT, syscall.SIGTERM)
-	p := &Project{runner: &local.Runner{Dir: os.Args[1]}, report: wardenReporter{}, noted: map[string]bool{}}
+	p := &Project{runner: &local.Runner{Dir: os.Args[1]}, report: wardenReporter{}, noted: map[string]bool{}, owners: map[string]owner{}}
 	err := p.payDebts(readDebts(os.Stdin), os.Args[3:])
 	if err == nil {
 		err = carryAfterKill(Options{Dir: os.Args[1], File: os.Args[2]})
 	}
-	if p.returnRecords(); err != nil {
+	if p.giveBack(); err != nil {
 		p.report.Note(err.Error())
 		os.Exit(1)
 	}
@@ -125,7 +126,7 @@ func carryAfterKill(options Options) error {
 	if err != nil {
 		return err
 	}
-	p.shifts = shifts
+	p.setShifts(shifts)
 	return p.carryTimes(nil)
 }
 
@@ -138,11 +139,12 @@ func readDebts(pipe io.Reader) map[string]*debt {
 			return debts
 		}
 		if n.Clear || debts[n.Edge] == nil {
-			debts[n.Edge] = &debt{Dirs: map[string]uint32{}, Line: n.Debt.Line}
+			debts[n.Edge] = &debt{Dirs: map[string]uint32{}, Owners: map[string]owner{}, Line: n.Debt.Line}
 		}
 		d := debts[n.Edge]
 		d.Group, d.Wrote = max(d.Group, n.Debt.Group), append(d.Wrote, n.Debt.Wrote...)
 		maps.Copy(d.Dirs, n.Debt.Dirs)
+		maps.Copy(d.Owners, n.Debt.Owners)
 	}
 }
 
@@ -150,6 +152,7 @@ func readDebts(pipe io.Reader) map[string]*debt {
 func (p *Project) payDebts(debts map[string]*debt, shelves []string) (err error) {
 	deadline := time.Now().Add(wardenPatience)
 	for edge, d := range debts {
+		maps.Copy(p.owners, d.Owners)
 		for groupIsAlive(d.Group) { // its launcher kills it
 			if time.Sleep(time.Millisecond); time.Now().After(deadline) {
 				return fmt.Errorf("%s is still running after its build was killed; build with Quarry before you use ninja there", edge)
@@ -164,7 +167,7 @@ func (p *Project) payDebts(debts map[string]*debt, shelves []string) (err error)
 		}
 		for _, name := range slices.Sorted(maps.Keys(d.Dirs)) {
 			if restoreDir(name, d.Dirs[name]) {
-				giveTo(name, disk.StatOf(p.runner.Dir))
+				ownerOf(disk.StatOf(p.runner.Dir)).give(name)
 			}
 		}
 	}
