@@ -366,7 +366,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A slow write to a bucket seemed stalled](slow-bucket-writes.md) | The kernel held what seemed sent. |
 | [After an interrupted build, `install` kept the old program](old-times-skip-install.md) | New bytes kept an old time. |
 | [A build of some targets left later edges due for ninja](unreached-edges-are-due.md) | They then ran with no guard. |
-| [Partly open: builds that rewrite one source refused each other](rewritten-by-another-build.md) | The change passes for an edit. |
+| [Open: builds that rewrite one source refuse each other](rewritten-by-another-build.md) | The change passes for an edit. |
 | [A header that CMake no longer copied stayed](dropped-copy-stays.md) | Only its source's path named it. |
 | [One configuration removed the other's files](other-configuration-loses-files.md) | Its edges passed for gone. |
 | [A push to a repository on disk failed builds](push-to-a-bare-repository.md) | Its files passed for sources. |
@@ -376,7 +376,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [The build after a refusal overwrote the edit](second-build-forgets-a-refusal.md) | The refusal's line in ninja's log dated the edit. |
 | [An install as root left a directory that the user could not use](install-as-root.md) | Reruns made its files root's. |
 | [A directory that the user may not enter counted as empty](closed-directory-counts-as-empty.md) | Every failed look counted as absence. |
-| [A read-only directory broke the undo](undo-in-read-only-directories.md) | Only root could move its files. |
+| [Partly open: a read-only directory broke the undo](undo-in-read-only-directories.md) | Only root could move its files. |
 | [A held edge missed a change of a listed input](held-edge-remade-input.md) | Nobody had seen it read that. |
 | [A rejected result left its edge due for ninja](rejected-result-unguards.md) | A whole round was taken out of the log. |
 | [Partly open: without times of birth, ninja's files pass for sources](no-times-of-birth.md) | The main sign is missing. |
