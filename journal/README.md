@@ -393,3 +393,4 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A drain counted nodes that could not write](drain-beside-useless-nodes.md) | It is refused. |
 | [`-o` deleted sources, or stopped halfway](outputs-over-sources.md) | It refuses first. |
 | [A killed `--local` build ran again](abandoned-local-builds.md) | The next command cancels it. |
+| [The fifth version's wrong entries stayed in use](sixth-protocol.md) | The protocol is 6 and the behaviour 2, at the cost of one stop and one cold build. |

@@ -13,4 +13,4 @@
 
 **Test.** `TestAnOverruleGoesOnUnderMembersThatOnlyTheCacheNodesKnow`.
 
-**Cost.** Such an overrule takes 2 s longer. Three messages have a new field, which the fifth version ignores, so the protocol's number stays. The cure needs this version on the client, the schedulers and a witness.
+**Cost.** Such an overrule takes 2 s longer. Three messages have a new field, which is part of [protocol 6](sixth-protocol.md).

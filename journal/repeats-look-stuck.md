@@ -6,7 +6,7 @@
 
 **Cause.** The leader allowed a lease one timeout and 10 minutes. A builder may run a step several times under one lease, each time with a whole timeout, and did not say so.
 
-**Fix.** It names the lease again when another run begins, and the leader times from there. That uses the list which only a hello used to fill. Earlier leaders ignore it, so the protocol's version stays.
+**Fix.** It names the lease again when another run begins, and the leader times from there. That uses the list which only a hello used to fill. That is part of [protocol 6](sixth-protocol.md).
 Allowing for the most runs there can be was rejected: a stuck builder would hold a step for 16 timeouts.
 
 **Tests.** `TestEachRunUnderOneLeaseHasItsOwnTimeButAHelloGivesNone` and `TestTheLeaderHearsOfEachFurtherRunUnderALease`. The tester's three steps succeed, scaled down to 10 s with 2 s in place of the 10 minutes.
