@@ -8,4 +8,7 @@
 
 **Fix.** It must also be able to use its bucket, and its last write must not have met an error of the disk. `TestADrainCountsOnlyNodesThatCanStore` and `TestAStoreIsFailingUntilAWriteSucceeds` show it.
 
-**Cost.** One more field in a probe's answer. After a passing error, a node counts again only with its next write. One whose writes hang, or that has tried none since its disk failed, still counts.
+**Two bugs of the fix,** which a tester of it found. Nodes whose writes hung still counted: now not after 10 s (`TestAStoreIsFailingWhileItsWritesHang`).
+And in an outage of the bucket, the leaver passed for broken, which excuses the count: now such a drain is refused (`TestNoDrainBeginsWhileTheBucketIsOut`).
+
+**Cost.** One more field in a probe's answer. After a passing error, a node counts again only with its next write. One that has tried none since its disk failed, still counts.

@@ -63,7 +63,8 @@ func (h Handover) MayDrain(name string) error {
 		return answer != nil && !answer.GetFull() && !answer.GetCutOff() && !answer.GetWritesFail()
 	}
 	others = slices.DeleteFunc(others, func(m cluster.Member) bool { return !working(m.Name) })
-	if working(name) && len(others) < MinCaches {
+	outage := h.Report(name).Answer.GetCutOff() && len(others) == 0 // of the bucket, which says nothing against this node
+	if (working(name) || outage) && len(others) < MinCaches {
 		return fmt.Errorf("only %d other cache nodes are up, can write and have room, and the cluster needs %d to survive the loss of one", len(others), MinCaches)
 	}
 	return nil

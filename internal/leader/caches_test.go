@@ -75,6 +75,16 @@ func TestADrainCountsOnlyNodesThatCanStore(t *testing.T) {
 	}
 }
 
+func TestNoDrainBeginsWhileTheBucketIsOut(t *testing.T) {
+	handover := leader.Handover{
+		Members: cluster.Members{Caches: []cluster.Member{{Name: "a"}, {Name: "b"}, {Name: "c"}, {Name: "d"}}},
+		Report:  func(string) leader.CacheReport { return leader.CacheReport{Answer: &wire.ProbeResponse{CutOff: true}} },
+	}
+	if handover.MayDrain("a") == nil {
+		t.Error("it was not refused")
+	}
+}
+
 func TestARemovalSaysThatANodeLacksRoom(t *testing.T) {
 	handover := leader.Handover{
 		Members: cluster.Members{Caches: []cluster.Member{{Name: "a", State: cluster.Leaving}, {Name: "b"}, {Name: "c"}}},

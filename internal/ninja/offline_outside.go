@@ -30,7 +30,9 @@ var (
 	changeOfDir    = regexp.MustCompile(`^[\s(]*cd\s+` + shellWord)
 	endOfCall      = regexp.MustCompile(`&&|\|\||;`)
 	computedWord   = regexp.MustCompile("\\s(\\$\\(|`)")
-	escaped        = regexp.MustCompile(`\\(.)`)
+	// quoted matches, from the left, each part of a text in which the shell expands nothing, and each in double quotes.
+	quoted  = regexp.MustCompile(`\\.|'[^']*'|"(?:\\.|[^"\\])*"`)
+	escaped = regexp.MustCompile(`\\(.)`)
 )
 
 func wordOf(match []string) string {
@@ -43,7 +45,7 @@ func (x *translation) checkSearches(text string) error {
 	for _, call := range endOfCall.Split(text, -1) {
 		if match := changeOfDir.FindStringSubmatch(call); match != nil {
 			dir = below(dir, wordOf(match))
-		} else if at := computedWord.FindStringIndex(call); at != nil && runsCompiler(call[:at[0]]) {
+		} else if call = strings.NewReplacer("${PWD}", dir, "$PWD", dir).Replace(call); computesFlags(call) {
 			return errors.New("the shell computes a compiler's flags, which may name directories that steps lack; translate in a generator step")
 		} else if err := x.checkFlags(dir, call, map[string]bool{}); err != nil {
 			return fmt.Errorf("it searches %w", err)
@@ -52,11 +54,22 @@ func (x *translation) checkSearches(text string) error {
 	return nil
 }
 
-// runsCompiler takes the start of a call.
-func runsCompiler(text string) bool {
-	words := strings.Fields(command.WithoutLaunchers(text))
+// computesFlags reports whether a call gives a compiler whole words, or a directory to search, that the shell computes.
+func computesFlags(call string) bool {
+	words := strings.Fields(call)
 	program := slices.IndexFunc(words, func(word string) bool { return !strings.Contains(word, "=") })
-	return program >= 0 && command.IsDriver(words[program])
+	if program < 0 || !command.IsDriver(strings.Fields(command.WithoutLaunchers(strings.Join(words[program:min(program+2, len(words))], " ")))[0]) {
+		return false
+	}
+	call = quoted.ReplaceAllStringFunc(call, func(part string) string {
+		if part[0] == '"' && strings.ContainsAny(escaped.ReplaceAllString(part, ""), "$`") {
+			return strings.Join(strings.Fields(part), "_")
+		}
+		return "_"
+	})
+	return computedWord.MatchString(call) || slices.ContainsFunc(searchFlag.FindAllStringSubmatch(call, -1), func(match []string) bool {
+		return strings.ContainsAny(wordOf(match), "$`")
+	})
 }
 
 // below keeps each .., since a link may come before it.

@@ -121,7 +121,7 @@ type ProbeResponse struct {
 	LacksRoom       bool     `protobuf:"varint,84,opt,name=lacks_room,json=lacksRoom,proto3" json:"lacks_room,omitempty"`    // for something that it should copy, though it may take smaller writes
 	CutOff          bool     `protobuf:"varint,90,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`             // its bucket cannot be used
 	Losses          uint64   `protobuf:"varint,91,opt,name=losses,proto3" json:"losses,omitempty"`                           // grows whenever it finds a blob bad or gone
-	WritesFail      bool     `protobuf:"varint,93,opt,name=writes_fail,json=writesFail,proto3" json:"writes_fail,omitempty"` // its last write to its disk met an error of the disk
+	WritesFail      bool     `protobuf:"varint,93,opt,name=writes_fail,json=writesFail,proto3" json:"writes_fail,omitempty"` // its last write to its disk met an error of the disk, or its writes hang
 	Period          uint32   `protobuf:"varint,92,opt,name=period,proto3" json:"period,omitempty"`                           // with which it stamps. It is later than the ledger's if the content is older than the ledger
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache

@@ -325,6 +325,8 @@ func TestTranslationOutsideAStepLacksNoDirectory(t *testing.T) {
 		{"", "-I../p/inner -L/lib", ""},
 		{"CPATH=../sdk", "", "sdk"},
 		{"", "@inner/flags", "sdk"},
+		{"", "-I$$PWD/../sdk", "sdk"},
+		{"", "'-DHELP=\"run `app -h`\"' -DA=\"b $$(date)\" -Wl,-rpath-link,\\$$ORIGIN '-L$$ORIGIN' -I$$PWD", ""},
 		{"", `-I../my\ sdk`, "my sdk"},
 		{"", "--include-directory ../sdk", "sdk"},
 		{"", "--version; CPATH=.:../sdk cc", "sdk"},
@@ -339,7 +341,9 @@ func TestTranslationOutsideAStepLacksNoDirectory(t *testing.T) {
 			contains(t, c.env+c.flags, said, "exit 2")
 		}
 	}
-	contains(t, "computed flags", translate("", "$$(cat inner/flags)"), "the shell computes a compiler's flags")
+	for _, flags := range []string{"$$(cat inner/flags)", "-I`config`", "-I$$(config --dir)", `-isystem "$$SDK/include"`, `"-I$$(config)"`} {
+		contains(t, flags, translate("", flags), "the shell computes a compiler's flags")
+	}
 	for link, target := range map[string]string{"search.h": "../sdk/search.h", "sdk": "../sdk"} {
 		harness.Check(t, os.Symlink(target, w.Path("p/"+link)))
 		contains(t, link, translate("", "-I."), "p/"+link+" leads to ")

@@ -119,6 +119,8 @@ func (s *Store) Keep(stamps []content.Stamp) error {
 
 // join adds to the group that is gathering, and waits for its commit.
 func (s *Store) join(blobs []storage.Blob, stamps []content.Stamp) error {
+	s.writers.add(1)
+	defer s.writers.add(-1)
 	c := &s.commits
 	c.mu.Lock()
 	g := c.gathering

@@ -56,9 +56,10 @@ type Store struct {
 	commits      committer
 	bulk         bulkQueue
 	loose        looseTails
+	writers      writers
 	unsureBefore content.Period
 	outOfRoom    atomic.Bool // a write met ENOSPC, and none has succeeded since
-	failing      atomic.Bool
+	failing      atomic.Bool // likewise, an error of the disk
 	// naming is held to read from a large blob's rename until it is in the index, and to write for its removal.
 	naming sync.RWMutex
 	// collecting keeps a copy from being taken back once a collection has counted its pack's living blobs.
@@ -105,8 +106,8 @@ func (s *Store) Close() error {
 // Full reports whether writes are being refused for lack of room.
 func (s *Store) Full() bool { return s.outOfRoom.Load() || !s.hasRoom(0) }
 
-// Failing reports whether the last write met an error of the disk.
-func (s *Store) Failing() bool { return s.failing.Load() }
+// Failing reports whether the last write met an error of the disk, or writes hang.
+func (s *Store) Failing() bool { return s.failing.Load() || s.writers.hang() }
 
 func (s *Store) hasRoom(size int64) bool {
 	usage, err := s.fs.GetDiskUsage(s.dir)
