@@ -131,7 +131,10 @@ func reportOf(attempt *execute.Attempt, err error, interrupted bool) *wire.Repor
 		return leases.Fault(wire.Fault_CAUSE_ABORTED, "")
 	}
 	if failure, ok := errors.AsType[*step.Failure](err); ok {
-		return &wire.Report{Outcome: &wire.Report_Failure{Failure: wire.FromFailure(failure)}, Killed: errors.Is(err, execute.ErrKilled), Timing: timing}
+		return &wire.Report{
+			Outcome: &wire.Report_Failure{Failure: wire.FromFailure(failure)}, Timing: timing,
+			Killed: errors.Is(err, execute.ErrKilled), Hearsay: errors.Is(err, execute.ErrHearsay),
+		}
 	}
 	report := leases.Fault(wire.Fault_CAUSE_BUILDER, err.Error())
 	fault := report.GetFault()

@@ -107,7 +107,7 @@ func (d *Dispatcher) serve(t *task, s *share, b *builder) {
 const aloneAfterLosses = 2
 
 func (t *task) slotsOn(b *builder) int {
-	if t.losses+t.kills >= aloneAfterLosses {
+	if t.losses+t.kills-t.hearsay >= aloneAfterLosses {
 		return max(b.Slots, t.cpus)
 	}
 	return t.cpus

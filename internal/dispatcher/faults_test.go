@@ -75,6 +75,20 @@ func TestAKilledStepHasABuilderToItselfForItsLastTry(t *testing.T) {
 	f.wantAnswers("build", "entry")
 }
 
+func TestAStepWhoseLogTellsOfAShortageWaitsForNoNeighbour(t *testing.T) {
+	f := newFarm(t)
+	b := f.addBuilder("b", 2)
+	f.submit("neighbour", "bob", wants("long")...)
+	f.take(b)
+	f.submit("build", "ada", wants("full")...)
+	for range dispatcher.MaxKills {
+		report := failure(f.take(b))
+		report.Killed, report.Hearsay = true, true
+		f.send(b, report)
+	}
+	f.wantAnswers("build", step.StepFailed)
+}
+
 func TestBuilderThatStaysAwayIsNoLongerListed(t *testing.T) {
 	f := newFarm(t)
 	f.addBuilder("stays", 1)

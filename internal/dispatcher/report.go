@@ -51,7 +51,7 @@ func (d *Dispatcher) report(b *builder, report *wire.Report) {
 	case a.doubted:
 		t.losses += count(d.countsAgainst(t, b)) // or a step that stalls each builder would go round for ever
 		d.retryIfIdle(t)
-	case report.GetKilled() && d.survivesKill(t, b):
+	case report.GetKilled() && d.survivesKill(t, b, report.GetHearsay()):
 		d.retryIfIdle(t)
 	case t.spec == nil:
 		// Kept for the builds that were waiting under the last leader, until they ask again.
@@ -64,8 +64,10 @@ func (d *Dispatcher) report(b *builder, report *wire.Report) {
 	}
 }
 
-func (d *Dispatcher) survivesKill(t *task, b *builder) bool {
-	t.kills += count(d.countsAgainst(t, b))
+func (d *Dispatcher) survivesKill(t *task, b *builder, hearsay bool) bool {
+	if d.countsAgainst(t, b) {
+		t.kills, t.hearsay = t.kills+1, t.hearsay+count(hearsay)
+	}
 	return t.kills < MaxKills
 }
 

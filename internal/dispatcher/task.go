@@ -48,6 +48,7 @@ type task struct {
 	losses   int // attempts that their builder did not see through
 	recalls  int // attempts that their builder gave back
 	kills    int // attempts that SIGKILL ended
+	hearsay  int // those of them of which only the log tells
 	stalls   int // attempts that waited in vain for the cache
 	blame
 	discarded map[*builder]int // runs under which the system changed

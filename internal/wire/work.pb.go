@@ -952,7 +952,9 @@ type Report struct {
 	//	*Report_Fault
 	Outcome isReport_Outcome `protobuf_oneof:"outcome"`
 	// The failure came of a SIGKILL, which may not have been the step's own.
-	Killed        bool    `protobuf:"varint,5,opt,name=killed,proto3" json:"killed,omitempty"`
+	Killed bool `protobuf:"varint,5,opt,name=killed,proto3" json:"killed,omitempty"`
+	// With killed: no signal was seen, and only the step's log tells of a shortage.
+	Hearsay       bool    `protobuf:"varint,6,opt,name=hearsay,proto3" json:"hearsay,omitempty"`
 	Timing        *Timing `protobuf:"bytes,70,opt,name=timing,proto3" json:"timing,omitempty"` // of a failure
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1032,6 +1034,13 @@ func (x *Report) GetFault() *Fault {
 func (x *Report) GetKilled() bool {
 	if x != nil {
 		return x.Killed
+	}
+	return false
+}
+
+func (x *Report) GetHearsay() bool {
+	if x != nil {
+		return x.Hearsay
 	}
 	return false
 }
@@ -1469,13 +1478,14 @@ const file_work_proto_rawDesc = "" +
 	"returnable\x12,\n" +
 	"\x06sample\x18[ \x03(\v2\x14.quarry.v1.NamedNodeR\x06sample\x12\x1b\n" +
 	"\tgives_way\x18\\ \x01(\bR\bgivesWay\x12)\n" +
-	"\x06origin\x18d \x01(\v2\x11.quarry.v1.OriginR\x06origin\"\x88\x02\n" +
+	"\x06origin\x18d \x01(\v2\x11.quarry.v1.OriginR\x06origin\"\xa2\x02\n" +
 	"\x06Report\x12&\n" +
 	"\x05lease\x18\x01 \x01(\v2\x10.quarry.v1.LeaseR\x05lease\x12.\n" +
 	"\asuccess\x18\x02 \x01(\v2\x12.quarry.v1.SuccessH\x00R\asuccess\x12.\n" +
 	"\afailure\x18\x03 \x01(\v2\x12.quarry.v1.FailureH\x00R\afailure\x12(\n" +
 	"\x05fault\x18\x04 \x01(\v2\x10.quarry.v1.FaultH\x00R\x05fault\x12\x16\n" +
-	"\x06killed\x18\x05 \x01(\bR\x06killed\x12)\n" +
+	"\x06killed\x18\x05 \x01(\bR\x06killed\x12\x18\n" +
+	"\ahearsay\x18\x06 \x01(\bR\ahearsay\x12)\n" +
 	"\x06timing\x18F \x01(\v2\x11.quarry.v1.TimingR\x06timingB\t\n" +
 	"\aoutcome\"\xa6\x03\n" +
 	"\aSuccess\x12.\n" +

@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"sync/atomic"
 
@@ -39,6 +40,9 @@ var ErrImageChanged = errors.New("the system image changed")
 // ErrKilled comes with a failure that earns another try: a signal ended the step, or it tells of a shortage. The
 // sandbox cannot tell whether that was the step's doing, or the kernel's, or a person's.
 var ErrKilled = errors.New("a process of the step was killed")
+
+// ErrHearsay is ErrKilled where only the log tells of a shortage. That is too little to empty a builder for.
+var ErrHearsay = fmt.Errorf("%w, or ran short, by its log", ErrKilled)
 
 // A Config describes an Executor.
 type Config struct {

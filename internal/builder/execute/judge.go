@@ -52,8 +52,10 @@ func judge(exit sandbox.Exit, output *log, found shortage.Findings, limits sandb
 	switch {
 	case exit.Success():
 		return nil
-	case exit.Intruder != 0 || exit.Paused || exit.Ending != sandbox.TimedOut && (saysFull || wasKilled(exit, output) || couldNotFork(output)): // each may be the machine's doing
+	case exit.Intruder != 0 || exit.Paused || exit.Ending != sandbox.TimedOut && wasKilled(exit, output): // each may be the machine's doing
 		return errors.Join(ownFailure(exit, output), ErrKilled)
+	case exit.Ending != sandbox.TimedOut && (saysFull || couldNotFork(output)):
+		return errors.Join(ownFailure(exit, output), ErrHearsay)
 	}
 	return ownFailure(exit, output)
 }
