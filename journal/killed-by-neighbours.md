@@ -11,3 +11,10 @@
 **Test.** `TestAKilledStepHasABuilderToItselfForItsLastTry`. In the tester's scenario both users' builds now succeed.
 
 **Cost.** The last try waits for a builder to empty, also if the step kills itself. That is unmeasured.
+
+## A failure that waited for its neighbours
+
+**Found by.** CI, where `TestAGreedyStepFailsAloneAndByName` hung. Load was the wrong guess: it hung in six runs of six.
+
+A failure whose log says "No space left on device" or "cannot fork" earns the same three tries as a kill. So after the fix, a write to `/dev/full` waited for every other step of the builder to end, and kept its slots from others meanwhile.
+A report now says when only the log tells of a shortage, and such tries do not count towards a whole builder. That is one more field in the protocol. `TestAStepWhoseLogTellsOfAShortageWaitsForNoNeighbour` shows it too.
