@@ -46,6 +46,7 @@ type stepJSON struct {
 	Started  string      `json:"started,omitzero"`
 	Recorded string      `json:"recorded,omitzero"`
 	Log      string      `json:"log,omitzero"`
+	LogLost  bool        `json:"log_lost,omitzero"`
 }
 
 type entryJSON struct {
@@ -116,12 +117,12 @@ func toOutputsJSON(outputs []content.Entry) outputsJSON {
 // timeLayout is RFC 3339 at a fixed width, so that times also sort as text.
 const timeLayout = "2006-01-02T15:04:05.000000Z07:00"
 
-func toStepJSON(s client.Step) stepJSON {
+func toStepJSON(s client.Step, lostLogs map[content.Digest]bool) stepJSON {
 	line := stepJSON{Name: s.Name, ID: s.ID.String(), How: s.How, Outputs: outputsJSON{}}
 	if entry := s.Entry; entry != nil {
 		line.Outputs, line.Builder = toOutputsJSON(entry.Outputs), entry.Builder
 		line.Started, line.Recorded = entry.Started.UTC().Format(timeLayout), entry.Recorded.UTC().Format(timeLayout)
-		if entry.Log.Size > 0 {
+		if line.LogLost = lostLogs[entry.Log.Digest]; entry.Log.Size > 0 && !line.LogLost {
 			line.Log = entry.Log.Digest.String()
 		}
 	}

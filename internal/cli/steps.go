@@ -23,8 +23,14 @@ func newStepsCommand() *cobra.Command {
 				return err
 			}
 			if c.json {
+				lost, err := farm.LostLogs(ctx, steps)
+				if ctx.Err() != nil {
+					return context.Cause(ctx)
+				} else if err != nil {
+					c.notef("quarry: the cache has not said which logs it still has, so some that are listed may be gone")
+				}
 				for _, s := range steps {
-					c.printJSON(toStepJSON(s))
+					c.printJSON(toStepJSON(s, lost))
 				}
 				return nil
 			}

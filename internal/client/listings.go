@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -38,6 +39,32 @@ func (c *Client) Steps(ctx context.Context, id string) (steps []Step, err error)
 		})
 	})
 	return steps, err
+}
+
+// logPatience bounds LostLogs, since a listing is of use while the cache is down.
+const logPatience = 5 * time.Second
+
+// LostLogs returns the steps' logs that the cache no longer has. An entry outlasts its log, which a rerun need not print again.
+func (c *Client) LostLogs(ctx context.Context, steps []Step) (map[content.Digest]bool, error) {
+	var logs []content.Digest
+	for _, s := range steps {
+		if s.Entry != nil && s.Entry.Log.Size > 0 {
+			logs = append(logs, s.Entry.Log.Digest)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, logPatience)
+	defer cancel()
+	sizes, err := c.store.Sizes(ctx, logs)
+	if err != nil {
+		return nil, err
+	}
+	lost := map[content.Digest]bool{}
+	for i, size := range sizes {
+		if size < 0 {
+			lost[logs[i]] = true
+		}
+	}
+	return lost, nil
 }
 
 // Conflicts lists the rejected results. The whole list comes from one leader.

@@ -104,7 +104,7 @@ func (r *logReader) advance(ctx context.Context) (done bool, err error) {
 const (
 	notOnBuilder = "the step is not on a builder; 'quarry why' says what it waits for"
 	startedAgain = "the step started again, on "
-	// firstRun stands for the attempt that made the entry which a check compares with.
+	// firstRun stands for the attempt that made the entry which a rerun is compared with.
 	firstRun = "first"
 )
 
@@ -142,7 +142,7 @@ func (r *logReader) beginFirstRun(builder string) error {
 		return nil
 	}
 	r.attempt, r.offset = firstRun, 0
-	note := "a check keeps no log of a rerun. This is the log of the first run, on " + builder
+	note := "no log of a rerun is kept. This is the log of the first run, on " + builder
 	return r.stream.Send(&wire.LogPiece{Builder: builder, Earlier: true, Note: []byte(note), Attempt: r.attempt})
 }
 
@@ -211,9 +211,10 @@ func (r *logReader) sendStored(ctx context.Context, record *wire.Build, found *q
 	case found.How == query.Failed && failure.GetLog() == nil:
 		return r.note("no log was stored. The step's failure is " + failure.GetName() + ": " + string(failure.GetMessage()))
 	case found.How == query.Failed:
-		return r.sendRest(ctx, wire.ToRef(failure.GetLog()), nil)
+		return r.sendRest(ctx, wire.ToRef(failure.GetLog()), nil, "the step's log")
 	}
-	if builder, _, _ := strings.Cut(r.attempt, " "); isChecked(record, &found.Line) {
+	builder, _, relayed := strings.Cut(r.attempt, " ")
+	if isChecked(record, &found.Line) || found.How == query.Cached && (relayed || r.attempt == firstRun) {
 		if err := r.beginFirstRun(found.Entry.Builder); err != nil {
 			return err
 		}
@@ -226,14 +227,14 @@ func (r *logReader) sendStored(ctx context.Context, record *wire.Build, found *q
 	if err != nil || found.Entry.Log.Size == 0 {
 		return err
 	}
-	return r.sendRest(ctx, found.Entry.Log, command.Workspace)
+	return r.sendRest(ctx, found.Entry.Log, command.Workspace, "the log of the step's first run, and no log of a rerun is kept")
 }
 
-// sendRest takes the workspace for which a generalised log is to be spelled, or nil.
-func (r *logReader) sendRest(ctx context.Context, log content.Ref, workspace *step.Workspace) error {
+// sendRest takes the workspace for which a generalised log is to be spelled, or nil, and what to call the log if it is gone.
+func (r *logReader) sendRest(ctx context.Context, log content.Ref, workspace *step.Workspace, name string) error {
 	data, err := r.fetch(ctx, log)
 	if _, lost := errors.AsType[*content.MissingError](err); lost {
-		return status.Error(codes.FailedPrecondition, "the cache no longer has the step's log")
+		return status.Error(codes.FailedPrecondition, "the cache no longer has "+name)
 	} else if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package e2e_test
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/quarrylabs/quarry/internal/testkit"
@@ -63,6 +64,52 @@ func TestAStepThatIsRerunAfterCollectionHasALog(t *testing.T) {
 	if result := w.Quarry("logs", w.Build(file).ID, "s"); result.Code != 0 {
 		t.Errorf("the rerun has no log: %s", result.Stderr)
 	}
+}
+
+func TestStepsAndLogsSayThatACollectedLogIsGone(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Up(t, "--schedulers=1", "--caches=1", "--builders=1")
+	w, gate := cluster.Workspace(t), harness.NewGate(t)
+	keepFor := func(retention string) {
+		cluster.Process().Terminate().Expect(t, 0)
+		cluster.Resume(t, "--retention", retention)
+	}
+	file := w.WriteRecipe("build.json", recipe{
+		Steps: steps{
+			"steady":  shell("echo steady; echo 1 >out", nil),
+			"varying": shell("date +%s%N; "+gate.Then("echo same >out"), inputs{"in": "steady^out"}),
+		},
+		Outputs: names{"out": "varying^out"},
+	})
+	first := w.Detach(file)
+	gate.Open()
+	w.Wait(first)
+	keepFor("5s")
+	awaitCollection(t, cluster)
+	keepFor("1h")
+
+	id := w.Detach(file)
+	gate.AwaitArrival()
+	follower := w.Start("logs", id, "varying", "-f")
+	harness.Await(t, "the rerun's first line", func() bool { return strings.HasSuffix(follower.Stdout(), "\n") })
+	gate.Open()
+	w.Wait(id)
+	follower.Wait().Expect(t, 2, "This is the log of the first run", "no longer has")
+	w.Quarry("logs", id, "varying").Expect(t, 2, "no longer has the log of the step's first run")
+
+	var listing harness.Result
+	harness.Await(t, "a listing that the cache answered for", func() bool {
+		listing = w.JSON(0, "steps", id)
+		return listing.Stderr == ""
+	})
+	lines := map[string]harness.StepLine{}
+	for _, line := range harness.DecodeLines[harness.StepLine](t, listing) {
+		lines[line.Name] = line
+	}
+	equal(t, "the digest of the log that is gone", lines["varying"].Log, "")
+	equal(t, "it is called lost", lines["varying"].LogLost, true)
+	equal(t, "the log that was printed again", w.Quarry("cat", lines["steady"].Log).Expect(t, 0).Stdout, "steady\n")
+	equal(t, "that is called lost", lines["steady"].LogLost, false)
 }
 
 func TestBadRetentionIsNamed(t *testing.T) {

@@ -28,6 +28,8 @@ type StepLine struct {
 	Name, ID, How, Builder string
 	Outputs                map[string]Output
 	Started, Recorded      time.Time
+	Log                    string
+	LogLost                bool `json:"log_lost"`
 }
 
 // An Entry is a line of "trace".
