@@ -298,7 +298,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A step that its builder repeated looked stuck](repeats-look-stuck.md) | The builder tells of each further run. |
 | [Outputs outlasted their receipts for ever](outdated-receipts.md) | The build ends after five such tries. |
 | [A starved builder holds builds for minutes](starved-builder-holds-builds.md) | Open: moving its steps would run them twice. It gets new ones last. |
-| [A rerun has no log](rerun-has-no-log.md) | Open: the entry names the first run's, which was collected. |
+| [A rerun has no log](rerun-has-no-log.md) | Open: the entry names the first run's, which was collected. `steps` and `logs` now say so. |
 | [Neighbours got a step killed three times](killed-by-neighbours.md) | Its last try has a builder to itself. |
 | [A check that joined late](late-joiner.md) | The builder hears who joins its rerun, so the next leader knows whom a difference fails. |
 | [Listing past a limit](listing-past-a-limit.md) | A query that meets a limit sooner than the build did gives an error. |
