@@ -129,7 +129,7 @@ func (s *scanner) list(ctx context.Context, dir int, prefix string, names []stri
 			continue
 		}
 		if digest, known := s.recall(&stat); known {
-			entries[i] = entry{uint32(stat.Mode), digest}
+			entries[i] = entry{modeOf(&stat), digest}
 			continue
 		}
 		err = s.delegate(&group, func() (err error) {
@@ -206,7 +206,7 @@ func (s *scanner) delegate(group *errgroup.Group, work func() error) error {
 }
 
 func (s *scanner) read(ctx context.Context, path string, stat unix.Statx_t) (entry, error) {
-	e := entry{mode: uint32(stat.Mode)}
+	e := entry{mode: modeOf(&stat)}
 	var err error
 	switch stat.Mode & unix.S_IFMT {
 	case unix.S_IFDIR:
@@ -272,6 +272,9 @@ func hashFile(path string) (content.Digest, error) {
 		return content.Digest{}, err
 	}
 	defer release(file)
+	// A write through a mapping moves the file's times only if the page was clean, and the memo relies on those times.
+	// A failure leaves the hash right, and a file that cannot be written back is the hourly reading's to find.
+	_ = withDescriptor(file, func(fd int) error { return unix.SyncFileRange(fd, 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT) })
 	buffer, _ := buffers.Get().(*[256 << 10]byte)
 	defer buffers.Put(buffer)
 	hash := sha256.New()

@@ -1,7 +1,7 @@
 // Package image computes the digest of the system directories that steps see,
 // and notices when they change.
 //
-// The digest covers names, kinds, permission bits, link targets and file
+// The digest covers names, kinds, permission bits, what those withhold from steps, link targets and file
 // contents, and nothing that differs between equal machines, such as times or inodes.
 //
 // A snapshot is a digest and a tripwire: an inotify instance, set on each

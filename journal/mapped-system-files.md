@@ -1,0 +1,19 @@
+# Open: a system file is written through a mapping
+
+**How it showed.** A program on a builder mapped a system file with `MAP_SHARED` and wrote to it. A step that read the file was then a hit on its old text, and a new step was recorded with the new text under the old image.
+If the builder read its system while the mapping was open, that went on after the program had ended.
+
+**Found by.** A tester of builders suspected it, and a run on a cluster showed both cases.
+
+**Cause.** inotify and fanotify tell nothing of such a write until the file is closed and unmapped. The builder then reads its system again, but reuses the hash of a file whose times are the same.
+The kernel moves those times only at the first write to a clean page.
+
+**Fix, of the second case.** The builder has a file's dirty pages written back before it hashes the file, so any later write moves the times. `TestAFileThatWasMappedDuringAScanIsHashedAgain` fails without that.
+
+**Cost.** One more system call for each file that is hashed, and a wait for the disk if the file was just written. Unmeasured.
+
+**What is left.** While the mapping is open, the image keeps its digest, and what is recorded meanwhile stays. Only the [hourly reading](unverified-files.md) may find it and quarantine those results. `TestAWriteThroughAnOpenMappingIsNoticed` shows it.
+On tmpfs and overlays, `sync_file_range` reaches no pages to write back, so there the old hash can still outlast the mapping, until that reading.
+
+Two fixes are left, and neither was built. Comparing all times after each step would add [0.5 s](unwatched-system-files.md) to every step, and miss tmpfs.
+A read lease is refused while a file is open for writing, which would tell which files to compare. But only a file's owner or root may take one, and a later open would need a watch for `IN_OPEN`, which every reader trips.
