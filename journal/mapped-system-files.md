@@ -1,4 +1,4 @@
-# Open: a system file is written through a mapping
+# Partly open: a system file is written through a mapping
 
 **How it showed.** A program on a builder mapped a system file with `MAP_SHARED` and wrote to it. A step that read the file was then a hit on its old text, and a new step was recorded with the new text under the old image.
 If the builder read its system while the mapping was open, that went on after the program had ended.

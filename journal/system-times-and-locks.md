@@ -1,4 +1,4 @@
-# Open: times, owners and locks of system files
+# Partly open: times, owners and locks of system files
 
 **How it showed.** Each of these gave a hit that differed from a new run, on a cluster with one root builder.
 

@@ -48,6 +48,6 @@ It also takes one of the user's 128 fanotify groups. A builder that was handed i
 ## Limits
 
 An idle builder without those watches offers its old image for up to a minute, so builds can still get the results that were right for that image.
-A write through a mapping that was already dirty moves no time. Without a watch, only the [hourly reading](unverified-files.md) finds it.
+A write through a mapping has [an entry of its own](mapped-system-files.md).
 
 Before Linux 6.7 a step also gets the machine's `binfmt_misc` formats, which are no part of the image. An overlay counts as local, though its layers may not be.

@@ -1,6 +1,8 @@
 package sandbox
 
 import (
+	"context"
+	"errors"
 	"os"
 	"testing"
 	"time"
@@ -39,8 +41,10 @@ func TestAStepsLockOnASystemFileIsItsOwn(t *testing.T) {
 	f, path := withSystemFile(t)
 	neighbour := f.background(f.shell("flock " + path + " sh -c 'echo; sleep 1000'"))
 	_, output := f.run(f.shell("flock -n " + path + " echo free"))
-	neighbour.cancel()
-	if <-neighbour.ended; output != "free" {
+	if neighbour.cancel(); !errors.Is(<-neighbour.ended, context.Canceled) {
+		t.Fatal("the neighbour did not survive")
+	}
+	if output != "free" {
 		t.Errorf("a step met its neighbour's lock, and printed %q", output)
 	}
 }
