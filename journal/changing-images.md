@@ -32,3 +32,25 @@ With a load over 200 on 32 cores, the build above ended after 86 s, the cluster'
 
 **Cost.** A service that keeps making new files there now holds a build for up to 30 minutes, where `no_builder` could end it after one. `quarry why` names the file meanwhile.
 A single reading of over 60 s still fails a build, if it follows another reading within a minute. A failover begins the sums anew.
+
+## That bound failed builds that would have ended
+
+**How it showed.** One system file changed in bursts of 4 s, 7 s apart, for 110 s. A chain of 12 steps of a second failed with `limit_exceeded`. The fifth version had built it.
+
+**Found by.** A tester of builders.
+
+**Cause.** The file's 60 s were added up over the whole build, though steps succeeded between the bursts.
+
+**Fix.** A step that succeeds clears its builds' sums by file. The bounds of 32 starts and 30 minutes stay. A longer bound would have held the build under the log for longer too; there no step ever succeeds.
+
+**Test.** `TestAFileThatChangesInBurstsFailsNoBuildWhoseStepsEndBetweenThem`. In one run each, with a load over 200 on 32 cores, the chain succeeded after 119 s, and the build under the log ended after 83 s, the cluster's start included.
+
+**Cost.** Under a log, a build of short steps can take its 32 starts before it fails.
+
+**Limit.** A file that lets no step of a build succeed during 60 s of waiting still fails it. Until it stops, nothing tells it from one that never will.
+
+## A file that is rewritten with the same bytes
+
+A tester rewrote one every 4 s, and a chain of 60 steps of a second had not ended after 213 s. That is slow, and not endless. The image comes back the same, so the build keeps its results and never starts again.
+Each step either succeeds, or meets its own bound of 32 discarded runs on a builder or 60 s of waiting. `TestABuildEndsIfItsImageKeepsChanging` covers the first bound, and the test of a file that is touched covers the second.
+In two runs on a busy machine, the chain failed with `limit_exceeded` after 109 s and 74 s.

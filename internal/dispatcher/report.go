@@ -82,6 +82,7 @@ func (d *Dispatcher) learn(a *attempt, success *wire.Success) {
 	timing := success.GetTiming()
 	d.meanRun += (time.Duration(timing.GetRun())*time.Microsecond - d.meanRun) / smoothing
 	if a.task != nil {
+		a.task.absolveFiles()
 		a.task.lengthenChains(time.Duration(timing.GetRun()) * time.Microsecond)
 	}
 	if a.share != nil {

@@ -12,6 +12,7 @@ import (
 // Steps that wait for that do not lack a builder. But MaxRestarts does not bound the wait, so it is counted, over all new starts.
 const (
 	// MaxDelayByFile bounds the part during which one and the same file is the last to have changed, as a log is.
+	// It begins anew when one of the build's steps succeeds.
 	MaxDelayByFile = 60 * time.Second
 	// MaxDelay bounds the whole, and leaves room for an upgrade, which changes one file after another.
 	MaxDelay = 30 * time.Minute
@@ -56,6 +57,13 @@ func (d delays) exceeded(p *pool, waited time.Duration) *step.Failure {
 	}
 	return step.Fail(step.LimitExceeded, "the work has waited %s for builders to read their system, because the system image of platform %q keeps changing; the last change was to %s",
 		limit, p.Platform.Name, cmp.Or(p.Platform.LastChange, "a system directory"))
+}
+
+// absolveFiles is for a run that succeeded. Whatever keeps changing has left time for that, so only MaxRestarts and MaxDelay bound the builds so far.
+func (t *task) absolveFiles() {
+	for _, w := range t.waiters {
+		w.build.delays.byFile = nil
+	}
 }
 
 // waited returns for how long a parked step has held up b.

@@ -126,6 +126,25 @@ func TestAFileThatKeepsChangingDelaysABuildForAMinuteButAnUpgradeMayTakeLonger(t
 	}
 }
 
+func TestAFileThatChangesInBurstsFailsNoBuildWhoseStepsEndBetweenThem(t *testing.T) {
+	f, current := newFarm(t), image
+	b := f.addBuilder("b", 1)
+	f.submit("build", "u", wants("s")...)
+	for i := range dispatcher.MaxRestarts {
+		f.succeed(b)
+		f.wantAnswers("build", "entry")
+		next := wide(fmt.Sprint("next", i), 1)
+		next.Image, current = current, step.ID{byte(i + 1)}
+		f.Want("build", []step.Want{next})
+		f.flush()
+		if !f.changeSlowly(b, "/usr/local/index", current, 14*time.Second) {
+			t.Fatalf("after %d new starts the build got %v", i, f.answers["build"][0].Failure)
+		}
+	}
+	f.succeed(b)
+	f.wantAnswers("build", "entry")
+}
+
 func TestStepsWaitForAnImageThatDoesNotSettleButNotForEver(t *testing.T) {
 	for name, c := range map[string]struct {
 		files    int
