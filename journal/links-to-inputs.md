@@ -6,15 +6,18 @@
 
 **Cause.** An overlay knows an input by its lower file, and a new link by the upper one. It joins the two only with `CAP_DAC_READ_SEARCH` on the machine. So it keeps two inodes, each with its own size, and `copy_file_range` stops at the stale one.
 
-**Fix.** Under an overlay that call fails with `EXDEV`, as it does between file systems, and programs then read and write.
+**Fix.** Under an overlay the builder holds that call. If the size that the overlay keeps, which `FIONREAD` tells, is not the true one, the call fails with `EXDEV`, as it does between file systems. Programs then read and write.
 
-**Test.** `TestALinkToAnInputIsCopiedWhole` fails without the fix.
+**Tests.** `TestALinkToAnInputIsCopiedWhole` and `TestAnInputIsCopiedWholeAfterItsLinkHasGone` fail without the fix.
 
-**Cost.** Such copies share no blocks on Btrfs or XFS, and a program with no other way fails. `cp`, `cat`, `install`, CMake and Python copied as before. Unmeasured.
+**Cost.** Each such call waits for the supervisor, which is unmeasured, and a signal can interrupt that wait as it can the copy. A program with no other way fails where it would have got a stale size.
+
+**What failed.** At first every `copy_file_range` in an overlay failed. A tester of the fix found that this broke steps that call Python's `os.copy_file_range`. `TestCopyFileRangeWorksInAnOverlay` shows that.
 
 ## Still open
 
 The two names have different inode numbers and separate locks, and a `chmod` of one may not give access through the other. A tester found that `ln a b; cp b a` empties both and exits with 0, where `cp` would refuse. `TestALinkToAnInputSharesItsLocks` shows it.
+A step whose calls [cannot be held](unseen-refusals.md) can still get the short copy.
 
 A second link on each lower file would join them, but steps would see that link, which was [a worse bug](inputs-as-links.md).
 Reconfiguring the overlay after a `link` makes the kernel forget unused inodes, and was tried by hand. It joined the names, but not those of an open file.

@@ -28,10 +28,10 @@ func (s *supervisor) filterFor(r *request) stepFilter {
 	allow := []unix.SockFilter{answer(unix.SECCOMP_RET_ALLOW)}
 	var first []unix.SockFilter
 	if r.overlay != "" {
-		first = refuseCopyRange
+		first = holdCopies
 	}
 	if !r.observed && (r.unheld || !s.canListen) {
-		return stepFilter{program: slices.Concat(first, onReservation(s.reservable, unix.SECCOMP_RET_ERRNO|uint32(ErrUnreservable)), allow)}
+		return stepFilter{program: slices.Concat(onReservation(s.reservable, unix.SECCOMP_RET_ERRNO|uint32(ErrUnreservable)), allow)}
 	}
 	// A smaller fallocate is refused only if most of the room goes while the step runs.
 	var disk unix.Statfs_t

@@ -59,11 +59,10 @@ var holdListeners = []unix.SockFilter{
 	answer(unix.SECCOMP_RET_USER_NOTIF),
 }
 
-// refuseCopyRange has programs copy as they do between file systems. An overlay keeps one size for an
-// input and another for a hard link that the step makes to it, and copy_file_range would stop at the stale one.
-var refuseCopyRange = []unix.SockFilter{
+// holdCopies holds copy_file_range, which in an overlay may stop at a stale size.
+var holdCopies = []unix.SockFilter{
 	load(number), jump(unix.BPF_JEQ, unix.SYS_COPY_FILE_RANGE, 0, 1),
-	answer(unix.SECCOMP_RET_ERRNO | uint32(unix.EXDEV)),
+	answer(unix.SECCOMP_RET_USER_NOTIF),
 }
 
 // restrictSystemCalls puts this process and all that it starts under

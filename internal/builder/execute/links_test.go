@@ -15,6 +15,20 @@ func TestALinkToAnInputIsCopiedWhole(t *testing.T) {
 	r.observed(inWorkspace(script+"; cmp a out"), files{"b/a": "1", "s": "/"})
 }
 
+func TestAnInputIsCopiedWholeAfterItsLinkHasGone(t *testing.T) {
+	r := newRig(t, 1<<30)
+	r.observed(inWorkspace("ln a b; echo longer >>b; rm b; cp a out; cmp a out"), files{"b/a": "1", "s": "/"})
+}
+
+func TestCopyFileRangeWorksInAnOverlay(t *testing.T) {
+	testkit.Need(t, "python3")
+	r := newRig(t, 1<<30)
+	const script = `copy() { python3 -c 'import os; os.copy_file_range(0, 1, 99)'; }
+		copy <a >b && ln b c && echo 2 >>c && copy <b >out && test $(cat out) = 12`
+	r.output(shell(script, "out"), r.mounts(overlaid(files{"a": "1"}))...)
+	r.observed(inWorkspace(script), files{"b/a": "1", "s": "/"})
+}
+
 func TestALinkToAnInputSharesItsLocks(t *testing.T) {
 	testkit.KnownBug(t, "links-to-inputs", "each name has a lock of its own")
 	r := newRig(t, 1<<30)

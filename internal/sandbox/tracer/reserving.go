@@ -36,13 +36,17 @@ func CanListen() bool {
 	return errno == 0
 }
 
-// examineConduct looks at a held fallocate, or at a request for a listener, and reports whether the call was one.
+// examineConduct looks at a held fallocate or copy_file_range, or at a request for a listener, and reports whether the call was one.
 func (t *trace) examineConduct() bool {
 	switch {
 	case t.now.architecture != nativeArchitecture:
 		return false
 	case t.now.number == unix.SYS_FALLOCATE:
 		t.examineReservation()
+	case t.now.number == unix.SYS_COPY_FILE_RANGE:
+		if hasStaleSize(descriptorOf(int(t.now.thread), t.argument(1))) {
+			t.refusal = unix.EXDEV // programs then read and write, as between file systems
+		}
 	case t.now.number == unix.SYS_SECCOMP:
 		t.conduct.Hindered = true
 		t.step.End()
