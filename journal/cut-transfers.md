@@ -18,13 +18,13 @@ That covers `write`, `writev`, `send`, `sendmsg`, `sendfile`, `copy_file_range`,
 ## A run without the tracer
 
 The tracer cannot finish `splice`, `recvmsg` and the like, nor any call whose thread was woken for a signal that another took. But it sees each ignored signal.
-If one ends such a call, or reaches a traced process that has had threads, a workspace step that succeeded runs again unobserved, and that run counts (`builder/execute/woken.go`).
-If both runs left the same, what the first looked at stands for it. Otherwise the result depends on all inputs.
+If one ends such a call, or [may have woken another thread](borrowed-looks.md), a workspace step that succeeded runs again unobserved, and that run counts.
+Its result depends on all inputs.
 
 **Test.** `TestAStepThatObservingMayHaveCutShortRunsAgainUnobserved` fails without the fix.
 
 **Cost.** Such a step runs twice with no fault. Clang, GCC, CMake, Meson, Git, Python's pools, Node and gdb each ran once.
-Java ran twice, and is now left out: it interrupts its own transfers with a signal, and so expects short ones. Rust's tools were not tried.
+Java ran twice, and is now left out: it interrupts its own transfers with a signal, and so expects short ones.
 
 ## Still open
 

@@ -17,6 +17,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/insight/steplog"
 	"github.com/quarrylabs/quarry/internal/recipe"
 	"github.com/quarrylabs/quarry/internal/sandbox"
+	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
@@ -45,9 +46,11 @@ type Attempt struct {
 	suspect   bool              // see kills.go
 	suspects  [][]content.Entry // the outputs of such runs before it
 
-	woken       bool     // see woken.go
-	observedRun *Attempt // such a run before it
+	woken, unobserved bool // see errWoken
 }
+
+// errWoken has a step run again unobserved. A run that was cut may have looked at less, so the result depends on all inputs.
+var errWoken = errors.New("observing the step may have cut a transfer short")
 
 // Timing says where an attempt's time went.
 type Timing struct{ Stage, Run, Seal, Store time.Duration }
@@ -78,17 +81,16 @@ func (e *Executor) Run(ctx context.Context, task *step.Task, hooks Hooks) (*Atte
 	}
 	ctx = priority.With(ctx, task.Nice)
 	return despiteVisitors(func(noCopies bool) (*Attempt, error) {
-		var unheld bool
+		var unheld, unobserved bool
 		var suspects [][]content.Entry
-		var observedRun *Attempt
 		for {
 			a := &Attempt{executor: e, hooks: hooks, lapStart: time.Now(), rerun: task.Rerun, noCopies: noCopies, unheld: unheld, suspects: suspects}
-			a.observedRun = observedRun
+			a.unobserved = unobserved
 			switch err := a.run(ctx, task, &log{Buffer: hooks.Printed}); {
 			case errors.Is(err, sandbox.ErrHindered):
 				unheld = true
 			case errors.Is(err, errWoken):
-				observedRun = a
+				unobserved = true
 			case errors.Is(err, errSuspect):
 				suspects = append(suspects, a.result.Outputs)
 			default:
@@ -170,7 +172,6 @@ func (a *Attempt) collect(ctx context.Context, task *step.Task, inputs *trees.In
 		if a.result, err = outputs.CollectChanges(ctx, source); err != nil {
 			return err
 		}
-		a.checkBorrowedReport()
 		return a.observe(ctx, task, command)
 	}
 	a.result, err = outputs.Collect(ctx, source, command.Outputs)
@@ -274,8 +275,8 @@ func (a *Attempt) spec(command *step.Command) sandbox.Spec {
 	if a.workspace != nil {
 		a.workspace.furnish(&spec)
 	}
-	if a.observedRun != nil {
-		spec.Observe, a.workspace.report = nil, a.observedRun.workspace.report
+	if a.unobserved {
+		spec.Observe, a.workspace.report = nil, tracer.Report{Unsure: errWoken.Error()}
 	}
 	return spec
 }

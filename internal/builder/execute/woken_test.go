@@ -31,8 +31,16 @@ func TestAStepThatObservingMayHaveCutShortRunsAgainUnobserved(t *testing.T) {
 	}
 	const (
 		handler = "signal.signal(signal.SIGALRM, print)\n"
-		thread  = "threading.Thread(target=int).start()\n"
-		child   = "subprocess.run('true')\n"
+		// Nothing is left of this thread when the next line runs.
+		thread = "threading.Thread(target=int).start()\nwhile len(os.listdir('/proc/self/task')) > 1: pass\n"
+		// This child ends while its parent waits for it, as a compiler's linker does.
+		child = "if not os.fork():\n while open(f'/proc/{os.getppid()}/stat').read().split()[2] != 'S' or not os.path.exists('/tmp/go'): pass\n os._exit(0)\n" +
+			"open('/tmp/go', 'w').close(); os.wait()\n"
+		// The kernel wakes another thread, if there is one, for the end of this one.
+		blockedChild = "signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGCHLD]); subprocess.run('true'); signal.pthread_sigmask(signal.SIG_SETMASK, [])\n"
+		// And the thread that started this one has gone.
+		orphan = "r, w = os.pipe(); t = threading.Thread(target=lambda: os.fork() or (os.read(r, 1), os._exit(0))); t.start()\n" +
+			"while len(os.listdir('/proc/self/task')) > 1: pass\nos.write(w, b'x'); os.wait()\n"
 	)
 	run := func(r *rig, program string) (*Attempt, *observe.Record) {
 		program = "import os, select, signal, socket, subprocess, threading\n" + program
@@ -47,13 +55,14 @@ func TestAStepThatObservingMayHaveCutShortRunsAgainUnobserved(t *testing.T) {
 		runs    int
 		precise bool
 	}{
-		{handler + thread + child + "os.write(1, os.urandom(16))", 2, false},
-		{handler + thread + child, 2, true},
-		{handler + child, 1, true},
+		{handler + thread + blockedChild, 2, false},
+		{handler + orphan, 2, false},
+		{handler + thread + child, 1, true},
+		{handler + blockedChild, 1, true},
 		{handler + thread, 1, true},
-		{thread + child, 1, true},
-		{"signal.signal(signal.SIGRTMAX - 2, print)\n" + thread + child, 1, true}, // as Java does
-		{handler + "signal.signal(signal.SIGCHLD, lambda *_: None)\n" + thread + child, 1, true},
+		{thread + blockedChild, 1, true},
+		{"signal.signal(signal.SIGRTMAX - 2, print)\n" + thread + blockedChild, 1, true}, // as Java does
+		{handler + "signal.signal(signal.SIGCHLD, lambda *_: None)\n" + thread + blockedChild, 1, true},
 	} {
 		runs := 0
 		r.starting = func() { runs++ }

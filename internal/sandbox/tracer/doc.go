@@ -16,6 +16,7 @@
 //   - runs what is neither a #! script nor this machine's ELF, before Linux 6.7, where binfmt_misc may choose an interpreter;
 //   - passes a bad pointer for a path, uses RESOLVE_IN_ROOT, or tries a call such as mount or chroot;
 //   - moves a directory above a mount;
+//   - runs again unobserved, since a transfer may have been cut short;
 //   - uses a directory's descriptor in a process that is not dumpable, unless the builder is root.
 //
 // # What a step can notice
@@ -29,6 +30,7 @@
 //     that observing it causes no EINTR. A debugger or LeakSanitizer then cannot attach to it, and a signal does not interrupt
 //     its open of a named pipe. A signal that is ignored wakes it too. The call that this ends is repeated or finished, but not
 //     splice, recvmsg and the like, nor if another thread takes the signal. A wait begins its timeout again. See Conduct.Woken.
+//   - In an overlay, copy_file_range fails with EXDEV if a hard link has left its source with a stale size.
 //   - A handler for a request to end, such as SIGINT or SIGTERM, gets no such care, and can cause EINTR. On arm64, any handler
 //     can.
 package tracer

@@ -19,3 +19,9 @@ type transfers map[int]struct{}
 func (transfers) carryOn(int, unix.WaitStatus, bool) bool { return false }
 
 func endsUnmendable(int) bool { return false }
+
+type wakeUps struct{}
+
+func newWakeUps() wakeUps { return wakeUps{} }
+
+func (wakeUps) noteStop(int, unix.WaitStatus) bool { return false }

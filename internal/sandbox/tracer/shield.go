@@ -143,7 +143,7 @@ func (t *trace) serveShield(thread int, seized chan<- struct{}, options int, awa
 		}
 	}
 	close(seized)
-	cut := transfers{}
+	cut, woken := transfers{}, newWakeUps()
 	for {
 		// These options match all that this thread traces, and no child of the caller that ends with SIGCHLD.
 		var status unix.WaitStatus
@@ -158,11 +158,11 @@ func (t *trace) serveShield(thread int, seized chan<- struct{}, options int, awa
 		case !status.Stopped():
 			delete(cut, stopped)
 		default:
+			threaded = threaded || status>>16 == unix.PTRACE_EVENT_CLONE
 			// The kernel may wake one thread for a signal, and let another take it. The first then never stops.
-			if threaded = threaded || status>>16 == unix.PTRACE_EVENT_CLONE; ignores(stopped, pendingSignal(status)) && (threaded || endsUnmendable(stopped)) {
-				if !hasSignal(stopped, "SigCgt", javaWakeUp) {
-					t.woken.Store(true)
-				}
+			alone := !threaded || woken.noteStop(stopped, status)
+			if ignores(stopped, pendingSignal(status)) && (!alone || endsUnmendable(stopped)) && !hasSignal(stopped, "SigCgt", javaWakeUp) {
+				t.woken.Store(true)
 			}
 			// An exec ends its handlers. And its parent could not reap it at once if it died under ptrace, although a pidfd would say so.
 			cut.resume(stopped, status, isWatched, status>>16 == unix.PTRACE_EVENT_EXEC || status>>16 == unix.PTRACE_EVENT_EXIT)
