@@ -22,7 +22,7 @@ The kills came from the tests, and not from a real earlyoom. `CAP_PERFMON` witho
 The tracepoints take three descriptors and 128 KiB for each processor, and a builder that is the last to use them took 0.4 s longer to exit. Each builder hears of every fork on its machine; that cost is unmeasured, as is that of the supervisor's looks, which aim at 0.5% of a core for each step.
 
 **What failed.** The first fix put every step under `ptrace`, and [gave wrong results with no fault](traced-steps.md).
-The third row at first compared the number of SIGKILLs with that of the processes which init swept away at the end. A tester hid a kill with `sleep 9 &`, so init now notes their ids. One that its dying parent reaps first can cost a needless run.
+The third row at first compared the number of SIGKILLs with that of the processes which init swept away at the end. A tester hid a kill with `sleep 9 &`, and noting their ids [failed too](kill-taken-for-sweep.md).
 I expected the connector to serve any user from Linux 6.6. Under Linux 7.3 it refused an ordinary one with `EPERM`, so its tests keep `CAP_NET_ADMIN`, and no kernel was tried that asks for less.
 Seccomp could tell a step's own kills apart by holding them, but a held `kill` can fail with `EINTR`. Process accounting and taskstats take root too, and name no sender, so I did not build them.
 
@@ -32,7 +32,7 @@ A kill from outside goes unnoticed:
 
 - by a builder with neither source, before Linux 6.15. From then on, if the process is gone before the supervisor's next look, or if pidfds already take a quarter of its descriptors;
 - without the tracepoints, if the process handles the signal, if another signal than those five ends it, if the second run is cut in the same way, or in a third run;
-- with only the connector, if the kernel tells of a SIGKILL only after the step has ended and left other processes behind;
+- with only the connector, if the kernel tells of a SIGKILL only after the victim has been reaped, and the step has ended and left other processes behind;
 - with the tracepoints in the same ways, in a run for which the kernel [dropped events](lost-forks.md). It keeps about 2,000 for each processor, and what `net.core.rmem_max` allows for the connector. Discarding those runs would repeat steps whenever a machine is very busy.
 
 `TestAnUnprivilegedBuilderIsNotMisledByTwoKills` shows the second.

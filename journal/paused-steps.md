@@ -8,7 +8,7 @@
 
 **Fix.** A success is discarded if a process of the step was stopped from outside. A builder that [has the tracepoints](killed-children.md) sees each such signal. Any other, and one that has [lost events](lost-forks.md), asks whether the step's init was stopped, which no step can do to it.
 
-From Linux 6.11 the supervisor also [looks at each process](killed-children.md). One that is stopped makes the run suspect, as a kill does, and one that a debugger from outside holds at two looks spoils it. One look could meet a tracer of the step's own that is just letting go.
+From Linux 6.11 the supervisor also [looks at each process](killed-children.md). One that is stopped makes the run suspect, as a kill does, and one that a debugger from outside holds at two looks spoils it. One look could meet a tracer of the step's own that is just letting go, as in `TestATracerThatIsLettingGoIsNoDebugger`.
 A cgroup's freezer, as under `docker pause`, sends no signal. But it ends an `epoll_wait` with `EINTR`, so the supervisor keeps a thread in one, with all signals blocked, and counts those (`sandbox/pauses.go`).
 
 **Tests.** `TestAPauseSpoilsTheRun`, `TestAPauseSpoilsTheRunOfAnUnprivilegedBuilder`, `TestAStopIsSuspectWithoutPrivileges`, `TestADebuggerFromOutsideIsAPause` and `TestAPauseOfTheSupervisorIsTheSteps` fail without the fix.

@@ -43,16 +43,18 @@ func (s *supervisor) serve(socket *os.File, output int) {
 	}
 
 	var seen *observation
-	var done <-chan struct{}
-	if filter.listens {
-		seen = s.observe(c, r)
-		done = seen.reported
-	} else {
-		done = whenReadable(c.socket)
+	found, done := takeCensus(c.pid), make(chan struct{})
+	awaitReport := func() {
+		c.awaitReport(found.endBeforeSweep)
+		close(done)
 	}
-	endCensus := takeCensus(c.pid)
+	if filter.listens {
+		seen = s.observe(c, r, awaitReport, func() { close(done) })
+	} else {
+		go awaitReport()
+	}
 	verdict, decided := s.watch(c, done, socket, r)
-	found := endCensus()
+	found.end()
 	if decided || !c.turn.reaped {
 		c.destroy()
 		if !decided {
@@ -67,7 +69,7 @@ func (s *supervisor) serve(socket *os.File, output int) {
 			verdict.Exit.Intruder = unix.SIGSTOP // whoever paused the builder's processes took the step's along
 		}
 		verdict.Exit.Paused = found.debugged || s.pauses.count() != pauses
-		verdict.Exit.Suspect = found.suspect || slices.ContainsFunc(found.killed, func(pid int) bool { return !c.turn.swept.has(pid) })
+		verdict.Exit.Suspect = found.suspect
 	}
 	answer(seen.complete(verdict, s.limits))
 	if c.awaitTidy() && verdict.Exit.Ending == Exited && c.turn.leftovers == 0 {

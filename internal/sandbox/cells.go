@@ -82,6 +82,17 @@ func (c *cell) newlyWritten() int64 {
 	return c.written - before
 }
 
+// awaitReport returns at init's report, or its end. It holds a sweep back until beforeSweep has returned.
+func (c *cell) awaitReport(beforeSweep func()) {
+	for mark := make([]byte, 1); ; {
+		if _, err := c.socket.Read(mark); err != nil || mark[0] != sweepMark {
+			return
+		}
+		beforeSweep()
+		_, _ = c.socket.Write(mark) // or else init has ended
+	}
+}
+
 // awaitTidy follows init's report, and tells whether the cell is as new again.
 func (c *cell) awaitTidy() bool {
 	_, err := c.socket.Read(make([]byte, 1))

@@ -30,47 +30,76 @@ var pidfdRoom = sync.OnceValue(func() chan struct{} {
 	return make(chan struct{}, min(limit.Cur/4, 1<<20))
 })
 
-// A census follows the processes of one step.
+// A census follows the processes of one step. Its findings may be read once end has returned.
 type census struct {
-	init   int
-	living map[int]member // by the supervisor's ids
-	held   []int          // at the last look, by a tracer with no id
+	init int
 
-	killed   []int // by SIGKILL, with the step's own ids
-	suspect  bool  // one was stopped, or died of another of intruders.Ending
-	debugged bool  // one was stopped by a tracer from outside the sandbox, at two looks in a row
+	mutex  sync.Mutex
+	timer  *time.Timer // nil once it has ended
+	living map[int]int // pidfds, by the supervisor's ids
+	held   []int       // at the last look, by a tracer with no id
+
+	suspect  bool // one was stopped, or died of one of intruders.Ending
+	debugged bool // one was stopped by a tracer from outside the sandbox, at two looks in a row
 }
 
-type member struct{ pidfd, inner int }
-
-// takeCensus follows the step under an init until end is called.
-func takeCensus(initPID int) (end func() *census) {
-	c := &census{init: initPID, living: map[int]member{}}
-	var mutex sync.Mutex
-	var timer *time.Timer // nil once it has ended
-	mutex.Lock()
-	defer mutex.Unlock()
-	timer = time.AfterFunc(censusInterval, func() {
-		mutex.Lock()
-		defer mutex.Unlock()
-		if began := time.Now(); timer != nil {
+// takeCensus follows the step under an init.
+func takeCensus(initPID int) *census {
+	c := &census{init: initPID, living: map[int]int{}}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.timer = time.AfterFunc(censusInterval, func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if began := time.Now(); c.timer != nil {
 			c.noteDeaths()
 			c.look()
 			// A look that had to wait for a processor must not put the next one off for long.
-			timer.Reset(max(censusInterval, min(time.Since(began)*restFactor, watchInterval), 4*time.Since(began)))
+			c.timer.Reset(max(censusInterval, min(time.Since(began)*restFactor, watchInterval), 4*time.Since(began)))
 		}
 	})
-	return func() *census {
-		mutex.Lock()
-		defer mutex.Unlock()
-		timer.Stop()
-		timer = nil
-		c.noteDeaths()
-		for pid := range c.living {
-			c.forget(pid)
-		}
-		return c
+	return c
+}
+
+// end may be called again.
+func (c *census) end() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.timer == nil {
+		return
 	}
+	c.timer.Stop()
+	c.timer = nil
+	c.noteDeaths()
+	for pid := range c.living {
+		c.forget(pid)
+	}
+}
+
+// endBeforeSweep also counts the processes that are dying or dead, and not yet reaped. The
+// kernel notes why a process ends before it closes its pipes, so before the step can act on that.
+func (c *census) endBeforeSweep() {
+	root := "/proc/" + strconv.Itoa(c.init) + "/root" + stepRoot
+	dying := slices.ContainsFunc(processesIn(root), func(inner int) bool {
+		const exitCode = 52 - 3                                                 // among the fields of proc_pid_stat(5) that follow the name
+		stat, _ := os.ReadFile(root + "/proc/" + strconv.Itoa(inner) + "/stat") // or else it has been reaped
+		fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
+		if len(fields) <= exitCode {
+			return false
+		}
+		status, _ := strconv.Atoi(string(fields[exitCode]))
+		return isEnding(syscall.WaitStatus(status))
+	})
+	c.mutex.Lock()
+	if dying && c.timer != nil {
+		c.suspect = true
+	}
+	c.mutex.Unlock()
+	c.end()
+}
+
+func isEnding(status syscall.WaitStatus) bool {
+	return slices.Contains(intruders.Ending, status.Signal())
 }
 
 // look passes over what cannot be read, which has just ended.
@@ -81,15 +110,23 @@ func (c *census) look() {
 		return
 	}
 	defer closeDescriptors(namespace)
-	heldBefore := c.held
-	c.held = nil
+	statuses := map[int][]byte{}
 	for _, inner := range processesIn(init + "/root" + stepRoot) {
 		pid, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(namespace), unix.NS_GET_TGID_FROM_PIDNS, uintptr(inner)) // from Linux 6.11
 		if errno != 0 {
 			continue
 		}
-		c.follow(int(pid), inner)
-		status, _ := os.ReadFile("/proc/" + strconv.Itoa(int(pid)) + "/status")
+		c.follow(int(pid))
+		statuses[inner], _ = os.ReadFile("/proc/" + strconv.Itoa(int(pid)) + "/status")
+	}
+	c.noteStops(statuses)
+}
+
+// noteStops takes each process's status at one look.
+func (c *census) noteStops(statuses map[int][]byte) {
+	heldBefore := c.held
+	c.held = nil
+	for inner, status := range statuses {
 		c.suspect = c.suspect || bytes.Contains(status, []byte("\nState:\tT"))
 		// A tracer from outside the supervisor's namespace has no id here. For an instant, nor has one that is letting go.
 		if bytes.Contains(status, []byte("\nState:\tt")) && field(status, "TracerPid") == 0 {
@@ -98,14 +135,14 @@ func (c *census) look() {
 	}
 }
 
-func (c *census) follow(pid, inner int) {
+func (c *census) follow(pid int) {
 	if _, known := c.living[pid]; known {
 		return
 	}
 	select {
 	case pidfdRoom() <- struct{}{}:
 		if pidfd, err := unix.PidfdOpen(pid, 0); err == nil {
-			c.living[pid] = member{pidfd, inner}
+			c.living[pid] = pidfd
 		} else {
 			<-pidfdRoom()
 		}
@@ -114,23 +151,19 @@ func (c *census) follow(pid, inner int) {
 }
 
 func (c *census) forget(pid int) {
-	closeDescriptors(c.living[pid].pidfd)
+	closeDescriptors(c.living[pid])
 	delete(c.living, pid)
 	<-pidfdRoom()
 }
 
 // noteDeaths forgets the processes that have been reaped.
 func (c *census) noteDeaths() {
-	for pid, process := range c.living {
+	for pid, pidfd := range c.living {
 		info := unix.PidfdInfo{Mask: unix.PIDFD_INFO_EXIT}
-		if unix.IoctlPidfdInfo(process.pidfd, &info) != nil || info.Mask&unix.PIDFD_INFO_EXIT == 0 {
+		if unix.IoctlPidfdInfo(pidfd, &info) != nil || info.Mask&unix.PIDFD_INFO_EXIT == 0 {
 			continue
 		}
-		if signal := syscall.WaitStatus(info.Exit_code).Signal(); signal == unix.SIGKILL {
-			c.killed = append(c.killed, process.inner)
-		} else if slices.Contains(intruders.Ending, signal) {
-			c.suspect = true
-		}
+		c.suspect = c.suspect || isEnding(syscall.WaitStatus(info.Exit_code))
 		c.forget(pid)
 	}
 }

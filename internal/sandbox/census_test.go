@@ -61,6 +61,9 @@ func TestAKillIsSuspectWithoutPrivileges(t *testing.T) {
 		waitingVictim, "sleep 100 & sleep 100 & " + waitingVictim, waitingVictim + "; sleep 100 & sleep 100 &",
 		// Nobody reaps it.
 		`sleep 100 & exec perl -e 'if (!($child = fork)) { $0 = "victim"; warn "ready\n"; sleep 100 } select $_, $_, $_, 0.01 until qx(cat /proc/$child/stat) =~ /\) Z/'`,
+		// It is reaped only after the sweep, as one that is slow to die.
+		`(perl -e '$0 = "victim"; $| = 1; print "$$\n"; warn "ready\n"; sleep 100' & exec sleep 100) | { read child; until grep -q ') Z' /proc/$child/stat; do sleep 0.01; done; echo >dead; } &
+		until test -e dead; do sleep 0.01; done`,
 	} {
 		for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGTERM} {
 			exit := f.meddled(script, func(pid int) {
@@ -81,6 +84,7 @@ func TestOrdinaryDeathsAreNotSuspectWithoutPrivileges(t *testing.T) {
 	f := withoutPrivileges(t)
 	for _, script := range []string{
 		`sleep 100 & sleep 100 & sleep 0.3`,
+		`for i in $(seq 30); do (sleep 100; :) & done; sleep 0.3`, // a parent may reap its child before it dies of the sweep itself
 		`yes | sleep 0.3; sh -c 'sleep 0.3; exit 9'; sh -c 'sleep 0.3; kill -ABRT $$'; true`,
 		`perl -Mthreads -e 'threads->create(sub { sleep 100 }); threads->create(sub { select $_, $_, $_, 0.3; exec "sleep", 0.3 })->join'`,
 	} {
@@ -129,6 +133,22 @@ func TestADebuggerFromOutsideIsAPause(t *testing.T) {
 			must(t, unix.PtraceDetach(pid))
 		}).Paused
 	})
+}
+
+func TestATracerThatIsLettingGoIsNoDebugger(t *testing.T) {
+	status := func(state string, tracer int) []byte {
+		return fmt.Appendf(nil, "Name:\tsh\nState:\t%s\nTracerPid:\t%d\n", state, tracer)
+	}
+	nameless, own, free := status("t (tracing stop)", 0), status("t (tracing stop)", 7), status("S (sleeping)", 0)
+	var c census
+	for i, look := range []map[int][]byte{{2: nameless}, {2: free}, {2: nameless}, {3: nameless}, {3: own}, {3: own}, {3: nameless}} {
+		if c.noteStops(look); c.debugged {
+			t.Fatalf("look %d found a debugger", i)
+		}
+	}
+	if c.noteStops(map[int][]byte{3: nameless}); !c.debugged {
+		t.Error("two looks in a row found no debugger")
+	}
 }
 
 // A stop wakes the supervisor's threads as a freezer does, and takes no cgroup.

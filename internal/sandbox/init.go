@@ -25,6 +25,9 @@ import (
 // writes one byte when the turn's outcome is complete, and one when it has tidied.
 const socketFD = 0
 
+// sweepMark is what init writes before it kills what a step has left behind. It then waits for a byte.
+const sweepMark = 1
+
 // A systemCall is one line of a script.
 type systemCall struct {
 	purpose   string // for the message, if it fails
@@ -70,15 +73,9 @@ type turn struct {
 	reaped                 bool // status is main's, and no other process is left
 	status                 syscall.WaitStatus
 	leftovers              int      // processes that outlived main
-	swept                  pidSet   // those of them that init killed
 	blocks                 int64    // written by all processes
 	loadavg                [80]byte // the cell's, which ends with its last process id
 }
-
-// A pidSet holds ids of a cell's processes. It confuses those that are a multiple of its size apart.
-type pidSet [1 << 10]bool
-
-func (s *pidSet) has(pid int) bool { return s[pid%len(s)] }
 
 // A tmpMount is a cell's /tmp. It serves the next step only if the last one left no mark on it.
 type tmpMount struct {
@@ -177,7 +174,7 @@ func (t *turn) run() bool {
 		return false
 	}
 	const everyone, mostUnreaped = ^uintptr(0), 1 << 10
-	for options, sweeping := uintptr(unix.WALL), false; ; {
+	for options := uintptr(unix.WALL); ; {
 		var status syscall.WaitStatus
 		var usage unix.Rusage
 		pid, _, errno := syscall.RawSyscall6(unix.SYS_WAIT4, everyone, uintptr(unsafe.Pointer(&status)), options, uintptr(unsafe.Pointer(&usage)), 0, 0)
@@ -191,10 +188,10 @@ func (t *turn) run() bool {
 			t.status, main, options = status, 0, unix.WALL|unix.WNOHANG
 		case pid != 0 && main == 0:
 			t.leftovers++
-			t.swept[pid%uintptr(len(t.swept))] = sweeping
 		}
 		if options&unix.WNOHANG != 0 && (pid == 0 || t.leftovers > mostUnreaped) {
-			options, sweeping = unix.WALL, true
+			options = unix.WALL
+			announceSweep()
 			_ = t.main.rename.make()
 			_, _, _ = syscall.RawSyscall6(unix.SYS_KILL, everyone, uintptr(unix.SIGKILL), 0, 0, 0, 0)
 		}
@@ -220,6 +217,16 @@ func report() bool {
 	var mark byte
 	_, _, errno := syscall.RawSyscall6(unix.SYS_WRITE, socketFD, uintptr(unsafe.Pointer(&mark)), 1, 0, 0, 0)
 	return errno == 0
+}
+
+// announceSweep lets the supervisor see who is dying already.
+//
+//go:nosplit
+//go:norace
+func announceSweep() {
+	mark := byte(sweepMark)
+	_, _, _ = syscall.RawSyscall6(unix.SYS_WRITE, socketFD, uintptr(unsafe.Pointer(&mark)), 1, 0, 0, 0)
+	_, _, _ = syscall.RawSyscall6(unix.SYS_READ, socketFD, uintptr(unsafe.Pointer(&mark)), 1, 0, 0, 0)
 }
 
 // untouched relies on the ctime for entries, mode, attributes and set times. A file without a name shows only as an inode.

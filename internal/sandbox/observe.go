@@ -101,28 +101,24 @@ func dropHandlers() error {
 
 // An observation is the tracing of one step.
 type observation struct {
-	reported chan struct{} // closed at init's report, or its end
-	traced   sync.WaitGroup
-	wanted   bool // the report
-	report   tracer.Report
-	conduct  tracer.Conduct
-	err      error
+	traced  sync.WaitGroup
+	wanted  bool // the report
+	report  tracer.Report
+	conduct tracer.Conduct
+	err     error
 }
 
-// observe takes the place of whenReadable(c.socket).
-func (s *supervisor) observe(c *cell, r *request) *observation {
-	o := &observation{reported: make(chan struct{}), wanted: r.observed}
+// observe starts awaitReport once the listener has come. If init's report or its end comes instead, it calls reported.
+func (s *supervisor) observe(c *cell, r *request, awaitReport, reported func()) *observation {
+	o := &observation{wanted: r.observed}
 	step := tracer.Step{View: r.view(), Reservable: s.reservable, End: func() { _ = unix.Kill(c.pid, unix.SIGKILL) }}
 	o.traced.Go(func() {
 		listener, err := receiveListener(c.socket)
 		if o.err = err; listener < 0 {
-			close(o.reported)
+			reported()
 			return
 		}
-		go func() {
-			<-whenReadable(c.socket)
-			close(o.reported)
-		}()
+		go awaitReport()
 		defer s.tracers.enter()()
 		o.report, o.conduct, o.err = tracer.Trace(listener, step, !kernelIsAtLeast(6, 11))
 	})
