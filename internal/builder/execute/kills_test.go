@@ -50,7 +50,7 @@ func killed(t *testing.T, before string, runs int) string {
 func tryKilling(t *testing.T, before string, runs int) string {
 	const script = `perl -e '$| = 1; $SIG{URG} = sub { $go = 1 }; print "first\n"; warn "ready\n"; sleep 1 until $go; print "last\n"' 2>&3 | cat >out`
 	r := newRig(t, 1<<30)
-	return r.outputUnlessIntruded(t, "exec 3>&2 2>/dev/null; "+before+script, func() {
+	return r.outputUnlessIntruded(t, "exec 3>&2 2>/dev/null; "+before+script, false, func() {
 		for _, dir := range r.find("b*/u") {
 			if pid := workingIn(dir, "perl"); pid > 0 && runs > 0 {
 				runs--
@@ -62,11 +62,12 @@ func tryKilling(t *testing.T, before string, runs int) string {
 	})
 }
 
-// outputUnlessIntruded calls meddle whenever the step prints. It returns nothing if a signal from outside spoiled the run.
-func (r *rig) outputUnlessIntruded(t *testing.T, script string, meddle func()) string {
+// outputUnlessIntruded calls meddle whenever the step prints. It returns nothing if a signal from outside spoiled the run,
+// or a pause, if meddle pauses the supervisor.
+func (r *rig) outputUnlessIntruded(t *testing.T, script string, pauses bool, meddle func()) string {
 	attempt, err := r.Run(r.Context(), r.taskOf(shell(script, "out"), nil), Hooks{Printed: &steplog.Buffer{Echo: onPrint(meddle)}})
 	if attempt.Release(); err != nil {
-		if !errors.Is(err, errIntruder) && !errors.Is(err, errPaused) {
+		if !errors.Is(err, errIntruder) && (!pauses || !errors.Is(err, errPaused)) {
 			t.Errorf("the run was spoiled for another reason: %v", err)
 		}
 		return ""
@@ -171,7 +172,7 @@ func paused(t *testing.T, ancestors int) string {
 		}
 		_ = syscall.Kill(reader, syscall.SIGURG)
 	}
-	return r.outputUnlessIntruded(t, script, pause)
+	return r.outputUnlessIntruded(t, script, ancestors == 2, pause)
 }
 
 func TestAPauseSpoilsTheRun(t *testing.T) {
@@ -191,10 +192,11 @@ func TestABriefPauseOfOneProcessSpoilsTheRunOfAnUnprivilegedBuilder(t *testing.T
 	if !withoutTracepoints(t) {
 		return
 	}
-	if got := paused(t, 0); got != "" && got != "1000000" {
-		t.Fatal("a short write was taken")
+	for range 50 { // the supervisor may happen to look during one of them
+		if got := paused(t, 0); got != "" && got != "1000000" {
+			t.Fatal("a short write was taken")
+		}
 	}
-	t.Skip("the supervisor happened to look during the pause")
 }
 
 func TestAFrozenRunIsNeverTheStepsAlone(t *testing.T) {
