@@ -11,6 +11,7 @@ The hard limit on open files is part of the system image, up to 524,288, so a bu
 
 **Tests.** `TestASilentlyRefusedReservationSpoilsTheRun`, `TestASuccessThatMetAFullDiskIsAFault`, `TestStrictOvercommitIsRefused`, `TestADiskIsFullAtItsQuota` and `TestAnErrorOfTheFileSystemSpoilsTheRunsThatItOverlaps` fail without the fix.
 The kernel at hand supports no format of quotas, so that test supplies the figures, and the call itself was checked only by `strace`.
+A review found that XFS keeps its default limits under the id 0, on which it enforces none (`xfs_trans_dqresv` in the kernel). A root builder would have taken them for its own, and now passes over them. `TestTheDefaultQuotaOfXFSIsNotRoots` checks only that rule.
 Btrfs was tried once: a byte of a step's file was changed in the disk's image. `cat part | wc -c` recorded 0 before the fix, and 100000 from a second run after it.
 
 **Cost.** A held call can fail with `EINTR`. A process can have only one seccomp listener, so a step that installs its own is ended, and starts again with no call held. A machine with `vm.overcommit_memory` at 2 must change it. A soft quota counts as a hard one. Each sample takes four more system calls, which is unmeasured.

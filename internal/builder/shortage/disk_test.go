@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/quarrylabs/quarry/internal/testkit"
 )
 
@@ -25,6 +27,13 @@ func TestADiskIsFullAtItsQuota(t *testing.T) {
 		if _, _, err := measureUnder([]quota{{}, q}, t.TempDir()); errors.Is(err, ErrDiskFull) != full {
 			t.Errorf("%+v: got %v", q, err)
 		}
+	}
+}
+
+func TestTheDefaultQuotaOfXFSIsNotRoots(t *testing.T) {
+	xfs, ext4 := &unix.Statfs_t{Type: unix.XFS_SUPER_MAGIC}, &unix.Statfs_t{Type: unix.EXT4_SUPER_MAGIC}
+	if binds(xfs, 0) || !binds(xfs, 1000) || !binds(ext4, 0) {
+		t.Error("only the limits of 0 on XFS bind nobody")
 	}
 }
 

@@ -23,7 +23,12 @@ func ownQuotas(dir string) (quotas []quota) {
 		return nil
 	}
 	defer func() { _ = unix.Close(fd) }()
+	var disk unix.Statfs_t
+	_ = unix.Fstatfs(fd, &disk)                               // or else measuring the disk fails too
 	for kind, id := range []int{os.Geteuid(), os.Getegid()} { // USRQUOTA and GRPQUOTA
+		if !binds(&disk, id) {
+			continue
+		}
 		var q quota
 		if _, _, errno := unix.Syscall6(unix.SYS_QUOTACTL_FD, uintptr(fd), uintptr(getQuota|kind), uintptr(id), uintptr(unsafe.Pointer(&q)), 0, 0); errno == 0 {
 			quotas = append(quotas, q)
@@ -31,6 +36,9 @@ func ownQuotas(dir string) (quotas []quota) {
 	}
 	return quotas
 }
+
+// binds reports whether the limits that a disk keeps under an id are that id's. Those of 0 on XFS are the defaults for all others.
+func binds(disk *unix.Statfs_t, id int) bool { return id != 0 || disk.Type != unix.XFS_SUPER_MAGIC }
 
 // shrink makes a disk look no larger than the quota, as the kernel itself does for that of a project.
 // A soft limit counts, since its grace may end at any time.
