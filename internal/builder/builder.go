@@ -3,7 +3,7 @@
 // The protocol's rules are in package leases, and running one step is in package
 // execute. This package joins them to the leader's stream, the system image and
 // the machine's health. A builder keeps nothing that matters on its disk
-// but a finding of rot, and starts with an empty cache.
+// but its findings of rot, and starts with an empty cache.
 package builder
 
 import (
@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/builder/execute"
+	"github.com/quarrylabs/quarry/internal/builder/guard"
 	"github.com/quarrylabs/quarry/internal/builder/health"
 	"github.com/quarrylabs/quarry/internal/builder/leases"
 	"github.com/quarrylabs/quarry/internal/builder/priority"
@@ -47,6 +48,7 @@ type builder struct {
 	// refreshImage brings the table's image up to date, without waiting to be told of a change.
 	refreshImage func()
 	noting       sync.Mutex // held from reading the image until the table has it
+	savingRots   sync.Mutex
 	tasks        sync.WaitGroup
 	attending    atomic.Bool // a leader has spoken on the present stream
 
@@ -56,7 +58,9 @@ type builder struct {
 	runner      *runner            // nil only while the table has a problem
 	excerpts    []*wire.LogExcerpt // that the leader has asked for, and not been sent
 	verdict     health.Verdict
-	rot         *rot         // the latest that it has found
+	rots        []rot // oldest first
+	rotsTold    int   // on the present stream
+	lastRot     *guard.RotError
 	doubt       *image.Doubt // the latest that it has taken for rot
 	prefetching int
 }
@@ -128,6 +132,7 @@ func newBuilder(config *cluster.NodeConfig, store content.Store, systemImage fun
 		Store: health.Store{Store: store, Monitor: &b.monitor}, Sending: b.monitor.Moved,
 	}
 	b.executor.Limits = sandbox.Limits{MemoryBytes: config.StepMemoryBytes, DiskBytes: config.StepDiskBytes, Processes: config.StepProcesses}
+	b.recallRots()
 	return b
 }
 

@@ -54,6 +54,7 @@ type farm struct {
 	builder    *builder
 	streams    chan leaderStream
 	stream     leaderStream
+	hello      *wire.BuilderMessage // the builder's first
 	uploads    atomic.Int32
 	returnable bool        // of its leases
 	cut        atomic.Bool // from the cache
@@ -111,7 +112,7 @@ func startFarm(t *testing.T, dir string) *farm {
 		f.check(errors.Join(<-ended, conn.Close()))
 		server.Stop()
 	})
-	f.accept()
+	f.hello = f.accept()
 	return f
 }
 
@@ -292,6 +293,28 @@ func TestARestartedBuilderTellsOfTheRotThatItFound(t *testing.T) {
 	rot := startFarm(t, dir).await(func(*wire.BuilderMessage) bool { return true }).GetRot()
 	if rot.GetKey() != key || rot.GetAge() < (59*time.Minute).Microseconds() {
 		t.Errorf("after the key %q, it tells of %v", key, rot)
+	}
+}
+
+func TestLaterRotHidesNoEarlierOne(t *testing.T) {
+	for _, later := range []int{1, maxRots} {
+		dir := t.TempDir()
+		tellsOfTheFirst := func(m *wire.BuilderMessage) bool { return m.GetRot().GetAge() >= (59 * time.Minute).Microseconds() }
+		t.Run("before", func(t *testing.T) {
+			f := startFarm(t, dir)
+			f.builder.noteDoubt(&image.Doubt{Since: time.Now().Add(-time.Hour)})
+			for range later {
+				f.builder.noteDoubt(&image.Doubt{Since: time.Now()})
+			}
+			close(f.stream.hangUp)
+			if !tellsOfTheFirst(f.accept()) {
+				t.Error("a new stream does not tell of the first")
+			}
+			f.await(func(m *wire.BuilderMessage) bool { return later == maxRots || !tellsOfTheFirst(m) })
+		})
+		if !tellsOfTheFirst(startFarm(t, dir).hello) {
+			t.Error("a restarted builder does not tell of the first")
+		}
 	}
 }
 

@@ -1,13 +1,12 @@
 package builder
 
 import (
-	"cmp"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"log/slog"
 	"os"
-	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/google/renameio/v2"
@@ -17,14 +16,17 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// rotFile, in the builder's directory, holds its latest rot. The number is that of its format.
+// rotFile, in the builder's directory, holds its rots. The number is that of its format.
 const rotFile = "/quarry-rot-1.json"
 
+// maxRots bounds them. Beyond it, a new one also covers all that the earlier ones did.
+const maxRots = 32
+
 // A rot is a finding that the leader must hear of, to quarantine what the builder made meanwhile.
-// Every later message repeats it, once the stream has carried the successes that it must cover, and so
-// does the builder after a restart. The ledger ignores a key that it has.
+// Every stream tells of each, once it has carried the successes that they must cover, also after a restart.
+// The ledger ignores a key that it has. One that lacks it, as after a restore, has no entry from after the finding was told.
 type rot struct {
-	*guard.RotError
+	guard.RotError
 	Key string
 }
 
@@ -35,8 +37,9 @@ func (b *builder) noteRot(err error) {
 		return
 	}
 	b.update(func() {
-		if b.rot == nil || b.rot.RotError != found {
-			b.setRot(found)
+		if b.lastRot != found {
+			b.lastRot = found
+			b.addRot(*found)
 		}
 	})
 }
@@ -46,44 +49,57 @@ func (b *builder) noteDoubt(doubt *image.Doubt) {
 	b.update(func() {
 		if b.doubt != doubt {
 			b.doubt = doubt
-			b.setRot(&guard.RotError{Path: "a system file", Since: doubt.Since})
+			b.addRot(guard.RotError{Path: "a system file", Since: doubt.Since})
 		}
 	})
 }
 
-// setRot needs b.mu. It does not wait for the disk, which may hang.
-func (b *builder) setRot(found *guard.RotError) {
-	r := &rot{found, rand.Text()}
-	b.rot = r
+// addRot needs b.mu. It does not wait for the disk, which may hang.
+func (b *builder) addRot(found guard.RotError) {
+	if len(b.rots) >= maxRots {
+		for _, r := range b.rots {
+			if r.Since.Before(found.Since) {
+				found.Since = r.Since
+			}
+		}
+		b.rots, b.rotsTold = nil, 0
+	}
+	b.rots = append(b.rots, rot{found, rand.Text()})
 	b.table.Doubt()
 	b.tasks.Go(func() {
-		if err := r.save(b.executor.Dir + rotFile); err != nil {
+		if err := b.saveRots(); err != nil {
 			slog.Warn("a restart would forget the rot", "error", err)
 		}
 	})
 }
 
-// recallRot takes up what an earlier process found, which may have reached no leader.
-func (b *builder) recallRot() {
-	var r rot
-	if text, err := os.ReadFile(b.executor.Dir + rotFile); err == nil && json.Unmarshal(text, &r) == nil && r.RotError != nil {
-		b.update(func() { b.rot = cmp.Or(b.rot, &r) })
+// recallRots takes up what earlier processes found, which may have reached no leader. It precedes every other finding.
+func (b *builder) recallRots() {
+	var earlier []rot
+	if text, err := os.ReadFile(b.executor.Dir + rotFile); err == nil && json.Unmarshal(text, &earlier) == nil {
+		b.update(func() { b.rots = earlier })
 	}
 }
 
-func (r *rot) save(path string) error {
-	text, err := json.Marshal(r)
+func (b *builder) saveRots() error {
+	b.savingRots.Lock() // so that the latest are written last
+	defer b.savingRots.Unlock()
+	b.mu.Lock()
+	rots := slices.Clone(b.rots)
+	b.mu.Unlock()
+	text, err := json.Marshal(rots)
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(path, text, 0o600, renameio.WithTempDir(filepath.Dir(path)))
+	return renameio.WriteFile(b.executor.Dir+rotFile, text, 0o600, renameio.WithTempDir(b.executor.Dir))
 }
 
-// rotMessage needs b.mu, and is for the message that the table has just given.
+// rotMessage needs b.mu, and is for the message that the table has just given. It repeats the last once it has told of all.
 func (b *builder) rotMessage() *wire.Rot {
-	r := b.rot
-	if r == nil || b.table.OwesDoubted() {
+	if len(b.rots) == 0 || b.table.OwesDoubted() {
 		return nil
 	}
+	b.rotsTold = min(b.rotsTold+1, len(b.rots))
+	r := b.rots[b.rotsTold-1]
 	return &wire.Rot{Key: r.Key, Age: time.Since(r.Since).Microseconds(), Message: []byte(r.Error())}
 }

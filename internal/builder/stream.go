@@ -66,7 +66,10 @@ func (b *builder) converse(ctx context.Context, conn *grpc.ClientConn) error {
 	measures := make(chan int32, 1)
 	stream, err := wire.NewDispatchClient(conn).Work(ctx)
 	if err == nil {
-		b.update(b.table.Connect)
+		b.update(func() {
+			b.table.Connect()
+			b.rotsTold = 0
+		})
 		spoken := make(chan struct{})
 		go func() {
 			defer close(spoken)

@@ -49,7 +49,6 @@ type runner struct {
 // openFirstRunner fails only if this machine cannot run steps at all. With a
 // bad disk it returns no runner, and the builder starts sick.
 func (b *builder) openFirstRunner(ctx context.Context) (*runner, error) {
-	b.recallRot()
 	leftovers, _ := os.ReadDir(b.executor.Dir) // openRunner reports a bad directory
 	go func() {
 		for _, entry := range leftovers {
