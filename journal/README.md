@@ -157,7 +157,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Borrowed memory counted twice](borrowed-memory.md) | A child of `vfork` is left out. |
 | [Memory after the first thread](memory-after-the-first-thread.md) | Another thread is measured. |
 | [A line of its log failed a sound step](log-names-fallocate.md) | The log counts only where calls are not held. |
-| [A hard link to an input was copied short](links-to-inputs.md) | An overlay refuses `copy_file_range`. Open: the names are still two inodes. |
+| [A hard link to an input was copied short](links-to-inputs.md) | `copy_file_range` is refused at a stale size. Open: the names are still two inodes. |
 | [A temporary name was left out of a record](temporary-names.md) | Nothing shows that a name was random, so it is recorded by its shape. |
 | [Two looks that the tracer missed](missed-looks.md) | A name that ends in ` (deleted)`, and a way through `/dev/shm`. |
 | [A portable result was checked only against the run that made it](portable-results.md) | A record now sets terms for the mounts of the step that takes it. |
@@ -398,3 +398,5 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A new signing key is refused after a drain](new-key-after-a-drain.md) | Open: the founding would have to reset the list of members. |
 | [Partly open: a system file is written through a mapping](mapped-system-files.md) | Its old hash is no longer reused. Nothing tells of the write until it is unmapped. |
 | [Partly open: times, owners and locks of system files](system-times-and-locks.md) | An owner counts where it decides a step's rights. |
+| [An unobserved run was a wrong hit, and Rust ran twice](borrowed-looks.md) | It depends on all inputs, and most ends of children are no risk. |
+| [A kill was taken for the sweep](kill-taken-for-sweep.md) | The supervisor first looks at who is dying. |
