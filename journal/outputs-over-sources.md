@@ -6,10 +6,12 @@
 
 **Cause.** `-o` replaced whatever had an output's name, and learnt only by trying whether it could.
 
-**Fix.** `quarry build` refuses, before it submits, if a directory that it would replace holds a source or a recipe file of the build, or if `-o` names a source directory in which one would be replaced. `-o` replaces nothing if it may not change one of the directories.
+**Fix.** `quarry build` refuses, before it submits, if what it would replace is or holds a source or a recipe file of the build, or if `-o` names a source directory in which one would be replaced. `-o` replaces nothing if it may not change one of the directories.
+
+**A gap of the fix,** which a tester of it found: a source that was a link, or a single file, was still replaced. Both are now refused.
 
 **Tests.** `TestNoOutputReplacesADirectoryOfSources` and `TestNoOutputIsReplacedIfOneHoldsAReadOnlyDirectory`.
 
-**Cost.** A build that feeds on its own earlier output directory must now write elsewhere and move it. One more system call for each old directory, not measured.
+**Cost.** A build that feeds on its own earlier output must now write elsewhere and move it. One more system call for each old directory, and for each source once an output exists, not measured.
 
-`quarry wait -o` does not know the sources. It replaces what is there, as its help says, and so does `build -o` for a single file, or for a directory deeper inside a source.
+`quarry wait -o` does not know the sources. It replaces what is there, as its help says, and so does `build -o` for a file in a source directory, or a directory deeper inside one: either may be an earlier output.

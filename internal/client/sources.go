@@ -1,16 +1,16 @@
 package client
 
-// This file keeps outputs from replacing the directories that they were built from.
+// This file keeps outputs from replacing what they were built from.
 
 import (
 	"context"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/recipe/seal"
-	"github.com/quarrylabs/quarry/internal/step"
 )
 
 // notingFiles notes the paths of the recipe files and the sources that a sealer asks for.
@@ -36,29 +36,36 @@ func (f *notingFiles) Resolve(ctx context.Context, paths []string) ([]content.No
 	return f.Files.Resolve(ctx, paths)
 }
 
-// CheckSave returns an error if saving the outputs in dir would replace a directory with sources of this build. It takes what Seal returned.
+// CheckSave returns an error if saving the outputs in dir would replace a source of this build, or a directory that holds one. It takes what Seal returned.
 func (s *Sealed) CheckSave(dir string) error {
 	dir = realPath(dir)
-	var replaced []string
+	replaced, directory := map[string]bool{}, ""
 	for _, name := range s.Outputs {
-		if info, err := os.Lstat(filepath.Join(dir, name)); err == nil && info.IsDir() {
-			replaced = append(replaced, filepath.Join(dir, name))
+		if info, err := os.Lstat(filepath.Join(dir, name)); err == nil {
+			if replaced[name] = true; info.IsDir() {
+				directory = name
+			}
 		}
 	}
 	if len(replaced) == 0 {
 		return nil
 	}
-	parents := map[string]string{}
+	parents, inside := map[string]string{}, strings.TrimSuffix(dir, "/")+"/"
 	for _, path := range s.files.paths {
 		parent, name := filepath.Split(path)
 		if parents[parent] == "" {
 			parents[parent] = realPath(parent)
 		}
 		source := filepath.Join(parents[parent], name)
-		for _, target := range replaced {
-			if source == dir || step.Within(source, target) {
-				return inputErrorf("-o would replace the directory %s, which holds sources of this build; write the outputs elsewhere", target)
-			}
+		if _, err := os.Readlink(source); err == nil { // sealing has followed it
+			source = realPath(source)
+		}
+		rest, found := strings.CutPrefix(source, inside)
+		if name, _, _ = strings.Cut(rest, "/"); source == dir { // a file in it may well be an earlier output
+			name, found = directory, true
+		}
+		if found && replaced[name] {
+			return inputErrorf("-o would replace %s, which is or holds sources of this build; write the outputs elsewhere", inside+name)
 		}
 	}
 	return nil

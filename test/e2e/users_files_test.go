@@ -73,17 +73,20 @@ func TestNoOutputIsReplacedIfOneHoldsAReadOnlyDirectory(t *testing.T) {
 func TestNoOutputReplacesADirectoryOfSources(t *testing.T) {
 	w := onShared(t)
 	w.Write("app/main.c", "precious")
-	w.Shell("ln -s . here; ln -s app link")
-	for _, source := range []string{"./app", "./app/main.c", "./link/main.c", "./"} {
+	w.Shell("ln -s . here; ln -s app link; ln -s app/main.c file")
+	for _, source := range []string{"./app", "./app/main.c", "./link/main.c", "./link", "./file", "./"} {
 		file := w.WriteRecipe("build.json", recipe{Steps: steps{"s": shell("touch out", inputs{"in": source})}, Outputs: names{"app": "s^out"}})
 		for _, dir := range []string{".", "here"} {
-			w.Quarry("build", file, "-o", dir).Expect(t, 2, "which holds sources of this build")
+			w.Quarry("build", file, "-o", dir).Expect(t, 2, "holds sources of this build")
 		}
 	}
 	w.Quarry("build", w.WriteRecipe("app/build.json", recipe{Outputs: names{"app": "../build.json"}}), "-o", ".").Expect(t, 2, "holds sources")
 	equal(t, "the source", w.Read("app/main.c"), "precious")
+	w.Quarry("build", w.WriteRecipe("build.json", recipe{Outputs: names{"main.c": "./link/main.c"}}), "-o", "app").Expect(t, 2, "holds sources")
 	for range 2 { // an earlier output is no source, though it lies in one
 		w.Build(w.WriteRecipe("app/build.json", recipe{Outputs: names{"copy": "./"}}), "-o", "app/out")
+		w.Build(w.WriteRecipe("app/build.json", only(shell("touch out", inputs{"in": "./main.c"}))), "-o", "app/files")
+		w.Build(w.WriteRecipe("app/files/build.json", only(shell("touch out", inputs{"in": "./"}))), "-o", "app/files")
 	}
 }
 
