@@ -6,7 +6,7 @@
 
 **Cause.** Root has another environment, so Quarry ran the edges again, and made their files and directories anew as root's.
 
-**Fix.** When root's build in another user's directory ends, the files that runs which ninja would skip have replaced go back to their owners (`owners.go`). So do all directories that were made again. New directories of such runs, and `.quarry`, go to the build directory's owner.
+**Fix.** When root's build in another user's directory ends, the files that runs which ninja would skip have replaced go back to their owners (`owners.go`). So do all directories that were made again, and files that came back equal, as the header of Meson's `vcs_tag` does. New directories of such runs, and `.quarry`, go to the build directory's owner.
 
 **Tried.** Giving back every replaced or new file, as soon as its edge had ended. A review showed a program that was meant to be setuid root become the user's, and a `tar` store the wrong owner.
 
@@ -14,4 +14,4 @@
 
 **Tests.** `rules/root_in_a_users_directory`, `rules/roots_own_files_stay_roots` and `rules/root_killed_in_a_users_directory`. At first the warden still made directories as root's.
 
-**Cost.** The edges still run once as root, and again in the user's next build. If root's build is killed, an edge that ninja would have run too can leave files of root's, as under ninja. So can any edge if the warden dies as well.
+**Cost.** The edges still run once as root, and again in the user's next build. A file that gets other bytes from an edge which ninja would have run too is root's, as in a clean build, even where ninja would have written it in place. Any file can stay root's if the build and its warden are both killed.

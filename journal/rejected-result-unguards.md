@@ -6,6 +6,8 @@
 
 **Cause.** All edges of a round were taken out of ninja's log before any result was judged.
 
-**Fix.** Each is taken out just before its files are put in place, and only paused if ninja would skip it.
+**Fix.** Each is taken out just before its files are put in place, and only if ninja would run it. Any other keeps its line, and its new times are listed first.
 
-**Test.** `rules/failed_after_a_result_was_rejected`. **Cost.** One append to the log for each edge, in place of one for each round; unmeasured.
+**Tried.** Pausing the line of one that ninja would skip. A review killed the build just then, and real ninja ran that edge and the next.
+
+**Tests.** `rules/failed_after_a_result_was_rejected` and `rules/killed_while_a_result_is_placed`. **Cost.** One append to the log for each edge, in place of one for each round; unmeasured.

@@ -224,7 +224,7 @@ func (a *attempt) undo() (err error) {
 	}
 	for _, id := range slices.Sorted(maps.Keys(a.dirs)) {
 		if restoreDir(a.files.Path(id), a.dirs[id]) {
-			a.keepOwner(a.task, id, a.formers[id].stat)
+			a.keepOwner(a.task, id, a.formers[id].stat, true)
 		}
 	}
 	a.warden.tell(notice{Edge: a.task.name, Clear: true, Debt: debt{Line: a.pausedLine()}}) // it must not remove what comes back

@@ -326,7 +326,7 @@ func (b *build) succeed(t *task, how how, output string) error {
 	}
 	b.show(t, how, Event{Output: output})
 	b.finish(t)
-	paused := b.logs.Paused(t.name, t.command(), t.RspfileContent())
+	paused := b.logs.Paused(t.name, t.command(), t.RspfileContent()) || t.record.Remote && !b.verdictOn(t, map[*task]*verdict{}).runs
 	if err := b.settle(t, true); err != nil || !paused || !b.logs.Current(t.name, t.command(), t.RspfileContent()) {
 		return err
 	}

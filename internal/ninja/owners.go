@@ -25,9 +25,9 @@ func (o owner) give(name string) {
 	}
 }
 
-// keepOwner follows a task's write. was is the file that Quarry took from there, if any.
+// keepOwner follows a task's write. was is the file that Quarry took from there, if any, and same says that it has come back equal.
 // A directory is given back in more cases than a file, since the user could not empty one of root's.
-func (b *build) keepOwner(t *task, id disk.ID, was disk.Stat) {
+func (b *build) keepOwner(t *task, id disk.ID, was disk.Stat, same bool) {
 	dir := b.files.Stat(b.dir)
 	if dir.User == 0 || os.Geteuid() != 0 {
 		return
@@ -37,7 +37,7 @@ func (b *build) keepOwner(t *task, id disk.ID, was disk.Stat) {
 	if !was.Exists() && isDir && !asked && b.inProject(id) {
 		was = dir
 	}
-	if was.User != 0 && (isDir || !asked) && b.startWarden() == nil {
+	if was.User != 0 && (isDir || same || !asked) && b.startWarden() == nil {
 		b.owners[name] = ownerOf(was)
 		b.warden.tell(notice{Edge: "|owners", Debt: debt{Owners: map[string]owner{name: ownerOf(was)}}}) // no edge has that name
 	}
@@ -47,12 +47,12 @@ func (b *build) keepOwner(t *task, id disk.ID, was disk.Stat) {
 func (a *attempt) keepOwners() {
 	for id := range a.fresh {
 		if _, former := a.formers[id]; !former {
-			a.keepOwner(a.task, id, disk.Stat{})
+			a.keepOwner(a.task, id, disk.Stat{}, false)
 		}
 	}
 	for id, old := range a.formers {
 		if !old.stays {
-			a.keepOwner(a.task, id, old.stat)
+			a.keepOwner(a.task, id, old.stat, old.signature == a.files.Sign(id, disk.Bytes))
 		}
 	}
 }

@@ -24,7 +24,11 @@ func (v *verifier) place(o *offer, result *result, record *state.Record) error {
 		v.release(t)
 		return nil
 	}
-	if err := v.forget(t, v.isAsked(t)); err != nil {
+	if v.isAsked(t) { // or else ninja may go on skipping it, since each file appears whole
+		if err := v.forget(t, true); err != nil {
+			return err
+		}
+	} else if err := v.noteStaged(t, result.files); err != nil {
 		return err
 	}
 	products := v.products(t)
@@ -117,7 +121,7 @@ func (b *build) put(t *task, f file) (err error) {
 		err = move(f.staged, to)
 	}
 	if err == nil {
-		b.keepOwner(t, f.id, was)
+		b.keepOwner(t, f.id, was, false)
 		b.files.Wrote(f.id, f.node)
 	}
 	return err

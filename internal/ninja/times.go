@@ -172,6 +172,17 @@ func (a *attempt) noteUndeclaredRemade(id disk.ID) error {
 	return a.noteShift(dated{remadeFile, name}, shift{a.timeAlone(name, was.Modified), now.Modified})
 }
 
+// noteStaged is noteRemade for a step's files, before they are put in place with the times that they have.
+func (b *build) noteStaged(t *task, files []file) (err error) {
+	for _, f := range files {
+		if was, now := b.files.Stat(f.id), disk.StatOf(f.staged); t.runs == 0 && was.IsRegular() && now.IsRegular() && now.Modified > was.Modified {
+			name := b.relative(b.files.Path(f.id))
+			err = errors.Join(err, b.startWarden(), b.noteShift(dated{remadeFile, name}, shift{b.timeAlone(name, was.Modified), now.Modified}))
+		}
+	}
+	return err
+}
+
 // latestRemade returns 0 if no output has been.
 func latestRemade(shifts map[dated]shift) (latest int64) {
 	for thing, s := range shifts {
