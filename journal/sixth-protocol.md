@@ -16,8 +16,8 @@ The manual says what a builder with a new image shows during a restart in turn.
 **Other formats.** The ledger's records, provenance, observations and `.quarry/state` are unchanged. `.quarry/times-2` replaces `old-times-1`, which is migrated, and `quarry-rot-1.json` is new.
 The notes between a translated recipe's steps have another shape, but need no version: the program that writes and reads them is an input of those steps.
 
-**Tests.** `TestAStepWithItsOwnRootIgnoresTheSystemButNotTheBehaviour`, `TestOnlyAFinishedBuildKeepsTheImageOfAnotherBehaviour`, `TestAnotherProtocolIsRefusedByName`, and `TestResumeWhatAReleaseStored` with the archive of 044ef29.
-I also upgraded a running cluster of 044ef29 by the changelog's steps. Its finished build and its trace read the same, and its unfinished build ran again to the end. A step with its own root and the remote edges of a CMake project ran once more.
+**Tests.** `TestAStepWithItsOwnRootIgnoresTheSystemButNotTheBehaviour`, `TestOnlyAFinishedBuildKeepsTheImageOfAnotherBehaviour`, `TestAnotherProtocolIsRefusedByName`, and `TestResumeWhatAReleaseStored` with the archive of 044ef29. `TestTheFifthVersionsStateKeepsItsLooksAndWrites` reads a `.quarry/state` of that program.
+I also upgraded a running cluster of 044ef29 by the changelog's steps. Its finished build and its trace read the same, and its unfinished build ran again to the end. A step with its own root and all edges of a CMake project ran once more. Without the new hash, the edge on this machine stayed up to date; no test of the suite shows that.
 `behaviour-2.txt` equals `behaviour-1.txt`: its script looks at nothing that has changed.
 
 **Cost.** The whole cluster must be stopped once, and every client replaced. Every step runs once more, and every ninja edge runs or is fetched once more. The time is that of a cold build, and is unmeasured.
