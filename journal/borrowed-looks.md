@@ -14,4 +14,5 @@ A child's SIGCHLD is no risk if the thread that started the child takes it, did 
 
 In 240 runs of a Python program whose thread wrote while up to four children ended, 12 writes were cut. All were among the 165 runs that counted as at risk.
 
-**Cost.** A step that does run twice is a hit only for the same inputs. Chance can still bring that on such a program, as when a child ends before its parent has finished starting it, or two end at once. How often a large `cargo build` meets that is unmeasured. It costs time, where the other choice is a wrong result.
+**Cost.** A step that does run twice is a hit only for the same inputs. Chance can still bring that on such a program, as when a child ends before its parent has finished starting it, or two end at once. A `cargo build` of 13 small crates ran twice in 5 of 12 tries on four overloaded cores.
+The tracer cannot see what a woken thread was doing, nor whether a program checks its counts. A second run costs time, and the other choice is a wrong result, so that stays.
