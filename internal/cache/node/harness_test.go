@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -44,7 +45,7 @@ type machine struct {
 
 	paused     atomic.Bool // it reads nothing from its sockets
 	slow       atomic.Bool // its connections carry slowRate
-	crawls     atomic.Bool // or, as well, an eighth of that
+	crawls     atomic.Bool // and that divided by crawling; set it before a start
 	diskFull   atomic.Bool
 	unreadable atomic.Bool // its packs cannot be read
 	diskStuck  atomic.Bool // no large blob's file can be created
@@ -114,7 +115,11 @@ func (f *farm) received() (bytes int64) {
 }
 
 func (m *machine) start() {
-	listener, err := net.Listen("tcp", m.config.Listen)
+	var link net.ListenConfig
+	if m.crawls.Load() {
+		link.Control = holdLittle
+	}
+	listener, err := link.Listen(context.Background(), "tcp", m.config.Listen)
 	check(m.t, err)
 	fs := errorfs.Wrap(m.fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpFileSyncData {
@@ -226,7 +231,7 @@ type pausableListener struct {
 
 func (l pausableListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
-	if err == nil && l.machine.slow.Load() {
+	if err == nil && l.machine.slow.Load() && !l.machine.crawls.Load() {
 		err = conn.(*net.TCPConn).SetReadBuffer(4 * slowPiece) // a slow link holds little
 	}
 	return pausableConn{conn, l.machine}, err
@@ -238,7 +243,9 @@ type pausableConn struct {
 }
 
 func (c pausableConn) Read(buffer []byte) (int, error) {
-	if c.machine.slow.Load() {
+	if c.machine.crawls.Load() {
+		buffer = buffer[:min(len(buffer), slowPiece/crawling)]
+	} else if c.machine.slow.Load() {
 		buffer = buffer[:min(len(buffer), slowPiece)]
 	}
 	n, err := c.Conn.Read(buffer)
@@ -259,9 +266,23 @@ func (c pausableConn) Write(data []byte) (int, error) {
 // A slow link carries a chunk in eight seconds.
 const slowRate, slowPiece = 256 << 10, 16 << 10
 
+const crawling = 8
+
+// holdLittle gives a crawling link small packets and a small buffer. With those of loopback, nothing would
+// cross it for seconds at a time, which is a peer that has stopped reading and not a transfer that moves.
+func holdLittle(_, _ string, socket syscall.RawConn) (err error) {
+	closed := socket.Control(func(fd uintptr) {
+		err = errors.Join(
+			syscall.SetsockoptInt(int(fd), syscall.IPPROTO_TCP, syscall.TCP_MAXSEG, 1400),
+			syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVBUF, 4*slowPiece/crawling),
+		)
+	})
+	return errors.Join(closed, err)
+}
+
 func (c pausableConn) delay(bytes int) {
 	if c.machine.crawls.Load() {
-		bytes *= 8
+		bytes *= crawling
 	}
 	if c.machine.slow.Load() {
 		time.Sleep(time.Duration(bytes) * time.Second / slowRate)

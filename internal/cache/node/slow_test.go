@@ -67,7 +67,10 @@ func TestNoTimeoutEndsATransferThatMoves(t *testing.T) {
 	ask := func(question func(*testing.T, *cache.Client, tree)) func(*testing.T, *farm, tree) {
 		return func(t *testing.T, f *farm, tr tree) {
 			tr.upload(t, f.client(patient))
+			f.nodes[0].stop()
 			f.nodes[0].crawls.Store(true)
+			f.nodes[0].start()
+			f.nodes[0].awaitSynced()
 			f.nodes[0].slow.Store(true)
 			question(t, f.client(hasty), tr)
 		}
