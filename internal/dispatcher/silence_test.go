@@ -123,7 +123,7 @@ func TestABuilderWhoseMachineAnswersKeepsTheStepsThatItHas(t *testing.T) {
 		"it is killed":    {func(f *farm, b *builder) { f.Fleet.Disconnect(b.connection) }, tick},
 		"it resets its connection, and calls again": {func(f *farm, b *builder) {
 			f.Fleet.Calling = func(string) bool { return true }
-			f.Fleet.Severed(b.connection)
+			f.Fleet.Severed(b.connection, false)
 			f.Fleet.Disconnect(b.connection)
 		}, tick},
 		"it is cut off": {func(f *farm, b *builder) {
@@ -132,7 +132,17 @@ func TestABuilderWhoseMachineAnswersKeepsTheStepsThatItHas(t *testing.T) {
 		}, tick},
 		"its connection times out": {func(f *farm, b *builder) {
 			f.starve(b, 5*time.Second, true)
-			f.Fleet.Severed(b.connection)
+			f.Fleet.Severed(b.connection, false)
+			f.Fleet.Disconnect(b.connection)
+		}, 30 * time.Second},
+		"its relay finds it cut off": {func(f *farm, b *builder) {
+			f.starve(b, 1500*time.Millisecond, true)
+			f.Fleet.Severed(b.connection, true)
+			f.Fleet.Disconnect(b.connection)
+		}, tick},
+		"its connection to a relay times out": {func(f *farm, b *builder) {
+			f.starve(b, 5*time.Second, true)
+			f.Fleet.Severed(b.connection, true)
 			f.Fleet.Disconnect(b.connection)
 		}, 30 * time.Second},
 	} {
@@ -218,7 +228,7 @@ func TestAResetForLostPacketsCostsNoMoreOnAnOverloadedMachine(t *testing.T) {
 	f.addBuilder("other", 1)
 	f.Fleet.Starved()
 	f.starve(cut, 3500*time.Millisecond, true)
-	f.Fleet.Severed(cut.connection)
+	f.Fleet.Severed(cut.connection, false)
 	f.Fleet.Disconnect(cut.connection)
 	f.silence(time.Second, cut)
 	f.wantStarted("s", "s")
@@ -243,7 +253,7 @@ func TestAStarvedBuilderThatClosesADetourKeepsItsSteps(t *testing.T) {
 	f.submit("build", "u", wants("s")...)
 	f.addBuilder("other", 1)
 	f.starve(starved, 2*time.Second, true)
-	f.Fleet.Severed(starved.connection)
+	f.Fleet.Severed(starved.connection, false)
 	f.Fleet.Disconnect(starved.connection)
 	f.silence(30*time.Second, starved)
 	f.wantStarted("s")

@@ -59,11 +59,13 @@ func (s *scheduler) Work(stream wire.Dispatch_WorkServer) error {
 			b.outbox.drain(ctx, func(message *wire.LeaderMessage) error { return wire.SendInPieces(stream, message) })
 		}()
 		// A relay's machine answers for the builder's, but closes the connection if that leaves packets unacknowledged for 5 s.
+		var relayed bool // as of the last probe, since the builder's other calls end with this one
 		b.probeWhileQuiet(ctx, quiet, func(acknowledged bool) {
+			relayed = s.builders.usesRelay(name)
 			t.post(func() { t.leader.Dispatcher.Fleet.Probed(connection, acknowledged) })
 		})
 		if rpc.IsClosed(ctx) {
-			t.post(func() { t.leader.Dispatcher.Fleet.Severed(connection) })
+			t.post(func() { t.leader.Dispatcher.Fleet.Severed(connection, relayed) })
 		}
 		return status.Error(codes.Unavailable, "the leader gave up on this stream")
 	})
@@ -90,4 +92,10 @@ func (b *builderStream) probeWhileQuiet(ctx context.Context, quiet *time.Timer, 
 			}
 		}
 	}
+}
+
+func (c *builderCalls) usesRelay(builder string) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.open[builder].relayed > 0
 }

@@ -33,6 +33,8 @@ const (
 	starvedMemory = 10 * time.Second
 	// The connection of a starved builder times out, though never before earliestTimeout. One that closes sooner was closed by its machine.
 	earliestTimeout = 6 * time.Second
+	// A relay closes the connection of a builder that is cut off at about earliestTimeout, and by latestRelayClose.
+	latestRelayClose = 7 * time.Second
 )
 
 // findLate marks the connected builders that have missed two heartbeats, and judges whether the fleet is overloaded.
@@ -75,8 +77,12 @@ func (f *Fleet[B, P]) Probed(connection Connection, acknowledged bool) {
 
 // Severed says, before Disconnect, that the connection under a stream has ended too.
 // One that ends before stuckSilence was not given up for lost packets: the builder has found another way, or has died and hung up.
-func (f *Fleet[B, P]) Severed(connection Connection) {
-	if b := f.connections[connection]; b != nil && f.now-b.heard >= stuckSilence && f.now-b.heard < earliestTimeout {
+func (f *Fleet[B, P]) Severed(connection Connection, relayed bool) {
+	timeout := earliestTimeout
+	if relayed {
+		timeout = latestRelayClose
+	}
+	if b := f.connections[connection]; b != nil && f.now-b.heard >= stuckSilence && f.now-b.heard < timeout {
 		b.starved, b.lostProbes = false, lostProbes
 	}
 }
