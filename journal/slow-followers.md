@@ -43,7 +43,29 @@ Leaders stepped down with "quorum is not active", which takes 5 s without word f
 **What failed.** Spacing the leader's probes too: 2 of 3 builds ended, after 19 and 59 s, which is within the spread without it. In the third run the link stayed full, the leader kept its place for 73 s, and the build failed with `no_builder` though its builder was up.
 Nothing in that failure seems to need the change, so it can probably happen without it. It also shows that a leader which only bears a longer silence would not be enough. Neither change was kept.
 
-**Left to try.** The cache nodes' answers to probes and to calls of the witnesses take half of the link, so space both, and at the same time let the leader bear a silence that follows its round trip.
-Up to 29 packets in 10 s opened connections between the two schedulers, for a reason that is not known.
+**A second attempt.** A prototype had four parts, and ran the scenario three at a time on three cores of a busy machine.
+
+- *Probes:* beyond a round trip of 0.4 s, the leader spaces its probes too, and any probe may take four round trips, not 0.8 s.
+- *Witnesses:* beyond that round trip, each has one call at a time, and at most one in 1.5 s.
+- *Quorum:* a leader bears 20 s without word from a majority, not 5.
+- *Builders:* the leader and a builder bear 20 s of each other's silence, not 4 and 3.
+
+| Parts | Succeeded within 120 s | The others |
+| --- | --- | --- |
+| None | 0 of 2 | No end |
+| Probes, witnesses | 6 of 8, in 9 to 38 s | `no_builder` |
+| Probes, witnesses, quorum | 1 of 2 | `no_builder` |
+| Probes, witnesses, builders | 2 of 3 | `no_builder` |
+| Quorum, builders | 0 of 3 | `no_builder` |
+| All four | 9 of 9, in 10 to 92 s | |
+
+None was kept. Each smaller set turned some waits into failures. All four worked only with fixed limits, which would make every cluster wait 20 s for a builder or a majority that is cut off.
+Spacing the witnesses' calls also brings the leader nearer to taking them for gone, which it does after 10 s in which most were never heard within 2 s.
+
+With both kinds of spacing the leader's link stayed full. In one sample of 15 s it delivered each second 1,200 bytes from the cache nodes, 1,650 from the other scheduler, 850 from the builder, and 320 from the client and the dead host. Over half of the packets had no data.
+Without spacing, up to 43 packets in 15 s opened connections between the two schedulers. They may be the kernel's repeats for a few dials that time out after 5 s. That was not checked.
+
+**Left to try.** All four parts, with limits that follow the round trip. The leader must then tell its own full link from one builder's, whose steps should still move within seconds.
+The builder's reset after 3.5 s of backlog, and the 5 s for a dial, were left alone, and may have to follow too.
 
 **Test.** `TestALeaderBehindAFullLinkKeepsItsPlace` is expected to fail. It delivers all messages to a leader in order, every 12 s. That stall is assumed, not measured. It shows the stepping down, but neither what fills the link nor the `no_builder`.

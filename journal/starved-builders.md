@@ -38,4 +38,8 @@ Also, a connection that closes within 3 s of the builder's last word no longer e
 
 **Tests.** `TestAStoppedBuilderKeepsItsStepsBehindAFollower` and `TestAStarvedBuilderThatClosesADetourKeepsItsSteps`. The script's step now runs once.
 
-**Cost.** When a builder behind a relay was cut from that too, its step moved after 6.0 s in place of 4. If the close comes after 6 s of silence, or the relay is stopped, it takes 40 s. Either needs a second fault.
+**Cost.** When a builder behind a relay was cut from that too, its step moved after 6.0 s in place of 4. If the close comes after 7 s of silence, or the relay is stopped, it takes 40 s. Either needs a second fault.
+
+**A regression.** At first the close had to come within 6 s, as on a direct connection. A tester of that fix found that a relay closes after 5.6 to 6.1 s, so 3 of 5 cuts cost 40 s.
+A builder that has a detour open now has 7 s. In the tester's script, four of four cuts moved the steps after 5.9 to 6.1 s. A builder that was stopped behind a relay for 18 s kept its steps, in two of two tries.
+Such a builder loses them if its connection times out between 6 and 7 s, which takes a socket that is full within 2 s. The case "its relay finds it cut off" of `TestABuilderWhoseMachineAnswersKeepsTheStepsThatItHas` shows the fix.
