@@ -18,7 +18,7 @@ That covers `write`, `writev`, `send`, `sendmsg`, `sendfile`, `copy_file_range`,
 ## A run without the tracer
 
 The tracer cannot finish `splice`, `recvmsg` and the like, nor any call whose thread was woken for a signal that another took. But it sees each ignored signal.
-If one ends such a call, or [may have woken another thread](borrowed-looks.md), a workspace step that succeeded runs again unobserved, and that run counts.
+If one ends such a call, or [may have woken another thread](borrowed-looks.md), a workspace step runs again unobserved, [even if it failed](cut-fails-a-step.md), and that run counts.
 Its result depends on all inputs.
 
 **Test.** `TestAStepThatObservingMayHaveCutShortRunsAgainUnobserved` fails without the fix.
@@ -33,7 +33,7 @@ An edge that `quarry ninja` runs on the user's machine has changed real files, a
 - cuts other transfers short, such as `splice` and `recvmsg`, and those of 32-bit programs;
 - cuts any transfer short, a plain `write` included, if it wakes one thread while another takes it.
 
-That reaches the build directory, but not the trace. In a workspace step too, a wait such as `epoll_wait` begins its timeout again, a cut can fail the step, and native code in a Java process is not covered.
+That reaches the build directory, but not the trace. In a workspace step too, a wait such as `epoll_wait` begins its timeout again, a cut that makes a program hang ends in `timeout`, and native code in a Java process is not covered.
 
 Without the tracer, a signal that is handled would make `stat` or `open` fail with `EINTR`, which every shell would meet. With it, mending the race failed, as below. No fix is left to try.
 

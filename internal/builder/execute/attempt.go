@@ -135,7 +135,7 @@ func (a *Attempt) run(ctx context.Context, task *step.Task, output *log) error {
 	} else {
 		a.attachRecord(err)
 	}
-	if err == nil && a.woken {
+	if _, failed := errors.AsType[*step.Failure](err); a.woken && (err == nil || failed) {
 		err = errWoken
 	} else if err == nil && !a.cleared() {
 		err = errSuspect

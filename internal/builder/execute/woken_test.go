@@ -50,6 +50,7 @@ func TestAStepThatObservingMayHaveCutShortRunsAgainUnobserved(t *testing.T) {
 	if attempt, _ := run(r, handler+cutReceipt); attempt.Outputs[0].Node != r.expected(files{"b/out": "ab"}) {
 		t.Error("a short transfer was taken")
 	}
+	run(r, handler+cutReceipt+"\nassert os.path.getsize('out') == 2") // nor does one fail the step
 	for _, c := range []struct {
 		program string
 		runs    int
