@@ -399,5 +399,6 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Partly open: a system file is written through a mapping](mapped-system-files.md) | Its old hash is no longer reused. Nothing tells of the write until it is unmapped. |
 | [Partly open: times, owners and locks of system files](system-times-and-locks.md) | An owner counts where it decides a step's rights. |
 | [An unobserved run was a wrong hit, and Rust ran twice](borrowed-looks.md) | It depends on all inputs, and most ends of children are no risk. |
+| [A cut transfer failed a sound step](cut-fails-a-step.md) | A failure too runs again unobserved. |
 | [A kill was taken for the sweep](kill-taken-for-sweep.md) | The supervisor first looks at who is dying. |
 | [A test's slowest link stood still](crawling-link-stood-still.md) | It now has small packets. |

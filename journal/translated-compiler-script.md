@@ -10,4 +10,4 @@
 
 **Test.** `TestTranslationHandsOnMoreThanBytes/compiler_that_is_a_script`.
 
-**Cost.** With such a wrapper, each compile looks at the whole build directory, and runs again when a file there changes. Not measured. A wrapper that is a compiled program is still taken at its name.
+**Cost.** With such a wrapper, each compile looks at the whole build directory, and runs again when a file there changes. Not measured. One that appends to a single log now fails the build, since two edges change that file. A wrapper that is a compiled program is still taken at its name.
