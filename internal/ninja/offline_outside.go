@@ -42,10 +42,11 @@ func wordOf(match []string) string {
 // checkSearches returns an error if a command searches a directory that exists here and not in a step, or if that cannot be told.
 func (x *translation) checkSearches(text string) error {
 	dir := x.runner.Dir
-	for _, call := range endOfCall.Split(text, -1) {
+	for _, call := range splitCalls(text) {
+		call = strings.NewReplacer("${PWD}", dir, "$PWD", dir, "$(pwd)", dir, "`pwd`", dir).Replace(call)
 		if match := changeOfDir.FindStringSubmatch(call); match != nil {
 			dir = below(dir, wordOf(match))
-		} else if call = strings.NewReplacer("${PWD}", dir, "$PWD", dir).Replace(call); computesFlags(call) {
+		} else if computesFlags(call) {
 			return errors.New("the shell computes a compiler's flags, which may name directories that steps lack; translate in a generator step")
 		} else if err := x.checkFlags(dir, call, map[string]bool{}); err != nil {
 			return fmt.Errorf("it searches %w", err)
@@ -54,11 +55,21 @@ func (x *translation) checkSearches(text string) error {
 	return nil
 }
 
+// splitCalls cuts a command where a call ends, which is never inside quotes.
+func splitCalls(text string) (calls []string) {
+	bare, start := quoted.ReplaceAllStringFunc(text, func(part string) string { return strings.Repeat("_", len(part)) }), 0
+	for _, end := range endOfCall.FindAllStringIndex(bare, -1) {
+		calls, start = append(calls, text[start:end[0]]), end[1]
+	}
+	return append(calls, text[start:])
+}
+
 // computesFlags reports whether a call gives a compiler whole words, or a directory to search, that the shell computes.
 func computesFlags(call string) bool {
-	words := strings.Fields(call)
-	program := slices.IndexFunc(words, func(word string) bool { return !strings.Contains(word, "=") })
-	if program < 0 || !command.IsDriver(strings.Fields(command.WithoutLaunchers(strings.Join(words[program:min(program+2, len(words))], " ")))[0]) {
+	isCompiler := func(word string) bool { // wherever it stands, since a launcher or env may come first
+		return !strings.HasPrefix(word, "-") && !strings.Contains(word, "=") && command.IsDriver(strings.Trim(word, `('"`))
+	}
+	if !slices.ContainsFunc(strings.Fields(call), isCompiler) {
 		return false
 	}
 	call = quoted.ReplaceAllStringFunc(call, func(part string) string {
@@ -67,7 +78,8 @@ func computesFlags(call string) bool {
 		}
 		return "_"
 	})
-	return computedWord.MatchString(call) || slices.ContainsFunc(searchFlag.FindAllStringSubmatch(call, -1), func(match []string) bool {
+	searches := slices.Concat(searchFlag.FindAllStringSubmatch(call, -1), searchVariable.FindAllStringSubmatch(call, -1))
+	return computedWord.MatchString(call) || slices.ContainsFunc(searches, func(match []string) bool {
 		return strings.ContainsAny(wordOf(match), "$`")
 	})
 }

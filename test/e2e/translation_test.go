@@ -325,6 +325,8 @@ func TestTranslationOutsideAStepLacksNoDirectory(t *testing.T) {
 		{"", "-I../p/inner -L/lib", ""},
 		{"CPATH=../sdk", "", "sdk"},
 		{"", "@inner/flags", "sdk"},
+		{"", "-v; cd $$PWD/inner && cc -I../../sdk", "sdk"},
+		{"", "-I$$(pwd) '-DA=b `c`; d'", ""},
 		{"", "-I$$PWD/../sdk", "sdk"},
 		{"", "'-DHELP=\"run `app -h`\"' -DA=\"b $$(date)\" -Wl,-rpath-link,\\$$ORIGIN '-L$$ORIGIN' -I$$PWD", ""},
 		{"", `-I../my\ sdk`, "my sdk"},
@@ -341,7 +343,9 @@ func TestTranslationOutsideAStepLacksNoDirectory(t *testing.T) {
 			contains(t, c.env+c.flags, said, "exit 2")
 		}
 	}
-	for _, flags := range []string{"$$(cat inner/flags)", "-I`config`", "-I$$(config --dir)", `-isystem "$$SDK/include"`, `"-I$$(config)"`} {
+	for _, flags := range []string{"$$(cat inner/flags)", "-I`config`", "-I$$(config --dir)", `-isystem "$$SDK/include"`, `"-I$$(config)"`,
+		"-v; ccache cc -I`config`", "-v; env A=b /usr/bin/cc $$(config)", "-v; (cc -I$$(config))", "-v; CPATH=$$(config) cc",
+	} {
 		contains(t, flags, translate("", flags), "the shell computes a compiler's flags")
 	}
 	for link, target := range map[string]string{"search.h": "../sdk/search.h", "sdk": "../sdk"} {
