@@ -37,3 +37,21 @@ func TestALinkToAnInputSharesItsLocks(t *testing.T) {
 		t.Error("each name has a lock of its own")
 	}
 }
+
+func TestCopyFileRangeReadsAGrowingFileInAnOverlay(t *testing.T) {
+	testkit.Need(t, "python3")
+	r := newRig(t, 1<<30)
+	const script = `echo 1 >log; until test -e copied; do echo line; done >>log &
+		python3 -c 'import os; [os.copy_file_range(0, 1, 2, 0, 0) for _ in range(3000)]' <log >out
+		status=$?; : >copied; wait; rm log; exit $status`
+	if got := r.bytes(r.output(shell(script, "out"), r.mounts(overlaid(files{"a": "1"}))...).Ref); string(got) != "1\n" {
+		t.Errorf("got %q", got)
+	}
+}
+
+func TestCopyFileRangeReadsALinkedInputWhole(t *testing.T) {
+	testkit.Need(t, "python3")
+	r := newRig(t, 1<<30)
+	const script = `ln a b; echo 23 >>b; chmod 444 b; python3 -c 'import os; os.copy_file_range(0, 1, 99)' <a >out && cmp a out`
+	r.observed(inWorkspace(script), files{"b/a": "1", "s": "/"})
+}

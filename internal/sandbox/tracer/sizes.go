@@ -1,6 +1,13 @@
 package tracer
 
-import "golang.org/x/sys/unix"
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// renewalPatience bounds the wait for a file's lock. A splice holds that while it waits for a pipe, whose writer may wait for the tracer.
+const renewalPatience = 5 * time.Second
 
 // hasStaleSize reports whether copy_file_range would be wrong about a file's size. An overlay keeps one for an input
 // and another for a hard link that the step makes to it. FIONREAD tells the low half of that, and stat the true one.
@@ -19,6 +26,29 @@ func hasStaleSize(path string) bool {
 	}
 	defer unix.Close(fd)
 	kept, err := unix.IoctlGetUint32(fd, unix.TIOCINQ) // which is FIONREAD
-	// While a file is being written, the two may differ for no link's sake.
-	return err == nil && kept != uint32(before.Size) && (before.Nlink > 1 || unix.Fstat(fd, &after) == nil && after.Size == before.Size)
+	if err != nil || kept == uint32(before.Size) {
+		return false
+	}
+	renewSize(path)
+	if kept, err = unix.IoctlGetUint32(fd, unix.TIOCINQ); err != nil || unix.Fstat(fd, &after) != nil {
+		return true
+	}
+	if grown := after.Size - before.Size; grown >= 0 {
+		return int64(kept-uint32(before.Size)) > grown
+	}
+	return before.Nlink > 1 && kept != uint32(after.Size) // it is being cut, so the two may differ for no link's sake
+}
+
+// renewSize has an overlay wait for a write that is under way, and then take over the true size. It does both
+// when asked to remove an attribute, even one that no file can have.
+func renewSize(path string) {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		_ = unix.Removexattr(path, "system.quarry")
+	}()
+	select {
+	case <-done:
+	case <-time.After(renewalPatience):
+	}
 }
