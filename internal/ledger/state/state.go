@@ -25,6 +25,7 @@ var appliedKey = disk.MetaKey("applied")
 type State struct {
 	disk     *disk.Disk
 	hot      *hotSet
+	shared   sharedBuilds
 	codec    atomic.Pointer[codec]
 	calendar atomic.Pointer[wire.Calendar]
 	position atomic.Pointer[Position]
@@ -136,7 +137,7 @@ func (s *State) storedBuild(id string) (*wire.Build, error) {
 	if value == nil {
 		return nil, err
 	}
-	return decodeRecord[wire.Build](s.disk, value)
+	return s.shared.decode(s.disk, value)
 }
 
 // HasBuilds reports whether the ledger holds a build, or an entry that one has left.
