@@ -6,7 +6,7 @@
 
 **Cause.** An overlay knows an input by its lower file, and a new link by the upper one. It joins the two only with `CAP_DAC_READ_SEARCH` on the machine. So it keeps two inodes, each with its own size, and `copy_file_range` stops at the stale one.
 
-**Fix.** Under an overlay the builder holds that call. If the size that the overlay keeps, which `FIONREAD` tells, is not the true one, the call fails with `EXDEV`, as it does between file systems. Programs then read and write.
+**Fix.** Under an overlay the builder holds that call. If the size that the overlay keeps, which `FIONREAD` tells, is not the true one and [cannot be renewed](growing-file-refused.md), the call fails with `EXDEV`, as it does between file systems. Programs then read and write.
 
 **Tests.** `TestALinkToAnInputIsCopiedWhole` and `TestAnInputIsCopiedWholeAfterItsLinkHasGone` fail without the fix.
 
