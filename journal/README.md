@@ -402,3 +402,5 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A cut transfer failed a sound step](cut-fails-a-step.md) | A failure too runs again unobserved. |
 | [A kill was taken for the sweep](kill-taken-for-sweep.md) | The supervisor first looks at who is dying. |
 | [A test's slowest link stood still](crawling-link-stood-still.md) | It now has small packets. |
+| [A copy of a growing file was refused](growing-file-refused.md) | The overlay first renews its size. |
+| [Partly open: sixty listings filled the leader](many-askers.md) | Readers share a large record. Each waiter still has its own encoded result. |
