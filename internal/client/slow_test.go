@@ -1,0 +1,83 @@
+package client
+
+import (
+	"context"
+	"net"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/test/bufconn"
+
+	"github.com/quarrylabs/quarry/internal/testkit"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+const slowBytesPerSecond = 1000
+
+type slowConn struct{ net.Conn }
+
+func (c slowConn) Read(data []byte) (int, error) {
+	time.Sleep(time.Second)
+	return c.Conn.Read(data[:min(len(data), slowBytesPerSecond)])
+}
+
+// A wordyScheduler answers at once, with a message that a slowConn needs twice the Patience for.
+type wordyScheduler struct {
+	wire.UnimplementedSchedulerServer
+}
+
+var longText = strings.Repeat("x", 2*int(Patience/time.Second)*slowBytesPerSecond)
+
+func (wordyScheduler) Submit(context.Context, *wire.SubmitRequest) (*wire.SubmitResponse, error) {
+	return &wire.SubmitResponse{Id: longText}, nil
+}
+
+func (wordyScheduler) Steps(_ *wire.BuildName, stream grpc.ServerStreamingServer[wire.StepsBatch]) error {
+	return stream.Send(&wire.StepsBatch{Steps: []*wire.StepLine{{Name: []byte(longText)}}})
+}
+
+// dialSlowly serves in memory, so that a test can run on synctest's clock.
+func dialSlowly(t *testing.T, service wire.SchedulerServer) wire.SchedulerClient {
+	listener, server := bufconn.Listen(slowBytesPerSecond), grpc.NewServer()
+	wire.RegisterSchedulerServer(server, service)
+	go func() { _ = server.Serve(listener) }() // It fails only once it is stopped.
+	conn, err := grpc.NewClient("passthrough:///memory", grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
+			conn, err := listener.DialContext(ctx)
+			return slowConn{conn}, err
+		}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		_ = conn.Close()
+		server.Stop()
+		time.Sleep(time.Minute) // for the last read
+	})
+	return wire.NewSchedulerClient(conn)
+}
+
+func TestNoTimeoutEndsAnAnswerThatMoves(t *testing.T) {
+	for name, call := range map[string]func(context.Context, wire.SchedulerClient) error{
+		"answer": func(ctx context.Context, scheduler wire.SchedulerClient) error {
+			_, err := unary(ctx, scheduler.Submit, &wire.SubmitRequest{})
+			return err
+		},
+		"listing": func(ctx context.Context, scheduler wire.SchedulerClient) error {
+			return drain(ctx, scheduler.Steps, &wire.BuildName{}, func(*wire.StepsBatch) error { return nil })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			testkit.KnownBug(t, "slow-answers", "the leader has not answered")
+			synctest.Test(t, func(t *testing.T) {
+				if err := call(t.Context(), dialSlowly(t, wordyScheduler{})); err != nil {
+					t.Error(err)
+				}
+			})
+		})
+	}
+}
