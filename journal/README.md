@@ -404,3 +404,4 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A test's slowest link stood still](crawling-link-stood-still.md) | It now has small packets. |
 | [A copy of a growing file was refused](growing-file-refused.md) | The overlay first renews its size. |
 | [Partly open: sixty listings filled the leader](many-askers.md) | Readers share a large record. Each waiter still has its own encoded result. |
+| [A long answer on a slow link is given up, or begun again](slow-answers.md) | Open: a message has 60 s, a detour cancels calls, and reads are hedged over a full link. |

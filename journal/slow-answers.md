@@ -7,7 +7,7 @@ Open. No timeout may end a transfer that moves. [That was mended](slow-transfers
 | how it showed | cause |
 | --- | --- |
 | `builds` with a list of 2.4 MB at 200 kbit/s exited with 69 while bytes moved. | 1, and 2 can add to it |
-| `wait` for 30,000 outputs (3.5 MB) at 300 kbit/s did not end in 250 s. At 1 Mbit/s it takes 29 s. | 2 and 3 |
+| `wait` for 30,000 outputs (about 3.5 MB) at 300 kbit/s did not end in 250 s. At 1 Mbit/s it takes 29 s. | 2 and 3 |
 | `cat` and `get` received 2 to 2.7 times the bytes, and a `get` of 6 MB at 500 kbit/s did not end in 250 s. | 4 |
 | `steps` with a list of 740 kB, through a buffering proxy at 10 kB/s, did not end in 150 s. | probably 2; not traced |
 
@@ -21,7 +21,7 @@ Causes 2 to 4 were traced with a client that printed each change of way, broken 
    To try: when only the way changes, let a call that is receiving go on, and keep its detour open. Counting any byte as a standing is simpler, but would keep callers on a slow link to the leader that a detour avoids today.
 3. **A connection is dropped behind a queue of over 5 s.** That `wait` lost its direct connection once, with "connection timed out". Probably the limit in `rpc/patience.go` had stayed at 5 s, since an end that only receives seldom measures the round trip. No test shows it.
    To try: take the receiver's estimate, `tcpi_rcv_rtt`, into `silenceFor`.
-4. **Reads are hedged over the link that is itself the bottleneck.** No timeout ends them. `flight.overdue` sees a read move only once its answer is whole, and compares it with the quick answers from before the link filled. So other nodes are asked too, and all answers share the link. A `cat` of 4 MiB asked for each of its two chunks three times within 0.2 s, and a `get` of 2,000 files asked for 3,972. No test shows it.
+4. **Reads are hedged over the link that is itself the bottleneck.** No timeout ends them. `flight.overdue` sees a read move only once its answer is whole, and compares it with the quick answers from before the link filled. So other nodes are asked too, and all answers share the link. A `cat` of 4 MiB made six requests for its two chunks within 0.2 s, and a `get` of 2,000 files asked for 3,972. No test shows it.
    To try: ask no stand-in while the node's connection receives and its pulse shows no lull, unless another node has lately delivered as much faster. A read must still leave one node whose own link is slow.
 
 **Wrong guess.** That the 60 s explained all four. `wait` has no such watchdog, and `cat` and `get` read from the cache.
