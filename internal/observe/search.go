@@ -39,6 +39,7 @@ type Finding struct {
 type Search struct {
 	role      Role
 	spellings [][]byte
+	parents   [][]byte // of the mounts, which count only as whole paths
 	pending   []byte
 	begun     bool
 	binary    bool
@@ -66,7 +67,21 @@ func Searches(w *step.Workspace) func(Role) *Search {
 	for _, text := range slices.Concat(absolute, slices.Compact(relative)) {
 		spellings = append(spellings, []byte(text))
 	}
+	inOutputs, parents := slices.Clone(spellings), [][]byte(nil)
+	for i, text := range absolute {
+		if strings.Contains(strings.Trim(text, "/"), "/") { // tar drops the first slash, but a single name could be any word
+			inOutputs[i] = inOutputs[i][1:]
+		}
+		for dir := path.Dir(text); len(dir) > 1 && dir != temporaryDirectory; dir = path.Dir(dir) {
+			parents = append(parents, []byte(dir))
+		}
+	}
+	slices.SortFunc(parents, bytes.Compare)
+	parents = slices.CompactFunc(parents, bytes.Equal)
 	return func(role Role) *Search {
+		if role == Output {
+			return &Search{role: role, spellings: inOutputs, parents: parents}
+		}
 		if role == Tool { // "../src" in a compiler tells of its own build
 			return &Search{role: role, spellings: spellings[:len(absolute)]}
 		}
@@ -112,6 +127,9 @@ func (s *Search) read(text []byte) {
 		s.inert = s.role == Output || isObject || bytes.HasPrefix(text, []byte("!<arch>\n"))
 	}
 	s.holds = s.holds || slices.ContainsFunc(s.spellings, func(spelling []byte) bool { return bytes.Contains(text, spelling) })
+	s.holds = s.holds || slices.ContainsFunc(s.parents, func(parent []byte) bool {
+		return (!s.binary || len(parent) >= minBinaryPath) && namesWhole(text, parent)
+	})
 	for end := 0; !s.inert && !s.holds; {
 		slash := bytes.IndexByte(text[end:], '/')
 		if slash < 0 {
@@ -134,6 +152,22 @@ func (s *Search) read(text []byte) {
 	if len(s.avoid) > maxAvoided {
 		s.avoid = newOutline(s.avoid)
 		s.holds = s.holds || len(s.avoid) > maxAvoided
+	}
+}
+
+// namesWhole reports whether text has dir as a word, perhaps with a last slash, and not as a part of a longer path.
+func namesWhole(text, dir []byte) bool {
+	for end := 0; ; {
+		start := bytes.Index(text[end:], dir)
+		if start < 0 {
+			return false
+		}
+		start += end
+		end = start + len(dir)
+		rest := bytes.TrimPrefix(text[end:], []byte("/"))
+		if (start == 0 || !isPlain(text[start-1])) && (len(rest) == 0 || !isPlain(rest[0])) {
+			return true
+		}
 	}
 }
 

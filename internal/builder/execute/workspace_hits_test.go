@@ -9,6 +9,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/observe"
 	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/testkit"
 )
 
 // A rival is a second step, which may take the result of a first.
@@ -104,5 +105,26 @@ func TestPortableResultServesOnlyWherePathsCannotMatter(t *testing.T) {
 		"and one not found":             {script: `cat "${PWD%/*}"/s"ite"/options >out; true`, from: "/home/one/p /opt/elsewhere", to: moved},
 		"a neighbour that it names":     {script: "cat /home/one/sdk/a.h; true", to: moved, wantAHit: true},
 		"dots of a script's":            {script: "top=..; cat $top/site/options >out; true", to: "/home/one/p /srv/site"},
+	})
+}
+
+func TestPortableResultDoesNotServeWithMostOfItsPath(t *testing.T) {
+	const moved = "/srv/two/p /srv/two/site"
+	judgeRivals(t, map[string]rival{
+		"its parent":              {script: `dirname "$PWD" >out`, to: moved},
+		"a higher one":            {script: `echo "top=${PWD%/*/*}/" >out`, to: moved},
+		"without the first slash": {script: `echo "${PWD#/}/script" >out`, to: moved},
+		"a neighbour":             {script: "echo /home/one/sdk/a.h lib/home >out", to: moved, wantAHit: true},
+		"/tmp":                    {script: "echo /tmp >out", from: "/tmp/p /tmp/site", to: moved, wantAHit: true},
+		"a mount's only name":     {script: "echo quince zebra >out", from: "/quince /zebra", to: moved, wantAHit: true},
+	})
+}
+
+func TestPortableResultDoesNotServeWithAPieceOfItsPath(t *testing.T) {
+	testkit.KnownBug(t, "portable-part-of-a-path", "a hit is true")
+	const moved = "/srv/two/q /srv/two/site"
+	judgeRivals(t, map[string]rival{
+		"its last name":          {script: `basename "$PWD" >out`, to: moved},
+		"a path from its parent": {script: `echo "${PWD%/*}/lib" >out`, to: moved},
 	})
 }
