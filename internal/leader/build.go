@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrylabs/quarry/internal/evaluator"
+	"github.com/quarrylabs/quarry/internal/evaluator/graph"
 	"github.com/quarrylabs/quarry/internal/insight/timeline"
 	"github.com/quarrylabs/quarry/internal/leader/shard"
 	"github.com/quarrylabs/quarry/internal/step"
@@ -15,6 +16,9 @@ import (
 
 // manyRecorded is the number of wants, in all unfinished builds, from which large builds give up their timings.
 const manyRecorded = 1 << 20
+
+// maxKeptFailureBytes bounds the messages of a build that the leader ends, so that they cannot make its result too large.
+const maxKeptFailureBytes = 16 << 20
 
 // A Build is an unfinished build. Only its Recording may be used off the loop.
 type Build struct {
@@ -150,7 +154,34 @@ func (l *Leader) finish(b *Build, result *wire.BuildResult) {
 }
 
 func (l *Leader) fail(b *Build, failure *step.Failure) {
-	l.finish(b, evaluator.Result{Failure: failure, Progress: b.Status.Progress}.Wire())
+	l.finish(b, evaluator.Result{Failure: failure, LaterFailures: b.failuresSoFar(), Progress: b.Status.Progress}.Wire())
+}
+
+// failuresSoFar returns the failed runs of a build that keeps going. Only an evaluator knows their chains.
+func (b *Build) failuresSoFar() (failures []*step.Failure) {
+	if !b.Record.GetRequest().GetKeepGoing() || len(b.failures) == 0 {
+		return nil
+	}
+	names := map[step.ID][]byte{}
+	for _, span := range b.Recording.Spans(nil) {
+		if span.GetState() == wire.SpanFailed {
+			names[wire.ToDigest(span.GetId())] = span.GetName()
+		}
+	}
+	listed, bytes := map[step.ID]bool{}, 0
+	for _, answer := range b.failures {
+		if listed[answer.ID] {
+			continue
+		}
+		failure := *answer.Failure // other builds may share it
+		failure.ID, failure.Step, failure.Chain, failure.Observed = answer.ID, string(names[answer.ID]), nil, nil
+		failure.Message = step.Shorten(failure.Message, graph.MaxFailureText)
+		if bytes += len(failure.Message); bytes > maxKeptFailureBytes || len(failures)+1 >= graph.MaxFailures {
+			break
+		}
+		failures, listed[answer.ID] = append(failures, &failure), true
+	}
+	return failures
 }
 
 func (b *Build) deliver(answers []*step.Answer, now time.Time) {

@@ -50,6 +50,21 @@ func TestKeepGoing(t *testing.T) {
 	}
 }
 
+func TestCancelKeepsTheFailuresSoFar(t *testing.T) {
+	w := onShared(t)
+	gate := harness.NewGate(t)
+	id := w.Detach(w.WriteRecipe("build.json", recipe{Outputs: names{"a": "bad^out", "b": "slow^out"}, Steps: steps{
+		"bad":  shell("echo an early error; exit 1", nil),
+		"slow": shell(gate.Then("touch out"), nil),
+	}}), "--keep-going")
+	awaitStep(t, w, id, "bad")
+	w.Cancel(id)
+	w.WaitFails("cancelled", id)
+	equal(t, "steps", history(w, id), "bad:failed")
+	equal(t, "the log", w.Quarry("logs", id, "bad").Stdout, "an early error\n")
+	contains(t, "the report", w.Quarry("wait", id).Stderr, "step:  bad")
+}
+
 func TestBadSelections(t *testing.T) {
 	w := onShared(t)
 	all := steps{
