@@ -21,6 +21,8 @@ const (
 	timingsDelay = time.Second
 	// timingsPatience bounds how long they stay in memory for a cache that does not take them.
 	timingsPatience = 10 * time.Second
+	// windingUp is how long a build may be taken to go on after its last step.
+	windingUp = time.Second
 )
 
 // An endedRecording is on its way into the cache.
@@ -191,9 +193,7 @@ func criticalPath(ctx context.Context, spans []*wire.Span, view *query.View, rec
 		id := wire.ToDigest(span.GetId())
 		ended[id], places[id] = span.GetEnded(), int32(i)
 	}
-	last := slices.MaxFunc(spans, func(a, b *wire.Span) int {
-		return cmp.Or(cmp.Compare(a.GetEnded(), b.GetEnded()), cmp.Compare(a.GetLeased(), b.GetLeased()))
-	})
+	last := lastToEnd(spans)
 	if failed, some := places[wire.ToDigest(record.GetResult().GetFailure().GetId())]; some && !record.GetRequest().GetKeepGoing() {
 		last = spans[failed]
 	}
@@ -202,4 +202,17 @@ func criticalPath(ctx context.Context, spans []*wire.Span, view *query.View, rec
 		path = append(path, places[id])
 	}
 	return path, err
+}
+
+// lastToEnd takes a failed step whose timings were lost for the last only if no other's end explains the build's.
+func lastToEnd(spans []*wire.Span) *wire.Span {
+	end := func(span *wire.Span) int64 {
+		if span.GetCoarse() && span.GetState() == wire.SpanFailed && span.GetWanted() == span.GetEnded() { // complete gave it the build's end
+			return span.GetEnded() - windingUp.Microseconds()
+		}
+		return span.GetEnded()
+	}
+	return slices.MaxFunc(spans, func(a, b *wire.Span) int {
+		return cmp.Or(cmp.Compare(end(a), end(b)), cmp.Compare(a.GetLeased(), b.GetLeased()))
+	})
 }
