@@ -14,4 +14,4 @@
 
 **Cost.** A build that feeds on its own earlier output must now write elsewhere and move it. One more system call for each old directory, and for each source once an output exists, not measured.
 
-`quarry wait -o` does not know the sources. It replaces what is there, as its help says, and so does `build -o` for a file in a source directory, or a directory deeper inside one: either may be an earlier output.
+`quarry wait -o` [knows the sources only of some builds](wait-replaces-sources.md). `-o` still replaces a file in a source directory, or a directory deeper inside one: either may be an earlier output.

@@ -131,6 +131,7 @@ func (b *buildCommand) build(ctx context.Context, farm *client.Client, sealed *c
 	}
 	b.clock.lap("accept")
 	if b.detach {
+		b.noteSources(sealed, id)
 		b.noteTimings()
 		if b.erase(); b.json {
 			b.printJSON(toBuildJSON(id, nil))
@@ -141,6 +142,9 @@ func (b *buildCommand) build(ctx context.Context, farm *client.Client, sealed *c
 	}
 	result, err := b.await(ctx, farm, id)
 	if err != nil {
+		if !b.local {
+			b.noteSources(sealed, id)
+		}
 		if b.json && !b.local {
 			b.printJSON(toBuildJSON(id, nil))
 		}
@@ -160,6 +164,13 @@ func (b *buildCommand) build(ctx context.Context, farm *client.Client, sealed *c
 		}
 	}
 	return b.conclude(ctx, farm, id, result)
+}
+
+// noteSources is for a build that is left to 'quarry wait'.
+func (b *buildCommand) noteSources(sealed *client.Sealed, id string) {
+	if err := sealed.NoteSources(id); err != nil {
+		b.notef("'quarry wait -o' will not know this build's sources, and could replace them: %v", err)
+	}
 }
 
 // notAccepted says what became of a submission that got no id.

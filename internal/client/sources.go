@@ -37,10 +37,12 @@ func (f *notingFiles) Resolve(ctx context.Context, paths []string) ([]content.No
 }
 
 // CheckSave returns an error if saving the outputs in dir would replace a source of this build, or a directory that holds one. It takes what Seal returned.
-func (s *Sealed) CheckSave(dir string) error {
+func (s *Sealed) CheckSave(dir string) error { return checkSave(dir, s.Outputs, s.files.paths) }
+
+func checkSave(dir string, outputs, sources []string) error {
 	dir = realPath(dir)
 	replaced, directory := map[string]bool{}, ""
-	for _, name := range s.Outputs {
+	for _, name := range outputs {
 		if info, err := os.Lstat(filepath.Join(dir, name)); err == nil {
 			if replaced[name] = true; info.IsDir() {
 				directory = name
@@ -51,7 +53,7 @@ func (s *Sealed) CheckSave(dir string) error {
 		return nil
 	}
 	parents, inside := map[string]string{}, strings.TrimSuffix(dir, "/")+"/"
-	for _, path := range s.files.paths {
+	for _, path := range sources {
 		parent, name := filepath.Split(path)
 		if parents[parent] == "" {
 			parents[parent] = realPath(parent)

@@ -183,3 +183,27 @@ func TestOutputsAreWholeAfterTheClientLosesPower(t *testing.T) {
 		diff -rq sound disk/result || true
 		diff -rq sound/out disk/got || true`), "")
 }
+
+func recipeNamedLikeItsSource(w *harness.Workspace) string {
+	w.Write("app/main.c", "precious")
+	return w.WriteRecipe("build.json", recipe{Steps: steps{"s": shell("touch out", inputs{"in": "./app"})}, Outputs: names{"app": "s^out"}})
+}
+
+func TestWaitReplacesNoSourceOfADetachedBuild(t *testing.T) {
+	w := onShared(t)
+	id := w.Detach(recipeNamedLikeItsSource(w))
+	w.Quarry("wait", id, "-o", ".").Expect(t, 2, "holds sources of this build")
+	equal(t, "the source", w.Read("app/main.c"), "precious")
+	for range 2 {
+		w.Wait(id, "-o", "out")
+	}
+}
+
+func TestWaitReplacesNoSourceOfAnyBuild(t *testing.T) {
+	testkit.KnownBug(t, "wait-replaces-sources", "the source was replaced")
+	w := onShared(t)
+	w.Quarry("wait", w.Build(recipeNamedLikeItsSource(w)).ID, "-o", ".")
+	if w.Shell("test -f app/main.c || echo lost") != "" {
+		t.Error("the source was replaced")
+	}
+}
