@@ -242,6 +242,25 @@ func (a *attempt) undo() (err error) {
 	return err
 }
 
+// returnUnreached follows a run that has failed, and puts back the task's undeclared files that it has not come to write.
+// Ninja would have left them, and the next run may spare a file of the user's only if it finds one.
+func (a *attempt) returnUnreached() (err error) {
+	for _, id := range slices.Sorted(maps.Keys(a.formers)) { // each directory before its files
+		name := a.files.Path(id)
+		if seen := a.seen.Files[name]; a.task.declares(id) || seen != nil && seen.Changed || disk.StatOf(name).Exists() {
+			continue
+		}
+		if in, lent := a.lent[id]; lent {
+			delete(a.lent, id)
+			err = errors.Join(err, a.putBack(in))
+		} else if old := a.formers[id].stat; old.IsDir() {
+			restoreDir(name, old.Mode)
+		}
+	}
+	a.files.Rescan()
+	return err
+}
+
 // restoreDir gives a directory its old mode, and reports whether it had to make it.
 func restoreDir(name string, mode uint32) (made bool) {
 	made = despiteModes(func() error { return os.Mkdir(name, 0o700) }, path.Dir(name)) == nil // most are still there

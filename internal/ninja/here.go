@@ -114,6 +114,11 @@ func (b *build) runHere(ctx context.Context, t *task) error {
 			b.explain(t, "runs again as it would under ninja, since "+why)
 			continue
 		}
+		if run.Err != nil || ctx.Err() != nil {
+			if err := a.returnUnreached(); err != nil {
+				return err
+			}
+		}
 		record, err := a.record(run)
 		if run.Err != nil || ctx.Err() != nil {
 			record.Command = 0

@@ -173,7 +173,9 @@ func (p *Project) runGenerator(ctx context.Context, edge *manifest.Edge, guarded
 	p.report.Edge(Event{Edge: edge, Total: 1, Ran: true})
 	var run local.Run
 	if guarded {
+		began := disk.CoarseNow()
 		run, spared, err = p.runGuarded(ctx, edge)
+		p.keepOwnersSince(began)
 	} else {
 		run = p.runner.RunEdge(ctx, edge, local.Command{Text: edge.Command()})
 	}

@@ -57,6 +57,20 @@ func (a *attempt) keepOwners() {
 	}
 }
 
+// keepOwnersSince follows a run of the generator that ninja would skip, which replaces the manifest and ninja's logs too.
+func (p *Project) keepOwnersSince(began int64) {
+	dir := disk.StatOf(p.runner.Dir)
+	if dir.User == 0 || os.Geteuid() != 0 {
+		return
+	}
+	_ = filepath.WalkDir(p.runner.Dir, func(name string, _ fs.DirEntry, _ error) error { // it passes over errors
+		if disk.StatOf(name).Changed >= began {
+			p.owners[name] = ownerOf(dir)
+		}
+		return nil
+	})
+}
+
 // giveBack comes last in a build, or follows its death. It spares a file that also has a name which was not the user's.
 func (p *Project) giveBack() {
 	names := map[uint64]uint32{} // by inode

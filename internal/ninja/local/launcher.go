@@ -109,8 +109,15 @@ func launch(argv []string) error {
 			_ = tracer.Release(listener)
 		}
 	}()
+	// Until the shell has started, its calls wait for the client, and may hold up Go's scheduler and so the goroutine above.
+	if err := dieWithClient(); err != nil {
+		return err
+	}
 	close(sent)
 	if err := <-started; err != nil {
+		return err
+	}
+	if _, err := unix.FcntlInt(launcherFD, unix.F_SETFL, 0); err != nil { // what the shell leaves running outlives the client
 		return err
 	}
 	go func() {
@@ -122,6 +129,22 @@ func launch(argv []string) error {
 	}()
 	_, _, _ = os.Stdin.Close(), os.Stdout.Close(), os.Stderr.Close()
 	reap(shell, &ended)
+	return nil
+}
+
+// dieWithClient has the kernel kill this process group when the client's end of the socket closes, until O_ASYNC is cleared.
+func dieWithClient() error {
+	if unix.Getpgrp() != os.Getpid() { // in the console pool
+		return nil
+	}
+	for _, setting := range [][2]int{{unix.F_SETOWN, -os.Getpid()}, {unix.F_SETSIG, int(unix.SIGKILL)}, {unix.F_SETFL, unix.O_ASYNC}} {
+		if _, err := unix.FcntlInt(launcherFD, setting[0], setting[1]); err != nil {
+			return err
+		}
+	}
+	if _, _, err := unix.Recvfrom(launcherFD, make([]byte, 1), unix.MSG_DONTWAIT); err == nil {
+		return errors.New("the client has left")
+	}
 	return nil
 }
 
