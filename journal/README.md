@@ -380,6 +380,10 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A held edge missed a change of a listed input](held-edge-remade-input.md) | Nobody had seen it read that. |
 | [A rejected result left its edge due for ninja](rejected-result-unguards.md) | A whole round was taken out of the log. |
 | [Partly open: without times of birth, ninja's files pass for sources](no-times-of-birth.md) | The main sign is missing. |
+| [A failed run lost its edge's marker](failed-run-loses-its-marker.md) | The next run then destroyed an edit. |
+| [A killed build left a launcher](launcher-outlives-its-client.md) | Go's scheduler waited for a `vfork`. |
+| [Open: a file that ninja has written again can pass for an edit](ninjas-files-pass-for-edits.md) | The build is refused needlessly. |
+| [Open: a kill after a rerun can make the next build refuse](kill-after-a-rerun-refuses.md) | The rerun's record was not saved. |
 | [A hard link passed for the generator's file](hard-link-passes-for-the-generators.md) | It has its source's birth. |
 | [A nested ninja or `tar u` took unchanged files for new](translated-noted-times.md) | Files keep the times that were written down. |
 | [Translated edges missed two limits](translated-low-limits.md) | Low limits on open files and processes are handed on. |
