@@ -6,7 +6,7 @@ Open. No timeout may end a transfer that moves. [That was mended](slow-transfers
 
 | how it showed | cause |
 | --- | --- |
-| `builds` with a list of 2.4 MB at 200 kbit/s exited with 69 while bytes moved. | 1, and 2 can add to it |
+| `builds` with a list of 2.4 MB at 200 kbit/s exited with 69 while bytes moved. | 1, 2 and 3 |
 | `wait` for 30,000 outputs (about 3.5 MB) at 300 kbit/s did not end in 250 s. At 1 Mbit/s it takes 29 s. | 2 and 3 |
 | `cat` and `get` received 2 to 2.7 times the bytes, and a `get` of 6 MB at 500 kbit/s did not end in 250 s. | 4 |
 | `steps` with a list of 740 kB, through a buffering proxy at 10 kB/s, did not end in 150 s. | probably 2; not traced |
@@ -23,5 +23,17 @@ Causes 2 to 4 were traced with a client that printed each change of way, broken 
    To try: take the receiver's estimate, `tcpi_rcv_rtt`, into `silenceFor`.
 4. **Reads are hedged over the link that is itself the bottleneck.** No timeout ends them. `flight.overdue` sees a read move only once its answer is whole, and compares it with the quick answers from before the link filled. So other nodes are asked too, and all answers share the link. A `cat` of 4 MiB made six requests for its two chunks within 0.2 s, and a `get` of 2,000 files asked for 3,972. No test shows it.
    To try: ask no stand-in while the node's connection receives and its pulse shows no lull, unless another node has lately delivered as much faster. A read must still leave one node whose own link is slow.
+
+## An attempt, not landed
+
+Four `builds` at 200 kbit/s and four `wait` at 300, half of each with a burst of 16 kB, had 220 s. Each row is one run, so it shows little.
+
+| client | succeeded |
+| --- | --- |
+| unchanged | 2 of 8, and no `builds` |
+| The watchdog stops at the headers, and a call that is back from a detour stays on the direct way while that receives. | 4 of 8 |
+| the same, with `tcpi_rcv_rtt` | 5 of 8 |
+
+Direct connections still broke in each call that did not end, so cause 3 must be understood first.
 
 **Wrong guess.** That the 60 s explained all four. `wait` has no such watchdog, and `cat` and `get` read from the cache.
