@@ -8,7 +8,7 @@
 
 **Fix.** Every directory and link on the way must be one that steps have. A link that leads out of the project is refused if it is named like a header or a library, or leads to a directory that holds one.
 
-**Other spellings.** The tester then named such a directory in a response file, by a variable in the command, after `cd`, with an escaped space and by a long flag. Those are now read. A compiler's flags that the shell computes, as from `pkg-config`, are refused, and so is a computed directory after `-I`. The first version of that missed the latter, and refused backticks in single quotes, as a tester of the fix found. The second missed a compiler behind ccache or `env`, as another found. Flags in a variable of the shell, as in `cc $F`, are still not read.
+**Other spellings.** The tester then named such a directory in a response file, by a variable in the command, after `cd`, with an escaped space and by a long flag. Those are now read. A compiler's flags that the shell computes, as from `pkg-config`, are refused, and so is a computed directory after `-I`. The first version of that missed the latter, and refused backticks in single quotes, as a tester of the fix found. The second missed a compiler behind ccache or `env`, as another found. The third no longer read the script in `sh -c '…'`, as a third tester found; that is now checked as a command of its own. The price is that any call which names a compiler and has a computed word is refused, such as `gen.py --cc gcc $(cat V)`. Flags in a variable of the shell, as in `cc $F`, are still not read.
 
 **Test.** `TestTranslationOutsideAStepLacksNoDirectory`.
 

@@ -28,6 +28,7 @@ var (
 	searchVariable = regexp.MustCompile(`(?:^|\s)(?:CPATH|LIBRARY_PATH|COMPILER_PATH|\w+_INCLUDE_PATH)=` + shellWord)
 	responseFile   = regexp.MustCompile(`(?:^|[\s,])@` + shellWord)
 	changeOfDir    = regexp.MustCompile(`^[\s(]*cd\s+` + shellWord)
+	innerScript    = regexp.MustCompile(`(?:^|[\s/(])(?:ba|da)?sh\s+(?:-\w+\s+)*-\w*c\s+` + shellWord)
 	endOfCall      = regexp.MustCompile(`&&|\|\||;`)
 	computedWord   = regexp.MustCompile("\\s(\\$\\(|`)")
 	// quoted matches, from the left, each part of a text in which the shell expands nothing, and each in double quotes.
@@ -39,10 +40,14 @@ func wordOf(match []string) string {
 	return match[1] + match[2] + escaped.ReplaceAllString(match[3], "$1")
 }
 
-// checkSearches returns an error if a command searches a directory that exists here and not in a step, or if that cannot be told.
-func (x *translation) checkSearches(text string) error {
-	dir := x.runner.Dir
+// checkSearches returns an error if a command that starts in dir searches a directory that exists here and not in a step, or if that cannot be told.
+func (x *translation) checkSearches(dir, text string) error {
 	for _, call := range splitCalls(text) {
+		if match := innerScript.FindStringSubmatch(call); match != nil {
+			if err := x.checkSearches(dir, wordOf(match)); err != nil {
+				return err
+			}
+		}
 		call = strings.NewReplacer("${PWD}", dir, "$PWD", dir, "$(pwd)", dir, "`pwd`", dir).Replace(call)
 		if match := changeOfDir.FindStringSubmatch(call); match != nil {
 			dir = below(dir, wordOf(match))

@@ -326,6 +326,8 @@ func TestTranslationOutsideAStepLacksNoDirectory(t *testing.T) {
 		{"CPATH=../sdk", "", "sdk"},
 		{"", "@inner/flags", "sdk"},
 		{"", "-v; cd $$PWD/inner && cc -I../../sdk", "sdk"},
+		{"", "-v; sh -c 'set -e; cd inner && cc -I../../sdk'", "sdk"},
+		{"", `-v; cd inner; /bin/bash -ec "true && cc -I../inner"`, ""},
 		{"", "-I$$(pwd) '-DA=b `c`; d'", ""},
 		{"", "-I$$PWD/../sdk", "sdk"},
 		{"", "'-DHELP=\"run `app -h`\"' -DA=\"b $$(date)\" -Wl,-rpath-link,\\$$ORIGIN '-L$$ORIGIN' -I$$PWD", ""},
@@ -345,6 +347,7 @@ func TestTranslationOutsideAStepLacksNoDirectory(t *testing.T) {
 	}
 	for _, flags := range []string{"$$(cat inner/flags)", "-I`config`", "-I$$(config --dir)", `-isystem "$$SDK/include"`, `"-I$$(config)"`,
 		"-v; ccache cc -I`config`", "-v; env A=b /usr/bin/cc $$(config)", "-v; (cc -I$$(config))", "-v; CPATH=$$(config) cc",
+		"-v; sh -c 'cd inner && cc -I$$(config)'",
 	} {
 		contains(t, flags, translate("", flags), "the shell computes a compiler's flags")
 	}
