@@ -68,10 +68,7 @@ func CheckSaveOf(id string, outputs []content.Entry, into string) error {
 	}
 	var sources, names []string
 	for _, day := range days {
-		text, err := os.ReadFile(filepath.Join(dir, day.Name(), name))
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
+		text, _ := os.ReadFile(filepath.Join(dir, day.Name(), name)) // most days have none, and one may be root's
 		sources = append(sources, strings.FieldsFunc(string(text), func(r rune) bool { return r == 0 })...)
 	}
 	for _, output := range outputs {

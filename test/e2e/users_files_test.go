@@ -1,6 +1,7 @@
 package e2e_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -197,6 +198,14 @@ func TestWaitReplacesNoSourceOfADetachedBuild(t *testing.T) {
 	for range 2 {
 		w.Wait(id, "-o", "out")
 	}
+}
+
+func TestWaitPassesOverNotesThatItCannotRead(t *testing.T) {
+	w := onShared(t)
+	id := w.Detach(recipeNamedLikeItsSource(w))
+	w.Shell(fmt.Sprintf("touch '%s/.cache/quarry/sources-1/stray'", w.Home()))
+	w.Wait(id, "-o", "out")
+	w.Quarry("wait", id, "-o", ".").Expect(t, 2, "holds sources of this build")
 }
 
 func TestWaitReplacesNoSourceOfAnyBuild(t *testing.T) {
