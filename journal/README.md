@@ -413,3 +413,4 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Partly open: `wait -o` deleted sources](wait-replaces-sources.md) | A detached build notes where they lie. |
 | [Cancelling erased a build's failures](cancel-forgot-failures.md) | The leader adds those that it knows. |
 | [An early failure ended the critical path](timeline-of-lost-failures.md) | A step whose end is known comes first. |
+| [A banner moved the chart under a test's mouse](banner-moved-the-chart.md) | The test pins the chart. |

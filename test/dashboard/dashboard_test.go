@@ -76,6 +76,8 @@ func TestATimelineFollowsItsBuild(t *testing.T) {
 		t.Errorf("the first step's row has %d pixels", painted)
 	}
 
+	// A warning that comes or goes above the chart, as of the machine's disk, must not move it under the mouse.
+	evaluate[bool](b, "Object.assign(document.querySelector('#chart').style, {position: 'fixed', inset: '100px 20px auto', zIndex: 9}), true")
 	top := evaluate[float64](b, "document.querySelector('canvas').getBoundingClientRect().top")
 	b.do(chromedp.DragAndDropXY(300, top+44, 900, top+60))
 	if evaluate[bool](b, "document.querySelector('#unzoom').disabled") {
