@@ -256,10 +256,21 @@ func TestTranslationGaps(t *testing.T) {
 
 func TestTranslationOutsideAStepMindsAScriptsSearch(t *testing.T) {
 	testkit.KnownBug(t, "translation-gaps", "it was accepted")
+	refusesTheSearch(t, "sh compile")
+}
+
+func TestTranslationOutsideAStepMindsAVariablesSearch(t *testing.T) {
+	testkit.KnownBug(t, "translation-gaps", "it was accepted")
+	refusesTheSearch(t, "F=$$(cat flags); echo '#include <search.h>' | cc $$F -xc -c - -o a.o")
+}
+
+func refusesTheSearch(t *testing.T, command string) {
+	t.Helper()
 	w := harness.NewWorkspace(t)
 	w.Write("sdk/search.h", "int pinned;\n")
+	w.Write("p/flags", "-I../sdk\n")
 	w.Write("p/compile", "echo '#include <search.h>' | cc -I../sdk -xc -c - -o a.o\n")
-	w.Write("p/build.ninja", "rule sh\n  command = sh compile\nbuild a.o: sh\n")
+	w.Write("p/build.ninja", "rule sh\n  command = "+command+"\nbuild a.o: sh\n")
 	if w.Quarry("ninja", "-C", "p", "--recipe", "r.json").Code == 0 {
 		t.Error("it was accepted, though steps lack the directory")
 	}
