@@ -414,3 +414,4 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Cancelling erased a build's failures](cancel-forgot-failures.md) | The leader adds those that it knows. |
 | [An early failure ended the critical path](timeline-of-lost-failures.md) | A step whose end is known comes first. |
 | [A banner moved the chart under a test's mouse](banner-moved-the-chart.md) | The test pins the chart. |
+| [A forgery needed a job that the run had not drawn](forgery-needed-a-flawed-job.md) | It forges the failure too. |

@@ -120,11 +120,11 @@ var forgeries = []struct {
 	{"wrong object", record.OutputsKept, "wrote dist/obj/3", replaceFile("dist/obj/3")},
 	{"mixed attempts", record.OutputsKept, "wrote o5/tag", replaceFile("o5/tag")},
 	{"another attempt's log", record.OutputsKept, "gives five the log", final(record.OpSteps, rewrite(func(s *record.Step) { s.Log = wrong.Digest }))},
-	{"failed step's log lost", record.OutputsKept, "not fetched", final(record.OpSteps, rewrite(func(s *record.Step) {
-		if s.Name == workload.FlawedStep {
-			s.Log, s.How = wrong.Digest, "failed"
-		}
-	}))},
+	// It forges the failure too, since a short run may draw no flawed job.
+	{"failed step's log lost", record.OutputsKept, wrong.Digest + " was not fetched", func(e *record.Event) {
+		failBuilds("step_failed")(e)
+		final(record.OpSteps, rewrite(func(s *record.Step) { s.Name, s.Log, s.How = workload.FlawedStep, wrong.Digest, "failed" }))(e)
+	}},
 	{"changed listing", record.Kept, "lists other steps", final(record.OpSteps, rewrite(func(s *record.Step) { s.How = "cached" }))},
 	{"compiler saw other bytes", record.OutputsKept, "wrote middle", replaceFile("middle")},
 	{"lost empty directory", record.OutputsKept, "wrote dist/empty", func(e *record.Event) { delete(e.Files, "dist/empty") }},
