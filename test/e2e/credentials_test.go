@@ -193,6 +193,7 @@ func TestCredentialsAreRenewedWhileBuildsRun(t *testing.T) {
 	startAll()
 	admin, absent := w.With(w.Path("farm/client.json")), w.With(w.Path("farm/users/absent.json"))
 	firstExpiry := credentialIn(t, absent.Config).Validity().Expires // the last to be issued
+	harness.Await(t, "a scheduler to have started", func() bool { return admin.Quarry("status").Code != 69 })
 	harness.Await(t, "the builder", func() bool { return admin.Status().Node("builder-1").Synced })
 	// This command has a file to itself, and outlives the credential that it starts with.
 	gate, patient := harness.NewGate(t), w.With(joinAs(t, admin, "patient", "user"))
