@@ -8,10 +8,10 @@
 
 **Fix.** `quarry build` refuses, before it submits, if what it would replace is or holds a source or a recipe file of the build, or if `-o` names a source directory in which one would be replaced. `-o` replaces nothing if it may not change one of the directories.
 
-**A gap of the fix,** which a tester of it found: a source that was a link, or a single file, was still replaced. Both are now refused.
+**A gap of the fix,** which a tester of it found: a source that was a link, or a single file, was still replaced. Both are now refused. So is a link that the path of a source or a recipe goes through, which the same tester found next.
 
-**Tests.** `TestNoOutputReplacesADirectoryOfSources` and `TestNoOutputIsReplacedIfOneHoldsAReadOnlyDirectory`.
+**Tests.** `TestNoOutputReplacesADirectoryOfSources`, `TestNoOutputReplacesALinkOnTheWayToASource` and `TestNoOutputIsReplacedIfOneHoldsAReadOnlyDirectory`.
 
 **Cost.** A build that feeds on its own earlier output must now write elsewhere and move it. One more system call for each old directory, and for each source once an output exists, not measured.
 
-`quarry wait -o` [knows the sources only of some builds](wait-replaces-sources.md). `-o` still replaces a file in a source directory, or a directory deeper inside one: either may be an earlier output.
+`quarry wait -o` [may know the sources only by their bytes](wait-replaces-sources.md). `-o` still replaces a file in a source directory, or a directory deeper inside one: either may be an earlier output.

@@ -6,12 +6,15 @@
 
 **Cause.** A sealed recipe has the digests of its sources, and not their paths.
 
-**Fix.** A `build` that returns before the result, by `--detach` or because it has to stop waiting, notes the paths in `~/.cache/quarry/sources-1`. `wait -o` makes the check of `build -o` against them. Notes are removed after 14 days. The first version failed every `wait -o` once `sudo` had left a day's directory that the user could not read, as a tester of the fix found. Such a note is now passed over.
+**Fix.** Every `build` on a cluster notes the paths in `~/.cache/quarry/sources-1` once it is accepted, and `wait -o` makes the check of `build -o` against them. A note is a link to a list that builds with the same paths share. Notes are removed after 14 days.
 
-**Still open.** Without a note, `wait -o` replaces what is there: for another user, machine or checkout, after a `build` that was killed or saw the result itself, or once the note is gone. Noting every build would fill the cache directory of a large project.
+Without a note, as for another user or machine, `wait -o` reads the sealed recipe and the listings below it. It refuses to remove a file that has the bytes of a source, unless the outputs hold those bytes too. One unedited file thus guards its whole directory.
 
-**To try.** Have `wait` fetch the sealed recipe, and refuse to replace what has, or holds, the digest of a source, unless it equals the output. That misses sources that were edited since.
+**What failed.** The first version noted only builds that were detached or interrupted. It also failed every `wait -o` once `sudo` had left a day's directory that the user could not read, as a tester of the fix found. Such a note is now passed over.
 
-**Tests.** `TestWaitReplacesNoSourceOfADetachedBuild` and `TestWaitPassesOverNotesThatItCannotRead`. `TestWaitReplacesNoSourceOfAnyBuild` is expected to fail.
+**Still open.** Without a note, `wait -o` replaces a source if all its files have been edited since, or are in the outputs. It also replaces the recipe's file, and a link on the way to a source.
+Such a source cannot be told from an earlier output, which `-o` must replace: the cluster has neither its bytes nor its path. Storing paths with a build would change the store, and would not help in a checkout at another path.
 
-**Cost.** One file for each such build, as long as its recipes' local paths. The time is not measured.
+**Tests.** `TestWaitReplacesNoSourceOfADetachedBuild`, `TestWaitReplacesNoSourceOfAnyBuild`, `TestWaitWithoutANoteTellsSourcesByTheirBytes` and `TestWaitPassesOverNotesThatItCannotRead`. `TestWaitWithoutANoteReplacesNoEditedSource` is expected to fail.
+
+**Cost.** One link for each build, and one list a day for each set of local paths. Without a note, a `wait -o` that replaces files first fetches the sources' listings, and fails if it cannot. It also refuses an earlier output that holds a copy of a source which the new one lacks. The time is not measured.

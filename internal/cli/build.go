@@ -130,8 +130,12 @@ func (b *buildCommand) build(ctx context.Context, farm *client.Client, sealed *c
 		return b.notAccepted(ctx, err)
 	}
 	b.clock.lap("accept")
+	var unnoted error
+	if !b.local {
+		unnoted = sealed.NoteSources(id)
+	}
 	if b.detach {
-		b.noteSources(sealed, id)
+		b.warnOfNote(unnoted)
 		b.noteTimings()
 		if b.erase(); b.json {
 			b.printJSON(toBuildJSON(id, nil))
@@ -142,9 +146,7 @@ func (b *buildCommand) build(ctx context.Context, farm *client.Client, sealed *c
 	}
 	result, err := b.await(ctx, farm, id)
 	if err != nil {
-		if !b.local {
-			b.noteSources(sealed, id)
-		}
+		b.warnOfNote(unnoted)
 		if b.json && !b.local {
 			b.printJSON(toBuildJSON(id, nil))
 		}
@@ -166,10 +168,10 @@ func (b *buildCommand) build(ctx context.Context, farm *client.Client, sealed *c
 	return b.conclude(ctx, farm, id, result)
 }
 
-// noteSources is for a build that is left to 'quarry wait'.
-func (b *buildCommand) noteSources(sealed *client.Sealed, id string) {
-	if err := sealed.NoteSources(id); err != nil {
-		b.notef("'quarry wait -o' will not know this build's sources, and could replace them: %v", err)
+// warnOfNote is for a build that is left to 'quarry wait'.
+func (b *buildCommand) warnOfNote(err error) {
+	if err != nil {
+		b.notef("'quarry wait -o' will know this build's sources only by their bytes, and could replace one that you edit: %v", err)
 	}
 }
 

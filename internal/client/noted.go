@@ -3,12 +3,15 @@ package client
 // This file tells a later command on this machine where a build's sources lie. The cluster knows only their digests.
 
 import (
-	"errors"
+	"bytes"
+	"context"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
 	"time"
+
+	"github.com/google/renameio/v2"
 
 	"github.com/quarrylabs/quarry/internal/content"
 )
@@ -28,14 +31,11 @@ func (s *Sealed) NoteSources(id string) error {
 	if err != nil {
 		return err
 	}
-	here, err := os.Getwd()
-	if err != nil {
-		return err
-	}
+	here := absolute("")
 	var text []byte
 	for _, path := range s.files.paths {
 		if !filepath.IsAbs(path) {
-			path = here + "/" + path // not cleaned, since a link may come before a ..
+			text = append(text, here...)
 		}
 		text = append(append(text, path...), 0)
 	}
@@ -50,17 +50,24 @@ func (s *Sealed) NoteSources(id string) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	// A repeated key gives one build to several checkouts.
-	file, err := os.OpenFile(filepath.Join(dir, name), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-	if err != nil {
-		return err
+	note := filepath.Join(dir, name)
+	if earlier, _ := os.ReadFile(note); bytes.Contains(earlier, text) { // a repeated key gives one build to several checkouts
+		return nil
+	} else if len(earlier) > 0 {
+		text = append(earlier, text...)
 	}
-	_, err = file.Write(text)
-	return errors.Join(err, file.Close())
+	// Most builds of a checkout have the same paths, so a note is a link to a list that they share.
+	list := "list-" + content.Sum(text).Hex()[:32]
+	if info, err := os.Stat(filepath.Join(dir, list)); err != nil || info.Size() != int64(len(text)) {
+		if err := renameio.WriteFile(filepath.Join(dir, list), text, 0o600, renameio.WithTempDir(dir)); err != nil {
+			return err
+		}
+	}
+	return renameio.Symlink(list, note)
 }
 
-// CheckSaveOf is Sealed.CheckSave for the sources that were noted for a build, if any were.
-func CheckSaveOf(id string, outputs []content.Entry, into string) error {
+// CheckSaveOf is Sealed.CheckSave for a build's id. If no sources were noted for it, it tells them by their bytes.
+func (c *Client) CheckSaveOf(ctx context.Context, id string, outputs []content.Entry, into string) error {
 	var days []fs.DirEntry
 	dir, name, err := notes(id)
 	if err == nil {
@@ -70,6 +77,9 @@ func CheckSaveOf(id string, outputs []content.Entry, into string) error {
 	for _, day := range days {
 		text, _ := os.ReadFile(filepath.Join(dir, day.Name(), name)) // most days have none, and one may be root's
 		sources = append(sources, strings.FieldsFunc(string(text), func(r rune) bool { return r == 0 })...)
+	}
+	if len(sources) == 0 {
+		return c.checkSaveByBytes(ctx, id, outputs, into)
 	}
 	for _, output := range outputs {
 		names = append(names, output.Name)

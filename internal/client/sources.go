@@ -3,13 +3,16 @@ package client
 // This file keeps outputs from replacing what they were built from.
 
 import (
+	"cmp"
 	"context"
 	"os"
 	"path/filepath"
 	"strings"
 	"sync"
+	"syscall"
 
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/filetree"
 	"github.com/quarrylabs/quarry/internal/recipe/seal"
 )
 
@@ -26,9 +29,9 @@ func (f *notingFiles) note(paths ...string) {
 	f.paths = append(f.paths, paths...)
 }
 
-func (f *notingFiles) Read(ctx context.Context, name string) ([]byte, error) {
-	f.note(name)
-	return f.Files.Read(ctx, name)
+func (f *notingFiles) Locate(ctx context.Context, path string) (string, error) {
+	f.note(path)
+	return f.Files.Locate(ctx, path)
 }
 
 func (f *notingFiles) Resolve(ctx context.Context, paths []string) ([]content.Node, error) {
@@ -36,7 +39,7 @@ func (f *notingFiles) Resolve(ctx context.Context, paths []string) ([]content.No
 	return f.Files.Resolve(ctx, paths)
 }
 
-// CheckSave returns an error if saving the outputs in dir would replace a source of this build, or a directory that holds one. It takes what Seal returned.
+// CheckSave returns an error if saving the outputs in dir would replace a source of this build, a directory that holds one, or a link on the way to one. It takes what Seal returned.
 func (s *Sealed) CheckSave(dir string) error { return checkSave(dir, s.Outputs, s.files.paths) }
 
 func checkSave(dir string, outputs, sources []string) error {
@@ -53,34 +56,61 @@ func checkSave(dir string, outputs, sources []string) error {
 		return nil
 	}
 	parents, inside := map[string]string{}, strings.TrimSuffix(dir, "/")+"/"
+	refuse := func(name string) error {
+		return inputErrorf("-o would replace %s, which is, leads to or holds sources of this build; write the outputs elsewhere", inside+name)
+	}
+	check := func(place string) error {
+		rest, found := strings.CutPrefix(place, inside)
+		if name, _, _ := strings.Cut(rest, "/"); found && replaced[name] {
+			return refuse(name)
+		}
+		return nil
+	}
+	follow := func(path string) (end string, err error) {
+		for end = range filetree.Way(path) {
+			if err == nil && isLink(end) {
+				err = check(end)
+			}
+		}
+		return end, err
+	}
 	for _, path := range sources {
+		var err error
 		parent, name := filepath.Split(path)
 		if parents[parent] == "" {
-			parents[parent] = realPath(parent)
+			parents[parent], err = follow(absolute(parent))
 		}
 		source := filepath.Join(parents[parent], name)
-		if _, err := os.Readlink(source); err == nil { // sealing has followed it
-			source = realPath(source)
+		if err == nil && isLink(source) { // sealing has followed it
+			source, err = follow(source)
 		}
-		rest, found := strings.CutPrefix(source, inside)
-		if name, _, _ = strings.Cut(rest, "/"); source == dir { // a file in it may well be an earlier output
-			name, found = directory, true
-		}
-		if found && replaced[name] {
-			return inputErrorf("-o would replace %s, which is or holds sources of this build; write the outputs elsewhere", inside+name)
+		if err = cmp.Or(err, check(source)); err != nil {
+			return err
+		} else if source == dir && directory != "" { // a file in it may well be an earlier output
+			return refuse(directory)
 		}
 	}
 	return nil
 }
 
+func isLink(path string) bool {
+	_, err := os.Readlink(path)
+	return err == nil
+}
+
+// absolute does not clean a path, since a link may come before a "..".
+func absolute(path string) string {
+	if filepath.IsAbs(path) {
+		return path
+	}
+	here, _ := syscall.Getwd() // without it, nothing relative can be reached
+	return here + "/" + path
+}
+
 // realPath returns an absolute path without links, as far as the path exists.
 func realPath(path string) string {
-	if !filepath.IsAbs(path) {
-		here, _ := os.Getwd()    // without it, nothing relative can be reached
-		path = here + "/" + path // not cleaned, since a link may come before a ..
-	}
-	if found, err := filepath.EvalSymlinks(path); err == nil {
+	if found, err := filepath.EvalSymlinks(absolute(path)); err == nil {
 		return found
 	}
-	return filepath.Clean(path)
+	return filepath.Clean(absolute(path))
 }

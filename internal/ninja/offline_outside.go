@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/quarrylabs/quarry/internal/filetree"
 	"github.com/quarrylabs/quarry/internal/ninja/command"
 	"github.com/quarrylabs/quarry/internal/sandbox/image"
 	"github.com/quarrylabs/quarry/internal/step"
@@ -162,15 +163,9 @@ func (x *translation) checkWay(absolute string) error {
 	if !isGiven(found) {
 		return fmt.Errorf("%s, %s", found, advice)
 	}
-	for at, rest := "/", strings.Split(absolute, "/"); len(rest) > 0; {
-		next := filepath.Join(at, rest[0])
+	for next := range filetree.Way(absolute) {
 		if !isGiven(next) && next != "/" && !slices.ContainsFunc(given, func(dir string) bool { return step.Within(dir, next) }) {
 			return fmt.Errorf("%s by way of %s, %s", found, next, advice)
-		}
-		if target, err := os.Readlink(next); err != nil {
-			at, rest = next, rest[1:]
-		} else if rest = append(strings.Split(target, "/"), rest[1:]...); filepath.IsAbs(target) {
-			at = "/"
 		}
 	}
 	return nil

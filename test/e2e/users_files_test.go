@@ -209,10 +209,74 @@ func TestWaitPassesOverNotesThatItCannotRead(t *testing.T) {
 }
 
 func TestWaitReplacesNoSourceOfAnyBuild(t *testing.T) {
+	w := onShared(t)
+	file := recipeNamedLikeItsSource(w)
+	ids := []string{w.Build(file).ID, w.Build(file).ID}
+	w.Write("app/main.c", "edited since")
+	for _, id := range ids {
+		w.Quarry("wait", id, "-o", ".").Expect(t, 2, "holds sources of this build")
+	}
+	equal(t, "the source", w.Read("app/main.c"), "edited since")
+	equal(t, "the lists of paths", w.Shell(fmt.Sprintf("find '%s/.cache/quarry/sources-1' -type f -printf '%%f\\n' | sort -u | wc -l", w.Home())), "1\n")
+}
+
+func forgetNotes(w *harness.Workspace) {
+	w.Shell(fmt.Sprintf("rm -rf '%s/.cache/quarry/sources-1'", w.Home()))
+}
+
+func TestWaitWithoutANoteTellsSourcesByTheirBytes(t *testing.T) {
+	w := onShared(t)
+	w.Write("app/edited.c", "first")
+	w.Write("app/deep/er.c", "precious")
+	w.Write("version", "1.0")
+	w.Write("docs/LICENSE", "terms")
+	w.WriteRecipe("inner.json", only(shell("mkdir out; cp docs/LICENSE out; echo built >out/app", inputs{"in": "./app", "v": "./version", "docs": "./docs"})))
+	file := w.WriteRecipe("build.json", recipe{Outputs: names{"app": "./inner.json^out", "version": "./inner.json^out/app"}})
+	app, version := w.Build(file+"^app").ID, w.Build(file+"^version").ID
+	forgetNotes(w)
+	w.Write("app/edited.c", "second")
+	w.Quarry("wait", app, "-o", ".").Expect(t, 2, "app/deep/er.c, which has the bytes of a source")
+	w.Quarry("wait", version, "-o", ".").Expect(t, 2, "version, which has the bytes of a source")
+	equal(t, "the sources", w.Read("app/edited.c")+w.Read("version"), "second1.0")
+	w.Write("out/app/old/LICENSE", "terms") // an earlier output may hold a source that this one has elsewhere
+	w.Write("out/app/app", "older")
+	for range 2 {
+		w.Wait(app, "-o", "out")
+	}
+	equal(t, "the output", w.Read("out/app/app"), "built\n")
+}
+
+func TestWaitWithoutANoteReplacesNoEditedSource(t *testing.T) {
 	testkit.KnownBug(t, "wait-replaces-sources", "the source was replaced")
 	w := onShared(t)
-	w.Quarry("wait", w.Build(recipeNamedLikeItsSource(w)).ID, "-o", ".")
+	id := w.Build(recipeNamedLikeItsSource(w)).ID
+	forgetNotes(w)
+	w.Write("app/main.c", "edited since")
+	w.Quarry("wait", id, "-o", ".")
 	if w.Shell("test -f app/main.c || echo lost") != "" {
 		t.Error("the source was replaced")
+	}
+}
+
+func TestNoOutputReplacesALinkOnTheWayToASource(t *testing.T) {
+	for name, c := range map[string]struct{ source, file string }{
+		"the source":         {"./app", "build.json"},
+		"above the source":   {"./app/main.c", "build.json"},
+		"behind a link":      {"./far/main.c", "build.json"},
+		"above the recipe":   {"./main.c", "app/build.json"},
+		"before a step back": {"./app/../real/main.c", "build.json"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := onShared(t)
+			w.Write("real/main.c", "precious")
+			w.Shell("ln -s real app; ln -s app far")
+			w.WriteRecipe(c.file, recipe{Steps: steps{"s": shell("touch out", inputs{"in": c.source})}, Outputs: names{"app": "s^out"}})
+			w.Quarry("build", c.file, "-o", ".").Expect(t, 2, "sources of this build")
+			w.Quarry("wait", w.Detach(c.file), "-o", ".").Expect(t, 2, "sources of this build")
+			equal(t, "the source", w.Read("app/main.c"), "precious")
+			for range 2 {
+				w.Build(c.file, "-o", "out")
+			}
+		})
 	}
 }
