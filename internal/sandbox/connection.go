@@ -93,7 +93,7 @@ func supervisorCommand(control, program *os.File) *exec.Cmd {
 			// Not a session of its own: the kernel may share processors among sessions before it heeds Spec.Nice.
 			Setpgid: true,
 			Cloneflags: unix.CLONE_NEWUSER | unix.CLONE_NEWNS | unix.CLONE_NEWPID |
-				unix.CLONE_NEWNET | unix.CLONE_NEWUTS,
+				unix.CLONE_NEWNET | unix.CLONE_NEWUTS | unix.CLONE_NEWIPC, // segmentBytes could not return to the machine's
 			UidMappings: []syscall.SysProcIDMap{{ContainerID: UserID, HostID: os.Geteuid(), Size: 1}},
 			GidMappings: []syscall.SysProcIDMap{{ContainerID: GroupID, HostID: os.Getegid(), Size: 1}},
 			AmbientCaps: capabilities,

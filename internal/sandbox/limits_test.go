@@ -152,3 +152,42 @@ func TestStrictOvercommitIsRefused(t *testing.T) {
 		t.Errorf("got %s", output)
 	}
 }
+
+// holdMemory has two functions that keep so many MiB in memory, but not in the process's own.
+const holdMemory = `
+import ctypes, mmap, os, time
+libc = ctypes.CDLL(None)
+libc.shmat.restype = ctypes.c_void_p
+def memfd(size):
+    fd = os.memfd_create("held")
+    for _ in range(size): os.write(fd, bytes(1 << 20))
+    return fd
+def segments(size, detach=True):
+    for _ in range(size):
+        at = libc.shmat(libc.shmget(0, 1 << 20, 0o600), None, 0)
+        ctypes.memset(at, 1, 1 << 20)
+        if detach: libc.shmdt(ctypes.c_void_p(at))
+`
+
+func TestMemoryThatNoProcessMapsCounts(t *testing.T) {
+	testkit.Need(t, "python3")
+	f := start(t, Config{Limits: Limits{MemoryBytes: 100 << 20}})
+	for _, hold := range []string{"memfd(120)", "segments(120)", "memfd(60); segments(60)"} {
+		spec := f.spec("python3", "-c", holdMemory+hold+"; time.sleep(1000)")
+		spec.Timeout = time.Minute
+		if exit, output := f.run(spec); exit != (Exit{Ending: LimitPassed, Reason: f.Limits().memory()}) {
+			t.Errorf("after %s, it %v\n%s", hold, exit, output)
+		}
+	}
+}
+
+func TestSharedMemoryCountsOnceAndOnlyWhereItIsUsed(t *testing.T) {
+	testkit.Need(t, "python3")
+	f := start(t, Config{Limits: Limits{MemoryBytes: 100 << 20}})
+	for _, hold := range []string{
+		"segments(60, detach=False); libc.shmget(0, 1 << 30, 0o600)",
+		"fd = memfd(60); m = mmap.mmap(fd, 0); m.find(b'x'); os.ftruncate(fd, 1 << 40); os.fork()",
+	} {
+		f.expect(f.spec("python3", "-c", holdMemory+hold+"; time.sleep(2.5)"), "")
+	}
+}

@@ -161,26 +161,18 @@ func processesIn(root string) (pids []int) {
 }
 
 // deletedFiles returns the bytes of the files on the disk that the step holds open, and that have no name.
-func (w *watchdog) deletedFiles() (bytes int64) {
+func (w *watchdog) deletedFiles() int64 {
 	var build unix.Stat_t
 	if unix.Stat(w.root+WorkingDirectory, &build) != nil {
 		return 0
 	}
-	counted := map[uint64]bool{}
-	for _, process := range w.processes() {
-		descriptors, _ := os.ReadDir(process + "/fd")
-		for _, fd := range descriptors {
-			var file unix.Stat_t
-			if unix.Stat(process+"/fd/"+fd.Name(), &file) == nil && file.Dev == build.Dev && file.Nlink == 0 && !counted[file.Ino] {
-				bytes, counted[file.Ino] = bytes+file.Blocks*512, true
-			}
-		}
-	}
-	return bytes
+	return openBytes(w.processes(), func(link string, file *unix.Stat_t) bool {
+		return unix.Stat(link, file) == nil && file.Dev == build.Dev && file.Nlink == 0
+	})
 }
 
 func (w *watchdog) inspectTasks() string {
-	files, dirs := w.filesInMemory(), w.processes()
+	dirs := w.processes()
 	var threads, private, shared int64
 	for i := 0; i < len(dirs) && len(dirs) <= w.limits.Processes; i++ {
 		status, _ := os.ReadFile(dirs[i] + "/status")
@@ -188,10 +180,11 @@ func (w *watchdog) inspectTasks() string {
 		private += field(status, "RssAnon") << 10
 		shared += field(status, "RssShmem") << 10
 	}
-	w.used.memory, w.used.threads = private+max(shared, files), max(int64(len(dirs)), threads)
-	if w.used.threads > int64(w.limits.Processes) {
+	if w.used.threads = max(int64(len(dirs)), threads); w.used.threads > int64(w.limits.Processes) {
 		return w.limits.processes()
 	}
+	files := w.filesInMemory() + memfdBytes(dirs) + segmentBytes(w.init)
+	w.used.memory = private + max(shared, files)
 	// Shared memory may be those same files, mapped.
 	over := func() bool { return private+max(shared, files) >= w.limits.MemoryBytes }
 	if !over() {
