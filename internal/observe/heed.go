@@ -12,7 +12,7 @@ import (
 func (r *Record) Heed(w *step.Workspace, found Finding) {
 	r.Avoid = newOutline(append(r.Avoid, found.Avoid...))
 	if r.HoldsPath = r.HoldsPath || found.Holds || len(r.Avoid) > maxAvoided || !r.Fits(w); r.HoldsPath {
-		r.Avoid, r.Layout = nil, ""
+		r.Avoid, r.Layout, r.LastNames = nil, "", nil
 	}
 }
 
@@ -28,15 +28,17 @@ func (r *Record) HeedTexts(command *step.Command, findings []Finding) {
 		r.Layout = layoutOf(w)
 	}
 	fixed := spellings.Blank(text)
+	r.LastNames = keptNames(w, fixed, findings)
 	for _, variable := range step.DefaultEnv {
 		fixed += "\n" + variable.Value
 	}
 	all := (&Search{role: Source}).In(fixed)
 	for _, found := range findings {
 		all.Holds, all.Avoid = all.Holds || found.Holds, append(all.Avoid, found.Avoid...)
+		all.Beside = append(all.Beside, found.Beside...)
 	}
 	all.Avoid = newOutline(all.Avoid)
-	all.Holds = all.Holds || command.PinsMounts() || r.entersUntold(w, text) || r.straysUntold(w, all.Avoid)
+	all.Holds = all.Holds || command.PinsMounts() || r.entersUntold(w, text) || r.straysUntold(w, all.Avoid, all.Beside)
 	r.Heed(w, all)
 }
 
@@ -55,8 +57,8 @@ func (r *Record) entersUntold(w *step.Workspace, command string) bool {
 }
 
 // straysUntold reports whether the run looked beside a mount, or beside one of its parents, at a path that no text
-// names. It has then made that from the mount's own, as a search upwards does.
-func (r *Record) straysUntold(w *step.Workspace, named Outline) bool {
+// names, or wrote such a path. It has then made that from the mount's own, as a search upwards does.
+func (r *Record) straysUntold(w *step.Workspace, named Outline, written []string) bool {
 	strays := func(absolute string) bool {
 		for !w.Above(path.Dir(absolute)) {
 			absolute = path.Dir(absolute)
@@ -67,7 +69,7 @@ func (r *Record) straysUntold(w *step.Workspace, named Outline) bool {
 		absolute = path.Clean(plainPart(absolute))
 		return !named.has(absolute, Node) && !named.has(absolute, onTheWay)
 	}
-	return slices.ContainsFunc(r.Outside, strays) || slices.ContainsFunc(r.Looks, func(look Look) bool {
+	return slices.ContainsFunc(slices.Concat(r.Outside, written), strays) || slices.ContainsFunc(r.Looks, func(look Look) bool {
 		absolute, inRoot := rooted(w, look.Path)
 		return inRoot && strays(absolute)
 	})

@@ -39,20 +39,21 @@ type Record struct {
 	Programs  []string // absolute paths of the system's programs that it executed
 	Removed   []string // paths in the input tree that it deleted, each with all below it, and that are gone at its end
 	Temporary []string // the Shape of each path in the input tree that it began by creating exclusively, and left nothing at
-	HoldsPath bool     // the result is good only with the mounts at the same paths. It then has neither of the following
+	HoldsPath bool     // the result is good only with the mounts at the same paths. It then has none of the following
 	Avoid     Outline  // its Terms, but for Outside
 	Layout    string   // of its Terms
+	LastNames []string // of its Terms: each a mount's name, a slash, and the last name of its path
 }
 
 // The format. A number is a minimal uvarint, a text is a number and that many
 // bytes, and a list is a number and that many members.
 //
-//	record = magic version holds-path list(text(path) sight) list(text) list(text) list(text) list(text) text(layout) text(avoid)
+//	record = magic version holds-path list(text(path) sight) list(text) list(text) list(text) list(text) text(layout) text(avoid) list(text)
 //
-// Avoid takes four bytes a member, the highest first. Version 1 ends after the third list of texts.
+// Avoid takes four bytes a member, the highest first. Version 1 ends after the third list of texts, and version 2 before the last.
 const (
 	magic   = "quarry observations\x00"
-	version = 2
+	version = 3
 )
 
 // Encode returns r's encoding.
@@ -66,14 +67,19 @@ func (r *Record) Encode() []byte {
 		out = append(appendText(out, look.Path), byte(look.Sight))
 	}
 	for _, list := range [][]string{r.Outside, r.Programs, r.Removed, r.Temporary} {
-		out = binary.AppendUvarint(out, uint64(len(list)))
-		for _, path := range list {
-			out = appendText(out, path)
-		}
+		out = appendTexts(out, list)
 	}
 	out = binary.AppendUvarint(appendText(out, r.Layout), uint64(hashBytes*len(r.Avoid)))
 	for _, hash := range r.Avoid {
 		out = binary.BigEndian.AppendUint32(out, hash)
+	}
+	return appendTexts(out, r.LastNames)
+}
+
+func appendTexts(out []byte, list []string) []byte {
+	out = binary.AppendUvarint(out, uint64(len(list)))
+	for _, text := range list {
+		out = appendText(out, text)
 	}
 	return out
 }
@@ -110,6 +116,9 @@ func Decode(data []byte) (*Record, error) {
 	r.Outside, r.Programs, r.Removed = d.paths(isAbsolute), d.paths(isAbsolute), d.paths(isInTree)
 	if format > 1 {
 		r.Temporary, r.Layout, r.Avoid = d.paths(areNames), strings.Clone(d.text()), d.outline()
+	}
+	if format > 2 {
+		r.LastNames = d.paths(areNames)
 	}
 	if d.bad || d.rest != "" {
 		return nil, ErrMalformed

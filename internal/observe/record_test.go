@@ -23,7 +23,12 @@ func TestGolden(t *testing.T) {
 	}
 	portable := &Record{Looks: []Look{{"0/a.c", Node}}, Temporary: []string{"0/inX"}, Layout: "../s", Avoid: newOutline(appendAvoided(nil, "/opt/x", Node))}
 	const second = "quarry observations\x00\x02\x00\x01\x050/a.c\x01\x00\x00\x00\x01\x050/inX\x04../s\bEs\xcel\xa5\x85\x98\xd6"
-	if got := string(portable.Encode()); got != second || !reflect.DeepEqual(must(Decode([]byte(second))), portable) {
+	if got := must(Decode([]byte(second))); !reflect.DeepEqual(got, portable) {
+		t.Errorf("format 2 decoded as %+v", got)
+	}
+	portable.LastNames = []string{"0/app"}
+	third := strings.Replace(second, "\x00\x02", "\x00\x03", 1) + "\x01\x050/app"
+	if got := string(portable.Encode()); got != third || !reflect.DeepEqual(must(Decode([]byte(third))), portable) {
 		t.Errorf("encoded as %q", got)
 	}
 	s := store{}
@@ -46,7 +51,7 @@ func TestDecodeRefuses(t *testing.T) {
 			t.Errorf("accepted %+v", bad)
 		}
 	}
-	if _, err := Decode([]byte(magic + "\x03")); err == nil || !strings.Contains(err.Error(), "format 3") {
+	if _, err := Decode([]byte(magic + "\x04")); err == nil || !strings.Contains(err.Error(), "format 4") {
 		t.Errorf("a later version gave %v", err)
 	}
 }

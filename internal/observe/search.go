@@ -13,6 +13,7 @@ import (
 const (
 	searchBytes  = 64 << 10
 	maxPathBytes = 4096
+	maxNameBytes = 255
 	// maxAvoided bounds the Terms of a Record. A run that needs more holds its path.
 	maxAvoided = 16 << 10
 	// minBinaryPath is the length of the shortest path that machine code seldom spells by chance.
@@ -33,19 +34,28 @@ const (
 type Finding struct {
 	Holds bool    // it may name one of the run's own
 	Avoid Outline // the absolute paths that it names
+
+	// These are of an output. The last two, and Seen, list mounts by placeName.
+	Beside      []string // the paths in it that lie beside a mount, or beside one of its parents
+	Words, Made []string // the last names that it has as a word, and anywhere
+	// Seen is Made for any other text.
+	Seen []string
 }
 
 // A Search is an io.Writer that reads one text.
 type Search struct {
 	role      Role
 	spellings [][]byte
-	parents   [][]byte // of the mounts, which count only as whole paths
+	parents   [][]byte // of the mounts
+	names     []lastName
 	pending   []byte
 	begun     bool
 	binary    bool
 	inert     bool // it is an output, an object or an archive, none of which tells the step what to do
 	holds     bool
 	avoid     []uint32
+
+	beside, words, within []string // see Finding
 }
 
 // Searches returns a function that begins a Search for the mounts of w.
@@ -78,14 +88,15 @@ func Searches(w *step.Workspace) func(Role) *Search {
 	}
 	slices.SortFunc(parents, bytes.Compare)
 	parents = slices.CompactFunc(parents, bytes.Equal)
+	names := lastNames(w)
 	return func(role Role) *Search {
 		if role == Output {
-			return &Search{role: role, spellings: inOutputs, parents: parents}
+			return &Search{role: role, spellings: inOutputs, parents: parents, names: names}
 		}
 		if role == Tool { // "../src" in a compiler tells of its own build
-			return &Search{role: role, spellings: spellings[:len(absolute)]}
+			return &Search{role: role, spellings: spellings[:len(absolute)], names: names}
 		}
-		return &Search{role: role, spellings: spellings}
+		return &Search{role: role, spellings: spellings, names: names}
 	}
 }
 
@@ -116,7 +127,10 @@ func (s *Search) In(text string) Finding {
 	if s.read(s.pending); s.holds {
 		return Finding{Holds: true}
 	}
-	return Finding{Avoid: newOutline(s.avoid)}
+	if s.role == Output {
+		return Finding{Beside: s.beside, Words: s.words, Made: s.within}
+	}
+	return Finding{Avoid: newOutline(s.avoid), Seen: s.within}
 }
 
 func (s *Search) read(text []byte) {
@@ -130,6 +144,8 @@ func (s *Search) read(text []byte) {
 	s.holds = s.holds || slices.ContainsFunc(s.parents, func(parent []byte) bool {
 		return (!s.binary || len(parent) >= minBinaryPath) && namesWhole(text, parent)
 	})
+	s.readNeighbours(text)
+	s.readNames(text)
 	for end := 0; !s.inert && !s.holds; {
 		slash := bytes.IndexByte(text[end:], '/')
 		if slash < 0 {
@@ -157,18 +173,13 @@ func (s *Search) read(text []byte) {
 
 // namesWhole reports whether text has dir as a word, perhaps with a last slash, and not as a part of a longer path.
 func namesWhole(text, dir []byte) bool {
-	for end := 0; ; {
-		start := bytes.Index(text[end:], dir)
-		if start < 0 {
-			return false
-		}
-		start += end
-		end = start + len(dir)
-		rest := bytes.TrimPrefix(text[end:], []byte("/"))
+	for start := range occurrences(text, dir) {
+		rest := bytes.TrimPrefix(text[start+len(dir):], []byte("/"))
 		if (start == 0 || !isPlain(text[start-1])) && (len(rest) == 0 || !isPlain(rest[0])) {
 			return true
 		}
 	}
+	return false
 }
 
 // note takes a word that begins with a slash, perhaps after an option such as -I.

@@ -15,6 +15,8 @@ type Terms struct {
 	Avoid Outline
 	// Layout, if set, is the way from the working directory to the other mounts, which the run relied on.
 	Layout string
+	// LastNames lists the mounts whose paths must end as they did, since an output may hold that name.
+	LastNames []string
 }
 
 // These follow the sights in an Outline.
@@ -32,7 +34,7 @@ func (r *Record) Terms() Terms {
 	for _, outside := range r.Outside {
 		avoid = appendAvoided(avoid, outside, Node)
 	}
-	return Terms{newOutline(avoid), r.Layout}
+	return Terms{newOutline(avoid), r.Layout, r.LastNames}
 }
 
 // Fits reports whether w meets the Terms. A Record counts for w only if it does.
@@ -42,6 +44,11 @@ func (r *Record) Fits(w *step.Workspace) bool { return r.Terms().Fits(w) }
 func (t Terms) Fits(w *step.Workspace) bool {
 	if t.Layout != "" && t.Layout != layoutOf(w) {
 		return false
+	}
+	for _, name := range t.LastNames {
+		if !slices.ContainsFunc(w.Mounts, func(mount step.Place) bool { return placeName(mount) == name }) {
+			return false
+		}
 	}
 	return !slices.ContainsFunc(w.Mounts, func(mount step.Place) bool {
 		// Text ends a path at a space, for one.

@@ -39,7 +39,9 @@ type pathSearch struct {
 func (a *Attempt) searchTexts(ctx context.Context, image content.Digest, command *step.Command, record *observe.Record) error {
 	w := a.workspace
 	s := &pathSearch{Attempt: a, begin: observe.Searches(w.Workspace), mounts: content.Sum(fmt.Appendf(nil, "%q", w.Mounts))}
-	s.searchNames(a.result.Changes.Tree, "")
+	for i := 0; a.result.Changes.Tree != nil && i < len(a.result.Changes.Tree.Entries); i++ {
+		s.searchNames(a.result.Changes.Tree.Children[i], "_") // in place of the mount's name, which is no piece of its path
+	}
 	for _, file := range a.result.Written {
 		if s.holds || ctx.Err() != nil {
 			break

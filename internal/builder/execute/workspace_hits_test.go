@@ -116,15 +116,33 @@ func TestPortableResultDoesNotServeWithMostOfItsPath(t *testing.T) {
 		"without the first slash": {script: `echo "${PWD#/}/script" >out`, to: moved},
 		"a neighbour":             {script: "echo /home/one/sdk/a.h lib/home >out", to: moved, wantAHit: true},
 		"/tmp":                    {script: "echo /tmp >out", from: "/tmp/p /tmp/site", to: moved, wantAHit: true},
-		"a mount's only name":     {script: "echo quince zebra >out", from: "/quince /zebra", to: moved, wantAHit: true},
+		"a mount's only name":     {script: "echo quince zebra >out", from: "/quince /zebra", to: "/srv/quince /opt/zebra", wantAHit: true},
 	})
 }
 
 func TestPortableResultDoesNotServeWithAPieceOfItsPath(t *testing.T) {
-	testkit.KnownBug(t, "portable-part-of-a-path", "a hit is true")
-	const moved = "/srv/two/q /srv/two/site"
+	const from, moved, renamed = "/home/one/quince /home/one/site", "/srv/two/quince /srv/two/other", "/srv/two/q /srv/two/site"
 	judgeRivals(t, map[string]rival{
-		"its last name":          {script: `basename "$PWD" >out`, to: moved},
-		"a path from its parent": {script: `echo "${PWD%/*}/lib" >out`, to: moved},
+		"its last name":             {script: `basename "$PWD" >out`, to: renamed},
+		"one that a source has too": {script: `basename "$PWD" >out # quince`, from: from, to: renamed},
+		"within a word":             {script: `echo "lib${PWD##*/}.a" >out`, from: from, to: renamed},
+		"in a binary file":          {script: `printf '\0%s\0' "${PWD##*/}" >out`, from: from, to: renamed},
+		"in a file's name":          {script: `: >"${PWD##*/}.tar"`, from: from, to: renamed},
+		"the same last name":        {script: `basename "$PWD" >out`, from: from, to: moved, wantAHit: true},
+		"a word of a source's":      {script: `echo libquince.a >out`, from: from, to: renamed, wantAHit: true},
+		"a short name by chance":    {script: `echo p.o: p/a.c >out; printf '\0p\0' >object`, to: renamed, wantAHit: true},
+		"a path from its parent":    {script: `echo "${PWD%/*}/lib" >out`, from: from, to: moved},
+		"one from a higher parent":  {script: `echo "-I${PWD%/*/*}/lib" >out`, from: from, to: moved},
+		"one below another path":    {script: `mkdir -p "stage${PWD%/*}/lib"`, from: from, to: moved},
+		"a parent's name by chance": {script: `echo pages/home/index.js >out; mkdir -p home/x`, from: from, to: moved, wantAHit: true},
+	})
+}
+
+func TestPortableResultDoesNotServeWithWhatItMadeOfItsPath(t *testing.T) {
+	testkit.KnownBug(t, "portable-part-of-a-path", "a hit is true")
+	const moved = "/srv/other/q /srv/other/site"
+	judgeRivals(t, map[string]rival{
+		"its checksum":          {script: `pwd | cksum >out`, to: moved},
+		"a name from its midst": {script: `pwd | cut -d/ -f3 >out`, to: moved},
 	})
 }
