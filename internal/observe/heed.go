@@ -28,17 +28,20 @@ func (r *Record) HeedTexts(command *step.Command, findings []Finding) {
 		r.Layout = layoutOf(w)
 	}
 	fixed := spellings.Blank(text)
-	r.LastNames = keptNames(w, fixed, findings)
+	var made Pieces
+	seen := (&Search{role: Source, names: lastNames(w)}).In(fixed).Seen
 	for _, variable := range step.DefaultEnv {
 		fixed += "\n" + variable.Value
 	}
 	all := (&Search{role: Source}).In(fixed)
 	for _, found := range findings {
 		all.Holds, all.Avoid = all.Holds || found.Holds, append(all.Avoid, found.Avoid...)
-		all.Beside = append(all.Beside, found.Beside...)
+		made.add(found.Made)
+		seen.add(found.Seen)
 	}
+	r.LastNames = keptNames(made, seen)
 	all.Avoid = newOutline(all.Avoid)
-	all.Holds = all.Holds || command.PinsMounts() || r.entersUntold(w, text) || r.straysUntold(w, all.Avoid, all.Beside)
+	all.Holds = all.Holds || command.PinsMounts() || r.entersUntold(w, text) || r.straysUntold(w, all.Avoid, unseen(made.beside, seen.beside))
 	r.Heed(w, all)
 }
 

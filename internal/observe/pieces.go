@@ -16,6 +16,12 @@ import (
 // maxBeside bounds the neighbours of one text. An output with more holds its path.
 const maxBeside = 64
 
+// Pieces are what a text has of the paths of mounts.
+type Pieces struct {
+	beside        []string // paths that lie beside a mount, or beside one of its parents
+	words, within []string // the mounts, by placeName, whose last names it has as a word, and anywhere
+}
+
 // A lastName is that of a mount's path.
 type lastName struct {
 	text  []byte
@@ -42,10 +48,10 @@ func (s *Search) readNames(text []byte) {
 			continue
 		}
 		if !isShort {
-			s.within = appendNew(s.within, name.place)
+			s.pieces.within = appendNew(s.pieces.within, name.place)
 		}
 		if s.role == Output && namesWhole(text, name.text) {
-			s.words = appendNew(s.words, name.place)
+			s.pieces.words = appendNew(s.pieces.words, name.place)
 		}
 	}
 }
@@ -65,10 +71,10 @@ func (s *Search) readNeighbours(text []byte) {
 			}
 			beside := string(parent) + "/" + name
 			if !slices.ContainsFunc(s.parents, func(other []byte) bool { return string(other) == beside }) {
-				s.beside = appendNew(s.beside, beside)
+				s.pieces.beside = appendNew(s.pieces.beside, beside)
 			}
-			if len(s.beside) > maxBeside {
-				s.holds = true
+			if len(s.pieces.beside) > maxBeside {
+				s.holds = s.holds || s.role == Output
 				return
 			}
 		}
@@ -103,17 +109,20 @@ func appendNew(set []string, member string) []string {
 	return append(set, member)
 }
 
+func (p *Pieces) add(more Pieces) {
+	p.beside, p.words, p.within = append(p.beside, more.beside...), append(p.words, more.words...), append(p.within, more.within...)
+}
+
+// unseen returns the members of made that seen lacks. It changes both.
+func unseen(made, seen []string) []string {
+	slices.Sort(seen)
+	return slices.DeleteFunc(made, func(piece string) bool {
+		_, found := slices.BinarySearch(seen, piece)
+		return found
+	})
+}
+
 // keptNames returns the last names that an output has as a word, or has within one although the run saw them nowhere.
-func keptNames(w *step.Workspace, command string, findings []Finding) (kept []string) {
-	var made, seen []string
-	for _, found := range findings {
-		kept, made, seen = append(kept, found.Words...), append(made, found.Made...), append(seen, found.Seen...)
-	}
-	for _, name := range lastNames(w) {
-		if slices.Contains(made, name.place) && !slices.Contains(seen, name.place) && !strings.Contains(command, string(name.text)) {
-			kept = append(kept, name.place)
-		}
-	}
-	slices.Sort(kept)
-	return slices.Compact(kept)
+func keptNames(made, seen Pieces) []string {
+	return slices.Compact(slices.Sorted(slices.Values(append(unseen(made.within, seen.within), made.words...))))
 }

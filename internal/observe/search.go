@@ -34,12 +34,8 @@ const (
 type Finding struct {
 	Holds bool    // it may name one of the run's own
 	Avoid Outline // the absolute paths that it names
-
-	// These are of an output. The last two, and Seen, list mounts by placeName.
-	Beside      []string // the paths in it that lie beside a mount, or beside one of its parents
-	Words, Made []string // the last names that it has as a word, and anywhere
-	// Seen is Made for any other text.
-	Seen []string
+	// Made is what an output has of a mount's path, and Seen what any other text has.
+	Made, Seen Pieces
 }
 
 // A Search is an io.Writer that reads one text.
@@ -54,8 +50,7 @@ type Search struct {
 	inert     bool // it is an output, an object or an archive, none of which tells the step what to do
 	holds     bool
 	avoid     []uint32
-
-	beside, words, within []string // see Finding
+	pieces    Pieces
 }
 
 // Searches returns a function that begins a Search for the mounts of w.
@@ -94,9 +89,9 @@ func Searches(w *step.Workspace) func(Role) *Search {
 			return &Search{role: role, spellings: inOutputs, parents: parents, names: names}
 		}
 		if role == Tool { // "../src" in a compiler tells of its own build
-			return &Search{role: role, spellings: spellings[:len(absolute)], names: names}
+			return &Search{role: role, spellings: spellings[:len(absolute)], parents: parents, names: names}
 		}
-		return &Search{role: role, spellings: spellings, names: names}
+		return &Search{role: role, spellings: spellings, parents: parents, names: names}
 	}
 }
 
@@ -128,9 +123,9 @@ func (s *Search) In(text string) Finding {
 		return Finding{Holds: true}
 	}
 	if s.role == Output {
-		return Finding{Beside: s.beside, Words: s.words, Made: s.within}
+		return Finding{Made: s.pieces}
 	}
-	return Finding{Avoid: newOutline(s.avoid), Seen: s.within}
+	return Finding{Avoid: newOutline(s.avoid), Seen: s.pieces}
 }
 
 func (s *Search) read(text []byte) {
@@ -141,7 +136,7 @@ func (s *Search) read(text []byte) {
 		s.inert = s.role == Output || isObject || bytes.HasPrefix(text, []byte("!<arch>\n"))
 	}
 	s.holds = s.holds || slices.ContainsFunc(s.spellings, func(spelling []byte) bool { return bytes.Contains(text, spelling) })
-	s.holds = s.holds || slices.ContainsFunc(s.parents, func(parent []byte) bool {
+	s.holds = s.holds || s.role == Output && slices.ContainsFunc(s.parents, func(parent []byte) bool {
 		return (!s.binary || len(parent) >= minBinaryPath) && namesWhole(text, parent)
 	})
 	s.readNeighbours(text)

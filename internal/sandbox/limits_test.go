@@ -191,3 +191,16 @@ func TestSharedMemoryCountsOnceAndOnlyWhereItIsUsed(t *testing.T) {
 		f.expect(f.spec("python3", "-c", holdMemory+hold+"; time.sleep(2.5)"), "")
 	}
 }
+
+func TestAMemfdFileThatIsOnlyMappedCounts(t *testing.T) {
+	testkit.Need(t, "python3")
+	testkit.KnownBug(t, "unmapped-memory", "it kept its memory")
+	f := start(t, Config{Limits: Limits{MemoryBytes: 100 << 20}})
+	const hold = `
+for _ in range(30):
+    fd = memfd(5); libc.mmap(None, 4096, mmap.PROT_READ, mmap.MAP_SHARED, fd, ctypes.c_long(0)); os.close(fd)
+time.sleep(2.5)`
+	if exit, output := f.run(f.spec("python3", "-c", holdMemory+hold)); exit.Ending != LimitPassed {
+		t.Errorf("it kept its memory, and %v\n%s", exit, output)
+	}
+}

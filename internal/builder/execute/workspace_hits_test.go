@@ -134,6 +134,7 @@ func TestPortableResultDoesNotServeWithAPieceOfItsPath(t *testing.T) {
 		"a path from its parent":    {script: `echo "${PWD%/*}/lib" >out`, from: from, to: moved},
 		"one from a higher parent":  {script: `echo "-I${PWD%/*/*}/lib" >out`, from: from, to: moved},
 		"one below another path":    {script: `mkdir -p "stage${PWD%/*}/lib"`, from: from, to: moved},
+		"a neighbour in an archive": {script: `cat lib.a >out`, tree: files{"p/lib.a": "!<arch>\n/home/one/lib"}, from: from, to: moved, wantAHit: true},
 		"a parent's name by chance": {script: `echo pages/home/index.js >out; mkdir -p home/x`, from: from, to: moved, wantAHit: true},
 	})
 }
