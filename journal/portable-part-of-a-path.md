@@ -1,17 +1,32 @@
 # Partly open: a portable result held a part of its mount's path
 
-**How it showed.** A step with `"portable": true` at `/srv/two/app` got the output of one at `/home/one/proj`, though that held `dirname "$PWD"`, the path without its first slash as tar stores it, or `basename "$PWD"`.
+**How it showed.** A step with `"portable": true` at `/srv/two/app` got the output of one at `/home/one/proj`, though that held `dirname "$PWD"`, the path without its first slash as tar stores it, `basename "$PWD"`, or `$(dirname "$PWD")/lib`.
 
 **Found by.** A tester of related cases.
 
 **Cause.** Outputs were searched only for a mount's whole path.
 
-**Fix.** They are also searched for the path without its first slash, if it has two names or more, and for each parent but `/` and `/tmp` as a whole word. The fifth version's results are not reused, since `step.Behaviour` has changed.
+**Fix.** They are also searched for these (`observe/search.go` and `pieces.go`):
 
-**Still open.** The last name alone, and a path made from a parent, such as `$(dirname "$PWD")/lib`. No fix was tried. A last name such as `src` or `build` is in most outputs by chance, and a path below a parent may be a neighbour that the command names, as in a dependency file.
+| in an output | the result then serves |
+| --- | --- |
+| the path without its first slash, if it has two names or more | only the same paths |
+| a parent but `/` and `/tmp`, as a whole word | only the same paths |
+| a path below such a parent, unless the command or a file that the step saw names it | only the same paths |
+| a mount's last name as a word, or within one if the step saw that name nowhere | only mounts with that last name |
 
-**To try.** Let a path below a parent count unless a text that the step saw names it, as `straysUntold` does for looks. If an output holds a mount's last name, make that name one of the record's `Terms`.
+A name of under four bytes counts only as a word of a text file. The last names are a new part of the observations, in format 3. Formats 1 and 2 are still read, and results of earlier versions are not reused, since `step.Behaviour` has changed.
 
-**Tests.** `TestPortableResultDoesNotServeWithMostOfItsPath`. `TestPortableResultDoesNotServeWithAPieceOfItsPath` is expected to fail.
+**Tests.** `TestPortableResultDoesNotServeWithMostOfItsPath` and `TestPortableResultDoesNotServeWithAPieceOfItsPath` fail without the fix.
+One case of the first expected a hit under other last names for an output that had them as words. That is what `basename` writes, so the case now keeps the names and changes the parents.
 
-**Cost.** One more pass over the outputs for each parent, and no sharing between paths for an output that names one, such as `/home`. Neither is measured.
+**Cost.** One more pass over each searched file for each parent and last name, which is unmeasured. An output with a word such as `build` is not shared from a mount of that name to one of another.
+A small project, built by CMake and by Meson in four checkouts of different names, took 34 executions before the last two rows and 34 after.
+
+**What failed.** At first objects and archives could not explain a path below a parent. A link then lost its hit for a neighbour that one of its objects named.
+
+## Still open
+
+An output can hold what no search finds: a path's checksum or length, a name from its midst, or a last name within a word that a source has too. `TestPortableResultDoesNotServeWithWhatItMadeOfItsPath` shows two of those.
+No search can close this, since a program may compute anything from its path. Nor does a second run at another path prove anything of a third: a step may test for any one name.
+Only sharing nothing between paths is sure, and that is what a step without `portable` gets.

@@ -1,0 +1,21 @@
+# Partly open: memory that no process maps escaped the limit
+
+**How it showed.** A step kept 120 MiB in a memfd file, or in System V segments that it had detached, and ran on under a `step_memory_bytes` of 100 MiB.
+
+**Found by.** A tester of builders.
+
+**Cause.** The watchdog added up the processes' resident pages and the files in `/tmp`. Neither shows such memory.
+
+**Fix.** It also counts the blocks of each memfd file that a process holds open, and the pages of all segments in the step's IPC namespace (`sandbox/unmapped.go`). A supervisor's thread enters that namespace to ask.
+
+**Tests.** `TestMemoryThatNoProcessMapsCounts` fails without the fix. `TestSharedMemoryCountsOnceAndOnlyWhereItIsUsed` checks that mapped, shared and sparse ones do not count too much.
+
+**Cost.** Each look at a step's memory reads the link of every descriptor that it has. That is unmeasured, and looks are spaced by what they cost.
+
+## Still open
+
+Shared memory that only a mapping keeps alive counts only as far as a process has touched it through that. A memfd file in a message on a socket does not count at all. `TestAMemfdFileThatIsOnlyMappedCounts` shows the first.
+Mapped shared memory may be the same pages as those files, so only the larger of the two sums counts.
+
+No result is wrong for this, but such a step can crowd its neighbours. The kernel shows the file behind a mapping, in `/proc/PID/map_files`, only to a holder of `CAP_CHECKPOINT_RESTORE` on the machine, and a mapping's length says nothing of the file's use.
+A cgroup for each step would count all of it, but a builder may have none to give. That was not built.
