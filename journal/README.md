@@ -409,7 +409,8 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A copy of a growing file was refused](growing-file-refused.md) | The overlay first renews its size. |
 | [Partly open: sixty listings filled the leader](many-askers.md) | Readers share a large record. Each waiter still has its own encoded result. |
 | [A long answer on a slow link is given up, or begun again](slow-answers.md) | Open: a message has 60 s, a detour cancels calls, and reads are hedged over a full link. |
-| [Partly open: a portable result held a part of its path](portable-part-of-a-path.md) | Outputs are also searched for parents, and for the path as tar stores it. |
+| [Partly open: a portable result held a part of its path](portable-part-of-a-path.md) | Outputs are also searched for parents, their neighbours and last names. |
+| [Partly open: memory that no process maps escaped the limit](unmapped-memory.md) | Open memfd files and System V segments count. |
 | [Partly open: `wait -o` deleted sources](wait-replaces-sources.md) | A build notes where they lie. Without a note, their bytes tell them. |
 | [Cancelling erased a build's failures](cancel-forgot-failures.md) | The leader adds those that it knows. |
 | [An early failure ended the critical path](timeline-of-lost-failures.md) | A step whose end is known comes first. |

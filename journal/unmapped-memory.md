@@ -2,7 +2,7 @@
 
 **How it showed.** A step kept 120 MiB in a memfd file, or in System V segments that it had detached, and ran on under a `step_memory_bytes` of 100 MiB.
 
-**Found by.** A tester of builders.
+**Found by.** A tester.
 
 **Cause.** The watchdog added up the processes' resident pages and the files in `/tmp`. Neither shows such memory.
 
@@ -17,5 +17,5 @@
 Shared memory that only a mapping keeps alive counts only as far as a process has touched it through that. A memfd file in a message on a socket does not count at all. `TestAMemfdFileThatIsOnlyMappedCounts` shows the first.
 Mapped shared memory may be the same pages as those files, so only the larger of the two sums counts.
 
-No result is wrong for this, but such a step can crowd its neighbours. The kernel shows the file behind a mapping, in `/proc/PID/map_files`, only to a holder of `CAP_CHECKPOINT_RESTORE` on the machine, and a mapping's length says nothing of the file's use.
+No result is wrong for this, but such a step can crowd its neighbours. The kernel opens the file behind a mapping, in `/proc/PID/map_files`, only for a holder of `CAP_CHECKPOINT_RESTORE` on the machine, and a mapping's length says nothing of the file's use.
 A cgroup for each step would count all of it, but a builder may have none to give. That was not built.
