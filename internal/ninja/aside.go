@@ -119,10 +119,11 @@ func (p *Project) putAllBack() error {
 
 // putBack returns a file to its place. If that is taken, one that may be the user's is displaced.
 func (p *Project) putBack(in intent) (err error) {
-	origin := p.runner.Path(in.origin)
+	origin := path.Clean(p.runner.Path(in.origin))
 	switch aside, now := disk.StatOf(in.aside), disk.StatOf(origin); {
 	case !aside.Exists():
 		return nil
+	case isBehindLink(origin):
 	case aside.IsDir() && (now.IsDir() || now.Exists() && in.precious):
 		names, err := disk.ReadNames(in.aside)
 		for _, name := range names {
@@ -142,6 +143,16 @@ func (p *Project) putBack(in intent) (err error) {
 		return p.displace(in)
 	}
 	return despiteModes(func() error { return removeAll(in.aside) }, path.Dir(in.aside))
+}
+
+// isBehindLink reports whether a link has taken the place of one of the directories in a real path, which now leads to another's file.
+func isBehindLink(name string) bool {
+	for dir := path.Dir(name); dir != "/"; dir = path.Dir(dir) {
+		if disk.StatOf(dir).IsLink() {
+			return true
+		}
+	}
+	return false
 }
 
 // removeAll is for what is on a shelf, which may hold read-only directories.

@@ -26,6 +26,7 @@ type attempt struct {
 	seen  *local.Observation
 	asked bool // ninja would run it too
 	plain bool // it gets the disk as ninja would leave it
+	group int  // of its processes, once they have one
 
 	formers map[disk.ID]former
 	lent    map[disk.ID]intent // its own files, and copies of those that it has changed
@@ -74,6 +75,7 @@ func (a *attempt) allow(path string) bool {
 			return false
 		}
 		a.sources[id] = true
+		a.warden.tell(notice{Edge: a.task.name, Clear: true}) // its files may soon hold the only copy of a source
 	case !a.isFinal():
 		ground := toUndoARun
 		if a.isScratch(id) {
@@ -98,9 +100,10 @@ func (a *attempt) owe(d debt) {
 	}
 }
 
+// noteWritten also tells of a run that ninja would make, if the file that it replaces can be put back. After a kill, the new one would pass for an edit.
 func (a *attempt) noteWritten(id disk.ID) {
-	if a.isUndone(id) {
-		a.owe(debt{Wrote: []string{a.files.Path(id)}})
+	if _, lent := a.lent[id]; a.isUndone(id) && (!a.asked || lent && !a.isFinal() && !a.formers[id].kept) {
+		a.warden.tell(notice{Edge: a.task.name, Debt: debt{Group: a.group, Wrote: []string{a.files.Path(id)}}})
 	}
 }
 
@@ -214,9 +217,9 @@ func (b *build) isHeldOrKeeps(m *task) bool { return m.isHeld() || m.record != n
 // undo leaves the disk as it was before the attempt.
 func (a *attempt) undo() (err error) {
 	a.files.Rescan()
-	written := slices.Sorted(maps.Keys(a.fresh))
-	slices.Reverse(written) // each file before its directory
-	for _, id := range slices.Concat(slices.Collect(maps.Keys(a.changed)), written) {
+	written := slices.Concat(slices.Collect(maps.Keys(a.changed)), slices.Collect(maps.Keys(a.fresh)))
+	slices.Sort(written)
+	for _, id := range slices.Backward(written) { // each file before its directory
 		if a.files.Stat(id).Exists() && !a.holdsAny(id) && a.isUndone(id) {
 			_, failure := a.take(id, removed, toUndoARun)
 			err = errors.Join(err, failure)
@@ -247,7 +250,7 @@ func (a *attempt) undo() (err error) {
 func (a *attempt) returnUnreached() (err error) {
 	for _, id := range slices.Sorted(maps.Keys(a.formers)) { // each directory before its files
 		name := a.files.Path(id)
-		if seen := a.seen.Files[name]; a.task.declares(id) || seen != nil && seen.Changed || disk.StatOf(name).Exists() {
+		if seen := a.seen.Files[name]; a.task.declares(id) || seen != nil && seen.Changed || disk.StatOf(name).Exists() || isBehindLink(name) {
 			continue
 		}
 		if in, lent := a.lent[id]; lent {
@@ -261,13 +264,35 @@ func (a *attempt) returnUnreached() (err error) {
 	return err
 }
 
-// restoreDir gives a directory its old mode, and reports whether it had to make it.
+// restoreDir gives a directory its old mode, and reports whether it had to make it. A link that the run has put in its place goes.
 func restoreDir(name string, mode uint32) (made bool) {
+	if isBehindLink(name) {
+		return false
+	}
+	if disk.StatOf(name).IsLink() {
+		_ = removeDespiteMode(name) // or else nothing is put back there
+	}
 	made = despiteModes(func() error { return os.Mkdir(name, 0o700) }, path.Dir(name)) == nil // most are still there
 	if now := disk.StatOf(name); now.IsDir() && now.Mode != mode {
 		_ = unix.Chmod(name, mode&0o7777) // it is another user's
 	}
 	return made
+}
+
+// saveWrites puts the task's new record on the disk at once, if a file that it has written would pass for an edit after a kill.
+// The record vouches for no success there, since the run has yet to be judged.
+func (a *attempt) saveWrites(last *state.Record) error {
+	t, r := a.task, a.task.record
+	if t.isHeld() || last == nil && a.asked || !slices.ContainsFunc(r.Wrote, func(w state.Write) bool {
+		old := last.Write(w.File)
+		return (old == nil || *old != w) && !t.declares(w.File) && a.inProject(w.File) && !a.isCache(w.File) && !a.files.Stat(w.File).IsDir() &&
+			(!a.isScratch(w.File) || len(a.makersOf(w.File)) > 1)
+	}) {
+		return nil
+	}
+	defer func(command uint64) { r.Command, a.state.Changed = command, true }(r.Command)
+	r.Command, a.state.Changed = 0, true
+	return a.state.Save()
 }
 
 // confirm lets go of what was kept for undoing.

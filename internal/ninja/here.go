@@ -125,8 +125,9 @@ func (b *build) runHere(ctx context.Context, t *task) error {
 		}
 		astray := b.builtOnKept(t, record, a.formers)
 		record.Afresh, t.failedAsked = record.Afresh || astray, a.asked && (record.Command == 0 || astray)
+		last := t.record
 		a.commit(record)
-		err = errors.Join(err, a.confirm())
+		err = errors.Join(err, a.saveWrites(last), a.confirm())
 		switch err = errors.Join(err, a.judgeReread(ctx, err == nil && record.Command != 0 && !astray)); {
 		case err != nil || ctx.Err() != nil:
 			return cmp.Or(err, ctx.Err())
@@ -249,7 +250,12 @@ func (a *attempt) observer() *local.Observation {
 	b, t := a.build, a.task
 	return &local.Observation{
 		Required: a.needsWatching(),
-		Started:  func(group int) { b.locked(func() { a.owe(debt{Group: group}) }) },
+		Started: func(group int) {
+			b.locked(func() {
+				a.group = group
+				a.owe(debt{Group: group})
+			})
+		},
 		Allow: func(path string) bool {
 			b.mu.Lock()
 			defer b.mu.Unlock()

@@ -34,7 +34,7 @@ func (b *build) keepOwner(t *task, id disk.ID, was disk.Stat, same bool) {
 	}
 	name := b.files.Path(id)
 	isDir, asked := disk.StatOf(name).IsDir(), b.verdictOn(t, map[*task]*verdict{}).runs
-	if !was.Exists() && isDir && !asked && b.inProject(id) {
+	if !was.Exists() && !asked && b.inProject(id) {
 		was = dir
 	}
 	if was.User != 0 && (isDir || same || !asked) && b.startWarden() == nil {
@@ -78,7 +78,7 @@ func (p *Project) giveBack() {
 		names[disk.StatOf(name).Inode]++
 	}
 	for name, o := range p.owners {
-		if stat := disk.StatOf(name); stat.IsDir() || stat.Links == names[stat.Inode] {
+		if stat := disk.StatOf(name); (stat.IsDir() || stat.Links == names[stat.Inode]) && !isBehindLink(name) {
 			o.give(name)
 		}
 	}

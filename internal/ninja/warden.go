@@ -161,6 +161,9 @@ func (p *Project) payDebts(debts map[string]*debt, shelves []string) (err error)
 	}
 	for _, d := range debts {
 		for _, name := range slices.Backward(slices.Sorted(slices.Values(d.Wrote))) { // each file before its directory
+			if isBehindLink(name) {
+				continue
+			}
 			if failure := removeDespiteMode(name); failure != nil && disk.StatOf(name).Exists() && !disk.StatOf(name).IsDir() {
 				err = errors.Join(err, failure)
 			}
