@@ -139,10 +139,14 @@ func (p *Project) putBack(in intent) (err error) {
 		}
 	}
 	if files := disk.New(); in.precious && files.Sign(files.Below(disk.Root, in.aside), disk.Bytes) != files.Sign(files.Below(disk.Root, origin), disk.Bytes) {
-		p.noteOnce("files that earlier builds seem to have left have lost their places to new ones, and are kept in " + p.displacedDir())
+		p.noteDisplaced()
 		return p.displace(in)
 	}
 	return despiteModes(func() error { return removeAll(in.aside) }, path.Dir(in.aside))
+}
+
+func (p *Project) noteDisplaced() {
+	p.noteOnce("files that earlier builds seem to have left have lost their places to new ones, and are kept in " + p.displacedDir())
 }
 
 // isBehindLink reports whether a link has taken the place of one of the directories in a real path, which now leads to another's file.

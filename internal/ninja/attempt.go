@@ -70,7 +70,7 @@ func (a *attempt) allow(path string) bool {
 	case stat.IsDir():
 		a.noteDir(id, stat.Mode)
 	case !stat.IsRegular() && !stat.IsLink() || a.isCache(id) && !a.task.declares(id) && !a.isTracked(id):
-	case !a.mayChange(id):
+	case !a.mayChange(id) && !a.isRenewedByNinja(id):
 		if !a.asked || !a.isFinal() && a.isMisled() {
 			return false
 		}
@@ -80,6 +80,8 @@ func (a *attempt) allow(path string) bool {
 		ground := toUndoARun
 		if a.isScratch(id) {
 			ground = byItsOrigin
+		} else if !a.mayChange(id) && !a.isCopyOfOutput(id) {
+			ground = justWritten
 		}
 		in, err := a.take(id, copied, ground)
 		if errors.Is(err, fs.ErrNotExist) && !disk.StatOf(path).Exists() { // another edge has just removed it
@@ -158,10 +160,28 @@ func (a *attempt) mayChange(id disk.ID) bool {
 		slices.ContainsFunc(makers, func(m *task) bool { return a.originOf(m, id) == built }):
 		return true
 	}
-	return a.isScratch(id) && (t.declares(id) || a.ranThen(t, id, a.files.Stat(id).Modified) || slices.ContainsFunc(makers, func(m *task) bool {
+	return a.isScratch(id) && (t.declares(id) || a.ranThen(t, id, a.files.Stat(id).Modified) || a.followedOutput(t, id) || slices.ContainsFunc(makers, func(m *task) bool {
 		w := m.record.Write(id)
 		return w != nil && (m == t && w.Before == now || w.After == now && w.Before != disk.Unknown && !a.keeps(m, id))
 	}))
+}
+
+// isRenewedByNinja reports whether the task created a file, and ninja was running the task again when that was last written.
+// The user may have saved it just then, so a rerun keeps its old bytes.
+func (a *attempt) isRenewedByNinja(id disk.ID) bool {
+	t, v, w, at := a.task, a.viewOf(a.task), a.task.record.Write(id), a.files.Stat(id).Modified
+	if a.asked || w == nil || w.Unsure || v.logged <= t.record.Stamp || at > a.state.NinjaEnded || !a.ranThen(t, id, at) ||
+		!a.inProject(id) || t.declares(id) || len(a.makersOf(id)) > 1 || a.isAdopted(id) || a.originOf(t, id) != suspected {
+		return false
+	}
+	// An edit just before that run has those signs too. But it is older than the outputs, and only a run that misses a file overwrites what ninja's spared.
+	first := slices.Min(v.times)
+	return v.logged <= first && first <= at || a.isCopyOfOutput(id) || !a.isMisled()
+}
+
+// isCopyOfOutput reports whether a file has the bytes that one of the task's outputs had before this run.
+func (a *attempt) isCopyOfOutput(id disk.ID) bool {
+	return slices.ContainsFunc(a.task.outputs, func(output disk.ID) bool { return a.formers[output].signature == a.files.Sign(id, disk.Bytes) })
 }
 
 // isContested reports whether a file that is hidden as a leftover, and that the command is about to make anew, appeared while ninja ran other edges.
@@ -305,6 +325,7 @@ func (a *attempt) confirm() (err error) {
 		}
 		was := a.files.Sign(a.files.Below(disk.Root, in.aside), disk.Bytes)
 		if w := a.task.record.Write(id); was != a.files.Sign(id, disk.Bytes) && (w == nil || w.Before != was) { // or else see keepOriginal
+			a.noteDisplaced()
 			err = errors.Join(err, a.displace(in))
 		} else {
 			err = errors.Join(err, os.Remove(in.aside))

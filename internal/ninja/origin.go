@@ -111,6 +111,14 @@ func (b *build) ranThen(t *task, id disk.ID, at int64) bool {
 	return b.windowOf(t).holds(at) || left.Modified == b.files.Stat(id).Modified && slices.Contains(left.Edges, t.name)
 }
 
+// followedOutput reports whether ninja may have been running a task still when a file was last written, although the task's output is older.
+// A regeneration makes the log anew, which then tells only that output's time and how long the command took.
+func (b *build) followedOutput(t *task, id disk.ID) bool {
+	logged, at := b.windowOf(t), b.files.Stat(id).Modified
+	return t.record == nil && logged.to != 0 && window{logged.to, 2*logged.to - logged.from}.holds(at) &&
+		at < disk.Born(b.runner.Path(path.Join(b.graph.BuildDir(), logs.CommandsFile)))
+}
+
 // wroteUnderNinja reports whether a file was created or last written while ninja was running a task.
 func (b *build) wroteUnderNinja(t *task, id disk.ID) bool {
 	return b.files.Stat(id).Exists() && (b.ranThen(t, id, b.files.Stat(id).Modified) || b.windowOf(t).holds(disk.Born(b.files.Path(id))))
