@@ -382,8 +382,9 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Partly open: without times of birth, ninja's files pass for sources](no-times-of-birth.md) | The main sign is missing. |
 | [A failed run lost its edge's marker](failed-run-loses-its-marker.md) | The next run then destroyed an edit. |
 | [A killed build left a launcher](launcher-outlives-its-client.md) | Go's scheduler waited for a `vfork`. |
-| [Open: a file that ninja has written again can pass for an edit](ninjas-files-pass-for-edits.md) | The build is refused needlessly. |
-| [Open: a kill after a rerun can make the next build refuse](kill-after-a-rerun-refuses.md) | The rerun's record was not saved. |
+| [A file that ninja had written again passed for an edit](ninjas-files-pass-for-edits.md) | The build was refused needlessly. |
+| [A kill made the next build refuse](kill-after-a-rerun-refuses.md) | The run's record was not saved. |
+| [An undo acted through a link](undo-through-a-link.md) | Old files landed in the user's directory. |
 | [A hard link passed for the generator's file](hard-link-passes-for-the-generators.md) | It has its source's birth. |
 | [A nested ninja or `tar u` took unchanged files for new](translated-noted-times.md) | Files keep the times that were written down. |
 | [Translated edges missed two limits](translated-low-limits.md) | Low limits on open files and processes are handed on. |

@@ -1,14 +1,20 @@
-# Open: an undeclared file that real ninja has written again can pass for an edit
+# An undeclared file that real ninja had written again passed for an edit
 
-**How it shows.** Quarry runs an edge that ninja would skip, and the build fails since that "would change" a file which the user never touched. Nothing is lost. Removing the edge's output lets the build go on.
+**How it showed.** Quarry ran an edge that ninja would skip, and the build failed since that "would change" a file which the user never touched. Nothing was lost.
 
-1. The edge copies its program to a directory among the sources, and real ninja ran it last. If an undeclared header is what makes it due, this is new with [the fix for those](unreached-edges-are-due.md). That run used to go unguarded.
-2. The edge writes the file after its output, ninja has run it twice and has regenerated the manifest, and this is Quarry's first build there.
+1. The edge copies its program to a directory among the sources, and real ninja ran it last. If an undeclared header made it due, this was new with [the fix for those](unreached-edges-are-due.md).
+2. The edge writes the file after its output, ninja had run it twice and had regenerated the manifest, and this was Quarry's first build there.
 
 **Found by.** A review of the fixes to `quarry ninja`.
 
-**Cause.** In 1, a write while ninja ran the edge counts as the edge's only in a separate build directory, since the user may save a source at any time. In 2, the regeneration probably moves the edge's time in the log off that of the file; that was not traced.
+**Cause.** In 1, a write while ninja ran the edge counted as the edge's only in a separate build directory. In 2, the regeneration rewrote the log, which then placed the end of the run at the output's time.
 
-**Left to try.** For 1, trusting the log for a file that git ignores and that the edge's record has. No fix was attempted.
+**Fix.** For 1, a rerun may replace a file that Quarry saw the edge create, and that was last written while ninja ran that edge again (`isRenewedByNinja`). Its old bytes go to `.quarry/displaced`, unless they are those of an output.
+For 2, a run from before a regeneration may have lasted as long after its output as it took in all (`followedOutput`). That counts only in a separate build directory, where the old bytes are kept too.
 
-**Tests.** `rules/ninja_renews_a_copy_among_the_sources` is marked as a known bug, and so is `rules/first_build_after_ninja_regenerated`.
+**Wrong guess.** That the log's times suffice for 1. An edit in the last milliseconds before ninja starts has the same signs.
+So the file must also be no older than the outputs, or a copy of one, or the rerun must have missed no file that ninja's run found.
+
+**Tests.** In `rules`: `ninja_renews_a_copy_among_the_sources`, `ninja_renews_a_header_among_the_sources`, `edit_just_before_ninja_ran` and `first_build_after_ninja_regenerated`.
+
+**Cost.** A copy in `.quarry/displaced` for each such file. If the user saved it just while ninja ran the edge that makes it, that is where the edit is then, and the build says so.
