@@ -7,7 +7,7 @@
 **Fix.** A seccomp filter holds each `fallocate` of more than an eighth of what was free at the step's start. One of more than both `step_disk_bytes` and half of what was free at the builder's start is refused, and the step fails with `limit_exceeded`. If the disk lacks the room for a smaller one, the run is discarded.
 Under strict overcommit the kernel refuses memory and counts nothing, so a builder does not start there, as under a hard `ulimit -v`.
 From Linux 5.14, the quotas of the builder's user and group are sampled with the disk's room. A run is discarded if ext4 or Btrfs counted an error meanwhile.
-The hard limit on open files is part of the system image, up to 524,288, so a builder with a low one shares no result with others. `TestALowLimitOnOpenFilesIsAnotherImage` fails without that.
+The hard limit on open files is part of the system image, up to 524,288, so a builder with a low one shares no result with others. `TestALowHardLimitIsAnotherImage` fails without that.
 
 **Tests.** `TestASilentlyRefusedReservationSpoilsTheRun`, `TestASuccessThatMetAFullDiskIsAFault`, `TestStrictOvercommitIsRefused`, `TestADiskIsFullAtItsQuota` and `TestAnErrorOfTheFileSystemSpoilsTheRunsThatItOverlaps` fail without the fix.
 The kernel at hand supports no format of quotas, so that test supplies the figures, and the call itself was checked only by `strace`.

@@ -102,11 +102,16 @@ func init() {
 		fmt.Println(s.Run(context.Background(), Spec{Upper: upper, Work: dir, Argv: []string{"/usr/bin/perl", "-e", "mkdir(q(d)) && chdir(q(d)) || die for 1..1000; chmod 0, q(.)"}}))
 		fmt.Println(Unlock(upper), RemoveAll(upper))
 	}
-	roles["limits"] = func(dir string) {
+	roles["limits"] = printing("ulimit -s; ulimit -f")
+	roles["persona"] = printing("/bin/uname -mr; /bin/cat /proc/self/personality; /usr/bin/id")
+}
+
+func printing(script string) func(dir string) {
+	return func(dir string) {
 		s, err := Start(Config{Dir: dir})
 		if err == nil {
 			defer release(s)
-			_, err = s.Run(context.Background(), Spec{Upper: dir, Work: dir, Output: os.Stdout, Argv: []string{"/bin/sh", "-c", "ulimit -s; ulimit -f"}})
+			_, err = s.Run(context.Background(), Spec{Upper: dir, Work: dir, Output: os.Stdout, Argv: []string{"/bin/sh", "-c", script}})
 		}
 		fmt.Println(err)
 	}
@@ -130,6 +135,23 @@ func TestTheBuildersUlimitsReachNoStep(t *testing.T) {
 	}
 	if got := under(t, "ulimit -f 2000000", "limits"); !strings.Contains(got, "ulimit -f") {
 		t.Errorf("under a hard limit: %s", got)
+	}
+}
+
+func TestTheBuildersPersonalityAndGroupsReachNoStep(t *testing.T) {
+	plain := under(t, ":", "persona")
+	if !strings.HasSuffix(plain, "groups=1000(build)\n<nil>\n") {
+		t.Fatalf("got %s", plain)
+	}
+	for _, wrapper := range []string{"setarch linux32", "setarch -R", "setpriv --groups 50"} {
+		t.Run(wrapper, func(t *testing.T) {
+			if err := exec.CommandContext(t.Context(), "sh", "-c", wrapper+" true").Run(); err != nil {
+				t.Skip("not possible here:", err)
+			}
+			if got := under(t, "set -- "+wrapper+` "$@"`, "persona"); got != plain {
+				t.Errorf("got\n%swant\n%s", got, plain)
+			}
+		})
 	}
 }
 

@@ -31,6 +31,7 @@ func planInit(limits Limits, socket int) *plan {
 
 	p.add(newCall("keep the supervisor's socket", unix.SYS_DUP3, uintptr(socket), socketFD), closeOthers)
 	p.add(newCall("create namespaces", unix.SYS_UNSHARE, unix.CLONE_NEWNET|unix.CLONE_NEWNS), newIPC)
+	p.add(newCall("drop the builder's personality", unix.SYS_PERSONALITY, 0)) // as from setarch, which changes what uname says
 	p.add(p.mount("proc", "/proc", unix.MS_NOEXEC, "hidepid=ptraceable"))
 	if kernelIsAtLeast(6, 14) { // before that, pid_max is the whole machine's
 		// A fork bomb outruns the watchdog. Leave so much room above its limit that it is seen there before a fork is refused.

@@ -85,6 +85,8 @@ func restrictSystemCalls() error {
 	for _, call := range unconfinedCalls {
 		filter = append(filter, when(unix.BPF_JEQ, call), absent)
 	}
+	// Only a privileged builder could drop its other groups. So steps are told of none: this "error" is a count of zero.
+	filter = append(filter, when(unix.BPF_JEQ, unix.SYS_GETGROUPS), answer(unix.SECCOMP_RET_ERRNO))
 	refuse := func(call, argument, value uint32, errno unix.Errno) {
 		filter = append(filter,
 			unix.SockFilter{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: call, Jf: 4},

@@ -18,7 +18,7 @@ import (
 )
 
 // memoHeader follows the id of a boot in a memo's file. Records of a stamp and a digest follow, and then the SHA-256 of the header and the records.
-const memoHeader = "quarry file hashes 2\n"
+const memoHeader = "quarry file hashes 3\n"
 
 // coarsestClock bounds the step of a file system's clock. A file that is younger
 // can change again and keep its ctime, so it is not remembered.
@@ -69,9 +69,9 @@ func loadMemo(options Options) *memo {
 		}
 		dir = filepath.Join(cache, "quarry")
 	}
-	// Machines may share a home directory, and their inodes mean different files.
+	// Machines may share a home directory, and their inodes mean different files. A digest may depend on the user's rights.
 	host, _ := os.Hostname()
-	key := content.Sum([]byte(memoHeader + host + "\x00" + strings.Join(options.Paths, "\x00")))
+	key := content.Sum(fmt.Append(nil, memoHeader, host, "\x00", ownUser, ownGroups, strings.Join(options.Paths, "\x00")))
 	m.path = filepath.Join(dir, fmt.Sprintf("image-%x", key[:8]))
 
 	_ = os.MkdirAll(dir, 0o700) // save reports that

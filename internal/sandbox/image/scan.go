@@ -26,11 +26,12 @@ import (
 // whatever else the sandbox shows to steps.
 //
 // Nothing counts the files that a step is refused, so builders with different limits must share no result.
-// Limits from systemd's default upwards count as one.
+// Limits from systemd's default upwards count as one. A program may also raise its stack to the hard limit, as GCC does.
 var format = func() string {
-	var files unix.Rlimit
+	var files, stack unix.Rlimit
 	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &files) // it fails only for a bad argument
-	return fmt.Sprintf("quarry image 2\n%d open files\n", min(files.Max, 512<<10))
+	_ = unix.Getrlimit(unix.RLIMIT_STACK, &stack)
+	return fmt.Sprintf("quarry image 3\n%d open files\n%d of stack\n", min(files.Max, 512<<10), stack.Max)
 }()
 
 // Stand-ins for a mode, which is never zero or one.
@@ -210,7 +211,9 @@ func (s *scanner) read(ctx context.Context, path string, stat unix.Statx_t) (ent
 	var err error
 	switch stat.Mode & unix.S_IFMT {
 	case unix.S_IFDIR:
-		e.digest, err = s.readDirectory(ctx, path)
+		if e.digest, err = s.readDirectory(ctx, path); err == nil {
+			e.digest, err = withListedRights(e.digest, path, &stat)
+		}
 		if errors.Is(err, fs.ErrPermission) && unix.Access(path, unix.X_OK) == nil {
 			s.mutex.Lock()
 			s.unlisted = append(s.unlisted, path+"\x00")
@@ -218,6 +221,9 @@ func (s *scanner) read(ctx context.Context, path string, stat unix.Statx_t) (ent
 		}
 	case unix.S_IFREG:
 		if e.digest, err = hashFile(path); err == nil {
+			e.digest, err = withListedRights(e.digest, path, &stat)
+		}
+		if err == nil {
 			s.memo.add(&stat, e.digest)
 		} else if errors.Is(err, fs.ErrPermission) && unix.Access(path, unix.X_OK) == nil { // as sudo is on some systems
 			e.digest, err = content.Sum(fmt.Appendf(nil, "a program of %d bytes from %d", stat.Size, nanoseconds(stat.Mtime))), nil

@@ -130,7 +130,7 @@ func TestAChangeFromAnotherMachineCountsOnceItIsUndone(t *testing.T) {
 	}
 }
 
-func TestALowLimitOnOpenFilesIsAnotherImage(t *testing.T) {
+func TestALowHardLimitIsAnotherImage(t *testing.T) {
 	const mark = "QUARRY_TEST_PRINT_DIGEST"
 	if os.Getenv(mark) != "" {
 		fmt.Println(machine{t: t, options: Options{Paths: []string{os.Getenv(mark)}, CacheDir: t.TempDir()}}.scan())
@@ -145,6 +145,9 @@ func TestALowLimitOnOpenFilesIsAnotherImage(t *testing.T) {
 		return string(output)
 	}
 	if low := under("-n 500"); low == under("-n 600") || low != under("-n 500; ulimit -S -n 400") {
-		t.Error("the image does not follow the hard limit alone")
+		t.Error("the image does not follow the hard limit on open files alone")
+	}
+	if low := under("-s 4096"); low == under("-s 8192") || low != under("-s 4096; ulimit -S -s 2048") {
+		t.Error("the image does not follow the hard limit on the stack alone")
 	}
 }
