@@ -59,7 +59,7 @@ func obtain(ctx context.Context, options Options) (*snapshot, error) {
 	if on.roots, err = remoteRoots(options.Paths); err != nil {
 		return nil, err
 	}
-	key := content.Sum(fmt.Appendf(nil, "%s %s %d %s %s %s", format, exchange, os.Geteuid(), namespace, on.mounts.digest, strings.Join(options.Paths, "\x00")))
+	key := content.Sum(fmt.Appendf(nil, "%s %s %d %d %s %s %s", format, exchange, ownUser, ownGroups, namespace, on.mounts.digest, strings.Join(options.Paths, "\x00")))
 
 	var listener *net.UnixListener
 	for try := 0; try < meetingPlaces*triesPerPlace && ctx.Err() == nil && on.holds(); try++ {
