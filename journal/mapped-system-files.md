@@ -15,5 +15,7 @@ The kernel moves those times only at the first write to a clean page.
 **What is left.** While the mapping is open, the image keeps its digest, and what is recorded meanwhile stays. Only the [hourly reading](unverified-files.md) may find it and quarantine those results. `TestAWriteThroughAnOpenMappingIsNoticed` shows it.
 On tmpfs and overlays, `sync_file_range` reaches no pages to write back, so there the old hash can still outlast the mapping, until that reading.
 
-Two fixes are left, and neither was built. Comparing all times after each step would add [0.5 s](unwatched-system-files.md) to every step, and miss tmpfs.
-A read lease is refused while a file is open for writing, which would tell which files to compare. But only a file's owner or root may take one, and a later open would need a watch for `IN_OPEN`, which every reader trips.
+A read lease is refused while a file is open for writing, which would tell which files to compare. But only a file's owner or root may take one, and a later open would need a watch for `IN_OPEN`, which every reader trips. That was not built.
+
+**The attempt.** Every builder compared the times of all system files after each step, and the marked test passed. But a chain of 20 small compiles took 15.7 s in place of 1.2 s, in one run on four cores, and such comparing has [made fault cases miss their limits](unwatched-system-files.md).
+Nor did it close the bug: on tmpfs, a write through a mapping that had been read first moved neither of the file's times. Only reading every byte after each step would find that. So the attempt was dropped.

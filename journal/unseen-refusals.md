@@ -20,7 +20,7 @@ Btrfs was tried once: a byte of a step's file was changed in the disk's image. `
 
 A step that passes over one of these errors and exits with 0 is recorded:
 
-- The limit on open files, if the step has its own `root` and so ignores the image, or the limit is above 524,288. The whole machine's limit on them.
+- The limit on open files, if that is above 524,288. A lower one decides the result too, but only builders with the same limit [share it](builders-start.md). The whole machine's limit on them.
 - A quota group of Btrfs, and an I/O error that [leaves the file system writable](read-only-disk.md) and is not counted in time, such as a failed read of data on ext4 or XFS.
 - A [shortage](starved-successes.md) that a neighbour causes and ends between two samples, unless room was already short and the log tells of it. The same goes for inodes that the step itself uses up and frees in that time, and for a [burst of forks](fork-bursts.md) that several steps share.
 - A refused `fallocate` that was not held, unless [the log names the call and the error](log-names-fallocate.md).

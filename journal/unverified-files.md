@@ -16,7 +16,8 @@ Each also has the leader quarantine what it recorded since it last found the fil
 **Cost.** 6 to 9 s of one core an hour for each builder, with 5.5 GB in the page cache.
 
 **What is left.** A wrong result can serve for that hour, and stays if the machine stops or the file is replaced first. `TestRotInASystemFileIsNoticedAtOnce` shows it.
-Verifying after each step takes knowing what it opened. An unprivileged builder can mark only single directories, and then hears the opens of every program on the machine with no way to tell whose they are. Reading everything would add those seconds to each step. I built neither, and both would miss rot that passes.
+Verifying after each step takes knowing what it opened. An unprivileged builder can mark only single directories, and then hears the opens of every program on the machine with no way to tell whose they are. Reading everything would add those seconds to each step. Neither was built or tried. Both would only narrow the bug: the step and the check read the file at different moments, so a fault that passes between them is seen by the step alone.
+Only a check within the step's own read closes it, as a disk with checksums makes.
 
 ## A file that the step wrote
 

@@ -16,6 +16,7 @@
 | fanotify, to name the writer | Without privileges it gives 0 for every process but the listener. |
 | FUSE, which is told the writer | It [failed ordinary programs](directories-by-staging.md#still-open), and its own files have paths again. |
 
-Discarding each visited run would let a monitor's `du` [fail sound builds](du-fails-a-build.md). So without a capability in the builder's unit no fix is left to try, short of a whole file system of our own. Let no other program write in a builder's directory.
+Discarding each visited run would let a monitor's `du` [fail sound builds](du-fails-a-build.md). A root builder could have fanotify name each writer. That was not built, since builders should not run as root.
+Without a capability, each way in the table failed, and only a whole file system of our own is left. Let no other program write in a builder's directory.
 
 **Test.** `TestAFileThatAVisitorAddsReachesNoResult`, marked as a known bug.

@@ -27,7 +27,6 @@ import (
 	"github.com/quarrylabs/quarry/internal/rpc/failover"
 	"github.com/quarrylabs/quarry/internal/sandbox"
 	"github.com/quarrylabs/quarry/internal/sandbox/image"
-	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -98,7 +97,7 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 		if !version.Settled() {
 			return content.Digest{}, version.Unchanged // which is no task's image
 		}
-		return step.StampImage(version.Digest), version.Unchanged
+		return image.Stamp(version.Digest), version.Unchanged
 	})
 	b.backlog, b.hasBadLink, b.executor.Scanned = link.Backlog, store.HasBadLink, watcher.Version
 	b.refreshImage = func() { b.noteImage(watcher) }
@@ -156,7 +155,7 @@ func (b *builder) noteImage(watcher *image.Watcher) (changed <-chan struct{}) {
 	defer b.noting.Unlock()
 	changed = watcher.Changed()
 	system, settled := watcher.Current()
-	digest, problem := step.StampImage(system), watcher.Problem()
+	digest, problem := image.Stamp(system), watcher.Problem()
 	b.noteDoubt(watcher.Doubt())
 	b.update(func() {
 		b.table.SetImageProblem(problem)

@@ -8,17 +8,27 @@ import "github.com/quarrylabs/quarry/internal/content"
 const Behaviour = 2
 
 // An image's digest ends with a stamp: this mark, and then the version in one byte.
+// From version 3 on, the bytes before the mark stand for the builder's limits.
 const (
 	stampMark = "\xbe\x4a\x71\x0e\x5e\xed\x00"
 	stampAt   = len(content.Digest{}) - len(stampMark) - 1
+	limitsAt  = stampAt - 4
 )
 
-// StampImage turns the digest of the system directories into the image that a builder announces.
+// StampImage turns the digest of the system directories into an image of this version.
 // A build's record holds its images, so an old build keeps the identities that it had.
 func StampImage(system content.Digest) content.Digest {
+	clear(system[limitsAt:stampAt])
 	copy(system[stampAt:], stampMark)
 	system[len(system)-1] = Behaviour
 	return system
+}
+
+// StampLimits adds to a stamp the limits that every step of a builder inherits, even one with its own root.
+func StampLimits(image content.Digest, limits string) content.Digest {
+	sum := content.Sum([]byte(limits))
+	copy(image[limitsAt:stampAt], sum[:])
+	return image
 }
 
 // BehaviourOf returns the version of the builders that have an image.
@@ -31,7 +41,9 @@ func BehaviourOf(image content.Digest) int {
 
 // withoutSystem leaves of an image what matters to a step with its own root: the stamp, if there is one.
 func withoutSystem(image content.Digest) (stamp content.Digest) {
-	if BehaviourOf(image) > 0 {
+	if version := BehaviourOf(image); version >= 3 {
+		copy(stamp[limitsAt:], image[limitsAt:])
+	} else if version > 0 {
 		copy(stamp[stampAt:], image[stampAt:])
 	}
 	return stamp

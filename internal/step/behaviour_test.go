@@ -31,3 +31,19 @@ func TestAStepWithItsOwnRootIgnoresTheSystemButNotTheBehaviour(t *testing.T) {
 		}
 	}
 }
+
+func TestAStepWithItsOwnRootHeedsTheBuildersLimits(t *testing.T) {
+	command := (&step.Command{Run: []string{"cc"}, Workspace: &step.Workspace{Dir: "/build", Root: "root"}}).Encode()
+	family := func(version byte, system, limits string) content.Digest {
+		image := step.StampLimits(step.StampImage(content.Sum([]byte(system))), limits)
+		image[len(image)-1] = version
+		exact, _ := step.Families(command, image)
+		return exact
+	}
+	if low := family(3, "one", "low"); low == family(3, "one", "high") || low != family(3, "other", "low") {
+		t.Error("the family does not follow the limits alone")
+	}
+	if family(2, "one", "low") != family(2, "one", "high") {
+		t.Error("a build of version 2 has lost its families")
+	}
+}

@@ -96,5 +96,5 @@ func (r *Replay) SameSystem(ctx context.Context) (bool, error) {
 		return false, err
 	}
 	digest, _ := watcher.Current()
-	return step.StampImage(digest) == r.task.Image, nil
+	return image.Stamp(digest) == r.task.Image, nil
 }

@@ -24,15 +24,7 @@ import (
 
 // format begins every image. It changes with the encoding below, and with
 // whatever else the sandbox shows to steps.
-//
-// Nothing counts the files that a step is refused, so builders with different limits must share no result.
-// Limits from systemd's default upwards count as one. A program may also raise its stack to the hard limit, as GCC does.
-var format = func() string {
-	var files, stack unix.Rlimit
-	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &files) // it fails only for a bad argument
-	_ = unix.Getrlimit(unix.RLIMIT_STACK, &stack)
-	return fmt.Sprintf("quarry image 3\n%d open files\n%d of stack\n", min(files.Max, 512<<10), stack.Max)
-}()
+var format = "quarry image 3\n" + limits
 
 // Stand-ins for a mode, which is never zero or one.
 const (
