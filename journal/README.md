@@ -402,7 +402,8 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A node that the fourth version drained is still waited for](drained-by-the-fourth-version.md) | Open: nothing stored tells its drain from one that never ended. |
 | [A new signing key is refused after a drain](new-key-after-a-drain.md) | Open: the founding would have to reset the list of members. |
 | [Partly open: a system file is written through a mapping](mapped-system-files.md) | Its old hash is no longer reused. Nothing tells of the write until it is unmapped. |
-| [Partly open: times, owners and locks of system files](system-times-and-locks.md) | An owner counts where it decides a step's rights. |
+| [Partly open: times, owners and locks of system files](system-times-and-locks.md) | An owner or an access control list counts where it decides a step's rights. |
+| [How a builder was started changed results](builders-start.md) | The hard limit on the stack is in the image. Steps get a plain personality and no other groups. |
 | [An unobserved run was a wrong hit, and Rust ran twice](borrowed-looks.md) | It depends on all inputs, and most ends of children are no risk. |
 | [A cut transfer failed a sound step](cut-fails-a-step.md) | A failure too runs again unobserved. |
 | [A kill was taken for the sweep](kill-taken-for-sweep.md) | The supervisor first looks at who is dying. |
