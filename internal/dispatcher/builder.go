@@ -2,6 +2,7 @@ package dispatcher
 
 import (
 	"cmp"
+	"log/slog"
 	"maps"
 	"slices"
 	"time"
@@ -129,6 +130,7 @@ func (e employer) Recall(b *builder) {
 		case t == nil || a.proposed || t.recalls >= maxRecalls:
 		case uploadsStay && a.storing > 0:
 		case !uploadsStay && b.SlowUploads() && storing-a.started < max(cheapRerun, e.now-storing):
+			slog.Warn("taking a step from a builder whose uploads are slow", "builder", b.Name, "step", t.id)
 			t.recalls++
 			e.abort(a)
 			e.retryIfIdle(t)
