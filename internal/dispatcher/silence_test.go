@@ -140,6 +140,7 @@ func TestABuilderWhoseMachineAnswersKeepsTheStepsThatItHas(t *testing.T) {
 			f.Fleet.Severed(b.connection, true)
 			f.Fleet.Disconnect(b.connection)
 		}, tick},
+		"its relay is silent too": {func(f *farm, b *builder) { f.Fleet.RelayIsSilent(b.connection) }, tick},
 		"its connection to a relay times out": {func(f *farm, b *builder) {
 			f.starve(b, 5*time.Second, true)
 			f.Fleet.Severed(b.connection, true)

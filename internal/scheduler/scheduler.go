@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -96,7 +97,7 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 	}
 	defer store.Close()
 	gate := rpc.OpenGate(config, roster)
-	server, err := gate.NewServer(nil, policy, credentialsPolicy, ledger.Policy, rpc.RelayPolicy)
+	server, err := gate.NewServer([]grpc.ServerOption{shareResults()}, policy, credentialsPolicy, ledger.Policy, rpc.RelayPolicy)
 	if err != nil {
 		return err
 	}

@@ -11,7 +11,6 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/quarrylabs/quarry/internal/leader"
-	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -24,7 +23,6 @@ func liveBytes() int64 {
 }
 
 func TestWaitersForALargeResultTakeBoundedMemory(t *testing.T) {
-	testkit.KnownBug(t, "many-askers", "the leader holds a copy for each waiter")
 	const waiters, resultBytes = 40, 2 << 20
 	must := func(err error) {
 		if t.Helper(); err != nil {
@@ -52,7 +50,7 @@ func TestWaitersForALargeResultTakeBoundedMemory(t *testing.T) {
 	})
 
 	var answered atomic.Int64
-	server := grpc.NewServer(grpc.StreamInterceptor(func(s any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+	server := grpc.NewServer(shareResults(), grpc.StreamInterceptor(func(s any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
 		err := handler(s, stream)
 		if err == nil {
 			answered.Add(1)
@@ -69,9 +67,11 @@ func TestWaitersForALargeResultTakeBoundedMemory(t *testing.T) {
 	defer connection.Close()
 
 	before := liveBytes()
+	var streams []wire.Scheduler_WatchClient
 	for range waiters { // who are slow to read
-		_, err := wire.NewSchedulerClient(connection).Watch(t.Context(), &wire.WatchRequest{Id: "a"})
+		stream, err := wire.NewSchedulerClient(connection).Watch(t.Context(), &wire.WatchRequest{Id: "a"})
 		must(err)
+		streams = append(streams, stream)
 	}
 	eventually(t, "the answers", func() bool {
 		for _, s := range schedulers {
@@ -91,6 +91,12 @@ func TestWaitersForALargeResultTakeBoundedMemory(t *testing.T) {
 	})
 	if grown := liveBytes() - before; grown > waiters*resultBytes/2 {
 		t.Errorf("the leader holds a copy for each waiter: %d MiB", grown>>20)
+	}
+	for _, stream := range streams {
+		update, err := stream.Recv()
+		if must(err); update.GetResult().GetFailure().GetName() != strings.Repeat("x", resultBytes) {
+			t.Fatal("a waiter got another result")
+		}
 	}
 }
 

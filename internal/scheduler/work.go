@@ -2,12 +2,14 @@ package scheduler
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrylabs/quarry/internal/dispatcher/fleet"
+	"github.com/quarrylabs/quarry/internal/ledger"
 	"github.com/quarrylabs/quarry/internal/rpc"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -61,14 +63,22 @@ func (s *scheduler) Work(stream wire.Dispatch_WorkServer) error {
 		// A relay's machine answers for the builder's, but closes the connection if that leaves packets unacknowledged for 5 s.
 		var relayed bool // as of the last probe, since the builder's other calls end with this one
 		b.probeWhileQuiet(ctx, quiet, func(acknowledged bool) {
-			relayed = s.builders.usesRelay(name)
-			t.post(func() { t.leader.Dispatcher.Fleet.Probed(connection, acknowledged) })
+			if relayed = s.builders.usesRelay(name); relayed && acknowledged && s.missesAVoter() {
+				t.post(func() { t.leader.Dispatcher.Fleet.RelayIsSilent(connection) })
+			} else {
+				t.post(func() { t.leader.Dispatcher.Fleet.Probed(connection, acknowledged) })
+			}
 		})
 		if rpc.IsClosed(ctx) {
 			t.post(func() { t.leader.Dispatcher.Fleet.Severed(connection, relayed) })
 		}
 		return status.Error(codes.Unavailable, "the leader gave up on this stream")
 	})
+}
+
+// missesAVoter reports whether a scheduler that may be a builder's relay is silent.
+func (s *scheduler) missesAVoter() bool {
+	return slices.ContainsFunc(s.ledger.Peers(), func(peer ledger.PeerStatus) bool { return peer.State.Votes() && !peer.Up })
 }
 
 // probeInterval leaves a stopped process's socket with room for the probes of several seconds.

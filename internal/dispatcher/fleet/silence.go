@@ -75,6 +75,13 @@ func (f *Fleet[B, P]) Probed(connection Connection, acknowledged bool) {
 	}
 }
 
+// RelayIsSilent says that a probe was acknowledged by the machine of a relay that may have stopped. That says nothing of the builder.
+func (f *Fleet[B, P]) RelayIsSilent(connection Connection) {
+	if b := f.connections[connection]; b != nil {
+		b.starved = false
+	}
+}
+
 // Severed says, before Disconnect, that the connection under a stream has ended too.
 // One that ends before stuckSilence was not given up for lost packets: the builder has found another way, or has died and hung up.
 func (f *Fleet[B, P]) Severed(connection Connection, relayed bool) {
