@@ -92,6 +92,9 @@ func (b *builder) returnUnstarted() {
 }
 
 func (b *builder) giveBack(name leases.Name) {
+	if j := b.jobs[name]; j != nil && !j.started.IsZero() {
+		slog.Warn("giving up a step that has started", "ran", time.Since(j.started), "impairment", b.verdict.Impairment)
+	}
 	effects := b.table.HandBack(name)
 	if b.apply(effects); len(effects.Discard) > 0 {
 		b.monitor.GaveBack()

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"slices"
 	"time"
@@ -86,7 +87,8 @@ func (e *Executor) Run(ctx context.Context, task *step.Task, hooks Hooks) (*Atte
 		for {
 			a := &Attempt{executor: e, hooks: hooks, lapStart: time.Now(), rerun: task.Rerun, noCopies: noCopies, unheld: unheld, suspects: suspects}
 			a.unobserved = unobserved
-			switch err := a.run(ctx, task, &log{Buffer: hooks.Printed}); {
+			err := a.run(ctx, task, &log{Buffer: hooks.Printed})
+			switch {
 			case errors.Is(err, sandbox.ErrHindered):
 				unheld = true
 			case errors.Is(err, errWoken):
@@ -96,6 +98,7 @@ func (e *Executor) Run(ctx context.Context, task *step.Task, hooks Hooks) (*Atte
 			default:
 				return a, err
 			}
+			slog.Info("running a step again", "step", task.Name, "reason", err)
 			a.discard()
 		}
 	})
