@@ -272,6 +272,65 @@ func TestAStarvedBuilderGetsWorkLastUntilItHasRecovered(t *testing.T) {
 	f.succeed(starved)
 }
 
+func TestAStarvedBuilderGetsNoStepsBetweenItsStallsWhileSoundOnesAreFull(t *testing.T) {
+	f := newFarm(t)
+	starved, sound := f.addBuilder("starved", 1), f.addBuilder("sound", 1)
+	f.starve(starved, 30*time.Second, true)
+	f.pass(time.Second)
+	f.submit("build", "u", wants("s", "t", "u")...)
+	f.pass(time.Second)
+	f.starve(starved, 30*time.Second, true)
+	f.succeed(sound)
+	f.pass(time.Second)
+	if len(starved.running) > 0 {
+		t.Fatal("it got a step")
+	}
+	f.pass(10 * time.Second)
+	f.succeed(starved)
+}
+
+func TestAWideStepGivesUpItsPlaceOnAStarvedBuilder(t *testing.T) {
+	f := newFarm(t)
+	sound := f.addBuilder("sound", 2)
+	f.submit("narrow", "u", wants("n1", "n2")...)
+	starved := f.addBuilder("starved", 2)
+	f.submit("first", "w", wants("held")...)
+	f.submit("wide", "v", wide("wide", 2))
+	f.starve(starved, 2*time.Second, true)
+	f.pass(tick)
+	f.submit("later", "u", wants("n3", "n4")...)
+	f.succeed(sound)
+	f.succeed(sound)
+	f.wantStarted("n1", "n2", "held", "wide")
+}
+
+func TestAStarvedBuilderWorksOnWhereOthersCannotDoForIt(t *testing.T) {
+	for name, addOthers := range map[string]func(*farm){
+		"it is alone":      func(*farm) {},
+		"it is the widest": func(f *farm) { f.addBuilder("narrow", 1) },
+		"most are starved": func(f *farm) {
+			f.addBuilder("sound", 2)
+			f.starve(f.addBuilder("starved too", 2), 2*time.Second, true)
+		},
+		"the other goes": func(f *farm) {
+			other := f.addBuilder("other", 2)
+			f.pass(time.Second)
+			f.Fleet.Disconnect(other.connection)
+			other.silent = true
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFarm(t)
+			starved := f.addBuilder("starved", 2)
+			f.starve(starved, 2*time.Second, true)
+			addOthers(f)
+			f.pass(time.Second)
+			f.submit("build", "u", wants("a", "b", "c", "d", "e", "f")...)
+			f.succeed(starved)
+		})
+	}
+}
+
 func TestABuildDoesNotWaitForMinutesOnAStarvedBuilder(t *testing.T) {
 	testkit.KnownBug(t, "starved-builder-holds-builds", "the build still waits")
 	f := newFarm(t)

@@ -65,7 +65,7 @@ func (b *Builder[B, P]) SetReserved(reserved bool) {
 func (b *Builder[B, P]) Available() bool { return !b.reserved && !b.Resting() }
 
 // Shunned reports whether b should get work only when the others are full.
-func (b *Builder[B, P]) Shunned() bool { return b.Suspect() || b.late || b.Impaired() }
+func (b *Builder[B, P]) Shunned() bool { return b.Suspect() || b.late || b.spared || b.Impaired() }
 
 // Rank implements queue.Ranked.
 func (b *Builder[B, P]) Rank() *int { return &b.rank }

@@ -16,7 +16,7 @@ type Employer[B, P any] interface {
 	Leases(b *Builder[B, P]) int
 	// Widened says that p has a larger builder than before.
 	Widened(p *Pool[B, P])
-	// Left says that b is in p no longer. Its steps go on.
+	// Left says that b takes no more of the steps of p. Those that it has go on.
 	Left(b *Builder[B, P], p *Pool[B, P])
 	// Lost says that b's steps must go to others. It has died, or else may only be out of reach.
 	Lost(b *Builder[B, P], died bool)
@@ -96,6 +96,7 @@ func (f *Fleet[B, P]) Tick(elapsed time.Duration) {
 	f.checkRollCall()
 	f.findLate()
 	f.ejectOutliers()
+	f.spareStarved()
 	for _, b := range f.roster {
 		f.check(b, before/time.Second != f.now/time.Second)
 	}

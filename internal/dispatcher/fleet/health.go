@@ -48,8 +48,8 @@ func (b *Builder[B, P]) SlowUploads() bool { return b.health.slowUploads }
 // Suspect reports whether b has faulted since its last good run.
 func (b *Builder[B, P]) Suspect() bool { return b.health.backoff > 0 }
 
-// Resting reports whether b gets no work for now, after a fault.
-func (b *Builder[B, P]) Resting() bool { return b.health.resting }
+// Resting reports whether b gets no work for now, after a fault or for want of a processor.
+func (b *Builder[B, P]) Resting() bool { return b.health.resting || b.spared }
 
 // Blame rests a builder for a fault of its own.
 func (f *Fleet[B, P]) Blame(b *Builder[B, P]) {
@@ -62,7 +62,7 @@ func (f *Fleet[B, P]) Blame(b *Builder[B, P]) {
 
 // Absolve notes a good run.
 func (b *Builder[B, P]) Absolve() {
-	if b.Suspect() && !b.Resting() {
+	if b.Suspect() && !b.health.resting {
 		b.health.backoff = 0
 		b.rerank()
 	}

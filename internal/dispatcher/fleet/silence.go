@@ -61,6 +61,7 @@ type starvation struct {
 	probed     time.Duration // when its machine last acknowledged
 	lostProbes int           // since then, or since it last spoke
 	absent     bool          // from its pool
+	spared     bool          // see spareStarved
 }
 
 // Probed says whether the machine of a silent builder has acknowledged large packets.
@@ -91,6 +92,29 @@ func (f *Fleet[B, P]) Severed(connection Connection, relayed bool) {
 	}
 	if b := f.connections[connection]; b != nil && f.now-b.heard >= stuckSilence && f.now-b.heard < timeout {
 		b.starved, b.lostProbes = false, lostProbes
+	}
+}
+
+// spareStarved keeps new steps from the builders that are starved, if the sound ones of their pool are no fewer, and one is as large.
+// A step that has started cannot move, so it loses less by waiting for those. If most are starved, all must go on working.
+func (f *Fleet[B, P]) spareStarved() {
+	for _, p := range f.Staffed {
+		var starved, sound, widestSound int
+		for _, b := range p.Members {
+			if b.starved {
+				starved++
+			} else if !b.Suspect() && !b.Impaired() {
+				sound, widestSound = sound+1, max(widestSound, b.Slots)
+			}
+		}
+		for _, b := range p.Members {
+			if spared := b.starved && sound >= starved && widestSound >= b.Slots; spared != b.spared {
+				b.spared = spared
+				if b.rerank(); spared {
+					f.employer.Left(b, p)
+				}
+			}
+		}
 	}
 }
 
@@ -135,7 +159,7 @@ func (f *Fleet[B, P]) isGone(b *Builder[B, P]) bool {
 }
 
 func (f *Fleet[B, P]) check(b *Builder[B, P], everySecond bool) {
-	if b.Resting() && f.now >= b.health.restsUntil {
+	if b.health.resting && f.now >= b.health.restsUntil {
 		b.health.resting = false
 		b.rerank()
 	}

@@ -41,7 +41,7 @@ func (b *Builder[B, P]) whyIdle() string {
 		return "it is reading its system directories"
 	case b.image != b.platform.Image:
 		return "its system image is not the one that new builds use"
-	case b.Resting():
+	case b.health.resting:
 		return "it rests after a fault"
 	}
 	return ""
