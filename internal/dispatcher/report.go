@@ -206,6 +206,9 @@ func (d *Dispatcher) fault(a *attempt, t *task, fault *wire.Fault) {
 	case cause == wire.Fault_CAUSE_INPUTS_MISSING && len(fault.GetMissing()) > 0:
 		d.conclude(t, step.Answer{Missing: wire.ToRefs(fault.GetMissing())})
 	case cause == wire.Fault_CAUSE_IMAGE_CHANGED:
+		if d.now-a.started >= calmRun {
+			t.absolveFiles()
+		}
 		d.imageChanged(t, b)
 	case !stalled && cause != wire.Fault_CAUSE_BUILDER || t.pool == nil:
 		t.recalls += count(cause == wire.Fault_CAUSE_ABORTED)

@@ -12,8 +12,9 @@ import (
 // Steps that wait for that do not lack a builder. But MaxRestarts does not bound the wait, so it is counted, over all new starts.
 const (
 	// MaxDelayByFile bounds the part during which one and the same file is the last to have changed, as a log is.
-	// It begins anew when one of the build's steps succeeds.
+	// It begins anew when one of the build's steps succeeds, or has run for calmRun.
 	MaxDelayByFile = 60 * time.Second
+	calmRun        = 20 * time.Second
 	// MaxDelay bounds the whole, and leaves room for an upgrade, which changes one file after another.
 	MaxDelay = 30 * time.Minute
 )
@@ -59,8 +60,9 @@ func (d delays) exceeded(p *pool, waited time.Duration) *step.Failure {
 		limit, p.Platform.Name, cmp.Or(p.Platform.LastChange, "a system directory"))
 }
 
-// absolveFiles is for a run that succeeded. Whatever keeps changing has left time for that, so only MaxRestarts and MaxDelay bound the builds so far.
+// absolveFiles is for a run that succeeded or lasted. Whatever keeps changing has left time for that, so only MaxRestarts and MaxDelay bound the builds so far.
 func (t *task) absolveFiles() {
+	t.delays.byFile = nil
 	for _, w := range t.waiters {
 		w.build.delays.byFile = nil
 	}

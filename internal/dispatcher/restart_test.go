@@ -145,6 +145,25 @@ func TestAFileThatChangesInBurstsFailsNoBuildWhoseStepsEndBetweenThem(t *testing
 	f.wantAnswers("build", "entry")
 }
 
+func TestAFileThatChangesNowAndThenLeavesALongStepAllItsStarts(t *testing.T) {
+	for _, comesBack := range []bool{false, true} {
+		f, current := newFarm(t), image
+		b := f.addBuilder("b", 1)
+		b.state.LastChange = []byte("/usr/local/index")
+		f.submit("build", "u", wants("s")...)
+		for i := range dispatcher.MaxRestarts {
+			if f.pass(time.Minute); !comesBack {
+				current = step.ID{byte(i + 1)}
+			}
+			if !f.changeSlowly(b, "/usr/local/index", current, 14*time.Second) {
+				t.Fatalf("after %d changes the build got %v", i, f.answers["build"][0].Failure)
+			}
+		}
+		f.succeed(b)
+		f.wantAnswers("build", "entry")
+	}
+}
+
 func TestStepsWaitForAnImageThatDoesNotSettleButNotForEver(t *testing.T) {
 	for name, c := range map[string]struct {
 		files    int
