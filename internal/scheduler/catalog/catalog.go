@@ -96,14 +96,15 @@ func (c *Catalog) Each(filter Filter, visit func(*wire.Build) bool) error {
 		return err
 	}
 	for more := true; more; {
-		var ids []string
-		ids, filter.Before, more = c.next(x, filter)
-		for _, id := range ids {
-			build, err := c.ledger.Build(id)
+		var rows []row
+		rows, filter.Before, more = c.next(x, filter)
+		for _, r := range rows {
+			build, err := c.ledger.Build(r.id)
 			if err != nil {
 				return err
 			}
-			if build != nil && (filter.State == "" || build.State() == filter.State) && !visit(build) {
+			// The id of a forgotten build comes again with its key.
+			if build != nil && build.GetAcceptedIndex() == r.accepted && (filter.State == "" || build.State() == filter.State) && !visit(build) {
 				return nil
 			}
 		}
@@ -111,7 +112,7 @@ func (c *Catalog) Each(filter Filter, visit func(*wire.Build) bool) error {
 	return nil
 }
 
-func (c *Catalog) next(x *index, filter Filter) (ids []string, before uint64, more bool) {
+func (c *Catalog) next(x *index, filter Filter) (rows []row, before uint64, more bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	end := len(x.rows)
@@ -121,10 +122,10 @@ func (c *Catalog) next(x *index, filter Filter) (ids []string, before uint64, mo
 	start := max(end-rowsPerLock, 0)
 	for _, r := range slices.Backward(x.rows[start:end]) {
 		if before = r.accepted; r.passes(filter) {
-			ids = append(ids, r.id)
+			rows = append(rows, r)
 		}
 	}
-	return ids, before, start > 0
+	return rows, before, start > 0
 }
 
 func (c *Catalog) open() (*index, error) {

@@ -76,6 +76,18 @@ func TestCatalogKeepsUpWithTheLedger(t *testing.T) {
 	expect(Filter{Before: 5}, 4, 2, 1)
 }
 
+func TestABuildWithTheKeyOfAForgottenOneIsListedOnce(t *testing.T) {
+	ledger := &fakeLedger{builds: map[string]*wire.Build{"1": record(1, "ada", nil), "2": record(2, "ada", nil)}, scanning: func() {}}
+	c := New(ledger)
+	list(t, c, Filter{}, 10)
+	again := record(3, "ada", nil)
+	again.Id, ledger.builds["1"] = "1", again
+	c.Note(again)
+	if got := list(t, c, Filter{}, 10); !slices.Equal(got, []uint64{3, 2}) {
+		t.Errorf("it lists %v", got)
+	}
+}
+
 func BenchmarkHundredThousandBuilds(b *testing.B) {
 	d, err := disk.Lock(vfs.Default, b.TempDir())
 	if err != nil {
