@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/quarrylabs/quarry/internal/sandbox/intruders"
 )
 
 // serve runs one step and answers the builder. It closes both descriptors.
@@ -63,7 +65,8 @@ func (s *supervisor) serve(socket *os.File, output int) {
 		answer(seen.complete(verdict, s.limits))
 		return
 	}
-	if verdict = c.outcome(r.argv[0], s.limits); verdict.Exit.Ending == Exited {
+	verdict = c.outcome(r.argv[0], s.limits)
+	if verdict.Ended = intruders.Now(); verdict.Exit.Ending == Exited {
 		verdict.Exit.Unheld = !filter.listens
 		if c.wasStopped() {
 			verdict.Exit.Intruder = unix.SIGSTOP // whoever paused the builder's processes took the step's along

@@ -103,8 +103,9 @@ func readRequest(socket io.Reader) (*request, error) {
 // A reply travels as JSON, but that of a plain success, for which others wait, as a tag and what it wrote.
 type reply struct {
 	Exit     Exit
-	Stopped  bool // killed at the builder's wish
-	Hindered bool // see ErrHindered
+	Stopped  bool   // killed at the builder's wish
+	Hindered bool   // see ErrHindered
+	Ended    uint64 // see intruders.Run
 	Fault    *fault
 	Observed []byte `json:"-"` // an encoded tracer.Report, if the step was observed and got a cell
 }
@@ -119,7 +120,7 @@ func (r reply) send(socket io.Writer) error {
 		}
 	}
 	if r.Exit == (Exit{Ending: Exited, Written: r.Exit.Written, Forks: r.Exit.Forks}) {
-		_, err := socket.Write(binary.AppendVarint(binary.AppendVarint([]byte{successTag}, r.Exit.Written), r.Exit.Forks))
+		_, err := socket.Write(binary.AppendUvarint(binary.AppendVarint(binary.AppendVarint([]byte{successTag}, r.Exit.Written), r.Exit.Forks), r.Ended))
 		return err
 	}
 	return json.NewEncoder(socket).Encode(r)
@@ -140,6 +141,9 @@ func readReply(socket io.Reader) (r reply, err error) {
 		r.Exit.Ending = Exited
 		if r.Exit.Written, err = binary.ReadVarint(buffered); err == nil {
 			r.Exit.Forks, err = binary.ReadVarint(buffered)
+		}
+		if err == nil {
+			r.Ended, err = binary.ReadUvarint(buffered)
 		}
 	} else if err == nil {
 		err = json.NewDecoder(buffered).Decode(&r)

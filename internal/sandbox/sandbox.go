@@ -110,7 +110,7 @@ func (s *Sandbox) probe() error {
 	}
 	spec := Spec{Layers: []string{dir + "/layer"}, Upper: dir + "/upper", Work: dir + "/work", Argv: []string{"./absent"}}
 	if err = errors.Join(os.Mkdir(spec.Layers[0], 0o755), os.Mkdir(spec.Upper, 0o755), os.Mkdir(spec.Work, 0o755)); err == nil {
-		_, err = s.run(context.Background(), spec, "", func() {})
+		_, err = s.run(context.Background(), spec, new(intruders.Run), func() {})
 	}
 	return errors.Join(err, RemoveAll(dir))
 }
@@ -119,7 +119,7 @@ func (s *Sandbox) probe() error {
 // is never the step's doing: it is a fault of this machine, or the end of ctx.
 func (s *Sandbox) Run(ctx context.Context, spec Spec) (Exit, error) {
 	watched := s.intruders.Begin()
-	exit, err := s.run(ctx, spec, watched.Name, s.prepare)
+	exit, err := s.run(ctx, spec, watched, s.prepare)
 	found := s.intruders.End(watched)
 	if err == nil && (exit.Ending == Exited || exit.Ending == Signalled) {
 		exit = exit.with(found, s.intruders.Exact())
@@ -156,7 +156,7 @@ func (s *Sandbox) Ping() {
 }
 
 // run calls meanwhile once the step is under way.
-func (s *Sandbox) run(ctx context.Context, spec Spec, name string, meanwhile func()) (Exit, error) {
+func (s *Sandbox) run(ctx context.Context, spec Spec, watched *intruders.Run, meanwhile func()) (Exit, error) {
 	if spec.Observe != nil {
 		*spec.Observe = tracer.Report{Unsure: "it was not started"}
 	}
@@ -167,7 +167,7 @@ func (s *Sandbox) run(ctx context.Context, spec Spec, name string, meanwhile fun
 	if err != nil {
 		return Exit{}, err
 	}
-	if request.name = name; ctx.Err() != nil {
+	if request.name = watched.Name; ctx.Err() != nil {
 		return Exit{}, ctx.Err()
 	}
 	running, stop := context.WithCancelCause(ctx)
@@ -195,6 +195,7 @@ func (s *Sandbox) run(ctx context.Context, spec Spec, name string, meanwhile fun
 		meanwhile()
 		reply, err = call.await(running, spec.Output, started)
 	}
+	watched.Ended = reply.Ended
 	if reply.Observed != nil {
 		err = reply.decodeObserved(spec.Observe)
 	}

@@ -8,6 +8,7 @@
 package intruders
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"slices"
@@ -67,7 +68,11 @@ type Watcher struct {
 
 // A Run is one step. Its init must take Name before it starts the step, and again before it kills what that leaves behind.
 type Run struct {
-	Name     string
+	Name string
+	// Ended is a time by Now at which it had no process left, if that is known. A starved builder calls End much later.
+	Ended uint64
+
+	doubted  uint64 // the time of the first signal from a stranger since it is Lossy
 	init     int32
 	threads  map[int32]bool
 	living   int // as far as the connector has told
@@ -134,6 +139,8 @@ func (w *Watcher) End(r *Run) Findings {
 	for thread := range r.threads {
 		delete(w.threads, thread)
 	}
+	// By then another process may have had the id, through a fork that was lost.
+	r.found.Suspect = r.found.Suspect || r.doubted != 0 && (r.Ended == 0 || r.doubted <= r.Ended)
 	return r.found
 }
 
@@ -180,7 +187,7 @@ func (w *Watcher) apply(e event) {
 		// The builder ends a step by killing its init, and notices if anyone else does.
 		if victim := w.threads[e.other]; victim != nil && victim != r && e.other != victim.init {
 			if victim.found.Lossy { // the fork that made the sender may be among what was lost
-				victim.found.Suspect = true
+				victim.doubted = cmp.Or(victim.doubted, e.time, 1)
 			} else {
 				victim.found.Intruder = e.signal
 			}

@@ -42,6 +42,25 @@ func TestAStrangerIsOnlySuspectOnceEventsWereLost(t *testing.T) {
 	}
 }
 
+// After the end, the fork that gave the id to another process may be among what was lost.
+func TestASignalForAnOldIDOfAStepThatHasEndedIsNotSuspect(t *testing.T) {
+	const first, child, stranger, ended = 1, 2, 3, 100
+	for sent, suspect := range map[uint64]bool{ended - 1: true, ended + 1: false} {
+		source := new(script)
+		w := &Watcher{source: source, exact: true, runs: map[string]*Run{}, threads: map[int32]*Run{}, timer: time.NewTimer(time.Hour)}
+		r := w.Begin()
+		*source = script{
+			{kind: lost}, {kind: renamed, thread: first, name: r.Name}, {kind: forked, thread: first, other: child},
+			{kind: signalled, time: sent, thread: stranger, other: child, signal: syscall.SIGTERM},
+			{kind: signalled, time: ended + 2, thread: stranger, other: child, signal: syscall.SIGTERM},
+		}
+		r.Ended = ended
+		if got := w.End(r); got != (Findings{Suspect: suspect, Lossy: true}) {
+			t.Errorf("for a signal at %d, it found %+v", sent, got)
+		}
+	}
+}
+
 func TestARingThatFillsWhileItIsReadHasLostEvents(t *testing.T) {
 	const sampleBytes = 64
 	for meanwhile, want := range map[uint64]bool{sampleBytes: false, ringBytes - sampleBytes: true} {

@@ -143,15 +143,21 @@ func (t *tracepoints) listen(cpu int) error {
 	return nil
 }
 
-// read leaves what happens meanwhile for the next time, since its cause may be in a ring that has been read already.
-func (t *tracepoints) read(events []event) []event {
+// Now returns the time by the clock of the events.
+func Now() uint64 {
 	var now unix.Timespec
 	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &now) // it cannot fail
-	const timeAt, rawAt = 8, 20                       // in a sample
+	return uint64(now.Nano())
+}
+
+// read leaves what happens meanwhile for the next time, since its cause may be in a ring that has been read already.
+func (t *tracepoints) read(events []event) []event {
+	now := Now()
+	const timeAt, rawAt = 8, 20 // in a sample
 	for _, ring := range t.rings {
 		filled := t.consume(ring, func(sample []byte) bool {
 			time := binary.NativeEndian.Uint64(sample[timeAt:])
-			if time > uint64(now.Nano()) {
+			if time > now {
 				return false
 			}
 			events = append(events, t.decode(sample[rawAt:], time))
