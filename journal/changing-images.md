@@ -47,7 +47,21 @@ A single reading of over 60 s still fails a build, if it follows another reading
 
 **Cost.** Under a log, a build of short steps can take its 32 starts before it fails.
 
-**Limit.** A file that lets no step of a build succeed during 60 s of waiting still fails it. Until it stops, nothing tells it from one that never will.
+## And builds of long steps
+
+**How it showed.** A file changed once a minute under a longer step, and each reading took 14 s. In the dispatcher's test, the fifth change failed the build, though 32 starts are allowed.
+
+**Found by.** A reading of the fix above.
+
+**Cause.** No step succeeded between the changes, so the waits were still added up.
+
+**Fix.** A run that lasted for 20 s before it was discarded clears the sums by file too. A log leaves no such calm.
+
+**Test.** `TestAFileThatChangesNowAndThenLeavesALongStepAllItsStarts`.
+
+**Cost.** Under a file that never stops changing, such a build takes all its 32 starts to fail.
+
+**Limit.** A step that is longer than the time between changes cannot succeed while they go on, since its result must come from one image. And a file that leaves no 20 s of calm, and lets no step succeed, still fails a build after 60 s of waiting.
 
 ## A file that is rewritten with the same bytes
 

@@ -12,9 +12,16 @@
 
 **Cost.** Each reading of such a record hashes it, which is unmeasured.
 
-## Still open
+## Each waiter had its own encoded result
 
-Each waiter has its own encoded result until it has read that. With the build above, the leader peaked at 692 MiB for 15 waiters, where the fifth version took 1,098 MiB, and at 1,153 MiB for 35. Sixty were not measured, since the clients outgrew the test's memory. `TestWaitersForALargeResultTakeBoundedMemory` shows it.
-Each reader also has the stored bytes for a moment, and readers of different large builds share nothing.
+**How it showed.** With the build above, the leader peaked at 692 MiB for 15 waiters, and at 1,153 MiB for 35.
 
-No fix for these was tried. Room that is reserved as for a timeline would not do, since gRPC ends the call once the answer is queued. Left to try: hold the room until the bytes are sent, or encode a result once for all its waiters.
+**Cause.** gRPC holds an encoded answer until its reader has taken it, and ends the call as soon as it is queued. So room that is reserved as for a timeline would not do.
+
+**Fix.** Results of 256 KiB or more are encoded one at a time, for `wait` and `cancel` alike. If equal bytes are still on their way to another waiter, those are sent, and the new ones are dropped.
+
+**Test.** `TestWaitersForALargeResultTakeBoundedMemory`.
+
+**Cost.** Waiters for large results take turns to have them encoded. Neither that nor the new peak was measured.
+
+**Limit.** The leader holds one copy for each different result that is on its way, of 100 MiB at most. Refusing waiters beyond a total would let a few slow readers hold up everyone's results.

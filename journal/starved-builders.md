@@ -38,7 +38,7 @@ Also, a connection that closes within 3 s of the builder's last word no longer e
 
 **Tests.** `TestAStoppedBuilderKeepsItsStepsBehindAFollower` and `TestAStarvedBuilderThatClosesADetourKeepsItsSteps`. The script's step now runs once.
 
-**Cost.** When a builder behind a relay was cut from that too, its step moved after 6.0 s in place of 4. If the close comes after 7 s of silence, or the relay is stopped, it takes 40 s. Either needs a second fault.
+**Cost.** When a builder behind a relay was cut from that too, its step moved after 6.0 s in place of 4. If the close comes after 7 s of silence, it takes 40 s, which needs a second fault. So did [a stopped relay](stopped-relay.md).
 
 **A regression.** At first the close had to come within 6 s, as on a direct connection. A tester of that fix found that a relay closes after 5.6 to 6.1 s, so 3 of 5 cuts cost 40 s.
 A builder that has a detour open now has 7 s. In the tester's script, four of four cuts moved the steps after 5.9 to 6.1 s. A builder that was stopped behind a relay for 18 s kept its steps, in two of two tries.
