@@ -297,7 +297,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [On an overloaded machine, a fault of one link cost more than 5 s](links-under-overload.md) | Overload does not excuse what the kernel sees of a link. |
 | [A step that its builder repeated looked stuck](repeats-look-stuck.md) | The builder tells of each further run. |
 | [Outputs outlasted their receipts for ever](outdated-receipts.md) | The build ends after five such tries. |
-| [A starved builder holds builds for minutes](starved-builder-holds-builds.md) | Open: moving its steps would run them twice. It gets new ones last. |
+| [A starved builder holds builds for minutes](starved-builder-holds-builds.md) | Partly open: moving its steps would run them twice. It gets no new ones while others are sound. |
 | [A rerun has no log](rerun-has-no-log.md) | Open: the entry names the first run's, which was collected. `steps` and `logs` now say so. |
 | [Neighbours got a step killed three times](killed-by-neighbours.md) | Its last try has a builder to itself. |
 | [A check that joined late](late-joiner.md) | The builder hears who joins its rerun, so the next leader knows whom a difference fails. |
@@ -409,7 +409,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A kill was taken for the sweep](kill-taken-for-sweep.md) | The supervisor first looks at who is dying. |
 | [A test's slowest link stood still](crawling-link-stood-still.md) | It now has small packets. |
 | [A copy of a growing file was refused](growing-file-refused.md) | The overlay first renews its size. |
-| [Partly open: sixty listings filled the leader](many-askers.md) | Readers share a large record. Each waiter still has its own encoded result. |
+| [Sixty listings filled the leader](many-askers.md) | Readers share a large record, and waiters its encoded result. |
 | [A long answer on a slow link is given up, or begun again](slow-answers.md) | Open: a message has 60 s, a detour cancels calls, and reads are hedged over a full link. |
 | [Partly open: a portable result held a part of its path](portable-part-of-a-path.md) | Outputs are also searched for parents, their neighbours and last names. |
 | [Partly open: memory that no process maps escaped the limit](unmapped-memory.md) | Open memfd files and System V segments count. |
@@ -418,3 +418,6 @@ and a decision that a later one has overturned is marked **superseded**.
 | [An early failure ended the critical path](timeline-of-lost-failures.md) | A step whose end is known comes first. |
 | [A banner moved the chart under a test's mouse](banner-moved-the-chart.md) | The test pins the chart. |
 | [A forgery needed a job that the run had not drawn](forgery-needed-a-flawed-job.md) | It forges the failure too. |
+| [A signal for another process made a step run twice](signal-after-the-end.md) | A signal after the step's end does not count. |
+| [A stopped relay cost 40 s](stopped-relay.md) | A relay's acknowledgements count only while every voter speaks. |
+| [`builds` listed a build twice](reused-key-listed-twice.md) | A row must match its record's index. |
