@@ -15,6 +15,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // NameBytes is the length of a Run's name, which is the most that the kernel keeps.
@@ -78,6 +80,13 @@ type Run struct {
 	living   int // as far as the connector has told
 	sweeping bool
 	found    Findings
+}
+
+// Now returns the time by the clock of the events.
+func Now() uint64 {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &now) // it cannot fail
+	return uint64(now.Nano())
 }
 
 // Findings are zero if nothing happened.
