@@ -19,6 +19,10 @@
 The two names have different inode numbers and separate locks, and a `chmod` of one may not give access through the other. A tester found that `ln a b; cp b a` empties both and exits with 0, where `cp` would refuse. `TestALinkToAnInputSharesItsLocks` shows it.
 A step whose calls [cannot be held](unseen-refusals.md) can still get the short copy.
 
+A file that lies in the upper directory from the start has no such flaw, as a try by hand confirmed. So a workspace step could run again with the inputs that it linked placed there.
+That was not built: every step that links an input would run twice, and other steps' links are not observed.
+
 A second link on each lower file would join them, but steps would see that link, which was [a worse bug](inputs-as-links.md).
 Reconfiguring the overlay after a `link` makes the kernel forget unused inodes, and was tried by hand. It joined the names, but not those of an open file.
-It also gave another input, which had been written to, a new inode number, and would do so at any moment under programs that compare those. No fix is left to try.
+It also gave another input, which had been written to, a new inode number, and would do so at any moment under programs that compare those.
+Exchanging the input with a temporary link to it, so that both names get the new inode, was tried by hand too. The overlay refused that `renameat2`, and the names stayed apart.
