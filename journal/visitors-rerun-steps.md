@@ -15,4 +15,4 @@ It is worse for a step that acts otherwise under an overlay, if every run is in 
 | repeats its outputs, or fails under an overlay | It ends with `builder_lost`. | `TestSteadyVisitsChangeNoOutcome`, `TestAStepThatRenamesAnInputSucceedsDespiteSteadyVisits` |
 | never repeats them | The overlay's result counts. Its inputs were right, but it saw an overlay's directories. Refusing it would fail every such step that only prints the time. | `TestSteadyVisitsShowAStepThatNeverRepeatsItsUsualDirectories` |
 
-Without privileges, each way that was tried to tell the step's change from a visitor's failed. So the second run can go only with the guard.
+Without privileges, each way that was tried to tell the step's change from a visitor's failed. So while steps get copies, the second run cannot go unless the guard does.

@@ -145,13 +145,12 @@ func (t *tracepoints) listen(cpu int) error {
 
 // read leaves what happens meanwhile for the next time, since its cause may be in a ring that has been read already.
 func (t *tracepoints) read(events []event) []event {
-	var now unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &now) // it cannot fail
-	const timeAt, rawAt = 8, 20                       // in a sample
+	now := Now()
+	const timeAt, rawAt = 8, 20 // in a sample
 	for _, ring := range t.rings {
 		filled := t.consume(ring, func(sample []byte) bool {
 			time := binary.NativeEndian.Uint64(sample[timeAt:])
-			if time > uint64(now.Nano()) {
+			if time > now {
 				return false
 			}
 			events = append(events, t.decode(sample[rawAt:], time))
