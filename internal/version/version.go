@@ -10,7 +10,7 @@ import (
 // Protocol numbers the meaning of the messages between nodes and clients. Nodes work
 // together only if theirs are equal. Raise it when an earlier program would misread or drop
 // something that matters, such as a new kind of fact.
-const Protocol = 6
+const Protocol = 7
 
 // A Version identifies a program.
 type Version struct {
