@@ -6,10 +6,11 @@
 
 **Cause.** A new key is a new cluster to the bucket, as a restore is. But only a restore [marked the unfinished builds](restored-intermediates.md), so these trusted the old key's receipts.
 
-**Fix.** A new key takes a restart. So a scheduler treats each build that is older than its own process like a restored one, unless a cache node has said that it has no bucket.
+**Fix.** A new key takes a restart. So a scheduler treats each build that is older than the first leader that its process met like a restored one, unless a cache node has said that it has no bucket.
 
-**Tests.** `TestANewSigningKeyCopiesWhatAnUnfinishedBuildHadMade` in `test/e2e`, `TestABuildOnABucketThatIsOlderThanTheProcessIsForeign` and `TestAForeignBuildIsEvaluatedLikeARestoredOne`.
+**Tests.** `TestANewSigningKeyCopiesWhatAnUnfinishedBuildHadMade` in `test/e2e`, `TestTheCacheMayBeABucketUntilANodeDeniesIt` and `TestABuildOnABucketThatIsOlderThanTheProcessIsEvaluatedLikeARestoredOne`.
 
-**Cost.** On a bucket, or before any cache node has answered, a build that outlasts a scheduler's restart stamps each step's files once more. Not measured. It relies on the schedulers' clocks agreeing to within the time that the cluster was stopped.
+**Cost.** On a bucket, or before any cache node has answered, a build that outlasts a scheduler's restart stamps each step's files once more. Not measured.
+At first it went by the clock, which [could lose outputs](clock-set-back-collected-outputs.md).
 
 **Rejected.** Noting the key in each build's record, which would change the store.

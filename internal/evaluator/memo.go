@@ -31,7 +31,7 @@ func (m *Memo) DoubtCache() { m.Graphs.Doubt() }
 
 func (m *Memo) seasonOf(request *Request) retain.Season {
 	if request.Restored {
-		return retain.WarySeason(request.Period)
+		return m.retained.WarySeason(request.Period)
 	}
 	return m.retained.SeasonOf(request.Period, request.AcceptedIndex)
 }
@@ -41,6 +41,6 @@ func (m *Memo) RetainEntries(ctx context.Context, request *Request, entries []*s
 	if request.Period == 0 && !request.Restored {
 		return nil
 	}
-	_, err := retain.NewKeeper(request.Recipe, retain.WarySeason(request.Period), nil, loader, m.retained, world).Entries(ctx, entries)
+	_, err := retain.NewKeeper(request.Recipe, m.retained.WarySeason(request.Period), nil, loader, m.retained, world).Entries(ctx, entries)
 	return err
 }

@@ -192,6 +192,21 @@ func TestARestoredBuildMakesNoLaterOneTrustAnotherClustersReceipts(t *testing.T)
 	}
 }
 
+// Merges and match lists are stored once in each epoch.
+func TestEachPeriodBeginsAnEpochForRestoredBuildsToo(t *testing.T) {
+	f := newFarm(t, 1, hasher)
+	for _, turn := range []struct {
+		period content.Period
+		begins bool
+	}{{1, true}, {1, false}, {2, true}, {1, false}} {
+		before := f.memo.Graphs.Epoch()
+		f.build(wide(3, ""), func(r *evaluator.Request) { r.Restored, r.Period = true, turn.period })
+		if began := f.memo.Graphs.Epoch() != before; began != turn.begins {
+			t.Errorf("in period %d, an epoch began: %t", turn.period, began)
+		}
+	}
+}
+
 func TestCancelledBuildIsListedAroundACollectedHit(t *testing.T) {
 	tree := func(text string) *model.Value {
 		return model.Directory(map[string]*model.Value{"file": model.File(text)})

@@ -2,7 +2,6 @@ package scheduler
 
 import (
 	"testing"
-	"time"
 
 	"github.com/quarrylabs/quarry/internal/leader"
 	"github.com/quarrylabs/quarry/internal/ledger/state/statetest"
@@ -10,23 +9,16 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-func TestABuildOnABucketThatIsOlderThanTheProcessIsForeign(t *testing.T) {
-	started := time.Now()
+func TestTheCacheMayBeABucketUntilANodeDeniesIt(t *testing.T) {
 	for name, c := range map[string]struct {
-		answer  *wire.ProbeResponse
-		age     time.Duration
-		foreign bool
-	}{
-		"older, on a bucket": {&wire.ProbeResponse{Bucket: true}, time.Second, true},
-		"older, unheard of":  {nil, time.Second, true},
-		"older, on disks":    {&wire.ProbeResponse{}, time.Second, false},
-		"newer, on a bucket": {&wire.ProbeResponse{Bucket: true}, -time.Second, false},
-	} {
+		answer *wire.ProbeResponse
+		bucket bool
+	}{"on a bucket": {&wire.ProbeResponse{Bucket: true}, true}, "unheard of": {nil, true}, "on disks": {&wire.ProbeResponse{}, false}} {
 		s := &scheduler{roster: cluster.NewRoster(cluster.Members{Caches: []cluster.Member{{Name: "a"}}})}
 		s.caches = leader.NewCacheWatch(s.roster.Members, func() {})
 		s.caches.Probe("a", statetest.New(t), nil).Answered(c.answer, 0)
-		if foreign := s.foreignBefore(started)(&wire.Build{Accepted: started.Add(-c.age).UnixMicro()}); foreign != c.foreign {
-			t.Errorf("%s: got %t", name, foreign)
+		if bucket := s.mayHaveBucket(); bucket != c.bucket {
+			t.Errorf("%s: got %t", name, bucket)
 		}
 	}
 }

@@ -20,6 +20,7 @@ type Memo struct {
 	mu     sync.Mutex
 	period content.Period // the latest in which a build was accepted; it changes together with the epoch
 	began  uint64         // a ledger index by which that period had begun
+	wary   content.Period // the latest that has begun an epoch for a WarySeason
 }
 
 // NewMemo returns a Memo that holds about limit bytes at most.
@@ -52,8 +53,14 @@ func (m *Memo) SeasonOf(period content.Period, accepted uint64) Season {
 }
 
 // WarySeason is for a build that another cluster may have accepted. It takes no step's receipts on trust, since those may
-// be that cluster's, and so it must not tell a Memo when its period began. Stamps of period 0 serve period 1 too.
-func WarySeason(period content.Period) Season {
+// be that cluster's, and so it must not tell the Memo when its period began. Stamps of period 0 serve period 1 too.
+func (m *Memo) WarySeason(period content.Period) Season {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if max(m.period, m.wary) < period {
+		m.wary = period
+		m.graphs.Doubt()
+	}
 	return Season{Number: uint64(max(period, 1)), period: period, fresh: math.MaxUint64}
 }
 

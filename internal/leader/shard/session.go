@@ -58,7 +58,7 @@ func (s *Shard) Connect(stream Stream, term, index uint64) {
 	if s.session != nil {
 		s.session.stream.HangUp()
 	}
-	s.session = &session{stream: stream, term: term, index: index}
+	s.session, s.inherited = &session{stream: stream, term: term, index: index}, cmp.Or(s.inherited, &index)
 	s.catchUp()
 }
 

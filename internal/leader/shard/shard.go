@@ -39,8 +39,8 @@ type Config struct {
 	// Deaths has, for each of this scheduler's last crashes, the sorted marks that AtWork had just heard of.
 	Deaths [][]Mark
 	AtWork func(Mark) // may be nil
-	// Foreign says whether a build's receipts so far may be for another cluster's copies. It may be nil.
-	Foreign func(*wire.Build) bool
+	// MayHaveBucket says whether the cache may be one. It may be nil.
+	MayHaveBucket func() bool
 }
 
 // A Host runs evaluations. None of its methods, nor those of a Task or a Stream, may block or call the Shard.
@@ -82,6 +82,8 @@ type Shard struct {
 	memory  memory
 	load    Load
 	accused Mark
+	// inherited is the ledger index of the first leader that this process has met.
+	inherited *uint64
 
 	serial uint64 // of the last Report
 	// relied has the first Report that follows the last use of each receipt.
@@ -244,9 +246,15 @@ func (s *Shard) Receive(from Stream, orders *Orders) {
 	s.catchUp()
 }
 
+// isForeign reports whether a build may have begun under another signing key, and so in other folders of a bucket.
+// A new key takes a restart of every node, so each leader that this process meets came after all such builds.
+func (s *Shard) isForeign(record *wire.Build) bool {
+	return record.GetAcceptedIndex() <= *s.inherited && s.config.MayHaveBucket != nil && s.config.MayHaveBucket()
+}
+
 func (s *Shard) assign(record *wire.Build) {
 	request := evaluator.RequestOf(record)
-	request.AuditShare, request.Restored = s.config.AuditShare, request.Restored || s.config.Foreign != nil && s.config.Foreign(record)
+	request.AuditShare, request.Restored = s.config.AuditShare, request.Restored || s.isForeign(record)
 	b := s.builds[request.AcceptedIndex]
 	if b == nil {
 		b = &build{handle: request.AcceptedIndex, mark: MarkOf(record), term: s.session.term, request: request, failed: map[step.ID]*step.Answer{}}
