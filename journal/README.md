@@ -422,3 +422,4 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A signal for another process made a step run twice](signal-after-the-end.md) | A signal after the step's end does not count. |
 | [A stopped relay cost 40 s](stopped-relay.md) | A relay's acknowledgements count only while every voter speaks. |
 | [`builds` listed a build twice](reused-key-listed-twice.md) | A row must match its record's index. |
+| [A clock that was set back had outputs collected](clock-set-back-collected-outputs.md) | Ledger indexes tell which builds are older than the process. |
