@@ -3,7 +3,6 @@ package ninja
 // This file refuses a translation outside a step whose tools would search a directory that its steps lack.
 
 import (
-	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
@@ -14,7 +13,6 @@ import (
 	"strings"
 
 	"github.com/quarrylabs/quarry/internal/filetree"
-	"github.com/quarrylabs/quarry/internal/ninja/command"
 	"github.com/quarrylabs/quarry/internal/sandbox/image"
 	"github.com/quarrylabs/quarry/internal/step"
 )
@@ -28,66 +26,11 @@ var (
 	// searchVariable matches one that a command sets for itself.
 	searchVariable = regexp.MustCompile(`(?:^|\s)(?:CPATH|LIBRARY_PATH|COMPILER_PATH|\w+_INCLUDE_PATH)=` + shellWord)
 	responseFile   = regexp.MustCompile(`(?:^|[\s,])@` + shellWord)
-	changeOfDir    = regexp.MustCompile(`^[\s(]*cd\s+` + shellWord)
-	innerScript    = regexp.MustCompile(`(?:^|[\s/(])(?:ba|da)?sh\s+(?:-\w+\s+)*-\w*c\s+` + shellWord)
-	endOfCall      = regexp.MustCompile(`&&|\|\||;`)
-	computedWord   = regexp.MustCompile("\\s(\\$\\(|`)")
-	// quoted matches, from the left, each part of a text in which the shell expands nothing, and each in double quotes.
-	quoted  = regexp.MustCompile(`\\.|'[^']*'|"(?:\\.|[^"\\])*"`)
-	escaped = regexp.MustCompile(`\\(.)`)
+	escaped        = regexp.MustCompile(`\\(.)`)
 )
 
 func wordOf(match []string) string {
 	return match[1] + match[2] + escaped.ReplaceAllString(match[3], "$1")
-}
-
-// checkSearches returns an error if a command that starts in dir searches a directory that exists here and not in a step, or if that cannot be told.
-func (x *translation) checkSearches(dir, text string) error {
-	for _, call := range splitCalls(text) {
-		if match := innerScript.FindStringSubmatch(call); match != nil {
-			if err := x.checkSearches(dir, wordOf(match)); err != nil {
-				return err
-			}
-		}
-		call = strings.NewReplacer("${PWD}", dir, "$PWD", dir, "$(pwd)", dir, "`pwd`", dir).Replace(call)
-		if match := changeOfDir.FindStringSubmatch(call); match != nil {
-			dir = below(dir, wordOf(match))
-		} else if computesFlags(call) {
-			return errors.New("the shell computes a compiler's flags, which may name directories that steps lack; translate in a generator step")
-		} else if err := x.checkFlags(dir, call, map[string]bool{}); err != nil {
-			return fmt.Errorf("it searches %w", err)
-		}
-	}
-	return nil
-}
-
-// splitCalls cuts a command where a call ends, which is never inside quotes.
-func splitCalls(text string) (calls []string) {
-	bare, start := quoted.ReplaceAllStringFunc(text, func(part string) string { return strings.Repeat("_", len(part)) }), 0
-	for _, end := range endOfCall.FindAllStringIndex(bare, -1) {
-		calls, start = append(calls, text[start:end[0]]), end[1]
-	}
-	return append(calls, text[start:])
-}
-
-// computesFlags reports whether a call gives a compiler whole words, or a directory to search, that the shell computes.
-func computesFlags(call string) bool {
-	isCompiler := func(word string) bool { // wherever it stands, since a launcher or env may come first
-		return !strings.HasPrefix(word, "-") && !strings.Contains(word, "=") && command.IsDriver(strings.Trim(word, `('"`))
-	}
-	if !slices.ContainsFunc(strings.Fields(call), isCompiler) {
-		return false
-	}
-	call = quoted.ReplaceAllStringFunc(call, func(part string) string {
-		if part[0] == '"' && strings.ContainsAny(escaped.ReplaceAllString(part, ""), "$`") {
-			return strings.Join(strings.Fields(part), "_")
-		}
-		return "_"
-	})
-	searches := slices.Concat(searchFlag.FindAllStringSubmatch(call, -1), searchVariable.FindAllStringSubmatch(call, -1))
-	return computedWord.MatchString(call) || slices.ContainsFunc(searches, func(match []string) bool {
-		return strings.ContainsAny(wordOf(match), "$`")
-	})
 }
 
 // below keeps each .., since a link may come before it.

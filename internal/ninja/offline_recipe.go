@@ -229,7 +229,7 @@ func (x *translation) fill(t *task, s *translate.Step, edge *offline.Edge) error
 	s.Text, s.Rspfile, s.RspfileContent, s.Env = t.command(), t.Rspfile(), t.RspfileContent(), x.env
 	edge.Plain = x.jobOf(t) != nil && !t.job.Copies && x.umask == sandbox.Umask && x.declarations.Find(t.Rule, t.outputNames()) == nil
 	if !x.inStep {
-		if err := x.checkSearches(x.runner.Dir, s.Text+"\n"+s.RspfileContent); err != nil {
+		if err := x.checkSearches(s.Text + "\n" + s.RspfileContent); err != nil {
 			return err
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -255,13 +256,62 @@ func TestTranslationGaps(t *testing.T) {
 }
 
 func TestTranslationOutsideAStepMindsAScriptsSearch(t *testing.T) {
-	testkit.KnownBug(t, "translation-gaps", "it was accepted")
 	refusesTheSearch(t, "sh compile")
 }
 
 func TestTranslationOutsideAStepMindsAVariablesSearch(t *testing.T) {
-	testkit.KnownBug(t, "translation-gaps", "it was accepted")
 	refusesTheSearch(t, "F=$$(cat flags); echo '#include <search.h>' | cc $$F -xc -c - -o a.o")
+}
+
+func TestTranslationOutsideAStepMindsAnyProgramsSearch(t *testing.T) {
+	testkit.KnownBug(t, "translation-gaps", "it was accepted")
+	refusesTheSearch(t, "xargs cc -xc -c - -o a.o <flags")
+}
+
+func TestTranslationOutsideAStepFollowsTheShell(t *testing.T) {
+	w := harness.NewWorkspace(t)
+	w.Write("sdk/search.h", "")
+	w.Write("p/inc/own.h", "")
+	w.Write("p/sound", "#!/bin/sh\n# cc -I../sdk\nls -L ../sdk\ncc $(cat flags) -I\"$1\" \"$@\"\ncd inc && cd .. && ./sound\n")
+	w.Write("p/outer", "#!/usr/bin/env bash\ncd inc\nsh -e ../inner\n")
+	w.Write("p/inner", "SDK=../../sdk\n${CC} -c a.c \\\n  -I\"$SDK\"\n")
+	const computes, searches = "the shell computes a compiler's flags", "/sdk, which is outside the project"
+	for command, refusal := range map[string]string{
+		"python3 gen.py --cc /usr/bin/gcc $(cat V) -o out":   "",
+		"sh gen.sh --lang c++ $(cat list)":                   "",
+		"echo built by gcc on $(uname) >out":                 "",
+		"cp $(cat list) src/cc":                              "",
+		"cc --version | sed s/^/$(uname)/ | tee $(cat list)": "",
+		"CPATH=inc:$CPATH cc -c a.c":                         "",
+		"CPATH=inc${CPATH:+:$CPATH} cc -c a.c":               "",
+		"export LIBRARY_PATH=inc:${LIBRARY_PATH}; cc a.c":    "",
+		"D=inc; cc -I$D $UNSET -c a.c":                       "",
+		"for f in *.c; do cc -c $f; done":                    "",
+		"d=$(mktemp -d); o=$(echo a.o); cc -c $d/a.c -o $o":  "",
+		"./sound":                                              "",
+		"CPATH=../sdk:$CPATH cc -c a.c":                        searches,
+		"F='-O2 -I../sdk'; cc $F -c a.c":                       searches,
+		"D=..; cd $D && cc -Isdk -c a.c":                       searches,
+		"./outer":                                              searches,
+		"export CPATH=$(config --dir); cc -c a.c":              computes,
+		"CPATH=$(config --dir) cc a.c":                         computes,
+		"F=\"-O2 `config`\"; cc ${F} a.c":                      computes,
+		"cc $(cd inc; config) a.c":                             computes,
+		"cc $USERS_FLAGS a.c":                                  computes,
+		"for d in ../sdk; do cc -I$d -c a.c; done":             computes,
+		"cmake -E env A=b cc $(config) a.c":                    computes,
+		"libtool --mode=compile cc $(config $(uname)) -c a.c":  computes,
+		"timeout 9 x86_64-linux-gnu-gcc-12 -I$(config) -c a.c": computes,
+		"env -u A cc $(config) a.c -o a":                       computes,
+	} {
+		w.Write("p/build.ninja", "rule sh\n  command = "+strings.ReplaceAll(command, "$", "$$")+"\nbuild a.o: sh\n")
+		said := w.Shell("USERS_FLAGS=-I../sdk '" + harness.Program(t) + "' ninja -C p --recipe r.json 2>&1 || :")
+		if refusal == "" {
+			equal(t, command, said, "")
+		} else {
+			contains(t, command, said, refusal)
+		}
+	}
 }
 
 func refusesTheSearch(t *testing.T, command string) {
