@@ -3,6 +3,7 @@ package ninja
 // This file translates a whole build into a recipe that needs no client.
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -46,8 +47,8 @@ type translation struct {
 	index  map[*task]int
 	groups map[string]int
 
-	searched map[string]bool // the directories that commands search, as they spell them
-	scripts  map[string]bool // by program
+	searched map[string]bool // the directories that commands search, as they spell them, and the scripts that they run
+	wrappers map[string]bool // by program
 }
 
 // WriteRecipe writes the translation of a freshly configured build directory, for a generator step to leave behind. That step's
@@ -117,7 +118,7 @@ func newTranslation(b *build) (*translation, error) {
 	x := &translation{
 		build: b, inStep: offline.InStep(), workspace: b.layout.Workspace(), logged: b.logs.Outputs(),
 		env:  map[string]string{"PYTHONDONTWRITEBYTECODE": "1"}, // edges that share a module would each write its cache
-		runs: map[*translate.Step]offline.Run{}, index: map[*task]int{}, groups: map[string]int{}, searched: map[string]bool{}, scripts: map[string]bool{},
+		runs: map[*translate.Step]offline.Run{}, index: map[*task]int{}, groups: map[string]int{}, searched: map[string]bool{}, wrappers: map[string]bool{},
 	}
 	b.machine.Objection = nil // it chooses between this machine and the cluster, and every step has a limit that it objects to
 	x.umask = syscall.Umask(0)
@@ -234,8 +235,11 @@ func (x *translation) fill(t *task, s *translate.Step, edge *offline.Edge) error
 		}
 	}
 	edge.Plain = edge.Plain && !slices.ContainsFunc(t.outputNames(), x.exists) // it may keep their modes
-	edge.Plain = edge.Plain && !x.runsScript(t)
+	edge.Plain = edge.Plain && !x.runsWrapper(t)
 	run := offline.Run{Name: t.name, Plain: edge.Plain, Umask: x.umask, Limits: x.limits, Timeless: hasPrecompiledHeader(t.Edge)}
+	if (run.Plain || run.Timeless) && t.job != nil {
+		run.Preprocess = preprocessing(t.job)
+	}
 	if t.Deps() == "gcc" {
 		run.Depfile = t.Depfile()
 	}
@@ -265,22 +269,40 @@ func (x *translation) fill(t *task, s *translate.Step, edge *offline.Edge) error
 	return nil
 }
 
-// runsScript reports whether a job's compiler or archiver is a script, which may do more than its name says.
-func (x *translation) runsScript(t *task) bool {
+// preprocessing returns a command that prints what a job compiles, or one that fails if that would be too long for an argument.
+func preprocessing(job *command.Job) string {
+	var calls []string
+	for _, call := range job.Calls {
+		if call.Compiler != nil && len(call.Compiler.Sources) > 0 {
+			calls = append(calls, call.Compiler.Preprocessing())
+		}
+	}
+	if text := strings.Join(calls, " && "); len(text) < 16<<10 && utf8.ValidString(text) {
+		return text
+	}
+	return "false"
+}
+
+// toolMarks has, for each kind of tool, a text from each real program of that kind: GCC, Clang and ccache; GNU's, GCC's and LLVM's ar.
+var toolMarks = map[command.Tool][]string{
+	command.Driver:   {"COLLECT_GCC_OPTIONS", "CCC_OVERRIDE_OPTIONS", "CCACHE_DIR"},
+	command.Archiver: {"emulation options", "liblto_plugin", "LLVM Archiver"},
+}
+
+// runsWrapper reports whether a job has a script, or an unknown program with the name of a compiler or an archiver. Those may do more than their names say.
+func (x *translation) runsWrapper(t *task) bool {
 	return slices.ContainsFunc(t.job.Calls, func(call command.Call) bool {
 		if call.Tool == command.Builtin {
 			return false
 		}
 		program := reader{x.build, t}.Program(call.Words[0])
-		if _, known := x.scripts[program]; !known {
-			var start [2]byte
-			if file, err := os.Open(program); err == nil { // a script that cannot be read cannot run
-				_, _ = file.Read(start[:])
-				_ = file.Close()
-			}
-			x.scripts[program] = string(start[:]) == "#!"
+		if _, known := x.wrappers[program]; !known {
+			text, _ := os.ReadFile(program) // one that cannot be read is unknown
+			marks := toolMarks[call.Tool]
+			x.wrappers[program] = bytes.HasPrefix(text, []byte("#!")) ||
+				marks != nil && !slices.ContainsFunc(marks, func(mark string) bool { return bytes.Contains(text, []byte(mark)) })
 		}
-		return x.scripts[program]
+		return x.wrappers[program]
 	})
 }
 
@@ -379,7 +401,7 @@ func (x *translation) writeParts(file string) (map[string]string, error) {
 		offline.PartsMount + "/" + offline.ProgramFile: program,
 		offline.PartsMount + "/" + offline.PlanFile:    filepath.Join(parts, offline.PlanFile),
 	}
-	for _, name := range []string{offline.TempDir, offline.DatesDir} {
+	for _, name := range []string{offline.TempDir, offline.DatesDir, offline.ManyDatesDir} {
 		if x.inStep && x.exists(filepath.Join(parts, name)) {
 			base[offline.PartsMount+"/"+name] = filepath.Join(parts, name)
 		}

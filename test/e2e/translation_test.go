@@ -135,12 +135,22 @@ func TestTranslationLeavesNinjasFiles(t *testing.T) {
 func TestTranslationHandsOnMoreThanBytes(t *testing.T) {
 	const compile = "build a.o: sh ../a.c || sx\n  c = cc -I. -c ../a.c -o a.o"
 	stamped := names{"p/a.c": "char t[] = __TIMESTAMP__;\n"}
+	pasted := names{"p/a.c": "#define JOIN(a, b) a##b\nchar t[] = JOIN(__TIME, STAMP__);\n"}
 	twins := names{"p/a.h": "#pragma once\n1,\n", "p/a.c": "int a[] = {\n#include \"a.h\"\n#include <a.h>\n};\n"}
 	adder := names{"p/add": "echo 1 >>/tmp/sum; cp /tmp/sum .\n"}
 	for name, c := range map[string]translated{
 		"generator's time in a compile": {files: stamped, configure: "touch -d @1200000000 p/a.c", edges: chain(":") + compile},
 		"many times in a compile": {
 			files: stamped, configure: "(cd p; touch -d @1200000000 a.c $(seq 200))", edges: chain(":") + compile,
+		},
+		"pasted macro":               {files: pasted, configure: "(cd p; touch -d @1200000000 a.c $(seq 200))", edges: chain(":") + compile},
+		"pasted macro after an edge": {files: pasted, edges: chain("touch -d @1200000000 ../a.c $$(seq 200)") + compile},
+		"pasted macro after a second date": {
+			files: pasted, configure: "(cd p; touch -d @1200000000 a.c $(seq 200))", edges: chain("touch -d @1300000000 ../a.c") + compile,
+		},
+		"compiler that is a compiled wrapper": {
+			files:     names{"p/a.c": "", "p/old": "", "wrapper.c": "#include <stdlib.h>\nint main(void) { return !!system(\"cc -c ../a.c && chmod 600 a.o && rm ../old\"); }\n"},
+			configure: "cc wrapper.c -o p/my-gcc", edges: "build a.o: sh ../a.c\n  c = ../my-gcc -c ../a.c -o a.o\nbuild seen: sh a.o\n  c = (stat -c %a a.o; ls ..) >seen",
 		},
 		"edge's time in a compile":     {files: stamped, edges: chain("touch -d @1200000000 ../a.c") + compile},
 		"generator's copy of a header": {files: twins, configure: "cp p/a.h p/build", edges: chain(":") + compile},
@@ -209,6 +219,8 @@ func TestTranslatedFilesKeepTimesThatWereWrittenDown(t *testing.T) {
 		"by tar":           {files: update, edges: chain("touch a", "touch b; tar cf a.tar a b", pause, "sh ../update")},
 		"by the generator": {files: update, configure: "(cd p/build; touch a b; tar cf a.tar a b)", edges: chain(pause, "sh ../update")},
 		"before a change":  {files: update, edges: chain("touch a b", "tar cf a.tar a b", "sleep 2; echo 1 >b", "sh ../update")},
+		"as a number":      {edges: chain("touch a", "stat -c %Y a >time; sleep 6", "stat -c %Y a | cmp -s - time || touch new; rm time")},
+		"as a date":        {edges: chain("touch a; stat -c %y a >time", pause, "stat -c %y a | cmp -s - time || touch new; rm time")},
 		"by ninja":         {files: nested, edges: chain("cp ../a.c .", build, pause, build+"; rm n/.ninja_*")},
 	} {
 		t.Run(name, c.check)
@@ -222,19 +234,21 @@ func TestTranslationHandsOnLinksAndSettings(t *testing.T) {
 		"p/get": "import os\nprint(os.listxattr('a'), os.listxattr('../get'))\n",
 	}
 	for name, c := range map[string]translated{
-		"links of unordered edges":  {edges: chain("echo 1 >a") + sibling + "ln a e"},
-		"link beside a new mode":    {edges: chain("echo 1 >a") + sibling + "chmod 600 a", failure: "both change /build/p/build/a"},
-		"link beside a new time":    {edges: chain("echo 1 >a") + sibling + "touch a", failure: "both change /build/p/build/a"},
-		"equal copy breaks a link":  {edges: chain("echo 1 >a; ln a b", "cp -p b t; mv t b", "echo 2 >>a")},
-		"link in place of its like": {edges: chain("echo 1 | tee a >b", "ln -f a b", "echo 2 >>a")},
-		"dot directory in the home": {files: names{"p/add": "mkdir -p ~/.tool; echo 1 >>~/.tool/sum; cp ~/.tool/sum .\n"}, edges: chain("sh ../add", "sh ../add")},
-		"generator's limits":        {configure: "ulimit -s 4321; ulimit -S -f 4000000", edges: chain("(ulimit -s; ulimit -Hs; ulimit -f; ulimit -Hf) >limits")},
-		"low limits":                {configure: "ulimit -n 321; ulimit -S -u 4000 || ulimit -S -p 4000", edges: chain("grep -e files -e proc /proc/self/limits >limits")},
-		"soft limit on open files":  {configure: "ulimit -S -n 4094", edges: chain("(ulimit -n; ulimit -Hn) >limits")},
-		"generator's link":          {files: names{"p/a": "old"}, configure: "ln p/a p/build/b", edges: chain("echo new >../a; cp b c")},
-		"longer through a link":     {edges: chain("echo 1 >a; ln a b", "echo longer >a; cp b c; echo longer still >b; cp a d")},
-		"links that tools can tell": {edges: chain("mkdir d; echo 1 >d/a; ln d/a d/b", "test d/a -ef d/b; cp -a d e; echo 2 >e/a")},
-		"extended attributes":       {files: attribute, configure: "python3 p/set p/get", edges: chain("touch a", "python3 ../set a", "python3 ../get >seen")},
+		"links of unordered edges":   {edges: chain("echo 1 >a") + sibling + "ln a e"},
+		"link beside a new mode":     {edges: chain("echo 1 >a") + sibling + "chmod 600 a", failure: "both change /build/p/build/a"},
+		"link beside a new time":     {edges: chain("echo 1 >a") + sibling + "touch a", failure: "both change /build/p/build/a"},
+		"equal copy breaks a link":   {edges: chain("echo 1 >a; ln a b", "cp -p b t; mv t b", "echo 2 >>a")},
+		"link in place of its like":  {edges: chain("echo 1 | tee a >b", "ln -f a b", "echo 2 >>a")},
+		"dot directory in the home":  {files: names{"p/add": "mkdir -p ~/.tool; echo 1 >>~/.tool/sum; cp ~/.tool/sum .\n"}, edges: chain("sh ../add", "sh ../add")},
+		"generator's limits":         {configure: "ulimit -s 4321; ulimit -S -f 4000000", edges: chain("(ulimit -s; ulimit -Hs; ulimit -f; ulimit -Hf) >limits")},
+		"low limits":                 {configure: "ulimit -n 321; ulimit -S -u 4000 || ulimit -S -p 4000", edges: chain("grep -e files -e proc /proc/self/limits >limits")},
+		"higher limit on open files": {configure: "ulimit -n 4096", edges: chain("ulimit -n >limit")},
+		"both limits on open files":  {configure: "ulimit -n 2000; ulimit -S -n 1000", edges: chain("(ulimit -n; ulimit -Hn) >limits")},
+		"soft limit on open files":   {configure: "ulimit -S -n 4094", edges: chain("(ulimit -n; ulimit -Hn) >limits")},
+		"generator's link":           {files: names{"p/a": "old"}, configure: "ln p/a p/build/b", edges: chain("echo new >../a; cp b c")},
+		"longer through a link":      {edges: chain("echo 1 >a; ln a b", "echo longer >a; cp b c; echo longer still >b; cp a d")},
+		"links that tools can tell":  {edges: chain("mkdir d; echo 1 >d/a; ln d/a d/b", "test d/a -ef d/b; cp -a d e; echo 2 >e/a")},
+		"extended attributes":        {files: attribute, configure: "python3 p/set p/get", edges: chain("touch a", "python3 ../set a", "python3 ../get >seen")},
 	} {
 		t.Run(name, func(t *testing.T) {
 			testkit.Need(t, "/usr/bin/python3")
@@ -244,14 +258,16 @@ func TestTranslationHandsOnLinksAndSettings(t *testing.T) {
 }
 
 func TestTranslationGaps(t *testing.T) {
-	testkit.KnownBug(t, "translation-gaps", "the outputs differ from ninja's")
 	for name, c := range map[string]translated{
-		"order of one edge's times":     {edges: chain("echo old >out; sleep .1; echo new >in", "cp -u in out")},
-		"time noted by an earlier edge": {edges: chain("touch a", "stat -c %Y a >time; sleep 6", "stat -c %Y a | cmp -s - time || touch new; rm time")},
-		"unnamed directory in tmp":      {edges: chain("mkdir ~/$$(echo .)tool", "ls -A ~ >list")},
-		"limit on open files":           {configure: "ulimit -n 4096", edges: chain("ulimit -n >limit")},
+		"order of one edge's times":       {edges: chain("echo old >out; sleep .1; echo new >in", "cp -u in out")},
+		"time noted in a form of its own": {edges: chain("touch a", "date -r a +%M.%S >time; sleep 6", "date -r a +%M.%S | cmp -s - time || touch new; rm time")},
+		"unnamed directory in tmp":        {edges: chain("mkdir ~/$$(echo .)tool", "ls -A ~ >list")},
+		"limit on processes":              {configure: "ulimit -S -u 4096 || ulimit -S -p 4096", edges: chain("grep proc /proc/self/limits >limit")},
 	} {
-		t.Run(name, c.check)
+		t.Run(name, func(t *testing.T) {
+			testkit.KnownBug(t, "translation-gaps", "the outputs differ from ninja's")
+			c.check(t)
+		})
 	}
 }
 
@@ -350,6 +366,16 @@ func TestTranslationsRepeat(t *testing.T) {
 		translated{edges: chain("echo 1 >a") + "build a.tgz: sh sx\n  c = tar czf a.tgz a\nbuild sum: sh a.tgz\n  c = sha256sum a.tgz >sum"}.write(t, w)
 		w.Build("build.json^quarry")
 		time.Sleep(time.Second) // so that the clock's times would differ
+		w.Build("build.json^quarry", "--check")
+	})
+	t.Run("time that it was given", func(t *testing.T) {
+		w := onShared(t)
+		var seconds string // whenever the steps run, one of these is the present
+		for second := range int64(600) {
+			seconds += fmt.Sprintln(time.Now().Unix() + second)
+		}
+		translated{files: names{"p/times": seconds}, configure: "cp p/times p/copy", edges: chain("touch a", "cp ../times .", ":")}.write(t, w)
+		w.Build("build.json^quarry")
 		w.Build("build.json^quarry", "--check")
 	})
 	t.Run("glob that is out of date", func(t *testing.T) {

@@ -8,15 +8,20 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 )
 
 // timeMacro is the time of a source, to a compiler.
 const timeMacro = "__TIMESTAMP__"
 
-// fewDates is how many chosen times of one edge compiles get even if no text has timeMacro, which may be pasted together.
-// An unpacked archive has more, and each compile would copy them all.
+// printedTime matches what timeMacro becomes.
+var printedTime = regexp.MustCompile(`"\w{3} \w{3} [ \d]\d \d\d:\d\d:\d\d \d{4}`)
+
+// fewDates is how many chosen times of one edge compiles get unasked, if no text has timeMacro. That may be pasted together,
+// or come out of an archive. An unpacked archive has more times, and each compile would copy all those files.
 const fewDates = 100
 
 func isDated(change Change) bool {
@@ -25,14 +30,14 @@ func isDated(change Change) bool {
 
 // noteDates records among the parts the time of each changed file that a compile could notice.
 func (p *Plan) noteDates(parts string, changes []Change, now survey) error {
-	dir := filepath.Join(parts, DatesDir)
 	dated := slices.DeleteFunc(slices.Clone(changes), func(change Change) bool { return !isDated(change) })
 	var twins twinFinder
 	for _, change := range changes {
 		if change.Removed || !change.Mode.IsRegular() {
 			continue
 		}
-		note := filepath.Join(dir, Key(string(change.Path)))
+		key := Key(string(change.Path))
+		note, rare := filepath.Join(parts, DatesDir, key), filepath.Join(parts, ManyDatesDir, key)
 		matters := isDated(change) && (p.UsesTimeMacro || len(dated) <= fewDates) || lookAt(note) != nil
 		if !matters {
 			var err error
@@ -41,13 +46,15 @@ func (p *Plan) noteDates(parts string, changes []Change, now survey) error {
 			}
 		}
 		if !matters {
-			continue
+			if note = rare; !isDated(change) && lookAt(note) == nil {
+				continue
+			}
 		}
 		if change.Time == nil {
 			change.Time = new(stagedTime + tick)
 		}
 		data, _ := json.Marshal(Change{Path: change.Path, Time: change.Time}) // it has no field that can fail
-		if err := errors.Join(os.MkdirAll(dir, 0o755), os.WriteFile(note, data, 0o644)); err != nil {
+		if err := errors.Join(os.MkdirAll(filepath.Dir(note), 0o755), os.WriteFile(note, data, 0o644)); err != nil {
 			return err
 		}
 	}
@@ -55,20 +62,28 @@ func (p *Plan) noteDates(parts string, changes []Change, now survey) error {
 }
 
 // replayDates gives the files the times that are noted for compiles.
-func replayDates() error {
-	notes, err := os.ReadDir(filepath.Join(PartsDir, DatesDir))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+func (r Run) replayDates() error {
+	dirs := []string{DatesDir}
+	if r.Preprocess != "" && lookAt(filepath.Join(PartsDir, ManyDatesDir)) != nil {
+		if text, err := exec.Command("/bin/sh", "-c", r.Preprocess).Output(); err != nil || printedTime.Match(text) {
+			dirs = []string{ManyDatesDir, DatesDir} // a note in both is newer in the second
+		}
 	}
 	dated := history{}
-	for _, note := range notes {
-		var change Change
-		if err := readJSON(filepath.Join(PartsDir, DatesDir, note.Name()), &change); err != nil {
+	for _, dir := range dirs {
+		notes, err := os.ReadDir(filepath.Join(PartsDir, dir))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		dated[change.Path] = change
+		for _, note := range notes {
+			var change Change
+			if err := readJSON(filepath.Join(PartsDir, dir, note.Name()), &change); err != nil {
+				return err
+			}
+			dated[change.Path] = change
+		}
 	}
-	return errors.Join(err, dated.replay(&clock{}))
+	return dated.replay(&clock{})
 }
 
 // A twinFinder finds headers with #pragma once, or its _Pragma, that equal another. GCC takes two such for one if their times are equal too.

@@ -60,6 +60,8 @@ type Run struct {
 	Depfile string   `json:",omitempty"` // only if ninja would not keep it
 	// Timeless leaves the times as a plain edge has them.
 	Timeless bool `json:",omitempty"`
+	// Preprocess prints what such an edge compiles, or fails.
+	Preprocess string `json:",omitempty"`
 	// Packs gives the files of earlier edges the same times in each run, so that an archive of them repeats.
 	Packs bool `json:",omitempty"`
 	// Limits are commands of the shell that set the generator's.
@@ -83,7 +85,7 @@ func (r Run) do(command []string) error {
 		err = remove(gone)
 	}
 	if err == nil && (r.Plain || r.Timeless) {
-		err = replayDates()
+		err = r.replayDates()
 	}
 	if err != nil {
 		return err
@@ -206,7 +208,7 @@ func (r Run) executeAndNote(command []string) error {
 		return !slices.ContainsFunc(changes, func(change Change) bool { return step.Within(string(change.Path), entry.Path) })
 	})
 	noted := notes{Changes: changes}
-	if !r.Timeless && !r.Packs && keepClock(changes, time.Unix(0, now.clock.start)) {
+	if !r.Timeless && !r.Packs && plan.keepClock(changes, time.Unix(0, now.clock.start), command) {
 		noted.Start = now.clock.start
 	}
 	text, _ := json.Marshal(noted) // they have no field that can fail

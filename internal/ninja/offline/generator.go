@@ -98,7 +98,7 @@ func (p *Plan) NoteGenerator(parts string, commands []string) error {
 	if p.Generator, err = found.since(turn{before: staged, clock: clock{began: began.UnixNano()}}); err != nil {
 		return err
 	}
-	keepClock(p.Generator, began.Add(-time.Second)) // an archive has whole seconds
+	p.keepClock(p.Generator, began.Add(-time.Second), nil) // an archive has whole seconds
 	return errors.Join(keepTemp(parts, inTemp), p.noteDates(parts, p.Generator, found))
 }
 

@@ -9,11 +9,16 @@ import (
 	"github.com/quarrylabs/quarry/internal/sandbox"
 )
 
-// lowLimit is the kernel's default hard limit on open files, and below its default for processes.
-const lowLimit = 4096
+const (
+	// lowLimit is below the kernel's default limit on processes.
+	lowLimit = 4096
+	// manyFiles is the least hard limit on open files that is no part of a system image.
+	manyFiles = 512 << 10
+)
 
 // GeneratorsLimits returns the commands by which the shell of an edge gets the limits that this step has set.
-// Those on open files and processes begin as the builder's, which must not reach the recipe. So they count only if no builder is likely to have them.
+// Those on open files and processes begin as the builder's, which must not reach the recipe. So they count only if no builder is likely to have them,
+// or if every builder with this system image has.
 func GeneratorsLimits() ([]string, error) {
 	commands := sandbox.ChangedLimits()
 	var files, processes unix.Rlimit
@@ -27,8 +32,11 @@ func GeneratorsLimits() ([]string, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the generator's limits: %w", err)
 	}
-	if files.Cur < lowLimit || files.Cur+1 < files.Max { // a step starts with a soft limit that Go has raised
-		commands = append(commands, fmt.Sprintf("ulimit %s-n %d", softFlag(files), files.Cur))
+	if files.Max < manyFiles {
+		commands = append(commands, fmt.Sprintf(`[ "$(ulimit -H -n)" -le %d ] || ulimit -n %[1]d`, files.Max))
+	}
+	if files.Cur+1 < files.Max { // a step starts with a soft limit that Go has raised
+		commands = append(commands, fmt.Sprintf("ulimit -S -n %d", files.Cur))
 	}
 	if processes.Cur < lowLimit {
 		commands = append(commands, fmt.Sprintf("ulimit %s-u %d 2>/dev/null || ulimit %[1]s-p %d", softFlag(processes), processes.Cur)) // bash's flag, or dash's

@@ -1,22 +1,25 @@
 package offline
 
-// This file keeps the real times of files once an edge has written them down for later, as tar and ninja do.
+// This file keeps the real times of files once an edge has written them down for later, as tar, ninja and stat do.
 // Such an edge does not repeat in any case, so its notes may hold the clock.
 
 import (
 	"archive/tar"
 	"bytes"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"time"
+	"unicode"
 )
 
 // keepClock gives the changes their real times, and returns true, if one of them has noted a time after a moment.
-func keepClock(changes []Change, moment time.Time) bool {
+func (p *Plan) keepClock(changes []Change, moment time.Time, command []string) bool {
 	if !slices.ContainsFunc(changes, func(change Change) bool {
 		return !change.Removed && change.Mode.IsRegular() && notesTimes(string(change.Path), moment)
-	}) {
+	}) && !p.printsTimes(changes, moment, command) {
 		return false
 	}
 	for i := range changes {
@@ -46,4 +49,38 @@ func notesTimes(path string, moment time.Time) bool {
 			return true
 		}
 	}
+}
+
+// printsTimes reports whether a changed text has a second from between a moment and now, as a number or as an ISO date.
+// One that the step was given, such as the time of a submission, does not count: that edge may repeat.
+func (p *Plan) printsTimes(changes []Change, moment time.Time, command []string) bool {
+	const stem = 7 // of each spelling; it changes every 1,000 seconds at most
+	spellings, stems := map[string]bool{}, map[string]int{}
+	for second := moment.Unix() + 1; second <= time.Now().Unix(); second++ {
+		at := time.Unix(second, 0)
+		for _, text := range []string{strconv.FormatInt(second, 10), at.Format(time.DateTime), at.Format("2006-01-02T15:04:05")} {
+			spellings[text], stems[text[:stem]] = true, len(text)
+		}
+	}
+	changed, printed := map[Path]bool{}, map[string]bool{}
+	for _, change := range changes {
+		if changed[change.Path] = change.Time == nil; change.Removed || !change.Mode.IsRegular() || change.Time != nil {
+			continue
+		}
+		_ = scanText(string(change.Path), func(text []byte) { // what cannot be read here tells no later edge anything
+			for start, length := range stems {
+				for at := 0; ; at++ {
+					skip := bytes.Index(text[at:], []byte(start))
+					if at += skip; skip < 0 || at+length > len(text) {
+						break
+					}
+					if word := string(text[at : at+length]); spellings[word] && (at == 0 || !unicode.IsDigit(rune(text[at-1]))) {
+						printed[word] = true
+					}
+				}
+			}
+		})
+	}
+	given, _ := findSpelledIn(func(path Path) bool { return !changed[path] }, p.Mounts, command, slices.Collect(maps.Keys(printed))) // else the times are kept
+	return len(given) < len(printed)
 }

@@ -26,6 +26,8 @@ const (
 	TempDir = "tmp"
 	// DatesDir has a Change for each file whose time a compile could notice.
 	DatesDir = "dates"
+	// ManyDatesDir has those that a compile gets only if its preprocessor prints a time.
+	ManyDatesDir = "many-dates"
 
 	notesDir    = "notes"    // those of each edge that is not plain
 	removalsDir = "removals" // a file for each path that was removed: the path, or nothing once it is back
