@@ -17,18 +17,24 @@ import (
 const localCancelPatience = 3 * time.Second
 
 // withLocalCluster runs work against a cluster that lasts as long as the call.
-// Its data stays in the user's cache directory, which commands take turns to use.
+// Its data stays in the user's cache directory, which commands take turns to use. One that another has started shares that one's cluster.
 func withLocalCluster(ctx context.Context, console *console, work func(*client.Client) error) error {
 	cacheDir, err := os.UserCacheDir()
 	if err != nil {
 		return usageErrorf("--local has nowhere to keep its data: %w", err)
 	}
 	dir := filepath.Join(cacheDir, "quarry", "local")
+	if isLockedByCaller(dir + ".lock") { // its turn would never come
+		return withClientAt(filepath.Join(dir, cluster.ClientFile), work)
+	}
 	lock, err := awaitLock(ctx, dir+".lock", func() { console.notef("Waiting for another command with --local to finish.") })
 	if err != nil {
 		return err
 	}
-	defer func() { _ = lock.Close() }()
+	defer func() { _, _ = lock.Truncate(0), lock.Close() }()
+	if err := signLock(lock); err != nil {
+		return err
+	}
 
 	console.draw("starting a local cluster")
 	farm, err := localcluster.Start(ctx, localcluster.Options{Dir: dir, Schedulers: 1, Caches: 1, Builders: 1, Slots: runtime.NumCPU(), Unattended: true})

@@ -5,10 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"os"
 	"os/signal"
 	"runtime"
-	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -27,6 +25,8 @@ type ninjaCommand struct {
 	dryRun    bool
 	recipe    string
 	debugging []string
+	// edgeFailed says that the build failed by a command of its own.
+	edgeFailed bool
 }
 
 func newNinjaCommand() *cobra.Command {
@@ -114,19 +114,23 @@ func (n *ninjaCommand) run(command *cobra.Command, targets []string) error {
 		}
 		n.options.Lock = lock
 		defer func() { _, _ = lock.Truncate(0), lock.Close() }()
-		if _, err := lock.WriteAt(fmt.Appendf(nil, "%-80s", describeProcess(strconv.Itoa(os.Getpid()))), 0); err != nil {
+		if err := signLock(lock); err != nil {
 			return err
 		}
 	}
 	if !n.local {
 		// Connecting comes first, so that the handshakes overlap with the loading.
-		return withClient(func(farm *client.Client) error {
+		err := withClient(func(farm *client.Client) error {
 			project, err := ninja.Open(n.options, n)
 			if err != nil {
 				return err
 			}
 			return n.build(ctx, project, farm)
 		})
+		if err == nil || n.edgeFailed || ctx.Err() != nil || !isCMakeCheck(command.Flags()) {
+			return err
+		}
+		n.notef("%v\nThis is a check of CMake's, so a cluster on this machine answers it.", err)
 	}
 	project, err := ninja.Open(n.options, n)
 	if err != nil {
@@ -169,6 +173,7 @@ func (n *ninjaCommand) build(ctx context.Context, project *ninja.Project, farm *
 	case outcome.Position.File == "":
 		return errors.New(describeFailure(outcome.ID, failure))
 	case failure.Name == step.StepFailed:
+		n.edgeFailed = true
 		return fmt.Errorf("build stopped: %s failed (%s)", safe.Name(failure.Step), outcome.Position)
 	default:
 		return fmt.Errorf("build stopped: %s failed with %s (%s)", safe.Name(failure.Step), failure.Name, outcome.Position)

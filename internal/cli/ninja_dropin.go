@@ -8,9 +8,11 @@ import (
 	"debug/elf"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 
@@ -67,9 +69,18 @@ func leaveToNinja(args []string, stdout, stderr io.Writer) (code int, handled bo
 	return 0, true
 }
 
-// isCMakeCheck knows the one-file projects with which CMake tries the compiler. They are quicker to build than to send.
+// isCMakeCheck knows the projects of CMake's try_compile, which takes any failure, also the cluster's, for the answer "no".
+// Unlike others, they have no description of the system of their own.
 func isCMakeCheck(flags *pflag.FlagSet) bool {
-	return flags.NArg() == 1 && strings.HasPrefix(flags.Arg(0), "cmTC_")
+	if flags.NArg() == 1 && strings.HasPrefix(flags.Arg(0), "cmTC_") {
+		return true
+	}
+	files := os.DirFS(flags.Lookup("directory").Value.String() + "/CMakeFiles")
+	if _, err := fs.Stat(files, "cmake.check_cache"); err != nil || flags.Changed("recipe") || flags.Changed("json") {
+		return false
+	}
+	described, _ := fs.Glob(files, "[0-9]*/CMakeSystem.cmake") // the pattern is sound
+	return len(described) == 0
 }
 
 // findRealNinja passes over scripts and links that lead back here.
@@ -113,6 +124,12 @@ func printCommands(out io.Writer, dir, file string, names []string) error {
 func isLockedByCaller(lockFile string) bool {
 	text, _ := os.ReadFile(lockFile) // without one, nobody holds it
 	return slices.ContainsFunc(slices.Collect(local.Ancestors), func(pid string) bool { return describeProcess(pid) == strings.TrimSpace(string(text)) })
+}
+
+// signLock tells the commands that this one starts who holds a lock.
+func signLock(lock *os.File) error {
+	_, err := lock.WriteAt(fmt.Appendf(nil, "%-80s", describeProcess(strconv.Itoa(os.Getpid()))), 0)
+	return err
 }
 
 // describeProcess tells a process from one that has had its id, or has that in a container.
