@@ -6,8 +6,8 @@
 
 **Cause.** A compile, a link or an archive hands on only bytes, and the translation told those by the program's name.
 
-**Fix.** A program that begins with `#!` is treated like any other command.
+**Fix.** A program that begins with `#!` is treated like any other command. So is a compiled one that lacks a text which GCC, Clang, ccache or one of their archivers has, such as `COLLECT_GCC_OPTIONS`.
 
-**Test.** `TestTranslationHandsOnMoreThanBytes/compiler_that_is_a_script`.
+**Tests.** `TestTranslationHandsOnMoreThanBytes/compiler_that_is_a_script` and `compiler_that_is_a_compiled_wrapper`.
 
-**Cost.** With such a wrapper, each compile looks at the whole build directory, and runs again when a file there changes. Not measured. One that appends to a single log now fails the build, since two edges change that file. A wrapper that is a compiled program is still taken at its name.
+**Cost.** With such a wrapper, each compile looks at the whole build directory, and runs again when a file there changes. Not measured. One that appends to a single log now fails the build, since two edges change that file. The translation reads each compiler and archiver once.
