@@ -10,4 +10,4 @@
 
 **Tests.** The rows on a pasted macro in `TestTranslationHandsOnMoreThanBytes`.
 
-**Cost.** After such an edge, each compile is preprocessed twice, and each dated file has a small note. Every compile's command is in the recipe a second time. Not measured.
+**Cost.** After such an edge, each compile is preprocessed twice, and each dated file has a small note. One with a response file or a second call gets all dates unasked. Not measured.

@@ -237,9 +237,7 @@ func (x *translation) fill(t *task, s *translate.Step, edge *offline.Edge) error
 	edge.Plain = edge.Plain && !slices.ContainsFunc(t.outputNames(), x.exists) // it may keep their modes
 	edge.Plain = edge.Plain && !x.runsWrapper(t)
 	run := offline.Run{Name: t.name, Plain: edge.Plain, Umask: x.umask, Limits: x.limits, Timeless: hasPrecompiledHeader(t.Edge)}
-	if (run.Plain || run.Timeless) && t.job != nil {
-		run.Preprocess = preprocessing(t.job)
-	}
+	run.Compiles = t.job != nil && t.job.Compiles()
 	if t.Deps() == "gcc" {
 		run.Depfile = t.Depfile()
 	}
@@ -267,20 +265,6 @@ func (x *translation) fill(t *task, s *translate.Step, edge *offline.Edge) error
 	run.Outputs = edge.Outputs
 	x.runs[s] = run
 	return nil
-}
-
-// preprocessing returns a command that prints what a job compiles, or one that fails if that would be too long for an argument.
-func preprocessing(job *command.Job) string {
-	var calls []string
-	for _, call := range job.Calls {
-		if call.Compiler != nil && len(call.Compiler.Sources) > 0 {
-			calls = append(calls, call.Compiler.Preprocessing())
-		}
-	}
-	if text := strings.Join(calls, " && "); len(text) < 16<<10 && utf8.ValidString(text) {
-		return text
-	}
-	return "false"
 }
 
 // toolMarks has, for each kind of tool, a text from each real program of that kind: GCC, Clang and ccache; GNU's, GCC's and LLVM's ar.

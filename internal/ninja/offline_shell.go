@@ -78,7 +78,7 @@ func (s *shell) check(text string) error {
 		words := wordsOf(call)
 		s.assign(words)
 		compiler := findCompiler(words)
-		if compiler >= 0 && len(s.scripts) == 0 && s.computesFlags(words, compiler) {
+		if compiler >= 0 && len(s.scripts) == 0 && (len(s.variables) > 0 || strings.ContainsAny(call, "$`")) && s.computesFlags(words, compiler) {
 			return errors.New("the shell computes a compiler's flags, which may name directories that steps lack; translate in a generator step")
 		}
 		if compiler >= 0 || len(s.scripts) == 0 {
@@ -104,6 +104,9 @@ func splitCalls(text string) (calls []string) {
 
 // whereExpanded edits the parts of a text that are neither escaped nor in single quotes.
 func whereExpanded(text string, edit func(string) string) string {
+	if !strings.ContainsAny(text, "$`") {
+		return text
+	}
 	var edited strings.Builder
 	start := 0
 	for _, part := range quoted.FindAllStringIndex(text, -1) {

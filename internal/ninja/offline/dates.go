@@ -12,6 +12,9 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
+
+	"github.com/quarrylabs/quarry/internal/ninja/command"
 )
 
 // timeMacro is the time of a source, to a compiler.
@@ -62,12 +65,10 @@ func (p *Plan) noteDates(parts string, changes []Change, now survey) error {
 }
 
 // replayDates gives the files the times that are noted for compiles.
-func (r Run) replayDates() error {
+func (r Run) replayDates(arguments []string) error {
 	dirs := []string{DatesDir}
-	if r.Preprocess != "" && lookAt(filepath.Join(PartsDir, ManyDatesDir)) != nil {
-		if text, err := exec.Command("/bin/sh", "-c", r.Preprocess).Output(); err != nil || printedTime.Match(text) {
-			dirs = []string{ManyDatesDir, DatesDir} // a note in both is newer in the second
-		}
+	if r.Compiles && lookAt(filepath.Join(PartsDir, ManyDatesDir)) != nil && mayPrintTime(arguments) {
+		dirs = []string{ManyDatesDir, DatesDir} // a note in both is newer in the second
 	}
 	dated := history{}
 	for _, dir := range dirs {
@@ -84,6 +85,16 @@ func (r Run) replayDates() error {
 		}
 	}
 	return dated.replay(&clock{})
+}
+
+// mayPrintTime asks the preprocessor of a compile. The shell's arguments have the command as the script, or as $0.
+func mayPrintTime(arguments []string) bool {
+	calls := command.Parse(arguments[min(3, len(arguments)-1)])
+	if len(calls) != 1 || slices.ContainsFunc(calls[0].Words, func(word string) bool { return strings.HasPrefix(word, "@") }) {
+		return true
+	}
+	text, err := exec.Command("/bin/sh", "-c", (&command.Compiler{Words: calls[0].Words}).Preprocessing()).Output()
+	return err != nil || printedTime.Match(text)
 }
 
 // A twinFinder finds headers with #pragma once, or its _Pragma, that equal another. GCC takes two such for one if their times are equal too.

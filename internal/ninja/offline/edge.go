@@ -60,8 +60,8 @@ type Run struct {
 	Depfile string   `json:",omitempty"` // only if ninja would not keep it
 	// Timeless leaves the times as a plain edge has them.
 	Timeless bool `json:",omitempty"`
-	// Preprocess prints what such an edge compiles, or fails.
-	Preprocess string `json:",omitempty"`
+	// Compiles says that the command gives a compiler a source.
+	Compiles bool `json:",omitempty"`
 	// Packs gives the files of earlier edges the same times in each run, so that an archive of them repeats.
 	Packs bool `json:",omitempty"`
 	// Limits are commands of the shell that set the generator's.
@@ -85,7 +85,7 @@ func (r Run) do(command []string) error {
 		err = remove(gone)
 	}
 	if err == nil && (r.Plain || r.Timeless) {
-		err = r.replayDates()
+		err = r.replayDates(command)
 	}
 	if err != nil {
 		return err
