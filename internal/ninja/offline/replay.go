@@ -107,6 +107,9 @@ func (p *Plan) historyOf(edge int) (history, error) {
 			clock = max(clock, clocks[need])
 		}
 		clocks[i] = h.add(noted[i], clock, p.Edges[i].Name)
+		for _, output := range p.Edges[i].Outputs {
+			h.dateParent(h[Path(output)])
+		}
 	}
 	return h, nil
 }
@@ -146,9 +149,22 @@ func (h history) add(noted notes, after int64, author string) int64 {
 	return after
 }
 
+// dateParent gives a directory the time of a file that a plain edge has made in it.
+func (h history) dateParent(made Change) {
+	path := Path(filepath.Dir(string(made.Path)))
+	dir := h[path]
+	if dir.Path == "" || dir.Removed {
+		dir = Change{Path: path, Mode: fs.ModeDir | 0o755}
+	}
+	if dir.Mode.IsDir() && (dir.Time != nil || dir.Tick < made.Tick) {
+		dir.Time, dir.Tick, dir.Clock = nil, made.Tick, made.Clock
+		h[path] = dir
+	}
+}
+
 // rewrite puts a new file in the place of an input. An overlay keeps a size for each name of an input, so a change
 // through one name would reach cp through another only in part. All names of a new file share theirs.
-func rewrite(name string, mode fs.FileMode) error {
+func rewrite(name string, mode fs.FileMode, sparse bool) error {
 	old, err := os.Open(name)
 	if err != nil {
 		return err
@@ -161,11 +177,15 @@ func rewrite(name string, mode fs.FileMode) error {
 	if err != nil {
 		return err
 	}
-	_, err = io.Copy(file, old)
+	if sparse {
+		err = copySparsely(file, old)
+	} else {
+		_, err = io.Copy(file, old)
+	}
 	return errors.Join(err, file.Chmod(mode), file.Close())
 }
 
-// replay gives the files their hard links, extended attributes and modes, and their times if there is a clock.
+// replay gives the files their hard links, holes, extended attributes and modes, and their times if there is a clock.
 func (h history) replay(c *clock) error {
 	firstNames := map[string]string{}
 	for _, path := range slices.Backward(slices.Sorted(maps.Keys(h))) { // a directory may end up closed
@@ -179,7 +199,10 @@ func (h history) replay(c *clock) error {
 			errs = append(errs, os.Remove(name), os.Link(first, name))
 		} else {
 			if change.Inode != "" {
-				firstNames[change.Inode], errs = name, append(errs, rewrite(name, info.Mode()))
+				firstNames[change.Inode] = name
+			}
+			if change.Inode != "" || change.Sparse {
+				errs = append(errs, rewrite(name, info.Mode(), change.Sparse))
 			}
 			errs = append(errs, change.Attributes.write(name))
 		}
