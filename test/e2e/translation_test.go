@@ -165,9 +165,9 @@ func TestTranslationHandsOnMoreThanBytes(t *testing.T) {
 			files: names{"p/a.c": ""}, edges: "build a: stamp\n  c = mkdir -p d; chmod 750 d; touch -d @77 d\nbuild d/a.o: sh a\n  c = cc -c ../a.c -o d/a.o\n" +
 				"build seen: sh d/a.o\n  c = find d -newermt 2001-01-01 -printf '%p %m\\n' >seen",
 		},
-		"holes": {edges: chain("truncate -s 9M image; echo 1 >>image; truncate -s 20M image", ":", "test $$(du -k image | cut -f1) -gt 9000 || touch sparse")},
-		"mode of an output":        {configure: "touch p/build/a; chmod 600 p/build/a", edges: "build a: sh\n  c = touch a\nbuild b: sh a\n  c = stat -c %a a >b"},
-		"link to an earlier file":  {edges: chain("echo 1 >a", "ln a b", "ln b c", "rm a; echo 1 >a", "echo 2 >>c")},
+		"holes":                   {edges: chain("truncate -s 9M image; echo 1 >>image; truncate -s 20M image", ":", "test $$(du -k image | cut -f1) -gt 9000 || touch sparse")},
+		"mode of an output":       {configure: "touch p/build/a; chmod 600 p/build/a", edges: "build a: sh\n  c = touch a\nbuild b: sh a\n  c = stat -c %a a >b"},
+		"link to an earlier file": {edges: chain("echo 1 >a", "ln a b", "ln b c", "rm a; echo 1 >a", "echo 2 >>c")},
 		"compiler that is a script": {
 			files: names{"p/a.c": "", "p/old": "", "p/my-gcc": "#!/bin/sh\ncc \"$@\" && chmod 600 a.o && rm ../old\n"}, configure: "chmod +x p/my-gcc",
 			edges: "build a.o: sh ../a.c\n  c = ../my-gcc -c ../a.c -o a.o\nbuild seen: sh a.o\n  c = (stat -c %a a.o; ls ..) >seen",
@@ -267,7 +267,7 @@ func TestTranslationGaps(t *testing.T) {
 		"order of one edge's times":       {edges: chain("echo old >out; sleep .1; echo new >in", "cp -u in out")},
 		"time noted in a form of its own": {edges: chain("touch a", "date -r a +%M.%S >time; sleep 6", "date -r a +%M.%S | cmp -s - time || touch new; rm time")},
 		"unnamed directory in tmp":        {edges: chain("mkdir ~/$$(echo .)tool", "ls -A ~ >list")},
-		"zeros beside a hole": {edges: chain("head -c 4M /dev/zero >image; truncate -s 20M image", "test $$(du -k image | cut -f1) -lt 1000 || touch written; rm image")},
+		"zeros beside a hole":             {edges: chain("head -c 4M /dev/zero >image; truncate -s 20M image", "test $$(du -k image | cut -f1) -lt 1000 || touch written; rm image")},
 		"limit on processes":              {configure: "ulimit -S -u 4096 || ulimit -S -p 4096", edges: chain("grep proc /proc/self/limits >limit")},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -30,7 +30,7 @@ type Change struct {
 	// Clock is the time that the file really had, if that may have been written down: see noted.go.
 	Clock      int64      `json:",omitempty"`
 	Attributes attributes `json:",omitempty"`
-	Sparse bool `json:",omitempty"`
+	Sparse     bool       `json:",omitempty"`
 	// Inode is the same for files that are hard links to each other.
 	Inode string `json:",omitempty"`
 	// KeepsMode says that the mode is as it was found, and so yields to that of an edge with which this one has no order.
