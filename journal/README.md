@@ -191,7 +191,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Layers gave other files than ninja](translation-layers.md) | Layers are ordered, removals, modes and times are replayed, and unordered writers fail. |
 | [A translation offered the wrong file](translation-offers.md) | Files come from the final tree, and shared names fail. |
 | [Generators that run CMake or Meson did not repeat](translation-repeats.md) | Their logs and random records are no longer sealed. |
-| [What a translation's steps still do not hand on](translation-gaps.md) | Open: the order of one edge's times, times that a script notes, unnamed files in `/tmp`, high limits. |
+| [What a translation's steps still do not hand on](translation-gaps.md) | Open: the order of one edge's times, times noted in other forms, unnamed files in `/tmp`, high limits. |
 | [Translated edges found times in 2000, and missed links and limits](translation-times-links-limits.md) | Times are recent, and links, limits and attributes are handed on or refused. |
 | [A translation's steps missed times, modes, links and files in /tmp](translation-more-than-bytes.md) | Nine silent differences from ninja, each with its cause. |
 | [Ordinary CMake projects were refused, or did not repeat](translation-ordinary-projects.md) | `CONFIGURE_DEPENDS`, `-g` in `CFLAGS`, locks and scratch files work. |
@@ -390,7 +390,12 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Translated edges missed two limits](translated-low-limits.md) | Low limits on open files and processes are handed on. |
 | [Translated hard links were none, or half](translated-hard-links.md) | An overlay tells the names of an input apart. |
 | [A search by way of a link took another header](translated-search-by-a-link.md) | Outside a step, the translation refuses it. |
-| [A script passed for a plain compiler](translated-compiler-script.md) | Its removals and modes are now handed on. |
+| [A script passed for a plain compiler](translated-compiler-script.md) | Its removals and modes are now handed on, as are a compiled wrapper's. |
+| [The translation misread the shell's text](translated-shell-text.md) | Outside a step it follows variables and scripts, and takes sound calls again. |
+| [A pasted `__TIMESTAMP__` got the wrong time](translated-pasted-time.md) | A compile asks its preprocessor whether it needs the dates. |
+| [A translation filled holes, and kept a directory's date](translated-holes.md) | A sparse file stays sparse, and a compile dates its directory. |
+| [A cluster that was down changed CMake's answers](cmake-probe-without-cluster.md) | Every `try_compile` goes to real ninja. |
+| [`--local` inside `--local` waited for ever](nested-local.md) | The inner command shares the outer one's cluster. |
 | [A new key left a build's files in the old folders](new-key-leans-on-old-folders.md) | On a bucket, a build that outlasts a restart stamps all that it uses. |
 | [A hung disk deafened a node](hung-disk-deafens-a-node.md) | It hears of revocations, and goes by force. |
 | [`join` on a full disk spent the token](join-on-a-full-disk.md) | It tries a write first. |
