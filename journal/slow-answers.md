@@ -1,39 +1,51 @@
-# A long answer on a slow link is given up, or begun again
+# A long answer on a slow link was given up, or begun again
 
-Open. No timeout may end a transfer that moves. [That was mended](slow-transfers.md) for the cache, but not for the leader's answers. It costs time, or ends in exit code 69. No wrong answer was seen.
+No timeout may end a transfer that moves. [That was mended](slow-transfers.md) for the cache, but not for the leader's answers. It cost time, or ended in exit code 69. No wrong answer was seen.
+
+**How it showed.** `builds` with a list of 2.4 MB at 200 kbit/s exited with 69 while bytes moved. `wait` for 30,000 outputs (3.5 MB) at 300 kbit/s did not end in 250 s, nor did `steps` through a buffering proxy. `cat` and `get` received up to 2.7 times the bytes.
 
 **Found by.** Testers of slow links.
 
-| how it showed | cause |
-| --- | --- |
-| `builds` with a list of 2.4 MB at 200 kbit/s exited with 69 while bytes moved. | 1, 2 and 3 |
-| `wait` for 30,000 outputs (about 3.5 MB) at 300 kbit/s did not end in 250 s. At 1 Mbit/s it takes 29 s. | 2 and 3 |
-| `cat` and `get` received 2 to 2.7 times the bytes, and a `get` of 6 MB at 500 kbit/s did not end in 250 s. | 4 |
-| `steps` with a list of 740 kB, through a buffering proxy at 10 kB/s, did not end in 150 s. | probably 2; not traced |
+## Causes and fixes
 
-Causes 2 to 4 were traced with a client that printed each change of way, broken connection and cache request. Its link was `tc tbf` with a burst of 256 kB, which queues for 7 s at 300 kbit/s.
+1. **Each message had 60 s to arrive whole.** gRPC shows nothing of a message before its last byte.
+   Now `failover` reads the kernel's count of bytes while a call waits. More than 512 between two standings are an answer, and the 60 s run from the last of them. A stalled leader's standings do not count.
+2. **A change of way cancelled every call, though the leader was the same.** The standings queue behind the answer, so a detour was opened over the same full link, again and again.
+   Now a call keeps its way, and a detour stays open, while an answer arrives. It may pause for the 1.2 s that a standing may, and longer only by the round trips and pauses that the link has shown.
+   A call still leaves, once, for a detour whose round trip is under an eighth of its own. Then only the link to the leader is slow, and that may add no more than 5 s to a build.
+3. **Full links dropped connections that moved**, in five ways. Each was traced by printing `TCP_INFO` at both ends.
 
-## Causes, and the fixes to try
+   | cause | fix |
+   | --- | --- |
+   | The leader's ping waits behind the answer, and a caller that only receives says nothing else. | The caller opens an empty call twice a second while an answer arrives. Bytes that the peer takes from a backlog count too. |
+   | Such a caller does not know the round trip, since the first acknowledgement is in the queue. | The time for which it is awaited, while bytes arrive in bulk, counts as a round trip. |
+   | `TCP_USER_TIMEOUT` runs from the first of a series of losses, or from when a relay's window shut. | The part of that time in which the peer gave signs of life is added. |
+   | TLS shows only whole records, of 16 kB, and a tunnel only whole segments. | The kernel's last arrival counts. |
+   | The limit fell back to 5 s when the queue drained, while the sender still waited up to 17 s to send again. | A limit that was reached while receiving in bulk holds for a minute. |
 
-1. **`unlessStalled` in `client/client.go` gives each message 60 s to arrive whole.** gRPC shows nothing of a message before its last byte. A batch of a listing has up to 1 MiB, and other answers can be larger. `TestNoTimeoutEndsAnAnswerThatMoves` shows it, on a simulated clock.
-   To try: a call's headers come just ahead of its first message, so stop the watchdog when they arrive. For a listing's later messages, make batches small. The connection's bytes will not do, since a stalled leader still sends its standing twice a second.
-2. **A change of way cancels every call, though the leader is the same.** The leader's standings queue behind the answer. After 1.2 s without one, `failover` opens a detour, over the same full link. `crown` ends the reign when that answers, and again when the direct way does. Each time, the answer begins again: at least six times in 50 s for that `wait`. `TestDetourEndsNoCallThatMoves` shows it.
-   To try: when only the way changes, let a call that is receiving go on, and keep its detour open. Counting any byte as a standing is simpler, but would keep callers on a slow link to the leader that a detour avoids today.
-3. **A connection is dropped behind a queue of over 5 s.** That `wait` lost its direct connection once, with "connection timed out". Probably the limit in `rpc/patience.go` had stayed at 5 s, since an end that only receives seldom measures the round trip. No test shows it.
-   To try: take the receiver's estimate, `tcpi_rcv_rtt`, into `silenceFor`.
-4. **Reads are hedged over the link that is itself the bottleneck.** No timeout ends them. `flight.overdue` sees a read move only once its answer is whole, and compares it with the quick answers from before the link filled. So other nodes are asked too, and all answers share the link. A `cat` of 4 MiB made six requests for its two chunks within 0.2 s, and a `get` of 2,000 files asked for 3,972. No test shows it.
-   To try: ask no stand-in while the node's connection receives and its pulse shows no lull, unless another node has lately delivered as much faster. A read must still leave one node whose own link is slow.
+4. **Reads were hedged over the link that was itself the bottleneck.** Stand-ins are asked as soon as before, since the node may be dead. After 1.5 s each node's rate is known. If none is eight times as quick as the first, and that is still sending, the stand-ins are called off.
 
-## An attempt, not landed
+## Measured
 
-Four `builds` at 200 kbit/s and four `wait` at 300, half of each with a burst of 16 kB, had 220 s. Each row is one run, so it shows little.
+Clients behind `tc tbf`, half with a burst of 16 kB and half with 256 kB, which queues for 7 s at 300 kbit/s. The machine was busy.
 
-| client | succeeded |
-| --- | --- |
-| unchanged | 2 of 8, and no `builds` |
-| The watchdog stops at the headers, and a call that is back from a detour stays on the direct way while that receives. | 4 of 8 |
-| the same, with `tcpi_rcv_rtt` | 5 of 8 |
+| command | before | after |
+| --- | --- | --- |
+| `builds` at 200 kbit/s and `wait` at 300 | 1 of 8 ended in 150 s | 14 of 14, in 96 to 107 s, each sent once |
+| `wait` at 500 kbit/s, through a relay | no end in 84 s | 62 s |
+| `wait` at 4 Mbit/s, cut from the leader half way | no end in 84 s | 15 s |
+| `cat` of 4 MiB at 8 Mbit/s | 10 to 11 MB received | 5.4 MB |
+| `get` of 6 MB at 2 Mbit/s | 11 to 13 MB | 7.7 to 8 MB |
+| `cat` at 4 Mbit/s, cut from a node half way | 12 to 18 s | 10 to 12 s |
+| `wait` or `cat` with one node at 250 kbit/s | under 5 s | under 5 s |
 
-Direct connections still broke in each call that did not end, so cause 3 must be understood first.
+**Tests.** `TestNoTimeoutEndsAnAnswerThatMoves`, `TestNoTimeoutEndsALaterBatchThatMoves`, `TestDetourEndsNoCallThatMoves`, `TestALongAnswerThroughABufferingProxyIsSentOnce` and `TestAReadIsNotRepeatedAtNodesThatAreNoQuicker`.
+`TestStalledLeaderIsGivenUp` and `TestAnAnswerThatStopsComesByTheDetour` hold the other side. Loopback loses no packets, so the meters of cause 3 are tested on made-up readings, in `rpc/headway_internal_test.go`.
 
-**Wrong guess.** That the 60 s explained all four. `wait` has no such watchdog, and `cat` and `get` read from the cache.
+**Cost.** A cut in the middle of a slow answer takes up to 30 s to notice, and so does one in the minute after. While another call's answer arrives on the same connection, a stalled call waits too.
+A waiting client makes ten or twenty more system calls a second. Reads on a narrow link still waste the first 2 s of their stand-ins, and again each minute. A builder's conversation with the leader still takes the best way at once.
+
+**What failed.** Stopping the watchdog at a call's headers: they can wait over 60 s behind an earlier attempt's bytes, and later batches have none. Letting only a call that was back from a detour stay: 4 of 8.
+A fixed 3 s of silence for a node that keeps up: stand-ins were asked and called off every second.
+
+**Wrong guesses.** That the 60 s explained all four. That `tcpi_rcv_rtt` would mend the dropped connections: most were dropped by the sender.

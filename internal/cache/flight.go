@@ -38,6 +38,7 @@ type flight struct {
 	quorum.Request
 	node   *node
 	goal   quorum.Goal
+	read   bool // it brings bytes of blobs
 	retry  bool // the round's last request to node failed
 	timely bool // the round had not yet lost patience when it began
 	weight int64
@@ -85,7 +86,7 @@ func (f *flight) overdue(now time.Time, standIns int) bool {
 	for ; standIns > 0 && excess > minHedgeDelay; standIns-- {
 		excess /= slowFactor
 	}
-	return excess > minHedgeDelay && wait > slowFactor*f.alternative(now)
+	return excess > minHedgeDelay && wait > slowFactor*f.alternative(now) && !f.keepsUp(now)
 }
 
 // alternative returns how long the fastest rival would take. If all are silent, a write to disks may still find
@@ -108,6 +109,9 @@ func (f *flight) finish(err error) {
 	if f.ended.Err() != nil || errors.Is(err, errGateways) {
 		f.pace.withdraw(waited)
 		return
+	}
+	if f.read && err == nil && waited < pulseAfter {
+		f.pace.inflow.forget()
 	}
 	f.node.suspect.Store(err != nil || f.overdue(now, 0))
 	f.pace.end(now, waited, err != nil)

@@ -22,6 +22,8 @@ type pace struct {
 	pending int
 	since   time.Time // its last sign of life, or the first request after a lull
 	failing bool
+
+	inflow inflow
 }
 
 func (p *pace) begin(now time.Time) {

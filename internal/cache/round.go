@@ -182,6 +182,7 @@ func (r *round[T]) full() bool {
 
 func (r *round[T]) launch(request quorum.Request) {
 	f := &flight{Request: request, node: r.nodes[request.Node], weight: baseWeight, start: time.Now(), retry: r.failures[request.Node] != nil, timely: !r.impatient()}
+	f.read = r.revocable && r.goal == quorum.Find
 	if r.weight != nil {
 		for _, blob := range request.Blobs {
 			f.weight += r.weight(r.refs[blob])
@@ -227,6 +228,9 @@ func (r *round[T]) launch(request quorum.Request) {
 
 func (r *round[T]) land(l landing[T]) error {
 	f := l.flight
+	if !r.flights[f] { // it was called off
+		return nil
+	}
 	delete(r.flights, f)
 	r.failures[f.Node], r.longest[f.Node] = l.err, max(r.longest[f.Node], time.Since(f.start))
 	if errors.Is(l.err, chunk.ErrTransitFull) { // it waits in line, and a writer that gets no further gives up its place
@@ -283,6 +287,9 @@ func (r *round[T]) advance(tick time.Duration) {
 	now, standIns := time.Now(), r.state.Overdue()
 	for f := range r.flights {
 		if age := now.Sub(f.start); age >= pulseAfter {
+			if f.read {
+				f.pace.inflow.sample(now, f.node.connection)
+			}
 			lull := f.node.lull()
 			r.quiet, r.moving = min(r.quiet, lull), r.moving || f.timely && lull < briefLull
 			if age > 2*r.longest[f.Node] { // a request that fails over and over makes no progress, however busy it is
@@ -300,9 +307,31 @@ func (r *round[T]) advance(tick time.Duration) {
 			standIns = r.state.Overdue()
 		}
 	}
+	r.callOffStandIns(now)
 	if r.sinceRetry += tick; r.sinceRetry >= r.retryDelay {
 		r.sinceRetry, r.retryDelay = 0, min(2*r.retryDelay, maxRetryDelay)
 		r.state.Retry()
+	}
+}
+
+// callOffStandIns ends the reads that only share a narrow link with those that they stand in for.
+// A repeat does not count, since its stand-in is further on.
+func (r *round[T]) callOffStandIns(now time.Time) {
+	recovered := false
+	for f := range r.flights {
+		if !f.retry && now.Sub(f.start) >= pulseAfter && f.keepsUp(now) && r.state.Recover(f.Node) {
+			f.node.suspect.Store(false)
+			recovered = true
+		}
+	}
+	if !recovered {
+		return
+	}
+	for f := range r.flights {
+		if r.state.Recall(f.Request) {
+			f.cancel()
+			delete(r.flights, f)
+		}
 	}
 }
 

@@ -21,6 +21,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
+	"github.com/quarrylabs/quarry/internal/rpc"
 	"github.com/quarrylabs/quarry/internal/rpc/failover"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -124,7 +125,7 @@ func (c *Client) unlessSilent(ctx context.Context, work func(context.Context) er
 	return err
 }
 
-// unary makes a call that the leader must answer within Patience.
+// unary makes a call that the leader must begin to answer within Patience.
 func unary[Request, Response any](
 	ctx context.Context,
 	call func(context.Context, *Request, ...grpc.CallOption) (*Response, error),
@@ -132,14 +133,26 @@ func unary[Request, Response any](
 ) (*Response, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	return unlessStalled(cancel, func() (*Response, error) { return call(ctx, request) })
+	return unlessStalled(ctx, cancel, func() (*Response, error) { return call(ctx, request) })
 }
 
-// unlessStalled returns what receive does, and aborts it after Patience.
-func unlessStalled[Message any](abort context.CancelFunc, receive func() (*Message, error)) (*Message, error) {
-	watchdog := time.AfterFunc(Patience, abort)
+// unlessStalled returns what receive does. It aborts that once it has waited for Patience, and no bytes of an answer have come for as long.
+func unlessStalled[Message any](ctx context.Context, abort context.CancelFunc, receive func() (*Message, error)) (*Message, error) {
+	received, stalled := make(chan struct{}), make(chan bool, 1)
+	watchdog := time.AfterFunc(Patience, func() {
+		for lull := rpc.Lull(ctx); lull < Patience; lull = rpc.Lull(ctx) {
+			select {
+			case <-time.After(Patience - lull):
+			case <-received:
+				stalled <- false
+				return
+			}
+		}
+		abort()
+		stalled <- true
+	})
 	message, err := receive()
-	if !watchdog.Stop() {
+	if close(received); !watchdog.Stop() && <-stalled {
 		return nil, ErrStalled
 	}
 	return message, err

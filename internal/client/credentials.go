@@ -21,7 +21,7 @@ func askCredentials(link *failover.Link) enrol.Asker {
 		return translate(link.Do(ctx, Patience, func(ctx context.Context, conn *grpc.ClientConn) error {
 			ctx, cancel := context.WithCancel(ctx)
 			defer cancel()
-			_, err := unlessStalled(cancel, func() (*struct{}, error) { return nil, call(ctx, wire.NewCredentialsClient(conn)) })
+			_, err := unlessStalled(ctx, cancel, func() (*struct{}, error) { return nil, call(ctx, wire.NewCredentialsClient(conn)) })
 			return err
 		}))
 	}

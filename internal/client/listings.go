@@ -142,7 +142,7 @@ func drain[Request, Message any](
 	stream, err := open(ctx, request)
 	for err == nil {
 		var message *Message
-		if message, err = unlessStalled(cancel, stream.Recv); errors.Is(err, io.EOF) {
+		if message, err = unlessStalled(ctx, cancel, stream.Recv); errors.Is(err, io.EOF) {
 			return nil
 		} else if err == nil {
 			err = visit(message)

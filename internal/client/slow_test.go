@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"net"
 	"strings"
 	"testing"
@@ -12,7 +13,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/test/bufconn"
 
-	"github.com/quarrylabs/quarry/internal/testkit"
+	"github.com/quarrylabs/quarry/internal/rpc"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -61,6 +62,12 @@ func dialSlowly(t *testing.T, service wire.SchedulerServer) wire.SchedulerClient
 	return wire.NewSchedulerClient(conn)
 }
 
+// carrying stands in for failover, which asks the kernel: it tells of a lull once a slowConn has had the time to carry text.
+func carrying(t *testing.T, text string) context.Context {
+	stops := time.Now().Add(time.Duration(len(text)) * time.Second / slowBytesPerSecond)
+	return rpc.WithLull(t.Context(), func() time.Duration { return max(time.Since(stops), 0) })
+}
+
 func TestNoTimeoutEndsAnAnswerThatMoves(t *testing.T) {
 	for name, call := range map[string]func(context.Context, wire.SchedulerClient) error{
 		"answer": func(ctx context.Context, scheduler wire.SchedulerClient) error {
@@ -72,12 +79,58 @@ func TestNoTimeoutEndsAnAnswerThatMoves(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			testkit.KnownBug(t, "slow-answers", "the leader has not answered")
 			synctest.Test(t, func(t *testing.T) {
-				if err := call(t.Context(), dialSlowly(t, wordyScheduler{})); err != nil {
+				if err := call(carrying(t, longText), dialSlowly(t, wordyScheduler{})); err != nil {
 					t.Error(err)
 				}
 			})
 		})
 	}
+}
+
+// A haltingScheduler never answers Submit, and sends only the given batches of Steps.
+type haltingScheduler struct {
+	wire.UnimplementedSchedulerServer
+	names []string // one for each batch
+	ends  bool
+}
+
+func (haltingScheduler) Submit(ctx context.Context, _ *wire.SubmitRequest) (*wire.SubmitResponse, error) {
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func (s haltingScheduler) Steps(_ *wire.BuildName, stream grpc.ServerStreamingServer[wire.StepsBatch]) error {
+	for _, name := range s.names {
+		if err := stream.Send(&wire.StepsBatch{Steps: []*wire.StepLine{{Name: []byte(name)}}}); err != nil {
+			return err
+		}
+	}
+	if !s.ends {
+		<-stream.Context().Done()
+	}
+	return nil
+}
+
+func (s haltingScheduler) list(t *testing.T) error {
+	return drain(carrying(t, strings.Join(s.names, "")), dialSlowly(t, s).Steps, &wire.BuildName{}, func(*wire.StepsBatch) error { return nil })
+}
+
+func TestStalledLeaderIsGivenUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, err := unary(t.Context(), dialSlowly(t, haltingScheduler{}).Submit, &wire.SubmitRequest{})
+		for i, err := range []error{err, haltingScheduler{}.list(t), haltingScheduler{names: []string{"a", longText}}.list(t)} {
+			if !errors.Is(err, ErrStalled) {
+				t.Errorf("call %d: got %v, want ErrStalled", i, err)
+			}
+		}
+	})
+}
+
+func TestNoTimeoutEndsALaterBatchThatMoves(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if err := (haltingScheduler{names: []string{"a", longText}, ends: true}).list(t); err != nil {
+			t.Error(err)
+		}
+	})
 }

@@ -23,7 +23,10 @@ const (
 
 // silenceFor returns the silence to bear on a connection. The kernel times the round trips, so a busy peer does not stretch them.
 func silenceFor(info *unix.TCPInfo) time.Duration {
-	round := time.Duration(info.Rtt+4*info.Rttvar) * time.Microsecond // RFC 6298
+	return silenceAfter(time.Duration(info.Rtt+4*info.Rttvar) * time.Microsecond) // RFC 6298
+}
+
+func silenceAfter(round time.Duration) time.Duration {
 	return min(max(silentRounds*round, silenceLimit), longestSilence).Truncate(time.Second)
 }
 
@@ -32,16 +35,22 @@ func silenceFor(info *unix.TCPInfo) time.Duration {
 type patientConn struct {
 	net.Conn
 	socket       *socket       // nil in a tunnel
+	carrier      *Path         // of a tunnel, if it is known
 	pingInterval time.Duration // the silence after which gRPC pings
 	probeAfter   time.Duration // that after which TCP probes, if this end dialled
 
 	mu       sync.Mutex
 	limit    time.Duration // 0 until it is first measured
+	timeout  time.Duration // TCP's own: the limit, and what is excused
 	measured time.Time
+	trickled time.Time // when the kernel last saw bytes move; Read shows only whole records of TLS
 	heard    time.Time // zero while the greeting is due
 	asked    time.Time // when a ping went out, if nothing has been heard since
 	writing  bool      // so a ping would have to wait
 	deadline time.Time // for reads
+	queue    queueMeter
+	trouble  troubleMeter
+	peak     peak
 }
 
 // socketOf returns nil for a tunnel.
@@ -80,6 +89,9 @@ func (c *patientConn) note(change func(now time.Time)) {
 	} else if c.writing {
 		deadline = c.heard.Add(c.pingInterval + c.limit)
 	}
+	if least := c.trickled.Add(c.limit); !deadline.IsZero() && !c.heard.IsZero() && least.After(deadline) {
+		deadline = least
+	}
 	if !deadline.Equal(c.deadline) {
 		c.deadline = deadline
 		_ = c.SetReadDeadline(deadline) // it fails only once the connection has ended
@@ -90,14 +102,37 @@ func (c *patientConn) measure(now time.Time) {
 	if now.Sub(c.measured) < measureInterval {
 		return
 	}
-	limit := silenceOn(c.socket)
-	if c.measured = now; limit == c.limit {
+	if c.measured = now; c.socket == nil {
+		if c.limit = silenceLimit; c.carrier != nil {
+			c.carrier.inspect(func(_ *socket, info *unix.TCPInfo) {
+				if info.Bytes_received >= c.queue.received+bulkBytes {
+					c.trickled = now
+				}
+				c.limit, c.queue.received = silenceFor(info), info.Bytes_received
+			})
+		}
 		return
 	}
-	if c.limit = limit; c.socket != nil {
-		c.socket.set(unix.TCP_USER_TIMEOUT, int(limit.Milliseconds()))
+	limit, timeout := silenceLimit, silenceLimit
+	c.socket.inspect(func(_ *socket, info *unix.TCPInfo) {
+		if info.Bytes_received != c.queue.received {
+			c.trickled = now.Add(-time.Duration(info.Last_data_recv) * time.Millisecond)
+		}
+		if info.Bytes_acked != c.queue.acked && info.Notsent_bytes > 0 { // a ping waits behind what the peer is taking
+			c.trickled = now.Add(-time.Duration(info.Last_ack_recv) * time.Millisecond)
+		}
+		bulk := info.Bytes_received >= c.queue.received+bulkBytes
+		limit = c.peak.hold(max(silenceFor(info), silenceAfter(c.queue.wait(info, now))), bulk, now)
+		timeout = limit + c.trouble.excuse(info, now)
+	})
+	if timeout != c.timeout {
+		c.timeout = timeout
+		c.socket.set(unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
 	}
-	if c.socket != nil && c.probeAfter > 0 { // the probes alone could fill a narrow link
+	if limit == c.limit {
+		return
+	}
+	if c.limit = limit; c.probeAfter > 0 { // the probes alone could fill a narrow link
 		stretch, usual := float64(limit/silenceLimit), dialer.KeepAliveConfig
 		c.socket.set(unix.TCP_KEEPIDLE, int(max(c.probeAfter.Seconds(), stretch*usual.Idle.Seconds())))
 		c.socket.set(unix.TCP_KEEPINTVL, int(stretch*usual.Interval.Seconds()))

@@ -40,8 +40,15 @@ func DialThrough(credential trust.Credential, scheduler string, relay grpc.Clien
 			defer cancel()
 			_ = splice(far, tunnel) // gRPC sees the connection close
 		}()
-		return near, nil
+		carrier, _ := relay.(*Path)
+		return tunnelConn{near, carrier}, nil
 	})
+}
+
+// A tunnelConn is as slow as the path that carries it.
+type tunnelConn struct {
+	net.Conn
+	carrier *Path
 }
 
 // A Relay carries connections to a roster's schedulers, and to no other address.

@@ -31,3 +31,11 @@ func (p *Path) Silence() time.Duration {
 
 // Reached reports whether the peer has ever taken a connection.
 func (p *Path) Reached() bool { return p.socket.Load() != nil }
+
+// Received counts the bytes that the present connection has brought in order, and the packets that came ahead of their turn.
+func (p *Path) Received() (bytes, early int64) {
+	p.inspect(func(_ *socket, info *unix.TCPInfo) {
+		bytes, early = int64(info.Bytes_received), int64(info.Rcv_ooopack)
+	})
+	return bytes, early
+}

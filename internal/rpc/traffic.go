@@ -39,7 +39,8 @@ func (t countedTransport) ClientHandshake(ctx context.Context, authority string,
 	if err != nil {
 		return nil, nil, err
 	}
-	return &patientConn{Conn: countedConn{conn}, socket: under, pingInterval: clientPingInterval, probeAfter: probeAfter(under)}, info, nil
+	tunnel, _ := socket.(tunnelConn)
+	return &patientConn{Conn: countedConn{conn}, socket: under, carrier: tunnel.carrier, pingInterval: clientPingInterval, probeAfter: probeAfter(under)}, info, nil
 }
 
 // maxUnsent bounds what the kernel holds for a link that is full. Left alone it takes megabytes,

@@ -46,6 +46,7 @@ type machine struct {
 	paused     atomic.Bool // it reads nothing from its sockets
 	slow       atomic.Bool // its connections carry slowRate
 	crawls     atomic.Bool // and that divided by crawling; set it before a start
+	throttled  atomic.Bool // and a third of that
 	diskFull   atomic.Bool
 	unreadable atomic.Bool // its packs cannot be read
 	diskStuck  atomic.Bool // no large blob's file can be created
@@ -283,6 +284,9 @@ func holdLittle(_, _ string, socket syscall.RawConn) (err error) {
 func (c pausableConn) delay(bytes int) {
 	if c.machine.crawls.Load() {
 		bytes *= crawling
+	}
+	if c.machine.throttled.Load() {
+		bytes *= 3
 	}
 	if c.machine.slow.Load() {
 		time.Sleep(time.Duration(bytes) * time.Second / slowRate)

@@ -114,6 +114,30 @@ func TestNoTimeoutEndsATransferThatMoves(t *testing.T) {
 	}
 }
 
+// To a reader, that is the same as a narrow link of its own.
+func TestAReadIsNotRepeatedAtNodesThatAreNoQuicker(t *testing.T) {
+	t.Parallel()
+	data := noise(1, chunk.Bytes)
+	f, tr := newFarm(t, 3), newTree(data)
+	tr.upload(t, f.client(patient))
+	for _, m := range f.nodes {
+		m.awaitHolds(tr.refs...)
+	}
+	var sent int64
+	for _, m := range f.nodes {
+		m.slow.Store(true)
+		m.throttled.Store(true)
+		sent -= m.sent.Load()
+	}
+	check(t, f.client(patient).Copy(t.Context(), content.RefOf(data), io.Discard))
+	for _, m := range f.nodes {
+		sent += m.sent.Load()
+	}
+	if sent > chunk.Bytes*5/2 {
+		t.Errorf("the nodes sent %.1f times the bytes", float64(sent)/chunk.Bytes)
+	}
+}
+
 func TestANodeThatAnswersButGetsNoFurtherIsGivenUp(t *testing.T) {
 	t.Parallel()
 	f, tr := newFarm(t, 1), newTree(noise(1, chunk.Bytes+1))

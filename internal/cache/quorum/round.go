@@ -108,7 +108,7 @@ func NewRound(goal Goal, table placement.Table, refs []content.Ref, spread int) 
 	return r
 }
 
-// Next returns the requests to send now. Each must end in Answer or Fail, if it ends.
+// Next returns the requests to send now. Each must end in Answer, Fail or Recall, if it ends.
 func (r *Round) Next() []Request {
 	requests := make([]Request, len(r.health))
 	for blob := range r.blobs() {
@@ -164,6 +164,31 @@ func (r *Round) Answer(node, blob int, reply Reply) bool {
 
 // Slow records that a node is overdue, or was lately.
 func (r *Round) Slow(node int) { r.health[node] = max(r.health[node], slow) }
+
+// Recover records that a slow node is none after all. It reports whether that is news.
+func (r *Round) Recover(node int) bool {
+	if r.health[node] != slow {
+		return false
+	}
+	r.health[node] = prompt
+	return true
+}
+
+// Recall takes back a request of a Find, and reports so, if each of its blobs is held or awaited from a prompt node earlier in line.
+// The request must then end in neither Answer nor Fail.
+func (r *Round) Recall(request Request) bool {
+	for _, blob := range request.Blobs {
+		order, replies := r.orders[blob*len(r.health):][:len(r.health)], r.repliesOf(blob)
+		awaited := func(node int) bool { return replies[node] == asked && r.health[node] == prompt }
+		if r.goal != Find || !r.Held(blob) && !slices.ContainsFunc(order[:slices.Index(order, request.Node)], awaited) {
+			return false
+		}
+	}
+	for _, blob := range request.Blobs {
+		r.repliesOf(blob)[request.Node] = unasked
+	}
+	return true
+}
 
 // Widen is for a round that has long had no answer. One more slow node may give way, and those that
 // lacked a blob are asked again, since repair may have brought it from a node that is silent only to the asker.

@@ -146,3 +146,20 @@ func TestWriteOnceGoesToTheSameNodeForAllUntilItFails(t *testing.T) {
 		}
 	}
 }
+
+func TestAStandInIsRecalledOnlyForANodeThatHasRecovered(t *testing.T) {
+	round := quorum.NewRound(quorum.Find, table(3), []content.Ref{content.RefOf([]byte{1})}, 0)
+	first := round.Next()[0]
+	round.Slow(first.Node)
+	standIn := round.Next()[0]
+	if round.Recall(standIn) || round.Recall(first) {
+		t.Fatal("a request that is needed was recalled")
+	}
+	if !round.Recover(first.Node) || round.Recall(first) || !round.Recall(standIn) || len(round.Next()) > 0 {
+		t.Fatal("the first node was not left to itself")
+	}
+	round.Fail(first)
+	if again := round.Next(); round.Recover(first.Node) || round.Decided() || len(again) != 1 || again[0].Node != standIn.Node {
+		t.Errorf("after a failure, the requests are %v", again)
+	}
+}

@@ -55,6 +55,8 @@ func (l *Link) review() {
 		return
 	}
 	for _, c := range l.ways() {
+		c.gauge()
+		c.speak()
 		c.silent, c.doubted = c.silent+1, max(c.doubted-1, 0)
 		if c.answers() {
 			c.steady++
@@ -63,6 +65,9 @@ func (l *Link) review() {
 		}
 	}
 	l.detours = slices.DeleteFunc(l.detours, func(d *contact) bool {
+		if d.flows() {
+			return false
+		}
 		recovered := d.direct.steady >= steadyReviews || d.direct.answers() && !d.wary
 		if recovered {
 			d.direct.doubted = flapReviews
@@ -100,7 +105,7 @@ func (l *Link) seek(c *contact) {
 	if c.sought < wait || (c.sought-wait)%connectReviews != 0 {
 		return
 	}
-	conn, err := rpc.DialThrough(l.credential, c.name, l.contacts[relay].conn)
+	conn, err := rpc.DialThrough(l.credential, c.name, l.contacts[relay].path)
 	if err != nil {
 		l.view.lastErr = err
 		return

@@ -15,7 +15,6 @@ import (
 	"github.com/quarrylabs/quarry/internal/rpc"
 	"github.com/quarrylabs/quarry/internal/rpc/failover"
 	"github.com/quarrylabs/quarry/internal/rpc/rpctest"
-	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -47,13 +46,13 @@ func (s crowdedScheduler) WatchLeader(request *wire.WatchLeaderRequest, stream g
 // Steps sends until a detour has long been open.
 func (s crowdedScheduler) Steps(_ *wire.BuildName, stream grpc.ServerStreamingServer[wire.StepsBatch]) (err error) {
 	for s.begun.Store(true); err == nil && s.relayed.Load() < 400; time.Sleep(brief) {
-		err = stream.Send(&wire.StepsBatch{})
+		err = stream.Send(&wire.StepsBatch{Steps: []*wire.StepLine{{Name: make([]byte, 1000)}}})
 	}
 	return err
 }
 
 func TestDetourEndsNoCallThatMoves(t *testing.T) {
-	testkit.KnownBug(t, "slow-answers", "the call was cut off")
+	t.Parallel()
 	members, shared := rpctest.NewCluster(t, 2, 1), &crowding{}
 	policy := rpc.Policy{wire.Scheduler_ServiceDesc.ServiceName: {trust.RoleUser}, wire.Relay_ServiceDesc.ServiceName: {trust.RoleUser}}
 	for i, follows := range []string{"", members.Schedulers[0].Name} {
@@ -67,7 +66,7 @@ func TestDetourEndsNoCallThatMoves(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer link.Close()
-	err = link.Do(t.Context(), 0, func(ctx context.Context, conn *grpc.ClientConn) error {
+	err = link.Do(t.Context(), time.Minute, func(ctx context.Context, conn *grpc.ClientConn) error {
 		stream, err := wire.NewSchedulerClient(conn).Steps(ctx, &wire.BuildName{})
 		for err == nil {
 			_, err = stream.Recv()

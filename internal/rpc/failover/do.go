@@ -49,17 +49,32 @@ func (l *Link) tellProblems() {
 //
 // It returns ErrNoLeader after patience without a leader that serves, and
 // ErrRefused for a wrong credential. With a patience of 0 it never gives up.
+//
+// A call with a patience waits for an answer, and keeps its way to the same leader while that arrives.
+// One without is a lasting conversation, which always takes the best way.
 func (l *Link) Do(ctx context.Context, patience time.Duration, call func(context.Context, *grpc.ClientConn) error) error {
 	start := time.Now()
-	for {
+	for mayLeave := true; ; {
 		reign, err := l.awaitReign(ctx, start, patience)
 		if err != nil {
 			return err
 		}
-		if repeat, err := reign.serve(ctx, patience, call); !repeat {
+		if repeat, err := l.try(ctx, reign, patience, mayLeave, call); !repeat {
 			return err
 		}
+		mayLeave = mayLeave && reign.way.direct == nil // not twice, if a detour was no better
 	}
+}
+
+func (l *Link) try(
+	ctx context.Context, r *reign, patience time.Duration, mayLeave bool, call func(context.Context, *grpc.ClientConn) error,
+) (repeat bool, err error) {
+	if patience > 0 {
+		var done func()
+		ctx, done = l.await(ctx, r.way)
+		defer done()
+	}
+	return r.serve(ctx, patience, func() bool { return patience > 0 && l.outlasts(r, mayLeave) }, call)
 }
 
 // AwaitAnswer returns once any scheduler has answered, whether or not it leads.
@@ -115,13 +130,18 @@ func (l *Link) awaitReign(ctx context.Context, start time.Time, patience time.Du
 }
 
 // serve tries call until it has a verdict, or the reign is over and it must be
-// repeated elsewhere.
-func (r *reign) serve(ctx context.Context, patience time.Duration, call func(context.Context, *grpc.ClientConn) error) (repeat bool, err error) {
+// repeated elsewhere. An attempt that is under way by then goes on while stay says so.
+func (r *reign) serve(
+	ctx context.Context, patience time.Duration, stay func() bool, call func(context.Context, *grpc.ClientConn) error,
+) (repeat bool, err error) {
 	during, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
 		select {
 		case <-r.over:
+			for during.Err() == nil && stay() {
+				time.Sleep(reviewInterval)
+			}
 			cancel()
 		case <-during.Done():
 		}
@@ -141,6 +161,8 @@ func (r *reign) serve(ctx context.Context, patience time.Duration, call func(con
 		}
 		select {
 		case <-during.Done():
+			return ctx.Err() == nil, ctx.Err()
+		case <-r.over:
 			return ctx.Err() == nil, ctx.Err()
 		case <-time.After(pause):
 		}

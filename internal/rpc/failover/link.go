@@ -57,6 +57,7 @@ type contact struct {
 	stop    context.CancelFunc
 	retired atomic.Bool // it was dropped for another way, and not because the link was closed
 	report
+	flow flow
 
 	direct, relay *contact // of a detour: what it stands in for, and whom it goes through
 	wary          bool     // of a detour: the direct way had failed before

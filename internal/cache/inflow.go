@@ -1,0 +1,106 @@
+package cache
+
+import (
+	"math"
+	"sync"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/rpc"
+)
+
+// A read shows nothing before its last byte, so behind a narrow link every node looks overdue. Stand-ins are asked as usual,
+// since the node may be dead. If they turn out no quicker, the narrow link is the reader's own, and they are called off.
+const (
+	// A rate is known after leastSpan, and for rateLife. Older bytes fade by e in each rateMemory.
+	leastSpan  = time.Second
+	rateMemory = 10 * time.Second
+	rateLife   = time.Minute
+	// leastBytes between two samples are more than pulses.
+	leastBytes = 500
+	// Above narrowRate, in bytes a second, a spare request costs little.
+	narrowRate = 2 << 20
+	// unfairness is how much more of a link one connection may get than another.
+	unfairness = 8
+	// Behind a queue of deepQueue there is no such bound.
+	deepQueue = time.Second
+	// longestBearable bounds the silence of a node that keeps up.
+	longestBearable = 30 * time.Second
+)
+
+// An inflow follows one node's bytes while long reads wait for them.
+type inflow struct {
+	mu              sync.Mutex
+	sampled         time.Time // zero if nothing is known
+	received, early int64     // by the connection, then
+	span            time.Duration
+	bytes, seconds  float64 // fading
+	gauge
+}
+
+// A gauge is what an inflow shows.
+type gauge struct {
+	rate      float64 // in bytes a second
+	roundTrip time.Duration
+	pause     time.Duration // since more than a pulse came
+	longest   time.Duration // of the pauses that have ended
+}
+
+func (i *inflow) sample(now time.Time, path *rpc.Path) {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	since := now.Sub(i.sampled)
+	if since < minTick { // another read has just done so
+		return
+	}
+	received, early := path.Received()
+	if since > rateLife {
+		i.span, i.bytes, i.seconds, i.gauge = 0, 0, 0, gauge{}
+	} else if since <= leastSpan { // or else no read was waiting
+		fade := math.Exp(-since.Seconds() / rateMemory.Seconds())
+		i.span, i.bytes, i.seconds = i.span+since, i.bytes*fade+float64(max(received-i.received, 0)), i.seconds*fade+since.Seconds()
+		i.rate, i.roundTrip, i.pause = i.bytes/i.seconds, path.RoundTrip(), i.pause+since
+		if received-i.received >= leastBytes || early > i.early && i.roundTrip >= cloggedRoundTrip {
+			i.pause, i.longest = 0, max(i.longest, i.pause)
+		}
+	} else {
+		i.pause = 0
+	}
+	i.sampled, i.received, i.early = now, received, early
+}
+
+// forget is for a node that has answered quickly, whatever it did before.
+func (i *inflow) forget() {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	i.sampled = time.Time{}
+}
+
+func (i *inflow) read(now time.Time) (g gauge, known bool) {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	return i.gauge, i.span >= leastSpan && now.Sub(i.sampled) <= rateLife
+}
+
+// keepsUp reports whether f is a read from a node whose bytes arrive about as fast as any other owner's have.
+// It may pause for as long as the link has lately made any of them.
+func (f *flight) keepsUp(now time.Time) bool {
+	if !f.read || time.Duration(f.node.pulse.stalled.Load()) >= pulseAfter {
+		return false
+	}
+	own, known := f.pace.inflow.read(now)
+	if !known || own.longest == 0 || own.rate > narrowRate {
+		return false
+	}
+	longest := max(own.longest, own.roundTrip)
+	for _, p := range f.rivals {
+		if _, health := p.expected(now); health == failing {
+			continue
+		}
+		rival, known := p.inflow.read(now)
+		if !known || rival.rate > unfairness*own.rate && rival.roundTrip < deepQueue {
+			return false
+		}
+		longest = max(longest, rival.longest)
+	}
+	return min(own.pause, now.Sub(f.start)) < min(maxSilence+2*longest, longestBearable)
+}
