@@ -13,4 +13,13 @@
 **Cost.** One more field in a request for a log. While a node cannot read a blob that no other has, peers that start are not synced, and changes of the cache nodes wait, even with `--force`. That lasts until the disk is mended, the blob is written again or expires, or the node is stopped and removed by force.
 A node that restarts on such a disk knows only the blobs that it can still list.
 
-**Still open.** Meanwhile every node answers that it lacks the blob, so `cat` exits with 1 and not 69, and a build makes it again. No byte is lost by that. A node would have to answer that it cannot tell, which readers have no word for. `TestAnOnlyCopyThatCannotBeReadIsNotCalledMissing` is marked as a known bug.
+## `cat` called such a blob missing
+
+Meanwhile every node answered that it lacked the blob, so `cat` and `get` exited with 1 and not 69.
+
+**Fix.** A node gives a reader -2 as the size of such a copy, which older clients take for none. Before `cat`, `get` or `-o` calls a blob missing, it asks once more, and exits with 69 if a node says that.
+A build still makes the blob again, and loses no byte by that. An error from the node was rejected: on a lone node, one bad sector would have failed every build that needs the blob.
+
+**Tests.** `TestAnOnlyCopyThatCannotBeReadIsNotCalledMissing` and `TestABlobThatMayComeBackIsUnavailableAndNotMissing`.
+
+**Cost.** One more round of questions for a blob that is missing. It is not measured.

@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/quarrylabs/quarry/internal/cache/chunk"
 	"github.com/quarrylabs/quarry/internal/cache/quorum"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -40,8 +41,26 @@ func (c *Client) Sizes(ctx context.Context, digests []content.Digest) ([]int64, 
 	return sizes, nil
 }
 
+// ConfirmMissing returns content.ErrUnavailable if a node has a copy of one of these missing blobs that it cannot read for now.
+// To whoever can make a blob again, that is as good as none.
+func (c *Client) ConfirmMissing(ctx context.Context, refs []content.Ref) error {
+	var unreadAt sync.Map
+	note := func(node string, digest content.Digest) { unreadAt.Store(digest, node) }
+	outcomes, err := askInBatches(ctx, c, question[int64]{goal: quorum.Find, refs: refs}, scrutiny{unread: note})
+	for i, ref := range refs {
+		if node, ok := unreadAt.Load(ref.Digest); ok && !outcomes[i].held {
+			return fmt.Errorf("%w: only %s has %s, and its disk gives errors", content.ErrUnavailable, node, ref.Digest)
+		}
+	}
+	return err
+}
+
 // A scrutiny says which copies count.
-type scrutiny struct{ marked, verify, uploading bool }
+type scrutiny struct {
+	marked, verify, uploading bool
+	// unread, if not nil, is told of each copy that cannot be read for now.
+	unread func(node string, digest content.Digest)
+}
 
 // absent returns the blobs that a quorum does not vouch for, and collects receipts for the others.
 func (c *Client) absent(ctx context.Context, refs []content.Ref, how scrutiny, receipts *receipts) ([]content.Ref, error) {
@@ -72,6 +91,9 @@ func askInBatches(ctx context.Context, c *Client, q question[int64], how scrutin
 			a.replies = make([]quorum.Reply, len(a.values))
 			for i, size := range a.values {
 				a.replies[i] = c.replyOf(size >= 0, response.GetIntact())
+				if size == chunk.Unread && how.unread != nil && i < len(f.Blobs) {
+					how.unread(f.node.name, batches[index][f.Blobs[i]].Digest)
+				}
 			}
 			return a, err
 		}

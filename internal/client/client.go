@@ -52,6 +52,7 @@ var ErrStalled = fmt.Errorf("the leader has not answered for %v; 'quarry status'
 // store is what a Client needs of the cache.
 type store interface {
 	content.Store
+	ConfirmMissing(context.Context, []content.Ref) error
 	Close()
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -50,6 +51,7 @@ func (f fakeScheduler) Status(ctx context.Context, _ *wire.StatusRequest) (*wire
 
 type fakeStore struct {
 	contenttest.Store
+	unread               error // what ConfirmMissing returns
 	beforeUpload         func()
 	uploads, suggestions atomic.Int32
 }
@@ -64,6 +66,8 @@ func (s *fakeStore) Upload(ctx context.Context, bundle *content.Bundle, roots []
 func (s *fakeStore) UploadThoroughly(ctx context.Context, bundle *content.Bundle, roots []content.Ref) (*content.Upload, error) {
 	return s.Upload(ctx, bundle, roots)
 }
+
+func (s *fakeStore) ConfirmMissing(context.Context, []content.Ref) error { return s.unread }
 
 func (s *fakeStore) Suggest(context.Context, *content.Upload) { s.suggestions.Add(1) }
 func (s *fakeStore) Close()                                   {}
@@ -300,4 +304,19 @@ func FuzzParseSource(f *testing.F) {
 			t.Errorf("%q is read as %q", text, again)
 		}
 	})
+}
+
+func TestABlobThatMayComeBackIsUnavailableAndNotMissing(t *testing.T) {
+	var f fixture
+	f.start(t, fakeScheduler{})
+	ref := content.RefOf([]byte("unread"))
+	for _, f.cache.unread = range []error{nil, content.ErrUnavailable} {
+		_, unidentified := f.Identify(t.Context(), ref.Digest)
+		unsaved := f.Save(t.Context(), []content.Entry{{Name: "out", Node: content.File(ref, false)}}, t.TempDir())
+		for _, err := range []error{f.Cat(t.Context(), ref.Digest, io.Discard), unidentified, unsaved} {
+			if _, missing := errors.AsType[*content.MissingError](err); missing != (f.cache.unread == nil) || errors.Is(err, content.ErrUnavailable) == missing {
+				t.Errorf("where the cache says %v: %v", f.cache.unread, err)
+			}
+		}
+	}
 }

@@ -1,7 +1,9 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -18,7 +20,15 @@ func (c *Client) Store() content.Store { return c.store }
 
 // Save writes each output to dir/NAME.
 func (c *Client) Save(ctx context.Context, outputs []content.Entry, dir string) error {
-	return filetree.WriteAll(ctx, c.store, outputs, dir)
+	return c.confirmed(ctx, filetree.WriteAll(ctx, c.store, outputs, dir))
+}
+
+// confirmed returns err, unless that calls a blob missing which may yet come back.
+func (c *Client) confirmed(ctx context.Context, err error) error {
+	if missing, ok := errors.AsType[*content.MissingError](err); ok {
+		return cmp.Or(c.store.ConfirmMissing(ctx, missing.Refs), err)
+	}
+	return err
 }
 
 // Cat writes a blob to w, starting only once all of it is verified. If there is
@@ -29,12 +39,12 @@ func (c *Client) Cat(ctx context.Context, digest content.Digest, w io.Writer) er
 	case err != nil:
 		return err
 	case ref.Size > spoolAbove:
-		return c.spool(ctx, ref, w)
+		return c.confirmed(ctx, c.spool(ctx, ref, w))
 	}
-	return c.store.Fetch(ctx, []content.Ref{ref}, func(_ content.Ref, data []byte) error {
+	return c.confirmed(ctx, c.store.Fetch(ctx, []content.Ref{ref}, func(_ content.Ref, data []byte) error {
 		_, err := w.Write(data)
 		return err
-	})
+	}))
 }
 
 func (c *Client) spool(ctx context.Context, ref content.Ref, w io.Writer) error {
@@ -75,7 +85,7 @@ func (c *Client) Identify(ctx context.Context, digest content.Digest) (content.N
 		}
 		return nil
 	})
-	return node, err
+	return node, c.confirmed(ctx, err)
 }
 
 func (c *Client) measure(ctx context.Context, digest content.Digest) (content.Ref, error) {
@@ -90,5 +100,5 @@ func (c *Client) measure(ctx context.Context, digest content.Digest) (content.Re
 	if err == nil && ref.Size < 0 {
 		err = &content.MissingError{Refs: []content.Ref{{Digest: digest}}}
 	}
-	return ref, err
+	return ref, c.confirmed(ctx, err)
 }

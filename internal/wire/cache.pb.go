@@ -268,7 +268,7 @@ func (x *HasRequest) GetStamps() []uint32 {
 
 type HasResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sizes         []int64                `protobuf:"zigzag64,1,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`     // -1: not here
+	Sizes         []int64                `protobuf:"zigzag64,1,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`     // -1: not here. -2, only without `receipt` and `stamps`: here, but it cannot be read for now
 	Incarnation   uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"` // only with `receipt`
 	Intact        bool                   `protobuf:"varint,3,opt,name=intact,proto3" json:"intact,omitempty"`            // the node has made good whatever its disk may have lost, so its no can be relied on
 	Period        uint32                 `protobuf:"varint,20,opt,name=period,proto3" json:"period,omitempty"`           // only with `receipt`: the blobs that are here have been stamped with it

@@ -22,3 +22,6 @@ func Length(size, index int64) int {
 	}
 	return int(min(Bytes, size-index*Bytes))
 }
+
+// Unread is the size that a node gives a reader for a copy which it cannot read for now.
+const Unread = -2

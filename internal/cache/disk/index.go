@@ -100,6 +100,13 @@ func (x *index) Sizes(asked []content.Stamp, onlyMarked bool) []int64 {
 	return sizes
 }
 
+// IsUnread reports whether there is a copy that cannot be read for now.
+func (x *index) IsUnread(digest content.Digest) bool {
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	return x.damaged[digest].unread
+}
+
 // Has reports whether the blob is held.
 func (x *index) Has(ref content.Ref) bool {
 	e, ok := x.find(ref.Digest)

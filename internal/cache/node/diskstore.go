@@ -6,6 +6,7 @@ import (
 	"io"
 	"sync"
 
+	"github.com/quarrylabs/quarry/internal/cache/chunk"
 	"github.com/quarrylabs/quarry/internal/cache/disk"
 	"github.com/quarrylabs/quarry/internal/cache/repair"
 	"github.com/quarrylabs/quarry/internal/cache/storage"
@@ -17,7 +18,13 @@ type diskStore struct{ *disk.Store }
 
 func (s *diskStore) Ask(ctx context.Context, question storage.Question) ([]int64, error) {
 	if question.Reading {
-		return s.ReadableSizes(question.Blobs, question.Marked), nil
+		sizes := s.ReadableSizes(question.Blobs, question.Marked)
+		for i, blob := range question.Blobs {
+			if sizes[i] < 0 && s.IsUnread(blob.Digest) {
+				sizes[i] = chunk.Unread
+			}
+		}
+		return sizes, nil
 	}
 	if question.Keep {
 		if err := s.Keep(question.Blobs); err != nil {

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -9,7 +10,6 @@ import (
 	"github.com/quarrylabs/quarry/internal/cache/storage"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
-	"github.com/quarrylabs/quarry/internal/testkit"
 )
 
 // drain restarts every node under a list in which the first few are draining. None is recorded, so none repairs.
@@ -135,9 +135,16 @@ func TestANodeIsNotIntactWithoutAPeersOnlyCopyThatCannotBeRead(t *testing.T) {
 
 func TestAnOnlyCopyThatCannotBeReadIsNotCalledMissing(t *testing.T) {
 	t.Parallel()
-	testkit.KnownBug(t, "unread-only-copies", "it is called missing")
 	f, ref := withUnreadOnlyCopy(t, 0)
-	if sizes, err := f.client(hasty).Sizes(t.Context(), []content.Digest{ref.Digest}); err == nil && sizes[0] < 0 {
-		t.Error("it is called missing")
+	client := f.client(patient)
+	for _, m := range f.nodes[1:] {
+		m.record()
+	}
+	if err := client.ConfirmMissing(t.Context(), []content.Ref{ref}); !errors.Is(err, content.ErrUnavailable) || !mentions(err, "its disk gives errors") {
+		t.Errorf("it is called missing: %v", err)
+	}
+	check(t, client.ConfirmMissing(t.Context(), []content.Ref{content.RefOf([]byte("never written"))}))
+	if sizes, err := client.Sizes(t.Context(), []content.Digest{ref.Digest}); err != nil || sizes[0] != -1 {
+		t.Errorf("a build could not make it again: %v, %v", sizes, err)
 	}
 }

@@ -48,7 +48,7 @@ type Question struct {
 
 // A Store is safe for concurrent use. None of its errors says that a blob is missing.
 type Store interface {
-	// Ask returns the size of each blob, or -1.
+	// Ask returns the size of each blob, or -1. A reader may get chunk.Unread instead.
 	Ask(ctx context.Context, question Question) ([]int64, error)
 	// Verify reads blobs back, after which Ask counts no bad copy.
 	Verify(ctx context.Context, blobs []content.Stamp) error
