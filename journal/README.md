@@ -399,7 +399,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A new key left a build's files in the old folders](new-key-leans-on-old-folders.md) | On a bucket, a build that outlasts a restart stamps all that it uses. |
 | [A hung disk deafened a node](hung-disk-deafens-a-node.md) | It hears of revocations, and goes by force. |
 | [`join` on a full disk spent the token](join-on-a-full-disk.md) | It tries a write first. |
-| [Unreadable only copies were lost in a removal](unread-only-copies.md) | First scans and drains wait for them. Open: `cat` calls them missing. |
+| [Unreadable only copies were lost in a removal](unread-only-copies.md) | First scans and drains wait for them. `cat` calls them unavailable. |
 | [A drain counted nodes that could not write](drain-beside-useless-nodes.md) | It is refused. |
 | [`-o` deleted sources, or stopped halfway](outputs-over-sources.md) | It refuses first. |
 | [A killed `--local` build ran again](abandoned-local-builds.md) | The next command cancels it. |
@@ -416,7 +416,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A test's slowest link stood still](crawling-link-stood-still.md) | It now has small packets. |
 | [A copy of a growing file was refused](growing-file-refused.md) | The overlay first renews its size. |
 | [Sixty listings filled the leader](many-askers.md) | Readers share a large record, and waiters its encoded result. |
-| [A long answer on a slow link is given up, or begun again](slow-answers.md) | Open: a message has 60 s, a detour cancels calls, and reads are hedged over a full link. |
+| [A long answer on a slow link was given up, or begun again](slow-answers.md) | The kernel's count of bytes shows that it moves, and stand-ins that are no quicker are called off. |
 | [Partly open: a portable result held a part of its path](portable-part-of-a-path.md) | Outputs are also searched for parents, their neighbours and last names. |
 | [Partly open: memory that no process maps escaped the limit](unmapped-memory.md) | Open memfd files and System V segments count. |
 | [Partly open: `wait -o` deleted sources](wait-replaces-sources.md) | A build notes where they lie. Without a note, their bytes tell them. |
