@@ -8,26 +8,37 @@ import (
 	"github.com/quarrylabs/quarry/test/harness"
 )
 
-func TestCMakesChecksNeedNoCluster(t *testing.T) {
+// askCMake returns its answers about a sound project and a broken one, with Quarry as its ninja, no cluster, and some variables.
+func askCMake(t *testing.T, variables string) string {
+	t.Helper()
 	testkit.Need(t, "/usr/bin/cmake", "/usr/bin/ninja", "/usr/bin/cc")
-	for name, path := range map[string]string{"with ninja": "$PATH", "without ninja": "$PWD/tools"} {
-		t.Run(name, func(t *testing.T) {
-			takeTurn(t)
-			w := harness.NewWorkspace(t)
-			w.Write("p/sound/t.c", "int main(void) { return 0; }\n")
-			w.Write("p/broken/t.c", "#error\n")
-			const start = "cmake_minimum_required(VERSION 3.20)\nproject(p C)\n"
-			project := start
-			for _, probe := range []string{"sound", "broken"} {
-				w.Write("p/"+probe+"/CMakeLists.txt", start+"add_executable(t t.c)\n")
-				project += fmt.Sprintf("try_compile(%s ${CMAKE_BINARY_DIR}/%[1]s ${CMAKE_SOURCE_DIR}/%[1]s p)\n", probe)
-			}
-			w.Write("p/CMakeLists.txt", project+`file(WRITE ${CMAKE_BINARY_DIR}/answers "${sound} ${broken}")`+"\n")
-			w.Shell("unset QUARRY_CONFIG XDG_CACHE_HOME; export HOME='" + w.Home() + "'; " +
-				"mkdir bin tools; ln -s /usr/bin/* tools; rm -f tools/ninja*; ln -s '" + harness.Program(t) + "' bin/ninja; cmake -GNinja -Sp -Bbuild; " +
-				"rm -r build/sound build/broken; PATH=" + path + " cmake -DCMAKE_MAKE_PROGRAM=$PWD/bin/ninja build")
-			equal(t, "the answers", w.Read("build/answers"), "TRUE FALSE")
-		})
+	takeTurn(t)
+	w := harness.NewWorkspace(t)
+	w.Write("p/sound/t.c", "int main(void) { return 0; }\n")
+	w.Write("p/broken/t.c", "#error\n")
+	const start = "cmake_minimum_required(VERSION 3.20)\nproject(p C)\n"
+	project := start
+	for _, probe := range []string{"sound", "broken"} {
+		w.Write("p/"+probe+"/CMakeLists.txt", start+"add_executable(t t.c)\n")
+		project += fmt.Sprintf("try_compile(%s ${CMAKE_BINARY_DIR}/%[1]s ${CMAKE_SOURCE_DIR}/%[1]s p)\n", probe)
+	}
+	w.Write("p/CMakeLists.txt", project+`file(WRITE ${CMAKE_BINARY_DIR}/answers "${sound} ${broken}")`+"\n")
+	w.Shell("unset QUARRY_CONFIG XDG_CACHE_HOME; export HOME='" + w.Home() + "'; " +
+		"mkdir bin tools; ln -s /usr/bin/* tools; rm -f tools/ninja*; ln -s '" + harness.Program(t) + "' bin/ninja; cmake -GNinja -Sp -Bbuild; " +
+		"rm -r build/sound build/broken build/answers; " + variables + " cmake -DCMAKE_MAKE_PROGRAM=$PWD/bin/ninja build")
+	return w.Read("build/answers")
+}
+
+func TestCMakesChecksNeedNoCluster(t *testing.T) {
+	for name, variables := range map[string]string{"with ninja": "", "without ninja": "PATH=$PWD/tools"} {
+		t.Run(name, func(t *testing.T) { equal(t, "the answers", askCMake(t, variables), "TRUE FALSE") })
+	}
+}
+
+func TestCMakesChecksNeedNoBuilder(t *testing.T) {
+	testkit.KnownBug(t, "cmake-probe-without-cluster", "CMake answered")
+	if answers := askCMake(t, "PATH=$PWD/tools XDG_CACHE_HOME=/dev/null"); answers != "TRUE FALSE" {
+		t.Errorf("CMake answered %s", answers)
 	}
 }
 
