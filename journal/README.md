@@ -394,7 +394,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [The translation misread the shell's text](translated-shell-text.md) | Outside a step it follows variables and scripts, and takes sound calls again. |
 | [A pasted `__TIMESTAMP__` got the wrong time](translated-pasted-time.md) | A compile asks its preprocessor whether it needs the dates. |
 | [A translation filled holes, and kept a directory's date](translated-holes.md) | A sparse file stays sparse, and a compile dates its directory. |
-| [A cluster that was down changed CMake's answers](cmake-probe-without-cluster.md) | Every `try_compile` goes to real ninja. |
+| [Partly open: a cluster that was down changed CMake's answers](cmake-probe-without-cluster.md) | Every `try_compile` goes to real ninja. |
 | [`--local` inside `--local` waited for ever](nested-local.md) | The inner command shares the outer one's cluster. |
 | [A new key left a build's files in the old folders](new-key-leans-on-old-folders.md) | On a bucket, a build that outlasts a restart stamps all that it uses. |
 | [A hung disk deafened a node](hung-disk-deafens-a-node.md) | It hears of revocations, and goes by force. |
