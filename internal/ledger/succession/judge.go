@@ -79,13 +79,14 @@ const (
 
 // A Judge belongs to one scheduler, and gets a Tick whether or not that leads. Its zero value is ready.
 type Judge struct {
-	news    map[uint64]news // of each peer that was heard lately
-	better  map[uint64]int  // the ticks for which each peer has been better placed
-	rivals  []Peer          // those that are better placed by their last word
-	offered int             // the ticks since it first gave way to one of those
-	leader  uint64          // the last peer that led
-	link    throughput
-	delay   time.Duration // the most that a leading peer has lately had
+	news     map[uint64]news // of each peer that was heard lately
+	better   map[uint64]int  // the ticks for which each peer has been better placed
+	rivals   []Peer          // those that are better placed by their last word
+	offered  int             // the ticks since it first gave way to one of those
+	leader   uint64          // the last peer that led
+	link     throughput
+	distance distance
+	delay    time.Duration // the most that a leading peer has lately had
 
 	// Ticks for which each still counts: that peer's lead; its slowness; delay; this
 	// scheduler's own slowness; and the finding that slowness comes with the lead.
@@ -174,9 +175,10 @@ func (j *Judge) noteLoad(view View) {
 			}
 		}
 	}
-	if view.Own.Leads && view.Own.Delay >= slowDelay {
+	j.distance.note(view)
+	if toVoters, toCaches := j.distance.beyond(view.Own); view.Own.Leads && toVoters+toCaches >= slowDelay {
 		// The trip to the followers alone proves nothing: the last leader is one of them, and a busy one acknowledges late.
-		if j.slow = recentTicks; j.relief > 0 && (view.Own.CacheDelay >= slowDelay || view.Own.Caches == 0) {
+		if j.slow = recentTicks; j.relief > 0 && (toCaches >= slowDelay || view.Own.Caches == 0) {
 			j.load = loadTicks
 		}
 	}

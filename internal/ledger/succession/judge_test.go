@@ -290,3 +290,22 @@ func TestOldNewsAloneUnseatNobody(t *testing.T) {
 		}
 	}
 }
+
+func TestDistanceIsNotTakenForTheLeadsWork(t *testing.T) {
+	distant, cut, congested := delayed(48), delayed(24), delayed(2000)
+	cut.Caches, cut.CacheDelay, congested.Caches = 0, 0, 0
+	predecessor := distant
+	predecessor.Leads = true
+	for _, c := range []struct {
+		first, then Fitness
+		want        Reason
+	}{{distant, cut, NoCaches}, {delayed(200), congested, ""}} {
+		var j Judge
+		j.Tick(View{Own: sound, Caches: 3}) // before a route changed
+		j.run(View{Own: distant, Caches: 3, Peers: []Peer{{1, true, predecessor}}}, 2*distanceTicks)
+		j.run(leading(c.first, distant), 200)
+		if _, reason := j.run(leading(c.then, distant), patience); reason != c.want {
+			t.Errorf("after a delay of %v, the reason to give way is %q, want %q", c.first.Delay, reason, c.want)
+		}
+	}
+}
