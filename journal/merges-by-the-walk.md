@@ -17,3 +17,7 @@
 So a build whose merges make over 1 GiB of listings can still pass in one order and fail in another. `TestNestedMergesCountWhateverWasWalkedBefore` is marked as a known bug.
 
 What a deferred link would make is known only by merging it, which is what deferring saves. Counting only the top listing would be the same in every order, but would bound nothing below it.
+
+**Considered, and not tried.** Link by link, each merge could keep an outline of the listings that it made, so that a chain's end counts what it would have made deferred.
+Those outlines can take as much memory as the listings, and builds that pass today would fail.
+Or a build that meets the limit could start again link by link. That would pass the marked test, but past 2 GiB of links it must defer again, and the order decides which.

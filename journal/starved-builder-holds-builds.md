@@ -20,7 +20,8 @@ The longest build took 36 s in place of 63, and the median 6 s in place of 4. Th
 
 **When all are starved.** The check also starves every builder for four spells in a row, 1.2 s apart. A builder then got 7 ms of processor a second, and used 30 when idle, so builds move only between the spells.
 On a shared machine even those were lost. The builders had no [watches for their system files](unwatched-system-files.md), and other programs' writes overflowed fanotify's queue during a spell.
-Each builder then had to look at all those files before it could report a step, which took 0.9 to 1.7 s. With one seed and one program, the check failed once and passed once.
+Each builder then had to look at all those files before it could report a step, which took 0.9 to 1.7 s. Before the second mend, the check failed once and passed once with one seed. After it, that seed passed once.
+With another seed, 2 of 127 builds then took 97 and 98 s. Its spells starved all builders and one by turns, so none counted as sound in between. No run had builders with watches.
 
 That look cannot be left out, since a lost event may have been a change of the system. A queue without a bound would let a stopped builder fill the kernel's memory.
 And a builder that took back its priority or its processors would overrule whoever set them. None of the three was tried.
