@@ -30,6 +30,9 @@ var shellVariables = []string{"_", "OLDPWD", "PWD", "SHLVL"}
 // sharingRules rises when results of the cluster that used to be accepted no longer are, so that each edge is judged again.
 const sharingRules = 1
 
+// lookRules rises when records of this machine's edges come to hold more, so that each runs again.
+const lookRules = 1
+
 // surroundings are hashes of what a command depends on beside files.
 type surroundings struct {
 	here, remote uint64
@@ -49,7 +52,7 @@ func (b *build) readSurroundings() surroundings {
 	groups, _ := os.Getgroups()
 	boot := disk.Boot()                                   // the machine may have another processor after a start
 	priority, _ := unix.Getpriority(unix.PRIO_PROCESS, 0) // a process may ask for its own
-	here := fmt.Appendf(nil, "%d %d %d %d %q %q %d %d %d %v %s", step.Behaviour, boot, runtime.NumCPU(), priority, env, b.machine.Env["PWD"], umask, os.Geteuid(), os.Getegid(), groups, system)
+	here := fmt.Appendf(nil, "%d %d %d %d %d %q %q %d %d %d %v %s", step.Behaviour, lookRules, boot, runtime.NumCPU(), priority, env, b.machine.Env["PWD"], umask, os.Geteuid(), os.Getegid(), groups, system)
 	for _, resource := range []int{unix.RLIMIT_STACK, unix.RLIMIT_AS, unix.RLIMIT_DATA, unix.RLIMIT_FSIZE, unix.RLIMIT_CPU, unix.RLIMIT_CORE, unix.RLIMIT_NOFILE} {
 		var limit unix.Rlimit
 		_ = unix.Getrlimit(resource, &limit) // likewise
@@ -142,6 +145,11 @@ func (b *build) changedLook(t *task, r *state.Record, onlyMade bool) (_ disk.ID,
 		switch made := len(b.makersOf(look.File)) > 0; {
 		case onlyMade && !made:
 			continue
+		case isBeyondBytes(look):
+			if b.holdsBeyondBytes(t, look) {
+				continue
+			}
+			return look.File, true
 		case look.Sight == disk.Listed:
 			names, _ := disk.ReadNames(b.files.Path(look.File)) // its own look tells if it has gone
 			now = b.signNames(t, look.File, names)

@@ -191,7 +191,7 @@ func (b *build) findConflict(t *task, r *state.Record, barred disk.ID) (_ disk.I
 		switch stat := b.files.Stat(look.File); {
 		case !b.isHeeded(r, look) || look.Signature == disk.Unknown && t.runs > 0 || !current && (look.File == barred || look.Sight == disk.Rewritten):
 		case !current && (stat.IsDir() || stat.Modified <= stamp || look.Signature == disk.Unknown && len(b.makersOf(look.File)) > 0):
-		case !b.looksHold(t, &state.Record{Found: []state.Look{look}}, false):
+		case !b.looksHold(t, &state.Record{Found: []state.Look{look}}, false) && !b.isMadeUpFor(t, look.File):
 			return look.File, true
 		}
 	}
@@ -201,6 +201,20 @@ func (b *build) findConflict(t *task, r *state.Record, barred disk.ID) (_ disk.I
 		}
 	}
 	return disk.Root, false
+}
+
+// isMadeUpFor reports whether a file is the script by which t has cloned an ExternalProject, and this build runs that project's update.
+// Both scripts name the tag, and either brings the clone to it.
+func (b *build) isMadeUpFor(t *task, id disk.ID) bool {
+	project, clones := strings.CutSuffix(b.files.Name(id), "-gitclone.cmake")
+	if !clones {
+		return false
+	}
+	update := b.files.Child(b.files.Parent(id), project+"-gitupdate.cmake")
+	return slices.ContainsFunc(b.tasks, func(m *task) bool {
+		reads := m.record != nil && slices.ContainsFunc(m.record.Found, func(look state.Look) bool { return look.File == update })
+		return !m.Phony && (reads || strings.Contains(m.command(), "/"+b.files.Name(update))) && b.dependsOn(m, t) && b.verdictOn(m, map[*task]*verdict{}).runs
+	})
 }
 
 // carryRewrites keeps what a run has done to a source from passing for an edit with the other edges that rewrite it.
@@ -245,7 +259,7 @@ func (b *build) isInBareRepository(id disk.ID) bool {
 // isHeeded is isWatched for a look. Beyond the checkout, only a directory's names count, since programs pass by many that come and go.
 func (b *build) isHeeded(r *state.Record, look state.Look) bool {
 	stat := b.files.Stat(look.File)
-	return look.Sight == disk.Rewritten || b.isWatched(r, look.File) && (look.Sight == disk.Listed || !stat.Exists() || stat.IsRegular() || stat.IsLink() || b.inCheckout(look.File))
+	return look.Sight == disk.Rewritten || !isBeyondBytes(look) && b.isWatched(r, look.File) && (look.Sight == disk.Listed || !stat.Exists() || stat.IsRegular() || stat.IsLink() || b.inCheckout(look.File))
 }
 
 func (b *build) inCheckout(id disk.ID) bool {

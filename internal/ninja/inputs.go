@@ -88,7 +88,9 @@ func (b *build) addSeen(base *snapshot.Snapshot, offers []*offer, tools map[*tri
 			}
 		}
 		for _, look := range record.Found {
-			take(look)
+			if !isBeyondBytes(look) { // the edge was a script then
+				take(look)
+			}
 		}
 		for _, id := range record.Missed {
 			base.Add(b.files.Parent(id))
@@ -103,7 +105,7 @@ func (b *build) addSeen(base *snapshot.Snapshot, offers []*offer, tools map[*tri
 		switch record := o.task.record; {
 		case record == nil:
 		case !record.Remote && b.roamsHere(o.task):
-			roamed = append(roamed, record.Found...)
+			roamed = append(roamed, slices.DeleteFunc(slices.Clone(record.Found), isBeyondBytes)...)
 		default:
 			add(record, o)
 		}

@@ -9,12 +9,22 @@ import (
 	"github.com/quarrylabs/quarry/internal/ninja/command"
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/ninja/predict"
+	"github.com/quarrylabs/quarry/internal/ninja/state"
 )
 
-// sign adds to a source's signature the number of names that it has when a clean build comes to t.
-func (b *build) sign(t *task, id disk.ID, sight disk.Sight) disk.Signature {
-	signature, stat := b.files.Sign(id, sight), b.files.Stat(id)
-	if sight != disk.Opened && sight != disk.Examined || stat.IsDir() || stat.Links < 2 {
+// sign adds to a signature with a file's owner the number of names that it has when a clean build comes to t.
+func (b *build) sign(t *task, id disk.ID, sight disk.Sight) (signature disk.Signature) {
+	switch {
+	case sight == disk.Backdated:
+		return b.files.ChosenTime(id)
+	case sight != disk.Owned:
+		signature = b.files.Sign(id, sight)
+	case os.Geteuid() == 0: // its files may have been given to the user since; see owners.go
+		signature = b.files.SignOwned(id, b.files.Stat(b.dir))
+	default:
+		signature = b.files.SignOwned(id, disk.Stat{})
+	}
+	if stat := b.files.Stat(id); sight != disk.Opened && sight != disk.Examined && sight != disk.Owned || stat.IsDir() || stat.Links < 2 {
 		return signature
 	}
 	others := disk.StatOf(b.files.Path(id)).Links - 1 // an edge may have made or lost one just now
@@ -24,6 +34,28 @@ func (b *build) sign(t *task, id disk.ID, sight disk.Sight) disk.Signature {
 		}
 	}
 	return signature + disk.Signature(others)
+}
+
+// looksBeyondBytes returns the further looks of a script at a generated file. They have what is the same in every clean build, and what an archive keeps.
+func (b *build) looksBeyondBytes(t *task, id disk.ID) []state.Look {
+	looks := []state.Look{{File: id, Sight: disk.Owned, Signature: b.sign(t, id, disk.Owned)}}
+	if !b.files.Stat(id).IsRegular() { // or else see isDated
+		looks = append(looks, state.Look{File: id, Sight: disk.Backdated, Signature: b.sign(t, id, disk.Backdated)})
+	}
+	return looks
+}
+
+func isBeyondBytes(look state.Look) bool {
+	return look.Sight == disk.Owned || look.Sight == disk.Backdated
+}
+
+// holdsBeyondBytes judges such a look. It forgives a file that an edge after t has changed, and a directory that has got the clock's time, as from a new entry.
+func (b *build) holdsBeyondBytes(t *task, look state.Look) bool {
+	now := b.sign(t, look.File, look.Sight)
+	return now == look.Signature || now == disk.Absent || slices.ContainsFunc(b.makersOf(look.File), func(m *task) bool {
+		w := m.record.Write(look.File)
+		return w != nil && b.dependsOn(m, t) && w.After == b.files.Sign(look.File, disk.Bytes)
+	})
 }
 
 // aliasesOf returns the further names that edges have given to a file.

@@ -152,7 +152,7 @@ func (a *attempt) skippedLooks(r *state.Record) (skipped []state.Look, stale boo
 	}
 	for _, look := range t.record.Found {
 		seen := a.seen.Files[a.files.Path(look.File)]
-		if look.Sight != disk.Listed && look.Sight != disk.Examined && look.Sight != disk.Glanced && look.Sight != disk.Rewritten && a.inProject(look.File) && a.isWatched(r, look.File) && a.files.Stat(look.File).IsRegular() && (seen == nil || !seen.Opened) {
+		if look.Sight != disk.Listed && look.Sight != disk.Examined && look.Sight != disk.Glanced && look.Sight != disk.Rewritten && !isBeyondBytes(look) && a.inProject(look.File) && a.isWatched(r, look.File) && a.files.Stat(look.File).IsRegular() && (seen == nil || !seen.Opened) {
 			skipped = append(skipped, look)
 		}
 	}
@@ -228,7 +228,7 @@ func (b *build) recordLooks(t *task, r *state.Record, o *local.Observation, own 
 	// A generated file's time differs in every clean build, so as a rule only its bytes count. But
 	// Clang notes it in a precompiled header or a module, and refuses that once the time has changed.
 	keepsTimes := slices.ContainsFunc(o.Programs, func(program string) bool { return command.ToolName(program) == "clang" })
-	datesDirs := t.Edge != nil && t.job == nil && !onlyCompiles(o.Programs)
+	isScript := t.Edge != nil && t.job == nil && !onlyCompiles(o.Programs)
 	for id, seen := range ids {
 		first, now := seen.First, b.files.Stat(id)
 		if first.IsDir() || first.Links != now.Links || now.Links > 1 { // a new name or a new entry changes these
@@ -249,7 +249,7 @@ func (b *build) recordLooks(t *task, r *state.Record, o *local.Observation, own 
 				r.Missed = append(r.Missed, id)
 			}
 			continue
-		case made && (keepsTimes || b.isDated(id)) && !first.IsDir(), datesDirs && first.IsDir() && seen.Timed && b.hasOwnTime(id):
+		case made && (keepsTimes || b.isDated(id)) && !first.IsDir(), isScript && first.IsDir() && seen.Timed && b.hasOwnTime(id):
 			look.Sight = disk.Dated
 		case made, first.IsLink() && !seen.Timed && !seen.Opened && !seen.Changed: // only its target was used
 			look.Sight = disk.Bytes
@@ -259,7 +259,9 @@ func (b *build) recordLooks(t *task, r *state.Record, o *local.Observation, own 
 		if look.Signature = disk.Unknown; first == now {
 			look.Signature = b.sign(t, id, look.Sight)
 		}
-		r.Found = append(r.Found, look)
+		if r.Found = append(r.Found, look); made && isScript && seen.Timed && first == now {
+			r.Found = append(r.Found, b.looksBeyondBytes(t, id)...)
+		}
 	}
 	return before
 }

@@ -3,6 +3,7 @@ package disk
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 	"io"
 	"os"
 	"runtime"
@@ -16,7 +17,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/content"
 )
 
-// A Sight is how much of a file counts. Each has the file's kind and mode, and a link's target. The numbers are stored.
+// A Sight is how much of a file counts. Each before Owned has the file's kind and mode, and a link's target. The numbers are stored.
 type Sight uint32
 
 // The sights.
@@ -28,6 +29,8 @@ const (
 	Listed          // a directory's names, of which the caller makes the Signature
 	Glanced         // as Bytes, of a file that was only Examined, by an edge for which times do not count
 	Rewritten       // as Bytes, of a source as an edge left it that had read it
+	Owned           // only the owner, the extended attributes and a device's number; see SignOwned
+	Backdated       // only the time of a directory or a link, if that was chosen; see ChosenTime
 )
 
 // A Signature is a hash of a Sight of a file.
@@ -65,12 +68,44 @@ func (t *Table) Sign(id ID, sight Sight) Signature {
 		add(int64(f.stat.User), int64(f.stat.Group))
 	}
 	if sight > Dated && f.stat.IsRegular() {
-		if !f.hasAttributes {
-			f.attributes, f.hasAttributes = hashAttributes(t.Path(id)), true
-		}
-		add(f.stat.Size, f.attributes, int64(f.stat.Inode))
+		add(f.stat.Size, t.attributesOf(id, f), int64(f.stat.Inode))
 	}
 	return Signature(xxhash.Sum64(text))
+}
+
+func (t *Table) attributesOf(id ID, f *found) int64 {
+	if !f.hasAttributes {
+		f.attributes, f.hasAttributes = hashAttributes(t.Path(id)), true
+	}
+	return f.attributes
+}
+
+// SignOwned is Sign for Owned. The user and the group of asRoot count as root's.
+func (t *Table) SignOwned(id ID, asRoot Stat) Signature {
+	f := t.examine(id)
+	if f == nil {
+		return Absent
+	}
+	user, group := f.stat.User, f.stat.Group
+	if user == asRoot.User {
+		user = 0
+	}
+	if group == asRoot.Group {
+		group = 0
+	}
+	var device unix.Stat_t
+	if kind := f.stat.Mode & unix.S_IFMT; kind == unix.S_IFCHR || kind == unix.S_IFBLK {
+		_ = unix.Lstat(t.Path(id), &device) // one that has gone differs too
+	}
+	return Signature(xxhash.Sum64(fmt.Append(nil, user, group, t.attributesOf(id, f), device.Rdev)))
+}
+
+// ChosenTime is Sign for Backdated. It returns Absent for a time that the clock may have given.
+func (t *Table) ChosenTime(id ID) Signature {
+	if stat := t.Stat(id); stat.Exists() && (stat.Modified > stat.Changed || stat.Modified < Born(t.Path(id))) {
+		return Signature(xxhash.Sum64(fmt.Append(nil, stat.Modified)))
+	}
+	return Absent
 }
 
 // SignSetting returns the Signature of what one of the kernel's files says now. Its Stat would not tell of a change.

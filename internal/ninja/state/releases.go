@@ -13,8 +13,11 @@ import (
 var formats = map[string]func(*gob.Decoder, *stored) error{
 	"quarry ninja state 1\n": readVersion1,
 	"quarry ninja state 3\n": readVersion3,
-	header:                   func(from *gob.Decoder, into *stored) error { return from.Decode(into) },
+	"quarry ninja state 4\n": readPresent, // it only lacks two sights
+	header:                   readPresent,
 }
+
+func readPresent(from *gob.Decoder, into *stored) error { return from.Decode(into) }
 
 // readVersion3 is for two releases. The earlier one lacked some fields.
 func readVersion3(from *gob.Decoder, into *stored) error {

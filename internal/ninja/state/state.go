@@ -24,7 +24,7 @@ const Dir = ".quarry"
 // The file is the header, a stored as a gob, and an XXH64 of both. Any change to what it holds takes a new header: see releases.go.
 const (
 	file          = Dir + "/state"
-	header        = "quarry ninja state 4\n"
+	header        = "quarry ninja state 5\n"
 	checksumBytes = 8
 )
 
