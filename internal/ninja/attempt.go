@@ -39,6 +39,8 @@ type attempt struct {
 	leftByTask map[disk.ID]bool           // those of the suspects that appeared while ninja ran it
 	reread     map[disk.ID]disk.Signature // its old files that it has read and written anew, as they were
 	grown      map[disk.ID]disk.Signature // its old outputs that it has added to unobserved, likewise
+	outdated   bool                       // its record did not hold
+	reused     []disk.ID                  // its old files among the sources that it has found, and left as they were
 	probed     []disk.ID                  // that the run before this one has just written
 }
 

@@ -36,7 +36,8 @@ func (b *build) products(t *task) []disk.ID {
 // An edge that runs only because it always does first keeps its undeclared files: they may be a whole build of its own.
 func (a *attempt) clear() error {
 	t := a.task
-	unchanged, products := !t.forced && !t.Console() && a.holds(t) && !t.record.Afresh && !t.isHeld(), a.products(t)
+	a.outdated = !a.holds(t)
+	unchanged, products := !t.forced && !t.Console() && !a.outdated && !t.record.Afresh && !t.isHeld(), a.products(t)
 	var shared []disk.ID // directories in which the user now keeps files too
 	for _, id := range products {
 		stat := a.files.Stat(id)

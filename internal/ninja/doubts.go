@@ -247,6 +247,7 @@ func (b *build) hasUndeclared(dir disk.ID) bool {
 // judgeDoubts asks for another build while that may settle a doubt about a file that an edge has met. After that, it fails.
 func (b *build) judgeDoubts() error {
 	b.doubtNamesakes()
+	b.doubtUnexplained()
 	if b.doubtNewFiles(); b.removeAbandoned() {
 		return errRegenerate
 	}

@@ -128,7 +128,11 @@ func (b *build) runHere(ctx context.Context, t *task) error {
 		last := t.record
 		a.commit(record)
 		err = errors.Join(err, a.saveWrites(last), a.confirm())
-		switch err = errors.Join(err, a.judgeReread(ctx, err == nil && record.Command != 0 && !astray)); {
+		mayProbe := err == nil && record.Command != 0 && !astray
+		if err = errors.Join(err, a.judgeReread(ctx, mayProbe)); err == nil && mayProbe {
+			err = a.judgeReused(ctx)
+		}
+		switch {
 		case err != nil || ctx.Err() != nil:
 			return cmp.Or(err, ctx.Err())
 		case a.seen.Privileged:

@@ -163,7 +163,9 @@ func (b *build) tryLeftovers() {
 			continue
 		}
 		name := b.relative(b.files.Path(id))
-		b.state.Leftovers[name], b.state.Changed = state.Leftover{Modified: b.files.Stat(id).Modified, Tried: state.BeingTried, Edges: b.state.Leftovers[name].Edges}, true
+		left := b.state.Leftovers[name]
+		left.Modified, left.Tried = b.files.Stat(id).Modified, state.BeingTried
+		b.state.Leftovers[name], b.state.Changed = left, true
 		b.putOnTrial(id)
 	}
 	b.abort(errRegenerate)

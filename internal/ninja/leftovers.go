@@ -149,6 +149,7 @@ func (b *build) attribute(id disk.ID, commands []logs.Span) {
 			left.Edges = append(left.Edges, span.Output)
 		}
 	}
+	left.Commands = b.hashLogged(left.Edges)
 	b.state.Leftovers[b.relative(name)] = left
 }
 

@@ -2,6 +2,7 @@ package ninja
 
 // An edge's undeclared file among the sources stays in place when the edge runs. One that reads it and then writes it afresh
 // may only have compared, as configure_file does, or may have built on the old bytes. Runs that are undone tell which.
+// They also tell whether the files that it has left alone, as a nested make does, are still those of a clean build.
 
 import (
 	"cmp"
@@ -9,6 +10,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
@@ -60,6 +62,39 @@ func (a *attempt) judgeReread(ctx context.Context, mayProbe bool) (err error) {
 		}
 	}
 	a.state.Changed = true
+	return err
+}
+
+// judgeReused follows the commit. A file that the task has reused is in doubt if it writes other bytes there when it starts from nothing.
+// One that uses the network is not tried, since it may fetch something else.
+func (a *attempt) judgeReused(ctx context.Context) (err error) {
+	t, r := a.task, a.task.record
+	if len(a.reused) == 0 || !a.outdated || a.plain || t.isHeld() || t.Console() || r.Volatile != "" && r.Volatile != unwritten {
+		return nil
+	}
+	ids := slices.DeleteFunc(slices.Sorted(maps.Keys(a.formers)), func(id disk.ID) bool {
+		return !a.formers[id].stays || t.declares(id) || a.files.Stat(id).IsDir() || a.originOf(t, id) != built
+	})
+	t.probing, a.state.Changed = true, true
+	defer func() {
+		if t.probing = false; err != nil {
+			r.Command = 0
+		}
+	}()
+	a.explain(t, "is tried without the files that it has kept among the sources")
+	first, err := a.probe(ctx, t, ids, true)
+	stale := slices.DeleteFunc(a.reused, func(id disk.ID) bool { return first[id] == disk.Absent || first[id] == r.Write(id).After })
+	if err != nil || len(stale) == 0 {
+		return err
+	}
+	a.await(func() { time.Sleep(time.Second) }) // so that a file with the time in it differs again
+	second, err := a.probe(ctx, t, ids, true)
+	for _, id := range stale {
+		if w := r.Write(id); second[id] == first[id] {
+			w.Before = w.After
+			a.redoubt(id)
+		}
+	}
 	return err
 }
 

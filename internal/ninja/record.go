@@ -130,10 +130,13 @@ func (a *attempt) recordFormers(r *state.Record, before map[disk.ID]disk.Signatu
 			r.Found = append(r.Found, state.Look{File: id, Signature: now})
 		default:
 			before[id], unsure[id], carried = disk.Absent, old.unsure, true
+			if seen != nil && !old.unsure {
+				a.reused = append(a.reused, id)
+			}
 		}
 	}
 	if carried {
-		r.Found = append(r.Found, skipped...)
+		r.Found = slices.Concat(r.Found, skipped, a.skippedOutside())
 	}
 	for id, seen := range before { // it has added to what it may have left under ninja
 		if s := a.seen.Files[a.files.Path(id)]; a.suspect[id] && seen != disk.Absent && !s.Replaced && seen != a.files.Sign(id, disk.Bytes) {
@@ -157,6 +160,18 @@ func (a *attempt) skippedLooks(r *state.Record) (skipped []state.Look, stale boo
 		}
 	}
 	return skipped, t.runs == 0 && a.viewOf(t).newCommand && !t.always || !a.looksHold(t, &state.Record{Found: skipped}, false)
+}
+
+// skippedOutside is skippedLooks for the files beyond the project, such as a compiler's. It takes them as they are now, since judgeReused tells if a change matters.
+func (a *attempt) skippedOutside() (skipped []state.Look) {
+	for _, look := range cmp.Or(a.task.record, new(state.Record)).Found {
+		if id := look.File; look.Sight == disk.Opened && !a.inProject(id) && !a.isCache(id) && a.files.Stat(id).IsRegular() {
+			if seen := a.seen.Files[a.files.Path(id)]; seen == nil || !seen.Opened && !seen.Changed {
+				skipped = append(skipped, state.Look{File: id, Sight: disk.Opened, Signature: a.sign(a.task, id, disk.Opened)})
+			}
+		}
+	}
+	return skipped
 }
 
 // commit is the build's, with what only a run on this machine can add.

@@ -100,6 +100,7 @@ type Leftover struct {
 	Modified int64    // its time then
 	Tried    int64    // the time of the manifest, if the generator has written that and not the file; or BeingTried
 	Edges    []string // that ninja was running when it was written
+	Commands uint64   // a hash of theirs, or 0 if one had changed when the file was found
 }
 
 // A Doubt is about a file that may be an unobserved command's, the generator's or the user's.
