@@ -71,7 +71,9 @@ func (a *attempt) allow(path string) bool {
 		a.noteWritten(id)
 	case stat.IsDir():
 		a.noteDir(id, stat.Mode)
-	case !stat.IsRegular() && !stat.IsLink() || a.isCache(id) && !a.task.declares(id) && !a.isTracked(id):
+	case !stat.IsRegular() && !stat.IsLink():
+		return a.asked || !a.inProject(id) || !a.mayBeUsers(id)
+	case a.isCache(id) && !a.task.declares(id) && !a.isTracked(id):
 	case !a.mayChange(id) && !a.isRenewedByNinja(id):
 		if !a.asked || !a.isFinal() && a.isMisled() {
 			return false
@@ -216,6 +218,25 @@ func (a *attempt) repeatsChange() (_ disk.ID, found bool) {
 		seen := a.seen.Files[a.files.Path(id)]
 		if old.stays && seen != nil && seen.Changed && old.stat.IsRegular() && a.files.Sign(id, disk.Bytes) != old.signature &&
 			(!seen.Replaced || seen.Consulted && a.looksHold(a.task, cmp.Or(a.task.record, new(state.Record)), false)) {
+			return id, true
+		}
+	}
+	return disk.Root, false
+}
+
+// mayBeUsers is for a directory, a pipe or the like, which has no bytes to judge it by.
+func (a *attempt) mayBeUsers(id disk.ID) bool {
+	_, own := a.formers[id]
+	return !own && !a.isScratch(id) && !a.isCache(id) && !a.created[id] && !a.written[id] && !slices.ContainsFunc(a.makersOf(id), func(m *task) bool {
+		w := m.record.Write(id)
+		return m.declares(id) || w != nil && w.Before == disk.Absent
+	})
+}
+
+// harmedDir returns a directory of the user's that the command has removed, or given another mode.
+func (a *attempt) harmedDir() (_ disk.ID, found bool) {
+	for _, id := range slices.Sorted(maps.Keys(a.dirs)) {
+		if a.files.Stat(id).Mode != a.dirs[id] && a.inProject(id) && a.mayBeUsers(id) {
 			return id, true
 		}
 	}

@@ -62,6 +62,7 @@ type build struct {
 	beneath    map[disk.ID][]*task   // the tasks that have outputs below each directory, once that is wanted
 	written    map[disk.ID]bool      // the directories in which some edge has a file
 	aliases    map[uint64][]disk.ID  // by inode, the files of edges that have had another name too
+	linked     map[uint64][]disk.ID  // by inode, the sources to which edges have given another name
 	hasAliases bool                  // of earlier builds too
 	created    map[disk.ID]bool      // by edges on this machine, in this build
 	tidied     map[disk.ID][]disk.ID // by directory, the files that edges have removed
@@ -99,7 +100,7 @@ func (p *Project) onDisk() *build {
 	b := &build{
 		Project: p, files: p.state.Files, cancel: func() {}, firstWritten: map[string][]disk.ID{},
 		ancestors: map[*task][]bool{}, dyndeps: map[*manifest.Node]disk.Signature{}, makers: map[disk.ID][]*task{},
-		written: map[disk.ID]bool{}, aliases: map[uint64][]disk.ID{}, aside: map[disk.ID]intent{}, pools: map[string]int{}, depfiles: map[disk.ID]bool{},
+		written: map[disk.ID]bool{}, aliases: map[uint64][]disk.ID{}, linked: map[uint64][]disk.ID{}, aside: map[disk.ID]intent{}, pools: map[string]int{}, depfiles: map[disk.ID]bool{},
 		created: map[disk.ID]bool{}, tidied: map[disk.ID][]disk.ID{}, stuck: map[disk.ID]bool{}, shelf: shelf{dir: path.Join(p.workDir(), strconv.Itoa(os.Getpid()))},
 	}
 	b.files.Rescan()
@@ -240,6 +241,7 @@ func (b *build) dispatch(t *task) {
 	if b.options.Explain && t.record != nil && !t.always && t.attempts == 0 && !b.holds(t) {
 		b.explain(t, "is out of date, since "+b.change(t))
 	}
+	b.noteReplaced(t)
 	b.makeParents(t) // an earlier edge may have removed one
 	if b.jobOf(t) != nil {
 		t.here = cmp.Or(t.here, b.obstacle(t, t.outputs))

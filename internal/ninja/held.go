@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
+	"github.com/quarrylabs/quarry/internal/ninja/manifest"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
 	"github.com/quarrylabs/quarry/internal/step"
 )
@@ -187,6 +189,13 @@ func (b *build) findConflict(t *task, r *state.Record, barred disk.ID) (_ disk.I
 			return w.File, true
 		}
 	}
+	if r.Command == 0 && t.runs == 0 {
+		for _, id := range b.madeInputs(t) {
+			if old := b.state.Replaced[b.relative(b.files.Path(id))]; old.Until > stamp && old.Was != b.files.Sign(id, disk.Bytes) {
+				return id, true
+			}
+		}
+	}
 	for _, look := range r.Found {
 		switch stat := b.files.Stat(look.File); {
 		case !b.isHeeded(r, look) || look.Signature == disk.Unknown && t.runs > 0 || !current && (look.File == barred || look.Sight == disk.Rewritten):
@@ -322,15 +331,52 @@ func (b *build) pin(t *task, r *state.Record, justRan bool) {
 func (b *build) lookAtInputs(t *task, r *state.Record) {
 	seen := map[disk.ID]bool{}
 	r.Files(func(id *disk.ID) { seen[*id] = true })
+	for _, id := range b.madeInputs(t) {
+		if !seen[id] {
+			r.Found = append(r.Found, state.Look{File: id, Signature: b.files.Sign(id, disk.Bytes)})
+		}
+	}
+}
+
+// madeInputs returns the plain files that a task lists, and that other edges make.
+func (b *build) madeInputs(t *task) (ids []disk.ID) {
+	seen := map[disk.ID]bool{}
 	for open := slices.Concat(t.Inputs, t.Implicit); len(open) > 0; open = open[1:] {
 		switch maker, id := open[0].Producer, b.files.Resolve(b.dir, open[0].Path, true, nil); {
 		case maker == nil || b.generators[maker] || seen[id]:
 		case maker.Phony:
 			seen[id], open = true, append(append(open, maker.Inputs...), maker.Implicit...)
 		case b.files.Stat(id).IsRegular():
-			seen[id], r.Found = true, append(r.Found, state.Look{File: id, Signature: b.files.Sign(id, disk.Bytes)})
+			seen[id], ids = true, append(ids, id)
 		}
 	}
+	return ids
+}
+
+// noteReplaced precedes a run. If ninja would skip that, it notes the outputs that a script without a record may have read, which may prove to be held.
+func (b *build) noteReplaced(t *task) {
+	for _, output := range t.AllOutputs() {
+		id := b.locate(output.Path)
+		if !b.files.Stat(id).IsRegular() || t.runs > 0 || !b.feedsUnseenScript(output, map[*manifest.Edge]bool{}) || b.isAsked(t) {
+			continue
+		}
+		if name := b.relative(b.files.Path(id)); b.state.Replaced[name].Until <= b.state.NinjaEnded {
+			b.state.Replaced[name], b.state.Changed = state.Replaced{Was: b.files.Sign(id, disk.Bytes), Until: time.Now().UnixNano()}, true
+		}
+	}
+}
+
+func (b *build) feedsUnseenScript(file *manifest.Node, seen map[*manifest.Edge]bool) bool {
+	return slices.ContainsFunc(file.Consumers, func(edge *manifest.Edge) bool {
+		if seen[edge] {
+			return false
+		}
+		if seen[edge] = true; edge.Phony {
+			return slices.ContainsFunc(edge.AllOutputs(), func(output *manifest.Node) bool { return b.feedsUnseenScript(output, seen) })
+		}
+		user := *b.byEdge[edge.ID] // jobOf keeps its answer, and its turn has not come
+		return (user.record == nil || user.record.Command == 0) && b.jobOf(&user) == nil
+	})
 }
 
 // refuse fails a task for a reason that is no fault of its command. What is running may end.

@@ -193,6 +193,7 @@ func (a *attempt) lacksWatcher() bool {
 func (a *attempt) judgeRerun(ctx context.Context, run local.Run) (over bool, _ error) {
 	t, why := a.task, ""
 	barred, repeats := a.repeatsChange()
+	dir, harms := a.harmedDir()
 	switch {
 	case a.seen.Barred != "":
 		barred, why = a.files.Below(disk.Root, a.seen.Barred), "it would change "+a.seen.Barred
@@ -200,6 +201,8 @@ func (a *attempt) judgeRerun(ctx context.Context, run local.Run) (over bool, _ e
 		why = "it cannot be observed"
 	case repeats:
 		why = "it would add to " + a.files.Path(barred)
+	case harms:
+		barred, why = dir, "it would change "+a.files.Path(dir)
 	case run.Err == nil && ctx.Err() == nil:
 		return false, nil
 	}
@@ -294,13 +297,16 @@ func (a *attempt) observer() *local.Observation {
 			b.noteAlias(inode, b.files.Below(disk.Root, to))
 			if id := b.files.Below(disk.Root, from); len(b.makersOf(id)) > 0 {
 				b.noteAlias(inode, id)
+			} else {
+				b.linked[inode] = append(b.linked[inode], id)
 			}
 		},
 		Aliases: func(path string) (paths []string) {
 			b.mu.Lock()
 			defer b.mu.Unlock()
 			b.files.Rescan()
-			for _, alias := range b.aliasesOf(b.files.Below(disk.Root, path)) {
+			id := b.files.Below(disk.Root, path)
+			for _, alias := range append(b.aliasesOf(id), b.linkedSources(id)...) {
 				paths = append(paths, b.files.Path(alias))
 			}
 			return paths

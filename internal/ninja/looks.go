@@ -77,6 +77,23 @@ func (b *build) aliasesOf(id disk.ID) []disk.ID {
 	})
 }
 
+// linkedSources returns the sources to which edges have made a file a hard link.
+func (b *build) linkedSources(id disk.ID) []disk.ID {
+	for _, m := range b.makersOf(id) {
+		if m.record == nil || m.linksKnown {
+			continue
+		}
+		m.linksKnown = true
+		for _, look := range m.record.Found {
+			if stat := b.files.Stat(look.File); stat.IsRegular() && stat.Links > 1 && len(b.makersOf(look.File)) == 0 {
+				b.linked[stat.Inode] = append(b.linked[stat.Inode], look.File)
+			}
+		}
+	}
+	inode := b.files.Stat(id).Inode
+	return slices.DeleteFunc(slices.Clone(b.linked[inode]), func(source disk.ID) bool { return source == id || b.files.Stat(source).Inode != inode })
+}
+
 func (b *build) noteAlias(inode uint64, alias disk.ID) {
 	if !slices.Contains(b.aliases[inode], alias) {
 		b.aliases[inode] = append(b.aliases[inode], alias)

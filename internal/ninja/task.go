@@ -40,6 +40,7 @@ type task struct {
 	failedAsked bool  // ninja would have run it too, and it has yet to succeed
 	privileged  bool  // it has been stopped at a program that gains rights
 	probing     bool  // runs that will be undone are judging its record
+	linksKnown  bool  // see linkedSources
 	newest      int64 // for a phony edge, the time that its outputs have for ninja
 
 	text    string       // of its command, once that is wanted

@@ -205,7 +205,11 @@ func (o *Observation) change(at string, seen *Seen) {
 }
 
 func (o *Observation) write(at string, seen *Seen) {
-	if !seen.Changed && seen.First.IsRegular() && seen.First.Links > 1 && o.Aliases != nil {
+	now := seen.First
+	if seen.Changed { // the command may have made it as a link
+		now = disk.StatOf(at)
+	}
+	if now.IsRegular() && now.Links > 1 && o.Aliases != nil {
 		for _, alias := range o.Aliases(at) {
 			o.change(alias, o.meet(alias))
 		}

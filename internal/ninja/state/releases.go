@@ -13,7 +13,7 @@ import (
 var formats = map[string]func(*gob.Decoder, *stored) error{
 	"quarry ninja state 1\n": readVersion1,
 	"quarry ninja state 3\n": readVersion3,
-	"quarry ninja state 4\n": readPresent, // it only lacks two sights, and Leftover.Commands
+	"quarry ninja state 4\n": readPresent, // it only lacks two sights, Replaced and Leftover.Commands
 	header:                   readPresent,
 }
 

@@ -63,6 +63,8 @@ type Kept struct {
 	Parents map[string]Parent
 	// Times are those with which edges left undeclared files where the user keeps files too, by their paths from Dir.
 	Times map[string]int64
+	// Replaced are outputs, by their paths from Dir, as they were before a run that ninja would have skipped. An edge that has no record lists each.
+	Replaced map[string]Replaced
 	// Named are the files that edges use and that may be the generator's, by their paths from Dir.
 	Named map[string]Named
 	// Began is when building began in Dir, and NinjaEnded when ninja last added to its log.
@@ -81,6 +83,12 @@ type Kept struct {
 type Generated struct {
 	Manifest int64
 	Sources  uint64
+}
+
+// Replaced is what a file held until a time.
+type Replaced struct {
+	Was   disk.Signature
+	Until int64
 }
 
 // Named is how a file stood after the last regeneration.
@@ -120,7 +128,7 @@ func newKept(dir string) Kept {
 	return Kept{
 		Dir: dir, Records: map[string]*Record{}, Tools: map[string]*Tool{},
 		Leftovers: map[string]Leftover{}, Doubts: map[string]Doubt{}, Parents: map[string]Parent{}, Times: map[string]int64{},
-		Named: map[string]Named{},
+		Named: map[string]Named{}, Replaced: map[string]Replaced{},
 	}
 }
 
