@@ -72,7 +72,7 @@ func (a *attempt) allow(path string) bool {
 	case stat.IsDir():
 		a.noteDir(id, stat.Mode)
 	case !stat.IsRegular() && !stat.IsLink():
-		return a.asked || !a.inProject(id) || !a.mayBeUsers(id)
+		return a.asked || !a.inProject(id) && !stat.IsDisk() || !a.mayBeUsers(id)
 	case a.isCache(id) && !a.task.declares(id) && !a.isTracked(id):
 	case !a.mayChange(id) && !a.isRenewedByNinja(id):
 		if !a.asked || !a.isFinal() && a.isMisled() {

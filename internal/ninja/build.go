@@ -73,7 +73,8 @@ type build struct {
 	index        layout.Index
 	shelf        shelf
 	aside        map[disk.ID]intent
-	stuck        map[disk.ID]bool // they could not be hidden
+	spares       map[disk.ID]string // nil until they have been made
+	stuck        map[disk.ID]bool   // they could not be hidden
 
 	ready, forCluster, forHere, forConsole []*task
 	going, goingHere, waves, ranInPass     int
@@ -242,6 +243,7 @@ func (b *build) dispatch(t *task) {
 		b.explain(t, "is out of date, since "+b.change(t))
 	}
 	b.noteReplaced(t)
+	b.makeSpares(t)
 	b.makeParents(t) // an earlier edge may have removed one
 	if b.jobOf(t) != nil {
 		t.here = cmp.Or(t.here, b.obstacle(t, t.outputs))
@@ -382,6 +384,7 @@ func (p *Project) noteOnce(text string) {
 func (b *build) save() error {
 	defer b.report.Lap("save")
 	b.unhide(func(disk.ID) bool { return true })
+	b.dropSpares()
 	b.dropOriginals()
 	b.dateDoubts()
 	b.logShared()

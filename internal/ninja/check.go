@@ -323,6 +323,8 @@ func (b *build) rewind(t *task, itself bool) (must bool, lost disk.ID) {
 			case !changed || w == nil || b.keeps(m, *id) || !b.isFirstMaker(m, *id):
 			case !b.dependsOn(t, m):
 				must = m.runs < maxRuns && (m == t && itself || b.dependsOn(m, t)) && b.restoreOriginal(m, *id) || must
+			case itself && t.hasMarked(*id) && b.isMarked(*id) && m.runs == 0 && m.mayRunAgain():
+				m.forced, must = true, true
 			case w.After == now || !b.inProject(*id) && !m.declares(*id) || b.isCache(*id):
 			case m.mayRunAgain():
 				m.forced, must = true, true

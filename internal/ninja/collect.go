@@ -259,7 +259,7 @@ func (b *build) download(ctx context.Context, r *round) (err error) {
 // isInPlace reports whether the disk has a file as the step's command would have left it.
 func (b *build) isInPlace(f *file) bool {
 	stat := b.files.Stat(f.id)
-	return (stat.IsLink() || stat.Size == f.node.Size && stat.Links == 1 && b.hasPlainMode(stat)) && b.files.Node(f.id) == f.node
+	return (stat.IsLink() || stat.Size == f.node.Size && stat.Links == 1 && b.hasPlainMode(stat)) && b.files.Node(f.id) == f.node && !b.isMarked(f.id)
 }
 
 // hasPlainMode reports whether a file has the mode that a new one gets, which is all that content can keep.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
+	"github.com/quarrylabs/quarry/internal/ninja/local"
 	"github.com/quarrylabs/quarry/internal/ninja/manifest"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
 	"github.com/quarrylabs/quarry/internal/step"
@@ -366,6 +367,7 @@ func (b *build) noteReplaced(t *task) {
 	}
 }
 
+// feedsUnseenScript reports whether a file is listed by an edge that runs here, and of which no whole run has been observed.
 func (b *build) feedsUnseenScript(file *manifest.Node, seen map[*manifest.Edge]bool) bool {
 	return slices.ContainsFunc(file.Consumers, func(edge *manifest.Edge) bool {
 		if seen[edge] {
@@ -375,7 +377,8 @@ func (b *build) feedsUnseenScript(file *manifest.Node, seen map[*manifest.Edge]b
 			return slices.ContainsFunc(edge.AllOutputs(), func(output *manifest.Node) bool { return b.feedsUnseenScript(output, seen) })
 		}
 		user := *b.byEdge[edge.ID] // jobOf keeps its answer, and its turn has not come
-		return (user.record == nil || user.record.Command == 0) && b.jobOf(&user) == nil
+		r := user.record
+		return (r == nil || r.Command <= 1 || r.Privileged || r.Volatile == local.Unobservable) && b.jobOf(&user) == nil
 	})
 }
 

@@ -45,6 +45,18 @@ func (b *build) looksBeyondBytes(t *task, id disk.ID) []state.Look {
 	return looks
 }
 
+// isMarked reports whether a file has an owner or an attribute that a new one would not get.
+func (b *build) isMarked(id disk.ID) bool {
+	stat := b.files.Stat(id)
+	return stat.IsRegular() && (int(stat.User) != os.Geteuid() && stat.User != b.files.Stat(b.dir).User || disk.HasGivenAttributes(b.files.Path(id)))
+}
+
+// hasMarked reports whether t has left another edge's file so, with its bytes as they were. No Write tells of that, so it has a look too.
+func (t *task) hasMarked(id disk.ID) bool {
+	w := t.record.Write(id)
+	return w != nil && w.Before == w.After && hasFound(t, id)
+}
+
 func isBeyondBytes(look state.Look) bool {
 	return look.Sight == disk.Owned || look.Sight == disk.Backdated
 }

@@ -109,6 +109,9 @@ func (b *build) findMakers() {
 		}
 		for _, w := range record.Wrote {
 			b.unchain(nil, w)
+			if (&task{record: record}).hasMarked(w.File) {
+				b.outdateMakers(w.File)
+			}
 		}
 		if b.state.Records[name] = left; len(left.Wrote) == 0 {
 			delete(b.state.Records, name)
@@ -294,6 +297,15 @@ func (b *build) disown(m *task, id disk.ID) {
 	b.makers[id] = slices.DeleteFunc(b.makers[id], func(other *task) bool { return other == m })
 	if m.record != nil {
 		m.record.Wrote, b.state.Changed = slices.DeleteFunc(m.record.Wrote, func(w state.Write) bool { return w.File == id }), true
+	}
+}
+
+// outdateMakers has the edges that write a file run again.
+func (b *build) outdateMakers(id disk.ID) {
+	for _, m := range b.makersOf(id) {
+		if m.Edge != nil && m.record != nil && !m.isHeld() {
+			m.record.Command, b.state.Changed = 0, true
+		}
 	}
 }
 

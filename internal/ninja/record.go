@@ -2,6 +2,7 @@ package ninja
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/ninja/layout"
 	"github.com/quarrylabs/quarry/internal/ninja/local"
 	"github.com/quarrylabs/quarry/internal/ninja/logs"
+	"github.com/quarrylabs/quarry/internal/ninja/manifest"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
 )
 
@@ -180,10 +182,12 @@ func (a *attempt) commit(r *state.Record) {
 	a.noteFirstWrites(r)
 	a.doubtUpdated(r)
 	a.carryChanges(t, r)
+	last := t.record
 	a.build.commit(t, r)
 	a.carryRewrites(r)
 	a.signListings(t, r, a.seen)
 	a.noteListed(r)
+	a.keepLooks(last, r)
 	a.adoptWrites(t, r)
 	for id := range a.formers {
 		if _, aside := a.aside[id]; r.Write(id) == nil && len(a.makersOf(id)) == 0 && !a.isInDoubt(id) && (aside || a.files.Stat(id).Exists()) {
@@ -203,6 +207,25 @@ func (a *attempt) commit(r *state.Record) {
 	} else if !t.action {
 		a.doubtIgnored(t, a.seen.Files)
 	}
+}
+
+// keepLooks adds the looks of the run that made the files which this one has kept. With its work done, it may have read nothing.
+func (a *attempt) keepLooks(last, r *state.Record) {
+	if r.Command == 0 || !slices.ContainsFunc(slices.Collect(maps.Values(a.formers)), func(old former) bool { return old.kept }) {
+		return
+	}
+	has := map[state.Look]bool{}
+	for _, look := range r.Found {
+		has[state.Look{File: look.File, Sight: look.Sight}] = true
+	}
+	for _, look := range last.Found {
+		if !has[state.Look{File: look.File, Sight: look.Sight}] && r.Write(look.File) == nil {
+			r.Found = append(r.Found, look)
+		}
+	}
+	missed := slices.DeleteFunc(slices.Concat(r.Missed, last.Missed), func(id disk.ID) bool { return r.Write(id) != nil })
+	slices.Sort(missed)
+	r.Missed = slices.Compact(missed)
 }
 
 // noteRewritten adds a look at each source that a held task has read and then written, such as a lock file.
@@ -256,6 +279,10 @@ func (b *build) recordLooks(t *task, r *state.Record, o *local.Observation, own 
 		switch {
 		case seen.Changed && (first != now || own(id)):
 			before[id] = seen.Before
+			if isScript && !own(id) && seen.Before == b.files.Sign(id, disk.Bytes) && b.isMarked(id) &&
+				slices.ContainsFunc(b.makersOf(id), func(m *task) bool { return b.dependsOn(t, m) }) { // see hasMarked
+				r.Found = append(r.Found, b.looksBeyondBytes(t, id)...)
+			}
 			continue
 		case own(id):
 			continue
@@ -293,6 +320,8 @@ func (b *build) signListings(t *task, r *state.Record, o *local.Observation) {
 // recordWrites fills in what a task left. A file that came back equal gets its old time, wherever ninja can bear that.
 func (a *attempt) recordWrites(r *state.Record, before map[disk.ID]disk.Signature, unsure map[disk.ID]bool, began time.Time) (err error) {
 	t := a.task
+	// An edge whose looks are unknown may need the new time, as it would under ninja, to learn of the task's other files.
+	awaited := t.Restat() && slices.ContainsFunc(t.AllOutputs(), func(output *manifest.Node) bool { return a.feedsUnseenScript(output, map[*manifest.Edge]bool{}) })
 	for id, was := range before {
 		w, stat := state.Write{File: id, Unsure: unsure[id], Before: was, After: a.files.Sign(id, disk.Bytes)}, a.files.Stat(id)
 		if w.Before == disk.Absent && w.After == disk.Absent && !t.declares(id) {
@@ -306,7 +335,7 @@ func (a *attempt) recordWrites(r *state.Record, before map[disk.ID]disk.Signatur
 			w.Dated = t.record.Write(id) != nil && t.record.Write(id).Dated
 		}
 		r.Wrote = append(r.Wrote, w)
-		if old.signature == w.After && !w.Dated && stat.IsRegular() && stat.Links == 1 && stat.Modified != old.stat.Modified && (t.Restat() || !t.declares(id) || !a.asked) {
+		if old.signature == w.After && !w.Dated && stat.IsRegular() && stat.Links == 1 && stat.Modified != old.stat.Modified && (t.Restat() && !awaited || !t.declares(id) || !a.asked) {
 			err = cmp.Or(err, a.setTime(id, time.Unix(0, old.stat.Modified)))
 		}
 		err = cmp.Or(err, a.noteUndeclaredRemade(id))

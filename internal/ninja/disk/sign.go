@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 
@@ -123,15 +124,29 @@ func SignSetting(path string) Signature {
 // Boot returns a Signature that changes whenever the machine starts.
 func Boot() Signature { return SignSetting("/proc/sys/kernel/random/boot_id") }
 
+// HasGivenAttributes reports whether a file has a capability or an attribute of the user's. Others may be the system's, which every file gets.
+func HasGivenAttributes(path string) bool {
+	return slices.ContainsFunc(attributeNames(path), func(name string) bool { return name == "security.capability" || strings.HasPrefix(name, "user.") })
+}
+
+const mostAttributeBytes = 64 << 10 // of a list or a value
+
+func attributeNames(path string) []string {
+	if size, _ := unix.Llistxattr(path, nil); size <= 0 { // a file system may have none
+		return nil
+	}
+	names := make([]byte, mostAttributeBytes)
+	size, _ := unix.Llistxattr(path, names)
+	return strings.Split(string(names[:max(size, 0)]), "\x00")
+}
+
 func hashAttributes(path string) int64 {
-	size, _ := unix.Llistxattr(path, nil) // a file system may have none
-	if size <= 0 {
+	names := attributeNames(path)
+	if names == nil {
 		return 0
 	}
-	const mostBytes = 64 << 10 // of a list or a value
-	names, value, hash := make([]byte, mostBytes), make([]byte, mostBytes), xxhash.New()
-	size, _ = unix.Llistxattr(path, names)
-	for name := range strings.SplitSeq(string(names[:max(size, 0)]), "\x00") {
+	value, hash := make([]byte, mostAttributeBytes), xxhash.New()
+	for _, name := range names {
 		size, _ := unix.Lgetxattr(path, name, value)
 		_, _ = hash.WriteString(name + "\x00" + string(value[:max(size, 0)])) // it never fails
 	}

@@ -71,6 +71,9 @@ func (s Stat) IsLink() bool { return s.Mode&unix.S_IFMT == unix.S_IFLNK }
 // IsRegular reports whether it is a plain file.
 func (s Stat) IsRegular() bool { return s.Mode&unix.S_IFMT == unix.S_IFREG }
 
+// IsDisk reports whether it is a block device.
+func (s Stat) IsDisk() bool { return s.Mode&unix.S_IFMT == unix.S_IFBLK }
+
 // CoarseNow reads the clock that stamps files.
 func CoarseNow() int64 {
 	var now unix.Timespec

@@ -78,8 +78,8 @@ func (o *Observation) see(access tracer.Access, use tracer.Use) {
 	switch seen.Timed = seen.Timed || use == tracer.Stat || use == tracer.Read; access.Kind {
 	case tracer.Look:
 		seen.Replaced = seen.Replaced || use == tracer.Overwrite
-		seen.Consulted = seen.Consulted || use == tracer.Read && !seen.Replaced
-		if seen.Opened = seen.Opened || use == tracer.Read; use == tracer.Write || use == tracer.Overwrite {
+		seen.Consulted = seen.Consulted || (use == tracer.Read || use == tracer.Update) && !seen.Replaced
+		if seen.Opened = seen.Opened || use == tracer.Read; use == tracer.Write || use == tracer.Overwrite || use == tracer.Update {
 			o.write(at, seen)
 		} else if use == tracer.Connect && seen.First.Exists() && !seen.Changed {
 			o.doubt("it talks to " + at)
@@ -131,7 +131,7 @@ func (o *Observation) walk(rest string, follow bool) (string, *Seen) {
 			return at, o.meet(at)
 		}
 		next := path.Join(at, name)
-		if step.Within(next, "/proc") || step.Within(next, "/sys") || path.Dir(next) == "/dev" && name != "shm" {
+		if step.Within(next, "/proc") || step.Within(next, "/sys") || path.Dir(next) == "/dev" && !holdsData(next) {
 			o.noteSetting(path.Join(next, rest))
 			return "", nil
 		}
@@ -154,6 +154,11 @@ func (o *Observation) walk(rest string, follow bool) (string, *Seen) {
 		}
 	}
 	return "", nil
+}
+
+// holdsData reports whether an entry of /dev is a disk, or a directory with files or with links to disks.
+func holdsData(at string) bool {
+	return at == "/dev/shm" || at == "/dev/disk" || at == "/dev/mapper" || disk.StatOf(at).IsDisk()
 }
 
 func (o *Observation) noteSetting(at string) {

@@ -29,7 +29,7 @@ type call struct {
 	pass argument
 	// moves says that it changes the working directory.
 	moves bool
-	// use is Write if it changes a file's bytes, mode or times.
+	// use is Write if it changes a file's bytes, mode, times, owner or extended attributes.
 	use Use
 }
 
@@ -60,6 +60,7 @@ var (
 	followingAt  = call{form: plain, kind: Look, dir: 1, path: 2, follow: true}
 	altering     = call{form: plain, kind: Look, path: 1, follow: true, use: Write}
 	alteringAt   = call{form: plain, kind: Look, dir: 1, path: 2, follow: true, use: Write}
+	alteringOpen = call{form: plain, kind: Look, dir: 1, follow: true, use: Write}
 	creatingAt   = call{form: plain, kind: Create, dir: 1, path: 2}
 )
 
@@ -74,7 +75,7 @@ func (c call) with(use Use) call {
 }
 
 // calls holds, by number, each system call that takes a path or lists a directory. Those
-// that take only a descriptor and change no mode tell nothing that its opening did not. No step has io_uring.
+// that take only a descriptor and change no mode, owner or attribute tell nothing that its opening did not. No step has io_uring.
 var calls = withOldCalls([newestCall + 1]call{
 	unix.SYS_OPENAT:  {form: opening, dir: 1, path: 2, flags: 3},
 	unix.SYS_OPENAT2: {form: openingHow, dir: 1, path: 2, flags: 3},
@@ -85,27 +86,30 @@ var calls = withOldCalls([newestCall + 1]call{
 	unix.SYS_STATFS:       following,
 	unix.SYS_TRUNCATE:     altering,
 	unix.SYS_GETXATTR:     following,
-	unix.SYS_SETXATTR:     following,
+	unix.SYS_SETXATTR:     altering,
 	unix.SYS_LISTXATTR:    following,
-	unix.SYS_REMOVEXATTR:  following,
+	unix.SYS_REMOVEXATTR:  altering,
 	unix.SYS_LGETXATTR:    notFollowing,
-	unix.SYS_LSETXATTR:    notFollowing,
+	unix.SYS_LSETXATTR:    notFollowing.with(Write),
 	unix.SYS_LLISTXATTR:   notFollowing,
-	unix.SYS_LREMOVEXATTR: notFollowing,
+	unix.SYS_LREMOVEXATTR: notFollowing.with(Write),
 
-	unix.SYS_FCHMOD:        {form: plain, kind: Look, dir: 1, follow: true, use: Write},
+	unix.SYS_FCHMOD:        alteringOpen,
+	unix.SYS_FCHOWN:        alteringOpen,
+	unix.SYS_FSETXATTR:     alteringOpen,
+	unix.SYS_FREMOVEXATTR:  alteringOpen,
 	unix.SYS_FACCESSAT:     followingAt,
 	unix.SYS_FCHMODAT:      alteringAt,
 	unix.SYS_NEWFSTATAT:    flaggedAt(4).with(Stat),
 	unix.SYS_STATX:         flaggedAt(3).with(Stat),
 	unix.SYS_FACCESSAT2:    flaggedAt(4),
 	unix.SYS_FCHMODAT2:     flaggedAt(4).with(Write),
-	unix.SYS_FCHOWNAT:      flaggedAt(5),
+	unix.SYS_FCHOWNAT:      flaggedAt(5).with(Write),
 	unix.SYS_UTIMENSAT:     flaggedAt(4).with(Write),
 	unix.SYS_GETXATTRAT:    flaggedAt(3),
-	unix.SYS_SETXATTRAT:    flaggedAt(3),
+	unix.SYS_SETXATTRAT:    flaggedAt(3).with(Write),
 	unix.SYS_LISTXATTRAT:   flaggedAt(3),
-	unix.SYS_REMOVEXATTRAT: flaggedAt(3),
+	unix.SYS_REMOVEXATTRAT: flaggedAt(3).with(Write),
 	unix.SYS_FILE_GETATTR:  flaggedAt(5),
 	unix.SYS_FILE_SETATTR:  flaggedAt(5),
 

@@ -9,12 +9,12 @@ var oldCalls = map[int]call{
 	unix.SYS_STAT:      following.with(Stat),
 	unix.SYS_ACCESS:    following,
 	unix.SYS_CHMOD:     altering,
-	unix.SYS_CHOWN:     following,
+	unix.SYS_CHOWN:     altering,
 	unix.SYS_UTIME:     altering,
 	unix.SYS_UTIMES:    altering,
 	unix.SYS_FUTIMESAT: alteringAt,
 	unix.SYS_LSTAT:     notFollowing.with(Stat),
-	unix.SYS_LCHOWN:    notFollowing,
+	unix.SYS_LCHOWN:    notFollowing.with(Write),
 	unix.SYS_READLINK:  {form: plain, kind: Look, path: 1},
 	unix.SYS_GETDENTS:  {form: listing, dir: 1},
 	unix.SYS_MKDIR:     {form: plain, kind: Create, path: 1},
@@ -42,6 +42,8 @@ var narrowCalls = map[uint32]uint32{
 	301: unix.SYS_UNLINKAT, 302: unix.SYS_RENAMEAT, 303: unix.SYS_LINKAT, 304: unix.SYS_SYMLINKAT, 305: unix.SYS_READLINKAT, 306: unix.SYS_FCHMODAT,
 	307: unix.SYS_FACCESSAT, 320: unix.SYS_UTIMENSAT, 353: unix.SYS_RENAMEAT2, 358: unix.SYS_EXECVEAT, 383: unix.SYS_STATX, 412: unix.SYS_UTIMENSAT,
 	437: unix.SYS_OPENAT2, 439: unix.SYS_FACCESSAT2, 452: unix.SYS_FCHMODAT2,
+	95: unix.SYS_FCHOWN, 207: unix.SYS_FCHOWN, 226: unix.SYS_SETXATTR, 227: unix.SYS_LSETXATTR, 228: unix.SYS_FSETXATTR,
+	235: unix.SYS_REMOVEXATTR, 236: unix.SYS_LREMOVEXATTR, 237: unix.SYS_FREMOVEXATTR,
 	21: unknownCall, 61: unknownCall, 102: unknownCall, 217: unknownCall, 342: unknownCall, 359: unknownCall, 425: unknownCall,
 }
 

@@ -46,9 +46,10 @@ const (
 	Examine Use = iota // asked whether it is there, or where it leads
 	Stat               // asked for its size and times
 	Read
-	Write // may change its bytes, mode or times
+	Write // may change its bytes, mode, times, owner or extended attributes
 	Connect
 	Overwrite // a Write that keeps none of its bytes
+	Update    // a Write that may read them too
 )
 
 // A Kind says what a step did with a path. Every kind looks Path up.
