@@ -204,7 +204,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A regeneration overwrote an edit](regeneration-is-not-guarded.md) | One that ninja would skip is observed, and the user's files are put back. |
 | [Real ninja after a killed rerun](ninja-after-a-killed-rerun.md) | A second process undoes the rerun. Open: a loss of power. |
 | [Edges that shared a depfile failed](shared-depfile.md) | They now take turns. |
-| [Three small differences from a clean build](ninja-small-differences.md) | Open: a status time, a directory's mode, and the name `.quarry`. |
+| [Small differences from a clean build](ninja-small-differences.md) | Open: a status time, a directory's mode, and the name `.quarry`. |
 
 ## Bugs in the ledger and the cache
 
@@ -385,6 +385,12 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A file that ninja had written again passed for an edit](ninjas-files-pass-for-edits.md) | The build was refused needlessly. |
 | [A kill made the next build refuse](kill-after-a-rerun-refuses.md) | The run's record was not saved. |
 | [An undo acted through a link](undo-through-a-link.md) | Old files landed in the user's directory. |
+| [Only the bytes of a generated file counted](generated-file-only-bytes.md) | An archive kept an old owner or capability. |
+| [Partly open: a nested build kept old objects](nested-build-keeps-old-objects.md) | Its `make` did not know what had changed. |
+| [Partly open: a file from ninja's time was hidden](file-from-ninjas-time-is-hidden.md) | It passed for an edge's leftover. |
+| [Partly open: a needless rerun harmed more than plain files](reruns-harm-beyond-plain-files.md) | Hard links, disks and directories had no guard. |
+| [A held edge missed three kinds of change](held-edge-misses-three-changes.md) | Its output stayed stale. |
+| [A new `GIT_TAG` was refused](new-git-tag-is-refused.md) | The clone script had changed. |
 | [A hard link passed for the generator's file](hard-link-passes-for-the-generators.md) | It has its source's birth. |
 | [A nested ninja or `tar u` took unchanged files for new](translated-noted-times.md) | Files keep the times that were written down. |
 | [Translated edges missed two limits](translated-low-limits.md) | Low limits on open files and processes are handed on. |

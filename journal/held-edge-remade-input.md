@@ -8,7 +8,7 @@
 
 **Fix.** The record of such an edge has a look at each listed input that another edge makes (`lookAtInputs`). If one gets other bytes, the build fails and names it.
 
-**Limit.** If ninja ran the edge last, Quarry's first build takes the inputs as it leaves them. That is part of [the open bug](held-edge-unseen-inputs.md).
+If ninja ran the edge last, Quarry's first build took the inputs as it left them, until [a later fix](held-edge-misses-three-changes.md).
 
 **Tests.** `rules/unobserved_edge_follows_a_remade_input` and `rules/held_edge_follows_a_remade_input`.
 

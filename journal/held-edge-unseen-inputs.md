@@ -15,7 +15,7 @@ The tester also saw it miss a removed file and an added one after ninja had run 
 **Fix.** For 3, the record has a look at each source that the edge read and then wrote, as it left that. At first this refused builds in which two edges raise one build number, so a file that was as another edge left it passed. That let a second edge hide an edit by rewriting it.
 Now a run moves the other edges' looks on to its own bytes only if it found what they had left, or if they too ran in this build (`rules/two_edges_rewrite_one_source`, `rules/second_edge_rewrites_an_edit`).
 
-**Still open.** All that follows a run by real ninja. To see the looks, Quarry would have to run an edge that the second rule forbids it to run.
+**Still open.** All that follows a run by real ninja, or the loss of `.quarry`. To see the looks, Quarry would have to run an edge that the second rule forbids it to run.
 Counting every tracked file as read by such an edge was tried. It caught 1 and 2, but a CMake project with one `USES_TERMINAL` command then failed after each edit of an unrelated C file, so it was dropped.
 
 **Tests.** `rules/held_edge_rewrites_its_input`; `rules/held_edge_built_by_ninja` is marked as a known bug.

@@ -17,3 +17,7 @@ It shares the directory's lock, so the next Quarry waits for it. A rerun that ha
 
 **Open.** If the warden dies too, as with a loss of power or a killed container, or ninja starts before it has finished, ninja still runs the edge (`rules/ninja_after_a_crash`), and those after [the reruns that had ended](unreached-edges-are-due.md).
 With no process left, the log must say either that a half-written output is good or that the edge is due. Only running the edge on a private copy of the disk would avoid that, and it would no longer run as the user's commands do.
+
+**Narrowed.** Before the first such run of a build, Quarry copies each file that the records show the user to have edited (`spares.go`). If ninja overwrites one after a crash, Quarry's next build moves the copy to `.quarry/displaced` and says so (`rules/edit_outlasts_a_crash_and_ninja`).
+That costs one copy of each such file in such a build. It does not cover an edit after the crash, or the files of an edge that only ninja has run.
+Making ninja's logs unreadable during the run would stop ninja after a crash. It was rejected, since ninja's error names no cause, and removing the log, which is the usual remedy, runs every edge.
