@@ -3,17 +3,21 @@ package client
 // This file tells a later command on this machine where a build's sources lie. The cluster knows only their digests.
 
 import (
-	"bytes"
 	"context"
+	"errors"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
+	"strconv"
 	"strings"
 	"time"
 
 	"github.com/google/renameio/v2"
 
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/step"
 )
 
 // notesLast is how long a note is kept at least. Each day has a directory, so that old ones are cheap to find.
@@ -50,12 +54,6 @@ func (s *Sealed) NoteSources(id string) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	note := filepath.Join(dir, name)
-	if earlier, _ := os.ReadFile(note); bytes.Contains(earlier, text) { // a repeated key gives one build to several checkouts
-		return nil
-	} else if len(earlier) > 0 {
-		text = append(earlier, text...)
-	}
 	// Most builds of a checkout have the same paths, so a note is a link to a list that they share.
 	list := "list-" + content.Sum(text).Hex()[:32]
 	if info, err := os.Stat(filepath.Join(dir, list)); err != nil || info.Size() != int64(len(text)) {
@@ -63,26 +61,62 @@ func (s *Sealed) NoteSources(id string) error {
 			return err
 		}
 	}
-	return renameio.Symlink(list, note)
+	for i := 0; ; i++ { // a repeated key gives one build to several checkouts, perhaps at once
+		note := nthNote(dir, name, i)
+		if err := os.Symlink(list, note); !errors.Is(err, fs.ErrExist) {
+			return err
+		} else if target, _ := os.Readlink(note); target == list {
+			return nil
+		}
+	}
 }
 
-// CheckSaveOf is Sealed.CheckSave for a build's id. If no sources were noted for it, it tells them by their bytes.
-func (c *Client) CheckSaveOf(ctx context.Context, id string, outputs []content.Entry, into string) error {
-	var days []fs.DirEntry
+func nthNote(day, name string, n int) string {
+	if n > 0 {
+		name += "." + strconv.Itoa(n)
+	}
+	return filepath.Join(day, name)
+}
+
+// readNotes returns the paths of a build's sources in each checkout that has noted them. The first is the recipe's.
+func readNotes(id string) (checkouts [][]string) {
 	dir, name, err := notes(id)
-	if err == nil {
-		days, _ = os.ReadDir(dir) // where none can be read, none were written
+	if err != nil {
+		return nil
 	}
-	var sources, names []string
+	days, _ := os.ReadDir(dir) // where none can be read, none were written
 	for _, day := range days {
-		text, _ := os.ReadFile(filepath.Join(dir, day.Name(), name)) // most days have none, and one may be root's
-		sources = append(sources, strings.FieldsFunc(string(text), func(r rune) bool { return r == 0 })...)
+		for i := 0; ; i++ {
+			text, err := os.ReadFile(nthNote(filepath.Join(dir, day.Name()), name, i))
+			if err != nil { // most days have none, and one may be root's
+				break
+			} else if paths := strings.FieldsFunc(string(text), func(r rune) bool { return r == 0 }); len(paths) > 0 {
+				checkouts = append(checkouts, paths)
+			}
+		}
 	}
-	if len(sources) == 0 {
-		return c.checkSaveByBytes(ctx, id, outputs, into)
-	}
+	return checkouts
+}
+
+// CheckSaveOf is Sealed.CheckSave for a build's id. It tells the sources by their bytes if none were noted,
+// or if the directory could be another checkout: no noted recipe lies above it, and an output is named like part of a noted path.
+func (c *Client) CheckSaveOf(ctx context.Context, id string, outputs []content.Entry, into string) error {
+	checkouts, named := readNotes(id), map[string]bool{}
 	for _, output := range outputs {
-		names = append(names, output.Name)
+		named[output.Name] = true
 	}
-	return checkSave(into, names, sources)
+	sources := slices.Concat(checkouts...)
+	if err := checkSave(into, slices.Collect(maps.Keys(named)), sources); err != nil {
+		return err
+	}
+	isNoted := slices.ContainsFunc(checkouts, func(paths []string) bool {
+		dir, _ := filepath.Split(paths[0])
+		return step.Within(realPath(into), realPath(dir))
+	})
+	if len(sources) > 0 && (isNoted || !slices.ContainsFunc(sources, func(path string) bool {
+		return slices.ContainsFunc(strings.Split(path, "/"), func(name string) bool { return named[name] })
+	})) {
+		return nil
+	}
+	return c.checkSaveByBytes(ctx, id, outputs, into)
 }

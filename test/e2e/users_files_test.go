@@ -220,6 +220,34 @@ func TestWaitReplacesNoSourceOfAnyBuild(t *testing.T) {
 	equal(t, "the lists of paths", w.Shell(fmt.Sprintf("find '%s/.cache/quarry/sources-1' -type f -printf '%%f\\n' | sort -u | wc -l", w.Home())), "1\n")
 }
 
+func TestWaitReplacesNoSourceOfCheckoutsThatShareAKey(t *testing.T) {
+	w := onShared(t)
+	var builds []*harness.Process
+	for i := range 6 {
+		w.Write(fmt.Sprint(i, "/app/main.c"), "precious")
+		w.WriteRecipe(fmt.Sprint(i, "/build.json"), recipe{Steps: steps{"s": shell("touch out", inputs{"in": "./app"})}, Outputs: names{"app": "s^out"}})
+	}
+	for i := range 6 {
+		builds = append(builds, w.Start("build", fmt.Sprint(i, "/build.json"), "--detach", "--key", w.Salt))
+	}
+	for i, build := range builds {
+		id := strings.TrimSpace(build.Wait().Expect(t, 0).Stdout)
+		w.Write(fmt.Sprint(i, "/app/main.c"), "edited since")
+		w.Quarry("wait", id, "-o", fmt.Sprint(i)).Expect(t, 2, "holds sources of this build")
+	}
+}
+
+func TestWaitReplacesNoSourceOfARenamedCheckout(t *testing.T) {
+	w := onShared(t)
+	w.Write("first/app/main.c", "precious")
+	w.Write("first/out/app/main.c", "precious") // an earlier output that became the source
+	id := w.Detach(w.WriteRecipe("first/build.json", recipe{Steps: steps{"s": shell("touch out", inputs{"in": "./app"})}, Outputs: names{"app": "s^out"}}))
+	w.Wait(id, "-o", "first/out")
+	w.Shell("mv first second")
+	w.Quarry("wait", id, "-o", "second").Expect(t, 2, "has the bytes of a source")
+	equal(t, "the source", w.Read("second/app/main.c"), "precious")
+}
+
 func forgetNotes(w *harness.Workspace) {
 	w.Shell(fmt.Sprintf("rm -rf '%s/.cache/quarry/sources-1'", w.Home()))
 }
