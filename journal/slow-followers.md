@@ -65,6 +65,8 @@ Spacing the witnesses' calls also brings the leader nearer to taking them for go
 With both kinds of spacing the leader's link stayed full. In one sample of 15 s it delivered each second 1,200 bytes from the cache nodes, 1,650 from the other scheduler, 850 from the builder, and 320 from the client and the dead host. Over half of the packets had no data.
 Without spacing, up to 43 packets in 15 s opened connections between the two schedulers. They may be the kernel's repeats for a few dials that time out after 5 s. That was not checked.
 
+[Keeping connections that move](slow-answers.md) does not mend it either: with that fix, 2 of 2 builds had not ended after 120 s.
+
 **Left to try.** All four parts, with limits that follow the round trip. The leader must then tell its own full link from one builder's, whose steps should still move within seconds.
 The builder's reset after 3.5 s of backlog, and the 5 s for a dial, were left alone, and may have to follow too.
 
