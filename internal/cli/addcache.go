@@ -118,9 +118,9 @@ func writeMemberFile(dir string, members cluster.Members, identity trust.Identit
 	if localcluster.Holds(dir) {
 		config.Dir = filepath.Join("..", config.Dir) // where 'quarry up' will look for it
 	}
-	for _, peer := range members.Caches {
-		if file, err := cluster.ReadFile[cluster.NodeConfig](cluster.NodeFile(dir, peer.Name)); err == nil && identity.Role == trust.RoleCache {
-			config.Bucket = file.Bucket
+	for _, peer := range members.Of(identity.Role) { // for the settings that concern the cluster, not a machine
+		if file, err := cluster.ReadFile[cluster.NodeConfig](cluster.NodeFile(dir, peer.Name)); err == nil {
+			config.Bucket, config.AuditShare, config.MaxBuilds = file.Bucket, file.AuditShare, file.MaxBuilds
 			break
 		}
 	}

@@ -142,8 +142,19 @@ func (o *joinOptions) checkReplaceable(holder trust.Identity) error {
 
 // write stores the file, and says what to do with it.
 func (o *joinOptions) write(holder trust.Identity, admission *enrol.Admission) (next string, err error) {
+	var kept string
 	if !holder.Role.IsNode() {
-		return "Set " + configVariable + " to that file.", cluster.WriteFile(o.path, admission.Client())
+		config := admission.Client()
+		if o.replace {
+			old, err := cluster.ReadFile[cluster.ClientConfig](o.path)
+			if err != nil {
+				return "", err
+			}
+			if old.Credential.Authority == config.Credential.Authority {
+				kept = o.keepAddresses(holder, old.Members, config.Members)
+			}
+		}
+		return kept + "Set " + configVariable + " to that file.", cluster.WriteFile(o.path, config)
 	}
 	config := admission.Node()
 	if o.replace {
@@ -151,12 +162,29 @@ func (o *joinOptions) write(holder trust.Identity, admission *enrol.Admission) (
 		if config, err = cluster.ReadFile[cluster.NodeConfig](o.path); err != nil {
 			return "", err
 		}
+		if config.Credential.Authority == issued.Credential.Authority {
+			kept = o.keepAddresses(holder, config.Members, issued.Members)
+		}
 		config.Members, config.Credential, config.LeaseKey, config.Authority = issued.Members, issued.Credential, issued.LeaseKey, issued.Authority
 	}
 	config.Platform, config.Slots = cmp.Or(o.platform, config.Platform), cmp.Or(int(o.slots), config.Slots)
-	next = "Start it with 'quarry node' on that file."
+	next = kept + "Start it with 'quarry node' on that file."
 	if holder.Role == trust.RoleCache && o.address != "" {
 		next += fmt.Sprintf(" Then an admin runs 'quarry cluster add-cache --joined %s %s'.", holder.Name, o.address)
 	}
 	return next, cluster.WriteFile(o.path, config)
+}
+
+// keepAddresses gives the issued members the addresses that they have in the old file, and says which differ.
+func (o *joinOptions) keepAddresses(holder trust.Identity, old, issued cluster.Members) (kept string) {
+	for _, role := range []trust.Role{trust.RoleScheduler, trust.RoleCache} {
+		for _, known := range old.Of(role) {
+			moves := o.address != "" && holder == trust.Identity{Name: known.Name, Role: role}
+			if member := issued.Find(role, known.Name); member != nil && member.Address != known.Address && !moves {
+				kept += fmt.Sprintf("The file keeps %s for %s, which the cluster lists at %s. ", known.Address, known.Name, member.Address)
+				member.Address = known.Address
+			}
+		}
+	}
+	return kept
 }

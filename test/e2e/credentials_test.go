@@ -268,3 +268,31 @@ func TestAnotherProtocolIsRefusedByName(t *testing.T) {
 		return strings.Contains(w.Status().Node(cache.Name).Problem, version.Unstated.String())
 	})
 }
+
+func TestAReplacedCredentialKeepsTheFilesAddresses(t *testing.T) {
+	_, admin := onOwn(t, small()...)
+	for _, role := range []string{"user", "builder"} {
+		file, detour := joinAs(t, admin, "a-"+role, role), unusedAddress(t)
+		harness.Check(t, cluster.EditFile(file, func(fields *map[string]any) error {
+			(*fields)["caches"].([]any)[0].(map[string]any)["address"] = detour
+			return nil
+		}))
+		admin.Quarry("join", tokenFor(t, admin, "a-"+role, role), "--replace", "-o", file).Expect(t, 0, "keeps "+detour)
+		config, err := cluster.ReadFile[cluster.NodeConfig](file)
+		harness.Check(t, err)
+		equal(t, "the address", config.Caches[0].Address, detour)
+	}
+}
+
+func TestANewSchedulerTakesTheClustersSettings(t *testing.T) {
+	farm, w := onOwn(t, small("--audit-share=0.25")...)
+	harness.Check(t, cluster.EditFile(cluster.NodeFile(farm.Dir, "scheduler-1"), func(config *cluster.NodeConfig) error {
+		config.MaxBuilds = 77
+		return nil
+	}))
+	addScheduler(t, farm, w, "scheduler-2")
+	config, err := cluster.ReadFile[cluster.NodeConfig](cluster.NodeFile(farm.Dir, "scheduler-2"))
+	harness.Check(t, err)
+	equal(t, "audit_share", config.AuditShare, 0.25)
+	equal(t, "max_builds", config.MaxBuilds, 77)
+}
