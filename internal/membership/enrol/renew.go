@@ -21,21 +21,28 @@ const signerPatience = 2 * time.Second
 
 // Renew returns a successor to a credential, with a new key. Its date rests on the holder's clock and
 // the signer's, so a scheduler asks the others, if there are any. It refuses a date that is older than the last.
+//
+// Nodes take a user's date as proof, and the user may be on the signer's machine, with the same wrong clock.
+// So a user asks two schedulers, if two answer, and never shows the certificate with the later date.
 func Renew(ctx context.Context, credential trust.Credential, schedulers []cluster.Member) (successor trust.Credential, err error) {
 	signers, self := slices.Clone(schedulers), credential.Identity()
 	if len(signers) > 1 && self.Role == trust.RoleScheduler {
 		signers = slices.DeleteFunc(signers, func(m cluster.Member) bool { return m.Name == self.Name })
 	}
+	var signed []trust.Credential
 	for _, i := range rand.Perm(len(signers)) {
-		successor, failure := renewAt(ctx, credential, signers[i])
-		if failure == nil {
-			return successor, nil
-		}
-		if err == nil || status.Code(err) == codes.Unavailable { // a scheduler's reason says more than another's silence
+		if offer, failure := renewAt(ctx, credential, signers[i]); failure == nil {
+			if signed = append(signed, offer); self.Role.IsNode() || len(signed) == 2 {
+				break
+			}
+		} else if err == nil || status.Code(err) == codes.Unavailable { // a scheduler's reason says more than another's silence
 			err = failure
 		}
 	}
-	return trust.Credential{}, err
+	if len(signed) == 0 {
+		return trust.Credential{}, err
+	}
+	return slices.MinFunc(signed, func(a, b trust.Credential) int { return a.Validity().Issued.Compare(b.Validity().Issued) }), nil
 }
 
 func renewAt(ctx context.Context, credential trust.Credential, signer cluster.Member) (trust.Credential, error) {

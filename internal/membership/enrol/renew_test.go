@@ -1,0 +1,67 @@
+package enrol
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/quarrylabs/quarry/internal/membership/trust"
+	"github.com/quarrylabs/quarry/internal/rpc"
+	"github.com/quarrylabs/quarry/internal/rpc/rpctest"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// A signer dates what it signs by a clock that is ahead.
+type signer struct {
+	wire.UnimplementedCredentialsServer
+	authority *trust.Authority
+	ahead     time.Duration
+}
+
+func (s signer) Renew(ctx context.Context, request *wire.RenewRequest) (*wire.Signed, error) {
+	certificate, err := s.authority.Sign(trust.GrantOf(rpc.CallerCertificate(ctx)), request.GetKey(), trust.DatedAt(time.Now().Add(s.ahead)))
+	return &wire.Signed{Certificate: certificate}, err
+}
+
+func TestOneSchedulersClockDoesNotDateAUsersRenewal(t *testing.T) {
+	const year = 365 * 24 * time.Hour
+	farm := rpctest.NewCluster(t, 3, 1)
+	var servers []*grpc.Server
+	for i, ahead := range []time.Duration{2 * year, 0, 0} {
+		servers = append(servers, farm.Serve(farm.Schedulers[i], trust.RoleScheduler, rpc.Policy{wire.Credentials_Renew_FullMethodName: {trust.RoleUser}},
+			func(to *grpc.Server) {
+				wire.RegisterCredentialsServer(to, signer{authority: &farm.Authority, ahead: ahead})
+			}))
+	}
+	credential := farm.Credential("ada", trust.RoleUser)
+	// renew passes over a try in which a scheduler may have run out of time.
+	renew := func() time.Time {
+		for {
+			began := time.Now()
+			successor, err := Renew(t.Context(), credential, farm.Schedulers)
+			if time.Since(began) >= signerPatience {
+				continue
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+			return successor.Validity().Issued
+		}
+	}
+	for range 40 {
+		if issued := renew(); time.Until(issued) > year {
+			t.Fatalf("the credential is dated %v", issued)
+		}
+	}
+	servers[0].Stop()
+	servers[1].Stop()
+	for deadline := time.Now().Add(time.Minute); ; {
+		if _, err := Renew(t.Context(), credential, farm.Schedulers); err == nil {
+			break
+		} else if time.Now().After(deadline) {
+			t.Fatalf("one scheduler is not enough: %v", err)
+		}
+	}
+}

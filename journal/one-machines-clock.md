@@ -1,0 +1,15 @@
+# One machine's clock locked users out
+
+**How it showed.** A scheduler's machine was two years ahead, and an admin ran a command there. Other users' commands then hung until that clock was right.
+
+**Found by.** A tester of the operator's tools.
+
+**Cause.** A user's renewal is [dated by the middle one of three clocks](credentials.md), and nodes take that date as proof. Here the user's clock and the signer's were the same. The scheduler then held every other credential to have expired.
+
+**Fix.** A user renews at two schedulers, and keeps the certificate with the earlier date. The other is never shown, so it proves nothing.
+
+**What is left.** It can still happen if only that scheduler answers, or if two schedulers and a user are all ahead.
+
+**Cost.** A second signature for each renewal, and up to 1 s at the end of that command if a scheduler is silent. Unmeasured.
+
+**Test.** `TestOneSchedulersClockDoesNotDateAUsersRenewal`.
