@@ -101,5 +101,5 @@ func (b *builder) rotMessage() *wire.Rot {
 	}
 	b.rotsTold = min(b.rotsTold+1, len(b.rots))
 	r := b.rots[b.rotsTold-1]
-	return &wire.Rot{Key: r.Key, Age: time.Since(r.Since).Microseconds(), Message: []byte(r.Error())}
+	return &wire.Rot{Key: r.Key, Age: time.Since(r.Since).Microseconds(), Since: r.Since.UnixMicro(), Message: []byte(r.Error())}
 }

@@ -73,8 +73,28 @@ func (c *Client) Submit(ctx context.Context, sealed *Sealed, options Options) (s
 		}
 		return "", err
 	}
+	c.restoreIfLost(ctx, sealed, s.lost)
 	c.suggesting.Go(func() { c.store.Suggest(ctx, s.upload) })
 	return s.id, nil
+}
+
+// restoreIfLost calls Restore if the cache still lacks one of those blobs, and it is among the sources.
+// The build has been accepted, so it is that which reports what stays lost.
+func (c *Client) restoreIfLost(ctx context.Context, sealed *Sealed, lost []content.Digest) {
+	var own content.Bundle
+	var refs []content.Ref
+	for _, digest := range lost {
+		if blob := sealed.bundle.Get(digest); blob != nil {
+			own.Add(&content.Blob{Ref: blob.Ref, Open: blob.Open, Origin: blob.Origin}) // with nothing below it
+			refs = append(refs, blob.Ref)
+		}
+	}
+	if len(refs) == 0 {
+		return
+	}
+	if upload, err := c.store.UploadThoroughly(ctx, &own, refs); err == nil && upload.Sent > 0 {
+		_, _ = c.Restore(ctx, sealed)
+	}
 }
 
 // Restore uploads whatever the cache has lost of a recipe and its sources, even
@@ -93,6 +113,7 @@ type submission struct {
 	upload     *content.Upload
 	unanswered bool // the last call may have been accepted
 	id         string
+	lost       []content.Digest // as the leader told with the id
 }
 
 func (s *submission) run(ctx context.Context) error {
@@ -104,6 +125,7 @@ func (s *submission) run(ctx context.Context) error {
 			return err
 		}
 		if s.id = response.GetId(); s.id != "" {
+			s.lost, _ = wire.UnpackDigests(response.GetLost())
 			return nil
 		}
 		refusal := &RefusedError{time.Duration(max(response.GetRetryAfterS(), 1)) * time.Second, response.GetReason()}

@@ -23,6 +23,7 @@ func (t *term) Ended(b *leader.Build) {
 	if b.Evaluator() != t.config.Name {
 		t.offerRehearsal(b.Record)
 	}
+	t.losses.note(result, t.ledger.State().Period())
 	t.catalog.Note(b.Record)
 	t.keepTimings(b.Record, b.Recording)
 	t.tallies.ended(result, took-t.leader.Dispatcher.Chain(id))

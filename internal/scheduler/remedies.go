@@ -47,12 +47,16 @@ func (r *remedies) Quarantine(ctx context.Context, request *wire.QuarantineReque
 		if err := t.checkRecorded(ctx, wire.ToDigests(rule.GetSteps())); err != nil {
 			return err
 		}
+		wide, err := widen(ctx, t.ledger.State(), rule)
+		if err != nil {
+			return err
+		}
 		if !request.GetDryRun() {
-			if rule, err = t.addRule(ctx, rule); err != nil {
+			if wide, err = t.addRule(ctx, wide); err != nil {
 				return err
 			}
 		}
-		reports, err := r.count(ctx, rule)
+		reports, err := r.count(ctx, wide)
 		report = reports[0]
 		return err
 	})

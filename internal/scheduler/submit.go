@@ -68,5 +68,5 @@ func (t *term) submit(ctx context.Context, accepted *wire.BuildAccepted) (*wire.
 	case submitted.Verdict == ledger.Differs:
 		return nil, status.Errorf(codes.InvalidArgument, "that key belongs to build %s, which asked for something else", accepted.GetId())
 	}
-	return &wire.SubmitResponse{Id: accepted.GetId()}, nil
+	return &wire.SubmitResponse{Id: accepted.GetId(), Lost: wire.PackDigests(t.losses.of(t.ledger.State().Period()))}, nil
 }

@@ -21,6 +21,7 @@ type term struct {
 	snapshots *snapshotCache
 	answers   answerRoom
 	applied   broadcast
+	losses    losses
 	events    *mailbox[func()]
 
 	leader       *leader.Leader
@@ -47,6 +48,7 @@ func startTerm(s *scheduler, number uint64) *term {
 	go t.watchLoad()
 	go t.deleteForgotten()
 	go t.finishDrains()
+	go t.quarantineMisdated()
 	go t.employEvaluators()
 	return t
 }

@@ -29,6 +29,7 @@ func (s *scheduler) Work(stream wire.Dispatch_WorkServer) error {
 		if err := wire.ReceivePieces(stream, hello, func() {}); err != nil {
 			return err
 		}
+		dateRot(hello.GetRot(), time.Now())
 		ctx, hangUp := context.WithCancel(ctx)
 		defer hangUp()
 		name, b := rpc.Caller(ctx).Name, &builderStream{outbox: newMailbox[*wire.LeaderMessage](), hangUp: hangUp}
@@ -50,6 +51,7 @@ func (s *scheduler) Work(stream wire.Dispatch_WorkServer) error {
 					return
 				}
 				quiet.Reset(fleet.QuietAfter)
+				dateRot(message.GetRot(), time.Now())
 				t.post(func() {
 					t.leader.Dispatcher.Receive(connection, message)
 					t.hearLogs(name, message.GetLogs())

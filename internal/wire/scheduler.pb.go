@@ -205,10 +205,12 @@ func (x *SubmitRequest) GetReceipts() []*Receipt {
 }
 
 type SubmitResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"` // empty if refused
-	RetryAfterS   int32                  `protobuf:"varint,2,opt,name=retry_after_s,json=retryAfterS,proto3" json:"retry_after_s,omitempty"`
-	Reason        string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Id          string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"` // empty if refused
+	RetryAfterS int32                  `protobuf:"varint,2,opt,name=retry_after_s,json=retryAfterS,proto3" json:"retry_after_s,omitempty"`
+	Reason      string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
+	// Packed digests of blobs for whose loss builds have failed lately. A mark may have hidden that from the upload.
+	Lost          []byte `protobuf:"bytes,4,opt,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -262,6 +264,13 @@ func (x *SubmitResponse) GetReason() string {
 		return x.Reason
 	}
 	return ""
+}
+
+func (x *SubmitResponse) GetLost() []byte {
+	if x != nil {
+		return x.Lost
+	}
+	return nil
 }
 
 type BuildName struct {
@@ -968,11 +977,12 @@ const file_scheduler_proto_rawDesc = "" +
 	"\rSubmitRequest\x121\n" +
 	"\arequest\x18\x01 \x01(\v2\x17.quarry.v1.BuildRequestR\arequest\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12.\n" +
-	"\breceipts\x18\x03 \x03(\v2\x12.quarry.v1.ReceiptR\breceipts\"\\\n" +
+	"\breceipts\x18\x03 \x03(\v2\x12.quarry.v1.ReceiptR\breceipts\"p\n" +
 	"\x0eSubmitResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\"\n" +
 	"\rretry_after_s\x18\x02 \x01(\x05R\vretryAfterS\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\x1b\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x12\n" +
+	"\x04lost\x18\x04 \x01(\fR\x04lost\"\x1b\n" +
 	"\tBuildName\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\":\n" +
 	"\fWatchRequest\x12\x0e\n" +

@@ -201,6 +201,7 @@ type Rot struct {
 	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`  // made up, to recognise the same finding
 	Age           int64                  `protobuf:"varint,2,opt,name=age,proto3" json:"age,omitempty"` // microseconds since the file was last known to be right
 	Message       []byte                 `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
+	Since         int64                  `protobuf:"varint,4,opt,name=since,proto3" json:"since,omitempty"` // that moment by the builder's clock, which also dates the starts of its steps. Unix microseconds.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -254,6 +255,13 @@ func (x *Rot) GetMessage() []byte {
 		return x.Message
 	}
 	return nil
+}
+
+func (x *Rot) GetSince() int64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
 }
 
 type BuilderState struct {
@@ -1403,11 +1411,12 @@ const file_work_proto_rawDesc = "" +
 	"\n" +
 	"prefetched\x18P \x03(\x04R\n" +
 	"prefetched\x12 \n" +
-	"\x03rot\x18Z \x01(\v2\x0e.quarry.v1.RotR\x03rot\"C\n" +
+	"\x03rot\x18Z \x01(\v2\x0e.quarry.v1.RotR\x03rot\"Y\n" +
 	"\x03Rot\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x10\n" +
 	"\x03age\x18\x02 \x01(\x03R\x03age\x12\x18\n" +
-	"\amessage\x18\x03 \x01(\fR\amessage\"\xd7\x02\n" +
+	"\amessage\x18\x03 \x01(\fR\amessage\x12\x14\n" +
+	"\x05since\x18\x04 \x01(\x03R\x05since\"\xd7\x02\n" +
 	"\fBuilderState\x12\x1a\n" +
 	"\bplatform\x18\x01 \x01(\tR\bplatform\x12\x14\n" +
 	"\x05image\x18\x02 \x01(\fR\x05image\x12\x14\n" +

@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	cachedisk "github.com/quarrylabs/quarry/internal/cache/disk"
 	cachenode "github.com/quarrylabs/quarry/internal/cache/node"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/ledger/backup"
@@ -120,6 +121,9 @@ func (b *Backup) Into(ctx context.Context, nodes []Node) error {
 		}
 		if err == nil && node.Role == trust.RoleScheduler {
 			err = b.read(ctx, func(file io.Reader) error { return backup.Restore(vfs.Default, node.Dir, file) })
+		}
+		if err == nil && node.Role == trust.RoleCache && !node.Bucket {
+			err = cachedisk.OutdateMarks(vfs.Default, node.Dir)
 		}
 		if err != nil {
 			return fmt.Errorf("restoring into %s: %w", node.Dir, err)

@@ -1,0 +1,80 @@
+package e2e_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/quarrylabs/quarry/internal/cache/bucket/buckettest"
+	"github.com/quarrylabs/quarry/internal/testkit"
+	"github.com/quarrylabs/quarry/test/harness"
+)
+
+// overSources writes a directory that is too large to be sent unasked, and returns a maker of recipes that read it.
+func overSources(w *harness.Workspace) func(number int) string {
+	for i := range 100 {
+		w.Write(fmt.Sprint("src/", i), fmt.Sprintln("source", i))
+	}
+	return func(number int) string {
+		return w.WriteRecipe("build.json", only(shell(fmt.Sprint("cat src/* >out # ", number), inputs{"src": "./src"})))
+	}
+}
+
+func TestADetachedBuildMendsASourceThatAnotherFailedFor(t *testing.T) {
+	t.Parallel()
+	server := buckettest.Start(t)
+	farm := harness.Up(t, bucketFlags(server, "farm", small()...)...)
+	w := farm.Workspace(t)
+	project := overSources(w)
+	harness.Await(t, "the recipe, its page and its directory to be marked", func() bool {
+		w.Build(project(0))
+		return len(slices.DeleteFunc(server.Keys("farm/"), func(key string) bool { return !strings.Contains(key, "/marks/") })) > 1
+	})
+	for _, text := range []string{"source 7\n", "source 8\n"} {
+		server.Delete(objectsOf(server, harness.Digest(text))[0])
+	}
+	builder := farm.Role("builder")[0]
+	builder.Kill(t)
+	builder.Wipe(t)
+	builder.Restart(t)
+
+	w.Quarry("wait", w.Detach(project(1))) // it finds the loss
+	w.Wait(w.Detach(project(2)))
+}
+
+func TestARestoredClusterTrustsNoOldMark(t *testing.T) {
+	old, w := onOwn(t, "--schedulers=1", "--caches=5", "--builders=1")
+	project := overSources(w)
+	for number := range 5 { // marks are made in the background
+		w.Build(project(number))
+	}
+	w.Quarry("cluster", "backup", "ledger.backup").Expect(t, 0)
+	old.Process().Terminate()
+
+	harness.Check(t, os.MkdirAll(w.Path("new/data"), 0o700))
+	harness.Check(t, os.Rename(old.Role("cache")[0].Dir, filepath.Join(w.Path("new/data"), "cache-1")))
+	restored := harness.UpIn(t, w.Path("new"), small("--restore", w.Path("ledger.backup"))...)
+	w = w.With(restored.Config())
+	w.Wait(w.Detach(project(5)))
+}
+
+func TestABuildMakesAgainALostOutputThatOnlyAHitNames(t *testing.T) {
+	t.Parallel()
+	testkit.KnownBug(t, "lost-intermediate-output", "the output was not made again")
+	server := buckettest.Start(t)
+	w := harness.Up(t, bucketFlags(server, "farm", small()...)...).Workspace(t)
+	file := w.WriteRecipe("build.json", recipe{
+		Steps:   steps{"first": shell("echo between >out", nil), "last": shell("cat in in >out", inputs{"in": "first^out"})},
+		Outputs: names{"out": "last^out"},
+	})
+	w.Build(file)
+	between := harness.Digest("between\n")
+	server.Delete(objectsOf(server, between)[0])
+	w.Quarry("cat", between)
+	if w.Build(file); len(objectsOf(server, between)) == 0 {
+		t.Error("the output was not made again")
+	}
+}
