@@ -175,6 +175,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A cleaner removed a moved input](moved-input-removed.md) | After a visit, a copy that has left its place is in doubt. |
 | [Open: a visitor makes a step run twice](visitors-rerun-steps.md) | The builder cannot tell who changed a copy after a visit. |
 | [Another program adds a file under a step](visitors-add-files.md) | Open: a directory does not say who changed it. |
+| [A quarantine missed what a wrong clock had recorded](quarantine-under-wrong-clocks.md) | The builder's clock counts too. |
 
 ## Bugs in `quarry ninja`
 
@@ -261,6 +262,8 @@ and a decision that a later one has overturned is marked **superseded**.
 | [`overrule` lacked the present members](overrule-without-the-list.md) | The cache nodes give the list. |
 | [No build was accepted after an overrule](overrule-kept-an-old-list.md) | The leader records the list in force again. |
 | [A scheduler was removed beside a dead disk](removal-beside-a-dead-disk.md) | The voters must first store an entry. |
+| [Detached builds never mended a lost source](marks-over-lost-sources.md) | The leader names lost blobs, and a restore begins a period. |
+| [A lost output that only a hit names](lost-intermediate-output.md) | Open. |
 
 ## Bugs in scheduling and reports
 
@@ -435,3 +438,5 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A stopped relay cost 40 s](stopped-relay.md) | A relay's acknowledgements count only while every voter speaks. |
 | [`builds` listed a build twice](reused-key-listed-twice.md) | A row must match its record's index. |
 | [A clock that was set back had outputs collected](clock-set-back-collected-outputs.md) | Ledger indexes tell which builds are older than the process. |
+| [Two commands dropped settings](dropped-settings.md) | `add-scheduler` copies them, and `join --replace` keeps addresses. |
+| [One machine's clock locked users out](one-machines-clock.md) | A user renews at two schedulers, and keeps the earlier date. |
