@@ -12,7 +12,7 @@ Each `build --detach` of that checkout skipped the directory, was accepted, and 
 
 **Rejected.** A new period after each such failure: it copies all that is in use in a bucket, and a stream of failures would make every upload stale. No marks for `--detach`: each build would ask about every file.
 
-**What is left.** One build fails before a loss is known, and one more after a change of leader. A full disk keeps its marks through a restore.
+**What is left.** One build fails before a loss is known, and one more after a change of leader. Only a look at every source in every build could prevent that, and `TestTheFirstDetachedBuildMendsALostSource` is expected to fail. A full disk keeps its marks through a restore.
 
 **Cost.** A field in protocol 7. A restore opens each disk's store, and the first builds after it stamp their blobs again. Unmeasured.
 

@@ -23,15 +23,17 @@ func overSources(w *harness.Workspace) func(number int) string {
 	}
 }
 
-func TestADetachedBuildMendsASourceThatAnotherFailedFor(t *testing.T) {
-	t.Parallel()
+// withLostSources is overSources on a bucket that has lost two of the files since their directory was marked.
+func withLostSources(t *testing.T) (*harness.Workspace, func(number int) string) {
+	t.Helper()
 	server := buckettest.Start(t)
 	farm := harness.Up(t, bucketFlags(server, "farm", small()...)...)
 	w := farm.Workspace(t)
 	project := overSources(w)
-	harness.Await(t, "the recipe, its page and its directory to be marked", func() bool {
+	directory := strings.TrimPrefix(w.Build(w.WriteRecipe("src.json", recipe{Outputs: names{"out": "./src"}})).Outputs["out"].Digest, "sha256:")
+	harness.Await(t, "the directory to be marked", func() bool {
 		w.Build(project(0))
-		return len(slices.DeleteFunc(server.Keys("farm/"), func(key string) bool { return !strings.Contains(key, "/marks/") })) > 1
+		return slices.ContainsFunc(server.Keys("farm/"), func(key string) bool { return strings.HasSuffix(key, "/marks/"+directory) })
 	})
 	for _, text := range []string{"source 7\n", "source 8\n"} {
 		server.Delete(objectsOf(server, harness.Digest(text))[0])
@@ -40,7 +42,19 @@ func TestADetachedBuildMendsASourceThatAnotherFailedFor(t *testing.T) {
 	builder.Kill(t)
 	builder.Wipe(t)
 	builder.Restart(t)
+	return w, project
+}
 
+func TestTheFirstDetachedBuildMendsALostSource(t *testing.T) {
+	t.Parallel()
+	testkit.KnownBug(t, "marks-over-lost-sources", "the cache has lost")
+	w, project := withLostSources(t)
+	w.Wait(w.Detach(project(1)))
+}
+
+func TestADetachedBuildMendsASourceThatAnotherFailedFor(t *testing.T) {
+	t.Parallel()
+	w, project := withLostSources(t)
 	w.Quarry("wait", w.Detach(project(1))) // it finds the loss
 	w.Wait(w.Detach(project(2)))
 }
