@@ -48,6 +48,8 @@ type Attempt struct {
 	suspects  [][]content.Entry // the outputs of such runs before it
 
 	woken, unobserved bool // see errWoken
+
+	raised []string // see errLinked: those of this run and, once it has given that, of the next
 }
 
 // errWoken has a step run again unobserved. A run that was cut may have looked at less, so the result depends on all inputs.
@@ -84,15 +86,18 @@ func (e *Executor) Run(ctx context.Context, task *step.Task, hooks Hooks) (*Atte
 	return despiteVisitors(func(noCopies bool) (*Attempt, error) {
 		var unheld, unobserved bool
 		var suspects [][]content.Entry
+		var raised []string
 		for {
 			a := &Attempt{executor: e, hooks: hooks, lapStart: time.Now(), rerun: task.Rerun, noCopies: noCopies, unheld: unheld, suspects: suspects}
-			a.unobserved = unobserved
+			a.unobserved, a.raised = unobserved, raised
 			err := a.run(ctx, task, &log{Buffer: hooks.Printed})
 			switch {
 			case errors.Is(err, sandbox.ErrHindered):
 				unheld = true
 			case errors.Is(err, errWoken):
 				unobserved = true
+			case errors.Is(err, errLinked):
+				raised = a.raised
 			case errors.Is(err, errSuspect):
 				suspects = append(suspects, a.result.Outputs)
 			default:
@@ -129,6 +134,10 @@ func (a *Attempt) run(ctx context.Context, task *step.Task, output *log) error {
 	}
 	err = a.spawn(ctx, task, command, output)
 	a.Timing.Run = a.lap()
+	if next := a.toRaise(err); len(next) > 0 {
+		a.raised = next
+		return errLinked
+	}
 	var verified func() error
 	if a.workspace == nil { // or else it needs the record, which collect makes
 		verified = a.stage.Verify(a.readable)
@@ -228,8 +237,10 @@ func (a *Attempt) prepare(ctx context.Context, task *step.Task, command *step.Co
 	if a.noCopies || a.workspace != nil {
 		stage = a.executor.stager.StageBelow
 	}
-	a.stage, err = stage(ctx, inputs, parents)
-	return inputs, err
+	if a.stage, err = stage(ctx, inputs, parents); err != nil {
+		return nil, err
+	}
+	return inputs, a.stage.Raise(ctx, a.raised)
 }
 
 func (a *Attempt) spawn(ctx context.Context, task *step.Task, command *step.Command, output *log) error {

@@ -1,6 +1,7 @@
 package execute
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/quarrylabs/quarry/internal/testkit"
@@ -30,7 +31,6 @@ func TestCopyFileRangeWorksInAnOverlay(t *testing.T) {
 }
 
 func TestALinkToAnInputSharesItsLocks(t *testing.T) {
-	testkit.KnownBug(t, "links-to-inputs", "each name has a lock of its own")
 	r := newRig(t, 1<<30)
 	const script = "exec 3<a; ln a b; flock 3; flock -n b echo taken >out || true"
 	if got := r.bytes(r.output(shell(script, "out"), r.mounts(overlaid(files{"a": "1"}))...).Ref); len(got) > 0 {
@@ -54,4 +54,55 @@ func TestCopyFileRangeReadsALinkedInputWhole(t *testing.T) {
 	r := newRig(t, 1<<30)
 	const script = `ln a b; echo 23 >>b; chmod 444 b; python3 -c 'import os; os.copy_file_range(0, 1, 99)' <a >out && cmp a out`
 	r.observed(inWorkspace(script), files{"b/a": "1", "s": "/"})
+}
+
+// runsOf runs a script in an overlay, as an ordinary step or a workspace's, and returns how often it started.
+func runsOf(t *testing.T, script string, observed bool) (runs int) {
+	r := newRig(t, 1<<30)
+	r.starting = func() { runs++ }
+	inputs := files{"a": "1", "other": "2", "d/e/f": "*3", "d/l": "->e/f"}
+	if !observed {
+		r.output(shell(script+"; : >out", "out"), r.mounts(overlaid(inputs))...)
+		return runs
+	}
+	tree := files{"s": "/"}
+	for name, value := range inputs {
+		tree["b/"+name] = value
+	}
+	r.observed(inWorkspace(script), tree)
+	return runs
+}
+
+func TestAnInputAndItsLinkAreOneFile(t *testing.T) {
+	for name, c := range map[string]struct {
+		script string
+		runs   int
+	}{
+		"copied onto itself":   {"ln a b; cp b a || true; test -s a", 2},
+		"moved first":          {"mv a m; ln m b; test m -ef b", 2},
+		"through a link":       {"ln -L d/l b; test d/e/f -ef b", 2},
+		"a whole tree":         {"cp -al d c; test d/e/f -ef c/e/f; test $(stat -c %i d/l) = $(stat -c %i c/l)", 2},
+		"its directory gone":   {"ln d/e/f b; ln b c; test d/e/f -ef b; rm -r d", 2},
+		"one after another":    {"ln a b; test a -ef b; ln other c; test other -ef c; ln d/e/f g; test d/e/f -ef g", 3},
+		"as it was before":     {`test "$(stat -c '%Y %h %a' d/e/f; stat -c %Y . d d/e d/l)" = "$(stat -c '%Y 1 755' other; stat -c %Y other other other other)"; ln d/e/f b`, 2},
+		"a link to its own":    {"echo >>a; rm other; echo >own; ln own b; test own -ef b", 1},
+		"changes and no links": {"chmod +x a; mv other m; rm -r d", 1},
+	} {
+		t.Run(strings.ReplaceAll(name, " ", "-"), func(t *testing.T) {
+			for _, observed := range []bool{false, true} {
+				if runs := runsOf(t, c.script, observed); runs != c.runs {
+					t.Errorf("observed %v: it ran %d times, want %d", observed, runs, c.runs)
+				}
+			}
+		})
+	}
+}
+
+const linkAndUnlink = "ln a b; test a -ef b && same=yes; rm b; test $same"
+
+func TestAnInputAndItsPassingLinkAreOneFileInAWorkspace(t *testing.T) { runsOf(t, linkAndUnlink, true) }
+
+func TestAnInputAndItsPassingLinkAreOneFile(t *testing.T) {
+	testkit.KnownBug(t, "links-to-inputs", "the step exited with code 1")
+	runsOf(t, linkAndUnlink, false)
 }

@@ -130,6 +130,8 @@ type Stage struct {
 	overflows int         // of the opens, when it began
 	solitude  *solitude   // nil without copies
 	found     *scanResult // set once the run's processes have ended
+
+	raisedBytes int64 // see Raise
 }
 
 // errBadGuess reports that a layer failed over files that the step may not need, or would hide the index.
@@ -285,7 +287,7 @@ func (st *Stage) makeParents(parents []string) error {
 }
 
 // CopiedBytes is about the room that the inputs take in Upper.
-func (st *Stage) CopiedBytes() int64 { return room(st.workDir.copies) }
+func (st *Stage) CopiedBytes() int64 { return room(st.workDir.copies) + st.raisedBytes }
 
 // Release removes what the step wrote, and frees the layers.
 func (st *Stage) Release() {
