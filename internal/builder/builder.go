@@ -100,7 +100,7 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 		return image.Stamp(version.Digest), version.Unchanged
 	})
 	b.backlog, b.hasBadLink, b.executor.Scanned = link.Backlog, store.HasBadLink, watcher.Version
-	b.refreshImage = func() { b.noteImage(watcher) }
+	b.refreshImage, b.executor.Verify = func() { b.noteImage(watcher) }, watcher.Verify
 	go resetWhenStuck(ctx, link)
 	go func() {
 		b.awaitDismissal(ctx, leave.Done())

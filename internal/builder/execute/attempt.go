@@ -266,6 +266,9 @@ func (a *Attempt) spawn(ctx context.Context, task *step.Task, command *step.Comm
 	exit, err := e.sandbox.Run(ctx, spec)
 	found := endMeasuring()
 	e.running.Add(-1)
+	if err == nil {
+		err = a.verifySystem(ctx)
+	}
 	switch {
 	case err != nil:
 		return err

@@ -54,6 +54,8 @@ type Config struct {
 	Image func() (image content.Digest, unchanged func() bool)
 	// Scanned, if set, is the sandbox's Config.Image.
 	Scanned func() image.Version
+	// Verify, if set, reports whether these files of the image still have their bytes.
+	Verify func(ctx context.Context, paths []string) (bool, error)
 	// Sending, if set, hears of the bytes of outputs as uploads read them.
 	Sending func(bytes int)
 }

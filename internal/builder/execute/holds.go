@@ -102,8 +102,8 @@ func (s *pathSearch) searchInput(ctx context.Context, path string) error {
 }
 
 func (s *pathSearch) searchSystem(ctx context.Context, image content.Digest, path string) error {
-	if !slices.ContainsFunc(s.executor.system, func(dir string) bool { return step.Within(path, dir) }) {
-		return nil // a device, or a file that the sandbox writes
+	if !s.executor.inImage(path) {
+		return nil
 	}
 	return s.search(ctx, observe.Tool, content.Sum(append(image[:], path...)), func(into io.Writer) error {
 		// Hashes of a private file's text must not reach the cache.

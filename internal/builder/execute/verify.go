@@ -3,12 +3,14 @@ package execute
 import (
 	"context"
 	"log/slog"
+	"slices"
 
 	"github.com/quarrylabs/quarry/internal/builder/blobs"
 	"github.com/quarrylabs/quarry/internal/builder/trees"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/observe"
 	"github.com/quarrylabs/quarry/internal/sandbox"
+	"github.com/quarrylabs/quarry/internal/step"
 )
 
 // probeOpens finds out whether the kernel tells of opens through an overlay, as Linux does from 6.10.
@@ -27,6 +29,25 @@ func (e *Executor) probeOpens() error {
 	_, err = e.sandbox.Run(ctx, sandbox.Spec{Layers: stage.Layers, Upper: stage.Upper, Work: stage.Work, Mounts: &stage.Mounts, Argv: []string{"./probe"}})
 	if !stage.HeardOpen() && e.opens.Close() {
 		slog.Info("the kernel does not tell which inputs a step opens, so all are verified after each run")
+	}
+	return err
+}
+
+// inImage is false for a device, and for a file that the sandbox writes.
+func (e *Executor) inImage(path string) bool {
+	return slices.ContainsFunc(e.system, func(dir string) bool { return step.Within(path, dir) })
+}
+
+// verifySystem reads the system files that an observed run looked at.
+func (a *Attempt) verifySystem(ctx context.Context) error {
+	e := a.executor
+	if a.workspace == nil || e.config.Verify == nil {
+		return nil
+	}
+	paths := slices.DeleteFunc(slices.Clone(a.workspace.report.System), func(path string) bool { return !e.inImage(path) })
+	sound, err := e.config.Verify(ctx, paths)
+	if err == nil && !sound {
+		return ErrImageChanged
 	}
 	return err
 }

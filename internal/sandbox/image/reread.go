@@ -80,7 +80,7 @@ func (w *Watcher) reread(ctx context.Context, options Options, current *snapshot
 		current.wire.refute()
 	default:
 		w.mutex.Lock()
-		w.verified = began
+		w.verified, w.checksums = began, nil
 		w.mutex.Unlock()
 	}
 }

@@ -264,8 +264,7 @@ func (s *scanner) readDirectory(ctx context.Context, path string) (content.Diges
 }
 
 func hashFile(path string) (content.Digest, error) {
-	// It may have become a pipe since it was examined.
-	file, err := os.OpenFile(path, os.O_RDONLY|unix.O_NONBLOCK, 0)
+	file, err := openFile(path)
 	if err != nil {
 		return content.Digest{}, err
 	}
@@ -273,10 +272,29 @@ func hashFile(path string) (content.Digest, error) {
 	// A write through a mapping moves the file's times only if the page was clean, and the memo relies on those times.
 	// A failure leaves the hash right, and a file that cannot be written back is the hourly reading's to find.
 	_ = withDescriptor(file, func(fd int) error { return unix.SyncFileRange(fd, 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT) })
+	hash := sha256.New()
+	err = copyFile(hash, file)
+	return content.Digest(hash.Sum(nil)), err
+}
+
+func readFile(path string, into io.Writer) error {
+	file, err := openFile(path)
+	if err != nil {
+		return err
+	}
+	defer release(file)
+	return copyFile(into, file)
+}
+
+// openFile does not wait, since the file may have become a pipe after it was examined.
+func openFile(path string) (*os.File, error) {
+	return os.OpenFile(path, os.O_RDONLY|unix.O_NONBLOCK, 0)
+}
+
+func copyFile(into io.Writer, file *os.File) error {
 	buffer, _ := buffers.Get().(*[256 << 10]byte)
 	defer buffers.Put(buffer)
-	hash := sha256.New()
 	// Without the wrapper, File.WriteTo would bring a buffer of its own.
-	_, err = io.CopyBuffer(hash, struct{ io.Reader }{file}, buffer[:])
-	return content.Digest(hash.Sum(nil)), err
+	_, err := io.CopyBuffer(into, struct{ io.Reader }{file}, buffer[:])
+	return err
 }

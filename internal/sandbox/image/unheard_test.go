@@ -103,6 +103,45 @@ func TestTheFilesAreReadAgainOnceThatIsDue(t *testing.T) {
 	}
 }
 
+func TestVerifyingFindsRot(t *testing.T) {
+	if !inNamespace(t, 0) {
+		return
+	}
+	m, watchers := rotten(t)
+	w, before := watchers[0], watchers[1].Version()
+	if sound, err := w.Verify(t.Context(), []string{m.root + "/usr/bin/cc", m.root + "/usr/lib", m.root + "/usr/absent"}); !sound || err != nil {
+		t.Fatalf("sound files gave %v, %v", sound, err)
+	}
+	if sound, err := w.Verify(t.Context(), []string{m.root + "/usr/lib/deep/libc"}); sound || err != nil || before.Unchanged() {
+		t.Fatalf("a rotten file gave %v, %v", sound, err)
+	}
+	if settled(w); w.Doubt() == nil {
+		t.Error("there is no doubt")
+	}
+}
+
+func TestAFileIsVerifiedEachTime(t *testing.T) {
+	path := t.TempDir() + "/cc"
+	must(t, os.WriteFile(path, []byte("good"), 0o644))
+	known := &checksums{memo: func() *memo { return new(memo) }}
+	verify := func() bool {
+		right, err := known.verify(path, time.Now())
+		must(t, err)
+		return right
+	}
+	if first, second := verify(), verify(); !first || !second {
+		t.Fatal("a sound file is wrong")
+	}
+	must(t, os.WriteFile(path, []byte("evil"), 0o644))
+	stat, err := examine(unix.AT_FDCWD, path)
+	must(t, err)
+	entry, _ := known.files.Load(path)
+	entry.(*checksum).stamps = hashTimes(&stat) // as if its times had stayed
+	if first, second := verify(), verify(); first || second {
+		t.Error("the rot was missed")
+	}
+}
+
 func TestRotInASystemFileIsNoticedAtOnce(t *testing.T) {
 	testkit.KnownBug(t, "unverified-files", "the rot was missed")
 	if !inNamespace(t, 0) {

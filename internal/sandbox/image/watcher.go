@@ -8,7 +8,7 @@
 // directory before that is read, from which nobody ever reads. The first change
 // leaves it readable for ever. So "is this digest still right?" is two system
 // calls with no delay, and any number of processes can share one tripwire
-// without depending on one another. What it cannot hear is in links.go, remote.go and reread.go.
+// without depending on one another. What it cannot hear is in links.go, remote.go, reread.go and verify.go.
 package image
 
 import (
@@ -40,6 +40,9 @@ type Options struct {
 
 // A Watcher follows the image. It is safe for concurrent use.
 type Watcher struct {
+	options       Options
+	investigating sync.Mutex // taken before mutex
+
 	mutex   sync.Mutex
 	latest  *snapshot
 	problem error
@@ -49,6 +52,8 @@ type Watcher struct {
 	began    time.Time
 	verified time.Time // when all files were last read and found right, if ever
 	doubt    *Doubt
+
+	checksums *checksums // nil until Verify needs them
 }
 
 // A Version is the image at one moment. Take one before a step starts.
@@ -82,7 +87,7 @@ func Watch(ctx context.Context, options Options) (*Watcher, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	w := &Watcher{latest: first, problem: err, changed: make(chan struct{}), began: time.Now()}
+	w := &Watcher{options: options, latest: first, problem: err, changed: make(chan struct{}), began: time.Now()}
 	go w.follow(ctx, options, first)
 	go w.keepRereading(ctx, options)
 	return w, nil
@@ -178,5 +183,5 @@ func (w *Watcher) announce(latest *snapshot, problem error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	close(w.changed)
-	w.latest, w.problem, w.changed = latest, problem, make(chan struct{})
+	w.latest, w.problem, w.changed, w.checksums = latest, problem, make(chan struct{}), nil
 }
