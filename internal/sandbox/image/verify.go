@@ -27,7 +27,6 @@ type checksums struct {
 // A checksum stands in for a file's digest, which takes several times as long.
 type checksum struct {
 	mutex    sync.Mutex
-	stamps   content.Digest
 	sum      uint32
 	verified time.Time // when the last read that found it right began
 }
@@ -82,15 +81,15 @@ func (c *checksums) verify(path string, after time.Time) (right bool, _ error) {
 	if f.verified.After(after) {
 		return true, nil
 	}
-	began, stamps, sum := time.Now(), hashTimes(&stat), crc32.NewIEEE()
-	if stamps == f.stamps {
+	began, sum := time.Now(), crc32.NewIEEE()
+	if !f.verified.IsZero() {
 		err = readFile(path, sum)
 		right = sum.Sum32() == f.sum
 	} else {
 		right, err = c.memo().confirm(path, &stat, sum)
 	}
 	if right && err == nil {
-		f.stamps, f.sum, f.verified = stamps, sum.Sum32(), began
+		f.sum, f.verified = sum.Sum32(), began
 	}
 	return right, err
 }
