@@ -28,12 +28,18 @@ type lastName struct {
 	place string // see placeName
 }
 
+func (n lastName) isPlain() bool {
+	return !slices.ContainsFunc(n.text, func(b byte) bool { return !isPlain(b) })
+}
+
 // placeName is how a Record names a mount with the last name of its path.
 func placeName(mount step.Place) string { return mount.Name + "/" + path.Base(mount.Path) }
 
 func lastNames(w *step.Workspace) (names []lastName) {
 	for _, mount := range w.Mounts {
-		if text := plainPart(path.Base(mount.Path)); text != "" {
+		whole := path.Base(mount.Path)
+		names = append(names, lastName{[]byte(whole), placeName(mount)})
+		if text := plainPart(whole); text != "" && text != whole { // a tool may escape the rest
 			names = append(names, lastName{[]byte(text), placeName(mount)})
 		}
 	}
@@ -42,8 +48,17 @@ func lastNames(w *step.Workspace) (names []lastName) {
 
 // readNames looks for the last names of the mounts.
 func (s *Search) readNames(text []byte) {
+	var joint []byte // a text is divided after any byte that is not plain, and a name may have such bytes
+	if len(s.tail) > 0 {
+		joint = append(s.tail, text[1:min(len(text), maxNameBytes+1)]...)
+	}
+	defer func() { s.tail = append(s.tail[:0], text[max(len(text)-maxNameBytes, 0):]...) }()
 	for _, name := range s.names {
 		isShort := len(name.text) < minBinaryPath
+		text := text
+		if !bytes.Contains(text, name.text) && !name.isPlain() {
+			text = joint
+		}
 		if isShort && s.binary || !bytes.Contains(text, name.text) {
 			continue
 		}
@@ -64,6 +79,7 @@ func (s *Search) readNeighbours(text []byte) {
 		}
 		for start := range occurrences(text, parent) {
 			rest, isBelow := bytes.CutPrefix(text[start+len(parent):], []byte("/"))
+			rest = bytes.TrimLeft(rest, "/")
 			name, _, _ := strings.Cut(plainPart(string(rest[:min(len(rest), maxNameBytes)])), "/")
 			// A single name, such as /home, is also a part of many other paths.
 			if !isBelow || name == "" || bytes.LastIndexByte(parent, '/') == 0 && !beginsPath(text[:start]) {
@@ -81,8 +97,11 @@ func (s *Search) readNeighbours(text []byte) {
 	}
 }
 
-// beginsPath reports whether a path can begin after text: at a separator, or after an option such as -I.
+// beginsPath reports whether a path can begin after text: at a separator, after file://, or after an option such as -I.
 func beginsPath(text []byte) bool {
+	if bytes.HasSuffix(text, []byte("://")) {
+		return true
+	}
 	start := len(text)
 	for start > 0 && isPlain(text[start-1]) && text[start-1] != '/' {
 		start--

@@ -45,6 +45,7 @@ type Search struct {
 	parents   [][]byte // of the mounts
 	names     []lastName
 	pending   []byte
+	tail      []byte // of what was read last, whose final byte is read again
 	begun     bool
 	binary    bool
 	inert     bool // it is an output, an object or an archive, none of which tells the step what to do
@@ -166,10 +167,10 @@ func (s *Search) read(text []byte) {
 	}
 }
 
-// namesWhole reports whether text has dir as a word, perhaps with a last slash, and not as a part of a longer path.
+// namesWhole reports whether text has dir as a word, perhaps with last slashes or a full stop, and not as a part of a longer path.
 func namesWhole(text, dir []byte) bool {
 	for start := range occurrences(text, dir) {
-		rest := bytes.TrimPrefix(text[start+len(dir):], []byte("/"))
+		rest := bytes.TrimPrefix(bytes.TrimLeft(text[start+len(dir):], "/"), []byte("."))
 		if (start == 0 || !isPlain(text[start-1])) && (len(rest) == 0 || !isPlain(rest[0])) {
 			return true
 		}

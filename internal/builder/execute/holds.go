@@ -4,6 +4,7 @@ package execute
 // A path that came from a file would not move with its mount, as the command's do.
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -40,7 +41,8 @@ func (a *Attempt) searchTexts(ctx context.Context, image content.Digest, command
 	w := a.workspace
 	s := &pathSearch{Attempt: a, begin: observe.Searches(w.Workspace), mounts: content.Sum(fmt.Appendf(nil, "%q", w.Mounts))}
 	for i := 0; a.result.Changes.Tree != nil && i < len(a.result.Changes.Tree.Entries); i++ {
-		s.searchNames(a.result.Changes.Tree.Children[i], "_") // in place of the mount's name, which is no piece of its path
+		_, before, _ := w.inputs.Root.Child(a.result.Changes.Tree.Entries[i].Name)
+		s.searchNames(a.result.Changes.Tree.Children[i], before, "_") // in place of the mount's name, which is no piece of its path
 	}
 	for _, file := range a.result.Written {
 		if s.holds || ctx.Err() != nil {
@@ -71,11 +73,18 @@ func (s *pathSearch) add(found observe.Finding) {
 }
 
 // searchNames looks in the targets of links, and in paths, since a tool may mirror a mount's path as directories.
-func (s *pathSearch) searchNames(tree *trees.Tree, path string) {
+// A name is a word of its own too, unless it is that of a directory among the inputs, which are before.
+func (s *pathSearch) searchNames(tree, before *trees.Tree, path string) {
 	for i := 0; tree != nil && i < len(tree.Entries) && !s.holds; i++ {
-		below := path + "/" + tree.Entries[i].Name
-		s.add(s.begin(observe.Output).In(below + "\n" + tree.Entries[i].Target))
-		s.searchNames(tree.Children[i], below)
+		entry := &tree.Entries[i]
+		below := path + "/" + entry.Name
+		text := below + "\n" + entry.Target
+		_, was, _ := cmp.Or(before, trees.Empty).Child(entry.Name)
+		if was == nil {
+			text += "\n" + entry.Name
+		}
+		s.add(s.begin(observe.Output).In(text))
+		s.searchNames(tree.Children[i], was, below)
 	}
 }
 

@@ -134,6 +134,14 @@ func TestPortableResultDoesNotServeWithAPieceOfItsPath(t *testing.T) {
 		"a path from its parent":    {script: `echo "${PWD%/*}/lib" >out`, from: from, to: moved},
 		"one from a higher parent":  {script: `echo "-I${PWD%/*/*}/lib" >out`, from: from, to: moved},
 		"one below another path":    {script: `mkdir -p "stage${PWD%/*}/lib"`, from: from, to: moved},
+		"a name with no plain part": {script: `basename "$PWD" >out`, from: "/home/one/Übung /home/one/site", to: renamed},
+		"a name with a sign":        {script: `printf '\0%s\0' "${PWD##*/}" >out`, from: "/home/one/my@project /home/one/site", to: renamed},
+		"one across two reads":      {script: `printf '%65532s%s' '' "${PWD##*/}" >out`, from: "/home/one/проект /home/one/site", to: renamed},
+		"a file's whole name":       {script: `: >"${PWD##*/}" # quince`, from: from, to: renamed},
+		"an input directory's name": {script: `: >quince/o`, tree: files{"p/quince/a.c": ""}, from: from, to: renamed, wantAHit: true},
+		"at the end of a sentence":  {script: `echo "Built in ${PWD##*/}." >out # quince`, from: from, to: renamed},
+		"a parent in a URL":         {script: `echo "file://${PWD%/*/*}/lib" >out`, from: from, to: moved},
+		"a doubled slash":           {script: `echo "${PWD%/*}//lib" >out`, from: from, to: moved},
 		"a neighbour in an archive": {script: `cat lib.a >out`, tree: files{"p/lib.a": "!<arch>\n/home/one/lib"}, from: from, to: moved, wantAHit: true},
 		"a parent's name by chance": {script: `echo pages/home/index.js >out; mkdir -p home/x`, from: from, to: moved, wantAHit: true},
 	})
@@ -143,7 +151,8 @@ func TestPortableResultDoesNotServeWithWhatItMadeOfItsPath(t *testing.T) {
 	testkit.KnownBug(t, "portable-part-of-a-path", "a hit is true")
 	const moved = "/srv/other/q /srv/other/site"
 	judgeRivals(t, map[string]rival{
-		"its checksum":          {script: `pwd | cksum >out`, to: moved},
-		"a name from its midst": {script: `pwd | cut -d/ -f3 >out`, to: moved},
+		"its checksum":                       {script: `pwd | cksum >out`, to: moved},
+		"a top directory below another path": {script: `mkdir -p "stage${PWD%/*/*}/lib"`, to: moved},
+		"a name from its midst":              {script: `pwd | cut -d/ -f3 >out`, to: moved},
 	})
 }
