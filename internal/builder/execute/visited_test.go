@@ -110,6 +110,24 @@ func TestSteadyVisitsShowAStepThatNeverRepeatsItsUsualDirectories(t *testing.T) 
 	}
 }
 
+func TestAFileThatAnotherUserAddsReachesNoResult(t *testing.T) {
+	if os.Chown(t.TempDir(), os.Geteuid()+1, -1) != nil {
+		t.Skip("only root can make a file of another user's")
+	}
+	for _, inputs := range []files{{"src/a": "a"}, overlaid(files{"src/a": "a"})} {
+		r := newRig(t, 1<<30)
+		r.starting = sync.OnceFunc(func() {
+			stray := r.find("b*/u/src")[0] + "/stray"
+			if err := errors.Join(os.WriteFile(stray, nil, 0o644), os.Chown(stray, os.Geteuid()+1, -1)); err != nil {
+				t.Error(err)
+			}
+		})
+		if got := r.bytes(r.output(shell("ls src >src/out", "src/out"), r.mounts(inputs)...).Ref); string(got) != "a\nout\n" {
+			t.Errorf("got %q", got)
+		}
+	}
+}
+
 func TestAFileThatAVisitorAddsReachesNoResult(t *testing.T) {
 	testkit.KnownBug(t, "visitors-add-files", "a result that lists the visitor's file")
 	r := newRig(t, 1<<30)

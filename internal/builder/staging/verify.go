@@ -41,6 +41,8 @@ func (st *Stage) Verify(readable func() []blobs.Key) (wait func() error) {
 		}
 		if found == nil && st.changedDuringVisit() {
 			found = ErrCopyChanged
+		} else if found == nil && st.hasVisitorsFile() {
+			found = fmt.Errorf("%w, or another user added a file", ErrCopyChanged)
 		}
 		if found != nil {
 			st.found = nil

@@ -104,6 +104,15 @@ func (s *Stager) conceal(b *workDir) (exposed bool, err error) {
 	return true, err
 }
 
+// hasVisitorsFile reports whether another user has left something in the upper directory. No step can give a file away.
+func (st *Stage) hasVisitorsFile() bool {
+	var own unix.Stat_t
+	if b := st.workDir; b.visits == st.stager.visits.count() || unix.Lstat(b.dir, &own) != nil {
+		return false
+	}
+	return st.anyWritten(func(_ string, stat *unix.Stat_t) bool { return stat.Uid != own.Uid })
+}
+
 func (st *Stage) changedDuringVisit() bool {
 	b := st.workDir
 	return len(b.copies.Entries) > 0 && b.visits != st.stager.visits.count() && b.scan().spoiled &&
