@@ -15,9 +15,10 @@ import (
 // Steps have the builder's user and groups, and none of its privileges.
 var (
 	ownUser   = os.Geteuid()
+	ownGroup  = os.Getegid()
 	ownGroups = func() []int {
 		groups, _ := os.Getgroups() // it fails only if they change meanwhile
-		return append(groups, os.Getegid())
+		return append(groups, ownGroup)
 	}()
 )
 
@@ -25,10 +26,17 @@ var (
 const readAndRun = unix.S_IROTH | unix.S_IXOTH
 
 // modeOf returns a file's mode and, above that, the rights to read and run it that some have and steps lack.
-// So an owner counts only where it decides what a step may do.
+// Above those come whether its user and its group are the steps' own. All others look alike to steps.
 func modeOf(stat *unix.Statx_t) uint32 {
 	mode := uint32(stat.Mode)
 	withheld := (mode>>6 | mode>>3 | mode) &^ rightsByMode(stat) & readAndRun
+	const ofOwnUser, ofOwnGroup = 1 << 20, 1 << 21
+	if int(stat.Uid) == ownUser {
+		mode |= ofOwnUser
+	}
+	if int(stat.Gid) == ownGroup {
+		mode |= ofOwnGroup
+	}
 	return withheld<<16 | mode
 }
 

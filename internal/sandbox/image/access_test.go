@@ -12,31 +12,31 @@ import (
 	"github.com/quarrylabs/quarry/internal/content"
 )
 
-func TestAnOwnerCountsWhereItDecidesWhatAStepMayDo(t *testing.T) {
-	user, groups := ownUser, ownGroups
-	t.Cleanup(func() { ownUser, ownGroups = user, groups })
+func TestAnOwnerCountsWhereAStepCanTell(t *testing.T) {
+	user, group, groups := ownUser, ownGroup, ownGroups
+	t.Cleanup(func() { ownUser, ownGroup, ownGroups = user, group, groups })
 	for _, c := range []struct {
-		path         string
-		mode         os.FileMode
-		owner, group bool // whether it matters
+		path   string
+		mode   os.FileMode
+		member bool // whether it matters that its group is among the builder's others
 	}{
-		{"usr/bin/cc", 0o644, false, false},
-		{"usr/bin/cc", 0o775, false, false},
-		{"usr/bin/cc", 0o600, true, false},
-		{"usr/bin/cc", 0o744, true, false},
-		{"usr/bin/cc", 0o640, false, true},
-		{"usr/lib", 0o700, true, false},
+		{"usr/bin/cc", 0o644, false},
+		{"usr/bin/cc", 0o775, false},
+		{"usr/bin/cc", 0o600, false},
+		{"usr/bin/cc", 0o744, false},
+		{"usr/bin/cc", 0o640, true},
+		{"usr/lib", 0o700, false},
 	} {
 		m := newMachine(t)
 		must(t, os.Chmod(m.root+"/"+c.path, c.mode))
 		m.options.Paths = []string{m.root + "/" + c.path}
-		ownUser, ownGroups = user, groups
-		asOwner := m.scan()
-		ownUser++
-		asMember := m.scan()
-		ownGroups = nil
-		if owner, group := asOwner != asMember, asMember != m.scan(); owner != c.owner || group != c.group {
-			t.Errorf("%s with mode %o: its owner counts: %t; its group: %t", c.path, c.mode, owner, group)
+		as := func(user, group int, groups []int) content.Digest {
+			ownUser, ownGroup, ownGroups = user, group, groups
+			return m.scan()
+		}
+		owner, inGroup, member, stranger := as(user, group, groups), as(user+1, group, groups), as(user+1, group+1, groups), as(user+1, group+1, nil)
+		if owner == inGroup || inGroup == member || (member != stranger) != c.member || stranger != as(user+2, group+2, nil) {
+			t.Errorf("%s with mode %o: its owner counts: %t; its group: %t; membership: %t", c.path, c.mode, owner != inGroup, inGroup != member, member != stranger)
 		}
 	}
 }

@@ -1,8 +1,8 @@
 // Package image computes the digest of the system directories that steps see,
 // and notices when they change.
 //
-// The digest covers names, kinds, permission bits, what those withhold from steps, link targets and file
-// contents, and nothing that differs between equal machines, such as times or inodes.
+// The digest covers names, kinds, permission bits, what those withhold from steps, owners as steps see them, link
+// targets and file contents, and nothing that differs between equal machines, such as times or inodes.
 //
 // A snapshot is a digest and a tripwire: an inotify instance, set on each
 // directory before that is read, from which nobody ever reads. The first change
