@@ -14,15 +14,33 @@
 
 **What failed.** At first every `copy_file_range` in an overlay failed. A tester of the fix found that this broke steps that call Python's `os.copy_file_range`. `TestCopyFileRangeWorksInAnOverlay` shows that.
 
-## Still open
+## The two names were two files
 
-The two names have different inode numbers and separate locks, and a `chmod` of one may not give access through the other. A tester found that `ln a b; cp b a` empties both and exits with 0, where `cp` would refuse. `TestALinkToAnInputSharesItsLocks` shows it.
-A step whose calls [cannot be held](unseen-refusals.md) can still get the short copy.
+They had different inode numbers and separate locks, and a `chmod` of one might not give access through the other. A tester found that `ln a b; cp b a` emptied both and exited with 0, where `cp` would refuse.
 
-A file that lies in the upper directory from the start has no such flaw, as a try by hand confirmed. So a workspace step could run again with the inputs that it linked placed there.
-That was not built: every step that links an input would run twice, and other steps' links are not observed.
+**Fix.** A file that lies in the upper directory from the start has no such flaw. So a run that may have linked an input is discarded, also if it failed, and the step runs again with such inputs copied there.
 
-A second link on each lower file would join them, but steps would see that link, which was [a worse bug](inputs-as-links.md).
+| step | the sign | what is copied |
+| --- | --- | --- |
+| observed | It made a hard link. | the inputs that it changed, linked or removed, if their last names are those of a link's or a move's source; all of them if a link followed a symbolic one |
+| any other | It left several names for a file that the overlay had copied up. | all inputs that it changed, linked or removed |
+
+If the second run links yet other inputs, a third has them all there.
+
+**Tests.** `TestALinkToAnInputSharesItsLocks`, `TestAnInputAndItsLinkAreOneFile` and `TestAnInputAndItsPassingLinkAreOneFileInAWorkspace` fail without the fix.
+
+**Cost.** Such a step runs twice, or rarely three times. So does an observed one that links a file of its own which has the name of an input that it replaced. Any other step under an overlay that changes an input has its files looked at once more, which is unmeasured.
+The copies count as the step's own files, as those that the overlay copies up do, so [rot in them](unverified-files.md) is not noticed.
+
+**What failed.** A second link on each lower file would join the names, but steps would see that link, which was [a worse bug](inputs-as-links.md).
 Reconfiguring the overlay after a `link` makes the kernel forget unused inodes, and was tried by hand. It joined the names, but not those of an open file.
 It also gave another input, which had been written to, a new inode number, and would do so at any moment under programs that compare those.
 Exchanging the input with a temporary link to it, so that both names get the new inode, was tried by hand too. The overlay refused that `renameat2`, and the names stayed apart.
+
+## Still open
+
+A step that is not observed leaves no sign if it removes one of the two names before it ends, or links only a symbolic link. Until then they are two files, and if its calls [cannot be held](unseen-refusals.md), it can get the short copy.
+`TestAnInputAndItsPassingLinkAreOneFile` shows it.
+
+**The attempt.** The step's filter held `link`, as it holds `copy_file_range`, so that the builder would learn of each. Under a timer of 1 ms, 72 and 62 of 20,000 calls of Python's `os.link` then failed with `EINTR`, against none before.
+That would harm steps that link only their own files, so it was dropped. What such a step leaves is the same as after a `chmod` of the input, and running each of those twice was not judged worth it.

@@ -25,8 +25,12 @@ A small project, built by CMake and by Meson in four checkouts of different name
 
 **What failed.** At first objects and archives could not explain a path below a parent. A link then lost its hit for a neighbour that one of its objects named.
 
+**What a review found.** These still gave wrong hits, and are now cases of the second test: a last name that begins with an unusual sign, as `Übung` and `@acme` do, or has one early; a file of just that name; the name before a full stop; a parent after `file://`; and a doubled slash.
+The whole last name is now sought beside its plain part. So a program that is named after its checkout is linked again in a checkout of another name.
+
 ## Still open
 
-An output can hold what no search finds: a path's checksum or length, a name from its midst, or a last name within a word that a source has too. `TestPortableResultDoesNotServeWithWhatItMadeOfItsPath` shows two of those.
+An output can hold what no search finds: a path's checksum or length, a name from its midst, a last name within a word that a source has too, or one whose first sign a tool has escaped.
+A parent of one name is not sought within another path, as in `stage/work/lib`, since `/home` and `/src` are there by chance in many projects. `TestPortableResultDoesNotServeWithWhatItMadeOfItsPath` shows three of those.
 No search can close this, since a program may compute anything from its path. Nor does a second run at another path prove anything of a third: a step may test for any one name.
 Only sharing nothing between paths is sure, and that is what a step without `portable` gets.

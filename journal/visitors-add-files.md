@@ -1,10 +1,16 @@
-# Another program's change to a running step's directory can be recorded (open)
+# Another program's change to a running step's directory can be recorded (partly open)
 
 **How it shows.** A program writes inside a builder's `scratch-*` while a step runs. It adds a file to an input directory, changes that directory's mode, or moves a subdirectory away and back. The step sees that, and its result is recorded. Removing or changing an input file is noticed.
 
 **Found by.** A tester of [the fix for moved inputs](moved-input-removed.md).
 
 **Cause.** A step may change its own directories, and a directory does not say who changed it. Since [early changes count as the step's own](visitors-rerun-steps.md), this is also missed in a step that changed an input, which a visit used to send round again.
+
+**Fix, of a part.** No step can give a file to another user. So after a visit the builder looks at the owner of all that lies in the step's directory, and another user's file has the step [run again](directories-by-staging.md).
+That covers what root adds and leaves on a builder that is not root. `TestAFileThatAnotherUserAddsReachesNoResult` fails without it.
+It costs one `lstat` for each of the step's files, once a visitor has come, which is unmeasured.
+
+**What is left.** A file that the builder's own user adds, one that is gone when the step ends, a changed mode and a move.
 
 **What was tried.** A builder's directory has mode 700, so a visitor is root or the builder's own user. Each way to hide from those, or to name them, was tried by hand under Linux 7.3.
 
@@ -14,9 +20,11 @@
 | Cover it in the sandbox's mount namespace | Every other program still sees it. |
 | A file system with no path | An ordinary user may not mount an ext4 image. In a private tmpfs, a file could still be added through `/proc/PID/cwd`. |
 | fanotify, to name the writer | Without privileges it gives 0 for every process but the listener. |
+| fanotify as root, on the whole file system | It gives a process id, but too late. For 500 runs of `touch` in a namespace, the writer had gone for 103 and 61 of 1,000 events, though the listener did nothing else. Steps' own short commands would pass for visitors. |
+| An overlay for every step | Its upper directory has a path too. A file that was added there appeared in the step's `ls`, and was recorded. |
 | FUSE, which is told the writer | It [failed ordinary programs](directories-by-staging.md#still-open), and its own files have paths again. |
 
-Discarding each visited run would let a monitor's `du` [fail sound builds](du-fails-a-build.md). A root builder could have fanotify name each writer. That was not built, since builders should not run as root.
-Without a capability, each way in the table failed, and only a whole file system of our own is left. Let no other program write in a builder's directory.
+Discarding each visited run would let a monitor's `du` [fail sound builds](du-fails-a-build.md).
+Each way in the table failed, and only a whole file system of our own is left. Let no other program write in a builder's directory.
 
 **Test.** `TestAFileThatAVisitorAddsReachesNoResult`, marked as a known bug.
