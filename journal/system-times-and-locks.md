@@ -30,7 +30,7 @@ Rights that an access control list gives to steps or takes from them count too, 
 | way | what happened |
 | --- | --- |
 | Hash the times | Only a package's own files have equal times on equal machines. Outside `/usr/local`, no package owned 20,895 files, mostly Python's bytecode, nor 1,020 links, such as the alternatives. Those, `ld.so.cache` and the directories have the time of their installation. So each machine that was not cloned would have its own image, and a build, which keeps to one, would have one builder. |
-| Hash them only for a step that looks | The loader calls `fstat` on `ld.so.cache` in every dynamic program, so by that call alone every step looks. This follows from the loader, and was not run. |
+| Hash them only for a step that looks | The loader calls `fstat` on `ld.so.cache` in every dynamic program, so by that call alone every step looks. `strace` of `true` shows it. |
 | A copy with fixed times | Python's bytecode holds its source's time. With a copy of its library at one fixed time, importing three modules found 31 stale files, and took 0.11 s of processor time against 0.03 s, as it would in every step. The whole copy would take 6 GB for each image. |
 | A file system of our own in front | Its [prototype failed ordinary programs](directories-by-staging.md#still-open). |
 

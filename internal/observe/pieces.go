@@ -50,7 +50,7 @@ func lastNames(w *step.Workspace) (names []lastName) {
 func (s *Search) readNames(text []byte) {
 	var joint []byte // a text is divided after any byte that is not plain, and a name may have such bytes
 	if len(s.tail) > 0 {
-		joint = append(s.tail, text[1:min(len(text), maxNameBytes+1)]...)
+		joint = slices.Concat(s.tail, text[1:min(len(text), maxNameBytes+1)])
 	}
 	defer func() { s.tail = append(s.tail[:0], text[max(len(text)-maxNameBytes, 0):]...) }()
 	for _, name := range s.names {
