@@ -149,7 +149,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [An ignored signal cut a write short](cut-transfers.md) | The tracer has the thread finish its call. Or else the step runs again unobserved. Open: local edges. |
 | [Refusals without a trace](unseen-refusals.md) | Each `fallocate` is seen, quotas and counted errors are measured, and strict overcommit is refused. Open: other I/O errors. |
 | [A disk turned read-only under a step](read-only-disk.md) | A run counts only if the disk takes a change afterwards. |
-| [Open: rot in files that are not inputs](unverified-files.md) | A step's own have no checksum. The system's are read again every hour. |
+| [Open: rot in files that are not inputs](unverified-files.md) | A step's own have no checksum. The system's are read again every hour, and after an observed step. |
 | [Directories by way of staging](directories-by-staging.md) | An overlay only confirms a run with copies. Open: disks differ, and sorting listings failed. |
 | [Listings told of earlier steps](order-of-layers.md) | An index at the bottom of an overlay. |
 | [A directory laid over a file ended in `builder_lost`](layer-over-a-file.md) | The second try has one layer. |
@@ -157,7 +157,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Borrowed memory counted twice](borrowed-memory.md) | A child of `vfork` is left out. |
 | [Memory after the first thread](memory-after-the-first-thread.md) | Another thread is measured. |
 | [A line of its log failed a sound step](log-names-fallocate.md) | The log counts only where calls are not held. |
-| [A hard link to an input was copied short](links-to-inputs.md) | `copy_file_range` is refused at a stale size. Open: the names are still two inodes. |
+| [A hard link to an input was copied short](links-to-inputs.md) | `copy_file_range` is refused at a stale size. A step that links an input runs again. Open: a link that is gone by the end, unobserved. |
 | [A temporary name was left out of a record](temporary-names.md) | Nothing shows that a name was random, so it is recorded by its shape. |
 | [Two looks that the tracer missed](missed-looks.md) | A name that ends in ` (deleted)`, and a way through `/dev/shm`. |
 | [A portable result was checked only against the run that made it](portable-results.md) | A record now sets terms for the mounts of the step that takes it. |
@@ -174,7 +174,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A monitor's `du` failed a sound build](du-fails-a-build.md) | A change from before the first visit is the step's own. |
 | [A cleaner removed a moved input](moved-input-removed.md) | After a visit, a copy that has left its place is in doubt. |
 | [Open: a visitor makes a step run twice](visitors-rerun-steps.md) | The builder cannot tell who changed a copy after a visit. |
-| [Another program adds a file under a step](visitors-add-files.md) | Open: a directory does not say who changed it. |
+| [Another program adds a file under a step](visitors-add-files.md) | Another user's file is noticed. Open: a directory does not say who changed it. |
 | [A quarantine missed what a wrong clock had recorded](quarantine-under-wrong-clocks.md) | The builder's clock counts too. |
 
 ## Bugs in `quarry ninja`
@@ -417,7 +417,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A node that the fourth version drained is still waited for](drained-by-the-fourth-version.md) | Open: nothing stored tells its drain from one that never ended. |
 | [A new signing key is refused after a drain](new-key-after-a-drain.md) | Open: the founding would have to reset the list of members. |
 | [Partly open: a system file is written through a mapping](mapped-system-files.md) | Its old hash is no longer reused. Nothing tells of the write until it is unmapped. |
-| [Partly open: times, owners and locks of system files](system-times-and-locks.md) | An owner or an access control list counts where it decides a step's rights. |
+| [Partly open: times, owners and locks of system files](system-times-and-locks.md) | An owner or an access control list counts where a step can tell it. |
 | [How a builder was started changed results](builders-start.md) | The hard limit on the stack is in the image. Steps get a plain personality and no other groups. |
 | [An unobserved run was a wrong hit, and Rust ran twice](borrowed-looks.md) | It depends on all inputs, and most ends of children are no risk. |
 | [A cut transfer failed a sound step](cut-fails-a-step.md) | A failure too runs again unobserved. |
