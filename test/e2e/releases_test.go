@@ -30,6 +30,7 @@ func TestResumeWhatAReleaseStored(t *testing.T) {
 			w := harness.NewWorkspace(t)
 			w.Shell(fmt.Sprintf("tar -xzf '%s' --no-same-owner", archive))
 			certify(t, w)
+			adoptKey(t, w)
 			farm := harness.UpIn(t, w.Path("cluster"))
 			w = w.With(farm.Config())
 			expectStored(t, w)
@@ -67,6 +68,21 @@ func certify(t *testing.T, w *harness.Workspace) {
 	for file := range strings.FieldsSeq(w.Shell("ls cluster/config/*.json")) {
 		_, err = cluster.LoadNodeConfig(issue(file, readJSON[trust.Identity](t, w, file)))
 		harness.Check(t, err)
+	}
+}
+
+// adoptKey has each cache node that knows its cluster take the new key while its file still names the stored addresses.
+// `quarry up` replaces those that are in use here, and a node that meets another key and other addresses at once refuses.
+func adoptKey(t *testing.T, w *harness.Workspace) {
+	for owner := range strings.FieldsSeq(w.Shell("find cluster/data -path '*/witness/owner.json'")) {
+		stored, name := w.Read(owner), filepath.Base(filepath.Dir(filepath.Dir(owner)))
+		file := "cluster/config/" + name + ".json"
+		config := w.Read(file)
+		setField(t, w, file, "listen", unusedAddress(t))
+		node := w.Start("node", file)
+		harness.Await(t, name+" to take the key", func() bool { return node.Exited() || w.Read(owner) != stored })
+		node.Terminate().Expect(t, 0)
+		w.Write(file, config)
 	}
 }
 
