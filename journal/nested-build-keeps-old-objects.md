@@ -12,11 +12,14 @@
 **Fix.** For 1, an edge that is out of date and reuses such files is tried without them, and that is undone (`judgeReused`). If two tries, a second apart, agree on other bytes, the build fails and names the file.
 For 2, a run that keeps its files keeps the looks that made them (`keepLooks`).
 
+**A regression.** At first an `ExternalProject` that CMake builds among the sources never settled. A try changed the nested ninja's logs, which no undo restores, and its steps kept each other out of date. A review of the fix found that.
+An edge that shares a file with another, or meets such a cache, is no longer tried (`rules/external_project_among_the_sources_settles`).
+
 **Rejected.** Failing after every change to the environment or the `Makefile`. Each new terminal would be refused.
 
 **Tests.** `rules/nested_make_keeps_old_objects` and `rules/always_run_edge_keeps_its_looks`.
 
 **Cost.** In 1, the whole nested build runs once more whenever its edge is out of date, as in a new terminal, and twice if a file differs. Not measured. After an upgrade of the compiler, the objects must be removed.
 
-**Open.** An edge that uses the network or the console is not tried, since it may fetch something else or ask the user. Nor is one whose files only real ninja has made. Those can still reuse a stale file (`rules/console_edge_reuses_a_stale_file`).
+**Open.** An edge that uses the network or the console is not tried, since it may fetch something else or ask the user. Nor are those of the regression, or one whose files only real ninja has made. Those can still reuse a stale file (`rules/console_edge_reuses_a_stale_file`).
 If real ninja has run the nested build after an edit, Quarry's next build fails needlessly and names an object, as it did before this fix (`rules/nested_make_after_a_turn_of_ninja`). The edited source was read last time and not now, which counts as stale without a try. Letting the try overrule that is untried.

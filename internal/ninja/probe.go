@@ -66,10 +66,17 @@ func (a *attempt) judgeReread(ctx context.Context, mayProbe bool) (err error) {
 }
 
 // judgeReused follows the commit. A file that the task has reused is in doubt if it writes other bytes there when it starts from nothing.
-// One that uses the network is not tried, since it may fetch something else.
+// One that uses the network is not tried, since it may fetch something else. Nor is one that shares a file with another edge, or that has
+// a cache in the project, such as a nested ninja's log: the try would leave their work out of date.
 func (a *attempt) judgeReused(ctx context.Context) (err error) {
 	t, r := a.task, a.task.record
 	if len(a.reused) == 0 || !a.outdated || a.plain || t.isHeld() || t.Console() || r.Volatile != "" && r.Volatile != unwritten {
+		return nil
+	}
+	if slices.ContainsFunc(r.Wrote, func(w state.Write) bool {
+		return !a.files.Stat(w.File).IsDir() && a.inProject(w.File) && len(a.makersOf(w.File)) > 1
+	}) ||
+		a.metWrittenCache() {
 		return nil
 	}
 	ids := slices.DeleteFunc(slices.Sorted(maps.Keys(a.formers)), func(id disk.ID) bool {
@@ -96,6 +103,17 @@ func (a *attempt) judgeReused(ctx context.Context) (err error) {
 		}
 	}
 	return err
+}
+
+// metWrittenCache reports whether the command has met a cache in the project that a try could change for good: a nested ninja's log, or one that it has written.
+func (a *attempt) metWrittenCache() bool {
+	for name, seen := range a.seen.Files {
+		id := a.files.Below(disk.Root, name)
+		if a.inProject(id) && a.files.Stat(id).IsRegular() && a.isCache(id) && !a.isInGit(id) && (seen.Changed || slices.Contains(bookkeeping, a.files.Name(id))) {
+			return true
+		}
+	}
+	return false
 }
 
 // probe runs a task's command under guard, and undoes that. It returns what the files then held, or nil if the command failed.
