@@ -95,6 +95,17 @@ func (e employer) Inspect(b *builder)      { e.dropStuck(b) }
 func (e employer) Widened(p *pool)         { e.unpark(p) }
 func (e employer) InUse(p *pool) bool      { return p.Work.tasks > 0 || !p.Work.queue.Empty() }
 
+func (e employer) Waited(p *pool) time.Duration {
+	since := e.now
+	if _, t := p.Work.queue.Next(); t != nil {
+		since = t.enqueued
+	}
+	for _, b := range p.Work.reserving {
+		since = min(since, b.Work.reservation.task.enqueued)
+	}
+	return e.now - since
+}
+
 func (e employer) Left(b *builder, p *pool) {
 	if t := b.Work.reservation.task; t != nil {
 		if release(p, b); t.state == reserved {

@@ -1,6 +1,7 @@
 package dispatcher_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -287,6 +288,42 @@ func TestAStarvedBuilderGetsNoStepsBetweenItsStallsWhileSoundOnesAreFull(t *test
 	}
 	f.pass(10 * time.Second)
 	f.succeed(starved)
+}
+
+func TestAStarvedBuilderIsSparedOnlyUntilAStepHasWaitedLong(t *testing.T) {
+	for name, slots := range map[string]int{"in line": 1, "with slots kept for it": 2} {
+		t.Run(name, func(t *testing.T) {
+			f := newFarm(t)
+			f.addBuilder("sound", int32(slots))
+			f.submit("long", "u", wants("long")...)
+			starved := f.addBuilder("starved", int32(slots))
+			stall := func(times int) {
+				for range times {
+					f.starve(starved, 2*time.Second, true)
+					f.pass(6 * time.Second)
+				}
+			}
+			stall(1)
+			f.submit("first", "v", wide("first", slots))
+			stall(4)
+			f.wantStarted("long")
+			if waits := f.Obstacles("first"); len(waits) != 1 || !strings.Contains(string(waits[0].GetMessage()), "Builder starved gets no new steps") {
+				t.Errorf("the build is told %v", waits)
+			}
+			stall(2)
+			f.succeed(starved)
+			stall(1)
+			f.submit("second", "v", wide("second", slots)) // or each step of a chain would wait as long
+			f.succeed(starved)
+
+			f.pass(10 * time.Second) // it recovers
+			stall(1)
+			f.submit("third", "v", wide("third", slots))
+			if stall(1); len(starved.running) > 0 {
+				t.Error("it is never spared again")
+			}
+		})
+	}
 }
 
 func TestAWideStepGivesUpItsPlaceOnAStarvedBuilder(t *testing.T) {

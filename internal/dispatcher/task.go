@@ -39,6 +39,7 @@ type task struct {
 
 	state    taskState
 	since    time.Duration   // when it was parked, set aside or adopted
+	enqueued time.Duration   // when it last began to wait for a slot
 	excused  time.Duration   // when it last waited for a builder that was reading its system
 	inputs   *placement.Step // see describe
 	awaited  *builder        // for whose slot it was set aside, since that one has its inputs
@@ -237,6 +238,9 @@ func (d *Dispatcher) enqueue(t *task) {
 	if t.cpus > t.pool.Widest {
 		d.park(t)
 		return
+	}
+	if t.state != reserved {
+		t.enqueued = d.now
 	}
 	d.setState(t, queued)
 	for _, w := range t.waiters {

@@ -133,7 +133,7 @@ func (d *Dispatcher) Obstacles(buildID string) (waits []*wire.Wait) {
 	for _, p := range d.Fleet.Staffed {
 		for _, holder := range p.Work.reserving {
 			if r := holder.Work.reservation; r.task.state == reserved && slices.ContainsFunc(r.task.waiters, func(w waiter) bool { return w.build == b }) {
-				wait := r.task.wait(wire.WaitWideStep, "it needs %d slots at once; %s is kept for it, and has %d free", r.slots, holder.Name, holder.Free())
+				wait := r.task.wait(wire.WaitWideStep, "it needs %d slots at once; %s is kept for it, and has %d free%s", r.slots, holder.Name, holder.Free(), sparing(p))
 				wait.Builder = holder.Name
 				waits = append(waits, wait)
 			}
@@ -180,9 +180,22 @@ func (d *Dispatcher) whyQueued(t *task, share *share) *wire.Wait {
 		return t.wait(wire.WaitPaced, "the build's longest steps have started; the others follow within %s, so as not to hold up other builds", t.patience().Round(time.Second/10))
 	}
 	place := share.Place()
-	wait := t.wait(wire.WaitSlot, "%s. This build is number %d in line for platform %q", occupancy(p), place, p.Platform.Name)
+	wait := t.wait(wire.WaitSlot, "%s%s. This build is number %d in line for platform %q", occupancy(p), sparing(p), place, p.Platform.Name)
 	wait.Place = int64(place)
 	return wait
+}
+
+// sparing names the builders whose free slots are left unused, as a sentence to append.
+func sparing(p *pool) string {
+	const why = "no new steps for now, after a stall for want of processor time"
+	switch names := p.Spared(); len(names) {
+	case 0:
+		return ""
+	case 1:
+		return fmt.Sprintf(". Builder %s gets %s", names[0], why)
+	default:
+		return fmt.Sprintf(". Builder %s and %d more get %s", names[0], len(names)-1, why)
+	}
 }
 
 // occupancy says how many of the pool's slots are busy, and who holds the most.

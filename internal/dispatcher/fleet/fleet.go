@@ -26,6 +26,8 @@ type Employer[B, P any] interface {
 	Recall(b *Builder[B, P])
 	// Inspect comes once a second for each connected builder.
 	Inspect(b *Builder[B, P])
+	// Waited returns the longest wait among the steps that are next for a slot of p.
+	Waited(p *Pool[B, P]) time.Duration
 	// InUse reports whether any work refers to p.
 	InUse(p *Pool[B, P]) bool
 	Propose(fact *wire.Fact)

@@ -62,6 +62,7 @@ type starvation struct {
 	lostProbes int           // since then, or since it last spoke
 	absent     bool          // from its pool
 	spared     bool          // see spareStarved
+	needed     bool          // likewise
 }
 
 // Probed says whether the machine of a silent builder has acknowledged large packets.
@@ -97,6 +98,7 @@ func (f *Fleet[B, P]) Severed(connection Connection, relayed bool) {
 
 // spareStarved keeps new steps from the builders that are starved, if the sound ones of their pool are no fewer, and one is as large.
 // A step that has started cannot move, so it loses less by waiting for those. If most are starved, all must go on working.
+// Once a step has waited longer than a stall could hold it, they are needed, and are spared no more until they have recovered.
 func (f *Fleet[B, P]) spareStarved() {
 	for _, p := range f.Staffed {
 		var starved, sound, widestSound int
@@ -107,8 +109,10 @@ func (f *Fleet[B, P]) spareStarved() {
 				sound, widestSound = sound+1, max(widestSound, b.Slots)
 			}
 		}
+		overdue := starved > 0 && f.employer.Waited(p) >= starvedSilence
 		for _, b := range p.Members {
-			if spared := b.starved && sound >= starved && widestSound >= b.Slots; spared != b.spared {
+			b.needed = b.starved && (b.needed || overdue)
+			if spared := b.starved && !b.needed && sound >= starved && widestSound >= b.Slots; spared != b.spared {
 				b.spared = spared
 				if b.rerank(); spared {
 					f.employer.Left(b, p)
@@ -116,6 +120,16 @@ func (f *Fleet[B, P]) spareStarved() {
 			}
 		}
 	}
+}
+
+// Spared returns the members that get no new steps for want of a processor, although they have room.
+func (p *Pool[B, P]) Spared() (names []string) {
+	for _, b := range p.Members {
+		if b.spared && b.Free() > 0 {
+			names = append(names, b.Name)
+		}
+	}
+	return names
 }
 
 func (f *Fleet[B, P]) setAbsent(b *Builder[B, P], absent bool) {
