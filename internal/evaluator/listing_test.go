@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"testing"
 
@@ -166,5 +167,22 @@ func TestABuildThatEndedAtALimitIsListedWholeOrNotAtAll(t *testing.T) {
 			}
 			f.forget()
 		}
+	}
+}
+
+func TestAListingIsInOrderOfNamesWhicheverRecipeWasOpenedFirst(t *testing.T) {
+	generators, leaf := branching(3, 2), &model.Program{Number: 9, Run: hasher.Run}
+	generators[2] = &model.Program{Number: 2, Run: func(tree content.Digest) map[string]*model.Value {
+		return map[string]*model.Value{"out": seal(map[string]*model.Step{"a": {Program: leaf, Inputs: []model.Input{source(tree.Hex())}}}, from("a"))}
+	}}
+	f := newFarm(t, 1, append(generators, leaf)...)
+	b := f.submit(generators[0].Run(content.Digest{})["out"])
+	f.finish()
+	var keys []string
+	for _, line := range b.steps() {
+		keys = append(keys, line.Name+"\x00"+line.ID.Hex())
+	}
+	if len(keys) != 3+9+9 || !slices.IsSorted(keys) {
+		t.Errorf("the steps are %q", keys)
 	}
 }

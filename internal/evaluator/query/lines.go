@@ -1,6 +1,8 @@
 package query
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -118,7 +120,7 @@ func (v *View) loadAll(ctx context.Context) error {
 	return err
 }
 
-// List returns the distinct steps of a finished build. One that was neither recorded nor one that failed is left out.
+// List returns the distinct steps of a finished build, by name and ID. One that was neither recorded nor one that failed is left out.
 func (v *View) List(ctx context.Context) ([]Line, error) {
 	all, err := v.Steps(ctx)
 	lines, places := all[:0], make(map[step.ID]int, len(all))
@@ -138,6 +140,8 @@ func (v *View) List(ctx context.Context) ([]Line, error) {
 	for i := range lines {
 		lines[i].sortNames()
 	}
+	// Recipes are opened in whatever order their generators' results are found.
+	slices.SortFunc(lines, func(a, b Line) int { return cmp.Or(cmp.Compare(a.Name, b.Name), bytes.Compare(a.ID[:], b.ID[:])) })
 	if err != nil || v.succeeded() {
 		return lines, err
 	}
