@@ -441,3 +441,5 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A clock that was set back had outputs collected](clock-set-back-collected-outputs.md) | Ledger indexes tell which builds are older than the process. |
 | [Two commands dropped settings](dropped-settings.md) | `add-scheduler` copies them, and `join --replace` keeps addresses. |
 | [One machine's clock locked users out](one-machines-clock.md) | A user renews at two schedulers, and keeps the earlier date. |
+| [A build waited beside an idle builder](idle-builder-spared.md) | A starved builder is spared only until a step has waited 40 s. |
+| [`steps` came in several orders](steps-order.md) | It sorts by name and id. |

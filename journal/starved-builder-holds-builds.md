@@ -12,7 +12,7 @@ This is partly open.
 The cost is that one stall of 1.5 s puts a builder last for 10 s. The gain was not measured.
 
 **What was mended next.** It still got steps between two stalls, if the others were full, and each held its builds through the next stall.
-Now it gets none until it has recovered, if its pool has as many sound builders as starved ones, and one of them is as large. So it holds only the steps that it had when it first stalled.
+Now it gets none until it has recovered, if its pool has as many sound builders as starved ones, and one of them is as large. So it holds only the steps that it had when it first stalled, unless [others wait too long](idle-builder-spared.md).
 `TestAStarvedBuilderGetsNoStepsBetweenItsStallsWhileSoundOnesAreFull` shows it, and `TestAStarvedBuilderWorksOnWhereOthersCannotDoForIt` its bounds.
 
 The cost is that one stall of 1.5 s idles a builder for 10 s. A script starved one builder of three five times, for 30 s each, under eight users.
