@@ -22,24 +22,25 @@ They had different inode numbers and separate locks, and a `chmod` of one might 
 
 | step | the sign | what is copied |
 | --- | --- | --- |
-| observed | It made a hard link. | the inputs that it changed, linked or removed, if their last names are those of a link's or a move's source; all of them if a link followed a symbolic one |
-| any other | It left several names for a file that the overlay had copied up. | all inputs that it changed, linked or removed |
+| observed | It made a hard link, and had not removed the source before. | the inputs that it changed, linked or removed, if their last names are those of a link's or a move's source; all of them if a link followed a symbolic one |
+| any other | It left several names for a file that the overlay had copied up. Or it failed, and left an input copied up but unchanged, as `git clone` does. | all inputs that it changed, linked or removed |
 
 If the second run links yet other inputs, a third has them all there.
 
 **Tests.** `TestALinkToAnInputSharesItsLocks`, `TestAnInputAndItsLinkAreOneFile` and `TestAnInputAndItsPassingLinkAreOneFileInAWorkspace` fail without the fix.
 
-**Cost.** Such a step runs twice, or rarely three times. So does an observed one that links a file of its own which has the name of an input that it replaced. Any other step under an overlay that changes an input has its files looked at once more, which is unmeasured.
+**Cost.** Such a step runs twice, or rarely three times. So can an observed one that links a file of its own which has the name of an input that it changed, and any other that fails after a `chmod` which changed nothing. Any other step under an overlay that changes an input has its files looked at once more, which is unmeasured.
 The copies count as the step's own files, as those that the overlay copies up do, so [rot in them](unverified-files.md) is not noticed.
 
-**What failed.** A second link on each lower file would join the names, but steps would see that link, which was [a worse bug](inputs-as-links.md).
+**What failed.** At first a link to a new file in a removed input's place counted too. A tester of the fix found that every translated edge after one with a link then ran twice, and that `git clone` of an input still failed. Both are cases of the second test.
+A second link on each lower file would join the names, but steps would see that link, which was [a worse bug](inputs-as-links.md).
 Reconfiguring the overlay after a `link` makes the kernel forget unused inodes, and was tried by hand. It joined the names, but not those of an open file.
 It also gave another input, which had been written to, a new inode number, and would do so at any moment under programs that compare those.
 Exchanging the input with a temporary link to it, so that both names get the new inode, was tried by hand too. The overlay refused that `renameat2`, and the names stayed apart.
 
 ## Still open
 
-A step that is not observed leaves no sign if it removes one of the two names before it ends, or links only a symbolic link. Until then they are two files, and if its calls [cannot be held](unseen-refusals.md), it can get the short copy.
+A step that succeeds, and is not observed, leaves no sign if it removes one of the two names before it ends, or links only a symbolic link. Until then they are two files, and if its calls [cannot be held](unseen-refusals.md), it can get the short copy.
 `TestAnInputAndItsPassingLinkAreOneFile` shows it.
 
 **The attempt.** The step's filter held `link`, as it holds `copy_file_range`, so that the builder would learn of each. Under a timer of 1 ms, 72 and 62 of 20,000 calls of Python's `os.link` then failed with `EINTR`, against none before.

@@ -18,7 +18,7 @@ func (a *Attempt) toRaise(outcome error) []string {
 	if failure, failed := errors.AsType[*step.Failure](outcome); outcome != nil && (!failed || failure.Name != step.StepFailed) {
 		return nil
 	}
-	linked := a.linked()
+	linked := a.linked(outcome != nil)
 	if len(a.raised) == 0 || len(linked) == 0 {
 		return linked
 	}
@@ -26,7 +26,7 @@ func (a *Attempt) toRaise(outcome error) []string {
 }
 
 // linked lists the inputs below the upper directory to which the run may have made a hard link.
-func (a *Attempt) linked() []string {
+func (a *Attempt) linked(failed bool) []string {
 	observed := a.workspace != nil && a.workspace.report.Unsure == ""
 	if observed && !slices.ContainsFunc(a.workspace.report.Accesses, func(access tracer.Access) bool { return access.Kind == tracer.HardLink }) {
 		return nil
@@ -43,19 +43,27 @@ func (a *Attempt) linked() []string {
 		return namedAsSources(covered, a.workspace.report.Accesses)
 	case a.stage.HasLinkedInput(): // holding the calls of such a step would let signals interrupt them
 		return covered
+	case failed && slices.ContainsFunc(covered, a.stage.IsCopiedUpUnchanged): // git removes its link as it gives up
+		return covered
 	}
 	return nil
 }
 
 // namedAsSources keeps the inputs that may have been linked: by their own last names, after a move, or through a symbolic link.
 func namedAsSources(inputs []string, accesses []tracer.Access) []string {
-	names := map[string]bool{}
+	names, removed, linked := map[string]bool{}, map[string]bool{}, false
 	for _, access := range accesses {
-		if access.Kind == tracer.HardLink && access.Follow {
+		switch {
+		case access.Kind == tracer.Remove:
+			removed[access.Path] = true
+		case access.Kind == tracer.Rename:
+			names[path.Base(access.Path)], removed[access.Other] = true, false
+		case access.Kind != tracer.HardLink:
+		case access.Follow:
 			return inputs
-		} else if access.Kind == tracer.HardLink || access.Kind == tracer.Rename {
-			names[path.Base(access.Path)] = true
+		case !removed[access.Path]: // or else it is a new file in the input's place
+			names[path.Base(access.Path)], linked = true, true
 		}
 	}
-	return slices.DeleteFunc(inputs, func(input string) bool { return !names[path.Base(input)] })
+	return slices.DeleteFunc(inputs, func(input string) bool { return !linked || !names[path.Base(input)] })
 }

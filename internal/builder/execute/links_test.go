@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/testkit"
 )
 
@@ -78,15 +79,18 @@ func TestAnInputAndItsLinkAreOneFile(t *testing.T) {
 		script string
 		runs   int
 	}{
-		"copied onto itself":   {"ln a b; cp b a || true; test -s a", 2},
-		"moved first":          {"mv a m; ln m b; test m -ef b", 2},
-		"through a link":       {"ln -L d/l b; test d/e/f -ef b", 2},
-		"a whole tree":         {"cp -al d c; test d/e/f -ef c/e/f; test $(stat -c %i d/l) = $(stat -c %i c/l)", 2},
-		"its directory gone":   {"ln d/e/f b; ln b c; test d/e/f -ef b; rm -r d", 2},
-		"one after another":    {"ln a b; test a -ef b; ln other c; test other -ef c; ln d/e/f g; test d/e/f -ef g", 3},
-		"as it was before":     {`test "$(stat -c '%Y %h %a' d/e/f; stat -c %Y . d d/e d/l)" = "$(stat -c '%Y 1 755' other; stat -c %Y other other other other)"; ln d/e/f b`, 2},
-		"a link to its own":    {"echo >>a; rm other; echo >own; ln own b; test own -ef b", 1},
-		"changes and no links": {"chmod +x a; mv other m; rm -r d", 1},
+		"copied onto itself":       {"ln a b; cp b a || true; test -s a", 2},
+		"moved first":              {"mv a m; ln m b; test m -ef b", 2},
+		"through a link":           {"ln -L d/l b; test d/e/f -ef b", 2},
+		"a whole tree":             {"cp -al d c; test d/e/f -ef c/e/f; test $(stat -c %i d/l) = $(stat -c %i c/l)", 2},
+		"its directory gone":       {"ln d/e/f b; ln b c; test d/e/f -ef b; rm -r d", 2},
+		"one after another":        {"ln a b; test a -ef b; ln other c; test other -ef c; ln d/e/f g; test d/e/f -ef g", 3},
+		"as it was before":         {`test "$(stat -c '%Y %h %a' d/e/f; stat -c %Y . d d/e d/l)" = "$(stat -c '%Y 1 755' other; stat -c %Y other other other other)"; ln d/e/f b`, 2},
+		"written anew first":       {"cp a m; rm a; cat m >a; ln a b; test a -ef b", 1},
+		"moved over another":       {"rm other; mv a other; ln other b; test other -ef b", 2},
+		"failing without its link": {"ln a b; test a -ef b || { rm b; false; }", 2},
+		"a link to its own":        {"echo >>a; rm other; echo >own; ln own b; test own -ef b", 1},
+		"changes and no links":     {"chmod +x a; mv other m; rm -r d", 1},
 	} {
 		t.Run(strings.ReplaceAll(name, " ", "-"), func(t *testing.T) {
 			for _, observed := range []bool{false, true} {
@@ -98,11 +102,18 @@ func TestAnInputAndItsLinkAreOneFile(t *testing.T) {
 	}
 }
 
-const linkAndUnlink = "ln a b; test a -ef b && same=yes; rm b; test $same"
+const linkAndUnlink = "ln a b; test a -ef b || echo apart >out; rm b"
 
-func TestAnInputAndItsPassingLinkAreOneFileInAWorkspace(t *testing.T) { runsOf(t, linkAndUnlink, true) }
+func TestAnInputAndItsPassingLinkAreOneFileInAWorkspace(t *testing.T) {
+	if attempt, _ := newRig(t, 1<<30).observed(inWorkspace(linkAndUnlink), files{"b/a": "1", "s": "/"}); attempt.Outputs[0].Ref != content.Empty {
+		t.Error("the names were apart")
+	}
+}
 
 func TestAnInputAndItsPassingLinkAreOneFile(t *testing.T) {
-	testkit.KnownBug(t, "links-to-inputs", "the step exited with code 1")
-	runsOf(t, linkAndUnlink, false)
+	testkit.KnownBug(t, "links-to-inputs", "the names were apart")
+	r := newRig(t, 1<<30)
+	if r.output(shell(": >out; "+linkAndUnlink, "out"), r.mounts(overlaid(files{"a": "1"}))...).Size > 0 {
+		t.Error("the names were apart")
+	}
 }

@@ -110,6 +110,13 @@ func (st *Stage) HasLinkedInput() bool {
 	})
 }
 
+// IsCopiedUpUnchanged reports whether the upper directory has an input as it was, which a link that has gone would explain.
+func (st *Stage) IsCopiedUpUnchanged(input string) bool {
+	var stat unix.Stat_t
+	node := st.Lower.Find(input)
+	return node.Kind == content.KindFile && unix.Lstat(st.Upper+"/"+input, &stat) == nil && blobs.KeyOf(node).Matches(&stat)
+}
+
 // anyWritten asks about each entry of the upper directory that the builder can reach.
 func (st *Stage) anyWritten(matches func(path string, stat *unix.Stat_t) bool) (found bool) {
 	_ = filepath.WalkDir(st.Upper, func(path string, _ fs.DirEntry, _ error) error {
