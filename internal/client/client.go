@@ -62,6 +62,7 @@ type Client struct {
 	link       *failover.Link
 	store      store
 	suggesting sync.WaitGroup
+	hasty      bool // see ReportCacheAtOnce
 }
 
 // Connect starts to connect to the schedulers and caches and returns at once,
@@ -87,6 +88,10 @@ func Connect(config *cluster.ClientConfig) (*Client, error) {
 // OnProblem has tell called with each reason that a scheduler gives for there being no leader, once that has lasted.
 func (c *Client) OnProblem(tell func(problem string)) { c.link.OnProblem(tell) }
 
+// ReportCacheAtOnce has a question fail as soon as the leader has no usable cache, for a caller that shows that and asks again by itself.
+// It must come before the first call.
+func (c *Client) ReportCacheAtOnce() { c.hasty = true }
+
 // Close lets what is on its way to the cache arrive, and drops the connections.
 func (c *Client) Close() {
 	c.suggesting.Wait()
@@ -94,11 +99,28 @@ func (c *Client) Close() {
 	c.store.Close()
 }
 
-// atLeader runs call, which must be safe to repeat, against the leader.
+// atLeader runs call, which must be safe to repeat, against the leader. It asks again for Patience while that has no usable cache.
 func (c *Client) atLeader(ctx context.Context, call func(context.Context, wire.SchedulerClient) error) error {
-	return translate(c.link.Do(ctx, Patience, func(ctx context.Context, conn *grpc.ClientConn) error {
-		return call(ctx, wire.NewSchedulerClient(conn))
-	}))
+	const pause = 250 * time.Millisecond
+	var failingSince time.Time
+	for {
+		err := c.link.Do(ctx, Patience, func(ctx context.Context, conn *grpc.ClientConn) error {
+			return call(ctx, wire.NewSchedulerClient(conn))
+		})
+		reason, noCache := strings.CutPrefix(status.Convert(err).Message(), content.ErrUnavailable.Error())
+		if !noCache || status.Code(err) != codes.Aborted {
+			return translate(err)
+		}
+		if failingSince.IsZero() {
+			failingSince = time.Now()
+		}
+		if c.hasty || time.Since(failingSince) >= Patience {
+			return fmt.Errorf("%w%s", content.ErrUnavailable, reason)
+		}
+		if err := sleep(ctx, pause); err != nil {
+			return err
+		}
+	}
 }
 
 // ask is atLeader for a new request, which gives up sooner on a silent cluster.

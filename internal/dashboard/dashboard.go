@@ -51,6 +51,7 @@ type Dashboard struct {
 
 // New returns a dashboard with a fresh secret.
 func New(farm *client.Client) *Dashboard {
+	farm.ReportCacheAtOnce()
 	d := &Dashboard{farm: farm, ask: newQuestions(farm), followers: newFollowers(), secret: rand.Text()}
 	d.templates = template.Must(template.New("").Funcs(formats()).Funcs(template.FuncMap{"root": d.Root}).ParseFS(files, "pages/*.html"))
 	mux := http.NewServeMux()

@@ -36,7 +36,7 @@ var (
 	errNoStamps = errors.New("too few cache nodes work to keep what this build lists: 'quarry status' shows them")
 )
 
-// An impatientStore gives up once the cache cannot do what is asked. A build waits for its return, but a person wants to be told.
+// An impatientStore gives up once the cache cannot do what is asked. A build waits for its return, but whoever asks must be able to give up.
 type impatientStore struct {
 	content.Store
 	allDead    func() bool

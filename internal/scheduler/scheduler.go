@@ -84,6 +84,11 @@ type scheduler struct {
 	cachePaths map[string]*rpc.Path
 }
 
+// newServer has open make a server with a scheduler's options and policies.
+func newServer(open func([]grpc.ServerOption, ...rpc.Policy) (*grpc.Server, error)) (*grpc.Server, error) {
+	return open([]grpc.ServerOption{shareResults()}, policy, credentialsPolicy, ledger.Policy, rpc.RelayPolicy)
+}
+
 // Run serves until ctx ends.
 func Run(ctx context.Context, config *cluster.NodeConfig) error {
 	watched, err := monitor.Start(config)
@@ -99,7 +104,7 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 	}
 	defer store.Close()
 	gate := rpc.OpenGate(config, roster)
-	server, err := gate.NewServer([]grpc.ServerOption{shareResults()}, policy, credentialsPolicy, ledger.Policy, rpc.RelayPolicy)
+	server, err := newServer(gate.NewServer)
 	if err != nil {
 		return err
 	}
@@ -214,6 +219,9 @@ func (s *scheduler) lead(ctx context.Context, call func(context.Context, *term) 
 	}
 	if err != nil && (t.ctx.Err() != nil || errors.Is(err, ledger.ErrNotLeader)) {
 		return errNotLeading
+	}
+	if errors.Is(err, errNoCache) || errors.Is(err, errNoStamps) { // the client knows this prefix, and decides how long to ask again
+		return status.Errorf(codes.Aborted, "%v: %v", content.ErrUnavailable, err)
 	}
 	if missing, lost := errors.AsType[*content.MissingError](err); lost {
 		return status.Errorf(codes.DataLoss, "the cache no longer has this build's files (%v): build the same sources again to bring them back", missing)

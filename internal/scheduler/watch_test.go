@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/quarrylabs/quarry/internal/leader"
+	"github.com/quarrylabs/quarry/internal/rpc"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -50,13 +51,17 @@ func TestWaitersForALargeResultTakeBoundedMemory(t *testing.T) {
 	})
 
 	var answered atomic.Int64
-	server := grpc.NewServer(shareResults(), grpc.StreamInterceptor(func(s any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+	count := grpc.StreamInterceptor(func(s any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
 		err := handler(s, stream)
 		if err == nil {
 			answered.Add(1)
 		}
 		return err
-	}))
+	})
+	server, err := newServer(func(options []grpc.ServerOption, _ ...rpc.Policy) (*grpc.Server, error) {
+		return grpc.NewServer(append(options, count)...), nil
+	})
+	must(err)
 	wire.RegisterSchedulerServer(server, &anyLeader{schedulers: schedulers})
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(err)

@@ -160,7 +160,7 @@ func TestAStepWhileNoCacheNodeAnswers(t *testing.T) {
 	b.open(stepPage(root, id, "only"))
 	b.await("main", "no cache node answers")
 	c.Leader(t).Kill(t) // the next has yet to read the recipe
-	w.Quarry("logs", id, "only").Expect(t, 1, "no cache node answers")
+	w.Quarry("logs", id, "only").Expect(t, 69, "no cache node answers")
 	b.open(stepPage(serve(t, w), id, "only"))
 	b.await("main", "no cache node answers")
 	cache.Restart(t)
