@@ -19,6 +19,10 @@ import (
 // misdatedSuffix ends the key of a rule for what a builder's own rule has missed.
 const misdatedSuffix = " misdated"
 
+// usualStep is how long after its start a step may be recorded without a clock being wrong. A rule takes all that was recorded
+// in its range, so one that waited for every step under way at its end would take many later ones.
+const usualStep = time.Hour
+
 // dateRot makes rot, which may be nil, as old as either the builder's clock or this one has it.
 func dateRot(rot *wire.Rot, now time.Time) {
 	if rot != nil {
@@ -29,14 +33,17 @@ func dateRot(rot *wire.Rot, now time.Time) {
 // A span is a range of Unix microseconds, with both ends.
 type span struct{ first, last int64 }
 
-// findMisdated returns, for each rule by builder, when the steps were recorded that started in its range and
-// that it misses all the same, or nil if there are none. It scans the trace once.
+// findMisdated returns, for each rule by builder, when the steps were recorded that started in its range, whose
+// dates are suspect, and that it misses, or nil if there are none. It scans the trace once.
 func findMisdated(ctx context.Context, ledger *state.State, rules ...*wire.QuarantineRule) ([]*span, error) {
 	spans, parsed := make([]*span, len(rules)), make([]step.Rule, len(rules))
 	for i, rule := range rules {
 		parsed[i] = wire.ToRule(rule)
 	}
 	err := ledger.EachEntry(func(entry *step.Entry) error {
+		if took := entry.Recorded.Sub(entry.Started); took >= 0 && took <= usualStep {
+			return ctx.Err()
+		}
 		atStart, recorded := *entry, entry.Recorded.UnixMicro()
 		atStart.Recorded = entry.Started
 		for i := range parsed {
@@ -52,7 +59,7 @@ func findMisdated(ctx context.Context, ledger *state.State, rules ...*wire.Quara
 	return spans, err
 }
 
-// widen returns an admin's rule with a range that misses no step which started in it.
+// widen returns an admin's rule with a range that misses no misdated step which started in it.
 func widen(ctx context.Context, ledger *state.State, rule *wire.QuarantineRule) (*wire.QuarantineRule, error) {
 	if rule.Since == nil && rule.Until == nil {
 		return rule, nil

@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"math"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/ledger/state"
 	"github.com/quarrylabs/quarry/internal/ledger/state/statetest"
 	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -51,6 +53,47 @@ func TestAnAdminsRangeCoversWhatAWrongClockRecorded(t *testing.T) {
 		if skew >= 0 && isHeld(t, ledger, 0) || skew <= 0 && isHeld(t, ledger, 2) {
 			t.Errorf("with a clock off by %v, the rule covers too much: %v", skew, rule)
 		}
+	}
+}
+
+// coversTheHourFromNoon returns whether an admin's rule for that hour holds each of the results, which are numbered from 0.
+func coversTheHourFromNoon(t *testing.T, results ...*wire.Fact) (held []bool) {
+	t.Helper()
+	ledger := statetest.New(t)
+	statetest.Apply(t, ledger, 1, results...)
+	rule, err := widen(t.Context(), ledger, &wire.QuarantineRule{
+		Key: "k", Builder: "b", Since: new(noon.UnixMicro()), Until: new(noon.Add(time.Hour).UnixMicro()), Index: math.MaxUint64,
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	statetest.Apply(t, ledger, 1, &wire.Fact{Kind: &wire.Fact_Quarantined{Quarantined: rule}})
+	for number := range results {
+		held = append(held, isHeld(t, ledger, number))
+	}
+	return held
+}
+
+func TestAStepThatRanAtTheEndOfARangeDoesNotWidenIt(t *testing.T) {
+	const took = 30 * time.Minute
+	held := coversTheHourFromNoon(t, datedResult(0, time.Minute, 0), datedResult(1, 61*time.Minute, 0), datedResult(2, 59*time.Minute, took))
+	if !slices.Equal(held, []bool{true, false, false}) {
+		t.Errorf("in quarantine: %v", held)
+	}
+}
+
+func TestARangeCoversAStepWhoseDatesDoNotGiveAWrongClockAway(t *testing.T) {
+	for name, result := range map[string]*wire.Fact{
+		"it began before the range": datedResult(0, -time.Second/2, -wrongBy),
+		"the leader is a bit ahead": datedResult(0, 50*time.Minute, 20*time.Minute),
+		"both clocks are wrong":     datedResult(0, time.Minute-wrongBy, 0),
+	} {
+		t.Run(name, func(t *testing.T) {
+			testkit.KnownBug(t, "quarantine-under-wrong-clocks", "the step was missed")
+			if !coversTheHourFromNoon(t, result)[0] {
+				t.Error("the step was missed")
+			}
+		})
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/membership/trust"
 	"github.com/quarrylabs/quarry/internal/rpc"
 	"github.com/quarrylabs/quarry/internal/rpc/rpctest"
+	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -62,6 +63,26 @@ func TestOneSchedulersClockDoesNotDateAUsersRenewal(t *testing.T) {
 			break
 		} else if time.Now().After(deadline) {
 			t.Fatalf("one scheduler is not enough: %v", err)
+		}
+	}
+}
+
+func TestAWrongClockDoesNotDateARenewalWhileNoOtherSchedulerAnswers(t *testing.T) {
+	testkit.KnownBug(t, "one-machines-clock", "the credential is dated")
+	const year = 365 * 24 * time.Hour
+	farm := rpctest.NewCluster(t, 3, 1)
+	farm.Serve(farm.Schedulers[0], trust.RoleScheduler, rpc.Policy{wire.Credentials_Renew_FullMethodName: {trust.RoleUser}},
+		func(to *grpc.Server) {
+			wire.RegisterCredentialsServer(to, signer{authority: &farm.Authority, ahead: 2 * year})
+		})
+	for credential := farm.Credential("ada", trust.RoleUser); ; {
+		began := time.Now()
+		successor, err := Renew(t.Context(), credential, farm.Schedulers)
+		if err == nil && time.Until(successor.Validity().Issued) > year {
+			t.Fatalf("the credential is dated %v", successor.Validity().Issued)
+		}
+		if err == nil || time.Since(began) < signerPatience { // or else it may have run out of time
+			return
 		}
 	}
 }
