@@ -99,19 +99,25 @@ func (c *Client) Close() {
 	c.store.Close()
 }
 
-// atLeader runs call, which must be safe to repeat, against the leader. It asks again for Patience while that has no usable cache.
+// atLeader runs call, which must be safe to repeat, against the leader.
 func (c *Client) atLeader(ctx context.Context, call func(context.Context, wire.SchedulerClient) error) error {
+	return c.do(ctx, func(ctx context.Context, conn *grpc.ClientConn) error {
+		return call(ctx, wire.NewSchedulerClient(conn))
+	})
+}
+
+// do is atLeader for any service. It asks again for Patience while the leader has no usable cache.
+func (c *Client) do(ctx context.Context, call func(context.Context, *grpc.ClientConn) error) error {
 	const pause = 250 * time.Millisecond
 	var failingSince time.Time
 	for {
-		err := c.link.Do(ctx, Patience, func(ctx context.Context, conn *grpc.ClientConn) error {
-			return call(ctx, wire.NewSchedulerClient(conn))
-		})
+		began := time.Now()
+		err := c.link.Do(ctx, Patience, call)
 		reason, noCache := strings.CutPrefix(status.Convert(err).Message(), content.ErrUnavailable.Error())
 		if !noCache || status.Code(err) != codes.Aborted {
 			return translate(err)
 		}
-		if failingSince.IsZero() {
+		if failingSince.IsZero() || time.Since(began) > Patience { // a log that is followed can meet several outages
 			failingSince = time.Now()
 		}
 		if c.hasty || time.Since(failingSince) >= Patience {

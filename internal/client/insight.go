@@ -15,9 +15,9 @@ func (c *Client) inquire(ctx context.Context, call func(context.Context, wire.In
 	if err := c.link.AwaitAnswer(ctx, AnswerPatience); err != nil {
 		return err
 	}
-	return translate(c.link.Do(ctx, Patience, func(ctx context.Context, conn *grpc.ClientConn) error {
+	return c.do(ctx, func(ctx context.Context, conn *grpc.ClientConn) error {
 		return call(ctx, wire.NewInsightClient(conn))
-	}))
+	})
 }
 
 func question[Request, Response any](
