@@ -443,3 +443,4 @@ and a decision that a later one has overturned is marked **superseded**.
 | [One machine's clock locked users out](one-machines-clock.md) | A user renews at two schedulers, and keeps the earlier date. |
 | [A build waited beside an idle builder](idle-builder-spared.md) | A starved builder is spared only until a step has waited 40 s. |
 | [`steps` came in several orders](steps-order.md) | It sorts by name and id. |
+| [Questions failed at once without a cache](questions-without-a-cache.md) | They ask again for 60 s, and exit with 69. |

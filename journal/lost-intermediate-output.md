@@ -9,6 +9,11 @@ A build that needs those bytes makes them again, and so does one in a later peri
 
 **Rejected, without a trial.** Asking about every hit in every build. A bucket takes a request for each object, and only reading one back shows damage.
 
-**Left to try.** Begin a new `retain.Season` whenever a cache node reports a loss. That helps only once somebody has missed the object. A gateway counts every miss, so a mistyped digest would have all hits checked again.
+**Tried, and not kept.** Each loss that a cache node reported began a new `retain.Season`, in the first period too, and earlier receipts no longer counted.
+The test then passed 3 of 4 times, and 4 of 4 with a pause of 3 s after the `cat`, since the leader hears of a loss only at its next probe. Five plain builds began no season.
+
+That does not mend the bug. Nobody knows of the loss until a `cat` has missed the object, so the first listing is as wrong as before, and the next build may be too.
+And a gateway counts every miss, so each mistyped digest would have every hit of the next builds stamped again, with a request for each object. That cost was not measured.
+A whole fix has to ask about every hit in every build.
 
 **Test.** `TestABuildMakesAgainALostOutputThatOnlyAHitNames` is expected to fail.

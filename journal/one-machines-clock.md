@@ -9,6 +9,8 @@
 **Fix.** A user renews at two schedulers, and keeps the certificate with the earlier date. The other is never shown, so it proves nothing.
 
 **What is left.** It can still happen if only that scheduler answers, or if two schedulers and a user are all ahead.
+Then two of the clocks at hand agree, and the user cannot tell that from time having passed. Refusing to renew at one scheduler would mend the first case, but a user who reaches only one could then not renew. That was not tried.
+`TestAWrongClockDoesNotDateARenewalWhileNoOtherSchedulerAnswers` is expected to fail.
 
 **Cost.** A second signature for each renewal, and up to 1 s at the end of that command if a scheduler is silent. Unmeasured.
 

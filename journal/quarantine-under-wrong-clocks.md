@@ -12,7 +12,14 @@ What a stored rule covers has not changed.
 
 **Rejected.** Covering all that a rotten builder ever made. It needs no clock, but the manual promises that earlier results stay.
 
-**What is left.** A step is missed if its leader's clock was wrong, and it started before the range or by a clock that was wrong too. An age such as `36h` is counted on the admin's clock.
+**A regression.** A review found that any step under way at `--until` counted as misdated. A dry run said 1 entry, and the rule took 42. Now only a step that was recorded before its start, or over an hour after it, widens a range.
+`TestAStepThatRanAtTheEndOfARangeDoesNotWidenIt` shows it. A step of over an hour still does, which costs only reruns.
+
+**What is left.** A step is missed if its leader's clock was wrong, and it started before the range or by a clock that was wrong too. It can be missed if that leader was under an hour ahead.
+An entry holds no duration and no third date, so these look like entries with right dates. Covering them means covering later or earlier results with right clocks too, as the regression did.
+`TestARangeCoversAStepWhoseDatesDoNotGiveAWrongClockAway` is expected to fail.
+
+An age such as `36h` is counted on the admin's clock. That is only another way to type a time, and the command prints the range that it stored.
 
 **Cost.** A field in protocol 7. One more scan of the trace for each rule with a range, and for each scheduler's process that leads after rot. A wrong clock can make a rule cover too much. Unmeasured.
 
