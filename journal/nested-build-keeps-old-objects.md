@@ -22,4 +22,3 @@ An edge that shares a file with another, or meets such a cache, is no longer tri
 **Cost.** In 1, the whole nested build runs once more whenever its edge is out of date, as in a new terminal, and twice if a file differs. Not measured. After an upgrade of the compiler, the objects must be removed.
 
 **Open.** An edge that uses the network or the console is not tried, since it may fetch something else or ask the user. Nor are those of the regression, or one whose files only real ninja has made. Those can still reuse a stale file (`rules/console_edge_reuses_a_stale_file`).
-If real ninja has run the nested build after an edit, Quarry's next build fails needlessly and names an object, as it did before this fix (`rules/nested_make_after_a_turn_of_ninja`). The edited source was read last time and not now, which counts as stale without a try. Letting the try overrule that is untried.

@@ -41,6 +41,7 @@ type attempt struct {
 	grown      map[disk.ID]disk.Signature // its old outputs that it has added to unobserved, likewise
 	outdated   bool                       // its record did not hold
 	reused     []disk.ID                  // its old files among the sources that it has found, and left as they were
+	unproven   []disk.ID                  // likewise, but out of date unless a try shows otherwise
 	probed     []disk.ID                  // that the run before this one has just written
 }
 

@@ -129,10 +129,8 @@ func (b *build) runHere(ctx context.Context, t *task) error {
 		a.commit(record)
 		err = errors.Join(err, a.saveWrites(last), a.confirm())
 		mayProbe := err == nil && record.Command != 0 && !astray
-		if err = errors.Join(err, a.judgeReread(ctx, mayProbe)); err == nil && mayProbe {
-			err = a.judgeReused(ctx)
-		}
-		switch {
+		err = errors.Join(err, a.judgeReread(ctx, mayProbe))
+		switch err = errors.Join(err, a.judgeReused(ctx, mayProbe && err == nil)); {
 		case err != nil || ctx.Err() != nil:
 			return cmp.Or(err, ctx.Err())
 		case a.seen.Privileged:

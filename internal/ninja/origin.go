@@ -56,6 +56,8 @@ func (b *build) traceOrigin(m *task, id disk.ID) origin {
 	switch {
 	case w != nil && w.Before != disk.Absent:
 		return source
+	case w != nil && scratch && slices.Contains(bookkeeping, b.files.Name(id)) && b.files.Parent(id) != b.dir: // a nested ninja's, whoever ran that last
+		return built
 	case declared && scratch && !stat.IsDir():
 		// Any other is the generator's. A hard link's birth is that of another name.
 		if w != nil || b.isYoung(id) || disk.Born(b.files.Path(id)) >= b.state.Manifest || b.outlivedLog(m, id) || stat.Links > 1 && b.windowOf(m).to != 0 {

@@ -66,43 +66,44 @@ func (a *attempt) judgeReread(ctx context.Context, mayProbe bool) (err error) {
 }
 
 // judgeReused follows the commit. A file that the task has reused is in doubt if it writes other bytes there when it starts from nothing.
-// One that uses the network is not tried, since it may fetch something else. Nor is one that shares a file with another edge, or that has
-// a cache in the project, such as a nested ninja's log: the try would leave their work out of date.
-func (a *attempt) judgeReused(ctx context.Context) (err error) {
+// An unproven one is, unless it writes the same.
+func (a *attempt) judgeReused(ctx context.Context, mayProbe bool) (err error) {
 	t, r := a.task, a.task.record
-	if len(a.reused) == 0 || !a.outdated || a.plain || t.isHeld() || t.Console() || r.Volatile != "" && r.Volatile != unwritten {
-		return nil
-	}
-	if slices.ContainsFunc(r.Wrote, func(w state.Write) bool {
-		return !a.files.Stat(w.File).IsDir() && a.inProject(w.File) && len(a.makersOf(w.File)) > 1
-	}) ||
-		a.metWrittenCache() {
-		return nil
-	}
-	ids := slices.DeleteFunc(slices.Sorted(maps.Keys(a.formers)), func(id disk.ID) bool {
-		return !a.formers[id].stays || t.declares(id) || a.files.Stat(id).IsDir() || a.originOf(t, id) != built
-	})
-	t.probing, a.state.Changed = true, true
-	defer func() {
+	var first, second map[disk.ID]disk.Signature
+	differs := func(id disk.ID) bool { return first[id] != disk.Absent && first[id] != r.Write(id).After }
+	if mayProbe && len(a.reused)+len(a.unproven) > 0 && a.outdated && a.mayBeTried() {
+		ids := slices.DeleteFunc(slices.Sorted(maps.Keys(a.formers)), func(id disk.ID) bool {
+			return !a.formers[id].stays || a.files.Stat(id).IsDir() || !a.made(t, id) || a.originOf(t, id) != built && !t.declares(id) && !slices.Contains(a.unproven, id)
+		})
+		t.probing, a.state.Changed = true, true
+		a.explain(t, "is tried without the files that it has kept among the sources")
+		if first, err = a.probe(ctx, t, ids, true); err == nil && slices.ContainsFunc(a.reused, differs) {
+			a.await(func() { time.Sleep(time.Second) }) // so that a file with the time in it differs again
+			second, err = a.probe(ctx, t, ids, true)
+		}
 		if t.probing = false; err != nil {
 			r.Command = 0
 		}
-	}()
-	a.explain(t, "is tried without the files that it has kept among the sources")
-	first, err := a.probe(ctx, t, ids, true)
-	stale := slices.DeleteFunc(a.reused, func(id disk.ID) bool { return first[id] == disk.Absent || first[id] == r.Write(id).After })
-	if err != nil || len(stale) == 0 {
-		return err
 	}
-	a.await(func() { time.Sleep(time.Second) }) // so that a file with the time in it differs again
-	second, err := a.probe(ctx, t, ids, true)
+	stale := slices.Concat(
+		slices.DeleteFunc(a.reused, func(id disk.ID) bool { return !differs(id) || second[id] != first[id] }),
+		slices.DeleteFunc(a.unproven, func(id disk.ID) bool { return first[id] == r.Write(id).After }))
 	for _, id := range stale {
-		if w := r.Write(id); second[id] == first[id] {
-			w.Before = w.After
-			a.redoubt(id)
-		}
+		r.Found = append(r.Found, state.Look{File: id, Signature: a.files.Sign(id, disk.Bytes)})
+		a.disown(t, id)
+		a.redoubt(id)
 	}
 	return err
+}
+
+// mayBeTried leaves out a task that uses the network, since it may fetch something else. So it does one that shares a file with another edge,
+// or that has a cache in the project, such as a nested ninja's log: a try would leave their work out of date.
+func (a *attempt) mayBeTried() bool {
+	t, r := a.task, a.task.record
+	return !a.plain && !t.isHeld() && !t.Console() && (r.Volatile == "" || r.Volatile == unwritten) && !a.metWrittenCache() &&
+		!slices.ContainsFunc(r.Wrote, func(w state.Write) bool {
+			return !a.files.Stat(w.File).IsDir() && a.inProject(w.File) && len(a.makersOf(w.File)) > 1
+		})
 }
 
 // metWrittenCache reports whether the command has met a cache in the project that a try could change for good: a nested ninja's log, or one that it has written.

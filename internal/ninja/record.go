@@ -127,6 +127,9 @@ func (a *attempt) recordFormers(r *state.Record, before map[disk.ID]disk.Signatu
 		case seen != nil && seen.Changed || old.stat.IsDir() || t.declares(id) || a.seen.Files == nil:
 			before[id], unsure[id] = disk.Absent, old.unsure && (seen == nil || !seen.Replaced || seen.Consulted)
 		case seen == nil && (!met || rewrote): // it no longer makes it
+		case stale && t.record.Write(id) != nil:
+			before[id], unsure[id], carried = disk.Absent, old.unsure, true
+			a.unproven = append(a.unproven, id)
 		case stale:
 			a.redoubt(id)
 			r.Found = append(r.Found, state.Look{File: id, Signature: now})
@@ -138,6 +141,9 @@ func (a *attempt) recordFormers(r *state.Record, before map[disk.ID]disk.Signatu
 		}
 	}
 	if carried {
+		for i := 0; stale && i < len(skipped); i++ { // the files that come from these will be proven or in doubt
+			skipped[i].Signature = a.sign(t, skipped[i].File, skipped[i].Sight)
+		}
 		r.Found = slices.Concat(r.Found, skipped, a.skippedOutside())
 	}
 	for id, seen := range before { // it has added to what it may have left under ninja
