@@ -19,6 +19,6 @@ An edge that shares a file with another, or meets such a cache, is no longer tri
 
 **Tests.** `rules/nested_make_keeps_old_objects` and `rules/always_run_edge_keeps_its_looks`.
 
-**Cost.** In 1, the whole nested build runs once more whenever its edge is out of date, as in a new terminal, and twice if a file differs. Not measured. After an upgrade of the compiler, the objects must be removed.
+**Cost.** In 1, the whole nested build runs once more whenever its edge is out of date, as in a new terminal, and twice if a file differs. Not measured. After an upgrade of the compiler, the objects must be removed. So must one that has `git describe` in its flags, after each commit: it is stale, and the first rule forbids replacing it.
 
 **Open.** An edge that uses the network or the console is not tried, since it may fetch something else or ask the user. Nor are those of the regression, or one whose files only real ninja has made. Those can still reuse a stale file (`rules/console_edge_reuses_a_stale_file`).
