@@ -191,6 +191,17 @@ func (f *farm) requireWorking() {
 	}
 }
 
+// requireRecovery follows a fault of the builder's own. It may report that before it calls itself sick, and then hands back one more step.
+func (f *farm) requireRecovery() {
+	f.t.Helper()
+	f.awaitHealth(true)
+	f.lease(98, ": >out")
+	if report := f.report(); report.GetSuccess() == nil && report.GetFault().GetCause() != wire.Fault_CAUSE_BUILDER {
+		f.t.Fatalf("got %v, want a success or a fault of the builder", report)
+	}
+	f.requireWorking()
+}
+
 func TestWorkOutlivesAStream(t *testing.T) {
 	f := startFarm(t, t.TempDir())
 	slow := f.lease(1, "sleep 600")
@@ -365,7 +376,7 @@ func TestABuilderWhoseDiskVanishesHandsBackItsStepsAndRecovers(t *testing.T) {
 	f.check(os.Rename(parent+"/builder", parent+"/gone"))
 	t.Cleanup(func() { f.check(sandbox.Unlock(parent)) })
 	f.requireFault(wire.Fault_CAUSE_BUILDER)
-	f.requireWorking()
+	f.requireRecovery()
 }
 
 // The test runs again in namespaces of its own, where it can mount a small disk.

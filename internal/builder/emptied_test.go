@@ -39,5 +39,5 @@ func TestAStepWhoseDirectoryIsBeingRemovedIsHandedBack(t *testing.T) {
 	}
 	f.removeUntil(filepath.Dir(filepath.Dir(outs[0])), "out")
 	f.requireFault(wire.Fault_CAUSE_BUILDER)
-	f.requireWorking()
+	f.requireRecovery()
 }

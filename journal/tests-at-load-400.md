@@ -1,0 +1,13 @@
+# Three packages' tests failed on an overloaded machine
+
+**How it showed.** In one run of CI at a load of about 400 on 32 cores, cache nodes in tests did not answer within a minute, two tests of the dashboard waited in vain, and a builder's test said that "the builder runs no step".
+
+**Found by.** That run.
+
+**Causes.**
+
+- The builder's test had a race. A builder can report its own fault just before it calls itself sick, and then hands back the test's next step too.
+- Days of tests had left 80,000 bookmarks in `/dev/shm/quarry-0`, and each node looks at all of them when it starts. That is the likely cause of the slow starts, and is not proved. A machine in service has one for each node.
+- The dashboard's page fits a change of leader, after which a failed step waited at its gate again. Its logs were gone, so that is a guess.
+
+**Fix.** `requireRecovery` allows that one step to be handed back, and then demands a success as before. The old bookmarks were removed by hand. The product is unchanged, so there is no cost.
