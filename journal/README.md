@@ -416,6 +416,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [The fifth version's wrong entries stayed in use](sixth-protocol.md) | The protocol is 6 and the behaviour 2, at the cost of one stop and one cold build. |
 | [The sixth version's wrong entries would have stayed in use](seventh-protocol.md) | The protocol is 7 and the behaviour 3, at the same cost. |
 | [The test of released data failed when a stored port was in use](stored-ports.md) | Cache nodes take the new key before their addresses change. |
+| [Three packages' tests failed on an overloaded machine](tests-at-load-400.md) | One race in a test is mended. The rest is put down to the load. |
 | [A node that the fourth version drained is still waited for](drained-by-the-fourth-version.md) | Open: nothing stored tells its drain from one that never ended. |
 | [A new signing key is refused after a drain](new-key-after-a-drain.md) | Open: the founding would have to reset the list of members. |
 | [Partly open: a system file is written through a mapping](mapped-system-files.md) | Its old hash is no longer reused. Nothing tells of the write until it is unmapped. |
