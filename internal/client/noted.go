@@ -17,7 +17,6 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/quarrylabs/quarry/internal/content"
-	"github.com/quarrylabs/quarry/internal/step"
 )
 
 // notesLast is how long a note is kept at least. Each day has a directory, so that old ones are cheap to find.
@@ -78,8 +77,8 @@ func nthNote(day, name string, n int) string {
 	return filepath.Join(day, name)
 }
 
-// readNotes returns the paths of a build's sources in each checkout that has noted them. The first is the recipe's.
-func readNotes(id string) (checkouts [][]string) {
+// readNotes returns the paths of a build's sources in each checkout that has noted them.
+func readNotes(id string) (paths []string) {
 	dir, name, err := notes(id)
 	if err != nil {
 		return nil
@@ -90,32 +89,26 @@ func readNotes(id string) (checkouts [][]string) {
 			text, err := os.ReadFile(nthNote(filepath.Join(dir, day.Name()), name, i))
 			if err != nil { // most days have none, and one may be root's
 				break
-			} else if paths := strings.FieldsFunc(string(text), func(r rune) bool { return r == 0 }); len(paths) > 0 {
-				checkouts = append(checkouts, paths)
 			}
+			paths = append(paths, strings.FieldsFunc(string(text), func(r rune) bool { return r == 0 })...)
 		}
 	}
-	return checkouts
+	return paths
 }
 
 // CheckSaveOf is Sealed.CheckSave for a build's id. It tells the sources by their bytes if none were noted,
-// or if the directory could be another checkout: no noted recipe lies above it, and an output is named like part of a noted path.
+// or if an output is named like part of a noted path: the directory could hold another checkout, or sources that were moved.
 func (c *Client) CheckSaveOf(ctx context.Context, id string, outputs []content.Entry, into string) error {
-	checkouts, named := readNotes(id), map[string]bool{}
+	sources, named := readNotes(id), map[string]bool{}
 	for _, output := range outputs {
 		named[output.Name] = true
 	}
-	sources := slices.Concat(checkouts...)
 	if err := checkSave(into, slices.Collect(maps.Keys(named)), sources); err != nil {
 		return err
 	}
-	isNoted := slices.ContainsFunc(checkouts, func(paths []string) bool {
-		dir, _ := filepath.Split(paths[0])
-		return step.Within(realPath(into), realPath(dir))
-	})
-	if len(sources) > 0 && (isNoted || !slices.ContainsFunc(sources, func(path string) bool {
+	if len(sources) > 0 && !slices.ContainsFunc(sources, func(path string) bool {
 		return slices.ContainsFunc(strings.Split(path, "/"), func(name string) bool { return named[name] })
-	})) {
+	}) {
 		return nil
 	}
 	return c.checkSaveByBytes(ctx, id, outputs, into)

@@ -240,12 +240,25 @@ func TestWaitReplacesNoSourceOfCheckoutsThatShareAKey(t *testing.T) {
 func TestWaitReplacesNoSourceOfARenamedCheckout(t *testing.T) {
 	w := onShared(t)
 	w.Write("first/app/main.c", "precious")
-	w.Write("first/out/app/main.c", "precious") // an earlier output that became the source
+	w.Write("first/out/app/main.c", "an earlier output")
 	id := w.Detach(w.WriteRecipe("first/build.json", recipe{Steps: steps{"s": shell("touch out", inputs{"in": "./app"})}, Outputs: names{"app": "s^out"}}))
 	w.Wait(id, "-o", "first/out")
 	w.Shell("mv first second")
 	w.Quarry("wait", id, "-o", "second").Expect(t, 2, "has the bytes of a source")
 	equal(t, "the source", w.Read("second/app/main.c"), "precious")
+}
+
+func TestWaitReplacesNoSourceElsewhereInTheNotedCheckout(t *testing.T) {
+	for name, script := range map[string]string{"a checkout inside it": "cp -r app build.json inner", "moved sources": "mv app inner"} {
+		t.Run(name, func(t *testing.T) {
+			w := onShared(t)
+			id := w.Detach(recipeNamedLikeItsSource(w))
+			w.Shell("mkdir inner; " + script)
+			w.Write("inner/app/new.c", "unsaved")
+			w.Quarry("wait", id, "-o", "inner").Expect(t, 2, "has the bytes of a source")
+			equal(t, "the new source", w.Read("inner/app/new.c"), "unsaved")
+		})
+	}
 }
 
 func forgetNotes(w *harness.Workspace) {
