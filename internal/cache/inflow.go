@@ -19,10 +19,9 @@ const (
 	leastBytes = 500
 	// Above narrowRate, in bytes a second, a spare request costs little.
 	narrowRate = 2 << 20
-	// unfairness is how much more of a link one connection may get than another.
-	unfairness = 8
-	// Behind a queue of deepQueue there is no such bound.
-	deepQueue = time.Second
+	// bearableLead is how much quicker a stand-in may be, and still be called off. The node may get no quicker
+	// without it, so the read can then take that much longer.
+	bearableLead = 1.5
 	// longestBearable bounds the silence of a node that keeps up.
 	longestBearable = 30 * time.Second
 )
@@ -97,7 +96,7 @@ func (f *flight) keepsUp(now time.Time) bool {
 			continue
 		}
 		rival, known := p.inflow.read(now)
-		if !known || rival.rate > unfairness*own.rate && rival.roundTrip < deepQueue {
+		if !known || rival.rate > bearableLead*own.rate {
 			return false
 		}
 		longest = max(longest, rival.longest)
