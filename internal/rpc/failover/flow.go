@@ -23,6 +23,8 @@ const (
 	// A detour avoids the queue if the direct round trip is queueFactor times its own, and leastQueue more.
 	queueFactor = 8
 	leastQueue  = 200 * time.Millisecond
+	// A slow link that drops packets before its round trip reaches shortQueue shows no queue to compare.
+	shortQueue = 500 * time.Millisecond
 )
 
 // A flow follows the answers that arrive by one way. Times are in reviews.
@@ -32,6 +34,7 @@ type flow struct {
 	received int64 // by the connection, at the last review
 	early    int64 // packets that it had got out of order by then
 	ahead    int64 // bytes since the last standing
+	lossy    bool  // that count has risen
 	begun    bool
 	paused   int // since bytes of an answer last came
 	longest  int // of the pauses that more bytes ended, with no standing between
@@ -57,7 +60,7 @@ func (c *contact) gauge() {
 	received, early := c.carrier().Received()
 	// While a lost packet is sent again through a long queue, only later ones come. On a quick link, that means that large ones are dropped.
 	overtaking := early > f.early && f.begun && f.roundTrip >= leastQueue
-	f.age, f.early = f.age+1, early
+	f.age, f.early, f.lossy = f.age+1, early, f.lossy || early > f.early
 	fresh := max(received-f.received, 0) // a new connection counts from 0
 	f.received, f.ahead, f.paused = received, f.ahead+fresh, f.paused+1
 	if overtaking || fresh > 0 && f.ahead >= answerBytes {
@@ -133,7 +136,7 @@ func (l *Link) await(ctx context.Context, c *contact) (_ context.Context, done f
 }
 
 // outlasts reports whether a call may go on though its reign is over: only the way has changed, and its answer is arriving.
-// If mayLeave, it still leaves for a detour that avoids the queue, as one does when only the link to the leader is slow.
+// If mayLeave, it still leaves for a detour, unless that seems to share the slow link.
 func (l *Link) outlasts(old *reign, mayLeave bool) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -143,10 +146,15 @@ func (l *Link) outlasts(old *reign, mayLeave bool) bool {
 		return false
 	case now.way == old.way:
 		return true
-	case mayLeave && now.way.direct == old.way && now.way.answers() && avoidsQueue(old.way.path.RoundTrip(), now.way.carrier().RoundTrip()):
+	case mayLeave && now.way.direct == old.way && now.way.answers() && old.way.flow.mayGain(old.way.path.RoundTrip(), now.way.carrier().RoundTrip()):
 		return false
 	}
 	return old.way.flows()
+}
+
+// mayGain reports whether a detour is worth a try, given both round trips: it avoids the queue, or only a try can tell.
+func (f *flow) mayGain(direct, detour time.Duration) bool {
+	return f.lossy && f.roundTrip < shortQueue || avoidsQueue(direct, detour)
 }
 
 func avoidsQueue(direct, detour time.Duration) bool {
