@@ -53,7 +53,7 @@ With - for TOKEN it is read from standard input, where other users cannot see it
 			if err != nil {
 				return orInterrupted(command.Context(), err)
 			}
-			next, err := options.write(holder, admission)
+			next, kept, err := options.write(holder, admission)
 			if err != nil {
 				return err
 			}
@@ -61,6 +61,11 @@ With - for TOKEN it is read from standard input, where other users cannot see it
 				c.printJSON(credentialJSON{Name: holder.Name, Role: holder.Role, Expires: admission.Client().Credential.Validity().Expires, File: options.path})
 			} else {
 				c.printRow(options.path)
+			}
+			if kept != "" {
+				c.notef("%sIf the nodes have moved, edit the file.", kept)
+			}
+			if !c.json {
 				c.notef("Joined as %s. %s", holder, next)
 			}
 			return nil
@@ -140,27 +145,26 @@ func (o *joinOptions) checkReplaceable(holder trust.Identity) error {
 	return err
 }
 
-// write stores the file, and says what to do with it.
-func (o *joinOptions) write(holder trust.Identity, admission *enrol.Admission) (next string, err error) {
-	var kept string
+// write stores the file, and says what to do with it, and which of its addresses differ from the cluster's.
+func (o *joinOptions) write(holder trust.Identity, admission *enrol.Admission) (next, kept string, err error) {
 	if !holder.Role.IsNode() {
 		config := admission.Client()
 		if o.replace {
 			old, err := cluster.ReadFile[cluster.ClientConfig](o.path)
 			if err != nil {
-				return "", err
+				return "", "", err
 			}
 			if old.Credential.Authority == config.Credential.Authority {
 				kept = o.keepAddresses(holder, old.Members, config.Members)
 			}
 		}
-		return kept + "Set " + configVariable + " to that file.", cluster.WriteFile(o.path, config)
+		return "Set " + configVariable + " to that file.", kept, cluster.WriteFile(o.path, config)
 	}
 	config := admission.Node()
 	if o.replace {
 		issued := config
 		if config, err = cluster.ReadFile[cluster.NodeConfig](o.path); err != nil {
-			return "", err
+			return "", "", err
 		}
 		if config.Credential.Authority == issued.Credential.Authority {
 			kept = o.keepAddresses(holder, config.Members, issued.Members)
@@ -168,11 +172,11 @@ func (o *joinOptions) write(holder trust.Identity, admission *enrol.Admission) (
 		config.Members, config.Credential, config.LeaseKey, config.Authority = issued.Members, issued.Credential, issued.LeaseKey, issued.Authority
 	}
 	config.Platform, config.Slots = cmp.Or(o.platform, config.Platform), cmp.Or(int(o.slots), config.Slots)
-	next = kept + "Start it with 'quarry node' on that file."
+	next = "Start it with 'quarry node' on that file."
 	if holder.Role == trust.RoleCache && o.address != "" {
 		next += fmt.Sprintf(" Then an admin runs 'quarry cluster add-cache --joined %s %s'.", holder.Name, o.address)
 	}
-	return next, cluster.WriteFile(o.path, config)
+	return next, kept, cluster.WriteFile(o.path, config)
 }
 
 // keepAddresses gives the issued members the addresses that they have in the old file, and says which differ.

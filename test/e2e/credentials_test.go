@@ -278,6 +278,7 @@ func TestAReplacedCredentialKeepsTheFilesAddresses(t *testing.T) {
 			return nil
 		}))
 		admin.Quarry("join", tokenFor(t, admin, "a-"+role, role), "--replace", "-o", file).Expect(t, 0, "keeps "+detour)
+		admin.Quarry("join", tokenFor(t, admin, "a-"+role, role), "--replace", "-o", file, "--json").Expect(t, 0, "keeps "+detour, "edit the file")
 		config, err := cluster.ReadFile[cluster.NodeConfig](file)
 		harness.Check(t, err)
 		equal(t, "the address", config.Caches[0].Address, detour)
