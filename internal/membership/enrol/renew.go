@@ -23,20 +23,46 @@ const signerPatience = 2 * time.Second
 // the signer's, so a scheduler asks the others, if there are any. It refuses a date that is older than the last.
 //
 // Nodes take a user's date as proof, and the user may be on the signer's machine, with the same wrong clock.
-// So a user asks two schedulers, if two answer, and never shows the certificate with the later date.
+// So a user asks all schedulers at once, waits for two, if two answer, and never shows the certificate with the later date.
 func Renew(ctx context.Context, credential trust.Credential, schedulers []cluster.Member) (successor trust.Credential, err error) {
 	signers, self := slices.Clone(schedulers), credential.Identity()
 	if len(signers) > 1 && self.Role == trust.RoleScheduler {
 		signers = slices.DeleteFunc(signers, func(m cluster.Member) bool { return m.Name == self.Name })
 	}
-	var signed []trust.Credential
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type answer struct {
+		offer trust.Credential
+		err   error
+	}
+	answers, turns, needed := make(chan answer, len(signers)), make(chan cluster.Member, len(signers)), 1
 	for _, i := range rand.Perm(len(signers)) {
-		if offer, failure := renewAt(ctx, credential, signers[i]); failure == nil {
-			if signed = append(signed, offer); self.Role.IsNode() || len(signed) == 2 {
+		turns <- signers[i]
+	}
+	close(turns)
+	askNext := func() {
+		if signer, ok := <-turns; ok {
+			go func() {
+				offer, err := renewAt(ctx, credential, signer)
+				answers <- answer{offer, err}
+			}()
+		}
+	}
+	if !self.Role.IsNode() { // a command may end before a silent scheduler's turn would
+		needed = 2
+		for range signers {
+			askNext()
+		}
+	}
+	var signed []trust.Credential
+	for range signers {
+		askNext()
+		if a := <-answers; a.err == nil {
+			if signed = append(signed, a.offer); len(signed) == needed {
 				break
 			}
 		} else if err == nil || status.Code(err) == codes.Unavailable { // a scheduler's reason says more than another's silence
-			err = failure
+			err = a.err
 		}
 	}
 	if len(signed) == 0 {
