@@ -429,6 +429,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A copy of a growing file was refused](growing-file-refused.md) | The overlay first renews its size. |
 | [Sixty listings filled the leader](many-askers.md) | Readers share a large record, and waiters its encoded result. |
 | [A long answer on a slow link was given up, or begun again](slow-answers.md) | The kernel's count of bytes shows that it moves, and stand-ins that are no quicker are called off. |
+| [Partly open: a transfer stayed on a slow way](slow-way-kept.md) | Stand-ins that are somewhat quicker stay, and an answer leaves a link that drops packets. |
 | [A distant leader did not give way after a failover](distant-leader-stays.md) | Distance passed for a link that is full of work. |
 | [Partly open: a portable result held a part of its path](portable-part-of-a-path.md) | Outputs are also searched for parents, their neighbours and last names. |
 | [Partly open: memory that no process maps escaped the limit](unmapped-memory.md) | Open memfd files and System V segments count. |

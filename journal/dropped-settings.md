@@ -6,7 +6,7 @@
 
 **Cause.** A new member's file took only `bucket` from a peer's. `join` wrote the cluster's list over the file's.
 
-**Fix.** A new scheduler takes both settings from a peer's file in the directory. Within one cluster, `join --replace` keeps the file's addresses, as `update-files` does, and names those that differ.
+**Fix.** A new scheduler takes both settings from a peer's file in the directory. Within one cluster, `join --replace` keeps the file's addresses, as `update-files` does, and names those that differ. At first it did not with `--json`, as a tester of the fix found.
 
 **Cost.** `join --replace` no longer corrects an address that is out of date.
 

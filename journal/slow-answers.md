@@ -12,7 +12,7 @@ No timeout may end a transfer that moves. [That was mended](slow-transfers.md) f
    Now `failover` reads the kernel's count of bytes while a call waits. More than 512 between two standings are an answer, and the 60 s run from the last of them. A stalled leader's standings do not count.
 2. **A change of way cancelled every call, though the leader was the same.** The standings queue behind the answer, so a detour was opened over the same full link, again and again.
    Now a call keeps its way, and a detour stays open, while an answer arrives. It may pause for the 1.2 s that a standing may, and longer only by the round trips and pauses that the link has shown.
-   A call still leaves, once, for a detour whose round trip is under an eighth of its own. Then only the link to the leader is slow, and that may add no more than 5 s to a build.
+   A call still leaves, once, for a detour whose round trip is under an eighth of its own. Then only the link to the leader is slow, and that may add no more than 5 s to a build. It also leaves [a link that drops packets](slow-way-kept.md).
 3. **Full links dropped connections that moved**, in five ways. Each was traced by printing `TCP_INFO` at both ends.
 
    | cause | fix |
@@ -23,11 +23,11 @@ No timeout may end a transfer that moves. [That was mended](slow-transfers.md) f
    | TLS shows only whole records, of 16 kB, and a tunnel only whole segments. | The kernel's last arrival counts. |
    | The limit fell back to 5 s when the queue drained, while the sender still waited up to 17 s to send again. | A limit that was reached while receiving in bulk holds for a minute. |
 
-4. **Reads were hedged over the link that was itself the bottleneck.** Stand-ins are asked as soon as before, since the node may be dead. After 1.5 s each node's rate is known. If none is eight times as quick as the first, and that is still sending, the stand-ins are called off.
+4. **Reads were hedged over the link that was itself the bottleneck.** Stand-ins are asked as soon as before, since the node may be dead. After 1.5 s each node's rate is known. If none is 1.5 times as quick as the first, and that is still sending, the stand-ins are called off.
 
 ## Measured
 
-Clients behind `tc tbf`, half with a burst of 16 kB and half with 256 kB, which queues for 7 s at 300 kbit/s. The machine was busy.
+Clients behind `tc tbf`, half with a burst of 16 kB and half with 256 kB, which queues for 7 s at 300 kbit/s. The machine was busy. [A later change](slow-way-kept.md) gave back part of the gain.
 
 | command | before | after |
 | --- | --- | --- |

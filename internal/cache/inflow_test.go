@@ -3,13 +3,23 @@ package cache
 import (
 	"testing"
 	"time"
+
+	"github.com/quarrylabs/quarry/internal/testkit"
 )
 
+var moment = time.Unix(1e9, 0)
+
+func measured(rate float64, roundTrip, age time.Duration) *pace {
+	return &pace{inflow: inflow{sampled: moment.Add(-age), span: 2 * leastSpan, gauge: gauge{rate: rate, roundTrip: roundTrip, longest: minTick}}}
+}
+
+// staysBeside reports whether a read of 100 kB/s does without two stand-ins like that.
+func staysBeside(rival *pace) bool {
+	f := &flight{node: &node{}, read: true, start: moment, pace: measured(100e3, time.Millisecond, 0), rivals: []*pace{rival, rival}}
+	return f.keepsUp(moment)
+}
+
 func TestAReadStaysOnlyWithANodeThatIsAboutAsQuickAsItsStandIns(t *testing.T) {
-	now := time.Now()
-	measured := func(rate float64, roundTrip, age time.Duration) *pace {
-		return &pace{inflow: inflow{sampled: now.Add(-age), span: 2 * leastSpan, gauge: gauge{rate: rate, roundTrip: roundTrip, longest: minTick}}}
-	}
 	for name, c := range map[string]struct {
 		rival *pace
 		stays bool
@@ -19,9 +29,15 @@ func TestAReadStaysOnlyWithANodeThatIsAboutAsQuickAsItsStandIns(t *testing.T) {
 		"that, behind a long queue": {measured(500e3, 2*time.Second, 0), false},
 		"as quick two minutes ago":  {measured(100e3, time.Millisecond, 2*time.Minute), false},
 	} {
-		f := &flight{node: &node{}, read: true, start: now, pace: measured(100e3, time.Millisecond, 0), rivals: []*pace{c.rival, c.rival}}
-		if got := f.keepsUp(now); got != c.stays {
+		if got := staysBeside(c.rival); got != c.stays {
 			t.Errorf("with stand-ins that are %s, stays is %v", name, got)
 		}
+	}
+}
+
+func TestAReadSoonAsksAgainWhetherOtherNodesHaveRecovered(t *testing.T) {
+	testkit.KnownBug(t, "slow-way-kept", "the read stays")
+	if staysBeside(measured(100e3, time.Millisecond, 30*time.Second)) {
+		t.Error("the read stays, by rates that are half a minute old")
 	}
 }
