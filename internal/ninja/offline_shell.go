@@ -3,10 +3,10 @@ package ninja
 // This file follows a command through the shell, as far as its text shows what a compiler is given.
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
+	"iter"
 	"maps"
 	"os"
 	"path"
@@ -27,9 +27,13 @@ const (
 )
 
 var (
-	changeOfDir = regexp.MustCompile(`^[\s(]*cd\s+` + shellWord)
-	innerScript = regexp.MustCompile(`(?:^|[\s/(])(?:ba|da)?sh\s+(?:-\w+\s+)*-\w*c\s+` + shellWord)
-	endOfCall   = regexp.MustCompile(`&&|\|\||;`)
+	changeOfDir  = regexp.MustCompile(`^[\s(]*cd\s+` + shellWord)
+	innerScript  = regexp.MustCompile(`(?:^|[\s/(])(?:ba|da)?sh\s+(?:-\w+\s+)*-\w*c\s+` + shellWord)
+	syntax       = regexp.MustCompile(`&&|\|\||[;()]|\bcase\s[^;#]*?\sin\b|\besac\b|(?:^|\s)#.*`)
+	endOfCall    = regexp.MustCompile(`^\s?[&|;#]`)
+	hereDocument = regexp.MustCompile(`(?:^|[^<])<<-?\s*['"\\]?(\w+)`)
+	// onlyPrints matches a line that puts its here-document in no file or pipe, from which it might be run.
+	onlyPrints = regexp.MustCompile(`^cat(?:\s*(?:1?>&2|<<-?\s*['"\\]?\w+['"]?))+$`)
 	// quoted matches, from the left, each part of a text in which the shell expands nothing, and each in double quotes.
 	quoted       = regexp.MustCompile(`\\.|'[^']*'|"(?:\\.|[^"\\])*"`)
 	substitution = regexp.MustCompile("\\$\\((?:[^()]|\\([^()]*\\))*\\)|`[^`]*`")
@@ -51,7 +55,22 @@ type shell struct {
 	variables map[string]string // that the text has set
 	// scripts are those that it is inside. Any of their calls may be on a branch that is not taken, so only a literal search counts there.
 	scripts []fs.FileInfo
+	open    []bracket // innermost last
 }
+
+// A bracket has been opened, perhaps on an earlier line.
+type bracket struct {
+	kind bracketKind
+	dir  string // where the shell was
+}
+
+type bracketKind int
+
+const (
+	subshell   bracketKind = iota
+	partOfWord             // such as $( and all within it
+	caseClause             // whose patterns end in a parenthesis that closes nothing
+)
 
 // checkSearches returns an error if a command searches a directory that exists here and not in a step, or if that cannot be told.
 func (x *translation) checkSearches(text string) error {
@@ -59,11 +78,11 @@ func (x *translation) checkSearches(text string) error {
 }
 
 func (s *shell) child() *shell {
-	return &shell{s.translation, s.dir, maps.Clone(s.variables), s.scripts}
+	return &shell{translation: s.translation, dir: s.dir, variables: maps.Clone(s.variables), scripts: s.scripts}
 }
 
 func (s *shell) check(text string) error {
-	for _, call := range splitCalls(text) {
+	for call := range s.calls(text) {
 		if match := innerScript.FindStringSubmatch(call); match != nil {
 			if err := s.child().check(wordOf(match)); err != nil {
 				return err
@@ -93,13 +112,40 @@ func (s *shell) check(text string) error {
 	return nil
 }
 
-// splitCalls cuts a command where a call ends, which is never inside quotes.
-func splitCalls(text string) (calls []string) {
-	bare, start := quoted.ReplaceAllStringFunc(text, func(part string) string { return strings.Repeat("_", len(part)) }), 0
-	for _, end := range endOfCall.FindAllStringIndex(bare, -1) {
-		calls, start = append(calls, text[start:end[0]]), end[1]
+// masked hides what is quoted, and keeps each offset.
+func masked(text string) string {
+	return quoted.ReplaceAllStringFunc(text, func(part string) string { return strings.Repeat("_", len(part)) })
+}
+
+// calls cuts a command where a call ends, which is never inside quotes. Between calls, it undoes the cd of a subshell that ends.
+func (s *shell) calls(text string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		bare, start := masked(text), 0
+		for _, at := range syntax.FindAllStringIndex(bare, -1) {
+			token, last := bare[at[0]:at[1]], len(s.open)-1
+			within := func(kind bracketKind) bool { return last >= 0 && s.open[last].kind == kind }
+			opensSubshell := token == "(" && !within(partOfWord) && (at[0] == 0 || strings.ContainsAny(bare[at[0]-1:at[0]], " \t(|&;"))
+			if opensSubshell || token == ")" && within(subshell) || endOfCall.MatchString(token) {
+				if !yield(text[start:at[0]]) {
+					return
+				}
+				start = at[1]
+			}
+			switch {
+			case opensSubshell:
+				s.open = append(s.open, bracket{subshell, s.dir})
+			case token == "(":
+				s.open = append(s.open, bracket{partOfWord, s.dir})
+			case strings.HasPrefix(token, "case"):
+				s.open = append(s.open, bracket{kind: caseClause})
+			case token == "esac" && within(caseClause):
+				s.open = s.open[:last]
+			case token == ")" && last >= 0 && !within(caseClause):
+				s.dir, s.open = s.open[last].dir, s.open[:last]
+			}
+		}
+		yield(text[start:])
 	}
-	return append(calls, text[start:])
 }
 
 // whereExpanded edits the parts of a text that are neither escaped nor in single quotes.
@@ -234,13 +280,34 @@ func (s *shell) checkScripts(words []string) error {
 		}
 		inner := s.child()
 		inner.scripts = append(slices.Clone(s.scripts), info)
-		for line := range strings.Lines(string(bytes.ReplaceAll(text, []byte("\\\n"), nil))) {
-			if line = strings.TrimSpace(line); strings.HasPrefix(line, "#") {
-				continue
-			} else if err := inner.check(line); err != nil {
-				return fmt.Errorf("it runs %s, where %w", path.Clean(name), err)
+		if err := inner.checkLines(strings.Split(strings.ReplaceAll(string(text), "\\\n", ""), "\n")); err != nil {
+			return fmt.Errorf("it runs %s, where %w", path.Clean(name), err)
+		}
+	}
+	return nil
+}
+
+// checkLines checks a script. A here-document that may be run counts as a script of its own.
+func (s *shell) checkLines(lines []string) error {
+	for len(lines) > 0 {
+		line := strings.TrimSpace(lines[0])
+		if lines = lines[1:]; strings.HasPrefix(line, "#") {
+			continue
+		}
+		if err := s.check(line); err != nil {
+			return err
+		}
+		match := hereDocument.FindStringSubmatch(line)
+		if match == nil || !strings.Contains(masked(line), "<<") {
+			continue
+		}
+		end := slices.IndexFunc(lines, func(later string) bool { return strings.TrimLeft(later, "\t") == match[1] })
+		if end > 0 && !onlyPrints.MatchString(line) {
+			if err := s.child().checkLines(lines[:end]); err != nil {
+				return err
 			}
 		}
+		lines = lines[end+1:]
 	}
 	return nil
 }

@@ -336,6 +336,42 @@ func TestTranslationOutsideAStepFollowsTheShell(t *testing.T) {
 	}
 }
 
+func TestTranslationOutsideAStepLeavesSubshellsAndHereDocuments(t *testing.T) {
+	w := harness.NewWorkspace(t)
+	w.Write("sdk/search.h", "")
+	w.Write("p/inc/own.h", "")
+	w.Write("p/build.ninja", "rule sh\n  command = sh script\nbuild a.o: sh\n")
+	const sound, searching = "\ncc -I. -c a.c", "\ncc -I../sdk -c a.c"
+	for script, refused := range map[string]bool{
+		"(cd .. && ls)" + sound:                                        false,
+		"(cd ..)" + sound:                                              false,
+		"(cd .. && ls) | cc -I. -c a.c":                                false,
+		"(\ncd ..\n(cd p; ls $(pwd) $((1+(2))))\n)" + sound:            false,
+		"up=$(set -e; cd ..; pwd)" + sound:                             false,
+		"if (cd inc && cc -I.. -c a.c); then :; fi":                    false,
+		"(cd inc # 1) go in\necho ')' \\)\ncc -I.. -c a.c)":            false,
+		"(cd inc; case $(uname -s) in a) ;; (b) ;; esac; cc -I.. a.c)": false,
+		"cat >&2 <<-'END'" + searching + "\n\tEND":                     false,
+		"cat >notes <<END\ncd ..\nEND" + sound:                         false,
+		"(cd inc && ls)" + searching:                                   true,
+		"(cd inc; case $1 in a) ;; esac)" + searching:                  true,
+		"(cd .. && cc -Isdk -c a.c)":                                   true,
+		"cd ..; (cd p); f() { :; }; cc -Isdk -c a.c":                   true,
+		"echo $# a#b '#' ${#1}; cc -I../sdk -c a.c":                    true,
+		"cat <<END\ncd inc\nEND" + searching:                           true,
+		"sh <<END" + searching + "\nEND":                               true,
+		"cat <<END | sh" + searching + "\nEND":                         true,
+		"cat >made <<END" + searching + "\nEND\nsh made":               true,
+		"echo $((1<<2))" + searching:                                   true,
+	} {
+		w.Write("p/script", script+"\n")
+		said := w.Shell("'" + harness.Program(t) + "' ninja -C p --recipe r.json 2>&1 || :")
+		if refused && !strings.Contains(said, "/sdk, which is outside the project") || !refused && said != "" {
+			t.Errorf("%q: want a refusal: %t; got %q", script, refused, said)
+		}
+	}
+}
+
 func refusesTheSearch(t *testing.T, command string) {
 	t.Helper()
 	w := harness.NewWorkspace(t)
