@@ -376,7 +376,7 @@ func TestABuilderWhoseDiskVanishesHandsBackItsStepsAndRecovers(t *testing.T) {
 	f.check(os.Rename(parent+"/builder", parent+"/gone"))
 	t.Cleanup(func() { f.check(sandbox.Unlock(parent)) })
 	f.requireFault(wire.Fault_CAUSE_BUILDER)
-	f.requireRecovery()
+	f.requireWorking()
 }
 
 // The test runs again in namespaces of its own, where it can mount a small disk.
