@@ -163,6 +163,26 @@ func TestWatchersShareOneTripwireAndOutliveItsMaker(t *testing.T) {
 	}
 }
 
+func TestAScanIsNotSharedWithABuilderOfOtherGroups(t *testing.T) {
+	user, group, groups := ownUser, ownGroup, ownGroups
+	t.Cleanup(func() { ownUser, ownGroup, ownGroups = user, group, groups })
+	m := newMachine(t)
+	must(t, os.Chmod(m.root+"/usr/bin/cc", 0o640))
+	as := func(groups []int) content.Digest {
+		ownUser, ownGroup, ownGroups = user+1, group+1, groups
+		s, err := obtain(t.Context(), m.options)
+		must(t, err)
+		t.Cleanup(s.close)
+		if s.listener != nil {
+			go s.serve()
+		}
+		return s.digest
+	}
+	if as(groups) == as(nil) {
+		t.Error("a builder that cannot read a file has the image of one that can")
+	}
+}
+
 func TestPausedHolderHoldsUpNobody(t *testing.T) {
 	m := newMachine(t)
 	w := m.watch(t.Context())
