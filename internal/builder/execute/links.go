@@ -5,6 +5,7 @@ import (
 	"path"
 	"slices"
 
+	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
 	"github.com/quarrylabs/quarry/internal/step"
 )
@@ -36,34 +37,66 @@ func (a *Attempt) linked(failed bool) []string {
 		raised[name] = true
 	}
 	covered := slices.DeleteFunc(a.stage.Covered(), func(name string) bool { return raised[name] })
-	switch {
-	case len(covered) == 0:
+	if len(covered) == 0 {
 		return nil
-	case observed:
-		return namedAsSources(covered, a.workspace.report.Accesses)
-	case a.stage.HasLinkedInput(): // holding the calls of such a step would let signals interrupt them
+	}
+	if observed {
+		if named := a.namedAsSources(covered); len(named) > 0 {
+			return named
+		}
+	}
+	switch {
+	case a.stage.HasLinkedInput(): // holding the calls of an unobserved step would let signals interrupt them
 		return covered
-	case failed && slices.ContainsFunc(covered, a.stage.IsCopiedUpUnchanged): // git removes its link as it gives up
+	case !observed && failed && slices.ContainsFunc(covered, a.stage.IsCopiedUpUnchanged): // git removes its link as it gives up
 		return covered
 	}
 	return nil
 }
 
 // namedAsSources keeps the inputs that may have been linked: by their own last names, after a move, or through a symbolic link.
-func namedAsSources(inputs []string, accesses []tracer.Access) []string {
-	names, removed, linked := map[string]bool{}, map[string]bool{}, false
-	for _, access := range accesses {
-		switch {
-		case access.Kind == tracer.Remove:
-			removed[access.Path] = true
-		case access.Kind == tracer.Rename:
-			names[path.Base(access.Path)], removed[access.Other] = true, false
-		case access.Kind != tracer.HardLink:
-		case access.Follow:
-			return inputs
-		case !removed[access.Path]: // or else it is a new file in the input's place
-			names[path.Base(access.Path)], linked = true, true
+// The report has the calls that failed too, and each only once, so a removal counts only if a new file bears it out.
+func (a *Attempt) namedAsSources(inputs []string) []string {
+	replaced := map[string]bool{}
+	for _, input := range inputs {
+		if a.stage.IsReplaced(input) {
+			replaced[path.Base(input)] = true
 		}
 	}
-	return slices.DeleteFunc(inputs, func(input string) bool { return !linked || !names[path.Base(input)] })
+	symbolic := a.symbolicNames()
+	names, removed, linked := map[string]bool{}, map[string]bool{}, false
+	for _, access := range a.workspace.report.Accesses {
+		switch name := path.Base(access.Path); {
+		case access.Kind == tracer.Remove:
+			removed[access.Path] = replaced[name]
+		case access.Kind == tracer.List: // as by rmdir, which removes no file
+			delete(removed, access.Path)
+		case access.Kind == tracer.Rename:
+			names[name], removed[access.Other] = true, false
+		case access.Kind != tracer.HardLink:
+		case access.Follow && symbolic[name]:
+			return inputs
+		case !removed[access.Path]: // or else it is a new file in the input's place
+			names[name], linked = true, true
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(inputs), func(input string) bool { return !linked || !names[path.Base(input)] })
+}
+
+// symbolicNames returns each last name that a symbolic link may have had at some time in an observed run.
+func (a *Attempt) symbolicNames() map[string]bool {
+	names := map[string]bool{}
+	for _, input := range a.stage.Leaves() {
+		if a.stage.Lower.Find(input).Kind != content.KindFile {
+			names[path.Base(input)] = true
+		}
+	}
+	for _, access := range a.workspace.report.Accesses {
+		if access.Kind == tracer.Symlink {
+			names[path.Base(access.Path)] = true
+		} else if access.Kind == tracer.Rename || access.Kind == tracer.HardLink {
+			names[path.Base(access.Other)] = true
+		}
+	}
+	return names
 }

@@ -90,6 +90,10 @@ func TestAnInputAndItsLinkAreOneFile(t *testing.T) {
 		"moved over another":       {"rm other; mv a other; ln other b; test other -ef b", 2},
 		"failing without its link": {"ln a b; test a -ef b || { rm b; false; }", 2},
 		"a link to its own":        {"echo >>a; rm other; echo >own; ln own b; test own -ef b", 1},
+		"after a failed rmdir":     {"rmdir a || true; ln a b; cp b a || true; test -s a", 2},
+		"after a failed unlink":    {"chmod 555 d/e; unlink d/e/f || true; ln d/e/f b; chmod 755 d/e; test d/e/f -ef b", 2},
+		"cp -l of its own":         {"echo >>a; echo >own; cp -l own b; test own -ef b", 1},
+		"cp -l of an input":        {"cp -l a b; test a -ef b", 2},
 		"changes and no links":     {"chmod +x a; mv other m; rm -r d", 1},
 	} {
 		t.Run(strings.ReplaceAll(name, " ", "-"), func(t *testing.T) {
@@ -99,6 +103,45 @@ func TestAnInputAndItsLinkAreOneFile(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// wantOneFile runs a script in a workspace. Its function "same" compares a file with the link b, and removes that.
+func wantOneFile(t *testing.T, script string) {
+	t.Helper()
+	const same = `result=apart; same() { test "$1" -ef b || { echo the names were "$result"; failed=1; }; rm b; }; `
+	newRig(t, 1<<30).observed(inWorkspace(same+script+`; test -z "$failed"`), files{"b/a": "1", "b/d/f": "2", "b/l": "->a", "s": "/"})
+}
+
+const linkAfterFailedUnlink = "chmod 555 d; unlink d/f || true; chmod 755 d; ln d/f b; same d/f"
+
+func TestAFailedRemovalHidesNoLink(t *testing.T) {
+	wantOneFile(t, "rmdir a || true; ln a b; same a")
+	wantOneFile(t, "rmdir a || true; ln a b; same a; rm a; echo >a")
+	wantOneFile(t, linkAfterFailedUnlink)
+	wantOneFile(t, linkAfterFailedUnlink+"; rm d/f")
+}
+
+func TestAFailedRemovalHidesNoLinkToAnInputThatIsReplacedLater(t *testing.T) {
+	testkit.KnownBug(t, "links-to-inputs", "the names were apart")
+	wantOneFile(t, linkAfterFailedUnlink+"; rm d/f; echo >d/f")
+}
+
+func TestASymbolicLinkHidesNoLink(t *testing.T) {
+	wantOneFile(t, "cp -l l b; same a")
+	wantOneFile(t, "ln -s a m; cp -l m b; rm m; same a")
+	wantOneFile(t, "mv l m; cp -l m b; same a")
+	wantOneFile(t, "ln -s a m; ln m n; cp -l n b; same a")
+	wantOneFile(t, "exec 3<a; ln -L /proc/self/fd/3 b; same a")
+	wantOneFile(t, "ln -L /dev/stdin b <a; same a")
+}
+
+func TestAStepThatLinksAnInputRunsOnce(t *testing.T) {
+	testkit.KnownBug(t, "links-run-twice", "it ran 2 times")
+	for _, observed := range []bool{false, true} {
+		if runs := runsOf(t, "ln a b", observed); runs != 1 {
+			t.Errorf("observed %v: it ran %d times", observed, runs)
+		}
 	}
 }
 

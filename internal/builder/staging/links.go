@@ -102,12 +102,19 @@ func appendLeaves(paths []string, prefix string, tree *trees.Tree) []string {
 // HasLinkedInput reports whether a run has left several names for a file that the overlay copied up.
 func (st *Stage) HasLinkedInput() bool {
 	return st.anyWritten(func(path string, stat *unix.Stat_t) bool {
-		if stat.Mode&unix.S_IFMT != unix.S_IFREG || stat.Nlink == 1 {
-			return false
-		}
-		_, err := unix.Lgetxattr(path, "user.overlay.origin", nil)
-		return !errors.Is(err, unix.ENODATA)
+		return stat.Mode&unix.S_IFMT == unix.S_IFREG && stat.Nlink > 1 && mayBeCopiedUp(path)
 	})
+}
+
+// IsReplaced reports whether a run has left a regular file of its own making in an input's place.
+func (st *Stage) IsReplaced(input string) bool {
+	info, err := os.Lstat(st.Upper + "/" + input)
+	return err == nil && info.Mode().IsRegular() && !mayBeCopiedUp(st.Upper+"/"+input)
+}
+
+func mayBeCopiedUp(path string) bool {
+	_, err := unix.Lgetxattr(path, "user.overlay.origin", nil)
+	return !errors.Is(err, unix.ENODATA)
 }
 
 // IsCopiedUpUnchanged reports whether the upper directory has an input as it was, which a link that has gone would explain.
