@@ -22,14 +22,14 @@ They had different inode numbers and separate locks, and a `chmod` of one might 
 
 | step | the sign | what is copied |
 | --- | --- | --- |
-| observed | It made a hard link, and had not removed the source before. | the inputs that it changed, linked or removed, if their last names are those of a link's or a move's source; all of them if a link followed a symbolic one |
+| observed | It made a hard link, and had not [replaced the source](failed-removal-hides-a-link.md) before. | the inputs that it changed, linked or removed, if their last names are those of a link's or a move's source; all of them if a link may have followed a symbolic one, or if none has such a name and a copied-up file is left with several |
 | any other | It left several names for a file that the overlay had copied up. Or it failed, and left an input copied up but unchanged, as `git clone` does. | all inputs that it changed, linked or removed |
 
 If the second run links yet other inputs, a third has them all there.
 
 **Tests.** `TestALinkToAnInputSharesItsLocks`, `TestAnInputAndItsLinkAreOneFile` and `TestAnInputAndItsPassingLinkAreOneFileInAWorkspace` fail without the fix.
 
-**Cost.** Such a step runs twice, or rarely three times. So can an observed one that links a file of its own which has the name of an input that it changed, and any other that fails after a `chmod` which changed nothing. Any other step under an overlay that changes an input has its files looked at once more, which is unmeasured.
+**Cost.** Such a step [runs twice, or rarely three times](links-run-twice.md). So can an unobserved one that fails after a `chmod` which changed nothing. A step under an overlay that changes an input, and is unobserved or makes a link, has its files looked at once more, which is unmeasured.
 The copies count as the step's own files, as those that the overlay copies up do, so [rot in them](unverified-files.md) is not noticed.
 
 **What failed.** At first a link to a new file in a removed input's place counted too. A tester of the fix found that every translated edge after one with a link then ran twice, and that `git clone` of an input still failed. Both are cases of the second test.

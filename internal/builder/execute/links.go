@@ -92,9 +92,10 @@ func (a *Attempt) symbolicNames() map[string]bool {
 		}
 	}
 	for _, access := range a.workspace.report.Accesses {
-		if access.Kind == tracer.Symlink {
+		switch access.Kind {
+		case tracer.Symlink:
 			names[path.Base(access.Path)] = true
-		} else if access.Kind == tracer.Rename || access.Kind == tracer.HardLink {
+		case tracer.Rename, tracer.HardLink:
 			names[path.Base(access.Other)] = true
 		}
 	}

@@ -123,7 +123,7 @@ func TestAFailedRemovalHidesNoLink(t *testing.T) {
 }
 
 func TestAFailedRemovalHidesNoLinkToAnInputThatIsReplacedLater(t *testing.T) {
-	testkit.KnownBug(t, "links-to-inputs", "the names were apart")
+	testkit.KnownBug(t, "failed-removal-hides-a-link", "the names were apart")
 	wantOneFile(t, linkAfterFailedUnlink+"; rm d/f; echo >d/f")
 }
 
