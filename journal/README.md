@@ -390,6 +390,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A file that ninja had written again passed for an edit](ninjas-files-pass-for-edits.md) | The build was refused needlessly. |
 | [A kill made the next build refuse](kill-after-a-rerun-refuses.md) | The run's record was not saved. |
 | [An undo acted through a link](undo-through-a-link.md) | Old files landed in the user's directory. |
+| [A stopped rerun left compilers that spun](stopped-rerun-leaves-compilers.md) | They had process groups of their own. |
 | [Only the bytes of a generated file counted](generated-file-only-bytes.md) | An archive kept an old owner or capability. |
 | [Partly open: a nested build kept old objects](nested-build-keeps-old-objects.md) | Its `make` did not know what had changed. |
 | [Partly open: a nested build was refused after a turn of ninja](nested-build-after-ninjas-turn.md) | Its files passed for stale, or for edits. |

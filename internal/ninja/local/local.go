@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"path"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -108,7 +109,12 @@ func (r *Runner) Run(ctx context.Context, command Command) Run {
 	}
 	var err error
 	if command.Observation != nil {
-		command.Observation.abort = cancel
+		command.Observation.abort = sync.OnceFunc(func() {
+			if !command.Console { // a nested ninja's commands have groups of their own
+				killDescendants(process.Process)
+			}
+			cancel()
+		})
 		err = runObserved(process, command.Observation, started, drain)
 		if o := command.Observation; (o.Barred != "" || o.Privileged) && !command.Console {
 			// Its calls now fail, so a handler that restores SIGTERM and raises it again, as git's does, never ends.
