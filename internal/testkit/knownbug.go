@@ -15,6 +15,9 @@ import (
 // entry.
 const showBugs = "QUARRY_SHOW_BUGS"
 
+// echoedMark is the line in which a script's log repeats its mark, and so the symptom.
+var echoedMark = regexp.MustCompile(`(?m)^\s*> known-bug .*$`)
+
 // KnownBug marks a test as expected to fail. The bug is described in journal/NAME.md, to which
 // the README's known issues link. Call it first, after t.Parallel if the test is parallel.
 //
@@ -38,7 +41,7 @@ func KnownBug(t testing.TB, name, symptom string) {
 		t.Skipf("the known bug %s cannot be shown here:\n%s", name, output)
 	case err == nil:
 		t.Fatalf("the known bug %s did not show. If it is fixed, remove the mark and its line in the README.\n%s", name, output)
-	case !strings.Contains(string(output), symptom):
+	case !strings.Contains(echoedMark.ReplaceAllString(string(output), ""), symptom):
 		t.Fatalf("the test of the known bug %s failed without %q: %v\n%s", name, symptom, err, output)
 	}
 	t.Skipf("failed as expected: see journal/%s.md", name)
