@@ -175,9 +175,9 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A cleaner removed a moved input](moved-input-removed.md) | After a visit, a copy that has left its place is in doubt. |
 | [Open: a visitor makes a step run twice](visitors-rerun-steps.md) | The builder cannot tell who changed a copy after a visit. |
 | [Open: a link to an input makes a step run twice](links-run-twice.md) | Nothing shows whether the first run saw the two names apart. |
-| [A failed removal hid a link to an input](failed-removal-hides-a-link.md) | A removal counts only if a new file bears it out. |
+| [Partly open: a failed removal hid a link to an input](failed-removal-hides-a-link.md) | A removal counts only if a new file bears it out. |
 | [Another program adds a file under a step](visitors-add-files.md) | Another user's file is noticed. Open: a directory does not say who changed it. |
-| [A quarantine missed what a wrong clock had recorded](quarantine-under-wrong-clocks.md) | The builder's clock counts too. |
+| [Partly open: a quarantine missed what a wrong clock had recorded](quarantine-under-wrong-clocks.md) | The builder's clock counts too. |
 
 ## Bugs in `quarry ninja`
 
@@ -207,7 +207,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A regeneration overwrote an edit](regeneration-is-not-guarded.md) | One that ninja would skip is observed, and the user's files are put back. |
 | [Real ninja after a killed rerun](ninja-after-a-killed-rerun.md) | A second process undoes the rerun. Open: a loss of power. |
 | [Edges that shared a depfile failed](shared-depfile.md) | They now take turns. |
-| [Small differences from a clean build](ninja-small-differences.md) | Open: a status time, a directory's mode, and the name `.quarry`. |
+| [Small differences from a clean build](ninja-small-differences.md) | Open: a status time, a directory's mode, the name `.quarry`, and four changes that go unheeded. |
 
 ## Bugs in the ledger and the cache
 
@@ -221,7 +221,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Catching up never ended at 10 Mbit/s](slow-checkpoint.md) | Chunks were asked for again faster than they could arrive. |
 | [A leader whose large packets were dropped](large-packets.md) | Heartbeats passed for a working link. |
 | [Six ways to have no leader beside a connected majority](stuck-beside-a-majority.md) | Small faults in rejoining, overruling and removing. |
-| [Followers behind 32 kbit/s cost the leader](slow-followers.md) | Idle traffic alone filled such a link. Messages now gather, and the limit of silence follows the round trip. |
+| [Partly open: followers behind 32 kbit/s cost the leader](slow-followers.md) | Idle traffic alone filled such a link. Messages now gather, and the limit of silence follows the round trip. |
 | [A late cache node had no say in the period](late-nodes-period.md) | A near node that had lost touch outvoted slower sound ones. |
 | [`remove` discarded the only copy](removing-the-only-copy.md) | Newcomers have lost nothing, but may never have had it. |
 | [Builds succeeded with an output that could not be fetched](unreported-losses.md) | Nodes now count their losses for the schedulers. |
@@ -264,7 +264,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [`overrule` lacked the present members](overrule-without-the-list.md) | The cache nodes give the list. |
 | [No build was accepted after an overrule](overrule-kept-an-old-list.md) | The leader records the list in force again. |
 | [A scheduler was removed beside a dead disk](removal-beside-a-dead-disk.md) | The voters must first store an entry. |
-| [Detached builds never mended a lost source](marks-over-lost-sources.md) | The leader names lost blobs, and a restore begins a period. |
+| [Partly open: detached builds never mended a lost source](marks-over-lost-sources.md) | The leader names lost blobs, and a restore begins a period. |
 | [A lost output that only a hit names](lost-intermediate-output.md) | Open. |
 
 ## Bugs in scheduling and reports
@@ -420,6 +420,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [The sixth version's wrong entries would have stayed in use](seventh-protocol.md) | The protocol is 7 and the behaviour 3, at the same cost. |
 | [The test of released data failed when a stored port was in use](stored-ports.md) | Cache nodes take the new key before their addresses change. |
 | [Three packages' tests failed on an overloaded machine](tests-at-load-400.md) | One race in a test is mended. The rest is put down to the load. |
+| [A marked script passed on any failure](mark-matched-itself.md) | Its symptom was found in the mark itself. |
 | [A node that the fourth version drained is still waited for](drained-by-the-fourth-version.md) | Open: nothing stored tells its drain from one that never ended. |
 | [A new signing key is refused after a drain](new-key-after-a-drain.md) | Open: the founding would have to reset the list of members. |
 | [Partly open: a system file is written through a mapping](mapped-system-files.md) | Its old hash is no longer reused. Nothing tells of the write until it is unmapped. |
@@ -446,7 +447,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [`builds` listed a build twice](reused-key-listed-twice.md) | A row must match its record's index. |
 | [A clock that was set back had outputs collected](clock-set-back-collected-outputs.md) | Ledger indexes tell which builds are older than the process. |
 | [Two commands dropped settings](dropped-settings.md) | `add-scheduler` copies them, and `join --replace` keeps addresses. |
-| [One machine's clock locked users out](one-machines-clock.md) | A user renews at two schedulers, and keeps the earlier date. |
+| [Partly open: one machine's clock locked users out](one-machines-clock.md) | A user asks all schedulers, and keeps the earlier of two dates. |
 | [A build waited beside an idle builder](idle-builder-spared.md) | A starved builder is spared only until a step has waited 40 s. |
 | [`steps` came in several orders](steps-order.md) | It sorts by name and id. |
 | [Questions failed at once without a cache](questions-without-a-cache.md) | They ask again for 60 s, and exit with 69. |

@@ -16,7 +16,8 @@
 A step's init resets the personality. Only a privileged builder could drop its groups, so the seccomp filter answers `getgroups` with none. What those groups may read was [in the image already](system-times-and-locks.md).
 
 **Tests.** `TestALowHardLimitIsAnotherImage` and `TestTheBuildersPersonalityAndGroupsReachNoStep` fail without the fix. `TestAStepWithItsOwnRootHeedsTheBuildersLimits` covers the stamp.
+Builders on one machine now share a scan only if they have the same groups, which `TestAScanIsNotSharedWithABuilderOfOtherGroups` shows.
 
-**Cost.** Builders with different hard limits on the stack share no results. Refusing all but an unlimited one would have stopped builders that the manual allowed. The stamp takes four more bytes of an image, which leaves 20 for the digest of the system.
+**Cost.** Builders with different hard limits on the stack share no results. Refusing all but an unlimited one would have stopped builders that the manual allowed. The stamp takes four more bytes of an image, which leaves 20 for the digest of the system. The time is not measured.
 
 **Limits.** The kernel's version, the processors, the niceness and the limits on locked memory, queues, signals and locks are still the machine's. With those in the image few builders would share a result, so the manual lists them among what outputs should not depend on.

@@ -59,7 +59,7 @@ A single reading of over 60 s still fails a build, if it follows another reading
 
 **Test.** `TestAFileThatChangesNowAndThenLeavesALongStepAllItsStarts`.
 
-**Cost.** Under a file that never stops changing, such a build takes all its 32 starts to fail.
+**Cost.** Under a file that never stops changing, such a build takes all its 32 starts to fail. Not measured.
 
 **Limit.** A step that is longer than the time between changes cannot succeed while they go on, since its result must come from one image. And a file that leaves no 20 s of calm, and lets no step succeed, still fails a build after 60 s of waiting.
 

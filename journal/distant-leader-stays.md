@@ -12,4 +12,4 @@
 
 **Test.** `TestDistanceIsNotTakenForTheLeadsWork`.
 
-**Cost.** A scheduler whose link was already full while it followed takes that for its distance, and may hand over once more than it needs to.
+**Cost.** A scheduler whose link was already full while it followed takes that for its distance, and may hand over once more than it needs to. Not measured.

@@ -8,6 +8,6 @@
 
 **Fix.** A new scheduler takes both settings from a peer's file in the directory. Within one cluster, `join --replace` keeps the file's addresses, as `update-files` does, and names those that differ. At first it did not with `--json`, as a tester of the fix found.
 
-**Cost.** `join --replace` no longer corrects an address that is out of date.
+**Cost.** `join --replace` no longer corrects an address that is out of date. If the nodes have moved, it succeeds, and later commands exit with 69 until the file is edited.
 
 **Tests.** `TestANewSchedulerTakesTheClustersSettings` and `TestAReplacedCredentialKeepsTheFilesAddresses`.

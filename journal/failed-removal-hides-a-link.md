@@ -1,4 +1,4 @@
-# A failed removal hid a link to an input
+# Partly open: a failed removal hid a link to an input
 
 **How it showed.** The workspace step `rmdir a; ln a b; cp b a; cat a >out`, where `a` is an input file, recorded an empty `out`.
 

@@ -1,4 +1,4 @@
-# A file that appeared while real ninja ran was hidden for good
+# Partly open: a file that appeared while real ninja ran was hidden for good
 
 **How it showed.** The user saved `build/local.h` while ninja ran a slow edge, or the action `train` wrote a profile beside one. Quarry's compiles did not find the file, and every build succeeded.
 

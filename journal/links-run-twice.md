@@ -17,4 +17,6 @@ A step that changes an input and links a file of its own still runs twice if:
 - it is observed, and that file has such a name, or the last name of a changed input, or the step has moved an input;
 - it leaves the file unreadable to a builder that is not root, which then cannot tell where the file came from.
 
+**Cost.** The time of the further runs, which is unmeasured.
+
 **Test.** `TestAStepThatLinksAnInputRunsOnce` is marked as expected to fail.

@@ -1,4 +1,4 @@
-# A hard link to an input was copied short
+# Partly open: a hard link to an input was copied short
 
 **How it showed.** In a workspace step with the input `a`, `ln a b; echo longer >a; cp b c; echo longer still >b; cp a d` left 7 bytes in `d`, and that was recorded.
 

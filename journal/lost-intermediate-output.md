@@ -1,4 +1,4 @@
-# A lost output that only a hit names is not made again
+# Open: a lost output that only a hit names is not made again
 
 **How it shows.** Someone deletes or damages the object of a step's output in the bucket. A later build hits that step and those after it, and succeeds with right outputs. But `steps` lists a digest that `cat` calls missing.
 A build that needs those bytes makes them again, and so does one in a later period.
@@ -15,5 +15,7 @@ The test then passed 3 of 4 times, and 4 of 4 with a pause of 3 s after the `cat
 That does not mend the bug. Nobody knows of the loss until a `cat` has missed the object, so the first listing is as wrong as before, and the next build may be too.
 And a gateway counts every miss, so each mistyped digest would have every hit of the next builds stamped again, with a request for each object. That cost was not measured.
 A whole fix has to ask about every hit in every build.
+
+**Cost.** None, since nothing was changed.
 
 **Test.** `TestABuildMakesAgainALostOutputThatOnlyAHitNames` is expected to fail.

@@ -1,4 +1,4 @@
-# Detached builds never mended a lost source
+# Partly open: detached builds never mended a lost source
 
 **How it showed.** The cache lacked one source below a directory that was marked as whole: its object had been deleted from the bucket, or a backup was restored with only some of the old disks.
 Each `build --detach` of that checkout skipped the directory, was accepted, and failed with `cache_unavailable`, until the period ended.

@@ -1,4 +1,4 @@
-# A nested build was refused after a turn of real ninja
+# Partly open: a nested build was refused after a turn of real ninja
 
 **How it showed.** Quarry built, the user edited a source of a nested build, and real ninja built. Every later `quarry ninja` failed, and named a file that nobody had touched.
 
@@ -13,4 +13,6 @@
 
 **Tests.** `rules/nested_make_after_a_turn_of_ninja` and `rules/external_project_after_a_turn_of_ninja`.
 
-**Cost.** In 1, one more run of the nested build. Not measured. A kept file that differs in every run, as Cargo's do, cannot be shown to be right, so it is still refused (`rules/nested_build_keeps_a_random_file`).
+**Cost.** In 1, one more run of the nested build. Not measured.
+
+**Open.** A kept file that differs in every run, as Cargo's do, cannot be shown to be right, so it is still refused (`rules/nested_build_keeps_a_random_file`).

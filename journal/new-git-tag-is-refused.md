@@ -10,4 +10,4 @@
 
 **Test.** `rules/external_project_gets_a_new_tag`.
 
-**Cost.** An option that only the clone uses, such as `GIT_SHALLOW`, takes effect at the next clone, as under ninja.
+**Cost.** An option that only the clone uses, such as `GIT_SHALLOW`, takes effect at the next clone, as under ninja. The time is not measured.

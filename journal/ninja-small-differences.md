@@ -13,4 +13,6 @@
 | An older build file that arrives by a link or a directory's rename, between the generator's run and Quarry's next build, does not regenerate the manifest. | Only the file's own time of last change is asked. A directory's changes with each new entry. | `older_build_file_by_a_link` |
 
 **Tried.** Adding the status time to a source's signature mends the first, but fails `machine/link_counts`. A hard link that the build itself makes changes that time, so the source's readers ran again with nothing edited.
-No fix was tried for the others. A tester of the clients found the last four.
+No fix was tried for the others, so there is no cost.
+
+**Found by.** A tester of the clients found the last four. Who found the first three was not recorded.

@@ -17,4 +17,4 @@ So the file must also be no older than the outputs, or a copy of one, or the rer
 
 **Tests.** In `rules`: `ninja_renews_a_copy_among_the_sources`, `ninja_renews_a_header_among_the_sources`, `edit_just_before_ninja_ran` and `first_build_after_ninja_regenerated`.
 
-**Cost.** A copy in `.quarry/displaced` for each such file. If the user saved it just while ninja ran the edge that makes it, that is where the edit is then, and the build says so.
+**Cost.** A copy in `.quarry/displaced` for each such file. If the user saved it just while ninja ran the edge that makes it, that is where the edit is then, and the build says so. The time is not measured.

@@ -1,4 +1,4 @@
-# One machine's clock locked users out
+# Partly open: one machine's clock locked users out
 
 **How it showed.** A scheduler's machine was two years ahead, and an admin ran a command there. Other users' commands then hung until that clock was right.
 

@@ -26,7 +26,7 @@ A small project, built by CMake and by Meson in four checkouts of different name
 **What failed.** At first objects and archives could not explain a path below a parent. A link then lost its hit for a neighbour that one of its objects named.
 
 **What a review found.** These still gave wrong hits, and are now cases of the second test: a last name that begins with an unusual sign, as `Übung` and `@acme` do, or has one early; a file of just that name; the name before a full stop; a parent after `file://`; and a doubled slash.
-The whole last name is now sought beside its plain part. So a program that is named after its checkout is linked again in a checkout of another name.
+The whole last name is now sought beside its plain part. So a program that is named after its checkout is linked again in a checkout of another name, although its command spells that name. A tester of the fix saw 1 step of 6 run again for it, under CMake and Meson alike.
 
 ## Still open
 

@@ -1,4 +1,4 @@
-# A quarantine missed what a wrong clock had recorded
+# Partly open: a quarantine missed what a wrong clock had recorded
 
 **How it showed.** A leader whose clock was two years behind recorded a step. Neither `--since` nor the rule for later rot covered it. Under a leader that was ahead, a rule for rot covered nothing. Suspect results stayed in use.
 

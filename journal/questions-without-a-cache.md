@@ -2,7 +2,7 @@
 
 **How it showed.** For 6 s the leader reached no cache node. Each `steps` and `logs` of that time exited with 1, though the manual has every command try for 60 s and then exit with 69.
 
-**Found by.** `tools/chaos` with seed 27015102, which a tester of the core ran.
+**Found by.** `tools/chaos` with seed 27015102, which a tester of the promises ran.
 
 **Cause.** The leader gives up on a question once all cache nodes are dead, or too few can stamp, so that the dashboard can say so. Clients took that for a final answer.
 

@@ -1,4 +1,4 @@
-# A needless rerun harmed what the guard did not look at
+# Partly open: a needless rerun harmed what the guard did not look at
 
 **How it showed.** A run that ninja would skip, as in a new terminal, did each of these and succeeded.
 

@@ -43,7 +43,10 @@ Clients behind `tc tbf`, half with a burst of 16 kB and half with 256 kB, which 
 `TestStalledLeaderIsGivenUp` and `TestAnAnswerThatStopsComesByTheDetour` hold the other side. Loopback loses no packets, so the meters of cause 3 are tested on made-up readings, in `rpc/headway_internal_test.go`.
 
 **Cost.** A cut in the middle of a slow answer takes up to 30 s to notice, and so does one in the minute after. While another call's answer arrives on the same connection, a stalled call waits too.
-A waiting client makes ten or twenty more system calls a second. Reads on a narrow link still waste the first 2 s of their stand-ins, and again each minute. A builder's conversation with the leader still takes the best way at once.
+A waiting client makes ten or twenty more system calls a second. Reads on a narrow link still waste the first 2 s of their stand-ins, and again each minute.
+
+**Limit.** Only calls that have a limit on their wait keep their way. A builder's connection to the leader has none, and still changes its way at once, even while a message arrives.
+`TestDetourEndsNoCallThatMoves` used to make such a call, with empty batches. It now has a client's limit of a minute and batches of 1 kB, so no test shows the builder's case.
 
 **What failed.** Stopping the watchdog at a call's headers: they can wait over 60 s behind an earlier attempt's bytes, and later batches have none. Letting only a call that was back from a detour stay: 4 of 8.
 A fixed 3 s of silence for a node that keeps up: stand-ins were asked and called off every second.

@@ -19,10 +19,10 @@ It cost time, and gave no wrong answer. Both causes came with [the fix for slow 
 | `cat` at 2 Mbit/s, no slow node | 19 to 20 s | 19 to 27 s |
 | `wait`, the client's own link at 1 Mbit/s with a short queue | 13 s | 15 to 18 s |
 
-**Cost.** The last two rows. The sixth version took 29 to 44 s for that `cat`.
+**Cost.** The last two rows, and 8 to 9 s where the client's own link of 300 kbit/s drops packets. The sixth version took 29 to 44 s for that `cat`.
 
 **Still open.** A node's rate stands for a minute. If all were slow and the others recover, a read stays with the slow one for that long. An answer also stays behind a slow proxy that buffers it and loses nothing, even if only the leader is behind it. That looks like a proxy on the client's own link, where a second try would double the bytes.
 
 **What failed.** Keeping rates for 10 s. Stand-ins were then asked so often that `cat` at 2 Mbit/s took up to 33 s, about as long as without calling them off.
 
-**Tests.** `TestAReadStaysOnlyWithANodeThatIsAboutAsQuickAsItsStandIns` and `TestAnAnswerLeavesOnlyALinkThatADetourMayAvoid`, on made-up readings. `TestAReadSoonAsksAgainWhetherOtherNodesHaveRecovered` and `TestAnAnswerLeavesAProxyThatOnlyTheLeaderIsBehind` are expected to fail.
+**Tests.** `TestAReadStaysOnlyWithANodeThatIsAboutAsQuickAsItsStandIns` and `TestAnAnswerLeavesOnlyALinkThatADetourMayAvoid`, on made-up readings. Only the runs above show that real losses are noticed. `TestAReadSoonAsksAgainWhetherOtherNodesHaveRecovered` and `TestAnAnswerLeavesAProxyThatOnlyTheLeaderIsBehind` are expected to fail.

@@ -2,7 +2,7 @@
 
 **How it showed.** After the leader had restarted, `steps` of a finished build with several generators had the same lines in another order.
 
-**Found by.** A tester of the core, who compared answers under random faults.
+**Found by.** A tester of the promises, who compared answers under random faults.
 
 **Cause.** The lines went recipe by recipe, in the order in which that evaluation had opened the recipes.
 

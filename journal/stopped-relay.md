@@ -10,6 +10,6 @@
 
 **Tests.** `TestAStoppedRelayDoesNotAnswerForItsBuilder`, and the case "its relay is silent too" of `TestABuilderWhoseMachineAnswersKeepsTheStepsThatItHas`.
 
-**Cost.** The leader does not know which follower is the relay. So a starved builder behind a sound relay also loses its steps that soon, if another follower is down.
+**Cost.** The leader does not know which follower is the relay. So a starved builder behind a sound relay also loses its steps that soon, if another follower is down. Not measured.
 
 **Rejected.** Having the builder name its relay, which would change the protocol for a case of three faults.

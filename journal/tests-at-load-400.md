@@ -11,3 +11,5 @@
 - The dashboard's page fits a change of leader, after which a failed step waited at its gate again. Its logs were gone, so that is a guess.
 
 **Fix.** `requireRecovery` allows that one step to be handed back, and then demands a success as before. The old bookmarks were removed by hand. The product is unchanged, so there is no cost.
+
+**Test.** `TestAStepWhoseDirectoryIsBeingRemovedIsHandedBack` then passed 70 runs. By a second reading, the race is narrowed and not closed: a builder whose own test lasts longer could hand back one more step.

@@ -18,4 +18,4 @@ A list of only the top directories would fail sound steps, since Clang looks int
 
 **Tests.** `TestTranslationOutsideAStepFollowsTheShell`, `TestTranslationOutsideAStepMindsAScriptsSearch` and `TestTranslationOutsideAStepMindsAVariablesSearch`.
 
-**Cost.** `files=$(ls *.c); cc $files` is now refused outside a step, as `cc $(ls *.c)` was. So is a script that searches an existing directory beyond the project on a branch that it does not take, or in a here-document that it writes to a file or pipe. The time is not measured.
+**Cost.** `files=$(ls *.c); cc $files` is now refused outside a step, as `cc $(ls *.c)` was. So is a script that searches an existing directory beyond the project on a branch that it does not take, or in a here-document that it writes to a file or pipe. Translating 3,000 compiles outside a step took 6.6 s against 5.1 s, in one noisy measurement of the translation's fixes together.

@@ -16,6 +16,8 @@ A step can tell a later one only what is in its output, and that must be the sam
 
 Outside a step, a directory beyond the project is absent if only a program names it, a generated response file, or flags that a script computes: `TestTranslationOutsideAStepMindsAnyProgramsSearch`. [Reading the shell's text](translated-shell-text.md) finds the rest. Only running the program would tell.
 
+**Cost.** None, since none of those attempts was kept.
+
 **Left to try.** The order of an edge's system calls repeats where its clock does not, unless it works in parallel. The sandbox would have to report that order. A pipeline or `make -j` in an edge, which repeats today, would then not.
 
 An edge that does not repeat under ninja need not here either. `--check` fails on GCC's precompiled headers, and on an `ExternalProject`, whose own CMake and ninja write logs.
