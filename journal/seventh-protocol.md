@@ -19,6 +19,6 @@
 | `~/.cache/quarry/sources-1` | [A note is a link to a shared list](wait-replaces-sources.md), and each further checkout has its own, as `ID.1`. The version stays: the sixth reads such a note, though not those of further checkouts. | Old notes are still read. |
 | the notes between a translated recipe's steps | They tell of [holes](translated-holes.md) and of [dates for compiles](translated-pasted-time.md). They need no version, since the program that writes and reads them is an input of those steps. | |
 
-**Tests.** `TestAStepWithItsOwnRootIgnoresTheSystemButNotTheBehaviour`, `TestAnotherProtocolIsRefusedByName`, and `TestResumeWhatAReleaseStored` with the archive of b870d4f. `behaviour-3.txt` equals `behaviour-2.txt`: its script looks at nothing that has changed.
+**Tests.** `TestAStepWithItsOwnRootIgnoresTheSystemButNotTheBehaviour`, `TestAnotherProtocolIsRefusedByName`, and `TestResumeWhatAReleaseStored` with the archive of b870d4f. `TestTheFifthVersionsStateKeepsItsLooksAndWrites` reads a `.quarry/state` of version 4. `behaviour-3.txt` equals `behaviour-2.txt`: its script looks at nothing that has changed.
 
 **Cost.** The whole cluster must be stopped once, and every client replaced. Every step runs once more, and every ninja edge runs or is fetched once more. The time is that of a cold build, and is unmeasured.
