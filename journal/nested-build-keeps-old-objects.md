@@ -19,9 +19,6 @@ An edge that shares a file with another, or meets such a cache, is no longer tri
 
 **Tests.** `rules/nested_make_keeps_old_objects` and `rules/always_run_edge_keeps_its_looks`.
 
-**Cost.** In 1, the whole nested build runs once more whenever its edge is out of date, as in a new terminal, and twice if a file differs. Not measured. After an upgrade of the compiler, the objects must be removed.
-
-A tester of the fix found that this also fails a project which the sixth version built as ninja does. An object with `git describe` in its flags must be removed after each commit, and one with `__DATE__` alone presumably on each new day.
-It is stale, and the first rule forbids replacing it. The message says that "no edge makes" the file now, although this edge does. No test shows that case.
+**Cost.** In 1, the whole nested build runs once more whenever its edge is out of date, as in a new terminal, and twice if a file differs. Not measured. After an upgrade of the compiler, the objects must be removed. So must [one with a version in it](nested-build-with-a-version.md).
 
 **Open.** An edge that uses the network or the console is not tried, since it may fetch something else or ask the user. Nor are those of the regression, or one whose files only real ninja has made. Those can still reuse a stale file (`rules/console_edge_reuses_a_stale_file`).

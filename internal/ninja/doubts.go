@@ -293,7 +293,7 @@ func (b *build) judgeDoubts() error {
 	for _, id := range ids[1:] {
 		others += "\nthe same holds for " + b.files.Path(id)
 	}
-	return fmt.Errorf("%s looks for %s, which may be left from an earlier build, and which no edge makes now; remove it, or touch it if it is yours%s", met[ids[0]].name, b.files.Path(ids[0]), others)
+	return fmt.Errorf("%s looks for %s, which may be left from an earlier build, and may be missing or different in a clean one; remove it, or touch it if it is yours%s", met[ids[0]].name, b.files.Path(ids[0]), others)
 }
 
 // judgeUnhidden fails if an edge has met a file that a clean build would not have had then, and that could not be kept from it.
