@@ -392,8 +392,10 @@ and a decision that a later one has overturned is marked **superseded**.
 | [An undo acted through a link](undo-through-a-link.md) | Old files landed in the user's directory. |
 | [A stopped rerun left compilers that spun](stopped-rerun-leaves-compilers.md) | They had process groups of their own. |
 | [Only the bytes of a generated file counted](generated-file-only-bytes.md) | An archive kept an old owner or capability. |
+| [Open: a file that an always-run edge marks is made in every build](marked-file-is-made-again.md) | No old mark may stay. |
 | [Partly open: a nested build kept old objects](nested-build-keeps-old-objects.md) | Its `make` did not know what had changed. |
 | [Partly open: a nested build was refused after a turn of ninja](nested-build-after-ninjas-turn.md) | Its files passed for stale, or for edits. |
+| [Open: a nested build with a version in one object is refused](nested-build-with-a-version.md) | The object is stale, and lies among the sources. |
 | [Partly open: a file from ninja's time was hidden](file-from-ninjas-time-is-hidden.md) | It passed for an edge's leftover. |
 | [Partly open: a needless rerun harmed more than plain files](reruns-harm-beyond-plain-files.md) | Hard links, disks and directories had no guard. |
 | [A held edge missed three kinds of change](held-edge-misses-three-changes.md) | Its output stayed stale. |

@@ -20,5 +20,4 @@ Those calls are writes now, also by descriptor. An edge that only marks another'
 **Cost.** `.quarry/state` is at version 5, and each edge on the user's machine runs once more. One `llistxattr` for each generated file that a script has looked at. `fchown`, `fsetxattr` and `fremovexattr` wait for the tracer, in steps too. Not measured.
 A look is forgiven if a later edge has written that file, since its state at the time of the look is then gone.
 
-**A cost that a tester of the fix found.** If a custom target runs `setcap` on a program in every build, that program is fetched anew in every build, and some builds also rerun an edge that packs it. The files are right. Ninja and the sixth version run only the target.
-The likely cause is that the file is made anew before each run of the edge that marks it. Why only some builds pack it again is not known. An edge with a stamp file settles. No fix was tried, and no test shows it.
+A file that a custom target marks is [made again in every build](marked-file-is-made-again.md).
