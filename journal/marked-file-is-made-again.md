@@ -1,4 +1,4 @@
-# A file that an always-run edge marks is made again in every build
+# Open: a file that an always-run edge marks is made again in every build
 
 **How it showed.** A custom target runs `setcap` on a program, and a later edge packs that. With no edit, each of eight builds took the program from the cache again, and three also packed it again. The files were right. Ninja runs only the target.
 
@@ -9,5 +9,7 @@
 **Rejected.** Keeping the file while the edge's record holds. An always-run edge may choose its mark by what no record has, such as the clock, or by the mark that it finds. The file would then differ from a clean build's, which is worse than a needless run. This was not tried.
 
 **Way out.** Run `setcap` in an edge with a stamp file.
+
+**Cost.** One needless run or fetch in every build, and sometimes those of its readers. The time is not measured.
 
 **Test.** `rules/always_run_edge_gives_attributes`, which is expected to fail.
