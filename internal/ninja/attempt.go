@@ -85,7 +85,7 @@ func (a *attempt) allow(path string) bool {
 		ground := toUndoARun
 		if a.isScratch(id) {
 			ground = byItsOrigin
-		} else if !a.mayChange(id) && !a.isCopyOfOutput(id) {
+		} else if !a.mayChange(id) {
 			ground = justWritten
 		}
 		in, err := a.take(id, copied, ground)
@@ -108,8 +108,9 @@ func (a *attempt) owe(d debt) {
 }
 
 // noteWritten also tells of a run that ninja would make, if the file that it replaces can be put back. After a kill, the new one would pass for an edit.
+// Among the sources it may well be one, so there it tells only of a file that edges share.
 func (a *attempt) noteWritten(id disk.ID) {
-	if _, lent := a.lent[id]; a.isUndone(id) && (!a.asked || lent && !a.isFinal() && !a.formers[id].kept) {
+	if _, lent := a.lent[id]; a.isUndone(id) && (!a.asked || lent && !a.isFinal() && !a.formers[id].kept && (a.isScratch(id) || len(a.makersOf(id)) > 1)) {
 		a.warden.tell(notice{Edge: a.task.name, Debt: debt{Group: a.group, Wrote: []string{a.files.Path(id)}}})
 	}
 }
@@ -324,7 +325,6 @@ func restoreDir(name string, mode uint32) (made bool) {
 }
 
 // saveWrites puts the task's new record on the disk at once, if a file that it has written would pass for an edit after a kill.
-// The record vouches for no success there, since the run has yet to be judged.
 func (a *attempt) saveWrites(last *state.Record) error {
 	t, r := a.task, a.task.record
 	if t.isHeld() || last == nil && a.asked || !slices.ContainsFunc(r.Wrote, func(w state.Write) bool {
@@ -334,9 +334,18 @@ func (a *attempt) saveWrites(last *state.Record) error {
 	}) {
 		return nil
 	}
-	defer func(command uint64) { r.Command, a.state.Changed = command, true }(r.Command)
-	r.Command, a.state.Changed = 0, true
-	return a.state.Save()
+	return a.saveMidway(t)
+}
+
+// saveMidway saves the records while tasks run. That of unjudged, and those that tries are judging, vouch for no success there.
+func (b *build) saveMidway(unjudged *task) error {
+	for _, t := range b.tasks {
+		if r := t.record; t == unjudged || t.probing {
+			defer func(command uint64) { r.Command, b.state.Changed = command, true }(r.Command)
+			r.Command, b.state.Changed = 0, true
+		}
+	}
+	return b.state.Save()
 }
 
 // confirm lets go of what was kept for undoing.
@@ -348,7 +357,7 @@ func (a *attempt) confirm() (err error) {
 			continue
 		}
 		was := a.files.Sign(a.files.Below(disk.Root, in.aside), disk.Bytes)
-		if w := a.task.record.Write(id); was != a.files.Sign(id, disk.Bytes) && (w == nil || w.Before != was) { // or else see keepOriginal
+		if w := a.task.record.Write(id); was != a.files.Sign(id, disk.Bytes) && (w == nil || w.Before != was || !a.isScratch(id)) { // or else see keepOriginal
 			a.noteDisplaced()
 			err = errors.Join(err, a.displace(in))
 		} else {

@@ -247,7 +247,7 @@ func (b *build) succeedHere(t *task, run local.Run) error {
 		return err
 	}
 	// After a kill, neither it nor an edge before it may seem due.
-	return errors.Join(b.logs.Checkpoint(), b.state.Save())
+	return errors.Join(b.logs.Checkpoint(), b.saveMidway(nil))
 }
 
 // observer returns an observation that keeps from a task what it would not find in a clean build.

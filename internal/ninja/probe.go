@@ -40,12 +40,12 @@ func (a *attempt) judgeReread(ctx context.Context, mayProbe bool) (err error) {
 	isOwn := func(id disk.ID) bool { return without[id] == t.record.Write(id).After }
 	if mayProbe && !t.isHeld() {
 		a.explain(t, "is tried without the files that it has read and written again")
-		without, err = a.probe(ctx, t, ids, true)
+		without, err = a.probe(ctx, t, ids, true, nil)
 	}
 	// The clock may have made a difference. It has not, if a run with the files differs from two equal ones around it.
 	if err == nil && without != nil && slices.ContainsFunc(ids, func(id disk.ID) bool { return !isOwn(id) }) {
-		if with, err = a.probe(ctx, t, ids, false); err == nil && with != nil {
-			again, err = a.probe(ctx, t, ids, true)
+		if with, err = a.probe(ctx, t, ids, false, nil); err == nil && with != nil {
+			again, err = a.probe(ctx, t, ids, true, nil)
 		}
 	}
 	for _, id := range ids {
@@ -77,9 +77,9 @@ func (a *attempt) judgeReused(ctx context.Context, mayProbe bool) (err error) {
 		})
 		t.probing, a.state.Changed = true, true
 		a.explain(t, "is tried without the files that it has kept among the sources")
-		if first, err = a.probe(ctx, t, ids, true); err == nil && slices.ContainsFunc(a.reused, differs) {
+		if first, err = a.probe(ctx, t, ids, true, ids); err == nil && slices.ContainsFunc(a.reused, differs) {
 			a.await(func() { time.Sleep(time.Second) }) // so that a file with the time in it differs again
-			second, err = a.probe(ctx, t, ids, true)
+			second, err = a.probe(ctx, t, ids, true, ids)
 		}
 		if t.probing = false; err != nil {
 			r.Command = 0
@@ -118,7 +118,8 @@ func (a *attempt) metWrittenCache() bool {
 }
 
 // probe runs a task's command under guard, and undoes that. It returns what the files then held, or nil if the command failed.
-func (b *build) probe(ctx context.Context, t *task, ids []disk.ID, without bool) (left map[disk.ID]disk.Signature, _ error) {
+// The editable files are those that ninja would not have touched, so the user may save them meanwhile.
+func (b *build) probe(ctx context.Context, t *task, ids []disk.ID, without bool, editable []disk.ID) (left map[disk.ID]disk.Signature, _ error) {
 	defer b.unhide(func(id disk.ID) bool { return slices.Contains(ids, id) })
 	for _, id := range ids {
 		if !without {
@@ -136,5 +137,21 @@ func (b *build) probe(ctx context.Context, t *task, ids []disk.ID, without bool)
 			left[id] = b.files.Sign(id, disk.Bytes)
 		}
 	}
-	return left, cmp.Or(errors.Join(err, a.undo()), ctx.Err())
+	return left, cmp.Or(errors.Join(err, b.displaceChanged(t, editable), a.undo()), ctx.Err())
+}
+
+// displaceChanged keeps a copy of each file among the sources that is not as t's record has it.
+func (b *build) displaceChanged(t *task, ids []disk.ID) (err error) {
+	for _, id := range ids {
+		if w := t.record.Write(id); w == nil || b.isScratch(id) || !b.files.Stat(id).IsRegular() || b.files.Sign(id, disk.Bytes) == w.After {
+			continue
+		}
+		in, failure := b.take(id, copied, justWritten)
+		if failure == nil {
+			b.noteDisplaced()
+			failure = b.displace(in)
+		}
+		err = errors.Join(err, failure)
+	}
+	return err
 }
