@@ -3,6 +3,7 @@ package execute
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/testkit"
@@ -159,4 +160,12 @@ func TestAnInputAndItsPassingLinkAreOneFile(t *testing.T) {
 	if r.output(shell(": >out; "+linkAndUnlink, "out"), r.mounts(overlaid(files{"a": "1"}))...).Size > 0 {
 		t.Error("the names were apart")
 	}
+}
+
+func TestAStepThatHangsOnAnInputAndItsLinkRunsAgain(t *testing.T) {
+	testkit.KnownBug(t, "link-then-timeout", "timeout")
+	r := newRig(t, 1<<30)
+	command := shell("ln a b; test a -ef b || sleep 600; : >out", "out")
+	command.Timeout = 3 * time.Second
+	r.output(command, r.mounts(overlaid(files{"a": "1"}))...)
 }

@@ -1,0 +1,11 @@
+# A step that hangs on an input and its link is not run again
+
+**How it showed.** A step made a hard link to an input in an overlay, and waited until `test a -ef b`. It ran once, and failed with `timeout`. So does `ln a b; cat b >>a`, which `cat` refuses at once on a plain disk.
+
+**Found by.** A tester of the builder. The sixth version does the same.
+
+**Cause.** [The two names are apart](links-to-inputs.md) in the first run. `toRaise` repeats no step that has ended with another failure than `step_failed`.
+
+**Rejected.** Repeating after a timeout, which would double the wait for every hung step that links an input. It was not tried. The step fails, so no wrong result is recorded.
+
+**Test.** `TestAStepThatHangsOnAnInputAndItsLinkRunsAgain`, which is expected to fail.
