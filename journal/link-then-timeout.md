@@ -1,6 +1,6 @@
 # A step that hangs on an input and its link is not run again
 
-**How it showed.** A step made a hard link to an input in an overlay, and waited until `test a -ef b`. It ran once, and failed with `timeout`. So does `ln a b; cat b >>a`, which `cat` refuses at once on a plain disk.
+**How it showed.** A step made a hard link to an input in an overlay, and waited until `test a -ef b`. It ran once, and failed with `timeout`. In a workspace, `ln a b; cat b >>a` had not ended after 100 s, though `cat` refuses it at once on a plain disk.
 
 **Found by.** A tester of the builder. The sixth version does the same.
 

@@ -163,7 +163,7 @@ func TestAnInputAndItsPassingLinkAreOneFile(t *testing.T) {
 }
 
 func TestAStepThatHangsOnAnInputAndItsLinkRunsAgain(t *testing.T) {
-	testkit.KnownBug(t, "link-then-timeout", "timeout")
+	testkit.KnownBug(t, "link-then-timeout", "ran past its timeout")
 	r := newRig(t, 1<<30)
 	command := shell("ln a b; test a -ef b || sleep 600; : >out", "out")
 	command.Timeout = 3 * time.Second
