@@ -175,6 +175,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A cleaner removed a moved input](moved-input-removed.md) | After a visit, a copy that has left its place is in doubt. |
 | [Open: a visitor makes a step run twice](visitors-rerun-steps.md) | The builder cannot tell who changed a copy after a visit. |
 | [Open: a link to an input makes a step run twice](links-run-twice.md) | Nothing shows whether the first run saw the two names apart. |
+| [Open: a step that hangs on an input and its link is not run again](link-then-timeout.md) | A timeout is never repeated. |
 | [Partly open: a failed removal hid a link to an input](failed-removal-hides-a-link.md) | A removal counts only if a new file bears it out. |
 | [Another program adds a file under a step](visitors-add-files.md) | Another user's file is noticed. Open: a directory does not say who changed it. |
 | [Partly open: a quarantine missed what a wrong clock had recorded](quarantine-under-wrong-clocks.md) | The builder's clock counts too. |
@@ -396,6 +397,8 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Partly open: a nested build kept old objects](nested-build-keeps-old-objects.md) | Its `make` did not know what had changed. |
 | [Partly open: a nested build was refused after a turn of ninja](nested-build-after-ninjas-turn.md) | Its files passed for stale, or for edits. |
 | [Open: a nested build with a version in one object is refused](nested-build-with-a-version.md) | The object is stale, and lies among the sources. |
+| [Three fixes removed edits, and one let a stale object pass](fixes-removed-edits.md) | Reruns, tries and the warden kept no copy. |
+| [Open: an undo removes an edit that was saved during the run](undo-removes-an-edit.md) | Nothing tells it from the edge's own bytes. |
 | [Partly open: a file from ninja's time was hidden](file-from-ninjas-time-is-hidden.md) | It passed for an edge's leftover. |
 | [Partly open: a needless rerun harmed more than plain files](reruns-harm-beyond-plain-files.md) | Hard links, disks and directories had no guard. |
 | [A held edge missed three kinds of change](held-edge-misses-three-changes.md) | Its output stayed stale. |

@@ -16,8 +16,8 @@
 
 **Rejected.** For 5, clearing the success in memory for the length of the try. The try itself, and other edges, read that record.
 
-**Tests.** In `rules`, in that order: `edit_that_ninja_copied_to_an_output`, `edit_while_ninja_ran_a_console_edge`, `edit_before_a_kill`, `edit_during_a_try` and `killed_during_a_try`.
+**Tests.** In `rules`, in that order: `edit_that_ninja_copied_to_an_output`, `edit_while_ninja_ran_a_console_edge`, `edit_before_a_kill`, `edit_during_a_try` and `killed_during_a_try`. `killed_while_an_edge_writes_a_side_file` shows that 3 brings back no refusal.
 
-**Cost.** `.quarry/displaced` also gets true copies of outputs, and, in each try, the objects that are stale or differ in every run. After a kill as in 3, the edge's file can pass for an edit again, as in the sixth version. Not measured.
+**Cost.** `.quarry/displaced` also gets true copies of outputs, and, in each try, the objects that are stale or differ in every run. Not measured.
 
 [Other undos](undo-removes-an-edit.md) can still remove an edit.

@@ -10,7 +10,7 @@ That took a file outside a separate build directory, or one that two edges write
 **Wrong guess.** A window of milliseconds after the warden is told that the run stands. Any later kill showed it.
 
 **Fix.** A run that has changed such a file saves the records at once (`saveWrites`). Its own claims no success there, since it has yet to be judged.
-If the kill comes during a run that ninja would make too, the warden puts back the files that it has replaced. It does not once that run has altered a source, of which they may hold the only copy.
+If the kill comes during a run that ninja would make too, the warden puts back the files that it has replaced, if they lie in a separate build directory or edges share them. It does not once that run has altered a source, of which they may hold the only copy.
 
 **Tests.** `rules/killed_after_a_rerun_wrote_a_side_file` and `rules/killed_while_an_edge_adds_to_a_shared_file`.
 

@@ -9,7 +9,7 @@
 
 **Cause.** In 1, a write while ninja ran the edge counted as the edge's only in a separate build directory. In 2, the regeneration rewrote the log, which then placed the end of the run at the output's time.
 
-**Fix.** For 1, a rerun may replace a file that Quarry saw the edge create, and that was last written while ninja ran that edge again (`isRenewedByNinja`). Its old bytes go to `.quarry/displaced`, unless they are those of an output.
+**Fix.** For 1, a rerun may replace a file that Quarry saw the edge create, and that was last written while ninja ran that edge again (`isRenewedByNinja`). Its old bytes go to `.quarry/displaced`.
 For 2, a run from before a regeneration may have lasted as long after its output as it took in all (`followedOutput`). That counts only in a separate build directory, where the old bytes are kept too.
 
 **Wrong guess.** That the log's times suffice for 1. An edit in the last milliseconds before ninja starts has the same signs.
