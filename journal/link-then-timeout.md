@@ -1,4 +1,4 @@
-# A step that hangs on an input and its link is not run again
+# Open: a step that hangs on an input and its link is not run again
 
 **How it showed.** A step made a hard link to an input in an overlay, and waited until `test a -ef b`. It ran once, and failed with `timeout`. In a workspace, `ln a b; cat b >>a` had not ended after 100 s, though `cat` refuses it at once on a plain disk.
 
@@ -7,5 +7,7 @@
 **Cause.** [The two names are apart](links-to-inputs.md) in the first run. `toRaise` repeats no step that has ended with another failure than `step_failed`.
 
 **Rejected.** Repeating after a timeout, which would double the wait for every hung step that links an input. It was not tried. The step fails, so no wrong result is recorded.
+
+**Cost.** None, since nothing was changed.
 
 **Test.** `TestAStepThatHangsOnAnInputAndItsLinkRunsAgain`, which is expected to fail.
