@@ -388,7 +388,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Partly open: without times of birth, ninja's files pass for sources](no-times-of-birth.md) | The main sign is missing. |
 | [A failed run lost its edge's marker](failed-run-loses-its-marker.md) | The next run then destroyed an edit. |
 | [A killed build left a launcher](launcher-outlives-its-client.md) | Go's scheduler waited for a `vfork`. |
-| [A file that ninja had written again passed for an edit](ninjas-files-pass-for-edits.md) | The build was refused needlessly. |
+| [Partly open: a file that ninja had written again passed for an edit](ninjas-files-pass-for-edits.md) | The build was refused needlessly. |
 | [A kill made the next build refuse](kill-after-a-rerun-refuses.md) | The run's record was not saved. |
 | [An undo acted through a link](undo-through-a-link.md) | Old files landed in the user's directory. |
 | [A stopped rerun left compilers that spun](stopped-rerun-leaves-compilers.md) | They had process groups of their own. |
@@ -398,7 +398,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Partly open: a nested build was refused after a turn of ninja](nested-build-after-ninjas-turn.md) | Its files passed for stale, or for edits. |
 | [Open: a nested build with a version in one object is refused](nested-build-with-a-version.md) | The object is stale, and lies among the sources. |
 | [Three fixes removed edits, and one let a stale object pass](fixes-removed-edits.md) | Reruns, tries and the warden kept no copy. |
-| [Open: an undo removes an edit that was saved during the run](undo-removes-an-edit.md) | Nothing tells it from the edge's own bytes. |
+| [Partly open: an undo removes an edit that was saved during the run](undo-removes-an-edit.md) | A failed rerun now keeps a copy. |
 | [Partly open: a file from ninja's time was hidden](file-from-ninjas-time-is-hidden.md) | It passed for an edge's leftover. |
 | [Partly open: a needless rerun harmed more than plain files](reruns-harm-beyond-plain-files.md) | Hard links, disks and directories had no guard. |
 | [A held edge missed three kinds of change](held-edge-misses-three-changes.md) | Its output stayed stale. |

@@ -12,7 +12,7 @@
 
 **Cause.** In 1, no copy was kept of a file with an output's bytes. In 2, `confirm` left the copy to `keepOriginal`, which covers only the build directory. In 3 and 4, the undo removed what the run had written, whatever that held by then. In 5, the record told of success before the try had judged it.
 
-**Fix.** For 1 and 2, the old bytes are displaced. For 3, the warden leaves such a file, unless edges share it. For 4, each tried file that differs from the record is displaced before the undo (`displaceChanged`). For 5, a record that is being tried is saved without its success (`saveMidway`).
+**Fix.** For 1, a file that is older than the outputs stays in place, and the build fails. Displacing it was tried first, but that breaks the first rule. For 2, the old bytes are displaced. For 3, the warden leaves such a file, unless edges share it. For 4, each tried file that differs from the record is displaced before the undo (`displaceChanged`). For 5, a record that is being tried is saved without its success (`saveMidway`).
 
 **Rejected.** For 5, clearing the success in memory for the length of the try. The try itself, and other edges, read that record.
 

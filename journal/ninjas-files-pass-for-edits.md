@@ -1,4 +1,4 @@
-# An undeclared file that real ninja had written again passed for an edit
+# Partly open: an undeclared file that real ninja had written again passed for an edit
 
 **How it showed.** Quarry ran an edge that ninja would skip, and the build failed since that "would change" a file which the user never touched. Nothing was lost.
 
@@ -13,8 +13,12 @@
 For 2, a run from before a regeneration may have lasted as long after its output as it took in all (`followedOutput`). That counts only in a separate build directory, where the old bytes are kept too.
 
 **Wrong guess.** That the log's times suffice for 1. An edit in the last milliseconds before ninja starts has the same signs.
-So the file must also be no older than the outputs, or a copy of one, or the rerun must have missed no file that ninja's run found.
+So the file must also be no older than the outputs.
 
-**Tests.** In `rules`: `ninja_renews_a_copy_among_the_sources`, `ninja_renews_a_header_among_the_sources`, `edit_just_before_ninja_ran` and `first_build_after_ninja_regenerated`.
+**Undone.** At first an older file passed too, if it was a copy of an output, or if the rerun had missed no file. That [took an edit from its place](fixes-removed-edits.md), which is worse than a refusal.
+
+**Still open.** A file that the edge writes before its outputs is still taken for an edit, as in the sixth version. `rules/ninja_renews_a_header_among_the_sources` is marked as a known bug.
+
+**Tests.** In `rules`: `ninja_renews_a_copy_among_the_sources`, `ninja_renews_a_header_after_its_output`, `edit_just_before_ninja_ran` and `first_build_after_ninja_regenerated`.
 
 **Cost.** A copy in `.quarry/displaced` for each such file. If the user saved it just while ninja ran the edge that makes it, that is where the edit is then, and the build says so. The time is not measured.

@@ -1,14 +1,16 @@
-# Open: an undo removes an edit that was saved during the run
+# Partly open: an undo removes an edit that was saved during the run
 
 **How it showed.** An edge that ninja would skip wrote an undeclared file among the sources. The user saved that file, and the edge then failed. The undo put the old file back, and the edit was nowhere.
-By the code, the same holds for any run that is undone, by the build or by its warden, but for [a nested build's try](fixes-removed-edits.md) that is not killed. After a kill, it also holds for a run that ninja would make, if the file lies in a separate build directory or edges share it.
 
 **Found by.** The fix for those tries.
 
 **Cause.** The tracer sees a command open a file, but not its writes. So nothing tells its last bytes from those that the user has saved since.
 
-**Not tried.** Displacing all that an undo removes. That would keep the edit, but every failed or stopped rerun would add all its files to a directory that Quarry never empties.
+**Fix.** Before a rerun that has failed, or was interrupted or refused, is undone, each of the edge's recorded, undeclared files outside a separate build directory is displaced if it differs from the record (`keepPossibleEdits`).
 
-**Cost.** None, since nothing was changed.
+**Cost.** Such a rerun's own changes to those files go to `.quarry/displaced` too. The time is not measured.
 
-**Test.** `rules/edit_during_a_rerun_that_is_undone`, which is expected to fail.
+**Still open.** The warden's undo after a kill keeps no copy. By the code, nor does that of a run which is stopped to be started again, and no undo keeps a declared output, a file that the record lacks, or one in a separate build directory.
+Displacing all that any undo removes was not tried: every stopped run would add all its files to a directory that Quarry never empties.
+
+**Tests.** `rules/edit_during_a_rerun_that_is_undone`. `rules/edit_during_a_rerun_that_is_killed` is expected to fail.

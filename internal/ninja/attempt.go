@@ -180,14 +180,9 @@ func (a *attempt) isRenewedByNinja(id disk.ID) bool {
 		!a.inProject(id) || t.declares(id) || len(a.makersOf(id)) > 1 || a.isAdopted(id) || a.originOf(t, id) != suspected {
 		return false
 	}
-	// An edit just before that run has those signs too. But it is older than the outputs, and only a run that misses a file overwrites what ninja's spared.
+	// An edit just before that run has those signs too. But it is older than the outputs.
 	first := slices.Min(v.times)
-	return v.logged <= first && first <= at || a.isCopyOfOutput(id) || !a.isMisled()
-}
-
-// isCopyOfOutput reports whether a file has the bytes that one of the task's outputs had before this run.
-func (a *attempt) isCopyOfOutput(id disk.ID) bool {
-	return slices.ContainsFunc(a.task.outputs, func(output disk.ID) bool { return a.formers[output].signature == a.files.Sign(id, disk.Bytes) })
+	return v.logged <= first && first <= at
 }
 
 // isContested reports whether a file that is hidden as a leftover, and that the command is about to make anew, appeared while ninja ran other edges.

@@ -207,7 +207,7 @@ func (a *attempt) judgeRerun(ctx context.Context, run local.Run) (over bool, _ e
 	looks := *cmp.Or(t.record, new(state.Record))
 	looks.Command, looks.Remote, looks.Found, looks.Missed = 0, false, nil, nil
 	a.recordLooks(t, &looks, a.seen, a.isOwn)
-	if err := cmp.Or(a.undo(), a.err, ctx.Err()); err != nil {
+	if err := cmp.Or(errors.Join(a.keepPossibleEdits(), a.undo()), a.err, ctx.Err()); err != nil {
 		return true, err
 	}
 	if own, met := a.metOwnWork(); why == "" && met {

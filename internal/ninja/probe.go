@@ -155,3 +155,14 @@ func (b *build) displaceChanged(t *task, ids []disk.ID) (err error) {
 	}
 	return err
 }
+
+// keepPossibleEdits precedes the undo of a rerun. The user may have saved one of the task's files since the command wrote it.
+func (a *attempt) keepPossibleEdits() error {
+	if a.task.record == nil {
+		return nil
+	}
+	a.files.Rescan()
+	written := slices.Concat(slices.Collect(maps.Keys(a.changed)), slices.Collect(maps.Keys(a.fresh)))
+	slices.Sort(written)
+	return a.displaceChanged(a.task, slices.DeleteFunc(slices.Compact(written), func(id disk.ID) bool { return !a.isUndone(id) || a.task.declares(id) }))
+}
