@@ -423,6 +423,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A killed `--local` build ran again](abandoned-local-builds.md) | The next command cancels it. |
 | [The fifth version's wrong entries stayed in use](sixth-protocol.md) | The protocol is 6 and the behaviour 2, at the cost of one stop and one cold build. |
 | [The sixth version's wrong entries would have stayed in use](seventh-protocol.md) | The protocol is 7 and the behaviour 3, at the same cost. |
+| [Open: a build reran a kept step while cache nodes changed](rerun-while-caches-change.md) | One seed of the simulator. The cause is unknown. |
 | [The test of released data failed when a stored port was in use](stored-ports.md) | Cache nodes take the new key before their addresses change. |
 | [Three packages' tests failed on an overloaded machine](tests-at-load-400.md) | One race in a test is mended. The rest is put down to the load. |
 | [A marked script passed on any failure](mark-matched-itself.md) | Its symptom was found in the mark itself. |
