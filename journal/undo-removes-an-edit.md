@@ -13,4 +13,7 @@
 **Still open.** The warden's undo after a kill keeps no copy. By the code, nor does that of a run which is stopped to be started again, and no undo keeps a declared output, a file that the record lacks, or one in a separate build directory.
 Displacing all that any undo removes was not tried: every stopped run would add all its files to a directory that Quarry never empties.
 
-**Tests.** `rules/edit_during_a_rerun_that_is_undone`. `rules/edit_during_a_rerun_that_is_killed` is expected to fail.
+**Two bugs of the fix,** which a tester of it found, are open. If the copy cannot be made, as on a full disk or of a file with mode 0, that error takes the place of the edge's output, and the undo goes ahead.
+If the user may not write to `.quarry/displaced`, later builds fail until its owner is changed. The fix stays, since a lost edit is worse.
+
+**Tests.** `rules/edit_during_a_rerun_that_is_undone`. `rules/edit_during_a_rerun_that_is_killed` and `rules/failed_rerun_leaves_an_unreadable_file` are expected to fail.
