@@ -9,3 +9,5 @@
 **Fix.** The test first starts each such node under the stored addresses, listening elsewhere, until it has taken the key. With a stored port held on purpose, it then passed 4 of 4 times. The product is unchanged.
 
 **Cost.** Three more starts of a node for each such archive.
+
+**A like failure.** A cache node's test once found its own port in use. The likely cause, which is not proved, is a child that another test was starting, and that still held a copy of the socket. Those tests now wait for the port, as a real node does.

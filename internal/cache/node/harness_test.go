@@ -120,8 +120,16 @@ func (m *machine) start() {
 	if m.crawls.Load() {
 		link.Control = holdLittle
 	}
-	listener, err := link.Listen(context.Background(), "tcp", m.config.Listen)
-	check(m.t, err)
+	// A child that another test is starting holds a copy of each socket until it executes its program.
+	var listener net.Listener
+	eventually(m.t, m.config.Listen+" is free", func() bool {
+		var err error
+		if listener, err = link.Listen(context.Background(), "tcp", m.config.Listen); errors.Is(err, syscall.EADDRINUSE) {
+			return false
+		}
+		check(m.t, err)
+		return true
+	})
 	fs := errorfs.Wrap(m.fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpFileSyncData {
 			m.syncs.Add(1)
