@@ -1,13 +1,38 @@
 package execute
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/sandbox"
 	"github.com/quarrylabs/quarry/internal/testkit"
 )
+
+// overlaysSplitLinks asks the kernel, in a bare overlay, whether a lower file and a new hard link to it are two files.
+func overlaysSplitLinks(t *testing.T) bool {
+	t.Helper()
+	executor := newRig(t, 1<<30).executor
+	dir := filepath.Join(executor.config.Dir, "link-probe")
+	spec := sandbox.Spec{
+		Layers: []string{dir + "/lower"}, Upper: dir + "/upper", Work: dir + "/work",
+		Argv: []string{"/bin/sh", "-c", "/bin/ln a b || exit 2; test a -ef b"},
+	}
+	err := errors.Join(os.MkdirAll(spec.Layers[0], 0o755), os.Mkdir(spec.Upper, 0o755), os.Mkdir(spec.Work, 0o755),
+		os.WriteFile(dir+"/lower/a", nil, 0o644))
+	if err != nil {
+		t.Fatal(err)
+	}
+	exit, err := executor.sandbox.Run(t.Context(), spec)
+	if err = errors.Join(err, sandbox.RemoveAll(dir)); err != nil || exit.Ending != sandbox.Exited || exit.Code > 1 {
+		t.Fatalf("the probe %v: %v", exit, err)
+	}
+	return exit.Code == 1
+}
 
 func TestALinkToAnInputIsCopiedWhole(t *testing.T) {
 	r := newRig(t, 1<<30)
@@ -76,6 +101,10 @@ func runsOf(t *testing.T, script string, observed bool) (runs int) {
 }
 
 func TestAnInputAndItsLinkAreOneFile(t *testing.T) {
+	runsForSeveralLinks := 2
+	if overlaysSplitLinks(t) { // the first run then stops at its first link
+		runsForSeveralLinks = 3
+	}
 	for name, c := range map[string]struct {
 		script string
 		runs   int
@@ -85,7 +114,7 @@ func TestAnInputAndItsLinkAreOneFile(t *testing.T) {
 		"through a link":           {"ln -L d/l b; test d/e/f -ef b", 2},
 		"a whole tree":             {"cp -al d c; test d/e/f -ef c/e/f; test $(stat -c %i d/l) = $(stat -c %i c/l)", 2},
 		"its directory gone":       {"ln d/e/f b; ln b c; test d/e/f -ef b; rm -r d", 2},
-		"one after another":        {"ln a b; test a -ef b; ln other c; test other -ef c; ln d/e/f g; test d/e/f -ef g", 3},
+		"one after another":        {"ln a b; test a -ef b; ln other c; test other -ef c; ln d/e/f g; test d/e/f -ef g", runsForSeveralLinks},
 		"as it was before":         {`test "$(stat -c '%Y %h %a' d/e/f; stat -c %Y . d d/e d/l)" = "$(stat -c '%Y 1 755' other; stat -c %Y other other other other)"; ln d/e/f b`, 2},
 		"written anew first":       {"cp a m; rm a; cat m >a; ln a b; test a -ef b", 1},
 		"moved over another":       {"rm other; mv a other; ln other b; test other -ef b", 2},
@@ -124,7 +153,9 @@ func TestAFailedRemovalHidesNoLink(t *testing.T) {
 }
 
 func TestAFailedRemovalHidesNoLinkToAnInputThatIsReplacedLater(t *testing.T) {
-	testkit.KnownBug(t, "failed-removal-hides-a-link", "the names were apart")
+	if overlaysSplitLinks(t) {
+		testkit.KnownBug(t, "failed-removal-hides-a-link", "the names were apart")
+	}
 	wantOneFile(t, linkAfterFailedUnlink+"; rm d/f; echo >d/f")
 }
 
@@ -155,7 +186,9 @@ func TestAnInputAndItsPassingLinkAreOneFileInAWorkspace(t *testing.T) {
 }
 
 func TestAnInputAndItsPassingLinkAreOneFile(t *testing.T) {
-	testkit.KnownBug(t, "links-to-inputs", "the names were apart")
+	if overlaysSplitLinks(t) {
+		testkit.KnownBug(t, "links-to-inputs", "the names were apart")
+	}
 	r := newRig(t, 1<<30)
 	if r.output(shell(": >out; "+linkAndUnlink, "out"), r.mounts(overlaid(files{"a": "1"}))...).Size > 0 {
 		t.Error("the names were apart")
@@ -163,7 +196,9 @@ func TestAnInputAndItsPassingLinkAreOneFile(t *testing.T) {
 }
 
 func TestAStepThatHangsOnAnInputAndItsLinkRunsAgain(t *testing.T) {
-	testkit.KnownBug(t, "link-then-timeout", "ran past its timeout")
+	if overlaysSplitLinks(t) {
+		testkit.KnownBug(t, "link-then-timeout", "ran past its timeout")
+	}
 	r := newRig(t, 1<<30)
 	command := shell("ln a b; test a -ef b || sleep 600; : >out", "out")
 	command.Timeout = 3 * time.Second
