@@ -16,7 +16,7 @@ import (
 // overlaysSplitLinks asks the kernel, in a bare overlay, whether a lower file and a new hard link to it are two files.
 func overlaysSplitLinks(t *testing.T) bool {
 	t.Helper()
-	executor := newRig(t, 1<<30).executor
+	executor := newRig(t, 1<<30).Executor
 	dir := filepath.Join(executor.config.Dir, "link-probe")
 	spec := sandbox.Spec{
 		Layers: []string{dir + "/lower"}, Upper: dir + "/upper", Work: dir + "/work",
