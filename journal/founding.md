@@ -1,6 +1,6 @@
 # A ledger is founded once
 
-[`ledger/rejoin`](../internal/ledger/rejoin/doc.go) has the rules. This closes the gap that [old-disks.md](old-disks.md) left open. The permit has since [left the nodes' files](single-permit.md).
+[`ledger/rejoin`](../internal/ledger/rejoin/doc.go) has the rules. This closes the gap that [old-disks.md](old-disks.md) left open. The permit has since [left the nodes' files](bugs/single-permit.md).
 
 ## The problem
 

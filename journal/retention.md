@@ -60,7 +60,7 @@ with `--retention 5s` for a moment, and resume it with `7d`.
 ## Known limits
 
 - A new leader walks everything again. Followers could learn what is retained from the builds that they rehearse.
-- A builder's receipts must be of the last two periods, so with a retention of seconds, an upload that is always slower than that never counts, and [its build fails](outdated-receipts.md).
+- A builder's receipts must be of the last two periods, so with a retention of seconds, an upload that is always slower than that never counts, and [its build fails](bugs/outdated-receipts.md).
 
 ## A soak of 30 minutes
 

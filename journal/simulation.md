@@ -134,4 +134,4 @@ Seeds 30,000,000 to 30,099,999 were divided among all eight kinds of storm. **`-
 
 After a loss of all power, one scheduler and one cache node stay down. The two schedulers look for a node that knows better for 50 s. Their build then reruns its collected steps for 10 s, and the last is unreproducible.
 Its bytes cannot be proved missing, so the build waits the documented 60 s, and fails with `cache_unavailable` 0.5 s after the test's limit. It would have ended within it, but its evaluation began again and repeated that rerun,
-because the leader [took the wait for a stall](unflagged-reruns.md).
+because the leader [took the wait for a stall](bugs/unflagged-reruns.md).

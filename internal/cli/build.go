@@ -43,12 +43,12 @@ FILE may be a sealed recipe, as -o and 'quarry cat' write one, if the cluster st
 	// a script that waits later. Unmeasured; no journal entry.
 	flags.BoolVar(&b.detach, "detach", false, "return once the build is accepted")
 	// Needs no cluster. Off, since nobody else shares the results or lends builders. Turn it on to try Quarry, or
-	// offline. The gain is unmeasured; see journal/local-cluster.md and journal/local-hangs.md.
+	// offline. The gain is unmeasured; see journal/local-cluster.md and journal/bugs/local-hangs.md.
 	flags.BoolVar(&b.local, "local", false, "start a cluster on this machine for this command; its data is kept")
 	flags.StringVar(&b.options.Key, "key", "", "repeating `KEY` gives the same build instead of a new one")
 	// Reports many failures in one build. Off, since a build that is bound to fail then holds slots, and ends later.
 	// Turn it on where one report should list all, as in a nightly build. The gain is unmeasured; see
-	// journal/keep-going.md.
+	// journal/bugs/keep-going.md.
 	flags.BoolVar(&b.options.KeepGoing, "keep-going", false, "after a failure, go on with all that does not depend on it")
 	addSubmitFlags(command, &b.options)
 	return command
@@ -58,7 +58,7 @@ func addSubmitFlags(command *cobra.Command, options *client.Options) {
 	flags := command.Flags()
 	flags.StringVar(&options.User, "user", "", "build for `USER`, if the credential may act for others")
 	// Finds steps that do not repeat, and wrong entries. Off, since every step then runs, as in a cold build. Turn it
-	// on for a new recipe, or a result in doubt. The gain is unmeasured; see journal/check-differences.md.
+	// on for a new recipe, or a result in doubt. The gain is unmeasured; see journal/bugs/check-differences.md.
 	flags.BoolVar(&options.Check, "check", false, "run steps that are in the trace once more, and compare")
 	// Gives a quick answer under overload. Off, since waiting gets the build accepted. Turn it on in a caller that has
 	// its own retries. The gain is unmeasured; see journal/evaluation-shares.md for when builds are refused.

@@ -76,7 +76,7 @@ func newChangeCommand(dir *string, action wire.ChangeRequest_Action, state strin
 	if action != wire.ChangeRequest_ACTION_UNDRAIN {
 		// Ends a change that would be refused, or wait for a dead node. Off, since it can lose content or leave a
 		// platform without builders. Turn it on once the node or the platform is gone for good. The gain is
-		// unmeasured; see journal/removing-the-only-copy.md.
+		// unmeasured; see journal/bugs/removing-the-only-copy.md.
 		command.Flags().BoolVar(&request.Force, "force", false,
 			"go on with a platform's last builder, or with a dead cache node that may have the only copy of some content")
 	}

@@ -65,7 +65,7 @@ Ctrl-C cancels the build.`,
 	flags.BoolVar(&n.options.Explain, "explain", false, "say of each edge where it ran, and why")
 	flags.StringVar(&n.recipe, "recipe", "", "write the translation to `FILE` instead of building")
 	// Needs no cluster. Off, since nobody else shares the results or lends builders. Turn it on to try Quarry, or
-	// offline. The gain is unmeasured; see journal/local-cluster.md and journal/local-hangs.md.
+	// offline. The gain is unmeasured; see journal/local-cluster.md and journal/bugs/local-hangs.md.
 	flags.BoolVar(&n.local, "local", false, "start a cluster on this machine for this command; its data is kept")
 	// Shows which phase is slow. Off, since most builds need no such report. Turn it on when one is slow. Unmeasured;
 	// no journal entry.

@@ -18,8 +18,8 @@ const showBugs = "QUARRY_SHOW_BUGS"
 // echoedMark is the line in which a script's log repeats its mark, and so the symptom.
 var echoedMark = regexp.MustCompile(`(?m)^\s*> known-bug .*$`)
 
-// KnownBug marks a test as expected to fail. The bug is described in journal/NAME.md, to which
-// the README's known issues link. Call it first, after t.Parallel if the test is parallel.
+// KnownBug marks a test as expected to fail. The bug is described in journal/bugs/NAME.md, to which
+// docs/known-issues.md links. Call it first, after t.Parallel if the test is parallel.
 //
 // It runs the test in a process of its own, so the bug may be a crash. If that fails and prints
 // the symptom, this test is skipped. If it passes, or fails in another way, this test fails.
@@ -40,9 +40,9 @@ func KnownBug(t testing.TB, name, symptom string) {
 	case err == nil && strings.Contains(string(output), "--- SKIP: "+t.Name()+" "):
 		t.Skipf("the known bug %s cannot be shown here:\n%s", name, output)
 	case err == nil:
-		t.Fatalf("the known bug %s did not show. If it is fixed, remove the mark and its line in the README.\n%s", name, output)
+		t.Fatalf("the known bug %s did not show. If it is fixed, remove the mark and its known issue.\n%s", name, output)
 	case !strings.Contains(echoedMark.ReplaceAllString(string(output), ""), symptom):
 		t.Fatalf("the test of the known bug %s failed without %q: %v\n%s", name, symptom, err, output)
 	}
-	t.Skipf("failed as expected: see journal/%s.md", name)
+	t.Skipf("failed as expected: see journal/bugs/%s.md", name)
 }

@@ -4,13 +4,12 @@ import (
 	"maps"
 	"regexp"
 	"slices"
-	"strings"
 	"testing"
 )
 
 var (
 	knownBugMark = regexp.MustCompile(`(?m)testkit\.KnownBug\(\w+, "([^"]+)"|^known-bug (\S+)`)
-	journalLink  = regexp.MustCompile(`\(journal/([^)]+)\.md\)`)
+	journalLink  = regexp.MustCompile(`\(\.\./journal/bugs/([^)]+)\.md\)`)
 )
 
 func TestKnownIssuesAreTheTestsThatAreExpectedToFail(t *testing.T) {
@@ -23,19 +22,17 @@ func TestKnownIssuesAreTheTestsThatAreExpectedToFail(t *testing.T) {
 			}
 		}
 	}
-	_, section, _ := strings.Cut(read(t, tree, "README.md"), "\n## Known issues\n")
-	section, _, _ = strings.Cut(section, "\n## ")
-	for _, link := range journalLink.FindAllStringSubmatch(section, -1) {
+	for _, link := range journalLink.FindAllStringSubmatch(read(t, tree, "docs/known-issues.md"), -1) {
 		listed[link[1]] = true
 	}
 	for _, name := range slices.Sorted(maps.Keys(marked)) {
 		if !listed[name] {
-			t.Errorf("a test shows %s, but the README's known issues have no link to journal/%[1]s.md", name)
+			t.Errorf("a test shows %s, but the known issues have no link to journal/bugs/%[1]s.md", name)
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(listed)) {
 		if !marked[name] {
-			t.Errorf("the README's known issues list %s, but no test is marked with it", name)
+			t.Errorf("the known issues list %s, but no test is marked with it", name)
 		}
 	}
 }

@@ -1,6 +1,6 @@
 # Open: rot in files that are not inputs
 
-Inputs are [verified](verifying-inputs.md) after each run. Rot in two other kinds of file can reach a result.
+Inputs are [verified](../verifying-inputs.md) after each run. Rot in two other kinds of file can reach a result.
 
 **Found by.** The search that opened the round.
 

@@ -14,7 +14,7 @@
 **Tests.** `TestAStepSeesTheSameWhateverRanBefore`, `TestAStepInheritsNothingFromTheDataDirectory` and `TestTheBuildersUlimitsReachNoStep` fail without the fixes. Clearing flags has no test.
 
 **Cost.** Steps of up to 1,024 entries that change their inputs, or are unlike each other, pay for new copies where they had an overlay. A large tree with a new directory pays for a new skeleton. Neither was measured.
-Copies no longer count towards `step_disk_bytes`. An overlay for every step would have been simpler, but would have undone [kept copies](kept-copies.md).
+Copies no longer count towards `step_disk_bytes`. An overlay for every step would have been simpler, but would have undone [kept copies](../kept-copies.md).
 
 [Some differences remain](directories-by-staging.md).
 

@@ -1,6 +1,6 @@
 # Open: a program that only looks can make a step run twice
 
-A step with few inputs gets [copies](kept-copies.md), and may change them. [What changed in place before any visit](du-fails-a-build.md) is its own doing. But once `du` or a backup has listed the builder's scratch directory, the builder cannot tell whose change it was. So it runs the step again, under an overlay, although nothing failed, and [again](directories-by-staging.md) if the two runs differ.
+A step with few inputs gets [copies](../kept-copies.md), and may change them. [What changed in place before any visit](du-fails-a-build.md) is its own doing. But once `du` or a backup has listed the builder's scratch directory, the builder cannot tell whose change it was. So it runs the step again, under an overlay, although nothing failed, and [again](directories-by-staging.md) if the two runs differ.
 
 **Found by.** A second reading of the builder.
 

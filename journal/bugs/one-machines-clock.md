@@ -4,7 +4,7 @@
 
 **Found by.** A tester of the operator's tools.
 
-**Cause.** A user's renewal is [dated by the middle one of three clocks](credentials.md), and nodes take that date as proof. Here the user's clock and the signer's were the same. The scheduler then held every other credential to have expired.
+**Cause.** A user's renewal is [dated by the middle one of three clocks](../credentials.md), and nodes take that date as proof. Here the user's clock and the signer's were the same. The scheduler then held every other credential to have expired.
 
 **Fix.** A user asks all schedulers at once, and of the first two certificates keeps the one with the earlier date. The other is never shown, so it proves nothing.
 

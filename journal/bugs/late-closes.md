@@ -1,6 +1,6 @@
 # Rot after a close that was reported late
 
-**How it showed.** By reasoning, in [verifying inputs](verifying-inputs.md). If one step closed a file, that was verified and forgotten. Another step that still had it open relied on hearing its own close, which may come after its report.
+**How it showed.** By reasoning, in [verifying inputs](../verifying-inputs.md). If one step closed a file, that was verified and forgotten. Another step that still had it open relied on hearing its own close, which may come after its report.
 
 **Fix.** Closes are no longer heard, and nothing is verified during a run. After it, the builder reads every file of its layers that any step has opened since it was staged.
 

@@ -1,6 +1,6 @@
 # A second founding
 
-This replaces the permits of [founding.md](founding.md).
+This replaces the permits of [founding.md](../founding.md).
 
 **How it showed.** Nodes ran from read-only files, and booted once before their volumes were mounted. They founded a second ledger and accepted a build. As each real disk came back, it gave way to that ledger. First files that were put back did the same.
 

@@ -7,6 +7,6 @@ At the last start, the nodes in reach have the same disks, the same empty memory
 Promise 4 makes them go on in the first. So they go on in the second, which breaks promise 5. If they waited in the second, they would wait for ever in the first.
 Only a counter outside every disk image could tell the runs apart, and Quarry cannot assume that a machine has one.
 
-**What is done instead.** Every sign that can exist is used, and a restart looks for a node that knows better for 50 s; see [old disks](old-disks.md). Two histories that meet are both kept, with an alarm.
+**What is done instead.** Every sign that can exist is used, and a restart looks for a node that knows better for 50 s; see [old disks](../old-disks.md). Two histories that meet are both kept, with an alarm.
 
 **Test.** `TestABuildOutlastsARollbackThatNobodySees`, which is expected to fail. It rolls back the only scheduler and the only witness.

@@ -4,7 +4,7 @@
 
 **Found by.** A tester of the promises.
 
-**Cause.** A leader that turns slow soon after its predecessor was [takes that for the lead's own work](links.md), and stays for ten minutes. Any delay of 20 ms counted as slow, so across sites every successor did.
+**Cause.** A leader that turns slow soon after its predecessor was [takes that for the lead's own work](../links.md), and stays for ten minutes. Any delay of 20 ms counted as slow, so across sites every successor did.
 
 **Fix.** Only what exceeds the least delay that this scheduler has had counts, from 4 s before it began to lead.
 

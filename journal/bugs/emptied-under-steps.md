@@ -4,7 +4,7 @@
 
 **Found by.** A tester of faults.
 
-**Cause.** One [alarm file](builder-damage.md) stood for all that steps write, and `rm` could come to it after a step had ended.
+**Cause.** One [alarm file](../builder-damage.md) stood for all that steps write, and `rm` could come to it after a step had ended.
 
 **Fix.** Each work directory has a file of its own, which is renamed until the file system lists it before the step's directory. Its name sorts first too. So a program that goes through the tree meets it first. No run counts once it is touched.
 Doubting every run that overlapped a visit would have had `du` repeat them all.

@@ -11,6 +11,6 @@ Hints and audits carry the same inputs, so they have totals too. The [leader's a
 
 **Cost.** One pass over each new task's inputs. Not measured.
 
-**The builder's share.** It then made and removed each long link anew for every step. It should have [kept its copies](kept-copies.md), but took the flag that ext4 sets on a directory of several blocks for a change by the step.
+**The builder's share.** It then made and removed each long link anew for every step. It should have [kept its copies](../kept-copies.md), but took the flag that ext4 sets on a directory of several blocks for a change by the step.
 It now ignores that flag, since the directory's size is compared anyway. On two cores, 1,500 steps of 500 such links take 25 s with the cluster's start, where they took 68 s, and 2 minutes on a busier machine.
 `TestCopiesInADirectoryOfSeveralBlocksAreKept` shows it. A builder that cannot keep copies still makes them for each step.

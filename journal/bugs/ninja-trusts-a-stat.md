@@ -12,4 +12,4 @@ Within one build it still goes by the stat. A write that this misses shows in th
 **Tests.** `TestAWriteThroughAMappingIsSeen` and `TestADigestHoldsForOneMountAndBoot`.
 
 **Cost.** Every build hashes all that its edges read and wrote on other file systems, such as overlayfs, tmpfs and NFS, and before Linux 6.8. So it does with other users' files, such as the compiler, since only the owner gets a lease.
-Not measured; [scanning](scanning.md) has the price of hashing.
+Not measured; [scanning](../scanning.md) has the price of hashing.

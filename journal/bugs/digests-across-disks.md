@@ -9,4 +9,4 @@ The file system's UUID would not do, because a reproducible image fixes that too
 
 **Test.** `TestASourceOnAnotherDiskWithEqualTimesIsHashedAgain`.
 
-**Cost.** Sources are hashed once more after each boot or mount, and in each new container. Before Linux 6.8, which has no unique id, they are hashed for every build. Not measured; [scanning](scanning.md) has the price of hashing.
+**Cost.** Sources are hashed once more after each boot or mount, and in each new container. Before Linux 6.8, which has no unique id, they are hashed for every build. Not measured; [scanning](../scanning.md) has the price of hashing.

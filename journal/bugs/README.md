@@ -1,0 +1,331 @@
+# Bugs
+
+Each file records one bug: how it showed, its cause, the cures that were weighed, and the one chosen. It tells how things stood when it was written.
+Those that are still open are the [known issues](../../docs/known-issues.md). Design decisions are in the [journal](../README.md).
+
+## Bugs in results
+
+| bug | cause or cure |
+| --- | --- |
+| [Equal inputs were one file](inputs-as-links.md) | Layers hold a copy for each path. |
+| [A starved run was recorded](starved-successes.md) | A step's limits end it and refuse nothing, and the machine's are measured for every run. |
+| [A step could reach its builder](step-reaches-builder.md) | The supervisor runs from a sealed copy, and a node refuses a file that steps could read. |
+| [Wrong entries outlived their fixes](behaviour-version.md) | The version of the builder's behaviour is stamped on the image, so old builds stay readable. |
+| [The builder's past reached results](builders-past.md) | The inputs alone choose the way of staging, and a skeleton of directories tops each overlay. |
+| [Endless nesting](deep-trees.md) | One walk, with one descriptor, measures and removes. |
+| [A close that was reported late](late-closes.md) | Inputs are verified only after a run. |
+| [A child killed from outside](killed-children.md) | Builders listen to tracepoints, or else run the step again. Open: some kills on unprivileged builders. |
+| [A step's own signals were taken for intruders](lost-forks.md) | After lost events, an unknown sender only makes a run suspect. |
+| [Traced steps gave wrong results](traced-steps.md) | Ordinary steps do not run under `ptrace`. |
+| [A pause cut a write short](paused-steps.md) | A run that was stopped or frozen is discarded. Open: brief pauses of one process. |
+| [An ignored signal cut a write short](cut-transfers.md) | The tracer has the thread finish its call. Or else the step runs again unobserved. Open: local edges. |
+| [Refusals without a trace](unseen-refusals.md) | Each `fallocate` is seen, quotas and counted errors are measured, and strict overcommit is refused. Open: other I/O errors. |
+| [A disk turned read-only under a step](read-only-disk.md) | A run counts only if the disk takes a change afterwards. |
+| [Open: rot in files that are not inputs](unverified-files.md) | A step's own have no checksum. The system's are read again every hour, and after an observed step. |
+| [Directories by way of staging](directories-by-staging.md) | An overlay only confirms a run with copies. Open: disks differ, and sorting listings failed. |
+| [Listings told of earlier steps](order-of-layers.md) | An index at the bottom of an overlay. |
+| [A directory laid over a file ended in `builder_lost`](layer-over-a-file.md) | The second try has one layer. |
+| [A quarantine for rot missed waiting results](rot-before-reports.md) | The news follows them. |
+| [Borrowed memory counted twice](borrowed-memory.md) | A child of `vfork` is left out. |
+| [Memory after the first thread](memory-after-the-first-thread.md) | Another thread is measured. |
+| [A line of its log failed a sound step](log-names-fallocate.md) | The log counts only where calls are not held. |
+| [A hard link to an input was copied short](links-to-inputs.md) | `copy_file_range` is refused at a stale size. A step that links an input runs again. Open: a link that is gone by the end, unobserved. |
+| [A temporary name was left out of a record](temporary-names.md) | Nothing shows that a name was random, so it is recorded by its shape. |
+| [Two looks that the tracer missed](missed-looks.md) | A name that ends in ` (deleted)`, and a way through `/dev/shm`. |
+| [A portable result was checked only against the run that made it](portable-results.md) | A record now sets terms for the mounts of the step that takes it. |
+| [Private files reached the shared cache](private-uploads.md) | Seven ways in which `quarry ninja` sent what no step needed. |
+| [A step had other tools than the user's shell](tools-of-a-step.md) | A remembered search of the `PATH`, `LPATH`, and bytes that JSON cannot hold. |
+| [The system image missed what steps saw](blind-spots-of-the-image.md) | Mounts, swapped volumes, unlistable directories, hard links and `binfmt_misc`. |
+| [Emptying a builder's directory cut outputs short](emptied-under-steps.md) | Each work directory has a file that `rm` meets first. |
+| [A system file changed where no watch saw it](unwatched-system-files.md) | Each file has a watch, or is compared after each step. |
+| [Declared edges no longer reached the cluster](declared-edges-stayed-here.md) | Keeping private files back had also kept back the name `.git` and the system's libraries. |
+| [A builder refused to start beside sshd](unlistable-directory.md) | A directory that cannot be listed is covered, not refused. |
+| [A burst of forks between two samples](fork-bursts.md) | The machine's forks and the step's own bound what can have happened unseen. |
+| [Two words failed a sound step](refusals-by-their-words.md) | The sandbox refuses a reservation with an error that nothing else gives. |
+| [A successor found its port taken](successor-finds-port-taken.md) | A node waits for its ports as for its directory. |
+| [A monitor's `du` failed a sound build](du-fails-a-build.md) | A change from before the first visit is the step's own. |
+| [A cleaner removed a moved input](moved-input-removed.md) | After a visit, a copy that has left its place is in doubt. |
+| [Open: a visitor makes a step run twice](visitors-rerun-steps.md) | The builder cannot tell who changed a copy after a visit. |
+| [Open: a link to an input makes a step run twice](links-run-twice.md) | Nothing shows whether the first run saw the two names apart. |
+| [Open: a step that hangs on an input and its link is not run again](link-then-timeout.md) | A timeout is never repeated. |
+| [Partly open: a failed removal hid a link to an input](failed-removal-hides-a-link.md) | A removal counts only if a new file bears it out. |
+| [Another program adds a file under a step](visitors-add-files.md) | Another user's file is noticed. Open: a directory does not say who changed it. |
+| [Partly open: a quarantine missed what a wrong clock had recorded](quarantine-under-wrong-clocks.md) | The builder's clock counts too. |
+
+## Bugs in `quarry ninja`
+
+| bug | cause or cure |
+| --- | --- |
+| [`quarry ninja` destroyed files of the user's](ninja-destroys-files.md) | One function with a journal now takes every file, and a harmful rerun is stopped and undone. |
+| [`quarry ninja` made changes twice](ninja-changes-twice.md) | Actions and edges that alter sources run only when ninja would, and what actions write is a source. |
+| [A build directory kept quarantined results](ninja-keeps-quarantined-results.md) | Records name their entries, and the state has a new version that reads the old ones. |
+| [Stale files, and edges that share a file](ninja-stale-files.md) | Twelve silent differences from a clean build, each with its cause. |
+| [A busy loop, a stack overflow and a skipped lock](ninja-loops-and-locks.md) | Four small faults of `quarry ninja`. |
+| [A file that a failed ninja left among the sources](ninja-failure-leaves-a-source.md) | It is caught if it shadows the new one. Open: nothing else tells it from a file of the user's. |
+| [A file of an earlier configuration](file-of-an-earlier-configuration.md) | It is in doubt once the build files name it less often. Open: configurations that Quarry never saw. |
+| [A translation's steps lacked what the generator had](translation-inputs.md) | Steps now get all of `/build`, `/tmp` and the environment. |
+| [Layers gave other files than ninja](translation-layers.md) | Layers are ordered, removals, modes and times are replayed, and unordered writers fail. |
+| [A translation offered the wrong file](translation-offers.md) | Files come from the final tree, and shared names fail. |
+| [Generators that run CMake or Meson did not repeat](translation-repeats.md) | Their logs and random records are no longer sealed. |
+| [What a translation's steps still do not hand on](translation-gaps.md) | Open: the order of one edge's times, times noted in other forms, unnamed files in `/tmp`, high limits. |
+| [Translated edges found times in 2000, and missed links and limits](translation-times-links-limits.md) | Times are recent, and links, limits and attributes are handed on or refused. |
+| [A translation's steps missed times, modes, links and files in /tmp](translation-more-than-bytes.md) | Nine silent differences from ninja, each with its cause. |
+| [Ordinary CMake projects were refused, or did not repeat](translation-ordinary-projects.md) | `CONFIGURE_DEPENDS`, `-g` in `CFLAGS`, locks and scratch files work. |
+| [An edge built on its own undeclared file](edge-builds-on-its-own-file.md) | A run without the file, which is undone, tells building on it from comparing. |
+| [A kill had an edge change a source twice](ninja-kill-repeats-a-change.md) | The log is written as soon as such an edge has ended. |
+| [Edges that cannot be observed destroyed files](ninja-unobserved-edges.md) | They now get the disk as ninja would leave it. Open: they may build on their old files. |
+| [A rerun overwrote what git keeps](ninja-rerun-reaches-git.md) | Tracked caches and repositories are guarded. |
+| [A project that compares its headers was refused](ninja-refuses-compared-headers.md) | A listing took another edge's claim, and a rewritten header passed for a source. |
+| [Two edges met one leftover at once](ninja-races-on-a-leftover.md) | A race hung a build, and a hard link counted from the shelf. |
+| [A regeneration overwrote an edit](regeneration-is-not-guarded.md) | One that ninja would skip is observed, and the user's files are put back. |
+| [Real ninja after a killed rerun](ninja-after-a-killed-rerun.md) | A second process undoes the rerun. Open: a loss of power. |
+| [Edges that shared a depfile failed](shared-depfile.md) | They now take turns. |
+| [Small differences from a clean build](ninja-small-differences.md) | Open: a status time, a directory's mode, the name `.quarry`, and four changes that go unheeded. |
+
+## Bugs in the ledger and the cache
+
+| bug | cause or cure |
+| --- | --- |
+| [One flipped bit lost accepted builds](ledger-rot.md) | Pebble took rot for a torn write, so a watermark now says what was durable. |
+| [A second founding](single-permit.md) | The permit left the nodes' files for the operator's directory, and a ledger with builds never gives way. |
+| [The two guards of the one exception](answers-without-witnesses.md) | Witnesses cut the 50 s short for answers that they had missed, and a fork could raise no alarm. |
+| [Rot on the leader made `wait` exit with 1](store-errors.md) | A store's error reached the client as an answer. |
+| [A bad checkpoint wiped a sound follower](bad-checkpoint.md) | Pebble copied an empty manifest, and the follower swapped it in unseen. |
+| [Catching up never ended at 10 Mbit/s](slow-checkpoint.md) | Chunks were asked for again faster than they could arrive. |
+| [A leader whose large packets were dropped](large-packets.md) | Heartbeats passed for a working link. |
+| [Six ways to have no leader beside a connected majority](stuck-beside-a-majority.md) | Small faults in rejoining, overruling and removing. |
+| [Partly open: followers behind 32 kbit/s cost the leader](slow-followers.md) | Idle traffic alone filled such a link. Messages now gather, and the limit of silence follows the round trip. |
+| [A late cache node had no say in the period](late-nodes-period.md) | A near node that had lost touch outvoted slower sound ones. |
+| [`remove` discarded the only copy](removing-the-only-copy.md) | Newcomers have lost nothing, but may never have had it. |
+| [Builds succeeded with an output that could not be fetched](unreported-losses.md) | Nodes now count their losses for the schedulers. |
+| [A start on a full disk forgot confirmed stamps](stamps-on-a-full-disk.md) | What cannot be written again is kept, without receipts. |
+| [Rot in a pack was taken for a torn end](rot-at-a-packs-end.md) | It is damage, and holds back a lone node's collection. |
+| [A file that could not be opened counted as a good copy](unopenable-copies.md) | It is replaced, and never given up. |
+| [Collection deleted what builds relied on](unstamped-sources.md) | Sealed recipes and failed checks stamped nothing. |
+| [A new ledger and old content disagreed about the period](calendar-catches-up.md) | The calendar skips to the cache's period. |
+| [Collection deleted objects of the bucket's owner](foreign-objects.md) | Only a cluster's own folders go. |
+| [A cache node collected another cluster's disk](another-clusters-disk.md) | A directory names its cluster, and whether it has served a bucket. |
+| [A nearly full cache node neither collected nor synced](nearly-full-node.md) | Each waited for the other. |
+| [A slow transfer was taken for a dead one](slow-transfers.md) | Calls end for a lull, never for their length. |
+| [A rotten object in the bucket was never replaced](bucket-rot.md) | An answer that always breaks off at one byte shows rot. |
+| [A differing rerun beside a silent cache node was not flagged](unflagged-reruns.md) | After the wait, the step runs once more, and counts. |
+| [Three wrong endings around the cache](cache-endings.md) | A full cache, a collected log, and an upload that outlasts the retention time. |
+| [A build that was cut short listed outputs that it did not keep](listed-but-not-kept.md) | `steps` now stamps what it lists. Open for what is collected before that. |
+| [A call for an object that the bucket always refuses never ended](endless-refusals.md) | Its repeats passed for progress. |
+| [One slow link made every cache node unsynced](slow-peer.md) | A slow peer is excused like one out of reach. |
+| [A pulse waited behind the upload that it was to watch](pulse-behind-a-queue.md) | It now goes first. |
+| [Small writes timed out behind slow uploaders](crowded-transit.md) | Being turned away for that is waiting in line. |
+| [Removing two dead cache nodes hung without a word](dead-witnesses.md) | It needs most of the witnesses, and now says so. |
+| [Draining and repair had no direct tests](drain-and-repair-tests.md) | Twelve planted bugs now each fail one. |
+| [A test demanded more of one copy than the cache promises](one-copy-test.md) | A reader need not wait for the late holder of a blob that was never durable. |
+| [A restored build left its earlier outputs in the old cluster's folders](restored-intermediates.md) | A restore marks it, and it then trusts no step's receipts. |
+| [Stopping drained cache nodes failed builds](drained-nodes-still-needed.md) | The list of members now records that a drain is complete. |
+| [A drain counted a copy that might not be on the disk](loose-copies-in-a-census.md) | A census in period 0 looked like a reader's question. |
+| [Slow uploaders could keep a small write waiting for ever](starved-small-writes.md) | Part of the room is kept for other connections. |
+| [A ledger that could not be read for a moment failed builds](unreadable-ledger.md) | A store's error ended an evaluation, and so the build. |
+| [A copy of the permit founded a second ledger](permit-copy.md) | The permit now names its own inode. |
+| [`quarry up` offered its permit only once](up-offers-once.md) | A stall of 10 s during the founding left it waiting for ever. |
+| [A scheduler that returns rolled back to its former machine](moved-scheduler.md) | That machine's bookmark let it skip the 50 s. Now no restart does. |
+| [Gaps in the ledger's tests](ledger-test-gaps.md) | Barriers that no test ran, seeds that no longer replay, and an excuse for half the runs. |
+| [An emptied node stayed synced](emptied-while-running.md) | It looks for its files, and exits. |
+| [The look around passed the minute under load](look-around-under-load.md) | It counts dropped ticks too. |
+| [A leader behind a slow link stayed](slow-leader-stays.md) | Recovered followers passed for slow, and giving way needed news over that link. |
+| [A revocation could undo another edit of `authority.json`](revocation-undid-an-edit.md) | It takes the lock too. |
+| [A later release's revocations passed for damage](lists-of-a-later-release.md) | The node refuses to start. |
+| [The look around went on without a majority](lag-without-a-majority.md) | Dropped ticks count only while one is in touch. |
+| [A copy of hard links destroyed the original's ledger](copy-of-hard-links.md) | A node refuses to run on it. |
+| [`overrule` lacked the present members](overrule-without-the-list.md) | The cache nodes give the list. |
+| [No build was accepted after an overrule](overrule-kept-an-old-list.md) | The leader records the list in force again. |
+| [A scheduler was removed beside a dead disk](removal-beside-a-dead-disk.md) | The voters must first store an entry. |
+| [Partly open: detached builds never mended a lost source](marks-over-lost-sources.md) | The leader names lost blobs, and a restore begins a period. |
+| [A lost output that only a hit names](lost-intermediate-output.md) | Open. |
+
+## Bugs in scheduling and reports
+
+| bug | cause or cure |
+| --- | --- |
+| [A build that kills each leader](poison-builds.md) | Schedulers keep a record of their own crashes, and the leader finds the build that explains them. |
+| [Link targets that nothing counted](link-targets.md) | One shared string became a copy for each path. |
+| [A storm of wants that overfilled the leader](leader-allowance.md) | Each shard gets a part of the leader's memory. |
+| [A generator's recipe files had no total](recipe-total.md) | Hard links made one file count for nothing 400 times. |
+| [A platform for each step](unknown-platforms.md) | The leader's work grew with the platforms that a recipe named. |
+| [A large message counted as silence](large-messages.md) | Streams carry pieces, and the hello has no reports. |
+| [One bad builder used up a step's tries](bad-builders.md) | A repeat on one builder does not count while another is untried. |
+| [Images that kept a build from ending](changing-images.md) | Restarts have bounds on their number and their waiting, and can go to a large builder's image. |
+| [Kept slots that never yielded](kept-slots.md) | They go to a user who holds fewer. |
+| [A starved builder was taken for dead](starved-builders.md) | The leader asks whether the machine acknowledges packets. |
+| [An upload was taken to a link that was no quicker](measured-links.md) | The other link is measured first. |
+| [A check forgot a difference](check-differences.md) | The ledger notes each differing rerun in the builds that waited for it. |
+| [Lists of steps](listings.md) | A list is whole or an error, and is sent in batches that fit. |
+| [Large failures](large-failures.md) | Names in failures are cut and counted, so a result always fits in a fact. |
+| [Recursions](recursions.md) | Each recursion whose depth a user decides is a loop or has a bound. |
+| [Many timelines](many-timelines.md) | Answers about whole builds wait for memory. |
+| [Keeping going](keep-going.md) | Every kind of failure is reported once, for the build's last images. |
+| [A deposed leader](deposed-leader.md) | Status goes by terms and followers, and `why` by a failed run's observations. |
+| [Limits by the recipe](limits-by-the-recipe.md) | Memory and content are counted the same whatever is cached. |
+| [Merges in a turn](merges-in-a-turn.md) | A turn ends by what its merges made. |
+| [Steps on pages and in logs](step-pages.md) | The leader adds what the ledger does not know of a step. |
+| [Nesting went by the first route](nesting-by-first-route.md) | The longest route now counts. |
+| [A step that stalled its builder and then failed ran for ever](doubted-failures.md) | A failure that is not believed counts as a lost builder. |
+| [A builder that no lease could reach kept getting them](undelivered-leases.md) | It must first answer a padded message. |
+| [A healed builder stayed out for minutes](long-probation.md) | Its rest ends at 80 s. |
+| [The simulator excused `builder_lost` after any five leases](simulated-losses.md) | It follows what became of each. |
+| [The guard against crashes could end a sound build](bystanders-of-crashes.md) | A verdict takes a death in the build's own turn, with no other build at work. |
+| [A kill for lack of memory within `memory_bytes` left no record](unrecorded-deaths.md) | It counts if the scheduler held more than was left, and the kernel has killed since. |
+| [On an overloaded machine, a fault of one link cost more than 5 s](links-under-overload.md) | Overload does not excuse what the kernel sees of a link. |
+| [A step that its builder repeated looked stuck](repeats-look-stuck.md) | The builder tells of each further run. |
+| [Outputs outlasted their receipts for ever](outdated-receipts.md) | The build ends after five such tries. |
+| [A starved builder holds builds for minutes](starved-builder-holds-builds.md) | Partly open: moving its steps would run them twice. It gets no new ones while others are sound. |
+| [A rerun has no log](rerun-has-no-log.md) | Open: the entry names the first run's, which was collected. `steps` and `logs` now say so. |
+| [Neighbours got a step killed three times](killed-by-neighbours.md) | Its last try has a builder to itself. |
+| [A check that joined late](late-joiner.md) | The builder hears who joins its rerun, so the next leader knows whom a difference fails. |
+| [Listing past a limit](listing-past-a-limit.md) | A query that meets a limit sooner than the build did gives an error. |
+| [A released builder's scratch](released-scratch.md) | It is known by its layout, and deleted. |
+| [Merges by the walk](merges-by-the-walk.md) | What could have been deferred fails no build. Open for the subdirectories that a chain makes. |
+| [Directories at once](directories-at-once.md) | Only one merge or reference can be past the bound. The rest take turns. |
+| [A conflict in a deferred merge](conflict-in-a-deferred-merge.md) | `--keep-going` makes the merges that nothing took. |
+| [One scheduler's `cache_unavailable`](one-scheduler-gives-up.md) | Another scheduler tries before the build fails. |
+| [A builder that was cut off kept its image current](cut-off-image.md) | A sound builder of any image counts against it. |
+| [Steps for an old image ran on](old-image-steps.md) | A restart withdraws them all. |
+| [One change of an image counted as 32](one-image-change.md) | The leader hears of the change before it gets the steps back. |
+| [An evicted build forgot its failures](evicted-failures.md) | They outlast the evaluation. |
+| [Reruns after a failover](reruns-after-failover.md) | A failed check listed an earlier leader's reruns as cached. |
+| [A new leader took an old giving up as final](giving-up-without-a-leader.md) | One early in a term counts for nothing. |
+| [A failover shortened a check's message](difference-after-a-failover.md) | The record holds it. |
+| [`steps` can gain lines later](steps-grow-later.md) | Open: nothing records where a build stopped. |
+| [A page never showed the first error](first-error-never-came.md) | It asks again. |
+| [A failed step lost its log](log-of-a-failure-lost.md) | The builder waits while the upload moves, and briefly on a cut link. |
+
+## Bugs in commands and tests
+
+| bug | cause or cure |
+| --- | --- |
+| [`get` replaced a directory](get-overwrites.md) | It checked one path, and wrote another. |
+| [`get` wrote a link as a file](get-links.md) | A digest does not say what it is. |
+| [`-o` deleted through a mount](output-through-mount.md) | An old output that holds one is not replaced. |
+| [A digest from another disk](digests-across-disks.md) | Digests are remembered within one mount. |
+| [`up` overwrote a user's key](up-overwrites.md) | It refuses files that it did not write. |
+| [A node deleted an operator's directories](node-deletes.md) | A directory is marked before its names are used. |
+| [`up --restore` left out content](restore-drops-caches.md) | It refuses while a directory would go unused. |
+| [Revoked credentials came back](revocations-after-overrule.md) | Cache nodes tell the schedulers. |
+| [A builder kept its last cluster's members](builder-keeps-old-members.md) | Its mark names the cluster. |
+| [Commands under sudo locked a node out](root-takes-nodes-files.md) | Root keeps a file's owner. |
+| [A step of the installation failed](install-step.md) | It opened a private file as another user. |
+| [`--local` hung](local-hangs.md) | It waited for an operator. |
+| [`up` after a revocation](up-after-revocation.md) | It issued void credentials. |
+| [The tests changed the system image](suite-changes-image.md) | gdb wrote under `/usr`, and tests skipped unseen. |
+| [Open: a rollback that nobody sees](unseen-rollback.md) | No design can tell it from a restart. |
+| [A test wrote its depfile to `/d`](depfile-at-the-root.md) | A dash is part of a variable's name. |
+| [`-o` left empty files after a loss of power](outputs-after-power-loss.md) | Each file is synced before the renames. |
+| [`revoke` voided nothing after a loss of all disks](revoking-again.md) | A generation holds the time. |
+| [A new signing key locked its admin out](revocations-under-a-new-key.md) | A revocation names its key. |
+| [`add-scheduler` failed on a bucket](scheduler-beside-a-bucket.md) | It copied a cache node's setting. |
+| [`clean` made sources of outputs](clean-makes-sources.md) | A removal counted as making. |
+| [A held edge forgot some looks](held-edge-looks.md) | Files that it only asked about, and those beside the project. |
+| [`quarry ninja` trusted a stat](ninja-trusts-a-stat.md) | Another disk or a mapping hid an edit. |
+| [A link's digest could not be fetched](ninja-link-digest.md) | Nobody stored its target's name. |
+| [A copy collected the original's bucket](copy-collects-the-bucket.md) | With a bucket, `up` lets no copy elect by itself. |
+| [A restore dropped the bucket](restore-drops-the-bucket.md) | It set aside the record that guards against that. |
+| [A moved member stayed at its old address](moved-members.md) | A move makes no new revision. |
+| [A killed `restore` blocked its repeat](killed-restore.md) | It never marked the directory. |
+| [One more node did not end a full cache](advice-for-a-full-cache.md) | The manual's advice was wrong. |
+| [Edges before an action](edges-before-an-action.md) | They ran again after it, or missed its change of a source. |
+| [A regeneration made sources of outputs](regeneration-adopts-outputs.md) | It makes ninja's log anew. |
+| [Partly open: a held edge can miss an edit](held-edge-unseen-inputs.md) | Nobody saw what it reads. |
+| [A test's node found its port taken](ports-of-a-test-network.md) | The claims ended with `up`. |
+| [A build that was cut short unguarded later edges](interrupted-rerun-unguards.md) | New times made them due for ninja. |
+| [Three fixes to `quarry ninja` had faults](ninja-fixes-reviewed.md) | A trial's manifest, a shared depfile and a clone. |
+| [A second configuration was refused](configurations-share-a-file.md) | Another manifest's edges were no makers. |
+| [A broken hard link came back](translation-broken-link.md) | An equal copy counted as no change. |
+| [A cache node with the wrong bucket could stay in service](wrong-bucket-unnoticed.md) | It asks until a peer agrees, and `add-cache` compares too. |
+| [`remove` did not say that a node lacked room](no-room-for-its-share.md) | A node tells when its repair is refused room. |
+| [`update-files` could undo a renewal](update-undoes-a-renewal.md) | Edits lock the file. |
+| [An interrupted `up --restore` could not be repeated](interrupted-restore.md) | A file records that it has begun. |
+| [A slow write to a bucket seemed stalled](slow-bucket-writes.md) | The kernel held what seemed sent. |
+| [After an interrupted build, `install` kept the old program](old-times-skip-install.md) | New bytes kept an old time. |
+| [A build of some targets left later edges due for ninja](unreached-edges-are-due.md) | They then ran with no guard. |
+| [Open: builds that rewrite one source refuse each other](rewritten-by-another-build.md) | The change passes for an edit. |
+| [A header that CMake no longer copied stayed](dropped-copy-stays.md) | Only its source's path named it. |
+| [One configuration removed the other's files](other-configuration-loses-files.md) | Its edges passed for gone. |
+| [A push to a repository on disk failed builds](push-to-a-bare-repository.md) | Its files passed for sources. |
+| [A translated `tar u` added files again](translated-tar-update.md) | It is refused. |
+| [Non-voters were counted as voters](non-voters-counted.md) | One could fail a sound build, or keep a crashing one from ending. |
+| [A second configuration failed on a patched project](configurations-patch-one-project.md) | The patched file passed for a leftover. |
+| [The build after a refusal overwrote the edit](second-build-forgets-a-refusal.md) | The refusal's line in ninja's log dated the edit. |
+| [An install as root left a directory that the user could not use](install-as-root.md) | Reruns made its files root's. |
+| [A directory that the user may not enter counted as empty](closed-directory-counts-as-empty.md) | Every failed look counted as absence. |
+| [Partly open: a read-only directory broke the undo](undo-in-read-only-directories.md) | Only root could move its files. |
+| [A held edge missed a change of a listed input](held-edge-remade-input.md) | Nobody had seen it read that. |
+| [A rejected result left its edge due for ninja](rejected-result-unguards.md) | A whole round was taken out of the log. |
+| [Partly open: without times of birth, ninja's files pass for sources](no-times-of-birth.md) | The main sign is missing. |
+| [A failed run lost its edge's marker](failed-run-loses-its-marker.md) | The next run then destroyed an edit. |
+| [A killed build left a launcher](launcher-outlives-its-client.md) | Go's scheduler waited for a `vfork`. |
+| [Partly open: a file that ninja had written again passed for an edit](ninjas-files-pass-for-edits.md) | The build was refused needlessly. |
+| [A kill made the next build refuse](kill-after-a-rerun-refuses.md) | The run's record was not saved. |
+| [An undo acted through a link](undo-through-a-link.md) | Old files landed in the user's directory. |
+| [A stopped rerun left compilers that spun](stopped-rerun-leaves-compilers.md) | They had process groups of their own. |
+| [Only the bytes of a generated file counted](generated-file-only-bytes.md) | An archive kept an old owner or capability. |
+| [Open: a file that an always-run edge marks is made in every build](marked-file-is-made-again.md) | No old mark may stay. |
+| [Partly open: a nested build kept old objects](nested-build-keeps-old-objects.md) | Its `make` did not know what had changed. |
+| [Partly open: a nested build was refused after a turn of ninja](nested-build-after-ninjas-turn.md) | Its files passed for stale, or for edits. |
+| [Open: a nested build with a version in one object is refused](nested-build-with-a-version.md) | The object is stale, and lies among the sources. |
+| [Three fixes removed edits, and one let a stale object pass](fixes-removed-edits.md) | Reruns, tries and the warden kept no copy. |
+| [Partly open: an undo removes an edit that was saved during the run](undo-removes-an-edit.md) | A failed rerun now keeps a copy. |
+| [Partly open: a file from ninja's time was hidden](file-from-ninjas-time-is-hidden.md) | It passed for an edge's leftover. |
+| [Partly open: a needless rerun harmed more than plain files](reruns-harm-beyond-plain-files.md) | Hard links, disks and directories had no guard. |
+| [A held edge missed three kinds of change](held-edge-misses-three-changes.md) | Its output stayed stale. |
+| [A new `GIT_TAG` was refused](new-git-tag-is-refused.md) | The clone script had changed. |
+| [A hard link passed for the generator's file](hard-link-passes-for-the-generators.md) | It has its source's birth. |
+| [A nested ninja or `tar u` took unchanged files for new](translated-noted-times.md) | Files keep the times that were written down. |
+| [Translated edges missed two limits](translated-low-limits.md) | Low limits on open files and processes are handed on. |
+| [Translated hard links were none, or half](translated-hard-links.md) | An overlay tells the names of an input apart. |
+| [A search by way of a link took another header](translated-search-by-a-link.md) | Outside a step, the translation refuses it. |
+| [A script passed for a plain compiler](translated-compiler-script.md) | Its removals and modes are now handed on, as are a compiled wrapper's. |
+| [The translation misread the shell's text](translated-shell-text.md) | Outside a step it follows variables and scripts, and takes sound calls again. |
+| [A pasted `__TIMESTAMP__` got the wrong time](translated-pasted-time.md) | A compile asks its preprocessor whether it needs the dates. |
+| [A translation filled holes, and kept a directory's date](translated-holes.md) | A sparse file stays sparse, and a compile dates its directory. |
+| [Partly open: a cluster that was down changed CMake's answers](cmake-probe-without-cluster.md) | Every `try_compile` goes to real ninja. |
+| [`--local` inside `--local` waited for ever](nested-local.md) | The inner command shares the outer one's cluster. |
+| [A new key left a build's files in the old folders](new-key-leans-on-old-folders.md) | On a bucket, a build that outlasts a restart stamps all that it uses. |
+| [A hung disk deafened a node](hung-disk-deafens-a-node.md) | It hears of revocations, and goes by force. |
+| [`join` on a full disk spent the token](join-on-a-full-disk.md) | It tries a write first. |
+| [Unreadable only copies were lost in a removal](unread-only-copies.md) | First scans and drains wait for them. `cat` calls them unavailable. |
+| [A drain counted nodes that could not write](drain-beside-useless-nodes.md) | It is refused. |
+| [`-o` deleted sources, or stopped halfway](outputs-over-sources.md) | It refuses first. |
+| [A killed `--local` build ran again](abandoned-local-builds.md) | The next command cancels it. |
+| [The fifth version's wrong entries stayed in use](sixth-protocol.md) | The protocol is 6 and the behaviour 2, at the cost of one stop and one cold build. |
+| [The sixth version's wrong entries would have stayed in use](seventh-protocol.md) | The protocol is 7 and the behaviour 3, at the same cost. |
+| [Open: a build reran a kept step while cache nodes changed](rerun-while-caches-change.md) | One seed of the simulator. The cause is unknown. |
+| [The test of released data failed when a stored port was in use](stored-ports.md) | Cache nodes take the new key before their addresses change. |
+| [Three packages' tests failed on an overloaded machine](tests-at-load-400.md) | One race in a test is mended. The rest is put down to the load. |
+| [A marked script passed on any failure](mark-matched-itself.md) | Its symptom was found in the mark itself. |
+| [A node that the fourth version drained is still waited for](drained-by-the-fourth-version.md) | Open: nothing stored tells its drain from one that never ended. |
+| [A new signing key is refused after a drain](new-key-after-a-drain.md) | Open: the founding would have to reset the list of members. |
+| [Partly open: a system file is written through a mapping](mapped-system-files.md) | Its old hash is no longer reused. Nothing tells of the write until it is unmapped. |
+| [Partly open: times, owners and locks of system files](system-times-and-locks.md) | An owner or an access control list counts where a step can tell it. |
+| [How a builder was started changed results](builders-start.md) | The hard limit on the stack is in the image. Steps get a plain personality and no other groups. |
+| [An unobserved run was a wrong hit, and Rust ran twice](borrowed-looks.md) | It depends on all inputs, and most ends of children are no risk. |
+| [A cut transfer failed a sound step](cut-fails-a-step.md) | A failure too runs again unobserved. |
+| [A kill was taken for the sweep](kill-taken-for-sweep.md) | The supervisor first looks at who is dying. |
+| [A test's slowest link stood still](crawling-link-stood-still.md) | It now has small packets. |
+| [A copy of a growing file was refused](growing-file-refused.md) | The overlay first renews its size. |
+| [Sixty listings filled the leader](many-askers.md) | Readers share a large record, and waiters its encoded result. |
+| [A long answer on a slow link was given up, or begun again](slow-answers.md) | The kernel's count of bytes shows that it moves, and stand-ins that are no quicker are called off. |
+| [Partly open: a transfer stayed on a slow way](slow-way-kept.md) | Stand-ins that are somewhat quicker stay, and an answer leaves a link that drops packets. |
+| [A distant leader did not give way after a failover](distant-leader-stays.md) | Distance passed for a link that is full of work. |
+| [Partly open: a portable result held a part of its path](portable-part-of-a-path.md) | Outputs are also searched for parents, their neighbours and last names. |
+| [Partly open: memory that no process maps escaped the limit](unmapped-memory.md) | Open memfd files and System V segments count. |
+| [Partly open: `wait -o` deleted sources](wait-replaces-sources.md) | A build notes where they lie. Without a note, their bytes tell them. |
+| [Cancelling erased a build's failures](cancel-forgot-failures.md) | The leader adds those that it knows. |
+| [An early failure ended the critical path](timeline-of-lost-failures.md) | A step whose end is known comes first. |
+| [A banner moved the chart under a test's mouse](banner-moved-the-chart.md) | The test pins the chart. |
+| [A forgery needed a job that the run had not drawn](forgery-needed-a-flawed-job.md) | It forges the failure too. |
+| [A signal for another process made a step run twice](signal-after-the-end.md) | A signal after the step's end does not count. |
+| [A stopped relay cost 40 s](stopped-relay.md) | A relay's acknowledgements count only while every voter speaks. |
+| [`builds` listed a build twice](reused-key-listed-twice.md) | A row must match its record's index. |
+| [A clock that was set back had outputs collected](clock-set-back-collected-outputs.md) | Ledger indexes tell which builds are older than the process. |
+| [Two commands dropped settings](dropped-settings.md) | `add-scheduler` copies them, and `join --replace` keeps addresses. |
+| [Partly open: one machine's clock locked users out](one-machines-clock.md) | A user asks all schedulers, and keeps the earlier of two dates. |
+| [A build waited beside an idle builder](idle-builder-spared.md) | A starved builder is spared only until a step has waited 40 s. |
+| [`steps` came in several orders](steps-order.md) | It sorts by name and id. |
+| [Questions failed at once without a cache](questions-without-a-cache.md) | They ask again for 60 s, and exit with 69. |
