@@ -34,7 +34,6 @@ const partsEnding = ".parts"
 // A translation is a build on its way to a recipe.
 type translation struct {
 	*build
-	inStep    bool
 	workspace *step.Workspace
 	env       map[string]string
 	umask     int
@@ -47,13 +46,15 @@ type translation struct {
 	index  map[*task]int
 	groups map[string]int
 
-	searched map[string]bool // the directories that commands search, as they spell them, and the scripts that they run
 	wrappers map[string]bool // by program
 }
 
 // WriteRecipe writes the translation of a freshly configured build directory, for a generator step to leave behind. That step's
-// machine is the builders', so every edge is a step, and gets all that the generator has. Elsewhere the steps get the project alone.
+// machine is the builders', so every edge is a step, and gets all that the generator has.
 func (p *Project) WriteRecipe(file string) error {
+	if !offline.InStep() {
+		return &InputError{errors.New("--recipe works only in a generator step, since only there are all of the build's files known; see docs/generators.md")}
+	}
 	dir, err := realDir(filepath.Dir(file))
 	if err != nil {
 		return &InputError{err}
@@ -116,21 +117,17 @@ func (p *Project) checkManifest() error {
 
 func newTranslation(b *build) (*translation, error) {
 	x := &translation{
-		build: b, inStep: offline.InStep(), workspace: b.layout.Workspace(), logged: b.logs.Outputs(),
+		build: b, workspace: b.layout.Workspace(), logged: b.logs.Outputs(),
 		env:  map[string]string{"PYTHONDONTWRITEBYTECODE": "1"}, // edges that share a module would each write its cache
-		runs: map[*translate.Step]offline.Run{}, index: map[*task]int{}, groups: map[string]int{}, searched: map[string]bool{}, wrappers: map[string]bool{},
+		runs: map[*translate.Step]offline.Run{}, index: map[*task]int{}, groups: map[string]int{}, wrappers: map[string]bool{},
 	}
 	b.machine.Objection = nil // it chooses between this machine and the cluster, and every step has a limit that it objects to
 	x.umask = syscall.Umask(0)
 	syscall.Umask(x.umask)
-	if x.inStep {
-		x.workspace.Mounts = []step.Place{{Name: "0", Path: step.DefaultDir}}
-	}
+	x.workspace.Mounts = []step.Place{{Name: "0", Path: step.DefaultDir}}
 	for _, variable := range os.Environ() {
-		// A user's own environment may hold secrets.
-		if name, value, _ := strings.Cut(variable, "="); x.inStep || b.machine.Env[name] == value && value != "" {
-			x.env[name] = value
-		}
+		name, value, _ := strings.Cut(variable, "=")
+		x.env[name] = value
 	}
 	for _, name := range slices.Sorted(maps.Keys(x.env)) {
 		if !utf8.ValidString(name + "=" + x.env[name]) {
@@ -142,12 +139,10 @@ func newTranslation(b *build) (*translation, error) {
 	} else if !utf8.ValidString(b.runner.Dir + b.layout.Source) {
 		return nil, fmt.Errorf("the path %q or %q is not UTF-8, as all text in a recipe must be", b.runner.Dir, b.layout.Source)
 	}
-	if x.plan.Mounts = x.workspace.Mounts; x.inStep {
-		var err error
-		x.limits, err = offline.GeneratorsLimits()
-		return x, err
-	}
-	return x, errors.Join(x.checkSearchPaths(), x.checkLinks())
+	x.plan.Mounts = x.workspace.Mounts
+	var err error
+	x.limits, err = offline.GeneratorsLimits()
+	return x, err
 }
 
 func (x *translation) holds(absolute string) bool {
@@ -229,11 +224,6 @@ func (x *translation) fill(t *task, s *translate.Step, edge *offline.Edge) error
 	}
 	s.Text, s.Rspfile, s.RspfileContent, s.Env = t.command(), t.Rspfile(), t.RspfileContent(), x.env
 	edge.Plain = x.jobOf(t) != nil && !t.job.Copies && x.umask == sandbox.Umask && x.declarations.Find(t.Rule, t.outputNames()) == nil
-	if !x.inStep {
-		if err := x.checkSearches(s.Text + "\n" + s.RspfileContent); err != nil {
-			return err
-		}
-	}
 	edge.Plain = edge.Plain && !slices.ContainsFunc(t.outputNames(), x.exists) // it may keep their modes
 	edge.Plain = edge.Plain && !x.runsWrapper(t)
 	run := offline.Run{Name: t.name, Plain: edge.Plain, Umask: x.umask, Limits: x.limits, Timeless: hasPrecompiledHeader(t.Edge)}
@@ -357,13 +347,11 @@ func (x *translation) writeParts(file string) (map[string]string, error) {
 		commands = append(commands, s.Text+"\n"+s.RspfileContent)
 	}
 	x.plan.SharedTemp, x.plan.Own = offline.SharedTemp(commands), []offline.Path{offline.Path(file), offline.Path(parts)}
-	if x.inStep {
-		x.plan.System, err = offline.DescribeSystem(), offline.Settle(x.plan.Mounts)
-	}
+	x.plan.System, err = offline.DescribeSystem(), offline.Settle(x.plan.Mounts)
 	if err == nil {
 		err = x.plan.FindTimeMacro(commands)
 	}
-	if err == nil && x.inStep {
+	if err == nil {
 		err = x.plan.NoteGenerator(parts, commands)
 	}
 	if err == nil {
@@ -372,7 +360,7 @@ func (x *translation) writeParts(file string) (map[string]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	if x.inStep && !x.holds(program) { // a recipe can name nothing else
+	if !x.holds(program) { // a recipe can name nothing else
 		data, err := os.ReadFile(program)
 		if program = filepath.Join(parts, offline.ProgramFile); err == nil {
 			err = os.WriteFile(program, data, 0o777)
@@ -386,7 +374,7 @@ func (x *translation) writeParts(file string) (map[string]string, error) {
 		offline.PartsMount + "/" + offline.PlanFile:    filepath.Join(parts, offline.PlanFile),
 	}
 	for _, name := range []string{offline.TempDir, offline.DatesDir, offline.ManyDatesDir} {
-		if x.inStep && x.exists(filepath.Join(parts, name)) {
+		if x.exists(filepath.Join(parts, name)) {
 			base[offline.PartsMount+"/"+name] = filepath.Join(parts, name)
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"os"
-	"strings"
 	"testing"
 	"time"
 
@@ -277,111 +276,54 @@ func TestTranslationGaps(t *testing.T) {
 	}
 }
 
-func TestTranslationOutsideAStepMindsAScriptsSearch(t *testing.T) {
-	refusesTheSearch(t, "sh compile")
-}
-
-func TestTranslationOutsideAStepMindsAVariablesSearch(t *testing.T) {
-	refusesTheSearch(t, "F=$$(cat flags); echo '#include <search.h>' | cc $$F -xc -c - -o a.o")
-}
-
-func TestTranslationOutsideAStepMindsAnyProgramsSearch(t *testing.T) {
-	testkit.KnownBug(t, "translation-gaps", "it was accepted")
-	refusesTheSearch(t, "xargs cc -xc -c - -o a.o <flags")
-}
-
-func TestTranslationOutsideAStepFollowsTheShell(t *testing.T) {
+func TestTranslationNeedsAStep(t *testing.T) {
 	w := harness.NewWorkspace(t)
-	w.Write("sdk/search.h", "")
-	w.Write("p/inc/own.h", "")
-	w.Write("p/sound", "#!/bin/sh\n# cc -I../sdk\nls -L ../sdk\ncc $(cat flags) -I\"$1\" \"$@\"\ncd inc && cd .. && ./sound\n")
-	w.Write("p/outer", "#!/usr/bin/env bash\ncd inc\nsh -e ../inner\n")
-	w.Write("p/inner", "SDK=../../sdk\n${CC} -c a.c \\\n  -I\"$SDK\"\n")
-	const computes, searches = "the shell computes a compiler's flags", "/sdk, which is outside the project"
-	for command, refusal := range map[string]string{
-		"python3 gen.py --cc /usr/bin/gcc $(cat V) -o out":   "",
-		"sh gen.sh --lang c++ $(cat list)":                   "",
-		"echo built by gcc on $(uname) >out":                 "",
-		"cp $(cat list) src/cc":                              "",
-		"cc --version | sed s/^/$(uname)/ | tee $(cat list)": "",
-		"CPATH=inc:$CPATH cc -c a.c":                         "",
-		"CPATH=inc${CPATH:+:$CPATH} cc -c a.c":               "",
-		"export LIBRARY_PATH=inc:${LIBRARY_PATH}; cc a.c":    "",
-		"D=inc; cc -I$D $UNSET -c a.c":                       "",
-		"for f in *.c; do cc -c $f; done":                    "",
-		"d=$(mktemp -d); o=$(echo a.o); cc -c $d/a.c -o $o":  "",
-		"./sound":                                              "",
-		"CPATH=../sdk:$CPATH cc -c a.c":                        searches,
-		"F='-O2 -I../sdk'; cc $F -c a.c":                       searches,
-		"D=..; cd $D && cc -Isdk -c a.c":                       searches,
-		"./outer":                                              searches,
-		"export CPATH=$(config --dir); cc -c a.c":              computes,
-		"CPATH=$(config --dir) cc a.c":                         computes,
-		"F=\"-O2 `config`\"; cc ${F} a.c":                      computes,
-		"cc $(cd inc; config) a.c":                             computes,
-		"cc $USERS_FLAGS a.c":                                  computes,
-		"for d in ../sdk; do cc -I$d -c a.c; done":             computes,
-		"cmake -E env A=b cc $(config) a.c":                    computes,
-		"libtool --mode=compile cc $(config $(uname)) -c a.c":  computes,
-		"timeout 9 x86_64-linux-gnu-gcc-12 -I$(config) -c a.c": computes,
-		"env -u A cc $(config) a.c -o a":                       computes,
+	w.Write("p/build.ninja", "rule sh\n  command = touch a\nbuild a: sh\n")
+	result := w.Quarry("ninja", "-C", "p", "--recipe", "r.json")
+	equal(t, "exit code", result.Code, 2)
+	contains(t, "message", result.Stderr, "only in a generator step")
+	equal(t, "files", w.Shell("ls -A . p | grep -c 'r.json\\|quarry$' || :"), "0\n")
+}
+
+// Each edge finds a header beside the project in a way of its own. The system has one of that name too.
+func TestTranslatedEdgesSearchBeyondTheProject(t *testing.T) {
+	const compile = " -c ../a.c -o $out"
+	var edges string
+	for i, command := range []string{
+		"cc -I../../sdk" + compile,
+		"cc -isystem /build/sdk" + compile,
+		"cc '-I../../my sdk'" + compile,
+		"cc --include-directory ../../sdk" + compile,
+		"cc -I../link" + compile,
+		"cc -I../links" + compile,
+		"cc -I../../way/../../sdk" + compile,
+		"cc @../flags" + compile,
+		"cc $$(cat ../flags)" + compile,
+		"cc -I`echo ../../sdk`" + compile,
+		"cc $$USERS_FLAGS" + compile,
+		"cc -I$$PWD/../../sdk" + compile,
+		"CPATH=../../sdk:$$CPATH cc" + compile,
+		"F='-O2 -I../../sdk'; cc $$F" + compile,
+		"for d in ../../sdk; do cc -I$$d" + compile + "; done",
+		"(cd ../.. && cc -Isdk -c p/a.c -o p/build/$out)",
+		"sh -c 'cd .. && cc -I../sdk -c a.c -o build/$out'",
+		"timeout 900 cc $$(cat ../flags)" + compile,
+		"xargs cc" + compile + " <../flags",
+		"sh ../script $out",
+		"sh ../document $out",
 	} {
-		w.Write("p/build.ninja", "rule sh\n  command = "+strings.ReplaceAll(command, "$", "$$")+"\nbuild a.o: sh\n")
-		said := w.Shell("USERS_FLAGS=-I../sdk '" + harness.Program(t) + "' ninja -C p --recipe r.json 2>&1 || :")
-		if refusal == "" {
-			equal(t, command, said, "")
-		} else {
-			contains(t, command, said, refusal)
-		}
+		edges += fmt.Sprintf("rule r%d\n  command = %s && grep -q pinned $out\nbuild %[1]d.o: r%[1]d\n", i, command)
 	}
-}
-
-func TestTranslationOutsideAStepLeavesSubshellsAndHereDocuments(t *testing.T) {
-	w := harness.NewWorkspace(t)
-	w.Write("sdk/search.h", "")
-	w.Write("p/inc/own.h", "")
-	w.Write("p/build.ninja", "rule sh\n  command = sh script\nbuild a.o: sh\n")
-	const sound, searching = "\ncc -I. -c a.c", "\ncc -I../sdk -c a.c"
-	for script, refused := range map[string]bool{
-		"(cd .. && ls)" + sound:                                        false,
-		"(cd ..)" + sound:                                              false,
-		"(cd .. && ls) | cc -I. -c a.c":                                false,
-		"(\ncd ..\n(cd p; ls $(pwd) $((1+(2))))\n)" + sound:            false,
-		"up=$(set -e; cd ..; pwd)" + sound:                             false,
-		"if (cd inc && cc -I.. -c a.c); then :; fi":                    false,
-		"(cd inc # 1) go in\necho ')' \\)\ncc -I.. -c a.c)":            false,
-		"(cd inc; case $(uname -s) in a) ;; (b) ;; esac; cc -I.. a.c)": false,
-		"cat >&2 <<-'END'" + searching + "\n\tEND":                     false,
-		"cat >notes <<END\ncd ..\nEND" + sound:                         false,
-		"(cd inc && ls)" + searching:                                   true,
-		"(cd inc; case $1 in a) ;; esac)" + searching:                  true,
-		"(cd .. && cc -Isdk -c a.c)":                                   true,
-		"cd ..; (cd p); f() { :; }; cc -Isdk -c a.c":                   true,
-		"echo $# a#b '#' ${#1}; cc -I../sdk -c a.c":                    true,
-		"cat <<END\ncd inc\nEND" + searching:                           true,
-		"sh <<END" + searching + "\nEND":                               true,
-		"cat <<END | sh" + searching + "\nEND":                         true,
-		"cat >made <<END" + searching + "\nEND\nsh made":               true,
-		"echo $((1<<2))" + searching:                                   true,
-	} {
-		w.Write("p/script", script+"\n")
-		said := w.Shell("'" + harness.Program(t) + "' ninja -C p --recipe r.json 2>&1 || :")
-		if refused && !strings.Contains(said, "/sdk, which is outside the project") || !refused && said != "" {
-			t.Errorf("%q: want a refusal: %t; got %q", script, refused, said)
-		}
-	}
-}
-
-func refusesTheSearch(t *testing.T, command string) {
-	t.Helper()
-	w := harness.NewWorkspace(t)
-	w.Write("sdk/search.h", "int pinned;\n")
-	w.Write("p/flags", "-I../sdk\n")
-	w.Write("p/compile", "echo '#include <search.h>' | cc -I../sdk -xc -c - -o a.o\n")
-	w.Write("p/build.ninja", "rule sh\n  command = "+command+"\nbuild a.o: sh\n")
-	if w.Quarry("ninja", "-C", "p", "--recipe", "r.json").Code == 0 {
-		t.Error("it was accepted, though steps lack the directory")
-	}
+	translated{
+		edges: edges, env: names{"USERS_FLAGS": "-I../../sdk"},
+		configure: "ln -s ../sdk p/link; ln -s p/links way; mkdir p/links; ln -s ../../sdk/search.h p/links",
+		files: names{
+			"p/a.c": "#include <search.h>\n", "sdk/search.h": "int pinned;\n", "my sdk/search.h": "int pinned;\n",
+			"p/flags":    "-I../../sdk\n",
+			"p/script":   "SDK=../../sdk\ncc -c ../a.c -o $1 \\\n  -I\"$SDK\"\n",
+			"p/document": "sh <<END\ncc -I../../sdk -c ../a.c -o $1\nEND\n",
+		},
+	}.check(t)
 }
 
 func TestTranslationsRepeat(t *testing.T) {
@@ -424,67 +366,6 @@ func TestTranslationsRepeat(t *testing.T) {
 		testkit.Need(t, "/usr/bin/cmake")
 		translated{files: project, configure: cmake + "; sleep .1; touch p/late.c", failure: "build.ninja is out of date"}.check(t)
 	})
-}
-
-func TestTranslationOutsideAStepLacksNoDirectory(t *testing.T) {
-	testkit.Need(t, "/usr/bin/cc")
-	w := onShared(t)
-	w.Write("p/a.c", "#include <search.h>\n")
-	w.Write("my sdk/search.h", "int pinned;\n")
-	w.Write("sdk/search.h", "int pinned;\n")
-	w.Write("plain/notes", "")
-	w.Write("p/inner/flags", "@inner/flags\n-I../sdk\n")
-	harness.Check(t, os.Symlink("../plain", w.Path("p/link")))
-	harness.Check(t, os.Symlink("p/inner", w.Path("way")))
-	harness.Check(t, os.Symlink("/usr/include/stdio.h", w.Path("p/system.h")))
-	translate := func(env, flags string) string {
-		w.Write("p/build.ninja", "rule cc\n  command = cc "+flags+" -c $in -o $out\nbuild a.o: cc a.c\n")
-		return w.Shell(env + " '" + harness.Program(t) + "' ninja -C p --recipe r.json 2>&1 || echo exit $?")
-	}
-	for _, c := range []struct{ env, flags, refused string }{
-		{"", "--sysroot=/ -I. -I/usr/include -I../absent -DP=" + w.Path("sdk"), ""},
-		{"", "-I../sdk", "sdk"},
-		{"", "-isystem " + w.Path("sdk"), "sdk"},
-		{"", "'-I../my sdk'", "my sdk"},
-		{"", `-I"../my sdk"`, "my sdk"},
-		{"", "-Wl,-L,../sdk", "sdk"},
-		{"", "-Ilink", "plain"},
-		{"", "-I../way", "way"},
-		{"", "-I../plain/../p/inner", "plain"},
-		{"", "-I../p/inner -L/lib", ""},
-		{"CPATH=../sdk", "", "sdk"},
-		{"", "@inner/flags", "sdk"},
-		{"", "-v; cd $$PWD/inner && cc -I../../sdk", "sdk"},
-		{"", "-v; sh -c 'set -e; cd inner && cc -I../../sdk'", "sdk"},
-		{"", `-v; cd inner; /bin/bash -ec "true && cc -I../inner"`, ""},
-		{"", "-I$$(pwd) '-DA=b `c`; d'", ""},
-		{"", "-I$$PWD/../sdk", "sdk"},
-		{"", "'-DHELP=\"run `app -h`\"' -DA=\"b $$(date)\" -Wl,-rpath-link,\\$$ORIGIN '-L$$ORIGIN' -I$$PWD", ""},
-		{"", `-I../my\ sdk`, "my sdk"},
-		{"", "--include-directory ../sdk", "sdk"},
-		{"", "--version; CPATH=.:../sdk cc", "sdk"},
-		{"", "--version && cd inner && cc -I../../sdk", "sdk"},
-		{"", "--version && cd inner && cc -I.. -DV=$$(date) @absent", ""},
-	} {
-		said := translate(c.env, c.flags)
-		if c.refused == "" {
-			equal(t, c.flags, said, "")
-		} else {
-			contains(t, c.env+c.flags, said, "/"+c.refused+", which is outside the project")
-			contains(t, c.env+c.flags, said, "exit 2")
-		}
-	}
-	for _, flags := range []string{"$$(cat inner/flags)", "-I`config`", "-I$$(config --dir)", `-isystem "$$SDK/include"`, `"-I$$(config)"`,
-		"-v; ccache cc -I`config`", "-v; env A=b /usr/bin/cc $$(config)", "-v; (cc -I$$(config))", "-v; CPATH=$$(config) cc",
-		"-v; sh -c 'cd inner && cc -I$$(config)'",
-	} {
-		contains(t, flags, translate("", flags), "the shell computes a compiler's flags")
-	}
-	for link, target := range map[string]string{"search.h": "../sdk/search.h", "sdk": "../sdk"} {
-		harness.Check(t, os.Symlink(target, w.Path("p/"+link)))
-		contains(t, link, translate("", "-I."), "p/"+link+" leads to ")
-		harness.Check(t, os.Remove(w.Path("p/"+link)))
-	}
 }
 
 func TestTranslatedMesonProjectRepeats(t *testing.T) {
