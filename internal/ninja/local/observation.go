@@ -32,6 +32,9 @@ type Observation struct {
 	// Started, if set, is called before all those, with the group that its processes have outside the console pool.
 	Started func(group int)
 
+	// Guard, if set, is called before each access is noted.
+	Guard func(tracer.Access, tracer.Use)
+
 	// Required keeps the command from starting where it cannot be observed. Unsure is then Unobservable.
 	Required bool
 
@@ -71,6 +74,9 @@ type Seen struct {
 func (o *Observation) doubt(reason string) { o.Unsure = cmp.Or(o.Unsure, reason) }
 
 func (o *Observation) see(access tracer.Access, use tracer.Use) {
+	if o.Guard != nil {
+		o.Guard(access, use)
+	}
 	at, seen := o.walk(access.Path, access.Follow)
 	if seen == nil {
 		return

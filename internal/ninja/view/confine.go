@@ -1,0 +1,113 @@
+package view
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// confine closes to the calling thread, and all that it starts, the ways out that mounts and namespaces leave.
+func confine(writable []string) error {
+	if err := unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0); err != nil {
+		return os.NewSyscallError("set no_new_privs", err)
+	}
+	return errors.Join(restrictFiles(writable), restrictCalls(), dropCapabilities())
+}
+
+// dropCapabilities leaves root its rights over files and over its own processes, and others none.
+// Under no_new_privs no program gets the rest back, so the mounts stay as they are.
+func dropCapabilities() error {
+	var sets [2]unix.CapUserData
+	if os.Geteuid() == 0 {
+		const kept = 1<<unix.CAP_CHOWN | 1<<unix.CAP_DAC_OVERRIDE | 1<<unix.CAP_FOWNER | 1<<unix.CAP_FSETID |
+			1<<unix.CAP_KILL | 1<<unix.CAP_SETGID | 1<<unix.CAP_SETUID
+		sets[0] = unix.CapUserData{Effective: kept, Permitted: kept}
+	}
+	header := unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}
+	return os.NewSyscallError("drop capabilities", unix.Capset(&header, &sets[0]))
+}
+
+// restrictFiles has Landlock refuse what a read-only mount allows: writing to a FIFO, and connecting to a socket.
+func restrictFiles(writable []string) error {
+	// Version 1 forbids every move between directories. Before version 9, only the tracer stops a connection.
+	const withMoves, withSockets = 2, 9
+	version, _, errno := unix.Syscall(unix.SYS_LANDLOCK_CREATE_RULESET, 0, 0, unix.LANDLOCK_CREATE_RULESET_VERSION)
+	if errno != 0 || version < withMoves {
+		return errors.New("it takes Linux 5.19 with Landlock turned on")
+	}
+	var rules unix.LandlockRulesetAttr
+	rules.Handled_access_fs = unix.LANDLOCK_ACCESS_FS_WRITE_FILE | unix.LANDLOCK_ACCESS_FS_REFER
+	if version >= withSockets {
+		rules.Handled_access_fs |= unix.LANDLOCK_ACCESS_FS_RESOLVE_UNIX
+	}
+	size := unsafe.Sizeof(rules)
+	set, _, errno := unix.Syscall(unix.SYS_LANDLOCK_CREATE_RULESET, uintptr(unsafe.Pointer(&rules)), size, 0)
+	if errno != 0 {
+		return os.NewSyscallError("make Landlock's rules", errno)
+	}
+	defer unix.Close(int(set))
+	for _, dir := range writable {
+		if err := allow(set, dir, rules.Handled_access_fs); err != nil {
+			return err
+		}
+	}
+	for _, device := range devices {
+		if err := allow(set, device, unix.LANDLOCK_ACCESS_FS_WRITE_FILE); err != nil && !errors.Is(err, unix.ENOENT) {
+			return err
+		}
+	}
+	if _, _, errno := unix.Syscall(unix.SYS_LANDLOCK_RESTRICT_SELF, set, 0, 0); errno != 0 {
+		return os.NewSyscallError("apply Landlock's rules", errno)
+	}
+	return nil
+}
+
+func allow(set uintptr, at string, rights uint64) error {
+	fd, err := unix.Open(at, unix.O_PATH|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return fmt.Errorf("open %s: %w", at, err)
+	}
+	defer unix.Close(fd)
+	rule := unix.LandlockPathBeneathAttr{Allowed_access: rights, Parent_fd: int32(fd)}
+	const kind = unix.LANDLOCK_RULE_PATH_BENEATH
+	_, _, errno := unix.Syscall6(unix.SYS_LANDLOCK_ADD_RULE, set, kind, uintptr(unsafe.Pointer(&rule)), 0, 0, 0)
+	if errno != 0 {
+		return fmt.Errorf("let Landlock allow %s: %w", at, errno)
+	}
+	return nil
+}
+
+var nativeArchitecture = map[string]uint32{
+	"amd64": unix.AUDIT_ARCH_X86_64, "arm64": unix.AUDIT_ARCH_AARCH64,
+}[runtime.GOARCH]
+
+// restrictCalls has seccomp refuse what no namespace divides: the user's keyrings, and a virtual machine's host.
+func restrictCalls() error {
+	const number, architecture, firstArgument = 0, 4, 16 // offsets in struct seccomp_data
+	const load, is, answer = unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, unix.BPF_JMP | unix.BPF_JEQ, unix.BPF_RET
+	const x32Calls = 1 << 30
+	filter := []unix.SockFilter{ // it ends with "allow" and "refuse"
+		{Code: load, K: architecture},
+		{Code: is, K: nativeArchitecture, Jf: 9},
+		{Code: load, K: number},
+		{Code: unix.BPF_JMP | unix.BPF_JGE, K: x32Calls, Jt: 7},
+		{Code: is, K: unix.SYS_ADD_KEY, Jt: 6},
+		{Code: is, K: unix.SYS_REQUEST_KEY, Jt: 5},
+		{Code: is, K: unix.SYS_KEYCTL, Jt: 4},
+		{Code: is, K: unix.SYS_SOCKET, Jf: 2},
+		{Code: load, K: firstArgument},
+		{Code: is, K: unix.AF_VSOCK, Jt: 1},
+		{Code: answer, K: unix.SECCOMP_RET_ALLOW},
+		{Code: answer, K: unix.SECCOMP_RET_ERRNO | uint32(unix.ENOSYS)},
+	}
+	program := unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}
+	const mode, flags = unix.SECCOMP_SET_MODE_FILTER, unix.SECCOMP_FILTER_FLAG_SPEC_ALLOW
+	if _, _, errno := unix.Syscall(unix.SYS_SECCOMP, mode, flags, uintptr(unsafe.Pointer(&program))); errno != 0 {
+		return os.NewSyscallError("install a seccomp filter", errno)
+	}
+	return nil
+}

@@ -1,0 +1,70 @@
+package view
+
+import (
+	"bytes"
+	"debug/elf"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/quarrylabs/quarry/internal/ninja/disk"
+	"github.com/quarrylabs/quarry/internal/ninja/local"
+	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// obstacleIn says why an access that is about to happen would reach out of the view, or fail only there. A command may
+// carry on after such a failure, so the kernel's refusal alone would let a wrong result pass for a right one.
+func obstacleIn(access tracer.Access, use tracer.Use, seen *local.Observation) string {
+	if access.Kind == tracer.Execute {
+		return obstacleInProgram(access.Path)
+	} else if access.Kind != tracer.Look || use == tracer.Examine || use == tracer.Stat {
+		return ""
+	}
+	if use != tracer.Read && (step.Within(access.Path, "/proc/sys") || step.Within(access.Path, "/sys")) {
+		return "it changes the setting " + access.Path
+	}
+	var file unix.Stat_t
+	flags := unix.AT_SYMLINK_NOFOLLOW
+	if access.Follow {
+		flags = 0
+	}
+	if unix.Fstatat(unix.AT_FDCWD, access.Path, &file, flags) != nil {
+		return ""
+	}
+	kind := map[uint32]string{
+		unix.S_IFSOCK: "socket", unix.S_IFIFO: "FIFO", unix.S_IFCHR: "device", unix.S_IFBLK: "device",
+	}[file.Mode&unix.S_IFMT]
+	if kind == "" {
+		return ""
+	}
+	at, _ := filepath.EvalSymlinks(access.Path) // it has just been found
+	if made := seen.Files[at]; slices.Contains(devices, at) || made != nil && made.Changed && !made.First.Exists() {
+		return ""
+	}
+	return "it uses the " + kind + " " + at
+}
+
+func obstacleInProgram(program string) string {
+	var file unix.Stat_t
+	if unix.Access(program, unix.X_OK) != nil || unix.Stat(program, &file) != nil || file.Mode&unix.S_IFREG == 0 {
+		return ""
+	}
+	_, err := unix.Getxattr(program, "security.capability", nil)
+	if os.Geteuid() != 0 && (file.Mode&(unix.S_ISUID|unix.S_ISGID) != 0 || err == nil) {
+		return "it runs " + program + ", which gains rights"
+	}
+	opened, err := disk.Open(program)
+	if err != nil { // the tracer could not read its memory
+		return "it runs " + program + ", which cannot be read"
+	}
+	defer opened.Close()
+	head := make([]byte, elf.EI_CLASS+1)
+	_, _ = opened.Read(head) // it may be shorter
+	if bytes.HasPrefix(head, []byte(elf.ELFMAG)) && elf.Class(head[elf.EI_CLASS]) != elf.ELFCLASS64 {
+		return "it runs " + program + ", which is a 32-bit program"
+	}
+	return ""
+}

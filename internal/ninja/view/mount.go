@@ -1,0 +1,56 @@
+package view
+
+import (
+	"fmt"
+	"slices"
+
+	"golang.org/x/sys/unix"
+)
+
+// devices are those that change nothing. In a session with no terminal, /dev/tty leads nowhere.
+var devices = []string{"/dev/null", "/dev/zero", "/dev/full", "/dev/random", "/dev/urandom", "/dev/tty"}
+
+// mount turns the keeper's mounts into the view. Its working directory must be that of the layers.
+// It returns the roots that stay read-only, since their file systems take no overlay.
+func mount(l layers) (uncovered []string, _ error) {
+	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""); err != nil {
+		return nil, fmt.Errorf("make mounts private: %w", err)
+	}
+	if err := unix.Mount("proc", "/proc", "proc", unix.MS_NOSUID|unix.MS_NODEV|unix.MS_NOEXEC, ""); err != nil {
+		return nil, fmt.Errorf("mount /proc: %w", err)
+	}
+	reopened := map[string]uint64{} // mounts, and what is lifted from them
+	for i, root := range l.Roots {
+		if err := overlay(i, root); err == nil {
+			reopened[root] = unix.MOUNT_ATTR_RDONLY
+		} else if uncovered = append(uncovered, root); slices.Contains(l.Needed, root) {
+			return nil, fmt.Errorf("lay an overlay on %s: %w", root, err)
+		}
+	}
+	for _, device := range devices {
+		if unix.Mount(device, device, "", unix.MS_BIND, "") == nil { // a machine may lack one
+			reopened[device] = unix.MOUNT_ATTR_NODEV
+		}
+	}
+	closed := unix.MountAttr{Attr_set: unix.MOUNT_ATTR_RDONLY | unix.MOUNT_ATTR_NODEV | unix.MOUNT_ATTR_NOSUID}
+	if err := unix.MountSetattr(unix.AT_FDCWD, "/", unix.AT_RECURSIVE, &closed); err != nil {
+		return nil, fmt.Errorf("make mounts read-only: %w", err)
+	}
+	for at, lifted := range reopened {
+		if err := unix.MountSetattr(unix.AT_FDCWD, at, 0, &unix.MountAttr{Attr_clr: lifted}); err != nil {
+			return nil, fmt.Errorf("open up %s: %w", at, err)
+		}
+	}
+	return uncovered, unix.Chdir("/")
+}
+
+func overlay(index int, root string) error {
+	lower, err := unix.Open(root, unix.O_PATH|unix.O_DIRECTORY|unix.O_CLOEXEC, 0) // its name might need escapes
+	if err != nil {
+		return err
+	}
+	defer unix.Close(lower)
+	// Without "volatile", the end of each view would flush the whole of the scratch directory's file system.
+	const format = "lowerdir=/proc/self/fd/%d,upperdir=%s,workdir=%s,userxattr,volatile"
+	return unix.Mount("view", root, "overlay", 0, fmt.Sprintf(format, lower, upperName(index), workName(index)))
+}
