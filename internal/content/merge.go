@@ -32,6 +32,8 @@ func (e *ConflictError) Error() string {
 	switch {
 	case e.Path == LayerPath:
 		return fmt.Sprintf("a layer is a %s, and must be a directory", e.Second)
+	case e.Path == ImagePath:
+		return fmt.Sprintf("the image is a %s, and must be a directory", e.Second)
 	case e.Path == ".":
 		return fmt.Sprintf(`the input at "." is a %s, and must be a directory`, e.Second)
 	case e.First == e.Second:
@@ -95,9 +97,6 @@ type workspace struct {
 var workspaces = sync.Pool{New: func() any { return new(workspace) }}
 
 func (m *merger) mergeMounts(mounts []Mount) (Node, error) {
-	if len(mounts) == 0 {
-		return Node{Ref: Empty, Kind: KindDirectory}, nil
-	}
 	m.workspace = workspaces.Get().(*workspace)
 	defer func() {
 		const pooledClaims = 16 << 10 // a larger workspace is not worth keeping alive
@@ -112,16 +111,22 @@ func (m *merger) mergeMounts(mounts []Mount) (Node, error) {
 			m.layers++
 			c.layer = m.layers
 		}
-		if c.rest == "." || c.layer > 0 {
+		if c.rest == "." || c.rest == ImagePath || c.layer > 0 {
 			if c.rest = ""; c.node.Kind != KindDirectory {
 				return Node{}, &ConflictError{mounts[i].Path, KindDirectory, c.node.Kind}
 			}
+		}
+		if mounts[i].Path == ImagePath {
+			continue
 		}
 		if c.node.Kind == KindRecipe {
 			c.node = new(*c.node)
 			c.node.Kind = KindFile
 		}
 		m.stack = append(m.stack, c)
+	}
+	if len(m.stack) == 0 {
+		return Node{Ref: Empty, Kind: KindDirectory}, nil
 	}
 	root, err := m.merge(m.stack, 0)
 	if len(m.missing) > 0 && !errors.Is(err, ErrMergeTooLarge) {

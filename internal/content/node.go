@@ -53,7 +53,11 @@ type Entry struct {
 // other mounts and the layers before it. So the order of layers matters, unlike that of other mounts.
 const LayerPath = ""
 
-// A Mount places a Node in a tree. Path is clean and relative, "." for the root, or LayerPath.
+// ImagePath is the Path of a Mount that is a step's own image: a directory that the step sees
+// as its root. It is an input like any other, but no part of the merged tree.
+const ImagePath = "/"
+
+// A Mount places a Node in a tree. Path is clean and relative, "." for the root, LayerPath or ImagePath.
 type Mount struct {
 	Path string
 	Node Node

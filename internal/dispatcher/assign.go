@@ -22,13 +22,18 @@ func (d *Dispatcher) assign(p *pool) {
 		if t == nil || behind && len(passedOver) >= maxPassedOver {
 			break
 		}
+		if t.cpus <= p.Widest {
+			d.move(t, p)
+		}
 		if behind && s.Len() > fewClaims || d.isEarly(t, s) {
 			passedOver = append(passedOver, s)
 			s.PassOver(true)
 			continue
 		}
 		if t.cpus > p.Widest {
-			d.park(t)
+			if s.TakeFront(); !d.settle(t) {
+				d.park(t)
+			}
 			continue
 		}
 		var b *builder

@@ -87,6 +87,7 @@ func (d *Dispatcher) lease(t *task, share *share, b *builder, short bool) *wire.
 		name: leaseName{d.config.Term, d.nextSerial()}, key: t.taskKey, families: t.spec.Families,
 		builder: b, share: share, started: d.now, onSuspect: b.Suspect(), short: short,
 	}
+	d.move(t, b.Pool)
 	b.Work.attempts[a.name], b.LastLeased = a, a.name.serial
 	a.attach(t)
 	a.occupy(t.slotsOn(b))

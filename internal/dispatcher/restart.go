@@ -90,16 +90,18 @@ func (d *Dispatcher) Restarted(buildID string, image *wire.PlatformImage) {
 	}
 	b.restarts[image.GetPlatform()]++
 	b.delays.add(b.stranded)
-	old := func(p *pool) bool {
-		return p.Platform.Name == image.GetPlatform() && p.Image != wire.ToDigest(image.GetImage())
-	}
-	d.withdraw(b, func(t *task) bool { return t.state != ended && old(t.pool) }, nil)
+	to := d.Fleet.Pool(image.GetPlatform(), wire.ToDigest(image.GetImage()))
+	old := func(p *pool) bool { return p.Platform == to.Platform && p != to }
+	d.withdraw(b, func(t *task) bool { return t.state != ended && old(t.pool) && !t.runsOn(to.Image) }, nil)
 	b.shares = slices.DeleteFunc(b.shares, func(s *share) bool {
 		if old(s.Build.pool) {
 			s.Close()
 		}
 		return old(s.Build.pool)
 	})
+	for _, p := range to.Platform.Pools {
+		d.claimRoamers(b, p)
+	}
 }
 
 // withdraw answers some of one build's wants with a failure or with nothing, and stops the steps that no other needs.

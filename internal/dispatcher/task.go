@@ -33,6 +33,7 @@ type task struct {
 	taskKey
 	spec      *step.Task // nil until a build wants it
 	pool      *pool
+	roams     bool // see roaming.go
 	cpus      int
 	remaining time.Duration // the longest that a build has given
 	created   time.Duration
@@ -177,6 +178,7 @@ func (d *Dispatcher) join(t *task, b *build, want step.Want) {
 	if t.spec == nil {
 		platform, cpus := want.Command.Placement()
 		t.spec, t.pool, t.cpus = want.Task, d.Fleet.Pool(platform, want.Image), max(cpus, 1)
+		t.roams = step.OwnImage(want.Inputs) != nil
 		t.pool.Work.tasks++
 		for _, a := range t.attempts { // adopted, and so far nobody's
 			a.share = b.shareIn(t.pool)
@@ -196,8 +198,16 @@ func (d *Dispatcher) join(t *task, b *build, want step.Want) {
 	}
 	switch t.state {
 	case queued:
-		in := b.shareIn(t.pool).Build
-		in.claims = append(in.claims, claim{Step: t, Remaining: want.Remaining})
+		stake := func(p *pool) {
+			in := b.shareIn(p).Build
+			in.claims = append(in.claims, claim{Step: t, Remaining: want.Remaining})
+		}
+		stake(t.pool) // which will park it if it has no builder left
+		for p := range t.hosts {
+			if p != t.pool {
+				stake(p)
+			}
+		}
 	case running:
 		b.running++
 		b.noteStarted(t)
@@ -210,13 +220,7 @@ func (d *Dispatcher) join(t *task, b *build, want step.Want) {
 // setState keeps the counts that depend on a task's state.
 func (d *Dispatcher) setState(t *task, state taskState) {
 	d.countWaiting(t, state)
-	if change := count(state == queued) - count(t.state == queued); change != 0 {
-		if t.pool.Work.queued == 0 {
-			t.pool.Work.line = line{since: d.now}
-		}
-		t.pool.Work.queued += change
-		t.pool.Work.line.longest = max(t.pool.Work.line.longest, t.pool.Work.queued)
-	}
+	d.countQueued(t.pool, count(state == queued)-count(t.state == queued))
 	if change := count(state == running) - count(t.state == running); change != 0 {
 		for _, w := range t.waiters {
 			if w.build.running += change; change > 0 {
@@ -227,6 +231,17 @@ func (d *Dispatcher) setState(t *task, state taskState) {
 	t.state = state
 }
 
+func (d *Dispatcher) countQueued(p *pool, change int) {
+	if change == 0 {
+		return
+	}
+	if p.Work.queued == 0 {
+		p.Work.line = line{since: d.now}
+	}
+	p.Work.queued += change
+	p.Work.line.longest = max(p.Work.line.longest, p.Work.queued)
+}
+
 func count(condition bool) int {
 	if condition {
 		return 1
@@ -235,7 +250,7 @@ func count(condition bool) int {
 }
 
 func (d *Dispatcher) enqueue(t *task) {
-	if t.cpus > t.pool.Widest {
+	if !d.settle(t) {
 		d.park(t)
 		return
 	}
@@ -243,9 +258,11 @@ func (d *Dispatcher) enqueue(t *task) {
 		t.enqueued = d.now
 	}
 	d.setState(t, queued)
-	for _, w := range t.waiters {
-		if !w.build.dropped {
-			w.build.shareIn(t.pool).Add([]claim{{Step: t, Remaining: t.remaining}})
+	for p := range t.hosts {
+		for _, w := range t.waiters {
+			if !w.build.dropped {
+				w.build.shareIn(p).Add([]claim{{Step: t, Remaining: t.remaining}})
+			}
 		}
 	}
 }

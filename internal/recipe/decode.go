@@ -90,6 +90,7 @@ func IndexPage(data []byte) (*Table, error) {
 type decoder struct {
 	rest       string
 	err        error
+	version    int64
 	selections []Selection // the unused parts of shared allocations
 	names      []string
 }
@@ -100,8 +101,9 @@ func newDecoder(data []byte, magic string) *decoder {
 		return d
 	}
 	d.rest = string(data[len(magic):])
-	if found := d.number(1 << 32); d.err == nil && found != version {
-		d.rest, d.err = "", fmt.Errorf("the recipe was sealed in format %d, and this version of Quarry reads only format %d", found, version)
+	if d.version = d.number(1 << 32); d.err == nil && (d.version < firstVersion || d.version > lastVersion) {
+		const message = "the recipe was sealed in format %d, and this version of Quarry reads only formats %d to %d"
+		d.rest, d.err = "", fmt.Errorf(message, d.version, firstVersion, lastVersion)
 	}
 	return d
 }
@@ -122,7 +124,7 @@ func (d *decoder) fail(reason string) {
 func (d *decoder) body() *Table {
 	t := &Table{data: d.rest}
 	numbers := d.references(t)
-	inputs, previous := int64(d.count(minInputBytes)), ""
+	inputs, previous, needed := int64(d.count(minInputBytes)), "", int64(firstVersion)
 	t.steps = make([]tableStep, d.count(minStepBytes))
 	t.uses = make([]int32, 0, min(int(inputs), len(t.dependencies)+len(t.steps)))
 	for i := 0; i < len(t.steps) && d.err == nil; i++ {
@@ -130,12 +132,17 @@ func (d *decoder) body() *Table {
 		d.require(i == 0 || previous < name, "steps are out of order")
 		previous = name
 		end := t.offset(d)
-		d.text()
+		command := d.text()
 		n := d.number(inputs)
 		inputs -= n
 		for last := ""; n > 0 && d.err == nil; n-- {
 			path, reference := d.text(), d.number(int64(len(numbers))-1)
-			d.require(path == content.LayerPath || CheckPath(path) == nil, "an input has a bad path")
+			if path == content.ImagePath {
+				d.require(command != "" && last != path, "a step has an image too many")
+				needed = imageVersion
+			} else {
+				d.require(path == content.LayerPath || CheckPath(path) == nil, "an input has a bad path")
+			}
 			if d.require(last <= path, "inputs are out of order"); d.err == nil && numbers[reference] >= 0 {
 				t.uses = append(t.uses, numbers[reference])
 			}
@@ -144,6 +151,7 @@ func (d *decoder) body() *Table {
 		t.steps[i] = tableStep{name: end - uint32(len(name)), command: end, usesEnd: uint32(len(t.uses))}
 	}
 	d.require(inputs == 0 && d.rest == "", "it is longer than its steps")
+	d.require(d.version == needed, "its format is not the lowest that could hold it")
 	return t
 }
 

@@ -18,11 +18,15 @@ import (
 //	selection = list(text), followed by text(output) if the list is empty
 //	ref       = 32 bytes of digest, and a size
 //
-// The magic holds a NUL, so no JSON file begins with it.
+// The magic holds a NUL, so no JSON file begins with it. A blob has the lowest version that
+// can say what it holds, so a recipe keeps its digest from one release to the next.
 const (
 	rootMagic = "quarry recipe\x00"
 	pageMagic = "quarry page\x00"
-	version   = 1
+
+	firstVersion = 1
+	imageVersion = 2 // a step may have an input at content.ImagePath
+	lastVersion  = imageVersion
 )
 
 // The tags that begin a reference.
@@ -39,7 +43,8 @@ func (r *Root) Append(out []byte) []byte { return r.AppendWithFirst(out, r.First
 
 // AppendWithFirst is Append with a page's encoding in place of r.First.
 func (r *Root) AppendWithFirst(out, first []byte) []byte {
-	out = appendNumber(append(out, rootMagic...), version)
+	version, body := first[len(pageMagic)], first[len(pageMagic)+1:]
+	out = append(append(out, rootMagic...), version)
 	out = appendNumber(out, len(r.Outputs))
 	for i := range r.Outputs {
 		out = r.Outputs[i].Reference.Append(appendText(out, r.Outputs[i].Name))
@@ -49,7 +54,7 @@ func (r *Root) AppendWithFirst(out, first []byte) []byte {
 		page := &r.Pages[i]
 		out = appendRef(appendNumber(appendText(out, page.FirstName), page.Steps), &page.Ref)
 	}
-	return append(out, first[len(appendNumber([]byte(pageMagic), version)):]...)
+	return append(out, body...)
 }
 
 // Append appends p's encoding.
@@ -71,6 +76,7 @@ type PageEncoder struct {
 	references, steps     []byte
 	ends                  []int // of each reference
 	stepCount, inputCount int
+	version               int
 }
 
 // Reset starts an empty page, with room for about that many bytes.
@@ -97,6 +103,9 @@ func (e *PageEncoder) AddStep(s *Step) {
 	out := appendNumber(appendText(appendText(e.steps, s.Name), string(s.Command)), len(s.Inputs))
 	for _, input := range s.Inputs {
 		out = appendNumber(appendText(out, input.Path), int(input.Reference))
+		if input.Path == content.ImagePath {
+			e.version = max(e.version, imageVersion)
+		}
 	}
 	e.steps, e.stepCount, e.inputCount = out, e.stepCount+1, e.inputCount+len(s.Inputs)
 }
@@ -105,7 +114,7 @@ func (e *PageEncoder) AddStep(s *Step) {
 func (e *PageEncoder) Append(out []byte) []byte {
 	const numberBytes = 4 * binary.MaxVarintLen32
 	out = slices.Grow(out, len(pageMagic)+numberBytes+len(e.references)+len(e.steps))
-	out = appendNumber(append(out, pageMagic...), version)
+	out = appendNumber(append(out, pageMagic...), max(e.version, firstVersion))
 	out = append(appendNumber(out, len(e.ends)), e.references...)
 	return append(appendNumber(appendNumber(out, e.inputCount), e.stepCount), e.steps...)
 }

@@ -72,7 +72,7 @@ type Step struct {
 
 // An Input places what a reference gives in a step's working directory.
 type Input struct {
-	Path      string // clean; "." is the root; or content.LayerPath
+	Path      string // clean; "." is the root; or content.LayerPath, or once content.ImagePath
 	Reference int32  // index into Page.References
 }
 

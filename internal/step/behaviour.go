@@ -39,8 +39,8 @@ func BehaviourOf(image content.Digest) int {
 	return int(image[len(image)-1])
 }
 
-// withoutSystem leaves of an image what matters to a step with its own root: the stamp, if there is one.
-func withoutSystem(image content.Digest) (stamp content.Digest) {
+// WithoutSystem leaves of an image what matters to a step with its own root: the stamp, if there is one.
+func WithoutSystem(image content.Digest) (stamp content.Digest) {
 	if version := BehaviourOf(image); version >= 3 {
 		copy(stamp[limitsAt:], image[limitsAt:])
 	} else if version > 0 {

@@ -104,7 +104,7 @@ func Families(command EncodedCommand, image content.Digest) (exact, portable con
 		return exact, portable
 	}
 	if c.Workspace.Root != "" { // it never sees the system directories
-		image = withoutSystem(image)
+		image = WithoutSystem(image)
 	}
 	exact = content.Sum(append(append([]byte(exactDomain), image[:]...), command...))
 	if c.Workspace.Portable && len(command)*c.Workspace.Spellings().bytes() <= maxGeneralisingWork {

@@ -151,7 +151,7 @@ func (f *Fleet[B, P]) ejectOutliers() {
 }
 
 func (p *Platform[B, P]) hasSoundBuilder() bool {
-	return slices.ContainsFunc(p.pools, func(pool *Pool[B, P]) bool {
+	return slices.ContainsFunc(p.Pools, func(pool *Pool[B, P]) bool {
 		return slices.ContainsFunc(pool.Members, func(b *Builder[B, P]) bool { return !b.Impaired() })
 	})
 }

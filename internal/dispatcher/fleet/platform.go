@@ -14,8 +14,8 @@ type Platform[B, P any] struct {
 	Image content.Digest // as the ledger has it
 	// LastChange says where a builder's system last changed. ChangedFile is its path alone, or "".
 	LastChange, ChangedFile string
+	Pools                   []*Pool[B, P]
 
-	pools     []*Pool[B, P]
 	proposed  content.Digest
 	builders  int              // connected
 	unsettled []*Builder[B, P] // whose system directories are changing
@@ -38,7 +38,7 @@ func (f *Fleet[B, P]) Knows(platform string) bool {
 
 // Widest returns the pool that has its largest working builder, or nil.
 func (p *Platform[B, P]) Widest() (widest *Pool[B, P]) {
-	for _, pool := range p.pools {
+	for _, pool := range p.Pools {
 		if pool.Widest > 0 && (widest == nil || pool.Widest > widest.Widest) {
 			widest = pool
 		}
@@ -48,7 +48,7 @@ func (p *Platform[B, P]) Widest() (widest *Pool[B, P]) {
 
 // Slots returns those of its working builders, whatever their images.
 func (p *Platform[B, P]) Slots() (total int) {
-	for _, pool := range p.pools {
+	for _, pool := range p.Pools {
 		total += pool.Slots
 	}
 	return total
@@ -77,7 +77,7 @@ func (f *Fleet[B, P]) PublishImages() {
 	}
 	for _, p := range f.imageStale {
 		best := f.Pool(p.Name, p.proposed)
-		for _, pool := range p.pools {
+		for _, pool := range p.Pools {
 			if pool.Slots > best.Slots {
 				best = pool
 			}

@@ -24,13 +24,13 @@ type Pool[B, P any] struct {
 // Pool returns the pool of a platform and image, which may have no members.
 func (f *Fleet[B, P]) Pool(platformName string, image content.Digest) *Pool[B, P] {
 	platform := f.platform(platformName)
-	for _, p := range platform.pools {
+	for _, p := range platform.Pools {
 		if p.Image == image {
 			return p
 		}
 	}
 	p := &Pool[B, P]{Platform: platform, Image: image, sizes: map[int]int{}}
-	platform.pools, f.Pools = append(platform.pools, p), append(f.Pools, p)
+	platform.Pools, f.Pools = append(platform.Pools, p), append(f.Pools, p)
 	return p
 }
 
@@ -80,8 +80,8 @@ func (f *Fleet[B, P]) dropUnused() {
 	unused := func(p *Pool[B, P]) bool { return len(p.Members) == 0 && !f.employer.InUse(p) }
 	for _, p := range f.Pools {
 		if platform := p.Platform; unused(p) {
-			platform.pools = slices.DeleteFunc(platform.pools, unused)
-			if len(platform.pools) == 0 && platform.builders == 0 && platform.proposed == (content.Digest{}) {
+			platform.Pools = slices.DeleteFunc(platform.Pools, unused)
+			if len(platform.Pools) == 0 && platform.builders == 0 && platform.proposed == (content.Digest{}) {
 				delete(f.platforms, platform.Name)
 			}
 		}

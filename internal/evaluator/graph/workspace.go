@@ -19,6 +19,7 @@ type Workspace struct {
 	Tree     content.Ref
 	Families []content.Digest // the exact one, and then the portable one if it has that
 
+	system     content.Digest   // as in its families
 	quarantine *step.Quarantine // under other rules, the step may have another identity
 }
 
@@ -35,15 +36,16 @@ func (g *Graph) identifyWorkspace(n *node, page *Page, inputs []*content.Node, l
 		return nil, nil
 	}
 	command, image := page.Command(int(n.at.index)), g.turn.image
-	w := &Workspace{Tree: tree.result.output[0].Ref, quarantine: g.config.Quarantine}
-	if last != nil && last.resolution.image == image {
+	system := step.System(image, page.AppendMounts(g.turn.mounts[:0], int(n.at.index), inputs))
+	w := &Workspace{Tree: tree.result.output[0].Ref, system: system, quarantine: g.config.Quarantine}
+	if last != nil && last.resolution.workspace.system == system {
 		w.Families = last.resolution.workspace.Families
 	} else {
-		exact, portable := step.Families(command, image)
+		exact, portable := step.Families(command, system)
 		w.Families = slices.DeleteFunc([]content.Digest{exact, portable}, func(family content.Digest) bool { return family == content.Digest{} })
 	}
 	g.usage.bytes += resolutionBytes
-	return &resolution{id: step.Identify(command, w.Tree.Digest, image), image: image, workspace: w}, tree
+	return &resolution{id: step.Identify(command, w.Tree.Digest, system), image: image, workspace: w}, tree
 }
 
 func (g *Graph) mergeForSearch(n *node, page *Page, inputs []*content.Node) *Merge {

@@ -61,9 +61,7 @@ func Compare(ctx context.Context, store content.Store, before, after *wire.Resol
 	if !serves(record, before, after, now) {
 		e.compareFields(fields(was), fields(now))
 	}
-	if now.Workspace == nil || now.Workspace.Root == "" {
-		e.note(Image, "system image", wire.ToDigest(before.GetImage()).String(), wire.ToDigest(after.GetImage()).String())
-	}
+	e.compareImages(before, after, now.Workspace != nil && now.Workspace.Root != "")
 	if now.Workspace == nil {
 		record = nil
 	}
@@ -73,6 +71,16 @@ func Compare(ctx context.Context, store content.Store, before, after *wire.Resol
 		e.Differences[i].Name = asSeen(now.Workspace, e.Differences[i].Name)
 	}
 	return e, err
+}
+
+// compareImages leaves out the builders' files if the later step cannot see them.
+func (e *Explanation) compareImages(before, after *wire.ResolvedStep, hasRoot bool) {
+	ownWas, ownNow := step.OwnImage(wire.ToMounts(before.GetInputs())), step.OwnImage(wire.ToMounts(after.GetInputs()))
+	e.note(Field, "image", describe(ownWas), describe(ownNow))
+	was, now := wire.ToDigest(before.GetImage()), wire.ToDigest(after.GetImage())
+	if ownNow == nil && !hasRoot || step.WithoutSystem(was) != step.WithoutSystem(now) {
+		e.note(Image, "system image", was.String(), now.String())
+	}
 }
 
 // asSeen returns the path at which a workspace step sees a path of its input tree.

@@ -16,26 +16,31 @@ type draft struct {
 	steps         []placedStep
 	outputs       []use
 	outputSection int // which has their references
+	image         *use
+	imageSection  int // likewise
+	defaults      defaultImages
 }
 
 // A section is some steps that follow one another, or else the references of a
-// file's outputs. It is immutable and does not know where it is, so files may share it.
+// file's outputs or of its image. It is immutable and does not know where it is, so files may share it.
 type section struct {
 	steps       []draftStep
 	byName      []int32          // indexes into steps
 	references  []draftReference // one for each distinct spelling
 	recipes     []int32          // those that are a local path and then ^
+	images      []use            // of its steps, or of the file
 	*remembered                  // nil unless it is
 }
 
 type draftStep struct {
-	name      string
-	hash      uint64 // of name, for an index
-	command   step.EncodedCommand
-	outputs   []string // their names, sorted
-	inputs    []use    // layers in their order, then others sorted by name
-	offset    place    // from the start of its section, as are all offsets
-	startsRun bool
+	name       string
+	hash       uint64 // of name, for an index
+	command    step.EncodedCommand
+	outputs    []string // their names, sorted
+	inputs     []use    // layers in their order, then others sorted by name
+	offset     place    // from the start of its section, as are all offsets
+	startsRun  bool
+	takesImage bool // the default one
 }
 
 // A use gives a reference a name: the path of an input, or the name of a recipe's output.

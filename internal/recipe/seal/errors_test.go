@@ -130,7 +130,7 @@ func TestCyclesAndFaultsInOtherFiles(t *testing.T) {
 		{`{"outputs":{"o":"./lib/loop.json^o"}}`, step.Cycle, `lib/loop.json:1:19: local path "../build.json": cycle among recipe files`},
 		{`{"outputs":{"o":"./lib/bad.json^o"}}`, step.InvalidRecipe, `lib/bad.json:2:3: unknown field "step"`},
 		{"\ufeff{\"x\":1}", step.InvalidRecipe, `build.json:1:2: `},
-		{"quarry recipe\x00\x02", step.InvalidRecipe, "format 2"},
+		{"quarry recipe\x00\x03", step.InvalidRecipe, "format 3"},
 	} {
 		if got := refusal(t, c.text); got.Failure != c.failure || !strings.Contains(got.Error(), c.want) {
 			t.Errorf("%q gave %s: %v, want %s: %s", c.text, got.Failure, got, c.failure, c.want)

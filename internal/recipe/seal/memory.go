@@ -169,6 +169,11 @@ func (m *Memory) pagesOf(r run, w *pageWriter) []sealedPage {
 	for _, index := range r {
 		s := w.draft.steps[index].section
 		w.scratch = append(w.scratch, s.keys[index-s.firstStep][:]...)
+		if image := w.draft.defaultImage(index); image != nil {
+			w.scratch = append(append(w.scratch, 1), image.encoding...) // which says where it ends
+		} else {
+			w.scratch = append(w.scratch, 0)
+		}
 	}
 	key := content.Sum(w.scratch)
 	if pages, found := m.pages.Get(key); found {

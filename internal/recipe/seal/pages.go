@@ -6,6 +6,7 @@ import (
 	"io"
 	"runtime"
 	"slices"
+	"sort"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -81,7 +82,7 @@ func (w *pageWriter) writeRun(r run) (pages []sealedPage) {
 	first := 0
 	for i, index := range r {
 		s := w.draft.steps[index]
-		weight := len(s.name) + len(s.command) + w.sortInputs(s)
+		weight := len(s.name) + len(s.command) + w.sortInputs(s, w.draft.defaultImage(index))
 		if w.weight > 0 && w.weight+weight > pageWeight {
 			pages, first = append(pages, w.flush(r[first:i])), i
 		}
@@ -106,8 +107,9 @@ func (d *draft) guessWeight(r run) (weight int) {
 	return weight
 }
 
-// sortInputs puts a step's distinct inputs in pending, in canonical order, and returns their weight.
-func (w *pageWriter) sortInputs(s placedStep) (weight int) {
+// sortInputs puts a step's distinct inputs and its default image, if any, in pending, in canonical order.
+// It returns their weight.
+func (w *pageWriter) sortInputs(s placedStep, image *encodedInput) (weight int) {
 	w.pending, w.scratch = slices.Grow(w.pending[:0], len(s.inputs)), slices.Grow(w.scratch[:0], typicalReferenceBytes*len(s.inputs))
 	layers, sharePath := 0, false
 	for i, input := range s.inputs {
@@ -125,6 +127,10 @@ func (w *pageWriter) sortInputs(s placedStep) (weight int) {
 		slices.SortFunc(others, compareInputs)
 		others = slices.CompactFunc(others, func(a, b encodedInput) bool { return compareInputs(a, b) == 0 })
 		w.pending = w.pending[:layers+len(others)]
+	}
+	if image != nil {
+		at := sort.Search(len(w.pending), func(i int) bool { return w.pending[i].path > image.path })
+		w.pending = slices.Insert(w.pending, at, *image)
 	}
 	for i := range w.pending {
 		weight += len(w.pending[i].path) + len(w.pending[i].encoding)

@@ -10,7 +10,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/recipe"
 )
 
-var recipeFields = []string{"outputs", "steps"}
+var recipeFields = []string{"image", "outputs", "steps"}
 
 // A parser makes a draft, and checks all that each step shows by itself.
 type parser struct {
@@ -24,6 +24,7 @@ type parser struct {
 	origin      place
 	steps       []draftStep
 	references  []draftReference
+	images      []use
 	spellings   []string // beside references
 	referenceOf index    // by spelling
 
@@ -37,11 +38,13 @@ func parse(src source, shares int, memory *Memory) (*draft, *Error) {
 	p := &parser{lexer: lexer{source: src, counts: sync.OnceValue(src.checkCounts)}, memory: memory, draft: draft{source: src, memory: memory}, shares: shares}
 	for field := range p.members(`a recipe: an object with "steps" and "outputs"`) {
 		switch {
-		case field.text != "steps" && field.text != "outputs":
+		case !slices.Contains(recipeFields, field.text):
 			p.unknownField(field, recipeFields)
 		case p.acceptNull():
 		case field.text == "steps":
 			p.parseSteps()
+		case field.text == "image":
+			p.parseDefaultImage()
 		default:
 			p.parseOutputs()
 		}
@@ -116,6 +119,7 @@ func (p *parser) parseSection(end place) (s *section, more bool) {
 
 func (p *parser) openSection() {
 	p.origin, p.steps, p.references, p.spellings = p.here(), p.steps[:0], p.references[:0], p.spellings[:0]
+	p.images = nil
 	p.referenceOf.reset()
 }
 
@@ -125,6 +129,7 @@ func (p *parser) closeSection() *section {
 		p.fail(p.origin, "the text is not UTF-8")
 	}
 	s := &section{steps: slices.Clone(p.steps), references: slices.Clone(p.references), byName: make([]int32, len(p.steps))}
+	s.images = p.images
 	for i := range s.byName {
 		s.byName[i] = int32(i)
 	}

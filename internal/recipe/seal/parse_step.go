@@ -12,7 +12,7 @@ import (
 )
 
 var (
-	stepFields    = []string{"cpus", "env", "inputs", "layers", "outputs", "platform", "recipes", "run", "timeout", "workspace"}
+	stepFields    = []string{"cpus", "env", "image", "inputs", "layers", "outputs", "platform", "recipes", "run", "timeout", "workspace"}
 	mergedOutputs = []string{recipe.MergedOutput}
 )
 
@@ -23,18 +23,19 @@ type stepScratch struct {
 	outputPlaces   []place // beside Outputs, until they are sorted
 	outputNames    []string
 	encoded        []byte
+	hasImage       bool
 }
 
 func (s *stepScratch) reset() {
 	s.Platform, s.CPUs, s.Timeout = step.DefaultPlatform, step.DefaultCPUs, step.DefaultTimeout
 	s.Run, s.Env, s.Outputs = s.Run[:0], s.Env[:0], s.Outputs[:0]
-	s.Workspace, s.layers = nil, s.layers[:0]
+	s.Workspace, s.layers, s.hasImage = nil, s.layers[:0], false
 	s.inputs, s.outputPlaces, s.outputNames = s.inputs[:0], s.outputPlaces[:0], s.outputNames[:0]
 }
 
 // needsRun reports whether s says something that only a process can obey. A default says nothing.
 func (s *stepScratch) needsRun() bool {
-	return len(s.Outputs) > 0 || len(s.Env) > 0 || s.Workspace != nil ||
+	return len(s.Outputs) > 0 || len(s.Env) > 0 || s.Workspace != nil || s.hasImage ||
 		s.Platform != step.DefaultPlatform || s.CPUs != step.DefaultCPUs || s.Timeout != step.DefaultTimeout
 }
 
@@ -62,6 +63,10 @@ func (p *parser) parseStep() draftStep {
 		}
 		return parsed
 	}
+	hasRoot := s.Workspace != nil && s.Workspace.Root != ""
+	if parsed.takesImage = !s.hasImage && !hasRoot; s.hasImage && hasRoot {
+		p.fail(name.at, `step %q has both an "image" and a workspace's "root", and can take only one`, name.text)
+	}
 	p.settleOutputs()
 	s.encoded = s.Append(s.encoded[:0])
 	parsed.command = step.EncodedCommand(p.texts.copy(s.encoded))
@@ -84,6 +89,8 @@ func (p *parser) parseField(field key) {
 		p.parseRun()
 	case "inputs":
 		p.parseInputs()
+	case "image":
+		p.step.inputs, p.step.hasImage = append(p.step.inputs, p.parseImage()), true
 	case "layers":
 		p.parseLayers()
 	case "workspace":

@@ -28,6 +28,8 @@ const MaxFileDepth = 10_000
 type Sealer struct {
 	// Memory, if set, spares the work that earlier Sealers have done.
 	Memory *Memory
+	// Image, if set, is that of the generator which wrote the files. It is their steps' last default.
+	Image *content.Node
 
 	files   Files
 	bundle  *content.Bundle
@@ -115,6 +117,13 @@ func (s *Sealer) sealBytes(ctx context.Context, name, file string) (*sealedFile,
 
 // sealDraft links and sorts d's steps beside all else. A fault of that comes before any other.
 func (s *Sealer) sealDraft(ctx context.Context, d *draft) (*sealedFile, error) {
+	if d.imageIsMade() { // then the pages depend on the links
+		if fault := d.link(); fault != nil {
+			return nil, fault
+		}
+		d.findImageMakers()
+		return s.encode(ctx, d, d.cutRuns)
+	}
 	shape, runs := d.memory.recallRuns(d)
 	if runs != nil {
 		return s.encode(ctx, d, func() []run { return runs })
@@ -145,6 +154,9 @@ func (s *Sealer) encode(ctx context.Context, d *draft, runs func() []run) (*seal
 	}
 	if err := s.sealUsedRecipes(ctx, d); err != nil {
 		return nil, err
+	}
+	if fault := d.settleImages(s.Image); fault != nil {
+		return nil, fault
 	}
 	outputs, err := s.sealOutputs(ctx, d)
 	if err != nil {
