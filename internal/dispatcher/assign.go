@@ -3,58 +3,72 @@ package dispatcher
 import (
 	"math"
 	"slices"
+	"time"
 
+	"github.com/quarrylabs/quarry/internal/dispatcher/placement"
 	"github.com/quarrylabs/quarry/internal/dispatcher/queue"
+	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/wire"
 )
 
+// An assigner decides which step gets a free slot, and on which builder.
+type assigner struct {
+	*board
+	leases  *lessor
+	results *recorder // for back-pressure
+
+	placer  *placement.Placer
+	meanRun time.Duration
+}
+
 // assign hands out a pool's free slots.
-func (d *Dispatcher) assign(p *pool) {
+func (as *assigner) assign(p *pool) {
 	for _, b := range slices.Clone(p.Work.reserving) {
-		d.honour(p, b)
+		as.honour(p, b)
 	}
 	// A build whose next step is too wide for every builder left is passed over until the next call.
 	var passedOver []*share
 	// So is a step that waits for a builder that has its inputs, but not the rest of its build.
 	var setAside []queue.SetAside[*task, *buildInPool]
-	tooWide, behind := math.MaxInt, d.ledgerIsBehind()
+	tooWide, behind := math.MaxInt, as.results.ledgerIsBehind()
 	for len(p.Free) > 0 || p.Widest == 0 {
 		s, t := p.Work.queue.Next()
 		if t == nil || behind && len(passedOver) >= maxPassedOver {
 			break
 		}
 		if t.cpus <= p.Widest {
-			d.move(t, p)
+			as.move(t, p)
 		}
-		if behind && s.Len() > fewClaims || d.isEarly(t, s) {
+		if behind && s.Len() > fewClaims || as.isEarly(t, s) {
 			passedOver = append(passedOver, s)
 			s.PassOver(true)
 			continue
 		}
 		if t.cpus > p.Widest {
-			if s.TakeFront(); !d.settle(t) {
-				d.park(t)
+			if s.TakeFront(); !as.settle(t) {
+				as.park(t)
 			}
 			continue
 		}
 		var b *builder
 		wait := false
 		if t.cpus < tooWide {
-			b, wait = d.place(t, s, len(setAside))
+			b, wait = as.place(t, s, len(setAside))
 		}
 		switch {
 		case wait:
 			if t.awaited == nil {
-				t.since = d.now
+				t.since = as.now
 			}
 			t.awaited, setAside = b, append(setAside, s.TakeFront())
 		case b == nil:
 			tooWide, passedOver = min(tooWide, t.cpus), append(passedOver, s)
 			s.PassOver(true)
 		default:
-			d.serve(t, s, b)
+			as.serve(t, s, b)
 		}
 	}
-	passedOver = append(passedOver, d.lendKept(p)...)
+	passedOver = append(passedOver, as.lendKept(p)...)
 	for _, s := range passedOver {
 		s.PassOver(false)
 	}
@@ -65,7 +79,7 @@ func (d *Dispatcher) assign(p *pool) {
 
 // lendKept gives the free slots that are kept for wide steps to users who run on fewer than the wide step's does.
 // The wide step loses nothing by that once its own user runs on the fewest. It returns the builds that it has passed over.
-func (d *Dispatcher) lendKept(p *pool) (passedOver []*share) {
+func (as *assigner) lendKept(p *pool) (passedOver []*share) {
 	for len(passedOver) < maxPassedOver && slices.ContainsFunc(p.Work.reserving, func(b *builder) bool { return b.Free() > 0 }) {
 		s, t := p.Work.queue.Next()
 		if t == nil {
@@ -75,7 +89,7 @@ func (d *Dispatcher) lendKept(p *pool) (passedOver []*share) {
 		anyRicher := false
 		for _, b := range p.Work.reserving {
 			if keeper := b.Work.reservation.share.User(); b.Free() > 0 && s.User().Held() < keeper.Held()-keeper.Kept() {
-				if anyRicher = true; t.fits(b) && !b.Resting() && !d.isShyOf(t, b) {
+				if anyRicher = true; t.fits(b) && !b.Resting() && !as.isShyOf(t, b) {
 					lender = b
 				}
 			}
@@ -89,22 +103,53 @@ func (d *Dispatcher) lendKept(p *pool) (passedOver []*share) {
 			continue
 		}
 		s.Serve()
-		d.lease(t, s, lender, false)
+		as.lease(t, s, lender, false)
 	}
 	return passedOver
 }
 
 // serve gives a build its turn on b.
-func (d *Dispatcher) serve(t *task, s *share, b *builder) {
+func (as *assigner) serve(t *task, s *share, b *builder) {
 	s.Serve()
-	d.keepPace(t, s)
+	as.keepPace(t, s)
 	if !t.fits(b) {
-		d.reserve(t, s, b)
-	} else if short := d.shortStep(s, b); short != nil && !d.describe(t).Heavy() {
-		d.lease(short, s, b, true)
+		as.reserve(t, s, b)
+	} else if short := as.shortStep(s, b); short != nil && !as.describe(t).Heavy() {
+		as.lease(short, s, b, true)
 	} else {
-		d.lease(t, s, b, false)
+		as.lease(t, s, b, false)
 	}
+}
+
+func (as *assigner) lease(t *task, share *share, b *builder, short bool) *wire.Lease {
+	a := &attempt{
+		name: leaseName{as.config.Term, as.nextSerial()}, key: t.taskKey, families: t.spec.Families,
+		builder: b, share: share, started: as.now, onSuspect: b.Suspect(), short: short,
+	}
+	as.move(t, b.Pool)
+	b.Work.attempts[a.name], b.LastLeased = a, a.name.serial
+	a.attach(t)
+	a.occupy(t.slotsOn(b))
+	as.effects.Leased = append(as.effects.Leased, t.beginRun(b))
+	as.setState(t, running)
+	a.placed, t.awaited = as.placer.Start(as.describe(t), &b.Builder), nil
+	as.keepWarm(t)
+	lease := &wire.Lease{
+		Name: a.name.wire(), Id: t.spec.ID[:], Token: as.leases.token(b.Name, a.key, a.families), Slots: int32(a.slots), Rerun: t.rerun, Nice: nice(share),
+		StepName: []byte(t.spec.Name), Command: []byte(t.spec.Command), Image: t.spec.Image[:], Inputs: wire.FromMounts(t.spec.Inputs),
+		Families: wire.FromDigests(a.families), Generation: t.spec.Generation, Returnable: t.recalls == 0, Tentative: t.tentative, GivesWay: as.givesWay(share),
+		Sample: wire.FromMounts(as.placer.Sample(as.describe(t))),
+	}
+	if t.rerun {
+		a.origin = a.originNow()
+		lease.Origin = a.origin
+	}
+	if t.against != (step.ID{}) {
+		lease.Against = t.spec.Against[:]
+	}
+	outbox := as.Fleet.Outbox(b)
+	outbox.Leases = append(outbox.Leases, lease)
+	return lease
 }
 
 // aloneAfterLosses is when a step begins to get whole builders, so that if it
@@ -152,15 +197,15 @@ type reservation struct {
 	slots int
 }
 
-func (d *Dispatcher) reserve(t *task, share *share, b *builder) {
-	d.setState(t, reserved)
+func (as *assigner) reserve(t *task, share *share, b *builder) {
+	as.setState(t, reserved)
 	b.Work.reservation, b.Pool.Work.reserving = reservation{t, share, t.slotsOn(b)}, append(b.Pool.Work.reserving, b)
 	share.Keep(b.Work.reservation.slots)
 	b.SetReserved(true)
 }
 
 // honour starts b's reserved step if there is room for it now, there or elsewhere.
-func (d *Dispatcher) honour(p *pool, b *builder) {
+func (as *assigner) honour(p *pool, b *builder) {
 	r := b.Work.reservation
 	if r.task.state != reserved {
 		release(p, b)
@@ -170,9 +215,9 @@ func (d *Dispatcher) honour(p *pool, b *builder) {
 	if (b.Resting() || !r.task.fits(b)) && len(p.Free) > 0 {
 		chosen = r.task.soonest()
 	}
-	if chosen != nil && !chosen.Resting() && !d.isShyOf(r.task, chosen) && r.task.fits(chosen) {
+	if chosen != nil && !chosen.Resting() && !as.isShyOf(r.task, chosen) && r.task.fits(chosen) {
 		release(p, b)
-		d.lease(r.task, r.share, chosen, false)
+		as.lease(r.task, r.share, chosen, false)
 	}
 }
 

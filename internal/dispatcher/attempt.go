@@ -2,6 +2,7 @@ package dispatcher
 
 import (
 	"cmp"
+	"hash"
 	"slices"
 	"time"
 
@@ -82,95 +83,71 @@ func (a *attempt) occupy(slots int) {
 	}
 }
 
-func (d *Dispatcher) lease(t *task, share *share, b *builder, short bool) *wire.Lease {
-	a := &attempt{
-		name: leaseName{d.config.Term, d.nextSerial()}, key: t.taskKey, families: t.spec.Families,
-		builder: b, share: share, started: d.now, onSuspect: b.Suspect(), short: short,
-	}
-	d.move(t, b.Pool)
-	b.Work.attempts[a.name], b.LastLeased = a, a.name.serial
-	a.attach(t)
-	a.occupy(t.slotsOn(b))
-	d.effects.Leased = append(d.effects.Leased, t.beginRun(b))
-	d.setState(t, running)
-	a.placed, t.awaited = d.placer.Start(d.describe(t), &b.Builder), nil
-	d.keepWarm(t)
-	lease := &wire.Lease{
-		Name: a.name.wire(), Id: t.spec.ID[:], Token: d.token(b.Name, a.key, a.families), Slots: int32(a.slots), Rerun: t.rerun, Nice: nice(share),
-		StepName: []byte(t.spec.Name), Command: []byte(t.spec.Command), Image: t.spec.Image[:], Inputs: wire.FromMounts(t.spec.Inputs),
-		Families: wire.FromDigests(a.families), Generation: t.spec.Generation, Returnable: t.recalls == 0, Tentative: t.tentative, GivesWay: d.givesWay(share),
-		Sample: wire.FromMounts(d.placer.Sample(d.describe(t))),
-	}
-	if t.rerun {
-		a.origin = a.originNow()
-		lease.Origin = a.origin
-	}
-	if t.against != (step.ID{}) {
-		lease.Against = t.spec.Against[:]
-	}
-	outbox := d.Fleet.Outbox(b)
-	outbox.Leases = append(outbox.Leases, lease)
-	return lease
+// A lessor vouches for leases, adopts those of earlier leaders, and gives up on those that are lost.
+type lessor struct {
+	*board
+
+	signer hash.Hash
 }
 
 // token covers all that says where in the ledger a result may go.
-func (d *Dispatcher) token(builder string, key taskKey, families []content.Digest) []byte {
+func (ls *lessor) token(builder string, key taskKey, families []content.Digest) []byte {
 	id := key.id
 	if len(families) > 0 || key.against != (step.ID{}) {
 		id = content.Sum(slices.Concat([]byte(workspaceLeaseDomain), key.id[:], key.against[:], slices.Concat(wire.FromDigests(families)...)))
 	}
-	d.signer.Reset()
-	d.signer.Write(append(id[:], builder...))
-	return d.signer.Sum(nil)
+	ls.signer.Reset()
+	ls.signer.Write(append(id[:], builder...))
+	return ls.signer.Sum(nil)
 }
 
 // abort stops an attempt. It keeps its slots until the builder reports.
-func (d *Dispatcher) abort(a *attempt) {
+func (tm *term) abort(a *attempt) {
 	a.detach()
-	a.started = d.now
+	a.started = tm.now
 	if !a.proposed {
-		outbox := d.Fleet.Outbox(a.builder)
+		outbox := tm.Fleet.Outbox(a.builder)
 		outbox.Aborts = append(outbox.Aborts, a.name.wire())
 	}
 }
 
 // hasArrived reports whether the builder has said that it has the lease.
-func (d *Dispatcher) hasArrived(a *attempt) bool {
-	return a.name.term != d.config.Term || a.name.serial <= a.builder.Work.received
+func (tm *term) hasArrived(a *attempt) bool {
+	return a.name.term != tm.config.Term || a.name.serial <= a.builder.Work.received
 }
 
 // lose gives up on an attempt. A builder that has died may have had no time to say that the lease arrived.
-func (d *Dispatcher) lose(a *attempt, died bool) {
+func (ls *lessor) lose(a *attempt, died bool) {
 	delete(a.builder.Work.attempts, a.name)
 	a.occupy(0)
 	if a.proposed {
 		return // the ledger's verdict will settle it
 	}
 	if t := a.detach(); t != nil {
-		if died || d.hasArrived(a) {
-			t.losses += count(d.countsAgainst(t, a.builder))
+		if died || ls.hasArrived(a) {
+			t.losses += count(ls.countsAgainst(t, a.builder))
 			t.unreached.count, t.unreached.time = 0, 0
 		} else {
-			d.neverArrived(t, a)
+			ls.neverArrived(t, a)
 		}
-		d.retryIfIdle(t)
+		ls.retryIfIdle(t)
 	}
 }
 
 // dropStuck gives up on steps that a living builder will never report.
-func (d *Dispatcher) dropStuck(b *builder) {
+func (ls *lessor) dropStuck(b *builder) {
 	var stuck []*attempt
 	for _, a := range b.Work.attempts {
 		// The timeout of a step that nobody has wanted yet is unknown here.
-		if unclaimed := a.task != nil && a.task.spec == nil; (!unclaimed || !d.takeover.unheard) && a.isStuck(d.now) {
+		if unclaimed := a.task != nil && a.task.spec == nil; (!unclaimed || !ls.takeover.unheard) && a.isStuck(ls.now) {
 			stuck = append(stuck, a)
 		}
 	}
 	slices.SortFunc(stuck, compareAttempts)
 	for _, a := range stuck {
-		d.Fleet.Blame(b)
-		d.Fleet.Outbox(b).Aborts = append(d.Fleet.Outbox(b).Aborts, a.name.wire())
-		d.lose(a, true)
+		ls.Fleet.Blame(b)
+		ls.Fleet.Outbox(b).Aborts = append(ls.Fleet.Outbox(b).Aborts, a.name.wire())
+		ls.lose(a, true)
 	}
 }
 

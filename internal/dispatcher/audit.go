@@ -26,6 +26,14 @@ const (
 	auditNice  = 19
 )
 
+// An auditor runs audits on spare slots.
+type auditor struct {
+	*board
+	slots *assigner
+
+	audited map[step.ID]bool // the entries that Audit has taken
+}
+
 // audits are those of one pool.
 type audits struct {
 	waiting    []offeredAudit
@@ -47,51 +55,51 @@ type runningAudit struct {
 }
 
 // Audit offers reruns for spare slots, until a period begins. An entry that was taken lately is not taken again.
-func (d *Dispatcher) Audit(offered []step.Audit, expires content.Period) {
-	if d.audited == nil || len(d.audited) > maxAudited {
-		d.audited = map[step.ID]bool{}
+func (au *auditor) Audit(offered []step.Audit, expires content.Period) {
+	if au.audited == nil || len(au.audited) > maxAudited {
+		au.audited = map[step.ID]bool{}
 	}
 	for _, each := range offered {
 		audit := offeredAudit{each, expires, each.Weight()}
 		platform, _ := audit.Command.Placement()
-		p, entry := d.Fleet.Pool(platform, audit.Image), audit.entry()
+		p, entry := au.Fleet.Pool(platform, audit.Image), audit.entry()
 		bytes := audit.bytes
 		for i := range p.Work.audits.waiting {
 			bytes += p.Work.audits.waiting[i].bytes
 		}
-		if !d.audited[entry] && len(p.Work.audits.waiting) < MaxWaitingAudits && bytes <= maxAuditBytes {
-			d.audited[entry], p.Work.audits.waiting = true, append(p.Work.audits.waiting, audit)
+		if !au.audited[entry] && len(p.Work.audits.waiting) < MaxWaitingAudits && bytes <= maxAuditBytes {
+			au.audited[entry], p.Work.audits.waiting = true, append(p.Work.audits.waiting, audit)
 		}
 	}
 }
 
 // ExpireAudits drops the audits whose time is up, running or not. A later build may offer them again.
-func (d *Dispatcher) ExpireAudits(present content.Period) {
-	for _, p := range d.Fleet.Pools {
+func (au *auditor) ExpireAudits(present content.Period) {
+	for _, p := range au.Fleet.Pools {
 		p.Work.audits.waiting = slices.DeleteFunc(p.Work.audits.waiting, func(a offeredAudit) bool {
 			if a.expires <= present {
-				delete(d.audited, a.entry())
+				delete(au.audited, a.entry())
 			}
 			return a.expires <= present
 		})
 		for _, r := range p.Work.audits.running {
 			if r.expires <= present && r.task.state != ended {
-				d.end(r.task)
-				delete(d.audited, r.entry())
+				au.end(r.task)
+				delete(au.audited, r.entry())
 			}
 		}
 	}
 }
 
 // yieldAudits stops a pool's audits if a step waits there. They start over later.
-func (d *Dispatcher) yieldAudits(p *pool) {
+func (au *auditor) yieldAudits(p *pool) {
 	if p.Work.queued == 0 && len(p.Work.reserving) == 0 {
 		return
 	}
-	p.Work.audits.lastWaited = d.now
+	p.Work.audits.lastWaited = au.now
 	for _, r := range p.Work.audits.running {
 		if r.task.state != ended {
-			d.end(r.task)
+			au.end(r.task)
 			p.Work.audits.waiting = append(p.Work.audits.waiting, r.offeredAudit)
 		}
 	}
@@ -99,10 +107,10 @@ func (d *Dispatcher) yieldAudits(p *pool) {
 }
 
 // startAudits gives spare slots to the oldest audits that fit them.
-func (d *Dispatcher) startAudits(p *pool) {
+func (au *auditor) startAudits(p *pool) {
 	a := &p.Work.audits
 	a.running = slices.DeleteFunc(a.running, func(r runningAudit) bool { return r.task.state == ended })
-	if p.Work.queued > 0 || d.now-a.lastWaited < calmBeforeAudit || d.Fleet.Expected() > 0 || d.Fleet.CacheDown() {
+	if p.Work.queued > 0 || au.now-a.lastWaited < calmBeforeAudit || au.Fleet.Expected() > 0 || au.Fleet.CacheDown() {
 		return
 	}
 	room := max(p.Slots/slotsPerAudit, 1)
@@ -114,19 +122,19 @@ func (d *Dispatcher) startAudits(p *pool) {
 		audit := a.waiting[0]
 		_, cpus := audit.Command.Placement()
 		t := &task{taskKey: taskKey{id: audit.ID, rerun: true, against: audit.Against, audit: true}, spec: audit.Task, pool: p, cpus: max(cpus, 1)}
-		b := t.auditor(audit.Builder)
+		b := t.auditedOn(audit.Builder)
 		if b == nil {
 			a.waiting = append(a.waiting[1:], audit)
 			return
 		}
-		d.leaseAudit(t, b)
+		au.leaseAudit(t, b)
 		room, a.running = room-t.cpus, append(a.running, runningAudit{audit, t})
 	}
 }
 
-// auditor returns a builder with room for t. A broken builder would agree with
+// auditedOn returns a builder with room for t. A broken builder would agree with
 // itself, so the one that made the entry serves only if no other is large enough.
-func (t *task) auditor(maker string) *builder {
+func (t *task) auditedOn(maker string) *builder {
 	alone := !slices.ContainsFunc(t.pool.Members, func(b *builder) bool { return b.Name != maker && b.Slots >= t.cpus })
 	for _, b := range t.pool.Free {
 		if t.startsOn(b) && (alone || b.Name != maker) {
@@ -137,8 +145,8 @@ func (t *task) auditor(maker string) *builder {
 }
 
 // leaseAudit charges the slots to a share that is nobody's.
-func (d *Dispatcher) leaseAudit(t *task, b *builder) {
+func (au *auditor) leaseAudit(t *task, b *builder) {
 	t.pool.Work.tasks++
-	lease := d.lease(t, d.newBuild("", "", false).shareIn(&pool{}), b, false)
+	lease := au.slots.lease(t, au.newBuild("", "", false).shareIn(&pool{}), b, false)
 	lease.Audit, lease.Nice = true, auditNice
 }

@@ -51,19 +51,19 @@ type Backlog struct {
 }
 
 // Backlog returns the pressure that a user adds to.
-func (d *Dispatcher) Backlog(user string) Backlog {
-	backlog := Backlog{Steps: d.waiting}
+func (bd *board) Backlog(user string) Backlog {
+	backlog := Backlog{Steps: bd.waiting}
 	var largest *pool
-	for _, p := range d.Fleet.Staffed {
+	for _, p := range bd.Fleet.Staffed {
 		if largest == nil || p.Slots > largest.Slots {
 			largest = p
 		}
 		if builds := p.Work.queue.BuildsWaiting(user); p.Work.queued > 0 && builds > backlog.Builds {
-			backlog.Builds, backlog.Standing, backlog.Drain = builds, d.now-p.Work.line.since, timeFor(p, p.Work.queued, d.now)
+			backlog.Builds, backlog.Standing, backlog.Drain = builds, bd.now-p.Work.line.since, timeFor(p, p.Work.queued, bd.now)
 		}
 	}
 	if largest != nil && largest.Work.queued > 0 {
-		backlog.Turn = timeFor(largest, largest.Work.queue.Unserved(), d.now)
+		backlog.Turn = timeFor(largest, largest.Work.queue.Unserved(), bd.now)
 	}
 	return backlog
 }

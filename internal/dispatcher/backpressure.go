@@ -27,6 +27,6 @@ func (r *commitRate) tick(now time.Duration) {
 	}
 }
 
-func (d *Dispatcher) ledgerIsBehind() bool {
-	return len(d.proposals) > max(minPendingResults, d.commits.current, d.commits.previous)
+func (rc *recorder) ledgerIsBehind() bool {
+	return len(rc.proposals) > max(minPendingResults, rc.commits.current, rc.commits.previous)
 }

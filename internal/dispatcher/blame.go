@@ -51,20 +51,20 @@ func (t *task) leastTried() (best *builder) {
 }
 
 // countsAgainst notes that b has spoiled an attempt, and reports whether that uses up one of the step's tries.
-func (d *Dispatcher) countsAgainst(t *task, b *builder) bool {
+func (tm *term) countsAgainst(t *task, b *builder) bool {
 	other := t.leastTried()
 	counts := other == nil || t.spoiledBy(other) >= t.spoiledBy(b)
 	if t.spoilers = append(t.spoilers, b); counts {
 		return true
 	}
 	t.shyness = min(max(2*t.shyness, shortestShyness), longestShyness)
-	t.shyUntil = d.now + t.shyness
+	t.shyUntil = tm.now + t.shyness
 	return false
 }
 
 // isShyOf reports whether t should for now rather wait for another builder than run on b.
-func (d *Dispatcher) isShyOf(t *task, b *builder) bool {
-	if d.now >= t.shyUntil || !slices.Contains(t.spoilers, b) {
+func (tm *term) isShyOf(t *task, b *builder) bool {
+	if tm.now >= t.shyUntil || !slices.Contains(t.spoilers, b) {
 		return false
 	}
 	other := t.leastTried()
@@ -72,11 +72,11 @@ func (d *Dispatcher) isShyOf(t *task, b *builder) bool {
 }
 
 // neverArrived says nothing about a step. But if no lease gets through, the step has no builder.
-func (d *Dispatcher) neverArrived(t *task, a *attempt) {
-	d.Fleet.DoubtLink(a.builder)
+func (ls *lessor) neverArrived(t *task, a *attempt) {
+	ls.Fleet.DoubtLink(a.builder)
 	u := &t.unreached
-	u.count, u.time = u.count+1, u.time+d.now-a.started
-	if d.countsAgainst(t, a.builder) && u.count >= MaxLosses && u.time > NoBuilderAfter && len(t.attempts) == 0 {
-		d.conclude(t, step.Answer{Failure: step.Fail(step.NoBuilder, "for %s, the step has reached none of the builders that it was sent to", NoBuilderAfter)})
+	u.count, u.time = u.count+1, u.time+ls.now-a.started
+	if ls.countsAgainst(t, a.builder) && u.count >= MaxLosses && u.time > NoBuilderAfter && len(t.attempts) == 0 {
+		ls.conclude(t, step.Answer{Failure: step.Fail(step.NoBuilder, "for %s, the step has reached none of the builders that it was sent to", NoBuilderAfter)})
 	}
 }

@@ -13,7 +13,6 @@ package dispatcher
 import (
 	"crypto/hmac"
 	"crypto/sha256"
-	"hash"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/dispatcher/fleet"
@@ -46,46 +45,29 @@ type Delivery struct {
 	Answers []*step.Answer // shared between builds
 }
 
-// A Dispatcher is not safe for concurrent use.
+// A Dispatcher is not safe for concurrent use. It hands each event to its parts, each of
+// which knows only those that it names. None knows the Dispatcher.
 type Dispatcher struct {
-	Fleet *fleet.Fleet[builderWork, poolWork]
-
-	config Config
-	now    time.Duration // since the term began
-	signer hash.Hash     // of leases
-	serial uint64        // numbers leases, proposals and turns
-
-	tasks            map[taskKey]*task
-	waiting, running int // of the tasks
-	builds           map[string]*build
-	largeBuilds      map[string]bool // those of them that have wanted many steps
-	proposals        map[uint64]*attempt
-	orphans          []*task          // adopted from an earlier leader, oldest first
-	audited          map[step.ID]bool // the entries that Audit has taken
-
-	placer   *placement.Placer
-	takeover takeover
-	commits  commitRate
-
-	meanRun  time.Duration
-	effects  Effects
-	toAnswer []*build
+	*board
+	*restarter
+	*lessor
+	*recorder
+	*assigner
+	*auditor
 }
 
 // New returns the dispatcher of a term that has just begun.
 func New(config Config) *Dispatcher {
-	d := &Dispatcher{
-		config: config, signer: hmac.New(sha256.New, config.LeaseKey), meanRun: time.Second,
-		tasks: map[taskKey]*task{}, builds: map[string]*build{}, largeBuilds: map[string]bool{}, proposals: map[uint64]*attempt{},
-		placer: placement.New(),
+	bd := &board{
+		term:  term{config: config},
+		tasks: map[taskKey]*task{}, builds: map[string]*build{}, largeBuilds: map[string]bool{},
 	}
-	d.Fleet = fleet.New(employer{d}, d.placer, config.Images, config.Roster)
+	ls := &lessor{board: bd, signer: hmac.New(sha256.New, config.LeaseKey)}
+	rc := &recorder{board: bd, proposals: map[uint64]*attempt{}}
+	as := &assigner{board: bd, leases: ls, results: rc, placer: placement.New(), meanRun: time.Second}
+	d := &Dispatcher{bd, &restarter{bd}, ls, rc, as, &auditor{board: bd, slots: as}}
+	d.Fleet = fleet.New(employer{d}, as.placer, config.Images, config.Roster)
 	return d
-}
-
-func (d *Dispatcher) nextSerial() uint64 {
-	d.serial++
-	return d.serial
 }
 
 // Tick lets time pass. Leave out time during which this process did not run, or
@@ -125,5 +107,3 @@ func (d *Dispatcher) Flush() Effects {
 	d.effects, d.toAnswer = Effects{}, d.toAnswer[:0]
 	return effects
 }
-
-func (d *Dispatcher) propose(fact *wire.Fact) { d.effects.Facts = append(d.effects.Facts, fact) }

@@ -44,15 +44,15 @@ func (a *attempt) joiners(origin *wire.Origin) []string {
 }
 
 // tellJoiners completes the origin that the builder has, so that the next leader knows whom a difference fails.
-func (d *Dispatcher) tellJoiners(a *attempt, known *wire.Origin) {
+func (tm *term) tellJoiners(a *attempt, known *wire.Origin) {
 	if builds := a.joiners(known); len(builds) > 0 {
-		outbox := d.Fleet.Outbox(a.builder)
+		outbox := tm.Fleet.Outbox(a.builder)
 		a.origin, outbox.Joiners = a.originNow(), append(outbox.Joiners, &wire.Joiners{Name: a.name.wire(), Builds: builds})
 	}
 }
 
 // recordForJoiners proposes a differing result again if builds have joined while it was on its way. None may hear of it before the ledger does.
-func (d *Dispatcher) recordForJoiners(a *attempt, fact *wire.Fact, entry *step.Entry) bool {
+func (rc *recorder) recordForJoiners(a *attempt, fact *wire.Fact, entry *step.Entry) bool {
 	result := fact.GetStepSucceeded()
 	if entry == nil || a.key.tentative || len(a.joiners(result.GetOrigin())) == 0 ||
 		slices.Equal(entry.Outputs, wire.ToOutputs(result.GetEntry().GetOutputs())) {
@@ -60,6 +60,6 @@ func (d *Dispatcher) recordForJoiners(a *attempt, fact *wire.Fact, entry *step.E
 	}
 	result = proto.CloneOf(result)
 	result.Origin.Builds = a.originNow().GetBuilds()
-	d.proposeResult(a, result)
+	rc.proposeResult(a, result)
 	return true
 }

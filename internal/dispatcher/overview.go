@@ -18,10 +18,10 @@ type inLine struct {
 func (s taskState) waiting() bool { return s == queued || s == parked || s == reserved }
 
 // countWaiting is told of a task's next state.
-func (d *Dispatcher) countWaiting(t *task, next taskState) {
+func (bd *board) countWaiting(t *task, next taskState) {
 	change := count(next.waiting()) - count(t.state.waiting())
-	d.waiting += change
-	d.running += count(next == running) - count(t.state == running)
+	bd.waiting += change
+	bd.running += count(next == running) - count(t.state == running)
 	if change == 0 {
 		return
 	}
@@ -33,22 +33,22 @@ func (d *Dispatcher) countWaiting(t *task, next taskState) {
 	}
 }
 
-func (d *Dispatcher) longestWait(b *build) time.Duration {
+func (bd *board) longestWait(b *build) time.Duration {
 	if b.inLine.waiting == 0 {
 		return 0
 	}
 	for ; b.inLine.first < len(b.tasks); b.inLine.first++ {
 		if t := b.tasks[b.inLine.first]; t.state.waiting() {
-			return d.now - max(t.created, b.added)
+			return bd.now - max(t.created, b.added)
 		}
 	}
 	return 0
 }
 
 // Queues describes each user's unfinished builds. It leaves the status unset.
-func (d *Dispatcher) Queues() *wire.ClusterSnapshot {
+func (bd *board) Queues() *wire.ClusterSnapshot {
 	users := map[string]*wire.UserQueue{}
-	for _, b := range d.builds {
+	for _, b := range bd.builds {
 		queue := users[b.user]
 		if queue == nil {
 			queue = &wire.UserQueue{User: []byte(b.user)}
@@ -57,13 +57,13 @@ func (d *Dispatcher) Queues() *wire.ClusterSnapshot {
 		queue.Builds++
 		queue.Running += int64(b.running)
 		queue.Waiting += int64(b.inLine.waiting)
-		queue.LongestWait = max(queue.GetLongestWait(), d.longestWait(b).Microseconds())
+		queue.LongestWait = max(queue.GetLongestWait(), bd.longestWait(b).Microseconds())
 		for _, share := range b.shares {
 			queue.Slots += int64(share.Held())
 		}
 	}
 	return &wire.ClusterSnapshot{
-		Running: int64(d.running), Waiting: int64(d.waiting),
+		Running: int64(bd.running), Waiting: int64(bd.waiting),
 		Queues: slices.SortedFunc(maps.Values(users), func(a, b *wire.UserQueue) int { return bytes.Compare(a.GetUser(), b.GetUser()) }),
 	}
 }
@@ -77,4 +77,4 @@ func (t *task) lengthenChains(run time.Duration) {
 
 // Chain returns the longest sum of run times over a build's steps of which each was wanted
 // after the one before had ended. That is its critical path, or somewhat more.
-func (d *Dispatcher) Chain(buildID string) time.Duration { return d.builds[buildID].chain }
+func (bd *board) Chain(buildID string) time.Duration { return bd.builds[buildID].chain }

@@ -43,18 +43,18 @@ func (t *task) patience() time.Duration {
 	return min((t.waiters[0].build.slackEnds-t.created-t.remaining)/slackParts, maxPatience)
 }
 
-func (d *Dispatcher) hasSlack(t *task, s *share) bool {
-	return s.Len() > minClaimsToPace && t.waiters[0].build.waitsForLongest() && d.now-t.created < t.patience()
+func (tm *term) hasSlack(t *task, s *share) bool {
+	return s.Len() > minClaimsToPace && t.waiters[0].build.waitsForLongest() && tm.now-t.created < t.patience()
 }
 
 // isEarly reports whether t should wait although a slot is free.
-func (d *Dispatcher) isEarly(t *task, s *share) bool {
-	return t.pool.Work.nextStart > d.now && d.hasSlack(t, s)
+func (tm *term) isEarly(t *task, s *share) bool {
+	return t.pool.Work.nextStart > tm.now && tm.hasSlack(t, s)
 }
 
 // keepPace notes that t starts.
-func (d *Dispatcher) keepPace(t *task, s *share) {
-	if w := &t.pool.Work; d.hasSlack(t, s) {
-		w.nextStart = max(w.nextStart, d.now-paceCredit) + t.patience()/time.Duration(max(w.line.longest, t.pool.Slots))
+func (tm *term) keepPace(t *task, s *share) {
+	if w := &t.pool.Work; tm.hasSlack(t, s) {
+		w.nextStart = max(w.nextStart, tm.now-paceCredit) + t.patience()/time.Duration(max(w.line.longest, t.pool.Slots))
 	}
 }

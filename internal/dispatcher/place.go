@@ -12,32 +12,32 @@ import (
 
 // This file puts the dispatcher's questions to package placement, and carries out its answers.
 
-func (d *Dispatcher) describe(t *task) *placement.Step {
+func (as *assigner) describe(t *task) *placement.Step {
 	if t.inputs == nil {
-		t.inputs = d.placer.Describe(t.spec.Name, string(t.spec.Command), t.spec.Inputs)
+		t.inputs = as.placer.Describe(t.spec.Name, string(t.spec.Command), t.spec.Inputs)
 	}
 	return t.inputs
 }
 
 // place returns the builder on which t should run, or which it should reserve, or for
 // which it should wait, as ahead others already do.
-func (d *Dispatcher) place(t *task, s *share, ahead int) (b *builder, wait bool) {
+func (as *assigner) place(t *task, s *share, ahead int) (b *builder, wait bool) {
 	if len(t.spoilers) > 0 {
-		if b = t.elsewhere(); b == nil && d.now < t.shyUntil {
+		if b = t.elsewhere(); b == nil && as.now < t.shyUntil {
 			b = t.leastTried()
 			wait = b != nil && !b.Available()
 		}
 	} else {
-		options := d.options(t)
+		options := as.options(t)
 		if options.Ahead = ahead; t.awaited != nil {
-			options.Waited = d.now - t.since
+			options.Waited = as.now - t.since
 		}
 		if previous := s.Build.lastBuilder; previous != nil && s.Held() == 0 {
 			options.Another = &previous.Builder // all that a build waits for is likely to need its last outputs
 		}
 		var chosen *placement.Builder
-		if chosen, wait = d.placer.Choose(d.describe(t), options); chosen != nil {
-			b = d.Fleet.Named(chosen.Name)
+		if chosen, wait = as.placer.Choose(as.describe(t), options); chosen != nil {
+			b = as.Fleet.Named(chosen.Name)
 		}
 	}
 	if b == nil {
@@ -46,14 +46,14 @@ func (d *Dispatcher) place(t *task, s *share, ahead int) (b *builder, wait bool)
 	return b, wait
 }
 
-func (d *Dispatcher) options(t *task) placement.Options {
+func (as *assigner) options(t *task) placement.Options {
 	options := placement.Options{
 		Suits: func(candidate *placement.Builder) bool {
-			b := d.Fleet.Named(candidate.Name)
+			b := as.Fleet.Named(candidate.Name)
 			return b != nil && t.suits(b)
 		},
-		Fits:    func(candidate *placement.Builder) bool { return t.startsOn(d.Fleet.Named(candidate.Name)) },
-		MeanRun: d.meanRun,
+		Fits:    func(candidate *placement.Builder) bool { return t.startsOn(as.Fleet.Named(candidate.Name)) },
+		MeanRun: as.meanRun,
 	}
 	if len(t.pool.Free) > 0 {
 		options.Emptiest = &t.pool.Free[0].Builder
@@ -72,8 +72,8 @@ func (t *task) elsewhere() (best *builder) {
 }
 
 // Expect takes hints of steps that a build will want, and has their inputs fetched meanwhile.
-func (d *Dispatcher) Expect(buildID string, upcoming []step.Upcoming) {
-	b := d.builds[buildID]
+func (as *assigner) Expect(buildID string, upcoming []step.Upcoming) {
+	b := as.builds[buildID]
 	if b == nil {
 		return
 	}
@@ -82,13 +82,13 @@ func (d *Dispatcher) Expect(buildID string, upcoming []step.Upcoming) {
 	}
 	for _, hint := range upcoming {
 		platform, cpus := hint.Command.Placement()
-		p := d.Fleet.Pool(platform, hint.Image)
+		p := as.Fleet.Pool(platform, hint.Image)
 		if len(p.Members) == 0 {
 			continue
 		}
-		options := d.options(&task{pool: p, cpus: max(cpus, 1)})
-		options.Another = &p.Members[d.nextSerial()*stride%uint64(len(p.Members))].Builder // a booking leaves the emptiest as it is
-		b.bookings[hint.Name] = d.placer.Anticipate(d.placer.Describe(hint.Name, string(hint.Command), hint.Inputs), b.bookings[hint.Name], options)
+		options := as.options(&task{pool: p, cpus: max(cpus, 1)})
+		options.Another = &p.Members[as.nextSerial()*stride%uint64(len(p.Members))].Builder // a booking leaves the emptiest as it is
+		b.bookings[hint.Name] = as.placer.Anticipate(as.placer.Describe(hint.Name, string(hint.Command), hint.Inputs), b.bookings[hint.Name], options)
 	}
 }
 
@@ -103,27 +103,43 @@ func (b *build) cancelBooking(name string) {
 }
 
 // keepWarm has more builders fetch t's inputs, if they are a large tree that is in demand.
-func (d *Dispatcher) keepWarm(t *task) {
-	if !d.describe(t).Heavy() {
+func (as *assigner) keepWarm(t *task) {
+	if !as.describe(t).Heavy() {
 		return
 	}
 	members := func(yield func(*placement.Builder) bool) {
 		_ = slices.ContainsFunc(t.pool.Members, func(b *builder) bool { return !yield(&b.Builder) })
 	}
-	d.placer.KeepWarm(t.inputs, members, len(t.pool.Members), d.options(t).Suits)
+	as.placer.KeepWarm(t.inputs, members, len(t.pool.Members), as.options(t).Suits)
 }
 
-func (d *Dispatcher) sendPrefetches() {
-	for _, prefetch := range d.placer.Due() {
-		if b := d.Fleet.Named(prefetch.Builder.Name); b != nil {
-			outbox := d.Fleet.Outbox(b)
+func (as *assigner) sendPrefetches() {
+	for _, prefetch := range as.placer.Due() {
+		if b := as.Fleet.Named(prefetch.Builder.Name); b != nil {
+			outbox := as.Fleet.Outbox(b)
 			outbox.Prefetches = append(outbox.Prefetches, &wire.Prefetch{Serial: prefetch.Serial, Inputs: wire.FromMounts(prefetch.Inputs)})
 		}
 	}
 }
 
+// learn keeps what a run says about where later steps should go, and how long they take.
+func (as *assigner) learn(a *attempt, success *wire.Success) {
+	const smoothing = 64
+	timing := success.GetTiming()
+	as.meanRun += (time.Duration(timing.GetRun())*time.Microsecond - as.meanRun) / smoothing
+	if a.task != nil {
+		a.task.absolveFiles()
+		a.task.lengthenChains(time.Duration(timing.GetRun()) * time.Microsecond)
+	}
+	if a.share != nil {
+		a.share.Build.lastBuilder = a.builder
+		a.share.Build.timing.Add(timing)
+	}
+	as.learnPlacement(a, success)
+}
+
 // learnPlacement keeps what a run says about where later steps should go.
-func (d *Dispatcher) learnPlacement(a *attempt, success *wire.Success) {
+func (as *assigner) learnPlacement(a *attempt, success *wire.Success) {
 	t := a.task
 	// A workspace step's tree is large, but all steps of its build share most of it, whatever their names.
 	if t == nil || t.spec == nil || len(a.families) > 0 {
@@ -137,9 +153,9 @@ func (d *Dispatcher) learnPlacement(a *attempt, success *wire.Success) {
 	for _, output := range wire.ToOutputs(success.GetOutputs()) {
 		outcome.Outputs, outcome.Generator = append(outcome.Outputs, output.Ref), outcome.Generator || output.Kind == content.KindRecipe
 	}
-	d.placer.Finish(d.describe(t), &a.builder.Builder, a.placed, outcome)
+	as.placer.Finish(as.describe(t), &a.builder.Builder, a.placed, outcome)
 	if outcome.Generator {
-		d.placer.Offer(t.inputs, wire.ToMounts(success.GetSample()))
-		d.keepWarm(t)
+		as.placer.Offer(t.inputs, wire.ToMounts(success.GetSample()))
+		as.keepWarm(t)
 	}
 }

@@ -31,9 +31,9 @@ type poolWork struct {
 }
 
 // refusesPlatform reports whether a want is for one unknown platform too many.
-func (d *Dispatcher) refusesPlatform(b *build, want step.Want) bool {
+func (bd *board) refusesPlatform(b *build, want step.Want) bool {
 	platform, _ := want.Command.Placement()
-	if b.unknownPlatforms[platform] || d.Fleet.Knows(platform) {
+	if b.unknownPlatforms[platform] || bd.Fleet.Knows(platform) {
 		return false
 	}
 	if len(b.unknownPlatforms) == MaxUnknownPlatforms {
@@ -46,15 +46,15 @@ func (d *Dispatcher) refusesPlatform(b *build, want step.Want) bool {
 	return false
 }
 
-func (d *Dispatcher) unpark(p *pool) {
+func (bd *board) unpark(p *pool) {
 	waiting := p.Work.parked
 	p.Work.parked = nil
 	for _, t := range waiting {
 		if t.state == parked && t.cpus <= p.Widest {
 			if t.discarded != nil {
-				t.delays.add(p.Work.delays.upTo(d.now - t.since))
+				t.delays.add(p.Work.delays.upTo(bd.now - t.since))
 			}
-			d.enqueue(t)
+			bd.enqueue(t)
 		} else if t.state == parked {
 			p.Work.parked = append(p.Work.parked, t)
 		}
@@ -64,9 +64,9 @@ func (d *Dispatcher) unpark(p *pool) {
 	}
 }
 
-func (d *Dispatcher) park(t *task) {
-	d.setState(t, parked)
-	t.since = d.now
+func (bd *board) park(t *task) {
+	bd.setState(t, parked)
+	t.since = bd.now
 	t.pool.Work.parked = append(t.pool.Work.parked, t)
 	for _, w := range t.waiters {
 		w.build.noteParked(t)
@@ -74,16 +74,16 @@ func (d *Dispatcher) park(t *task) {
 }
 
 // failParked waits one tick more than NoBuilderAfter, since a step is parked at the time of the tick before.
-func (d *Dispatcher) failParked(p *pool) {
+func (bd *board) failParked(p *pool) {
 	var excused []*task
-	for len(p.Work.parked) > 0 && (p.Work.parked[0].state != parked || d.now-p.Work.parked[0].since > NoBuilderAfter) {
+	for len(p.Work.parked) > 0 && (p.Work.parked[0].state != parked || bd.now-p.Work.parked[0].since > NoBuilderAfter) {
 		t := p.Work.parked[0]
 		switch p.Work.parked = p.Work.parked[1:]; {
 		case t.state != parked:
-		case d.now-t.excused <= NoBuilderAfter:
+		case bd.now-t.excused <= NoBuilderAfter:
 			excused = append(excused, t)
 		default:
-			d.conclude(t, step.Answer{Failure: t.whyNoBuilder()})
+			bd.conclude(t, step.Answer{Failure: t.whyNoBuilder()})
 		}
 	}
 	if excused != nil {

@@ -69,10 +69,10 @@ func (t *task) absolveFiles() {
 }
 
 // waited returns for how long a parked step has held up b.
-func (d *Dispatcher) waited(b *build, t *task) time.Duration { return d.now - max(t.since, b.added) }
+func (tm *term) waited(b *build, t *task) time.Duration { return tm.now - max(t.since, b.added) }
 
 // awaitRereading counts the time of the parked steps that only a builder which is reading its system could run.
-func (d *Dispatcher) awaitRereading(p *pool, elapsed time.Duration) {
+func (rs *restarter) awaitRereading(p *pool, elapsed time.Duration) {
 	if len(p.Work.parked) == 0 {
 		p.Work.delays = delays{}
 		return
@@ -90,14 +90,14 @@ func (d *Dispatcher) awaitRereading(p *pool, elapsed time.Duration) {
 		if t.state != parked || t.cpus <= working || t.cpus > rereading {
 			continue
 		}
-		t.excused = d.now
-		if failure := t.delays.exceeded(p, d.now-t.since); failure != nil {
-			d.conclude(t, step.Answer{Failure: failure})
+		t.excused = rs.now
+		if failure := t.delays.exceeded(p, rs.now-t.since); failure != nil {
+			rs.conclude(t, step.Answer{Failure: failure})
 		}
 		for _, w := range slices.Clone(t.waiters) {
 			if b := w.build; !b.dropped && !b.restarting {
-				if failure := b.delays.exceeded(p, d.waited(b, t)); failure != nil {
-					d.withdraw(b, func(t *task) bool { return t.state == parked && t.pool == p }, failure)
+				if failure := b.delays.exceeded(p, rs.waited(b, t)); failure != nil {
+					rs.withdraw(b, func(t *task) bool { return t.state == parked && t.pool == p }, failure)
 				}
 			}
 		}

@@ -18,14 +18,17 @@ const (
 	MaxRestarts = 32
 )
 
+// A restarter sees builds through changes of the builders' system.
+type restarter struct{ *board }
+
 // refuge returns the pool on whose image the builds of a parked step should start again, or nil.
-func (d *Dispatcher) refuge(t *task) *pool {
-	platform, waited := t.pool.Platform, d.now-t.since
+func (tm *term) refuge(t *task) *pool {
+	platform, waited := t.pool.Platform, tm.now-t.since
 	widest := platform.Widest()
 	if widest == nil || waited < strandedAfter {
 		return nil
 	}
-	switch current := d.Fleet.Pool(platform.Name, platform.Image); {
+	switch current := tm.Fleet.Pool(platform.Name, platform.Image); {
 	case t.cpus <= current.Widest:
 		return current
 	case t.cpus <= widest.Widest && waited >= tooWideAfter:
@@ -36,12 +39,12 @@ func (d *Dispatcher) refuge(t *task) *pool {
 
 // restartStranded proposes to move the builds that wait in vain for an image to one that a large enough builder has.
 // A build that has all it needs of its image is left to finish on it.
-func (d *Dispatcher) restartStranded(p *pool) {
-	if len(p.Work.parked) == 0 || p.Platform.Slots() == p.Slots || d.Fleet.Expected() > 0 {
+func (rs *restarter) restartStranded(p *pool) {
+	if len(p.Work.parked) == 0 || p.Platform.Slots() == p.Slots || rs.Fleet.Expected() > 0 {
 		return
 	}
 	for _, t := range p.Work.parked {
-		to := d.refuge(t)
+		to := rs.refuge(t)
 		if t.state != parked || to == nil {
 			continue
 		}
@@ -49,10 +52,10 @@ func (d *Dispatcher) restartStranded(p *pool) {
 			switch b := w.build; {
 			case b.dropped || b.restarting:
 			case b.restarts[p.Platform.Name] == MaxRestarts:
-				d.withdraw(b, func(t *task) bool { return t.state == parked && t.pool == p }, keepsChanging(p))
+				rs.withdraw(b, func(t *task) bool { return t.state == parked && t.pool == p }, keepsChanging(p))
 			default:
-				b.restarting, b.stranded = true, p.Work.delays.upTo(d.waited(b, t))
-				d.propose(&wire.Fact{Kind: &wire.Fact_BuildRestarted{BuildRestarted: &wire.BuildRestarted{Id: b.id, Platform: p.Platform.Name, Image: slices.Clone(to.Image[:])}}})
+				b.restarting, b.stranded = true, p.Work.delays.upTo(rs.waited(b, t))
+				rs.propose(&wire.Fact{Kind: &wire.Fact_BuildRestarted{BuildRestarted: &wire.BuildRestarted{Id: b.id, Platform: p.Platform.Name, Image: slices.Clone(to.Image[:])}}})
 			}
 		}
 	}
@@ -64,21 +67,21 @@ func keepsChanging(p *pool) *step.Failure {
 }
 
 // imageChanged is for a run that was discarded. The image may come back the same, so that no build starts again.
-func (d *Dispatcher) imageChanged(t *task, b *builder) {
+func (rs *restarter) imageChanged(t *task, b *builder) {
 	if t.discarded == nil {
 		t.discarded = map[*builder]int{}
 	}
 	if t.discarded[b]++; t.discarded[b] > MaxRestarts && t.pool != nil && len(t.attempts) == 0 {
-		d.conclude(t, step.Answer{Failure: keepsChanging(t.pool)})
+		rs.conclude(t, step.Answer{Failure: keepsChanging(t.pool)})
 	} else {
-		d.retryIfIdle(t)
+		rs.retryIfIdle(t)
 	}
 }
 
 // Restarted tells of an applied BuildRestarted fact, of which the build's evaluator has been told. The build's
 // wants for another image get an empty answer. image is nil if the fact took no effect.
-func (d *Dispatcher) Restarted(buildID string, image *wire.PlatformImage) {
-	b := d.builds[buildID]
+func (rs *restarter) Restarted(buildID string, image *wire.PlatformImage) {
+	b := rs.builds[buildID]
 	if b == nil {
 		return
 	}
@@ -90,9 +93,9 @@ func (d *Dispatcher) Restarted(buildID string, image *wire.PlatformImage) {
 	}
 	b.restarts[image.GetPlatform()]++
 	b.delays.add(b.stranded)
-	to := d.Fleet.Pool(image.GetPlatform(), wire.ToDigest(image.GetImage()))
+	to := rs.Fleet.Pool(image.GetPlatform(), wire.ToDigest(image.GetImage()))
 	old := func(p *pool) bool { return p.Platform == to.Platform && p != to }
-	d.withdraw(b, func(t *task) bool { return t.state != ended && old(t.pool) && !t.runsOn(to.Image) }, nil)
+	rs.withdraw(b, func(t *task) bool { return t.state != ended && old(t.pool) && !t.runsOn(to.Image) }, nil)
 	b.shares = slices.DeleteFunc(b.shares, func(s *share) bool {
 		if old(s.Build.pool) {
 			s.Close()
@@ -100,12 +103,12 @@ func (d *Dispatcher) Restarted(buildID string, image *wire.PlatformImage) {
 		return old(s.Build.pool)
 	})
 	for _, p := range to.Platform.Pools {
-		d.claimRoamers(b, p)
+		rs.claimRoamers(b, p)
 	}
 }
 
 // withdraw answers some of one build's wants with a failure or with nothing, and stops the steps that no other needs.
-func (d *Dispatcher) withdraw(b *build, chosen func(*task) bool, failure *step.Failure) {
+func (bd *board) withdraw(b *build, chosen func(*task) bool, failure *step.Failure) {
 	b.parked, b.started, b.inLine.first = slices.DeleteFunc(b.parked, chosen), slices.DeleteFunc(b.started, chosen), 0
 	b.tasks = slices.DeleteFunc(b.tasks, func(t *task) bool {
 		if !chosen(t) {
@@ -116,12 +119,12 @@ func (d *Dispatcher) withdraw(b *build, chosen func(*task) bool, failure *step.F
 			answer.Failure = new(*failure)
 			answer.Failure.ID = t.id
 		}
-		d.answer(b, answer)
+		bd.answer(b, answer)
 		b.inLine.waiting -= count(t.state.waiting())
 		b.running -= count(t.state == running)
 		t.waiters = slices.DeleteFunc(t.waiters, func(w waiter) bool { return w.build == b })
-		if t.needed--; t.needed == 0 && !d.keepForUnheard(t) {
-			d.end(t)
+		if t.needed--; t.needed == 0 && !bd.keepForUnheard(t) {
+			bd.end(t)
 		}
 		return true
 	})

@@ -33,47 +33,47 @@ func (t *task) hosts(yield func(*pool) bool) {
 }
 
 // settle makes sure that t's pool has a builder for it, and reports whether any has.
-func (d *Dispatcher) settle(t *task) bool {
+func (tm *term) settle(t *task) bool {
 	if t.cpus <= t.pool.Widest {
 		return true
 	}
 	for p := range t.hosts {
-		d.move(t, p)
+		tm.move(t, p)
 		return true
 	}
 	return false
 }
 
-func (d *Dispatcher) move(t *task, to *pool) {
+func (tm *term) move(t *task, to *pool) {
 	if !t.roams || t.pool == to {
 		return
 	}
 	queuedSteps := count(t.state == queued)
-	d.countQueued(t.pool, -queuedSteps)
-	d.countQueued(to, queuedSteps)
+	tm.countQueued(t.pool, -queuedSteps)
+	tm.countQueued(to, queuedSteps)
 	t.pool.Work.tasks--
 	to.Work.tasks++
 	t.pool = to
 }
 
 // welcomeRoamers lets a pool that has just been widened take the steps that wait in others.
-func (d *Dispatcher) welcomeRoamers(p *pool) {
+func (bd *board) welcomeRoamers(p *pool) {
 	if len(p.Platform.Pools) == 1 {
 		return
 	}
-	for _, id := range slices.Sorted(maps.Keys(d.builds)) {
-		d.claimRoamers(d.builds[id], p)
+	for _, id := range slices.Sorted(maps.Keys(bd.builds)) {
+		bd.claimRoamers(bd.builds[id], p)
 	}
 }
 
 // claimRoamers puts b's waiting steps in line in p, if they roam there.
-func (d *Dispatcher) claimRoamers(b *build, p *pool) {
+func (bd *board) claimRoamers(b *build, p *pool) {
 	var claims []claim
 	for _, t := range b.tasks {
 		switch {
 		case !t.roams || t.pool.Platform != p.Platform || !t.runsOn(p.Image):
 		case t.state == parked && t.cpus <= p.Widest:
-			d.enqueue(t)
+			bd.enqueue(t)
 		case t.state == queued && (t.cpus <= p.Widest || p == t.pool):
 			claims = append(claims, claim{Step: t, Remaining: t.remaining})
 		}

@@ -41,8 +41,8 @@ func nice(s *share) int32 {
 }
 
 // givesWay reports whether s's steps should leave some processors free. That slows its build, so only small ones are worth it.
-func (d *Dispatcher) givesWay(s *share) bool {
-	return d.largeBuilds[s.Build.id] && len(d.builds) > len(d.largeBuilds)
+func (bd *board) givesWay(s *share) bool {
+	return bd.largeBuilds[s.Build.id] && len(bd.builds) > len(bd.largeBuilds)
 }
 
 // A large build starts its longest steps first, so if they filled the pool, no slot would come free for
@@ -58,17 +58,17 @@ const (
 )
 
 // shortStep returns a short step of the build if b's next slot should have one, or else nil.
-func (d *Dispatcher) shortStep(s *share, b *builder) *task {
+func (as *assigner) shortStep(s *share, b *builder) *task {
 	if b.Pool.Slots < minSlotsForShort || s.Len() < minClaimsForShort || b.Free()+b.Work.short > b.Slots/slotsPerShort {
 		return nil
 	}
 	var best claim
-	for c := range s.Short(shortSample, d.serial) {
+	for c := range s.Short(shortSample, as.serial) {
 		if t := c.Step; t.fits(b) && len(t.spoilers) == 0 && (best.Step == nil || c.Remaining < best.Remaining) {
 			best = c
 		}
 	}
-	if best.Step == nil || d.describe(best.Step).Heavy() {
+	if best.Step == nil || as.describe(best.Step).Heavy() {
 		return nil
 	}
 	return best.Step

@@ -18,43 +18,43 @@ type takeover struct {
 }
 
 // restate takes a builder's word that it is still running a lease.
-func (d *Dispatcher) restate(b *builder, lease *wire.Lease) {
+func (ls *lessor) restate(b *builder, lease *wire.Lease) {
 	a := b.Work.attempts[toLeaseName(lease.GetName())]
 	if a == nil {
-		if a = d.adopt(b, lease); a == nil {
-			d.Fleet.Outbox(b).Aborts = append(d.Fleet.Outbox(b).Aborts, lease.GetName())
+		if a = ls.adopt(b, lease); a == nil {
+			ls.Fleet.Outbox(b).Aborts = append(ls.Fleet.Outbox(b).Aborts, lease.GetName())
 			return
 		}
 		a.occupy(max(int(lease.GetSlots()), 1))
 	}
 	if a.task == nil {
-		d.abort(a) // again, in case the last stream lost the message
+		ls.abort(a) // again, in case the last stream lost the message
 	} else {
-		d.tellJoiners(a, lease.GetOrigin())
+		ls.tellJoiners(a, lease.GetOrigin())
 	}
 }
 
 // adopt returns an attempt for a lease that this dispatcher does not know, or
 // nil if no leader gave it to that builder.
-func (d *Dispatcher) adopt(b *builder, lease *wire.Lease) *attempt {
+func (ls *lessor) adopt(b *builder, lease *wire.Lease) *attempt {
 	key := taskKey{wire.ToDigest(lease.GetId()), lease.GetRerun(), wire.ToDigest(lease.GetAgainst()), lease.GetAudit(), lease.GetTentative()}
 	families := wire.ToDigests(lease.GetFamilies())
-	if !hmac.Equal(lease.GetToken(), d.token(b.Name, key, families)) {
+	if !hmac.Equal(lease.GetToken(), ls.token(b.Name, key, families)) {
 		return nil
 	}
-	a := &attempt{name: toLeaseName(lease.GetName()), key: key, families: families, origin: lease.GetOrigin(), builder: b, started: d.now}
+	a := &attempt{name: toLeaseName(lease.GetName()), key: key, families: families, origin: lease.GetOrigin(), builder: b, started: ls.now}
 	b.Work.attempts[a.name] = a
 	// A builder that was given up was paused or cut off, which may be why its step fails.
-	lostHere := a.name.term == d.config.Term
+	lostHere := a.name.term == ls.config.Term
 	a.doubted = lostHere || !b.Awaited
 
-	t := d.tasks[key]
+	t := ls.tasks[key]
 	if t == nil {
-		if lostHere || key.audit || (!key.rerun && d.config.Hot(key.id) != nil) {
+		if lostHere || key.audit || (!key.rerun && ls.config.Hot(key.id) != nil) {
 			return a
 		}
-		t = d.newTask(key)
-		t.since, d.orphans = d.now, append(d.orphans, t)
+		t = ls.newTask(key)
+		t.since, ls.orphans = ls.now, append(ls.orphans, t)
 	}
 	if lostHere {
 		t.losses = max(t.losses-1, 0)
@@ -62,7 +62,7 @@ func (d *Dispatcher) adopt(b *builder, lease *wire.Lease) *attempt {
 	t.failure = nil
 	a.attach(t)
 	t.beginRun(b)
-	d.setState(t, running)
+	ls.setState(t, running)
 	if i := slices.IndexFunc(t.waiters, func(w waiter) bool { return !w.build.dropped }); i >= 0 {
 		a.share = t.waiters[i].build.shareIn(t.pool)
 	}
@@ -70,36 +70,36 @@ func (d *Dispatcher) adopt(b *builder, lease *wire.Lease) *attempt {
 }
 
 // SetUnheard says whether some inherited build has yet to state its wants. Until all have, no adopted step is stopped.
-func (d *Dispatcher) SetUnheard(unheard bool) { d.takeover.unheard = unheard }
+func (bd *board) SetUnheard(unheard bool) { bd.takeover.unheard = unheard }
 
 // Restate lets a build repeat wants from now on, as it does when its evaluator has changed or reconnected.
-func (d *Dispatcher) Restate(buildID string) { d.builds[buildID].restating = true }
+func (bd *board) Restate(buildID string) { bd.builds[buildID].restating = true }
 
 // keepForUnheard spares an adopted step that has lost its last waiter, if another may yet come.
-func (d *Dispatcher) keepForUnheard(t *task) bool {
-	if !d.takeover.unheard || !slices.ContainsFunc(t.attempts, func(a *attempt) bool { return a.name.term != d.config.Term }) {
+func (bd *board) keepForUnheard(t *task) bool {
+	if !bd.takeover.unheard || !slices.ContainsFunc(t.attempts, func(a *attempt) bool { return a.name.term != bd.config.Term }) {
 		return false
 	}
-	d.takeover.abandoned = append(d.takeover.abandoned, t)
+	bd.takeover.abandoned = append(bd.takeover.abandoned, t)
 	return true
 }
 
-func (d *Dispatcher) dropOrphans() {
-	if d.takeover.unheard {
+func (bd *board) dropOrphans() {
+	if bd.takeover.unheard {
 		return
 	}
-	for _, t := range d.takeover.abandoned {
+	for _, t := range bd.takeover.abandoned {
 		if t.needed == 0 && t.state != ended {
-			d.end(t)
+			bd.end(t)
 		}
 	}
-	d.takeover.abandoned = nil
-	for ; len(d.orphans) > 0; d.orphans = d.orphans[1:] {
-		if t := d.orphans[0]; t.spec == nil && t.state != ended {
-			if d.now-t.since < orphanWait {
+	bd.takeover.abandoned = nil
+	for ; len(bd.orphans) > 0; bd.orphans = bd.orphans[1:] {
+		if t := bd.orphans[0]; t.spec == nil && t.state != ended {
+			if bd.now-t.since < orphanWait {
 				return
 			}
-			d.end(t)
+			bd.end(t)
 		}
 	}
 }

@@ -77,16 +77,16 @@ type Running struct {
 }
 
 // OnBuilders returns the running steps that a build waits for, oldest first.
-func (d *Dispatcher) OnBuilders(buildID string) (steps []Running) {
-	for t := range d.runningFor(buildID) {
+func (bd *board) OnBuilders(buildID string) (steps []Running) {
+	for t := range bd.runningFor(buildID) {
 		steps = append(steps, Running{ID: t.id, Name: t.spec.Name, Run: *t.run, Storing: t.attempts[0].slots == 0})
 	}
 	return steps
 }
 
-func (d *Dispatcher) runningFor(buildID string) iter.Seq[*task] {
+func (bd *board) runningFor(buildID string) iter.Seq[*task] {
 	return func(yield func(*task) bool) {
-		if b := d.builds[buildID]; b != nil {
+		if b := bd.builds[buildID]; b != nil {
 			for _, t := range b.started {
 				if t.state == running && len(t.attempts) > 0 && !yield(t) {
 					return
@@ -97,8 +97,8 @@ func (d *Dispatcher) runningFor(buildID string) iter.Seq[*task] {
 }
 
 // Locate returns the builder and the lease under which a step of a build runs, or "" and nil.
-func (d *Dispatcher) Locate(buildID string, id step.ID) (string, *wire.LeaseName) {
-	for t := range d.runningFor(buildID) {
+func (bd *board) Locate(buildID string, id step.ID) (string, *wire.LeaseName) {
+	for t := range bd.runningFor(buildID) {
 		if t.id == id || t.against == id {
 			a := t.attempts[len(t.attempts)-1]
 			return a.builder.Name, a.name.wire()
@@ -108,29 +108,29 @@ func (d *Dispatcher) Locate(buildID string, id step.ID) (string, *wire.LeaseName
 }
 
 // AskForLog passes a question to a builder. It is lost if the builder is not connected.
-func (d *Dispatcher) AskForLog(builder string, question *wire.LogExcerpt) {
-	if b := d.Fleet.Named(builder); b != nil {
-		d.Fleet.Outbox(b).Logs = append(d.Fleet.Outbox(b).Logs, question)
+func (tm *term) AskForLog(builder string, question *wire.LogExcerpt) {
+	if b := tm.Fleet.Named(builder); b != nil {
+		tm.Fleet.Outbox(b).Logs = append(tm.Fleet.Outbox(b).Logs, question)
 	}
 }
 
 // Obstacles says what keeps a build's steps off the builders, naming the next step for each cause.
-func (d *Dispatcher) Obstacles(buildID string) (waits []*wire.Wait) {
-	b := d.builds[buildID]
+func (bd *board) Obstacles(buildID string) (waits []*wire.Wait) {
+	b := bd.builds[buildID]
 	if b == nil {
 		return nil
 	}
 	b.refreshParked()
 	for _, t := range b.parked {
-		left := (NoBuilderAfter - (d.now - max(t.since, t.excused))).Round(time.Second)
+		left := (NoBuilderAfter - (bd.now - max(t.since, t.excused))).Round(time.Second)
 		wait := t.wait(wire.WaitNoBuilder, "%s; the build fails in %s unless one joins", t.lack(), left)
-		if platform := t.pool.Platform; t.excused == d.now && t.cpus <= platform.WidestRereading() {
+		if platform := t.pool.Platform; t.excused == bd.now && t.cpus <= platform.WidestRereading() {
 			wait = t.wait(wire.WaitNoBuilder, "the builders of platform %q are reading their system, after a change to %s", platform.Name, cmp.Or(platform.LastChange, "a system directory"))
 		}
-		wait.Waited = (d.now - t.since).Microseconds()
+		wait.Waited = (bd.now - t.since).Microseconds()
 		waits = append(waits, wait)
 	}
-	for _, p := range d.Fleet.Staffed {
+	for _, p := range bd.Fleet.Staffed {
 		for _, holder := range p.Work.reserving {
 			if r := holder.Work.reservation; r.task.state == reserved && slices.ContainsFunc(r.task.waiters, func(w waiter) bool { return w.build == b }) {
 				wait := r.task.wait(wire.WaitWideStep, "it needs %d slots at once; %s is kept for it, and has %d free%s", r.slots, holder.Name, holder.Free(), sparing(p))
@@ -141,7 +141,7 @@ func (d *Dispatcher) Obstacles(buildID string) (waits []*wire.Wait) {
 	}
 	for _, share := range b.shares {
 		if t, found := share.Front(); found {
-			waits = append(waits, d.whyQueued(t, share))
+			waits = append(waits, bd.whyQueued(t, share))
 		}
 	}
 	return waits
@@ -166,17 +166,17 @@ func (t *task) lack() string {
 	}
 }
 
-func (d *Dispatcher) whyQueued(t *task, share *share) *wire.Wait {
+func (bd *board) whyQueued(t *task, share *share) *wire.Wait {
 	p := t.pool
-	if d.Fleet.Expected() > 0 {
-		return t.wait(wire.WaitTakeover, "a new leader waits for %d builders to say what they run", d.Fleet.Expected())
+	if bd.Fleet.Expected() > 0 {
+		return t.wait(wire.WaitTakeover, "a new leader waits for %d builders to say what they run", bd.Fleet.Expected())
 	}
 	if t.awaited != nil && len(p.Free) > 0 {
 		wait := t.wait(wire.WaitWarmBuilder, "its input is large, so it waits for a slot on a builder that has most of it")
-		wait.Builder, wait.Waited = t.awaited.Name, (d.now - t.since).Microseconds()
+		wait.Builder, wait.Waited = t.awaited.Name, (bd.now - t.since).Microseconds()
 		return wait
 	}
-	if len(p.Free) > 0 && d.hasSlack(t, share) {
+	if len(p.Free) > 0 && bd.hasSlack(t, share) {
 		return t.wait(wire.WaitPaced, "the build's longest steps have started; the others follow within %s, so as not to hold up other builds", t.patience().Round(time.Second/10))
 	}
 	place := share.Place()
@@ -233,4 +233,4 @@ func occupancy(p *pool) string {
 }
 
 // Inherited says whether an earlier leader accepted the build.
-func (d *Dispatcher) Inherited(buildID string) bool { return d.builds[buildID].inherited }
+func (bd *board) Inherited(buildID string) bool { return bd.builds[buildID].inherited }

@@ -1,0 +1,265 @@
+package dispatcher
+
+import (
+	"slices"
+
+	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// A board holds the tasks, and the builds that wait for each. It takes wants and gives answers.
+// It chooses no builder, and hears nothing of the ledger.
+type board struct {
+	term
+
+	tasks            map[taskKey]*task
+	waiting, running int // of the tasks
+	builds           map[string]*build
+	largeBuilds      map[string]bool // those of them that have wanted many steps
+	toAnswer         []*build
+	orphans          []*task // adopted from an earlier leader, oldest first
+	takeover         takeover
+}
+
+// AddBuild admits a build's wants. An inherited build was accepted under an
+// earlier leader, so what builders finished meanwhile was done for it.
+func (bd *board) AddBuild(id, user string, inherited bool) {
+	bd.builds[id] = bd.newBuild(id, user, inherited)
+}
+
+func (bd *board) newBuild(id, user string, inherited bool) *build {
+	return &build{id: id, user: user, inherited: inherited, added: bd.now, timing: &wire.Timing{}}
+}
+
+// DropBuild withdraws a build's wants, and stops the steps that no other needs.
+func (bd *board) DropBuild(id string) {
+	b := bd.builds[id]
+	if b == nil {
+		return
+	}
+	delete(bd.builds, id)
+	delete(bd.largeBuilds, id)
+	b.dropped = true
+	for name := range b.bookings {
+		b.cancelBooking(name)
+	}
+	for _, s := range b.shares {
+		s.Close()
+	}
+	for _, t := range b.tasks {
+		if t.needed--; t.needed == 0 && t.state != ended && !bd.keepForUnheard(t) {
+			bd.end(t)
+		}
+	}
+	b.tasks, b.shares, b.started, b.parked = nil, nil, nil, nil
+}
+
+// Want asks for steps on behalf of a build, which must not be waiting for them already, but see Restate.
+func (bd *board) Want(buildID string, wants []step.Want) {
+	b := bd.builds[buildID]
+	if b == nil {
+		return
+	}
+	known := len(b.tasks)
+	for _, want := range wants {
+		b.cancelBooking(want.Name)
+		key := taskKey{id: want.ID, rerun: want.Rerun, against: want.Against, tentative: want.Tentative}
+		t := bd.tasks[key]
+		if t == nil && !want.Rerun {
+			// It may have been recorded since the evaluator looked.
+			if entry := bd.config.Hot(want.ID); entry != nil {
+				bd.answer(b, &step.Answer{ID: want.ID, Entry: entry})
+				continue
+			}
+		}
+		if bd.refusesPlatform(b, want) {
+			failure := step.Fail(step.LimitExceeded, "the build's steps name more than %d platforms that no builder has", MaxUnknownPlatforms)
+			failure.ID = want.ID
+			bd.answer(b, &step.Answer{ID: want.ID, Failure: failure})
+			continue
+		}
+		if t == nil {
+			t = bd.newTask(key)
+		}
+		if b.restating && slices.ContainsFunc(t.waiters, func(w waiter) bool { return w.build == b }) {
+			continue
+		}
+		if t.failure != nil && b.inherited && !t.tentative {
+			bd.answer(b, &step.Answer{ID: want.ID, Failure: t.failure})
+			continue
+		}
+		bd.join(t, b, want)
+	}
+	b.notePaths(b.tasks[known:])
+	if len(b.tasks) > minClaimsToPace {
+		bd.largeBuilds[buildID] = true
+	}
+	for _, s := range b.shares {
+		s.Add(s.Build.claims)
+		s.Build.claims = nil
+	}
+}
+
+func (bd *board) newTask(key taskKey) *task {
+	t := &task{taskKey: key, created: bd.now}
+	bd.tasks[key] = t
+	return t
+}
+
+func (bd *board) join(t *task, b *build, want step.Want) {
+	if t.spec == nil {
+		platform, cpus := want.Command.Placement()
+		t.spec, t.pool, t.cpus = want.Task, bd.Fleet.Pool(platform, want.Image), max(cpus, 1)
+		t.roams = step.OwnImage(want.Inputs) != nil
+		t.pool.Work.tasks++
+		for _, a := range t.attempts { // adopted, and so far nobody's
+			a.share = b.shareIn(t.pool)
+			a.share.Hold(a.slots)
+		}
+	}
+	if t.remaining = max(t.remaining, want.Remaining); t.state == idle {
+		bd.enqueue(t)
+	}
+	t.waiters = append(t.waiters, waiter{build: b, after: b.chain})
+	b.inLine.waiting += count(t.state.waiting())
+	t.needed++
+	t.failure = nil
+	b.tasks = append(b.tasks, t)
+	for _, a := range t.attempts {
+		bd.tellJoiners(a, a.origin)
+	}
+	switch t.state {
+	case queued:
+		stake := func(p *pool) {
+			in := b.shareIn(p).Build
+			in.claims = append(in.claims, claim{Step: t, Remaining: want.Remaining})
+		}
+		stake(t.pool) // which will park it if it has no builder left
+		for p := range t.hosts {
+			if p != t.pool {
+				stake(p)
+			}
+		}
+	case running:
+		b.running++
+		b.noteStarted(t)
+	case parked:
+		b.noteParked(t)
+	default:
+	}
+}
+
+// setState keeps the counts that depend on a task's state.
+func (bd *board) setState(t *task, state taskState) {
+	bd.countWaiting(t, state)
+	bd.countQueued(t.pool, count(state == queued)-count(t.state == queued))
+	if change := count(state == running) - count(t.state == running); change != 0 {
+		for _, w := range t.waiters {
+			if w.build.running += change; change > 0 {
+				w.build.noteStarted(t)
+			}
+		}
+	}
+	t.state = state
+}
+
+func (tm *term) countQueued(p *pool, change int) {
+	if change == 0 {
+		return
+	}
+	if p.Work.queued == 0 {
+		p.Work.line = line{since: tm.now}
+	}
+	p.Work.queued += change
+	p.Work.line.longest = max(p.Work.line.longest, p.Work.queued)
+}
+
+func count(condition bool) int {
+	if condition {
+		return 1
+	}
+	return 0
+}
+
+func (bd *board) enqueue(t *task) {
+	if !bd.settle(t) {
+		bd.park(t)
+		return
+	}
+	if t.state != reserved {
+		t.enqueued = bd.now
+	}
+	bd.setState(t, queued)
+	for p := range t.hosts {
+		for _, w := range t.waiters {
+			if !w.build.dropped {
+				w.build.shareIn(p).Add([]claim{{Step: t, Remaining: t.remaining}})
+			}
+		}
+	}
+}
+
+// retryIfIdle queues a task again if it has no attempt left that counts.
+func (bd *board) retryIfIdle(t *task) {
+	switch {
+	case t.state != running || len(t.attempts) > 0:
+	case t.needed == 0:
+		bd.end(t)
+	case t.losses >= MaxLosses:
+		bd.conclude(t, step.Answer{Failure: step.Fail(step.BuilderLost, "%d builders in turn were lost while they ran this step", t.losses)})
+	default:
+		bd.enqueue(t)
+	}
+}
+
+// conclude gives every waiter the same answer.
+func (bd *board) conclude(t *task, answer step.Answer) {
+	if answer.ID, answer.Run = t.id, t.run; t.tentative {
+		answer.Failure = nil
+	}
+	if answer.Failure != nil {
+		answer.Failure.ID = t.id
+		if t.run != nil {
+			answer.Failure.Builder = t.run.Builder
+		}
+	}
+	for _, w := range t.waiters {
+		bd.answer(w.build, &answer)
+	}
+	bd.end(t)
+}
+
+func (bd *board) answer(b *build, answer *step.Answer) {
+	if b.dropped {
+		return
+	}
+	if b.answers == nil {
+		bd.toAnswer = append(bd.toAnswer, b)
+	}
+	b.answers = append(b.answers, answer)
+}
+
+// end forgets a task, and aborts what is left of its attempts. A build that
+// wants the step afterwards starts a new task.
+func (bd *board) end(t *task) {
+	bd.setState(t, ended)
+	delete(bd.tasks, t.taskKey)
+	for _, a := range slices.Clone(t.attempts) {
+		bd.abort(a)
+	}
+	if t.spec != nil {
+		t.pool.Work.tasks--
+	}
+	t.spec, t.inputs, t.waiters = nil, nil, nil
+}
+
+// Timing returns where builders spent their time on a build's steps. It changes until the build is dropped.
+func (bd *board) Timing(buildID string) *wire.Timing { return bd.builds[buildID].timing }
+
+// Running returns how many of the steps that a build waits for are on builders.
+func (bd *board) Running(buildID string) int {
+	if b := bd.builds[buildID]; b != nil {
+		return b.running
+	}
+	return 0
+}

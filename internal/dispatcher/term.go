@@ -1,0 +1,25 @@
+package dispatcher
+
+import (
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/dispatcher/fleet"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// A term is what all parts of a dispatcher share: the time, the builders, and the way out.
+type term struct {
+	Fleet *fleet.Fleet[builderWork, poolWork]
+
+	config  Config
+	now     time.Duration // since the term began
+	serial  uint64        // numbers leases, proposals and turns
+	effects Effects
+}
+
+func (tm *term) nextSerial() uint64 {
+	tm.serial++
+	return tm.serial
+}
+
+func (tm *term) propose(fact *wire.Fact) { tm.effects.Facts = append(tm.effects.Facts, fact) }

@@ -1,0 +1,28 @@
+# The parts of the dispatcher
+
+## The problem
+
+`Dispatcher` had 92 methods, and each could reach all of its 19 fields. Priorities, memory, backups and one policy for pacing all have to go into it, and no two of those changes could be made apart.
+
+## Options
+
+| option | for | against |
+| --- | --- | --- |
+| Packages, as `fleet`, `queue` and `placement` are | The compiler hides each one's state. | What is left shares `task`, `attempt` and `build`, which point at each other. Nearly all their fields would be exported, or reached through callbacks on the hottest loop of the leader. |
+| Events between independent parts | No shared state. | One event, such as a lost builder, changes tasks, shares and leases in one go. The invariants hold only between whole events, so queues between parts would add states that nobody has checked. |
+| **Layered types in one package** | A part sees only the parts that it names, and no behaviour changes. | The three shared structures stay open to all. |
+
+## The choice
+
+| part | holds | knows | methods |
+| --- | --- | --- | --- |
+| `term` | time, the fleet, effects | | 18 |
+| `board` | tasks, builds and their answers | `term` | 37 |
+| `lessor` | the key of leases | `board` | 6 |
+| `recorder` | results on their way into the ledger | `board` | 5 |
+| `restarter` | | `board` | 4 |
+| `assigner` | placement, the mean run | `board`, `lessor`, `recorder` | 15 |
+| `auditor` | what has been audited | `board`, `assigner` | 5 |
+| `Dispatcher` | | all | 8 |
+
+The calls already pointed one way: only three had to name another part, and no test changed. `board` is still large, and about a third of it only answers questions.
