@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -27,7 +28,8 @@ func (c *Client) askRemedies(ctx context.Context, call func(context.Context, wir
 func (c *Client) Quarantine(ctx context.Context, rule *wire.QuarantineRule, dryRun bool) (report *wire.QuarantineReport, err error) {
 	rule.Key = rand.Text()
 	err = c.askRemedies(ctx, func(ctx context.Context, remedies wire.RemediesClient) error {
-		report, err = remedies.Quarantine(ctx, &wire.QuarantineRequest{Rule: rule, DryRun: dryRun})
+		request := &wire.QuarantineRequest{Rule: rule, DryRun: dryRun, Now: time.Now().UnixMicro()}
+		report, err = remedies.Quarantine(ctx, request)
 		return err
 	})
 	return report, err

@@ -98,7 +98,7 @@ func New(config Config, host Host) *Leader {
 			Term: config.Term, LeaseKey: config.LeaseKey, Hot: ledger.Hot, Images: ledger.Images(), Roster: ledger.Builders(),
 		}),
 		registrar:  newRegistrar(host),
-		timekeeper: &timekeeper{ledger: host, state: ledger, retention: config.Retention},
+		timekeeper: newTimekeeper(host, ledger, config.Retention),
 		config:     config, host: host, inherited: ledger.Unfinished(), gate: admission.NewGate(config.MaxBuilds),
 		builds: map[string]*Build{}, handles: map[shard.Handle]*Build{},
 		builders: map[fleet.Connection]BuilderStream{}, submissions: map[uint64]*submission{},
@@ -133,9 +133,10 @@ func (l *Leader) Flush() {
 	if len(effects.Facts) > 0 {
 		for _, fact := range effects.Facts {
 			if entry := fact.GetStepSucceeded().GetEntry(); entry != nil {
-				entry.Recorded = now.UnixMicro()
+				entry.Recorded, entry.Ticks = now.UnixMicro(), l.timekeeper.ticks()
 			} else if rule := fact.GetQuarantined(); rule != nil {
 				rule.Time, rule.Since = now.UnixMicro(), new(now.UnixMicro()+rule.GetSince())
+				rule.Epoch = new(l.Epoch(now))
 			}
 		}
 		l.host.Propose(effects.Facts...)

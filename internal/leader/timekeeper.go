@@ -8,6 +8,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/ledger/state"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
+	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -30,11 +31,22 @@ type timekeeper struct {
 	state     *state.State
 	retention time.Duration // 0: the ledger's, so that a scheduler which joins without the setting does not shorten it
 
+	stopwatch  time.Duration // see step.Ticks
 	unrecorded time.Duration
 	proposed   bool
 	horizon    atomic.Uint32
 	heard      atomic.Uint32 // a cache node's period
 }
+
+func newTimekeeper(ledger Ledger, state *state.State, retention time.Duration) *timekeeper {
+	stopwatch := step.Ticks(state.Calendar().GetTicks()).Duration()
+	return &timekeeper{ledger: ledger, state: state, retention: retention, stopwatch: stopwatch}
+}
+
+func (k *timekeeper) ticks() int64 { return int64(k.stopwatch / step.Tick) }
+
+// Epoch returns a rule's epoch, in Unix microseconds, by a clock that now shows that time: see step.Rule.
+func (l *Leader) Epoch(now time.Time) int64 { return now.Add(-l.timekeeper.stopwatch).UnixMicro() }
 
 // hear takes a cache node's period, which the calendar skips to if it is later. So it is after an overrule or a restore, and
 // collection would otherwise stop until the ledger was as old as the content. Skipping costs nothing that was
@@ -45,6 +57,7 @@ func (k *timekeeper) hear(period content.Period) { k.heard.Store(uint32(period))
 func (k *timekeeper) Horizon() content.Period { return content.Period(k.horizon.Load()) }
 
 func (k *timekeeper) tick() {
+	k.stopwatch += TickInterval
 	calendar := k.state.Calendar()
 	retention := cmp.Or(k.retention, time.Duration(calendar.GetRetention())*time.Microsecond, cluster.DefaultRetention)
 	period := retention / periodsPerRetention
@@ -58,6 +71,7 @@ func (k *timekeeper) tick() {
 	}
 	fact := &wire.TimePassed{
 		Age: calendar.GetAge() + k.unrecorded.Microseconds(), Period: calendar.Present().GetNumber(), Retention: retention.Microseconds(),
+		Ticks: k.ticks(),
 	}
 	if fact.GetAge()-calendar.Present().GetBegan() >= period.Microseconds() {
 		fact.Period++

@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/ledger/backup"
@@ -47,16 +48,17 @@ func (r *remedies) Quarantine(ctx context.Context, request *wire.QuarantineReque
 		if err := t.checkRecorded(ctx, wire.ToDigests(rule.GetSteps())); err != nil {
 			return err
 		}
-		wide, err := widen(ctx, t.ledger.State(), rule)
+		epoch, err := ask(ctx, t, func() int64 { return t.leader.Epoch(time.UnixMicro(request.GetNow())) })
 		if err != nil {
 			return err
 		}
-		if !request.GetDryRun() {
-			if wide, err = t.addRule(ctx, wide); err != nil {
+		dated := proto.CloneOf(rule)
+		if dated.Epoch = &epoch; !request.GetDryRun() {
+			if dated, err = t.addRule(ctx, dated); err != nil {
 				return err
 			}
 		}
-		reports, err := r.count(ctx, wide)
+		reports, err := r.count(ctx, dated)
 		report = reports[0]
 		return err
 	})

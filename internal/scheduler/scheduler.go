@@ -52,8 +52,6 @@ var policy = rpc.Policy{
 var errNotLeading = status.Error(codes.Unavailable, "this scheduler does not lead")
 
 type scheduler struct {
-	datesChecked sync.Map // the keys of the rules that quarantineMisdated is done with
-
 	wire.UnimplementedSchedulerServer
 	wire.UnimplementedDispatchServer
 	wire.UnimplementedEvaluationServer

@@ -48,7 +48,6 @@ func startTerm(s *scheduler, number uint64) *term {
 	go t.watchLoad()
 	go t.deleteForgotten()
 	go t.finishDrains()
-	go t.quarantineMisdated()
 	go t.employEvaluators()
 	return t
 }

@@ -111,3 +111,10 @@ func (c *builderCalls) usesRelay(builder string) bool {
 	defer c.mu.Unlock()
 	return c.open[builder].relayed > 0
 }
+
+// dateRot makes rot, which may be nil, as old as either the builder's clock or this one has it.
+func dateRot(rot *wire.Rot, now time.Time) {
+	if rot != nil {
+		rot.Age = max(rot.GetAge(), now.UnixMicro()-rot.GetSince())
+	}
+}

@@ -53,6 +53,7 @@ type Entry struct {
 	Builder  string
 	Started  time.Time
 	Recorded time.Time
+	Ticks    Ticks  // when it was recorded, by no clock
 	Index    uint64 // its place in the ledger, which orders it against builds
 }
 

@@ -20,6 +20,19 @@ func InGeneration(first ID, generation uint32) ID {
 	return first
 }
 
+// Ticks are a reading of the ledger's stopwatch, which leaders advance. It never runs ahead of real time, whatever
+// their clocks say, but stands still without a leader, and loses up to a minute at each change of one.
+type Ticks int64
+
+// Tick is the unit of Ticks, and part of the stored format.
+const Tick = 100 * time.Millisecond
+
+// Duration returns the time that was counted.
+func (t Ticks) Duration() time.Duration { return time.Duration(t) * Tick }
+
+// agreement is how far a clock and the stopwatch may differ for a message's delay, or a few dropped ticks.
+const agreement = 5 * time.Second
+
 // A Rule puts entries in quarantine. It covers only those that the ledger had before it,
 // so what it covers never changes, and a successor's entry takes another rule.
 type Rule struct {
@@ -28,6 +41,9 @@ type Rule struct {
 
 	Builder      string    // if not empty, it covers what this builder made
 	Since, Until time.Time // and what was recorded from and to these times; zero is no bound
+	// Epoch is the moment of the rule, by the clock of Since and Until, less the stopwatch's reading then.
+	// Without one, the rule goes by the recorded times alone.
+	Epoch time.Time
 }
 
 // Covers reports whether the rule puts an entry in quarantine.
@@ -39,7 +55,19 @@ func (r *Rule) Covers(entry *Entry) bool {
 		_, named := slices.BinarySearchFunc(r.Steps, entry.ID, ID.Compare)
 		return named
 	}
-	return entry.Builder == r.Builder && !entry.Recorded.Before(r.Since) && (r.Until.IsZero() || !entry.Recorded.After(r.Until))
+	return entry.Builder == r.Builder && r.inRange(entry)
+}
+
+// inRange rests on this: an entry is at least as old as the stopwatch has it. Where its date agrees, that decides.
+// Otherwise a clock was wrong or the stopwatch stood still, and the entry may be from any time between its dates.
+func (r *Rule) inRange(entry *Entry) bool {
+	earliest, latest := entry.Recorded, entry.Recorded
+	counted := r.Epoch.Add(entry.Ticks.Duration())
+	if !r.Epoch.IsZero() && counted.Sub(entry.Recorded).Abs() > agreement {
+		dates := []time.Time{entry.Started, entry.Recorded, counted.Add(-agreement), counted.Add(agreement)}
+		earliest, latest = slices.MinFunc(dates, time.Time.Compare), slices.MaxFunc(dates, time.Time.Compare)
+	}
+	return !latest.Before(r.Since) && (r.Until.IsZero() || !earliest.After(r.Until))
 }
 
 // A Quarantine is all rules up to some place in the ledger. It is immutable, and nil if there are none.

@@ -335,6 +335,7 @@ type TraceEntry struct {
 	Started       int64                  `protobuf:"varint,5,opt,name=started,proto3" json:"started,omitempty"`
 	Recorded      int64                  `protobuf:"varint,6,opt,name=recorded,proto3" json:"recorded,omitempty"`
 	Observed      *Ref                   `protobuf:"bytes,7,opt,name=observed,proto3" json:"observed,omitempty"` // workspace steps only
+	Ticks         int64                  `protobuf:"varint,8,opt,name=ticks,proto3" json:"ticks,omitempty"`      // the ledger's stopwatch when it was recorded: see Calendar
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -416,6 +417,13 @@ func (x *TraceEntry) GetObserved() *Ref {
 		return x.Observed
 	}
 	return nil
+}
+
+func (x *TraceEntry) GetTicks() int64 {
+	if x != nil {
+		return x.Ticks
+	}
+	return 0
 }
 
 type Conflict struct {
@@ -1104,7 +1112,7 @@ const file_common_proto_rawDesc = "" +
 	"\x05chain\x18\x05 \x03(\fR\x05chain\x12\x1a\n" +
 	"\bobserved\x18\x06 \x01(\fR\bobserved\x12 \n" +
 	"\x03log\x18F \x01(\v2\x0e.quarry.v1.RefR\x03log\x12\x18\n" +
-	"\abuilder\x18G \x01(\tR\abuilder\"\xea\x01\n" +
+	"\abuilder\x18G \x01(\tR\abuilder\"\x80\x02\n" +
 	"\n" +
 	"TraceEntry\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12.\n" +
@@ -1113,7 +1121,8 @@ const file_common_proto_rawDesc = "" +
 	"\abuilder\x18\x04 \x01(\tR\abuilder\x12\x18\n" +
 	"\astarted\x18\x05 \x01(\x03R\astarted\x12\x1a\n" +
 	"\brecorded\x18\x06 \x01(\x03R\brecorded\x12*\n" +
-	"\bobserved\x18\a \x01(\v2\x0e.quarry.v1.RefR\bobserved\"\x99\x02\n" +
+	"\bobserved\x18\a \x01(\v2\x0e.quarry.v1.RefR\bobserved\x12\x14\n" +
+	"\x05ticks\x18\b \x01(\x03R\x05ticks\"\x99\x02\n" +
 	"\bConflict\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x120\n" +
 	"\brecorded\x18\x02 \x03(\v2\x14.quarry.v1.NamedNodeR\brecorded\x120\n" +

@@ -160,7 +160,7 @@ func FromEntry(e *step.Entry) *TraceEntry {
 	}
 	return &TraceEntry{
 		Id: e.ID[:], Outputs: FromOutputs(e.Outputs), Log: FromRef(e.Log), Observed: FromRef(e.Observed),
-		Builder: e.Builder, Started: e.Started.UnixMicro(), Recorded: e.Recorded.UnixMicro(),
+		Builder: e.Builder, Started: e.Started.UnixMicro(), Recorded: e.Recorded.UnixMicro(), Ticks: int64(e.Ticks),
 	}
 }
 
@@ -172,5 +172,6 @@ func ToEntry(e *TraceEntry) *step.Entry {
 	return &step.Entry{
 		ID: ToDigest(e.GetId()), Outputs: ToOutputs(e.GetOutputs()), Log: ToRef(e.GetLog()), Observed: ToRef(e.GetObserved()),
 		Builder: e.GetBuilder(), Started: time.UnixMicro(e.GetStarted()), Recorded: time.UnixMicro(e.GetRecorded()),
+		Ticks: step.Ticks(e.GetTicks()),
 	}
 }

@@ -18,5 +18,8 @@ func ToRule(rule *QuarantineRule) step.Rule {
 	if rule.Until != nil {
 		converted.Until = time.UnixMicro(rule.GetUntil())
 	}
+	if rule.Epoch != nil {
+		converted.Epoch = time.UnixMicro(rule.GetEpoch())
+	}
 	return converted
 }

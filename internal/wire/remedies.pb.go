@@ -36,7 +36,10 @@ type QuarantineRule struct {
 	Admin string `protobuf:"bytes,7,opt,name=admin,proto3" json:"admin,omitempty"`
 	Time  int64  `protobuf:"varint,8,opt,name=time,proto3" json:"time,omitempty"`
 	// Its place in the ledger, once applied.
-	Index         uint64 `protobuf:"varint,9,opt,name=index,proto3" json:"index,omitempty"`
+	Index uint64 `protobuf:"varint,9,opt,name=index,proto3" json:"index,omitempty"`
+	// When the ledger's stopwatch would have started had it never stood still, by the clock that the bounds go by.
+	// The leader fills it in. A rule from before version 6 of the store has none.
+	Epoch         *int64 `protobuf:"varint,10,opt,name=epoch,proto3,oneof" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -134,10 +137,18 @@ func (x *QuarantineRule) GetIndex() uint64 {
 	return 0
 }
 
+func (x *QuarantineRule) GetEpoch() int64 {
+	if x != nil && x.Epoch != nil {
+		return *x.Epoch
+	}
+	return 0
+}
+
 type QuarantineRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Rule          *QuarantineRule        `protobuf:"bytes,1,opt,name=rule,proto3" json:"rule,omitempty"`
 	DryRun        bool                   `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"` // only count
+	Now           int64                  `protobuf:"varint,3,opt,name=now,proto3" json:"now,omitempty"`                     // by the admin's clock, as it sends this
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -184,6 +195,13 @@ func (x *QuarantineRequest) GetDryRun() bool {
 		return x.DryRun
 	}
 	return false
+}
+
+func (x *QuarantineRequest) GetNow() int64 {
+	if x != nil {
+		return x.Now
+	}
+	return 0
 }
 
 type QuarantineReport struct {
@@ -358,7 +376,7 @@ var File_remedies_proto protoreflect.FileDescriptor
 
 const file_remedies_proto_rawDesc = "" +
 	"\n" +
-	"\x0eremedies.proto\x12\tquarry.v1\"\xf4\x01\n" +
+	"\x0eremedies.proto\x12\tquarry.v1\"\x99\x02\n" +
 	"\x0eQuarantineRule\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05steps\x18\x02 \x03(\fR\x05steps\x12\x18\n" +
@@ -368,12 +386,16 @@ const file_remedies_proto_rawDesc = "" +
 	"\x06reason\x18\x06 \x01(\fR\x06reason\x12\x14\n" +
 	"\x05admin\x18\a \x01(\tR\x05admin\x12\x12\n" +
 	"\x04time\x18\b \x01(\x03R\x04time\x12\x14\n" +
-	"\x05index\x18\t \x01(\x04R\x05indexB\b\n" +
+	"\x05index\x18\t \x01(\x04R\x05index\x12\x19\n" +
+	"\x05epoch\x18\n" +
+	" \x01(\x03H\x02R\x05epoch\x88\x01\x01B\b\n" +
 	"\x06_sinceB\b\n" +
-	"\x06_until\"[\n" +
+	"\x06_untilB\b\n" +
+	"\x06_epoch\"m\n" +
 	"\x11QuarantineRequest\x12-\n" +
 	"\x04rule\x18\x01 \x01(\v2\x19.quarry.v1.QuarantineRuleR\x04rule\x12\x17\n" +
-	"\adry_run\x18\x02 \x01(\bR\x06dryRun\"[\n" +
+	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12\x10\n" +
+	"\x03now\x18\x03 \x01(\x03R\x03now\"[\n" +
 	"\x10QuarantineReport\x12-\n" +
 	"\x04rule\x18\x01 \x01(\v2\x19.quarry.v1.QuarantineRuleR\x04rule\x12\x18\n" +
 	"\aentries\x18\x02 \x01(\x03R\aentries\"\x14\n" +

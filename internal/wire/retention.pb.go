@@ -27,6 +27,7 @@ type TimePassed struct {
 	Period        uint32                 `protobuf:"varint,2,opt,name=period,proto3" json:"period,omitempty"`                                 // begins now, unless it has begun
 	ForgetBefore  int64                  `protobuf:"varint,3,opt,name=forget_before,json=forgetBefore,proto3" json:"forget_before,omitempty"` // builds are forgotten if their period ended before this age
 	Retention     int64                  `protobuf:"varint,4,opt,name=retention,proto3" json:"retention,omitempty"`                           // for a later leader that has no such setting
+	Ticks         int64                  `protobuf:"varint,5,opt,name=ticks,proto3" json:"ticks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -89,6 +90,13 @@ func (x *TimePassed) GetRetention() int64 {
 	return 0
 }
 
+func (x *TimePassed) GetTicks() int64 {
+	if x != nil {
+		return x.Ticks
+	}
+	return 0
+}
+
 // Deletes the records of those of the builds that are forgotten.
 type BuildsForgotten struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -139,8 +147,11 @@ type Calendar struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Age   int64                  `protobuf:"varint,1,opt,name=age,proto3" json:"age,omitempty"`
 	// Oldest first. The last is the present one. A build that ended in an earlier period is forgotten.
-	Periods       []*KeptPeriod `protobuf:"bytes,2,rep,name=periods,proto3" json:"periods,omitempty"`
-	Retention     int64         `protobuf:"varint,3,opt,name=retention,proto3" json:"retention,omitempty"` // the last leader's, or 0
+	Periods   []*KeptPeriod `protobuf:"bytes,2,rep,name=periods,proto3" json:"periods,omitempty"`
+	Retention int64         `protobuf:"varint,3,opt,name=retention,proto3" json:"retention,omitempty"` // the last leader's, or 0
+	// The stopwatch that dates trace entries, in leaders' ticks. Unlike the age, it starts with version 6 of the store,
+	// so that earlier entries, which have 0, were recorded no later than it says.
+	Ticks         int64 `protobuf:"varint,4,opt,name=ticks,proto3" json:"ticks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -192,6 +203,13 @@ func (x *Calendar) GetPeriods() []*KeptPeriod {
 func (x *Calendar) GetRetention() int64 {
 	if x != nil {
 		return x.Retention
+	}
+	return 0
+}
+
+func (x *Calendar) GetTicks() int64 {
+	if x != nil {
+		return x.Ticks
 	}
 	return 0
 }
@@ -261,19 +279,21 @@ var File_retention_proto protoreflect.FileDescriptor
 
 const file_retention_proto_rawDesc = "" +
 	"\n" +
-	"\x0fretention.proto\x12\tquarry.v1\"y\n" +
+	"\x0fretention.proto\x12\tquarry.v1\"\x8f\x01\n" +
 	"\n" +
 	"TimePassed\x12\x10\n" +
 	"\x03age\x18\x01 \x01(\x03R\x03age\x12\x16\n" +
 	"\x06period\x18\x02 \x01(\rR\x06period\x12#\n" +
 	"\rforget_before\x18\x03 \x01(\x03R\fforgetBefore\x12\x1c\n" +
-	"\tretention\x18\x04 \x01(\x03R\tretention\"#\n" +
+	"\tretention\x18\x04 \x01(\x03R\tretention\x12\x14\n" +
+	"\x05ticks\x18\x05 \x01(\x03R\x05ticks\"#\n" +
 	"\x0fBuildsForgotten\x12\x10\n" +
-	"\x03ids\x18\x01 \x03(\tR\x03ids\"k\n" +
+	"\x03ids\x18\x01 \x03(\tR\x03ids\"\x81\x01\n" +
 	"\bCalendar\x12\x10\n" +
 	"\x03age\x18\x01 \x01(\x03R\x03age\x12/\n" +
 	"\aperiods\x18\x02 \x03(\v2\x15.quarry.v1.KeptPeriodR\aperiods\x12\x1c\n" +
-	"\tretention\x18\x03 \x01(\x03R\tretention\"a\n" +
+	"\tretention\x18\x03 \x01(\x03R\tretention\x12\x14\n" +
+	"\x05ticks\x18\x04 \x01(\x03R\x05ticks\"a\n" +
 	"\n" +
 	"KeptPeriod\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x14\n" +

@@ -1,26 +1,30 @@
-# Partly open: a quarantine missed what a wrong clock had recorded
+# A quarantine missed what a wrong clock had recorded
 
-**How it showed.** A leader whose clock was two years behind recorded a step. Neither `--since` nor the rule for later rot covered it. Under a leader that was ahead, a rule for rot covered nothing. Suspect results stayed in use.
+**How it showed.** A leader whose clock was two years behind recorded a step. Neither `--since` nor the rule for later rot covered it. Suspect results stayed in use.
 
 **Found by.** A tester of the operator's tools, by reading. It was then shown on real nodes whose clocks were shifted.
 
-**Cause.** A rule goes by `recorded`, which is one leader's clock, and a rule for rot began at another leader's present less an age.
+**Cause.** A rule went by `recorded`, which is one leader's clock.
 
-**Fix.** The builder's clock, which dates each step's start, is a second witness. A builder tells the moment of its rot too, and the earlier of the two counts.
-An admin's range is widened to the `recorded` times of all steps that started in it. A rule for rot must not wait for that scan, so the leader scans a second later, and adds another rule if the first missed something.
-What a stored rule covers has not changed.
+**The first fix, now deleted.** It scanned the trace for steps whose start and recording were far apart, and widened the rule to them, or added a second rule for rot. It once took 42 entries where a dry run had said 1.
+It missed a step that began before the range, one under a leader that was less than an hour ahead, and one with two wrong clocks. Two dates cannot tell those from right ones.
 
-**Rejected.** Covering all that a rotten builder ever made. It needs no clock, but the manual promises that earlier results stay.
+**Fix.** Each entry has a reading of the ledger's stopwatch, which counts leaders' ticks and reads no clock. An entry is at least as old as that says.
+A rule stores its *epoch*: the asker's present less the reading then. The epoch plus an entry's reading is the latest time at which it can have been recorded, on the same clock as the rule's bounds. So an age such as `36h` is right even if the admin's clock is wrong.
+If that time is within 5 s of `recorded`, the rule goes by `recorded`. Otherwise the entry may be from any time between its three dates, and is covered if that span meets the range. `step.Rule` decides this for each entry, with no scan.
 
-**A regression.** A review found that any step under way at `--until` counted as misdated. A dry run said 1 entry, and the rule took 42. Now only a step that was recorded before its start, or over an hour after it, widens a range.
-`TestAStepThatRanAtTheEndOfARangeDoesNotWidenIt` shows it. A step of over an hour still does, which costs only reruns.
+| option | why not |
+| --- | --- |
+| The calendar's age, as retention has it | It is recorded once a minute, and entries of earlier releases have no place in it. A count that starts at the upgrade gives those a true reading, 0. |
+| The stopwatch alone | It has steps of 100 ms, and drops ticks under load. `--since T --until T` for one entry's `recorded` would take its neighbours. |
+| A table from ledger index to age | It saves those bytes in each entry, but needs a row for each tick that records something, and a look-up when a rule is applied. |
+| All that a rotten builder ever made | The manual promises that earlier results stay. |
+| Ignoring `--until` in doubt | It would miss nothing, but one failover puts all earlier entries in doubt. |
 
-**What is left.** A step is missed if its leader's clock was wrong, and it started before the range or by a clock that was wrong too. It can be missed if that leader was under an hour ahead.
-An entry holds no duration and no third date, so these look like entries with right dates. Covering them means covering later or earlier results with right clocks too, as the regression did.
-`TestARangeCoversAStepWhoseDatesDoNotGiveAWrongClockAway` is expected to fail.
+**Cost.** Up to 6 bytes an entry, for the first century, and version 6 of the store. Time without a leader is not counted, so `--since` and rot reach back that much further: a rule for the last hour, made a minute after a weekend's stop, also takes Friday's last hour.
+A range that reaches back past the upgrade takes all the builder's older entries. Both cost only reruns. What a rule of an earlier release covers has not changed.
 
-An age such as `36h` is counted on the admin's clock. That is only another way to type a time, and the command prints the range that it stored.
+**Limits.** A clock that is wrong by under 5 s moves a bound by as much. The stopwatch cannot prove an entry young, so `--until` leaves one out if the leader and the builder were both ahead, and uncounted time followed.
+Then all three witnesses say "later", just as for an entry that is. A rule for rot has no end. A builder that restarts between finding rot and telling of it has only clocks for the rot's age, and the larger of two counts.
 
-**Cost.** A field in protocol 7. One more scan of the trace for each rule with a range, and for each scheduler's process that leads after rot. A wrong clock can make a rule cover too much. Unmeasured.
-
-**Tests.** `TestAnAdminsRangeCoversWhatAWrongClockRecorded`, `TestRotCoversWhatAWrongClockRecorded` and `TestRotIsAsOldAsEitherClockHasIt`.
+**Tests.** `internal/ledger/state/ranges_test.go`, and `TestRotGoesByTheStopwatchThroughAChangeOfLeader`.

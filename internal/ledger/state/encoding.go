@@ -14,7 +14,8 @@ import (
 
 // A stored trace entry, whose id is in its key. Numbers are varints, and text has its length first.
 //
-//	entry  = 0 index (started - timeOrigin) (recorded - started) phrase(builder) phrase(layout) body* [log [observed]]
+//	entry  = 0 [0 ticks] index (started - timeOrigin) (recorded - started) rest
+//	rest   = phrase(builder) phrase(layout) body* [log [observed]]
 //	layout = count head*
 //	head   = name kind flags
 //	body   = ref [target]
@@ -55,7 +56,10 @@ func loadCodec(d *disk.Disk) (*codec, error) {
 // appendEntry stores new phrases in batch. One goroutine at a time may call it.
 func (c *codec) appendEntry(data []byte, entry *step.Entry, batch disk.Batch) []byte {
 	started := entry.Started.UnixMicro()
-	data = binary.AppendUvarint(append(data, 0), entry.Index)
+	if data = append(data, 0); entry.Ticks > 0 {
+		data = binary.AppendUvarint(append(data, 0), uint64(entry.Ticks))
+	}
+	data = binary.AppendUvarint(data, entry.Index)
 	data = binary.AppendVarint(data, started-timeOrigin)
 	data = binary.AppendVarint(data, entry.Recorded.UnixMicro()-started)
 	data = c.builders.append(data, entry.Builder, batch)
@@ -137,7 +141,12 @@ func (c *codec) read(id step.ID, value []byte) (*step.Entry, error) {
 
 func (c *codec) decodeEntry(id step.ID, data []byte) (*step.Entry, error) {
 	data, compact := bytes.CutPrefix(data, []byte{0})
+	data, timed := bytes.CutPrefix(data, []byte{0})
 	r := &reader{data: data}
+	var ticks step.Ticks
+	if timed {
+		ticks = step.Ticks(r.unsigned())
+	}
 	index, started, took := r.unsigned(), r.signed(), r.signed()
 	var builder []byte
 	layout := r
@@ -153,7 +162,7 @@ func (c *codec) decodeEntry(id step.ID, data []byte) (*step.Entry, error) {
 		return nil, errBadEntry
 	}
 	entry := newEntry(int(count))
-	entry.ID, entry.Index, entry.Builder = id, index, shared(builder)
+	entry.ID, entry.Index, entry.Ticks, entry.Builder = id, index, ticks, shared(builder)
 	entry.Started, entry.Recorded = time.UnixMicro(started), time.UnixMicro(started+took)
 	for i := range entry.Outputs {
 		output := &entry.Outputs[i]

@@ -68,13 +68,26 @@ func listTrace(t *testing.T, s *State) (entries []*step.Entry) {
 // A change to this file's contents needs a new format version.
 func TestStoredFormat(t *testing.T) {
 	got := dump(t, sample(t))
-	if want, err := os.ReadFile("testdata/version5.txt"); err != nil || got != string(want) {
+	if want, err := os.ReadFile("testdata/version6.txt"); err != nil || got != string(want) {
 		t.Errorf("%v; the store holds:\n%s", err, got)
 	}
 }
 
+func TestAnEntryKeepsItsTicks(t *testing.T) {
+	s, entry := open(t, vfs.NewMem(), "/ledger"), richEntry()
+	entry.Index, entry.Ticks = 1, 300
+	apply(t, s, succeeded(entry))
+	s = reopen(t, s)
+	if got := listTrace(t, s); !reflect.DeepEqual(got, []*step.Entry{entry}) {
+		t.Errorf("got %+v, want %+v", got, entry)
+	}
+	if stored := fmt.Sprintf("t %x 0000ac0201", entry.ID[:]); !strings.Contains(dump(t, s), stored) {
+		t.Errorf("want %s in:\n%s", stored, dump(t, s))
+	}
+}
+
 func TestEarlierVersionsAreReadAndAddedTo(t *testing.T) {
-	for _, name := range []string{"version1.txt", "version2.txt", "version3.txt", "version4.txt"} {
+	for _, name := range []string{"version1.txt", "version2.txt", "version3.txt", "version4.txt", "version5.txt"} {
 		t.Run(name, func(t *testing.T) { readAndAddTo(t, "testdata/"+name) })
 	}
 }
@@ -103,8 +116,8 @@ func readAndAddTo(t *testing.T, path string) {
 	if got, want := listTrace(t, old), listTrace(t, current); len(got) != 3 || !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, want %+v", got, want)
 	}
-	if text := dump(t, old); strings.Count(text, "\nc ") != 1 || !strings.Contains(text, fmt.Sprintf("m %x 05\n", "version")) {
-		t.Errorf("want one conflict, and version 5:\n%s", text)
+	if text := dump(t, old); strings.Count(text, "\nc ") != 1 || !strings.Contains(text, fmt.Sprintf("m %x 06\n", "version")) {
+		t.Errorf("want one conflict, and version 6:\n%s", text)
 	}
 }
 
