@@ -7,6 +7,7 @@
 package evaluator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -258,6 +259,15 @@ func (b *Build) meetNeeds(ctx context.Context) error {
 
 // place sends asks on their way, unless their entries answer them.
 func (b *Build) place(ctx context.Context, asks []*graph.Ask) error {
+	var lost []*step.Entry
+	for _, ask := range asks {
+		if ask.Entry != nil && b.keeper.IsLost(ask.Entry.ID) && !b.mustCheck(ask.ID, ask.Entry) {
+			lost = append(lost, ask.Entry)
+		}
+	}
+	if err := b.keeper.LookAgain(ctx, lost); err != nil {
+		return err
+	}
 	var wants []step.Want
 	for _, ask := range asks {
 		if ask.Entry != nil && b.trusts(ask.ID, ask.Entry) {
@@ -295,6 +305,9 @@ func (b *Build) await(ctx context.Context, stated bool) error {
 	var heldUp step.ID
 	inVain := false // a tentative rerun
 	for _, answer := range news.Answers {
+		if answer, err = b.excuse(ctx, answer); err != nil {
+			return err
+		}
 		if entry := answer.Entry; entry != nil {
 			b.keeper.Restored(entry.ID)
 			if delete(b.compared, answer.ID); b.request.Check {
@@ -331,6 +344,24 @@ func (b *Build) await(ctx context.Context, stated bool) error {
 		b.graph.SetImages(news.Images)
 	}
 	return nil
+}
+
+// excuse turns the failure of a rerun into a hit, if the outputs that it was to bring back are there by now.
+// A result that differed stays flagged.
+func (b *Build) excuse(ctx context.Context, answer *step.Answer) (*step.Answer, error) {
+	id := cmp.Or(b.compared[answer.ID], answer.ID)
+	if answer.Failure == nil || answer.Failure.Name == step.CacheUnavailable || b.request.Check || !b.keeper.IsLost(id) {
+		return answer, nil
+	}
+	entries, err := b.world.Lookup([]step.ID{id})
+	if err != nil {
+		return nil, err
+	}
+	// If the cache cannot say, the failure stands.
+	if entry := entries[0]; b.keeper.LookAgain(ctx, entries) == nil && !b.keeper.IsLost(id) {
+		return &step.Answer{ID: answer.ID, Entry: entry}, nil
+	}
+	return answer, nil
 }
 
 func (b *Build) store(ctx context.Context) func([]*content.Blob) error {

@@ -8,7 +8,6 @@ import (
 
 	config "github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
-	"github.com/quarrylabs/quarry/internal/testkit"
 )
 
 // Three of the first cache nodes are replaced in a storm, one at a time or all at once.
@@ -26,10 +25,9 @@ func TestMissesDoNotEachWaitForALongDeadNode(t *testing.T) {
 	}
 }
 
-// With this seed, a build reruns a step that does not repeat, although an earlier build still has a right to its outputs.
+// With this seed, the outputs of a step that does not repeat are ruled missing, and another build then stores them again.
 func TestAKeptResultIsNotRerunWhileCachesChange(t *testing.T) {
 	t.Parallel()
-	testkit.KnownBug(t, "rerun-while-caches-change", "failed for no good reason: nondeterministic")
 	if err := simulate(67005083, transcript(), whileCachesChange(longStorm)); err != nil {
 		t.Fatal(err)
 	}

@@ -75,10 +75,36 @@ func (l *losses) IsLost(entry step.ID) bool { return len(l.lost) > 0 && l.lost[e
 // Restored notes that it has been.
 func (l *losses) Restored(entry step.ID) { delete(l.lost, entry) }
 
+// LookAgain takes back the loss of those entries whose outputs are whole now, and retains them. Some entries may be nil.
+//
+// "Missing" is true only of the moment at which it was ruled. A batch returns when its last blob is decided, and
+// another build may have stored the first ones since. So a build looks again before it acts on that verdict.
+func (k *Keeper) LookAgain(ctx context.Context, entries []*step.Entry) error {
+	entries = slices.DeleteFunc(entries, func(entry *step.Entry) bool { return entry == nil || !k.IsLost(entry.ID) })
+	var roots []content.Node
+	for _, entry := range entries {
+		roots = appendBlobs(roots, entry, false)
+	}
+	gone, _, err := k.retainWalk(ctx, roots, nil, nil) // what was once retained can be lost too
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		if !lacksOutput(entry, gone) && !gone[entry.Observed] {
+			k.Restored(entry.ID)
+		}
+	}
+	return nil
+}
+
+func lacksOutput(entry *step.Entry, gone map[content.Ref]bool) bool {
+	return slices.ContainsFunc(entry.Outputs, func(output content.Entry) bool { return gone[output.Ref] })
+}
+
 // mustRerun is false for a log that is gone, and true only once for observations: a rerun need not repeat either.
 func (l *losses) mustRerun(entry *step.Entry, gone map[content.Ref]bool) bool {
 	l.prepare()
-	rerun := slices.ContainsFunc(entry.Outputs, func(output content.Entry) bool { return gone[output.Ref] })
+	rerun := lacksOutput(entry, gone)
 	if gone[entry.Observed] && !l.reobserved[entry.ID] {
 		rerun, l.reobserved[entry.ID] = true, true
 	}
@@ -138,7 +164,7 @@ func (k *Keeper) Recover(ctx context.Context, heldUp content.Digest, missing []c
 // noteLost notes the entries that have a damaged output, and says whether there are any.
 func (l *losses) noteLost(entries []*step.Entry, damaged map[content.Ref]bool) (found bool) {
 	for _, entry := range entries {
-		if slices.ContainsFunc(entry.Outputs, func(output content.Entry) bool { return damaged[output.Ref] }) {
+		if lacksOutput(entry, damaged) {
 			l.lost[entry.ID], found = true, true
 		}
 	}

@@ -240,10 +240,17 @@ func appendBlobs(nodes []content.Node, entry *step.Entry, onlyTrees bool) []cont
 
 // retainTrees returns the blobs that are gone with all that they are below, and then those alone.
 func (k *Keeper) retainTrees(ctx context.Context, roots []content.Node, missing []content.Ref) (map[content.Ref]bool, []content.Ref, error) {
+	return k.retainWalk(ctx, roots, missing, k.isKnown)
+}
+
+// retainWalk is retainTrees for a caller that says which blobs need no look.
+func (k *Keeper) retainWalk(
+	ctx context.Context, roots []content.Node, missing []content.Ref, known func(*content.Node) bool,
+) (map[content.Ref]bool, []content.Ref, error) {
 	if len(roots) == 0 {
 		return nil, nil, nil
 	}
-	w := walk{known: k.isKnown, missing: setOf(missing), most: manyBlobs}
+	w := walk{known: known, missing: setOf(missing), most: manyBlobs}
 	tree, err := k.explore(ctx, roots, w)
 	if errors.Is(err, errManyBlobs) {
 		ticket, key := load.NewTicket(k.world), content.Digest{}
