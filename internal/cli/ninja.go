@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"os"
 	"os/signal"
 	"runtime"
 	"strings"
@@ -25,8 +26,6 @@ type ninjaCommand struct {
 	dryRun    bool
 	recipe    string
 	debugging []string
-	// edgeFailed says that the build failed by a command of its own.
-	edgeFailed bool
 }
 
 func newNinjaCommand() *cobra.Command {
@@ -37,8 +36,8 @@ func newNinjaCommand() *cobra.Command {
 		Long: `Build the targets of DIR/build.ninja on the cluster, and leave them where ninja would.
 
 Compilers, linkers and archivers run on the cluster, and all else on this
-machine. An edge runs again only if something that it looked at has changed.
-Ctrl-C cancels the build.`,
+machine, when ninja would run it. The files are those of a clean build, or the
+build fails and names the edge. Ctrl-C cancels the build.`,
 		Example: `  cmake -G Ninja -B build && quarry ninja -C build
   meson setup build && quarry ninja -C build --local test`,
 		RunE: n.console.run(n.run),
@@ -63,6 +62,12 @@ Ctrl-C cancels the build.`,
 	// Shows why an edge is not shared. Off, since it adds a line for each edge. Turn it on when a build runs more than
 	// it should. The gain is unmeasured; see journal/ninja.md.
 	flags.BoolVar(&n.options.Explain, "explain", false, "say of each edge where it ran, and why")
+	// Makes sure that every output has been checked. Off, since an edge that uses the network or the console cannot be.
+	// Turn it on for a release or in CI. See journal/ninja-rules.md.
+	flags.BoolVar(&n.options.Strict, "strict", false, "fail if an edge is unverified")
+	// Ends a failure of the name "stale". Off, since it runs commands that ninja would skip, and those may overwrite
+	// edits. Turn it on when a build advises it. See journal/ninja-rules.md.
+	flags.BoolVar(&n.options.Redo, "redo", false, "run the edges that are stale, although ninja would not")
 	flags.StringVar(&n.recipe, "recipe", "", "write the translation to `FILE` instead of building")
 	// Needs no cluster. Off, since nobody else shares the results or lends builders. Turn it on to try Quarry, or
 	// offline. The gain is unmeasured; see journal/local-cluster.md and journal/bugs/local-hangs.md.
@@ -112,34 +117,35 @@ func (n *ninjaCommand) run(command *cobra.Command, targets []string) error {
 		if err != nil {
 			return err
 		}
-		n.options.Lock = lock
 		defer func() { _, _ = lock.Truncate(0), lock.Close() }()
 		if err := signLock(lock); err != nil {
 			return err
 		}
 	}
-	if !n.local {
-		// Connecting comes first, so that the handshakes overlap with the loading.
-		err := withClient(func(farm *client.Client) error {
-			project, err := ninja.Open(n.options, n)
-			if err != nil {
-				return err
-			}
-			return n.build(ctx, project, farm)
-		})
-		if err == nil || n.edgeFailed || ctx.Err() != nil || !isCMakeCheck(command.Flags()) {
+	build := func(farm *client.Client) error {
+		project, err := ninja.Open(n.options, n)
+		if err != nil {
 			return err
 		}
-		n.notef("%v\nThis is a check of CMake's, so a cluster on this machine answers it.", err)
-	}
-	project, err := ninja.Open(n.options, n)
-	if err != nil {
-		return err
-	}
-	return withLocalCluster(ctx, &n.console, func(farm *client.Client) error {
-		n.clock.lap("start")
 		return n.build(ctx, project, farm)
-	})
+	}
+	switch {
+	case isCMakeCheck(command.Flags()): // it would take any failure of the cluster's for the answer "no"
+		return build(nil)
+	case n.local:
+		project, err := ninja.Open(n.options, n)
+		if err != nil {
+			return err
+		}
+		return withLocalCluster(ctx, &n.console, func(farm *client.Client) error {
+			n.clock.lap("start")
+			return n.build(ctx, project, farm)
+		})
+	case os.Getenv(configVariable) == "":
+		n.Note(configVariable + " is not set. With no cluster, every edge that is due runs on this machine.")
+		return build(nil)
+	}
+	return withClient(build) // connecting comes first, so that the handshakes overlap with the loading
 }
 
 func (n *ninjaCommand) runOffline() error {
@@ -166,15 +172,19 @@ func (n *ninjaCommand) build(ctx context.Context, project *ninja.Project, farm *
 	}
 	n.noteTimings()
 	if n.erase(); n.json {
-		n.printJSON(toBuildJSON(outcome.ID, &client.Result{Outputs: outcome.Outputs, Failure: outcome.Failure}))
+		n.printJSON(struct {
+			buildJSON
+			Unverified []string `json:"unverified,omitempty"`
+		}{toBuildJSON(outcome.ID, &client.Result{Outputs: outcome.Outputs, Failure: outcome.Failure}), outcome.Unverified})
 	}
 	switch failure := outcome.Failure; {
 	case failure == nil:
 	case outcome.Position.File == "":
 		return errors.New(describeFailure(outcome.ID, failure))
 	case failure.Name == step.StepFailed:
-		n.edgeFailed = true
 		return fmt.Errorf("build stopped: %s failed (%s)", safe.Name(failure.Step), outcome.Position)
+	case failure.Name == ninja.Stale || failure.Name == ninja.Unverified:
+		return fmt.Errorf("build stopped: %s is %s (%s)", safe.Name(failure.Step), failure.Name, outcome.Position)
 	default:
 		return fmt.Errorf("build stopped: %s failed with %s (%s)", safe.Name(failure.Step), failure.Name, outcome.Position)
 	}

@@ -6,27 +6,25 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path"
 	"slices"
-	"strconv"
 	"sync"
+	"time"
 
-	"github.com/quarrylabs/quarry/internal/client"
 	"github.com/quarrylabs/quarry/internal/ninja/command"
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/ninja/layout"
 	"github.com/quarrylabs/quarry/internal/ninja/manifest"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
 	"github.com/quarrylabs/quarry/internal/ninja/translate"
+	"github.com/quarrylabs/quarry/internal/ninja/verdict"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
-var (
-	// errRegenerate ends a build that has removed what the generator may have to write again.
-	errRegenerate = errors.New("the manifest must be regenerated")
-	// errReload ends a build in which a dyndep file has changed since it was read.
-	errReload = errors.New("a dyndep file keeps changing")
-)
+// errReload ends a build in which a dyndep file has changed since it was read.
+var errReload = errors.New("a dyndep file keeps changing")
+
+// maxCommits bounds how often one build runs or tries an edge whose inputs other edges keep changing.
+const maxCommits = 8
 
 // rootPart names the part of every step's tree that holds what is not the project's.
 const rootPart = "root"
@@ -34,12 +32,8 @@ const rootPart = "root"
 // A build brings the targets of one manifest up to date. Its goroutines hold mu except while they wait for something.
 type build struct {
 	*Project
-	farm *client.Client
 	mu   sync.Mutex
 	wake *sync.Cond // at the end of anything that was going on
-
-	// alone is held by the edges that run here, and by one alone if no file may be hidden from it.
-	alone sync.RWMutex
 
 	files        *disk.Table
 	dir          disk.ID
@@ -55,32 +49,31 @@ type build struct {
 	targets   []*manifest.Node
 	ancestors map[*task][]bool // by index
 	dyndeps   map[*manifest.Node]disk.Signature
-	spelt     []disk.ID // by index in the state's spellings; 0 until it is wanted
 
-	makers     map[disk.ID][]*task
-	hasMakers  []bool
-	beneath    map[disk.ID][]*task   // the tasks that have outputs below each directory, once that is wanted
-	written    map[disk.ID]bool      // the directories in which some edge has a file
-	aliases    map[uint64][]disk.ID  // by inode, the files of edges that have had another name too
-	linked     map[uint64][]disk.ID  // by inode, the sources to which edges have given another name
-	hasAliases bool                  // of earlier builds too
-	created    map[disk.ID]bool      // by edges on this machine, in this build
-	tidied     map[disk.ID][]disk.ID // by directory, the files that edges have removed
-	mourned    []disk.ID             // files of edges that are gone, which tasks have missed
-	// firstWritten has by their names the files that scripts have written in this build, and not in their last runs.
-	firstWritten map[string][]disk.ID
-	mentions     map[string]map[disk.ID]int // by name, and by the source that it leads to; see timesNamed
-	index        layout.Index
-	shelf        shelf
-	aside        map[disk.ID]intent
-	spares       map[disk.ID]string // nil until they have been made
-	stuck        map[disk.ID]bool   // they could not be hidden
+	inputs   map[string]*input
+	clock    int                    // counts what has happened, from 1
+	renewed  map[*manifest.Node]int // when each output was last made anew
+	readers  map[disk.ID][]*task    // for which ninja has each file as an input, once that is wanted
+	harmless map[*task]bool         // no script would run because of them
+
+	makers    map[disk.ID][]*task
+	hasMakers []bool
+	gone      []*task
+	orphans   *task
+	named     *names                // once they are wanted
+	kept      map[disk.ID]bool      // likewise; see keptForGenerator
+	parents   map[disk.ID]bool      // the directories that ninja makes for outputs
+	written   map[disk.ID]bool      // the directories in which some edge has a file
+	tidied    map[disk.ID][]disk.ID // by directory, the files that edges have removed
+	index     layout.Index
 
 	ready, forCluster, forHere, forConsole []*task
-	going, goingHere, waves, ranInPass     int
+	going, goingHere, waves                int
 	pools                                  map[string]int
 	depfiles                               map[disk.ID]bool // of the edges that run here; those that share one take turns
 	passAgain                              bool
+	unsaved                                bool      // only the state can tell whose a new file is
+	saveAfter                              time.Time // so that saving takes a tenth of the time at most
 
 	cluster
 	err        error
@@ -88,7 +81,7 @@ type build struct {
 	stopRounds context.CancelFunc
 	failures   []failure
 	reported   int
-	refusals   []error
+	unverified map[string]string // why, by edge
 }
 
 type failure struct {
@@ -96,25 +89,20 @@ type failure struct {
 	position manifest.Position
 }
 
-// onDisk returns a build with no tasks. It can tell where a file lies, and take it.
-func (p *Project) onDisk() *build {
-	b := &build{
-		Project: p, files: p.state.Files, cancel: func() {}, firstWritten: map[string][]disk.ID{},
-		ancestors: map[*task][]bool{}, dyndeps: map[*manifest.Node]disk.Signature{}, makers: map[disk.ID][]*task{},
-		written: map[disk.ID]bool{}, aliases: map[uint64][]disk.ID{}, linked: map[uint64][]disk.ID{}, aside: map[disk.ID]intent{}, pools: map[string]int{}, depfiles: map[disk.ID]bool{},
-		created: map[disk.ID]bool{}, tidied: map[disk.ID][]disk.ID{}, stuck: map[disk.ID]bool{}, shelf: shelf{dir: path.Join(p.workDir(), strconv.Itoa(os.Getpid()))},
+// newBuild returns a build with no tasks.
+func (p *Project) newBuild() (b *build, err error) {
+	b = &build{
+		Project: p, files: p.state.Files, machine: command.NewMachine(p.runner.Dir, os.Environ()), cluster: newCluster(),
+		ancestors: map[*task][]bool{}, dyndeps: map[*manifest.Node]disk.Signature{},
+		inputs: map[string]*input{}, clock: 1, renewed: map[*manifest.Node]int{}, harmless: map[*task]bool{},
+		makers: map[disk.ID][]*task{}, parents: map[disk.ID]bool{}, written: map[disk.ID]bool{}, tidied: map[disk.ID][]disk.ID{},
+		pools: map[string]int{}, depfiles: map[disk.ID]bool{}, cancel: func() {}, unverified: map[string]string{},
 	}
 	b.files.Rescan()
 	b.dir = b.files.Below(disk.Root, p.runner.Dir)
 	for _, mount := range p.layout.Mounts {
 		b.mounts = append(b.mounts, b.files.Below(disk.Root, mount))
 	}
-	return b
-}
-
-func newBuild(p *Project, farm *client.Client) (b *build, err error) {
-	b = p.onDisk()
-	b.farm, b.machine, b.cluster = farm, command.NewMachine(p.runner.Dir, os.Environ()), newCluster()
 	if b.declarations, err = command.ReadDeclarations(p.layout.Source); err != nil {
 		return nil, &InputError{err}
 	}
@@ -125,8 +113,12 @@ func newBuild(p *Project, farm *client.Client) (b *build, err error) {
 	if b.targets, err = p.graph.Targets(p.options.Targets); err != nil {
 		return nil, &InputError{err}
 	}
+	return b, nil
+}
+
+func (b *build) planTargets() error {
 	b.findMakers()
-	return b, b.plan(b.targets)
+	return b.plan(b.targets)
 }
 
 // run goes over all tasks in the order of their needs, and again until a pass finds nothing to do. One
@@ -150,20 +142,29 @@ func (b *build) run(ctx context.Context) error {
 		}
 		switch {
 		case len(b.ready) > 0 && !b.stopped():
+		case b.going > 0 && b.unsaved && time.Now().After(b.saveAfter): // in case this build is killed
+			began := time.Now()
+			b.abort(cmp.Or(b.logs.Checkpoint(), b.state.Save()))
+			b.unsaved, b.saveAfter = false, time.Now().Add(10*time.Since(began))
+		case b.going > 0 && b.unsaved:
+			timer := time.AfterFunc(time.Until(b.saveAfter), func() { b.locked(b.wake.Signal) })
+			b.wake.Wait()
+			timer.Stop()
 		case b.going > 0:
 			b.wake.Wait()
 		case b.stopped():
-			return errors.Join(b.err, errors.Join(b.refusals...))
+			return b.err
 		case b.passAgain:
 			b.beginPass()
-		case len(b.forConsole) > 0: // it may run tests, or ninja, which should find nothing to do
-			if b.abort(b.save()); !slices.ContainsFunc(b.tasks, func(t *task) bool { return t.phase != done && !t.action && !t.Phony }) {
-				b.abort(b.judgeDoubts()) // an action has no second turn
+		case len(b.forConsole) > 0: // it may install what has been built, or run ninja, which should find nothing to do
+			if b.options.Strict {
+				b.abort(b.listUnverified(work))
 			}
+			b.abort(b.save())
 			b.goHere(work, b.forConsole[0])
 			b.forConsole = b.forConsole[1:]
 		default:
-			return b.requireAllDone()
+			return cmp.Or(b.requireAllDone(), b.listUnverified(work))
 		}
 	}
 }
@@ -177,7 +178,8 @@ func (b *build) requireAllDone() error {
 }
 
 func (b *build) beginPass() {
-	b.passAgain, b.ranInPass, b.forConsole = false, 0, nil
+	b.passAgain, b.forConsole = false, nil
+	clear(b.harmless)
 	for _, t := range b.tasks {
 		if t.satisfied, t.followers = 0, nil; t.phase != failed {
 			t.phase = waiting
@@ -199,63 +201,65 @@ func (b *build) examine(t *task) error {
 		return nil
 	}
 	if b.runsNothing(t) {
-		t.newest = b.newestInput(t)
-		b.finish(t)
+		b.finishPhony(t)
 		return nil
 	}
-	b.unhideFor(t)
-	switch {
-	case b.awaitMakers(t):
+	if waits, err := b.awaitDeps(t); b.awaitMakers(t, t.record) || waits || err != nil {
 		b.release(t)
-	case b.hadTurn[t.name] != nil:
-		b.fail(t, b.hadTurn[t.name], "")
-	case b.isDue(t):
-		return b.prepare(t)
-	case t.isHeld():
-		return b.holdBack(t, cmp.Or(t.record, new(state.Record)), t.whyHeld(), disk.Root)
-	default:
-		settled := t.checked && b.ranInPass == 0
-		if b.finish(t); !settled {
-			return b.settle(t, false)
-		}
+		return err
 	}
-	return nil
-}
-
-// prepare dispatches a task that is due, unless it needs a file as it was before.
-func (b *build) prepare(t *task) error {
-	switch must, lost := b.rewind(t, true); {
-	case lost != disk.Root && !t.isHeld() && !b.isAsked(t):
-		return b.holdBack(t, t.record, "it needs "+b.files.Path(lost)+" as it was at first", disk.Root)
-	case lost != disk.Root && !t.isHeld():
-		b.refuse(t, fmt.Errorf("%s needs %s as it was at first, and the edge that makes that cannot run again; remove that edge's output to have it run", t.name, b.files.Path(lost)))
-	case must:
-		t.phase, b.passAgain = parked, true
-	default:
-		b.dispatch(t)
-	}
-	return nil
-}
-
-// dispatch queues a task that is due.
-func (b *build) dispatch(t *task) {
-	if b.options.Explain && t.record != nil && !t.always && t.attempts == 0 && !b.holds(t) {
-		b.explain(t, "is out of date, since "+b.change(t))
-	}
-	b.noteReplaced(t)
-	b.makeSpares(t)
-	b.makeParents(t) // an earlier edge may have removed one
-	if b.jobOf(t) != nil {
-		t.here = cmp.Or(t.here, b.obstacle(t, t.outputs))
-	}
-	switch {
-	case t.Console():
-		b.forConsole = append(b.forConsole, t)
-	case b.jobOf(t) != nil && b.mayLeave(t):
+	b.gatherFacts(t)
+	switch v := verdict.Of(t.facts); {
+	case v == verdict.Keep && t.facts.Due:
+		return b.keepShared(t)
+	case v == verdict.Keep:
+		b.finish(t)
+	case t.commits >= maxCommits:
+		b.failStale(t, t.doubt, "Other edges keep changing what it uses", "")
+	case v == verdict.Send:
+		b.explain(t, "is out of date, since "+t.doubt.cause)
 		b.forCluster = append(b.forCluster, t)
+	case t.Console() && t.facts.Due:
+		b.forConsole = append(b.forConsole, t)
 	default:
 		b.forHere = append(b.forHere, t)
 	}
+	return nil
+}
+
+// gatherFacts fills in all that the first verdict on a task needs.
+func (b *build) gatherFacts(t *task) {
+	f := verdict.Facts{Due: b.isDue(t), Action: b.isAction(t), Redo: b.options.Redo}
+	if t.ranHere, t.doubt = false, b.doubtOf(t); t.checking && t.record.Remote {
+		t.doubt.raise(slight("--check tests the claim that it is hermetic"))
+	}
+	if f.Due || t.doubt.level != verdict.None {
+		f.Shared, f.Plain = b.jobOf(t) != nil && b.mayLeave(t), b.isPlain(t)
+	}
+	if f.Due && t.doubt.level == verdict.None && !b.foretells(t, f.Shared) {
+		t.doubt = slight("it is due")
+	}
+	f.Doubt = t.doubt.level
+	t.facts = f
+}
+
+// foretells reports whether a record that holds says just what the next run of its task would leave.
+func (b *build) foretells(t *task, shared bool) bool {
+	r := t.record
+	_, known := b.inputsOf(t)
+	return r.Unverified == "" && (!shared || r.Remote && known && !b.ranElsewhere(t)) &&
+		!slices.ContainsFunc(r.Wrote, func(w state.Write) bool {
+			return w.Varies || w.Before != disk.Absent || w.After != b.files.Sign(w.File, disk.Bytes) || shared && b.isMarked(w.File)
+		})
+}
+
+// keepShared ends a task that is due, and would get from the cluster the files that it has.
+func (b *build) keepShared(t *task) error {
+	deps, _ := b.logs.Deps(t.name) // if it has any, they are known
+	err := b.logShared(t, b.outputTimes(t), deps)
+	t.record.Logged, t.forced, b.state.Changed = b.logs.Started(t.name).UnixNano(), false, true
+	b.finish(t)
+	return err
 }
 
 // spawn runs work, which holds the lock, beside the build's loop.
@@ -278,67 +282,8 @@ func (b *build) await(wait func()) {
 	wait()
 }
 
-// commit takes a task's new record, once its outputs are on the disk.
-func (b *build) commit(t *task, record *state.Record) {
-	record.SortWrites()
-	// An edge that runs alone and leaves what it did before gives no other a reason to run.
-	same := t.always && t.record != nil && slices.Equal(t.record.Wrote, record.Wrote)
-	if b.ranInPass++; !t.Console() || !t.always {
-		b.passAgain = b.passAgain || b.ranInPass > 1 || !same
-	}
-	b.state.Changed = b.state.Changed || !same || record.Command != t.record.Command || !b.looksHold(t, t.record, false)
-	if t.record != nil {
-		for _, w := range t.record.Wrote {
-			if record.Write(w.File) == nil && record.Command != 0 && !b.files.Stat(w.File).Exists() {
-				b.unchain(t, w)
-			}
-		}
-		b.state.Changed = b.state.Changed || record.Held != t.record.Held || record.Entry != t.record.Entry
-	}
-	for _, w := range record.Wrote {
-		if stat := b.files.Stat(w.File); record.Command != 0 && !b.isScratch(w.File) && !t.declares(w.File) && b.inProject(w.File) && stat.IsRegular() && !record.Keeps {
-			name := b.relative(b.files.Path(w.File))
-			b.state.Times[name], b.state.Changed = stat.Modified, b.state.Changed || b.state.Times[name] != stat.Modified
-		}
-	}
-	b.setRecord(t, record)
-	b.state.Records[t.name] = record
-	t.runs, t.forced = t.runs+1, false
-	for _, output := range t.AllOutputs() {
-		if loaded, is := b.dyndeps[output]; is && loaded != b.files.Sign(b.locate(output.Path), disk.Bytes) {
-			b.abort(errReload)
-		}
-	}
-	for _, id := range record.Missed {
-		if makers := b.makersOf(id); len(makers) > 0 && makers[0].Edge == nil {
-			b.mourned = append(b.mourned, id)
-		}
-	}
-	if b.goingHere == 0 {
-		b.buryDead()
-	}
-}
-
-// succeed ends a task that has run and been committed.
-func (b *build) succeed(t *task, how how, output string) error {
-	if err := b.noteRemade(t); err != nil {
-		return err
-	}
-	if must, _ := b.rewind(t, false); must && !t.isHeld() {
-		t.phase, t.forced, b.passAgain = parked, true, true
-		return nil
-	}
-	b.show(t, how, Event{Output: output})
-	b.finish(t)
-	paused := b.logs.Paused(t.name, t.command(), t.RspfileContent()) || t.record.Remote && !b.verdictOn(t, map[*task]*verdict{}).runs
-	if err := b.settle(t, true); err != nil || !paused || !b.logs.Current(t.name, t.command(), t.RspfileContent()) {
-		return err
-	}
-	return b.remember(t) // or else a kill would leave it due for ninja
-}
-
 func (b *build) stopped() bool {
-	return b.err != nil || len(b.refusals) > 0 || b.options.Failures > 0 && len(b.failures) >= b.options.Failures
+	return b.err != nil || b.options.Failures > 0 && len(b.failures) >= b.options.Failures
 }
 
 // abort ends the build for an error that is no edge's. It does nothing for nil.
@@ -383,17 +328,10 @@ func (p *Project) noteOnce(text string) {
 // save leaves the build directory fit for another command.
 func (b *build) save() error {
 	defer b.report.Lap("save")
-	b.unhide(func(disk.ID) bool { return true })
-	b.dropSpares()
-	b.dropOriginals()
-	b.dateDoubts()
-	b.logShared()
 	var logsErr error
 	var group sync.WaitGroup
 	group.Go(func() { logsErr = b.logs.Save() })
 	err := b.state.Save()
-	if group.Wait(); b.shelf.used > 0 {
-		err = errors.Join(err, b.empty(&b.shelf))
-	}
+	group.Wait()
 	return errors.Join(err, logsErr)
 }

@@ -3,6 +3,8 @@ package ninja
 // This file chooses the tasks that go to the cluster, and which of them go together.
 
 import (
+	"cmp"
+	"debug/elf"
 	"errors"
 	"fmt"
 	"maps"
@@ -15,6 +17,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/ninja/command"
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/ninja/manifest"
+	"github.com/quarrylabs/quarry/internal/ninja/verdict"
 	"github.com/quarrylabs/quarry/internal/recipe"
 )
 
@@ -101,6 +104,24 @@ func (r reader) Program(word string) string {
 	return r.files.Path(id)
 }
 
+// isPlain reports whether a task's command may be observed on the user's disk.
+func (b *build) isPlain(t *task) bool {
+	if !t.plainKnown {
+		t.plainKnown, t.plain = true, command.IsPlain(command.WithoutLaunchers(t.command()), func(word string) string {
+			program := reader{b, t}.Program(word)
+			if _, known := b.binaries[program]; !known { // a script with a compiler's name may do anything
+				file, err := elf.Open(program)
+				b.binaries[program] = err == nil && file.Close() == nil
+			}
+			if !b.binaries[program] {
+				return ""
+			}
+			return program
+		})
+	}
+	return t.plain
+}
+
 func (r reader) KeepsLaunchers() bool { return r.machine.KeepsLaunchers }
 
 func (r reader) ReadFile(name string) (string, error) {
@@ -130,16 +151,32 @@ func (b *build) mayLeave(t *task) bool {
 	if r := t.record; t.here == "" && r != nil && r.Here != "" && r.Command == b.hashCommand(t, false) {
 		t.here, t.lasting = r.Here, true
 	}
+	if b.offline {
+		t.here = cmp.Or(t.here, "no cluster is in reach")
+	}
 	for _, id := range t.outputs {
 		switch stat := b.files.Stat(id); {
 		case t.here != "":
-		case stat.IsDir() || !b.files.Stat(b.files.Parent(id)).IsDir():
+		case stat.IsDir() || !b.makeParent(id):
 			t.here = b.files.Path(id) + " is a directory, or lies in one that an edge makes"
 		case stat.Exists() && !t.job.Compiles() && !t.job.Links() && !b.made(t, id):
 			t.here = "its output " + b.files.Path(id) + " may be a source too"
 		}
 	}
+	if t.here == "" && t.Depfile() != "" {
+		b.makeParent(b.locate(t.Depfile()))
+	}
 	return t.here == ""
+}
+
+// makeParent makes the directory that an output goes in, as ninja does, unless an edge is to make that.
+func (b *build) makeParent(output disk.ID) (isThere bool) {
+	dir := b.files.Parent(output)
+	if !b.files.Stat(dir).Exists() && len(b.makersOf(dir)) == 0 && b.makeParent(dir) {
+		_ = os.Mkdir(b.files.Path(dir), 0o777) // the edge will say what is wrong
+		b.files.Refresh(dir)
+	}
+	return b.files.Stat(b.files.Resolve(b.files.Parent(dir), b.files.Name(dir), true, nil)).IsDir()
 }
 
 // A wave is the tasks that are sent together. Each of its rounds is one build, with each task after those that it needs.
@@ -214,17 +251,20 @@ func (b *build) gate(w *wave, t *task) int {
 
 // mayJoin reports whether a task can be sent along with those that it waits for, and is likely to be due by then.
 func (b *build) mayJoin(w *wave, t *task, round int) bool {
-	if b.awaitsDyndep(t) || !b.runsNothing(t) && (b.jobOf(t) == nil || !b.mayLeave(t) || w.copies[t] && t.job.Compiles() || t.runs > 0) {
+	if b.awaitsDyndep(t) || !b.runsNothing(t) && (b.jobOf(t) == nil || !b.mayLeave(t) || w.copies[t] && t.job.Compiles() || t.commits > 0) {
 		return false
 	}
-	b.awaitMakers(t)
+	if _, err := b.awaitDeps(t); err != nil { // it will meet that again
+		return false
+	}
+	b.awaitMakers(t, t.record)
 	if slices.ContainsFunc(t.allNeeds(), func(need *task) bool {
 		other, joined := w.roundOf[need]
 		return need.phase != done && (!joined || other != round)
 	}) {
 		return false
 	}
-	return b.runsNothing(t) || b.isDue(t) || slices.ContainsFunc(slices.Concat(t.Inputs, t.Implicit), func(input *manifest.Node) bool {
+	return b.runsNothing(t) || b.doubtOf(t).level != verdict.None || slices.ContainsFunc(slices.Concat(t.Inputs, t.Implicit), func(input *manifest.Node) bool {
 		return input.Producer != nil && b.byEdge[input.Producer.ID].phase != done
 	})
 }

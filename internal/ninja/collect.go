@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -260,6 +261,13 @@ func (b *build) download(ctx context.Context, r *round) (err error) {
 func (b *build) isInPlace(f *file) bool {
 	stat := b.files.Stat(f.id)
 	return (stat.IsLink() || stat.Size == f.node.Size && stat.Links == 1 && b.hasPlainMode(stat)) && b.files.Node(f.id) == f.node && !b.isMarked(f.id)
+}
+
+// isMarked reports whether a file has an owner or an attribute that a new one would not get.
+func (b *build) isMarked(id disk.ID) bool {
+	stat := b.files.Stat(id)
+	return stat.IsRegular() &&
+		(int(stat.User) != os.Geteuid() && stat.User != b.files.Stat(b.dir).User || disk.HasGivenAttributes(b.files.Path(id)))
 }
 
 // hasPlainMode reports whether a file has the mode that a new one gets, which is all that content can keep.

@@ -121,6 +121,10 @@ func (b *build) addSeen(base *snapshot.Snapshot, offers []*offer, tools map[*tri
 	return guesses
 }
 
+func isBeyondBytes(look state.Look) bool {
+	return look.Sight == disk.Owned || look.Sight == disk.Backdated
+}
+
 // roamsHere reports whether a task's command may look at more on this machine than as a step, since it has the user's home and variables.
 func (b *build) roamsHere(t *task) bool { return b.declarationOf(t) != nil }
 
@@ -349,7 +353,7 @@ func (b *build) learnFrom(t *task) {
 	if b.roamsHere(t) {
 		looks = b.public(looks)
 	}
-	for _, look := range looks {
+	for _, look := range slices.DeleteFunc(slices.Clone(looks), isBeyondBytes) {
 		b.learn(look.File, look.Sight)
 	}
 }

@@ -1,11 +1,10 @@
 package ninja
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
-	"path"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -19,6 +18,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/ninja/logs"
 	"github.com/quarrylabs/quarry/internal/ninja/manifest"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
+	"github.com/quarrylabs/quarry/internal/step"
 )
 
 // MaxRegenerations is how often in a row a manifest may be found out of date.
@@ -36,14 +36,12 @@ func (p *Project) load() (err error) {
 		return &InputError{err}
 	}
 	group.Go(func() { p.layout = layout.New(p.runner.Dir, p.graph) })
-	if p.logs, err = logs.Open(p.runner.Path(p.graph.BuildDir()), logs.InstalledNinja); err != nil {
+	if err := p.reopenLogs(); err != nil {
 		return err
 	}
-	logTime := disk.StatOf(p.runner.Path(path.Join(p.graph.BuildDir(), logs.CommandsFile))).Modified
-	if spans := p.logs.TakeSpans(time.Unix(0, logTime)); p.logTime == 0 {
-		p.spans, p.logTime, p.byNinja = spans, max(logTime, 1), len(spans) > 0
-	}
-	if group.Wait(); stateErr != nil {
+	if group.Wait(); errors.Is(stateErr, state.ErrTooOld) {
+		return &InputError{fmt.Errorf("%w. Start a new build directory, or remove %s to go on without it", stateErr, state.Dir)}
+	} else if stateErr != nil {
 		p.report.Note(fmt.Sprintf("warning: %v; going on without it", stateErr))
 	}
 	for _, warning := range slices.Concat(p.graph.Warnings, p.logs.Warnings) {
@@ -55,6 +53,14 @@ func (p *Project) load() (err error) {
 	}
 	p.report.Lap("load")
 	return nil
+}
+
+func (p *Project) reopenLogs() error {
+	opened, err := logs.Open(p.runner.Path(p.graph.BuildDir()), logs.InstalledNinja)
+	if err == nil {
+		p.logs = opened
+	}
+	return err
 }
 
 // findGenerators takes the edge that makes a node, also by way of phony ones, and the generators that it needs.
@@ -91,12 +97,12 @@ func (p *Project) manifestEdges() ([]*manifest.Edge, error) {
 }
 
 // regenerate brings the manifest up to date on this machine. It returns an outcome only if an edge fails.
-func (p *Project) regenerate(ctx context.Context, force bool) (*Outcome, error) {
+func (p *Project) regenerate(ctx context.Context) (*Outcome, error) {
 	if _, err := p.manifestEdges(); err != nil { // all else would follow a cycle for ever
 		return nil, err
 	}
-	replaced, guarded := p.sourcesReplaced(), false
-	force = force || replaced
+	replaced := p.sourcesReplaced()
+	force := replaced && p.options.Redo
 	for range MaxRegenerations {
 		edges, err := p.manifestEdges()
 		if err != nil {
@@ -104,18 +110,17 @@ func (p *Project) regenerate(ctx context.Context, force bool) (*Outcome, error) 
 		}
 		before, ran := p.manifestStats(), false
 		for _, edge := range edges {
-			outdated := p.runner.Outdated(edge, p.logs)
-			if !outdated && (!force || !p.generators[edge]) {
+			if !p.runner.Outdated(edge, p.logs) && (!force || !p.generators[edge]) {
 				continue
 			}
-			guarded = guarded || !outdated // what follows from such a run is not ninja's wish either
-			outcome, spared, err := p.runGenerator(ctx, edge, guarded)
-			if outcome != nil || err != nil {
+			if outcome, err := p.runGenerator(ctx, edge); outcome != nil || err != nil {
 				return outcome, err
-			} else if replaced && len(spared) > 0 { // with the same sources, it has nothing new to write
-				return nil, p.refuseRegeneration(spared)
 			}
+			replaced = replaced && (edge.Restat() && !edge.Console() && slices.Equal(before, p.manifestStats()) || !p.generators[edge]) && !force
 			ran = true
+		}
+		if replaced {
+			return p.refuseManifest(), nil
 		}
 		if force = false; !ran || slices.Equal(before, p.manifestStats()) {
 			if now, _ := p.generated(); now != p.state.Generated {
@@ -128,6 +133,14 @@ func (p *Project) regenerate(ctx context.Context, force bool) (*Outcome, error) 
 		}
 	}
 	return nil, &InputError{fmt.Errorf("%s is still out of date after it was regenerated %d times; is the time of one of its inputs in the future?", p.options.File, MaxRegenerations)}
+}
+
+func (p *Project) refuseManifest() *Outcome {
+	edge := p.graph.Node(p.options.File).Producer
+	message := p.options.File + " is out of date, since one of its sources has been replaced by an older file. " +
+		"With --redo, the generator is run."
+	p.report.Note(message)
+	return &Outcome{Failure: &step.Failure{Name: Stale, Step: edge.Name(), Message: message}, Position: edge.Position}
 }
 
 // sourcesReplaced reports whether a source of the generator's has changed, even to a file with an older time, which ninja overlooks.
@@ -168,26 +181,19 @@ func (p *Project) manifestStats() (stats []disk.Stat) {
 	return stats
 }
 
-func (p *Project) runGenerator(ctx context.Context, edge *manifest.Edge, guarded bool) (_ *Outcome, spared []string, err error) {
+func (p *Project) runGenerator(ctx context.Context, edge *manifest.Edge) (*Outcome, error) {
 	started, _ := p.runner.Newest(edge, p.logs)
 	p.report.Edge(Event{Edge: edge, Total: 1, Ran: true})
-	var run local.Run
-	if guarded {
-		began := disk.CoarseNow()
-		run, spared, err = p.runGuarded(ctx, edge)
-		p.keepOwnersSince(began)
-	} else {
-		run = p.runner.RunEdge(ctx, edge, local.Command{Text: edge.Command()})
-	}
-	if err = cmp.Or(err, ctx.Err()); err != nil {
-		return nil, nil, err
+	run := p.runner.RunEdge(ctx, edge, local.Command{Text: edge.Command()})
+	if err := ctx.Err(); err != nil {
+		return nil, err
 	}
 	if p.report.Edge(Event{Edge: edge, Done: 1, Total: 1, Output: run.Output, Failed: run.Err != nil}); run.Err != nil {
-		return &Outcome{Failure: failureHere(edge, run.Output, run.Err), Position: edge.Position}, nil, nil
+		return &Outcome{Failure: failureHere(edge, run.Output, run.Err), Position: edge.Position}, nil
 	}
 	// Generators run ninja's tools on the logs.
-	if p.logs, err = logs.Open(p.runner.Path(p.graph.BuildDir()), logs.InstalledNinja); err != nil {
-		return nil, nil, err
+	if err := p.reopenLogs(); err != nil {
+		return nil, err
 	}
 	record := logs.Run{Command: edge.Command(), RspfileContent: edge.RspfileContent(), Started: started, HasDeps: run.Deps != nil, Deps: run.Deps}
 	for _, output := range edge.AllOutputs() {
@@ -197,5 +203,5 @@ func (p *Project) runGenerator(ctx context.Context, edge *manifest.Edge, guarded
 		}
 	}
 	p.logs.Record(record)
-	return nil, spared, p.logs.Save()
+	return nil, p.logs.Save()
 }

@@ -1,14 +1,27 @@
-// Package ninja builds the targets of a ninja manifest with a cluster's help, and leaves what a clean build by ninja would.
+// Package ninja builds the targets of a ninja manifest with a cluster's help, and leaves what a clean build by ninja
+// would, or fails and names the edge.
 //
-// The user's disk is the truth. Each edge has a record of all that it looked at, and runs again only if that no longer
-// holds. An edge whose command is wholly understood runs on the cluster, on a copy of the files that it is likely to
-// read, its compiler's too, and its result is used only if all that it looked at is the same here. Any other edge runs
-// here, as under ninja, and is observed.
+//  1. A command runs on the user's disk only when ninja would run it, on the files as they are (due.go, here.go).
+//  2. An edge that is understood or declared runs on the cluster, and its result is used only if all that it looked at
+//     is the same here (wave.go, verify.go).
+//  3. An edge is in doubt if it has no record, if something that it saw has changed, or if it used old files of its
+//     own, of later edges or of removed ones (doubt.go, old.go).
+//  4. An edge in doubt is tried without those files, on the cluster or in a view. Equal outputs end the doubt (try.go).
+//  5. Other outputs are swapped in, if the old ones are unedited and in the build directory, and every later edge is
+//     understood, declared or due anyway. The old files are kept (swap.go).
+//  6. Otherwise the build fails. So it does if something that the edge saw has changed and it cannot be tried.
+//  7. An edge with no such sign that cannot be tried, or that reads a file of unknown origin in the build directory,
+//     is unverified (unverified.go).
+//  8. Every other file is a source.
+//
+// Package verdict has these rules as a function. An awkward case must end in rule 6 or 7, and in no new mechanism.
 package ninja
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -20,6 +33,8 @@ import (
 	"github.com/quarrylabs/quarry/internal/ninja/logs"
 	"github.com/quarrylabs/quarry/internal/ninja/manifest"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
+	"github.com/quarrylabs/quarry/internal/ninja/view"
+	"github.com/quarrylabs/quarry/internal/rpc/failover"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
@@ -31,10 +46,10 @@ type Options struct {
 	Failures  int    // after how many to stop; 0 is never
 	Platform  string // of the steps; "" is the default
 	Explain   bool   // say why each edge that runs on this machine does
+	Strict    bool   // fail for an edge that is unverified
+	Redo      bool   // run the edges that are stale
 	Describe  bool   // give the Outcome its Outputs, and an ID even if no step was needed
 	Submit    client.Options
-	// Lock is the open LockFile, if this process holds the lock.
-	Lock *os.File
 	// Progress, if set, follows what is on the cluster.
 	Progress func(client.Progress)
 
@@ -66,6 +81,8 @@ type Outcome struct {
 	// Outputs are the files that the targets stand for and that steps made, as the manifest names them.
 	Outputs []content.Entry
 	Failure *step.Failure // the first
+	// Unverified names the edges that gave no reason for doubt, and could not be checked.
+	Unverified []string
 	// Position is that of the edge that failed.
 	Position                    manifest.Position
 	UpToDate, Cached, Ran, Here int
@@ -87,22 +104,13 @@ type Project struct {
 	generators map[*manifest.Edge]bool
 	layout     *layout.Layout
 	state      *state.State
-	// spans say when real ninja ran commands since the last build here. They and the time are taken before a regeneration.
-	spans     []logs.Span
-	logTime   int64
-	byNinja   bool // there were any, or there are outputs that no log has
-	before    findings
-	logs      *logs.Logs
-	warden    warden
-	trial     shelf
-	onTrial   []intent // doubtful files that are aside while the generator runs
-	displaced string   // this command's directory for such files, once it has one
-	// hadTurn has the edges that run only once, and have: with their failure, or nil.
-	hadTurn map[string]*step.Failure
-	shifts  map[dated]shift  // nil until a build has loaded them
-	shifted map[int64]bool   // has at least the times that those have now
-	owners  map[string]owner // by path, for giveBack
-	noted   map[string]bool
+	logs       *logs.Logs
+
+	farm        *client.Client
+	offline     bool // no cluster is in reach
+	temporaries int
+	keeping     string // the directory for the files that this command has swapped out, once there is one
+	noted       map[string]bool
 }
 
 // LockFile returns the file that a command must hold a lock on while it changes a build directory.
@@ -125,83 +133,74 @@ func Open(options Options, report Reporter) (*Project, error) {
 		return nil, &InputError{err}
 	}
 	p := &Project{options: options, report: report, runner: &local.Runner{Dir: dir, Stdin: options.Stdin, Stdout: options.Stdout, Stderr: options.Stderr}}
-	p.trial.dir, p.hadTurn, p.noted = filepath.Join(p.workDir(), "regenerating"), map[string]*step.Failure{}, map[string]bool{}
+	p.noted = map[string]bool{}
 	return p, p.load()
 }
 
+// Main must come first in a program that builds. It returns unless this process was started to observe or try a command.
+func Main() {
+	local.Main()
+	view.Main()
+}
+
 // Build brings the manifest and then the targets up to date. If it is interrupted, it cancels what is on the cluster.
+// With no farm, or none that answers, every edge that is due runs on this machine.
 func (p *Project) Build(ctx context.Context, farm *client.Client) (_ *Outcome, err error) {
-	if err := state.IgnoreInGit(p.runner.Dir); err != nil {
+	if err := cmp.Or(p.refuseFilesAside(), state.IgnoreInGit(p.runner.Dir)); err != nil {
 		return nil, err
 	}
-	if err := p.putAllBack(); err != nil {
-		return nil, err
-	}
-	defer p.warden.dismiss()
-	p.owners = map[string]owner{}
-	defer p.giveBack()
-	var b *build
-	defer func() {
-		if failure := p.carryTimes(b); failure != nil {
-			err = errors.Join(err, failure)
-		}
-	}()
-	p.findUnlogged()
-	if len(p.logs.Outputs()) > 0 && p.state.Began == 0 { // a regeneration makes the log anew
-		p.state.Began, p.state.Changed = p.began(), true
-	}
-	err = p.dropQuarantined(ctx, farm)
-	if err != nil {
+	defer p.tidyUp()
+	p.farm, p.offline = farm, farm == nil
+	if err := p.unlessUnreachable(p.dropQuarantined(ctx)); err != nil {
 		return nil, err
 	}
 	for range MaxRegenerations {
-		outcome, failure := p.regenerate(ctx, errors.Is(err, errRegenerate))
-		missed := false
-		if b != nil {
-			missed, err = b.endTrial()
-			failure = errors.Join(failure, err)
-		}
-		if failure = errors.Join(failure, p.putAllBack()); missed && outcome == nil && failure == nil {
-			outcome, failure = p.regenerate(ctx, true)
-		}
-		if outcome != nil || failure != nil {
-			return outcome, failure
-		}
-		if err := p.onDisk().loadShifts(); err != nil {
-			return nil, err
-		}
-		if err := p.logs.Save(); err != nil { // it must be older than all that is built
-			return nil, err
-		}
-		if b, err = newBuild(p, farm); err != nil {
-			return nil, errors.Join(err, p.putAllBack())
-		}
-		if err := p.logs.Save(); err != nil { // with what ninja was found to have left, in case this build is killed
-			return nil, err
-		}
-		p.report.Lap("plan")
-		err = b.run(ctx)
-		p.report.Lap("check")
-		if saveErr := b.save(); saveErr != nil {
-			return nil, errors.Join(err, saveErr)
-		} else if err == nil {
-			if err = b.judgeDoubts(); b.state.Changed {
-				err = errors.Join(err, b.logs.Save(), b.state.Save())
-			}
-			if b.shelf.used > 0 {
-				err = errors.Join(err, b.empty(&b.shelf))
-			}
-		}
-		if outcome := b.outcome(); err == nil && outcome.Failure == nil && p.options.Describe {
-			return outcome, b.describe(ctx, outcome)
-		} else if !errors.Is(err, errRegenerate) && !errors.Is(err, errReload) {
+		if outcome, err := p.regenerate(ctx); outcome != nil || err != nil {
 			return outcome, err
 		}
-		if err := p.load(); err != nil {
+		var outcome *Outcome
+		if outcome, err = p.buildTargets(ctx); !errors.Is(err, errReload) {
+			return outcome, err
+		} else if err := p.load(); err != nil {
 			return nil, err
 		}
 	}
 	return nil, err
+}
+
+func (p *Project) buildTargets(ctx context.Context) (*Outcome, error) {
+	b, err := p.newBuild()
+	if err == nil && len(p.logs.Outputs()) > len(p.generators) { // there may be old files
+		b.locked(func() { err = b.tryGenerator(ctx) })
+	}
+	if err != nil {
+		return nil, err
+	} else if err := cmp.Or(b.planTargets(), p.logs.Save()); err != nil {
+		return nil, err
+	}
+	p.report.Lap("plan")
+	err = b.run(ctx)
+	p.report.Lap("check")
+	if err = errors.Join(err, b.save()); err != nil {
+		return nil, err
+	}
+	outcome := b.outcome()
+	if outcome.Failure == nil && p.options.Describe && !p.offline {
+		err = p.unlessUnreachable(b.describe(ctx, outcome))
+	}
+	return outcome, err
+}
+
+// unlessUnreachable returns err, or else has the build go on without the cluster.
+func (p *Project) unlessUnreachable(err error) error {
+	if !errors.Is(err, failover.ErrNoAnswer) && !errors.Is(err, failover.ErrNoLeader) {
+		return err
+	}
+	if !p.offline {
+		p.report.Note(fmt.Sprintf("no cluster is in reach, so every edge that is due runs on this machine: %v", err))
+	}
+	p.offline = true
+	return nil
 }
 
 // realDir returns the absolute path of a directory, with no link in it.

@@ -13,15 +13,17 @@ func (p *Project) DryRun() (int, error) {
 		return 0, err
 	}
 	if len(due) == 0 {
-		b, err := newBuild(p, nil)
+		b, err := p.newBuild()
 		if err != nil {
 			return 0, err
+		} else if err := b.planTargets(); err != nil {
+			return 0, err
 		}
-		outdated := map[*manifest.Edge]bool{}
 		for _, t := range b.tasks {
-			outdated[t.Edge] = !b.runsNothing(t) && p.runner.Outdated(t.Edge, p.logs) ||
-				slices.ContainsFunc(slices.Concat(t.Inputs, t.Implicit), func(input *manifest.Node) bool { return outdated[input.Producer] })
-			if outdated[t.Edge] && !b.runsNothing(t) {
+			if b.runsNothing(t) {
+				b.finishPhony(t)
+			} else if b.isDue(t) {
+				b.renew(t.AllOutputs()...)
 				due = append(due, t.Edge)
 			}
 		}

@@ -63,7 +63,10 @@ func (p *Project) WriteRecipe(file string) error {
 	if err := p.checkManifest(); err != nil {
 		return err
 	}
-	b, err := newBuild(p, nil)
+	b, err := p.newBuild()
+	if err == nil {
+		err = b.planTargets()
+	}
 	if err != nil {
 		return err
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 func (b *build) outcome() *Outcome {
-	outcome := &Outcome{ID: b.id}
+	outcome := &Outcome{ID: b.id, Unverified: b.reportUnverified()}
 	counts := map[how]*int{upToDate: &outcome.UpToDate, cached: &outcome.Cached, ranOnCluster: &outcome.Ran, ranHere: &outcome.Here}
 	for _, t := range b.tasks {
 		if !b.runsNothing(t) && (t.phase == done || t.how != upToDate) {

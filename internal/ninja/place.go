@@ -1,118 +1,101 @@
 package ninja
 
 import (
-	"errors"
+	"context"
 	"os"
 	"slices"
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
-	"github.com/quarrylabs/quarry/internal/ninja/manifest"
+	"github.com/quarrylabs/quarry/internal/ninja/local"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
 )
 
-// place puts on the disk what a verified step made, and removes what its edge made before and does no longer.
-func (v *verifier) place(o *offer, result *result, record *state.Record) error {
+// place ends the turn of a task whose step has been verified. If the task is not due, the step was a try.
+func (v *verifier) place(o *offer, result *result, record *state.Record) (err error) {
 	t := o.task
-	var ids []disk.ID
-	for _, f := range result.files {
-		if f.staged != "" {
-			ids = append(ids, f.id)
-		}
-	}
-	if t.here = v.obstacle(t, ids); t.here != "" {
-		v.release(t)
-		return nil
-	}
-	if v.isAsked(t) { // or else ninja may go on skipping it, since each file appears whole
-		if err := v.forget(t, true); err != nil {
-			return err
-		}
-	} else if err := v.noteStaged(t, result.files); err != nil {
-		return err
-	}
-	products := v.products(t)
 	record.Entry = result.entry.ID
-	for _, id := range products {
-		if !slices.ContainsFunc(result.files, func(f file) bool { return f.id == id }) {
-			v.remove(id)
+	v.gatherFacts(t)
+	a := &attempt{record: record, staged: map[disk.ID]string{}, run: local.Run{Output: result.output, Deps: result.deps}}
+	a.obstacle = v.findSpoilt(t, record)
+	due := t.facts.Due
+	if !due {
+		v.stage(a, result.files)
+		if due, err = v.conclude(context.Background(), t, a, t.facts); err != nil || t.phase == failed {
+			return err
+		}
+	}
+	if due {
+		if err := v.replace(t, a, result.files); err != nil {
+			return err
 		}
 	}
 	for _, f := range result.files {
-		w := state.Write{File: f.id}
-		if !slices.Contains(products, f.id) && !v.isScratch(f.id) && !t.declares(f.id) {
-			w.Before = v.files.Sign(f.id, disk.Bytes)
+		if v.files.Node(f.id) == f.node {
+			v.wrote[f.id] = o
 		}
-		if err := v.put(t, f); err != nil {
-			return err
-		}
-		w.After = v.files.Sign(f.id, disk.Bytes)
-		record.Wrote, v.wrote[f.id] = append(record.Wrote, w), o
-	}
-	if t.Deps() == "" && t.Depfile() != "" {
-		result.deps = v.readDepfile(t)
-	}
-	for _, name := range []string{o.Rspfile, o.Depfile} { // a run that failed leaves them
-		if name != "" && v.files.Stat(v.locate(name)).IsRegular() {
-			_, _ = v.take(v.locate(name), removed, asNinjaWould) // it only takes room
-		}
-	}
-	record.Deps = v.spellDeps(result.deps)
-	v.commit(t, record)
-	for _, id := range products {
-		if len(v.makersOf(id)) == 0 && v.files.Stat(id).Exists() {
-			v.addMaker(id, &task{name: v.logLeftover(id)})
-		}
-	}
-	if v.options.Submit.Check && v.declarationOf(t) != nil {
-		v.claims[t] = map[disk.ID]content.Node{}
-		for _, f := range result.files {
-			v.claims[t][f.id] = f.node
-		}
-		t.here, t.forced = "--check tests the claim that it is hermetic", true
-		v.release(t)
-		return nil
 	}
 	if result.ran {
 		v.explain(t, "ran on the cluster")
-		return v.succeed(t, ranOnCluster, result.output)
+		v.show(t, ranOnCluster, Event{Output: result.output})
+	} else {
+		v.explain(t, "is cached")
+		v.show(t, cached, Event{Output: result.output})
 	}
-	v.explain(t, "is cached")
-	return v.succeed(t, cached, result.output)
+	if v.options.Submit.Check && v.declarationOf(t) != nil {
+		t.here, t.checking, v.passAgain = "--check tests the claim that it is hermetic", true, true
+	}
+	return nil
 }
 
-// readDepfile returns nothing for a missing or damaged depfile, which ninja will see for itself.
-func (b *build) readDepfile(t *task) []string { return b.parseDepfile(t).Inputs }
-
-func (b *build) parseDepfile(t *task) manifest.Depfile {
-	text, _ := os.ReadFile(b.runner.Path(t.Depfile()))
-	depfile, _ := manifest.ParseDepfile(text)
-	return depfile
+// stage gives an attempt the files of its step.
+func (b *build) stage(a *attempt, files []file) {
+	for _, f := range files {
+		w := state.Write{File: f.id, After: b.files.Sign(f.id, disk.Bytes)}
+		switch {
+		case f.node.Kind == content.KindDirectory && !b.files.Stat(f.id).IsDir():
+			f.staged = b.temporaryName()
+			_ = os.Mkdir(f.staged, 0o777) // the swap will fail
+			w.After = disk.Sign(f.staged, f.node)
+		case f.staged != "":
+			w.After = disk.Sign(f.staged, f.node)
+		}
+		a.staged[f.id], a.record.Wrote = f.staged, append(a.record.Wrote, w)
+	}
+	a.record.SortWrites()
 }
 
-// obstacle says why a step's files may not take the places of those that are there, or is "". On this machine, the command can be stopped in time.
-func (b *build) obstacle(t *task, ids []disk.ID) string {
-	for _, id := range ids {
-		if stat := b.files.Stat(id); stat.Exists() && !stat.IsDir() && b.rightTo(id) == leave && (!t.declares(id) || !b.isAsked(t)) {
-			return b.files.Path(id) + " may be a source too"
+// replace puts a step's files where the command would have written them, had ninja run it.
+func (b *build) replace(t *task, a *attempt, files []file) error {
+	before, r := b.outputTimes(t), a.record
+	if err := b.logs.Forget(t.outputNames()...); err != nil {
+		return err
+	}
+	r.Wrote, r.Unverified = nil, a.obstacle
+	for _, f := range files {
+		if err := b.put(f); err != nil {
+			return err
+		}
+		r.Wrote = append(r.Wrote, state.Write{File: f.id, After: b.files.Sign(f.id, disk.Bytes)})
+	}
+	for _, name := range slices.DeleteFunc([]string{t.Rspfile(), t.Depfile()}, func(name string) bool { return name == "" }) {
+		if id := b.locate(name); b.isTransient(t, id) && b.files.Stat(id).IsRegular() {
+			_ = os.Remove(b.files.Path(id)) // a run that failed has left it, and it only takes room
+			b.files.Refresh(id)
 		}
 	}
-	return ""
+	if err := b.logShared(t, before, a.run.Deps); err != nil {
+		return err
+	}
+	t.forced = false
+	b.commit(t, r)
+	b.finish(t)
+	return nil
 }
 
 // put makes a file appear whole.
-func (b *build) put(t *task, f file) (err error) {
-	to, was := b.files.Path(f.id), b.files.Stat(f.id)
-	if !t.declares(f.id) && (f.staged != "" || !b.files.Stat(f.id).Exists()) {
-		err = b.logs.Announce(b.relative(to))
-	}
-	if err == nil && f.staged != "" && b.files.Stat(f.id).Exists() {
-		if _, err = b.take(f.id, replaced, byItsOrigin); errors.Is(err, errMayBeUsers) && t.declares(f.id) && b.isAsked(t) {
-			_, err = b.take(f.id, replaced, asNinjaWould)
-		}
-	}
-	switch {
-	case err != nil:
+func (b *build) put(f file) (err error) {
+	switch to := b.files.Path(f.id); {
 	case f.node.Kind == content.KindDirectory:
 		err = os.MkdirAll(to, 0o777)
 	case f.staged == "":
@@ -121,7 +104,6 @@ func (b *build) put(t *task, f file) (err error) {
 		err = move(f.staged, to)
 	}
 	if err == nil {
-		b.keepOwner(t, f.id, was, false)
 		b.files.Wrote(f.id, f.node)
 	}
 	return err

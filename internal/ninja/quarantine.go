@@ -5,23 +5,22 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/quarrylabs/quarry/internal/client"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
 // dropQuarantined puts out of date each edge whose outputs came from an entry that is now in quarantine.
-func (p *Project) dropQuarantined(ctx context.Context, farm *client.Client) error {
+func (p *Project) dropQuarantined(ctx context.Context) error {
 	users := map[step.ID][]*state.Record{}
 	for _, record := range p.state.Records {
-		if record.Remote && record.Command != 0 && !record.Old {
+		if record.Remote && record.Command != 0 {
 			users[record.Entry] = append(users[record.Entry], record)
 		}
 	}
-	if len(users) == 0 {
+	if len(users) == 0 || p.offline {
 		return nil
 	}
-	newest, held, err := farm.Quarantined(ctx, p.state.Quarantine, slices.Collect(maps.Keys(users)))
+	newest, held, err := p.farm.Quarantined(ctx, p.state.Quarantine, slices.Collect(maps.Keys(users)))
 	if err != nil {
 		return err
 	}

@@ -31,11 +31,25 @@ type round struct {
 	failure       *step.Failure // the first
 	laterFailures []*step.Failure
 	results       map[*offer]*result
+	accepted      bool               // each of its tasks is done or has been released
 	wrote         map[disk.ID]*offer // by those that have been accepted
 }
 
 // runRound returns once each task of a round is done or has been released.
 func (b *build) runRound(ctx context.Context, r *round) (err error) {
+	defer func() {
+		if b.offline || err != nil && b.unlessUnreachable(err) == nil {
+			for _, o := range r.offers {
+				if o.task.phase == active && !r.accepted {
+					b.release(o.task)
+				}
+			}
+			err = b.unlessUnreachable(err)
+		}
+	}()
+	if b.offline {
+		return nil
+	}
 	options := b.options.Submit
 	options.KeepGoing = b.options.Failures != 1 || b.spurious
 	b.await(func() {
@@ -48,6 +62,7 @@ func (b *build) runRound(ctx context.Context, r *round) (err error) {
 		for _, o := range r.offers {
 			b.retry(o.task, err.Error())
 		}
+		r.accepted = true
 		return nil
 	} else if err != nil {
 		return err
@@ -68,6 +83,7 @@ func (b *build) runRound(ctx context.Context, r *round) (err error) {
 	}
 	b.report.Lap("download")
 	defer b.report.Lap("verify")
+	r.accepted = true
 	return b.acceptRound(r, culprit)
 }
 

@@ -3,15 +3,13 @@ package ninja
 import (
 	"fmt"
 	"os"
-	"path"
 	"slices"
-	"strings"
 
 	"github.com/quarrylabs/quarry/internal/ninja/command"
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
-	"github.com/quarrylabs/quarry/internal/ninja/logs"
 	"github.com/quarrylabs/quarry/internal/ninja/manifest"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
+	"github.com/quarrylabs/quarry/internal/ninja/verdict"
 )
 
 // A task is an edge of the manifest, or one that is gone and has left files behind.
@@ -26,22 +24,27 @@ type task struct {
 	index       int  // in build.tasks
 	always      bool // ninja runs it, or for a phony edge what depends on it, in every build
 	alwaysKnown bool
-	action      bool  // see isAction
-	view        *view // once it is wanted
 	needs       []*task
 	learnt      []*task // further needs, whose files it was seen to use
 	users       []*task // perhaps more than once, and perhaps no longer
 
-	phase       phase
-	satisfied   int // how many of needs are known to be done
-	forced      bool
-	checked     bool  // it has been done in this build, so only what other edges did since can make it due
-	runs        int   // in this build, that were accepted or were here
-	failedAsked bool  // ninja would have run it too, and it has yet to succeed
-	privileged  bool  // it has been stopped at a program that gains rights
-	probing     bool  // runs that will be undone are judging its record
-	linksKnown  bool  // see linkedSources
-	newest      int64 // for a phony edge, the time that its outputs have for ninja
+	phase     phase
+	satisfied int   // how many of needs are known to be done
+	turn      int   // the build's clock when it was last done, or 0
+	forced    bool  // it is due whatever ninja's logs say
+	commits   int   // of its record, in this build
+	newest    int64 // for a phony edge, the time that its outputs have for ninja
+
+	// These are about its present turn.
+	facts   verdict.Facts
+	doubt   doubt
+	ranHere bool // on the user's disk
+
+	swapped    bool
+	checking   bool // --check compares what it made on the cluster with a try here
+	unverified string
+
+	plain, plainKnown bool // see command.IsPlain
 
 	text    string       // of its command, once that is wanted
 	job     *command.Job // if the command is understood, once that has been asked
@@ -63,7 +66,6 @@ const (
 	waiting phase = iota
 	active
 	done
-	parked // until the next pass
 	failed
 )
 
@@ -84,17 +86,6 @@ func (t *task) command() string {
 	return t.text
 }
 
-// unwritten is why an edge that is a name for an action, and no file's maker, is volatile.
-const unwritten = "it leaves an output unwritten"
-
-// mayBeAction reports whether a task may be one such as "clean" or "test", which is meant for what earlier builds have left.
-func (b *build) mayBeAction(t *task) bool {
-	return t.action || t.Edge != nil && t.job == nil && t.record == nil && b.isAction(t, true)
-}
-
-// isUnknown reports whether a task only stands for whichever command left an undeclared file.
-func (t *task) isUnknown() bool { return t.Edge == nil && logs.PathOf(t.name) != t.name }
-
 func (t *task) allNeeds() []*task {
 	if len(t.learnt) == 0 {
 		return t.needs
@@ -103,6 +94,14 @@ func (t *task) allNeeds() []*task {
 }
 
 func (t *task) declares(id disk.ID) bool { return slices.Contains(t.outputs, id) }
+
+// creates reports whether a task makes a file from nothing.
+func (t *task) creates(id disk.ID) bool {
+	if w := t.record.Write(id); w != nil {
+		return w.Before == disk.Absent
+	}
+	return t.declares(id)
+}
 
 // leaves reports whether a task's last run left a file.
 func (t *task) leaves(id disk.ID) bool {
@@ -132,7 +131,6 @@ func (b *build) plan(nodes []*manifest.Node) error {
 		}
 	}
 	first := len(b.tasks)
-	b.beneath = nil
 	for _, edge := range edges {
 		if t := b.byEdge[edge.ID]; !t.planned {
 			t.planned, t.index, b.tasks = true, len(b.tasks), append(b.tasks, t)
@@ -145,9 +143,6 @@ func (b *build) plan(nodes []*manifest.Node) error {
 		}
 	}
 	for _, t := range b.tasks[first:] {
-		if b.farm != nil { // only a real build may change the disk
-			b.makeParents(t)
-		}
 		b.consider(t)
 	}
 	return nil
@@ -157,7 +152,6 @@ func (b *build) plan(nodes []*manifest.Node) error {
 func (b *build) connect(t *task) error {
 	t.needs, t.satisfied = t.needs[:0], 0
 	b.isAlways(t)
-	b.viewOf(t)
 	for _, input := range t.AllInputs() {
 		if input.Producer == nil {
 			if !b.exists(input.Path) {
@@ -170,12 +164,6 @@ func (b *build) connect(t *task) error {
 	}
 	clear(b.ancestors)
 	return nil
-}
-
-// isCMakeTarget knows add_custom_target by the output that CMake gives it, which is never written.
-func isCMakeTarget(edge *manifest.Edge) bool {
-	return edge.Rule == "CUSTOM_COMMAND" && path.Base(path.Dir(edge.Name())) == "CMakeFiles" && !strings.HasSuffix(edge.Name(), "-complete") &&
-		(path.Ext(edge.Name()) == "" || path.Ext(edge.Name()) == ".util")
 }
 
 // locate returns the file that a path of the manifest names. It follows no link at the end.
@@ -205,7 +193,8 @@ func (b *build) release(t *task) {
 }
 
 func (b *build) finish(t *task) {
-	t.phase, t.checked = done, true
+	b.clock++
+	t.phase, t.turn = done, b.clock
 	b.releaseFollowers(t)
 	for _, user := range t.users {
 		b.consider(user)
@@ -254,11 +243,12 @@ func (b *build) loadDyndep(file *manifest.Node) error {
 		return &InputError{err}
 	}
 	b.dyndeps[file] = b.files.Sign(b.locate(file.Path), disk.Bytes)
+	clear(b.inputs)
+	b.readers = nil
 	var changed []*task
 	var outputs []*manifest.Node
 	for _, edge := range file.Consumers {
 		if t := b.byEdge[edge.ID]; edge.Dyndep == file {
-			t.view = nil // it has more outputs now
 			if b.declare(t); t.planned {
 				changed, outputs = append(changed, t), append(outputs, edge.AllOutputs()...)
 			}

@@ -58,8 +58,7 @@ func (b *build) acceptRound(r *round, culprit *offer) error {
 		case slices.ContainsFunc(t.allNeeds(), func(need *task) bool { return need.phase != done }):
 			b.release(t)
 		case o.job == nil:
-			t.newest = b.newestInput(t)
-			b.finish(t)
+			b.finishPhony(t)
 		case result == nil && r.failure == nil:
 			return fmt.Errorf("build %s succeeded, but lists no step for %s", r.id, t.name)
 		case result == nil:
@@ -83,7 +82,6 @@ func (b *build) acceptRound(r *round, culprit *offer) error {
 
 func (v *verifier) accept(o *offer, result *result) error {
 	t := o.task
-	v.unhideFor(t)
 	record, err := v.verify(o, result)
 	_, differs := errors.AsType[differenceError](err)
 	switch {
@@ -191,7 +189,7 @@ func (v *verifier) verifyLook(o *offer, result *result, r *state.Record, id disk
 			return fmt.Errorf("%s cannot be looked at", v.files.Path(id))
 		case made && v.awaitMakersOf(t, id):
 			return errUnordered
-		case !made || !v.isHidden(t, id) || shown.Kind == content.KindDirectory:
+		case !made || !v.isLeftover(t, id) || shown.Kind == content.KindDirectory:
 			here, signature = v.files.Node(id), v.files.Sign(id, disk.Bytes)
 		default:
 			signature = disk.Absent
@@ -223,12 +221,13 @@ func (v *verifier) isOwn(o *offer, result *result, id disk.ID) bool {
 	}
 	// A compiler writes its other files afresh. No step may write over one that could be the user's, or is another edge's.
 	return slices.ContainsFunc(result.files, func(f file) bool { return f.id == id }) && (!v.files.Stat(id).Exists() ||
-		(o.job.Compiles() || o.job.Links()) && (v.deadMaker(id) != nil || v.isScratch(id) && len(v.makersOf(id)) == 0))
+		(o.job.Compiles() || o.job.Links()) && !slices.ContainsFunc(v.makersOf(id), func(m *task) bool { return m.Edge != nil }) &&
+			(v.isScratch(id) || v.isOld(t, id)))
 }
 
 func (v *verifier) verifyListing(o *offer, r *state.Record, dir disk.ID) error {
 	names, _ := disk.ReadNames(v.files.Path(dir)) // the look at it tells if it has gone
-	same := !slices.ContainsFunc(v.base.Children(dir), func(id disk.ID) bool { return !v.files.Stat(id).Exists() || v.isHidden(o.task, id) })
+	same := !slices.ContainsFunc(v.base.Children(dir), func(id disk.ID) bool { return !v.files.Stat(id).Exists() || v.isLeftover(o.task, id) })
 	for _, name := range names {
 		if id := v.files.Child(dir, name); v.shown(o, id).Kind == 0 && v.isSettled(id) && !slices.Contains(bookkeeping, name) {
 			if layout.IsGits(v.files.Path(dir)) || name == ".git" && v.files.Stat(id).IsLink() {
@@ -283,7 +282,7 @@ func (v *verifier) verifyEffects(o *offer, result *result) error {
 	}
 	for _, name := range o.task.outputNames() {
 		if id := v.locate(name); !slices.ContainsFunc(result.files, func(f file) bool { return f.id == id }) {
-			return errors.New(unwritten)
+			return errors.New("it leaves an output unwritten")
 		}
 	}
 	return nil

@@ -20,6 +20,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/ninja/predict"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
 	"github.com/quarrylabs/quarry/internal/ninja/translate"
+	"github.com/quarrylabs/quarry/internal/ninja/verdict"
 )
 
 // maxWaves bounds the waves under way. Tasks that become ready meanwhile gather for the next.
@@ -33,7 +34,7 @@ type cluster struct {
 	withheld  map[disk.ID]bool // from some wave, since they may be private
 	trials    map[string]*trial
 	responses map[*task][]response
-	claims    map[*task]map[disk.ID]content.Node // what tasks that --check tests made on the cluster
+	binaries  map[string]bool // whether a program is no script
 	progress  map[*round]client.Progress
 	paths     pathIndex
 	searches  map[string][]disk.ID
@@ -46,7 +47,7 @@ type cluster struct {
 func newCluster() cluster {
 	return cluster{
 		learnt: map[disk.ID]disk.Sight{}, withheld: map[disk.ID]bool{}, trials: map[string]*trial{}, responses: map[*task][]response{}, searches: map[string][]disk.ID{},
-		claims: map[*task]map[disk.ID]content.Node{}, progress: map[*round]client.Progress{}, programs: map[string]string{}, timing: map[content.Digest]bool{},
+		binaries: map[string]bool{}, progress: map[*round]client.Progress{}, programs: map[string]string{}, timing: map[content.Digest]bool{},
 		naming: map[content.Digest]bool{}, scripts: map[content.Digest]bool{},
 	}
 }
@@ -100,7 +101,7 @@ func (b *build) send(ctx context.Context, w *wave) error {
 	b.report.Lap("scan")
 	if len(rounds) > 1 {
 		b.await(func() { err = base.Upload(ctx, b.farm.Store()) })
-		if _, changed := errors.AsType[*content.ChangedError](err); err != nil && !changed { // each round will meet that
+		if _, changed := errors.AsType[*content.ChangedError](err); !changed && b.unlessUnreachable(err) != nil { // each round will meet that
 			return err
 		}
 	}
@@ -130,7 +131,7 @@ func (b *build) makeOffers(ctx context.Context, w *wave) (rounds []*round, comma
 		}
 	}
 	for _, word := range translate.Utilities { // they take no time beside the compiler's, and so need no turn of their own
-		b.try(ctx, commands[0], predict.Utility(word))
+		b.tryTool(ctx, commands[0], predict.Utility(word))
 	}
 	if err := b.awaitTrials(commands); err != nil {
 		return nil, nil, err
@@ -138,7 +139,7 @@ func (b *build) makeOffers(ctx context.Context, w *wave) (rounds []*round, comma
 	b.judgePortability(commands)
 	for _, o := range commands {
 		for _, word := range o.Utilities() {
-			o.all = append(o.all, b.try(ctx, o, predict.Utility(word)))
+			o.all = append(o.all, b.tryTool(ctx, o, predict.Utility(word)))
 		}
 	}
 	if err := b.awaitTrials(commands); err != nil {
@@ -217,17 +218,17 @@ func (b *build) declarationOf(t *task) *command.Declaration {
 }
 
 func (b *build) tryTools(ctx context.Context, o *offer) {
-	o.all, o.tools = []*trial{b.try(ctx, o, predict.Shell)}, map[*command.Compiler][]*trial{}
+	o.all, o.tools = []*trial{b.tryTool(ctx, o, predict.Shell)}, map[*command.Compiler][]*trial{}
 	for _, call := range o.task.job.Calls {
 		for _, asked := range predict.Trials(call) {
-			trial := b.try(ctx, o, asked)
+			trial := b.tryTool(ctx, o, asked)
 			o.all, o.tools[call.Compiler] = append(o.all, trial), append(o.tools[call.Compiler], trial)
 		}
 	}
 }
 
-// try starts a trial, unless this build has, or all that an earlier one looked at is the same.
-func (b *build) try(ctx context.Context, o *offer, asked predict.Trial) *trial {
+// tryTool starts a trial, unless this build has, or all that an earlier one looked at is the same.
+func (b *build) tryTool(ctx context.Context, o *offer, asked predict.Trial) *trial {
 	key := o.Env["PATH"] + "\n" + asked.Script
 	tried := b.trials[key]
 	if tried != nil {
@@ -236,7 +237,7 @@ func (b *build) try(ctx context.Context, o *offer, asked predict.Trial) *trial {
 	tried = &trial{ended: make(chan struct{}), Tool: b.state.Tools[key]}
 	b.trials[key] = tried
 	nobody := new(task)
-	if tried.Tool != nil && tried.Command == b.surroundings.remote && b.looksHold(nobody, &tried.Record, false) {
+	if tried.Tool != nil && tried.Command == b.surroundings.remote && b.doubtOfLooks(nobody, &tried.Record, false).level == verdict.None {
 		close(tried.ended)
 		return tried
 	}
@@ -250,8 +251,9 @@ func (b *build) try(ctx context.Context, o *offer, asked predict.Trial) *trial {
 		if b.await(func() { found, tried.err = asked.Run(ctx, b.runner, env) }); tried.err != nil {
 			return nil
 		}
+		b.files.Rescan()
 		tried.Tool = &state.Tool{Includes: found.Includes, Libraries: found.Libraries, Objection: found.Objection}
-		b.recordLooks(nobody, &tried.Record, &found.Observation, func(disk.ID) bool { return false })
+		b.recordLooks(nobody, &tried.Record, &found.Observation)
 		if b.signListings(nobody, &tried.Record, &found.Observation); found.Objection == "" {
 			tried.Command, b.state.Tools[key], b.state.Changed = b.surroundings.remote, tried.Tool, true
 		}

@@ -26,12 +26,10 @@ const (
 	Bytes     Sight = iota
 	Dated           // the bytes, and the time of the last change to them, or to a directory's names
 	Opened          // the bytes, and all that Examined has
-	Examined        // the owner, a file's or a link's time, and a file's size, inode and extended attributes
+	Examined        // the owner, a file's or a link's time, and a file's size, inode, count of links and attributes
 	Listed          // a directory's names, of which the caller makes the Signature
-	Glanced         // as Bytes, of a file that was only Examined, by an edge for which times do not count
-	Rewritten       // as Bytes, of a source as an edge left it that had read it
-	Owned           // only the owner, the extended attributes and a device's number; see SignOwned
-	Backdated       // only the time of a directory or a link, if that was chosen; see ChosenTime
+	Owned           // only the owner, the extended attributes, the count of links and a device's number
+	Backdated       // only the time, if that was chosen and not given by the clock
 )
 
 // A Signature is a hash of a Sight of a file.
@@ -43,11 +41,13 @@ const Absent, Unknown Signature = 0, 1
 // Sign returns the Signature of what is at id.
 func (t *Table) Sign(id ID, sight Sight) Signature {
 	f := t.examine(id)
-	if f == nil {
+	switch {
+	case f == nil:
 		return Absent
-	}
-	if sight == Glanced || sight == Rewritten {
-		sight = Bytes
+	case sight == Owned:
+		return t.signOwned(id, f)
+	case sight == Backdated:
+		return t.chosenTime(id)
 	}
 	var scratch [96]byte
 	text := binary.LittleEndian.AppendUint32(scratch[:0], f.stat.Mode)
@@ -69,7 +69,7 @@ func (t *Table) Sign(id ID, sight Sight) Signature {
 		add(int64(f.stat.User), int64(f.stat.Group))
 	}
 	if sight > Dated && f.stat.IsRegular() {
-		add(f.stat.Size, t.attributesOf(id, f), int64(f.stat.Inode))
+		add(f.stat.Size, t.attributesOf(id, f), int64(f.stat.Inode), int64(f.stat.Links))
 	}
 	return Signature(xxhash.Sum64(text))
 }
@@ -81,28 +81,20 @@ func (t *Table) attributesOf(id ID, f *found) int64 {
 	return f.attributes
 }
 
-// SignOwned is Sign for Owned. The user and the group of asRoot count as root's.
-func (t *Table) SignOwned(id ID, asRoot Stat) Signature {
-	f := t.examine(id)
-	if f == nil {
-		return Absent
-	}
-	user, group := f.stat.User, f.stat.Group
-	if user == asRoot.User {
-		user = 0
-	}
-	if group == asRoot.Group {
-		group = 0
+func (t *Table) signOwned(id ID, f *found) Signature {
+	links := f.stat.Links
+	if f.stat.IsDir() {
+		links = 0
 	}
 	var device unix.Stat_t
 	if kind := f.stat.Mode & unix.S_IFMT; kind == unix.S_IFCHR || kind == unix.S_IFBLK {
 		_ = unix.Lstat(t.Path(id), &device) // one that has gone differs too
 	}
-	return Signature(xxhash.Sum64(fmt.Append(nil, user, group, t.attributesOf(id, f), device.Rdev)))
+	return Signature(xxhash.Sum64(fmt.Append(nil, f.stat.User, f.stat.Group, links, t.attributesOf(id, f), device.Rdev)))
 }
 
-// ChosenTime is Sign for Backdated. It returns Absent for a time that the clock may have given.
-func (t *Table) ChosenTime(id ID) Signature {
+// chosenTime returns Absent for a time that the clock may have given.
+func (t *Table) chosenTime(id ID) Signature {
 	if stat := t.Stat(id); stat.Exists() && (stat.Modified > stat.Changed || stat.Modified < Born(t.Path(id))) {
 		return Signature(xxhash.Sum64(fmt.Append(nil, stat.Modified)))
 	}
@@ -240,4 +232,12 @@ func hashFile(file *os.File) (content.Ref, error) {
 	hash := sha256.New()
 	size, err := io.CopyBuffer(hash, struct{ io.Reader }{file}, buffer[:]) // the wrapper hides WriteTo, which has a buffer of its own
 	return content.Ref{Digest: content.Digest(hash.Sum(nil)), Size: size}, err
+}
+
+// Sign returns the Signature of the Bytes of a file that no Table has, and whose content the caller knows.
+func Sign(path string, node content.Node) Signature {
+	t := New()
+	id := t.Resolve(Root, path, false, nil)
+	t.Wrote(id, node)
+	return t.Sign(id, Bytes)
 }

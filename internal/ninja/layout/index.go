@@ -21,16 +21,17 @@ type repository struct {
 	err     error
 }
 
-// Tracks takes an absolute path whose parents are no links. With an error, a repository that may track it could not be read.
-func (x *Index) Tracks(name string) (tracked bool, err error) {
+// Tracker returns the top of the outermost repository that tracks a file, or "". It takes an absolute path whose
+// parents are no links. With an error, a repository that may track it could not be read.
+func (x *Index) Tracker(name string) (top string, err error) {
 	for _, r := range x.repositories(path.Dir(name)) {
 		if r.read(); r.tracked[name] {
-			return true, nil
+			return r.top, nil
 		} else if r.err != nil {
 			err = r.err
 		}
 	}
-	return false, err
+	return "", err
 }
 
 func (x *Index) repositories(dir string) []*repository {

@@ -20,11 +20,11 @@ func TestEveryRepositoryAboveAFileIsAsked(t *testing.T) {
 	t.Setenv("GIT_INDEX_FILE", top+"/elsewhere")
 	var index Index
 	for name, want := range map[string]bool{"outer": true, "loose": false, "lib/inner": true, "lib/both": true, "lib/loose": false} {
-		if got, err := index.Tracks(top + "/" + name); got != want || err != nil {
+		if got, err := index.Tracker(top + "/" + name); (got != "") != want || err != nil {
 			t.Errorf("%s: got %v, %v", name, got, err)
 		}
 	}
-	if _, err := index.Tracks(top + "/broken/a"); err == nil {
+	if _, err := index.Tracker(top + "/broken/a"); err == nil {
 		t.Error("a repository that cannot be read gives no error")
 	}
 }

@@ -208,9 +208,6 @@ func runObserved(process *exec.Cmd, o *Observation, started, drain func()) error
 	if started(); err != nil {
 		return err
 	}
-	if o.Started != nil {
-		o.Started(process.Process.Pid)
-	}
 	ended := make(chan error, 1)
 	go func() { ended <- process.Wait() }()
 	stop, err := o.watch(socket)
@@ -252,7 +249,7 @@ func (o *Observation) watch(socket int) (stop func() error, _ error) {
 	go func() {
 		unsure, err := tracer.Watch(listener, event, func(access tracer.Access, use tracer.Use) bool {
 			o.see(access, use)
-			return o.Barred == "" && !o.Privileged
+			return true
 		})
 		if o.doubt(unsure); err != nil {
 			o.abort()

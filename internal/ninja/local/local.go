@@ -12,7 +12,6 @@ import (
 	"os/exec"
 	"path"
 	"strings"
-	"sync"
 	"syscall"
 	"time"
 
@@ -61,23 +60,25 @@ func (r *Runner) RunEdge(ctx context.Context, edge *manifest.Edge, command Comma
 	if run.Began = began; run.Err == nil {
 		run.Deps, run.Err = r.finish(edge)
 	}
-	if edge.Deps() == "msvc" {
-		run.Output, run.Deps = cutIncludes(run.Output, cmp.Or(edge.Binding("msvc_deps_prefix"), "Note: including file: "))
-	}
+	run.CutIncludes(edge)
 	return run
 }
 
-// cutIncludes takes out the lines in which a compiler of Microsoft's kind names its headers.
-func cutIncludes(output, prefix string) (rest string, headers []string) {
+// CutIncludes moves to Deps the lines in which a compiler of Microsoft's kind names its headers.
+func (run *Run) CutIncludes(edge *manifest.Edge) {
+	if edge.Deps() != "msvc" {
+		return
+	}
+	prefix := cmp.Or(edge.Binding("msvc_deps_prefix"), "Note: including file: ")
 	var kept strings.Builder
-	for line := range strings.Lines(output) {
+	for line := range strings.Lines(run.Output) {
 		if header, found := strings.CutPrefix(line, prefix); found {
-			headers = append(headers, strings.TrimSpace(header))
+			run.Deps = append(run.Deps, strings.TrimSpace(header))
 		} else {
 			kept.WriteString(line)
 		}
 	}
-	return kept.String(), headers
+	run.Output = kept.String()
 }
 
 // Run returns once a command has ended, and all that it started have closed its output.
@@ -109,17 +110,8 @@ func (r *Runner) Run(ctx context.Context, command Command) Run {
 	}
 	var err error
 	if command.Observation != nil {
-		command.Observation.abort = sync.OnceFunc(func() {
-			if !command.Console { // a nested ninja's commands have groups of their own
-				killDescendants(process.Process)
-			}
-			cancel()
-		})
+		command.Observation.abort = cancel
 		err = runObserved(process, command.Observation, started, drain)
-		if o := command.Observation; (o.Barred != "" || o.Privileged) && !command.Console {
-			// Its calls now fail, so a handler that restores SIGTERM and raises it again, as git's does, never ends.
-			_ = syscall.Kill(-process.Process.Pid, syscall.SIGKILL) // most have ended
-		}
 	} else {
 		err = process.Start()
 		if started(); err == nil {

@@ -8,8 +8,6 @@ import (
 	"path/filepath"
 	"strings"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
 	"github.com/quarrylabs/quarry/internal/step"
@@ -17,21 +15,6 @@ import (
 
 // An Observation is what one command looked at. Each call that takes a path waits until that has been noted.
 type Observation struct {
-	// Hide, if set, is called before the command first meets a file, or its name in a listing. It reports whether it has taken that away.
-	Hide func(path string, listed bool) bool
-	// Allow, if set, is called before the command first changes a path. If it refuses, the command is stopped short of that.
-	Allow func(path string) bool
-	// Sign, if set, is called before the command first changes a file that exists.
-	Sign func(path string) disk.Signature
-	// Creating, if set, is called before it first makes one that does not.
-	Creating func(path string)
-	// Linking, if set, is called before it gives a name to a file that may have another.
-	Linking func(from, to string)
-	// Aliases, if set, returns the other names of a file that it is about to write.
-	Aliases func(path string) []string
-	// Started, if set, is called before all those, with the group that its processes have outside the console pool.
-	Started func(group int)
-
 	// Guard, if set, is called before each access is noted.
 	Guard func(tracer.Access, tracer.Use)
 
@@ -45,10 +28,6 @@ type Observation struct {
 	Settings map[string]disk.Signature
 	// Unsure says what else the command may depend on, or is "".
 	Unsure string
-	// Privileged is set if the command was stopped, as it would have run a program that gains rights only when it is not observed.
-	Privileged bool
-	// Barred is the path that Allow refused, or "".
-	Barred string
 
 	abort func()
 }
@@ -63,10 +42,9 @@ type Seen struct {
 	Opened  bool
 	Names   []string // not nil if it was listed
 	Changed bool     // perhaps
-	// Replaced says that the command has emptied or removed it, and Consulted that it read or moved it before that.
-	Replaced, Consulted bool
-	Before              disk.Signature
-	Origin              string // where it was before the command, if that moved it here
+	// Replaced says that the command has emptied or removed it. Before that, it Asked about it in any way, or
+	// Consulted it, which is to read or move it.
+	Replaced, Asked, Consulted bool
 
 	target string
 }
@@ -81,51 +59,37 @@ func (o *Observation) see(access tracer.Access, use tracer.Use) {
 	if seen == nil {
 		return
 	}
+	blind := access.Kind == tracer.Remove || access.Kind == tracer.Look && use == tracer.Overwrite
+	seen.Asked = seen.Asked || !seen.Replaced && !blind
 	switch seen.Timed = seen.Timed || use == tracer.Stat || use == tracer.Read; access.Kind {
 	case tracer.Look:
 		seen.Replaced = seen.Replaced || use == tracer.Overwrite
 		seen.Consulted = seen.Consulted || (use == tracer.Read || use == tracer.Update) && !seen.Replaced
 		if seen.Opened = seen.Opened || use == tracer.Read; use == tracer.Write || use == tracer.Overwrite || use == tracer.Update {
-			o.write(at, seen)
+			seen.Changed = true
 		} else if use == tracer.Connect && seen.First.Exists() && !seen.Changed {
 			o.doubt("it talks to " + at)
 		}
 	case tracer.Execute:
-		const raising = unix.S_ISUID | unix.S_ISGID
 		if seen.Opened = true; seen.First.Exists() {
 			o.Programs = append(o.Programs, at)
-		}
-		if seen.First.IsRegular() && os.Geteuid() != 0 && (seen.First.Mode&raising != 0 || hasCapabilities(at)) {
-			o.Privileged = true
-			o.abort()
 		}
 	case tracer.List:
 		o.list(at, seen)
 	case tracer.Create, tracer.Symlink:
-		if !disk.StatOf(at).Exists() {
-			o.change(at, seen)
-		}
+		seen.Changed = seen.Changed || !disk.StatOf(at).Exists()
 	case tracer.Remove:
-		seen.Replaced = true
-		o.change(at, seen)
+		seen.Replaced, seen.Changed = true, true
 	case tracer.HardLink:
 		seen.Opened = true
 		if to, other := o.walk(access.Other, false); other != nil {
-			o.link(at, to)
+			other.Changed = other.Changed || !disk.StatOf(to).Exists()
 		}
 	case tracer.Rename:
 		if to, other := o.walk(access.Other, false); other != nil {
 			o.move(at, to)
-			if stat := disk.StatOf(at); !stat.IsDir() && stat.Links > 1 {
-				o.link(at, to)
-			}
 		}
 	}
-}
-
-func hasCapabilities(program string) bool {
-	_, err := unix.Getxattr(program, "security.capability", nil)
-	return err == nil
 }
 
 // walk notes each part of an absolute path, and returns where it ends. That is nil if it leads nowhere, or to what is no file.
@@ -188,9 +152,7 @@ func (o *Observation) meet(at string) *Seen {
 	seen := o.Files[at]
 	if seen == nil {
 		seen = new(Seen)
-		if seen.First, seen.target = inspect(at); seen.First.Exists() && o.Hide != nil && o.Hide(at, false) {
-			*seen = Seen{}
-		}
+		seen.First, seen.target = inspect(at)
 		if o.Files == nil {
 			o.Files = map[string]*Seen{}
 		}
@@ -199,54 +161,12 @@ func (o *Observation) meet(at string) *Seen {
 	return seen
 }
 
-func (o *Observation) change(at string, seen *Seen) {
-	if seen.Changed || o.Barred != "" {
-		return
-	}
-	if o.Allow != nil && !o.Allow(at) {
-		o.Barred = at
-		o.abort()
-		return
-	}
-	if seen.Changed = true; seen.First.Exists() && o.Sign != nil {
-		seen.Before = o.Sign(at)
-	} else if o.Creating != nil {
-		o.Creating(at)
-	}
-}
-
-func (o *Observation) write(at string, seen *Seen) {
-	now := seen.First
-	if seen.Changed { // the command may have made it as a link
-		now = disk.StatOf(at)
-	}
-	if now.IsRegular() && now.Links > 1 && o.Aliases != nil {
-		for _, alias := range o.Aliases(at) {
-			o.change(alias, o.meet(alias))
-		}
-	}
-	o.change(at, seen)
-}
-
-func (o *Observation) link(from, to string) {
-	if o.Linking != nil {
-		o.Linking(from, to)
-	}
-}
-
 func (o *Observation) list(dir string, seen *Seen) {
 	if seen.Names != nil || !seen.First.IsDir() && !seen.Changed {
 		return
 	}
 	names, _ := disk.ReadNames(dir) // the command will fail likewise
-	seen.Names = []string{}
-	for _, name := range names {
-		if entry := path.Join(dir, name); o.Files[entry] != nil || o.Hide == nil || !o.Hide(entry, true) {
-			seen.Names = append(seen.Names, name)
-		} else {
-			o.Files[entry] = new(Seen)
-		}
-	}
+	seen.Names = append([]string{}, names...)
 }
 
 func (o *Observation) move(from, to string) {
@@ -254,10 +174,7 @@ func (o *Observation) move(from, to string) {
 		for _, at := range []string{below, to + below[len(from):]} {
 			seen := o.meet(at)
 			seen.Consulted, seen.Replaced = seen.Consulted || at == below && !seen.Replaced, true
-			o.change(at, seen)
-		}
-		if moved := o.Files[below]; moved.Origin != "" || moved.First.Exists() {
-			o.Files[to+below[len(from):]].Origin = cmp.Or(moved.Origin, below)
+			seen.Changed = true
 		}
 		return nil
 	})

@@ -1,7 +1,6 @@
 package logs
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -22,8 +21,6 @@ const (
 type commandLog struct {
 	version int
 	entries map[string]commandEntry
-	foreign []line // those that ninja has added since Quarry wrote it
-	first   string // the output of the first line, which stays first
 	changed bool
 }
 
@@ -77,16 +74,11 @@ func (c *commandLog) decode(data []byte) error {
 	}
 	c.version = version
 	for text := range strings.Lines(body) {
-		switch output, entry, ok := decodeCommandLine(text); {
-		case !ok:
-		case output == endEntry:
-			c.foreign, c.first = nil, cmp.Or(c.first, output)
-		default:
-			if c.entries[output], c.first = entry, cmp.Or(c.first, output); entry.hash != 0 {
-				c.foreign = append(c.foreign, line{output, entry})
-			}
+		if output, entry, ok := decodeCommandLine(text); ok {
+			c.entries[output] = entry
 		}
 	}
+	c.changed = !strings.HasSuffix(string(data), "\n") // no line may be added to half a one
 	return nil
 }
 
@@ -106,13 +98,10 @@ func decodeCommandLine(line string) (output string, entry commandEntry, ok bool)
 
 func (c *commandLog) encode() []byte {
 	data := fmt.Appendf(nil, commandsHeader, c.version)
-	data = c.appendLine(data, cmp.Or(c.first, endEntry))
 	for _, output := range slices.Sorted(maps.Keys(c.entries)) {
-		if output != c.first {
-			data = c.appendLine(data, output)
-		}
+		data = c.appendLine(data, output)
 	}
-	return c.appendLine(data, endEntry)
+	return data
 }
 
 func (c *commandLog) appendLine(data []byte, output string) []byte {

@@ -31,6 +31,8 @@ type depsLog struct {
 	ids     map[string]uint32
 	records map[uint32]depsRecord // by the output's id
 	changed bool
+	begun   bool // the file has its header
+	written int  // how many of the paths it holds
 }
 
 type depsRecord struct {
@@ -82,13 +84,15 @@ func (d *depsLog) set(output string, mtime int64, inputs []string) bool {
 func (d *depsLog) decode(data []byte) error {
 	d.ids, d.records = map[string]uint32{}, map[uint32]depsRecord{}
 	rest, ok := bytes.CutPrefix(data, depsHeader())
-	if !ok && len(data) > 0 {
+	if d.begun = ok; !ok && len(data) > 0 {
+		d.changed = true
 		return errors.New("its header is not that of ninja 1.10 to 1.13")
 	}
 	for ok && len(rest) >= wordBytes {
 		head := native.Uint32(rest)
 		size := int(head &^ depsKindBit)
 		if rest = rest[wordBytes:]; size > min(len(rest), maxBodyBytes) || size%wordBytes != 0 {
+			ok = false
 			break
 		}
 		if head&depsKindBit != 0 {
@@ -98,6 +102,7 @@ func (d *depsLog) decode(data []byte) error {
 		}
 		rest = rest[size:]
 	}
+	d.written, d.changed = len(d.paths), d.begun && (!ok || len(rest) > 0) // nothing may be added after damage
 	return nil
 }
 
@@ -133,19 +138,40 @@ func (d *depsLog) decodeDeps(body []byte) bool {
 
 // encode writes every path, so that ids stay as they are, and then the records.
 func (d *depsLog) encode() []byte {
-	data := depsHeader()
+	d.begun, d.written = true, 0
+	return d.appendRecords(depsHeader(), slices.Sorted(maps.Keys(d.records)))
+}
+
+// encodeMore returns what to add to the file, for it to hold the records of some outputs.
+func (d *depsLog) encodeMore(outputs []string) (data []byte) {
+	var ids []uint32
+	for _, output := range outputs {
+		if id, known := d.ids[output]; known && d.records[id].inputs != nil {
+			ids = append(ids, id)
+		}
+	}
+	if len(ids) == 0 {
+		return nil
+	} else if !d.begun {
+		data, d.begun = depsHeader(), true
+	}
+	return d.appendRecords(data, ids)
+}
+
+func (d *depsLog) appendRecords(data []byte, outputs []uint32) []byte {
 	words := func(words ...uint32) {
 		for _, word := range words {
 			data = native.AppendUint32(data, word)
 		}
 	}
-	for id, path := range d.paths {
+	for ; d.written < len(d.paths); d.written++ {
+		path := d.paths[d.written]
 		padding := -len(path) & (wordBytes - 1)
 		words(uint32(len(path) + padding + wordBytes))
 		data = append(append(data, path...), make([]byte, padding)...)
-		words(^uint32(id))
+		words(^uint32(d.written))
 	}
-	for _, output := range slices.Sorted(maps.Keys(d.records)) {
+	for _, output := range outputs {
 		r := d.records[output]
 		words(depsKindBit|uint32(depsHeadBytes+wordBytes*len(r.inputs)), output, uint32(r.mtime), uint32(r.mtime>>32))
 		words(r.inputs...)

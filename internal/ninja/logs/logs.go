@@ -25,6 +25,9 @@ const (
 	DepsFile     = ".ninja_deps"
 )
 
+// ClockTick bounds how far the clock that stamps files lags behind.
+const ClockTick = 10 * time.Millisecond
+
 // Logs holds both logs of a build directory. It is not safe for concurrent use.
 type Logs struct {
 	// Warnings names each log of an unknown version. Such a log is not read, and is started afresh, as ninja does.
@@ -33,15 +36,17 @@ type Logs struct {
 	dir      string
 	commands commandLog
 	deps     depsLog
+	recorded []string // the outputs of the runs that are not on the disk yet
 }
 
 // Run is one finished command.
 type Run struct {
 	Outputs                 []Output
 	Command, RspfileContent string
-	Started                 time.Time // ninja runs it again for an input that is newer than this
-	HasDeps                 bool      // the edge sets "deps"
-	Deps                    []string  // canonical paths
+	Started                 time.Time     // ninja runs it again for an input that is newer than this
+	Took                    time.Duration // zero keeps what is logged
+	HasDeps                 bool          // the edge sets "deps"
+	Deps                    []string      // canonical paths
 }
 
 // Output is a file that a command made.
@@ -107,22 +112,11 @@ func (l *Logs) Ended(output string) time.Time {
 	if entry.mtime == 0 {
 		return time.Time{}
 	}
-	if l.commands.version == commandsOfNinja110 || PathOf(output) != output { // it logs the output's own time
-		return time.Unix(0, entry.mtime)
-	}
-	return time.Unix(0, entry.mtime).Add(l.Took(output))
+	return time.Unix(0, entry.mtime).Add(time.Duration(entry.endMillis-entry.startMillis+1) * time.Millisecond)
 }
 
-// Took returns how long the last command that ninja ran for an output took.
-func (l *Logs) Took(output string) time.Duration {
-	entry := l.commands.entries[output]
-	return time.Duration(entry.endMillis-entry.startMillis+1) * time.Millisecond
-}
-
-// Lead returns how long the first build had been running when ninja created its log.
-func (l *Logs) Lead() time.Duration {
-	return time.Duration(l.commands.entries[l.commands.first].endMillis) * time.Millisecond
-}
+// DatesByStart reports whether the ninja that reads this log notes when a command began, and not its output's time.
+func (l *Logs) DatesByStart() bool { return l.commands.version >= commandsOfNinja112 }
 
 // HasDeps reports whether the log of dependencies vouches for an output of that age.
 func (l *Logs) HasDeps(output string, modified time.Time) bool {
@@ -143,53 +137,15 @@ func (l *Logs) Forget(outputs ...string) error {
 	if lines == nil {
 		return nil
 	}
-	return l.append(lines)
+	return l.append(CommandsFile, lines)
 }
 
-// Pause is Forget for outputs that ninja would leave alone. The log still tells this program so, even after a crash.
-func (l *Logs) Pause(command, rspfileContent string, started time.Time, outputs ...string) error {
-	return l.setAndAppend(^l.commands.hash(command, rspfileContent), started, outputs)
-}
-
-// Resume takes back a Pause, for outputs that are as they were.
-func (l *Logs) Resume(command, rspfileContent string, started time.Time, outputs ...string) error {
-	return l.setAndAppend(l.commands.hash(command, rspfileContent), started, outputs)
-}
-
-// Redate changes only the time of an output's entry.
-func (l *Logs) Redate(output string, started time.Time) {
-	l.commands.set(output, timestamp(started), l.commands.entries[output].hash)
-}
-
-// RedateDeps has the log of dependencies vouch for an output that has a new time.
-func (l *Logs) RedateDeps(output string, modified time.Time) {
-	if deps, known := l.Deps(output); known {
-		l.deps.set(output, timestamp(modified), deps)
-	}
-}
-
-// Paused reports whether the log said that this command made the output, until a Pause.
-func (l *Logs) Paused(output, command, rspfileContent string) bool {
-	return l.commands.entries[output].hash == ^l.commands.hash(command, rspfileContent)
-}
-
-func (l *Logs) setAndAppend(hash uint64, started time.Time, outputs []string) error {
-	var lines []byte
-	for _, output := range outputs {
-		if _, known := l.commands.entries[output]; known {
-			l.commands.set(output, timestamp(started), hash)
-			lines = l.commands.appendLine(lines, output)
-		}
-	}
-	return l.append(l.commands.appendLine(lines, endEntry))
-}
-
-func (l *Logs) append(lines []byte) error {
-	file, err := os.OpenFile(filepath.Join(l.dir, CommandsFile), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o666)
+func (l *Logs) append(name string, data []byte) error {
+	file, err := os.OpenFile(filepath.Join(l.dir, name), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o666)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(lines)
+	_, err = file.Write(data)
 	return errors.Join(err, file.Close())
 }
 
@@ -200,6 +156,12 @@ func (l *Logs) Record(run Run) {
 		l.commands.set(output.Path, timestamp(run.Started), hash)
 		if run.HasDeps && !l.deps.set(output.Path, timestamp(output.Modified), run.Deps) {
 			l.commands.set(output.Path, 0, 0)
+		}
+		if entry, logged := l.commands.entries[output.Path]; logged {
+			if run.Took > 0 {
+				entry.startMillis, entry.endMillis = 0, int(run.Took.Milliseconds())
+			}
+			l.commands.entries[output.Path], l.recorded = entry, append(l.recorded, output.Path)
 		}
 	}
 }
@@ -214,6 +176,7 @@ func timestamp(t time.Time) int64 {
 
 // Save writes each log that has changed.
 func (l *Logs) Save() error {
+	l.recorded = nil
 	// Dependencies go first, since it is the command's entry that vouches for them.
 	if err := l.write(DepsFile, &l.deps.changed, l.deps.encode); err != nil {
 		return err
@@ -221,21 +184,22 @@ func (l *Logs) Save() error {
 	return l.write(CommandsFile, &l.commands.changed, l.commands.encode)
 }
 
-// Checkpoint puts on the disk what has been recorded so far. Unlike Save, it may be called while commands are running.
+// Checkpoint adds to the files the runs that have been recorded since they were last written. Save must have come first.
 func (l *Logs) Checkpoint() error {
-	if err := l.write(DepsFile, &l.deps.changed, l.deps.encode); err != nil {
-		return err
-	}
 	var lines []byte
-	for _, output := range l.Outputs() {
-		if PathOf(output) == output && output != endEntry {
-			lines = l.commands.appendLine(lines, output)
+	for _, output := range l.recorded {
+		lines = l.commands.appendLine(lines, output)
+	}
+	deps := l.deps.encodeMore(l.recorded)
+	if l.recorded = nil; len(deps) > 0 {
+		if err := l.append(DepsFile, deps); err != nil {
+			return err
 		}
 	}
-	return l.append(l.commands.appendLine(lines, endEntry))
+	return l.append(CommandsFile, lines)
 }
 
-// write replaces a log's bytes. It keeps the file, whose birth tells when building began. Like ninja, it syncs nothing.
+// write replaces a log's bytes. It keeps the file, and so its owner. Like ninja, it syncs nothing.
 func (l *Logs) write(name string, changed *bool, encode func() []byte) error {
 	if !*changed {
 		return nil

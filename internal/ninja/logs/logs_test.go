@@ -24,8 +24,6 @@ func compile(output string, deps ...string) Run {
 	return Run{Outputs: []Output{{output, time.Unix(1e9, 1)}}, Command: "cc", Started: time.Unix(1e9, 0), HasDeps: true, Deps: deps}
 }
 
-const markLine = "0\t0\t0\t" + endEntry + "\t0\n"
-
 // The hashes are from logs that these versions of ninja wrote.
 func TestFormatOfEachNinja(t *testing.T) {
 	command := ": " + strings.Repeat("0123456789", 8) + "x"
@@ -39,7 +37,7 @@ func TestFormatOfEachNinja(t *testing.T) {
 		l := open(t, dir, version)
 		l.Record(Run{Outputs: []Output{{Path: "o"}}, Command: command})
 		err := l.Save()
-		if got, _ := os.ReadFile(filepath.Join(dir, CommandsFile)); err != nil || strings.ReplaceAll(string(got), markLine, "") != want {
+		if got, _ := os.ReadFile(filepath.Join(dir, CommandsFile)); err != nil || string(got) != want {
 			t.Errorf("%s: got %q, %v; want %q", version, got, err, want)
 		}
 		if !open(t, dir, "").Current("o", command, "") {
@@ -80,7 +78,7 @@ func TestATornLogLosesOnlyItsEnd(t *testing.T) {
 	l := twoRuns(t)
 	commands, deps := l.commands.encode(), l.deps.encode()
 	var torn Logs
-	if torn.commands.decode(commands[:len(commands)-len(markLine)-1]) != nil || torn.deps.decode(deps[:len(deps)-1]) != nil {
+	if torn.commands.decode(commands[:len(commands)-1]) != nil || torn.deps.decode(deps[:len(deps)-1]) != nil {
 		t.Fatal("a torn log was refused")
 	}
 	first, _ := torn.Deps("a.o")

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
@@ -9,7 +8,7 @@ import (
 
 // The fifth version wrote the file in /mnt/p, after one edge: cat in >out; test -e absent || echo side >side.
 // Never change it: it stands for build directories that users have.
-func TestTheFifthVersionsStateKeepsItsLooksAndWrites(t *testing.T) {
+func TestTheFifthVersionsStateKeepsOnlyItsWrites(t *testing.T) {
 	saved := stored{Kept: newKept("")}
 	check(t, read("testdata/044ef29", &saved))
 	files, _ := saved.Files.Load(nil)
@@ -18,8 +17,8 @@ func TestTheFifthVersionsStateKeepsItsLooksAndWrites(t *testing.T) {
 		t.Fatalf("got %+v", saved.Kept)
 	}
 	id := func(name string) disk.ID { return files.Below(disk.Root, "/mnt/p/"+name) }
-	if !slices.ContainsFunc(r.Found, func(look Look) bool { return look.File == id("in") }) || !slices.Contains(r.Missed, id("absent")) {
-		t.Errorf("it found %v, and missed %v", r.Found, r.Missed)
+	if r.Command != 0 || len(r.Found) > 0 {
+		t.Errorf("it is not in doubt: %+v", r)
 	}
 	for _, name := range []string{"out", "side"} {
 		if w := r.Write(id(name)); w == nil || w.Before != disk.Absent || w.After == disk.Absent {

@@ -10,7 +10,7 @@ import (
 
 // A Record is what the last run of an edge looked at and left, here or on the cluster.
 type Record struct {
-	Command uint64 // a hash of the command and its surroundings; 0 if it failed
+	Command uint64 // a hash of the command and its surroundings; 0 if it is in doubt
 	Remote  bool
 	Entry   step.ID // of the trace, if it is Remote
 
@@ -19,27 +19,17 @@ type Record struct {
 	Wrote  disk.Packed[Write] // sorted by File
 	// Settings are the files of /proc/sys and /sys that it looked at.
 	Settings map[string]disk.Signature
-	// Deps are what its depfile named, as indexes into State.Spellings.
-	Deps disk.Packed[uint32]
 
-	// Volatile says why it must run in every build, or is "".
-	Volatile string
-	// Afresh says that it may find no file of its last run, even if nothing has changed since.
-	Afresh bool
 	// Here says why the cluster's result for this command was of no use, or is "".
 	Here string
-	// Privileged says that it runs a program which gains rights only when it is not observed.
-	Privileged bool
-
-	// Held says why it runs only when ninja would, or is "".
-	Held string
-	// Keeps says that the files which it wrote are sources.
+	// Unverified says why its outputs could not be checked, or is "". It may then have looked at more.
+	Unverified string
+	// Wide says that it meets the files of edges which it does not need, so a try must hide all of those.
+	Wide bool
+	// Keeps says that the edge is an action, so the files that it makes are sources.
 	Keeps bool
-	// Stamp is the time that ninja had for its outputs when this was last found right, or when a build last refused to run it.
-	Stamp   int64
-	Refused bool
-	// Old says that an earlier release wrote this. Those did not judge Held or Keeps.
-	Old bool
+	// Logged is the time that ninja's log had for the edge. With another, ninja has run it since.
+	Logged int64
 }
 
 // A Look is at something that was there.
@@ -49,11 +39,12 @@ type Look struct {
 	Signature disk.Signature
 }
 
-// A Write is a change to a file. Both signatures are of its disk.Bytes.
+// A Write is a change to a file. Both signatures are of its disk.Bytes. Before is disk.Absent if the edge makes the
+// file from nothing.
 type Write struct {
 	File          disk.ID
 	Dated         bool   // the edge gave it a time of its own choice, which is then part of what it made
-	Unsure        bool   // nobody saw the edge create it
+	Varies        bool   // it differed between two runs on the same files
 	Kind          uint16 // the S_IFMT bits of a file that it removed
 	Before, After disk.Signature
 }

@@ -1,6 +1,6 @@
 // Package state is what "quarry ninja" keeps in a build directory between runs.
 //
-// Without it a build runs or fetches every edge again.
+// Without it every edge is in doubt, and is tried or fetched again.
 package state
 
 import (
@@ -12,6 +12,8 @@ import (
 	"io/fs"
 	"os"
 	"path"
+	"slices"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -21,10 +23,11 @@ import (
 // Dir is the directory, in a build directory, that holds all that is Quarry's own.
 const Dir = ".quarry"
 
-// The file is the header, a stored as a gob, and an XXH64 of both. Any change to what it holds takes a new header: see releases.go.
+// The file is the header, a stored as a gob, and an XXH64 of both.
+// Any change to what it holds takes a new header.
 const (
 	file          = Dir + "/state"
-	header        = "quarry ninja state 5\n"
+	header        = "quarry ninja state 6\n"
 	checksumBytes = 8
 )
 
@@ -44,35 +47,18 @@ type State struct {
 	// Changed is set by whoever changes what is in Kept.
 	Changed bool
 	Kept
-
-	spellings map[string]uint32
 }
 
 // Kept is what a State holds beside its files.
 type Kept struct {
-	Dir       string             // the build directory
-	Records   map[string]*Record // by edge
-	Tools     map[string]*Tool   // by the command that tried them
-	Spellings []string           // of the paths in depfiles
-	// Leftovers go by their paths from Dir. They are in ninja's log too, until ninja compacts that.
-	Leftovers map[string]Leftover
-	// Doubts go by their paths from Dir too. Unobserved is when a build last found that another program had worked there.
-	Doubts     map[string]Doubt
-	Unobserved int64
-	// Parents are the directories that builds made for outputs where the user keeps files too, by their paths from Dir.
-	Parents map[string]Parent
-	// Times are those with which edges left undeclared files where the user keeps files too, by their paths from Dir.
-	Times map[string]int64
-	// Replaced are outputs, by their paths from Dir, as they were before a run that ninja would have skipped. An edge that has no record lists each.
-	Replaced map[string]Replaced
-	// Named are the files that edges use and that may be the generator's, by their paths from Dir.
-	Named map[string]Named
-	// Began is when building began in Dir, and NinjaEnded when ninja last added to its log.
-	Began, NinjaEnded int64
+	Dir     string             // the build directory
+	Records map[string]*Record // by edge
+	Tools   map[string]*Tool   // by the command that tried them
 	// Quarantine names the newest of the cluster's rules that no record's entry falls under.
 	Quarantine string
-	// Manifest is that file's time, and Configured when a build first saw it so. The generator had ended by then.
-	Manifest, Configured int64
+	// Generator has, as its writes, what the generator makes in an emptied build directory. Its Logged is the time of
+	// the manifest. It is nil until that has been tried.
+	Generator *Record
 	// Generated is what the generator's sources were when the manifest was last found up to date.
 	Generated Generated
 	// Compacted is how many files there were when those of no record were last dropped.
@@ -85,51 +71,11 @@ type Generated struct {
 	Sources  uint64
 }
 
-// Replaced is what a file held until a time.
-type Replaced struct {
-	Was   disk.Signature
-	Until int64
-}
-
-// Named is how a file stood after the last regeneration.
-type Named struct {
-	Written int64 // the later of its birth and its time
-	Times   int   // that the generator's sources name it
-}
-
-// A Parent is a directory as a build left it.
-type Parent struct {
-	Born int64
-	Mode uint32
-}
-
-// A Leftover is a file that was taken for an unobserved command's.
-type Leftover struct {
-	Modified int64    // its time then
-	Tried    int64    // the time of the manifest, if the generator has written that and not the file; or BeingTried
-	Edges    []string // that ninja was running when it was written
-	Commands uint64   // a hash of theirs, or 0 if one had changed when the file was found
-}
-
-// A Doubt is about a file that may be an unobserved command's, the generator's or the user's.
-type Doubt struct {
-	Modified int64 // its time when the last build ended
-	Tried    bool  // the generator has run without it, or need not
-	Slight   bool  // if an edge wrote it, that edge will write undeclared files there again
-	Source   bool  // the doubt is settled
-	Kept     bool  // and for good, since the user has asked for the file
-	Stays    bool  // it is too likely to be the user's to be set aside
-}
-
-// BeingTried stands in for the time of a manifest that is about to be regenerated.
-const BeingTried = -1
+// ErrTooOld is for a state of versions 1 to 3, which does not tell well enough which edge made which file.
+var ErrTooOld = errors.New("is from an early version of Quarry")
 
 func newKept(dir string) Kept {
-	return Kept{
-		Dir: dir, Records: map[string]*Record{}, Tools: map[string]*Tool{},
-		Leftovers: map[string]Leftover{}, Doubts: map[string]Doubt{}, Parents: map[string]Parent{}, Times: map[string]int64{},
-		Named: map[string]Named{}, Replaced: map[string]Replaced{},
-	}
+	return Kept{Dir: dir, Records: map[string]*Record{}, Tools: map[string]*Tool{}}
 }
 
 type stored struct {
@@ -166,6 +112,9 @@ func (s *State) eachFile(visit func(*disk.ID)) {
 	for _, tool := range s.Tools {
 		tool.Files(visit)
 	}
+	if s.Generator != nil {
+		s.Generator.Files(visit)
+	}
 }
 
 func read(name string, into *stored) error {
@@ -173,34 +122,30 @@ func read(name string, into *stored) error {
 	if err != nil {
 		return err
 	}
-	switch end := len(data) - checksumBytes; {
-	case end < len(header) || binary.LittleEndian.Uint64(data[end:]) != xxhash.Sum64(data[:end]):
+	end := len(data) - checksumBytes
+	if end < len(header) || binary.LittleEndian.Uint64(data[end:]) != xxhash.Sum64(data[:end]) {
 		return fmt.Errorf("%s is damaged", name)
-	case formats[string(data[:len(header)])] == nil:
-		return fmt.Errorf("%s is from another version of Quarry", name)
-	default:
-		return formats[string(data[:len(header)])](gob.NewDecoder(bytes.NewReader(data[len(header):end])), into)
 	}
+	from := gob.NewDecoder(bytes.NewReader(data[len(header):end]))
+	switch strings.TrimPrefix(string(data[:len(header)]), "quarry ninja state ") {
+	case "6\n":
+		return from.Decode(into)
+	case "4\n", "5\n":
+		defer keepOnlyWrites(&into.Kept)
+		return from.Decode(into)
+	case "1\n", "3\n":
+		return fmt.Errorf("%s %w", name, ErrTooOld)
+	}
+	return fmt.Errorf("%s is from another version of Quarry", name)
 }
 
-// Spell returns the indexes of paths in Spellings.
-func (s *State) Spell(paths []string) []uint32 {
-	if s.spellings == nil {
-		s.spellings = make(map[string]uint32, len(s.Spellings))
-		for i, spelling := range s.Spellings {
-			s.spellings[spelling] = uint32(i)
-		}
+// keepOnlyWrites puts the edges of an earlier release in doubt. Where Varies is now, that marked its guesses.
+func keepOnlyWrites(kept *Kept) {
+	clear(kept.Tools)
+	for name, old := range kept.Records {
+		guessed := func(w Write) bool { return w.Varies || old.Keeps }
+		kept.Records[name] = &Record{Wrote: slices.DeleteFunc(old.Wrote, guessed)}
 	}
-	indexes := make([]uint32, len(paths))
-	for i, spelling := range paths {
-		index, known := s.spellings[spelling]
-		if !known {
-			index = uint32(len(s.Spellings))
-			s.Spellings, s.spellings[spelling] = append(s.Spellings, spelling), index
-		}
-		indexes[i] = index
-	}
-	return indexes
 }
 
 // Save replaces the stored state, if that is behind.

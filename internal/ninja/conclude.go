@@ -1,0 +1,169 @@
+package ninja
+
+// This file carries out the verdict on an edge that has been tried: its doubt ends, its files are swapped, it is listed
+// as unverified, or the build fails.
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/quarrylabs/quarry/internal/ninja/disk"
+	"github.com/quarrylabs/quarry/internal/ninja/local"
+	"github.com/quarrylabs/quarry/internal/ninja/state"
+	"github.com/quarrylabs/quarry/internal/ninja/verdict"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// The failures that only a ninja build has.
+const (
+	// Stale is that of an edge whose outputs may not be a clean build's, and which Quarry may not run or replace.
+	Stale step.FailureName = "stale"
+	// Unverified is that of an edge which cannot be checked, under Options.Strict.
+	Unverified step.FailureName = "unverified"
+)
+
+// conclude ends the turn of a task that is not due, unless it reports that --redo has it run.
+func (b *build) conclude(ctx context.Context, t *task, a *attempt, f verdict.Facts) (redo bool, err error) {
+	d := t.doubt
+	if a.met.level == verdict.Leftover || t.ranHere {
+		d.raise(a.met)
+	}
+	f.Doubt, f.Shared = d.level, false
+	differing, hindrance := b.judge(t, a, &f)
+	if t.checking && len(differing) > 0 {
+		message := fmt.Sprintf("%s is declared hermetic, but %s differs between the cluster and this machine",
+			t.name, b.files.Path(differing[0].File))
+		b.fail(t, &step.Failure{Name: step.Nondeterministic, Step: t.name, Message: message}, message)
+		return false, nil
+	}
+	if f.Trial == verdict.Different && !f.Swappable && !f.OnlySources && d.level < verdict.Changed && a.result != nil {
+		if err := b.markVarying(ctx, t, a); err != nil {
+			return false, err
+		}
+		differing, hindrance = b.judge(t, a, &f)
+	}
+	why := hindrance
+	if f.Trial == verdict.Impossible {
+		why = "It cannot be tried: " + a.obstacle
+	} else if f.Trial == verdict.Failed {
+		why = "It fails when it is tried"
+	}
+	switch verdict.Of(f) {
+	case verdict.Run:
+		return true, nil
+	case verdict.Stale:
+		b.failStale(t, d, why, a.run.Output)
+		return false, nil
+	case verdict.Swap:
+		if err := b.swap(t, a, differing); err != nil {
+			return false, err
+		}
+		if b.passAgain = true; a.result != nil && !t.ranHere {
+			b.show(t, ranHere, Event{Output: a.run.Output})
+		}
+	case verdict.Unverified:
+		a.record.Unverified = cmp.Or(a.obstacle, "it fails when it is tried")
+		if f.Trial == verdict.Different {
+			a.record.Unverified = "it makes another " + b.files.Path(differing[0].File) + " when it is tried, and that is among the sources"
+		}
+		b.keepSigns(t, a)
+	default:
+		if !t.ranHere {
+			b.explain(t, "is as it should be")
+		}
+	}
+	b.adopt(t, a, differing)
+	b.finish(t)
+	return false, nil
+}
+
+// adopt commits an attempt's record, with the files that differed as they now are on the disk.
+func (b *build) adopt(t *task, a *attempt, differing []*state.Write) {
+	r := a.record
+	for _, w := range differing {
+		if w.After = b.files.Sign(w.File, disk.Bytes); r.Unverified != "" && !t.ranHere && !b.made(t, w.File) {
+			w.Before = w.After // it is not the edge's
+		}
+	}
+	if t.ranHere { // the run on the disk has changed what the command keeps for itself
+		for i, look := range r.Found {
+			if a.seenAt(b.files.Path(look.File)).Changed {
+				r.Found[i] = b.lookAt(look.File, look.Sight)
+			}
+		}
+	}
+	r.Wrote = slices.DeleteFunc(r.Wrote, func(w state.Write) bool {
+		return w.Before == disk.Absent && w.After == disk.Absent && !t.declares(w.File)
+	})
+	if b.commit(t, r); a.seen != nil && r.Unverified == "" {
+		b.signListings(t, r, a.seen)
+	}
+}
+
+// keepSigns makes the record of an edge that could not be checked. It has all that the edge is known to look at and to
+// write, as that is now, so that a later change is noticed.
+func (b *build) keepSigns(t *task, a *attempt) {
+	r, old := a.record, cmp.Or(t.record, new(state.Record))
+	if !a.isWhole() || a.obstacle != "" {
+		r.Wrote = slices.Clone(old.Wrote)
+		for i, w := range r.Wrote {
+			if now := a.record.Write(w.File); !b.writeHolds(t, w) && b.isUnedited(t, w.File) || now == nil {
+				r.Wrote[i].After = b.files.Sign(w.File, disk.Bytes)
+			}
+		}
+		b.addDeclared(t, r)
+	}
+	looks := slices.Concat(r.Found, old.Found)
+	for _, name := range paths(slices.Concat(t.Inputs, t.Implicit)) {
+		looks = append(looks, state.Look{File: b.files.Resolve(b.dir, name, true, nil)})
+	}
+	for id, seen := range b.identify(cmp.Or(a.seen, new(local.Observation))) {
+		if seen.Names != nil && b.inProject(id) && !b.isScratch(id) {
+			looks = append(looks, state.Look{File: id, Sight: disk.Listed})
+		}
+	}
+	r.Found = nil
+	known := map[state.Look]bool{}
+	for _, look := range looks {
+		id := look.File
+		if look.Signature = 0; known[look] || !b.files.Stat(id).Exists() || r.Write(id) != nil || b.isOld(t, id) {
+			continue
+		}
+		if known[look] = true; look.Sight == disk.Listed {
+			names, _ := disk.ReadNames(b.files.Path(id)) // its own look tells if it has gone
+			look.Signature = b.signNames(t, id, names)
+		} else {
+			look = b.lookAt(id, look.Sight)
+		}
+		r.Found = append(r.Found, look)
+	}
+	r.Missed = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.Missed, old.Missed)))), func(id disk.ID) bool {
+		return b.files.Stat(id).Exists() && !b.isOld(t, id)
+	})
+}
+
+// failStale fails a task whose outputs may not be those of a clean build.
+func (b *build) failStale(t *task, d doubt, why, output string) {
+	advice := "With --redo, it is run"
+	switch {
+	case d.file != disk.Root && b.isBookkeeping(d.file):
+		advice = "Have it leave that out"
+	case d.file != disk.Root:
+		advice = "Remove " + b.files.Path(d.file) + ", and build with --redo"
+	}
+	message := fmt.Sprintf("%s is out of date, since %s. %s. %s.", t.name, cmp.Or(d.cause, "it made other files when it was tried"), why, advice)
+	if output != "" {
+		message += "\n" + output
+	}
+	b.refuse(t, &step.Failure{Name: Stale, Step: t.name, Message: message})
+}
+
+// refuse fails a task for which no command has failed.
+func (b *build) refuse(t *task, cause *step.Failure) {
+	t.phase, b.failures = failed, append(b.failures, failure{cause, t.Position})
+	if b.report.Note(cause.Message); b.stopped() {
+		b.stopRounds()
+	}
+}

@@ -1,0 +1,247 @@
+package ninja
+
+// An edge is free of doubt if its record holds: the command is the same, each look would find in a clean build what it
+// found, and each file that it wrote is as it left it. Files that later edges have changed count as they were before.
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sys/unix"
+
+	"github.com/quarrylabs/quarry/internal/ninja/disk"
+	"github.com/quarrylabs/quarry/internal/ninja/state"
+	"github.com/quarrylabs/quarry/internal/ninja/verdict"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// A doubt is the gravest reason for which a record does not hold.
+type doubt struct {
+	level verdict.Doubt
+	cause string
+	file  disk.ID // the old one that the edge uses, if that is the cause
+}
+
+func slight(cause string) doubt { return doubt{level: verdict.Slight, cause: cause} }
+
+func (d *doubt) raise(other doubt) {
+	if other.level > d.level {
+		*d = other
+	}
+}
+
+func (b *build) usesOld(level verdict.Doubt, id disk.ID) doubt {
+	return doubt{level, "it uses " + b.files.Path(id) + ", which a clean build would not have there", id}
+}
+
+// doubtOf judges a task's record. Once the task has had its turn, only what edges have done since counts.
+func (b *build) doubtOf(t *task) (d doubt) {
+	r := t.record
+	switch {
+	case r == nil:
+		return slight("it has no record")
+	case r.Command == 0:
+		d = slight("it has no record of a clean run")
+	case t.turn > 0:
+	case r.Command != b.hashCommand(t, r.Remote):
+		d = slight("its command or its environment has changed")
+	case b.options.Submit.Check && b.jobOf(t) != nil:
+		d = slight("--check tests it")
+	}
+	for name, signature := range r.Settings {
+		if t.turn == 0 && disk.SignSetting(name) != signature {
+			d.raise(slight(name + " has changed"))
+		}
+	}
+	d.raise(b.doubtOfLooks(t, r, t.turn > 0))
+	for _, w := range r.Wrote {
+		if d.level < verdict.Changed {
+			d.raise(b.doubtOfWrite(t, w))
+		}
+	}
+	return d
+}
+
+func (b *build) doubtOfLooks(t *task, r *state.Record, onlyMade bool) (d doubt) {
+	passes := func(id disk.ID) bool {
+		return d.level == verdict.Changed || onlyMade && (len(b.makersOf(id)) == 0 && !b.written[id] || b.isChangedLater(t, id))
+	}
+	for _, look := range r.Found {
+		switch id := look.File; {
+		case passes(id):
+		case look.Sight != disk.Listed && (!r.Remote || !b.files.Stat(id).IsDir()) && b.isLeftover(t, id):
+			d.raise(b.usesOld(verdict.Leftover, id))
+		case !b.lookHolds(t, r, look):
+			d.raise(b.changeOf(t, id, look.Sight))
+		}
+	}
+	for _, id := range r.Missed {
+		if !passes(id) && (b.files.Stat(id).Exists() && !b.isOld(t, id) && !b.isBookkeeping(id) ||
+			b.files.Stat(b.files.Parent(id)).IsLink() && !b.isOld(t, b.files.Parent(id))) {
+			d.raise(b.changeOf(t, id, disk.Bytes))
+		}
+	}
+	return d
+}
+
+func (b *build) isBookkeeping(id disk.ID) bool { return slices.Contains(bookkeeping, b.files.Name(id)) }
+
+func (b *build) lookHolds(t *task, r *state.Record, look state.Look) bool {
+	id := look.File
+	if look.Sight == disk.Listed {
+		names, _ := disk.ReadNames(b.files.Path(id)) // its own look tells if it has gone
+		return b.signNames(t, id, names) == look.Signature
+	}
+	now := b.files.Sign(id, look.Sight)
+	if now == look.Signature {
+		return look.Sight != disk.Bytes || r.Remote || !b.isDated(id) || slices.Contains(r.Found, b.lookAt(id, disk.Dated))
+	}
+	// A directory gets the clock's time from a new entry.
+	isBusy := b.files.Stat(id).IsDir() && (look.Sight == disk.Dated && b.written[id] || look.Sight == disk.Backdated && now == disk.Absent)
+	return isBusy || b.isChangedLater(t, id) && !b.isSource(id)
+}
+
+func (b *build) lookAt(id disk.ID, sight disk.Sight) state.Look {
+	return state.Look{File: id, Sight: sight, Signature: b.files.Sign(id, sight)}
+}
+
+// changeOf says how grave it is that a look no longer holds. The machine's files and the user's settings change all the
+// time, as do files' times. So may a file have done before the edge last ran, or the user touched its output.
+func (b *build) changeOf(t *task, id disk.ID, sight disk.Sight) doubt {
+	name := b.files.Path(id)
+	d := slight(name + " has changed")
+	if t.Edge == nil || sight != disk.Bytes && sight != disk.Listed && sight != disk.Examined || b.isCache(id) ||
+		!b.inProject(id) && !step.Within(name, b.layout.Checkout) && b.layout.IsSurroundings(name) ||
+		sight == disk.Examined && b.files.Stat(id).IsDir() {
+		return d
+	}
+	for !b.files.Stat(id).Exists() {
+		id = b.files.Parent(id)
+	}
+	if b.files.Stat(id).Changed >= max(b.statOf(t.name).Modified, b.logs.Started(t.name).UnixNano()) {
+		d.level = verdict.Changed
+	}
+	return d
+}
+
+func (b *build) doubtOfWrite(t *task, w state.Write) doubt {
+	id := w.File
+	if b.writeHolds(t, w) {
+		if w.Before != disk.Absent && b.isLeftover(t, id) {
+			return b.usesOld(verdict.Leftover, id)
+		}
+		return doubt{}
+	}
+	switch edited := b.files.Stat(id).Exists() && !b.isUnedited(t, id); {
+	case edited && t.declares(id) && b.isScratch(id):
+		return doubt{level: verdict.Changed, cause: b.files.Path(id) + " is not as it left it"}
+	case edited && w.Before != disk.Absent && b.isSource(id): // it is an input too
+		return b.changeOf(t, id, disk.Bytes)
+	}
+	return slight(b.files.Path(id) + " is not as it left it")
+}
+
+// writeHolds reports whether a file is as t left it, or as an edge that need not come before t has left it since.
+func (b *build) writeHolds(t *task, w state.Write) bool {
+	now := b.files.Sign(w.File, disk.Bytes)
+	return now == w.After || slices.ContainsFunc(b.makersOf(w.File), func(m *task) bool {
+		theirs := m.record.Write(w.File)
+		return theirs != nil && theirs.After == now && m != t && (m.Edge != nil || m.foreign && theirs.Before != disk.Absent) && !b.dependsOn(t, m)
+	})
+}
+
+// isChangedLater reports whether a file is as an edge that needs t has changed it.
+func (b *build) isChangedLater(t *task, id disk.ID) bool {
+	return slices.ContainsFunc(b.makersOf(id), func(m *task) bool {
+		w := m.record.Write(id)
+		return w != nil && w.Before != disk.Absent && m != t && m.Edge != nil && b.comesLater(m, t) &&
+			w.After == b.files.Sign(id, disk.Bytes)
+	})
+}
+
+// isSpoilt reports whether a file that t finds in a clean build still has a change by t itself, a later edge or one that
+// is gone. Nobody has it as it was before, so no try can stand for a clean build.
+func (b *build) isSpoilt(t *task, id disk.ID) bool {
+	makers := b.makersOf(id)
+	if len(makers) == 0 || b.isSource(id) || b.isOld(t, id) {
+		return false
+	}
+	now := b.files.Sign(id, disk.Bytes)
+	changed, renewed := false, false
+	for _, m := range makers {
+		if w := m.record.Write(id); w != nil && w.After == now {
+			renewed = renewed || b.dependsOn(t, m)
+			changed = changed || w.Before != disk.Absent && w.Before != now && (m == t || b.comesLater(m, t) && (m.Edge == nil || !m.record.Keeps))
+		}
+	}
+	return changed && !renewed && (now != disk.Absent || b.isMadeFor(t, id))
+}
+
+// isMadeFor reports whether the generator or an edge before t makes a file.
+func (b *build) isMadeFor(t *task, id disk.ID) bool {
+	return b.state.Generator.Write(id) != nil ||
+		slices.ContainsFunc(b.makersOf(id), func(m *task) bool { return b.dependsOn(t, m) && m.leaves(id) })
+}
+
+// findSpoilt returns why a record cannot stand for a clean build, or "".
+func (b *build) findSpoilt(t *task, r *state.Record) (reason string) {
+	r.Files(func(id *disk.ID) {
+		for _, file := range append(slices.Clip(b.tidied[*id]), *id) {
+			listed := file == *id || slices.ContainsFunc(r.Found, func(look state.Look) bool {
+				return look.File == *id && look.Sight == disk.Listed
+			})
+			if reason == "" && listed && b.isSpoilt(t, file) {
+				reason = "it needs " + b.files.Path(file) + " as it was before an edge changed it"
+			}
+		}
+	})
+	return reason
+}
+
+// isDated reports whether an edge has chosen a file's time.
+func (b *build) isDated(id disk.ID) bool {
+	return slices.ContainsFunc(b.makersOf(id), func(m *task) bool {
+		return m.record.Write(id) != nil && m.record.Write(id).Dated
+	})
+}
+
+// signNames returns the signature of the names that t can count on finding in a directory in a clean build.
+func (b *build) signNames(t *task, dir disk.ID, names []string) disk.Signature {
+	tidied := b.tidiedAfter(t, dir)
+	for id := range tidied {
+		names = append(slices.Clip(names), b.files.Name(id))
+	}
+	if len(tidied) > 0 {
+		names = slices.Compact(slices.Sorted(slices.Values(names)))
+	}
+	var text []byte
+	for _, name := range names {
+		id := b.files.Child(dir, name)
+		makers := b.makersOf(id)
+		unordered := slices.ContainsFunc(makers, func(m *task) bool { return m == t && t.creates(id) || b.made(m, id) }) &&
+			!slices.ContainsFunc(makers, func(m *task) bool { return b.dependsOn(t, m) })
+		if unordered || slices.Contains(cacheNames, name) || b.isOld(t, id) || t.Edge != nil && b.isTransient(t, id) {
+			continue
+		}
+		if kind := cmp.Or(b.files.Stat(id).Mode&unix.S_IFMT, tidied[id]); kind != 0 {
+			text = binary.AppendUvarint(append(append(text, name...), 0), uint64(kind))
+		}
+	}
+	return disk.Signature(xxhash.Sum64(text))
+}
+
+// tidiedAfter returns the kind of each file that t finds in a directory, and that it or a later task has removed.
+func (b *build) tidiedAfter(t *task, dir disk.ID) map[disk.ID]uint32 {
+	kinds := map[disk.ID]uint32{}
+	for _, id := range b.tidied[dir] {
+		for _, m := range b.makersOf(id) {
+			w := m.record.Write(id)
+			if w != nil && w.Kind != 0 && !b.files.Stat(id).Exists() && (m == t || b.dependsOn(m, t) && b.isMadeFor(t, id)) {
+				kinds[id] = uint32(w.Kind)
+			}
+		}
+	}
+	return kinds
+}

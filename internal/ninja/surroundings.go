@@ -1,0 +1,74 @@
+package ninja
+
+// This file says what a command depends on beside files.
+
+import (
+	"fmt"
+	"maps"
+	"os"
+	"runtime"
+	"slices"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sys/unix"
+
+	"github.com/quarrylabs/quarry/internal/ninja/disk"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// shellVariables tell only of the way by which the user's shell came to run this program.
+var shellVariables = []string{"_", "OLDPWD", "PWD", "SHLVL"}
+
+// sharingRules rises when results of the cluster that used to be accepted no longer are, so that each edge is judged again.
+const sharingRules = 1
+
+// lookRules rises when records of this machine's edges come to hold more, so that each runs again.
+const lookRules = 2
+
+// surroundings are hashes of what a command depends on beside files.
+type surroundings struct {
+	here, remote uint64
+	umask        uint32
+}
+
+func (b *build) readSurroundings() surroundings {
+	umask := unix.Umask(0o022)
+	unix.Umask(umask)
+	env := slices.DeleteFunc(os.Environ(), func(variable string) bool {
+		name, _, _ := strings.Cut(variable, "=")
+		return slices.Contains(shellVariables, name)
+	})
+	slices.Sort(env)
+	var system unix.Utsname
+	_ = unix.Uname(&system) // it fails only for a bad address
+	groups, _ := os.Getgroups()
+	boot := disk.Boot()                                   // the machine may have another processor after a start
+	priority, _ := unix.Getpriority(unix.PRIO_PROCESS, 0) // a process may ask for its own
+	here := fmt.Appendf(nil, "%d %d %d %d %d %q %q %d %d %d %v %s", step.Behaviour, lookRules, boot, runtime.NumCPU(), priority, env, b.machine.Env["PWD"], umask, os.Geteuid(), os.Getegid(), groups, system)
+	for _, resource := range []int{unix.RLIMIT_STACK, unix.RLIMIT_AS, unix.RLIMIT_DATA, unix.RLIMIT_FSIZE, unix.RLIMIT_CPU, unix.RLIMIT_CORE, unix.RLIMIT_NOFILE} {
+		var limit unix.Rlimit
+		_ = unix.Getrlimit(resource, &limit) // likewise
+		here = fmt.Append(here, limit)
+	}
+	variables := maps.Clone(b.machine.Env)
+	for _, declaration := range b.declarations {
+		for _, name := range declaration.Env {
+			variables[name] = fmt.Sprint(os.LookupEnv(name))
+		}
+	}
+	remote := fmt.Appendf(nil, "%d %d %q %q %d %v %v %q", step.Behaviour, sharingRules, variables, os.Getenv("PATH"), umask, b.machine.Objection, b.machine.KeepsLaunchers, b.declarations)
+	return surroundings{xxhash.Sum64(here), xxhash.Sum64(remote), uint32(umask)}
+}
+
+func (b *build) hashCommand(t *task, remote bool) uint64 {
+	around := b.surroundings.here
+	if remote {
+		around = b.surroundings.remote
+	}
+	hash := xxhash.NewWithSeed(around)
+	for _, text := range append(t.outputNames(), t.command(), t.Rspfile(), t.RspfileContent(), t.Deps(), t.Depfile()) {
+		_, _ = hash.WriteString(text + "\x00") // it never fails
+	}
+	return hash.Sum64()
+}

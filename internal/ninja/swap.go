@@ -1,0 +1,196 @@
+package ninja
+
+// This file has the only way in which Quarry changes a file that ninja would leave alone: an exchange that keeps the old
+// one. It needs no recovery, since an edge that has only some of its new files is in doubt like any other.
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path"
+	"slices"
+	"strconv"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/quarrylabs/quarry/internal/ninja/disk"
+	"github.com/quarrylabs/quarry/internal/ninja/local"
+	"github.com/quarrylabs/quarry/internal/ninja/state"
+)
+
+// replacedDir holds the files that were swapped out. Nothing removes them.
+const replacedDir = state.Dir + "/replaced"
+
+// hindrance says why a task's files may not be swapped, or is "".
+func (b *build) hindrance(t *task, differing []*state.Write) string {
+	for _, w := range differing {
+		id, why := w.File, ""
+		switch stat := b.files.Stat(id); {
+		case !b.files.Within(id, b.dir):
+			why = "it is outside the build directory"
+		case stat.IsDir() && !b.holdsOnlyOld(t, id) && !t.creates(id), stat.Exists() && !stat.IsDir() && !b.isUnedited(t, id):
+			why = "it has been edited"
+		case w.Before != disk.Absent && b.isSource(id):
+			why = "it is a source"
+		case b.options.Redo && t.ranHere:
+		default:
+			if later := b.scriptAfter(id); later != nil {
+				why = later.name + " would then run, which ninja would skip"
+			}
+		}
+		if why != "" {
+			return "Quarry cannot replace " + b.files.Path(id) + ": " + why
+		}
+	}
+	return ""
+}
+
+// scriptAfter returns an edge that a new file would make due, and that is neither understood, declared nor due anyway.
+func (b *build) scriptAfter(id disk.ID) *task {
+	if b.readers == nil {
+		b.readers = map[disk.ID][]*task{}
+		for _, t := range b.byEdge {
+			inputs, _ := b.inputsOf(t)
+			for _, in := range inputs {
+				if in.maker != nil && b.locate(in.node.Path) != in.file {
+					b.readers[b.locate(in.node.Path)] = append(b.readers[b.locate(in.node.Path)], t)
+				}
+				if b.inProject(in.file) {
+					b.readers[in.file] = append(b.readers[in.file], t)
+				}
+			}
+		}
+	}
+	met, due := map[*task]bool{}, map[*task]bool{}
+	for pending := slices.Clone(b.readers[id]); len(pending) > 0; pending = pending[1:] {
+		t := pending[0]
+		if met[t] || b.harmless[t] {
+			continue
+		}
+		if met[t] = true; !t.Phony && !b.isPlain(t) && b.declarationOf(t) == nil {
+			if !b.isDueAnyway(t, due) {
+				return t
+			}
+			continue
+		}
+		for _, name := range t.outputNames() {
+			pending = append(pending, b.readers[b.locate(name)]...)
+		}
+	}
+	for t := range met {
+		b.harmless[t] = true
+	}
+	return nil
+}
+
+// swap puts the files of an attempt in the places of those that differ.
+func (b *build) swap(t *task, a *attempt, differing []*state.Write) error {
+	before := b.outputTimes(t)
+	defer b.files.Rescan()
+	kept, err := b.newKeepingDir(t)
+	if err != nil {
+		return err
+	}
+	for _, w := range differing { // each directory before its files
+		if err := b.exchange(w, a.staged[w.File], kept); err != nil {
+			return fmt.Errorf("replace %s, a stale file of %s: %w", b.files.Path(w.File), t.name, err)
+		}
+	}
+	b.files.Rescan()
+	b.explain(t, "is replaced")
+	b.noteOnce("stale files have been replaced, and the old ones are kept in " + b.runner.Path(replacedDir))
+	b.log(t, before, local.Run{Deps: a.run.Deps})
+	return nil
+}
+
+// newKeepingDir returns the directory for this command's old files. A task that has used that gets another.
+func (b *build) newKeepingDir(t *task) (string, error) {
+	if b.keeping == "" || t.swapped {
+		if err := os.MkdirAll(b.runner.Path(replacedDir), 0o777); err != nil {
+			return "", err
+		}
+		for n := 1; ; n++ {
+			b.keeping = b.runner.Path(replacedDir) + "/" + time.Now().Format("2006-01-02T15.04.05-") + strconv.Itoa(n)
+			if err := os.Mkdir(b.keeping, 0o777); err == nil {
+				break
+			} else if !errors.Is(err, os.ErrExist) {
+				return "", err
+			}
+		}
+	}
+	t.swapped = true
+	return b.keeping, nil
+}
+
+// exchange moves the new file to where the old one is to be kept, and then has the two trade places in one call.
+func (b *build) exchange(w *state.Write, staged, keeping string) error {
+	name := b.files.Path(w.File)
+	kept, old, made := keeping+name[len(b.runner.Dir):], disk.StatOf(name), disk.StatOf(staged)
+	for disk.StatOf(kept).Exists() && !old.IsDir() { // two edges write it
+		kept += "~"
+	}
+	if err := errors.Join(os.MkdirAll(path.Dir(kept), 0o777), os.MkdirAll(path.Dir(name), 0o777)); err != nil {
+		return err
+	}
+	switch {
+	case made.IsDir() && old.IsDir():
+		return unix.Chmod(name, made.Mode&0o7777)
+	case !made.Exists() && !old.Exists(): // it has gone with its directory
+		return nil
+	case !made.Exists():
+		return unix.Renameat2(unix.AT_FDCWD, name, unix.AT_FDCWD, kept, unix.RENAME_NOREPLACE)
+	case made.IsDir(): // its files follow
+		staged = b.temporaryName()
+		if err := errors.Join(os.Mkdir(staged, 0o700), unix.Chmod(staged, made.Mode&0o7777)); err != nil {
+			return err
+		}
+	case made.IsRegular() && !w.Dated:
+		now := time.Unix(0, disk.CoarseNow())
+		if err := os.Chtimes(staged, now, now); err != nil {
+			return err
+		}
+	}
+	if giveTo(old, staged); !old.Exists() {
+		return unix.Renameat2(unix.AT_FDCWD, staged, unix.AT_FDCWD, name, unix.RENAME_NOREPLACE)
+	} else if err := unix.Renameat2(unix.AT_FDCWD, staged, unix.AT_FDCWD, kept, unix.RENAME_NOREPLACE); err != nil {
+		return err
+	}
+	return unix.Renameat2(unix.AT_FDCWD, kept, unix.AT_FDCWD, name, unix.RENAME_EXCHANGE)
+}
+
+// giveTo gives a file of root's to the owner of another, as after "sudo quarry ninja install" in a user's directory.
+// It spares one that would lend its owner's rights, or has another name.
+func giveTo(owner disk.Stat, name string) {
+	now := disk.StatOf(name)
+	if os.Geteuid() == 0 && owner.User != 0 && now.User == 0 && (now.IsDir() || now.Mode&0o6000 == 0 && now.Links == 1) {
+		_ = os.Lchown(name, int(owner.User), int(owner.Group)) // the file system may have no such user
+	}
+}
+
+// move renames a file of the cluster's into the place of one that ninja would replace too, also on another disk.
+func move(from, to string) error {
+	err := os.Rename(from, to)
+	if !errors.Is(err, unix.EXDEV) {
+		return err
+	}
+	via := path.Join(path.Dir(to), state.Dir+"-"+path.Base(from))
+	if target, err := os.Readlink(from); err == nil {
+		return errors.Join(os.Symlink(target, via), os.Rename(via, to))
+	}
+	source, err := disk.Open(from)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	copied, err := os.OpenFile(via, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, os.FileMode(disk.StatOf(from).Mode).Perm())
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(copied, source)
+	if err = errors.Join(err, copied.Close()); err != nil {
+		return errors.Join(err, os.Remove(via))
+	}
+	return os.Rename(via, to)
+}

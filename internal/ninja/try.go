@@ -1,0 +1,242 @@
+package ninja
+
+// This file tries an edge in a view that lacks the old files, and compares what it makes with what is on the disk.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"path"
+	"slices"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/ninja/disk"
+	"github.com/quarrylabs/quarry/internal/ninja/local"
+	"github.com/quarrylabs/quarry/internal/ninja/state"
+	"github.com/quarrylabs/quarry/internal/ninja/verdict"
+	"github.com/quarrylabs/quarry/internal/ninja/view"
+)
+
+// tryPatience bounds a try, as the default timeout does a step.
+const tryPatience = time.Hour
+
+// An attempt is a run of an edge away from the user's disk: in a view, or on the cluster.
+type attempt struct {
+	record *state.Record      // what it looked at, and what it left
+	staged map[disk.ID]string // where each of those files is
+	run    local.Run
+	// obstacle says why it tells nothing about a clean build, or is "".
+	obstacle string
+	// met is about the old files that it would have met on the disk.
+	met doubt
+
+	seen   *local.Observation // nil on the cluster
+	result *view.Result       // nil there too, and if the view stopped it
+}
+
+func (a *attempt) close() {
+	if a != nil && a.result != nil {
+		_ = a.result.Close() // the next build sweeps it up
+	}
+}
+
+// isWhole reports whether its record has all that the command writes.
+func (a *attempt) isWhole() bool { return a != nil && a.staged != nil && a.run.Err == nil }
+
+// try returns an error only if it is interrupted.
+func (b *build) try(ctx context.Context, t *task) (*attempt, error) {
+	if t.Console() {
+		return &attempt{record: b.newRecord(t), seen: new(local.Observation), obstacle: "it is in the console pool"}, nil
+	}
+	for wide := t.record != nil && t.record.Wide; ; wide = true {
+		a, err := b.tryWithout(ctx, t, b.oldFiles(t, wide))
+		if err != nil {
+			return nil, err
+		} else if wide || !b.sawOld(t, a.seen) {
+			a.record.Wide = wide
+			return a, nil
+		}
+		a.close()
+	}
+}
+
+// sawOld reports whether a command found an old file, or its name.
+func (b *build) sawOld(t *task, o *local.Observation) bool {
+	for id, seen := range b.identify(o) {
+		isOld := func(name string) bool { return b.isOld(t, b.files.Child(id, name)) }
+		if seen.First.Exists() && b.isOld(t, id) || slices.ContainsFunc(seen.Names, isOld) {
+			return true
+		}
+	}
+	return false
+}
+
+func (b *build) viewJob(edge *task, hidden []string) view.Job {
+	job := view.Job{
+		Dir: b.runner.Dir, Text: b.lineOf(edge), Scratch: b.temporaryName(), Hide: hidden,
+		Writable: append([]string{b.layout.Checkout}, b.layout.Mounts...), Files: map[string]string{},
+	}
+	for _, name := range append(edge.outputNames(), edge.Depfile(), edge.Rspfile()) {
+		if name != "" {
+			job.Mkdirs = append(job.Mkdirs, path.Dir(b.runner.Path(name)))
+		}
+	}
+	if edge.Rspfile() != "" {
+		job.Files[b.runner.Path(edge.Rspfile())] = edge.RspfileContent()
+	}
+	return job
+}
+
+// enterView returns a Result, an Obstacle or the error of ctx.
+func (b *build) enterView(ctx context.Context, job view.Job) (result *view.Result, obstacle *view.Obstacle, err error) {
+	bounded, cancel := context.WithTimeout(ctx, tryPatience)
+	defer cancel()
+	b.await(func() { result, err = view.Try(bounded, job) })
+	b.files.Rescan()
+	if obstacle, _ = errors.AsType[*view.Obstacle](err); err != nil && obstacle == nil {
+		obstacle = &view.Obstacle{Reason: "it takes over an hour", Observation: new(local.Observation)}
+	}
+	return result, obstacle, ctx.Err()
+}
+
+func (b *build) tryWithout(ctx context.Context, t *task, hidden []string) (*attempt, error) {
+	began := time.Now()
+	result, obstacle, err := b.enterView(ctx, b.viewJob(t, hidden))
+	b.report.Lap("view")
+	a := &attempt{record: b.newRecord(t), result: result}
+	switch {
+	case err != nil:
+		a.close()
+		return nil, err
+	case obstacle != nil:
+		a.obstacle, a.seen = obstacle.Reason, obstacle.Observation
+	default:
+		a.seen, a.run = result.Observation, local.Run{Err: result.Err, Output: result.Output}
+		if t.Deps() != "" && t.Depfile() != "" {
+			a.run.Deps = readDepfile(result.Locate(b.files.Path(b.locate(t.Depfile())))).Inputs
+		}
+		a.run.CutIncludes(t.Edge)
+		b.recordStaged(t, a, began)
+	}
+	b.recordLooks(t, a.record, a.seen)
+	a.met = b.hiddenFrom(t, a.seen, hidden)
+	a.obstacle = cmp.Or(a.obstacle, b.findSpoilt(t, a.record))
+	return a, nil
+}
+
+// recordStaged fills in what a command has left in its view.
+func (b *build) recordStaged(t *task, a *attempt, began time.Time) {
+	a.staged = map[disk.ID]string{}
+	names, staging := slices.Concat(a.result.Written, a.result.Removed), disk.New()
+	for _, id := range t.outputs {
+		names = append(names, b.files.Path(id))
+	}
+	for _, name := range names {
+		id, seen, at := b.files.Below(disk.Root, name), a.seen.Files[name], a.result.Locate(name)
+		if _, known := a.staged[id]; known || !b.isProduct(t, id) || seen == nil && b.parents[id] && !t.declares(id) {
+			continue
+		}
+		var found, left disk.Stat
+		signature, before := disk.Absent, disk.Absent
+		if at != "" {
+			file := staging.Resolve(disk.Root, at, false, nil)
+			left, signature = staging.Stat(file), staging.Sign(file, disk.Bytes)
+		}
+		if seen != nil && seen.First.Exists() || at == name {
+			found, before = b.files.Stat(id), b.files.Sign(id, disk.Bytes)
+		}
+		w := b.newWrite(t, id, seen, before)
+		if at == name || at == "" {
+			w.Before = before
+		}
+		endWrite(&w, found, left, signature, began)
+		a.staged[id], a.record.Wrote = at, append(a.record.Wrote, w)
+	}
+	a.record.SortWrites()
+}
+
+// hiddenFrom returns the gravest use that a command would have made of the hidden files. To write over one is none.
+func (b *build) hiddenFrom(t *task, o *local.Observation, hidden []string) (met doubt) {
+	for _, name := range hidden {
+		id, seen, dir := b.files.Below(disk.Root, name), o.Files[name], o.Files[path.Dir(name)]
+		switch asked := seen != nil && (seen.Asked || !seen.Replaced); {
+		case asked && !seen.Changed && !t.creates(id):
+			met.raise(b.usesOld(verdict.Leftover, id))
+		case asked || dir != nil && dir.Names != nil:
+			met.raise(b.usesOld(verdict.Slight, id))
+		}
+	}
+	return met
+}
+
+// differences returns the writes of an attempt that the disk does not have. A file that another edge has changed since t
+// wrote it counts as t left it.
+func (b *build) differences(t *task, a *attempt) (differing []*state.Write) {
+	for i := range a.record.Wrote {
+		w, stat := &a.record.Wrote[i], b.files.Stat(a.record.Wrote[i].File)
+		now, last := b.files.Sign(w.File, disk.Bytes), t.record.Write(w.File)
+		redated := w.Dated && a.staged[w.File] != "" && disk.StatOf(a.staged[w.File]).Modified != stat.Modified
+		if (now != w.After || redated) && (last == nil || last.After != w.After || now == w.After || !b.writeHolds(t, *last)) {
+			differing = append(differing, w)
+		}
+	}
+	return differing
+}
+
+// judge compares an attempt with the disk, and fills in the facts. It returns why the files may not be swapped, if so.
+func (b *build) judge(t *task, a *attempt, f *verdict.Facts) (differing []*state.Write, hindrance string) {
+	if f.Trial = verdict.Impossible; a.obstacle != "" {
+		return nil, ""
+	} else if a.run.Err != nil {
+		f.Trial = verdict.Failed
+		return nil, ""
+	}
+	differing = b.differences(t, a)
+	f.OnlySources = true
+	for _, w := range differing {
+		id, last := w.File, t.record.Write(w.File)
+		// With no old file in its way, the run on the disk was a clean one too.
+		w.Varies = w.Varies || t.ranHere && a.met.level == verdict.None || last != nil && last.Varies
+		seen := a.seenAt(b.files.Path(id))
+		switch {
+		case t.ranHere && a.met.level == verdict.None:
+		case w.Varies:
+			a.obstacle = b.files.Path(id) + " differs from run to run"
+		case w.Before != disk.Absent && !t.ranHere && !b.isMadeFor(t, id) && (!seen.Replaced || seen.Consulted):
+			a.obstacle = "it would change " + b.files.Path(id) + " again"
+		}
+		f.OnlySources = f.OnlySources && !t.declares(id) && !b.isScratch(id) && (!b.files.Within(id, b.dir) || w.Before != disk.Absent)
+	}
+	switch {
+	case a.obstacle != "":
+	case len(differing) == 0 || t.ranHere && a.met.level == verdict.None:
+		f.Trial = verdict.Equal
+	default:
+		hindrance = b.hindrance(t, differing)
+		f.Trial, f.Swappable = verdict.Different, hindrance == ""
+	}
+	return differing, hindrance
+}
+
+func (a *attempt) seenAt(name string) *local.Seen {
+	if a.seen == nil || a.seen.Files[name] == nil {
+		return new(local.Seen)
+	}
+	return a.seen.Files[name]
+}
+
+// markVarying tries a task once more, and marks the files that come out otherwise. Many hold the time, in seconds.
+func (b *build) markVarying(ctx context.Context, t *task, a *attempt) error {
+	b.await(func() { time.Sleep(time.Second) })
+	again, err := b.try(ctx, t)
+	if err != nil {
+		return err
+	}
+	defer again.close()
+	for i := range a.record.Wrote {
+		w := &a.record.Wrote[i]
+		other := again.record.Write(w.File)
+		w.Varies = again.isWhole() && (other == nil || other.After != w.After)
+	}
+	return nil
+}

@@ -1,0 +1,52 @@
+package ninja
+
+// This file keeps the directory in which a build stages files. Nothing there is the user's.
+
+import (
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"strconv"
+
+	"github.com/quarrylabs/quarry/internal/ninja/disk"
+	"github.com/quarrylabs/quarry/internal/ninja/state"
+	"github.com/quarrylabs/quarry/internal/ninja/view"
+)
+
+const (
+	stagingDir = state.Dir + "/staging"
+	// asideDir is where earlier releases kept the files that they had taken from their places.
+	asideDir = state.Dir + "/work"
+)
+
+// refuseFilesAside fails if a killed build of an earlier release has yet to put the user's files back.
+func (p *Project) refuseFilesAside() error {
+	dir := p.runner.Path(asideDir)
+	if notes, _ := fs.Glob(os.DirFS(dir), "*/*[-.][1o]*"); len(notes) > 0 { // journal-1, or N.origin
+		return &InputError{fmt.Errorf("an earlier version of Quarry has set files aside in %s. "+
+			"Build once with that version, which puts them back, or move what you need from there and remove it", dir)}
+	}
+	return nil
+}
+
+func (p *Project) temporaryName() string {
+	dir := path.Join(p.runner.Path(stagingDir), strconv.Itoa(os.Getpid()))
+	_ = os.MkdirAll(dir, 0o777) // its use will fail
+	p.temporaries++
+	return dir + "/" + strconv.Itoa(p.temporaries)
+}
+
+// tidyUp comes last in a build. If root has built in a user's directory, the user must be able to build there again.
+func (p *Project) tidyUp() {
+	_ = view.Sweep(p.runner.Path(stagingDir)) // it only takes room
+	if owner := disk.StatOf(p.runner.Dir); os.Geteuid() == 0 && owner.User != 0 {
+		_ = filepath.WalkDir(p.runner.Path(state.Dir), func(name string, entry fs.DirEntry, err error) error {
+			if err == nil && (entry.IsDir() || path.Base(path.Dir(name)) == state.Dir) {
+				giveTo(owner, name)
+			}
+			return nil
+		})
+	}
+}
