@@ -129,6 +129,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Serious bugs](bugs.md) | Each bug that could lose data, hang a build or give a wrong answer. Reading found most of them. |
 | [The load model](load-model.md) | A fake monorepo whose right outputs are known without Quarry, so that every measured run is checked. |
 | [Figures on one machine](one-machine.md) | Those of the second and third versions. |
+| [A small Day that tells the truth](small-day.md) | Long steps, commits that land, Git clones, and the CPU of each role. |
 | [The baseline](baseline.md) | The figures of the first whole version, before any tuning. |
 | [On 400 and 1,000 machines](scale.md) | The second version's aims for added wait, 1 s and 2 s, were met on 400 builders and missed on 1,000. Today's are stricter. |
 | [Beside Bazel with Buildbarn, and ninja](peers.md) | Quarry was 3.3 times as fast as Bazel on a cold build. Local ninja won on a chain of steps. |

@@ -11,9 +11,10 @@ import (
 
 // Checkout is a commit on disk: the top recipe, and the source tree beside it.
 type Checkout struct {
-	repo   *Repo
-	dir    string
-	commit Commit
+	repo    *Repo
+	dir     string
+	commit  Commit
+	tracked bool // by Git
 }
 
 // Checkout writes the first commit to dir, with a copy of the program at tool as its toolchain.
@@ -85,7 +86,9 @@ func (c *Checkout) Switch(commit Commit) error {
 			err = errors.Join(err, c.write(index, Version{}))
 		}
 	}
-	c.commit = commit
+	if c.commit = commit; err == nil && c.tracked {
+		return c.commitFiles()
+	}
 	return err
 }
 

@@ -41,6 +41,7 @@ type shape struct {
 	nodesFile          string
 	disturbed          bool
 	onlookers          bool
+	linked             bool
 	timeline           string
 	firstDriver        string
 	members, member    int

@@ -27,6 +27,7 @@ func TestOnARealCluster(t *testing.T) {
 	for _, c := range []struct{ args, want string }{
 		{"main --steps 70", "comment edit: ran 2 of"},
 		{"day --steps 70 --builds 6 --rate 20 --checkouts 2 --lag 2", "6 builds in"},
+		{"small-day --steps 70 --builds 3 --rate 20 --linked", "sources × 1, packaged inputs × 3"},
 		{"warm-storm --steps 70 --builds 2", "s: configure on builder-"},
 		{"in-flight --steps 70 --builds 8 --fault restart-schedulers", "sampled builds were evaluated again"},
 		{"evaluation --steps 120 --builds 3", "builds a second"},

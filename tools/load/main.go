@@ -3,11 +3,14 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"os"
 	"os/signal"
 	"runtime"
+	"slices"
 	"syscall"
 	"time"
 
@@ -31,9 +34,18 @@ type workload struct {
 	run         func(context.Context, *benchmark) error
 }
 
+const smallDay = "small-day"
+
+// presets are the defaults that some workloads have for the flags of all.
+var presets = map[string]map[string]string{
+	smallDay: {"time-scale": "0.5", "source-scale": "1", "builders": "4", "slots": "512"},
+}
+
 var workloads = []workload{
 	{"main", "Build the monorepo cold, again, after a comment edit and after a real edit", shape{steps: 40000}, runMainJob},
-	{"day", "Submit a history of commits at a steady rate, open loop", shape{steps: 40000, builds: 1000, rate: 4, lag: 100}, runDay},
+	{"day", "Submit a history of commits at a steady rate, open loop", shape{steps: 40000, builds: 1000, rate: 4, lag: 100, packageScale: 1}, runDay},
+	{smallDay, "A day that fits one machine of 32 cores, with steps long enough to show what they cost",
+		shape{steps: 3000, builds: 120, rate: 1.2, lag: 10, packageScale: 3}, runDay},
 	{"warm-storm", "Submit many commits at once, each a few files from a built base", shape{steps: 40000, builds: 200}, runWarmStorm},
 	{"cold-storm", "Submit many commits at once, with nothing built", shape{steps: 40000, builds: 200}, runColdStorm},
 	{"hog", "Submit small builds while one cold build fills the farm", shape{steps: 40000, builds: 40, rate: 2}, runHog},
@@ -90,12 +102,22 @@ func newWorkloadCommand(w workload, o *options) *cobra.Command {
 	command := &cobra.Command{
 		Use: w.name, Short: w.about, Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			for name, value := range presets[w.name] {
+				if flag := command.Flag(name); !flag.Changed {
+					if err := flag.Value.Set(value); err != nil {
+						return err
+					}
+				}
+			}
 			if err := s.check(w.defaults); err != nil {
 				return err
 			}
 			b := &benchmark{options: *o, shape: s, out: command.OutOrStdout()}
 			return b.run(command.Context(), w)
 		},
+	}
+	for _, name := range slices.Sorted(maps.Keys(presets[w.name])) {
+		command.Long = cmp.Or(command.Long, w.about+".\n\nIts own defaults:") + " --" + name + " " + presets[w.name][name]
 	}
 	flags := command.Flags()
 	flags.IntVar(&s.steps, "steps", s.steps, "steps in a build")
@@ -122,7 +144,10 @@ func newWorkloadCommand(w workload, o *options) *cobra.Command {
 		// Shows what watching costs a cluster. Off, so that runs stay comparable. Turn it on after a change to the
 		// dashboard or the queries. The gain is unmeasured; see journal/dashboard-tabs.md.
 		flags.BoolVar(&s.onlookers, "onlookers", false, "meanwhile keep dashboards open, and call why and logs 100 times a second")
-		flags.Float64Var(&s.packageScale, "package-scale", 1, "multiplies the inputs of the last step; at 1 they are 1 MiB for each 120 steps")
+		// Saves the disk a tree for each checkout. Off, since checkouts then share inodes and have no .git, as no
+		// engineer's does. Turn it on if they do not fit. See journal/small-day.md.
+		flags.BoolVar(&s.linked, "linked", false, "make checkouts of hard links, in place of Git clones")
+		flags.Float64Var(&s.packageScale, "package-scale", s.packageScale, "multiplies the inputs of the last step; at 1 they are 1 MiB for each 120 steps")
 	}
 	return command
 }

@@ -34,6 +34,11 @@ func (b *benchmark) newMonorepo(ctx context.Context, seed uint64) (m *monorepo, 
 	if m.base, err = m.repo.Checkout(b.newPath("base"), b.tool); err != nil {
 		return nil, err
 	}
+	if b.ownsFiles() {
+		if err := m.base.Track(); err != nil {
+			return nil, err
+		}
+	}
 	var configure time.Duration
 	if options.ConfigureTime(0) < time.Second { // or its work fits well within the time that it sleeps
 		if configure, err = m.timeConfigure(ctx); err != nil {
@@ -50,6 +55,9 @@ func (b *benchmark) newMonorepo(ctx context.Context, seed uint64) (m *monorepo, 
 		len(m.repo.Files), options.TimeScale, options.OutputScale, options.SourceScale, options.PackageScale, configure.Milliseconds())
 	return m, nil
 }
+
+// ownsFiles reports whether checkouts are Git clones. Only a Day's are: a storm's would be eight million files.
+func (s shape) ownsFiles() bool { return s.lag > 0 && !s.linked }
 
 // timeConfigure returns the least of several runs, so that noise never passes for critical path.
 func (m *monorepo) timeConfigure(ctx context.Context) (time.Duration, error) {

@@ -33,6 +33,7 @@ func (m *monorepo) measure(ctx context.Context, jobs []*job, checkouts int) (*ro
 	m.printf("  %s\n", r.usage)
 	m.printf("  the latest start of a client was %.3f s after it was due, which counts as added wait\n", r.latest.Seconds())
 	m.printf("  added wait of all builds: %s s\n", addedWaits(jobs))
+	m.printf("  total wait of all builds: %s s\n", totalWaits(jobs))
 	return r, nil
 }
 
@@ -61,6 +62,10 @@ func sampleOf(jobs []*job, measure func(*job) float64) sample {
 
 func addedWaits(jobs []*job) sample {
 	return sampleOf(jobs, func(j *job) float64 { return j.added().Seconds() })
+}
+
+func totalWaits(jobs []*job) sample {
+	return sampleOf(jobs, func(j *job) float64 { return j.wait().Seconds() })
 }
 
 // percentile is by nearest rank, so it is always a value that was measured.

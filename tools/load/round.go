@@ -89,7 +89,7 @@ func (m *monorepo) play(ctx context.Context, jobs []*job, checkouts int, faults 
 		r.latest = max(r.latest, j.build.Start.Sub(j.start))
 		clients += j.build.CPU
 	}
-	r.usage = after.since(before, clients)
+	r.usage = after.since(before, clients, r.executions, len(jobs))
 	return r, nil
 }
 
@@ -105,7 +105,12 @@ func (m *monorepo) cloneFor(ctx context.Context, jobs []*job, count int) ([]*fak
 		if count == len(jobs) {
 			future = commits[i : i+1]
 		}
-		if pool[i], err = m.base.Clone(m.newPath("checkout"), future); err != nil {
+		if m.ownsFiles() {
+			pool[i], err = m.base.GitClone(m.newPath("checkout"))
+		} else {
+			pool[i], err = m.base.Clone(m.newPath("checkout"), future)
+		}
+		if err != nil {
 			return err
 		}
 		return pool[i].Switch(commits[i])

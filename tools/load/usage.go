@@ -2,6 +2,10 @@ package main
 
 import (
 	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -9,7 +13,8 @@ import (
 
 // usage is what the nodes on this machine have used since they started.
 type usage struct {
-	cpu           map[string]float64 // seconds by role; a builder's includes its steps
+	cpu           map[string]float64 // seconds by role; a builder's includes its supervisor, but no step
+	machine       float64            // seconds of all processors
 	schedulerPeak uint64             // the largest resident size that any scheduler has had, in bytes
 }
 
@@ -19,21 +24,21 @@ func (f *farm) usage() usage {
 	if len(f.nodes) == 0 {
 		return u
 	}
+	if fs, err := procfs.NewDefaultFS(); err == nil {
+		stat, _ := fs.Stat()
+		all := stat.CPUTotal
+		u.machine = all.User + all.Nice + all.System + all.IRQ + all.SoftIRQ
+	}
 	processes, _ := procfs.AllProcs()
-	stats, children := map[int]procfs.ProcStat{}, map[int][]int{}
+	own, ofChildren := map[int]float64{}, map[int]float64{}
 	for _, process := range processes {
 		if stat, err := process.Stat(); err == nil {
-			stats[stat.PID] = stat
-			children[stat.PPID] = append(children[stat.PPID], stat.PID)
+			own[stat.PID] = stat.CPUTime()
+			ofChildren[stat.PPID] += stat.CPUTime()
 		}
 	}
-	const ticksPerSecond = 100
 	for _, node := range f.nodes {
-		for family := []int{node.PID}; len(family) > 0; {
-			stat := stats[family[0]]
-			u.cpu[node.Role] += stat.CPUTime() + float64(stat.CUTime+stat.CSTime)/ticksPerSecond
-			family = append(family[1:], children[family[0]]...)
-		}
+		u.cpu[node.Role] += own[node.PID] + ofChildren[node.PID]
 		if process, err := procfs.NewProc(node.PID); err == nil && node.Role == "scheduler" {
 			if status, err := process.NewStatus(); err == nil {
 				u.schedulerPeak = max(u.schedulerPeak, status.VmHWM)
@@ -43,13 +48,33 @@ func (f *farm) usage() usage {
 	return u
 }
 
-// since describes the use after an earlier reading, beside that of the clients.
-func (u usage) since(before usage, clients time.Duration) string {
-	text := fmt.Sprintf("CPU seconds: clients %.1f", clients.Seconds())
-	if len(u.cpu) == 0 {
-		return text
+// since describes the use after an earlier reading, beside that of the clients, in which so many steps and builds ran.
+func (u usage) since(before usage, clients time.Duration, steps, builds int) string {
+	var text strings.Builder
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', tabwriter.AlignRight)
+	_, _ = fmt.Fprintln(table, "CPU\tseconds\tms a step\tms a build\t")
+	row := func(who string, seconds float64) {
+		each := func(count int) string {
+			if count == 0 {
+				return "-"
+			}
+			return fmt.Sprintf("%.2f", 1000*seconds/float64(count))
+		}
+		_, _ = fmt.Fprintf(table, "%s\t%.1f\t%s\t%s\t\n", who, seconds, each(steps), each(builds))
 	}
-	used := func(role string) float64 { return max(0, u.cpu[role]-before.cpu[role]) }
-	return text + fmt.Sprintf(", schedulers %.1f, caches %.1f, builders and steps %.1f; peak scheduler memory %d MiB",
-		used("scheduler"), used("cache"), used("builder"), u.schedulerPeak>>20)
+	row("clients", clients.Seconds())
+	rest := u.machine - before.machine - clients.Seconds()
+	for _, role := range slices.Sorted(maps.Keys(u.cpu)) {
+		used := max(0, u.cpu[role]-before.cpu[role])
+		row(role+"s", used)
+		rest -= used
+	}
+	if u.machine > 0 { // the kernel adds a step's time to no parent's
+		row("steps and all else", max(0, rest))
+	}
+	_ = table.Flush() // a Builder takes every write
+	if u.schedulerPeak > 0 {
+		_, _ = fmt.Fprintf(&text, "peak scheduler memory %d MiB", u.schedulerPeak>>20)
+	}
+	return strings.ReplaceAll(strings.TrimRight(text.String(), "\n"), "\n", "\n  ")
 }

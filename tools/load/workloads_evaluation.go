@@ -113,6 +113,6 @@ func runEvaluation(ctx context.Context, b *benchmark) error {
 	if err = errors.Join(err, gateExecutions(executions, 0)); err != nil {
 		return err
 	}
-	b.printf("  %s\nevaluation: %.1f builds a second\n", b.farm.usage().since(before, time.Duration(clientCPU.Load())), float64(b.builds)/took.Seconds())
+	b.printf("  %s\nevaluation: %.1f builds a second\n", b.farm.usage().since(before, time.Duration(clientCPU.Load()), 0, b.builds), float64(b.builds)/took.Seconds())
 	return nil
 }

@@ -151,7 +151,7 @@ func (f *inFlight) timeUnderQuestions(ctx context.Context) error {
 	slowest, err := f.slowestCached(ctx, func(int) bool { return !answered.Load() })
 	if err = errors.Join(err, asking.Wait()); err == nil {
 		f.printf("  %d calls of why and logs, 100 a second: %s s; the slowest cached build meanwhile took %.3f s\n  %s\n",
-			len(answers), answers, slowest.Seconds(), f.farm.usage().since(before, 0))
+			len(answers), answers, slowest.Seconds(), f.farm.usage().since(before, 0, 0, 0))
 	}
 	return err
 }
@@ -198,7 +198,7 @@ func runInFlight(ctx context.Context, b *benchmark) (err error) {
 		return err
 	}
 	b.printf("%d builds with %d new steps each: submitted in %.1f s, and all seen evaluated after %.1f s\n  %s\n",
-		b.builds, f.newSteps(), submitted.Seconds(), time.Since(start).Seconds(), b.farm.usage().since(before, 0))
+		b.builds, f.newSteps(), submitted.Seconds(), time.Since(start).Seconds(), b.farm.usage().since(before, 0, 0, b.builds))
 	slowest, err := f.slowestCached(ctx, func(done int) bool { return done < 5 })
 	if err = errors.Join(err, f.timeUnderQuestions(ctx)); err != nil {
 		return err

@@ -98,7 +98,7 @@ func (l *listing) time(ctx context.Context, label string, client runner.Client, 
 		build, err = l.build(ctx, client, l.recipe())
 		return err
 	})
-	used := l.farm.usage().since(before, build.CPU)
+	used := l.farm.usage().since(before, build.CPU, executions, 1)
 	if err == nil {
 		err = errors.Join(gateExecutions(executions, needed), l.gateSteps(ctx, build.ID, l.want))
 	}

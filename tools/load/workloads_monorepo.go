@@ -88,7 +88,8 @@ func runDay(ctx context.Context, b *benchmark) error {
 	}
 	added := addedWaits(small)
 	b.printf("  %d builds that waited for at most %d steps, their own or others', added wait: %s s\n", len(alone), smallBuild, addedWaits(alone))
-	b.printf("  %d builds with at most %d new steps, added wait: %s s\n", len(small), smallBuild, added)
+	b.printf("  %d builds with at most %d new steps, added wait: %s s; total wait: %s s\n",
+		len(small), smallBuild, added, totalWaits(small))
 	b.printf("day at %g builds/s: added p99 %.3f s\n", b.rate, added.percentile(99))
 	return nil
 }

@@ -1,0 +1,25 @@
+# A small Day that tells the truth
+
+## The problem
+
+The manual's small Day was `day --steps 8000 --builds 120 --time-scale 0.25`, with the default lag of 100. Its first edit of a core header is commit 25, which would have landed at build 125. So no build ever inherited a rebuild, which is what makes the real Day's tail.
+Its short steps also hid the two costs of a builder that grow with a step's length: polling, and copies that are no longer reused.
+
+Checkouts were hard links to one tree. They shared inodes and page cache, and had no `.git`, so no idea for hashing less could be measured on them.
+
+## The choice
+
+`small-day` is a preset, so that nobody types nine flags. Its checkouts, and those of `day`, are Git clones with files and an index of their own, and each switch is a commit. They share only the objects.
+
+| checkouts | on disk, worked out | used for |
+| --- | --- | --- |
+| clones | 100 × 23 MB in the small Day; 300 MB each in the full one | Days |
+| hard links | one tree | storms, whose 200 clones would be eight million files; a Day with `--linked` |
+
+Each client still starts with an empty home, so nothing that one has hashed helps the next. A client that trusts Git's index will need a home for each machine.
+
+## A wrong guess about CPU
+
+The report had one figure for "builders and steps". To split it, the first try gave the steps the time of all processes below the supervisor, with their reaped children. That came to 0.1 ms a step, which no process can start in.
+The process tree showed why: a cell's first process lets the kernel reap its children, and the kernel then adds their time to nobody's. So the old figure had never held the steps at all, though the manual said so.
+The report now has builder and supervisor in one row, and the rest of the machine's busy time in another. That last row means something only on a quiet machine.
