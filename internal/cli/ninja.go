@@ -24,6 +24,7 @@ type ninjaCommand struct {
 	options   ninja.Options
 	dryRun    bool
 	recipe    string
+	together  []string
 	debugging []string
 	// edgeFailed says that the build failed by a command of its own.
 	edgeFailed bool
@@ -63,7 +64,9 @@ Ctrl-C cancels the build.`,
 	// Shows why an edge is not shared. Off, since it adds a line for each edge. Turn it on when a build runs more than
 	// it should. The gain is unmeasured; see journal/ninja.md.
 	flags.BoolVar(&n.options.Explain, "explain", false, "say of each edge where it ran, and why")
-	flags.StringVar(&n.recipe, "recipe", "", "write the translation to `FILE` instead of building")
+	flags.StringVar(&n.recipe, "recipe", "", "in a generator step, write the translation to `FILE` instead of building")
+	flags.StringArrayVar(&n.together, "together", nil,
+		"with --recipe, run in one step the edges that these comma-separated `PATTERNS` name")
 	// Needs no cluster. Off, since nobody else shares the results or lends builders. Turn it on to try Quarry, or
 	// offline. The gain is unmeasured; see journal/local-cluster.md and journal/bugs/local-hangs.md.
 	flags.BoolVar(&n.local, "local", false, "start a cluster on this machine for this command; its data is kept")
@@ -84,6 +87,8 @@ func (n *ninjaCommand) run(command *cobra.Command, targets []string) error {
 	switch {
 	case n.json && (n.dryRun || n.recipe != "" || command.Flags().Changed("tool") || command.Flags().Changed("version")):
 		return usageErrorf("--json prints a build, so it cannot go with -n, -t, --version or --recipe")
+	case len(n.together) > 0 && n.recipe == "":
+		return usageErrorf("--together needs --recipe")
 	case n.options.Jobs < 0:
 		return usageErrorf("-j takes a number that is not negative")
 	case n.options.Jobs == 0:
@@ -148,7 +153,7 @@ func (n *ninjaCommand) runOffline() error {
 	case err != nil:
 		return err
 	case n.recipe != "":
-		return project.WriteRecipe(n.recipe)
+		return project.WriteRecipe(n.recipe, n.together)
 	}
 	due, err := project.DryRun()
 	if due == 0 && err == nil {

@@ -25,10 +25,8 @@ type Change struct {
 	Removed bool        `json:",omitempty"`
 	Mode    fs.FileMode `json:",omitempty"`
 	// Time is a date that was chosen, and Tick one that was kept or copied from an earlier edge's file. With neither, it is the clock's.
-	Time *int64 `json:",omitempty"`
-	Tick int64  `json:",omitempty"`
-	// Clock is the time that the file really had, if that may have been written down: see noted.go.
-	Clock      int64      `json:",omitempty"`
+	Time       *int64     `json:",omitempty"`
+	Tick       int64      `json:",omitempty"`
 	Attributes attributes `json:",omitempty"`
 	Sparse     bool       `json:",omitempty"`
 	// Inode is the same for files that are hard links to each other.
@@ -58,11 +56,11 @@ func isAsStaged(info fs.FileInfo) bool {
 	return slices.Contains([]fs.FileMode{0o644, 0o755, fs.ModeDir | 0o755, fs.ModeSymlink | 0o777}, info.Mode()) && info.ModTime().Equal(time.Unix(blobs.FixedTime, 0))
 }
 
-// takeSurvey lists the mounts, and asks about directories and the files that are wanted.
-func takeSurvey(mounts []step.Place, wanted func(Path) bool) (survey, error) {
+// takeSurvey lists some trees, and asks about directories and the files that are wanted.
+func takeSurvey(roots []string, wanted func(Path) bool) (survey, error) {
 	s := survey{}
-	for _, mount := range mounts {
-		err := filepath.WalkDir(mount.Path, func(name string, entry fs.DirEntry, err error) error {
+	for _, root := range roots {
+		err := filepath.WalkDir(root, func(name string, entry fs.DirEntry, err error) error {
 			if err != nil {
 				return err
 			}
@@ -107,9 +105,9 @@ func (s survey) awaitTick() error {
 }
 
 // again takes the survey after a command. It asks about all that was asked about before, and all that may have changed.
-func (s survey) again(mounts []step.Place) (survey, error) {
+func (s survey) again(roots []string) (survey, error) {
 	touched := map[Path]bool{}
-	return takeSurvey(mounts, func(path Path) bool {
+	return takeSurvey(roots, func(path Path) bool {
 		if was, existed := s[path]; !existed || was.info != nil {
 			return true
 		}
@@ -163,7 +161,7 @@ func (s survey) since(t turn) ([]Change, error) {
 			same = same && (!hasOtherNames(was.info) || os.SameFile(was.info, now.info)) // or else a copy has broken the link
 			change.Written = !now.kind.IsDir() && (resized || was.info.Mode() != now.info.Mode())
 			linked = linked || hasOtherNames(now.info) && !os.SameFile(was.info, now.info) // as after ln -f of its like
-		} else if isLock := now.info.Size() == 0 && filepath.Dir(string(path)) == temp; !now.kind.IsDir() && !isLock { // any number may take a lock
+		} else if isLock := now.info.Size() == 0 && step.Within(string(path), temp); !now.kind.IsDir() && !isLock { // any number may take a lock
 			change.Written = true
 		}
 		if !same || !slices.Equal(change.Attributes, t.past[path].Attributes) {

@@ -3,9 +3,11 @@ package offline
 // This file gives compiles the times that they can notice. A step depends on each file whose time it sets, so all others keep the one that they are staged with.
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/json"
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"os/exec"
@@ -17,48 +19,32 @@ import (
 	"github.com/quarrylabs/quarry/internal/ninja/command"
 )
 
-// timeMacro is the time of a source, to a compiler.
-const timeMacro = "__TIMESTAMP__"
-
-// printedTime matches what timeMacro becomes.
+// printedTime matches what __TIMESTAMP__ becomes.
 var printedTime = regexp.MustCompile(`"\w{3} \w{3} [ \d]\d \d\d:\d\d:\d\d \d{4}`)
 
-// fewDates is how many chosen times of one edge compiles get unasked, if no text has timeMacro. That may be pasted together,
-// or come out of an archive. An unpacked archive has more times, and each compile would copy all those files.
-const fewDates = 100
-
-func isDated(change Change) bool {
-	return change.Mode.IsRegular() && change.Time != nil && *change.Time != stagedTime
-}
-
-// noteDates records among the parts the time of each changed file that a compile could notice.
-func (p *Plan) noteDates(parts string, changes []Change, now survey) error {
-	dated := slices.DeleteFunc(slices.Clone(changes), func(change Change) bool { return !isDated(change) })
+// noteTimes records among the parts the time of each changed file that a compile could notice.
+func (c clock) noteTimes(parts string, changes []Change, now survey) error {
 	var twins twinFinder
 	for _, change := range changes {
 		if change.Removed || !change.Mode.IsRegular() {
 			continue
 		}
-		key := Key(string(change.Path))
-		note, rare := filepath.Join(parts, DatesDir, key), filepath.Join(parts, ManyDatesDir, key)
-		matters := isDated(change) && (p.UsesTimeMacro || len(dated) <= fewDates) || lookAt(note) != nil
-		if !matters {
-			var err error
-			if matters, err = twins.has(change.Path, now); err != nil {
-				return err
-			}
+		// A date just after an earlier one looks like a tick.
+		at, dated := stagedTime+tick, change.Time != nil || change.Tick != 0 && c.start != stagedTime
+		if dated {
+			at = c.timeOf(change)
 		}
-		if !matters {
-			if note = rare; !isDated(change) && lookAt(note) == nil {
-				continue
-			}
-		}
-		if change.Time == nil {
-			change.Time = new(stagedTime + tick)
-		}
-		data, _ := json.Marshal(Change{Path: change.Path, Time: change.Time}) // it has no field that can fail
-		if err := errors.Join(os.MkdirAll(filepath.Dir(note), 0o755), os.WriteFile(note, data, 0o644)); err != nil {
+		isTwin, err := twins.has(change.Path, now)
+		if err != nil {
 			return err
+		}
+		data, _ := json.Marshal(Change{Path: change.Path, Time: &at}) // it has no field that can fail
+		for dir, belongs := range map[string]bool{TwinsDir: isTwin, DatesDir: dated && at != stagedTime} {
+			if note := filepath.Join(parts, dir, Key(string(change.Path))); belongs || lookAt(note) != nil {
+				if err := errors.Join(os.MkdirAll(filepath.Dir(note), 0o755), os.WriteFile(note, data, 0o644)); err != nil {
+					return err
+				}
+			}
 		}
 	}
 	return nil
@@ -66,9 +52,9 @@ func (p *Plan) noteDates(parts string, changes []Change, now survey) error {
 
 // replayDates gives the files the times that are noted for compiles.
 func (r Run) replayDates(arguments []string) error {
-	dirs := []string{DatesDir}
-	if r.Compiles && lookAt(filepath.Join(PartsDir, ManyDatesDir)) != nil && mayPrintTime(arguments) {
-		dirs = []string{ManyDatesDir, DatesDir} // a note in both is newer in the second
+	dirs := []string{TwinsDir}
+	if r.Compiles && lookAt(filepath.Join(PartsDir, DatesDir)) != nil && mayPrintTime(arguments) {
+		dirs = append(dirs, DatesDir)
 	}
 	dated := history{}
 	for _, dir := range dirs {
@@ -104,7 +90,8 @@ type twinFinder struct {
 }
 
 func (f *twinFinder) has(path Path, now survey) (bool, error) {
-	if missing, err := lacks(string(path), []string{"ragma", "once"}); err != nil || len(missing) > 0 {
+	text, err := readSource(path)
+	if err != nil || !bytes.Contains(text, []byte("ragma")) || !bytes.Contains(text, []byte("once")) {
 		return false, ignoreClosed(err)
 	}
 	if f.byName == nil {
@@ -117,7 +104,6 @@ func (f *twinFinder) has(path Path, now survey) (bool, error) {
 			}
 		}
 	}
-	text, err := os.ReadFile(string(path))
 	found := false
 	for _, others := range [][]Path{f.bySize[int64(len(text))], f.byName[filepath.Base(string(path))]} {
 		for _, other := range others {
@@ -129,6 +115,20 @@ func (f *twinFinder) has(path Path, now survey) (bool, error) {
 		}
 	}
 	return found, err
+}
+
+// readSource returns nothing for a file that begins as no text does.
+func readSource(path Path) ([]byte, error) {
+	file, err := os.Open(string(path))
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	reader := bufio.NewReader(file)
+	if start, _ := reader.Peek(reader.Size()); bytes.IndexByte(start, 0) >= 0 { // ReadAll meets any error again
+		return nil, nil
+	}
+	return io.ReadAll(reader)
 }
 
 // ignoreClosed drops the error of a file that no compiler could read either.

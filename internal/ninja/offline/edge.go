@@ -13,7 +13,6 @@ import (
 	"slices"
 	"strings"
 	"syscall"
-	"time"
 
 	"github.com/quarrylabs/quarry/internal/step"
 )
@@ -62,8 +61,6 @@ type Run struct {
 	Timeless bool `json:",omitempty"`
 	// Compiles says that the command gives a compiler a source.
 	Compiles bool `json:",omitempty"`
-	// Packs gives the files of earlier edges the same times in each run, so that an archive of them repeats.
-	Packs bool `json:",omitempty"`
 	// Limits are commands of the shell that set the generator's.
 	Limits []string `json:",omitempty"`
 }
@@ -143,7 +140,11 @@ func (r Run) executeAndNote(command []string) error {
 	if err != nil {
 		return err
 	}
-	past, err := plan.historyOf(slices.IndexFunc(plan.Edges, func(e Edge) bool { return e.Name == r.Name }))
+	index := slices.IndexFunc(plan.Edges, func(e Edge) bool { return e.Name == r.Name })
+	past, err := plan.historyOf(index)
+	if err == nil {
+		err = past.checkHoles()
+	}
 	if err != nil {
 		return err
 	}
@@ -155,19 +156,15 @@ func (r Run) executeAndNote(command []string) error {
 	ofBuild := func(path Path) bool {
 		return past[path].Path != "" || step.Within(string(path), dir) || named[filepath.Base(string(path))]
 	}
-	now := turn{author: r.Name, past: past, clock: past.fixedClock()}
+	now := turn{author: r.Name, past: past, clock: past.awaitClock()}
 	times := &now.clock
 	if r.Timeless {
 		times = nil
-	} else if !r.Packs {
-		if now.clock, err = past.recentClock(); err != nil {
-			return err
-		}
 	}
-	if err := errors.Join(plan.removeOwn(func(_, absolute string) string { return absolute }), past.replay(times)); err != nil {
+	if err := errors.Join(plan.removeOwn(step.DefaultDir), past.replay(times)); err != nil {
 		return err
 	}
-	inTemp, err := chooseTemp(plan.Mounts, nil, func(string, fs.DirEntry) (bool, bool) { return true, false })
+	inTemp, err := listTemp(everything)
 	if err != nil {
 		return err
 	}
@@ -175,20 +172,20 @@ func (r Run) executeAndNote(command []string) error {
 	if err := os.Chmod(dir, lookAt(dir).Mode()); err != nil {
 		return err
 	}
-	before, err := takeSurvey(slices.Concat(plan.Mounts, inTemp), ofBuild)
+	before, err := takeSurvey(append(inTemp, step.DefaultDir), ofBuild)
 	if err == nil {
 		err = before.awaitTick()
 	}
 	if err != nil {
 		return err
 	}
-	if err := r.execute(command); err != nil {
+	if err := plan.Edges[index].Group.around(func() error { return r.execute(command) }); err != nil {
 		return err
 	}
-	if inTemp, err = plan.edgesTemp(command, named, before); err != nil {
+	if inTemp, err = listTemp(func(cache Path) bool { _, given := before[cache]; return given }); err != nil {
 		return err
 	}
-	after, err := before.again(slices.Concat(plan.Mounts, inTemp))
+	after, err := before.again(append(inTemp, step.DefaultDir))
 	if err != nil {
 		return err
 	}
@@ -204,13 +201,10 @@ func (r Run) executeAndNote(command []string) error {
 			}
 		}
 	}
-	inTemp = slices.DeleteFunc(inTemp, func(entry step.Place) bool {
-		return !slices.ContainsFunc(changes, func(change Change) bool { return step.Within(string(change.Path), entry.Path) })
+	inTemp = slices.DeleteFunc(inTemp, func(entry string) bool {
+		return !slices.ContainsFunc(changes, func(change Change) bool { return step.Within(string(change.Path), entry) })
 	})
-	noted := notes{Changes: changes}
-	if !r.Timeless && !r.Packs && plan.keepClock(changes, time.Unix(0, now.clock.start), command) {
-		noted.Start = now.clock.start
-	}
-	text, _ := json.Marshal(noted) // they have no field that can fail
-	return errors.Join(keepTemp(PartsDir, inTemp), plan.noteDates(PartsDir, changes, after), writePart(notesDir, r.Name, text))
+	text, _ := json.Marshal(changes) // they have no field that can fail
+	return errors.Join(
+		keepTemp(PartsDir, inTemp), now.clock.noteTimes(PartsDir, changes, after), writePart(notesDir, r.Name, text))
 }

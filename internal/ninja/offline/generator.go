@@ -11,7 +11,6 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -50,11 +49,9 @@ var unrepeatable = regexp.MustCompile(`/(` +
 	`meson-private/((build|install|meson_test_setup|meson_benchmark_setup)\.dat(\.prev)?|__CMake_compiler_info__|cmake_[^/]+/)` +
 	`)/?$`)
 
-var pickledCommand = regexp.MustCompile(`/meson-private/meson_exe_[^/]+\.dat$`)
-
 // Settle makes what the generator has written the same in each run. It leaves the generator's inputs alone.
-func Settle(mounts []step.Place) error {
-	found, err := takeSurvey(mounts, everything)
+func Settle() error {
+	found, err := takeSurvey([]string{step.DefaultDir}, everything)
 	if err != nil {
 		return err
 	}
@@ -65,8 +62,6 @@ func Settle(mounts []step.Place) error {
 			err = errors.Join(os.Truncate(name, 0), os.Chtimes(name, time.Time{}, seen.info.ModTime()))
 		case unrepeatable.MatchString(name) || seen.kind.IsDir() && unrepeatable.MatchString(name+"/"):
 			err = os.RemoveAll(name)
-		case pickledCommand.MatchString(name):
-			err = sortPickledNames(name)
 		}
 		if err != nil {
 			return err
@@ -76,37 +71,33 @@ func Settle(mounts []step.Place) error {
 }
 
 // NoteGenerator adds to the plan, and to the parts in a directory, what sealing will not keep of the generator's work.
-func (p *Plan) NoteGenerator(parts string, commands []string) error {
+func (p *Plan) NoteGenerator(parts string) error {
 	began, err := stepBegan()
 	if err != nil {
 		return err
 	}
-	inTemp, err := generatorsTemp(p.Mounts, commands)
+	inTemp, err := listTemp(everything)
 	if err != nil {
 		return err
 	}
-	found, err := takeSurvey(slices.Concat(p.Mounts, inTemp), everything)
+	found, err := takeSurvey(append(inTemp, step.DefaultDir), everything)
 	if err != nil {
 		return err
 	}
 	staged := survey{}
 	for path, seen := range found {
-		if _, mounted := p.inTree(string(path)); mounted && isAsStaged(seen.info) && !hasOtherNames(seen.info) {
+		if step.Within(string(path), step.DefaultDir) && isAsStaged(seen.info) && !hasOtherNames(seen.info) {
 			staged[path] = sight{kind: seen.kind}
 		}
 	}
-	if p.Generator, err = found.since(turn{before: staged, clock: clock{began: began.UnixNano()}}); err != nil {
+	own := clock{start: stagedTime, began: began.UnixNano()}
+	if p.Generator, err = found.since(turn{before: staged, clock: own}); err != nil {
 		return err
 	}
-	p.keepClock(p.Generator, began.Add(-time.Second), nil) // an archive has whole seconds
-	return errors.Join(keepTemp(parts, inTemp), p.noteDates(parts, p.Generator, found))
-}
-
-// FindTimeMacro notes whether a compile could ask for the time of a source.
-func (p *Plan) FindTimeMacro(commands []string) error {
-	found, err := findSpelled(p.Mounts, commands, timeMacro)
-	p.UsesTimeMacro = len(found) > 0
-	return err
+	if lookAt(caches) != nil { // it may be empty, and $TMPDIR
+		err = os.MkdirAll(filepath.Join(parts, caches), 0o777)
+	}
+	return errors.Join(err, keepTemp(parts, inTemp), own.noteTimes(parts, p.Generator, found))
 }
 
 // stepBegan returns when the first process of this step started.
@@ -127,30 +118,6 @@ func stepBegan() (time.Time, error) {
 			return time.Now().Add(time.Duration(started)*(time.Second/ticksPerSecond) - time.Duration(uptime.Nano())), err
 		}
 	}
-}
-
-// sortPickledNames orders the set of variables' names in a command that Meson has pickled, which Python writes
-// in a random order. Each member is a reference to an earlier string: BINGET and a byte, or LONG_BINGET and four.
-func sortPickledNames(file string) error {
-	data, err := os.ReadFile(file)
-	if err != nil {
-		return err
-	}
-	const opening, addItems = "varnames\x94\x8f\x94(", 0x90
-	_, set, _ := bytes.Cut(data, []byte(opening))
-	var members [][]byte
-	for rest := set; len(rest) > 0; {
-		size := map[byte]int{'h': 2, 'j': 5}[rest[0]]
-		if rest[0] == addItems {
-			slices.SortFunc(members, bytes.Compare)
-			copy(set, bytes.Join(members, nil))
-			return os.WriteFile(file, data, 0o644)
-		} else if size == 0 || size > len(rest) {
-			break
-		}
-		members, rest = append(members, rest[:size]), rest[size:]
-	}
-	return nil
 }
 
 // Write puts the plan among the parts in a directory.

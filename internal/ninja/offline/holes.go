@@ -1,12 +1,12 @@
 package offline
 
-// This file hands on that a file is sparse. Where its holes lie depends on the builder's disk, so notes must not say.
+// This file stops an edge that would miss the holes of a file. Where they lie depends on the builder's file system, so
+// no step can hand them on.
 
 import (
-	"bytes"
-	"errors"
-	"io"
+	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"slices"
 
@@ -15,6 +15,15 @@ import (
 
 // leastHole is larger than those that a linker leaves, and than any disk's blocks.
 const leastHole = 4 << 20
+
+func (h history) checkHoles() error {
+	for _, path := range slices.Sorted(maps.Keys(h)) {
+		if h[path].Sparse {
+			return fmt.Errorf("%s has holes, which no step can hand on; fill them, or %s", path, RunTogether)
+		}
+	}
+	return nil
+}
 
 // isSparse reports whether a file has a hole of leastHole.
 func isSparse(path Path, info fs.FileInfo) bool {
@@ -39,26 +48,4 @@ func isSparse(path Path, info fs.FileInfo) bool {
 		}
 	}
 	return false
-}
-
-// copySparsely leaves a hole for each block of zeros.
-func copySparsely(to *os.File, from io.Reader) error {
-	const blockBytes = 4096
-	buffer, zeros := make([]byte, 256*blockBytes), make([]byte, blockBytes)
-	for size := int64(0); ; {
-		n, err := io.ReadFull(from, buffer)
-		if errors.Is(err, io.EOF) {
-			return to.Truncate(size)
-		} else if err != nil && !errors.Is(err, io.ErrUnexpectedEOF) {
-			return err
-		}
-		for block := range slices.Chunk(buffer[:n], blockBytes) {
-			if !bytes.Equal(block, zeros[:len(block)]) {
-				if _, err := to.WriteAt(block, size); err != nil {
-					return err
-				}
-			}
-			size += int64(len(block))
-		}
-	}
 }

@@ -10,13 +10,15 @@ import (
 	"fmt"
 	"os"
 	"strconv"
+	"strings"
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
-// The second mount, and what it holds.
+// The two mounts, and what the second holds.
 const (
+	BuildMount = "build" // the generator's working directory
 	PartsMount = "parts"
 	PartsDir   = "/.quarry"
 
@@ -24,10 +26,10 @@ const (
 	PlanFile    = "plan.json"
 	// TempDir is a copy of what the generator and the edges have handed on in /tmp.
 	TempDir = "tmp"
-	// DatesDir has a Change for each file whose time a compile could notice.
+	// TwinsDir has a Change for each header that GCC tells from another by its time alone.
+	TwinsDir = "twins"
+	// DatesDir has one for each file with a chosen date. A compile gets those only if its preprocessor prints a time.
 	DatesDir = "dates"
-	// ManyDatesDir has those that a compile gets only if its preprocessor prints a time.
-	ManyDatesDir = "many-dates"
 
 	notesDir    = "notes"    // those of each edge that is not plain
 	removalsDir = "removals" // a file for each path that was removed: the path, or nothing once it is back
@@ -38,15 +40,10 @@ const LayersDir = "layers"
 
 // A Plan is the graph of a translation.
 type Plan struct {
-	Mounts []step.Place // without PartsMount
 	// Generator is what the generator has done that the steps' inputs do not show.
 	Generator []Change
-	// System describes the generator's, if there is one.
+	// System describes the generator's.
 	System string
-	// SharedTemp are the paths in /tmp that several commands name.
-	SharedTemp []string
-	// UsesTimeMacro says that a compile could ask for the time of a source.
-	UsesTimeMacro bool
 	// Own are the files of the translation itself, which ninja's edges would not find.
 	Own   []Path
 	Edges []Edge // each after its Needs
@@ -60,6 +57,7 @@ type Edge struct {
 	// Plain says that it only compiles, links or archives. So it neither minds modes and times, nor leaves more than bytes.
 	Plain   bool     `json:",omitempty"`
 	Outputs []string `json:",omitempty"` // absolute; only if it is plain
+	Group   *Group   `json:",omitempty"` // if it stands for several
 }
 
 // Key returns a file name for a text.
@@ -86,21 +84,18 @@ func readJSON(file string, value any) error {
 	return json.Unmarshal(data, value)
 }
 
-// removeOwn takes the absolute path at which each of the mounts' paths is found.
-func (p *Plan) removeOwn(locate func(inTree, absolute string) string) error {
+// removeOwn takes the directory that has the BuildMount.
+func (p *Plan) removeOwn(root string) error {
 	for _, own := range p.Own {
-		if inTree, held := p.inTree(string(own)); held {
-			if err := os.RemoveAll(locate(inTree, string(own))); err != nil {
-				return err
-			}
+		if err := os.RemoveAll(moved(string(own), root)); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-func (p *Plan) inTree(absolute string) (string, bool) {
-	return (&step.Workspace{Mounts: p.Mounts}).InTree(absolute)
-}
+// moved returns where a path of the BuildMount is, if that is at root.
+func moved(path, root string) string { return root + strings.TrimPrefix(path, step.DefaultDir) }
 
 // ancestors marks the edges that one needs at any remove.
 func (p *Plan) ancestors(edge int) []bool {
@@ -169,8 +164,8 @@ func (w *writers) add(edge int, acts map[Path]act) error {
 		w.byPath[path][own] = append(w.byPath[path][own], edge)
 	}
 	if clash != "" {
-		return fmt.Errorf("the edges %s and %s both change %s, and neither waits for the other; make one depend on the other",
-			w.Edges[rival].Name, w.Edges[edge].Name, clash)
+		return fmt.Errorf("the edges %s and %s both change %s, and neither waits for the other; "+
+			"make one depend on the other, or %s", w.Edges[rival].Name, w.Edges[edge].Name, clash, RunTogether)
 	}
 	return nil
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
-// ResultArguments returns the command of the last step. That is no workspace step, and each mount is one of its outputs.
+// ResultArguments returns the command of the last step. That is no workspace step, and the BuildMount is its output.
 func ResultArguments() []string { return []string{PartsMount + "/" + ProgramFile, resultVerb} }
 
 // makeResult checks the order of each path's writers, and carries out the removals.
@@ -18,7 +18,7 @@ func makeResult() error {
 	if err := readJSON(filepath.Join(PartsMount, PlanFile), &plan); err != nil {
 		return err
 	}
-	if plan.System != "" && plan.System != DescribeSystem() {
+	if plan.System != DescribeSystem() {
 		return errors.New(`the edges ran on another system than the generator; give "quarry ninja" the generator's platform with --platform`)
 	}
 	rivals := newWriters(&plan)
@@ -30,11 +30,9 @@ func makeResult() error {
 		if err != nil {
 			return err
 		}
-		acts := actsOf(noted.Changes)
-		for _, mount := range plan.Mounts {
-			if err := addLayer(acts, filepath.Join(step.DefaultDir, LayersDir, Key(edge.Name), mount.Name), mount.Path); err != nil {
-				return err
-			}
+		acts := actsOf(noted)
+		if err := addLayer(acts, filepath.Join(step.DefaultDir, LayersDir, Key(edge.Name), BuildMount)); err != nil {
+			return err
 		}
 		if err := rivals.add(i, acts); err != nil {
 			return err
@@ -45,21 +43,22 @@ func makeResult() error {
 		return err
 	}
 	var here []string
+	root := filepath.Join(step.DefaultDir, BuildMount)
 	for _, path := range gone {
-		if inTree, held := plan.inTree(path); held {
-			here = append(here, filepath.Join(step.DefaultDir, inTree))
+		if step.Within(path, step.DefaultDir) {
+			here = append(here, moved(path, root))
 		}
 	}
-	return errors.Join(remove(here), plan.removeOwn(func(inTree, _ string) string { return inTree }))
+	return errors.Join(remove(here), plan.removeOwn(root))
 }
 
-// addLayer adds what the part of a layer for one mount holds.
-func addLayer(acts map[Path]act, dir, mount string) error {
+// addLayer adds what a layer holds for the BuildMount.
+func addLayer(acts map[Path]act, dir string) error {
 	if lookAt(dir) == nil {
 		return nil
 	}
 	return filepath.WalkDir(dir, func(name string, entry fs.DirEntry, err error) error {
-		if path := Path(mount + strings.TrimPrefix(name, dir)); err == nil && entry.IsDir() {
+		if path := Path(step.DefaultDir + strings.TrimPrefix(name, dir)); err == nil && entry.IsDir() {
 			acts[path] = needsDirectory
 		} else {
 			acts[path] = wrote

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/quarrylabs/quarry/internal/ninja/command"
 	"github.com/quarrylabs/quarry/internal/ninja/offline"
 	"github.com/quarrylabs/quarry/internal/recipe"
 )
@@ -23,21 +24,16 @@ type Offer struct {
 func OutputName(path string) string { return strings.NewReplacer("/", "-", "^", "-").Replace(path) }
 
 // Standalone returns a recipe for people and generators. It gives each offer by its OutputName, and as BuildOutput
-// the build directory, all as they are once every step has run. The workspace must have offline.PartsMount.
+// the build directory, all as they are once every step has run. The workspace must have offline's mounts.
 func (t *Translator) Standalone(steps []*Step, runs map[*Step]offline.Run, base map[string]string, offers []Offer) ([]byte, error) {
 	r := t.translate(steps, base, func(s *Step) []string { return runs[s].Arguments(t.arguments(s)) })
 	tree := &stepJSON{
 		Inputs: map[string]string{}, Layers: []string{output(baseStep)}, Run: offline.ResultArguments(),
-		Outputs: map[string]string{}, Platform: t.platform, Timeout: stepTimeout,
+		Outputs: map[string]string{offline.BuildMount: offline.BuildMount}, Platform: t.platform, Timeout: stepTimeout,
 	}
 	for _, s := range steps {
 		if s.Text != "" {
 			tree.Layers, tree.Inputs[offline.LayersDir+"/"+offline.Key(s.Output)] = append(tree.Layers, output(s.Name())), output(s.Name())
-		}
-	}
-	for name := range t.mounts {
-		if name != offline.PartsMount {
-			tree.Outputs[name] = name
 		}
 	}
 	r.Steps[treeStep] = tree
@@ -56,6 +52,9 @@ func (t *Translator) Standalone(steps []*Step, runs map[*Step]offline.Run, base 
 	}
 	return json.MarshalIndent(r, "", "  ")
 }
+
+// Script returns a script for the shell that runs a step's command as ninja would.
+func (t *Translator) Script(s *Step) string { return "exec " + command.Join(t.arguments(s)...) + "\n" }
 
 // clash returns a step that fails. So a name that two targets share stops only the builds that ask for it.
 func (t *Translator) clash(name string, rivals []Offer) *stepJSON {

@@ -3,9 +3,11 @@ package differential
 import (
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"os"
 	"path"
 	"path/filepath"
+	"reflect"
 	"regexp"
 	"slices"
 	"strings"
@@ -15,13 +17,10 @@ import (
 	"github.com/quarrylabs/quarry/test/harness"
 )
 
-// TestRecipeSeeds builds the first and the last project of each seed in two steps that start
-// alike. One runs ninja, and the other "quarry ninja --recipe". The build directories must be equal.
+// TestRecipeSeeds builds each seed's first project, that project with files added, removed and resized, and its last.
+// Two steps start alike: one runs ninja, and the other "quarry ninja --recipe". The build directories must be equal.
 func TestRecipeSeeds(t *testing.T) {
-	var first, last uint64
-	if _, err := fmt.Sscanf(*seeds, "%d-%d", &first, &last); err != nil || first > last {
-		t.Fatalf("-seeds is %q, not FIRST-LAST", *seeds)
-	}
+	first, last := seedRange(t)
 	testkit.Need(t, "/usr/bin/ninja", "/usr/bin/g++", "/usr/bin/clang++", "/usr/bin/ld.gold")
 	cluster := harness.Up(t, "--schedulers", "1", "--caches", "1", "--builders", "1", "--slots", "8")
 	t.Run("seed", func(t *testing.T) {
@@ -29,12 +28,55 @@ func TestRecipeSeeds(t *testing.T) {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
 				turns := plan(seed, "/build")
-				for _, turn := range []turn{turns[0], turns[len(turns)-1]} {
-					compareInSteps(t, cluster.Workspace(t), turn.project)
+				for _, p := range []*project{turns[0].project, reshaped(turns[0].project), turns[len(turns)-1].project} {
+					compareInSteps(t, cluster.Workspace(t), p)
 				}
 			})
 		}
 	})
+}
+
+// reshaped returns a project after an edit that adds a file, one that removes a file and one that resizes a file.
+// Where it has no such choice, a file that no edge names gets the edit.
+func reshaped(p *project) *project {
+	lacksOne := func(a, b *project) bool {
+		return slices.ContainsFunc(slices.Collect(maps.Keys(b.files)), func(name string) bool {
+			_, has := a.files[name]
+			return !has
+		})
+	}
+	resizes := func(a, b *project) bool {
+		return slices.ContainsFunc(slices.Collect(maps.Keys(b.files)), func(name string) bool {
+			old, has := a.files[name]
+			return has && !strings.Contains(b.files[name].text, "\nbuild ") && len(old.text) != len(b.files[name].text)
+		})
+	}
+	kinds := []struct {
+		made      func(before, after *project) bool
+		otherwise func(*project)
+	}{
+		{lacksOne, func(p *project) { p.source("notes/new", "") }},
+		{func(a, b *project) bool { return lacksOne(b, a) }, func(p *project) { delete(p.files, "src/notes/readme") }},
+		{resizes, func(p *project) { p.source(".gitignore", "/build\n") }},
+	}
+	edits, choices := maps.Clone(p.revision), slices.Clone(p.choices)
+	rand.New(rand.NewPCG(p.seed, 1)).Shuffle(len(choices), reflect.Swapper(choices))
+	var others []func(*project)
+	for _, kind := range kinds {
+		i := slices.IndexFunc(choices, func(choice string) bool {
+			return kind.made(p, newProject(p.seed, revision{choice: 1}, p.root))
+		})
+		if i < 0 {
+			others = append(others, kind.otherwise)
+		} else {
+			edits[choices[i]] = 1
+		}
+	}
+	edited := newProject(p.seed, edits, p.root)
+	for _, edit := range others {
+		edit(edited)
+	}
+	return edited
 }
 
 var edgeName = regexp.MustCompile(`(?m)^  description = edge (\S+)$`)
@@ -48,14 +90,20 @@ func compareInSteps(t *testing.T, w *harness.Workspace, p *project) {
 	for _, match := range edgeName.FindAllStringSubmatch(p.manifest.String(), -1) {
 		targets = append(targets, match[1])
 	}
+	var together []string
 	if p.declares("importer") {
-		failure := w.BuildFails("step_failed", writeSteps(w, p, targets)+"^quarry").Failure
+		failure := w.BuildFails("step_failed", writeSteps(w, p, targets, nil)+"^quarry").Failure
 		if !strings.Contains(failure.Message, "importer cannot be a step of a recipe, since it has a dyndep file") {
 			t.Fatalf("an edge with a dyndep file gives %+v", failure)
 		}
-		targets = slices.DeleteFunc(targets, func(name string) bool { return name == "importer" })
+		together = []string{"importer", "?.mod"}
 	}
-	file := writeSteps(w, p, targets)
+	for _, target := range targets {
+		if p.fixed("groups", 4) == 0 && len(p.failing) == 0 && p.fixed("group of "+target, 3) == 0 {
+			together = append(together, target)
+		}
+	}
+	file := writeSteps(w, p, targets, together)
 	if len(p.failing) > 0 {
 		if failure := w.BuildFails("step_failed", file+"^quarry").Failure; !slices.Contains(p.failing, failure.Step) {
 			t.Fatalf("ninja fails at %s, but the recipe gives %+v", p.failing, failure)
@@ -79,7 +127,7 @@ func compareInSteps(t *testing.T, w *harness.Workspace, p *project) {
 }
 
 // writeSteps writes a recipe whose outputs "ninja" and "quarry" are the build directory as each leaves it.
-func writeSteps(w *harness.Workspace, p *project, targets []string) string {
+func writeSteps(w *harness.Workspace, p *project, targets, together []string) string {
 	script := fmt.Sprintf("cd '%s'\n", p.root)
 	for _, name := range slices.Sorted(maps.Keys(p.files)) { // sealing keeps neither modes nor times
 		f := p.files[name]
@@ -97,6 +145,10 @@ func writeSteps(w *harness.Workspace, p *project, targets []string) string {
 		env[name] = value
 	}
 	root, names := strings.TrimPrefix(p.root, "/build/"), strings.Join(targets, " ")
+	translate := "/build/quarry ninja --recipe /build/generated.json "
+	if len(together) > 0 {
+		translate += "--together '" + strings.Join(together, ",") + "' "
+	}
 	inputs := harness.Inputs{root: "./checkout", "quarry": "./quarry"}
 	return w.WriteRecipe("build.json", harness.Recipe{
 		Steps: harness.Steps{
@@ -105,7 +157,7 @@ func writeSteps(w *harness.Workspace, p *project, targets []string) string {
 				Inputs: inputs, Env: env, Outputs: harness.Names{"out": path.Join(root, p.build)},
 			},
 			"configure": {
-				Run:    []string{"sh", "-ec", script + "/build/quarry ninja --recipe /build/generated.json " + names},
+				Run:    []string{"sh", "-ec", script + translate + names},
 				Inputs: inputs, Env: env, Recipes: harness.Names{"out": "generated.json"},
 			},
 		},

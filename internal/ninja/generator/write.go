@@ -1,0 +1,103 @@
+package generator
+
+// This file writes the recipe, and what its steps need beside it.
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/quarrylabs/quarry/internal/ninja/manifest"
+	"github.com/quarrylabs/quarry/internal/ninja/offline"
+	"github.com/quarrylabs/quarry/internal/ninja/translate"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// partsEnding makes the name of the directory beside a recipe that holds its plan.
+const partsEnding = ".parts"
+
+// Write puts the recipe in a file. It first removes the generator's logs, which would not repeat.
+func (x *Translation) Write(file string) error {
+	working, err := os.Getwd()
+	if err != nil {
+		return err
+	}
+	if !filepath.IsAbs(file) {
+		file = working + "/" + file
+	}
+	file = x.locate(file)
+	if !step.Within(file, step.DefaultDir) {
+		return errors.New("the recipe must lie in " + step.DefaultDir + ", where the generator can hand it on")
+	}
+	base, err := x.writeParts(file)
+	if err != nil {
+		return err
+	}
+	for name, absolute := range base {
+		relative, _ := filepath.Rel(filepath.Dir(file), absolute) // both are absolute
+		base[name] = "./" + strings.ReplaceAll(relative, "^", "^^")
+	}
+	recipe, err := x.translator.Standalone(x.steps, x.runs, base, x.offers())
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(file, append(recipe, '\n'), 0o666)
+}
+
+// writeParts returns the absolute path of each input that all steps have.
+func (x *Translation) writeParts(file string) (map[string]string, error) {
+	parts := file + partsEnding
+	x.plan.Own, x.plan.System = []offline.Path{offline.Path(file), offline.Path(parts)}, offline.DescribeSystem()
+	program, err := os.Executable()
+	if err == nil {
+		err = offline.Settle()
+	}
+	if err == nil {
+		err = x.plan.NoteGenerator(parts)
+	}
+	if err == nil {
+		err = x.plan.Write(parts)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if !step.Within(program, step.DefaultDir) { // a recipe can name nothing else
+		data, err := os.ReadFile(program)
+		if program = filepath.Join(parts, offline.ProgramFile); err == nil {
+			err = os.WriteFile(program, data, 0o777)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	base := map[string]string{offline.BuildMount: step.DefaultDir, offline.PartsMount + "/" + offline.ProgramFile: program}
+	for _, name := range []string{offline.PlanFile, offline.TempDir, offline.TwinsDir, offline.DatesDir} {
+		if part := filepath.Join(parts, name); x.exists(part) {
+			base[offline.PartsMount+"/"+name] = part
+		}
+	}
+	return base, nil
+}
+
+// offers returns the targets' files, and whatever else in the manifest has the name that one of those gets.
+func (x *Translation) offers() (offers []translate.Offer) {
+	offered := map[*manifest.Node]bool{}
+	for _, node := range filesFor(x.targets) {
+		if node.Producer != nil && !x.Regenerators[node.Producer] && utf8.ValidString(node.Path) {
+			offered[node], offers = true, append(offers, translate.Offer{Name: node.Path, Path: x.locate(node.Path)})
+		}
+	}
+	for _, offer := range slices.Clone(offers) {
+		other := x.Graph.Nodes[translate.OutputName(offer.Name)]
+		if other == nil || offered[other] {
+			continue
+		}
+		if files := filesFor([]*manifest.Node{other}); len(files) != 1 || files[0].Path != offer.Name {
+			offers = append(offers, translate.Offer{Name: other.Path})
+		}
+	}
+	return offers
+}
