@@ -7,10 +7,13 @@ import (
 	"strings"
 )
 
+// Release is the number at the top of the changelog.
+const Release = "0.8.0"
+
 // Protocol numbers the meaning of the messages between nodes and clients. Nodes work
 // together only if theirs are equal. Raise it when an earlier program would misread or drop
 // something that matters, such as a new kind of fact.
-const Protocol = 7
+const Protocol = 8
 
 // A Version identifies a program.
 type Version struct {
@@ -21,12 +24,16 @@ type Version struct {
 // Unstated stands for a peer that states no version, in the message that refuses it.
 var Unstated = Version{Program: "from before version checks", Protocol: 1}
 
-// Own returns this program's version. Go takes it from the module's tag or commit.
+// Own returns this program's version: its release, and the commit if Go has noted one.
 func Own() Version {
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		return Version{info.Main.Version, Protocol}
+	if info, ok := debug.ReadBuildInfo(); ok {
+		for _, setting := range info.Settings {
+			if setting.Key == "vcs.revision" {
+				return Version{fmt.Sprintf("%s+%.12s", Release, setting.Value), Protocol}
+			}
+		}
 	}
-	return Version{"(devel)", Protocol}
+	return Version{Release, Protocol}
 }
 
 func (v Version) String() string { return fmt.Sprintf("%s (protocol %d)", v.Program, v.Protocol) }

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/quarrylabs/quarry/internal/testkit"
+	"github.com/quarrylabs/quarry/internal/version"
 	"github.com/quarrylabs/quarry/test/harness"
 )
 
@@ -42,8 +43,11 @@ func TestArchiveIsReproducibleAndRunsABuild(t *testing.T) {
 	if slices.ContainsFunc(program.Progs, func(p *elf.Prog) bool { return p.Type == elf.PT_INTERP }) {
 		t.Error("the program is not static")
 	}
-	if version := w.Shell("prefix/bin/quarry --version"); !strings.Contains(version, "(protocol ") {
-		t.Errorf("--version says %q", version)
+	if says := w.Shell("prefix/bin/quarry --version"); !strings.Contains(says, version.Release) || !strings.Contains(says, "(protocol ") {
+		t.Errorf("--version says %q", says)
+	}
+	if heading := w.Shell("grep -m1 '^## [0-9]' prefix/share/doc/quarry/CHANGELOG.md"); !strings.Contains(heading, version.Release) {
+		t.Errorf("the changelog begins with %q", heading)
 	}
 
 	w.Write("job/name", w.Salt)

@@ -19,7 +19,7 @@ mkdir -p "$doc"
 go build -o "$root/bin/quarry" ./cmd/quarry
 # For another GOARCH, a second build runs on this machine.
 GOARCH=$(go env GOHOSTARCH) go build -o "$stage/quarry" ./cmd/quarry
-version=$("$stage/quarry" --version | cut -d' ' -f3 | tr -d '()')
+version=$("$stage/quarry" --version | cut -d' ' -f3)
 
 completion() { "$stage/quarry" completion "$1" | install -D /dev/stdin "$root/share/$2"; }
 completion bash bash-completion/completions/quarry
