@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"slices"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/client"
@@ -47,6 +48,9 @@ type stepJSON struct {
 	Recorded string      `json:"recorded,omitzero"`
 	Log      string      `json:"log,omitzero"`
 	LogLost  bool        `json:"log_lost,omitzero"`
+
+	LostOutputs    outputsJSON `json:"lost_outputs,omitempty"`
+	MaybeUnreached bool        `json:"maybe_unreached,omitzero"`
 }
 
 type entryJSON struct {
@@ -117,12 +121,18 @@ func toOutputsJSON(outputs []content.Entry) outputsJSON {
 // timeLayout is RFC 3339 at a fixed width, so that times also sort as text.
 const timeLayout = "2006-01-02T15:04:05.000000Z07:00"
 
-func toStepJSON(s client.Step, lostLogs map[content.Digest]bool) stepJSON {
-	line := stepJSON{Name: s.Name, ID: s.ID.String(), How: s.How, Outputs: outputsJSON{}}
+func toStepJSON(s client.Step, lost map[content.Digest]bool) stepJSON {
+	line := stepJSON{Name: s.Name, ID: s.ID.String(), How: s.How, Outputs: outputsJSON{}, MaybeUnreached: s.MaybeUnreached}
 	if entry := s.Entry; entry != nil {
-		line.Outputs, line.Builder = toOutputsJSON(entry.Outputs), entry.Builder
+		line.Outputs, line.LostOutputs, line.Builder = toOutputsJSON(entry.Outputs), outputsJSON{}, entry.Builder
+		for _, output := range entry.Outputs {
+			if lost[output.Digest] || slices.Contains(s.Lost, output.Name) {
+				line.LostOutputs[output.Name] = line.Outputs[output.Name]
+				delete(line.Outputs, output.Name)
+			}
+		}
 		line.Started, line.Recorded = entry.Started.UTC().Format(timeLayout), entry.Recorded.UTC().Format(timeLayout)
-		if line.LogLost = lostLogs[entry.Log.Digest]; entry.Log.Size > 0 && !line.LogLost {
+		if line.LogLost = lost[entry.Log.Digest]; entry.Log.Size > 0 && !line.LogLost {
 			line.Log = entry.Log.Digest.String()
 		}
 	}

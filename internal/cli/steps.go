@@ -23,11 +23,11 @@ func newStepsCommand() *cobra.Command {
 				return err
 			}
 			if c.json {
-				lost, err := farm.LostLogs(ctx, steps)
+				lost, err := farm.LostBlobs(ctx, steps)
 				if ctx.Err() != nil {
 					return context.Cause(ctx)
 				} else if err != nil {
-					c.notef("quarry: the cache has not said which logs it still has, so some that are listed may be gone")
+					c.notef("quarry: the cache has not said which logs and outputs it still has, so some that are listed may be gone")
 				}
 				for _, s := range steps {
 					c.printJSON(toStepJSON(s, lost))
@@ -39,6 +39,9 @@ func newStepsCommand() *cobra.Command {
 				took, builder := "-", "-"
 				if s.Entry != nil {
 					took, builder = s.Entry.Recorded.Sub(s.Entry.Started).Round(time.Millisecond).String(), s.Entry.Builder
+				}
+				if s.MaybeUnreached {
+					s.How += "?"
 				}
 				c.printRow(s.How, took, builder, s.ID.String(), s.Name)
 			}

@@ -22,6 +22,10 @@ type Step struct {
 	How   string      // ran, cached or failed
 	Entry *step.Entry // nil if the trace has none
 	Also  []string    // the names of other workspace steps that came to the same entry
+
+	// Only a build that did not succeed has these.
+	Lost           []string // the outputs that were no longer whole when it was first listed
+	MaybeUnreached bool     // it is a hit that the build may have ended before it came to
 }
 
 // Steps lists the steps of a finished build. The whole list comes from one leader.
@@ -33,6 +37,7 @@ func (c *Client) Steps(ctx context.Context, id string) (steps []Step, err error)
 				steps = append(steps, Step{
 					Name: string(line.GetName()), ID: wire.ToDigest(line.GetId()), How: line.GetHow(),
 					Entry: wire.ToEntry(line.GetEntry()), Also: wire.ToNames(line.GetAlso()),
+					Lost: wire.ToNames(line.GetLost()), MaybeUnreached: line.GetMaybeUnreached(),
 				})
 			}
 			return nil
@@ -41,27 +46,33 @@ func (c *Client) Steps(ctx context.Context, id string) (steps []Step, err error)
 	return steps, err
 }
 
-// logPatience bounds LostLogs, since a listing is of use while the cache is down.
-const logPatience = 5 * time.Second
+// lostPatience bounds LostBlobs, since a listing is of use while the cache is down.
+const lostPatience = 5 * time.Second
 
-// LostLogs returns the steps' logs that the cache no longer has. An entry outlasts its log, which a rerun need not print again.
-func (c *Client) LostLogs(ctx context.Context, steps []Step) (map[content.Digest]bool, error) {
-	var logs []content.Digest
+// LostBlobs returns those of the steps' logs and outputs that the cache lacks. An entry outlasts them.
+func (c *Client) LostBlobs(ctx context.Context, steps []Step) (map[content.Digest]bool, error) {
+	var blobs []content.Digest
 	for _, s := range steps {
-		if s.Entry != nil && s.Entry.Log.Size > 0 {
-			logs = append(logs, s.Entry.Log.Digest)
+		if s.Entry == nil {
+			continue
+		}
+		if s.Entry.Log.Size > 0 {
+			blobs = append(blobs, s.Entry.Log.Digest)
+		}
+		for _, output := range s.Entry.Outputs {
+			blobs = append(blobs, output.Digest)
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, logPatience)
+	ctx, cancel := context.WithTimeout(ctx, lostPatience)
 	defer cancel()
-	sizes, err := c.store.Sizes(ctx, logs)
+	sizes, err := c.store.Sizes(ctx, blobs)
 	if err != nil {
 		return nil, err
 	}
 	lost := map[content.Digest]bool{}
 	for i, size := range sizes {
 		if size < 0 {
-			lost[logs[i]] = true
+			lost[blobs[i]] = true
 		}
 	}
 	return lost, nil

@@ -3,6 +3,7 @@ package evaluator
 import (
 	"context"
 
+	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/evaluator/graph"
 	"github.com/quarrylabs/quarry/internal/evaluator/load"
 	"github.com/quarrylabs/quarry/internal/evaluator/retain"
@@ -36,11 +37,12 @@ func (m *Memo) seasonOf(request *Request) retain.Season {
 	return m.retained.SeasonOf(request.Period, request.AcceptedIndex)
 }
 
-// RetainEntries keeps what entries refer to for as long as a build that has ended. It passes over what is gone.
-func (m *Memo) RetainEntries(ctx context.Context, request *Request, entries []*step.Entry, loader *load.Loader, world retain.World) error {
+// RetainEntries keeps what entries refer to for as long as a build that has ended, and returns what is no longer whole.
+func (m *Memo) RetainEntries(
+	ctx context.Context, request *Request, entries []*step.Entry, loader *load.Loader, world retain.World,
+) (gone map[content.Ref]bool, err error) {
 	if request.Period == 0 && !request.Restored {
-		return nil
+		return nil, nil
 	}
-	_, err := retain.NewKeeper(request.Recipe, m.retained.WarySeason(request.Period), nil, loader, m.retained, world).Entries(ctx, entries)
-	return err
+	return retain.NewKeeper(request.Recipe, m.retained.WarySeason(request.Period), nil, loader, m.retained, world).Entries(ctx, entries)
 }

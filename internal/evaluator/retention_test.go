@@ -10,7 +10,6 @@ import (
 	"github.com/quarrylabs/quarry/internal/evaluator"
 	"github.com/quarrylabs/quarry/internal/evaluator/query"
 	"github.com/quarrylabs/quarry/internal/step"
-	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/test/model"
 )
 
@@ -251,24 +250,33 @@ func BenchmarkAllHitsByPeriod(b *testing.B) {
 	}
 }
 
-func TestACancelledBuildKeepsItsHitsBeforeAnyoneListsThem(t *testing.T) {
-	testkit.KnownBug(t, "listed-but-not-kept", "lists an output that is gone")
+func TestACancelledBuildPassesOffNoCollectedOutputAsKept(t *testing.T) {
 	f := newFarm(t, 1, hasher)
-	f.build(wide(3, ""), inPeriod(1))
-	f.retained = nil
+	first := f.submit(wide(3, ""), inPeriod(1))
+	f.finish()
 	b := f.submit(wide(3, ""), inPeriod(7))
 	b.cancel()
 	b.ending = query.Ending{Index: f.index, Failures: []*step.Failure{step.Fail(step.Cancelled, "cancelled")}}
-	kept := slices.Clone(f.retained) // all else may be collected now
-	for _, line := range b.steps() {
-		if !slices.Contains(kept, line.Entry.Outputs[0].Ref) {
-			t.Errorf("for %s, it lists an output that is gone", line.Name)
+	collected := first.steps()[0]
+	f.store.Delete(collected.Entry.Outputs[0].Digest)
+	f.retained = nil
+	lines := b.steps()
+	for _, line := range lines {
+		output, lost := line.Entry.Outputs[0], len(line.Lost) > 0
+		if lost != (line.ID == collected.ID) || !lost && !slices.Contains(f.retained, output.Ref) {
+			t.Errorf("of %s, it calls %q lost, and retained %v", line.Name, line.Lost, f.retained)
 		}
+		if !line.MaybeUnreached {
+			t.Errorf("it passes off %s as reached", line.Name)
+		}
+	}
+	if b.ending.Done = len(lines); len(lines) != len(first.steps()) || b.steps()[0].MaybeUnreached {
+		t.Errorf("had it come to all, it would list %v", b.steps())
 	}
 }
 
-func TestACancelledBuildListsTheSameOnceACollectedDirectoryIsBack(t *testing.T) {
-	testkit.KnownBug(t, "steps-grow-later", "and later")
+// The scheduler stores a list that is not repeatable.
+func TestAListAroundACollectedDirectoryIsNotRepeatable(t *testing.T) {
 	tree := model.Directory(map[string]*model.Value{"a": model.File("a")})
 	maker := &model.Program{Number: 1, Run: func(content.Digest) map[string]*model.Value { return map[string]*model.Value{"out": tree} }}
 	f, commit := newFarm(t, 1, hasher, maker), seal(map[string]*model.Step{
@@ -278,12 +286,15 @@ func TestACancelledBuildListsTheSameOnceACollectedDirectoryIsBack(t *testing.T) 
 	b := f.submit(commit)
 	b.cancel()
 	b.ending = query.Ending{Index: f.index, Failures: []*step.Failure{step.Fail(step.Cancelled, "cancelled")}}
-	listing, _ := f.store.Get(tree.Digest)
-	f.store.Delete(tree.Digest)
-	f.memo = evaluator.NewMemo(1 << 20)
-	first := len(b.steps())
-	f.store.Put(listing)
-	if later := len(b.steps()); later != first {
-		t.Errorf("it listed %d steps, and later %d", first, later)
+	b.yield = func(struct{}) bool { return true }
+	expect := func(steps int, repeatable bool) {
+		t.Helper()
+		view := query.NewView(b.request, b.ending, evaluator.NewMemo(1<<20), b)
+		if lines, err := view.List(t.Context()); err != nil || len(lines) != steps || view.Repeatable(lines) != repeatable {
+			t.Errorf("it listed %d steps, which is repeatable: %t (%v)", len(lines), view.Repeatable(lines), err)
+		}
 	}
+	expect(2, true)
+	f.store.Delete(tree.Digest)
+	expect(1, false)
 }

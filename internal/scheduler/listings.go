@@ -4,67 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"iter"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
-	"github.com/quarrylabs/quarry/internal/evaluator/query"
 	"github.com/quarrylabs/quarry/internal/ledger/state"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
-
-// Steps implements wire.SchedulerServer.
-func (s *scheduler) Steps(name *wire.BuildName, stream wire.Scheduler_StepsServer) error {
-	return s.lead(stream.Context(), func(ctx context.Context, t *term) error {
-		record, active, err := t.find(ctx, name.GetId())
-		if err != nil {
-			return err
-		}
-		if active != nil {
-			// It may have ended under a successor.
-			return cmp.Or(t.ledger.Confirm(ctx), status.Errorf(codes.FailedPrecondition, "build %s has not ended", record.GetId()))
-		}
-		if err := t.ledger.Confirm(ctx); err != nil {
-			return err
-		}
-		if err := t.answers.reserve(ctx, stream.Context(), record.GetResult().GetProgress()); err != nil {
-			return err
-		}
-		lines, err := t.list(ctx, record)
-		if err != nil {
-			return err
-		}
-		if record.State() == wire.StateFailed {
-			outcomes, err := t.outcomesOf(ctx, record, nil)
-			if err != nil {
-				return err
-			}
-			for i := range lines {
-				outcomes.correct(&lines[i])
-			}
-		}
-		for batch := range inBatches(toStepLines(lines)) {
-			if err := stream.Send(&wire.StepsBatch{Steps: batch}); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-}
-
-func toStepLines(lines []query.Line) iter.Seq[*wire.StepLine] {
-	return func(yield func(*wire.StepLine) bool) {
-		for _, line := range lines {
-			if !yield(&wire.StepLine{
-				Name: []byte(line.Name), Id: line.ID[:], How: line.How, Entry: wire.FromEntry(line.Entry), Also: wire.FromNames(line.Also),
-			}) {
-				return
-			}
-		}
-	}
-}
 
 // Trace implements wire.SchedulerServer. It confirms before it reads, so that
 // nothing is left out, and again before it sends, so that nothing that it read

@@ -31,6 +31,18 @@ func (s *scheduler) fetch(ctx context.Context, ref content.Ref) (data []byte, er
 	return data, err
 }
 
+// put stores a blob that tells of a build.
+func (s *scheduler) put(ctx context.Context, data []byte) (content.Ref, error) {
+	blob, bundle := content.BytesBlob(data), new(content.Bundle)
+	bundle.Add(blob)
+	return blob.Ref, whileWritable(ctx, s.unwritable, func(ctx context.Context) error {
+		_, err := s.store.Upload(ctx, bundle, []content.Ref{blob.Ref})
+		return err
+	})
+}
+
+func (s *scheduler) unwritable() bool { return !s.caches.Writable() }
+
 var (
 	errNoCache  = errors.New("no cache node answers, and they have the build's recipes and logs: 'quarry status' shows them")
 	errNoStamps = errors.New("too few cache nodes work to keep what this build lists: 'quarry status' shows them")
@@ -44,7 +56,7 @@ type impatientStore struct {
 }
 
 func (s *scheduler) storeForQuestions() content.Store {
-	return impatientStore{s.store, func() bool { return s.caches.Dead() >= len(s.roster.Members().Caches) }, func() bool { return !s.caches.Writable() }}
+	return impatientStore{s.store, func() bool { return s.caches.Dead() >= len(s.roster.Members().Caches) }, s.unwritable}
 }
 
 func (s impatientStore) Fetch(ctx context.Context, refs []content.Ref, receive func(content.Ref, []byte) error) error {
@@ -52,19 +64,23 @@ func (s impatientStore) Fetch(ctx context.Context, refs []content.Ref, receive f
 }
 
 func (s impatientStore) Retain(ctx context.Context, refs []content.Ref) (receipts []content.Receipt, missing []content.Ref, err error) {
-	const patience = 10 * time.Second // one failed probe makes a node count as unwritable
-	writable := time.Now()
-	hopeless := func() bool {
-		if !s.unwritable() {
-			writable = time.Now()
-		}
-		return time.Since(writable) > patience
-	}
-	err = giveUpWhen(ctx, hopeless, errNoStamps, func(ctx context.Context) (err error) {
+	err = whileWritable(ctx, s.unwritable, func(ctx context.Context) (err error) {
 		receipts, missing, err = s.Store.Retain(ctx, refs)
 		return err
 	})
 	return receipts, missing, err
+}
+
+func whileWritable(ctx context.Context, unwritable func() bool, call func(context.Context) error) error {
+	const patience = 10 * time.Second // one failed probe makes a node count as unwritable
+	writable := time.Now()
+	hopeless := func() bool {
+		if !unwritable() {
+			writable = time.Now()
+		}
+		return time.Since(writable) > patience
+	}
+	return giveUpWhen(ctx, hopeless, errNoStamps, call)
 }
 
 func giveUpWhen(ctx context.Context, hopeless func() bool, reason error, call func(context.Context) error) error {

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quarrylabs/quarry/internal/evaluator/query"
 	"github.com/quarrylabs/quarry/internal/ledger"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -72,19 +71,10 @@ func (s *scheduler) rehearseOne(ctx context.Context, record *wire.Build) time.Du
 		}
 	}()
 	began := time.Now()
-	if _, err := s.list(ctx, record); ctx.Err() != nil {
+	if _, _, err := s.list(ctx, record); ctx.Err() != nil {
 		return chokedRest
 	} else if err != nil {
 		slog.Warn("could not rehearse a build", "error", err)
 	}
 	return min(max(restPerRehearsal*time.Since(began), shortestRest), longestRest)
-}
-
-// list evaluates a finished build again.
-func (s *scheduler) list(ctx context.Context, record *wire.Build) (lines []query.Line, err error) {
-	err = s.query(ctx, record, func(view *query.View) (err error) {
-		lines, err = view.List(ctx)
-		return err
-	})
-	return lines, err
 }

@@ -3,12 +3,10 @@ package scheduler
 import (
 	"cmp"
 	"context"
-	"errors"
 	"log/slog"
 	"slices"
 	"time"
 
-	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/dispatcher"
 	"github.com/quarrylabs/quarry/internal/evaluator/query"
 	"github.com/quarrylabs/quarry/internal/insight/timeline"
@@ -71,12 +69,11 @@ func (t *term) storeTimings(ctx context.Context, record *wire.Build, ended *ende
 	if t.processors.Release(1); err != nil || !useful {
 		return err
 	}
-	blob, bundle := content.BytesBlob(data), new(content.Bundle)
-	bundle.Add(blob)
-	if _, err := t.store.Upload(ctx, bundle, []content.Ref{blob.Ref}); err != nil {
+	ref, err := t.put(ctx, data)
+	if err != nil {
 		return err
 	}
-	fact := &wire.Fact{Kind: &wire.Fact_BuildTimed{BuildTimed: &wire.BuildTimed{Id: id, Timeline: wire.FromRef(blob.Ref)}}}
+	fact := &wire.Fact{Kind: &wire.Fact_BuildTimed{BuildTimed: &wire.BuildTimed{Id: id, Timeline: wire.FromRef(ref)}}}
 	return t.apply(ctx, fact, func() bool {
 		record, _ := t.ledger.State().Build(id) // nil if it is forgotten or unreadable, and then no timings can be shown
 		return record == nil || record.GetTimeline() != nil
@@ -149,7 +146,7 @@ func (t *term) recordedSpans(ctx context.Context, record *wire.Build) (*wire.Sto
 		return nil, err
 	}
 	data, err := t.fetch(ctx, wire.ToRef(record.GetTimeline()))
-	if _, lost := errors.AsType[*content.MissingError](err); lost {
+	if isMissing(err) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err

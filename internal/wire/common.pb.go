@@ -955,9 +955,11 @@ type Build struct {
 	FinishedPeriod uint32                 `protobuf:"varint,21,opt,name=finished_period,json=finishedPeriod,proto3" json:"finished_period,omitempty"`
 	Restored       bool                   `protobuf:"varint,22,opt,name=restored,proto3" json:"restored,omitempty"` // it was unfinished in a backup that this cluster began from
 	Timeline       *Ref                   `protobuf:"bytes,70,opt,name=timeline,proto3" json:"timeline,omitempty"`  // StoredSpans, from shortly after its end; absent if it ran nothing or they were lost
-	Differences    []*Difference          `protobuf:"bytes,100,rep,name=differences,proto3" json:"differences,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Its steps as they were first listed, if it did not succeed and content was gone by then: a header and a StepsBatch.
+	Listing       *Ref          `protobuf:"bytes,71,opt,name=listing,proto3" json:"listing,omitempty"`
+	Differences   []*Difference `protobuf:"bytes,100,rep,name=differences,proto3" json:"differences,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Build) Reset() {
@@ -1074,6 +1076,13 @@ func (x *Build) GetTimeline() *Ref {
 	return nil
 }
 
+func (x *Build) GetListing() *Ref {
+	if x != nil {
+		return x.Listing
+	}
+	return nil
+}
+
 func (x *Build) GetDifferences() []*Difference {
 	if x != nil {
 		return x.Differences
@@ -1164,7 +1173,7 @@ const file_common_proto_rawDesc = "" +
 	"\arunning\x18\x04 \x01(\x03R\arunningJ\x04\bZ\x10[\"A\n" +
 	"\rPlatformImage\x12\x1a\n" +
 	"\bplatform\x18\x01 \x01(\tR\bplatform\x12\x14\n" +
-	"\x05image\x18\x02 \x01(\fR\x05image\"\x85\x04\n" +
+	"\x05image\x18\x02 \x01(\fR\x05image\"\xaf\x04\n" +
 	"\x05Build\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x121\n" +
 	"\arequest\x18\x02 \x01(\v2\x17.quarry.v1.BuildRequestR\arequest\x120\n" +
@@ -1177,7 +1186,8 @@ const file_common_proto_rawDesc = "" +
 	"\x0faccepted_period\x18\x14 \x01(\rR\x0eacceptedPeriod\x12'\n" +
 	"\x0ffinished_period\x18\x15 \x01(\rR\x0efinishedPeriod\x12\x1a\n" +
 	"\brestored\x18\x16 \x01(\bR\brestored\x12*\n" +
-	"\btimeline\x18F \x01(\v2\x0e.quarry.v1.RefR\btimeline\x127\n" +
+	"\btimeline\x18F \x01(\v2\x0e.quarry.v1.RefR\btimeline\x12(\n" +
+	"\alisting\x18G \x01(\v2\x0e.quarry.v1.RefR\alisting\x127\n" +
 	"\vdifferences\x18d \x03(\v2\x15.quarry.v1.DifferenceR\vdifferencesB,Z*github.com/quarrylabs/quarry/internal/wireb\x06proto3"
 
 var (
@@ -1226,12 +1236,13 @@ var file_common_proto_depIdxs = []int32{
 	11, // 14: quarry.v1.Build.images:type_name -> quarry.v1.PlatformImage
 	9,  // 15: quarry.v1.Build.result:type_name -> quarry.v1.BuildResult
 	0,  // 16: quarry.v1.Build.timeline:type_name -> quarry.v1.Ref
-	7,  // 17: quarry.v1.Build.differences:type_name -> quarry.v1.Difference
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	0,  // 17: quarry.v1.Build.listing:type_name -> quarry.v1.Ref
+	7,  // 18: quarry.v1.Build.differences:type_name -> quarry.v1.Difference
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_common_proto_init() }

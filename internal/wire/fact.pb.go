@@ -40,6 +40,7 @@ type Fact struct {
 	//	*Fact_Revoked
 	//	*Fact_TokenUsed
 	//	*Fact_BuildTimed
+	//	*Fact_BuildListed
 	//	*Fact_MembersChanged
 	//	*Fact_BuilderRemoved
 	//	*Fact_Part
@@ -201,6 +202,15 @@ func (x *Fact) GetBuildTimed() *BuildTimed {
 	return nil
 }
 
+func (x *Fact) GetBuildListed() *BuildListed {
+	if x != nil {
+		if x, ok := x.Kind.(*Fact_BuildListed); ok {
+			return x.BuildListed
+		}
+	}
+	return nil
+}
+
 func (x *Fact) GetMembersChanged() *MemberList {
 	if x != nil {
 		if x, ok := x.Kind.(*Fact_MembersChanged); ok {
@@ -291,6 +301,10 @@ type Fact_BuildTimed struct {
 	BuildTimed *BuildTimed `protobuf:"bytes,70,opt,name=build_timed,json=buildTimed,proto3,oneof"`
 }
 
+type Fact_BuildListed struct {
+	BuildListed *BuildListed `protobuf:"bytes,71,opt,name=build_listed,json=buildListed,proto3,oneof"`
+}
+
 type Fact_MembersChanged struct {
 	// The next revision of the list of members.
 	MembersChanged *MemberList `protobuf:"bytes,30,opt,name=members_changed,json=membersChanged,proto3,oneof"`
@@ -332,6 +346,8 @@ func (*Fact_Revoked) isFact_Kind() {}
 func (*Fact_TokenUsed) isFact_Kind() {}
 
 func (*Fact_BuildTimed) isFact_Kind() {}
+
+func (*Fact_BuildListed) isFact_Kind() {}
 
 func (*Fact_MembersChanged) isFact_Kind() {}
 
@@ -645,6 +661,59 @@ func (x *BuildTimed) GetTimeline() *Ref {
 	return nil
 }
 
+// Where the list of a finished build's steps is. The first counts.
+type BuildListed struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Listing       *Ref                   `protobuf:"bytes,2,opt,name=listing,proto3" json:"listing,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BuildListed) Reset() {
+	*x = BuildListed{}
+	mi := &file_fact_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BuildListed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BuildListed) ProtoMessage() {}
+
+func (x *BuildListed) ProtoReflect() protoreflect.Message {
+	mi := &file_fact_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BuildListed.ProtoReflect.Descriptor instead.
+func (*BuildListed) Descriptor() ([]byte, []int) {
+	return file_fact_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *BuildListed) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *BuildListed) GetListing() *Ref {
+	if x != nil {
+		return x.Listing
+	}
+	return nil
+}
+
 // A result. If the step has an entry already, it is compared and never replaces it.
 type StepSucceeded struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -661,7 +730,7 @@ type StepSucceeded struct {
 
 func (x *StepSucceeded) Reset() {
 	*x = StepSucceeded{}
-	mi := &file_fact_proto_msgTypes[6]
+	mi := &file_fact_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -673,7 +742,7 @@ func (x *StepSucceeded) String() string {
 func (*StepSucceeded) ProtoMessage() {}
 
 func (x *StepSucceeded) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[6]
+	mi := &file_fact_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -686,7 +755,7 @@ func (x *StepSucceeded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepSucceeded.ProtoReflect.Descriptor instead.
 func (*StepSucceeded) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{6}
+	return file_fact_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StepSucceeded) GetEntry() *TraceEntry {
@@ -746,7 +815,7 @@ type BuilderSeen struct {
 
 func (x *BuilderSeen) Reset() {
 	*x = BuilderSeen{}
-	mi := &file_fact_proto_msgTypes[7]
+	mi := &file_fact_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -758,7 +827,7 @@ func (x *BuilderSeen) String() string {
 func (*BuilderSeen) ProtoMessage() {}
 
 func (x *BuilderSeen) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[7]
+	mi := &file_fact_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -771,7 +840,7 @@ func (x *BuilderSeen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuilderSeen.ProtoReflect.Descriptor instead.
 func (*BuilderSeen) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{7}
+	return file_fact_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *BuilderSeen) GetName() string {
@@ -820,7 +889,7 @@ type WarmLineage struct {
 
 func (x *WarmLineage) Reset() {
 	*x = WarmLineage{}
-	mi := &file_fact_proto_msgTypes[8]
+	mi := &file_fact_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -832,7 +901,7 @@ func (x *WarmLineage) String() string {
 func (*WarmLineage) ProtoMessage() {}
 
 func (x *WarmLineage) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[8]
+	mi := &file_fact_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -845,7 +914,7 @@ func (x *WarmLineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WarmLineage.ProtoReflect.Descriptor instead.
 func (*WarmLineage) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{8}
+	return file_fact_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WarmLineage) GetKey() []byte {
@@ -867,7 +936,7 @@ var File_fact_proto protoreflect.FileDescriptor
 const file_fact_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"fact.proto\x12\tquarry.v1\x1a\fcommon.proto\x1a\x11credentials.proto\x1a\rmembers.proto\x1a\x0eremedies.proto\x1a\x0fretention.proto\"\xf2\a\n" +
+	"fact.proto\x12\tquarry.v1\x1a\fcommon.proto\x1a\x11credentials.proto\x1a\rmembers.proto\x1a\x0eremedies.proto\x1a\x0fretention.proto\"\xaf\b\n" +
 	"\x04Fact\x12\x1a\n" +
 	"\bproposal\x18\x01 \x01(\x04R\bproposal\x12A\n" +
 	"\x0ebuild_accepted\x18\x02 \x01(\v2\x18.quarry.v1.BuildAcceptedH\x00R\rbuildAccepted\x12A\n" +
@@ -884,7 +953,8 @@ const file_fact_proto_rawDesc = "" +
 	"\n" +
 	"token_used\x183 \x01(\v2\x14.quarry.v1.TokenUsedH\x00R\ttokenUsed\x128\n" +
 	"\vbuild_timed\x18F \x01(\v2\x15.quarry.v1.BuildTimedH\x00R\n" +
-	"buildTimed\x12@\n" +
+	"buildTimed\x12;\n" +
+	"\fbuild_listed\x18G \x01(\v2\x16.quarry.v1.BuildListedH\x00R\vbuildListed\x12@\n" +
 	"\x0fmembers_changed\x18\x1e \x01(\v2\x15.quarry.v1.MemberListH\x00R\x0emembersChanged\x12)\n" +
 	"\x0fbuilder_removed\x18( \x01(\tH\x00R\x0ebuilderRemoved\x12)\n" +
 	"\x04part\x18x \x01(\v2\x13.quarry.v1.FactPartH\x00R\x04part\x12D\n" +
@@ -910,7 +980,10 @@ const file_fact_proto_rawDesc = "" +
 	"\n" +
 	"BuildTimed\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12*\n" +
-	"\btimeline\x18\x02 \x01(\v2\x0e.quarry.v1.RefR\btimeline\"\xef\x01\n" +
+	"\btimeline\x18\x02 \x01(\v2\x0e.quarry.v1.RefR\btimeline\"G\n" +
+	"\vBuildListed\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12(\n" +
+	"\alisting\x18\x02 \x01(\v2\x0e.quarry.v1.RefR\alisting\"\xef\x01\n" +
 	"\rStepSucceeded\x12+\n" +
 	"\x05entry\x18\x01 \x01(\v2\x15.quarry.v1.TraceEntryR\x05entry\x12.\n" +
 	"\breceipts\x18\x02 \x03(\v2\x12.quarry.v1.ReceiptR\breceipts\x12\x16\n" +
@@ -940,7 +1013,7 @@ func file_fact_proto_rawDescGZIP() []byte {
 	return file_fact_proto_rawDescData
 }
 
-var file_fact_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_fact_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_fact_proto_goTypes = []any{
 	(*Fact)(nil),            // 0: quarry.v1.Fact
 	(*FactPart)(nil),        // 1: quarry.v1.FactPart
@@ -948,52 +1021,55 @@ var file_fact_proto_goTypes = []any{
 	(*BuildFinished)(nil),   // 3: quarry.v1.BuildFinished
 	(*BuildRestarted)(nil),  // 4: quarry.v1.BuildRestarted
 	(*BuildTimed)(nil),      // 5: quarry.v1.BuildTimed
-	(*StepSucceeded)(nil),   // 6: quarry.v1.StepSucceeded
-	(*BuilderSeen)(nil),     // 7: quarry.v1.BuilderSeen
-	(*WarmLineage)(nil),     // 8: quarry.v1.WarmLineage
-	(*PlatformImage)(nil),   // 9: quarry.v1.PlatformImage
-	(*Receipt)(nil),         // 10: quarry.v1.Receipt
-	(*QuarantineRule)(nil),  // 11: quarry.v1.QuarantineRule
-	(*TimePassed)(nil),      // 12: quarry.v1.TimePassed
-	(*BuildsForgotten)(nil), // 13: quarry.v1.BuildsForgotten
-	(*Revocation)(nil),      // 14: quarry.v1.Revocation
-	(*TokenUsed)(nil),       // 15: quarry.v1.TokenUsed
-	(*MemberList)(nil),      // 16: quarry.v1.MemberList
-	(*BuildRequest)(nil),    // 17: quarry.v1.BuildRequest
-	(*BuildResult)(nil),     // 18: quarry.v1.BuildResult
-	(*Ref)(nil),             // 19: quarry.v1.Ref
-	(*TraceEntry)(nil),      // 20: quarry.v1.TraceEntry
-	(*Origin)(nil),          // 21: quarry.v1.Origin
+	(*BuildListed)(nil),     // 6: quarry.v1.BuildListed
+	(*StepSucceeded)(nil),   // 7: quarry.v1.StepSucceeded
+	(*BuilderSeen)(nil),     // 8: quarry.v1.BuilderSeen
+	(*WarmLineage)(nil),     // 9: quarry.v1.WarmLineage
+	(*PlatformImage)(nil),   // 10: quarry.v1.PlatformImage
+	(*Receipt)(nil),         // 11: quarry.v1.Receipt
+	(*QuarantineRule)(nil),  // 12: quarry.v1.QuarantineRule
+	(*TimePassed)(nil),      // 13: quarry.v1.TimePassed
+	(*BuildsForgotten)(nil), // 14: quarry.v1.BuildsForgotten
+	(*Revocation)(nil),      // 15: quarry.v1.Revocation
+	(*TokenUsed)(nil),       // 16: quarry.v1.TokenUsed
+	(*MemberList)(nil),      // 17: quarry.v1.MemberList
+	(*BuildRequest)(nil),    // 18: quarry.v1.BuildRequest
+	(*BuildResult)(nil),     // 19: quarry.v1.BuildResult
+	(*Ref)(nil),             // 20: quarry.v1.Ref
+	(*TraceEntry)(nil),      // 21: quarry.v1.TraceEntry
+	(*Origin)(nil),          // 22: quarry.v1.Origin
 }
 var file_fact_proto_depIdxs = []int32{
 	2,  // 0: quarry.v1.Fact.build_accepted:type_name -> quarry.v1.BuildAccepted
 	3,  // 1: quarry.v1.Fact.build_finished:type_name -> quarry.v1.BuildFinished
-	6,  // 2: quarry.v1.Fact.step_succeeded:type_name -> quarry.v1.StepSucceeded
-	9,  // 3: quarry.v1.Fact.platform_image:type_name -> quarry.v1.PlatformImage
-	10, // 4: quarry.v1.Fact.cache_started:type_name -> quarry.v1.Receipt
-	7,  // 5: quarry.v1.Fact.builder_seen:type_name -> quarry.v1.BuilderSeen
-	11, // 6: quarry.v1.Fact.quarantined:type_name -> quarry.v1.QuarantineRule
-	12, // 7: quarry.v1.Fact.time_passed:type_name -> quarry.v1.TimePassed
-	13, // 8: quarry.v1.Fact.builds_forgotten:type_name -> quarry.v1.BuildsForgotten
-	14, // 9: quarry.v1.Fact.revoked:type_name -> quarry.v1.Revocation
-	15, // 10: quarry.v1.Fact.token_used:type_name -> quarry.v1.TokenUsed
+	7,  // 2: quarry.v1.Fact.step_succeeded:type_name -> quarry.v1.StepSucceeded
+	10, // 3: quarry.v1.Fact.platform_image:type_name -> quarry.v1.PlatformImage
+	11, // 4: quarry.v1.Fact.cache_started:type_name -> quarry.v1.Receipt
+	8,  // 5: quarry.v1.Fact.builder_seen:type_name -> quarry.v1.BuilderSeen
+	12, // 6: quarry.v1.Fact.quarantined:type_name -> quarry.v1.QuarantineRule
+	13, // 7: quarry.v1.Fact.time_passed:type_name -> quarry.v1.TimePassed
+	14, // 8: quarry.v1.Fact.builds_forgotten:type_name -> quarry.v1.BuildsForgotten
+	15, // 9: quarry.v1.Fact.revoked:type_name -> quarry.v1.Revocation
+	16, // 10: quarry.v1.Fact.token_used:type_name -> quarry.v1.TokenUsed
 	5,  // 11: quarry.v1.Fact.build_timed:type_name -> quarry.v1.BuildTimed
-	16, // 12: quarry.v1.Fact.members_changed:type_name -> quarry.v1.MemberList
-	1,  // 13: quarry.v1.Fact.part:type_name -> quarry.v1.FactPart
-	4,  // 14: quarry.v1.Fact.build_restarted:type_name -> quarry.v1.BuildRestarted
-	17, // 15: quarry.v1.BuildAccepted.request:type_name -> quarry.v1.BuildRequest
-	10, // 16: quarry.v1.BuildAccepted.receipts:type_name -> quarry.v1.Receipt
-	18, // 17: quarry.v1.BuildFinished.result:type_name -> quarry.v1.BuildResult
-	19, // 18: quarry.v1.BuildTimed.timeline:type_name -> quarry.v1.Ref
-	20, // 19: quarry.v1.StepSucceeded.entry:type_name -> quarry.v1.TraceEntry
-	10, // 20: quarry.v1.StepSucceeded.receipts:type_name -> quarry.v1.Receipt
-	21, // 21: quarry.v1.StepSucceeded.origin:type_name -> quarry.v1.Origin
-	8,  // 22: quarry.v1.BuilderSeen.warm:type_name -> quarry.v1.WarmLineage
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	6,  // 12: quarry.v1.Fact.build_listed:type_name -> quarry.v1.BuildListed
+	17, // 13: quarry.v1.Fact.members_changed:type_name -> quarry.v1.MemberList
+	1,  // 14: quarry.v1.Fact.part:type_name -> quarry.v1.FactPart
+	4,  // 15: quarry.v1.Fact.build_restarted:type_name -> quarry.v1.BuildRestarted
+	18, // 16: quarry.v1.BuildAccepted.request:type_name -> quarry.v1.BuildRequest
+	11, // 17: quarry.v1.BuildAccepted.receipts:type_name -> quarry.v1.Receipt
+	19, // 18: quarry.v1.BuildFinished.result:type_name -> quarry.v1.BuildResult
+	20, // 19: quarry.v1.BuildTimed.timeline:type_name -> quarry.v1.Ref
+	20, // 20: quarry.v1.BuildListed.listing:type_name -> quarry.v1.Ref
+	21, // 21: quarry.v1.StepSucceeded.entry:type_name -> quarry.v1.TraceEntry
+	11, // 22: quarry.v1.StepSucceeded.receipts:type_name -> quarry.v1.Receipt
+	22, // 23: quarry.v1.StepSucceeded.origin:type_name -> quarry.v1.Origin
+	9,  // 24: quarry.v1.BuilderSeen.warm:type_name -> quarry.v1.WarmLineage
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_fact_proto_init() }
@@ -1019,6 +1095,7 @@ func file_fact_proto_init() {
 		(*Fact_Revoked)(nil),
 		(*Fact_TokenUsed)(nil),
 		(*Fact_BuildTimed)(nil),
+		(*Fact_BuildListed)(nil),
 		(*Fact_MembersChanged)(nil),
 		(*Fact_BuilderRemoved)(nil),
 		(*Fact_Part)(nil),
@@ -1030,7 +1107,7 @@ func file_fact_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fact_proto_rawDesc), len(file_fact_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

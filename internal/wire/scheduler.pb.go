@@ -510,14 +510,16 @@ func (x *StepsBatch) GetSteps() []*StepLine {
 }
 
 type StepLine struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Id            []byte                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	How           string                 `protobuf:"bytes,3,opt,name=how,proto3" json:"how,omitempty"` // ran, cached or failed
-	Entry         *TraceEntry            `protobuf:"bytes,4,opt,name=entry,proto3" json:"entry,omitempty"`
-	Also          [][]byte               `protobuf:"bytes,5,rep,name=also,proto3" json:"also,omitempty"` // the names of other workspace steps that came to this entry
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Name           []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Id             []byte                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	How            string                 `protobuf:"bytes,3,opt,name=how,proto3" json:"how,omitempty"` // ran, cached or failed
+	Entry          *TraceEntry            `protobuf:"bytes,4,opt,name=entry,proto3" json:"entry,omitempty"`
+	Also           [][]byte               `protobuf:"bytes,5,rep,name=also,proto3" json:"also,omitempty"`                                            // the names of other workspace steps that came to this entry
+	Lost           [][]byte               `protobuf:"bytes,6,rep,name=lost,proto3" json:"lost,omitempty"`                                            // the names of the entry's outputs that were not whole, and so are not kept for this build
+	MaybeUnreached bool                   `protobuf:"varint,7,opt,name=maybe_unreached,json=maybeUnreached,proto3" json:"maybe_unreached,omitempty"` // a hit that the build needed, and may have ended before it came to
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StepLine) Reset() {
@@ -583,6 +585,20 @@ func (x *StepLine) GetAlso() [][]byte {
 		return x.Also
 	}
 	return nil
+}
+
+func (x *StepLine) GetLost() [][]byte {
+	if x != nil {
+		return x.Lost
+	}
+	return nil
+}
+
+func (x *StepLine) GetMaybeUnreached() bool {
+	if x != nil {
+		return x.MaybeUnreached
+	}
+	return false
 }
 
 type TraceRequest struct {
@@ -995,13 +1011,15 @@ const file_scheduler_proto_rawDesc = "" +
 	"\x06result\x18\x01 \x01(\v2\x16.quarry.v1.BuildResultR\x06result\"7\n" +
 	"\n" +
 	"StepsBatch\x12)\n" +
-	"\x05steps\x18\x01 \x03(\v2\x13.quarry.v1.StepLineR\x05steps\"\x81\x01\n" +
+	"\x05steps\x18\x01 \x03(\v2\x13.quarry.v1.StepLineR\x05steps\"\xbe\x01\n" +
 	"\bStepLine\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x10\n" +
 	"\x03how\x18\x03 \x01(\tR\x03how\x12+\n" +
 	"\x05entry\x18\x04 \x01(\v2\x15.quarry.v1.TraceEntryR\x05entry\x12\x12\n" +
-	"\x04also\x18\x05 \x03(\fR\x04also\"\x1e\n" +
+	"\x04also\x18\x05 \x03(\fR\x04also\x12\x12\n" +
+	"\x04lost\x18\x06 \x03(\fR\x04lost\x12'\n" +
+	"\x0fmaybe_unreached\x18\a \x01(\bR\x0emaybeUnreached\"\x1e\n" +
 	"\fTraceRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\"=\n" +
 	"\n" +

@@ -15,7 +15,10 @@ And it waited without end for a cache that could not stamp, until the client bla
 
 **A bad reference.** A build that fails on one now walks the rest of its hits, and stamps them before it ends: `TestABuildWithABadReferenceKeepsItsHitsBeforeAnyoneListsThem`. That delays its failure by one walk, which is not measured.
 
-**Still open.** A hit that a cancelled build never came to can be listed though its outputs were collected before anyone asked. `TestACancelledBuildKeepsItsHitsBeforeAnyoneListsThem` is marked as a known bug.
+**What was collected before anyone asked** cannot be kept, so the line says so. The stamping already knew which outputs were not whole, and threw that away. They now move from `outputs` to `lost_outputs`.
+
+**Hits that it never came to.** The record has only the number of steps that the build had results for. If the walk finds no more, it came to them all. Otherwise each hit has `maybe_unreached`, since nobody knows which.
+`TestACancelledBuildPassesOffNoCollectedOutputAsKept` shows both. It replaces a marked test that wanted each listed output stamped before the cancel, which only the rejected walk at a cancel, or an empty list, could give.
 
 **Rejected.** Walking the graph at a cancel: a cancel would wait for the cache and for the very build that it is to stop, and a walk after the end would not survive a failover. Recording how far the build came: its evaluator may be dead.
-Leaving out a hit that is gone was tried, and undone as told above. No walk can keep a hit that was collected before the build began, so what is left needs [a record of the list](steps-grow-later.md).
+Leaving out a hit that is gone was tried, and undone as told above. No walk can keep a hit that was collected before the build began, and a list with such a hit is [stored](steps-grow-later.md).

@@ -1,4 +1,4 @@
-# Open: a lost output that only a hit names is not made again
+# `steps` listed a lost output that only a hit named
 
 **How it shows.** Someone deletes or damages the object of a step's output in the bucket. A later build hits that step and those after it, and succeeds with right outputs. But `steps` lists a digest that `cat` calls missing.
 A build that needs those bytes makes them again, and so does one in a later period.
@@ -16,6 +16,11 @@ That does not mend the bug. Nobody knows of the loss until a `cat` has missed th
 And a gateway counts every miss, so each mistyped digest would have every hit of the next builds stamped again, with a request for each object. That cost was not measured.
 A whole fix has to ask about every hit in every build.
 
-**Cost.** None, since nothing was changed.
+**Fix.** `steps --json` already asked the cache about its logs, and now asks about its outputs too. One that is gone moves to `lost_outputs`, so no line passes it off as fetchable, whatever the build's size.
+And a build ends with one question about its own outputs, which has room for about 256 digests. If the outputs of all its steps fit, it asks about those too, and reruns for what is gone.
 
-**Test.** `TestABuildMakesAgainALostOutputThatOnlyAHitNames` is expected to fail.
+**Limits.** A larger build does not look, since that would cost 40,000 look-ups in every cached build, for a loss beyond the bounds of the promises. Both questions are about an output's own blob, not the files in a directory, and neither reads the bytes.
+
+**Cost.** No round trip more. Up to 256 more digests in a small build's last question, and one for each output in a listing's. Not measured.
+
+**Test.** `TestABuildMakesAgainALostOutputThatOnlyAHitNames`.

@@ -74,21 +74,3 @@ func TestARestoredClusterTrustsNoOldMark(t *testing.T) {
 	w = w.With(restored.Config())
 	w.Wait(w.Detach(project(5)))
 }
-
-func TestABuildMakesAgainALostOutputThatOnlyAHitNames(t *testing.T) {
-	t.Parallel()
-	testkit.KnownBug(t, "lost-intermediate-output", "the output was not made again")
-	server := buckettest.Start(t)
-	w := harness.Up(t, bucketFlags(server, "farm", small()...)...).Workspace(t)
-	file := w.WriteRecipe("build.json", recipe{
-		Steps:   steps{"first": shell("echo between >out", nil), "last": shell("cat in in >out", inputs{"in": "first^out"})},
-		Outputs: names{"out": "last^out"},
-	})
-	w.Build(file)
-	between := harness.Digest("between\n")
-	server.Delete(objectsOf(server, between)[0])
-	w.Quarry("cat", between)
-	if w.Build(file); len(objectsOf(server, between)) == 0 {
-		t.Error("the output was not made again")
-	}
-}

@@ -29,7 +29,9 @@ type StepLine struct {
 	Outputs                map[string]Output
 	Started, Recorded      time.Time
 	Log                    string
-	LogLost                bool `json:"log_lost"`
+	LogLost                bool              `json:"log_lost"`
+	LostOutputs            map[string]Output `json:"lost_outputs"`
+	MaybeUnreached         bool              `json:"maybe_unreached"`
 }
 
 // An Entry is a line of "trace".

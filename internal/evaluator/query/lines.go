@@ -30,6 +30,10 @@ type Line struct {
 	Entry   *step.Entry   // nil for a step that has only failed, or is unfinished
 	Failure *step.Failure // if it failed
 	Also    []string      // in List: the names of other workspace steps that came to the same entry, sorted
+
+	// The rest is set in List, for a build that did not succeed.
+	Lost           []string // the names of the outputs that are not whole
+	MaybeUnreached bool     // it has an entry, and the build may have ended before it came to that
 }
 
 // A Resolved step is a Line with all that its identity rests on.
@@ -145,7 +149,18 @@ func (v *View) List(ctx context.Context) ([]Line, error) {
 	if err != nil || v.succeeded() {
 		return lines, err
 	}
+	// All that the build had results for is in the view. So if the counts are equal, it had them all.
+	beyond := v.done() > v.ending.Done
+	for i := range lines {
+		lines[i].MaybeUnreached = beyond && lines[i].How == Cached
+	}
 	return v.retain(ctx, lines)
+}
+
+// Repeatable says whether List, which gave these lines, will give the same for as long as the build is kept.
+// Where content is gone it may not: another build can bring that back, and with it the steps that lie behind.
+func (v *View) Repeatable(lines []Line) bool {
+	return v.missing == nil && !slices.ContainsFunc(lines, func(line Line) bool { return len(line.Lost) > 0 })
 }
 
 // retain keeps what there still is of what the lines name, since a build that was cut short may not have come to all of its hits.
@@ -154,11 +169,18 @@ func (v *View) retain(ctx context.Context, lines []Line) ([]Line, error) {
 	for i := range lines {
 		entries[i] = lines[i].Entry
 	}
-	err := v.memo.RetainEntries(ctx, &v.request, entries, v.loader, v.world)
+	gone, err := v.memo.RetainEntries(ctx, &v.request, entries, v.loader, v.world)
 	if failure, failed := errors.AsType[*step.Failure](err); failed {
 		return nil, fmt.Errorf("%w: %s", ErrIncomplete, failure.Message)
 	} else if err != nil {
 		return nil, err
+	}
+	for i, entry := range entries {
+		for j := 0; entry != nil && j < len(entry.Outputs); j++ {
+			if output := &entry.Outputs[j]; gone[output.Ref] {
+				lines[i].Lost = append(lines[i].Lost, output.Name)
+			}
+		}
 	}
 	return lines, nil
 }

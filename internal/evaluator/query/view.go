@@ -141,10 +141,13 @@ func (v *View) endedWith(failure *step.Failure) bool {
 	return slices.ContainsFunc(v.ending.Failures, func(own *step.Failure) bool { return own.Name == failure.Name && own.Message == failure.Message })
 }
 
-func (v *View) isShort() bool {
+// done counts the steps that the view has results for.
+func (v *View) done() int {
 	progress := v.graph.Progress()
-	return progress.Ran+progress.Cached < v.ending.Done
+	return progress.Ran + progress.Cached
 }
+
+func (v *View) isShort() bool { return v.done() < v.ending.Done }
 
 // checkWhole keeps a part of a build from passing for all of it.
 func (v *View) checkWhole() error {

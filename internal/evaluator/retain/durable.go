@@ -2,6 +2,7 @@ package retain
 
 import (
 	"context"
+	"slices"
 
 	"github.com/quarrylabs/quarry/internal/content"
 )
@@ -62,7 +63,7 @@ func (k *Keeper) SecureOutputs(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	absent, err := k.absent(ctx, tree.refs)
+	absent, err := k.absent(ctx, slices.Concat(tree.refs, k.fewOutputs()))
 	if err != nil {
 		return err
 	}
@@ -74,6 +75,22 @@ func (k *Keeper) SecureOutputs(ctx context.Context) error {
 	}
 	tree.eachKey(func(_ content.Ref, key content.Digest) { k.memo.verified.Replace(key, epoch) })
 	return nil
+}
+
+// fewOutputs returns the outputs of all the build's steps, if they fit in the question that it asks anyway.
+// A larger build finds one that was lost in spite of its stamp only when it needs the bytes, or in the next period.
+func (k *Keeper) fewOutputs() (refs []content.Ref) {
+	if k.graph.Progress().Total > alwaysVerified {
+		return nil
+	}
+	for entry := range k.graph.Entries {
+		for _, output := range entry.Outputs {
+			if refs = append(refs, output.Ref); len(refs) > alwaysVerified {
+				return nil
+			}
+		}
+	}
+	return refs
 }
 
 func (k *Keeper) absent(ctx context.Context, refs []content.Ref) ([]content.Ref, error) {

@@ -26,15 +26,24 @@ func (s *State) EachBuild(visit func(*wire.Build) error) error {
 }
 
 func (a *application) time(fact *wire.BuildTimed) Outcome {
-	build := a.build(fact.GetId())
+	return a.attach(fact.GetId(), fact.GetTimeline(), func(build *wire.Build) **wire.Ref { return &build.Timeline })
+}
+
+func (a *application) list(fact *wire.BuildListed) Outcome {
+	return a.attach(fact.GetId(), fact.GetListing(), func(build *wire.Build) **wire.Ref { return &build.Listing })
+}
+
+// attach sets a field of a finished build's record, unless it is set.
+func (a *application) attach(id string, ref *wire.Ref, field func(*wire.Build) **wire.Ref) Outcome {
+	build := a.build(id)
 	switch {
 	case build.GetResult() == nil:
 		return Outcome{Verdict: Unknown}
-	case build.GetTimeline() != nil:
+	case *field(build) != nil:
 		return Outcome{Verdict: Repeated, Build: build}
 	}
 	build = proto.CloneOf(build)
-	build.Timeline = fact.GetTimeline()
+	*field(build) = ref
 	put(a, disk.PrefixFinished, a.builds, build.GetId(), build)
 	a.finished = append(a.finished, build.GetId())
 	return Outcome{Verdict: Recorded, Build: build}

@@ -84,6 +84,8 @@ func (a *application) apply(fact *wire.Fact) Outcome {
 		return a.finish(kind.BuildFinished)
 	case *wire.Fact_BuildTimed:
 		return a.time(kind.BuildTimed)
+	case *wire.Fact_BuildListed:
+		return a.list(kind.BuildListed)
 	case *wire.Fact_StepSucceeded:
 		return a.succeed(kind.StepSucceeded)
 	case *wire.Fact_Quarantined:

@@ -1,0 +1,79 @@
+package e2e_test
+
+import (
+	"reflect"
+	"testing"
+
+	"github.com/quarrylabs/quarry/internal/cache/bucket/buckettest"
+	"github.com/quarrylabs/quarry/test/harness"
+)
+
+func stepsOnceTheCacheAnswers(t *testing.T, w *harness.Workspace, id string) []harness.StepLine {
+	t.Helper()
+	var listing harness.Result
+	harness.Await(t, "a listing that the cache answered for", func() bool {
+		listing = w.JSON(0, "steps", id)
+		return listing.Stderr == ""
+	})
+	return harness.DecodeLines[harness.StepLine](t, listing)
+}
+
+func TestABuildMakesAgainALostOutputThatOnlyAHitNames(t *testing.T) {
+	t.Parallel()
+	server := buckettest.Start(t)
+	w := harness.Up(t, bucketFlags(server, "farm", small()...)...).Workspace(t)
+	file := w.WriteRecipe("build.json", recipe{
+		Steps:   steps{"first": shell("echo between >out", nil), "last": shell("cat in in >out", inputs{"in": "first^out"})},
+		Outputs: names{"out": "last^out"},
+	})
+	id := w.Build(file).ID
+	between := harness.Digest("between\n")
+	server.Delete(objectsOf(server, between)[0])
+	w.Quarry("cat", between)
+	if line := stepsOnceTheCacheAnswers(t, w, id)[0]; len(line.Outputs) > 0 || line.LostOutputs["out"].Digest != between {
+		t.Errorf("the step is listed as %+v", line)
+	}
+	if w.Build(file); len(objectsOf(server, between)) == 0 {
+		t.Error("the output was not made again")
+	}
+}
+
+func TestACancelledBuildListsTheSameOnceACollectedDirectoryIsBack(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Up(t, "--schedulers=1", "--caches=1", "--builders=1")
+	w, gate := cluster.Workspace(t), harness.NewGate(t)
+	restart := func(retention string) {
+		cluster.Process().Terminate().Expect(t, 0)
+		cluster.Resume(t, "--retention", retention)
+	}
+	file := w.WriteRecipe("build.json", recipe{
+		Steps: steps{
+			"hit": shell(gate.Then("mkdir out; echo a >out/a"), nil),
+			"use": shell("cat a a >out", inputs{"a": "hit^out/a"}),
+		},
+		Outputs: names{"out": "use^out"},
+	})
+	build := func() {
+		id := w.Detach(file)
+		gate.Open()
+		w.Wait(id)
+	}
+	build()
+	restart("5s")
+	awaitCollection(t, cluster)
+	restart("1h")
+
+	id := w.Detach(file)
+	gate.AwaitArrival()
+	w.Quarry("cancel", id).Expect(t, 0)
+	gate.AwaitEmpty()
+	first := stepsOnceTheCacheAnswers(t, w, id)
+	if len(first) != 1 || len(first[0].Outputs) > 0 || len(first[0].LostOutputs) != 1 || !first[0].MaybeUnreached {
+		t.Fatalf("while the directory is gone, it lists %+v", first)
+	}
+	build()
+	restart("1h")
+	if later := stepsOnceTheCacheAnswers(t, w, id); !reflect.DeepEqual(later, first) {
+		t.Errorf("it listed %+v, and later %+v", first, later)
+	}
+}
