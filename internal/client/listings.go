@@ -26,6 +26,8 @@ type Step struct {
 	// Only a build that did not succeed has these.
 	Lost           []string // the outputs that were no longer whole when it was first listed
 	MaybeUnreached bool     // it is a hit that the build may have ended before it came to
+
+	FailedRuns int // before the run that the line tells of: its failure, or else its entry
 }
 
 // Steps lists the steps of a finished build. The whole list comes from one leader.
@@ -38,6 +40,7 @@ func (c *Client) Steps(ctx context.Context, id string) (steps []Step, err error)
 					Name: string(line.GetName()), ID: wire.ToDigest(line.GetId()), How: line.GetHow(),
 					Entry: wire.ToEntry(line.GetEntry()), Also: wire.ToNames(line.GetAlso()),
 					Lost: wire.ToNames(line.GetLost()), MaybeUnreached: line.GetMaybeUnreached(),
+					FailedRuns: int(line.GetFailedRuns()),
 				})
 			}
 			return nil

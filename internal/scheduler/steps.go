@@ -102,7 +102,7 @@ func toStepLines(lines []query.Line) iter.Seq[*wire.StepLine] {
 			if !yield(&wire.StepLine{
 				Name: []byte(line.Name), Id: line.ID[:], How: line.How, Entry: wire.FromEntry(line.Entry),
 				Also: wire.FromNames(line.Also), Lost: wire.FromNames(line.Lost),
-				MaybeUnreached: line.MaybeUnreached && line.How == query.Cached,
+				MaybeUnreached: line.MaybeUnreached && line.How == query.Cached, FailedRuns: uint32(line.FailedRuns()),
 			}) {
 				return
 			}

@@ -44,6 +44,8 @@ type Failure struct {
 	Observed []byte
 	Log      content.Ref // what the step printed; zero if nothing, or if the cache did not take it
 	Builder  string      // of the step's last attempt, if it had one
+	// FailedRuns is how many earlier runs of the step had failed.
+	FailedRuns int
 }
 
 // MaxLabelBytes bounds a step's name where it is copied only for people to read. The name itself has no bound.

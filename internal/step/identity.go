@@ -55,6 +55,8 @@ type Entry struct {
 	Recorded time.Time
 	Ticks    Ticks  // when it was recorded, by no clock
 	Index    uint64 // its place in the ledger, which orders it against builds
+	// FailedRuns is how many earlier runs of the step had failed. It is never compared.
+	FailedRuns int
 }
 
 // A Conflict is a result that differed from the trace, and was rejected.

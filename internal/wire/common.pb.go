@@ -233,9 +233,10 @@ type Failure struct {
 	Step          []byte                 `protobuf:"bytes,3,opt,name=step,proto3" json:"step,omitempty"`
 	Id            []byte                 `protobuf:"bytes,4,opt,name=id,proto3" json:"id,omitempty"`
 	Chain         [][]byte               `protobuf:"bytes,5,rep,name=chain,proto3" json:"chain,omitempty"`
-	Observed      []byte                 `protobuf:"bytes,6,opt,name=observed,proto3" json:"observed,omitempty"` // what a workspace step looked at
-	Log           *Ref                   `protobuf:"bytes,70,opt,name=log,proto3" json:"log,omitempty"`          // what the step printed
-	Builder       string                 `protobuf:"bytes,71,opt,name=builder,proto3" json:"builder,omitempty"`  // of its last attempt, if it had one
+	Observed      []byte                 `protobuf:"bytes,6,opt,name=observed,proto3" json:"observed,omitempty"`                         // what a workspace step looked at
+	Log           *Ref                   `protobuf:"bytes,70,opt,name=log,proto3" json:"log,omitempty"`                                  // what the step printed
+	Builder       string                 `protobuf:"bytes,71,opt,name=builder,proto3" json:"builder,omitempty"`                          // of its last attempt, if it had one
+	FailedRuns    uint32                 `protobuf:"varint,72,opt,name=failed_runs,json=failedRuns,proto3" json:"failed_runs,omitempty"` // how many earlier runs of the step had failed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -326,6 +327,13 @@ func (x *Failure) GetBuilder() string {
 	return ""
 }
 
+func (x *Failure) GetFailedRuns() uint32 {
+	if x != nil {
+		return x.FailedRuns
+	}
+	return 0
+}
+
 type TraceEntry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -334,8 +342,9 @@ type TraceEntry struct {
 	Builder       string                 `protobuf:"bytes,4,opt,name=builder,proto3" json:"builder,omitempty"`
 	Started       int64                  `protobuf:"varint,5,opt,name=started,proto3" json:"started,omitempty"`
 	Recorded      int64                  `protobuf:"varint,6,opt,name=recorded,proto3" json:"recorded,omitempty"`
-	Observed      *Ref                   `protobuf:"bytes,7,opt,name=observed,proto3" json:"observed,omitempty"` // workspace steps only
-	Ticks         int64                  `protobuf:"varint,8,opt,name=ticks,proto3" json:"ticks,omitempty"`      // the ledger's stopwatch when it was recorded: see Calendar
+	Observed      *Ref                   `protobuf:"bytes,7,opt,name=observed,proto3" json:"observed,omitempty"`                        // workspace steps only
+	Ticks         int64                  `protobuf:"varint,8,opt,name=ticks,proto3" json:"ticks,omitempty"`                             // the ledger's stopwatch when it was recorded: see Calendar
+	FailedRuns    uint32                 `protobuf:"varint,9,opt,name=failed_runs,json=failedRuns,proto3" json:"failed_runs,omitempty"` // how many earlier runs of the step had failed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -422,6 +431,13 @@ func (x *TraceEntry) GetObserved() *Ref {
 func (x *TraceEntry) GetTicks() int64 {
 	if x != nil {
 		return x.Ticks
+	}
+	return 0
+}
+
+func (x *TraceEntry) GetFailedRuns() uint32 {
+	if x != nil {
+		return x.FailedRuns
 	}
 	return 0
 }
@@ -1112,7 +1128,7 @@ const file_common_proto_rawDesc = "" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\brestarts\x18( \x01(\rR\brestarts\x12\x1b\n" +
 	"\x06period\x18\x14 \x01(\rH\x00R\x06period\x88\x01\x01B\t\n" +
-	"\a_period\"\xc9\x01\n" +
+	"\a_period\"\xea\x01\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\fR\amessage\x12\x12\n" +
@@ -1121,7 +1137,9 @@ const file_common_proto_rawDesc = "" +
 	"\x05chain\x18\x05 \x03(\fR\x05chain\x12\x1a\n" +
 	"\bobserved\x18\x06 \x01(\fR\bobserved\x12 \n" +
 	"\x03log\x18F \x01(\v2\x0e.quarry.v1.RefR\x03log\x12\x18\n" +
-	"\abuilder\x18G \x01(\tR\abuilder\"\x80\x02\n" +
+	"\abuilder\x18G \x01(\tR\abuilder\x12\x1f\n" +
+	"\vfailed_runs\x18H \x01(\rR\n" +
+	"failedRuns\"\xa1\x02\n" +
 	"\n" +
 	"TraceEntry\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12.\n" +
@@ -1131,7 +1149,9 @@ const file_common_proto_rawDesc = "" +
 	"\astarted\x18\x05 \x01(\x03R\astarted\x12\x1a\n" +
 	"\brecorded\x18\x06 \x01(\x03R\brecorded\x12*\n" +
 	"\bobserved\x18\a \x01(\v2\x0e.quarry.v1.RefR\bobserved\x12\x14\n" +
-	"\x05ticks\x18\b \x01(\x03R\x05ticks\"\x99\x02\n" +
+	"\x05ticks\x18\b \x01(\x03R\x05ticks\x12\x1f\n" +
+	"\vfailed_runs\x18\t \x01(\rR\n" +
+	"failedRuns\"\x99\x02\n" +
 	"\bConflict\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x120\n" +
 	"\brecorded\x18\x02 \x03(\v2\x14.quarry.v1.NamedNodeR\brecorded\x120\n" +

@@ -127,7 +127,7 @@ func FromFailure(f *step.Failure) *Failure {
 	}
 	return &Failure{
 		Name: string(f.Name), Message: []byte(f.Message), Step: []byte(f.Step), Id: f.ID[:], Observed: f.Observed,
-		Chain: FromNames(f.Chain), Log: FromRef(f.Log), Builder: f.Builder,
+		Chain: FromNames(f.Chain), Log: FromRef(f.Log), Builder: f.Builder, FailedRuns: uint32(f.FailedRuns),
 	}
 }
 
@@ -139,6 +139,7 @@ func ToFailure(f *Failure) *step.Failure {
 	return &step.Failure{
 		Name: step.FailureName(f.GetName()), Message: string(f.GetMessage()), Step: string(f.GetStep()), ID: ToDigest(f.GetId()),
 		Chain: ToNames(f.GetChain()), Observed: f.GetObserved(), Log: ToRef(f.GetLog()), Builder: f.GetBuilder(),
+		FailedRuns: int(f.GetFailedRuns()),
 	}
 }
 
@@ -161,6 +162,7 @@ func FromEntry(e *step.Entry) *TraceEntry {
 	return &TraceEntry{
 		Id: e.ID[:], Outputs: FromOutputs(e.Outputs), Log: FromRef(e.Log), Observed: FromRef(e.Observed),
 		Builder: e.Builder, Started: e.Started.UnixMicro(), Recorded: e.Recorded.UnixMicro(), Ticks: int64(e.Ticks),
+		FailedRuns: uint32(e.FailedRuns),
 	}
 }
 
@@ -172,6 +174,6 @@ func ToEntry(e *TraceEntry) *step.Entry {
 	return &step.Entry{
 		ID: ToDigest(e.GetId()), Outputs: ToOutputs(e.GetOutputs()), Log: ToRef(e.GetLog()), Observed: ToRef(e.GetObserved()),
 		Builder: e.GetBuilder(), Started: time.UnixMicro(e.GetStarted()), Recorded: time.UnixMicro(e.GetRecorded()),
-		Ticks: step.Ticks(e.GetTicks()),
+		Ticks: step.Ticks(e.GetTicks()), FailedRuns: int(e.GetFailedRuns()),
 	}
 }

@@ -518,6 +518,7 @@ type StepLine struct {
 	Also           [][]byte               `protobuf:"bytes,5,rep,name=also,proto3" json:"also,omitempty"`                                            // the names of other workspace steps that came to this entry
 	Lost           [][]byte               `protobuf:"bytes,6,rep,name=lost,proto3" json:"lost,omitempty"`                                            // the names of the entry's outputs that were not whole, and so are not kept for this build
 	MaybeUnreached bool                   `protobuf:"varint,7,opt,name=maybe_unreached,json=maybeUnreached,proto3" json:"maybe_unreached,omitempty"` // a hit that the build needed, and may have ended before it came to
+	FailedRuns     uint32                 `protobuf:"varint,9,opt,name=failed_runs,json=failedRuns,proto3" json:"failed_runs,omitempty"`             // before the run that the line tells of: its failure, or else its entry
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -599,6 +600,13 @@ func (x *StepLine) GetMaybeUnreached() bool {
 		return x.MaybeUnreached
 	}
 	return false
+}
+
+func (x *StepLine) GetFailedRuns() uint32 {
+	if x != nil {
+		return x.FailedRuns
+	}
+	return 0
 }
 
 type TraceRequest struct {
@@ -1011,7 +1019,7 @@ const file_scheduler_proto_rawDesc = "" +
 	"\x06result\x18\x01 \x01(\v2\x16.quarry.v1.BuildResultR\x06result\"7\n" +
 	"\n" +
 	"StepsBatch\x12)\n" +
-	"\x05steps\x18\x01 \x03(\v2\x13.quarry.v1.StepLineR\x05steps\"\xbe\x01\n" +
+	"\x05steps\x18\x01 \x03(\v2\x13.quarry.v1.StepLineR\x05steps\"\xdf\x01\n" +
 	"\bStepLine\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x10\n" +
@@ -1019,7 +1027,9 @@ const file_scheduler_proto_rawDesc = "" +
 	"\x05entry\x18\x04 \x01(\v2\x15.quarry.v1.TraceEntryR\x05entry\x12\x12\n" +
 	"\x04also\x18\x05 \x03(\fR\x04also\x12\x12\n" +
 	"\x04lost\x18\x06 \x03(\fR\x04lost\x12'\n" +
-	"\x0fmaybe_unreached\x18\a \x01(\bR\x0emaybeUnreached\"\x1e\n" +
+	"\x0fmaybe_unreached\x18\a \x01(\bR\x0emaybeUnreached\x12\x1f\n" +
+	"\vfailed_runs\x18\t \x01(\rR\n" +
+	"failedRuns\"\x1e\n" +
 	"\fTraceRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\"=\n" +
 	"\n" +

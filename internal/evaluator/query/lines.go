@@ -36,6 +36,16 @@ type Line struct {
 	MaybeUnreached bool     // it has an entry, and the build may have ended before it came to that
 }
 
+// FailedRuns returns how many runs had failed before the one that the line tells of.
+func (l *Line) FailedRuns() int {
+	if l.Failure != nil {
+		return l.Failure.FailedRuns
+	} else if l.Entry != nil {
+		return l.Entry.FailedRuns
+	}
+	return 0
+}
+
 // A Resolved step is a Line with all that its identity rests on.
 type Resolved struct {
 	Line

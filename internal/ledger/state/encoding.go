@@ -14,7 +14,7 @@ import (
 
 // A stored trace entry, whose id is in its key. Numbers are varints, and text has its length first.
 //
-//	entry  = 0 [0 ticks] index (started - timeOrigin) (recorded - started) rest
+//	entry  = 0 [0 ticks [0 failedRuns]] index (started - timeOrigin) (recorded - started) rest
 //	rest   = phrase(builder) phrase(layout) body* [log [observed]]
 //	layout = count head*
 //	head   = name kind flags
@@ -56,8 +56,11 @@ func loadCodec(d *disk.Disk) (*codec, error) {
 // appendEntry stores new phrases in batch. One goroutine at a time may call it.
 func (c *codec) appendEntry(data []byte, entry *step.Entry, batch disk.Batch) []byte {
 	started := entry.Started.UnixMicro()
-	if data = append(data, 0); entry.Ticks > 0 {
+	if data = append(data, 0); entry.Ticks > 0 || entry.FailedRuns > 0 {
 		data = binary.AppendUvarint(append(data, 0), uint64(entry.Ticks))
+	}
+	if entry.FailedRuns > 0 {
+		data = binary.AppendUvarint(append(data, 0), uint64(entry.FailedRuns))
 	}
 	data = binary.AppendUvarint(data, entry.Index)
 	data = binary.AppendVarint(data, started-timeOrigin)
@@ -141,12 +144,8 @@ func (c *codec) read(id step.ID, value []byte) (*step.Entry, error) {
 
 func (c *codec) decodeEntry(id step.ID, data []byte) (*step.Entry, error) {
 	data, compact := bytes.CutPrefix(data, []byte{0})
-	data, timed := bytes.CutPrefix(data, []byte{0})
 	r := &reader{data: data}
-	var ticks step.Ticks
-	if timed {
-		ticks = step.Ticks(r.unsigned())
-	}
+	ticks, failedRuns := r.optional(), r.optional()
 	index, started, took := r.unsigned(), r.signed(), r.signed()
 	var builder []byte
 	layout := r
@@ -162,7 +161,8 @@ func (c *codec) decodeEntry(id step.ID, data []byte) (*step.Entry, error) {
 		return nil, errBadEntry
 	}
 	entry := newEntry(int(count))
-	entry.ID, entry.Index, entry.Ticks, entry.Builder = id, index, ticks, shared(builder)
+	entry.ID, entry.Index, entry.Builder = id, index, shared(builder)
+	entry.Ticks, entry.FailedRuns = step.Ticks(ticks), int(failedRuns)
 	entry.Started, entry.Recorded = time.UnixMicro(started), time.UnixMicro(started+took)
 	for i := range entry.Outputs {
 		output := &entry.Outputs[i]
@@ -215,6 +215,15 @@ func (r *reader) unsigned() uint64 {
 	number, width := binary.Uvarint(r.data)
 	r.skipNumber(width)
 	return number
+}
+
+// optional reads a number if a 0 announces it. What comes otherwise must not begin with 0.
+func (r *reader) optional() uint64 {
+	if len(r.data) == 0 || r.data[0] != 0 {
+		return 0
+	}
+	r.data = r.data[1:]
+	return r.unsigned()
 }
 
 func (r *reader) signed() int64 {

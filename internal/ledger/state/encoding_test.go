@@ -73,16 +73,21 @@ func TestStoredFormat(t *testing.T) {
 	}
 }
 
-func TestAnEntryKeepsItsTicks(t *testing.T) {
-	s, entry := open(t, vfs.NewMem(), "/ledger"), richEntry()
-	entry.Index, entry.Ticks = 1, 300
-	apply(t, s, succeeded(entry))
-	s = reopen(t, s)
-	if got := listTrace(t, s); !reflect.DeepEqual(got, []*step.Entry{entry}) {
-		t.Errorf("got %+v, want %+v", got, entry)
-	}
-	if stored := fmt.Sprintf("t %x 0000ac0201", entry.ID[:]); !strings.Contains(dump(t, s), stored) {
-		t.Errorf("want %s in:\n%s", stored, dump(t, s))
+func TestAnEntryKeepsItsTicksAndFailedRuns(t *testing.T) {
+	for begins, c := range map[string]struct {
+		ticks      step.Ticks
+		failedRuns int
+	}{"0001": {}, "0000ac0201": {300, 0}, "0000ac02000201": {300, 2}, "000000000201": {0, 2}} {
+		s, entry := open(t, vfs.NewMem(), "/ledger"), richEntry()
+		entry.Index, entry.Ticks, entry.FailedRuns = 1, c.ticks, c.failedRuns
+		apply(t, s, succeeded(entry))
+		s = reopen(t, s)
+		if got := listTrace(t, s); !reflect.DeepEqual(got, []*step.Entry{entry}) {
+			t.Errorf("got %+v, want %+v", got, entry)
+		}
+		if stored := fmt.Sprintf("t %x %s", entry.ID[:], begins); !strings.Contains(dump(t, s), stored) {
+			t.Errorf("want %s in:\n%s", stored, dump(t, s))
+		}
 	}
 }
 
