@@ -8,9 +8,11 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strconv"
 
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
+	"github.com/quarrylabs/quarry/internal/ninja/local"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
 	"github.com/quarrylabs/quarry/internal/ninja/view"
 )
@@ -40,7 +42,12 @@ func (p *Project) temporaryName() string {
 
 // tidyUp comes last in a build. If root has built in a user's directory, the user must be able to build there again.
 func (p *Project) tidyUp() {
-	_ = view.Sweep(p.runner.Path(stagingDir)) // it only takes room
+	names, _ := disk.ReadNames(p.runner.Path(stagingDir)) // a build with nothing to do has none
+	for _, pid := range names {
+		if !slices.Contains(slices.Collect(local.Ancestors), pid) { // an edge of that build has started this one
+			_ = view.Sweep(p.runner.Path(stagingDir + "/" + pid)) // it only takes room
+		}
+	}
 	if owner := disk.StatOf(p.runner.Dir); os.Geteuid() == 0 && owner.User != 0 {
 		_ = filepath.WalkDir(p.runner.Path(state.Dir), func(name string, entry fs.DirEntry, err error) error {
 			if err == nil && (entry.IsDir() || path.Base(path.Dir(name)) == state.Dir) {

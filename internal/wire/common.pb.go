@@ -233,9 +233,10 @@ type Failure struct {
 	Step          []byte                 `protobuf:"bytes,3,opt,name=step,proto3" json:"step,omitempty"`
 	Id            []byte                 `protobuf:"bytes,4,opt,name=id,proto3" json:"id,omitempty"`
 	Chain         [][]byte               `protobuf:"bytes,5,rep,name=chain,proto3" json:"chain,omitempty"`
-	Observed      []byte                 `protobuf:"bytes,6,opt,name=observed,proto3" json:"observed,omitempty"` // what a workspace step looked at
-	Log           *Ref                   `protobuf:"bytes,70,opt,name=log,proto3" json:"log,omitempty"`          // what the step printed
-	Builder       string                 `protobuf:"bytes,71,opt,name=builder,proto3" json:"builder,omitempty"`  // of its last attempt, if it had one
+	Observed      []byte                 `protobuf:"bytes,6,opt,name=observed,proto3" json:"observed,omitempty"`                         // what a workspace step looked at
+	Log           *Ref                   `protobuf:"bytes,70,opt,name=log,proto3" json:"log,omitempty"`                                  // what the step printed
+	Builder       string                 `protobuf:"bytes,71,opt,name=builder,proto3" json:"builder,omitempty"`                          // of its last attempt, if it had one
+	FailedRuns    uint32                 `protobuf:"varint,72,opt,name=failed_runs,json=failedRuns,proto3" json:"failed_runs,omitempty"` // how many earlier runs of the step had failed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -326,6 +327,13 @@ func (x *Failure) GetBuilder() string {
 	return ""
 }
 
+func (x *Failure) GetFailedRuns() uint32 {
+	if x != nil {
+		return x.FailedRuns
+	}
+	return 0
+}
+
 type TraceEntry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -334,8 +342,9 @@ type TraceEntry struct {
 	Builder       string                 `protobuf:"bytes,4,opt,name=builder,proto3" json:"builder,omitempty"`
 	Started       int64                  `protobuf:"varint,5,opt,name=started,proto3" json:"started,omitempty"`
 	Recorded      int64                  `protobuf:"varint,6,opt,name=recorded,proto3" json:"recorded,omitempty"`
-	Observed      *Ref                   `protobuf:"bytes,7,opt,name=observed,proto3" json:"observed,omitempty"` // workspace steps only
-	Ticks         int64                  `protobuf:"varint,8,opt,name=ticks,proto3" json:"ticks,omitempty"`      // the ledger's stopwatch when it was recorded: see Calendar
+	Observed      *Ref                   `protobuf:"bytes,7,opt,name=observed,proto3" json:"observed,omitempty"`                        // workspace steps only
+	Ticks         int64                  `protobuf:"varint,8,opt,name=ticks,proto3" json:"ticks,omitempty"`                             // the ledger's stopwatch when it was recorded: see Calendar
+	FailedRuns    uint32                 `protobuf:"varint,9,opt,name=failed_runs,json=failedRuns,proto3" json:"failed_runs,omitempty"` // how many earlier runs of the step had failed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -422,6 +431,13 @@ func (x *TraceEntry) GetObserved() *Ref {
 func (x *TraceEntry) GetTicks() int64 {
 	if x != nil {
 		return x.Ticks
+	}
+	return 0
+}
+
+func (x *TraceEntry) GetFailedRuns() uint32 {
+	if x != nil {
+		return x.FailedRuns
 	}
 	return 0
 }
@@ -955,9 +971,11 @@ type Build struct {
 	FinishedPeriod uint32                 `protobuf:"varint,21,opt,name=finished_period,json=finishedPeriod,proto3" json:"finished_period,omitempty"`
 	Restored       bool                   `protobuf:"varint,22,opt,name=restored,proto3" json:"restored,omitempty"` // it was unfinished in a backup that this cluster began from
 	Timeline       *Ref                   `protobuf:"bytes,70,opt,name=timeline,proto3" json:"timeline,omitempty"`  // StoredSpans, from shortly after its end; absent if it ran nothing or they were lost
-	Differences    []*Difference          `protobuf:"bytes,100,rep,name=differences,proto3" json:"differences,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Its steps as they were first listed, if it did not succeed and content was gone by then: a header and a StepsBatch.
+	Listing       *Ref          `protobuf:"bytes,71,opt,name=listing,proto3" json:"listing,omitempty"`
+	Differences   []*Difference `protobuf:"bytes,100,rep,name=differences,proto3" json:"differences,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Build) Reset() {
@@ -1074,6 +1092,13 @@ func (x *Build) GetTimeline() *Ref {
 	return nil
 }
 
+func (x *Build) GetListing() *Ref {
+	if x != nil {
+		return x.Listing
+	}
+	return nil
+}
+
 func (x *Build) GetDifferences() []*Difference {
 	if x != nil {
 		return x.Differences
@@ -1103,7 +1128,7 @@ const file_common_proto_rawDesc = "" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\brestarts\x18( \x01(\rR\brestarts\x12\x1b\n" +
 	"\x06period\x18\x14 \x01(\rH\x00R\x06period\x88\x01\x01B\t\n" +
-	"\a_period\"\xc9\x01\n" +
+	"\a_period\"\xea\x01\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\fR\amessage\x12\x12\n" +
@@ -1112,7 +1137,9 @@ const file_common_proto_rawDesc = "" +
 	"\x05chain\x18\x05 \x03(\fR\x05chain\x12\x1a\n" +
 	"\bobserved\x18\x06 \x01(\fR\bobserved\x12 \n" +
 	"\x03log\x18F \x01(\v2\x0e.quarry.v1.RefR\x03log\x12\x18\n" +
-	"\abuilder\x18G \x01(\tR\abuilder\"\x80\x02\n" +
+	"\abuilder\x18G \x01(\tR\abuilder\x12\x1f\n" +
+	"\vfailed_runs\x18H \x01(\rR\n" +
+	"failedRuns\"\xa1\x02\n" +
 	"\n" +
 	"TraceEntry\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12.\n" +
@@ -1122,7 +1149,9 @@ const file_common_proto_rawDesc = "" +
 	"\astarted\x18\x05 \x01(\x03R\astarted\x12\x1a\n" +
 	"\brecorded\x18\x06 \x01(\x03R\brecorded\x12*\n" +
 	"\bobserved\x18\a \x01(\v2\x0e.quarry.v1.RefR\bobserved\x12\x14\n" +
-	"\x05ticks\x18\b \x01(\x03R\x05ticks\"\x99\x02\n" +
+	"\x05ticks\x18\b \x01(\x03R\x05ticks\x12\x1f\n" +
+	"\vfailed_runs\x18\t \x01(\rR\n" +
+	"failedRuns\"\x99\x02\n" +
 	"\bConflict\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x120\n" +
 	"\brecorded\x18\x02 \x03(\v2\x14.quarry.v1.NamedNodeR\brecorded\x120\n" +
@@ -1164,7 +1193,7 @@ const file_common_proto_rawDesc = "" +
 	"\arunning\x18\x04 \x01(\x03R\arunningJ\x04\bZ\x10[\"A\n" +
 	"\rPlatformImage\x12\x1a\n" +
 	"\bplatform\x18\x01 \x01(\tR\bplatform\x12\x14\n" +
-	"\x05image\x18\x02 \x01(\fR\x05image\"\x85\x04\n" +
+	"\x05image\x18\x02 \x01(\fR\x05image\"\xaf\x04\n" +
 	"\x05Build\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x121\n" +
 	"\arequest\x18\x02 \x01(\v2\x17.quarry.v1.BuildRequestR\arequest\x120\n" +
@@ -1177,7 +1206,8 @@ const file_common_proto_rawDesc = "" +
 	"\x0faccepted_period\x18\x14 \x01(\rR\x0eacceptedPeriod\x12'\n" +
 	"\x0ffinished_period\x18\x15 \x01(\rR\x0efinishedPeriod\x12\x1a\n" +
 	"\brestored\x18\x16 \x01(\bR\brestored\x12*\n" +
-	"\btimeline\x18F \x01(\v2\x0e.quarry.v1.RefR\btimeline\x127\n" +
+	"\btimeline\x18F \x01(\v2\x0e.quarry.v1.RefR\btimeline\x12(\n" +
+	"\alisting\x18G \x01(\v2\x0e.quarry.v1.RefR\alisting\x127\n" +
 	"\vdifferences\x18d \x03(\v2\x15.quarry.v1.DifferenceR\vdifferencesB,Z*github.com/quarrylabs/quarry/internal/wireb\x06proto3"
 
 var (
@@ -1226,12 +1256,13 @@ var file_common_proto_depIdxs = []int32{
 	11, // 14: quarry.v1.Build.images:type_name -> quarry.v1.PlatformImage
 	9,  // 15: quarry.v1.Build.result:type_name -> quarry.v1.BuildResult
 	0,  // 16: quarry.v1.Build.timeline:type_name -> quarry.v1.Ref
-	7,  // 17: quarry.v1.Build.differences:type_name -> quarry.v1.Difference
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	0,  // 17: quarry.v1.Build.listing:type_name -> quarry.v1.Ref
+	7,  // 18: quarry.v1.Build.differences:type_name -> quarry.v1.Difference
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_common_proto_init() }
