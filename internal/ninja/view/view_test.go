@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"syscall"
 	"testing"
@@ -343,6 +344,28 @@ func TestWaitingIsAnObstacleAndWorkingIsNot(t *testing.T) {
 	if p.equal("the obstacle", err, "it waits for something outside its view"); obstacle != nil {
 		p.equal("whether it read the source", obstacle.Observation.Files[p.build+"/source"].Opened, "true")
 	}
+}
+
+// Such a handler puts a process under ptrace, where the end of its child interrupts it.
+func TestACallThatObservingMayHaveCutShortIsAnObstacle(t *testing.T) {
+	testkit.Need(t, "python3")
+	if runtime.GOARCH != "amd64" {
+		t.Skip("nothing is put under ptrace here")
+	}
+	newProject(t, "").blocked(`python3 -c '
+import os, signal, socket, time
+signal.signal(signal.SIGALRM, print)
+near, far = socket.socketpair()
+far.send(b"a")
+parent = os.getpid()
+if os.fork() == 0:
+    for i in range(100):
+        time.sleep(0.01)
+        os.kill(parent, signal.SIGWINCH)
+    far.send(b"b")
+    os._exit(0)
+near.recvmsg(2, 0, socket.MSG_WAITALL)
+os.wait()'`, "an ignored signal")
 }
 
 func TestAProgramThatGainsRightsIsAnObstacle(t *testing.T) {

@@ -98,13 +98,16 @@ func Trace(listener int, step Step, mustPoll bool) (Report, Conduct, error) {
 
 // Watch is Trace for processes that run on this machine as they are, under a WatchFilter. It tells
 // watcher of each access before that happens, and returns once the descriptor stop can be read.
-// What it reports is why it may have missed something, or "". Talking to another machine counts as that.
+// What it reports is why it may have missed something, or "". Talking to another machine counts as that,
+// and so does what Conduct calls Woken.
 // Once watcher returns false, that call and every later one fails.
 func Watch(listener, stop int, watcher func(Access, Use) bool) (unsure string, _ error) {
 	t := newTrace(listener, View{Bare: true, Own: []string{SharedMemory}, Handlers: hasHandlers()}, stop)
 	t.watcher = watcher
-	defer t.dropShields()
 	report, err := t.serve(true)
+	if t.dropShields(); report.Unsure == "" && t.woken.Load() {
+		report.Unsure = "an ignored signal may have cut one of its calls short"
+	}
 	return report.Unsure, err
 }
 
