@@ -33,6 +33,9 @@ func (d *doubt) raise(other doubt) {
 }
 
 func (b *build) usesOld(level verdict.Doubt, id disk.ID) doubt {
+	if level == verdict.Leftover && b.isGone(id) {
+		level = verdict.Changed
+	}
 	return doubt{level, "it uses " + b.files.Path(id) + ", which a clean build would not have there", id}
 }
 

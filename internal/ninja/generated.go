@@ -84,7 +84,7 @@ func (b *build) tryGenerator(ctx context.Context) error {
 	job := b.viewJob(generators[len(generators)-1], view.AllBut(b.runner.Dir, kept))
 	job.Text = strings.Join(lines, " && ")
 	b.explain(generators[len(generators)-1], "is tried, to learn which files it makes")
-	result, obstacle, err := b.enterView(ctx, job)
+	result, obstacle, err := b.enterView(ctx, job, tryPatience)
 	if result != nil {
 		defer result.Close()
 	}

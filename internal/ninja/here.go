@@ -86,9 +86,11 @@ func (b *build) takeTurn(ctx context.Context, t *task) (err error) {
 			if ended, err := b.runHere(ctx, t, a); ended || err != nil {
 				return err
 			}
-			f.Due, f.Redo, f.Action, t.doubt = false, false, t.record.Keeps, doubt{}
+			f.Due, f.Redo, f.Action = false, false, t.record.Keeps
 			if a == nil && !f.Action {
 				t.doubt = b.doubtOf(t)
+			} else {
+				t.doubt = b.doubtOfLooks(t, t.record, false)
 			}
 			f.Doubt = t.doubt.level
 		default:
@@ -115,6 +117,11 @@ func (b *build) lineOf(t *task) string {
 
 // runHere runs a task on the user's disk, after the attempt a, if any. It reports whether that has ended the task's turn.
 func (b *build) runHere(ctx context.Context, t *task, a *attempt) (ended bool, err error) {
+	if t.facts.Action {
+		if err := b.checkAction(ctx, t); err != nil || t.phase == failed {
+			return true, err
+		}
+	}
 	b.jobOf(t)
 	if b.explain(t, "runs on this machine, since "+cmp.Or(t.here, "it is due")); t.Console() {
 		b.show(t, ranHere, Event{})
@@ -126,9 +133,6 @@ func (b *build) runHere(ctx context.Context, t *task, a *attempt) (ended bool, e
 	var earlier []state.Look
 	if line.Observation == nil && !a.isWhole() && (a != nil || t.facts.Action) {
 		earlier = b.filesBefore(t)
-	}
-	if t.facts.Action {
-		b.noteLeftovers(t)
 	}
 	// After a kill, ninja must find this edge due, and none of those that it has waited for.
 	if err := cmp.Or(b.logs.Checkpoint(), b.logs.Forget(t.outputNames()...)); err != nil {
@@ -200,7 +204,10 @@ func (b *build) recordAfter(t *task, a *attempt, seen *local.Observation, run lo
 		}
 	}
 	if a != nil && !r.Keeps {
-		r.Command, r.Found, r.Missed = 0, nil, nil
+		r.Command, r.Missed = 0, nil
+		r.Found = slices.DeleteFunc(slices.Clone(r.Found), func(look state.Look) bool { // it may have used that again
+			return a.isWhole() || !b.isGone(look.File) || !b.isOld(t, look.File)
+		})
 		for _, w := range a.record.Wrote {
 			w.After, w.Varies = b.files.Sign(w.File, disk.Bytes), writes[w.File].Varies
 			writes[w.File] = w

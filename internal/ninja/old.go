@@ -47,6 +47,12 @@ func (b *build) isOld(t *task, id disk.ID) bool {
 // isLeftover is isOld for the files of other edges.
 func (b *build) isLeftover(t *task, id disk.ID) bool { return !t.creates(id) && b.isOld(t, id) }
 
+// isGone reports whether a file comes only from edges that no manifest has any more.
+func (b *build) isGone(id disk.ID) bool {
+	return b.files.Stat(id).IsRegular() && len(b.makersOf(id)) > 0 &&
+		!slices.ContainsFunc(b.makersOf(id), func(m *task) bool { return m.Edge != nil || m.foreign })
+}
+
 // isEarlyParent reports whether a directory is there only for old files. Ninja makes it when their turn comes.
 func (b *build) isEarlyParent(t *task, dir disk.ID) bool {
 	if !t.planned || b.isPlain(t) || !b.isScratch(dir) || !b.files.Stat(dir).IsDir() || b.mayBeGenerated(dir) {

@@ -88,20 +88,22 @@ func (b *build) viewJob(edge *task, hidden []string) view.Job {
 }
 
 // enterView returns a Result, an Obstacle or the error of ctx.
-func (b *build) enterView(ctx context.Context, job view.Job) (result *view.Result, obstacle *view.Obstacle, err error) {
-	bounded, cancel := context.WithTimeout(ctx, tryPatience)
+func (b *build) enterView(ctx context.Context, job view.Job, patience time.Duration) (
+	result *view.Result, obstacle *view.Obstacle, err error,
+) {
+	bounded, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	b.await(func() { result, err = view.Try(bounded, job) })
 	b.files.Rescan()
 	if obstacle, _ = errors.AsType[*view.Obstacle](err); err != nil && obstacle == nil {
-		obstacle = &view.Obstacle{Reason: "it takes over an hour", Observation: new(local.Observation)}
+		obstacle = &view.Obstacle{Reason: "it takes over " + patience.String(), Observation: new(local.Observation)}
 	}
 	return result, obstacle, ctx.Err()
 }
 
 func (b *build) tryWithout(ctx context.Context, t *task, hidden []string) (*attempt, error) {
 	began := time.Now()
-	result, obstacle, err := b.enterView(ctx, b.viewJob(t, hidden))
+	result, obstacle, err := b.enterView(ctx, b.viewJob(t, hidden), tryPatience)
 	b.report.Lap("view")
 	a := &attempt{record: b.newRecord(t), result: result}
 	switch {

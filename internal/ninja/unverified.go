@@ -7,25 +7,43 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
+	"github.com/quarrylabs/quarry/internal/ninja/local"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
+	"github.com/quarrylabs/quarry/internal/ninja/verdict"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
 // mostListed is how many unverified edges a build names without Options.Explain.
 const mostListed = 5
 
-// noteLeftovers lists an action, which is never tried, if it may meet the file of an edge that is gone.
-func (b *build) noteLeftovers(t *task) {
-	for _, name := range b.oldFiles(t, false) {
-		if id := b.files.Below(disk.Root, name); b.files.Stat(id).IsRegular() && slices.ContainsFunc(b.makersOf(id), func(m *task) bool {
-			return m.Edge == nil && !m.foreign
-		}) {
-			t.unverified = "it cannot be tried, and may use " + name + ", which a clean build would not have"
-			return
+// actionPatience bounds the try of an action, which may be a whole test suite.
+const actionPatience = 5 * time.Second
+
+// checkAction keeps an action such as "install" from passing on the file of an edge that is gone. While there is any,
+// the action is tried with all files in place. It fails if it reads one, and is unverified if it cannot be tried.
+func (b *build) checkAction(ctx context.Context, t *task) error {
+	gone := slices.DeleteFunc(b.oldFiles(t, false), func(name string) bool { return !b.isGone(b.files.Below(disk.Root, name)) })
+	if len(gone) == 0 {
+		return nil
+	}
+	result, obstacle, err := b.enterView(ctx, b.viewJob(t, nil), actionPatience)
+	var seen *local.Observation
+	if result != nil {
+		defer result.Close()
+		seen = result.Observation
+	} else if seen = obstacle.Observation; err == nil {
+		t.unverified = "it may use " + gone[0] + ", which a clean build would not have"
+	}
+	for _, name := range gone {
+		if file := seen.Files[name]; file != nil && file.Opened && err == nil {
+			b.failStale(t, b.usesOld(verdict.Leftover, b.files.Below(disk.Root, name)), "It has not been run", "")
+			break
 		}
 	}
+	return err
 }
 
 // listUnverified finds those among the tasks that are done. Under Options.Strict, the first fails the build.

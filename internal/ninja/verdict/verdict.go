@@ -16,9 +16,10 @@ const (
 	None Doubt = iota
 	// Slight: it has no record, its surroundings or only a file's time have changed, or it met old files of its own.
 	Slight
-	// Leftover: it uses a file of a later edge, or of one that is gone.
+	// Leftover: it uses a file of a later edge.
 	Leftover
-	// Changed: a file of the user's that it saw has changed, or an output has been edited.
+	// Changed: a file of the user's that it saw has changed, an output has been edited, or it uses the file of an
+	// edge that is gone.
 	Changed
 )
 
