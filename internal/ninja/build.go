@@ -50,11 +50,11 @@ type build struct {
 	ancestors map[*task][]bool // by index
 	dyndeps   map[*manifest.Node]disk.Signature
 
-	inputs   map[string]*input
-	clock    int                    // counts what has happened, from 1
-	renewed  map[*manifest.Node]int // when each output was last made anew
-	readers  map[disk.ID][]*task    // for which ninja has each file as an input, once that is wanted
-	harmless map[*task]bool         // no script would run because of them
+	inputs  map[string]*input
+	clock   int                    // counts what has happened, from 1
+	renewed map[*manifest.Node]int // when each output was last made anew
+	readers map[disk.ID][]*task    // for which ninja has each file as an input, once that is wanted
+	cleared map[*task]bool         // no script would run because of them
 
 	makers    map[disk.ID][]*task
 	hasMakers []bool
@@ -94,7 +94,7 @@ func (p *Project) newBuild() (b *build, err error) {
 	b = &build{
 		Project: p, files: p.state.Files, machine: command.NewMachine(p.runner.Dir, os.Environ()), cluster: newCluster(),
 		ancestors: map[*task][]bool{}, dyndeps: map[*manifest.Node]disk.Signature{},
-		inputs: map[string]*input{}, clock: 1, renewed: map[*manifest.Node]int{}, harmless: map[*task]bool{},
+		inputs: map[string]*input{}, clock: 1, renewed: map[*manifest.Node]int{}, cleared: map[*task]bool{},
 		makers: map[disk.ID][]*task{}, parents: map[disk.ID]bool{}, written: map[disk.ID]bool{}, tidied: map[disk.ID][]disk.ID{},
 		pools: map[string]int{}, depfiles: map[disk.ID]bool{}, cancel: func() {}, unverified: map[string]string{},
 	}
@@ -179,7 +179,7 @@ func (b *build) requireAllDone() error {
 
 func (b *build) beginPass() {
 	b.passAgain, b.forConsole = false, nil
-	clear(b.harmless)
+	clear(b.cleared)
 	for _, t := range b.tasks {
 		if t.satisfied, t.followers = 0, nil; t.phase != failed {
 			t.phase = waiting

@@ -8,6 +8,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/ninja/local"
@@ -30,31 +31,34 @@ func (b *build) conclude(ctx context.Context, t *task, a *attempt, f verdict.Fac
 	if a.met.level == verdict.Leftover || t.ranHere {
 		d.raise(a.met)
 	}
-	f.Doubt, f.Shared = d.level, false
-	differing, hindrance := b.judge(t, a, &f)
+	if f.Doubt, f.Shared = d.level, false; f.Plain && a.run.Err != nil && t.record != nil && !t.ranHere {
+		f.Doubt = verdict.Changed // a view lacks nothing that it needs, so it fails in a clean build too
+	}
+	differing, why := b.judge(t, a, &f)
 	if t.checking && len(differing) > 0 {
 		message := fmt.Sprintf("%s is declared hermetic, but %s differs between the cluster and this machine",
 			t.name, b.files.Path(differing[0].File))
 		b.fail(t, &step.Failure{Name: step.Nondeterministic, Step: t.name, Message: message}, message)
 		return false, nil
 	}
-	if f.Trial == verdict.Different && !f.Swappable && !f.OnlySources && d.level < verdict.Changed && a.result != nil {
-		if err := b.markVarying(ctx, t, a); err != nil {
+	willing := f
+	if willing.Redo = false; len(differing) > 0 && a.result != nil && verdict.Of(willing) == verdict.Stale &&
+		(f.Doubt < verdict.Changed || f.Trial == verdict.Impossible) { // the differences may mean nothing
+		if err := b.findNoisy(ctx, t, a); err != nil {
 			return false, err
 		}
-		differing, hindrance = b.judge(t, a, &f)
-	}
-	why := hindrance
-	if f.Trial == verdict.Impossible {
-		why = "It cannot be tried: " + a.obstacle
-	} else if f.Trial == verdict.Failed {
-		why = "It fails when it is tried"
+		differing, why = b.judge(t, a, &f)
 	}
 	switch verdict.Of(f) {
 	case verdict.Run:
 		return true, nil
 	case verdict.Stale:
-		b.failStale(t, d, why, a.run.Output)
+		if f.Trial == verdict.Impossible {
+			why = "It cannot be tried: " + why
+		} else if f.Trial == verdict.Failed {
+			why = "It fails when it is tried"
+		}
+		b.failStale(t, d, why, a.run.Output, differing...)
 		return false, nil
 	case verdict.Swap:
 		if err := b.swap(t, a, differing); err != nil {
@@ -64,7 +68,7 @@ func (b *build) conclude(ctx context.Context, t *task, a *attempt, f verdict.Fac
 			b.show(t, ranHere, Event{Output: a.run.Output})
 		}
 	case verdict.Unverified:
-		a.record.Unverified = cmp.Or(a.obstacle, "it fails when it is tried")
+		a.record.Unverified = why
 		if f.Trial == verdict.Different {
 			a.record.Unverified = "it makes another " + b.files.Path(differing[0].File) + " when it is tried, and that is among the sources"
 		}
@@ -74,7 +78,9 @@ func (b *build) conclude(ctx context.Context, t *task, a *attempt, f verdict.Fac
 			b.explain(t, "is as it should be")
 		}
 	}
-	b.adopt(t, a, differing)
+	if b.adopt(t, a, differing); t.ranHere {
+		b.learnFrom(t)
+	}
 	b.finish(t)
 	return false, nil
 }
@@ -120,7 +126,7 @@ func (b *build) keepSigns(t *task, a *attempt) {
 		looks = append(looks, state.Look{File: b.files.Resolve(b.dir, name, true, nil)})
 	}
 	for id, seen := range b.identify(cmp.Or(a.seen, new(local.Observation))) {
-		if seen.Names != nil && b.inProject(id) && !b.isScratch(id) {
+		if seen.Names != nil && seen.First.IsDir() && !seen.Changed && b.inProject(id) && !b.isScratch(id) {
 			looks = append(looks, state.Look{File: id, Sight: disk.Listed})
 		}
 	}
@@ -145,11 +151,19 @@ func (b *build) keepSigns(t *task, a *attempt) {
 }
 
 // failStale fails a task whose outputs may not be those of a clean build.
-func (b *build) failStale(t *task, d doubt, why, output string) {
+func (b *build) failStale(t *task, d doubt, why, output string, differing ...*state.Write) {
 	advice := "With --redo, it is run"
+	var reused []string // a run on the disk would find these again
+	for _, w := range differing {
+		if !b.files.Within(w.File, b.dir) && b.files.Stat(w.File).IsRegular() && t.creates(w.File) && d.file != disk.Root {
+			reused = append(reused, b.files.Path(w.File))
+		}
+	}
 	switch {
 	case d.file != disk.Root && b.isBookkeeping(d.file):
 		advice = "Have it leave that out"
+	case len(reused) > 0 && t.creates(d.file):
+		advice = "Remove " + strings.Join(reused, " and ") + ", and build with --redo"
 	case d.file != disk.Root:
 		advice = "Remove " + b.files.Path(d.file) + ", and build with --redo"
 	}

@@ -115,9 +115,7 @@ func (b *build) lookAt(id disk.ID, sight disk.Sight) state.Look {
 func (b *build) changeOf(t *task, id disk.ID, sight disk.Sight) doubt {
 	name := b.files.Path(id)
 	d := slight(name + " has changed")
-	if t.Edge == nil || sight != disk.Bytes && sight != disk.Listed && sight != disk.Examined || b.isCache(id) ||
-		!b.inProject(id) && !step.Within(name, b.layout.Checkout) && b.layout.IsSurroundings(name) ||
-		sight == disk.Examined && b.files.Stat(id).IsDir() {
+	if t.Edge == nil || sight != disk.Bytes && sight != disk.Listed && b.files.Stat(id).Exists() || b.isSurroundings(id) {
 		return d
 	}
 	for !b.files.Stat(id).Exists() {
@@ -127,6 +125,20 @@ func (b *build) changeOf(t *task, id disk.ID, sight disk.Sight) doubt {
 		d.level = verdict.Changed
 	}
 	return d
+}
+
+// isSurroundings reports whether a file is the system's, a setting, a cache or part of a repository, and so no source.
+func (b *build) isSurroundings(id disk.ID) bool {
+	name := b.files.Path(id)
+	if b.isCache(id) || !b.inProject(id) && !step.Within(name, b.layout.Checkout) && b.layout.IsSurroundings(name) {
+		return true
+	}
+	for ; id != disk.Root; id = b.files.Parent(id) {
+		if b.files.Stat(b.files.Child(id, "HEAD")).IsRegular() && b.files.Stat(b.files.Child(id, "objects")).IsDir() {
+			return true
+		}
+	}
+	return false
 }
 
 func (b *build) doubtOfWrite(t *task, w state.Write) doubt {

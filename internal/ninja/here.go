@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/quarrylabs/quarry/internal/ninja/command"
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
@@ -77,7 +78,7 @@ func (b *build) takeTurn(ctx context.Context, t *task) (err error) {
 			b.explain(t, "is tried, since "+t.doubt.cause)
 			if a, err = b.try(ctx, t); err != nil || b.stopped() {
 				return err
-			} else if b.awaitMakers(t, a.record) {
+			} else if a.result != nil && b.awaitMakers(t, a.record) {
 				b.release(t)
 				return nil
 			}
@@ -131,9 +132,10 @@ func (b *build) runHere(ctx context.Context, t *task, a *attempt) (ended bool, e
 		line.Observation = new(local.Observation)
 	}
 	var earlier []state.Look
-	if line.Observation == nil && !a.isWhole() && (a != nil || t.facts.Action) {
+	if line.Observation == nil && (t.facts.Action || a != nil && (!a.isWhole() || a.obstacle != "")) {
 		earlier = b.filesBefore(t)
 	}
+	old := slices.DeleteFunc(t.files(), func(id disk.ID) bool { return !b.made(t, id) })
 	// After a kill, ninja must find this edge due, and none of those that it has waited for.
 	if err := cmp.Or(b.logs.Checkpoint(), b.logs.Forget(t.outputNames()...)); err != nil {
 		return true, err
@@ -149,13 +151,22 @@ func (b *build) runHere(ctx context.Context, t *task, a *attempt) (ended bool, e
 		}
 	}
 	t.ranHere, t.forced, t.turn = true, false, max(t.turn, 1)
-	r := b.recordAfter(t, a, line.Observation, run, earlier)
-	if run.Err = cmp.Or(run.Err, ctx.Err()); run.Err != nil {
-		r.Command = 0
-	} else if !slices.ContainsFunc(r.Found, func(look state.Look) bool { return look.Signature == disk.Unknown && b.isSource(look.File) }) {
-		b.log(t, before, run) // or else it has missed an edit, and stays due
+	var r *state.Record
+	if line.Observation != nil {
+		r = b.recordRun(t, line.Observation, run, old)
 	} else {
+		r = b.recordAfter(t, a, run, earlier)
+	}
+	if run.Err = cmp.Or(run.Err, ctx.Err()); b.endsInNothing(t) && (run.Err == nil || t.facts.Action) {
+		r, line.Observation = b.recordAction(t, r), nil
+	}
+	switch {
+	case run.Err != nil:
+		r.Command = 0
+	case (a == nil && !t.facts.Action || a.isWhole()) && b.missedEdit(t, r, run): // it stays due
 		b.renew(t.AllOutputs()...)
+	default:
+		b.log(t, before, run)
 	}
 	if b.commit(t, r); line.Observation != nil {
 		b.signListings(t, r, line.Observation)
@@ -166,7 +177,9 @@ func (b *build) runHere(ctx context.Context, t *task, a *attempt) (ended bool, e
 		b.failHere(t, run)
 		return true, nil
 	}
-	b.learnFrom(t)
+	if a == nil {
+		b.learnFrom(t)
+	}
 	b.show(t, ranHere, Event{Output: run.Output})
 	t.turn = b.clock
 	if waits, err := b.awaitDeps(t); waits || err != nil {
@@ -176,17 +189,37 @@ func (b *build) runHere(ctx context.Context, t *task, a *attempt) (ended bool, e
 	return false, nil
 }
 
-// recordAfter returns what is known of a run on the disk, before an attempt has been compared with it.
-func (b *build) recordAfter(t *task, a *attempt, seen *local.Observation, run local.Run, earlier []state.Look) *state.Record {
-	if seen != nil {
-		return b.recordRun(t, seen, run)
+// missedEdit reports whether a source that ninja knows of was saved while a command ran that does not write it.
+func (b *build) missedEdit(t *task, r *state.Record, run local.Run) bool {
+	return slices.ContainsFunc(append(paths(slices.Concat(t.Inputs, t.Implicit)), run.Deps...), func(name string) bool {
+		id := b.files.Resolve(b.dir, name, true, nil)
+		saved := time.Unix(0, b.files.Stat(id).Modified)
+		return saved.After(run.Began) && saved.Before(time.Now()) && r.Write(id) == nil && len(b.makersOf(id)) == 0 &&
+			b.files.Stat(id).IsRegular() && b.files.Stat(id).Links == 1
+	})
+}
+
+// recordAction keeps of an action's record only its changes to the files of other edges. All else that it writes is a source.
+func (b *build) recordAction(t *task, r *state.Record) *state.Record {
+	action := &state.Record{Keeps: true}
+	for _, w := range r.Wrote {
+		if slices.ContainsFunc(b.makersOf(w.File), func(m *task) bool { return m != t && m.creates(w.File) }) &&
+			w.After == b.files.Sign(w.File, disk.Bytes) && w.After != disk.Absent {
+			w.Before = disk.Unknown
+			action.Wrote = append(action.Wrote, w)
+		}
 	}
+	action.SortWrites()
+	return action
+}
+
+// recordAfter returns what is known of a run that was not observed, before its attempt, if any, is compared with it.
+func (b *build) recordAfter(t *task, a *attempt, run local.Run, earlier []state.Look) *state.Record {
 	r := new(state.Record)
-	if t.record != nil {
+	if t.record != nil && !t.record.Keeps {
 		*r = *t.record
-	}
-	if r.Keeps = b.endsInNothing(t) && (run.Err == nil || t.facts.Action); r.Keeps {
-		r = &state.Record{Keeps: true}
+	} else if t.record != nil {
+		r.Wrote = t.record.Wrote
 	}
 	writes := map[disk.ID]state.Write{}
 	for _, w := range r.Wrote {
@@ -203,7 +236,7 @@ func (b *build) recordAfter(t *task, a *attempt, seen *local.Observation, run lo
 			writes[look.File] = state.Write{File: look.File, Before: look.Signature, After: now}
 		}
 	}
-	if a != nil && !r.Keeps {
+	if a != nil {
 		r.Command, r.Missed = 0, nil
 		r.Found = slices.DeleteFunc(slices.Clone(r.Found), func(look state.Look) bool { // it may have used that again
 			return a.isWhole() || !b.isGone(look.File) || !b.isOld(t, look.File)
@@ -217,9 +250,7 @@ func (b *build) recordAfter(t *task, a *attempt, seen *local.Observation, run lo
 	for _, w := range writes {
 		r.Wrote = append(r.Wrote, w)
 	}
-	if !r.Keeps {
-		b.addDeclared(t, r)
-	}
+	b.addDeclared(t, r)
 	return r
 }
 

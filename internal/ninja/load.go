@@ -1,6 +1,7 @@
 package ninja
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -101,7 +102,7 @@ func (p *Project) regenerate(ctx context.Context) (*Outcome, error) {
 	if _, err := p.manifestEdges(); err != nil { // all else would follow a cycle for ever
 		return nil, err
 	}
-	replaced := p.sourcesReplaced()
+	source, replaced := p.sourcesReplaced()
 	force := replaced && p.options.Redo
 	for range MaxRegenerations {
 		edges, err := p.manifestEdges()
@@ -120,7 +121,7 @@ func (p *Project) regenerate(ctx context.Context) (*Outcome, error) {
 			ran = true
 		}
 		if replaced {
-			return p.refuseManifest(), nil
+			return p.refuseManifest(source), nil
 		}
 		if force = false; !ran || slices.Equal(before, p.manifestStats()) {
 			if now, _ := p.generated(); now != p.state.Generated {
@@ -135,25 +136,25 @@ func (p *Project) regenerate(ctx context.Context) (*Outcome, error) {
 	return nil, &InputError{fmt.Errorf("%s is still out of date after it was regenerated %d times; is the time of one of its inputs in the future?", p.options.File, MaxRegenerations)}
 }
 
-func (p *Project) refuseManifest() *Outcome {
+func (p *Project) refuseManifest(source string) *Outcome {
 	edge := p.graph.Node(p.options.File).Producer
-	message := p.options.File + " is out of date, since one of its sources has been replaced by an older file. " +
-		"With --redo, the generator is run."
+	message := p.options.File + " is out of date, since " + cmp.Or(source, "one of its sources") +
+		" has been replaced by an older file. With --redo, the generator is run."
 	p.report.Note(message)
 	return &Outcome{Failure: &step.Failure{Name: Stale, Step: edge.Name(), Message: message}, Position: edge.Position}
 }
 
 // sourcesReplaced reports whether a source of the generator's has changed, even to a file with an older time, which ninja overlooks.
-func (p *Project) sourcesReplaced() bool {
+func (p *Project) sourcesReplaced() (source string, replaced bool) {
 	now, touched := p.generated()
 	if now.Manifest == p.state.Generated.Manifest {
-		return now != p.state.Generated
+		return touched, now != p.state.Generated
 	}
-	return touched
+	return touched, touched != ""
 }
 
-// generated describes the generator's sources as they are, and reports whether one of the user's got its name or bytes after the manifest did.
-func (p *Project) generated() (now state.Generated, touched bool) {
+// generated describes the generator's sources as they are, and names one of the user's that got its name or bytes after the manifest did.
+func (p *Project) generated() (now state.Generated, touched string) {
 	files := p.state.Files
 	files.Rescan()
 	dir := files.Below(disk.Root, p.runner.Dir)
@@ -164,13 +165,17 @@ func (p *Project) generated() (now state.Generated, touched bool) {
 		names, _ := p.runner.Inputs(edge, p.logs) // without its depfile it runs anyway
 		for _, name := range names {
 			if node := p.graph.Nodes[name]; node == nil || node.Producer == nil || node.Producer.Phony {
-				id := files.Resolve(dir, name, true, nil)
+				id := files.Resolve(dir, name, true, func(id disk.ID) {
+					stat := files.Stat(id)
+					if !copied && !stat.IsDir() && stat.Changed > made.Changed && (!p.layout.Separate || !files.Within(id, dir)) {
+						touched = files.Path(id)
+					}
+				})
 				now.Sources += xxhash.Sum64(fmt.Append(nil, name, files.Sign(id, disk.Bytes)))
-				touched = touched || files.Stat(id).Changed > made.Changed && (!p.layout.Separate || !files.Within(id, dir))
 			}
 		}
 	}
-	return now, touched && !copied
+	return now, touched
 }
 
 func (p *Project) manifestStats() (stats []disk.Stat) {

@@ -118,13 +118,15 @@ func (b *build) isLeft(id disk.ID) bool {
 type names struct {
 	files map[disk.ID]bool
 	edges map[string]bool
+	// readers names, for each file, an edge that only another manifest has, that has been built and lists it as an input.
+	readers map[disk.ID]string
 }
 
 func (b *build) otherManifests() *names {
 	if b.named != nil {
 		return b.named
 	}
-	b.named = &names{map[disk.ID]bool{}, map[string]bool{}}
+	b.named = &names{map[disk.ID]bool{}, map[string]bool{}, map[disk.ID]string{}}
 	for name := range b.graph.Nodes {
 		b.named.files[b.locate(name)] = true
 	}
@@ -137,9 +139,15 @@ func (b *build) otherManifests() *names {
 		}
 		other, err := manifest.Load(name, read)
 		for i := 0; err == nil && i < len(other.Edges); i++ { // or else it is only a part of one
-			b.named.edges[other.Edges[i].Name()] = true
-			for _, output := range other.Edges[i].AllOutputs() {
+			edge := other.Edges[i]
+			b.named.edges[edge.Name()] = true
+			for _, output := range edge.AllOutputs() {
 				b.named.files[b.locate(output.Path)] = true
+			}
+			if b.graph.Nodes[edge.Name()] == nil && !b.logs.Started(edge.Name()).IsZero() {
+				for _, input := range edge.AllInputs() {
+					b.named.readers[b.locate(input.Path)] = edge.Name()
+				}
 			}
 		}
 	}
@@ -215,8 +223,9 @@ func (b *build) commit(t *task, record *state.Record) {
 }
 
 // awaitMakers has a task wait for those that write what a record names, and reports whether any of them is not done.
+// A command that could not be tried to its end may wait for an edge that in turn waits for it, so its looks order nothing.
 func (b *build) awaitMakers(t *task, r *state.Record) (waits bool) {
-	if r != nil {
+	if r != nil && r.Unverified == "" {
 		r.Files(func(id *disk.ID) { waits = len(b.makersOf(*id)) > 0 && b.awaitMakersOf(t, *id) || waits })
 	}
 	return waits

@@ -25,6 +25,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/quarrylabs/quarry/internal/client"
 	"github.com/quarrylabs/quarry/internal/content"
@@ -170,7 +171,10 @@ func (p *Project) Build(ctx context.Context, farm *client.Client) (_ *Outcome, e
 
 func (p *Project) buildTargets(ctx context.Context) (*Outcome, error) {
 	b, err := p.newBuild()
-	if err == nil && len(p.logs.Outputs()) > len(p.generators) { // there may be old files
+	isBuilt := func(name string) bool {
+		return p.graph.Nodes[name] == nil || !p.generators[p.graph.Nodes[name].Producer]
+	}
+	if err == nil && (p.state.Generator != nil || slices.ContainsFunc(p.logs.Outputs(), isBuilt)) { // there may be old files
 		b.locked(func() { err = b.tryGenerator(ctx) })
 	}
 	if err != nil {

@@ -77,7 +77,7 @@ func (b *build) made(m *task, id disk.ID) bool {
 	case !stat.Exists():
 		return false
 	case m.Edge != nil && m.declares(id) && b.isScratch(id):
-		return true
+		return m.creates(id) && (m.record != nil || !b.logs.Started(m.name).IsZero()) && b.state.Generator.Write(id) == nil
 	default:
 		return m.creates(id) && (stat.IsDir() || b.isUnedited(m, id))
 	}
@@ -131,11 +131,8 @@ func (b *build) isSettled(id disk.ID) bool {
 func (b *build) oldFiles(t *task, wide bool) (old []string) {
 	candidates := map[disk.ID]bool{}
 	add := func(m *task) {
-		for _, id := range m.outputs {
+		for _, id := range m.files() {
 			candidates[id] = true
-		}
-		for i := 0; m.record != nil && i < len(m.record.Wrote); i++ {
-			candidates[m.record.Wrote[i].File] = true
 		}
 	}
 	add(t)

@@ -54,7 +54,7 @@ func (b *build) recordLooks(t *task, r *state.Record, o *local.Observation) {
 		case seen.Changed && (!seen.First.Exists() || !seen.Consulted): // it is no product, and was only written
 		case seen.First.Exists():
 			b.recordLook(t, r, id, seen, keepsTimes, isScript)
-		case parent == nil || !parent.Changed || parent.First.Exists() || r.Write(b.files.Parent(id)) != nil && !b.isScratch(id):
+		case parent == nil || !parent.Changed || parent.First.Exists() || r.Write(b.files.Parent(id)) != nil:
 			r.Missed = append(r.Missed, id)
 		}
 	}
@@ -73,6 +73,9 @@ func (b *build) recordLook(t *task, r *state.Record, id disk.ID, seen *local.See
 	case made:
 		if sights = append(sights, disk.Bytes); (keepsTimes || b.isDated(id)) && !first.IsDir() {
 			sights = append(sights, disk.Dated)
+		}
+		if isScript && !seen.Opened && first.IsRegular() {
+			sights[0] = disk.Glanced
 		}
 		if isScript && seen.Timed {
 			if sights = append(sights, disk.Owned); !first.IsRegular() {
@@ -103,7 +106,7 @@ func (b *build) recordLook(t *task, r *state.Record, id disk.ID, seen *local.See
 func (b *build) signListings(t *task, r *state.Record, o *local.Observation) {
 	for path, seen := range o.Files {
 		id := b.files.Below(disk.Root, path)
-		if seen.Names != nil && (b.inProject(id) || !isShared(path)) && !b.isCache(id) && (!seen.Changed || seen.First.IsDir()) && b.files.Stat(id).IsDir() {
+		if seen.Names != nil && (b.inProject(id) || !isShared(path)) && !b.isCache(id) && (!seen.Changed || b.inProject(id)) && b.files.Stat(id).IsDir() {
 			r.Found = append(r.Found, state.Look{File: id, Sight: disk.Listed, Signature: b.signNames(t, id, seen.Names)})
 		}
 	}
@@ -113,7 +116,7 @@ func (b *build) signListings(t *task, r *state.Record, o *local.Observation) {
 func (b *build) newWrite(t *task, id disk.ID, seen *local.Seen, found disk.Signature) state.Write {
 	w := state.Write{File: id, Before: found}
 	blind := seen == nil || !seen.First.Exists() || seen.Replaced && !seen.Consulted
-	if blind && (t.declares(id) || t.creates(id) || b.isScratch(id) && !b.isMadeFor(t, id)) {
+	if blind && (t.declares(id) || t.creates(id) || b.isScratch(id)) && !b.isMadeFor(t, id) {
 		w.Before = disk.Absent
 	} else if last := t.record.Write(id); last != nil && last.After == found && last.Before != disk.Absent {
 		w.Before = last.Before
@@ -132,11 +135,11 @@ func endWrite(w *state.Write, found, left disk.Stat, signature disk.Signature, b
 }
 
 // recordRun returns the record of a plain command that was observed on the disk. It is in doubt if that read its old files.
-func (b *build) recordRun(t *task, o *local.Observation, run local.Run) *state.Record {
+func (b *build) recordRun(t *task, o *local.Observation, run local.Run, old []disk.ID) *state.Record {
 	r, files := b.newRecord(t), b.identify(o)
 	for id, seen := range files {
 		now := b.files.Stat(id)
-		own := t.creates(id) && seen.First.Exists() && !seen.First.IsDir()
+		own := slices.Contains(old, id) && seen.First.Exists() && !seen.First.IsDir()
 		if own && (seen.Consulted || !seen.Replaced) && !command.ExtractsSymbols(t.command()) {
 			r.Command = 0
 		}
@@ -145,7 +148,9 @@ func (b *build) recordRun(t *task, o *local.Observation, run local.Run) *state.R
 		}
 		w := state.Write{File: id}
 		if !own && seen.First.Exists() {
-			w = b.newWrite(t, id, seen, disk.Unknown)
+			if w = b.newWrite(t, id, seen, disk.Unknown); !now.Exists() {
+				w.Before = disk.Unknown
+			}
 		}
 		endWrite(&w, seen.First, now, b.files.Sign(id, disk.Bytes), run.Began)
 		r.Wrote = append(r.Wrote, w)

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path"
 	"slices"
@@ -15,6 +16,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/quarrylabs/quarry/internal/ninja/command"
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/ninja/local"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
@@ -36,8 +38,8 @@ func (b *build) hindrance(t *task, differing []*state.Write) string {
 			why = "it is a source"
 		case b.options.Redo && t.ranHere:
 		default:
-			if later := b.scriptAfter(id); later != nil {
-				why = later.name + " would then run, which ninja would skip"
+			if later := b.scriptAfter(id); later != "" {
+				why = later + " would then run, which ninja would skip"
 			}
 		}
 		if why != "" {
@@ -47,8 +49,8 @@ func (b *build) hindrance(t *task, differing []*state.Write) string {
 	return ""
 }
 
-// scriptAfter returns an edge that a new file would make due, and that is neither understood, declared nor due anyway.
-func (b *build) scriptAfter(id disk.ID) *task {
+// scriptAfter names an edge that a new file would make due, and that is neither harmless nor due anyway.
+func (b *build) scriptAfter(id disk.ID) string {
 	if b.readers == nil {
 		b.readers = map[disk.ID][]*task{}
 		for _, t := range b.byEdge {
@@ -64,25 +66,36 @@ func (b *build) scriptAfter(id disk.ID) *task {
 		}
 	}
 	met, due := map[*task]bool{}, map[*task]bool{}
-	for pending := slices.Clone(b.readers[id]); len(pending) > 0; pending = pending[1:] {
-		t := pending[0]
-		if met[t] || b.harmless[t] {
-			continue
+	for pending := []disk.ID{id}; len(pending) > 0; pending = pending[1:] {
+		if other := b.otherManifests().readers[pending[0]]; other != "" {
+			return other
 		}
-		if met[t] = true; !t.Phony && !b.isPlain(t) && b.declarationOf(t) == nil {
-			if !b.isDueAnyway(t, due) {
-				return t
+		for _, t := range b.readers[pending[0]] {
+			if met[t] || b.cleared[t] {
+				continue
 			}
-			continue
-		}
-		for _, name := range t.outputNames() {
-			pending = append(pending, b.readers[b.locate(name)]...)
+			if met[t] = true; t.Phony || b.isHarmless(t) {
+				for _, name := range t.outputNames() {
+					pending = append(pending, b.locate(name))
+				}
+			} else if !b.isDueAnyway(t, due) {
+				return t.name
+			}
 		}
 	}
-	for t := range met {
-		b.harmless[t] = true
+	maps.Copy(b.cleared, met)
+	return ""
+}
+
+// isHarmless reports whether a task is understood or declared, and would overwrite only what builds have made.
+func (b *build) isHarmless(t *task) bool {
+	if b.generators[t.Edge] || b.jobOf(t) == nil && (!b.isPlain(t) || command.HandlesFiles(t.command())) {
+		return false
 	}
-	return nil
+	return !slices.ContainsFunc(t.files(), func(id disk.ID) bool {
+		stat := b.files.Stat(id)
+		return !b.files.Within(id, b.dir) || stat.Exists() && !stat.IsDir() && !b.isUnedited(t, id)
+	})
 }
 
 // swap puts the files of an attempt in the places of those that differ.

@@ -95,10 +95,21 @@ func (t *task) allNeeds() []*task {
 
 func (t *task) declares(id disk.ID) bool { return slices.Contains(t.outputs, id) }
 
+// files returns those that a task declares, and those that it last wrote.
+func (t *task) files() []disk.ID {
+	files := slices.Clone(t.outputs)
+	for i := 0; t.record != nil && i < len(t.record.Wrote); i++ {
+		if id := t.record.Wrote[i].File; !t.declares(id) {
+			files = append(files, id)
+		}
+	}
+	return files
+}
+
 // creates reports whether a task makes a file from nothing.
 func (t *task) creates(id disk.ID) bool {
 	if w := t.record.Write(id); w != nil {
-		return w.Before == disk.Absent
+		return w.Before == disk.Absent && (w.After != disk.Absent || t.declares(id))
 	}
 	return t.declares(id)
 }

@@ -30,6 +30,9 @@ type attempt struct {
 	// met is about the old files that it would have met on the disk.
 	met doubt
 
+	// noisy has the files that came out otherwise in a second try, if there was one.
+	noisy map[disk.ID]bool
+
 	seen   *local.Observation // nil on the cluster
 	result *view.Result       // nil there too, and if the view stopped it
 }
@@ -147,6 +150,9 @@ func (b *build) recordStaged(t *task, a *attempt, began time.Time) {
 		if seen != nil && seen.First.Exists() || at == name {
 			found, before = b.files.Stat(id), b.files.Sign(id, disk.Bytes)
 		}
+		if seen != nil && seen.Changed && !seen.Removed && found.IsRegular() && found.Links > 1 && left.Exists() {
+			a.obstacle = "it writes " + name + ", which has another name too"
+		}
 		w := b.newWrite(t, id, seen, before)
 		if at == name || at == "" {
 			w.Before = before
@@ -185,39 +191,37 @@ func (b *build) differences(t *task, a *attempt) (differing []*state.Write) {
 	return differing
 }
 
-// judge compares an attempt with the disk, and fills in the facts. It returns why the files may not be swapped, if so.
-func (b *build) judge(t *task, a *attempt, f *verdict.Facts) (differing []*state.Write, hindrance string) {
+// judge compares an attempt with the disk, and fills in the facts. It says why the trial is not Equal or Swappable.
+func (b *build) judge(t *task, a *attempt, f *verdict.Facts) (differing []*state.Write, why string) {
 	if f.Trial = verdict.Impossible; a.obstacle != "" {
-		return nil, ""
+		return nil, a.obstacle
 	} else if a.run.Err != nil {
 		f.Trial = verdict.Failed
-		return nil, ""
+		return nil, "it fails when it is tried"
 	}
-	differing = b.differences(t, a)
-	f.OnlySources = true
+	// With no old file in its way, the run on the disk was a clean one too.
+	clean := t.ranHere && a.met.level == verdict.None
+	differing, f.OnlySources = b.differences(t, a), true
 	for _, w := range differing {
-		id, last := w.File, t.record.Write(w.File)
-		// With no old file in its way, the run on the disk was a clean one too.
-		w.Varies = w.Varies || t.ranHere && a.met.level == verdict.None || last != nil && last.Varies
-		seen := a.seenAt(b.files.Path(id))
+		id, last, seen := w.File, t.record.Write(w.File), a.seenAt(b.files.Path(w.File))
+		w.Varies = clean || a.noisy[id] || last != nil && last.Varies
 		switch {
-		case t.ranHere && a.met.level == verdict.None:
-		case w.Varies:
-			a.obstacle = b.files.Path(id) + " differs from run to run"
+		case w.Varies && (!a.noisy[id] || f.Doubt < verdict.Changed):
+			// If no two tries differ, the view itself may be the cause. If they do, either is as right as a clean build.
+			why = b.files.Path(id) + " differs from run to run"
 		case w.Before != disk.Absent && !t.ranHere && !b.isMadeFor(t, id) && (!seen.Replaced || seen.Consulted):
-			a.obstacle = "it would change " + b.files.Path(id) + " again"
+			why = "it would change " + b.files.Path(id) + " again"
 		}
-		f.OnlySources = f.OnlySources && !t.declares(id) && !b.isScratch(id) && (!b.files.Within(id, b.dir) || w.Before != disk.Absent)
+		f.OnlySources = f.OnlySources && !t.declares(id) && !b.isScratch(id) &&
+			(!b.files.Within(id, b.dir) || w.Before != disk.Absent)
 	}
-	switch {
-	case a.obstacle != "":
-	case len(differing) == 0 || t.ranHere && a.met.level == verdict.None:
-		f.Trial = verdict.Equal
-	default:
-		hindrance = b.hindrance(t, differing)
-		f.Trial, f.Swappable = verdict.Different, hindrance == ""
+	if len(differing) == 0 || clean {
+		f.Trial, why = verdict.Equal, ""
+	} else if why == "" {
+		why = b.hindrance(t, differing)
+		f.Trial, f.Swappable = verdict.Different, why == ""
 	}
-	return differing, hindrance
+	return differing, why
 }
 
 func (a *attempt) seenAt(name string) *local.Seen {
@@ -227,18 +231,18 @@ func (a *attempt) seenAt(name string) *local.Seen {
 	return a.seen.Files[name]
 }
 
-// markVarying tries a task once more, and marks the files that come out otherwise. Many hold the time, in seconds.
-func (b *build) markVarying(ctx context.Context, t *task, a *attempt) error {
+// findNoisy tries a task once more. It waits first, since many files hold the time in seconds.
+func (b *build) findNoisy(ctx context.Context, t *task, a *attempt) error {
 	b.await(func() { time.Sleep(time.Second) })
 	again, err := b.try(ctx, t)
 	if err != nil {
 		return err
 	}
 	defer again.close()
-	for i := range a.record.Wrote {
-		w := &a.record.Wrote[i]
+	a.noisy = map[disk.ID]bool{}
+	for _, w := range a.record.Wrote {
 		other := again.record.Write(w.File)
-		w.Varies = again.isWhole() && (other == nil || other.After != w.After)
+		a.noisy[w.File] = again.isWhole() && (other == nil || other.After != w.After)
 	}
 	return nil
 }

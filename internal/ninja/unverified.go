@@ -104,7 +104,7 @@ func (b *build) findUnknown(ctx context.Context, r *state.Record) (disk.ID, erro
 }
 
 func (b *build) isKnown(id disk.ID) bool {
-	return slices.ContainsFunc(b.makersOf(id), func(m *task) bool { return m.creates(id) }) ||
+	return slices.ContainsFunc(b.makersOf(id), func(m *task) bool { return m.phase == done && m.creates(id) }) ||
 		b.state.Generator.Write(id) != nil || b.isCache(id) || b.isSetting(id) || b.otherManifests().files[id] && !b.hasGenerator() ||
 		b.isTracked(id)
 }

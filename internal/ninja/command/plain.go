@@ -3,7 +3,7 @@ package command
 import "slices"
 
 // IsPlain reports whether a line only calls compilers, archivers and the simple tools that are understood, with any
-// flags. Those handle no signal that observing could disturb, gain no rights, and harm nothing when they run again.
+// flags. Those handle no signal that observing could disturb, and gain no rights.
 // program returns the file that the shell runs for a word, or "" unless that is a program of the machine's.
 func IsPlain(text string, program func(word string) string) bool {
 	calls := Parse(text)
@@ -20,6 +20,14 @@ func IsPlain(text string, program func(word string) string) bool {
 		default:
 			return !drivers[name] && !fileTools[name]
 		}
+	})
+}
+
+// HandlesFiles reports whether a plain line copies or links files, or sends output to one, which could be any.
+func HandlesFiles(text string) bool {
+	return slices.ContainsFunc(Parse(text), func(call Call) bool {
+		name := ToolName(call.Words[0])
+		return fileTools[name] && name != "rm" || call.Output != ""
 	})
 }
 

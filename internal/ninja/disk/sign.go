@@ -28,7 +28,8 @@ const (
 	Opened          // the bytes, and all that Examined has
 	Examined        // the owner, a file's or a link's time, and a file's size, inode, count of links and attributes
 	Listed          // a directory's names, of which the caller makes the Signature
-	Owned           // only the owner, the extended attributes, the count of links and a device's number
+	Glanced         // as Bytes, of a generated file that was only asked about
+	Owned           // only the owner, the extended attributes and a device's number
 	Backdated       // only the time, if that was chosen and not given by the clock
 )
 
@@ -48,6 +49,8 @@ func (t *Table) Sign(id ID, sight Sight) Signature {
 		return t.signOwned(id, f)
 	case sight == Backdated:
 		return t.chosenTime(id)
+	case sight == Glanced:
+		sight = Bytes
 	}
 	var scratch [96]byte
 	text := binary.LittleEndian.AppendUint32(scratch[:0], f.stat.Mode)
@@ -82,15 +85,11 @@ func (t *Table) attributesOf(id ID, f *found) int64 {
 }
 
 func (t *Table) signOwned(id ID, f *found) Signature {
-	links := f.stat.Links
-	if f.stat.IsDir() {
-		links = 0
-	}
 	var device unix.Stat_t
 	if kind := f.stat.Mode & unix.S_IFMT; kind == unix.S_IFCHR || kind == unix.S_IFBLK {
 		_ = unix.Lstat(t.Path(id), &device) // one that has gone differs too
 	}
-	return Signature(xxhash.Sum64(fmt.Append(nil, f.stat.User, f.stat.Group, links, t.attributesOf(id, f), device.Rdev)))
+	return Signature(xxhash.Sum64(fmt.Append(nil, f.stat.User, f.stat.Group, t.attributesOf(id, f), device.Rdev)))
 }
 
 // chosenTime returns Absent for a time that the clock may have given.

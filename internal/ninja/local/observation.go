@@ -45,6 +45,7 @@ type Seen struct {
 	// Replaced says that the command has emptied or removed it. Before that, it Asked about it in any way, or
 	// Consulted it, which is to read or move it.
 	Replaced, Asked, Consulted bool
+	Removed                    bool // it was unlinked or moved, or another file was moved over it
 
 	target string
 }
@@ -79,7 +80,7 @@ func (o *Observation) see(access tracer.Access, use tracer.Use) {
 	case tracer.Create, tracer.Symlink:
 		seen.Changed = seen.Changed || !disk.StatOf(at).Exists()
 	case tracer.Remove:
-		seen.Replaced, seen.Changed = true, true
+		seen.Replaced, seen.Changed, seen.Removed = true, true, true
 	case tracer.HardLink:
 		seen.Opened = true
 		if to, other := o.walk(access.Other, false); other != nil {
@@ -174,7 +175,7 @@ func (o *Observation) move(from, to string) {
 		for _, at := range []string{below, to + below[len(from):]} {
 			seen := o.meet(at)
 			seen.Consulted, seen.Replaced = seen.Consulted || at == below && !seen.Replaced, true
-			seen.Changed = true
+			seen.Changed, seen.Removed = true, true
 		}
 		return nil
 	})
