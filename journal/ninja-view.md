@@ -17,6 +17,7 @@ Three open bugs lost an edit that way, and one flashed a board twice. An undo ca
 | the network, abstract sockets | a network namespace | the tracer |
 | signals, shared memory | namespaces for processes and IPC | nothing |
 | descriptors that the user's shell left open | closed | nothing |
+| the sockets of a 32-bit program | seccomp | the tracer |
 | keyrings, vsock | seccomp | nothing |
 
 The guard sees each access while the tracer holds the call, and ends the view instead of letting it go on.
@@ -45,5 +46,6 @@ CMake and Meson each configured and built a small project in an emptied build di
 
 - It guards against mistakes. A command that changes a path under its own call can get past the guard, to a FIFO or, on older kernels, a socket.
 - A command that looks for another process, or signals one, finds none, and nothing says so.
+- A hard link to an old file copies it, which gives it another inode. `git clone` of a local path checks that, and fails.
 - A directory with a mount below takes no overlay. Its subdirectories get one each, and its own files stay read-only.
 - It needs user namespaces, and Linux 5.19 with Landlock. It was run on one kernel, with Landlock's version 11, as root and as an ordinary user.

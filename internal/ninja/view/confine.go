@@ -86,24 +86,35 @@ var nativeArchitecture = map[string]uint32{
 }[runtime.GOARCH]
 
 // restrictCalls has seccomp refuse what no namespace divides: the user's keyrings, and a virtual machine's host.
+// The tracer cannot read the socket calls of a 32-bit program. That may make a socket, which is noticed, but not use it.
 func restrictCalls() error {
 	const number, architecture, firstArgument = 0, 4, 16 // offsets in struct seccomp_data
-	const load, is, answer = unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, unix.BPF_JMP | unix.BPF_JEQ, unix.BPF_RET
-	const x32Calls = 1 << 30
-	filter := []unix.SockFilter{ // it ends with "allow" and "refuse"
-		{Code: load, K: architecture},
-		{Code: is, K: nativeArchitecture, Jf: 9},
-		{Code: load, K: number},
-		{Code: unix.BPF_JMP | unix.BPF_JGE, K: x32Calls, Jt: 7},
-		{Code: is, K: unix.SYS_ADD_KEY, Jt: 6},
-		{Code: is, K: unix.SYS_REQUEST_KEY, Jt: 5},
-		{Code: is, K: unix.SYS_KEYCTL, Jt: 4},
-		{Code: is, K: unix.SYS_SOCKET, Jf: 2},
-		{Code: load, K: firstArgument},
-		{Code: is, K: unix.AF_VSOCK, Jt: 1},
-		{Code: answer, K: unix.SECCOMP_RET_ALLOW},
-		{Code: answer, K: unix.SECCOMP_RET_ERRNO | uint32(unix.ENOSYS)},
+	load := func(offset uint32) unix.SockFilter {
+		return unix.SockFilter{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: offset}
 	}
+	is := func(value uint32, ifSo, ifNot uint8) unix.SockFilter {
+		return unix.SockFilter{Code: unix.BPF_JMP | unix.BPF_JEQ, K: value, Jt: ifSo, Jf: ifNot}
+	}
+	pass := unix.SockFilter{Code: unix.BPF_RET, K: unix.SECCOMP_RET_ALLOW}
+	refuse := unix.SockFilter{Code: unix.BPF_RET, K: unix.SECCOMP_RET_ERRNO | uint32(unix.ENOSYS)}
+	var filter []unix.SockFilter
+	add := func(kind uint32, refused []uint32, rest ...unix.SockFilter) {
+		part := []unix.SockFilter{load(number)}
+		for _, call := range refused {
+			part = append(part, is(call, 0, 1), refuse)
+		}
+		part = append(append(part, rest...), pass)
+		filter = append(append(filter, load(architecture), is(kind, 0, uint8(len(part)))), part...)
+	}
+	const x32Calls = 1 << 30
+	add(nativeArchitecture, []uint32{unix.SYS_ADD_KEY, unix.SYS_REQUEST_KEY, unix.SYS_KEYCTL},
+		unix.SockFilter{Code: unix.BPF_JMP | unix.BPF_JGE, K: x32Calls, Jf: 1}, refuse,
+		is(unix.SYS_SOCKET, 0, 3), load(firstArgument), is(unix.AF_VSOCK, 0, 1), refuse)
+	const addKey, requestKey, keyctl, sendmmsg, connect, sendto, sendmsg = 286, 287, 288, 345, 362, 369, 370
+	const socketcall, makeOne, makePair = 102, 1, 8
+	add(unix.AUDIT_ARCH_I386, []uint32{addKey, requestKey, keyctl, sendmmsg, connect, sendto, sendmsg},
+		is(socketcall, 0, 4), load(firstArgument), is(makeOne, 2, 0), is(makePair, 1, 0), refuse)
+	filter = append(filter, refuse)
 	program := unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}
 	const mode, flags = unix.SECCOMP_SET_MODE_FILTER, unix.SECCOMP_FILTER_FLAG_SPEC_ALLOW
 	if _, _, errno := unix.Syscall(unix.SYS_SECCOMP, mode, flags, uintptr(unsafe.Pointer(&program))); errno != 0 {

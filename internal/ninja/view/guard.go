@@ -1,30 +1,35 @@
 package view
 
 import (
-	"bytes"
-	"debug/elf"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 
 	"golang.org/x/sys/unix"
 
-	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/ninja/local"
 	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
 	"github.com/quarrylabs/quarry/internal/step"
 )
+
+// ownSettings matches what the view's namespaces for the network and IPC change in /proc.
+var ownSettings = regexp.MustCompile(`^/proc/(net|sysvipc|sys/(net|fs/mqueue|kernel/(msg|sem|shm)\w*))(/|$)`)
 
 // obstacleIn says why an access that is about to happen would reach out of the view, or fail only there. A command may
 // carry on after such a failure, so the kernel's refusal alone would let a wrong result pass for a right one.
 func obstacleIn(access tracer.Access, use tracer.Use, seen *local.Observation) string {
 	if access.Kind == tracer.Execute {
 		return obstacleInProgram(access.Path)
+	} else if use == tracer.Network {
+		return "it uses the network"
 	} else if access.Kind != tracer.Look || use == tracer.Examine || use == tracer.Stat {
 		return ""
 	}
 	if use != tracer.Read && (step.Within(access.Path, "/proc/sys") || step.Within(access.Path, "/sys")) {
 		return "it changes the setting " + access.Path
+	} else if ownSettings.MatchString(access.Path) {
+		return "it reads " + access.Path + ", of which a view has its own"
 	}
 	var file unix.Stat_t
 	flags := unix.AT_SYMLINK_NOFOLLOW
@@ -56,15 +61,8 @@ func obstacleInProgram(program string) string {
 	if os.Geteuid() != 0 && (file.Mode&(unix.S_ISUID|unix.S_ISGID) != 0 || err == nil) {
 		return "it runs " + program + ", which gains rights"
 	}
-	opened, err := disk.Open(program)
-	if err != nil { // the tracer could not read its memory
+	if unix.Access(program, unix.R_OK) != nil { // the tracer could not read its memory
 		return "it runs " + program + ", which cannot be read"
-	}
-	defer opened.Close()
-	head := make([]byte, elf.EI_CLASS+1)
-	_, _ = opened.Read(head) // it may be shorter
-	if bytes.HasPrefix(head, []byte(elf.ELFMAG)) && elf.Class(head[elf.EI_CLASS]) != elf.ELFCLASS64 {
-		return "it runs " + program + ", which is a 32-bit program"
 	}
 	return ""
 }

@@ -135,7 +135,7 @@ func keep() (r report, err error) {
 	if r.Obstacle, r.Output = seen.Unsure, run.Output; run.Err != nil {
 		r.Failure = run.Err.Error()
 	}
-	if waited.Load() {
+	if waited.Load() && r.Obstacle == "" {
 		r.Obstacle = "it waits for something outside its view"
 	}
 	return r, nil

@@ -108,6 +108,12 @@ var temporaryDirs = []string{"/tmp", "/var/tmp", "/dev/shm"}
 
 func writableDirs(job Job) (dirs []string) {
 	named := slices.Concat([]string{job.Dir}, temporaryDirs, job.Writable)
+	for _, dir := range job.Mkdirs {
+		for !disk.StatOf(dir).Exists() && dir != path.Dir(dir) {
+			dir = path.Dir(dir)
+		}
+		named = append(named, dir)
+	}
 	for _, setting := range job.Env {
 		if name, value, _ := strings.Cut(setting, "="); name == "HOME" || name == "TMPDIR" {
 			named = append(named, value)

@@ -47,6 +47,7 @@ type Job struct {
 	// Hide are files and whole trees that the view lacks. They need not exist.
 	Hide []string
 	// Mkdirs, and then Files with their text, are made in the view before the command starts.
+	// It may change those directories too.
 	Mkdirs []string
 	Files  map[string]string
 }

@@ -221,6 +221,9 @@ func TestAWriteElsewhereIsAnObstacle(t *testing.T) {
 	for _, text := range []string{"echo 2 >link/file", "rm link/file", "chmod 0 link/file", "mkdir link/new"} {
 		p.blocked(text+" || true", "it writes "+p.outside)
 	}
+	made := p.job("echo 2 >link/new/file")
+	made.Mkdirs = []string{p.outside + "/new"}
+	p.try(made)
 	job := p.job("cat link/file; echo 2 >link/file")
 	job.Writable = append(job.Writable, p.outside)
 	p.equal("output", p.try(job).Output, "1\n")
@@ -282,7 +285,34 @@ func TestTheNetworkIsOutOfReach(t *testing.T) {
 	must(t, err)
 	defer listener.Close()
 	_, port, _ := net.SplitHostPort(listener.Addr().String())
-	p.blocked(connect("AF_INET", `("127.0.0.1", `+port+")"), "it uses the network")
+	p.blocked(connect("AF_INET", `("127.0.0.1", `+port+")")+"; while :; do :; done", "it uses the network")
+	nobodyCame(t, listener)
+}
+
+func TestASettingOfItsOwnNamespacesIsAnObstacle(t *testing.T) {
+	newProject(t, "").blocked("cat /proc/sys/kernel/msgmni", "of which a view has its own")
+}
+
+func TestA32BitProgramRunsButReachesNoSocket(t *testing.T) {
+	if _, err := os.Stat("/usr/lib32/crt1.o"); err != nil {
+		t.Skip(err)
+	}
+	p := newProject(t, `cc -m32 -o narrow -xc - <<END
+#include <stdio.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+int main(int count, char **words) {
+	struct sockaddr_un to = {AF_UNIX, "../../outside/socket"};
+	if (count > 1) connect(socket(AF_UNIX, SOCK_STREAM, 0), (void *)&to, sizeof to);
+	printf("%zu", sizeof words);
+}
+END`).withOutside()
+	p.equal("output", p.try(p.job("./narrow")).Output, "4")
+	t.Chdir(p.outside)
+	listener, err := net.ListenUnix("unix", &net.UnixAddr{Name: "socket"})
+	must(t, err)
+	defer listener.Close()
+	p.blocked("./narrow connect", "it made system call")
 	nobodyCame(t, listener)
 }
 

@@ -205,6 +205,8 @@ func (t *trace) address(at uint64, length uint32, kind Kind) {
 		t.lookFrom(unix.AT_FDCWD, name, kind, kind != Create)
 	case t.watcher != nil && kind != Create && family != unix.AF_NETLINK && family != unix.AF_UNSPEC:
 		t.doubt("it uses the network")
+		t.use = Network
+		t.record(Access{Kind: Look, Path: "/"})
 	}
 }
 

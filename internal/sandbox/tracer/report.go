@@ -50,6 +50,7 @@ const (
 	Connect
 	Overwrite // a Write that keeps none of its bytes
 	Update    // a Write that may read them too
+	Network   // names an address that is no path. Only Watch tells of it, as a Look at /
 )
 
 // A Kind says what a step did with a path. Every kind looks Path up.
