@@ -3,6 +3,7 @@ package ninja_test
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -21,6 +22,8 @@ type checkout struct {
 	configure []string
 	// made lists the outermost paths that tools have made. All the rest is source.
 	made []string
+	// built has each file as a tool last wrote it.
+	built tree
 	// varying matches the files that two clean builds need not agree on.
 	varying []string
 }
@@ -62,12 +65,20 @@ func (c *checkout) runTool(argv ...string) (code int, before, after tree) {
 	before = c.read()
 	code = c.run(argv...)
 	after = c.read()
+	c.noteMade(before, after)
+	return code, before, after
+}
+
+func (c *checkout) noteMade(before, after tree) {
+	if c.built == nil {
+		c.built = tree{}
+	}
+	maps.Copy(c.built, after.since(before))
 	for _, path := range after.paths() {
 		if _, existed := before[path]; !existed && !c.isMade(path) {
 			c.made = append(c.made, path)
 		}
 	}
-	return code, before, after
 }
 
 func (c *checkout) isMade(path string) bool {
@@ -98,7 +109,8 @@ func (c *checkout) inBuildDir(args []string, command ...string) []string {
 }
 
 func (c *checkout) ninja(args []string) []string {
-	args = slices.DeleteFunc(slices.Clone(args), func(arg string) bool { return arg == "--local" })
+	own := []string{"--local", "--redo", "--strict"}
+	args = slices.DeleteFunc(slices.Clone(args), func(arg string) bool { return slices.Contains(own, arg) })
 	return c.inBuildDir(args, "ninja")
 }
 

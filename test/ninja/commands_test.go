@@ -3,6 +3,7 @@ package ninja_test
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -15,6 +16,7 @@ import (
 	"testing"
 
 	"github.com/rogpeppe/go-internal/testscript"
+	"golang.org/x/sys/unix"
 
 	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/test/harness"
@@ -35,7 +37,10 @@ var commands = map[string]func(*testscript.TestScript, bool, []string){
 	"ran":        command((*session).ran),
 	"here":       command((*session).ranHere),
 	"await-gate": command((*session).awaitGate),
-	"crash":      command((*session).crash),
+	"killed":     command((*session).killed),
+	"refuses":    command((*session).refuses),
+	"unverified": command((*session).unverified),
+	"replaced":   command((*session).replaced),
 	"at-gate":    command((*session).atGate),
 	"serve":      command((*session).serve),
 	"prints":     command((*session).prints),
@@ -46,14 +51,14 @@ type session struct {
 	checkout
 	test        testscript.T
 	gate        *harness.Gate
-	lastBuild   harness.Build
+	lastBuild   report
 	explanation string
 }
 
 type sessionKey struct{}
 
 // setUp moves the script's files into the first checkout, $WORK/first.
-// $ROOT is always the current checkout.
+// $ROOT is always the current checkout. A command waits in $TRY_GATE only in a view, and in $GATE only outside one.
 func setUp(script *testscript.Env, gate *harness.Gate) error {
 	root := filepath.Join(script.WorkDir, "first")
 	entries, err := os.ReadDir(script.WorkDir)
@@ -72,7 +77,9 @@ func setUp(script *testscript.Env, gate *harness.Gate) error {
 	}
 	script.Cd = root
 	script.Setenv("ROOT", root)
-	script.Setenv("GATE", gate.Command())
+	const isTry = "grep -qs ^quarry-view /proc/1/cmdline"
+	script.Setenv("GATE", "{ "+isTry+" || "+gate.Command()+"; }")
+	script.Setenv("TRY_GATE", "{ ! "+isTry+" || "+gate.Command()+"; }")
 	script.Setenv("HOME", filepath.Join(script.WorkDir, "home"))
 	script.Values[sessionKey{}] = &session{checkout: checkout{root: root}, test: script.T(), gate: gate}
 	return nil
@@ -145,12 +152,8 @@ func (s *session) build(args []string) {
 	if clean.code != 0 {
 		s.ts.Fatalf("the case is wrong: a clean build by ninja fails")
 	}
-	code, before, after := s.runTool(s.subject(args)...)
-	if code != 0 {
-		s.ts.Fatalf("the build exited with %d", code)
-	}
+	before, after := s.runSubject(args, 0)
 	s.compare(clean, before, after)
-	s.noteBuild("succeeded")
 }
 
 // "fails EDGE [ARG...]" runs quarry ninja, which must fail at that edge, as a clean build does.
@@ -159,10 +162,7 @@ func (s *session) fails(args []string) {
 	if clean := s.buildClean(args); !strings.Contains(clean.output, "FAILED: ") || !strings.Contains(clean.output, edge) {
 		s.ts.Fatalf("the case is wrong: a clean build by ninja does not fail at %s", edge)
 	}
-	if code, _, _ := s.runTool(s.subject(args)...); code != 1 {
-		s.ts.Fatalf("the build exited with %d, not 1", code)
-	}
-	s.noteBuild("failed")
+	s.runSubject(args, 1)
 	if *standIn == "" && s.lastBuild.Failure.Step != edge {
 		s.ts.Fatalf("the failure names %q, not %q", s.lastBuild.Failure.Step, edge)
 	}
@@ -184,7 +184,7 @@ func (s *session) noteBuild(state string) {
 	if *standIn != "" {
 		return
 	}
-	s.lastBuild, s.explanation = harness.Build{}, s.ts.ReadFile("stderr")
+	s.lastBuild, s.explanation = report{}, s.ts.ReadFile("stderr")
 	s.ts.Check(json.Unmarshal([]byte(s.ts.ReadFile("stdout")), &s.lastBuild))
 	if s.lastBuild.State != state {
 		s.ts.Fatalf("the build's state is %q, not %q", s.lastBuild.State, state)
@@ -203,21 +203,24 @@ func (s *session) realNinja(args []string) {
 
 // "quarry CODE ARG..." runs quarry, and checks only its exit code.
 func (s *session) quarry(args []string) {
-	if *standIn != "" {
-		s.test.Skip("the rest of the case needs quarry")
-	}
+	s.needQuarry()
 	code, _, _ := s.runTool(append([]string{s.ts.Getenv("QUARRY")}, args[1:]...)...)
 	if strconv.Itoa(code) != args[0] {
 		s.ts.Fatalf("quarry exited with %d, not %s", code, args[0])
 	}
 }
 
-// "ran [EDGE...]" names all the edges that the last build ran, on the cluster or here, by their
+// "ran [EDGE...]" names all the edges that the last build ran, on the cluster, here or in a view, by their
 // first outputs. An edge may be a pattern. With a "?" in front, it need not have run.
-func (s *session) ran(args []string) { s.expectEdges(args, "ran on the cluster|runs on this machine") }
+func (s *session) ran(args []string) {
+	s.expectEdges(args, "ran on the cluster|runs on this machine|is tried")
+}
 
 // "here [EDGE...]" is the same for those that ran on this machine.
 func (s *session) ranHere(args []string) { s.expectEdges(args, "runs on this machine") }
+
+// "replaced [EDGE...]" is the same for those whose files made way for the files of a try.
+func (s *session) replaced(args []string) { s.expectEdges(args, "is replaced") }
 
 func (s *session) expectEdges(args []string, how string) {
 	if *standIn != "" {
@@ -225,7 +228,9 @@ func (s *session) expectEdges(args []string, how string) {
 	}
 	var ran, allowed []string
 	for _, match := range regexp.MustCompile(`(?m)^quarry: (.*?) (?:`+how+`)`).FindAllStringSubmatch(s.explanation, -1) {
-		ran = append(ran, match[1])
+		if !strings.Contains(s.explanation, match[0]+", to learn") { // The generator's try is not that of an edge in doubt.
+			ran = append(ran, match[1])
+		}
 	}
 	for _, arg := range args {
 		edge, optional := strings.CutPrefix(arg, "?")
@@ -253,25 +258,27 @@ func (s *session) awaitGate(argv []string) {
 	s.gate.AwaitEmpty()
 }
 
-// "crash COMMAND..." is await-gate, but first kills the build's warden, as a loss of power would. The next build must then recover.
-func (s *session) crash(argv []string) {
-	s.gate.AwaitArrival()
-	root, err := filepath.EvalSymlinks(s.root)
+// "killed SIGNAL [ARG...]" runs quarry ninja, and sends it KILL or HUP once a command waits in $GATE or $TRY_GATE.
+// A try must end with the build. A command on the disk may outlive a kill, as under ninja, and is then killed too.
+func (s *session) killed(args []string) {
+	s.needQuarry()
+	argv := s.inBuildDir(args[1:], "--default-signal=HUP", s.ts.Getenv("QUARRY"), "ninja")
+	// A shell gives the build the script's environment.
+	before := s.read()
+	s.mustRun(append([]string{"sh", "-c", `env "$@" >"$WORK/killed.log" 2>&1 & echo $!`, "sh"}, argv...)...)
+	pid, err := strconv.Atoi(strings.TrimSpace(s.ts.ReadFile("stdout")))
 	s.ts.Check(err)
-	lines, _ := filepath.Glob("/proc/[0-9]*/cmdline") // The pattern is valid.
-	killed := false
-	for _, name := range lines {
-		if line, _ := os.ReadFile(name); strings.HasPrefix(string(line), "quarry-warden\x00"+root) {
-			pid, err := strconv.Atoi(filepath.Base(filepath.Dir(name)))
-			s.ts.Check(errors.Join(err, syscall.Kill(pid, syscall.SIGKILL)))
-			harness.AwaitDeath(s.test.(testing.TB), pid)
-			killed = true
-		}
+	waiting := s.gate.AwaitArrival()
+	ours, _ := os.Readlink("/proc/self/ns/pid")
+	theirs, _ := os.Readlink(fmt.Sprintf("/proc/%d/ns/pid", waiting))
+	group, err := syscall.Getpgid(waiting)
+	s.ts.Check(errors.Join(err, syscall.Kill(pid, unix.SignalNum("SIG"+args[0]))))
+	harness.AwaitDeath(s.test.(testing.TB), pid)
+	if ours == theirs && args[0] == "KILL" && group != syscall.Getpgrp() {
+		_ = syscall.Kill(-group, syscall.SIGKILL) // It may have ended.
 	}
-	if !killed {
-		s.ts.Fatalf("the build has no warden")
-	}
-	s.awaitGate(argv)
+	s.gate.AwaitEmpty()
+	s.noteMade(before, s.read())
 }
 
 // "serve" offers the checkout's files at the URL $SERVER.

@@ -2,7 +2,8 @@
 //
 // Each file testdata/GROUP/CASE.txtar is a testscript that builds a project, edits it and
 // builds it again. Every build is compared, byte for byte, with a clean build by real ninja
-// at the same path. commands_test.go describes the commands that the scripts use.
+// at the same path, and may lose no file that ninja would have kept. commands_test.go and
+// verdicts_test.go describe the commands that the scripts use.
 //
 // Scripts also name the edges that may run. The groups are:
 //
@@ -34,6 +35,8 @@ import (
 
 	"github.com/rogpeppe/go-internal/testscript"
 
+	"github.com/quarrylabs/quarry/internal/ninja/local"
+	"github.com/quarrylabs/quarry/internal/ninja/view"
 	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/test/harness"
 )
@@ -62,7 +65,11 @@ var groups = []struct {
 	{name: "checkouts", dir: "checkouts"},
 }
 
-func TestMain(m *testing.M) { harness.Main(m) }
+func TestMain(m *testing.M) {
+	local.Main()
+	view.Main()
+	harness.Main(m)
+}
 
 func TestScripts(t *testing.T) {
 	need(t, "ninja", "cc")
@@ -71,6 +78,9 @@ func TestScripts(t *testing.T) {
 	// gdb would write Python's caches under /usr, which changes the system image of every builder on the machine.
 	env = append(env, "PYTHONDONTWRITEBYTECODE=1")
 	if *standIn == "" {
+		if err := view.Available(t.TempDir() + "/views"); err != nil {
+			t.Skip(err)
+		}
 		cluster := harness.Up(t, "--builders", "2", "--slots", "16")
 		env = append(env, "QUARRY="+harness.Program(t), "QUARRY_CONFIG="+cluster.Config())
 	}

@@ -52,6 +52,12 @@ func describe(path string, entry fs.DirEntry) (string, error) {
 	return fmt.Sprintf("%v %d bytes %.6x %.60q", info.Mode(), len(data), sha256.Sum256(data), data), err
 }
 
+// bytesOf returns a description without the mode.
+func bytesOf(what string) string {
+	_, rest, _ := strings.Cut(what, " ")
+	return rest
+}
+
 func (t tree) paths() []string { return slices.Sorted(maps.Keys(t)) }
 
 // since returns what is new or different.

@@ -134,16 +134,37 @@ func readTree(t *testing.T, p *project) tree {
 		case info.Mode()&fs.ModeSymlink != 0:
 			e.content, err = os.Readlink(path)
 		case slices.Contains(p.unstable, name):
-			e.content = "some bytes"
+			e.content = unstableContent
 		default:
-			var data []byte
-			data, err = os.ReadFile(path)
-			e.content = fmt.Sprintf("%d bytes %.6x %.40q", len(data), sha256.Sum256(data), data)
+			e.content = describe(t, path)
 		}
 		files[name] = e
 		return err
 	}))
 	return files
+}
+
+const unstableContent = "some bytes"
+
+func describe(t *testing.T, path string) string {
+	t.Helper()
+	data, err := os.ReadFile(path)
+	harness.Check(t, err)
+	return fmt.Sprintf("%d bytes %.6x %.40q", len(data), sha256.Sum256(data), data)
+}
+
+// keptDir is where Quarry keeps the files that it has replaced, in a directory for each build.
+const keptDir = ".quarry/replaced"
+
+func readKept(t *testing.T, p *project) (contents []string) {
+	t.Helper()
+	_ = filepath.WalkDir(filepath.Join(p.root, p.build, keptDir), func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Type().IsRegular() { // There need be none.
+			contents = append(contents, describe(t, path))
+		}
+		return nil
+	})
+	return contents
 }
 
 // differences lists the paths of want at which got has something else.

@@ -1,7 +1,9 @@
 // Package differential compares "quarry ninja" with ninja on random projects.
 //
 // A seed gives a project and a few turns. In each, a checkout is edited and then built by one of the
-// two tools. What Quarry leaves must equal a clean build by ninja at the same path, in bytes and modes.
+// two tools. What Quarry leaves must equal a clean build by ninja at the same path, in bytes and modes,
+// unless it refuses where ninja would be wrong, and its advice then gets there. Ninja also builds a copy before each of
+// Quarry's builds: only the commands that it runs may really run, and no file that it keeps may be lost, even by a kill.
 // TestUsersWork has projects that write among the sources, and a user who works everywhere.
 // To run other seeds than the usual few:
 //
@@ -20,11 +22,13 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 
+	"github.com/quarrylabs/quarry/internal/ninja/local"
+	"github.com/quarrylabs/quarry/internal/ninja/view"
 	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/test/harness"
 )
@@ -43,7 +47,11 @@ const (
 // ownSecret is the text of the ignored files that a seed's sources name, but no compiler reaches.
 func ownSecret(seed uint64) string { return fmt.Sprintln("#error the secret of seed", seed) }
 
-func TestMain(m *testing.M) { harness.Main(m) }
+func TestMain(m *testing.M) {
+	local.Main()
+	view.Main()
+	harness.Main(m)
+}
 
 func seedRange(t *testing.T) (first, last uint64) {
 	if _, err := fmt.Sscanf(*seeds, "%d-%d", &first, &last); err != nil || first > last {
@@ -113,9 +121,10 @@ func (u turn) precedes(next turn) bool { return next.before == u.project }
 
 func play(u user, turns []turn) {
 	t := u.t
+	u.needViews()
 	references := references(u, turns)
 	// settled says of a checkout that its last build was Quarry's, and succeeded.
-	settled, histories := map[string]bool{}, map[string]*history{}
+	settled, unseen := map[string]bool{}, map[string]map[string]bool{}
 	for i, turn := range turns {
 		t.Logf("turn %d: %v", i, turn)
 		p, want := turn.project, references[i]
@@ -124,14 +133,18 @@ func play(u user, turns []turn) {
 			harness.Check(t, exec.Command("git", "init", "--quiet", "--template=", filepath.Join(p.root, "src")).Run())
 		}
 		if turn.before == nil {
-			histories[p.root] = &history{unseen: map[string]bool{}}
+			unseen[p.root] = map[string]bool{}
 		}
-		past := histories[p.root]
-		past.projects = append(past.projects, p)
+		// Quarry can have no record of what ninja or a killed build wrote, or of anything once its records are removed.
+		noteUnseen := func(before, after tree) {
+			for name, now := range after {
+				unseen[p.root][name] = unseen[p.root][name] || now != before[name]
+			}
+		}
 		if turn.byNinja {
 			before := readTree(t, p)
 			got := u.ninja(p)
-			past.noteUnseen(before, got.files)
+			noteUnseen(before, got.files)
 			if settled[p.root] {
 				checkNinjasWork(t, turn.before, got, want.incremental)
 			}
@@ -141,21 +154,49 @@ func play(u user, turns []turn) {
 		inflict(t, turn, want.clean.files)
 		before := readTree(t, p)
 		if turn.damage == removeState {
-			past.noteUnseen(nil, before)
+			noteUnseen(nil, before)
 		}
-		if turn.interrupt != 0 {
-			if first := u.interrupted(p, turn.interrupt, turn.lines); turn.interrupt == syscall.SIGKILL {
-				past.noteUnseen(before, first.files)
-			}
+		if turn.interrupt.signal != 0 {
+			ninjas := u.rehearse(p)
+			first := u.interrupted(p, turn.interrupt)
+			checkAgainstNinja(t, before, first, ninjas)
+			noteUnseen(before, first.files)
+			before = first.files
 		}
-		got := u.quarry(p)
+		got := buildUntilRight(u, p, want.clean)
 		if settled[p.root] = want.clean.code == 0; !settled[p.root] {
 			checkFailure(t, p, got)
 			continue
 		}
-		checkFiles(t, got, want.clean.files, before, past)
-		checkNothingIsLeftToDo(u, p, got, want.again, p.fixed(fmt.Sprint("who follows turn ", i), 3))
+		if settled[p.root] = checkFiles(t, got, want.clean.files, before, unseen[p.root]); settled[p.root] {
+			checkNothingIsLeftToDo(u, p, got, want.again, p.fixed(fmt.Sprint("who follows turn ", i), 3))
+		}
 	}
+}
+
+var removal = regexp.MustCompile(`Remove (/.*?)(?:[,.] | to |\.?$)`)
+
+// buildUntilRight lets Quarry refuse only where ninja would be wrong. Its advice must then get the build through.
+func buildUntilRight(u user, p *project, clean outcome) outcome {
+	t := u.t
+	before, ninjas := readTree(t, p), u.rehearse(p)
+	got := u.quarry(p)
+	checkAgainstNinja(t, before, got, ninjas)
+	if got.isRefusal(p) && ninjas.code == clean.code && len(differences(ninjas.files, clean.files)) == 0 {
+		t.Fatalf("Quarry refuses, though ninja would have been right\n%s", got.output)
+	}
+	const mostRefusals = 8
+	for range mostRefusals {
+		if !got.isRefusal(p) {
+			break
+		}
+		t.Logf("Quarry refuses: %s", got.report.Failure.Message)
+		if match := removal.FindStringSubmatch(got.report.Failure.Message); match != nil {
+			harness.Check(t, os.RemoveAll(match[1]))
+		}
+		got = u.quarry(p, "--redo")
+	}
+	return got
 }
 
 func inflict(t *testing.T, turn turn, clean tree) {
@@ -196,23 +237,26 @@ func checkFailure(t *testing.T, p *project, got outcome) {
 	}
 }
 
-// checkFiles lets a file of an earlier build stay only as it was, and only where the manual does.
-func checkFiles(t *testing.T, got outcome, clean, before tree, past *history) {
+// checkFiles lets a file of an earlier build stay only as it was. It reports whether all others are a clean build's.
+// They may differ only if the build owns up to a file that is in no clean build, and of which it can have no record.
+func checkFiles(t *testing.T, got outcome, clean, before tree, unseen map[string]bool) bool {
 	t.Helper()
 	if got.code != 0 {
 		t.Fatalf("ninja succeeds, but Quarry exits with %d\n%s", got.code, got.output)
 	}
-	wrong := differences(got.files, clean)
+	wrong, excused := differences(got.files, clean), false
 	for name, now := range got.files {
-		if _, ok := clean[name]; !ok && now != before[name] {
-			wrong = append(wrong, name+" is in no clean build, and was not there like that before")
-		} else if !ok && !past.mayStay(name, got.files) {
-			wrong = append(wrong, name+" is in no clean build, and should have gone when its edge ran again")
+		if _, ok := clean[name]; !ok && now.String() != before[name].String() {
+			t.Fatalf("%s is in no clean build, and was not there like that before\n%s", name, got.output)
+		} else if !ok && unseen[name] {
+			named := regexp.MustCompile(`(?m)^quarry: \S+ is unverified: .*/` + regexp.QuoteMeta(name) + `\b`)
+			excused = excused || len(got.report.Unverified) > 0 && named.MatchString(got.output)
 		}
 	}
-	if len(wrong) > 0 {
+	if len(wrong) > 0 && !excused {
 		t.Fatalf("Quarry's files differ from a clean build's:\n%s\n%s", strings.Join(wrong, "\n"), got.output)
 	}
+	return len(wrong) == 0
 }
 
 // checkNothingIsLeftToDo has Quarry, ninja or neither build again, after an edit to a file that no edge looks at.

@@ -22,9 +22,8 @@ type turn struct {
 	byNinja         bool
 	// damage is done to the build directory before Quarry builds.
 	damage damage
-	// interrupt, if set, ends a first try of Quarry's once it has printed so many lines.
-	interrupt syscall.Signal
-	lines     int
+	// interrupt, if set, ends a first try of Quarry's.
+	interrupt interruption
 }
 
 type damage string
@@ -43,8 +42,8 @@ func (u turn) String() string {
 	if u.damage != "" {
 		text += "; " + string(u.damage)
 	}
-	if u.interrupt != 0 {
-		text += fmt.Sprintf("; a build gets signal %d after %d lines", u.interrupt, u.lines)
+	if u.interrupt.signal != 0 {
+		text += fmt.Sprintf("; a build gets signal %d at point %d", u.interrupt.signal, u.interrupt.count)
 	}
 	return text + "; quarry builds"
 }
@@ -77,7 +76,11 @@ func plan(seed uint64, dir string) []turn {
 			u.damage = oneOf(random, removeOutput, overwriteOutput, removeState)
 		}
 		if random.IntN(6) == 0 {
-			u.interrupt, u.lines = oneOf(random, syscall.SIGINT, syscall.SIGKILL), 1+random.IntN(4)
+			u.interrupt = interruption{oneOf(random, syscall.SIGINT, syscall.SIGKILL), 1 + random.IntN(4)}
+		}
+		// These draws have a source of their own, so that a seed's edits do not depend on them.
+		if kills := rand.New(rand.NewPCG(seed, uint64(2+i))); u.interrupt.signal == syscall.SIGKILL || kills.IntN(6) == 0 {
+			u.interrupt = interruption{syscall.SIGKILL, 1 + kills.IntN(1+kills.IntN(80))}
 		}
 		turns = append(turns, u)
 	}

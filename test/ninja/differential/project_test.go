@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"path"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -132,10 +133,16 @@ func (p *project) setenv(name, value string) {
 
 func (p *project) line(format string, args ...any) { fmt.Fprintf(&p.manifest, format+"\n", args...) }
 
+// isScript matches commands that would not go to the cluster anyway. Only those can be given a witness.
+var isScript = regexp.MustCompile(`[|;]|\$\$|>>|\./|\.sh|^\$in|(^| )(mkdir|sort|ls|tar|gzip|install|chmod|echo) `)
+
 // edge adds an edge with a rule of its own, whose description is "edge" and its first output.
 func (p *project) edge(outputs, inputs, command string, bindings ...string) {
 	first := strings.Fields(outputs)[0]
 	rule := strings.ReplaceAll(first, "/", "-")
+	if isScript.MatchString(command) && !strings.HasPrefix(p.root, "/build/") { // A step has no witness.
+		command = fmt.Sprintf("echo %s 2>/dev/null >&%d; %s", first, witnessFD, command)
+	}
 	p.line("rule %s\n  command = %s\n  description = edge %s", rule, command, first)
 	for _, binding := range bindings {
 		p.line("  %s", binding)

@@ -16,7 +16,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/test/harness"
@@ -67,8 +66,6 @@ type worker struct {
 	p      *project
 	names  []string // of its edges
 	lines  int      // that the user has written
-	// killed says that ninja's log no longer tells which edges have run.
-	killed bool
 }
 
 func (w *worker) path(name string) string { return filepath.Join(w.p.root, name) }
@@ -151,79 +148,52 @@ func (w *worker) build(turn int) {
 	if w.random.IntN(4) == 0 {
 		w.t.Logf("turn %d: ninja builds", turn)
 		w.ninja(w.p)
-		w.killed = false
 		return
 	}
-	twin := &project{root: w.p.root + "-twin", build: w.p.build, umask: w.p.umask, env: w.p.env}
-	harness.Check(w.t, os.RemoveAll(twin.root))
-	harness.Check(w.t, exec.CommandContext(w.t.Context(), "cp", "-a", w.p.root, twin.root).Run())
-	w.ninja(twin)
-	want := w.read(twin.root)
-	if w.random.IntN(5) == 0 {
-		signal := oneOf(w.random, syscall.SIGKILL, syscall.SIGINT)
-		got := w.interrupted(w.p, signal, 1+w.random.IntN(12))
-		w.t.Logf("turn %d: Quarry gets signal %d\n%s", turn, signal, got.output)
-		w.killed = true
+	if w.random.IntN(3) == 0 {
+		end := oneOf(w.random, interruption{syscall.SIGKILL, 1 + w.random.IntN(60)}, interruption{syscall.SIGINT, 1 + w.random.IntN(12)})
+		w.t.Logf("turn %d: Quarry will get signal %d at point %d", turn, end.signal, end.count)
+		w.buildOnce(turn, end)
 	}
-	got := w.quarry(w.p)
-	w.t.Logf("turn %d: Quarry exits with %d\n%s", turn, got.code, got.output)
-	if got.code != 0 && (got.code != 1 || !refusal.MatchString(got.output)) {
-		w.t.Fatal("the build fails, and names no file")
-	}
-	w.compare(w.read(w.p.root), want, got.code == 0)
-	if got.code != 0 {
-		w.keepAll(got)
-	}
-}
-
-// keepAll touches what each failure tells the user to touch, which must get the build through.
-func (w *worker) keepAll(got outcome) {
-	for range 2 * len(w.names) {
-		if strings.Contains(got.output, "as it was at first, and the edge") { // only a removal helps
+	got := w.buildOnce(turn, interruption{})
+	for range 2 * len(w.names) { // What each failure advises must get the build through.
+		if got.code == 0 {
 			return
+		} else if !got.isRefusal(w.p) {
+			w.t.Fatal("the build fails, and names no edge")
 		}
-		awaitTick(w.t, w.p.root)
-		for _, match := range advice.FindAllStringSubmatch(got.output, -1) {
-			name := match[1] + match[2] + match[3]
-			if !filepath.IsAbs(name) {
-				name = w.path(w.p.build + "/" + name)
-			}
-			harness.Check(w.t, os.Chtimes(name, time.Time{}, time.Now()))
+		if match := removal.FindStringSubmatch(got.report.Failure.Message); match != nil {
+			harness.Check(w.t, os.RemoveAll(match[1]))
 		}
-		awaitTick(w.t, w.p.root)
-		got = w.quarry(w.p)
-		if w.t.Logf("after a touch, Quarry exits with %d\n%s", got.code, got.output); got.code == 0 {
-			return
-		}
+		got = w.quarry(w.p, "--redo")
+		w.t.Logf("after its advice, Quarry exits with %d\n%s", got.code, got.output)
 	}
 	w.t.Fatal("the build's advice does not help")
 }
 
-var (
-	usersLine = regexp.MustCompile(`work of the user \d+\.`)
-	refusal   = regexp.MustCompile(`(?m)^quarry: .*/one/.*; remove `)
-	advice    = regexp.MustCompile(`remove (\S+) to have it run|looks (?:for|at) (\S+), which|the same holds for (\S+)`)
-)
+func (w *worker) buildOnce(turn int, end interruption) outcome {
+	before, want := readTree(w.t, w.p), map[string]string{}
+	ninjas := w.rehearse(w.p, func() { want = w.read(w.p.root) })
+	got := w.interrupted(w.p, end)
+	w.t.Logf("turn %d: Quarry exits with %d\n%s", turn, got.code, got.output)
+	checkAgainstNinja(w.t, before, got, ninjas)
+	w.compare(w.read(w.p.root), want, got.code == 0)
+	return got
+}
+
+var usersLine = regexp.MustCompile(`work of the user \d+\.`)
 
 func (w *worker) compare(got, want map[string]string, succeeded bool) {
 	for name, text := range want {
-		if filepath.Ext(name) == ".count" && !w.killed && (len(got[name]) > len(text) || succeeded && got[name] != text) {
+		if filepath.Ext(name) == ".count" && (len(got[name]) > len(text) || succeeded && got[name] != text) {
 			w.t.Errorf("%s is %q, but after ninja %q", name, got[name], text)
 		}
 		if filepath.Ext(name) == ".out" || strings.Contains(name, "/.") {
 			continue
 		}
 		for _, line := range usersLine.FindAllString(text, -1) {
-			// A build that stops early may not have packed a file. In a separate build directory, a suspect may be displaced.
-			kept := got[name] + got[strings.TrimSuffix(name, ".packed")]
-			if inside, is := strings.CutPrefix(name, w.p.build+"/"); is && w.p.build != "src" {
-				for other, text := range got {
-					if displaced, _ := filepath.Match(w.p.build+"/.quarry/displaced/*/"+inside, other); displaced {
-						kept += text
-					}
-				}
-			}
-			if !strings.Contains(kept, line) {
+			// A build that stops early may not have packed a file. No edit is ever replaced, even if a copy were kept.
+			if !strings.Contains(got[name]+got[strings.TrimSuffix(name, ".packed")], line) {
 				w.t.Errorf("%s has lost %q, which ninja keeps", name, line)
 			}
 		}
