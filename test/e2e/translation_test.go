@@ -346,6 +346,35 @@ func TestTranslationRunsEdgesTogether(t *testing.T) {
 	}
 }
 
+func TestTranslatedCMakeProjects(t *testing.T) {
+	const head, cmake = "cmake_minimum_required(VERSION 3.20)\n", "cmake -S p -B p/build -G Ninja"
+	const program = "int main(void) { return 0; }\n"
+	for name, c := range map[string]translated{
+		"Fortran modules": {flags: "--together CMakeFiles/app.dir", output: "app", file: "/app", files: names{
+			"p/CMakeLists.txt": head + "project(p Fortran)\nadd_executable(app main.f90 m.f90)\n",
+			"p/main.f90":       "program p\nuse m\nprint *, n\nend program\n",
+			"p/m.f90":          "module m\ninteger :: n = 1\nend module\n",
+		}},
+		"Clang's precompiled header": {env: names{"CC": "clang"}, output: "app", file: "/app", files: names{
+			"p/CMakeLists.txt": head + "project(p C)\nadd_executable(app main.c)\ntarget_precompile_headers(app PRIVATE <stdio.h>)\n",
+			"p/main.c":         program,
+		}},
+		"external project that builds once": {output: "build-directory/runs", file: "/runs", files: names{
+			"p/CMakeLists.txt": head + "project(p NONE)\ninclude(ExternalProject)\n" +
+				"ExternalProject_Add(dep SOURCE_DIR /build/dep CMAKE_ARGS -DCMAKE_INSTALL_PREFIX=/build/p/build)\n",
+			"dep/CMakeLists.txt": head + "project(d C)\nadd_executable(d main.c)\ninstall(TARGETS d)\n" +
+				"add_custom_command(TARGET d POST_BUILD COMMAND echo ran >>/build/p/build/runs)\n",
+			"dep/main.c": "#include <stdio.h>\n" + program,
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			testkit.Need(t, "/usr/bin/cmake", "/usr/bin/clang", "/usr/bin/gfortran")
+			c.configure = cmake
+			c.check(t)
+		})
+	}
+}
+
 func TestTranslationNeedsAStep(t *testing.T) {
 	w := harness.NewWorkspace(t)
 	w.Write("p/build.ninja", "rule sh\n  command = touch a\nbuild a: sh\n")

@@ -69,7 +69,7 @@ func (x *Translation) addGroup(edges []*manifest.Edge, patterns string) error {
 				return !matches(manifest.Canonical(pattern), output.Path)
 			})...)
 		}
-		if found = slices.DeleteFunc(filesFor(found), isSource); len(found) == 0 {
+		if found = slices.DeleteFunc(manifest.Files(found), isSource); len(found) == 0 {
 			return fmt.Errorf("%q names no edge that the targets need", pattern)
 		}
 		for _, output := range found {
@@ -108,21 +108,6 @@ func matches(pattern, name string) bool {
 }
 
 func isSource(node *manifest.Node) bool { return node.Producer == nil }
-
-// filesFor puts in the place of each phony target the files that it stands for.
-func filesFor(targets []*manifest.Node) (files []*manifest.Node) {
-	seen := map[*manifest.Node]bool{}
-	for pending := slices.Clone(targets); len(pending) > 0; pending = pending[1:] {
-		switch node := pending[0]; {
-		case seen[node]:
-		case node.Producer != nil && node.Producer.Phony:
-			seen[node], pending = true, append(pending, node.Producer.AllInputs()...)
-		default:
-			seen[node], files = true, append(files, node)
-		}
-	}
-	return files
-}
 
 // connect gives a unit its needs, and lists it after them. Only groups can close a cycle.
 func (x *Translation) connect(u *unit) error {

@@ -85,7 +85,7 @@ func (x *Translation) writeParts(file string) (map[string]string, error) {
 // offers returns the targets' files, and whatever else in the manifest has the name that one of those gets.
 func (x *Translation) offers() (offers []translate.Offer) {
 	offered := map[*manifest.Node]bool{}
-	for _, node := range filesFor(x.targets) {
+	for _, node := range manifest.Files(x.targets) {
 		if node.Producer != nil && !x.Regenerators[node.Producer] && utf8.ValidString(node.Path) {
 			offered[node], offers = true, append(offers, translate.Offer{Name: node.Path, Path: x.locate(node.Path)})
 		}
@@ -95,7 +95,7 @@ func (x *Translation) offers() (offers []translate.Offer) {
 		if other == nil || offered[other] {
 			continue
 		}
-		if files := filesFor([]*manifest.Node{other}); len(files) != 1 || files[0].Path != offer.Name {
+		if files := manifest.Files([]*manifest.Node{other}); len(files) != 1 || files[0].Path != offer.Name {
 			offers = append(offers, translate.Offer{Name: other.Path})
 		}
 	}

@@ -161,8 +161,9 @@ func (s survey) since(t turn) ([]Change, error) {
 			same = same && (!hasOtherNames(was.info) || os.SameFile(was.info, now.info)) // or else a copy has broken the link
 			change.Written = !now.kind.IsDir() && (resized || was.info.Mode() != now.info.Mode())
 			linked = linked || hasOtherNames(now.info) && !os.SameFile(was.info, now.info) // as after ln -f of its like
-		} else if isLock := now.info.Size() == 0 && step.Within(string(path), temp); !now.kind.IsDir() && !isLock { // any number may take a lock
-			change.Written = true
+		} else {
+			isLock := now.info.Size() == 0 && step.Within(string(path), temp) // any number of edges may take one
+			change.Written = !now.kind.IsDir() && !isLock
 		}
 		if !same || !slices.Equal(change.Attributes, t.past[path].Attributes) {
 			changes[path], linked = change, linked || hasOtherNames(now.info)
