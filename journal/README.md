@@ -12,6 +12,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A recipe whole, or in pages](recipe-storage.md) | Both were built. Pages halve a small build's time, and the leader needs 208 MiB in place of about 3 GiB. |
 | [Sealing the next commit's recipe](sealing-again.md) | A builder remembers sections of the last one. 40,000 steps take 10 ms, down from 118. A sample prepares a builder for its first. |
 | [A step's own image](own-images.md) | It is an input at a path of its own, and its step stands in line in every pool that could run it. |
+| [Fields that are no part of an identity](handling.md) | They travel in front of the command, and identities skip them. |
 | [Hashing a checkout](scanning.md) | Each thread has its own table of file descriptors, so more threads cost little more CPU. A digest is remembered only if no write can go unseen. |
 | [A recipe that lists every header](repeated-references.md) | Repeated references are kept once, and pages are written again on demand: a quarter of the CPU, and under 1 GiB. |
 | [Following the leader](client.md) | A client listens to every scheduler and believes the highest term. Every call is safe to repeat. |

@@ -48,6 +48,7 @@ type stepJSON struct {
 	Recorded string      `json:"recorded,omitzero"`
 	Log      string      `json:"log,omitzero"`
 	LogLost  bool        `json:"log_lost,omitzero"`
+	Attempts int         `json:"attempts,omitzero"`
 
 	LostOutputs    outputsJSON `json:"lost_outputs,omitempty"`
 	MaybeUnreached bool        `json:"maybe_unreached,omitzero"`
@@ -123,6 +124,9 @@ const timeLayout = "2006-01-02T15:04:05.000000Z07:00"
 
 func toStepJSON(s client.Step, lost map[content.Digest]bool) stepJSON {
 	line := stepJSON{Name: s.Name, ID: s.ID.String(), How: s.How, Outputs: outputsJSON{}, MaybeUnreached: s.MaybeUnreached}
+	if s.FailedRuns > 0 {
+		line.Attempts = s.FailedRuns + 1
+	}
 	if entry := s.Entry; entry != nil {
 		line.Outputs, line.LostOutputs, line.Builder = toOutputsJSON(entry.Outputs), outputsJSON{}, entry.Builder
 		for _, output := range entry.Outputs {

@@ -43,6 +43,9 @@ func newStepsCommand() *cobra.Command {
 				if s.MaybeUnreached {
 					s.How += "?"
 				}
+				if s.FailedRuns > 0 && s.Entry != nil {
+					s.How += ", flaky"
+				}
 				c.printRow(s.How, took, builder, s.ID.String(), s.Name)
 			}
 			return nil

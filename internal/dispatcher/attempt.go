@@ -31,17 +31,18 @@ func (n leaseName) wire() *wire.LeaseName { return &wire.LeaseName{Term: n.term,
 
 // An attempt lasts from a lease to the acknowledgement of its report.
 type attempt struct {
-	name     leaseName
-	key      taskKey
-	families []content.Digest // in which its result may be filed
-	origin   *wire.Origin     // of a rerun, as in its lease
-	task     *task            // nil once nobody waits for it
-	builder  *builder
-	share    *share        // nil until a build wants it, if it was adopted
-	slots    int           // 0 once it is storing or has reported
-	started  time.Duration // or when it was aborted
-	repeated time.Duration // when its builder last began the step again, with a whole timeout
-	storing  time.Duration // since when, if it has said so
+	name       leaseName
+	key        taskKey
+	families   []content.Digest // in which its result may be filed
+	failedRuns int              // before it
+	origin     *wire.Origin     // of a rerun, as in its lease
+	task       *task            // nil once nobody waits for it
+	builder    *builder
+	share      *share        // nil until a build wants it, if it was adopted
+	slots      int           // 0 once it is storing or has reported
+	started    time.Duration // or when it was aborted
+	repeated   time.Duration // when its builder last began the step again, with a whole timeout
+	storing    time.Duration // since when, if it has said so
 
 	refused      *content.Period // the oldest of the receipts that were last refused
 	firstRefused time.Duration

@@ -84,7 +84,11 @@ func (bd *board) Want(buildID string, wants []step.Want) {
 		if b.restating && slices.ContainsFunc(t.waiters, func(w waiter) bool { return w.build == b }) {
 			continue
 		}
-		if t.failure != nil && b.inherited && !t.tentative {
+		t.retries = max(t.retries, want.Command.Handling().Retries)
+		if t.failure != nil && !b.inherited {
+			t.failed = 0 // those runs were for earlier builds
+		}
+		if t.failure != nil && b.inherited && !t.tentative && t.failed > t.retries {
 			bd.answer(b, &step.Answer{ID: want.ID, Failure: t.failure})
 			continue
 		}

@@ -23,7 +23,7 @@ func (rc *recorder) record(a *attempt, success *wire.Success) {
 	id := cmp.Or(a.key.against, a.key.id) // so the ledger compares a rerun, and makes no second entry of it
 	entry := &wire.TraceEntry{
 		Id: id[:], Outputs: success.GetOutputs(), Log: success.GetLog(), Observed: success.GetObserved(),
-		Builder: a.builder.Name, Started: success.GetStarted(),
+		Builder: a.builder.Name, Started: success.GetStarted(), FailedRuns: uint32(a.failedRuns),
 	}
 	result := &wire.StepSucceeded{Entry: entry, Receipts: success.GetReceipts(), Tentative: a.key.tentative}
 	if a.key.rerun || rc.config.Hot(id) != nil {

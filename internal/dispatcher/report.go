@@ -51,12 +51,23 @@ func (d *Dispatcher) report(b *builder, report *wire.Report) {
 		d.retryIfIdle(t)
 	case report.GetKilled() && d.survivesKill(t, b, report.GetHearsay()):
 		d.retryIfIdle(t)
+	default:
+		d.fail(t, b, failure)
+	}
+}
+
+// fail takes a failure that is the step's own.
+func (d *Dispatcher) fail(t *task, b *builder, failure *step.Failure) {
+	failure.FailedRuns = t.failed
+	switch t.failed++; {
 	case t.spec == nil:
 		// Kept for the builds that were waiting under the last leader, until they ask again.
 		failure.ID, failure.Builder, t.failure = t.id, b.Name, failure
 		if len(t.attempts) == 0 {
 			d.setState(t, idle)
 		}
+	case t.failed <= t.retries:
+		d.retryIfIdle(t)
 	default:
 		d.conclude(t, step.Answer{Failure: failure})
 	}

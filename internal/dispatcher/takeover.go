@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -43,6 +44,7 @@ func (ls *lessor) adopt(b *builder, lease *wire.Lease) *attempt {
 		return nil
 	}
 	a := &attempt{name: toLeaseName(lease.GetName()), key: key, families: families, origin: lease.GetOrigin(), builder: b, started: ls.now}
+	a.failedRuns = int(min(lease.GetFailedRuns(), step.MaxAttempts-1))
 	b.Work.attempts[a.name] = a
 	// A builder that was given up was paused or cut off, which may be why its step fails.
 	lostHere := a.name.term == ls.config.Term
@@ -59,7 +61,7 @@ func (ls *lessor) adopt(b *builder, lease *wire.Lease) *attempt {
 	if lostHere {
 		t.losses = max(t.losses-1, 0)
 	}
-	t.failure = nil
+	t.failure, t.failed = nil, max(t.failed, a.failedRuns)
 	a.attach(t)
 	t.beginRun(b)
 	ls.setState(t, running)

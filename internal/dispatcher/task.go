@@ -37,20 +37,21 @@ type task struct {
 	remaining time.Duration // the longest that a build has given
 	created   time.Duration
 
-	state    taskState
-	since    time.Duration   // when it was parked, set aside or adopted
-	enqueued time.Duration   // when it last began to wait for a slot
-	excused  time.Duration   // when it last waited for a builder that was reading its system
-	inputs   *placement.Step // see describe
-	awaited  *builder        // for whose slot it was set aside, since that one has its inputs
-	waiters  []waiter        // dropped builds stay in the list
-	needed   int             // waiters that are not dropped
-	attempts []*attempt
-	losses   int // attempts that their builder did not see through
-	recalls  int // attempts that their builder gave back
-	kills    int // attempts that SIGKILL ended
-	hearsay  int // those of them of which only the log tells
-	stalls   int // attempts that waited in vain for the cache
+	state           taskState
+	since           time.Duration   // when it was parked, set aside or adopted
+	enqueued        time.Duration   // when it last began to wait for a slot
+	excused         time.Duration   // when it last waited for a builder that was reading its system
+	inputs          *placement.Step // see describe
+	awaited         *builder        // for whose slot it was set aside, since that one has its inputs
+	waiters         []waiter        // dropped builds stay in the list
+	needed          int             // waiters that are not dropped
+	attempts        []*attempt
+	failed, retries int // runs that have failed by themselves; the most that any build has allowed again
+	losses          int // attempts that their builder did not see through
+	recalls         int // attempts that their builder gave back
+	kills           int // attempts that SIGKILL ended
+	hearsay         int // those of them of which only the log tells
+	stalls          int // attempts that waited in vain for the cache
 	blame
 	discarded map[*builder]int // runs under which the system changed
 	delays    delays           // since the first of those, while its image stayed or came back

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/step"
 )
 
 // The fewest bytes that each member of a list takes. They bound what a forged count can allocate.
@@ -133,13 +134,16 @@ func (d *decoder) body() *Table {
 		previous = name
 		end := t.offset(d)
 		command := d.text()
+		if step.EncodedCommand(command).HasHandling() {
+			needed = secondVersion
+		}
 		n := d.number(inputs)
 		inputs -= n
 		for last := ""; n > 0 && d.err == nil; n-- {
 			path, reference := d.text(), d.number(int64(len(numbers))-1)
 			if path == content.ImagePath {
 				d.require(command != "" && last != path, "a step has an image too many")
-				needed = imageVersion
+				needed = secondVersion
 			} else {
 				d.require(path == content.LayerPath || CheckPath(path) == nil, "an input has a bad path")
 			}

@@ -24,9 +24,9 @@ const (
 	rootMagic = "quarry recipe\x00"
 	pageMagic = "quarry page\x00"
 
-	firstVersion = 1
-	imageVersion = 2 // a step may have an input at content.ImagePath
-	lastVersion  = imageVersion
+	firstVersion  = 1
+	secondVersion = 2 // a step may have an input at content.ImagePath, and a step.Handling
+	lastVersion   = secondVersion
 )
 
 // The tags that begin a reference.
@@ -101,10 +101,13 @@ func (e *PageEncoder) Reference(index int32) []byte {
 // AddStep adds the step that comes next by name.
 func (e *PageEncoder) AddStep(s *Step) {
 	out := appendNumber(appendText(appendText(e.steps, s.Name), string(s.Command)), len(s.Inputs))
+	if s.Command.HasHandling() {
+		e.version = max(e.version, secondVersion)
+	}
 	for _, input := range s.Inputs {
 		out = appendNumber(appendText(out, input.Path), int(input.Reference))
 		if input.Path == content.ImagePath {
-			e.version = max(e.version, imageVersion)
+			e.version = max(e.version, secondVersion)
 		}
 	}
 	e.steps, e.stepCount, e.inputCount = out, e.stepCount+1, e.inputCount+len(s.Inputs)

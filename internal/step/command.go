@@ -28,6 +28,8 @@ type Command struct {
 	Outputs  []Output   // sorted by name
 
 	Workspace *Workspace // nil for an ordinary step; with one, there are no Outputs
+
+	Handling
 }
 
 // A Variable is one member of an environment.
@@ -40,12 +42,12 @@ type Output struct {
 	Recipe bool
 }
 
-// EncodedCommand is a Command as it is hashed, stored and sent.
+// EncodedCommand is a Command as it is stored and sent.
 type EncodedCommand string
 
-// Append appends c's encoding, which is part of every identity and so can never change.
+// Append appends c's encoding, which but for its Handling is part of every identity, and so can never change.
 func (c *Command) Append(out []byte) []byte {
-	out = appendText(out, c.Platform)
+	out = appendText(c.appendHandling(out), c.Platform)
 	out = binary.AppendUvarint(out, uint64(c.CPUs))
 	out = binary.AppendUvarint(out, uint64(c.Timeout))
 	out = binary.AppendUvarint(out, uint64(len(c.Run)))
@@ -82,13 +84,13 @@ func appendText(out []byte, text string) []byte {
 
 // Placement returns the two fields that a scheduler needs, without decoding the rest.
 func (e EncodedCommand) Placement() (platform string, cpus int) {
-	r := reader{rest: string(e)}
+	r := reader{rest: string(e.identified())}
 	return r.text(), int(r.number())
 }
 
 // HasWorkspace reports whether e is a workspace step's. It allocates nothing.
 func (e EncodedCommand) HasWorkspace() bool {
-	r := reader{rest: string(e)}
+	r := reader{rest: string(e.identified())}
 	_, _, _ = r.text(), r.number(), r.number()
 	for range r.count() {
 		r.text()
@@ -101,8 +103,8 @@ func (e EncodedCommand) HasWorkspace() bool {
 
 // Decode returns the Command. It checks the encoding, not what the fields say.
 func (e EncodedCommand) Decode() (*Command, error) {
-	r := reader{rest: string(e)}
-	c := &Command{Platform: r.text(), CPUs: int(r.number()), Timeout: time.Duration(r.number())}
+	r := reader{rest: string(e.identified())}
+	c := &Command{Platform: r.text(), CPUs: int(r.number()), Timeout: time.Duration(r.number()), Handling: e.Handling()}
 	for range r.count() {
 		c.Run = append(c.Run, r.text())
 	}

@@ -16,7 +16,7 @@ func Identify(command EncodedCommand, tree, image content.Digest) ID {
 	var scratch [512]byte
 	text := append(scratch[:0], identityDomain...)
 	text = append(append(text, tree[:]...), image[:]...)
-	return content.Sum(append(text, command...))
+	return content.Sum(append(text, command.identified()...))
 }
 
 // A Task is a resolved step: all that a builder needs in order to run it.

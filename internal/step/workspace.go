@@ -99,6 +99,7 @@ func Families(command EncodedCommand, image content.Digest) (exact, portable con
 	if !command.HasWorkspace() {
 		return exact, portable
 	}
+	command = command.identified()
 	c, err := command.Decode()
 	if err != nil {
 		return exact, portable

@@ -30,6 +30,8 @@ type Step struct {
 	Platform string   `json:"platform,omitempty"`
 	Timeout  string   `json:"timeout,omitempty"`
 	CPUs     int      `json:"cpus,omitempty"`
+	Attempts int      `json:"attempts,omitempty"`
+	Image    string   `json:"image,omitempty"`
 
 	Layers    []string       `json:"layers,omitempty"`
 	Workspace *StepWorkspace `json:"workspace,omitempty"`

@@ -29,6 +29,7 @@ type StepLine struct {
 	Outputs                map[string]Output
 	Started, Recorded      time.Time
 	Log                    string
+	Attempts               int
 	LogLost                bool              `json:"log_lost"`
 	LostOutputs            map[string]Output `json:"lost_outputs"`
 	MaybeUnreached         bool              `json:"maybe_unreached"`

@@ -12,7 +12,7 @@ import (
 )
 
 var (
-	stepFields    = []string{"cpus", "env", "image", "inputs", "layers", "outputs", "platform", "recipes", "run", "timeout", "workspace"}
+	stepFields    = []string{"attempts", "cpus", "env", "image", "inputs", "layers", "outputs", "platform", "recipes", "run", "timeout", "workspace"}
 	mergedOutputs = []string{recipe.MergedOutput}
 )
 
@@ -29,13 +29,13 @@ type stepScratch struct {
 func (s *stepScratch) reset() {
 	s.Platform, s.CPUs, s.Timeout = step.DefaultPlatform, step.DefaultCPUs, step.DefaultTimeout
 	s.Run, s.Env, s.Outputs = s.Run[:0], s.Env[:0], s.Outputs[:0]
-	s.Workspace, s.layers, s.hasImage = nil, s.layers[:0], false
+	s.Workspace, s.layers, s.hasImage, s.Handling = nil, s.layers[:0], false, step.Handling{}
 	s.inputs, s.outputPlaces, s.outputNames = s.inputs[:0], s.outputPlaces[:0], s.outputNames[:0]
 }
 
 // needsRun reports whether s says something that only a process can obey. A default says nothing.
 func (s *stepScratch) needsRun() bool {
-	return len(s.Outputs) > 0 || len(s.Env) > 0 || s.Workspace != nil || s.hasImage ||
+	return len(s.Outputs) > 0 || len(s.Env) > 0 || s.Workspace != nil || s.hasImage || s.Handling != (step.Handling{}) ||
 		s.Platform != step.DefaultPlatform || s.CPUs != step.DefaultCPUs || s.Timeout != step.DefaultTimeout
 }
 
@@ -106,7 +106,9 @@ func (p *parser) parseField(field key) {
 	case "timeout":
 		p.parseTimeout()
 	case "cpus":
-		p.parseCPUs()
+		p.step.CPUs = p.parseCount(field, recipe.MaxCPUs)
+	case "attempts":
+		p.step.Retries = p.parseCount(field, step.MaxAttempts) - 1
 	default:
 		p.unknownField(field, stepFields)
 	}
@@ -220,11 +222,11 @@ func (p *parser) parseTimeout() {
 	p.step.Timeout = timeout
 }
 
-func (p *parser) parseCPUs() {
+func (p *parser) parseCount(field key, most int) int {
 	at := p.here()
-	cpus := p.number("a whole number")
-	if cpus < 1 || cpus > recipe.MaxCPUs || cpus != math.Trunc(cpus) {
-		p.fail(at, `"cpus" must be a whole number from 1 to %d`, recipe.MaxCPUs)
+	count := p.number("a whole number")
+	if count < 1 || count > float64(most) || count != math.Trunc(count) {
+		p.fail(at, `%q must be a whole number from 1 to %d`, field.text, most)
 	}
-	p.step.CPUs = int(cpus)
+	return int(count)
 }

@@ -1,0 +1,25 @@
+# Fields that are no part of an identity
+
+## The problem
+
+Until now every field of a step was in its identity. `attempts` must not be, or marking a test as flaky would run it again for everybody. The same will hold for a step's memory, and for speculation.
+
+## Options
+
+| option | cost |
+| --- | --- |
+| A new member of the sealed step | It must be added to the page's table, the ask, the task, the want, the shard's message, the lease and the resolved step. Each later field repeats that. |
+| A suffix of the encoded command | The command's end is known only by decoding it, since a workspace and its root are optional tails. Every identity would pay for that. |
+| **A prefix of the encoded command** | One comparison of two bytes for each identity. All that carries a command carries the field, and the memo's keys cover it. |
+
+The first prefix was a zero byte, on the reasoning that a platform's name is never empty. Three tests encode a command with no platform, and lost their families. The mark is now a number in a longer form than it needs, which the encoder never writes.
+
+## Attempts
+
+The dispatcher counts them, not the builder. A builder could repeat a step without a round trip, but a second attempt should be free to land elsewhere, and must wait its turn like any other.
+
+- A lease says how many runs have failed before it, so a new leader learns the count from the builder. If the leader dies while the step is back in line, the count starts again. That only adds runs.
+- A shared step has the most attempts that any of its builds has allowed. So a build that allows one can pass by another's retry, as it would by a hit a moment later.
+- Two steps of one build that differ only in `attempts` are one want, with the attempts of the one that is met first.
+- Every failure that a builder reports is repeated, a timeout too. Faults of the farm have their own count.
+- The entry holds the count, at no cost when it is zero, so a hit still shows that the step is flaky.
