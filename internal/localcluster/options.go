@@ -140,7 +140,7 @@ func (s *shape) adoptBucket(given cluster.Bucket, resumed bool) error {
 		CredentialsFile: cmp.Or(given.CredentialsFile, last.CredentialsFile),
 	}
 	place, err := s.Bucket.Place()
-	if was, _ := last.Place(); err == nil && resumed && was.Path() != place.Path() {
+	if was, _ := last.Place(); err == nil && resumed && !place.Continues(was) {
 		return fmt.Errorf("this cluster keeps its blobs in %s, and they cannot move: use another directory", cmp.Or(was.Path(), "its own directory"))
 	}
 	return err

@@ -66,19 +66,13 @@ func (s *Store) likely(digest content.Digest) []generation {
 
 // generations asks the bucket which there are. The latest come first.
 func (s *Store) generations(ctx context.Context) (all []generation, err error) {
-	err = s.reading.do(ctx, func() error {
-		all = nil
-		for item := range s.s3.ListObjectsIter(ctx, s.place.Name, minio.ListObjectsOptions{Prefix: path.Join(s.place.Prefix, generationsFolder) + "/"}) {
-			if item.Err != nil && !isAbsent(item.Err) {
-				return item.Err
-			}
-			cluster, number, _ := strings.Cut(path.Base(item.Key), "-")
-			if period, err := strconv.ParseUint(number, 10, 32); err == nil {
-				all = append(all, generation{cluster, content.Period(period)})
-			}
+	folders, err := s.list(ctx, path.Join(s.place.Prefix, generationsFolder)+"/")
+	for _, folder := range folders {
+		cluster, number, _ := strings.Cut(path.Base(folder), "-")
+		if period, err := strconv.ParseUint(number, 10, 32); err == nil {
+			all = append(all, generation{cluster, content.Period(period)})
 		}
-		return ctx.Err() // a listing that is called off just ends
-	})
+	}
 	slices.SortFunc(all, func(a, b generation) int { return cmp.Compare(b.period, a.period) })
 	return append(all, unstamped), err
 }
@@ -121,6 +115,18 @@ func (s *Store) search(ctx context.Context, digests []content.Digest, everywhere
 	if err == nil {
 		err = pass(func(content.Digest) []generation { return all })
 	}
+	if err == nil { // a miss may rest on the 404 of a proxy
+		err = each(ctx, len(digests), func(ctx context.Context, i int) (err error) {
+			for _, g := range all {
+				if o := (object{g, digests[i]}); err == nil && !found[i] {
+					if found[i], err = s.exists(ctx, s.blobKey(o)); found[i] {
+						found[i], err = look(ctx, i, o)
+					}
+				}
+			}
+			return err
+		})
+	}
 	if err == nil && slices.Contains(found, false) {
 		if err = s.checkFormat(ctx, false); err == nil {
 			s.losses.Add(1)
@@ -150,7 +156,7 @@ func (s *Store) Collect(ctx context.Context, horizon content.Period) error {
 // removeAll deletes the objects under a prefix that are named by a digest.
 func (s *Store) removeAll(ctx context.Context, prefix string) error {
 	var failure error
-	results, err := s.s3.RemoveObjectsWithIter(ctx, s.place.Name, func(yield func(minio.ObjectInfo) bool) {
+	err := s.remove(ctx, func(yield func(minio.ObjectInfo) bool) {
 		for item := range s.s3.ListObjectsIter(ctx, s.place.Name, minio.ListObjectsOptions{Prefix: prefix, Recursive: true}) {
 			if failure = cmp.Or(failure, item.Err); failure != nil {
 				return
@@ -159,14 +165,6 @@ func (s *Store) removeAll(ctx context.Context, prefix string) error {
 				return
 			}
 		}
-	}, minio.RemoveObjectsOptions{})
-	if err != nil {
-		return err
-	}
-	for result := range results {
-		if !isAbsent(result.Err) {
-			failure = cmp.Or(failure, result.Err)
-		}
-	}
-	return cmp.Or(failure, ctx.Err())
+	})
+	return cmp.Or(failure, err)
 }

@@ -32,15 +32,17 @@ func (s *Store) Read(ctx context.Context, refs []content.Ref, index int64) ([][]
 const rotTries = 4
 
 // get returns nil if the answer has another length, or the bucket cannot read the object.
-func (s *Store) get(ctx context.Context, o object, options minio.GetObjectOptions, length int64) (frame []byte, err error) {
+func (s *Store) get(ctx context.Context, key string, options minio.GetObjectOptions, length int64) (frame []byte, err error) {
 	for cutAt, cuts, tries := 0, 0, 0; tries < rotTries; tries++ {
 		err = s.reading.do(ctx, func() error {
-			body, info, _, err := s.s3.GetObject(ctx, s.place.Name, s.blobKey(o), options)
+			body, info, _, err := s.s3.GetObject(ctx, s.place.Name, key, options)
 			if err != nil {
 				return err
 			}
 			defer body.Close()
-			if frame = nil; info.Size != length {
+			if frame = nil; info.Size < 0 {
+				return errNoLength
+			} else if info.Size != length {
 				return nil
 			}
 			frame = make([]byte, length)
@@ -76,7 +78,7 @@ func (s *Store) chunk(ctx context.Context, o object, size, index int64) ([]byte,
 			return nil, err
 		}
 	}
-	frame, err := s.get(ctx, o, options, length)
+	frame, err := s.get(ctx, s.blobKey(o), options, length)
 	switch {
 	case isAbsent(err):
 		s.saw(o, -1, false)

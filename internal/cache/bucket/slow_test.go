@@ -15,7 +15,6 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/cache/storage"
 	"github.com/quarrylabs/quarry/internal/content"
-	"github.com/quarrylabs/quarry/internal/membership/cluster"
 )
 
 // openOn returns a store on a bucket that has no folders, and leaves requests for blobs to a handler.
@@ -23,6 +22,7 @@ func openOn(t *testing.T, blobs http.HandlerFunc) *Store {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Last-Modified", "Mon, 02 Jan 2006 15:04:05 GMT")
 		w.Header().Set("X-Amz-Meta-"+formatField, formatVersion)
+		w.Header().Set("ETag", `"1"`)
 		switch {
 		case strings.Contains(r.URL.Path, "/blobs/"):
 			blobs(w, r)
@@ -33,9 +33,7 @@ func openOn(t *testing.T, blobs http.HandlerFunc) *Store {
 		}
 	}))
 	t.Cleanup(server.Close)
-	t.Setenv("AWS_ACCESS_KEY_ID", "tester")
-	t.Setenv("AWS_SECRET_ACCESS_KEY", "any")
-	return open(t, cluster.Bucket{URL: server.URL + "/builds"})
+	return unproven(t, server.URL+"/builds", server.Client().Transport)
 }
 
 // shownProgress repeats sign until the call has got further, and reports whether it did.

@@ -9,32 +9,32 @@
 //   - To stamp a blob is to have a copy in that period's generation, and collection deletes only generations
 //     before the horizon. So the two never touch the same key, however long a request is delayed.
 //   - No byte is returned unless its checksum matches. A bad object is a missing blob until it is overwritten.
-//   - A reader hears "missing" only from a bucket that has just shown its "format" object.
+//   - A reader hears "missing" only from a bucket that has just shown its "format" object, and has
+//     said NoSuchKey in so many words. An answer that is not S3's is an error (see transport.go).
 package bucket
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
-	"net"
+	"net/http"
+	"net/url"
 	"os"
 	"path"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/quarrylabs/quarry/internal/cache/storage"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
-	"github.com/quarrylabs/quarry/internal/rpc"
 )
 
 const (
@@ -56,6 +56,7 @@ const (
 type Store struct {
 	memory
 	s3               *minio.Core
+	keys             *keyring
 	reading, writing *throttle // a bucket limits each by itself
 	place            cluster.BucketPlace
 	cluster          string
@@ -69,40 +70,47 @@ type Store struct {
 
 var _ storage.Store = (*Store)(nil)
 
-// Open checks that the bucket can be read and written. Run must follow. Periods mean
+// Open proves that the bucket does all that a store needs. Run must follow. Periods mean
 // something only within one cluster, which authority tells from any other on the same prefix.
 func Open(ctx context.Context, settings cluster.Bucket, authority string) (*Store, error) {
+	transport, err := newTransport()
+	if err != nil {
+		return nil, err
+	}
+	s, err := connect(ctx, settings, authority, transport)
+	if err != nil {
+		return nil, err
+	}
+	if err = s.prove(ctx); err == nil {
+		err = s.checkFormat(ctx, false)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("cannot use %s: %w", settings.URL, err)
+	}
+	return s, nil
+}
+
+// connect makes no request.
+func connect(ctx context.Context, settings cluster.Bucket, authority string, via http.RoundTripper) (*Store, error) {
 	place, err := settings.Place()
 	if err != nil {
 		return nil, err
 	}
-	keys, err := findKeys(settings.CredentialsFile)
-	if err != nil {
-		return nil, err
+	s := &Store{
+		place: place, copyBytes: maxCopyBytes, reading: newThrottle(), writing: newThrottle(),
+		cluster: content.Sum([]byte(strings.TrimSpace(authority))).Hex()[:clusterDigits],
 	}
-	transport, err := minio.DefaultTransport(place.Secure)
-	if err != nil {
-		return nil, err
-	}
-	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-		ctx, cancel := context.WithTimeout(ctx, transport.TLSHandshakeTimeout)
-		defer cancel()
-		conn, err := rpc.DialContext(ctx, network, address) // which passes over a silent name server
-		if err == nil {
-			rpc.LimitUnsent(conn) // or else megabytes would leave with no sign of progress
-		}
-		return conn, err
-	}
-	transport.MaxConnsPerHost, transport.MaxIdleConnsPerHost = 2*maxWindow, 2*maxWindow
-	s := &Store{place: place, copyBytes: maxCopyBytes, reading: newThrottle(), writing: newThrottle(), cluster: content.Sum([]byte(strings.TrimSpace(authority))).Hex()[:clusterDigits]}
 	s.seen, s.marks = newRecent[content.Digest, sighting](), newRecent[content.Stamp, bool]()
-	s.s3, err = minio.NewCore(place.Host, &minio.Options{
-		Creds: keys, Secure: place.Secure, Transport: watchedTransport{transport}, MaxRetries: 1, // the throttle repeats requests
-		Region: cmp.Or(settings.Region, os.Getenv("AWS_REGION"), defaultRegion),
-	})
-	if err == nil {
-		err = s.checkFormat(ctx, true)
+	if s.keys, err = openKeyring(ctx, settings.CredentialsFile); err != nil {
+		return nil, err
 	}
+	// At Amazon, the library chooses the host by the region.
+	named := s3utils.GetRegionFromURL(url.URL{Host: place.Host})
+	s.s3, err = minio.NewCore(place.Host, &minio.Options{
+		Creds: s.keys.signing, Secure: place.Secure, Transport: strictTransport{watchedTransport{via}},
+		Region:     cmp.Or(settings.Region, named, os.Getenv("AWS_REGION"), defaultRegion),
+		MaxRetries: 1, // the throttle repeats requests
+	})
 	if err != nil {
 		return nil, fmt.Errorf("cannot use %s: %w", settings.URL, err)
 	}
@@ -115,26 +123,6 @@ func Check(ctx context.Context, settings cluster.Bucket) error {
 	return err
 }
 
-// findKeys reads the keys once. It never asks a machine's metadata service.
-func findKeys(file string) (*credentials.Credentials, error) {
-	source := credentials.NewFileAWSCredentials(file, "")
-	if file == "" && os.Getenv("AWS_ACCESS_KEY_ID") != "" {
-		source = credentials.NewEnvAWS()
-	}
-	keys, err := source.GetWithContext(nil)
-	if err != nil || keys.AccessKeyID == "" || keys.SecretAccessKey == "" {
-		cause := "it has no profile with both keys" // the parser's own error may quote a secret line
-		if unreadable, ok := errors.AsType[*os.PathError](err); ok {
-			cause = unreadable.Error()
-		}
-		return nil, fmt.Errorf("no keys: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or give a credentials file (%s)", cause)
-	}
-	if !keys.Expiration.IsZero() {
-		return source, nil // from a profile's credential_process, which is run again in time
-	}
-	return credentials.NewStaticV4(keys.AccessKeyID, keys.SecretAccessKey, keys.SessionToken), nil
-}
-
 // checkFormat proves that the bucket is there. The 404 of a HEAD has no body, so a missing
 // object looks just like a missing bucket, or a proxy that has lost its way.
 func (s *Store) checkFormat(ctx context.Context, tryWriting bool) error {
@@ -142,10 +130,11 @@ func (s *Store) checkFormat(ctx context.Context, tryWriting bool) error {
 	defer cancel()
 	key := path.Join(s.place.Prefix, "format")
 	var info minio.ObjectInfo
-	err := s.reading.doFirst(ctx, func() (err error) {
+	stat := func() (err error) {
 		info, err = s.s3.StatObject(ctx, s.place.Name, key, minio.StatObjectOptions{})
 		return err
-	})
+	}
+	err := s.reading.doFirst(ctx, stat)
 	switch version := info.UserMetadata[formatField]; {
 	case err != nil && !isAbsent(err):
 		return err
@@ -154,11 +143,25 @@ func (s *Store) checkFormat(ctx context.Context, tryWriting bool) error {
 	case version == formatVersion && !tryWriting:
 		return nil
 	}
-	return s.writing.doFirst(ctx, s.putter(ctx, key, nil, content.Empty.Digest, map[string]string{formatField: formatVersion}))
+	err = s.writing.doFirst(ctx, func() error {
+		_, err := s.putOnce(ctx, key, nil, content.Empty.Digest, map[string]string{formatField: formatVersion})
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if err := s.reading.doFirst(ctx, stat); err != nil {
+		// Not wrapped, since its NoSuchKey says nothing of any blob.
+		return fmt.Errorf("it does not show its object %q, which was just written: %s", key, err.Error())
+	}
+	return nil
 }
 
-// Run watches the bucket's health and saves marks, until ctx ends.
+// Run watches the bucket's health, renews its keys and saves marks, until ctx ends.
 func (s *Store) Run(ctx context.Context) {
+	var renewing sync.WaitGroup
+	defer renewing.Wait()
+	renewing.Go(func() { s.keys.keepRenewed(ctx) })
 	for checks := time.Tick(checkInterval); ; {
 		select {
 		case <-ctx.Done():
@@ -191,40 +194,6 @@ func (*Store) Ready() error { return nil }
 
 // Full implements storage.Store. A bucket does not tell.
 func (*Store) Full() bool { return false }
-
-func (s *Store) put(ctx context.Context, key string, data []byte, sum content.Digest) error {
-	return s.writing.do(ctx, s.putter(ctx, key, data, sum, nil))
-}
-
-// putter returns a request that sends the SHA-256 of data too, for the bucket to check.
-func (s *Store) putter(ctx context.Context, key string, data []byte, sum content.Digest, fields map[string]string) func() error {
-	options := minio.PutObjectOptions{UserMetadata: fields, DisableContentSha256: true} // the sum is not streamed, but given
-	return func() error {
-		_, err := s.s3.PutObject(ctx, s.place.Name, key, bytes.NewReader(data), int64(len(data)), "", sum.Hex(), options)
-		if err != nil {
-			s.writeFailed.Store(true)
-		}
-		return err
-	}
-}
-
-// length returns an object's length, or -1.
-func (s *Store) length(ctx context.Context, key string) (int64, error) {
-	var info minio.ObjectInfo
-	err := s.reading.do(ctx, func() (err error) {
-		info, err = s.s3.StatObject(ctx, s.place.Name, key, minio.StatObjectOptions{})
-		return err
-	})
-	switch {
-	case isAbsent(err):
-		return -1, nil
-	case err != nil:
-		return -1, err
-	}
-	return info.Size, nil
-}
-
-func isAbsent(err error) bool { return minio.ToErrorResponse(err).Code == minio.NoSuchKey }
 
 // each makes a batch's requests in parallel, and stops at the first error.
 func each(ctx context.Context, count int, do func(ctx context.Context, i int) error) error {

@@ -171,7 +171,7 @@ func TestOnSeaweedFS(t *testing.T) {
 		server.Put("other/format", nil)
 		for cause, bad := range map[string]cluster.Bucket{
 			"gives the format": server.Settings("other"),
-			"Access Denied":    {URL: settings.URL, CredentialsFile: keys("[default]\naws_access_key_id=tester\naws_secret_access_key=hunter2")},
+			"signature":        {URL: settings.URL, CredentialsFile: keys("[default]\naws_access_key_id=tester\naws_secret_access_key=hunter2")},
 			"no profile":       {URL: settings.URL, CredentialsFile: keys("hunter2")},
 			"no such file":     {URL: settings.URL, CredentialsFile: filepath.Join(t.TempDir(), "absent")},
 			"no user":          {URL: "http://tester:hunter2@" + server.Address + "/builds"},
@@ -201,10 +201,7 @@ func TestABucketInTroubleGivesNoMiss(t *testing.T) {
 		w.WriteHeader(int(code.Load()))
 	}))
 	defer server.Close()
-	t.Setenv("AWS_ACCESS_KEY_ID", "tester")
-	t.Setenv("AWS_SECRET_ACCESS_KEY", "any")
-	code.Store(http.StatusOK)
-	s := open(t, cluster.Bucket{URL: server.URL + "/builds"})
+	s := unproven(t, server.URL+"/builds", server.Client().Transport)
 	ref, data := randomBlob(10)
 	for _, trouble := range []int64{http.StatusNotFound, http.StatusForbidden, http.StatusServiceUnavailable} {
 		code.Store(trouble)

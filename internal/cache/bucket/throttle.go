@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -110,11 +111,16 @@ func (t *throttle) release() {
 	}
 }
 
+// isRefusal has the answers that the library would repeat, whose lists it does not export.
+// It leaves out ExpiredToken, since the same keys would be sent again.
 func isRefusal(err error) bool {
-	switch minio.ToErrorResponse(err).StatusCode {
-	case http.StatusTooManyRequests, http.StatusInternalServerError, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout:
-		return true
-	default:
-		return false
-	}
+	const nginxGaveUp, cloudflareGaveUp = 499, 520
+	answer := minio.ToErrorResponse(err)
+	return slices.Contains([]int{
+		http.StatusRequestTimeout, http.StatusTooManyRequests, nginxGaveUp, http.StatusInternalServerError,
+		http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout, cloudflareGaveUp,
+	}, answer.StatusCode) || answer.StatusCode != 0 && slices.Contains([]string{ // with no status, it is the library's own
+		"RequestError", "RequestTimeout", "Throttling", "ThrottlingException", "RequestLimitExceeded",
+		"RequestThrottled", "InternalError", "SlowDown", "SlowDownWrite", "SlowDownRead",
+	}, answer.Code)
 }

@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"path"
 	"path/filepath"
+	"regexp"
 	"strings"
 
 	"github.com/quarrylabs/quarry/internal/membership/trust"
@@ -15,7 +16,7 @@ import (
 // A Bucket is the S3 bucket in which every cache node of a cluster keeps its blobs.
 // The zero value means that each uses its own disk.
 type Bucket struct {
-	// URL is https://HOST[:PORT]/BUCKET[/PREFIX], or the same with http.
+	// URL is https://HOST[:PORT]/BUCKET[/PREFIX], or the same with http. At Amazon, the host may name the bucket.
 	URL    string `json:"url"`
 	Region string `json:"region,omitempty"`
 	// CredentialsFile is in the format of ~/.aws/credentials. Without it, the usual environment and files count.
@@ -31,6 +32,15 @@ type BucketPlace struct {
 // Path returns the name and the prefix, which are the same through any endpoint.
 func (p BucketPlace) Path() string { return path.Join(p.Name, p.Prefix) }
 
+// Continues reports whether p has the objects that were put in was. That may have named the bucket in its host.
+func (p BucketPlace) Continues(was BucketPlace) bool {
+	return p.Path() == was.Path() || was.Host == p.Name+"."+p.Host && was.Path() == p.Prefix
+}
+
+// amazonBucketHost matches BUCKET.ENDPOINT. Of any other host, only the server knows whether it names a bucket.
+var amazonBucketHost = regexp.MustCompile(
+	`^(.+)\.(s3(?:-fips)?(?:\.dualstack)?(?:[.-][a-z]{2,4}(?:-[a-z]+)+-\d+)?\.amazonaws\.com(?:\.cn)?(?::\d+)?)$`)
+
 // Place checks the settings. Its errors never quote the URL, in which someone may have put a key.
 func (b Bucket) Place() (BucketPlace, error) {
 	parsed, err := url.Parse(b.URL)
@@ -38,6 +48,10 @@ func (b Bucket) Place() (BucketPlace, error) {
 		return BucketPlace{}, errors.New("the URL must be https://HOST[:PORT]/BUCKET[/PREFIX], or the same with http")
 	}
 	name, prefix, _ := strings.Cut(strings.Trim(path.Clean("/"+parsed.Path), "/"), "/")
+	host := parsed.Host
+	if parts := amazonBucketHost.FindStringSubmatch(strings.ToLower(host)); parts != nil {
+		host, name, prefix = parts[2], parts[1], path.Join(name, prefix)
+	}
 	switch {
 	case parsed.User != nil || parsed.RawQuery != "" || parsed.Fragment != "":
 		return BucketPlace{}, errors.New("the URL may have no user, query or fragment: keys go in the environment or a credentials file")
@@ -46,7 +60,7 @@ func (b Bucket) Place() (BucketPlace, error) {
 	case b.CredentialsFile != "" && !filepath.IsAbs(b.CredentialsFile):
 		return BucketPlace{}, fmt.Errorf("the credentials file %q is not an absolute path", b.CredentialsFile)
 	}
-	return BucketPlace{Secure: parsed.Scheme == "https", Host: parsed.Host, Name: name, Prefix: prefix}, nil
+	return BucketPlace{Secure: parsed.Scheme == "https", Host: host, Name: name, Prefix: prefix}, nil
 }
 
 // BadBucket names the setting in an error that only using the bucket could show.

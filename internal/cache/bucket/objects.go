@@ -1,0 +1,103 @@
+package bucket
+
+// This file has the requests about any object. None of them takes an error for an answer.
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"iter"
+
+	"github.com/minio/minio-go/v7"
+
+	"github.com/quarrylabs/quarry/internal/content"
+)
+
+var errNoLength = errors.New("the bucket's answer has no Content-Length")
+
+func isAbsent(err error) bool { return minio.ToErrorResponse(err).Code == minio.NoSuchKey }
+
+func (s *Store) put(ctx context.Context, key string, data []byte, sum content.Digest) error {
+	return s.writing.do(ctx, func() error {
+		_, err := s.putOnce(ctx, key, data, sum, nil)
+		return err
+	})
+}
+
+// putOnce sends the SHA-256 of data too, for the bucket to check.
+func (s *Store) putOnce(
+	ctx context.Context, key string, data []byte, sum content.Digest, fields map[string]string,
+) (minio.UploadInfo, error) {
+	options := minio.PutObjectOptions{UserMetadata: fields, DisableContentSha256: true} // the sum is given, not streamed
+	info, err := s.s3.PutObject(ctx, s.place.Name, key, bytes.NewReader(data), int64(len(data)), "", sum.Hex(), options)
+	if err == nil && info.ETag == "" {
+		err = errors.New("the answer to a write has no ETag, so it is not a bucket's")
+	}
+	if err != nil {
+		s.writeFailed.Store(true)
+	}
+	return info, err
+}
+
+// length returns an object's length, or -1. That is only likely: the 404 of a HEAD does not say who sent it.
+func (s *Store) length(ctx context.Context, key string) (int64, error) {
+	var info minio.ObjectInfo
+	err := s.reading.do(ctx, func() (err error) {
+		info, err = s.s3.StatObject(ctx, s.place.Name, key, minio.StatObjectOptions{})
+		return err
+	})
+	switch {
+	case isAbsent(err):
+		return -1, nil
+	case err != nil:
+		return -1, err
+	case info.Size < 0:
+		return -1, errNoLength
+	}
+	return info.Size, nil
+}
+
+// exists asks by a GET, whose 404 is the bucket's own word.
+func (s *Store) exists(ctx context.Context, key string) (bool, error) {
+	err := s.reading.do(ctx, func() error {
+		body, _, _, err := s.s3.GetObject(ctx, s.place.Name, key, minio.GetObjectOptions{})
+		if err != nil {
+			return err
+		}
+		return body.Close()
+	})
+	if isAbsent(err) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// list returns the keys of the objects and folders directly in a folder.
+func (s *Store) list(ctx context.Context, folder string) (keys []string, err error) {
+	err = s.reading.do(ctx, func() error {
+		keys = nil
+		for item := range s.s3.ListObjectsIter(ctx, s.place.Name, minio.ListObjectsOptions{Prefix: folder}) {
+			if item.Err != nil {
+				return item.Err
+			}
+			keys = append(keys, item.Key)
+		}
+		return ctx.Err() // a listing that is called off just ends
+	})
+	return keys, err
+}
+
+// remove deletes objects. One that is gone already is no failure.
+func (s *Store) remove(ctx context.Context, objects iter.Seq[minio.ObjectInfo]) error {
+	results, err := s.s3.RemoveObjectsWithIter(ctx, s.place.Name, objects, minio.RemoveObjectsOptions{})
+	if err != nil {
+		return err
+	}
+	for result := range results {
+		if !isAbsent(result.Err) {
+			err = cmp.Or(err, result.Err)
+		}
+	}
+	return cmp.Or(err, ctx.Err())
+}

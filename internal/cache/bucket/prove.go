@@ -1,0 +1,121 @@
+package bucket
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+
+	"github.com/minio/minio-go/v7"
+
+	"github.com/quarrylabs/quarry/internal/content"
+)
+
+// probesFolder holds a folder for each node that is starting.
+const probesFolder = "probes"
+
+// prove takes one object through all that the store relies on, by the calls that the store makes.
+func (s *Store) prove(ctx context.Context) error {
+	data := []byte(rand.Text())
+	folders := path.Join(s.place.Prefix, probesFolder) + "/"
+	p := probe{Store: s, folders: folders, own: folders + string(data) + "/", data: data}
+	p.key = p.own + content.Sum(data).Hex()
+	for _, step := range []struct {
+		what string
+		try  func(context.Context) error
+	}{
+		{"write an object", p.write}, {"list an object", p.find}, {"read an object", p.read},
+		{"keep objects in it", p.checkRules}, {"delete an object", p.delete},
+	} {
+		during, cancel := context.WithTimeout(ctx, checkPatience)
+		err := step.try(during)
+		if cancel(); err != nil {
+			p.abandon(ctx)
+			return fmt.Errorf("cannot %s: %w", step.what, err)
+		}
+	}
+	return nil
+}
+
+type probe struct {
+	*Store
+	folders, own, key string
+	data              []byte
+	written           minio.UploadInfo
+}
+
+func (p *probe) write(ctx context.Context) error {
+	return p.writing.do(ctx, func() (err error) {
+		p.written, err = p.putOnce(ctx, p.key, p.data, content.Sum(p.data), nil)
+		return err
+	})
+}
+
+func (p *probe) find(ctx context.Context) error {
+	keys, err := p.list(ctx, p.folders)
+	if err == nil && !slices.Contains(keys, p.own) {
+		err = errors.New("the listing lacks what was just written")
+	}
+	if err != nil && minio.ToErrorResponse(err).Code != minio.AccessDenied {
+		// Such a server takes the whole path for a key, so all else works.
+		return fmt.Errorf("%w (if the URL's host names the bucket, write it as https://HOST/BUCKET/PREFIX)", err)
+	}
+	return err
+}
+
+// read asks for a range, as a reader of a large blob does.
+func (p *probe) read(ctx context.Context) error {
+	var options minio.GetObjectOptions
+	if err := options.SetRange(1, int64(len(p.data))-1); err != nil {
+		return err
+	}
+	part, err := p.get(ctx, p.key, options, int64(len(p.data))-1)
+	if err != nil {
+		return err
+	}
+	length, err := p.length(ctx, p.key)
+	if err == nil && (length != int64(len(p.data)) || !bytes.Equal(part, p.data[1:])) {
+		return errors.New("its length, or a range of its bytes, is not what was written")
+	}
+	return err
+}
+
+func (p *probe) checkRules(ctx context.Context) error {
+	// The bucket's own word takes a right that a node need not have. A version's id takes none, but some
+	// servers give one to every object.
+	versioned := p.written.VersionID != "" && p.written.VersionID != "null"
+	if versioning, err := p.s3.GetBucketVersioning(ctx, p.place.Name); err == nil {
+		versioned = versioning.Enabled()
+	}
+	switch {
+	case versioned:
+		return errors.New("the bucket is versioned, so collection would free no room: suspend its versioning")
+	case !p.written.Expiration.IsZero():
+		return fmt.Errorf("the bucket's lifecycle rule %q expires objects that builds may need: remove it",
+			p.written.ExpirationRuleID)
+	}
+	return nil
+}
+
+func (p *probe) delete(ctx context.Context) error {
+	if err := p.writing.do(ctx, func() error { return p.removeAll(ctx, p.own) }); err != nil {
+		return err
+	}
+	there, err := p.exists(ctx, p.key)
+	if there {
+		return errors.New("it is still there")
+	}
+	return err
+}
+
+// abandon tries to leave nothing in a bucket that is refused.
+func (p *probe) abandon(ctx context.Context) {
+	if p.written.Key != "" {
+		ctx, cancel := context.WithTimeout(ctx, checkPatience)
+		defer cancel()
+		_ = p.remove(ctx, slices.Values([]minio.ObjectInfo{{Key: p.key}}))
+	}
+}

@@ -1,0 +1,48 @@
+# Proving a bucket at the start, and what minio-go leaves to its caller
+
+## The problem
+
+With the URL `https://BUCKET.HOST/PREFIX`, Quarry took `PREFIX` for the bucket. The server took the whole path for a key, so writes and reads worked. A listing became a GET of the key `PREFIX/`, and its `NoSuchKey` passed for an empty list.
+Two periods later no node could find a blob, and `status` was clean. The start had tried one HEAD and one PUT, and nothing else.
+
+## The form of the URL
+
+| option | verdict |
+| --- | --- |
+| Refuse by the host's name | Only Amazon's names can be recognised. |
+| Try one form, and then the other | A guess, which could write to a bucket that nobody named. |
+| **Take Amazon's names apart, and prove every bucket by use** | Chosen. On any other host the listing fails, and the error gives the form to use. |
+
+The objects' keys are the same in both forms, so a cluster that ran with the wrong one finds all its blobs again. `quarry up` allows that change of URL.
+
+## The proof
+
+One object with a random name is written, listed, read by a range, measured, deleted and asked for again, by the store's own calls. That is 8 requests a start. A kill in between leaves 26 bytes.
+
+`GetBucketVersioning` needs a right that the manual never asked for. So where it is refused, the version id in the answer to the write decides. That id alone would not do, since a server may give one to every object.
+The same answer names a lifecycle rule that will expire the object. A rule that covers only `periods/` is not seen.
+
+## What the library does, by its source (7.4.1)
+
+| it | so |
+| --- | --- |
+| makes `NoSuchKey` of any 404, whoever sent it | A 404 without S3's XML is an error. A HEAD has no body, so a reader's miss is confirmed by a GET in each generation. An uploader's is not: it only sends the blob again. |
+| decodes any XML or HTML with status 200 as an empty listing | The root element is checked. |
+| takes any 200 for a finished write | A write needs an ETag. |
+| gives the size -1 for an answer without a length, which was our "missing" | That is an error. |
+| chooses Amazon's host by the region | The region in the host now comes before `AWS_REGION` and the default. The host is still the dual-stack one. |
+| repeats 408, 499, 520 and ten codes, such as `400 RequestTimeout` | The throttle has the same lists, but for `ExpiredToken`. |
+| passes over `InvalidArgument` for a key of a bulk deletion | The proof looks whether the object is gone. |
+| asks for keys under a lock that every request needs, and runs a `credential_process` there with no timeout | Keys are renewed beside the requests, at half their time. |
+| splits that command at blanks, and refuses one word | Quarry finds and runs it, with quotes. |
+
+The check of the `format` object had a gap of its own: if the object seemed absent, it was written again, and that counted as having been shown. It is now asked for again.
+
+Rejected for the keys: Amazon's SDK, which is a large dependency and by default asks the metadata service; and `sh -c`, which would give `&` and `$` in existing profiles a new meaning.
+A timeout around the library's call would leave each hung process behind.
+
+## What is left
+
+An answer that breaks off four times at the same byte still counts as a damaged object, since some servers tell of a failed checksum in no other way. The blob is then made or sent again.
+
+Tried on MinIO: a plain, a versioned, a suspended, an expiring and an absent bucket, and one named by the host, also after the last release had used it. The suite runs SeaweedFS. Amazon's hosts are tested only through a fake transport.
