@@ -130,12 +130,8 @@ func (b *buildCommand) build(ctx context.Context, farm *client.Client, sealed *c
 		return b.notAccepted(ctx, err)
 	}
 	b.clock.lap("accept")
-	var unnoted error
-	if !b.local {
-		unnoted = sealed.NoteSources(id)
-	}
+	b.sealed = sealed
 	if b.detach {
-		b.warnOfNote(unnoted)
 		b.noteTimings()
 		if b.erase(); b.json {
 			b.printJSON(toBuildJSON(id, nil))
@@ -146,7 +142,6 @@ func (b *buildCommand) build(ctx context.Context, farm *client.Client, sealed *c
 	}
 	result, err := b.await(ctx, farm, id)
 	if err != nil {
-		b.warnOfNote(unnoted)
 		if b.json && !b.local {
 			b.printJSON(toBuildJSON(id, nil))
 		}
@@ -166,13 +161,6 @@ func (b *buildCommand) build(ctx context.Context, farm *client.Client, sealed *c
 		}
 	}
 	return b.conclude(ctx, farm, id, result)
-}
-
-// warnOfNote is for a build that is left to 'quarry wait'.
-func (b *buildCommand) warnOfNote(err error) {
-	if err != nil {
-		b.notef("'quarry wait -o' will know this build's sources only by their bytes, and could replace one that you edit: %v", err)
-	}
 }
 
 // notAccepted says what became of a submission that got no id.

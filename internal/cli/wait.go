@@ -20,9 +20,6 @@ func newWaitCommand() *cobra.Command {
 			}
 			return withClient(func(farm *client.Client) error {
 				result, err := w.await(command.Context(), farm, args[0])
-				if err == nil && w.outputDir != "" {
-					err = orInterrupted(command.Context(), farm.CheckSaveOf(command.Context(), args[0], result.Outputs, w.outputDir))
-				}
 				if err != nil {
 					return err
 				}

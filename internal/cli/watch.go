@@ -23,14 +23,15 @@ const chainEnds = 6
 type watcher struct {
 	console
 	outputDir string
-	local     bool // the cluster stops with the command
+	sealed    *client.Sealed // nil if the sources are not known
+	local     bool           // the cluster stops with the command
 	timings   bool
 	clock     stopwatch
 }
 
 func (w *watcher) addFlags(command *cobra.Command) {
 	w.addFlag(command)
-	command.Flags().StringVarP(&w.outputDir, "output", "o", "", "write each output to `DIR`/NAME, replacing what is there")
+	command.Flags().StringVarP(&w.outputDir, "output", "o", "", "write each output to `DIR`/NAME, replacing an earlier one")
 	// Shows which phase is slow. Off, since most builds need no such report. Turn it on when one is slow. Unmeasured;
 	// no journal entry.
 	command.Flags().BoolVar(&w.timings, "timings", false, "say on standard error where the time went")
@@ -94,7 +95,7 @@ func (w *watcher) conclude(ctx context.Context, farm *client.Client, id string, 
 	var saveErr error
 	if result.Failure == nil && w.outputDir != "" {
 		w.draw("writing outputs")
-		saveErr = orInterrupted(ctx, farm.Save(ctx, result.Outputs, w.outputDir))
+		saveErr = orInterrupted(ctx, farm.Save(ctx, result.Outputs, w.outputDir, w.sealed))
 		w.clock.lap("download")
 	}
 	w.noteTimings()

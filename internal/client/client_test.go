@@ -312,7 +312,7 @@ func TestABlobThatMayComeBackIsUnavailableAndNotMissing(t *testing.T) {
 	ref := content.RefOf([]byte("unread"))
 	for _, f.cache.unread = range []error{nil, content.ErrUnavailable} {
 		_, unidentified := f.Identify(t.Context(), ref.Digest)
-		unsaved := f.Save(t.Context(), []content.Entry{{Name: "out", Node: content.File(ref, false)}}, t.TempDir())
+		unsaved := f.Save(t.Context(), []content.Entry{{Name: "out", Node: content.File(ref, false)}}, t.TempDir(), nil)
 		for _, err := range []error{f.Cat(t.Context(), ref.Digest, io.Discard), unidentified, unsaved} {
 			if _, missing := errors.AsType[*content.MissingError](err); missing != (f.cache.unread == nil) || errors.Is(err, content.ErrUnavailable) == missing {
 				t.Errorf("where the cache says %v: %v", f.cache.unread, err)

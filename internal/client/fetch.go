@@ -9,7 +9,6 @@ import (
 	"os"
 
 	"github.com/quarrylabs/quarry/internal/content"
-	"github.com/quarrylabs/quarry/internal/filetree"
 )
 
 // spoolAbove is the size, in bytes, past which Cat holds a blob on disk instead of in memory.
@@ -17,11 +16,6 @@ const spoolAbove = 32 << 20
 
 // Store returns the cluster's cache.
 func (c *Client) Store() content.Store { return c.store }
-
-// Save writes each output to dir/NAME.
-func (c *Client) Save(ctx context.Context, outputs []content.Entry, dir string) error {
-	return c.confirmed(ctx, filetree.WriteAll(ctx, c.store, outputs, dir))
-}
 
 // confirmed returns err, unless that calls a blob missing which may yet come back.
 func (c *Client) confirmed(ctx context.Context, err error) error {

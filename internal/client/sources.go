@@ -5,13 +5,8 @@ package client
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
-	"fmt"
-	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -19,7 +14,6 @@ import (
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/filetree"
 	"github.com/quarrylabs/quarry/internal/recipe/seal"
-	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 // notingFiles notes the paths of the recipe files and the sources that a sealer asks for.
@@ -45,21 +39,23 @@ func (f *notingFiles) Resolve(ctx context.Context, paths []string) ([]content.No
 	return f.Files.Resolve(ctx, paths)
 }
 
-// CheckSave returns an error if saving the outputs in dir would replace a source of this build, a directory that holds one, or a link on the way to one. It takes what Seal returned.
-func (s *Sealed) CheckSave(dir string) error { return checkSave(dir, s.Outputs, s.files.paths) }
+// CheckSave returns an error if saving the outputs in dir would replace a source of this build, a directory that
+// holds one, or a link on the way to one. It takes what Seal returned.
+func (s *Sealed) CheckSave(dir string) error {
+	_, err := checkSave(realPath(dir), s.Outputs, s.files.paths)
+	return err
+}
 
-func checkSave(dir string, outputs, sources []string) error {
-	dir = realPath(dir)
-	replaced, directory := map[string]bool{}, ""
+// checkSave also reports whether something to replace lies inside a source, where it may be an earlier output too.
+func checkSave(dir string, outputs, sources []string) (inSource bool, _ error) {
+	replaced := map[string]bool{}
 	for _, name := range outputs {
-		if info, err := os.Lstat(filepath.Join(dir, name)); err == nil {
-			if replaced[name] = true; info.IsDir() {
-				directory = name
-			}
+		if _, err := os.Lstat(filepath.Join(dir, name)); err == nil {
+			replaced[name] = true
 		}
 	}
 	if len(replaced) == 0 {
-		return nil
+		return false, nil
 	}
 	parents, inside := map[string]string{}, strings.TrimSuffix(dir, "/")+"/"
 	refuse := func(name string) error {
@@ -91,12 +87,11 @@ func checkSave(dir string, outputs, sources []string) error {
 			source, err = follow(source)
 		}
 		if err = cmp.Or(err, check(source)); err != nil {
-			return err
-		} else if source == dir && directory != "" { // a file in it may well be an earlier output
-			return refuse(directory)
+			return false, err
 		}
+		inSource = inSource || strings.HasPrefix(inside, strings.TrimSuffix(source, "/")+"/")
 	}
-	return nil
+	return inSource, nil
 }
 
 func isLink(path string) bool {
@@ -119,71 +114,4 @@ func realPath(path string) string {
 		return found
 	}
 	return filepath.Clean(absolute(path))
-}
-
-// checkSaveByBytes returns an error if saving the outputs in dir would remove a file that equals a source of the build and nothing in the outputs.
-func (c *Client) checkSaveByBytes(ctx context.Context, id string, outputs []content.Entry, dir string) error {
-	dir = realPath(dir)
-	var files []string
-	var sizes []int64
-	var written []content.Node
-	for _, output := range outputs {
-		if output.Kind != content.KindRecipe {
-			written = append(written, output.Node)
-		}
-		_ = filepath.WalkDir(filepath.Join(dir, output.Name), func(name string, _ fs.DirEntry, _ error) error { // Save names what it cannot replace
-			if info, err := os.Lstat(name); err == nil && info.Mode().IsRegular() && info.Size() > 0 {
-				files, sizes = append(files, name), append(sizes, info.Size())
-			}
-			return ctx.Err()
-		})
-	}
-	if len(files) == 0 {
-		return ctx.Err()
-	}
-	sources, err := c.sourcesBeyond(ctx, id, written)
-	if err != nil {
-		return fmt.Errorf("cannot tell whether -o would replace sources of this build; try again, or write the outputs to a new directory: %w", err)
-	}
-	for i, name := range files {
-		if err := ctx.Err(); err != nil {
-			return err
-		}
-		if like := sources[sizes[i]]; len(like) > 0 && slices.Contains(like, digestOf(name)) {
-			return inputErrorf("-o would remove %s, which has the bytes of a source of this build; write the outputs elsewhere, or remove it if it is an earlier output", name)
-		}
-	}
-	return nil
-}
-
-// sourcesBeyond returns, by size, the files of a build's sources that some nodes do not hold.
-func (c *Client) sourcesBeyond(ctx context.Context, id string, nodes []content.Node) (map[int64][]content.Digest, error) {
-	page, err := c.Builds(ctx, &wire.BuildsRequest{Id: id})
-	if err != nil {
-		return nil, err
-	}
-	var recipes []content.Node
-	for _, build := range page.GetBuilds() {
-		recipes = append(recipes, content.Node{Kind: content.KindRecipe, Ref: wire.ToRef(build.GetRequest().GetRecipe())})
-	}
-	files, err := seal.FilesBeyond(ctx, c.store, recipes, nodes)
-	bySize := map[int64][]content.Digest{}
-	for _, file := range files {
-		bySize[file.Size] = append(bySize[file.Size], file.Digest)
-	}
-	return bySize, err
-}
-
-// digestOf returns the zero digest for a file that cannot be read.
-func digestOf(name string) (digest content.Digest) {
-	file, err := os.Open(name)
-	if err != nil {
-		return digest
-	}
-	defer func() { _ = file.Close() }()
-	hash := sha256.New()
-	if _, err := io.Copy(hash, file); err != nil {
-		return digest
-	}
-	return content.Digest(hash.Sum(nil))
 }

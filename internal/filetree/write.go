@@ -20,7 +20,7 @@ import (
 func Create(ctx context.Context, store content.Store, node content.Node, path string) error {
 	// The path is not cleaned, since only the kernel knows where "link/.." leads.
 	dir, name := filepath.Split(strings.TrimRight(path, "/"))
-	return write(ctx, store, []content.Entry{{Name: name, Node: node}}, cmp.Or(dir, "."), checkAbsent, syncFile)
+	return write(ctx, store, []content.Entry{{Name: name, Node: node}}, cmp.Or(dir, "."), checkAbsent, syncFile, nil)
 }
 
 func checkAbsent(root *os.Root, name string) error {
@@ -39,18 +39,26 @@ func checkAbsent(root *os.Root, name string) error {
 // tree, and nor does a loss of power. No link below dir is followed, and nothing is replaced
 // if one of the names holds a mount, or a directory that may not be changed.
 func WriteAll(ctx context.Context, store content.Store, entries []content.Entry, dir string) error {
-	return write(ctx, store, entries, dir, checkRemovable, syncFile)
+	return WriteChosen(ctx, store, entries, dir, nil)
+}
+
+// WriteChosen is WriteAll that asks choose at the last moment which of the entries to put in place.
+func WriteChosen(
+	ctx context.Context, store content.Store, entries []content.Entry, dir string, choose func() ([]content.Entry, error),
+) error {
+	return write(ctx, store, entries, dir, checkRemovable, syncFile, choose)
 }
 
 // WriteUnsynced is WriteAll for a caller that checks the files again after a loss of power, which can leave them short.
 func WriteUnsynced(ctx context.Context, store content.Store, entries []content.Entry, dir string) error {
-	return write(ctx, store, entries, dir, checkNoMount, func(int) error { return nil })
+	return write(ctx, store, entries, dir, checkNoMount, func(int) error { return nil }, nil)
 }
 
 // write asks mayTake about every name at the last moment, before it moves the first into place.
 // It gives sync each file's descriptor once that is written.
 func write(
 	ctx context.Context, store content.Store, entries []content.Entry, dir string, mayTake func(*os.Root, string) error, sync func(fd int) error,
+	choose func() ([]content.Entry, error),
 ) (err error) {
 	for _, entry := range entries {
 		if err := CheckName(entry.Name); err != nil {
@@ -90,6 +98,11 @@ func write(
 	for _, entry := range entries {
 		if err := mayTake(root, entry.Name); err != nil {
 			return fmt.Errorf("cannot write %s in %s: %w", entry.Name, dir, err)
+		}
+	}
+	if choose != nil {
+		if entries, err = choose(); err != nil {
+			return err
 		}
 	}
 	for _, entry := range entries {

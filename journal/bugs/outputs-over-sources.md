@@ -14,4 +14,4 @@
 
 **Cost.** A build that feeds on its own earlier output must now write elsewhere and move it. One more system call for each old directory, and for each source once an output exists, not measured.
 
-`quarry wait -o` [may know the sources only by their bytes](wait-replaces-sources.md). `-o` still replaces a file in a source directory, or a directory deeper inside one: either may be an earlier output.
+`quarry wait -o`, and `-o` inside a source directory, [replace only earlier outputs](wait-replaces-sources.md).

@@ -1,4 +1,4 @@
-# Partly open: `wait -o` deleted a build's sources
+# `wait -o` deleted a build's sources
 
 **How it showed.** `quarry build --detach` and then `quarry wait ID -o .` replaced the source directory `src` by the output of that name, which [`build -o` refuses](outputs-over-sources.md).
 
@@ -6,18 +6,23 @@
 
 **Cause.** A sealed recipe has the digests of its sources, and not their paths.
 
-**Fix.** Every `build` on a cluster notes the paths in `~/.cache/quarry/sources-1` once it is accepted, and `wait -o` makes the check of `build -o` against them. A note is a link to a list that builds with the same paths share. Notes are removed after 14 days.
+**What failed.** Trying to recognise sources. `build` noted their paths for 14 days, and `wait` compared bytes where it had no note. Three rounds of fixes each lost another case: checkouts that shared a key, a renamed checkout, a worktree inside one.
+A source whose every file was new or edited could not be recognised at all.
 
-Without a note, as for another user or machine, `wait -o` reads the sealed recipe and the listings below it. It refuses to remove a file that has the bytes of a source, unless the outputs hold those bytes too. One unedited file thus guards its whole directory.
-It does the same in spite of a note, if a noted path has an output's name in it. That guards a second or a renamed checkout, and sources that were moved.
+**Fix.** Recognise outputs instead. Each `-o` appends a hash of each output's path and content to `~/.cache/quarry/written-1`. Whatever may be a source is replaced only if it hashes to such a line. For `wait` that is everything.
+For `build` it is what lies inside a source directory, which was replaced unasked before. The notes of paths and the comparison of bytes are gone. A lost line costs a refusal, never a file.
 
-**What failed.** The first version noted only builds that were detached or interrupted. It also failed every `wait -o` once `sudo` had left a day's directory that the user could not read, as a tester of the fix found. Such a note is now passed over.
-The second added a checkout to a note by replacing the link, so checkouts that submitted one key at once dropped each other. Each now makes a link of its own. A tester of the fix found that, and the renamed checkout.
-The third trusted the note alone anywhere below the noted recipe, so as to replace an earlier output that had become a source. The same tester lost a worktree inside the checkout that way, and sources in a new subdirectory.
+The check comes after the download, just before the renames. What already equals the output is left alone and not noted, or a source that a formatter had not changed would pass for an output from then on.
 
-**Still open.** Without a note, `wait -o` replaces a source if each of its files is new, edited or in the outputs too. It also replaces the recipe's file, and a link on the way to a source.
-Such a source cannot be told from an earlier output, which `-o` must replace: the cluster has neither its bytes nor its path. Storing paths with a build would change the store, and would not help in a checkout at another path.
+| rejected | why |
+| --- | --- |
+| The record alone, for `build` too | `build` knows that a path outside its sources is none. It would refuse every output of the last release, every restored CI directory, and any tree in which a program had left a `__pycache__`. |
+| A record inside the directory | It would be shipped with the outputs, and change a source directory's digest. |
+| Extended attributes | Links cannot have a user's, nor can some file systems. |
+| Times and inodes in place of content | An edit within one tick, or through a mapping, leaves no trace. |
 
-**Tests.** `TestWaitReplacesNoSourceOfADetachedBuild`, `TestWaitReplacesNoSourceOfAnyBuild`, `TestWaitReplacesNoSourceOfCheckoutsThatShareAKey`, `TestWaitReplacesNoSourceOfARenamedCheckout`, `TestWaitReplacesNoSourceElsewhereInTheNotedCheckout`, `TestWaitWithoutANoteTellsSourcesByTheirBytes` and `TestWaitPassesOverNotesThatItCannotRead`. `TestWaitWithoutANoteReplacesNoEditedSource` is expected to fail.
+**Cost.** 33 bytes an output, in a file of at most 8 MiB. `wait -o` reads what it replaces. It refuses an earlier output that was moved, or written by another user or an earlier release. The time is not measured.
 
-**Cost.** One link for each build, and one list a day for each set of local paths. Where it goes by bytes, a `wait -o` that replaces files first fetches the sources' listings, and fails if it cannot. It also refuses an earlier output that holds a copy of a source which the new one lacks, such as a lock file that was copied back. `build -o` does not. The time is not measured.
+**What is left.** An edit between the hashing and the rename is lost.
+
+**Tests.** `TestWaitReplacesNoEditedSourceOfAnotherUsersBuild`, `TestWaitReplacesAnEarlierOutputOnlyIfItIsUnchanged`, `TestASourceThatEqualsItsOutputStaysASource`, `TestBuildReplacesNothingOfTheUsersInsideASourceDirectory`, and the other `TestWaitReplacesNoSource…`.

@@ -78,7 +78,7 @@ func TestNoOutputReplacesADirectoryOfSources(t *testing.T) {
 	for _, source := range []string{"./app", "./app/main.c", "./link/main.c", "./link", "./file", "./"} {
 		file := w.WriteRecipe("build.json", recipe{Steps: steps{"s": shell("touch out", inputs{"in": source})}, Outputs: names{"app": "s^out"}})
 		for _, dir := range []string{".", "here"} {
-			w.Quarry("build", file, "-o", dir).Expect(t, 2, "holds sources of this build")
+			w.Quarry("build", file, "-o", dir).Expect(t, 2, "sources of this build")
 		}
 	}
 	w.Quarry("build", w.WriteRecipe("app/build.json", recipe{Outputs: names{"app": "../build.json"}}), "-o", ".").Expect(t, 2, "holds sources")
@@ -193,19 +193,21 @@ func recipeNamedLikeItsSource(w *harness.Workspace) string {
 func TestWaitReplacesNoSourceOfADetachedBuild(t *testing.T) {
 	w := onShared(t)
 	id := w.Detach(recipeNamedLikeItsSource(w))
-	w.Quarry("wait", id, "-o", ".").Expect(t, 2, "holds sources of this build")
+	w.Quarry("wait", id, "-o", ".").Expect(t, 2, "sources of this build")
 	equal(t, "the source", w.Read("app/main.c"), "precious")
 	for range 2 {
 		w.Wait(id, "-o", "out")
 	}
 }
 
-func TestWaitPassesOverNotesThatItCannotRead(t *testing.T) {
+func TestWaitWritesWithoutARecordOfEarlierOutputs(t *testing.T) {
 	w := onShared(t)
 	id := w.Detach(recipeNamedLikeItsSource(w))
-	w.Shell(fmt.Sprintf("touch '%s/.cache/quarry/sources-1/stray'", w.Home()))
-	w.Wait(id, "-o", "out")
-	w.Quarry("wait", id, "-o", ".").Expect(t, 2, "holds sources of this build")
+	w.Shell(fmt.Sprintf("mkdir -p '%s/.cache/quarry/written-1'", w.Home()))
+	for range 2 {
+		w.Wait(id, "-o", "out")
+	}
+	w.Quarry("wait", id, "-o", ".").Expect(t, 2, "sources of this build")
 }
 
 func TestWaitReplacesNoSourceOfAnyBuild(t *testing.T) {
@@ -214,10 +216,9 @@ func TestWaitReplacesNoSourceOfAnyBuild(t *testing.T) {
 	ids := []string{w.Build(file).ID, w.Build(file).ID}
 	w.Write("app/main.c", "edited since")
 	for _, id := range ids {
-		w.Quarry("wait", id, "-o", ".").Expect(t, 2, "holds sources of this build")
+		w.Quarry("wait", id, "-o", ".").Expect(t, 2, "sources of this build")
 	}
 	equal(t, "the source", w.Read("app/main.c"), "edited since")
-	equal(t, "the lists of paths", w.Shell(fmt.Sprintf("find '%s/.cache/quarry/sources-1' -type f -printf '%%f\\n' | sort -u | wc -l", w.Home())), "1\n")
 }
 
 func TestWaitReplacesNoSourceOfCheckoutsThatShareAKey(t *testing.T) {
@@ -233,18 +234,17 @@ func TestWaitReplacesNoSourceOfCheckoutsThatShareAKey(t *testing.T) {
 	for i, build := range builds {
 		id := strings.TrimSpace(build.Wait().Expect(t, 0).Stdout)
 		w.Write(fmt.Sprint(i, "/app/main.c"), "edited since")
-		w.Quarry("wait", id, "-o", fmt.Sprint(i)).Expect(t, 2, "holds sources of this build")
+		w.Quarry("wait", id, "-o", fmt.Sprint(i)).Expect(t, 2, "sources of this build")
 	}
 }
 
 func TestWaitReplacesNoSourceOfARenamedCheckout(t *testing.T) {
 	w := onShared(t)
 	w.Write("first/app/main.c", "precious")
-	w.Write("first/out/app/main.c", "an earlier output")
 	id := w.Detach(w.WriteRecipe("first/build.json", recipe{Steps: steps{"s": shell("touch out", inputs{"in": "./app"})}, Outputs: names{"app": "s^out"}}))
 	w.Wait(id, "-o", "first/out")
 	w.Shell("mv first second")
-	w.Quarry("wait", id, "-o", "second").Expect(t, 2, "has the bytes of a source")
+	w.Quarry("wait", id, "-o", "second").Expect(t, 2, "sources of this build")
 	equal(t, "the source", w.Read("second/app/main.c"), "precious")
 }
 
@@ -255,47 +255,67 @@ func TestWaitReplacesNoSourceElsewhereInTheNotedCheckout(t *testing.T) {
 			id := w.Detach(recipeNamedLikeItsSource(w))
 			w.Shell("mkdir inner; " + script)
 			w.Write("inner/app/new.c", "unsaved")
-			w.Quarry("wait", id, "-o", "inner").Expect(t, 2, "has the bytes of a source")
+			w.Quarry("wait", id, "-o", "inner").Expect(t, 2, "sources of this build")
 			equal(t, "the new source", w.Read("inner/app/new.c"), "unsaved")
 		})
 	}
 }
 
-func forgetNotes(w *harness.Workspace) {
-	w.Shell(fmt.Sprintf("rm -rf '%s/.cache/quarry/sources-1'", w.Home()))
-}
-
-func TestWaitWithoutANoteTellsSourcesByTheirBytes(t *testing.T) {
+func TestWaitReplacesNoEditedSourceOfAnotherUsersBuild(t *testing.T) {
 	w := onShared(t)
-	w.Write("app/edited.c", "first")
-	w.Write("app/deep/er.c", "precious")
-	w.Write("version", "1.0")
-	w.Write("docs/LICENSE", "terms")
-	w.WriteRecipe("inner.json", only(shell("mkdir out; cp docs/LICENSE out; echo built >out/app", inputs{"in": "./app", "v": "./version", "docs": "./docs"})))
-	file := w.WriteRecipe("build.json", recipe{Outputs: names{"app": "./inner.json^out", "version": "./inner.json^out/app"}})
-	app, version := w.Build(file+"^app").ID, w.Build(file+"^version").ID
-	forgetNotes(w)
-	w.Write("app/edited.c", "second")
-	w.Quarry("wait", app, "-o", ".").Expect(t, 2, "app/deep/er.c, which has the bytes of a source")
-	w.Quarry("wait", version, "-o", ".").Expect(t, 2, "version, which has the bytes of a source")
-	equal(t, "the sources", w.Read("app/edited.c")+w.Read("version"), "second1.0")
-	w.Write("out/app/old/LICENSE", "terms") // an earlier output may hold a source that this one has elsewhere
-	w.Write("out/app/app", "older")
-	for range 2 {
-		w.Wait(app, "-o", "out")
-	}
-	equal(t, "the output", w.Read("out/app/app"), "built\n")
-}
-
-func TestWaitWithoutANoteReplacesNoEditedSource(t *testing.T) {
-	testkit.KnownBug(t, "wait-replaces-sources", "the source was replaced")
-	w := onShared(t)
-	id := w.Build(recipeNamedLikeItsSource(w)).ID
-	forgetNotes(w)
+	other := harness.NewWorkspace(t).With(w.Config)
+	id := other.Build(recipeNamedLikeItsSource(other)).ID
 	w.Write("app/main.c", "edited since")
-	w.Quarry("wait", id, "-o", ".")
-	if w.Shell("test -f app/main.c || echo lost") != "" {
-		t.Error("the source was replaced")
+	w.Quarry("wait", id, "-o", ".").Expect(t, 2, "sources of this build")
+	equal(t, "the source", w.Read("app/main.c"), "edited since")
+}
+
+func TestWaitReplacesAnEarlierOutputOnlyIfItIsUnchanged(t *testing.T) {
+	w := onShared(t)
+	version := func(text string) string {
+		s := shell("mkdir -p tree/empty; echo "+text+" | tee file >tree/file; chmod +x file; ln -s "+text+" link", nil)
+		s.Outputs = names{"tree": "tree", "file": "file", "link": "link"}
+		outputs := names{"tree": "s^tree", "file": "s^file", "link": "s^link", "recipe": "g^out"}
+		g := shell(`touch f; echo '{"steps": {}, "outputs": {"`+text+`": "./f"}}' >out`, nil)
+		g.Outputs, g.Recipes = nil, names{"out": "out"}
+		return w.WriteRecipe(text+".json", recipe{Steps: steps{"s": s, "g": g}, Outputs: outputs})
+	}
+	old, id := version("old"), w.Detach(version("new"))
+	for i, edit := range []string{
+		"echo mine >tree/file", "echo mine >tree/empty/added", "mkdir tree/.git", "mkfifo tree/pipe",
+		"echo mine >>file", "ln -sf mine link", "echo mine >recipe",
+	} {
+		dir := fmt.Sprint("out", i)
+		w.Build(old, "-o", dir)
+		w.Shell("cd " + dir + "; " + edit)
+		before := sumOfTree(w, dir)
+		w.Quarry("wait", id, "-o", dir).Expect(t, 2, "earlier")
+		equal(t, "the files after "+edit, sumOfTree(w, dir), before)
+	}
+	w.Build(old, "-o", "out")
+	w.Shell("ln -s out alias")
+	w.Wait(id, "-o", "alias")
+	equal(t, "the outputs", w.Shell("cat out/file out/tree/file; readlink out/link"), "new\nnew\nnew\n")
+}
+
+func TestASourceThatEqualsItsOutputStaysASource(t *testing.T) {
+	w := onShared(t)
+	w.Write("app", "precious")
+	same := w.Detach(w.WriteRecipe("same.json", recipe{Outputs: names{"app": "./app"}}))
+	other := w.Detach(w.WriteRecipe("other.json", recipe{Outputs: names{"app": "./same.json"}}))
+	w.Wait(same, "-o", ".")
+	w.Quarry("wait", other, "-o", ".").Expect(t, 2, "sources of this build")
+	equal(t, "the source", w.Read("app"), "precious")
+}
+
+func TestBuildReplacesNothingOfTheUsersInsideASourceDirectory(t *testing.T) {
+	w := onShared(t)
+	file := w.WriteRecipe("build.json", only(shell("touch out", inputs{"in": "./src"})))
+	for _, path := range []string{"src/out", "src/deep/out/main.c"} {
+		w.Write(path, "precious")
+		dir, _, _ := strings.Cut(path, "/out")
+		w.Quarry("build", file, "-o", dir).Expect(t, 2, "sources of this build")
+		equal(t, "the source", w.Read(path), "precious")
 	}
 }
 

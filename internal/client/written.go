@@ -1,0 +1,66 @@
+package client
+
+// This file remembers what -o has written for this user, so that a later one can tell that from the user's own work.
+//
+// Invariant: the record only ever allows a replacement. So a line that is lost or torn costs a refusal, and no file.
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/quarrylabs/quarry/internal/content"
+)
+
+// writtenBytes holds the lines of 127,000 outputs. A record of twice that is cut back to it.
+const writtenBytes = 4 << 20
+
+func writtenFile() (string, error) {
+	cache, err := os.UserCacheDir()
+	return filepath.Join(cache, "quarry", "written-1"), err
+}
+
+// writtenLine stands for some content at a path that has no link before its last name.
+func writtenLine(path string, node content.Node) string {
+	if node.Kind == content.KindRecipe {
+		node.Kind = content.KindFile
+	}
+	return content.Sum(fmt.Appendf(nil, "%d %t %s %s", node.Kind, node.Executable, node.Digest.Hex(), path)).Hex()[:32]
+}
+
+func readWritten() map[string]bool {
+	lines := map[string]bool{}
+	if name, err := writtenFile(); err == nil {
+		text, _ := os.ReadFile(name)
+		for line := range bytes.FieldsSeq(text) {
+			lines[string(line)] = true
+		}
+	}
+	return lines
+}
+
+func noteWritten(lines []string) error {
+	name, err := writtenFile()
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(filepath.Dir(name), 0o700); err != nil {
+		return err
+	}
+	if info, err := os.Stat(name); err == nil && info.Size() > 2*writtenBytes {
+		if old, err := os.ReadFile(name); err == nil {
+			_ = renameio.WriteFile(name, old[max(0, len(old)-writtenBytes):], 0o600) // or else it grows on
+		}
+	}
+	file, err := os.OpenFile(name, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteString("\n" + strings.Join(lines, "\n"))
+	return errors.Join(err, file.Close())
+}
