@@ -1,4 +1,4 @@
-# Partly open: one machine's clock locked users out
+# One machine's clock locked users out
 
 **How it showed.** A scheduler's machine was two years ahead, and an admin ran a command there. Other users' commands then hung until that clock was right.
 
@@ -6,14 +6,16 @@
 
 **Cause.** A user's renewal is [dated by the middle one of three clocks](../credentials.md), and nodes take that date as proof. Here the user's clock and the signer's were the same. The scheduler then held every other credential to have expired.
 
-**Fix.** A user asks all schedulers at once, and of the first two certificates keeps the one with the earlier date. The other is never shown, so it proves nothing.
+**Fix.** A user asks all schedulers at once, and of the first majority's certificates keeps the one with the earliest date. The others are never shown, so they prove nothing.
+If no majority answers, it asks one of them again, and gives 1970 as its own time. The middle of the three clocks is then at most the scheduler's proven time, so that renewal proves nothing new. No message changed.
 
 **What failed.** Asking one after another. A command ends its renewal 1 s after its own work, so a paused scheduler kept the right one from being asked. A tester of the fix saw the wrong date in 7 of 24 renewals.
 
-**What is left.** It can still happen if only that scheduler answers in time, or if two schedulers and a user are all ahead.
-Then two of the clocks at hand agree, and the user cannot tell that from time having passed. Refusing to renew at one scheduler would mend the first case, but a user who reaches only one could then not renew. That was not tried.
-`TestAWrongClockDoesNotDateARenewalWhileNoOtherSchedulerAnswers` is expected to fail.
+**Rejected.** Refusing to renew without a majority: a user who can reach only one scheduler would expire. Refusing a date that is ahead of the user's clock: that clock is the wrong one.
 
-**Cost.** A signature from each scheduler for a renewal, and up to 1 s at the end of that command if only one answers. Unmeasured.
+**What is left.** A user and a majority of the schedulers that are all ahead, which includes a lone scheduler on the user's machine. Nobody can tell that from time having passed.
 
-**Tests.** `TestOneSchedulersClockDoesNotDateAUsersRenewal` and `TestAPausedSchedulerKeepsNoOtherFromBeingAsked`.
+**Cost.** A signature from each scheduler for a renewal. Without a majority, one more, and up to 1 s at the end of that command, or 3 s if the signer then stalls. The date may lag, so the next renewal comes sooner. Unmeasured.
+
+**Tests.** `TestOneSchedulersClockDoesNotDateAUsersRenewal`, `TestAPausedSchedulerKeepsNoOtherFromBeingAsked` and `TestAWrongClockDoesNotDateARenewalWhileNoOtherSchedulerAnswers`.
+Their signer used to ignore the user's time, which no scheduler does. It now takes the middle of three, with the user's clock as wrong as its own. The last test also demands that the renewal succeeds.

@@ -23,7 +23,8 @@ const signerPatience = 2 * time.Second
 // the signer's, so a scheduler asks the others, if there are any. It refuses a date that is older than the last.
 //
 // Nodes take a user's date as proof, and the user may be on the signer's machine, with the same wrong clock.
-// So a user asks all schedulers at once, waits for two, if two answer, and never shows the certificate with the later date.
+// So a user asks all schedulers at once, waits for a majority, and shows only the certificate with the earliest date.
+// If fewer answer, it asks again and leaves its own clock out. The date is then one that the signer has proof of.
 func Renew(ctx context.Context, credential trust.Credential, schedulers []cluster.Member) (successor trust.Credential, err error) {
 	signers, self := slices.Clone(schedulers), credential.Identity()
 	if len(signers) > 1 && self.Role == trust.RoleScheduler {
@@ -32,8 +33,9 @@ func Renew(ctx context.Context, credential trust.Credential, schedulers []cluste
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type answer struct {
-		offer trust.Credential
-		err   error
+		signer cluster.Member
+		offer  trust.Credential
+		err    error
 	}
 	answers, turns, needed := make(chan answer, len(signers)), make(chan cluster.Member, len(signers)), 1
 	for _, i := range rand.Perm(len(signers)) {
@@ -43,22 +45,22 @@ func Renew(ctx context.Context, credential trust.Credential, schedulers []cluste
 	askNext := func() {
 		if signer, ok := <-turns; ok {
 			go func() {
-				offer, err := renewAt(ctx, credential, signer)
-				answers <- answer{offer, err}
+				offer, err := renewAt(ctx, credential, signer, time.Now())
+				answers <- answer{signer, offer, err}
 			}()
 		}
 	}
 	if !self.Role.IsNode() { // a command may end before a silent scheduler's turn would
-		needed = 2
+		needed = len(signers)/2 + 1
 		for range signers {
 			askNext()
 		}
 	}
-	var signed []trust.Credential
+	var signed []answer
 	for range signers {
 		askNext()
 		if a := <-answers; a.err == nil {
-			if signed = append(signed, a.offer); len(signed) == needed {
+			if signed = append(signed, a); len(signed) == needed {
 				break
 			}
 		} else if err == nil || status.Code(err) == codes.Unavailable { // a scheduler's reason says more than another's silence
@@ -68,10 +70,18 @@ func Renew(ctx context.Context, credential trust.Credential, schedulers []cluste
 	if len(signed) == 0 {
 		return trust.Credential{}, err
 	}
-	return slices.MinFunc(signed, func(a, b trust.Credential) int { return a.Validity().Issued.Compare(b.Validity().Issued) }), nil
+	earliest := slices.MinFunc(signed, func(a, b answer) int {
+		return a.offer.Validity().Issued.Compare(b.offer.Validity().Issued)
+	})
+	if len(signed) < needed { // ctx may have ended in the wait for the others, and this signer has just answered
+		return renewAt(context.WithoutCancel(ctx), credential, earliest.signer, time.Unix(0, 0))
+	}
+	return earliest.offer, nil
 }
 
-func renewAt(ctx context.Context, credential trust.Credential, signer cluster.Member) (trust.Credential, error) {
+func renewAt(
+	ctx context.Context, credential trust.Credential, signer cluster.Member, now time.Time,
+) (trust.Credential, error) {
 	conn, err := rpc.Dial(credential, signer, trust.RoleScheduler)
 	if err != nil {
 		return trust.Credential{}, err
@@ -80,7 +90,7 @@ func renewAt(ctx context.Context, credential trust.Credential, signer cluster.Me
 	ctx, cancel := context.WithTimeout(ctx, signerPatience)
 	defer cancel()
 	key := trust.NewKey()
-	signed, err := wire.NewCredentialsClient(conn).Renew(ctx, &wire.RenewRequest{Key: key.Public(), Time: time.Now().Unix()})
+	signed, err := wire.NewCredentialsClient(conn).Renew(ctx, &wire.RenewRequest{Key: key.Public(), Time: now.Unix()})
 	if err != nil {
 		return trust.Credential{}, err
 	}

@@ -2,6 +2,7 @@ package enrol
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,11 +11,10 @@ import (
 	"github.com/quarrylabs/quarry/internal/membership/trust"
 	"github.com/quarrylabs/quarry/internal/rpc"
 	"github.com/quarrylabs/quarry/internal/rpc/rpctest"
-	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// A signer dates what it signs by a clock that is ahead.
+// A signer is on the user's machine, whose clock is ahead. It takes the middle one of three times, as a scheduler does.
 type signer struct {
 	wire.UnimplementedCredentialsServer
 	authority *trust.Authority
@@ -22,7 +22,9 @@ type signer struct {
 }
 
 func (s signer) Renew(ctx context.Context, request *wire.RenewRequest) (*wire.Signed, error) {
-	certificate, err := s.authority.Sign(trust.GrantOf(rpc.CallerCertificate(ctx)), request.GetKey(), trust.DatedAt(time.Now().Add(s.ahead)))
+	asked, wall, proven := time.Unix(request.GetTime(), 0).Add(s.ahead), time.Now().Add(s.ahead), time.Now()
+	dates := trust.DatedAt(slices.SortedFunc(slices.Values([]time.Time{asked, wall, proven}), time.Time.Compare)[1])
+	certificate, err := s.authority.Sign(trust.GrantOf(rpc.CallerCertificate(ctx)), request.GetKey(), dates)
 	return &wire.Signed{Certificate: certificate}, err
 }
 
@@ -68,7 +70,6 @@ func TestOneSchedulersClockDoesNotDateAUsersRenewal(t *testing.T) {
 }
 
 func TestAWrongClockDoesNotDateARenewalWhileNoOtherSchedulerAnswers(t *testing.T) {
-	testkit.KnownBug(t, "one-machines-clock", "the credential is dated")
 	const year = 365 * 24 * time.Hour
 	farm := rpctest.NewCluster(t, 3, 1)
 	farm.Serve(farm.Schedulers[0], trust.RoleScheduler, rpc.Policy{wire.Credentials_Renew_FullMethodName: {trust.RoleUser}},
@@ -81,8 +82,10 @@ func TestAWrongClockDoesNotDateARenewalWhileNoOtherSchedulerAnswers(t *testing.T
 		if err == nil && time.Until(successor.Validity().Issued) > year {
 			t.Fatalf("the credential is dated %v", successor.Validity().Issued)
 		}
-		if err == nil || time.Since(began) < signerPatience { // or else it may have run out of time
+		if err == nil {
 			return
+		} else if time.Since(began) < signerPatience { // or else it may have run out of time
+			t.Fatal(err)
 		}
 	}
 }
