@@ -1,14 +1,20 @@
-# A new signing key is refused after a drain
+# A new signing key was refused after a drain
 
-**How it shows.** A cache node is drained and put back with `undrain`, so the cluster has its first members. After a change of key, each scheduler exits: its directory "is of another cluster, and members have changed". Nothing is lost, but the operator must start the old files again for a backup, and restore that.
+**How it showed.** A cache node was drained and put back with `undrain`, so the cluster had its first members. After a change of key, each scheduler exited: its directory "is of another cluster, and members have changed". Nothing was lost, but the operator had to restore a backup.
 
 **Found by.** A tester of the operator's tools.
 
 **Cause.** A drain is a revision of the list of members, and the new files have revision 0. `Store.CheckOrigin` refuses another key's directory with any later revision, since every node takes the highest revision that it hears of.
 
-**Rejected, without a trial.** Taking the directory if its list has the members of the file. A scheduler cannot tell a new key from a slip: after a restore at the same addresses, one that is started on its old directory looks the same.
-Its revision would then replace the new cluster's list, whatever has changed there since. Two lists could share a revision, and the ledger's majorities rest on that never happening.
+**Fix.** A scheduler on another key's directory drops the list that was in force there, if that has the founding members again. It then starts at revision 0, and has nothing to pass on.
+The ledger still holds the list as decided. So if that ledger is founded anew, its leader brings the list into force as it would any decided one, and revisions go on from there. A stray disk is given up before that, list and all.
 
-**Left to try.** Have the founding under a new key reset the list to revision 0, in the ledger and at the witnesses, as a restore does. That needs a change to the model that Spin checks.
+The step from revision 0 to that list is safe if their majorities overlap. So the voters must be the same, and the witnesses may differ by one.
 
-**Test.** `TestANewSigningKeyIsTakenAfterADrainWasUndone` is expected to fail.
+**A wrong guess.** That `undrain` restores the witnesses. It returns first, and the leader adds the witness a moment later, so a rule of equal lists failed the test.
+
+**Rejected.** Taking the directory with its list: after a restore at the same addresses, a scheduler that is started on its old directory would replace the new cluster's list. Resetting the ledger's list at the founding: it needs a new fact, and a change to the model that Spin checks. That model has no change of key with a later list, so this fix rests on the argument above and the tests.
+
+**What is left.** A cluster whose members really differ from the founding ones still needs a restore. So does one of more than five cache nodes, once a witness was drained, since another took its place. `cluster init` could carry the list into the new files. That was not tried.
+
+**Tests.** `TestANewSigningKeyIsTakenAfterADrainWasUndone`, `TestANewKeyGoesOnFromAListThatHasTheFoundingMembers` and `TestAStrayDiskSpreadsNoListThoughThatHasTheFoundingMembers`.

@@ -41,7 +41,6 @@ func TestADrainThatTheFourthVersionFinishedNeedsItsNodeNoMore(t *testing.T) {
 
 func TestANewSigningKeyIsTakenAfterADrainWasUndone(t *testing.T) {
 	takeTurn(t)
-	testkit.KnownBug(t, "new-key-after-a-drain", "is of another cluster, and members have changed")
 	w := harness.NewWorkspace(t)
 	scheduler, caches := freeAddresses(t, 1), freeAddresses(t, 4)
 	names := []string{"scheduler-1", "cache-1", "cache-2", "cache-3", "cache-4"}
@@ -73,4 +72,6 @@ func TestANewSigningKeyIsTakenAfterADrainWasUndone(t *testing.T) {
 	}
 	admin, _ = found("new")
 	sameOutputs(t, admin.Wait(built.ID).Outputs, built.Outputs)
+	equal(t, "a later drain", change(t, admin, "drain", "cache-3"), "drained")
+	admin.Build(file)
 }

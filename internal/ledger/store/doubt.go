@@ -10,6 +10,16 @@ import (
 // Doubted reports whether the disk shows a sign of having forgotten.
 func (s *Store) Doubted() bool { return s.Origin.Doubt() != provenance.None }
 
+// DropForeignMembers deletes the stored list if another cluster wrote it, and reports whether it did.
+func (s *Store) DropForeignMembers() (bool, error) {
+	if s.Origin.Doubt() != provenance.Foreign {
+		return false, nil
+	}
+	batch := s.Disk.NewBatch()
+	batch.Delete(membersKey)
+	return true, s.Disk.Commit(batch, true)
+}
+
 // CheckOrigin looks for such signs after Load. revision is that of the list of members in force.
 func (s *Store) CheckOrigin(revision uint64) error {
 	found := provenance.None

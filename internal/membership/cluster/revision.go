@@ -41,6 +41,17 @@ func (m Members) Explicit() Members {
 	return m
 }
 
+// ReturnsTo reports whether m has the members of a founding list again, in the same parts. It may still lack one
+// witness, if no other node can take that place. So the majorities of m, and of its successor, overlap with that list's.
+func (m Members) ReturnsTo(founding Members) bool {
+	m, founding = m.Explicit(), founding.Explicit()
+	same := func(a, b Member) bool { return a.Name == b.Name && a.ID == b.ID && a.State == b.State }
+	lacking := without(founding.Witnesses, m.Witnesses)
+	return founding.Revision == 0 &&
+		slices.EqualFunc(m.Schedulers, founding.Schedulers, same) && slices.EqualFunc(m.Caches, founding.Caches, same) &&
+		(len(lacking) == 0 || len(lacking) == 1 && len(m.Caches) <= MaxWitnesses)
+}
+
 // Voters returns the schedulers that vote.
 func (m Members) Voters() []Member {
 	return slices.DeleteFunc(slices.Clone(m.Schedulers), func(member Member) bool { return !member.State.Votes() })

@@ -68,7 +68,7 @@ type mark struct {
 func markPath(dir string, role trust.Role) string { return filepath.Join(dir, ".quarry-"+string(role)) }
 
 // Claim marks a locked directory as that of a node of the named cluster, unless Check refuses it.
-// A builder that was last in another cluster forgets that one's members.
+// A builder or scheduler that was last in another cluster forgets that one's members. A scheduler's ledger has them too.
 func Claim(dir string, role trust.Role, clusterName string) error {
 	if err := Check(dir, role); err != nil {
 		return err
@@ -78,7 +78,7 @@ func Claim(dir string, role trust.Role, clusterName string) error {
 		if last.Cluster == clusterName {
 			return nil
 		}
-		if role == trust.RoleBuilder {
+		if role != trust.RoleCache {
 			if err := os.Remove(filepath.Join(dir, cluster.RosterFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return err
 			}
