@@ -41,6 +41,8 @@ The check of the `format` object had a gap of its own: if the object seemed abse
 Rejected for the keys: Amazon's SDK, which is a large dependency and by default asks the metadata service; and `sh -c`, which would give `&` and `$` in existing profiles a new meaning.
 A timeout around the library's call would leave each hung process behind.
 
+A first proof looked for the object in a listing with a delimiter. The store never does that: it lists folders so, and objects without one. The proof now has a folder of its own, and makes just those two listings.
+
 ## What is left
 
 An answer that breaks off four times at the same byte still counts as a damaged object, since some servers tell of a failed checksum in no other way. The blob is then made or sent again.
