@@ -54,7 +54,8 @@ To add or remove a scheduler or cache node, see 'quarry cluster'.`,
 	auditShare := flags.Float64("audit-share", 0, "the `part` of the hits, from 0 to 1, to rerun on spare slots")
 	flags.StringVar(&options.Restore, "restore", "", "found the cluster from this `backup` of another")
 	flags.StringVar(&options.Bucket.URL, "bucket", "", "keep the cache in the S3 bucket at this `URL`: https://HOST/BUCKET[/PREFIX]")
-	flags.StringVar(&options.Bucket.Region, "bucket-region", "", "the bucket's `region` (default: the URL's, AWS_REGION, or us-east-1)")
+	flags.StringVar(&options.Bucket.Region, "bucket-region", "",
+		"the bucket's `region` (default: the URL's, AWS_REGION, or us-east-1)")
 	flags.StringVar(&options.Bucket.CredentialsFile, "bucket-credentials", "", "the absolute path of a `file` like ~/.aws/credentials (default: the AWS_ variables, or that file)")
 	cobra.CheckErr(command.MarkFlagRequired("dir"))
 

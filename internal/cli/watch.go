@@ -31,7 +31,8 @@ type watcher struct {
 
 func (w *watcher) addFlags(command *cobra.Command) {
 	w.addFlag(command)
-	command.Flags().StringVarP(&w.outputDir, "output", "o", "", "write each output to `DIR`/NAME, replacing an earlier one")
+	command.Flags().StringVarP(&w.outputDir, "output", "o", "",
+		"write each output to `DIR`/NAME, replacing an earlier one")
 	// Shows which phase is slow. Off, since most builds need no such report. Turn it on when one is slow. Unmeasured;
 	// no journal entry.
 	command.Flags().BoolVar(&w.timings, "timings", false, "say on standard error where the time went")

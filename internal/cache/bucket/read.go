@@ -32,7 +32,9 @@ func (s *Store) Read(ctx context.Context, refs []content.Ref, index int64) ([][]
 const rotTries = 4
 
 // get returns nil if the answer has another length, or the bucket cannot read the object.
-func (s *Store) get(ctx context.Context, key string, options minio.GetObjectOptions, length int64) (frame []byte, err error) {
+func (s *Store) get(
+	ctx context.Context, key string, options minio.GetObjectOptions, length int64,
+) (frame []byte, err error) {
 	for cutAt, cuts, tries := 0, 0, 0; tries < rotTries; tries++ {
 		err = s.reading.do(ctx, func() error {
 			body, info, _, err := s.s3.GetObject(ctx, s.place.Name, key, options)

@@ -42,7 +42,7 @@ func (m Members) Explicit() Members {
 }
 
 // ReturnsTo reports whether m has the members of a founding list again, in the same parts. It may still lack one
-// witness, if no other node can take that place. So the majorities of m, and of its successor, overlap with that list's.
+// witness, if no other node can take that place. So its majorities, and its successor's, overlap with that list's.
 func (m Members) ReturnsTo(founding Members) bool {
 	m, founding = m.Explicit(), founding.Explicit()
 	same := func(a, b Member) bool { return a.Name == b.Name && a.ID == b.ID && a.State == b.State }

@@ -68,7 +68,8 @@ type mark struct {
 func markPath(dir string, role trust.Role) string { return filepath.Join(dir, ".quarry-"+string(role)) }
 
 // Claim marks a locked directory as that of a node of the named cluster, unless Check refuses it.
-// A builder or scheduler that was last in another cluster forgets that one's members. A scheduler's ledger has them too.
+// A builder or scheduler that was last in another cluster forgets that one's members.
+// A scheduler's ledger has them too.
 func Claim(dir string, role trust.Role, clusterName string) error {
 	if err := Check(dir, role); err != nil {
 		return err
