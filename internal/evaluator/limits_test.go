@@ -13,7 +13,6 @@ import (
 	"github.com/quarrylabs/quarry/internal/evaluator/graph"
 	"github.com/quarrylabs/quarry/internal/observe"
 	"github.com/quarrylabs/quarry/internal/step"
-	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/test/model"
 )
 
@@ -351,7 +350,6 @@ func TestTheInputsOfAMergeWithLayersDoNotCount(t *testing.T) {
 
 // In each of many short chains, a link has the one before as a subdirectory.
 func TestNestedMergesCountWhateverWasWalkedBefore(t *testing.T) {
-	testkit.KnownBug(t, "merges-by-the-walk", "the order of the walk decides")
 	large := directoryOf(10_000, strings.Repeat("n", 240))
 	steps, outputs := map[string]*model.Step{}, map[string]model.Reference{}
 	for chain := range 100 {
@@ -362,8 +360,8 @@ func TestNestedMergesCountWhateverWasWalkedBefore(t *testing.T) {
 		}
 		outputs[fmt.Sprint("sdk", chain)] = inner.Reference
 	}
-	if met := meetsLimitBesideAConflict(t, large, steps, outputs); met[0] != met[1] {
-		t.Fatalf("the order of the walk decides: cold and with hits, the limit is met: %v", met)
+	if met := meetsLimitBesideAConflict(t, large, steps, outputs); met[0] || met[1] {
+		t.Fatalf("cold and with hits, the limit is met: %v", met)
 	}
 }
 
@@ -395,5 +393,20 @@ func TestKeepingGoingMakesOnlyTheEndOfAChainThatNothingTook(t *testing.T) {
 		if fmt.Sprint(got) != want {
 			t.Errorf("got %v, want %s", got, want)
 		}
+	}
+}
+
+// Counting again must not let a build through that is past the limit however it is walked.
+func TestTheEndsOfNestedMergesStillCount(t *testing.T) {
+	large := directoryOf(10_000, strings.Repeat("n", 240))
+	steps, outputs := map[string]*model.Step{}, map[string]model.Reference{}
+	steps["inner"] = &model.Step{Inputs: []model.Input{large, source("one")}}
+	for end := range 400 {
+		name := fmt.Sprint(end)
+		steps[name] = &model.Step{Inputs: []model.Input{large, source(name), {Path: "inner", Reference: from("inner")}}}
+		outputs[name] = from(name)
+	}
+	if met := meetsLimitBesideAConflict(t, large, steps, outputs); !met[0] || !met[1] {
+		t.Fatalf("cold and with hits, the limit is met: %v", met)
 	}
 }

@@ -1,4 +1,4 @@
-# The bound on merges goes by the walk (partly open)
+# The bound on merges went by the walk
 
 **How it showed.** A build had a long chain of large merges, and an input conflict elsewhere. Cold, it failed with `input_conflict`. With its steps cached, it failed with `limit_exceeded`.
 
@@ -13,11 +13,14 @@
 
 **A bug of the fix,** which a tester of it found. At first the inputs of every merge with layers counted, in any order. That failed a build that the fifth version passed, so it was undone. `TestTheInputsOfAMergeWithLayersDoNotCount` shows it.
 
-**Still open.** The end of a chain counts against the 1 GiB with all the listings that it makes. Deferred, those include the subdirectories that earlier links would have made. Link by link, they do not.
-So a build whose merges make over 1 GiB of listings can still pass in one order and fail in another. `TestNestedMergesCountWhateverWasWalkedBefore` is marked as a known bug.
+**Nested chains.** Deferred, the end of a chain also makes the subdirectories that earlier links would have made, and those counted. Link by link they did not. So 100 chains of five nested links counted 1.4 GB or 0.3 GB, by the order of the walk.
 
-What a deferred link would make is known only by merging it, which is what deferring saves. Counting only the top listing would be the same in every order, but would bound nothing below it.
+**Fix.** A graph that meets the limit after it has flattened a chain starts again, link by link, once. That count is the lowest of any walk, and depends on the recipe alone.
+So a build within the manual's limit passes in every order, and one whose own listings are past it fails in every order. `TestNestedMergesCountWhateverWasWalkedBefore` now demands that both orders pass.
 
-**Considered, and not tried.** Link by link, each merge could keep an outline of the listings that it made, so that a chain's end counts what it would have made deferred.
-Those outlines can take as much memory as the listings, and builds that pass today would fail.
-Or a build that meets the limit could start again link by link. That would pass the marked test, but past 2 GiB of links it must defer again, and the order decides which.
+**Cost.** Only for a build that would have failed: one more walk, and up to 3 GiB more of listings before it ends.
+
+**Limit.** Past 2 GiB of links the graph must defer again, and then their subdirectories count. Such a build is beyond what the manual promises, and the order can decide whether it passes all the same.
+
+**Rejected.** Making the higher count the rule, by an outline of the listings that each link made: the outlines can take as much memory as the listings, and builds that pass today would fail.
+Counting only the top listing: it bounds nothing below that.

@@ -28,6 +28,7 @@ type failures struct {
 	final    bool
 	// undeferred has the merges that are made only to find their conflicts: see MakeUntaken.
 	undeferred map[culprit]bool
+	linkByLink bool // the graph begins eager: see recount
 }
 
 // A culprit has one failure at most. It is an identity, or else a node, in a form that outlasts a restart.

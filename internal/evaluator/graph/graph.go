@@ -190,6 +190,7 @@ func (g *Graph) Restart() {
 		agenda:    []waiter{{node: &node{in: &instance{}}, reference: wholeNode}},
 		sample:    sample{share: g.config.AuditShare},
 		failures:  g.failures,
+		merging:   merging{eager: g.failures.linkByLink},
 	}
 }
 
@@ -231,10 +232,18 @@ const (
 	maxSpareNodes = asksPerBatch
 )
 
-func (g *Graph) hasBudget() bool { return g.turn.budget > 0 && g.merging.bytes < mergedBytesPerTurn }
+func (g *Graph) hasBudget() bool {
+	return g.turn.budget > 0 && g.merging.bytes < mergedBytesPerTurn && !g.merging.recounts
+}
 
 // Advance does one turn's work.
 func (g *Graph) Advance() {
+	if g.work(); g.merging.recounts && !g.Ended() {
+		g.Restart()
+	}
+}
+
+func (g *Graph) work() {
 	stalled := len(g.stalls.waiters)
 	g.turn.sendsEarly = false
 	for g.turn.budget, g.merging.bytes = WorkPerTurn, 0; g.hasBudget() && g.Busy(); g.turn.budget-- {

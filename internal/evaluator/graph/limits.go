@@ -113,13 +113,15 @@ func (g *Graph) countGenerator(parent *node, c *cell) bool {
 	return true
 }
 
-// spend counts bytes against MaxContentBytes, and fails the build past it.
+// spend counts bytes against MaxContentBytes. Past that, n stays pending, and the build fails or is counted again.
 func (g *Graph) spend(n *node, bytes int64) bool {
-	if g.usage.content += bytes; g.usage.content > MaxContentBytes {
-		g.fail(n, tooMuchContent())
-		return false
+	if g.usage.content += bytes; g.usage.content <= MaxContentBytes {
+		return true
 	}
-	return true
+	if !g.recount() {
+		g.fail(n, tooMuchContent())
+	}
+	return false
 }
 
 // spendMerge counts a merge that has been made. If another walk might have deferred

@@ -30,6 +30,8 @@ type merging struct {
 	deferred   []deferred // see deferred.go
 	credit     int        // mounts that may yet be flattened
 	eager      bool
+	flattened  bool                    // a merge has taken deferred ones
+	recounts   bool                    // the turn ends, and the graph restarts
 	needless   int64                   // bytes, merged though that could have been deferred
 	deferrable map[content.Digest]bool // the trees of merges that were made all the same
 	unspent    map[*cell]int64         // see spendMerge
@@ -126,6 +128,7 @@ func (g *Graph) merge(n *node, page *Page, inputs []*content.Node) (m *Merge, is
 			g.turnEager(n)
 			return nil, false
 		}
+		g.merging.flattened = true
 	}
 	key := memoKey("", content.Digest{}, mounts)
 	if m, known := g.memo.stored.Get(key); known && g.serves(m) {
