@@ -67,6 +67,7 @@ func (t *term) addCache(ctx context.Context, members cluster.Members, newcomer c
 // changeCache makes the next move in draining, undraining or removing a listed cache node.
 func (t *term) changeCache(ctx context.Context, members cluster.Members, request *wire.ChangeRequest) (waitingFor string, err error) {
 	name, action := request.GetName(), request.GetAction()
+	outlived := t.ledger.State().Outlived(name) // then losing its copies loses nothing
 	var edit func(*cluster.Members)
 	switch handover, state := t.handover(members), members.Find(trust.RoleCache, name).State; {
 	case action == wire.ChangeRequest_ACTION_UNDRAIN && state == cluster.Serving, action == wire.ChangeRequest_ACTION_DRAIN && state == cluster.Drained:
@@ -84,7 +85,7 @@ func (t *term) changeCache(ctx context.Context, members cluster.Members, request
 	case state == cluster.Drained:
 		edit = func(m *cluster.Members) { m.Remove(name) }
 	case action == wire.ChangeRequest_ACTION_DRAIN:
-		if waitingFor = handover.Awaited(name, false); waitingFor != "" {
+		if waitingFor = handover.Awaited(name, outlived); waitingFor != "" {
 			if request.GetForce() { // this records nothing, so the node's copies still count if it comes back
 				waitingFor = handover.Awaited(name, true)
 			}
@@ -95,7 +96,7 @@ func (t *term) changeCache(ctx context.Context, members cluster.Members, request
 			m.Witnesses = slices.DeleteFunc(m.Witnesses, func(witness string) bool { return witness == name })
 		}
 	default:
-		if waitingFor = handover.Awaited(name, request.GetForce()); waitingFor != "" {
+		if waitingFor = handover.Awaited(name, outlived || request.GetForce()); waitingFor != "" {
 			return waitingFor, nil
 		}
 		edit = func(m *cluster.Members) { m.Remove(name) }

@@ -151,7 +151,9 @@ type Calendar struct {
 	Retention int64         `protobuf:"varint,3,opt,name=retention,proto3" json:"retention,omitempty"` // the last leader's, or 0
 	// The stopwatch that dates trace entries, in leaders' ticks. Unlike the age, it starts with version 6 of the store,
 	// so that earlier entries, which have 0, were recorded no later than it says.
-	Ticks         int64 `protobuf:"varint,4,opt,name=ticks,proto3" json:"ticks,omitempty"`
+	Ticks int64 `protobuf:"varint,4,opt,name=ticks,proto3" json:"ticks,omitempty"`
+	// A period since which the list of members has not changed. A change clears it, and the passing of time sets it.
+	MembersSince  *uint32 `protobuf:"varint,5,opt,name=members_since,json=membersSince,proto3,oneof" json:"members_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -210,6 +212,13 @@ func (x *Calendar) GetRetention() int64 {
 func (x *Calendar) GetTicks() int64 {
 	if x != nil {
 		return x.Ticks
+	}
+	return 0
+}
+
+func (x *Calendar) GetMembersSince() uint32 {
+	if x != nil && x.MembersSince != nil {
+		return *x.MembersSince
 	}
 	return 0
 }
@@ -288,12 +297,14 @@ const file_retention_proto_rawDesc = "" +
 	"\tretention\x18\x04 \x01(\x03R\tretention\x12\x14\n" +
 	"\x05ticks\x18\x05 \x01(\x03R\x05ticks\"#\n" +
 	"\x0fBuildsForgotten\x12\x10\n" +
-	"\x03ids\x18\x01 \x03(\tR\x03ids\"\x81\x01\n" +
+	"\x03ids\x18\x01 \x03(\tR\x03ids\"\xbd\x01\n" +
 	"\bCalendar\x12\x10\n" +
 	"\x03age\x18\x01 \x01(\x03R\x03age\x12/\n" +
 	"\aperiods\x18\x02 \x03(\v2\x15.quarry.v1.KeptPeriodR\aperiods\x12\x1c\n" +
 	"\tretention\x18\x03 \x01(\x03R\tretention\x12\x14\n" +
-	"\x05ticks\x18\x04 \x01(\x03R\x05ticks\"a\n" +
+	"\x05ticks\x18\x04 \x01(\x03R\x05ticks\x12(\n" +
+	"\rmembers_since\x18\x05 \x01(\rH\x00R\fmembersSince\x88\x01\x01B\x10\n" +
+	"\x0e_members_since\"a\n" +
 	"\n" +
 	"KeptPeriod\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x14\n" +
@@ -333,6 +344,7 @@ func file_retention_proto_init() {
 	if File_retention_proto != nil {
 		return
 	}
+	file_retention_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -2,7 +2,6 @@ package e2e_test
 
 import (
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/quarrylabs/quarry/internal/testkit"
@@ -11,10 +10,10 @@ import (
 
 // The fourth version never recorded the end of a drain. So after an upgrade, a node that it had drained is listed as
 // leaving, is down, and has peers that have all restarted. This brings that state about in another order.
+// Nothing tells it from a drain that never ended, so the node is needed until no build can rely on it.
 func TestADrainThatTheFourthVersionFinishedNeedsItsNodeNoMore(t *testing.T) {
 	takeTurn(t)
-	testkit.KnownBug(t, "drained-by-the-fourth-version", "cache-4 to come back")
-	farm := harness.Up(t, "--schedulers=1", "--caches=4", "--builders=0")
+	farm := harness.Up(t, "--schedulers=1", "--caches=4", "--builders=0", "--retention=5s")
 	w := farm.Workspace(t)
 	farm.AwaitSynced(t)
 	others, leaver := farm.Role("cache")[:3], farm.Role("cache")[3]
@@ -25,14 +24,7 @@ func TestADrainThatTheFourthVersionFinishedNeedsItsNodeNoMore(t *testing.T) {
 	for _, node := range others {
 		node.Restart(t)
 	}
-	drain := w.Start("cluster", "drain", leaver.Name)
-	harness.Await(t, "the drain to end, or to ask for the node", func() bool {
-		return drain.Exited() || strings.Contains(drain.Stderr(), leaver.Name+" to come back")
-	})
-	if !drain.Exited() {
-		t.Fatal(drain.Stderr())
-	}
-	drain.Wait().Expect(t, 0)
+	equal(t, "drain", change(t, w, "drain", leaver.Name), "drained")
 	harness.Await(t, "the others to be synced", func() bool {
 		status := w.Status()
 		return !slices.ContainsFunc(others, func(node *harness.Node) bool { return !status.Node(node.Name).Synced })

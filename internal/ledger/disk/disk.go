@@ -45,7 +45,8 @@ const (
 	// Version 3 added facts in parts, restarted builds, the ends of discarded terms, and the provenance beside it.
 	// Version 4 added the ledger's identity.
 	// Version 5 added the watermark, the differences and agreements that a check found, and the image on which a build restarts.
-	// Version 6 added the stopwatch, in the calendar, trace entries and rules of quarantine, and a build's listing.
+	// Version 6 added the stopwatch, in the calendar, trace entries and rules of quarantine;
+	// a build's listing; and the period since which the members stand.
 	// Each only adds to the last, so an earlier store takes the present version with its next commit.
 	formatVersion = 6
 	oldestVersion = 1

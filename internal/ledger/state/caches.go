@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/quarrylabs/quarry/internal/cache/placement"
+	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/ledger/disk"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -15,6 +16,14 @@ func serves(list *wire.MemberList, cache string) bool {
 	return list == nil || slices.ContainsFunc(list.GetCaches(), func(member *wire.ListedMember) bool {
 		return member.GetName() == cache && member.GetState() == string(cluster.Serving)
 	})
+}
+
+// Outlived reports whether a cache node has not served for so long that no build relies on what it holds.
+// All that a build needs has receipts from the horizon or later, and none of those can be this node's.
+func (s *State) Outlived(cache string) bool {
+	left := !serves(s.Members(), cache) // first, since a change clears the calendar's period before it shows
+	since := s.Calendar().MembersSince
+	return left && since != nil && s.Horizon() > content.Period(*since)
 }
 
 // tooFew reports the receipts of a writer that still takes the cluster to have a single cache node.

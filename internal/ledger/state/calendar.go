@@ -86,6 +86,10 @@ func (a *application) passTime(fact *wire.TimePassed) Outcome {
 	if number := fact.GetPeriod(); number > before.Present().GetNumber() {
 		calendar.Periods = append(calendar.Periods, &wire.KeptPeriod{Number: number, Began: calendar.GetAge(), FirstAccepted: number})
 	}
+	// An earlier release's facts have no ticks, and some schedulers have applied them without this rule.
+	if calendar.MembersSince = before.MembersSince; calendar.MembersSince == nil && fact.GetTicks() > 0 {
+		calendar.MembersSince = new(calendar.Present().GetNumber())
+	}
 	for len(calendar.GetPeriods()) > 1 && calendar.GetPeriods()[1].GetBegan() < fact.GetForgetBefore() {
 		calendar.Periods = calendar.GetPeriods()[1:]
 	}

@@ -23,5 +23,10 @@ func (a *application) changeMembers(list *wire.MemberList) Outcome {
 	if held := a.members[decidedList]; list.GetRevision() <= held.GetRevision() && !proto.Equal(held, list) {
 		return Outcome{Verdict: Differs}
 	}
+	if a.Calendar().MembersSince != nil {
+		calendar := proto.CloneOf(a.Calendar())
+		calendar.MembersSince = nil
+		a.setCalendar(calendar)
+	}
 	return put(a, disk.PrefixMembers, a.members, decidedList, list)
 }
