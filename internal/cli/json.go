@@ -136,8 +136,12 @@ func toStepJSON(s client.Step, lost map[content.Digest]bool) stepJSON {
 			}
 		}
 		line.Started, line.Recorded = entry.Started.UTC().Format(timeLayout), entry.Recorded.UTC().Format(timeLayout)
-		if line.LogLost = lost[entry.Log.Digest]; entry.Log.Size > 0 && !line.LogLost {
-			line.Log = entry.Log.Digest.String()
+		log := entry.Log
+		if lost[log.Digest] && s.LaterLog.Size > 0 {
+			log = s.LaterLog
+		}
+		if line.LogLost = lost[log.Digest]; log.Size > 0 && !line.LogLost {
+			line.Log = log.Digest.String()
 		}
 	}
 	return line

@@ -22,6 +22,8 @@ type Step struct {
 	How   string      // ran, cached or failed
 	Entry *step.Entry // nil if the trace has none
 	Also  []string    // the names of other workspace steps that came to the same entry
+	// LaterLog is that of the last rerun, if any, for when the entry's is gone.
+	LaterLog content.Ref
 
 	// Only a build that did not succeed has these.
 	Lost           []string // the outputs that were no longer whole when it was first listed
@@ -38,7 +40,7 @@ func (c *Client) Steps(ctx context.Context, id string) (steps []Step, err error)
 			for _, line := range batch.GetSteps() {
 				steps = append(steps, Step{
 					Name: string(line.GetName()), ID: wire.ToDigest(line.GetId()), How: line.GetHow(),
-					Entry: wire.ToEntry(line.GetEntry()), Also: wire.ToNames(line.GetAlso()),
+					Entry: wire.ToEntry(line.GetEntry()), Also: wire.ToNames(line.GetAlso()), LaterLog: wire.ToRef(line.GetLaterLog()),
 					Lost: wire.ToNames(line.GetLost()), MaybeUnreached: line.GetMaybeUnreached(),
 					FailedRuns: int(line.GetFailedRuns()),
 				})
@@ -59,8 +61,10 @@ func (c *Client) LostBlobs(ctx context.Context, steps []Step) (map[content.Diges
 		if s.Entry == nil {
 			continue
 		}
-		if s.Entry.Log.Size > 0 {
-			blobs = append(blobs, s.Entry.Log.Digest)
+		for _, log := range [...]content.Ref{s.Entry.Log, s.LaterLog} {
+			if log.Size > 0 {
+				blobs = append(blobs, log.Digest)
+			}
 		}
 		for _, output := range s.Entry.Outputs {
 			blobs = append(blobs, output.Digest)

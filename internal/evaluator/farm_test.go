@@ -31,6 +31,7 @@ type farm struct {
 	programs func(step.EncodedCommand) *model.Program
 
 	trace        map[step.ID]*step.Entry
+	laterLogs    map[step.ID]content.Ref
 	quarantine   *step.Quarantine
 	cold         bool // whether Hot knows nothing
 	losesNothing bool // spares a large build the check of each step's inputs
@@ -329,6 +330,14 @@ func (b *build) Lookup(ids []step.ID) ([]*step.Entry, error) {
 		entries[i] = b.farm.trace[id]
 	}
 	return entries, nil
+}
+
+func (b *build) LaterLogs(ids []step.ID) ([]content.Ref, error) {
+	logs := make([]content.Ref, len(ids))
+	for i, id := range ids {
+		logs[i] = b.farm.laterLogs[id]
+	}
+	return logs, nil
 }
 
 func (b *build) Records(families []content.Digest, until uint64) ([][]content.Ref, error) {

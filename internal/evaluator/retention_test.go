@@ -298,3 +298,17 @@ func TestAListAroundACollectedDirectoryIsNotRepeatable(t *testing.T) {
 	f.store.Delete(tree.Digest)
 	expect(1, false)
 }
+
+func TestAHitKeepsTheLogOfARerunInPlaceOfItsOwn(t *testing.T) {
+	f, commit := newFarm(t, 1, hasher), seal(map[string]*model.Step{"hit": {Program: hasher}}, from("hit"))
+	f.build(commit, inPeriod(1))
+	later := model.File("printed by a rerun")
+	f.put(later)
+	for id, entry := range f.trace {
+		entry.Log, f.laterLogs = model.File("collected").Ref, map[step.ID]content.Ref{id: later.Ref}
+	}
+	f.memo = evaluator.NewMemo(1 << 20)
+	if result := f.build(commit, inPeriod(7)); result.Failure != nil || !slices.Contains(f.retained, later.Ref) {
+		t.Errorf("it retained %v (%v)", f.retained, result.Failure)
+	}
+}

@@ -142,7 +142,7 @@ func (r *logReader) beginFirstRun(builder string) error {
 		return nil
 	}
 	r.attempt, r.offset = firstRun, 0
-	note := "no log of a rerun is kept. This is the log of the first run, on " + builder
+	note := "a rerun does not replace the log. This is the log of the first run, on " + builder
 	return r.stream.Send(&wire.LogPiece{Builder: builder, Earlier: true, Note: []byte(note), Attempt: r.attempt})
 }
 
@@ -213,6 +213,9 @@ func (r *logReader) sendStored(ctx context.Context, record *wire.Build, found *q
 	case found.How == query.Failed:
 		return r.sendRest(ctx, wire.ToRef(failure.GetLog()), nil, "the step's log")
 	}
+	if sent, err := r.sendLater(ctx, found); sent || err != nil {
+		return err
+	}
 	builder, _, relayed := strings.Cut(r.attempt, " ")
 	if isChecked(record, &found.Line) || found.How == query.Cached && (relayed || r.attempt == firstRun) {
 		if err := r.beginFirstRun(found.Entry.Builder); err != nil {
@@ -227,13 +230,34 @@ func (r *logReader) sendStored(ctx context.Context, record *wire.Build, found *q
 	if err != nil || found.Entry.Log.Size == 0 {
 		return err
 	}
-	return r.sendRest(ctx, found.Entry.Log, command.Workspace, "the log of the step's first run, and no log of a rerun is kept")
+	return r.sendRest(ctx, found.Entry.Log, command.Workspace, "the log of the step's first run")
+}
+
+// sendLater gives the log of the step's last rerun, if there is one and that of the first run is gone.
+func (r *logReader) sendLater(ctx context.Context, found *query.Resolved) (sent bool, err error) {
+	later, err := r.ledger.State().LaterLogs([]step.ID{found.Entry.ID})
+	if err != nil || later[0].Size == 0 {
+		return false, err
+	}
+	if _, err := r.fetch(ctx, found.Entry.Log); !isMissing(err) {
+		return false, err
+	}
+	command, err := found.Command.Decode()
+	if err != nil {
+		return false, err
+	}
+	if r.attempt == "" { // or else the reader has followed that rerun, and gets the rest
+		if err := r.note("the log of the first run is gone. This is the log of the last rerun"); err != nil {
+			return false, err
+		}
+	}
+	return true, r.sendRest(ctx, later[0], command.Workspace, "the log of the step's first run, or of its last rerun")
 }
 
 // sendRest takes the workspace for which a generalised log is to be spelled, or nil, and what to call the log if it is gone.
 func (r *logReader) sendRest(ctx context.Context, log content.Ref, workspace *step.Workspace, name string) error {
 	data, err := r.fetch(ctx, log)
-	if _, lost := errors.AsType[*content.MissingError](err); lost {
+	if isMissing(err) {
 		return status.Error(codes.FailedPrecondition, "the cache no longer has "+name)
 	} else if err != nil {
 		return err

@@ -14,6 +14,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/evaluator/query"
+	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -72,10 +73,18 @@ func (t *term) stepsOf(ctx context.Context, record *wire.Build) (iter.Seq[*wire.
 			outcomes.correct(&lines[i])
 		}
 	}
-	if repeatable || record.GetListing() != nil {
-		return toStepLines(lines), nil
+	ids := make([]step.ID, len(lines))
+	for i := range lines {
+		ids[i] = lines[i].ID
 	}
-	if record, err = t.storeListing(ctx, record, slices.Collect(toStepLines(lines))); err != nil {
+	laterLogs, err := t.ledger.State().LaterLogs(ids)
+	if err != nil {
+		return nil, err
+	}
+	if repeatable || record.GetListing() != nil {
+		return toStepLines(lines, laterLogs), nil
+	}
+	if record, err = t.storeListing(ctx, record, slices.Collect(toStepLines(lines, laterLogs))); err != nil {
 		return nil, err
 	}
 	return t.stepsOf(ctx, record) // another's list may have come first
@@ -96,12 +105,12 @@ func (s *scheduler) list(ctx context.Context, record *wire.Build) (lines []query
 	return lines, repeatable, err
 }
 
-func toStepLines(lines []query.Line) iter.Seq[*wire.StepLine] {
+func toStepLines(lines []query.Line, laterLogs []content.Ref) iter.Seq[*wire.StepLine] {
 	return func(yield func(*wire.StepLine) bool) {
-		for _, line := range lines {
+		for i, line := range lines {
 			if !yield(&wire.StepLine{
 				Name: []byte(line.Name), Id: line.ID[:], How: line.How, Entry: wire.FromEntry(line.Entry),
-				Also: wire.FromNames(line.Also), Lost: wire.FromNames(line.Lost),
+				Also: wire.FromNames(line.Also), Lost: wire.FromNames(line.Lost), LaterLog: wire.FromRef(laterLogs[i]),
 				MaybeUnreached: line.MaybeUnreached && line.How == query.Cached, FailedRuns: uint32(line.FailedRuns()),
 			}) {
 				return

@@ -518,6 +518,7 @@ type StepLine struct {
 	Also           [][]byte               `protobuf:"bytes,5,rep,name=also,proto3" json:"also,omitempty"`                                            // the names of other workspace steps that came to this entry
 	Lost           [][]byte               `protobuf:"bytes,6,rep,name=lost,proto3" json:"lost,omitempty"`                                            // the names of the entry's outputs that were not whole, and so are not kept for this build
 	MaybeUnreached bool                   `protobuf:"varint,7,opt,name=maybe_unreached,json=maybeUnreached,proto3" json:"maybe_unreached,omitempty"` // a hit that the build needed, and may have ended before it came to
+	LaterLog       *Ref                   `protobuf:"bytes,8,opt,name=later_log,json=laterLog,proto3" json:"later_log,omitempty"`                    // of the last rerun that printed something else, for when the entry's is gone
 	FailedRuns     uint32                 `protobuf:"varint,9,opt,name=failed_runs,json=failedRuns,proto3" json:"failed_runs,omitempty"`             // before the run that the line tells of: its failure, or else its entry
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -600,6 +601,13 @@ func (x *StepLine) GetMaybeUnreached() bool {
 		return x.MaybeUnreached
 	}
 	return false
+}
+
+func (x *StepLine) GetLaterLog() *Ref {
+	if x != nil {
+		return x.LaterLog
+	}
+	return nil
 }
 
 func (x *StepLine) GetFailedRuns() uint32 {
@@ -1019,7 +1027,7 @@ const file_scheduler_proto_rawDesc = "" +
 	"\x06result\x18\x01 \x01(\v2\x16.quarry.v1.BuildResultR\x06result\"7\n" +
 	"\n" +
 	"StepsBatch\x12)\n" +
-	"\x05steps\x18\x01 \x03(\v2\x13.quarry.v1.StepLineR\x05steps\"\xdf\x01\n" +
+	"\x05steps\x18\x01 \x03(\v2\x13.quarry.v1.StepLineR\x05steps\"\x8c\x02\n" +
 	"\bStepLine\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x10\n" +
@@ -1027,7 +1035,8 @@ const file_scheduler_proto_rawDesc = "" +
 	"\x05entry\x18\x04 \x01(\v2\x15.quarry.v1.TraceEntryR\x05entry\x12\x12\n" +
 	"\x04also\x18\x05 \x03(\fR\x04also\x12\x12\n" +
 	"\x04lost\x18\x06 \x03(\fR\x04lost\x12'\n" +
-	"\x0fmaybe_unreached\x18\a \x01(\bR\x0emaybeUnreached\x12\x1f\n" +
+	"\x0fmaybe_unreached\x18\a \x01(\bR\x0emaybeUnreached\x12+\n" +
+	"\tlater_log\x18\b \x01(\v2\x0e.quarry.v1.RefR\blaterLog\x12\x1f\n" +
 	"\vfailed_runs\x18\t \x01(\rR\n" +
 	"failedRuns\"\x1e\n" +
 	"\fTraceRequest\x12\x0e\n" +
@@ -1106,7 +1115,8 @@ var file_scheduler_proto_goTypes = []any{
 	(*Progress)(nil),           // 19: quarry.v1.Progress
 	(*BuildResult)(nil),        // 20: quarry.v1.BuildResult
 	(*TraceEntry)(nil),         // 21: quarry.v1.TraceEntry
-	(*Conflict)(nil),           // 22: quarry.v1.Conflict
+	(*Ref)(nil),                // 22: quarry.v1.Ref
+	(*Conflict)(nil),           // 23: quarry.v1.Conflict
 }
 var file_scheduler_proto_depIdxs = []int32{
 	16, // 0: quarry.v1.Standing.members:type_name -> quarry.v1.MemberList
@@ -1117,29 +1127,30 @@ var file_scheduler_proto_depIdxs = []int32{
 	20, // 5: quarry.v1.CancelResponse.result:type_name -> quarry.v1.BuildResult
 	9,  // 6: quarry.v1.StepsBatch.steps:type_name -> quarry.v1.StepLine
 	21, // 7: quarry.v1.StepLine.entry:type_name -> quarry.v1.TraceEntry
-	21, // 8: quarry.v1.TraceBatch.entries:type_name -> quarry.v1.TraceEntry
-	15, // 9: quarry.v1.ClusterStatus.nodes:type_name -> quarry.v1.NodeStatus
-	0,  // 10: quarry.v1.Scheduler.WatchLeader:input_type -> quarry.v1.WatchLeaderRequest
-	2,  // 11: quarry.v1.Scheduler.Submit:input_type -> quarry.v1.SubmitRequest
-	5,  // 12: quarry.v1.Scheduler.Watch:input_type -> quarry.v1.WatchRequest
-	4,  // 13: quarry.v1.Scheduler.Cancel:input_type -> quarry.v1.BuildName
-	4,  // 14: quarry.v1.Scheduler.Steps:input_type -> quarry.v1.BuildName
-	10, // 15: quarry.v1.Scheduler.Trace:input_type -> quarry.v1.TraceRequest
-	12, // 16: quarry.v1.Scheduler.Conflicts:input_type -> quarry.v1.ConflictsRequest
-	13, // 17: quarry.v1.Scheduler.Status:input_type -> quarry.v1.StatusRequest
-	1,  // 18: quarry.v1.Scheduler.WatchLeader:output_type -> quarry.v1.Standing
-	3,  // 19: quarry.v1.Scheduler.Submit:output_type -> quarry.v1.SubmitResponse
-	6,  // 20: quarry.v1.Scheduler.Watch:output_type -> quarry.v1.BuildUpdate
-	7,  // 21: quarry.v1.Scheduler.Cancel:output_type -> quarry.v1.CancelResponse
-	8,  // 22: quarry.v1.Scheduler.Steps:output_type -> quarry.v1.StepsBatch
-	11, // 23: quarry.v1.Scheduler.Trace:output_type -> quarry.v1.TraceBatch
-	22, // 24: quarry.v1.Scheduler.Conflicts:output_type -> quarry.v1.Conflict
-	14, // 25: quarry.v1.Scheduler.Status:output_type -> quarry.v1.ClusterStatus
-	18, // [18:26] is the sub-list for method output_type
-	10, // [10:18] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	22, // 8: quarry.v1.StepLine.later_log:type_name -> quarry.v1.Ref
+	21, // 9: quarry.v1.TraceBatch.entries:type_name -> quarry.v1.TraceEntry
+	15, // 10: quarry.v1.ClusterStatus.nodes:type_name -> quarry.v1.NodeStatus
+	0,  // 11: quarry.v1.Scheduler.WatchLeader:input_type -> quarry.v1.WatchLeaderRequest
+	2,  // 12: quarry.v1.Scheduler.Submit:input_type -> quarry.v1.SubmitRequest
+	5,  // 13: quarry.v1.Scheduler.Watch:input_type -> quarry.v1.WatchRequest
+	4,  // 14: quarry.v1.Scheduler.Cancel:input_type -> quarry.v1.BuildName
+	4,  // 15: quarry.v1.Scheduler.Steps:input_type -> quarry.v1.BuildName
+	10, // 16: quarry.v1.Scheduler.Trace:input_type -> quarry.v1.TraceRequest
+	12, // 17: quarry.v1.Scheduler.Conflicts:input_type -> quarry.v1.ConflictsRequest
+	13, // 18: quarry.v1.Scheduler.Status:input_type -> quarry.v1.StatusRequest
+	1,  // 19: quarry.v1.Scheduler.WatchLeader:output_type -> quarry.v1.Standing
+	3,  // 20: quarry.v1.Scheduler.Submit:output_type -> quarry.v1.SubmitResponse
+	6,  // 21: quarry.v1.Scheduler.Watch:output_type -> quarry.v1.BuildUpdate
+	7,  // 22: quarry.v1.Scheduler.Cancel:output_type -> quarry.v1.CancelResponse
+	8,  // 23: quarry.v1.Scheduler.Steps:output_type -> quarry.v1.StepsBatch
+	11, // 24: quarry.v1.Scheduler.Trace:output_type -> quarry.v1.TraceBatch
+	23, // 25: quarry.v1.Scheduler.Conflicts:output_type -> quarry.v1.Conflict
+	14, // 26: quarry.v1.Scheduler.Status:output_type -> quarry.v1.ClusterStatus
+	19, // [19:27] is the sub-list for method output_type
+	11, // [11:19] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_scheduler_proto_init() }

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/test/harness"
 )
 
@@ -55,7 +54,6 @@ func TestOldBuildsAreCollectedAndTheirHitsRerun(t *testing.T) {
 
 func TestAStepThatIsRerunAfterCollectionHasALog(t *testing.T) {
 	t.Parallel()
-	testkit.KnownBug(t, "rerun-has-no-log", "the rerun has no log")
 	cluster := harness.Up(t, "--retention", "5s", "--schedulers=1", "--caches=1", "--builders=1")
 	w := cluster.Workspace(t)
 	file := w.WriteRecipe("build.json", recipe{Steps: steps{"s": shell("date +%s%N; echo same >out", nil)}, Outputs: names{"out": "s^out"}})
@@ -66,10 +64,10 @@ func TestAStepThatIsRerunAfterCollectionHasALog(t *testing.T) {
 	}
 }
 
-func TestStepsAndLogsSayThatACollectedLogIsGone(t *testing.T) {
+func TestStepsAndLogsGiveARerunsLogOrSayThatThereIsNone(t *testing.T) {
 	t.Parallel()
 	cluster := harness.Up(t, "--schedulers=1", "--caches=1", "--builders=1")
-	w, gate := cluster.Workspace(t), harness.NewGate(t)
+	w, first, gate := cluster.Workspace(t), harness.NewGate(t), harness.NewGate(t)
 	keepFor := func(retention string) {
 		cluster.Process().Terminate().Expect(t, 0)
 		cluster.Resume(t, "--retention", retention)
@@ -77,37 +75,38 @@ func TestStepsAndLogsSayThatACollectedLogIsGone(t *testing.T) {
 	file := w.WriteRecipe("build.json", recipe{
 		Steps: steps{
 			"steady":  shell("echo steady; echo 1 >out", nil),
-			"varying": shell("date +%s%N; "+gate.Then("echo same >out"), inputs{"in": "steady^out"}),
+			"silent":  shell(fallible(first)+"; sed -n /137/p out; echo 2 >out", inputs{"in": "steady^out"}),
+			"varying": shell("date +%s%N; "+gate.Then("echo rest; echo same >out"), inputs{"in": "silent^out"}),
 		},
 		Outputs: names{"out": "varying^out"},
 	})
-	first := w.Detach(file)
+	id := w.Detach(file)
+	first.Open()
 	gate.Open()
-	w.Wait(first)
+	w.Wait(id)
 	keepFor("5s")
 	awaitCollection(t, cluster)
 	keepFor("1h")
 
-	id := w.Detach(file)
+	id = w.Detach(file)
+	mislead(t, first) // so that step prints nothing this time
 	gate.AwaitArrival()
 	follower := w.Start("logs", id, "varying", "-f")
 	harness.Await(t, "the rerun's first line", func() bool { return strings.HasSuffix(follower.Stdout(), "\n") })
 	gate.Open()
 	w.Wait(id)
-	follower.Wait().Expect(t, 2, "This is the log of the first run", "no longer has")
-	w.Quarry("logs", id, "varying").Expect(t, 2, "no longer has the log of the step's first run")
+	followed := follower.Wait().Expect(t, 0).Stdout
+	equal(t, "the rerun's log", w.Quarry("logs", id, "varying").Expect(t, 0, "the last rerun").Stdout, followed)
+	equal(t, "its lines", strings.Count(followed, "\n"), 2)
+	w.Quarry("logs", id, "silent").Expect(t, 2, "no longer has the log of the step's first run")
 
-	var listing harness.Result
-	harness.Await(t, "a listing that the cache answered for", func() bool {
-		listing = w.JSON(0, "steps", id)
-		return listing.Stderr == ""
-	})
 	lines := map[string]harness.StepLine{}
-	for _, line := range harness.DecodeLines[harness.StepLine](t, listing) {
+	for _, line := range stepsOnceTheCacheAnswers(t, w, id) {
 		lines[line.Name] = line
 	}
-	equal(t, "the digest of the log that is gone", lines["varying"].Log, "")
-	equal(t, "it is called lost", lines["varying"].LogLost, true)
+	equal(t, "the digest of the log that is gone", lines["silent"].Log, "")
+	equal(t, "it is called lost", lines["silent"].LogLost, true)
+	equal(t, "the log that is listed for the rerun", w.Quarry("cat", lines["varying"].Log).Expect(t, 0).Stdout, followed)
 	equal(t, "the log that was printed again", w.Quarry("cat", lines["steady"].Log).Expect(t, 0).Stdout, "steady\n")
 	equal(t, "that is called lost", lines["steady"].LogLost, false)
 }

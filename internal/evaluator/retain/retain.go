@@ -29,6 +29,8 @@ type World interface {
 	content.Store
 	load.Sleeper
 	Lookup(ids []step.ID) ([]*step.Entry, error)
+	// LaterLogs returns the log of each entry's last rerun, or zero.
+	LaterLogs(ids []step.ID) ([]content.Ref, error)
 	// Current says whether no cache node has restarted since it gave its receipt.
 	Current(receipts []content.Receipt) bool
 	Sleep(ctx context.Context, duration time.Duration) error
@@ -118,8 +120,35 @@ func (k *Keeper) Entries(ctx context.Context, entries []*step.Entry) (gone map[c
 			roots = appendBlobs(roots, entry, false)
 		}
 	}
-	gone, _, err = k.retainTrees(ctx, roots, nil)
-	return gone, err
+	if gone, _, err = k.retainTrees(ctx, roots, nil); err != nil {
+		return nil, err
+	}
+	return gone, k.retainLaterLogs(ctx, entries, gone)
+}
+
+// retainLaterLogs keeps the logs of reruns in place of the entries' own that are gone. Some entries may be nil.
+func (k *Keeper) retainLaterLogs(ctx context.Context, entries []*step.Entry, gone map[content.Ref]bool) error {
+	var ids []step.ID
+	for _, entry := range entries {
+		if entry != nil && gone[entry.Log] {
+			ids = append(ids, entry.ID)
+		}
+	}
+	if len(ids) == 0 {
+		return nil
+	}
+	logs, err := k.world.LaterLogs(ids)
+	if err != nil {
+		return err
+	}
+	var roots []content.Node
+	for _, log := range logs {
+		if log.Size > 0 {
+			roots = append(roots, content.File(log, false))
+		}
+	}
+	_, _, err = k.retainTrees(ctx, roots, nil)
+	return err
 }
 
 // Hits retains the entries from before the build. missing has just been looked for, which can take seconds while cache nodes are down.
@@ -204,6 +233,13 @@ func (k *Keeper) retain(ctx context.Context, results []*graph.Result, sources []
 	gone, _, err := k.retainTrees(ctx, roots, missing)
 	if err == nil && len(sources) > 0 && gone[sources[0].Ref] && k.Presumes() { // no rerun brings those back
 		_, _, err = k.retainTrees(content.WithPresumption(ctx, nil), sources, nil)
+	}
+	if err == nil && len(gone) > 0 {
+		entries := make([]*step.Entry, len(results))
+		for i, result := range results {
+			entries[i] = &result.Entry
+		}
+		err = k.retainLaterLogs(ctx, entries, gone)
 	}
 	if err != nil {
 		return err

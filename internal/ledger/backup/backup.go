@@ -35,7 +35,7 @@ const (
 
 // kept are the beginnings of the keys that a backup holds.
 var kept = [][]byte{
-	{disk.PrefixUnfinished}, {disk.PrefixFinished}, {disk.PrefixConflict},
+	{disk.PrefixLaterLog}, {disk.PrefixUnfinished}, {disk.PrefixFinished}, {disk.PrefixConflict},
 	{disk.PrefixBuilderPhrase}, {disk.PrefixLayoutPhrase}, {disk.PrefixFamily}, {disk.PrefixMatch},
 	disk.MetaKey("applied"),
 	// Blobs' stamps and builds' ages count in its periods.

@@ -20,6 +20,7 @@ import (
 
 // The first byte of each key. They are part of the stored format.
 const (
+	PrefixLaterLog      = 'L' // step id
 	PrefixMembers       = 'M' // which list
 	PrefixRevocation    = 'R' // name
 	PrefixUsedToken     = 'T' // the token's serial number
@@ -46,7 +47,7 @@ const (
 	// Version 4 added the ledger's identity.
 	// Version 5 added the watermark, the differences and agreements that a check found, and the image on which a build restarts.
 	// Version 6 added the stopwatch, in the calendar, trace entries and rules of quarantine;
-	// a build's listing; and the period since which the members stand.
+	// a build's listing; the logs of reruns; and the period since which the members stand.
 	// Each only adds to the last, so an earlier store takes the present version with its next commit.
 	formatVersion = 6
 	oldestVersion = 1

@@ -172,6 +172,7 @@ func (a *application) succeed(fact *wire.StepSucceeded) Outcome {
 		return Outcome{Verdict: Stale, Entry: entry}
 	case entry != nil:
 		a.noteAgreement(fact.GetOrigin(), result)
+		a.noteLaterLog(entry, result)
 		return Outcome{Verdict: Repeated, Entry: entry}
 	}
 	result.Index = a.facts
