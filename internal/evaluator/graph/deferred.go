@@ -136,8 +136,8 @@ func (g *Graph) turnEager(n *node) {
 
 // recount has the graph start again, link by link, and returns false if that cannot lower its count of content.
 //
-// The end of a deferred chain also makes the subdirectories of its links, and those count. Link by link they do not, and that
-// count is the lowest of any walk. So a build is past the limit only if it is so link by link, whatever was walked first.
+// The end of a deferred chain also makes the subdirectories of its links, and those count. Link by link they do not,
+// and that count is the lowest of any walk. So a build is past the limit only if it is so link by link.
 func (g *Graph) recount() bool {
 	if g.merging.flattened && !g.failures.linkByLink {
 		g.failures.linkByLink, g.merging.recounts = true, true

@@ -1,4 +1,4 @@
-// Package query answers questions about the steps of a build. They are stored nowhere: it evaluates
+// Package query answers questions about the steps of a build. Mostly no list is stored: it evaluates
 // the build again, against the trace as it was at the build's end. It runs nothing, and stores only stamps.
 package query
 

@@ -7,8 +7,8 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// An entry outlasts its log, and never changes. So beside it lies the log of the last rerun that agreed but printed something else.
-// That has the latest stamp, so it is kept at least as long as the one that it replaces.
+// An entry outlasts its log, and never changes. So beside it lies the log of the last rerun that agreed but printed
+// something else. That has the latest stamp, so it is kept at least as long as the one before.
 
 func laterLogKey(buffer []byte, id *step.ID) []byte {
 	return append(append(buffer[:0], disk.PrefixLaterLog), id[:]...)
