@@ -71,6 +71,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Retention and collection](retention.md) | Time counts in periods in the ledger, and blobs are stamped before use. No wall clock deletes anything. |
 | [An S3 bucket as the cache](s3.md) | Cache nodes become gateways, with a folder of objects for each period. A cold build takes 1.7 times as long. |
 | [The cost of a write, a commit and a byte](transport-speed.md) | A write waits for two copies, and the third comes later. Writing zeros ahead of the files gained nothing, and was removed. |
+| [Proving a bucket](bucket-proof.md) | A bucket is proved by use at the start. What minio-go leaves to its caller. |
 
 ## Builders and the sandbox
 
@@ -109,6 +110,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Searching for a result that differs from ninja's](ninja-differential.md) | Random projects and scripts by hand, from outside. The weak point is the undeclared file of a build that Quarry did not see. |
 | [The last differences from ninja](ninja-differences.md) | The preprocessor decides which private files leave. Leftovers are known by their place too, and one that stays in doubt is named. |
 | [Real projects beside ninja](ninja-projects.md) | Seven projects gave ninja's files. The aims for a cold build and a second checkout were missed. |
+| [Translating without guesses](translation-without-guesses.md) | Ticks from the latest known date, all of `/tmp`, and `--together`, in place of six guesses. |
 
 ## Looking into builds
 

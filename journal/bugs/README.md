@@ -50,7 +50,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [Open: a step that hangs on an input and its link is not run again](link-then-timeout.md) | A timeout is never repeated. |
 | [Partly open: a failed removal hid a link to an input](failed-removal-hides-a-link.md) | A removal counts only if a new file bears it out. |
 | [Another program adds a file under a step](visitors-add-files.md) | Another user's file is noticed. Open: a directory does not say who changed it. |
-| [Partly open: a quarantine missed what a wrong clock had recorded](quarantine-under-wrong-clocks.md) | The builder's clock counts too. |
+| [A quarantine missed what a wrong clock had recorded](quarantine-under-wrong-clocks.md) | Entries carry a stopwatch that reads no clock. |
 
 ## Bugs in `quarry ninja`
 
@@ -67,7 +67,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [Layers gave other files than ninja](translation-layers.md) | Layers are ordered, removals, modes and times are replayed, and unordered writers fail. |
 | [A translation offered the wrong file](translation-offers.md) | Files come from the final tree, and shared names fail. |
 | [Generators that run CMake or Meson did not repeat](translation-repeats.md) | Their logs and random records are no longer sealed. |
-| [What a translation's steps still do not hand on](translation-gaps.md) | Open: the order of one edge's times, times noted in other forms, unnamed files in `/tmp`, high limits. |
+| [What a translation's steps still do not hand on](translation-gaps.md) | Each gap is right, a named failure, or shown to be beyond telling. |
 | [Translated edges found times in 2000, and missed links and limits](translation-times-links-limits.md) | Times are recent, and links, limits and attributes are handed on or refused. |
 | [A translation's steps missed times, modes, links and files in /tmp](translation-more-than-bytes.md) | Nine silent differences from ninja, each with its cause. |
 | [Ordinary CMake projects were refused, or did not repeat](translation-ordinary-projects.md) | `CONFIGURE_DEPENDS`, `-g` in `CFLAGS`, locks and scratch files work. |
@@ -110,7 +110,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [A rotten object in the bucket was never replaced](bucket-rot.md) | An answer that always breaks off at one byte shows rot. |
 | [A differing rerun beside a silent cache node was not flagged](unflagged-reruns.md) | After the wait, the step runs once more, and counts. |
 | [Three wrong endings around the cache](cache-endings.md) | A full cache, a collected log, and an upload that outlasts the retention time. |
-| [A build that was cut short listed outputs that it did not keep](listed-but-not-kept.md) | `steps` now stamps what it lists. Open for what is collected before that. |
+| [A build that was cut short listed outputs that it did not keep](listed-but-not-kept.md) | A line says what is gone, and what may not have been reached. |
 | [A call for an object that the bucket always refuses never ended](endless-refusals.md) | Its repeats passed for progress. |
 | [One slow link made every cache node unsynced](slow-peer.md) | A slow peer is excused like one out of reach. |
 | [A pulse waited behind the upload that it was to watch](pulse-behind-a-queue.md) | It now goes first. |
@@ -138,7 +138,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [No build was accepted after an overrule](overrule-kept-an-old-list.md) | The leader records the list in force again. |
 | [A scheduler was removed beside a dead disk](removal-beside-a-dead-disk.md) | The voters must first store an entry. |
 | [Partly open: detached builds never mended a lost source](marks-over-lost-sources.md) | The leader names lost blobs, and a restore begins a period. |
-| [A lost output that only a hit names](lost-intermediate-output.md) | Open. |
+| [A lost output that only a hit names](lost-intermediate-output.md) | A line says what is gone, and a small build makes it again. |
 
 ## Bugs in scheduling and reports
 
@@ -176,12 +176,12 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [A step that its builder repeated looked stuck](repeats-look-stuck.md) | The builder tells of each further run. |
 | [Outputs outlasted their receipts for ever](outdated-receipts.md) | The build ends after five such tries. |
 | [A starved builder holds builds for minutes](starved-builder-holds-builds.md) | Partly open: moving its steps would run them twice. It gets no new ones while others are sound. |
-| [A rerun has no log](rerun-has-no-log.md) | Open: the entry names the first run's, which was collected. `steps` and `logs` now say so. |
+| [A rerun has no log](rerun-has-no-log.md) | The last rerun's log lies beside the entry. |
 | [Neighbours got a step killed three times](killed-by-neighbours.md) | Its last try has a builder to itself. |
 | [A check that joined late](late-joiner.md) | The builder hears who joins its rerun, so the next leader knows whom a difference fails. |
 | [Listing past a limit](listing-past-a-limit.md) | A query that meets a limit sooner than the build did gives an error. |
 | [A released builder's scratch](released-scratch.md) | It is known by its layout, and deleted. |
-| [Merges by the walk](merges-by-the-walk.md) | What could have been deferred fails no build. Open for the subdirectories that a chain makes. |
+| [Merges by the walk](merges-by-the-walk.md) | At the limit, a build is counted again link by link. |
 | [Directories at once](directories-at-once.md) | Only one merge or reference can be past the bound. The rest take turns. |
 | [A conflict in a deferred merge](conflict-in-a-deferred-merge.md) | `--keep-going` makes the merges that nothing took. |
 | [One scheduler's `cache_unavailable`](one-scheduler-gives-up.md) | Another scheduler tries before the build fails. |
@@ -192,7 +192,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [Reruns after a failover](reruns-after-failover.md) | A failed check listed an earlier leader's reruns as cached. |
 | [A new leader took an old giving up as final](giving-up-without-a-leader.md) | One early in a term counts for nothing. |
 | [A failover shortened a check's message](difference-after-a-failover.md) | The record holds it. |
-| [`steps` can gain lines later](steps-grow-later.md) | Open: nothing records where a build stopped. |
+| [`steps` can gain lines later](steps-grow-later.md) | A list that depends on missing content is stored when first asked for. |
 | [A page never showed the first error](first-error-never-came.md) | It asks again. |
 | [A failed step lost its log](log-of-a-failure-lost.md) | The builder waits while the upload moves, and briefly on a cut link. |
 
@@ -276,14 +276,14 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [A held edge missed three kinds of change](held-edge-misses-three-changes.md) | Its output stayed stale. |
 | [A new `GIT_TAG` was refused](new-git-tag-is-refused.md) | The clone script had changed. |
 | [A hard link passed for the generator's file](hard-link-passes-for-the-generators.md) | It has its source's birth. |
-| [A nested ninja or `tar u` took unchanged files for new](translated-noted-times.md) | Files keep the times that were written down. |
+| [A nested ninja or `tar u` took unchanged files for new](translated-noted-times.md) | Files keep the times that were written down. **Superseded** by [translating without guesses](../translation-without-guesses.md). |
 | [Translated edges missed two limits](translated-low-limits.md) | Low limits on open files and processes are handed on. |
 | [Translated hard links were none, or half](translated-hard-links.md) | An overlay tells the names of an input apart. |
-| [A search by way of a link took another header](translated-search-by-a-link.md) | Outside a step, the translation refuses it. |
+| [A search by way of a link took another header](translated-search-by-a-link.md) | Outside a step, the translation refuses it. **Superseded** by [translating without guesses](../translation-without-guesses.md). |
 | [A script passed for a plain compiler](translated-compiler-script.md) | Its removals and modes are now handed on, as are a compiled wrapper's. |
-| [The translation misread the shell's text](translated-shell-text.md) | Outside a step it follows variables and scripts, and takes sound calls again. |
+| [The translation misread the shell's text](translated-shell-text.md) | Outside a step it follows variables and scripts, and takes sound calls again. **Superseded** by [translating without guesses](../translation-without-guesses.md). |
 | [A pasted `__TIMESTAMP__` got the wrong time](translated-pasted-time.md) | A compile asks its preprocessor whether it needs the dates. |
-| [A translation filled holes, and kept a directory's date](translated-holes.md) | A sparse file stays sparse, and a compile dates its directory. |
+| [A translation filled holes, and kept a directory's date](translated-holes.md) | A sparse file stays sparse, and a compile dates its directory. **Superseded** by [translating without guesses](../translation-without-guesses.md). |
 | [Partly open: a cluster that was down changed CMake's answers](cmake-probe-without-cluster.md) | Every `try_compile` goes to real ninja. |
 | [`--local` inside `--local` waited for ever](nested-local.md) | The inner command shares the outer one's cluster. |
 | [A new key left a build's files in the old folders](new-key-leans-on-old-folders.md) | On a bucket, a build that outlasts a restart stamps all that it uses. |
@@ -295,7 +295,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [A killed `--local` build ran again](abandoned-local-builds.md) | The next command cancels it. |
 | [The fifth version's wrong entries stayed in use](sixth-protocol.md) | The protocol is 6 and the behaviour 2, at the cost of one stop and one cold build. |
 | [The sixth version's wrong entries would have stayed in use](seventh-protocol.md) | The protocol is 7 and the behaviour 3, at the same cost. |
-| [Open: a build reran a kept step while cache nodes changed](rerun-while-caches-change.md) | One seed of the simulator. The cause is unknown. |
+| [A build reran a kept step while cache nodes changed](rerun-while-caches-change.md) | A build looks again before a rerun, and before failing for one. |
 | [The test of released data failed when a stored port was in use](stored-ports.md) | Cache nodes take the new key before their addresses change. |
 | [Three packages' tests failed on an overloaded machine](tests-at-load-400.md) | One race in a test is mended. The rest is put down to the load. |
 | [A marked script passed on any failure](mark-matched-itself.md) | Its symptom was found in the mark itself. |
@@ -315,7 +315,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [A distant leader did not give way after a failover](distant-leader-stays.md) | Distance passed for a link that is full of work. |
 | [Partly open: a portable result held a part of its path](portable-part-of-a-path.md) | Outputs are also searched for parents, their neighbours and last names. |
 | [Partly open: memory that no process maps escaped the limit](unmapped-memory.md) | Open memfd files and System V segments count. |
-| [Partly open: `wait -o` deleted sources](wait-replaces-sources.md) | A build notes where they lie. Without a note, their bytes tell them. |
+| [`wait -o` deleted sources](wait-replaces-sources.md) | Where a source may lie, only an unchanged earlier output is replaced. |
 | [Cancelling erased a build's failures](cancel-forgot-failures.md) | The leader adds those that it knows. |
 | [An early failure ended the critical path](timeline-of-lost-failures.md) | A step whose end is known comes first. |
 | [A banner moved the chart under a test's mouse](banner-moved-the-chart.md) | The test pins the chart. |

@@ -64,21 +64,6 @@ func (s *Sealer) walkAdopted(ctx context.Context, store content.Store, trusted [
 	return nil
 }
 
-// FilesBeyond returns the files that some nodes are or hold, through directories and recipes, and that others do not.
-func FilesBeyond(ctx context.Context, store content.Store, nodes, others []content.Node) ([]content.Ref, error) {
-	c := closure{store: store, seen: map[part]bool{}}
-	for _, roots := range [][]content.Node{others, nodes} {
-		c.files = nil
-		for _, node := range roots {
-			c.addNode(node)
-		}
-		if err := c.walk(ctx); err != nil {
-			return nil, err
-		}
-	}
-	return c.files, nil
-}
-
 var errForged = errors.New("not what it is said to be")
 
 // A part is a blob, and what it must be.
