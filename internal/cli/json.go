@@ -48,6 +48,7 @@ type stepJSON struct {
 	Recorded string      `json:"recorded,omitzero"`
 	Log      string      `json:"log,omitzero"`
 	LogLost  bool        `json:"log_lost,omitzero"`
+	Attempts int         `json:"attempts,omitzero"`
 
 	LostOutputs    outputsJSON `json:"lost_outputs,omitempty"`
 	MaybeUnreached bool        `json:"maybe_unreached,omitzero"`
@@ -123,6 +124,9 @@ const timeLayout = "2006-01-02T15:04:05.000000Z07:00"
 
 func toStepJSON(s client.Step, lost map[content.Digest]bool) stepJSON {
 	line := stepJSON{Name: s.Name, ID: s.ID.String(), How: s.How, Outputs: outputsJSON{}, MaybeUnreached: s.MaybeUnreached}
+	if s.FailedRuns > 0 {
+		line.Attempts = s.FailedRuns + 1
+	}
 	if entry := s.Entry; entry != nil {
 		line.Outputs, line.LostOutputs, line.Builder = toOutputsJSON(entry.Outputs), outputsJSON{}, entry.Builder
 		for _, output := range entry.Outputs {
@@ -132,8 +136,12 @@ func toStepJSON(s client.Step, lost map[content.Digest]bool) stepJSON {
 			}
 		}
 		line.Started, line.Recorded = entry.Started.UTC().Format(timeLayout), entry.Recorded.UTC().Format(timeLayout)
-		if line.LogLost = lost[entry.Log.Digest]; entry.Log.Size > 0 && !line.LogLost {
-			line.Log = entry.Log.Digest.String()
+		log := entry.Log
+		if lost[log.Digest] && s.LaterLog.Size > 0 {
+			log = s.LaterLog
+		}
+		if line.LogLost = lost[log.Digest]; log.Size > 0 && !line.LogLost {
+			line.Log = log.Digest.String()
 		}
 	}
 	return line
