@@ -148,7 +148,7 @@ type response struct {
 
 // mayLeave reports whether a task whose command is understood may go to the cluster now.
 func (b *build) mayLeave(t *task) bool {
-	if r := t.record; t.here == "" && r != nil && r.Here != "" && r.Command == b.hashCommand(t, false) {
+	if r := t.record; t.here == "" && r != nil && r.Here != "" && r.Command == b.hashCommand(t, r) {
 		t.here, t.lasting = r.Here, true
 	}
 	if b.offline {

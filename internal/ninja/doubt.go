@@ -48,7 +48,7 @@ func (b *build) doubtOf(t *task) (d doubt) {
 	case r.Command == 0:
 		d = slight("it has no record of a clean run")
 	case t.turn > 0:
-	case r.Command != b.hashCommand(t, r.Remote):
+	case r.Command != b.hashCommand(t, r):
 		d = slight("its command or its environment has changed")
 	case b.options.Submit.Check && b.jobOf(t) != nil:
 		d = slight("--check tests it")
@@ -202,16 +202,17 @@ func (b *build) isMadeFor(t *task, id disk.ID) bool {
 
 // findSpoilt returns why a record cannot stand for a clean build, or "".
 func (b *build) findSpoilt(t *task, r *state.Record) (reason string) {
-	r.Files(func(id *disk.ID) {
-		for _, file := range append(slices.Clip(b.tidied[*id]), *id) {
-			listed := file == *id || slices.ContainsFunc(r.Found, func(look state.Look) bool {
-				return look.File == *id && look.Sight == disk.Listed
-			})
-			if reason == "" && listed && b.isSpoilt(t, file) {
-				reason = "it needs " + b.files.Path(file) + " as it was before an edge changed it"
-			}
+	visit := func(id *disk.ID) {
+		if reason == "" && b.isSpoilt(t, *id) {
+			reason = "it needs " + b.files.Path(*id) + " as it was before an edge changed it"
 		}
-	})
+	}
+	r.Files(visit)
+	for _, look := range r.Found {
+		for i := 0; look.Sight == disk.Listed && i < len(b.tidied[look.File]); i++ {
+			visit(&b.tidied[look.File][i])
+		}
+	}
 	return reason
 }
 

@@ -5,6 +5,7 @@ package ninja
 import (
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -17,9 +18,10 @@ import (
 	"github.com/quarrylabs/quarry/internal/ninja/state"
 )
 
-func (b *build) newRecord(t *task) *state.Record {
-	r := &state.Record{Command: b.hashCommand(t, false)}
-	if t.lasting {
+func (b *build) newRecord(t *task, o *local.Observation) *state.Record {
+	r := &state.Record{Compiles: b.isPlain(t) && onlyCompiles(o.Programs) && b.machine.Objection == nil &&
+		!strings.Contains(t.command(), "plugin=") && !strings.Contains(t.command(), "specs")}
+	if r.Command = b.hashCommand(t, r); t.lasting {
 		r.Here = t.here
 	}
 	return r
@@ -136,7 +138,7 @@ func endWrite(w *state.Write, found, left disk.Stat, signature disk.Signature, b
 
 // recordRun returns the record of a plain command that was observed on the disk. It is in doubt if that read its old files.
 func (b *build) recordRun(t *task, o *local.Observation, run local.Run, old []disk.ID) *state.Record {
-	r, files := b.newRecord(t), b.identify(o)
+	r, files := b.newRecord(t, o), b.identify(o)
 	for id, seen := range files {
 		now := b.files.Stat(id)
 		own := slices.Contains(old, id) && seen.First.Exists() && !seen.First.IsDir()

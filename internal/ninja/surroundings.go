@@ -3,6 +3,7 @@ package ninja
 // This file says what a command depends on beside files.
 
 import (
+	"bufio"
 	"fmt"
 	"maps"
 	"os"
@@ -13,7 +14,9 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sys/unix"
 
+	"github.com/quarrylabs/quarry/internal/ninja/command"
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
+	"github.com/quarrylabs/quarry/internal/ninja/state"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
@@ -29,6 +32,7 @@ const lookRules = 2
 // surroundings are hashes of what a command depends on beside files.
 type surroundings struct {
 	here, remote uint64
+	compiles     uint64 // for a compiler on this machine, which may ask about the processor
 	umask        uint32
 }
 
@@ -58,13 +62,31 @@ func (b *build) readSurroundings() surroundings {
 		}
 	}
 	remote := fmt.Appendf(nil, "%d %d %q %q %d %v %v %q", step.Behaviour, sharingRules, variables, os.Getenv("PATH"), umask, b.machine.Objection, b.machine.KeepsLaunchers, b.declarations)
-	return surroundings{xxhash.Sum64(here), xxhash.Sum64(remote), uint32(umask)}
+	return surroundings{xxhash.Sum64(here), xxhash.Sum64(remote), xxhash.Sum64(append(remote, describeProcessor()...)), uint32(umask)}
 }
 
-func (b *build) hashCommand(t *task, remote bool) uint64 {
+// describeProcessor returns the lines of the first processor that tell its kind.
+func describeProcessor() (kind string) {
+	file, err := os.Open("/proc/cpuinfo")
+	if err != nil {
+		return ""
+	}
+	defer file.Close()
+	for lines := bufio.NewScanner(file); lines.Scan() && lines.Text() != ""; {
+		if command.HasAnyPrefix(lines.Text(), "model", "flags", "cache size", "Features", "CPU ") {
+			kind += lines.Text()
+		}
+	}
+	return kind
+}
+
+// hashCommand returns what r.Command must be.
+func (b *build) hashCommand(t *task, r *state.Record) uint64 {
 	around := b.surroundings.here
-	if remote {
+	if r.Remote {
 		around = b.surroundings.remote
+	} else if r.Compiles {
+		around = b.surroundings.compiles
 	}
 	hash := xxhash.NewWithSeed(around)
 	for _, text := range append(t.outputNames(), t.command(), t.Rspfile(), t.RspfileContent(), t.Deps(), t.Depfile()) {

@@ -49,7 +49,8 @@ func (a *attempt) isWhole() bool { return a != nil && a.staged != nil && a.run.E
 // try returns an error only if it is interrupted.
 func (b *build) try(ctx context.Context, t *task) (*attempt, error) {
 	if t.Console() {
-		return &attempt{record: b.newRecord(t), seen: new(local.Observation), obstacle: "it is in the console pool"}, nil
+		seen := new(local.Observation)
+		return &attempt{record: b.newRecord(t, seen), seen: seen, obstacle: "it is in the console pool"}, nil
 	}
 	for wide := t.record != nil && t.record.Wide; ; wide = true {
 		a, err := b.tryWithout(ctx, t, b.oldFiles(t, wide))
@@ -108,24 +109,28 @@ func (b *build) tryWithout(ctx context.Context, t *task, hidden []string) (*atte
 	began := time.Now()
 	result, obstacle, err := b.enterView(ctx, b.viewJob(t, hidden), tryPatience)
 	b.report.Lap("view")
-	a := &attempt{record: b.newRecord(t), result: result}
+	a := &attempt{result: result}
 	switch {
 	case err != nil:
 		a.close()
 		return nil, err
 	case obstacle != nil:
 		a.obstacle, a.seen = obstacle.Reason, obstacle.Observation
+		a.record = b.newRecord(t, a.seen)
 	default:
 		a.seen, a.run = result.Observation, local.Run{Err: result.Err, Output: result.Output}
 		if t.Deps() != "" && t.Depfile() != "" {
 			a.run.Deps = readDepfile(result.Locate(b.files.Path(b.locate(t.Depfile())))).Inputs
 		}
 		a.run.CutIncludes(t.Edge)
+		a.record = b.newRecord(t, a.seen)
 		b.recordStaged(t, a, began)
 	}
 	b.recordLooks(t, a.record, a.seen)
 	a.met = b.hiddenFrom(t, a.seen, hidden)
-	a.obstacle = cmp.Or(a.obstacle, b.findSpoilt(t, a.record))
+	listed := *a.record
+	b.signListings(t, &listed, a.seen)
+	a.obstacle = cmp.Or(a.obstacle, b.findSpoilt(t, &listed))
 	return a, nil
 }
 
@@ -202,6 +207,10 @@ func (b *build) judge(t *task, a *attempt, f *verdict.Facts) (differing []*state
 	// With no old file in its way, the run on the disk was a clean one too.
 	clean := t.ranHere && a.met.level == verdict.None
 	differing, f.OnlySources = b.differences(t, a), true
+	if clean && b.wasOvertaken(a) { // its record will not hold, and the differences prove nothing
+		f.Trial = verdict.Equal
+		return differing, ""
+	}
 	for _, w := range differing {
 		id, last, seen := w.File, t.record.Write(w.File), a.seenAt(b.files.Path(w.File))
 		w.Varies = clean || a.noisy[id] || last != nil && last.Varies
@@ -222,6 +231,15 @@ func (b *build) judge(t *task, a *attempt, f *verdict.Facts) (differing []*state
 		f.Trial, f.Swappable = verdict.Different, why == ""
 	}
 	return differing, why
+}
+
+// wasOvertaken reports whether something that an attempt read or missed in the project has changed since.
+func (b *build) wasOvertaken(a *attempt) bool {
+	return slices.ContainsFunc(a.record.Found, func(look state.Look) bool {
+		return look.Sight == disk.Bytes && look != b.lookAt(look.File, disk.Bytes) && !b.isSurroundings(look.File)
+	}) || slices.ContainsFunc(a.record.Missed, func(id disk.ID) bool {
+		return b.inProject(id) && b.files.Stat(id).Exists() && !b.isSurroundings(id)
+	})
 }
 
 func (a *attempt) seenAt(name string) *local.Seen {

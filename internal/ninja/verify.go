@@ -115,7 +115,8 @@ func (v *verifier) verify(o *offer, result *result) (*state.Record, error) {
 			return nil, errUnordered
 		}
 	}
-	r := &state.Record{Command: v.hashCommand(t, true), Remote: true}
+	r := &state.Record{Remote: true}
+	r.Command = v.hashCommand(t, r)
 	var problem error
 	var differing []disk.ID
 	for _, number := range seen.nodes {

@@ -12,7 +12,9 @@ import (
 type Record struct {
 	Command uint64 // a hash of the command and its surroundings; 0 if it is in doubt
 	Remote  bool
-	Entry   step.ID // of the trace, if it is Remote
+	// Compiles says that it ran only a compiler here, so that only the variables which a step gets bear on it.
+	Compiles bool
+	Entry    step.ID // of the trace, if it is Remote
 
 	Found  disk.Packed[Look]
 	Missed disk.Packed[disk.ID]
