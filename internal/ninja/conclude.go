@@ -103,6 +103,12 @@ func (b *build) adopt(t *task, a *attempt, differing []*state.Write) {
 	r.Wrote = slices.DeleteFunc(r.Wrote, func(w state.Write) bool {
 		return w.Before == disk.Absent && w.After == disk.Absent && !t.declares(w.File)
 	})
+	for _, id := range t.files() { // a directory that it once made was in sight for the sake of another's file
+		if w := t.record.Write(id); w != nil && t.creates(id) && a.seenAt(b.files.Path(id)).First.IsDir() && r.Write(id) == nil {
+			r.Wrote = append(r.Wrote, *w)
+			r.SortWrites()
+		}
+	}
 	if b.commit(t, r); a.seen != nil && r.Unverified == "" {
 		b.signListings(t, r, a.seen)
 	}

@@ -43,7 +43,10 @@ func (b *build) inputsOf(t *task) (inputs []*input, known bool) {
 	case t.Deps() != "":
 		deps, known = b.logs.Deps(t.name)
 	case t.Depfile() != "":
-		depfile := readDepfile(b.runner.Path(t.Depfile()))
+		if t.depfile == nil {
+			t.depfile = new(readDepfile(b.runner.Path(t.Depfile())))
+		}
+		depfile := t.depfile
 		deps, known = depfile.Inputs, len(depfile.Outputs) > 0 && manifest.Canonical(depfile.Outputs[0]) == t.name
 	}
 	inputs = make([]*input, 0, len(t.Inputs)+len(t.Implicit)+len(deps))
@@ -187,6 +190,7 @@ func (b *build) log(t *task, before []int64, run local.Run) {
 	for _, dep := range run.Deps {
 		entry.Deps = append(entry.Deps, manifest.Canonical(dep))
 	}
+	t.depfile = nil
 	var made int64
 	var untouched bool
 	for i, output := range t.AllOutputs() {
@@ -228,6 +232,7 @@ func (b *build) touch(id disk.ID, newest int64) error {
 
 // logShared is log for a task that is due, and whose outputs the cluster has made, now or before.
 func (b *build) logShared(t *task, before []int64, deps []string) error {
+	t.depfile = nil
 	inputs, _ := b.inputsOf(t)
 	if t.Deps() != "" {
 		inputs = inputs[:len(t.Inputs)+len(t.Implicit)]

@@ -53,6 +53,9 @@ func (b *build) recordLooks(t *task, r *state.Record, o *local.Observation) {
 		parent := files[b.files.Parent(id)]
 		switch {
 		case r.Write(id) != nil || t.Edge != nil && seen.Opened && b.isTransient(t, id) || b.isBookkeeping(id):
+		case seen.Changed && !seen.First.Exists() && seen.Asked && !b.files.Stat(id).Exists() && t.Edge != nil && b.isProduct(t, id) &&
+			parent != nil && parent.First.Exists(): // as a lock does, it came and went
+			r.Missed = append(r.Missed, id)
 		case seen.Changed && (!seen.First.Exists() || !seen.Consulted): // it is no product, and was only written
 		case seen.First.Exists():
 			b.recordLook(t, r, id, seen, keepsTimes, isScript)

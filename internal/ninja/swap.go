@@ -4,6 +4,7 @@ package ninja
 // one. It needs no recovery, since an edge that has only some of its new files is in doubt like any other.
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -165,7 +166,7 @@ func (b *build) exchange(w *state.Write, staged, keeping string) error {
 			return err
 		}
 	}
-	if giveTo(old, staged); !old.Exists() {
+	if giveTo(cmp.Or(old, b.files.Stat(b.dir)), staged); !old.Exists() {
 		return unix.Renameat2(unix.AT_FDCWD, staged, unix.AT_FDCWD, name, unix.RENAME_NOREPLACE)
 	} else if err := unix.Renameat2(unix.AT_FDCWD, staged, unix.AT_FDCWD, kept, unix.RENAME_NOREPLACE); err != nil {
 		return err
@@ -174,10 +175,10 @@ func (b *build) exchange(w *state.Write, staged, keeping string) error {
 }
 
 // giveTo gives a file of root's to the owner of another, as after "sudo quarry ninja install" in a user's directory.
-// It spares one that would lend its owner's rights, or has another name.
+// It spares one that would lend its owner's rights.
 func giveTo(owner disk.Stat, name string) {
 	now := disk.StatOf(name)
-	if os.Geteuid() == 0 && owner.User != 0 && now.User == 0 && (now.IsDir() || now.Mode&0o6000 == 0 && now.Links == 1) {
+	if os.Geteuid() == 0 && owner.User != 0 && now.User == 0 && (now.IsDir() || now.Mode&0o6000 == 0) {
 		_ = os.Lchown(name, int(owner.User), int(owner.Group)) // the file system may have no such user
 	}
 }

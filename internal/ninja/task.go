@@ -29,11 +29,12 @@ type task struct {
 	users       []*task // perhaps more than once, and perhaps no longer
 
 	phase     phase
-	satisfied int   // how many of needs are known to be done
-	turn      int   // the build's clock when it was last done, or 0
-	forced    bool  // it is due whatever ninja's logs say
-	commits   int   // of its record, in this build
-	newest    int64 // for a phony edge, the time that its outputs have for ninja
+	satisfied int               // how many of needs are known to be done
+	turn      int               // the build's clock when it was last done, or 0
+	forced    bool              // it is due whatever ninja's logs say
+	commits   int               // of its record, in this build
+	depfile   *manifest.Depfile // one that stays on the disk, once it has been read
+	newest    int64             // for a phony edge, the time that its outputs have for ninja
 
 	// These are about its present turn.
 	facts   verdict.Facts
@@ -162,7 +163,9 @@ func (b *build) plan(nodes []*manifest.Node) error {
 // connect gives a task the needs that the graph now has for it.
 func (b *build) connect(t *task) error {
 	t.needs, t.satisfied = t.needs[:0], 0
-	b.isAlways(t)
+	if b.isAlways(t); t.Deps() == "" && t.Depfile() != "" {
+		b.inputsOf(t) // as ninja does, before another edge can write the same depfile
+	}
 	for _, input := range t.AllInputs() {
 		if input.Producer == nil {
 			if !b.exists(input.Path) {

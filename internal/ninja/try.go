@@ -127,7 +127,7 @@ func (b *build) tryWithout(ctx context.Context, t *task, hidden []string) (*atte
 		b.recordStaged(t, a, began)
 	}
 	b.recordLooks(t, a.record, a.seen)
-	a.met = b.hiddenFrom(t, a.seen, hidden)
+	a.met = b.hiddenFrom(t, a, hidden)
 	listed := *a.record
 	b.signListings(t, &listed, a.seen)
 	a.obstacle = cmp.Or(a.obstacle, b.findSpoilt(t, &listed))
@@ -168,15 +168,21 @@ func (b *build) recordStaged(t *task, a *attempt, began time.Time) {
 	a.record.SortWrites()
 }
 
-// hiddenFrom returns the gravest use that a command would have made of the hidden files. To write over one is none.
-func (b *build) hiddenFrom(t *task, o *local.Observation, hidden []string) (met doubt) {
+// hiddenFrom returns the gravest use that a command would have made of the hidden files. To write over one is none,
+// unless some of its bytes or its mode would have stayed.
+func (b *build) hiddenFrom(t *task, a *attempt, hidden []string) (met doubt) {
 	for _, name := range hidden {
-		id, seen, dir := b.files.Below(disk.Root, name), o.Files[name], o.Files[path.Dir(name)]
-		switch asked := seen != nil && (seen.Asked || !seen.Replaced); {
-		case asked && !seen.Changed && !t.creates(id):
-			met.raise(b.usesOld(verdict.Leftover, id))
-		case asked || dir != nil && dir.Names != nil:
-			met.raise(b.usesOld(verdict.Slight, id))
+		id, seen := b.files.Below(disk.Root, name), a.seen.Files[name]
+		old, level := b.files.Stat(id), verdict.Slight
+		used := seen != nil && (seen.Asked || !seen.Changed || !seen.Replaced && old.Size > 0 ||
+			!seen.Removed && old.Mode != disk.StatOf(a.staged[id]).Mode)
+		if used && !seen.Changed && !t.creates(id) {
+			level = verdict.Leftover
+		} else if !used && a.seenAt(path.Dir(name)).Names == nil {
+			continue
+		}
+		if met.raise(b.usesOld(level, id)); met.level == verdict.Slight && t.declares(met.file) && used {
+			met = b.usesOld(level, id) // the likelier cause
 		}
 	}
 	return met
@@ -211,11 +217,16 @@ func (b *build) judge(t *task, a *attempt, f *verdict.Facts) (differing []*state
 		f.Trial = verdict.Equal
 		return differing, ""
 	}
+	solid := false // an output differs that is the same in every clean build
 	for _, w := range differing {
-		id, last, seen := w.File, t.record.Write(w.File), a.seenAt(b.files.Path(w.File))
-		w.Varies = clean || a.noisy[id] || last != nil && last.Varies
+		last := t.record.Write(w.File)
+		w.Varies = clean || a.noisy[w.File] || last != nil && last.Varies
+		solid = solid || !w.Varies && t.declares(w.File)
+	}
+	for _, w := range differing {
+		id, seen := w.File, a.seenAt(b.files.Path(w.File))
 		switch {
-		case w.Varies && (!a.noisy[id] || f.Doubt < verdict.Changed):
+		case w.Varies && !solid && (!a.noisy[id] || f.Doubt < verdict.Changed):
 			// If no two tries differ, the view itself may be the cause. If they do, either is as right as a clean build.
 			why = b.files.Path(id) + " differs from run to run"
 		case w.Before != disk.Absent && !t.ranHere && !b.isMadeFor(t, id) && (!seen.Replaced || seen.Consulted):

@@ -11,7 +11,6 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/ninja/local"
-	"github.com/quarrylabs/quarry/internal/ninja/state"
 	"github.com/quarrylabs/quarry/internal/ninja/verdict"
 	"github.com/quarrylabs/quarry/internal/step"
 )
@@ -53,7 +52,7 @@ func (b *build) listUnverified(ctx context.Context) error {
 		if t.phase == done && t.record != nil && t.unverified == "" {
 			if t.unverified = t.record.Unverified; t.unverified != "" {
 				t.unverified = "it cannot be checked: " + t.unverified
-			} else if id, err := b.findUnknown(ctx, t.record); err != nil {
+			} else if id, err := b.findUnknown(ctx, t); err != nil {
 				return err
 			} else if id != disk.Root {
 				t.unverified = "it reads " + b.files.Path(id) + ", which neither an edge nor the generator is known to make"
@@ -73,8 +72,9 @@ func (b *build) listUnverified(ctx context.Context) error {
 	return nil
 }
 
-// findUnknown returns a file of unknown origin in a separate build directory that a record depends on, or disk.Root.
-func (b *build) findUnknown(ctx context.Context, r *state.Record) (disk.ID, error) {
+// findUnknown returns a file of unknown origin in a separate build directory that a task depends on, or disk.Root.
+func (b *build) findUnknown(ctx context.Context, t *task) (disk.ID, error) {
+	r := t.record
 	var files []disk.ID
 	for _, look := range r.Found {
 		if !b.isScratch(look.File) {
@@ -93,7 +93,7 @@ func (b *build) findUnknown(ctx context.Context, r *state.Record) (disk.ID, erro
 		}
 	}
 	for _, id := range files {
-		if stat := b.files.Stat(id); !stat.Exists() || stat.IsDir() || b.isKnown(id) {
+		if stat := b.files.Stat(id); !stat.Exists() || stat.IsDir() || b.isKnown(id) || b.isOld(t, id) {
 			continue
 		}
 		if err := b.tryGenerator(ctx); err != nil || !b.isKnown(id) {
@@ -105,7 +105,8 @@ func (b *build) findUnknown(ctx context.Context, r *state.Record) (disk.ID, erro
 
 func (b *build) isKnown(id disk.ID) bool {
 	return slices.ContainsFunc(b.makersOf(id), func(m *task) bool { return m.phase == done && m.creates(id) }) ||
-		b.state.Generator.Write(id) != nil || b.isCache(id) || b.isSetting(id) || b.otherManifests().files[id] && !b.hasGenerator() ||
+		b.state.Generator.Write(id) != nil || b.isCache(id) || b.isSetting(id) ||
+		len(b.makersOf(id)) == 0 && !b.hasGenerator() && b.otherManifests().files[id] ||
 		b.isTracked(id)
 }
 

@@ -50,7 +50,7 @@ func (p *Project) tidyUp() {
 	}
 	if owner := disk.StatOf(p.runner.Dir); os.Geteuid() == 0 && owner.User != 0 {
 		_ = filepath.WalkDir(p.runner.Path(state.Dir), func(name string, entry fs.DirEntry, err error) error {
-			if err == nil && (entry.IsDir() || path.Base(path.Dir(name)) == state.Dir) {
+			if err == nil && (entry.IsDir() || path.Base(path.Dir(name)) == state.Dir && disk.StatOf(name).Links == 1) {
 				giveTo(owner, name)
 			}
 			return nil
