@@ -177,10 +177,11 @@ func (n *ninjaCommand) build(ctx context.Context, project *ninja.Project, farm *
 	}
 	n.noteTimings()
 	if n.erase(); n.json {
+		build := toBuildJSON(outcome.ID, &client.Result{Outputs: outcome.Outputs, Failure: outcome.Failure})
 		n.printJSON(struct {
 			buildJSON
 			Unverified []string `json:"unverified,omitempty"`
-		}{toBuildJSON(outcome.ID, &client.Result{Outputs: outcome.Outputs, Failure: outcome.Failure}), outcome.Unverified})
+		}{build, outcome.Unverified})
 	}
 	switch failure := outcome.Failure; {
 	case failure == nil:

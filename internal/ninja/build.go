@@ -92,11 +92,12 @@ type failure struct {
 // newBuild returns a build with no tasks.
 func (p *Project) newBuild() (b *build, err error) {
 	b = &build{
-		Project: p, files: p.state.Files, machine: command.NewMachine(p.runner.Dir, os.Environ()), cluster: newCluster(),
+		Project: p, files: p.state.Files, machine: command.NewMachine(p.runner.Dir, os.Environ()),
 		ancestors: map[*task][]bool{}, dyndeps: map[*manifest.Node]disk.Signature{},
 		inputs: map[string]*input{}, clock: 1, renewed: map[*manifest.Node]int{}, cleared: map[*task]bool{},
-		makers: map[disk.ID][]*task{}, parents: map[disk.ID]bool{}, written: map[disk.ID]bool{}, tidied: map[disk.ID][]disk.ID{},
-		pools: map[string]int{}, depfiles: map[disk.ID]bool{}, cancel: func() {}, unverified: map[string]string{},
+		makers: map[disk.ID][]*task{}, parents: map[disk.ID]bool{}, written: map[disk.ID]bool{},
+		tidied: map[disk.ID][]disk.ID{}, pools: map[string]int{}, depfiles: map[disk.ID]bool{},
+		cluster: newCluster(), cancel: func() {}, unverified: map[string]string{},
 	}
 	b.files.Rescan()
 	b.dir = b.files.Below(disk.Root, p.runner.Dir)
@@ -249,7 +250,8 @@ func (b *build) foretells(t *task, shared bool) bool {
 	_, known := b.inputsOf(t)
 	return r.Unverified == "" && (!shared || r.Remote && known && !b.ranElsewhere(t)) &&
 		!slices.ContainsFunc(r.Wrote, func(w state.Write) bool {
-			return w.Varies || w.Before != disk.Absent || w.After != b.files.Sign(w.File, disk.Bytes) || shared && b.isMarked(w.File)
+			return w.Varies || w.Before != disk.Absent || w.After != b.files.Sign(w.File, disk.Bytes) ||
+				shared && b.isMarked(w.File)
 		})
 }
 

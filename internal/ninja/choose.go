@@ -251,7 +251,8 @@ func (b *build) gate(w *wave, t *task) int {
 
 // mayJoin reports whether a task can be sent along with those that it waits for, and is likely to be due by then.
 func (b *build) mayJoin(w *wave, t *task, round int) bool {
-	if b.awaitsDyndep(t) || !b.runsNothing(t) && (b.jobOf(t) == nil || !b.mayLeave(t) || w.copies[t] && t.job.Compiles() || t.commits > 0) {
+	if b.awaitsDyndep(t) ||
+		!b.runsNothing(t) && (b.jobOf(t) == nil || !b.mayLeave(t) || w.copies[t] && t.job.Compiles() || t.commits > 0) {
 		return false
 	}
 	if _, err := b.awaitDeps(t); err != nil { // it will meet that again
@@ -264,7 +265,8 @@ func (b *build) mayJoin(w *wave, t *task, round int) bool {
 	}) {
 		return false
 	}
-	return b.runsNothing(t) || b.doubtOf(t).level != verdict.None || slices.ContainsFunc(slices.Concat(t.Inputs, t.Implicit), func(input *manifest.Node) bool {
-		return input.Producer != nil && b.byEdge[input.Producer.ID].phase != done
-	})
+	return b.runsNothing(t) || b.doubtOf(t).level != verdict.None ||
+		slices.ContainsFunc(slices.Concat(t.Inputs, t.Implicit), func(input *manifest.Node) bool {
+			return input.Producer != nil && b.byEdge[input.Producer.ID].phase != done
+		})
 }

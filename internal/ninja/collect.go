@@ -267,7 +267,8 @@ func (b *build) isInPlace(f *file) bool {
 func (b *build) isMarked(id disk.ID) bool {
 	stat := b.files.Stat(id)
 	return stat.IsRegular() &&
-		(int(stat.User) != os.Geteuid() && stat.User != b.files.Stat(b.dir).User || disk.HasGivenAttributes(b.files.Path(id)))
+		(int(stat.User) != os.Geteuid() && stat.User != b.files.Stat(b.dir).User ||
+			disk.HasGivenAttributes(b.files.Path(id)))
 }
 
 // hasPlainMode reports whether a file has the mode that a new one gets, which is all that content can keep.

@@ -53,10 +53,12 @@ func (b *build) conclude(ctx context.Context, t *task, a *attempt, f verdict.Fac
 	case verdict.Run:
 		return true, nil
 	case verdict.Stale:
-		if f.Trial == verdict.Impossible {
+		switch f.Trial {
+		case verdict.Impossible:
 			why = "It cannot be tried: " + why
-		} else if f.Trial == verdict.Failed {
+		case verdict.Failed:
 			why = "It fails when it is tried"
+		default:
 		}
 		b.failStale(t, d, why, a.run.Output, differing...)
 		return false, nil
@@ -70,7 +72,8 @@ func (b *build) conclude(ctx context.Context, t *task, a *attempt, f verdict.Fac
 	case verdict.Unverified:
 		a.record.Unverified = why
 		if f.Trial == verdict.Different {
-			a.record.Unverified = "it makes another " + b.files.Path(differing[0].File) + " when it is tried, and that is among the sources"
+			a.record.Unverified = "it makes another " + b.files.Path(differing[0].File) +
+				" when it is tried, and that is among the sources"
 		}
 		b.keepSigns(t, a)
 	default:
@@ -104,7 +107,8 @@ func (b *build) adopt(t *task, a *attempt, differing []*state.Write) {
 		return w.Before == disk.Absent && w.After == disk.Absent && !t.declares(w.File)
 	})
 	for _, id := range t.files() { // a directory that it once made was in sight for the sake of another's file
-		if w := t.record.Write(id); w != nil && t.creates(id) && a.seenAt(b.files.Path(id)).First.IsDir() && r.Write(id) == nil {
+		if w := t.record.Write(id); w != nil && t.creates(id) && a.seenAt(b.files.Path(id)).First.IsDir() &&
+			r.Write(id) == nil {
 			r.Wrote = append(r.Wrote, *w)
 			r.SortWrites()
 		}
@@ -151,9 +155,8 @@ func (b *build) keepSigns(t *task, a *attempt) {
 		}
 		r.Found = append(r.Found, look)
 	}
-	r.Missed = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.Missed, old.Missed)))), func(id disk.ID) bool {
-		return b.files.Stat(id).Exists() && !b.isOld(t, id)
-	})
+	missed := slices.Compact(slices.Sorted(slices.Values(slices.Concat(r.Missed, old.Missed))))
+	r.Missed = slices.DeleteFunc(missed, func(id disk.ID) bool { return b.files.Stat(id).Exists() && !b.isOld(t, id) })
 }
 
 // failStale fails a task whose outputs may not be those of a clean build.
@@ -161,7 +164,8 @@ func (b *build) failStale(t *task, d doubt, why, output string, differing ...*st
 	advice := "With --redo, it is run"
 	var reused []string // a run on the disk would find these again
 	for _, w := range differing {
-		if !b.files.Within(w.File, b.dir) && b.files.Stat(w.File).IsRegular() && t.creates(w.File) && d.file != disk.Root {
+		if !b.files.Within(w.File, b.dir) && b.files.Stat(w.File).IsRegular() && t.creates(w.File) &&
+			d.file != disk.Root {
 			reused = append(reused, b.files.Path(w.File))
 		}
 	}
@@ -173,7 +177,8 @@ func (b *build) failStale(t *task, d doubt, why, output string, differing ...*st
 	case d.file != disk.Root:
 		advice = "Remove " + b.files.Path(d.file) + ", and build with --redo"
 	}
-	message := fmt.Sprintf("%s is out of date, since %s. %s. %s.", t.name, cmp.Or(d.cause, "it made other files when it was tried"), why, advice)
+	message := fmt.Sprintf("%s is out of date, since %s. %s. %s.", t.name,
+		cmp.Or(d.cause, "it made other files when it was tried"), why, advice)
 	if output != "" {
 		message += "\n" + output
 	}

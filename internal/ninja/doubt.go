@@ -69,7 +69,8 @@ func (b *build) doubtOf(t *task) (d doubt) {
 
 func (b *build) doubtOfLooks(t *task, r *state.Record, onlyMade bool) (d doubt) {
 	passes := func(id disk.ID) bool {
-		return d.level == verdict.Changed || onlyMade && (len(b.makersOf(id)) == 0 && !b.written[id] || b.isChangedLater(t, id))
+		return d.level == verdict.Changed ||
+			onlyMade && (len(b.makersOf(id)) == 0 && !b.written[id] || b.isChangedLater(t, id))
 	}
 	for _, look := range r.Found {
 		switch id := look.File; {
@@ -99,10 +100,12 @@ func (b *build) lookHolds(t *task, r *state.Record, look state.Look) bool {
 	}
 	now := b.files.Sign(id, look.Sight)
 	if now == look.Signature {
-		return look.Sight != disk.Bytes || r.Remote || !b.isDated(id) || slices.Contains(r.Found, b.lookAt(id, disk.Dated))
+		return look.Sight != disk.Bytes || r.Remote || !b.isDated(id) ||
+			slices.Contains(r.Found, b.lookAt(id, disk.Dated))
 	}
 	// A directory gets the clock's time from a new entry.
-	isBusy := b.files.Stat(id).IsDir() && (look.Sight == disk.Dated && b.written[id] || look.Sight == disk.Backdated && now == disk.Absent)
+	isBusy := b.files.Stat(id).IsDir() &&
+		(look.Sight == disk.Dated && b.written[id] || look.Sight == disk.Backdated && now == disk.Absent)
 	return isBusy || b.isChangedLater(t, id) && !b.isSource(id)
 }
 
@@ -115,7 +118,8 @@ func (b *build) lookAt(id disk.ID, sight disk.Sight) state.Look {
 func (b *build) changeOf(t *task, id disk.ID, sight disk.Sight) doubt {
 	name := b.files.Path(id)
 	d := slight(name + " has changed")
-	if t.Edge == nil || sight != disk.Bytes && sight != disk.Listed && b.files.Stat(id).Exists() || b.isSurroundings(id) {
+	if t.Edge == nil || sight != disk.Bytes && sight != disk.Listed && b.files.Stat(id).Exists() ||
+		b.isSurroundings(id) {
 		return d
 	}
 	for !b.files.Stat(id).Exists() {
@@ -163,7 +167,8 @@ func (b *build) writeHolds(t *task, w state.Write) bool {
 	now := b.files.Sign(w.File, disk.Bytes)
 	return now == w.After || slices.ContainsFunc(b.makersOf(w.File), func(m *task) bool {
 		theirs := m.record.Write(w.File)
-		return theirs != nil && theirs.After == now && m != t && (m.Edge != nil || m.foreign && theirs.Before != disk.Absent) && !b.dependsOn(t, m)
+		return theirs != nil && theirs.After == now && m != t &&
+			(m.Edge != nil || m.foreign && theirs.Before != disk.Absent) && !b.dependsOn(t, m)
 	})
 }
 
@@ -176,8 +181,8 @@ func (b *build) isChangedLater(t *task, id disk.ID) bool {
 	})
 }
 
-// isSpoilt reports whether a file that t finds in a clean build still has a change by t itself, a later edge or one that
-// is gone. Nobody has it as it was before, so no try can stand for a clean build.
+// isSpoilt reports whether a file that t finds in a clean build still has a change by t itself, a later edge or one
+// that is gone. Nobody has it as it was before, so no try can stand for a clean build.
 func (b *build) isSpoilt(t *task, id disk.ID) bool {
 	makers := b.makersOf(id)
 	if len(makers) == 0 || b.isSource(id) || b.isOld(t, id) {
@@ -188,7 +193,8 @@ func (b *build) isSpoilt(t *task, id disk.ID) bool {
 	for _, m := range makers {
 		if w := m.record.Write(id); w != nil && w.After == now {
 			renewed = renewed || b.dependsOn(t, m)
-			changed = changed || w.Before != disk.Absent && w.Before != now && (m == t || b.comesLater(m, t) && (m.Edge == nil || !m.record.Keeps))
+			changed = changed || w.Before != disk.Absent && w.Before != now &&
+				(m == t || b.comesLater(m, t) && (m.Edge == nil || !m.record.Keeps))
 		}
 	}
 	return changed && !renewed && (now != disk.Absent || b.isMadeFor(t, id))
@@ -236,7 +242,8 @@ func (b *build) signNames(t *task, dir disk.ID, names []string) disk.Signature {
 	for _, name := range names {
 		id := b.files.Child(dir, name)
 		makers := b.makersOf(id)
-		unordered := slices.ContainsFunc(makers, func(m *task) bool { return m == t && t.creates(id) || b.made(m, id) }) &&
+		leftIt := func(m *task) bool { return m == t && t.creates(id) || b.made(m, id) }
+		unordered := slices.ContainsFunc(makers, leftIt) &&
 			!slices.ContainsFunc(makers, func(m *task) bool { return b.dependsOn(t, m) })
 		if unordered || slices.Contains(cacheNames, name) || b.isOld(t, id) || t.Edge != nil && b.isTransient(t, id) {
 			continue
@@ -254,7 +261,8 @@ func (b *build) tidiedAfter(t *task, dir disk.ID) map[disk.ID]uint32 {
 	for _, id := range b.tidied[dir] {
 		for _, m := range b.makersOf(id) {
 			w := m.record.Write(id)
-			if w != nil && w.Kind != 0 && !b.files.Stat(id).Exists() && (m == t || b.dependsOn(m, t) && b.isMadeFor(t, id)) {
+			if w != nil && w.Kind != 0 && !b.files.Stat(id).Exists() &&
+				(m == t || b.dependsOn(m, t) && b.isMadeFor(t, id)) {
 				kinds[id] = uint32(w.Kind)
 			}
 		}

@@ -257,7 +257,8 @@ func (b *build) logShared(t *task, before []int64, deps []string) error {
 func (b *build) isAlways(t *task) bool {
 	if !t.alwaysKnown {
 		t.alwaysKnown = true // which ends a cycle
-		t.always = t.Phony && len(t.AllInputs()) == 0 && !b.exists(t.name) || isCMakeTarget(t.Edge) && !b.exists(t.name) ||
+		t.always = t.Phony && len(t.AllInputs()) == 0 && !b.exists(t.name) ||
+			isCMakeTarget(t.Edge) && !b.exists(t.name) ||
 			slices.ContainsFunc(slices.Concat(t.Inputs, t.Implicit), func(input *manifest.Node) bool {
 				return input.Producer != nil && input.Producer.Phony && b.isAlways(b.byEdge[input.Producer.ID])
 			})

@@ -41,7 +41,8 @@ func (p *Project) load() (err error) {
 		return err
 	}
 	if group.Wait(); errors.Is(stateErr, state.ErrTooOld) {
-		return &InputError{fmt.Errorf("%w. Start a new build directory, or remove %s to go on without it", stateErr, state.Dir)}
+		return &InputError{fmt.Errorf("%w. Start a new build directory, or remove %s to go on without it", stateErr,
+			state.Dir)}
 	} else if stateErr != nil {
 		p.report.Note(fmt.Sprintf("warning: %v; going on without it", stateErr))
 	}
@@ -117,7 +118,8 @@ func (p *Project) regenerate(ctx context.Context) (*Outcome, error) {
 			if outcome, err := p.runGenerator(ctx, edge); outcome != nil || err != nil {
 				return outcome, err
 			}
-			replaced = replaced && (edge.Restat() && !edge.Console() && slices.Equal(before, p.manifestStats()) || !p.generators[edge]) && !force
+			idle := !p.generators[edge] || edge.Restat() && !edge.Console() && slices.Equal(before, p.manifestStats())
+			replaced = replaced && idle && !force
 			ran = true
 		}
 		if replaced {
@@ -153,7 +155,8 @@ func (p *Project) sourcesReplaced() (source string, replaced bool) {
 	return touched, touched != ""
 }
 
-// generated describes the generator's sources as they are, and names one of the user's that got its name or bytes after the manifest did.
+// generated describes the generator's sources as they are, and names one of the user's that got its name or bytes after
+// the manifest did.
 func (p *Project) generated() (now state.Generated, touched string) {
 	files := p.state.Files
 	files.Rescan()
@@ -167,7 +170,8 @@ func (p *Project) generated() (now state.Generated, touched string) {
 			if node := p.graph.Nodes[name]; node == nil || node.Producer == nil || node.Producer.Phony {
 				id := files.Resolve(dir, name, true, func(id disk.ID) {
 					stat := files.Stat(id)
-					if !copied && !stat.IsDir() && stat.Changed > made.Changed && (!p.layout.Separate || !files.Within(id, dir)) {
+					if !copied && !stat.IsDir() && stat.Changed > made.Changed &&
+						(!p.layout.Separate || !files.Within(id, dir)) {
 						touched = files.Path(id)
 					}
 				})

@@ -118,7 +118,8 @@ func (b *build) isLeft(id disk.ID) bool {
 type names struct {
 	files map[disk.ID]bool
 	edges map[string]bool
-	// readers names, for each file, an edge that only another manifest has, that has been built and lists it as an input.
+	// readers names, for each file, an edge that only another manifest has, that has been built and lists it as an
+	// input.
 	readers map[disk.ID]string
 }
 
@@ -223,7 +224,8 @@ func (b *build) commit(t *task, record *state.Record) {
 }
 
 // awaitMakers has a task wait for those that write what a record names, and reports whether any of them is not done.
-// A command that could not be tried to its end may wait for an edge that in turn waits for it, so its looks order nothing.
+// A command that could not be tried to its end may wait for an edge that in turn waits for it, so its looks order
+// nothing.
 func (b *build) awaitMakers(t *task, r *state.Record) (waits bool) {
 	if r != nil && r.Unverified == "" {
 		r.Files(func(id *disk.ID) { waits = len(b.makersOf(*id)) > 0 && b.awaitMakersOf(t, *id) || waits })

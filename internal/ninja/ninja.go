@@ -138,7 +138,8 @@ func Open(options Options, report Reporter) (*Project, error) {
 	return p, p.load()
 }
 
-// Main must come first in a program that builds. It returns unless this process was started to observe or try a command.
+// Main must come first in a program that builds. It returns unless this process was started to observe or try a
+// command.
 func Main() {
 	local.Main()
 	view.Main()
@@ -174,7 +175,8 @@ func (p *Project) buildTargets(ctx context.Context) (*Outcome, error) {
 	isBuilt := func(name string) bool {
 		return p.graph.Nodes[name] == nil || !p.generators[p.graph.Nodes[name].Producer]
 	}
-	if err == nil && (p.state.Generator != nil || slices.ContainsFunc(p.logs.Outputs(), isBuilt)) { // there may be old files
+	// There may be old files.
+	if err == nil && (p.state.Generator != nil || slices.ContainsFunc(p.logs.Outputs(), isBuilt)) {
 		b.locked(func() { err = b.tryGenerator(ctx) })
 	}
 	if err != nil {

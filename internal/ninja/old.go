@@ -34,11 +34,12 @@ func (b *build) comesLater(m, t *task) bool {
 // isOld reports whether a file is there from an earlier run of t, or of an edge that a clean build runs later or never.
 func (b *build) isOld(t *task, id disk.ID) bool {
 	makers := b.makersOf(id)
-	switch {
-	case len(makers) == 0:
+	if len(makers) == 0 {
 		return b.parents[id] && b.isEarlyParent(t, id)
-	case slices.ContainsFunc(makers, func(m *task) bool { return b.dependsOn(t, m) && (m.declares(id) || m.leaves(id)) }),
-		!slices.ContainsFunc(makers, func(m *task) bool { return (m == t || b.comesLater(m, t)) && b.made(m, id) }):
+	}
+	earlier := func(m *task) bool { return b.dependsOn(t, m) && (m.declares(id) || m.leaves(id)) }
+	later := func(m *task) bool { return (m == t || b.comesLater(m, t)) && b.made(m, id) }
+	if slices.ContainsFunc(makers, earlier) || !slices.ContainsFunc(makers, later) {
 		return false
 	}
 	return !b.files.Stat(id).IsDir() || b.holdsOnlyOld(t, id)
@@ -62,7 +63,8 @@ func (b *build) isEarlyParent(t *task, dir disk.ID) bool {
 }
 
 func (b *build) holdsOnlyOld(t *task, dir disk.ID) bool {
-	if slices.ContainsFunc(t.outputs, func(id disk.ID) bool { return id != dir && b.files.Within(id, dir) }) && !t.declares(dir) {
+	if slices.ContainsFunc(t.outputs, func(id disk.ID) bool { return id != dir && b.files.Within(id, dir) }) &&
+		!t.declares(dir) {
 		return false
 	}
 	names, err := disk.ReadNames(b.files.Path(dir))
@@ -77,7 +79,8 @@ func (b *build) made(m *task, id disk.ID) bool {
 	case !stat.Exists():
 		return false
 	case m.Edge != nil && m.declares(id) && b.isScratch(id):
-		return m.creates(id) && (m.record != nil || !b.logs.Started(m.name).IsZero()) && b.state.Generator.Write(id) == nil
+		return m.creates(id) && (m.record != nil || !b.logs.Started(m.name).IsZero()) &&
+			b.state.Generator.Write(id) == nil
 	default:
 		return m.creates(id) && (stat.IsDir() || b.isUnedited(m, id))
 	}
@@ -103,8 +106,8 @@ func (b *build) ranElsewhere(t *task) bool {
 	return t.record == nil || t.record.Logged != b.logs.Started(t.name).UnixNano()
 }
 
-// isTracked counts only the repositories that hold the build directory, or lie outside it. Any other is an edge's clone.
-// If git cannot tell, all files among the sources are tracked.
+// isTracked counts only the repositories that hold the build directory, or lie outside it. Any other is an edge's
+// clone. If git cannot tell, all files among the sources are tracked.
 func (b *build) isTracked(id disk.ID) bool {
 	top, err := b.index.Tracker(b.files.Path(id))
 	if err != nil && !b.isScratch(id) {

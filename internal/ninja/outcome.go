@@ -2,7 +2,6 @@ package ninja
 
 import (
 	"context"
-	"slices"
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
@@ -24,28 +23,13 @@ func (b *build) outcome() *Outcome {
 	return outcome
 }
 
-// targetFiles returns the targets, with the inputs of each phony one in its place.
-func targetFiles(targets []*manifest.Node) (files []*manifest.Node) {
-	seen := map[*manifest.Node]bool{}
-	for pending := slices.Clone(targets); len(pending) > 0; pending = pending[1:] {
-		switch node := pending[0]; {
-		case seen[node]:
-		case node.Producer != nil && node.Producer.Phony:
-			seen[node], pending = true, append(pending, node.Producer.AllInputs()...)
-		default:
-			seen[node], files = true, append(files, node)
-		}
-	}
-	return files
-}
-
 // describe gives a successful outcome an id, and as outputs the targets that steps made. Those of
 // edges on this machine stay here. It sees to it that each digest can be fetched.
 func (b *build) describe(ctx context.Context, outcome *Outcome) (err error) {
 	earlier, none := snapshot.New(b.files, func(disk.ID) bool { return true }), true
 	var links []content.Ref
 	texts := new(content.Bundle)
-	for _, node := range targetFiles(b.targets) {
+	for _, node := range manifest.Files(b.targets) {
 		if node.Producer == nil {
 			continue
 		}

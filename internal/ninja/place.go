@@ -3,7 +3,6 @@ package ninja
 import (
 	"context"
 	"os"
-	"slices"
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
@@ -16,7 +15,8 @@ func (v *verifier) place(o *offer, result *result, record *state.Record) (err er
 	t := o.task
 	record.Entry = result.entry.ID
 	v.gatherFacts(t)
-	a := &attempt{record: record, staged: map[disk.ID]string{}, run: local.Run{Output: result.output, Deps: result.deps}}
+	a := &attempt{record: record, staged: map[disk.ID]string{}}
+	a.run.Output, a.run.Deps = result.output, result.deps
 	a.obstacle = v.findSpoilt(t, record)
 	due := t.facts.Due
 	if !due {
@@ -78,7 +78,7 @@ func (b *build) replace(t *task, a *attempt, files []file) error {
 		}
 		r.Wrote = append(r.Wrote, state.Write{File: f.id, After: b.files.Sign(f.id, disk.Bytes)})
 	}
-	for _, name := range slices.DeleteFunc([]string{t.Rspfile(), t.Depfile()}, func(name string) bool { return name == "" }) {
+	for _, name := range []string{t.Rspfile(), t.Depfile()} {
 		if id := b.locate(name); b.isTransient(t, id) && b.files.Stat(id).IsRegular() {
 			_ = os.Remove(b.files.Path(id)) // a run that failed has left it, and it only takes room
 			b.files.Refresh(id)

@@ -45,7 +45,9 @@ func (b *build) identify(o *local.Observation) map[disk.ID]*local.Seen {
 func (b *build) recordLooks(t *task, r *state.Record, o *local.Observation) {
 	// A generated file's time differs in every clean build, so as a rule only its bytes count. But
 	// Clang notes it in a precompiled header or a module, and refuses that once the time has changed.
-	keepsTimes := slices.ContainsFunc(o.Programs, func(program string) bool { return command.ToolName(program) == "clang" })
+	keepsTimes := slices.ContainsFunc(o.Programs, func(program string) bool {
+		return command.ToolName(program) == "clang"
+	})
 	isScript := t.Edge != nil && !onlyCompiles(o.Programs)
 	r.Settings = o.Settings
 	files := b.identify(o)
@@ -53,8 +55,9 @@ func (b *build) recordLooks(t *task, r *state.Record, o *local.Observation) {
 		parent := files[b.files.Parent(id)]
 		switch {
 		case r.Write(id) != nil || t.Edge != nil && seen.Opened && b.isTransient(t, id) || b.isBookkeeping(id):
-		case seen.Changed && !seen.First.Exists() && seen.Asked && !b.files.Stat(id).Exists() && t.Edge != nil && b.isProduct(t, id) &&
-			parent != nil && parent.First.Exists(): // as a lock does, it came and went
+		case seen.Changed && seen.Asked && !seen.First.Exists() && !b.files.Stat(id).Exists() &&
+			t.Edge != nil && b.isProduct(t, id) && parent != nil && parent.First.Exists():
+			// It came and went, as a lock does.
 			r.Missed = append(r.Missed, id)
 		case seen.Changed && (!seen.First.Exists() || !seen.Consulted): // it is no product, and was only written
 		case seen.First.Exists():
@@ -71,7 +74,8 @@ func (b *build) recordLook(t *task, r *state.Record, id disk.ID, seen *local.See
 		first.Links, first.Changed = now.Links, now.Changed
 	}
 	if first.IsDir() {
-		first.Size, first.Modified, first.Inode, first.User, first.Group = now.Size, now.Modified, now.Inode, now.User, now.Group
+		first.Size, first.Modified, first.Inode = now.Size, now.Modified, now.Inode
+		first.User, first.Group = now.User, now.Group
 	}
 	var sights []disk.Sight
 	switch made := len(b.makersOf(id)) > 0 && !b.isSource(id) || b.isScratch(id); {
@@ -111,8 +115,10 @@ func (b *build) recordLook(t *task, r *state.Record, id disk.ID, seen *local.See
 func (b *build) signListings(t *task, r *state.Record, o *local.Observation) {
 	for path, seen := range o.Files {
 		id := b.files.Below(disk.Root, path)
-		if seen.Names != nil && (b.inProject(id) || !isShared(path)) && !b.isCache(id) && (!seen.Changed || b.inProject(id)) && b.files.Stat(id).IsDir() {
-			r.Found = append(r.Found, state.Look{File: id, Sight: disk.Listed, Signature: b.signNames(t, id, seen.Names)})
+		if seen.Names != nil && (b.inProject(id) || !isShared(path) && !seen.Changed) && !b.isCache(id) &&
+			b.files.Stat(id).IsDir() {
+			signature := b.signNames(t, id, seen.Names)
+			r.Found = append(r.Found, state.Look{File: id, Sight: disk.Listed, Signature: signature})
 		}
 	}
 }
@@ -139,7 +145,8 @@ func endWrite(w *state.Write, found, left disk.Stat, signature disk.Signature, b
 	}
 }
 
-// recordRun returns the record of a plain command that was observed on the disk. It is in doubt if that read its old files.
+// recordRun returns the record of a plain command that was observed on the disk. It is in doubt if that read its old
+// files.
 func (b *build) recordRun(t *task, o *local.Observation, run local.Run, old []disk.ID) *state.Record {
 	r, files := b.newRecord(t, o), b.identify(o)
 	for id, seen := range files {
@@ -185,8 +192,8 @@ func (b *build) addDeclared(t *task, r *state.Record) {
 	r.SortWrites()
 }
 
-// hasOwnTime reports whether a directory would keep its time through a clean build, and whatever else runs on this machine.
-// Bash asks about $OLDPWD as it starts, whatever its work is.
+// hasOwnTime reports whether a directory would keep its time through a clean build, and whatever else runs on this
+// machine. Bash asks about $OLDPWD as it starts, whatever its work is.
 func (b *build) hasOwnTime(dir disk.ID) bool {
 	if dir == b.files.Resolve(disk.Root, os.Getenv("OLDPWD"), true, nil) && !b.inProject(dir) {
 		return false
@@ -194,7 +201,8 @@ func (b *build) hasOwnTime(dir disk.ID) bool {
 	return !b.written[dir] && !b.isScratch(dir) && !b.files.Within(b.dir, dir) && !isShared(b.files.Path(dir))
 }
 
-// onlyCompiles reports whether programs are a compiler and its helpers, which ask about a directory only to learn that it is one.
+// onlyCompiles reports whether programs are a compiler and its helpers, which ask about a directory only to learn that
+// it is one.
 func onlyCompiles(programs []string) bool {
 	return slices.ContainsFunc(programs, command.IsDriver) &&
 		!slices.ContainsFunc(programs, func(program string) bool { return !predict.IsHelper(program) })

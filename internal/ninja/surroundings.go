@@ -23,7 +23,8 @@ import (
 // shellVariables tell only of the way by which the user's shell came to run this program.
 var shellVariables = []string{"_", "OLDPWD", "PWD", "SHLVL"}
 
-// sharingRules rises when results of the cluster that used to be accepted no longer are, so that each edge is judged again.
+// sharingRules rises when results of the cluster that used to be accepted no longer are, so that each edge is judged
+// again.
 const sharingRules = 1
 
 // lookRules rises when records of this machine's edges come to hold more, so that each runs again.
@@ -49,8 +50,10 @@ func (b *build) readSurroundings() surroundings {
 	groups, _ := os.Getgroups()
 	boot := disk.Boot()                                   // the machine may have another processor after a start
 	priority, _ := unix.Getpriority(unix.PRIO_PROCESS, 0) // a process may ask for its own
-	here := fmt.Appendf(nil, "%d %d %d %d %d %q %q %d %d %d %v %s", step.Behaviour, lookRules, boot, runtime.NumCPU(), priority, env, b.machine.Env["PWD"], umask, os.Geteuid(), os.Getegid(), groups, system)
-	for _, resource := range []int{unix.RLIMIT_STACK, unix.RLIMIT_AS, unix.RLIMIT_DATA, unix.RLIMIT_FSIZE, unix.RLIMIT_CPU, unix.RLIMIT_CORE, unix.RLIMIT_NOFILE} {
+	here := fmt.Appendf(nil, "%d %d %d %d %d %q %q %d %d %d %v %s", step.Behaviour, lookRules, boot, runtime.NumCPU(),
+		priority, env, b.machine.Env["PWD"], umask, os.Geteuid(), os.Getegid(), groups, system)
+	for _, resource := range []int{unix.RLIMIT_STACK, unix.RLIMIT_AS, unix.RLIMIT_DATA, unix.RLIMIT_FSIZE,
+		unix.RLIMIT_CPU, unix.RLIMIT_CORE, unix.RLIMIT_NOFILE} {
 		var limit unix.Rlimit
 		_ = unix.Getrlimit(resource, &limit) // likewise
 		here = fmt.Append(here, limit)
@@ -61,8 +64,10 @@ func (b *build) readSurroundings() surroundings {
 			variables[name] = fmt.Sprint(os.LookupEnv(name))
 		}
 	}
-	remote := fmt.Appendf(nil, "%d %d %q %q %d %v %v %q", step.Behaviour, sharingRules, variables, os.Getenv("PATH"), umask, b.machine.Objection, b.machine.KeepsLaunchers, b.declarations)
-	return surroundings{xxhash.Sum64(here), xxhash.Sum64(remote), xxhash.Sum64(append(remote, describeProcessor()...)), uint32(umask)}
+	remote := fmt.Appendf(nil, "%d %d %q %q %d %v %v %q", step.Behaviour, sharingRules, variables, os.Getenv("PATH"),
+		umask, b.machine.Objection, b.machine.KeepsLaunchers, b.declarations)
+	return surroundings{xxhash.Sum64(here), xxhash.Sum64(remote), xxhash.Sum64(append(remote, describeProcessor()...)),
+		uint32(umask)}
 }
 
 // describeProcessor returns the lines of the first processor that tell its kind.

@@ -1,7 +1,7 @@
 package ninja
 
-// This file has the only way in which Quarry changes a file that ninja would leave alone: an exchange that keeps the old
-// one. It needs no recovery, since an edge that has only some of its new files is in doubt like any other.
+// This file has the only way in which Quarry changes a file that ninja would leave alone: an exchange that keeps the
+// old one. It needs no recovery, since an edge that has only some of its new files is in doubt like any other.
 
 import (
 	"cmp"
@@ -33,7 +33,8 @@ func (b *build) hindrance(t *task, differing []*state.Write) string {
 		switch stat := b.files.Stat(id); {
 		case !b.files.Within(id, b.dir):
 			why = "it is outside the build directory"
-		case stat.IsDir() && !b.holdsOnlyOld(t, id) && !t.creates(id), stat.Exists() && !stat.IsDir() && !b.isUnedited(t, id):
+		case stat.IsDir() && !b.holdsOnlyOld(t, id) && !t.creates(id),
+			stat.Exists() && !stat.IsDir() && !b.isUnedited(t, id):
 			why = "it has been edited"
 		case w.Before != disk.Absent && b.isSource(id):
 			why = "it is a source"

@@ -188,14 +188,15 @@ func (b *build) hiddenFrom(t *task, a *attempt, hidden []string) (met doubt) {
 	return met
 }
 
-// differences returns the writes of an attempt that the disk does not have. A file that another edge has changed since t
-// wrote it counts as t left it.
+// differences returns the writes of an attempt that the disk does not have. A file that another edge has changed since
+// t wrote it counts as t left it.
 func (b *build) differences(t *task, a *attempt) (differing []*state.Write) {
 	for i := range a.record.Wrote {
 		w, stat := &a.record.Wrote[i], b.files.Stat(a.record.Wrote[i].File)
 		now, last := b.files.Sign(w.File, disk.Bytes), t.record.Write(w.File)
 		redated := w.Dated && a.staged[w.File] != "" && disk.StatOf(a.staged[w.File]).Modified != stat.Modified
-		if (now != w.After || redated) && (last == nil || last.After != w.After || now == w.After || !b.writeHolds(t, *last)) {
+		changedSince := now != w.After && last != nil && last.After == w.After && b.writeHolds(t, *last)
+		if (now != w.After || redated) && !changedSince {
 			differing = append(differing, w)
 		}
 	}
@@ -227,7 +228,8 @@ func (b *build) judge(t *task, a *attempt, f *verdict.Facts) (differing []*state
 		id, seen := w.File, a.seenAt(b.files.Path(w.File))
 		switch {
 		case w.Varies && !solid && (!a.noisy[id] || f.Doubt < verdict.Changed):
-			// If no two tries differ, the view itself may be the cause. If they do, either is as right as a clean build.
+			// If no two tries differ, the view itself may be the cause. If they do, either is as right as a clean
+			// build.
 			why = b.files.Path(id) + " differs from run to run"
 		case w.Before != disk.Absent && !t.ranHere && !b.isMadeFor(t, id) && (!seen.Replaced || seen.Consulted):
 			why = "it would change " + b.files.Path(id) + " again"

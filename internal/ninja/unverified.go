@@ -24,7 +24,9 @@ const actionPatience = 5 * time.Second
 // checkAction keeps an action such as "install" from passing on the file of an edge that is gone. While there is any,
 // the action is tried with all files in place. It fails if it reads one, and is unverified if it cannot be tried.
 func (b *build) checkAction(ctx context.Context, t *task) error {
-	gone := slices.DeleteFunc(b.oldFiles(t, false), func(name string) bool { return !b.isGone(b.files.Below(disk.Root, name)) })
+	gone := slices.DeleteFunc(b.oldFiles(t, false), func(name string) bool {
+		return !b.isGone(b.files.Below(disk.Root, name))
+	})
 	if len(gone) == 0 {
 		return nil
 	}
@@ -55,7 +57,8 @@ func (b *build) listUnverified(ctx context.Context) error {
 			} else if id, err := b.findUnknown(ctx, t); err != nil {
 				return err
 			} else if id != disk.Root {
-				t.unverified = "it reads " + b.files.Path(id) + ", which neither an edge nor the generator is known to make"
+				t.unverified = "it reads " + b.files.Path(id) +
+					", which neither an edge nor the generator is known to make"
 			}
 		}
 		if t.unverified != "" {
@@ -66,7 +69,8 @@ func (b *build) listUnverified(ctx context.Context) error {
 	}
 	if first != nil && b.options.Strict && len(b.failures) == 0 {
 		message := first.name + " is unverified: " + first.unverified
-		b.failures = append(b.failures, failure{&step.Failure{Name: Unverified, Step: first.name, Message: message}, first.Position})
+		cause := &step.Failure{Name: Unverified, Step: first.name, Message: message}
+		b.failures = append(b.failures, failure{cause, first.Position})
 		b.options.Failures = 1
 	}
 	return nil

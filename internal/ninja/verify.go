@@ -222,13 +222,16 @@ func (v *verifier) isOwn(o *offer, result *result, id disk.ID) bool {
 	}
 	// A compiler writes its other files afresh. No step may write over one that could be the user's, or is another edge's.
 	return slices.ContainsFunc(result.files, func(f file) bool { return f.id == id }) && (!v.files.Stat(id).Exists() ||
-		(o.job.Compiles() || o.job.Links()) && !slices.ContainsFunc(v.makersOf(id), func(m *task) bool { return m.Edge != nil }) &&
+		(o.job.Compiles() || o.job.Links()) &&
+			!slices.ContainsFunc(v.makersOf(id), func(m *task) bool { return m.Edge != nil }) &&
 			(v.isScratch(id) || v.isOld(t, id)))
 }
 
 func (v *verifier) verifyListing(o *offer, r *state.Record, dir disk.ID) error {
 	names, _ := disk.ReadNames(v.files.Path(dir)) // the look at it tells if it has gone
-	same := !slices.ContainsFunc(v.base.Children(dir), func(id disk.ID) bool { return !v.files.Stat(id).Exists() || v.isLeftover(o.task, id) })
+	same := !slices.ContainsFunc(v.base.Children(dir), func(id disk.ID) bool {
+		return !v.files.Stat(id).Exists() || v.isLeftover(o.task, id)
+	})
 	for _, name := range names {
 		if id := v.files.Child(dir, name); v.shown(o, id).Kind == 0 && v.isSettled(id) && !slices.Contains(bookkeeping, name) {
 			if layout.IsGits(v.files.Path(dir)) || name == ".git" && v.files.Stat(id).IsLink() {

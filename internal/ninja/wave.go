@@ -47,7 +47,8 @@ type cluster struct {
 func newCluster() cluster {
 	return cluster{
 		learnt: map[disk.ID]disk.Sight{}, withheld: map[disk.ID]bool{}, trials: map[string]*trial{}, responses: map[*task][]response{}, searches: map[string][]disk.ID{},
-		binaries: map[string]bool{}, progress: map[*round]client.Progress{}, programs: map[string]string{}, timing: map[content.Digest]bool{},
+		binaries: map[string]bool{}, progress: map[*round]client.Progress{}, programs: map[string]string{},
+		timing: map[content.Digest]bool{},
 		naming: map[content.Digest]bool{}, scripts: map[content.Digest]bool{},
 	}
 }
@@ -101,7 +102,8 @@ func (b *build) send(ctx context.Context, w *wave) error {
 	b.report.Lap("scan")
 	if len(rounds) > 1 {
 		b.await(func() { err = base.Upload(ctx, b.farm.Store()) })
-		if _, changed := errors.AsType[*content.ChangedError](err); !changed && b.unlessUnreachable(err) != nil { // each round will meet that
+		// Each round will meet that.
+		if _, changed := errors.AsType[*content.ChangedError](err); !changed && b.unlessUnreachable(err) != nil {
 			return err
 		}
 	}
@@ -237,7 +239,8 @@ func (b *build) tryTool(ctx context.Context, o *offer, asked predict.Trial) *tri
 	tried = &trial{ended: make(chan struct{}), Tool: b.state.Tools[key]}
 	b.trials[key] = tried
 	nobody := new(task)
-	if tried.Tool != nil && tried.Command == b.surroundings.remote && b.doubtOfLooks(nobody, &tried.Record, false).level == verdict.None {
+	if tried.Tool != nil && tried.Command == b.surroundings.remote &&
+		b.doubtOfLooks(nobody, &tried.Record, false).level == verdict.None {
 		close(tried.ended)
 		return tried
 	}

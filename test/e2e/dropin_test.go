@@ -36,7 +36,6 @@ func TestCMakesChecksNeedNoCluster(t *testing.T) {
 }
 
 func TestCMakesChecksNeedNoBuilder(t *testing.T) {
-	testkit.KnownBug(t, "cmake-probe-without-cluster", "CMake answered")
 	if answers := askCMake(t, "PATH=$PWD/tools XDG_CACHE_HOME=/dev/null"); answers != "TRUE FALSE" {
 		t.Errorf("CMake answered %s", answers)
 	}

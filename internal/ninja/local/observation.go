@@ -60,7 +60,8 @@ func (o *Observation) see(access tracer.Access, use tracer.Use) {
 	if seen == nil {
 		return
 	}
-	blind := access.Kind == tracer.Remove || access.Kind == tracer.Look && (use == tracer.Overwrite || use == tracer.Write)
+	blind := access.Kind == tracer.Remove ||
+		access.Kind == tracer.Look && (use == tracer.Overwrite || use == tracer.Write)
 	seen.Asked = seen.Asked || !seen.Replaced && !blind
 	switch seen.Timed = seen.Timed || use == tracer.Stat || use == tracer.Read; access.Kind {
 	case tracer.Look:

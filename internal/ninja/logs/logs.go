@@ -184,7 +184,8 @@ func (l *Logs) Save() error {
 	return l.write(CommandsFile, &l.commands.changed, l.commands.encode)
 }
 
-// Checkpoint adds to the files the runs that have been recorded since they were last written. Save must have come first.
+// Checkpoint adds to the files the runs that have been recorded since they were last written. Save must have come
+// first.
 func (l *Logs) Checkpoint() error {
 	var lines []byte
 	for _, output := range l.recorded {

@@ -1,0 +1,94 @@
+package ninja
+
+// This file says what is known of a run on the user's disk that nobody watched.
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/ninja/disk"
+	"github.com/quarrylabs/quarry/internal/ninja/local"
+	"github.com/quarrylabs/quarry/internal/ninja/logs"
+	"github.com/quarrylabs/quarry/internal/ninja/state"
+)
+
+// missedEdit reports whether a source that ninja knows of was saved while a command ran that does not write it.
+func (b *build) missedEdit(t *task, r *state.Record, run local.Run) bool {
+	return slices.ContainsFunc(append(paths(slices.Concat(t.Inputs, t.Implicit)), run.Deps...), func(name string) bool {
+		id := b.files.Resolve(b.dir, name, true, nil)
+		saved := time.Unix(0, b.files.Stat(id).Modified)
+		return saved.After(run.Began) && saved.Before(time.Now()) && r.Write(id) == nil && len(b.makersOf(id)) == 0 &&
+			b.files.Stat(id).IsRegular() && b.files.Stat(id).Links == 1
+	})
+}
+
+// recordAction keeps of an action's record only its changes to the files of other edges. All else that it writes is a
+// source.
+func (b *build) recordAction(t *task, r *state.Record) *state.Record {
+	action := &state.Record{Keeps: true}
+	for _, w := range r.Wrote {
+		if slices.ContainsFunc(b.makersOf(w.File), func(m *task) bool { return m != t && m.creates(w.File) }) &&
+			w.After == b.files.Sign(w.File, disk.Bytes) && w.After != disk.Absent {
+			w.Before = disk.Unknown
+			action.Wrote = append(action.Wrote, w)
+		}
+	}
+	action.SortWrites()
+	return action
+}
+
+// recordAfter returns what is known of a run that was not observed, before its attempt, if any, is compared with it.
+func (b *build) recordAfter(t *task, a *attempt, run local.Run, earlier []state.Look) *state.Record {
+	r := new(state.Record)
+	if t.record != nil && !t.record.Keeps {
+		*r = *t.record
+	} else if t.record != nil {
+		r.Wrote = t.record.Wrote
+	}
+	writes := map[disk.ID]state.Write{}
+	for _, w := range r.Wrote {
+		// The run may have written its files again. One that it did not is as it was, or has been edited.
+		stat := b.files.Stat(w.File)
+		recent := stat.Changed >= run.Began.Add(-logs.ClockTick).UnixNano()
+		if recent && (!a.isWhole() || t.declares(w.File)) || !stat.Exists() {
+			if now := b.files.Sign(w.File, disk.Bytes); now != w.After {
+				w.After, r.Command = now, 0
+			}
+		}
+		writes[w.File] = w
+	}
+	for _, look := range earlier {
+		if now := b.files.Sign(look.File, disk.Bytes); now != look.Signature {
+			writes[look.File] = state.Write{File: look.File, Before: look.Signature, After: now}
+		}
+	}
+	if a != nil {
+		r.Command, r.Missed = 0, nil
+		r.Found = slices.DeleteFunc(slices.Clone(r.Found), func(look state.Look) bool { // it may have used that again
+			return a.isWhole() || !b.isGone(look.File) || !b.isOld(t, look.File)
+		})
+		for _, w := range a.record.Wrote {
+			w.After, w.Varies = b.files.Sign(w.File, disk.Bytes), writes[w.File].Varies
+			writes[w.File] = w
+		}
+	}
+	r.Wrote = nil
+	for _, w := range writes {
+		r.Wrote = append(r.Wrote, w)
+	}
+	b.addDeclared(t, r)
+	return r
+}
+
+// filesBefore returns the files of the edges that t needs, which a command that nobody sees may change, as by signing
+// them.
+func (b *build) filesBefore(t *task) (files []state.Look) {
+	for _, m := range b.tasks {
+		for i := 0; m.record != nil && b.dependsOn(t, m) && i < len(m.record.Wrote); i++ {
+			if look := b.lookAt(m.record.Wrote[i].File, disk.Bytes); look.Signature != disk.Absent {
+				files = append(files, look)
+			}
+		}
+	}
+	return files
+}
