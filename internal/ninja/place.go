@@ -6,7 +6,6 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
-	"github.com/quarrylabs/quarry/internal/ninja/local"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
 )
 

@@ -2,9 +2,9 @@ package command
 
 import "slices"
 
-// IsPlain reports whether a line only calls compilers, archivers and the simple tools that are understood, with any
-// flags. Those handle no signal that observing could disturb, and gain no rights.
-// program returns the file that the shell runs for a word, or "" unless that is a program of the machine's.
+// IsPlain reports whether a line only calls compilers, assemblers, archivers and the simple tools that are understood,
+// with any flags. Those handle no signal that observing could disturb, and gain no rights. program returns the file
+// that the shell runs for a word, or "" unless that is a program of the machine's.
 func IsPlain(text string, program func(word string) string) bool {
 	calls := Parse(text)
 	return calls != nil && !slices.ContainsFunc(calls, func(call Call) bool {
@@ -13,7 +13,7 @@ func IsPlain(text string, program func(word string) string) bool {
 			return false
 		}
 		switch name := ToolName(program(words[0])); name {
-		case "ar", "ranlib":
+		case "ar", "ranlib", "as", "nasm", "yasm":
 			return false
 		case "cmake":
 			return len(words) < 3 || words[1] != "-E" || !new(Job).cmake(words[2], words[3:])
