@@ -22,8 +22,8 @@ type checkout struct {
 	configure []string
 	// made lists the outermost paths that tools have made. All the rest is source.
 	made []string
-	// built has each file as a tool last wrote it.
-	built tree
+	// written has each file as a tool last wrote it.
+	written tree
 	// varying matches the files that two clean builds need not agree on.
 	varying []string
 }
@@ -70,10 +70,10 @@ func (c *checkout) runTool(argv ...string) (code int, before, after tree) {
 }
 
 func (c *checkout) noteMade(before, after tree) {
-	if c.built == nil {
-		c.built = tree{}
+	if c.written == nil {
+		c.written = tree{}
 	}
-	maps.Copy(c.built, after.since(before))
+	maps.Copy(c.written, after.since(before))
 	for _, path := range after.paths() {
 		if _, existed := before[path]; !existed && !c.isMade(path) {
 			c.made = append(c.made, path)

@@ -42,6 +42,7 @@ var commands = map[string]func(*testscript.TestScript, bool, []string){
 	"unverified": command((*session).unverified),
 	"replaced":   command((*session).replaced),
 	"at-gate":    command((*session).atGate),
+	"tool":       command((*session).tool),
 	"serve":      command((*session).serve),
 	"prints":     command((*session).prints),
 }
@@ -207,6 +208,13 @@ func (s *session) quarry(args []string) {
 	code, _, _ := s.runTool(append([]string{s.ts.Getenv("QUARRY")}, args[1:]...)...)
 	if strconv.Itoa(code) != args[0] {
 		s.ts.Fatalf("quarry exited with %d, not %s", code, args[0])
+	}
+}
+
+// "tool COMMAND..." is exec for a command that builds.
+func (s *session) tool(argv []string) {
+	if code, _, _ := s.runTool(argv...); code != 0 {
+		s.ts.Fatalf("%q exited with %d", argv, code)
 	}
 }
 

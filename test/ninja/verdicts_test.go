@@ -65,7 +65,7 @@ func (s *session) runSubject(args []string, want int) (before, after tree) {
 	if *standIn == "" && !slices.Contains(args, "--redo") {
 		spared = s.sparedByNinja(args)
 	}
-	built := maps.Clone(s.built)
+	written := maps.Clone(s.written)
 	code, before, after := s.runTool(s.subject(args)...)
 	if code != want {
 		s.ts.Fatalf("the build exited with %d, not %d", code, want)
@@ -77,7 +77,7 @@ func (s *session) runSubject(args []string, want int) (before, after tree) {
 		if bytesOf(after[path]) == bytesOf(was) || kept[bytesOf(was)] {
 			continue
 		}
-		if built[path] != was || strings.Contains(s.explanation, "quarry: "+strings.TrimPrefix(path, "build/")+" is replaced") {
+		if written[path] != was || strings.Contains(s.explanation, "quarry: "+strings.TrimPrefix(path, "build/")+" is replaced") {
 			s.ts.Fatalf("%s was %s, which ninja would keep, and is lost", path, was)
 		}
 	}

@@ -159,7 +159,7 @@ func play(u user, turns []turn) {
 		if turn.interrupt.signal != 0 {
 			ninjas := u.rehearse(p)
 			first := u.interrupted(p, turn.interrupt)
-			checkAgainstNinja(t, before, first, ninjas)
+			checkAgainstNinja(t, p, before, first, ninjas)
 			noteUnseen(before, first.files)
 			before = first.files
 		}
@@ -181,7 +181,7 @@ func buildUntilRight(u user, p *project, clean outcome) outcome {
 	t := u.t
 	before, ninjas := readTree(t, p), u.rehearse(p)
 	got := u.quarry(p)
-	checkAgainstNinja(t, before, got, ninjas)
+	checkAgainstNinja(t, p, before, got, ninjas)
 	if got.isRefusal(p) && ninjas.code == clean.code && len(differences(ninjas.files, clean.files)) == 0 {
 		t.Fatalf("Quarry refuses, though ninja would have been right\n%s", got.output)
 	}

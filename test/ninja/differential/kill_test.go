@@ -130,12 +130,12 @@ func survivesAKill(u user, root string, n int) bool {
 	before, ninjas := readTree(t, second), u.rehearse(second)
 	killed := u.interrupted(second, interruption{unix.SIGKILL, n})
 	t.Logf("killed at change %d\n%s", n, killed.output)
-	checkAgainstNinja(t, before, killed, ninjas)
+	checkAgainstNinja(t, second, before, killed, ninjas)
 	if after := u.rehearse(second); slices.Contains(after.ran, "value.h") || slices.Contains(after.ran, "settings") {
 		t.Fatalf("after the kill, ninja runs %q", after.ran)
 	}
 	next := u.quarry(second)
-	checkNothingIsLost(t, before, next, ninjas)
+	checkNothingIsLost(t, second, before, next, ninjas)
 	for _, name := range []string{"value.h", "gen/side", "due"} {
 		if next.code != 0 || !strings.HasSuffix(next.files[name].content, `"2\n"`) {
 			t.Fatalf("the next build exits with %d, and leaves %s as %v\n%s", next.code, name, next.files[name], next.output)

@@ -40,6 +40,8 @@ type project struct {
 	umask    string
 	// unstable files have other bytes in each of ninja's own clean builds.
 	unstable []string
+	// plain are the first outputs of the edges that are no scripts.
+	plain []string
 	// failing are the outputs of the edges that fail.
 	failing []string
 }
@@ -140,7 +142,9 @@ var isScript = regexp.MustCompile(`[|;]|\$\$|>>|\./|\.sh|^\$in|(^| )(mkdir|sort|
 func (p *project) edge(outputs, inputs, command string, bindings ...string) {
 	first := strings.Fields(outputs)[0]
 	rule := strings.ReplaceAll(first, "/", "-")
-	if isScript.MatchString(command) && !strings.HasPrefix(p.root, "/build/") { // A step has no witness.
+	if !isScript.MatchString(command) {
+		p.plain = append(p.plain, first)
+	} else if !strings.HasPrefix(p.root, "/build/") { // A step has no witness.
 		command = fmt.Sprintf("echo %s 2>/dev/null >&%d; %s", first, witnessFD, command)
 	}
 	p.line("rule %s\n  command = %s\n  description = edge %s", rule, command, first)

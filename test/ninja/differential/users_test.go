@@ -176,7 +176,7 @@ func (w *worker) buildOnce(turn int, end interruption) outcome {
 	ninjas := w.rehearse(w.p, func() { want = w.read(w.p.root) })
 	got := w.interrupted(w.p, end)
 	w.t.Logf("turn %d: Quarry exits with %d\n%s", turn, got.code, got.output)
-	checkAgainstNinja(w.t, before, got, ninjas)
+	checkAgainstNinja(w.t, w.p, before, got, ninjas)
 	w.compare(w.read(w.p.root), want, got.code == 0)
 	return got
 }
