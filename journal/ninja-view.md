@@ -36,6 +36,9 @@ The third column matters as much as the second. `curl ... || echo default` succe
 
 The kernel copies up no directory whose owner the namespace does not know, and an ordinary user's knows only that user. A checkout below a directory of root's in `/tmp` would be read-only. So the way to each writable directory is made in the upper layer beforehand.
 
+**What failed.** The test that kills a build at every point left two processes behind for good, and the next build waited for their lock. Go's child waits on a pipe until its parent has mapped its users, and only then asks to die with it.
+Two such children held each other's pipes. Keepers now start one at a time.
+
 ## Cost
 
 200 runs of `:` on a busy machine, so only processor time counts: 41 ms each in a view, and 18 ms each observed on the disk. Most of both is starting `quarry`, twice and once. Nothing was done for speed, but for mounting with `volatile`, without which each view's end flushes the file system.

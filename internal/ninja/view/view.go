@@ -27,6 +27,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/ninja/local"
@@ -124,6 +125,10 @@ func AllBut(dir string, keep []string) (hide []string) {
 	return hide
 }
 
+// starting lets one keeper start at a time. Before its exec, each waits on a pipe until its users are mapped. Two would
+// hold each other's pipes open, and so outlive a killed client for ever, with its lock on the build directory.
+var starting sync.Mutex
+
 // runKeeper returns once the keeper, and with it every process of the view, has ended.
 func runKeeper(ctx context.Context, o order) (report, error) {
 	var in, out, complaint bytes.Buffer
@@ -139,9 +144,11 @@ func runKeeper(ctx context.Context, o order) (report, error) {
 	}
 	runtime.LockOSThread() // the keeper dies with the thread that started it
 	defer runtime.UnlockOSThread()
-	if err := keeper.Run(); keeper.Process == nil {
+	starting.Lock()
+	err = keeper.Start()
+	if starting.Unlock(); err != nil {
 		return report{}, fmt.Errorf("make a user namespace: %w", errors.Unwrap(err))
-	} else if err != nil {
+	} else if err := keeper.Wait(); err != nil {
 		return report{}, fmt.Errorf("%s", strings.TrimSpace(complaint.String()+" "+err.Error()))
 	}
 	var r report

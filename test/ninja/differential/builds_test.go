@@ -14,6 +14,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/quarrylabs/quarry/internal/ninja/view"
 	"github.com/quarrylabs/quarry/test/harness"
@@ -112,10 +113,13 @@ func (u user) run(p *project, end interruption, argv ...string) outcome {
 	if killed {
 		harness.Check(u.t, killAtChange(command.Process.Pid, end.count))
 	}
-	<-read
-	_ = command.Wait()                  // ProcessState says how it ended.
+	harness.Check(u.t, witnessed.SetReadDeadline(time.Now().Add(harness.Patience)))
 	names, err := io.ReadAll(witnessed) // This waits for the commands that outlive a killed build.
-	harness.Check(u.t, err)
+	if err != nil {
+		u.t.Fatalf("a process of %q does not end", argv)
+	}
+	<-read
+	_ = command.Wait() // ProcessState says how it ended.
 	result := outcome{code: command.ProcessState.ExitCode(), ran: slices.Sorted(strings.FieldsSeq(string(names)))}
 	if result.output = stderr.String(); json.Unmarshal([]byte(stdout.String()), &result.report) != nil ||
 		result.report.State == "" {
