@@ -32,7 +32,7 @@ The third column matters as much as the second. `curl ... || echo default` succe
 | The upper layer | tmpfs; or a directory beside the outputs | The directory. A result is swapped in by a rename, and takes no memory. tmpfs has the overlay's attributes only from Linux 6.6. The price: no view in a build directory that is itself on an overlay or NFS. |
 | Refusing sockets | seccomp on `socket` or `connect`; or the guard | The guard. A seccomp error comes before the tracer's notification, so the refusal would go unseen. And glibc tries `nscd`'s socket in every `getpwuid`. |
 | Starting the command | A launcher of its own, in the keeper's process; or the existing one | The existing one, at the cost of a second start of the program. A tracer that is also the shell's parent would have `wait` take the stops that its shields need. |
-| Ending a command that waits | A deadline; a share of the processor; or counting runnable threads | Counting. A working command on a loaded machine gets little processor time, but stays runnable. |
+| Ending a command that waits | A deadline; a share of the processor; or counting runnable threads | Counting. A working command on a loaded machine gets little processor time, but stays runnable. So does a shell that polls, which hung a test, so repeated runs of `sleep` count as waiting too. |
 
 The kernel copies up no directory whose owner the namespace does not know, and an ordinary user's knows only that user. A checkout below a directory of root's in `/tmp` would be read-only. So the way to each writable directory is made in the upper layer beforehand.
 

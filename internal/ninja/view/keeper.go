@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path"
 	"runtime"
 	"slices"
 	"strings"
@@ -114,9 +115,12 @@ func keep() (r report, err error) {
 		return report{Obstacle: "its files cannot be made in a view: " + err.Error()}, nil
 	}
 	seen := &r.Observation
-	var paths atomic.Int64
+	var progress pulse
 	seen.Guard = func(access tracer.Access, use tracer.Use) {
-		paths.Store(int64(len(seen.Files)))
+		progress.paths.Store(int64(len(seen.Files)))
+		if access.Kind == tracer.Execute && path.Base(access.Path) == "sleep" {
+			progress.sleeps.Add(1)
+		}
 		if reason := obstacleIn(access, use, seen); reason != "" {
 			r.Obstacle = reason
 			leave(r)
@@ -124,7 +128,7 @@ func keep() (r report, err error) {
 	}
 	var waited atomic.Bool
 	go func() {
-		awaitStandstill(o.Patience, paths.Load)
+		progress.awaitStandstill(o.Patience)
 		waited.Store(true)
 		_ = unix.Kill(-1, unix.SIGKILL) // which reaches only the view's other processes
 	}()

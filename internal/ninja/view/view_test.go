@@ -369,7 +369,8 @@ func TestWaitingIsAnObstacleAndWorkingIsNot(t *testing.T) {
 	defer func(usual time.Duration) { patience = usual }(patience)
 	patience = time.Second
 	p.try(p.job("timeout 2.5 sh -c 'while :; do :; done' || true"))
-	_, err := p.attempt(p.job("cat source; until test -e go; do sleep 0.5; done"))
+	p.blocked("until test -e go; do sleep 0; done", "it waits")
+	_, err := p.attempt(p.job("cat source; tail -f /dev/null"))
 	obstacle, _ := errors.AsType[*Obstacle](err)
 	if p.equal("the obstacle", err, "it waits for something outside its view"); obstacle != nil {
 		p.equal("whether it read the source", obstacle.Observation.Files[p.build+"/source"].Opened, "true")

@@ -5,25 +5,31 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"time"
 )
 
 // patience is how long a command may do nothing but wait.
 var patience = 10 * time.Second
 
-// awaitStandstill returns once the view has stood still for so long: its progress has not changed, and at most times
-// none of its threads wanted a processor or a disk. It counts those times, and not the processor's, so that a busy
-// machine makes no working command look idle.
-func awaitStandstill(span time.Duration, progress func() int64) {
-	const samples, mostBusy = 50, 50 / 3
+// A pulse is what the guard tells of a command's progress.
+type pulse struct {
+	paths  atomic.Int64 // that it has looked at
+	sleeps atomic.Int64 // how often it has run that program
+}
+
+// awaitStandstill returns once the command has come to no new path for so long, and either polls, or at most times has
+// no thread that wants a processor or a disk. Unlike a share of the processor, neither depends on the machine's load.
+func (p *pulse) awaitStandstill(span time.Duration) {
+	const samples, mostBusy, mostSleeps = 50, 50 / 3, 4
 	for {
-		before, busy := progress(), 0
+		paths, sleeps, busy := p.paths.Load(), p.sleeps.Load(), 0
 		for range samples {
 			if time.Sleep(span / samples); isBusy() {
 				busy++
 			}
 		}
-		if busy <= mostBusy && progress() == before {
+		if p.paths.Load() == paths && (busy <= mostBusy || p.sleeps.Load() > sleeps+mostSleeps) {
 			return
 		}
 	}
