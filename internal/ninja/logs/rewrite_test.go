@@ -42,3 +42,27 @@ func TestTheLogIsNeverEmptyWhileItIsSaved(t *testing.T) {
 		}
 	}
 }
+
+// A build that is killed after a checkpoint must leave ninja no work for the runs before it.
+func TestACheckpointAddsTheNewRuns(t *testing.T) {
+	dir, version := t.TempDir(), func() string { return "1.11.1" }
+	l, err := Open(dir, version)
+	if err != nil || l.Save() != nil {
+		t.Fatal(err)
+	}
+	for _, name := range []string{"a", "b"} {
+		made := time.Unix(5, 0)
+		l.Record(Run{Outputs: []Output{{name, made}}, Command: name, Started: made, HasDeps: true, Deps: []string{name + ".h"}})
+		if err := l.Checkpoint(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if l, err = Open(dir, version); err != nil {
+		t.Fatal(err)
+	}
+	for _, name := range []string{"a", "b"} {
+		if deps, _ := l.Deps(name); !l.Current(name, name, "") || len(deps) != 1 || deps[0] != name+".h" {
+			t.Errorf("%s is not logged, or has the deps %q", name, deps)
+		}
+	}
+}
