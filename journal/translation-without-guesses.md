@@ -74,3 +74,7 @@ A plain compile still starts under `quarry`. That now acts only if the parts hol
 The translation opens no source, except one with the size or the name of a written `#pragma once` header. It does `stat` every source, to find the modes and dates that the generator chose. Edges find theirs by the change times of directories, and it could too.
 
 **Tests.** `TestTranslationRunsEdgesTogether` and the other tests of `test/e2e/translation_test.go`, and `TestRecipeSeeds`.
+That passed the new seeds 700001 to 701000, with three builds each, of which one follows edits that add, remove and resize files.
+
+libgit2 under CMake (over 750 edges), and pkgconf and FriBidi under Meson, gave ninja's files but for the logs and private records. The two under Meson passed `--check`.
+After one line was added to a source of libgit2, ten steps ran: the generator, the compile, four links, a symbolic link, two runs of a script that had not changed, and `|tree`.
