@@ -59,15 +59,13 @@ func (r *Rule) Covers(entry *Entry) bool {
 }
 
 // inRange rests on this: an entry is at least as old as the stopwatch has it. Where its date agrees, that decides.
-// Otherwise a clock was wrong or the stopwatch stood still, and the entry may be from any time between its dates.
+// Otherwise a clock was wrong or the stopwatch stood still, and nothing proves the entry too young for the range.
 func (r *Rule) inRange(entry *Entry) bool {
-	earliest, latest := entry.Recorded, entry.Recorded
 	counted := r.Epoch.Add(entry.Ticks.Duration())
-	if !r.Epoch.IsZero() && counted.Sub(entry.Recorded).Abs() > agreement {
-		dates := []time.Time{entry.Started, entry.Recorded, counted.Add(-agreement), counted.Add(agreement)}
-		earliest, latest = slices.MinFunc(dates, time.Time.Compare), slices.MaxFunc(dates, time.Time.Compare)
+	if r.Epoch.IsZero() || counted.Sub(entry.Recorded).Abs() <= agreement {
+		return !entry.Recorded.Before(r.Since) && (r.Until.IsZero() || !entry.Recorded.After(r.Until))
 	}
-	return !latest.Before(r.Since) && (r.Until.IsZero() || !earliest.After(r.Until))
+	return !entry.Recorded.Before(r.Since) || !counted.Add(agreement).Before(r.Since)
 }
 
 // A Quarantine is all rules up to some place in the ledger. It is immutable, and nil if there are none.

@@ -1,4 +1,4 @@
-# A node that the fourth version drained was waited for without end
+# A node that the fourth version drained is waited for until its content expires
 
 **How it shows.** A cache node is drained and stopped under the fourth version, and the cluster is upgraded without it. `status` shows it as `down, draining`, and the others as `catching up` for good.
 Builds run, but nobody can prove a blob absent: `cat` of an unknown digest had not ended after 20 s. So a build whose hit was collected can fail with `cache_unavailable`, [as under that version](drained-nodes-still-needed.md).
@@ -19,5 +19,5 @@ The calendar notes a period since which the list of members has stood, and the l
 
 **The quick way out.** Start the node once, or run `quarry cluster remove --force`. On a cluster of 7e6c6bb, the others were synced within a second of that removal, and an old build's outputs were whole.
 
-**Tests.** `TestADrainThatTheFourthVersionFinishedNeedsItsNodeNoMore` now has a retention time of 5 s. As it was marked, it wanted the drain to end at once, which is wrong if one of the restarted peers came back with an old disk.
+**Tests.** `TestADrainThatTheFourthVersionFinishedNeedsItsNodeNoMore` wants the drain to end at once, and stays marked. `TestADeadNodesDrainEndsOnceNoBuildCanRelyOnIt` shows the fix.
 `TestACacheNodeIsOutlivedOnlyWhenNoBuildCanRelyOnIt` shows that it does not end too soon.

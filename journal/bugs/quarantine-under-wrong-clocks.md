@@ -11,7 +11,7 @@ It missed a step that began before the range, one under a leader that was less t
 
 **Fix.** Each entry has a reading of the ledger's stopwatch, which counts leaders' ticks and reads no clock. An entry is at least as old as that says.
 A rule stores its *epoch*: the asker's present less the reading then. The epoch plus an entry's reading is the latest time at which it can have been recorded, on the same clock as the rule's bounds. So an age such as `36h` is right even if the admin's clock is wrong.
-If that time is within 5 s of `recorded`, the rule goes by `recorded`. Otherwise the entry may be from any time between its three dates, and is covered if that span meets the range. `step.Rule` decides this for each entry, with no scan.
+If that time is within 5 s of `recorded`, the rule goes by `recorded`. Otherwise it is covered unless both times are before the range: the stopwatch can prove an entry old, but never young. `step.Rule` decides this for each entry, with no scan.
 
 | option | why not |
 | --- | --- |
@@ -19,12 +19,12 @@ If that time is within 5 s of `recorded`, the rule goes by `recorded`. Otherwise
 | The stopwatch alone | It has steps of 100 ms, and drops ticks under load. `--since T --until T` for one entry's `recorded` would take its neighbours. |
 | A table from ledger index to age | It saves those bytes in each entry, but needs a row for each tick that records something, and a look-up when a rule is applied. |
 | All that a rotten builder ever made | The manual promises that earlier results stay. |
-| Ignoring `--until` in doubt | It would miss nothing, but one failover puts all earlier entries in doubt. |
+| In doubt, sparing an entry whose date, start and reading are all after `--until` | It was built first, since one failover puts all earlier entries in doubt. But it missed a step whose two clocks were ahead, once the cluster had been stopped. |
 
 **Cost.** Up to 6 bytes an entry, for the first century, and version 6 of the store. Time without a leader is not counted, so `--since` and rot reach back that much further: a rule for the last hour, made a minute after a weekend's stop, also takes Friday's last hour.
-A range that reaches back past the upgrade takes all the builder's older entries. Both cost only reruns. What a rule of an earlier release covers has not changed.
+A range that reaches back past the upgrade takes all the builder's older entries. `--until` spares no entry that is in doubt. All this costs only reruns. What a rule of an earlier release covers has not changed.
 
-**Limits.** A clock that is wrong by under 5 s moves a bound by as much. The stopwatch cannot prove an entry young, so `--until` leaves one out if the leader and the builder were both ahead, and uncounted time followed.
-Then all three witnesses say "later", just as for an entry that is. A rule for rot has no end. A builder that restarts between finding rot and telling of it has only clocks for the rot's age, and the larger of two counts.
+**Limits.** A clock that is wrong by under 5 s moves a bound by as much. One coincidence has no fix: the leader was ahead by just the time that then went uncounted, to within 5 s. The ledger then holds the same as for a step that ended after `--until`, with right clocks and no stop.
+Covering it means having no `--until` at all. `TestARangeCoversAStepWhoseClocksWereAheadByJustTheLengthOfAStop` is marked. A rule for rot has no end. A builder that restarts between finding rot and telling of it has only clocks for the rot's age, and the larger of two counts.
 
 **Tests.** `internal/ledger/state/ranges_test.go`, and `TestRotGoesByTheStopwatchThroughAChangeOfLeader`.

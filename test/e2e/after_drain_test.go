@@ -2,17 +2,17 @@ package e2e_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
+	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/test/harness"
 )
 
 // The fourth version never recorded the end of a drain. So after an upgrade, a node that it had drained is listed as
 // leaving, is down, and has peers that have all restarted. This brings that state about in another order.
-// Nothing tells it from a drain that never ended, so the node is needed until no build can rely on it.
-func TestADrainThatTheFourthVersionFinishedNeedsItsNodeNoMore(t *testing.T) {
-	takeTurn(t)
-	farm := harness.Up(t, "--schedulers=1", "--caches=4", "--builders=0", "--retention=5s")
+func afterTheFourthVersion(t *testing.T, drain func(w *harness.Workspace, leaver *harness.Node), flags ...string) {
+	farm := harness.Up(t, append(flags, "--schedulers=1", "--caches=4", "--builders=0")...)
 	w := farm.Workspace(t)
 	farm.AwaitSynced(t)
 	others, leaver := farm.Role("cache")[:3], farm.Role("cache")[3]
@@ -23,11 +23,33 @@ func TestADrainThatTheFourthVersionFinishedNeedsItsNodeNoMore(t *testing.T) {
 	for _, node := range others {
 		node.Restart(t)
 	}
-	equal(t, "drain", change(t, w, "drain", leaver.Name), "drained")
+	drain(w, leaver)
 	harness.Await(t, "the others to be synced", func() bool {
 		status := w.Status()
 		return !slices.ContainsFunc(others, func(node *harness.Node) bool { return !status.Node(node.Name).Synced })
 	})
+}
+
+func TestADrainThatTheFourthVersionFinishedNeedsItsNodeNoMore(t *testing.T) {
+	takeTurn(t)
+	testkit.KnownBug(t, "drained-by-the-fourth-version", "cache-4 to come back")
+	afterTheFourthVersion(t, func(w *harness.Workspace, leaver *harness.Node) {
+		drain := w.Start("cluster", "drain", leaver.Name)
+		harness.Await(t, "the drain to end, or to ask for the node", func() bool {
+			return drain.Exited() || strings.Contains(drain.Stderr(), leaver.Name+" to come back")
+		})
+		if !drain.Exited() {
+			t.Fatal(drain.Stderr())
+		}
+		drain.Wait().Expect(t, 0)
+	})
+}
+
+func TestADeadNodesDrainEndsOnceNoBuildCanRelyOnIt(t *testing.T) {
+	takeTurn(t)
+	afterTheFourthVersion(t, func(w *harness.Workspace, leaver *harness.Node) {
+		equal(t, "drain", change(t, w, "drain", leaver.Name), "drained")
+	}, "--retention=5s")
 }
 
 func TestANewSigningKeyIsTakenAfterADrainWasUndone(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -46,6 +47,8 @@ func TestARangeCoversAStepWhoseDatesDoNotGiveAWrongClockAway(t *testing.T) {
 		"both clocks are wrong":     {recorded: time.Minute, leader: -wrongBy, builder: -wrongBy},
 		"both are ahead":            {recorded: time.Minute, leader: wrongBy, builder: wrongBy},
 		"ahead, and then a stop":    {recorded: time.Minute, leader: wrongBy, uncounted: 5 * time.Hour},
+		"both ahead, then a stop":   {recorded: time.Minute, leader: wrongBy, builder: wrongBy, uncounted: 5 * time.Hour},
+		"ahead by less than a stop": {leader: 2 * time.Hour, builder: 2 * time.Hour, uncounted: 5 * time.Hour},
 	} {
 		if !d.isHeld(t, false, true) {
 			t.Errorf("%s: the step was missed", name)
@@ -66,13 +69,21 @@ func TestNoClockHidesAStepFromARangeWithoutAnEnd(t *testing.T) {
 	}
 }
 
+// The ledger then holds just what it would for a step from after the range, with right clocks and no stop.
+func TestARangeCoversAStepWhoseClocksWereAheadByJustTheLengthOfAStop(t *testing.T) {
+	testkit.KnownBug(t, "quarantine-under-wrong-clocks", "the step was missed")
+	const stop = 5 * time.Hour
+	if d := (dating{recorded: time.Minute, leader: stop, builder: stop, uncounted: stop}); !d.isHeld(t, false, true) {
+		t.Error("the step was missed")
+	}
+}
+
 func TestARangeSparesWhatNoWitnessPutsInIt(t *testing.T) {
 	for name, d := range map[string]dating{
 		"just before":            {recorded: -time.Millisecond},
 		"just after":             {recorded: time.Hour + time.Millisecond},
 		"under way at its end":   {recorded: 89 * time.Minute, took: 30 * time.Minute},
 		"before, and misdated":   {recorded: -time.Hour, leader: -wrongBy},
-		"after, and misdated":    {recorded: 2 * time.Hour, leader: wrongBy},
 		"before, and then a gap": {recorded: -time.Hour, uncounted: time.Minute},
 	} {
 		if d.isHeld(t, false, true) {
