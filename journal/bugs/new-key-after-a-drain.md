@@ -18,3 +18,4 @@ The step from revision 0 to that list is safe if their majorities overlap. So th
 **What is left.** A cluster whose members really differ from the founding ones still needs a restore. So does one of more than five cache nodes, once a witness was drained, since another took its place. `cluster init` could carry the list into the new files. That was not tried.
 
 **Tests.** `TestANewSigningKeyIsTakenAfterADrainWasUndone`, `TestANewKeyGoesOnFromAListThatHasTheFoundingMembers` and `TestAStrayDiskSpreadsNoListThoughThatHasTheFoundingMembers`.
+`TestANewSigningKeyIsTakenWhileANodeIsDrained` is marked, for what is left.

@@ -19,3 +19,4 @@ If no majority answers, it asks one of them again, and gives 1970 as its own tim
 
 **Tests.** `TestOneSchedulersClockDoesNotDateAUsersRenewal`, `TestAPausedSchedulerKeepsNoOtherFromBeingAsked` and `TestAWrongClockDoesNotDateARenewalWhileNoOtherSchedulerAnswers`.
 Their signer used to ignore the user's time, which no scheduler does. It now takes the middle of three, with the user's clock as wrong as its own. The last test also demands that the renewal succeeds.
+`TestAWrongClockDoesNotDateARenewalAtTheOnlyScheduler` is marked, for what is left.

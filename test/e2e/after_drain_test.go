@@ -54,6 +54,18 @@ func TestADeadNodesDrainEndsOnceNoBuildCanRelyOnIt(t *testing.T) {
 
 func TestANewSigningKeyIsTakenAfterADrainWasUndone(t *testing.T) {
 	takeTurn(t)
+	changeKeyAfterADrain(t, func(admin *harness.Workspace) {
+		equal(t, "undrain", change(t, admin, "undrain", "cache-4"), "active")
+	})
+}
+
+func TestANewSigningKeyIsTakenWhileANodeIsDrained(t *testing.T) {
+	takeTurn(t)
+	testkit.KnownBug(t, "new-key-after-a-drain", "is of another cluster, and members have changed")
+	changeKeyAfterADrain(t, func(*harness.Workspace) {})
+}
+
+func changeKeyAfterADrain(t *testing.T, between func(admin *harness.Workspace)) {
 	w := harness.NewWorkspace(t)
 	scheduler, caches := freeAddresses(t, 1), freeAddresses(t, 4)
 	names := []string{"scheduler-1", "cache-1", "cache-2", "cache-3", "cache-4"}
@@ -79,7 +91,7 @@ func TestANewSigningKeyIsTakenAfterADrainWasUndone(t *testing.T) {
 	file := w.WriteRecipe("build.json", harness.Recipe{Outputs: map[string]string{"out": "./build.json"}})
 	built := admin.Build(file)
 	equal(t, "drain", change(t, admin, "drain", "cache-4"), "drained")
-	equal(t, "undrain", change(t, admin, "undrain", "cache-4"), "active")
+	between(admin)
 	for _, node := range nodes {
 		node.Terminate()
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/membership/trust"
 	"github.com/quarrylabs/quarry/internal/rpc"
 	"github.com/quarrylabs/quarry/internal/rpc/rpctest"
+	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -70,8 +71,18 @@ func TestOneSchedulersClockDoesNotDateAUsersRenewal(t *testing.T) {
 }
 
 func TestAWrongClockDoesNotDateARenewalWhileNoOtherSchedulerAnswers(t *testing.T) {
+	renewAtTheUsersMachine(t, 3)
+}
+
+func TestAWrongClockDoesNotDateARenewalAtTheOnlyScheduler(t *testing.T) {
+	testkit.KnownBug(t, "one-machines-clock", "the credential is dated")
+	renewAtTheUsersMachine(t, 1)
+}
+
+// renewAtTheUsersMachine runs only the first of the schedulers, which shares the user's wrong clock.
+func renewAtTheUsersMachine(t *testing.T, schedulers int) {
 	const year = 365 * 24 * time.Hour
-	farm := rpctest.NewCluster(t, 3, 1)
+	farm := rpctest.NewCluster(t, schedulers, 1)
 	farm.Serve(farm.Schedulers[0], trust.RoleScheduler, rpc.Policy{wire.Credentials_Renew_FullMethodName: {trust.RoleUser}},
 		func(to *grpc.Server) {
 			wire.RegisterCredentialsServer(to, signer{authority: &farm.Authority, ahead: 2 * year})
