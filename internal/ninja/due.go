@@ -184,8 +184,8 @@ func (b *build) outputTimes(t *task) (times []int64) {
 }
 
 // log tells ninja, and the edges after it, of a task whose outputs had the given times before. A run that has not
-// Began stands for one on the files as they are now.
-func (b *build) log(t *task, before []int64, run local.Run) {
+// Began stands for one on the files as they are now. With restat, an output that has its old time makes no edge due.
+func (b *build) log(t *task, before []int64, run local.Run, restat bool) {
 	entry := logs.Run{Command: t.command(), RspfileContent: t.RspfileContent(), HasDeps: t.Deps() != ""}
 	for _, dep := range run.Deps {
 		entry.Deps = append(entry.Deps, manifest.Canonical(dep))
@@ -199,14 +199,14 @@ func (b *build) log(t *task, before []int64, run local.Run) {
 			logged.Modified = time.Unix(0, stat.Modified)
 		}
 		entry.Outputs, made = append(entry.Outputs, logged), max(made, stat.Modified)
-		if t.Restat() && stat.Modified == before[i] {
+		if restat && stat.Modified == before[i] {
 			untouched = true
 		} else {
 			b.renew(output)
 		}
 	}
 	if ran := !run.Began.IsZero(); ran {
-		if entry.Took = time.Since(run.Began); b.logs.DatesByStart() && (!t.Restat() || untouched) {
+		if entry.Took = time.Since(run.Began); b.logs.DatesByStart() && (!restat || untouched) {
 			made = run.Began.UnixNano()
 		}
 	}
@@ -249,7 +249,7 @@ func (b *build) logShared(t *task, before []int64, deps []string) error {
 			}
 		}
 	}
-	b.log(t, before, local.Run{Deps: deps})
+	b.log(t, before, local.Run{Deps: deps}, t.Restat())
 	return nil
 }
 

@@ -165,7 +165,7 @@ func (b *build) runHere(ctx context.Context, t *task, a *attempt) (ended bool, e
 	case (a == nil && !t.facts.Action || a.isWhole()) && b.missedEdit(t, r, run): // it stays due
 		b.renew(t.AllOutputs()...)
 	default:
-		b.log(t, before, run)
+		b.log(t, before, run, t.Restat())
 	}
 	if b.commit(t, r); line.Observation != nil {
 		b.signListings(t, r, line.Observation)

@@ -40,7 +40,8 @@ func (b *build) hindrance(t *task, differing []*state.Write) string {
 			why = "it is a source"
 		case b.options.Redo && t.ranHere:
 		default:
-			if later := b.scriptAfter(id); later != "" {
+			// Its directory gets a new time too.
+			if later := cmp.Or(b.scriptAfter(id), b.scriptAfter(b.files.Parent(id))); later != "" {
 				why = later + " would then run, which ninja would skip"
 			}
 		}
@@ -116,7 +117,7 @@ func (b *build) swap(t *task, a *attempt, differing []*state.Write) error {
 	b.files.Rescan()
 	b.explain(t, "is replaced")
 	b.noteOnce("stale files have been replaced, and the old ones are kept in " + b.runner.Path(replacedDir))
-	b.log(t, before, local.Run{Deps: a.run.Deps})
+	b.log(t, before, local.Run{Deps: a.run.Deps}, true)
 	return nil
 }
 
