@@ -41,6 +41,7 @@ type outcome struct {
 	}
 	files tree
 	kept  []string // the contents of the files that Quarry has ever replaced
+	next  []string // the edges that ninja would run if it built again
 	ran   []string // the scripts that really ran, as often as they did, in order of their names
 }
 
@@ -63,6 +64,7 @@ func (u user) rehearse(p *project, looks ...func()) outcome {
 	harness.Check(u.t, os.Rename(p.root, p.root+".real"))
 	harness.Check(u.t, exec.CommandContext(u.t.Context(), "cp", "-a", p.root+".real", p.root).Run())
 	result := u.ninja(p)
+	result.next = u.run(p, interruption{}, "ninja", "-n").edges()
 	for _, look := range looks {
 		look()
 	}

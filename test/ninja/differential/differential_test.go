@@ -238,7 +238,7 @@ func checkFailure(t *testing.T, p *project, got outcome) {
 }
 
 // checkFiles lets a file of an earlier build stay only as it was. It reports whether all others are a clean build's.
-// They may differ only if the build owns up to a file that is in no clean build, and of which it can have no record.
+// They may differ only if the build owns up to a file that no clean build has so, and of which it can have no record.
 func checkFiles(t *testing.T, got outcome, clean, before tree, unseen map[string]bool) bool {
 	t.Helper()
 	if got.code != 0 {
@@ -248,7 +248,7 @@ func checkFiles(t *testing.T, got outcome, clean, before tree, unseen map[string
 	for name, now := range got.files {
 		if _, ok := clean[name]; !ok && now.String() != before[name].String() {
 			t.Fatalf("%s is in no clean build, and was not there like that before\n%s", name, got.output)
-		} else if !ok && unseen[name] {
+		} else if now.String() != clean[name].String() && unseen[name] {
 			named := regexp.MustCompile(`(?m)^quarry: \S+ is unverified: .*/` + regexp.QuoteMeta(name) + `\b`)
 			excused = excused || len(got.report.Unverified) > 0 && named.MatchString(got.output)
 		}
@@ -271,7 +271,9 @@ func checkNothingIsLeftToDo(u user, p *project, built, ninjaAgain outcome, who i
 	case 2:
 		again := u.quarry(p)
 		for name, was := range built.files {
-			if again.code != 0 || again.files[name] != was && filepath.Base(name) != "readme" {
+			// Where ninja itself never settles, a command on the disk runs again, and must write the same.
+			excused := again.files[name].String() == was.String() && isOfAny(name, ninjaAgain.edges())
+			if again.code != 0 || again.files[name] != was && filepath.Base(name) != "readme" && !excused {
 				u.t.Fatalf("a build with nothing to do exits with %d, and writes %s again\n%s", again.code, name, again.output)
 			}
 		}

@@ -23,7 +23,7 @@ func checkAgainstNinja(t *testing.T, p *project, before tree, got, ninjas outcom
 		if !p.declares(name) { // the generator
 			continue
 		}
-		if !slices.Contains(ninjas.edges(), name) && !got.followsASwap(p, name) {
+		if !slices.Contains(ninjas.edges(), name) && !got.isDueLater(p, name, ninjas) {
 			t.Fatalf("%s ran on the user's disk, but ninja runs %q\n%s", name, ninjas.edges(), got.output)
 		}
 	}
@@ -38,19 +38,26 @@ func checkNothingIsLost(t *testing.T, p *project, before tree, got, ninjas outco
 		case !untouched || now.content == was.content:
 		case strings.HasPrefix(name, "../"):
 			t.Fatalf("%s, outside the build directory, was %v and is %v\n%s", name, was, now, got.output)
-		case got.followsASwap(p, name) && !strings.Contains(was.content, "damaged"):
+		case got.isDueLater(p, name, ninjas) && !strings.Contains(was.content, "damaged"):
 		case was.mode.IsRegular() && was.content != unstableContent && !slices.Contains(got.kept, was.content):
 			t.Fatalf("%s was %v, which ninja keeps, and is lost\n%s", name, was, got.output)
 		}
 	}
 }
 
-// followsASwap reports whether a file may be that of an edge which is no script, and which a swap has made due.
-// An edge's depfile and side outputs are named after its output.
-func (o outcome) followsASwap(p *project, name string) bool {
-	return len(o.kept) > 0 && slices.ContainsFunc(p.plain, func(output string) bool {
-		return (name == output || strings.HasPrefix(name, strings.TrimSuffix(output, path.Ext(output))+".")) &&
+// isDueLater reports whether a file may be that of an edge which is no script, and which has become due in the course
+// of the build: by a swap, or by an undeclared header, which ninja heeds only in its next build.
+func (o outcome) isDueLater(p *project, name string, ninjas outcome) bool {
+	return slices.ContainsFunc(p.plain, func(output string) bool {
+		return isOfAny(name, []string{output}) && (len(o.kept) > 0 || slices.Contains(ninjas.next, output)) &&
 			!strings.Contains(o.output, "quarry: "+output+" is replaced")
+	})
+}
+
+// isOfAny relies on this: an edge's depfile and side outputs are named after its output.
+func isOfAny(name string, edges []string) bool {
+	return slices.ContainsFunc(edges, func(output string) bool {
+		return name == output || strings.HasPrefix(name, strings.TrimSuffix(output, path.Ext(output))+".")
 	})
 }
 
