@@ -35,13 +35,13 @@ type build struct {
 	mu   sync.Mutex
 	wake *sync.Cond // at the end of anything that was going on
 
-	files        *disk.Table
-	dir          disk.ID
-	mounts       []disk.ID
-	machine      *command.Machine
-	declarations command.Declarations
-	surroundings surroundings
-	translator   *translate.Translator
+	files         *disk.Table
+	dir, checkout disk.ID
+	mounts        []disk.ID
+	machine       *command.Machine
+	declarations  command.Declarations
+	surroundings  surroundings
+	translator    *translate.Translator
 
 	byEdge    []*task
 	tasks     []*task // those that are planned
@@ -100,7 +100,7 @@ func (p *Project) newBuild() (b *build, err error) {
 		cluster: newCluster(), cancel: func() {}, unverified: map[string]string{},
 	}
 	b.files.Rescan()
-	b.dir = b.files.Below(disk.Root, p.runner.Dir)
+	b.dir, b.checkout = b.files.Below(disk.Root, p.runner.Dir), b.files.Below(disk.Root, p.layout.Checkout)
 	for _, mount := range p.layout.Mounts {
 		b.mounts = append(b.mounts, b.files.Below(disk.Root, mount))
 	}

@@ -14,7 +14,6 @@ import (
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
 	"github.com/quarrylabs/quarry/internal/ninja/verdict"
-	"github.com/quarrylabs/quarry/internal/step"
 )
 
 // A doubt is the gravest reason for which a record does not hold.
@@ -133,8 +132,7 @@ func (b *build) changeOf(t *task, id disk.ID, sight disk.Sight) doubt {
 
 // isSurroundings reports whether a file is the system's, a setting, a cache or part of a repository, and so no source.
 func (b *build) isSurroundings(id disk.ID) bool {
-	name := b.files.Path(id)
-	if b.isCache(id) || !b.inProject(id) && !step.Within(name, b.layout.Checkout) && b.layout.IsSurroundings(name) {
+	if b.isCache(id) || !b.inProject(id) && !b.files.Within(id, b.checkout) && b.layout.IsSurroundings(b.files.Path(id)) {
 		return true
 	}
 	for ; id != disk.Root; id = b.files.Parent(id) {
@@ -193,7 +191,7 @@ func (b *build) isSpoilt(t *task, id disk.ID) bool {
 	for _, m := range makers {
 		if w := m.record.Write(id); w != nil && w.After == now {
 			renewed = renewed || b.dependsOn(t, m)
-			changed = changed || w.Before != disk.Absent && w.Before != now &&
+			changed = changed || w.Before != disk.Absent && (w.Before != now || b.isMarked(id)) &&
 				(m == t || b.comesLater(m, t) && (m.Edge == nil || !m.record.Keeps))
 		}
 	}

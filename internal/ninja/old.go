@@ -169,7 +169,7 @@ func (b *build) isCache(id disk.ID) bool {
 	if !b.inProject(id) && isShared(b.files.Path(b.files.Parent(id))) {
 		return true
 	}
-	for ; !b.files.Within(b.dir, id) && !slices.Contains(b.mounts, id); id = b.files.Parent(id) {
+	for ; !b.files.Within(b.dir, id) && !b.files.Within(b.checkout, id); id = b.files.Parent(id) {
 		if slices.Contains(cacheNames, b.files.Name(id)) {
 			return true
 		}

@@ -11,6 +11,7 @@ import (
 	"maps"
 	"os"
 	"path"
+	"regexp"
 	"slices"
 	"strconv"
 	"time"
@@ -20,11 +21,14 @@ import (
 	"github.com/quarrylabs/quarry/internal/ninja/command"
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/ninja/local"
+	"github.com/quarrylabs/quarry/internal/ninja/manifest"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
 )
 
 // replacedDir holds the files that were swapped out. Nothing removes them.
 const replacedDir = state.Dir + "/replaced"
+
+var dyndepWord, dyndepEscape = regexp.MustCompile(`(\$.|[^\s:|$])+`), regexp.MustCompile(`\$(.)`)
 
 // hindrance says why a task's files may not be swapped, or is "".
 func (b *build) hindrance(t *task, differing []*state.Write) string {
@@ -55,18 +59,7 @@ func (b *build) hindrance(t *task, differing []*state.Write) string {
 // scriptAfter names an edge that a new file would make due, and that is neither harmless nor due anyway.
 func (b *build) scriptAfter(id disk.ID) string {
 	if b.readers == nil {
-		b.readers = map[disk.ID][]*task{}
-		for _, t := range b.byEdge {
-			inputs, _ := b.inputsOf(t)
-			for _, in := range inputs {
-				if in.maker != nil && b.locate(in.node.Path) != in.file {
-					b.readers[b.locate(in.node.Path)] = append(b.readers[b.locate(in.node.Path)], t)
-				}
-				if b.inProject(in.file) {
-					b.readers[in.file] = append(b.readers[in.file], t)
-				}
-			}
-		}
+		b.findReaders()
 	}
 	met, due := map[*task]bool{}, map[*task]bool{}
 	for pending := []disk.ID{id}; len(pending) > 0; pending = pending[1:] {
@@ -88,6 +81,32 @@ func (b *build) scriptAfter(id disk.ID) string {
 	}
 	maps.Copy(b.cleared, met)
 	return ""
+}
+
+// findReaders takes every file that a dyndep file names for an input of each edge that has yet to load that.
+func (b *build) findReaders() {
+	b.readers = map[disk.ID][]*task{}
+	named := map[*manifest.Node][]*input{}
+	for _, t := range b.byEdge {
+		inputs, _ := b.inputsOf(t)
+		if _, read := named[t.Dyndep]; b.awaitsDyndep(t) && !read {
+			text, _ := os.ReadFile(b.runner.Path(t.Dyndep.Path)) // without it, the edge has never run
+			named[t.Dyndep] = nil
+			for _, word := range dyndepWord.FindAllString(string(text), -1) {
+				if node := b.graph.Node(dyndepEscape.ReplaceAllString(word, "$1")); node != nil {
+					named[t.Dyndep] = append(named[t.Dyndep], b.inputNamed(node.Path))
+				}
+			}
+		}
+		for _, in := range append(inputs, named[t.Dyndep]...) {
+			if in.maker != nil && b.locate(in.node.Path) != in.file { // it is a link
+				b.readers[b.locate(in.node.Path)] = append(b.readers[b.locate(in.node.Path)], t)
+			}
+			if b.inProject(in.file) {
+				b.readers[in.file] = append(b.readers[in.file], t)
+			}
+		}
+	}
 }
 
 // isHarmless reports whether a task is understood or declared, and would overwrite only what builds have made.

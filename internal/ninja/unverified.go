@@ -3,6 +3,7 @@ package ninja
 // This file lists the edges that gave no reason for doubt, and that cannot be vouched for either.
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -52,7 +53,7 @@ func (b *build) listUnverified(ctx context.Context) error {
 	var first *task
 	for _, t := range b.tasks {
 		if t.phase == done && t.record != nil && t.unverified == "" {
-			if t.unverified = t.record.Unverified; t.unverified != "" {
+			if t.unverified = cmp.Or(t.record.Unverified, b.findOldMark(t)); t.unverified != "" {
 				t.unverified = "it cannot be checked: " + t.unverified
 			} else if id, err := b.findUnknown(ctx, t); err != nil {
 				return err
@@ -74,6 +75,16 @@ func (b *build) listUnverified(ctx context.Context) error {
 		b.options.Failures = 1
 	}
 	return nil
+}
+
+// findOldMark names a file of t's to which an edge that is gone has given an owner or an attribute, or is "".
+func (b *build) findOldMark(t *task) string {
+	for _, w := range t.record.Wrote {
+		if slices.ContainsFunc(b.makersOf(w.File), func(m *task) bool { return m.Edge == nil }) && b.isMarked(w.File) {
+			return b.files.Path(w.File) + " has the mark of an edge that is gone"
+		}
+	}
+	return ""
 }
 
 // findUnknown returns a file of unknown origin in a separate build directory that a task depends on, or disk.Root.
