@@ -160,6 +160,9 @@ func (b *build) recordRun(t *task, o *local.Observation, run local.Run, old []di
 		if !own && (!seen.Changed || seen.First == now || seen.First.IsDir() && now.IsDir()) || !b.isProduct(t, id) {
 			continue
 		}
+		if seen.First.IsRegular() && !seen.Removed && !b.hasPlainMode(now) { // it may be the old file's
+			r.Command = 0
+		}
 		w := state.Write{File: id}
 		if !own && seen.First.Exists() {
 			if w = b.newWrite(t, id, seen, disk.Unknown); !now.Exists() {
